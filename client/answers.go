@@ -7,7 +7,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/outbox"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // maxWaitingAnswers bounds the answers that arrived before the header that proves them.

@@ -19,7 +19,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/udp"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // Client is one wallet and its connection. It is safe for concurrent use, and has no goroutine while idle.

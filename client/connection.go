@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/gridtimer"
-	"github.com/bilvana/mixledger/internal/mix/message"
-	"github.com/bilvana/mixledger/internal/mix/route"
-	"github.com/bilvana/mixledger/internal/phonelink"
-	"github.com/bilvana/mixledger/internal/udp"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // maxRecentHeaders bounds the headers against which an answer can be verified.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/phonelink"
-	"github.com/bilvana/mixledger/internal/token"
+	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 var (

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/gridtimer"
-	"github.com/bilvana/mixledger/internal/mix/route"
-	"github.com/bilvana/mixledger/internal/phonelink"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 // A phone leaves its entry for one of four reasons, each of which the entry's other phones see too:

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/token"
+	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
 func (p *testPhone) waitForEntry(expected int, timeout time.Duration) {

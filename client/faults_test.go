@@ -12,7 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
 var errInjected = errors.New("injected storage failure")

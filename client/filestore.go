@@ -22,7 +22,7 @@ import (
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/bilvana/mixledger/internal/vfs"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 var (

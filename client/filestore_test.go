@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bilvana/mixledger/internal/vfs"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 var cheapKeyDerivation = keyDerivation{memoryKiB: 64, passes: 1}

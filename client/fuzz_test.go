@@ -7,8 +7,8 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/mix/message"
-	"github.com/bilvana/mixledger/internal/vfs"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 func newOfflineNetwork(t testing.TB) *Network {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/netem"
-	"github.com/bilvana/mixledger/internal/udp"
+	"github.com/bilvana/mixledger/internal/lab/netem"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // Links with 3G's and 2G's delays and rates, and neither loss nor jitter.

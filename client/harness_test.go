@@ -13,14 +13,14 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/mix"
-	"github.com/bilvana/mixledger/internal/mix/message"
-	"github.com/bilvana/mixledger/internal/mixkey"
-	"github.com/bilvana/mixledger/internal/peerwatch"
-	"github.com/bilvana/mixledger/internal/phonelink"
-	"github.com/bilvana/mixledger/internal/sphinx"
-	"github.com/bilvana/mixledger/internal/token"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
+	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/transport/peerwatch"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/token"
+	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
 const (

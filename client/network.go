@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/bls"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
 )
 
 // How long a host name's address, or a failure to resolve it, is cached.

@@ -9,9 +9,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/bilvana/mixledger/internal/gridtimer"
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/outbox"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 const maxKeySize = 128

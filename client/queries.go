@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/outbox"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wire"
 )
 
 const maxReceiptTransitions = 1 << 16

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/mix/message"
-	"github.com/bilvana/mixledger/internal/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 )
 
 // healthWindow is the number of packets that Health.PathHealth covers.

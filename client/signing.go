@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/mix/message"
-	"github.com/bilvana/mixledger/internal/outbox"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // transactionCapacity is the space for transactions in one packet.

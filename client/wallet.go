@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/outbox"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // maxUsedKeys bounds the hashes of idempotency keys that outlive their payments.

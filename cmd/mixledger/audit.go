@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/bilvana/mixledger/internal/audit"
-	"github.com/bilvana/mixledger/internal/audit/capture"
-	"github.com/bilvana/mixledger/internal/audit/history"
+	"github.com/bilvana/mixledger/internal/lab/audit"
+	"github.com/bilvana/mixledger/internal/lab/audit/capture"
+	"github.com/bilvana/mixledger/internal/lab/audit/history"
 )
 
 type auditCommand struct {

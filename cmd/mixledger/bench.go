@@ -11,13 +11,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/bench"
-	"github.com/bilvana/mixledger/internal/bench/host"
-	"github.com/bilvana/mixledger/internal/bench/phones"
-	"github.com/bilvana/mixledger/internal/bench/plan"
-	"github.com/bilvana/mixledger/internal/bench/plot"
-	"github.com/bilvana/mixledger/internal/bench/scenario"
-	"github.com/bilvana/mixledger/internal/bench/summary"
+	"github.com/bilvana/mixledger/internal/lab/bench"
+	"github.com/bilvana/mixledger/internal/lab/bench/host"
+	"github.com/bilvana/mixledger/internal/lab/bench/phones"
+	"github.com/bilvana/mixledger/internal/lab/bench/plan"
+	"github.com/bilvana/mixledger/internal/lab/bench/plot"
+	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+	"github.com/bilvana/mixledger/internal/lab/bench/summary"
 )
 
 type benchCommand struct {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/office"
-	"github.com/bilvana/mixledger/internal/reconcile"
+	"github.com/bilvana/mixledger/internal/office/reconcile"
 )
 
 type exportCommand struct {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/operator"
+	"github.com/bilvana/mixledger/internal/node/operator"
 )
 
 type genesisCommands struct {

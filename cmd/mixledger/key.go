@@ -4,8 +4,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 
-	"github.com/bilvana/mixledger/internal/keyfile"
 	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
 type keyCommand struct {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"os"
 
-	"github.com/bilvana/mixledger/internal/localnet"
+	"github.com/bilvana/mixledger/internal/lab/localnet"
 )
 
 type demoCommand struct{}

@@ -11,7 +11,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/bilvana/mixledger/internal/node"
-	"github.com/bilvana/mixledger/internal/operator"
+	"github.com/bilvana/mixledger/internal/node/operator"
 )
 
 // minValidatorThreads keeps block checks from holding every Go thread, which would delay mix departures

@@ -8,15 +8,15 @@ import (
 	"os"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/amount"
-	"github.com/bilvana/mixledger/internal/api"
+	"github.com/bilvana/mixledger/internal/base/console"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/console"
-	"github.com/bilvana/mixledger/internal/enrolment"
-	"github.com/bilvana/mixledger/internal/keyfile"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office"
-	"github.com/bilvana/mixledger/internal/payout"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
 type officeCommand struct {

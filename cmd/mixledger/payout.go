@@ -10,11 +10,11 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/bilvana/mixledger/internal/amount"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/keyfile"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office"
-	"github.com/bilvana/mixledger/internal/payout"
+	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
 type payoutCommand struct {

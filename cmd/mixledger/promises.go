@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/bilvana/mixledger/internal/promises"
+	"github.com/bilvana/mixledger/internal/lab/invariants"
 )
 
 type benchPromisesCommand struct {
@@ -11,7 +11,7 @@ type benchPromisesCommand struct {
 }
 
 func (c *benchPromisesCommand) Run() error {
-	report, err := promises.CheckDirectory(c.Directory)
+	report, err := invariants.CheckDirectory(c.Directory)
 	if err != nil {
 		return err
 	}

@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bilvana/mixledger/internal/base/console"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/console"
-	"github.com/bilvana/mixledger/internal/enrolment"
-	"github.com/bilvana/mixledger/internal/keyfile"
+	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
-	"github.com/bilvana/mixledger/internal/token"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
 type registrarCommand struct {

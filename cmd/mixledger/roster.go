@@ -10,7 +10,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/node"
-	"github.com/bilvana/mixledger/internal/operator"
+	"github.com/bilvana/mixledger/internal/node/operator"
 )
 
 type rosterCommands struct {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/bilvana/mixledger/internal/store"
-	"github.com/bilvana/mixledger/internal/vfs"
+	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 type storageCommands struct {

@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/base/console"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/console"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet"
-	"github.com/bilvana/mixledger/internal/walletweb"
+	"github.com/bilvana/mixledger/internal/wallet/walletweb"
 )
 
 const minPassphraseLength = 8

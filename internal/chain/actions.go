@@ -3,7 +3,7 @@ package chain
 import (
 	"encoding/binary"
 
-	"github.com/bilvana/mixledger/internal/wire"
+	"github.com/bilvana/mixledger/internal/base/wire"
 )
 
 // Limits on one block's Actions. They bound the pairings that a proposer can make others compute.

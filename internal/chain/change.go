@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/wire"
+	"github.com/bilvana/mixledger/internal/base/wire"
 )
 
 // maxChangeEntries bounds each list of a RosterChange, and with it the size of a Transition.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/bilvana/mixledger/internal/curve"
-	"github.com/bilvana/mixledger/internal/wire"
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
 // AnnouncementLead is the number of epochs between a mix key's announcement and its first use: one

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
-	"github.com/bilvana/mixledger/internal/wire"
 )
 
 func checkCanonical[T interface{ Append([]byte) []byte }](t *testing.T, data []byte, read func(*wire.Reader) T) (decoded bool) {

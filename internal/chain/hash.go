@@ -9,8 +9,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 
-	"github.com/bilvana/mixledger/internal/bls"
-	"github.com/bilvana/mixledger/internal/wire"
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
 )
 
 // Hash is a SHA-256 digest.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/bilvana/mixledger/internal/wire"
+	"github.com/bilvana/mixledger/internal/base/wire"
 )
 
 // ErrRosterBehind reports a proof that can be verified only after the requested transitions are downloaded.

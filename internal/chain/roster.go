@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/bilvana/mixledger/internal/curve"
-	"github.com/bilvana/mixledger/internal/wire"
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
 // Mix layers, as Member.Layer numbers them.

@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/ledger/sha256batch"
-	"github.com/bilvana/mixledger/internal/prefetch"
+	"github.com/bilvana/mixledger/internal/base/prefetch"
+	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 )
 
 // extension is one entry to hash into a chain.

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"github.com/bilvana/mixledger/internal/curve"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
 // minParallelAnswers is the number of answers that justifies one more goroutine.

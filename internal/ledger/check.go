@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/curve"
-	"github.com/bilvana/mixledger/internal/ledger/sha256batch"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 )
 
 const (

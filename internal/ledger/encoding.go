@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"math/bits"
 
-	"github.com/bilvana/mixledger/internal/wire"
+	"github.com/bilvana/mixledger/internal/base/wire"
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 )
 
 const (

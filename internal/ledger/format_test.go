@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/bilvana/mixledger/internal/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 )
 
 // newSampleChain commits every transaction kind.

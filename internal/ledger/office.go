@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/curve"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
 // findKeyOwners looks up all keys that the block names, in one scan of the accounts.

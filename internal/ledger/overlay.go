@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/ledger/sha256batch"
-	"github.com/bilvana/mixledger/internal/prefetch"
+	"github.com/bilvana/mixledger/internal/base/prefetch"
+	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 )
 
 // accountSet is a bitmap of account numbers.

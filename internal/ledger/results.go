@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/wire"
 )
 
 // accumulatorInterval is the number of entries per accumulator stored in Results.

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/bilvana/mixledger/internal/curve"
-	"github.com/bilvana/mixledger/internal/wire"
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
 // sealOverhead is the ephemeral public key and the authentication tag.

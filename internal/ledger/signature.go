@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/curve"
-	"github.com/bilvana/mixledger/internal/ledger/sha256batch"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 )
 
 // Message prefixes separate the two things that an account key signs.

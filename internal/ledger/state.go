@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/curve"
-	"github.com/bilvana/mixledger/internal/prefetch"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
 // keyPageSize is the unit in which expanded keys are allocated and copied on write.

@@ -8,8 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/wire"
 )
 
 // maxSearchHashes bounds the search of ResolveOutcomes over alternative IDs.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger/sha256batch"
-	"github.com/bilvana/mixledger/internal/prefetch"
+	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 )
 
 // minParallelHashes is the number of hashes that justifies one more goroutine.

@@ -7,9 +7,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/api"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/store"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 var errNotReady = errors.New("validator is starting or catching up")

@@ -12,8 +12,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/bilvana/mixledger/internal/netem"
-	"github.com/bilvana/mixledger/internal/vfs"
+	"github.com/bilvana/mixledger/internal/lab/netem"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 const configFormat = 1

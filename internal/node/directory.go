@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/replica"
-	"github.com/bilvana/mixledger/internal/vfs"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // The entries of a node directory.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mix"
-	"github.com/bilvana/mixledger/internal/replica"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
 )
 
 // statusInterval bounds how often a burst of messages republishes the replica's status.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/mixkey"
-	"github.com/bilvana/mixledger/internal/peerwatch"
-	"github.com/bilvana/mixledger/internal/replica"
+	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
+	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
 // A validator that is removed and later added again from its descriptor has erased the descriptor's mix key.

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/bls"
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/replica"
-	"github.com/bilvana/mixledger/internal/store"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
+	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/wallet"
-	"github.com/bilvana/mixledger/internal/wire"
 )
 
 // The values that test/fixtures/generate.sh records.

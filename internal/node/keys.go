@@ -7,11 +7,11 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/bilvana/mixledger/internal/bls"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/keyfile"
-	"github.com/bilvana/mixledger/internal/mixkey"
-	"github.com/bilvana/mixledger/internal/phonelink"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
+	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
+	"github.com/bilvana/mixledger/internal/storage/keyfile"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/bilvana/mixledger/internal/egress"
+	"github.com/bilvana/mixledger/internal/transport/egress"
 )
 
 func newMetricsHandler(getStatus func() Status) http.Handler {

@@ -21,15 +21,15 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bilvana/mixledger/internal/bls"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/egress"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/mix"
-	"github.com/bilvana/mixledger/internal/mix/message"
-	"github.com/bilvana/mixledger/internal/mixkey"
-	"github.com/bilvana/mixledger/internal/peerwatch"
-	"github.com/bilvana/mixledger/internal/replica"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
 // Node is a running validator.

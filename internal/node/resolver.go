@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mesh"
+	"github.com/bilvana/mixledger/internal/transport/mesh"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
-	"github.com/bilvana/mixledger/internal/mesh"
+	"github.com/bilvana/mixledger/internal/transport/mesh"
 )
 
 func TestLookupTimeoutsDoNotDelayOtherPeers(t *testing.T) {

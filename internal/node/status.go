@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/egress"
-	"github.com/bilvana/mixledger/internal/mix"
-	"github.com/bilvana/mixledger/internal/replica"
-	"github.com/bilvana/mixledger/internal/udp"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // Status is the response of GET /status. Counters are totals since the process started.

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/egress"
-	"github.com/bilvana/mixledger/internal/mesh"
-	"github.com/bilvana/mixledger/internal/mix"
-	"github.com/bilvana/mixledger/internal/netem"
-	"github.com/bilvana/mixledger/internal/phonelink"
-	"github.com/bilvana/mixledger/internal/replica"
-	"github.com/bilvana/mixledger/internal/sphinx"
-	"github.com/bilvana/mixledger/internal/udp"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
+	"github.com/bilvana/mixledger/internal/lab/netem"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/mesh"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // transport is the validator's one socket and the two protocols that share it.

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/api"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/api"
 )
 
 // ErrUnconfirmed reports that no outcome arrived within Office.Timeout.

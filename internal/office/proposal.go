@@ -11,10 +11,10 @@ import (
 	"os"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/api"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/payout"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 const (

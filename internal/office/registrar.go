@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bilvana/mixledger/internal/api"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/enrolment"
+	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/token"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 // EnrolKeys returns the account of each key, and opens one for each key that has none.

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/amount"
-	"github.com/bilvana/mixledger/internal/api"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/payout"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // maxProvenRows is the largest transaction whose outcomes the payer's history always holds in full; see

@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/api/apitest"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/payout"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // Accounts 0 and 1 are payers, and the next rowCount accounts are recipients. The rows add up to one opening balance.

@@ -11,10 +11,10 @@ import (
 	"path/filepath"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/amount"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 // Entries of a wallet directory.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/amount"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/payout"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // Client is the part of *client.Client that the page and the control socket use.

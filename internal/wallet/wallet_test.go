@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/amount"
-	"github.com/bilvana/mixledger/internal/api/apitest"
-	"github.com/bilvana/mixledger/internal/enrolment"
+	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/token"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 var testCurrency = amount.Currency{Code: "XTS", Decimals: 2}

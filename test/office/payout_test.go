@@ -12,7 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/reconcile"
+	"github.com/bilvana/mixledger/internal/office/reconcile"
 )
 
 const (

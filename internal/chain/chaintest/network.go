@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/bls"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mixkey"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
+	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
 )
 
 // Validator is a member with its secrets.

@@ -1,0 +1,156 @@
+// Package erasure erasure-codes data for dissemination through relays.
+//
+// A [Codec] splits data into stripes and each stripe into one shard per relay.
+// Any two thirds of a stripe's shards (rounded up) restore it. Each shard
+// carries a Merkle path to its stripe's root, so a receiver that trusts the
+// root rejects a forged shard on arrival. The package does no I/O.
+//
+// A root does not prove that its shards are coded consistently: with a faulty
+// encoder, different receivers may restore different bytes. Callers compare the
+// restored data with a signed hash.
+package erasure
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+const (
+	// MaxShardCount is the greatest number of shards in a stripe.
+	MaxShardCount = 1024
+	// MaxShardPayloadSize is the greatest number of coded bytes in a shard.
+	MaxShardPayloadSize = 3840
+	// MaxShardSize is the greatest length of an encoded shard. With a message
+	// header of up to 230 bytes it fits three 1,412-byte datagram payloads.
+	MaxShardSize = shardHeaderSize + maxPathLength*nodeSize + MaxShardPayloadSize
+
+	// An encoded shard is its index (2), the stripe's data size (4), the Merkle path and the payload.
+	shardHeaderSize = 6
+	// payloadAlignment is the vector width of the coding kernels.
+	payloadAlignment = 64
+)
+
+// ErrInvalidShard means that a shard is malformed or does not belong to the root.
+var ErrInvalidShard = errors.New("invalid shard")
+
+// Root commits to a stripe's shards, shard count and data size.
+type Root = [32]byte
+
+// Stripe is one erasure-coded piece of data.
+type Stripe struct {
+	Root Root
+	// Data aliases the encoder's input.
+	Data []byte
+	// Shards holds the encoded shards, ready to send, by shard index.
+	Shards [][]byte
+}
+
+// Codec encodes and verifies stripes with a fixed shard count. It is cheap to
+// create and safe for concurrent use.
+type Codec struct {
+	shardCount    int
+	requiredCount int
+	pathLength    int
+}
+
+// NewCodec returns a codec for shardCount shards, from 1 to MaxShardCount.
+func NewCodec(shardCount int) (*Codec, error) {
+	if shardCount < 1 || shardCount > MaxShardCount {
+		return nil, fmt.Errorf("shardCount is %d, expected 1 to %d", shardCount, MaxShardCount)
+	}
+	return &Codec{shardCount: shardCount, requiredCount: (2*shardCount + 2) / 3, pathLength: computePathLength(shardCount)}, nil
+}
+
+// GetShardCount returns the number of shards in a stripe.
+func (c *Codec) GetShardCount() int { return c.shardCount }
+
+// GetRequiredCount returns the number of shards that restore a stripe.
+func (c *Codec) GetRequiredCount() int { return c.requiredCount }
+
+// GetStripeCapacity returns the greatest number of data bytes in a stripe.
+func (c *Codec) GetStripeCapacity() int { return c.requiredCount * MaxShardPayloadSize }
+
+// Encode splits data into full stripes and one remainder. Empty data has no stripes.
+func (c *Codec) Encode(data []byte) ([]*Stripe, error) {
+	var stripes []*Stripe
+	for len(data) > 0 {
+		size := min(len(data), c.GetStripeCapacity())
+		stripe, err := c.EncodeStripe(data[:size])
+		if err != nil {
+			return nil, err
+		}
+		stripes, data = append(stripes, stripe), data[size:]
+	}
+	return stripes, nil
+}
+
+// EncodeStripe encodes at most GetStripeCapacity bytes as one stripe. It is
+// deterministic, so it also checks a stripe's data against its root.
+func (c *Codec) EncodeStripe(data []byte) (*Stripe, error) {
+	if len(data) > c.GetStripeCapacity() {
+		return nil, fmt.Errorf("stripe data has %d bytes, capacity is %d", len(data), c.GetStripeCapacity())
+	}
+	payloadSize := c.computePayloadSize(len(data))
+	shardSize := c.getPayloadOffset() + payloadSize
+	buffer := make([]byte, c.shardCount*shardSize)
+	stripe := &Stripe{Data: data, Shards: make([][]byte, c.shardCount)}
+	payloads := make([][]byte, c.shardCount)
+	for index := range payloads {
+		shard := buffer[index*shardSize:][:shardSize:shardSize]
+		binary.BigEndian.PutUint16(shard, uint16(index))
+		binary.BigEndian.PutUint32(shard[2:], uint32(len(data)))
+		stripe.Shards[index], payloads[index] = shard, shard[c.getPayloadOffset():]
+		copy(payloads[index], data[min(index*payloadSize, len(data)):])
+	}
+	if err := computeParity(payloads, c.requiredCount); err != nil {
+		return nil, fmt.Errorf("compute parity shards: %w", err)
+	}
+	stripe.Root = c.CommitShards(stripe.Shards)
+	return stripe, nil
+}
+
+// CommitShards writes the Merkle paths of a whole stripe's encoded shards in
+// place and returns the root. It does not check that the payloads are consistent.
+func (c *Codec) CommitShards(shards [][]byte) Root {
+	payloads := make([][]byte, len(shards))
+	for index, shard := range shards {
+		payloads[index] = shard[c.getPayloadOffset():]
+	}
+	tree := buildTree(payloads)
+	for index, shard := range shards {
+		tree.writePath(shard[shardHeaderSize:], index)
+	}
+	return hashRoot(c.shardCount, int(binary.BigEndian.Uint32(shards[0][2:])), tree.getTop())
+}
+
+// VerifyShard checks an encoded shard against root and returns its index.
+func (c *Codec) VerifyShard(root Root, shard []byte) (index int, err error) {
+	shardRoot, index, err := c.ComputeRoot(shard)
+	if err == nil && shardRoot != root {
+		err = fmt.Errorf("%w: path of index %d leads to another root", ErrInvalidShard, index)
+	}
+	return index, err
+}
+
+// ComputeRoot returns the root that an encoded shard's path leads to, and the
+// shard's index. A message that carries a signature of the root can omit the root.
+func (c *Codec) ComputeRoot(shard []byte) (root Root, index int, err error) {
+	if len(shard) < shardHeaderSize {
+		return Root{}, 0, fmt.Errorf("%w: length %d", ErrInvalidShard, len(shard))
+	}
+	index = int(binary.BigEndian.Uint16(shard))
+	dataSize := int(min(binary.BigEndian.Uint32(shard[2:]), uint32(c.GetStripeCapacity())+1))
+	if index >= c.shardCount || dataSize > c.GetStripeCapacity() || len(shard) != c.getPayloadOffset()+c.computePayloadSize(dataSize) {
+		return Root{}, 0, fmt.Errorf("%w: index %d, data size %d, length %d", ErrInvalidShard, index, dataSize, len(shard))
+	}
+	top := computeTop(index, shard[c.getPayloadOffset():], shard[shardHeaderSize:c.getPayloadOffset()])
+	return hashRoot(c.shardCount, dataSize, top), index, nil
+}
+
+func (c *Codec) getPayloadOffset() int { return shardHeaderSize + c.pathLength*nodeSize }
+
+func (c *Codec) computePayloadSize(dataSize int) int {
+	rowSize := c.requiredCount * payloadAlignment
+	return max(1, (dataSize+rowSize-1)/rowSize) * payloadAlignment
+}

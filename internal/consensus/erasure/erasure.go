@@ -1,0 +1,123 @@
+package erasure
+
+import (
+	"github.com/klauspost/reedsolomon"
+)
+
+// The code is systematic Reed-Solomon. Up to 256 shards, payload i holds the
+// values at x = i of polynomials over GF(2^8), so both encoding and decoding are
+// one multiplication by a Lagrange interpolation matrix. Larger stripes need
+// GF(2^16) and use Leopard, whose tables cost each process far more memory.
+// journal/erasure-coding.md has the measurements.
+const (
+	fieldSize  = 256
+	fieldOrder = fieldSize - 1
+	// fieldPolynomial must equal the one of the reedsolomon package's kernels.
+	fieldPolynomial = 0x11d
+	// minParallelPayloadSize keeps tiny stripes from paying for a goroutine.
+	minParallelPayloadSize = 128
+)
+
+var exponentTable, logarithmTable = buildFieldTables()
+
+func buildFieldTables() (exponents [fieldOrder]byte, logarithms [fieldSize]int) {
+	element := 1
+	for power := range fieldOrder {
+		exponents[power], logarithms[element] = byte(element), power
+		if element <<= 1; element >= fieldSize {
+			element ^= fieldPolynomial
+		}
+	}
+	return exponents, logarithms
+}
+
+// computeParity fills payloads[dataCount:] from payloads[:dataCount].
+func computeParity(payloads [][]byte, dataCount int) error {
+	if len(payloads) > fieldSize {
+		encoder, err := newLeopardEncoder(len(payloads), dataCount)
+		if err != nil {
+			return err
+		}
+		return encoder.Encode(payloads)
+	}
+	indexes := make([]int, len(payloads))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return interpolatePayloads(payloads, indexes[:dataCount], indexes[dataCount:])
+}
+
+// restoreDataPayloads fills the empty elements of payloads[:dataCount] within
+// their capacity. Exactly dataCount elements of payloads must be non-empty.
+func restoreDataPayloads(payloads [][]byte, dataCount int) error {
+	if len(payloads) > fieldSize {
+		encoder, err := newLeopardEncoder(len(payloads), dataCount)
+		if err != nil {
+			return err
+		}
+		return encoder.ReconstructData(payloads)
+	}
+	var sources, targets []int
+	for index, payload := range payloads {
+		if len(payload) > 0 {
+			sources = append(sources, index)
+		} else if index < dataCount {
+			payloads[index] = payload[:cap(payload)]
+			targets = append(targets, index)
+		}
+	}
+	return interpolatePayloads(payloads, sources, targets)
+}
+
+func newLeopardEncoder(shardCount, dataCount int) (reedsolomon.Encoder, error) {
+	return reedsolomon.New(dataCount, shardCount-dataCount, reedsolomon.WithLeopardGF16(true))
+}
+
+// interpolatePayloads computes the payloads at the indexes targets from those at the indexes sources.
+func interpolatePayloads(payloads [][]byte, sources, targets []int) error {
+	if len(targets) == 0 {
+		return nil
+	}
+	// The library uses its GFNI kernels for a large matrix only on its parallel
+	// path. A split size just under the payload size selects that path with one worker.
+	splitSize := max(len(payloads[sources[0]])-1, minParallelPayloadSize)
+	encoder, err := reedsolomon.New(len(sources), len(targets),
+		reedsolomon.WithCustomMatrix(buildLagrangeMatrix(sources, targets)),
+		reedsolomon.WithMaxGoroutines(2), reedsolomon.WithMinSplitSize(splitSize), reedsolomon.WithInversionCache(false))
+	if err != nil {
+		return err
+	}
+	operands := make([][]byte, 0, len(sources)+len(targets))
+	for _, indexes := range [][]int{sources, targets} {
+		for _, index := range indexes {
+			operands = append(operands, payloads[index])
+		}
+	}
+	return encoder.Encode(operands)
+}
+
+// buildLagrangeMatrix returns one row per target and one column per source. With
+// P(x) the product of (x - s) over all sources s other than x, the entry for
+// (t, s) is P(t) / ((t - s) P(s)). Subtraction in GF(2^8) is XOR.
+func buildLagrangeMatrix(sources, targets []int) [][]byte {
+	computeLogProduct := func(point int) int {
+		sum := 0
+		for _, source := range sources {
+			sum += logarithmTable[point^source] // logarithmTable[0] is 0, which omits source == point.
+		}
+		return sum % fieldOrder
+	}
+	sourceProducts := make([]int, len(sources))
+	for column, source := range sources {
+		sourceProducts[column] = computeLogProduct(source)
+	}
+	matrix := make([][]byte, len(targets))
+	for row, target := range targets {
+		matrix[row] = make([]byte, len(sources))
+		numerator := computeLogProduct(target) + 2*fieldOrder
+		for column, source := range sources {
+			matrix[row][column] = exponentTable[(numerator-logarithmTable[target^source]-sourceProducts[column])%fieldOrder]
+		}
+	}
+	return matrix
+}

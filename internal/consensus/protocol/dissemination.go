@@ -1,0 +1,228 @@
+package protocol
+
+import (
+	"math"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/erasure"
+)
+
+const (
+	// MaxStripeCount bounds the stripes of one round.
+	MaxStripeCount = 1 << 20
+	// MaxHandoffSize bounds Handoff.Transactions.
+	MaxHandoffSize = 240 << 10
+	// HandoffAlignment divides the size of every encoded Handoff.
+	HandoffAlignment = 4 << 10
+)
+
+// Handoff carries pending transactions to a round's proposer.
+type Handoff struct {
+	Position
+	Index         int // into chain.Parameters.HandoffOffsets
+	FragmentCount int // number of messages that the sender uses for Index
+	ShardCount    int // with which the sender has spread Transactions as a batch, or 0
+	Transactions  []byte
+}
+
+// GetKind implements Message.
+func (*Handoff) GetKind() Kind { return KindHandoff }
+
+func (h *Handoff) appendTo(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, len(h.Transactions)+2*HandoffAlignment)
+	buffer = appendInteger(appendInteger(h.appendPosition(buffer), h.Index), h.FragmentCount)
+	buffer = wire.AppendSized(appendInteger(buffer, h.ShardCount), h.Transactions)
+	return append(buffer, make([]byte, -len(buffer)&(HandoffAlignment-1))...)
+}
+
+func (h *Handoff) readFrom(reader *wire.Reader) {
+	*h = Handoff{
+		Position: readPosition(reader), Index: readInteger(reader, math.MaxUint8),
+		FragmentCount: readInteger(reader, math.MaxUint16), ShardCount: readInteger(reader, erasure.MaxShardCount),
+		Transactions: reader.Sized(MaxHandoffSize),
+	}
+	reader.Rest() // Padding.
+}
+
+// Report is the sender's liveness report for a round's proposer.
+type Report struct {
+	Position
+	Suspects  chain.Bitmap
+	Signature chain.Signature
+}
+
+// GetKind implements Message.
+func (*Report) GetKind() Kind { return KindReport }
+
+func (r *Report) appendTo(buffer []byte) []byte {
+	return append(r.Suspects.Append(r.appendPosition(buffer)), r.Signature[:]...)
+}
+
+func (r *Report) readFrom(reader *wire.Reader) {
+	*r = Report{readPosition(reader), chain.ReadBitmap(reader), chain.ReadSignature(reader)}
+}
+
+// Actions offers mix keys, evidence and a roster change to a round's proposer.
+type Actions struct {
+	Position
+	Actions chain.Actions
+}
+
+// GetKind implements Message.
+func (*Actions) GetKind() Kind { return KindActions }
+
+func (a *Actions) appendTo(buffer []byte) []byte { return a.Actions.Append(a.appendPosition(buffer)) }
+func (a *Actions) readFrom(reader *wire.Reader) {
+	*a = Actions{readPosition(reader), chain.ReadActions(reader)}
+}
+
+// Heartbeat tells validators that the proposer has started its round.
+type Heartbeat struct {
+	Position
+	Decline bool // the proposer may not propose in this round
+}
+
+// GetKind implements Message.
+func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
+
+func (h *Heartbeat) appendTo(buffer []byte) []byte {
+	return wire.AppendBool(h.appendPosition(buffer), h.Decline)
+}
+func (h *Heartbeat) readFrom(reader *wire.Reader) {
+	*h = Heartbeat{readPosition(reader), reader.Bool()}
+}
+
+// Boundary tells what a stripe ends. A part is a run of stripes that holds whole transactions.
+type Boundary uint8
+
+// The boundaries. The last part of a block starts with the block's chain.Actions.
+const (
+	BoundaryNone Boundary = iota
+	BoundaryPart
+	BoundaryBlock
+)
+
+// Stripe describes one stripe of a round. The proposer signs it together with the stripe's root.
+type Stripe struct {
+	Position
+	Index      int
+	ShardCount int
+	Boundary   Boundary
+}
+
+func (s Stripe) appendStripe(buffer []byte) []byte {
+	return appendInteger(appendInteger(appendInteger(s.appendPosition(buffer), s.Index), s.ShardCount), int(s.Boundary))
+}
+
+// BuildSignBytes returns the message that the proposer signs for the stripe with root.
+func (s Stripe) BuildSignBytes(chainID chain.Hash, root erasure.Root) []byte {
+	return chain.BuildSignBytes(chainID, "stripe", append(s.appendStripe(nil), root[:]...))
+}
+
+// Shard carries one shard of a stripe. The root follows from Data.
+type Shard struct {
+	Stripe
+	Signature chain.Signature
+	Relay     bool // the proposer asks the receiver to forward the shard to all
+	Data      []byte
+}
+
+// GetKind implements Message.
+func (*Shard) GetKind() Kind { return KindShard }
+
+func (s *Shard) appendTo(buffer []byte) []byte {
+	return append(wire.AppendBool(append(s.appendStripe(buffer), s.Signature[:]...), s.Relay), s.Data...)
+}
+
+func (s *Shard) readFrom(reader *wire.Reader) {
+	s.Stripe = Stripe{
+		Position: readPosition(reader), Index: readInteger(reader, MaxStripeCount-1),
+		ShardCount: readInteger(reader, erasure.MaxShardCount), Boundary: Boundary(readInteger(reader, int(BoundaryBlock))),
+	}
+	s.Signature, s.Relay, s.Data = chain.ReadSignature(reader), reader.Bool(), reader.Rest()
+}
+
+// ShardRequest asks for enough shards to restore a stripe.
+type ShardRequest struct {
+	Position
+	StripeIndex int
+	Held        chain.Bitmap // the shard indexes that the sender has
+}
+
+// GetKind implements Message.
+func (*ShardRequest) GetKind() Kind { return KindShardRequest }
+
+func (s *ShardRequest) appendTo(buffer []byte) []byte {
+	return s.Held.Append(appendInteger(s.appendPosition(buffer), s.StripeIndex))
+}
+
+func (s *ShardRequest) readFrom(reader *wire.Reader) {
+	*s = ShardRequest{readPosition(reader), readInteger(reader, MaxStripeCount-1), chain.ReadBitmap(reader)}
+}
+
+// Proposal names a round's block. Only the proposer sends it.
+type Proposal struct {
+	Position
+	Header chain.Header
+	Detail chain.Detail
+	// Certificate is the prevote quorum of a block that is proposed again, and nil for a new block.
+	Certificate *Certificate
+	// StripeCount and Tail describe a new block. Tail is its last part if that was too small to stream.
+	StripeCount int
+	Tail        []byte
+}
+
+// GetKind implements Message.
+func (*Proposal) GetKind() Kind { return KindProposal }
+
+func (p *Proposal) appendTo(buffer []byte) []byte {
+	buffer = AppendOptionalCertificate(p.Detail.Append(p.Header.Append(p.appendPosition(buffer))), p.Certificate)
+	return append(appendInteger(buffer, p.StripeCount), p.Tail...)
+}
+
+func (p *Proposal) readFrom(reader *wire.Reader) {
+	*p = Proposal{
+		Position: readPosition(reader), Header: chain.ReadHeader(reader), Detail: chain.ReadDetail(reader),
+		Certificate: ReadOptionalCertificate(reader), StripeCount: readInteger(reader, MaxStripeCount), Tail: reader.Rest(),
+	}
+}
+
+// BatchShard carries one shard of a hand-off that its exit spreads (chain.Parameters.ExitBatches). It is not
+// signed: the proposer names a batch by the root that follows from Data.
+type BatchShard struct {
+	Position
+	ShardCount int
+	Relay      bool // the sender asks the receiver to forward the shard to all
+	Data       []byte
+}
+
+// GetKind implements Message.
+func (*BatchShard) GetKind() Kind { return KindBatchShard }
+
+func (b *BatchShard) appendTo(buffer []byte) []byte {
+	return append(wire.AppendBool(appendInteger(b.appendPosition(buffer), b.ShardCount), b.Relay), b.Data...)
+}
+
+func (b *BatchShard) readFrom(reader *wire.Reader) {
+	*b = BatchShard{readPosition(reader), readInteger(reader, erasure.MaxShardCount), reader.Bool(), reader.Rest()}
+}
+
+// BatchRequest asks for enough shards to restore the batch with Root.
+type BatchRequest struct {
+	Position
+	Root chain.Hash
+	Held chain.Bitmap // the shard indexes that the sender has
+}
+
+// GetKind implements Message.
+func (*BatchRequest) GetKind() Kind { return KindBatchRequest }
+
+func (b *BatchRequest) appendTo(buffer []byte) []byte {
+	return b.Held.Append(append(b.appendPosition(buffer), b.Root[:]...))
+}
+
+func (b *BatchRequest) readFrom(reader *wire.Reader) {
+	*b = BatchRequest{readPosition(reader), chain.ReadHash(reader), chain.ReadBitmap(reader)}
+}

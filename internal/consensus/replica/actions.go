@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// SubmitActions offers mix key announcements, evidence and a roster change to each proposer until a block holds
+// them or they are obsolete. A later change replaces an earlier one. Reports come from SetSuspects and are ignored.
+func (r *Replica) SubmitActions(now time.Time, actions chain.Actions) {
+	r.setTime(now)
+	pending := &r.mempool.actions
+	for _, announcement := range actions.MixKeys {
+		if !slices.Contains(pending.MixKeys, announcement) {
+			pending.MixKeys = append(pending.MixKeys, announcement)
+		}
+	}
+	pending.MixKeys = pending.MixKeys[max(0, len(pending.MixKeys)-chain.MaxAnnouncements):]
+	for _, evidence := range actions.Evidence {
+		if r.directory.CheckEvidence(r.config.Scheme, r.chainID, evidence) == nil {
+			r.keepEvidence(evidence)
+		}
+	}
+	pending.Change = cmp.Or(actions.Change, pending.Change)
+}
+
+// sendActions discards the pending actions that can no longer be valid, and sends those that are valid now.
+func (r *Replica) sendActions(round *roundState) {
+	pending, directory, scheme := &r.mempool.actions, r.directory, r.config.Scheme
+	var valid chain.Actions
+	pending.MixKeys = slices.DeleteFunc(pending.MixKeys, func(announcement chain.MixKeyAnnouncement) bool {
+		if directory.CheckAnnouncement(scheme, r.chainID, announcement) != nil {
+			return announcement.Epoch <= directory.Pending.Epoch
+		}
+		valid.MixKeys = append(valid.MixKeys, announcement)
+		return false
+	})
+	pending.Evidence = slices.DeleteFunc(pending.Evidence, func(evidence chain.Evidence) bool {
+		if len(valid.Evidence) == chain.MaxEvidence {
+			return false
+		}
+		if directory.CheckEvidence(scheme, r.chainID, evidence) != nil {
+			return true
+		}
+		valid.Evidence = append(valid.Evidence, evidence)
+		return false
+	})
+	if change := pending.Change; change != nil && change.Change.Epoch <= directory.Roster.Epoch {
+		if _, err := directory.CheckChange(scheme, r.chainID, *change); err == nil {
+			valid.Change = change
+		}
+		pending.Change = valid.Change
+	}
+	if len(valid.MixKeys) > 0 || len(valid.Evidence) > 0 || valid.Change != nil {
+		r.sendMessage(round.proposer, PriorityVote, &protocol.Actions{Position: r.getPosition(round), Actions: valid})
+	}
+}
+
+// handleActions verifies offered actions on arrival, before the proposal is due.
+func (r *Replica) handleActions(from chain.ValidatorID, accepted *chain.Actions, offered chain.Actions) {
+	var err error
+	for _, announcement := range offered.MixKeys {
+		isKnown := slices.ContainsFunc(accepted.MixKeys, func(a chain.MixKeyAnnouncement) bool { return a.Validator == announcement.Validator })
+		if err == nil && !isKnown && len(accepted.MixKeys) < chain.MaxAnnouncements {
+			if err = r.directory.CheckAnnouncement(r.config.Scheme, r.chainID, announcement); err == nil {
+				accepted.MixKeys = append(accepted.MixKeys, announcement)
+			}
+		}
+	}
+	for _, evidence := range offered.Evidence {
+		if err == nil && !containsEvidence(accepted.Evidence, evidence.Validator) && len(accepted.Evidence) < chain.MaxEvidence {
+			if err = r.directory.CheckEvidence(r.config.Scheme, r.chainID, evidence); err == nil {
+				accepted.Evidence = append(accepted.Evidence, evidence)
+			}
+		}
+	}
+	if err == nil && offered.Change != nil && accepted.Change == nil {
+		if _, err = r.directory.CheckChange(r.config.Scheme, r.chainID, *offered.Change); err == nil {
+			accepted.Change = offered.Change
+		}
+	}
+	if err != nil {
+		r.mutePeer(from, "invalid action")
+	}
+}
+
+// sendReport tells the proposer whom this validator suspects, if that differs from the live set or from its last report.
+func (r *Replica) sendReport(round *roundState) {
+	if r.suspects == nil {
+		return
+	}
+	occupied := r.getRoster().Occupied()
+	suspects := r.suspects.Intersect(occupied)
+	suspects.Clear(r.self)
+	if suspects == *cmp.Or(round.sentReport, new(occupied.Subtract(r.directory.Live))) {
+		return
+	}
+	round.sentReport = &suspects
+	signature := r.config.Signer.Sign(chain.BuildReportSignBytes(r.chainID, r.current.height, uint32(round.number), suspects))
+	r.sendMessage(round.proposer, PriorityVote, &protocol.Report{Position: r.getPosition(round), Suspects: suspects, Signature: signature})
+}
+
+// aggregateReports returns verified reports that change the live set as all received ones would. Every validator
+// checks each distinct report, so it takes the heaviest ones and no more than it needs.
+func (r *Replica) aggregateReports(round *roundState) (reports []chain.LivenessReport) {
+	sets := make(map[chain.Bitmap]*signatureSet)
+	var unverified []chain.LivenessReport
+	for _, id := range slices.Sorted(maps.Keys(round.builder.reports)) {
+		report := round.builder.reports[id]
+		if sets[report.Suspects] == nil {
+			sets[report.Suspects] = new(signatureSet)
+			unverified = append(unverified, chain.LivenessReport{Suspects: report.Suspects})
+		}
+		sets[report.Suspects].add(r.getRoster(), id, report.Signature)
+	}
+	for index := range unverified {
+		unverified[index].Signers = sets[unverified[index].Suspects].signers
+	}
+	slices.SortStableFunc(unverified, func(a, b chain.LivenessReport) int {
+		return cmp.Compare(sets[b.Suspects].stake, sets[a.Suspects].stake)
+	})
+	expected := r.directory.ComputeLive(unverified)
+	for _, report := range unverified {
+		if len(reports) == chain.MaxReportGroups || r.directory.ComputeLive(reports) == expected {
+			break
+		}
+		set, message := sets[report.Suspects], chain.BuildReportSignBytes(r.chainID, r.current.height, uint32(round.number), report.Suspects)
+		report.Signature, _ = r.aggregateSignatures(set, message)
+		// Valid signatures have an invalid aggregate if their keys sum to the identity, which faulty members can arrange.
+		if report.Signers = set.signers; r.getRoster().VerifyAggregate(r.config.Scheme, report.Signers, message, report.Signature) {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+func containsEvidence(list []chain.Evidence, id chain.ValidatorID) bool {
+	return slices.ContainsFunc(list, func(evidence chain.Evidence) bool { return evidence.Validator == id })
+}
+
+// handleConflict keeps evidence of two unverified votes of one type and round, once for each validator.
+func (r *Replica) handleConflict(id chain.ValidatorID, first, second *protocol.Vote) {
+	if r.directory.Equivocators.Has(id) || containsEvidence(r.mempool.actions.Evidence, id) {
+		return
+	}
+	evidence := chain.Evidence{
+		Validator: id, Votes: [2]chain.Vote{first.Vote, second.Vote}, Signatures: [2]chain.Signature{first.Signature, second.Signature},
+	}
+	if r.directory.CheckEvidence(r.config.Scheme, r.chainID, evidence) != nil {
+		r.mutePeer(id, "invalid signature")
+		return
+	}
+	r.logger.Warn("validator signed conflicting votes", "validator", id, "height", first.Vote.Height, "round", first.Vote.Round)
+	r.keepEvidence(evidence)
+}
+
+func (r *Replica) keepEvidence(evidence chain.Evidence) {
+	if pending := &r.mempool.actions; !containsEvidence(pending.Evidence, evidence.Validator) {
+		pending.Evidence = append(pending.Evidence, evidence)
+		r.recordError(r.evidence.Put(uint64(evidence.Validator), evidence.Append(nil)))
+	}
+}
+
+// loadEvidence resumes offering stored evidence; sendActions discards what the chain already holds.
+func (r *Replica) loadEvidence() {
+	for _, key := range r.evidence.ListKeys() {
+		data, _ := r.evidence.Get(key)
+		if evidence, err := wire.Decode(data, chain.ReadEvidence); err == nil {
+			r.mempool.actions.Evidence = append(r.mempool.actions.Evidence, evidence)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// Priority is the egress class of a message.
+type Priority uint8
+
+// The priorities, highest first.
+const (
+	PriorityVote Priority = iota // votes, certificates, proposals, status, small hand-offs
+	PriorityBulk                 // shards and large hand-offs
+	PrioritySync                 // catch-up data
+)
+
+// Network sends messages over authenticated, unordered links.
+type Network interface {
+	// Send queues message, which is at most protocol.MaxMessageSize bytes, is
+	// never modified afterwards and may be shared between recipients. A reliable
+	// message is retransmitted for some seconds and may still be lost. Send must
+	// not call the Replica.
+	Send(to chain.ValidatorID, priority Priority, reliable bool, message []byte)
+}
+
+// Commit describes the latest certified state.
+type Commit struct {
+	Proof     chain.BlockProof // without a certificate at height 0
+	Directory *chain.Directory // immutable
+	State     *ledger.State    // a different pointer after a snapshot install
+}
+
+// Config holds the dependencies and local settings of a Replica.
+type Config struct {
+	Genesis *chain.Genesis
+	// LoadAllocation is called only if the disk holds no usable snapshot.
+	LoadAllocation func() (ledger.Allocation, error)
+	Signer         chain.Signer
+	Scheme         chain.Scheme
+	FS             vfs.FS
+	Network        Network
+	// Seed selects peers and the nonce of the start-up probe. It must differ
+	// between starts of one validator.
+	Seed uint64
+	// OnCommit is called from Open, after each block and after a snapshot
+	// install. By then Replica.ReadBlock returns the block, but Replica.Blocks
+	// may not. It may call only the concurrency-safe methods, and may be nil.
+	OnCommit func(Commit)
+	// Logger may be nil.
+	Logger *slog.Logger
+	// UplinkBitsPerSecond limits the size of this validator's proposals to what
+	// it can upload in a few seconds. 0 selects 20 Mbit/s.
+	UplinkBitsPerSecond int64
+}
+
+// StageTimes holds the times of one height's stages relative to the start of
+// its slot. A stage that this validator did not perform is zero.
+type StageTimes struct {
+	Height           uint64        `json:"height"`
+	Round            int32         `json:"round"`
+	TransactionCount int           `json:"transaction_count"`
+	HandoffsIn       time.Duration `json:"handoffs_in_ns"` // proposer only
+	LastStripe       time.Duration `json:"last_stripe_ns"`
+	Executed         time.Duration `json:"executed_ns"`
+	PrevoteQuorum    time.Duration `json:"prevote_quorum_ns"`
+	Commit           time.Duration `json:"commit_ns"`
+}
+
+// Status is a snapshot of a Replica's progress and counters.
+type Status struct {
+	Height uint64 `json:"height"` // last committed block
+	Round  int32  `json:"round"`  // of Height+1
+	// CaughtUp reports that the start-up probe is complete and that no third of
+	// stake is known to be two or more blocks ahead. Answer phones only if set.
+	CaughtUp bool `json:"caught_up"`
+	// Abstaining reports that the validator may not sign at Height+1.
+	Abstaining bool `json:"abstaining"`
+	// Member reports whether the signing key is in the roster, as ID.
+	Member       bool              `json:"member"`
+	ID           chain.ValidatorID `json:"id"`
+	NextProposer chain.ValidatorID `json:"next_proposer"`
+	SignedStake  uint64            `json:"signed_stake"` // of the last certificate
+	TotalStake   uint64            `json:"total_stake"`
+	// Backfilling reports that blocks below Height are missing from the disk.
+	Backfilling   bool `json:"backfilling"`
+	PoolSize      int  `json:"pool_size"` // transactions
+	EvidenceCount int  `json:"evidence_count"`
+	// Drops counts discarded inputs by reason, and Events counts slow paths.
+	Drops  map[string]uint64 `json:"drops"`
+	Events map[string]uint64 `json:"events"`
+	Stages StageTimes        `json:"stages"` // of the last height decided by voting
+}

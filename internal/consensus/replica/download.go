@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// A download takes chunks from several peers, and only the whole object can be verified. If it is false and more
+// than one peer contributed, the next attempt uses a single peer, which can then be blamed.
+const (
+	// maxSourceCount bounds the peers that must read a block from disk. maxSnapshotSourceCount is larger because a
+	// snapshot is read by range.
+	maxSourceCount         = 6
+	maxSnapshotSourceCount = 16
+	maxRequestsPerSource   = 6
+	chunkTimeout           = 2 * time.Second
+	// maxDisagreements is the number of peers that must report another size before the first source is abandoned.
+	maxDisagreements = 3
+
+	silentSourceDelay = 10 * time.Second
+	falseSourceDelay  = 5 * time.Minute
+	retryDelay        = 500 * time.Millisecond
+	maxRetryDelay     = 8 * time.Second
+)
+
+type download struct {
+	id        protocol.ObjectID
+	sizeLimit int
+	// failureCount counts failed attempts, and retryAt delays the next one.
+	failureCount int
+	retryAt      time.Time
+	// singleSourceTimeout is non-zero if attempts use one peer, and bounds each of them.
+	singleSourceTimeout time.Duration
+	rejected            chain.Bitmap // peers not to ask until all have been tried
+
+	attempt
+}
+
+type attempt struct {
+	startedAt    time.Time
+	sources      []chain.ValidatorID
+	requests     []pendingRequest
+	contributors chain.Bitmap
+
+	// The fields below are set by chunk 0, which primary sent.
+	primary       chain.ValidatorID
+	proof         chain.BlockProof
+	size          int
+	chunks        [][]byte
+	receivedCount int
+	disagreements int
+}
+
+type pendingRequest struct {
+	index  int
+	source chain.ValidatorID
+	expiry time.Time
+}
+
+func (d *download) isComplete() bool { return d.size > 0 && d.receivedCount == len(d.chunks) }
+
+func (d *download) rejectSource(id chain.ValidatorID) {
+	d.rejected.Set(id)
+	d.sources = slices.DeleteFunc(d.sources, func(source chain.ValidatorID) bool { return source == id })
+	d.requests = slices.DeleteFunc(d.requests, func(request pendingRequest) bool { return request.source == id })
+	if d.singleSourceTimeout > 0 {
+		d.attempt = attempt{}
+	}
+}
+
+func (d *download) restartAttempt() {
+	d.failureCount++
+	d.attempt = attempt{}
+}
+
+// requestChunks keeps up to limit requests of d in flight to the peers that listHolders returns.
+func (r *Replica) requestChunks(d *download, limit int, listHolders func() chain.Bitmap) {
+	if d.isComplete() || !r.hasReached(d.retryAt) {
+		return
+	}
+	for _, request := range slices.Clone(d.requests) {
+		if r.isDue(request.expiry) {
+			r.countEvent("chunk timeout")
+			r.peers.get(request.source).avoidedUntil = r.now.Add(silentSourceDelay)
+			d.rejectSource(request.source)
+		}
+	}
+	if d.singleSourceTimeout > 0 && len(d.sources) > 0 && r.isDue(d.startedAt.Add(d.singleSourceTimeout)) {
+		d.singleSourceTimeout += d.singleSourceTimeout / 2
+		d.rejectSource(d.sources[0])
+	}
+	for index := 0; index < max(1, len(d.chunks)) && len(d.requests) < limit; index++ {
+		isRequested := slices.ContainsFunc(d.requests, func(request pendingRequest) bool { return request.index == index })
+		if isRequested || d.size > 0 && d.chunks[index] != nil {
+			continue
+		}
+		source, found := r.selectSource(d, listHolders)
+		if !found {
+			break
+		}
+		if d.startedAt.IsZero() {
+			d.startedAt = r.now
+		}
+		expiry := r.now.Add(chunkTimeout + time.Duration(min(d.failureCount, 8))*retryDelay)
+		d.requests = append(d.requests, pendingRequest{index, source, expiry})
+		r.wakeAt(expiry)
+		r.sendMessage(source, PriorityVote, &protocol.ChunkRequest{Object: d.id, Index: index})
+	}
+	if len(d.requests) == 0 && limit > 0 {
+		// Every holder has failed. The chunks so far are dropped too, since the first source may have lied about the size.
+		d.restartAttempt()
+		d.rejected, d.retryAt = chain.Bitmap{}, r.now.Add(min(time.Duration(d.failureCount)*retryDelay, maxRetryDelay))
+		r.wakeAt(d.retryAt)
+	}
+}
+
+// selectSource returns a new source while d has room for one, and then the source with the fewest pending requests.
+func (r *Replica) selectSource(d *download, listHolders func() chain.Bitmap) (source chain.ValidatorID, found bool) {
+	sourceLimit := maxSourceCount
+	if d.singleSourceTimeout > 0 {
+		sourceLimit = 1
+	} else if d.id.Kind == protocol.ObjectSnapshot {
+		sourceLimit = maxSnapshotSourceCount
+	}
+	if len(d.sources) < sourceLimit {
+		candidates := listHolders().Subtract(d.rejected)
+		for _, id := range d.sources {
+			candidates.Clear(id)
+		}
+		preferred := r.removeSuspects(candidates).Subtract(r.peers.selectPeers(func(p *peer) bool { return r.now.Before(p.avoidedUntil) }))
+		if source, found = r.drawPeer(preferred); !found && len(d.sources) == 0 {
+			source, found = r.drawPeer(candidates)
+		}
+		if found {
+			d.sources = append(d.sources, source)
+			return source, true
+		}
+	}
+	fewest := maxRequestsPerSource
+	for _, id := range d.sources {
+		count := 0
+		for _, request := range d.requests {
+			if request.source == id {
+				count++
+			}
+		}
+		if count < fewest {
+			source, found, fewest = id, true, count
+		}
+	}
+	return source, found
+}
+
+func (r *Replica) handleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
+	d := r.sync.findDownload(chunk.Object)
+	if d == nil {
+		return
+	}
+	position := slices.IndexFunc(d.requests, func(request pendingRequest) bool { return request.index == chunk.Index && request.source == from })
+	if position < 0 {
+		r.countDrop("unrequested chunk")
+		return
+	}
+	d.requests = slices.Delete(d.requests, position, position+1)
+	switch {
+	case chunk.Size == 0:
+		d.rejectSource(from)
+	case d.size > 0 && chunk.Size != d.size:
+		d.rejectSource(from)
+		if d.disagreements++; d.disagreements == maxDisagreements {
+			d.rejected = chain.Bitmap{}
+			d.rejected.Set(d.primary)
+			d.restartAttempt()
+		}
+	case chunk.Size > d.sizeLimit || len(chunk.Data) != min(protocol.ChunkSize, chunk.Size-chunk.Index*protocol.ChunkSize):
+		r.blameSource(d, from)
+	default:
+		if d.size == 0 {
+			d.primary, d.proof, d.size = from, chunk.Proof, chunk.Size
+			d.chunks = make([][]byte, (chunk.Size+protocol.ChunkSize-1)/protocol.ChunkSize)
+		}
+		d.chunks[chunk.Index] = chunk.Data
+		d.receivedCount++
+		d.contributors.Set(from)
+	}
+}
+
+func (r *Replica) blameSource(d *download, id chain.ValidatorID) {
+	r.countDrop("false sync data")
+	r.peers.get(id).avoidedUntil = r.now.Add(falseSourceDelay)
+	d.rejectSource(id)
+}
+
+// rejectProof restarts a download whose proof is false.
+func (r *Replica) rejectProof(d *download) {
+	r.blameSource(d, d.primary)
+	d.restartAttempt()
+}
+
+// rejectContent restarts a download whose content does not match its valid proof.
+func (r *Replica) rejectContent(d *download) {
+	if d.contributors.Count() == 1 {
+		r.blameSource(d, d.primary)
+	} else {
+		r.countDrop("false sync data")
+		d.singleSourceTimeout = 2*chunkTimeout + maxSnapshotSourceCount*r.now.Sub(d.startedAt)
+	}
+	d.restartAttempt()
+}

@@ -1,0 +1,397 @@
+package replica
+
+import (
+	"container/heap"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+const (
+	testAccountCount = 64
+	linkDelay        = 50 * time.Millisecond
+	slotLength       = 10 * time.Second
+)
+
+// additiveKey is an insecure Signer whose signatures aggregate by addition, as BLS signatures do.
+type additiveKey chain.VoteKey
+
+func (k additiveKey) PublicKey() chain.VoteKey { return chain.VoteKey(k) }
+
+func (k additiveKey) Sign(message []byte) (signature chain.Signature) {
+	digest := sha256.Sum256(append(k[:8:8], message...))
+	copy(signature[:], digest[:8])
+	return signature
+}
+
+type additiveScheme struct{}
+
+func (s additiveScheme) Verify(keys []chain.VoteKey, message []byte, signature chain.Signature) bool {
+	signatures := make([]chain.Signature, len(keys))
+	for index, key := range keys {
+		signatures[index] = additiveKey(key).Sign(message)
+	}
+	expected, _ := s.Aggregate(signatures)
+	return signature == expected
+}
+
+func (additiveScheme) VerifyPossession(chain.VoteKey, chain.Signature) bool { return true }
+
+func (additiveScheme) Aggregate(signatures []chain.Signature) (aggregate chain.Signature, err error) {
+	for _, signature := range signatures {
+		binary.BigEndian.PutUint64(aggregate[:], binary.BigEndian.Uint64(aggregate[:])+binary.BigEndian.Uint64(signature[:]))
+	}
+	return aggregate, nil
+}
+
+func createMember(index int) chain.Member {
+	tag := [2]byte{byte(index + 1), byte((index + 1) >> 8)}
+	return chain.Member{
+		Name: fmt.Sprintf("validator-%d", index), Address: fmt.Sprintf("127.0.0.1:%d", 1000+index), Stake: 1,
+		VoteKey: chain.VoteKey{tag[0], tag[1]}, LinkKey: chain.Key{tag[0], tag[1], 1}, MixKey: chain.Key{tag[0], tag[1], 2},
+	}
+}
+
+type delivery struct {
+	time     time.Time
+	order    int
+	from, to chain.ValidatorID
+	data     []byte
+}
+
+type deliveryHeap []delivery
+
+func (h deliveryHeap) Len() int      { return len(h) }
+func (h deliveryHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h deliveryHeap) Less(i, j int) bool {
+	return h[i].time.Before(h[j].time) || h[i].time.Equal(h[j].time) && h[i].order < h[j].order
+}
+func (h *deliveryHeap) Push(element any) { *h = append(*h, element.(delivery)) }
+func (h *deliveryHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// testNetwork runs replicas on a simulated clock. It fails the test on a fork, and on conflicting votes of a
+// validator unless a filter forged them.
+type testNetwork struct {
+	t          testing.TB
+	genesis    *chain.Genesis
+	allocation ledger.Allocation
+	keys       []ed25519.PrivateKey
+	sequences  []uint64
+	nodes      []*testNode
+	now        time.Time
+	random     *rand.Rand
+
+	deliveries deliveryHeap
+	sentCounts map[protocol.Kind]int
+	sentCount  int
+	// filter may modify message, and returns whether to deliver it.
+	filter func(from, to chain.ValidatorID, message protocol.Message) bool
+	// uplinkBytesPerSecond paces bulk and sync messages if it is not 0.
+	uplinkBytesPerSecond int
+
+	hashes map[uint64]chain.Hash
+	votes  map[voteSlot]chain.Hash
+}
+
+type voteSlot struct {
+	signer chain.ValidatorID
+	vote   chain.Vote // without Block
+}
+
+type testNode struct {
+	*Replica // nil while stopped
+	network  *testNetwork
+	id       chain.ValidatorID
+	fs       *vfs.Memory
+	// failure is the error that stopped the replica. It fails the test unless isFailureExpected is set.
+	failure           error
+	isFailureExpected bool
+	uplinkFreeAt      time.Time
+	highestVoteHeight uint64
+}
+
+func startNetwork(t testing.TB, count int, options ...func(*testNetwork)) *testNetwork {
+	t.Helper()
+	n := &testNetwork{
+		t: t, now: time.Unix(1_800_000_000, 0).UTC(), random: rand.New(rand.NewPCG(1, 2)), sentCounts: make(map[protocol.Kind]int),
+		hashes: make(map[uint64]chain.Hash), votes: make(map[voteSlot]chain.Hash),
+	}
+	n.genesis = &chain.Genesis{Format: chain.GenesisFormat, Time: n.now.Add(2 * time.Second), Parameters: chain.GetDefaultParameters("")}
+	n.genesis.Parameters.SnapshotBlocks = 8
+	for index := range count {
+		n.genesis.Members = append(n.genesis.Members, createMember(index))
+	}
+	n.addAccounts(testAccountCount)
+	for _, option := range options {
+		option(n)
+	}
+	chain.AssignLayers(n.genesis.Members)
+	n.genesis.AccountRoot = n.allocation.ComputeRoot()
+	n.requireNoError(n.genesis.Validate())
+	for range count {
+		n.addNode().start()
+	}
+	return n
+}
+
+func (n *testNetwork) addAccounts(count int) {
+	for range count {
+		key := ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, 24), uint64(len(n.keys))))
+		n.keys, n.sequences = append(n.keys, key), append(n.sequences, 0)
+		n.allocation = append(n.allocation, ledger.OpeningAccount{Key: [32]byte(key[32:]), Balance: 1_000_000})
+	}
+}
+
+func (n *testNetwork) addNode() *testNode {
+	node := &testNode{network: n, id: chain.ValidatorID(len(n.nodes)), fs: vfs.NewMemory()}
+	n.requireNoError(Initialize(node.fs, n.genesis))
+	n.nodes = append(n.nodes, node)
+	return node
+}
+
+func (n *testNetwork) requireNoError(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (node *testNode) start() {
+	n := node.network
+	replica, err := Open(Config{
+		Genesis: n.genesis, LoadAllocation: func() (ledger.Allocation, error) { return n.allocation, nil },
+		Signer: additiveKey(createMember(int(node.id)).VoteKey), Scheme: additiveScheme{}, FS: node.fs, Network: node,
+		Seed: n.random.Uint64(), OnCommit: n.checkCommit,
+	}, n.now)
+	n.requireNoError(err)
+	node.Replica, node.failure = replica, nil
+}
+
+// stop cuts the node's power.
+func (node *testNode) stop() {
+	node.Replica = nil
+	node.fs.Crash(node.network.random)
+}
+
+func (node *testNode) restartWith(fs *vfs.Memory) {
+	node.stop()
+	node.fs = fs
+	node.start()
+}
+
+func (node *testNode) getHeight() uint64 { return node.proof.Header.Height }
+
+func (node *testNode) handleResult(err error) {
+	if err != nil && !node.isFailureExpected {
+		node.network.t.Fatalf("validator %d: %v", node.id, err)
+	}
+	if err != nil {
+		node.failure = err
+		node.stop()
+	}
+}
+
+func (n *testNetwork) checkCommit(commit Commit) {
+	height, hash := commit.Proof.Header.Height, commit.Proof.Header.Hash()
+	if known, isKnown := n.hashes[height]; isKnown && known != hash {
+		n.t.Fatalf("fork at height %d", height)
+	}
+	n.hashes[height] = hash
+}
+
+// Send implements Network.
+func (node *testNode) Send(to chain.ValidatorID, priority Priority, _ bool, data []byte) {
+	n, kind := node.network, protocol.Kind(data[0])
+	n.sentCounts[kind]++
+	if n.filter != nil || kind == protocol.KindVote {
+		message, err := protocol.Decode(data)
+		n.requireNoError(err)
+		if vote, isVote := message.(*protocol.Vote); isVote {
+			node.checkVote(vote.Vote)
+		}
+		if n.filter != nil && !n.filter(node.id, to, message) {
+			return
+		}
+		data = protocol.Encode(message)
+	}
+	departure := n.now
+	if n.uplinkBytesPerSecond > 0 && priority != PriorityVote {
+		departure = findLatest(n.now, node.uplinkFreeAt).Add(time.Duration(len(data)) * time.Second / time.Duration(n.uplinkBytesPerSecond))
+		node.uplinkFreeAt = departure
+	}
+	n.scheduleDelivery(departure, node.id, to, data)
+}
+
+func (n *testNetwork) scheduleDelivery(departure time.Time, from, to chain.ValidatorID, data []byte) {
+	n.sentCount++
+	jitter := time.Duration(n.random.Int64N(int64(20 * time.Millisecond)))
+	heap.Push(&n.deliveries, delivery{departure.Add(linkDelay + jitter), n.sentCount, from, to, data})
+}
+
+func (node *testNode) checkVote(vote chain.Vote) {
+	n, slot := node.network, voteSlot{node.id, vote}
+	slot.vote.Block = chain.Hash{}
+	if block, hasVoted := n.votes[slot]; hasVoted && block != vote.Block {
+		n.t.Fatalf("validator %d signed conflicting votes: %+v", node.id, vote)
+	}
+	n.votes[slot], node.highestVoteHeight = vote.Block, max(node.highestVoteHeight, vote.Height)
+}
+
+// runStep performs the next event if it is not after limit.
+func (n *testNetwork) runStep(limit time.Time) bool {
+	var earliest *testNode
+	for _, node := range n.nodes {
+		if node.Replica != nil && !node.NextDeadline().After(limit) {
+			earliest, limit = node, node.NextDeadline()
+		}
+	}
+	if len(n.deliveries) > 0 && !n.deliveries[0].time.After(limit) {
+		next := heap.Pop(&n.deliveries).(delivery)
+		n.now = findLatest(n.now, next.time)
+		if node := n.nodes[next.to]; node.Replica != nil {
+			node.handleResult(node.HandleMessage(n.now, next.from, next.data))
+		}
+		return true
+	}
+	n.now = findLatest(n.now, limit)
+	if earliest != nil {
+		earliest.handleResult(earliest.Advance(n.now))
+	}
+	return earliest != nil
+}
+
+func (n *testNetwork) runFor(duration time.Duration) {
+	for limit := n.now.Add(duration); n.runStep(limit); {
+		continue
+	}
+}
+
+func (n *testNetwork) runUntil(timeout time.Duration, description string, condition func() bool) {
+	n.t.Helper()
+	for limit := n.now.Add(timeout); !condition(); {
+		if !n.runStep(limit) {
+			for _, node := range n.listRunning() {
+				n.t.Logf("validator %d: %+v", node.id, node.GetStatus())
+			}
+			n.t.Fatalf("%s: not reached within %v", description, timeout)
+		}
+	}
+}
+
+func (n *testNetwork) listRunning() (running []*testNode) {
+	for _, node := range n.nodes {
+		if node.Replica != nil {
+			running = append(running, node)
+		}
+	}
+	return running
+}
+
+// runToHeight runs until every running node has committed height.
+func (n *testNetwork) runToHeight(height uint64, timeout time.Duration) {
+	n.t.Helper()
+	n.runUntil(timeout, fmt.Sprintf("height %d", height), func() bool {
+		for _, node := range n.nodes {
+			if node.Replica != nil && node.getHeight() < height {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// getHeight returns the highest height that any node has committed.
+func (n *testNetwork) getHeight() uint64 { return uint64(len(n.hashes) - 1) }
+
+func (n *testNetwork) runBlocks(count uint64) {
+	n.t.Helper()
+	n.runToHeight(n.getHeight()+count, time.Duration(count+1)*slotLength)
+}
+
+func (n *testNetwork) getProposer() *testNode {
+	return n.nodes[n.listRunning()[0].GetStatus().NextProposer]
+}
+
+func (n *testNetwork) signPayment(account, rowCount int) []byte {
+	contents := ledger.Contents{Kind: ledger.KindPayment, Account: uint32(account), Sequence: n.sequences[account]}
+	for row := range rowCount {
+		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: uint32((account + 1 + row%(len(n.keys)-1)) % len(n.keys)), Amount: 1})
+	}
+	n.sequences[account]++
+	transaction, err := contents.Sign(n.genesis.ID(), n.keys[account])
+	n.requireNoError(err)
+	return transaction
+}
+
+// submitPayments gives one payment from each of the first count accounts to random running nodes.
+func (n *testNetwork) submitPayments(count, rowCount int) {
+	running := n.listRunning()
+	for account := range count {
+		running[n.random.IntN(len(running))].Submit(n.now, [][]byte{n.signPayment(account, rowCount)})
+	}
+}
+
+// requireExecuted checks that every running node has executed every signed payment.
+func (n *testNetwork) requireExecuted() {
+	n.t.Helper()
+	for _, node := range n.listRunning() {
+		for number, expected := range n.sequences {
+			if account, _ := node.state.GetAccount(uint32(number)); account.Sent.Count != expected {
+				n.t.Fatalf("validator %d: account %d has sent %d transactions, expected %d", node.id, number, account.Sent.Count, expected)
+			}
+		}
+	}
+}
+
+func (n *testNetwork) countEvents(name string) (count uint64) {
+	for _, node := range n.listRunning() {
+		count += node.events[name] + node.drops[name]
+	}
+	return count
+}
+
+// requireLastCommit checks the round of the last block, and its latest commit time from the slot boundary.
+func (n *testNetwork) requireLastCommit(round int32, limit time.Duration) {
+	n.t.Helper()
+	for _, node := range n.listRunning() {
+		if stages := node.GetStatus().Stages; stages.Height != n.getHeight() || stages.Round != round || stages.Commit > limit {
+			n.t.Fatalf("validator %d: stages are %+v, expected height %d in round %d within %v", node.id, stages, n.getHeight(), round, limit)
+		}
+	}
+}
+
+func (n *testNetwork) requireCompleteLog(node *testNode) {
+	n.t.Helper()
+	for height := uint64(1); height <= node.getHeight(); height++ {
+		record, err := node.Blocks().Read(height)
+		n.requireNoError(err)
+		parsed, err := parseRecord(record)
+		n.requireNoError(err)
+		if parsed.proof.Header.Hash() != n.hashes[height] {
+			n.t.Fatalf("validator %d stores another block at height %d", node.id, height)
+		}
+		n.requireNoError(node.verifyPastProof(parsed.proof))
+	}
+}
+
+// sendForged delivers message as if the validator from had sent it.
+func (n *testNetwork) sendForged(from, to chain.ValidatorID, message protocol.Message) {
+	n.scheduleDelivery(n.now, from, to, protocol.Encode(message))
+}
+
+func (n *testNetwork) signVote(signer chain.ValidatorID, vote chain.Vote) *protocol.Vote {
+	return &protocol.Vote{Vote: vote, Signature: additiveKey(createMember(int(signer)).VoteKey).Sign(vote.SignBytes(n.genesis.ID()))}
+}

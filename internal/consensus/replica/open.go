@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/storage/store"
+)
+
+const (
+	evidenceFileName           = "evidence.log"
+	defaultUplinkBitsPerSecond = 20_000_000
+)
+
+// Open recovers a replica from config.FS: the newest intact snapshot, then the blocks after it. Whatever is missing
+// or damaged is fetched from peers afterwards. Open calls OnCommit once and sends nothing.
+func Open(config Config, now time.Time) (*Replica, error) {
+	config.UplinkBitsPerSecond = cmp.Or(config.UplinkBitsPerSecond, defaultUplinkBitsPerSecond)
+	r := &Replica{
+		config: config, chainID: config.Genesis.ID(), parameters: &config.Genesis.Parameters,
+		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		random: rand.New(rand.NewPCG(config.Seed, goldenRatio)),
+		clock:  clock{now: now, deadline: now},
+		drops:  make(map[string]uint64), events: make(map[string]uint64),
+	}
+	r.guard.nonce = r.random.Uint64() ^ uint64(now.UnixNano())
+	r.mempool.pool = ledger.NewPool(r.parameters.MaxBlockBytes, poolLifetimeBlocks)
+	for _, step := range [...]func() error{r.openFiles, r.loadSigningState, r.loadState, r.replayBlocks} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+	}
+	r.sync.backfillFrom = 1
+	r.loadEvidence()
+	r.enterHeight(true)
+	if r.removeCandidateLogs(); r.err != nil {
+		return nil, errors.Join(r.err, r.Close())
+	}
+	r.publishCommit()
+	return r, nil
+}
+
+func (r *Replica) openFiles() (err error) {
+	if r.signingFile, err = store.OpenStateFile(r.config.FS, signingFileName); err != nil {
+		return fmt.Errorf("open signing state: %w", err)
+	}
+	if r.blocks, err = store.OpenBlockLog(r.config.FS); err != nil {
+		return fmt.Errorf("open block log: %w", err)
+	}
+	if r.evidence, err = store.OpenKeyedLog(r.config.FS, evidenceFileName); err != nil {
+		return err
+	}
+	r.rosters, err = openRosterHistory(r.config.FS, r.config.Genesis.Directory().Roster)
+	return err
+}
+
+// loadState loads the newest usable snapshot, or else genesis.
+func (r *Replica) loadState() error {
+	heights, err := store.ListSnapshots(r.config.FS)
+	if err != nil {
+		return err
+	}
+	for _, height := range slices.Backward(heights) {
+		err := r.loadSnapshot(height)
+		if err == nil || errors.Is(err, store.ErrUnsupportedVersion) {
+			return err
+		}
+		r.logger.Warn("snapshot is unusable", "height", height, "error", err)
+	}
+	allocation, err := r.config.LoadAllocation()
+	if err != nil {
+		return fmt.Errorf("load opening allocation: %w", err)
+	}
+	if r.state, err = ledger.NewState(r.config.Genesis, allocation); err != nil {
+		return err
+	}
+	r.setCommitted(chain.BlockProof{Header: r.config.Genesis.Header()}, r.config.Genesis.Directory())
+	return nil
+}
+
+func (r *Replica) replayBlocks() error {
+	for r.err == nil {
+		record, err := r.blocks.Read(r.proof.Header.Height + 1)
+		if errors.Is(err, store.ErrCorrupt) {
+			r.logger.Warn("stored block is corrupt; fetching it from peers", "error", err)
+			return nil
+		}
+		if errors.Is(err, store.ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		parsed, err := parseRecord(record)
+		if err != nil {
+			return err
+		}
+		b, err := r.replayRecord(parsed, r.state.ReplayStored)
+		if err != nil {
+			return err
+		}
+		r.applyBlock(b, parsed.proof.Certificate)
+	}
+	return r.err
+}
+
+// Close releases the replica's files. Everything is already durable.
+func (r *Replica) Close() error {
+	var errs []error
+	if r.current != nil && r.current.candidateLog != nil {
+		errs = append(errs, r.current.candidateLog.Close())
+	}
+	if r.rosters != nil {
+		errs = append(errs, r.rosters.log.Close())
+	}
+	if r.evidence != nil {
+		errs = append(errs, r.evidence.Close())
+	}
+	if r.blocks != nil {
+		errs = append(errs, r.blocks.Close())
+	}
+	if r.signingFile != nil {
+		errs = append(errs, r.signingFile.Close())
+	}
+	r.recordError(errors.New("replica is closed"))
+	return errors.Join(errs...)
+}

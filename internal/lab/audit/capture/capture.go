@@ -1,0 +1,173 @@
+// Package capture attacks the record of a benchmark run: the datagrams on the phones' links, and the ledger. The
+// phones' own records only label and score. Times are milliseconds from the start of the load, which is a slot boundary.
+package capture
+
+import (
+	"compress/gzip"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/bench/plan"
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
+	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+)
+
+// Datagram is one datagram on a phone's link, as seen at the phone.
+type Datagram struct {
+	TimeMs   int32
+	Bytes    uint16
+	IsUplink bool
+}
+
+// class groups datagrams by direction and by what their size implies.
+type class int
+
+const (
+	uplinkFrame class = iota
+	uplinkControl
+	downlinkReply
+	downlinkBeacon
+	downlinkControl
+	classCount
+
+	maxControlBytes = 100
+)
+
+func (d Datagram) getClass() class {
+	switch {
+	case d.IsUplink && d.Bytes >= sphinx.PacketSize:
+		return uplinkFrame
+	case d.IsUplink:
+		return uplinkControl
+	case d.Bytes >= sphinx.PayloadSize:
+		return downlinkReply
+	case d.Bytes > maxControlBytes:
+		return downlinkBeacon
+	}
+	return downlinkControl
+}
+
+// Capture is a run's record. Phone i owns account i.
+type Capture struct {
+	Scenario   *scenario.Scenario
+	Parameters chain.Parameters
+	// Datagrams holds each phone's datagrams in time order.
+	Datagrams [][]Datagram
+	Payments  []record.Payment
+	Ledger    []record.Transaction
+}
+
+// Load reads the output directory of a run whose scenario has capture = true.
+func Load(directory string) (*Capture, error) {
+	s, err := scenario.Load(filepath.Join(directory, record.ScenarioFile))
+	if err != nil {
+		return nil, err
+	}
+	if !s.Capture || len(s.Phases) == 0 {
+		return nil, fmt.Errorf("%s: the scenario needs capture = true and [[phases]]", directory)
+	}
+	parameters, err := plan.BuildParameters(s)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := record.Read(directory)
+	if err != nil {
+		return nil, err
+	}
+	isUnknown := func(account uint32) bool { return int(account) >= s.Phones.Count }
+	if slices.ContainsFunc(stored.Payments, func(p record.Payment) bool { return isUnknown(p.Sender) }) ||
+		slices.ContainsFunc(stored.Ledger, func(t record.Transaction) bool { return isUnknown(t.Sender) }) {
+		return nil, fmt.Errorf("%s: a sender is not below phones.count = %d", directory, s.Phones.Count)
+	}
+	file, err := os.Open(filepath.Join(directory, record.PacketsFile))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	datagrams, err := readDatagrams(decompressor, s.Phones.Count)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return &Capture{s, parameters, datagrams, stored.Payments, stored.Ledger}, nil
+}
+
+func readDatagrams(input io.Reader, phoneCount int) ([][]Datagram, error) {
+	reader := csv.NewReader(input)
+	reader.FieldsPerRecord, reader.ReuseRecord = 4, true
+	if _, err := reader.Read(); err != nil {
+		return nil, fmt.Errorf("read header: %w", err)
+	}
+	datagrams := make([][]Datagram, phoneCount)
+	for line := 2; ; line++ {
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return datagrams, nil
+		} else if err != nil {
+			return nil, err
+		}
+		timeMs, timeErr := strconv.ParseInt(fields[0], 10, 32)
+		phone, phoneErr := strconv.ParseUint(fields[1], 10, 31)
+		size, sizeErr := strconv.ParseUint(fields[3], 10, 16)
+		if err := errors.Join(timeErr, phoneErr, sizeErr); err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		if int(phone) >= phoneCount || fields[2] != "up" && fields[2] != "down" {
+			return nil, fmt.Errorf("line %d: expected a phone below %d and direction up or down", line, phoneCount)
+		}
+		if earlier := datagrams[phone]; len(earlier) > 0 && earlier[len(earlier)-1].TimeMs > int32(timeMs) {
+			return nil, fmt.Errorf("line %d: time_ms decreases", line)
+		}
+		datagrams[phone] = append(datagrams[phone], Datagram{int32(timeMs), uint16(size), fields[2] == "up"})
+	}
+}
+
+func (c *Capture) getSlotMs() int { return int(c.Parameters.BlockInterval.Milliseconds()) }
+
+// countSlots returns the number of whole slots of the load.
+func (c *Capture) countSlots() int {
+	var duration scenario.Seconds
+	for _, phase := range c.Scenario.Phases {
+		duration += phase.Duration
+	}
+	return int(duration.Duration() / c.Parameters.BlockInterval)
+}
+
+// selectDatagrams returns those of phone from startMs up to endMs.
+func (c *Capture) selectDatagrams(phone, startMs, endMs int) []Datagram {
+	findIndex := func(timeMs int) int {
+		index, _ := slices.BinarySearchFunc(c.Datagrams[phone], timeMs, func(d Datagram, target int) int { return int(d.TimeMs) - target })
+		return index
+	}
+	return c.Datagrams[phone][findIndex(startMs):findIndex(endMs)]
+}
+
+// Report holds the results of all attacks on one Capture.
+type Report struct {
+	Schedule    chain.Schedule `json:"schedule"`
+	Phones      int            `json:"phones"`
+	Classifiers []Result       `json:"classifiers"`
+	Intersection
+	// Links is set under the slotted schedule, for comparison with the simulated phone link.
+	Links []LinkResult `json:"links,omitempty"`
+}
+
+// Audit runs the classifiers and the ledger intersection.
+func (c *Capture) Audit() *Report {
+	report := &Report{Schedule: c.Parameters.Schedule, Phones: len(c.Datagrams), Classifiers: c.runClassifiers(), Intersection: c.intersectLedger()}
+	if c.Parameters.Schedule == chain.ScheduleSlotted {
+		report.Links = c.measureLinks()
+	}
+	return report
+}

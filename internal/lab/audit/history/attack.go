@@ -1,0 +1,124 @@
+package history
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
+)
+
+const (
+	// excluded is the likelihood of an observation that the model rules out. It is above 0 so that one error of the
+	// model does not lose the owner for good.
+	excluded = 1e-6
+	// certaintyMargin is the log-likelihood ratio from which an adversary stops considering the less likely side.
+	certaintyMargin = 12
+	// An adversary without the ledger counts frames over paymentInterval for each payment, and one with it over
+	// paymentWindow.
+	paymentInterval = 10 * time.Minute
+	paymentWindow   = 30 * time.Second
+)
+
+// scheduleModel is what differs between the schedules.
+type scheduleModel interface {
+	// listPackets yields the payload packets of phone, from the first that can hold the payment.
+	listPackets(e *episode, phone int) iter.Seq[packet]
+	// observeBlock uses the fact that c's block holds a transaction of the account.
+	observeBlock(e *episode, a *attack, c carrier)
+	// observeExit uses c's arrival at a malicious exit. knowsDeparture adds when it left the entry.
+	observeExit(e *episode, a *attack, c carrier, knowsDeparture bool)
+}
+
+// attack is one adversary's progress against one account.
+type attack struct {
+	Adversary
+	owner      int
+	belief     *posterior.Posterior
+	candidates []int32
+	scores     []posterior.Score // by checkpoint
+	// isSettled stops the attack once the adversary is certain, whether or not it is right.
+	isSettled bool
+	// paymentCount and extraFrameCount are totals since the last checkpoint.
+	paymentCount, extraFrameCount int
+}
+
+func (a *attack) knowsEntry() bool {
+	_, found := a.belief.FindDominantGroup(certaintyMargin)
+	return found
+}
+
+// listCandidates returns the phones that are not yet excluded.
+func (a *attack) listCandidates(phoneCount int) []int32 {
+	if a.candidates == nil {
+		a.candidates = make([]int32, phoneCount)
+		for index := range a.candidates {
+			a.candidates[index] = int32(index)
+		}
+	}
+	a.candidates = a.belief.FilterCandidates(a.candidates, certaintyMargin)
+	return a.candidates
+}
+
+// observePayment applies everything that the adversary learns from one payment.
+func (e *episode) observePayment(a *attack, p *payment) {
+	if a.paymentCount++; e.countExtraFrames != nil {
+		a.extraFrameCount += e.countExtraFrames(p)
+	}
+	if !a.Ledger {
+		return
+	}
+	if e.isOffline != nil {
+		for _, phone := range a.listCandidates(e.Phones) {
+			if e.isOffline[phone] {
+				a.belief.ScalePhone(int(phone), excluded)
+			}
+		}
+	}
+	middleCount := e.countMixes(a.MiddleShare)
+	for index, c := range p.carriers {
+		if !c.isDelivered || c.exit >= e.countMixes(a.ExitShare) {
+			if c.executedCount > 0 {
+				e.schedule.observeBlock(e, a, c)
+			}
+			continue
+		}
+		// A malicious middle on either path links the exit's packet to its entry.
+		if c.middle < middleCount || c.replyMiddle < middleCount {
+			a.belief.ScaleGroup(a.owner%e.LayerSize, 1/excluded)
+		}
+		e.schedule.observeExit(e, a, c, c.middle < middleCount)
+		if index == 0 && e.eviction != nil {
+			e.attemptEviction(a)
+		}
+	}
+}
+
+// observeFrameCounts applies the number of frames on every phone's link since the last checkpoint. Frames beyond one
+// per slot are Poisson. The adversary is told by how much a payment raises their mean.
+func (w *world) observeFrameCounts(a *attack) {
+	paymentCount, extraCount := a.paymentCount, a.extraFrameCount
+	if a.paymentCount, a.extraFrameCount = 0, 0; extraCount == 0 {
+		return
+	}
+	window := paymentInterval
+	if a.Ledger {
+		window = paymentWindow
+	}
+	mean := float64(paymentCount) * float64(window) / float64(w.parameters.PhoneLoopInterval)
+	logRatio := math.Log1p(float64(extraCount) / mean)
+	for phone := range w.Phones {
+		a.belief.AddPhoneLog(phone, w.drawPoisson(mean)*logRatio)
+	}
+	a.belief.AddPhoneLog(a.owner, float64(extraCount)*logRatio)
+}
+
+func (w *world) drawPoisson(mean float64) (count float64) {
+	if mean > 30 {
+		return math.Round(mean + math.Sqrt(mean)*w.random.NormFloat64())
+	}
+	for mean -= w.random.ExpFloat64(); mean > 0; mean -= w.random.ExpFloat64() {
+		count++
+	}
+	return count
+}

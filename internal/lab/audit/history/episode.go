@@ -1,0 +1,196 @@
+package history
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/netem"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
+)
+
+const (
+	// firstSlot is the slot of a payment's first packet. Times are offsets from the start of slot 0.
+	firstSlot = 6
+	// maxPackets ends a payment that an adversary keeps from being confirmed.
+	maxPackets            = 40
+	packetCapacity        = message.MaxRequestSize - ledger.RequestOverhead
+	singleTransactionSize = 82
+	// lostReplyShare is the share of replies that miss the entry's tick in runs on separate machines.
+	lostReplyShare = 0.002
+	// answerTime is the time from a slot boundary to the reply on the phone. Only the Poisson schedule depends on it.
+	answerTime = 5 * time.Second
+	noBlock    = math.MaxInt
+)
+
+var homeProfile, _ = netem.LookupProfile("home") // The profile is built in.
+
+// packet is one payload packet. Mixes are numbered from 0 within their layer.
+type packet struct {
+	slot                      int
+	middle, exit, replyMiddle int
+	// isForwarded means that it left the entry, and isDelivered that it reached the exit.
+	isForwarded, isDelivered bool
+
+	arrival, entryDeparture, middleArrival, middleDeparture, exitArrival, ready time.Duration
+}
+
+// carrier is a packet that holds transactions of the attacked account.
+type carrier struct {
+	packet
+	// block is the slot of the block that it was handed off for, or noBlock.
+	block int
+	// executedCount is the number of transactions that were executed because it arrived.
+	executedCount int
+	isAnswered    bool
+}
+
+// payment is what one account did in an episode.
+type payment struct {
+	phone    int
+	carriers []carrier
+}
+
+// episode is the network around one payment of each attacked account.
+type episode struct {
+	*world
+	index       int
+	isOffline   []bool // by phone; nil if all are online
+	deadEntries []int
+	slots       map[int]*slot
+}
+
+func (w *world) newEpisode(index int) *episode {
+	e := &episode{world: w, index: index, slots: map[int]*slot{}}
+	if period := w.Condition.OutagePeriod; period > 0 && index%period == period/2 {
+		e.deadEntries = w.random.Perm(w.LayerSize)[:w.countMixes(w.Condition.DeadEntryShare)]
+	}
+	if threat := w.Threat; threat.OfflineShare > 0 {
+		e.isOffline = make([]bool, w.Phones)
+		var isCohortOffline bool
+		for phone := range e.isOffline {
+			if phone%max(threat.CohortSize, 1) == 0 {
+				isCohortOffline = w.drawEvent(threat.OfflineShare)
+			}
+			e.isOffline[phone] = isCohortOffline || w.drawEvent(threat.CohortAbsence)
+		}
+	}
+	return e
+}
+
+func (e *episode) isOnline(phone int) bool { return e.isOffline == nil || !e.isOffline[phone] }
+
+func (e *episode) isMiddleDead(middle, slot int) bool {
+	return slot < firstSlot+2 && middle >= e.LayerSize-e.countMixes(e.Condition.DeadMiddleShare)
+}
+
+func (e *episode) getLateHandoffShare() float64 {
+	if e.Condition.HasStep && e.index%2 == 0 {
+		return 0
+	}
+	return e.Condition.LateHandoffShare
+}
+
+// drawTransit returns the time between two validators. A lost datagram is retransmitted after a round trip.
+func (e *episode) drawTransit() time.Duration {
+	transit := 2*homeProfile.Delay + time.Duration((e.random.Float64()+e.random.Float64())*float64(homeProfile.Jitter))
+	if e.drawEvent(2 * homeProfile.LossRate) {
+		return 3 * transit
+	}
+	return transit
+}
+
+// routePacket sends a packet of phone, which reaches its entry at arrival, through the three layers.
+func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
+	entry := e.view.Roster.Layer(chain.LayerEntry)[phone%e.LayerSize]
+	drawn := e.random.DrawRoute(&e.view, e.parameters.MeanHopDelay, entry, uint64(slot), sphinx.ReplyAddress{})
+	p := packet{
+		slot: slot, arrival: arrival, middle: int(drawn.Forward[1].Node) / chain.LayerCount,
+		exit: int(drawn.Forward[2].Node) / chain.LayerCount, replyMiddle: int(drawn.Reply[0].Node) / chain.LayerCount,
+	}
+	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.Forward[0].Delay)
+	p.isForwarded = inTime && arrival < never/2
+	p.isDelivered = p.isForwarded && !e.isMiddleDead(p.middle, slot)
+	p.entryDeparture = departure.Sub(timeOrigin)
+	p.middleArrival = p.entryDeparture + e.drawTransit()
+	p.middleDeparture = p.middleArrival + drawn.Forward[1].Delay
+	p.exitArrival = p.middleDeparture + e.drawTransit()
+	p.ready = p.exitArrival + drawn.Forward[2].Delay
+	return p
+}
+
+// carry decides what becomes of a packet that holds the account's transactions.
+func (e *episode) carry(p packet) carrier {
+	c := carrier{packet: p, block: noBlock}
+	if !p.isDelivered || p.exit < e.countMixes(e.Threat.ReplyDropShare) {
+		return c
+	}
+	if c.block = int((p.ready-e.parameters.FinalHandoff())/e.parameters.BlockInterval) + 1; e.drawEvent(e.getLateHandoffShare()) {
+		c.block++
+	}
+	c.isAnswered = !e.isMiddleDead(p.replyMiddle, p.slot) && !e.drawEvent(lostReplyShare)
+	return c
+}
+
+// pay runs the production outbox until one payment of phone is confirmed.
+func (e *episode) pay(phone int) *payment {
+	count, size := max(e.Threat.BatchSize, 1), singleTransactionSize
+	if e.Condition.ListPackets > 0 {
+		count, size = e.Condition.ListPackets, packetCapacity
+	}
+	var box outbox.Outbox
+	var senders []int // by sequence number: the first carrier to get it to a proposer, or -1
+	sign := func(freeBytes int) (items []outbox.Item) {
+		for ; len(senders) < count && size <= freeBytes; freeBytes -= size {
+			items, senders = append(items, outbox.Item{Sequence: uint64(len(senders)), Data: make([]byte, size)}), append(senders, -1)
+		}
+		return items
+	}
+	result := &payment{phone: phone}
+	for p := range e.schedule.listPackets(e, phone) {
+		e.resolveAnswers(&box, result.carriers, senders, p)
+		items, _ := box.Fill(uint64(len(result.carriers)+1), packetCapacity, sign)
+		if len(items) == 0 || len(result.carriers) == maxPackets {
+			break
+		}
+		c := e.carry(p)
+		for _, item := range items {
+			if sender := &senders[item.Sequence]; c.block != noBlock && (*sender < 0 || c.block < result.carriers[*sender].block) {
+				*sender = len(result.carriers)
+			}
+		}
+		result.carriers = append(result.carriers, c)
+	}
+	// A transaction executes once it and all earlier ones have arrived.
+	last := -1
+	for _, sender := range senders {
+		if sender < 0 {
+			break
+		}
+		if last < 0 || result.carriers[sender].block > result.carriers[last].block {
+			last = sender
+		}
+		result.carriers[last].executedCount++
+	}
+	return result
+}
+
+// resolveAnswers gives box the answers that reach the phone before it sends next.
+func (e *episode) resolveAnswers(box *outbox.Outbox, carriers []carrier, senders []int, next packet) {
+	for index, c := range carriers {
+		answerSlot := int(mix.GetAnswerSlot(e.genesis, uint64(c.slot), timeOrigin.Add(c.ready)))
+		if !c.isAnswered || e.getSlotStart(answerSlot)+answerTime > next.arrival {
+			continue
+		}
+		executed := slices.IndexFunc(senders, func(sender int) bool { return sender < 0 || carriers[sender].block > answerSlot })
+		if executed < 0 {
+			executed = len(senders)
+		}
+		box.Resolve(uint64(executed), uint64(index+1))
+	}
+}

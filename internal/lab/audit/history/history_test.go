@@ -1,0 +1,141 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"math"
+	"reflect"
+	"sync"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+)
+
+const phonesPerEntry = 100
+
+var testScale = Scale{Phones: 10 * phonesPerEntry, LayerSize: 10, Transactions: 200, Accounts: 10, LinkFrames: 5000, Seed: 1}
+
+var getLinks = sync.OnceValues(func() ([]LinkResult, error) { return measureLinks(testScale) })
+
+// runExperiment returns each adversary's last point.
+func runExperiment(t *testing.T, experiment Experiment) (points []posterior.Point) {
+	t.Helper()
+	links, err := getLinks()
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := newWorld(testScale, experiment, links)
+	if err != nil {
+		t.Fatal(err)
+	}
+	curves, err := w.runAttacks(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, curve := range curves {
+		points = append(points, curve.Points[len(curve.Points)-1])
+	}
+	return points
+}
+
+func TestSlottedScheduleKeepsAnonymitySets(t *testing.T) {
+	adversaries := []Adversary{linkObserver, ledgerReader, newMixOperator(0.3, "")}
+	minimums := []float64{999, 900, phonesPerEntry / 2}
+	for _, condition := range []Condition{{}, {ListPackets: 4}, {DeadMiddleShare: 0.25}, {LateHandoffShare: 0.2}} {
+		for index, point := range runExperiment(t, Experiment{Condition: condition, Adversaries: adversaries}) {
+			if point.SetSize < minimums[index] || point.TopOne > 0.1 {
+				t.Errorf("%+v, %s: %+v, expected a set of at least %v", condition, adversaries[index].Name, point, minimums[index])
+			}
+		}
+	}
+}
+
+// The leaky variants put frames on the link outside the schedule.
+var leakyVariants = map[string]func(*payment) int{
+	"send on demand": func(*payment) int { return 1 },
+	// A timer that is shorter than the time to a confirmation fires once for each packet that carried the payment.
+	"resend on a timer": func(p *payment) int { return len(p.carriers) },
+	"answer real packets sooner": func(p *payment) (count int) {
+		for _, c := range p.carriers {
+			if c.isAnswered {
+				count++
+			}
+		}
+		return count
+	},
+}
+
+func TestEveryAdversarySucceedsAgainstLeakyVariants(t *testing.T) {
+	adversaries := []Adversary{linkObserver, ledgerReader, anyProposer, newMixOperator(0.1, "")}
+	for name, variant := range leakyVariants {
+		for index, point := range runExperiment(t, Experiment{Adversaries: adversaries, countExtraFrames: variant}) {
+			if point.TopOne < 0.7 {
+				t.Errorf("%s, %s: %+v, expected top-1 success of at least 0.7", name, adversaries[index].Name, point)
+			}
+		}
+	}
+}
+
+func TestAttacksThatIdentifyThePhone(t *testing.T) {
+	for name, experiment := range map[string]Experiment{
+		"Poisson, ledger":         {Schedule: chain.SchedulePoisson, Adversaries: []Adversary{ledgerReader}},
+		"Poisson, lists":          {Schedule: chain.SchedulePoisson, Condition: Condition{ListPackets: 4}, Adversaries: []Adversary{ledgerReader}},
+		"Poisson, mixes":          {Schedule: chain.SchedulePoisson, Adversaries: []Adversary{newMixOperator(0.3, "")}},
+		"entry drops frames":      newThreatExperiment("", Threat{MaliciousEntry: true, FrameDropShare: 0.5}),
+		"entry colludes":          {Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}},
+		"phones go offline":       newThreatExperiment("", Threat{OfflineShare: 0.1}),
+		"low limit on lost reply": newReplyDropExperiment(0.5, 6, ""),
+	} {
+		if point := runExperiment(t, experiment)[0]; point.TopOne < 0.8 || point.SetSize > 2 {
+			t.Errorf("%s: %+v, expected the phone to be identified", name, point)
+		}
+	}
+}
+
+func TestDefencesKeepAnonymitySets(t *testing.T) {
+	for name, experiment := range map[string]Experiment{
+		"second entry": newThreatExperiment("", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
+		"cohorts":      newThreatExperiment("", Threat{OfflineShare: 0.4, CohortSize: 100, CohortAbsence: 0.001}),
+		"loss limit":   newReplyDropExperiment(0.3, route.MaxConsecutiveLosses, ""),
+	} {
+		if point := runExperiment(t, experiment)[0]; point.SetSize < 50 {
+			t.Errorf("%s: %+v, expected a set of at least 50", name, point)
+		}
+	}
+}
+
+// With few packets per entry the flows identify the entry, so this checks the likelihoods of slot.go against the truth.
+func TestProposerFindsTheEntryAndNoMore(t *testing.T) {
+	point := runExperiment(t, Experiment{Adversaries: []Adversary{anyProposer}})[0]
+	if point.WorstSetSize < 0.8*phonesPerEntry || point.SetSize > 7*phonesPerEntry || math.Abs(math.Log(point.RankSetSize/point.SetSize)) > math.Log(2.5) {
+		t.Errorf("%+v, expected a smaller set that agrees with the owner's rank and holds a whole entry", point)
+	}
+}
+
+func TestEntryOutageRemovesItsPhones(t *testing.T) {
+	condition := Condition{OutagePeriod: testScale.Transactions, DeadEntryShare: 0.2}
+	if point := runExperiment(t, Experiment{Condition: condition, Adversaries: []Adversary{ledgerReader}})[0]; point.SetSize < 740 || point.SetSize > 810 {
+		t.Errorf("%+v, expected a set just below 800", point)
+	}
+}
+
+func TestRunIsReproducibleAndChecksItsInput(t *testing.T) {
+	scale := Scale{Phones: 40, LayerSize: 4, Transactions: 3, Accounts: 2, LinkFrames: 100}
+	experiments := []Experiment{{Adversaries: []Adversary{anyProposer}}, {Schedule: chain.SchedulePoisson, Adversaries: []Adversary{ledgerReader}}}
+	first, firstErr := Run(t.Context(), scale, experiments, 1)
+	second, secondErr := Run(t.Context(), scale, experiments, 2)
+	if err := errors.Join(firstErr, secondErr); err != nil || !reflect.DeepEqual(first.Curves, second.Curves) {
+		t.Errorf("two runs differ, or failed with %v", err)
+	}
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Run(cancelled, scale, experiments, 1); !errors.Is(err, context.Canceled) {
+		t.Errorf("cancelled run returned %v", err)
+	}
+	scale.Accounts = 11
+	if _, err := Run(t.Context(), scale, experiments, 1); err == nil {
+		t.Error("more accounts than an entry has phones were accepted")
+	}
+}

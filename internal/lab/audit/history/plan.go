@@ -1,0 +1,94 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+)
+
+var (
+	linkObserver = Adversary{Name: "1: link timings"}
+	ledgerReader = Adversary{Name: "2: and the ledger", Ledger: true}
+	anyValidator = Adversary{Name: "2: as any validator", Ledger: true, Stripes: true}
+	anyProposer  = Adversary{Name: "2: as every proposer", Ledger: true, Stripes: true, ProposerShare: 1}
+	// entryColluder runs no middle, so it must cross that layer by timing.
+	entryColluder = Adversary{Name: "4: entry with 10% of exits", Ledger: true, Entry: true, ExitShare: 0.1}
+)
+
+func newMixOperator(share float64, suffix string) Adversary {
+	return Adversary{
+		Name:   fmt.Sprintf("3: %.0f%% of mixes%s", 100*share, suffix),
+		Ledger: true, ProposerShare: share, ExitShare: share, MiddleShare: share,
+	}
+}
+
+// newThreatExperiment returns an experiment with a ledger reader, under a name that describes threat.
+func newThreatExperiment(name string, threat Threat) Experiment {
+	return Experiment{Threat: threat, Adversaries: []Adversary{{Name: name, Ledger: true, Entry: threat.MaliciousEntry}}}
+}
+
+func newReplyDropExperiment(share float64, lossLimit int, suffix string) Experiment {
+	return Experiment{
+		Threat:      Threat{ReplyDropShare: share, LossLimit: lossLimit},
+		Adversaries: []Adversary{newMixOperator(share, ", dropping"+suffix)},
+	}
+}
+
+// ListExperiments returns every adversary under every condition and both schedules, followed by the experiments that
+// apply to the slotted schedule only.
+func ListExperiments() (experiments []Experiment) {
+	add := func(schedule chain.Schedule, condition Condition, templates ...Experiment) {
+		for _, experiment := range templates {
+			experiment.Schedule, experiment.Condition = schedule, condition
+			experiments = append(experiments, experiment)
+		}
+	}
+	healthy := Condition{Name: "healthy"}
+	for _, schedule := range []chain.Schedule{chain.ScheduleSlotted, chain.SchedulePoisson} {
+		passive := []Adversary{linkObserver, ledgerReader, newMixOperator(0.1, ""), newMixOperator(0.3, "")}
+		if schedule == chain.ScheduleSlotted {
+			passive = slices.Insert(passive, 2, anyValidator, anyProposer)
+		}
+		for _, condition := range []Condition{
+			healthy,
+			{Name: "double loss", DoubleLoss: true},
+			{Name: "tenfold step", LateHandoffShare: 0.02, HasStep: true},
+			{Name: "lists", ListPackets: 4},
+			{Name: "layer loss", DeadMiddleShare: 0.25},
+			{Name: "busy proposer", LateHandoffShare: 0.2},
+		} {
+			add(schedule, condition,
+				Experiment{Adversaries: passive},
+				newReplyDropExperiment(0.1, route.MaxConsecutiveLosses, ""),
+				newReplyDropExperiment(0.3, route.MaxConsecutiveLosses, ""),
+				newThreatExperiment("4: entry drops 50%", Threat{MaliciousEntry: true, FrameDropShare: 0.5}),
+				newThreatExperiment("4: entry drops 5%", Threat{MaliciousEntry: true, FrameDropShare: 0.05}),
+				Experiment{Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}},
+				newThreatExperiment("5: online 90%", Threat{OfflineShare: 0.1}),
+				newThreatExperiment("5: online 60%", Threat{OfflineShare: 0.4}),
+				newThreatExperiment("5: online 30%", Threat{OfflineShare: 0.7}))
+		}
+	}
+	add(chain.ScheduleSlotted, Condition{Name: "one hand-off", SingleHandoff: true}, Experiment{Adversaries: []Adversary{anyValidator, anyProposer}})
+	add(chain.ScheduleSlotted, Condition{Name: "0.05% stalled frames", StallShare: 0.0005},
+		Experiment{Adversaries: []Adversary{ledgerReader, anyValidator, newMixOperator(0.3, "")}})
+	for _, condition := range []Condition{
+		{Name: "10 outages of 1 entry in 80", OutagePeriod: 100, DeadEntryShare: 1.0 / 80},
+		{Name: "1 outage of 20 entries in 80", OutagePeriod: 1000, DeadEntryShare: 0.25},
+		{Name: "10 outages of 20 entries in 80", OutagePeriod: 100, DeadEntryShare: 0.25},
+	} {
+		add(chain.ScheduleSlotted, condition, Experiment{Adversaries: []Adversary{ledgerReader, newMixOperator(0.3, "")}})
+	}
+	add(chain.ScheduleSlotted, Condition{Name: "alternatives"},
+		newReplyDropExperiment(0.1, 6, ", loss limit 6"),
+		newReplyDropExperiment(0.3, 6, ", loss limit 6"),
+		newReplyDropExperiment(0.3, 12, ", loss limit 12"),
+		newReplyDropExperiment(0.3, 18, ", loss limit 18"),
+		newThreatExperiment("4: entry drops 50%, second entry", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
+		newThreatExperiment("5: online 60%, batches of 7", Threat{OfflineShare: 0.4, BatchSize: 7}),
+		newThreatExperiment("5: online 60%, cohorts of 1,000, 1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.01}),
+		newThreatExperiment("5: online 60%, cohorts of 1,000, 0.1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.001}))
+	return experiments
+}

@@ -1,0 +1,192 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
+	"github.com/bilvana/mixledger/internal/lab/devnet"
+	"github.com/bilvana/mixledger/internal/lab/process"
+	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+)
+
+const (
+	sampleInterval = record.SampleIntervalMs * time.Millisecond
+	adminTimeout   = 1500 * time.Millisecond
+	// clockTolerance is how far a validator's network time may run ahead of this host's clock.
+	clockTolerance = time.Second
+)
+
+// monitor samples one validator. Its times count from genesis until the run shifts them.
+type monitor struct {
+	validator     *devnet.Validator
+	genesisTime   time.Time
+	blockInterval time.Duration
+
+	mutex sync.Mutex
+	// status is the last one read, and reachable tells whether the last attempt succeeded.
+	status     node.Status
+	statusJSON []byte
+	reachable  bool
+	counters   map[string]restartableCounter
+	// lateness is the histogram of mix departures at the last observation.
+	lateness     egress.Histogram
+	samples      []record.Sample
+	observations []record.Observation
+	// lastBusyHeight is the last observed height that had transactions.
+	lastBusyHeight uint64
+}
+
+// restartableCounter accumulates a counter that returns to 0 when its process restarts.
+type restartableCounter struct{ past, current uint64 }
+
+// The counters that samples hold.
+const (
+	egressCounter        = "bytes/egress"
+	ledgerIngressCounter = "bytes/ledger_ingress"
+)
+
+func listCounters(status node.Status) map[string]uint64 {
+	counters := map[string]uint64{
+		"mesh/retransmissions": status.Retransmissions, "mix/payload_frames": status.Mix.PayloadFrames, "mix/delivered": status.Mix.Delivered,
+		"mix/delivered_late": status.Mix.DeliveredLate, "mix/dummy_replies": status.Mix.DummyReplies,
+	}
+	for class := range egress.Class(egress.ClassCount) {
+		counters[egressCounter] += status.EgressBytes[class]
+		counters["bytes/ingress_"+class.String()] = status.IngressBytes[class]
+		if class != egress.ClassMix {
+			counters[ledgerIngressCounter] += status.IngressBytes[class]
+		}
+	}
+	for reason, count := range status.Drops {
+		counters["drops/"+reason] = count
+	}
+	for event, count := range status.Replica.Events {
+		counters["events/"+event] = count
+	}
+	return counters
+}
+
+func (m *monitor) addCounters(totals map[string]uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for name, counter := range m.counters {
+		totals[name] += counter.getTotal()
+	}
+}
+
+// resetCounters is called between two processes of the validator.
+func (m *monitor) resetCounters() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for name, counter := range m.counters {
+		m.counters[name] = restartableCounter{past: counter.getTotal()}
+	}
+	m.lateness, m.reachable = egress.Histogram{}, false
+}
+
+func (c restartableCounter) getTotal() uint64 { return c.past + c.current }
+
+// run samples on a grid that all hosts share, and calls afterSample after each sample.
+func (m *monitor) run(ctx context.Context, afterSample func()) {
+	for {
+		at := max(time.Since(m.genesisTime)+sampleInterval, 0).Truncate(sampleInterval)
+		if !process.SleepUntil(ctx, m.genesisTime.Add(at)) {
+			return
+		}
+		usage := m.validator.ReadUsage()
+		m.refreshStatus(ctx)
+		m.mutex.Lock()
+		m.samples = append(m.samples, record.Sample{
+			Validator: m.validator.Index, TimeMs: at.Milliseconds(), CPUMs: usage.CPUTime.Milliseconds(),
+			ResidentBytes: usage.ResidentBytes, PeakResidentBytes: usage.PeakResidentBytes,
+			EgressBytes: m.counters[egressCounter].getTotal(), LedgerIngressBytes: m.counters[ledgerIngressCounter].getTotal(),
+		})
+		m.mutex.Unlock()
+		afterSample()
+	}
+}
+
+func (m *monitor) refreshStatus(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	status, body, err := m.validator.FetchStatus(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.reachable = err == nil; !m.reachable {
+		return
+	}
+	for name, value := range listCounters(status) {
+		m.counters[name] = restartableCounter{m.counters[name].past, value}
+	}
+	if stages := status.Replica.Stages; stages.Height != 0 && stages.Height != m.status.Replica.Stages.Height {
+		committed := locateOffset(time.Since(m.genesisTime)+clockTolerance, stages.Commit, m.blockInterval)
+		proposed := committed - stages.Commit + cmp.Or(stages.LastStripe, stages.Executed, stages.Commit)
+		metrics := flattenNumbers(body)
+		lateness := status.MixLateness.Subtract(m.lateness)
+		metrics["mix_lateness_p99_ms"], m.lateness = float64(lateness.Quantile(0.99).Microseconds())/1000, status.MixLateness
+		m.observations = append(m.observations, record.Observation{
+			Validator: m.validator.Index, Height: stages.Height,
+			ProposedMs: proposed.Milliseconds(), CommittedMs: committed.Milliseconds(), Metrics: metrics,
+		})
+		if stages.TransactionCount > 0 {
+			m.lastBusyHeight = stages.Height
+		}
+	}
+	m.status, m.statusJSON = status, body
+}
+
+func (m *monitor) getStatus() (status node.Status, reachable bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.status, m.reachable
+}
+
+// countIdleBlocks returns the number of consecutive empty blocks, up to the latest, committed after since.
+func (m *monitor) countIdleBlocks(since time.Duration) (count int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for i := len(m.observations) - 1; i >= 0; i-- {
+		if observation := m.observations[i]; observation.Height <= m.lastBusyHeight || observation.CommittedMs < since.Milliseconds() {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+// locateOffset returns the last time up to limit that is offset after some slot boundary. This turns
+// a stage time into an exact time, however coarse the polling is.
+func locateOffset(limit, offset, blockInterval time.Duration) time.Duration {
+	return limit - ((limit-offset)%blockInterval+blockInterval)%blockInterval
+}
+
+// flattenNumbers returns the numbers in a JSON object by their dotted paths. Durations in fields
+// that end in _ns become milliseconds in fields that end in _ms.
+func flattenNumbers(data []byte) map[string]float64 {
+	numbers := map[string]float64{}
+	var visit func(path string, value any)
+	visit = func(path string, value any) {
+		switch value := value.(type) {
+		case map[string]any:
+			for key, child := range value {
+				visit(strings.TrimPrefix(path+"."+key, "."), child)
+			}
+		case float64:
+			if prefix, found := strings.CutSuffix(path, "_ns"); found {
+				path, value = prefix+"_ms", float64(int64(value/1e4))/100
+			}
+			numbers[path] = value
+		}
+	}
+	var root any
+	if json.Unmarshal(data, &root) == nil {
+		visit("", root)
+	}
+	return numbers
+}

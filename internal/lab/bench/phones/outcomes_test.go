@@ -1,0 +1,41 @@
+package phones
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
+	"github.com/bilvana/mixledger/internal/lab/bench/workload"
+)
+
+func TestOutcomesKeepTheFirstReportOfEachRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		row := workload.Payment{OfferedMs: 1000, Amount: 5, Sender: 1, Recipient: 2, RowCount: 2}
+		table := newOutcomeTable([]workload.Payment{row, row})
+		table.setLoadStart(time.Now())
+		reportAfter := func(delay time.Duration, first, second client.Status) {
+			time.Sleep(delay)
+			rows := []client.Row{{Status: first, TransactionID: "aa"}, {Status: second, TransactionID: "bb"}}
+			table.recordUpdate(client.Payment{Key: table.buildOrder(0).Key, Rows: rows})
+		}
+		reportAfter(10*time.Second, client.StatusConfirmed, client.StatusSent)
+		reportAfter(51*time.Second, client.StatusConfirmed, client.StatusUnconfirmed)
+		reportAfter(9*time.Second, client.StatusConfirmed, client.StatusRejected)
+
+		result := table.buildResult(false)
+		first, second := result.Outcomes[0].Describe(row, "4g"), result.Outcomes[1].Describe(row, "4g")
+		if first.Status != record.StatusConfirmed || *first.FinalMs != 10_000 || first.UnconfirmedMs != nil || *first.TransactionID != "aa" {
+			t.Errorf("the first row is %+v", result.Outcomes[0])
+		}
+		if second.Status != record.StatusRejected || *second.FinalMs != 70_000 || *second.UnconfirmedMs != 61_000 || len(result.Contradictions) > 0 {
+			t.Errorf("the second row is %+v, with contradictions %q", result.Outcomes[1], result.Contradictions)
+		}
+
+		reportAfter(time.Second, client.StatusRejected, client.StatusRejected)
+		if result = table.buildResult(true); len(result.Contradictions) != 1 || result.Digest.Count != 2 || result.Outcomes[0].TransactionID != "" {
+			t.Errorf("after a changed outcome the result is %+v", result)
+		}
+	})
+}

@@ -1,0 +1,191 @@
+// Package phones runs a share of a benchmark's phones in one worker process. Each phone is a
+// client.Client with its own store, socket and emulated link; they share only the verification of
+// public headers.
+//
+// The parent writes the start of the load to the worker's input as one JSON time, and closes the
+// input to stop the worker. The worker prints its Progress every second and stores its Result.
+package phones
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/bench/plan"
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
+	"github.com/bilvana/mixledger/internal/lab/bench/workload"
+	"github.com/bilvana/mixledger/internal/lab/devnet"
+	"github.com/bilvana/mixledger/internal/lab/netem"
+	"github.com/bilvana/mixledger/internal/lab/process"
+)
+
+// Options are the arguments of a worker process.
+type Options struct {
+	PlanDirectory string
+	GenesisPath   string
+	ResultPath    string
+	Index         int
+}
+
+type worker struct {
+	plan    *plan.Plan
+	genesis *chain.Genesis
+	index   int
+
+	network     *client.Network
+	links       *netem.PhoneNetwork
+	phones      []phone
+	onlineCount int
+	outcomes    *outcomeTable
+	traffic     trafficMeter
+}
+
+// RunWorker runs the phones of one worker until input ends or ctx is done.
+func RunWorker(ctx context.Context, options Options, input io.Reader, output io.Writer) error {
+	w, err := newWorker(options)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = w.links.Close() }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loadStarts := make(chan time.Time, 1)
+	go func() {
+		defer cancel()
+		var loadStart time.Time
+		if json.NewDecoder(input).Decode(&loadStart) == nil {
+			loadStarts <- process.ConvertToMonotonic(loadStart)
+			_, _ = io.Copy(io.Discard, input)
+		}
+	}()
+	go w.printProgress(ctx, output)
+	events := w.listEvents()
+	if err := w.openPhones(); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case loadStart := <-loadStarts:
+		return w.runLoad(ctx, events, loadStart, options.ResultPath)
+	}
+}
+
+func newWorker(options Options) (*worker, error) {
+	p, err := plan.Load(options.PlanDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if options.Index < 0 || options.Index >= p.WorkerCount {
+		return nil, fmt.Errorf("worker index is %d, expected 0 to %d", options.Index, p.WorkerCount-1)
+	}
+	w := &worker{plan: p, index: options.Index}
+	genesisData, err := os.ReadFile(options.GenesisPath)
+	if err != nil {
+		return nil, err
+	}
+	if w.genesis, err = chain.DecodeGenesis(genesisData); err != nil {
+		return nil, err
+	}
+	if w.network, err = client.NewNetwork(genesisData); err != nil {
+		return nil, err
+	}
+	load, err := workload.Build(p.Scenario, func(sender uint32) bool { return p.GetWorker(sender) == w.index })
+	if err != nil {
+		return nil, err
+	}
+	w.outcomes = newOutcomeTable(load.Payments)
+	w.onlineCount = (p.Scenario.Phones.Count - w.index + p.WorkerCount - 1) / p.WorkerCount
+	w.phones = make([]phone, w.onlineCount)
+	w.traffic.capture, w.traffic.origin = p.Scenario.Capture, time.Now()
+	w.links, err = netem.NewPhoneNetwork()
+	return w, err
+}
+
+func (w *worker) getPhone(account int) *phone { return &w.phones[account/w.plan.WorkerCount] }
+
+// chooseLocalAddress gives each worker its own loopback address where the system has more than one,
+// because one address has only about 28,000 ephemeral ports. The parent's process id separates concurrent runs.
+func (w *worker) chooseLocalAddress() string {
+	switch {
+	case !devnet.IsLoopback(w.genesis.Members[0].Address):
+		return "0.0.0.0:0"
+	case runtime.GOOS == "linux":
+		return fmt.Sprintf("127.%d.%d.%d:0", os.Getppid()%250+1, w.index/250, w.index%250+1)
+	default:
+		return devnet.LoopbackHost + ":0"
+	}
+}
+
+func (w *worker) openPhones() error {
+	s, address := w.plan.Scenario, w.chooseLocalAddress()
+	linkNames := workload.DrawLinks(s)
+	return devnet.RunParallel(len(w.phones), func(i int) (err error) {
+		account := i*w.plan.WorkerCount + w.index
+		var profile *netem.Profile
+		if s.Emulator {
+			if profile, err = netem.LookupProfile(linkNames[account]); err != nil {
+				return err
+			}
+		}
+		skew := workload.DrawClockSkew(s, account)
+		w.phones[i].link = linkNames[account]
+		config := &w.phones[i].config
+		*config = client.Config{
+			Network:   w.network,
+			Store:     &client.MemoryStore{},
+			Listen:    buildListenFunc(w.links, profile, address, workload.DrawLinkSeed(s, "phone", account), w.traffic.buildObserver(uint32(account))),
+			OnUpdate:  w.outcomes.recordUpdate,
+			WallClock: func() time.Time { return time.Now().Add(skew) },
+			// The load is open-loop, so a backlog must show as latency and not as a refusal.
+			MaxQueuedRows:   math.MaxInt32,
+			DiscardReceipts: true,
+		}
+		if config.Credentials, err = w.plan.Network.IssueCredentials(uint32(account)); err != nil {
+			return err
+		}
+		return w.phones[i].open()
+	})
+}
+
+func (w *worker) runLoad(ctx context.Context, events []event, loadStart time.Time, resultPath string) error {
+	w.outcomes.setLoadStart(loadStart)
+	totals, err := w.runEvents(ctx, events, loadStart)
+	leadsMs := map[string][]float64{}
+	for i := range w.phones {
+		p := &w.phones[i]
+		if health := p.getHealth(); health.Ready {
+			leadsMs[p.link] = append(leadsMs[p.link], float64(health.Lead.Milliseconds()))
+		}
+		err = errors.Join(err, p.close())
+	}
+	result := w.outcomes.buildResult(w.plan.Digests)
+	result.Totals, result.LeadsMs, result.Packets = totals, leadsMs, w.traffic.takePackets(loadStart)
+	return errors.Join(err, record.WritePartial(resultPath, result))
+}
+
+func (w *worker) printProgress(ctx context.Context, output io.Writer) {
+	encoder := json.NewEncoder(output)
+	for {
+		progress := w.outcomes.getProgress()
+		progress.PhoneCount = len(w.phones)
+		for i := range w.phones {
+			health := w.phones[i].getHealth()
+			progress.Add(Progress{Problem: health.Problem, Usage: health.Usage})
+			if health.Ready {
+				progress.ReadyCount++
+			}
+		}
+		if encoder.Encode(progress) != nil || !process.SleepUntil(ctx, time.Now().Add(time.Second)) {
+			return
+		}
+	}
+}

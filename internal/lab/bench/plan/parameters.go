@@ -1,0 +1,47 @@
+package plan
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+)
+
+// BuildParameters returns the product's defaults with the scenario's overrides.
+func BuildParameters(s *scenario.Scenario) (chain.Parameters, error) {
+	parameters := chain.GetDefaultParameters(chain.Schedule(s.Schedule))
+	overrides := map[string]any{}
+	for name, value := range s.Parameters {
+		overrides[name] = convertDurations(value)
+	}
+	data, err := json.Marshal(overrides)
+	if err != nil {
+		return parameters, fmt.Errorf("[parameters]: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&parameters); err != nil {
+		return parameters, fmt.Errorf("[parameters]: %w", err)
+	}
+	return parameters, parameters.Validate()
+}
+
+// convertDurations replaces strings such as "1.5s", also in arrays, with nanoseconds.
+func convertDurations(value any) any {
+	switch value := value.(type) {
+	case string:
+		if duration, err := time.ParseDuration(value); err == nil {
+			return duration
+		}
+	case []any:
+		converted := make([]any, len(value))
+		for i := range value {
+			converted[i] = convertDurations(value[i])
+		}
+		return converted
+	}
+	return value
+}

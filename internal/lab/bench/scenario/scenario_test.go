@@ -1,0 +1,86 @@
+package scenario
+
+import (
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+const validScenario = `
+seed = 7
+[validators]
+count = 7
+[phones]
+count = 10
+links = { 4g = 0.5, 2g = 0.5 }
+[[phases]]
+duration_s = 60
+tx_per_s = 2.5
+[[faults]]
+at_s = 9
+action = "kill"
+proposer = true
+`
+
+func TestParseFillsDefaults(t *testing.T) {
+	s, err := Parse([]byte(validScenario))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !s.Emulator || !s.Validators.EgressScheduler || s.Drain != 400 || s.Faults[0].Count != 1 || len(s.Phones.Links) != 2 {
+		t.Errorf("unexpected defaults in %+v", s)
+	}
+}
+
+func TestParseNamesTheInvalidKey(t *testing.T) {
+	for _, test := range []struct{ old, replacement, expected string }{
+		{"seed = 7", "sead = 7", "sead"},
+		{"seed = 7", "seed = ", "line 2"},
+		{"seed = 7", `schedule = "fast"`, "schedule"},
+		{"seed = 7", `trace = "payments.csv"`, "exactly one of trace"},
+		{"count = 7", "count = 2", "validators.count"},
+		{"count = 10", "count = -1", "phones.count"},
+		{"2g = 0.5", "5g = 0.5", "5g"},
+		{"2g = 0.5", "2g = 0.2", "sum to 0.7"},
+		{"tx_per_s = 2.5", "tx_per_s = nan", "phases[0].tx_per_s"},
+		{"tx_per_s = 2.5", "list_share = 0.5", "list_max_rows"},
+		{`"kill"`, `"explode"`, "faults[0].action"},
+		{`"kill"`, `"crash_phones"`, "do not apply"},
+		{"proposer = true", "layer = 2\ncount = 3", "faults[0].count is 3, expected 1 to 2"},
+	} {
+		_, err := Parse([]byte(strings.Replace(validScenario, test.old, test.replacement, 1)))
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%q: error is %v, expected it to contain %q", test.replacement, err, test.expected)
+		}
+	}
+}
+
+func TestCommittedScenariosLoadAndRoundTrip(t *testing.T) {
+	paths, err := filepath.Glob("../../../../scenarios/*.toml")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d scenarios: %v", len(paths), err)
+	}
+	for _, path := range paths {
+		s, err := Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		data, err := s.Encode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if decoded, err := Parse(data); err != nil || !reflect.DeepEqual(decoded, s) {
+			t.Errorf("%s: round trip gives %+v, %v; expected %+v", path, decoded, err, s)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(validScenario))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, err := Parse(data); err == nil && s.Validators.Count < LayerCount {
+			t.Errorf("accepted %d validators", s.Validators.Count)
+		}
+	})
+}

@@ -1,0 +1,166 @@
+// Package summary computes the figures of a benchmark run from its record.
+package summary
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/bench/check"
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
+	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+)
+
+// The window of offered payments that is reported for a fault, around the time it is applied.
+const (
+	beforeFaultMs = 20_000
+	afterFaultMs  = 30_000
+)
+
+// Input is what a run measured.
+type Input struct {
+	Scenario *scenario.Scenario
+	// Payments are in order of arrival.
+	Payments []record.Payment
+	// Samples are in time order for each validator.
+	Samples  []record.Sample
+	Blocks   []Block
+	Coupling Coupling
+	// PhoneBytes were sent and received during PhoneOnlineHours, summed over the phones.
+	PhoneBytes       uint64
+	PhoneOnlineHours float64
+	// PhoneCPUCores is the mean CPU use of all phone processes during the load.
+	PhoneCPUCores float64
+	PhoneMaxLag   time.Duration
+	PhoneLeadsMs  map[string][]float64 // by link profile
+	Counters      map[string]uint64
+}
+
+// Summary is the content of summary.json.
+type Summary struct {
+	Group
+	Phases  []Window         `json:"phases"`
+	Links   map[string]Group `json:"links"`
+	Lists   Group            `json:"lists"`
+	Singles Group            `json:"singles"`
+	Faults  []Window         `json:"faults"`
+	Usage
+	PhoneBytesPerHour float64 `json:"phone_bytes_per_hour"`
+	PhoneCPUCores     float64 `json:"phone_cpu_cores"`
+	// PhoneMaxLagMs is the longest time by which a phone worker was behind its schedule.
+	PhoneMaxLagMs int64  `json:"phone_worker_lag_ms_max"`
+	BlockInterval Spread `json:"block_interval_ms"`
+	// PhoneLeads holds, by link profile, how long before the slot boundary phones send.
+	PhoneLeads map[string]Spread `json:"phone_lead_ms"`
+	// Stages holds, for each stage of a block, the spread over the load's blocks of the median
+	// validator's time from the slot boundary.
+	Stages   map[string]Spread `json:"stages_ms"`
+	Coupling Coupling          `json:"mix_lateness_p99_ms"`
+	// Counters holds totals over all validators and phones, from the start of the load.
+	Counters map[string]uint64 `json:"counters"`
+	// Violations is empty if the record passed its check.
+	Violations check.Report `json:"violations"`
+	// Warnings lists lost hosts and processes that exited by themselves.
+	Warnings []string `json:"warnings"`
+}
+
+// Window summarizes the payments offered from StartMs up to EndMs.
+type Window struct {
+	Action  scenario.Action `json:"action,omitempty"`
+	StartMs int64           `json:"start_ms"`
+	EndMs   int64           `json:"end_ms"`
+	Group
+}
+
+// GetFaultTimeMs returns when the fault of a window in Summary.Faults was applied.
+func (w Window) GetFaultTimeMs() int64 { return w.StartMs + beforeFaultMs }
+
+// Build computes every field but Violations and Warnings.
+func Build(input Input) *Summary {
+	payments := input.Payments
+	s := &Summary{
+		Group:         summarizeGroup(payments, includeAll),
+		Phases:        []Window{},
+		Links:         map[string]Group{},
+		Lists:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows > 0 }),
+		Singles:       summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
+		Faults:        []Window{},
+		Usage:         newResourceTable(input.Samples).measureRun(),
+		PhoneCPUCores: input.PhoneCPUCores,
+		PhoneMaxLagMs: input.PhoneMaxLag.Milliseconds(),
+		PhoneLeads:    map[string]Spread{},
+		Stages:        measureStages(input.Blocks),
+		Counters:      input.Counters,
+		Coupling:      input.Coupling,
+		BlockInterval: measureBlockInterval(input.Blocks),
+	}
+	summarizeWindow := func(action scenario.Action, startMs, endMs int64) Window {
+		return Window{action, startMs, endMs, summarizeGroup(selectWindow(payments, startMs, endMs), includeAll)}
+	}
+	var phaseStart time.Duration
+	for _, phase := range input.Scenario.Phases {
+		phaseEnd := phaseStart + phase.Duration.Duration()
+		s.Phases = append(s.Phases, summarizeWindow("", phaseStart.Milliseconds(), phaseEnd.Milliseconds()))
+		phaseStart = phaseEnd
+	}
+	for link := range input.Scenario.Phones.Links {
+		s.Links[link] = summarizeGroup(payments, func(p *record.Payment) bool { return p.Link == link })
+		s.PhoneLeads[link] = computeSpread(input.PhoneLeadsMs[link])
+	}
+	for _, fault := range input.Scenario.Faults {
+		atMs := fault.At.Duration().Milliseconds()
+		s.Faults = append(s.Faults, summarizeWindow(fault.Action, atMs-beforeFaultMs, atMs+afterFaultMs))
+	}
+	if input.PhoneOnlineHours > 0 {
+		s.PhoneBytesPerHour = float64(input.PhoneBytes) / input.PhoneOnlineHours
+	}
+	return s
+}
+
+// String formats the main figures for a terminal.
+func (s *Summary) String() string {
+	var text strings.Builder
+	printGroup := func(name string, group Group) {
+		fmt.Fprintf(&text, "%-26s %8d offered %7d unconfirmed  %v\n", name, group.Offered, group.Unconfirmed, group.Latency)
+	}
+	printGroup("all payments", s.Group)
+	for i, phase := range s.Phases {
+		printGroup(fmt.Sprintf("phase %d", i+1), phase.Group)
+	}
+	for _, link := range slices.Sorted(maps.Keys(s.Links)) {
+		printGroup("link "+link, s.Links[link])
+	}
+	if s.Lists.Offered > 0 {
+		printGroup("single payments", s.Singles)
+		printGroup("list rows", s.Lists)
+	}
+	for _, fault := range s.Faults {
+		printGroup(fmt.Sprintf("%s at %d s", fault.Action, fault.GetFaultTimeMs()/1000), fault.Group)
+	}
+	fmt.Fprintf(&text, "outcomes:   %d confirmed, %d rejected, in %d signed transactions\n", s.Confirmed, s.Rejected, s.SignedTransactions)
+	fmt.Fprintf(&text, "blocks:     interval p50 %.2f s, max %.2f s\n", s.BlockInterval.P50/1000, s.BlockInterval.Max/1000)
+	fmt.Fprintf(&text, "validators: %.2f cores, max RSS %.0f MB, max egress %.1f Mbit/s, ledger ingress %.3f MB/s each\n",
+		s.CPUCores, s.ResidentMBMax, s.EgressMbitPerSecondMax, s.LedgerIngressPerSecond/bytesPerMB)
+	fmt.Fprintf(&text, "phones:     %.2f cores, %.3f MB per online hour each, workers at most %d ms behind schedule\n",
+		s.PhoneCPUCores, s.PhoneBytesPerHour/bytesPerMB, s.PhoneMaxLagMs)
+	for _, link := range slices.Sorted(maps.Keys(s.PhoneLeads)) {
+		fmt.Fprintf(&text, "lead  %-16s p50 %5.0f ms, max %5.0f ms\n", link, s.PhoneLeads[link].P50, s.PhoneLeads[link].Max)
+	}
+	stageNames := slices.SortedFunc(maps.Keys(s.Stages), func(a, b string) int { return cmp.Compare(s.Stages[a].P50, s.Stages[b].P50) })
+	for _, name := range stageNames {
+		fmt.Fprintf(&text, "stage %-16s p50 %5.0f ms, max %5.0f ms\n", name, s.Stages[name].P50, s.Stages[name].Max)
+	}
+	text.WriteString(s.Coupling.String())
+	for _, name := range slices.Sorted(maps.Keys(s.Counters)) {
+		if s.Counters[name] > 0 && !strings.HasPrefix(name, "bytes/") {
+			fmt.Fprintf(&text, "%12d %s\n", s.Counters[name], name)
+		}
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(&text, "warning: %s\n", warning)
+	}
+	return text.String()
+}

@@ -1,0 +1,105 @@
+package workload
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+)
+
+// largestStake is the stake of rank 1 when stakes differ.
+const largestStake = 1_000_000
+
+// DrawStakes returns each validator's stake. Equal stakes are 1 each.
+func DrawStakes(s *scenario.Scenario) []uint64 {
+	stakes := slices.Repeat([]uint64{1}, s.Validators.Count)
+	if s.Validators.StakeZipf == 0 {
+		return stakes
+	}
+	for rank, validator := range newStream(s.Seed, "stake ranks", 0).Perm(len(stakes)) {
+		stakes[validator] = max(1, uint64(math.Round(largestStake*math.Pow(float64(rank+1), -s.Validators.StakeZipf))))
+	}
+	return stakes
+}
+
+// DrawLinks returns each phone's link profile. The counts match the scenario's shares, rounded.
+func DrawLinks(s *scenario.Scenario) []string {
+	names := slices.Sorted(maps.Keys(s.Phones.Links))
+	total := 0.0
+	for _, name := range names {
+		total += s.Phones.Links[name]
+	}
+	links := make([]string, 0, s.Phones.Count)
+	cumulative := 0.0
+	for _, name := range names {
+		cumulative += s.Phones.Links[name]
+		for len(links) < int(math.Round(cumulative/total*float64(s.Phones.Count))) {
+			links = append(links, name)
+		}
+	}
+	newStream(s.Seed, "links", 0).Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	return links
+}
+
+// DrawLinkSeed returns the seed of the emulated link of one phone or validator.
+func DrawLinkSeed(s *scenario.Scenario, hostKind string, index int) uint64 {
+	return newStream(s.Seed, "link of "+hostKind, index).Uint64() >> 1 // TOML integers have 63 bits
+}
+
+// DrawClockSkew returns the error of a phone's wall clock.
+func DrawClockSkew(s *scenario.Scenario, phone int) time.Duration {
+	return (s.Phones.ClockSkew * scenario.Seconds(2*newStream(s.Seed, "clock skew", phone).Float64()-1)).Duration()
+}
+
+// DrawOfflinePeriods yields the start and end of each offline period of a phone that starts before
+// limit, from the start of the load. The process is stationary: a phone may be offline at time 0.
+func DrawOfflinePeriods(s *scenario.Scenario, phone int, limit time.Duration) iter.Seq2[time.Duration, time.Duration] {
+	return func(yield func(start, end time.Duration) bool) {
+		if !s.Phones.HasChurn() {
+			return
+		}
+		random := newStream(s.Seed, "churn", phone)
+		drawPeriod := func(mean scenario.Seconds) time.Duration {
+			return max(time.Millisecond, (mean * scenario.Seconds(random.ExpFloat64())).Duration())
+		}
+		var start time.Duration
+		if online, offline := s.Phones.MeanOnline, s.Phones.MeanOffline; random.Float64() < float64(online/(online+offline)) {
+			start = drawPeriod(online)
+		}
+		for start < limit {
+			end := start + drawPeriod(s.Phones.MeanOffline)
+			if !yield(start, end) {
+				return
+			}
+			start = end + drawPeriod(s.Phones.MeanOnline)
+		}
+	}
+}
+
+// NoProposer is the proposer argument of DrawFaultTargets when the next proposer is unknown.
+const NoProposer = -1
+
+// DrawFaultTargets returns the validators or phones that fault number faultIndex applies to.
+// If the fault targets the proposer, it comes first. It counts toward the fault's count unless it
+// is outside the fault's layer.
+func DrawFaultTargets(s *scenario.Scenario, faultIndex, proposer int) []int {
+	fault := s.Faults[faultIndex]
+	random := newStream(s.Seed, "fault", faultIndex)
+	if fault.Action == scenario.ActionCrashPhones {
+		return random.Perm(s.Phones.Count)[:fault.Count]
+	}
+	candidates := slices.DeleteFunc(random.Perm(s.Validators.Count), func(validator int) bool {
+		return fault.Layer != 0 && scenario.ComputeLayer(validator) != fault.Layer
+	})
+	if !fault.Proposer || proposer == NoProposer {
+		return candidates[:fault.Count]
+	}
+	index := slices.Index(candidates, proposer)
+	if index < 0 {
+		return append([]int{proposer}, candidates[:fault.Count]...)
+	}
+	return append([]int{proposer}, slices.Delete(candidates, index, index+1)[:fault.Count-1]...)
+}

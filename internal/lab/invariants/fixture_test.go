@@ -1,0 +1,158 @@
+package invariants
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// The fixture has a partition without a quorum from 30 to 110 s, and a crash of one phone from 150 to 160 s.
+const (
+	fixturePhoneCount = 300
+	fixtureSlotCount  = 20
+	fixtureBalance    = 1000
+	fixtureScenario   = `capture = true
+[validators]
+count = 6
+[phones]
+count = 300
+initial_balance = 1000
+[[phases]]
+duration_s = 200
+tx_per_s = 4
+[[faults]]
+at_s = 30
+action = "partition"
+count = 3
+duration_s = 80
+[[faults]]
+at_s = 150
+action = "crash_phones"
+count = 1
+duration_s = 10
+`
+)
+
+type packet struct {
+	timeMs    int64
+	phone     uint32
+	direction string
+	size      int
+}
+
+type fixture struct {
+	scenario string
+	payments []payment
+	ledger   []transaction
+	commits  []commit
+	balances []uint64
+	blocks   []blockTime
+	outages  []outage
+	packets  []packet
+}
+
+func (o output) MarshalJSON() ([]byte, error) {
+	return json.Marshal([]any{o.Recipient, o.Amount, o.Outcome})
+}
+
+// buildFixture returns a record that keeps every promise.
+func buildFixture() *fixture {
+	random := rand.New(rand.NewPCG(1, 2))
+	f := &fixture{scenario: fixtureScenario}
+	for range fixturePhoneCount {
+		f.balances = append(f.balances, fixtureBalance)
+	}
+	var pending []payment
+	for slot := range int64(fixtureSlotCount) {
+		for index := range int64(40) {
+			sender := random.Uint32N(fixturePhoneCount)
+			pending = append(pending, payment{
+				ID: fmt.Sprint(slot, "-", index), Sender: sender, Link: []string{"4g", "2g"}[sender%2],
+				Recipient: (sender + 1) % fixturePhoneCount, Amount: 1 + random.Uint64N(fixtureBalance), OfferedMs: slot*slotMs + index*200,
+			})
+		}
+		boundaryMs := (slot + 1) * slotMs
+		for phone := range uint32(fixturePhoneCount) {
+			f.packets = append(f.packets, packet{boundaryMs - 1000, phone, "up", 1087}, packet{boundaryMs + 4000, phone, "down", 908})
+			if random.IntN(6) == 0 {
+				f.packets = append(f.packets, packet{boundaryMs - random.Int64N(slotMs), phone, "up", 1087})
+			}
+		}
+		if boundaryMs < 30_000 || boundaryMs >= 110_000 {
+			f.addBlock(boundaryMs+3000, pending)
+			pending = nil
+		}
+	}
+	return f
+}
+
+func (f *fixture) addBlock(committedMs int64, payments []payment) {
+	height := uint64(len(f.blocks) + 1)
+	f.blocks = append(f.blocks, blockTime{height, committedMs})
+	for validator := range 6 {
+		f.commits = append(f.commits, commit{validator, height, fmt.Sprint("hash", height), 5, 6})
+	}
+	for _, p := range payments {
+		p.Status, p.FinalMs = statusRejected, new(committedMs+2000)
+		if p.Amount <= f.balances[p.Sender] {
+			p.Status = statusConfirmed
+			f.balances[p.Sender] -= p.Amount
+			f.balances[p.Recipient] += p.Amount
+		}
+		if *p.FinalMs > p.OfferedMs+deadlineMs {
+			p.UnconfirmedMs = new(p.OfferedMs + deadlineMs)
+		}
+		f.payments = append(f.payments, p)
+		f.ledger = append(f.ledger, transaction{height, committedMs - 500, p.ID, p.Sender, []output{{p.Recipient, p.Amount, p.Status}}})
+	}
+}
+
+func encodeLines[T any](t *testing.T, values ...T) []byte {
+	var buffer bytes.Buffer
+	for _, value := range values {
+		if err := json.NewEncoder(&buffer).Encode(value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return buffer.Bytes()
+}
+
+func compress(text []byte) []byte {
+	var buffer bytes.Buffer
+	compressor, _ := gzip.NewWriterLevel(&buffer, gzip.BestSpeed)
+	_, _ = compressor.Write(text) // a bytes.Buffer does not fail
+	_ = compressor.Close()
+	return buffer.Bytes()
+}
+
+func writeFile(t *testing.T, directory, name string, data []byte) {
+	if err := os.WriteFile(filepath.Join(directory, name), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (f *fixture) writeDirectory(t *testing.T) string {
+	rows := []byte("time_ms,phone,direction,bytes\n")
+	for _, p := range f.packets {
+		rows = fmt.Appendf(rows, "%d,%d,%s,%d\n", p.timeMs, p.phone, p.direction, p.size)
+	}
+	directory := t.TempDir()
+	for name, data := range map[string][]byte{
+		"effective-scenario.toml": []byte(f.scenario),
+		"payments.jsonl":          encodeLines(t, f.payments...),
+		"ledger.jsonl":            encodeLines(t, f.ledger...),
+		"commits.jsonl":           encodeLines(t, f.commits...),
+		"balances.json":           encodeLines(t, f.balances),
+		"timeline.jsonl":          encodeLines(t, timelineRow{f.blocks}),
+		"outages.jsonl":           encodeLines(t, f.outages...),
+		"packets.csv.gz":          compress(rows),
+	} {
+		writeFile(t, directory, name, data)
+	}
+	return directory
+}

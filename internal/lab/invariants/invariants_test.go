@@ -1,0 +1,169 @@
+package invariants
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+)
+
+func (f *fixture) findRejected() int {
+	return slices.IndexFunc(f.payments, func(p payment) bool { return p.Status == statusRejected })
+}
+
+func (f *fixture) findUnconfirmed() *payment {
+	return &f.payments[slices.IndexFunc(f.payments, func(p payment) bool { return p.UnconfirmedMs != nil })]
+}
+
+// repeatRejected executes a rejected transaction again under id. That moves no money, so only promise 2 breaks.
+func (f *fixture) repeatRejected(id string) {
+	index := f.findRejected()
+	repeated := f.ledger[index]
+	repeated.ID = id
+	f.ledger = slices.Insert(f.ledger, index, repeated)
+}
+
+// delayAcrossCrash gives the payments of senderCount phones their outcome 58 s after the crash of one phone.
+func (f *fixture) delayAcrossCrash(senderCount int) {
+	first := slices.IndexFunc(f.payments, func(p payment) bool { return p.OfferedMs >= 150_000 })
+	for index := range senderCount {
+		f.payments[first+index].FinalMs = new(int64(218_000))
+	}
+}
+
+func (f *fixture) removePackets(isRemoved func(packet) bool) {
+	f.packets = slices.DeleteFunc(f.packets, isRemoved)
+}
+
+func (f *fixture) addPacketsAfterPayments(delayMs int64, direction string, size int) {
+	for _, p := range f.payments {
+		f.packets = append(f.packets, packet{p.OfferedMs + delayMs, p.Sender, direction, size})
+	}
+}
+
+func TestEachForgeryBreaksItsRule(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		forge    func(f *fixture)
+		expected []Rule
+	}{
+		{"no forgery", func(*fixture) {}, nil},
+		{"two blocks at one height", func(f *fixture) { f.commits[3].Hash = "other" }, []Rule{RuleFork}},
+		{"block replaced after a wipe", func(f *fixture) { f.commits = append(f.commits, commit{0, 1, "other", 5, 6}) }, []Rule{RuleFork}},
+		{"exactly two-thirds", func(f *fixture) { f.commits[3].SignedStake = 4 }, []Rule{RuleNoQuorum}},
+		{"understated total stake", func(f *fixture) { f.commits[3].SignedStake, f.commits[3].TotalStake = 3, 4 }, []Rule{RuleNoQuorum}},
+		{"block on no disk", func(f *fixture) { f.commits = f.commits[:len(f.commits)-6] }, []Rule{RuleUnsavedBlock}},
+		{"outcome lost from the ledger", func(f *fixture) { f.ledger = slices.Delete(f.ledger, f.findRejected(), f.findRejected()+1) }, []Rule{RuleLostOutcome}},
+		{"rejection shown as confirmed", func(f *fixture) { f.payments[f.findRejected()].Status = statusConfirmed }, []Rule{RuleDuplicate, RuleFalseOutcome}},
+		{"another amount", func(f *fixture) { f.payments[0].Amount++ }, []Rule{RuleDuplicate, RuleFalseOutcome}},
+		{"two payments confirmed by one output", func(f *fixture) { f.payments = append(f.payments, f.payments[0]) }, []Rule{RuleFalseOutcome}},
+		{"confirmed before the proposal", func(f *fixture) { f.payments[0].FinalMs = new(int64(5000)) }, []Rule{RuleFalseOutcome}},
+		{"unconfirmed after the outcome", func(f *fixture) { f.payments[0].UnconfirmedMs = new(int64(60_000)) }, []Rule{RuleFalseOutcome}},
+		{"executed twice", func(f *fixture) { f.repeatRejected(f.payments[f.findRejected()].ID) }, []Rule{RuleDuplicate}},
+		{"signed and executed again", func(f *fixture) { f.repeatRejected("other") }, []Rule{RuleDuplicate}},
+		{"money moved without a transaction", func(f *fixture) { f.balances[0]++; f.balances[1]-- }, []Rule{RuleWrongBalance}},
+		{"overdraft", func(f *fixture) {
+			index := f.findRejected()
+			f.payments[index].Status, f.ledger[index].Outputs[0].Outcome = statusConfirmed, statusConfirmed
+		}, []Rule{RuleWrongBalance}},
+		{"block without a quorum", func(f *fixture) { f.blocks[2].CommittedMs = 70_000 }, []Rule{RuleBlockDuringHalt}},
+		{"block during an external halt", func(f *fixture) { f.outages = []outage{{StartMs: 170_000, EndMs: 190_000, Halts: true}} }, []Rule{RuleBlockDuringHalt}},
+		{"first block 15.001 s after healing", func(f *fixture) { f.blocks[2].CommittedMs, f.blocks[3].CommittedMs = 125_001, 126_000 }, []Rule{RuleSlowRecovery}},
+		{"no block after healing", func(f *fixture) { f.blocks = f.blocks[:2] }, []Rule{RuleSlowRecovery}},
+		{"deadline not reported", func(f *fixture) { f.findUnconfirmed().UnconfirmedMs = nil }, []Rule{RuleMissedDeadline}},
+		{"deadline reported late", func(f *fixture) { *f.findUnconfirmed().UnconfirmedMs += 2000 }, []Rule{RuleMissedDeadline}},
+		{"a crash excuses one phone", func(f *fixture) { f.delayAcrossCrash(1) }, nil},
+		{"a crash does not excuse two", func(f *fixture) { f.delayAcrossCrash(2) }, []Rule{RuleMissedDeadline}},
+		{"no outcome", func(f *fixture) { p := f.findUnconfirmed(); p.Status, p.FinalMs = statusUnconfirmed, nil }, []Rule{RuleNoOutcome}},
+		{"one longer onion", func(f *fixture) { f.packets[0].size++ }, []Rule{RulePacketSize}},
+		{"cover pauses in a halt", func(f *fixture) {
+			f.removePackets(func(p packet) bool { return p.timeMs > 55_000 && p.timeMs < 65_000 })
+		}, []Rule{RuleSendRate}},
+		{"one phone stops", func(f *fixture) { f.removePackets(func(p packet) bool { return p.phone == 7 }) }, []Rule{RuleSendRate}},
+		{"poisson at half the rate on one link", func(f *fixture) {
+			f.scenario = "schedule = \"poisson\"\n" + f.scenario
+			f.removePackets(func(p packet) bool { return p.phone%2 == 1 && p.timeMs/slotMs%2 == 0 })
+		}, []Rule{RuleSendRate}},
+		{"double rate", func(f *fixture) { f.packets = append(f.packets, f.packets...) }, []Rule{RuleSendRate}},
+		{"extra onion for a payment", func(f *fixture) { f.addPacketsAfterPayments(0, "up", 1087) }, []Rule{RuleTrafficDependence}},
+		{"extra onion for a resend", func(f *fixture) { f.addPacketsAfterPayments(30_000, "up", 1087) }, []Rule{RuleTrafficDependence}},
+		{"small datagram for a confirmation", func(f *fixture) { f.addPacketsAfterPayments(10_000, "down", 60) }, []Rule{RuleTrafficDependence}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := buildFixture()
+			test.forge(f)
+			report, err := CheckDirectory(f.writeDirectory(t))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !slices.Equal(report.ListBrokenRules(), test.expected) || (report.Err() == nil) != (test.expected == nil) {
+				t.Errorf("expected the rules %v to break, got:\n%v", test.expected, report)
+			}
+			if strings.Contains(report.String(), "NOT CHECKED") {
+				t.Errorf("a check was skipped:\n%v", report)
+			}
+		})
+	}
+}
+
+func TestMalformedRecordIsAnError(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		data []byte // nil removes the file
+	}{
+		{"payments.jsonl", []byte{}},
+		{"payments.jsonl", []byte(`{"sender":300,"status":"unconfirmed"}`)},
+		{"payments.jsonl", []byte(`{"status":"confirmed","final_ms":null}`)},
+		{"ledger.jsonl", []byte(`{"outputs":[[1,2]]}`)},
+		{"ledger.jsonl", []byte(`{"outputs":[[300,2,"confirmed"]]}`)},
+		{"commits.jsonl", []byte(`{"height":`)},
+		{"commits.jsonl", nil},
+		{"balances.json", []byte(`[1]`)},
+		{"packets.csv.gz", compress([]byte("time_ms,phone,direction,bytes\n1,300,up,10\n"))},
+		{"packets.csv.gz", nil},
+	} {
+		directory := buildFixture().writeDirectory(t)
+		if test.data != nil {
+			writeFile(t, directory, test.name, test.data)
+		} else if err := os.Remove(filepath.Join(directory, test.name)); err != nil {
+			t.Fatal(err)
+		}
+		if report, err := CheckDirectory(directory); err == nil {
+			t.Errorf("%s with %q gave no error:\n%v", test.name, test.data, report)
+		}
+	}
+}
+
+func TestQuorumDoesNotOverflow(t *testing.T) {
+	const third = math.MaxUint64 / 3
+	if isQuorum(2*third, 3*third) || !isQuorum(2*third+1, 3*third) {
+		t.Error("the quorum does not start just above two-thirds of the largest stake")
+	}
+}
+
+func TestStaggeredFaultHaltsFromAThirdOfStake(t *testing.T) {
+	outages := deriveOutages(&scenario.Scenario{
+		Validators: scenario.Validators{Count: 6},
+		Faults:     []scenario.Fault{{At: 10, Action: scenario.ActionKill, Count: 2, Duration: 30, Stagger: 5}},
+	})
+	expected := []outage{{StartMs: 10_000, EndMs: 15_000}, {StartMs: 15_000, EndMs: 40_000, Halts: true, MayHalt: true}, {StartMs: 40_000, EndMs: 45_000}}
+	if !slices.Equal(outages, expected) {
+		t.Errorf("outages are %+v, expected %+v", outages, expected)
+	}
+}
+
+func TestFaultScenariosLoad(t *testing.T) {
+	paths, err := filepath.Glob("../../../test/faults/*.toml")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d scenarios: %v", len(paths), err)
+	}
+	for _, path := range paths {
+		if _, err := scenario.Load(path); err != nil {
+			t.Error(err)
+		}
+	}
+}

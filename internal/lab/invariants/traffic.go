@@ -1,0 +1,167 @@
+package invariants
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+)
+
+const (
+	// configuredRate is in onions per slot under both schedules: one payload packet, and 60 loops or drops an hour.
+	configuredRate = 1 + 1.0/6
+	// maxRetransmissionFactor covers the 2g profile, which loses a tenth of its round trips and then sends two copies.
+	maxRetransmissionFactor = 1.5
+	// maxSilentShare is the share of slots in which a phone on the slotted schedule may send no onion.
+	maxSilentShare = 0.0005
+	// reconnectMs is how long after an outage the phones of an unreachable entry may still be without a session.
+	reconnectMs = 30_000
+	// maxScore is in standard errors. A correct record exceeds it in about 1 of 10,000 runs, over all tests.
+	maxScore = 4.5
+	// maxLagWindows is how many windows after a payment's offer are compared with idle phones' windows.
+	maxLagWindows = 3
+)
+
+// checkTraffic checks promise 3.
+func checkTraffic(r *record, report *Report) error {
+	c, err := readCapture(r)
+	if errors.Is(err, fs.ErrNotExist) && !r.scenario.Capture {
+		report.addNotef("promise 3: NOT CHECKED, since the scenario has no capture")
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("packets.csv.gz: %w", err)
+	}
+	if len(c.onionSizes) != 1 {
+		report.addViolationf(RulePacketSize, "onion datagrams by size are %v, expected one size", c.onionSizes)
+	}
+	phonesByLink := groupPhonesByLink(r)
+	checkRates(r, c, phonesByLink, report)
+	checkIndependence(r, c, phonesByLink, report)
+	return nil
+}
+
+// groupPhonesByLink puts the phones that never paid in a group of their own: the record does not give their link.
+func groupPhonesByLink(r *record) map[string][]int {
+	links := slices.Repeat([]string{"never paid"}, len(r.balances))
+	for _, p := range r.payments {
+		links[p.Sender] = p.Link
+	}
+	groups := map[string][]int{}
+	for phone, link := range links {
+		groups[link] = append(groups[link], phone)
+	}
+	return groups
+}
+
+// listConnectedWindows returns the windows in which every phone ran and could reach its entry. Halts are among them.
+func listConnectedWindows(r *record, windowCount int) (windows []int) {
+	disconnections := slices.DeleteFunc(slices.Clone(r.outages), func(o outage) bool { return o.EntriesReachable })
+	for _, crash := range r.listPhoneCrashes() {
+		disconnections = append(disconnections, crash.outage)
+	}
+	for window := range windowCount {
+		startMs := computeWindowStartMs(window)
+		if !slices.ContainsFunc(disconnections, func(o outage) bool { return o.StartMs < startMs+slotMs && startMs < o.EndMs+reconnectMs }) {
+			windows = append(windows, window)
+		}
+	}
+	return windows
+}
+
+// checkRates compares each link's rate with the configured one.
+func checkRates(r *record, c *capture, phonesByLink map[string][]int, report *Report) {
+	windows := listConnectedWindows(r, c.windowCount)
+	if r.scenario.Phones.HasChurn() || len(windows) == 0 {
+		report.addNotef("promise 3: rates NOT CHECKED, since in no slot all phones were certain to be connected")
+		return
+	}
+	for _, link := range slices.Sorted(maps.Keys(phonesByLink)) {
+		var sampleCount, onionCount, silentCount float64
+		for _, phone := range phonesByLink[link] {
+			for _, window := range windows {
+				count := c.counters[phone*c.windowCount+window][counterOnions]
+				sampleCount, onionCount = sampleCount+1, onionCount+float64(count)
+				if count == 0 {
+					silentCount++
+				}
+			}
+		}
+		rate, margin := onionCount/sampleCount, maxScore*math.Sqrt(configuredRate/sampleCount)
+		if rate < configuredRate-margin || rate > maxRetransmissionFactor*(configuredRate+margin) {
+			report.addViolationf(RuleSendRate, "%s phones sent %.3f onions per slot, expected %.3f plus retransmissions", link, rate, configuredRate)
+		}
+		if r.scenario.Schedule != "poisson" && silentCount > maxSilentShare*sampleCount {
+			report.addViolationf(RuleSendRate, "%s phones sent no onion in %.0f of %.0f slots, expected at most %.2f%%", link, silentCount, sampleCount, 100*maxSilentShare)
+		}
+		report.addNotef("promise 3: %s: %.3f onions per slot, none in %.0f of %.0f (%d of %d slots had all phones connected)",
+			link, rate, silentCount, sampleCount, len(windows), c.windowCount)
+	}
+}
+
+// checkIndependence tests whether a phone's traffic differs after it is offered a payment, in every window,
+// faults included. It conditions on offers and not on pending payments, because a bad link makes a payment
+// stay pending and also causes retransmissions, which would pass for a leak.
+func checkIndependence(r *record, c *capture, phonesByLink map[string][]int, report *Report) {
+	var worstScore, onionError float64
+	for lag := range int64(maxLagWindows + 1) {
+		isPaying := make([]bool, len(c.counters))
+		for _, p := range r.payments {
+			if window := findWindow(p.OfferedMs) + lag; window >= 0 && window < int64(c.windowCount) {
+				isPaying[int(p.Sender)*c.windowCount+int(window)] = true
+			}
+		}
+		for counter, name := range counterNames {
+			effect, standardError := estimateEffect(c, phonesByLink, isPaying, counter)
+			if standardError == 0 {
+				continue
+			}
+			score := math.Abs(effect) / standardError
+			if worstScore = max(worstScore, score); score > maxScore {
+				report.addViolationf(RuleTrafficDependence, "%d slots after a payment, %s differ from idle phones' by %+.3f (standard error %.3f)", lag, name, effect, standardError)
+			}
+			if counter == counterOnions {
+				onionError = max(onionError, standardError)
+			}
+		}
+	}
+	report.addNotef("promise 3: paying and idle phones differ by at most %.1f standard errors; %.4f more onions per slot would fail", worstScore, maxScore*onionError)
+}
+
+// estimateEffect regresses counter on isPaying within each link and window. The standard error is clustered by
+// phone, because one phone's windows are correlated.
+func estimateEffect(c *capture, phonesByLink map[string][]int, isPaying []bool, counter int) (effect, standardError float64) {
+	getSample := func(phone, window int) (paying, value float64) {
+		index := phone*c.windowCount + window
+		if isPaying[index] {
+			paying = 1
+		}
+		return paying, float64(c.counters[index][counter])
+	}
+	var covariance, variance, squaredTerms float64
+	for _, phones := range phonesByLink {
+		payingSums, valueSums := make([]float64, c.windowCount), make([]float64, c.windowCount)
+		for _, phone := range phones {
+			for window := range c.windowCount {
+				paying, value := getSample(phone, window)
+				payingSums[window] += paying
+				valueSums[window] += value
+			}
+		}
+		for _, phone := range phones {
+			term := 0.0
+			for window := range c.windowCount {
+				paying, value := getSample(phone, window)
+				paying -= payingSums[window] / float64(len(phones))
+				term += paying * (value - valueSums[window]/float64(len(phones)))
+				variance += paying * paying
+			}
+			covariance, squaredTerms = covariance+term, squaredTerms+term*term
+		}
+	}
+	if variance == 0 {
+		return 0, 0
+	}
+	return covariance / variance, math.Sqrt(squaredTerms) / variance
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// checker observes every commit and every vote of honest nodes. It does its own
+// stake arithmetic and bookkeeping, so that it shares no rule with the code under test.
+type checker struct {
+	world *world
+	// blocks holds the first block committed at each height, from genesis.
+	blocks      []committedBlock
+	executedIDs map[chain.Hash]bool
+	histories   map[*validator]*voteHistory
+	// suspectedByHonest holds the IDs that an honest node has ever failed to reach.
+	suspectedByHonest chain.Bitmap
+}
+
+type committedBlock struct {
+	header    chain.Header
+	bodyHash  chain.Hash
+	directory *chain.Directory
+	accounts  [accountCount]modelAccount
+}
+
+// modelAccount is the reference model of an account.
+type modelAccount struct{ balance, nextSequence uint64 }
+
+func newChecker(w *world) *checker {
+	first := committedBlock{header: w.genesis.Header(), directory: w.genesis.Directory()}
+	for account := range first.accounts {
+		first.accounts[account].balance = openingBalance
+	}
+	c := &checker{world: w, blocks: []committedBlock{first}, executedIDs: make(map[chain.Hash]bool), histories: make(map[*validator]*voteHistory)}
+	for _, v := range w.scenario.validators {
+		c.histories[v] = &voteHistory{votes: make(map[voteKey]chain.Hash)}
+	}
+	return c
+}
+
+func (c *checker) getHeight() uint64               { return uint64(len(c.blocks) - 1) }
+func (c *checker) getLatestBlock() *committedBlock { return &c.blocks[c.getHeight()] }
+func (c *checker) getRoster() *chain.Roster        { return c.getLatestBlock().directory.Roster }
+
+// getSigningRoster returns the roster that votes at height, which is at most getHeight() + 1.
+func (c *checker) getSigningRoster(height uint64) *chain.Roster {
+	return c.blocks[height-1].directory.Roster
+}
+
+func (c *checker) isCertified(proof chain.BlockProof) bool {
+	roster := c.getSigningRoster(proof.Header.Height)
+	var keys []chain.VoteKey
+	var stake uint64
+	for id := range proof.Certificate.Signers.Intersect(roster.Occupied()).All() {
+		keys, stake = append(keys, roster.Members[id].VoteKey), stake+roster.Members[id].Stake
+	}
+	vote := chain.Vote{Type: chain.Precommit, Height: proof.Header.Height, Round: proof.Certificate.Round, Block: proof.Header.Hash()}
+	return 3*stake > 2*roster.TotalStake() && additiveScheme{}.Verify(keys, vote.SignBytes(c.world.genesis.ID()), proof.Certificate.Signature)
+}
+
+// checkCommit also checks Byzantine nodes, since their replicas receive unmodified certificates.
+func (c *checker) checkCommit(n *node, commit replica.Commit) {
+	w, header := c.world, commit.Proof.Header
+	switch {
+	case header.Height == 0:
+		return
+	case header.Height > c.getHeight()+1 || !w.options.ForksOnly && !c.isCertified(commit.Proof):
+		w.reportViolation(ViolationQuorum, "%s committed height %d with signers %v", n.name, header.Height, commit.Proof.Certificate.Signers.Append(nil))
+		return
+	case header.Height > c.getHeight():
+		c.appendBlock(n, commit)
+	}
+	expected := &c.blocks[header.Height]
+	if header != expected.header {
+		w.reportViolation(ViolationFork, "%s committed %.6s at height %d after %.6s", n.name, header.Hash(), header.Height, expected.header.Hash())
+	}
+	for number, model := range expected.accounts {
+		if account, _ := commit.State.GetAccount(uint32(number)); (modelAccount{account.Balance, account.Sent.Count}) != model {
+			w.reportViolation(ViolationLedger, "%s at height %d: account %d is %+v, expected %+v", n.name, header.Height, number, account, model)
+		}
+	}
+}
+
+func (c *checker) appendBlock(n *node, commit replica.Commit) {
+	w, header := c.world, commit.Proof.Header
+	body, results, err := n.replica.ReadBlock(header.Height)
+	var transactions []ledger.ExecutedTransaction
+	if err == nil {
+		transactions, err = ledger.DecodeBlock(body, results)
+	}
+	if err != nil {
+		w.reportViolation(ViolationLedger, "%s cannot read the block that it committed: %v", n.name, err)
+	}
+	block := committedBlock{header: header, bodyHash: chain.HashBody(body), directory: commit.Directory, accounts: c.getLatestBlock().accounts}
+	for _, transaction := range transactions {
+		c.applyTransaction(&block.accounts, transaction)
+	}
+	for id := range c.getLatestBlock().header.Live.Subtract(header.Live).Subtract(c.suspectedByHonest).All() {
+		previous := c.getRoster().Members[id]
+		if commit.Directory.Roster.Members[id].VoteKey == previous.VoteKey && w.scenario.getValidator(previous.VoteKey).behaviors == 0 {
+			w.reportViolation(ViolationDirectory, "height %d removes %s, which no honest validator suspects", header.Height, previous.Name)
+		}
+	}
+	c.blocks = append(c.blocks, block)
+	w.result.Counters["transactions"] += uint64(len(transactions))
+	w.recordNewBlock()
+}
+
+// applyTransaction moves the confirmed amounts, so the model conserves money by construction.
+func (c *checker) applyTransaction(accounts *[accountCount]modelAccount, transaction ledger.ExecutedTransaction) {
+	sender := &accounts[transaction.Account]
+	if c.executedIDs[transaction.ID] || transaction.Sequence != sender.nextSequence {
+		c.world.reportViolation(ViolationLedger, "account %d executed sequence %d, expected %d", transaction.Account, transaction.Sequence, sender.nextSequence)
+	}
+	c.executedIDs[transaction.ID] = true
+	sender.nextSequence++
+	for row, output := range transaction.Outputs {
+		if transaction.Outcomes[row] != ledger.OutcomeConfirmed {
+			continue
+		}
+		if output.Recipient >= accountCount || output.Amount > sender.balance {
+			c.world.reportViolation(ViolationLedger, "account %d with balance %d paid %+v", transaction.Account, sender.balance, output)
+			return
+		}
+		sender.balance -= output.Amount
+		accounts[output.Recipient].balance += output.Amount
+	}
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// suspicionInterval is how often nodes learn which peers they cannot reach.
+const suspicionInterval = 2 * time.Second
+
+type outgoingMessage struct {
+	to      chain.ValidatorID
+	data    []byte
+	message protocol.Message // nil if data is malformed
+}
+
+// linkFilter reports whether a fault drops message, which is nil for the heartbeats that decide suspicion.
+type linkFilter func(from, to *node, message protocol.Message) bool
+
+// network delivers messages after random delays, so they are also reordered.
+type network struct {
+	world   *world
+	filters []*linkFilter
+	// maxExtraDelay and lossRate are non-zero while the links are degraded.
+	maxExtraDelay time.Duration
+	lossRate      float64
+
+	// lastData and lastMessage avoid decoding a broadcast once per recipient.
+	lastData    []byte
+	lastMessage protocol.Message
+}
+
+func (t *network) decodeMessage(data []byte) protocol.Message {
+	if len(data) == 0 || len(data) != len(t.lastData) || &data[0] != &t.lastData[0] {
+		message, err := protocol.Decode(data)
+		if err != nil {
+			return nil
+		}
+		t.lastData, t.lastMessage = data, message
+	}
+	return t.lastMessage
+}
+
+// addFilter applies filter for duration, or until the fault phase ends.
+func (t *network) addFilter(duration time.Duration, filter linkFilter) {
+	t.filters = append(t.filters, &filter)
+	t.world.scheduleAfter(duration, func() {
+		t.filters = slices.DeleteFunc(t.filters, func(other *linkFilter) bool { return other == &filter })
+	})
+}
+
+func (t *network) isBlocked(from, to *node, message protocol.Message) bool {
+	return slices.ContainsFunc(t.filters, func(filter *linkFilter) bool { return (*filter)(from, to, message) })
+}
+
+// transmit sends to every node that holds the key which the sender's roster lists for sent.to.
+func (t *network) transmit(sender *node, sent outgoingMessage) {
+	w, roster := t.world, sender.commit.Directory.Roster
+	w.result.Fingerprint = mixIntegers(w.result.Fingerprint, uint64(w.now), uint64(sent.to), uint64(crc32.ChecksumIEEE(sent.data)))
+	if !roster.Has(sent.to) {
+		return
+	}
+	recipient := w.scenario.getValidator(roster.Members[sent.to].VoteKey)
+	for _, receiver := range w.nodes {
+		if receiver.validator != recipient {
+			continue
+		}
+		isDropped := t.isBlocked(sender, receiver, sent.message) || w.random.Float64() < t.lossRate
+		if w.options.Trace != nil {
+			w.writeTrace("%s -> %s: %s, dropped %v", sender.name, receiver.name, describeMessage(sent.message), isDropped)
+		}
+		if isDropped {
+			continue
+		}
+		t.scheduleDelivery(sender, receiver, sent)
+		if t.maxExtraDelay > 0 && w.random.IntN(8) == 0 {
+			t.scheduleDelivery(sender, receiver, sent)
+		}
+	}
+}
+
+func (t *network) scheduleDelivery(sender, receiver *node, sent outgoingMessage) {
+	w := t.world
+	delay := w.drawDuration(w.scenario.maxLatency)
+	if t.maxExtraDelay > 0 {
+		delay += w.drawScaledDuration(t.maxExtraDelay)
+	}
+	w.scheduleAfter(delay, func() { receiver.receiveMessage(sender, sent) })
+}
+
+// updateSuspects models the failure detector: a node suspects the members whose heartbeats cannot arrive.
+func (w *world) updateSuspects() {
+	for _, n := range w.nodes {
+		if n.replica == nil {
+			continue
+		}
+		roster := n.commit.Directory.Roster
+		suspects := roster.Occupied()
+		for _, peer := range w.nodes {
+			id, isMember := roster.FindVoteKey(peer.validator.member.VoteKey)
+			isHeard := peer.replica != nil && peer.pausedUntil <= w.now && !w.network.isBlocked(peer, n, nil)
+			isAccused := n.validator.behaviors&behaviorFalseSuspicion != 0 && peer.adversary == nil
+			if isMember && isHeard && !isAccused {
+				suspects.Clear(id)
+			}
+		}
+		if n.adversary == nil {
+			w.checker.suspectedByHonest = w.checker.suspectedByHonest.Union(suspects)
+		}
+		if n.suspects == nil || *n.suspects != suspects {
+			n.suspects = &suspects
+			n.callReplica(func(now time.Time) error {
+				n.replica.SetSuspects(now, suspects)
+				return nil
+			})
+		}
+	}
+}
+
+func describeVote(vote chain.Vote) string {
+	return fmt.Sprintf("%s %d/%d %x", [...]string{"", "prevote", "precommit"}[vote.Type], vote.Height, vote.Round, vote.Block[:3])
+}
+
+func describeMessage(message protocol.Message) string {
+	switch message := message.(type) {
+	case *protocol.Vote:
+		return describeVote(message.Vote)
+	case *protocol.Certificate:
+		return "certificate " + describeVote(message.Vote)
+	case *protocol.Proposal:
+		return fmt.Sprintf("proposal %v %.6s, again %v", message.Position, message.Header.Hash(), message.Certificate != nil)
+	case *protocol.Status:
+		text := fmt.Sprintf("status %v step %d, voting %v", message.Position, message.Step, message.Voting)
+		for _, vote := range message.Votes {
+			text += ", " + describeVote(vote.Vote)
+		}
+		for _, certificate := range message.Certificates {
+			text += ", certificate " + describeVote(certificate.Vote)
+		}
+		return text
+	case *protocol.ProbeReply:
+		return fmt.Sprintf("probe reply: height %d, horizon %d, stale %v, %d witnesses", message.Height, message.Horizon, message.Stale, len(message.Witnesses))
+	case *protocol.ChunkRequest:
+		return fmt.Sprintf("chunk request: kind %d, number %d", message.Object.Kind, message.Object.Number)
+	case *protocol.Chunk:
+		return fmt.Sprintf("chunk: kind %d, number %d, size %d", message.Object.Kind, message.Object.Number, message.Size)
+	case protocol.RoundMessage:
+		return fmt.Sprintf("%T %v", message, message.GetPosition())
+	default:
+		return fmt.Sprintf("%T", message)
+	}
+}

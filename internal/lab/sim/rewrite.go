@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/erasure"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// rewriteMessage alters message in place for recipient to, and reports whether to send it.
+func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Message) bool {
+	switch message := message.(type) {
+	case *protocol.Vote:
+		return a.rewriteVote(to, message)
+	case *protocol.Certificate:
+		return a.rewriteCertificate(to, message)
+	case *protocol.Proposal:
+		a.rewriteProposal(to, message)
+	case *protocol.Shard:
+		return !a.hasBehavior(behaviorWithholdShards) || message.Relay && a.node.world.random.IntN(2) == 0
+	case *protocol.BatchShard:
+		if a.shouldAct(behaviorInconsistent, 3) {
+			a.flipBit(message.Data)
+		}
+		return !a.hasBehavior(behaviorWithholdShards)
+	case *protocol.Status:
+		a.rewriteStatus(to, message)
+	case *protocol.ProbeReply:
+		if a.hasBehavior(behaviorFalseSync) {
+			message.Height, message.Horizon, message.Witnesses = a.falsifyNumber(message.Height), a.falsifyNumber(message.Horizon), nil
+		}
+	case *protocol.Actions:
+		if len(message.Actions.MixKeys) > 0 && a.shouldAct(behaviorInvalidBlock, 2) {
+			message.Actions.MixKeys[0].Key[0]++
+		}
+	case *protocol.Chunk:
+		return a.rewriteChunk(message)
+	}
+	return true
+}
+
+// isHiddenFrom reports whether behaviorHideLock keeps vote from recipient to. All
+// adversaries pick the same peer in a round, so that it alone completes a quorum.
+func (a *adversary) isHiddenFrom(to chain.ValidatorID, vote chain.Vote) bool {
+	memberCount := uint64(len(a.node.commit.Directory.Roster.Members))
+	return a.hasBehavior(behaviorHideLock) && uint64(to) != mixIntegers(vote.Height, uint64(vote.Round))%memberCount
+}
+
+func (a *adversary) rewriteVote(to chain.ValidatorID, vote *protocol.Vote) bool {
+	if a.shouldAct(behaviorEquivocate, 2) {
+		conflicting := vote.Vote
+		conflicting.Block = pickElement(a.node.world.random, chain.Hash{}, chain.Hash{1})
+		*vote = *a.signVote(conflicting)
+	}
+	return !a.isHiddenFrom(to, vote.Vote)
+}
+
+func (a *adversary) rewriteCertificate(to chain.ValidatorID, certificate *protocol.Certificate) bool {
+	if !a.hasBehavior(behaviorFalseCollector) {
+		return !a.isHiddenFrom(to, certificate.Vote)
+	}
+	roster := a.node.commit.Directory.Roster
+	switch a.node.world.random.IntN(16) {
+	case 0:
+		certificate.Vote.Type = chain.Precommit // A prevote quorum must not commit.
+	case 1:
+		certificate.Signers, certificate.Signature = roster.Occupied(), a.signVote(certificate.Vote).Signature
+	case 2:
+		// A correct aggregate with too little stake.
+		self, _ := roster.FindVoteKey(a.node.validator.member.VoteKey)
+		certificate.Vote.Type, certificate.Signers = chain.Precommit, chain.Bitmap{}
+		certificate.Signers.Set(self % chain.MaxValidators)
+		certificate.Signature = a.signVote(certificate.Vote).Signature
+	case 3, 4, 5:
+	default:
+		return false
+	}
+	return true
+}
+
+func (a *adversary) rewriteProposal(to chain.ValidatorID, proposal *protocol.Proposal) {
+	if a.hasBehavior(behaviorEquivocate) && to%2 == 0 && proposal.Certificate == nil {
+		proposal.Header.Slot++ // The slot is no validity rule, so both blocks are valid.
+	}
+	if a.hasBehavior(behaviorInvalidBlock) {
+		switch mixIntegers(proposal.Height, uint64(proposal.Round)) % 5 {
+		case 0:
+			proposal.Header.AccountRoot[0]++
+		case 1:
+			proposal.Detail.SystemRoot[0]++
+			proposal.Header.DetailHash = proposal.Detail.Hash()
+		case 2:
+			proposal.Header.Live = chain.Bitmap{}
+		case 3:
+			proposal.StripeCount++
+		default:
+			a.flipBit(proposal.Tail)
+		}
+	}
+	a.supportBlock(proposal.Position, proposal.Header.Hash())
+}
+
+func (a *adversary) rewriteStatus(to chain.ValidatorID, status *protocol.Status) {
+	status.Votes = slices.DeleteFunc(status.Votes, func(vote *protocol.Vote) bool { return !a.rewriteVote(to, vote) })
+	status.Certificates = slices.DeleteFunc(status.Certificates, func(certificate *protocol.Certificate) bool {
+		return !a.rewriteCertificate(to, certificate)
+	})
+	if a.shouldAct(behaviorFalseSync, 2) {
+		status.Height, status.Snapshot.Height = a.falsifyNumber(status.Height), a.falsifyNumber(status.Snapshot.Height)
+	}
+}
+
+func (a *adversary) rewriteChunk(chunk *protocol.Chunk) bool {
+	if !a.hasBehavior(behaviorFalseSync) {
+		return !a.hasBehavior(behaviorWithholdShards) || chunk.Object.Kind != protocol.ObjectCandidate
+	}
+	switch a.node.world.random.IntN(5) {
+	case 0:
+		return false
+	case 1:
+		chunk.Proof.Header.AccountRoot[0]++
+	case 2:
+		chunk.Proof.Certificate.Round++
+	case 3:
+		chunk.Size, chunk.Data = chunk.Size+protocol.ChunkSize, make([]byte, protocol.ChunkSize)
+	default:
+		a.flipBit(chunk.Data)
+	}
+	return true
+}
+
+func (a *adversary) falsifyNumber(number uint64) uint64 {
+	return pickElement(a.node.world.random, 0, number/2, number+1, number+1000)
+}
+
+func (a *adversary) flipBit(data []byte) {
+	if random := a.node.world.random; len(data) > 0 {
+		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+	}
+}
+
+// recodeStripes alters one shard of each whole stripe in messages and signs the
+// new root. Receivers that use that shard restore other bytes than the rest.
+func (a *adversary) recodeStripes(messages []protocol.Message) {
+	var stripe []*protocol.Shard
+	for _, message := range messages {
+		shard, isShard := message.(*protocol.Shard)
+		if !isShard || !shard.Relay {
+			continue
+		}
+		if stripe = append(stripe, shard); len(stripe) < shard.ShardCount {
+			continue
+		}
+		encoded := make([][]byte, len(stripe))
+		for index := range stripe {
+			encoded[index] = stripe[index].Data
+		}
+		altered := pickElement(a.node.world.random, encoded...)
+		a.flipBit(altered[len(altered)-64:]) // Every payload has at least 64 bytes.
+		codec, _ := erasure.NewCodec(len(stripe))
+		signature := a.node.validator.signer.Sign(shard.BuildSignBytes(a.node.world.genesis.ID(), codec.CommitShards(encoded)))
+		for _, member := range stripe {
+			member.Signature = signature
+		}
+		stripe = nil
+		a.node.world.countEvent("inconsistent stripes")
+	}
+}

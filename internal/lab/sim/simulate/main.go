@@ -1,0 +1,62 @@
+// Command simulate runs seeds of the deterministic simulator; see docs/simulation.md.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/bilvana/mixledger/internal/lab/sim"
+)
+
+// garbageCollectionPercent trades memory for speed: a run's live heap is only a few megabytes.
+const garbageCollectionPercent = 1600
+
+type seedRange struct {
+	First     uint64 `default:"0" help:"First seed."`
+	Count     uint64 `default:"1000" help:"Number of seeds."`
+	ForksOnly bool   `help:"Disable the checks of single votes and certificates."`
+}
+
+type runCommand struct{ seedRange }
+
+func (c *runCommand) Run(ctx context.Context) error {
+	summary := sim.RunSeeds(ctx, c.First, c.Count, runtime.GOMAXPROCS(0), sim.Options{ForksOnly: c.ForksOnly})
+	if err := summary.WriteReport(os.Stdout); err != nil {
+		return err
+	}
+	if len(summary.Failures) > 0 {
+		return fmt.Errorf("replay the first failure with: trace %d", summary.Failures[0].Seed)
+	}
+	return ctx.Err()
+}
+
+type traceCommand struct {
+	Seed uint64 `arg:""`
+}
+
+func (c *traceCommand) Run() error {
+	if violation := sim.Run(c.Seed, sim.Options{Trace: os.Stdout}).Violation; violation != nil {
+		return violation
+	}
+	return nil
+}
+
+func main() {
+	var commands struct {
+		Run   runCommand   `cmd:"" help:"Run a range of seeds on GOMAXPROCS cores and print a summary."`
+		Trace traceCommand `cmd:"" help:"Print every fault, message and commit of one seed."`
+		Plant plantCommand `cmd:"" help:"Run the seeds once per planted bug and fail unless each is detected. Run it in the module root."`
+	}
+	debug.SetGCPercent(garbageCollectionPercent)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	command := kong.Parse(&commands, kong.Name("simulate"), kong.BindTo(ctx, (*context.Context)(nil)))
+	err := command.Run()
+	stop()
+	command.FatalIfErrorf(err)
+}

@@ -1,0 +1,107 @@
+// Package mixkey keeps a validator's mix keys and erases the old ones.
+//
+// The keys form a hash chain: the seed of generation g+1 is a hash of the seed of generation g, and the
+// key announced for table epoch g is that of generation g. The key file holds only the oldest seed that is
+// still needed, so a seized machine cannot unwrap packets recorded under earlier keys.
+package mixkey
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+)
+
+// graceBlocks is how long after a rotation the previous key still unwraps packets.
+const graceBlocks = 3
+
+// Seed is the stored position in the chain of keys.
+type Seed struct {
+	Generation uint32    `json:"generation"`
+	Secret     chain.Key `json:"secret"`
+}
+
+// GenerateSeed returns a random seed of generation 0.
+func GenerateSeed() (seed Seed) {
+	_, _ = rand.Read(seed.Secret[:]) // Documented never to return an error.
+	return seed
+}
+
+// PublicKey returns the public key of the seed's generation.
+func (s Seed) PublicKey() chain.Key { return deriveKeyPair(s).public }
+
+func (s Seed) getNext() Seed {
+	return Seed{s.Generation + 1, chain.Key(chain.ComputeHash("mix key ratchet", s.Secret[:]))}
+}
+
+type keyPair struct {
+	seed    Seed
+	private [32]byte
+	public  chain.Key
+}
+
+func deriveKeyPair(seed Seed) *keyPair {
+	private, public := [][32]byte{chain.ComputeHash("mix key", seed.Secret[:])}, make([][32]byte, 1)
+	curve.X25519BaseBatch(public, private)
+	return &keyPair{seed, private[0], public[0]}
+}
+
+// Ring holds the keys from the stored generation on. It is not safe for concurrent use.
+type Ring struct {
+	pairs  []*keyPair
+	active *keyPair
+	save   func(Seed) error
+}
+
+// NewRing returns the ring that starts at seed. save must durably replace the stored seed.
+func NewRing(seed Seed, save func(Seed) error) *Ring {
+	return &Ring{pairs: []*keyPair{deriveKeyPair(seed)}, save: save}
+}
+
+// Update erases the keys that directory has retired, and returns the private keys that member id should
+// try on a packet, the active one first. blocksIntoEpoch counts from the last rotation.
+func (r *Ring) Update(directory *chain.Directory, id chain.ValidatorID, blocksIntoEpoch uint64) ([][32]byte, error) {
+	for last := r.pairs[len(r.pairs)-1]; last.seed.Generation < directory.Pending.Epoch; {
+		last = deriveKeyPair(last.seed.getNext())
+		r.pairs = append(r.pairs, last)
+	}
+	findKey := func(table chain.MixKeyTable) int {
+		public := table.GetKey(directory.Roster, id)
+		return slices.IndexFunc(r.pairs, func(pair *keyPair) bool { return pair.public == public })
+	}
+	activeIndex := findKey(directory.Active)
+	if activeIndex < 0 { // The directory is older than the key file: the validator is catching up.
+		return nil, nil
+	}
+	active := r.pairs[activeIndex]
+	keys := [][32]byte{active.private}
+	if nextIndex := findKey(directory.Next); nextIndex > activeIndex {
+		keys = append(keys, r.pairs[nextIndex].private) // for senders that have seen a later block
+	}
+	if r.active != nil && r.active != active && blocksIntoEpoch < graceBlocks {
+		return append(keys, r.active.private), nil
+	}
+	r.active = active
+	if activeIndex == 0 {
+		return keys, nil
+	}
+	if err := r.save(active.seed); err != nil {
+		return nil, fmt.Errorf("erase mix keys before generation %d: %w", active.seed.Generation, err)
+	}
+	for _, pair := range r.pairs[:activeIndex] {
+		*pair = keyPair{}
+	}
+	r.pairs = slices.Delete(r.pairs, 0, activeIndex)
+	return keys, nil
+}
+
+// GetPublicKey returns the key to announce for a table epoch that Update has reached.
+func (r *Ring) GetPublicKey(epoch uint32) (chain.Key, bool) {
+	index := int(epoch) - int(r.pairs[0].seed.Generation)
+	if index < 0 || index >= len(r.pairs) {
+		return chain.Key{}, false
+	}
+	return r.pairs[index].public, true
+}

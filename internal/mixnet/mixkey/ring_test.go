@@ -1,0 +1,50 @@
+package mixkey_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
+)
+
+func TestRingFollowsRotationsAndErasesOldKeys(t *testing.T) {
+	parameters := chain.GetDefaultParameters("")
+	parameters.MixKeyEpochBlocks = 5
+	network := chaintest.NewNetwork(t, 3, parameters)
+	stored := network.GetValidator("v0").MixSeed
+	save := func(seed mixkey.Seed) error { stored = seed; return nil }
+	listPublicKeys := func(ring *mixkey.Ring, directory *chain.Directory) [][32]byte {
+		keys, err := ring.Update(directory, 0, network.Proof.Header.Height%5)
+		if err != nil {
+			t.Fatal(err)
+		}
+		public := make([][32]byte, len(keys))
+		curve.X25519BaseBatch(public, keys)
+		return public
+	}
+	ring := mixkey.NewRing(stored, save)
+	var activeKeys []chain.Key
+	for height := range 24 {
+		view := network.Directory.GetView()
+		activeKeys = append(activeKeys, view.GetMixKey(0))
+		keys := listPublicKeys(ring, network.Directory)
+		if keys[0] != activeKeys[height] || !slices.Contains(keys, [32]byte(activeKeys[max(0, height-3)])) {
+			t.Fatalf("height %d: the active key is not first, or the key of three blocks ago is missing", height)
+		}
+		var actions chain.Actions
+		// The validator misses the announcement for epoch 3 and keeps its key through it.
+		if key, found := ring.GetPublicKey(network.Directory.Pending.Epoch); found && height%5 == 1 && network.Directory.Pending.Epoch != 3 {
+			actions.MixKeys = append(actions.MixKeys, network.Announce(t, 0, key))
+		}
+		network.Commit(t, actions)
+	}
+	if distinct := len(slices.Compact(activeKeys)); distinct != 3 || stored.Generation != 4 {
+		t.Fatalf("%d keys were active and generation %d is stored, expected 3 and 4", distinct, stored.Generation)
+	}
+	if keys := listPublicKeys(mixkey.NewRing(stored, save), network.Genesis.Directory()); len(keys) > 0 {
+		t.Fatal("the stored seed still yields the genesis key")
+	}
+}

@@ -1,0 +1,91 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
+)
+
+// Approval is one operator's signature of a roster change.
+type Approval struct {
+	VoteKey   chain.VoteKey   `json:"vote_key"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// DescribeRoster returns a table of the members.
+func DescribeRoster(roster *chain.Roster) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ID\tNAME\tLAYER\tSTAKE\tADDRESS\tVOTE KEY")
+	for id := range roster.Occupied().All() {
+		member := roster.Members[id]
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%q\t%x\n", id, member.Name, member.Layer, member.Stake, member.Address, member.VoteKey[:8])
+	}
+	_ = table.Flush() // A strings.Builder does not fail.
+	return text.String()
+}
+
+// Restake returns member name's entry with another stake, for RosterChange.Upsert.
+func Restake(roster *chain.Roster, name string, stake uint64) (chain.Member, error) {
+	index := slices.IndexFunc(roster.Members, func(member chain.Member) bool { return member.Stake > 0 && member.Name == name })
+	if index < 0 {
+		return chain.Member{}, fmt.Errorf("validator %q is not a member", name)
+	}
+	member := roster.Members[index]
+	member.Stake = stake
+	return member, nil
+}
+
+// DescribeChange validates change and returns its whole effect, one line per member.
+func DescribeChange(roster *chain.Roster, change chain.RosterChange) (string, error) {
+	next, err := roster.Apply(change, 0)
+	if err == nil {
+		err = chain.VerifyPossessions(new(bls.Scheme), change.Upsert)
+	}
+	if err != nil {
+		return "", err
+	}
+	var text strings.Builder
+	for id, after := range next.Members {
+		var before chain.Member
+		if id < len(roster.Members) {
+			before = roster.Members[id]
+		}
+		if before == after {
+			continue
+		}
+		for index, member := range []chain.Member{before, after} {
+			if member.Stake > 0 {
+				fmt.Fprintf(&text, "%c %s: layer %d, stake %d, address %q, keys %x %x %x\n", "-+"[index],
+					member.Name, member.Layer, member.Stake, member.Address, member.VoteKey[:8], member.LinkKey[:8], member.MixKey[:8])
+			}
+		}
+	}
+	fmt.Fprintf(&text, "total stake: %d -> %d\n", roster.TotalStake(), next.TotalStake())
+	return text.String(), nil
+}
+
+// CertifyChange aggregates approvals, and fails unless they hold more than two-thirds of the stake.
+func CertifyChange(chainID chain.Hash, roster *chain.Roster, change chain.RosterChange, approvals []Approval) (chain.CertifiedChange, error) {
+	scheme, message, certified := new(bls.Scheme), change.SignBytes(chainID), chain.CertifiedChange{Change: change}
+	var signatures []chain.Signature
+	for index, approval := range approvals {
+		id, found := roster.FindVoteKey(approval.VoteKey)
+		if !found || !roster.VerifySignature(scheme, id, message, approval.Signature) {
+			return certified, fmt.Errorf("approval %d is not a member's signature of this change", index+1)
+		}
+		if !certified.Signers.Has(id) {
+			certified.Signers.Set(id)
+			signatures = append(signatures, approval.Signature)
+		}
+	}
+	var err error
+	if certified.Signature, err = scheme.Aggregate(signatures); err != nil {
+		return certified, err
+	}
+	return certified, roster.VerifyQuorum(scheme, certified.Signers, message, certified.Signature)
+}

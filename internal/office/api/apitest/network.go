@@ -1,0 +1,258 @@
+// Package apitest runs the API over a real ledger and real certificates, without consensus or sockets. It works
+// inside a testing/synctest bubble, where a block interval takes no wall time.
+package apitest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/storage/store"
+)
+
+// OpeningBalance is the balance of each opening account.
+const OpeningBalance = 1_000_000
+
+// DeriveKey returns the key of a role ("payer", "registrar", "approver-1", "approver-2", "auditor", "token-authority"), of an
+// opening account given by its number, or of any other name.
+func DeriveKey(name any) ed25519.PrivateKey {
+	seed := sha256.Sum256(fmt.Append(nil, name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// DerivePublicKey returns the public half of DeriveKey(name).
+func DerivePublicKey(name any) chain.Key {
+	return chain.Key(DeriveKey(name).Public().(ed25519.PublicKey))
+}
+
+// NewMember returns a validator and its vote key.
+func NewMember(index int) (chain.Member, *bls.PrivateKey) {
+	name := fmt.Sprintf("validator-%d", index)
+	signer := bls.DeriveKey(DerivePublicKey(name))
+	return chain.Member{
+		Name: name, Address: fmt.Sprintf("127.0.0.1:%d", 1+index), Stake: 1, VoteKey: signer.PublicKey(), Possession: signer.ProvePossession(),
+		LinkKey: DerivePublicKey(name + " link"), MixKey: DerivePublicKey(name + " mix"),
+	}, signer
+}
+
+// Network is a chain that produces one block per block interval. It implements api.Backend.
+type Network struct {
+	Genesis *chain.Genesis
+	State   *ledger.State
+	Signers []*bls.PrivateKey // by validator id
+
+	t          *testing.T
+	allocation ledger.Allocation
+
+	mutex       sync.Mutex
+	listeners   map[string]*pipeListener
+	header      chain.Header
+	directory   *chain.Directory
+	records     []store.Record
+	transitions [][]byte
+	pending     []byte
+	change      *chain.RosterChange
+	isHalted    bool
+}
+
+// NewGenesis returns a network of three validators and accountCount opening accounts.
+func NewGenesis(accountCount int) (*chain.Genesis, ledger.Allocation, []*bls.PrivateKey) {
+	allocation := make(ledger.Allocation, accountCount)
+	for index := range allocation {
+		allocation[index] = ledger.OpeningAccount{Key: DerivePublicKey(index), Balance: OpeningBalance}
+	}
+	genesis := &chain.Genesis{
+		Format: chain.GenesisFormat, Name: "test", Time: time.Now().UTC(), Currency: chain.Currency{Code: "XTS", Decimals: 2},
+		Parameters: chain.GetDefaultParameters(""), AccountRoot: allocation.ComputeRoot(),
+		Roles: chain.Roles{
+			Approvers:  []chain.Key{DerivePublicKey("approver-1"), DerivePublicKey("approver-2")},
+			Registrars: []chain.Key{DerivePublicKey("registrar")}, Auditors: []chain.Key{DerivePublicKey("auditor")},
+			Payers: []chain.Key{DerivePublicKey("payer")}, TokenAuthority: DerivePublicKey("token-authority"),
+		},
+	}
+	var signers []*bls.PrivateKey
+	for index := range chain.LayerCount {
+		member, signer := NewMember(index)
+		member.Layer = uint8(index + 1)
+		genesis.Members, signers = append(genesis.Members, member), append(signers, signer)
+	}
+	return genesis, allocation, signers
+}
+
+// Start returns a running network with an honest validator at the address "honest:1".
+func Start(t *testing.T, accountCount int) *Network {
+	n := &Network{t: t, listeners: make(map[string]*pipeListener)}
+	n.Genesis, n.allocation, n.Signers = NewGenesis(accountCount)
+	n.header, n.directory = n.Genesis.Header(), n.Genesis.Directory()
+	var err error
+	if n.State, err = ledger.NewState(n.Genesis, n.allocation); err != nil {
+		t.Fatal(err)
+	}
+	n.Serve("honest:1", n.Signers[0], n)
+	n.runUntilCleanup(func() error {
+		for ticks := time.Tick(n.Genesis.Parameters.BlockInterval); ; {
+			select {
+			case <-t.Context().Done():
+				return nil
+			case <-ticks:
+				if err := n.produceBlock(); err != nil {
+					return err
+				}
+			}
+		}
+	})
+	return n
+}
+
+func (n *Network) runUntilCleanup(run func() error) {
+	result := make(chan error, 1)
+	go func() { result <- run() }()
+	n.t.Cleanup(func() {
+		if err := <-result; err != nil {
+			n.t.Error(err)
+		}
+	})
+}
+
+// Serve runs the API of backend at address, under signer's identity.
+func (n *Network) Serve(address string, signer chain.Signer, backend api.Backend) {
+	listener := newPipeListener()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.listeners[address] = listener
+	n.runUntilCleanup(func() error {
+		return api.Serve(n.t.Context(), listener, api.Config{Genesis: n.Genesis, Signer: signer, Backend: backend})
+	})
+}
+
+// Dial is an api.DialFunc for the addresses given to Serve.
+func (n *Network) Dial(ctx context.Context, _, address string) (net.Conn, error) {
+	n.mutex.Lock()
+	listener := n.listeners[address]
+	n.mutex.Unlock()
+	if listener == nil {
+		return nil, errors.New("connection refused")
+	}
+	return listener.dial(ctx)
+}
+
+// Connect returns a client with role's key. addresses defaults to the honest validator.
+func (n *Network) Connect(role string, addresses ...string) *api.Client {
+	n.t.Helper()
+	if len(addresses) == 0 {
+		addresses = []string{"honest:1"}
+	}
+	client, err := api.Connect(n.t.Context(), n.Genesis, DeriveKey(role), addresses, n.Dial)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	n.t.Cleanup(client.Close)
+	return client
+}
+
+// SetHalted stops or resumes block production. Submitted transactions stay pending.
+func (n *Network) SetHalted(isHalted bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isHalted = isHalted
+}
+
+// ChangeRoster puts change in the next block. added holds the vote keys of the members that it appends.
+func (n *Network) ChangeRoster(change chain.RosterChange, added ...*bls.PrivateKey) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.change, n.Signers = &change, append(n.Signers, added...)
+}
+
+// AdvanceBlocks returns after count block intervals of the bubble's clock.
+func (n *Network) AdvanceBlocks(count int) {
+	<-time.After(time.Duration(count)*n.Genesis.Parameters.BlockInterval + time.Millisecond)
+}
+
+func (n *Network) signAsQuorum(message []byte) (chain.Bitmap, chain.Signature) {
+	var signatures []chain.Signature
+	for id := range n.directory.Roster.Occupied().All() {
+		signatures = append(signatures, n.Signers[id].Sign(message))
+	}
+	aggregate, _ := new(bls.Scheme).Aggregate(signatures) // The signatures are valid points.
+	return n.directory.Roster.Occupied(), aggregate
+}
+
+func (n *Network) produceBlock() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isHalted {
+		return nil
+	}
+	height, chainID := n.header.Height+1, n.Genesis.ID()
+	var actions chain.Actions
+	if n.change != nil {
+		signers, signature := n.signAsQuorum(n.change.SignBytes(chainID))
+		actions.Change = &chain.CertifiedChange{Change: *n.change, Signers: signers, Signature: signature}
+	}
+	directory, actionsError := n.directory.Apply(new(bls.Scheme), n.Genesis, height, 0, actions)
+	batch, checkError := n.State.Check(n.pending)
+	if err := errors.Join(actionsError, checkError); err != nil {
+		return err
+	}
+	execution := n.State.Execute(height, []*ledger.Batch{batch}, n.Genesis.Parameters.MaxBlockBytes)
+	detail := chain.Detail{
+		Parent: n.header.Hash(), BodyHash: chain.HashBody(execution.Body), ResultsHash: chain.HashResults(execution.Results),
+		SystemRoot: execution.SystemRoot, ActionsHash: actions.Hash(), DirectoryHash: directory.Hash(),
+	}
+	proof := chain.BlockProof{Header: chain.Header{Height: height, Slot: height, AccountRoot: execution.AccountRoot, DetailHash: detail.Hash()}}
+	directory.FillHeader(&proof.Header)
+	vote := chain.Vote{Type: chain.Precommit, Height: height, Block: proof.Header.Hash()}
+	proof.Certificate.Signers, proof.Certificate.Signature = n.signAsQuorum(vote.SignBytes(chainID))
+	if n.change != nil {
+		n.transitions = append(n.transitions, chain.Transition{Proof: proof, Change: *n.change}.Append(nil))
+	}
+	n.records = append(n.records, store.Record{
+		Height: height, Proof: proof.Append(nil), Detail: detail.Append(nil), Actions: actions.Append(nil), Body: execution.Body, Results: execution.Results,
+	})
+	n.State.Commit(execution)
+	n.header, n.directory, n.pending, n.change = proof.Header, directory, nil, nil
+	return nil
+}
+
+// GetState implements api.Backend.
+func (n *Network) GetState() (*ledger.State, error) { return n.State, nil }
+
+// LoadAllocation implements api.Backend.
+func (n *Network) LoadAllocation() (ledger.Allocation, error) { return n.allocation, nil }
+
+// Submit implements api.Backend.
+func (n *Network) Submit(_ context.Context, transactions [][]byte) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.pending = append(n.pending, slices.Concat(transactions...)...)
+	return nil
+}
+
+// ReadRecord implements api.Backend.
+func (n *Network) ReadRecord(height uint64) (store.Record, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if height == 0 || height > uint64(len(n.records)) {
+		return store.Record{}, fmt.Errorf("no block at height %d", height)
+	}
+	return n.records[height-1], nil
+}
+
+// ReadTransition implements api.Backend.
+func (n *Network) ReadTransition(epoch uint32) ([]byte, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.transitions[epoch], nil
+}

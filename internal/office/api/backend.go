@@ -1,0 +1,24 @@
+// Package api is the validator's interface for the office: JSON over TLS 1.3 with both ends authenticated by keys
+// that chain from genesis. docs/protocol/api.md lists the methods.
+package api
+
+import (
+	"context"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/storage/store"
+)
+
+// Backend is the validator behind the API. Its methods are called from many goroutines.
+type Backend interface {
+	// GetState returns the committed ledger state, or an error while the validator is starting or catching up.
+	GetState() (*ledger.State, error)
+	// Submit offers signed transactions to the next proposers.
+	Submit(ctx context.Context, transactions [][]byte) error
+	// ReadRecord returns the certified block at height.
+	ReadRecord(height uint64) (store.Record, error)
+	// ReadTransition returns the encoded chain.Transition that ends roster epoch.
+	ReadTransition(epoch uint32) ([]byte, error)
+	// LoadAllocation returns the opening accounts.
+	LoadAllocation() (ledger.Allocation, error)
+}

@@ -1,0 +1,205 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
+)
+
+// ErrUnavailable marks an error after which the same call may succeed later.
+var ErrUnavailable = errors.New("no validator answered")
+
+const responseHeaderTimeout = 20 * time.Second
+
+// DialFunc opens a connection to address.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Client calls the API of any of several validators, and moves to the next when one is unavailable. It is not safe
+// for concurrent use.
+type Client struct {
+	Genesis *chain.Genesis
+
+	scheme       chain.Scheme
+	addresses    []string
+	addressIndex int
+	// roster is the latest verified one. Handshakes read it on other goroutines.
+	roster atomic.Pointer[chain.Roster]
+	// rosterHeader is the header that introduced roster. The previous roster certified it.
+	rosterHeader chain.Header
+	// publicTransport skips the membership check. It carries only proofs, which are public and verified, and is how
+	// the client learns of a validator that joined after genesis.
+	transport, publicTransport *http.Transport
+}
+
+// Connect returns a client that has followed the roster from genesis. dial may be nil.
+func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey, addresses []string, dial DialFunc) (*Client, error) {
+	if publicKey := chain.Key(key.Public().(ed25519.PublicKey)); FindRoles(genesis, publicKey) == 0 {
+		return nil, fmt.Errorf("key %s has no role in this genesis file", publicKey)
+	}
+	if len(addresses) == 0 {
+		return nil, errors.New("no API address is given")
+	}
+	certificate, err := createCertificate(key)
+	if err != nil {
+		return nil, err
+	}
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
+	}
+	client := &Client{Genesis: genesis, scheme: new(bls.Scheme), addresses: addresses, rosterHeader: genesis.Header()}
+	client.roster.Store(genesis.Directory().Roster)
+	client.publicTransport = &http.Transport{
+		DialContext: dial, TLSHandshakeTimeout: handshakeTimeout, ResponseHeaderTimeout: responseHeaderTimeout,
+		// Certificate authorities and host names play no part; VerifyConnection below replaces them.
+		TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true},
+	}
+	client.transport = client.publicTransport.Clone()
+	client.transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		return verifyValidator(state, client.scheme, genesis.ID(), client.roster.Load())
+	}
+	if _, err := client.GetHeader(ctx, 0); err != nil {
+		client.Close()
+		return nil, fmt.Errorf("check the API address and the genesis file: %w", err)
+	}
+	return client, nil
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() {
+	c.transport.CloseIdleConnections()
+	c.publicTransport.CloseIdleConnections()
+}
+
+// SwitchValidator directs the next call to the next address.
+func (c *Client) SwitchValidator() { c.addressIndex = (c.addressIndex + 1) % len(c.addresses) }
+
+// tryValidators runs attempt against each address in turn, until one succeeds or calls the request invalid.
+func (c *Client) tryValidators(ctx context.Context, attempt func(address string) error) error {
+	var failures []error
+	for range c.addresses {
+		address := c.addresses[c.addressIndex]
+		err := attempt(address)
+		if err == nil || errors.As(err, new(refusalError)) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", address, err))
+		c.SwitchValidator()
+	}
+	return fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
+}
+
+// refusalError is the message of a 4xx response from an authenticated validator.
+type refusalError string
+
+func (e refusalError) Error() string { return string(e) }
+
+func postRequest(ctx context.Context, transport *http.Transport, url string, arguments, result any) error {
+	body, err := json.Marshal(arguments)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusOK {
+		return json.Unmarshal(data, result)
+	}
+	message := fmt.Sprintf("validator answered %.300q", strings.TrimSpace(string(data)))
+	if response.StatusCode < http.StatusInternalServerError && transport.TLSClientConfig.VerifyConnection != nil {
+		return refusalError(message)
+	}
+	return errors.New(message)
+}
+
+// callMethod returns the first response that check accepts. check may be nil.
+func callMethod[Request, Response any](ctx context.Context, c *Client, m method[Request, Response], arguments Request, check func(Response) error) (response Response, err error) {
+	err = c.tryValidators(ctx, func(address string) error {
+		response = *new(Response)
+		if err := postRequest(ctx, c.transport, "https://"+address+m.path, arguments, &response); err != nil || check == nil {
+			return err
+		}
+		return check(response)
+	})
+	return response, err
+}
+
+// GetHeader returns the certified header at height, which must be in the current roster epoch; 0 selects the latest.
+func (c *Client) GetHeader(ctx context.Context, height uint64) (header chain.Header, err error) {
+	err = c.tryValidators(ctx, func(address string) (err error) {
+		header, err = c.fetchHeader(ctx, address, height)
+		return err
+	})
+	return header, err
+}
+
+func (c *Client) fetchHeader(ctx context.Context, address string, height uint64) (chain.Header, error) {
+	var response proofResponse
+	for isComplete := false; !isComplete; isComplete = len(response.Transitions) < maxTransitions {
+		response = proofResponse{}
+		request := proofRequest{Height: height, RosterEpoch: c.roster.Load().Epoch}
+		if err := postRequest(ctx, c.publicTransport, "https://"+address+proofMethod.path, request, &response); err != nil {
+			return chain.Header{}, err
+		}
+		for _, encoded := range response.Transitions {
+			if err := c.followTransition(encoded); err != nil {
+				return chain.Header{}, err
+			}
+		}
+	}
+	if len(response.Proof) == 0 && height == 0 {
+		return c.Genesis.Header(), nil
+	}
+	proof, err := wire.Decode(response.Proof, chain.ReadBlockProof)
+	switch {
+	case err != nil:
+	case height != 0 && proof.Header.Height != height:
+		err = fmt.Errorf("proof is for height %d, expected %d", proof.Header.Height, height)
+	case proof.Header != c.rosterHeader:
+		err = proof.Verify(c.scheme, c.Genesis.ID(), c.roster.Load())
+	}
+	return proof.Header, err
+}
+
+func (c *Client) followTransition(encoded []byte) error {
+	transition, err := wire.Decode(encoded, chain.ReadTransition)
+	if err != nil {
+		return err
+	}
+	roster, err := c.roster.Load().Follow(c.scheme, c.Genesis.ID(), transition)
+	if err != nil {
+		return err
+	}
+	c.roster.Store(roster)
+	c.rosterHeader = transition.Proof.Header
+	c.transport.CloseIdleConnections() // The validator may have been removed.
+	return nil
+}

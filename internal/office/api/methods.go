@@ -1,0 +1,160 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+func checkLength(length, limit int) error {
+	if length > limit {
+		return fmt.Errorf("%w: list has %d elements; the limit is %d", errInvalid, length, limit)
+	}
+	return nil
+}
+
+func (c call) readProof(request proofRequest) (response proofResponse, err error) {
+	height := cmp.Or(request.Height, c.state.GetSummary().Height)
+	if height == 0 {
+		return response, nil
+	}
+	record, err := c.backend.ReadRecord(height)
+	if err != nil {
+		return response, err
+	}
+	proof, err := wire.Decode(record.Proof, chain.ReadBlockProof)
+	if err != nil {
+		return response, err
+	}
+	response.Proof = record.Proof
+	for epoch := request.RosterEpoch; epoch < proof.Header.RosterEpoch && len(response.Transitions) < maxTransitions; epoch++ {
+		transition, err := c.backend.ReadTransition(epoch)
+		if err != nil {
+			return response, err
+		}
+		response.Transitions = append(response.Transitions, transition)
+	}
+	return response, nil
+}
+
+func (c call) submitTransactions(data []byte) (struct{}, error) {
+	transactions, err := ledger.SplitTransactions(data)
+	if err != nil {
+		return struct{}{}, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	encoded := make([][]byte, len(transactions))
+	for index, transaction := range transactions {
+		encoded[index] = transaction
+	}
+	return struct{}{}, c.backend.Submit(c.ctx, encoded)
+}
+
+// ReadBlock implements ledger.BlockSource.
+func (c call) ReadBlock(height uint64) (body, results []byte, err error) {
+	record, err := c.backend.ReadRecord(height)
+	return record.Body, record.Results, err
+}
+
+// answerQuery answers a query as an exit does, so only the account's key can ask or read it.
+func (c call) answerQuery(data []byte) ([]byte, error) {
+	request, err := ledger.DecodeRequest(data)
+	if err != nil || request.Query == nil {
+		return nil, fmt.Errorf("%w: body is not a signed query", errInvalid)
+	}
+	return c.state.AnswerBatch([]ledger.Request{request}, c, answerSize)[0], nil
+}
+
+func (c call) readResults(ids []chain.Hash) ([]OfficeResult, error) {
+	if err := checkLength(len(ids), maxOfficeIDs); err != nil {
+		return nil, err
+	}
+	results := make([]OfficeResult, len(ids))
+	outcomes := make(map[chain.Hash][]ledger.Outcome)
+	for index, id := range ids {
+		height, isExecuted := c.state.GetOfficeHeight(id)
+		if isExecuted && outcomes[id] == nil {
+			body, blockResults, err := c.ReadBlock(height)
+			if err != nil {
+				return nil, err
+			}
+			transactions, err := ledger.DecodeBlock(body, blockResults)
+			if err != nil {
+				return nil, err
+			}
+			for _, transaction := range transactions {
+				if transaction.Kind.IsOffice() {
+					outcomes[transaction.ID] = transaction.Outcomes
+				}
+			}
+		}
+		if isExecuted {
+			results[index] = OfficeResult{Height: height, Outcomes: outcomes[id]}
+		}
+	}
+	return results, nil
+}
+
+func (c call) findAccounts(keys []chain.Key) (map[chain.Key]uint32, error) {
+	if err := checkLength(len(keys), maxListLength); err != nil {
+		return nil, err
+	}
+	rawKeys := make([][32]byte, len(keys))
+	for index, key := range keys {
+		rawKeys[index] = key
+	}
+	accounts := make(map[chain.Key]uint32)
+	for key, account := range c.state.FindAccounts(rawKeys) {
+		accounts[key] = account
+	}
+	return accounts, nil
+}
+
+func (c call) readAccount(number uint32) (AccountInfo, error) {
+	account, exists := c.state.GetAccount(number)
+	if !exists {
+		return AccountInfo{}, fmt.Errorf("%w: account %s does not exist", errInvalid, ledger.FormatAccount(number))
+	}
+	info := AccountInfo{Key: account.Key, Frozen: account.Frozen}
+	if c.roles&RoleAuditor != 0 {
+		info.Balance = &account.Balance
+	}
+	return info, nil
+}
+
+func (c call) readPayout(request payoutRequest) (Payout, error) {
+	if err := checkLength(len(request.Recipients), maxListLength); err != nil {
+		return Payout{}, err
+	}
+	summary, exists := c.state.GetPayout(request.ID)
+	payout := Payout{Exists: exists, Closed: summary.Closed, Payers: summary.Payers}
+	for index, row := range c.state.GetPayoutRows(request.ID, request.Recipients) {
+		account, isKnown := c.state.GetAccount(request.Recipients[index])
+		payout.Rows = append(payout.Rows, PayoutRow{Approved: row.Amount, Paid: row.Paid, Unknown: !isKnown, Frozen: account.Frozen && row.Amount > 0})
+	}
+	return payout, nil
+}
+
+func (c call) readBlocks(firstHeight uint64) ([]Block, error) {
+	var blocks []Block
+	lastHeight, size := c.state.GetSummary().Height, 0
+	for height := max(firstHeight, 1); height <= lastHeight && size < blockBatchSize && len(blocks) < maxBlockCount; height++ {
+		record, err := c.backend.ReadRecord(height)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, Block{Proof: record.Proof, Detail: record.Detail, Actions: record.Actions, Body: record.Body})
+		size += len(record.Actions) + len(record.Body)
+	}
+	return blocks, nil
+}
+
+func (c call) readAllocation(struct{}) ([]byte, error) {
+	allocation, err := c.backend.LoadAllocation()
+	if err != nil {
+		return nil, err
+	}
+	return allocation.Encode(), nil
+}

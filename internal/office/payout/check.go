@@ -1,0 +1,51 @@
+package payout
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+)
+
+// Check is the output of the check command. Totals are strings, since JSON readers parse numbers as floats.
+type Check struct {
+	Valid    bool      `json:"valid"`
+	RowCount int       `json:"rows"`  // without problems
+	Total    string    `json:"total"` // of those rows
+	Currency string    `json:"currency,omitempty"`
+	Digest   string    `json:"digest,omitempty"` // of a valid file
+	Problems []Problem `json:"problems"`
+	Notices  []string  `json:"notices,omitempty"`
+}
+
+// NewCheck summarises the results of ReadList. An error becomes a problem of row 0.
+func NewCheck(currency amount.Currency, list *List, err error) Check {
+	if err != nil {
+		list = &List{Problems: []Problem{{Message: err.Error()}}}
+	}
+	check := Check{
+		Valid: len(list.Problems) == 0, RowCount: len(list.Rows), Total: currency.Format(list.Total), Currency: currency.Code,
+		Problems: append([]Problem{}, list.Problems...), Notices: list.Notices,
+	}
+	if check.Valid {
+		check.Digest = ComputeDigest(list.ListOutputs())
+	}
+	return check
+}
+
+func (c Check) String() string {
+	var text strings.Builder
+	for _, problem := range c.Problems {
+		fmt.Fprintln(&text, problem)
+	}
+	for _, notice := range c.Notices {
+		fmt.Fprintln(&text, "Note:", notice)
+	}
+	total := strings.TrimSpace(c.Total + " " + c.Currency)
+	if c.Valid {
+		fmt.Fprintf(&text, "Rows:   %d\nTotal:  %s\nDigest: %s\n", c.RowCount, total, c.Digest)
+	} else {
+		fmt.Fprintf(&text, "Rows without problems: %d, total %s\n", c.RowCount, total)
+	}
+	return text.String()
+}

@@ -1,0 +1,140 @@
+// Package payout reads payout files. The check, the approval, the run, the reports and the wallet all use ReadList,
+// so they cannot disagree about a row.
+package payout
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+)
+
+// Limits on one payout file.
+const (
+	MaxRowCount = 1_000_000
+	MaxFileSize = 200_000_000
+)
+
+var (
+	errFileTooLarge = fmt.Errorf("file is larger than the limit of %d MB; split it", MaxFileSize/1_000_000)
+	errTooManyRows  = fmt.Errorf("the file has more than %d rows; split it", MaxRowCount)
+)
+
+// Options describes a file whose layout cannot be inferred. Only Currency is required.
+type Options struct {
+	Currency amount.Currency
+	// Column names; empty selects "account", "amount" and "reference".
+	AccountColumn, AmountColumn, ReferenceColumn string
+	Worksheet                                    string
+	Encoding                                     string
+	// Separator is the decimal separator of amounts stored as text. Unknown infers it from the whole file.
+	Separator amount.Separator
+	// CommasSeparateColumns accepts a whole amount that is followed by a short number in the next CSV column. It is off
+	// because 12,50 is then read as 12. Turn it on for a file that a program wrote (journal/payout-files.md).
+	CommasSeparateColumns bool
+}
+
+// Row is one valid row.
+type Row struct {
+	Number int // as a spreadsheet shows it
+	ledger.Output
+	Reference string
+}
+
+// Problem is one reason to refuse the file.
+type Problem struct {
+	Row     int    `json:"row"`
+	Message string `json:"message"`
+}
+
+func (p Problem) String() string { return fmt.Sprintf("row %d: %s", p.Row, p.Message) }
+
+// List is a parsed file. Rows must not be paid unless Problems is empty.
+type List struct {
+	Rows     []Row // in file order
+	Total    uint64
+	Problems []Problem // in file order
+	Notices  []string  // what the reader skipped or the user may not see
+}
+
+// ReadFile is ReadList on the file at path. It refuses an oversized file without reading it.
+func ReadFile(path string, options Options) (*List, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() > MaxFileSize {
+		return nil, fmt.Errorf("%s: %w", path, errFileTooLarge)
+	}
+	data := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+	if _, err := data.ReadFrom(io.LimitReader(file, MaxFileSize+1)); err != nil {
+		return nil, err
+	}
+	list, err := ReadList(data.Bytes(), options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return list, nil
+}
+
+// Validate returns an error that names the first problems, if there are any.
+func (l *List) Validate() error { return joinProblems("the file is refused", l.Problems) }
+
+func joinProblems(heading string, problems []Problem) error {
+	const maxListedProblems = 20
+	if len(problems) == 0 {
+		return nil
+	}
+	lines := []string{heading + ":"}
+	for _, problem := range problems[:min(len(problems), maxListedProblems)] {
+		lines = append(lines, problem.String())
+	}
+	if len(problems) > maxListedProblems {
+		lines = append(lines, fmt.Sprintf("and %d more", len(problems)-maxListedProblems))
+	}
+	return errors.New(strings.Join(lines, "\n"))
+}
+
+// ListOutputs returns the rows' recipients and amounts in file order.
+func (l *List) ListOutputs() []ledger.Output {
+	outputs := make([]ledger.Output, len(l.Rows))
+	for index, row := range l.Rows {
+		outputs[index] = row.Output
+	}
+	return outputs
+}
+
+// SortOutputs sorts outputs by recipient, the canonical order of a payout, and returns them.
+func SortOutputs(outputs []ledger.Output) []ledger.Output {
+	slices.SortFunc(outputs, func(a, b ledger.Output) int { return cmp.Compare(a.Recipient, b.Recipient) })
+	return outputs
+}
+
+// ComputeDigest identifies a set of rows, whatever their order and file format. Approvers compare it.
+func ComputeDigest(outputs []ledger.Output) string {
+	encoded := make([]byte, 0, 12*len(outputs))
+	for _, output := range SortOutputs(slices.Clone(outputs)) {
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, output.Recipient), output.Amount)
+	}
+	digest := sha256.Sum256(encoded)
+	return hex.EncodeToString(digest[:16])
+}
+
+// DeriveID returns the ledger's id for a payout name. Letter case and spacing are ignored, because a name that is
+// typed differently would otherwise be a second payout to the same people.
+func DeriveID(name string) ledger.PayoutID { return ledger.DerivePayoutID(normalizeName(name)) }

@@ -1,0 +1,187 @@
+package reconcile
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// executeBlock signs contents with the named keys and waits for its block.
+func executeBlock(t *testing.T, network *apitest.Network, contents ledger.Contents, signers ...any) {
+	var keys []ed25519.PrivateKey
+	for _, signer := range signers {
+		keys = append(keys, apitest.DeriveKey(signer))
+	}
+	transaction, err := contents.Sign(network.Genesis.ID(), keys...)
+	requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
+	network.AdvanceBlocks(1)
+}
+
+func exportChain(t *testing.T, network *apitest.Network, path string) []byte {
+	t.Helper()
+	_, err := ExportChain(t.Context(), network.Connect("auditor"), path, func(uint64, uint64) {})
+	requireNoError(t, err)
+	data, err := os.ReadFile(path)
+	requireNoError(t, err)
+	return data
+}
+
+// buildChain exports six blocks: an issue, a payout's approval, a freeze, the payout, its repetition and a redemption.
+// The roster changes in the first block.
+func buildChain(t *testing.T) (network *apitest.Network, path string, data []byte) {
+	network = apitest.Start(t, 6)
+	member, signer := apitest.NewMember(3)
+	network.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
+	id := payout.DeriveID("week")
+	rows := []ledger.Output{{Recipient: 1, Amount: 100}, {Recipient: 2, Amount: 200}, {Recipient: 3, Amount: 300}, {Recipient: 4, Amount: 400}}
+	executeBlock(t, network, ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Amount: 5000}}}, "approver-1", "approver-2")
+	executeBlock(t, network, ledger.Contents{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}, "approver-1", "approver-2")
+	executeBlock(t, network, ledger.Contents{Kind: ledger.KindFreeze, Account: 2}, "registrar")
+	for sequence := range uint64(2) {
+		executeBlock(t, network, ledger.Contents{Kind: ledger.KindPayout, Sequence: sequence, Payout: id, Outputs: rows[:3]}, 0)
+	}
+	executeBlock(t, network, ledger.Contents{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 1, Amount: 70}}}, "approver-1", "approver-2")
+	path = filepath.Join(t.TempDir(), "chain")
+	return network, path, exportChain(t, network, path)
+}
+
+func TestVerifyAcceptsTheExportAndNoModification(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _, data := buildChain(t)
+		verifyData := func(genesis *chain.Genesis) (string, error) {
+			return Verify(t.Context(), genesis, bufio.NewReader(bytes.NewReader(data)))
+		}
+		description, err := verifyData(network.Genesis)
+		if err != nil || !strings.Contains(description, "Opening 60000.00 + issued 50.00 - redeemed 0.70 = closing 60049.30 XTS") {
+			t.Fatalf("Verify = %q, %v", description, err)
+		}
+		other, _, _ := apitest.NewGenesis(5)
+		if _, err := verifyData(other); err == nil {
+			t.Error("the chain verifies against another genesis")
+		}
+		const stride = 29 // shorter than a hash, so that each hash, key and signature is hit
+		for offset := 0; offset < len(data); offset += stride {
+			data[offset] ^= 1
+			if _, err := verifyData(network.Genesis); err == nil {
+				t.Errorf("a flipped bit at offset %d of %d was accepted", offset, len(data))
+			}
+			data[offset] ^= 1
+		}
+	})
+}
+
+// A report skips the certificates that a later one covers. It must still never see a block that is not certified.
+func TestReportsSeeOnlyCertifiedBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _, data := buildChain(t)
+		listHeaders := func() (headers []chain.Header, err error) {
+			replay := Replay{Genesis: network.Genesis, OnBlock: func(current *Ledger) error { headers = append(headers, current.Header); return nil }}
+			_, err = replay.Run(t.Context(), bytes.NewReader(data))
+			return headers, err
+		}
+		expected, err := listHeaders()
+		requireNoError(t, err)
+		input := bytes.NewReader(data[len(encodeFileHeader(network.Genesis)):])
+		_, err = readFrame(input)
+		requireNoError(t, err)
+		blocks, _, _ := readBatch(input)
+		for index, block := range blocks {
+			// The proof starts with the header and ends with the certificate's signature.
+			start := bytes.Index(data, block.Proof)
+			for _, offset := range []int{start + 20, start + len(block.Proof) - 1} {
+				data[offset] ^= 1
+				headers, err := listHeaders()
+				data[offset] ^= 1
+				// The first block changes the roster, so its certificate is the only one that the old roster can check.
+				isCovered := offset != start+20 && index > 0 && index < len(blocks)-1
+				if (err == nil) != isCovered || !slices.Equal(headers, expected[:len(headers)]) || !isCovered && len(headers) != index+1 {
+					t.Errorf("a flipped bit at offset %d of proof %d gave %d headers and error %v", offset-start, index+1, len(headers), err)
+				}
+			}
+		}
+	})
+}
+
+func TestInterruptedExportResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, path, data := buildChain(t)
+		requireNoError(t, os.Truncate(path, int64(len(data)-700)))
+		if _, err := (&Replay{Genesis: network.Genesis}).RunFile(t.Context(), path); !errors.Is(err, errTruncated) {
+			t.Fatalf("truncated file gave %v", err)
+		}
+		if !bytes.Equal(exportChain(t, network, path), data) {
+			t.Error("resumed export differs from the uninterrupted one")
+		}
+	})
+}
+
+func TestReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, path, _ := buildChain(t)
+		supply, err := ComputeSupply(t.Context(), network.Genesis, path, 2, 0)
+		if expected := (Supply{2, 6, 6_005_000, 0, 70, 6_004_930}); err != nil || supply != expected {
+			t.Errorf("supply = %+v, %v; expected %+v", supply, err, expected)
+		}
+		if _, err := ComputeSupply(t.Context(), network.Genesis, path, 1, 7); err == nil {
+			t.Error("a period past the end of the file was accepted")
+		}
+
+		list := &payout.List{Rows: []payout.Row{
+			{Number: 2, Output: ledger.Output{Recipient: 1, Amount: 100}, Reference: "=A1"},
+			{Number: 3, Output: ledger.Output{Recipient: 2, Amount: 200}},
+			{Number: 4, Output: ledger.Output{Recipient: 3, Amount: 999}},
+		}}
+		report, err := BuildPayoutReport(t.Context(), network.Genesis, path, "week", list)
+		requireNoError(t, err)
+		var output bytes.Buffer
+		requireNoError(t, errors.Join(report.WriteCSV(&output), WriteAccountHistory(t.Context(), network.Genesis, path, 1, &output)))
+		account := ledger.FormatAccount
+		for _, expected := range []string{
+			"\n2," + account(1) + ",1.00,'=A1,paid,,4," + account(0),
+			"\n3," + account(2) + ",2.00,,rejected," + ledger.OutcomeRecipientFrozen.String(),
+			"\n4," + account(3) + ",9.99,,mismatch,the approved amount is 3.00",
+			"\n," + account(3) + ",3.00,,paid,",
+			"\n," + account(4) + ",4.00,,unpaid,",
+			account(0) + "," + account(1) + ",1.00,confirmed,",
+			account(0) + "," + account(1) + ",1.00,rejected,",
+			account(1) + ",,0.70,confirmed,",
+		} {
+			if strings.Count(output.String(), expected) != 1 {
+				t.Errorf("expected %q once in:\n%s", expected, &output)
+			}
+		}
+	})
+}
+
+func FuzzVerify(f *testing.F) {
+	genesis, allocation, _ := apitest.NewGenesis(2)
+	prefix := append(encodeFileHeader(genesis), encodeFrame(allocation.Encode())...)
+	f.Add(encodeBlock(api.Block{Proof: chain.BlockProof{}.Append(nil), Detail: chain.Detail{}.Append(nil), Actions: chain.Actions{}.Append(nil)}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, file := range [][]byte{data, slices.Concat(prefix, encodeFrame(data)), slices.Concat(prefix, data, []byte{0})} {
+			if description, err := Verify(t.Context(), genesis, bufio.NewReader(bytes.NewReader(file))); err == nil {
+				t.Fatalf("accepted a file that no validator signed: %s", description)
+			}
+		}
+	})
+}

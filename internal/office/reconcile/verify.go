@@ -1,0 +1,67 @@
+package reconcile
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+)
+
+// Verify checks a chain file or a payment receipt against genesis alone, and describes what it proves.
+func Verify(ctx context.Context, genesis *chain.Genesis, input *bufio.Reader) (string, error) {
+	prefix, _ := input.Peek(len(fileMagic)) // A shorter file is not a chain file; the next read reports any error.
+	if IsChainFile(prefix) {
+		return verifyChain(ctx, genesis, input)
+	}
+	return verifyReceipt(genesis, input)
+}
+
+func verifyChain(ctx context.Context, genesis *chain.Genesis, input io.Reader) (string, error) {
+	final, err := (&Replay{Genesis: genesis, CheckSignatures: true}).Run(ctx, input)
+	if err != nil {
+		return "", err
+	}
+	supply, currency := final.GetSupply(), amount.GetCurrency(genesis)
+	return fmt.Sprintf("Valid chain: %d blocks and %d transactions, up to %s.\nLast block: %s\nOpening %s + issued %s - redeemed %s = closing %s\n",
+		final.Header.Height, final.TransactionCount, final.GetTime().Format(time.RFC3339), final.Header.Hash(),
+		currency.Format(supply.Opening), currency.Format(supply.Issued), currency.Format(supply.Redeemed), currency.FormatWithCode(supply.Closing),
+	), supply.Validate()
+}
+
+func verifyReceipt(genesis *chain.Genesis, input io.Reader) (string, error) {
+	const maxReceiptSize = 16 << 20
+	data, err := io.ReadAll(io.LimitReader(input, maxReceiptSize))
+	if err != nil {
+		return "", err
+	}
+	genesisData, err := genesis.Encode()
+	if err != nil {
+		return "", err
+	}
+	network, err := client.NewNetwork(genesisData)
+	if err != nil {
+		return "", err
+	}
+	receipt, err := network.VerifyReceipt(data)
+	if err != nil {
+		return "", fmt.Errorf("it is neither a chain export nor a valid receipt: %w", err)
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "Valid receipt of transaction %s\nFrom account %s, executed no later than block %d (%s)\n",
+		receipt.TransactionID, ledger.FormatAccount(receipt.Sender), receipt.Height, receipt.Time.UTC().Format(time.RFC3339))
+	for _, row := range receipt.Rows {
+		outcome := "paid"
+		if row.Status != client.StatusConfirmed {
+			outcome = "NOT PAID by this transaction: " + row.Reason
+		}
+		fmt.Fprintf(&text, "To account %s: %s, %s\n", ledger.FormatAccount(row.Recipient), amount.GetCurrency(genesis).FormatWithCode(row.Amount), outcome)
+	}
+	return text.String(), nil
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	iofs "io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// KeyedLog is a small append-only file of values by key, such as roster
+// transitions by epoch or evidence by validator. All values are cached in
+// memory, so the caller bounds their number. It is safe for concurrent use, and
+// reads never wait for an fsync.
+type KeyedLog struct {
+	name         string
+	corruptCount int
+
+	valuesMutex sync.RWMutex
+	values      map[uint64][]byte
+
+	writeMutex sync.Mutex
+	file       vfs.File
+	end        int64
+	writeErr   error
+}
+
+// OpenKeyedLog opens or creates the file name in fs. It drops a torn tail and
+// corrupt entries, and keeps every intact entry.
+func OpenKeyedLog(fs vfs.FS, name string) (*KeyedLog, error) {
+	log := &KeyedLog{name: name, values: make(map[uint64][]byte)}
+	if err := log.recoverEntries(fs); err != nil {
+		return nil, fmt.Errorf("open %s: %w", name, err)
+	}
+	return log, nil
+}
+
+func (l *KeyedLog) recoverEntries(fs vfs.FS) error {
+	data, err := vfs.ReadFile(fs, l.name)
+	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		return err
+	}
+	if err := l.decodeEntries(data); err != nil {
+		return err
+	}
+	var compacted []byte
+	for _, key := range l.ListKeys() {
+		compacted = append(compacted, encodeFrame(kindKeyed, key, l.values[key])...)
+	}
+	// The atomic rewrite drops damage and makes entries that a killed process left unsynced durable.
+	if err := vfs.WriteFileAtomic(fs, l.name, compacted); err != nil {
+		return err
+	}
+	l.end = int64(len(compacted))
+	l.file, err = fs.OpenReadWrite(l.name)
+	return err
+}
+
+// decodeEntries searches for the next frame after damage. What it then finds may lie inside a value, whose
+// bytes an outsider may have chosen, so such a frame neither replaces an entry nor makes the file unreadable.
+func (l *KeyedLog) decodeEntries(data []byte) error {
+	source, size := bytes.NewReader(data), int64(len(data))
+	var previousEnd int64
+	isAfterDamage := false
+	for offset := int64(0); offset < size; {
+		entry, err := readFrame(source, kindKeyed, offset, size)
+		if errors.Is(err, ErrCorrupt) || isAfterDamage && err != nil {
+			isAfterDamage = true
+			distance := bytes.Index(data[offset+1:], kindKeyed[:])
+			if distance < 0 {
+				return nil
+			}
+			offset += 1 + int64(distance)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if offset != previousEnd {
+			l.corruptCount++
+		}
+		if _, exists := l.values[entry.key]; !exists || !isAfterDamage {
+			l.values[entry.key] = entry.payload
+		}
+		offset += entry.getSize()
+		previousEnd = offset
+	}
+	return nil
+}
+
+// GetCorruptCount returns the number of damaged regions before intact entries
+// that OpenKeyedLog dropped. Damage to the last entry counts as a torn tail.
+func (l *KeyedLog) GetCorruptCount() int { return l.corruptCount }
+
+// Put durably stores value under key, replacing any earlier value.
+func (l *KeyedLog) Put(key uint64, value []byte) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.writeErr != nil {
+		return l.writeErr
+	}
+	encoded := encodeFrame(kindKeyed, key, value)
+	end, err := writeParts(l.file, l.end, encoded)
+	if err == nil {
+		err = l.file.Sync()
+	}
+	if err != nil {
+		l.writeErr = fmt.Errorf("append key %d to %s: %w", key, l.name, err)
+		return l.writeErr
+	}
+	l.end = end
+	l.valuesMutex.Lock()
+	defer l.valuesMutex.Unlock()
+	l.values[key] = encoded[frameHeaderSize:]
+	return nil
+}
+
+// Get returns the value of key, which the caller must not modify.
+func (l *KeyedLog) Get(key uint64) (value []byte, found bool) {
+	l.valuesMutex.RLock()
+	defer l.valuesMutex.RUnlock()
+	value, found = l.values[key]
+	return value, found
+}
+
+// ListKeys returns all keys in ascending order.
+func (l *KeyedLog) ListKeys() []uint64 {
+	l.valuesMutex.RLock()
+	defer l.valuesMutex.RUnlock()
+	return slices.Sorted(maps.Keys(l.values))
+}
+
+// Close releases the file.
+func (l *KeyedLog) Close() error { return l.file.Close() }

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// StateFile durably holds one value, such as the signing state, and replaces it
+// with one fsync. It is not safe for concurrent use.
+//
+// Invariant: neither a crash nor damage to one page returns an older value than
+// the last one saved. Saves alternate between two files, so a torn save leaves
+// the previous value intact, and each file holds two copies in separate pages,
+// so damage to one copy is not mistaken for a torn save.
+type StateFile struct {
+	name     string
+	files    [2]vfs.File
+	sequence uint64
+	value    []byte
+	loadErr  error
+	writeErr error
+}
+
+const pageSize = 4096
+
+// OpenStateFile opens or creates the files name.0 and name.1 in fs. A missing
+// or corrupt value is reported by Load, not here.
+func OpenStateFile(fs vfs.FS, name string) (*StateFile, error) {
+	state := &StateFile{name: name, loadErr: ErrNotFound}
+	if err := state.recoverValue(fs); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", name, err), state.Close())
+	}
+	return state, nil
+}
+
+func (s *StateFile) recoverValue(fs vfs.FS) error {
+	var sizes [2]int64
+	for index := range s.files {
+		file, err := fs.OpenReadWrite(fmt.Sprintf("%s.%d", s.name, index))
+		if err != nil {
+			return err
+		}
+		s.files[index] = file
+		if sizes[index], err = file.GetSize(); err != nil {
+			return err
+		}
+		if err := s.readCopies(file, sizes[index]); err != nil {
+			return err
+		}
+	}
+	if err := fs.SyncDirectory(); err != nil {
+		return err
+	}
+	switch {
+	case s.sequence == 0 && sizes[0]+sizes[1] > 0:
+		s.loadErr = ErrCorrupt
+	case s.sequence > 1 && min(sizes[0], sizes[1]) == 0:
+		// Both files have been written, so one was deleted and may have held a
+		// later value. The next Save goes to that file.
+		s.value, s.loadErr = nil, ErrCorrupt
+	case s.sequence > 0:
+		// The value may be readable but not durable after a killed process or a
+		// failed fsync. Rewriting it also restores a damaged copy.
+		s.loadErr = nil
+		return s.writeCopies(s.sequence, s.value)
+	}
+	return nil
+}
+
+// readCopies keeps the intact copy with the highest sequence number.
+func (s *StateFile) readCopies(file vfs.File, size int64) error {
+	for _, offset := range []int64{0, size / 2} {
+		stored, err := readFrame(file, kindState, offset, size)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		if stored.key > s.sequence {
+			s.sequence, s.value = stored.key, stored.payload
+		}
+	}
+	return nil
+}
+
+// Load returns the last saved value, which the caller must not modify. The
+// error matches ErrNotFound if there never was one and ErrCorrupt if it is lost.
+func (s *StateFile) Load() ([]byte, error) {
+	if s.loadErr != nil {
+		return nil, fmt.Errorf("load %s: %w", s.name, s.loadErr)
+	}
+	return s.value, nil
+}
+
+// Save durably replaces the value.
+func (s *StateFile) Save(value []byte) error {
+	if s.writeErr != nil {
+		return s.writeErr
+	}
+	if err := s.writeCopies(s.sequence+1, value); err != nil {
+		s.writeErr = fmt.Errorf("save %s: %w", s.name, err)
+		return s.writeErr
+	}
+	s.sequence++
+	s.value, s.loadErr = append([]byte(nil), value...), nil
+	return nil
+}
+
+func (s *StateFile) writeCopies(sequence uint64, value []byte) error {
+	file := s.files[sequence%2]
+	encoded := encodeFrame(kindState, sequence, value)
+	copySize := (int64(len(encoded)) + pageSize - 1) / pageSize * pageSize
+	if err := file.Truncate(2 * copySize); err != nil {
+		return err
+	}
+	for _, offset := range []int64{0, copySize} {
+		if _, err := file.WriteAt(encoded, offset); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
+// Close releases the files.
+func (s *StateFile) Close() error {
+	var err error
+	for _, file := range s.files {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}

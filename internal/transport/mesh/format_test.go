@@ -1,0 +1,159 @@
+package mesh
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+func TestWindowAndAckMatchASet(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var window slidingWindow
+		added, number := map[uint64]bool{}, uint64(0)
+		for _, step := range rapid.SliceOf(rapid.Int64Range(-2500, 2500)).Draw(t, "steps") {
+			number = uint64(max(0, int64(number)+step))
+			if window.contains(number) {
+				if !added[number] && number+(windowWordCount-1)*64 >= window.highest {
+					t.Fatalf("recent number %d is present but was not added", number)
+				}
+				continue
+			}
+			if added[number] {
+				t.Fatalf("number %d was accepted twice", number)
+			}
+			window.add(number)
+			added[number] = true
+			ack, ok := decodeAck(appendAck(nil, egress.ClassBulk, &window, number))
+			for counter := number; counter <= window.highest; counter++ {
+				if !ok || ack.contains(counter) != added[counter] {
+					t.Fatalf("acknowledgement is wrong for counter %d", counter)
+				}
+			}
+		}
+	})
+}
+
+func TestMessageIDsWrapAround(t *testing.T) {
+	var window slidingWindow
+	for _, id := range []uint32{math.MaxUint32 - 1, 0, math.MaxUint32, 1} {
+		if window.contains(window.expand(id)) {
+			t.Fatalf("new ID %d is present", id)
+		}
+		window.add(window.expand(id))
+	}
+	if !window.contains(window.expand(math.MaxUint32)) {
+		t.Error("the ID before the wrap is absent")
+	}
+}
+
+// newConnectedPair returns two meshes with a session, driven without a scheduler or clock.
+func newConnectedPair(tb testing.TB, handler func(uint16, egress.Class, []byte)) (pair [2]*Mesh) {
+	for id := range pair {
+		var err error
+		if pair[id], err = New(Config{PrivateKey: makePrivateKey(id), Scheduler: egress.New(egress.Config{}), Handler: handler}); err != nil {
+			tb.Fatal(err)
+		}
+		pair[id].SetPeers([]Peer{makePeer(1 - id)})
+	}
+	pair[0].advanceHandshake(pair[0].peers[0].handshakeDeadline, pair[0].peers[0])
+	buffer := make([]byte, 0, udp.MaxDatagramSize)
+	for _, from := range []int{0, 1, 0} {
+		transferDatagrams(pair[from], pair[1-from], buffer)
+	}
+	if pair[1].peers[0].current == nil {
+		tb.Fatal("the handshake did not complete")
+	}
+	return pair
+}
+
+func transferDatagrams(from, to *Mesh, buffer []byte) {
+	now := from.origin.Add(from.readClock() + ackDelay)
+	for class := egress.ClassMix; class < egress.ClassCount; {
+		if outgoing, ok := (source{from}).BuildDatagram(now, class, buffer); ok {
+			to.HandleDatagrams([]udp.Datagram{outgoing.Datagram})
+		} else {
+			class++
+		}
+	}
+}
+
+func FuzzUnauthenticatedDatagram(f *testing.F) {
+	pair := newConnectedPair(f, func(uint16, egress.Class, []byte) { panic("a forged datagram was delivered") })
+	receiver, linkKey := pair[1], makePeer(0).LinkKey
+	f.Add(append(pair[0].peers[0].appendTransportHeader(nil), make([]byte, 40)...))
+	f.Add(append(append(appendPrefix(nil, typeInitiation, 1), linkKey[:]...), make([]byte, initiationSize-36)...))
+	f.Add(append(appendPrefix(nil, typeResponse, 1), make([]byte, responseSize-4)...))
+	queuedCount := len(receiver.handshakes)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		receiver.HandleDatagrams([]udp.Datagram{{Data: data}})
+		if len(receiver.handshakes) != queuedCount || len(receiver.sessions) != 1 {
+			t.Fatal("a forged datagram created state")
+		}
+	})
+}
+
+// FuzzAuthenticatedFrames plays a member that sends arbitrary frames.
+func FuzzAuthenticatedFrames(f *testing.F) {
+	first := fragmentFrame{class: egress.ClassBulk, reliable: true, messageSize: 3, messageID: 5, fragmentSize: 2, data: []byte{1, 2}}
+	second := first
+	second.index, second.data = 1, []byte{3}
+	f.Add(first.append(nil), second.append(nil))
+	f.Add(appendAck(nil, egress.ClassMix, &slidingWindow{highest: 2, words: [windowWordCount]uint64{5}}, 0), []byte{})
+	f.Fuzz(func(t *testing.T, firstFrame, secondFrame []byte) {
+		pair := newConnectedPair(t, func(_ uint16, class egress.Class, message []byte) {
+			if class >= egress.ClassCount || len(message) == 0 || len(message) > MaxMessageSize {
+				t.Fatalf("delivered %d bytes in class %d", len(message), class)
+			}
+		})
+		buffer := make([]byte, 0, udp.MaxDatagramSize)
+		pair[1].Send(0, egress.ClassBulk, true, make([]byte, 5000))
+		transferDatagrams(pair[1], pair[0], buffer)
+		for _, plaintext := range [][]byte{firstFrame, secondFrame} {
+			if frame, ok := decodeFragment(plaintext); ok && !bytes.Equal(frame.append(nil), plaintext) {
+				t.Fatalf("fragment %x does not encode to itself", plaintext)
+			}
+			p := pair[0].peers[0]
+			datagram := append(p.appendTransportHeader(make([]byte, 0, fragmentOverhead+len(plaintext)+tagSize)), plaintext...)
+			pair[1].HandleDatagrams([]udp.Datagram{pair[0].sealDatagram(p, egress.ClassMix, datagram)})
+			transferDatagrams(pair[1], pair[0], buffer)
+		}
+		if p := pair[1].peers[0]; p.partialBytes > maxPartialBytes || p.streams[egress.ClassBulk].inFlightBytes < 0 {
+			t.Fatalf("%d partial bytes and %d in flight", p.partialBytes, p.streams[egress.ClassBulk].inFlightBytes)
+		}
+	})
+}
+
+// BenchmarkMessage measures both ends of one message, without sockets.
+func BenchmarkMessage(b *testing.B) {
+	for _, test := range []struct {
+		name     string
+		size     int
+		reliable bool
+	}{{"onion", 1025, true}, {"shard", 4096, false}} {
+		b.Run(test.name, func(b *testing.B) {
+			pair := newConnectedPair(b, func(uint16, egress.Class, []byte) {})
+			message, buffer := make([]byte, test.size), make([]byte, 0, udp.MaxDatagramSize)
+			b.ReportAllocs()
+			for b.Loop() {
+				pair[0].Send(1, egress.ClassMix, test.reliable, message)
+				transferDatagrams(pair[0], pair[1], buffer)
+				transferDatagrams(pair[1], pair[0], buffer)
+			}
+		})
+	}
+}
+
+func TestRTTEstimateForgetsOverloadAtOnce(t *testing.T) {
+	var estimator rttEstimator
+	estimator.addSample(900 * time.Millisecond)
+	estimator.addSample(120 * time.Millisecond)
+	if timeout := estimator.getTimeout(); timeout != 180*time.Millisecond {
+		t.Errorf("timeout is %v, expected 180ms", timeout)
+	}
+}

@@ -1,0 +1,251 @@
+// Package mesh carries messages between validators over UDP, mutually
+// authenticated and encrypted. Messages are unordered, delivered at most once to
+// a running process, and optionally retransmitted until they expire.
+//
+// The mesh has no goroutine, timer or socket of its own:
+//
+//	SendAt -> delay queue -> stream (one per peer and class)
+//	Send   ----------------> stream -> pulled by the egress scheduler -> fragment -> seal
+//	HandleDatagrams -> open -> replay window -> acknowledge, reassemble -> Handler
+//
+// The protocol is specified in docs/protocol/mesh.md.
+package mesh
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/bilvana/mixledger/internal/base/deadlineheap"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+// Config holds the options of a Mesh.
+type Config struct {
+	PrivateKey [32]byte // X25519; the public key is this node's Peer.LinkKey
+	NetworkID  [32]byte // handshakes succeed only between equal values
+	Scheduler  *egress.Scheduler
+	// Handler is called inside HandleDatagrams. It owns message, may call the
+	// Mesh's methods, and must not block.
+	Handler func(from uint16, class egress.Class, message []byte)
+	// MaxDatagramSize is the largest UDP payload to send, from 1,200 to 65,507, or
+	// 0 for DefaultDatagramSize. Peers need not agree on it.
+	MaxDatagramSize int
+}
+
+// Peer is one entry of the roster.
+type Peer struct {
+	ID      uint16
+	Address netip.AddrPort // the only address that datagrams for the peer are sent to
+	LinkKey [32]byte
+}
+
+// PeerState describes the link to one peer.
+type PeerState struct {
+	// Connected means that a session exists and that no reliable message has gone
+	// without any acknowledgement for 3 s.
+	Connected bool
+	LastHeard time.Time     // the last fresh, authenticated datagram; zero if none
+	RTT       time.Duration // smoothed, including the acknowledgement delay; 0 if unknown
+}
+
+// instant is a time as an offset from Mesh.origin.
+type instant = time.Duration
+
+const never instant = math.MaxInt64
+
+// Mesh is one node's set of links. Its methods are safe for concurrent use.
+type Mesh struct {
+	config       Config
+	staticKey    noise.DHKey
+	fragmentSize int
+	origin       time.Time
+
+	mutex      sync.Mutex
+	peers      []*peer
+	deadlines  []instant // by index in peers; contiguous because every tick scans it
+	peersByID  map[uint16]*peer
+	peersByKey map[[32]byte]*peer
+	sessions   map[uint32]*session // by local index
+
+	delayed      deadlineheap.Heap[instant, delayedMessage]
+	delayedBytes int
+	// sendable holds, by the order of their next message, the streams that may
+	// have a fragment to send.
+	sendable   [egress.ClassCount]deadlineheap.Heap[int64, *stream]
+	nextOrder  int64
+	acks       deadlineheap.Heap[instant, *peer]
+	handshakes []udp.Datagram // waiting for the scheduler
+
+	nonce      [12]byte
+	plaintext  []byte
+	statistics Statistics
+	drops      [dropReasonCount]uint64
+}
+
+// New returns a Mesh with no peers and makes it the source of config.Scheduler.
+func New(config Config) (*Mesh, error) {
+	if config.Scheduler == nil || config.Handler == nil {
+		return nil, errors.New("mesh: Config.Scheduler and Config.Handler must be set")
+	}
+	if config.MaxDatagramSize == 0 {
+		config.MaxDatagramSize = DefaultDatagramSize
+	}
+	if config.MaxDatagramSize < minDatagramSize || config.MaxDatagramSize > udp.MaxDatagramSize {
+		return nil, fmt.Errorf("mesh: MaxDatagramSize is %d, expected %d to %d",
+			config.MaxDatagramSize, minDatagramSize, udp.MaxDatagramSize)
+	}
+	var publicKey [1][32]byte
+	curve.X25519BaseBatch(publicKey[:], [][32]byte{config.PrivateKey})
+	m := &Mesh{
+		config:       config,
+		staticKey:    noise.DHKey{Private: config.PrivateKey[:], Public: publicKey[0][:]},
+		fragmentSize: config.MaxDatagramSize - fragmentOverhead,
+		origin:       time.Now(),
+		sessions:     map[uint32]*session{},
+	}
+	config.Scheduler.SetSource(source{m})
+	return m, nil
+}
+
+// Send queues message, of 1 to MaxMessageSize bytes, for a peer. It does not copy
+// message, which must not be modified afterwards. Messages of one class leave in
+// the order of the calls, except that a blocked peer does not block the others.
+// A message that cannot be queued, or that expires, is a counted drop.
+func (m *Mesh) Send(to uint16, class egress.Class, reliable bool, message []byte) {
+	now := time.Now()
+	m.mutex.Lock()
+	if p := m.findRecipient(to, class, message); p != nil {
+		m.enqueueMessage(&p.streams[class], now.Sub(m.origin), reliable, message)
+	}
+	m.mutex.Unlock()
+	m.config.Scheduler.Schedule(now, now)
+}
+
+// SendAt is Send with ClassMix and reliable set, at departure and never earlier.
+// Delayed messages leave in the order of their departure times, also under overload.
+func (m *Mesh) SendAt(departure time.Time, to uint16, message []byte) {
+	m.mutex.Lock()
+	if p := m.findRecipient(to, egress.ClassMix, message); p != nil {
+		m.delayMessage(p, departure.Sub(m.origin), message)
+	}
+	m.mutex.Unlock()
+	m.config.Scheduler.Schedule(time.Now(), departure)
+}
+
+// findRecipient returns the peer with the ID to, or counts a drop and returns nil.
+func (m *Mesh) findRecipient(to uint16, class egress.Class, message []byte) *peer {
+	p := m.peersByID[to]
+	switch {
+	case len(message) == 0 || len(message) > MaxMessageSize || class >= egress.ClassCount:
+		m.drops[dropInvalidMessage]++
+		return nil
+	case p == nil:
+		m.drops[dropUnknownPeer]++
+	}
+	return p
+}
+
+// HandleDatagrams processes the mesh datagrams of batch and ignores the others.
+// It does not retain or modify them.
+func (m *Mesh) HandleDatagrams(batch []udp.Datagram) {
+	now := time.Now()
+	for _, datagram := range batch {
+		if !IsMeshDatagram(datagram.Data) {
+			continue
+		}
+		// The lock is released after each datagram, so that a long batch does not
+		// delay a departure.
+		m.mutex.Lock()
+		delivery := m.handleDatagram(now.Sub(m.origin), datagram)
+		m.mutex.Unlock()
+		if len(delivery.message) > 0 {
+			m.config.Handler(delivery.from, delivery.class, delivery.message)
+		}
+	}
+	m.config.Scheduler.Schedule(now, source{m}.GetDeadline())
+}
+
+// GetPeerState returns the state of the link to a peer, which is zero for an unknown id.
+func (m *Mesh) GetPeerState(id uint16) PeerState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p := m.peersByID[id]
+	if p == nil {
+		return PeerState{}
+	}
+	state := PeerState{Connected: p.isConnected(m.readClock()), RTT: p.rtt.smoothed}
+	if p.lastHeard != never {
+		state.LastHeard = m.origin.Add(p.lastHeard)
+	}
+	return state
+}
+
+func (m *Mesh) readClock() instant { return time.Since(m.origin) }
+
+// source is the egress.Source of a Mesh.
+type source struct{ *Mesh }
+
+func (m source) Advance(at time.Time) {
+	now := at.Sub(m.origin)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.releaseDelayedMessages(now)
+	for index, deadline := range m.deadlines {
+		if deadline <= now {
+			p := m.peers[index]
+			m.expireMessages(now, p)
+			m.retransmitOverdue(now, p)
+			m.advanceHandshake(now, p)
+			m.updateDeadline(p)
+		}
+	}
+}
+
+func (m source) BuildDatagram(at time.Time, class egress.Class, buffer []byte) (egress.Outgoing, bool) {
+	now := at.Sub(m.origin)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if outgoing, ok := m.buildFragment(now, class, buffer); ok || class != egress.ClassMix {
+		return outgoing, ok
+	}
+	if datagram, ok := m.buildAck(now, buffer); ok {
+		return egress.Outgoing{Datagram: datagram}, true
+	}
+	datagram, ok := m.popHandshake(buffer)
+	return egress.Outgoing{Datagram: datagram}, ok
+}
+
+func (m source) GetDeadline() time.Time {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.handshakes) > 0 {
+		return m.origin
+	}
+	for class := range m.sendable {
+		if m.sendable[class].Len() > 0 {
+			return m.origin
+		}
+	}
+	earliest := never
+	if m.delayed.Len() > 0 {
+		earliest = m.delayed.PeekKey()
+	}
+	if m.acks.Len() > 0 {
+		earliest = min(earliest, m.acks.PeekKey())
+	}
+	for _, deadline := range m.deadlines {
+		earliest = min(earliest, deadline)
+	}
+	if earliest == never {
+		return time.Time{}
+	}
+	return m.origin.Add(earliest)
+}

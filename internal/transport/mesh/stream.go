@@ -1,0 +1,217 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/egress"
+)
+
+const (
+	// maxStreamMessages also bounds the span of unfinished message IDs, which must
+	// stay within the receiver's slidingWindow.
+	maxStreamMessages = 1024
+	maxStreamBytes    = 4 << 20
+
+	maxDelayedBytes = 64 << 20
+	// delayedOverheadBytes charges for the queue entry, so that small messages are bounded too.
+	delayedOverheadBytes = 64
+)
+
+// lifetimes holds how long a message of each class is queued and retransmitted.
+var lifetimes = [egress.ClassCount]time.Duration{
+	egress.ClassMix:  4 * time.Second,
+	egress.ClassVote: 5 * time.Second,
+	egress.ClassBulk: 10 * time.Second,
+	egress.ClassSync: 20 * time.Second,
+}
+
+type outgoingMessage struct {
+	stream    *stream
+	data      []byte
+	id        uint32
+	order     int64 // position among all messages of this Mesh
+	expiry    instant
+	reliable  bool
+	isDelayed bool // from SendAt and not yet transmitted
+	finished  bool // sent if unreliable, acknowledged if reliable, or expired
+
+	fragmentCount int
+	nextFragment  int
+	acknowledged  fragmentSet
+}
+
+type fragmentReference struct {
+	message *outgoingMessage
+	index   int
+}
+
+func (f fragmentReference) isNeeded() bool {
+	return !f.message.finished && !f.message.acknowledged.contains(f.index)
+}
+
+// stream is the queue of one class to one peer.
+type stream struct {
+	peer  *peer
+	class egress.Class
+
+	messages     []*outgoingMessage // by ID; the first is unfinished
+	startedCount int                // messages[:startedCount] have no fragment left to send for the first time
+	queuedBytes  int
+	nextID       uint32
+
+	lost          []fragmentReference // to retransmit, before any new fragment
+	inFlightBytes int
+	mayProbe      bool // one fragment may exceed the congestion window
+	isListed      bool // in Mesh.sendable
+}
+
+// isWindowed reports whether the congestion window limits the stream. Mix and
+// vote traffic is small, and must not wait for acknowledgements of bulk traffic.
+func (s *stream) isWindowed() bool { return s.class >= egress.ClassBulk }
+
+// findNextFragment returns the fragment that the stream can send now, if any.
+func (s *stream) findNextFragment() (next fragmentReference, ok bool) {
+	for len(s.lost) > 0 && !s.lost[0].isNeeded() {
+		s.lost[0] = fragmentReference{}
+		s.lost = s.lost[1:]
+	}
+	for ; s.startedCount < len(s.messages); s.startedCount++ {
+		if message := s.messages[s.startedCount]; !message.finished && message.nextFragment < message.fragmentCount {
+			next = fragmentReference{message, message.nextFragment}
+			break
+		}
+	}
+	if len(s.lost) > 0 {
+		next = s.lost[0]
+	}
+	if next.message == nil || s.peer.current == nil {
+		return next, false
+	}
+	return next, !next.message.reliable || !s.isWindowed() || s.mayProbe || s.inFlightBytes < s.peer.windowBytes
+}
+
+func (s *stream) finishMessage(message *outgoingMessage) {
+	s.queuedBytes -= len(message.data)
+	message.finished, message.data = true, nil
+	for len(s.messages) > 0 && s.messages[0].finished {
+		s.messages[0] = nil
+		s.messages = s.messages[1:]
+		s.startedCount = max(0, s.startedCount-1)
+	}
+}
+
+// enqueueMessage returns nil if the stream is full.
+func (m *Mesh) enqueueMessage(s *stream, now instant, reliable bool, data []byte) *outgoingMessage {
+	if len(s.messages) >= maxStreamMessages || s.queuedBytes+len(data) > maxStreamBytes {
+		m.drops[dropQueueFull]++
+		return nil
+	}
+	message := &outgoingMessage{
+		stream: s, data: data, id: s.nextID, order: m.nextOrder, expiry: now + lifetimes[s.class],
+		reliable: reliable, fragmentCount: countFragments(len(data), m.fragmentSize),
+	}
+	s.nextID++
+	m.nextOrder++
+	s.messages = append(s.messages, message)
+	s.queuedBytes += len(data)
+	m.lowerDeadline(s.peer, message.expiry)
+	m.resumeStream(s)
+	return message
+}
+
+// resumeStream offers the stream to the scheduler if it can send.
+func (m *Mesh) resumeStream(s *stream) {
+	if s.isListed {
+		return
+	}
+	if next, ok := s.findNextFragment(); ok {
+		s.isListed = true
+		m.sendable[s.class].Push(next.message.order, s)
+	}
+}
+
+func (m *Mesh) resumeStreams(p *peer) {
+	for class := range p.streams {
+		m.resumeStream(&p.streams[class])
+	}
+}
+
+// expireMessages drops the expired messages at the head of each stream.
+func (m *Mesh) expireMessages(now instant, p *peer) {
+	for class := range p.streams {
+		for s := &p.streams[class]; len(s.messages) > 0 && s.messages[0].expiry <= now; {
+			m.drops[dropExpired]++
+			s.finishMessage(s.messages[0])
+		}
+	}
+}
+
+// buildFragment builds a datagram from the oldest sendable message of class.
+func (m *Mesh) buildFragment(now instant, class egress.Class, buffer []byte) (egress.Outgoing, bool) {
+	for m.sendable[class].Len() > 0 {
+		_, s := m.sendable[class].Pop()
+		s.isListed = false
+		if next, ok := s.findNextFragment(); ok {
+			outgoing := m.transmitFragment(now, next, buffer)
+			m.resumeStream(s)
+			return outgoing, true
+		}
+	}
+	return egress.Outgoing{}, false
+}
+
+// transmitFragment builds the datagram for the result of findNextFragment.
+func (m *Mesh) transmitFragment(now instant, fragment fragmentReference, buffer []byte) (outgoing egress.Outgoing) {
+	message, s := fragment.message, fragment.message.stream
+	if len(s.lost) > 0 {
+		s.lost[0] = fragmentReference{}
+		s.lost = s.lost[1:]
+		m.statistics.Retransmissions++
+	} else {
+		message.nextFragment++
+	}
+	if message.isDelayed {
+		message.isDelayed = false
+		outgoing.Departure = m.origin.Add(message.expiry - lifetimes[s.class])
+	}
+	offset := fragment.index * m.fragmentSize
+	frame := fragmentFrame{
+		class: s.class, reliable: message.reliable, messageSize: len(message.data), messageID: message.id,
+		fragmentSize: m.fragmentSize, index: fragment.index,
+		data: message.data[offset:min(offset+m.fragmentSize, len(message.data))],
+	}
+	counter := s.peer.nextCounter
+	outgoing.Datagram = m.sealDatagram(s.peer, s.class, frame.append(s.peer.appendTransportHeader(buffer)))
+	if message.reliable {
+		m.recordSent(now, counter, fragment, len(outgoing.Data))
+	} else if message.nextFragment == message.fragmentCount {
+		s.finishMessage(message)
+	}
+	return outgoing
+}
+
+type delayedMessage struct {
+	peer *peer
+	data []byte
+}
+
+func (m *Mesh) delayMessage(p *peer, departure instant, data []byte) {
+	if m.delayedBytes+len(data)+delayedOverheadBytes > maxDelayedBytes {
+		m.drops[dropQueueFull]++
+		return
+	}
+	m.delayedBytes += len(data) + delayedOverheadBytes
+	m.delayed.Push(departure, delayedMessage{p, data})
+}
+
+func (m *Mesh) releaseDelayedMessages(now instant) {
+	for m.delayed.Len() > 0 && m.delayed.PeekKey() <= now {
+		departure, delayed := m.delayed.Pop()
+		m.delayedBytes -= len(delayed.data) + delayedOverheadBytes
+		if delayed.peer.removed || departure+lifetimes[egress.ClassMix] <= now {
+			m.drops[dropExpired]++
+		} else if message := m.enqueueMessage(&delayed.peer.streams[egress.ClassMix], departure, true, delayed.data); message != nil {
+			message.isDelayed = true
+		}
+	}
+}

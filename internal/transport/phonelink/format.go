@@ -1,0 +1,119 @@
+// Package phonelink carries frames between a phone and its entry over UDP.
+//
+// A session starts with one Noise IK round trip, in which the phone shows its device
+// token. After that every frame is encrypted, acknowledged and retransmitted until its
+// deadline, whatever it holds. Frames are delivered at most once and in any order.
+// The response and every acknowledgement to the phone carry the entry's network time.
+//
+// Server is the entry's side. Handshake and Link are the phone's side; they have no
+// I/O, clock or goroutine. docs/protocol/phone-link.md gives the formats.
+package phonelink
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/crypto/token"
+)
+
+// The first byte of a datagram. Values below 0x80 belong to the validator mesh.
+const (
+	typeInitiation byte = 0x80 + iota
+	typeResponse
+	typeFrame
+	typeAck
+	typeClose
+)
+
+const (
+	indexSize   = 4
+	counterSize = 4
+	tagSize     = 16
+	keySize     = 32
+	timeSize    = 6
+
+	handshakeHeaderSize = 1 + indexSize
+	initiationSize      = handshakeHeaderSize + keySize + keySize + tagSize + token.Size + tagSize
+	// An accepting response holds status, session index, mailbox, receive time and hold time.
+	responseFieldsSize = 1 + indexSize + 8 + timeSize + 2
+	responseOverhead   = handshakeHeaderSize + keySize + responseFieldsSize + tagSize
+
+	// maxDatagramSize fits an MTU of 1,280 bytes with IPv6 and UDP headers.
+	maxDatagramSize = 1280 - 48
+
+	// MaxWelcomeSize keeps the response no larger than the initiation, so that a
+	// forged source address gains no amplification.
+	MaxWelcomeSize = initiationSize - responseOverhead
+	// MaxFrameSize is the size of the largest frame in bytes.
+	MaxFrameSize = maxDatagramSize - (1 + indexSize + counterSize + 1 + tagSize)
+)
+
+// The first byte of a response's payload.
+const (
+	statusAccepted byte = iota
+	statusNotReady
+	statusTokenInvalid
+	statusTokenExpired
+)
+
+var (
+	// ErrMalformed reports a datagram that does not parse or authenticate.
+	ErrMalformed = errors.New("phonelink: malformed or unauthenticated datagram")
+	// ErrReplay reports a datagram whose counter was already received.
+	ErrReplay = errors.New("phonelink: replayed datagram")
+	// ErrFrameSize reports a frame larger than MaxFrameSize.
+	ErrFrameSize = errors.New("phonelink: frame exceeds MaxFrameSize")
+	// ErrQueueFull reports that too many frames await an acknowledgement.
+	ErrQueueFull = errors.New("phonelink: send queue is full")
+	// ErrSessionClosed reports a send on a session that has ended.
+	ErrSessionClosed = errors.New("phonelink: session is closed")
+	// ErrNotReady reports an entry that has no free session.
+	ErrNotReady = errors.New("phonelink: entry is not ready")
+)
+
+// ChaCha20-Poly1305 is constant-time on phones without AES instructions, and its state is 32 bytes.
+var cipherSuite = noise.NewCipherSuite(curve.NoiseDH, noise.CipherChaChaPoly, noise.HashSHA256)
+
+// IsDatagram reports whether data belongs to this protocol and not to the validator mesh.
+func IsDatagram(data []byte) bool { return len(data) > 0 && data[0] >= typeInitiation }
+
+// DerivePublicKey returns the X25519 public key of privateKey.
+func DerivePublicKey(privateKey [32]byte) [32]byte {
+	var publicKey [1][32]byte
+	curve.X25519BaseBatch(publicKey[:], [][32]byte{privateKey})
+	return publicKey[0]
+}
+
+func newKeyPair(privateKey [32]byte) noise.DHKey {
+	publicKey := DerivePublicKey(privateKey)
+	return noise.DHKey{Private: privateKey[:], Public: publicKey[:]}
+}
+
+// newNoiseState starts an IK handshake. serverKey is nil on the server.
+func newNoiseState(networkID [32]byte, keyPair noise.DHKey, serverKey []byte) (*noise.HandshakeState, error) {
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite:   cipherSuite,
+		Pattern:       noise.HandshakeIK,
+		Initiator:     serverKey != nil,
+		Prologue:      append([]byte("mixledger phone link v1\x00"), networkID[:]...),
+		StaticKeypair: keyPair,
+		PeerStatic:    serverKey,
+	})
+}
+
+// appendTime appends Unix milliseconds as 48 bits.
+func appendTime(data []byte, instant time.Time) []byte {
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], uint64(instant.UnixMilli()))
+	return append(data, encoded[8-timeSize:]...)
+}
+
+func decodeTime(data []byte) time.Time {
+	var encoded [8]byte
+	copy(encoded[8-timeSize:], data)
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(encoded[:])))
+}

@@ -1,0 +1,237 @@
+package phonelink
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/crypto/token"
+)
+
+// Device is a phone's identity towards entries.
+type Device struct {
+	networkID [32]byte
+	keyPair   noise.DHKey
+	token     []byte
+}
+
+// NewDevice returns the Device for an X25519 private key and its token.
+func NewDevice(networkID, privateKey [32]byte, deviceToken []byte) (*Device, error) {
+	if len(deviceToken) != token.Size {
+		return nil, fmt.Errorf("%w: length is %d bytes, expected %d", token.ErrInvalid, len(deviceToken), token.Size)
+	}
+	return &Device{networkID: networkID, keyPair: newKeyPair(privateKey), token: deviceToken}, nil
+}
+
+// maxRepeats bounds the datagrams of one Handshake.
+const maxRepeats = 32
+
+// Handshake is an attempt to connect to one entry.
+type Handshake struct {
+	// The last byte of the attempt id in initiation is an index into sendTimes, so the
+	// response to a repeat gives an exact RTT without new public-key work.
+	initiation []byte
+	sendTimes  []time.Time
+	state      *noise.HandshakeState
+}
+
+// NewHandshake returns an attempt to reach the entry with public key serverKey.
+func (d *Device) NewHandshake(serverKey [32]byte) (*Handshake, error) {
+	state, err := newNoiseState(d.networkID, d.keyPair, serverKey[:])
+	if err != nil {
+		return nil, fmt.Errorf("phonelink: start handshake: %w", err)
+	}
+	header := make([]byte, handshakeHeaderSize, initiationSize)
+	_, _ = rand.Read(header)
+	header[0] = typeInitiation
+	initiation, _, _, err := state.WriteMessage(header, d.token)
+	if err != nil {
+		return nil, fmt.Errorf("phonelink: write initiation: %w", err)
+	}
+	return &Handshake{initiation: initiation, state: state}, nil
+}
+
+// BuildInitiation returns the datagram to send now, or nil once the Handshake has been repeated too often.
+func (h *Handshake) BuildInitiation(now time.Time) []byte {
+	if len(h.sendTimes) == maxRepeats {
+		return nil
+	}
+	datagram := slices.Clone(h.initiation)
+	datagram[indexSize] = byte(len(h.sendTimes))
+	h.sendTimes = append(h.sendTimes, now)
+	return datagram
+}
+
+// IsResponse reports whether datagram has the type of a handshake response.
+func IsResponse(datagram []byte) bool {
+	return len(datagram) >= handshakeHeaderSize && datagram[0] == typeResponse
+}
+
+// MatchesResponse reports whether datagram claims to answer this attempt.
+func (h *Handshake) MatchesResponse(datagram []byte) bool {
+	return IsResponse(datagram) && bytes.Equal(datagram[1:indexSize], h.initiation[1:indexSize]) && int(datagram[indexSize]) < len(h.sendTimes)
+}
+
+// Finish processes the response and returns the link and the entry's welcome frame. After
+// ErrMalformed the attempt is still usable. ErrNotReady, token.ErrInvalid and
+// token.ErrExpired are authenticated refusals. The entry starts to use the link when it
+// receives the first frame or ping, which must be within PendingTimeout.
+//
+// The link starts from the estimates of previous, if it is not nil: the access link is the
+// same, and one sample may have been delayed.
+func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Link, []byte, error) {
+	if !h.MatchesResponse(datagram) || len(datagram) < handshakeHeaderSize+keySize+tagSize || len(datagram) > initiationSize {
+		return nil, nil, ErrMalformed
+	}
+	// Noise restores its state after a failed decryption, but not after a failed key agreement.
+	if curve.IsLowOrder([keySize]byte(datagram[handshakeHeaderSize:])) {
+		return nil, nil, ErrMalformed
+	}
+	payload, sendState, receiveState, err := h.state.ReadMessage(nil, datagram[handshakeHeaderSize:])
+	if err != nil || len(payload) == 0 {
+		return nil, nil, ErrMalformed
+	}
+	switch {
+	case payload[0] == statusTokenInvalid:
+		return nil, nil, token.ErrInvalid
+	case payload[0] == statusTokenExpired:
+		return nil, nil, token.ErrExpired
+	case payload[0] != statusAccepted || len(payload) < responseFieldsSize:
+		return nil, nil, ErrNotReady
+	}
+	link := &Link{
+		channel: channel{
+			sendCipher: sendState.Cipher(), receiveCipher: receiveState.Cipher(),
+			index: binary.BigEndian.Uint32(payload[1:]), isPhone: true, lastHeard: now,
+		},
+		mailbox: binary.BigEndian.Uint64(payload[1+indexSize:]),
+	}
+	timeFields := payload[1+indexSize+8:]
+	holdTime := time.Duration(binary.BigEndian.Uint16(timeFields[timeSize:])) * time.Millisecond
+	if previous != nil {
+		link.channel.rtt, link.clock = previous.channel.rtt, previous.clock
+	}
+	sentAt := h.sendTimes[datagram[indexSize]]
+	roundTrip := measurement{sentAt, sentAt.Add(max(now.Sub(sentAt)-holdTime, 0)), true}
+	link.channel.rtt.addRTT(roundTrip)
+	link.addArrival(roundTrip, decodeTime(timeFields))
+	return link, payload[responseFieldsSize:], nil
+}
+
+// Link is the phone's side of a session. It is not safe for concurrent use.
+// Parameters named now and deadline are local monotonic times.
+type Link struct {
+	channel channel
+	mailbox uint64
+	clock   arrivalClock
+}
+
+// arrivalClock predicts that a frame sent at local time t arrives at network time
+// networkOrigin + (t - localOrigin) + transit.mean. Measuring arrivals directly makes
+// the schedule independent of how the RTT divides between the two directions.
+type arrivalClock struct {
+	localOrigin, networkOrigin time.Time
+	transit                    estimator
+}
+
+// Event is the result of one datagram.
+type Event struct {
+	// Frame is a newly received frame, or nil.
+	Frame []byte
+	// Acknowledged is the frame, as passed to Send, that the datagram acknowledged, or nil.
+	Acknowledged []byte
+	// ArrivedAt is the network time at which the entry received Acknowledged.
+	ArrivedAt time.Time
+}
+
+// Mailbox returns the address under which the entry delivers replies to this session.
+func (l *Link) Mailbox() uint64 { return l.mailbox }
+
+// RTT returns the mean round-trip time of a frame.
+func (l *Link) RTT() time.Duration { return l.channel.rtt.mean }
+
+// Timeout returns the retransmission timeout.
+func (l *Link) Timeout() time.Duration { return l.channel.getTimeout() }
+
+// LastHeard returns the local time of the last authenticated datagram.
+func (l *Link) LastHeard() time.Time { return l.channel.lastHeard }
+
+// ToNetworkTime converts a local time to the entry's network time.
+func (l *Link) ToNetworkTime(local time.Time) time.Time {
+	return l.clock.networkOrigin.Add(local.Sub(l.clock.localOrigin) + l.clock.transit.mean - l.RTT()/2)
+}
+
+// ToLocalTime is the inverse of ToNetworkTime.
+func (l *Link) ToLocalTime(network time.Time) time.Time {
+	return l.clock.localOrigin.Add(network.Sub(l.clock.networkOrigin) - l.clock.transit.mean + l.RTT()/2)
+}
+
+// ComputeLead returns how long before a deadline at the entry a frame must be sent so
+// that both copies of its first retransmission arrive in time. It depends only on the link.
+func (l *Link) ComputeLead() time.Duration {
+	// The second copy queues behind the first. On the slowest links, serializing a
+	// frame takes about a sixth of the RTT.
+	serialization := l.RTT() / 6
+	return l.Timeout() + l.RTT()/2 + serialization + l.clock.transit.deviation*3/2
+}
+
+// Send queues frame for the next Flush, which retransmits it until deadline. It retains
+// frame. An empty frame is a ping: the entry acknowledges it and delivers nothing.
+func (l *Link) Send(frame []byte, deadline time.Time) error {
+	return l.channel.enqueue(frame, deadline)
+}
+
+// Flush passes every datagram that is due to send, and returns when to call Flush again,
+// or the zero time if no frame is in flight. Call it after Send and HandleDatagram too.
+func (l *Link) Flush(now time.Time, send func([]byte)) time.Time {
+	return l.channel.flush(now, send)
+}
+
+// Close tells the entry to stop sending. The notice is sent twice and is not acknowledged;
+// if both are lost, the entry's idle timeout ends the session.
+func (l *Link) Close(send func([]byte)) {
+	for i := 0; i < 2 && !l.channel.isExhausted(); i++ {
+		send(l.channel.seal(typeClose, []byte{0}, nil))
+	}
+}
+
+// HandleDatagram processes a datagram from the entry and passes its acknowledgement to send.
+func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte)) (Event, error) {
+	received, err := l.channel.open(now, datagram)
+	switch {
+	case err != nil:
+		return Event{}, err
+	case received.kind == typeFrame:
+		l.channel.sendAck(received.counter, nil, send)
+		return Event{Frame: l.channel.acceptFrame(received)}, nil
+	case received.kind == typeAck && len(received.payload) == 2+timeSize:
+		arrivedAt := decodeTime(received.payload[2:])
+		frame, roundTrip, found := l.channel.acceptAck(now, received.payload)
+		if found {
+			l.addArrival(roundTrip, arrivedAt)
+		}
+		return Event{Acknowledged: frame, ArrivedAt: arrivedAt}, nil
+	default:
+		return Event{}, ErrMalformed
+	}
+}
+
+// addArrival records that the datagram of roundTrip arrived at network time arrivedAt.
+func (l *Link) addArrival(roundTrip measurement, arrivedAt time.Time) {
+	clock := &l.clock
+	sample := arrivedAt.Sub(clock.networkOrigin.Add(roundTrip.sentAt.Sub(clock.localOrigin)))
+	// No delay explains an error above the RTT: a clock has jumped, or the phone was suspended.
+	limit := max(roundTrip.getRTT(), l.RTT()) + minOutlierLimit
+	if clock.transit.sampleCount == 0 || sample < clock.transit.mean-limit || sample > clock.transit.mean+limit {
+		clock.localOrigin, clock.networkOrigin = roundTrip.sentAt, arrivedAt
+		clock.transit.reset(0, l.RTT())
+		return
+	}
+	clock.transit.add(sample, roundTrip)
+}

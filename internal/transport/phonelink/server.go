@@ -1,0 +1,273 @@
+package phonelink
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/bilvana/mixledger/internal/crypto/token"
+)
+
+// Defaults of Config.
+const (
+	DefaultMaxSessions   = 50_000
+	DefaultIdleTimeout   = 35 * time.Second
+	DefaultFrameInterval = 4 * time.Second
+	DefaultFrameBurst    = 12
+)
+
+// timerGranularity coalesces the retransmissions of all sessions into few wake-ups.
+const timerGranularity = 20 * time.Millisecond
+
+// Config holds the arguments of NewServer. The callbacks may run on any goroutine.
+type Config struct {
+	// PrivateKey is the X25519 key whose public key is the member's LinkKey.
+	PrivateKey     [32]byte
+	NetworkID      [32]byte
+	TokenAuthority [32]byte
+	// Now returns network time. Timeouts use the local monotonic clock.
+	Now func() time.Time
+	// Send transmits a datagram and owns data. It must not block or call the Server.
+	Send func(to netip.AddrPort, data []byte)
+	// Welcome returns the frame, at most MaxWelcomeSize bytes, that accompanies a handshake
+	// response. A nil result means not ready: the initiation is dropped.
+	Welcome func() []byte
+	// OnFrame receives each frame once and owns it. It runs inside HandleDatagram with no lock held.
+	OnFrame func(session *Session, frame []byte)
+
+	// MaxSessions bounds the devices with state. Zero selects DefaultMaxSessions.
+	MaxSessions int
+	// IdleTimeout ends a session whose phone is silent. Zero selects DefaultIdleTimeout.
+	IdleTimeout time.Duration
+	// A device may send FrameBurst frames at once and one per FrameInterval on average.
+	// Further frames are acknowledged and dropped. Zero selects the defaults.
+	FrameInterval time.Duration
+	FrameBurst    int
+}
+
+// Statistics holds a Server's totals.
+type Statistics struct {
+	SessionCount int
+	Handshakes   uint64
+	// Drops counts discarded datagrams and frames by reason.
+	Drops map[string]uint64
+}
+
+// Server is the entry's side of the phone link. It is safe for concurrent use.
+type Server struct {
+	config   Config
+	keyPair  noise.DHKey
+	verifier *token.Verifier
+	// Handshakes run on their own goroutine, so a burst of them does not delay the socket's reader.
+	initiations chan initiation
+	closed      chan struct{}
+	closeOnce   sync.Once
+	worker      sync.WaitGroup
+
+	mutex            sync.Mutex
+	byDevice         map[[32]byte]*Session
+	byMailbox        map[uint64]*Session
+	byIndex          map[uint32]*Session
+	deadlines        sessionHeap
+	timer            *time.Timer
+	timerDeadline    time.Time
+	handshakeLimiter rateLimiter
+	handshakeCount   uint64
+	drops            map[string]uint64
+}
+
+// NewServer starts a Server. Close releases it.
+func NewServer(config Config) *Server {
+	setDefault(&config.MaxSessions, DefaultMaxSessions)
+	setDefault(&config.IdleTimeout, DefaultIdleTimeout)
+	setDefault(&config.FrameInterval, DefaultFrameInterval)
+	setDefault(&config.FrameBurst, DefaultFrameBurst)
+	server := &Server{
+		config:      config,
+		keyPair:     newKeyPair(config.PrivateKey),
+		verifier:    token.NewVerifier(config.TokenAuthority),
+		initiations: make(chan initiation, maxQueuedInitiations),
+		closed:      make(chan struct{}),
+		byDevice:    make(map[[32]byte]*Session),
+		byMailbox:   make(map[uint64]*Session),
+		byIndex:     make(map[uint32]*Session),
+		drops:       make(map[string]uint64),
+	}
+	server.timer = time.AfterFunc(time.Hour, server.handleTimer)
+	server.worker.Go(server.runHandshakes)
+	return server
+}
+
+func setDefault[T int | time.Duration](value *T, fallback T) {
+	if *value <= 0 {
+		*value = fallback
+	}
+}
+
+// Close ends every session and stops the Server's goroutine and timer.
+func (s *Server) Close() {
+	s.closeOnce.Do(func() { close(s.closed) })
+	s.worker.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, session := range s.byDevice {
+		s.removeSession(session)
+	}
+	s.timer.Stop()
+}
+
+// HandleDatagram processes one datagram for which IsDatagram is true. It does not retain data.
+func (s *Server) HandleDatagram(from netip.AddrPort, data []byte) {
+	if len(data) == initiationSize && data[0] == typeInitiation {
+		s.queueInitiation(from, data)
+		return
+	}
+	if session, frame := s.handleTransport(from, data); frame != nil {
+		s.config.OnFrame(session, frame)
+	}
+}
+
+func (s *Server) handleTransport(from netip.AddrPort, data []byte) (*Session, []byte) {
+	now, networkTime := time.Now(), s.config.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(data) < 1+indexSize || data[0] < typeFrame || data[0] > typeClose {
+		s.drops["malformed"]++
+		return nil, nil
+	}
+	index := binary.BigEndian.Uint32(data[1:])
+	session := s.byIndex[index]
+	if session == nil {
+		s.drops["unknown_session"]++
+		return nil, nil
+	}
+	frame, err := session.receive(now, networkTime, from, index, data)
+	switch {
+	case errors.Is(err, ErrReplay):
+		s.drops["replay"]++
+	case err != nil:
+		s.drops["malformed"]++
+	case frame != nil && !session.frameLimiter.allow(now, s.config.FrameInterval, s.config.FrameBurst):
+		s.drops["frame_rate"]++
+		frame = nil
+	}
+	if err == nil {
+		s.advanceSession(now, session)
+	}
+	return session, frame
+}
+
+// ListSessions returns the established sessions in ascending order of mailbox, which is
+// a fixed order that does not depend on any phone's traffic.
+func (s *Server) ListSessions() []*Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sessions := make([]*Session, 0, len(s.byMailbox))
+	for _, mailbox := range slices.Sorted(maps.Keys(s.byMailbox)) {
+		if session := s.byMailbox[mailbox]; session.active != nil {
+			sessions = append(sessions, session)
+		}
+	}
+	return sessions
+}
+
+// Lookup returns the established session with the given mailbox, or nil.
+func (s *Server) Lookup(mailbox uint64) *Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if session := s.byMailbox[mailbox]; session != nil && session.active != nil {
+		return session
+	}
+	return nil
+}
+
+// GetStatistics returns a copy of the totals.
+func (s *Server) GetStatistics() Statistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	statistics := Statistics{Handshakes: s.handshakeCount, Drops: maps.Clone(s.drops)}
+	for _, session := range s.byMailbox {
+		if session.active != nil {
+			statistics.SessionCount++
+		}
+	}
+	return statistics
+}
+
+func (s *Server) countDrop(reason string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.drops[reason]++
+}
+
+// advanceSession sends what is due, then reschedules or removes session. The caller holds s.mutex.
+func (s *Server) advanceSession(now time.Time, session *Session) {
+	session.deadline = session.advance(now)
+	if session.deadline.IsZero() {
+		s.removeSession(session)
+		return
+	}
+	heap.Fix(&s.deadlines, session.heapIndex)
+	s.armTimer(now, session.deadline)
+}
+
+func (s *Server) armTimer(now, deadline time.Time) {
+	if deadline = deadline.Add(timerGranularity / 2); s.timerDeadline.IsZero() || deadline.Add(timerGranularity/2).Before(s.timerDeadline) {
+		s.timerDeadline = deadline
+		s.timer.Reset(deadline.Sub(now))
+	}
+}
+
+func (s *Server) handleTimer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for len(s.deadlines) > 0 && !s.deadlines[0].deadline.After(now) {
+		s.advanceSession(now, s.deadlines[0])
+	}
+	s.timerDeadline = time.Time{}
+	if len(s.deadlines) > 0 {
+		s.armTimer(now, s.deadlines[0].deadline.Add(timerGranularity/2))
+	}
+}
+
+func (s *Server) removeSession(session *Session) {
+	session.dropPending(len(session.pending))
+	session.dropActive()
+	delete(s.byDevice, session.deviceKey)
+	delete(s.byMailbox, session.mailbox)
+	heap.Remove(&s.deadlines, session.heapIndex)
+}
+
+// sessionHeap orders sessions by deadline. It implements heap.Interface.
+type sessionHeap []*Session
+
+func (h *sessionHeap) Len() int           { return len(*h) }
+func (h *sessionHeap) Less(i, j int) bool { return (*h)[i].deadline.Before((*h)[j].deadline) }
+
+func (h *sessionHeap) Swap(i, j int) {
+	sessions := *h
+	sessions[i], sessions[j] = sessions[j], sessions[i]
+	sessions[i].heapIndex, sessions[j].heapIndex = i, j
+}
+
+func (h *sessionHeap) Push(value any) {
+	if session, ok := value.(*Session); ok {
+		session.heapIndex = len(*h)
+		*h = append(*h, session)
+	}
+}
+
+func (h *sessionHeap) Pop() any {
+	last := len(*h) - 1
+	session := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return session
+}
