@@ -1,6 +1,7 @@
 package netem
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -42,6 +43,10 @@ type Link struct {
 	random        rand.PCG
 	busyUntil     time.Duration // when the last queued packet has been transmitted
 	lastDelivery  time.Duration
+	// lastLossDraw is the time of the previous packet, and lossDeviation is 1 - LossRate if that packet
+	// was lost, -LossRate if it was not, and 0 before the first packet.
+	lastLossDraw  time.Duration
+	lossDeviation float64
 }
 
 // NewLink returns an idle link. The two directions draw independently from one seed.
@@ -66,12 +71,29 @@ func (l *Link) Transmit(now time.Duration, wireSize int) (delivery time.Duration
 		return 0, QueueFull
 	}
 	l.busyUntil = transmitted
-	if l.drawUniform() < l.profile.LossRate {
+	if l.drawLoss(transmitted) {
 		return 0, Lost
 	}
 	jitter := time.Duration(l.drawUniform() * float64(l.profile.Jitter))
 	l.lastDelivery = max(l.lastDelivery, transmitted+l.profile.Delay+jitter)
 	return l.lastDelivery, Delivered
+}
+
+// drawLoss reports whether the packet transmitted at time at is lost. With bursts, the link is a
+// two-state Markov process in continuous time (Gilbert's model). The probability of the lossy
+// state decays from its last observed value to LossRate with time constant LossBurst * (1 - LossRate).
+func (l *Link) drawLoss(at time.Duration) bool {
+	rate := l.profile.LossRate
+	if l.profile.LossBurst == 0 || rate == 1 {
+		return l.drawUniform() < rate
+	}
+	decay := math.Exp(-float64(at-l.lastLossDraw) / (float64(l.profile.LossBurst) * (1 - rate)))
+	isLost := l.drawUniform() < rate+l.lossDeviation*decay
+	l.lastLossDraw, l.lossDeviation = at, -rate
+	if isLost {
+		l.lossDeviation++
+	}
+	return isLost
 }
 
 // drawUniform returns a number in [0, 1).

@@ -28,6 +28,7 @@ func TestIdleLinkHasDelayJitterAndLossOfProfile(t *testing.T) {
 	}{
 		{"datacenter", 5, 1, 0, 0.01, 0.01},
 		{"home", 25, 10, 0.0025, 0.5, 0.1},
+		{"slow", 60, 20, 0.01, 2, 0.5},
 		{"4g", 40, 20, 0.01, 3.333, 1},
 		{"3g", 120, 60, 0.02, 25, 6.666},
 		{"2g", 350, 200, 0.05, 250, 100},
@@ -51,6 +52,31 @@ func TestIdleLinkHasDelayJitterAndLossOfProfile(t *testing.T) {
 			if math.Abs(loss-test.loss) > 0.15*test.loss || math.Abs(meanJitterMs/test.jitterMs-0.5) > 0.01 {
 				t.Errorf("%s %v: loss is %f and mean jitter %f ms, expected %v and %v", test.name, direction, loss, meanJitterMs, test.loss, test.jitterMs/2)
 			}
+		}
+	}
+}
+
+func TestLossBurstsHaveMeanLengthAndKeepLossRate(t *testing.T) {
+	const packetCount, meanBurst = 4_000_000, 150 * time.Millisecond
+	// Episodes are resolved at a short packet interval, and are invisible at a long one.
+	for interval, expectedRunLength := range map[time.Duration]float64{2 * time.Millisecond: 75, 10 * time.Second: 1 / 0.98} {
+		profile := mustLookupProfile(t, "3g")
+		profile.LossBurst = meanBurst
+		link := NewLink(profile, Down, 1)
+		lostCount, runCount, wasLost := 0.0, 0.0, false
+		for i := range time.Duration(packetCount) {
+			_, outcome := link.Transmit(i*interval, 100)
+			if outcome == Lost {
+				lostCount++
+				if !wasLost {
+					runCount++
+				}
+			}
+			wasLost = outcome == Lost
+		}
+		loss, runLength := lostCount/packetCount, lostCount/runCount
+		if math.Abs(loss/profile.LossRate-1) > 0.1 || math.Abs(runLength/expectedRunLength-1) > 0.1 {
+			t.Errorf("interval %v: loss is %f in runs of %.2f packets, expected %v and %.2f", interval, loss, runLength, profile.LossRate, expectedRunLength)
 		}
 	}
 }

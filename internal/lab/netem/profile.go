@@ -30,6 +30,9 @@ type Profile struct {
 	UpBitsPerSecond   int64
 	MTU               int           // larger packets, IP and UDP headers included, are dropped
 	QueueDuration     time.Duration // queue capacity, as transmission time
+	// LossBurst is the mean length of the episodes in which a direction loses every packet. They
+	// cover the share LossRate of the time. If it is 0, losses are independent.
+	LossBurst time.Duration
 }
 
 const (
@@ -40,11 +43,12 @@ const (
 )
 
 var profiles = [...]Profile{
-	{"datacenter", 5 * time.Millisecond, time.Millisecond, 0, 1e9, 1e9, hostMTU, hostQueue},
-	{"home", 25 * time.Millisecond, 10 * time.Millisecond, 0.0025, 100e6, 20e6, hostMTU, hostQueue},
-	{"4g", 40 * time.Millisecond, 20 * time.Millisecond, 0.01, 10e6, 3e6, phoneMTU, phoneQueue},
-	{"3g", 120 * time.Millisecond, 60 * time.Millisecond, 0.02, 1.5e6, 400e3, phoneMTU, phoneQueue},
-	{"2g", 350 * time.Millisecond, 200 * time.Millisecond, 0.05, 100e3, 40e3, phoneMTU, phoneQueue},
+	{"datacenter", 5 * time.Millisecond, time.Millisecond, 0, 1e9, 1e9, hostMTU, hostQueue, 0},
+	{"home", 25 * time.Millisecond, 10 * time.Millisecond, 0.0025, 100e6, 20e6, hostMTU, hostQueue, 0},
+	{"slow", 60 * time.Millisecond, 20 * time.Millisecond, 0.01, 20e6, 5e6, hostMTU, hostQueue, 0},
+	{"4g", 40 * time.Millisecond, 20 * time.Millisecond, 0.01, 10e6, 3e6, phoneMTU, phoneQueue, 0},
+	{"3g", 120 * time.Millisecond, 60 * time.Millisecond, 0.02, 1.5e6, 400e3, phoneMTU, phoneQueue, 0},
+	{"2g", 350 * time.Millisecond, 200 * time.Millisecond, 0.05, 100e3, 40e3, phoneMTU, phoneQueue, 0},
 }
 
 // LookupProfile returns a copy of the named profile. The mobile profiles have a
@@ -55,7 +59,15 @@ func LookupProfile(name string) (*Profile, error) {
 			return &profile, nil
 		}
 	}
-	return nil, fmt.Errorf("unknown link profile %q: expected datacenter, home, 4g, 3g or 2g", name)
+	return nil, fmt.Errorf("unknown link profile %q: expected one of %q", name, ListProfileNames())
+}
+
+// ListProfileNames returns the names that LookupProfile accepts.
+func ListProfileNames() (names []string) {
+	for _, profile := range profiles {
+		names = append(names, profile.Name)
+	}
+	return names
 }
 
 // ForPhone returns a copy of the profile with a phone's MTU and queue.
@@ -73,10 +85,10 @@ func (p *Profile) ForValidator() *Profile {
 }
 
 func (p *Profile) validate() error {
-	if p.Delay < 0 || p.Jitter < 0 || p.LossRate < 0 || p.LossRate > 1 ||
+	if p.Delay < 0 || p.Jitter < 0 || p.LossBurst < 0 || p.LossRate < 0 || p.LossRate > 1 ||
 		p.DownBitsPerSecond <= 0 || p.UpBitsPerSecond <= 0 || p.MTU <= 0 || p.QueueDuration <= 0 {
 		return fmt.Errorf("invalid link profile %+v: rates, MTU and QueueDuration must be positive, "+
-			"Delay and Jitter non-negative, and LossRate from 0 to 1", *p)
+			"Delay, Jitter and LossBurst non-negative, and LossRate from 0 to 1", *p)
 	}
 	return nil
 }

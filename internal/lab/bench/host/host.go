@@ -103,11 +103,8 @@ func (r *run) getLogDirectory() string { return filepath.Join(r.options.OutputDi
 
 func (r *run) install() error {
 	s := r.plan.Scenario
-	profile, err := netem.LookupProfile(s.Validators.Link)
-	if err != nil {
-		return err
-	}
-	_, err = os.Stat(filepath.Join(r.options.DataDirectory, node.GenesisFile))
+	links := workload.DrawValidatorLinks(s)
+	_, err := os.Stat(filepath.Join(r.options.DataDirectory, node.GenesisFile))
 	if r.result.Resumed = err == nil; !r.result.Resumed {
 		if err := RemoveResults(r.options.OutputDirectory); err != nil {
 			return err
@@ -117,6 +114,7 @@ func (r *run) install() error {
 		Executable: r.options.Executable, Directory: r.options.DataDirectory, LogDirectory: r.getLogDirectory(),
 		Indexes: r.host.Validators, Start: r.options.Start,
 		Configure: func(index int, config *node.Config) {
+			profile, _ := netem.LookupProfile(links[index]) // The scenario is validated.
 			config.UplinkMbit = float64(profile.UpBitsPerSecond) / 1e6
 			config.Testing.DisableScheduler = !s.Validators.EgressScheduler
 			config.Testing.DebugEndpoints = true

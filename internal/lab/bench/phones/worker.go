@@ -135,6 +135,7 @@ func (w *worker) openPhones() error {
 			if profile, err = netem.LookupProfile(linkNames[account]); err != nil {
 				return err
 			}
+			profile.LossBurst = time.Duration(s.Phones.LossBurstMs * float64(time.Millisecond))
 		}
 		skew := workload.DrawClockSkew(s, account)
 		w.phones[i].link = linkNames[account]

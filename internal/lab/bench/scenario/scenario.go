@@ -37,10 +37,12 @@ type Scenario struct {
 
 // Validators describes the validator set.
 type Validators struct {
-	Count           int     `toml:"count"`
-	StakeZipf       float64 `toml:"stake_zipf"`
-	Link            string  `toml:"link"`
-	EgressScheduler bool    `toml:"egress_scheduler"`
+	Count     int     `toml:"count"`
+	StakeZipf float64 `toml:"stake_zipf"`
+	// Link is the profile of every validator. Links, which maps profiles to shares, replaces it.
+	Link            string             `toml:"link,omitempty"`
+	Links           map[string]float64 `toml:"links,omitempty"`
+	EgressScheduler bool               `toml:"egress_scheduler"`
 }
 
 // Phones describes the phone population. Phone i owns account i.
@@ -52,6 +54,8 @@ type Phones struct {
 	MeanOnline     Seconds            `toml:"mean_online_s"`
 	MeanOffline    Seconds            `toml:"mean_offline_s"`
 	ClockSkew      Seconds            `toml:"clock_skew_s"`
+	// LossBurstMs is the mean length of a link's loss episodes, or 0 for independent losses.
+	LossBurstMs float64 `toml:"loss_burst_ms"`
 }
 
 // HasChurn reports whether phones go offline during the run.
@@ -135,11 +139,14 @@ func Parse(data []byte) (*Scenario, error) {
 	s := &Scenario{
 		Drain:      400,
 		Emulator:   true,
-		Validators: Validators{Link: "home", EgressScheduler: true},
+		Validators: Validators{EgressScheduler: true},
 		Phones:     Phones{InitialBalance: 1_000_000},
 	}
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(s); err != nil {
 		return nil, describeDecodeError(err)
+	}
+	if s.Validators.Link == "" && len(s.Validators.Links) == 0 {
+		s.Validators.Link = "home"
 	}
 	if len(s.Phones.Links) == 0 {
 		s.Phones.Links = map[string]float64{"4g": 0.4, "3g": 0.5, "2g": 0.1}

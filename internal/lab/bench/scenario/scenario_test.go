@@ -40,6 +40,9 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 		{"seed = 7", `schedule = "fast"`, "schedule"},
 		{"seed = 7", `trace = "payments.csv"`, "exactly one of trace"},
 		{"count = 7", "count = 2", "validators.count"},
+		{"count = 7", "count = 7\nlinks = { home = 0.5 }", "validators.links shares sum to 0.5"},
+		{"count = 7", "count = 7\nlink = 'home'\nlinks = { slow = 1 }", "both set"},
+		{"count = 10", "count = 10\nloss_burst_ms = -1", "phones.loss_burst_ms"},
 		{"count = 10", "count = -1", "phones.count"},
 		{"2g = 0.5", "5g = 0.5", "5g"},
 		{"2g = 0.5", "2g = 0.2", "sum to 0.7"},
@@ -57,9 +60,13 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 }
 
 func TestCommittedScenariosLoadAndRoundTrip(t *testing.T) {
-	paths, err := filepath.Glob("../../../../scenarios/*.toml")
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("found %d scenarios: %v", len(paths), err)
+	var paths []string
+	for _, pattern := range []string{"scenarios/*.toml", "scenarios/*/*.toml", "test/faults/*.toml"} {
+		matches, err := filepath.Glob("../../../../" + pattern)
+		if err != nil || len(matches) == 0 {
+			t.Fatalf("%s matches %d scenarios: %v", pattern, len(matches), err)
+		}
+		paths = append(paths, matches...)
 	}
 	for _, path := range paths {
 		s, err := Load(path)

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/bilvana/mixledger/internal/lab/netem"
 )
 
 // LayerCount is the number of mix layers.
@@ -21,8 +23,6 @@ const (
 	maxSeconds    = 30 * 24 * 3600
 )
 
-var linkProfiles = []string{"datacenter", "home", "4g", "3g", "2g"}
-
 // ComputeLayer returns the mix layer, 1 to 3, of the validator with the given index. Layers are
 // interleaved, so that a host with consecutive validators holds a part of each.
 func ComputeLayer(validator int) int { return validator%LayerCount + 1 }
@@ -34,7 +34,12 @@ func (s *Scenario) Validate() error {
 	v.requireOneOf("schedule", s.Schedule, []string{"", "slotted", "poisson"})
 	v.requireRange("validators.count", float64(s.Validators.Count), LayerCount, maxValidators)
 	v.requireRange("validators.stake_zipf", s.Validators.StakeZipf, 0, maxZipf)
-	v.requireOneOf("validators.link", s.Validators.Link, linkProfiles)
+	if len(s.Validators.Links) == 0 {
+		v.requireOneOf("validators.link", s.Validators.Link, netem.ListProfileNames())
+	} else {
+		v.require(s.Validators.Link == "", "validators.link and validators.links are both set, expected one of them")
+		v.checkShares("validators.links", s.Validators.Links)
+	}
 	v.checkPhones(s.Phones)
 	v.require((s.Trace == "") != (len(s.Phases) == 0), "exactly one of trace and [[phases]] is required")
 	paymentCount := 0.0
@@ -73,13 +78,18 @@ func (v *validation) checkPhones(phones Phones) {
 	v.requireRange("phones.mean_online_s", float64(phones.MeanOnline), 0, maxSeconds)
 	v.requireRange("phones.mean_offline_s", float64(phones.MeanOffline), 0, maxSeconds)
 	v.requireRange("phones.clock_skew_s", float64(phones.ClockSkew), 0, 100*maxSeconds)
+	v.requireRange("phones.loss_burst_ms", phones.LossBurstMs, 0, 3600_000)
+	v.checkShares("phones.links", phones.Links)
+}
+
+func (v *validation) checkShares(key string, shares map[string]float64) {
 	total := 0.0
-	for _, name := range slices.Sorted(maps.Keys(phones.Links)) {
-		v.requireOneOf("a key of phones.links", name, linkProfiles)
-		v.requireRange("phones.links."+name, phones.Links[name], 0, 1)
-		total += phones.Links[name]
+	for _, name := range slices.Sorted(maps.Keys(shares)) {
+		v.requireOneOf("a key of "+key, name, netem.ListProfileNames())
+		v.requireRange(key+"."+name, shares[name], 0, 1)
+		total += shares[name]
 	}
-	v.require(math.Abs(total-1) <= 0.011, "phones.links shares sum to %v, expected 1", total)
+	v.require(math.Abs(total-1) <= 0.011, "%s shares sum to %v, expected 1", key, total)
 }
 
 func (v *validation) checkPhase(prefix string, phase Phase) {

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,22 +26,35 @@ func DrawStakes(s *scenario.Scenario) []uint64 {
 	return stakes
 }
 
-// DrawLinks returns each phone's link profile. The counts match the scenario's shares, rounded.
+// DrawLinks returns each phone's link profile.
 func DrawLinks(s *scenario.Scenario) []string {
-	names := slices.Sorted(maps.Keys(s.Phones.Links))
+	return drawProfiles(s.Phones.Links, s.Phones.Count, newStream(s.Seed, "links", 0))
+}
+
+// DrawValidatorLinks returns each validator's link profile.
+func DrawValidatorLinks(s *scenario.Scenario) []string {
+	if len(s.Validators.Links) == 0 {
+		return slices.Repeat([]string{s.Validators.Link}, s.Validators.Count)
+	}
+	return drawProfiles(s.Validators.Links, s.Validators.Count, newStream(s.Seed, "validator links", 0))
+}
+
+// drawProfiles returns hostCount shuffled profile names whose counts match shares, rounded.
+func drawProfiles(shares map[string]float64, hostCount int, random *rand.Rand) []string {
+	names := slices.Sorted(maps.Keys(shares))
 	total := 0.0
 	for _, name := range names {
-		total += s.Phones.Links[name]
+		total += shares[name]
 	}
-	links := make([]string, 0, s.Phones.Count)
+	links := make([]string, 0, hostCount)
 	cumulative := 0.0
 	for _, name := range names {
-		cumulative += s.Phones.Links[name]
-		for len(links) < int(math.Round(cumulative/total*float64(s.Phones.Count))) {
+		cumulative += shares[name]
+		for len(links) < int(math.Round(cumulative/total*float64(hostCount))) {
 			links = append(links, name)
 		}
 	}
-	newStream(s.Seed, "links", 0).Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	random.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
 	return links
 }
 

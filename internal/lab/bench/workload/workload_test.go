@@ -142,3 +142,14 @@ func TestFaultTargetsIncludeTheProposer(t *testing.T) {
 		}
 	}
 }
+
+func TestValidatorLinksMatchShares(t *testing.T) {
+	s := &scenario.Scenario{Validators: scenario.Validators{Count: 240, Links: map[string]float64{"home": 0.85, "slow": 0.15}}}
+	counts := map[string]int{}
+	for _, link := range DrawValidatorLinks(s) {
+		counts[link]++
+	}
+	if counts["home"] != 204 || counts["slow"] != 36 {
+		t.Errorf("link counts are %v, expected 204 home and 36 slow", counts)
+	}
+}
