@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
@@ -241,13 +242,13 @@ func TestHaltedChainGivesUnconfirmedAndThenTheBacklogDrains(t *testing.T) {
 func TestForgedAnswersAreDroppedAndDoNotMoveThePhone(t *testing.T) {
 	runNetwork(t, 2, useShortDelays, func(n *testNetwork) {
 		// The forger executes the phone's transactions on a private state, at the real height.
-		forged, err := ledger.NewState(n.chain.Genesis, getAllocation())
+		forged, err := ledgerstate.NewState(n.chain.Genesis, getAllocation())
 		n.require(err)
 		n.update(func() {
 			n.rewriteAnswer = func(request ledger.Request, _ []byte) []byte {
 				for forged.GetSummary().Height < uint64(len(n.blocks)) {
 					batch, _ := forged.Check(slices.Concat(request.Transactions, signForeignPayment(n, forged)))
-					forged.Commit(forged.Execute(forged.GetSummary().Height+1, []*ledger.Batch{batch}, 1<<20))
+					forged.Commit(forged.Execute(forged.GetSummary().Height+1, []*ledgerstate.Batch{batch}, 1<<20))
 				}
 				return forged.AnswerBatch([]ledger.Request{request}, nil, message.AnswerSize)[0]
 			}
@@ -265,7 +266,7 @@ func TestForgedAnswersAreDroppedAndDoNotMoveThePhone(t *testing.T) {
 }
 
 // signForeignPayment returns the next payment of account 5 in state.
-func signForeignPayment(n *testNetwork, state *ledger.State) ledger.Transaction {
+func signForeignPayment(n *testNetwork, state *ledgerstate.State) ledger.Transaction {
 	account, _ := state.GetAccount(5)
 	seed := getAccountSeed(5)
 	contents := ledger.Contents{Kind: ledger.KindPayment, Account: 5, Sequence: account.Sent.Count, Outputs: []ledger.Output{{Recipient: 6, Amount: 1}}}

@@ -15,6 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
@@ -72,14 +73,14 @@ type testNetwork struct {
 	t       *testing.T
 	chain   *chaintest.Network
 	network *Network
-	state   *ledger.State
+	state   *ledgerstate.State
 
 	mutex      sync.Mutex
 	validators []*testValidator
 	sockets    map[netip.AddrPort]*testSocket
 	portCount  uint16
 	blocks     []testBlock
-	pool       *ledger.Pool
+	pool       *ledgerstate.Pool
 	isHalted   bool
 	isStopped  bool
 	// Datagrams between phones and entries are held until stalledUntil.
@@ -118,7 +119,7 @@ func formatValidatorAddress(id int) string { return fmt.Sprintf("10.0.0.%d:7400"
 func newTestNetwork(t *testing.T, entryCount int, parameters chain.Parameters) *testNetwork {
 	n := &testNetwork{
 		t: t, chain: chaintest.NewNetwork(t, entryCount+2, parameters), sockets: make(map[netip.AddrPort]*testSocket),
-		pool: ledger.NewPool(1<<20, 3),
+		pool: ledgerstate.NewPool(1<<20, 3),
 	}
 	genesis := &chain.Genesis{
 		Format: chain.GenesisFormat, Time: n.chain.Genesis.Time, Parameters: parameters, AccountRoot: getAllocation().ComputeRoot(),
@@ -133,7 +134,7 @@ func newTestNetwork(t *testing.T, entryCount int, parameters chain.Parameters) *
 	n.require(err)
 	n.network, err = NewNetwork(genesisFile)
 	n.require(err)
-	n.state, err = ledger.NewState(genesis, getAllocation())
+	n.state, err = ledgerstate.NewState(genesis, getAllocation())
 	n.require(err)
 	n.chain.Genesis, n.chain.Directory, n.chain.Proof.Header = genesis, genesis.Directory(), genesis.Header()
 	for _, member := range genesis.Members {
@@ -248,7 +249,7 @@ func (n *testNetwork) answerRequests(requests []ledger.Request) [][]byte {
 	return answers
 }
 
-// ReadBlock implements ledger.BlockSource. The caller holds the mutex.
+// ReadBlock implements ledgerstate.BlockSource. The caller holds the mutex.
 func (n *testNetwork) ReadBlock(height uint64) (body, results []byte, err error) {
 	if height == 0 || height > uint64(len(n.blocks)) {
 		return nil, nil, errors.New("no such block")
@@ -279,7 +280,7 @@ func (n *testNetwork) commitBlock() {
 		return
 	}
 	batch, err := n.state.Check(n.pool.TakeAll(1 << 20))
-	execution := n.state.Execute(uint64(len(n.blocks)+1), []*ledger.Batch{batch}, 1<<20)
+	execution := n.state.Execute(uint64(len(n.blocks)+1), []*ledgerstate.Batch{batch}, 1<<20)
 	n.state.Commit(execution)
 	n.pool.Prune(n.state)
 	n.blocks = append(n.blocks, testBlock{execution.Body, execution.Results})

@@ -11,6 +11,8 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
 const (
@@ -22,8 +24,8 @@ const (
 
 	// accountTextOffset gives every text form at least 6 digits and no leading zero.
 	accountTextOffset = 1000
-	// minAccountSize is the shortest output of Account.appendFields.
-	minAccountSize = 2*sha256.Size + 7
+	// MinAccountSize is the shortest output of Account.appendFields.
+	MinAccountSize = 2*sha256.Size + 7
 )
 
 // Errors of ParseAccount.
@@ -73,13 +75,15 @@ type Account struct {
 	RejectionEnd uint64
 }
 
-func (c *Checkpoint) appendTo(buffer []byte) []byte {
+// AppendTo appends the encoding to buffer.
+func (c *Checkpoint) AppendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, c.Count)
 	buffer = binary.AppendUvarint(buffer, c.Height)
 	return append(buffer, c.Accumulator[:]...)
 }
 
-func (c *Checkpoint) readFrom(reader *wire.Reader) {
+// ReadFrom inverts AppendTo.
+func (c *Checkpoint) ReadFrom(reader *wire.Reader) {
 	c.Count = reader.Uvarint()
 	c.Height = reader.Uvarint()
 	reader.Fill(c.Accumulator[:])
@@ -90,30 +94,39 @@ func (a *Account) appendFields(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, a.Balance)
 	buffer = wire.AppendBool(buffer, a.Frozen)
 	buffer = binary.AppendUvarint(buffer, a.RejectionEnd)
-	return a.Received.appendTo(a.Sent.appendTo(buffer))
+	return a.Received.AppendTo(a.Sent.AppendTo(buffer))
 }
 
 func (a *Account) readFields(reader *wire.Reader) {
 	a.Balance = reader.Uvarint()
 	a.Frozen = reader.Bool()
 	a.RejectionEnd = reader.Uvarint()
-	a.Sent.readFrom(reader)
-	a.Received.readFrom(reader)
+	a.Sent.ReadFrom(reader)
+	a.Received.ReadFrom(reader)
 }
 
-func (a *Account) appendTo(buffer []byte) []byte {
+// AppendTo appends the encoding to buffer.
+func (a *Account) AppendTo(buffer []byte) []byte {
 	return a.appendFields(append(buffer, a.Key[:]...))
 }
 
-func (a *Account) readFrom(reader *wire.Reader) {
+// ReadFrom inverts AppendTo.
+func (a *Account) ReadFrom(reader *wire.Reader) {
 	reader.Fill(a.Key[:])
 	a.readFields(reader)
 }
 
-// queueLeaf queues the computation of the account's Merkle leaf.
-func (a *Account) queueLeaf(queue *sha256batch.Queue, leaf *chain.Hash) {
+// QueueLeaf queues the computation of the account's Merkle leaf.
+func (a *Account) QueueLeaf(queue *sha256batch.Queue, leaf *chain.Hash) {
 	var buffer [160]byte
-	queue.Add((*[32]byte)(leaf), a.appendTo(buffer[:0]))
+	queue.Add((*[32]byte)(leaf), a.AppendTo(buffer[:0]))
+}
+
+// BuildTree returns the Merkle tree over accounts.
+func BuildTree(accounts []Account) merkle.Tree {
+	return merkle.Build(len(accounts), func(queue *sha256batch.Queue, index uint32, leaf *chain.Hash) {
+		accounts[index].QueueLeaf(queue, leaf)
+	})
 }
 
 // OpeningAccount is one account at genesis.
@@ -129,10 +142,11 @@ const allocationMagic = "MXLALLO\x01"
 
 // ComputeRoot returns the value of Genesis.AccountRoot.
 func (a Allocation) ComputeRoot() chain.Hash {
-	return buildTree(a.buildAccounts()).computeRoot()
+	return BuildTree(a.BuildAccounts()).ComputeRoot()
 }
 
-func (a Allocation) buildAccounts() []Account {
+// BuildAccounts returns the accounts at height 0.
+func (a Allocation) BuildAccounts() []Account {
 	accounts := make([]Account, len(a))
 	for index, opening := range a {
 		accounts[index] = Account{Key: opening.Key, Balance: opening.Balance}
@@ -140,8 +154,8 @@ func (a Allocation) buildAccounts() []Account {
 	return accounts
 }
 
-// computeTotal returns the sum of the balances, or an error if a limit is exceeded.
-func (a Allocation) computeTotal() (uint64, error) {
+// ComputeTotal returns the sum of the balances, or an error if a limit is exceeded.
+func (a Allocation) ComputeTotal() (uint64, error) {
 	if len(a) > MaxAccounts {
 		return 0, fmt.Errorf("ledger: allocation has %d accounts, the maximum is %d", len(a), MaxAccounts)
 	}
@@ -162,16 +176,16 @@ func (a Allocation) Encode() []byte {
 	for index := range a {
 		buffer = binary.AppendUvarint(append(buffer, a[index].Key[:]...), a[index].Balance)
 	}
-	return appendChecksum(buffer)
+	return codec.AppendChecksum(buffer)
 }
 
 // DecodeAllocation inverts Allocation.Encode.
 func DecodeAllocation(data []byte) (Allocation, error) {
-	reader, err := openFile(data, allocationMagic)
+	reader, err := codec.OpenFile(data, allocationMagic)
 	if err != nil {
 		return nil, fmt.Errorf("ledger: decode allocation: %w", err)
 	}
-	allocation := make(Allocation, readCount(reader, MaxAccounts, 33))
+	allocation := make(Allocation, codec.ReadCount(reader, MaxAccounts, 33))
 	for index := range allocation {
 		reader.Fill(allocation[index].Key[:])
 		allocation[index].Balance = reader.Uvarint()
@@ -179,7 +193,7 @@ func DecodeAllocation(data []byte) (Allocation, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("ledger: decode allocation: %w", err)
 	}
-	if _, err := allocation.computeTotal(); err != nil {
+	if _, err := allocation.ComputeTotal(); err != nil {
 		return nil, err
 	}
 	return allocation, nil

@@ -59,9 +59,9 @@ func (o Outcome) String() string {
 
 const (
 	outcomeBits = 4
-	// maxSummarySize keeps any SentEntry within one answer. A run takes at most
+	// MaxSummarySize keeps any SentEntry within one answer. A run takes at most
 	// one byte per row, and a phone's packet holds fewer rows than this.
-	maxSummarySize = 320
+	MaxSummarySize = 320
 	// digestMarker starts a summary that was replaced by its hash.
 	digestMarker = 1<<outcomeBits - 1
 )
@@ -70,7 +70,8 @@ const (
 // empty if every row is confirmed.
 type OutcomeSummary []byte
 
-func summarizeOutcomes(outcomes []Outcome) OutcomeSummary {
+// SummarizeOutcomes inverts OutcomeSummary.Expand.
+func SummarizeOutcomes(outcomes []Outcome) OutcomeSummary {
 	if !slices.ContainsFunc(outcomes, func(outcome Outcome) bool { return outcome != OutcomeConfirmed }) {
 		return nil
 	}
@@ -84,10 +85,10 @@ func summarizeOutcomes(outcomes []Outcome) OutcomeSummary {
 	return summary
 }
 
-// limitSize returns the form that the sent chain commits to: the summary, or
-// its hash if it is longer than maxSummarySize.
-func (o OutcomeSummary) limitSize() OutcomeSummary {
-	if len(o) <= maxSummarySize {
+// LimitSize returns the form that the sent chain commits to: the summary, or
+// its hash if it is longer than MaxSummarySize.
+func (o OutcomeSummary) LimitSize() OutcomeSummary {
+	if len(o) <= MaxSummarySize {
 		return o
 	}
 	digest := sha256.Sum256(o)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 // IssuerAccount is the Sender of issued money.
@@ -28,7 +29,8 @@ type ReceivedEntry struct {
 	Amount   uint64
 }
 
-func buildReceivedEntry(height uint64, contents *Contents, amount uint64) ReceivedEntry {
+// BuildReceivedEntry returns the entry of a confirmed row, without its Index.
+func BuildReceivedEntry(height uint64, contents *Contents, amount uint64) ReceivedEntry {
 	entry := ReceivedEntry{Height: height, Sender: contents.Account, Sequence: contents.Sequence, Amount: amount}
 	if contents.Kind == KindIssue {
 		entry.Sender = IssuerAccount
@@ -36,25 +38,28 @@ func buildReceivedEntry(height uint64, contents *Contents, amount uint64) Receiv
 	return entry
 }
 
-func (e *SentEntry) appendTo(buffer []byte) []byte {
+// AppendTo appends the encoding to buffer.
+func (e *SentEntry) AppendTo(buffer []byte) []byte {
 	return wire.AppendSized(append(buffer, e.ID[:]...), e.Outcomes)
 }
 
-func (e *ReceivedEntry) appendTo(buffer []byte) []byte {
+// AppendTo appends the encoding to buffer.
+func (e *ReceivedEntry) AppendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), uint64(e.Sender))
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, e.Sequence), e.Amount)
 }
 
-// appendSent does not hash height, so a wallet can extend its own checkpoint
+// AppendSent does not hash height, so a wallet can extend its own checkpoint
 // without knowing which blocks held its transactions.
-func (c *Checkpoint) appendSent(entry *SentEntry, height uint64) {
+func (c *Checkpoint) AppendSent(entry *SentEntry, height uint64) {
 	var buffer [128]byte
-	*c = Checkpoint{c.Count + 1, sha256.Sum256(entry.appendTo(append(buffer[:0], c.Accumulator[:]...))), height}
+	*c = Checkpoint{c.Count + 1, sha256.Sum256(entry.AppendTo(append(buffer[:0], c.Accumulator[:]...))), height}
 }
 
-func (c *Checkpoint) appendReceived(entry *ReceivedEntry) {
+// AppendReceived advances a received chain by entry.
+func (c *Checkpoint) AppendReceived(entry *ReceivedEntry) {
 	var buffer [72]byte
-	*c = Checkpoint{c.Count + 1, sha256.Sum256(entry.appendTo(append(buffer[:0], c.Accumulator[:]...))), entry.Height}
+	*c = Checkpoint{c.Count + 1, sha256.Sum256(entry.AppendTo(append(buffer[:0], c.Accumulator[:]...))), entry.Height}
 }
 
 // Page holds consecutive entries of one hash chain, oldest first. Only one of
@@ -79,45 +84,47 @@ func (p *Page) Verify(end Checkpoint) bool {
 		if p.Sent[index].Sequence != position.Count {
 			return false
 		}
-		position.appendSent(&p.Sent[index], 0)
+		position.AppendSent(&p.Sent[index], 0)
 	}
 	for index := range p.Received {
 		if p.Received[index].Index != position.Count {
 			return false
 		}
-		position.appendReceived(&p.Received[index])
+		position.AppendReceived(&p.Received[index])
 	}
 	return position.Count == end.Count && position.Accumulator == end.Accumulator
 }
 
-func (p *Page) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(p.Start.appendTo(buffer), uint64(len(p.Sent)))
+// AppendTo appends the encoding to buffer.
+func (p *Page) AppendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(p.Start.AppendTo(buffer), uint64(len(p.Sent)))
 	for index := range p.Sent {
-		buffer = p.Sent[index].appendTo(buffer)
+		buffer = p.Sent[index].AppendTo(buffer)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(p.Received)))
 	for index := range p.Received {
-		buffer = p.Received[index].appendTo(buffer)
+		buffer = p.Received[index].AppendTo(buffer)
 	}
 	return buffer
 }
 
-func (p *Page) readFrom(reader *wire.Reader) {
-	p.Start.readFrom(reader)
-	for index := range readCount(reader, math.MaxInt, 33) {
+// ReadFrom inverts AppendTo.
+func (p *Page) ReadFrom(reader *wire.Reader) {
+	p.Start.ReadFrom(reader)
+	for index := range codec.ReadCount(reader, math.MaxInt, 33) {
 		entry := SentEntry{Sequence: p.Start.Count + uint64(index)}
 		reader.Fill(entry.ID[:])
 		entry.Outcomes = readSummary(reader)
 		p.Sent = append(p.Sent, entry)
 	}
-	for index := range readCount(reader, math.MaxInt, 4) {
+	for index := range codec.ReadCount(reader, math.MaxInt, 4) {
 		p.Received = append(p.Received, ReceivedEntry{
 			Index: p.Start.Count + uint64(index), Height: reader.Uvarint(),
-			Sender: readAccountNumber(reader), Sequence: reader.Uvarint(), Amount: reader.Uvarint(),
+			Sender: codec.ReadAccountNumber(reader), Sequence: reader.Uvarint(), Amount: reader.Uvarint(),
 		})
 	}
 }
 
 func readSummary(reader *wire.Reader) OutcomeSummary {
-	return append(OutcomeSummary(nil), reader.Sized(maxSummarySize)...)
+	return append(OutcomeSummary(nil), reader.Sized(MaxSummarySize)...)
 }

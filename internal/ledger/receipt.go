@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 const receiptMagic = "MXLRCPT\x01"
@@ -25,19 +26,19 @@ type Receipt struct {
 // Encode returns the content of a receipt file.
 func (r *Receipt) Encode() []byte {
 	buffer := wire.AppendSized([]byte(receiptMagic), r.Proof)
-	buffer = r.Page.appendTo(wire.AppendSized(buffer, r.Statement.Encode()))
-	return appendChecksum(wire.AppendSized(buffer, r.Transaction))
+	buffer = r.Page.AppendTo(wire.AppendSized(buffer, r.Statement.Encode()))
+	return codec.AppendChecksum(wire.AppendSized(buffer, r.Transaction))
 }
 
 // DecodeReceipt inverts Receipt.Encode. The result aliases data.
 func DecodeReceipt(data []byte) (*Receipt, error) {
-	reader, err := openFile(data, receiptMagic)
+	reader, err := codec.OpenFile(data, receiptMagic)
 	if err != nil {
 		return nil, fmt.Errorf("ledger: decode receipt: %w", err)
 	}
 	receipt := &Receipt{Proof: reader.Sized(len(data))}
 	statement, err := DecodeStatement(reader.Sized(len(data)))
-	receipt.Page.readFrom(reader)
+	receipt.Page.ReadFrom(reader)
 	receipt.Transaction = reader.Sized(len(data))
 	if err = errors.Join(reader.Finish(), err); err != nil {
 		return nil, fmt.Errorf("ledger: decode receipt: %w", err)

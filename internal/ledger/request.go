@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 // RequestOverhead bounds what EncodeSubmission adds to the transactions' bytes,
@@ -40,8 +41,9 @@ type Query struct {
 	Account uint32
 	End     Checkpoint // Accumulator is not sent
 
-	key       [32]byte
-	signature [64]byte
+	// Key and Signature are set by DecodeRequest.
+	Key       [32]byte
+	Signature [64]byte
 }
 
 func (q *Query) encodeUnsigned(key [32]byte) []byte {
@@ -49,9 +51,14 @@ func (q *Query) encodeUnsigned(key [32]byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, q.End.Count), q.End.Height)
 }
 
+// ComputeSignedMessage returns what Signature must sign.
+func (q *Query) ComputeSignedMessage(chainID chain.Hash) SignedMessage {
+	return computeSignedMessage(queryPrefix, chainID, q.encodeUnsigned(q.Key))
+}
+
 // Sign returns the encoded request.
 func (q *Query) Sign(chainID chain.Hash, key ed25519.PrivateKey) []byte {
-	unsigned := q.encodeUnsigned(getPublicKey(key))
+	unsigned := q.encodeUnsigned(GetPublicKey(key))
 	message := computeSignedMessage(queryPrefix, chainID, unsigned)
 	return append(unsigned, ed25519.Sign(key, message[:])...)
 }
@@ -84,9 +91,9 @@ func DecodeRequest(data []byte) (Request, error) {
 		request.readTransactions(reader, data[len(data)-reader.Len():])
 	case kind >= byte(QueryBalance) && kind <= byte(QueryFind):
 		query := &Query{Kind: QueryKind(kind)}
-		reader.Fill(query.key[:])
-		query.Account, query.End.Count, query.End.Height = readAccountNumber(reader), reader.Uvarint(), reader.Uvarint()
-		reader.Fill(query.signature[:])
+		reader.Fill(query.Key[:])
+		query.Account, query.End.Count, query.End.Height = codec.ReadAccountNumber(reader), reader.Uvarint(), reader.Uvarint()
+		reader.Fill(query.Signature[:])
 		request = Request{Account: query.Account, Query: query}
 	default:
 		reader.Fail("request kind %d is undefined", kind)
@@ -102,8 +109,8 @@ func (r *Request) readTransactions(reader *wire.Reader, unread []byte) {
 	var contents Contents
 	size := 0
 	for size == 0 || size < len(unread) && unread[size] != 0 {
-		transaction, err := readTransaction(unread[size:], &contents)
-		if err == nil && (contents.Kind.IsOffice() || size > 0 && contents.Account != r.Account) {
+		transaction, err := ReadTransaction(unread[size:], &contents)
+		if err == nil && (contents.Kind.GetClass() != ClassAccount || size > 0 && contents.Account != r.Account) {
 			err = errors.New("submission must hold account transactions of one account")
 		}
 		if err != nil {

@@ -9,48 +9,59 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
-// accumulatorInterval is the number of entries per accumulator stored in Results.
-// A page then reads at most accumulatorInterval-1 blocks older than its entries.
+// AccumulatorInterval is the number of entries per accumulator stored in Results.
+// A page then reads at most AccumulatorInterval-1 blocks older than its entries.
 // See journal/ledger-confirmation.md.
-const accumulatorInterval = 4
+const AccumulatorInterval = 4
 
-// chainKey names one hash chain: 2*account for sent, 2*account+1 for received.
-type chainKey uint64
+// ChainKey names one hash chain: 2*account for sent, 2*account+1 for received.
+type ChainKey uint64
 
-func getSentKey(account uint32) chainKey     { return 2 * chainKey(account) }
-func getReceivedKey(account uint32) chainKey { return 2*chainKey(account) + 1 }
+// GetSentKey returns the key of an account's sent chain.
+func GetSentKey(account uint32) ChainKey { return 2 * ChainKey(account) }
 
-// link is the position of a hash chain before a block that extended it.
-type link struct {
+// GetReceivedKey returns the key of an account's received chain.
+func GetReceivedKey(account uint32) ChainKey { return 2*ChainKey(account) + 1 }
+
+// Link is the position of a hash chain before a block that extended it.
+type Link struct {
 	Checkpoint
-	hasAccumulator bool
+	HasAccumulator bool
 }
 
-// resultsBuilder encodes Execution.Results.
-type resultsBuilder struct {
-	transactionCount int
+// ResultsBuilder encodes Execution.Results.
+type ResultsBuilder struct {
+	TransactionCount int
 	rejections       []byte
 	enrolled         []uint32
 	links            []byte
-	lastKey          chainKey
+	lastKey          ChainKey
 }
 
-func (b *resultsBuilder) addTransaction(summary OutcomeSummary) {
+// AddTransaction records the outcomes of the next transaction.
+func (b *ResultsBuilder) AddTransaction(summary OutcomeSummary) {
 	if len(summary) > 0 {
-		b.rejections = wire.AppendSized(binary.AppendUvarint(b.rejections, uint64(b.transactionCount)), summary)
+		b.rejections = wire.AppendSized(binary.AppendUvarint(b.rejections, uint64(b.TransactionCount)), summary)
 	}
-	b.transactionCount++
+	b.TransactionCount++
 }
 
-// addLinks must be called in ascending order of number.
-func (b *resultsBuilder) addLinks(number uint32, before, after *Account) {
-	b.addLink(getSentKey(number), &before.Sent, &after.Sent)
-	b.addLink(getReceivedKey(number), &before.Received, &after.Received)
+// AddEnrolled records the account number of the next key of a KindEnrol.
+func (b *ResultsBuilder) AddEnrolled(number uint32) { b.enrolled = append(b.enrolled, number) }
+
+// ReserveLinks allocates capacity for the links of accountCount accounts.
+func (b *ResultsBuilder) ReserveLinks(accountCount int) { b.links = make([]byte, 0, 16*accountCount) }
+
+// AddLinks must be called in ascending order of number.
+func (b *ResultsBuilder) AddLinks(number uint32, before, after *Account) {
+	b.addLink(GetSentKey(number), &before.Sent, &after.Sent)
+	b.addLink(GetReceivedKey(number), &before.Received, &after.Received)
 }
 
-func (b *resultsBuilder) addLink(key chainKey, before, after *Checkpoint) {
+func (b *ResultsBuilder) addLink(key ChainKey, before, after *Checkpoint) {
 	if before.Count == after.Count {
 		return
 	}
@@ -61,7 +72,7 @@ func (b *resultsBuilder) addLink(key chainKey, before, after *Checkpoint) {
 		return
 	}
 	var flag uint64
-	if (before.Count-1)/accumulatorInterval != (after.Count-1)/accumulatorInterval {
+	if (before.Count-1)/AccumulatorInterval != (after.Count-1)/AccumulatorInterval {
 		flag = 1
 	}
 	b.links = binary.AppendUvarint(b.links, before.Count<<1|flag)
@@ -71,32 +82,34 @@ func (b *resultsBuilder) addLink(key chainKey, before, after *Checkpoint) {
 	}
 }
 
-func (b *resultsBuilder) encodeResults() []byte {
+// EncodeResults inverts SplitResults.
+func (b *ResultsBuilder) EncodeResults() []byte {
 	results := make([]byte, 0, 16+len(b.rejections)+3*len(b.enrolled)+len(b.links))
-	return append(appendAccountNumbers(wire.AppendSized(results, b.rejections), b.enrolled), b.links...)
+	return append(codec.AppendAccountNumbers(wire.AppendSized(results, b.rejections), b.enrolled), b.links...)
 }
 
-// blockResults is Execution.Results split into its sections.
-type blockResults struct {
+// BlockResults is Execution.Results split into its sections.
+type BlockResults struct {
 	rejections []byte
 	enrolled   []uint32
 	links      []byte
 }
 
-func splitResults(results []byte) (blockResults, error) {
+// SplitResults returns the sections, which alias results.
+func SplitResults(results []byte) (BlockResults, error) {
 	reader := wire.NewReader(results)
-	sections := blockResults{rejections: reader.Sized(len(results)), enrolled: readAccountNumbers(reader, math.MaxInt)}
+	sections := BlockResults{rejections: reader.Sized(len(results)), enrolled: codec.ReadAccountNumbers(reader, math.MaxInt)}
 	sections.links = reader.Rest()
 	return sections, reader.Finish()
 }
 
-// visitLinks calls visit for each hash chain that the block at height extended.
-func (r *blockResults) visitLinks(height uint64, visit func(chainKey, link)) error {
+// VisitLinks calls visit for each hash chain that the block at height extended.
+func (r *BlockResults) VisitLinks(height uint64, visit func(ChainKey, Link)) error {
 	reader := wire.NewReader(r.links)
-	for key := chainKey(0); reader.Len() > 0 && reader.Err() == nil; {
-		key += chainKey(reader.Uvarint())
+	for key := ChainKey(0); reader.Len() > 0 && reader.Err() == nil; {
+		key += ChainKey(reader.Uvarint())
 		value := reader.Uvarint()
-		entry := link{Checkpoint{Count: value >> 1}, value == 0 || value&1 == 1}
+		entry := Link{Checkpoint{Count: value >> 1}, value == 0 || value&1 == 1}
 		if value != 0 {
 			entry.Height = height - reader.Bounded(height)
 		}
@@ -108,9 +121,9 @@ func (r *blockResults) visitLinks(height uint64, visit func(chainKey, link)) err
 	return reader.Finish()
 }
 
-// visitOutcomes calls visit for each transaction of body. The contents are
+// VisitOutcomes calls visit for each transaction of body. The contents are
 // valid only during the call, and the summary aliases the results.
-func (r *blockResults) visitOutcomes(body []byte, visit func(Transaction, *Contents, OutcomeSummary)) error {
+func (r *BlockResults) VisitOutcomes(body []byte, visit func(Transaction, *Contents, OutcomeSummary)) error {
 	reader := wire.NewReader(r.rejections)
 	readIndex := func() uint64 {
 		if reader.Len() == 0 {
@@ -119,7 +132,7 @@ func (r *blockResults) visitOutcomes(body []byte, visit func(Transaction, *Conte
 		return reader.Bounded(math.MaxUint32)
 	}
 	index, rejectedIndex := uint64(0), readIndex()
-	err := visitTransactions(body, func(transaction Transaction, contents *Contents) {
+	err := VisitTransactions(body, func(transaction Transaction, contents *Contents) {
 		var summary OutcomeSummary
 		if index == rejectedIndex {
 			summary = reader.Sized(MaxRows)
@@ -146,13 +159,13 @@ type ExecutedTransaction struct {
 
 // DecodeBlock returns the transactions of a block in execution order.
 func DecodeBlock(body, results []byte) ([]ExecutedTransaction, error) {
-	sections, err := splitResults(results)
+	sections, err := SplitResults(results)
 	if err != nil {
 		return nil, fmt.Errorf("ledger: decode results: %w", err)
 	}
 	var executed []ExecutedTransaction
 	var rowError error
-	err = sections.visitOutcomes(body, func(transaction Transaction, contents *Contents, summary OutcomeSummary) {
+	err = sections.VisitOutcomes(body, func(transaction Transaction, contents *Contents, summary OutcomeSummary) {
 		if rowError != nil {
 			return
 		}

@@ -15,8 +15,8 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
-// sealOverhead is the ephemeral public key and the authentication tag.
-const sealOverhead = 32 + chacha20poly1305.Overhead
+// SealOverhead is the ephemeral public key and the authentication tag.
+const SealOverhead = 32 + chacha20poly1305.Overhead
 
 // Flags in the first plaintext byte of an answer.
 const (
@@ -37,7 +37,8 @@ type Answer struct {
 	Page      *Page
 }
 
-func (a *Answer) appendTo(buffer []byte) []byte {
+// AppendTo appends the encoding to buffer.
+func (a *Answer) AppendTo(buffer []byte) []byte {
 	flagsIndex := len(buffer)
 	buffer = append(buffer, 0)
 	if a.Statement != nil {
@@ -45,13 +46,14 @@ func (a *Answer) appendTo(buffer []byte) []byte {
 		buffer[flagsIndex] |= answerHasStatement
 	}
 	if a.Page != nil {
-		buffer = a.Page.appendTo(buffer)
+		buffer = a.Page.AppendTo(buffer)
 		buffer[flagsIndex] |= answerHasPage
 	}
 	return buffer
 }
 
-func decodeAnswer(plaintext []byte, key [32]byte) (*Answer, error) {
+// DecodeAnswer decodes the plaintext of an answer for the account with key.
+func DecodeAnswer(plaintext []byte, key [32]byte) (*Answer, error) {
 	answer, reader := new(Answer), wire.NewReader(plaintext)
 	flags := reader.Bounded(answerHasStatement | answerHasPage)
 	if flags == 0 {
@@ -63,7 +65,7 @@ func decodeAnswer(plaintext []byte, key [32]byte) (*Answer, error) {
 	}
 	if flags&answerHasPage != 0 {
 		answer.Page = new(Page)
-		answer.Page.readFrom(reader)
+		answer.Page.ReadFrom(reader)
 	}
 	if err := finishPadded(reader); err != nil {
 		return nil, fmt.Errorf("ledger: decode answer: %w", err)
@@ -80,16 +82,16 @@ func newAnswerCipher(secret, ephemeralKey, accountKey [32]byte) cipher.AEAD {
 	return aead
 }
 
-// sealAnswers replaces each non-nil plaintext by size bytes that only the private
+// SealAnswers replaces each non-nil plaintext by size bytes that only the private
 // key of the same index in keys opens, or by nil if it is too long or the key is invalid.
-func sealAnswers(plaintexts [][]byte, keys [][32]byte, size int) {
+func SealAnswers(plaintexts [][]byte, keys [][32]byte, size int) {
 	var indexes []int
 	var points [][32]byte
 	for index, plaintext := range plaintexts {
 		if plaintext == nil {
 			continue
 		}
-		if point, valid := curve.ConvertPublicKey(keys[index]); valid && len(plaintext) <= size-sealOverhead {
+		if point, valid := curve.ConvertPublicKey(keys[index]); valid && len(plaintext) <= size-SealOverhead {
 			indexes, points = append(indexes, index), append(points, point)
 		} else {
 			plaintexts[index] = nil
@@ -115,17 +117,17 @@ func sealAnswers(plaintexts [][]byte, keys [][32]byte, size int) {
 
 // OpenAnswer decrypts and decodes exactly the bytes that AnswerBatch returned.
 func OpenAnswer(key ed25519.PrivateKey, answer []byte) (*Answer, error) {
-	if len(answer) < sealOverhead {
+	if len(answer) < SealOverhead {
 		return nil, ErrNotAnswer
 	}
 	var secret [1][32]byte
-	ephemeralKey, publicKey := [32]byte(answer), getPublicKey(key)
+	ephemeralKey, publicKey := [32]byte(answer), GetPublicKey(key)
 	curve.X25519Batch(secret[:], [][32]byte{curve.ConvertPrivateKey([32]byte(key))}, [][32]byte{ephemeralKey})
 	plaintext, err := newAnswerCipher(secret[0], ephemeralKey, publicKey).Open(nil, zeroNonce[:], answer[32:], nil)
 	if err != nil {
 		return nil, ErrNotAnswer
 	}
-	return decodeAnswer(plaintext, publicKey)
+	return DecodeAnswer(plaintext, publicKey)
 }
 
 // OpenStatement is OpenAnswer for an answer that must hold a statement.

@@ -16,26 +16,32 @@ const (
 	queryPrefix       = "mxl-qry1"
 )
 
-// signedMessage is a prefix and a digest. At 40 bytes, the Ed25519 challenge
+// SignedMessage is a prefix and a digest. At 40 bytes, the Ed25519 challenge
 // takes one SHA-512 block.
-type signedMessage [8 + sha256.Size]byte
+type SignedMessage [8 + sha256.Size]byte
 
-func (m *signedMessage) queueDigest(queue *sha256batch.Queue, prefix string, chainID chain.Hash, unsigned []byte) {
+func (m *SignedMessage) queueDigest(queue *sha256batch.Queue, prefix string, chainID chain.Hash, unsigned []byte) {
 	queue.AddPrefixed((*[32]byte)(m[copy(m[:], prefix):]), (*[32]byte)(&chainID), unsigned)
 }
 
-func computeSignedMessage(prefix string, chainID chain.Hash, unsigned []byte) (message signedMessage) {
+// QueueTransaction queues the computation of the message of a transaction.
+func (m *SignedMessage) QueueTransaction(queue *sha256batch.Queue, chainID chain.Hash, unsigned []byte) {
+	m.queueDigest(queue, transactionPrefix, chainID, unsigned)
+}
+
+func computeSignedMessage(prefix string, chainID chain.Hash, unsigned []byte) (message SignedMessage) {
 	var queue sha256batch.Queue
 	message.queueDigest(&queue, prefix, chainID, unsigned)
 	queue.Flush()
 	return message
 }
 
-func getPublicKey(key ed25519.PrivateKey) [32]byte {
+// GetPublicKey returns the public half of key.
+func GetPublicKey(key ed25519.PrivateKey) [32]byte {
 	return [32]byte(key[ed25519.SeedSize:])
 }
 
-func verifySignature(key [32]byte, message signedMessage, signature *[64]byte) bool {
+func verifySignature(key [32]byte, message SignedMessage, signature *[64]byte) bool {
 	var expanded [1]curve.VerifyKey
 	curve.ExpandKeys(expanded[:], [][32]byte{key})
 	items := []curve.SignedMessage{{Key: &expanded[0], Message: message[:], Signature: signature}}
@@ -55,7 +61,7 @@ func (c *Contents) Approve(chainID chain.Hash, key ed25519.PrivateKey) (Approval
 		return Approval{}, err
 	}
 	message := computeSignedMessage(transactionPrefix, chainID, unsigned)
-	return Approval{Key: getPublicKey(key), Signature: [64]byte(ed25519.Sign(key, message[:]))}, nil
+	return Approval{Key: GetPublicKey(key), Signature: [64]byte(ed25519.Sign(key, message[:]))}, nil
 }
 
 // VerifyApproval reports whether approval signs exactly these contents. It does
@@ -79,7 +85,7 @@ func (c *Contents) Assemble(approvals ...Approval) (Transaction, error) {
 		return nil, fmt.Errorf("ledger: %v needs signatures from two different keys", c.Kind)
 	}
 	for _, approval := range approvals {
-		if c.Kind.IsOffice() {
+		if c.Kind.GetClass() == ClassOffice {
 			transaction = append(transaction, approval.Key[:]...)
 		}
 		transaction = append(transaction, approval.Signature[:]...)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
 // maxSearchHashes bounds the search of ResolveOutcomes over alternative IDs.
@@ -43,18 +45,18 @@ type Statement struct {
 // ComputeRoot returns the account root that the statement implies, or the zero
 // hash if Number or the length of Path contradicts AccountCount.
 func (s *Statement) ComputeRoot() chain.Hash {
-	if s.Number >= s.AccountCount || len(s.Path) != computeDepth(s.AccountCount) {
+	if s.Number >= s.AccountCount || len(s.Path) != merkle.ComputeDepth(s.AccountCount) {
 		return chain.Hash{}
 	}
-	node := chain.Hash(sha256.Sum256(s.appendTo(nil)))
+	node := chain.Hash(sha256.Sum256(s.AppendTo(nil)))
 	for level := range s.Path {
 		if s.Number>>level&1 == 0 {
-			node = sha256.Sum256(joinPair(&node, &s.Path[level])[:])
+			node = sha256.Sum256(merkle.JoinPair(&node, &s.Path[level])[:])
 		} else {
-			node = sha256.Sum256(joinPair(&s.Path[level], &node)[:])
+			node = sha256.Sum256(merkle.JoinPair(&s.Path[level], &node)[:])
 		}
 	}
-	return hashRoot(s.AccountCount, &node)
+	return merkle.HashRoot(s.AccountCount, &node)
 }
 
 // ResolveOutcomes proves the outcomes of the wallet's transactions, however many
@@ -93,7 +95,7 @@ func (s *Statement) ResolveOutcomes(base Checkpoint, candidates [][]chain.Hash) 
 			}
 			entries[index].Sequence, entries[index].ID = position.Count, id
 			next := position
-			if next.appendSent(&entries[index], 0); searchFrom(next) {
+			if next.AppendSent(&entries[index], 0); searchFrom(next) {
 				return true
 			}
 		}
@@ -121,16 +123,16 @@ func (s *Statement) appendFields(buffer []byte) []byte {
 }
 
 func (s *Statement) readFields(reader *wire.Reader) {
-	s.Height, s.Number = reader.Uvarint(), readAccountNumber(reader)
+	s.Height, s.Number = reader.Uvarint(), codec.ReadAccountNumber(reader)
 	if s.AccountCount = uint32(reader.Bounded(MaxAccounts)); s.Number >= s.AccountCount {
 		reader.Fail("account number is not below the account count")
 	}
 	s.Account.readFields(reader)
-	s.Path = make([]chain.Hash, computeDepth(s.AccountCount))
+	s.Path = make([]chain.Hash, merkle.ComputeDepth(s.AccountCount))
 	for level := range s.Path {
 		reader.Fill(s.Path[level][:])
 	}
-	for range readCount(reader, math.MaxInt, 2) {
+	for range codec.ReadCount(reader, math.MaxInt, 2) {
 		s.Rejections = append(s.Rejections, Rejection{s.Sent.Count - reader.Uvarint(), readSummary(reader)})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
@@ -26,7 +27,7 @@ func (n *Node) serveAPI(ctx context.Context) error {
 }
 
 // GetState implements api.Backend.
-func (n *Node) GetState() (*ledger.State, error) {
+func (n *Node) GetState() (*ledgerstate.State, error) {
 	if !n.ready.Load() {
 		return nil, errNotReady
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
@@ -54,7 +55,7 @@ type Node struct {
 
 	// The replica's goroutine publishes these.
 	chainState    atomic.Pointer[mix.ChainState]
-	ledgerState   atomic.Pointer[ledger.State]
+	ledgerState   atomic.Pointer[ledgerstate.State]
 	committedAt   atomic.Int64 // Unix nanoseconds
 	replicaStatus atomic.Pointer[replica.Status]
 	ready         atomic.Bool

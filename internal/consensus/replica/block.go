@@ -7,7 +7,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
-	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -19,7 +19,7 @@ type block struct {
 	header    chain.Header
 	detail    chain.Detail
 	actions   chain.Actions
-	execution *ledger.Execution
+	execution *ledgerstate.Execution
 	directory *chain.Directory
 
 	// parts holds transactions whose execution gives the block.
@@ -31,13 +31,13 @@ type block struct {
 // part is a run of transactions.
 type part struct {
 	transactions []byte
-	batch        *ledger.Batch
+	batch        *ledgerstate.Batch
 	key          uint64 // in the candidate log; 0 if it is not there
 }
 
 // buildBlock returns the block of execution and actions, with Header.Slot left for the caller. A block is valid
 // exactly if this function reproduces its header.
-func (r *Replica) buildBlock(execution *ledger.Execution, actions chain.Actions, proposer chain.ValidatorID, round uint32) (*block, error) {
+func (r *Replica) buildBlock(execution *ledgerstate.Execution, actions chain.Actions, proposer chain.ValidatorID, round uint32) (*block, error) {
 	directory, err := r.directory.Apply(r.config.Scheme, r.config.Genesis, execution.Height, round, actions)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (r *Replica) buildBlock(execution *ledger.Execution, actions chain.Actions,
 
 // executeParts builds the block of checked parts.
 func (r *Replica) executeParts(parts []*part, actions chain.Actions, proposer chain.ValidatorID, round uint32) (*block, error) {
-	batches := make([]*ledger.Batch, len(parts))
+	batches := make([]*ledgerstate.Batch, len(parts))
 	for index, p := range parts {
 		batches[index] = p.batch
 	}
@@ -135,7 +135,7 @@ func parseRecord(record store.Record) (*parsedRecord, error) {
 }
 
 // replayRecord executes a block that a quorum has voted for, so an error means that the local state has diverged.
-func (r *Replica) replayRecord(record *parsedRecord, replay func(height uint64, body []byte) (*ledger.Execution, error)) (*block, error) {
+func (r *Replica) replayRecord(record *parsedRecord, replay func(height uint64, body []byte) (*ledgerstate.Execution, error)) (*block, error) {
 	execution, err := replay(record.Height, record.Body)
 	var b *block
 	if err == nil {

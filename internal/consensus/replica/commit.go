@@ -78,7 +78,7 @@ func (r *Replica) publishCommit() {
 	}
 }
 
-// ReadBlock implements ledger.BlockSource. Unlike Blocks it includes the block of the latest OnCommit call, and it
+// ReadBlock implements ledgerstate.BlockSource. Unlike Blocks it includes the block of the latest OnCommit call, and it
 // has a corrupt record fetched again. It is safe for concurrent use.
 func (r *Replica) ReadBlock(height uint64) (body, results []byte, err error) {
 	record, err := r.ReadRecord(height)

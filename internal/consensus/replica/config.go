@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -30,9 +31,9 @@ type Network interface {
 
 // Commit describes the latest certified state.
 type Commit struct {
-	Proof     chain.BlockProof // without a certificate at height 0
-	Directory *chain.Directory // immutable
-	State     *ledger.State    // a different pointer after a snapshot install
+	Proof     chain.BlockProof   // without a certificate at height 0
+	Directory *chain.Directory   // immutable
+	State     *ledgerstate.State // a different pointer after a snapshot install
 }
 
 // Config holds the dependencies and local settings of a Replica.

@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 // mempool holds what this validator offers to proposers.
 type mempool struct {
 	unchecked []byte
-	pool      *ledger.Pool
+	pool      *ledgerstate.Pool
 	// bulkUntilHeight lifts the limit on an exit's share while the pool may hold an office's transactions.
 	bulkUntilHeight uint64
 	actions         chain.Actions

@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -77,7 +78,7 @@ func TestDownloadLimitAdmitsTheLargestResults(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	allocation := slices.Repeat(ledger.Allocation{{Key: [32]byte(key[32:]), Balance: 1 << 30}}, accountCount)
 	genesis := &chain.Genesis{AccountRoot: allocation.ComputeRoot()}
-	state, err := ledger.NewState(genesis, allocation)
+	state, err := ledgerstate.NewState(genesis, allocation)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -31,7 +31,7 @@ func Open(config Config, now time.Time) (*Replica, error) {
 		drops:  make(map[string]uint64), events: make(map[string]uint64),
 	}
 	r.guard.nonce = r.random.Uint64() ^ uint64(now.UnixNano())
-	r.mempool.pool = ledger.NewPool(r.parameters.MaxBlockBytes, poolLifetimeBlocks)
+	r.mempool.pool = ledgerstate.NewPool(r.parameters.MaxBlockBytes, poolLifetimeBlocks)
 	for _, step := range [...]func() error{r.openFiles, r.loadSigningState, r.loadState, r.replayBlocks} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, r.Close())
@@ -78,7 +78,7 @@ func (r *Replica) loadState() error {
 	if err != nil {
 		return fmt.Errorf("load opening allocation: %w", err)
 	}
-	if r.state, err = ledger.NewState(r.config.Genesis, allocation); err != nil {
+	if r.state, err = ledgerstate.NewState(r.config.Genesis, allocation); err != nil {
 		return err
 	}
 	r.setCommitted(chain.BlockProof{Header: r.config.Genesis.Header()}, r.config.Genesis.Directory())

@@ -18,7 +18,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -38,7 +38,7 @@ type Replica struct {
 	// The committed state.
 	proof     chain.BlockProof
 	directory *chain.Directory
-	state     *ledger.State
+	state     *ledgerstate.State
 	self      chain.ValidatorID // noValidator if the signing key is not in the roster
 
 	blocks      *store.BlockLog

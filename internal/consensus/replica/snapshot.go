@@ -7,7 +7,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -72,7 +72,7 @@ func (r *Replica) adoptSnapshot(proof chain.BlockProof, content []byte) error {
 	if detail.Hash() != proof.Header.DetailHash || directory.Hash() != detail.DirectoryHash {
 		return errors.New("snapshot's directory does not match its header")
 	}
-	state, err := ledger.DecodeSnapshot(r.config.Genesis, encodedLedger)
+	state, err := ledgerstate.DecodeSnapshot(r.config.Genesis, encodedLedger)
 	if err != nil {
 		return err
 	}

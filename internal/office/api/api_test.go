@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -73,16 +74,16 @@ func TestClientTrustsOnlyMembersOfTheCurrentRoster(t *testing.T) {
 // forgedState serves another ledger state under the honest chain's certificates.
 type forgedState struct {
 	*apitest.Network
-	state *ledger.State
+	state *ledgerstate.State
 }
 
-func (f forgedState) GetState() (*ledger.State, error) { return f.state, nil }
+func (f forgedState) GetState() (*ledgerstate.State, error) { return f.state, nil }
 
 func TestForgedStatementIsRefusedAndTheNextValidatorUsed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 2)
 		otherGenesis, otherAllocation, _ := apitest.NewGenesis(2)
-		forged, err := ledger.NewState(otherGenesis, otherAllocation)
+		forged, err := ledgerstate.NewState(otherGenesis, otherAllocation)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -6,13 +6,14 @@ import (
 	"context"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 // Backend is the validator behind the API. Its methods are called from many goroutines.
 type Backend interface {
 	// GetState returns the committed ledger state, or an error while the validator is starting or catching up.
-	GetState() (*ledger.State, error)
+	GetState() (*ledgerstate.State, error)
 	// Submit offers signed transactions to the next proposers.
 	Submit(ctx context.Context, transactions [][]byte) error
 	// ReadRecord returns the certified block at height.

@@ -52,7 +52,7 @@ func (c call) submitTransactions(data []byte) (struct{}, error) {
 	return struct{}{}, c.backend.Submit(c.ctx, encoded)
 }
 
-// ReadBlock implements ledger.BlockSource.
+// ReadBlock implements ledgerstate.BlockSource.
 func (c call) ReadBlock(height uint64) (body, results []byte, err error) {
 	record, err := c.backend.ReadRecord(height)
 	return record.Body, record.Results, err
@@ -85,7 +85,7 @@ func (c call) readResults(ids []chain.Hash) ([]OfficeResult, error) {
 				return nil, err
 			}
 			for _, transaction := range transactions {
-				if transaction.Kind.IsOffice() {
+				if transaction.Kind.GetClass() == ledger.ClassOffice {
 					outcomes[transaction.ID] = transaction.Outcomes
 				}
 			}

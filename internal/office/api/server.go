@@ -15,7 +15,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
 const (
@@ -67,7 +67,7 @@ type call struct {
 	ctx     context.Context
 	roles   Role
 	backend Backend
-	state   *ledger.State
+	state   *ledgerstate.State
 }
 
 // errInvalid marks an error that no retry or other validator can resolve.
@@ -107,7 +107,7 @@ func registerMethod[Request, Response any](h *handler, m method[Request, Respons
 			return
 		}
 		var response Response
-		err := h.runLimited(request.Context(), func(state *ledger.State) (err error) {
+		err := h.runLimited(request.Context(), func(state *ledgerstate.State) (err error) {
 			response, err = execute(call{request.Context(), roles, h.Backend, state}, arguments)
 			return err
 		})
@@ -124,7 +124,7 @@ func registerMethod[Request, Response any](h *handler, m method[Request, Respons
 }
 
 // runLimited bounds the CPU that the API takes from consensus and mixing. Network transfers lie outside the limit.
-func (h *handler) runLimited(ctx context.Context, execute func(*ledger.State) error) error {
+func (h *handler) runLimited(ctx context.Context, execute func(*ledgerstate.State) error) error {
 	select {
 	case h.activeCalls <- struct{}{}:
 		defer func() { <-h.activeCalls }()

@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/office/api"
 )
 
@@ -18,13 +19,13 @@ import (
 type Ledger struct {
 	Genesis *chain.Genesis
 	Header  chain.Header
-	State   *ledger.State
+	State   *ledgerstate.State
 	// TransactionCount covers all verified blocks.
 	TransactionCount int
 
 	scheme    chain.Scheme
 	directory *chain.Directory
-	execution *ledger.Execution // of Header; nil at height 0
+	execution *ledgerstate.Execution // of Header; nil at height 0
 }
 
 func newLedger(genesis *chain.Genesis, encodedAllocation []byte) (*Ledger, error) {
@@ -32,7 +33,7 @@ func newLedger(genesis *chain.Genesis, encodedAllocation []byte) (*Ledger, error
 	if err != nil {
 		return nil, err
 	}
-	state, err := ledger.NewState(genesis, allocation)
+	state, err := ledgerstate.NewState(genesis, allocation)
 	if err != nil {
 		return nil, err
 	}

@@ -153,13 +153,13 @@ func WriteAccountHistory(ctx context.Context, genesis *chain.Genesis, path strin
 			}
 		case ledger.KindPayment, ledger.KindPayout, ledger.KindIssue, ledger.KindRedeem:
 			for index, row := range transaction.Outputs {
-				if row.Recipient != account && (transaction.Kind.IsOffice() || transaction.Account != account) {
+				if row.Recipient != account && (transaction.Kind.GetClass() == ledger.ClassOffice || transaction.Account != account) {
 					continue
 				}
 				from, to := ledger.FormatAccount(transaction.Account), ledger.FormatAccount(row.Recipient)
 				if transaction.Kind == ledger.KindRedeem {
 					from, to = to, ""
-				} else if transaction.Kind.IsOffice() {
+				} else if transaction.Kind.GetClass() == ledger.ClassOffice {
 					from = ""
 				}
 				writeRow(from, to, currency.Format(row.Amount), transaction.Outcomes[index])

@@ -15,6 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -91,7 +92,7 @@ func (r *diskReader) computeSignedStake(proof chain.BlockProof) uint64 {
 // certified one.
 func (r *diskReader) readLedger(validator *devnet.Validator, loadStart time.Time) (*Ledger, error) {
 	genesis, allocation := r.cluster.Genesis, r.cluster.Network.GetAllocation()
-	state, err := ledger.NewState(genesis, allocation)
+	state, err := ledgerstate.NewState(genesis, allocation)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
@@ -49,7 +50,7 @@ func NewMember(index int) (chain.Member, *bls.PrivateKey) {
 // Network is a chain that produces one block per block interval. It implements api.Backend.
 type Network struct {
 	Genesis *chain.Genesis
-	State   *ledger.State
+	State   *ledgerstate.State
 	Signers []*bls.PrivateKey // by validator id
 
 	t          *testing.T
@@ -96,7 +97,7 @@ func Start(t *testing.T, accountCount int) *Network {
 	n.Genesis, n.allocation, n.Signers = NewGenesis(accountCount)
 	n.header, n.directory = n.Genesis.Header(), n.Genesis.Directory()
 	var err error
-	if n.State, err = ledger.NewState(n.Genesis, n.allocation); err != nil {
+	if n.State, err = ledgerstate.NewState(n.Genesis, n.allocation); err != nil {
 		t.Fatal(err)
 	}
 	n.Serve("honest:1", n.Signers[0], n)
@@ -206,7 +207,7 @@ func (n *Network) produceBlock() error {
 	if err := errors.Join(actionsError, checkError); err != nil {
 		return err
 	}
-	execution := n.State.Execute(height, []*ledger.Batch{batch}, n.Genesis.Parameters.MaxBlockBytes)
+	execution := n.State.Execute(height, []*ledgerstate.Batch{batch}, n.Genesis.Parameters.MaxBlockBytes)
 	detail := chain.Detail{
 		Parent: n.header.Hash(), BodyHash: chain.HashBody(execution.Body), ResultsHash: chain.HashResults(execution.Results),
 		SystemRoot: execution.SystemRoot, ActionsHash: actions.Hash(), DirectoryHash: directory.Hash(),
@@ -227,7 +228,7 @@ func (n *Network) produceBlock() error {
 }
 
 // GetState implements api.Backend.
-func (n *Network) GetState() (*ledger.State, error) { return n.State, nil }
+func (n *Network) GetState() (*ledgerstate.State, error) { return n.State, nil }
 
 // LoadAllocation implements api.Backend.
 func (n *Network) LoadAllocation() (ledger.Allocation, error) { return n.allocation, nil }

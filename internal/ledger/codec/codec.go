@@ -1,4 +1,5 @@
-package ledger
+// Package codec holds the encodings that the ledger's formats and its state share.
+package codec
 
 import (
 	"encoding/binary"
@@ -12,13 +13,14 @@ import (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-func appendChecksum(file []byte) []byte {
+// AppendChecksum appends the CRC-32C that OpenFile verifies.
+func AppendChecksum(file []byte) []byte {
 	return binary.BigEndian.AppendUint32(file, crc32.Checksum(file, checksumTable))
 }
 
-// openFile verifies the magic, whose last byte is the format version, and the
+// OpenFile verifies the magic, whose last byte is the format version, and the
 // trailing checksum. It returns a reader of the bytes between them.
-func openFile(file []byte, magic string) (*wire.Reader, error) {
+func OpenFile(file []byte, magic string) (*wire.Reader, error) {
 	versionIndex, end := len(magic)-1, len(file)-crc32.Size
 	if end < len(magic) || string(file[:versionIndex]) != magic[:versionIndex] {
 		return nil, fmt.Errorf("file does not start with %q", magic[:versionIndex])
@@ -32,21 +34,24 @@ func openFile(file []byte, magic string) (*wire.Reader, error) {
 	return wire.NewReader(file[len(magic):end]), nil
 }
 
-// readCount reads the length of a list whose items take at least minItemSize
+// ReadCount reads the length of a list whose items take at least minItemSize
 // bytes each, so that the input size bounds the allocation.
-func readCount(reader *wire.Reader, limit, minItemSize int) int {
+func ReadCount(reader *wire.Reader, limit, minItemSize int) int {
 	return int(reader.Bounded(uint64(min(limit, reader.Len()/minItemSize))))
 }
 
-func readAccountNumber(reader *wire.Reader) uint32 {
+// ReadAccountNumber reads a varint below 2^32.
+func ReadAccountNumber(reader *wire.Reader) uint32 {
 	return uint32(reader.Bounded(1<<32 - 1))
 }
 
-func computeUvarintSize(value uint64) int {
+// ComputeUvarintSize returns the encoded size of value in bytes.
+func ComputeUvarintSize(value uint64) int {
 	return (bits.Len64(value|1) + 6) / 7
 }
 
-func appendAccountNumbers(buffer []byte, numbers []uint32) []byte {
+// AppendAccountNumbers appends a count and one varint per number.
+func AppendAccountNumbers(buffer []byte, numbers []uint32) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(numbers)))
 	for _, number := range numbers {
 		buffer = binary.AppendUvarint(buffer, uint64(number))
@@ -54,11 +59,12 @@ func appendAccountNumbers(buffer []byte, numbers []uint32) []byte {
 	return buffer
 }
 
-func readAccountNumbers(reader *wire.Reader, limit int) []uint32 {
+// ReadAccountNumbers inverts AppendAccountNumbers for at most limit numbers.
+func ReadAccountNumbers(reader *wire.Reader, limit int) []uint32 {
 	var numbers []uint32
 	// Not wire.ReadList, which would move every transaction's reader to the heap.
 	for range reader.Count(limit) {
-		numbers = append(numbers, readAccountNumber(reader))
+		numbers = append(numbers, ReadAccountNumber(reader))
 	}
 	return numbers
 }

@@ -1,11 +1,14 @@
-package ledger
+package state
 
 import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
 // extension is one entry to hash into a chain.
@@ -15,8 +18,8 @@ type extension struct {
 	start, end uint32 // of the encoded entry in chainExtender.entries
 }
 
-// chainExtender computes the same accumulators as Checkpoint.appendSent and
-// Checkpoint.appendReceived, but defers the hashing to the end of a block. Round
+// chainExtender computes the same accumulators as Checkpoint.AppendSent and
+// Checkpoint.AppendReceived, but defers the hashing to the end of a block. Round
 // n then hashes the nth new entry of every chain, and these hashes are independent.
 type chainExtender struct {
 	entries            []byte
@@ -25,12 +28,12 @@ type chainExtender struct {
 	roundSizes         []int
 }
 
-func (c *chainExtender) addSent(overlayIndex uint32, entry *SentEntry) {
-	c.addExtension(2*overlayIndex, entry.appendTo(c.entries))
+func (c *chainExtender) addSent(overlayIndex uint32, entry *ledger.SentEntry) {
+	c.addExtension(2*overlayIndex, entry.AppendTo(c.entries))
 }
 
-func (c *chainExtender) addReceived(overlayIndex uint32, entry *ReceivedEntry) {
-	c.addExtension(2*overlayIndex+1, entry.appendTo(c.entries))
+func (c *chainExtender) addReceived(overlayIndex uint32, entry *ledger.ReceivedEntry) {
+	c.addExtension(2*overlayIndex+1, entry.AppendTo(c.entries))
 }
 
 // addExtension takes c.entries with one more entry appended.
@@ -49,7 +52,7 @@ func (c *chainExtender) addExtension(chainIndex uint32, entries []byte) {
 }
 
 // computeAccumulators hashes all entries into the overlay's accounts and empties c.
-func (c *chainExtender) computeAccumulators(accounts []Account) {
+func (c *chainExtender) computeAccumulators(accounts []ledger.Account) {
 	offsets, total := c.roundSizes, 0
 	for round, size := range c.roundSizes {
 		offsets[round], total = total, total+size
@@ -63,10 +66,10 @@ func (c *chainExtender) computeAccumulators(accounts []Account) {
 	roundStart := 0
 	for _, roundEnd := range offsets {
 		round := c.sorted[roundStart:roundEnd]
-		if len(round) < 2*minParallelHashes { // Avoids a closure allocation in each of a busy account's rounds.
+		if len(round) < 2*merkle.MinParallelHashes { // Avoids a closure allocation in each of a busy account's rounds.
 			c.hashExtensions(round, accounts)
 		} else {
-			runParallel(len(round), minParallelHashes, func(start, end int) { c.hashExtensions(round[start:end], accounts) })
+			parallel.RunRanges(len(round), merkle.MinParallelHashes, func(start, end int) { c.hashExtensions(round[start:end], accounts) })
 		}
 		roundStart = roundEnd
 	}
@@ -74,7 +77,7 @@ func (c *chainExtender) computeAccumulators(accounts []Account) {
 }
 
 // hashExtensions hashes items, which must belong to different chains.
-func (c *chainExtender) hashExtensions(items []extension, accounts []Account) {
+func (c *chainExtender) hashExtensions(items []extension, accounts []ledger.Account) {
 	if len(items) == 1 {
 		var buffer [128]byte
 		accumulator := items[0].getAccumulator(accounts)
@@ -94,7 +97,7 @@ func (c *chainExtender) hashExtensions(items []extension, accounts []Account) {
 	queue.Flush()
 }
 
-func (e extension) getAccumulator(accounts []Account) *[32]byte {
+func (e extension) getAccumulator(accounts []ledger.Account) *[32]byte {
 	if e.chainIndex%2 == 1 {
 		return (*[32]byte)(&accounts[e.chainIndex/2].Received.Accumulator)
 	}

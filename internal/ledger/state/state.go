@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"crypto/sha256"
@@ -8,9 +8,12 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
 // keyPageSize is the unit in which expanded keys are allocated and copied on write.
@@ -19,7 +22,7 @@ const keyPageSize = 64
 type keyPage [keyPageSize]curve.VerifyKey
 
 type roleKey struct {
-	roles roleSet
+	roles ledger.RoleSet
 	key   curve.VerifyKey
 }
 
@@ -71,8 +74,8 @@ type State struct {
 	// The writer reads the fields below without the mutex.
 	mutex    sync.RWMutex
 	summary  Summary
-	accounts []Account
-	tree     tree
+	accounts []ledger.Account
+	tree     merkle.Tree
 	// A key in keyPages is never overwritten, so Check uses it after unlocking.
 	keyPages []*keyPage
 	// keyVersion counts the commits that added or replaced a key.
@@ -80,17 +83,17 @@ type State struct {
 	officeLog             []officeRecord
 	officeHeights         map[chain.Hash]uint64
 	officeDigest          chain.Hash
-	payouts               map[PayoutID]*payout // the map and its values are immutable
-	lastBody, lastResults []byte               // the block at summary.Height; nil after a snapshot
+	payouts               map[ledger.PayoutID]*payout // the map and its values are immutable
+	lastBody, lastResults []byte                      // the block at summary.Height; nil after a snapshot
 }
 
 // NewState returns the state at height 0. The first block has height 1.
-func NewState(genesis *chain.Genesis, allocation Allocation) (*State, error) {
-	total, err := allocation.computeTotal()
+func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, error) {
+	total, err := allocation.ComputeTotal()
 	if err != nil {
 		return nil, err
 	}
-	state := &State{accounts: allocation.buildAccounts(), payouts: map[PayoutID]*payout{}}
+	state := &State{accounts: allocation.BuildAccounts(), payouts: map[ledger.PayoutID]*payout{}}
 	state.summary.Supply.Opening = total
 	state.buildIndexes(genesis)
 	if state.summary.AccountRoot != genesis.AccountRoot {
@@ -105,23 +108,23 @@ func (s *State) buildIndexes(genesis *chain.Genesis) {
 	s.chainID = genesis.ID()
 	s.roleKeys = map[[32]byte]*roleKey{}
 	for _, key := range genesis.Roles.Registrars {
-		s.addRole(key, roleRegistrar)
+		s.addRole(key, ledger.RoleRegistrar)
 	}
 	for _, key := range genesis.Roles.Approvers {
-		s.addRole(key, roleApprover)
+		s.addRole(key, ledger.RoleApprover)
 	}
 	s.officeHeights = make(map[chain.Hash]uint64, len(s.officeLog))
 	for _, record := range s.officeLog {
 		s.officeHeights[record.id] = record.height
 	}
 	s.officeDigest = extendOfficeDigest(chain.Hash{}, s.officeLog)
-	s.tree = buildTree(s.accounts)
+	s.tree = ledger.BuildTree(s.accounts)
 	s.summary.AccountCount = uint32(len(s.accounts))
-	s.summary.AccountRoot = s.tree.computeRoot()
+	s.summary.AccountRoot = s.tree.ComputeRoot()
 	s.summary.SystemRoot = computeSystemRoot(s.summary.Supply, s.officeDigest, s.payouts)
 
 	s.keyPages = make([]*keyPage, (len(s.accounts)+keyPageSize-1)/keyPageSize)
-	runParallel(len(s.keyPages), 16, func(start, end int) {
+	parallel.RunRanges(len(s.keyPages), 16, func(start, end int) {
 		keys := make([][32]byte, 0, keyPageSize)
 		for page := start; page < end; page++ {
 			keys = keys[:0]
@@ -134,7 +137,7 @@ func (s *State) buildIndexes(genesis *chain.Genesis) {
 	})
 }
 
-func (s *State) addRole(key [32]byte, role roleSet) {
+func (s *State) addRole(key [32]byte, role ledger.RoleSet) {
 	if s.roleKeys[key] == nil {
 		var expanded [1]curve.VerifyKey
 		curve.ExpandKeys(expanded[:], [][32]byte{key})
@@ -143,12 +146,12 @@ func (s *State) addRole(key [32]byte, role roleSet) {
 	s.roleKeys[key].roles |= role
 }
 
-func sortPayoutIDs(payouts map[PayoutID]*payout) []PayoutID {
-	return slices.SortedFunc(maps.Keys(payouts), func(a, b PayoutID) int { return slices.Compare(a[:], b[:]) })
+func sortPayoutIDs(payouts map[ledger.PayoutID]*payout) []ledger.PayoutID {
+	return slices.SortedFunc(maps.Keys(payouts), func(a, b ledger.PayoutID) int { return slices.Compare(a[:], b[:]) })
 }
 
 // computeSystemRoot commits to all state outside the account tree.
-func computeSystemRoot(supply Supply, officeDigest chain.Hash, payouts map[PayoutID]*payout) chain.Hash {
+func computeSystemRoot(supply Supply, officeDigest chain.Hash, payouts map[ledger.PayoutID]*payout) chain.Hash {
 	buffer := append(supply.appendTo([]byte("mxl-system")), officeDigest[:]...)
 	for _, id := range sortPayoutIDs(payouts) {
 		buffer = append(append(buffer, id[:]...), payouts[id].digest[:]...)
@@ -169,14 +172,14 @@ func (s *State) Commit(execution *Execution) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.summary = changes.summary
-	s.accounts = append(s.accounts, make([]Account, int(s.summary.AccountCount)-len(s.accounts))...)
+	s.accounts = append(s.accounts, make([]ledger.Account, int(s.summary.AccountCount)-len(s.accounts))...)
 	for index, number := range changes.numbers {
 		if index+prefetch.Distance < len(changes.numbers) {
 			prefetch.RequestValue(&s.accounts[changes.numbers[index+prefetch.Distance]])
 		}
 		s.accounts[number] = changes.accounts[index]
 	}
-	s.tree.applyUpdate(changes.treeUpdates)
+	s.tree.ApplyUpdate(changes.treeUpdates)
 	if len(changes.newKeys) > 0 {
 		s.keyPages = keyPages
 		s.keyVersion++
@@ -200,7 +203,7 @@ func (s *State) buildKeyPages(changes *changeSet) []*keyPage {
 		return nil
 	}
 	expanded := make([]curve.VerifyKey, len(changes.newKeys))
-	runParallel(len(expanded), 1024, func(start, end int) {
+	parallel.RunRanges(len(expanded), 1024, func(start, end int) {
 		curve.ExpandKeys(expanded[start:end], changes.newKeys[start:end])
 	})
 	pages := slices.Clone(s.keyPages)
@@ -224,30 +227,30 @@ func (s *State) GetSummary() Summary {
 }
 
 // GetAccount returns an account and whether it exists.
-func (s *State) GetAccount(number uint32) (Account, bool) {
+func (s *State) GetAccount(number uint32) (ledger.Account, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if number >= s.summary.AccountCount {
-		return Account{}, false
+		return ledger.Account{}, false
 	}
 	return s.accounts[number], true
 }
 
 // GetStatement returns an account with its Merkle path, and whether it exists.
-func (s *State) GetStatement(number uint32) (*Statement, bool) {
+func (s *State) GetStatement(number uint32) (*ledger.Statement, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	statement := s.buildStatement(number)
 	return statement, statement != nil
 }
 
-func (s *State) buildStatement(number uint32) *Statement {
+func (s *State) buildStatement(number uint32) *ledger.Statement {
 	if number >= s.summary.AccountCount {
 		return nil
 	}
-	return &Statement{
+	return &ledger.Statement{
 		Height: s.summary.Height, Number: number, AccountCount: s.summary.AccountCount,
-		Account: s.accounts[number], Path: s.tree.buildPath(number),
+		Account: s.accounts[number], Path: s.tree.BuildPath(number),
 	}
 }
 
@@ -285,14 +288,14 @@ func (s *State) GetOfficeHeight(id chain.Hash) (height uint64, executed bool) {
 	return height, executed
 }
 
-func (s *State) getPayout(id PayoutID) *payout {
+func (s *State) getPayout(id ledger.PayoutID) *payout {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.payouts[id]
 }
 
 // GetPayout returns a payout's payers and totals, and whether it exists.
-func (s *State) GetPayout(id PayoutID) (PayoutSummary, bool) {
+func (s *State) GetPayout(id ledger.PayoutID) (PayoutSummary, bool) {
 	record := s.getPayout(id)
 	if record == nil {
 		return PayoutSummary{}, false
@@ -303,7 +306,7 @@ func (s *State) GetPayout(id PayoutID) (PayoutSummary, bool) {
 }
 
 // GetPayoutRows returns one row per recipient. A closed or unknown payout has only zero rows.
-func (s *State) GetPayoutRows(id PayoutID, recipients []uint32) []PayoutRow {
+func (s *State) GetPayoutRows(id ledger.PayoutID, recipients []uint32) []PayoutRow {
 	rows := make([]PayoutRow, len(recipients))
 	if record := s.getPayout(id); record != nil {
 		for index, recipient := range recipients {

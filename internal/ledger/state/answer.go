@@ -1,7 +1,9 @@
-package ledger
+package state
 
 import (
+	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // minParallelAnswers is the number of answers that justifies one more goroutine.
@@ -13,38 +15,38 @@ const minParallelAnswers = 128
 //
 // Only pages and rejections read history, which may be nil. Those reads are
 // bounded per call; when the bound is reached, answers are shorter.
-func (s *State) AnswerBatch(requests []Request, history BlockSource, size int) [][]byte {
+func (s *State) AnswerBatch(requests []ledger.Request, history BlockSource, size int) [][]byte {
 	authentic := s.verifyQueries(requests)
 	statements, reader := s.buildStatements(requests, authentic)
 	reader.source = history
 
-	answers := make([]Answer, len(requests))
+	answers := make([]ledger.Answer, len(requests))
 	for index, statement := range statements {
 		if statement != nil {
-			reader.planAnswer(&answers[index], &requests[index], statement, size-sealOverhead)
+			reader.planAnswer(&answers[index], &requests[index], statement, size-ledger.SealOverhead)
 		}
 	}
 	reader.completeAnswers()
 
 	sealed, keys := make([][]byte, len(requests)), make([][32]byte, len(requests))
-	runParallel(len(requests), minParallelAnswers, func(start, end int) {
+	parallel.RunRanges(len(requests), minParallelAnswers, func(start, end int) {
 		for index := start; index < end; index++ {
-			if answers[index] != (Answer{}) {
-				sealed[index], keys[index] = answers[index].appendTo(make([]byte, 0, max(size, 0))), statements[index].Key
+			if answers[index] != (ledger.Answer{}) {
+				sealed[index], keys[index] = answers[index].AppendTo(make([]byte, 0, max(size, 0))), statements[index].Key
 			}
 		}
-		sealAnswers(sealed[start:end], keys[start:end], size)
+		ledger.SealAnswers(sealed[start:end], keys[start:end], size)
 	})
 	return sealed
 }
 
 // verifyQueries reports for each request whether it is a query that its own key signed.
-func (s *State) verifyQueries(requests []Request) []bool {
+func (s *State) verifyQueries(requests []ledger.Request) []bool {
 	var indexes []int
 	var keys [][32]byte
 	for index, request := range requests {
 		if request.Query != nil {
-			indexes, keys = append(indexes, index), append(keys, request.Query.key)
+			indexes, keys = append(indexes, index), append(keys, request.Query.Key)
 		}
 	}
 	authentic := make([]bool, len(requests))
@@ -56,8 +58,8 @@ func (s *State) verifyQueries(requests []Request) []bool {
 	items, verdicts := make([]curve.SignedMessage, len(keys)), make([]bool, len(keys))
 	for offset, index := range indexes {
 		query := requests[index].Query
-		message := computeSignedMessage(queryPrefix, s.chainID, query.encodeUnsigned(query.key))
-		items[offset] = curve.SignedMessage{Key: &expanded[offset], Message: message[:], Signature: &query.signature}
+		message := query.ComputeSignedMessage(s.chainID)
+		items[offset] = curve.SignedMessage{Key: &expanded[offset], Message: message[:], Signature: &query.Signature}
 	}
 	allValid := curve.VerifyBatch(items, verdicts)
 	for offset, index := range indexes {
@@ -68,23 +70,23 @@ func (s *State) verifyQueries(requests []Request) []bool {
 
 // buildStatements returns the statement of each request that gets an answer, and
 // a history reader for the same height.
-func (s *State) buildStatements(requests []Request, authentic []bool) ([]*Statement, *historyReader) {
+func (s *State) buildStatements(requests []ledger.Request, authentic []bool) ([]*ledger.Statement, *historyReader) {
 	var lookupKeys [][32]byte
 	for index, request := range requests {
-		if authentic[index] && request.Query.Kind == QueryFind {
-			lookupKeys = append(lookupKeys, request.Query.key)
+		if authentic[index] && request.Query.Kind == ledger.QueryFind {
+			lookupKeys = append(lookupKeys, request.Query.Key)
 		}
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	owners := s.findAccounts(lookupKeys)
-	statements := make([]*Statement, len(requests))
+	statements := make([]*ledger.Statement, len(requests))
 	for index, request := range requests {
 		number, query := request.Account, request.Query
-		if query != nil && query.Kind == QueryFind {
-			number = owners[query.key]
+		if query != nil && query.Kind == ledger.QueryFind {
+			number = owners[query.Key]
 		}
-		if query == nil || authentic[index] && number < s.summary.AccountCount && s.accounts[number].Key == query.key {
+		if query == nil || authentic[index] && number < s.summary.AccountCount && s.accounts[number].Key == query.Key {
 			statements[index] = s.buildStatement(number)
 		}
 	}

@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"bytes"
@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 )
 
@@ -14,18 +16,18 @@ import (
 func newSampleChain(t testingT) *fixture {
 	f := newFixture(t, 3, 100)
 	f.commitBlock(
-		f.signContents(Contents{Kind: KindEnrol, Keys: [][32]byte{derivePublicKey(3), derivePublicKey(4)}}),
-		f.signContents(Contents{Kind: KindIssue, Outputs: []Output{{3, 500}}}),
-		f.signContents(Contents{Kind: KindApprovePayout, Payers: []uint32{0}, Outputs: []Output{{1, 5}, {2, 6}}}),
-		f.signPayment(0, slices.Repeat([]Output{{1, 1}}, 4)...))
+		f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(3), derivePublicKey(4)}}),
+		f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 3, Amount: 500}}}),
+		f.signContents(ledger.Contents{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 6}}}),
+		f.signPayment(0, slices.Repeat([]ledger.Output{{Recipient: 1, Amount: 1}}, 4)...))
 	f.commitBlock(
-		f.signContents(Contents{Kind: KindRedeem, Outputs: []Output{{3, 50}}}),
-		f.signContents(Contents{Kind: KindFreeze, Account: 4}),
-		f.signContents(Contents{Kind: KindUnfreeze, Account: 2}),
-		f.signContents(Contents{Kind: KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(5)}}),
-		f.signContents(Contents{Kind: KindClosePayout, Payout: PayoutID{1}}),
-		f.signNext(Contents{Kind: KindPayout, Outputs: []Output{{1, 5}, {1, 5}}}),
-		f.signNext(Contents{Kind: KindCancel, Account: 1}))
+		f.signContents(ledger.Contents{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 3, Amount: 50}}}),
+		f.signContents(ledger.Contents{Kind: ledger.KindFreeze, Account: 4}),
+		f.signContents(ledger.Contents{Kind: ledger.KindUnfreeze, Account: 2}),
+		f.signContents(ledger.Contents{Kind: ledger.KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(5)}}),
+		f.signContents(ledger.Contents{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}),
+		f.signNext(ledger.Contents{Kind: ledger.KindPayout, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 1, Amount: 5}}}),
+		f.signNext(ledger.Contents{Kind: ledger.KindCancel, Account: 1}))
 	return f
 }
 
@@ -40,8 +42,8 @@ func TestFormatsAreStable(t *testing.T) {
 }
 
 func TestPacketCapacity(t *testing.T) {
-	available := sphinx.BodySize - 1 - RequestOverhead
-	single := Contents{Kind: KindPayment, Account: MaxAccounts - 1, Sequence: 1 << 20, Outputs: []Output{{MaxAccounts - 1, 30_000_000_000}}}
+	available := sphinx.BodySize - 1 - ledger.RequestOverhead
+	single := ledger.Contents{Kind: ledger.KindPayment, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: ledger.MaxAccounts - 1, Amount: 30_000_000_000}}}
 	list := single
 	list.Outputs = slices.Repeat(single.Outputs, 70)
 	if 7*single.ComputeSize() > available || list.ComputeSize() > available {
@@ -50,17 +52,17 @@ func TestPacketCapacity(t *testing.T) {
 }
 
 func TestEncodeRefusesInvalidContents(t *testing.T) {
-	for name, contents := range map[string]Contents{
+	for name, contents := range map[string]ledger.Contents{
 		"undefined kind": {Kind: 9},
-		"no rows":        {Kind: KindPayment},
-		"too many rows":  {Kind: KindPayment, Outputs: slices.Repeat([]Output{{1, 1}}, MaxRows+1)},
-		"zero amount":    {Kind: KindPayment, Outputs: []Output{{1, 0}}},
-		"large amount":   {Kind: KindIssue, Outputs: []Output{{1, MaxAmount + 1}}},
-		"no payers":      {Kind: KindApprovePayout, Outputs: []Output{{1, 1}}},
-		"one key":        {Kind: KindReplaceKey, Keys: make([][32]byte, 1)},
+		"no rows":        {Kind: ledger.KindPayment},
+		"too many rows":  {Kind: ledger.KindPayment, Outputs: slices.Repeat([]ledger.Output{{Recipient: 1, Amount: 1}}, ledger.MaxRows+1)},
+		"zero amount":    {Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 0}}},
+		"large amount":   {Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 1, Amount: ledger.MaxAmount + 1}}},
+		"no payers":      {Kind: ledger.KindApprovePayout, Outputs: []ledger.Output{{Recipient: 1, Amount: 1}}},
+		"one key":        {Kind: ledger.KindReplaceKey, Keys: make([][32]byte, 1)},
 	} {
 		_, encodeErr := contents.Encode()
-		if _, decodeErr := DecodeContents(contents.appendTo(nil)); encodeErr == nil || decodeErr == nil {
+		if _, decodeErr := ledger.DecodeContents(contents.AppendTo(nil)); encodeErr == nil || decodeErr == nil {
 			t.Errorf("%s: errors are %v and %v, expected two", name, encodeErr, decodeErr)
 		}
 	}
@@ -68,14 +70,14 @@ func TestEncodeRefusesInvalidContents(t *testing.T) {
 
 func TestApprovalCoversExactContents(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	contents := Contents{Kind: KindIssue, Outputs: []Output{{0, 5}}}
+	contents := ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
 	approval, err := contents.Approve(f.genesis.ID(), approverKeys[0])
 	requireNoError(t, err)
-	other := Contents{Kind: KindRedeem, Outputs: contents.Outputs}
+	other := ledger.Contents{Kind: ledger.KindRedeem, Outputs: contents.Outputs}
 	if !contents.VerifyApproval(f.genesis.ID(), approval) || other.VerifyApproval(f.genesis.ID(), approval) {
 		t.Fatal("VerifyApproval must accept only the approved contents")
 	}
-	for _, approvals := range [][]Approval{{approval}, {approval, approval}} {
+	for _, approvals := range [][]ledger.Approval{{approval}, {approval, approval}} {
 		if _, err := contents.Assemble(approvals...); err == nil {
 			t.Errorf("Assemble accepted %d approvals from one key", len(approvals))
 		}
@@ -100,7 +102,7 @@ func TestCorruptOrForeignFilesAreRefused(t *testing.T) {
 	if _, err := NewState(other.genesis, f.allocation); err == nil {
 		t.Error("allocation of another chain was accepted")
 	}
-	if _, err := DecodeAllocation(Allocation{{Balance: MaxAmount}, {Balance: 1}}.Encode()); err == nil {
+	if _, err := ledger.DecodeAllocation(ledger.Allocation{{Balance: ledger.MaxAmount}, {Balance: 1}}.Encode()); err == nil {
 		t.Error("allocation above MaxAmount was accepted")
 	}
 }
@@ -115,7 +117,7 @@ func requireEqualBytes(t *testing.T, actual, expected []byte) {
 // fuzzFile recomputes the checksum, so that mutations reach the decoder.
 func fuzzFile(f *testing.F, seed []byte, check func(t *testing.T, file []byte)) {
 	f.Add(seed[:len(seed)-4])
-	f.Fuzz(func(t *testing.T, data []byte) { check(t, appendChecksum(slices.Clip(data))) })
+	f.Fuzz(func(t *testing.T, data []byte) { check(t, codec.AppendChecksum(slices.Clip(data))) })
 }
 
 func FuzzTransactions(f *testing.F) {
@@ -123,11 +125,11 @@ func FuzzTransactions(f *testing.F) {
 	f.Add(sample.blocks[0].Body)
 	f.Add(sample.blocks[1].Body)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		transactions, _ := SplitTransactions(data)
+		transactions, _ := ledger.SplitTransactions(data)
 		for _, transaction := range append(transactions, data) {
 			if contents, err := transaction.Decode(); err == nil {
-				unsigned, _ := transaction.splitSignatures()
-				requireEqualBytes(t, contents.appendTo(nil), unsigned)
+				unsigned, _ := transaction.SplitSignatures()
+				requireEqualBytes(t, contents.AppendTo(nil), unsigned)
 			}
 		}
 		// ReplayStored skips signatures, so mutated contents reach execution.
@@ -135,7 +137,7 @@ func FuzzTransactions(f *testing.F) {
 		requireNoError(t, err)
 		if execution, err := state.ReplayStored(1, data); err == nil {
 			state.Commit(execution)
-			_, err = DecodeBlock(execution.Body, execution.Results)
+			_, err = ledger.DecodeBlock(execution.Body, execution.Results)
 			requireNoError(t, err)
 		}
 		if batch, err := state.Check(data); err == nil && batch.Len()+batch.InvalidCount+batch.StaleCount != len(transactions) {
@@ -149,14 +151,14 @@ func FuzzResults(f *testing.F) {
 	for _, block := range sample.blocks {
 		f.Add(block.Body, block.Results)
 	}
-	var requests []Request
-	for _, query := range []Query{{Kind: QueryReceived, Account: 1}, {Kind: QuerySent}} {
-		request, err := DecodeRequest(query.Sign(sample.genesis.ID(), deriveKey(int(query.Account))))
+	var requests []ledger.Request
+	for _, query := range []ledger.Query{{Kind: ledger.QueryReceived, Account: 1}, {Kind: ledger.QuerySent}} {
+		request, err := ledger.DecodeRequest(query.Sign(sample.genesis.ID(), deriveKey(int(query.Account))))
 		requireNoError(f, err)
-		requests = append(requests, request, Request{})
+		requests = append(requests, request, ledger.Request{})
 	}
 	f.Fuzz(func(t *testing.T, body, results []byte) {
-		executed, _ := DecodeBlock(body, results)
+		executed, _ := ledger.DecodeBlock(body, results)
 		for _, transaction := range executed {
 			if len(transaction.Outcomes) != transaction.CountRows() {
 				t.Fatalf("%d outcomes for %d rows", len(transaction.Outcomes), transaction.CountRows())
@@ -171,13 +173,13 @@ func FuzzResults(f *testing.F) {
 
 func FuzzRequest(f *testing.F) {
 	sample := newSampleChain(f)
-	f.Add(EncodeSubmission(0, []Transaction{sample.signPayment(0, Output{1, 1}), sample.signPayment(0, Output{2, 1})}))
-	f.Add((&Query{Kind: QuerySent, End: Checkpoint{Count: 1, Height: 1}}).Sign(sample.genesis.ID(), deriveKey(0)))
+	f.Add(ledger.EncodeSubmission(0, []ledger.Transaction{sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), sample.signPayment(0, ledger.Output{Recipient: 2, Amount: 1})}))
+	f.Add((&ledger.Query{Kind: ledger.QuerySent, End: ledger.Checkpoint{Count: 1, Height: 1}}).Sign(sample.genesis.ID(), deriveKey(0)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if request, err := DecodeRequest(data); err == nil {
-			_, err = SplitTransactions(request.Transactions)
+		if request, err := ledger.DecodeRequest(data); err == nil {
+			_, err = ledger.SplitTransactions(request.Transactions)
 			requireNoError(t, err)
-			if answer := sample.state.AnswerBatch([]Request{request}, sample, testAnswerSize)[0]; answer != nil && len(answer) != testAnswerSize {
+			if answer := sample.state.AnswerBatch([]ledger.Request{request}, sample, testAnswerSize)[0]; answer != nil && len(answer) != testAnswerSize {
 				t.Fatalf("answer has %d bytes, expected %d", len(answer), testAnswerSize)
 			}
 		}
@@ -186,14 +188,14 @@ func FuzzRequest(f *testing.F) {
 
 func FuzzAnswer(f *testing.F) {
 	sample := newSampleChain(f)
-	f.Add(sample.fetchAnswer(deriveKey(0), (&Query{Kind: QuerySent}).Sign(sample.genesis.ID(), deriveKey(0))).appendTo(nil))
-	f.Add(sample.fetchAnswer(deriveKey(0), EncodeSubmission(0, []Transaction{sample.signPayment(0, Output{1, 1})})).appendTo(nil))
+	f.Add(sample.fetchAnswer(deriveKey(0), (&ledger.Query{Kind: ledger.QuerySent}).Sign(sample.genesis.ID(), deriveKey(0))).AppendTo(nil))
+	f.Add(sample.fetchAnswer(deriveKey(0), ledger.EncodeSubmission(0, []ledger.Transaction{sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})})).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := OpenAnswer(deriveKey(0), data); err == nil {
+		if _, err := ledger.OpenAnswer(deriveKey(0), data); err == nil {
 			t.Fatal("unsealed data was opened")
 		}
-		if answer, err := decodeAnswer(data, derivePublicKey(0)); err == nil {
-			requireEqualBytes(t, bytes.TrimRight(answer.appendTo(nil), "\x00"), bytes.TrimRight(data, "\x00"))
+		if answer, err := ledger.DecodeAnswer(data, derivePublicKey(0)); err == nil {
+			requireEqualBytes(t, bytes.TrimRight(answer.AppendTo(nil), "\x00"), bytes.TrimRight(data, "\x00"))
 		}
 	})
 }
@@ -210,7 +212,7 @@ func FuzzSnapshot(f *testing.F) {
 
 func FuzzAllocation(f *testing.F) {
 	fuzzFile(f, newFixture(f, 3, 1000).allocation.Encode(), func(t *testing.T, file []byte) {
-		if allocation, err := DecodeAllocation(file); err == nil {
+		if allocation, err := ledger.DecodeAllocation(file); err == nil {
 			requireEqualBytes(t, allocation.Encode(), file)
 		}
 	})
@@ -219,7 +221,7 @@ func FuzzAllocation(f *testing.F) {
 func FuzzReceipt(f *testing.F) {
 	sample := newFixture(f, 3, 10)
 	fuzzFile(f, buildTestReceipt(sample).Encode(), func(t *testing.T, file []byte) {
-		if receipt, err := DecodeReceipt(file); err == nil {
+		if receipt, err := ledger.DecodeReceipt(file); err == nil {
 			requireEqualBytes(t, receipt.Encode(), file)
 			if executed, err := receipt.Verify(sample.blocks[0].AccountRoot); err == nil && executed.Outputs[0].Amount > 3 {
 				t.Fatalf("forged receipt for %+v was accepted", executed)
@@ -229,13 +231,13 @@ func FuzzReceipt(f *testing.F) {
 }
 
 func FuzzAccountText(f *testing.F) {
-	for _, text := range []string{FormatAccount(0), FormatAccount(MaxAccounts - 1), "", "-", "+100008", "1e5"} {
+	for _, text := range []string{ledger.FormatAccount(0), ledger.FormatAccount(ledger.MaxAccounts - 1), "", "-", "+100008", "1e5"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if account, err := ParseAccount(text); err == nil {
+		if account, err := ledger.ParseAccount(text); err == nil {
 			digits := slices.DeleteFunc([]byte(text), func(character byte) bool { return character == ' ' || character == '-' })
-			requireEqualBytes(t, []byte(FormatAccount(account)), digits)
+			requireEqualBytes(t, []byte(ledger.FormatAccount(account)), digits)
 		}
 	})
 }

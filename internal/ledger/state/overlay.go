@@ -1,12 +1,15 @@
-package ledger
+package state
 
 import (
 	"maps"
 	"math/bits"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
 // accountSet is a bitmap of account numbers.
@@ -53,7 +56,7 @@ func (e *executor) preloadAccounts(payments []*candidate) {
 
 // peekAccount returns an existing account for reading. The pointer is valid
 // until the next call of editAccount or loadAccount.
-func (e *executor) peekAccount(number uint32) *Account {
+func (e *executor) peekAccount(number uint32) *ledger.Account {
 	if indexes := e.state.overlayIndexes; int(number) < len(indexes) && indexes[number] != 0 {
 		return &e.accounts[indexes[number]-1]
 	}
@@ -62,7 +65,7 @@ func (e *executor) peekAccount(number uint32) *Account {
 
 // editAccount returns the overlay's copy of an account, which is zero for a new
 // account. The pointer is valid until the next call of editAccount or loadAccount.
-func (e *executor) editAccount(number uint32) *Account {
+func (e *executor) editAccount(number uint32) *ledger.Account {
 	index := e.loadAccount(number)
 	return &e.accounts[index]
 }
@@ -81,16 +84,16 @@ func (e *executor) loadAccount(number uint32) uint32 {
 	return state.overlayIndexes[number] - 1
 }
 
-var emptyAccount Account
+var emptyAccount ledger.Account
 
-func (e *executor) getParentAccount(number uint32) *Account {
+func (e *executor) getParentAccount(number uint32) *ledger.Account {
 	if number >= e.parent.AccountCount {
 		return &emptyAccount
 	}
 	return &e.state.accounts[number]
 }
 
-func (e *executor) peekPayout(id PayoutID) *payout {
+func (e *executor) peekPayout(id ledger.PayoutID) *payout {
 	if record := e.changedPayouts[id]; record != nil {
 		return record
 	}
@@ -98,9 +101,9 @@ func (e *executor) peekPayout(id PayoutID) *payout {
 }
 
 // editPayout returns the overlay's copy of a payout, which it creates if necessary.
-func (e *executor) editPayout(id PayoutID) *payout {
+func (e *executor) editPayout(id ledger.PayoutID) *payout {
 	if e.changedPayouts == nil {
-		e.changedPayouts = map[PayoutID]*payout{}
+		e.changedPayouts = map[ledger.PayoutID]*payout{}
 	}
 	if e.changedPayouts[id] == nil {
 		record := new(payout)
@@ -117,27 +120,27 @@ func (e *executor) finishExecution(body []byte) *Execution {
 	e.chains.computeAccumulators(e.accounts)
 	leaves := e.resetTreeUpdates()
 	indexes := e.state.overlayIndexes
-	runParallel(len(leaves.indexes), minParallelHashes, func(start, end int) {
+	parallel.RunRanges(len(leaves.Indexes), merkle.MinParallelHashes, func(start, end int) {
 		var queue sha256batch.Queue
 		for offset := start; offset < end; offset++ {
 			if offset+prefetch.Distance < end {
-				prefetch.RequestValue(&e.accounts[indexes[leaves.indexes[offset+prefetch.Distance]]-1])
+				prefetch.RequestValue(&e.accounts[indexes[leaves.Indexes[offset+prefetch.Distance]]-1])
 			}
-			e.accounts[indexes[leaves.indexes[offset]]-1].queueLeaf(&queue, &leaves.nodes[offset])
+			e.accounts[indexes[leaves.Indexes[offset]]-1].QueueLeaf(&queue, &leaves.Nodes[offset])
 		}
 		queue.Flush()
 	})
-	e.results.links = make([]byte, 0, 16*len(leaves.indexes))
-	for offset, number := range leaves.indexes {
-		if offset+prefetch.Distance < len(leaves.indexes) {
-			upcoming := leaves.indexes[offset+prefetch.Distance]
+	e.results.ReserveLinks(len(leaves.Indexes))
+	for offset, number := range leaves.Indexes {
+		if offset+prefetch.Distance < len(leaves.Indexes) {
+			upcoming := leaves.Indexes[offset+prefetch.Distance]
 			prefetch.RequestValue(e.getParentAccount(upcoming))
 			prefetch.RequestValue(&e.accounts[indexes[upcoming]-1])
 		}
-		e.results.addLinks(number, e.getParentAccount(number), &e.accounts[indexes[number]-1])
+		e.results.AddLinks(number, e.getParentAccount(number), &e.accounts[indexes[number]-1])
 		indexes[number] = 0
 	}
-	e.summary.AccountRoot = e.state.tree.computeUpdate(e.treeUpdates, e.summary.AccountCount)
+	e.summary.AccountRoot = e.state.tree.ComputeUpdate(e.treeUpdates, e.summary.AccountCount)
 
 	if len(e.changedPayouts) > 0 {
 		e.payouts = maps.Clone(e.payouts)
@@ -151,18 +154,18 @@ func (e *executor) finishExecution(body []byte) *Execution {
 		e.summary.SystemRoot = computeSystemRoot(e.summary.Supply, e.officeDigest, e.payouts)
 	}
 	return &Execution{
-		Height: e.summary.Height, Body: body, Results: e.results.encodeResults(),
+		Height: e.summary.Height, Body: body, Results: e.results.EncodeResults(),
 		AccountRoot: e.summary.AccountRoot, SystemRoot: e.summary.SystemRoot,
-		TransactionCount: e.results.transactionCount, changes: e.changeSet,
+		TransactionCount: e.results.TransactionCount, changes: e.changeSet,
 	}
 }
 
 // resetTreeUpdates empties treeUpdates and returns its leaf level, with the
 // changed account numbers in ascending order and a node allocated for each.
-func (e *executor) resetTreeUpdates() *levelUpdate {
-	updates := make([]levelUpdate, computeDepth(e.summary.AccountCount)+1)
+func (e *executor) resetTreeUpdates() *merkle.LevelUpdate {
+	updates := make([]merkle.LevelUpdate, merkle.ComputeDepth(e.summary.AccountCount)+1)
 	for level := range min(len(updates), len(e.treeUpdates)) {
-		updates[level] = levelUpdate{e.treeUpdates[level].indexes[:0], e.treeUpdates[level].nodes[:0]}
+		updates[level] = merkle.LevelUpdate{Indexes: e.treeUpdates[level].Indexes[:0], Nodes: e.treeUpdates[level].Nodes[:0]}
 	}
 	e.treeUpdates = updates
 	set := newAccountSet(e.summary.AccountCount)
@@ -170,7 +173,7 @@ func (e *executor) resetTreeUpdates() *levelUpdate {
 		set.addNumber(number)
 	}
 	leaves := &updates[0]
-	leaves.indexes = set.appendNumbers(leaves.indexes)
-	leaves.nodes = slices.Grow(leaves.nodes, len(e.numbers))[:len(e.numbers)]
+	leaves.Indexes = set.appendNumbers(leaves.Indexes)
+	leaves.Nodes = slices.Grow(leaves.Nodes, len(e.numbers))[:len(e.numbers)]
 	return leaves
 }

@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"fmt"
@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 	"testing"
+
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // newZipfSampler draws accounts with probability proportional to rank^-exponent.
@@ -29,14 +31,14 @@ func buildPeakBlock(b *testing.B, accountCount int) (*fixture, []byte) {
 	for height := uint64(1); ; height++ {
 		var data []byte
 		for range accountCount / 2 {
-			contents := Contents{Kind: KindPayment, Account: drawSender(), Outputs: []Output{{drawRecipient(), 1 + random.Uint64N(1000)}}}
+			contents := ledger.Contents{Kind: ledger.KindPayment, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
 			if height > warmUpCount {
 				data = append(data, f.signNext(contents)...)
 				continue
 			}
 			contents.Sequence = f.sequences[contents.Account]
 			f.sequences[contents.Account]++
-			data = append(contents.appendTo(data), make([]byte, 64)...)
+			data = append(contents.AppendTo(data), make([]byte, 64)...)
 		}
 		if height > warmUpCount {
 			return f, data
@@ -80,15 +82,15 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 		requireNoError(b, err)
 	})
 	// One of 80 exits answers this share of the block's senders.
-	requests := make([]Request, accountCount/2/80)
+	requests := make([]ledger.Request, accountCount/2/80)
 	for index := range requests {
-		requests[index] = Request{Account: uint32(index * 157)}
+		requests[index] = ledger.Request{Account: uint32(index * 157)}
 	}
 	runStage("AnswerBatch", func(*testing.B) { f.state.AnswerBatch(requests, f, testAnswerSize) })
 	runStage("ScanBlock", func(b *testing.B) {
 		reader := newHistoryReader(0, nil, nil)
 		reader.source = f
-		requireNoError(b, reader.readSegments(uint64(len(f.blocks)), map[chainKey]*segment{getSentKey(1): {}, getReceivedKey(2): {}}))
+		requireNoError(b, reader.readSegments(uint64(len(f.blocks)), map[ledger.ChainKey]*segment{ledger.GetSentKey(1): {}, ledger.GetReceivedKey(2): {}}))
 	})
 }
 
@@ -97,15 +99,15 @@ func BenchmarkPayout(b *testing.B) {
 	for _, rowCount := range []int{60_000, 1_000_000} {
 		b.Run(fmt.Sprint(rowCount), func(b *testing.B) {
 			f := newFixture(b, rowCount, 1_000_000_000)
-			outputs := make([]Output, rowCount)
+			outputs := make([]ledger.Output, rowCount)
 			for index, recipient := range rand.New(rand.NewPCG(1, 2)).Perm(rowCount) {
-				outputs[index] = Output{uint32(recipient), 500}
+				outputs[index] = ledger.Output{Recipient: uint32(recipient), Amount: 500}
 			}
-			var transactions []Transaction
-			for chunk := range slices.Chunk(outputs, MaxRows) {
+			var transactions []ledger.Transaction
+			for chunk := range slices.Chunk(outputs, ledger.MaxRows) {
 				transactions = append(transactions,
-					f.signContents(Contents{Kind: KindApprovePayout, Payers: []uint32{0}, Outputs: chunk}),
-					f.signNext(Contents{Kind: KindPayout, Outputs: chunk}))
+					f.signContents(ledger.Contents{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: chunk}),
+					f.signNext(ledger.Contents{Kind: ledger.KindPayout, Outputs: chunk}))
 			}
 			var execution *Execution
 			for b.Loop() {
@@ -113,7 +115,7 @@ func BenchmarkPayout(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(execution.Body)), "body-B")
 			f.commitExecution(execution)
-			if summary, _ := f.state.GetPayout(PayoutID{}); summary.PaidCount != uint64(rowCount) {
+			if summary, _ := f.state.GetPayout(ledger.PayoutID{}); summary.PaidCount != uint64(rowCount) {
 				b.Fatalf("paid %d rows, expected %d", summary.PaidCount, rowCount)
 			}
 		})

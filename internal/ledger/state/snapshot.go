@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"encoding/binary"
@@ -6,6 +6,8 @@ import (
 	"math"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 const snapshotMagic = "MXLSNAP\x01"
@@ -19,7 +21,7 @@ func (s *State) EncodeSnapshot() []byte {
 	buffer = s.summary.Supply.appendTo(buffer)
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.accounts)))
 	for index := range s.accounts {
-		buffer = s.accounts[index].appendTo(buffer)
+		buffer = s.accounts[index].AppendTo(buffer)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.officeLog)))
 	for index := range s.officeLog {
@@ -29,14 +31,14 @@ func (s *State) EncodeSnapshot() []byte {
 	for _, id := range sortPayoutIDs(s.payouts) {
 		buffer = s.payouts[id].appendTo(append(buffer, id[:]...))
 	}
-	return appendChecksum(buffer)
+	return codec.AppendChecksum(buffer)
 }
 
 // DecodeSnapshot inverts EncodeSnapshot and recomputes both roots. Before it
 // uses a peer's snapshot, the caller must compare the height and roots of
 // GetSummary with a certified header.
 func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
-	reader, err := openFile(data, snapshotMagic)
+	reader, err := codec.OpenFile(data, snapshotMagic)
 	if err != nil {
 		return nil, fmt.Errorf("ledger: decode snapshot: %w", err)
 	}
@@ -44,20 +46,20 @@ func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 	if reader.Fill(chainID[:]); chainID != genesis.ID() {
 		reader.Fail("chain ID differs from the genesis ID")
 	}
-	state := &State{payouts: map[PayoutID]*payout{}}
+	state := &State{payouts: map[ledger.PayoutID]*payout{}}
 	state.summary.Height = reader.Uvarint()
 	state.summary.Supply = Supply{reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
-	state.accounts = make([]Account, readCount(reader, MaxAccounts, 32+minAccountSize))
+	state.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts, 32+ledger.MinAccountSize))
 	for index := range state.accounts {
-		state.accounts[index].readFrom(reader)
+		state.accounts[index].ReadFrom(reader)
 	}
-	state.officeLog = make([]officeRecord, readCount(reader, math.MaxInt, 33))
+	state.officeLog = make([]officeRecord, codec.ReadCount(reader, math.MaxInt, 33))
 	for index := range state.officeLog {
 		reader.Fill(state.officeLog[index].id[:])
 		state.officeLog[index].height = reader.Uvarint()
 	}
-	for range readCount(reader, math.MaxInt, 15) {
-		var id PayoutID
+	for range codec.ReadCount(reader, math.MaxInt, 15) {
+		var id ledger.PayoutID
 		reader.Fill(id[:])
 		state.payouts[id] = readPayout(reader)
 	}

@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"bytes"
@@ -7,24 +7,26 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 const propertyAccountLimit = 7
 
-func drawTransaction(t *rapid.T, f *fixture) Transaction {
+func drawTransaction(t *rapid.T, f *fixture) ledger.Transaction {
 	drawAccount := func() uint32 { return rapid.Uint32Range(0, propertyAccountLimit-1).Draw(t, "account") }
-	kinds := slices.Repeat([]Kind{KindPayment, KindPayment, KindPayout}, 5)
-	kinds = append(kinds, KindCancel, KindEnrol, KindIssue, KindRedeem, KindFreeze, KindUnfreeze, KindReplaceKey,
-		KindApprovePayout, KindApprovePayout, KindClosePayout)
-	contents := Contents{Kind: rapid.SampledFrom(kinds).Draw(t, "kind"), Account: drawAccount(), Payers: []uint32{drawAccount(), 0, 1}}
+	kinds := slices.Repeat([]ledger.Kind{ledger.KindPayment, ledger.KindPayment, ledger.KindPayout}, 5)
+	kinds = append(kinds, ledger.KindCancel, ledger.KindEnrol, ledger.KindIssue, ledger.KindRedeem, ledger.KindFreeze, ledger.KindUnfreeze, ledger.KindReplaceKey,
+		ledger.KindApprovePayout, ledger.KindApprovePayout, ledger.KindClosePayout)
+	contents := ledger.Contents{Kind: rapid.SampledFrom(kinds).Draw(t, "kind"), Account: drawAccount(), Payers: []uint32{drawAccount(), 0, 1}}
 	contents.Payout[0] = rapid.ByteMax(1).Draw(t, "payout")
 	for range rapid.IntRange(1, 5).Draw(t, "rowCount") {
-		contents.Outputs = append(contents.Outputs, Output{drawAccount(), rapid.SampledFrom([]uint64{1, 1, 7, 60, MaxAmount}).Draw(t, "amount")})
+		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: drawAccount(), Amount: rapid.SampledFrom([]uint64{1, 1, 7, 60, ledger.MaxAmount}).Draw(t, "amount")})
 	}
 	account, _ := f.state.GetAccount(contents.Account)
 	contents.Keys = [][32]byte{account.Key, derivePublicKey(rapid.IntRange(0, 2*propertyAccountLimit).Draw(t, "key"))}
 	contents.Sequence = account.Sent.Count + rapid.Uint64Range(0, 2).Draw(t, "sequenceOffset")
-	if contents.Kind.IsOffice() {
+	if contents.Kind.GetClass() == ledger.ClassOffice {
 		return f.signContents(contents)
 	}
 	return f.signContents(contents, deriveKey(findKeyIndex(account.Key)))
@@ -42,8 +44,8 @@ func findKeyIndex(key [32]byte) int {
 // model recomputes balances and histories from decoded blocks alone.
 type model struct {
 	balances map[uint32]uint64
-	sent     map[uint32][]ExecutedTransaction
-	received map[uint32][]ReceivedEntry
+	sent     map[uint32][]ledger.ExecutedTransaction
+	received map[uint32][]ledger.ReceivedEntry
 	seen     map[any]bool // transaction IDs and paid (payout, recipient) pairs
 }
 
@@ -54,10 +56,10 @@ func (m *model) requireFirstUse(t *rapid.T, key any) {
 	m.seen[key] = true
 }
 
-func (m *model) applyTransaction(t *rapid.T, height uint64, executed ExecutedTransaction) {
+func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.ExecutedTransaction) {
 	m.requireFirstUse(t, executed.ID)
 	sender := executed.Account
-	if !executed.Kind.IsOffice() {
+	if executed.Kind.GetClass() == ledger.ClassAccount {
 		if executed.Sequence != uint64(len(m.sent[sender])) {
 			t.Fatalf("sequence is %d, expected %d", executed.Sequence, len(m.sent[sender]))
 		}
@@ -71,22 +73,22 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ExecutedTra
 	}
 	for row, output := range executed.Outputs {
 		switch {
-		case executed.Outcomes[row] != OutcomeConfirmed || executed.Kind == KindApprovePayout:
+		case executed.Outcomes[row] != ledger.OutcomeConfirmed || executed.Kind == ledger.KindApprovePayout:
 			continue
-		case executed.Kind == KindRedeem:
+		case executed.Kind == ledger.KindRedeem:
 			debitAccount(output.Recipient, output.Amount)
 			continue
-		case executed.Kind == KindIssue:
-			sender = IssuerAccount
+		case executed.Kind == ledger.KindIssue:
+			sender = ledger.IssuerAccount
 		default:
 			debitAccount(sender, output.Amount)
 		}
-		if executed.Kind == KindPayout {
+		if executed.Kind == ledger.KindPayout {
 			m.requireFirstUse(t, [2]any{executed.Payout, output.Recipient})
 		}
 		m.balances[output.Recipient] += output.Amount
 		history := m.received[output.Recipient]
-		m.received[output.Recipient] = append(history, ReceivedEntry{uint64(len(history)), height, sender, executed.Sequence, output.Amount})
+		m.received[output.Recipient] = append(history, ledger.ReceivedEntry{Index: uint64(len(history)), Height: height, Sender: sender, Sequence: executed.Sequence, Amount: output.Amount})
 	}
 }
 
@@ -99,11 +101,11 @@ func (m *model) compareAccounts(t *rapid.T, f *fixture) {
 			t.Fatalf("account %d has balance %d, expected %d", number, account.Balance, m.balances[number])
 		}
 		key := deriveKey(findKeyIndex(account.Key))
-		if received := f.fetchHistory(key, Query{Kind: QueryReceived, Account: number}).Received; !slices.Equal(received, m.received[number]) {
+		if received := f.fetchHistory(key, ledger.Query{Kind: ledger.QueryReceived, Account: number}).Received; !slices.Equal(received, m.received[number]) {
 			t.Fatalf("account %d received %+v, expected %+v", number, received, m.received[number])
 		}
-		sent := f.fetchHistory(key, Query{Kind: QuerySent, Account: number}).Sent
-		isEqual := slices.EqualFunc(sent, m.sent[number], func(entry SentEntry, expected ExecutedTransaction) bool {
+		sent := f.fetchHistory(key, ledger.Query{Kind: ledger.QuerySent, Account: number}).Sent
+		isEqual := slices.EqualFunc(sent, m.sent[number], func(entry ledger.SentEntry, expected ledger.ExecutedTransaction) bool {
 			outcomes, _ := entry.Outcomes.Expand(expected.CountRows())
 			return entry.ID == expected.ID && slices.Equal(outcomes, expected.Outcomes)
 		})
@@ -129,10 +131,10 @@ func requireEqualExecutions(t *rapid.T, actual, expected *Execution) {
 func TestRandomChains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t, 3, 100)
-		expected := model{map[uint32]uint64{0: 100, 1: 100, 2: 100}, map[uint32][]ExecutedTransaction{}, map[uint32][]ReceivedEntry{}, map[any]bool{}}
+		expected := model{map[uint32]uint64{0: 100, 1: 100, 2: 100}, map[uint32][]ledger.ExecutedTransaction{}, map[uint32][]ledger.ReceivedEntry{}, map[any]bool{}}
 		oldBatch := f.checkTransactions()
 		for range rapid.IntRange(1, 12).Draw(t, "blockCount") {
-			var transactions []Transaction
+			var transactions []ledger.Transaction
 			for range rapid.IntRange(0, 16).Draw(t, "transactionCount") {
 				transactions = append(transactions, drawTransaction(t, f))
 			}
@@ -175,15 +177,15 @@ func TestRandomChains(t *testing.T) {
 // TestRandomPageBoundaries pages chains whose blocks hold from no entry to several pages.
 func TestRandomPageBoundaries(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := newFixture(t, 2, MaxAmount/2)
+		f := newFixture(t, 2, ledger.MaxAmount/2)
 		var expected []uint64
 		for _, rowCount := range rapid.SliceOfN(rapid.SampledFrom([]int{1, 1, 1, 2, 3, 40, 300}), 1, 30).Draw(t, "rowCounts") {
 			amount := uint64(1) << rapid.IntRange(0, 40).Draw(t, "amountBits")
-			f.commitBlock(f.signPayment(0, slices.Repeat([]Output{{1, amount}}, rowCount)...))
+			f.commitBlock(f.signPayment(0, slices.Repeat([]ledger.Output{{Recipient: 1, Amount: amount}}, rowCount)...))
 			expected = append(expected, slices.Repeat([]uint64{amount}, rowCount)...)
 		}
-		received := f.fetchHistory(deriveKey(1), Query{Kind: QueryReceived, Account: 1}).Received
-		if !slices.EqualFunc(received, expected, func(entry ReceivedEntry, amount uint64) bool { return entry.Amount == amount }) {
+		received := f.fetchHistory(deriveKey(1), ledger.Query{Kind: ledger.QueryReceived, Account: 1}).Received
+		if !slices.EqualFunc(received, expected, func(entry ledger.ReceivedEntry, amount uint64) bool { return entry.Amount == amount }) {
 			t.Fatalf("received %d entries that differ from the %d expected", len(received), len(expected))
 		}
 	})
@@ -191,9 +193,9 @@ func TestRandomPageBoundaries(t *testing.T) {
 
 func TestAccountTextDetectsTypingErrors(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		account := rapid.Uint32Max(MaxAccounts-1).Draw(t, "account")
-		text := FormatAccount(account)
-		if parsed, err := ParseAccount(" " + text[:3] + "-" + text[3:]); err != nil || parsed != account {
+		account := rapid.Uint32Max(ledger.MaxAccounts-1).Draw(t, "account")
+		text := ledger.FormatAccount(account)
+		if parsed, err := ledger.ParseAccount(" " + text[:3] + "-" + text[3:]); err != nil || parsed != account {
 			t.Fatalf("%q parses to %d with error %v, expected %d", text, parsed, err, account)
 		}
 		for index := range len(text) {
@@ -204,7 +206,7 @@ func TestAccountTextDetectsTypingErrors(t *testing.T) {
 				variants = append(variants, text[:index]+string(digit)+text[index+1:])
 			}
 			for _, variant := range variants {
-				if _, err := ParseAccount(variant); err == nil && variant != text {
+				if _, err := ledger.ParseAccount(variant); err == nil && variant != text {
 					t.Fatalf("%q, a typing error in %q, was accepted", variant, text)
 				}
 			}

@@ -1,16 +1,18 @@
-package ledger
+package state
 
 import (
 	"bytes"
 	"slices"
 	"testing"
+
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 func TestPool(t *testing.T) {
 	f := newFixture(t, 4, 100)
-	a, b, c, d := f.signPayment(0, Output{1, 1}), f.signPayment(1, Output{0, 1}), f.signPayment(2, Output{0, 1}), f.signPayment(3, Output{0, 1})
+	a, b, c, d := f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), f.signPayment(1, ledger.Output{Recipient: 0, Amount: 1}), f.signPayment(2, ledger.Output{Recipient: 0, Amount: 1}), f.signPayment(3, ledger.Output{Recipient: 0, Amount: 1})
 	pool := NewPool(3*len(a), 2)
-	requireTaken := func(taken []byte, expected ...Transaction) {
+	requireTaken := func(taken []byte, expected ...ledger.Transaction) {
 		t.Helper()
 		if !bytes.Equal(taken, slices.Concat(expected...)) {
 			t.Fatalf("took %d bytes, expected %d specific transactions", len(taken), len(expected))

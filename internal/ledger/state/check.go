@@ -1,12 +1,13 @@
-package ledger
+package state
 
 import (
-	"bytes"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // candidate is a well-formed transaction with the fields that order it in a block.
 type candidate struct {
-	transaction Transaction
+	transaction ledger.Transaction
 	id          chain.Hash
 	sequence    uint64
 	// amount and recipient are set for a KindPayment of one row, which then
@@ -27,7 +28,7 @@ type candidate struct {
 	recipient uint32
 	account   uint32
 	rowCount  uint16
-	kind      Kind
+	kind      ledger.Kind
 }
 
 // Batch holds transactions whose signatures are verified. It is immutable and
@@ -65,10 +66,10 @@ func (s *State) Check(data []byte) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	keyPages := s.dropUnusable(batch)
+	keys := s.dropUnusable(batch)
 	valid := make([]bool, len(batch.candidates))
-	runParallel(len(valid), minParallelSignatures, func(start, end int) {
-		s.verifyCandidates(batch.candidates[start:end], keyPages, valid[start:end])
+	parallel.RunRanges(len(valid), minParallelSignatures, func(start, end int) {
+		s.verifyCandidates(batch.candidates[start:end], keys, valid[start:end])
 	})
 	if !slices.Contains(valid, false) {
 		return batch, nil
@@ -86,10 +87,10 @@ func (s *State) Check(data []byte) (*Batch, error) {
 
 func (s *State) parseBatch(data []byte) (*Batch, error) {
 	batch := &Batch{data: data, state: s, candidates: make([]candidate, 0, len(data)/typicalTransactionSize+1)}
-	err := visitTransactions(data, func(transaction Transaction, contents *Contents) {
+	err := ledger.VisitTransactions(data, func(transaction ledger.Transaction, contents *ledger.Contents) {
 		item := candidate{transaction: transaction, sequence: contents.Sequence, account: contents.Account, kind: contents.Kind}
 		item.rowCount = uint16(len(contents.Outputs))
-		if contents.Kind == KindPayment && len(contents.Outputs) == 1 {
+		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 {
 			item.recipient, item.amount = contents.Outputs[0].Recipient, contents.Outputs[0].Amount
 		}
 		batch.candidates = append(batch.candidates, item)
@@ -99,62 +100,47 @@ func (s *State) parseBatch(data []byte) (*Batch, error) {
 	}
 	var queue sha256batch.Queue
 	for index := range batch.candidates {
-		unsigned, _ := batch.candidates[index].transaction.splitSignatures()
+		unsigned, _ := batch.candidates[index].transaction.SplitSignatures()
 		queue.Add((*[32]byte)(&batch.candidates[index].id), unsigned)
 	}
 	queue.Flush()
 	return batch, nil
 }
 
-// dropUnusable removes stale transactions and those of unknown accounts. It
-// returns the keys of the same height.
-func (s *State) dropUnusable(batch *Batch) []*keyPage {
+// dropUnusable removes the transactions that cannot execute after this height.
+// It returns the keys of the same height.
+func (s *State) dropUnusable(batch *Batch) signerKeys {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	batch.keyVersion = s.keyVersion
-	batch.candidates = slices.DeleteFunc(batch.candidates, func(item candidate) bool {
-		switch {
-		case !item.kind.IsOffice() && item.account >= s.summary.AccountCount:
+	accepted := batch.candidates[:0]
+	for index := range batch.candidates {
+		switch item := &batch.candidates[index]; {
+		case !item.getClass().isAdmissible(s, item):
 			batch.InvalidCount++
-		case s.isStale(&item):
+		case s.isStale(item):
 			batch.StaleCount++
 		default:
-			return false
+			accepted = append(accepted, *item)
 		}
-		return true
-	})
-	return s.keyPages
-}
-
-func (s *State) isStale(item *candidate) bool {
-	if item.kind.IsOffice() {
-		_, executed := s.officeHeights[item.id]
-		return executed
 	}
-	return item.account < s.summary.AccountCount && item.sequence < s.accounts[item.account].Sent.Count
+	batch.candidates = accepted
+	return signerKeys{s.keyPages, s.roleKeys}
 }
 
-func (s *State) verifyCandidates(candidates []candidate, keyPages []*keyPage, valid []bool) {
-	messages := make([]signedMessage, len(candidates))
+func (s *State) isStale(item *candidate) bool { return item.getClass().isStale(s, item) }
+
+func (s *State) verifyCandidates(candidates []candidate, keys signerKeys, valid []bool) {
+	messages := make([]ledger.SignedMessage, len(candidates))
 	items := make([]curve.SignedMessage, 0, len(candidates))
 	owners := make([]int32, 0, len(candidates))
 	var queue sha256batch.Queue
 	for index := range candidates {
 		item := &candidates[index]
-		unsigned, signatures := item.transaction.splitSignatures()
-		if item.kind.IsOffice() && !s.hasAuthorizedSigners(item.kind, signatures) {
-			continue
-		}
-		valid[index] = true
-		messages[index].queueDigest(&queue, transactionPrefix, s.chainID, unsigned)
-		for ; len(signatures) > 0; signatures = signatures[64:] {
-			var key *curve.VerifyKey
-			if item.kind.IsOffice() {
-				key, signatures = &s.roleKeys[[32]byte(signatures)].key, signatures[32:]
-			} else {
-				key = &keyPages[item.account/keyPageSize][item.account%keyPageSize]
-			}
-			items = append(items, curve.SignedMessage{Key: key, Message: messages[index][:], Signature: (*[64]byte)(signatures)})
+		unsigned, _ := item.transaction.SplitSignatures()
+		messages[index].QueueTransaction(&queue, s.chainID, unsigned)
+		items, valid[index] = item.getClass().appendSignatures(items, keys, item, messages[index][:])
+		for len(owners) < len(items) {
 			owners = append(owners, int32(index))
 		}
 	}
@@ -166,17 +152,6 @@ func (s *State) verifyCandidates(candidates []candidate, keyPages []*keyPage, va
 	for index, owner := range owners {
 		valid[owner] = valid[owner] && verdicts[index]
 	}
-}
-
-// hasAuthorizedSigners reports whether the approvals name different keys, each
-// with a role that may sign kind.
-func (s *State) hasAuthorizedSigners(kind Kind, approvals []byte) bool {
-	for approval := range slices.Chunk(approvals, approvalSize) {
-		if signer := s.roleKeys[[32]byte(approval)]; signer == nil || signer.roles&kindRules[kind].roles == 0 {
-			return false
-		}
-	}
-	return len(approvals) == approvalSize || !bytes.Equal(approvals[:32], approvals[approvalSize:][:32])
 }
 
 // refreshBatch returns batch, or checks its data again if any key changed since.

@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"bytes"
@@ -9,7 +9,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 )
 
@@ -36,7 +38,7 @@ func deriveKey(index int) ed25519.PrivateKey {
 	return key
 }
 
-func derivePublicKey(index int) [32]byte { return getPublicKey(deriveKey(index)) }
+func derivePublicKey(index int) [32]byte { return ledger.GetPublicKey(deriveKey(index)) }
 
 var (
 	registrarKey = deriveKey(-1)
@@ -54,7 +56,7 @@ func requireNoError(t testingT, err error) {
 type fixture struct {
 	t          testingT
 	genesis    *chain.Genesis
-	allocation Allocation
+	allocation ledger.Allocation
 	state      *State
 	blocks     []*Execution // blocks[i] has height i+1
 	readCount  int
@@ -63,15 +65,15 @@ type fixture struct {
 }
 
 func newFixture(t testingT, accountCount int, balance uint64) *fixture {
-	allocation := make(Allocation, accountCount)
-	runParallel(accountCount, 1024, func(start, end int) {
+	allocation := make(ledger.Allocation, accountCount)
+	parallel.RunRanges(accountCount, 1024, func(start, end int) {
 		for index := start; index < end; index++ {
-			allocation[index] = OpeningAccount{Key: derivePublicKey(index), Balance: balance}
+			allocation[index] = ledger.OpeningAccount{Key: derivePublicKey(index), Balance: balance}
 		}
 	})
 	genesis := &chain.Genesis{AccountRoot: allocation.ComputeRoot(), Roles: chain.Roles{
-		Registrars: []chain.Key{getPublicKey(registrarKey)},
-		Approvers:  []chain.Key{getPublicKey(approverKeys[0]), getPublicKey(approverKeys[1])},
+		Registrars: []chain.Key{ledger.GetPublicKey(registrarKey)},
+		Approvers:  []chain.Key{ledger.GetPublicKey(approverKeys[0]), ledger.GetPublicKey(approverKeys[1])},
 	}}
 	state, err := NewState(genesis, allocation)
 	requireNoError(t, err)
@@ -87,13 +89,13 @@ func (f *fixture) ReadBlock(height uint64) (body, results []byte, err error) {
 }
 
 // signContents sets a new salt. Without keys, it uses those that the kind requires.
-func (f *fixture) signContents(contents Contents, keys ...ed25519.PrivateKey) Transaction {
+func (f *fixture) signContents(contents ledger.Contents, keys ...ed25519.PrivateKey) ledger.Transaction {
 	f.t.Helper()
 	f.saltCount++
 	binary.BigEndian.PutUint64(contents.Salt[:], f.saltCount)
 	switch {
 	case len(keys) > 0:
-	case !contents.Kind.IsOffice():
+	case contents.Kind.GetClass() == ledger.ClassAccount:
 		keys = append(keys, deriveKey(int(contents.Account)))
 	case contents.Kind.CountSigners() == 2:
 		keys = approverKeys
@@ -106,17 +108,17 @@ func (f *fixture) signContents(contents Contents, keys ...ed25519.PrivateKey) Tr
 }
 
 // signNext signs contents with the next sequence number of its account.
-func (f *fixture) signNext(contents Contents) Transaction {
+func (f *fixture) signNext(contents ledger.Contents) ledger.Transaction {
 	contents.Sequence = f.sequences[contents.Account]
 	f.sequences[contents.Account]++
 	return f.signContents(contents)
 }
 
-func (f *fixture) signPayment(sender uint32, outputs ...Output) Transaction {
-	return f.signNext(Contents{Kind: KindPayment, Account: sender, Outputs: outputs})
+func (f *fixture) signPayment(sender uint32, outputs ...ledger.Output) ledger.Transaction {
+	return f.signNext(ledger.Contents{Kind: ledger.KindPayment, Account: sender, Outputs: outputs})
 }
 
-func (f *fixture) checkTransactions(transactions ...Transaction) *Batch {
+func (f *fixture) checkTransactions(transactions ...ledger.Transaction) *Batch {
 	f.t.Helper()
 	batch, err := f.state.Check(slices.Concat(transactions...))
 	requireNoError(f.t, err)
@@ -127,22 +129,22 @@ func (f *fixture) executeBatches(maxBodyBytes int, batches ...*Batch) *Execution
 	return f.state.Execute(uint64(len(f.blocks)+1), batches, maxBodyBytes)
 }
 
-func (f *fixture) commitExecution(execution *Execution) []ExecutedTransaction {
+func (f *fixture) commitExecution(execution *Execution) []ledger.ExecutedTransaction {
 	f.t.Helper()
 	f.state.Commit(execution)
 	f.blocks = append(f.blocks, execution)
-	executed, err := DecodeBlock(execution.Body, execution.Results)
+	executed, err := ledger.DecodeBlock(execution.Body, execution.Results)
 	requireNoError(f.t, err)
 	return executed
 }
 
-func (f *fixture) commitBlock(transactions ...Transaction) []ExecutedTransaction {
+func (f *fixture) commitBlock(transactions ...ledger.Transaction) []ledger.ExecutedTransaction {
 	f.t.Helper()
 	return f.commitExecution(f.executeBatches(testMaxBodyBytes, f.checkTransactions(transactions...)))
 }
 
 // requireOutcomes commits a block of one transaction.
-func (f *fixture) requireOutcomes(transaction Transaction, expected ...Outcome) ExecutedTransaction {
+func (f *fixture) requireOutcomes(transaction ledger.Transaction, expected ...ledger.Outcome) ledger.ExecutedTransaction {
 	f.t.Helper()
 	executed := f.commitBlock(transaction)
 	if len(executed) != 1 || !slices.Equal(executed[0].Outcomes, expected) {
@@ -163,19 +165,19 @@ func (f *fixture) requireBalances(expected ...uint64) {
 // sealAnswer passes one encoded request, padded as in an onion, through AnswerBatch.
 func (f *fixture) sealAnswer(encoded []byte) []byte {
 	f.t.Helper()
-	request, err := DecodeRequest(append(bytes.Clone(encoded), 0, 0, 0))
+	request, err := ledger.DecodeRequest(append(bytes.Clone(encoded), 0, 0, 0))
 	requireNoError(f.t, err)
-	return f.state.AnswerBatch([]Request{request}, f, testAnswerSize)[0]
+	return f.state.AnswerBatch([]ledger.Request{request}, f, testAnswerSize)[0]
 }
 
 // fetchAnswer opens the answer to a request and verifies its statement.
-func (f *fixture) fetchAnswer(key ed25519.PrivateKey, encoded []byte) *Answer {
+func (f *fixture) fetchAnswer(key ed25519.PrivateKey, encoded []byte) *ledger.Answer {
 	f.t.Helper()
 	sealed := f.sealAnswer(encoded)
 	if len(sealed) != testAnswerSize {
 		f.t.Fatalf("answer has %d bytes, expected %d", len(sealed), testAnswerSize)
 	}
-	answer, err := OpenAnswer(key, sealed)
+	answer, err := ledger.OpenAnswer(key, sealed)
 	requireNoError(f.t, err)
 	if answer.Statement != nil && answer.Statement.ComputeRoot() != f.state.GetSummary().AccountRoot {
 		f.t.Fatalf("statement %+v does not match the account root", answer.Statement)
@@ -184,10 +186,10 @@ func (f *fixture) fetchAnswer(key ed25519.PrivateKey, encoded []byte) *Answer {
 }
 
 // fetchHistory pages a whole hash chain, newest page first, and verifies every page.
-func (f *fixture) fetchHistory(key ed25519.PrivateKey, query Query) (history Page) {
+func (f *fixture) fetchHistory(key ed25519.PrivateKey, query ledger.Query) (history ledger.Page) {
 	f.t.Helper()
 	answer := f.fetchAnswer(key, query.Sign(f.genesis.ID(), key))
-	if query.End = answer.Statement.Sent; query.Kind == QueryReceived {
+	if query.End = answer.Statement.Sent; query.Kind == ledger.QueryReceived {
 		query.End = answer.Statement.Received
 	}
 	for page := answer.Page; query.End.Count > 0; page = nil {
@@ -203,7 +205,7 @@ func (f *fixture) fetchHistory(key ed25519.PrivateKey, query Query) (history Pag
 	return history
 }
 
-func listCandidates(transactions []Transaction) (candidates [][]chain.Hash) {
+func listCandidates(transactions []ledger.Transaction) (candidates [][]chain.Hash) {
 	for _, transaction := range transactions {
 		candidates = append(candidates, []chain.Hash{transaction.ComputeID()})
 	}

@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 const payoutPageSize = 64
@@ -81,49 +83,49 @@ func (p *payout) setRow(recipient uint32, row PayoutRow) {
 func (p *payout) addPayers(payers []uint32) bool {
 	merged := slices.Concat(p.Payers, payers)
 	slices.Sort(merged)
-	if merged = slices.Compact(merged); len(merged) > MaxPayers {
+	if merged = slices.Compact(merged); len(merged) > ledger.MaxPayers {
 		return false
 	}
 	p.Payers = merged
 	return true
 }
 
-func (p *payout) approveRow(output Output) Outcome {
+func (p *payout) approveRow(output ledger.Output) ledger.Outcome {
 	switch row := p.getRow(output.Recipient); {
 	case row.Amount == output.Amount:
-		return OutcomeConfirmed
+		return ledger.OutcomeConfirmed
 	case row.Amount != 0:
-		return OutcomeAmountConflict
-	case output.Amount > MaxAmount-p.ApprovedTotal:
-		return OutcomeLimitExceeded
+		return ledger.OutcomeAmountConflict
+	case output.Amount > ledger.MaxAmount-p.ApprovedTotal:
+		return ledger.OutcomeLimitExceeded
 	}
 	p.setRow(output.Recipient, PayoutRow{Amount: output.Amount})
 	p.ApprovedCount++
 	p.ApprovedTotal += output.Amount
-	return OutcomeConfirmed
+	return ledger.OutcomeConfirmed
 }
 
 // checkRow returns OutcomeConfirmed if payer may pay output now. p may be nil.
-func (p *payout) checkRow(payer uint32, output Output) Outcome {
+func (p *payout) checkRow(payer uint32, output ledger.Output) ledger.Outcome {
 	if p == nil {
-		return OutcomeNotApproved
+		return ledger.OutcomeNotApproved
 	}
 	if p.Closed {
-		return OutcomePayoutClosed
+		return ledger.OutcomePayoutClosed
 	}
 	if _, found := slices.BinarySearch(p.Payers, payer); !found {
-		return OutcomeNotPayer
+		return ledger.OutcomeNotPayer
 	}
 	switch row := p.getRow(output.Recipient); {
 	case row.Paid:
-		return OutcomeAlreadyPaid
+		return ledger.OutcomeAlreadyPaid
 	case row.Amount != output.Amount:
-		return OutcomeNotApproved
+		return ledger.OutcomeNotApproved
 	}
-	return OutcomeConfirmed
+	return ledger.OutcomeConfirmed
 }
 
-func (p *payout) markPaid(output Output) {
+func (p *payout) markPaid(output ledger.Output) {
 	p.setRow(output.Recipient, PayoutRow{Amount: output.Amount, Paid: true})
 	p.PaidCount++
 	p.PaidTotal += output.Amount
@@ -152,7 +154,7 @@ func (p *payoutPage) appendTo(buffer []byte) []byte {
 }
 
 func (p *payout) appendSummary(buffer []byte) []byte {
-	buffer = appendAccountNumbers(wire.AppendBool(buffer, p.Closed), p.Payers)
+	buffer = codec.AppendAccountNumbers(wire.AppendBool(buffer, p.Closed), p.Payers)
 	for _, value := range [...]uint64{p.ApprovedCount, p.ApprovedTotal, p.PaidCount, p.PaidTotal, uint64(len(p.pages))} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
@@ -169,13 +171,13 @@ func (p *payout) appendTo(buffer []byte) []byte {
 
 func readPayout(reader *wire.Reader) *payout {
 	record := &payout{PayoutSummary: PayoutSummary{
-		Closed: reader.Bool(), Payers: readAccountNumbers(reader, MaxPayers),
+		Closed: reader.Bool(), Payers: codec.ReadAccountNumbers(reader, ledger.MaxPayers),
 		ApprovedCount: reader.Uvarint(), ApprovedTotal: reader.Uvarint(),
 		PaidCount: reader.Uvarint(), PaidTotal: reader.Uvarint(),
 	}}
-	record.pages = make([]*payoutPage, readCount(reader, MaxAccounts/payoutPageSize, payoutPageSize))
+	record.pages = make([]*payoutPage, codec.ReadCount(reader, ledger.MaxAccounts/payoutPageSize, payoutPageSize))
 	for position := range record.pages {
-		page := &payoutPage{index: readAccountNumber(reader)}
+		page := &payoutPage{index: codec.ReadAccountNumber(reader)}
 		for index := range page.rows {
 			page.rows[index] = reader.Uvarint()
 		}

@@ -1,10 +1,13 @@
-package ledger
+package state
 
 import (
 	"bytes"
 	"errors"
 	"maps"
 	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 // Bounds on the history that one AnswerBatch call reads.
@@ -12,7 +15,7 @@ const (
 	maxBatchReads     = 96
 	maxBatchReadBytes = 128 << 20
 	// minBatchReads is allowed whatever the block size, so that one page always completes.
-	minBatchReads = 2 * accumulatorInterval
+	minBatchReads = 2 * ledger.AccumulatorInterval
 	// maxPageReads ends a page early, so that one query cannot use the whole bound.
 	maxPageReads = 16
 )
@@ -25,18 +28,18 @@ type BlockSource interface {
 // segment is the part of one hash chain that one block added.
 type segment struct {
 	height   uint64
-	start    link
-	sent     []SentEntry
-	received []ReceivedEntry
+	start    ledger.Link
+	sent     []ledger.SentEntry
+	received []ledger.ReceivedEntry
 }
 
 func (s *segment) countEntries() uint64 { return uint64(len(s.sent) + len(s.received)) }
 
 // walk follows the links of one hash chain from newer to older blocks.
 type walk struct {
-	key      chainKey
-	position Checkpoint // the entries from position.Count on were visited
-	answer   *Answer
+	key      ledger.ChainKey
+	position ledger.Checkpoint // the entries from position.Count on were visited
+	answer   *ledger.Answer
 	// size and maxSize count bytes: of the whole answer in a rejection walk, of
 	// the entries in a page walk.
 	size, maxSize int
@@ -56,31 +59,31 @@ type historyReader struct {
 	lastBody, lastResults []byte
 	waiting               map[uint64][]*walk // by the height that they read next
 	pageWalks             []*walk
-	pagedChains           map[chainKey]bool
+	pagedChains           map[ledger.ChainKey]bool
 	readCount, readBytes  int
 }
 
 func newHistoryReader(lastHeight uint64, lastBody, lastResults []byte) *historyReader {
 	return &historyReader{
 		lastHeight: lastHeight, lastBody: lastBody, lastResults: lastResults,
-		waiting: map[uint64][]*walk{}, pagedChains: map[chainKey]bool{},
+		waiting: map[uint64][]*walk{}, pagedChains: map[ledger.ChainKey]bool{},
 	}
 }
 
 // planAnswer fills answer with what needs no history and starts a walk for the rest.
-func (r *historyReader) planAnswer(answer *Answer, request *Request, statement *Statement, maxSize int) {
+func (r *historyReader) planAnswer(answer *ledger.Answer, request *ledger.Request, statement *ledger.Statement, maxSize int) {
 	answer.Statement = statement
-	next := walk{key: getSentKey(statement.Number), position: statement.Sent, answer: answer, maxSize: maxSize}
+	next := walk{key: ledger.GetSentKey(statement.Number), position: statement.Sent, answer: answer, maxSize: maxSize}
 	query := request.Query
 	switch {
 	case query == nil && request.FirstSequence < statement.RejectionEnd:
-		next.firstSequence, next.size = request.FirstSequence, len(answer.appendTo(nil))
+		next.firstSequence, next.size = request.FirstSequence, len(answer.AppendTo(nil))
 		r.waiting[next.position.Height] = append(r.waiting[next.position.Height], new(next))
 		return
-	case query == nil || query.Kind == QueryBalance || query.Kind == QueryFind:
+	case query == nil || query.Kind == ledger.QueryBalance || query.Kind == ledger.QueryFind:
 		return
-	case query.Kind == QueryReceived:
-		next.key, next.position = getReceivedKey(statement.Number), statement.Received
+	case query.Kind == ledger.QueryReceived:
+		next.key, next.position = ledger.GetReceivedKey(statement.Number), statement.Received
 	}
 	if query.End.Count > 0 {
 		answer.Statement = nil
@@ -94,7 +97,7 @@ func (r *historyReader) planAnswer(answer *Answer, request *Request, statement *
 		r.pagedChains[next.key] = true
 		// Page.Start encodes no longer than position; the entry count may take one more byte.
 		next.isPage = true
-		next.maxSize -= len((&Page{Start: next.position}).appendTo(answer.appendTo(nil))) + 1
+		next.maxSize -= len((&ledger.Page{Start: next.position}).AppendTo(answer.AppendTo(nil))) + 1
 		if next.maxSize > 0 {
 			r.pageWalks = append(r.pageWalks, new(next))
 		}
@@ -129,7 +132,7 @@ func (r *historyReader) hasBudget(divisor int) bool {
 func (r *historyReader) advanceWalks(height uint64) {
 	walks := r.waiting[height]
 	delete(r.waiting, height)
-	segments := make(map[chainKey]*segment, len(walks))
+	segments := make(map[ledger.ChainKey]*segment, len(walks))
 	for _, current := range walks {
 		segments[current.key] = &segment{height: height}
 	}
@@ -158,16 +161,16 @@ func (r *historyReader) readBlock(height uint64) (body, results []byte, err erro
 }
 
 // readSegments fills segments from the block at height, without retaining the block.
-func (r *historyReader) readSegments(height uint64, segments map[chainKey]*segment) error {
+func (r *historyReader) readSegments(height uint64, segments map[ledger.ChainKey]*segment) error {
 	body, results, err := r.readBlock(height)
 	if err != nil {
 		return err
 	}
-	sections, err := splitResults(results)
+	sections, err := ledger.SplitResults(results)
 	if err != nil {
 		return err
 	}
-	err = sections.visitLinks(height, func(key chainKey, start link) {
+	err = sections.VisitLinks(height, func(key ledger.ChainKey, start ledger.Link) {
 		if target := segments[key]; target != nil {
 			target.start = start
 		}
@@ -175,20 +178,20 @@ func (r *historyReader) readSegments(height uint64, segments map[chainKey]*segme
 	if err != nil {
 		return err
 	}
-	return sections.visitOutcomes(body, func(transaction Transaction, contents *Contents, summary OutcomeSummary) {
-		if target := segments[getSentKey(contents.Account)]; target != nil && !contents.Kind.IsOffice() {
-			target.sent = append(target.sent, SentEntry{contents.Sequence, transaction.ComputeID(), bytes.Clone(summary.limitSize())})
+	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.Contents, summary ledger.OutcomeSummary) {
+		if target := segments[ledger.GetSentKey(contents.Account)]; target != nil && contents.Kind.GetClass() == ledger.ClassAccount {
+			target.sent = append(target.sent, ledger.SentEntry{Sequence: contents.Sequence, ID: transaction.ComputeID(), Outcomes: bytes.Clone(summary.LimitSize())})
 		}
-		if !contents.Kind.IsOffice() || contents.Kind == KindIssue {
+		if contents.Kind.GetClass() == ledger.ClassAccount || contents.Kind == ledger.KindIssue {
 			collectReceived(height, contents, summary, segments)
 		}
 	})
 }
 
-func collectReceived(height uint64, contents *Contents, summary OutcomeSummary, segments map[chainKey]*segment) {
-	var outcomes []Outcome
+func collectReceived(height uint64, contents *ledger.Contents, summary ledger.OutcomeSummary, segments map[ledger.ChainKey]*segment) {
+	var outcomes []ledger.Outcome
 	for row, output := range contents.Outputs {
-		target := segments[getReceivedKey(output.Recipient)]
+		target := segments[ledger.GetReceivedKey(output.Recipient)]
 		if target == nil {
 			continue
 		}
@@ -198,8 +201,8 @@ func collectReceived(height uint64, contents *Contents, summary OutcomeSummary, 
 				return // the page lacks entries and fails Verify
 			}
 		}
-		if outcomes[row] == OutcomeConfirmed {
-			entry := buildReceivedEntry(height, contents, output.Amount)
+		if outcomes[row] == ledger.OutcomeConfirmed {
+			entry := ledger.BuildReceivedEntry(height, contents, output.Amount)
 			entry.Index = target.start.Count + target.countEntries()
 			target.received = append(target.received, entry)
 		}
@@ -223,11 +226,11 @@ func (w *walk) consumeSegment(part segment) bool {
 		w.size += part.computeEntrySize(index)
 	}
 	isComplete := w.size >= w.maxSize || len(w.segments) >= maxPageReads
-	return w.position.Count > 0 && (!isComplete || !part.start.hasAccumulator)
+	return w.position.Count > 0 && (!isComplete || !part.start.HasAccumulator)
 }
 
 // addRejections reports whether all rejections among entries fit the answer.
-func (w *walk) addRejections(entries []SentEntry) bool {
+func (w *walk) addRejections(entries []ledger.SentEntry) bool {
 	statement := w.answer.Statement
 	for _, entry := range slices.Backward(entries) {
 		if entry.Sequence < w.firstSequence {
@@ -236,13 +239,13 @@ func (w *walk) addRejections(entries []SentEntry) bool {
 		if len(entry.Outcomes) == 0 {
 			continue
 		}
-		w.size += computeUvarintSize(statement.Sent.Count-entry.Sequence) +
-			computeUvarintSize(uint64(len(entry.Outcomes))) + len(entry.Outcomes)
+		w.size += codec.ComputeUvarintSize(statement.Sent.Count-entry.Sequence) +
+			codec.ComputeUvarintSize(uint64(len(entry.Outcomes))) + len(entry.Outcomes)
 		// The last byte is reserved for a two-byte rejection count.
 		if w.size >= w.maxSize {
 			return false
 		}
-		statement.Rejections = append(statement.Rejections, Rejection{entry.Sequence, entry.Outcomes})
+		statement.Rejections = append(statement.Rejections, ledger.Rejection{Sequence: entry.Sequence, Outcomes: entry.Outcomes})
 	}
 	return true
 }
@@ -250,18 +253,18 @@ func (w *walk) addRejections(entries []SentEntry) bool {
 func (s *segment) computeEntrySize(index int) int {
 	var buffer [64]byte
 	if len(s.sent) > 0 {
-		return len(s.sent[index].appendTo(buffer[:0]))
+		return len(s.sent[index].AppendTo(buffer[:0]))
 	}
-	return len(s.received[index].appendTo(buffer[:0]))
+	return len(s.received[index].AppendTo(buffer[:0]))
 }
 
 // buildPage starts at the oldest stored accumulator that the walk reached, and
 // hashes entries into Page.Start until the remainder fits. It returns nil if no entry remains.
-func (w *walk) buildPage() *Page {
-	var page *Page
+func (w *walk) buildPage() *ledger.Page {
+	var page *ledger.Page
 	for _, part := range slices.Backward(w.segments) {
-		if page == nil && part.start.hasAccumulator {
-			page = &Page{Start: part.start.Checkpoint}
+		if page == nil && part.start.HasAccumulator {
+			page = &ledger.Page{Start: part.start.Checkpoint}
 		}
 		for index := range int(part.countEntries()) {
 			fits := w.size <= w.maxSize
@@ -273,9 +276,9 @@ func (w *walk) buildPage() *Page {
 			case fits:
 				page.Received = append(page.Received, part.received[index])
 			case isSent:
-				page.Start.appendSent(&part.sent[index], part.height)
+				page.Start.AppendSent(&part.sent[index], part.height)
 			default:
-				page.Start.appendReceived(&part.received[index])
+				page.Start.AppendReceived(&part.received[index])
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"bytes"
@@ -6,40 +6,43 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// selectTransactions merges batches into block order: office transactions by
-// kind and ID, then account transactions by account and sequence number. The
-// result depends on the set of transactions only, not on their order or grouping.
-func (s *State) selectTransactions(height uint64, batches []*Batch, maxBodyBytes int) (office, payments []*candidate) {
+// selectTransactions merges batches into block order. The result depends on the
+// set of transactions only, not on their order or grouping.
+func (s *State) selectTransactions(height uint64, batches []*Batch, maxBodyBytes int) (selected selection) {
 	count := 0
 	for _, batch := range batches {
 		count += batch.Len()
 	}
-	payments = make([]*candidate, 0, count)
+	selected[ledger.ClassAccount-1] = make([]*candidate, 0, count)
 	for _, batch := range batches {
 		candidates := s.refreshBatch(batch).candidates
 		for index := range candidates {
-			if item := &candidates[index]; !item.kind.IsOffice() {
-				payments = append(payments, item)
-			} else if !s.isStale(item) {
-				office = append(office, item)
-			}
+			items := &selected[candidates[index].getClassIndex()]
+			*items = append(*items, &candidates[index])
 		}
 	}
-	slices.SortFunc(office, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), bytes.Compare(a.id[:], b.id[:]), bytes.Compare(a.transaction, b.transaction))
-	})
-	office = slices.CompactFunc(office, func(a, b *candidate) bool { return a.id == b.id })
-	payments = s.keepConsecutive(sortByAccount(payments))
-
-	// Under overload either class gets half of the block, plus what the other leaves.
-	paymentBytes := sumSizes(payments)
-	office = limitOffice(office, maxBodyBytes-min(paymentBytes, maxBodyBytes/2))
-	if available := maxBodyBytes - sumSizes(office); paymentBytes > available {
-		payments = limitPayments(payments, height, available)
+	// Under overload each class gets an equal share of the block, plus what the others leave.
+	var shares [len(classes)]int
+	available := maxBodyBytes
+	for index, class := range classes {
+		selected[index] = class.resolveConflicts(s, selected[index])
+		shares[index] = min(sumSizes(selected[index]), maxBodyBytes/len(classes))
+		available -= shares[index]
 	}
-	return office, payments
+	for index, class := range classes {
+		available += shares[index]
+		size := sumSizes(selected[index])
+		if size > available {
+			selected[index] = class.limitSize(selected[index], height, available)
+			size = sumSizes(selected[index])
+		}
+		available -= size
+	}
+	return selected
 }
 
 func sumSizes(items []*candidate) (size int) {
@@ -101,19 +104,6 @@ func compareWithinAccount(a, b *candidate) int {
 		return cmp.Compare(a.sequence, b.sequence)
 	}
 	return bytes.Compare(b.transaction, a.transaction)
-}
-
-// limitOffice keeps what fits maxBytes. Small transactions go first, so that bulk
-// enrolments and approvals cannot delay a freeze.
-func limitOffice(items []*candidate, maxBytes int) []*candidate {
-	if sumSizes(items) <= maxBytes {
-		return items
-	}
-	ranks := make([]rank, len(items))
-	for index, item := range items {
-		ranks[index] = rank{cost: len(item.transaction), index: index}
-	}
-	return keepBestRanked(items, ranks, maxBytes)
 }
 
 // limitPayments keeps what fits maxBytes, with max-min fairness in bytes between

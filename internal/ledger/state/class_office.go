@@ -1,0 +1,64 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// officeClass orders transactions by kind and ID, and executes each ID once.
+type officeClass struct{}
+
+func (officeClass) isAdmissible(*State, *candidate) bool { return true }
+
+func (officeClass) isStale(s *State, item *candidate) bool {
+	_, executed := s.officeHeights[item.id]
+	return executed
+}
+
+// appendSignatures requires different keys, each with a role that may sign the kind.
+func (officeClass) appendSignatures(items []curve.SignedMessage, keys signerKeys, item *candidate, message []byte) ([]curve.SignedMessage, bool) {
+	_, approvals := item.transaction.SplitSignatures()
+	extended := items
+	var previous *roleKey
+	for approval := range slices.Chunk(approvals, ledger.ApprovalSize) {
+		signer := keys.roles[[32]byte(approval)]
+		if signer == nil || signer == previous || signer.roles&item.kind.GetSignerRoles() == 0 {
+			return items, false
+		}
+		extended = append(extended, curve.SignedMessage{Key: &signer.key, Message: message, Signature: (*[64]byte)(approval[32:])})
+		previous = signer
+	}
+	return extended, true
+}
+
+func (c officeClass) resolveConflicts(s *State, items []*candidate) []*candidate {
+	items = slices.DeleteFunc(items, func(item *candidate) bool { return c.isStale(s, item) })
+	slices.SortFunc(items, func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), bytes.Compare(a.id[:], b.id[:]), bytes.Compare(a.transaction, b.transaction))
+	})
+	return slices.CompactFunc(items, func(a, b *candidate) bool { return a.id == b.id })
+}
+
+// limitSize admits small transactions first, so that bulk enrolments and
+// approvals cannot delay a freeze.
+func (officeClass) limitSize(items []*candidate, _ uint64, maxBytes int) []*candidate {
+	ranks := make([]rank, len(items))
+	for index, item := range items {
+		ranks[index] = rank{cost: len(item.transaction), index: index}
+	}
+	return keepBestRanked(items, ranks, maxBytes)
+}
+
+func (officeClass) executeTransactions(run *executor, items []*candidate) []*candidate {
+	run.findKeyOwners(items)
+	for _, item := range items {
+		run.decodeTransaction(item)
+		run.executeOffice(item.id)
+		run.results.AddTransaction(ledger.SummarizeOutcomes(run.outcomes))
+	}
+	return items
+}
