@@ -21,6 +21,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -124,17 +125,14 @@ func createStore(files vfs.FS, passphrase string, derivation keyDerivation) (*Fi
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("client: read %s: %w", keyFileName, err)
 	}
-	dataKey, salt := generateSecret(), generateSecret()
+	dataKey := generateSecret()
 	store := &FileStore{files: files, aead: newAEAD(dataKey[:]), records: make(map[string][]byte)}
 	// The key file is written last: its presence marks a complete wallet.
 	if err := store.Commit(nil); err != nil {
 		return nil, err
 	}
-	header := binary.BigEndian.AppendUint32([]byte(keyFileMagic), derivation.memoryKiB)
-	header = append(append(header, derivation.passes), salt[:saltSize]...)
-	keyFile := sealBlob(derivation.deriveAEAD(passphrase, salt[:saltSize]), header, dataKey[:])
-	checksum := sha256.Sum256(keyFile)
-	if err := vfs.WriteFileAtomic(files, keyFileName, keyFile, checksum[:]); err != nil {
+	keyFile := encryptDataKey(dataKey[:], listPassphraseForms(passphrase)[0], derivation)
+	if err := vfs.WriteFileAtomic(files, keyFileName, keyFile); err != nil {
 		return nil, fmt.Errorf("client: write %s: %w", keyFileName, err)
 	}
 	return store, nil
@@ -165,6 +163,27 @@ func openStore(files vfs.FS, passphrase string) (*FileStore, error) {
 	return store, nil
 }
 
+// listPassphraseForms returns the distinct Unicode normal forms of passphrase. A new wallet uses the first. The
+// others open a wallet of release 0.1.0, which derived its key from the bytes that the keyboard produced.
+func listPassphraseForms(passphrase string) []string {
+	var forms []string
+	for _, form := range []string{norm.NFKC.String(passphrase), passphrase, norm.NFC.String(passphrase), norm.NFD.String(passphrase), norm.NFKD.String(passphrase)} {
+		if !slices.Contains(forms, form) {
+			forms = append(forms, form)
+		}
+	}
+	return forms
+}
+
+func encryptDataKey(dataKey []byte, passphrase string, derivation keyDerivation) []byte {
+	salt := generateSecret()
+	header := binary.BigEndian.AppendUint32([]byte(keyFileMagic), derivation.memoryKiB)
+	header = append(append(header, derivation.passes), salt[:saltSize]...)
+	keyFile := sealBlob(derivation.deriveAEAD(passphrase, salt[:saltSize]), header, dataKey)
+	checksum := sha256.Sum256(keyFile)
+	return append(keyFile, checksum[:]...)
+}
+
 func decryptDataKey(keyFile []byte, passphrase string) ([]byte, error) {
 	const checksumOffset = keyFileSize - sha256.Size
 	if len(keyFile) != keyFileSize || sha256.Sum256(keyFile[:checksumOffset]) != [sha256.Size]byte(keyFile[checksumOffset:]) {
@@ -176,11 +195,12 @@ func decryptDataKey(keyFile []byte, passphrase string) ([]byte, error) {
 		derivation.passes == 0 || derivation.passes > maxArgonPasses {
 		return nil, fmt.Errorf("%w: %s has an unsupported format version or Argon2id cost", ErrStoreCorrupt, keyFileName)
 	}
-	dataKey, ok := openBlob(derivation.deriveAEAD(passphrase, fields[5:]), keyHeaderSize, keyFile[:checksumOffset])
-	if !ok {
-		return nil, ErrWrongPassphrase
+	for _, form := range listPassphraseForms(passphrase) {
+		if dataKey, ok := openBlob(derivation.deriveAEAD(form, fields[5:]), keyHeaderSize, keyFile[:checksumOffset]); ok {
+			return dataKey, nil
+		}
 	}
-	return dataKey, nil
+	return nil, ErrWrongPassphrase
 }
 
 func (d keyDerivation) deriveAEAD(passphrase string, salt []byte) cipher.AEAD {

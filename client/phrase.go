@@ -41,9 +41,16 @@ func encodePhrase(seed [32]byte) string {
 	return strings.Join(words, " ")
 }
 
-// decodePhrase ignores letter case, and treats everything but letters as a separator.
+// splitPhrase ignores letter case, and treats everything but letters as a separator.
+func splitPhrase(phrase string) []string {
+	return strings.FieldsFunc(strings.ToLower(phrase), func(r rune) bool { return !unicode.IsLetter(r) })
+}
+
+// CountMissingWords returns how many words a partly entered recovery phrase still lacks.
+func CountMissingWords(phrase string) int { return max(0, phraseWordCount-len(splitPhrase(phrase))) }
+
 func decodePhrase(phrase string) ([32]byte, error) {
-	words := strings.FieldsFunc(strings.ToLower(phrase), func(r rune) bool { return !unicode.IsLetter(r) })
+	words := splitPhrase(phrase)
 	if len(words) != phraseWordCount {
 		return [32]byte{}, fmt.Errorf("%w: it has %d words, expected %d", ErrInvalidPhrase, len(words), phraseWordCount)
 	}

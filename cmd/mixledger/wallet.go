@@ -105,7 +105,12 @@ func (c *walletCreateCommand) createWallet(ctx context.Context, credentials clie
 type walletRestoreCommand struct{ walletCreateCommand }
 
 func (c *walletRestoreCommand) Run(ctx context.Context) error {
-	phrase, err := console.ReadSecret(ctx, "Recovery phrase")
+	phrase, err := console.ReadSecretLines(ctx, func(text string) string {
+		if missingCount := client.CountMissingWords(text); missingCount > 0 {
+			return fmt.Sprintf("Recovery phrase (%d words to go)", missingCount)
+		}
+		return ""
+	})
 	if err != nil {
 		return err
 	}

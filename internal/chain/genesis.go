@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/base/textfile"
 )
 
 // GenesisFormat is the version of the genesis file.
@@ -57,7 +59,7 @@ type genesisFile struct {
 // DecodeGenesis parses and validates a genesis file. VerifyPossessions is a separate, slower check.
 func DecodeGenesis(data []byte) (*Genesis, error) {
 	file := genesisFile{Genesis: new(Genesis)}
-	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder := json.NewDecoder(bytes.NewReader(textfile.Decode(data)))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&file); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
@@ -58,7 +59,7 @@ func loadSecret[T any](directory, name string) (secret T, err error) {
 		return secret, err
 	}
 	var file keyFile[T]
-	if err := json.Unmarshal(data, &file); err != nil {
+	if err := json.Unmarshal(textfile.Decode(data), &file); err != nil {
 		return secret, fmt.Errorf("key file %s: %w", path, err)
 	}
 	if checksum, err := computeChecksum(file.Secret); err != nil || checksum != file.Checksum || file.Format != keyFormat {

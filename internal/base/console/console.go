@@ -14,6 +14,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/skip2/go-qrcode"
 	"golang.org/x/term"
+
+	"github.com/bilvana/mixledger/internal/base/textfile"
 )
 
 const (
@@ -106,7 +108,10 @@ func ReadCodes(ctx context.Context, argument string) (string, error) {
 		defer func() { _ = file.Close() }()
 		input = file
 	}
-	return awaitInput(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(input, maxInputSize)) })
+	return awaitInput(ctx, func() ([]byte, error) {
+		data, err := io.ReadAll(io.LimitReader(input, maxInputSize))
+		return textfile.Decode(data), err
+	})
 }
 
 // WriteQRCode writes text as a PNG file. It does nothing if path is empty.

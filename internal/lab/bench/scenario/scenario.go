@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/bilvana/mixledger/internal/base/textfile"
 )
 
 // Scenario describes one benchmark run.
@@ -142,7 +144,7 @@ func Parse(data []byte) (*Scenario, error) {
 		Validators: Validators{EgressScheduler: true},
 		Phones:     Phones{InitialBalance: 1_000_000},
 	}
-	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(s); err != nil {
+	if err := toml.NewDecoder(bytes.NewReader(textfile.Decode(data))).DisallowUnknownFields().Decode(s); err != nil {
 		return nil, describeDecodeError(err)
 	}
 	if s.Validators.Link == "" && len(s.Validators.Links) == 0 {

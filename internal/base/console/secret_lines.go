@@ -1,0 +1,55 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/term"
+)
+
+// pasteGap is the longest pause between two parts of one paste.
+const pasteGap = 300 * time.Millisecond
+
+// ReadSecretLines reads lines without echo until getPrompt, which receives the text so far, returns an empty prompt,
+// or the input ends. On a terminal it then discards the rest of a paste, which the shell would run and record.
+func ReadSecretLines(ctx context.Context, getPrompt func(text string) string) (text string, err error) {
+	for prompt := getPrompt(text); prompt != ""; prompt = getPrompt(text) {
+		line, err := ReadSecret(ctx, prompt)
+		if errors.Is(err, io.EOF) && text != "" {
+			break
+		}
+		if err != nil {
+			return "", err
+		}
+		text += line + "\n"
+	}
+	if IsInteractive() {
+		err = discardPendingInput()
+	}
+	return text, err
+}
+
+func discardPendingInput() error {
+	descriptor := int(os.Stdin.Fd())
+	state, err := term.MakeRaw(descriptor) // Raw mode also delivers a line that has no line break.
+	if err != nil {
+		return err
+	}
+	defer func() { _ = term.Restore(descriptor, state) }()
+	for buffer := make([]byte, maxLineSize); ; {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, int(pasteGap.Milliseconds()))
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if err != nil || readyCount == 0 {
+			return err
+		}
+		if _, err := os.Stdin.Read(buffer); err != nil {
+			return err
+		}
+	}
+}
