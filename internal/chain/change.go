@@ -13,16 +13,35 @@ import (
 // maxChangeEntries bounds each list of a RosterChange, and with it the size of a Transition.
 const maxChangeEntries = 64
 
-// RosterChange adds, removes, re-keys and re-stakes validators. Members are matched by name.
+// protocolChangeMarker precedes the Protocol fields of a RosterChange that has any. It is not a valid removal count,
+// so the encoding of every other change is that of format 1.
+const protocolChangeMarker = 127
+
+// RosterChange adds, removes, re-keys and re-stakes validators, and changes the Protocol. Members are matched by name.
 type RosterChange struct {
 	Epoch  uint32   `json:"epoch"` // of the roster that the change applies to
 	Remove []string `json:"remove,omitempty"`
 	Upsert []Member `json:"upsert,omitempty"`
+
+	Parameters *Parameters `json:"parameters,omitempty"` // replace all parameters
+	Roles      *Roles      `json:"roles,omitempty"`      // replace all role keys
+	// RestartHeight is the height of the restart block that holds the change, or 0 in any other block.
+	// A restart moves the network to CurrentFormat.
+	RestartHeight uint64 `json:"restart_height,omitempty"`
+}
+
+func (c RosterChange) changesProtocol() bool {
+	return c.Parameters != nil || c.Roles != nil || c.RestartHeight != 0
 }
 
 // Append appends the binary form.
 func (c RosterChange) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint32(buffer, c.Epoch), uint64(len(c.Remove)))
+	buffer = binary.BigEndian.AppendUint32(buffer, c.Epoch)
+	if c.changesProtocol() {
+		buffer = appendSetting(appendSetting(append(buffer, protocolChangeMarker), c.Parameters), c.Roles)
+		buffer = binary.AppendUvarint(buffer, c.RestartHeight)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(c.Remove)))
 	for _, name := range c.Remove {
 		buffer = wire.AppendSized(buffer, []byte(name))
 	}
@@ -31,12 +50,17 @@ func (c RosterChange) Append(buffer []byte) []byte {
 
 // ReadRosterChange reads a RosterChange.
 func ReadRosterChange(reader *wire.Reader) RosterChange {
-	readName := func(reader *wire.Reader) string { return string(reader.Sized(maxNameSize)) }
-	return RosterChange{
-		Epoch:  reader.Uint32(),
-		Remove: wire.ReadList(reader, maxChangeEntries, readName),
-		Upsert: wire.ReadList(reader, maxChangeEntries, ReadMember),
+	c := RosterChange{Epoch: reader.Uint32()}
+	if lookahead := *reader; lookahead.Uint8() == protocolChangeMarker {
+		*reader = lookahead
+		c.Parameters, c.Roles, c.RestartHeight = readSetting[Parameters](reader), readSetting[Roles](reader), reader.Uvarint()
+		if !c.changesProtocol() {
+			reader.Fail("roster change has an empty protocol change")
+		}
 	}
+	readName := func(reader *wire.Reader) string { return string(reader.Sized(maxNameSize)) }
+	c.Remove, c.Upsert = wire.ReadList(reader, maxChangeEntries, readName), wire.ReadList(reader, maxChangeEntries, ReadMember)
+	return c
 }
 
 // SignBytes returns the message that approves the change.
@@ -67,10 +91,14 @@ func (r *Roster) Apply(change RosterChange, mixKeyEpoch uint32) (*Roster, error)
 	switch {
 	case change.Epoch != r.Epoch:
 		return nil, fmt.Errorf("change is for roster epoch %d, but the current epoch is %d", change.Epoch, r.Epoch)
-	case len(change.Remove)+len(change.Upsert) == 0:
+	case len(change.Remove)+len(change.Upsert) == 0 && !change.changesProtocol():
 		return nil, errors.New("change is empty")
 	case max(len(change.Remove), len(change.Upsert)) > maxChangeEntries:
 		return nil, fmt.Errorf("change removes or updates more than %d validators", maxChangeEntries)
+	}
+	protocol, err := r.applyChange(change)
+	if err != nil {
+		return nil, err
 	}
 	members := slices.Clone(r.Members)
 	findName := func(name string) int {
@@ -101,7 +129,7 @@ func (r *Roster) Apply(change RosterChange, mixKeyEpoch uint32) (*Roster, error)
 		members[index] = member
 	}
 	balanceLayers(members)
-	return NewRoster(r.Epoch+1, members)
+	return NewRoster(r.Epoch+1, members, protocol)
 }
 
 // AssignLayers distributes the members of a new network over the layers, balancing count and stake.

@@ -70,10 +70,10 @@ func (d *Directory) appendTables(buffer []byte) []byte {
 	return d.Equivocators.Append(d.Announced.Append(buffer))
 }
 
-// ReadDirectory reads a Directory.
-func ReadDirectory(reader *wire.Reader) *Directory {
+// ReadDirectory reads a Directory of the network of g.
+func (g *Genesis) ReadDirectory(reader *wire.Reader) *Directory {
 	return &Directory{
-		Roster: ReadRoster(reader), Live: ReadBitmap(reader),
+		Roster: g.ReadRoster(reader), Live: ReadBitmap(reader),
 		Active: ReadMixKeyTable(reader), Next: ReadMixKeyTable(reader), Pending: ReadMixKeyTable(reader),
 		Announced: ReadBitmap(reader), Equivocators: ReadBitmap(reader),
 	}
@@ -125,7 +125,13 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 		next.Pending.Epoch++
 	}
 	if actions.Change != nil {
-		roster, err := next.CheckChange(scheme, chainID, *actions.Change)
+		var roster *Roster
+		var err error
+		if round == RestartRound {
+			roster, err = next.checkRestart(scheme, height, *actions.Change)
+		} else {
+			roster, err = next.CheckChange(scheme, chainID, *actions.Change)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -191,6 +197,9 @@ func (d *Directory) CheckEvidence(scheme Scheme, chainID Hash, evidence Evidence
 
 // CheckChange returns the roster after change, or an error unless the next block may hold it.
 func (d *Directory) CheckChange(scheme Scheme, chainID Hash, change CertifiedChange) (*Roster, error) {
+	if change.Change.RestartHeight != 0 {
+		return nil, errors.New("roster change: a restart cannot be proposed")
+	}
 	roster, err := d.Roster.Apply(change.Change, d.Active.Epoch)
 	if err == nil {
 		err = d.Roster.VerifyQuorum(scheme, change.Signers, change.Change.SignBytes(chainID), change.Signature)
@@ -202,6 +211,17 @@ func (d *Directory) CheckChange(scheme Scheme, chainID Hash, change CertifiedCha
 		return nil, fmt.Errorf("roster change: %w", err)
 	}
 	return roster, nil
+}
+
+// checkRestart returns the roster after the change in a restart block. The block's certificate approves it.
+func (d *Directory) checkRestart(scheme Scheme, height uint64, change CertifiedChange) (*Roster, error) {
+	if change.Change.RestartHeight != height || change.Signers != (Bitmap{}) || change.Signature != (Signature{}) {
+		return nil, fmt.Errorf("restart of height %d is in block %d, or has a signature of its own", change.Change.RestartHeight, height)
+	}
+	if err := VerifyPossessions(scheme, change.Change.Upsert); err != nil {
+		return nil, err
+	}
+	return d.Roster.Apply(change.Change, d.Active.Epoch)
 }
 
 // replaceRoster resets the state of every ID whose keys changed. Such a member is live once its peers report it.

@@ -19,7 +19,7 @@ func checkCanonical[T interface{ Append([]byte) []byte }](t *testing.T, data []b
 
 func checkDecoders(t *testing.T, data []byte) (decoded bool) {
 	for _, result := range []bool{
-		checkCanonical(t, data, chain.ReadActions), checkCanonical(t, data, chain.ReadDirectory),
+		checkCanonical(t, data, chain.ReadActions), checkCanonical(t, data, new(chain.Genesis).ReadDirectory),
 		checkCanonical(t, data, chain.ReadTransition), checkCanonical(t, data, chain.ReadDetail),
 		checkCanonical(t, data, chain.ReadDirectoryRequest),
 	} {
@@ -32,7 +32,7 @@ func listEncodings(t testing.TB) [][]byte {
 	network := newNetwork(t, 4)
 	actions := chain.Actions{
 		MixKeys: []chain.MixKeyAnnouncement{network.Announce(t, 1, chain.Key{9})},
-		Change:  network.Approve(t, chain.RosterChange{Remove: []string{"v3"}}),
+		Change:  network.Approve(t, chain.RosterChange{Remove: []string{"v3"}, Parameters: &network.Genesis.Parameters, Roles: &chain.Roles{}}),
 	}
 	network.Commit(t, actions)
 	vote := chain.Vote{Type: chain.Prevote}

@@ -12,8 +12,8 @@ import (
 	"github.com/bilvana/mixledger/internal/base/textfile"
 )
 
-// GenesisFormat is the version of the genesis file.
-const GenesisFormat = 1
+// GenesisFormat is the format of a new network.
+const GenesisFormat = CurrentFormat
 
 // Roles holds the Ed25519 public keys that may take administrative actions.
 type Roles struct {
@@ -26,14 +26,16 @@ type Roles struct {
 
 // Genesis is the root of trust of one network. It must not be modified after the first method call.
 type Genesis struct {
-	Format      int        `json:"format"`
+	Format      Format     `json:"format"` // of block 1
 	Name        string     `json:"name"`
 	Time        time.Time  `json:"time"` // start of slot 0
 	Currency    Currency   `json:"currency"`
-	Parameters  Parameters `json:"parameters"`
+	Parameters  Parameters `json:"parameters"` // of block 1; the Roster has the current ones
 	Roles       Roles      `json:"roles"`
 	AccountRoot Hash       `json:"account_root"` // of the opening allocation
 	Members     []Member   `json:"members"`
+
+	parametersV1 *parametersV1 // as read from a format 1 file
 
 	derived struct {
 		once      sync.Once
@@ -50,27 +52,73 @@ type Currency struct {
 	Decimals uint8  `json:"decimals"`
 }
 
-// genesisFile adds the ID as a checksum.
-type genesisFile struct {
-	ID Hash `json:"id"`
-	*Genesis
+// genesisEncoding is the JSON form of a Genesis. The chain ID hashes it without ID, so a field that a later version
+// adds, also to a nested type, must be omitted when zero.
+type genesisEncoding struct {
+	ID          Hash            `json:"id,omitzero"`
+	Format      Format          `json:"format"`
+	Name        string          `json:"name"`
+	Time        time.Time       `json:"time"`
+	Currency    Currency        `json:"currency"`
+	Parameters  json.RawMessage `json:"parameters"`
+	Roles       Roles           `json:"roles"`
+	AccountRoot Hash            `json:"account_root"`
+	Members     []Member        `json:"members"`
+}
+
+func (g *Genesis) buildEncoding() (genesisEncoding, error) {
+	var parameters any = g.Parameters
+	if g.parametersV1 != nil {
+		parameters = g.parametersV1
+	} else if g.Format == Format1 {
+		if parameters = new(parametersV1); copyFields(g.Parameters, parameters) != nil {
+			return genesisEncoding{}, errors.New("parameters have no format 1 encoding")
+		}
+	}
+	encoded, err := json.Marshal(parameters)
+	return genesisEncoding{Hash{}, g.Format, g.Name, g.Time, g.Currency, encoded, g.Roles, g.AccountRoot, g.Members}, err
+}
+
+func decodeStrictJSON(data []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
 }
 
 // DecodeGenesis parses and validates a genesis file. VerifyPossessions is a separate, slower check.
 func DecodeGenesis(data []byte) (*Genesis, error) {
-	file := genesisFile{Genesis: new(Genesis)}
-	decoder := json.NewDecoder(bytes.NewReader(textfile.Decode(data)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil {
+	var file genesisEncoding
+	err := decodeStrictJSON(textfile.Decode(data), &file)
+	g := &Genesis{
+		Format: file.Format, Name: file.Name, Time: file.Time, Currency: file.Currency,
+		Roles: file.Roles, AccountRoot: file.AccountRoot, Members: file.Members,
+	}
+	if err == nil {
+		err = g.decodeParameters(file.Parameters)
+	}
+	if err == nil {
+		err = g.Validate()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	if err := file.Validate(); err != nil {
-		return nil, fmt.Errorf("genesis: %w", err)
+	if file.ID != g.ID() {
+		return nil, fmt.Errorf("genesis: id is %s, but the contents hash to %s; the file was modified", file.ID, g.ID())
 	}
-	if file.ID != file.Genesis.ID() {
-		return nil, fmt.Errorf("genesis: id is %s, but the contents hash to %s; the file was modified", file.ID, file.Genesis.ID())
+	return g, nil
+}
+
+func (g *Genesis) decodeParameters(data []byte) (err error) {
+	switch g.Format {
+	case Format1:
+		g.parametersV1 = new(parametersV1)
+		if err = decodeStrictJSON(data, g.parametersV1); err == nil {
+			g.Parameters, err = g.parametersV1.convert()
+		}
+	case Format2:
+		err = decodeStrictJSON(data, &g.Parameters)
 	}
-	return file.Genesis, nil
+	return err
 }
 
 // LoadGenesis reads the genesis file at path.
@@ -87,29 +135,36 @@ func (g *Genesis) Encode() ([]byte, error) {
 	if err := g.Validate(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	return json.MarshalIndent(genesisFile{g.ID(), g}, "", "  ")
+	file, err := g.buildEncoding()
+	if err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	file.ID = g.ID()
+	return json.MarshalIndent(file, "", "  ")
 }
 
 // Validate returns an error if no network can start from g.
 func (g *Genesis) Validate() error {
 	g.derived.once.Do(g.derive)
 	switch {
-	case g.Format != GenesisFormat:
-		return fmt.Errorf("format is %d, expected %d", g.Format, GenesisFormat)
+	case g.Format < Format1 || g.Format > CurrentFormat:
+		return fmt.Errorf("format is %d, expected 1 to %d", g.Format, CurrentFormat)
 	case g.Currency.Decimals > 6:
 		return fmt.Errorf("currency.decimals is %d, expected 0 to 6", g.Currency.Decimals)
 	case g.derived.err != nil:
 		return g.derived.err
+	case g.parametersV1 != nil:
+		return nil // The restart that leaves format 1 sets the parameters that validators run with.
 	}
 	return g.Parameters.Validate()
 }
 
 func (g *Genesis) derive() {
-	// The ID hashes this encoding, so a field that a later version adds must be omitted when zero.
-	encoded, encodeErr := json.Marshal(g)
+	file, buildErr := g.buildEncoding()
+	encoded, encodeErr := json.Marshal(file)
 	g.derived.id = ComputeHash("genesis", encoded)
-	roster, rosterErr := NewRoster(0, g.Members)
-	if g.derived.err = errors.Join(encodeErr, rosterErr); g.derived.err != nil {
+	roster, rosterErr := NewRoster(0, g.Members, Protocol{Format: g.Format, Parameters: &g.Parameters})
+	if g.derived.err = errors.Join(buildErr, encodeErr, rosterErr); g.derived.err != nil {
 		return
 	}
 	g.derived.directory = &Directory{

@@ -84,10 +84,11 @@ func ReadMember(reader *wire.Reader) (m Member) {
 	return m
 }
 
-// Roster is an immutable validator set. Epoch counts the changes since genesis.
+// Roster is an immutable validator set with the protocol that it runs. Epoch counts the changes since genesis.
 type Roster struct {
 	Epoch   uint32   `json:"epoch"`
 	Members []Member `json:"members"` // indexed by ValidatorID
+	Protocol
 
 	hash       Hash
 	totalStake uint64
@@ -96,11 +97,11 @@ type Roster struct {
 }
 
 // NewRoster validates members, which it retains. It does not verify proofs of possession.
-func NewRoster(epoch uint32, members []Member) (*Roster, error) {
+func NewRoster(epoch uint32, members []Member, protocol Protocol) (*Roster, error) {
 	if len(members) > MaxValidators {
 		return nil, fmt.Errorf("%d validators exceed the limit of %d", len(members), MaxValidators)
 	}
-	roster := &Roster{Epoch: epoch, Members: members}
+	roster := &Roster{Epoch: epoch, Members: members, Protocol: protocol}
 	owners := make(map[[2]string]string)
 	for index, member := range members {
 		if member == (Member{}) {
@@ -134,14 +135,24 @@ func NewRoster(epoch uint32, members []Member) (*Roster, error) {
 	return roster, nil
 }
 
-// Append appends the binary form.
+// Append appends the binary form. Format 1 has only the epoch and the members. Later formats put an empty member
+// list, which format 1 does not allow, and the protocol between the two.
 func (r *Roster) Append(buffer []byte) []byte {
-	return wire.AppendList(binary.BigEndian.AppendUint32(buffer, r.Epoch), r.Members)
+	buffer = binary.BigEndian.AppendUint32(buffer, r.Epoch)
+	if r.Format > Format1 {
+		buffer = appendProtocol(append(buffer, 0), &r.Protocol)
+	}
+	return wire.AppendList(buffer, r.Members)
 }
 
-// ReadRoster reads a Roster. It returns nil after an error.
-func ReadRoster(reader *wire.Reader) *Roster {
-	roster, err := NewRoster(reader.Uint32(), wire.ReadList(reader, MaxValidators, ReadMember))
+// ReadRoster reads a Roster of the network of g. It returns nil after an error.
+func (g *Genesis) ReadRoster(reader *wire.Reader) *Roster {
+	epoch, members := reader.Uint32(), wire.ReadList(reader, MaxValidators, ReadMember)
+	protocol := Protocol{Format: Format1, Parameters: &g.Parameters}
+	if len(members) == 0 {
+		protocol, members = readProtocol(reader), wire.ReadList(reader, MaxValidators, ReadMember)
+	}
+	roster, err := NewRoster(epoch, members, protocol)
 	if err != nil {
 		reader.Fail("roster: %v", err)
 	}

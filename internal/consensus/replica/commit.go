@@ -69,7 +69,7 @@ func (r *Replica) setCommitted(proof chain.BlockProof, directory *chain.Director
 			r.self = id
 		}
 	}
-	r.proof, r.directory = proof, directory
+	r.proof, r.directory, r.parameters = proof, directory, directory.Roster.Parameters
 }
 
 func (r *Replica) publishCommit() {

@@ -65,7 +65,7 @@ func (r *Replica) loadSnapshot(height uint64) error {
 // adoptSnapshot replaces the committed state if content matches the header of proof, which the caller trusts.
 func (r *Replica) adoptSnapshot(proof chain.BlockProof, content []byte) error {
 	reader := wire.NewReader(content)
-	detail, directory, encodedLedger := chain.ReadDetail(reader), chain.ReadDirectory(reader), reader.Rest()
+	detail, directory, encodedLedger := chain.ReadDetail(reader), r.config.Genesis.ReadDirectory(reader), reader.Rest()
 	if err := reader.Finish(); err != nil {
 		return err
 	}

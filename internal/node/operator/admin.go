@@ -69,7 +69,7 @@ func (a Admin) GetRoster(ctx context.Context) (*chain.Roster, error) {
 	if err := a.call(ctx, http.MethodGet, "/roster", nil, &fields); err != nil {
 		return nil, err
 	}
-	return chain.NewRoster(fields.Epoch, fields.Members)
+	return chain.NewRoster(fields.Epoch, fields.Members, fields.Protocol)
 }
 
 // SubmitChange certifies and submits change, and returns the roster once a block holds it.

@@ -133,7 +133,7 @@ func newWorld(scale Scale, experiment Experiment, links []LinkResult) (*world, e
 		members[id] = chain.Member{Name: name, Address: name + ".test:1", Stake: 1, Layer: uint8(id%chain.LayerCount + 1), LinkKey: key, MixKey: key}
 		copy(members[id].VoteKey[:], key[:])
 	}
-	roster, err := chain.NewRoster(0, members)
+	roster, err := chain.NewRoster(0, members, chain.Protocol{})
 	if err != nil {
 		return nil, fmt.Errorf("simulated roster: %w", err)
 	}

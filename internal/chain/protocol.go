@@ -1,0 +1,122 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+)
+
+// Format is the version of the encodings and execution rules of a block.
+type Format uint8
+
+// The formats. Format 1 blocks are read and verified, but no longer produced.
+const (
+	Format1       Format = 1
+	Format2       Format = 2
+	CurrentFormat        = Format2
+)
+
+// RestartRound is the round of a restart block and of the certificates that operators sign for it. Consensus
+// cannot reach it.
+const RestartRound = 1 << 30
+
+const maxSettingSize = 16 << 10
+
+// Protocol is the part of a Roster that is not about its members. It applies to the blocks that the roster signs.
+type Protocol struct {
+	Format Format `json:"format"`
+	// FormatHeight is the first height with Format, or 0 if the network started with it.
+	FormatHeight uint64 `json:"format_height,omitempty"`
+	// RestartHeight is the height of the latest restart block, or 0.
+	RestartHeight uint64 `json:"restart_height,omitempty"`
+	// Parameters must not be modified.
+	Parameters *Parameters `json:"parameters"`
+	// Roles holds the role keys of the latest change that replaced them, or nil. RolesEpoch is the epoch of the
+	// roster that this change produced. The ledger adopts them once, before the first block that this roster signs.
+	Roles      *Roles `json:"roles,omitempty"`
+	RolesEpoch uint32 `json:"roles_epoch,omitempty"`
+}
+
+// GetFormat returns the format of the block at height, which this roster or an earlier one signs.
+func (p *Protocol) GetFormat(height uint64) Format {
+	if height < p.FormatHeight {
+		return Format1
+	}
+	return p.Format
+}
+
+func appendProtocol(buffer []byte, p *Protocol) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(p.Format)), p.FormatHeight), p.RestartHeight)
+	return binary.BigEndian.AppendUint32(appendSetting(appendSetting(buffer, p.Parameters), p.Roles), p.RolesEpoch)
+}
+
+func readProtocol(reader *wire.Reader) Protocol {
+	p := Protocol{
+		Format: Format(reader.Uint8()), FormatHeight: reader.Uvarint(), RestartHeight: reader.Uvarint(),
+		Parameters: readSetting[Parameters](reader), Roles: readSetting[Roles](reader), RolesEpoch: reader.Uint32(),
+	}
+	if p.Format != CurrentFormat || p.Parameters == nil {
+		reader.Fail("roster has format %d, expected %d with parameters", p.Format, CurrentFormat)
+	}
+	return p
+}
+
+// appendSetting appends value as JSON, or an empty string for nil. Hashes cover this encoding, so a field that a
+// later release adds must be omitted when zero.
+func appendSetting[T Parameters | Roles](buffer []byte, value *T) []byte {
+	var encoded []byte
+	if value != nil {
+		encoded, _ = json.Marshal(value) // Neither type has a field that can fail.
+	}
+	return wire.AppendSized(buffer, encoded)
+}
+
+func readSetting[T Parameters | Roles](reader *wire.Reader) *T {
+	encoded, value := reader.Sized(maxSettingSize), new(T)
+	if len(encoded) == 0 {
+		return nil
+	}
+	if json.Unmarshal(encoded, value) != nil || !bytes.Equal(appendSetting(nil, value), wire.AppendSized(nil, encoded)) {
+		reader.Fail("%T is not canonical or has a field that this version does not know", *value)
+	}
+	return value
+}
+
+// applyChange returns the protocol of the roster after change.
+func (p Protocol) applyChange(change RosterChange) (Protocol, error) {
+	if change.RestartHeight > 0 {
+		if change.RestartHeight <= p.RestartHeight {
+			return p, fmt.Errorf("restart height %d is not above the previous one, %d", change.RestartHeight, p.RestartHeight)
+		}
+		if p.RestartHeight = change.RestartHeight; p.Format < CurrentFormat {
+			if change.Parameters == nil {
+				return p, errors.New("a restart that changes the format must set the parameters")
+			}
+			p.Format, p.FormatHeight = CurrentFormat, change.RestartHeight+1
+		}
+	}
+	if p.Format == Format1 && change.changesProtocol() {
+		return p, errors.New("parameters and role keys of a format 1 network change only in a restart")
+	}
+	if next := change.Parameters; next != nil {
+		if err := next.Validate(); err != nil {
+			return p, err
+		}
+		// Slot numbers and mix key epochs are derived from these, back to genesis.
+		if old := p.Parameters; next.Schedule != old.Schedule || next.BlockInterval != old.BlockInterval || next.MixKeyEpochBlocks != old.MixKeyEpochBlocks {
+			return p, errors.New("parameters: schedule, block_interval_ns and mix_key_epoch_blocks are fixed by genesis")
+		}
+		p.Parameters = next
+	}
+	if change.Roles != nil {
+		if size := len(appendSetting(nil, change.Roles)); size > maxSettingSize {
+			return p, fmt.Errorf("role keys take %d bytes, expected at most %d", size, maxSettingSize)
+		}
+		p.Roles, p.RolesEpoch = change.Roles, change.Epoch+1
+	}
+	return p, nil
+}
