@@ -15,6 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 const (
@@ -214,5 +215,5 @@ func ReadProposal(genesis *chain.Genesis, path string) (*Proposal, error) {
 
 // Write replaces the file at path atomically.
 func (p *Proposal) Write(path string) error {
-	return WriteFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(p) })
+	return vfs.ReplaceFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(p) })
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // InstallOptions selects which validators Install sets up, and where.
@@ -89,7 +90,7 @@ func (c *Cluster) writeGenesis() error {
 	if err != nil {
 		return err
 	}
-	return writeDurably(c.GenesisPath, data)
+	return vfs.ReplaceFileData(c.GenesisPath, data)
 }
 
 func (c *Cluster) installValidator(options InstallOptions, index int, allocationPath string) (*Validator, error) {
@@ -154,15 +155,6 @@ func CopyDirectory(destination, source string) error {
 		if err != nil {
 			return err
 		}
-		return writeDurably(filepath.Join(destination, path), data)
+		return vfs.ReplaceFileData(filepath.Join(destination, path), data)
 	})
-}
-
-func writeDurably(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
 }

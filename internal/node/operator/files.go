@@ -5,9 +5,10 @@ package operator
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
+
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // ReadJSON decodes the file at path and refuses unknown fields.
@@ -51,11 +52,4 @@ func WriteJSON(path string, value any) error {
 	return createFile(path, data)
 }
 
-func createFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
-}
+func createFile(path string, data []byte) error { return vfs.CreateFile(path, data, 0o644) }

@@ -17,8 +17,8 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // A chain file is the magic line, the chain id, a frame with the opening allocation, and one frame per block. A frame
@@ -240,7 +240,7 @@ func createChainFile(ctx context.Context, client *api.Client, path string) error
 	if _, err := newLedger(client.Genesis, allocation); err != nil {
 		return fmt.Errorf("opening allocation from the validator: %w", err)
 	}
-	return office.WriteFile(path, func(output io.Writer) error {
+	return vfs.ReplaceFile(path, func(output io.Writer) error {
 		_, err := output.Write(append(encodeFileHeader(client.Genesis), encodeFrame(allocation)...))
 		return err
 	})

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 
@@ -29,20 +28,10 @@ func Write(path string, key ed25519.PrivateKey) error {
 
 // WriteSecret creates path with mode 0600 and syncs it. It never replaces an existing file.
 func WriteSecret(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err := vfs.CreateFile(path, data, 0o600); err != nil {
 		return fmt.Errorf("create key file: %w", err)
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("write key file: %w", errors.Join(err, os.Remove(path)))
-	}
-	// The fsync of a file does not cover its directory entry.
-	directory, err := vfs.OpenOS(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return directory.SyncDirectory()
+	return nil
 }
 
 // Read loads the key at path.

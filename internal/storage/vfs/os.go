@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // OS is an FS backed by a directory of the operating system.
@@ -77,6 +78,9 @@ func (o *OS) ListFiles() ([]string, error) {
 func (o *OS) SyncDirectory() error { return syncPath(o.directory) }
 
 func syncPath(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows cannot sync a directory; NTFS journals its entries.
+	}
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

@@ -76,29 +76,32 @@ func WriteFileAtomic(fs FS, name string, parts ...[]byte) error {
 
 // CopyFileAtomic is WriteFileAtomic for contents that are read from sources.
 func CopyFileAtomic(fs FS, name string, sources ...io.Reader) error {
-	temporaryName := name + TemporarySuffix
+	return replaceFile(fs, name, name+TemporarySuffix, func(file io.Writer) error {
+		_, err := io.Copy(file, io.MultiReader(sources...))
+		return err
+	})
+}
+
+func replaceFile(fs FS, name, temporaryName string, write func(io.Writer) error) error {
 	file, err := fs.OpenReadWrite(temporaryName)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeAndSync(file, sources), file.Close()); err != nil {
+	if err := errors.Join(writeAndSync(file, write), file.Close()); err != nil {
 		return errors.Join(fmt.Errorf("write %s: %w", temporaryName, err), fs.Remove(temporaryName))
 	}
 	if err := fs.Rename(temporaryName, name); err != nil {
-		return err
+		return errors.Join(err, fs.Remove(temporaryName))
 	}
 	return fs.SyncDirectory()
 }
 
-func writeAndSync(file File, sources []io.Reader) error {
+func writeAndSync(file File, write func(io.Writer) error) error {
 	if err := file.Truncate(0); err != nil {
 		return err
 	}
-	writer := io.NewOffsetWriter(file, 0)
-	for _, source := range sources {
-		if _, err := io.Copy(writer, source); err != nil {
-			return err
-		}
+	if err := write(io.NewOffsetWriter(file, 0)); err != nil {
+		return err
 	}
 	return file.Sync()
 }

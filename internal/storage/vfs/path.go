@@ -1,0 +1,47 @@
+package vfs
+
+import (
+	"bufio"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// ReplaceFile durably replaces the file at path with what write produces, with mode 0600. After a crash or an error
+// the file has either its old or its new contents.
+func ReplaceFile(path string, write func(io.Writer) error) error {
+	// The directory is the user's, so the temporary name must not be that of another file.
+	directory, name := &OS{directory: filepath.Dir(path)}, filepath.Base(path)
+	err := replaceFile(directory, name, "."+name+"."+rand.Text()[:8]+TemporarySuffix, func(file io.Writer) error {
+		buffered := bufio.NewWriter(file)
+		return errors.Join(write(buffered), buffered.Flush())
+	})
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}
+
+// ReplaceFileData is ReplaceFile for contents that are in memory.
+func ReplaceFileData(path string, data []byte) error {
+	return ReplaceFile(path, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// CreateFile durably creates the file at path. It never replaces an existing file, and leaves none after an error.
+func CreateFile(path string, data []byte, mode os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return syncPath(filepath.Dir(path))
+}

@@ -1,0 +1,34 @@
+package vfs_test
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+func TestFailedWritesKeepTheFileAndLeaveNoOther(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "report.csv")
+	if err := errors.Join(vfs.CreateFile(path, []byte("first"), 0o600), vfs.ReplaceFileData(path, []byte("second"))); err != nil {
+		t.Fatal(err)
+	}
+	if err := vfs.CreateFile(path, []byte("third"), 0o600); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("CreateFile of an existing file returned %v", err)
+	}
+	err := vfs.ReplaceFile(path, func(file io.Writer) error {
+		_, _ = file.Write(make([]byte, 1<<20))
+		return io.ErrUnexpectedEOF
+	})
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("ReplaceFile returned %v, expected the writer's error", err)
+	}
+	data, _ := os.ReadFile(path)
+	if entries, _ := os.ReadDir(directory); string(data) != "second" || len(entries) != 1 {
+		t.Errorf("file holds %.20q, and the directory %v", data, entries)
+	}
+}
