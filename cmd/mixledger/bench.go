@@ -29,6 +29,7 @@ type benchCommand struct {
 	Promises benchPromisesCommand `cmd:"" help:"Check a record against the four promises, with an independent checker."`
 	Plot     benchPlotCommand     `cmd:"" help:"Draw latency and load over time as an SVG image."`
 	Worker   benchWorkerCommand   `cmd:"" hidden:""`
+	Node     benchNodeCommand     `cmd:"" hidden:""`
 }
 
 type benchHostFlags struct {

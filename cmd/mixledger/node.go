@@ -24,8 +24,12 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
+	return node.Run(ctx, c.Directory, c.prepareEnvironment())
+}
+
+func (c *nodeCommand) prepareEnvironment() node.Environment {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minValidatorThreads))
-	return node.Run(ctx, c.Directory, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	return node.NewEnvironment(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})), version)
 }
 
 type initCommand struct {

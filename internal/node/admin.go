@@ -6,16 +6,18 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/pprof"
-	"net/netip"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/connlimit"
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
 const (
 	adminTimeout     = 10 * time.Second
+	adminIdleTimeout = 2 * time.Minute
 	maxAdminBodySize = 1 << 20
+	// maxAdminConnections leaves the process's file descriptors to the data directory.
+	maxAdminConnections = 64
 )
 
 // serveAdmin serves the operator's endpoints.
@@ -44,32 +46,18 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 		writeJSON(response, n.chainState.Load().Directory.Roster)
 	})
 	routes.HandleFunc("PUT /roster", n.handleRosterChange)
-	if n.config.Testing.DebugEndpoints {
-		routes.HandleFunc("PUT /blocked", n.handleBlocked)
-		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
-		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	if fallback := n.environment.AdminFallback; fallback != nil {
+		routes.Handle("/", fallback)
 	}
-	server := &http.Server{Handler: http.MaxBytesHandler(routes, maxAdminBodySize), ReadHeaderTimeout: adminTimeout}
+	server := &http.Server{
+		Handler: http.MaxBytesHandler(routes, maxAdminBodySize), ConnState: connlimit.NewHook(maxAdminConnections),
+		ReadHeaderTimeout: adminTimeout, IdleTimeout: adminIdleTimeout,
+	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err = server.Serve(listener); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return err
-}
-
-// handleBlocked drops all datagrams to and from a JSON array of addresses. An empty array heals the partition.
-func (n *Node) handleBlocked(response http.ResponseWriter, request *http.Request) {
-	var addresses []netip.AddrPort
-	if err := json.NewDecoder(request.Body).Decode(&addresses); err != nil {
-		http.Error(response, err.Error(), http.StatusBadRequest)
-		return
-	}
-	blocked := make(map[netip.AddrPort]bool)
-	for _, address := range addresses {
-		blocked[address] = true
-	}
-	n.transport.blocked.Store(&blocked)
 }
 
 // handleRosterChange offers a change to the proposers. Its signatures are its only authorization.

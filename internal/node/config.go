@@ -12,13 +12,12 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 const configFormat = 1
 
-// Config holds a validator's local settings. Protocol parameters are in genesis.
+// Config holds a validator's local settings. Protocol parameters are in the chain.
 type Config struct {
 	Format       int     `toml:"format"`
 	Listen       string  `toml:"listen" comment:"UDP address for validators and phones."`
@@ -28,23 +27,6 @@ type Config struct {
 	// MaxDatagramSize is the largest UDP payload to other validators; 0 fits an MTU of 1,500 B. A larger
 	// value saves CPU, but every link between validators must carry it. See journal/separate-machines.md.
 	MaxDatagramSize int `toml:"max_datagram_size,omitempty"`
-	// Testing is for benchmarks and test networks.
-	Testing TestingConfig `toml:"testing,omitempty"`
-}
-
-// TestingConfig holds the switches that a production validator leaves unset.
-type TestingConfig struct {
-	// LinkProfile names the netem profile that is emulated below the transport.
-	LinkProfile string `toml:"link_profile,omitempty"`
-	LinkSeed    uint64 `toml:"link_seed,omitempty"`
-	// DisableScheduler sends without pacing or priorities. It gains nothing, lets block traffic delay mix
-	// departures, and exists to measure that (journal/coupling.md).
-	DisableScheduler bool `toml:"disable_scheduler,omitempty"`
-	// DebugEndpoints adds /debug/pprof and PUT /blocked, which partitions the validator, to the admin
-	// server. It is off because any local user could call them.
-	DebugEndpoints bool `toml:"debug_endpoints,omitempty"`
-	// ClockSkewSeconds is added to the wall clock.
-	ClockSkewSeconds float64 `toml:"clock_skew_s,omitempty"`
 }
 
 // GetDefaultConfig returns the settings of a validator whose public address is host:port.
@@ -107,24 +89,10 @@ func (c Config) Validate() error {
 	if size := c.MaxDatagramSize; size != 0 && (size < 1200 || size > 60000) {
 		return fmt.Errorf("max_datagram_size: %d is not from 1200 to 60000", size)
 	}
-	if _, err := c.lookupProfile(); err != nil {
-		return fmt.Errorf("testing.link_profile: %w", err)
-	}
 	return nil
-}
-
-func (c Config) lookupProfile() (*netem.Profile, error) {
-	if c.Testing.LinkProfile == "" {
-		return nil, nil
-	}
-	return netem.LookupProfile(c.Testing.LinkProfile)
 }
 
 // writeFile atomically replaces a file that only its owner can read.
 func writeFile(directory, name string, data []byte) error {
-	fs, err := vfs.OpenOS(directory)
-	if err != nil {
-		return err
-	}
-	return vfs.WriteFileAtomic(fs, name, data)
+	return vfs.ReplaceFileData(filepath.Join(directory, name), data)
 }

@@ -29,7 +29,7 @@ func replaceInFile(t *testing.T, path, old, replacement string) {
 
 func TestDefaultConfigKeepsAdminOnLoopbackAndTheAPIOff(t *testing.T) {
 	config, err := LoadConfig(initTestDirectory(t))
-	if err != nil || !strings.HasPrefix(config.AdminAddress, "127.0.0.1:") || config.APIAddress != "" || config.Testing != (TestingConfig{}) {
+	if err != nil || !strings.HasPrefix(config.AdminAddress, "127.0.0.1:") || config.APIAddress != "" {
 		t.Fatalf("configuration is %+v; error %v", config, err)
 	}
 }

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/gofrs/flock"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
@@ -77,6 +80,15 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 		return err
 	}
 	return writeFile(directory, GenesisFile, genesisData)
+}
+
+// lockDirectory excludes every other process that could sign with the keys in a node directory.
+func lockDirectory(directory string) (io.Closer, error) {
+	lock := flock.New(filepath.Join(directory, KeysDirectory, "lock"))
+	if locked, err := lock.TryLock(); !locked {
+		return nil, errors.Join(fmt.Errorf("cannot lock %s; is a validator running from it?", directory), err)
+	}
+	return lock, nil
 }
 
 // OpenDataDirectory opens the data directory of a node directory, and creates it if it is missing.

@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -35,17 +34,18 @@ import (
 
 // Node is a running validator.
 type Node struct {
-	directory string
-	config    Config
-	genesis   *chain.Genesis
-	logger    *slog.Logger
-	signer    *bls.PrivateKey
-	scheme    bls.Scheme
-	clock     *peerwatch.Clock
-	transport transport
-	watcher   *peerwatch.Watcher
-	mixer     *mix.Mixer
-	inbox     inbox
+	directory   string
+	config      Config
+	genesis     *chain.Genesis
+	environment Environment
+	logger      *slog.Logger
+	signer      *bls.PrivateKey
+	scheme      bls.Scheme
+	clock       *peerwatch.Clock
+	transport   transport
+	watcher     *peerwatch.Watcher
+	mixer       *mix.Mixer
+	inbox       inbox
 
 	// The replica's goroutine owns these. Other goroutines reach them through calls.
 	replica *replica.Replica
@@ -67,19 +67,19 @@ type Node struct {
 }
 
 // Run runs the validator in directory until ctx is cancelled or a fatal error, such as a failed disk, occurs.
-func Run(ctx context.Context, directory string, logger *slog.Logger) error {
+func Run(ctx context.Context, directory string, environment Environment) error {
 	config, err := LoadConfig(directory)
 	if err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(directory, KeysDirectory, "lock"))
-	if locked, err := lock.TryLock(); !locked {
-		return errors.Join(fmt.Errorf("cannot lock %s; is another validator running from it?", directory), err)
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return err
 	}
 	defer lock.Close()
 	n := &Node{
-		directory: directory, config: config, logger: logger,
-		clock: peerwatch.NewClock(time.Now().Add(time.Duration(config.Testing.ClockSkewSeconds * float64(time.Second)))),
+		directory: directory, config: config, environment: environment, logger: environment.Logger,
+		clock: peerwatch.NewClock(environment.ReadWallClock()),
 		inbox: inbox{wakeUp: make(chan struct{}, 1)}, calls: make(chan func(time.Time)), rosterChanged: make(chan struct{}, 1),
 	}
 	if n.genesis, err = chain.LoadGenesis(filepath.Join(directory, GenesisFile)); err != nil {
@@ -98,7 +98,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 		return err
 	}
 	defer n.replica.Close()
-	if err := n.transport.listen(config); err != nil {
+	if err := n.transport.listen(config.Listen, environment.Listen); err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
 	return n.runParts(ctx)

@@ -2,13 +2,10 @@ package node
 
 import (
 	"net/netip"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
-	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 	"github.com/bilvana/mixledger/internal/transport/egress"
@@ -23,13 +20,12 @@ type transport struct {
 	mesh      *mesh.Mesh
 	phones    *phonelink.Server
 	conn      udp.Conn
-	blocked   atomic.Pointer[map[netip.AddrPort]bool] // set by PUT /blocked
 }
 
 // createTransport sends and receives nothing until listen is called.
 func (n *Node) createTransport(linkKey chain.Key) (err error) {
 	t := &n.transport
-	t.scheduler = egress.New(egress.Config{UplinkBitsPerSecond: n.getUplinkRate(), Disabled: n.config.Testing.DisableScheduler})
+	t.scheduler = egress.New(egress.Config{UplinkBitsPerSecond: n.getUplinkRate(), Disabled: n.environment.DisableScheduler})
 	t.mesh, err = mesh.New(mesh.Config{
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), Scheduler: t.scheduler,
 		Handler: n.handlePeerMessage, MaxDatagramSize: n.config.MaxDatagramSize,
@@ -48,15 +44,11 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 
 func (n *Node) getUplinkRate() int64 { return int64(n.config.UplinkMbit * 1e6) }
 
-func (t *transport) listen(config Config) error {
-	profile, err := config.lookupProfile()
-	if err != nil {
+func (t *transport) listen(address string, listen ListenFunc) (err error) {
+	if t.conn, err = listen(address, t.receive); err != nil {
 		return err
 	}
-	if t.conn, err = netem.Listen(config.Listen, profile, config.Testing.LinkSeed, t.receive); err != nil {
-		return err
-	}
-	t.scheduler.Start(filteredConn{t.conn, t})
+	t.scheduler.Start(t.conn)
 	return nil
 }
 
@@ -69,7 +61,6 @@ func (t *transport) close() {
 }
 
 func (t *transport) receive(batch []udp.Datagram) {
-	batch = t.removeBlocked(batch)
 	t.mesh.HandleDatagrams(batch)
 	for _, datagram := range batch {
 		if phonelink.IsDatagram(datagram.Data) {
@@ -77,21 +68,6 @@ func (t *transport) receive(batch []udp.Datagram) {
 		}
 	}
 }
-
-func (t *transport) removeBlocked(batch []udp.Datagram) []udp.Datagram {
-	blocked := t.blocked.Load()
-	if blocked == nil {
-		return batch
-	}
-	return slices.DeleteFunc(slices.Clone(batch), func(datagram udp.Datagram) bool { return (*blocked)[datagram.Address] })
-}
-
-type filteredConn struct {
-	udp.Conn
-	transport *transport
-}
-
-func (c filteredConn) Send(batch []udp.Datagram) { c.Conn.Send(c.transport.removeBlocked(batch)) }
 
 // Send implements replica.Network.
 func (t *transport) Send(to chain.ValidatorID, priority replica.Priority, reliable bool, message []byte) {

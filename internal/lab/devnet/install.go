@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/labnode"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -27,8 +28,9 @@ type InstallOptions struct {
 	Indexes []int
 	// Start is the genesis time. Every machine of a network must pass the same one.
 	Start time.Time
-	// Configure, if not nil, adjusts each validator's configuration.
-	Configure func(index int, config *node.Config)
+	// Configure, if not nil, adjusts each validator's configuration and test hooks. The validator then also
+	// supports SetBlocked and FetchProfile.
+	Configure func(index int, config *node.Config, hooks *labnode.Hooks)
 }
 
 // Cluster is the part of a network that runs on this machine.
@@ -123,11 +125,15 @@ func (c *Cluster) installValidator(options InstallOptions, index int, allocation
 	config := node.GetDefaultConfig(address)
 	config.Listen, config.AdminAddress = net.JoinHostPort(host, portText), v.AdminAddress
 	config.APIAddress = config.Listen
-	if options.Configure != nil {
-		options.Configure(index, &config)
-	}
 	if err := errors.Join(os.RemoveAll(v.Directory), CopyDirectory(v.Directory, c.Network.getKeyDirectory(index))); err != nil {
 		return nil, err
+	}
+	if options.Configure != nil {
+		var hooks labnode.Hooks
+		options.Configure(index, &config, &hooks)
+		if err := hooks.Save(v.Directory); err != nil {
+			return nil, err
+		}
 	}
 	if err := config.Save(v.Directory); err != nil {
 		return nil, err

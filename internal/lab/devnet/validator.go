@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/lab/labnode"
 	"github.com/bilvana/mixledger/internal/lab/process"
 	"github.com/bilvana/mixledger/internal/node"
 )
@@ -61,7 +62,11 @@ func (v *Validator) Start() (err error) {
 		return nil
 	}
 	v.releaseProcess()
-	command := exec.Command(v.executable, "node", v.Directory) //nolint:noctx // Stop and Kill end the process.
+	arguments := []string{"node", v.Directory}
+	if _, err := os.Stat(filepath.Join(v.Directory, labnode.HooksFile)); err == nil {
+		arguments = append([]string{"bench"}, arguments...)
+	}
+	command := exec.Command(v.executable, arguments...) //nolint:noctx // Stop and Kill end the process.
 	// A GOMAXPROCS in the environment comes later and takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.threadCount)}, os.Environ()...)
 	v.process, err = process.Start(command, v.LogPath)

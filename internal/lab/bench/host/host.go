@@ -15,6 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/plan"
 	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
+	"github.com/bilvana/mixledger/internal/lab/labnode"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/lab/process"
 	"github.com/bilvana/mixledger/internal/node"
@@ -113,13 +114,12 @@ func (r *run) install() error {
 	r.cluster, err = r.plan.Network.Install(devnet.InstallOptions{
 		Executable: r.options.Executable, Directory: r.options.DataDirectory, LogDirectory: r.getLogDirectory(),
 		Indexes: r.host.Validators, Start: r.options.Start,
-		Configure: func(index int, config *node.Config) {
+		Configure: func(index int, config *node.Config, hooks *labnode.Hooks) {
 			profile, _ := netem.LookupProfile(links[index]) // The scenario is validated.
 			config.UplinkMbit = float64(profile.UpBitsPerSecond) / 1e6
-			config.Testing.DisableScheduler = !s.Validators.EgressScheduler
-			config.Testing.DebugEndpoints = true
+			hooks.DisableScheduler = !s.Validators.EgressScheduler
 			if s.Emulator {
-				config.Testing.LinkProfile, config.Testing.LinkSeed = profile.Name, workload.DrawLinkSeed(s, "validator", index)
+				hooks.LinkProfile, hooks.LinkSeed = profile.Name, workload.DrawLinkSeed(s, "validator", index)
 			}
 		},
 	})

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+// ListenFunc opens a validator's socket, like udp.Listen.
+type ListenFunc func(address string, receive func(batch []udp.Datagram)) (udp.Conn, error)
+
+// Environment holds what a validator takes from its host process.
+type Environment struct {
+	Logger *slog.Logger
+	// Version is the release that the status reports.
+	Version string
+	Listen  ListenFunc
+	// ReadWallClock is called once, at the start.
+	ReadWallClock func() time.Time
+	// AdminFallback, if not nil, serves the requests to admin_address that match no endpoint of the validator.
+	AdminFallback http.Handler
+	// DisableScheduler sends without pacing or priorities. It gains nothing, lets block traffic delay mix
+	// departures, and exists to measure that (journal/coupling.md).
+	DisableScheduler bool
+}
+
+// NewEnvironment returns the operating system's socket and clock.
+func NewEnvironment(logger *slog.Logger, version string) Environment {
+	return Environment{Logger: logger, Version: version, Listen: udp.Listen, ReadWallClock: time.Now}
+}
