@@ -65,7 +65,7 @@ func (c *connection) getHealth(queuedRowCount, unsentRowCount int) Health {
 
 func (c *connection) estimateCompletion(now time.Time, queuedRowCount, unsentRowCount int) time.Duration {
 	parameters := &c.genesis.Parameters
-	sendToAnswer := parameters.FinalHandoff() + min(commitAllowance, parameters.AnswerDeadline-parameters.FinalHandoff()) +
+	sendToAnswer := parameters.HandoffOffset + min(commitAllowance, parameters.AnswerDeadline-parameters.HandoffOffset) +
 		parameters.ReplyDrain + c.entries.current.RTT()/2
 	if c.isSlotted() {
 		sendToAnswer += c.getLead()

@@ -28,7 +28,7 @@ Streaming gains 1.4 s in simulation, and 2.2 s on one machine, where it also spr
 Exit-coded batches (`exit_batches`) looked attractive because they take the block off the proposer's uplink. But with equal links that uplink was never the only limit: every relay uploads as much
 in either design. And 240 small batches code badly. Each shard pays for a header and a Merkle path, a batch on 24 relays needs all its spare shards, and signatures are checked in small batches
 (2.3 to 2.6 s of waiting per block against 1.0 to 1.3 s). The proposer still needs every transaction, since the header holds the state root. The design also shows every validator which transactions shared
-an exit. It stays in the code, off.
+an exit. It was removed; commit 8338c1c has it, and so does the commit before "Hand off once and remove exit batches".
 
 Other hand-off times did not help. Against 3.00 s for 0.8, 1.4 and 2.45 s, the times 0.65, 1.3, 2.45 gave 3.02 s, and four hand-offs gave 2.99 s. More hand-offs also tell the proposer more about arrival times.
 

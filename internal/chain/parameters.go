@@ -3,7 +3,6 @@ package chain
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -26,9 +25,9 @@ type Parameters struct {
 	Schedule      Schedule      `json:"schedule"`
 	BlockInterval time.Duration `json:"block_interval_ns"` // also the slot length and the mean payload interval
 	MeanHopDelay  time.Duration `json:"mean_hop_delay_ns"`
-	// HandoffOffsets are the times at which exits send their transactions to the proposer. The proposal
-	// follows the last one; earlier ones let the block stream while the mix drains.
-	HandoffOffsets []time.Duration `json:"handoff_offsets_ns"`
+	// HandoffOffset is the earliest time at which an exit sends its transactions to the proposer. An exit whose mix
+	// has not drained by then sends them later.
+	HandoffOffset time.Duration `json:"handoff_offset_ns"`
 	// AnswerDeadline is the offset at which exits answer if the slot's block has not been committed.
 	AnswerDeadline time.Duration `json:"answer_deadline_ns"`
 	// ReplyDrain is the time from the exits' answers to the entries' reply frames.
@@ -44,11 +43,6 @@ type Parameters struct {
 	NodeLoopInterval  time.Duration `json:"node_loop_interval_ns"`  // mean
 	UnconfirmedAfter  time.Duration `json:"unconfirmed_after_ns"`
 
-	// ExitBatches makes exits erasure-code and spread their hand-offs, and the proposer send only their roots. It takes
-	// the block off the proposer's uplink. It is off because it shows every validator which transactions shared an
-	// exit, and it is no faster on equal links. Turn it on only to compare the two (journal/block-dissemination.md).
-	ExitBatches bool `json:"exit_batches,omitempty"`
-
 	// CollectorCount is the number of validators that aggregate a round's votes; 0 sends votes all-to-all.
 	CollectorCount    int    `json:"collector_count"`
 	MaxBlockBytes     int    `json:"max_block_bytes"`
@@ -62,7 +56,7 @@ func GetDefaultParameters(schedule Schedule) Parameters {
 		Schedule:          cmp.Or(schedule, ScheduleSlotted),
 		BlockInterval:     10 * time.Second,
 		MeanHopDelay:      200 * time.Millisecond,
-		HandoffOffsets:    []time.Duration{800 * time.Millisecond, 1400 * time.Millisecond, 2450 * time.Millisecond},
+		HandoffOffset:     2450 * time.Millisecond,
 		AnswerDeadline:    7 * time.Second,
 		ReplyDrain:        1900 * time.Millisecond,
 		PhoneLoopInterval: time.Minute,
@@ -79,12 +73,8 @@ func GetDefaultParameters(schedule Schedule) Parameters {
 	return parameters
 }
 
-// FinalHandoff returns the offset of a slot's last hand-off.
-func (p *Parameters) FinalHandoff() time.Duration { return p.HandoffOffsets[len(p.HandoffOffsets)-1] }
-
 // Validate returns an error that names the first invalid parameter.
 func (p *Parameters) Validate() error {
-	offsets := p.HandoffOffsets
 	for _, rule := range []struct {
 		holds       bool
 		requirement string
@@ -92,10 +82,7 @@ func (p *Parameters) Validate() error {
 		{p.Schedule == ScheduleSlotted || p.Schedule == SchedulePoisson, `schedule must be "slotted" or "poisson"`},
 		{p.BlockInterval >= 100*time.Millisecond, "block_interval_ns must be at least 100 ms"},
 		{p.MeanHopDelay > 0 && p.MeanHopDelay <= 3*time.Second, "mean_hop_delay_ns must be positive and at most 3 s"},
-		{
-			len(offsets) >= 1 && len(offsets) <= 8 && offsets[0] >= 0 && slices.IsSorted(offsets) && p.FinalHandoff() < p.AnswerDeadline,
-			"handoff_offsets_ns must hold 1 to 8 ascending offsets below answer_deadline_ns",
-		},
+		{p.HandoffOffset >= 0 && p.HandoffOffset < p.AnswerDeadline, "handoff_offset_ns must be from 0 to below answer_deadline_ns"},
 		{
 			p.ReplyDrain > 0 && p.AnswerDeadline+p.ReplyDrain < p.BlockInterval,
 			"reply_drain_ns must be positive, and its sum with answer_deadline_ns below block_interval_ns",

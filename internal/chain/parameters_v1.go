@@ -60,6 +60,9 @@ func (v1 *parametersV1) convert() (Parameters, error) {
 		}
 	}
 	parameters := GetDefaultParameters(v1.Schedule)
+	if _, isCustomised := values["handoff_offsets_ns"]; isCustomised && len(v1.HandoffOffsets) > 0 {
+		parameters.HandoffOffset = v1.HandoffOffsets[len(v1.HandoffOffsets)-1]
+	}
 	err := copyFields(values, &parameters)
 	return parameters, err
 }

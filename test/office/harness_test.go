@@ -69,7 +69,7 @@ func requireText(t *testing.T, actual string, expected ...string) {
 func getFastParameters() *chain.Parameters {
 	parameters := chain.GetDefaultParameters("")
 	parameters.BlockInterval, parameters.MeanHopDelay = 2*time.Second, 15*time.Millisecond
-	parameters.HandoffOffsets = []time.Duration{150 * time.Millisecond, 300 * time.Millisecond}
+	parameters.HandoffOffset = 300 * time.Millisecond
 	parameters.AnswerDeadline, parameters.ReplyDrain = 1200*time.Millisecond, 300*time.Millisecond
 	return &parameters
 }

@@ -23,7 +23,6 @@ type Handoff struct {
 	Position
 	Index         int // into chain.Parameters.HandoffOffsets
 	FragmentCount int // number of messages that the sender uses for Index
-	ShardCount    int // with which the sender has spread Transactions as a batch, or 0
 	Transactions  []byte
 }
 
@@ -33,15 +32,15 @@ func (*Handoff) GetKind() Kind { return KindHandoff }
 func (h *Handoff) appendTo(buffer []byte) []byte {
 	buffer = slices.Grow(buffer, len(h.Transactions)+2*HandoffAlignment)
 	buffer = appendInteger(appendInteger(h.appendPosition(buffer), h.Index), h.FragmentCount)
-	buffer = wire.AppendSized(appendInteger(buffer, h.ShardCount), h.Transactions)
+	buffer = wire.AppendSized(buffer, h.Transactions)
 	return append(buffer, make([]byte, -len(buffer)&(HandoffAlignment-1))...)
 }
 
 func (h *Handoff) readFrom(reader *wire.Reader) {
 	*h = Handoff{
 		Position: readPosition(reader), Index: readInteger(reader, math.MaxUint8),
-		FragmentCount: readInteger(reader, math.MaxUint16), ShardCount: readInteger(reader, erasure.MaxShardCount),
-		Transactions: reader.Sized(MaxHandoffSize),
+		FragmentCount: readInteger(reader, math.MaxUint16),
+		Transactions:  reader.Sized(MaxHandoffSize),
 	}
 	reader.Rest() // Padding.
 }
@@ -187,42 +186,4 @@ func (p *Proposal) readFrom(reader *wire.Reader) {
 		Position: readPosition(reader), Header: chain.ReadHeader(reader), Detail: chain.ReadDetail(reader),
 		Certificate: ReadOptionalCertificate(reader), StripeCount: readInteger(reader, MaxStripeCount), Tail: reader.Rest(),
 	}
-}
-
-// BatchShard carries one shard of a hand-off that its exit spreads (chain.Parameters.ExitBatches). It is not
-// signed: the proposer names a batch by the root that follows from Data.
-type BatchShard struct {
-	Position
-	ShardCount int
-	Relay      bool // the sender asks the receiver to forward the shard to all
-	Data       []byte
-}
-
-// GetKind implements Message.
-func (*BatchShard) GetKind() Kind { return KindBatchShard }
-
-func (b *BatchShard) appendTo(buffer []byte) []byte {
-	return append(wire.AppendBool(appendInteger(b.appendPosition(buffer), b.ShardCount), b.Relay), b.Data...)
-}
-
-func (b *BatchShard) readFrom(reader *wire.Reader) {
-	*b = BatchShard{readPosition(reader), readInteger(reader, erasure.MaxShardCount), reader.Bool(), reader.Rest()}
-}
-
-// BatchRequest asks for enough shards to restore the batch with Root.
-type BatchRequest struct {
-	Position
-	Root chain.Hash
-	Held chain.Bitmap // the shard indexes that the sender has
-}
-
-// GetKind implements Message.
-func (*BatchRequest) GetKind() Kind { return KindBatchRequest }
-
-func (b *BatchRequest) appendTo(buffer []byte) []byte {
-	return b.Held.Append(append(b.appendPosition(buffer), b.Root[:]...))
-}
-
-func (b *BatchRequest) readFrom(reader *wire.Reader) {
-	*b = BatchRequest{readPosition(reader), chain.ReadHash(reader), chain.ReadBitmap(reader)}
 }

@@ -39,8 +39,6 @@ const (
 	KindProbeReply
 	KindChunkRequest
 	KindChunk
-	KindBatchShard
-	KindBatchRequest
 )
 
 // Message is a pointer to one of this package's message types.
@@ -66,8 +64,6 @@ var constructors = map[Kind]func() Message{
 	KindProbeReply:   func() Message { return new(ProbeReply) },
 	KindChunkRequest: func() Message { return new(ChunkRequest) },
 	KindChunk:        func() Message { return new(Chunk) },
-	KindBatchShard:   func() Message { return new(BatchShard) },
-	KindBatchRequest: func() Message { return new(BatchRequest) },
 }
 
 // Encode returns the wire form of message.

@@ -22,7 +22,7 @@ func listExamples() []Message {
 		&Proposal{position, chain.Header{Height: 300}, chain.Detail{Round: 1}, certificate, 4, data},
 		&Shard{Stripe{position, 3, 240, BoundaryBlock}, chain.Signature{1}, true, data},
 		&ShardRequest{position, 3, chain.Bitmap{3}},
-		&Handoff{position, 1, 2, 24, data}, &BatchShard{position, 24, true, data}, &BatchRequest{position, chain.Hash{1}, chain.Bitmap{3}},
+		&Handoff{position, 1, 2, data},
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}},
 		&Actions{position, actions},
 		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1}, []*Vote{vote}, []*Certificate{certificate}},

@@ -21,24 +21,11 @@ func BenchmarkPeakBlock(b *testing.B) {
 	}{
 		{name: "default"},
 		{name: "all_shards", inject: func(n *testNetwork) { n.getProposer().fullRedundancyUntil = 2 }},
-		{name: "early_handoff", configure: func(p *chain.Parameters) { p.HandoffOffsets[0] = 550 * time.Millisecond }},
 		{name: "20_relays_dead", inject: func(n *testNetwork) {
 			for _, node := range n.nodes[:20] {
 				node.stop()
 			}
 		}},
-		{name: "exit_batches", configure: func(p *chain.Parameters) { p.ExitBatches = true }},
-		{name: "exit_batches_no_streaming", configure: func(p *chain.Parameters) {
-			p.ExitBatches, p.HandoffOffsets = true, []time.Duration{p.FinalHandoff()}
-		}},
-		{name: "four_handoffs", configure: func(p *chain.Parameters) {
-			p.HandoffOffsets = []time.Duration{550 * time.Millisecond, 950 * time.Millisecond, 1500 * time.Millisecond, p.FinalHandoff()}
-		}},
-		{name: "shifted_handoffs", configure: func(p *chain.Parameters) {
-			p.HandoffOffsets = []time.Duration{650 * time.Millisecond, 1300 * time.Millisecond, p.FinalHandoff()}
-		}},
-		{name: "no_streaming", configure: func(p *chain.Parameters) { p.HandoffOffsets = []time.Duration{p.FinalHandoff()} }},
-		{name: "two_handoffs", configure: func(p *chain.Parameters) { p.HandoffOffsets = []time.Duration{time.Second, p.FinalHandoff()} }},
 		{name: "all_to_all", configure: func(p *chain.Parameters) { p.CollectorCount = 0 }},
 		{name: "silent_proposer", inject: func(n *testNetwork) { n.getProposer().stop() }},
 		{name: "suspected_proposer", inject: func(n *testNetwork) {
@@ -102,7 +89,7 @@ func measurePeakBlock(b *testing.B, n *testNetwork) {
 	b.ReportMetric(float64(commits[len(commits)/2].Milliseconds()), "median-ms")
 	b.ReportMetric(float64(commits[len(commits)-1].Milliseconds()), "last-ms")
 	b.ReportMetric(float64(len(n.listRunning()[0].latestRecord.Load().Body))/1e6, "block-MB")
-	b.ReportMetric(float64(n.sentCounts[protocol.KindShard]+n.sentCounts[protocol.KindBatchShard]), "shards")
+	b.ReportMetric(float64(n.sentCounts[protocol.KindShard]), "shards")
 	b.ReportMetric(float64(n.sentCounts[protocol.KindVote]+n.sentCounts[protocol.KindCertificate]+n.sentCounts[protocol.KindStatus]), "vote-messages")
 }
 

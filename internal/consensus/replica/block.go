@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/assembly"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -16,11 +17,7 @@ const maxActionsSize = 2 << 20
 
 // block is a valid block of the current height and the state after it.
 type block struct {
-	header    chain.Header
-	detail    chain.Detail
-	actions   chain.Actions
-	execution *ledgerstate.Execution
-	directory *chain.Directory
+	*assembly.Block
 
 	// parts holds transactions whose execution gives the block.
 	parts        []*part
@@ -35,21 +32,14 @@ type part struct {
 	key          uint64 // in the candidate log; 0 if it is not there
 }
 
-// buildBlock returns the block of execution and actions, with Header.Slot left for the caller. A block is valid
-// exactly if this function reproduces its header.
+// buildBlock returns the block of execution and actions, with Header.Slot left for the caller.
 func (r *Replica) buildBlock(execution *ledgerstate.Execution, actions chain.Actions, proposer chain.ValidatorID, round uint32) (*block, error) {
-	directory, err := r.directory.Apply(r.config.Scheme, r.config.Genesis, execution.Height, round, actions)
+	parent := assembly.Parent{Genesis: r.config.Genesis, Header: r.proof.Header, Directory: r.directory}
+	assembled, err := parent.Assemble(r.config.Scheme, execution, actions, proposer, round)
 	if err != nil {
 		return nil, err
 	}
-	b := &block{actions: actions, execution: execution, directory: directory}
-	b.detail = chain.Detail{
-		Parent: r.proof.Header.Hash(), BodyHash: chain.HashBody(execution.Body), ResultsHash: chain.HashResults(execution.Results),
-		SystemRoot: execution.SystemRoot, ActionsHash: actions.Hash(), DirectoryHash: directory.Hash(), Proposer: proposer, Round: round,
-	}
-	b.header = chain.Header{Height: execution.Height, AccountRoot: execution.AccountRoot, DetailHash: b.detail.Hash()}
-	directory.FillHeader(&b.header)
-	return b, nil
+	return &block{Block: assembled}, nil
 }
 
 // executeParts builds the block of checked parts.
@@ -65,29 +55,15 @@ func (r *Replica) executeParts(parts []*part, actions chain.Actions, proposer ch
 	return b, err
 }
 
-// matchHeader reports whether header is the block's, and then adopts its slot.
-func (b *block) matchHeader(header chain.Header) bool {
-	expected := b.header
-	if expected.Slot = header.Slot; expected != header {
-		return false
-	}
-	b.header = header
-	return true
-}
-
 // addBlock makes a valid block available to the machine, the commit and peers.
 func (r *Replica) addBlock(b *block) {
-	h, hash := r.current, b.header.Hash()
+	h, hash := r.current, b.Header.Hash()
 	if h.blocks[hash] == nil {
 		h.blocks[hash], b.addedInRound, r.changed = b, h.round.number, true
+		if r.config.OnExecute != nil {
+			r.config.OnExecute(Executed{Header: b.Header, Directory: b.Directory, View: r.state.NewView(b.Execution)})
+		}
 		r.applyOutputs(h.machine.HandleValidValue(hash))
-	}
-}
-
-func (b *block) buildRecord(certificate chain.Certificate) store.Record {
-	return store.Record{
-		Height: b.header.Height, Proof: chain.BlockProof{Header: b.header, Certificate: certificate}.Append(nil),
-		Detail: b.detail.Append(nil), Actions: b.actions.Append(nil), Body: b.execution.Body, Results: b.execution.Results,
 	}
 }
 
@@ -141,7 +117,7 @@ func (r *Replica) replayRecord(record *parsedRecord, replay func(height uint64, 
 	if err == nil {
 		b, err = r.buildBlock(execution, record.actions, record.detail.Proposer, record.detail.Round)
 	}
-	if err == nil && !b.matchHeader(record.proof.Header) {
+	if err == nil && !b.MatchHeader(record.proof.Header) {
 		err = errors.New("execution gives another header")
 	}
 	if err != nil {

@@ -86,7 +86,7 @@ func (r *Replica) handleHandoff(from chain.ValidatorID, round *roundState, hando
 		return
 	}
 	transactions, err := ledger.SplitTransactions(handoff.Transactions)
-	if err != nil || handoff.Index >= len(r.parameters.HandoffOffsets) {
+	if err != nil || handoff.Index >= len(r.listHandoffOffsets()) {
 		r.mutePeer(from, "invalid hand-off")
 		return
 	}
@@ -114,9 +114,6 @@ func (r *Replica) handleHandoff(from chain.ValidatorID, round *roundState, hando
 			return false
 		}
 		return true
-	}
-	if r.adoptBatch(round, handoff, admitBytes) {
-		return
 	}
 	for index, transaction := range transactions {
 		key := maphash.Bytes(b.seed, transaction)
@@ -164,7 +161,7 @@ func (r *Replica) findCollectedHandoff(b *builder) int {
 		b.halfArrivedIndex, b.halfArrivedAt = index, r.now
 	}
 	grace := earlyHandoffGrace
-	if index == len(r.parameters.HandoffOffsets)-1 {
+	if index == len(r.listHandoffOffsets())-1 {
 		// If the first half was slow, the cause probably delays the second half too.
 		grace = max(handoffGrace, b.halfArrivedAt.Sub(due))
 	}

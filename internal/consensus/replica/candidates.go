@@ -92,13 +92,13 @@ func (r *Replica) storeCandidate(b *block) {
 	if log == nil {
 		return
 	}
-	descriptor := binary.AppendUvarint(b.actions.Append(b.detail.Append(b.header.Append(nil))), uint64(len(b.parts)))
+	descriptor := binary.AppendUvarint(b.Actions.Append(b.Detail.Append(b.Header.Append(nil))), uint64(len(b.parts)))
 	for _, p := range b.parts {
 		if descriptor = binary.AppendUvarint(descriptor, p.key); p.key == 0 {
 			descriptor = wire.AppendSized(descriptor, p.transactions)
 		}
 	}
-	b.isStored = !r.recordError(log.Put(computeDescriptorKey(b.header.Hash()), descriptor))
+	b.isStored = !r.recordError(log.Put(computeDescriptorKey(b.Header.Hash()), descriptor))
 }
 
 // restoreCandidates reloads the stored blocks and the lock's certificate. Blocks that this validator only prevoted
@@ -149,7 +149,7 @@ func (r *Replica) loadCandidate(log *store.KeyedLog, key uint64) (*block, error)
 	if err != nil {
 		return nil, err
 	}
-	if !b.matchHeader(header) {
+	if !b.MatchHeader(header) {
 		return nil, fmt.Errorf("stored parts do not give block %s", header.Hash())
 	}
 	b.isStored = true

@@ -17,7 +17,7 @@ func (r *Replica) pollCommit() {
 	b := h.blocks[h.decision.Vote.Block]
 	r.stages = h.stages
 	r.stages.Height, r.stages.Round = h.height, int32(h.decision.Vote.Round)
-	r.stages.TransactionCount, r.stages.Commit = b.execution.TransactionCount, r.getStageTime()
+	r.stages.TransactionCount, r.stages.Commit = b.Execution.TransactionCount, r.getStageTime()
 	if executedAt := h.executionTimer.expiry; !executedAt.IsZero() {
 		r.stages.Executed = executedAt.Sub(r.getSlotStart())
 	}
@@ -28,7 +28,7 @@ func (r *Replica) pollCommit() {
 // commitBlock publishes a certified block before it writes it: the quorum that precommitted holds it durably. The
 // write is complete before the next height starts, so no signing state is ever ahead of a lost block.
 func (r *Replica) commitBlock(b *block, certificate chain.Certificate, isDownloaded bool) {
-	record := b.buildRecord(certificate)
+	record := b.BuildRecord(certificate)
 	r.latestRecord.Store(&record)
 	if r.applyBlock(b, certificate); r.err != nil {
 		return
@@ -39,7 +39,7 @@ func (r *Replica) commitBlock(b *block, certificate chain.Certificate, isDownloa
 		return
 	}
 	if record.Height%r.parameters.SnapshotBlocks == 0 {
-		r.writeSnapshot(b.detail)
+		r.writeSnapshot(b.Detail)
 	}
 	r.pruneMempool()
 	r.enterHeight(isDownloaded)
@@ -48,15 +48,15 @@ func (r *Replica) commitBlock(b *block, certificate chain.Certificate, isDownloa
 
 // applyBlock advances the committed state.
 func (r *Replica) applyBlock(b *block, certificate chain.Certificate) {
-	proof := chain.BlockProof{Header: b.header, Certificate: certificate}
-	if change := b.actions.Change; change != nil {
+	proof := chain.BlockProof{Header: b.Header, Certificate: certificate}
+	if change := b.Actions.Change; change != nil {
 		if r.recordError(r.rosters.addTransition(chain.Transition{Proof: proof, Change: change.Change})) {
 			return
 		}
 	}
 	r.witnessCertificate(extractCertificate(proof))
-	r.state.Commit(b.execution)
-	r.setCommitted(proof, b.directory)
+	r.state.Commit(b.Execution)
+	r.setCommitted(proof, b.Directory)
 }
 
 func (r *Replica) setCommitted(proof chain.BlockProof, directory *chain.Directory) {

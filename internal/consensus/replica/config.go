@@ -36,6 +36,13 @@ type Commit struct {
 	State     *ledgerstate.State // a different pointer after a snapshot install
 }
 
+// Executed describes a valid block that has not been certified, and may never be.
+type Executed struct {
+	Header    chain.Header
+	Directory *chain.Directory // after the block; immutable
+	View      *ledgerstate.View
+}
+
 // Config holds the dependencies and local settings of a Replica.
 type Config struct {
 	Genesis *chain.Genesis
@@ -52,6 +59,10 @@ type Config struct {
 	// install. By then Replica.ReadBlock returns the block, but Replica.Blocks
 	// may not. It may call only the concurrency-safe methods, and may be nil.
 	OnCommit func(Commit)
+	// OnExecute is called once for each valid block that this validator executes for a vote, before it votes.
+	// A height has several such blocks if a round fails, and none if its block is downloaded with its
+	// certificate. OnExecute must return quickly, may not call the Replica, and may be nil.
+	OnExecute func(Executed)
 	// Logger may be nil.
 	Logger *slog.Logger
 	// UplinkBitsPerSecond limits the size of this validator's proposals to what

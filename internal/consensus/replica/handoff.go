@@ -120,6 +120,9 @@ func (r *Replica) pollHandoff() {
 	}
 	// Only Advance hands off, so the caller can submit the latest transactions just before it.
 	index := r.findDueHandoff(round.nextHandoff, r.isDue)
+	if r.getRoster().Members[r.self].Layer != chain.LayerExit && round.nextHandoff == 0 && r.isDue(r.getSlotStart().Add(r.parameters.HandoffOffset/2)) {
+		index = 0
+	}
 	if index < 0 {
 		return
 	}
@@ -139,11 +142,10 @@ func (r *Replica) pollHandoff() {
 	}
 	for _, fragment := range fragments {
 		handoff := &protocol.Handoff{Position: r.getPosition(round), Index: index, FragmentCount: len(fragments), Transactions: fragment}
-		handoff.ShardCount = r.spreadBatch(round, fragment)
 		r.sendMessage(round.proposer, priority, handoff)
 		// With 80 exits, some last hand-off loses a datagram in most slots, and the proposal would wait for its
 		// retransmission. A second copy of a small one costs less (journal/block-dissemination.md).
-		if round.nextHandoff == len(r.parameters.HandoffOffsets) && len(transactions) < maxRepeatedHandoffSize {
+		if round.nextHandoff == len(r.listHandoffOffsets()) && len(transactions) < maxRepeatedHandoffSize {
 			r.sendMessage(round.proposer, priority, handoff)
 		}
 	}
@@ -192,7 +194,7 @@ func splitFragments(data []byte) [][]byte {
 func (r *Replica) isHandoffImminent() bool {
 	const checkDuration = 100 * time.Millisecond
 	round := r.current.round
-	return !round.startedAt.IsZero() && round.nextHandoff < len(r.parameters.HandoffOffsets) && round.proposal == nil &&
+	return !round.startedAt.IsZero() && round.nextHandoff < len(r.listHandoffOffsets()) && round.proposal == nil &&
 		r.current.decision == nil && r.self != noValidator && r.getRoster().Members[r.self].Layer == chain.LayerExit &&
 		r.getHandoffTime(round.nextHandoff).Sub(r.now) < checkDuration
 }

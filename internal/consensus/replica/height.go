@@ -80,7 +80,6 @@ type roundState struct {
 	isEvaluated bool // the machine has been told the verdict on proposal
 	stream      stream
 	relays      relayCycle
-	batches     batchSet
 	builder     *builder // on the proposer only
 }
 

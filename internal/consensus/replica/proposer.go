@@ -54,12 +54,12 @@ func (r *Replica) pollProposer() {
 	}
 	if certificate := r.findValidValue(); certificate != nil {
 		valid := h.blocks[certificate.Vote.Block]
-		r.sendProposal(round, &protocol.Proposal{Header: valid.header, Detail: valid.detail, Certificate: certificate})
+		r.sendProposal(round, &protocol.Proposal{Header: valid.Header, Detail: valid.Detail, Certificate: certificate})
 		return
 	}
 	if index := r.findCollectedHandoff(b); index >= 0 {
 		b.nextHandoff, r.changed = index+1, true
-		if b.nextHandoff < len(r.parameters.HandoffOffsets) {
+		if b.nextHandoff < len(r.listHandoffOffsets()) {
 			r.streamEarlyParts(round)
 		} else {
 			r.proposeBlock(round)
@@ -110,7 +110,6 @@ func (r *Replica) streamParts(round *roundState, unchecked [][]byte) {
 
 func (r *Replica) streamEarlyParts(round *roundState) {
 	b := round.builder
-	r.checkBatches(round)
 	if len(b.unchecked) < minEarlyPartCount {
 		return
 	}
@@ -135,21 +134,20 @@ func (r *Replica) proposeBlock(round *roundState) {
 			actions.Change = nil
 		}
 	}
-	tail := append(r.appendBatchRoots(actions.Append(nil), round), last.transactions...)
+	tail := append(actions.Append(nil), last.transactions...)
 	if len(tail) > maxTailSize {
 		r.streamPart(round, tail, protocol.BoundaryBlock)
 		tail = nil
 	}
-	r.checkBatches(round)
-	built, err := r.executeParts(slices.Concat(b.parts, round.batches.listParts(), []*part{last}), actions, r.self, uint32(round.number))
+	built, err := r.executeParts(slices.Concat(b.parts, []*part{last}), actions, r.self, uint32(round.number))
 	if err != nil {
 		r.recordError(fmt.Errorf("own proposal at height %d is invalid: %w", h.height, err))
 		return
 	}
 	r.setTimer(&h.executionTimer, 0)
-	built.header.Slot = r.getProposalSlot()
+	built.Header.Slot = r.getProposalSlot()
 	r.addBlock(built)
-	r.sendProposal(round, &protocol.Proposal{Header: built.header, Detail: built.detail, StripeCount: len(round.stream.stripes), Tail: tail})
+	r.sendProposal(round, &protocol.Proposal{Header: built.Header, Detail: built.Detail, StripeCount: len(round.stream.stripes), Tail: tail})
 }
 
 func (r *Replica) sendProposal(round *roundState, proposal *protocol.Proposal) {

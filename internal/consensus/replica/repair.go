@@ -61,11 +61,6 @@ func (r *Replica) listRepairRequests(round *roundState, unseenLimit int) (reques
 			requests = append(requests, &protocol.ShardRequest{Position: position, StripeIndex: index, Held: held.listHeldShards()})
 		}
 	}
-	for _, root := range round.batches.roots {
-		if held := round.batches.stripes[root]; len(requests) < maxRepairStripes && (held == nil || !held.assembler.IsComplete()) {
-			requests = append(requests, &protocol.BatchRequest{Position: position, Root: root, Held: held.listHeldShards()})
-		}
-	}
 	return requests
 }
 

@@ -62,6 +62,7 @@ type Replica struct {
 	suspects *chain.Bitmap // nil before SetSuspects
 	// fullRedundancyUntil is the last height at which this validator, as proposer, sends every shard.
 	fullRedundancyUntil uint64
+	handoffOffset       time.Duration
 	// inbox holds messages to self and buffered messages whose height has started.
 	inbox []envelope
 
@@ -105,6 +106,14 @@ func (r *Replica) NextDeadline() time.Time { return r.deadline }
 // SetClockOffset sets network time minus local time.
 func (r *Replica) SetClockOffset(offset time.Duration) {
 	r.setOffset(offset)
+}
+
+// SetHandoffOffset sets the time after the slot boundary by which this exit's mix has drained. The exit hands off
+// then, but not before chain.Parameters.HandoffOffset. It may be called at any time, and lasts until the next call.
+func (r *Replica) SetHandoffOffset(now time.Time, offset time.Duration) {
+	r.setTime(now)
+	r.handoffOffset = offset
+	r.wakeAt(r.now)
 }
 
 // SetSuspects sets the validators that this one cannot reach.
@@ -226,10 +235,6 @@ func (r *Replica) dispatchRoundMessage(from chain.ValidatorID, message protocol.
 		r.handleShard(from, round, message)
 	case *protocol.ShardRequest:
 		r.handleShardRequest(from, round, message)
-	case *protocol.BatchShard:
-		r.handleBatchShard(from, round, message)
-	case *protocol.BatchRequest:
-		r.handleBatchRequest(from, round, message)
 	default:
 		r.dispatchProposerMessage(from, round, message)
 	}

@@ -135,7 +135,7 @@ func (r *Replica) loadObject(id protocol.ObjectID) *servedObject {
 	}
 	var record store.Record
 	if b := r.current.blocks[id.Hash]; b != nil {
-		record = b.buildRecord(chain.Certificate{})
+		record = b.BuildRecord(chain.Certificate{})
 	} else if id.Number < r.current.height {
 		record, _ = r.ReadRecord(id.Number)
 	}

@@ -165,7 +165,7 @@ func (r *Replica) pollStream(round *roundState) {
 			return
 		}
 		// The stripes may be at fault and not the block, so the machine is not told that the block is invalid.
-		if s.block == nil || !s.block.matchHeader(proposal.Header) {
+		if s.block == nil || !s.block.MatchHeader(proposal.Header) {
 			round.isEvaluated = true
 			r.countDrop("invalid block")
 			r.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
@@ -215,16 +215,16 @@ func (r *Replica) consumeStripes(round *roundState) bool {
 			}
 		}
 	}
-	if r.checkBatches(round) && s.actions != nil && !s.isFinished {
+	if s.actions != nil && !s.isFinished {
 		s.isFinished, r.current.stages.LastStripe = true, r.getStageTime()
-		s.block, _ = r.executeParts(append(s.parts, round.batches.listParts()...), *s.actions, round.proposer, uint32(round.number))
+		s.block, _ = r.executeParts(s.parts, *s.actions, round.proposer, uint32(round.number))
 		r.setTimer(&r.current.executionTimer, 0)
 	}
 	return true
 }
 
 func (r *Replica) checkPart(s *stream, transactions []byte) error {
-	if len(s.parts) > len(r.parameters.HandoffOffsets)+2*r.parameters.MaxBlockBytes/minPartLimit {
+	if len(s.parts) > len(r.listHandoffOffsets())+2*r.parameters.MaxBlockBytes/minPartLimit {
 		return errors.New("more parts than a full block has")
 	}
 	batch, err := r.state.Check(transactions)
@@ -237,7 +237,6 @@ func (r *Replica) checkPart(s *stream, transactions []byte) error {
 func (r *Replica) consumeLastPart(round *roundState, data []byte) {
 	s, reader := &round.stream, wire.NewReader(data)
 	actions := chain.ReadActions(reader)
-	r.readBatchRoots(reader, round)
 	if transactions := reader.Rest(); reader.Finish() == nil && r.checkPart(s, transactions) == nil {
 		s.actions = &actions
 	} else {

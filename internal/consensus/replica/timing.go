@@ -49,7 +49,7 @@ func (r *Replica) getSlot() uint64 {
 func (r *Replica) getSlotStart() time.Time {
 	h := r.current
 	if h.isOverdue {
-		return h.enteredAt.Add(-r.parameters.FinalHandoff())
+		return h.enteredAt.Add(-r.parameters.HandoffOffset)
 	}
 	delay := r.config.Genesis.GetSlotStart(r.getSlot()).Sub(h.enteredAt.Add(r.offset))
 	if h.height > 1 && delay > r.parameters.BlockInterval {
@@ -61,23 +61,23 @@ func (r *Replica) getSlotStart() time.Time {
 // getProposalSlot returns Header.Slot of a block proposed now: the latest slot whose hand-offs are over.
 func (r *Replica) getProposalSlot() uint64 {
 	genesis, now := r.config.Genesis, r.getNetworkTime()
-	return max(genesis.GetSlot(now.Add(-r.parameters.FinalHandoff())), min(r.getSlot(), genesis.GetSlot(now)))
+	return max(genesis.GetSlot(now.Add(-r.parameters.HandoffOffset)), min(r.getSlot(), genesis.GetSlot(now)))
 }
 
 // getHandoffTime returns when hand-off index of the current round is due.
 func (r *Replica) getHandoffTime(index int) time.Time {
 	h := r.current
-	return findLatest(r.getSlotStart().Add(r.parameters.HandoffOffsets[index]), findLatest(h.round.startedAt, h.enteredAt))
+	return findLatest(r.getSlotStart().Add(r.listHandoffOffsets()[index]), findLatest(h.round.startedAt, h.enteredAt))
 }
 
 func (r *Replica) getFinalHandoffTime() time.Time {
-	return r.getHandoffTime(len(r.parameters.HandoffOffsets) - 1)
+	return r.getHandoffTime(len(r.listHandoffOffsets()) - 1)
 }
 
 // findDueHandoff returns the highest hand-off index from first on whose time satisfies isDue, or -1.
 func (r *Replica) findDueHandoff(first int, isDue func(time.Time) bool) int {
 	due := -1
-	for index := first; index < len(r.parameters.HandoffOffsets) && isDue(r.getHandoffTime(index)); index++ {
+	for index := first; index < len(r.listHandoffOffsets()) && isDue(r.getHandoffTime(index)); index++ {
 		due = index
 	}
 	return due
@@ -157,4 +157,8 @@ func (r *Replica) hasProposeTimedOut() bool {
 	finalHandoff := r.getFinalHandoffTime()
 	return r.isDue(findLatest(round.lastActivity, finalHandoff).Add(r.extendTimeout(inactivityTimeout))) ||
 		r.isDue(finalHandoff.Add(r.extendTimeout(proposeTimeout)))
+}
+
+func (r *Replica) listHandoffOffsets() []time.Duration {
+	return []time.Duration{max(r.parameters.HandoffOffset, r.handoffOffset)}
 }

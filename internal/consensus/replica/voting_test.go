@@ -170,7 +170,7 @@ func TestInvalidProposalCostsOneRound(t *testing.T) {
 				}
 				return true
 			}
-			n.submitPayments(testAccountCount, 1)
+			n.submitPayments(4, 1)
 			n.runToHeight(1, 2*slotLength)
 			n.requireLastCommit(1, slotLength)
 			n.requireExecuted()
@@ -236,27 +236,6 @@ func TestProposersSendSpareShardsAfterARepair(t *testing.T) {
 			t.Fatalf("height %d: repair is %v, expected %v", n.getHeight(), hasRepaired, expectsRepair)
 		}
 	}
-}
-
-func TestExitBatchesLeaveOnlyRootsToTheProposer(t *testing.T) {
-	n := startNetwork(t, 31, func(n *testNetwork) { n.genesis.Parameters.ExitBatches = true })
-	n.submitPayments(testAccountCount, 100)
-	n.runBlocks(1)
-	n.requireExecuted()
-	n.requireLastCommit(0, 3200*time.Millisecond)
-	if batchShards, shards := n.sentCounts[protocol.KindBatchShard], n.sentCounts[protocol.KindShard]; batchShards < 10*max(1, shards) {
-		t.Fatalf("%d batch shards and %d proposer's shards were sent", batchShards, shards)
-	}
-
-	// Senders that give their batches only to the proposer cost a repair and not the round.
-	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
-		shard, isShard := message.(*protocol.BatchShard)
-		return !isShard || !shard.Relay
-	}
-	n.submitPayments(8, 100)
-	n.runBlocks(1)
-	n.requireExecuted()
-	n.requireLastCommit(0, slotLength)
 }
 
 func TestValidatorOmittedByTheProposerDownloadsTheBlock(t *testing.T) {

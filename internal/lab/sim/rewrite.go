@@ -19,11 +19,6 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 		a.rewriteProposal(to, message)
 	case *protocol.Shard:
 		return !a.hasBehavior(behaviorWithholdShards) || message.Relay && a.node.world.random.IntN(2) == 0
-	case *protocol.BatchShard:
-		if a.shouldAct(behaviorInconsistent, 3) {
-			a.flipBit(message.Data)
-		}
-		return !a.hasBehavior(behaviorWithholdShards)
 	case *protocol.Status:
 		a.rewriteStatus(to, message)
 	case *protocol.ProbeReply:

@@ -114,10 +114,6 @@ func (s *scenario) createGenesis(random *rand.Rand) error {
 	parameters.CollectorCount = pickElement(random, 0, 1, 2, 3, 3)
 	parameters.SnapshotBlocks = pickElement[uint64](random, 2, 3, 5, 60)
 	parameters.MixKeyEpochBlocks = 4
-	if random.IntN(4) == 0 {
-		parameters.HandoffOffsets = []time.Duration{parameters.FinalHandoff()}
-	}
-	parameters.ExitBatches = random.IntN(8) == 0
 	s.genesis = &chain.Genesis{Format: chain.GenesisFormat, Name: "simulation", Time: genesisTime, Parameters: parameters, AccountRoot: accountRoot}
 	for _, v := range s.validators {
 		s.genesis.Members = append(s.genesis.Members, v.member)
@@ -209,7 +205,7 @@ func (s *scenario) String() string {
 		fmt.Fprintf(&text, "change(remove %v, upsert %d) ", change.Remove, len(change.Upsert))
 	}
 	parameters := &s.genesis.Parameters
-	fmt.Fprintf(&text, "exit batches %v, collectors %d, snapshot every %d, latency below %v, faults for %v",
-		parameters.ExitBatches, parameters.CollectorCount, parameters.SnapshotBlocks, s.maxLatency, s.faultDuration)
+	fmt.Fprintf(&text, "collectors %d, snapshot every %d, latency below %v, faults for %v",
+		parameters.CollectorCount, parameters.SnapshotBlocks, s.maxLatency, s.faultDuration)
 	return text.String()
 }

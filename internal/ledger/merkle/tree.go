@@ -87,6 +87,20 @@ func (t Tree) BuildPath(index uint32) []chain.Hash {
 	return path
 }
 
+// BuildUpdatedPath is BuildPath of the tree after updates, which ComputeUpdate has filled.
+func (t Tree) BuildUpdatedPath(updates []LevelUpdate, index uint32) []chain.Hash {
+	path := make([]chain.Hash, len(updates)-1)
+	for level := range path {
+		sibling := index>>level ^ 1
+		if offset, found := slices.BinarySearch(updates[level].Indexes, sibling); found {
+			path[level] = updates[level].Nodes[offset]
+		} else {
+			path[level] = *t.getNode(level, sibling)
+		}
+	}
+	return path
+}
+
 // ComputeUpdate fills updates[1:] from the leaves in updates[0], which must
 // include every leaf that t lacks, and returns the new root. It does not change t.
 func (t Tree) ComputeUpdate(updates []LevelUpdate, leafCount uint32) chain.Hash {

@@ -16,8 +16,12 @@ const minParallelAnswers = 128
 // Only pages and rejections read history, which may be nil. Those reads are
 // bounded per call; when the bound is reached, answers are shorter.
 func (s *State) AnswerBatch(requests []ledger.Request, history BlockSource, size int) [][]byte {
+	return s.answerBatch(nil, requests, history, size)
+}
+
+func (s *State) answerBatch(view *View, requests []ledger.Request, history BlockSource, size int) [][]byte {
 	authentic := s.verifyQueries(requests)
-	statements, reader := s.buildStatements(requests, authentic)
+	statements, reader := s.buildStatements(view, requests, authentic)
 	reader.source = history
 
 	answers := make([]ledger.Answer, len(requests))
@@ -70,7 +74,7 @@ func (s *State) verifyQueries(requests []ledger.Request) []bool {
 
 // buildStatements returns the statement of each request that gets an answer, and
 // a history reader for the same height.
-func (s *State) buildStatements(requests []ledger.Request, authentic []bool) ([]*ledger.Statement, *historyReader) {
+func (s *State) buildStatements(view *View, requests []ledger.Request, authentic []bool) ([]*ledger.Statement, *historyReader) {
 	var lookupKeys [][32]byte
 	for index, request := range requests {
 		if authentic[index] && request.Query.Kind == ledger.QueryFind {
@@ -79,16 +83,20 @@ func (s *State) buildStatements(requests []ledger.Request, authentic []bool) ([]
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	owners := s.findAccounts(lookupKeys)
 	statements := make([]*ledger.Statement, len(requests))
+	source, isCurrent := s.openReader(view)
+	if !isCurrent {
+		return statements, source.newHistoryReader()
+	}
+	owners := source.findAccounts(lookupKeys)
 	for index, request := range requests {
 		number, query := request.Account, request.Query
 		if query != nil && query.Kind == ledger.QueryFind {
 			number = owners[query.Key]
 		}
-		if query == nil || authentic[index] && number < s.summary.AccountCount && s.accounts[number].Key == query.Key {
-			statements[index] = s.buildStatement(number)
+		if query == nil || authentic[index] && number < source.getSummary().AccountCount && source.getAccount(number).Key == query.Key {
+			statements[index] = source.buildStatement(number)
 		}
 	}
-	return statements, newHistoryReader(s.summary.Height, s.lastBody, s.lastResults)
+	return statements, source.newHistoryReader()
 }

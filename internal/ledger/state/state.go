@@ -240,18 +240,8 @@ func (s *State) GetAccount(number uint32) (ledger.Account, bool) {
 func (s *State) GetStatement(number uint32) (*ledger.Statement, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	statement := s.buildStatement(number)
+	statement := stateReader{state: s}.buildStatement(number)
 	return statement, statement != nil
-}
-
-func (s *State) buildStatement(number uint32) *ledger.Statement {
-	if number >= s.summary.AccountCount {
-		return nil
-	}
-	return &ledger.Statement{
-		Height: s.summary.Height, Number: number, AccountCount: s.summary.AccountCount,
-		Account: s.accounts[number], Path: s.tree.BuildPath(number),
-	}
 }
 
 // FindAccounts maps each key that belongs to an account to the account's

@@ -52,7 +52,7 @@ func (m *Mixer) deliver(ready time.Time, result *sphinx.Result) dropReason {
 	genesis, networkReady := m.config.Genesis, m.config.Clock.ToNetwork(ready)
 	item := delivery{GetAnswerSlot(genesis, uint64(result.Slot), networkReady), ready, result.ReplyBlock, nil}
 	m.statistics.Delivered++
-	if networkReady.Sub(genesis.GetSlotStart(item.answerSlot)) > genesis.Parameters.FinalHandoff() {
+	if networkReady.Sub(genesis.GetSlotStart(item.answerSlot)) > genesis.Parameters.HandoffOffset {
 		m.statistics.DeliveredLate++
 	}
 	var reason dropReason

@@ -219,7 +219,7 @@ func (m *Mixer) settleSlot(now time.Time) time.Time {
 	start := clock.ToLocal(genesis.GetSlotStart(m.currentSlot))
 	deadline := start.Add(genesis.Parameters.AnswerDeadline)
 	if m.state.Proof.Header.Slot == m.currentSlot {
-		deadline = start.Add(genesis.Parameters.FinalHandoff())
+		deadline = start.Add(genesis.Parameters.HandoffOffset)
 	}
 	if now.Before(deadline) {
 		return deadline

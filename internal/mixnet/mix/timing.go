@@ -25,7 +25,7 @@ func GetAnswerSlot(genesis *chain.Genesis, slot uint64, ready time.Time) uint64 
 	if genesis.Parameters.Schedule == chain.ScheduleSlotted {
 		return slot
 	}
-	return genesis.GetSlot(ready.Add(-genesis.Parameters.FinalHandoff())) + 1
+	return genesis.GetSlot(ready.Add(-genesis.Parameters.HandoffOffset)) + 1
 }
 
 // HoldsReplies reports whether entries hold payload replies for one paced frame per phone and slot.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/assembly"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
@@ -86,22 +87,20 @@ func (l *Ledger) applyBlock(block api.Block, isCertified bool) error {
 	if err := proof.Verify(scheme, l.Genesis.ID(), l.directory.Roster); err != nil {
 		return err
 	}
-	directory, err := l.directory.Apply(scheme, l.Genesis, header.Height, detail.Round, actions)
-	if err != nil {
-		return err
-	}
 	execution, err := replay(header.Height, block.Body)
 	if err != nil {
 		return err
 	}
-	expected := header
-	directory.FillHeader(&expected)
-	expected.AccountRoot = execution.AccountRoot
-	if expected != header || directory.Hash() != detail.DirectoryHash || execution.SystemRoot != detail.SystemRoot || chain.HashResults(execution.Results) != detail.ResultsHash {
+	parent := assembly.Parent{Genesis: l.Genesis, Header: l.Header, Directory: l.directory}
+	assembled, err := parent.Assemble(scheme, execution, actions, detail.Proposer, detail.Round)
+	if err != nil {
+		return err
+	}
+	if !assembled.MatchHeader(header) {
 		return errors.New("executing the block does not give the certified state")
 	}
 	l.State.Commit(execution)
-	l.Header, l.directory, l.execution = header, directory, execution
+	l.Header, l.directory, l.execution = header, assembled.Directory, execution
 	l.TransactionCount += execution.TransactionCount
 	return nil
 }

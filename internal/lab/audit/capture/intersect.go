@@ -63,7 +63,7 @@ func (c *Capture) computeLikelihood(phone, slot int) float64 {
 		return carryOverLikelihood
 	}
 	slotMs, meanDelayMs := c.getSlotMs(), float64(c.Parameters.MeanHopDelay.Milliseconds())
-	cutoff := slot*slotMs + int(c.Parameters.FinalHandoff().Milliseconds()) - meshTransitMs
+	cutoff := slot*slotMs + int(c.Parameters.HandoffOffset.Milliseconds()) - meshTransitMs
 	coverRate := 1/c.Parameters.PhoneLoopInterval.Seconds() + 1/max(c.Parameters.PhoneDropInterval.Seconds(), 1e-9)
 	coverShare := coverRate / (coverRate + 1/c.Parameters.BlockInterval.Seconds())
 	// A payment is in a frame with a probability proportional to the time since the previous payload frame.

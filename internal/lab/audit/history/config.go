@@ -59,8 +59,8 @@ type Condition struct {
 	// During every OutagePeriod-th payment, DeadEntryShare of the entries fail and their phones miss one slot.
 	OutagePeriod   int     `json:"outage_period,omitempty"`
 	DeadEntryShare float64 `json:"dead_entry_share,omitempty"`
-	// SingleHandoff turns streaming off.
-	SingleHandoff bool `json:"single_handoff,omitempty"`
+	// Streaming adds two earlier hand-offs, as format 1 had. It is a control: the product hands off once.
+	Streaming bool `json:"streaming,omitempty"`
 }
 
 // Threat is what changes the traffic itself: an active adversary, absent phones, or a defence against them.

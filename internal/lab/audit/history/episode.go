@@ -130,7 +130,7 @@ func (e *episode) carry(p packet) carrier {
 	if !p.isDelivered || p.exit < e.countMixes(e.Threat.ReplyDropShare) {
 		return c
 	}
-	if c.block = int((p.ready-e.parameters.FinalHandoff())/e.parameters.BlockInterval) + 1; e.drawEvent(e.getLateHandoffShare()) {
+	if c.block = int((p.ready-e.parameters.HandoffOffset)/e.parameters.BlockInterval) + 1; e.drawEvent(e.getLateHandoffShare()) {
 		c.block++
 	}
 	c.isAnswered = !e.isMiddleDead(p.replyMiddle, p.slot) && !e.drawEvent(lostReplyShare)

@@ -20,13 +20,18 @@ var testScale = Scale{Phones: 10 * phonesPerEntry, LayerSize: 10, Transactions: 
 var getLinks = sync.OnceValues(func() ([]LinkResult, error) { return measureLinks(testScale) })
 
 // runExperiment returns each adversary's last point.
-func runExperiment(t *testing.T, experiment Experiment) (points []posterior.Point) {
+func runExperiment(t *testing.T, experiment Experiment) []posterior.Point {
+	t.Helper()
+	return runAtScale(t, testScale, experiment)
+}
+
+func runAtScale(t *testing.T, scale Scale, experiment Experiment) (points []posterior.Point) {
 	t.Helper()
 	links, err := getLinks()
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, err := newWorld(testScale, experiment, links)
+	w, err := newWorld(scale, experiment, links)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,7 +113,9 @@ func TestDefencesKeepAnonymitySets(t *testing.T) {
 
 // With few packets per entry the flows identify the entry, so this checks the likelihoods of slot.go against the truth.
 func TestProposerFindsTheEntryAndNoMore(t *testing.T) {
-	point := runExperiment(t, Experiment{Adversaries: []Adversary{anyProposer}})[0]
+	scale := testScale
+	scale.Accounts = 50 // The mean rank of 10 accounts is too noisy for the ratio below.
+	point := runAtScale(t, scale, Experiment{Adversaries: []Adversary{anyProposer}, Condition: Condition{Streaming: true}})[0]
 	if point.WorstSetSize < 0.8*phonesPerEntry || point.SetSize > 7*phonesPerEntry || math.Abs(math.Log(point.RankSetSize/point.SetSize)) > math.Log(2.5) {
 		t.Errorf("%+v, expected a smaller set that agrees with the owner's rank and holds a whole entry", point)
 	}

@@ -71,7 +71,7 @@ func ListExperiments() (experiments []Experiment) {
 				newThreatExperiment("5: online 30%", Threat{OfflineShare: 0.7}))
 		}
 	}
-	add(chain.ScheduleSlotted, Condition{Name: "one hand-off", SingleHandoff: true}, Experiment{Adversaries: []Adversary{anyValidator, anyProposer}})
+	add(chain.ScheduleSlotted, Condition{Name: "three hand-offs", Streaming: true}, Experiment{Adversaries: []Adversary{anyValidator, anyProposer}})
 	add(chain.ScheduleSlotted, Condition{Name: "0.05% stalled frames", StallShare: 0.0005},
 		Experiment{Adversaries: []Adversary{ledgerReader, anyValidator, newMixOperator(0.3, "")}})
 	for _, condition := range []Condition{

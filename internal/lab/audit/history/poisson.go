@@ -92,7 +92,7 @@ func (e *episode) estimateNewShare() float64 {
 
 func (poissonModel) observeBlock(e *episode, a *attack, c carrier) {
 	interval, lateShare := e.parameters.BlockInterval, e.getLateHandoffShare()
-	cutoff := e.getSlotStart(c.block) + e.parameters.FinalHandoff() - 4*homeProfile.Delay
+	cutoff := e.getSlotStart(c.block) + e.parameters.HandoffOffset - 4*homeProfile.Delay
 	e.weighFrames(a, cutoff-5*interval/2, cutoff, e.estimateNewShare(), func(arrival time.Duration) float64 {
 		var readyBy [3]float64
 		for blocks := range readyBy {

@@ -85,13 +85,14 @@ func measureLinks(scale Scale) ([]LinkResult, error) {
 type world struct {
 	Scale
 	Experiment
-	genesis    *chain.Genesis
-	parameters *chain.Parameters
-	view       chain.View
-	schedule   scheduleModel
-	links      []LinkResult
-	random     *route.Source
-	eviction   *eviction
+	genesis        *chain.Genesis
+	parameters     *chain.Parameters
+	handoffOffsets []time.Duration
+	view           chain.View
+	schedule       scheduleModel
+	links          []LinkResult
+	random         *route.Source
+	eviction       *eviction
 
 	owners  []int // the phones of the attacked accounts
 	isOwner []bool
@@ -110,8 +111,10 @@ func newWorld(scale Scale, experiment Experiment, links []LinkResult) (*world, e
 		links:   slices.DeleteFunc(slices.Clone(links), func(link LinkResult) bool { return link.DoubleLoss != experiment.Condition.DoubleLoss }),
 		isOwner: make([]bool, scale.Phones), packets: make([]packet, scale.Phones), events: make([][]uint64, scale.LayerSize),
 	}
-	if w.parameters = &w.genesis.Parameters; experiment.Condition.SingleHandoff {
-		w.parameters.HandoffOffsets = []time.Duration{w.parameters.FinalHandoff()}
+	w.parameters = &w.genesis.Parameters
+	offset := w.parameters.HandoffOffset
+	if w.handoffOffsets = []time.Duration{offset}; experiment.Condition.Streaming {
+		w.handoffOffsets = []time.Duration{offset * 16 / 49, offset * 4 / 7, offset}
 	}
 	if experiment.Schedule == chain.SchedulePoisson {
 		w.schedule, w.streams = poissonModel{}, make([]stream, scale.Phones)

@@ -85,7 +85,7 @@ func (e *episode) getFlows(s *slot) *flows {
 	}
 	f := &flows{sentCounts: make([]float64, e.LayerSize), byPhone: map[int][]float64{}, byHandoff: make([][][]float64, e.LayerSize)}
 	for exit := range f.byHandoff {
-		for range e.parameters.HandoffOffsets {
+		for range e.handoffOffsets {
 			f.byHandoff[exit] = append(f.byHandoff[exit], make([]float64, e.LayerSize))
 		}
 	}
@@ -140,7 +140,7 @@ func (e *episode) traceMiddle(f *flows, events []uint64) {
 		}
 		remaining := 1.0 // the probability that the exit's delay outlasts the earlier hand-offs
 		for index, counts := range f.byHandoff[p.exit] {
-			later := min(1, math.Exp(-e.toHopDelays(e.getSlotStart(p.slot)+e.parameters.HandoffOffsets[index]-p.exitArrival)))
+			later := min(1, math.Exp(-e.toHopDelays(e.getSlotStart(p.slot)+e.handoffOffsets[index]-p.exitArrival)))
 			if later < remaining {
 				addScaled(counts, pool, (remaining-later)*scale/size)
 			}

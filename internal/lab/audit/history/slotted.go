@@ -40,7 +40,7 @@ func (slottedModel) observeBlock(e *episode, a *attack, c carrier) {
 		before := e.getAcceptance(previous, phone)
 		a.belief.ScalePhone(phone, (1-carriedOver)*e.getAcceptance(current, phone)*(2-before)+carriedOver*before+excluded)
 	}
-	index := slices.IndexFunc(e.parameters.HandoffOffsets, func(offset time.Duration) bool { return c.ready <= e.getSlotStart(c.slot)+offset })
+	index := slices.IndexFunc(e.handoffOffsets, func(offset time.Duration) bool { return c.ready <= e.getSlotStart(c.slot)+offset })
 	isProposer := e.drawEvent(a.ProposerShare)
 	if c.block != c.slot || a.knowsEntry() || !isProposer && !a.Stripes {
 		return

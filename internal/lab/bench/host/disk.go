@@ -109,7 +109,7 @@ func (r *diskReader) readLedger(validator *devnet.Validator, loadStart time.Time
 			return fmt.Errorf("replay gives account root %v, expected %v", execution.AccountRoot, proof.Header.AccountRoot)
 		}
 		state.Commit(execution)
-		proposed := genesis.GetSlotStart(proof.Header.Slot).Add(genesis.Parameters.FinalHandoff())
+		proposed := genesis.GetSlotStart(proof.Header.Slot).Add(genesis.Parameters.HandoffOffset)
 		return result.appendBlock(block, proposed.Sub(loadStart).Milliseconds())
 	})
 	for number := range allocation {

@@ -32,7 +32,7 @@ func TestPrepareDividesTheWorkAndLoads(t *testing.T) {
 		t.Fatal(err)
 	}
 	directory := t.TempDir()
-	s := parseScenario(t, `handoff_offsets_ns = ["2s"]`+"\ncollector_count = 0")
+	s := parseScenario(t, `handoff_offset_ns = "2s"`+"\ncollector_count = 0")
 	prepared, err := Prepare(directory, s, Options{Hosts: hosts})
 	if err != nil {
 		t.Fatal(err)
@@ -64,7 +64,7 @@ func TestPrepareDividesTheWorkAndLoads(t *testing.T) {
 	if address := genesis.Members[3].Address; address != "127.0.0.2:9002" {
 		t.Errorf("validator 3 has address %s", address)
 	}
-	if p := genesis.Parameters; p.CollectorCount != 0 || !slices.Equal(p.HandoffOffsets, []time.Duration{2 * time.Second}) {
+	if p := genesis.Parameters; p.CollectorCount != 0 || p.HandoffOffset != 2*time.Second {
 		t.Errorf("the overrides are missing from %+v", p)
 	}
 	if _, err := Prepare(directory, s, Options{Hosts: hosts}); err == nil {

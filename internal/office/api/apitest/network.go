@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/assembly"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
@@ -202,28 +203,25 @@ func (n *Network) produceBlock() error {
 		signers, signature := n.signAsQuorum(n.change.SignBytes(chainID))
 		actions.Change = &chain.CertifiedChange{Change: *n.change, Signers: signers, Signature: signature}
 	}
-	directory, actionsError := n.directory.Apply(new(bls.Scheme), n.Genesis, height, 0, actions)
-	batch, checkError := n.State.Check(n.pending)
-	if err := errors.Join(actionsError, checkError); err != nil {
+	batch, err := n.State.Check(n.pending)
+	if err != nil {
 		return err
 	}
 	execution := n.State.Execute(height, []*ledgerstate.Batch{batch}, n.Genesis.Parameters.MaxBlockBytes)
-	detail := chain.Detail{
-		Parent: n.header.Hash(), BodyHash: chain.HashBody(execution.Body), ResultsHash: chain.HashResults(execution.Results),
-		SystemRoot: execution.SystemRoot, ActionsHash: actions.Hash(), DirectoryHash: directory.Hash(),
+	block, err := assembly.Parent{Genesis: n.Genesis, Header: n.header, Directory: n.directory}.Assemble(new(bls.Scheme), execution, actions, 0, 0)
+	if err != nil {
+		return err
 	}
-	proof := chain.BlockProof{Header: chain.Header{Height: height, Slot: height, AccountRoot: execution.AccountRoot, DetailHash: detail.Hash()}}
-	directory.FillHeader(&proof.Header)
+	block.Header.Slot = height
+	proof := chain.BlockProof{Header: block.Header}
 	vote := chain.Vote{Type: chain.Precommit, Height: height, Block: proof.Header.Hash()}
 	proof.Certificate.Signers, proof.Certificate.Signature = n.signAsQuorum(vote.SignBytes(chainID))
 	if n.change != nil {
 		n.transitions = append(n.transitions, chain.Transition{Proof: proof, Change: *n.change}.Append(nil))
 	}
-	n.records = append(n.records, store.Record{
-		Height: height, Proof: proof.Append(nil), Detail: detail.Append(nil), Actions: actions.Append(nil), Body: execution.Body, Results: execution.Results,
-	})
+	n.records = append(n.records, block.BuildRecord(proof.Certificate))
 	n.State.Commit(execution)
-	n.header, n.directory, n.pending, n.change = proof.Header, directory, nil, nil
+	n.header, n.directory, n.pending, n.change = proof.Header, block.Directory, nil, nil
 	return nil
 }
 

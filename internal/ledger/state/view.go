@@ -1,0 +1,109 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// View is the read-only state after an execution that need not be committed. It
+// is safe for concurrent use. It answers nothing once the State has committed any
+// block other than that execution.
+type View struct {
+	state           *State
+	parent, summary Summary
+	body, results   []byte
+	// changes may be read only while state.summary equals parent, because later executions reuse its buffers.
+	changes *changeSet
+
+	sortOnce sync.Once
+	sorted   []int32 // indexes into changes.numbers, by ascending number
+}
+
+// NewView returns the view after execution, which must not be committed yet. Only the writer calls it.
+func (s *State) NewView(execution *Execution) *View {
+	changes := execution.changes
+	return &View{state: s, parent: changes.parent, summary: changes.summary, body: execution.Body, results: execution.Results, changes: changes}
+}
+
+// GetSummary returns the height, roots and totals.
+func (v *View) GetSummary() Summary { return v.summary }
+
+// AnswerBatch is State.AnswerBatch at the view's height. history need not hold that block.
+func (v *View) AnswerBatch(requests []ledger.Request, history BlockSource, size int) [][]byte {
+	return v.state.answerBatch(v, requests, history, size)
+}
+
+// stateReader reads the committed state, or the state after pending if that is not nil. It requires State.mutex.
+type stateReader struct {
+	state   *State
+	pending *View
+}
+
+// openReader reports false if view is obsolete. A nil view selects the committed state.
+func (s *State) openReader(view *View) (stateReader, bool) {
+	if view == nil || view.summary == s.summary {
+		return stateReader{state: s}, true
+	}
+	return stateReader{s, view}, view.parent == s.summary
+}
+
+func (r stateReader) getSummary() *Summary {
+	if r.pending != nil {
+		return &r.pending.summary
+	}
+	return &r.state.summary
+}
+
+// getAccount requires number to be below the summary's AccountCount.
+func (r stateReader) getAccount(number uint32) *ledger.Account {
+	if v := r.pending; v != nil {
+		numbers := v.changes.numbers
+		v.sortOnce.Do(func() {
+			v.sorted = make([]int32, len(numbers))
+			for index := range v.sorted {
+				v.sorted[index] = int32(index)
+			}
+			slices.SortFunc(v.sorted, func(a, b int32) int { return cmp.Compare(numbers[a], numbers[b]) })
+		})
+		compare := func(index int32, target uint32) int { return cmp.Compare(numbers[index], target) }
+		if position, found := slices.BinarySearchFunc(v.sorted, number, compare); found {
+			return &v.changes.accounts[v.sorted[position]]
+		}
+	}
+	return &r.state.accounts[number]
+}
+
+func (r stateReader) buildStatement(number uint32) *ledger.Statement {
+	summary := r.getSummary()
+	if number >= summary.AccountCount {
+		return nil
+	}
+	statement := &ledger.Statement{Height: summary.Height, Number: number, AccountCount: summary.AccountCount, Account: *r.getAccount(number)}
+	if r.pending != nil {
+		statement.Path = r.state.tree.BuildUpdatedPath(r.pending.changes.treeUpdates, number)
+	} else {
+		statement.Path = r.state.tree.BuildPath(number)
+	}
+	return statement
+}
+
+// findAccounts may map a key that the pending block has replaced, so the caller compares the account's key.
+func (r stateReader) findAccounts(keys [][32]byte) map[[32]byte]uint32 {
+	owners := r.state.findAccounts(keys)
+	if r.pending != nil && len(keys) > 0 {
+		for index, key := range r.pending.changes.newKeys {
+			owners[key] = r.pending.changes.newKeyOwners[index]
+		}
+	}
+	return owners
+}
+
+func (r stateReader) newHistoryReader() *historyReader {
+	if v := r.pending; v != nil {
+		return newHistoryReader(v.summary.Height, v.body, v.results)
+	}
+	return newHistoryReader(r.state.summary.Height, r.state.lastBody, r.state.lastResults)
+}
