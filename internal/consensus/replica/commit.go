@@ -70,6 +70,7 @@ func (r *Replica) setCommitted(proof chain.BlockProof, directory *chain.Director
 		}
 	}
 	r.proof, r.directory, r.parameters = proof, directory, directory.Roster.Parameters
+	r.state.SetParent(proof.Header, directory.Roster)
 }
 
 func (r *Replica) publishCommit() {

@@ -110,7 +110,7 @@ func (s *State) replayBatch(height uint64, batch *Batch) (*Execution, error) {
 
 func (s *State) newExecutor(height uint64) *executor {
 	changes := &changeSet{parent: s.summary, summary: s.summary, officeDigest: s.officeDigest, payouts: s.payouts}
-	changes.summary.Height = height
+	changes.summary.Height, changes.summary.Format = height, s.next.protocol.Format
 	if spare := s.spareChanges; spare != nil {
 		changes.numbers, changes.accounts, changes.treeUpdates = spare.numbers[:0], spare.accounts[:0], spare.treeUpdates
 		changes.chains, s.spareChanges = spare.chains, nil

@@ -286,7 +286,7 @@ func TestLargeBlockIsIndependentOfWorkerCount(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	f := newFixture(t, 0, 0)
 	f.allocation = slices.Repeat(ledger.Allocation{{Key: derivePublicKey(0), Balance: 1_000_000}}, 5*merkle.MinParallelHashes+3)
-	f.genesis = &chain.Genesis{AccountRoot: f.allocation.ComputeRoot()}
+	f.genesis = &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: f.allocation.ComputeRoot()}
 	var outputs []ledger.Output
 	for number := range uint32(len(f.allocation)) {
 		if number%7 != 0 {

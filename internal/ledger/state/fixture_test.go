@@ -71,7 +71,7 @@ func newFixture(t testingT, accountCount int, balance uint64) *fixture {
 			allocation[index] = ledger.OpeningAccount{Key: derivePublicKey(index), Balance: balance}
 		}
 	})
-	genesis := &chain.Genesis{AccountRoot: allocation.ComputeRoot(), Roles: chain.Roles{
+	genesis := &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: allocation.ComputeRoot(), Roles: chain.Roles{
 		Registrars: []chain.Key{ledger.GetPublicKey(registrarKey)},
 		Approvers:  []chain.Key{ledger.GetPublicKey(approverKeys[0]), ledger.GetPublicKey(approverKeys[1])},
 	}}

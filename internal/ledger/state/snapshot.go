@@ -10,13 +10,15 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
-const snapshotMagic = "MXLSNAP\x01"
+// snapshotMagic is followed by the format of the state, as the file's version.
+const snapshotMagic = "MXLSNAP"
 
 // EncodeSnapshot returns the whole state. Equal states give equal bytes.
 func (s *State) EncodeSnapshot() []byte {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	buffer := append(make([]byte, 0, 1024+116*len(s.accounts)), snapshotMagic...)
+	buffer = append(buffer, byte(s.summary.Format))
 	buffer = binary.AppendUvarint(append(buffer, s.chainID[:]...), s.summary.Height)
 	buffer = s.summary.Supply.appendTo(buffer)
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.accounts)))
@@ -38,7 +40,11 @@ func (s *State) EncodeSnapshot() []byte {
 // uses a peer's snapshot, the caller must compare the height and roots of
 // GetSummary with a certified header.
 func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
-	reader, err := codec.OpenFile(data, snapshotMagic)
+	format := chain.CurrentFormat
+	if len(data) > len(snapshotMagic) && data[len(snapshotMagic)] == byte(chain.Format1) {
+		format = chain.Format1
+	}
+	reader, err := codec.OpenFile(data, snapshotMagic+string(rune(format)))
 	if err != nil {
 		return nil, fmt.Errorf("ledger: decode snapshot: %w", err)
 	}
@@ -47,7 +53,7 @@ func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 		reader.Fail("chain ID differs from the genesis ID")
 	}
 	state := &State{payouts: map[ledger.PayoutID]*payout{}}
-	state.summary.Height = reader.Uvarint()
+	state.summary.Height, state.summary.Format = reader.Uvarint(), format
 	state.summary.Supply = Supply{reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
 	state.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts, 32+ledger.MinAccountSize))
 	for index := range state.accounts {

@@ -55,6 +55,7 @@ type Summary struct {
 	Height                  uint64
 	AccountRoot, SystemRoot chain.Hash
 	AccountCount            uint32
+	Format                  chain.Format // of the block at Height; the genesis format at height 0
 	Supply                  Supply
 }
 
@@ -74,6 +75,7 @@ type State struct {
 	// The writer reads the fields below without the mutex.
 	mutex    sync.RWMutex
 	summary  Summary
+	next     blockContext
 	accounts []ledger.Account
 	tree     merkle.Tree
 	// A key in keyPages is never overwritten, so Check uses it after unlocking.
@@ -94,7 +96,7 @@ func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, err
 		return nil, err
 	}
 	state := &State{accounts: allocation.BuildAccounts(), payouts: map[ledger.PayoutID]*payout{}}
-	state.summary.Supply.Opening = total
+	state.summary.Supply.Opening, state.summary.Format = total, genesis.Format
 	state.buildIndexes(genesis)
 	if state.summary.AccountRoot != genesis.AccountRoot {
 		return nil, fmt.Errorf("ledger: allocation root is %x, genesis expects %x",
@@ -105,7 +107,7 @@ func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, err
 
 // buildIndexes derives everything that a snapshot does not store.
 func (s *State) buildIndexes(genesis *chain.Genesis) {
-	s.chainID = genesis.ID()
+	s.chainID, s.next = genesis.ID(), newGenesisContext(genesis)
 	s.roleKeys = map[[32]byte]*roleKey{}
 	for _, key := range genesis.Roles.Registrars {
 		s.addRole(key, ledger.RoleRegistrar)

@@ -101,6 +101,7 @@ func (l *Ledger) applyBlock(block api.Block, isCertified bool) error {
 	}
 	l.State.Commit(execution)
 	l.Header, l.directory, l.execution = header, assembled.Directory, execution
+	l.State.SetParent(l.Header, l.directory.Roster)
 	l.TransactionCount += execution.TransactionCount
 	return nil
 }

@@ -109,6 +109,7 @@ func (r *diskReader) readLedger(validator *devnet.Validator, loadStart time.Time
 			return fmt.Errorf("replay gives account root %v, expected %v", execution.AccountRoot, proof.Header.AccountRoot)
 		}
 		state.Commit(execution)
+		state.SetParent(proof.Header, genesis.Directory().Roster)
 		proposed := genesis.GetSlotStart(proof.Header.Slot).Add(genesis.Parameters.HandoffOffset)
 		return result.appendBlock(block, proposed.Sub(loadStart).Milliseconds())
 	})

@@ -222,6 +222,7 @@ func (n *Network) produceBlock() error {
 	n.records = append(n.records, block.BuildRecord(proof.Certificate))
 	n.State.Commit(execution)
 	n.header, n.directory, n.pending, n.change = proof.Header, block.Directory, nil, nil
+	n.State.SetParent(n.header, n.directory.Roster)
 	return nil
 }
 
