@@ -70,6 +70,7 @@ type Account struct {
 	Frozen  bool
 	// Sent.Count is the next sequence number.
 	Sent, Received Checkpoint
+	Sequences      SequenceWindow
 	// RejectionEnd is 1 + the last sequence number that had a rejected row, or 0.
 	// Confirming transactions from this sequence number on needs no history.
 	RejectionEnd uint64
@@ -103,6 +104,7 @@ func (a *Account) readFields(reader *wire.Reader) {
 	a.RejectionEnd = reader.Uvarint()
 	a.Sent.ReadFrom(reader)
 	a.Received.ReadFrom(reader)
+	a.Sequences = SequenceWindow{End: a.Sent.Count}
 }
 
 // AppendTo appends the encoding to buffer.

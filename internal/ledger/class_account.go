@@ -19,7 +19,21 @@ const (
 	KindCancel Kind = 3
 )
 
+// The first bytes of the account kinds when Contents.Packed is set. The cancel is
+// the greatest, which gives it precedence.
+const (
+	tagSingle = 4 + iota
+	tagList
+	tagPayout
+	tagCancel
+)
+
 var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout", KindCancel: "cancel"}
+
+var packedKinds = [256]Kind{tagSingle: KindPayment, tagList: KindPayment, tagPayout: KindPayout, tagCancel: KindCancel}
+
+// IsPacked reports whether t has an encoding of format 2.
+func (t Transaction) IsPacked() bool { return len(t) > 0 && packedKinds[t[0]] != 0 }
 
 func (c *Contents) countAccountRows() int {
 	if c.Kind == KindCancel {
@@ -28,25 +42,60 @@ func (c *Contents) countAccountRows() int {
 	return len(c.Outputs)
 }
 
+func (c *Contents) getAccountTag() byte {
+	switch {
+	case !c.Packed:
+		return byte(c.Kind)
+	case c.Kind == KindCancel:
+		return tagCancel
+	case c.Kind == KindPayout:
+		return tagPayout
+	case len(c.Outputs) == 1:
+		return tagSingle
+	}
+	return tagList
+}
+
+// appendAccountFields appends the whole unsigned transaction.
 func (c *Contents) appendAccountFields(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(buffer, c.Salt[:]...), uint64(c.Account))
-	buffer = binary.AppendUvarint(buffer, c.Sequence)
+	tag := c.getAccountTag()
+	if buffer = append(buffer, tag); !c.Packed {
+		buffer = append(buffer, c.Salt[:]...)
+	}
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(c.Account)), c.Sequence)
 	if c.Kind == KindPayout {
 		buffer = append(buffer, c.Payout[:]...)
 	}
-	if c.Kind != KindCancel {
-		buffer = c.appendOutputs(buffer)
+	switch {
+	case c.Kind == KindCancel:
+		return buffer
+	case !c.Packed:
+		return c.appendOutputs(buffer)
+	case tag == tagSingle:
+		return c.Outputs[0].appendTo(buffer)
 	}
-	return buffer
+	return appendPackedRows(buffer, c.Outputs)
 }
 
-func (c *Contents) readAccountFields(reader *wire.Reader) {
-	reader.Fill(c.Salt[:])
+// readAccountFields reads what follows tag, the first byte.
+func (c *Contents) readAccountFields(reader *wire.Reader, tag byte) {
+	if !c.Packed {
+		reader.Fill(c.Salt[:])
+	}
 	c.Account, c.Sequence = codec.ReadAccountNumber(reader), reader.Uvarint()
 	if c.Kind == KindPayout {
 		reader.Fill(c.Payout[:])
 	}
-	if c.Kind != KindCancel {
+	switch {
+	case c.Kind == KindCancel:
+	case !c.Packed:
 		c.readOutputs(reader)
+	case tag == tagSingle:
+		c.Outputs = append(c.Outputs, readOutput(reader))
+	default:
+		c.Outputs = readPackedRows(reader, c.Outputs)
+	}
+	if tag != c.getAccountTag() {
+		reader.Fail("payment of one row is encoded as a list")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -91,7 +92,9 @@ type Output struct {
 // Contents is a transaction without its signatures. Fields that Kind does not
 // use are not encoded.
 type Contents struct {
-	Kind     Kind
+	Kind Kind
+	// Packed selects the encoding of format 2 for an account kind. It has no Salt, and its ID covers the signature's R.
+	Packed   bool
 	Account  uint32
 	Sequence uint64  // from 0
 	Salt     [8]byte // random, so that two equal payments have different IDs
@@ -129,23 +132,26 @@ func (c *Contents) validate() error {
 
 // AppendTo is Encode without validation.
 func (c *Contents) AppendTo(buffer []byte) []byte {
-	buffer = append(buffer, byte(c.Kind))
 	switch c.Kind.GetClass() {
 	case ClassAccount:
 		return c.appendAccountFields(buffer)
 	case ClassOffice:
-		return c.appendOfficeFields(buffer)
+		return c.appendOfficeFields(append(buffer, byte(c.Kind)))
 	}
-	return buffer
+	return append(buffer, byte(c.Kind))
 }
 
 // ReadFrom overwrites c and reuses the capacity of its slices. It dispatches with
 // a switch because an interface call would move every transaction's reader to the heap.
 func (c *Contents) ReadFrom(reader *wire.Reader) {
-	*c = Contents{Kind: Kind(reader.Uint8()), Outputs: c.Outputs[:0]}
+	tag := reader.Uint8()
+	*c = Contents{Kind: Kind(tag), Outputs: c.Outputs[:0]}
+	if kind := packedKinds[tag]; kind != 0 {
+		c.Kind, c.Packed = kind, true
+	}
 	switch c.Kind.GetClass() {
 	case ClassAccount:
-		c.readAccountFields(reader)
+		c.readAccountFields(reader, tag)
 	case ClassOffice:
 		c.readOfficeFields(reader)
 	}
@@ -157,15 +163,14 @@ func (c *Contents) ReadFrom(reader *wire.Reader) {
 func (c *Contents) appendOutputs(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(c.Outputs)))
 	for _, output := range c.Outputs {
-		buffer = binary.AppendUvarint(buffer, uint64(output.Recipient))
-		buffer = binary.AppendUvarint(buffer, output.Amount)
+		buffer = output.appendTo(buffer)
 	}
 	return buffer
 }
 
 func (c *Contents) readOutputs(reader *wire.Reader) {
 	for range codec.ReadCount(reader, MaxRows, 2) {
-		c.Outputs = append(c.Outputs, Output{codec.ReadAccountNumber(reader), reader.Uvarint()})
+		c.Outputs = append(c.Outputs, readOutput(reader))
 	}
 }
 
@@ -188,8 +193,11 @@ func DecodeContents(unsigned []byte) (Contents, error) {
 	return contents, nil
 }
 
-// ComputeID returns the ID that the transaction has once it is signed.
+// ComputeID returns the ID that the transaction has once it is signed. It fails if Packed is set.
 func (c *Contents) ComputeID() (chain.Hash, error) {
+	if c.Packed {
+		return chain.Hash{}, errors.New("ledger: the ID of a packed transaction depends on its signature")
+	}
 	unsigned, err := c.Encode()
 	if err != nil {
 		return chain.Hash{}, err
@@ -218,11 +226,17 @@ func (t Transaction) SplitSignatures() (unsigned, signatures []byte) {
 	return t[:end], t[end:]
 }
 
-// ComputeID returns the hash of the unsigned bytes.
-func (t Transaction) ComputeID() chain.Hash {
-	unsigned, _ := t.SplitSignatures()
-	return sha256.Sum256(unsigned)
+// GetIDPreimage returns the unsigned bytes, followed in a packed transaction by the signature's R.
+func (t Transaction) GetIDPreimage() []byte {
+	unsigned, signatures := t.SplitSignatures()
+	if t.IsPacked() {
+		return t[:len(unsigned)+len(signatures)/2]
+	}
+	return unsigned
 }
+
+// ComputeID returns the hash of GetIDPreimage.
+func (t Transaction) ComputeID() chain.Hash { return sha256.Sum256(t.GetIDPreimage()) }
 
 // Decode returns the contents. It does not verify signatures.
 func (t Transaction) Decode() (Contents, error) {

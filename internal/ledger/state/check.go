@@ -100,8 +100,7 @@ func (s *State) parseBatch(data []byte) (*Batch, error) {
 	}
 	var queue sha256batch.Queue
 	for index := range batch.candidates {
-		unsigned, _ := batch.candidates[index].transaction.SplitSignatures()
-		queue.Add((*[32]byte)(&batch.candidates[index].id), unsigned)
+		queue.Add((*[32]byte)(&batch.candidates[index].id), batch.candidates[index].transaction.GetIDPreimage())
 	}
 	queue.Flush()
 	return batch, nil

@@ -17,7 +17,7 @@ func (accountClass) isAdmissible(s *State, item *candidate) bool {
 }
 
 func (accountClass) isStale(s *State, item *candidate) bool {
-	return item.account < s.summary.AccountCount && item.sequence < s.accounts[item.account].Sent.Count
+	return item.account < s.summary.AccountCount && !s.accounts[item.account].Sequences.IsOpen(item.sequence)
 }
 
 func (accountClass) appendSignatures(items []curve.SignedMessage, keys signerKeys, item *candidate, message []byte) ([]curve.SignedMessage, bool) {
@@ -76,6 +76,7 @@ func (e *executor) recordSent(item *candidate) {
 	index := e.loadAccount(item.account)
 	sender := &e.accounts[index]
 	sender.Sent.Count, sender.Sent.Height = item.sequence+1, e.summary.Height
+	sender.Sequences.MarkUsed(item.sequence)
 	if len(summary) > 0 {
 		sender.RejectionEnd = sender.Sent.Count
 	}
