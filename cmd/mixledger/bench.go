@@ -22,7 +22,8 @@ import (
 
 type benchCommand struct {
 	Local    benchRunCommand      `cmd:"" name:"run" default:"withargs" help:"Run a scenario on this machine (the default)."`
-	Prepare  benchPrepareCommand  `cmd:"" help:"Create keys and a plan for several machines."`
+	Join     benchJoinCommand     `cmd:"" help:"Run a scenario on several machines, with the same command on each."`
+	Prepare  benchPrepareCommand  `cmd:"" help:"Create keys and a plan for machines that do not coordinate."`
 	Host     benchHostCommand     `cmd:"" help:"Run one machine's share of a plan."`
 	Merge    benchMergeCommand    `cmd:"" help:"Merge and check the machines' results."`
 	Check    benchCheckCommand    `cmd:"" help:"Check the record of a finished run again."`
@@ -71,28 +72,58 @@ func printSummary(result *summary.Summary, err error) error {
 	return err
 }
 
+type benchPlanFlags struct {
+	Scenario string `arg:"" type:"existingfile" help:"Scenario file."`
+	Hosts    string `required:"" type:"existingfile" placeholder:"FILE" help:"Host list, with lines of NAME ROLES [ADDRESS[:FIRST_PORT]]."`
+	Digests  bool   `help:"Check outcomes on the hosts and hand over only digests and latencies."`
+}
+
+func (f benchPlanFlags) loadFiles() (s *scenario.Scenario, options plan.Options, err error) {
+	if s, err = scenario.Load(f.Scenario); err != nil {
+		return nil, options, err
+	}
+	hostList, err := os.ReadFile(f.Hosts)
+	if err != nil {
+		return nil, options, err
+	}
+	options.Digests = f.Digests
+	options.Hosts, err = plan.ParseHosts(string(hostList))
+	return s, options, err
+}
+
+type benchJoinCommand struct {
+	Plan   benchPlanFlags `embed:""`
+	Name   string         `required:"" help:"This machine's name in the host list."`
+	Secret string         `required:"" env:"MIXLEDGER_BENCH_SECRET" help:"Any text, the same on every host."`
+	Flags  benchHostFlags `embed:""`
+}
+
+func (c *benchJoinCommand) Run(ctx context.Context) error {
+	s, planOptions, err := c.Plan.loadFiles()
+	if err != nil {
+		return err
+	}
+	hostOptions, err := c.Flags.buildOptions()
+	if err != nil {
+		return err
+	}
+	hostOptions.Name = c.Name
+	return printSummary(bench.Join(ctx, s, bench.JoinOptions{Plan: planOptions, Secret: c.Secret, Host: hostOptions}))
+}
+
 type benchPrepareCommand struct {
-	Scenario   string        `arg:"" type:"existingfile" help:"Scenario file."`
-	Hosts      string        `required:"" type:"existingfile" placeholder:"FILE" help:"Host list, with lines of NAME ROLES [ADDRESS[:FIRST_PORT]]."`
-	Out        string        `required:"" type:"path" placeholder:"DIRECTORY" help:"Plan directory to create."`
-	Warmup     time.Duration `default:"40s" help:"Time from genesis to the start of the load."`
-	IdleBlocks int           `help:"Empty blocks after the load at which validator hosts stop (default: 6, or 15 under poisson)."`
-	Digests    bool          `help:"Check outcomes on the hosts and hand over only digests and latencies."`
+	Plan       benchPlanFlags `embed:""`
+	Out        string         `required:"" type:"path" placeholder:"DIRECTORY" help:"Plan directory to create."`
+	Warmup     time.Duration  `default:"40s" help:"Time from genesis to the start of the load."`
+	IdleBlocks int            `help:"Empty blocks after the load at which validator hosts stop (default: 6, or 15 under poisson)."`
 }
 
 func (c *benchPrepareCommand) Run() error {
-	s, err := scenario.Load(c.Scenario)
+	s, options, err := c.Plan.loadFiles()
 	if err != nil {
 		return err
 	}
-	hostList, err := os.ReadFile(c.Hosts)
-	if err != nil {
-		return err
-	}
-	options := plan.Options{Warmup: c.Warmup, IdleBlocks: c.IdleBlocks, Digests: c.Digests}
-	if options.Hosts, err = plan.ParseHosts(string(hostList)); err != nil {
-		return err
-	}
+	options.Warmup, options.IdleBlocks = c.Warmup, c.IdleBlocks
 	p, err := plan.Prepare(c.Out, s, options)
 	if err != nil {
 		return err

@@ -1,7 +1,8 @@
 // Package bench runs load tests and checks their records. docs/benchmark.md is the manual.
 //
 // A run has three steps: plan.Prepare divides a scenario among hosts, host.Run runs one host's
-// share, and Merge combines and checks the hosts' results. RunLocal does all three with one host.
+// share, and Merge combines and checks the hosts' results. RunLocal does all three with one host,
+// and Join with several.
 package bench
 
 import (
@@ -22,18 +23,30 @@ import (
 
 // RunLocal runs s on this machine and writes the record to options.OutputDirectory. It sets the
 // options Name, Start and DataDirectory itself. The caller inspects Summary.Violations.
-func RunLocal(ctx context.Context, s *scenario.Scenario, options host.Options) (result *summary.Summary, err error) {
+func RunLocal(ctx context.Context, s *scenario.Scenario, options host.Options) (*summary.Summary, error) {
+	return runInWorkDirectory(options, func(workDirectory string) (*summary.Summary, error) {
+		return runSoleHost(ctx, s, options, workDirectory)
+	})
+}
+
+// runInWorkDirectory clears the output directory and calls run with a temporary directory inside it,
+// because the system's temporary directory may be in memory.
+func runInWorkDirectory(options host.Options, run func(workDirectory string) (*summary.Summary, error)) (*summary.Summary, error) {
 	if err := clearOutputDirectory(options.OutputDirectory); err != nil {
 		return nil, err
 	}
-	// The work directory is inside the output directory, because the system's temporary directory may be in memory.
 	workDirectory, err := os.MkdirTemp(options.OutputDirectory, "work-")
 	if err != nil {
 		return nil, err
 	}
+	result, err := run(workDirectory)
 	if !options.KeepData {
-		defer func() { err = errors.Join(err, os.RemoveAll(workDirectory)) }()
+		err = errors.Join(err, os.RemoveAll(workDirectory))
 	}
+	return result, err
+}
+
+func runSoleHost(ctx context.Context, s *scenario.Scenario, options host.Options, workDirectory string) (*summary.Summary, error) {
 	firstPort, err := devnet.FindFreePorts(ctx, s.Validators.Count)
 	if err != nil {
 		return nil, err
@@ -48,7 +61,8 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options host.Options) (
 	if err := host.Run(ctx, p, options); err != nil {
 		return nil, err
 	}
-	if result, err = Merge(p, []string{options.OutputDirectory}, options.OutputDirectory); err != nil {
+	result, err := Merge(p, []string{options.OutputDirectory}, options.OutputDirectory)
+	if err != nil {
 		return nil, err
 	}
 	return result, errors.Join(host.RemoveResults(options.OutputDirectory), ctx.Err())
@@ -56,7 +70,7 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options host.Options) (
 
 // clearOutputDirectory removes the files of an earlier run, so that a failed run cannot pass for it.
 func clearOutputDirectory(directory string) error {
-	return errors.Join(os.MkdirAll(directory, 0o750), record.RemoveMatches(directory,
+	return errors.Join(os.MkdirAll(directory, 0o750), os.RemoveAll(filepath.Join(directory, hostResultsDirectory)), record.RemoveMatches(directory,
 		record.PaymentsFile, record.LedgerFile, record.CommitsFile, record.BalancesFile, record.PacketsFile,
 		record.SummaryFile, record.TimelineFile, "logs/validator-*", "logs/phones*"))
 }

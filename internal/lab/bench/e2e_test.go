@@ -35,25 +35,20 @@ func runCommand(t *testing.T, name string, arguments ...string) string {
 	return string(output)
 }
 
-// runHosts runs scenarios/smoke-fault.toml on four loopback hosts, and merges the results without
-// those of lostHosts.
-func runHosts(t *testing.T, prepareFlags []string, lostHosts ...string) (result summary.Summary) {
+func writeHostList(t *testing.T, path string) {
 	t.Helper()
-	executable, directory := buildExecutable(t), t.TempDir()
-	getPath := func(elements ...string) string { return filepath.Join(append([]string{directory}, elements...)...) }
-	firstPort, err := devnet.FindFreePorts(t.Context(), 9)
+	firstPort, err := devnet.FindFreePorts(t.Context(), 10)
 	requireNoError(t, err)
-	hostList := fmt.Sprintf("a validators 127.0.0.1:%d\nb validators,phones 127.0.0.1:%d\nc validators 127.0.0.1:%d\nd phones", firstPort, firstPort+6, firstPort+12)
-	requireNoError(t, os.WriteFile(getPath("hosts"), []byte(hostList), 0o600))
-	runCommand(t, executable, append([]string{
-		"bench", "prepare", "../../../scenarios/smoke-fault.toml", "--hosts", getPath("hosts"), "--out", getPath("plan"), "--warmup", "10s", "--idle-blocks", "3",
-	}, prepareFlags...)...)
+	hostList := fmt.Sprintf("a validators 127.0.0.1:%d\nb validators,phones 127.0.0.1:%d\nc validators 127.0.0.1:%d\nd phones", firstPort, firstPort+8, firstPort+14)
+	requireNoError(t, os.WriteFile(path, []byte(hostList), 0o600))
+}
 
-	start := strconv.FormatInt(time.Now().Unix()+3, 10)
+// runOnHosts runs one bench command for each host of writeHostList, all at once.
+func runOnHosts(t *testing.T, executable string, listArguments func(name string) []string) {
+	t.Helper()
 	var hosts []*exec.Cmd
 	for _, name := range []string{"a", "b", "c", "d"} {
-		command := exec.CommandContext(t.Context(), executable, "bench", "host", getPath("plan"),
-			"--name", name, "--start", start, "--data", getPath("data", name), "--out", getPath("results", name))
+		command := exec.CommandContext(t.Context(), executable, append(append([]string{"bench"}, listArguments(name)...), "--name", name)...)
 		command.Stderr = t.Output()
 		requireNoError(t, command.Start())
 		hosts = append(hosts, command)
@@ -61,6 +56,39 @@ func runHosts(t *testing.T, prepareFlags []string, lostHosts ...string) (result 
 	for _, command := range hosts {
 		requireNoError(t, command.Wait())
 	}
+}
+
+func TestEndToEndJoinedHostsLeaveACheckedRecordOnTheCoordinator(t *testing.T) {
+	t.Parallel()
+	executable, directory := buildExecutable(t), t.TempDir()
+	hostsPath := filepath.Join(directory, "hosts")
+	writeHostList(t, hostsPath)
+	runOnHosts(t, executable, func(name string) []string {
+		return []string{"join", "../../../scenarios/smoke-fault.toml", "--hosts", hostsPath, "--secret", "test", "--out", filepath.Join(directory, name)}
+	})
+	var result summary.Summary
+	requireNoError(t, record.ReadJSON(filepath.Join(directory, "b", record.SummaryFile), &result))
+	if result.Offered == 0 || result.Confirmed != result.Offered || len(result.Warnings) != 0 {
+		t.Errorf("the summary is\n%v", &result)
+	}
+	requireNoError(t, CheckDirectory(filepath.Join(directory, "b")))
+}
+
+// runHosts runs scenarios/smoke-fault.toml on four loopback hosts, and merges the results without
+// those of lostHosts.
+func runHosts(t *testing.T, prepareFlags []string, lostHosts ...string) (result summary.Summary) {
+	t.Helper()
+	executable, directory := buildExecutable(t), t.TempDir()
+	getPath := func(elements ...string) string { return filepath.Join(append([]string{directory}, elements...)...) }
+	writeHostList(t, getPath("hosts"))
+	runCommand(t, executable, append([]string{
+		"bench", "prepare", "../../../scenarios/smoke-fault.toml", "--hosts", getPath("hosts"), "--out", getPath("plan"), "--warmup", "10s", "--idle-blocks", "3",
+	}, prepareFlags...)...)
+
+	start := strconv.FormatInt(time.Now().Unix()+3, 10)
+	runOnHosts(t, executable, func(name string) []string {
+		return []string{"host", getPath("plan"), "--start", start, "--data", getPath("data", name), "--out", getPath("results", name)}
+	})
 	for _, name := range lostHosts {
 		requireNoError(t, os.RemoveAll(getPath("results", name)))
 	}

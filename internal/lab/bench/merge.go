@@ -115,6 +115,7 @@ func (m *merger) mergePayments() error {
 		m.input.PhoneMaxLag = max(m.input.PhoneMaxLag, worker.Totals.MaxLag)
 		m.input.PhoneBytes += worker.Totals.Bytes
 		m.input.PhoneOnlineHours += worker.Totals.OnlineTime.Hours()
+		m.input.PhoneResidentBytes += worker.Totals.PeakResidentBytes
 		m.input.PhoneCPUCores += worker.Totals.CPUCores
 	}
 	return nil

@@ -135,7 +135,7 @@ func (r *run) runPartition(ctx context.Context, t *target, index int, selected [
 
 // fetchNextProposer asks the healthy local validator with the highest chain.
 func (r *run) fetchNextProposer(ctx context.Context) int {
-	if leader := r.surveyValidators().leader; leader != nil {
+	if leader := r.collectStatuses().leader; leader != nil {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if status, _, err := leader.FetchStatus(ctx); err == nil {

@@ -1,5 +1,5 @@
 // Package host runs one host's share of a benchmark plan: its validators, its phone workers and the
-// faults on them. It talks to no other host. A run on one machine is a plan with one host.
+// faults on them. A run on one machine is a plan with one host.
 package host
 
 import (
@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/lab/bench/barrier"
 	"github.com/bilvana/mixledger/internal/lab/bench/plan"
 	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
@@ -36,6 +37,9 @@ type Options struct {
 	// Profile stores CPU and heap profiles of eight validators per layer and a CPU profile of one phone worker.
 	Profile  bool
 	Progress io.Writer
+	// Barrier, if not nil, decides when the load starts and when the run ends. Without it, the hosts of a
+	// plan do not communicate.
+	Barrier *barrier.Client
 }
 
 type run struct {
@@ -90,6 +94,7 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
 			r.reportWarning("host %s was interrupted", r.host.Name)
 		} else {
 			r.reportFailure(err)
+			r.announceFailure(err)
 		}
 		err = r.saveResult()
 	}
@@ -141,9 +146,11 @@ func (r *run) install() error {
 // markReplacement handles a host that starts without data after the load has begun. It replaces a lost
 // machine whose validators may have signed, so they must start as wiped and not as new.
 func (r *run) markReplacement() error {
-	if r.result.Resumed || len(r.plan.Hosts) == 1 || r.startedAt.Before(r.roundUpToSlot(r.plan.Warmup)) {
+	if r.result.Resumed || r.canObserveAllHosts() || r.startedAt.Before(r.roundUpToSlot(r.plan.Warmup)) {
 		return nil
 	}
+	r.reportWarning("host %s started %v after genesis, during the load, so it runs no phones and its validators start as wiped",
+		r.host.Name, r.startedAt.Sub(r.genesisTime).Round(time.Second))
 	r.result.Resumed = true
 	for _, validator := range r.cluster.Validators {
 		if err := validator.WipeData(); err != nil {
@@ -203,11 +210,5 @@ func (r *run) execute(ctx context.Context, group *sync.WaitGroup) error {
 	if r.options.Profile {
 		r.startProfiles(ctx, group)
 	}
-	if err := r.waitUntil(ctx, func(s survey) (bool, error) { return r.isFinished(s, faultsDone), nil }); err != nil {
-		return err
-	}
-	if len(r.plan.Hosts) > 1 && len(r.targets) > 0 {
-		process.SleepUntil(ctx, time.Now().Add(lingerTime))
-	}
-	return nil
+	return r.waitForEnd(ctx, faultsDone)
 }

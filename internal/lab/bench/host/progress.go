@@ -8,8 +8,8 @@ import (
 	"github.com/bilvana/mixledger/internal/node"
 )
 
-// survey summarizes the last statuses of the validators that no fault applies to.
-type survey struct {
+// statusSummary summarizes the last statuses of the validators that no fault applies to.
+type statusSummary struct {
 	healthyCount, readyCount int
 	// currentCount is the number of validators that have every block up to the leader's height.
 	currentCount int
@@ -19,7 +19,7 @@ type survey struct {
 	crashedStake uint64
 }
 
-func (r *run) surveyValidators() (s survey) {
+func (r *run) collectStatuses() (s statusSummary) {
 	var statuses []node.Status
 	for _, t := range r.targets {
 		healthy, crashed := t.getCondition()
@@ -78,7 +78,7 @@ func (r *run) reportFailure(err error) {
 }
 
 // printProgress prints a line for each new block, and otherwise one for each block interval.
-func (r *run) printProgress(s survey) {
+func (r *run) printProgress(s statusSummary) {
 	status := s.leaderStatus.Replica
 	elapsed := time.Since(r.lastPrint.at)
 	if status.Height == r.lastPrint.height && elapsed < r.cluster.Genesis.Parameters.BlockInterval+sampleInterval+pollInterval {
@@ -97,7 +97,7 @@ func (r *run) printProgress(s survey) {
 			parts[0] += fmt.Sprintf("; next is in round %d", status.Round)
 		}
 	}
-	if p, _ := r.surveyPhones(); len(r.workers) > 0 {
+	if p, _ := r.sumPhoneProgress(); len(r.workers) > 0 {
 		phoneText := fmt.Sprintf("phones %d/%d ready, %d sent, %d replies, %d late", p.ReadyCount, p.PhoneCount, p.Usage.PacketsSent, p.Usage.RepliesReceived, p.Usage.LateFrames)
 		if p.Problem != "" {
 			phoneText += " (" + p.Problem + ")"

@@ -97,7 +97,7 @@ func (r *run) saveResult() error {
 
 // sumCounters sums the counters that explain a slow or failed run.
 func (r *run) sumCounters() map[string]uint64 {
-	phones, _ := r.surveyPhones()
+	phones, _ := r.sumPhoneProgress()
 	counters := map[string]uint64{
 		"phones/packets_sent": phones.Usage.PacketsSent, "phones/replies_received": phones.Usage.RepliesReceived,
 		"phones/late_frames": phones.Usage.LateFrames, "phones/late_requests": phones.Usage.LateRequests,

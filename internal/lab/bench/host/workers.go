@@ -17,7 +17,10 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/process"
 )
 
-const workerStopTimeout = 2 * time.Minute
+const (
+	workerStopTimeout = 2 * time.Minute
+	maxWorkerThreads  = 4
+)
 
 // worker supervises one phone process.
 type worker struct {
@@ -39,8 +42,10 @@ func (r *run) startWorker(index int) (w *worker, err error) {
 	if r.options.Profile && index == r.host.Workers[0] {
 		command.Args = append(command.Args, "--profile", filepath.Join(r.getLogDirectory(), "phones.cpu.pprof"))
 	}
-	threadCount := min(runtime.NumCPU(), 8, max(2, 2*runtime.NumCPU()/len(r.host.Workers)))
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...)
+	// Spare threads spend a quarter of a worker's CPU time on wake-ups, and frequent garbage collection
+	// a tenth (journal/load-generator.md). The environment comes later and takes precedence.
+	threadCount := min(maxWorkerThreads, (runtime.NumCPU()-1)/len(r.host.Workers)+1)
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GOGC=300"}, os.Environ()...)
 	command.Stdout = w
 	if w.input, err = command.StdinPipe(); err != nil {
 		return nil, err
@@ -107,8 +112,8 @@ func (r *run) stopWorkers() {
 	group.Wait()
 }
 
-// surveyPhones sums the workers' progress. complete is false until every worker has reported.
-func (r *run) surveyPhones() (total phones.Progress, complete bool) {
+// sumPhoneProgress sums the workers' progress. complete is false until every worker has reported.
+func (r *run) sumPhoneProgress() (total phones.Progress, complete bool) {
 	complete = true
 	for _, w := range r.workers {
 		progress := w.getProgress()

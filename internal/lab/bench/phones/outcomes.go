@@ -42,6 +42,12 @@ func (t *outcomeTable) setLoadStart(loadStart time.Time) {
 	t.loadStart = loadStart
 }
 
+func (t *outcomeTable) getLoadStart() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.loadStart
+}
+
 func (t *outcomeTable) countOffer(firstIndex int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

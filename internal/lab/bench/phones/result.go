@@ -90,9 +90,10 @@ type Packet struct {
 // Totals are a worker's cumulative counters over a whole number of block intervals of the load.
 // Traffic is periodic, so a partial interval would bias the rate.
 type Totals struct {
-	Bytes      uint64
-	OnlineTime time.Duration
-	CPUCores   float64
+	Bytes             uint64
+	OnlineTime        time.Duration
+	CPUCores          float64
+	PeakResidentBytes uint64
 	// MaxLag is the longest time by which the worker was late for an event. A large value means
 	// that the phones lacked CPU time, which inflates the measured latency.
 	MaxLag time.Duration

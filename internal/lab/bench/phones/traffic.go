@@ -1,13 +1,25 @@
 package phones
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/netem"
+)
+
+const (
+	anyAddress = "0.0.0.0:0"
+	// Phones on anyAddress use the ports from firstPhonePort on, which are 49,152 in place of the
+	// system's ephemeral range of usually 28,232.
+	firstPhonePort  = 1 << 14
+	maxBindAttempts = 1000
 )
 
 // trafficMeter counts, and optionally captures, the datagrams on a worker's phone links.
@@ -53,14 +65,29 @@ func (s emulatedSocket) Send(to netip.AddrPort, data []byte) {
 func buildListenFunc(network *netem.PhoneNetwork, profile *netem.Profile, address string, seed uint64, observer netem.Observer) client.ListenFunc {
 	return func(receive func(from netip.AddrPort, data []byte)) (client.Socket, error) {
 		seed++ // a reopened link must not repeat the previous one's losses
-		conn, err := network.Open(profile, address, seed, observer, func(batch []netem.Datagram) {
-			for _, datagram := range batch {
-				receive(datagram.Address, datagram.Data)
-			}
+		conn, err := bindFreePort(address, func(address string) (netem.Conn, error) {
+			return network.Open(profile, address, seed, observer, func(batch []netem.Datagram) {
+				for _, datagram := range batch {
+					receive(datagram.Address, datagram.Data)
+				}
+			})
 		})
 		if err != nil {
 			return nil, err
 		}
 		return emulatedSocket{conn}, nil
 	}
+}
+
+func bindFreePort(address string, open func(address string) (netem.Conn, error)) (conn netem.Conn, err error) {
+	if address != anyAddress {
+		return open(address)
+	}
+	for range maxBindAttempts {
+		port := firstPhonePort + rand.IntN(1<<16-firstPhonePort)
+		if conn, err = open(fmt.Sprintf("0.0.0.0:%d", port)); !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	return conn, err
 }

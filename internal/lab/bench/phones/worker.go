@@ -15,6 +15,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
@@ -66,7 +67,8 @@ func RunWorker(ctx context.Context, options Options, input io.Reader, output io.
 			_, _ = io.Copy(io.Discard, input)
 		}
 	}()
-	go w.printProgress(ctx, output)
+	var printer sync.WaitGroup
+	printer.Go(func() { w.printProgress(ctx, output) })
 	events := w.listEvents()
 	if err := w.openPhones(); err != nil {
 		return err
@@ -75,7 +77,12 @@ func RunWorker(ctx context.Context, options Options, input io.Reader, output io.
 	case <-ctx.Done():
 		return nil
 	case loadStart := <-loadStarts:
-		return w.runLoad(ctx, events, loadStart, options.ResultPath)
+		err := w.runLoad(ctx, events, loadStart, options.ResultPath)
+		cancel()
+		printer.Wait()
+		progress := w.outcomes.getProgress()
+		progress.Add(w.sumHealth())
+		return errors.Join(err, json.NewEncoder(output).Encode(progress))
 	}
 }
 
@@ -117,7 +124,7 @@ func (w *worker) getPhone(account int) *phone { return &w.phones[account/w.plan.
 func (w *worker) chooseLocalAddress() string {
 	switch {
 	case !devnet.IsLoopback(w.genesis.Members[0].Address):
-		return "0.0.0.0:0"
+		return anyAddress
 	case runtime.GOOS == "linux":
 		return fmt.Sprintf("127.%d.%d.%d:0", os.Getppid()%250+1, w.index/250, w.index%250+1)
 	default:
@@ -169,24 +176,42 @@ func (w *worker) runLoad(ctx context.Context, events []event, loadStart time.Tim
 		err = errors.Join(err, p.close())
 	}
 	result := w.outcomes.buildResult(w.plan.Digests)
+	totals.PeakResidentBytes = process.ReadOwnUsage().PeakResidentBytes
 	result.Totals, result.LeadsMs, result.Packets = totals, leadsMs, w.traffic.takePackets(loadStart)
 	return errors.Join(err, record.WritePartial(resultPath, result))
 }
 
+// printProgress prints every second. Reading every phone's health costs as much as an onion per
+// phone and slot if it is done that often, so during the load it is done once per block interval.
 func (w *worker) printProgress(ctx context.Context, output io.Writer) {
 	encoder := json.NewEncoder(output)
+	var health Progress
+	var nextReading time.Time
 	for {
-		progress := w.outcomes.getProgress()
-		progress.PhoneCount = len(w.phones)
-		for i := range w.phones {
-			health := w.phones[i].getHealth()
-			progress.Add(Progress{Problem: health.Problem, Usage: health.Usage})
-			if health.Ready {
-				progress.ReadyCount++
+		if now := time.Now(); !now.Before(nextReading) {
+			health = w.sumHealth()
+			if loadStart := w.outcomes.getLoadStart(); !loadStart.IsZero() && now.After(loadStart) {
+				// Phones are idle between the replies and the next onion.
+				interval := w.genesis.Parameters.BlockInterval
+				nextReading = loadStart.Add((now.Sub(loadStart) + interval*4/10).Truncate(interval) + interval*6/10)
 			}
 		}
+		progress := w.outcomes.getProgress()
+		progress.Add(health)
 		if encoder.Encode(progress) != nil || !process.SleepUntil(ctx, time.Now().Add(time.Second)) {
 			return
 		}
 	}
+}
+
+func (w *worker) sumHealth() Progress {
+	progress := Progress{PhoneCount: len(w.phones)}
+	for i := range w.phones {
+		health := w.phones[i].getHealth()
+		progress.Add(Progress{Problem: health.Problem, Usage: health.Usage})
+		if health.Ready {
+			progress.ReadyCount++
+		}
+	}
+	return progress
 }

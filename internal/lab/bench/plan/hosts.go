@@ -17,6 +17,8 @@ const (
 	// maxPhonesPerWorker keeps a worker far below the usual limit on open files, and within what
 	// the one goroutine that receives for all of its phones can handle.
 	maxPhonesPerWorker = 4000
+	// maxPhonesPerHost leaves some of the 49,152 ports free that phones use on one address.
+	maxPhonesPerHost = 48_000
 )
 
 // A host's name becomes the name of its output directory.
@@ -102,6 +104,11 @@ func assignShares(hosts []Host, s *scenario.Scenario) (addresses []string, worke
 	if len(validatorHosts) == 0 || len(validatorHosts) > s.Validators.Count || len(phoneHosts) == 0 {
 		return nil, 0, fmt.Errorf("the host list has %d validator hosts and %d phone hosts, expected 1 to %d and at least 1",
 			len(validatorHosts), len(phoneHosts), s.Validators.Count)
+	}
+	firstAddress := net.JoinHostPort(validatorHosts[0].Address, "0")
+	if !devnet.IsLoopback(firstAddress) && s.Phones.Count > maxPhonesPerHost*len(phoneHosts) {
+		return nil, 0, fmt.Errorf("%d phones need at least %d phone hosts, because one host has ports for %d; the host list has %d",
+			s.Phones.Count, (s.Phones.Count-1)/maxPhonesPerHost+1, maxPhonesPerHost, len(phoneHosts))
 	}
 	for i, host := range validatorHosts {
 		for index := len(addresses); index < (i+1)*s.Validators.Count/len(validatorHosts); index++ {

@@ -34,9 +34,11 @@ type Input struct {
 	PhoneOnlineHours float64
 	// PhoneCPUCores is the mean CPU use of all phone processes during the load.
 	PhoneCPUCores float64
-	PhoneMaxLag   time.Duration
-	PhoneLeadsMs  map[string][]float64 // by link profile
-	Counters      map[string]uint64
+	// PhoneResidentBytes is the sum of the phone processes' peaks.
+	PhoneResidentBytes uint64
+	PhoneMaxLag        time.Duration
+	PhoneLeadsMs       map[string][]float64 // by link profile
+	Counters           map[string]uint64
 }
 
 // Summary is the content of summary.json.
@@ -50,6 +52,7 @@ type Summary struct {
 	Usage
 	PhoneBytesPerHour float64 `json:"phone_bytes_per_hour"`
 	PhoneCPUCores     float64 `json:"phone_cpu_cores"`
+	PhoneResidentMB   float64 `json:"phone_rss_mb"`
 	// PhoneMaxLagMs is the longest time by which a phone worker was behind its schedule.
 	PhoneMaxLagMs int64  `json:"phone_worker_lag_ms_max"`
 	BlockInterval Spread `json:"block_interval_ms"`
@@ -82,20 +85,21 @@ func (w Window) GetFaultTimeMs() int64 { return w.StartMs + beforeFaultMs }
 func Build(input Input) *Summary {
 	payments := input.Payments
 	s := &Summary{
-		Group:         summarizeGroup(payments, includeAll),
-		Phases:        []Window{},
-		Links:         map[string]Group{},
-		Lists:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows > 0 }),
-		Singles:       summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
-		Faults:        []Window{},
-		Usage:         newResourceTable(input.Samples).measureRun(),
-		PhoneCPUCores: input.PhoneCPUCores,
-		PhoneMaxLagMs: input.PhoneMaxLag.Milliseconds(),
-		PhoneLeads:    map[string]Spread{},
-		Stages:        measureStages(input.Blocks),
-		Counters:      input.Counters,
-		Coupling:      input.Coupling,
-		BlockInterval: measureBlockInterval(input.Blocks),
+		Group:           summarizeGroup(payments, includeAll),
+		Phases:          []Window{},
+		Links:           map[string]Group{},
+		Lists:           summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows > 0 }),
+		Singles:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
+		Faults:          []Window{},
+		Usage:           newResourceTable(input.Samples).measureRun(),
+		PhoneCPUCores:   input.PhoneCPUCores,
+		PhoneResidentMB: float64(input.PhoneResidentBytes) / bytesPerMB,
+		PhoneMaxLagMs:   input.PhoneMaxLag.Milliseconds(),
+		PhoneLeads:      map[string]Spread{},
+		Stages:          measureStages(input.Blocks),
+		Counters:        input.Counters,
+		Coupling:        input.Coupling,
+		BlockInterval:   measureBlockInterval(input.Blocks),
 	}
 	summarizeWindow := func(action scenario.Action, startMs, endMs int64) Window {
 		return Window{action, startMs, endMs, summarizeGroup(selectWindow(payments, startMs, endMs), includeAll)}
@@ -144,8 +148,8 @@ func (s *Summary) String() string {
 	fmt.Fprintf(&text, "blocks:     interval p50 %.2f s, max %.2f s\n", s.BlockInterval.P50/1000, s.BlockInterval.Max/1000)
 	fmt.Fprintf(&text, "validators: %.2f cores, max RSS %.0f MB, max egress %.1f Mbit/s, ledger ingress %.3f MB/s each\n",
 		s.CPUCores, s.ResidentMBMax, s.EgressMbitPerSecondMax, s.LedgerIngressPerSecond/bytesPerMB)
-	fmt.Fprintf(&text, "phones:     %.2f cores, %.3f MB per online hour each, workers at most %d ms behind schedule\n",
-		s.PhoneCPUCores, s.PhoneBytesPerHour/bytesPerMB, s.PhoneMaxLagMs)
+	fmt.Fprintf(&text, "phones:     %.2f cores, RSS %.0f MB, %.3f MB per online hour each, workers at most %d ms behind schedule\n",
+		s.PhoneCPUCores, s.PhoneResidentMB, s.PhoneBytesPerHour/bytesPerMB, s.PhoneMaxLagMs)
 	for _, link := range slices.Sorted(maps.Keys(s.PhoneLeads)) {
 		fmt.Fprintf(&text, "lead  %-16s p50 %5.0f ms, max %5.0f ms\n", link, s.PhoneLeads[link].P50, s.PhoneLeads[link].Max)
 	}
