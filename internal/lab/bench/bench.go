@@ -72,7 +72,7 @@ func runSoleHost(ctx context.Context, s *scenario.Scenario, options host.Options
 func clearOutputDirectory(directory string) error {
 	return errors.Join(os.MkdirAll(directory, 0o750), os.RemoveAll(filepath.Join(directory, hostResultsDirectory)), record.RemoveMatches(directory,
 		record.PaymentsFile, record.LedgerFile, record.CommitsFile, record.BalancesFile, record.PacketsFile,
-		record.SummaryFile, record.TimelineFile, "logs/validator-*", "logs/phones*"))
+		record.BlocksFile, record.SummaryFile, record.TimelineFile, "logs/validator-*", "logs/phones*"))
 }
 
 // CheckDirectory runs the checker on the files of a finished run.

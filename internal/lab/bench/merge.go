@@ -2,22 +2,24 @@ package bench
 
 import (
 	"cmp"
-	"compress/gzip"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/bench/check"
 	"github.com/bilvana/mixledger/internal/lab/bench/host"
-	"github.com/bilvana/mixledger/internal/lab/bench/phones"
 	"github.com/bilvana/mixledger/internal/lab/bench/plan"
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/summary"
 	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 )
+
+// maxWorkerLag is about the slack of a phone on a fast link.
+const maxWorkerLag = 500 * time.Millisecond
 
 type merger struct {
 	*collection
@@ -36,13 +38,19 @@ func Merge(p *plan.Plan, directories []string, outputDirectory string) (*summary
 		return nil, err
 	}
 	m := &merger{collection: collected, plan: p, input: summary.Input{Scenario: p.Scenario}, warnings: []string{}, report: check.Report{}}
+	m.input.SlotMs = p.Network.GetParameters().BlockInterval.Milliseconds()
 	m.mergeHosts()
 	if err := m.mergePayments(); err != nil {
 		return nil, err
 	}
 	m.mergeLedger()
-	m.verifyRecord()
+	var checker sync.WaitGroup
+	checker.Go(m.verifyRecord)
 	result := summary.Build(m.input)
+	checker.Wait()
+	if m.input.PhoneMaxLag > maxWorkerLag {
+		m.warnings = append(m.warnings, fmt.Sprintf("a phone worker was %v behind its schedule, so the phones lacked CPU time and the latency is inflated", m.input.PhoneMaxLag.Round(time.Millisecond)))
+	}
 	if p.Digests {
 		result.SignedTransactions = m.ledger.TransactionCount
 	}
@@ -137,6 +145,11 @@ func (m *merger) mergeLedger() {
 			m.ledger.Transactions[i].ProposedMs = observedMs
 		}
 	}
+	for i, block := range m.ledger.Blocks {
+		if observedMs, found := proposedMs[block.Height]; found {
+			m.ledger.Blocks[i].ProposedMs = observedMs
+		}
+	}
 	m.record.Ledger, m.record.Balances = m.ledger.Transactions, m.ledger.Balances
 }
 
@@ -161,31 +174,26 @@ func (m *merger) writeFiles(directory string, result *summary.Summary) error {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
-	timeline := summary.BuildTimeline(m.input, m.plan.Network.GetParameters().BlockInterval.Milliseconds())
+	timeline := summary.BuildTimeline(m.input)
 	err := errors.Join(
 		m.record.Write(directory),
 		plan.CopyScenario(m.plan.Scenario, directory),
+		record.WriteLines(filepath.Join(directory, record.BlocksFile), m.ledger.Blocks),
 		record.WriteLines(filepath.Join(directory, record.TimelineFile), timeline),
 		record.WriteJSON(filepath.Join(directory, record.SummaryFile), result))
 	if m.plan.Scenario.Capture {
-		err = errors.Join(err, record.WriteFile(filepath.Join(directory, record.PacketsFile), m.writePackets))
+		err = errors.Join(err, m.writePackets(directory))
 	}
 	return err
 }
 
-func (m *merger) writePackets(w io.Writer) error {
-	var packets []phones.Packet
+func (m *merger) writePackets(directory string) error {
+	var packets []record.Packet
 	for _, worker := range m.workers {
 		packets = append(packets, worker.Packets...)
 	}
-	slices.SortStableFunc(packets, func(a, b phones.Packet) int {
+	slices.SortStableFunc(packets, func(a, b record.Packet) int {
 		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.Phone, b.Phone))
 	})
-	compressor := gzip.NewWriter(w)
-	_, _ = io.WriteString(compressor, "time_ms,phone,direction,bytes\n") // errors are sticky, and Close returns them
-	directions := map[bool]string{true: "up", false: "down"}
-	for _, packet := range packets {
-		_, _ = fmt.Fprintf(compressor, "%d,%d,%s,%d\n", packet.TimeMs, packet.Phone, directions[packet.Uplink], packet.Bytes)
-	}
-	return compressor.Close()
+	return record.WritePackets(directory, packets)
 }

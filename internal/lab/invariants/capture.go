@@ -1,14 +1,9 @@
 package invariants
 
 import (
-	"compress/gzip"
-	"encoding/csv"
-	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
-	"strconv"
+
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
 )
 
 const (
@@ -33,7 +28,7 @@ var counterNames = [counterCount]string{"onions sent", "bytes sent", "bytes rece
 type capture struct {
 	windowCount int
 	counters    [][counterCount]uint32 // indexed by phone * windowCount + window
-	onionSizes  map[uint64]int
+	onionSizes  map[uint16]int
 }
 
 func computeWindowStartMs(window int) int64 { return int64(window)*slotMs + slotMs/2 }
@@ -47,65 +42,33 @@ func findWindow(timeMs int64) int64 {
 }
 
 // readCapture reads the whole windows before the last payment was offered. Every phone runs until then.
-func readCapture(r *record) (*capture, error) {
-	file, err := os.Open(filepath.Join(r.directory, "packets.csv.gz"))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	decompressor, err := gzip.NewReader(file)
-	if err != nil {
-		return nil, err
-	}
-	windowCount, phoneCount := int64(0), len(r.balances)
-	for _, p := range r.payments {
+func readCapture(r *evidence) (*capture, error) {
+	windowCount, phoneCount := int64(0), len(r.Balances)
+	for _, p := range r.Payments {
 		windowCount = max(windowCount, findWindow(p.OfferedMs))
 	}
 	if windowCount > int64(maxWindowCount/phoneCount) {
 		return nil, fmt.Errorf("%d phones times %d slots exceed %d", phoneCount, windowCount, maxWindowCount)
 	}
-	c := &capture{windowCount: int(windowCount), counters: make([][counterCount]uint32, phoneCount*int(windowCount)), onionSizes: map[uint64]int{}}
-	rows := csv.NewReader(decompressor)
-	rows.FieldsPerRecord, rows.ReuseRecord = 4, true
-	if _, err := rows.Read(); err != nil {
-		return nil, fmt.Errorf("header: %w", err)
-	}
-	for {
-		row, err := rows.Read()
-		if errors.Is(err, io.EOF) {
-			return c, nil
-		} else if err != nil {
-			return nil, err
-		}
-		if !c.addRow(row, phoneCount) {
-			return nil, fmt.Errorf("row %q is not time_ms, a phone below %d, up or down, and bytes", row, phoneCount)
-		}
-	}
+	c := &capture{windowCount: int(windowCount), counters: make([][counterCount]uint32, phoneCount*int(windowCount)), onionSizes: map[uint16]int{}}
+	return c, record.VisitPackets(r.directory, phoneCount, c.addPacket)
 }
 
-// addRow returns false if row is malformed.
-func (c *capture) addRow(row []string, phoneCount int) bool {
-	timeMs, timeErr := strconv.ParseInt(row[0], 10, 64)
-	phone, phoneErr := strconv.ParseUint(row[1], 10, 31)
-	size, sizeErr := strconv.ParseUint(row[3], 10, 16)
-	if timeErr != nil || phoneErr != nil || sizeErr != nil || int(phone) >= phoneCount || row[2] != "up" && row[2] != "down" {
-		return false
-	}
-	isOnion := row[2] == "up" && size >= onionBytes
+func (c *capture) addPacket(packet record.Packet) {
+	isOnion := packet.Uplink && packet.Bytes >= onionBytes
 	if isOnion {
-		c.onionSizes[size]++
+		c.onionSizes[packet.Bytes]++
 	}
-	window := findWindow(timeMs)
+	window := findWindow(packet.TimeMs)
 	if window < 0 || window >= int64(c.windowCount) {
-		return true
+		return
 	}
-	counters := &c.counters[int(phone)*c.windowCount+int(window)]
-	if row[2] == "down" {
-		counters[counterDownlinkBytes] += uint32(size)
-		return true
+	counters := &c.counters[int(packet.Phone)*c.windowCount+int(window)]
+	if !packet.Uplink {
+		counters[counterDownlinkBytes] += uint32(packet.Bytes)
+		return
 	}
-	if counters[counterUplinkBytes] += uint32(size); isOnion {
+	if counters[counterUplinkBytes] += uint32(packet.Bytes); isOnion {
 		counters[counterOnions]++
 	}
-	return true
 }

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
 )
 
 // The fixture has a partition without a quorum from 30 to 110 s, and a crash of one phone from 150 to 160 s.
@@ -47,17 +49,14 @@ type packet struct {
 
 type fixture struct {
 	scenario string
-	payments []payment
-	ledger   []transaction
-	commits  []commit
+	payments []record.Payment
+	ledger   []record.Transaction
+	commits  []record.Commit
 	balances []uint64
 	blocks   []blockTime
+	sizes    []record.Block
 	outages  []outage
 	packets  []packet
-}
-
-func (o output) MarshalJSON() ([]byte, error) {
-	return json.Marshal([]any{o.Recipient, o.Amount, o.Outcome})
 }
 
 // buildFixture returns a record that keeps every promise.
@@ -67,12 +66,12 @@ func buildFixture() *fixture {
 	for range fixturePhoneCount {
 		f.balances = append(f.balances, fixtureBalance)
 	}
-	var pending []payment
+	var pending []record.Payment
 	for slot := range int64(fixtureSlotCount) {
 		for index := range int64(40) {
 			sender := random.Uint32N(fixturePhoneCount)
-			pending = append(pending, payment{
-				ID: fmt.Sprint(slot, "-", index), Sender: sender, Link: []string{"4g", "2g"}[sender%2],
+			pending = append(pending, record.Payment{
+				TransactionID: new(fmt.Sprint(slot, "-", index)), Sender: sender, Link: []string{"4g", "2g"}[sender%2],
 				Recipient: (sender + 1) % fixturePhoneCount, Amount: 1 + random.Uint64N(fixtureBalance), OfferedMs: slot*slotMs + index*200,
 			})
 		}
@@ -91,16 +90,17 @@ func buildFixture() *fixture {
 	return f
 }
 
-func (f *fixture) addBlock(committedMs int64, payments []payment) {
+func (f *fixture) addBlock(committedMs int64, payments []record.Payment) {
 	height := uint64(len(f.blocks) + 1)
 	f.blocks = append(f.blocks, blockTime{height, committedMs})
+	f.sizes = append(f.sizes, record.Block{Height: height, ProposedMs: committedMs - 500, BodyBytes: 50 * len(payments), TransactionCount: len(payments)})
 	for validator := range 6 {
-		f.commits = append(f.commits, commit{validator, height, fmt.Sprint("hash", height), 5, 6})
+		f.commits = append(f.commits, record.Commit{Validator: validator, Height: height, Hash: fmt.Sprint("hash", height), SignedStake: 5, TotalStake: 6})
 	}
 	for _, p := range payments {
-		p.Status, p.FinalMs = statusRejected, new(committedMs+2000)
+		p.Status, p.FinalMs = record.StatusRejected, new(committedMs+2000)
 		if p.Amount <= f.balances[p.Sender] {
-			p.Status = statusConfirmed
+			p.Status = record.StatusConfirmed
 			f.balances[p.Sender] -= p.Amount
 			f.balances[p.Recipient] += p.Amount
 		}
@@ -108,7 +108,9 @@ func (f *fixture) addBlock(committedMs int64, payments []payment) {
 			p.UnconfirmedMs = new(p.OfferedMs + deadlineMs)
 		}
 		f.payments = append(f.payments, p)
-		f.ledger = append(f.ledger, transaction{height, committedMs - 500, p.ID, p.Sender, []output{{p.Recipient, p.Amount, p.Status}}})
+		f.ledger = append(f.ledger, record.Transaction{
+			Height: height, ProposedMs: committedMs - 500, ID: *p.TransactionID, Sender: p.Sender, Outputs: []record.Output{{Recipient: p.Recipient, Amount: p.Amount, Outcome: p.Status}},
+		})
 	}
 }
 
@@ -149,6 +151,7 @@ func (f *fixture) writeDirectory(t *testing.T) string {
 		"commits.jsonl":           encodeLines(t, f.commits...),
 		"balances.json":           encodeLines(t, f.balances),
 		"timeline.jsonl":          encodeLines(t, timelineRow{f.blocks}),
+		"blocks.jsonl":            encodeLines(t, f.sizes...),
 		"outages.jsonl":           encodeLines(t, f.outages...),
 		"packets.csv.gz":          compress(rows),
 	} {

@@ -1,7 +1,7 @@
 // Package invariants checks a benchmark record against the four promises of docs/guarantees.md.
 //
-// It is a second opinion on internal/lab/bench/check. It was written from the promises and the record format
-// alone, and shares only the scenario parser with the benchmark. Its limits are constants of this package
+// It is a second opinion on internal/lab/bench/check. It shares the parsers of the scenario and the record
+// with the benchmark, and none of its rules. Its limits are constants of this package
 // and not the product's parameters, so that changing a default cannot loosen them.
 package invariants
 
@@ -31,6 +31,8 @@ const (
 	RuleSlowRecovery      Rule = "slow_recovery"
 	RuleMissedDeadline    Rule = "missed_deadline"
 	RuleNoOutcome         Rule = "no_outcome"
+	RuleUnderfullBlock    Rule = "underfull_block"
+	RuleGrowingBacklog    Rule = "growing_backlog"
 )
 
 const maxExamplesPerRule = 5
@@ -51,7 +53,7 @@ type Report struct {
 // CheckDirectory checks the record in directory. An error means that the record is missing or malformed;
 // broken promises are in the Report.
 func CheckDirectory(directory string) (*Report, error) {
-	r, err := readRecord(directory)
+	r, err := readEvidence(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +63,7 @@ func CheckDirectory(directory string) (*Report, error) {
 	checkBalances(r, report)
 	checkHalts(r, report)
 	checkDeadlines(r, report)
+	checkBacklog(r, report)
 	if err := checkTraffic(r, report); err != nil {
 		return nil, err
 	}

@@ -8,15 +8,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 )
 
 func (f *fixture) findRejected() int {
-	return slices.IndexFunc(f.payments, func(p payment) bool { return p.Status == statusRejected })
+	return slices.IndexFunc(f.payments, func(p record.Payment) bool { return p.Status == record.StatusRejected })
 }
 
-func (f *fixture) findUnconfirmed() *payment {
-	return &f.payments[slices.IndexFunc(f.payments, func(p payment) bool { return p.UnconfirmedMs != nil })]
+func (f *fixture) findUnconfirmed() *record.Payment {
+	return &f.payments[slices.IndexFunc(f.payments, func(p record.Payment) bool { return p.UnconfirmedMs != nil })]
 }
 
 // repeatRejected executes a rejected transaction again under id. That moves no money, so only promise 2 breaks.
@@ -29,7 +30,7 @@ func (f *fixture) repeatRejected(id string) {
 
 // delayAcrossCrash gives the payments of senderCount phones their outcome 58 s after the crash of one phone.
 func (f *fixture) delayAcrossCrash(senderCount int) {
-	first := slices.IndexFunc(f.payments, func(p payment) bool { return p.OfferedMs >= 150_000 })
+	first := slices.IndexFunc(f.payments, func(p record.Payment) bool { return p.OfferedMs >= 150_000 })
 	for index := range senderCount {
 		f.payments[first+index].FinalMs = new(int64(218_000))
 	}
@@ -53,22 +54,24 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 	}{
 		{"no forgery", func(*fixture) {}, nil},
 		{"two blocks at one height", func(f *fixture) { f.commits[3].Hash = "other" }, []Rule{RuleFork}},
-		{"block replaced after a wipe", func(f *fixture) { f.commits = append(f.commits, commit{0, 1, "other", 5, 6}) }, []Rule{RuleFork}},
+		{"block replaced after a wipe", func(f *fixture) {
+			f.commits = append(f.commits, record.Commit{Height: 1, Hash: "other", SignedStake: 5, TotalStake: 6})
+		}, []Rule{RuleFork}},
 		{"exactly two-thirds", func(f *fixture) { f.commits[3].SignedStake = 4 }, []Rule{RuleNoQuorum}},
 		{"understated total stake", func(f *fixture) { f.commits[3].SignedStake, f.commits[3].TotalStake = 3, 4 }, []Rule{RuleNoQuorum}},
 		{"block on no disk", func(f *fixture) { f.commits = f.commits[:len(f.commits)-6] }, []Rule{RuleUnsavedBlock}},
 		{"outcome lost from the ledger", func(f *fixture) { f.ledger = slices.Delete(f.ledger, f.findRejected(), f.findRejected()+1) }, []Rule{RuleLostOutcome}},
-		{"rejection shown as confirmed", func(f *fixture) { f.payments[f.findRejected()].Status = statusConfirmed }, []Rule{RuleDuplicate, RuleFalseOutcome}},
+		{"rejection shown as confirmed", func(f *fixture) { f.payments[f.findRejected()].Status = record.StatusConfirmed }, []Rule{RuleDuplicate, RuleFalseOutcome}},
 		{"another amount", func(f *fixture) { f.payments[0].Amount++ }, []Rule{RuleDuplicate, RuleFalseOutcome}},
 		{"two payments confirmed by one output", func(f *fixture) { f.payments = append(f.payments, f.payments[0]) }, []Rule{RuleFalseOutcome}},
 		{"confirmed before the proposal", func(f *fixture) { f.payments[0].FinalMs = new(int64(5000)) }, []Rule{RuleFalseOutcome}},
 		{"unconfirmed after the outcome", func(f *fixture) { f.payments[0].UnconfirmedMs = new(int64(60_000)) }, []Rule{RuleFalseOutcome}},
-		{"executed twice", func(f *fixture) { f.repeatRejected(f.payments[f.findRejected()].ID) }, []Rule{RuleDuplicate}},
+		{"executed twice", func(f *fixture) { f.repeatRejected(*f.payments[f.findRejected()].TransactionID) }, []Rule{RuleDuplicate}},
 		{"signed and executed again", func(f *fixture) { f.repeatRejected("other") }, []Rule{RuleDuplicate}},
 		{"money moved without a transaction", func(f *fixture) { f.balances[0]++; f.balances[1]-- }, []Rule{RuleWrongBalance}},
 		{"overdraft", func(f *fixture) {
 			index := f.findRejected()
-			f.payments[index].Status, f.ledger[index].Outputs[0].Outcome = statusConfirmed, statusConfirmed
+			f.payments[index].Status, f.ledger[index].Outputs[0].Outcome = record.StatusConfirmed, record.StatusConfirmed
 		}, []Rule{RuleWrongBalance}},
 		{"block without a quorum", func(f *fixture) { f.blocks[2].CommittedMs = 70_000 }, []Rule{RuleBlockDuringHalt}},
 		{"block during an external halt", func(f *fixture) { f.outages = []outage{{StartMs: 170_000, EndMs: 190_000, Halts: true}} }, []Rule{RuleBlockDuringHalt}},
@@ -78,7 +81,7 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 		{"deadline reported late", func(f *fixture) { *f.findUnconfirmed().UnconfirmedMs += 2000 }, []Rule{RuleMissedDeadline}},
 		{"a crash excuses one phone", func(f *fixture) { f.delayAcrossCrash(1) }, nil},
 		{"a crash does not excuse two", func(f *fixture) { f.delayAcrossCrash(2) }, []Rule{RuleMissedDeadline}},
-		{"no outcome", func(f *fixture) { p := f.findUnconfirmed(); p.Status, p.FinalMs = statusUnconfirmed, nil }, []Rule{RuleNoOutcome}},
+		{"no outcome", func(f *fixture) { p := f.findUnconfirmed(); p.Status, p.FinalMs = record.StatusUnconfirmed, nil }, []Rule{RuleNoOutcome}},
 		{"one longer onion", func(f *fixture) { f.packets[0].size++ }, []Rule{RulePacketSize}},
 		{"cover pauses in a halt", func(f *fixture) {
 			f.removePackets(func(p packet) bool { return p.timeMs > 55_000 && p.timeMs < 65_000 })
@@ -153,17 +156,5 @@ func TestStaggeredFaultHaltsFromAThirdOfStake(t *testing.T) {
 	expected := []outage{{StartMs: 10_000, EndMs: 15_000}, {StartMs: 15_000, EndMs: 40_000, Halts: true, MayHalt: true}, {StartMs: 40_000, EndMs: 45_000}}
 	if !slices.Equal(outages, expected) {
 		t.Errorf("outages are %+v, expected %+v", outages, expected)
-	}
-}
-
-func TestFaultScenariosLoad(t *testing.T) {
-	paths, err := filepath.Glob("../../../test/faults/*.toml")
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("found %d scenarios: %v", len(paths), err)
-	}
-	for _, path := range paths {
-		if _, err := scenario.Load(path); err != nil {
-			t.Error(err)
-		}
 	}
 }

@@ -10,7 +10,7 @@ const (
 )
 
 // checkHalts checks the validators' side of promise 4: no block without a quorum, and one soon after every healing.
-func checkHalts(r *record, report *Report) {
+func checkHalts(r *evidence, report *Report) {
 	if len(r.blockTimes) == 0 {
 		report.addNotef("promise 4: halts NOT CHECKED, since the record has no timeline.jsonl")
 		return
@@ -38,7 +38,7 @@ func checkHalts(r *record, report *Report) {
 
 // measureRecovery returns the time from the end of o to the next block, or to the end of the record if there
 // is none. It returns false unless a quorum is certain to exist from then on, and was not before.
-func (r *record) measureRecovery(o outage) (delayMs int64, isHealing bool) {
+func (r *evidence) measureRecovery(o outage) (delayMs int64, isHealing bool) {
 	isInterrupted := slices.ContainsFunc(r.outages, func(other outage) bool {
 		return (other.Halts || other.MayHalt) && other.StartMs < o.EndMs+recoveryLimitMs && other.EndMs > o.EndMs
 	})
@@ -55,11 +55,11 @@ func (r *record) measureRecovery(o outage) (delayMs int64, isHealing bool) {
 }
 
 // computeEndMs returns a time that the run is known to have reached.
-func (r *record) computeEndMs() (endMs int64) {
+func (r *evidence) computeEndMs() (endMs int64) {
 	for _, block := range r.blockTimes {
 		endMs = max(endMs, block.CommittedMs)
 	}
-	for _, p := range r.payments {
+	for _, p := range r.Payments {
 		endMs = max(endMs, p.OfferedMs)
 		for _, timeMs := range []*int64{p.FinalMs, p.UnconfirmedMs} {
 			if timeMs != nil {
@@ -72,14 +72,14 @@ func (r *record) computeEndMs() (endMs int64) {
 
 // checkDeadlines checks the phones' side of promise 4: by the deadline a payment has an outcome or is reported
 // as unconfirmed, and in the end it has an outcome.
-func checkDeadlines(r *record, report *Report) {
+func checkDeadlines(r *evidence, report *Report) {
 	if r.scenario.Phones.HasChurn() {
 		report.addNotef("promise 4: deadlines NOT CHECKED, since the record does not say when phones were offline")
 		return
 	}
 	crashes := r.listPhoneCrashes()
 	endMs, reportedCount, excusedSenders := r.computeEndMs(), 0, map[uint32]bool{}
-	for _, p := range r.payments {
+	for _, p := range r.Payments {
 		toldMs := endMs
 		if p.FinalMs != nil {
 			toldMs = *p.FinalMs

@@ -28,7 +28,7 @@ type phoneCrash struct {
 }
 
 // listPhoneCrashes returns the scenario's crash_phones faults in order of their start.
-func (r *record) listPhoneCrashes() (crashes []phoneCrash) {
+func (r *evidence) listPhoneCrashes() (crashes []phoneCrash) {
 	for _, fault := range r.scenario.Faults {
 		if fault.Action == scenario.ActionCrashPhones {
 			_, endMs := computeTargetInterval(fault, max(fault.Count-1, 0))

@@ -1,64 +1,16 @@
 package invariants
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 )
 
-const (
-	statusConfirmed   = "confirmed"
-	statusRejected    = "rejected"
-	statusUnconfirmed = "unconfirmed"
-)
-
-type payment struct {
-	ID            string `json:"tx"` // empty if it was never signed
-	Sender        uint32 `json:"sender"`
-	Link          string `json:"link"`
-	Recipient     uint32 `json:"recipient"`
-	Amount        uint64 `json:"amount"`
-	OfferedMs     int64  `json:"offered_ms"`
-	FinalMs       *int64 `json:"final_ms"`
-	Status        string `json:"status"`
-	UnconfirmedMs *int64 `json:"unconfirmed_ms"`
-}
-
-func (p payment) String() string {
-	return fmt.Sprintf("payment of %d from %d to %d (%s, offered_ms %d, tx %q)", p.Amount, p.Sender, p.Recipient, p.Link, p.OfferedMs, p.ID)
-}
-
-type output struct {
-	Recipient uint32
-	Amount    uint64
-	Outcome   string
-}
-
-func (o *output) UnmarshalJSON(data []byte) error {
-	return json.Unmarshal(data, &[]any{&o.Recipient, &o.Amount, &o.Outcome})
-}
-
-type transaction struct {
-	Height     uint64   `json:"height"`
-	ProposedMs int64    `json:"proposed_ms"`
-	ID         string   `json:"tx"`
-	Sender     uint32   `json:"sender"`
-	Outputs    []output `json:"outputs"`
-}
-
-type commit struct {
-	Validator   int    `json:"validator"`
-	Height      uint64 `json:"height"`
-	Hash        string `json:"hash"`
-	SignedStake uint64 `json:"signed_stake"`
-	TotalStake  uint64 `json:"total_stake"`
-}
+const outagesFile = "outages.jsonl"
 
 type blockTime struct {
 	Height      uint64 `json:"height"`
@@ -69,64 +21,40 @@ type timelineRow struct {
 	Blocks []blockTime `json:"blocks"`
 }
 
-type record struct {
+// evidence is everything in a run's directory but the capture.
+type evidence struct {
+	*record.Record
 	directory string
 	scenario  *scenario.Scenario
-	payments  []payment
-	ledger    []transaction
-	commits   []commit
-	balances  []uint64
-	// blockTimes is empty if the record has no timeline.
+	// blocks and blockTimes are empty if the directory lacks their files.
+	blocks     []record.Block
 	blockTimes []blockTime
-	// outages holds the scenario's validator faults and those of outages.jsonl.
+	// outages holds the scenario's validator faults and those of outagesFile.
 	outages []outage
 }
 
-func readRecord(directory string) (*record, error) {
-	s, err := scenario.Load(filepath.Join(directory, "effective-scenario.toml"))
+func readEvidence(directory string) (*evidence, error) {
+	s, err := scenario.Load(filepath.Join(directory, record.ScenarioFile))
 	if err != nil {
 		return nil, err
 	}
-	r := &record{directory: directory, scenario: s, outages: deriveOutages(s)}
-	var balances [][]uint64
+	r := &evidence{directory: directory, scenario: s, outages: deriveOutages(s)}
 	var timeline []timelineRow
-	err = errors.Join(
-		appendValues(&r.payments, directory, "payments.jsonl"),
-		appendValues(&r.ledger, directory, "ledger.jsonl"),
-		appendValues(&r.commits, directory, "commits.jsonl"),
-		appendValues(&balances, directory, "balances.json"),
-		ignoreMissing(appendValues(&timeline, directory, "timeline.jsonl")),
-		ignoreMissing(appendValues(&r.outages, directory, "outages.jsonl")))
+	r.Record, err = record.Read(directory)
+	err = errors.Join(err,
+		ignoreMissing(record.ReadLines(filepath.Join(directory, record.BlocksFile), &r.blocks)),
+		ignoreMissing(record.ReadLines(filepath.Join(directory, record.TimelineFile), &timeline)),
+		ignoreMissing(record.ReadLines(filepath.Join(directory, outagesFile), &r.outages)))
 	if err != nil {
 		return nil, err
 	}
-	if len(balances) != 1 || len(balances[0]) != s.Phones.Count {
-		return nil, fmt.Errorf("balances.json is not one array of %d balances", s.Phones.Count)
+	if len(r.Balances) != s.Phones.Count {
+		return nil, fmt.Errorf("%s has %d balances, expected %d", record.BalancesFile, len(r.Balances), s.Phones.Count)
 	}
-	r.balances = balances[0]
 	for _, row := range timeline {
 		r.blockTimes = append(r.blockTimes, row.Blocks...)
 	}
 	return r, r.validate()
-}
-
-// appendValues appends every JSON value of a file to values.
-func appendValues[T any](values *[]T, directory, name string) error {
-	file, err := os.Open(filepath.Join(directory, name))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	decoder := json.NewDecoder(file)
-	for line := 1; ; line++ {
-		var value T
-		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("%s, line %d: %w", name, line, err)
-		}
-		*values = append(*values, value)
-	}
 }
 
 func ignoreMissing(err error) error {
@@ -137,20 +65,20 @@ func ignoreMissing(err error) error {
 }
 
 // validate establishes what the checks rely on, and refuses a record that would pass for lack of content.
-func (r *record) validate() error {
-	if len(r.payments) == 0 || len(r.commits) == 0 {
-		return fmt.Errorf("the record has %d payments and %d commits, expected some of each", len(r.payments), len(r.commits))
+func (r *evidence) validate() error {
+	if len(r.Payments) == 0 || len(r.Commits) == 0 {
+		return fmt.Errorf("the record has %d payments and %d commits, expected some of each", len(r.Payments), len(r.Commits))
 	}
-	accountCount := uint32(len(r.balances))
-	for index, p := range r.payments {
+	accountCount := uint32(len(r.Balances))
+	for index, p := range r.Payments {
 		if max(p.Sender, p.Recipient) >= accountCount || p.OfferedMs < 0 {
 			return fmt.Errorf("payments.jsonl, line %d: %v has an unknown account or a negative time", index+1, p)
 		}
-		if isValid := isOutcome(p.Status) && p.FinalMs != nil || p.Status == statusUnconfirmed && p.FinalMs == nil; !isValid {
+		if isValid := isOutcome(p.Status) && p.FinalMs != nil || p.Status == record.StatusUnconfirmed && p.FinalMs == nil; !isValid {
 			return fmt.Errorf("payments.jsonl, line %d: status %q is unknown or contradicts final_ms", index+1, p.Status)
 		}
 	}
-	for index, t := range r.ledger {
+	for index, t := range r.Ledger {
 		for _, o := range t.Outputs {
 			if max(t.Sender, o.Recipient) >= accountCount || !isOutcome(o.Outcome) {
 				return fmt.Errorf("ledger.jsonl, line %d: output %v of sender %d has an unknown account or outcome", index+1, o, t.Sender)
@@ -160,4 +88,6 @@ func (r *record) validate() error {
 	return nil
 }
 
-func isOutcome(status string) bool { return status == statusConfirmed || status == statusRejected }
+func isOutcome(status record.Status) bool {
+	return status == record.StatusConfirmed || status == record.StatusRejected
+}

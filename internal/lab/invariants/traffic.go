@@ -2,7 +2,6 @@ package invariants
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"math"
@@ -25,13 +24,13 @@ const (
 )
 
 // checkTraffic checks promise 3.
-func checkTraffic(r *record, report *Report) error {
+func checkTraffic(r *evidence, report *Report) error {
 	c, err := readCapture(r)
 	if errors.Is(err, fs.ErrNotExist) && !r.scenario.Capture {
 		report.addNotef("promise 3: NOT CHECKED, since the scenario has no capture")
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("packets.csv.gz: %w", err)
+		return err
 	}
 	if len(c.onionSizes) != 1 {
 		report.addViolationf(RulePacketSize, "onion datagrams by size are %v, expected one size", c.onionSizes)
@@ -43,9 +42,9 @@ func checkTraffic(r *record, report *Report) error {
 }
 
 // groupPhonesByLink puts the phones that never paid in a group of their own: the record does not give their link.
-func groupPhonesByLink(r *record) map[string][]int {
-	links := slices.Repeat([]string{"never paid"}, len(r.balances))
-	for _, p := range r.payments {
+func groupPhonesByLink(r *evidence) map[string][]int {
+	links := slices.Repeat([]string{"never paid"}, len(r.Balances))
+	for _, p := range r.Payments {
 		links[p.Sender] = p.Link
 	}
 	groups := map[string][]int{}
@@ -56,7 +55,7 @@ func groupPhonesByLink(r *record) map[string][]int {
 }
 
 // listConnectedWindows returns the windows in which every phone ran and could reach its entry. Halts are among them.
-func listConnectedWindows(r *record, windowCount int) (windows []int) {
+func listConnectedWindows(r *evidence, windowCount int) (windows []int) {
 	disconnections := slices.DeleteFunc(slices.Clone(r.outages), func(o outage) bool { return o.EntriesReachable })
 	for _, crash := range r.listPhoneCrashes() {
 		disconnections = append(disconnections, crash.outage)
@@ -71,7 +70,7 @@ func listConnectedWindows(r *record, windowCount int) (windows []int) {
 }
 
 // checkRates compares each link's rate with the configured one.
-func checkRates(r *record, c *capture, phonesByLink map[string][]int, report *Report) {
+func checkRates(r *evidence, c *capture, phonesByLink map[string][]int, report *Report) {
 	windows := listConnectedWindows(r, c.windowCount)
 	if r.scenario.Phones.HasChurn() || len(windows) == 0 {
 		report.addNotef("promise 3: rates NOT CHECKED, since in no slot all phones were certain to be connected")
@@ -103,11 +102,11 @@ func checkRates(r *record, c *capture, phonesByLink map[string][]int, report *Re
 // checkIndependence tests whether a phone's traffic differs after it is offered a payment, in every window,
 // faults included. It conditions on offers and not on pending payments, because a bad link makes a payment
 // stay pending and also causes retransmissions, which would pass for a leak.
-func checkIndependence(r *record, c *capture, phonesByLink map[string][]int, report *Report) {
+func checkIndependence(r *evidence, c *capture, phonesByLink map[string][]int, report *Report) {
 	var worstScore, onionError float64
 	for lag := range int64(maxLagWindows + 1) {
 		isPaying := make([]bool, len(c.counters))
-		for _, p := range r.payments {
+		for _, p := range r.Payments {
 			if window := findWindow(p.OfferedMs) + lag; window >= 0 && window < int64(c.windowCount) {
 				isPaying[int(p.Sender)*c.windowCount+int(window)] = true
 			}

@@ -3,15 +3,10 @@
 package capture
 
 import (
-	"compress/gzip"
-	"encoding/csv"
-	"errors"
+	"cmp"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/bench/plan"
@@ -87,49 +82,17 @@ func Load(directory string) (*Capture, error) {
 		slices.ContainsFunc(stored.Ledger, func(t record.Transaction) bool { return isUnknown(t.Sender) }) {
 		return nil, fmt.Errorf("%s: a sender is not below phones.count = %d", directory, s.Phones.Count)
 	}
-	file, err := os.Open(filepath.Join(directory, record.PacketsFile))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	decompressor, err := gzip.NewReader(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.Name(), err)
-	}
-	datagrams, err := readDatagrams(decompressor, s.Phones.Count)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.Name(), err)
-	}
-	return &Capture{s, parameters, datagrams, stored.Payments, stored.Ledger}, nil
+	c := &Capture{s, parameters, make([][]Datagram, s.Phones.Count), stored.Payments, stored.Ledger}
+	err = record.VisitPackets(directory, s.Phones.Count, func(packet record.Packet) {
+		c.Datagrams[packet.Phone] = append(c.Datagrams[packet.Phone], Datagram{int32(packet.TimeMs), packet.Bytes, packet.Uplink})
+	})
+	c.sortDatagrams()
+	return c, err
 }
 
-func readDatagrams(input io.Reader, phoneCount int) ([][]Datagram, error) {
-	reader := csv.NewReader(input)
-	reader.FieldsPerRecord, reader.ReuseRecord = 4, true
-	if _, err := reader.Read(); err != nil {
-		return nil, fmt.Errorf("read header: %w", err)
-	}
-	datagrams := make([][]Datagram, phoneCount)
-	for line := 2; ; line++ {
-		fields, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return datagrams, nil
-		} else if err != nil {
-			return nil, err
-		}
-		timeMs, timeErr := strconv.ParseInt(fields[0], 10, 32)
-		phone, phoneErr := strconv.ParseUint(fields[1], 10, 31)
-		size, sizeErr := strconv.ParseUint(fields[3], 10, 16)
-		if err := errors.Join(timeErr, phoneErr, sizeErr); err != nil {
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-		if int(phone) >= phoneCount || fields[2] != "up" && fields[2] != "down" {
-			return nil, fmt.Errorf("line %d: expected a phone below %d and direction up or down", line, phoneCount)
-		}
-		if earlier := datagrams[phone]; len(earlier) > 0 && earlier[len(earlier)-1].TimeMs > int32(timeMs) {
-			return nil, fmt.Errorf("line %d: time_ms decreases", line)
-		}
-		datagrams[phone] = append(datagrams[phone], Datagram{int32(timeMs), uint16(size), fields[2] == "up"})
+func (c *Capture) sortDatagrams() {
+	for _, datagrams := range c.Datagrams {
+		slices.SortStableFunc(datagrams, func(a, b Datagram) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
 	}
 }
 

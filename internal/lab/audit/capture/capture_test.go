@@ -1,12 +1,10 @@
 package capture
 
 import (
-	"cmp"
 	"flag"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -64,12 +62,6 @@ func generateCapture(schedule chain.Schedule, phoneCount int) *Capture {
 
 func (c *Capture) addDatagram(phone, timeMs int, size uint16, isUplink bool) {
 	c.Datagrams[phone] = append(c.Datagrams[phone], Datagram{int32(timeMs), size, isUplink})
-}
-
-func (c *Capture) sortDatagrams() {
-	for _, datagrams := range c.Datagrams {
-		slices.SortStableFunc(datagrams, func(a, b Datagram) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
-	}
 }
 
 // applyLeak returns a copy of c in which leak has changed the traffic of each payment.
@@ -160,19 +152,4 @@ func TestIntersectionSucceedsOnlyAgainstPoisson(t *testing.T) {
 	if report.AbsentPhones[3] != 1 || math.Abs(report.Links[0].AbsentShare-1.0/200) > 1e-9 {
 		t.Errorf("absent phones %v, links %+v; expected one absent phone", report.AbsentPhones, report.Links)
 	}
-}
-
-func FuzzReadDatagrams(f *testing.F) {
-	const header = "time_ms,phone,direction,bytes\n"
-	for _, rows := range []string{"-5,1,up,1087\n3,1,down,57\n", "1,2,up,1\n", "1,0,left,1\n", "2,0,up,1\n1,0,up,1\n", "1,0,up,70000\n", "1\n"} {
-		f.Add(header + rows)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		datagrams, _ := readDatagrams(strings.NewReader(text), 2)
-		for _, sequence := range datagrams {
-			if !slices.IsSortedFunc(sequence, func(a, b Datagram) int { return cmp.Compare(a.TimeMs, b.TimeMs) }) {
-				t.Errorf("accepted datagrams out of order: %v", sequence)
-			}
-		}
-	})
 }

@@ -16,11 +16,7 @@ type transfer struct {
 }
 
 func describePayment(payment record.Payment, outcome record.Status) transfer {
-	t := transfer{sender: payment.Sender, output: record.Output{Recipient: payment.Recipient, Amount: payment.Amount, Outcome: outcome}}
-	if payment.TransactionID != nil {
-		t.transactionID = *payment.TransactionID
-	}
-	return t
+	return transfer{payment.GetTransactionID(), payment.Sender, record.Output{Recipient: payment.Recipient, Amount: payment.Amount, Outcome: outcome}}
 }
 
 func (t transfer) String() string {

@@ -122,6 +122,7 @@ func (r *diskReader) readLedger(validator *devnet.Validator, loadStart time.Time
 
 func (l *Ledger) appendBlock(block store.Record, proposedMs int64) error {
 	executed, err := ledger.DecodeBlock(block.Body, block.Results)
+	l.Blocks = append(l.Blocks, record.Block{Height: block.Height, ProposedMs: proposedMs, BodyBytes: len(block.Body), TransactionCount: len(executed)})
 	for _, transaction := range executed {
 		if transaction.Kind != ledger.KindPayment {
 			continue

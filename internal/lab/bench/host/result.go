@@ -36,6 +36,7 @@ type Ledger struct {
 	// Transactions have the ProposedMs that their slot implies; the merge substitutes observed times.
 	Transactions []record.Transaction
 	Balances     []uint64
+	Blocks       []record.Block
 
 	// If the plan asks for digests, the fields below replace Transactions and Balances.
 	TransactionCount int

@@ -79,14 +79,6 @@ func (o Outcome) Describe(offered workload.Payment, link string) record.Payment 
 	return payment
 }
 
-// Packet is one datagram on a phone's link.
-type Packet struct {
-	TimeMs int64
-	Phone  uint32
-	Bytes  uint16
-	Uplink bool
-}
-
 // Totals are a worker's cumulative counters over a whole number of block intervals of the load.
 // Traffic is periodic, so a partial interval would bias the rate.
 type Totals struct {
@@ -106,7 +98,7 @@ type Result struct {
 	// Digest covers the final outcomes. It is set, and transaction ids are left out, if the plan asks for digests.
 	Digest  check.Digest
 	Totals  Totals
-	Packets []Packet
+	Packets []record.Packet
 	// LeadsMs holds, by link profile, how long before the slot boundary each connected phone sent at the end.
 	LeadsMs map[string][]float64
 	// Contradictions describes the final outcomes that a client later changed.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 )
 
@@ -29,7 +30,7 @@ type trafficMeter struct {
 	origin    time.Time // of the captured times
 
 	mutex   sync.Mutex
-	packets []Packet
+	packets []record.Packet
 }
 
 func (m *trafficMeter) buildObserver(phone uint32) netem.Observer {
@@ -38,13 +39,13 @@ func (m *trafficMeter) buildObserver(phone uint32) netem.Observer {
 		if m.capture {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
-			m.packets = append(m.packets, Packet{at.Sub(m.origin).Milliseconds(), phone, uint16(wireBytes), direction == netem.Up})
+			m.packets = append(m.packets, record.Packet{TimeMs: at.Sub(m.origin).Milliseconds(), Phone: phone, Bytes: uint16(wireBytes), Uplink: direction == netem.Up})
 		}
 	}
 }
 
 // takePackets returns the captured packets with times from loadStart.
-func (m *trafficMeter) takePackets(loadStart time.Time) []Packet {
+func (m *trafficMeter) takePackets(loadStart time.Time) []record.Packet {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	packets := m.packets

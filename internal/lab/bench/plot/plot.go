@@ -162,7 +162,7 @@ func DrawDirectory(directory, title, path string) error {
 	}
 	var faults []Fault
 	for _, window := range result.Faults {
-		faults = append(faults, Fault{window.GetFaultTimeMs(), string(window.Action)})
+		faults = append(faults, Fault{window.AtMs, string(window.Action)})
 	}
 	var content strings.Builder
 	if err := Draw(&content, title, slots, faults); err != nil {

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // The names of the files in a run's output directory.
@@ -18,6 +20,7 @@ const (
 	CommitsFile  = "commits.jsonl"
 	BalancesFile = "balances.json"
 	PacketsFile  = "packets.csv.gz"
+	BlocksFile   = "blocks.jsonl"
 	SummaryFile  = "summary.json"
 	TimelineFile = "timeline.jsonl"
 	// ScenarioFile is not named scenario.toml, which could be the input of the run.
@@ -26,23 +29,27 @@ const (
 
 // Write stores r in directory.
 func (r *Record) Write(directory string) error {
-	return errors.Join(
-		WriteLines(filepath.Join(directory, PaymentsFile), r.Payments),
+	var group errgroup.Group
+	group.Go(func() error { return WriteLines(filepath.Join(directory, PaymentsFile), r.Payments) })
+	err := errors.Join(
 		WriteLines(filepath.Join(directory, LedgerFile), r.Ledger),
 		WriteLines(filepath.Join(directory, CommitsFile), r.Commits),
 		WriteLines(filepath.Join(directory, BalancesFile), [][]uint64{r.Balances}),
 	)
+	return errors.Join(err, group.Wait())
 }
 
 // Read loads the record in directory.
 func Read(directory string) (*Record, error) {
 	r := &Record{}
-	return r, errors.Join(
-		ReadLines(filepath.Join(directory, PaymentsFile), &r.Payments),
+	var group errgroup.Group
+	group.Go(func() error { return ReadLines(filepath.Join(directory, PaymentsFile), &r.Payments) })
+	err := errors.Join(
 		ReadLines(filepath.Join(directory, LedgerFile), &r.Ledger),
 		ReadLines(filepath.Join(directory, CommitsFile), &r.Commits),
 		ReadJSON(filepath.Join(directory, BalancesFile), &r.Balances),
 	)
+	return r, errors.Join(err, group.Wait())
 }
 
 // WriteFile creates path with what write produces. The file appears complete or not at all.

@@ -43,6 +43,26 @@ type Payment struct {
 	ListRows int32 `json:"list_rows,omitempty"`
 }
 
+// GetTransactionID returns the empty string if the payment was never signed.
+func (p Payment) GetTransactionID() string {
+	if p.TransactionID == nil {
+		return ""
+	}
+	return *p.TransactionID
+}
+
+func (p Payment) String() string {
+	return fmt.Sprintf("payment of %d from %d to %d (%s, offered_ms %d, tx %q)", p.Amount, p.Sender, p.Recipient, p.Link, p.OfferedMs, p.GetTransactionID())
+}
+
+// Block is the size of one block, read from a validator's disk.
+type Block struct {
+	Height           uint64 `json:"height"`
+	ProposedMs       int64  `json:"proposed_ms"`
+	BodyBytes        int    `json:"body_bytes"`
+	TransactionCount int    `json:"transactions"`
+}
+
 // Transaction is one executed payment transaction, read from a validator's disk.
 type Transaction struct {
 	Height     uint64   `json:"height"`

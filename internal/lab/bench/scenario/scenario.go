@@ -102,6 +102,8 @@ type Fault struct {
 	Duration Seconds `toml:"duration_s"`
 	// Stagger delays each target by this much after the previous one, as in a rolling restart.
 	Stagger Seconds `toml:"stagger_s"`
+	// RepeatAt lists further start times. Parse replaces each with a fault of its own, which has its own targets.
+	RepeatAt []Seconds `toml:"repeat_at_s,omitempty"`
 }
 
 // ComputeStart returns when the fault applies to the target of the given rank, counted from 0.
@@ -153,9 +155,17 @@ func Parse(data []byte) (*Scenario, error) {
 	if len(s.Phones.Links) == 0 {
 		s.Phones.Links = map[string]float64{"4g": 0.4, "3g": 0.5, "2g": 0.1}
 	}
+	// Repetitions go last, so that an error names a fault by its index in the file.
 	for i := range s.Faults {
-		if s.Faults[i].Proposer && s.Faults[i].Count == 0 {
-			s.Faults[i].Count = 1
+		fault := s.Faults[i]
+		if fault.Proposer && fault.Count == 0 {
+			fault.Count = 1
+		}
+		repeatAt := fault.RepeatAt
+		fault.RepeatAt = nil
+		s.Faults[i] = fault
+		for _, fault.At = range repeatAt {
+			s.Faults = append(s.Faults, fault)
 		}
 	}
 	if err := s.Validate(); err != nil {

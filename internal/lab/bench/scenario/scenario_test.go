@@ -33,6 +33,16 @@ func TestParseFillsDefaults(t *testing.T) {
 	}
 }
 
+func TestRepeatedFaultBecomesSeveralFaults(t *testing.T) {
+	s, err := Parse([]byte(validScenario + "repeat_at_s = [20.5, 31]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if expected := (Fault{At: 31, Action: ActionKill, Proposer: true, Count: 1}); len(s.Faults) != 3 || s.Faults[1].At != 20.5 || !reflect.DeepEqual(s.Faults[2], expected) {
+		t.Errorf("the faults are %+v, expected three that differ in At", s.Faults)
+	}
+}
+
 func TestParseNamesTheInvalidKey(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{"seed = 7", "sead = 7", "sead"},
@@ -61,7 +71,7 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 
 func TestCommittedScenariosLoadAndRoundTrip(t *testing.T) {
 	var paths []string
-	for _, pattern := range []string{"scenarios/*.toml", "scenarios/*/*.toml", "test/faults/*.toml"} {
+	for _, pattern := range []string{"scenarios/*.toml", "scenarios/*/*.toml", "test/faults/*.toml", "test/faults/*/*.toml"} {
 		matches, err := filepath.Glob("../../../../" + pattern)
 		if err != nil || len(matches) == 0 {
 			t.Fatalf("%s matches %d scenarios: %v", pattern, len(matches), err)

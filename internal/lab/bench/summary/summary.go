@@ -14,15 +14,11 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 )
 
-// The window of offered payments that is reported for a fault, around the time it is applied.
-const (
-	beforeFaultMs = 20_000
-	afterFaultMs  = 30_000
-)
-
 // Input is what a run measured.
 type Input struct {
 	Scenario *scenario.Scenario
+	// SlotMs is the block interval.
+	SlotMs int64
 	// Payments are in order of arrival.
 	Payments []record.Payment
 	// Samples are in time order for each validator.
@@ -44,11 +40,11 @@ type Input struct {
 // Summary is the content of summary.json.
 type Summary struct {
 	Group
-	Phases  []Window         `json:"phases"`
+	Phases  []PhaseWindow    `json:"phases"`
 	Links   map[string]Group `json:"links"`
 	Lists   Group            `json:"lists"`
 	Singles Group            `json:"singles"`
-	Faults  []Window         `json:"faults"`
+	Faults  []FaultWindow    `json:"faults"`
 	Usage
 	PhoneBytesPerHour float64 `json:"phone_bytes_per_hour"`
 	PhoneCPUCores     float64 `json:"phone_cpu_cores"`
@@ -70,28 +66,17 @@ type Summary struct {
 	Warnings []string `json:"warnings"`
 }
 
-// Window summarizes the payments offered from StartMs up to EndMs.
-type Window struct {
-	Action  scenario.Action `json:"action,omitempty"`
-	StartMs int64           `json:"start_ms"`
-	EndMs   int64           `json:"end_ms"`
-	Group
-}
-
-// GetFaultTimeMs returns when the fault of a window in Summary.Faults was applied.
-func (w Window) GetFaultTimeMs() int64 { return w.StartMs + beforeFaultMs }
-
 // Build computes every field but Violations and Warnings.
 func Build(input Input) *Summary {
-	payments := input.Payments
+	payments, resources := input.Payments, newResourceTable(input.Samples)
 	s := &Summary{
 		Group:           summarizeGroup(payments, includeAll),
-		Phases:          []Window{},
+		Phases:          input.summarizePhases(resources),
 		Links:           map[string]Group{},
 		Lists:           summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows > 0 }),
 		Singles:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
-		Faults:          []Window{},
-		Usage:           newResourceTable(input.Samples).measureRun(),
+		Faults:          input.summarizeFaults(),
+		Usage:           resources.measureRun(),
 		PhoneCPUCores:   input.PhoneCPUCores,
 		PhoneResidentMB: float64(input.PhoneResidentBytes) / bytesPerMB,
 		PhoneMaxLagMs:   input.PhoneMaxLag.Milliseconds(),
@@ -101,22 +86,9 @@ func Build(input Input) *Summary {
 		Coupling:        input.Coupling,
 		BlockInterval:   measureBlockInterval(input.Blocks),
 	}
-	summarizeWindow := func(action scenario.Action, startMs, endMs int64) Window {
-		return Window{action, startMs, endMs, summarizeGroup(selectWindow(payments, startMs, endMs), includeAll)}
-	}
-	var phaseStart time.Duration
-	for _, phase := range input.Scenario.Phases {
-		phaseEnd := phaseStart + phase.Duration.Duration()
-		s.Phases = append(s.Phases, summarizeWindow("", phaseStart.Milliseconds(), phaseEnd.Milliseconds()))
-		phaseStart = phaseEnd
-	}
 	for link := range input.Scenario.Phones.Links {
 		s.Links[link] = summarizeGroup(payments, func(p *record.Payment) bool { return p.Link == link })
 		s.PhoneLeads[link] = computeSpread(input.PhoneLeadsMs[link])
-	}
-	for _, fault := range input.Scenario.Faults {
-		atMs := fault.At.Duration().Milliseconds()
-		s.Faults = append(s.Faults, summarizeWindow(fault.Action, atMs-beforeFaultMs, atMs+afterFaultMs))
 	}
 	if input.PhoneOnlineHours > 0 {
 		s.PhoneBytesPerHour = float64(input.PhoneBytes) / input.PhoneOnlineHours
@@ -127,12 +99,13 @@ func Build(input Input) *Summary {
 // String formats the main figures for a terminal.
 func (s *Summary) String() string {
 	var text strings.Builder
-	printGroup := func(name string, group Group) {
-		fmt.Fprintf(&text, "%-26s %8d offered %7d unconfirmed  %v\n", name, group.Offered, group.Unconfirmed, group.Latency)
+	printGroup := func(name string, group Group, notes ...any) {
+		fmt.Fprintf(&text, "%-34s %8d offered %7d unconfirmed  %v%s\n", name, group.Offered, group.Unconfirmed, group.Latency, fmt.Sprint(notes...))
 	}
 	printGroup("all payments", s.Group)
 	for i, phase := range s.Phases {
-		printGroup(fmt.Sprintf("phase %d", i+1), phase.Group)
+		printGroup(fmt.Sprintf("phase %d, %v tx/s", i+1, phase.PaymentsPerSecond), phase.Group,
+			fmt.Sprintf("; %.1f cores, max egress %.1f Mbit/s", phase.CPUCores, phase.EgressMbitPerSecondMax))
 	}
 	for _, link := range slices.Sorted(maps.Keys(s.Links)) {
 		printGroup("link "+link, s.Links[link])
@@ -142,7 +115,7 @@ func (s *Summary) String() string {
 		printGroup("list rows", s.Lists)
 	}
 	for _, fault := range s.Faults {
-		printGroup(fmt.Sprintf("%s at %d s", fault.Action, fault.GetFaultTimeMs()/1000), fault.Group)
+		printGroup(fault.formatName(), fault.Group, "; ", fault.Backlog)
 	}
 	fmt.Fprintf(&text, "outcomes:   %d confirmed, %d rejected, in %d signed transactions\n", s.Confirmed, s.Rejected, s.SignedTransactions)
 	fmt.Fprintf(&text, "blocks:     interval p50 %.2f s, max %.2f s\n", s.BlockInterval.P50/1000, s.BlockInterval.Max/1000)

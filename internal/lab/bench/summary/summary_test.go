@@ -12,7 +12,7 @@ import (
 // buildInput offers payment i at i * 100 ms with a latency of i + 1 ms. The last has no outcome.
 // Two validators each use 0.1 core, and 1 core from 20 s to 80 s.
 func buildInput() Input {
-	input := Input{PhoneBytes: 500, PhoneOnlineHours: 0.5, Scenario: &scenario.Scenario{
+	input := Input{SlotMs: 10_000, PhoneBytes: 500, PhoneOnlineHours: 0.5, Scenario: &scenario.Scenario{
 		Phones: scenario.Phones{Links: map[string]float64{"3g": 1}},
 		Phases: []scenario.Phase{{Duration: 10}, {Duration: 90}},
 		Faults: []scenario.Fault{{At: 30, Action: scenario.ActionKill}},
@@ -58,11 +58,27 @@ func TestSummaryHasTheExpectedFigures(t *testing.T) {
 }
 
 func TestTimelineAssignsPaymentsAndBlocksToSlots(t *testing.T) {
-	slots := BuildTimeline(buildInput(), 10_000)
+	slots := BuildTimeline(buildInput())
 	if len(slots) != 10 {
 		t.Fatalf("the timeline has %d slots, expected 10", len(slots))
 	}
 	if slot := slots[2]; slot.Offered != 100 || *slot.Latency.Max != 300 || slot.CPUCores != 2 || len(slot.Blocks) != 1 || slot.Blocks[0].Height != 4 {
 		t.Errorf("slot 2 is %+v", slot)
+	}
+}
+
+func TestBacklogIsGoneWhenOverduePaymentsHaveOutcomes(t *testing.T) {
+	input := buildInput()
+	input.Scenario.Faults = []scenario.Fault{{At: 10, Count: 1, Duration: 30}, {At: 75, Count: 1, Duration: 5}}
+	// The payments of the first fault are confirmed 22.5 s after it, and those of the second never.
+	for i := 100; i < 400; i++ {
+		input.Payments[i].FinalMs = new(int64(62_500))
+	}
+	for i := 750; i < 800; i++ {
+		input.Payments[i].FinalMs = nil
+	}
+	faults := Build(input).Faults
+	if first, second := faults[0].Backlog.String(), faults[1].Backlog.String(); first != "backlog 300, gone 23 s after healing" || second != "backlog 51, never gone" {
+		t.Errorf("the backlogs are %q and %q", first, second)
 	}
 }

@@ -86,9 +86,9 @@ func measureStages(blocks []Block) map[string]Spread {
 	return stages
 }
 
-// BuildTimeline returns one Slot for each interval of slotMs from the start of the load.
-func BuildTimeline(input Input, slotMs int64) []Slot {
-	resources := newResourceTable(input.Samples)
+// BuildTimeline returns one Slot for each block interval from the start of the load.
+func BuildTimeline(input Input) []Slot {
+	resources, slotMs := newResourceTable(input.Samples), input.SlotMs
 	endMs := resources.endMs
 	if count := len(input.Payments); count > 0 {
 		endMs = max(endMs, input.Payments[count-1].OfferedMs+1)
