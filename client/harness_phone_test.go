@@ -67,7 +67,7 @@ func (s *testSocket) Send(to netip.AddrPort, data []byte) {
 	s.sent = append(s.sent, capturedDatagram{time.Now(), len(data)})
 	id, from := chain.ValidatorID(to.Addr().As4()[3]-1), s.address
 	if !s.n.validators[id].isDead {
-		s.transmit(&s.up, data, func() { s.n.getServer(id).HandleDatagram(from, data) })
+		s.transmit(&s.up, data, func() { s.n.getServer(id).HandleDatagram(udp.Datagram{Address: from, Data: data}) })
 	}
 }
 

@@ -33,8 +33,12 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 	t.phones = phonelink.NewServer(phonelink.Config{
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), TokenAuthority: n.genesis.Roles.TokenAuthority,
 		Now:     func() time.Time { return n.clock.ToNetwork(time.Now()) },
-		Send:    func(to netip.AddrPort, data []byte) { t.scheduler.SendDatagram(egress.ClassMix, to, data) },
+		Send:    func(datagram udp.Datagram) { t.scheduler.SendDatagram(egress.ClassMix, datagram) },
 		Welcome: n.buildWelcome,
+		ReadTransition: func(epoch uint32) []byte {
+			transition, _ := n.ReadTransition(epoch) // After an error the phone asks another validator.
+			return transition
+		},
 		OnFrame: func(session *phonelink.Session, frame []byte) { n.mixer.HandleFrame(session, frame) },
 		// A phone sends a little over one frame per slot and path.
 		FrameInterval: n.genesis.Parameters.BlockInterval * 4 / 10 / time.Duration(1+n.genesis.Parameters.RedundantPaths),
@@ -64,7 +68,7 @@ func (t *transport) receive(batch []udp.Datagram) {
 	t.mesh.HandleDatagrams(batch)
 	for _, datagram := range batch {
 		if phonelink.IsDatagram(datagram.Data) {
-			t.phones.HandleDatagram(datagram.Address, datagram.Data)
+			t.phones.HandleDatagram(datagram)
 		}
 	}
 }

@@ -7,8 +7,6 @@
 package egress
 
 import (
-	"bytes"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -122,11 +120,10 @@ func (s *Scheduler) Close() { s.timer.Stop() }
 // Schedule tells the scheduler that its Source has work at deadline.
 func (s *Scheduler) Schedule(now, deadline time.Time) { s.timer.Schedule(now, deadline) }
 
-// SendDatagram queues a copy of data. Within a class it leaves after the
-// Source's datagrams, in the order of the calls.
-func (s *Scheduler) SendDatagram(class Class, to netip.AddrPort, data []byte) {
+// SendDatagram queues datagram and owns its Data. Within a class it leaves after
+// the Source's datagrams, in the order of the calls.
+func (s *Scheduler) SendDatagram(class Class, datagram udp.Datagram) {
 	now := time.Now()
-	datagram := udp.Datagram{Address: to, Data: bytes.Clone(data)}
 	s.mutex.Lock()
 	if class >= ClassCount || s.queues[class].byteCount+datagram.WireSize() > maxDirectQueueBytes {
 		s.refusedCount++

@@ -56,7 +56,7 @@ func sendDatagrams(scheduler *Scheduler, class Class, count int) {
 	data := make([]byte, wireSize-28)
 	data[0] = byte(class)
 	for range count {
-		scheduler.SendDatagram(class, netip.AddrPort{}, data)
+		scheduler.SendDatagram(class, udp.Datagram{Data: data})
 	}
 	clear(data)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/replaywindow"
 )
 
 // The formats are specified in docs/protocol/mesh.md.
@@ -103,12 +104,12 @@ type ackFrame struct {
 }
 
 // appendAck encodes the part of received from the counter lowest upwards.
-func appendAck(buffer []byte, class egress.Class, received *slidingWindow, lowest uint64) []byte {
+func appendAck(buffer []byte, class egress.Class, received *replaywindow.Long, lowest uint64) []byte {
 	buffer = append(buffer, flagAck|byte(class))
-	buffer = binary.BigEndian.AppendUint64(buffer, received.highest)
-	highestWord := received.highest / 64
-	for age := range min(highestWord-lowest/64+1, windowWordCount) {
-		buffer = binary.BigEndian.AppendUint64(buffer, received.words[(highestWord-age)%windowWordCount])
+	buffer = binary.BigEndian.AppendUint64(buffer, received.Highest())
+	highestWord := received.Highest() / 64
+	for age := range min(highestWord-lowest/64+1, replaywindow.LongWordCount) {
+		buffer = binary.BigEndian.AppendUint64(buffer, received.GetWord(age))
 	}
 	return buffer
 }

@@ -4,33 +4,26 @@ import (
 	"bytes"
 	"math"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 
 	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/replaywindow"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
-func TestWindowAndAckMatchASet(t *testing.T) {
+func TestAckMatchesASet(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var window slidingWindow
+		var window replaywindow.Long
 		added, number := map[uint64]bool{}, uint64(0)
 		for _, step := range rapid.SliceOf(rapid.Int64Range(-2500, 2500)).Draw(t, "steps") {
 			number = uint64(max(0, int64(number)+step))
-			if window.contains(number) {
-				if !added[number] && number+(windowWordCount-1)*64 >= window.highest {
-					t.Fatalf("recent number %d is present but was not added", number)
-				}
+			if !window.Add(number) {
 				continue
 			}
-			if added[number] {
-				t.Fatalf("number %d was accepted twice", number)
-			}
-			window.add(number)
 			added[number] = true
 			ack, ok := decodeAck(appendAck(nil, egress.ClassBulk, &window, number))
-			for counter := number; counter <= window.highest; counter++ {
+			for counter := number; counter <= window.Highest(); counter++ {
 				if !ok || ack.contains(counter) != added[counter] {
 					t.Fatalf("acknowledgement is wrong for counter %d", counter)
 				}
@@ -40,14 +33,14 @@ func TestWindowAndAckMatchASet(t *testing.T) {
 }
 
 func TestMessageIDsWrapAround(t *testing.T) {
-	var window slidingWindow
+	var window replaywindow.Long
 	for _, id := range []uint32{math.MaxUint32 - 1, 0, math.MaxUint32, 1} {
-		if window.contains(window.expand(id)) {
+		if window.Contains(expandNumber(&window, id)) {
 			t.Fatalf("new ID %d is present", id)
 		}
-		window.add(window.expand(id))
+		window.Add(expandNumber(&window, id))
 	}
-	if !window.contains(window.expand(math.MaxUint32)) {
+	if !window.Contains(expandNumber(&window, math.MaxUint32)) {
 		t.Error("the ID before the wrap is absent")
 	}
 }
@@ -104,7 +97,7 @@ func FuzzAuthenticatedFrames(f *testing.F) {
 	second := first
 	second.index, second.data = 1, []byte{3}
 	f.Add(first.append(nil), second.append(nil))
-	f.Add(appendAck(nil, egress.ClassMix, &slidingWindow{highest: 2, words: [windowWordCount]uint64{5}}, 0), []byte{})
+	f.Add(appendAck(nil, egress.ClassMix, new(replaywindow.Long), 0), []byte{})
 	f.Fuzz(func(t *testing.T, firstFrame, secondFrame []byte) {
 		pair := newConnectedPair(t, func(_ uint16, class egress.Class, message []byte) {
 			if class >= egress.ClassCount || len(message) == 0 || len(message) > MaxMessageSize {
@@ -146,14 +139,5 @@ func BenchmarkMessage(b *testing.B) {
 				transferDatagrams(pair[1], pair[0], buffer)
 			}
 		})
-	}
-}
-
-func TestRTTEstimateForgetsOverloadAtOnce(t *testing.T) {
-	var estimator rttEstimator
-	estimator.addSample(900 * time.Millisecond)
-	estimator.addSample(120 * time.Millisecond)
-	if timeout := estimator.getTimeout(); timeout != 180*time.Millisecond {
-		t.Errorf("timeout is %v, expected 180ms", timeout)
 	}
 }

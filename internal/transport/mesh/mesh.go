@@ -181,7 +181,7 @@ func (m *Mesh) GetPeerState(id uint16) PeerState {
 	if p == nil {
 		return PeerState{}
 	}
-	state := PeerState{Connected: p.isConnected(m.readClock()), RTT: p.rtt.smoothed}
+	state := PeerState{Connected: p.isConnected(m.readClock()), RTT: p.rtt.Mean}
 	if p.lastHeard != never {
 		state.LastHeard = m.origin.Add(p.lastHeard)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/replaywindow"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -23,8 +24,8 @@ const (
 
 // receiveState is the part of a peer that is reset when the peer restarts.
 type receiveState struct {
-	receivedCounters slidingWindow // the replay filter, and the content of acknowledgements
-	deliveredIDs     [egress.ClassCount]slidingWindow
+	receivedCounters replaywindow.Long // the replay filter, and the content of acknowledgements
+	deliveredIDs     [egress.ClassCount]replaywindow.Long
 
 	partials     []*partialMessage
 	partialBytes int
@@ -73,7 +74,7 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram) delivery {
 	if plaintext[0]&flagAck != 0 {
 		if ack, ok := decodeAck(plaintext); ok {
 			m.statistics.IngressBytes[ack.class] += uint64(datagram.WireSize())
-			p.receivedCounters.add(counter)
+			p.receivedCounters.Add(counter)
 			m.handleAck(now, p, &ack)
 			return delivery{}
 		}
@@ -88,9 +89,9 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram) delivery {
 // handleFragment returns the message that frame completes, if any.
 func (m *Mesh) handleFragment(now instant, p *peer, counter uint64, frame *fragmentFrame) (message []byte) {
 	deliveredIDs := &p.deliveredIDs[frame.class]
-	id := deliveredIDs.expand(frame.messageID)
+	id := expandNumber(deliveredIDs, frame.messageID)
 	switch {
-	case deliveredIDs.contains(id):
+	case deliveredIDs.Contains(id):
 		m.drops[dropDuplicate]++
 	case len(frame.data) == frame.messageSize:
 		message = bytes.Clone(frame.data)
@@ -102,9 +103,9 @@ func (m *Mesh) handleFragment(now instant, p *peer, counter uint64, frame *fragm
 		message = p.storeFragment(now, partial, frame)
 	}
 	if message != nil {
-		deliveredIDs.add(id)
+		deliveredIDs.Add(id)
 	}
-	p.receivedCounters.add(counter)
+	p.receivedCounters.Add(counter)
 	if frame.reliable {
 		m.requestAck(now, p, counter, frame.class)
 	}

@@ -3,6 +3,8 @@ package mesh
 import (
 	"slices"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/latency"
 )
 
 // Acknowledgements name datagram counters, and a retransmission has a new
@@ -44,7 +46,7 @@ type sentDatagram struct {
 type recoveryState struct {
 	nextCounter     uint64
 	sent            []sentDatagram // by counter
-	rtt             rttEstimator
+	rtt             latency.Estimator
 	unansweredSince instant // the first reliable datagram since the last acknowledgement, or never
 	nextProbeTime   instant
 
@@ -61,35 +63,17 @@ func (r *recoveryState) getSilence(now instant) time.Duration {
 	return now - min(now, r.unansweredSince)
 }
 
-// rttEstimator follows RFC 6298, with a smaller initial deviation.
-type rttEstimator struct {
-	smoothed  time.Duration
-	deviation time.Duration
-}
-
-func (e *rttEstimator) addSample(sample time.Duration) {
-	sample = max(sample, time.Microsecond)
-	// Most links carry few samples, so an estimate from a moment of overload is
-	// discarded at once and not averaged away.
-	if e.smoothed == 0 || sample < e.smoothed*2/3 {
-		e.smoothed, e.deviation = sample, sample/8
-		return
-	}
-	e.deviation += ((sample - e.smoothed).Abs() - e.deviation) / 4
-	e.smoothed += (sample - e.smoothed) / 8
-}
-
-func (e *rttEstimator) getTimeout() time.Duration {
-	if e.smoothed == 0 {
+func (r *recoveryState) getTimeout() time.Duration {
+	if !r.rtt.HasSamples() {
 		return initialTimeout
 	}
-	return min(e.smoothed+max(4*e.deviation, minTimeoutGap), maxTimeout)
+	return min(r.rtt.Mean+max(4*r.rtt.Deviation, minTimeoutGap), maxTimeout)
 }
 
 func (m *Mesh) recordSent(now instant, counter uint64, fragment fragmentReference, size int) {
 	s := fragment.message.stream
 	p := s.peer
-	deadline := now + p.rtt.getTimeout()
+	deadline := now + p.getTimeout()
 	p.sent = append(p.sent, sentDatagram{fragment, counter, now, deadline, size})
 	p.unansweredSince = min(p.unansweredSince, now)
 	s.inFlightBytes += size
@@ -132,7 +116,7 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 	}
 	p.sent = slices.Delete(p.sent, 0, settledCount)
 	if acknowledgedBytes > 0 {
-		p.rtt.addSample(now - newestSendTime)
+		p.rtt.AddRTT(latency.RoundTrip{SentAt: m.origin.Add(newestSendTime), AnsweredAt: m.origin.Add(now), IsTypical: true})
 		p.updateTimeouts(now)
 	}
 	if slices.ContainsFunc(p.sent, sentDatagram.isNeeded) {
@@ -146,7 +130,7 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 // updateTimeouts applies a new round-trip estimate. A transfer that makes progress
 // gets longer, since its remainder is probably in the receiver's downlink queue.
 func (r *recoveryState) updateTimeouts(now instant) {
-	timeout := r.rtt.getTimeout()
+	timeout := r.getTimeout()
 	for i := range r.sent {
 		if datagram := &r.sent[i]; datagram.deadline != never {
 			datagram.deadline = datagram.time + timeout
@@ -187,7 +171,7 @@ func (m *Mesh) retransmitOverdue(now instant, p *peer) {
 		}
 	}
 	if probe != nil && now >= p.nextProbeTime {
-		p.nextProbeTime = now + min(max(p.rtt.getTimeout(), p.getSilence(now)), maxTimeout)
+		p.nextProbeTime = now + min(max(p.getTimeout(), p.getSilence(now)), maxTimeout)
 		probe.removeFromFlight()
 		s := probe.message.stream
 		s.lost, s.mayProbe = append(s.lost, probe.fragmentReference), true

@@ -127,7 +127,7 @@ func (m *Mesh) openDatagram(now instant, data []byte) (p *peer, counter uint64, 
 		p.unconfirmed = nil
 		m.activateSession(now, s)
 	}
-	if p.receivedCounters.contains(counter) {
+	if p.receivedCounters.Contains(counter) {
 		m.drops[dropReplayed]++
 		return nil, 0, nil
 	}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxStreamMessages also bounds the span of unfinished message IDs, which must
-	// stay within the receiver's slidingWindow.
+	// stay within the receiver's replay window.
 	maxStreamMessages = 1024
 	maxStreamBytes    = 4 << 20
 

@@ -1,12 +1,10 @@
 package phonelink
 
 import (
-	"container/heap"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"math"
-	"net/netip"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,35 +12,37 @@ import (
 )
 
 const (
-	maxQueuedInitiations = 2048
-	// After maxInitiationAge the phone has repeated its initiation or given up.
-	maxInitiationAge = 1500 * time.Millisecond
-	// handshakeInterval limits handshakes, valid or not, to about half a core.
+	// maxQueuedRequests holds the phones of one failed entry at five times the design load.
+	maxQueuedRequests = 4096
+	// After maxRequestAge the phone has repeated its request or given up.
+	maxRequestAge = 1500 * time.Millisecond
+	// handshakeInterval limits handshakes and lookups, valid or not, to about half a core.
 	handshakeInterval = 500 * time.Microsecond
 )
 
-type initiation struct {
-	from                    netip.AddrPort
+// request is an initiation or a lookup request.
+type request struct {
+	from                    path
 	data                    []byte
 	receivedAt, networkTime time.Time
 }
 
-func (s *Server) queueInitiation(from netip.AddrPort, data []byte) {
+func (s *Server) queueRequest(from path, data []byte) {
 	now, networkTime := time.Now(), s.config.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.initiations) == maxQueuedInitiations || !s.handshakeLimiter.allow(now, handshakeInterval, maxQueuedInitiations) {
+	if len(s.requests) == maxQueuedRequests || !s.handshakeLimiter.allow(now, handshakeInterval, maxQueuedRequests) {
 		s.drops["handshake_rate"]++
 		return
 	}
-	s.initiations <- initiation{from: from, data: slices.Clone(data), receivedAt: now, networkTime: networkTime}
+	s.requests <- request{from: from, data: slices.Clone(data), receivedAt: now, networkTime: networkTime}
 }
 
-func (s *Server) runHandshakes() {
+func (s *Server) answerRequests() {
 	for {
 		select {
-		case request := <-s.initiations:
-			if dropReason := s.answerInitiation(request); dropReason != "" {
+		case received := <-s.requests:
+			if dropReason := s.answerRequest(received); dropReason != "" {
 				s.countDrop(dropReason)
 			}
 		case <-s.closed:
@@ -51,95 +51,98 @@ func (s *Server) runHandshakes() {
 	}
 }
 
-// answerInitiation responds to request and returns the reason if it admitted no phone.
-func (s *Server) answerInitiation(request initiation) (dropReason string) {
-	// These two drops are silent, which spares both sides the public-key work.
-	if time.Since(request.receivedAt) > maxInitiationAge {
+func (s *Server) answerRequest(received request) (dropReason string) {
+	if time.Since(received.receivedAt) > maxRequestAge {
 		return "handshake_stale"
 	}
-	welcome := s.config.Welcome()
-	if welcome == nil {
-		return "not_ready"
+	if received.data[0] == typeLookupRequest {
+		return s.answerLookup(received)
 	}
-	state, err := newNoiseState(s.config.NetworkID, s.keyPair, nil)
-	if err != nil {
-		return "handshake_error"
+	id := initiationID{[keySize]byte(received.data[handshakeHeaderSize:]), received.from}
+	response := s.findResponse(id)
+	if response == nil {
+		response, dropReason = s.answerInitiation(id, received)
 	}
-	deviceToken, _, _, err := state.ReadMessage(nil, request.data[handshakeHeaderSize:])
-	if err != nil {
-		return "malformed"
+	if response != nil {
+		s.sendDatagram(received.from, slices.Concat([]byte{typeResponse}, received.data[1:handshakeHeaderSize], response))
 	}
-	deviceKey := [32]byte(state.PeerStatic())
-	expiry, tokenErr := s.verifier.Verify(deviceToken, deviceKey, request.networkTime)
-	// Only this goroutine adds sessions and indexes, so they stay unused until addChannel.
-	index, mailbox, hasCapacity := s.chooseIdentifiers(deviceKey)
-
-	var payload []byte
-	switch {
-	case errors.Is(tokenErr, token.ErrExpired):
-		payload, dropReason = []byte{statusTokenExpired}, "token_expired"
-	case tokenErr != nil:
-		payload, dropReason = []byte{statusTokenInvalid}, "token_invalid"
-	case len(welcome) > MaxWelcomeSize:
-		payload, dropReason = []byte{statusNotReady}, "welcome_too_large"
-	case !hasCapacity:
-		payload, dropReason = []byte{statusNotReady}, "session_limit"
-	default:
-		payload = binary.BigEndian.AppendUint32([]byte{statusAccepted}, index)
-		payload = appendTime(binary.BigEndian.AppendUint64(payload, mailbox), request.networkTime)
-		holdTime := min(time.Since(request.receivedAt).Milliseconds(), math.MaxUint16)
-		payload = append(binary.BigEndian.AppendUint16(payload, uint16(holdTime)), welcome...)
-	}
-	header := append([]byte{typeResponse}, request.data[1:handshakeHeaderSize]...)
-	response, receiveState, sendState, err := state.WriteMessage(header, payload)
-	if err != nil {
-		return "malformed"
-	}
-	if dropReason == "" {
-		link := &channel{sendCipher: sendState.Cipher(), receiveCipher: receiveState.Cipher(), index: index}
-		s.addChannel(deviceKey, mailbox, link, expiry.Sub(request.networkTime))
-	}
-	s.config.Send(request.from, response)
 	return dropReason
 }
 
-// chooseIdentifiers returns an unused session index, and the device's mailbox or an unused one.
-func (s *Server) chooseIdentifiers(deviceKey [32]byte) (index uint32, mailbox uint64, hasCapacity bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for {
-		var random [12]byte
-		_, _ = rand.Read(random[:])
-		index, mailbox = binary.BigEndian.Uint32(random[:]), binary.BigEndian.Uint64(random[4:])
-		if s.byIndex[index] != nil || mailbox == 0 || s.byMailbox[mailbox] != nil {
-			continue
-		}
-		if session := s.byDevice[deviceKey]; session != nil {
-			return index, session.mailbox, true
-		}
-		return index, mailbox, len(s.byDevice) < s.config.MaxSessions
+// answerInitiation returns the Noise message that answers initiation, if any, and the reason if it admitted no phone.
+func (s *Server) answerInitiation(id initiationID, initiation request) (response []byte, dropReason string) {
+	// This drop is silent, which spares both sides the public-key work.
+	welcome := s.config.Welcome()
+	if welcome == nil {
+		return nil, "not_ready"
 	}
+	state, err := newNoiseState(s.config.NetworkID, s.keyPair, nil)
+	if err != nil {
+		return nil, "handshake_error"
+	}
+	deviceToken, _, _, err := state.ReadMessage(nil, initiation.data[handshakeHeaderSize:])
+	if err != nil {
+		return nil, "malformed"
+	}
+	deviceKey := [32]byte(state.PeerStatic())
+	expiry, tokenErr := s.verifier.Verify(deviceToken, deviceKey, initiation.networkTime)
+	index, status := s.reserveIndex(deviceKey)
+
+	payload := []byte{status}
+	switch {
+	case errors.Is(tokenErr, token.ErrExpired):
+		payload[0], dropReason = statusTokenExpired, "token_expired"
+	case tokenErr != nil:
+		payload[0], dropReason = statusTokenInvalid, "token_invalid"
+	case len(welcome) > MaxWelcomeSize:
+		payload[0], dropReason = statusNotReady, "welcome_too_large"
+	case status == statusNotReady:
+		dropReason = "session_limit"
+	default:
+		payload = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(payload, index), s.deriveMailbox(deviceKey))
+		holdTime := min(time.Since(initiation.receivedAt).Milliseconds(), math.MaxUint16)
+		payload = binary.BigEndian.AppendUint16(appendTime(payload, initiation.networkTime), uint16(holdTime))
+		payload = append(append(payload, initiation.data[indexSize]), welcome...)
+	}
+	response, receiveState, sendState, err := state.WriteMessage(nil, payload)
+	if err != nil {
+		return nil, "malformed"
+	}
+	if dropReason == "" {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		now := time.Now()
+		s.pending.add(&pendingHandshake{
+			id: id, response: response, deviceKey: deviceKey, respondedAt: now, tokenExpiry: now.Add(expiry.Sub(initiation.networkTime)),
+			link: &channel{sendCipher: sendState.Cipher(), receiveCipher: receiveState.Cipher(), index: index},
+		})
+		s.handshakeCount++
+	}
+	return response, dropReason
 }
 
-func (s *Server) addChannel(deviceKey [32]byte, mailbox uint64, link *channel, tokenLifetime time.Duration) {
+// reserveIndex returns a session index and the response's status. Only this goroutine
+// introduces indexes, so the result stays unused.
+func (s *Server) reserveIndex(deviceKey [32]byte) (index uint32, status byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
-	session := s.byDevice[deviceKey]
-	if session == nil {
-		session = &Session{server: s, deviceKey: deviceKey, mailbox: mailbox}
-		s.byDevice[deviceKey], s.byMailbox[mailbox] = session, session
-		heap.Push(&s.deadlines, session)
+	for index = rand.Uint32(); s.byIndex[index] != nil || s.pending.byIndex[index] != nil; {
+		index = rand.Uint32()
 	}
-	if len(session.pending) == maxPendingChannels {
-		session.dropPending(1)
+	switch {
+	case !s.hasCapacity(deviceKey):
+		return index, statusNotReady
+	case s.isIsolated:
+		return index, statusAcceptedIsolated
 	}
-	link.lastHeard = now
-	session.pending = append(session.pending, link)
-	if expiry := now.Add(tokenLifetime); expiry.After(session.tokenExpiry) {
-		session.tokenExpiry = expiry
-	}
-	s.byIndex[link.index] = session
-	s.handshakeCount++
-	s.advanceSession(now, session)
+	return index, statusAccepted
+}
+
+func (s *Server) hasCapacity(deviceKey [32]byte) bool {
+	return s.byDevice[deviceKey] != nil || len(s.byDevice) < s.config.MaxSessions
+}
+
+// deriveMailbox gives all handshakes of a device one nonzero mailbox, which no other party can predict.
+func (s *Server) deriveMailbox(deviceKey [32]byte) uint64 {
+	return binary.BigEndian.Uint64(s.computeMAC(deviceKey[:])) | 1
 }

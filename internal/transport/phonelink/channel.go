@@ -7,9 +7,14 @@ import (
 	"time"
 
 	"github.com/flynn/noise"
+
+	"github.com/bilvana/mixledger/internal/transport/latency"
+	"github.com/bilvana/mixledger/internal/transport/replaywindow"
 )
 
 const (
+	minTimeoutSlack = 100 * time.Millisecond
+	maxTimeout      = 5 * time.Second
 	// maxFramesInFlight bounds a burst to a fraction of a 2G link's queue.
 	maxFramesInFlight = 6
 	maxQueuedFrames   = 128
@@ -47,12 +52,14 @@ type channel struct {
 	// index addresses the session on the server. Only the phone's datagrams carry it.
 	index   uint32
 	isPhone bool
+	// isIsolated is flagIsolated: the value to send on the server, and the newest received on the phone.
+	isIsolated bool
 
 	nextCounter uint32
 	queue       []outgoingFrame
-	rtt         estimator
+	rtt         latency.Estimator
 
-	counters, frameIDs replayWindow
+	counters, frameIDs replaywindow.Short
 	receivedCount      uint32
 	lastHeard          time.Time
 }
@@ -66,6 +73,9 @@ type packet struct {
 
 func (c *channel) seal(kind byte, prefix, payload []byte) []byte {
 	var header [1 + indexSize + counterSize]byte
+	if c.isIsolated && !c.isPhone {
+		kind |= flagIsolated
+	}
 	fields := append(header[:0], kind)
 	if c.isPhone {
 		fields = binary.BigEndian.AppendUint32(fields, c.index)
@@ -93,22 +103,28 @@ func (c *channel) open(now time.Time, datagram []byte) (packet, error) {
 	if err != nil {
 		return packet{}, ErrMalformed
 	}
-	if !c.counters.accept(counter) {
+	if !c.counters.Add(uint64(counter)) {
 		return packet{}, ErrReplay
 	}
 	c.receivedCount++
 	c.lastHeard = now
-	return packet{kind: datagram[0], counter: counter, payload: payload}, nil
+	if c.isPhone && c.isNewest(counter) {
+		c.isIsolated = datagram[0]&flagIsolated != 0
+	}
+	return packet{kind: datagram[0] &^ flagIsolated, counter: counter, payload: payload}, nil
 }
+
+// isNewest reports whether counter is the highest that was received.
+func (c *channel) isNewest(counter uint32) bool { return uint64(counter) == c.counters.Highest() }
 
 // getTimeout returns the retransmission timeout. The phone's is part of its lead, so it is
 // shorter, at the cost of some needless retransmissions. See journal/phone-lead-time.md.
 func (c *channel) getTimeout() time.Duration {
-	slack := c.rtt.deviation * 13 / 4
+	slack := c.rtt.Deviation * 13 / 4
 	if c.isPhone {
-		slack = c.rtt.deviation * 2
+		slack = c.rtt.Deviation * 2
 	}
-	return min(c.rtt.mean+max(slack, minTimeoutSlack), maxTimeout)
+	return min(c.rtt.Mean+max(slack, minTimeoutSlack), maxTimeout)
 }
 
 // isExhausted reports that the session must end because its counter is nearly used up.
@@ -183,7 +199,7 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 // acceptFrame returns the contents of a frame packet, or nil for a duplicate or a ping.
 func (c *channel) acceptFrame(received packet) []byte {
 	distance := uint32(received.payload[0])
-	if distance > received.counter || !c.frameIDs.accept(received.counter-distance) || len(received.payload) == 1 {
+	if distance > received.counter || !c.frameIDs.Add(uint64(received.counter-distance)) || len(received.payload) == 1 {
 		return nil
 	}
 	return received.payload[1:]
@@ -197,24 +213,24 @@ func (c *channel) sendAck(counter uint32, suffix []byte, send func([]byte)) {
 }
 
 // acceptAck removes the frame that an acknowledgement names and records its round trip.
-func (c *channel) acceptAck(now time.Time, payload []byte) (frame []byte, roundTrip measurement, found bool) {
+func (c *channel) acceptAck(now time.Time, payload []byte) (frame []byte, roundTrip latency.RoundTrip, found bool) {
 	counter := binary.BigEndian.Uint16(payload)
 	for i, candidate := range c.queue {
 		for _, sent := range candidate.transmissions {
 			if uint16(sent.counter) == counter {
 				c.queue = slices.Delete(c.queue, i, i+1)
-				roundTrip = measurement{sent.sentAt, now, len(candidate.data) > 0 && !sent.isCopy}
-				c.rtt.addRTT(roundTrip)
+				roundTrip = latency.RoundTrip{SentAt: sent.sentAt, AnsweredAt: now, IsTypical: len(candidate.data) > 0 && !sent.isCopy}
+				c.rtt.AddRTT(roundTrip)
 				return candidate.data, roundTrip, true
 			}
 		}
 	}
-	return nil, measurement{}, false
+	return nil, latency.RoundTrip{}, false
 }
 
 // isLossy reports whether more than 3% of the peer's datagrams were lost. Above that
 // rate a second acknowledgement costs fewer bytes than the retransmissions it prevents.
 func (c *channel) isLossy() bool {
-	sentCount := uint64(c.counters.highest) + 1
+	sentCount := c.counters.Highest() + 1
 	return 100*(sentCount-uint64(c.receivedCount)) > 3*sentCount
 }

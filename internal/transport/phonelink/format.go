@@ -27,6 +27,13 @@ const (
 	typeFrame
 	typeAck
 	typeClose
+	typePathChallenge
+	typePathResponse
+	typeLookupRequest
+	typeLookupResponse
+
+	// flagIsolated is added to the type of an entry's encrypted datagrams while it is cut off from the other validators.
+	flagIsolated byte = 0x40
 )
 
 const (
@@ -38,8 +45,8 @@ const (
 
 	handshakeHeaderSize = 1 + indexSize
 	initiationSize      = handshakeHeaderSize + keySize + keySize + tagSize + token.Size + tagSize
-	// An accepting response holds status, session index, mailbox, receive time and hold time.
-	responseFieldsSize = 1 + indexSize + 8 + timeSize + 2
+	// An accepting response holds status, session index, mailbox, receive time, hold time and repeat number.
+	responseFieldsSize = 1 + indexSize + 8 + timeSize + 2 + 1
 	responseOverhead   = handshakeHeaderSize + keySize + responseFieldsSize + tagSize
 
 	// maxDatagramSize fits an MTU of 1,280 bytes with IPv6 and UDP headers.
@@ -58,6 +65,7 @@ const (
 	statusNotReady
 	statusTokenInvalid
 	statusTokenExpired
+	statusAcceptedIsolated
 )
 
 var (
@@ -99,7 +107,7 @@ func newNoiseState(networkID [32]byte, keyPair noise.DHKey, serverKey []byte) (*
 		CipherSuite:   cipherSuite,
 		Pattern:       noise.HandshakeIK,
 		Initiator:     serverKey != nil,
-		Prologue:      append([]byte("mixledger phone link v1\x00"), networkID[:]...),
+		Prologue:      append([]byte("mixledger phone link v2\x00"), networkID[:]...),
 		StaticKeypair: keyPair,
 		PeerStatic:    serverKey,
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/transport/latency"
 )
 
 // Device is a phone's identity towards entries.
@@ -78,13 +79,16 @@ func (h *Handshake) MatchesResponse(datagram []byte) bool {
 	return IsResponse(datagram) && bytes.Equal(datagram[1:indexSize], h.initiation[1:indexSize]) && int(datagram[indexSize]) < len(h.sendTimes)
 }
 
+// GetRepeatNumber returns which result of BuildInitiation, counted from 0, a response answers.
+func GetRepeatNumber(response []byte) int { return int(response[indexSize]) }
+
 // Finish processes the response and returns the link and the entry's welcome frame. After
 // ErrMalformed the attempt is still usable. ErrNotReady, token.ErrInvalid and
 // token.ErrExpired are authenticated refusals. The entry starts to use the link when it
 // receives the first frame or ping, which must be within PendingTimeout.
 //
-// The link starts from the estimates of previous, if it is not nil: the access link is the
-// same, and one sample may have been delayed.
+// The link starts from the RTT of previous, if it is not nil: the access link is the same,
+// and one sample may have been delayed. Network time comes only from the new entry.
 func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Link, []byte, error) {
 	if !h.MatchesResponse(datagram) || len(datagram) < handshakeHeaderSize+keySize+tagSize || len(datagram) > initiationSize {
 		return nil, nil, ErrMalformed
@@ -102,25 +106,31 @@ func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Lin
 		return nil, nil, token.ErrInvalid
 	case payload[0] == statusTokenExpired:
 		return nil, nil, token.ErrExpired
-	case payload[0] != statusAccepted || len(payload) < responseFieldsSize:
+	case (payload[0] != statusAccepted && payload[0] != statusAcceptedIsolated) || len(payload) < responseFieldsSize:
 		return nil, nil, ErrNotReady
 	}
 	link := &Link{
 		channel: channel{
 			sendCipher: sendState.Cipher(), receiveCipher: receiveState.Cipher(),
 			index: binary.BigEndian.Uint32(payload[1:]), isPhone: true, lastHeard: now,
+			isIsolated: payload[0] == statusAcceptedIsolated,
 		},
 		mailbox: binary.BigEndian.Uint64(payload[1+indexSize:]),
 	}
 	timeFields := payload[1+indexSize+8:]
 	holdTime := time.Duration(binary.BigEndian.Uint16(timeFields[timeSize:])) * time.Millisecond
 	if previous != nil {
-		link.channel.rtt, link.clock = previous.channel.rtt, previous.clock
+		link.channel.rtt = previous.channel.rtt
 	}
-	sentAt := h.sendTimes[datagram[indexSize]]
-	roundTrip := measurement{sentAt, sentAt.Add(max(now.Sub(sentAt)-holdTime, 0)), true}
-	link.channel.rtt.addRTT(roundTrip)
-	link.addArrival(roundTrip, decodeTime(timeFields))
+	// A repeated initiation gets a copy of the response, whose times are those of the first one received.
+	repeatNumber, timedNumber := GetRepeatNumber(datagram), int(timeFields[timeSize+2])
+	if repeatNumber != timedNumber {
+		holdTime = 0
+	}
+	sentAt := h.sendTimes[repeatNumber]
+	link.channel.rtt.AddRTT(latency.RoundTrip{SentAt: sentAt, AnsweredAt: sentAt.Add(max(now.Sub(sentAt)-holdTime, 0)), IsTypical: true})
+	link.clock = arrivalClock{localOrigin: h.sendTimes[min(timedNumber, len(h.sendTimes)-1)], networkOrigin: decodeTime(timeFields)}
+	link.clock.transit.Reset(0, link.RTT())
 	return link, payload[responseFieldsSize:], nil
 }
 
@@ -133,11 +143,11 @@ type Link struct {
 }
 
 // arrivalClock predicts that a frame sent at local time t arrives at network time
-// networkOrigin + (t - localOrigin) + transit.mean. Measuring arrivals directly makes
+// networkOrigin + (t - localOrigin) + transit.Mean. Measuring arrivals directly makes
 // the schedule independent of how the RTT divides between the two directions.
 type arrivalClock struct {
 	localOrigin, networkOrigin time.Time
-	transit                    estimator
+	transit                    latency.Estimator
 }
 
 // Event is the result of one datagram.
@@ -154,22 +164,25 @@ type Event struct {
 func (l *Link) Mailbox() uint64 { return l.mailbox }
 
 // RTT returns the mean round-trip time of a frame.
-func (l *Link) RTT() time.Duration { return l.channel.rtt.mean }
+func (l *Link) RTT() time.Duration { return l.channel.rtt.Mean }
 
 // Timeout returns the retransmission timeout.
 func (l *Link) Timeout() time.Duration { return l.channel.getTimeout() }
+
+// IsIsolated reports whether the entry last said that it is cut off from the other validators.
+func (l *Link) IsIsolated() bool { return l.channel.isIsolated }
 
 // LastHeard returns the local time of the last authenticated datagram.
 func (l *Link) LastHeard() time.Time { return l.channel.lastHeard }
 
 // ToNetworkTime converts a local time to the entry's network time.
 func (l *Link) ToNetworkTime(local time.Time) time.Time {
-	return l.clock.networkOrigin.Add(local.Sub(l.clock.localOrigin) + l.clock.transit.mean - l.RTT()/2)
+	return l.clock.networkOrigin.Add(local.Sub(l.clock.localOrigin) + l.clock.transit.Mean - l.RTT()/2)
 }
 
 // ToLocalTime is the inverse of ToNetworkTime.
 func (l *Link) ToLocalTime(network time.Time) time.Time {
-	return l.clock.localOrigin.Add(network.Sub(l.clock.networkOrigin) - l.clock.transit.mean + l.RTT()/2)
+	return l.clock.localOrigin.Add(network.Sub(l.clock.networkOrigin) - l.clock.transit.Mean + l.RTT()/2)
 }
 
 // ComputeLead returns how long before a deadline at the entry a frame must be sent so
@@ -178,7 +191,7 @@ func (l *Link) ComputeLead() time.Duration {
 	// The second copy queues behind the first. On the slowest links, serializing a
 	// frame takes about a sixth of the RTT.
 	serialization := l.RTT() / 6
-	return l.Timeout() + l.RTT()/2 + serialization + l.clock.transit.deviation*3/2
+	return l.Timeout() + l.RTT()/2 + serialization + l.clock.transit.Deviation*3/2
 }
 
 // Send queues frame for the next Flush, which retransmits it until deadline. It retains
@@ -210,6 +223,11 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 	case received.kind == typeFrame:
 		l.channel.sendAck(received.counter, nil, send)
 		return Event{Frame: l.channel.acceptFrame(received)}, nil
+	case received.kind == typePathChallenge && len(received.payload) == pathCookieSize:
+		if !l.channel.isExhausted() {
+			send(l.channel.seal(typePathResponse, nil, received.payload))
+		}
+		return Event{}, nil
 	case received.kind == typeAck && len(received.payload) == 2+timeSize:
 		arrivedAt := decodeTime(received.payload[2:])
 		frame, roundTrip, found := l.channel.acceptAck(now, received.payload)
@@ -223,15 +241,15 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 }
 
 // addArrival records that the datagram of roundTrip arrived at network time arrivedAt.
-func (l *Link) addArrival(roundTrip measurement, arrivedAt time.Time) {
+func (l *Link) addArrival(roundTrip latency.RoundTrip, arrivedAt time.Time) {
 	clock := &l.clock
-	sample := arrivedAt.Sub(clock.networkOrigin.Add(roundTrip.sentAt.Sub(clock.localOrigin)))
+	sample := arrivedAt.Sub(clock.networkOrigin.Add(roundTrip.SentAt.Sub(clock.localOrigin)))
 	// No delay explains an error above the RTT: a clock has jumped, or the phone was suspended.
-	limit := max(roundTrip.getRTT(), l.RTT()) + minOutlierLimit
-	if clock.transit.sampleCount == 0 || sample < clock.transit.mean-limit || sample > clock.transit.mean+limit {
-		clock.localOrigin, clock.networkOrigin = roundTrip.sentAt, arrivedAt
-		clock.transit.reset(0, l.RTT())
+	limit := max(roundTrip.GetRTT(), l.RTT()) + latency.MinOutlierLimit
+	if sample < clock.transit.Mean-limit || sample > clock.transit.Mean+limit {
+		clock.localOrigin, clock.networkOrigin = roundTrip.SentAt, arrivedAt
+		clock.transit.Reset(0, l.RTT())
 		return
 	}
-	clock.transit.add(sample, roundTrip)
+	clock.transit.Add(sample, roundTrip)
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/transport/latency"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 const (
@@ -65,10 +67,10 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 			Now:     func() time.Time { return time.Now().Add(f.clockOffset) },
 			Welcome: func() []byte { return f.welcome },
 			OnFrame: func(_ *Session, frame []byte) { f.frames = append(f.frames, frame) },
-			Send: func(to netip.AddrPort, data []byte) {
+			Send: func(datagram udp.Datagram) {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()
-				f.down, f.downAddress = append(f.down, data), to
+				f.down, f.downAddress = append(f.down, datagram.Data), datagram.Address
 			},
 		})
 		defer f.server.Close()
@@ -95,7 +97,7 @@ func (f *fixture) takeDown() (datagrams [][]byte) {
 func (f *fixture) exchange(from netip.AddrPort, datagrams ...[]byte) [][]byte {
 	time.Sleep(oneWayDelay)
 	for _, datagram := range datagrams {
-		f.server.HandleDatagram(from, datagram)
+		f.server.HandleDatagram(udp.Datagram{Address: from, Data: datagram})
 	}
 	down := f.takeDown()
 	time.Sleep(oneWayDelay)
@@ -183,7 +185,7 @@ func TestStallLeavesTheScheduleUnchangedButASlowerPathIsAdopted(t *testing.T) {
 			f.t.Errorf("two stalls moved the send time by %v", shift)
 		}
 		sendDelayed(1, 0, 0)
-		for range shiftSampleCount {
+		for range latency.ShiftSampleCount {
 			sendDelayed(1, 500*time.Millisecond, 500*time.Millisecond)
 		}
 		if expected := time.Second + 2*oneWayDelay; link.RTT() != expected {
@@ -228,7 +230,7 @@ func TestRefusedAndUnauthenticatedDatagramsLeaveNoState(t *testing.T) {
 		expectRefusal(token.ErrExpired)
 		f.device = must(NewDevice([32]byte{}, [32]byte{3, 3}, getToken()))
 		expectRefusal(token.ErrInvalid)
-		if count := len(f.server.byDevice) + len(f.server.byIndex); count != 0 {
+		if count := len(f.server.byDevice) + len(f.server.pending.byIndex); count != 0 {
 			f.t.Errorf("server holds %d entries", count)
 		}
 		f.expectDrops("malformed", 3)
@@ -290,31 +292,6 @@ func TestSendQueueIsBounded(t *testing.T) {
 		}
 		if err := session.Send([]byte{1}, time.Second); !errors.Is(err, ErrQueueFull) || len(f.takeDown()) != maxFramesInFlight {
 			f.t.Errorf("Send returned %v, expected ErrQueueFull and %d frames in flight", err, maxFramesInFlight)
-		}
-	})
-}
-
-func TestOnlyTheNewestAuthenticDatagramMovesTheAddress(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		link, session := f.connect()
-		f.queueFrame(link, []byte{1})
-		delayed := f.takeUp()[0]
-		f.sendFrame(link, otherAddress, []byte{2})
-		f.exchange(phoneAddress, delayed, delayed)
-		must(0, session.Send([]byte{3}, time.Second))
-		if f.takeDown(); f.downAddress != otherAddress || len(f.frames) != 2 {
-			f.t.Errorf("server sends to %v after %d frames, expected %v and 2", f.downAddress, len(f.frames), otherAddress)
-		}
-	})
-}
-
-func TestReplayedInitiationDoesNotDisturbTheSession(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		_, initiation := f.startHandshake()
-		link, _ := f.connect()
-		f.exchange(otherAddress, slices.Repeat([][]byte{initiation}, 20)...)
-		if f.sendFrame(link, phoneAddress, []byte{1}); len(f.frames) != 1 || len(f.server.byIndex) != 1+maxPendingChannels {
-			f.t.Errorf("server got %d frames and holds %d channels", len(f.frames), len(f.server.byIndex))
 		}
 	})
 }

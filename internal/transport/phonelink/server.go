@@ -2,10 +2,10 @@ package phonelink
 
 import (
 	"container/heap"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // Defaults of Config.
@@ -34,11 +35,14 @@ type Config struct {
 	TokenAuthority [32]byte
 	// Now returns network time. Timeouts use the local monotonic clock.
 	Now func() time.Time
-	// Send transmits a datagram and owns data. It must not block or call the Server.
-	Send func(to netip.AddrPort, data []byte)
+	// Send transmits a datagram and owns its Data. It must not block or call the Server.
+	Send func(datagram udp.Datagram)
 	// Welcome returns the frame, at most MaxWelcomeSize bytes, that accompanies a handshake
 	// response. A nil result means not ready: the initiation is dropped.
 	Welcome func() []byte
+	// ReadTransition returns the encoded roster transition that leaves epoch, or nil if there
+	// is none. It answers lookups, and is optional.
+	ReadTransition func(epoch uint32) []byte
 	// OnFrame receives each frame once and owns it. It runs inside HandleDatagram with no lock held.
 	OnFrame func(session *Session, frame []byte)
 
@@ -65,16 +69,19 @@ type Server struct {
 	config   Config
 	keyPair  noise.DHKey
 	verifier *token.Verifier
-	// Handshakes run on their own goroutine, so a burst of them does not delay the socket's reader.
-	initiations chan initiation
-	closed      chan struct{}
-	closeOnce   sync.Once
-	worker      sync.WaitGroup
+	secret   [32]byte // keys mailboxes and path cookies
+	// Handshakes and lookups run on their own goroutine, so a burst of them does not delay the socket's reader.
+	requests  chan request
+	closed    chan struct{}
+	closeOnce sync.Once
+	worker    sync.WaitGroup
 
 	mutex            sync.Mutex
 	byDevice         map[[32]byte]*Session
 	byMailbox        map[uint64]*Session
 	byIndex          map[uint32]*Session
+	pending          pendingTable
+	isIsolated       bool
 	deadlines        sessionHeap
 	timer            *time.Timer
 	timerDeadline    time.Time
@@ -90,18 +97,20 @@ func NewServer(config Config) *Server {
 	setDefault(&config.FrameInterval, DefaultFrameInterval)
 	setDefault(&config.FrameBurst, DefaultFrameBurst)
 	server := &Server{
-		config:      config,
-		keyPair:     newKeyPair(config.PrivateKey),
-		verifier:    token.NewVerifier(config.TokenAuthority),
-		initiations: make(chan initiation, maxQueuedInitiations),
-		closed:      make(chan struct{}),
-		byDevice:    make(map[[32]byte]*Session),
-		byMailbox:   make(map[uint64]*Session),
-		byIndex:     make(map[uint32]*Session),
-		drops:       make(map[string]uint64),
+		config:    config,
+		keyPair:   newKeyPair(config.PrivateKey),
+		verifier:  token.NewVerifier(config.TokenAuthority),
+		requests:  make(chan request, maxQueuedRequests),
+		closed:    make(chan struct{}),
+		byDevice:  make(map[[32]byte]*Session),
+		byMailbox: make(map[uint64]*Session),
+		byIndex:   make(map[uint32]*Session),
+		pending:   newPendingTable(),
+		drops:     make(map[string]uint64),
 	}
+	_, _ = rand.Read(server.secret[:])
 	server.timer = time.AfterFunc(time.Hour, server.handleTimer)
-	server.worker.Go(server.runHandshakes)
+	server.worker.Go(server.answerRequests)
 	return server
 }
 
@@ -123,10 +132,11 @@ func (s *Server) Close() {
 	s.timer.Stop()
 }
 
-// HandleDatagram processes one datagram for which IsDatagram is true. It does not retain data.
-func (s *Server) HandleDatagram(from netip.AddrPort, data []byte) {
-	if len(data) == initiationSize && data[0] == typeInitiation {
-		s.queueInitiation(from, data)
+// HandleDatagram processes one datagram for which IsDatagram is true. It does not retain its Data.
+func (s *Server) HandleDatagram(datagram udp.Datagram) {
+	from, data := path{datagram.Address, datagram.Local}, datagram.Data
+	if len(data) == initiationSize && data[0] == typeInitiation || len(data) == lookupSize && data[0] == typeLookupRequest {
+		s.queueRequest(from, data)
 		return
 	}
 	if session, frame := s.handleTransport(from, data); frame != nil {
@@ -134,21 +144,32 @@ func (s *Server) HandleDatagram(from netip.AddrPort, data []byte) {
 	}
 }
 
-func (s *Server) handleTransport(from netip.AddrPort, data []byte) (*Session, []byte) {
+func (s *Server) handleTransport(from path, data []byte) (session *Session, frame []byte) {
 	now, networkTime := time.Now(), s.config.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(data) < 1+indexSize || data[0] < typeFrame || data[0] > typeClose {
+	if len(data) < 1+indexSize || (data[0] < typeFrame || data[0] > typeClose) && data[0] != typePathResponse {
 		s.drops["malformed"]++
 		return nil, nil
 	}
 	index := binary.BigEndian.Uint32(data[1:])
-	session := s.byIndex[index]
-	if session == nil {
+	var received packet
+	var err error
+	if session = s.byIndex[index]; session != nil {
+		received, err = session.active.open(now, data)
+	} else if handshake := s.pending.find(now, index); handshake != nil {
+		if received, err = handshake.link.open(now, data); err == nil {
+			session = s.confirmHandshake(now, handshake, received)
+		}
+	}
+	if session == nil && err == nil {
 		s.drops["unknown_session"]++
 		return nil, nil
 	}
-	frame, err := session.receive(now, networkTime, from, index, data)
+	if err == nil {
+		frame, err = session.receive(now, networkTime, from, received)
+		defer s.advanceSession(now, session)
+	}
 	switch {
 	case errors.Is(err, ErrReplay):
 		s.drops["replay"]++
@@ -157,9 +178,6 @@ func (s *Server) handleTransport(from netip.AddrPort, data []byte) (*Session, []
 	case frame != nil && !session.frameLimiter.allow(now, s.config.FrameInterval, s.config.FrameBurst):
 		s.drops["frame_rate"]++
 		frame = nil
-	}
-	if err == nil {
-		s.advanceSession(now, session)
 	}
 	return session, frame
 }
@@ -171,9 +189,7 @@ func (s *Server) ListSessions() []*Session {
 	defer s.mutex.Unlock()
 	sessions := make([]*Session, 0, len(s.byMailbox))
 	for _, mailbox := range slices.Sorted(maps.Keys(s.byMailbox)) {
-		if session := s.byMailbox[mailbox]; session.active != nil {
-			sessions = append(sessions, session)
-		}
+		sessions = append(sessions, s.byMailbox[mailbox])
 	}
 	return sessions
 }
@@ -182,23 +198,30 @@ func (s *Server) ListSessions() []*Session {
 func (s *Server) Lookup(mailbox uint64) *Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if session := s.byMailbox[mailbox]; session != nil && session.active != nil {
-		return session
-	}
-	return nil
+	return s.byMailbox[mailbox]
 }
 
 // GetStatistics returns a copy of the totals.
 func (s *Server) GetStatistics() Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	statistics := Statistics{Handshakes: s.handshakeCount, Drops: maps.Clone(s.drops)}
-	for _, session := range s.byMailbox {
-		if session.active != nil {
-			statistics.SessionCount++
-		}
+	return Statistics{SessionCount: len(s.byDevice), Handshakes: s.handshakeCount, Drops: maps.Clone(s.drops)}
+}
+
+// SetIsolated sets whether the validator is cut off from the others. The phones learn a change at once.
+func (s *Server) SetIsolated(isIsolated bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isIsolated == isIsolated {
+		return
 	}
-	return statistics
+	s.isIsolated = isIsolated
+	now := time.Now()
+	for _, session := range s.byDevice {
+		session.active.isIsolated = isIsolated
+		_ = session.active.enqueue(nil, now.Add(maxTimeout)) // The frames of a full queue carry the flag too.
+		s.advanceSession(now, session)
+	}
 }
 
 func (s *Server) countDrop(reason string) {
@@ -239,7 +262,6 @@ func (s *Server) handleTimer() {
 }
 
 func (s *Server) removeSession(session *Session) {
-	session.dropPending(len(session.pending))
 	session.dropActive()
 	delete(s.byDevice, session.deviceKey)
 	delete(s.byMailbox, session.mailbox)

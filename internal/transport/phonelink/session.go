@@ -1,18 +1,13 @@
 package phonelink
 
 import (
-	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/transport/latency"
 )
 
 const (
-	// PendingTimeout is how long after its response a handshake may be confirmed.
-	PendingTimeout = 30 * time.Second
-	// maxPendingChannels lets a phone use the response to any of its recent attempts.
-	maxPendingChannels = 4
 	// Acknowledgements leave ahead of the validator's votes, so a session may cause only
 	// ackBurst at once and one per ackInterval on average.
 	ackInterval = 100 * time.Millisecond
@@ -27,11 +22,8 @@ type Session struct {
 	mailbox   uint64
 
 	// The fields below are guarded by server.mutex.
-	address netip.AddrPort
-	active  *channel
-	// pending holds unconfirmed handshakes, oldest first. An initiation can be replayed,
-	// so it replaces active only after the phone has used its keys.
-	pending                  []*channel
+	path                     path      // validated: the phone has shown that it receives there
+	active                   *channel  // nil once the session has ended
 	tokenExpiry              time.Time // local time
 	frameLimiter, ackLimiter rateLimiter
 	deadline                 time.Time
@@ -48,7 +40,7 @@ func (s *Session) RTT() time.Duration {
 	if s.active == nil {
 		return 0
 	}
-	return s.active.rtt.mean
+	return s.active.rtt.Mean
 }
 
 // Send transmits frame and retransmits it until it is acknowledged or lifetime has passed.
@@ -69,34 +61,25 @@ func (s *Session) Send(frame []byte, lifetime time.Duration) error {
 	return nil
 }
 
-func (s *Session) sendDatagram(data []byte) { s.server.config.Send(s.address, data) }
+func (s *Session) sendDatagram(data []byte) { s.server.sendDatagram(s.path, data) }
 
-// receive processes a datagram for the channel with the given index and returns its new frame, if any.
-func (s *Session) receive(now, networkTime time.Time, from netip.AddrPort, index uint32, data []byte) ([]byte, error) {
+// receive processes an authentic datagram of the active channel and returns its new frame, if any.
+func (s *Session) receive(now, networkTime time.Time, from path, received packet) ([]byte, error) {
 	link := s.active
-	pendingIndex := slices.IndexFunc(s.pending, func(c *channel) bool { return c.index == index })
-	if pendingIndex >= 0 {
-		link = s.pending[pendingIndex]
-	}
-	respondedAt := link.lastHeard
-	received, err := link.open(now, data)
-	if err != nil {
-		return nil, err
-	}
-	if received.kind == typeClose {
-		if pendingIndex < 0 {
-			s.dropActive()
-		}
-		return nil, nil
-	}
-	if pendingIndex >= 0 {
+	switch received.kind {
+	case typeClose:
 		s.dropActive()
-		s.active, s.pending = link, slices.Delete(s.pending, pendingIndex, pendingIndex+1)
-		link.rtt = newProvisionalRTT(now.Sub(respondedAt))
+		return nil, nil
+	case typePathResponse:
+		return nil, s.acceptPathResponse(from, received)
 	}
-	// Only the newest datagram moves the address, so a delayed one cannot move it back.
-	if received.counter == link.counters.highest {
-		s.address = from
+	// An acknowledgement is about as small as its cause, so it may go to an address that is not validated.
+	sendToSource := func(data []byte) { s.server.sendDatagram(from, data) }
+	allowAnswer := func() bool {
+		return s.ackLimiter.allow(now, min(ackInterval, s.server.config.FrameInterval/8), ackBurst)
+	}
+	if from != s.path && link.isNewest(received.counter) && !link.isExhausted() && allowAnswer() {
+		defer func() { sendToSource(link.seal(typePathChallenge, nil, s.computePathCookie(from))) }()
 	}
 	if received.kind == typeAck {
 		if len(received.payload) != 2 {
@@ -105,51 +88,32 @@ func (s *Session) receive(now, networkTime time.Time, from netip.AddrPort, index
 		link.acceptAck(now, received.payload)
 		return nil, nil
 	}
-	if !s.ackLimiter.allow(now, min(ackInterval, s.server.config.FrameInterval/8), ackBurst) {
+	if !allowAnswer() {
 		s.server.drops["datagram_rate"]++
 		return nil, nil
 	}
 	arrival := appendTime(make([]byte, 0, timeSize), networkTime)
-	link.sendAck(received.counter, arrival, s.sendDatagram)
+	link.sendAck(received.counter, arrival, sendToSource)
 	if isPing := len(received.payload) == 1; !isPing && link.isLossy() {
-		link.sendAck(received.counter, arrival, s.sendDatagram)
+		link.sendAck(received.counter, arrival, sendToSource)
 	}
 	return link.acceptFrame(received), nil
 }
 
 // newProvisionalRTT returns an estimate that the first real sample replaces. The delay
 // between response and confirmation only bounds the RTT, since a phone may confirm late.
-func newProvisionalRTT(confirmationDelay time.Duration) estimator {
+func newProvisionalRTT(confirmationDelay time.Duration) latency.Estimator {
 	bound := min(confirmationDelay, 1500*time.Millisecond)
-	return estimator{mean: bound, deviation: bound / 10}
+	return latency.Estimator{Mean: bound, Deviation: bound / 10}
 }
 
-// advance expires channels and sends what is due. It returns the session's next deadline,
-// or the zero time if the session has ended.
+// advance sends what is due. It returns the session's next deadline, or the zero time if the session has ended.
 func (s *Session) advance(now time.Time) time.Time {
-	for len(s.pending) > 0 && now.Sub(s.pending[0].lastHeard) >= PendingTimeout {
-		s.dropPending(1)
-	}
 	idleTimeout := s.server.config.IdleTimeout
-	if s.active != nil && (now.Sub(s.active.lastHeard) >= idleTimeout || !now.Before(s.tokenExpiry)) {
-		s.dropActive()
+	if s.active == nil || now.Sub(s.active.lastHeard) >= idleTimeout || !now.Before(s.tokenExpiry) {
+		return time.Time{}
 	}
-	var deadline time.Time
-	if s.active != nil {
-		deadline = gridtimer.Earliest(s.active.flush(now, s.sendDatagram), s.active.lastHeard.Add(idleTimeout))
-	}
-	if len(s.pending) > 0 {
-		deadline = gridtimer.Earliest(deadline, s.pending[0].lastHeard.Add(PendingTimeout))
-	}
-	return deadline
-}
-
-// dropPending removes the count oldest pending channels.
-func (s *Session) dropPending(count int) {
-	for _, link := range s.pending[:count] {
-		delete(s.server.byIndex, link.index)
-	}
-	s.pending = slices.Delete(s.pending, 0, count)
+	return gridtimer.Earliest(s.active.flush(now, s.sendDatagram), s.active.lastHeard.Add(idleTimeout))
 }
 
 func (s *Session) dropActive() {

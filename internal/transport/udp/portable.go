@@ -42,7 +42,7 @@ func (s *blockingSocket) receiveUntilClosed(receive func([]Datagram)) {
 			return
 		}
 		if err == nil && size > 0 {
-			receive([]Datagram{{unmapAddress(address), buffer[:size:size]}})
+			receive([]Datagram{{Address: unmapAddress(address), Data: buffer[:size:size]}})
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (s *PolledSocket) storeDatagrams(batch []Datagram) {
 	defer s.mutex.Unlock()
 	for _, datagram := range batch {
 		if len(s.waiting) < maxWaitingDatagrams {
-			s.waiting = append(s.waiting, Arrival{Datagram{datagram.Address, bytes.Clone(datagram.Data)}, time.Now()})
+			s.waiting = append(s.waiting, Arrival{Datagram{Address: datagram.Address, Data: bytes.Clone(datagram.Data)}, time.Now()})
 		}
 	}
 	s.reportData()

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 	"unsafe"
 
@@ -19,7 +20,7 @@ type Receiver struct {
 	headers   [maxReceiveBatch]messageHeader
 	vectors   [maxReceiveBatch]unix.Iovec
 	addresses [maxReceiveBatch]unix.RawSockaddrInet6
-	controls  [maxReceiveBatch][8]uint64 // a timestamp and a segment size, aligned
+	controls  [maxReceiveBatch][16]uint64 // a timestamp, a segment size and a local address, aligned
 	buffers   []byte
 	arrivals  []Arrival
 }
@@ -42,10 +43,10 @@ func (r *Receiver) receiveBatch(descriptor int) (arrivals []Arrival, hasMore boo
 	for i := range int(messageCount) {
 		data := r.buffers[i*receiveBufferSize:][:r.headers[i].length]
 		address := decodeAddress(&r.addresses[i])
-		arrivalTime, segmentSize := r.parseControl(i, now)
+		arrivalTime, segmentSize, local := r.parseControl(i, now)
 		for len(data) > 0 {
 			size := min(len(data), segmentSize)
-			r.arrivals = append(r.arrivals, Arrival{Datagram{address, data[:size:size]}, arrivalTime})
+			r.arrivals = append(r.arrivals, Arrival{Datagram{address, data[:size:size], local}, arrivalTime})
 			data = data[size:]
 		}
 		r.resetHeader(i)
@@ -67,9 +68,9 @@ func (r *Receiver) resetHeader(index int) {
 	header.SetControllen(int(unsafe.Sizeof(r.controls[index])))
 }
 
-// parseControl returns the arrival time, on the monotonic clock of now, and the
-// size of the coalesced datagrams of message index.
-func (r *Receiver) parseControl(index int, now time.Time) (arrivalTime time.Time, segmentSize int) {
+// parseControl returns the arrival time, on the monotonic clock of now, the size of the
+// coalesced datagrams and the local address of message index.
+func (r *Receiver) parseControl(index int, now time.Time) (arrivalTime time.Time, segmentSize int, local netip.Addr) {
 	arrivalTime, segmentSize = now, receiveBufferSize
 	control := unsafe.Slice(r.headers[index].Control, r.headers[index].Controllen)
 	for len(control) >= unix.SizeofCmsghdr {
@@ -81,6 +82,10 @@ func (r *Receiver) parseControl(index int, now time.Time) (arrivalTime time.Time
 		switch {
 		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
 			segmentSize = max(1, int(binary.NativeEndian.Uint32(data)))
+		case header.Level == unix.SOL_IPV6 && header.Type == unix.IPV6_PKTINFO && len(data) >= unix.SizeofInet6Pktinfo:
+			local = netip.AddrFrom16((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Addr).Unmap()
+		case header.Level == unix.SOL_IP && header.Type == unix.IP_PKTINFO && len(data) >= unix.SizeofInet4Pktinfo:
+			local = netip.AddrFrom4((*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Spec_dst)
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS &&
 			len(data) >= int(unsafe.Sizeof(unix.Timespec{})):
 			// The timestamp is wall-clock time, so only its age is used.
@@ -88,5 +93,5 @@ func (r *Receiver) parseControl(index int, now time.Time) (arrivalTime time.Time
 			arrivalTime = now.Add(-time.Duration(max(age, 0)))
 		}
 	}
-	return arrivalTime, segmentSize
+	return arrivalTime, segmentSize, local
 }

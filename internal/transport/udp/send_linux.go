@@ -25,10 +25,15 @@ type messageHeader struct {
 	length uint32
 }
 
-// segmentControl is a UDP_SEGMENT control message.
-type segmentControl struct {
-	header unix.Cmsghdr
-	size   uint16
+// appendControl appends one control message to buffer, which is aligned and has room for it.
+func appendControl[T any](buffer []byte, level, controlType int32, value T) []byte {
+	start, size := len(buffer), int(unsafe.Sizeof(value))
+	buffer = buffer[:start+unix.CmsgSpace(size)]
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&buffer[start]))
+	header.Level, header.Type = level, controlType
+	header.SetLen(unix.CmsgLen(size))
+	*(*T)(unsafe.Pointer(&buffer[start+unix.CmsgLen(0)])) = value
+	return buffer
 }
 
 // sendBuffers holds the arguments of one sendmmsg call.
@@ -36,7 +41,7 @@ type sendBuffers struct {
 	headers   [maxSendBatch]messageHeader
 	vectors   [maxSendBatch]unix.Iovec
 	addresses [maxSendBatch]unix.RawSockaddrInet6
-	controls  [maxSendBatch]segmentControl
+	controls  [maxSendBatch][8]uint64 // a segment size and a local address, aligned
 }
 
 var sendBufferPool = sync.Pool{New: func() any { return new(sendBuffers) }}
@@ -55,6 +60,12 @@ func (s *sender) configure(descriptor int) {
 	_, err := unix.GetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.segmentationDisabled.Store(err != nil)
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1)
+	// A host with several addresses must answer from the one that was used. A dual-stack socket reports both families.
+	if s.isIPv6 {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)
+	} else {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_PKTINFO, 1)
+	}
 }
 
 // GetDrops returns the number of datagrams that the kernel refused.
@@ -118,14 +129,17 @@ func (s *sender) fillHeaders(buffers *sendBuffers, batch []Datagram, useSegments
 			Iov:     &buffers.vectors[start],
 		}
 		header.SetIovlen(runLength)
+		control := (*[unsafe.Sizeof(buffers.controls[0])]byte)(unsafe.Pointer(&buffers.controls[messageCount]))[:0]
 		if runLength > 1 {
-			control := &buffers.controls[messageCount]
-			control.header.Level, control.header.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-			control.header.SetLen(unix.CmsgLen(2))
-			control.size = uint16(len(batch[start].Data))
-			header.Control = (*byte)(unsafe.Pointer(control))
-			header.SetControllen(unix.CmsgSpace(2))
+			control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(len(batch[start].Data)))
 		}
+		if local := batch[start].Local; local.Is4() {
+			control = appendControl(control, unix.SOL_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: local.As4()})
+		} else if local.Is6() {
+			control = appendControl(control, unix.SOL_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: local.As16()})
+		}
+		header.Control = unsafe.SliceData(control)
+		header.SetControllen(len(control))
 		start += runLength
 	}
 	return messageCount
@@ -138,7 +152,7 @@ func countSegments(batch []Datagram) int {
 	count := 1
 	for count < len(batch) && (count+1)*size <= maxSegmentBytes {
 		next := batch[count]
-		if next.Address != batch[0].Address || len(next.Data) > size || len(next.Data) == 0 {
+		if next.Address != batch[0].Address || next.Local != batch[0].Local || len(next.Data) > size || len(next.Data) == 0 {
 			break
 		}
 		count++

@@ -29,6 +29,9 @@ const (
 type Datagram struct {
 	Address netip.AddrPort
 	Data    []byte
+	// Local is the address of this host at which the datagram arrived, or from which it must leave.
+	// It is invalid if unknown, and then the system chooses.
+	Local netip.Addr
 }
 
 // WireSize returns the size of the datagram with its IP and UDP headers.

@@ -16,7 +16,7 @@ func makeBatch(to netip.AddrPort) (batch []Datagram) {
 		sizes = append(sizes, 50)
 	}
 	for i, size := range sizes {
-		batch = append(batch, Datagram{to, bytes.Repeat([]byte{byte(i)}, size)})
+		batch = append(batch, Datagram{Address: to, Data: bytes.Repeat([]byte{byte(i)}, size)})
 	}
 	return batch
 }
@@ -26,7 +26,7 @@ func openReceiver(t *testing.T, address string) (Conn, chan Datagram) {
 	received := make(chan Datagram, 1000)
 	conn, err := Listen(address, func(batch []Datagram) {
 		for _, datagram := range batch {
-			received <- Datagram{datagram.Address, bytes.Clone(datagram.Data)}
+			received <- Datagram{Address: datagram.Address, Data: bytes.Clone(datagram.Data)}
 		}
 	})
 	if err != nil && address == "[::1]:0" {
@@ -59,7 +59,7 @@ func TestBatchArrivesUnchangedAtEachAddress(t *testing.T) {
 func TestRefusedDatagramDoesNotStopBatch(t *testing.T) {
 	conn, received := openReceiver(t, "127.0.0.1:0")
 	to := conn.LocalAddress()
-	conn.Send([]Datagram{{to, []byte{1}}, {to, make([]byte, MaxDatagramSize+1)}, {to, []byte{2}}})
+	conn.Send([]Datagram{{Address: to, Data: []byte{1}}, {Address: to, Data: make([]byte, MaxDatagramSize+1)}, {Address: to, Data: []byte{2}}})
 	if first, second := <-received, <-received; first.Data[0] != 1 || second.Data[0] != 2 {
 		t.Errorf("received %v and %v, expected [1] and [2]", first.Data, second.Data)
 	}

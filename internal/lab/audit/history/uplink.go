@@ -132,7 +132,7 @@ func (s *linkSimulation) connect(credentials linkCredentials, oneWayDelay time.D
 		// The server's rate limit and idle timeout run on the real clock.
 		FrameInterval: time.Nanosecond, FrameBurst: math.MaxInt32, IdleTimeout: time.Hour,
 		Now:     func() time.Time { return timeOrigin.Add(s.now) },
-		Send:    func(_ netip.AddrPort, data []byte) { s.responses <- data },
+		Send:    func(datagram udp.Datagram) { s.responses <- datagram.Data },
 		Welcome: func() []byte { return []byte{0} },
 		OnFrame: func(*phonelink.Session, []byte) { s.arrival = s.now },
 	})
@@ -141,7 +141,7 @@ func (s *linkSimulation) connect(credentials linkCredentials, oneWayDelay time.D
 		return err
 	}
 	s.now = oneWayDelay
-	s.server.HandleDatagram(phoneAddress, handshake.BuildInitiation(timeOrigin))
+	s.server.HandleDatagram(udp.Datagram{Address: phoneAddress, Data: handshake.BuildInitiation(timeOrigin)})
 	if s.link, _, err = handshake.Finish(timeOrigin.Add(2*oneWayDelay), <-s.responses, nil); err != nil {
 		return fmt.Errorf("simulated handshake: %w", err)
 	}
@@ -169,7 +169,7 @@ func (s *linkSimulation) sendFrame(frame []byte, deadline time.Duration) error {
 		}
 		var datagram transitDatagram
 		if s.now, datagram = s.inTransit.Pop(); datagram.isUplink {
-			s.server.HandleDatagram(phoneAddress, datagram.data)
+			s.server.HandleDatagram(udp.Datagram{Address: phoneAddress, Data: datagram.data})
 		} else if _, err := s.link.HandleDatagram(timeOrigin.Add(s.now), datagram.data, sendUp); err != nil {
 			return err
 		}
