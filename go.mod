@@ -7,6 +7,7 @@ require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/chromedp/chromedp v0.24.0
 	github.com/cloudflare/circl v1.6.5
+	github.com/coder/websocket v1.8.17
 	github.com/consensys/gnark-crypto v0.22.0
 	github.com/flynn/noise v1.1.0
 	github.com/gofrs/flock v0.13.2

@@ -78,6 +78,9 @@ func (c *Config) applyDefaults() error {
 	}
 	if c.Listen == nil {
 		c.Listen = listenUDP
+		if c.ListenFallback == nil {
+			c.ListenFallback = ListenWebSocket
+		}
 	}
 	return nil
 }

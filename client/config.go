@@ -30,6 +30,9 @@ type Config struct {
 	Store       Store
 	// Listen defaults to a UDP socket on an ephemeral port.
 	Listen ListenFunc
+	// ListenFallback opens the Socket that is used while Listen's reaches no entry. If Listen is
+	// nil it defaults to ListenWebSocket, and otherwise to none.
+	ListenFallback ListenFunc
 	// OnUpdate receives a payment after each durable change of a row, in order. It runs
 	// with no lock held and may call the Client, but it must not block. Changes committed
 	// before Close may be reported after Close has returned.

@@ -38,10 +38,12 @@ type connection struct {
 
 	mutex  sync.Mutex
 	socket Socket // nil before start and after close
-	timer  *time.Timer
-	wakeAt time.Time
-	random *route.Source
-	usage  Usage
+	// fallback is nil if Config.ListenFallback is.
+	fallback Socket
+	timer    *time.Timer
+	wakeAt   time.Time
+	random   *route.Source
+	usage    Usage
 
 	lightClient *chain.LightClient
 	headers     []certifiedHeader // ascending
@@ -56,14 +58,17 @@ type connection struct {
 // session is a link to one entry.
 type session struct {
 	*phonelink.Link
-	entry   chain.ValidatorID
-	address netip.AddrPort
-	send    func([]byte)
+	entry    chain.ValidatorID
+	linkKey  chain.Key
+	endpoint endpoint
+	send     func([]byte)
 	// unansweredSince is the time of the first frame or ping since the entry was last heard, or zero.
 	unansweredSince time.Time
 	// height is that of the newest verified header from this entry, which it sent at heightAt.
 	height   uint64
 	heightAt time.Time
+	// proofAt is when the entry last sent a proof, new or not, as it does once per slot.
+	proofAt time.Time
 	// awaitsObjectSince is when the phone began to wait for an urgent directory object, or zero.
 	awaitsObjectSince time.Time
 	// latestProof is set while the entry's last proof awaits the download of roster changes.
@@ -90,8 +95,7 @@ func newConnection(config *Config, wallet *wallet, directoryRecord []byte) (*con
 		}
 	}
 	c.schedule.minLead = drawMinLead(c.random, c.genesis.Parameters.BlockInterval)
-	c.entries.deviceSeed = deriveDeviceSeed(config.Credentials.DeviceKey)
-	c.rankEntries()
+	c.initializeEntries()
 	return c, nil
 }
 
@@ -99,6 +103,11 @@ func (c *connection) start() error {
 	socket, err := c.config.Listen(c.handleDatagram)
 	if err != nil {
 		return fmt.Errorf("client: open socket: %w", err)
+	}
+	if c.config.ListenFallback != nil {
+		if c.fallback, err = c.config.ListenFallback(c.handleDatagram); err != nil {
+			return errors.Join(fmt.Errorf("client: open fallback socket: %w", err), socket.Close())
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -115,12 +124,10 @@ func (c *connection) close() error {
 	if socket == nil {
 		return nil
 	}
+	if c.fallback != nil {
+		return errors.Join(socket.Close(), c.fallback.Close())
+	}
 	return socket.Close()
-}
-
-func (c *connection) sendDatagram(to netip.AddrPort, data []byte) {
-	c.usage.BytesSent += uint64(udp.Datagram{Address: to, Data: data}.WireSize())
-	c.socket.Send(to, data)
 }
 
 // sendFrame queues a frame, or a ping if it is empty, on the current session.
@@ -189,25 +196,25 @@ func (c *connection) processDatagram(receivedAt time.Time, from netip.AddrPort, 
 	if c.socket == nil {
 		return
 	}
-	from = unmapAddress(from)
 	c.usage.BytesReceived += uint64(udp.Datagram{Address: from, Data: data}.WireSize())
-	if !c.handleResponse(receivedAt, data) && !c.handleTransport(receivedAt, from, data) {
+	if !c.handleResponse(receivedAt, data) && !c.handleLookupResponse(receivedAt, data) && !c.handleTransport(receivedAt, data) {
 		c.usage.Drops++
 		return
 	}
 	c.advance(time.Now())
 }
 
-// handleTransport reports whether data was an authentic datagram of a session.
-func (c *connection) handleTransport(now time.Time, from netip.AddrPort, data []byte) bool {
-	source := c.entries.current
-	if source == nil || source.address != from {
-		source = c.entries.previous
+// handleTransport reports whether data was an authentic datagram of a session, from whatever address.
+func (c *connection) handleTransport(now time.Time, data []byte) bool {
+	var source *session
+	var event phonelink.Event
+	err := phonelink.ErrMalformed
+	for _, candidate := range [...]*session{c.entries.current, c.entries.previous} {
+		if candidate != nil && errors.Is(err, phonelink.ErrMalformed) {
+			source = candidate
+			event, err = source.HandleDatagram(now, data, source.send)
+		}
 	}
-	if source == nil || source.address != from {
-		return false
-	}
-	event, err := source.HandleDatagram(now, data, source.send)
 	if err != nil {
 		return false
 	}
@@ -232,6 +239,10 @@ func (c *connection) handleFrame(now time.Time, source *session, frame []byte) e
 	if downlink.Kind == message.DownlinkBeacon {
 		err = c.handleProof(now, source, downlink.Proof)
 	}
+	// Chunks cannot be verified singly, so they count only while their sender is the entry.
+	if source != c.entries.current {
+		downlink.Chunk = chain.DirectoryChunk{}
+	}
 	completed, chunkErr := c.lightClient.AddChunk(downlink.Chunk)
 	if completed {
 		c.schedule.directoryAt, source.awaitsObjectSince = time.Time{}, time.Time{}
@@ -246,7 +257,11 @@ func (c *connection) handleFrame(now time.Time, source *session, frame []byte) e
 
 func (c *connection) handleProof(now time.Time, source *session, proof chain.BlockProof) error {
 	previousHeight, height := c.lightClient.Header().Height, proof.Header.Height
-	source.latestProof = nil
+	source.latestProof, source.proofAt = nil, now
+	if source != c.entries.current && proof.Header.RosterEpoch > c.lightClient.Header().RosterEpoch {
+		source.latestProof = &proof // Not verifiable yet, and only the entry may start a download.
+		return nil
+	}
 	if err := c.lightClient.Update(proof); errors.Is(err, chain.ErrRosterBehind) {
 		source.latestProof = &proof
 		return nil

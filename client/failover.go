@@ -3,21 +3,20 @@ package client
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"net/netip"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
-	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
-// A phone leaves its entry for one of four reasons, each of which the entry's other phones see too:
+// A phone leaves its entry for one of five reasons, each of which the entry's other phones see too:
 //
 //	the directory assigns another entry   probeTarget   connect first, then move
 //	the entry is silent                   probeBackups  move at the next payload packet
+//	it reports that it is cut off         probeIsolated move at the next payload packet
 //	its headers stop while others' go on  probeHeights  avoid the entry
 //	replies or the directory never come   (no probe)    avoid the entry
 //
@@ -27,31 +26,16 @@ type probeMode uint8
 const (
 	probeNone probeMode = iota
 	probeBackups
+	probeIsolated
 	probeTarget
 	probeHeights
 )
 
 const (
-	// initialTimeout is the handshake timeout before any RTT is known. It covers 2G.
-	initialTimeout  = 1500 * time.Millisecond
-	minProbeTimeout = 500 * time.Millisecond
-	// backupProbeCount is the number of backups probed at once. With a quarter of the entries dead, all three are in 1.3% of cases.
-	backupProbeCount = 3
-	maxPingRound     = 3
-	maxAttempts      = 2 * (1 + backupProbeCount)
-
 	// directoryTimeoutSlots bounds the wait for one object without which the phone cannot route or verify.
 	directoryTimeoutSlots = 6
 	avoidanceSlots        = 60
-	maxBackoffDoublings   = 6
 )
-
-// attempt is a handshake that awaits its response. Each entry has at most one, which is repeated.
-type attempt struct {
-	*phonelink.Handshake
-	entry   chain.ValidatorID
-	address netip.AddrPort
-}
 
 // viewKey identifies the parts of a header that routing depends on.
 type viewKey struct {
@@ -62,7 +46,9 @@ type viewKey struct {
 // entrySelector is the state of failover.
 type entrySelector struct {
 	deviceSeed uint64
-	view       viewKey
+	// random is separate from the source of routes, so that no draw here depends on a packet.
+	random *rand.Rand
+	view   viewKey
 	// viewVersion changes with view.
 	viewVersion uint32
 	// ranking lists the entries, most preferred first.
@@ -79,18 +65,29 @@ type entrySelector struct {
 	standbyAt time.Time
 
 	mode       probeMode
-	attempts   []attempt
+	attempts   []*attempt
 	probeRound int
 	probeAt    time.Time
-	// pingedAt is the time of the last ping.
-	pingedAt time.Time
+	// decideAt is when the phone moves to the standby: just before the next payload packet.
+	decideAt time.Time
 	refusal  error
+
+	silenceState
+	fallbackState
+	lookupState
 }
 
 // deriveDeviceSeed selects the home entry. It does not depend on the account.
 func deriveDeviceSeed(deviceKey [32]byte) uint64 {
 	hash := sha256.Sum256(append([]byte("mixledger home entry v1\x00"), deviceKey[:]...))
 	return binary.BigEndian.Uint64(hash[:])
+}
+
+func (c *connection) initializeEntries() {
+	c.entries.deviceSeed = deriveDeviceSeed(c.config.Credentials.DeviceKey)
+	c.entries.random = rand.New(rand.NewChaCha8(generateSecret()))
+	c.entries.probeSpread = time.Duration(c.entries.random.Int64N(int64(c.genesis.Parameters.BlockInterval * probeSpreadPercent / 100)))
+	c.rankEntries()
 }
 
 // rankEntries updates the ranking if the directory has changed or the ranking was cleared.
@@ -185,18 +182,10 @@ func (c *connection) advanceEntries(now time.Time) time.Time {
 	if state.current != nil && c.assessDelivery(now) {
 		c.avoidCurrentEntry(now)
 	}
-	next := c.advanceStandby(now)
 	if mode := c.selectProbeMode(now); mode != state.mode {
-		state.mode, state.probeRound, state.probeAt, state.standby = mode, 0, now, nil
-		switch mode {
-		case probeNone:
-			state.attempts = nil
-		case probeTarget, probeHeights:
-			// Many phones reach these modes at the same instant, and neither is urgent.
-			state.probeAt = now.Add(c.drawJitter(c.genesis.Parameters.BlockInterval / 4))
-		case probeBackups:
-		}
+		c.enterProbeMode(now, mode)
 	}
+	next := c.advanceStandby(now)
 	if state.mode != probeNone {
 		if !now.Before(state.probeAt) {
 			state.probeAt = now.Add(c.sendProbes(now))
@@ -205,44 +194,10 @@ func (c *connection) advanceEntries(now time.Time) time.Time {
 		next = gridtimer.Earliest(next, state.probeAt)
 	}
 	if state.current != nil {
-		next = gridtimer.Earliest(next, c.advancePings(now))
+		c.probeUDP(now)
+		next = gridtimer.Earliest(next, gridtimer.Earliest(c.advanceOverduePing(now), c.advancePings(now)))
 	}
 	return next
-}
-
-// getSilenceThreshold returns when an unanswered session counts as silent, or the zero time.
-// It is as late as possible, because handshakes from all of its phones would prolong the
-// stall of an entry that is only busy (journal/phone-stalls.md). Under the slotted schedule
-// it leaves two rounds of probes before the next payload packet.
-func (c *connection) getSilenceThreshold(now time.Time) time.Time {
-	current := c.entries.current
-	if current.unansweredSince.IsZero() {
-		return time.Time{}
-	}
-	timeout := c.getProbeTimeout()
-	threshold := current.unansweredSince.Add(max(3*timeout, c.genesis.Parameters.BlockInterval/2))
-	if c.isSlotted() && c.entries.mode != probeBackups {
-		return selectLater(threshold, c.planPayload(now).sendAt.Add(-3*timeout))
-	}
-	return threshold
-}
-
-// discountOwnStall keeps time in which this process did not run from counting as the entry's silence.
-func (c *connection) discountOwnStall(stall time.Duration) {
-	if current := c.entries.current; current != nil && stall > minProbeTimeout/2 {
-		current.heightAt = current.heightAt.Add(stall)
-		if !current.unansweredSince.IsZero() && c.entries.mode != probeBackups {
-			current.unansweredSince = current.unansweredSince.Add(stall)
-		}
-	}
-}
-
-// getProbeTime returns the silence threshold if it is ahead.
-func (c *connection) getProbeTime(now time.Time) time.Time {
-	if threshold := c.getSilenceThreshold(now); threshold.After(now) {
-		return threshold
-	}
-	return time.Time{}
 }
 
 func (c *connection) selectProbeMode(now time.Time) probeMode {
@@ -253,42 +208,47 @@ func (c *connection) selectProbeMode(now time.Time) probeMode {
 	switch threshold := c.getSilenceThreshold(now); {
 	case !threshold.IsZero() && !now.Before(threshold):
 		return probeBackups
-	case state.current.entry != state.ranking[0]:
+	case state.current.IsIsolated():
+		return probeIsolated
+	case !c.isCurrentEntry(state.ranking[0]):
 		return probeTarget
-	case c.sendsOldHeaders(now) && len(state.ranking) > 1:
+	case c.sendsOldHeaders(now):
 		return probeHeights
 	}
 	return probeNone
 }
 
-// handleResponse reports whether data was an authentic handshake response.
-func (c *connection) handleResponse(now time.Time, data []byte) bool {
-	state := &c.entries
-	index := slices.IndexFunc(state.attempts, func(pending attempt) bool { return pending.MatchesResponse(data) })
-	if index < 0 {
-		return false
+// isCurrentEntry compares link keys, because a roster change can give an ID to another validator.
+func (c *connection) isCurrentEntry(id chain.ValidatorID) bool {
+	return c.entries.current != nil && c.entries.current.linkKey == c.lightClient.GetView().Roster.Members[id].LinkKey
+}
+
+func (c *connection) enterProbeMode(now time.Time, mode probeMode) {
+	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
+	state.mode, state.probeRound, state.probeAt, state.decideAt, state.standby = mode, 0, now, now, nil
+	state.udpHeardAt, state.fallbackRound = now, 0
+	if state.current != nil && c.isSlotted() {
+		state.decideAt = c.getDecisionTime(now)
 	}
-	answered := state.attempts[index]
-	var previous *phonelink.Link
-	if state.current != nil {
-		previous = state.current.Link
+	switch mode {
+	case probeNone:
+		state.attempts = nil
+	case probeTarget, probeHeights:
+		// Many phones reach these modes at the same instant, and neither is urgent.
+		state.probeAt = now.Add(c.drawJitter(interval / 4))
+	case probeIsolated:
+		state.probeAt = now.Add(max(min(state.probeSpread, state.decideAt.Sub(now)-2*c.getProbeTimeout()), 0))
+	case probeBackups:
 	}
-	link, welcome, err := answered.Finish(now, data, previous)
-	if errors.Is(err, phonelink.ErrMalformed) {
-		return false
+}
+
+// rankSession returns a lower value for a better candidate, and -1 for one that is not an entry.
+func (c *connection) rankSession(candidate *session) int {
+	rank := slices.Index(c.entries.ranking, candidate.entry)
+	if rank >= 0 && candidate.IsIsolated() {
+		rank += len(c.entries.ranking)
 	}
-	state.attempts = slices.Delete(state.attempts, index, index+1)
-	if state.refusal = err; err != nil {
-		return true
-	}
-	address := answered.address
-	candidate := &session{Link: link, entry: answered.entry, address: address, heightAt: now, send: func(data []byte) { c.sendDatagram(address, data) }}
-	if c.handleFrame(now, candidate, welcome) != nil {
-		c.usage.Drops++
-		return true
-	}
-	c.considerSession(now, candidate)
-	return true
+	return rank
 }
 
 // considerSession adopts candidate, keeps it as the standby, or discards it.
@@ -298,15 +258,17 @@ func (c *connection) considerSession(now time.Time, candidate *session) {
 	if c.sendsOldHeaders(now) && candidate.height >= state.current.height+2 {
 		c.avoidCurrentEntry(now)
 	}
-	rank := slices.Index(state.ranking, candidate.entry)
+	rank := c.rankSession(candidate)
 	switch {
-	case rank == 0 && (state.mode == probeBackups || candidate.entry != state.current.entry):
+	case rank == 0 && (state.mode == probeBackups || !c.isCurrentEntry(candidate.entry)), c.restoresUDP(candidate):
 		c.adoptSession(now, candidate)
-	case rank < 0 || state.mode != probeBackups:
-	case state.standby == nil || rank <= slices.Index(state.ranking, state.standby.entry):
+	case rank < 0 || state.mode != probeBackups && (state.mode != probeIsolated || candidate.IsIsolated()):
+	case state.standby == nil || rank <= c.rankSession(state.standby):
 		if state.standby == nil {
-			// A better backup's response, or the entry's own, may be just behind.
-			state.standbyAt = now.Add(max(candidate.RTT()/2, minProbeTimeout/2))
+			// Until decideAt the entry may recover. After it, a better response may be just behind.
+			if state.standbyAt = state.decideAt; now.After(state.decideAt) {
+				state.standbyAt = now.Add(max(candidate.RTT()/2, minProbeTimeout/2))
+			}
 		}
 		state.standby = candidate
 	}
@@ -316,7 +278,7 @@ func (c *connection) considerSession(now time.Time, candidate *session) {
 func (c *connection) advanceStandby(now time.Time) time.Time {
 	state := &c.entries
 	switch {
-	case state.standby == nil || (state.current != nil && state.current.unansweredSince.IsZero()):
+	case state.standby == nil:
 		return time.Time{}
 	case now.Before(state.standbyAt):
 		return state.standbyAt
@@ -328,15 +290,20 @@ func (c *connection) advanceStandby(now time.Time) time.Time {
 func (c *connection) adoptSession(now time.Time, adopted *session) {
 	state := &c.entries
 	c.closePrevious()
-	if old := state.current; old != nil && old.entry != adopted.entry {
+	if old := state.current; old != nil && old.linkKey != adopted.linkKey {
 		state.previous, state.previousUntil = old, now.Add(c.genesis.Parameters.BlockInterval)
 		c.usage.EntryChanges++
 	}
+	c.scheduleUDPProbe(now, adopted)
 	state.current, state.standby, state.attempts, state.refusal = adopted, nil, nil, nil
 	state.mode, state.pingedAt, c.replies.consecutiveLosses = probeNone, now, 0
-	if adopted.entry != state.ranking[0] {
+	c.lightClient.DiscardUnverified()
+	if adopted.latestProof != nil && c.handleProof(now, adopted, *adopted.latestProof) != nil {
+		c.usage.Drops++
+	}
+	if c.rankEntries(); adopted.entry != state.ranking[0] {
 		// The target has just failed to answer, so its prompt rounds are skipped.
-		state.mode, state.probeRound, state.probeAt = probeTarget, 2, now.Add(c.genesis.Parameters.BlockInterval)
+		state.mode, state.probeRound, state.probeAt = probeTarget, promptRoundCount, now.Add(c.genesis.Parameters.BlockInterval)
 	}
 	// The ping completes the handshake at the entry.
 	c.sendFrame(now, nil, now.Add(c.genesis.Parameters.BlockInterval))

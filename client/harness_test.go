@@ -22,6 +22,7 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 const (
@@ -198,9 +199,21 @@ func (n *testNetwork) restartServer(id chain.ValidatorID) {
 		PrivateKey: chain.ComputeHash("link", []byte(genesis.Members[id].Name)), NetworkID: genesis.ID(),
 		TokenAuthority: genesis.Roles.TokenAuthority, Now: time.Now,
 		// The server's lock is held here, and the network's is taken before it elsewhere.
-		Send: func(to netip.AddrPort, data []byte) { go n.sendDownlink(validator, address, to, data) },
+		Send: func(datagram udp.Datagram) { go n.sendDownlink(validator, address, datagram.Address, datagram.Data) },
+		ReadTransition: func(epoch uint32) (transition []byte) {
+			n.update(func() {
+				if int(epoch) < len(n.chain.Transitions) {
+					transition = n.chain.Transitions[epoch].Append(nil)
+				}
+			})
+			return transition
+		},
 		Welcome: func() (welcome []byte) {
-			n.update(func() { welcome = validator.welcome })
+			n.update(func() {
+				if genesis.Members[id].Layer == chain.LayerEntry {
+					welcome = validator.welcome
+				}
+			})
 			return welcome
 		},
 		OnFrame: func(session *phonelink.Session, frame []byte) {

@@ -41,6 +41,7 @@ func (c *connection) getHealth(queuedRowCount, unsentRowCount int) Health {
 	if current := state.current; current != nil {
 		health.Connected, health.Entry = c.socket != nil && state.mode != probeBackups, int(current.entry)
 		health.NetworkTime, health.RTT = current.ToNetworkTime(now), current.RTT()
+		health.UsesFallback = current.endpoint.isFallback
 		if c.isSlotted() {
 			health.Lead = c.getLead()
 		}

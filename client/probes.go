@@ -1,92 +1,38 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
+
+const (
+	// initialTimeout is the handshake timeout before any RTT is known. It covers 2G.
+	initialTimeout  = 1500 * time.Millisecond
+	minProbeTimeout = 500 * time.Millisecond
+	// promptRoundCount rounds of probes cover packet loss. The backoff starts after them.
+	promptRoundCount    = 2
+	maxBackoffDoublings = 6
+	// backupProbeCount is the number of backups probed at once. With a quarter of the entries dead, all three are in 1.3% of cases.
+	backupProbeCount = 3
+	maxAttempts      = 2 * (1 + backupProbeCount)
+)
+
+// attempt is a handshake that awaits its response. Each entry has at most one, which is repeated.
+type attempt struct {
+	*phonelink.Handshake
+	entry   chain.ValidatorID
+	linkKey chain.Key
+	// endpoints holds the destination of each repeat.
+	endpoints []endpoint
+}
 
 // drawJitter returns a duration from limit/2 to limit.
 func (c *connection) drawJitter(limit time.Duration) time.Duration {
-	return limit - time.Duration(c.random.Int64N(int64(limit/2)))
-}
-
-// sendProbes sends one round of handshakes and returns the time until the next round.
-func (c *connection) sendProbes(now time.Time) time.Duration {
-	state, interval, timeout := &c.entries, c.genesis.Parameters.BlockInterval, c.getProbeTimeout()
-	round, backups := state.probeRound, state.ranking[1:]
-	// computeBackoff doubles base with each round after the first two, which cover packet loss.
-	computeBackoff := func(base, limit time.Duration) time.Duration {
-		if round < 2 {
-			return timeout
-		}
-		return c.drawJitter(min(base<<min(round-1, maxBackoffDoublings), limit))
-	}
-	probeRandomBackup := func() { c.startHandshake(now, backups[c.random.IntN(len(backups))]) }
-	if state.mode == probeHeights {
-		probeRandomBackup()
-		return c.drawJitter(interval / 2 << min(round, maxBackoffDoublings))
-	}
-	c.startHandshake(now, state.ranking[0])
-	if state.mode == probeTarget {
-		// The target may be unreachable while the current entry is cut off too.
-		if round >= 2 && c.sendsOldHeaders(now) && len(backups) > 1 {
-			probeRandomBackup()
-		}
-		return computeBackoff(interval, 6*interval)
-	}
-	// One backup usually suffices. The next two rounds try the same ones, so that a lost
-	// datagram does not split the group. A phone without a session gives its entry two rounds alone.
-	backupCount := backupProbeCount
-	if state.current == nil {
-		backupCount = min(round/2, 1)
-	} else if round == 0 {
-		backupCount = 1
-	}
-	for i := range min(backupCount, len(backups)) {
-		c.startHandshake(now, backups[(max(round-2, 0)*backupCount+i)%len(backups)])
-	}
-	return computeBackoff(timeout, max(interval, timeout))
-}
-
-// startHandshake repeats the pending attempt for entry, or starts one.
-func (c *connection) startHandshake(now time.Time, entry chain.ValidatorID) {
-	state, member := &c.entries, &c.lightClient.GetView().Roster.Members[entry]
-	address := c.config.Network.resolveAddress(member.Address)
-	if !address.IsValid() {
-		return
-	}
-	if index := slices.IndexFunc(state.attempts, func(pending attempt) bool { return pending.entry == entry }); index >= 0 {
-		if datagram := state.attempts[index].BuildInitiation(now); datagram != nil && state.attempts[index].address == address {
-			c.sendDatagram(address, datagram)
-			return
-		}
-		state.attempts = slices.Delete(state.attempts, index, index+1)
-	}
-	handshake, err := c.device.NewHandshake(member.LinkKey)
-	if err != nil {
-		c.usage.Drops++
-		return
-	}
-	state.attempts = append(slices.Delete(state.attempts, 0, max(len(state.attempts)+1-maxAttempts, 0)), attempt{handshake, entry, address})
-	c.sendDatagram(address, handshake.BuildInitiation(time.Now()))
-}
-
-// advancePings keeps a ping in flight while the entry leaves a frame unanswered, and returns the time of the next one.
-func (c *connection) advancePings(now time.Time) time.Time {
-	state, lifetime := &c.entries, c.genesis.Parameters.BlockInterval/4
-	// After a few rounds of handshakes the phone is probably offline, and pings would only cost wake-ups.
-	if state.current.unansweredSince.IsZero() || (state.mode == probeBackups && state.probeRound > maxPingRound) {
-		return time.Time{}
-	}
-	pingAt := selectLater(state.current.unansweredSince.Add(2*c.getProbeTimeout()), state.pingedAt.Add(lifetime))
-	if now.Before(pingAt) {
-		return pingAt
-	}
-	state.pingedAt = now
-	c.sendFrame(now, nil, now.Add(lifetime))
-	return now.Add(lifetime)
+	return limit - time.Duration(c.entries.random.Int64N(int64(limit/2)))
 }
 
 // getProbeTimeout returns the time after which a ping or handshake counts as lost.
@@ -95,4 +41,130 @@ func (c *connection) getProbeTimeout() time.Duration {
 		return initialTimeout
 	}
 	return max(c.entries.current.Timeout(), minProbeTimeout)
+}
+
+// sendProbes sends one round of handshakes and lookups, and returns the time until the next round.
+func (c *connection) sendProbes(now time.Time) time.Duration {
+	state, interval, timeout := &c.entries, c.genesis.Parameters.BlockInterval, c.getProbeTimeout()
+	round, backups := state.probeRound, state.ranking[1:]
+	computeBackoff := func(base, limit time.Duration) time.Duration {
+		if round < promptRoundCount {
+			return timeout
+		}
+		return c.drawJitter(min(base<<min(round-1, maxBackoffDoublings), limit))
+	}
+	targetFallback, backupFallback := c.selectFallback(now)
+	// The entry may be cut off, and the roster may have changed since.
+	probeElsewhere := func() {
+		if len(backups) > 0 {
+			c.startHandshake(now, backups[c.entries.random.IntN(len(backups))], backupFallback)
+		}
+		c.sendLookups(now, backupFallback)
+	}
+	if state.mode == probeHeights {
+		probeElsewhere()
+		return c.drawJitter(interval / 2 << min(round, maxBackoffDoublings))
+	}
+	if state.mode == probeBackups || !c.isCurrentEntry(state.ranking[0]) {
+		c.startHandshake(now, state.ranking[0], targetFallback)
+	}
+	if state.mode == probeTarget {
+		if round >= promptRoundCount && c.sendsOldHeaders(now) {
+			probeElsewhere()
+		}
+		return computeBackoff(interval, 6*interval)
+	}
+	for _, backup := range c.selectBackups(now) {
+		c.startHandshake(now, backup, backupFallback)
+	}
+	if round > promptRoundCount && state.standby == nil && state.refusal == nil {
+		c.sendLookups(now, backupFallback)
+	}
+	if state.mode == probeIsolated {
+		return computeBackoff(timeout, max(6*interval, timeout))
+	}
+	return computeBackoff(timeout, max(interval, timeout))
+}
+
+// selectBackups returns the backups of this round. One usually suffices. The next two rounds try the
+// same ones, so that a lost datagram does not split the group.
+func (c *connection) selectBackups(now time.Time) (selected []chain.ValidatorID) {
+	state := &c.entries
+	round, backups, count := state.probeRound, state.ranking[1:], backupProbeCount
+	if state.current == nil {
+		count = min(round/promptRoundCount, 1) // The assigned entry gets the prompt rounds alone.
+	} else if round == 0 && (!c.isSlotted() || state.decideAt.Sub(now) >= 2*c.getProbeTimeout()) {
+		count = 1
+	}
+	if state.standby != nil {
+		backups = backups[:min(max(c.rankSession(state.standby)-1, 0), len(backups))]
+	}
+	for i := range min(count, len(backups)) {
+		if backup := backups[(max(round-promptRoundCount, 0)*count+i)%len(backups)]; state.mode == probeBackups || !c.isCurrentEntry(backup) {
+			selected = append(selected, backup)
+		}
+	}
+	return selected
+}
+
+// startHandshake repeats the pending attempt for entry, or starts one.
+func (c *connection) startHandshake(now time.Time, entry chain.ValidatorID, usesFallback bool) {
+	state, member := &c.entries, &c.lightClient.GetView().Roster.Members[entry]
+	index := slices.IndexFunc(state.attempts, func(pending *attempt) bool { return pending.linkKey == member.LinkKey })
+	endpoints := c.listEndpoints(member.Address, index >= 0, usesFallback)
+	if len(endpoints) == 0 {
+		return
+	}
+	if index >= 0 && len(state.attempts[index].endpoints)+len(endpoints) > phonelink.MaxRepeats {
+		state.attempts, index = slices.Delete(state.attempts, index, index+1), -1
+	}
+	if index < 0 {
+		handshake, err := c.device.NewHandshake(member.LinkKey)
+		if err != nil {
+			c.usage.Drops++
+			return
+		}
+		state.attempts = slices.Delete(state.attempts, 0, max(len(state.attempts)+1-maxAttempts, 0))
+		index, state.attempts = len(state.attempts), append(state.attempts, &attempt{Handshake: handshake, entry: entry, linkKey: member.LinkKey})
+		now = time.Now() // The public-key work must not count as RTT.
+	}
+	pending := state.attempts[index]
+	for _, to := range endpoints {
+		pending.endpoints = append(pending.endpoints, to)
+		c.sendDatagram(to, pending.BuildInitiation(now))
+	}
+}
+
+// handleResponse reports whether data was an authentic handshake response.
+func (c *connection) handleResponse(now time.Time, data []byte) bool {
+	state := &c.entries
+	index := slices.IndexFunc(state.attempts, func(pending *attempt) bool { return pending.MatchesResponse(data) })
+	if index < 0 {
+		return false
+	}
+	answered := state.attempts[index]
+	var previous *phonelink.Link
+	if state.current != nil {
+		previous = state.current.Link
+	}
+	link, welcome, err := answered.Finish(now, data, previous)
+	if errors.Is(err, phonelink.ErrMalformed) {
+		return false
+	}
+	state.attempts = slices.Delete(state.attempts, index, index+1)
+	to := answered.endpoints[phonelink.GetRepeatNumber(data)]
+	c.recordReachable(now, to)
+	if state.refusal = err; err != nil {
+		return true
+	}
+	candidate := &session{
+		Link: link, entry: answered.entry, linkKey: answered.linkKey, endpoint: to, heightAt: now,
+		send: func(data []byte) { c.sendDatagram(to, data) },
+	}
+	if c.handleFrame(now, candidate, welcome) != nil {
+		c.usage.Drops++
+		return true
+	}
+	c.considerSession(now, candidate)
+	return true
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -32,6 +33,7 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 		for _, phone := range phones {
 			phone.connection.mutex.Lock()
 			phone.connection.schedule.minLead = time.Second // Otherwise drawn at random.
+			phone.connection.entries.probeSpread, phone.connection.entries.random = 0, rand.New(rand.NewPCG(1, 1))
 			phone.connection.mutex.Unlock()
 		}
 		slow.pay("p", Output{9, 1})

@@ -124,6 +124,8 @@ type Health struct {
 	Problem string `json:"problem,omitempty"`
 	// Entry is the validator index of the entry, valid while Connected.
 	Entry int `json:"entry"`
+	// UsesFallback is true while the entry is reached through Config.ListenFallback, because UDP is blocked.
+	UsesFallback bool `json:"uses_fallback,omitempty"`
 	// NetworkTime is the entry's clock, or zero before the first connection.
 	NetworkTime time.Time `json:"network_time"`
 	// Height is that of the newest verified header.

@@ -144,14 +144,18 @@ func (c *LightClient) AddChunk(chunk DirectoryChunk) (completed bool, err error)
 	case !complete:
 		return false, nil
 	case chunk.Object.Kind == ObjectTransition:
-		err = c.addTransition(object)
+		err = c.AddTransition(object)
 	default:
 		err = c.addMixKeys(object)
 	}
 	return err == nil, err
 }
 
-func (c *LightClient) addTransition(object []byte) error {
+// DiscardUnverified forgets the partial download and the proof that awaits it. Call it when their source changes.
+func (c *LightClient) DiscardUnverified() { c.ahead, c.download = nil, download{} }
+
+// AddTransition verifies and adopts the encoded Transition that leaves the current roster.
+func (c *LightClient) AddTransition(object []byte) error {
 	transition, err := wire.Decode(object, ReadTransition)
 	if err != nil {
 		return err
@@ -162,7 +166,7 @@ func (c *LightClient) addTransition(object []byte) error {
 	}
 	c.roster, c.transitions = roster, append(c.transitions, transition)
 	c.adoptHeader(transition.Proof.Header)
-	if ahead := c.ahead; ahead.Header.RosterEpoch <= roster.Epoch {
+	if ahead := c.ahead; ahead != nil && ahead.Header.RosterEpoch <= roster.Epoch {
 		c.ahead = nil
 		_ = c.Update(*ahead) // A forged proof does not invalidate the transition, and the next beacon replaces it.
 	}

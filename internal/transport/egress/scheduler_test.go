@@ -1,7 +1,6 @@
 package egress
 
 import (
-	"net/netip"
 	"slices"
 	"sync"
 	"testing"

@@ -30,8 +30,8 @@ func NewDevice(networkID, privateKey [32]byte, deviceToken []byte) (*Device, err
 	return &Device{networkID: networkID, keyPair: newKeyPair(privateKey), token: deviceToken}, nil
 }
 
-// maxRepeats bounds the datagrams of one Handshake.
-const maxRepeats = 32
+// MaxRepeats bounds the datagrams of one Handshake.
+const MaxRepeats = 32
 
 // Handshake is an attempt to connect to one entry.
 type Handshake struct {
@@ -60,7 +60,7 @@ func (d *Device) NewHandshake(serverKey [32]byte) (*Handshake, error) {
 
 // BuildInitiation returns the datagram to send now, or nil once the Handshake has been repeated too often.
 func (h *Handshake) BuildInitiation(now time.Time) []byte {
-	if len(h.sendTimes) == maxRepeats {
+	if len(h.sendTimes) == MaxRepeats {
 		return nil
 	}
 	datagram := slices.Clone(h.initiation)

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/tunnel"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+const (
+	// maxAddressesPerRound bounds the addresses of one host that one round of probes tries.
+	maxAddressesPerRound = 3
+	// A phone on the fallback tries UDP after firstUDPProbeSlots, and then at intervals that double up to maxUDPProbeSlots.
+	firstUDPProbeSlots = 2
+	maxUDPProbeSlots   = 32
+)
+
+// endpoint is one way to reach a validator.
+type endpoint struct {
+	address    netip.AddrPort
+	isFallback bool
+}
+
+// fallbackState is the part of entrySelector that chooses among addresses and sockets.
+type fallbackState struct {
+	// reachedAddress is where the last response came from. Its family is tried first.
+	reachedAddress netip.Addr
+	// udpHeardAt is the later of the start of the probe mode and the last response over UDP.
+	udpHeardAt    time.Time
+	fallbackRound int
+
+	udpProbeAt    time.Time
+	udpProbeSlots int
+}
+
+// ListenWebSocket is the default Config.ListenFallback. It carries datagrams over WebSocket and TLS,
+// to the TCP port with the number of the destination's UDP port.
+func ListenWebSocket(receive func(from netip.AddrPort, data []byte)) (Socket, error) {
+	return tunnel.NewClient(receive), nil
+}
+
+func (c *connection) sendDatagram(to endpoint, data []byte) {
+	c.usage.BytesSent += uint64(udp.Datagram{Address: to.address, Data: data}.WireSize())
+	if to.isFallback {
+		c.fallback.Send(to.address, data)
+	} else {
+		c.socket.Send(to.address, data)
+	}
+}
+
+// listEndpoints returns where to send a probe for hostPort. The first goes to the likeliest address.
+// After a failure the name is resolved again, and every address gets its turn.
+func (c *connection) listEndpoints(hostPort string, hasFailed, usesFallback bool) (endpoints []endpoint) {
+	addresses, reached := slices.Clone(c.config.Network.resolver.Get(hostPort, hasFailed)), c.entries.reachedAddress
+	if len(addresses) > 1 && hasFailed {
+		c.entries.random.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+		addresses = addresses[:min(len(addresses), maxAddressesPerRound)]
+	} else if len(addresses) > 1 {
+		index := slices.IndexFunc(addresses, func(address netip.AddrPort) bool { return address.Addr().Is6() == reached.Is6() })
+		addresses = addresses[max(index, 0):][:1]
+	}
+	for _, address := range addresses {
+		if endpoints = append(endpoints, endpoint{address, false}); usesFallback {
+			endpoints = append(endpoints, endpoint{address, true})
+		}
+	}
+	return endpoints
+}
+
+func (c *connection) recordReachable(now time.Time, reached endpoint) {
+	if c.entries.reachedAddress = reached.address.Addr(); !reached.isFallback {
+		c.entries.udpHeardAt = now
+	}
+}
+
+// selectFallback reports whether this round of probes also uses the fallback for the assigned entry and for
+// other validators. A stalled entry must not get a TLS handshake from each of its phones, so a phone that
+// was using UDP first waits for a slot in which no validator has answered.
+func (c *connection) selectFallback(now time.Time) (forTarget, forOthers bool) {
+	state, delay := &c.entries, c.genesis.Parameters.BlockInterval
+	if state.current == nil {
+		delay = promptRoundCount * initialTimeout
+	} else if state.current.endpoint.isFallback {
+		return true, true
+	}
+	if c.fallback == nil || state.mode != probeBackups || now.Sub(state.udpHeardAt) < delay {
+		return false, false
+	}
+	state.fallbackRound++
+	return true, state.fallbackRound > 1
+}
+
+// scheduleUDPProbe is called before adopted becomes the current session. UDP that worked only briefly keeps the backoff.
+func (c *connection) scheduleUDPProbe(now time.Time, adopted *session) {
+	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
+	if !adopted.endpoint.isFallback {
+		return
+	}
+	if now.Sub(state.udpProbeAt) > maxUDPProbeSlots*interval {
+		state.udpProbeSlots = firstUDPProbeSlots
+	}
+	state.udpProbeAt = now.Add(time.Duration(state.udpProbeSlots) * interval)
+}
+
+// probeUDP tries UDP again just after a slot's frame, when a new session loses no packet in flight.
+func (c *connection) probeUDP(now time.Time) {
+	state := &c.entries
+	current := state.current
+	if !current.endpoint.isFallback || !current.proofAt.After(state.udpProbeAt) || !c.isCurrentEntry(current.entry) {
+		return
+	}
+	state.udpProbeSlots = min(2*state.udpProbeSlots, maxUDPProbeSlots)
+	state.udpProbeAt = now.Add(time.Duration(state.udpProbeSlots) * c.genesis.Parameters.BlockInterval)
+	c.startHandshake(now, current.entry, false)
+}
+
+// restoresUDP reports whether candidate reaches the current entry without the fallback that the phone is using.
+func (c *connection) restoresUDP(candidate *session) bool {
+	current := c.entries.current
+	return current != nil && current.endpoint.isFallback && !candidate.endpoint.isFallback && candidate.linkKey == current.linkKey
+}

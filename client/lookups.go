@@ -1,0 +1,111 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
+)
+
+// A phone that reaches no useful entry asks validators of any layer for roster changes. Each
+// download has its own buffer and counts only once it is verified, so a false one delays nothing.
+
+const (
+	// lookupsPerRound members are asked in each round of probes, and one address of the grant.
+	lookupsPerRound = 2
+	maxLookups      = 16
+	// lookupPauseSlots is the pause after a validator has said that the phone's roster is current.
+	lookupPauseSlots = 3
+)
+
+type lookup struct {
+	*phonelink.Lookup
+	to    endpoint
+	epoch uint32
+	// hasProgress is set if the validator has answered since the last round.
+	hasProgress bool
+}
+
+// lookupState is the part of entrySelector that follows the roster without an entry.
+type lookupState struct {
+	lookups []*lookup
+	// unasked holds the members' addresses that this pass has not tried, in random order.
+	unasked            []string
+	lookupsPausedUntil time.Time
+}
+
+// sendLookups repeats the downloads that make progress, and starts some at other validators.
+func (c *connection) sendLookups(now time.Time, usesFallback bool) {
+	state, roster := &c.entries, c.lightClient.GetView().Roster
+	state.lookups = slices.DeleteFunc(state.lookups, func(pending *lookup) bool { return !pending.hasProgress || pending.epoch != roster.Epoch })
+	for _, pending := range state.lookups {
+		pending.hasProgress = false
+		c.sendDatagram(pending.to, pending.BuildRequest())
+	}
+	if now.Before(state.lookupsPausedUntil) {
+		return
+	}
+	if len(state.unasked) == 0 {
+		for id := range roster.Occupied().All() {
+			state.unasked = slices.Insert(state.unasked, c.entries.random.IntN(len(state.unasked)+1), roster.Members[id].Address)
+		}
+	}
+	count := min(lookupsPerRound, len(state.unasked))
+	selected := slices.Clone(state.unasked[:count])
+	state.unasked = state.unasked[count:]
+	for _, hostPort := range state.unasked[:min(lookupsPerRound, len(state.unasked))] {
+		c.config.Network.resolver.Get(hostPort, false) // Resolves the next round's names.
+	}
+	if hints := c.config.Credentials.ValidatorAddresses; len(hints) > 0 {
+		selected = slices.Insert(selected, 0, hints[state.probeRound%len(hints)])
+	}
+	for _, hostPort := range selected {
+		for _, to := range c.listEndpoints(hostPort, true, usesFallback) {
+			if len(state.lookups) < maxLookups {
+				pending := &lookup{Lookup: phonelink.NewLookup(roster.Epoch), to: to, epoch: roster.Epoch}
+				state.lookups = append(state.lookups, pending)
+				c.sendDatagram(to, pending.BuildRequest())
+			}
+		}
+	}
+}
+
+// handleLookupResponse reports whether data answered a lookup.
+func (c *connection) handleLookupResponse(now time.Time, data []byte) bool {
+	state := &c.entries
+	index := slices.IndexFunc(state.lookups, func(pending *lookup) bool { return pending.MatchesResponse(data) })
+	if index < 0 {
+		return false
+	}
+	pending := state.lookups[index]
+	transition, isFinished := pending.AddResponse(data)
+	if isFinished && (pending.epoch != c.lightClient.GetView().Roster.Epoch || !c.adoptTransition(now, transition)) {
+		state.lookups = slices.Delete(state.lookups, index, index+1)
+		return true
+	}
+	if isFinished {
+		pending.epoch++
+		pending.Lookup = phonelink.NewLookup(pending.epoch)
+	}
+	pending.hasProgress = true
+	c.sendDatagram(pending.to, pending.BuildRequest())
+	return true
+}
+
+// adoptTransition reports whether transition was valid, and then restarts the probes with the new roster.
+func (c *connection) adoptTransition(now time.Time, transition []byte) bool {
+	state := &c.entries
+	if len(transition) == 0 {
+		state.lookupsPausedUntil = now.Add(lookupPauseSlots * c.genesis.Parameters.BlockInterval)
+		return false
+	}
+	if c.lightClient.AddTransition(transition) != nil {
+		c.usage.Drops++
+		return false
+	}
+	go c.wallet.saveDirectory(c.lightClient.Append(nil))
+	c.rankEntries()
+	// The delay lets the next transition arrive first.
+	state.unasked, state.standby, state.probeRound, state.probeAt = nil, nil, 0, now.Add(c.getProbeTimeout())
+	return true
+}

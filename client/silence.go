@@ -1,0 +1,121 @@
+package client
+
+import "time"
+
+// A phone finds that its entry is silent as late as it can, because handshakes from all of its
+// phones would prolong the stall of an entry that is only busy (journal/phone-stalls.md). Under
+// the slotted schedule the steps are timed back from the next payload packet:
+//
+//	boundary ── slot frame is due ── ping, if it has not come ── handshakes ── decision ── payload
+//	                                          2 timeouts          3 timeouts + spread
+
+const (
+	// overduePercent of a slot after the boundary is the earliest that the slot's frame counts as overdue.
+	overduePercent = 45
+	// A proof within lateProofPercent of a slot after the boundary belongs to the slot before.
+	lateProofPercent = 15
+	// probeSpreadPercent of a slot is the time over which one entry's phones start their handshakes.
+	probeSpreadPercent = 15
+	maxPingRound       = 3
+)
+
+// silenceState is the part of entrySelector that times pings and the first handshake.
+type silenceState struct {
+	probeSpread time.Duration // drawn once
+	pingedAt    time.Time
+	// overduePingAt is when the phone pinged because the frame of the slot before overdueSlot was overdue.
+	overduePingAt time.Time
+	overdueSlot   uint64
+}
+
+// getDecisionTime returns the last time at which the phone can move and send its next payload packet on time.
+func (c *connection) getDecisionTime(now time.Time) time.Time {
+	return c.planPayload(now).sendAt.Add(-c.config.PrepareTime - c.genesis.Parameters.BlockInterval/100)
+}
+
+// getHandshakeTime returns when to probe backups so that three rounds precede the decision.
+func (c *connection) getHandshakeTime(now time.Time) time.Time {
+	return c.getDecisionTime(now).Add(-3*c.getProbeTimeout() - c.entries.probeSpread)
+}
+
+// getSilenceThreshold returns when an unanswered session counts as silent, or the zero time.
+func (c *connection) getSilenceThreshold(now time.Time) time.Time {
+	state, timeout := &c.entries, c.getProbeTimeout()
+	since := state.current.unansweredSince
+	if since.IsZero() || state.mode == probeBackups {
+		return since
+	}
+	threshold := since.Add(max(3*timeout, c.genesis.Parameters.BlockInterval/2))
+	if !c.isSlotted() {
+		return threshold
+	}
+	// A missing frame and an unanswered ping are enough evidence together.
+	if sooner := state.overduePingAt.Add(timeout); !since.After(state.overduePingAt) && sooner.Before(threshold) {
+		threshold = sooner
+	}
+	return selectLater(threshold, c.getHandshakeTime(now))
+}
+
+// getProbeTime returns the silence threshold if it is ahead.
+func (c *connection) getProbeTime(now time.Time) time.Time {
+	if threshold := c.getSilenceThreshold(now); threshold.After(now) {
+		return threshold
+	}
+	return time.Time{}
+}
+
+// discountOwnStall keeps time in which this process did not run from counting as the entry's silence.
+func (c *connection) discountOwnStall(stall time.Duration) {
+	state := &c.entries
+	if current := state.current; current != nil && stall > minProbeTimeout/2 {
+		current.heightAt = current.heightAt.Add(stall)
+		if !current.unansweredSince.IsZero() && state.mode != probeBackups {
+			current.unansweredSince, state.overduePingAt = current.unansweredSince.Add(stall), state.overduePingAt.Add(stall)
+		}
+	}
+}
+
+// advanceOverduePing pings once in a slot whose frame is overdue, and returns when that will be. It finds
+// an entry that died after acknowledging the payload packet, and sends nothing while frames are on time.
+func (c *connection) advanceOverduePing(now time.Time) time.Time {
+	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
+	if !c.isSlotted() || state.mode == probeBackups {
+		return time.Time{}
+	}
+	current, slot, timeout := state.current, c.planPayload(now).slot, c.getProbeTimeout()
+	boundary := current.ToLocalTime(c.genesis.GetSlotStart(slot)).Add(-interval)
+	if state.overdueSlot == slot || current.proofAt.After(boundary.Add(interval*lateProofPercent/100)) {
+		return time.Time{}
+	}
+	handshakeAt := c.getHandshakeTime(now)
+	if pingAt := selectLater(handshakeAt.Add(-2*timeout), boundary.Add(interval*overduePercent/100+current.RTT()/2)); now.Before(pingAt) {
+		return pingAt
+	}
+	state.overdueSlot, state.overduePingAt = slot, now
+	if c.sendPing(now); handshakeAt.Sub(now) < timeout*3/2 {
+		c.sendPing(now) // A retransmission would come too late to prevent the handshakes.
+	}
+	return time.Time{}
+}
+
+// sendPing returns when the ping expires.
+func (c *connection) sendPing(now time.Time) time.Time {
+	deadline := now.Add(c.genesis.Parameters.BlockInterval / 4)
+	c.entries.pingedAt = now
+	c.sendFrame(now, nil, deadline)
+	return deadline
+}
+
+// advancePings keeps a ping in flight while the entry leaves a frame unanswered, and returns the time of the next one.
+func (c *connection) advancePings(now time.Time) time.Time {
+	state := &c.entries
+	// After a few rounds of handshakes the phone is probably offline, and pings would only cost wake-ups.
+	if state.current.unansweredSince.IsZero() || (state.mode == probeBackups && state.probeRound > maxPingRound) {
+		return time.Time{}
+	}
+	pingAt := selectLater(state.current.unansweredSince.Add(2*c.getProbeTimeout()), state.pingedAt.Add(c.genesis.Parameters.BlockInterval/4))
+	if now.Before(pingAt) {
+		return pingAt
+	}
+	return c.sendPing(now)
+}

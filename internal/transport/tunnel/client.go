@@ -1,0 +1,116 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+const (
+	maxClientConnections = 12
+	// stallTimeout replaces a connection that leaves datagrams unanswered. After a change of the
+	// phone's address, TCP would retransmit into it for minutes.
+	stallTimeout = 8 * time.Second
+	ackWindow    = 250 * time.Millisecond
+)
+
+// keyExchanges excludes the post-quantum shares, which add 2 KB to each handshake and protect only ciphertext.
+var keyExchanges = []tls.CurveID{tls.X25519, tls.CurveP256}
+
+// Client is a phone's side. It opens a connection to each address that it sends to. It is safe for concurrent use.
+type Client struct {
+	receive func(from netip.AddrPort, data []byte)
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
+
+	mutex       sync.Mutex
+	connections map[netip.AddrPort]*clientConnection // nil after Close
+}
+
+type clientConnection struct {
+	stream
+	cancel context.CancelFunc
+	// stalledAt is the deadline for the next incoming datagram, or zero. The Client's mutex guards it.
+	stalledAt time.Time
+	heardAt   time.Time
+}
+
+// NewClient returns a Client without connections that passes each datagram to receive.
+func NewClient(receive func(from netip.AddrPort, data []byte)) *Client {
+	// The link's own packets keep the connection alive.
+	dialer := &net.Dialer{KeepAlive: -1}
+	return &Client{receive: receive, dial: dialer.DialContext, connections: make(map[netip.AddrPort]*clientConnection)}
+}
+
+// Send queues a copy of data for the TCP address to. It does not block.
+func (c *Client) Send(to netip.AddrPort, data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, connection := time.Now(), c.connections[to]
+	if connection != nil && !connection.stalledAt.IsZero() && now.After(connection.stalledAt) {
+		connection.cancel()
+		delete(c.connections, to)
+		connection = nil
+	}
+	if connection == nil {
+		if c.connections == nil || len(c.connections) >= maxClientConnections {
+			return
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		connection = &clientConnection{stream: make(stream, queueLength), cancel: cancel, stalledAt: now.Add(setupTimeout)}
+		c.connections[to] = connection
+		go c.runConnection(ctx, to, connection)
+	}
+	connection.send(bytes.Clone(data))
+	// A datagram just after an incoming one is an acknowledgement, which gets no answer.
+	if connection.stalledAt.IsZero() && now.Sub(connection.heardAt) > ackWindow {
+		connection.stalledAt = now.Add(stallTimeout)
+	}
+}
+
+func (c *Client) runConnection(ctx context.Context, to netip.AddrPort, connection *clientConnection) {
+	defer connection.cancel()
+	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	transport := &http.Transport{
+		DialContext: c.dial,
+		// The certificate identifies nobody; see the package comment.
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true, CurvePreferences: keyExchanges}, //nolint:gosec
+	}
+	defer transport.CloseIdleConnections()
+	httpClient := &http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	//nolint:bodyclose // Dial closes the body.
+	if conn, _, err := websocket.Dial(setupContext, "wss://"+to.String()+urlPath, &websocket.DialOptions{HTTPClient: httpClient}); err == nil {
+		connection.run(ctx, conn, func(data []byte) {
+			c.mutex.Lock()
+			connection.stalledAt, connection.heardAt = time.Time{}, time.Now()
+			c.mutex.Unlock()
+			c.receive(to, data)
+		})
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connections[to] == connection {
+		delete(c.connections, to)
+	}
+}
+
+// Close ends every connection. It does not wait for a running receive callback.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connection := range c.connections {
+		connection.cancel()
+	}
+	c.connections = nil
+	return nil
+}

@@ -1,0 +1,68 @@
+// Package tunnel carries phone link datagrams over WebSocket and TLS, for networks that block UDP.
+//
+// Each datagram is one binary message, so the link's schedule and sizes are unchanged. A datagram
+// that cannot be queued is dropped, as the network would drop it. TLS is here only to pass
+// firewalls: the phone link's Noise handshake authenticates the entry and encrypts everything.
+package tunnel
+
+import (
+	"context"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+const (
+	urlPath = "/phone-link"
+	// maxMessageSize is above the phone link's largest datagram.
+	maxMessageSize = 1500
+	queueLength    = 32
+	// setupTimeout covers the TCP, TLS and HTTP handshakes on a lossy 2G link.
+	setupTimeout = 20 * time.Second
+	// idleTimeout closes a connection that has received nothing for longer than a session lasts.
+	idleTimeout = 45 * time.Second
+)
+
+// stream is one connection's outgoing queue.
+type stream chan []byte
+
+// send owns data, and reports whether it was queued.
+func (s stream) send(data []byte) bool {
+	select {
+	case s <- data:
+		return true
+	default:
+		return false
+	}
+}
+
+// run exchanges datagrams over conn until it fails, is idle or ctx ends, and then closes it.
+func (s stream) run(ctx context.Context, conn *websocket.Conn, receive func(data []byte)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer func() { _ = conn.CloseNow() }() // The peer learns nothing from a closing handshake.
+	idleTimer := time.AfterFunc(idleTimeout, cancel)
+	defer idleTimer.Stop()
+	go func() {
+		defer cancel()
+		for {
+			select {
+			case data := <-s:
+				if conn.Write(ctx, websocket.MessageBinary, data) != nil {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	conn.SetReadLimit(maxMessageSize)
+	for {
+		_, data, err := conn.Read(ctx)
+		if err != nil {
+			return
+		}
+		idleTimer.Reset(idleTimeout)
+		receive(data)
+	}
+}
