@@ -9,19 +9,24 @@ groups:
         annotations: {summary: "The validator does not answer."}
       - alert: MixledgerValidatorNotReady
         expr: mixledger_ready == 0
-        for: 5m
+        for: 2m
         labels: {severity: critical}
-        annotations: {summary: "The validator is catching up, cut off or not a member."}
+        annotations: {summary: "The validator is cut off, catching up or abstaining, or the chain is halted. /readyz says which."}
       - alert: MixledgerBlocksStopped
-        expr: mixledger_block_age_seconds > 45
+        expr: mixledger_halted == 1
         for: 0m
         labels: {severity: critical}
-        annotations: {summary: "No block for 45 s. Payments are delayed, not lost."}
+        annotations: {summary: "This validator has seen no block for four and a half slots. Payments are delayed, not lost."}
+      - alert: MixledgerMemberDown
+        expr: mixledger_member_down == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Validator {{ $labels.member }} is {{ $labels.state }}."}
       - alert: MixledgerQuorumMarginLow
-        expr: mixledger_quorum_margin_ratio < 0.1
+        expr: mixledger_tolerated_failures < 1 or mixledger_quorum_margin_ratio < 0.1
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "Blocks stop if another tenth of the stake fails."}
+        annotations: {summary: "One more validator, or another tenth of the stake, can stop blocks."}
       - alert: MixledgerLayerDegraded
         expr: mixledger_layer_live / mixledger_layer_members < 0.8
         for: 2m

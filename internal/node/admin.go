@@ -29,14 +29,18 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{$}", func(response http.ResponseWriter, _ *http.Request) {
 		status := n.GetStatus()
-		response.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+		response.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'")
 		_ = statusPage.Execute(response, status.ListReportRows()) // It fails only if the caller has disconnected.
+	})
+	routes.HandleFunc("GET /status.js", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "text/javascript")
+		_, _ = response.Write(statusScript)
 	})
 	routes.HandleFunc("GET /status", func(response http.ResponseWriter, _ *http.Request) { writeJSON(response, n.GetStatus()) })
 	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) { writeJSON(response, "ok") })
 	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if !n.ready.Load() {
-			http.Error(response, errNotReady.Error(), http.StatusServiceUnavailable)
+		if status := n.GetStatus(); !status.Ready {
+			http.Error(response, status.Problem, http.StatusServiceUnavailable)
 			return
 		}
 		writeJSON(response, "ok")
@@ -64,7 +68,7 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Request) {
 	var change chain.CertifiedChange
 	err := json.NewDecoder(request.Body).Decode(&change)
-	if err == nil && !n.ready.Load() {
+	if err == nil && !n.serving.Load() {
 		err = errNotReady
 	}
 	if err == nil {

@@ -28,7 +28,7 @@ func (n *Node) serveAPI(ctx context.Context) error {
 
 // GetState implements api.Backend.
 func (n *Node) GetState() (*ledgerstate.State, error) {
-	if !n.ready.Load() {
+	if !n.serving.Load() {
 		return nil, errNotReady
 	}
 	return n.ledgerState.Load(), nil
@@ -36,7 +36,7 @@ func (n *Node) GetState() (*ledgerstate.State, error) {
 
 // Submit implements api.Backend.
 func (n *Node) Submit(ctx context.Context, transactions [][]byte) error {
-	if !n.ready.Load() {
+	if !n.serving.Load() {
 		return errNotReady
 	}
 	return n.callReplica(ctx, func(now time.Time) { n.replica.Submit(now, transactions) })

@@ -72,7 +72,11 @@ func (n *Node) stepReplica() error {
 func (n *Node) publishStatus() {
 	status := n.replica.GetStatus()
 	n.replicaStatus.Store(&status)
-	n.ready.Store(status.CaughtUp && status.Member && n.clock.IsSynchronized() && len(n.chainState.Load().PrivateKeys) > 0)
+	state := n.chainState.Load()
+	n.serving.Store(status.CaughtUp && status.Member && n.clock.IsSynchronized() && len(state.PrivateKeys) > 0 &&
+		state.Directory.Roster.Format == chain.CurrentFormat)
+	n.watcher.SetVoting(!status.Abstaining)
+	n.recordOutage(time.Now())
 }
 
 // onCommit publishes a block to the other goroutines.
@@ -87,7 +91,7 @@ func (n *Node) onCommit(commit replica.Commit) {
 		state.PrivateKeys, n.failure = n.mixKeys.Update(commit.Directory, state.Self, height%n.genesis.Parameters.MixKeyEpochBlocks)
 	}
 	n.ledgerState.Store(commit.State)
-	n.committedAt.Store(time.Now().UnixNano())
+	n.committedAt.Store(new(time.Now()))
 	previous := n.chainState.Swap(state)
 	n.mixer.SetChainState(state)
 	if previous == nil || previous.Directory.Roster.Epoch != roster.Epoch {

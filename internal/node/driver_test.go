@@ -47,8 +47,8 @@ func TestValidatorWithoutItsPublishedMixKeyAnnouncesANewOne(t *testing.T) {
 		defer n.transport.close()
 		ctx, cancel := context.WithTimeout(t.Context(), 12*genesis.Parameters.BlockInterval)
 		defer cancel()
-		if err := n.runReplica(ctx); !errors.Is(err, context.DeadlineExceeded) || !n.ready.Load() {
-			t.Fatalf("ready is %v at height %d, and the error is %v", n.ready.Load(), n.replicaStatus.Load().Height, err)
+		if err := n.runReplica(ctx); !errors.Is(err, context.DeadlineExceeded) || !n.serving.Load() {
+			t.Fatalf("ready is %v at height %d, and the error is %v", n.serving.Load(), n.replicaStatus.Load().Height, err)
 		}
 	})
 }

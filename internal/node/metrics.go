@@ -1,10 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -17,6 +17,13 @@ func newMetricsHandler(getStatus func() Status) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector(getStatus))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 // statusCollector exports a Status. It is an unchecked collector, since drop reasons appear as they occur.
@@ -33,15 +40,19 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("mixledger_"+name, help, nil, labels), kind, value)
 	}
 	status := c()
-	var ready float64
-	if status.Ready {
-		ready = 1
+	emit("build_info", "The running release and the format of the next block.", 1, prometheus.Labels{"version": status.Version, "format": fmt.Sprint(status.Format)})
+	emit("ready", "1 if the validator votes, reaches a quorum that votes and has a recent block.", convertBool(status.Ready), nil)
+	emit("halted", "1 if the last block is older than four and a half slots.", convertBool(status.IsHalted()), nil)
+	emit("tolerated_failures", "How many more validators may fail, whichever they are; -1 without a quorum.", float64(status.CountToleratedFailures()), nil)
+	for _, member := range status.Members {
+		if member.State != MemberVoting {
+			emit("member_down", "1 for each member that does not vote.", 1, prometheus.Labels{"member": member.Name, "state": string(member.State)})
+		}
 	}
-	emit("ready", "1 if the validator is a member and has caught up.", ready, nil)
 	emit("height", "Height of the last saved block.", float64(status.Height), nil)
-	emit("block_age_seconds", "Time since the last block was saved.", time.Since(status.CommittedAt).Seconds(), nil)
+	emit("block_age_seconds", "Time since the last block was saved.", status.BlockAge.Seconds(), nil)
 	emit("round", "Consensus round of the next height.", float64(status.Replica.Round), nil)
-	emit("quorum_margin_ratio", "Reachable share of stake minus two-thirds.", status.ComputeQuorumMargin(), nil)
+	emit("quorum_margin_ratio", "Voting share of stake minus two-thirds.", status.ComputeQuorumMargin(), nil)
 	emit("equivocations", "Double signatures of which this validator keeps evidence.", float64(status.Replica.EvidenceCount), nil)
 	emit("clock_offset_seconds", "Network time minus the local wall clock.", status.ClockOffset.Seconds(), nil)
 	emit("disk_free_bytes", "Space left for the data directory.", float64(status.DiskFreeBytes), nil)

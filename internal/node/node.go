@@ -56,9 +56,10 @@ type Node struct {
 	// The replica's goroutine publishes these.
 	chainState    atomic.Pointer[mix.ChainState]
 	ledgerState   atomic.Pointer[ledgerstate.State]
-	committedAt   atomic.Int64 // Unix nanoseconds
+	committedAt   atomic.Pointer[time.Time]
+	outageAt      atomic.Pointer[time.Time]
 	replicaStatus atomic.Pointer[replica.Status]
-	ready         atomic.Bool
+	serving       atomic.Bool // see Status.Serving
 	rosterChanged chan struct{}
 
 	peersChanged        atomic.Bool // the watcher has news for the replica
@@ -108,7 +109,7 @@ func (n *Node) openReplica(keys validatorKeys) error {
 	n.signer = bls.DeriveKey(keys.identity.VoteSeed)
 	n.mixKeys = mixkey.NewRing(keys.mixSeed, func(seed mixkey.Seed) error { return saveSecret(n.directory, mixSeedFile, seed) })
 	n.watcher = peerwatch.New(peerwatch.Config{
-		Genesis: n.genesis, Clock: n.clock, VoteKey: n.signer.PublicKey(), IsReady: n.ready.Load,
+		Genesis: n.genesis, Clock: n.clock, VoteKey: n.signer.PublicKey(), IsReady: n.serving.Load,
 		Send: func(to chain.ValidatorID, reliable bool, message []byte) {
 			n.transport.mesh.Send(uint16(to), egress.ClassMix, reliable, message)
 		},
@@ -161,7 +162,7 @@ func (n *Node) runParts(parent context.Context) error {
 
 // answerRequests answers nothing while the validator is catching up.
 func (n *Node) answerRequests(requests []ledger.Request) [][]byte {
-	if !n.ready.Load() {
+	if !n.serving.Load() {
 		return make([][]byte, len(requests))
 	}
 	return n.ledgerState.Load().AnswerBatch(requests, n.replica, message.AnswerSize)

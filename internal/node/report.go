@@ -1,18 +1,18 @@
 package node
 
 import (
+	"cmp"
+	_ "embed"
 	"fmt"
 	"html/template"
 	"maps"
 	"slices"
+	"strings"
 	"time"
-
-	"github.com/bilvana/mixledger/internal/chain"
 )
 
 // Thresholds of a warning. deploy/alerts.yml uses the same values.
 const (
-	maxBlockAge     = 45 * time.Second
 	minQuorumMargin = 0.1
 	minLivePercent  = 80
 	maxLoopFailures = 0.1
@@ -27,40 +27,66 @@ type ReportRow struct {
 	Warning      bool
 }
 
-// ComputeQuorumMargin returns the share of all stake that may still fail before blocks stop.
-func (s *Status) ComputeQuorumMargin() float64 {
-	return float64(s.ReachableStake)/float64(s.TotalStake) - 2.0/3
+// maxListedNames keeps a row readable when a whole layer is down. The JSON status lists every member.
+const maxListedNames = 24
+
+func formatNames(names []string) string {
+	if len(names) > maxListedNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	}
+	return cmp.Or(strings.Join(names, ", "), "none")
 }
 
 func (s *Status) describeState() string {
 	switch {
-	case s.Name == "":
-		return "not a member of the roster at this height"
 	case !s.Ready:
-		return "catching up, or waiting for a quorum of peers"
-	case s.Replica.Abstaining:
-		return "ready; abstains at this height"
+		return s.Problem
 	case s.Replica.Backfilling:
 		return "ready; fetching old blocks"
 	}
 	return "ready"
 }
 
-func describeSuspects(ids []chain.ValidatorID) string {
-	if len(ids) == 0 {
-		return "none"
+func (s *Status) describeMargin() string {
+	votingText := fmt.Sprintf("stake %d of %d votes", s.VotingStake, s.TotalStake)
+	switch count := s.CountToleratedFailures(); count {
+	case -1:
+		return "none, blocks need more than two-thirds; " + votingText
+	case 0:
+		return "one more failure can stop blocks; " + votingText
+	case 1:
+		return "1 more validator may fail; " + votingText
+	default:
+		return fmt.Sprintf("%d more validators may fail; %s", count, votingText)
 	}
-	return fmt.Sprint("IDs ", ids)
+}
+
+func (s *Status) describeSuspects() string {
+	var names []string
+	for _, member := range s.Members {
+		if slices.Contains(s.Mix.Loops.Suspects, member.ID) {
+			names = append(names, member.Name)
+		}
+	}
+	return formatNames(names)
 }
 
 // ListReportRows returns the status as an operator reads it.
 func (s *Status) ListReportRows() []ReportRow {
-	age, loops := time.Since(s.CommittedAt).Round(time.Second), s.Mix.Loops
+	loops, unreachable, abstaining := s.Mix.Loops, s.listNames(MemberUnreachable), s.listNames(MemberAbstaining)
+	stopText := "no, the others lack a quorum"
+	if s.MayStop() {
+		stopText = "yes, the others hold a quorum"
+	}
 	rows := []ReportRow{
 		{"Validator", fmt.Sprintf("%s (layer %d)", s.Name, s.Layer), false},
 		{"State", s.describeState(), !s.Ready},
-		{"Height", fmt.Sprintf("%d, saved %v ago", s.Height, age), age > maxBlockAge},
-		{"Quorum margin", fmt.Sprintf("%.1f%% of stake", 100*s.ComputeQuorumMargin()), s.ComputeQuorumMargin() < minQuorumMargin},
+		{"Version", fmt.Sprintf("%s, chain format %d", s.Version, s.Format), false},
+		{"Height", fmt.Sprintf("%d, saved %v ago", s.Height, s.BlockAge.Round(time.Second)), s.IsHalted()},
+		{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 || s.ComputeQuorumMargin() < minQuorumMargin},
+		{"Safe to stop", stopText, false},
+		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
+		{"Not voting", formatNames(abstaining), len(abstaining) > 0},
 	}
 	if s.Name == "" {
 		rows = rows[1:]
@@ -72,7 +98,7 @@ func (s *Status) ListReportRows() []ReportRow {
 	}
 	rows = append(rows, []ReportRow{
 		{"Loop loss", fmt.Sprintf("%.1f%% recently (%d lost and %d late of %d)", 100*loops.FailureRatio, loops.Lost, loops.Late, loops.Sent), loops.FailureRatio > maxLoopFailures},
-		{"Suspected mixes", describeSuspects(loops.Suspects), len(loops.Suspects) > 0},
+		{"Suspected mixes", s.describeSuspects(), len(loops.Suspects) > 0},
 		{"Mix lateness", fmt.Sprintf("p99 at most %v", s.RecentLatenessP99), s.RecentLatenessP99 > maxLateness},
 		{"Queue depth", fmt.Sprintf("%d packets, %d transactions", s.Mix.QueueDepth, s.Replica.PoolSize), false},
 		{"Connections", fmt.Sprintf("%d validators, %d phones", s.ConnectedPeers, s.PhoneCount), false},
@@ -86,23 +112,11 @@ func (s *Status) ListReportRows() []ReportRow {
 	return rows
 }
 
-var statusPage = template.Must(template.New("status").Parse(`<!doctype html>
-<html lang="en">
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width, initial-scale=1">
-<meta http-equiv="refresh" content="5">
-<title>mixledger validator</title>
-<style>
-:root { color-scheme: light dark; font: 16px/1.5 system-ui, sans-serif; }
-body { max-width: 44rem; margin: 2rem auto; padding: 0 1rem; }
-table { width: 100%; border-collapse: collapse; }
-th, td { padding: .35rem .6rem; text-align: left; border-bottom: 1px solid #8884; overflow-wrap: anywhere; }
-th { font-weight: 500; }
-.warning { background: #e5484d33; }
-</style>
-<h1>mixledger validator</h1>
-<table>
-{{range .}}<tr{{if .Warning}} class="warning"{{end}}><th scope="row">{{.Label}}<td>{{.Value}}{{if .Warning}} <strong>(warning)</strong>{{end}}
-{{end}}</table>
-</html>
-`))
+var (
+	//go:embed status.html
+	statusTemplate string
+	//go:embed status.js
+	statusScript []byte
+
+	statusPage = template.Must(template.New("status").Parse(statusTemplate))
+)

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -16,20 +15,30 @@ import (
 
 // Status is the response of GET /status. Counters are totals since the process started.
 type Status struct {
-	Name    string     `json:"name"` // empty if the validator is not a member
-	Layer   uint8      `json:"layer"`
-	ChainID chain.Hash `json:"chain_id"`
-	// Ready reports that the validator is a member, has caught up and knows network time.
-	Ready       bool                          `json:"ready"`
-	Height      uint64                        `json:"height"`
-	Slot        uint64                        `json:"slot"`         // of the last block
-	CommittedAt time.Time                     `json:"committed_at"` // of the last block, by the local wall clock
-	AccountRoot chain.Hash                    `json:"account_root"`
-	RosterEpoch uint32                        `json:"roster_epoch"`
-	MixKeyEpoch uint32                        `json:"mix_key_epoch"`
-	Layers      [chain.LayerCount]LayerStatus `json:"layers"`
-	// ReachableStake is the stake of the members that this validator does not suspect.
+	Name    string       `json:"name"` // empty if the validator is not a member
+	Layer   uint8        `json:"layer"`
+	ChainID chain.Hash   `json:"chain_id"`
+	Version string       `json:"version"`
+	Format  chain.Format `json:"format"` // of the next block
+	// Serving reports that the validator is a member, has caught up and knows network time. It then mixes and
+	// answers, also while the chain is halted.
+	Serving bool `json:"serving"`
+	// Ready reports that it also votes, reaches a quorum that votes, and has a recent block. Otherwise Problem says why not.
+	Ready         bool                          `json:"ready"`
+	Problem       string                        `json:"problem,omitempty"`
+	BlockAge      time.Duration                 `json:"block_age_ns"`
+	BlockInterval time.Duration                 `json:"block_interval_ns"`
+	Height        uint64                        `json:"height"`
+	Slot          uint64                        `json:"slot"`         // of the last block
+	CommittedAt   time.Time                     `json:"committed_at"` // of the last block, by the local wall clock
+	AccountRoot   chain.Hash                    `json:"account_root"`
+	RosterEpoch   uint32                        `json:"roster_epoch"`
+	MixKeyEpoch   uint32                        `json:"mix_key_epoch"`
+	Layers        [chain.LayerCount]LayerStatus `json:"layers"`
+	Members       []MemberStatus                `json:"members"`
+	// ReachableStake is the stake of the members that answer, and VotingStake of those that may also sign votes.
 	ReachableStake uint64 `json:"reachable_stake"`
+	VotingStake    uint64 `json:"voting_stake"`
 	TotalStake     uint64 `json:"total_stake"`
 	// ClockOffset is network time minus the local wall clock.
 	ClockOffset    time.Duration  `json:"clock_offset_ns"`
@@ -52,7 +61,7 @@ type Status struct {
 // LayerStatus counts the members of one mix layer.
 type LayerStatus struct {
 	Members int `json:"members"`
-	Live    int `json:"live"` // in the certified directory
+	Live    int `json:"live"` // in the certified directory and reachable; the directory does not change during a halt
 }
 
 // latenessWindow keeps two earlier copies of the lateness histogram, a minute or more apart.
@@ -77,10 +86,10 @@ func (n *Node) GetStatus() Status {
 	header, roster := state.Proof.Header, state.Directory.Roster
 	meshTotals, egressTotals, phoneTotals := n.transport.mesh.GetStatistics(), n.transport.scheduler.GetStatistics(), n.transport.phones.GetStatistics()
 	status := Status{
-		ChainID: n.genesis.ID(), Ready: n.ready.Load(), Height: header.Height, Slot: header.Slot,
-		CommittedAt: time.Unix(0, n.committedAt.Load()), AccountRoot: header.AccountRoot,
+		ChainID: n.genesis.ID(), Serving: n.serving.Load(), Height: header.Height, Slot: header.Slot,
+		Version: n.environment.Version, Format: roster.Format, BlockInterval: n.genesis.Parameters.BlockInterval, AccountRoot: header.AccountRoot,
 		RosterEpoch: header.RosterEpoch, MixKeyEpoch: header.MixKeyEpoch,
-		ReachableStake: roster.TotalStake() - roster.SumStake(n.watcher.GetSuspects()),
+		Members: n.listMembers(state.Directory, state.Self), DiskFreeBytes: readFreeBytes(filepath.Join(n.directory, DataDirectory)),
 		ClockOffset:    n.clock.ToNetwork(now).Sub(now.Round(0)),
 		ConnectedPeers: meshTotals.ConnectedPeers, PhoneCount: phoneTotals.SessionCount,
 		Replica: *n.replicaStatus.Load(), Mix: n.mixer.GetStatistics(), MixLateness: egressTotals.MixLateness,
@@ -91,17 +100,19 @@ func (n *Node) GetStatus() Status {
 	if roster.Has(state.Self) {
 		status.Name, status.Layer = roster.Members[state.Self].Name, roster.Members[state.Self].Layer
 	}
-	for id := range roster.Occupied().All() {
-		layer := &status.Layers[roster.Members[id].Layer-1]
+	for _, member := range status.Members {
+		layer := &status.Layers[roster.Members[member.ID].Layer-1]
 		layer.Members++
-		if header.Live.Has(id) {
+		if member.Live && member.State != MemberUnreachable {
 			layer.Live++
 		}
 	}
-	var disk syscall.Statfs_t
-	if syscall.Statfs(filepath.Join(n.directory, DataDirectory), &disk) == nil {
-		status.DiskFreeBytes = disk.Bavail * uint64(disk.Bsize)
+	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
+	status.BlockAge = max(0, now.Sub(status.CommittedAt))
+	if n.hasRecentOutage(now) {
+		status.Mix.Loops.Suspects = nil
 	}
+	status.assessHealth()
 	components := map[string]map[string]uint64{
 		"mesh": meshTotals.Drops, "egress": egressTotals.Drops, "phonelink": phoneTotals.Drops,
 		"mix": status.Mix.Drops, "replica": status.Replica.Drops,

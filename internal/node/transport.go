@@ -102,7 +102,7 @@ func (n *Node) handlePeerMessage(from uint16, class egress.Class, message []byte
 // buildWelcome refuses phones until the validator is ready, and on any layer but the first.
 func (n *Node) buildWelcome() []byte {
 	state := n.chainState.Load()
-	if !n.ready.Load() || len(state.PrivateKeys) == 0 || state.Directory.Roster.Members[state.Self].Layer != chain.LayerEntry {
+	if !n.serving.Load() || len(state.PrivateKeys) == 0 || state.Directory.Roster.Members[state.Self].Layer != chain.LayerEntry {
 		return nil
 	}
 	return mix.BuildWelcome(state.Proof)

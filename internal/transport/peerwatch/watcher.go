@@ -52,6 +52,8 @@ type peer struct {
 	answeredAt time.Time // local
 	sentAt     int64     // of its last heartbeat
 	ready      bool
+	voting     bool
+	isSilent   bool // in the last evaluated cycle and since
 	offset     time.Duration
 	hasOffset  bool
 }
@@ -68,6 +70,7 @@ type Watcher struct {
 	suspects   chain.Bitmap
 	stage      stage
 	stageAt    time.Time // local
+	isVoting   bool
 	cycleStart time.Time // local; a peer heard since then is alive
 }
 
@@ -107,6 +110,32 @@ func (w *Watcher) GetSuspects() chain.Bitmap {
 	return w.suspects
 }
 
+// GetPeerStates returns the other members that answer heartbeats, and those of them that may sign votes.
+func (w *Watcher) GetPeerStates() (reachable, voting chain.Bitmap) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for id := range w.listPeers().All() {
+		if state := &w.peers[id]; !state.isSilent && !state.heardAt.IsZero() {
+			if reachable.Set(id); state.voting {
+				voting.Set(id)
+			}
+		}
+	}
+	return reachable, voting
+}
+
+// SetVoting sets whether this validator may sign votes, and tells its peers of a change at once.
+func (w *Watcher) SetVoting(isVoting bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if isVoting != w.isVoting {
+		w.isVoting = isVoting
+		for id := range w.listPeers().All() {
+			w.sendHeartbeat(time.Now(), id, false, false)
+		}
+	}
+}
+
 // HandleMessage processes a heartbeat from an authenticated peer.
 func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	received, err := wire.Decode(message, readHeartbeat)
@@ -118,6 +147,7 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	}
 	sender := &w.peers[from]
 	sender.heardAt, sender.sentAt, sender.ready = now, received.sentAt, received.ready
+	sender.voting, sender.isSilent = received.voting, false
 	if offset, ok := received.measureOffset(w.config.Clock.ToSteady(now).UnixNano()); ok {
 		sender.offset, sender.hasOffset = offset, true
 		if !w.config.Clock.IsSynchronized() {
@@ -137,7 +167,7 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 
 func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, reliable bool) {
 	recipient := &w.peers[to]
-	message := heartbeat{ready: w.config.IsReady(), request: request, sentAt: w.config.Clock.ToSteady(now).UnixNano()}
+	message := heartbeat{ready: w.config.IsReady(), voting: w.isVoting, request: request, sentAt: w.config.Clock.ToSteady(now).UnixNano()}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)
 	}
@@ -196,7 +226,8 @@ func (w *Watcher) listPeers() chain.Bitmap {
 func (w *Watcher) updateSuspects() {
 	var suspects chain.Bitmap
 	for id := range w.listPeers().All() {
-		if state := &w.peers[id]; state.heardAt.Before(w.cycleStart) || !state.ready {
+		state := &w.peers[id]
+		if state.isSilent = state.heardAt.Before(w.cycleStart); state.isSilent || !state.ready {
 			suspects.Set(id)
 		}
 	}
