@@ -20,10 +20,22 @@ function, and the page confirms the parsed minor units and not the text.
 
 In a comma-delimited file, the unquoted `ACCOUNT,12,50` under the header `account,amount,reference` is also a correct
 row with the reference 50. The first reader caught it only when the row had a surplus cell, and otherwise paid 12.
-Counting cells cannot decide, since rows may omit their last columns. Now a row is refused if the amount, the comma and
-the next cell, as written, form a number under either convention; a quote or a space between them settles it. The cost
-is that a correct file with whole amounts and a next column of up to three digits needs `12.00` or
-`--commas-separate-columns`. `--decimal-separator point` could not serve, because it leaves `1,250` ambiguous.
+The second refused every row whose amount, comma and next cell formed a number, and with it ordinary exports such as
+`7000,100` (an amount and its dollar value).
+
+| rule for such a row | `amount,usd`: `7000,100` | `amount,reference`: `12,50` and `7,25` |
+|---|---|---|
+| always refuse | refused | refused |
+| accept if every row has the header's width | accepted | **pays 12 and 7** |
+| **that, and the next column holds no text; a reference or note column must also count upwards or hold a number that cannot continue an amount** | accepted | refused |
+
+What remains: a hand-typed file in which every row has the header's width only because split amounts fill a numeric
+column is read as two columns. `--decimal-separator point` could not replace `--commas-separate-columns`, because it
+leaves `1,250` ambiguous.
+
+Wrong guess: that evidence from other rows always settles a separator. Beside `75,50`, the cell `1,250` was read as
+1.25, because its trailing zero made it fit two decimals. Three digits after the file's decimal separator are now refused
+unless the currency has three decimals, or the user chose the separator and no amount has one or two.
 
 Quoting is strict. With Go's lazy quotes, one unclosed quote in an ignored column absorbs the following rows silently.
 
@@ -35,7 +47,9 @@ The plan was excelize. Its streaming reader returns strings without the cell's t
   first and may be 1,250 in the second.
 - A spreadsheet can turn a typed `12.5` into 12 May and store a serial number near 46,000, which is a valid amount.
 - Numbers are stored with 17 digits (`8.1999999999999993`). They are rounded to the 15 that a spreadsheet shows, as
-  rationals, and then the usual rule on excess decimals applies.
+  decimals. That is not enough after a subtraction: `=100-91.10` is 8.90000000000001 at 15 digits. A number of 12 or more
+  digits within a ten-thousandth of a minor unit is therefore rounded, in CSV too. Rounding to the cell's displayed
+  format was rejected, since it would also accept a third of 100.
 
 Four columns, two of them shared strings. Times are wall seconds on a shared 32-core EPYC VM with a load average of 150
 to 170, so they are pessimistic; three runs each unless one figure is given.
@@ -58,9 +72,48 @@ row, after 1.4 to 1.9 s and 350 MB. Counting the lines that hold a digit and sta
 for the whole command, and ignores empty and multi-line rows. A workbook is still read up to the limit, because its
 declared dimension includes formatted empty rows.
 
+## Which cells are the list
+
+The reader used to take the only worksheet with the expected header. That paid last week's sheet when this week's had
+another header.
+
+| option | verdict |
+|---|---|
+| Read the active sheet | It is whichever was clicked last, and other lists are still dropped. Not built. |
+| Refuse every workbook with two sheets | Refuses the empty default sheets and instruction sheets, so `--sheet` becomes a habit. Not built. |
+| **Refuse if two visible sheets hold a number, or the active one holds an empty list** | Chosen. The sheets that are not read are named. |
+
+A hidden account or amount column is likewise used only if the user names it. A currency can stand in the amount's text,
+its number format, its header or another column; each is compared with the network's. Symbols come from CLDR in x/text.
+
+Rows are skipped only at the end of the list, only without an account number in any cell, and only if their amount is
+the correct total, the row count or no number. A name with empty cells directly below the list stays a problem.
+
+## Workbooks that expand
+
+A limit for each part did not bound the work: 2,000 sheets can name one part, one run of text grows the tokenizer's
+buffer, and a few bytes of XML can refer to a long shared string or to column 16,384. All of these now draw on one budget of
+64 MB plus 60 times the file's size. `encoding/xml` is gone from the metadata parts too, since its stack grows with nesting.
+
+Wrong guess: that bounding bytes bounds time. The first footer detection ran regular expressions on every row without
+an account, and two workbooks inside the budget took 16 and 21 s. It now examines only the last 50 rows.
+
+One run each of the whole command, `GOMAXPROCS=2`, load average about 9 on 32 cores:
+
+| input | before | now |
+|---|---|---|
+| 600,000 rows, CSV | 1.4 s, 250 MB | 1.7 s, 400 MB |
+| 600,000 rows, XLSX with 17-digit numbers | 4.5 s, 290 MB | 2.5 s, 370 MB |
+| 875 kB that expand to one string of 900 MB | not run | refused, 0.02 s |
+| 2,000 / 400 sheets that name one 20 MB part | not run | refused, 0.02 / 0.6 s |
+| 350 kB with 2.8 million shared-string cells | not run | refused, 1.1 s, 82 MB |
+
+The XLSX change replaced `big.Rat` by a round trip through a double, which is exact for 15 digits; it was not timed
+apart from the others. CSV pays for the currency and footer checks with a larger record.
+
 ## Generated variants
 
-Three small files were rewritten in 174 ways that people and spreadsheets save them. 136 gave the expected result, none
-was misread, none crashed, and 38 were refused with a message. Two of those are ordinary forms that stay refused:
-scientific notation in CSV, because a spreadsheet writes it after dropping digits. The message for an account number in
-that form did not name the cause, and now does.
+Three small files were rewritten in 153 ways that people and spreadsheets save them. 112 gave the expected result, none
+was misread, none crashed, and 41 were refused with a message. Two messages missed the cause, and those forms are now
+read: a total row that also sums the account column, and a closing code fence. Scientific notation in CSV stays refused,
+because a spreadsheet writes it after dropping digits.

@@ -12,9 +12,9 @@ import (
 type listFlags struct {
 	File             string `arg:"" help:"CSV or XLSX file with the columns account, amount and optionally reference."`
 	AccountColumn    string `group:"File layout" placeholder:"NAME" help:"Header of the account column."`
-	AmountColumn     string `group:"File layout" placeholder:"NAME" help:"Header of the amount column."`
+	AmountColumn     string `group:"File layout" placeholder:"NAME" help:"Header of the amount column. NAME@C selects column C among equal headers."`
 	ReferenceColumn  string `group:"File layout" placeholder:"NAME" help:"Header of the reference column."`
-	Sheet            string `group:"File layout" placeholder:"NAME" help:"Worksheet, if several have these columns."`
+	Sheet            string `group:"File layout" placeholder:"NAME" help:"Worksheet, if several have rows."`
 	Encoding         string `group:"File layout" placeholder:"NAME" help:"Encoding of a CSV file that is not UTF-8, such as windows-1256."`
 	DecimalSeparator string `group:"File layout" enum:"detect,point,comma" default:"detect" help:"One of ${enum}."`
 
@@ -34,6 +34,7 @@ func (f *listFlags) readValidList(currency amount.Currency) (*payout.List, error
 	if err != nil {
 		return nil, err
 	}
+	fmt.Fprintln(os.Stderr, "Read:", list.Source)
 	for _, notice := range list.Notices {
 		fmt.Fprintln(os.Stderr, "Note:", notice)
 	}

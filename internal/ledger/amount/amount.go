@@ -4,6 +4,7 @@ package amount
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -13,7 +14,7 @@ import (
 
 // Currency describes how minor units are written.
 type Currency struct {
-	Code     string `json:"code"`     // optional; accepted before or after a number
+	Code     string `json:"code"`     // optional; it or its symbol is accepted before or after a number
 	Decimals int    `json:"decimals"` // number of minor-unit digits
 }
 
@@ -55,7 +56,7 @@ func (c Currency) FormatWithCode(minorUnits uint64) string {
 	return strings.TrimSpace(c.Format(minorUnits) + " " + c.Code)
 }
 
-// Parse returns the positive number of minor units that text denotes. It never rounds.
+// Parse returns the positive number of minor units that text denotes. It rounds only binary floating-point error.
 func (c Currency) Parse(text string, separator Separator) (uint64, error) {
 	number := c.normalizeNumber(text)
 	if separator == Unknown {
@@ -65,10 +66,14 @@ func (c Currency) Parse(text string, separator Separator) (uint64, error) {
 	switch {
 	case number == "":
 		return 0, errors.New("amount is empty")
+	case !ok && IsDateOrTime(number):
+		return 0, fmt.Errorf("amount %q is a date or time", text)
 	case strings.ContainsAny(number, "-−("):
 		return 0, fmt.Errorf("amount %q is negative or not a number", text)
 	case !ok && (strings.Contains(number, "E+") || strings.Contains(number, "e+")):
 		return 0, fmt.Errorf("amount %q is in scientific notation, which may have lost digits; write it in full", text)
+	case !ok && c.Code != "" && hasKnownUnit(number):
+		return 0, fmt.Errorf("amount %q is not a number in the network's currency, %s", text, c.Code)
 	case !ok && separator != Unknown:
 		return 0, fmt.Errorf("amount %q is not a number with the decimal separator %q", text, rune(separator))
 	case !ok:
@@ -76,7 +81,7 @@ func (c Currency) Parse(text string, separator Separator) (uint64, error) {
 	case separator == Unknown && strings.ContainsAny(number, ".,"):
 		return 0, fmt.Errorf("amount %q %w: the separator can mark thousands or 3 decimals", text, ErrAmbiguous)
 	}
-	fraction = strings.TrimRight(fraction, "0")
+	fraction, roundsUp := c.removeBinaryError(whole, strings.TrimRight(fraction, "0"))
 	if len(fraction) > c.Decimals {
 		return 0, fmt.Errorf("amount %q has %d decimals; the currency has %d", text, len(fraction), c.Decimals)
 	}
@@ -84,10 +89,18 @@ func (c Currency) Parse(text string, separator Separator) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("amount %q is too large", text)
 	}
+	if roundsUp {
+		value++
+	}
 	if value == 0 {
 		return 0, fmt.Errorf("amount %q is zero", text)
 	}
 	return value, nil
+}
+
+func hasKnownUnit(text string) bool {
+	_, unit := SplitUnit(text)
+	return IsUnit(unit)
 }
 
 // DetectSeparator returns the only decimal separator under which text is a number, or Unknown.
@@ -113,15 +126,15 @@ const (
 	arabicThousandsSeparator = '٬'
 )
 
-// normalizeNumber removes the currency code and a plus sign, and maps every unambiguous group separator to a space.
+// normalizeNumber removes the currency's code or symbol and a plus sign, and maps every unambiguous group separator to
+// a space.
 func (c Currency) normalizeNumber(text string) string {
+	if isPlainNumber(text) {
+		return text
+	}
 	text = NormalizeDigits(text)
-	if size := len(c.Code); size > 0 && len(text) > size {
-		if strings.EqualFold(text[:size], c.Code) {
-			text = text[size:]
-		} else if strings.EqualFold(text[len(text)-size:], c.Code) {
-			text = text[:len(text)-size]
-		}
+	if number, unit := SplitUnit(text); unit != "" && c.HasUnit(unit) {
+		text = number
 	}
 	text = strings.Map(func(character rune) rune {
 		if character == '\'' || character == '’' || character == arabicThousandsSeparator {
@@ -130,6 +143,36 @@ func (c Currency) normalizeNumber(text string) string {
 		return character
 	}, text)
 	return strings.TrimPrefix(strings.TrimSpace(text), "+")
+}
+
+func isPlainNumber(text string) bool {
+	whole, fraction, _ := strings.Cut(text, ".")
+	return IsDigits(whole) && IsDigits(fraction)
+}
+
+// dateOrTime matches the numeric forms of a date or a time of day.
+var dateOrTime = regexp.MustCompile(`^(\d{1,4}[-/.]\d{1,2}[-/.](\d{1,2}|\d{4})|\d{1,2}[/:]\d\d?|\d{1,2}-\pL{3})($|[ T:-])`)
+
+// IsDateOrTime reports whether text starts with a date or a time of day.
+func IsDateOrTime(text string) bool { return dateOrTime.MatchString(NormalizeDigits(text)) }
+
+// CountDecimals returns the number of digits that text has after separator, with its trailing zeros.
+func (c Currency) CountDecimals(text string, separator Separator) int {
+	_, fraction, _ := splitNumber(c.normalizeNumber(text), separator)
+	return len(fraction)
+}
+
+// removeBinaryError returns fraction with c.Decimals digits, and whether to add one minor unit, if the number is the
+// result of floating-point arithmetic on whole minor units: 100-91.10 gives 8.90000000000001. No person types that
+// many digits, and the change is below a ten-thousandth of a minor unit.
+func (c Currency) removeBinaryError(whole, fraction string) (_ string, roundsUp bool) {
+	const minDigitCount = 12
+	if len(fraction) > c.Decimals && len(whole)+len(fraction) >= minDigitCount {
+		if excess := fraction[c.Decimals:]; strings.HasPrefix(excess, "0000") || strings.HasPrefix(excess, "9999") {
+			return fraction[:c.Decimals], excess[0] == '9'
+		}
+	}
+	return fraction, false
 }
 
 // NormalizeDigits maps the decimal digits of every script to ASCII and every kind of space to ' ', removes invisible
@@ -150,6 +193,8 @@ func NormalizeDigits(text string) string {
 				first--
 			}
 			return '0' + (character-first)%10
+		case character == '،': // the Arabic comma, which Arabic keyboards have in place of ','
+			return ','
 		case character == '．' || character == '，':
 			return character - '．' + '.'
 		}

@@ -16,7 +16,7 @@ func TestParseAcceptsCommonNotations(t *testing.T) {
 		"1,234.50": 123450, "1.234,50": 123450, "1 234,50": 123450, "1\u202f234": 123400, "1'234.50": 123450,
 		"1,234,567": 123456700, "1.234.567": 123456700, "1,23,456.00": 12345600, "XTS 7": 700, "7xts": 700,
 		"١٬٢٣٤٫٥٠": 123450, "۱۲": 1200, "१२.५": 1250, "１２．５": 1250, "\u200f12": 1200, "𝟙𝟚": 1200,
-		"9999999999999.99": 999999999999999,
+		"9999999999999.99": 999999999999999, "١٢،٥٠": 1250, "8.90000000000001": 890, "8.899999999999991": 890, "0.9999999999999": 100,
 	} {
 		if actual, err := testCurrency.Parse(text, Unknown); err != nil || actual != expected {
 			t.Errorf("Parse(%q) = %d, %v; expected %d", text, actual, err, expected)
@@ -28,7 +28,8 @@ func TestParseNamesTheReasonForRefusal(t *testing.T) {
 	for text, expected := range map[string]string{
 		"": "empty", "0": "zero", "0,00": "zero", "-5": "negative", "(5)": "negative", "5-": "negative", ".": "not a number",
 		"1.2345": "4 decimals", "0,125": "3 decimals", "1234.567": "3 decimals", "1,234": "ambiguous", "1.000": "ambiguous",
-		"1.2E+5": "scientific", "12 50": "not a number", "1,23,4": "not a number", "USD 5": "not a number", "1.2.3": "not a number",
+		"1.2E+5": "scientific", "12 50": "not a number", "1,23,4": "not a number", "USD 5": "not a number", "1.2.3": "date", "12:30": "date", "2027-05-12": "date", "12-May": "date",
+		"8.900001": "6 decimals", "33.3333333333333": "13 decimals", "$5": "network's currency",
 		"99999999999999999999": "too large", "NaN": "not a number", "0x10": "not a number", "1_000": "not a number",
 	} {
 		if value, err := testCurrency.Parse(text, Unknown); err == nil || !strings.Contains(err.Error(), expected) {
@@ -74,4 +75,16 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestParseAcceptsOnlyTheCurrencysOwnSymbols(t *testing.T) {
+	for fields, expected := range map[[2]string]uint64{
+		{"USD", "$50.00"}: 5000, {"USD", "US$ 1,250.50"}: 125050, {"USD", "50 $"}: 5000, {"USD", "$.50"}: 50, {"EUR", "12,50\u00a0€"}: 1250,
+		{"KES", "KSh 20"}: 2000, {"AFN", "؋70"}: 7000, {"NGN", "₦5"}: 500, {"PKR", "Rs. 50"}: 5000, {"PKR", "Rs.50.25"}: 5025,
+		{"PKR", "Rs.50"}: 0, {"USD", "€50"}: 0, {"AFN", "$50"}: 0, {"USD", "-$50"}: 0, {"USD", "($50)"}: 0, {"USD", "$50k"}: 0, {"USD", "CA$50"}: 0,
+	} {
+		if actual, err := (Currency{Code: fields[0], Decimals: 2}).Parse(fields[1], Unknown); actual != expected {
+			t.Errorf("%q in %s = %d, %v; expected %d", fields[1], fields[0], actual, err, expected)
+		}
+	}
 }

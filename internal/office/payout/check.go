@@ -14,6 +14,7 @@ type Check struct {
 	Total    string    `json:"total"` // of those rows
 	Currency string    `json:"currency,omitempty"`
 	Digest   string    `json:"digest,omitempty"` // of a valid file
+	Source   Source    `json:"source,omitzero"`
 	Problems []Problem `json:"problems"`
 	Notices  []string  `json:"notices,omitempty"`
 }
@@ -25,7 +26,7 @@ func NewCheck(currency amount.Currency, list *List, err error) Check {
 	}
 	check := Check{
 		Valid: len(list.Problems) == 0, RowCount: len(list.Rows), Total: currency.Format(list.Total), Currency: currency.Code,
-		Problems: append([]Problem{}, list.Problems...), Notices: list.Notices,
+		Problems: append([]Problem{}, list.Problems...), Notices: list.Notices, Source: list.Source,
 	}
 	if check.Valid {
 		check.Digest = ComputeDigest(list.ListOutputs())
@@ -35,6 +36,7 @@ func NewCheck(currency amount.Currency, list *List, err error) Check {
 
 func (c Check) String() string {
 	var text strings.Builder
+	fmt.Fprintln(&text, "Read:  ", c.Source)
 	for _, problem := range c.Problems {
 		fmt.Fprintln(&text, problem)
 	}

@@ -3,6 +3,7 @@ package payout
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -12,12 +13,26 @@ import (
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
+// maxListedColumns bounds the column names in an error.
+const maxListedColumns = 60
+
 // layout locates the columns in a table.
 type layout struct {
 	table                      sheet.Table
-	headerRow, columnCount     int
-	account, amount, reference int // column indexes; reference is -1 if absent
+	headerRow                  int
+	names                      []string // of the columns, as written
+	account, amount, reference int      // column indexes; reference is -1 if absent
+	source                     Source
 }
+
+// ChoiceError reports a file that can be read once the user has chosen a worksheet or columns.
+type ChoiceError struct {
+	Message string
+	// Worksheets holds the values for Options.Worksheet, and Columns those for the column options. One is empty.
+	Worksheets, Columns []string
+}
+
+func (e *ChoiceError) Error() string { return e.Message }
 
 func normalizeName(name string) string {
 	return strings.Join(strings.FieldsFunc(strings.ToLower(norm.NFKC.String(amount.NormalizeDigits(name))), func(character rune) bool {
@@ -25,78 +40,145 @@ func normalizeName(name string) string {
 	}), " ")
 }
 
-// findColumns returns the indexes of the cells that equal name, ignoring case and spacing.
-func findColumns(row sheet.Row, name string) []int {
-	var indexes []int
-	name = normalizeName(name)
+// listNames returns the cells of a row that may be a header. A cell that is too long for a name becomes empty.
+func listNames(row sheet.Row) []string {
+	names := make([]string, len(row.Cells))
 	for index, cell := range row.Cells {
-		if normalizeName(cell.Value) == name {
+		if len(cell.Value) <= maxCellSize {
+			names[index] = strings.TrimSpace(cell.Value)
+		}
+	}
+	return names
+}
+
+// qualifiedName matches NAME@C, which selects the column C among several with one name.
+var qualifiedName = regexp.MustCompile(`^(.*)@([A-Za-z]{1,3})$`)
+
+// findColumns returns the indexes of the names that equal selector, ignoring case and spacing.
+func findColumns(names []string, selector string) (indexes []int) {
+	expected, qualified := normalizeName(selector), qualifiedName.FindStringSubmatch(selector)
+	for index, name := range names {
+		if name == "" {
+			continue
+		}
+		name = normalizeName(name)
+		if name == expected || qualified != nil && strings.EqualFold(qualified[2], sheet.FormatColumn(index)) && name == normalizeName(qualified[1]) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
 }
 
+// listSelectors returns a value for the column options that selects each named column.
+func listSelectors(names []string) (selectors []string) {
+	names = names[:min(len(names), maxListedColumns)]
+	for index, name := range names {
+		if len(findColumns(names, name)) > 1 {
+			name += "@" + sheet.FormatColumn(index)
+		}
+		if name != "" {
+			selectors = append(selectors, name)
+		}
+	}
+	return selectors
+}
+
 func (o Options) getColumnNames() (account, amount, reference string) {
 	return cmp.Or(o.AccountColumn, "account"), cmp.Or(o.AmountColumn, "amount"), cmp.Or(o.ReferenceColumn, "reference")
 }
 
-// findLayout returns the layout of the only table that has the account and amount columns.
+func (o Options) newColumnError(names []string, format string, arguments ...any) error {
+	err := &ChoiceError{Message: fmt.Sprintf(format, arguments...), Columns: listSelectors(names)}
+	if len(err.Columns) < 2 {
+		err.Columns, err.Message = nil, err.Message+o.selectRemedy("; add a header, or map its names with --account-column and --amount-column", "; add a first row with these two names")
+	} else {
+		err.Message += o.selectRemedy(fmt.Sprintf("; select from %q with --account-column and --amount-column", err.Columns), "; choose the columns")
+	}
+	return err
+}
+
+// findLayout returns the layout of the only table that has the account and amount columns. tables are one worksheet,
+// or the readings of a CSV file.
 func findLayout(tables []sheet.Table, options Options) (*layout, error) {
 	var layouts []*layout
-	var names []string
+	var delimiters, likelyHeader []string
 	for _, table := range tables {
-		if options.Worksheet != "" && !strings.EqualFold(table.Name, options.Worksheet) {
-			continue
-		}
-		found, err := findHeader(table, options)
+		found, names, err := findHeader(table, options)
 		if err != nil {
 			return nil, err
 		}
 		if found != nil {
-			layouts, names = append(layouts, found), append(names, cmp.Or(table.Name, string(table.Delimiter)))
+			layouts, delimiters = append(layouts, found), append(delimiters, string(table.Delimiter))
+		} else if len(names) > len(likelyHeader) {
+			likelyHeader = names
 		}
 	}
-	accountName, amountName, _ := options.getColumnNames()
-	switch {
-	case len(layouts) == 1:
+	switch accountName, amountName, _ := options.getColumnNames(); len(layouts) {
+	case 0:
+		return nil, options.newColumnError(likelyHeader, "none of the first %d rows has the columns %q and %q", sheet.MaxHeaderRow, accountName, amountName)
+	case 1:
 		return layouts[0], nil
-	case len(layouts) > 1 && layouts[0].table.Delimiter == 0:
-		return nil, fmt.Errorf("the worksheets %q all have the columns %q and %q; select one with --sheet", names, accountName, amountName)
-	case len(layouts) > 1:
-		return nil, fmt.Errorf("the file has headers with each of the delimiters %q; use one delimiter", names)
-	case options.Worksheet != "" && !slices.ContainsFunc(tables, func(table sheet.Table) bool { return strings.EqualFold(table.Name, options.Worksheet) }):
-		return nil, fmt.Errorf("the file has no visible worksheet %q", options.Worksheet)
 	}
-	return nil, fmt.Errorf("none of the first %d rows has the columns %q and %q; rename the columns, or map them with --account-column and --amount-column",
-		sheet.MaxHeaderRow, accountName, amountName)
+	return nil, fmt.Errorf("the file has headers with each of the delimiters %q; use one delimiter", delimiters)
 }
 
-// findHeader returns nil if table has no header.
-func findHeader(table sheet.Table, options Options) (*layout, error) {
-	accountName, amountName, referenceName := options.getColumnNames()
+// findHeader returns the table's layout. Without a header it returns the names in the widest row above the first
+// account number.
+func findHeader(table sheet.Table, options Options) (_ *layout, likelyHeader []string, _ error) {
+	accountName, amountName, _ := options.getColumnNames()
+	hasSeenAccount := false
 	for row, err := range table.Rows {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if row.Number > sheet.MaxHeaderRow {
 			break
 		}
-		accounts, amounts, references := findColumns(row, accountName), findColumns(row, amountName), findColumns(row, referenceName)
-		switch {
-		case len(accounts) == 0 || len(amounts) == 0:
-			continue
-		case len(accounts) > 1 || len(amounts) > 1 || len(references) > 1:
-			return nil, fmt.Errorf("row %d: one of the columns %q, %q and %q appears twice", row.Number, accountName, amountName, referenceName)
-		case accounts[0] == amounts[0]:
-			return nil, fmt.Errorf("column %q is mapped to both the account and the amount", accountName)
-		case len(references) == 0 && options.ReferenceColumn != "":
-			return nil, fmt.Errorf("row %d: the header has no column %q", row.Number, referenceName)
+		names := listNames(row)
+		if len(findColumns(names, accountName)) > 0 && len(findColumns(names, amountName)) > 0 {
+			found, err := newLayout(table, row, options)
+			return found, nil, err
 		}
-		return &layout{
-			table: table, headerRow: row.Number, columnCount: len(row.Cells),
-			account: accounts[0], amount: amounts[0], reference: append(references, -1)[0],
-		}, nil
+		hasSeenAccount = hasSeenAccount || slices.ContainsFunc(row.Cells, isAccountShaped)
+		if !hasSeenAccount && len(listSelectors(names)) >= len(listSelectors(likelyHeader)) {
+			likelyHeader = names
+		}
 	}
-	return nil, nil
+	return nil, likelyHeader, nil
+}
+
+func newLayout(table sheet.Table, header sheet.Row, options Options) (*layout, error) {
+	accountName, amountName, referenceName := options.getColumnNames()
+	found := &layout{table: table, headerRow: header.Number, names: listNames(header), reference: -1}
+	found.source = Source{Worksheet: table.Name, HeaderRow: header.Number}
+	for _, column := range []struct {
+		selector    string
+		isChosen    bool
+		index       *int
+		description *Column
+	}{
+		{accountName, options.AccountColumn != "", &found.account, &found.source.Account},
+		{amountName, options.AmountColumn != "", &found.amount, &found.source.Amount},
+		{referenceName, options.ReferenceColumn != "", &found.reference, &found.source.Reference},
+	} {
+		indexes := findColumns(found.names, column.selector)
+		switch {
+		case len(indexes) == 0 && column.isChosen:
+			return nil, fmt.Errorf("row %d: the header has no column %q", header.Number, column.selector)
+		case len(indexes) == 0:
+			continue
+		case len(indexes) > 1 && column.index == &found.reference:
+			return nil, fmt.Errorf("row %d: the column %q appears twice; rename one", header.Number, column.selector)
+		case len(indexes) > 1:
+			return nil, options.newColumnError(found.names, "row %d: the column %q appears twice", header.Number, column.selector)
+		case header.IsColumnHidden(indexes[0]) && !column.isChosen && column.index != &found.reference:
+			return nil, options.newColumnError(found.names, "the column %q (%s) is hidden, so it may not be the one to pay", found.names[indexes[0]], sheet.FormatColumn(indexes[0]))
+		}
+		*column.index = indexes[0]
+		*column.description = Column{Letter: sheet.FormatColumn(indexes[0]), Name: found.names[indexes[0]], Hidden: header.IsColumnHidden(indexes[0])}
+	}
+	if found.account == found.amount {
+		return nil, options.newColumnError(found.names, "the column %q is mapped to both the account and the amount", accountName)
+	}
+	return found, nil
 }

@@ -33,15 +33,25 @@ var (
 // Options describes a file whose layout cannot be inferred. Only Currency is required.
 type Options struct {
 	Currency amount.Currency
-	// Column names; empty selects "account", "amount" and "reference".
+	// Column names; empty selects "account", "amount" and "reference". NAME@C selects the one in column C.
 	AccountColumn, AmountColumn, ReferenceColumn string
 	Worksheet                                    string
 	Encoding                                     string
 	// Separator is the decimal separator of amounts stored as text. Unknown infers it from the whole file.
 	Separator amount.Separator
-	// CommasSeparateColumns accepts a whole amount that is followed by a short number in the next CSV column. It is off
-	// because 12,50 is then read as 12. Turn it on for a file that a program wrote (journal/payout-files.md).
+	// CommasSeparateColumns accepts a whole amount that is followed by a short number in the next CSV column, where the
+	// other rows do not show that these are two cells. It is off because 12,50 is then read as 12. Turn it on for a
+	// file that a program wrote (journal/payout-files.md).
 	CommasSeparateColumns bool
+	// IsForm words the remedies for the user of a page or an app, who has no command-line flags.
+	IsForm bool
+}
+
+func (o Options) selectRemedy(forCommand, forForm string) string {
+	if o.IsForm {
+		return forForm
+	}
+	return forCommand
 }
 
 // Row is one valid row.
@@ -61,6 +71,7 @@ func (p Problem) String() string { return fmt.Sprintf("row %d: %s", p.Row, p.Mes
 
 // List is a parsed file. Rows must not be paid unless Problems is empty.
 type List struct {
+	Source   Source
 	Rows     []Row // in file order
 	Total    uint64
 	Problems []Problem // in file order

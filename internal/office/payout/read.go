@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
@@ -22,6 +20,7 @@ const maxCellSize = 256
 type record struct {
 	number                     int
 	account, amount, reference sheet.Cell
+	units                      [2]*statedUnit
 }
 
 type listReader struct {
@@ -29,9 +28,18 @@ type listReader struct {
 	options Options
 	layout  *layout
 	records []record
+	// trailingRows holds the rows since the last account number, without their blank cells.
+	trailingRows []sheet.Row
+
+	units       unitFinder
+	statedUnits map[string]*statedUnit
+	commas      commaEvidence
+	// acceptsThreeDecimals lets 1,250 be 1.25.
+	acceptsThreeDecimals bool
+	firstRows            map[uint32]int // by account
 }
 
-// ReadList parses a CSV or XLSX file. An error concerns the whole file; bad rows are in List.Problems.
+// ReadList parses a CSV or XLSX file. An error concerns the whole file, and may be a *ChoiceError; bad rows are in List.Problems.
 func ReadList(data []byte, options Options) (*List, error) {
 	if len(data) > MaxFileSize {
 		return nil, errFileTooLarge
@@ -40,10 +48,14 @@ func ReadList(data []byte, options Options) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := listReader{options: options}
+	reader := listReader{options: options, statedUnits: make(map[string]*statedUnit)}
+	if tables, err = reader.selectWorksheet(tables); err != nil {
+		return nil, err
+	}
 	if reader.layout, err = findLayout(tables, options); err != nil {
 		return nil, err
 	}
+	reader.Source, reader.units = reader.layout.source, newUnitFinder(reader.layout)
 	if reader.layout.table.ExceedsRowCount(reader.layout.headerRow, MaxRowCount) {
 		return nil, errTooManyRows
 	}
@@ -89,34 +101,49 @@ func (r *listReader) addProblem(row int, format string, arguments ...any) {
 	r.Problems = append(r.Problems, Problem{Row: row, Message: fmt.Sprintf(format, arguments...)})
 }
 
-func isBlank(cell sheet.Cell) bool { return amount.NormalizeDigits(cell.Value) == "" }
+func (r *listReader) addNotice(format string, arguments ...any) {
+	r.Notices = append(r.Notices, fmt.Sprintf(format, arguments...))
+}
+
+func isBlank(cell sheet.Cell) bool {
+	return cell.Value == "" || (cell.Value[0] <= ' ' || cell.Value[0] > unicode.MaxASCII) && amount.NormalizeDigits(cell.Value) == ""
+}
+
+func hasValue(cells []sheet.Cell) bool {
+	return slices.ContainsFunc(cells, func(cell sheet.Cell) bool { return !isBlank(cell) })
+}
 
 func (r *listReader) collectRecords() error {
-	accountName, amountName, _ := r.options.getColumnNames()
+	layout := r.layout
 	var hiddenRows []int
-	for row, err := range r.layout.table.Rows {
+	hasWindows1252 := false
+	for row, err := range layout.table.Rows {
 		if err != nil {
 			return err
 		}
-		current := record{row.Number, row.GetCell(r.layout.account), row.GetCell(r.layout.amount), row.GetCell(r.layout.reference)}
+		current := record{number: row.Number, account: row.GetCell(layout.account), amount: row.GetCell(layout.amount), reference: row.GetCell(layout.reference)}
 		switch {
-		case row.Number <= r.layout.headerRow:
+		case row.Number < layout.headerRow && hasAccount(current.account) && mayBeAmount(current.amount):
+			r.addProblem(row.Number, "a payment is above the header in row %d; move or delete it", layout.headerRow)
+		case row.Number <= layout.headerRow:
 		case row.Err != nil:
 			r.addProblem(row.Number, "%v; enclose the cell in quotes and double the quotes inside it", row.Err)
-		case !slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return !isBlank(cell) }):
-		case strings.EqualFold(strings.Trim(current.account.Value, " \ufeff"), accountName) && strings.EqualFold(strings.TrimSpace(current.amount.Value), amountName):
+		case !hasValue(row.Cells):
+		case strings.EqualFold(strings.Trim(current.account.Value, " \ufeff"), layout.names[layout.account]) && strings.EqualFold(strings.TrimSpace(current.amount.Value), layout.names[layout.amount]):
 			// The header is repeated where two files were concatenated.
-		case r.hasSurplusCell(row):
-			r.addProblem(row.Number, "%d cells, but the header has %d; enclose a value that contains %q in quotes", len(row.Cells), r.layout.columnCount, r.layout.table.Delimiter)
+		case layout.table.Delimiter != 0 && hasValue(row.Cells[min(len(layout.names), len(row.Cells)):]):
+			r.addProblem(row.Number, "%d cells, but the header has %d; enclose a value that contains %q in quotes", len(row.Cells), len(layout.names), layout.table.Delimiter)
 		case max(len(current.account.Value), len(current.amount.Value), len(current.reference.Value)) > maxCellSize:
 			r.addProblem(row.Number, "account, amount or reference is longer than %d bytes", maxCellSize)
-		case r.isAmountSplit(row):
-			r.addProblem(row.Number, "%[1]q is ambiguous: it can be one amount, or the amount %[2]q and the next column; write one amount in quotes, and "+
-				"for two columns write %[3]q or pass --commas-separate-columns", r.joinAmountCells(row), current.amount.Value, current.amount.Value+".00")
 		default:
+			r.collectCommaEvidence(row)
+			r.collectTrailingRow(row)
+			if strings.ContainsFunc(current.amount.Value, unicode.IsDigit) {
+				current.units = r.findUnits(row)
+			}
 			// Fields of a CSV record share one allocation with the ignored columns.
 			current.reference.Value = strings.Clone(strings.TrimSpace(current.reference.Value))
-			r.records = append(r.records, current)
+			r.records, hasWindows1252 = append(r.records, current), hasWindows1252 || current.reference.IsWindows1252
 			if row.Hidden {
 				hiddenRows = append(hiddenRows, row.Number)
 			}
@@ -126,123 +153,74 @@ func (r *listReader) collectRecords() error {
 		}
 	}
 	if len(hiddenRows) > 0 {
-		r.Notices = append(r.Notices, fmt.Sprintf("hidden or filtered rows are included: %d, from row %d", len(hiddenRows), hiddenRows[0]))
+		r.addNotice("hidden or filtered rows are included: %d, from row %d", len(hiddenRows), hiddenRows[0])
+	}
+	if hasWindows1252 {
+		r.addNotice("references that are not UTF-8 are read as Windows-1252%s", r.options.selectRemedy("; for another encoding pass --encoding", ""))
 	}
 	return nil
 }
 
-// hasSurplusCell reports whether a CSV row has a value past the header's last column.
-func (r *listReader) hasSurplusCell(row sheet.Row) bool {
-	surplus := row.Cells[min(r.layout.columnCount, len(row.Cells)):]
-	return r.layout.table.Delimiter != 0 && slices.ContainsFunc(surplus, func(cell sheet.Cell) bool { return !isBlank(cell) })
-}
-
-func (r *listReader) joinAmountCells(row sheet.Row) string {
-	return row.GetCell(r.layout.amount).Value + "," + row.GetCell(r.layout.amount+1).Value
-}
-
-// isAmountSplit reports whether the delimiter after the amount can also be a decimal comma, as in 12,50, or a
-// thousands separator, as in 1,250.00. The cell count cannot decide, because a row may omit its last columns.
-func (r *listReader) isAmountSplit(row sheet.Row) bool {
-	if r.layout.table.Delimiter != ',' || r.options.CommasSeparateColumns {
-		return false
-	}
-	const groupSize = 3
-	currency := r.options.Currency
-	currency.Decimals = max(currency.Decimals, groupSize)
-	next := amount.NormalizeDigits(row.GetCell(r.layout.amount + 1).Value)
-	if digitCount := len(next) - len(strings.TrimLeft(next, "0123456789")); digitCount == 0 || digitCount > currency.Decimals {
-		return false
-	}
-	joined := r.joinAmountCells(row)
-	_, pointError := currency.Parse(joined, amount.Point)
-	_, commaError := currency.Parse(joined, amount.Comma)
-	// A quote or a space between the two cells makes the comma a delimiter.
-	return (pointError == nil || commaError == nil) && bytes.Contains(row.Source, []byte(joined))
-}
-
-// inferSeparator returns the decimal separator that the file's unambiguous amounts use. If they disagree, it reports
-// one row of each kind. The result does not depend on the order of the rows.
-func (r *listReader) inferSeparator() amount.Separator {
-	examples := make(map[amount.Separator]record)
-	for _, current := range r.records {
-		if current.amount.Kind != sheet.Text {
-			continue
-		}
-		separator := r.options.Currency.DetectSeparator(current.amount.Value)
-		if _, isKnown := examples[separator]; !isKnown {
-			examples[separator] = current
-		}
-	}
-	point, hasPoint := examples[amount.Point]
-	comma, hasComma := examples[amount.Comma]
-	switch {
-	case hasPoint && hasComma:
-		r.addProblem(comma.number, "amount %q has a decimal comma, but %q in row %d has a decimal point; use one separator", comma.amount.Value, point.amount.Value, point.number)
-	case hasPoint:
-		return amount.Point
-	case hasComma:
-		return amount.Comma
-	}
-	return amount.Unknown
-}
-
 func (r *listReader) parseAmount(cell sheet.Cell) (uint64, error) {
-	separator := r.options.Separator
 	switch cell.Kind {
 	case sheet.Invalid:
 		return 0, fmt.Errorf("amount is %s", cell.Value)
 	case sheet.Number:
-		separator = amount.Point
+		return r.options.Currency.Parse(cell.Value, amount.Point)
 	case sheet.Text:
 	}
-	value, err := r.options.Currency.Parse(cell.Value, separator)
+	value, err := r.options.Currency.Parse(cell.Value, r.options.Separator)
+	if err == nil && r.mayBeThousands(cell.Value) {
+		return 0, fmt.Errorf("amount %q is ambiguous: %q is the file's decimal separator, but here it has three digits after it, like a thousands separator; "+
+			"write the amount without one, with at most %d decimals", cell.Value, rune(r.options.Separator), r.options.Currency.Decimals)
+	}
 	if errors.Is(err, amount.ErrAmbiguous) {
-		err = fmt.Errorf("%w; remove it, or select the decimal separator (--decimal-separator)", err)
+		err = fmt.Errorf("%w; remove it, or select the decimal separator%s", err, r.options.selectRemedy(" (--decimal-separator)", ""))
 	}
 	return value, err
 }
 
 func (r *listReader) parseRecords() {
-	if r.options.Separator == amount.Unknown {
-		r.options.Separator = r.inferSeparator()
+	r.checkUnits()
+	r.checkCommas()
+	footer := r.findFooter()
+	footerStart := len(r.records) - len(footer)
+	r.inferSeparator(r.records[:footerStart])
+	r.Rows, r.firstRows = make([]Row, 0, footerStart), make(map[uint32]int, footerStart)
+	for _, current := range r.records[:footerStart] {
+		r.parseRecord(current)
 	}
-	r.Rows = make([]Row, 0, len(r.records))
-	firstRows := make(map[uint32]int, len(r.records))
-	for index, current := range r.records {
-		value, amountError := r.parseAmount(current.amount)
-		if index == len(r.records)-1 && index > 1 && amountError == nil && value == r.Total && !strings.ContainsFunc(current.account.Value, unicode.IsDigit) {
-			r.Notices = append(r.Notices, fmt.Sprintf("row %d is skipped: it has no account and holds the total", current.number))
-			break
-		}
-		problemCount := len(r.Problems)
-		account, err := ParseAccount(current.account.Value)
-		firstRow, isDuplicate := firstRows[account]
-		switch {
-		case current.account.Kind == sheet.Invalid:
-			r.addProblem(current.number, "account is %s", current.account.Value)
-		case err != nil:
-			r.addProblem(current.number, "%v", err)
-		case isDuplicate:
-			r.addProblem(current.number, "account %s is also in row %d; a payout pays each account once", ledger.FormatAccount(account), firstRow)
-		default:
-			firstRows[account] = current.number
-		}
-		switch {
-		case amountError != nil:
-			r.addProblem(current.number, "%v", amountError)
-		case value > ledger.MaxAmount-r.Total:
-			r.addProblem(current.number, "amount %q takes the total past the limit of %s", current.amount.Value, r.options.Currency.Format(ledger.MaxAmount))
-		}
-		switch {
-		case current.reference.Kind == sheet.Invalid:
-			r.addProblem(current.number, "reference is %s; format the column as text", current.reference.Value)
-		case !utf8.ValidString(current.reference.Value):
-			r.addProblem(current.number, "reference %q is not UTF-8; save the file as CSV UTF-8, or pass --encoding", current.reference.Value)
-		}
-		if len(r.Problems) == problemCount {
-			r.Rows = append(r.Rows, Row{Number: current.number, Output: ledger.Output{Recipient: account, Amount: value}, Reference: current.reference.Value})
-			r.Total += value
-		}
+	r.skipFooter(footer)
+}
+
+func (r *listReader) parseRecord(current record) {
+	problemCount := len(r.Problems)
+	account, err := ParseAccount(current.account.Value)
+	firstRow, isDuplicate := r.firstRows[account]
+	switch {
+	case current.account.Kind == sheet.Invalid:
+		r.addProblem(current.number, "account is %s", current.account.Value)
+	case err != nil:
+		r.addProblem(current.number, "%v", err)
+	case isDuplicate:
+		r.addProblem(current.number, "account %s is also in row %d; a payout pays each account once", ledger.FormatAccount(account), firstRow)
+	default:
+		r.firstRows[account] = current.number
+	}
+	value, err := r.parseAmount(current.amount)
+	switch unitProblem := current.getUnitProblem(); {
+	case unitProblem != "":
+		r.addProblem(current.number, "%s", unitProblem)
+	case err != nil:
+		r.addProblem(current.number, "%v", err)
+	case value > ledger.MaxAmount-r.Total:
+		r.addProblem(current.number, "amount %q takes the total past the limit of %s", current.amount.Value, r.options.Currency.Format(ledger.MaxAmount))
+	}
+	if current.reference.Kind == sheet.Invalid {
+		r.addProblem(current.number, "reference is %s; format the column as text", current.reference.Value)
+	}
+	if len(r.Problems) == problemCount {
+		r.Rows = append(r.Rows, Row{Number: current.number, Output: ledger.Output{Recipient: account, Amount: value}, Reference: current.reference.Value})
+		r.Total += value
 	}
 }

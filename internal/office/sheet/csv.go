@@ -8,33 +8,38 @@ import (
 	"io"
 	"iter"
 	"strings"
+	"unicode/utf8"
 
-	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/bilvana/mixledger/internal/base/textfile"
 )
 
 // maxLineSize bounds the cell slices that one line can allocate.
 const maxLineSize = 1 << 20
 
 // decodeText returns data as UTF-8 without a byte-order mark. UTF-8 input is not copied.
-func decodeText(data []byte, encodingName string) (text []byte, err error) {
-	fallback := encoding.Nop
-	if encodingName != "" {
-		if fallback, err = htmlindex.Get(encodingName); err != nil {
-			return nil, fmt.Errorf("encoding %q: %w", encodingName, err)
-		}
+func decodeText(data []byte, encodingName string) ([]byte, error) {
+	if encodingName == "" {
+		return textfile.Decode(data), nil
 	}
-	text, hasMark := bytes.CutPrefix(data, []byte("\ufeff"))
-	isUTF16 := bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff"))
-	if hasMark || encodingName == "" && !isUTF16 {
-		return text, nil
+	named, err := htmlindex.Get(encodingName)
+	if err != nil {
+		return nil, fmt.Errorf("encoding %q: %w", encodingName, err)
 	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(fallback.NewDecoder()), data); err != nil {
-		return nil, fmt.Errorf("decode text: %w", err)
+	if textfile.HasByteOrderMark(data) {
+		return textfile.Decode(data), nil
 	}
-	return text, nil
+	return named.NewDecoder().Bytes(data)
+}
+
+func decodeField(field string) Cell {
+	if utf8.ValidString(field) {
+		return Cell{Value: field}
+	}
+	decoded, _ := charmap.Windows1252.NewDecoder().String(field) // Every byte has a mapping.
+	return Cell{Value: decoded, IsWindows1252: true}
 }
 
 func listDelimitedTables(data []byte, encodingName string) ([]Table, error) {
@@ -55,7 +60,7 @@ func listDelimitedTables(data []byte, encodingName string) ([]Table, error) {
 		}
 	}
 	var tables []Table
-	for _, delimiter := range ",;\t|" {
+	for _, delimiter := range ",;\t|،؛" {
 		tables = append(tables, Table{Delimiter: delimiter, Rows: iterateRecords(text, delimiter), text: text})
 	}
 	return tables, nil
@@ -100,12 +105,15 @@ func iterateRecords(text []byte, delimiter rune) iter.Seq2[Row, error] {
 				row = Row{Number: parseError.StartLine - embeddedLineCount, Err: parseError.Err}
 			case err != nil: // The source is in memory, so this is io.EOF.
 				return
+			case len(record) > maxColumnCount:
+				yield(Row{}, fmt.Errorf("a row has %d cells; the limit is %d", len(record), maxColumnCount))
+				return
 			default:
 				line, _ := reader.FieldPos(0)
 				row.Number = line - embeddedLineCount
 				cells = cells[:0]
 				for _, field := range record {
-					cells = append(cells, Cell{Value: field})
+					cells = append(cells, decodeField(field))
 					embeddedLineCount += strings.Count(field, "\n")
 				}
 				row.Cells, row.Source = cells, text[start:reader.InputOffset()]

@@ -4,9 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"html"
 	"io"
+	"strings"
 
 	"github.com/orisano/gosax"
+)
+
+const (
+	// maxTokenSize bounds the tokenizer's buffer, which grows until it holds one tag or one run of text.
+	maxTokenSize = 1 << 20
+	// maxTextSize is the length at which a cell's text or an attribute is truncated.
+	maxTextSize = 1024
 )
 
 // errStopScan ends scanPart without an error.
@@ -20,18 +29,54 @@ type elementHandler interface {
 	endElement(name, text []byte) error
 }
 
+// startHandler is an elementHandler for a part that holds its data in attributes.
+type startHandler func(name, attributes []byte) error
+
+func (h startHandler) startElement(name, attributes []byte) error { return h(name, attributes) }
+func (startHandler) endElement(_, _ []byte) error                 { return nil }
+
+// partReader charges the bytes of a part to the workbook's budget.
+type partReader struct {
+	book      *workbook
+	part      io.Reader
+	tokenSize int // bytes read since the last token
+}
+
+func (r *partReader) Read(buffer []byte) (int, error) {
+	if r.tokenSize > maxTokenSize {
+		return 0, fmt.Errorf("a tag or a text is longer than %d bytes", maxTokenSize)
+	}
+	size, err := r.part.Read(buffer[:min(len(buffer), maxTokenSize/2)])
+	r.tokenSize += size
+	if err := r.book.consumeBudget(size); err != nil {
+		return 0, err
+	}
+	return size, err
+}
+
 // scanPart streams a part through handler. It uses gosax because encoding/xml misses the time target of a large
 // workbook (journal/payout-files.md).
 func (w *workbook) scanPart(name string, handler elementHandler) error {
-	part, err := w.openPart(name, maxDataPartSize)
+	file := w.parts[strings.ToLower(name)]
+	if file == nil {
+		return fmt.Errorf("part %q is missing", name)
+	}
+	if file.UncompressedSize64 > uint64(max(w.budget, 0)) {
+		return errBudgetExceeded
+	}
+	part, err := file.Open()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = part.Close() }()
-	if err := scanElements(part, handler); err != nil && !errors.Is(err, errStopScan) {
-		return fmt.Errorf("part %s: %w", name, err)
+	switch err := scanElements(&partReader{book: w, part: part}, handler); {
+	case err == nil, errors.Is(err, errStopScan):
+		return nil
+	case errors.Is(err, errBudgetExceeded):
+		return err
+	default:
+		return fmt.Errorf("part %q: %w", name, err)
 	}
-	return nil
 }
 
 // splitTag returns a tag's name without its namespace prefix, and its attributes.
@@ -40,7 +85,7 @@ func splitTag(tag []byte) (name, attributes []byte) {
 	return name[bytes.IndexByte(name, ':')+1:], attributes
 }
 
-func scanElements(input io.Reader, handler elementHandler) error {
+func scanElements(input *partReader, handler elementHandler) error {
 	const bufferSize = 64 << 10
 	reader := gosax.NewReaderSize(input, bufferSize)
 	reader.EmitSelfClosingTag = true
@@ -48,6 +93,7 @@ func scanElements(input io.Reader, handler elementHandler) error {
 	var inText, inPhonetic bool
 	for depth := 0; ; {
 		event, err := reader.Event()
+		input.tokenSize = 0
 		switch kind := event.Type(); {
 		case err != nil:
 		case kind == gosax.EventEOF && depth == 0:
@@ -77,15 +123,27 @@ func scanElements(input io.Reader, handler elementHandler) error {
 		if err != nil {
 			return err
 		}
+		if len(text) > maxTextSize {
+			text = append(text[:maxTextSize], "…"...)
+		}
 	}
 }
 
-// getAttribute returns the value of the named attribute, or nil.
+// getAttributeText is getAttribute with character references resolved.
+func getAttributeText(attributes []byte, name string) string {
+	value := getAttribute(attributes, name)
+	return html.UnescapeString(string(value[:min(len(value), maxTextSize)]))
+}
+
+// getAttribute returns the value of the attribute with the given name and any namespace prefix, or nil.
 func getAttribute(attributes []byte, name string) []byte {
 	for len(attributes) > 0 {
 		attribute, rest, err := gosax.NextAttribute(attributes)
-		if err == nil && string(attribute.Key) == name {
-			return bytes.Trim(attribute.Value, `"'`)
+		if err != nil {
+			break
+		}
+		if string(attribute.Key[bytes.IndexByte(attribute.Key, ':')+1:]) == name && len(attribute.Value) >= len(`""`) {
+			return attribute.Value[1 : len(attribute.Value)-1]
 		}
 		attributes = rest
 	}

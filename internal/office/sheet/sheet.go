@@ -25,6 +25,10 @@ const (
 type Cell struct {
 	Value string
 	Kind  Kind
+	// IsWindows1252 marks CSV text that was not valid UTF-8, and was decoded as Windows-1252.
+	IsWindows1252 bool
+	// Label is the literal text that the format of a Number shows beside it, such as a currency symbol.
+	Label string
 }
 
 // Row is one row. Cells is valid only until the next row is read.
@@ -33,7 +37,9 @@ type Row struct {
 	Cells  []Cell
 	Source []byte // CSV only: the row as written, with its quotes and delimiters
 	Hidden bool
-	Err    error // the row is malformed; later rows can still be read
+	// HiddenColumns is indexed like Cells, and can be shorter.
+	HiddenColumns []bool
+	Err           error // the row is malformed; later rows can still be read
 }
 
 // GetCell returns the cell at index, or an empty one if index is out of range.
@@ -44,24 +50,38 @@ func (r Row) GetCell(index int) Cell {
 	return r.Cells[index]
 }
 
-// Table is one possible reading of a file: a visible worksheet, or the text split at one delimiter.
+// IsColumnHidden reports whether a spreadsheet hides the column at index.
+func (r Row) IsColumnHidden(index int) bool {
+	return index < len(r.HiddenColumns) && r.HiddenColumns[index]
+}
+
+// FormatColumn returns the letters of the column at index: A, B, ... Z, AA.
+func FormatColumn(index int) string {
+	if index < 0 {
+		return ""
+	}
+	return FormatColumn(index/26-1) + string(rune('A'+index%26))
+}
+
+// Table is one possible reading of a file: a worksheet, or the text split at one delimiter.
 type Table struct {
-	Name      string                // worksheet name; empty for CSV
-	Delimiter rune                  // 0 for a worksheet
-	Rows      iter.Seq2[Row, error] // can be iterated more than once; an error ends the iteration
-	text      []byte                // CSV only
+	Name           string                // worksheet name; empty for CSV
+	Hidden, Active bool                  // Active marks the worksheet that a spreadsheet opens
+	Delimiter      rune                  // 0 for a worksheet
+	Rows           iter.Seq2[Row, error] // can be iterated more than once; an error ends the iteration
+	text           []byte                // CSV only
 }
 
 // ListTables returns the possible readings of data, which is recognised by its contents. encodingName applies to
-// text without a byte-order mark; empty means UTF-8.
+// text without a byte-order mark; empty means UTF-8, and Windows-1252 for a cell that is not valid UTF-8.
 func ListTables(data []byte, encodingName string) ([]Table, error) {
 	switch {
 	case bytes.HasPrefix(data, []byte("PK\x03\x04")):
 		tables, err := listWorksheets(data)
-		if err != nil {
-			return nil, fmt.Errorf("file is not a readable XLSX workbook: %w", err)
+		if err != nil && !errors.Is(err, errBudgetExceeded) {
+			err = fmt.Errorf("file is not a readable XLSX workbook: %w", err)
 		}
-		return tables, nil
+		return tables, err
 	case bytes.HasPrefix(data, []byte("\xd0\xcf\x11\xe0")):
 		return nil, errors.New("file is an XLS or password-protected workbook; save it as XLSX or CSV without a password")
 	}

@@ -11,17 +11,23 @@ import (
 
 // buildWorkbook returns a minimal XLSX file whose only worksheet holds sheetData.
 func buildWorkbook(t testing.TB, sheetData string) []byte {
+	return buildWorkbookWithPart(t, "xl/sheet.xml", sheetData)
+}
+
+func buildWorkbookWithPart(t testing.TB, partName, partData string) []byte {
 	var output bytes.Buffer
 	archive := zip.NewWriter(&output)
-	for name, contents := range map[string]string{
+	parts := map[string]string{
 		"xl/workbook.xml": `<workbook><sheets><sheet name="Rows" r:id="1"/><sheet name="Old" state="hidden" r:id="1"/></sheets></workbook>`,
 		"xl/_rels/workbook.xml.rels": `<Relationships><Relationship Id="1" Type="x/worksheet" Target="/xl/sheet.xml"/>
 			<Relationship Id="2" Type="x/sharedStrings" Target="strings.xml"/><Relationship Id="3" Type="x/styles" Target="styles.xml"/></Relationships>`,
 		"xl/strings.xml": `<sst><si><r><t>rich </t></r><r><t>text</t></r><rPh><t>phonetic</t></rPh></si></sst>`,
 		"xl/styles.xml": `<styleSheet><numFmts><numFmt numFmtId="164" formatCode="d\-mmm"/><numFmt numFmtId="165" formatCode="[Red]#,##0.00 &quot;dollars&quot;"/></numFmts>
 			<cellXfs><xf numFmtId="0"/><xf numFmtId="14"/><xf numFmtId="164"/><xf numFmtId="165"/><xf numFmtId="9"/></cellXfs></styleSheet>`,
-		"xl/sheet.xml": sheetData,
-	} {
+		"xl/sheet.xml": "<sheetData/>",
+	}
+	parts[partName] = partData
+	for name, contents := range parts {
 		part, err := archive.Create(name)
 		if err == nil {
 			_, err = part.Write([]byte(contents))
@@ -54,26 +60,26 @@ func readFirstTable(data []byte) ([]Row, error) {
 
 func TestWorksheetCells(t *testing.T) {
 	for element, expected := range map[string]Cell{
-		`><v>12.5</v>`:                           {"12.5", Number},
-		`><v>1.1000000000000001</v>`:             {"1.1", Number},
-		`><v>8.1999999999999993</v>`:             {"8.2", Number},
-		`><v>7.0000000000000007E-2</v>`:          {"0.07", Number},
-		`><v>1.5E+3</v>`:                         {"1500", Number},
-		`><v>999999999999999</v>`:                {"999999999999999", Number},
-		`><f>100/3</f><v>33.333333333333336</v>`: {"33.3333333333333", Number},
-		`s="3"><v>5</v>`:                         {"5", Number},
-		`t="s"><v>0</v>`:                         {"rich text", Text},
-		`t="inlineStr"><is><t>a&amp;b</t></is>`:  {"a&b", Text},
-		`t='str'><x:v><![CDATA[<a>]]></x:v>`:     {"<a>", Text},
-		`s="1"><v>46154</v>`:                     {"a date or time", Invalid},
-		`s="2"><v>46154</v>`:                     {"a date or time", Invalid},
-		`s="4"><v>0.5</v>`:                       {"a percentage", Invalid},
-		`t="b"><v>1</v>`:                         {"TRUE or FALSE", Invalid},
-		`t="e"><v>#REF!</v>`:                     {"the error #REF!", Invalid},
-		`><f>A1</f>`:                             {"a formula that was never calculated", Invalid},
-		`t="s"><v>7</v>`:                         {"a reference to missing text", Invalid},
-		`><v>1E+999999</v>`:                      {"an unreadable number", Invalid},
-		`><v>1234567890123456</v>`:               {"a number of more than 15 digits, which a spreadsheet cannot store exactly", Invalid},
+		`><v>12.5</v>`:                           {Value: "12.5", Kind: Number},
+		`><v>1.1000000000000001</v>`:             {Value: "1.1", Kind: Number},
+		`><v>8.1999999999999993</v>`:             {Value: "8.2", Kind: Number},
+		`><v>7.0000000000000007E-2</v>`:          {Value: "0.07", Kind: Number},
+		`><v>1.5E+3</v>`:                         {Value: "1500", Kind: Number},
+		`><v>999999999999999</v>`:                {Value: "999999999999999", Kind: Number},
+		`><f>100/3</f><v>33.333333333333336</v>`: {Value: "33.3333333333333", Kind: Number},
+		`s="3"><v>5</v>`:                         {Value: "5", Kind: Number, Label: "dollars"},
+		`t="s"><v>0</v>`:                         {Value: "rich text", Kind: Text},
+		`t="inlineStr"><is><t>a&amp;b</t></is>`:  {Value: "a&b", Kind: Text},
+		`t='str'><x:v><![CDATA[<a>]]></x:v>`:     {Value: "<a>", Kind: Text},
+		`s="1"><v>46154</v>`:                     {Value: "a date or time", Kind: Invalid},
+		`s="2"><v>46154</v>`:                     {Value: "a date or time", Kind: Invalid},
+		`s="4"><v>0.5</v>`:                       {Value: "a percentage", Kind: Invalid},
+		`t="b"><v>1</v>`:                         {Value: "TRUE or FALSE", Kind: Invalid},
+		`t="e"><v>#REF!</v>`:                     {Value: `the error "#REF!"`, Kind: Invalid},
+		`><f>A1</f>`:                             {Value: "a formula that was never calculated", Kind: Invalid},
+		`t="s"><v>7</v>`:                         {Value: "a reference to missing text", Kind: Invalid},
+		`><v>1E+999999</v>`:                      {Value: "an unreadable number", Kind: Invalid},
+		`><v>1234567890123456</v>`:               {Value: "a number of more than 15 digits, which a spreadsheet cannot store exactly", Kind: Invalid},
 	} {
 		rows, err := readFirstTable(buildWorkbook(t, `<sheetData><row r="7"><c r="C7" `+element+`</c></row></sheetData>`))
 		if err != nil || len(rows) != 1 || rows[0].Number != 7 || rows[0].GetCell(2) != expected {
@@ -83,7 +89,7 @@ func TestWorksheetCells(t *testing.T) {
 }
 
 func TestMalformedWorksheetIsAnError(t *testing.T) {
-	for _, sheetData := range []string{`<sheetData><row><c><v>1</v></c></row>`, `<sheetData><row><c r="ZZZZZZ1"/></row></sheetData>`, `<row/><![`, `<row/><`} {
+	for _, sheetData := range []string{`<sheetData><row><c><v>1</v></c></row>`, `<sheetData><row><c r="ZZZZZZ1"/></row></sheetData>`, `<row><c r="B1"/><c r="A1"/></row>`, `<row r="2"/><row r="1"/>`, `<row/><![`, `<row/><`} {
 		if _, err := readFirstTable(buildWorkbook(t, sheetData)); err == nil {
 			t.Errorf("%s was accepted", sheetData)
 		}
@@ -128,4 +134,43 @@ func FuzzWorksheet(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestNumberFormats(t *testing.T) {
+	for expected, codes := range map[numberFormat][]string{
+		{problem: dateProblem}: {
+			"DD.MM.YY", "YYYY", "D", "HH:MM", "[h]", "[MM]", "mm:ss.0", "SS.00", "TT.MM.JJJJ", "[$-F800]dddd", "[$-x-sysdate]", `ggge"年"`,
+			"ДД.ММ.ГГ", "[$-409]MMM\\-YY;@", "[<1]H:MM;0",
+		},
+		{problem: percentageProblem}: {"0%", "0.0 %"},
+		{}:                           {"General", "GENERAL", "0.00E+00", "#,##0.00;[Red]-#,##0.00", "@", "[$-409]0", "0_m"},
+		{label: "USD"}:               {"0.00 USD", `#,##0.00\ "USD"`, "[$USD-409] 0", `0\ \U\S\D`},
+		{label: "€"}:                 {"#,##0.00 [$€-407]", "€0"},
+	} {
+		for _, code := range codes {
+			if actual := parseNumberFormat(code); actual != expected {
+				t.Errorf("%s is %+v, expected %+v", code, actual, expected)
+			}
+		}
+	}
+}
+
+func TestExpandingWorkbookIsRefused(t *testing.T) {
+	for name, test := range map[string]struct{ part, data, expected string }{
+		"large part":      {"xl/strings.xml", strings.Repeat("<si><t>aaaaaaaaaaaaaaaaaaaaaaaa</t></si>", 2_500_000), "expands"},
+		"long text":       {"xl/strings.xml", "<t>" + strings.Repeat("a", 4*maxTokenSize) + "</t>", "longer than"},
+		"many styles":     {"xl/styles.xml", "<cellXfs>" + strings.Repeat("<xf/>", 2*maxStyleCount), "cell styles"},
+		"many worksheets": {"xl/workbook.xml", strings.Repeat(`<sheet r:id="1"/>`, 2000), "worksheets"},
+		"distant cells":   {"xl/sheet.xml", strings.Repeat(`<row><c r="XFD"><v>1</v></c></row>`, 10_000), "expands"},
+	} {
+		tables, err := ListTables(buildWorkbookWithPart(t, test.part, test.data), "")
+		if err == nil {
+			for _, rowError := range tables[0].Rows {
+				err = rowError
+			}
+		}
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%s gave %v; expected an error with %q", name, err, test.expected)
+		}
+	}
 }

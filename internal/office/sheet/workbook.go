@@ -3,27 +3,43 @@ package sheet
 import (
 	"archive/zip"
 	"bytes"
-	"encoding/xml"
+	"errors"
 	"fmt"
-	"io"
 	"path"
-	"regexp"
+	"strconv"
 	"strings"
 )
 
-// Limits on the decompressed size of a workbook part. archive/zip fails a part that exceeds its declared size.
+// Limits on a workbook. Its XML is compressed and its cells share strings, so the file's size bounds neither time nor
+// memory (journal/payout-files.md).
 const (
-	maxDataPartSize     = 1 << 30
-	maxMetadataPartSize = 32 << 20
-	maxSharedStrings    = 20_000_000
+	// All passes over all parts together may read baseBudget bytes and budgetPerFileByte for each byte of the file.
+	baseBudget        = 64 << 20
+	budgetPerFileByte = 60
+	maxBudget         = 1 << 30
+
+	maxWorksheetCount    = 500
+	maxRelationshipCount = 10_000
+	maxSharedStringCount = 10_000_000
+	maxSharedStringsSize = 200 << 20
 )
+
+var errBudgetExceeded = errors.New("the workbook expands to far more data than a payout of its file size holds; copy the rows into a new workbook, or save them as CSV")
 
 // workbook holds what the cells of every worksheet refer to. The reader is written here because a payout needs each
 // cell's type and number format while streaming; see journal/payout-files.md.
 type workbook struct {
-	archive       *zip.Reader
+	parts         map[string]*zip.File // by lower-case name
+	budget        int                  // remaining bytes
 	sharedStrings stringTable
-	styleProblems []string // by style index: "a date or time", "a percentage" or empty
+	styles        styleTable
+}
+
+func (w *workbook) consumeBudget(byteCount int) error {
+	if w.budget -= byteCount; w.budget < 0 {
+		return errBudgetExceeded
+	}
+	return nil
 }
 
 func listWorksheets(data []byte) ([]Table, error) {
@@ -31,137 +47,93 @@ func listWorksheets(data []byte) ([]Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	book := &workbook{archive: archive}
-	var contents struct {
-		Sheets []struct {
-			Name         string `xml:"name,attr"`
-			State        string `xml:"state,attr"`
-			Relationship string `xml:"id,attr"`
-		} `xml:"sheets>sheet"`
+	book := &workbook{parts: make(map[string]*zip.File), budget: int(min(baseBudget+budgetPerFileByte*int64(len(data)), maxBudget))}
+	for _, file := range archive.File {
+		book.parts[strings.ToLower(file.Name)] = file
 	}
-	if err := book.decodePart("xl/workbook.xml", &contents); err != nil {
-		return nil, err
-	}
-	partNames, err := book.loadRelatedParts()
+	var tables []Table
+	var relationshipIDs []string
+	activeIndex := 0
+	err = book.scanPart("xl/workbook.xml", startHandler(func(name, attributes []byte) error {
+		switch string(name) {
+		case "workbookView":
+			activeIndex, _ = strconv.Atoi(getAttributeText(attributes, "activeTab")) // The default is the first.
+		case "sheet":
+			if len(tables) == maxWorksheetCount {
+				return fmt.Errorf("more than %d worksheets; copy the rows into a new workbook", maxWorksheetCount)
+			}
+			state := getAttributeText(attributes, "state")
+			tables = append(tables, Table{Name: getAttributeText(attributes, "name"), Hidden: state != "" && state != "visible", Active: len(tables) == activeIndex})
+			relationshipIDs = append(relationshipIDs, getAttributeText(attributes, "id"))
+		}
+		return nil
+	}))
 	if err != nil {
 		return nil, err
 	}
-	var tables []Table
-	for _, entry := range contents.Sheets {
-		if entry.State == "" || entry.State == "visible" {
-			tables = append(tables, Table{Name: entry.Name, Rows: book.iterateRows(partNames[entry.Relationship])})
-		}
+	partNames, err := book.loadRelatedParts()
+	for index, id := range relationshipIDs {
+		tables[index].Rows = book.iterateRows(partNames[id])
 	}
-	return tables, nil
+	return tables, err
 }
 
 // loadRelatedParts loads the shared strings and styles, and returns the part names by relationship id.
 func (w *workbook) loadRelatedParts() (map[string]string, error) {
-	var relationships struct {
-		Entries []struct {
-			ID     string `xml:"Id,attr"`
-			Type   string `xml:"Type,attr"`
-			Target string `xml:"Target,attr"`
-		} `xml:"Relationship"`
-	}
-	if err := w.decodePart("xl/_rels/workbook.xml.rels", &relationships); err != nil {
-		return nil, err
-	}
 	partNames := make(map[string]string)
 	var stringsPart, stylesPart string
-	for _, entry := range relationships.Entries {
-		name, isAbsolute := strings.CutPrefix(entry.Target, "/")
+	err := w.scanPart("xl/_rels/workbook.xml.rels", startHandler(func(_, attributes []byte) error {
+		name, isAbsolute := strings.CutPrefix(getAttributeText(attributes, "Target"), "/")
 		if !isAbsolute {
 			name = path.Join("xl", name)
 		}
-		partNames[entry.ID] = name
-		switch path.Base(entry.Type) {
+		if partNames[getAttributeText(attributes, "Id")] = name; len(partNames) > maxRelationshipCount {
+			return fmt.Errorf("more than %d related parts", maxRelationshipCount)
+		}
+		switch path.Base(getAttributeText(attributes, "Type")) {
 		case "sharedStrings":
 			stringsPart = name
 		case "styles":
 			stylesPart = name
 		}
+		return nil
+	}))
+	if err == nil && stringsPart != "" {
+		err = w.scanPart(stringsPart, &w.sharedStrings)
 	}
-	if stringsPart != "" {
-		if err := w.scanPart(stringsPart, &w.sharedStrings); err != nil {
-			return nil, err
-		}
+	if err == nil && stylesPart != "" {
+		err = w.scanPart(stylesPart, &w.styles)
 	}
-	if stylesPart != "" {
-		return partNames, w.loadStyles(stylesPart)
-	}
-	return partNames, nil
+	return partNames, err
 }
 
-func (w *workbook) openPart(name string, maxSize uint64) (io.ReadCloser, error) {
-	for _, file := range w.archive.File {
-		if !strings.EqualFold(file.Name, name) {
-			continue
-		}
-		if file.UncompressedSize64 > maxSize {
-			return nil, fmt.Errorf("part %s expands to %d bytes; the limit is %d", name, file.UncompressedSize64, maxSize)
-		}
-		return file.Open()
-	}
-	return nil, fmt.Errorf("part %q is missing", name)
+// stringTable collects the shared strings of a workbook in one allocation.
+type stringTable struct {
+	text strings.Builder
+	ends []uint32
 }
-
-func (w *workbook) decodePart(name string, target any) error {
-	part, err := w.openPart(name, maxMetadataPartSize)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = part.Close() }()
-	if err := xml.NewDecoder(part).Decode(target); err != nil {
-		return fmt.Errorf("part %s: %w", name, err)
-	}
-	return nil
-}
-
-// stringTable collects the shared strings of a workbook.
-type stringTable []string
 
 func (*stringTable) startElement(_, _ []byte) error { return nil }
 
 func (t *stringTable) endElement(name, text []byte) error {
-	if string(name) == "si" {
-		*t = append(*t, string(text))
+	if string(name) != "si" {
+		return nil
 	}
-	if len(*t) > maxSharedStrings {
-		return fmt.Errorf("more than %d shared strings", maxSharedStrings)
+	if len(t.ends) == maxSharedStringCount || t.text.Len()+len(text) > maxSharedStringsSize {
+		return errBudgetExceeded
 	}
+	t.text.Write(text)
+	t.ends = append(t.ends, uint32(t.text.Len()))
 	return nil
 }
 
-// formatLiterals matches the parts of a number format that are not placeholders.
-var formatLiterals = regexp.MustCompile(`"[^"]*"|\[[^\]]*\]|[\\_*].|(?i:general)`)
-
-func (w *workbook) loadStyles(name string) error {
-	type numberFormat struct {
-		ID   int    `xml:"numFmtId,attr"`
-		Code string `xml:"formatCode,attr"`
+func (t *stringTable) getString(index int) (text string, found bool) {
+	if index < 0 || index >= len(t.ends) {
+		return "", false
 	}
-	var styles struct {
-		Formats []numberFormat `xml:"numFmts>numFmt"`
-		Cells   []numberFormat `xml:"cellXfs>xf"`
+	start := uint32(0)
+	if index > 0 {
+		start = t.ends[index-1]
 	}
-	if err := w.decodePart(name, &styles); err != nil {
-		return err
-	}
-	placeholders := make(map[int]string)
-	for _, format := range styles.Formats {
-		placeholders[format.ID] = formatLiterals.ReplaceAllString(format.Code, "")
-	}
-	for _, style := range styles.Cells {
-		code, isCustom := placeholders[style.ID]
-		problem := ""
-		switch id := style.ID; { // ECMA-376 part 1, 18.8.30 lists the built-in formats.
-		case strings.ContainsAny(code, "dmyhs"), !isCustom && (id >= 14 && id <= 22 || id >= 27 && id <= 36 || id >= 45 && id <= 47 || id >= 50 && id <= 58):
-			problem = "a date or time"
-		case strings.Contains(code, "%"), !isCustom && (id == 9 || id == 10):
-			problem = "a percentage"
-		}
-		w.styleProblems = append(w.styleProblems, problem)
-	}
-	return nil
+	return t.text.String()[start:t.ends[index]], true
 }

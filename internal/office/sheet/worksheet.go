@@ -2,15 +2,19 @@ package sheet
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"iter"
-	"math/big"
+	"math"
 	"strconv"
 	"strings"
 )
 
 const (
 	maxColumnCount = 16384
+	// minVisibleWidth is in characters.
+	minVisibleWidth = 0.5
 	// significantDigits is the precision of a spreadsheet number. Later digits in the file are binary rounding error.
 	significantDigits = 15
 )
@@ -21,7 +25,8 @@ type rowScanner struct {
 	yield func(Row, error) bool
 	row   Row
 
-	cellType   string
+	column     int // of the current cell, from 1
+	cellType   []byte
 	styleIndex int
 	hasFormula bool
 }
@@ -30,22 +35,49 @@ func (w *workbook) iterateRows(partName string) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		scanner := rowScanner{book: w, yield: yield}
 		if err := w.scanPart(partName, &scanner); err != nil {
-			yield(Row{}, fmt.Errorf("workbook is corrupt: %w", err))
+			if !errors.Is(err, errBudgetExceeded) {
+				err = fmt.Errorf("workbook is corrupt: %w", err)
+			}
+			yield(Row{}, err)
 		}
 	}
 }
 
+func isTrue(value []byte) bool { return string(value) == "1" || string(value) == "true" }
+
+// hideColumns records a <col> element that a spreadsheet does not show.
+func (s *rowScanner) hideColumns(attributes []byte) error {
+	width, err := strconv.ParseFloat(string(getAttribute(attributes, "width")), 64)
+	if isTooNarrow := err == nil && width < minVisibleWidth; !isTooNarrow && !isTrue(getAttribute(attributes, "hidden")) {
+		return nil
+	}
+	if s.row.HiddenColumns == nil {
+		s.row.HiddenColumns = make([]bool, maxColumnCount)
+	}
+	first, _ := strconv.Atoi(string(getAttribute(attributes, "min"))) // An unreadable range is empty.
+	last, _ := strconv.Atoi(string(getAttribute(attributes, "max")))
+	first, last = max(first, 1), min(max(last, 0), maxColumnCount)
+	for column := first; column <= last; column++ {
+		s.row.HiddenColumns[column-1] = true
+	}
+	return s.book.consumeBudget(max(0, last-first))
+}
+
 func (s *rowScanner) startElement(name, attributes []byte) error {
 	switch string(name) {
+	case "col":
+		return s.hideColumns(attributes)
 	case "row":
 		number, err := strconv.Atoi(string(getAttribute(attributes, "r")))
 		if err != nil {
 			number = s.row.Number + 1
 		}
-		hidden := string(getAttribute(attributes, "hidden"))
-		s.row = Row{Number: number, Cells: s.row.Cells[:0], Hidden: hidden == "1" || hidden == "true"}
+		if number <= s.row.Number {
+			return fmt.Errorf("row %d follows row %d", number, s.row.Number)
+		}
+		s.row.Number, s.row.Cells, s.row.Hidden, s.column = number, s.row.Cells[:0], isTrue(getAttribute(attributes, "hidden")), 0
 	case "c":
-		s.cellType, s.hasFormula = string(getAttribute(attributes, "t")), false
+		s.cellType, s.hasFormula = append(s.cellType[:0], getAttribute(attributes, "t")...), false
 		s.styleIndex = 0
 		if style := getAttribute(attributes, "s"); style != nil {
 			s.styleIndex, _ = strconv.Atoi(string(style)) // An unreadable index selects the default style.
@@ -54,12 +86,10 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 		for _, letter := range bytes.TrimRight(getAttribute(attributes, "r"), "0123456789") {
 			column = min(column*26+int(letter-'A')+1, maxColumnCount+1)
 		}
-		if column > maxColumnCount || len(s.row.Cells) == maxColumnCount {
-			return fmt.Errorf("row %d has a cell outside the %d columns", s.row.Number, maxColumnCount)
+		if column = cmp.Or(column, s.column+1); column <= s.column || column > maxColumnCount {
+			return fmt.Errorf("row %d has a cell out of order or outside the %d columns", s.row.Number, maxColumnCount)
 		}
-		for len(s.row.Cells) < column-1 {
-			s.row.Cells = append(s.row.Cells, Cell{})
-		}
+		s.column = column
 	case "f":
 		s.hasFormula = true
 	}
@@ -69,7 +99,13 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 func (s *rowScanner) endElement(name, text []byte) error {
 	switch string(name) {
 	case "c":
-		s.row.Cells = append(s.row.Cells, s.decodeCell(string(text)))
+		cell, gapSize := s.decodeCell(text), s.column-1-len(s.row.Cells)
+		if cell.Value == "" || gapSize < 0 {
+			return nil
+		}
+		s.row.Cells = append(append(s.row.Cells, make([]Cell, gapSize)...), cell)
+		// Skipped columns and shared strings cost the caller time, and take no room in the XML.
+		return s.book.consumeBudget(gapSize + max(0, len(cell.Value)-len(text)))
 	case "row":
 		if !s.yield(s.row, nil) {
 			return errStopScan
@@ -78,51 +114,51 @@ func (s *rowScanner) endElement(name, text []byte) error {
 	return nil
 }
 
-func (s *rowScanner) decodeCell(text string) Cell {
-	switch {
-	case text == "" && s.hasFormula && s.cellType != "str":
-		return Cell{Kind: Invalid, Value: "a formula that was never calculated"}
-	case text == "" || s.cellType == "str" || s.cellType == "inlineStr":
-		return Cell{Value: text}
-	case s.cellType == "s":
-		if index, err := strconv.Atoi(text); err == nil && index >= 0 && index < len(s.book.sharedStrings) {
-			return Cell{Value: s.book.sharedStrings[index]}
+func (s *rowScanner) decodeCell(text []byte) Cell {
+	if len(text) == 0 {
+		if s.hasFormula && string(s.cellType) != "str" {
+			return Cell{Kind: Invalid, Value: "a formula that was never calculated"}
+		}
+		return Cell{}
+	}
+	switch string(s.cellType) {
+	case "str", "inlineStr":
+		return Cell{Value: string(text)}
+	case "s":
+		index, err := strconv.Atoi(string(text))
+		if shared, found := s.book.sharedStrings.getString(index); err == nil && found {
+			return Cell{Value: shared}
 		}
 		return Cell{Kind: Invalid, Value: "a reference to missing text"}
-	case s.cellType == "b":
+	case "b":
 		return Cell{Kind: Invalid, Value: "TRUE or FALSE"}
-	case s.cellType == "d":
-		return Cell{Kind: Invalid, Value: "a date or time"}
-	case s.cellType == "e":
-		return Cell{Kind: Invalid, Value: "the error " + text}
-	case s.styleIndex >= 0 && s.styleIndex < len(s.book.styleProblems) && s.book.styleProblems[s.styleIndex] != "":
-		return Cell{Kind: Invalid, Value: s.book.styleProblems[s.styleIndex]}
+	case "d":
+		return Cell{Kind: Invalid, Value: dateProblem}
+	case "e":
+		return Cell{Kind: Invalid, Value: fmt.Sprintf("the error %.20q", text)}
 	}
-	return decodeNumber(text)
+	format := s.book.styles.getFormat(s.styleIndex)
+	if format.problem != "" {
+		return Cell{Kind: Invalid, Value: format.problem}
+	}
+	cell := decodeNumber(string(text))
+	cell.Label = format.label
+	return cell
 }
 
-// decodeNumber rewrites a stored number, such as 1.1000000000000001 or 1.5E+3, as the spreadsheet shows it at full
-// precision. It uses exact rational arithmetic.
+// decodeNumber rewrites a stored double, such as 1.1000000000000001 or 1.5E+3, as the spreadsheet shows it at full
+// precision. Every decimal of up to 15 digits survives the conversion to a double and back.
 func decodeNumber(text string) Cell {
-	mantissa, exponent, hasExponent := strings.Cut(strings.ToUpper(text), "E")
-	isValid := len(mantissa) <= 40 && len(exponent) <= 3 && strings.Trim(mantissa, "-.0123456789") == ""
-	if isValid && !hasExponent && len(text) <= significantDigits {
+	if len(text) <= significantDigits && strings.Trim(text, "-.0123456789") == "" {
 		return Cell{Kind: Number, Value: text}
 	}
-	value := new(big.Rat)
-	if isValid {
-		_, isValid = value.SetString(text)
-	}
-	if !isValid {
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil || strings.Trim(text, "-+.0123456789Ee") != "" {
 		return Cell{Kind: Invalid, Value: "an unreadable number"}
 	}
-	wholeDigits, _, _ := strings.Cut(strings.TrimLeft(value.FloatString(significantDigits), "-0"), ".")
-	if len(wholeDigits) > significantDigits {
+	if math.Abs(value) >= math.Pow10(significantDigits) {
 		return Cell{Kind: Invalid, Value: "a number of more than 15 digits, which a spreadsheet cannot store exactly"}
 	}
-	rounded := value.FloatString(significantDigits - len(wholeDigits))
-	if strings.Contains(rounded, ".") {
-		rounded = strings.TrimSuffix(strings.TrimRight(rounded, "0"), ".")
-	}
-	return Cell{Kind: Number, Value: rounded}
+	value, _ = strconv.ParseFloat(strconv.FormatFloat(value, 'e', significantDigits-1, 64), 64) // FormatFloat's output parses.
+	return Cell{Kind: Number, Value: strconv.FormatFloat(value, 'f', -1, 64)}
 }

@@ -1,0 +1,82 @@
+package amount
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+
+	"golang.org/x/text/currency"
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+)
+
+// getUnitTable maps each current ISO 4217 code to its lower-case spellings: the code, and its symbols in English and
+// in the regions that use it.
+var getUnitTable = sync.OnceValue(func() map[string][]string {
+	// These are missing from the CLDR release in x/text.
+	table := map[string][]string{
+		"AFN": {"؋", "af", "afs"}, "MRU": {"um"}, "SLE": {"le"}, "VES": {"bs"}, "ZWG": {"zig"}, "USD": {"us$", "$us"}, "XTS": nil,
+	}
+	for code := range table {
+		table[code] = append(table[code], normalizeUnit(code))
+	}
+	for query := currency.Query(); query.Next(); {
+		unit := query.Unit()
+		local, _ := language.Compose(query.Region()) // A region alone is a valid tag.
+		base, _ := local.Base()
+		for _, base := range []language.Base{base, language.MustParseBase("en")} {
+			tag, _ := language.Compose(base, query.Region())
+			printer := message.NewPrinter(tag)
+			for _, spelling := range []string{unit.String(), printer.Sprint(currency.Symbol(unit)), printer.Sprint(currency.NarrowSymbol(unit))} {
+				if spelling = normalizeUnit(spelling); !slices.Contains(table[unit.String()], spelling) {
+					table[unit.String()] = append(table[unit.String()], spelling)
+				}
+			}
+		}
+	}
+	return table
+})
+
+func normalizeUnit(unit string) string {
+	return strings.ToLower(strings.Trim(NormalizeDigits(unit), ". "))
+}
+
+// IsCode reports whether text is the ISO 4217 code of a current currency, in upper case.
+func IsCode(text string) bool { return len(text) == len("USD") && getUnitTable()[text] != nil }
+
+func isCurrencySign(character rune) bool { return unicode.Is(unicode.Sc, character) }
+
+// IsUnit reports whether text is a currency code in upper case, or a short symbol with a currency sign.
+func IsUnit(text string) bool {
+	const maxSymbolSize = 6
+	return IsCode(text) || len(text) <= maxSymbolSize && strings.ContainsFunc(text, isCurrencySign) && !strings.ContainsFunc(text, unicode.IsDigit)
+}
+
+// HasUnit reports whether unit is the code or a symbol of c.
+func (c Currency) HasUnit(unit string) bool {
+	return strings.EqualFold(unit, c.Code) || slices.Contains(getUnitTable()[strings.ToUpper(c.Code)], normalizeUnit(unit))
+}
+
+// SplitUnit separates text into its number and the letters or currency signs before or after it.
+func SplitUnit(text string) (number, unit string) {
+	text = NormalizeDigits(text)
+	isUnitCharacter := func(character rune) bool { return unicode.IsLetter(character) || isCurrencySign(character) }
+	first, last := strings.IndexAny(text, "0123456789"), strings.LastIndexAny(text, "0123456789")
+	switch {
+	case first < 0:
+	case strings.ContainsFunc(text[:first], isUnitCharacter) && !strings.ContainsAny(text[:first], "-−("):
+		// The point in Rs.50 ends an abbreviation, and the one in $.50 starts the decimals. After a letter it can be
+		// either, so it stays in the unit only if the number has its own separator or a space follows.
+		end := len(strings.TrimRight(text[:first], ".,+"))
+		if isAbbreviation := strings.HasSuffix(text[:first], ".") && strings.LastIndexFunc(text[:end], unicode.IsLetter) >= 0; isAbbreviation && !strings.HasSuffix(text[:end], " ") {
+			if end = first; !strings.ContainsAny(text[first:], ".,") {
+				return text, ""
+			}
+		}
+		return text[end:], strings.TrimSpace(text[:end])
+	case strings.ContainsFunc(text[last+1:], isUnitCharacter) && !strings.ContainsAny(text[last+1:], "-−)"):
+		return text[:last+1], strings.TrimSpace(text[last+1:])
+	}
+	return text, ""
+}

@@ -1,0 +1,141 @@
+package payout
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/sheet"
+)
+
+// groupSize is the number of digits after a thousands separator.
+const groupSize = 3
+
+// optionalHeader matches the columns that a hand-written row often omits.
+var optionalHeader = regexp.MustCompile(`^$|^ref|note|comment|remark|memo|descr`)
+
+// commaEvidence decides whether, in a comma-delimited file, an unquoted 12,50 is two cells. It is one amount in a row
+// that omits its last column (journal/payout-files.md).
+type commaEvidence struct {
+	doubtful []Problem // the rows with two readings
+
+	rowCount  int
+	isRagged  bool // a row has fewer cells than the header
+	hasText   bool // in the column after the amount
+	hasBlank  bool
+	hasNumber bool // that cannot continue the amount
+
+	lastNumber int
+	isUnsorted bool // the column after the amount does not count upwards
+}
+
+func (r *listReader) collectCommaEvidence(row sheet.Row) {
+	delimiter, evidence := r.layout.table.Delimiter, &r.commas
+	if delimiter != ',' && delimiter != '،' || r.options.CommasSeparateColumns {
+		return
+	}
+	amountText, nextText := row.GetCell(r.layout.amount).Value, row.GetCell(r.layout.amount+1).Value
+	next := amount.NormalizeDigits(nextText)
+	isSplit := r.canBeOneAmount(row, amountText, nextText)
+	if isSplit {
+		evidence.doubtful = append(evidence.doubtful, Problem{Row: row.Number, Message: strconv.Quote(amountText+","+nextText) + " is ambiguous: it can be one amount, or " +
+			"an amount and the next column; write one amount in quotes, and for two columns write " + strconv.Quote(amountText+".00") +
+			r.options.selectRemedy(" or pass --commas-separate-columns", "")})
+	}
+	if !isAccountShaped(row.GetCell(r.layout.account)) {
+		return
+	}
+	number, err := strconv.Atoi(next)
+	evidence.isUnsorted = evidence.isUnsorted || err != nil || evidence.rowCount > 0 && number != evidence.lastNumber+1
+	evidence.rowCount, evidence.lastNumber = evidence.rowCount+1, number
+	evidence.isRagged = evidence.isRagged || len(row.Cells) != len(r.layout.names)
+	evidence.hasText = evidence.hasText || strings.ContainsFunc(next, unicode.IsLetter)
+	evidence.hasBlank = evidence.hasBlank || next == ""
+	evidence.hasNumber = evidence.hasNumber || next != "" && (!isSplit || len(next) == groupSize && len(amountText) > groupSize && r.options.Currency.Decimals < groupSize)
+}
+
+// canBeOneAmount reports whether the delimiter between two cells can also be a decimal comma, as in 12,50, or a
+// thousands separator, as in 1,250.00.
+func (r *listReader) canBeOneAmount(row sheet.Row, amountText, nextText string) bool {
+	currency := r.options.Currency
+	currency.Decimals = max(currency.Decimals, groupSize)
+	next := amount.NormalizeDigits(nextText)
+	if digitCount := len(next) - len(strings.TrimLeft(next, "0123456789")); digitCount == 0 || digitCount > currency.Decimals {
+		return false
+	}
+	joined := amountText + string(r.layout.table.Delimiter) + nextText
+	if currency.Code == "" {
+		_, currency.Code = amount.SplitUnit(joined)
+	}
+	isAmount := slices.ContainsFunc([]amount.Separator{amount.Comma, amount.Point}, func(separator amount.Separator) bool {
+		_, err := currency.Parse(joined, separator)
+		return err == nil
+	})
+	// A quote or a space between the two cells makes the comma a delimiter.
+	return isAmount && bytes.Contains(row.Source, []byte(joined))
+}
+
+// checkCommas refuses the rows with two readings, unless every row has the header's width and the column after the
+// amount is one of numbers. A column that rows may omit must also show that by a value or by counting upwards.
+func (r *listReader) checkCommas() {
+	evidence, next := &r.commas, r.layout.amount+1
+	if len(evidence.doubtful) == 0 {
+		return
+	}
+	if !evidence.isRagged && !evidence.hasText && next < len(r.layout.names) {
+		isOptional := next == r.layout.reference || optionalHeader.MatchString(normalizeName(r.layout.names[next]))
+		if !isOptional || !evidence.hasBlank && evidence.hasNumber || evidence.rowCount > 1 && !evidence.isUnsorted {
+			return
+		}
+	}
+	r.Problems = append(r.Problems, evidence.doubtful...)
+	r.records = slices.DeleteFunc(r.records, func(current record) bool {
+		_, found := slices.BinarySearchFunc(evidence.doubtful, current.number, func(problem Problem, number int) int { return problem.Row - number })
+		return found
+	})
+}
+
+// inferSeparator sets the decimal separator to the one that the unambiguous amounts use. If they disagree, it reports
+// one row of each kind. The result does not depend on the order of the rows.
+func (r *listReader) inferSeparator(records []record) {
+	currency, chosen := r.options.Currency, r.options.Separator
+	examples := make(map[amount.Separator]record)
+	r.acceptsThreeDecimals = chosen != amount.Unknown
+	for _, current := range records {
+		if current.amount.Kind != sheet.Text || amount.IsDigits(current.amount.Value) {
+			continue
+		}
+		separator := currency.DetectSeparator(current.amount.Value)
+		if _, isKnown := examples[separator]; !isKnown {
+			examples[separator] = current
+		}
+		if r.acceptsThreeDecimals {
+			decimalCount := currency.CountDecimals(current.amount.Value, chosen)
+			r.acceptsThreeDecimals = decimalCount == 0 || decimalCount == groupSize
+		}
+	}
+	r.acceptsThreeDecimals = r.acceptsThreeDecimals || currency.Decimals >= groupSize
+	point, hasPoint := examples[amount.Point]
+	comma, hasComma := examples[amount.Comma]
+	switch {
+	case chosen != amount.Unknown:
+	case hasPoint && hasComma:
+		r.addProblem(comma.number, "amount %q has a decimal comma, but %q in row %d has a decimal point; use one separator", comma.amount.Value, point.amount.Value, point.number)
+	case hasPoint:
+		r.options.Separator = amount.Point
+	case hasComma:
+		r.options.Separator = amount.Comma
+	}
+}
+
+// mayBeThousands reports whether text, such as 1,250 in a file with decimal commas, has its separator where a
+// thousands separator would be, and more decimals than the currency.
+func (r *listReader) mayBeThousands(text string) bool {
+	currency := r.options.Currency
+	return !r.acceptsThreeDecimals && r.options.Separator != amount.Unknown && currency.CountDecimals(text, r.options.Separator) == groupSize &&
+		currency.DetectSeparator(text) == amount.Unknown && strings.ContainsAny(amount.NormalizeDigits(text), ".,")
+}
