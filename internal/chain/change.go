@@ -85,9 +85,9 @@ func ReadCertifiedChange(reader *wire.Reader) CertifiedChange {
 	return CertifiedChange{ReadRosterChange(reader), ReadBitmap(reader), ReadSignature(reader)}
 }
 
-// Apply returns the roster after change. mixKeyEpoch is Header.MixKeyEpoch of the block that holds the change.
+// Apply returns the roster after change. height and mixKeyEpoch are from the header of the block that holds it.
 // A new member takes the lowest vacant ID and joins the smallest layer.
-func (r *Roster) Apply(change RosterChange, mixKeyEpoch uint32) (*Roster, error) {
+func (r *Roster) Apply(change RosterChange, height uint64, mixKeyEpoch uint32) (*Roster, error) {
 	switch {
 	case change.Epoch != r.Epoch:
 		return nil, fmt.Errorf("change is for roster epoch %d, but the current epoch is %d", change.Epoch, r.Epoch)
@@ -96,7 +96,7 @@ func (r *Roster) Apply(change RosterChange, mixKeyEpoch uint32) (*Roster, error)
 	case max(len(change.Remove), len(change.Upsert)) > maxChangeEntries:
 		return nil, fmt.Errorf("change removes or updates more than %d validators", maxChangeEntries)
 	}
-	protocol, err := r.applyChange(change)
+	protocol, err := r.applyChange(change, height)
 	if err != nil {
 		return nil, err
 	}
@@ -185,12 +185,17 @@ func ReadTransition(reader *wire.Reader) Transition {
 	return Transition{ReadBlockProof(reader), ReadRosterChange(reader)}
 }
 
+// ApplyTransition returns the roster after a transition that Follow has accepted earlier.
+func (r *Roster) ApplyTransition(transition Transition) (*Roster, error) {
+	return r.Apply(transition.Change, transition.Proof.Header.Height, transition.Proof.Header.MixKeyEpoch)
+}
+
 // Follow verifies transition and returns the roster after it.
 func (r *Roster) Follow(scheme Scheme, chainID Hash, transition Transition) (*Roster, error) {
 	if err := transition.Proof.Verify(scheme, chainID, r); err != nil {
 		return nil, err
 	}
-	next, err := r.Apply(transition.Change, transition.Proof.Header.MixKeyEpoch)
+	next, err := r.ApplyTransition(transition)
 	if err != nil {
 		return nil, err
 	}

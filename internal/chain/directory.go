@@ -130,7 +130,7 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 		if round == RestartRound {
 			roster, err = next.checkRestart(scheme, height, *actions.Change)
 		} else {
-			roster, err = next.CheckChange(scheme, chainID, *actions.Change)
+			roster, err = next.applyChange(scheme, chainID, height, *actions.Change)
 		}
 		if err != nil {
 			return nil, err
@@ -195,12 +195,16 @@ func (d *Directory) CheckEvidence(scheme Scheme, chainID Hash, evidence Evidence
 	return nil
 }
 
-// CheckChange returns the roster after change, or an error unless the next block may hold it.
+// CheckChange returns the roster after change, without its ChangeHeight, or an error unless the next block may hold it.
 func (d *Directory) CheckChange(scheme Scheme, chainID Hash, change CertifiedChange) (*Roster, error) {
+	return d.applyChange(scheme, chainID, 0, change)
+}
+
+func (d *Directory) applyChange(scheme Scheme, chainID Hash, height uint64, change CertifiedChange) (*Roster, error) {
 	if change.Change.RestartHeight != 0 {
 		return nil, errors.New("roster change: a restart cannot be proposed")
 	}
-	roster, err := d.Roster.Apply(change.Change, d.Active.Epoch)
+	roster, err := d.Roster.Apply(change.Change, height, d.Active.Epoch)
 	if err == nil {
 		err = d.Roster.VerifyQuorum(scheme, change.Signers, change.Change.SignBytes(chainID), change.Signature)
 	}
@@ -221,7 +225,7 @@ func (d *Directory) checkRestart(scheme Scheme, height uint64, change CertifiedC
 	if err := VerifyPossessions(scheme, change.Change.Upsert); err != nil {
 		return nil, err
 	}
-	return d.Roster.Apply(change.Change, d.Active.Epoch)
+	return d.Roster.Apply(change.Change, height, d.Active.Epoch)
 }
 
 // replaceRoster resets the state of every ID whose keys changed. Such a member is live once its peers report it.

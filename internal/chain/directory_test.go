@@ -110,7 +110,7 @@ func TestChangesKeepLayersBalancedWithFewestMoves(t *testing.T) {
 		for index := range rapid.IntRange(0, 5).Draw(t, "added") {
 			change.Upsert = append(change.Upsert, network.GetValidator(fmt.Sprint("new", index)).Member)
 		}
-		after, err := before.Apply(change, 0)
+		after, err := before.Apply(change, 0, 0)
 		if err != nil {
 			t.Fatal(err)
 		}

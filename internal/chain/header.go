@@ -151,6 +151,10 @@ func ReadBlockProof(reader *wire.Reader) BlockProof {
 
 // Verify checks the certificate against roster, which the previous height's header names.
 func (p BlockProof) Verify(scheme Scheme, chainID Hash, roster *Roster) error {
+	// Precommits that are no quorum of the height's own roster can be one of the next.
+	if p.Header.Height <= roster.ChangeHeight {
+		return fmt.Errorf("roster epoch %d signs only above height %d, not height %d", roster.Epoch, roster.ChangeHeight, p.Header.Height)
+	}
 	vote := Vote{Precommit, p.Header.Height, p.Certificate.Round, p.Header.Hash()}
 	err := roster.VerifyQuorum(scheme, p.Certificate.Signers, vote.SignBytes(chainID), p.Certificate.Signature)
 	if err != nil {

@@ -202,7 +202,7 @@ func RestoreLightClient(verifier *ProofVerifier, data []byte) (*LightClient, err
 	err := reader.Finish()
 	for _, transition := range client.transitions {
 		if err == nil {
-			client.roster, err = client.roster.Apply(transition.Change, transition.Proof.Header.MixKeyEpoch)
+			client.roster, err = client.roster.ApplyTransition(transition)
 		}
 	}
 	if err != nil {

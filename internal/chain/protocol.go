@@ -33,6 +33,9 @@ type Protocol struct {
 	FormatHeight uint64 `json:"format_height,omitempty"`
 	// RestartHeight is the height of the latest restart block, or 0.
 	RestartHeight uint64 `json:"restart_height,omitempty"`
+	// ChangeHeight is the height of the block that produced the roster, which binds a Transition to that block. It is
+	// 0 at genesis and in format 1.
+	ChangeHeight uint64 `json:"change_height,omitempty"`
 	// Parameters must not be modified.
 	Parameters *Parameters `json:"parameters"`
 	// Roles holds the role keys of the latest change that replaced them, or nil. RolesEpoch is the epoch of the
@@ -51,12 +54,13 @@ func (p *Protocol) GetFormat(height uint64) Format {
 
 func appendProtocol(buffer []byte, p *Protocol) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(p.Format)), p.FormatHeight), p.RestartHeight)
+	buffer = binary.AppendUvarint(buffer, p.ChangeHeight)
 	return binary.BigEndian.AppendUint32(appendSetting(appendSetting(buffer, p.Parameters), p.Roles), p.RolesEpoch)
 }
 
 func readProtocol(reader *wire.Reader) Protocol {
 	p := Protocol{
-		Format: Format(reader.Uint8()), FormatHeight: reader.Uvarint(), RestartHeight: reader.Uvarint(),
+		Format: Format(reader.Uint8()), FormatHeight: reader.Uvarint(), RestartHeight: reader.Uvarint(), ChangeHeight: reader.Uvarint(),
 		Parameters: readSetting[Parameters](reader), Roles: readSetting[Roles](reader), RolesEpoch: reader.Uint32(),
 	}
 	if p.Format != CurrentFormat || p.Parameters == nil {
@@ -86,8 +90,8 @@ func readSetting[T Parameters | Roles](reader *wire.Reader) *T {
 	return value
 }
 
-// applyChange returns the protocol of the roster after change.
-func (p Protocol) applyChange(change RosterChange) (Protocol, error) {
+// applyChange returns the protocol of the roster after change, which the block at height holds.
+func (p Protocol) applyChange(change RosterChange, height uint64) (Protocol, error) {
 	if change.RestartHeight > 0 {
 		if change.RestartHeight <= p.RestartHeight {
 			return p, fmt.Errorf("restart height %d is not above the previous one, %d", change.RestartHeight, p.RestartHeight)
@@ -101,6 +105,9 @@ func (p Protocol) applyChange(change RosterChange) (Protocol, error) {
 	}
 	if p.Format == Format1 && change.changesProtocol() {
 		return p, errors.New("parameters and role keys of a format 1 network change only in a restart")
+	}
+	if p.Format != Format1 {
+		p.ChangeHeight = height
 	}
 	if next := change.Parameters; next != nil {
 		if err := next.Validate(); err != nil {

@@ -72,11 +72,15 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if err != nil {
 		return err
 	}
+	key, err := LoadVoteKey(directory)
+	if err != nil {
+		return err
+	}
 	data, err := OpenDataDirectory(directory)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(replica.Initialize(data, genesis), writeFile(directory, AllocationFile, allocationData)); err != nil {
+	if err := errors.Join(replica.Initialize(data, genesis, key.PublicKey()), writeFile(directory, AllocationFile, allocationData)); err != nil {
 		return err
 	}
 	return writeFile(directory, GenesisFile, genesisData)

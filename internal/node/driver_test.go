@@ -39,7 +39,7 @@ func TestValidatorWithoutItsPublishedMixKeyAnnouncesANewOne(t *testing.T) {
 		}
 		n.clock.SetOffset(0)
 		data, dataErr := OpenDataDirectory(directory)
-		err = errors.Join(err, dataErr, replica.Initialize(data, genesis), writeFile(directory, AllocationFile, ledger.Allocation{}.Encode()))
+		err = errors.Join(err, dataErr, replica.Initialize(data, genesis, genesis.Members[0].VoteKey), writeFile(directory, AllocationFile, ledger.Allocation{}.Encode()))
 		if err = errors.Join(err, n.createTransport(keys.identity.LinkKey), n.openReplica(keys)); err != nil {
 			t.Fatal(err)
 		}

@@ -18,7 +18,7 @@ func listExamples() []Message {
 		Evidence: []chain.Evidence{{Votes: [2]chain.Vote{vote.Vote, vote.Vote}}},
 	}
 	return []Message{
-		vote, certificate, &request, &Heartbeat{position, true}, &Probe{9},
+		vote, certificate, &request, &Heartbeat{position, true}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
 		&Proposal{position, chain.Header{Height: 300}, chain.Detail{Round: 1}, certificate, 4, data},
 		&Shard{Stripe{position, 3, 240, BoundaryBlock}, chain.Signature{1}, true, data},
 		&ShardRequest{position, 3, chain.Bitmap{3}},
@@ -26,7 +26,7 @@ func listExamples() []Message {
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}},
 		&Actions{position, actions},
 		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1}, []*Vote{vote}, []*Certificate{certificate}},
-		&ProbeReply{9, 299, 301, true, []*Certificate{certificate}},
+		&ProbeReply{9, 299, 301, DiskTrusted, []*Certificate{certificate}, []SignerKey{{ID: 300}}},
 		&Chunk{request, 3, chain.BlockProof{Header: chain.Header{Height: 300}}, data},
 	}
 }

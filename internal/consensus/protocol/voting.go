@@ -11,7 +11,6 @@ import (
 const (
 	maxStatusVotes        = 2
 	maxStatusCertificates = 3
-	maxWitnesses          = 2
 )
 
 func readVoteContent(reader *wire.Reader) chain.Vote {
@@ -124,41 +123,5 @@ func (s *Status) readFrom(reader *wire.Reader) {
 		Snapshot:     SnapshotOffer{reader.Bounded(maxHeight), readInteger(reader, MaxObjectSize), reader.Uint32()},
 		Votes:        wire.ReadList(reader, maxStatusVotes, readVote),
 		Certificates: wire.ReadList(reader, maxStatusCertificates, readCertificate),
-	}
-}
-
-// Probe asks a peer what it knows of the sender's past votes. Nonce ties the
-// reply to the sender's current process.
-type Probe struct{ Nonce uint64 }
-
-// GetKind implements Message.
-func (*Probe) GetKind() Kind { return KindProbe }
-
-func (p *Probe) appendTo(buffer []byte) []byte { return binary.BigEndian.AppendUint64(buffer, p.Nonce) }
-func (p *Probe) readFrom(reader *wire.Reader)  { p.Nonce = reader.Uint64() }
-
-// ProbeReply answers a Probe.
-type ProbeReply struct {
-	Nonce  uint64
-	Height uint64 // of the sender's last block
-	// Horizon exceeds every height at which the sender has precommitted a block.
-	Horizon uint64
-	Stale   bool // the sender has lost signing state, so Horizon may be too low
-	// Witnesses holds the receiver's latest vote and latest precommit for a block, as the sender saw them.
-	Witnesses []*Certificate
-}
-
-// GetKind implements Message.
-func (*ProbeReply) GetKind() Kind { return KindProbeReply }
-
-func (p *ProbeReply) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.Height)
-	return wire.AppendList(wire.AppendBool(binary.AppendUvarint(buffer, p.Horizon), p.Stale), p.Witnesses)
-}
-
-func (p *ProbeReply) readFrom(reader *wire.Reader) {
-	*p = ProbeReply{
-		Nonce: reader.Uint64(), Height: reader.Bounded(maxHeight), Horizon: reader.Bounded(maxHeight),
-		Stale: reader.Bool(), Witnesses: wire.ReadList(reader, maxWitnesses, readCertificate),
 	}
 }

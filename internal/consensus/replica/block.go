@@ -4,16 +4,12 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/assembly"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
-	"github.com/bilvana/mixledger/internal/storage/store"
 )
-
-// maxActionsSize exceeds the largest valid chain.Actions, which replaces every member.
-const maxActionsSize = 2 << 20
 
 // block is a valid block of the current height and the state after it.
 type block struct {
@@ -67,62 +63,19 @@ func (r *Replica) addBlock(b *block) {
 	}
 }
 
-// encodeBlockContent returns the content of a block object: the record without its proof.
-func encodeBlockContent(record *store.Record) []byte {
-	content := make([]byte, 0, len(record.Detail)+len(record.Actions)+len(record.Body)+len(record.Results)+32)
-	for _, field := range [...][]byte{record.Detail, record.Actions, record.Body, record.Results} {
-		content = wire.AppendSized(content, field)
-	}
-	return content
-}
-
-// parsedRecord is a record whose fields match the hashes in its header. Its certificate is not verified.
-type parsedRecord struct {
-	store.Record
-	proof   chain.BlockProof
-	detail  chain.Detail
-	actions chain.Actions
-}
-
-func parseBlockContent(proof chain.BlockProof, content []byte) (*parsedRecord, error) {
-	record, err := wire.Decode(content, func(reader *wire.Reader) store.Record {
-		limit := len(content)
-		return store.Record{Detail: reader.Sized(limit), Actions: reader.Sized(limit), Body: reader.Sized(limit), Results: reader.Sized(limit)}
-	})
-	if err != nil {
-		return nil, err
-	}
-	record.Height, record.Proof = proof.Header.Height, proof.Append(nil)
-	return parseRecord(record)
-}
-
-func parseRecord(record store.Record) (*parsedRecord, error) {
-	proof, proofErr := wire.Decode(record.Proof, chain.ReadBlockProof)
-	detail, detailErr := wire.Decode(record.Detail, chain.ReadDetail)
-	actions, actionsErr := wire.Decode(record.Actions, chain.ReadActions)
-	if err := errors.Join(proofErr, detailErr, actionsErr); err != nil {
-		return nil, fmt.Errorf("block %d: %w", record.Height, err)
-	}
-	if proof.Header.Height != record.Height || proof.Header.DetailHash != detail.Hash() || detail.ActionsHash != actions.Hash() ||
-		detail.BodyHash != chain.HashBody(record.Body) || detail.ResultsHash != chain.HashResults(record.Results) {
-		return nil, fmt.Errorf("block %d does not match its header", record.Height)
-	}
-	return &parsedRecord{record, proof, detail, actions}, nil
-}
-
 // replayRecord executes a block that a quorum has voted for, so an error means that the local state has diverged.
-func (r *Replica) replayRecord(record *parsedRecord, replay func(height uint64, body []byte) (*ledgerstate.Execution, error)) (*block, error) {
-	execution, err := replay(record.Height, record.Body)
+func (r *Replica) replayRecord(record *blocksync.Block, replay func(height uint64, body []byte) (*ledgerstate.Execution, error)) (*block, error) {
+	execution, err := replay(record.Record.Height, record.Record.Body)
 	var b *block
 	if err == nil {
-		b, err = r.buildBlock(execution, record.actions, record.detail.Proposer, record.detail.Round)
+		b, err = r.buildBlock(execution, record.Actions, record.Detail.Proposer, record.Detail.Round)
 	}
-	if err == nil && !b.MatchHeader(record.proof.Header) {
+	if err == nil && !b.MatchHeader(record.Proof.Header) {
 		err = errors.New("execution gives another header")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("certified block %d does not follow from the local state: %w", record.Height, err)
+		return nil, fmt.Errorf("certified block %d does not follow from the local state: %w", record.Record.Height, err)
 	}
-	b.parts = []*part{{transactions: record.Body}}
+	b.parts = []*part{{transactions: record.Record.Body}}
 	return b, nil
 }

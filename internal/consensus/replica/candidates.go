@@ -104,7 +104,7 @@ func (r *Replica) storeCandidate(b *block) {
 // restoreCandidates reloads the stored blocks and the lock's certificate. Blocks that this validator only prevoted
 // matter too, because the copy on a locked peer may be damaged.
 func (r *Replica) restoreCandidates() {
-	if certificate := r.signing.lockCertificate; certificate != nil {
+	if certificate := r.signer.GetRecord().LockCertificate; certificate != nil {
 		r.addCertificate(certificate)
 	}
 	log := r.openCandidateLog()

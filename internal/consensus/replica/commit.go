@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -39,7 +40,7 @@ func (r *Replica) commitBlock(b *block, certificate chain.Certificate, isDownloa
 		return
 	}
 	if record.Height%r.parameters.SnapshotBlocks == 0 {
-		r.writeSnapshot(b.Detail)
+		r.writeSnapshot()
 	}
 	r.pruneMempool()
 	r.enterHeight(isDownloaded)
@@ -50,26 +51,32 @@ func (r *Replica) commitBlock(b *block, certificate chain.Certificate, isDownloa
 func (r *Replica) applyBlock(b *block, certificate chain.Certificate) {
 	proof := chain.BlockProof{Header: b.Header, Certificate: certificate}
 	if change := b.Actions.Change; change != nil {
-		if r.recordError(r.rosters.addTransition(chain.Transition{Proof: proof, Change: change.Change})) {
+		if r.recordError(r.rosters.AddTransition(chain.Transition{Proof: proof, Change: change.Change})) {
 			return
 		}
 	}
-	r.witnessCertificate(extractCertificate(proof))
 	r.state.Commit(b.Execution)
-	r.setCommitted(proof, b.Directory)
+	r.setCommitted(proof, b.Detail, b.Directory, r.getRoster())
 }
 
-func (r *Replica) setCommitted(proof chain.BlockProof, directory *chain.Directory) {
+// setCommitted adopts a new last block. signingRoster is nil at height 0 and if it is unknown.
+func (r *Replica) setCommitted(proof chain.BlockProof, detail chain.Detail, directory *chain.Directory, signingRoster *chain.Roster) {
 	if r.directory == nil || r.directory.Roster.Hash() != directory.Roster.Hash() {
 		if r.directory != nil {
-			r.peers.replaceRoster(r.now, r.directory.Roster, directory.Roster)
+			r.forgetReplacedPeers(directory.Roster)
 		}
 		r.self = noValidator
 		if id, isMember := directory.Roster.FindVoteKey(r.config.Signer.PublicKey()); isMember {
 			r.self = id
 		}
 	}
-	r.proof, r.directory, r.parameters = proof, directory, directory.Roster.Parameters
+	r.proof, r.detail, r.directory, r.parameters = proof, detail, directory, directory.Roster.Parameters
+	tip := signer.Tip{Height: proof.Header.Height, SigningRoster: signingRoster, Roster: directory.Roster}
+	if tip.Height > 0 {
+		tip.Certificate = extractCertificate(proof)
+	}
+	r.signer.SetTip(tip)
+	r.sync.SetTip(tip.Height, directory.Roster, r.self)
 	r.state.SetParent(proof.Header, directory.Roster)
 }
 

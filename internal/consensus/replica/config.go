@@ -92,6 +92,12 @@ type Status struct {
 	CaughtUp bool `json:"caught_up"`
 	// Abstaining reports that the validator may not sign at Height+1.
 	Abstaining bool `json:"abstaining"`
+	// Disk is "unchecked" until peers have been asked for votes that the disk lacks, "stale" while it may lack
+	// some, and otherwise "trusted".
+	Disk string `json:"disk"`
+	// Voters holds the members, this one included, that it reaches and that may sign. VotingStake is their stake.
+	Voters      chain.Bitmap `json:"voters"`
+	VotingStake uint64       `json:"voting_stake"`
 	// Member reports whether the signing key is in the roster, as ID.
 	Member       bool              `json:"member"`
 	ID           chain.ValidatorID `json:"id"`

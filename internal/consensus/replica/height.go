@@ -104,17 +104,17 @@ func (r *Replica) enterHeight(isJoinedLate bool) {
 		r.closeCandidateLog(previous)
 		r.inbox = append(r.inbox, previous.buffered...)
 	}
-	state := tendermint.NewState()
-	if r.signing.height == h.height {
-		state = r.signing.state
+	state, signed := tendermint.NewState(), r.signer.GetRecord()
+	if signed.Height == h.height {
+		state = signed.State
 	}
 	// pollProposer is lines 14-19 of the algorithm. It proposes the highest prevote quorum known from any
 	// peer, where the machine knows only those that it saw in their own round.
 	h.machine = tendermint.NewMachine(state)
 	r.applyOutputs(h.machine.Start())
-	if r.signing.height == h.height {
+	if signed.Height == h.height {
 		r.restoreCandidates()
-	} else if parent := r.signing.parentCertificate; parent != nil && parent.Vote.Height == h.height {
+	} else if parent := signed.ParentCertificate; parent != nil && parent.Vote.Height == h.height {
 		r.addCertificate(parent)
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -98,8 +98,7 @@ func TestDownloadLimitAdmitsTheLargestResults(t *testing.T) {
 			t.Fatal(err)
 		}
 		state.Commit(execution)
-		r := Replica{parameters: &chain.Parameters{MaxBlockBytes: len(body)}}
-		if size, limit := len(body)+len(execution.Results), r.getSizeLimit(protocol.ObjectID{Kind: protocol.ObjectBlock}); size > limit {
+		if size, limit := len(body)+len(execution.Results), blocksync.ComputeContentLimit(len(body)); size > limit {
 			t.Errorf("height %d: body of %d bytes gives an object of %d bytes, and the limit is %d", height, len(body), size, limit)
 		}
 	}
@@ -137,31 +136,20 @@ func testSharedBudget(t *testing.T, faultyCount, rowCount int) {
 	n.requireExecuted()
 }
 
-func FuzzSigningState(f *testing.F) {
-	n := startNetwork(f, 4)
-	n.runBlocks(2)
-	f.Add(n.nodes[0].signing.encode())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if state, err := wire.Decode(data, readSigningState); err == nil && !bytes.Equal(state.encode(), data) {
-			t.Fatal("signing state has two encodings")
-		}
-	})
-}
-
 func FuzzDownloadedContent(f *testing.F) {
 	n := startNetwork(f, 4, func(n *testNetwork) { n.genesis.Parameters.SnapshotBlocks = 1 })
 	n.submitPayments(4, 2)
 	n.runBlocks(1)
 	node := n.nodes[0]
-	proof, blockContent := node.proof, encodeBlockContent(node.latestRecord.Load())
+	proof, blockContent := node.proof, blocksync.EncodeContent(node.latestRecord.Load())
 	snapshot, err := store.ReadSnapshot(node.fs, 1)
 	n.requireNoError(err)
-	snapshotContent := snapshot[node.snapshots[0].contentOffset:]
+	snapshotContent := snapshot[len(proof.Append(nil)):]
 	f.Add(blockContent)
 	f.Add(snapshotContent)
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if _, err := parseBlockContent(proof, content); (err == nil) != bytes.Equal(content, blockContent) {
-			t.Fatalf("parseBlockContent returned %v", err)
+		if _, err := blocksync.ParseContent(proof, content); (err == nil) != bytes.Equal(content, blockContent) {
+			t.Fatalf("ParseContent returned %v", err)
 		}
 		if err := node.adoptSnapshot(proof, content); (err == nil) != bytes.Equal(content, snapshotContent) {
 			t.Fatalf("adoptSnapshot returned %v", err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -157,7 +158,7 @@ func (n *testNetwork) addAccounts(count int) {
 
 func (n *testNetwork) addNode() *testNode {
 	node := &testNode{network: n, id: chain.ValidatorID(len(n.nodes)), fs: vfs.NewMemory()}
-	n.requireNoError(Initialize(node.fs, n.genesis))
+	n.requireNoError(Initialize(node.fs, n.genesis, createMember(int(node.id)).VoteKey))
 	n.nodes = append(n.nodes, node)
 	return node
 }
@@ -378,12 +379,12 @@ func (n *testNetwork) requireCompleteLog(node *testNode) {
 	for height := uint64(1); height <= node.getHeight(); height++ {
 		record, err := node.Blocks().Read(height)
 		n.requireNoError(err)
-		parsed, err := parseRecord(record)
+		parsed, err := blocksync.ParseRecord(record)
 		n.requireNoError(err)
-		if parsed.proof.Header.Hash() != n.hashes[height] {
+		if parsed.Proof.Header.Hash() != n.hashes[height] {
 			n.t.Fatalf("validator %d stores another block at height %d", node.id, height)
 		}
-		n.requireNoError(node.verifyPastProof(parsed.proof))
+		n.requireNoError(node.rosters.VerifyBlock(additiveScheme{}, node.chainID, parsed))
 	}
 }
 

@@ -10,14 +10,23 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 const (
 	evidenceFileName           = "evidence.log"
 	defaultUplinkBitsPerSecond = 20_000_000
 )
+
+// Initialize marks the data directory fs as belonging to key, which has never signed. Call it once, when the
+// validator is created: Open treats a directory without this mark as a wiped one.
+func Initialize(fs vfs.FS, genesis *chain.Genesis, key chain.VoteKey) error {
+	return signer.Initialize(fs, genesis.ID(), key)
+}
 
 // Open recovers a replica from config.FS: the newest intact snapshot, then the blocks after it. Whatever is missing
 // or damaged is fetched from peers afterwards. Open calls OnCommit once and sends nothing.
@@ -30,14 +39,12 @@ func Open(config Config, now time.Time) (*Replica, error) {
 		clock:  clock{now: now, deadline: now},
 		drops:  make(map[string]uint64), events: make(map[string]uint64),
 	}
-	r.guard.nonce = r.random.Uint64() ^ uint64(now.UnixNano())
 	r.mempool.pool = ledgerstate.NewPool(r.parameters.MaxBlockBytes, poolLifetimeBlocks)
-	for _, step := range [...]func() error{r.openFiles, r.loadSigningState, r.loadState, r.replayBlocks} {
+	for _, step := range [...]func() error{r.openFiles, r.loadState, r.replayBlocks} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
 	}
-	r.sync.backfillFrom = 1
 	r.loadEvidence()
 	r.enterHeight(true)
 	if r.removeCandidateLogs(); r.err != nil {
@@ -48,8 +55,12 @@ func Open(config Config, now time.Time) (*Replica, error) {
 }
 
 func (r *Replica) openFiles() (err error) {
-	if r.signingFile, err = store.OpenStateFile(r.config.FS, signingFileName); err != nil {
-		return fmt.Errorf("open signing state: %w", err)
+	r.signer, err = signer.Open(signer.Config{
+		ChainID: r.chainID, Key: r.config.Signer, Scheme: r.config.Scheme, FS: r.config.FS,
+		Nonce: r.random.Uint64() ^ uint64(r.now.UnixNano()), Logger: r.logger, CountEvent: r.countEvent,
+	})
+	if err != nil {
+		return err
 	}
 	if r.blocks, err = store.OpenBlockLog(r.config.FS); err != nil {
 		return fmt.Errorf("open block log: %w", err)
@@ -57,8 +68,16 @@ func (r *Replica) openFiles() (err error) {
 	if r.evidence, err = store.OpenKeyedLog(r.config.FS, evidenceFileName); err != nil {
 		return err
 	}
-	r.rosters, err = openRosterHistory(r.config.FS, r.config.Genesis.Directory().Roster)
-	return err
+	if r.rosters, err = blocksync.OpenRosterHistory(r.config.FS, r.config.Genesis.Directory().Roster); err != nil {
+		return err
+	}
+	r.snapshots = blocksync.NewSnapshots(r.config.FS)
+	host := syncHost{r}
+	syncConfig := blocksync.Config{
+		Environment: host, ChainID: r.chainID, Scheme: r.config.Scheme, Random: r.random, Blocks: r.blocks, Rosters: r.rosters, Snapshots: r.snapshots,
+	}
+	r.sync, r.server = blocksync.NewClient(syncConfig, host), blocksync.NewServer(syncConfig, r.config.UplinkBitsPerSecond, host.findRecord)
+	return nil
 }
 
 // loadState loads the newest usable snapshot, or else genesis.
@@ -68,7 +87,7 @@ func (r *Replica) loadState() error {
 		return err
 	}
 	for _, height := range slices.Backward(heights) {
-		err := r.loadSnapshot(height)
+		err := r.snapshots.Load(height, r.adoptSnapshot)
 		if err == nil || errors.Is(err, store.ErrUnsupportedVersion) {
 			return err
 		}
@@ -81,7 +100,7 @@ func (r *Replica) loadState() error {
 	if r.state, err = ledgerstate.NewState(r.config.Genesis, allocation); err != nil {
 		return err
 	}
-	r.setCommitted(chain.BlockProof{Header: r.config.Genesis.Header()}, r.config.Genesis.Directory())
+	r.setCommitted(chain.BlockProof{Header: r.config.Genesis.Header()}, chain.Detail{}, r.config.Genesis.Directory(), nil)
 	return nil
 }
 
@@ -98,7 +117,7 @@ func (r *Replica) replayBlocks() error {
 		if err != nil {
 			return err
 		}
-		parsed, err := parseRecord(record)
+		parsed, err := blocksync.ParseRecord(record)
 		if err != nil {
 			return err
 		}
@@ -106,7 +125,7 @@ func (r *Replica) replayBlocks() error {
 		if err != nil {
 			return err
 		}
-		r.applyBlock(b, parsed.proof.Certificate)
+		r.applyBlock(b, parsed.Proof.Certificate)
 	}
 	return r.err
 }
@@ -118,7 +137,7 @@ func (r *Replica) Close() error {
 		errs = append(errs, r.current.candidateLog.Close())
 	}
 	if r.rosters != nil {
-		errs = append(errs, r.rosters.log.Close())
+		errs = append(errs, r.rosters.Close())
 	}
 	if r.evidence != nil {
 		errs = append(errs, r.evidence.Close())
@@ -126,8 +145,8 @@ func (r *Replica) Close() error {
 	if r.blocks != nil {
 		errs = append(errs, r.blocks.Close())
 	}
-	if r.signingFile != nil {
-		errs = append(errs, r.signingFile.Close())
+	if r.signer != nil {
+		errs = append(errs, r.signer.Close())
 	}
 	r.recordError(errors.New("replica is closed"))
 	return errors.Join(errs...)

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
 const (
@@ -18,55 +16,24 @@ const (
 	recentContact = 2 * time.Second
 )
 
-// peer holds what is known of one validator across heights. Its claims are not verified.
+// peer holds what is known of one validator across heights.
 type peer struct {
-	height   uint64 // of its last block
-	snapshot protocol.SnapshotOffer
-
 	lastHeard     time.Time
 	mutedUntil    time.Time
-	avoidedUntil  time.Time // as a download source
 	nextReplyTime time.Time // of a Status
 	nextProbeTime time.Time // of a ProbeReply
-	serveBudget   rateLimiter
-	// queuedRequestCount is the number of its requests in serverState.requests.
-	queuedRequestCount int
-
-	probeReply *protocol.ProbeReply
-	// latestVote and latestLock prove the peer's latest vote and latest precommit for a block.
-	latestVote, latestLock *protocol.Certificate
+	// isVoting is the peer's latest claim that it may sign.
+	isVoting bool
 }
 
-// peerTable holds the peers by ID and caches a summary of their claims.
-type peerTable struct {
-	peers   []*peer
-	summary *peerSummary // nil after a claim or the roster has changed
-}
-
-type peerSummary struct {
-	highestHeight uint64
-	// honestHeight and snapshot are claimed by a third of stake, and so by an honest validator.
-	honestHeight uint64
-	snapshot     protocol.SnapshotOffer
-}
+// peerTable holds the peers by ID.
+type peerTable struct{ peers []*peer }
 
 func (t *peerTable) get(id chain.ValidatorID) *peer {
 	for len(t.peers) <= int(id) {
 		t.peers = append(t.peers, new(peer))
 	}
 	return t.peers[id]
-}
-
-func (t *peerTable) setHeight(id chain.ValidatorID, height uint64) {
-	if p := t.get(id); p.height != height {
-		p.height, t.summary = height, nil
-	}
-}
-
-func (t *peerTable) setSnapshot(id chain.ValidatorID, offer protocol.SnapshotOffer) {
-	if p := t.get(id); p.snapshot != offer {
-		p.snapshot, t.summary = offer, nil
-	}
 }
 
 // selectPeers returns the IDs whose peer satisfies predicate.
@@ -79,40 +46,16 @@ func (t *peerTable) selectPeers(predicate func(*peer) bool) (selected chain.Bitm
 	return selected
 }
 
-// replaceRoster forgets the peers whose ID now belongs to another key. It mutes such an ID briefly, because
-// messages of its previous owner may still be queued and would count with the new owner's stake.
-func (t *peerTable) replaceRoster(now time.Time, before, after *chain.Roster) {
-	for id := range before.Occupied().All() {
-		if !after.Has(id) || after.Members[id].VoteKey != before.Members[id].VoteKey {
-			*t.get(id) = peer{mutedUntil: now.Add(rekeyDelay)}
+// forgetReplacedPeers forgets the peers whose ID belongs to another key in next. It ignores such an ID briefly,
+// because messages of its previous owner may still be queued and would count with the new owner's stake.
+func (r *Replica) forgetReplacedPeers(next *chain.Roster) {
+	previous := r.getRoster()
+	for id := range previous.Occupied().All() {
+		if !next.Has(id) || next.Members[id].VoteKey != previous.Members[id].VoteKey {
+			*r.peers.get(id) = peer{mutedUntil: r.now.Add(rekeyDelay)}
+			r.sync.ForgetPeer(id)
 		}
 	}
-	t.summary = nil
-}
-
-func (t *peerTable) getSummary(roster *chain.Roster) *peerSummary {
-	if t.summary != nil {
-		return t.summary
-	}
-	t.summary = new(peerSummary)
-	for _, p := range t.peers {
-		t.summary.highestHeight = max(t.summary.highestHeight, p.height)
-	}
-	members := slices.Collect(roster.Occupied().All())
-	slices.SortFunc(members, func(a, b chain.ValidatorID) int { return cmp.Compare(t.get(b).height, t.get(a).height) })
-	var stake uint64
-	offerStakes := make(map[protocol.SnapshotOffer]uint64)
-	for _, id := range members {
-		p := t.get(id)
-		if stake += roster.Members[id].Stake; roster.IncludesHonest(stake) {
-			t.summary.honestHeight = max(t.summary.honestHeight, p.height)
-		}
-		offerStakes[p.snapshot] += roster.Members[id].Stake
-		if p.snapshot.Height > t.summary.snapshot.Height && roster.IncludesHonest(offerStakes[p.snapshot]) {
-			t.summary.snapshot = p.snapshot
-		}
-	}
-	return t.summary
 }
 
 // mutePeer handles a message that no honest validator sends.
@@ -146,13 +89,4 @@ func (r *Replica) drawPeer(candidates chain.Bitmap) (id chain.ValidatorID, found
 		return 0, false
 	}
 	return ids[r.random.IntN(len(ids))], true
-}
-
-// rateLimiter admits a fixed rate with a burst of one second. The zero value is ready for use.
-type rateLimiter struct{ drainedAt time.Time }
-
-func (l *rateLimiter) getNextAdmission() time.Time { return l.drainedAt.Add(-time.Second) }
-
-func (l *rateLimiter) addCost(now time.Time, cost, costPerSecond int64) {
-	l.drainedAt = findLatest(l.drainedAt, now).Add(time.Duration(cost * int64(time.Second) / costPerSecond))
 }

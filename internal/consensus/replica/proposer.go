@@ -32,8 +32,9 @@ func (r *Replica) pollProposer() {
 		return
 	}
 	// An earlier process may have sent other stripes in this round.
-	hasProposed := !b.hasBegun && r.signing.height == h.height && r.signing.proposedRound >= round.number
-	if hasProposed || r.signing.isStale || h.machine.GetState().Step != tendermint.StepPropose {
+	signed := r.signer.GetRecord()
+	hasProposed := !b.hasBegun && signed.Height == h.height && signed.ProposedRound >= round.number
+	if hasProposed || r.signer.IsStale() || h.machine.GetState().Step != tendermint.StepPropose {
 		round.isDeclined, r.changed = true, true
 		r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, true, &protocol.Heartbeat{Position: r.getPosition(round), Decline: true})
 		return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -51,7 +52,7 @@ func TestCertifiedBlockSurvivesPowerLossBeforeAnyCommit(t *testing.T) {
 	var precommitted chain.Hash
 	var signers chain.Bitmap
 	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
-		if vote, isVote := message.(*protocol.Vote); isVote && isLock(vote.Vote) {
+		if vote, isVote := message.(*protocol.Vote); isVote && signer.IsLock(vote.Vote) {
 			precommitted = vote.Vote.Block
 			signers.Set(from)
 			return false
@@ -79,15 +80,7 @@ func TestCertificateSurvivesDamageToItsOnlyRecord(t *testing.T) {
 	n.runUntil(slotLength, "commit", func() bool { return node.getHeight() == 1 })
 	n.filter = func(chain.ValidatorID, chain.ValidatorID, protocol.Message) bool { return false }
 	n.runUntil(2*slotLength, "vote at height 2", func() bool { return node.highestVoteHeight == 2 })
-	node.stop()
-	names, err := node.fs.ListFiles()
-	n.requireNoError(err)
-	for _, name := range names {
-		if !strings.HasPrefix(name, signingFileName) {
-			n.requireNoError(node.fs.Remove(name))
-		}
-	}
-	node.start()
+	node.restartWithFiles(signer.FileName)
 	n.nodes[3].stop()
 	n.filter = nil
 	n.runToHeight(2, 3*slotLength)
@@ -170,9 +163,9 @@ func TestRollbackWithinAHeightRestoresTheLock(t *testing.T) {
 	n.runUntil(slotLength, "prevote", func() bool { return node.highestVoteHeight == 1 })
 	disk := node.fs.Clone()
 	n.runFor(time.Second)
-	locked := node.signing.state.LockedValue
+	locked := node.signer.GetRecord().State.LockedValue
 	node.restartWith(disk)
-	if node.signing.state.LockedValue == locked {
+	if node.signer.GetRecord().State.LockedValue == locked {
 		t.Fatal("the copy of the disk already holds the lock")
 	}
 	n.runUntil(slotLength, "repair", node.maySign)
@@ -271,7 +264,7 @@ func TestDiskFailureStopsTheReplica(t *testing.T) {
 		node.fs.SetCapacity(0)
 		node.start()
 		for slot := range n.votes {
-			if slot.signer == node.id && !node.signing.covers(slot.vote) {
+			if slot.signer == node.id && !node.signer.GetRecord().Covers(slot.vote) {
 				t.Fatalf("vote %+v was sent, but is not durable", slot.vote)
 			}
 		}
@@ -359,7 +352,7 @@ func TestDataDirectoryOfAnotherChainIsRefused(t *testing.T) {
 	if _, err := Open(config, n.now); err == nil || !strings.Contains(err.Error(), "belongs to chain") {
 		t.Fatalf("Open returned %v, expected an error that names the chain", err)
 	}
-	if Initialize(config.FS, n.genesis) == nil {
+	if Initialize(config.FS, n.genesis, config.Signer.PublicKey()) == nil {
 		t.Fatal("Initialize replaced a signing state")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
@@ -49,7 +50,7 @@ func (r *Replica) countSentShards(round *roundState, codec *erasure.Codec) int {
 // relayShard forwards a shard message to all but the proposer. An oversized block must not occupy the uplink into
 // the next round, so a round's relaying is bounded.
 func (r *Replica) relayShard(round *roundState, message protocol.Message, shardSize int) {
-	if round.stream.relayedBytes += shardSize * len(r.getRoster().Members); round.stream.relayedBytes > 4*r.getUploadBudget()+maxActionsSize {
+	if round.stream.relayedBytes += shardSize * len(r.getRoster().Members); round.stream.relayedBytes > 4*r.getUploadBudget()+blocksync.MaxActionsSize {
 		r.countDrop("relay budget exceeded")
 		return
 	}

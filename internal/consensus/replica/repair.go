@@ -86,7 +86,7 @@ func (r *Replica) selectRepairShards(to chain.ValidatorID, source *stripe, held 
 	if source == nil {
 		return nil
 	}
-	if r.now.Before(r.peers.get(to).serveBudget.getNextAdmission()) {
+	if r.now.Before(r.server.GetNextAdmission(to)) {
 		r.countDrop("request rate exceeded")
 		return nil
 	}
@@ -95,7 +95,7 @@ func (r *Replica) selectRepairShards(to chain.ValidatorID, source *stripe, held 
 	for step := 0; step < shardCount && len(shards) < neededCount; step++ {
 		index := (first + step) % shardCount
 		if data := source.getShard(index); data != nil && !held.Has(chain.ValidatorID(index)) {
-			r.chargeServing(to, len(data))
+			r.server.Charge(to, len(data))
 			shards = append(shards, data)
 		}
 	}

@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
@@ -37,16 +39,18 @@ type Replica struct {
 
 	// The committed state.
 	proof     chain.BlockProof
+	detail    chain.Detail
 	directory *chain.Directory
 	state     *ledgerstate.State
 	self      chain.ValidatorID // noValidator if the signing key is not in the roster
 
-	blocks      *store.BlockLog
-	signingFile *store.StateFile
-	signing     signingState
-	rosters     *rosterHistory
-	evidence    *store.KeyedLog
-	snapshots   []snapshotIndex // oldest first
+	blocks    *store.BlockLog
+	evidence  *store.KeyedLog
+	rosters   *blocksync.RosterHistory
+	snapshots *blocksync.Snapshots
+	signer    *signer.Signer
+	sync      *blocksync.Client
+	server    *blocksync.Server
 
 	// latestRecord covers the time between OnCommit and the append to blocks.
 	latestRecord atomic.Pointer[store.Record]
@@ -55,9 +59,7 @@ type Replica struct {
 
 	current  *heightState
 	peers    peerTable
-	guard    guardState
-	sync     syncState
-	server   serverState
+	guard    guardSchedule
 	mempool  mempool
 	suspects *chain.Bitmap // nil before SetSuspects
 	// fullRedundancyUntil is the last height at which this validator, as proposer, sends every shard.
@@ -125,12 +127,14 @@ func (r *Replica) SetSuspects(now time.Time, suspects chain.Bitmap) {
 
 // GetStatus returns the replica's progress and counters.
 func (r *Replica) GetStatus() Status {
+	voters := r.listVoters()
 	return Status{
 		Height: r.proof.Header.Height, Round: int32(r.current.round.number),
-		CaughtUp: r.isCaughtUp(), Abstaining: !r.maySign(),
+		CaughtUp: r.isCaughtUp(), Abstaining: !r.maySign(), Disk: r.signer.GetDiskState().String(),
+		Voters: voters, VotingStake: r.getRoster().SumStake(voters),
 		Member: r.self != noValidator, ID: r.self, NextProposer: r.current.round.proposer,
 		SignedStake: r.getRoster().SumStake(r.proof.Certificate.Signers), TotalStake: r.getRoster().TotalStake(),
-		Backfilling: r.sync.isBackfilling(), PoolSize: r.mempool.pool.Len(), EvidenceCount: len(r.evidence.ListKeys()),
+		Backfilling: r.sync.IsBackfilling(), PoolSize: r.mempool.pool.Len(), EvidenceCount: len(r.evidence.ListKeys()),
 		Drops: maps.Clone(r.drops), Events: maps.Clone(r.events), Stages: r.stages,
 	}
 }
@@ -162,7 +166,7 @@ func (r *Replica) receiveMessage(from chain.ValidatorID, data []byte) {
 	if _, isStatus := message.(*protocol.Status); !isStatus {
 		if positioned, isPositioned := message.(protocol.RoundMessage); isPositioned {
 			height := positioned.GetPosition().Height
-			r.peers.setHeight(from, max(sender.height+1, height)-1)
+			r.sync.RaisePeerHeight(from, max(height, 1)-1)
 			if height == r.current.height+1 {
 				r.bufferMessage(from, message, len(data))
 				return
@@ -197,9 +201,13 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 	case *protocol.ProbeReply:
 		r.handleProbeReply(from, message)
 	case *protocol.ChunkRequest:
-		r.handleChunkRequest(from, message)
+		if r.getRoster().Has(from) {
+			r.server.HandleRequest(from, message)
+		} else {
+			r.countDrop("unknown sender")
+		}
 	case *protocol.Chunk:
-		r.handleChunk(from, message)
+		r.sync.HandleChunk(from, message)
 	case protocol.RoundMessage:
 		// Messages of a finished height are routine: a quorum does not wait for the rest.
 		if height := message.GetPosition().Height; height > r.current.height {
@@ -244,7 +252,7 @@ func (r *Replica) dispatchRoundMessage(from chain.ValidatorID, message protocol.
 func (r *Replica) runPolls() error {
 	polls := [...]func(){
 		r.pollCommit, r.pollGuard, r.pollRound, r.pollHandoff, r.pollProposer, r.pollStreams,
-		r.pollTimeouts, r.pollVotes, r.pollStatus, r.pollSync, r.pollServer,
+		r.pollTimeouts, r.pollVotes, r.pollStatus, r.pollSync, r.server.Poll,
 	}
 	for r.changed = true; r.changed && r.err == nil; {
 		r.changed = false

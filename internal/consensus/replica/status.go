@@ -36,10 +36,7 @@ func (r *Replica) buildStatus() *protocol.Status {
 	h := r.current
 	status := &protocol.Status{
 		Position: r.getPosition(h.round), Step: tendermint.Step(len(h.round.ownVotes)),
-		Voting: r.maySign(), Votes: h.round.ownVotes,
-	}
-	if len(r.snapshots) > 0 {
-		status.Snapshot = r.snapshots[len(r.snapshots)-1].offer
+		Voting: r.maySign(), Votes: h.round.ownVotes, Snapshot: r.snapshots.GetOffer(),
 	}
 	if h.validCertificate != nil {
 		status.Certificates = append(status.Certificates, h.validCertificate)
@@ -56,8 +53,9 @@ func (r *Replica) buildStatus() *protocol.Status {
 
 func (r *Replica) handleStatus(from chain.ValidatorID, status *protocol.Status) {
 	h := r.current
-	r.peers.setHeight(from, max(status.Height, 1)-1)
-	r.peers.setSnapshot(from, status.Snapshot)
+	r.sync.SetPeerHeight(from, max(status.Height, 1)-1)
+	r.sync.SetPeerOffer(from, status.Snapshot)
+	r.peers.get(from).isVoting = status.Voting
 	if !r.getRoster().Has(from) {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
@@ -100,7 +101,7 @@ func (r *Replica) addShard(from chain.ValidatorID, round *roundState, target *st
 
 // admitStripe verifies the proposer's signature on the first shard of a stripe.
 func (r *Replica) admitStripe(from chain.ValidatorID, round *roundState, shard *protocol.Shard) *stripe {
-	if round.stream.chargedBytes > 4*r.parameters.MaxBlockBytes+4*maxActionsSize {
+	if round.stream.chargedBytes > 4*r.parameters.MaxBlockBytes+4*blocksync.MaxActionsSize {
 		r.countDrop("stream too large")
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 )
 
@@ -33,14 +34,14 @@ func (r *Replica) pollVotes() {
 	}
 	if locked := h.blocks[state.LockedValue]; locked != nil {
 		r.storeCandidate(locked)
-	} else if precommit := buildVote(h.height, state, chain.Precommit); isLock(precommit) && !r.signing.covers(precommit) {
+	} else if precommit := (signer.Record{Height: h.height, State: state}).BuildVote(chain.Precommit); signer.IsLock(precommit) && !r.signer.GetRecord().Covers(precommit) {
 		return // pollSync downloads the block.
 	}
 	if r.saveSigningState(); r.err != nil {
 		return
 	}
 	for voteType := chain.VoteType(len(round.ownVotes) + 1); voteType <= chain.VoteType(state.Step); voteType++ {
-		r.sendVote(round, buildVote(h.height, state, voteType))
+		r.sendVote(round, voteType)
 	}
 	r.setTimer(&h.statusTimer, collectorTimeout+r.getSlowdown()/2)
 	// This write overlaps the collection of prevotes, so that the precommit waits only for the signing state.
@@ -49,13 +50,11 @@ func (r *Replica) pollVotes() {
 	}
 }
 
-func buildVote(height uint64, state tendermint.State, voteType chain.VoteType) chain.Vote {
-	values := [...]chain.Hash{chain.Prevote: state.PrevoteValue, chain.Precommit: state.PrecommitValue}
-	return chain.Vote{Type: voteType, Height: height, Round: uint32(state.Round), Block: values[voteType]}
-}
-
-func (r *Replica) sendVote(round *roundState, content chain.Vote) {
-	vote := &protocol.Vote{Vote: content, Signature: r.config.Signer.Sign(content.SignBytes(r.chainID))}
+func (r *Replica) sendVote(round *roundState, voteType chain.VoteType) {
+	vote, err := r.signer.SignVote(voteType)
+	if r.recordError(err) {
+		return
+	}
 	round.ownVotes = append(round.ownVotes, vote)
 	if round.collectors == (chain.Bitmap{}) {
 		r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, false, vote)
@@ -120,10 +119,10 @@ func (r *Replica) addCertificate(certificate *protocol.Certificate) {
 	number := tendermint.Round(content.Round)
 	h.certificates[certificateKey{number, content.Type}] = certificate
 	// A collector also forwards another collector's certificate, which a faulty one might have sent to it alone.
-	if round := r.getRound(number); round != nil && r.guard.isSynchronized && round.collectors.Has(r.self) {
+	if round := r.getRound(number); round != nil && r.signer.IsSynchronized() && round.collectors.Has(r.self) {
 		r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, true, certificate)
 	}
-	if h.latestCertificate == nil || compareVotes(content, h.latestCertificate.Vote) > 0 {
+	if h.latestCertificate == nil || signer.CompareVotes(content, h.latestCertificate.Vote) > 0 {
 		h.latestCertificate = certificate
 	}
 	switch {
@@ -134,7 +133,7 @@ func (r *Replica) addCertificate(certificate *protocol.Certificate) {
 		h.validCertificate, h.certifiedAt = certificate, r.now
 		h.stages.PrevoteQuorum = r.getStageTime()
 	}
-	r.witnessCertificate(certificate)
+	r.signer.RecordCertificate(r.getRoster(), certificate)
 	r.changed = true
 	r.applyThresholds(h.tally.AddAggregate(tendermint.VoteType(content.Type), number, content.Block, func(yield func(int) bool) {
 		for id := range certificate.Signers.All() {

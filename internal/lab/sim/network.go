@@ -144,7 +144,7 @@ func describeMessage(message protocol.Message) string {
 		}
 		return text
 	case *protocol.ProbeReply:
-		return fmt.Sprintf("probe reply: height %d, horizon %d, stale %v, %d witnesses", message.Height, message.Horizon, message.Stale, len(message.Witnesses))
+		return fmt.Sprintf("probe reply: height %d, horizon %d, disk %v, %d witnesses", message.Height, message.Horizon, message.Disk, len(message.Witnesses))
 	case *protocol.ChunkRequest:
 		return fmt.Sprintf("chunk request: kind %d, number %d", message.Object.Kind, message.Object.Number)
 	case *protocol.Chunk:

@@ -69,7 +69,7 @@ func (w *world) addNode(v *validator) error {
 		n.adversary, w.result.HasLastingFault = newAdversary(n), true
 	}
 	w.nodes = append(w.nodes, n)
-	return replica.Initialize(n.disk, w.genesis)
+	return replica.Initialize(n.disk, w.genesis, v.member.VoteKey)
 }
 
 func (n *node) getLocalTime() time.Time { return genesisTime.Add(n.world.now + n.clockSkew) }

@@ -143,7 +143,7 @@ func (s *scenario) addRosterChange(random *rand.Rand, maxStake int) error {
 	default:
 		change.Upsert = []chain.Member{s.addValidator(1 + random.IntN(maxStake)).member}
 	}
-	next, err := roster.Apply(change, 0)
+	next, err := roster.Apply(change, 0, 0)
 	s.rosters, s.changes = append(s.rosters, next), append(s.changes, change)
 	return err
 }

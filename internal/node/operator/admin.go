@@ -105,7 +105,7 @@ func (a Admin) SubmitChange(ctx context.Context, change chain.RosterChange, appr
 
 // isResultOf ignores the mix key epoch in which the change was applied.
 func isResultOf(next, roster *chain.Roster, change chain.RosterChange) bool {
-	expected, err := roster.Apply(change, 0)
+	expected, err := roster.Apply(change, 0, 0)
 	return err == nil && slices.EqualFunc(expected.Members, next.Members, func(a, b chain.Member) bool {
 		a.FirstTableEpoch = b.FirstTableEpoch
 		return a == b

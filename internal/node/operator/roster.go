@@ -42,7 +42,7 @@ func Restake(roster *chain.Roster, name string, stake uint64) (chain.Member, err
 
 // DescribeChange validates change and returns its whole effect, one line per member.
 func DescribeChange(roster *chain.Roster, change chain.RosterChange) (string, error) {
-	next, err := roster.Apply(change, 0)
+	next, err := roster.Apply(change, 0, 0)
 	if err == nil {
 		err = chain.VerifyPossessions(new(bls.Scheme), change.Upsert)
 	}

@@ -36,11 +36,10 @@ var plantedBugs = []plantedBug{
 		{"internal/storage/store/statefile.go", "return file.Sync()", "if sequence > 1 {\nreturn nil\n}\nreturn file.Sync()"},
 	}},
 	{"no sequence check", []sourceEdit{
-		{"internal/ledger/check.go", "item.sequence < s.accounts[item.account].Sent.Count", "false"},
-		{"internal/ledger/selection.go", "item.sequence == next", "item.sequence <= next"},
+		{"internal/ledger/state/selection.go", "item.sequence == next", "item.sequence <= next"},
 	}},
 	{"no stale-disk guard", []sourceEdit{
-		{"internal/consensus/replica/guard.go", "r.self != noValidator && r.isDiskTrusted()", "r.self != noValidator"},
+		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
 	}},
 }
 

@@ -1,4 +1,4 @@
-package replica
+package blocksync
 
 import (
 	"slices"
@@ -76,19 +76,19 @@ func (d *download) restartAttempt() {
 	d.attempt = attempt{}
 }
 
-// requestChunks keeps up to limit requests of d in flight to the peers that listHolders returns.
-func (r *Replica) requestChunks(d *download, limit int, listHolders func() chain.Bitmap) {
-	if d.isComplete() || !r.hasReached(d.retryAt) {
+// requestChunks keeps up to limit requests of d in flight.
+func (c *Client) requestChunks(d *download, limit int) {
+	if d.isComplete() || !c.config.HasReached(d.retryAt) {
 		return
 	}
 	for _, request := range slices.Clone(d.requests) {
-		if r.isDue(request.expiry) {
-			r.countEvent("chunk timeout")
-			r.peers.get(request.source).avoidedUntil = r.now.Add(silentSourceDelay)
+		if c.config.IsDue(request.expiry) {
+			c.config.CountEvent("chunk timeout")
+			c.getPeer(request.source).avoidedUntil = c.config.GetTime().Add(silentSourceDelay)
 			d.rejectSource(request.source)
 		}
 	}
-	if d.singleSourceTimeout > 0 && len(d.sources) > 0 && r.isDue(d.startedAt.Add(d.singleSourceTimeout)) {
+	if d.singleSourceTimeout > 0 && len(d.sources) > 0 && c.config.IsDue(d.startedAt.Add(d.singleSourceTimeout)) {
 		d.singleSourceTimeout += d.singleSourceTimeout / 2
 		d.rejectSource(d.sources[0])
 	}
@@ -97,28 +97,28 @@ func (r *Replica) requestChunks(d *download, limit int, listHolders func() chain
 		if isRequested || d.size > 0 && d.chunks[index] != nil {
 			continue
 		}
-		source, found := r.selectSource(d, listHolders)
+		source, found := c.selectSource(d)
 		if !found {
 			break
 		}
 		if d.startedAt.IsZero() {
-			d.startedAt = r.now
+			d.startedAt = c.config.GetTime()
 		}
-		expiry := r.now.Add(chunkTimeout + time.Duration(min(d.failureCount, 8))*retryDelay)
+		expiry := c.config.GetTime().Add(chunkTimeout + time.Duration(min(d.failureCount, 8))*retryDelay)
 		d.requests = append(d.requests, pendingRequest{index, source, expiry})
-		r.wakeAt(expiry)
-		r.sendMessage(source, PriorityVote, &protocol.ChunkRequest{Object: d.id, Index: index})
+		c.config.WakeAt(expiry)
+		c.config.Send(source, &protocol.ChunkRequest{Object: d.id, Index: index})
 	}
 	if len(d.requests) == 0 && limit > 0 {
 		// Every holder has failed. The chunks so far are dropped too, since the first source may have lied about the size.
 		d.restartAttempt()
-		d.rejected, d.retryAt = chain.Bitmap{}, r.now.Add(min(time.Duration(d.failureCount)*retryDelay, maxRetryDelay))
-		r.wakeAt(d.retryAt)
+		d.rejected, d.retryAt = chain.Bitmap{}, c.config.GetTime().Add(min(time.Duration(d.failureCount)*retryDelay, maxRetryDelay))
+		c.config.WakeAt(d.retryAt)
 	}
 }
 
 // selectSource returns a new source while d has room for one, and then the source with the fewest pending requests.
-func (r *Replica) selectSource(d *download, listHolders func() chain.Bitmap) (source chain.ValidatorID, found bool) {
+func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool) {
 	sourceLimit := maxSourceCount
 	if d.singleSourceTimeout > 0 {
 		sourceLimit = 1
@@ -126,13 +126,13 @@ func (r *Replica) selectSource(d *download, listHolders func() chain.Bitmap) (so
 		sourceLimit = maxSnapshotSourceCount
 	}
 	if len(d.sources) < sourceLimit {
-		candidates := listHolders().Subtract(d.rejected)
+		candidates := c.listHolders(d).Subtract(d.rejected)
 		for _, id := range d.sources {
 			candidates.Clear(id)
 		}
-		preferred := r.removeSuspects(candidates).Subtract(r.peers.selectPeers(func(p *peer) bool { return r.now.Before(p.avoidedUntil) }))
-		if source, found = r.drawPeer(preferred); !found && len(d.sources) == 0 {
-			source, found = r.drawPeer(candidates)
+		preferred := c.config.RemoveSuspects(candidates).Subtract(c.selectPeers(func(p *peer) bool { return c.config.GetTime().Before(p.avoidedUntil) }))
+		if source, found = c.drawPeer(preferred); !found && len(d.sources) == 0 {
+			source, found = c.drawPeer(candidates)
 		}
 		if found {
 			d.sources = append(d.sources, source)
@@ -154,14 +154,24 @@ func (r *Replica) selectSource(d *download, listHolders func() chain.Bitmap) (so
 	return source, found
 }
 
-func (r *Replica) handleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
-	d := r.sync.findDownload(chunk.Object)
+// drawPeer returns a uniformly random member of candidates other than this validator.
+func (c *Client) drawPeer(candidates chain.Bitmap) (id chain.ValidatorID, found bool) {
+	ids := slices.DeleteFunc(slices.Collect(candidates.All()), func(id chain.ValidatorID) bool { return id == c.self })
+	if len(ids) == 0 {
+		return 0, false
+	}
+	return ids[c.config.Random.IntN(len(ids))], true
+}
+
+// HandleChunk records a peer's answer to a request. Call Poll afterwards.
+func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
+	d := c.findDownload(chunk.Object)
 	if d == nil {
 		return
 	}
 	position := slices.IndexFunc(d.requests, func(request pendingRequest) bool { return request.index == chunk.Index && request.source == from })
 	if position < 0 {
-		r.countDrop("unrequested chunk")
+		c.config.CountDrop("unrequested chunk")
 		return
 	}
 	d.requests = slices.Delete(d.requests, position, position+1)
@@ -176,7 +186,10 @@ func (r *Replica) handleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 			d.restartAttempt()
 		}
 	case chunk.Size > d.sizeLimit || len(chunk.Data) != min(protocol.ChunkSize, chunk.Size-chunk.Index*protocol.ChunkSize):
-		r.blameSource(d, from)
+		c.blameSource(d, from)
+	case d.size == 0 && d.id.Kind == protocol.ObjectSnapshot && (chunk.Proof.Header.Height != d.id.Number || !c.isSnapshotCertified(chunk.Proof)):
+		// A snapshot is too large to download before its proof is checked.
+		c.blameSource(d, from)
 	default:
 		if d.size == 0 {
 			d.primary, d.proof, d.size = from, chunk.Proof, chunk.Size
@@ -188,25 +201,25 @@ func (r *Replica) handleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 	}
 }
 
-func (r *Replica) blameSource(d *download, id chain.ValidatorID) {
-	r.countDrop("false sync data")
-	r.peers.get(id).avoidedUntil = r.now.Add(falseSourceDelay)
+func (c *Client) blameSource(d *download, id chain.ValidatorID) {
+	c.config.CountDrop("false sync data")
+	c.getPeer(id).avoidedUntil = c.config.GetTime().Add(falseSourceDelay)
 	d.rejectSource(id)
 }
 
 // rejectProof restarts a download whose proof is false.
-func (r *Replica) rejectProof(d *download) {
-	r.blameSource(d, d.primary)
+func (c *Client) rejectProof(d *download) {
+	c.blameSource(d, d.primary)
 	d.restartAttempt()
 }
 
 // rejectContent restarts a download whose content does not match its valid proof.
-func (r *Replica) rejectContent(d *download) {
+func (c *Client) rejectContent(d *download) {
 	if d.contributors.Count() == 1 {
-		r.blameSource(d, d.primary)
+		c.blameSource(d, d.primary)
 	} else {
-		r.countDrop("false sync data")
-		d.singleSourceTimeout = 2*chunkTimeout + maxSnapshotSourceCount*r.now.Sub(d.startedAt)
+		c.config.CountDrop("false sync data")
+		d.singleSourceTimeout = 2*chunkTimeout + maxSnapshotSourceCount*c.config.GetTime().Sub(d.startedAt)
 	}
 	d.restartAttempt()
 }

@@ -1,0 +1,96 @@
+package blocksync
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// peer holds one validator's unverified claims and its record as a source.
+type peer struct {
+	height       uint64 // of its last block
+	offer        protocol.SnapshotOffer
+	avoidedUntil time.Time
+	// offerTimeoutCount counts the downloads of its offer that took too long.
+	offerTimeoutCount int
+}
+
+// claimSummary describes the claims above the last block. Its fields may be out of date at or below that height.
+type claimSummary struct {
+	highestHeight uint64
+	// honestHeight and offer are claimed by a third of stake, and so by an honest validator.
+	honestHeight uint64
+	offer        protocol.SnapshotOffer
+}
+
+func (c *Client) getPeer(id chain.ValidatorID) *peer {
+	for len(c.peers) <= int(id) {
+		c.peers = append(c.peers, new(peer))
+	}
+	return c.peers[id]
+}
+
+// SetPeerHeight records the height that validator id claims for its last block.
+func (c *Client) SetPeerHeight(id chain.ValidatorID, height uint64) {
+	p := c.getPeer(id)
+	if p.height != height && max(p.height, height) > c.height {
+		c.summary = nil
+	}
+	p.height = height
+}
+
+// RaisePeerHeight records that validator id claims at least height.
+func (c *Client) RaisePeerHeight(id chain.ValidatorID, height uint64) {
+	c.SetPeerHeight(id, max(c.getPeer(id).height, height))
+}
+
+// SetPeerOffer records the newest snapshot of validator id.
+func (c *Client) SetPeerOffer(id chain.ValidatorID, offer protocol.SnapshotOffer) {
+	p := c.getPeer(id)
+	if p.offer != offer && max(p.offer.Height, offer.Height) > c.height {
+		c.summary = nil
+	}
+	p.offer = offer
+}
+
+// ForgetPeer discards what is known of id, which now belongs to another key or to none.
+func (c *Client) ForgetPeer(id chain.ValidatorID) { *c.getPeer(id), c.summary = peer{}, nil }
+
+// IsBehind reports whether a third of stake claims to be two or more blocks ahead.
+func (c *Client) IsBehind() bool { return c.getSummary().honestHeight > c.height+1 }
+
+// selectPeers returns the IDs whose peer satisfies predicate.
+func (c *Client) selectPeers(predicate func(*peer) bool) (selected chain.Bitmap) {
+	for id, p := range c.peers {
+		if predicate(p) {
+			selected.Set(chain.ValidatorID(id))
+		}
+	}
+	return selected
+}
+
+func (c *Client) getSummary() *claimSummary {
+	if c.summary != nil {
+		return c.summary
+	}
+	c.summary = new(claimSummary)
+	members := slices.Collect(c.selectPeers(func(p *peer) bool { return p.height > c.height }).Intersect(c.roster.Occupied()).All())
+	slices.SortFunc(members, func(a, b chain.ValidatorID) int { return cmp.Compare(c.peers[b].height, c.peers[a].height) })
+	var stake uint64
+	offerStakes := make(map[protocol.SnapshotOffer]uint64)
+	for _, id := range members {
+		p := c.peers[id]
+		c.summary.highestHeight = max(c.summary.highestHeight, p.height)
+		if stake += c.roster.Members[id].Stake; c.roster.IncludesHonest(stake) {
+			c.summary.honestHeight = max(c.summary.honestHeight, p.height)
+		}
+		offerStakes[p.offer] += c.roster.Members[id].Stake
+		if p.offer.Height > c.summary.offer.Height && c.roster.IncludesHonest(offerStakes[p.offer]) {
+			c.summary.offer = p.offer
+		}
+	}
+	return c.summary
+}

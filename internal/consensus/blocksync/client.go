@@ -1,0 +1,238 @@
+package blocksync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+const (
+	// maxPendingRequests keeps about 2 MB in flight, which fills a home downlink without overflowing its queue.
+	maxPendingRequests = 32
+	// maxBackfillRequests leaves most of the downlink to the current block and the mix.
+	maxBackfillRequests = 4
+	catchUpWindow       = 16 // blocks
+	backfillWindow      = 4  // blocks
+	// maxDownloadedBytes bounds the blocks that wait for an earlier one.
+	maxDownloadedBytes = 32 << 20
+	// maxSnapshotFailures is how often a snapshot download fails before blocks are fetched beside it.
+	maxSnapshotFailures = 4
+
+	// MaxActionsSize exceeds the largest valid chain.Actions, which replaces every member.
+	MaxActionsSize = 2 << 20
+)
+
+// Client downloads what its validator lacks.
+type Client struct {
+	config Config
+	host   Host
+
+	// height is that of the last block, and roster signs the next one.
+	height uint64
+	roster *chain.Roster
+	self   chain.ValidatorID
+	// overtakenAt is when a peer first claimed to have committed the next height.
+	overtakenAt time.Time
+
+	peers   []*peer
+	summary *claimSummary // nil after a claim or the roster has changed
+
+	downloads []*download // most urgent first
+	fallback  fallback
+	// missing holds the heights to backfill, and backfillFrom is where the search for more continues, or 0.
+	missing      []uint64
+	backfillFrom uint64
+}
+
+// NewClient returns a client that first searches the whole block log for gaps. Call SetTip before Poll.
+func NewClient(config Config, host Host) *Client {
+	return &Client{config: config, host: host, backfillFrom: 1}
+}
+
+// SetTip reports the height of a new last block, the roster after it, and this validator's ID in that roster.
+func (c *Client) SetTip(height uint64, roster *chain.Roster, self chain.ValidatorID) {
+	c.height, c.roster, c.self, c.summary, c.overtakenAt, c.fallback = height, roster, self, nil, time.Time{}, fallback{}
+}
+
+// IsBackfilling reports whether blocks below the last one may be missing from the disk.
+func (c *Client) IsBackfilling() bool { return len(c.missing) > 0 || c.backfillFrom > 0 }
+
+// ReportCorruptBlock has the stored block of height fetched again, and reports whether that was not yet planned.
+func (c *Client) ReportCorruptBlock(height uint64) bool {
+	isNew := height <= c.height && len(c.missing) < 2*backfillWindow && !slices.Contains(c.missing, height)
+	if isNew {
+		c.missing = append(c.missing, height)
+	}
+	return isNew
+}
+
+// Poll sends the requests that are due and installs at most one object, so that the caller can handle messages
+// between blocks. Old blocks are fetched only if mayBackfill is set. An error is a fatal one of the disk.
+func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
+	if err := c.findMissingBlocks(); err != nil {
+		return false, err
+	}
+	c.downloads = c.listNeededDownloads(mayBackfill)
+	available, downloadedBytes := maxPendingRequests, 0
+	for _, d := range c.downloads {
+		limit := available
+		if c.isBackfill(d.id) {
+			limit = min(limit, maxBackfillRequests/2)
+		}
+		if downloadedBytes > maxDownloadedBytes {
+			limit = 0
+		}
+		c.requestChunks(d, limit)
+		available, downloadedBytes = available-len(d.requests), downloadedBytes+d.receivedCount*protocol.ChunkSize
+	}
+	for _, d := range c.downloads {
+		if d.isComplete() && (d.id.Kind != protocol.ObjectBlock || d.id.Number <= c.height+1) && c.config.IsDue(c.config.GetTime()) {
+			return true, c.consumeDownload(d)
+		}
+	}
+	return false, nil
+}
+
+func (c *Client) findDownload(id protocol.ObjectID) *download {
+	if index := slices.IndexFunc(c.downloads, func(d *download) bool { return d.id == id }); index >= 0 {
+		return c.downloads[index]
+	}
+	return nil
+}
+
+func (c *Client) removeDownload(d *download) {
+	c.downloads = slices.DeleteFunc(c.downloads, func(other *download) bool { return other == d })
+}
+
+// getDownload returns the running download of id, or a new one.
+func (c *Client) getDownload(id protocol.ObjectID, sizeLimit int) *download {
+	d := c.findDownload(id)
+	if d == nil {
+		d = &download{id: id}
+	}
+	d.sizeLimit = sizeLimit
+	return d
+}
+
+func (c *Client) getBlockDownload(id protocol.ObjectID) *download {
+	// Other rosters may allow larger blocks.
+	return c.getDownload(id, ComputeContentLimit(max(c.roster.Parameters.MaxBlockBytes, c.config.Rosters.maxBlockBytes)))
+}
+
+// getSnapshotObject returns the next object on the way to the snapshot of offer.
+func (c *Client) getSnapshotObject(offer protocol.SnapshotOffer) protocol.ObjectID {
+	if known := c.config.Rosters.GetEpoch(); known < max(c.roster.Epoch, offer.RosterEpoch) {
+		return protocol.ObjectID{Kind: protocol.ObjectTransition, Number: uint64(known)}
+	}
+	return protocol.ObjectID{Kind: protocol.ObjectSnapshot, Number: offer.Height}
+}
+
+func (c *Client) isBackfill(id protocol.ObjectID) bool {
+	return id.Kind == protocol.ObjectBlock && id.Number <= c.height
+}
+
+func (c *Client) isNextBlock(id protocol.ObjectID) bool {
+	return (id.Kind == protocol.ObjectBlock || id.Kind == protocol.ObjectCandidate) && id.Number == c.height+1
+}
+
+// findMissingBlocks refills the backfill queue from the block log's gaps.
+func (c *Client) findMissingBlocks() error {
+	if c.backfillFrom == 0 || len(c.missing) >= backfillWindow {
+		return nil
+	}
+	limit := backfillWindow - len(c.missing)
+	found, err := c.config.Blocks.FindMissing(c.backfillFrom, c.height, limit)
+	if err != nil {
+		return err
+	}
+	if c.backfillFrom = 0; len(found) == limit {
+		c.backfillFrom = found[limit-1] + 1
+	}
+	for _, height := range found {
+		if !slices.Contains(c.missing, height) {
+			c.missing = append(c.missing, height)
+		}
+	}
+	return nil
+}
+
+func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
+	offer := c.updateFallback()
+	common := c.getSummary().offer
+	isPreferred := offer.Height == 0 && common.Height > c.height+1+c.roster.Parameters.SnapshotBlocks/4
+	if isPreferred {
+		offer = common
+	}
+	switch id := c.getSnapshotObject(offer); {
+	case id.Kind == protocol.ObjectTransition:
+		needed = append(needed, c.getDownload(id, MaxActionsSize))
+		isPreferred, mayBackfill = isPreferred && needed[0].failureCount == 0, false
+	case offer.Height > 0:
+		needed = append(needed, c.getDownload(id, offer.Size))
+		isPreferred = isPreferred && needed[0].failureCount < maxSnapshotFailures
+	}
+	if isPreferred {
+		return needed
+	}
+	for _, id := range c.listNextBlocks() {
+		needed = append(needed, c.getBlockDownload(id))
+	}
+	if mayBackfill {
+		for _, height := range c.missing {
+			needed = append(needed, c.getBlockDownload(protocol.ObjectID{Kind: protocol.ObjectBlock, Number: height}))
+		}
+	}
+	return needed
+}
+
+// listNextBlocks returns the blocks to download from the next height on. Any peer's claim is worth a request for the
+// next block, but only an honest one's opens the window.
+func (c *Client) listNextBlocks() (needed []protocol.ObjectID) {
+	next, claims := c.height+1, c.getSummary()
+	if c.IsBehind() {
+		for height := next; height <= min(claims.honestHeight, next+catchUpWindow-1); height++ {
+			needed = append(needed, protocol.ObjectID{Kind: protocol.ObjectBlock, Number: height})
+		}
+		return needed
+	}
+	if certificate, neededAt := c.host.FindNeededCertificate(); certificate != nil {
+		id := protocol.ObjectID{Kind: protocol.ObjectCandidate, Number: next, Hash: certificate.Vote.Block}
+		if c.findDownload(id) != nil || c.host.IsDownloadDue(neededAt) {
+			needed = append(needed, id)
+		}
+	}
+	if claims.highestHeight < next {
+		return needed
+	}
+	if c.overtakenAt.IsZero() {
+		c.overtakenAt = c.config.GetTime()
+	}
+	id := protocol.ObjectID{Kind: protocol.ObjectBlock, Number: next}
+	switch isRunning, isDecided := c.findDownload(id) != nil, c.host.IsDecided(); {
+	case isRunning && isDecided:
+		return []protocol.ObjectID{id}
+	case isRunning || !isDecided && c.host.IsDownloadDue(c.overtakenAt):
+		return append(needed, id)
+	}
+	return needed
+}
+
+func (c *Client) listHolders(d *download) (holders chain.Bitmap) {
+	switch id := d.id; {
+	case id.Kind == protocol.ObjectTransition:
+		return c.selectPeers(func(p *peer) bool { return p.height > 0 })
+	case id.Kind == protocol.ObjectSnapshot && c.fallback.offer.Height > 0:
+		holders.Set(c.fallback.source)
+		return holders
+	case id.Kind == protocol.ObjectSnapshot:
+		return c.selectPeers(func(p *peer) bool { return p.offer.Height >= id.Number })
+	case id.Kind == protocol.ObjectCandidate && d.failureCount > 0:
+		// After a power loss, the only copy of a candidate may be on a validator that signed no known certificate.
+		return c.roster.Occupied()
+	case c.isNextBlock(id):
+		holders = c.host.ListCertifiers(id)
+	}
+	return holders.Union(c.selectPeers(func(p *peer) bool { return p.height >= d.id.Number }))
+}

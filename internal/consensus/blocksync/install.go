@@ -1,0 +1,107 @@
+package blocksync
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+var (
+	// errFalseProof blames the source of chunk 0, and errFalseContent any of the sources.
+	errFalseProof   = errors.New("false proof")
+	errFalseContent = errors.New("false content")
+)
+
+// consumeDownload verifies a complete object and installs it, or restarts its download.
+func (c *Client) consumeDownload(d *download) error {
+	var err error
+	switch content := slices.Concat(d.chunks...); {
+	case d.id.Kind == protocol.ObjectTransition:
+		err = c.installTransition(d.proof, content)
+	case d.proof.Header.Height != d.id.Number:
+		err = errFalseProof
+	case d.id.Kind == protocol.ObjectSnapshot:
+		// HandleChunk has verified the proof.
+		if firstSkipped := c.height + 1; c.host.InstallSnapshot(d.proof, content) != nil {
+			err = errFalseContent
+		} else if c.backfillFrom == 0 || c.backfillFrom > firstSkipped {
+			c.backfillFrom = firstSkipped
+		}
+	default:
+		err = c.installBlock(d.id, d.proof, content)
+	}
+	switch {
+	case errors.Is(err, errFalseProof):
+		c.rejectProof(d)
+	case errors.Is(err, errFalseContent):
+		c.rejectContent(d)
+	default:
+		c.removeDownload(d)
+		return err
+	}
+	return nil
+}
+
+func (c *Client) isSnapshotCertified(proof chain.BlockProof) bool {
+	roster, err := c.config.Rosters.FindSigningRoster(proof.Header)
+	return err == nil && proof.Verify(c.config.Scheme, c.config.ChainID, roster) == nil
+}
+
+func (c *Client) installTransition(proof chain.BlockProof, content []byte) error {
+	change, err := wire.Decode(content, chain.ReadRosterChange)
+	if err != nil {
+		return errFalseContent
+	}
+	rosters, transition := c.config.Rosters, chain.Transition{Proof: proof, Change: change}
+	roster, err := rosters.GetRoster(rosters.GetEpoch())
+	if err != nil {
+		return err
+	}
+	if _, err := roster.Follow(c.config.Scheme, c.config.ChainID, transition); err != nil {
+		return errFalseContent
+	}
+	return rosters.AddTransition(transition)
+}
+
+func (c *Client) installBlock(id protocol.ObjectID, proof chain.BlockProof, content []byte) error {
+	isCandidate := id.Kind == protocol.ObjectCandidate
+	if isCandidate && proof.Header.Hash() != id.Hash ||
+		!isCandidate && c.isNextBlock(id) && proof.Verify(c.config.Scheme, c.config.ChainID, c.roster) != nil {
+		return errFalseProof
+	}
+	block, err := ParseContent(proof, content)
+	switch {
+	case err != nil:
+		return errFalseContent
+	case c.isBackfill(id):
+		return c.backfillBlock(block)
+	}
+	if c.config.CountEvent("block downloaded"); isCandidate {
+		c.host.InstallCandidate(block)
+	} else {
+		c.host.InstallBlock(block)
+	}
+	return nil
+}
+
+func (c *Client) backfillBlock(block *Block) error {
+	if c.config.Rosters.VerifyBlock(c.config.Scheme, c.config.ChainID, block) != nil {
+		return errFalseProof
+	}
+	c.config.CountEvent("block backfilled")
+	height := block.Record.Height
+	c.missing = slices.DeleteFunc(c.missing, func(other uint64) bool { return other == height })
+	if change := block.Actions.Change; change != nil {
+		if err := c.config.Rosters.AddTransition(chain.Transition{Proof: block.Proof, Change: change.Change}); err != nil {
+			return err
+		}
+	}
+	if err := c.config.Blocks.Append(block.Record); err != nil {
+		return fmt.Errorf("backfill block %d: %w", height, err)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package blocksync
+
+import (
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+const transitionsFileName = "transitions.log"
+
+// RosterHistory stores verified transitions by the epoch that they leave, and derives the roster of any epoch.
+//
+// A format 1 roster does not name the block that produced it, so a downloaded transition of that format may carry the
+// proof of a later block. Blocks are therefore matched to rosters by epoch and never by the height of a transition.
+type RosterHistory struct {
+	log *store.KeyedLog
+	// transitions holds every transition from genesis up to the first one that log lacks.
+	transitions []chain.Transition
+	genesis     *chain.Roster
+	// cursor is the roster that GetRoster last returned. Callers ask for ascending epochs.
+	cursor *chain.Roster
+	// maxBlockBytes is the highest block size limit of the known rosters.
+	maxBlockBytes int
+}
+
+// OpenRosterHistory opens the transitions in fs that follow the roster genesis.
+func OpenRosterHistory(fs vfs.FS, genesis *chain.Roster) (*RosterHistory, error) {
+	log, err := store.OpenKeyedLog(fs, transitionsFileName)
+	if err != nil {
+		return nil, err
+	}
+	history := &RosterHistory{log: log, genesis: genesis, cursor: genesis, maxBlockBytes: genesis.Parameters.MaxBlockBytes}
+	history.extendTransitions()
+	return history, nil
+}
+
+// Close releases the file.
+func (h *RosterHistory) Close() error { return h.log.Close() }
+
+// ReadTransition returns the encoded chain.Transition that leaves roster epoch, or an error that matches
+// store.ErrNotFound. It alone is safe for concurrent use. The caller must not modify the result.
+func (h *RosterHistory) ReadTransition(epoch uint64) ([]byte, error) {
+	data, found := h.log.Get(epoch)
+	if !found {
+		return nil, fmt.Errorf("transition of roster epoch %d: %w", epoch, store.ErrNotFound)
+	}
+	return data, nil
+}
+
+func (h *RosterHistory) loadTransition(epoch uint64) (transition chain.Transition, found bool) {
+	data, _ := h.log.Get(epoch)
+	transition, err := wire.Decode(data, chain.ReadTransition)
+	return transition, err == nil
+}
+
+func (h *RosterHistory) extendTransitions() {
+	for {
+		transition, found := h.loadTransition(uint64(h.GetEpoch()))
+		if !found {
+			return
+		}
+		h.transitions = append(h.transitions, transition)
+		if parameters := transition.Change.Parameters; parameters != nil {
+			h.maxBlockBytes = max(h.maxBlockBytes, parameters.MaxBlockBytes)
+		}
+	}
+}
+
+// GetEpoch returns the highest epoch whose roster is known.
+func (h *RosterHistory) GetEpoch() uint32 { return uint32(len(h.transitions)) }
+
+// AddTransition durably stores a verified transition. It replaces a stored one that has another header.
+func (h *RosterHistory) AddTransition(transition chain.Transition) error {
+	epoch := transition.Change.Epoch
+	if stored, found := h.loadTransition(uint64(epoch)); found && stored.Proof.Header == transition.Proof.Header {
+		return nil
+	}
+	if err := h.log.Put(uint64(epoch), transition.Append(nil)); err != nil {
+		return err
+	}
+	h.transitions = h.transitions[:min(epoch, h.GetEpoch())]
+	h.extendTransitions()
+	return nil
+}
+
+// GetRoster returns the roster of epoch, or an error if epoch exceeds GetEpoch.
+func (h *RosterHistory) GetRoster(epoch uint32) (*chain.Roster, error) {
+	if epoch > h.GetEpoch() {
+		return nil, fmt.Errorf("roster epoch %d is above the highest known one, %d", epoch, h.GetEpoch())
+	}
+	if h.cursor.Epoch > epoch {
+		h.cursor = h.genesis
+	}
+	for h.cursor.Epoch < epoch {
+		next, err := h.cursor.ApplyTransition(h.transitions[h.cursor.Epoch])
+		if err != nil {
+			return nil, fmt.Errorf("apply stored transition of epoch %d: %w", h.cursor.Epoch, err)
+		}
+		h.cursor = next
+	}
+	return h.cursor, nil
+}
+
+// FindSigningRoster returns the roster that signs header: the one that it names, unless it is a transition's header.
+func (h *RosterHistory) FindSigningRoster(header chain.Header) (*chain.Roster, error) {
+	epoch := header.RosterEpoch
+	if epoch > 0 && epoch <= h.GetEpoch() && h.transitions[epoch-1].Proof.Header == header {
+		epoch--
+	}
+	return h.GetRoster(epoch)
+}
+
+// VerifyBlock verifies the certificate of a block of any epoch that the history holds.
+func (h *RosterHistory) VerifyBlock(scheme chain.Scheme, chainID chain.Hash, block *Block) error {
+	epoch := block.Proof.Header.RosterEpoch
+	if change := block.Actions.Change; change != nil {
+		epoch = change.Change.Epoch
+	}
+	roster, err := h.GetRoster(epoch)
+	if err != nil {
+		return err
+	}
+	return block.Proof.Verify(scheme, chainID, roster)
+}

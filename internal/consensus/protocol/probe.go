@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+const maxWitnesses = 2
+
+// DiskState is what a validator knows about its own signing state.
+type DiskState uint8
+
+// The disk states.
+const (
+	DiskUnchecked DiskState = iota // peers have not yet been asked for votes that it lacks
+	DiskStale                      // it may lack votes
+	DiskTrusted
+)
+
+var diskStateNames = [...]string{"unchecked", "stale", "trusted"}
+
+func (d DiskState) String() string { return diskStateNames[d] }
+
+// Probe asks a peer what it knows of the sender's past votes.
+type Probe struct {
+	// Nonce ties the reply to the sender's current process.
+	Nonce uint64
+	// RosterEpoch names a roster whose keys the sender holds.
+	RosterEpoch uint32
+	// Signed holds the height, round and step that the sender's signing state had when the process started.
+	Signed chain.Vote
+}
+
+// GetKind implements Message.
+func (*Probe) GetKind() Kind { return KindProbe }
+
+func (p *Probe) appendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.RosterEpoch)
+	return appendInteger(binary.BigEndian.AppendUint32(binary.AppendUvarint(buffer, p.Signed.Height), p.Signed.Round), int(p.Signed.Type))
+}
+
+func (p *Probe) readFrom(reader *wire.Reader) {
+	*p = Probe{reader.Uint64(), reader.Uint32(), chain.Vote{
+		Height: reader.Bounded(maxHeight), Round: reader.Uint32(), Type: chain.VoteType(readInteger(reader, int(chain.Precommit))),
+	}}
+}
+
+// SignerKey is the vote key of one signer of a witness.
+type SignerKey struct {
+	ID         chain.ValidatorID
+	Key        chain.VoteKey
+	Possession chain.Signature
+}
+
+// Append appends the binary form.
+func (k SignerKey) Append(buffer []byte) []byte {
+	return append(append(appendInteger(buffer, int(k.ID)), k.Key[:]...), k.Possession[:]...)
+}
+
+func readSignerKey(reader *wire.Reader) (k SignerKey) {
+	k.ID = chain.ValidatorID(readInteger(reader, chain.MaxValidators-1))
+	reader.Fill(k.Key[:])
+	k.Possession = chain.ReadSignature(reader)
+	return k
+}
+
+// ProbeReply answers a Probe.
+type ProbeReply struct {
+	Nonce  uint64
+	Height uint64 // of the sender's last block
+	// Horizon exceeds every height at which the sender has precommitted a block, if Disk is DiskTrusted.
+	Horizon uint64
+	Disk    DiskState
+	// Witnesses holds the receiver's latest precommit for a block and its latest vote, as the sender saw them. One
+	// without signers is the receiver's vote alone.
+	Witnesses []*Certificate
+	// Keys describes the signers of Witnesses if their roster is not that of Probe.RosterEpoch.
+	Keys []SignerKey
+}
+
+// GetKind implements Message.
+func (*ProbeReply) GetKind() Kind { return KindProbeReply }
+
+func (p *ProbeReply) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.Height)
+	buffer = appendInteger(binary.AppendUvarint(buffer, p.Horizon), int(p.Disk))
+	return wire.AppendList(wire.AppendList(buffer, p.Witnesses), p.Keys)
+}
+
+func (p *ProbeReply) readFrom(reader *wire.Reader) {
+	*p = ProbeReply{
+		Nonce: reader.Uint64(), Height: reader.Bounded(maxHeight), Horizon: reader.Bounded(maxHeight),
+		Disk:      DiskState(readInteger(reader, int(DiskTrusted))),
+		Witnesses: wire.ReadList(reader, maxWitnesses, readCertificate), Keys: wire.ReadList(reader, chain.MaxValidators, readSignerKey),
+	}
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// restartWithFiles restarts the node with only the files whose names have one of prefixes.
+func (node *testNode) restartWithFiles(prefixes ...string) {
+	node.stop()
+	names, err := node.fs.ListFiles()
+	node.network.requireNoError(err)
+	for _, name := range names {
+		if !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			node.network.requireNoError(node.fs.Remove(name))
+		}
+	}
+	node.start()
+}
+
+func TestDataDirectoryOfAnotherValidatorIsRefused(t *testing.T) {
+	n := startNetwork(t, 4)
+	unused := n.addNode().fs
+	n.runBlocks(2)
+	for name, fs := range map[string]*vfs.Memory{"used": n.nodes[1].fs.Clone(), "never opened": unused} {
+		config := n.nodes[0].config
+		config.FS = fs
+		if _, err := Open(config, n.now); err == nil || !strings.Contains(err.Error(), "signing state of vote key") {
+			t.Errorf("%s: Open returned %v, expected an error that names the key", name, err)
+		}
+	}
+}
+
+func TestOneCertifiedSnapshotResumesTheChain(t *testing.T) {
+	const holderID, faultyID = 0, 1
+	for name, falsify := range map[string]func(protocol.Message){
+		"no faulty peer": func(protocol.Message) {},
+		"smaller false offer": func(message protocol.Message) {
+			if status, isStatus := message.(*protocol.Status); isStatus {
+				status.Height, status.Snapshot = 1000, protocol.SnapshotOffer{Height: 992, Size: 1, RosterEpoch: 3}
+			}
+		},
+		"false content": func(message protocol.Message) {
+			if status, isStatus := message.(*protocol.Status); isStatus && status.Snapshot.Size > 0 {
+				status.Snapshot.Size--
+			} else if chunk, isChunk := message.(*protocol.Chunk); isChunk && chunk.Size > 0 {
+				chunk.Size, chunk.Data = chunk.Size-1, chunk.Data[1:]
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 7)
+			n.runLoadedBlocks(2)
+			n.changeRoster(chain.RosterChange{Upsert: []chain.Member{createMember(2)}})
+			n.runLoadedBlocks(5)
+			n.deliveries = nil
+			n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+				if from == faultyID {
+					falsify(message)
+				}
+				return true
+			}
+			for _, node := range n.nodes {
+				if node.id == holderID || node.id == faultyID {
+					node.restartWithFiles("signing", "snapshot", "transitions")
+				} else {
+					node.restartWithFiles("signing")
+				}
+			}
+			n.submitPayments(4, 1)
+			n.runToHeight(10, 2*time.Minute)
+		})
+	}
+}
+
+func TestDamagedBlockAfterTheLastSnapshotIsCoveredByANewOne(t *testing.T) {
+	n := startNetwork(t, 4)
+	holder := n.nodes[0]
+	n.runLoadedBlocks(3)
+	n.deliveries = nil
+	names, err := holder.fs.ListFiles()
+	n.requireNoError(err)
+	record, err := holder.Blocks().Read(2)
+	n.requireNoError(err)
+	for _, name := range names {
+		data, err := vfs.ReadFile(holder.fs, name)
+		n.requireNoError(err)
+		if offset := strings.Index(string(data), string(record.Body)); offset >= 0 {
+			holder.fs.FlipBit(name, uint64(8*offset))
+		}
+	}
+	for _, node := range n.nodes[1:] {
+		node.restartWithFiles("signing")
+	}
+	n.runToHeight(4, time.Minute)
+	n.requireExecuted()
+	if count := n.countEvents("snapshot installed"); count != 3 {
+		t.Fatalf("%d snapshots were installed, expected 3", count)
+	}
+}
+
+func TestVotingStakeExcludesAValidatorThatAbstains(t *testing.T) {
+	n := startNetwork(t, 4)
+	requireVotingStake := func(expected uint64) {
+		t.Helper()
+		for _, node := range n.listRunning() {
+			if status := node.GetStatus(); status.VotingStake != expected || status.Voters.Has(node.id) == status.Abstaining {
+				t.Fatalf("validator %d: status is %+v, expected voting stake %d", node.id, status, expected)
+			}
+		}
+	}
+	n.runBlocks(2)
+	requireVotingStake(4)
+
+	wiped := n.nodes[0]
+	wiped.restartWith(vfs.NewMemory())
+	n.runUntil(slotLength, "catch-up", func() bool { return wiped.GetStatus().CaughtUp })
+	if requireVotingStake(3); wiped.GetStatus().Disk != "stale" {
+		t.Fatalf("status is %+v, expected a stale disk", wiped.GetStatus())
+	}
+
+	// The announcement that ends the abstention is lost, and a later one repairs that.
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		return from != wiped.id || message.GetKind() != protocol.KindStatus
+	}
+	n.runUntilRecovered(wiped)
+	n.runFor(time.Second)
+	n.filter = nil
+	n.runFor(votingRefreshInterval)
+	requireVotingStake(4)
+
+	n.nodes[3].stop()
+	n.runFor(recentContact + time.Second)
+	for _, node := range n.listRunning() {
+		node.SetSuspects(n.now, chain.Bitmap{1 << 3})
+	}
+	requireVotingStake(3)
+}
