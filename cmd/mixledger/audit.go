@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/lab/audit"
 	"github.com/bilvana/mixledger/internal/lab/audit/capture"
+	"github.com/bilvana/mixledger/internal/lab/audit/carrying"
 	"github.com/bilvana/mixledger/internal/lab/audit/history"
 )
 
@@ -19,7 +21,7 @@ type auditCommand struct {
 	Out      string   `required:"" placeholder:"DIRECTORY" help:"Where to write audit.json and audit.html."`
 	Simulate bool     `help:"Also simulate long histories. It is implied if no run is given."`
 
-	Only         string `placeholder:"TEXT" group:"Simulation" help:"Simulate only the experiments whose \"schedule/condition\" contains this, such as slotted/healthy."`
+	Only         string `placeholder:"TEXT" group:"Simulation" help:"Simulate only the experiments whose \"schedule/condition\" contains this, such as slotted/healthy or slotted/carried."`
 	Phones       int    `default:"60000" group:"Simulation" help:"Number of phones."`
 	LayerSize    int    `default:"80" group:"Simulation" help:"Mixes in each layer."`
 	Transactions int    `default:"1000" group:"Simulation" help:"Length of each account's history."`
@@ -29,6 +31,9 @@ type auditCommand struct {
 }
 
 func (c *auditCommand) Run(ctx context.Context) error {
+	if err := audit.PrepareDirectory(c.Out); err != nil {
+		return err
+	}
 	var report audit.Report
 	for _, directory := range c.Runs {
 		run, err := capture.Load(directory)
@@ -38,16 +43,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		report.Captures = append(report.Captures, run.Audit())
 	}
 	if c.Simulate || len(c.Runs) == 0 {
-		experiments := slices.DeleteFunc(history.ListExperiments(), func(experiment history.Experiment) bool {
-			return !strings.Contains(string(experiment.Schedule)+"/"+experiment.Condition.Name, c.Only)
-		})
-		if len(experiments) == 0 {
-			return fmt.Errorf("--only %q matches no experiment", c.Only)
-		}
-		fmt.Printf("simulating %d experiments on %d cores\n", len(experiments), runtime.GOMAXPROCS(0))
-		scale := history.Scale{Phones: c.Phones, LayerSize: c.LayerSize, Transactions: c.Transactions, Accounts: c.Accounts, LinkFrames: c.LinkFrames, Seed: c.Seed}
-		var err error
-		if report.History, err = history.Run(ctx, scale, experiments, runtime.GOMAXPROCS(0)); err != nil {
+		if err := c.runSimulations(ctx, &report); err != nil {
 			return err
 		}
 	}
@@ -56,4 +52,31 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("%s\nplots: %s\n", &report, filepath.Join(c.Out, audit.HTMLFile))
 	return nil
+}
+
+// maxCarriedPayments bounds the histories of carried payments, each of which costs a draw for every phone.
+const maxCarriedPayments = 300
+
+func (c *auditCommand) runSimulations(ctx context.Context, report *audit.Report) (err error) {
+	scale := history.Scale{Phones: c.Phones, LayerSize: c.LayerSize, Transactions: c.Transactions, Accounts: c.Accounts, LinkFrames: c.LinkFrames, Seed: c.Seed}
+	if err := scale.Validate(); err != nil {
+		return err
+	}
+	experiments := slices.DeleteFunc(history.ListExperiments(), func(experiment history.Experiment) bool {
+		return !strings.Contains(string(experiment.Schedule)+"/"+experiment.Condition.Name, c.Only)
+	})
+	includesCarrying, workerCount := strings.Contains("slotted/carried", c.Only), runtime.GOMAXPROCS(0)
+	if len(experiments) == 0 && !includesCarrying {
+		return fmt.Errorf("--only %q matches no experiment", c.Only)
+	}
+	fmt.Fprintf(os.Stderr, "simulating on %d cores\n", workerCount)
+	if len(experiments) > 0 {
+		report.History, err = history.Run(ctx, scale, experiments, workerCount)
+	}
+	if includesCarrying && err == nil {
+		report.Carrying, err = carrying.Run(ctx, carrying.Scale{
+			Phones: c.Phones, PhonesPerEntry: c.Phones / c.LayerSize, Payments: min(c.Transactions, maxCarriedPayments), Seed: c.Seed,
+		}, workerCount)
+	}
+	return err
 }

@@ -50,7 +50,7 @@ func drawPlots(phoneCount int, lines []series) []plot {
 	scaleSet := func(size float64) float64 {
 		return plotHeight * (1 - math.Log(size)/math.Log(float64(max(phoneCount, 2))))
 	}
-	sets, successes := plot{Title: "Anonymity set"}, plot{Title: "Top-1 success"}
+	sets, successes := plot{Title: "Phones left"}, plot{Title: "First guess right"}
 	for count := 1; count <= lastCount; count *= 10 {
 		sets.XTicks = append(sets.XTicks, tick{int(scaleX(count)), fmt.Sprint(count)})
 	}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -22,7 +23,7 @@ func TestReportIsWrittenAsJSONAndHTML(t *testing.T) {
 		},
 	}
 	directory := filepath.Join(t.TempDir(), "audit")
-	if err := report.Write(directory); err != nil {
+	if err := errors.Join(PrepareDirectory(directory), report.Write(directory)); err != nil {
 		t.Fatal(err)
 	}
 	var decoded Report
@@ -34,12 +35,40 @@ func TestReportIsWrittenAsJSONAndHTML(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The set falls from the top left to the bottom right, and the success rises.
-	for _, expected := range []string{`points="0.0,0.0 360.0,220.0 "`, `points="0.0,220.0 360.0,0.0 "`, "a &lt;b&gt;", "<td>0.503</td>"} {
+	for _, expected := range []string{
+		`points="0.0,0.0 360.0,220.0 "`, `points="0.0,220.0 360.0,0.0 "`, "a &lt;b&gt;", `<td data-column="AUC">0.503</td>`,
+		"Identifies the phone after 10 payments.", "Cannot tell the two apart",
+	} {
 		if !strings.Contains(string(html), expected) {
 			t.Errorf("the page lacks %q", expected)
 		}
 	}
 	if text := report.String(); !strings.Contains(text, "100.0%") {
 		t.Errorf("the text lacks the top-1 success:\n%s", text)
+	}
+}
+
+func TestVerdictFollowsTheFirstGuess(t *testing.T) {
+	for expected, point := range map[string]posterior.Point{
+		"Identifies the phone after 7 payments": {Transactions: 7, Accounts: 40, SetSize: 58_672, TopOne: 0.94},
+		"Identifies 30% of the phones":          {Transactions: 7, Accounts: 40, SetSize: 58_672, TopOne: 0.3},
+		"Does not identify the phone":           {Transactions: 7, Accounts: 40, SetSize: 700, TopOne: 0.025},
+	} {
+		if verdict := judgePoints("", "", []posterior.Point{point}); !strings.HasPrefix(verdict.Result, expected) || verdict.Succeeds != (point.TopOne > 0.1) {
+			t.Errorf("%+v gives %+v, expected %q", point, verdict, expected)
+		}
+	}
+}
+
+func TestUnusableDirectoryIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	file := filepath.Join(directory, "file")
+	if err := errors.Join(os.WriteFile(file, nil, 0o600), os.Mkdir(filepath.Join(directory, HTMLFile), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{file, filepath.Join(file, "child"), directory} {
+		if PrepareDirectory(path) == nil {
+			t.Errorf("%s was accepted", path)
+		}
 	}
 }

@@ -122,13 +122,20 @@ type Report struct {
 	Phones      int            `json:"phones"`
 	Classifiers []Result       `json:"classifiers"`
 	Intersection
+	// Presence replaces the other results if phones go offline under the slotted schedule.
+	Presence *Presence `json:"presence,omitempty"`
 	// Links is set under the slotted schedule, for comparison with the simulated phone link.
 	Links []LinkResult `json:"links,omitempty"`
 }
 
 // Audit runs the classifiers and the ledger intersection.
 func (c *Capture) Audit() *Report {
-	report := &Report{Schedule: c.Parameters.Schedule, Phones: len(c.Datagrams), Classifiers: c.runClassifiers(), Intersection: c.intersectLedger()}
+	report := &Report{Schedule: c.Parameters.Schedule, Phones: len(c.Datagrams)}
+	if c.Scenario.Phones.HasChurn() && c.Parameters.Schedule == chain.ScheduleSlotted {
+		report.Presence = c.attackPresence()
+		return report
+	}
+	report.Classifiers, report.Intersection = c.runClassifiers(), c.intersectLedger()
 	if c.Parameters.Schedule == chain.ScheduleSlotted {
 		report.Links = c.measureLinks()
 	}

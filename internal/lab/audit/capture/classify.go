@@ -71,7 +71,7 @@ func (c *Capture) runClassifiers() (results []Result) {
 	return results
 }
 
-// countOffers returns the number of payments by phone and slot.
+// countOffers returns the number of payments by slot and the phone that sends them.
 func (c *Capture) countOffers() [][]int {
 	offers := make([][]int, len(c.Datagrams))
 	for phone := range offers {
@@ -79,7 +79,7 @@ func (c *Capture) countOffers() [][]int {
 	}
 	for _, payment := range c.Payments {
 		if slot := int(payment.OfferedMs) / c.getSlotMs(); slot >= 0 && slot < c.countSlots() {
-			offers[payment.Sender][slot]++
+			offers[*cmp.Or(payment.Carrier, &payment.Sender)][slot]++
 		}
 	}
 	return offers

@@ -21,7 +21,7 @@ const (
 	minAccounts = 10
 )
 
-// Intersection is the result of adversary 2, who weighs each phone by the frames that it sent before each block in
+// Intersection is the result of the link observer with the ledger, who weighs each phone by the frames that it sent before each block in
 // which the account paid.
 type Intersection struct {
 	// Points counts an account's transactions in one block as one. It leaves out the blocks of faults.

@@ -25,9 +25,9 @@ type scheduleModel interface {
 	// listPackets yields the payload packets of phone, from the first that can hold the payment.
 	listPackets(e *episode, phone int) iter.Seq[packet]
 	// observeBlock uses the fact that c's block holds a transaction of the account.
-	observeBlock(e *episode, a *attack, c carrier)
+	observeBlock(e *episode, a *attack, c realPacket)
 	// observeExit uses c's arrival at a malicious exit. knowsDeparture adds when it left the entry.
-	observeExit(e *episode, a *attack, c carrier, knowsDeparture bool)
+	observeExit(e *episode, a *attack, c realPacket, knowsDeparture bool)
 }
 
 // attack is one adversary's progress against one account.
@@ -76,27 +76,40 @@ func (e *episode) observePayment(a *attack, p *payment) {
 		}
 	}
 	middleCount := e.countMixes(a.MiddleShare)
-	for index, c := range p.carriers {
+	for index, c := range p.realPackets {
 		if !c.isDelivered || c.exit >= e.countMixes(a.ExitShare) {
 			if c.executedCount > 0 {
 				e.schedule.observeBlock(e, a, c)
 			}
 			continue
 		}
-		// A malicious middle on either path links the exit's packet to its entry.
-		if c.middle < middleCount || c.replyMiddle < middleCount {
+		// A malicious middle links the exit's packet to its entry. The reply crosses the same middle, so it adds no second chance.
+		if c.middle < middleCount {
 			a.belief.ScaleGroup(a.owner%e.LayerSize, 1/excluded)
 		}
 		e.schedule.observeExit(e, a, c, c.middle < middleCount)
+		if e.Condition.OmitsMissingReplies && e.Threat.ReplyDropShare > 0 {
+			e.observeMissingReplies(a)
+		}
 		if index == 0 && e.eviction != nil {
 			e.attemptEviction(a)
 		}
 	}
 }
 
+// observeMissingReplies uses the links on which no reply appears after a malicious exit has withheld the account's.
+func (e *episode) observeMissingReplies(a *attack) {
+	for phone := range e.drawPhones(lostReplyShare) {
+		if phone != a.owner {
+			a.belief.ScalePhone(phone, 1/excluded)
+		}
+	}
+	a.belief.ScalePhone(a.owner, 1/excluded)
+}
+
 // observeFrameCounts applies the number of frames on every phone's link since the last checkpoint. Frames beyond one
 // per slot are Poisson. The adversary is told by how much a payment raises their mean.
-func (w *world) observeFrameCounts(a *attack) {
+func (sim *simulation) observeFrameCounts(a *attack) {
 	paymentCount, extraCount := a.paymentCount, a.extraFrameCount
 	if a.paymentCount, a.extraFrameCount = 0, 0; extraCount == 0 {
 		return
@@ -105,19 +118,19 @@ func (w *world) observeFrameCounts(a *attack) {
 	if a.Ledger {
 		window = paymentWindow
 	}
-	mean := float64(paymentCount) * float64(window) / float64(w.parameters.PhoneLoopInterval)
+	mean := float64(paymentCount) * float64(window) / float64(sim.parameters.PhoneLoopInterval)
 	logRatio := math.Log1p(float64(extraCount) / mean)
-	for phone := range w.Phones {
-		a.belief.AddPhoneLog(phone, w.drawPoisson(mean)*logRatio)
+	for phone := range sim.Phones {
+		a.belief.AddPhoneLog(phone, sim.drawPoisson(mean)*logRatio)
 	}
 	a.belief.AddPhoneLog(a.owner, float64(extraCount)*logRatio)
 }
 
-func (w *world) drawPoisson(mean float64) (count float64) {
+func (sim *simulation) drawPoisson(mean float64) (count float64) {
 	if mean > 30 {
-		return math.Round(mean + math.Sqrt(mean)*w.random.NormFloat64())
+		return math.Round(mean + math.Sqrt(mean)*sim.random.NormFloat64())
 	}
-	for mean -= w.random.ExpFloat64(); mean > 0; mean -= w.random.ExpFloat64() {
+	for mean -= sim.random.ExpFloat64(); mean > 0; mean -= sim.random.ExpFloat64() {
 		count++
 	}
 	return count

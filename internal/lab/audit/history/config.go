@@ -11,6 +11,7 @@ package history
 
 import (
 	"errors"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 )
@@ -41,11 +42,28 @@ func (s Scale) Validate() error {
 	return nil
 }
 
+// Loss is the way in which phone links lose packets.
+type Loss int
+
+// The kinds of Loss.
+const (
+	LossDefault Loss = iota
+	LossDoubled
+	// LossInBursts has the default rate, in episodes of meanLossBurst.
+	LossInBursts
+	lossCount
+)
+
+const meanLossBurst = 150 * time.Millisecond
+
+func (l Loss) String() string { return [lossCount]string{"default", "doubled", "in bursts"}[l] }
+
 // Condition is the state of the network during every payment. The zero value is a healthy network.
 type Condition struct {
 	Name string `json:"name"`
-	// DoubleLoss doubles the loss rate of every phone link.
-	DoubleLoss bool `json:"double_loss,omitempty"`
+	Loss Loss   `json:"loss,omitempty"`
+	// MeanHopDelay, unless it is 0, replaces the default. The hand-off moves with it.
+	MeanHopDelay time.Duration `json:"mean_hop_delay_ns,omitempty"`
 	// StallShare is the share of frames that miss their slot for a reason other than the link.
 	StallShare float64 `json:"stall_share,omitempty"`
 	// LateHandoffShare is the share of packets whose hand-off misses its block. With HasStep it applies to every
@@ -61,6 +79,9 @@ type Condition struct {
 	DeadEntryShare float64 `json:"dead_entry_share,omitempty"`
 	// Streaming adds two earlier hand-offs, as format 1 had. It is a control: the product hands off once.
 	Streaming bool `json:"streaming,omitempty"`
+	// OmitsMissingReplies leaves a phone without a frame if its reply is missing. It is a control: the product
+	// substitutes random bytes at the middle and at the entry.
+	OmitsMissingReplies bool `json:"omits_missing_replies,omitempty"`
 }
 
 // Threat is what changes the traffic itself: an active adversary, absent phones, or a defence against them.

@@ -25,23 +25,25 @@ const (
 	lostReplyShare = 0.002
 	// answerTime is the time from a slot boundary to the reply on the phone. Only the Poisson schedule depends on it.
 	answerTime = 5 * time.Second
-	noBlock    = math.MaxInt
+	// meshTransit is the mean time on the links from the entry to the exit.
+	meshTransit = 120 * time.Millisecond
+	noBlock     = math.MaxInt
 )
 
 var homeProfile, _ = netem.LookupProfile("home") // The profile is built in.
 
 // packet is one payload packet. Mixes are numbered from 0 within their layer.
 type packet struct {
-	slot                      int
-	middle, exit, replyMiddle int
+	slot         int
+	middle, exit int
 	// isForwarded means that it left the entry, and isDelivered that it reached the exit.
 	isForwarded, isDelivered bool
 
 	arrival, entryDeparture, middleArrival, middleDeparture, exitArrival, ready time.Duration
 }
 
-// carrier is a packet that holds transactions of the attacked account.
-type carrier struct {
+// realPacket is a packet that holds transactions of the attacked account.
+type realPacket struct {
 	packet
 	// block is the slot of the block that it was handed off for, or noBlock.
 	block int
@@ -52,32 +54,32 @@ type carrier struct {
 
 // payment is what one account did in an episode.
 type payment struct {
-	phone    int
-	carriers []carrier
+	phone       int
+	realPackets []realPacket
 }
 
 // episode is the network around one payment of each attacked account.
 type episode struct {
-	*world
+	*simulation
 	index       int
 	isOffline   []bool // by phone; nil if all are online
 	deadEntries []int
 	slots       map[int]*slot
 }
 
-func (w *world) newEpisode(index int) *episode {
-	e := &episode{world: w, index: index, slots: map[int]*slot{}}
-	if period := w.Condition.OutagePeriod; period > 0 && index%period == period/2 {
-		e.deadEntries = w.random.Perm(w.LayerSize)[:w.countMixes(w.Condition.DeadEntryShare)]
+func (sim *simulation) newEpisode(index int) *episode {
+	e := &episode{simulation: sim, index: index, slots: map[int]*slot{}}
+	if period := sim.Condition.OutagePeriod; period > 0 && index%period == period/2 {
+		e.deadEntries = sim.random.Perm(sim.LayerSize)[:sim.countMixes(sim.Condition.DeadEntryShare)]
 	}
-	if threat := w.Threat; threat.OfflineShare > 0 {
-		e.isOffline = make([]bool, w.Phones)
+	if threat := sim.Threat; threat.OfflineShare > 0 {
+		e.isOffline = make([]bool, sim.Phones)
 		var isCohortOffline bool
 		for phone := range e.isOffline {
 			if phone%max(threat.CohortSize, 1) == 0 {
-				isCohortOffline = w.drawEvent(threat.OfflineShare)
+				isCohortOffline = sim.drawEvent(threat.OfflineShare)
 			}
-			e.isOffline[phone] = isCohortOffline || w.drawEvent(threat.CohortAbsence)
+			e.isOffline[phone] = isCohortOffline || sim.drawEvent(threat.CohortAbsence)
 		}
 	}
 	return e
@@ -111,7 +113,7 @@ func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 	drawn := e.random.DrawRoute(&e.view, e.parameters.MeanHopDelay, entry, uint64(slot), sphinx.ReplyAddress{})
 	p := packet{
 		slot: slot, arrival: arrival, middle: int(drawn.Forward[1].Node) / chain.LayerCount,
-		exit: int(drawn.Forward[2].Node) / chain.LayerCount, replyMiddle: int(drawn.Reply[0].Node) / chain.LayerCount,
+		exit: int(drawn.Forward[2].Node) / chain.LayerCount,
 	}
 	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.Forward[0].Delay)
 	p.isForwarded = inTime && arrival < never/2
@@ -125,15 +127,16 @@ func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 }
 
 // carry decides what becomes of a packet that holds the account's transactions.
-func (e *episode) carry(p packet) carrier {
-	c := carrier{packet: p, block: noBlock}
+func (e *episode) carry(p packet) realPacket {
+	c := realPacket{packet: p, block: noBlock}
 	if !p.isDelivered || p.exit < e.countMixes(e.Threat.ReplyDropShare) {
 		return c
 	}
 	if c.block = int((p.ready-e.parameters.HandoffOffset)/e.parameters.BlockInterval) + 1; e.drawEvent(e.getLateHandoffShare()) {
 		c.block++
 	}
-	c.isAnswered = !e.isMiddleDead(p.replyMiddle, p.slot) && !e.drawEvent(lostReplyShare)
+	// The reply retraces the packet's path, whose mixes are alive.
+	c.isAnswered = !e.drawEvent(lostReplyShare)
 	return c
 }
 
@@ -144,7 +147,7 @@ func (e *episode) pay(phone int) *payment {
 		count, size = e.Condition.ListPackets, packetCapacity
 	}
 	var box outbox.Outbox
-	var senders []int // by sequence number: the first carrier to get it to a proposer, or -1
+	var senders []int // by sequence number: the first realPacket to get it to a proposer, or -1
 	sign := func(freeBytes int) (items []outbox.Item) {
 		for ; len(senders) < count && size <= freeBytes; freeBytes -= size {
 			items, senders = append(items, outbox.Item{Sequence: uint64(len(senders)), Data: make([]byte, size)}), append(senders, -1)
@@ -153,18 +156,18 @@ func (e *episode) pay(phone int) *payment {
 	}
 	result := &payment{phone: phone}
 	for p := range e.schedule.listPackets(e, phone) {
-		e.resolveAnswers(&box, result.carriers, senders, p)
-		items, _ := box.Fill(uint64(len(result.carriers)+1), packetCapacity, sign)
-		if len(items) == 0 || len(result.carriers) == maxPackets {
+		e.resolveAnswers(&box, result.realPackets, senders, p)
+		items, _ := box.Fill(uint64(len(result.realPackets)+1), packetCapacity, sign)
+		if len(items) == 0 || len(result.realPackets) == maxPackets {
 			break
 		}
 		c := e.carry(p)
 		for _, item := range items {
-			if sender := &senders[item.Sequence]; c.block != noBlock && (*sender < 0 || c.block < result.carriers[*sender].block) {
-				*sender = len(result.carriers)
+			if sender := &senders[item.Sequence]; c.block != noBlock && (*sender < 0 || c.block < result.realPackets[*sender].block) {
+				*sender = len(result.realPackets)
 			}
 		}
-		result.carriers = append(result.carriers, c)
+		result.realPackets = append(result.realPackets, c)
 	}
 	// A transaction executes once it and all earlier ones have arrived.
 	last := -1
@@ -172,22 +175,22 @@ func (e *episode) pay(phone int) *payment {
 		if sender < 0 {
 			break
 		}
-		if last < 0 || result.carriers[sender].block > result.carriers[last].block {
+		if last < 0 || result.realPackets[sender].block > result.realPackets[last].block {
 			last = sender
 		}
-		result.carriers[last].executedCount++
+		result.realPackets[last].executedCount++
 	}
 	return result
 }
 
 // resolveAnswers gives box the answers that reach the phone before it sends next.
-func (e *episode) resolveAnswers(box *outbox.Outbox, carriers []carrier, senders []int, next packet) {
-	for index, c := range carriers {
+func (e *episode) resolveAnswers(box *outbox.Outbox, realPackets []realPacket, senders []int, next packet) {
+	for index, c := range realPackets {
 		answerSlot := int(mix.GetAnswerSlot(e.genesis, uint64(c.slot), timeOrigin.Add(c.ready)))
 		if !c.isAnswered || e.getSlotStart(answerSlot)+answerTime > next.arrival {
 			continue
 		}
-		executed := slices.IndexFunc(senders, func(sender int) bool { return sender < 0 || carriers[sender].block > answerSlot })
+		executed := slices.IndexFunc(senders, func(sender int) bool { return sender < 0 || realPackets[sender].block > answerSlot })
 		if executed < 0 {
 			executed = len(senders)
 		}

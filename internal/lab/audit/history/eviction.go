@@ -12,11 +12,11 @@ type eviction struct {
 	ownerRate, otherRate float64
 }
 
-func (w *world) estimateEviction() *eviction {
+func (sim *simulation) estimateEviction() *eviction {
 	estimateRate := func(isOwner bool) float64 {
 		count := 0.5 // Keeps the likelihood ratio finite.
 		for range evictionTrials {
-			if w.drawEntryChange(isOwner) {
+			if sim.drawEntryChange(isOwner) {
 				count++
 			}
 		}
@@ -26,24 +26,25 @@ func (w *world) estimateEviction() *eviction {
 }
 
 // drawEntryChange draws whether one phone reaches the loss limit during the attack.
-func (w *world) drawEntryChange(isOwner bool) bool {
-	honestShare, limit := 1-w.Threat.ReplyDropShare, w.Threat.LossLimit
-	loopsPerSlot := float64(w.parameters.BlockInterval) / float64(w.parameters.PhoneLoopInterval)
-	coverLoss := 1 - honestShare*honestShare
+func (sim *simulation) drawEntryChange(isOwner bool) bool {
+	honestShare, limit := 1-sim.Threat.ReplyDropShare, sim.Threat.LossLimit
+	loopsPerSlot := float64(sim.parameters.BlockInterval) / float64(sim.parameters.PhoneLoopInterval)
+	// A packet and its reply cross one middle.
+	coverLoss := 1 - honestShare
 	payloadLoss, lossCount := coverLoss, 0
 	if isOwner {
-		payloadLoss, lossCount = 1-honestShare*honestShare*honestShare, 1
+		payloadLoss, lossCount = 1-honestShare*honestShare, 1
 	}
 	for range limit - 1 {
-		if w.drawEvent(loopsPerSlot) {
-			if lossCount++; !w.drawEvent(coverLoss) {
+		if sim.drawEvent(loopsPerSlot) {
+			if lossCount++; !sim.drawEvent(coverLoss) {
 				lossCount = 0
 			}
 		}
 		if lossCount >= limit {
 			return true
 		}
-		if lossCount++; !w.drawEvent(payloadLoss) {
+		if lossCount++; !sim.drawEvent(payloadLoss) {
 			payloadLoss, lossCount = coverLoss, 0 // The payment is confirmed.
 		}
 	}

@@ -31,11 +31,11 @@ func runAtScale(t *testing.T, scale Scale, experiment Experiment) (points []post
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, err := newWorld(scale, experiment, links)
+	sim, err := newSimulation(scale, experiment, links)
 	if err != nil {
 		t.Fatal(err)
 	}
-	curves, err := w.runAttacks(t.Context())
+	curves, err := sim.runAttacks(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,9 +61,9 @@ func TestSlottedScheduleKeepsAnonymitySets(t *testing.T) {
 var leakyVariants = map[string]func(*payment) int{
 	"send on demand": func(*payment) int { return 1 },
 	// A timer that is shorter than the time to a confirmation fires once for each packet that carried the payment.
-	"resend on a timer": func(p *payment) int { return len(p.carriers) },
+	"resend on a timer": func(p *payment) int { return len(p.realPackets) },
 	"answer real packets sooner": func(p *payment) (count int) {
-		for _, c := range p.carriers {
+		for _, c := range p.realPackets {
 			if c.isAnswered {
 				count++
 			}
@@ -85,12 +85,16 @@ func TestEveryAdversarySucceedsAgainstLeakyVariants(t *testing.T) {
 
 func TestAttacksThatIdentifyThePhone(t *testing.T) {
 	for name, experiment := range map[string]Experiment{
-		"Poisson, ledger":         {Schedule: chain.SchedulePoisson, Adversaries: []Adversary{ledgerReader}},
-		"Poisson, lists":          {Schedule: chain.SchedulePoisson, Condition: Condition{ListPackets: 4}, Adversaries: []Adversary{ledgerReader}},
-		"Poisson, mixes":          {Schedule: chain.SchedulePoisson, Adversaries: []Adversary{newMixOperator(0.3, "")}},
-		"entry drops frames":      newThreatExperiment("", Threat{MaliciousEntry: true, FrameDropShare: 0.5}),
-		"entry colludes":          {Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}},
-		"phones go offline":       newThreatExperiment("", Threat{OfflineShare: 0.1}),
+		"Poisson, ledger":    {Schedule: chain.SchedulePoisson, Adversaries: []Adversary{ledgerReader}},
+		"Poisson, lists":     {Schedule: chain.SchedulePoisson, Condition: Condition{ListPackets: 4}, Adversaries: []Adversary{ledgerReader}},
+		"Poisson, mixes":     {Schedule: chain.SchedulePoisson, Adversaries: []Adversary{newMixOperator(0.3, "")}},
+		"entry drops frames": newThreatExperiment("", Threat{MaliciousEntry: true, FrameDropShare: 0.5}),
+		"entry colludes":     {Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}},
+		"phones go offline":  newThreatExperiment("", Threat{OfflineShare: 0.1}),
+		"replies not substituted": {
+			Condition: Condition{OmitsMissingReplies: true}, Threat: Threat{ReplyDropShare: 0.1, LossLimit: route.MaxConsecutiveLosses},
+			Adversaries: []Adversary{newMixOperator(0.1, "")},
+		},
 		"low limit on lost reply": newReplyDropExperiment(0.5, 6, ""),
 	} {
 		if point := runExperiment(t, experiment)[0]; point.TopOne < 0.8 || point.SetSize > 2 {

@@ -3,23 +3,24 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
 var (
-	linkObserver = Adversary{Name: "1: link timings"}
-	ledgerReader = Adversary{Name: "2: and the ledger", Ledger: true}
-	anyValidator = Adversary{Name: "2: as any validator", Ledger: true, Stripes: true}
-	anyProposer  = Adversary{Name: "2: as every proposer", Ledger: true, Stripes: true, ProposerShare: 1}
+	linkObserver = Adversary{Name: "link observer"}
+	ledgerReader = Adversary{Name: "link observer with the ledger", Ledger: true}
+	anyValidator = Adversary{Name: "any validator", Ledger: true, Stripes: true}
+	anyProposer  = Adversary{Name: "every proposer", Ledger: true, Stripes: true, ProposerShare: 1}
 	// entryColluder runs no middle, so it must cross that layer by timing.
-	entryColluder = Adversary{Name: "4: entry with 10% of exits", Ledger: true, Entry: true, ExitShare: 0.1}
+	entryColluder = Adversary{Name: "own entry with 10% of the exits", Ledger: true, Entry: true, ExitShare: 0.1}
 )
 
 func newMixOperator(share float64, suffix string) Adversary {
 	return Adversary{
-		Name:   fmt.Sprintf("3: %.0f%% of mixes%s", 100*share, suffix),
+		Name:   fmt.Sprintf("%.0f%% of the mixes%s", 100*share, suffix),
 		Ledger: true, ProposerShare: share, ExitShare: share, MiddleShare: share,
 	}
 }
@@ -32,7 +33,7 @@ func newThreatExperiment(name string, threat Threat) Experiment {
 func newReplyDropExperiment(share float64, lossLimit int, suffix string) Experiment {
 	return Experiment{
 		Threat:      Threat{ReplyDropShare: share, LossLimit: lossLimit},
-		Adversaries: []Adversary{newMixOperator(share, ", dropping"+suffix)},
+		Adversaries: []Adversary{newMixOperator(share, ", dropping packets and replies"+suffix)},
 	}
 }
 
@@ -53,7 +54,8 @@ func ListExperiments() (experiments []Experiment) {
 		}
 		for _, condition := range []Condition{
 			healthy,
-			{Name: "double loss", DoubleLoss: true},
+			{Name: "double loss", Loss: LossDoubled},
+			{Name: "bursty loss", Loss: LossInBursts},
 			{Name: "tenfold step", LateHandoffShare: 0.02, HasStep: true},
 			{Name: "lists", ListPackets: 4},
 			{Name: "layer loss", DeadMiddleShare: 0.25},
@@ -63,17 +65,23 @@ func ListExperiments() (experiments []Experiment) {
 				Experiment{Adversaries: passive},
 				newReplyDropExperiment(0.1, route.MaxConsecutiveLosses, ""),
 				newReplyDropExperiment(0.3, route.MaxConsecutiveLosses, ""),
-				newThreatExperiment("4: entry drops 50%", Threat{MaliciousEntry: true, FrameDropShare: 0.5}),
-				newThreatExperiment("4: entry drops 5%", Threat{MaliciousEntry: true, FrameDropShare: 0.05}),
+				newThreatExperiment("own entry, dropping 50%", Threat{MaliciousEntry: true, FrameDropShare: 0.5}),
+				newThreatExperiment("own entry, dropping 5%", Threat{MaliciousEntry: true, FrameDropShare: 0.05}),
 				Experiment{Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}},
-				newThreatExperiment("5: online 90%", Threat{OfflineShare: 0.1}),
-				newThreatExperiment("5: online 60%", Threat{OfflineShare: 0.4}),
-				newThreatExperiment("5: online 30%", Threat{OfflineShare: 0.7}))
+				newThreatExperiment("observer of phones that are online 90%", Threat{OfflineShare: 0.1}),
+				newThreatExperiment("observer of phones that are online 60%", Threat{OfflineShare: 0.4}),
+				newThreatExperiment("observer of phones that are online 30%", Threat{OfflineShare: 0.7}))
 		}
 	}
 	add(chain.ScheduleSlotted, Condition{Name: "three hand-offs", Streaming: true}, Experiment{Adversaries: []Adversary{anyValidator, anyProposer}})
-	add(chain.ScheduleSlotted, Condition{Name: "0.05% stalled frames", StallShare: 0.0005},
-		Experiment{Adversaries: []Adversary{ledgerReader, anyValidator, newMixOperator(0.3, "")}})
+	for _, condition := range []Condition{
+		{Name: "200 ms hops", MeanHopDelay: 200 * time.Millisecond},
+		{Name: "0.01% stalled frames", StallShare: 0.0001},
+		{Name: "0.05% stalled frames", StallShare: 0.0005},
+	} {
+		add(chain.ScheduleSlotted, condition, Experiment{Adversaries: []Adversary{anyValidator, anyProposer, newMixOperator(0.3, "")}})
+	}
+	add(chain.ScheduleSlotted, Condition{Name: "missing replies not substituted", OmitsMissingReplies: true}, newReplyDropExperiment(0.1, route.MaxConsecutiveLosses, ""))
 	for _, condition := range []Condition{
 		{Name: "10 outages of 1 entry in 80", OutagePeriod: 100, DeadEntryShare: 1.0 / 80},
 		{Name: "1 outage of 20 entries in 80", OutagePeriod: 1000, DeadEntryShare: 0.25},
@@ -86,9 +94,9 @@ func ListExperiments() (experiments []Experiment) {
 		newReplyDropExperiment(0.3, 6, ", loss limit 6"),
 		newReplyDropExperiment(0.3, 12, ", loss limit 12"),
 		newReplyDropExperiment(0.3, 18, ", loss limit 18"),
-		newThreatExperiment("4: entry drops 50%, second entry", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
-		newThreatExperiment("5: online 60%, batches of 7", Threat{OfflineShare: 0.4, BatchSize: 7}),
-		newThreatExperiment("5: online 60%, cohorts of 1,000, 1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.01}),
-		newThreatExperiment("5: online 60%, cohorts of 1,000, 0.1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.001}))
+		newThreatExperiment("own entry, dropping 50%, second entry", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
+		newThreatExperiment("observer of phones that are online 60%, batches of 7", Threat{OfflineShare: 0.4, BatchSize: 7}),
+		newThreatExperiment("observer of phones that are online 60%, cohorts of 1,000, 1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.01}),
+		newThreatExperiment("observer of phones that are online 60%, cohorts of 1,000, 0.1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.001}))
 	return experiments
 }

@@ -90,7 +90,7 @@ func (e *episode) estimateNewShare() float64 {
 	return 0.99 * (1 - e.Condition.DeadMiddleShare) * (1 - e.Threat.ReplyDropShare) / float64(max(e.Condition.ListPackets, 1))
 }
 
-func (poissonModel) observeBlock(e *episode, a *attack, c carrier) {
+func (poissonModel) observeBlock(e *episode, a *attack, c realPacket) {
 	interval, lateShare := e.parameters.BlockInterval, e.getLateHandoffShare()
 	cutoff := e.getSlotStart(c.block) + e.parameters.HandoffOffset - 4*homeProfile.Delay
 	e.weighFrames(a, cutoff-5*interval/2, cutoff, e.estimateNewShare(), func(arrival time.Duration) float64 {
@@ -102,7 +102,7 @@ func (poissonModel) observeBlock(e *episode, a *attack, c carrier) {
 	})
 }
 
-func (poissonModel) observeExit(e *episode, a *attack, c carrier, knowsDeparture bool) {
+func (poissonModel) observeExit(e *episode, a *attack, c realPacket, knowsDeparture bool) {
 	end := c.middleDeparture - 2*homeProfile.Delay
 	if knowsDeparture {
 		end = c.entryDeparture

@@ -50,9 +50,9 @@ func Run(ctx context.Context, scale Scale, experiments []Experiment, workerCount
 	group.SetLimit(max(workerCount, 1))
 	for index, experiment := range experiments {
 		group.Go(func() error {
-			w, err := newWorld(scale, experiment, links)
+			sim, err := newSimulation(scale, experiment, links)
 			if err == nil {
-				curves[index], err = w.runAttacks(ctx)
+				curves[index], err = sim.runAttacks(ctx)
 			}
 			return err
 		})
@@ -69,20 +69,20 @@ func measureLinks(scale Scale) ([]LinkResult, error) {
 		return nil, err
 	}
 	profiles := slices.Compact(slices.Clone(phoneProfiles[:]))
-	links := make([]LinkResult, 2*len(profiles))
+	links := make([]LinkResult, int(lossCount)*len(profiles))
 	var group errgroup.Group
 	for index := range links {
 		group.Go(func() (err error) {
-			links[index], err = measureLink(profiles[index%len(profiles)], index >= len(profiles), scale.LinkFrames, scale.Seed*64+2*uint64(index), credentials)
+			links[index], err = measureLink(profiles[index%len(profiles)], Loss(index/len(profiles)), scale.LinkFrames, scale.Seed*64+2*uint64(index), credentials)
 			return err
 		})
 	}
 	return links, group.Wait()
 }
 
-// world is the state of one experiment. Phone i uses entry i mod LayerSize, and the malicious mixes of a layer are its
+// simulation is the state of one experiment. Phone i uses entry i mod LayerSize, and the malicious mixes of a layer are its
 // lowest-numbered ones.
-type world struct {
+type simulation struct {
 	Scale
 	Experiment
 	genesis        *chain.Genesis
@@ -102,32 +102,36 @@ type world struct {
 	streams []stream // by phone, under the Poisson schedule
 }
 
-func newWorld(scale Scale, experiment Experiment, links []LinkResult) (*world, error) {
+func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*simulation, error) {
 	// An experiment draws the same numbers whichever others run with it.
 	seed := sha256.Sum256(fmt.Append(nil, scale.Seed, experiment.Schedule, experiment.Condition, experiment.Threat))
-	w := &world{
+	sim := &simulation{
 		Scale: scale, Experiment: experiment, schedule: slottedModel{}, random: route.NewSeededSource(seed),
 		genesis: &chain.Genesis{Time: timeOrigin, Parameters: chain.GetDefaultParameters(experiment.Schedule)},
-		links:   slices.DeleteFunc(slices.Clone(links), func(link LinkResult) bool { return link.DoubleLoss != experiment.Condition.DoubleLoss }),
+		links:   slices.DeleteFunc(slices.Clone(links), func(link LinkResult) bool { return link.Loss != experiment.Condition.Loss }),
 		isOwner: make([]bool, scale.Phones), packets: make([]packet, scale.Phones), events: make([][]uint64, scale.LayerSize),
 	}
-	w.parameters = &w.genesis.Parameters
-	offset := w.parameters.HandoffOffset
-	if w.handoffOffsets = []time.Duration{offset}; experiment.Condition.Streaming {
-		w.handoffOffsets = []time.Duration{offset * 16 / 49, offset * 4 / 7, offset}
+	sim.parameters = &sim.genesis.Parameters
+	if delay := experiment.Condition.MeanHopDelay; delay != 0 {
+		sim.parameters.HandoffOffset = meshTransit + time.Duration(sim.toHopDelays(sim.parameters.HandoffOffset-meshTransit)*float64(delay))
+		sim.parameters.MeanHopDelay = delay
+	}
+	offset := sim.parameters.HandoffOffset
+	if sim.handoffOffsets = []time.Duration{offset}; experiment.Condition.Streaming {
+		sim.handoffOffsets = []time.Duration{offset * 16 / 49, offset * 4 / 7, offset}
 	}
 	if experiment.Schedule == chain.SchedulePoisson {
-		w.schedule, w.streams = poissonModel{}, make([]stream, scale.Phones)
+		sim.schedule, sim.streams = poissonModel{}, make([]stream, scale.Phones)
 	}
 	if experiment.Threat.ReplyDropShare > 0 {
-		w.eviction = w.estimateEviction()
+		sim.eviction = sim.estimateEviction()
 	}
 	stride := 1
 	if experiment.Threat.MaliciousEntry {
 		stride = scale.LayerSize
 	}
-	for _, position := range w.random.Perm(scale.Phones / stride)[:scale.Accounts] {
-		w.owners, w.isOwner[position*stride] = append(w.owners, position*stride), true
+	for _, position := range sim.random.Perm(scale.Phones / stride)[:scale.Accounts] {
+		sim.owners, sim.isOwner[position*stride] = append(sim.owners, position*stride), true
 	}
 	members := make([]chain.Member, scale.LayerSize*chain.LayerCount)
 	for id := range members {
@@ -140,63 +144,68 @@ func newWorld(scale Scale, experiment Experiment, links []LinkResult) (*world, e
 	if err != nil {
 		return nil, fmt.Errorf("simulated roster: %w", err)
 	}
-	w.view = chain.View{Roster: roster, Live: roster.Occupied()}
-	return w, nil
+	sim.view = chain.View{Roster: roster, Live: roster.Occupied()}
+	return sim, nil
 }
 
-func (w *world) runAttacks(ctx context.Context) ([]Curve, error) {
-	checkpoints := posterior.ListCheckpoints(w.Transactions)
-	attacks := make([][]*attack, len(w.owners)) // by account and adversary
-	for account, owner := range w.owners {
-		for _, adversary := range w.Adversaries {
-			attacks[account] = append(attacks[account], &attack{Adversary: adversary, owner: owner, belief: posterior.New(w.Phones, w.LayerSize)})
+func (sim *simulation) runAttacks(ctx context.Context) ([]Curve, error) {
+	checkpoints := posterior.ListCheckpoints(sim.Transactions)
+	attacks := make([][]*attack, len(sim.owners)) // by account and adversary
+	for account, owner := range sim.owners {
+		for _, adversary := range sim.Adversaries {
+			belief := posterior.New(sim.Phones, sim.LayerSize)
+			if adversary.Entry {
+				// Only the accounts of its own phones are scored, so no other phone is a candidate.
+				belief.ScaleGroup(0, 1/(excluded*excluded))
+			}
+			attacks[account] = append(attacks[account], &attack{Adversary: adversary, owner: owner, belief: belief})
 		}
 	}
 	isUnfinished := func(accountAttacks []*attack) bool { return len(accountAttacks[0].scores) < len(checkpoints) }
-	executedCounts := make([]int, len(w.owners))
+	executedCounts := make([]int, len(sim.owners))
 	for index := 0; slices.ContainsFunc(attacks, isUnfinished); index++ {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		e := w.newEpisode(index)
-		for account, owner := range w.owners {
+		e := sim.newEpisode(index)
+		for account, owner := range sim.owners {
 			if !isUnfinished(attacks[account]) || !e.isOnline(owner) {
 				continue
 			}
 			p := e.pay(owner)
-			for _, c := range p.carriers {
+			for _, c := range p.realPackets {
 				executedCounts[account] += c.executedCount
 			}
 			if !slices.ContainsFunc(attacks[account], func(a *attack) bool { return !a.isSettled }) {
-				executedCounts[account] = w.Transactions
+				executedCounts[account] = sim.Transactions
 			}
 			for _, a := range attacks[account] {
 				if !a.isSettled {
 					e.observePayment(a, p)
 				}
-				w.recordScores(a, checkpoints, executedCounts[account])
+				sim.recordScores(a, checkpoints, executedCounts[account])
 			}
 		}
 	}
-	return w.buildCurves(attacks, checkpoints), nil
+	return sim.buildCurves(attacks, checkpoints), nil
 }
 
 // recordScores scores a at each checkpoint that executedCount has reached.
-func (w *world) recordScores(a *attack, checkpoints []int, executedCount int) {
+func (sim *simulation) recordScores(a *attack, checkpoints []int, executedCount int) {
 	for len(a.scores) < len(checkpoints) && checkpoints[len(a.scores)] <= executedCount {
 		if a.isSettled {
 			a.scores = append(a.scores, a.scores[len(a.scores)-1])
 			continue
 		}
-		w.observeFrameCounts(a)
+		sim.observeFrameCounts(a)
 		score := a.belief.Evaluate(a.owner)
 		a.scores, a.isSettled = append(a.scores, score), score.SetSize < settledSetSize
 	}
 }
 
-func (w *world) buildCurves(attacks [][]*attack, checkpoints []int) (curves []Curve) {
-	for index, adversary := range w.Adversaries {
-		curve := Curve{Schedule: w.parameters.Schedule, Condition: w.Condition, Threat: w.Threat, Adversary: adversary}
+func (sim *simulation) buildCurves(attacks [][]*attack, checkpoints []int) (curves []Curve) {
+	for index, adversary := range sim.Adversaries {
+		curve := Curve{Schedule: sim.parameters.Schedule, Condition: sim.Condition, Threat: sim.Threat, Adversary: adversary}
 		for position, checkpoint := range checkpoints {
 			var scores []posterior.Score
 			for _, accountAttacks := range attacks {
@@ -209,31 +218,31 @@ func (w *world) buildCurves(attacks [][]*attack, checkpoints []int) (curves []Cu
 	return curves
 }
 
-func (w *world) drawEvent(probability float64) bool {
-	return probability > 0 && w.random.Float64() < probability
+func (sim *simulation) drawEvent(probability float64) bool {
+	return probability > 0 && sim.random.Float64() < probability
 }
 
 // drawPhones yields each phone with the given probability, which is below 1.
-func (w *world) drawPhones(probability float64) iter.Seq[int] {
+func (sim *simulation) drawPhones(probability float64) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for phone := -1; probability > 0; {
-			phone += 1 + int(w.random.ExpFloat64()/-math.Log1p(-probability))
-			if phone >= w.Phones || !yield(phone) {
+			phone += 1 + int(sim.random.ExpFloat64()/-math.Log1p(-probability))
+			if phone >= sim.Phones || !yield(phone) {
 				return
 			}
 		}
 	}
 }
 
-func (w *world) countMixes(share float64) int {
-	return int(math.Ceil(share*float64(w.LayerSize) - 1e-9))
+func (sim *simulation) countMixes(share float64) int {
+	return int(math.Ceil(share*float64(sim.LayerSize) - 1e-9))
 }
 
-func (w *world) getSlotStart(slot int) time.Duration {
-	return time.Duration(slot) * w.parameters.BlockInterval
+func (sim *simulation) getSlotStart(slot int) time.Duration {
+	return time.Duration(slot) * sim.parameters.BlockInterval
 }
 
 // toHopDelays returns duration in units of the mean hop delay.
-func (w *world) toHopDelays(duration time.Duration) float64 {
-	return float64(duration) / float64(w.parameters.MeanHopDelay)
+func (sim *simulation) toHopDelays(duration time.Duration) float64 {
+	return float64(duration) / float64(sim.parameters.MeanHopDelay)
 }

@@ -5,10 +5,15 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
 )
 
-// carryOverShare is the share of packets whose delays outlast their slot's last hand-off.
-const carryOverShare = 0.001
+// computeCarryOverShare returns the share of packets whose delays outlast their slot's hand-off.
+func (sim *simulation) computeCarryOverShare() float64 {
+	return 1 - posterior.ComputeErlangCDF(chain.LayerCount, sim.toHopDelays(sim.parameters.HandoffOffset-meshTransit))
+}
 
 // slottedModel holds the likelihoods of the slotted schedule. Phones that are on time look alike, so evidence is
 // about the few that were not, or about entries.
@@ -27,9 +32,9 @@ func (e *episode) getAcceptance(s *slot, phone int) float64 {
 	return math.Exp(-e.toHopDelays(s.lateness[phone]))
 }
 
-func (slottedModel) observeBlock(e *episode, a *attack, c carrier) {
+func (slottedModel) observeBlock(e *episode, a *attack, c realPacket) {
 	current, previous := e.getSlot(c.block), e.getSlot(c.block-1)
-	carriedOver := carryOverShare + e.getLateHandoffShare()
+	carriedOver := e.computeCarryOverShare() + e.getLateHandoffShare()
 	for _, phone := range current.latePhones {
 		if _, found := previous.lateness[phone]; !found {
 			a.belief.ScalePhone(phone, (1-carriedOver)*e.getAcceptance(current, phone)+carriedOver)
@@ -67,7 +72,7 @@ func observeFlow(a *attack, f *flows, counts []float64) {
 	}
 }
 
-func (slottedModel) observeExit(e *episode, a *attack, c carrier, knowsDeparture bool) {
+func (slottedModel) observeExit(e *episode, a *attack, c realPacket, knowsDeparture bool) {
 	s := e.getSlot(c.slot)
 	for _, phone := range s.latePhones {
 		likelihood := e.getAcceptance(s, phone)

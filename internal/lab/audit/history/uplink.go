@@ -33,8 +33,8 @@ var (
 
 // LinkResult describes the slotted payload frames of one link profile.
 type LinkResult struct {
-	Profile    string `json:"profile"`
-	DoubleLoss bool   `json:"double_loss"`
+	Profile string `json:"profile"`
+	Loss    Loss   `json:"loss"`
 	// LateShare of the frames arrive after the slot boundary or never.
 	LateShare float64 `json:"late_share"`
 	// DatagramsPerFrame counts retransmissions too.
@@ -63,14 +63,17 @@ type linkSimulation struct {
 }
 
 // measureLink sends frameCount payload frames, one per slot, through the production phone link.
-func measureLink(profileName string, doubleLoss bool, frameCount int, seed uint64, credentials linkCredentials) (LinkResult, error) {
-	result := LinkResult{Profile: profileName, DoubleLoss: doubleLoss}
+func measureLink(profileName string, loss Loss, frameCount int, seed uint64, credentials linkCredentials) (LinkResult, error) {
+	result := LinkResult{Profile: profileName, Loss: loss}
 	phoneProfile, err := netem.LookupProfile(profileName)
 	if err != nil {
 		return result, err
 	}
-	if doubleLoss {
+	if loss == LossDoubled {
 		phoneProfile.LossRate *= 2
+	}
+	if loss == LossInBursts {
+		phoneProfile.LossBurst = meanLossBurst
 	}
 	s := &linkSimulation{
 		responses: make(chan []byte, 2), // A lossy link's frames are acknowledged twice.

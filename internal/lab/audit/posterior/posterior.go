@@ -94,6 +94,12 @@ func (p *Posterior) Evaluate(owner int) Score {
 			total, weightedLogs = total+weight, weightedLogs+weight*value
 		}
 	}
+	return buildScore(total, weightedLogs, aboveCount, tiedCount)
+}
+
+// buildScore takes the sums of weight and of weight times logarithm, and the numbers of phones that rank above the
+// owner and level with it, the owner included.
+func buildScore(total, weightedLogs, aboveCount, tiedCount float64) Score {
 	score := Score{SetSize: total * math.Exp(-weightedLogs/total), Rank: aboveCount + (tiedCount+1)/2}
 	if aboveCount == 0 {
 		score.TopOne = 1 / tiedCount
@@ -105,11 +111,12 @@ func (p *Posterior) Evaluate(owner int) Score {
 type Point struct {
 	Transactions int `json:"transactions"`
 	Accounts     int `json:"accounts"`
-	// SetSize is the median over the accounts, and WorstSetSize the minimum.
+	// SetSize is the median over the accounts, and WorstSetSize the minimum. Neither exceeds 1 / BoundTopOne: a belief
+	// can be almost uniform and still have the owner on top.
 	SetSize      float64 `json:"anonymity_set"`
 	WorstSetSize float64 `json:"worst_anonymity_set"`
 	TopOne       float64 `json:"top_one_success"`
-	// RankSetSize is twice the owner's mean rank, less one. It equals the size of a uniform set, and does
+	// RankSetSize is the size of the uniform set in which the owner has the same mean rank. It does
 	// not trust the likelihoods: far above SetSize, it shows an adversary that is confident and wrong.
 	RankSetSize float64 `json:"rank_set"`
 }
@@ -124,20 +131,26 @@ func Summarize(transactions int, scores []Score) Point {
 		point.RankSetSize += (2*score.Rank - 1) / count
 	}
 	slices.Sort(sizes)
-	point.SetSize, point.WorstSetSize = sizes[len(sizes)/2], sizes[0]
+	limit := 1 / point.BoundTopOne()
+	point.SetSize, point.WorstSetSize = min(sizes[len(sizes)/2], limit), min(sizes[0], limit)
 	return point
 }
 
-// ListCheckpoints returns 1, 2, 3, 5, 7, 10, 15, 20, 30 and so on below limit, followed by limit.
-func ListCheckpoints(limit int) (checkpoints []int) {
-	for scale := 1; ; scale *= 10 {
+// BoundTopOne returns TopOne less two standard errors, or 0, so that a few lucky guesses count for nothing.
+func (p Point) BoundTopOne() float64 {
+	return max(p.TopOne-2*math.Sqrt(p.TopOne*max(1-p.TopOne, 0)/float64(max(p.Accounts, 1))), 0)
+}
+
+// ListCheckpoints returns 1, 2, 3, 5, 7, 10, 15, 20, 30 and so on, with extra among them, below limit, followed by limit.
+func ListCheckpoints(limit int, extra ...int) []int {
+	checkpoints := append([]int{limit}, extra...)
+	for scale := 1; scale < limit; scale *= 10 {
 		for _, tenths := range []int{10, 15, 20, 30, 50, 70} {
-			if scale*tenths/10 >= limit {
-				return slices.Compact(append(checkpoints, limit))
-			}
 			checkpoints = append(checkpoints, scale*tenths/10)
 		}
 	}
+	slices.Sort(checkpoints)
+	return slices.DeleteFunc(slices.Compact(checkpoints), func(count int) bool { return count > limit })
 }
 
 // ComputeErlangCDF returns the probability that hopCount exponential delays of mean 1 sum to at most x.

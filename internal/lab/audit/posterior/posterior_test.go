@@ -42,3 +42,29 @@ func TestComputeErlangCDF(t *testing.T) {
 		t.Errorf("CDF is %v, expected 1 - 5/e^2", value)
 	}
 }
+
+func TestSetSizeAgreesWithTheFirstGuesses(t *testing.T) {
+	belief := New(60_000, 1)
+	belief.ScalePhone(0, 20)
+	hit, miss := belief.Evaluate(0), belief.Evaluate(1)
+	if point := Summarize(1, append(slices.Repeat([]Score{hit}, 47), miss, miss, miss)); point.SetSize > 1.2 {
+		t.Errorf("%+v, expected about one phone left when 94%% of the first guesses are right", point)
+	}
+	if point := Summarize(1, append(slices.Repeat([]Score{miss}, 48), hit, hit)); point.SetSize < 59_000 {
+		t.Errorf("%+v, expected two lucky guesses not to shrink the set", point)
+	}
+}
+
+func TestPopulationScoresLikePosterior(t *testing.T) {
+	logs := []float64{0, -1, 2, 2, -40}
+	for _, ownerLog := range []float64{-3, 0, 2, 5} {
+		belief := New(len(logs)+1, 1)
+		for phone, value := range append([]float64{ownerLog}, logs...) {
+			belief.AddPhoneLog(phone, value)
+		}
+		score, expected := NewPopulation(logs).Evaluate(ownerLog), belief.Evaluate(0)
+		if math.Abs(score.SetSize-expected.SetSize) > 1e-6 || score.TopOne != expected.TopOne || score.Rank != expected.Rank {
+			t.Errorf("owner at %v: %+v, expected %+v", ownerLog, score, expected)
+		}
+	}
+}

@@ -54,7 +54,8 @@ func (c *Client) UploadResult(ctx context.Context, directory string) error {
 
 // RunReports exchanges the report for the decision until ctx is done. If the Server is lost, it stops the run.
 func (c *Client) RunReports(ctx context.Context) {
-	for c.SendReport(ctx) && process.SleepUntil(ctx, time.Now().Add(reportInterval)) {
+	for ctx.Err() == nil && c.SendReport(ctx) {
+		process.SleepUntil(ctx, time.Now().Add(reportInterval))
 	}
 }
 

@@ -41,6 +41,8 @@ type Payment struct {
 	UnconfirmedMs *int64 `json:"unconfirmed_ms"`
 	// ListRows is the length of the list that the payment is a row of, or 0 for a single payment.
 	ListRows int32 `json:"list_rows,omitempty"`
+	// Carrier is the phone that sent the payment and verified its outcome, or nil if the sender's phone did.
+	Carrier *uint32 `json:"carrier,omitempty"`
 }
 
 // GetTransactionID returns the empty string if the payment was never signed.
