@@ -58,3 +58,6 @@ func (h *Heap[Key, Value]) Pop() (Key, Value) {
 	h.entries = h.entries[:lastIndex]
 	return first.key, first.value
 }
+
+// Peek returns what Pop would, and leaves it in the heap.
+func (h *Heap[Key, Value]) Peek() (Key, Value) { return h.entries[0].key, h.entries[0].value }

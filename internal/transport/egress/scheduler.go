@@ -37,8 +37,8 @@ type Config struct {
 // Outgoing is a datagram from a Source.
 type Outgoing struct {
 	udp.Datagram
-	// Departure is when a delayed mix packet was due. It is zero for other datagrams.
-	Departure time.Time
+	// Departures holds when each of the datagram's delayed mix packets was due. It is valid until the next BuildDatagram.
+	Departures []time.Time
 }
 
 // Source is a queue that the scheduler pulls from. It calls the methods on one
@@ -60,7 +60,7 @@ type Statistics struct {
 	Datagrams   [ClassCount]uint64
 	DirectBytes uint64 // the part of Bytes that came through SendDatagram
 	Drops       map[string]uint64
-	MixLateness Histogram // from Outgoing.Departure until transmission, by the pacer's model of the link
+	MixLateness Histogram // from Outgoing.Departures until transmission, by the pacer's model of the link
 }
 
 type directDatagram struct {
@@ -184,8 +184,8 @@ func (s *Scheduler) sendNext(now time.Time, source Source, class Class) bool {
 	if found {
 		s.statistics.Bytes[class] += uint64(outgoing.WireSize())
 		s.statistics.Datagrams[class]++
-		if !outgoing.Departure.IsZero() {
-			s.statistics.MixLateness.Add(now.Sub(outgoing.Departure) + s.pacer.getBacklog())
+		for _, departure := range outgoing.Departures {
+			s.statistics.MixLateness.Add(now.Sub(departure) + s.pacer.getBacklog())
 		}
 	}
 	s.mutex.Unlock()

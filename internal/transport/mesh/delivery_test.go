@@ -219,8 +219,8 @@ func TestStatisticsAttributeAcknowledgementsToTheirClass(t *testing.T) {
 			sender.IngressBytes[egress.ClassBulk] != receiver.EgressBytes[egress.ClassBulk] {
 			t.Errorf("counters differ: sender %+v, receiver %+v", sender, receiver)
 		}
-		const ipHeaderSize, ackSize = 28, transportHeaderSize + 17 + tagSize
-		if sender.EgressBytes[egress.ClassBulk] != 1000+fragmentOverhead+ipHeaderSize ||
+		const ipHeaderSize, ackSize = 28, datagramOverhead + 16
+		if sender.EgressBytes[egress.ClassBulk] != 1000+datagramOverhead+messageHeaderSize+ipHeaderSize ||
 			sender.IngressBytes[egress.ClassBulk] != ackSize+ipHeaderSize || sender.IngressBytes[egress.ClassMix] != 0 {
 			t.Errorf("unexpected sender counters %+v", sender)
 		}

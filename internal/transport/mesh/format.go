@@ -15,15 +15,19 @@ const (
 	typeInitiation = 1
 	typeResponse   = 2
 	typeTransport  = 3
+	typeChallenge  = 4
 
 	indexMask = 1<<24 - 1
 )
 
 const (
 	tagSize             = 16
-	transportHeaderSize = 4 + 8
+	counterSize         = 6
+	transportHeaderSize = 4 + counterSize
+	datagramOverhead    = transportHeaderSize + tagSize
 	fragmentHeaderSize  = 4 + 4 + 2 + 2
-	fragmentOverhead    = transportHeaderSize + fragmentHeaderSize + tagSize
+	messageHeaderSize   = 1 + 4 + 2
+	fragmentOverhead    = datagramOverhead + fragmentHeaderSize
 
 	// MaxMessageSize is the size of the largest message.
 	MaxMessageSize = 256 << 10
@@ -32,14 +36,25 @@ const (
 	// DefaultFragmentSize is the number of message bytes in a datagram of DefaultDatagramSize.
 	DefaultFragmentSize = DefaultDatagramSize - fragmentOverhead
 
-	minDatagramSize  = 1200
+	// minDatagramSize is assumed to pass every path.
+	minDatagramSize = 1200
+	// maxFragmentCount includes the parity fragment.
 	maxFragmentCount = 256
 )
 
-// The first byte of a frame holds these flags and the class.
+// The first byte of a frame holds its kind in the high bits, and the flags and class or the signals below them.
 const (
-	flagAck      = 0x80
-	flagReliable = 0x40
+	kindPadding  = 0 << 5 // extends to the end of the datagram
+	kindMessage  = 1 << 5
+	kindFragment = 2 << 5
+	kindAck      = 3 << 5
+	kindSignals  = 4 << 5
+	kindMask     = 7 << 5
+
+	flagReliable = 0x10
+	// flagDeferAck says that the sender expects to send more soon, so that one acknowledgement can cover it all.
+	flagDeferAck = 0x08
+	classMask    = 0x03
 )
 
 // IsMeshDatagram reports whether data belongs to the mesh and not to the phone link.
@@ -49,51 +64,89 @@ func appendPrefix(buffer []byte, datagramType uint8, index uint32) []byte {
 	return binary.BigEndian.AppendUint32(buffer, uint32(datagramType)<<24|index)
 }
 
-// fragmentFrame is one piece of a message.
+func appendCounter(buffer []byte, counter uint64) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, uint16(counter>>32)), uint32(counter))
+}
+
+func readCounter(reader *wire.Reader) uint64 {
+	return uint64(reader.Uint16())<<32 | uint64(reader.Uint32())
+}
+
+// fragmentFrame is a whole message or one piece of it.
 type fragmentFrame struct {
 	class        egress.Class
 	reliable     bool
+	defersAck    bool
 	messageSize  int
 	messageID    uint32
 	fragmentSize int // of every fragment of the message but the last
-	index        int
-	data         []byte
+	// index equals the number of fragments for the parity fragment, which is the XOR of the others.
+	index int
+	data  []byte
 }
 
-// countFragments returns the number of fragments of a message. An empty message has one.
+// countFragments returns the number of fragments of a message, without parity. An empty message has one.
 func countFragments(messageSize, fragmentSize int) int {
 	return max(1, (messageSize+fragmentSize-1)/fragmentSize)
 }
 
+func (f *fragmentFrame) isParity() bool {
+	return f.index == countFragments(f.messageSize, f.fragmentSize)
+}
+
+func (f *fragmentFrame) isWhole() bool { return f.index == 0 && f.messageSize <= f.fragmentSize }
+
+func (f *fragmentFrame) getDataSize() int {
+	if f.isParity() {
+		return f.fragmentSize
+	}
+	return min(f.fragmentSize, f.messageSize-f.index*f.fragmentSize)
+}
+
+func (f *fragmentFrame) getEncodedSize() int {
+	if f.isWhole() {
+		return messageHeaderSize + f.messageSize
+	}
+	return fragmentHeaderSize + f.getDataSize()
+}
+
 func (f *fragmentFrame) append(buffer []byte) []byte {
-	flags := uint32(f.class)
+	flags := byte(f.class)
 	if f.reliable {
 		flags |= flagReliable
 	}
-	buffer = binary.BigEndian.AppendUint32(buffer, flags<<24|uint32(f.messageSize))
-	buffer = binary.BigEndian.AppendUint32(buffer, f.messageID)
+	if f.defersAck {
+		flags |= flagDeferAck
+	}
+	if f.isWhole() {
+		buffer = binary.BigEndian.AppendUint32(append(buffer, kindMessage|flags), f.messageID)
+		return append(binary.BigEndian.AppendUint16(buffer, uint16(f.messageSize)), f.data...)
+	}
+	buffer = binary.BigEndian.AppendUint32(append(buffer, kindFragment|flags), f.messageID)
+	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(f.messageSize>>16)), uint16(f.messageSize))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(f.fragmentSize))
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(f.index))
-	return append(buffer, f.data...)
+	return append(binary.BigEndian.AppendUint16(buffer, uint16(f.index)), f.data...)
 }
 
-// decodeFragment accepts only a frame whose data lies exactly where its index says.
-func decodeFragment(plaintext []byte) (f fragmentFrame, ok bool) {
-	reader := wire.NewReader(plaintext)
-	first := reader.Uint32()
-	f.class = egress.Class(first>>24) &^ flagReliable
-	f.reliable = first>>24&flagReliable != 0
-	f.messageSize = int(first & (1<<24 - 1))
+// readFragment reads a message or fragment frame after its first byte, and checks that its data lies inside the message.
+func readFragment(first byte, reader *wire.Reader) (f fragmentFrame, ok bool) {
+	f.class, f.reliable, f.defersAck = egress.Class(first&classMask), first&flagReliable != 0, first&flagDeferAck != 0
 	f.messageID = reader.Uint32()
-	f.fragmentSize = int(reader.Uint16())
-	f.index = int(reader.Uint16())
-	f.data = reader.Rest()
-	if reader.Finish() != nil || f.class >= egress.ClassCount || f.messageSize > MaxMessageSize || f.fragmentSize == 0 {
-		return f, false
+	if first&kindMask == kindMessage {
+		f.messageSize = int(reader.Uint16())
+		f.fragmentSize = max(f.messageSize, 1)
+	} else {
+		f.messageSize = int(reader.Uint8())<<16 | int(reader.Uint16())
+		f.fragmentSize, f.index = int(reader.Uint16()), int(reader.Uint16())
+		if f.messageSize > MaxMessageSize || f.fragmentSize == 0 || f.fragmentSize > f.messageSize {
+			return f, false
+		}
+		if count := countFragments(f.messageSize, f.fragmentSize); count >= maxFragmentCount || f.index > count {
+			return f, false
+		}
 	}
-	fragmentCount := countFragments(f.messageSize, f.fragmentSize)
-	return f, fragmentCount <= maxFragmentCount && f.index < fragmentCount &&
-		len(f.data) == min(f.fragmentSize, f.messageSize-f.index*f.fragmentSize)
+	f.data = reader.Bytes(f.getDataSize())
+	return f, reader.Err() == nil
 }
 
 // ackFrame is a copy of the newest words of the sender's replay window.
@@ -105,25 +158,26 @@ type ackFrame struct {
 
 // appendAck encodes the part of received from the counter lowest upwards.
 func appendAck(buffer []byte, class egress.Class, received *replaywindow.Long, lowest uint64) []byte {
-	buffer = append(buffer, flagAck|byte(class))
-	buffer = binary.BigEndian.AppendUint64(buffer, received.Highest())
-	highestWord := received.Highest() / 64
-	for age := range min(highestWord-lowest/64+1, replaywindow.LongWordCount) {
+	wordCount := min(received.Highest()/64-lowest/64+1, replaywindow.LongWordCount)
+	buffer = append(appendCounter(append(buffer, kindAck|byte(class)), received.Highest()), byte(wordCount))
+	for age := range wordCount {
 		buffer = binary.BigEndian.AppendUint64(buffer, received.GetWord(age))
 	}
 	return buffer
 }
 
-func decodeAck(plaintext []byte) (a ackFrame, ok bool) {
-	reader := wire.NewReader(plaintext)
-	a.class = egress.Class(reader.Uint8() ^ flagAck)
-	a.highest = reader.Uint64()
-	a.words = reader.Rest()
-	return a, reader.Finish() == nil && a.class < egress.ClassCount && len(a.words)%8 == 0
+func readAck(first byte, reader *wire.Reader) (a ackFrame, ok bool) {
+	a.class, a.highest = egress.Class(first&classMask), readCounter(reader)
+	a.words = reader.Bytes(8 * int(reader.Uint8()))
+	return a, reader.Err() == nil
+}
+
+// covers reports whether the frame has a bit for counter, which is at most highest.
+func (a *ackFrame) covers(counter uint64) bool {
+	return a.highest/64-counter/64 < uint64(len(a.words)/8)
 }
 
 // contains reports whether the frame acknowledges counter, which is at most highest.
 func (a *ackFrame) contains(counter uint64) bool {
-	age := a.highest/64 - counter/64
-	return age < uint64(len(a.words)/8) && binary.BigEndian.Uint64(a.words[age*8:])>>(counter%64)&1 != 0
+	return a.covers(counter) && binary.BigEndian.Uint64(a.words[(a.highest/64-counter/64)*8:])>>(counter%64)&1 != 0
 }

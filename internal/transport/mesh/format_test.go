@@ -1,12 +1,13 @@
 package mesh
 
 import (
-	"bytes"
 	"math"
+	"reflect"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/replaywindow"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -22,7 +23,8 @@ func TestAckMatchesASet(t *testing.T) {
 				continue
 			}
 			added[number] = true
-			ack, ok := decodeAck(appendAck(nil, egress.ClassBulk, &window, number))
+			reader := wire.NewReader(appendAck(nil, egress.ClassBulk, &window, number))
+			ack, ok := readAck(reader.Uint8(), reader)
 			for counter := number; counter <= window.Highest(); counter++ {
 				if !ok || ack.contains(counter) != added[counter] {
 					t.Fatalf("acknowledgement is wrong for counter %d", counter)
@@ -56,7 +58,7 @@ func newConnectedPair(tb testing.TB, handler func(uint16, egress.Class, []byte))
 	}
 	pair[0].advanceHandshake(pair[0].peers[0].handshakeDeadline, pair[0].peers[0])
 	buffer := make([]byte, 0, udp.MaxDatagramSize)
-	for _, from := range []int{0, 1, 0} {
+	for _, from := range []int{0, 1, 0, 1, 0, 1} {
 		transferDatagrams(pair[from], pair[1-from], buffer)
 	}
 	if pair[1].peers[0].current == nil {
@@ -66,7 +68,7 @@ func newConnectedPair(tb testing.TB, handler func(uint16, egress.Class, []byte))
 }
 
 func transferDatagrams(from, to *Mesh, buffer []byte) {
-	now := from.origin.Add(from.readClock() + ackDelay)
+	now := from.origin.Add(from.readClock() + deferredAckDelay)
 	for class := egress.ClassMix; class < egress.ClassCount; {
 		if outgoing, ok := (source{from}).BuildDatagram(now, class, buffer); ok {
 			to.HandleDatagrams([]udp.Datagram{outgoing.Datagram})
@@ -97,6 +99,9 @@ func FuzzAuthenticatedFrames(f *testing.F) {
 	second := first
 	second.index, second.data = 1, []byte{3}
 	f.Add(first.append(nil), second.append(nil))
+	parity := first
+	parity.index = 2
+	f.Add(parity.append(nil), second.append([]byte{kindSignals | 0x0f}))
 	f.Add(appendAck(nil, egress.ClassMix, new(replaywindow.Long), 0), []byte{})
 	f.Fuzz(func(t *testing.T, firstFrame, secondFrame []byte) {
 		pair := newConnectedPair(t, func(_ uint16, class egress.Class, message []byte) {
@@ -108,8 +113,12 @@ func FuzzAuthenticatedFrames(f *testing.F) {
 		pair[1].Send(0, egress.ClassBulk, true, make([]byte, 5000))
 		transferDatagrams(pair[1], pair[0], buffer)
 		for _, plaintext := range [][]byte{firstFrame, secondFrame} {
-			if frame, ok := decodeFragment(plaintext); ok && !bytes.Equal(frame.append(nil), plaintext) {
-				t.Fatalf("fragment %x does not encode to itself", plaintext)
+			reader := wire.NewReader(plaintext)
+			if frame, ok := readFragment(reader.Uint8(), reader); ok {
+				reader = wire.NewReader(frame.append(nil))
+				if again, ok := readFragment(reader.Uint8(), reader); !ok || !reflect.DeepEqual(again, frame) {
+					t.Fatalf("fragment %x changes when it is encoded and decoded", plaintext)
+				}
 			}
 			p := pair[0].peers[0]
 			datagram := append(p.appendTransportHeader(make([]byte, 0, fragmentOverhead+len(plaintext)+tagSize)), plaintext...)
@@ -128,7 +137,7 @@ func BenchmarkMessage(b *testing.B) {
 		name     string
 		size     int
 		reliable bool
-	}{{"onion", 1025, true}, {"shard", 4096, false}} {
+	}{{"onion", 520, true}, {"shard", 1410, false}} {
 		b.Run(test.name, func(b *testing.B) {
 			pair := newConnectedPair(b, func(uint16, egress.Class, []byte) {})
 			message, buffer := make([]byte, test.size), make([]byte, 0, udp.MaxDatagramSize)

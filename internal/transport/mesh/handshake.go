@@ -3,8 +3,10 @@ package mesh
 import (
 	"bytes"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/flynn/noise"
@@ -14,21 +16,23 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
-// Invariant: an initiation changes nothing that is in use. It may be a replay,
-// so its session stays unconfirmed until a transport datagram arrives on it.
-// The handshake therefore needs no timestamp and survives clock jumps.
+// Invariant: a replayed initiation changes nothing. An initiation counts only if it holds the
+// responder's current challenge, which it uses up; any other gets that challenge and leaves no
+// state. The handshake therefore needs no timestamp and survives clock jumps.
 
 const (
-	prologuePrefix = "mixledger mesh v1"
+	prologuePrefix = "mixledger mesh v2"
 
 	noiseMessageSize = 32 + 8 + tagSize // ephemeral key, instance, tag
-	initiationSize   = 4 + 32 + noiseMessageSize + tagSize
+	initiationSize   = 4 + 32 + 8 + noiseMessageSize + tagSize
+	challengeSize    = 4 + 8 + tagSize
+	challengeOffset  = 4 + 32
 	responseSize     = 4 + 4 + noiseMessageSize + tagSize
 
 	firstHandshakeTimeout = 400 * time.Millisecond
 	maxHandshakeTimeout   = 2 * time.Second
-	// minResponseInterval bounds the public-key work that one peer, or a replay
-	// of its initiations, can cause.
+	// minResponseInterval bounds the public-key work that one peer can cause. Copies of
+	// one initiation get one answer in this time.
 	minResponseInterval = 100 * time.Millisecond
 	maxQueuedHandshakes = 4096
 )
@@ -53,6 +57,7 @@ type handshakeState struct {
 	staticSecret  [32]byte
 	macKey        [32]byte
 	localInstance uint64 // random; tells the peer when our counters have restarted
+	challenge     uint64 // random; the peer's next initiation must hold it
 
 	current     *session // sends and receives
 	previous    *session // only receives
@@ -72,6 +77,7 @@ type initiation struct {
 	session    *session
 	datagram   []byte // repeated unchanged, so a dead peer costs no public-key work
 	timeout    time.Duration
+	isSent     bool
 }
 
 func deriveMACKey(staticSecret, networkID *[32]byte) [32]byte {
@@ -82,9 +88,11 @@ func deriveMACKey(staticSecret, networkID *[32]byte) [32]byte {
 }
 
 // computeMAC lets the receiver reject a forged handshake without public-key work.
-func (p *peer) computeMAC(data []byte) []byte {
+func (p *peer) computeMAC(inputs ...[]byte) []byte {
 	mac := hmac.New(sha256.New, p.macKey[:])
-	mac.Write(data)
+	for _, input := range inputs {
+		mac.Write(input)
+	}
 	return mac.Sum(nil)[:tagSize]
 }
 
@@ -127,7 +135,11 @@ func (m *Mesh) advanceHandshake(now instant, p *peer) {
 		p.handshakeDeadline = now + maxHandshakeTimeout
 		return
 	}
-	m.queueHandshake(p, p.initiation.datagram)
+	if p.initiation.isSent {
+		p.selectNextAddress()
+	}
+	m.queueHandshake(p.addressState, p.initiation.datagram)
+	p.initiation.isSent = true
 	p.handshakeDeadline = now + p.initiation.timeout
 	p.initiation.timeout = min(2*p.initiation.timeout, maxHandshakeTimeout)
 }
@@ -143,8 +155,8 @@ func (m *Mesh) createInitiation(p *peer) error {
 	}
 	s := m.newSession(p)
 	datagram := append(appendPrefix(nil, typeInitiation, s.localIndex), m.staticKey.Public...)
-	datagram = append(datagram, message...)
-	p.initiation = &initiation{state, s, append(datagram, p.computeMAC(datagram)...), firstHandshakeTimeout}
+	datagram = append(binary.BigEndian.AppendUint64(datagram, 0), message...)
+	p.initiation = &initiation{noiseState: state, session: s, datagram: append(datagram, p.computeMAC(datagram)...), timeout: firstHandshakeTimeout}
 	return nil
 }
 
@@ -165,24 +177,55 @@ func (m *Mesh) handleInitiation(now instant, datagram udp.Datagram) {
 	if message == nil {
 		return
 	}
-	if now < p.nextResponseTime {
+	returnPath := p.getReturnPath(datagram)
+	switch {
+	case !m.recentInitiations.add(now, datagram.Data):
 		m.drops[dropHandshakeLimit]++
-		return
-	}
-	p.nextResponseTime = now + minResponseInterval
-	if p.initiation != nil && bytes.Compare(m.staticKey.Public, p.LinkKey[:]) < 0 {
+	case p.unconfirmed != nil && bytes.Equal(datagram.Data, p.answeredInitiation):
+		m.queueHandshake(returnPath, p.response)
+	case binary.BigEndian.Uint64(datagram.Data[challengeOffset:]) != p.challenge:
+		challenge := binary.BigEndian.AppendUint64(append([]byte{typeChallenge}, datagram.Data[1:4]...), p.challenge)
+		m.queueHandshake(returnPath, append(challenge, p.computeMAC(challenge, datagram.Data)...))
+	case p.initiation != nil && bytes.Compare(m.staticKey.Public, p.LinkKey[:]) < 0:
 		// Both ends are initiating. Only the handshake of the lower key continues.
-		m.queueHandshake(p, p.initiation.datagram)
-		return
-	}
-	if p.unconfirmed == nil || !bytes.Equal(datagram.Data, p.answeredInitiation) {
+		m.queueHandshake(returnPath, p.initiation.datagram)
+	case now < p.nextResponseTime:
+		m.drops[dropHandshakeLimit]++
+	default:
+		p.nextResponseTime, p.challenge = now+minResponseInterval, drawChallenge()
 		if m.createResponse(p, binary.BigEndian.Uint32(datagram.Data)&indexMask, message) != nil {
 			m.drops[dropUnauthenticated]++
 			return
 		}
 		p.answeredInitiation = bytes.Clone(datagram.Data)
+		m.queueHandshake(returnPath, p.response)
 	}
-	m.queueHandshake(p, p.response)
+}
+
+func drawChallenge() uint64 {
+	var challenge [8]byte
+	_, _ = rand.Read(challenge[:])
+	return binary.BigEndian.Uint64(challenge[:])
+}
+
+// initiationFilter holds the MACs of the authentic initiations of the current minResponseInterval.
+// A limit for each peer would let replays use up the answers.
+type initiationFilter struct {
+	macs   map[[tagSize]byte]struct{}
+	expiry instant
+}
+
+// add reports whether initiation is new.
+func (f *initiationFilter) add(now instant, initiation []byte) bool {
+	if now >= f.expiry {
+		f.macs, f.expiry = map[[tagSize]byte]struct{}{}, now+minResponseInterval
+	}
+	mac := [tagSize]byte(initiation[initiationSize-tagSize:])
+	_, isRepeated := f.macs[mac]
+	if len(f.macs) < maxQueuedHandshakes {
+		f.macs[mac] = struct{}{}
+	}
+	return !isRepeated
 }
 
 func (m *Mesh) createResponse(p *peer, remoteIndex uint32, initiationMessage []byte) error {
@@ -207,13 +250,41 @@ func (m *Mesh) createResponse(p *peer, remoteIndex uint32, initiationMessage []b
 	return s.setKeys(send, receive)
 }
 
-func (m *Mesh) handleResponse(now instant, datagram udp.Datagram) {
-	s := m.sessions[binary.BigEndian.Uint32(datagram.Data)&indexMask]
+// findInitiator returns the peer whose pending initiation data names, or counts a drop and returns nil.
+func (m *Mesh) findInitiator(data []byte) *peer {
+	s := m.sessions[binary.BigEndian.Uint32(data)&indexMask]
 	if s == nil || s.peer.initiation == nil || s.peer.initiation.session != s {
 		m.drops[dropUnknownSession]++
+		return nil
+	}
+	return s.peer
+}
+
+// handleChallenge repeats the initiation with the challenge. The MAC covers the initiation that
+// is being replaced, so a replay of the challenge fails.
+func (m *Mesh) handleChallenge(now instant, datagram udp.Datagram) {
+	p := m.findInitiator(datagram.Data)
+	if p == nil {
 		return
 	}
-	p := s.peer
+	old, end := p.initiation.datagram, challengeSize-tagSize
+	if !hmac.Equal(p.computeMAC(datagram.Data[:end], old), datagram.Data[end:]) {
+		m.drops[dropUnauthenticated]++
+		return
+	}
+	updated := slices.Concat(old[:challengeOffset], datagram.Data[4:end], old[challengeOffset+8:initiationSize-tagSize])
+	p.initiation.datagram, p.addressState = append(updated, p.computeMAC(updated)...), p.getReturnPath(datagram)
+	p.initiation.isSent, p.initiation.timeout, p.handshakeDeadline = false, firstHandshakeTimeout, now
+	m.advanceHandshake(now, p)
+	m.updateDeadline(p)
+}
+
+func (m *Mesh) handleResponse(now instant, datagram udp.Datagram) {
+	p := m.findInitiator(datagram.Data)
+	if p == nil {
+		return
+	}
+	s := p.initiation.session
 	message := m.verifyHandshake(p, datagram)
 	if message == nil {
 		return
@@ -228,16 +299,16 @@ func (m *Mesh) handleResponse(now instant, datagram udp.Datagram) {
 	}
 	s.remoteIndex = binary.BigEndian.Uint32(datagram.Data[4:]) & indexMask
 	s.remoteInstance = binary.BigEndian.Uint64(remoteInstance)
-	p.initiation = nil
+	p.initiation, p.addressState = nil, p.getReturnPath(datagram)
 	m.activateSession(now, s)
 }
 
-func (m *Mesh) queueHandshake(p *peer, data []byte) {
+func (m *Mesh) queueHandshake(to addressState, data []byte) {
 	if len(m.handshakes) >= maxQueuedHandshakes {
 		m.drops[dropHandshakeLimit]++
 		return
 	}
-	m.handshakes = append(m.handshakes, udp.Datagram{Address: p.Address, Data: data})
+	m.handshakes = append(m.handshakes, to.buildDatagram(data))
 }
 
 func (m *Mesh) popHandshake(buffer []byte) (udp.Datagram, bool) {

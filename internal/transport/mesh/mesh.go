@@ -5,7 +5,7 @@
 // The mesh has no goroutine, timer or socket of its own:
 //
 //	SendAt -> delay queue -> stream (one per peer and class)
-//	Send   ----------------> stream -> pulled by the egress scheduler -> fragment -> seal
+//	Send   ----------------> stream -> pulled by the egress scheduler -> fragment, coalesce -> seal
 //	HandleDatagrams -> open -> replay window -> acknowledge, reassemble -> Handler
 //
 // The protocol is specified in docs/protocol/mesh.md.
@@ -35,16 +35,20 @@ type Config struct {
 	// Handler is called inside HandleDatagrams. It owns message, may call the
 	// Mesh's methods, and must not block.
 	Handler func(from uint16, class egress.Class, message []byte)
-	// MaxDatagramSize is the largest UDP payload to send, from 1,200 to 65,507, or
-	// 0 for DefaultDatagramSize. Peers need not agree on it.
+	// SendFromOtherPort, if not nil, answers RequestPortProbe. It must not block or call the Mesh.
+	SendFromOtherPort func(datagram udp.Datagram)
+	// MaxDatagramSize is the largest UDP payload that path MTU discovery tries, from 1,200
+	// to 65,507, or 0 for DefaultDatagramSize. Peers need not agree on it.
 	MaxDatagramSize int
 }
 
 // Peer is one entry of the roster.
 type Peer struct {
 	ID      uint16
-	Address netip.AddrPort // the only address that datagrams for the peer are sent to
+	Address netip.AddrPort
 	LinkKey [32]byte
+	// Alternatives holds the peer's other addresses, which are tried in turn while it does not answer.
+	Alternatives []netip.AddrPort
 }
 
 // PeerState describes the link to one peer.
@@ -54,6 +58,10 @@ type PeerState struct {
 	Connected bool
 	LastHeard time.Time     // the last fresh, authenticated datagram; zero if none
 	RTT       time.Duration // smoothed, including the acknowledgement delay; 0 if unknown
+	// DatagramSize is the largest UDP payload that is known to reach the peer.
+	DatagramSize int
+	// PortProbeSentAt is when the peer last said that it sent a port probe, and PortProbeArrivedAt when one arrived.
+	PortProbeSentAt, PortProbeArrivedAt time.Time
 }
 
 // instant is a time as an offset from Mesh.origin.
@@ -63,10 +71,9 @@ const never instant = math.MaxInt64
 
 // Mesh is one node's set of links. Its methods are safe for concurrent use.
 type Mesh struct {
-	config       Config
-	staticKey    noise.DHKey
-	fragmentSize int
-	origin       time.Time
+	config    Config
+	staticKey noise.DHKey
+	origin    time.Time
 
 	mutex      sync.Mutex
 	peers      []*peer
@@ -81,11 +88,15 @@ type Mesh struct {
 	// have a fragment to send.
 	sendable   [egress.ClassCount]deadlineheap.Heap[int64, *stream]
 	nextOrder  int64
-	acks       deadlineheap.Heap[instant, *peer]
+	controls   [controlQueueCount]controlQueue
+	sizeProbes []*peer
 	handshakes []udp.Datagram // waiting for the scheduler
+
+	recentInitiations initiationFilter
 
 	nonce      [12]byte
 	plaintext  []byte
+	departures []time.Time
 	statistics Statistics
 	drops      [dropReasonCount]uint64
 }
@@ -105,11 +116,10 @@ func New(config Config) (*Mesh, error) {
 	var publicKey [1][32]byte
 	curve.X25519BaseBatch(publicKey[:], [][32]byte{config.PrivateKey})
 	m := &Mesh{
-		config:       config,
-		staticKey:    noise.DHKey{Private: config.PrivateKey[:], Public: publicKey[0][:]},
-		fragmentSize: config.MaxDatagramSize - fragmentOverhead,
-		origin:       time.Now(),
-		sessions:     map[uint32]*session{},
+		config:    config,
+		staticKey: noise.DHKey{Private: config.PrivateKey[:], Public: publicKey[0][:]},
+		origin:    time.Now(),
+		sessions:  map[uint32]*session{},
 	}
 	config.Scheduler.SetSource(source{m})
 	return m, nil
@@ -120,10 +130,24 @@ func New(config Config) (*Mesh, error) {
 // the order of the calls, except that a blocked peer does not block the others.
 // A message that cannot be queued, or that expires, is a counted drop.
 func (m *Mesh) Send(to uint16, class egress.Class, reliable bool, message []byte) {
+	if reliable {
+		m.sendMessage(to, class, deliverReliably, message)
+	} else {
+		m.sendMessage(to, class, deliverOnce, message)
+	}
+}
+
+// SendWithParity is a reliable Send that cuts message into equal fragments and adds their XOR, each in its
+// own datagram, so that one loss costs no round trip. A message that fits one datagram is sent twice.
+func (m *Mesh) SendWithParity(to uint16, class egress.Class, message []byte) {
+	m.sendMessage(to, class, deliverWithParity, message)
+}
+
+func (m *Mesh) sendMessage(to uint16, class egress.Class, mode deliveryMode, message []byte) {
 	now := time.Now()
 	m.mutex.Lock()
 	if p := m.findRecipient(to, class, message); p != nil {
-		m.enqueueMessage(&p.streams[class], now.Sub(m.origin), reliable, message)
+		m.enqueueMessage(&p.streams[class], now.Sub(m.origin), mode, message)
 	}
 	m.mutex.Unlock()
 	m.config.Scheduler.Schedule(now, now)
@@ -157,6 +181,7 @@ func (m *Mesh) findRecipient(to uint16, class egress.Class, message []byte) *pee
 // It does not retain or modify them.
 func (m *Mesh) HandleDatagrams(batch []udp.Datagram) {
 	now := time.Now()
+	var buffer [4]delivery
 	for _, datagram := range batch {
 		if !IsMeshDatagram(datagram.Data) {
 			continue
@@ -164,9 +189,9 @@ func (m *Mesh) HandleDatagrams(batch []udp.Datagram) {
 		// The lock is released after each datagram, so that a long batch does not
 		// delay a departure.
 		m.mutex.Lock()
-		delivery := m.handleDatagram(now.Sub(m.origin), datagram)
+		deliveries := m.handleDatagram(now.Sub(m.origin), datagram, buffer[:0])
 		m.mutex.Unlock()
-		if len(delivery.message) > 0 {
+		for _, delivery := range deliveries {
 			m.config.Handler(delivery.from, delivery.class, delivery.message)
 		}
 	}
@@ -181,7 +206,10 @@ func (m *Mesh) GetPeerState(id uint16) PeerState {
 	if p == nil {
 		return PeerState{}
 	}
-	state := PeerState{Connected: p.isConnected(m.readClock()), RTT: p.rtt.Mean}
+	state := PeerState{
+		Connected: p.isConnected(m.readClock()), RTT: p.rtt.Mean, DatagramSize: p.datagramSize,
+		PortProbeSentAt: p.portProbeSentAt, PortProbeArrivedAt: p.portProbeArrivedAt,
+	}
 	if p.lastHeard != never {
 		state.LastHeard = m.origin.Add(p.lastHeard)
 	}
@@ -203,6 +231,7 @@ func (m source) Advance(at time.Time) {
 			p := m.peers[index]
 			m.expireMessages(now, p)
 			m.retransmitOverdue(now, p)
+			m.advanceProbe(now, p)
 			m.advanceHandshake(now, p)
 			m.updateDeadline(p)
 		}
@@ -213,10 +242,19 @@ func (m source) BuildDatagram(at time.Time, class egress.Class, buffer []byte) (
 	now := at.Sub(m.origin)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if outgoing, ok := m.buildFragment(now, class, buffer); ok || class != egress.ClassMix {
+	if class == egress.ClassMix {
+		if datagram, ok := m.buildControl(now, controlBeforeMix, buffer); ok {
+			return egress.Outgoing{Datagram: datagram}, true
+		}
+	}
+	outgoing, ok := m.buildMessages(now, class, buffer)
+	if !ok && class == egress.ClassVote {
+		return m.buildProbe(now, buffer)
+	}
+	if ok || class != egress.ClassMix {
 		return outgoing, ok
 	}
-	if datagram, ok := m.buildAck(now, buffer); ok {
+	if datagram, ok := m.buildControl(now, controlAfterMix, buffer); ok {
 		return egress.Outgoing{Datagram: datagram}, true
 	}
 	datagram, ok := m.popHandshake(buffer)
@@ -226,7 +264,7 @@ func (m source) BuildDatagram(at time.Time, class egress.Class, buffer []byte) (
 func (m source) GetDeadline() time.Time {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.handshakes) > 0 {
+	if len(m.handshakes) > 0 || len(m.sizeProbes) > 0 {
 		return m.origin
 	}
 	for class := range m.sendable {
@@ -234,12 +272,9 @@ func (m source) GetDeadline() time.Time {
 			return m.origin
 		}
 	}
-	earliest := never
+	earliest := min(m.peekControl(controlBeforeMix), m.peekControl(controlAfterMix))
 	if m.delayed.Len() > 0 {
-		earliest = m.delayed.PeekKey()
-	}
-	if m.acks.Len() > 0 {
-		earliest = min(earliest, m.acks.PeekKey())
+		earliest = min(earliest, m.delayed.PeekKey())
 	}
 	for _, deadline := range m.deadlines {
 		earliest = min(earliest, deadline)

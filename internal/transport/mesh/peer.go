@@ -21,6 +21,13 @@ type peer struct {
 	removed   bool
 	lastHeard instant
 
+	delayedCount int // messages in Mesh.delayed
+
+	nextPortProbeTime                   instant
+	portProbeSentAt, portProbeArrivedAt time.Time
+
+	addressState
+	pathState
 	handshakeState
 	streams [egress.ClassCount]stream
 	recoveryState
@@ -77,6 +84,9 @@ func (m *Mesh) replacePeers(entries []Peer) {
 			p = m.newPeer(secrets[entry.LinkKey])
 		}
 		p.Peer, p.index = entry, len(peers)
+		if !p.hasAddress(p.remote) {
+			p.addressState = addressState{remote: p.Address}
+		}
 		peers, byID[entry.ID], byKey[entry.LinkKey] = append(peers, p), p, p
 	}
 	for _, p := range m.peers {
@@ -94,7 +104,8 @@ func (m *Mesh) replacePeers(entries []Peer) {
 func (m *Mesh) newPeer(staticSecret *[32]byte) *peer {
 	p := &peer{lastHeard: never, recoveryState: newRecoveryState()}
 	p.staticSecret, p.macKey = *staticSecret, deriveMACKey(staticSecret, &m.config.NetworkID)
-	p.localInstance = rand.Uint64()
+	p.localInstance, p.challenge = rand.Uint64(), drawChallenge()
+	p.datagramSize, p.probeDeadline = minDatagramSize, never
 	p.handshakeDeadline = m.readClock() + rand.N(connectSpread)
 	for class := range p.streams {
 		p.streams[class] = stream{peer: p, class: egress.Class(class)}
@@ -118,14 +129,14 @@ func (p *peer) isConnected(now instant) bool {
 
 // updateDeadline recomputes when the peer's timers must next run.
 func (m *Mesh) updateDeadline(p *peer) {
-	deadline := p.getHandshakeDeadline()
+	deadline := min(p.getHandshakeDeadline(), p.probeDeadline)
 	for class := range p.streams {
 		if messages := p.streams[class].messages; len(messages) > 0 {
 			deadline = min(deadline, messages[0].expiry)
 		}
 	}
 	for i := range p.sent {
-		deadline = min(deadline, max(p.sent[i].deadline, p.nextProbeTime))
+		deadline = min(deadline, max(p.sent[i].deadline, p.nextRetransmissionTime))
 	}
 	m.deadlines[p.index] = deadline
 }

@@ -2,18 +2,17 @@ package mesh
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/replaywindow"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 const (
-	// ackDelay lets one acknowledgement cover the fragments of a burst.
-	ackDelay = 8 * time.Millisecond
-
 	// Limits on the incomplete messages of one peer.
 	maxPartialBytes = 2 << 20
 	maxPartialCount = 256
@@ -30,9 +29,7 @@ type receiveState struct {
 	partials     []*partialMessage
 	partialBytes int
 
-	needsAck  bool
-	ackLowest uint64 // the lowest counter that the next acknowledgement must cover
-	ackClass  egress.Class
+	controlState
 }
 
 type partialMessage struct {
@@ -41,89 +38,120 @@ type partialMessage struct {
 	reliable     bool
 	fragmentSize int
 	data         []byte
+	parity       []byte // nil until it arrives
 	received     fragmentSet
 	lastUpdate   instant
 }
 
-// delivery is a complete message for the Handler, if message is not empty.
+// delivery is a complete message for the Handler.
 type delivery struct {
 	from    uint16
 	class   egress.Class
 	message []byte
 }
 
-func (m *Mesh) handleDatagram(now instant, datagram udp.Datagram) delivery {
+// handleDatagram appends the messages that datagram completes to deliveries.
+func (m *Mesh) handleDatagram(now instant, datagram udp.Datagram, deliveries []delivery) []delivery {
 	switch data := datagram.Data; {
 	case data[0] == typeTransport:
-		return m.handleTransport(now, datagram)
+		return m.handleTransport(now, datagram, deliveries)
 	case data[0] == typeInitiation && len(data) == initiationSize:
 		m.handleInitiation(now, datagram)
+	case data[0] == typeChallenge && len(data) == challengeSize:
+		m.handleChallenge(now, datagram)
 	case data[0] == typeResponse && len(data) == responseSize:
 		m.handleResponse(now, datagram)
 	default:
 		m.drops[dropMalformed]++
 	}
-	return delivery{}
+	return deliveries
 }
 
-func (m *Mesh) handleTransport(now instant, datagram udp.Datagram) delivery {
-	p, counter, plaintext := m.openDatagram(now, datagram.Data)
+func (m *Mesh) handleTransport(now instant, datagram udp.Datagram, deliveries []delivery) []delivery {
+	p, counter, plaintext := m.openDatagram(now, datagram)
 	if p == nil {
-		return delivery{}
+		return deliveries
 	}
-	if plaintext[0]&flagAck != 0 {
-		if ack, ok := decodeAck(plaintext); ok {
-			m.statistics.IngressBytes[ack.class] += uint64(datagram.WireSize())
-			p.receivedCounters.Add(counter)
-			m.handleAck(now, p, &ack)
-			return delivery{}
+	// The first frame decides the class in the statistics.
+	class, isAccepted, followsGap := egress.Class(plaintext[0]&classMask), true, counter > p.receivedCounters.Highest()+1
+	if plaintext[0]&kindMask == kindSignals {
+		class = egress.ClassMix
+	}
+	for reader := wire.NewReader(plaintext); reader.Len() > 0; {
+		first, isValid := reader.Uint8(), true
+		switch first & kindMask {
+		case kindPadding:
+			class = egress.ClassSync
+			reader.Rest()
+		case kindSignals:
+			m.handleSignals(now, p, counter, signals(first&^kindMask))
+		case kindAck:
+			var ack ackFrame
+			if ack, isValid = readAck(first, reader); isValid {
+				m.handleAck(now, p, &ack)
+			}
+		case kindMessage, kindFragment:
+			var frame fragmentFrame
+			if frame, isValid = readFragment(first, reader); !isValid {
+				break
+			}
+			message, isStored := m.handleFragment(now, p, &frame)
+			if isAccepted = isAccepted && isStored; len(message) > 0 {
+				deliveries = append(deliveries, delivery{p.ID, frame.class, message})
+			}
+			if frame.reliable && isStored {
+				m.requestAck(p, counter, frame.class, now+getAckDelay(frame.defersAck && !followsGap))
+			}
+		default:
+			isValid = false
 		}
-	} else if frame, ok := decodeFragment(plaintext); ok {
-		m.statistics.IngressBytes[frame.class] += uint64(datagram.WireSize())
-		return delivery{p.ID, frame.class, m.handleFragment(now, p, counter, &frame)}
+		if !isValid {
+			m.drops[dropMalformed]++
+			break
+		}
 	}
-	m.drops[dropMalformed]++
-	return delivery{}
+	// A datagram with a refused fragment is not acknowledged, so that a reliable one comes again.
+	if m.statistics.IngressBytes[class] += uint64(datagram.WireSize()); isAccepted {
+		p.receivedCounters.Add(counter)
+	} else {
+		p.ackLowest = min(p.ackLowest, p.receivedCounters.Highest())
+	}
+	return deliveries
 }
 
-// handleFragment returns the message that frame completes, if any.
-func (m *Mesh) handleFragment(now instant, p *peer, counter uint64, frame *fragmentFrame) (message []byte) {
+// handleFragment returns the message that frame completes, if any, and false if there is no room for the frame.
+func (m *Mesh) handleFragment(now instant, p *peer, frame *fragmentFrame) (message []byte, isStored bool) {
 	deliveredIDs := &p.deliveredIDs[frame.class]
 	id := expandNumber(deliveredIDs, frame.messageID)
 	switch {
 	case deliveredIDs.Contains(id):
-		m.drops[dropDuplicate]++
+		if !frame.isParity() {
+			m.drops[dropDuplicate]++
+		}
 	case len(frame.data) == frame.messageSize:
 		message = bytes.Clone(frame.data)
 	default:
 		partial := m.findPartial(now, p, frame)
 		if partial == nil {
-			return nil // not acknowledged, so a reliable fragment comes again
+			return nil, false
 		}
 		message = p.storeFragment(now, partial, frame)
 	}
 	if message != nil {
 		deliveredIDs.Add(id)
 	}
-	p.receivedCounters.Add(counter)
-	if frame.reliable {
-		m.requestAck(now, p, counter, frame.class)
-	}
-	return message
+	return message, true
 }
 
 // findPartial returns the message that frame belongs to, creating it if there is
 // room. It returns nil for a counted drop.
 func (m *Mesh) findPartial(now instant, p *peer, frame *fragmentFrame) *partialMessage {
 	for _, partial := range slices.Backward(p.partials) {
-		if partial.id != frame.messageID || partial.class != frame.class {
-			continue
+		// A sender that lowers its datagram size starts the message again, with another fragmentSize.
+		if partial.id == frame.messageID && partial.class == frame.class &&
+			len(partial.data) == frame.messageSize && partial.fragmentSize == frame.fragmentSize {
+			return partial
 		}
-		if len(partial.data) != frame.messageSize || partial.fragmentSize != frame.fragmentSize {
-			m.drops[dropMalformed]++
-			return nil
-		}
-		return partial
 	}
 	isFull := func() bool {
 		return len(p.partials) >= maxPartialCount || p.partialBytes+frame.messageSize > maxPartialBytes
@@ -152,38 +180,41 @@ func (m *Mesh) findPartial(now instant, p *peer, frame *fragmentFrame) *partialM
 
 // storeFragment returns the message if frame completes it.
 func (r *receiveState) storeFragment(now instant, partial *partialMessage, frame *fragmentFrame) []byte {
-	copy(partial.data[frame.index*frame.fragmentSize:], frame.data)
+	if frame.isParity() {
+		partial.parity = bytes.Clone(frame.data)
+	} else {
+		copy(partial.data[frame.index*frame.fragmentSize:], frame.data)
+	}
 	partial.received.add(frame.index)
 	partial.lastUpdate = now
 	if partial.received.count < countFragments(frame.messageSize, frame.fragmentSize) {
 		return nil
 	}
 	r.removePartial(slices.Index(r.partials, partial))
+	if partial.parity != nil {
+		partial.restoreFragment()
+	}
 	return partial.data
+}
+
+// restoreFragment computes the one missing fragment, whose bytes are still zero.
+func (m *partialMessage) restoreFragment() {
+	missingIndex := 0
+	for m.received.contains(missingIndex) {
+		missingIndex++
+	}
+	addFragments(m.parity, m.data)
+	copy(m.data[missingIndex*m.fragmentSize:], m.parity)
+}
+
+// addFragments XORs into parity each piece of message of that length.
+func addFragments(parity, message []byte) {
+	for fragment := range slices.Chunk(message, len(parity)) {
+		subtle.XORBytes(parity, parity, fragment)
+	}
 }
 
 func (r *receiveState) removePartial(index int) {
 	r.partialBytes -= len(r.partials[index].data)
 	r.partials = slices.Delete(r.partials, index, index+1)
-}
-
-func (m *Mesh) requestAck(now instant, p *peer, counter uint64, class egress.Class) {
-	if !p.needsAck {
-		p.needsAck, p.ackLowest, p.ackClass = true, counter, class
-		m.acks.Push(now+ackDelay, p)
-	}
-	p.ackLowest, p.ackClass = min(p.ackLowest, counter), max(p.ackClass, class)
-}
-
-func (m *Mesh) buildAck(now instant, buffer []byte) (udp.Datagram, bool) {
-	for m.acks.Len() > 0 && m.acks.PeekKey() <= now {
-		if _, p := m.acks.Pop(); p.needsAck && p.current != nil {
-			p.needsAck = false
-			// Reaching further back repeats the previous acknowledgement, which may be lost.
-			lowest := p.ackLowest - min(p.ackLowest, 16)
-			buffer = appendAck(p.appendTransportHeader(buffer), p.ackClass, &p.receivedCounters, lowest)
-			return m.sealDatagram(p, p.ackClass, buffer), true
-		}
-	}
-	return udp.Datagram{}, false
 }

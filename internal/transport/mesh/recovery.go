@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,24 +32,26 @@ const (
 	congestionLossCount = 3
 )
 
-// sentDatagram is an unacknowledged datagram with a reliable fragment.
-type sentDatagram struct {
+// sentFragment is an unacknowledged reliable fragment. Those of one datagram share its counter.
+type sentFragment struct {
 	fragmentReference
 	counter uint64
 	time    instant
 	// deadline is never after a timeout. The record then stays only to take a late
 	// acknowledgement, and no longer counts as in flight.
-	deadline instant
-	size     int
+	deadline     instant
+	size         int // of the frame
+	datagramSize int
+	defersAck    bool
 }
 
 // recoveryState is the part of a peer that detects loss and congestion.
 type recoveryState struct {
-	nextCounter     uint64
-	sent            []sentDatagram // by counter
-	rtt             latency.Estimator
-	unansweredSince instant // the first reliable datagram since the last acknowledgement, or never
-	nextProbeTime   instant
+	nextCounter            uint64
+	sent                   []sentFragment // by counter
+	rtt                    latency.Estimator
+	unansweredSince        instant // the first reliable datagram since the last acknowledgement, or never
+	nextRetransmissionTime instant
 
 	windowBytes    int
 	roundEnd       uint64 // a round trip ends when this counter is acknowledged
@@ -70,19 +73,27 @@ func (r *recoveryState) getTimeout() time.Duration {
 	return min(r.rtt.Mean+max(4*r.rtt.Deviation, minTimeoutGap), maxTimeout)
 }
 
-func (m *Mesh) recordSent(now instant, counter uint64, fragment fragmentReference, size int) {
+// recordSent notes a fragment of the peer's next datagram.
+func (m *Mesh) recordSent(now instant, fragment fragmentReference, frame *fragmentFrame) {
 	s := fragment.message.stream
 	p := s.peer
-	deadline := now + p.getTimeout()
-	p.sent = append(p.sent, sentDatagram{fragment, counter, now, deadline, size})
+	sent := sentFragment{fragmentReference: fragment, counter: p.nextCounter, time: now, size: frame.getEncodedSize(), defersAck: frame.defersAck}
+	sent.setDeadline(p.getTimeout())
+	p.sent = append(p.sent, sent)
 	p.unansweredSince = min(p.unansweredSince, now)
-	s.inFlightBytes += size
+	s.inFlightBytes += sent.size
 	s.mayProbe = false
-	m.lowerDeadline(p, max(deadline, p.nextProbeTime))
+	m.lowerDeadline(p, max(sent.deadline, p.nextRetransmissionTime))
+}
+
+func (d *sentFragment) setDeadline(timeout time.Duration) {
+	if d.deadline = d.time + timeout; d.defersAck {
+		d.deadline += deferredAckDelay
+	}
 }
 
 // removeFromFlight reports whether the datagram was still in flight.
-func (d *sentDatagram) removeFromFlight() bool {
+func (d *sentFragment) removeFromFlight() bool {
 	if d.deadline == never {
 		return false
 	}
@@ -96,32 +107,40 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 		m.drops[dropMalformed]++
 		return
 	}
-	p.unansweredSince, p.nextProbeTime = never, 0
+	p.unansweredSince, p.nextRetransmissionTime = never, 0
 	settledCount, acknowledgedBytes, lossCount := 0, 0, 0
-	var newestSendTime instant
+	var newest sentFragment
+	lostCounter := uint64(math.MaxUint64)
 	for ; settledCount < len(p.sent) && p.sent[settledCount].counter <= ack.highest; settledCount++ {
-		datagram := &p.sent[settledCount]
-		message, wasInFlight := datagram.message, datagram.removeFromFlight()
-		if ack.contains(datagram.counter) {
-			acknowledgedBytes += datagram.size
-			newestSendTime = datagram.time
-			message.acknowledged.add(datagram.index)
-			if !message.finished && message.acknowledged.count == message.fragmentCount {
+		fragment := &p.sent[settledCount]
+		message, wasInFlight := fragment.message, fragment.removeFromFlight()
+		if ack.contains(fragment.counter) {
+			acknowledgedBytes += fragment.size
+			newest = *fragment
+			m.recordDelivery(now, p, fragment.datagramSize, true)
+			message.acknowledged.add(fragment.index)
+			if !message.finished && message.acknowledged.count >= message.fragmentCount {
 				message.stream.finishMessage(message)
 			}
 		} else if wasInFlight {
-			lossCount++
-			message.stream.lost = append(message.stream.lost, datagram.fragmentReference)
+			if fragment.counter != lostCounter {
+				lossCount, lostCounter = lossCount+1, fragment.counter
+				m.recordDelivery(now, p, fragment.datagramSize, false)
+			}
+			message.stream.lost = append(message.stream.lost, fragment.fragmentReference)
 		}
 	}
 	p.sent = slices.Delete(p.sent, 0, settledCount)
 	if acknowledgedBytes > 0 {
-		p.rtt.AddRTT(latency.RoundTrip{SentAt: m.origin.Add(newestSendTime), AnsweredAt: m.origin.Add(now), IsTypical: true})
+		if !newest.defersAck {
+			p.rtt.AddRTT(latency.RoundTrip{SentAt: m.origin.Add(newest.time), AnsweredAt: m.origin.Add(now), IsTypical: true})
+		}
 		p.updateTimeouts(now)
 	}
-	if slices.ContainsFunc(p.sent, sentDatagram.isNeeded) {
+	if slices.ContainsFunc(p.sent, sentFragment.isNeeded) {
 		p.unansweredSince = now
 	}
+	m.judgeProbe(now, p, ack)
 	p.adjustWindow(ack.highest, acknowledgedBytes, lossCount)
 	m.resumeStreams(p)
 	m.updateDeadline(p)
@@ -132,10 +151,10 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 func (r *recoveryState) updateTimeouts(now instant) {
 	timeout := r.getTimeout()
 	for i := range r.sent {
-		if datagram := &r.sent[i]; datagram.deadline != never {
-			datagram.deadline = datagram.time + timeout
-			if datagram.message.stream.isWindowed() {
-				datagram.deadline = max(datagram.deadline, now+progressTimeout)
+		if fragment := &r.sent[i]; fragment.deadline != never {
+			fragment.setDeadline(timeout)
+			if fragment.message.stream.isWindowed() {
+				fragment.deadline = max(fragment.deadline, now+progressTimeout)
 			}
 		}
 	}
@@ -158,37 +177,42 @@ func (r *recoveryState) adjustWindow(highestAcknowledged uint64, acknowledgedByt
 }
 
 // retransmitOverdue handles timeouts. Several overdue fragments mean a stalled
-// peer far more often than several losses, so only the most urgent one is sent
+// peer far more often than several losses, so only the most urgent datagram is sent
 // again. Its acknowledgement shows what else is missing. The interval between
 // these probes doubles while the peer is silent.
 func (m *Mesh) retransmitOverdue(now instant, p *peer) {
-	var probe *sentDatagram
+	var probe *sentFragment
 	for i := range p.sent {
-		if datagram := &p.sent[i]; !datagram.isNeeded() {
-			datagram.removeFromFlight()
-		} else if datagram.deadline <= now && (probe == nil || datagram.message.stream.class < probe.message.stream.class) {
-			probe = datagram
+		if fragment := &p.sent[i]; !fragment.isNeeded() {
+			fragment.removeFromFlight()
+		} else if fragment.deadline <= now && (probe == nil || fragment.message.stream.class < probe.message.stream.class) {
+			probe = fragment
 		}
 	}
-	if probe != nil && now >= p.nextProbeTime {
-		p.nextProbeTime = now + min(max(p.getTimeout(), p.getSilence(now)), maxTimeout)
-		probe.removeFromFlight()
+	if probe != nil && now >= p.nextRetransmissionTime {
+		p.nextRetransmissionTime = now + min(max(p.getTimeout(), p.getSilence(now)), maxTimeout)
+		m.recordDelivery(now, p, probe.datagramSize, false)
 		s := probe.message.stream
-		s.lost, s.mayProbe = append(s.lost, probe.fragmentReference), true
+		s.mayProbe = true
+		for i := range p.sent {
+			if fragment := &p.sent[i]; fragment.counter == probe.counter && fragment.removeFromFlight() {
+				s.lost = append(s.lost, fragment.fragmentReference)
+			}
+		}
 	}
-	p.sent = slices.DeleteFunc(p.sent, func(datagram sentDatagram) bool { return datagram.message.finished })
+	p.sent = slices.DeleteFunc(p.sent, func(fragment sentFragment) bool { return fragment.message.finished })
 	m.resumeStreams(p)
 }
 
 // restartTransmission sends every unfinished message again from its first
-// fragment, for a peer that has lost its reassembly buffers.
+// fragment, for a peer that has lost its reassembly buffers or a path that has shrunk.
 func (p *peer) restartTransmission() {
-	p.sent, p.nextProbeTime, p.windowBytes = nil, 0, initialWindowBytes
+	p.sent, p.nextRetransmissionTime, p.windowBytes = nil, 0, initialWindowBytes
 	for class := range p.streams {
 		s := &p.streams[class]
 		s.lost, s.inFlightBytes, s.startedCount = nil, 0, 0
 		for _, message := range s.messages {
-			message.nextFragment, message.acknowledged = 0, fragmentSet{}
+			message.nextFragment, message.fragmentCount, message.acknowledged = 0, 0, fragmentSet{}
 		}
 	}
 }

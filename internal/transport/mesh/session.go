@@ -82,30 +82,32 @@ func (m *Mesh) activateSession(now instant, s *session) {
 	p.lastHeard, p.unansweredSince = now, never
 	m.statistics.Handshakes++
 	// An empty reliable message confirms the session and measures the round trip.
-	m.enqueueMessage(&p.streams[egress.ClassVote], now, true, nil)
+	m.enqueueMessage(&p.streams[egress.ClassVote], now, deliverReliably, nil)
+	m.startSearch(now, p)
 	m.resumeStreams(p)
 	m.updateDeadline(p)
 }
 
 // appendTransportHeader starts a datagram for p, which has a session.
 func (p *peer) appendTransportHeader(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(appendPrefix(buffer, typeTransport, p.current.remoteIndex), p.nextCounter)
+	return appendCounter(appendPrefix(buffer, typeTransport, p.current.remoteIndex), p.nextCounter)
 }
 
-// sealDatagram encrypts in place a frame that follows appendTransportHeader, and uses up the counter.
+// sealDatagram encrypts in place the frames that follow appendTransportHeader, and uses up the counter.
 func (m *Mesh) sealDatagram(p *peer, class egress.Class, buffer []byte) udp.Datagram {
 	binary.BigEndian.PutUint64(m.nonce[4:], p.nextCounter)
 	p.nextCounter++
 	header, frame := buffer[:transportHeaderSize], buffer[transportHeaderSize:]
 	ciphertext := p.current.sendCipher.Seal(frame[:0], m.nonce[:], frame, header)
-	datagram := udp.Datagram{Address: p.Address, Data: buffer[:transportHeaderSize+len(ciphertext)]}
+	datagram := p.buildDatagram(buffer[:transportHeaderSize+len(ciphertext)])
 	m.statistics.EgressBytes[class] += uint64(datagram.WireSize())
 	return datagram
 }
 
 // openDatagram authenticates a transport datagram. It returns a nil peer for a
 // counted drop. The plaintext is not empty, and is valid until the next call.
-func (m *Mesh) openDatagram(now instant, data []byte) (p *peer, counter uint64, plaintext []byte) {
+func (m *Mesh) openDatagram(now instant, datagram udp.Datagram) (p *peer, counter uint64, plaintext []byte) {
+	data := datagram.Data
 	if len(data) <= transportHeaderSize+tagSize {
 		m.drops[dropMalformed]++
 		return nil, 0, nil
@@ -115,7 +117,7 @@ func (m *Mesh) openDatagram(now instant, data []byte) (p *peer, counter uint64, 
 		m.drops[dropUnknownSession]++
 		return nil, 0, nil
 	}
-	p, counter = s.peer, binary.BigEndian.Uint64(data[4:])
+	p, counter = s.peer, binary.BigEndian.Uint64(data[2:])&(1<<(8*counterSize)-1)
 	binary.BigEndian.PutUint64(m.nonce[4:], counter)
 	plaintext, err := s.receiveCipher.Open(m.plaintext[:0], m.nonce[:], data[transportHeaderSize:], data[:transportHeaderSize])
 	if err != nil {
@@ -124,7 +126,7 @@ func (m *Mesh) openDatagram(now instant, data []byte) (p *peer, counter uint64, 
 	}
 	m.plaintext = plaintext
 	if s == p.unconfirmed {
-		p.unconfirmed = nil
+		p.unconfirmed, p.addressState = nil, p.getReturnPath(datagram)
 		m.activateSession(now, s)
 	}
 	if p.receivedCounters.Contains(counter) {

@@ -40,7 +40,7 @@ func TestLinkRecoversWhenEitherEndRestarts(t *testing.T) {
 		for _, id := range []int{0, 1, 1, 0} {
 			requireExchange(t, n)
 			n.startNode(id, nil)
-			advanceClock(connectSpread + 250*time.Millisecond)
+			advanceClock(connectSpread + 400*time.Millisecond) // the challenge, the response and the confirmation
 		}
 		requireExchange(t, n)
 	})
@@ -256,7 +256,7 @@ func TestIncompleteMessagesUseBoundedMemory(t *testing.T) {
 		p := node.peers[0]
 		for id := range uint32(1000) {
 			frame := fragmentFrame{class: egress.ClassSync, reliable: id >= 500, messageSize: MaxMessageSize, messageID: 1000 + id, fragmentSize: 1400, data: make([]byte, 1400)}
-			node.handleFragment(node.readClock(), p, 0, &frame)
+			node.handleFragment(node.readClock(), p, &frame)
 		}
 		partialBytes := p.partialBytes
 		node.mutex.Unlock()

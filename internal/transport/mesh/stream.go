@@ -25,19 +25,45 @@ var lifetimes = [egress.ClassCount]time.Duration{
 	egress.ClassSync: 20 * time.Second,
 }
 
+type deliveryMode uint8
+
+const (
+	deliverOnce deliveryMode = iota
+	deliverReliably
+	deliverWithParity
+)
+
 type outgoingMessage struct {
 	stream    *stream
 	data      []byte
 	id        uint32
 	order     int64 // position among all messages of this Mesh
 	expiry    instant
-	reliable  bool
+	mode      deliveryMode
 	isDelayed bool // from SendAt and not yet transmitted
 	finished  bool // sent if unreliable, acknowledged if reliable, or expired
 
+	// fragmentSize and fragmentCount, which excludes parity, are final once nextFragment is above 0.
+	fragmentSize  int
 	fragmentCount int
 	nextFragment  int
 	acknowledged  fragmentSet
+	// lastCounter is 1 plus the counter of its last datagram. Two of its fragments never share one.
+	lastCounter uint64
+}
+
+func (m *outgoingMessage) isReliable() bool { return m.mode != deliverOnce }
+
+func (m *outgoingMessage) hasUnsentFragment() bool {
+	return m.nextFragment < m.fragmentCount || m.nextFragment == m.fragmentCount && (m.mode == deliverWithParity || m.nextFragment == 0)
+}
+
+func (m *outgoingMessage) chooseFragmentSize(datagramSize int) {
+	m.fragmentSize = datagramSize - fragmentOverhead
+	if m.fragmentCount = countFragments(len(m.data), m.fragmentSize); m.mode == deliverWithParity {
+		m.fragmentSize = countFragments(len(m.data), m.fragmentCount)
+		m.fragmentCount = countFragments(len(m.data), m.fragmentSize)
+	}
 }
 
 type fragmentReference struct {
@@ -76,7 +102,7 @@ func (s *stream) findNextFragment() (next fragmentReference, ok bool) {
 		s.lost = s.lost[1:]
 	}
 	for ; s.startedCount < len(s.messages); s.startedCount++ {
-		if message := s.messages[s.startedCount]; !message.finished && message.nextFragment < message.fragmentCount {
+		if message := s.messages[s.startedCount]; !message.finished && message.hasUnsentFragment() {
 			next = fragmentReference{message, message.nextFragment}
 			break
 		}
@@ -87,7 +113,7 @@ func (s *stream) findNextFragment() (next fragmentReference, ok bool) {
 	if next.message == nil || s.peer.current == nil {
 		return next, false
 	}
-	return next, !next.message.reliable || !s.isWindowed() || s.mayProbe || s.inFlightBytes < s.peer.windowBytes
+	return next, !next.message.isReliable() || !s.isWindowed() || s.mayProbe || s.inFlightBytes < s.peer.windowBytes
 }
 
 func (s *stream) finishMessage(message *outgoingMessage) {
@@ -101,14 +127,14 @@ func (s *stream) finishMessage(message *outgoingMessage) {
 }
 
 // enqueueMessage returns nil if the stream is full.
-func (m *Mesh) enqueueMessage(s *stream, now instant, reliable bool, data []byte) *outgoingMessage {
+func (m *Mesh) enqueueMessage(s *stream, now instant, mode deliveryMode, data []byte) *outgoingMessage {
 	if len(s.messages) >= maxStreamMessages || s.queuedBytes+len(data) > maxStreamBytes {
 		m.drops[dropQueueFull]++
 		return nil
 	}
 	message := &outgoingMessage{
 		stream: s, data: data, id: s.nextID, order: m.nextOrder, expiry: now + lifetimes[s.class],
-		reliable: reliable, fragmentCount: countFragments(len(data), m.fragmentSize),
+		mode: mode,
 	}
 	s.nextID++
 	m.nextOrder++
@@ -140,54 +166,12 @@ func (m *Mesh) resumeStreams(p *peer) {
 func (m *Mesh) expireMessages(now instant, p *peer) {
 	for class := range p.streams {
 		for s := &p.streams[class]; len(s.messages) > 0 && s.messages[0].expiry <= now; {
-			m.drops[dropExpired]++
+			if len(s.messages[0].data) > 0 {
+				m.drops[dropExpired]++
+			}
 			s.finishMessage(s.messages[0])
 		}
 	}
-}
-
-// buildFragment builds a datagram from the oldest sendable message of class.
-func (m *Mesh) buildFragment(now instant, class egress.Class, buffer []byte) (egress.Outgoing, bool) {
-	for m.sendable[class].Len() > 0 {
-		_, s := m.sendable[class].Pop()
-		s.isListed = false
-		if next, ok := s.findNextFragment(); ok {
-			outgoing := m.transmitFragment(now, next, buffer)
-			m.resumeStream(s)
-			return outgoing, true
-		}
-	}
-	return egress.Outgoing{}, false
-}
-
-// transmitFragment builds the datagram for the result of findNextFragment.
-func (m *Mesh) transmitFragment(now instant, fragment fragmentReference, buffer []byte) (outgoing egress.Outgoing) {
-	message, s := fragment.message, fragment.message.stream
-	if len(s.lost) > 0 {
-		s.lost[0] = fragmentReference{}
-		s.lost = s.lost[1:]
-		m.statistics.Retransmissions++
-	} else {
-		message.nextFragment++
-	}
-	if message.isDelayed {
-		message.isDelayed = false
-		outgoing.Departure = m.origin.Add(message.expiry - lifetimes[s.class])
-	}
-	offset := fragment.index * m.fragmentSize
-	frame := fragmentFrame{
-		class: s.class, reliable: message.reliable, messageSize: len(message.data), messageID: message.id,
-		fragmentSize: m.fragmentSize, index: fragment.index,
-		data: message.data[offset:min(offset+m.fragmentSize, len(message.data))],
-	}
-	counter := s.peer.nextCounter
-	outgoing.Datagram = m.sealDatagram(s.peer, s.class, frame.append(s.peer.appendTransportHeader(buffer)))
-	if message.reliable {
-		m.recordSent(now, counter, fragment, len(outgoing.Data))
-	} else if message.nextFragment == message.fragmentCount {
-		s.finishMessage(message)
-	}
-	return outgoing
 }
 
 type delayedMessage struct {
@@ -201,6 +185,7 @@ func (m *Mesh) delayMessage(p *peer, departure instant, data []byte) {
 		return
 	}
 	m.delayedBytes += len(data) + delayedOverheadBytes
+	p.delayedCount++
 	m.delayed.Push(departure, delayedMessage{p, data})
 }
 
@@ -208,9 +193,10 @@ func (m *Mesh) releaseDelayedMessages(now instant) {
 	for m.delayed.Len() > 0 && m.delayed.PeekKey() <= now {
 		departure, delayed := m.delayed.Pop()
 		m.delayedBytes -= len(delayed.data) + delayedOverheadBytes
+		delayed.peer.delayedCount--
 		if delayed.peer.removed || departure+lifetimes[egress.ClassMix] <= now {
 			m.drops[dropExpired]++
-		} else if message := m.enqueueMessage(&delayed.peer.streams[egress.ClassMix], departure, true, delayed.data); message != nil {
+		} else if message := m.enqueueMessage(&delayed.peer.streams[egress.ClassMix], departure, deliverReliably, delayed.data); message != nil {
 			message.isDelayed = true
 		}
 	}

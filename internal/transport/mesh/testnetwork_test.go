@@ -61,7 +61,7 @@ func makePrivateKey(id int) [32]byte { return [32]byte{1: byte(id), 2: byte(id >
 func makePeer(id int) Peer {
 	var publicKey [1][32]byte
 	curve.X25519BaseBatch(publicKey[:], [][32]byte{makePrivateKey(id)})
-	return Peer{uint16(id), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(id+1)), publicKey[0]}
+	return Peer{ID: uint16(id), Address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(id+1)), LinkKey: publicKey[0]}
 }
 
 func makeMessage(seed, size int) []byte {

@@ -1,0 +1,158 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/deadlineheap"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+// Acknowledgements and signals ride on any datagram to the peer that has room, and get a
+// datagram of their own at their deadline.
+
+const (
+	// ackDelay lets one acknowledgement cover the fragments of a burst.
+	ackDelay = 8 * time.Millisecond
+	// deferredAckDelay applies under flagDeferAck. A gap in the counters ends it.
+	deferredAckDelay = 100 * time.Millisecond
+	// ackOverlap older counters repeat the previous acknowledgement, which may be lost.
+	ackOverlap = 16
+	// minPortProbeInterval bounds the sockets that one peer can make this node open.
+	minPortProbeInterval = time.Second
+)
+
+// signals is a set of unreliable one-bit messages.
+type signals byte
+
+const (
+	signalPing             signals = 1 << iota // asks for an acknowledgement
+	signalPortProbeRequest                     // asks for the next two
+	signalPortProbe                            // sent from another port
+	signalPortProbeSent
+	signalSizeProbe // a ping that is not urgent
+)
+
+// Control datagrams of mix traffic precede the onions, since a backlog of those would otherwise
+// stop loss recovery. All others follow them, so that consensus traffic shifts no departure.
+const (
+	controlBeforeMix = iota
+	controlAfterMix
+	controlQueueCount
+)
+
+// controlState is the part of a peer that awaits a control datagram.
+type controlState struct {
+	needsAck  bool
+	ackLowest uint64 // the lowest counter that the next acknowledgement must cover
+	ackClass  egress.Class
+	signals   signals
+	// controlDeadlines holds the peer's entry in each of Mesh.controls, or 0. Other entries are stale.
+	controlDeadlines [controlQueueCount]instant
+}
+
+func getAckDelay(isDeferred bool) time.Duration {
+	if isDeferred {
+		return deferredAckDelay
+	}
+	return ackDelay
+}
+
+type controlQueue = deadlineheap.Heap[instant, *peer]
+
+// Ping asks a peer for an acknowledgement, ahead of all queued messages. Any answer updates PeerState.LastHeard.
+func (m *Mesh) Ping(to uint16) { m.sendSignals(to, signalPing) }
+
+// RequestPortProbe asks a peer to send a datagram from a port that this node has never sent to,
+// as a phone does. PeerState shows the result.
+func (m *Mesh) RequestPortProbe(to uint16) { m.sendSignals(to, signalPortProbeRequest) }
+
+func (m *Mesh) sendSignals(to uint16, added signals) {
+	now := time.Now()
+	m.mutex.Lock()
+	if p := m.peersByID[to]; p != nil && p.current != nil {
+		m.queueSignals(now.Sub(m.origin), p, added)
+	}
+	m.mutex.Unlock()
+	m.config.Scheduler.Schedule(now, now)
+}
+
+func (m *Mesh) queueSignals(now instant, p *peer, added signals) {
+	p.signals |= added
+	m.scheduleControl(p, controlBeforeMix, now)
+}
+
+func (m *Mesh) handleSignals(now instant, p *peer, counter uint64, received signals) {
+	if received&signalPing != 0 {
+		m.requestAck(p, counter, egress.ClassMix, now)
+	}
+	if received&signalSizeProbe != 0 {
+		m.requestAck(p, counter, egress.ClassSync, now+ackDelay)
+	}
+	if received&signalPortProbeRequest != 0 && m.config.SendFromOtherPort != nil && now >= p.nextPortProbeTime {
+		p.nextPortProbeTime = now + minPortProbeInterval
+		buffer := append(p.appendTransportHeader(make([]byte, 0, datagramOverhead+1)), kindSignals|byte(signalPortProbe))
+		m.config.SendFromOtherPort(m.sealDatagram(p, egress.ClassSync, buffer))
+		m.queueSignals(now, p, signalPortProbeSent)
+	}
+	if received&signalPortProbe != 0 {
+		p.portProbeArrivedAt = m.origin.Add(now)
+	}
+	if received&signalPortProbeSent != 0 {
+		p.portProbeSentAt = m.origin.Add(now)
+	}
+}
+
+func (m *Mesh) requestAck(p *peer, counter uint64, class egress.Class, deadline instant) {
+	if !p.needsAck {
+		p.needsAck, p.ackLowest, p.ackClass = true, counter, class
+	}
+	p.ackLowest, p.ackClass = min(p.ackLowest, counter), max(p.ackClass, class)
+	if class == egress.ClassMix {
+		m.scheduleControl(p, controlBeforeMix, deadline)
+	} else {
+		m.scheduleControl(p, controlAfterMix, deadline)
+	}
+}
+
+func (m *Mesh) scheduleControl(p *peer, queue int, deadline instant) {
+	if deadline = max(deadline, 1); p.controlDeadlines[queue] == 0 || deadline < p.controlDeadlines[queue] {
+		p.controlDeadlines[queue] = deadline
+		m.controls[queue].Push(deadline, p)
+	}
+}
+
+// peekControl returns the earliest deadline of a queue, or never.
+func (m *Mesh) peekControl(queue int) instant {
+	for heap := &m.controls[queue]; heap.Len() > 0; heap.Pop() {
+		if deadline, p := heap.Peek(); p.controlDeadlines[queue] == deadline && p.current != nil {
+			return deadline
+		}
+	}
+	return never
+}
+
+// appendControl appends the peer's pending control frames, unless the sealed datagram would exceed its size.
+func (p *peer) appendControl(buffer []byte) []byte {
+	extended := buffer
+	if p.needsAck {
+		extended = appendAck(extended, p.ackClass, &p.receivedCounters, p.ackLowest-min(p.ackLowest, ackOverlap))
+	}
+	if p.signals != 0 {
+		extended = append(extended, kindSignals|byte(p.signals))
+	}
+	if len(extended)+tagSize > p.datagramSize {
+		return buffer
+	}
+	p.controlState = controlState{}
+	return extended
+}
+
+func (m *Mesh) buildControl(now instant, queue int, buffer []byte) (udp.Datagram, bool) {
+	if m.peekControl(queue) > now {
+		return udp.Datagram{}, false
+	}
+	_, p := m.controls[queue].Pop()
+	class := p.ackClass
+	return m.sealDatagram(p, class, p.appendControl(p.appendTransportHeader(buffer))), true
+}
