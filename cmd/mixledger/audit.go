@@ -54,6 +54,9 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	return nil
 }
 
+// carryingExperiment is the name that --only matches for the simulation of carried payments.
+const carryingExperiment = "slotted/carried"
+
 // maxCarriedPayments bounds the histories of carried payments, each of which costs a draw for every phone.
 const maxCarriedPayments = 300
 
@@ -65,7 +68,7 @@ func (c *auditCommand) runSimulations(ctx context.Context, report *audit.Report)
 	experiments := slices.DeleteFunc(history.ListExperiments(), func(experiment history.Experiment) bool {
 		return !strings.Contains(string(experiment.Schedule)+"/"+experiment.Condition.Name, c.Only)
 	})
-	includesCarrying, workerCount := strings.Contains("slotted/carried", c.Only), runtime.GOMAXPROCS(0)
+	includesCarrying, workerCount := strings.Contains(carryingExperiment, c.Only), runtime.GOMAXPROCS(0)
 	if len(experiments) == 0 && !includesCarrying {
 		return fmt.Errorf("--only %q matches no experiment", c.Only)
 	}
