@@ -81,7 +81,7 @@ type testNetwork struct {
 	sockets    map[netip.AddrPort]*testSocket
 	portCount  uint16
 	blocks     []testBlock
-	pool       *ledgerstate.Pool
+	pool       ledgerstate.Pool
 	isHalted   bool
 	isStopped  bool
 	// Datagrams between phones and entries are held until stalledUntil.
@@ -120,7 +120,6 @@ func formatValidatorAddress(id int) string { return fmt.Sprintf("10.0.0.%d:7400"
 func newTestNetwork(t *testing.T, entryCount int, parameters chain.Parameters) *testNetwork {
 	n := &testNetwork{
 		t: t, chain: chaintest.NewNetwork(t, entryCount+2, parameters), sockets: make(map[netip.AddrPort]*testSocket),
-		pool: ledgerstate.NewPool(1<<20, 3),
 	}
 	genesis := &chain.Genesis{
 		Format: chain.GenesisFormat, Time: n.chain.Genesis.Time, Parameters: parameters, AccountRoot: getAllocation().ComputeRoot(),
@@ -292,10 +291,10 @@ func (n *testNetwork) commitBlock() {
 	if n.isHalted {
 		return
 	}
-	batch, err := n.state.Check(n.pool.TakeAll(1 << 20))
+	batch, err := n.state.Check(slices.Concat(n.pool.Select(1<<20, 0)...))
 	execution := n.state.Execute(uint64(len(n.blocks)+1), []*ledgerstate.Batch{batch}, 1<<20)
 	n.state.Commit(execution)
-	n.pool.Prune(n.state)
+	n.pool.Prune(n.state, 3)
 	n.blocks = append(n.blocks, testBlock{execution.Body, execution.Results})
 
 	header := chain.Header{Height: execution.Height, Slot: genesis.GetSlot(time.Now()), AccountRoot: execution.AccountRoot}

@@ -132,7 +132,7 @@ func (r *BlockResults) VisitOutcomes(body []byte, visit func(Transaction, *Conte
 		return reader.Bounded(math.MaxUint32)
 	}
 	index, rejectedIndex := uint64(0), readIndex()
-	err := VisitTransactions(body, func(transaction Transaction, contents *Contents) {
+	_, err := VisitBody(body, func(transaction Transaction, contents *Contents) {
 		var summary OutcomeSummary
 		if index == rejectedIndex {
 			summary = reader.Sized(MaxRows)

@@ -31,7 +31,7 @@ const (
 // mempool holds what this validator offers to proposers.
 type mempool struct {
 	unchecked []byte
-	pool      *ledgerstate.Pool
+	pool      ledgerstate.Pool
 	// bulkUntilHeight lifts the limit on an exit's share while the pool may hold an office's transactions.
 	bulkUntilHeight uint64
 	actions         chain.Actions
@@ -72,11 +72,12 @@ func (r *Replica) checkSubmissions() {
 		return
 	}
 	r.addDrops("invalid transaction", batch.InvalidCount)
-	r.addDrops("pool full", m.pool.Add(batch))
+	m.pool.Add(batch)
+	r.addDrops("pool full", m.pool.Limit(r.parameters.MaxBlockBytes, r.random.Uint64()))
 }
 
 func (r *Replica) pruneMempool() {
-	r.addDrops("transaction expired", r.mempool.pool.Prune(r.state))
+	r.addDrops("transaction expired", r.mempool.pool.Prune(r.state, poolLifetimeBlocks))
 }
 
 func (r *Replica) addDrops(reason string, count int) {
@@ -161,9 +162,7 @@ func (r *Replica) takeTransactions(round *roundState, isFirst bool) (transaction
 	switch {
 	case limit <= 0:
 	case isFirst:
-		transactions = r.mempool.pool.TakeAll(limit)
-	default:
-		transactions = r.mempool.pool.TakeNew(limit)
+		transactions = slices.Concat(r.mempool.pool.Select(limit, r.random.Uint64())...)
 	}
 	round.handoffBytes += len(transactions)
 	return transactions

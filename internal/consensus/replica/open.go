@@ -39,7 +39,6 @@ func Open(config Config, now time.Time) (*Replica, error) {
 		clock:  clock{now: now, deadline: now},
 		drops:  make(map[string]uint64), events: make(map[string]uint64),
 	}
-	r.mempool.pool = ledgerstate.NewPool(r.parameters.MaxBlockBytes, poolLifetimeBlocks)
 	for _, step := range [...]func() error{r.openFiles, r.loadState, r.replayBlocks} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, r.Close())

@@ -58,6 +58,16 @@ func BenchmarkVerify(b *testing.B) {
 		for _, size := range []int{1, 8, 32, 40, 128, 300, 1024, 4096, 30000} {
 			run("distinct", distinct[:size], false)
 		}
+		for _, size := range []int{512, 2048, 4096} {
+			items := distinct[:size]
+			response := aggregateResponses(implementation, items)
+			runPerItem(b, fmt.Sprintf("aggregate/%d", size), size, func() { aggregateResponses(implementation, items) })
+			runPerItem(b, fmt.Sprintf("verifyAggregate/%d", size), size, func() {
+				if !verifyAggregate(implementation, items, &response) {
+					panic("unexpected verdict")
+				}
+			})
+		}
 		run("eightPerKey", repeated, false)
 		run("oneInvalid", oneInvalid, true)
 		run("allInvalid", allInvalid, true)

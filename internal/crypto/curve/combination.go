@@ -76,9 +76,14 @@ func (s *keyTermSet) getCoefficient(key *VerifyKey) *wideScalar {
 // addSignature draws a random 126-bit weight z and adds z(kA - sB). The caller adds zR.
 func (s *keyTermSet) addSignature(key *VerifyKey, k *challenge, response *scalar) (weight scalar) {
 	weight = scalar{s.random.Uint64(), s.random.Uint64() >> 2}
-	coefficient := s.getCoefficient(key)
-	coefficient.addProduct(0, &weight, &k[0])
-	coefficient.addProduct(len(scalar{}), &weight, &k[1])
+	s.addChallenge(key, k, &weight)
 	s.terms[0].coefficient.addProduct(0, &weight, response)
 	return weight
+}
+
+// addChallenge adds weight*k*key.
+func (s *keyTermSet) addChallenge(key *VerifyKey, k *challenge, weight *scalar) {
+	coefficient := s.getCoefficient(key)
+	coefficient.addProduct(0, weight, &k[0])
+	coefficient.addProduct(len(scalar{}), weight, &k[1])
 }

@@ -1,4 +1,4 @@
-// Package curve provides batched X25519 and Ed25519 verification.
+// Package curve provides batched X25519, and Ed25519 verification and half-aggregation.
 //
 // Every batch function has two implementations with identical results: the
 // eight-lane AVX-512 IFMA kernels of the ifma_ files, selected at run time
@@ -25,6 +25,10 @@ type backend interface {
 	multiplyBase(out, scalars [][32]byte)
 	expandKeys(out []VerifyKey, keys [][32]byte)
 	verify(items []SignedMessage, valid []bool)
+	// computeChallenges and checkWeightedSum require well-formed items. The latter reports whether every
+	// commitment decodes, and the weighted commitments and the terms of keys sum to a point of small order.
+	computeChallenges(items []SignedMessage) []challenge
+	checkWeightedSum(items []SignedMessage, weights []scalar, keys *keyTermSet) bool
 }
 
 var activeBackend = selectBackend()

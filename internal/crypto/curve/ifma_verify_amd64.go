@@ -102,10 +102,7 @@ func checkCombination(items []SignedMessage, valid []bool) bool {
 			valid[c.index] = true
 		}
 	}
-	for i := range keys.terms {
-		coefficient := keys.terms[i].coefficient.reduce()
-		sum.addTerm(&keys.terms[i].key, &coefficient)
-	}
+	sum.addKeyTerms(keys)
 	return sum.hasSmallOrder()
 }
 

@@ -39,7 +39,6 @@ type affineTerm struct {
 type portableSum struct {
 	terms   []affineTerm
 	buckets []extendedPoint
-	message []byte
 }
 
 var portableSums pool[portableSum]
@@ -47,26 +46,47 @@ var portableSums pool[portableSum]
 // checkPortableCombination reports whether all items are valid. It accepts an
 // invalid signature with probability 2^-126.
 func checkPortableCombination(items []SignedMessage) bool {
-	sum, keys := portableSums.get(), keyTermSets.get()
-	defer portableSums.put(sum)
+	keys := keyTermSets.get()
 	defer keyTermSets.put(keys)
-	sum.terms = sum.terms[:0]
 	keys.reset()
-
 	for i := range items {
-		item := &items[i]
-		if !item.isWellFormed() {
+		if !items[i].isWellFormed() {
 			return false
 		}
-		commitment, response := (*[32]byte)(item.Signature[:]), decodeScalar((*[32]byte)(item.Signature[32:]))
+	}
+	challenges, weights := libraryBackend{}.computeChallenges(items), make([]scalar, len(items))
+	for i := range items {
+		response := decodeScalar((*[32]byte)(items[i].Signature[32:]))
+		if !response.isCanonical() {
+			return false
+		}
+		weights[i] = keys.addSignature(items[i].Key, &challenges[i], &response)
+	}
+	return libraryBackend{}.checkWeightedSum(items, weights, keys)
+}
+
+func (libraryBackend) computeChallenges(items []SignedMessage) []challenge {
+	challenges := make([]challenge, len(items))
+	var input []byte
+	for i, item := range items {
+		input = append(append(append(input[:0], item.Signature[:32]...), item.Key.encoded[:]...), item.Message...)
+		digest := sha512.Sum512(input)
+		challenges[i] = challenge{decodeScalar((*[32]byte)(digest[:])), decodeScalar((*[32]byte)(digest[32:]))}
+	}
+	return challenges
+}
+
+func (libraryBackend) checkWeightedSum(items []SignedMessage, weights []scalar, keys *keyTermSet) bool {
+	sum := portableSums.get()
+	defer portableSums.put(sum)
+	sum.terms = sum.terms[:0]
+	for i := range items {
+		commitment := (*[32]byte)(items[i].Signature[:])
 		x, isOnCurve := recoverX(commitment)
-		if !isOnCurve || !response.isCanonical() {
+		if !isOnCurve {
 			return false
 		}
-		sum.message = append(append(append(sum.message[:0], commitment[:]...), item.Key.encoded[:]...), item.Message...)
-		digest := sha512.Sum512(sum.message)
-		k := challenge{decodeScalar((*[32]byte)(digest[:])), decodeScalar((*[32]byte)(digest[32:]))}
-		sum.addTerm(x, decodeCoordinate(commitment), keys.addSignature(item.Key, &k, &response))
+		sum.addTerm(x, decodeCoordinate(commitment), weights[i])
 	}
 	for i := range keys.terms {
 		term := &keys.terms[i]

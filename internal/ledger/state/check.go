@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
@@ -14,7 +15,7 @@ const (
 	// minParallelSignatures is the number of signatures that justifies one more goroutine.
 	minParallelSignatures = 1024
 	// typicalTransactionSize estimates a transaction count from a size in bytes.
-	typicalTransactionSize = 80
+	typicalTransactionSize = 36
 )
 
 // candidate is a well-formed transaction with the fields that order it in a block.
@@ -42,6 +43,7 @@ type Batch struct {
 
 	data       []byte
 	candidates []candidate
+	sections   []ledger.Section // as parsed; only a Chunk has any
 	state      *State
 	keyVersion uint64
 }
@@ -66,11 +68,12 @@ func (s *State) Check(data []byte) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(batch.sections) > 0 {
+		return nil, errors.New("ledger: only a block body may hold a section")
+	}
 	keys := s.dropUnusable(batch)
 	valid := make([]bool, len(batch.candidates))
-	parallel.RunRanges(len(valid), minParallelSignatures, func(start, end int) {
-		s.verifyCandidates(batch.candidates[start:end], keys, valid[start:end])
-	})
+	s.verifyInParallel(batch.candidates, keys, valid)
 	if !slices.Contains(valid, false) {
 		return batch, nil
 	}
@@ -87,7 +90,7 @@ func (s *State) Check(data []byte) (*Batch, error) {
 
 func (s *State) parseBatch(data []byte) (*Batch, error) {
 	batch := &Batch{data: data, state: s, candidates: make([]candidate, 0, len(data)/typicalTransactionSize+1)}
-	err := ledger.VisitTransactions(data, func(transaction ledger.Transaction, contents *ledger.Contents) {
+	sections, err := ledger.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.Contents) {
 		item := candidate{transaction: transaction, sequence: contents.Sequence, account: contents.Account, kind: contents.Kind}
 		item.rowCount = uint16(len(contents.Outputs))
 		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 {
@@ -98,6 +101,7 @@ func (s *State) parseBatch(data []byte) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	batch.sections = sections
 	var queue sha256batch.Queue
 	for index := range batch.candidates {
 		queue.Add((*[32]byte)(&batch.candidates[index].id), batch.candidates[index].transaction.GetIDPreimage())
@@ -129,10 +133,17 @@ func (s *State) dropUnusable(batch *Batch) signerKeys {
 
 func (s *State) isStale(item *candidate) bool { return item.getClass().isStale(s, item) }
 
-func (s *State) verifyCandidates(candidates []candidate, keys signerKeys, valid []bool) {
+func (s *State) verifyInParallel(candidates []candidate, keys signerKeys, valid []bool) {
+	parallel.RunRanges(len(valid), minParallelSignatures, func(start, end int) {
+		s.verifyCandidates(candidates[start:end], keys, valid[start:end])
+	})
+}
+
+// listSignatures returns the signatures of candidates and the index of each one's candidate. It sets
+// valid to whether a candidate's signers are authorized.
+func (s *State) listSignatures(candidates []candidate, keys signerKeys, valid []bool) (items []curve.SignedMessage, owners []int32) {
 	messages := make([]ledger.SignedMessage, len(candidates))
-	items := make([]curve.SignedMessage, 0, len(candidates))
-	owners := make([]int32, 0, len(candidates))
+	items, owners = make([]curve.SignedMessage, 0, len(candidates)), make([]int32, 0, len(candidates))
 	var queue sha256batch.Queue
 	for index := range candidates {
 		item := &candidates[index]
@@ -144,6 +155,11 @@ func (s *State) verifyCandidates(candidates []candidate, keys signerKeys, valid 
 		}
 	}
 	queue.Flush()
+	return items, owners
+}
+
+func (s *State) verifyCandidates(candidates []candidate, keys signerKeys, valid []bool) {
+	items, owners := s.listSignatures(candidates, keys, valid)
 	verdicts := make([]bool, len(items))
 	if len(items) == 0 || curve.VerifyBatch(items, verdicts) {
 		return

@@ -1,8 +1,7 @@
 package state
 
 import (
-	"bytes"
-	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -14,7 +13,7 @@ import (
 // Body and Results must not be modified.
 type Execution struct {
 	Height uint64
-	// Body is the concatenation of the executed transactions.
+	// Body holds the executed transactions, for ledger.VisitBody.
 	Body []byte
 	// Results holds the outcomes and the history links of the changed accounts.
 	Results                 []byte
@@ -54,18 +53,19 @@ type executor struct {
 // and whatever exceeds maxBodyBytes. Executing Check(Body) gives the same
 // execution. Several executions of one height may exist at once.
 func (s *State) Execute(height uint64, batches []*Batch, maxBodyBytes int) *Execution {
+	run, selected := s.executeSelection(height, batches, maxBodyBytes)
+	executed := slices.Concat(selected[:]...)
+	return run.finishExecution(appendTransactions(make([]byte, 0, sumSizes(executed)), executed))
+}
+
+// executeSelection returns the transactions that it has executed. The caller must call finishExecution.
+func (s *State) executeSelection(height uint64, batches []*Batch, maxBodyBytes int) (*executor, selection) {
 	selected := s.selectTransactions(height, batches, maxBodyBytes)
 	run := s.newExecutor(height)
-	bodySize := 0
 	for index, class := range classes {
 		selected[index] = class.executeTransactions(run, selected[index])
-		bodySize += sumSizes(selected[index])
 	}
-	body := make([]byte, 0, bodySize)
-	for _, items := range selected {
-		body = appendTransactions(body, items)
-	}
-	return run.finishExecution(body)
+	return run, selected
 }
 
 func appendTransactions(body []byte, items []*candidate) []byte {
@@ -76,36 +76,6 @@ func appendTransactions(body []byte, items []*candidate) []byte {
 		body = append(body, item.transaction...)
 	}
 	return body
-}
-
-// Replay executes a certified body, signature checks included. The caller
-// compares the roots with the header before it calls Commit.
-func (s *State) Replay(height uint64, body []byte) (*Execution, error) {
-	batch, err := s.Check(body)
-	if err != nil {
-		return nil, fmt.Errorf("ledger: replay height %d: %w", height, err)
-	}
-	return s.replayBatch(height, batch)
-}
-
-// ReplayStored is Replay without signature checks, for a body that this
-// validator checked before it stored it.
-func (s *State) ReplayStored(height uint64, body []byte) (*Execution, error) {
-	batch, err := s.parseBatch(body)
-	if err != nil {
-		return nil, fmt.Errorf("ledger: replay height %d: %w", height, err)
-	}
-	s.dropUnusable(batch)
-	return s.replayBatch(height, batch)
-}
-
-func (s *State) replayBatch(height uint64, batch *Batch) (*Execution, error) {
-	execution := s.Execute(height, []*Batch{batch}, len(batch.data))
-	if !bytes.Equal(execution.Body, batch.data) {
-		return nil, fmt.Errorf("ledger: replay height %d: body is not a valid block after height %d (%d invalid, %d stale transactions)",
-			height, s.summary.Height, batch.InvalidCount, batch.StaleCount)
-	}
-	return execution, nil
 }
 
 func (s *State) newExecutor(height uint64) *executor {

@@ -2,96 +2,97 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 type poolEntry struct {
 	candidate
-	age   uint64 // calls of Prune since Add
-	taken bool
+	age uint64 // calls of Prune since Add
 }
 
-// Pool is a bounded set of checked transactions that await a block. It is not
-// safe for concurrent use.
+// Pool is a set of checked transactions that await a block. The zero value is
+// empty. It is not safe for concurrent use.
 type Pool struct {
-	maxBytes       int
-	lifetimeBlocks uint64
-	entries        []poolEntry
-	ids            map[chain.Hash]struct{}
-	sizeBytes      int
-}
-
-// NewPool returns a pool that holds at most maxBytes of transactions, each until
-// lifetimeBlocks blocks have been committed without it.
-func NewPool(maxBytes int, lifetimeBlocks uint64) *Pool {
-	return &Pool{maxBytes: maxBytes, lifetimeBlocks: lifetimeBlocks, ids: map[chain.Hash]struct{}{}}
+	entries   map[chain.Hash]*poolEntry
+	sizeBytes int
 }
 
 // Len returns the number of transactions.
 func (p *Pool) Len() int { return len(p.entries) }
 
-// Add copies the transactions of batch that the pool lacks. It returns the
-// number that it dropped because the pool is full.
-func (p *Pool) Add(batch *Batch) (droppedCount int) {
+// Add copies the transactions of batch that the pool lacks.
+func (p *Pool) Add(batch *Batch) {
+	if p.entries == nil {
+		p.entries = map[chain.Hash]*poolEntry{}
+	}
 	for _, item := range batch.candidates {
-		if _, found := p.ids[item.id]; found {
-			continue
-		}
-		if p.sizeBytes+len(item.transaction) > p.maxBytes {
-			droppedCount++
-			continue
-		}
-		item.transaction = bytes.Clone(item.transaction)
-		p.entries = append(p.entries, poolEntry{candidate: item})
-		p.ids[item.id] = struct{}{}
-		p.sizeBytes += len(item.transaction)
-	}
-	return droppedCount
-}
-
-// TakeNew returns, concatenated, at most maxBytes of the transactions that no
-// call has returned since the last Prune. They stay in the pool.
-func (p *Pool) TakeNew(maxBytes int) []byte {
-	var data []byte
-	for index := range p.entries {
-		if entry := &p.entries[index]; !entry.taken && len(data)+len(entry.transaction) <= maxBytes {
-			data = append(data, entry.transaction...)
-			entry.taken = true
+		if p.entries[item.id] == nil {
+			item.transaction = bytes.Clone(item.transaction)
+			p.entries[item.id] = &poolEntry{candidate: item}
+			p.sizeBytes += len(item.transaction)
 		}
 	}
-	return data
 }
 
-// TakeAll is TakeNew over all transactions, for a different proposer.
-func (p *Pool) TakeAll(maxBytes int) []byte {
-	for index := range p.entries {
-		p.entries[index].taken = false
+// Select returns at most maxBytes of transactions in block order, and keeps them. It
+// shares maxBytes between classes and accounts as a full block does, and seed breaks ties:
+// pools that hold the same backlog then offer different parts of it.
+func (p *Pool) Select(maxBytes int, seed uint64) (transactions []ledger.Transaction) {
+	for _, item := range p.selectCandidates(maxBytes, seed) {
+		transactions = append(transactions, item.transaction)
 	}
-	return p.TakeNew(maxBytes)
+	return transactions
 }
 
-// Prune must follow each commit. It removes the transactions that can no longer
-// execute and those that expired, and returns the number of the latter. The
-// remainder counts as new again.
-func (p *Pool) Prune(state *State) (expiredCount int) {
+func (p *Pool) selectCandidates(maxBytes int, seed uint64) []*candidate {
+	var selected selection
+	for _, entry := range p.entries {
+		items := &selected[entry.getClassIndex()]
+		*items = append(*items, &entry.candidate)
+	}
+	for _, items := range selected {
+		slices.SortFunc(items, func(a, b *candidate) int {
+			if a.account != b.account {
+				return cmp.Compare(a.account, b.account)
+			}
+			return compareWithinAccount(a, b)
+		})
+	}
+	selected.limitSize(seed, maxBytes)
+	return slices.Concat(selected[:]...)
+}
+
+// Limit removes what Select would omit, and returns the number of those transactions.
+func (p *Pool) Limit(maxBytes int, seed uint64) (removedCount int) {
+	if p.sizeBytes <= maxBytes {
+		return 0
+	}
+	kept, previous := p.selectCandidates(maxBytes, seed), p.entries
+	p.entries, p.sizeBytes = make(map[chain.Hash]*poolEntry, len(kept)), sumSizes(kept)
+	for _, item := range kept {
+		p.entries[item.id] = previous[item.id]
+	}
+	return len(previous) - len(kept)
+}
+
+// Prune must follow each commit. It removes the transactions that can no longer execute and
+// those that lifetimeBlocks blocks have omitted, and returns the number of the latter.
+func (p *Pool) Prune(state *State, lifetimeBlocks uint64) (expiredCount int) {
 	state.mutex.RLock()
 	defer state.mutex.RUnlock()
-	for index := range p.entries {
-		p.entries[index].age++
-		p.entries[index].taken = false
-	}
-	p.entries = slices.DeleteFunc(p.entries, func(entry poolEntry) bool {
-		if !state.isStale(&entry.candidate) {
-			if entry.age < p.lifetimeBlocks {
-				return false
+	for id, entry := range p.entries {
+		if entry.age++; !state.isStale(&entry.candidate) {
+			if entry.age < lifetimeBlocks {
+				continue
 			}
 			expiredCount++
 		}
-		delete(p.ids, entry.id)
+		delete(p.entries, id)
 		p.sizeBytes -= len(entry.transaction)
-		return true
-	})
+	}
 	return expiredCount
 }

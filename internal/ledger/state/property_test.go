@@ -121,7 +121,7 @@ func (m *model) compareAccounts(t *rapid.T, f *fixture) {
 func requireEqualExecutions(t *rapid.T, actual, expected *Execution) {
 	t.Helper()
 	a, b := *actual, *expected
-	if a.changes, b.changes = nil, nil; !reflect.DeepEqual(a, b) {
+	if a.changes, b.changes, a.Body, b.Body = nil, nil, nil, nil; !reflect.DeepEqual(a, b) || !slices.Equal(actual.Body, expected.Body) {
 		t.Fatalf("execution is %+v, expected %+v", a, b)
 	}
 }

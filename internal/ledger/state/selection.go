@@ -25,11 +25,18 @@ func (s *State) selectTransactions(height uint64, batches []*Batch, maxBodyBytes
 			*items = append(*items, &candidates[index])
 		}
 	}
-	// Under overload each class gets an equal share of the block, plus what the others leave.
-	var shares [len(classes)]int
-	available := maxBodyBytes
 	for index, class := range classes {
 		selected[index] = class.resolveConflicts(s, selected[index])
+	}
+	selected.limitSize(height, maxBodyBytes)
+	return selected
+}
+
+// limitSize gives each class an equal share of maxBodyBytes, plus what the others leave. seed breaks ties.
+func (selected *selection) limitSize(seed uint64, maxBodyBytes int) {
+	var shares [len(classes)]int
+	available := maxBodyBytes
+	for index := range classes {
 		shares[index] = min(sumSizes(selected[index]), maxBodyBytes/len(classes))
 		available -= shares[index]
 	}
@@ -37,12 +44,11 @@ func (s *State) selectTransactions(height uint64, batches []*Batch, maxBodyBytes
 		available += shares[index]
 		size := sumSizes(selected[index])
 		if size > available {
-			selected[index] = class.limitSize(selected[index], height, available)
+			selected[index] = class.limitSize(selected[index], seed, available)
 			size = sumSizes(selected[index])
 		}
 		available -= size
 	}
-	return selected
 }
 
 func sumSizes(items []*candidate) (size int) {

@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
+)
+
+// A block body is a concatenation of signed transactions and, from format 2 on, sections. A section holds account
+// transactions with one half-aggregated signature, and needs no state to be read. docs/protocol/ledger.md has its layout.
+const (
+	// sectionTag starts a section. No transaction starts with it.
+	sectionTag = 0xa0
+	// columnarTag starts the transactions that a section stores in columns: single payments, whose unsigned
+	// bytes are this tag and one varint for each column after columnSize.
+	columnarTag = 4
+
+	commitmentSize = ed25519.SignatureSize / 2
+)
+
+// The columns of a section.
+const (
+	columnSize    = iota // of the unsigned bytes if they are stored verbatim, and then no other column follows; else 0
+	columnAccount        // minus the previous value of this column
+	columnSequence
+	columnRecipient
+	columnAmount
+	columnCount
+)
+
+// Section names the transactions of a body that share an aggregate signature.
+type Section struct {
+	First, Count int // in the body's order
+	Response     [32]byte
+}
+
+// splitColumns returns the values of a single payment's columns, or else only the size of unsigned.
+func splitColumns(unsigned []byte, previousAccount uint64) (values [columnCount]uint64) {
+	reader := wire.NewReader(unsigned)
+	isColumnar := reader.Uint8() == columnarTag
+	for column := columnAccount; isColumnar && column < columnCount; column++ {
+		values[column] = reader.Uvarint()
+		isColumnar = values[column] < 1<<codec.GolombBits
+	}
+	if !isColumnar || reader.Finish() != nil || values[columnAccount] < previousAccount {
+		return [columnCount]uint64{columnSize: uint64(len(unsigned))}
+	}
+	values[columnAccount] -= previousAccount
+	return values
+}
+
+// AppendSection appends 1 to curve.MaxAggregateSize account transactions, best in ascending order of account. The
+// last 32 bytes that it appends are left zero for the result of curve.AggregateResponses.
+func AppendSection(buffer []byte, transactions []Transaction) []byte {
+	var columns [columnCount][]uint64
+	var verbatim []byte
+	var account uint64
+	for _, transaction := range transactions {
+		unsigned, _ := transaction.SplitSignatures()
+		values := splitColumns(unsigned, account)
+		if account += values[columnAccount]; values[columnSize] > 0 {
+			columns[columnSize], verbatim = append(columns[columnSize], values[columnSize]), append(verbatim, unsigned...)
+			continue
+		}
+		for column, value := range values {
+			columns[column] = append(columns[column], value)
+		}
+	}
+	buffer = binary.AppendUvarint(append(buffer, sectionTag), uint64(len(transactions)))
+	var orders [columnCount]uint8
+	for column := range orders {
+		orders[column] = codec.FindGolombOrder(columns[column])
+	}
+	var writer codec.GolombWriter
+	columnarCount := 0
+	for _, size := range columns[columnSize] {
+		if writer.WriteValue(size, orders[columnSize]); size == 0 {
+			for column := columnAccount; column < columnCount; column++ {
+				writer.WriteValue(columns[column][columnarCount], orders[column])
+			}
+			columnarCount++
+		}
+	}
+	buffer = wire.AppendSized(wire.AppendSized(append(buffer, orders[:]...), writer.Finish()), verbatim)
+	for _, transaction := range transactions {
+		_, signature := transaction.SplitSignatures()
+		buffer = append(buffer, signature[:commitmentSize]...)
+	}
+	return append(buffer, make([]byte, len(Section{}.Response))...)
+}
+
+// visitSection reads the section at the start of data and returns its size.
+func visitSection(data []byte, contents *Contents, visit func(Transaction, *Contents)) (section Section, size int, err error) {
+	reader := wire.NewReader(data[1:])
+	section.Count = int(reader.Bounded(curve.MaxAggregateSize))
+	orders, values, verbatim := reader.Bytes(columnCount), codec.NewGolombReader(reader.Sized(len(data))), reader.Sized(len(data))
+	commitments := reader.Bytes(section.Count * commitmentSize)
+	if reader.Fill(section.Response[:]); reader.Err() != nil {
+		return section, 0, reader.Err()
+	}
+	const typicalUnsignedSize = 12
+	expanded := make([]byte, 0, len(verbatim)+section.Count*(typicalUnsignedSize+ed25519.SignatureSize))
+	var account uint64
+	for index := range section.Count {
+		start := len(expanded)
+		if verbatimSize := values.ReadValue(orders[columnSize]); verbatimSize > uint64(len(verbatim)) {
+			return section, 0, fmt.Errorf("transaction %d has %d bytes, but only %d remain", index, verbatimSize, len(verbatim))
+		} else if verbatimSize > 0 {
+			expanded, verbatim = append(expanded, verbatim[:verbatimSize]...), verbatim[verbatimSize:]
+		} else {
+			account += values.ReadValue(orders[columnAccount])
+			expanded = binary.AppendUvarint(append(expanded, columnarTag), account)
+			for _, order := range orders[columnSequence:] {
+				expanded = binary.AppendUvarint(expanded, values.ReadValue(order))
+			}
+		}
+		expanded = append(append(expanded, commitments[index*commitmentSize:][:commitmentSize]...), make([]byte, commitmentSize)...)
+		transaction, err := ReadTransaction(expanded[start:], contents)
+		if err != nil {
+			return section, 0, fmt.Errorf("transaction %d: %w", index, err)
+		}
+		if len(transaction) != len(expanded)-start || contents.Kind.GetClass() != ClassAccount {
+			return section, 0, fmt.Errorf("transaction %d is not exactly one account transaction", index)
+		}
+		visit(transaction, contents)
+	}
+	if section.Count == 0 || len(verbatim) > 0 || !values.IsFinished() {
+		return section, 0, fmt.Errorf("columns do not hold exactly %d transactions, or the section is empty", section.Count)
+	}
+	return section, len(data) - reader.Len(), nil
+}
+
+// VisitBody is VisitTransactions for a block body, and returns its sections. A transaction of a section has zeros in
+// place of the second half of its signature.
+func VisitBody(body []byte, visit func(Transaction, *Contents)) (sections []Section, err error) {
+	var contents Contents
+	for offset, count := 0, 0; offset < len(body); {
+		if body[offset] == sectionTag {
+			section, size, err := visitSection(body[offset:], &contents, visit)
+			if err != nil {
+				return nil, fmt.Errorf("ledger: section at offset %d: %w", offset, err)
+			}
+			section.First = count
+			sections, offset, count = append(sections, section), offset+size, count+section.Count
+			continue
+		}
+		transaction, err := ReadTransaction(body[offset:], &contents)
+		if err != nil {
+			return nil, fmt.Errorf("ledger: transaction at offset %d: %w", offset, err)
+		}
+		visit(transaction, &contents)
+		offset, count = offset+len(transaction), count+1
+	}
+	return sections, nil
+}

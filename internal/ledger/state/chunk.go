@@ -1,0 +1,108 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/parallel"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+)
+
+// Chunk is a verified byte range of the next block's body, which holds whole
+// transactions and sections. It is immutable, and valid until the next Commit.
+type Chunk struct{ batch *Batch }
+
+// GetData returns the bytes of the chunk.
+func (c Chunk) GetData() []byte { return c.batch.data }
+
+// Len returns the number of transactions.
+func (c Chunk) Len() int { return c.batch.Len() }
+
+// CheckChunk fails unless every transaction of data is usable and has a valid
+// signature. The chunk retains data, which must not change afterwards.
+func (s *State) CheckChunk(data []byte) (Chunk, error) {
+	batch, keys, err := s.parseChunk(data)
+	if err != nil {
+		return Chunk{}, err
+	}
+	valid, next := make([]bool, batch.Len()), 0
+	for _, section := range batch.sections {
+		s.verifyInParallel(batch.candidates[next:section.First], keys, valid[next:section.First])
+		next = section.First + section.Count
+	}
+	s.verifyInParallel(batch.candidates[next:], keys, valid[next:])
+	parallel.RunRanges(len(batch.sections), 1, func(start, end int) {
+		for _, section := range batch.sections[start:end] {
+			verdicts := valid[section.First:][:section.Count]
+			items, _ := s.listSignatures(batch.candidates[section.First:][:section.Count], keys, verdicts)
+			verdicts[0] = !slices.Contains(verdicts, false) && curve.VerifyAggregate(items, &section.Response)
+		}
+	})
+	if index := slices.Index(valid, false); index >= 0 {
+		return Chunk{}, fmt.Errorf("transaction %d, or the section that it starts, has an invalid signature", index)
+	}
+	return Chunk{batch}, nil
+}
+
+func (s *State) parseChunk(data []byte) (*Batch, signerKeys, error) {
+	batch, err := s.parseBatch(data)
+	if err != nil {
+		return nil, signerKeys{}, err
+	}
+	keys := s.dropUnusable(batch)
+	if batch.InvalidCount+batch.StaleCount > 0 {
+		return nil, keys, fmt.Errorf("%d transactions are invalid and %d are stale", batch.InvalidCount, batch.StaleCount)
+	}
+	if len(batch.sections) > 0 && s.next.protocol.Format == chain.Format1 {
+		return nil, keys, errors.New("a format 1 block has no sections")
+	}
+	return batch, keys, nil
+}
+
+// ExecuteChunks executes the body that chunks form, without changing the state.
+// It fails unless Execute would keep every transaction, in the same order.
+func (s *State) ExecuteChunks(height uint64, chunks []Chunk) (*Execution, error) {
+	batches, data := make([]*Batch, len(chunks)), make([][]byte, len(chunks))
+	for index, chunk := range chunks {
+		batches[index], data[index] = chunk.batch, chunk.batch.data
+	}
+	run, selected := s.executeSelection(height, batches, math.MaxInt)
+	execution, executed := run.finishExecution(slices.Concat(data...)), slices.Concat(selected[:]...)
+	for _, batch := range batches {
+		for index := range batch.candidates {
+			if len(executed) == 0 || executed[0] != &batch.candidates[index] {
+				return nil, fmt.Errorf("transaction %s is repeated, out of order or not executable", batch.candidates[index].id)
+			}
+			executed = executed[1:]
+		}
+	}
+	return execution, nil
+}
+
+// Replay executes a certified body, signature checks included. The caller
+// compares the roots with the header before it calls Commit.
+func (s *State) Replay(height uint64, body []byte) (*Execution, error) {
+	chunk, err := s.CheckChunk(body)
+	return s.replayChunk(height, chunk, err)
+}
+
+// ReplayStored is Replay without signature checks, for a body that this
+// validator checked before it stored it.
+func (s *State) ReplayStored(height uint64, body []byte) (*Execution, error) {
+	batch, _, err := s.parseChunk(body)
+	return s.replayChunk(height, Chunk{batch}, err)
+}
+
+func (s *State) replayChunk(height uint64, chunk Chunk, err error) (*Execution, error) {
+	var execution *Execution
+	if err == nil {
+		execution, err = s.ExecuteChunks(height, []Chunk{chunk})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ledger: replay height %d: body is not a valid block after height %d: %w", height, s.summary.Height, err)
+	}
+	return execution, nil
+}
