@@ -25,7 +25,6 @@ require (
 	golang.org/x/sys v0.51.0
 	golang.org/x/term v0.49.0
 	golang.org/x/text v0.45.0
-	lukechampine.com/adiantum v1.1.1
 	pgregory.net/rapid v1.3.0
 )
 

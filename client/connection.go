@@ -132,8 +132,12 @@ func (c *connection) close() error {
 
 // sendFrame queues a frame, or a ping if it is empty, on the current session.
 func (c *connection) sendFrame(now time.Time, frame []byte, deadline time.Time) {
+	c.recordSend(now, c.entries.current.Send(frame, deadline))
+}
+
+func (c *connection) recordSend(now time.Time, err error) {
 	current := c.entries.current
-	if current.Send(frame, deadline) != nil {
+	if err != nil {
 		c.usage.Drops++
 	}
 	if current.unansweredSince.IsZero() {
@@ -229,15 +233,21 @@ func (c *connection) handleTransport(now time.Time, data []byte) bool {
 }
 
 func (c *connection) handleFrame(now time.Time, source *session, frame []byte) error {
-	downlink, err := message.DecodeDownlink(frame)
+	downlink, err := message.DecodeDownlink(frame, c.lightClient.Header())
 	if err != nil {
 		return err
 	}
-	if downlink.Kind == message.DownlinkReply {
-		return c.handleReply(downlink.Tag, downlink.Payload)
+	if downlink.Proof != nil {
+		err = c.handleProof(now, source, *downlink.Proof)
 	}
-	if downlink.Kind == message.DownlinkBeacon {
-		err = c.handleProof(now, source, downlink.Proof)
+	if downlink.Reply != nil {
+		c.handleReply(downlink.Tag, downlink.Reply)
+	}
+	if downlink.Reply != nil && downlink.Proof != nil {
+		c.checkForMissedSlot(now, source, downlink.Tag)
+	}
+	if downlink.Suspicion != nil {
+		err = errors.Join(err, c.handleSuspicion(downlink.Suspicion))
 	}
 	// Chunks cannot be verified singly, so they count only while their sender is the entry.
 	if source != c.entries.current {

@@ -44,6 +44,7 @@ func (s *testSocket) setLink(name string) {
 			s.n.require(err)
 		}
 	}
+	profiles[0].LossBurst = *linkLossBurst
 	phone, validator, seed := profiles[0].ForPhone(), profiles[1].ForValidator(), 2*uint64(s.address.Port())
 	s.up = [2]netem.Link{netem.NewLink(phone, netem.Up, seed), netem.NewLink(validator, netem.Down, seed+1)}
 	s.down = [2]netem.Link{netem.NewLink(validator, netem.Up, seed+1), netem.NewLink(phone, netem.Down, seed)}

@@ -19,7 +19,6 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -165,15 +164,17 @@ func (n *testNetwork) startValidator(id chain.ValidatorID) {
 	validator, genesis := n.validators[id], n.chain.Genesis
 	clock := peerwatch.NewClock(time.Now())
 	clock.SetOffset(0)
+	sendAt := func(departure time.Time, to chain.ValidatorID, data []byte) {
+		time.AfterFunc(time.Until(departure)+meshDelay, func() {
+			if n.isConnected(id) && n.isConnected(to) {
+				n.validators[to].mixer.HandleMessage(id, slices.Clone(data))
+			}
+		})
+	}
 	validator.mixer = mix.New(mix.Config{
 		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6, Answer: n.answerRequests,
-		SendAt: func(departure time.Time, to chain.ValidatorID, packet []byte) {
-			time.AfterFunc(time.Until(departure)+meshDelay, func() {
-				if n.isConnected(id) && n.isConnected(to) {
-					n.validators[to].mixer.HandleOnion(id, (*sphinx.Packet)(packet))
-				}
-			})
-		},
+		Scheme: n.chain.Scheme, Signer: n.chain.GetValidator(genesis.Members[id].Name).VoteKey,
+		SendAt: sendAt, Send: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []mix.Phone) {
 			for _, session := range n.getServer(id).ListSessions() {
 				phones = append(phones, session)
@@ -244,11 +245,15 @@ func (n *testNetwork) publishState(id chain.ValidatorID) {
 	if err != nil {
 		n.t.Error(err)
 	}
-	validator.welcome = mix.BuildWelcome(proof)
-	validator.mixer.SetChainState(&mix.ChainState{Proof: proof, Directory: n.chain.Directory, Self: id, PrivateKeys: keys})
+	validator.welcome = message.Downlink{Proof: &proof}.Encode()
+	validator.mixer.SetChainState(&mix.ChainState{Proof: proof, Directory: n.chain.Directory, Self: id, Keys: keys})
 }
 
-func (n *testNetwork) answerRequests(requests []ledger.Request) [][]byte {
+func (n *testNetwork) answerRequests(encoded [][]byte) [][]byte {
+	requests := make([]ledger.Request, len(encoded))
+	for index, data := range encoded {
+		requests[index], _ = ledger.DecodeRequest(data)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.requests = append(n.requests, requests...)
@@ -282,8 +287,9 @@ func (n *testNetwork) commitBlock() {
 		if directory.Live.Set(chain.ValidatorID(id)); validator.isDead || validator.isPartitioned {
 			directory.Live.Clear(chain.ValidatorID(id))
 		}
-		for _, data := range validator.mixer.TakeTransactions(time.Now()) {
-			if batch, err := n.state.Check(data); err == nil {
+		for _, data := range validator.mixer.TakeRequests(time.Now()) {
+			request, _ := ledger.DecodeRequest(data)
+			if batch, err := n.state.Check(request.Transactions); err == nil {
 				n.pool.Add(batch)
 			}
 		}

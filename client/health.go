@@ -10,8 +10,8 @@ import (
 const (
 	// rowsPerPacket is the number of rows of the largest usual size that fit a packet.
 	rowsPerPacket = 70
-	// commitAllowance is the usual time from the last hand-off to the commit.
-	commitAllowance = 1500 * time.Millisecond
+	// commitAllowance is the usual time from the hand-off to the slot's frame.
+	commitAllowance = 2000 * time.Millisecond
 )
 
 // GetHealth returns the state of the connection and the queue.
@@ -65,9 +65,8 @@ func (c *connection) getHealth(queuedRowCount, unsentRowCount int) Health {
 }
 
 func (c *connection) estimateCompletion(now time.Time, queuedRowCount, unsentRowCount int) time.Duration {
-	parameters := &c.genesis.Parameters
-	sendToAnswer := parameters.HandoffOffset + min(commitAllowance, parameters.AnswerDeadline-parameters.HandoffOffset) +
-		parameters.ReplyDrain + c.entries.current.RTT()/2
+	parameters := c.getParameters()
+	sendToAnswer := parameters.HandoffOffset + min(commitAllowance, parameters.AnswerDeadline-parameters.HandoffOffset) + c.entries.current.RTT()/2
 	if c.isSlotted() {
 		sendToAnswer += c.getLead()
 	} else {

@@ -3,16 +3,18 @@ package client
 import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
 	"github.com/bilvana/mixledger/internal/transport/resolver"
 )
 
 // Network is the root of trust of one network. Clients that share a Network verify each
-// public block header once. It is safe for concurrent use.
+// public certificate once. It is safe for concurrent use.
 type Network struct {
-	genesis  *chain.Genesis
-	scheme   chain.Scheme
-	verifier *chain.ProofVerifier
-	resolver *resolver.Cache
+	genesis    *chain.Genesis
+	scheme     chain.Scheme
+	verifier   *chain.ProofVerifier
+	suspicions *suspicion.Verifier
+	resolver   *resolver.Cache
 }
 
 // NewNetwork parses the contents of genesis.json.
@@ -24,7 +26,7 @@ func NewNetwork(genesisFile []byte) (*Network, error) {
 	scheme := new(bls.Scheme)
 	return &Network{
 		genesis: genesis, scheme: scheme, verifier: chain.NewProofVerifier(genesis, scheme),
-		resolver: resolver.NewCache(resolver.LookUp),
+		suspicions: &suspicion.Verifier{ChainID: genesis.ID(), Scheme: scheme}, resolver: resolver.NewCache(resolver.LookUp),
 	}, nil
 }
 

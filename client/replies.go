@@ -1,13 +1,12 @@
 package client
 
 import (
-	"errors"
 	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
 // healthWindow is the number of packets that Health.PathHealth covers.
@@ -15,8 +14,8 @@ const healthWindow = 32
 
 // awaitedReply is a sent packet that has neither been answered nor timed out.
 type awaitedReply struct {
-	tag    uint32
-	keys   []sphinx.ReplyKeys // one per path
+	tag    uint8
+	keys   onion.ReplyKeys
 	expiry time.Time
 	// session carried the packet.
 	session *session
@@ -24,20 +23,20 @@ type awaitedReply struct {
 	requestNumber uint64
 }
 
-func (a *awaitedReply) openReply(payload []byte) (body []byte, ok bool) {
-	for i := 0; i < len(a.keys) && !ok; i++ {
-		body, ok = a.keys[i].Open(payload)
-	}
-	return body, ok
-}
-
 // replyTracker matches replies to packets and measures their loss, for real and cover alike.
 type replyTracker struct {
 	awaited []awaitedReply
+	lastTag uint8
 	// Bit i of losses is set if the i-th most recent packet got no reply.
 	losses uint32
 	// consecutiveLosses counts the losses since the last reply or change of entry.
 	consecutiveLosses int
+}
+
+// allocateTag never returns 0, which marks a dummy.
+func (t *replyTracker) allocateTag() uint8 {
+	t.lastTag = max(t.lastTag+1, 1)
+	return t.lastTag
 }
 
 func (t *replyTracker) recordOutcome(isLost bool) {
@@ -64,22 +63,23 @@ func (t *replyTracker) computeHealth() float64 {
 	return 1 - float64(bits.OnesCount32(t.losses))/healthWindow
 }
 
-func (c *connection) handleReply(tag uint32, payload []byte) error {
-	index := slices.IndexFunc(c.replies.awaited, func(awaited awaitedReply) bool { return awaited.tag == tag })
-	if index < 0 {
-		return nil // A dummy, or the reply to a packet from before a restart.
+// handleReply ignores a reply that does not open: a mix replaces a missing reply with such a dummy.
+func (c *connection) handleReply(tag uint8, reply []byte) {
+	for index, awaited := range c.replies.awaited {
+		if awaited.tag != tag {
+			continue
+		}
+		answer, isAuthentic := message.OpenAnswer(&awaited.keys, reply)
+		if !isAuthentic {
+			continue
+		}
+		c.replies.awaited = slices.Delete(c.replies.awaited, index, index+1)
+		c.replies.recordOutcome(false)
+		c.replies.consecutiveLosses = 0
+		c.usage.RepliesReceived++
+		if answer != nil && awaited.requestNumber != 0 {
+			go func() { c.countWalletError(c.wallet.handleAnswer(awaited.requestNumber, answer)) }()
+		}
+		return
 	}
-	awaited := c.replies.awaited[index]
-	body, ok := awaited.openReply(payload)
-	if !ok {
-		return errors.New("reply fails its integrity check")
-	}
-	c.replies.awaited = slices.Delete(c.replies.awaited, index, index+1)
-	c.replies.recordOutcome(false)
-	c.replies.consecutiveLosses = 0
-	c.usage.RepliesReceived++
-	if answer := message.DecodeReplyBody(body); answer != nil && awaited.requestNumber != 0 {
-		go func() { c.countWalletError(c.wallet.handleAnswer(awaited.requestNumber, answer)) }()
-	}
-	return nil
 }

@@ -1,14 +1,14 @@
 package client
 
 import (
-	"math"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
 )
 
 const (
@@ -24,14 +24,19 @@ const (
 // times: its envelope is built, the wallet prepares its request, and it is sent with
 // whatever is ready by then.
 type schedule struct {
-	minLead time.Duration
-	next    *payloadPacket
+	minLead   time.Duration
+	extension leadExtension
+	next      *payloadPacket
 	// last is the latest payload packet of the slotted schedule, until the entry acknowledges it.
 	last         *payloadPacket
 	lastSlot     uint64
 	lastSendTime time.Time
+	// lastSession carried the latest payload packet, until its slot's frame arrives.
+	lastSession *session
 
 	loopAt, dropAt time.Time
+	// suspicion is the latest verified certificate of failed mixes, or nil.
+	suspicion *suspicion.Certificate
 
 	directoryAt           time.Time
 	directoryRequestCount int
@@ -55,9 +60,8 @@ type payloadPacket struct {
 
 // envelope is a packet without its body, and the inputs that would invalidate it by changing.
 type envelope struct {
-	// paths holds one onion per independent route. They share tag, and the first reply counts.
-	paths  []*sphinx.Envelope
-	tag    uint32
+	// paths holds one onion per independent route.
+	paths  []*onion.Envelope
 	inputs envelopeInputs
 }
 
@@ -65,21 +69,31 @@ type envelopeInputs struct {
 	session     *session
 	slot        uint64
 	viewVersion uint32
+	suspects    chain.Bitmap
+}
+
+// getParameters returns the parameters of the latest verified roster.
+func (c *connection) getParameters() *chain.Parameters {
+	return c.lightClient.GetView().Roster.Parameters
 }
 
 func (c *connection) isSlotted() bool { return c.genesis.Parameters.Schedule == chain.ScheduleSlotted }
 
-// drawMinLead returns the phone's floor on the lead. Slow links set the latency tail, so a
+// drawMinLead returns the phone's floor on the lead. Slower links set the latency tail, so a
 // fast link can afford to tolerate a short stall of either host, and the spread keeps an
 // entry's phones from arriving at once. See journal/phone-lead-time.md.
 func drawMinLead(random *route.Source, interval time.Duration) time.Duration {
-	return interval*8/100 + time.Duration(random.Int64N(int64(interval*5/100)))
+	return interval*62/1000 + time.Duration(random.Int64N(int64(interval*12/1000)))
 }
 
 // getLead returns how long before the slot boundary the payload packet is sent. An entry
 // accepts it from half a slot before the boundary.
 func (c *connection) getLead() time.Duration {
-	return min(max(c.entries.current.ComputeLead(), c.schedule.minLead), c.genesis.Parameters.BlockInterval*45/100)
+	lead := c.entries.current.ComputeLead()
+	if c.schedule.extension.isActive(c.schedule.lastSlot) {
+		lead += c.entries.current.Timeout()
+	}
+	return min(max(lead, c.schedule.minLead), c.genesis.Parameters.BlockInterval*45/100)
 }
 
 // getReachableSlot returns the first boundary that a frame sent at sendTime can precede.
@@ -153,7 +167,7 @@ func (c *connection) prepareRequest(packet *payloadPacket) {
 
 // advanceSchedule sends what is due and returns the next deadline. There is a current session.
 func (c *connection) advanceSchedule(now time.Time) time.Time {
-	state, parameters := &c.schedule, &c.genesis.Parameters
+	state, parameters := &c.schedule, c.getParameters()
 	c.replies.expireReplies(now, c.entries.current)
 	packet := c.planPayload(now)
 	if packet.isPreparing && !now.Before(packet.sendAt) {
@@ -177,23 +191,42 @@ func (c *connection) advanceSchedule(now time.Time) time.Time {
 
 // refreshEnvelope builds the packet's envelope, or rebuilds it for a new entry, slot or directory.
 func (c *connection) refreshEnvelope(packet *payloadPacket) {
-	inputs := envelopeInputs{c.entries.current, packet.slot, c.entries.viewVersion}
+	slot := packet.slot
 	if !c.isSlotted() {
-		inputs.slot = c.genesis.GetSlot(inputs.session.ToNetworkTime(packet.sendAt))
+		slot = c.genesis.GetSlot(c.entries.current.ToNetworkTime(packet.sendAt))
 	}
-	if packet.envelope == nil || packet.envelope.inputs != inputs {
-		packet.envelope = c.buildEnvelope(inputs, false, 1+c.genesis.Parameters.RedundantPaths)
+	if inputs := c.getEnvelopeInputs(slot); packet.envelope == nil || packet.envelope.inputs != inputs {
+		packet.envelope = c.buildEnvelope(inputs, c.isSlotted(), 1+c.getParameters().RedundantPaths)
 	}
 }
 
+func (c *connection) getEnvelopeInputs(slot uint64) envelopeInputs {
+	inputs := envelopeInputs{session: c.entries.current, slot: slot, viewVersion: c.entries.viewVersion}
+	if certificate := c.schedule.suspicion; certificate != nil && certificate.AppliesTo(slot) {
+		inputs.suspects = certificate.Suspects
+	}
+	return inputs
+}
+
+// handleSuspicion adopts the first valid certificate of a slot.
+func (c *connection) handleSuspicion(certificate *suspicion.Certificate) error {
+	if known := c.schedule.suspicion; known != nil && known.Slot == certificate.Slot {
+		return nil
+	}
+	err := c.config.Network.suspicions.Verify(c.lightClient.GetView().Roster, *certificate)
+	if err == nil {
+		c.schedule.suspicion = certificate
+	}
+	return err
+}
+
 // buildEnvelope returns nil if no route can be built.
-func (c *connection) buildEnvelope(inputs envelopeInputs, isImmediate bool, pathCount int) *envelope {
-	view := c.lightClient.GetView()
-	address := sphinx.ReplyAddress{Mailbox: inputs.session.Mailbox(), Tag: 1 + c.random.Uint32N(math.MaxUint32), Immediate: isImmediate}
-	built := &envelope{tag: address.Tag, inputs: inputs}
+func (c *connection) buildEnvelope(inputs envelopeInputs, isBatched bool, pathCount int) *envelope {
+	view, built := c.lightClient.GetView(), &envelope{inputs: inputs}
+	view.Live = view.Live.Subtract(inputs.suspects)
 	for range maxRouteDraws * pathCount {
-		drawn := c.random.DrawRoute(&view, c.genesis.Parameters.MeanHopDelay, inputs.session.entry, inputs.slot, address)
-		if path, err := sphinx.NewEnvelope(&drawn, c.random); err == nil {
+		drawn := c.random.DrawRoute(&view, onion.Label{Slot: uint32(inputs.slot), IsBatched: isBatched})
+		if path, err := onion.NewEnvelope(drawn, c.random); err == nil {
 			built.paths = append(built.paths, path)
 		}
 		if len(built.paths) == pathCount {
@@ -213,13 +246,13 @@ func (c *connection) sendPayload(now time.Time, packet *payloadPacket) {
 		kind = message.BodyRequest
 	}
 	if c.isSlotted() {
+		c.schedule.lastSession = c.entries.current
 		c.schedule.last, deadline = packet, c.entries.current.ToLocalTime(c.genesis.GetSlotStart(packet.slot))
 		// The entry accepts the packet until its first delay has passed. The phone uses the
 		// mean, because a deadline that followed the drawn delay would reveal it.
-		deadline = selectLater(deadline.Add(c.genesis.Parameters.MeanHopDelay), now)
+		deadline = selectLater(deadline.Add(c.getParameters().MeanHopDelay), now)
 	}
-	packet.frame = c.sendOnions(now, message.UplinkPayload, packet.envelope, message.EncodeBody(kind, packet.request), deadline)
-	c.awaitReply(now, packet.envelope, packet.requestNumber)
+	packet.frame = c.sendOnions(now, message.UplinkPayload, packet.envelope, message.EncodeBody(kind, packet.request), packet.requestNumber, deadline)
 	packet.envelope = nil
 }
 
@@ -231,11 +264,24 @@ func (c *connection) resendPayload(now time.Time) {
 	}
 }
 
-// sendOnions sends body on each path of sent, and returns the first frame.
-func (c *connection) sendOnions(now time.Time, kind message.UplinkKind, sent *envelope, body []byte, deadline time.Time) (firstFrame []byte) {
+// sendOnions sends body on each path of sent, awaits the replies, and returns the first frame.
+func (c *connection) sendOnions(now time.Time, kind message.UplinkKind, sent *envelope, body []byte, requestNumber uint64, deadline time.Time) (firstFrame []byte) {
 	for _, path := range sent.paths {
-		frame := message.Uplink{Kind: kind, Request: c.lightClient.GetRequest(), Packet: path.Seal(body)}.Encode()
-		if c.sendFrame(now, frame, deadline); firstFrame == nil {
+		uplink := c.newUplink(kind)
+		uplink.Slot, uplink.Instruction, uplink.Packet = path.Route.Slot, path.Route.GetEntryInstruction(), path.Seal(body)
+		if uplink.Tag = c.replies.allocateTag(); message.BodyKind(body[0]) != message.BodyDrop {
+			c.replies.awaited = append(c.replies.awaited, awaitedReply{
+				tag: uplink.Tag, keys: path.GetReplyKeys(), session: sent.inputs.session, requestNumber: requestNumber,
+				expiry: now.Add(replyTimeoutSlots * c.genesis.Parameters.BlockInterval),
+			})
+		}
+		frame := uplink.Encode()
+		if !path.Route.IsBatched {
+			c.sendFrame(now, frame, deadline)
+		} else {
+			c.recordSend(now, c.entries.current.SendWithinLead(frame, deadline))
+		}
+		if firstFrame == nil {
 			firstFrame = frame
 		}
 	}
@@ -243,15 +289,8 @@ func (c *connection) sendOnions(now time.Time, kind message.UplinkKind, sent *en
 	return firstFrame
 }
 
-func (c *connection) awaitReply(now time.Time, sent *envelope, requestNumber uint64) {
-	awaited := awaitedReply{
-		tag: sent.tag, expiry: now.Add(replyTimeoutSlots * c.genesis.Parameters.BlockInterval),
-		session: sent.inputs.session, requestNumber: requestNumber,
-	}
-	for _, path := range sent.paths {
-		awaited.keys = append(awaited.keys, path.ReplyKeys())
-	}
-	c.replies.awaited = append(c.replies.awaited, awaited)
+func (c *connection) newUplink(kind message.UplinkKind) message.Uplink {
+	return message.Uplink{Kind: kind, Request: c.lightClient.GetRequest(), View: message.ComputeViewDigest(c.lightClient.Header())}
 }
 
 // recordArrival notes that the entry received frame at network time arrivedAt.
@@ -270,11 +309,8 @@ func (c *connection) advanceStream(now time.Time, sendAt *time.Time, meanInterva
 		return *sendAt
 	}
 	if current := c.entries.current; !sendAt.IsZero() {
-		if built := c.buildEnvelope(envelopeInputs{session: current, slot: c.genesis.GetSlot(current.ToNetworkTime(now))}, true, 1); built != nil {
-			c.sendOnions(now, message.UplinkImmediate, built, message.EncodeBody(kind, nil), now.Add(c.genesis.Parameters.BlockInterval/2))
-			if kind == message.BodyLoop {
-				c.awaitReply(now, built, 0)
-			}
+		if built := c.buildEnvelope(c.getEnvelopeInputs(c.genesis.GetSlot(current.ToNetworkTime(now))), false, 1); built != nil {
+			c.sendOnions(now, message.UplinkImmediate, built, message.EncodeBody(kind, nil), 0, now.Add(c.genesis.Parameters.BlockInterval/2))
 		}
 	}
 	*sendAt = now.Add(c.random.DrawExponential(meanInterval))
@@ -295,7 +331,7 @@ func (c *connection) advanceDirectory(now time.Time) time.Time {
 	if !now.Before(state.directoryAt) {
 		state.directoryAt = now.Add(interval)
 		state.directoryRequestCount++
-		c.sendFrame(now, message.Uplink{Kind: message.UplinkDirectory, Request: request}.Encode(), state.directoryAt)
+		c.sendFrame(now, c.newUplink(message.UplinkDirectory).Encode(), state.directoryAt)
 	}
 	return state.directoryAt
 }

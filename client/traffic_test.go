@@ -11,7 +11,10 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
-var linkSlotCount = flag.Int("link-slots", 60, "slots that TestLinkBudget simulates")
+var (
+	linkSlotCount = flag.Int("link-slots", 60, "slots that TestLinkBudget simulates")
+	linkLossBurst = flag.Duration("link-burst", 0, "mean length of the loss episodes on phone links")
+)
 
 // slowStore takes commitTime for each commit.
 type slowStore struct {
@@ -52,7 +55,7 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 		// The entry paces its frames, so each phone's acknowledgements have a fixed offset.
 		isSame := func(a, b capturedDatagram) bool { return a.size == b.size && a.at.Sub(b.at).Abs() < 5*time.Millisecond }
 		for i, capture := range captures {
-			if len(capture) < 60 || !slices.EqualFunc(capture, captures[0], isSame) {
+			if len(capture) < 40 || !slices.EqualFunc(capture, captures[0], isSame) {
 				n.t.Errorf("phone %d sent %v, the idle phone %v", i, capture, captures[0])
 			}
 		}
@@ -66,7 +69,10 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 // Run with -v -link-slots=3600 for the figures in docs/protocol/phone-link.md.
 func TestLinkBudget(t *testing.T) {
 	const phoneCount = 12
-	for link, maxLead := range map[string]time.Duration{"4g": 1300 * time.Millisecond, "3g": 1300 * time.Millisecond, "2g": 2400 * time.Millisecond} {
+	for link, limit := range map[string]struct {
+		lead         time.Duration
+		bytesPerHour uint64
+	}{"4g": {750 * time.Millisecond, 1_000_000}, "3g": {850 * time.Millisecond, 1_000_000}, "2g": {1100 * time.Millisecond, 1_350_000}} {
 		t.Run(link, func(t *testing.T) {
 			runNetwork(t, 2, nil, func(n *testNetwork) {
 				var phones []*testPhone
@@ -101,8 +107,8 @@ func TestLinkBudget(t *testing.T) {
 				n.t.Logf("lead %v, %d of %d frames missed their slot, bytes per hour %d up + %d down = %d",
 					lead.Round(time.Millisecond), missedCount, frameCount, sent, received, sent+received)
 				// The margins allow for the variance of a short run.
-				if lead > maxLead || missedCount > 5+frameCount/2000 || sent+received > 1_350_000 {
-					n.t.Errorf("expected a lead below %v, under 0.05%% missed slots and about 1.25 MB per hour", maxLead)
+				if lead > limit.lead || missedCount > 5+frameCount/2000 || sent+received > limit.bytesPerHour {
+					n.t.Errorf("expected at most %+v, and under 0.05%% missed slots", limit)
 				}
 			})
 		})

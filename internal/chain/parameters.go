@@ -28,9 +28,10 @@ type Parameters struct {
 	// HandoffOffset is the earliest time at which an exit sends its transactions to the proposer. An exit whose mix
 	// has not drained by then sends them later.
 	HandoffOffset time.Duration `json:"handoff_offset_ns"`
-	// AnswerDeadline is the offset at which exits answer if the slot's block has not been committed.
+	// AnswerDeadline is the offset at which exits answer if the slot's block has not been executed.
 	AnswerDeadline time.Duration `json:"answer_deadline_ns"`
-	// ReplyDrain is the time from the exits' answers to the entries' reply frames.
+	// ReplyDrain is how long a middle waits for the other exits' replies once half have arrived. An entry
+	// waits half as long again.
 	ReplyDrain time.Duration `json:"reply_drain_ns"`
 
 	// RedundantPaths is the number of extra onions, on independent paths, that carry each payload packet's
@@ -55,11 +56,11 @@ func GetDefaultParameters(schedule Schedule) Parameters {
 	parameters := Parameters{
 		Schedule:          cmp.Or(schedule, ScheduleSlotted),
 		BlockInterval:     10 * time.Second,
-		MeanHopDelay:      200 * time.Millisecond,
-		HandoffOffset:     2450 * time.Millisecond,
-		AnswerDeadline:    7 * time.Second,
-		ReplyDrain:        1900 * time.Millisecond,
-		PhoneLoopInterval: time.Minute,
+		MeanHopDelay:      100 * time.Millisecond,
+		HandoffOffset:     1150 * time.Millisecond,
+		AnswerDeadline:    8 * time.Second,
+		ReplyDrain:        1500 * time.Millisecond,
+		PhoneLoopInterval: 5 * time.Minute,
 		NodeLoopInterval:  2 * time.Second,
 		UnconfirmedAfter:  time.Minute,
 		CollectorCount:    3,

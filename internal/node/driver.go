@@ -51,7 +51,9 @@ func (n *Node) getSteadyTime() time.Time { return n.clock.ToSteady(time.Now()) }
 func (n *Node) stepReplica() error {
 	if n.peersChanged.Swap(false) {
 		n.replica.SetClockOffset(n.clock.GetOffset())
-		n.replica.SetSuspects(n.getSteadyTime(), n.watcher.GetSuspects())
+		suspects := n.watcher.GetSuspects()
+		n.replica.SetSuspects(n.getSteadyTime(), suspects)
+		n.mixer.SetSuspects(suspects)
 	}
 	for _, message := range n.inbox.takeAll() {
 		if err := n.replica.HandleMessage(n.getSteadyTime(), message.from, message.data); err != nil {
@@ -59,9 +61,7 @@ func (n *Node) stepReplica() error {
 		}
 	}
 	if !n.replica.NextDeadline().After(n.getSteadyTime()) {
-		if transactions := n.mixer.TakeTransactions(time.Now()); len(transactions) > 0 {
-			n.replica.Submit(n.getSteadyTime(), transactions)
-		}
+		n.submitRequests()
 		if err := n.replica.Advance(n.getSteadyTime()); err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func (n *Node) publishStatus() {
 	status := n.replica.GetStatus()
 	n.replicaStatus.Store(&status)
 	state := n.chainState.Load()
-	n.serving.Store(status.CaughtUp && status.Member && n.clock.IsSynchronized() && len(state.PrivateKeys) > 0 &&
+	n.serving.Store(status.CaughtUp && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
 		state.Directory.Roster.Format == chain.CurrentFormat)
 	n.watcher.SetVoting(!status.Abstaining)
 	n.recordOutage(time.Now())
@@ -88,7 +88,7 @@ func (n *Node) onCommit(commit replica.Commit) {
 	}
 	var member bool
 	if state.Self, member = roster.FindVoteKey(n.signer.PublicKey()); member && n.failure == nil {
-		state.PrivateKeys, n.failure = n.mixKeys.Update(commit.Directory, state.Self, height%n.genesis.Parameters.MixKeyEpochBlocks)
+		state.Keys, n.failure = n.mixKeys.Update(commit.Directory, state.Self, height%n.genesis.Parameters.MixKeyEpochBlocks)
 	}
 	n.ledgerState.Store(commit.State)
 	n.committedAt.Store(new(time.Now()))

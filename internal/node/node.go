@@ -23,10 +23,8 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
-	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
@@ -117,21 +115,16 @@ func (n *Node) openReplica(keys validatorKeys) error {
 			n.peersChanged.Store(true)
 			n.inbox.wake()
 		},
+		OnEvaluate: func(suspects chain.Bitmap) { n.mixer.ReportSuspects(suspects) },
 	})
-	n.mixer = mix.New(mix.Config{
-		Genesis: n.genesis, Clock: n.clock, UplinkBitsPerSecond: n.getUplinkRate(),
-		SendAt: func(departure time.Time, to chain.ValidatorID, packet []byte) {
-			n.transport.mesh.SendAt(departure, uint16(to), packet)
-		},
-		ListPhones: n.transport.listPhones, Answer: n.answerRequests, ReadTransition: n.ReadTransition,
-	})
+	n.mixer = n.createMixer()
 	data, err := OpenDataDirectory(n.directory)
 	if err != nil {
 		return err
 	}
 	n.replica, err = replica.Open(replica.Config{
 		Genesis: n.genesis, LoadAllocation: n.LoadAllocation, Signer: n.signer, Scheme: &n.scheme,
-		FS: data, Network: &n.transport, Seed: rand.Uint64(), OnCommit: n.onCommit, Logger: n.logger,
+		FS: data, Network: &n.transport, Seed: rand.Uint64(), OnCommit: n.onCommit, OnExecute: n.onExecute, Logger: n.logger,
 		UplinkBitsPerSecond: n.getUplinkRate(),
 	}, n.clock.ToSteady(time.Now()))
 	if err = errors.Join(err, n.failure); err != nil {
@@ -158,12 +151,4 @@ func (n *Node) runParts(parent context.Context) error {
 		return err
 	}
 	return nil
-}
-
-// answerRequests answers nothing while the validator is catching up.
-func (n *Node) answerRequests(requests []ledger.Request) [][]byte {
-	if !n.serving.Load() {
-		return make([][]byte, len(requests))
-	}
-	return n.ledgerState.Load().AnswerBatch(requests, n.replica, message.AnswerSize)
 }

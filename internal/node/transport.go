@@ -6,7 +6,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/mesh"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
@@ -33,14 +33,14 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), TokenAuthority: n.genesis.Roles.TokenAuthority,
 		Now:     func() time.Time { return n.clock.ToNetwork(time.Now()) },
 		Send:    func(datagram udp.Datagram) { t.scheduler.SendDatagram(egress.ClassMix, datagram) },
-		Welcome: n.buildWelcome,
+		Welcome: n.buildHandshakeFrame,
 		ReadTransition: func(epoch uint32) []byte {
 			transition, _ := n.ReadTransition(epoch) // After an error the phone asks another validator.
 			return transition
 		},
 		OnFrame: func(session *phonelink.Session, frame []byte) { n.mixer.HandleFrame(session, frame) },
-		// A phone sends a little over one frame per slot and path.
-		FrameInterval: n.genesis.Parameters.BlockInterval * 4 / 10 / time.Duration(1+n.genesis.Parameters.RedundantPaths),
+		// A phone sends a little over one frame per slot and path, on up to three paths.
+		FrameInterval: n.genesis.Parameters.BlockInterval / 5,
 	})
 	return err
 }
@@ -87,23 +87,23 @@ func (t *transport) listPhones() (phones []mix.Phone) {
 	return phones
 }
 
-// handlePeerMessage routes a message by class. In the mix class, anything that is not an onion is a heartbeat.
-func (n *Node) handlePeerMessage(from uint16, class egress.Class, message []byte) {
+// handlePeerMessage routes a message by class. In the mix class, anything that is not for the mixer is a heartbeat.
+func (n *Node) handlePeerMessage(from uint16, class egress.Class, data []byte) {
 	switch id := chain.ValidatorID(from); {
 	case class != egress.ClassMix:
-		n.inbox.push(id, message)
-	case len(message) == sphinx.PacketSize:
-		n.mixer.HandleOnion(id, (*sphinx.Packet)(message))
-	case n.watcher.HandleMessage(id, message) != nil:
+		n.inbox.push(id, data)
+	case message.IsPeerMessage(data):
+		n.mixer.HandleMessage(id, data)
+	case n.watcher.HandleMessage(id, data) != nil:
 		n.malformedHeartbeats.Add(1)
 	}
 }
 
-// buildWelcome refuses phones until the validator is ready, and on any layer but the first.
-func (n *Node) buildWelcome() []byte {
+// buildHandshakeFrame refuses phones until the validator is ready, and on any layer but the first.
+func (n *Node) buildHandshakeFrame() []byte {
 	state := n.chainState.Load()
-	if !n.serving.Load() || len(state.PrivateKeys) == 0 || state.Directory.Roster.Members[state.Self].Layer != chain.LayerEntry {
+	if !n.serving.Load() || len(state.Keys) == 0 || state.Directory.Roster.Members[state.Self].Layer != chain.LayerEntry {
 		return nil
 	}
-	return mix.BuildWelcome(state.Proof)
+	return message.Downlink{Proof: &state.Proof}.Encode()
 }

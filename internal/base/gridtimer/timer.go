@@ -27,6 +27,14 @@ func Earliest(a, b time.Time) time.Time {
 	return a
 }
 
+// Latest returns the later of two times.
+func Latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
 // Timer calls one function at the earliest requested deadline. Its methods are
 // safe for concurrent use.
 type Timer struct {

@@ -12,11 +12,11 @@ import (
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
 const (
-	testAnswerSize   = sphinx.ReplyBodySize - 1
+	testAnswerSize   = message.AnswerSize
 	testMaxBodyBytes = 64 << 20
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
 // newSampleChain commits every transaction kind.
@@ -42,7 +42,7 @@ func TestFormatsAreStable(t *testing.T) {
 }
 
 func TestPacketCapacity(t *testing.T) {
-	available := sphinx.BodySize - 1 - ledger.RequestOverhead
+	available := message.MaxRequestSize - ledger.RequestOverhead
 	single := ledger.Contents{Kind: ledger.KindPayment, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: ledger.MaxAccounts - 1, Amount: 30_000_000_000}}}
 	list := single
 	list.Outputs = slices.Repeat(single.Outputs, 70)

@@ -1,194 +1,97 @@
 package mix
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/deadlineheap"
-	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
-const (
-	maxQueuedFrames = 200_000
-	// frameOverhead is the bytes that the phone link, UDP and IP add to a frame.
-	frameOverhead = 64
-	// pacingPercent is the share of the uplink that frames to phones may take. Pacing them here keeps
-	// them out of the egress queue, where the wait would trigger the phone link's retransmissions.
-	pacingPercent = 80
-	// minFrameGap bounds the frame rate on a fast uplink, where the CPU would otherwise be the queue.
-	minFrameGap = 60 * time.Microsecond
-	// beaconDelay lets a vote collector finish broadcasting its certificate.
-	beaconDelay = 100 * time.Millisecond
-	// rttStep groups phones by link speed. Slow links are served first, since they set the latency tail.
-	rttStep = 250 * time.Millisecond
-)
-
-// dummyReply is indistinguishable from a reply once the phone link has encrypted it.
-var dummyReply = message.EncodeReply(message.DummyTag, make([]byte, sphinx.PayloadSize))
-
-// phoneState is what an entry keeps about one mailbox.
+// phoneState is what an entry keeps about one phone.
 type phoneState struct {
-	phone        Phone
-	request      chain.DirectoryRequest // from its last frame
-	payloadSlot  uint64                 // of its last payload packet
-	payloadCount int                    // packets for payloadSlot
-	reply        []byte                 // the frame for replySlot
-	replySlot    uint64
+	phone Phone
+	// request and view are those of the phone's last frame.
+	request chain.DirectoryRequest
+	view    uint32
+	// payload and immediate count the packets of the two kinds of frame.
+	payload, immediate slotCounter
 }
 
-type queuedFrame struct {
-	phone Phone
-	frame []byte
+// slotCounter counts events in the highest slot that it has seen.
+type slotCounter struct {
+	slot  uint64
+	count int
+}
+
+func (c *slotCounter) increment(slot uint64) int {
+	if slot > c.slot || slot+pastSlotCount < c.slot { // The second condition is a backward step of network time.
+		*c = slotCounter{slot: slot}
+	}
+	c.count++
+	return c.count
 }
 
 // entry is the state of the entry role.
 type entry struct {
-	phones     map[uint64]*phoneState
+	phones     map[Phone]*phoneState
 	departures deadlineheap.Heap[time.Duration, queuedFrame] // by time since Mixer.startedAt
 	pacedUntil time.Time
-	// replyTick is when the reply frames of tickSlot leave; it is zero once they have left.
-	replyTick time.Time
-	tickSlot  uint64
-	objectID  chain.ObjectID // of object, the directory object that was requested last
-	object    []byte
+	objectID   chain.ObjectID // of object, the directory object that was requested last
+	object     []byte
 }
 
 func (m *Mixer) getPhoneState(phone Phone) *phoneState {
-	state := m.entry.phones[phone.Mailbox()]
-	if state == nil {
-		state = &phoneState{}
-		m.entry.phones[phone.Mailbox()] = state
+	if m.entry.phones[phone] == nil {
+		m.entry.phones[phone] = &phoneState{phone: phone}
 	}
-	state.phone = phone
-	return state
+	return m.entry.phones[phone]
 }
 
-func (m *Mixer) admitPayload(item arrival, result *sphinx.Result) dropReason {
-	genesis, clock, slot := m.config.Genesis, m.config.Clock, uint64(result.Slot)
-	m.statistics.PayloadFrames++
-	departure, inTime := GetEntryDeparture(genesis, slot, clock.ToNetwork(item.at), result.Delay)
-	if !inTime {
-		return dropLateFrame
-	}
-	state := m.getPhoneState(item.phone)
-	if state.payloadSlot != slot {
-		state.payloadSlot, state.payloadCount = slot, 0
-	}
-	if state.payloadCount++; HoldsReplies(genesis) && state.payloadCount > 1+genesis.Parameters.RedundantPaths {
-		return dropSecondPayload
-	}
-	return m.forward(clock.ToLocal(departure), result.Next, item.packet)
-}
-
-func (m *Mixer) acceptReply(ready time.Time, result *sphinx.Result, packet *sphinx.Packet) dropReason {
-	state, slot := m.entry.phones[result.Address.Mailbox], uint64(result.Slot)
-	if state == nil {
-		return dropUnknownMailbox
-	}
-	frame := message.EncodeReply(result.Address.Tag, packet.Payload())
-	if result.Address.Immediate || !HoldsReplies(m.config.Genesis) {
-		m.queueFrame(ready, state.phone, frame)
+// handleUplink forwards a frame's packet, or returns the reason to drop it. The phone link has already
+// removed the entry's layer and any replay.
+func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) dropReason {
+	state, slot := m.getPhoneState(phone), uint64(uplink.Slot)
+	state.request, state.view = uplink.Request, uplink.View
+	m.serveUrgentRequest(at, state)
+	if uplink.Kind == message.UplinkDirectory {
 		return ""
 	}
-	if slot <= m.settledSlot && (slot != m.entry.tickSlot || m.entry.replyTick.IsZero()) {
-		return dropLateReply
+	genesis, clock, delay := m.config.Genesis, m.config.Clock, uplink.Instruction.Delay
+	isPayload := uplink.Kind == message.UplinkPayload
+	label, departure := onion.Label{Slot: uplink.Slot, IsBatched: isPayload && HoldsReplies(genesis)}, at.Add(delay)
+	windowTime := at
+	if label.IsBatched { // A phone on a slow link sends up to half a slot before the boundary.
+		windowTime = at.Add(genesis.Parameters.BlockInterval * 45 / 100)
 	}
-	state.reply, state.replySlot = frame, slot
-	return ""
-}
-
-// settleEntry sends every phone the beacon, and sets the tick of the slot's reply frames.
-func (m *Mixer) settleEntry(now time.Time) {
-	beacons := make(map[chain.DirectoryRequest][]byte)
-	connected := make(map[uint64]*phoneState, len(m.entry.phones))
-	for _, state := range m.listPhoneStates() {
-		connected[state.phone.Mailbox()] = state
-		if beacons[state.request] == nil {
-			request := state.request
-			chunk := chain.SliceObject(request.Object, m.loadObject(request.Object), int(request.Offset), message.BeaconChunkSize)
-			beacons[request] = message.EncodeBeacon(m.state.Proof, chunk)
+	switch {
+	case !clock.IsSynchronized():
+		return dropNotReady
+	case !m.isInWindow(windowTime, slot):
+		return dropSlotOutsideWindow
+	case !m.isValidDelay(delay):
+		return dropRoute
+	case !isPayload && state.immediate.increment(m.currentSlot) > maxImmediatePackets:
+		return dropPhoneQuota
+	case isPayload:
+		m.statistics.PayloadFrames++
+		networkDeparture, inTime := GetEntryDeparture(genesis, slot, clock.ToNetwork(at), delay)
+		if !inTime {
+			return dropLateFrame
 		}
-		m.queuePacedFrame(now.Add(beaconDelay), state.phone, beacons[state.request])
-	}
-	m.entry.phones = connected
-	if HoldsReplies(m.config.Genesis) {
-		m.entry.tickSlot, m.entry.replyTick = m.settledSlot, now.Add(m.config.Genesis.Parameters.ReplyDrain)
-	}
-}
-
-// listPhoneStates returns the connected phones in an order that depends only on their links.
-func (m *Mixer) listPhoneStates() []*phoneState {
-	var states []*phoneState
-	ranks := make(map[*phoneState]time.Duration)
-	for _, phone := range m.config.ListPhones() {
-		state := m.getPhoneState(phone)
-		states, ranks[state] = append(states, state), phone.RTT()/rttStep
-	}
-	slices.SortStableFunc(states, func(a, b *phoneState) int { return cmp.Compare(ranks[b], ranks[a]) })
-	return states
-}
-
-// advanceEntry sends the frames that are due and returns the next deadline.
-func (m *Mixer) advanceEntry(now time.Time) time.Time {
-	state := &m.entry
-	if !state.replyTick.IsZero() && !now.Before(state.replyTick) {
-		state.replyTick = time.Time{}
-		m.queueReplyFrames(now)
-	}
-	for state.departures.Len() > 0 {
-		if departure := m.startedAt.Add(state.departures.PeekKey()); departure.After(now) {
-			return gridtimer.Earliest(departure, state.replyTick)
+		if label.IsBatched && state.payload.increment(slot) > 1+m.getParameters().RedundantPaths {
+			return dropSecondPayload
 		}
-		_, queued := state.departures.Pop()
-		if queued.phone.Send(queued.frame, m.config.Genesis.Parameters.BlockInterval*6/10) != nil {
-			m.countDrop(dropDownlinkFull)
-		}
+		departure = clock.ToLocal(networkDeparture)
 	}
-	return state.replyTick
+	return m.forward(departure, chain.ValidatorID(uplink.Instruction.Next), &circuit{label: label, phone: state, tag: uplink.Tag}, uplink.Packet)
 }
 
-// queueReplyFrames gives every connected phone exactly one reply frame.
-func (m *Mixer) queueReplyFrames(now time.Time) {
-	for _, state := range m.listPhoneStates() {
-		frame := dummyReply
-		if state.reply != nil && state.replySlot == m.entry.tickSlot {
-			frame, state.reply = state.reply, nil
-		} else if state.payloadSlot == m.entry.tickSlot {
-			m.statistics.DummyReplies++
-		}
-		m.statistics.ReplyFrames++
-		m.queuePacedFrame(now, state.phone, frame)
-	}
-}
-
-func (m *Mixer) queuePacedFrame(earliest time.Time, phone Phone, frame []byte) {
-	if m.entry.pacedUntil.Before(earliest) {
-		m.entry.pacedUntil = earliest
-	}
-	if m.queueFrame(m.entry.pacedUntil, phone, frame) {
-		bits := time.Duration(len(frame)+frameOverhead) * 8
-		rate := time.Duration(m.config.UplinkBitsPerSecond * pacingPercent / 100)
-		m.entry.pacedUntil = m.entry.pacedUntil.Add(max(bits*time.Second/rate, minFrameGap))
-	}
-}
-
-func (m *Mixer) queueFrame(departure time.Time, phone Phone, frame []byte) (queued bool) {
-	if m.entry.departures.Len() >= maxQueuedFrames {
-		m.countDrop(dropDownlinkFull)
-		return false
-	}
-	m.entry.departures.Push(departure.Sub(m.startedAt), queuedFrame{phone, frame})
-	return true
-}
-
-// handleDirectoryRequest notes what the phone's next beacon should carry. A phone that cannot route gets
-// the object at once, from whatever uplink capacity the current slot leaves.
-func (m *Mixer) handleDirectoryRequest(now time.Time, phone Phone, request chain.DirectoryRequest) {
-	m.getPhoneState(phone).request = request
+// serveUrgentRequest sends a directory object to a phone that cannot route, from whatever uplink capacity the
+// current slot leaves.
+func (m *Mixer) serveUrgentRequest(now time.Time, state *phoneState) {
+	request := state.request
 	if !request.Urgent || m.entry.pacedUntil.Sub(now) > m.config.Genesis.Parameters.BlockInterval/20 {
 		return
 	}
@@ -196,7 +99,7 @@ func (m *Mixer) handleDirectoryRequest(now time.Time, phone Phone, request chain
 	for index := range message.DirectoryFrameCount {
 		offset := int(request.Offset) + index*message.DirectoryChunkSize
 		if chunk := chain.SliceObject(request.Object, object, offset, message.DirectoryChunkSize); len(chunk.Data) > 0 {
-			m.queuePacedFrame(now, phone, message.EncodeDirectory(chunk))
+			m.queuePacedFrame(now, state.phone, message.Downlink{Chunk: chunk})
 		}
 	}
 }
@@ -219,9 +122,4 @@ func (m *Mixer) loadObject(id chain.ObjectID) []byte {
 		m.entry.objectID, m.entry.object = id, object
 	}
 	return object
-}
-
-// BuildWelcome returns the beacon that accompanies a handshake.
-func BuildWelcome(proof chain.BlockProof) []byte {
-	return message.EncodeBeacon(proof, chain.DirectoryChunk{})
 }

@@ -4,122 +4,184 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 )
 
-const maxDeliveries = 100_000
+const (
+	maxDeliveries = 100_000
+	// The hand-off follows the time by which drainPercentile of a slot's packets have ended their delays, plus
+	// drainMarginHops mean delays. With three exponential delays, about 0.3% of the packets are then later.
+	drainPercentile, drainMarginHops = 98, 2
+	// maxHandoffPercent of the block interval bounds what late packets of a faulty entry can add to a slot.
+	maxHandoffPercent = 35
+)
 
 // delivery is a payload packet, real or cover, that waits for its slot to settle.
 type delivery struct {
+	upstream   *circuit
 	answerSlot uint64
 	ready      time.Time // local end of the exit's delay
-	replyBlock sphinx.ReplyBlock
-	request    *ledger.Request // nil for cover
+	request    []byte    // nil for cover
 }
 
-// heldTransactions are the transactions of one packet, until the exit's delay ends.
-type heldTransactions struct {
+// heldRequest is a request until the exit's delay ends.
+type heldRequest struct {
 	ready time.Time
 	data  []byte
 }
 
-// TakeTransactions removes and returns the transactions, grouped by packet, whose delay has ended at now.
-func (m *Mixer) TakeTransactions(now time.Time) (transactions [][]byte) {
+// exit is the state of the exit role. A slot settles when its block is executed or its deadline passes.
+type exit struct {
+	deliveries  []delivery
+	settledSlot uint64
+	// drainTime is a moving average of the drainPercentile, from the slot boundary.
+	drainTime time.Duration
+}
+
+// TakeRequests removes and returns the zero-padded requests whose delay has ended at now.
+func (m *Mixer) TakeRequests(now time.Time) (requests [][]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.transactions = slices.DeleteFunc(m.transactions, func(held heldTransactions) bool {
+	m.requests = slices.DeleteFunc(m.requests, func(held heldRequest) bool {
 		if held.ready.After(now) {
 			return false
 		}
-		transactions = append(transactions, held.data)
+		requests = append(requests, held.data)
 		return true
 	})
-	return transactions
+	return requests
 }
 
-func (m *Mixer) deliver(ready time.Time, result *sphinx.Result) dropReason {
-	kind, content := message.DecodeBody(result.Body)
+// GetDrainTime returns how long after a slot boundary nearly all packets have ended their delays at this
+// exit, or 0. It grows when the mixes' uplinks are slow for the number of phones, and does not depend on
+// which packets are real.
+func (m *Mixer) GetDrainTime() time.Duration { return time.Duration(m.drainTime.Load()) }
+
+func (m *Mixer) deliver(ready time.Time, upstream *circuit, body []byte) dropReason {
+	kind, request := message.DecodeBody(body)
+	slot, isBatched := uint64(upstream.label.Slot), upstream.label.IsBatched
 	switch {
-	case kind == message.BodyDrop:
+	case kind == message.BodyDrop && !isBatched:
 		return ""
-	case kind == message.BodyLoop:
-		return m.sendReply(ready, &result.ReplyBlock, nil)
-	case len(m.deliveries) >= maxDeliveries:
+	case kind == message.BodyLoop && !isBatched:
+		m.sendSingleReply(ready, upstream, message.SealAnswer(&upstream.key, nil))
+		return ""
+	case len(m.exit.deliveries) >= maxDeliveries:
 		return dropExitFull
 	}
-	genesis, networkReady := m.config.Genesis, m.config.Clock.ToNetwork(ready)
-	item := delivery{GetAnswerSlot(genesis, uint64(result.Slot), networkReady), ready, result.ReplyBlock, nil}
+	handoffOffset := m.getParameters().HandoffOffset
+	item := delivery{upstream, GetAnswerSlot(m.config.Genesis, handoffOffset, slot, m.config.Clock.ToNetwork(ready)), ready, nil}
 	m.statistics.Delivered++
-	if networkReady.Sub(genesis.GetSlotStart(item.answerSlot)) > genesis.Parameters.HandoffOffset {
+	if ready.Sub(m.getSlotStart(item.answerSlot)) > max(handoffOffset, m.GetDrainTime()) {
 		m.statistics.DeliveredLate++
 	}
 	var reason dropReason
 	if kind == message.BodyRequest {
-		item.request, reason = m.acceptRequest(ready, content)
+		item.request, reason = request, m.holdRequest(ready, request)
 	}
-	// A packet is answered even if its request was dropped, so the drop is not visible on a link.
-	m.deliveries = append(m.deliveries, item)
+	if isBatched && slot <= m.exit.settledSlot {
+		return dropLatePacket // Its request still reaches the next block.
+	}
+	m.exit.deliveries = append(m.exit.deliveries, item)
 	return reason
 }
 
-func (m *Mixer) acceptRequest(ready time.Time, content []byte) (*ledger.Request, dropReason) {
-	request, err := ledger.DecodeRequest(content)
-	if err != nil {
-		return nil, dropMalformed
-	}
+func (m *Mixer) holdRequest(ready time.Time, request []byte) dropReason {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.transactions) >= maxDeliveries {
-		return &request, dropExitFull
+	if len(m.requests) >= maxDeliveries {
+		return dropExitFull
 	}
-	if len(request.Transactions) > 0 {
-		m.transactions = append(m.transactions, heldTransactions{ready, request.Transactions})
-	}
-	return &request, ""
+	m.requests = append(m.requests, heldRequest{ready, request})
+	return ""
 }
 
-// answerDeliveries answers the packets of settled slots. Every reply's delay starts after all answers
-// are computed, so a real packet is answered no later than cover.
-func (m *Mixer) answerDeliveries() {
+// advanceExit settles the current slot if that is due, answers the packets of settled slots, and returns when
+// to check again. Both causes of settling are public, so the replies that they release reveal nothing.
+func (m *Mixer) advanceExit(now time.Time) time.Time {
+	parameters, slot, committed := m.getParameters(), m.currentSlot, &m.state.Proof.Header
+	if m.exit.settledSlot >= slot {
+		m.answerDeliveries(m.config.Answer)
+		return time.Time{}
+	}
+	answer, deadline := m.config.Answer, m.getSlotStart(slot).Add(parameters.AnswerDeadline)
+	isExecuted := m.executed.Slot == slot && m.executed.Height > committed.Height
+	if isExecuted {
+		answer = m.answerExecuted
+	}
+	if isExecuted || committed.Slot == slot {
+		deadline = m.getSlotStart(slot).Add(parameters.HandoffOffset)
+	}
+	if now.Before(deadline) {
+		return deadline
+	}
+	m.exit.settledSlot = slot
+	m.measureDrainTime()
+	batch := m.answerDeliveries(answer)
+	if !HoldsReplies(m.config.Genesis) {
+		m.sendSlotFrames(now, nil)
+	} else if m.getLayer(m.state.Self) == chain.LayerExit {
+		m.sendBundles(slot, batch)
+	}
+	return time.Time{}
+}
+
+// answerDeliveries answers the packets of settled slots, and returns the circuits of the current slot's batch.
+// No reply leaves before all answers are computed, so a real packet is answered no later than cover.
+func (m *Mixer) answerDeliveries(answer AnswerFunc) (batch []*circuit) {
 	var due []delivery
-	var requests []ledger.Request
-	m.deliveries = slices.DeleteFunc(m.deliveries, func(item delivery) bool {
+	var requests [][]byte
+	m.exit.deliveries = slices.DeleteFunc(m.exit.deliveries, func(item delivery) bool {
 		// The second condition releases packets that a backward step of network time has stranded.
-		if item.answerSlot > m.settledSlot && item.answerSlot <= m.currentSlot+pastSlotCount {
+		if item.answerSlot > m.exit.settledSlot && item.answerSlot <= m.currentSlot+pastSlotCount {
 			return false
 		}
-		due = append(due, item)
-		if item.request != nil {
-			requests = append(requests, *item.request)
+		if due = append(due, item); item.request != nil {
+			requests = append(requests, item.request)
 		}
 		return true
 	})
 	if len(due) == 0 {
-		return
+		return nil
 	}
-	answers := m.config.Answer(requests)
-	start := time.Now()
+	answers := answer(requests)
+	computedAt := time.Now()
 	for _, item := range due {
-		var answer []byte
+		var body []byte
 		if item.request != nil {
-			answer, answers = answers[0], answers[1:]
+			body, answers = answers[0], answers[1:]
 		}
-		ready := item.ready
-		if ready.Before(start) {
-			ready = start
-		}
-		if reason := m.sendReply(ready, &item.replyBlock, answer); reason != "" {
-			m.countDrop(reason)
+		switch reply := message.SealAnswer(&item.upstream.key, body); {
+		case !item.upstream.label.IsBatched:
+			m.sendSingleReply(gridtimer.Latest(item.ready, computedAt), item.upstream, reply)
+		case item.answerSlot == m.currentSlot:
+			item.upstream.reply, batch = reply, append(batch, item.upstream)
+		default:
+			m.countDrop(dropLateReply)
 		}
 	}
+	return batch
 }
 
-func (m *Mixer) sendReply(ready time.Time, replyBlock *sphinx.ReplyBlock, answer []byte) dropReason {
-	packet, firstHop, delay := replyBlock.Seal(message.EncodeReplyBody(answer))
-	if !m.isValidDelay(delay) {
-		return dropRoute
+func (m *Mixer) measureDrainTime() {
+	var offsets []time.Duration
+	for _, item := range m.exit.deliveries {
+		if item.upstream.label.IsBatched && item.answerSlot == m.currentSlot {
+			offsets = append(offsets, item.ready.Sub(m.getSlotStart(m.currentSlot)))
+		}
 	}
-	return m.forward(ready.Add(delay), firstHop, packet)
+	if len(offsets) == 0 {
+		return
+	}
+	slices.Sort(offsets)
+	parameters, sample := m.getParameters(), offsets[(len(offsets)-1)*drainPercentile/100]
+	limit := min(parameters.BlockInterval*maxHandoffPercent/100, parameters.AnswerDeadline/2)
+	if sample = min(sample, limit); m.exit.drainTime == 0 {
+		m.exit.drainTime = sample
+	}
+	m.exit.drainTime += (sample - m.exit.drainTime) / 3
+	m.statistics.DrainTime = min(m.exit.drainTime+drainMarginHops*parameters.MeanHopDelay, limit)
+	m.drainTime.Store(int64(m.statistics.DrainTime))
 }

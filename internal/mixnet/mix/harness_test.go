@@ -2,30 +2,32 @@ package mix
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
 const (
-	linkDelay = 50 * time.Millisecond
-	hopDelay  = 300 * time.Millisecond
-	entryID   = 0
-	middleID  = 1
-	exitID    = 2
+	millisecond = time.Millisecond
+	linkDelay   = 50 * millisecond
+	hopDelay    = 300 * millisecond
+	// Validator i is in layer i mod 3 + 1.
+	entryID, middleID, exitID = 0, 1, 2
 )
 
-var testAnswer = bytes.Repeat([]byte{7}, message.AnswerSize)
+var (
+	testAnswer  = bytes.Repeat([]byte{7}, message.AnswerSize)
+	requestBody = message.EncodeBody(message.BodyRequest, []byte("request"))
+	coverBody   = message.EncodeBody(message.BodyCover, nil)
+)
 
 type receivedFrame struct {
 	message.Downlink
@@ -35,121 +37,154 @@ type receivedFrame struct {
 
 type testPhone struct {
 	network *testNetwork
-	mailbox uint64
+	entry   chain.ValidatorID
 	frames  []receivedFrame // guarded by network.mutex
 }
 
-func (p *testPhone) Mailbox() uint64    { return p.mailbox }
 func (p *testPhone) RTT() time.Duration { return 0 }
 
 func (p *testPhone) Send(frame []byte, _ time.Duration) error {
-	downlink, err := message.DecodeDownlink(frame)
+	downlink, err := message.DecodeDownlink(frame, chain.Header{})
 	p.network.mutex.Lock()
 	defer p.network.mutex.Unlock()
 	p.frames = append(p.frames, receivedFrame{downlink, time.Since(p.network.Genesis.Time), len(frame)})
 	return err
 }
 
-// takeFrames returns the frames of one kind, and forgets all frames.
-func (p *testPhone) takeFrames(kind message.DownlinkKind) (frames []receivedFrame) {
+// takeFrames returns and forgets the phone's frames.
+func (p *testPhone) takeFrames() (frames []receivedFrame) {
 	p.network.mutex.Lock()
 	defer p.network.mutex.Unlock()
-	for _, frame := range p.frames {
-		if frame.Kind == kind {
-			frames = append(frames, frame)
-		}
-	}
-	p.frames = nil
+	frames, p.frames = p.frames, nil
 	return frames
 }
 
-// testNetwork runs real Mixers inside a synctest bubble. Its phones are connected to validator entryID.
+// sentMessage is a message between mixes, as it is queued.
+type sentMessage struct {
+	departure time.Duration // since genesis
+	from, to  chain.ValidatorID
+	data      []byte
+	content   any
+}
+
+// testNetwork runs real Mixers inside a synctest bubble.
 type testNetwork struct {
 	*chaintest.Network
 	t      *testing.T
-	phones []*testPhone
+	uplink int64
 
 	mutex  sync.Mutex
+	phones []*testPhone
 	mixers []*Mixer
-	// intercept sees each onion as it is queued, and returns false to drop it.
-	intercept func(departure time.Duration, from, to chain.ValidatorID, packet sphinx.Packet) bool
+	sent   []sentMessage
+	// isBlocked, if not nil, selects the messages that are lost.
+	isBlocked func(sentMessage) bool
 }
 
-func startNetwork(t *testing.T, validatorCount int, parameters chain.Parameters) *testNetwork {
-	network := &testNetwork{Network: chaintest.NewNetwork(t, validatorCount, parameters), t: t, mixers: make([]*Mixer, validatorCount)}
-	network.phones = []*testPhone{{network: network, mailbox: 1}, {network: network, mailbox: 2}, {network: network, mailbox: 3}}
+// startNetwork returns a network without node loops, unless adjust sets their interval.
+func startNetwork(t *testing.T, validatorCount int, schedule chain.Schedule, adjust func(*chain.Parameters)) *testNetwork {
+	parameters := chain.GetDefaultParameters(schedule)
+	if parameters.NodeLoopInterval = 1e6 * time.Minute; adjust != nil {
+		adjust(&parameters)
+	}
+	network := &testNetwork{Network: chaintest.NewNetwork(t, validatorCount, parameters), t: t, uplink: 20e6, mixers: make([]*Mixer, validatorCount)}
 	for id := range chain.ValidatorID(validatorCount) {
 		network.startMixer(id)
 	}
 	return network
 }
 
-// startQuietNetwork returns one validator per layer and no node loops.
-func startQuietNetwork(t *testing.T, schedule chain.Schedule) *testNetwork {
-	parameters := chain.GetDefaultParameters(schedule)
-	parameters.NodeLoopInterval = 1e6 * time.Minute
-	return startNetwork(t, chain.LayerCount, parameters)
-}
-
-func (n *testNetwork) getMixer(id chain.ValidatorID) *Mixer {
+func (n *testNetwork) update(change func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.mixers[id]
+	change()
 }
 
-func (n *testNetwork) setIntercept(intercept func(time.Duration, chain.ValidatorID, chain.ValidatorID, sphinx.Packet) bool) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.intercept = intercept
+func (n *testNetwork) getMixer(id chain.ValidatorID) (mixer *Mixer) {
+	n.update(func() { mixer = n.mixers[id] })
+	return mixer
+}
+
+func (n *testNetwork) connectPhone(entry chain.ValidatorID) *testPhone {
+	phone := &testPhone{network: n, entry: entry}
+	n.update(func() { n.phones = append(n.phones, phone) })
+	return phone
+}
+
+func (n *testNetwork) blockMessages(isBlocked func(sentMessage) bool) {
+	n.update(func() { n.isBlocked = isBlocked })
+}
+
+// listSent returns the messages of validator from whose content has type T.
+func listSent[T any](n *testNetwork, from chain.ValidatorID) (messages []sentMessage) {
+	n.update(func() {
+		for _, sent := range n.sent {
+			if _, matches := sent.content.(T); matches && sent.from == from {
+				messages = append(messages, sent)
+			}
+		}
+	})
+	return messages
+}
+
+func answerAll(requests [][]byte) (answers [][]byte) {
+	for range requests {
+		answers = append(answers, testAnswer)
+	}
+	return answers
 }
 
 func (n *testNetwork) startMixer(id chain.ValidatorID) {
 	clock := peerwatch.NewClock(time.Now())
 	clock.SetOffset(0)
+	sendAt := func(departure time.Time, to chain.ValidatorID, data []byte) {
+		content, err := message.DecodePeerMessage(data)
+		if err != nil {
+			n.t.Error(err)
+		}
+		n.update(func() {
+			sent := sentMessage{departure.Sub(n.Genesis.Time), id, to, bytes.Clone(data), content}
+			if n.sent = append(n.sent, sent); n.isBlocked == nil || !n.isBlocked(sent) {
+				time.AfterFunc(time.Until(departure)+linkDelay, func() { n.getMixer(to).HandleMessage(id, bytes.Clone(data)) })
+			}
+		})
+	}
 	mixer := New(Config{
-		Genesis: n.Genesis, Clock: clock, UplinkBitsPerSecond: 20e6,
-		SendAt: func(departure time.Time, to chain.ValidatorID, packet []byte) {
-			n.mutex.Lock()
-			defer n.mutex.Unlock()
-			if n.intercept == nil || n.intercept(departure.Sub(n.Genesis.Time), id, to, sphinx.Packet(packet)) {
-				time.AfterFunc(time.Until(departure)+linkDelay, func() { n.getMixer(to).HandleOnion(id, (*sphinx.Packet)(packet)) })
-			}
-		},
+		Genesis: n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
+		UplinkBitsPerSecond: n.uplink, Answer: answerAll,
+		SendAt: sendAt, Send: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []Phone) {
-			for _, phone := range n.phones {
-				if id == entryID {
-					phones = append(phones, phone)
+			n.update(func() {
+				for _, phone := range n.phones {
+					if phone.entry == id {
+						phones = append(phones, phone)
+					}
 				}
-			}
+			})
 			return phones
 		},
-		Answer: func(requests []ledger.Request) (answers [][]byte) {
-			for range requests {
-				answers = append(answers, testAnswer)
-			}
-			return answers
-		},
 	})
-	n.mutex.Lock()
-	n.mixers[id] = mixer
-	n.mutex.Unlock()
-	n.publishState(id)
+	mixer.SetChainState(n.buildChainState(id))
+	if previous := n.getMixer(id); previous != nil {
+		previous.Stop()
+	}
+	n.update(func() { n.mixers[id] = mixer })
 	go mixer.Run()
 	n.t.Cleanup(mixer.Stop)
 }
 
-func (n *testNetwork) publishState(id chain.ValidatorID) {
+func (n *testNetwork) buildChainState(id chain.ValidatorID) *ChainState {
 	keys, err := mixkey.NewRing(n.GetValidator(n.Genesis.Members[id].Name).MixSeed, nil).Update(n.Directory, id, 0)
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	n.getMixer(id).SetChainState(&ChainState{n.Proof, n.Directory, id, keys})
+	return &ChainState{n.Proof, n.Directory, id, keys}
 }
 
 func (n *testNetwork) commitBlock() {
 	n.Commit(n.t, chain.Actions{})
 	for id := range n.Directory.Live.All() {
-		n.publishState(id)
+		n.getMixer(id).SetChainState(n.buildChainState(id))
 	}
 }
 
@@ -157,40 +192,49 @@ func (n *testNetwork) advanceTo(sinceGenesis time.Duration) {
 	time.Sleep(time.Until(n.Genesis.Time.Add(sinceGenesis)))
 }
 
-// buildFrame returns a payload frame for slot with hopDelay at every hop.
-func (n *testNetwork) buildFrame(phone *testPhone, slot uint64, body []byte) ([]byte, sphinx.ReplyKeys) {
+// buildEnvelope returns an envelope with hopDelay at every hop.
+func (n *testNetwork) buildEnvelope(slot uint32, middle, exit chain.ValidatorID) *onion.Envelope {
 	source, view := route.NewSource(), n.Directory.GetView()
-	drawn := source.DrawRoute(&view, hopDelay, entryID, slot, sphinx.ReplyAddress{Mailbox: phone.mailbox, Tag: 1})
-	for _, delay := range []*time.Duration{
-		&drawn.Forward[0].Delay, &drawn.Forward[1].Delay, &drawn.Forward[2].Delay, &drawn.ExitReplyDelay, &drawn.Reply[0].Delay, &drawn.Reply[1].Delay,
-	} {
-		*delay = hopDelay
-	}
-	envelope, err := sphinx.NewEnvelope(&drawn, source)
+	drawn := source.DrawDelays(&view, onion.Label{Slot: slot, IsBatched: HoldsReplies(n.Genesis)}, middle, exit)
+	drawn.EntryDelay, drawn.Middle.Delay, drawn.Exit.Delay = hopDelay, hopDelay, hopDelay
+	envelope, err := onion.NewEnvelope(drawn, source)
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	return message.Uplink{Kind: message.UplinkPayload, Packet: envelope.Seal(body)}.Encode(), envelope.ReplyKeys()
+	return envelope
 }
 
-func (n *testNetwork) sendPayload(phone *testPhone, slot uint64, body []byte) sphinx.ReplyKeys {
-	frame, keys := n.buildFrame(phone, slot, body)
-	n.getMixer(entryID).HandleFrame(phone, frame)
-	return keys
+func (p *testPhone) sendEnvelope(kind message.UplinkKind, envelope *onion.Envelope, body []byte) *onion.ReplyKeys {
+	p.network.getMixer(p.entry).HandleFrame(p, message.Uplink{
+		Kind: kind, Tag: 1, Slot: envelope.Route.Slot, Instruction: envelope.Route.GetEntryInstruction(), Packet: envelope.Seal(body),
+	}.Encode())
+	return new(envelope.GetReplyKeys())
 }
 
-func (n *testNetwork) buildPayment() (body []byte, transaction ledger.Transaction) {
-	contents := ledger.Contents{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
-	transaction, err := contents.Sign(n.Genesis.ID(), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	if err != nil {
-		n.t.Fatal(err)
+func (p *testPhone) sendPayload(slot uint32, body []byte) *onion.ReplyKeys {
+	return p.sendEnvelope(message.UplinkPayload, p.network.buildEnvelope(slot, middleID, exitID), body)
+}
+
+// hasAnswer reports whether one of frames holds testAnswer under keys.
+func hasAnswer(frames []receivedFrame, keys *onion.ReplyKeys) bool {
+	for _, frame := range frames {
+		if answer, _ := message.OpenAnswer(keys, frame.Reply); bytes.Equal(answer, testAnswer) {
+			return true
+		}
 	}
-	return message.EncodeBody(message.BodyRequest, ledger.EncodeSubmission(0, []ledger.Transaction{transaction})), transaction
+	return false
 }
 
 func (n *testNetwork) expectDrops(id chain.ValidatorID, reason dropReason, expected uint64) {
 	n.t.Helper()
 	if drops := n.getMixer(id).GetStatistics().Drops; drops[string(reason)] != expected {
 		n.t.Fatalf("validator %d has drops %v, expected %d for %s", id, drops, expected, reason)
+	}
+}
+
+func expectNear(t *testing.T, name string, actual, expected time.Duration) {
+	t.Helper()
+	if actual < expected || actual > expected+25*millisecond {
+		t.Errorf("%s is at %v, expected %v", name, actual, expected)
 	}
 }

@@ -5,15 +5,14 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
 const (
-	// loopMailbox addresses the node itself. No phone session has it.
-	loopMailbox = 0
 	// loopTransitAllowance covers four links and their retransmissions, beyond a loop's own delays.
 	loopTransitAllowance = 1500 * time.Millisecond
+	// loopReplyHops mean delays cover the two delays that the mixes draw for a reply, but for 1 in 10,000.
+	loopReplyHops = 12
 	// lossWeight is the weight of one loop in the moving averages of failures.
 	lossWeight = 0.1
 	// suspectLoss is the moving average from which a mix is listed. Eight failures in a row reach it.
@@ -33,14 +32,13 @@ type LoopStatistics struct {
 }
 
 type pendingLoop struct {
-	path      route.Path
-	replyKeys sphinx.ReplyKeys
+	path      [2]chain.ValidatorID // middle, far end
+	replyKeys onion.ReplyKeys
 	lateAfter time.Time
 }
 
 type loopMonitor struct {
-	pending     map[uint32]pendingLoop
-	lastTag     uint32
+	pending     map[*pendingLoop]struct{}
 	nextLoop    time.Time
 	payloadSlot uint64 // of the last loop that was sent as a payload packet
 	failures    [chain.MaxValidators]float32
@@ -48,97 +46,78 @@ type loopMonitor struct {
 
 // advanceLoops sends the loop that is due, expires lost ones and returns the next deadline.
 func (m *Mixer) advanceLoops(now time.Time) time.Time {
-	loops, genesis, clock := &m.loops, m.config.Genesis, m.config.Clock
+	loops, parameters := &m.loops, m.getParameters()
 	if now.Before(loops.nextLoop) {
 		return loops.nextLoop
 	}
-	loops.nextLoop = now.Add(m.random.DrawExponential(genesis.Parameters.NodeLoopInterval))
-	for tag, loop := range loops.pending {
-		if now.Sub(loop.lateAfter) > genesis.Parameters.BlockInterval {
-			m.statistics.Loops.Lost++
-			m.recordLoop(tag, true)
+	loops.nextLoop = now.Add(m.random.DrawExponential(parameters.NodeLoopInterval))
+	for loop := range loops.pending {
+		if now.Sub(loop.lateAfter) > parameters.BlockInterval {
+			m.finishLoop(now, loop, nil)
 		}
 	}
-	if len(m.state.PrivateKeys) == 0 || m.currentSlot <= m.replay.getNewestSlot(clock.ToNetwork(m.startedAt)) {
+	if len(m.state.Keys) == 0 || m.currentSlot <= m.getNewestSlot(m.startedAt) {
 		return loops.nextLoop
 	}
-	m.sendLoop(now, m.currentSlot, message.BodyLoop)
+	m.sendLoop(now, onion.Label{Slot: uint32(m.currentSlot)}, message.BodyLoop)
 	// Slotted payload packets travel in bursts, in which a mix could drop selectively. So an entry also
 	// sends one loop per slot that is a payload packet in every respect.
-	if HoldsReplies(genesis) && m.getLayer() == chain.LayerEntry && loops.payloadSlot != m.currentSlot+1 {
-		if slot := m.currentSlot + 1; slot <= m.replay.getNewestSlot(clock.ToNetwork(now)) {
-			loops.payloadSlot = slot
-			m.sendLoop(clock.ToLocal(genesis.GetSlotStart(slot)), slot, message.BodyCover)
-		}
+	if slot := m.currentSlot + 1; HoldsReplies(m.config.Genesis) && m.getLayer(m.state.Self) == chain.LayerEntry && loops.payloadSlot != slot {
+		loops.payloadSlot = slot
+		m.sendLoop(m.getSlotStart(slot), onion.Label{Slot: uint32(slot), IsBatched: true}, message.BodyCover)
 	}
 	return loops.nextLoop
 }
 
-func (m *Mixer) getLayer() uint8 { return m.state.Directory.Roster.Members[m.state.Self].Layer }
-
-// drawLoopPath returns a round trip to the far layer. A middle is its own first hops, and alternates at random
+// drawLoopPath returns the way to the far layer. A middle is its own first hop, and alternates at random
 // between the two other layers.
-func (m *Mixer) drawLoopPath(view *chain.View) route.Path {
-	self, random := m.state.Self, m.random.Rand
-	path := route.Path{Origin: self, Outbound: self, Inbound: self}
-	farLayer := [...]int{chain.LayerEntry, chain.LayerExit}[random.IntN(2)]
-	if layer := int(m.getLayer()); layer != chain.LayerMiddle {
-		farLayer = chain.LayerEntry + chain.LayerExit - layer
-		path.Outbound, path.Inbound = view.DrawMix(chain.LayerMiddle, random), view.DrawMix(chain.LayerMiddle, random)
+func (m *Mixer) drawLoopPath(view *chain.View) [2]chain.ValidatorID {
+	random, layer := m.random.Rand, m.getLayer(m.state.Self)
+	if layer == chain.LayerMiddle {
+		return [2]chain.ValidatorID{m.state.Self, view.DrawMix([...]int{chain.LayerEntry, chain.LayerExit}[random.IntN(2)], random)}
 	}
-	path.Destination = view.DrawMix(farLayer, random)
-	return path
+	return [2]chain.ValidatorID{view.DrawMix(chain.LayerMiddle, random), view.DrawMix(chain.LayerEntry+chain.LayerExit-layer, random)}
 }
 
-// sendLoop injects a loop as if it had arrived at start.
-func (m *Mixer) sendLoop(start time.Time, slot uint64, kind message.BodyKind) {
-	loops, parameters, view := &m.loops, &m.config.Genesis.Parameters, m.state.Directory.GetView()
-	loops.lastTag++
+// sendLoop injects a loop as if it had arrived from a phone at start.
+func (m *Mixer) sendLoop(start time.Time, label onion.Label, kind message.BodyKind) {
+	parameters, view := m.getParameters(), m.state.Directory.GetView()
 	path := m.drawLoopPath(&view)
-	drawn := m.random.DrawDelays(&view, parameters.MeanHopDelay, path, slot, sphinx.ReplyAddress{Mailbox: loopMailbox, Tag: loops.lastTag})
-	envelope, err := sphinx.NewEnvelope(&drawn, m.random)
+	drawn := m.random.DrawDelays(&view, label, path[0], path[1])
+	envelope, err := onion.NewEnvelope(drawn, m.random)
 	if err != nil { // A member published an unusable key.
 		m.countDrop(dropRoute)
 		return
 	}
-	duration := loopTransitAllowance + drawn.ExitReplyDelay + drawn.Reply[0].Delay
-	for _, hop := range drawn.Forward {
-		duration += hop.Delay
+	duration := drawn.EntryDelay + drawn.Middle.Delay + drawn.Exit.Delay + loopReplyHops*parameters.MeanHopDelay
+	if label.IsBatched {
+		duration = parameters.AnswerDeadline + 2*parameters.ReplyDrain
 	}
-	if kind != message.BodyLoop {
-		duration += parameters.AnswerDeadline
+	loop := &pendingLoop{path, envelope.GetReplyKeys(), start.Add(duration + loopTransitAllowance)}
+	reason := m.forward(start.Add(drawn.EntryDelay), path[0], &circuit{label: label, loop: loop}, envelope.Seal(message.EncodeBody(kind, nil)))
+	if m.countDrop(reason); reason == "" {
+		m.loops.pending[loop] = struct{}{}
+		m.statistics.Loops.Sent++
 	}
-	loops.pending[loops.lastTag] = pendingLoop{path, envelope.ReplyKeys(), start.Add(duration)}
-	m.statistics.Loops.Sent++
-	m.enqueue(arrival{at: start, packet: envelope.Seal(message.EncodeBody(kind, nil))})
 }
 
-func (m *Mixer) finishLoop(item arrival, tag uint32) dropReason {
-	loop, found := m.loops.pending[tag]
-	if !found {
-		return dropUnknownMailbox
+// finishLoop ends a pending loop, whose reply may be nil, and charges its outcome to every other mix on its path.
+func (m *Mixer) finishLoop(at time.Time, loop *pendingLoop, reply []byte) {
+	if _, isPending := m.loops.pending[loop]; !isPending {
+		return
 	}
-	if _, authentic := loop.replyKeys.Open(item.packet.Payload()); !authentic {
-		return dropUnwrap
-	}
-	late := item.at.After(loop.lateAfter)
-	if late {
-		m.statistics.Loops.Late++
-	}
-	m.recordLoop(tag, late)
-	return ""
-}
-
-// recordLoop ends a pending loop and charges its outcome to every other mix on its path.
-func (m *Mixer) recordLoop(tag uint32, failed bool) {
-	path, statistics := m.loops.pending[tag].path, &m.statistics.Loops
-	delete(m.loops.pending, tag)
-	var outcome float32
-	if failed {
-		outcome = 1
+	delete(m.loops.pending, loop)
+	statistics, outcome := &m.statistics.Loops, float32(1)
+	switch _, isAuthentic := loop.replyKeys.Open(reply); {
+	case !isAuthentic:
+		statistics.Lost++
+	case at.After(loop.lateAfter):
+		statistics.Late++
+	default:
+		outcome = 0
 	}
 	statistics.FailureRatio += (float64(outcome) - statistics.FailureRatio) * lossWeight / 10
-	for _, id := range []chain.ValidatorID{path.Outbound, path.Destination, path.Inbound} {
+	for _, id := range loop.path {
 		if id != m.state.Self {
 			m.loops.failures[id] += (outcome - m.loops.failures[id]) * lossWeight
 		}

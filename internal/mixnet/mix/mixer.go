@@ -1,62 +1,62 @@
 // Package mix is a validator's part of the mixnet: entry, middle and exit.
 //
-//	phone frame ─┐                                   ┌─ forward: Config.SendAt, after the delay
-//	             ├─ inbox ─ unwrap ─ replay filter ──┼─ deliver: exit.go; answered when the slot settles
-//	mesh onion ──┘                                   └─ reply:   entry.go, or loops.go for the node's own
+//	phone frame ── entry.go ──────────────┐
+//	                                      ├─ circuit.go: forward after the delay, and remember the way back
+//	packet ─────── unwrap.go ─┬─ outer ───┘
+//	                          └─ inner ───── exit.go: hold until the slot's block is executed, then answer
+//	reply ──────── circuit.go ─┬─ batched ── batch.go: wait for the whole layer, then pass all on at once
+//	                           └─ single ─── pass on after an exponential delay
 //
-// A slot settles when its block commits or its deadline passes. One goroutine does all of this. A delay
-// counts from the packet's arrival, so time in the inbox is not added to it, and no packet leaves early.
+// One goroutine does all of this. A delay counts from the packet's arrival, so time in the inbox is not
+// added to it, and no packet leaves early. Requests and answers are opaque bytes.
 package mix
 
 import (
-	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
 const (
-	maxInboxSize = 32768
-	// maxOnionsPerPeer bounds one peer's packets per slot, and with them the replay filter.
-	maxOnionsPerPeer = 20000
-	// forwardingPercent is the share of a slot's uplink capacity that onions may take. They leave ahead of
-	// votes, so without this bound a flood of them would stop the validator from voting.
-	forwardingPercent = 70
-	// onionWireSize is a packet with the headers of the mesh, UDP and IP.
-	onionWireSize = sphinx.PacketSize + 68
-	// batchWindow collects packets for the 8-lane unwrap. It is part of their delay.
-	batchWindow = 4 * time.Millisecond
-	// maxDelayFactor times the mean is the longest accepted delay; an honest one exceeds it with probability 1e-13.
-	maxDelayFactor = 30
+	maxInboxSize = 65536
+	// unwrapWindow collects packets for the 8-lane unwrap. It is part of their delay.
+	unwrapWindow = 4 * time.Millisecond
 )
 
-// Phone is a session with one phone.
+// Phone is a session with one phone. Equal values are the same phone.
 type Phone interface {
-	Mailbox() uint64
 	RTT() time.Duration
 	Send(frame []byte, lifetime time.Duration) error
 }
+
+// AnswerFunc returns, for each zero-padded request, nil or message.AnswerSize bytes.
+type AnswerFunc func(requests [][]byte) [][]byte
 
 // Config holds the dependencies of a Mixer. Only Answer and ReadTransition may block.
 type Config struct {
 	Genesis *chain.Genesis
 	Clock   *peerwatch.Clock
-	// SendAt sends an onion to another validator at a local time.
-	SendAt func(departure time.Time, to chain.ValidatorID, packet []byte)
+	Scheme  chain.Scheme
+	Signer  chain.Signer
+	// SendAt sends a message to another validator at a local time.
+	SendAt func(departure time.Time, to chain.ValidatorID, message []byte)
+	// Send sends at once a message for which the recipient waits, so that one lost datagram should cost no time.
+	Send func(to chain.ValidatorID, message []byte)
 	// ListPhones returns the connected phones in an order that does not depend on their traffic.
 	ListPhones func() []Phone
-	// Answer returns, for each request, nil or message.AnswerSize bytes from the latest committed state.
-	Answer func(requests []ledger.Request) [][]byte
+	// Answer uses the latest committed state.
+	Answer AnswerFunc
 	// ReadTransition returns the encoded chain.Transition that leaves a roster epoch.
 	ReadTransition func(epoch uint32) ([]byte, error)
-	// UplinkBitsPerSecond paces the frames to phones and bounds the onions per slot.
+	// UplinkBitsPerSecond paces the frames to phones and bounds the packets per slot.
 	UplinkBitsPerSecond int64
 }
 
@@ -65,42 +65,55 @@ type ChainState struct {
 	Proof     chain.BlockProof
 	Directory *chain.Directory
 	Self      chain.ValidatorID
-	// PrivateKeys are tried in order. They are empty if the validator is not a member.
-	PrivateKeys [][32]byte
+	// Keys are tried in order. They are empty if the validator is not a member.
+	Keys []onion.KeyPair
 }
 
-// arrival is a packet in the inbox.
+// inputs is what other goroutines tell the Mixer.
+type inputs struct {
+	state *ChainState
+	// executed is the header of the latest valid proposal, and answerExecuted uses the state after it.
+	executed       chain.Header
+	answerExecuted AnswerFunc
+	suspects       chain.Bitmap
+}
+
+// arrival is a frame or a message in the inbox.
 type arrival struct {
-	at     time.Time // local; in the future for a hop from this node to itself
-	packet *sphinx.Packet
-	phone  Phone // nil for a packet from a validator
-	uplink message.Uplink
+	at      time.Time // local; in the future for a hop from this node to itself
+	from    chain.ValidatorID
+	phone   Phone // nil for a message from a validator
+	content any   // message.Uplink, message.Packet, message.Replies or a complete suspicion.Certificate
 }
 
-// Mixer processes one validator's onions. Its exported methods are safe for concurrent use.
+// Mixer processes one validator's packets. Its exported methods are safe for concurrent use.
 type Mixer struct {
 	config    Config
 	timer     *gridtimer.Timer
 	startedAt time.Time // local
+	drainTime atomic.Int64
 
-	mutex        sync.Mutex
-	inbox        []arrival
-	peerCounts   [chain.MaxValidators]uint16 // onions in this slot
-	latest       *ChainState
-	transactions []heldTransactions
-	drops        map[string]uint64
-	published    Statistics
+	collectorMutex sync.Mutex
+	collector      suspicion.Collector
+
+	mutex      sync.Mutex
+	inbox      []arrival
+	latest     inputs
+	quotas     *quotas
+	peerCounts [chain.MaxValidators]uint32 // messages in this slot
+	requests   []heldRequest
+	drops      map[string]uint64
+	published  Statistics
 
 	// The fields below belong to the goroutine of Run.
-	state       *ChainState
+	inputs
+	limits      *quotas
 	random      *route.Source
-	replay      replayFilter
+	slots       map[uint64]*slotState
 	currentSlot uint64
-	settledSlot uint64
-	sentCount   int // onions in this slot
 	statistics  Statistics
 	entry       entry
-	deliveries  []delivery
+	exit        exit
 	loops       loopMonitor
 }
 
@@ -108,10 +121,10 @@ type Mixer struct {
 func New(config Config) *Mixer {
 	return &Mixer{
 		config: config, timer: gridtimer.New(), startedAt: time.Now(), drops: make(map[string]uint64),
-		random: route.NewSource(),
-		replay: replayFilter{config.Genesis, make(map[uint64]map[[16]byte]struct{})},
-		entry:  entry{phones: make(map[uint64]*phoneState)},
-		loops:  loopMonitor{pending: make(map[uint32]pendingLoop)},
+		collector: suspicion.Collector{ChainID: config.Genesis.ID(), Scheme: config.Scheme},
+		random:    route.NewSource(), slots: make(map[uint64]*slotState),
+		entry: entry{phones: make(map[Phone]*phoneState)},
+		loops: loopMonitor{pending: make(map[*pendingLoop]struct{})},
 	}
 }
 
@@ -121,28 +134,51 @@ func (m *Mixer) Run() { m.timer.Run(m.advance) }
 // Stop makes Run return.
 func (m *Mixer) Stop() { m.timer.Stop() }
 
-// SetChainState announces a committed block. The Mixer retains state.
-func (m *Mixer) SetChainState(state *ChainState) {
+func (m *Mixer) updateInputs(update func(*inputs)) {
 	m.mutex.Lock()
-	m.latest = state
+	update(&m.latest)
 	m.mutex.Unlock()
 	now := time.Now()
 	m.timer.Schedule(now, now)
 }
 
-// HandleOnion takes ownership of a packet from an authenticated validator.
-func (m *Mixer) HandleOnion(from chain.ValidatorID, packet *sphinx.Packet) {
+// SetChainState announces a committed block. The Mixer retains state.
+func (m *Mixer) SetChainState(state *ChainState) {
+	limits := computeQuotas(state.Directory, m.config.UplinkBitsPerSecond)
+	m.updateInputs(func(latest *inputs) { latest.state, m.quotas = state, limits })
+}
+
+// SetExecution announces a valid proposal before its votes. Exits answer from it at once, since a phone
+// accepts an answer only with the block's certificate.
+func (m *Mixer) SetExecution(header chain.Header, answer AnswerFunc) {
+	m.updateInputs(func(latest *inputs) { latest.executed, latest.answerExecuted = header, answer })
+}
+
+// SetSuspects names the members whose bundles are not waited for.
+func (m *Mixer) SetSuspects(suspects chain.Bitmap) {
+	m.updateInputs(func(latest *inputs) { latest.suspects = suspects })
+}
+
+// HandleMessage takes ownership of a message from an authenticated validator.
+func (m *Mixer) HandleMessage(from chain.ValidatorID, data []byte) {
 	m.mutex.Lock()
-	withinQuota := m.peerCounts[from] < maxOnionsPerPeer
-	if withinQuota {
+	isWithinQuota := m.peerCounts[from] < m.quotas.byPeer[from]
+	if isWithinQuota {
 		m.peerCounts[from]++
 	}
 	m.mutex.Unlock()
-	if !withinQuota {
+	if !isWithinQuota {
 		m.countDrop(dropPeerQuota)
 		return
 	}
-	m.enqueue(arrival{at: time.Now(), packet: packet})
+	content, err := message.DecodePeerMessage(data)
+	if err != nil {
+		m.countDrop(dropMalformed)
+	} else if statement, isStatement := content.(suspicion.Certificate); isStatement {
+		go m.collectStatement(from, statement) // Pairings must delay neither the socket nor a departure.
+	} else {
+		m.enqueue(arrival{at: time.Now(), from: from, content: content})
+	}
 }
 
 // HandleFrame takes ownership of a frame from an admitted phone.
@@ -152,7 +188,7 @@ func (m *Mixer) HandleFrame(phone Phone, frame []byte) {
 		m.countDrop(dropMalformed)
 		return
 	}
-	m.enqueue(arrival{at: time.Now(), packet: uplink.Packet, phone: phone, uplink: uplink})
+	m.enqueue(arrival{at: time.Now(), phone: phone, content: uplink})
 }
 
 func (m *Mixer) enqueue(item arrival) {
@@ -165,7 +201,7 @@ func (m *Mixer) enqueue(item arrival) {
 	switch size {
 	case 0:
 		now := time.Now()
-		m.timer.Schedule(now, now.Add(batchWindow))
+		m.timer.Schedule(now, now.Add(unwrapWindow))
 	case maxInboxSize:
 		m.countDrop(dropInboxFull)
 	}
@@ -175,15 +211,14 @@ func (m *Mixer) enqueue(item arrival) {
 func (m *Mixer) advance(now time.Time) time.Time {
 	m.mutex.Lock()
 	arrivals := m.inbox
-	m.inbox, m.state = nil, m.latest
+	m.inbox, m.inputs, m.limits = nil, m.latest, m.quotas
 	m.mutex.Unlock()
 
-	m.startSlot(now)
-	m.unwrapArrivals(now, arrivals)
-	deadline := m.settleSlot(now)
-	m.answerDeliveries()
-	deadline = gridtimer.Earliest(deadline, m.advanceEntry(now))
-	deadline = gridtimer.Earliest(deadline, m.advanceLoops(now))
+	deadline := m.startSlot(now)
+	m.dispatchArrivals(now, arrivals)
+	for _, step := range [...]func(time.Time) time.Time{m.advanceExit, m.advanceBatches, m.advanceDownlink, m.advanceLoops} {
+		deadline = gridtimer.Earliest(deadline, step(now))
+	}
 
 	m.mutex.Lock()
 	m.published = m.statistics
@@ -191,125 +226,35 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	return deadline
 }
 
-// startSlot does the bookkeeping of a slot boundary, once it has passed.
-func (m *Mixer) startSlot(now time.Time) {
-	networkNow := m.config.Clock.ToNetwork(now)
-	slot := m.config.Genesis.GetSlot(networkNow)
-	if slot == m.currentSlot {
-		return
-	}
-	if slot != m.currentSlot+1 || m.settledSlot > slot { // Start-up, a pause or a step of network time.
-		m.settledSlot = max(slot, 1) - 1
-	}
-	m.currentSlot, m.sentCount = slot, 0
-	m.replay.forgetExpired(networkNow)
-	m.statistics.QueueDepth = len(m.deliveries) + m.entry.departures.Len()
-	m.mutex.Lock()
-	clear(m.peerCounts[:])
-	m.mutex.Unlock()
-}
-
-// settleSlot settles the current slot if its block is committed or its deadline has passed, and returns
-// when to check again. Both events are public, so the replies that they release reveal nothing.
-func (m *Mixer) settleSlot(now time.Time) time.Time {
-	genesis, clock := m.config.Genesis, m.config.Clock
-	if m.settledSlot >= m.currentSlot {
-		return clock.ToLocal(genesis.GetSlotStart(m.currentSlot + 1))
-	}
-	start := clock.ToLocal(genesis.GetSlotStart(m.currentSlot))
-	deadline := start.Add(genesis.Parameters.AnswerDeadline)
-	if m.state.Proof.Header.Slot == m.currentSlot {
-		deadline = start.Add(genesis.Parameters.HandoffOffset)
-	}
-	if now.Before(deadline) {
-		return deadline
-	}
-	m.settledSlot = m.currentSlot
-	m.settleEntry(now)
-	return clock.ToLocal(genesis.GetSlotStart(m.currentSlot + 1))
-}
-
-// unwrapArrivals tries each private key on the packets that the earlier keys did not authenticate.
-func (m *Mixer) unwrapArrivals(now time.Time, arrivals []arrival) {
-	pending := arrivals[:0]
+func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
+	var packets []*arrivedPacket
 	for _, item := range arrivals {
-		if item.phone != nil {
-			m.handleDirectoryRequest(now, item.phone, item.uplink.Request)
-		}
-		if item.packet != nil {
-			pending = append(pending, item)
+		switch content := item.content.(type) {
+		case message.Uplink:
+			m.countDrop(m.handleUplink(item.at, item.phone, content))
+		case message.Packet:
+			packets = append(packets, &arrivedPacket{item.at, item.from, onion.Layer{Label: content.Label, Packet: content.Data}})
+		case message.Replies:
+			m.handleReplies(item.at, item.from, content)
+		case suspicion.Certificate:
+			m.announceSuspicion(now, &content)
 		}
 	}
-	reason := dropNotReady
-	for index := 0; index < len(m.state.PrivateKeys) && len(pending) > 0 && m.config.Clock.IsSynchronized(); index++ {
-		packets, results := make([]*sphinx.Packet, len(pending)), make([]sphinx.Result, len(pending))
-		for position, item := range pending {
-			packets[position] = item.packet
-		}
-		sphinx.UnwrapBatch(&m.state.PrivateKeys[index], packets, results)
-		failed := pending[:0]
-		for position, item := range pending {
-			if result := &results[position]; errors.Is(result.Err, sphinx.ErrHeaderMAC) {
-				failed = append(failed, item)
-			} else if dropped := m.dispatch(now, item, result); dropped != "" {
-				m.countDrop(dropped)
-			}
-		}
-		pending, reason = failed, dropUnwrap
-	}
-	for range pending {
-		m.countDrop(reason)
-	}
+	m.unwrapPackets(now, packets)
 }
 
-// dispatch acts on an unwrapped packet, or returns the reason to drop it.
-func (m *Mixer) dispatch(now time.Time, item arrival, result *sphinx.Result) dropReason {
-	clock := m.config.Clock
-	if result.Err != nil {
-		return dropUnwrap
+func (m *Mixer) getRoster() *chain.Roster         { return m.state.Directory.Roster }
+func (m *Mixer) getParameters() *chain.Parameters { return m.getRoster().Parameters }
+
+// getLayer returns the layer of member id, or 0 if there is none.
+func (m *Mixer) getLayer(id chain.ValidatorID) int {
+	if !m.getRoster().Has(id) {
+		return 0
 	}
-	if reason := m.replay.admit(clock.ToNetwork(now), clock.ToNetwork(m.startedAt), uint64(result.Slot), result.ReplayTag); reason != "" {
-		return reason
-	}
-	if !m.isValidDelay(result.Delay) || item.phone != nil && result.Command != sphinx.CommandForward {
-		return dropRoute
-	}
-	ready := item.at.Add(result.Delay)
-	switch {
-	case item.uplink.Kind == message.UplinkPayload:
-		return m.admitPayload(item, result)
-	case result.Command == sphinx.CommandForward:
-		return m.forward(ready, result.Next, item.packet)
-	case result.Command == sphinx.CommandDeliver:
-		return m.deliver(ready, result)
-	case result.Address.Mailbox == loopMailbox:
-		return m.finishLoop(item, result.Address.Tag)
-	default:
-		return m.acceptReply(ready, result, item.packet)
-	}
+	return int(m.getRoster().Members[id].Layer)
 }
 
-func (m *Mixer) isValidDelay(delay time.Duration) bool {
-	return delay <= maxDelayFactor*m.config.Genesis.Parameters.MeanHopDelay
-}
-
-func (m *Mixer) computeForwardingLimit() int {
-	slotBytes := float64(m.config.UplinkBitsPerSecond) / 8 * m.config.Genesis.Parameters.BlockInterval.Seconds()
-	return int(slotBytes * forwardingPercent / 100 / onionWireSize)
-}
-
-func (m *Mixer) forward(departure time.Time, next uint16, packet *sphinx.Packet) dropReason {
-	switch id := chain.ValidatorID(next); {
-	case !m.state.Directory.Roster.Has(id):
-		return dropRoute
-	case id == m.state.Self:
-		m.enqueue(arrival{at: departure, packet: packet})
-	case m.sentCount >= m.computeForwardingLimit():
-		return dropUplinkQuota
-	default:
-		m.sentCount++
-		m.statistics.Forwarded++
-		m.config.SendAt(departure, id, packet[:])
-	}
-	return ""
+// getSlotStart returns a local time.
+func (m *Mixer) getSlotStart(slot uint64) time.Time {
+	return m.config.Clock.ToLocal(m.config.Genesis.GetSlotStart(slot))
 }

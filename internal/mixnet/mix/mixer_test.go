@@ -3,66 +3,47 @@ package mix
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
-
-const millisecond = time.Millisecond
-
-func expectNear(t *testing.T, name string, actual, expected time.Duration) {
-	t.Helper()
-	if actual < expected || actual > expected+10*millisecond {
-		t.Errorf("%s is at %v, expected %v", name, actual, expected)
-	}
-}
 
 func TestSlottedRoundTripHidesSendTimeAndContent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startQuietNetwork(t, chain.ScheduleSlotted)
-		var departures [chain.LayerCount][]time.Duration
-		network.setIntercept(func(departure time.Duration, from, _ chain.ValidatorID, _ sphinx.Packet) bool {
-			departures[from] = append(departures[from], departure)
-			return true
-		})
-		body, transaction := network.buildPayment()
+		network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
+		payer, idle, silent := network.connectPhone(entryID), network.connectPhone(entryID), network.connectPhone(entryID)
 		network.advanceTo(17 * time.Second)
-		keys := network.sendPayload(network.phones[0], 2, body)
+		keys := payer.sendPayload(2, requestBody)
 		network.advanceTo(20200 * millisecond) // after the boundary, but before its own departure
-		network.sendPayload(network.phones[1], 2, nil)
+		coverKeys := idle.sendPayload(2, coverBody)
 		network.advanceTo(20990 * millisecond)
-		if early := network.getMixer(exitID).TakeTransactions(time.Now()); len(early) > 0 {
-			t.Fatal("the exit released a transaction before its delay ended")
+		if early := network.getMixer(exitID).TakeRequests(time.Now()); len(early) > 0 {
+			t.Fatal("the exit released a request before its delay ended")
 		}
 		network.advanceTo(21010 * millisecond)
-		if taken := network.getMixer(exitID).TakeTransactions(time.Now()); len(taken) != 1 || !bytes.Equal(taken[0], transaction) {
-			t.Fatalf("the exit released %x, expected the payment", taken)
+		if taken := network.getMixer(exitID).TakeRequests(time.Now()); len(taken) != 1 || !bytes.Equal(taken[0], requestBody[1:]) {
+			t.Fatalf("the exit released %x, expected the request", taken)
 		}
 		network.advanceTo(23 * time.Second)
 		network.commitBlock()
 		network.advanceTo(29 * time.Second)
-		network.setIntercept(nil)
-		for index := range 2 {
-			expectNear(t, "entry departure", departures[entryID][index], 20*time.Second+hopDelay)
-			expectNear(t, "exit departure", departures[exitID][index], 23*time.Second+hopDelay)
+		for _, sent := range listSent[message.Packet](network, entryID) {
+			expectNear(t, "entry departure", sent.departure, 20*time.Second+hopDelay)
 		}
-		var replies []receivedFrame
-		for _, phone := range network.phones {
-			frames := phone.takeFrames(message.DownlinkReply) // of slots 1 and 2
-			if len(frames) != 2 || frames[0].size != frames[1].size {
-				t.Fatalf("phone %d got %d reply frames, expected two of one size", phone.mailbox, len(frames))
+		var last []receivedFrame
+		for index, phone := range []*testPhone{payer, idle, silent} {
+			frames := phone.takeFrames() // of slots 1 and 2
+			if last = append(last, frames[len(frames)-1]); len(frames) != 2 || last[index].size != last[0].size || last[index].Proof.Header.Slot != 2 {
+				t.Fatalf("phone %d got %+v, expected one frame per slot, of one size for all phones", index, frames)
 			}
-			expectNear(t, "reply frame", frames[1].at, 23*time.Second+network.Genesis.Parameters.ReplyDrain)
-			replies = append(replies, frames[1])
+			expectNear(t, "slot frame", last[index].at, 23*time.Second+2*linkDelay)
 		}
-		opened, ok := keys.Open(replies[0].Payload)
-		if !ok || !bytes.Equal(message.DecodeReplyBody(opened), testAnswer) || replies[1].Tag != 1 || replies[2].Tag != message.DummyTag {
-			t.Fatal("expected an answer for the payer, a reply for the cover packet and a dummy for the silent phone")
+		if answer, isAuthentic := message.OpenAnswer(coverKeys, last[1].Reply); !hasAnswer(last[:1], keys) || answer != nil || !isAuthentic || last[2].Tag != 0 {
+			t.Fatal("expected an answer for the payer, an empty reply for the cover packet and a dummy for the silent phone")
 		}
 	})
 }
@@ -70,32 +51,40 @@ func TestSlottedRoundTripHidesSendTimeAndContent(t *testing.T) {
 func TestRepliesAndBeaconsContinueWhileTheChainIsHalted(t *testing.T) {
 	for _, schedule := range []chain.Schedule{chain.ScheduleSlotted, chain.SchedulePoisson} {
 		synctest.Test(t, func(t *testing.T) {
-			network := startQuietNetwork(t, schedule)
-			for slot := uint64(2); slot < 12; slot++ {
-				network.advanceTo(time.Duration(slot)*10*time.Second - 500*millisecond)
-				network.sendPayload(network.phones[0], slot, nil)
+			network := startNetwork(t, 3, schedule, nil)
+			phone := network.connectPhone(entryID)
+			var keys []*onion.ReplyKeys
+			for slot := uint32(2); slot < 12; slot++ {
+				network.advanceTo(time.Duration(slot)*10*time.Second - 400*millisecond)
+				keys = append(keys, phone.sendPayload(slot, requestBody))
 			}
-			network.advanceTo(120 * time.Second)
-			replies := slices.DeleteFunc(network.phones[0].takeFrames(message.DownlinkReply), func(frame receivedFrame) bool { return frame.Tag == message.DummyTag })
-			if beacons := network.phones[1].takeFrames(message.DownlinkBeacon); len(replies) != 10 || len(beacons) != 11 {
-				t.Fatalf("%s: %d replies and %d beacons, expected 10 and 11", schedule, len(replies), len(beacons))
+			network.advanceTo(125 * time.Second)
+			frames := phone.takeFrames()
+			keys = slices.DeleteFunc(keys, func(keys *onion.ReplyKeys) bool { return hasAnswer(frames, keys) })
+			if beacons := slices.DeleteFunc(frames, func(frame receivedFrame) bool { return frame.Proof == nil }); len(keys) > 0 || len(beacons) != 11 {
+				t.Fatalf("%s: %d packets without an answer and %d beacons, expected 0 and 11", schedule, len(keys), len(beacons))
 			}
 		})
 	}
 }
 
-func TestEntryDropsLateAndSecondPayloads(t *testing.T) {
+func TestEntryDropsLateAndSurplusPackets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startQuietNetwork(t, chain.ScheduleSlotted)
+		network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
+		phone := network.connectPhone(entryID)
 		network.advanceTo(19 * time.Second)
-		network.sendPayload(network.phones[0], 2, nil)
-		network.sendPayload(network.phones[0], 2, nil)
-		network.sendPayload(network.phones[1], 3, nil)
-		network.getMixer(entryID).HandleFrame(network.phones[1], []byte{1, 2, 3})
+		phone.sendPayload(2, coverBody)
+		phone.sendPayload(2, coverBody)
+		phone.sendPayload(3, coverBody)
+		network.connectPhone(entryID).sendEnvelope(message.UplinkPayload, network.buildEnvelope(2, exitID, exitID), coverBody)
+		network.getMixer(entryID).HandleFrame(phone, []byte{1, 2, 3})
+		for range maxImmediatePackets + 1 {
+			phone.sendEnvelope(message.UplinkImmediate, network.buildEnvelope(1, middleID, exitID), coverBody)
+		}
 		network.advanceTo(20*time.Second + hopDelay + millisecond)
-		network.sendPayload(network.phones[2], 2, nil)
+		network.connectPhone(entryID).sendPayload(2, coverBody)
 		network.advanceTo(21 * time.Second)
-		for _, reason := range []dropReason{dropSecondPayload, dropSlotOutsideWindow, dropMalformed, dropLateFrame} {
+		for _, reason := range []dropReason{dropSecondPayload, dropSlotOutsideWindow, dropRoute, dropMalformed, dropPhoneQuota, dropLateFrame} {
 			network.expectDrops(entryID, reason, 1)
 		}
 	})
@@ -103,18 +92,13 @@ func TestEntryDropsLateAndSecondPayloads(t *testing.T) {
 
 func TestReplayIsDroppedAlsoAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startQuietNetwork(t, chain.SchedulePoisson)
-		var recorded []sphinx.Packet
-		network.setIntercept(func(_ time.Duration, _, _ chain.ValidatorID, packet sphinx.Packet) bool {
-			recorded = append(recorded, packet)
-			return true
-		})
-		network.advanceTo(16 * time.Second)
-		network.sendPayload(network.phones[0], 2, nil) // the newest slot that is accepted
-		network.advanceTo(17 * time.Second)
-		network.setIntercept(nil)
+		network := startNetwork(t, 3, chain.SchedulePoisson, nil)
+		network.advanceTo(19550 * millisecond)
+		network.connectPhone(entryID).sendPayload(2, coverBody) // the newest slot that is accepted
+		network.advanceTo(19920 * millisecond)
+		recorded := listSent[message.Packet](network, entryID)[0].data
 		replay := func() {
-			network.getMixer(middleID).HandleOnion(entryID, new(recorded[0]))
+			network.getMixer(middleID).HandleMessage(entryID, bytes.Clone(recorded))
 			time.Sleep(10 * millisecond)
 		}
 		replay()
@@ -124,65 +108,27 @@ func TestReplayIsDroppedAlsoAfterARestart(t *testing.T) {
 			replay()
 			time.Sleep(time.Second)
 		}
-		if statistics := network.getMixer(middleID).GetStatistics(); statistics.Forwarded > 1 { // 1 is the packet's reply
-			t.Fatalf("restarted mix forwarded %d packets", statistics.Forwarded)
-		} else if drops := statistics.Drops; drops[string(dropSlotBeforeStart)]+drops[string(dropSlotOutsideWindow)] < 60 {
-			t.Fatalf("drops are %v, expected 60 replays", drops)
+		statistics := network.getMixer(middleID).GetStatistics()
+		if drops := statistics.Drops; statistics.Forwarded > 0 || drops[string(dropSlotBeforeStart)]+drops[string(dropSlotOutsideWindow)] != 60 {
+			t.Fatalf("the restarted mix forwarded %d packets and has drops %v, expected 60 replays", statistics.Forwarded, drops)
 		}
 	})
 }
 
-func TestFloodFromOnePeerIsShedAndKeepsTheDelays(t *testing.T) {
+func TestRestartedMixesCarryTheNextSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startQuietNetwork(t, chain.SchedulePoisson)
-		var departure time.Duration
-		network.setIntercept(func(at time.Duration, from, _ chain.ValidatorID, _ sphinx.Packet) bool {
-			departure = at
-			return from == entryID
-		})
-		network.advanceTo(11 * time.Second)
-		middle := network.getMixer(middleID)
-		middle.mutex.Lock()
-		middle.peerCounts[exitID] = maxOnionsPerPeer - 100
-		middle.mutex.Unlock()
-		network.sendPayload(network.phones[0], 1, nil)
-		for range 300 {
-			middle.HandleOnion(exitID, new(sphinx.Packet))
+		network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
+		phone := network.connectPhone(entryID)
+		network.advanceTo(19400 * millisecond)
+		for id := range chain.ValidatorID(3) {
+			network.startMixer(id)
 		}
-		network.advanceTo(12 * time.Second)
-		network.setIntercept(nil)
-		network.expectDrops(middleID, dropPeerQuota, 200)
-		network.expectDrops(middleID, dropUnwrap, 100)
-		expectNear(t, "middle departure", departure, 11*time.Second+2*hopDelay+linkDelay)
-	})
-}
-
-// Onions leave ahead of votes, and one validator can have many honest mixes forward its onions to one target.
-func TestForwardedOnionsLeaveUplinkCapacityForConsensus(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const uplinkBitsPerSecond, onionsPerSlot = 100_000, 150
-		network := startQuietNetwork(t, chain.SchedulePoisson)
-		network.advanceTo(time.Second)
-		middle := network.getMixer(middleID)
-		middle.mutex.Lock()
-		middle.config.UplinkBitsPerSecond = uplinkBitsPerSecond
-		middle.mutex.Unlock()
-		var sentBits atomic.Int64
-		network.setIntercept(func(_ time.Duration, from, _ chain.ValidatorID, _ sphinx.Packet) bool {
-			if from == middleID {
-				sentBits.Add(8 * sphinx.PacketSize)
-			}
-			return from == entryID
-		})
-		for slot := uint64(1); slot <= 2; slot++ {
-			network.advanceTo(time.Duration(slot)*10*time.Second + time.Second)
-			for range onionsPerSlot {
-				network.sendPayload(network.phones[0], slot, nil)
-			}
-			time.Sleep(time.Second)
-			if share := float64(sentBits.Swap(0)) / (10 * uplinkBitsPerSecond); share < 0.6 || share > 0.75 {
-				t.Errorf("slot %d: onions take %.2f of the uplink, expected 0.6 to 0.75", slot, share)
-			}
+		keys := phone.sendPayload(2, requestBody)
+		network.advanceTo(23 * time.Second)
+		network.commitBlock()
+		network.advanceTo(24 * time.Second)
+		if !hasAnswer(phone.takeFrames(), keys) {
+			t.Fatal("the first packet after the restart got no answer")
 		}
 	})
 }
@@ -190,19 +136,31 @@ func TestForwardedOnionsLeaveUplinkCapacityForConsensus(t *testing.T) {
 func TestLoopsFindTheMixThatDropsPackets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const droppingMix = 4
-		parameters := chain.GetDefaultParameters("")
-		parameters.NodeLoopInterval = time.Second
-		network := startNetwork(t, 15, parameters)
+		network := startNetwork(t, 15, chain.ScheduleSlotted, func(parameters *chain.Parameters) { parameters.NodeLoopInterval = time.Second })
 		network.advanceTo(40 * time.Second)
 		for id := range network.Directory.Live.All() {
 			if loops := network.getMixer(id).GetStatistics().Loops; loops.Sent == 0 || loops.Lost+loops.Late > 0 {
 				t.Fatalf("validator %d in an honest network: %+v", id, loops)
 			}
 		}
-		network.setIntercept(func(_ time.Duration, from, _ chain.ValidatorID, _ sphinx.Packet) bool { return from != droppingMix })
+		network.blockMessages(func(sent sentMessage) bool { return sent.from == droppingMix })
 		network.advanceTo(150 * time.Second)
 		if loops := network.getMixer(entryID).GetStatistics().Loops; !slices.Contains(loops.Suspects, droppingMix) || loops.FailureRatio < 0.05 {
 			t.Fatalf("loop statistics are %+v, expected suspect %d", loops, droppingMix)
 		}
 	})
+}
+
+func TestDrainTimeFollowsTheArrivalsUpToItsLimit(t *testing.T) {
+	for lateness, expected := range map[time.Duration]time.Duration{0: 1200 * millisecond, time.Second: 2200 * millisecond, 2500 * millisecond: 3500 * millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			network := startNetwork(t, 3, chain.ScheduleSlotted, func(parameters *chain.Parameters) { parameters.MeanHopDelay = 100 * millisecond })
+			network.advanceTo(19 * time.Second)
+			envelope := network.buildEnvelope(2, middleID, exitID)
+			envelope.Route.EntryDelay += lateness
+			network.connectPhone(entryID).sendEnvelope(message.UplinkPayload, envelope, coverBody)
+			network.advanceTo(29 * time.Second)
+			expectNear(t, "drain time", network.getMixer(exitID).GetDrainTime(), expected)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package mix
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 type dropReason string
@@ -11,6 +12,8 @@ const (
 	dropMalformed         dropReason = "malformed"
 	dropInboxFull         dropReason = "inbox_full"
 	dropPeerQuota         dropReason = "peer_quota"
+	dropPairQuota         dropReason = "pair_quota"
+	dropPhoneQuota        dropReason = "phone_quota"
 	dropUplinkQuota       dropReason = "uplink_quota"
 	dropNotReady          dropReason = "not_ready"
 	dropUnwrap            dropReason = "unwrap_failed"
@@ -21,7 +24,8 @@ const (
 	dropLateFrame         dropReason = "late_frame"
 	dropSecondPayload     dropReason = "second_payload_in_slot"
 	dropLateReply         dropReason = "late_reply"
-	dropUnknownMailbox    dropReason = "unknown_mailbox"
+	dropLatePacket        dropReason = "late_packet"
+	dropUnknownCircuit    dropReason = "unknown_circuit"
 	dropExitFull          dropReason = "exit_full"
 	dropDownlinkFull      dropReason = "downlink_full"
 )
@@ -31,13 +35,16 @@ type Statistics struct {
 	PayloadFrames uint64 `json:"payload_frames"` // from phones
 	Forwarded     uint64 `json:"forwarded"`
 	Delivered     uint64 `json:"delivered"` // payload packets at the exit
-	// DeliveredLate counts the payload packets whose delays ended after their slot's last hand-off.
-	DeliveredLate uint64            `json:"delivered_late"`
-	ReplyFrames   uint64            `json:"reply_frames"`  // slotted reply frames, dummies included
-	DummyReplies  uint64            `json:"dummy_replies"` // for a phone whose payload frame was forwarded
-	QueueDepth    int               `json:"queue_depth"`   // packets held at the start of the slot
-	Loops         LoopStatistics    `json:"loops"`
-	Drops         map[string]uint64 `json:"drops"`
+	// DeliveredLate counts the payload packets whose delays ended after their slot's hand-off.
+	DeliveredLate uint64 `json:"delivered_late"`
+	ReplyFrames   uint64 `json:"reply_frames"`  // slotted reply frames, dummies included
+	DummyReplies  uint64 `json:"dummy_replies"` // for a forwarded packet whose reply missed the batch
+	QueueDepth    int    `json:"queue_depth"`   // packets held at the start of the slot
+	// DrainTime is the result of Mixer.GetDrainTime.
+	DrainTime             time.Duration     `json:"drain_time_ns"`
+	SuspicionCertificates uint64            `json:"suspicion_certificates"`
+	Loops                 LoopStatistics    `json:"loops"`
+	Drops                 map[string]uint64 `json:"drops"`
 }
 
 // GetStatistics returns the totals.
@@ -49,7 +56,11 @@ func (m *Mixer) GetStatistics() Statistics {
 	return statistics
 }
 
+// countDrop ignores the empty reason.
 func (m *Mixer) countDrop(reason dropReason) {
+	if reason == "" {
+		return
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.drops[string(reason)]++

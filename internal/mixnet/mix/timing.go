@@ -21,14 +21,14 @@ func GetEntryDeparture(genesis *chain.Genesis, slot uint64, arrival time.Time, d
 
 // GetAnswerSlot returns the slot whose block, or deadline, makes the exit answer a payload packet for
 // slot whose last delay ends at ready.
-func GetAnswerSlot(genesis *chain.Genesis, slot uint64, ready time.Time) uint64 {
+func GetAnswerSlot(genesis *chain.Genesis, handoffOffset time.Duration, slot uint64, ready time.Time) uint64 {
 	if genesis.Parameters.Schedule == chain.ScheduleSlotted {
 		return slot
 	}
-	return genesis.GetSlot(ready.Add(-genesis.Parameters.HandoffOffset)) + 1
+	return genesis.GetSlot(ready.Add(-handoffOffset)) + 1
 }
 
-// HoldsReplies reports whether entries hold payload replies for one paced frame per phone and slot.
+// HoldsReplies reports whether the replies to a slot's payload packets return as one batch.
 // Otherwise each reply leaves after its own delay.
 func HoldsReplies(genesis *chain.Genesis) bool {
 	return genesis.Parameters.Schedule == chain.ScheduleSlotted

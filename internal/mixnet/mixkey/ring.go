@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
 // graceBlocks is how long after a rotation the previous key still unwraps packets.
@@ -30,22 +31,21 @@ func GenerateSeed() (seed Seed) {
 }
 
 // PublicKey returns the public key of the seed's generation.
-func (s Seed) PublicKey() chain.Key { return deriveKeyPair(s).public }
+func (s Seed) PublicKey() chain.Key { return deriveKeyPair(s).Public }
 
 func (s Seed) getNext() Seed {
 	return Seed{s.Generation + 1, chain.Key(chain.ComputeHash("mix key ratchet", s.Secret[:]))}
 }
 
 type keyPair struct {
-	seed    Seed
-	private [32]byte
-	public  chain.Key
+	seed Seed
+	onion.KeyPair
 }
 
 func deriveKeyPair(seed Seed) *keyPair {
 	private, public := [][32]byte{chain.ComputeHash("mix key", seed.Secret[:])}, make([][32]byte, 1)
 	curve.X25519BaseBatch(public, private)
-	return &keyPair{seed, private[0], public[0]}
+	return &keyPair{seed, onion.KeyPair{Private: private[0], Public: public[0]}}
 }
 
 // Ring holds the keys from the stored generation on. It is not safe for concurrent use.
@@ -60,28 +60,28 @@ func NewRing(seed Seed, save func(Seed) error) *Ring {
 	return &Ring{pairs: []*keyPair{deriveKeyPair(seed)}, save: save}
 }
 
-// Update erases the keys that directory has retired, and returns the private keys that member id should
+// Update erases the keys that directory has retired, and returns the keys that member id should
 // try on a packet, the active one first. blocksIntoEpoch counts from the last rotation.
-func (r *Ring) Update(directory *chain.Directory, id chain.ValidatorID, blocksIntoEpoch uint64) ([][32]byte, error) {
+func (r *Ring) Update(directory *chain.Directory, id chain.ValidatorID, blocksIntoEpoch uint64) ([]onion.KeyPair, error) {
 	for last := r.pairs[len(r.pairs)-1]; last.seed.Generation < directory.Pending.Epoch; {
 		last = deriveKeyPair(last.seed.getNext())
 		r.pairs = append(r.pairs, last)
 	}
 	findKey := func(table chain.MixKeyTable) int {
 		public := table.GetKey(directory.Roster, id)
-		return slices.IndexFunc(r.pairs, func(pair *keyPair) bool { return pair.public == public })
+		return slices.IndexFunc(r.pairs, func(pair *keyPair) bool { return pair.Public == public })
 	}
 	activeIndex := findKey(directory.Active)
 	if activeIndex < 0 { // The directory is older than the key file: the validator is catching up.
 		return nil, nil
 	}
 	active := r.pairs[activeIndex]
-	keys := [][32]byte{active.private}
+	keys := []onion.KeyPair{active.KeyPair}
 	if nextIndex := findKey(directory.Next); nextIndex > activeIndex {
-		keys = append(keys, r.pairs[nextIndex].private) // for senders that have seen a later block
+		keys = append(keys, r.pairs[nextIndex].KeyPair) // for senders that have seen a later block
 	}
 	if r.active != nil && r.active != active && blocksIntoEpoch < graceBlocks {
-		return append(keys, r.active.private), nil
+		return append(keys, r.active.KeyPair), nil
 	}
 	r.active = active
 	if activeIndex == 0 {
@@ -103,5 +103,5 @@ func (r *Ring) GetPublicKey(epoch uint32) (chain.Key, bool) {
 	if index < 0 || index >= len(r.pairs) {
 		return chain.Key{}, false
 	}
-	return r.pairs[index].public, true
+	return r.pairs[index].Public, true
 }

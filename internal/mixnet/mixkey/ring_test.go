@@ -22,7 +22,10 @@ func TestRingFollowsRotationsAndErasesOldKeys(t *testing.T) {
 			t.Fatal(err)
 		}
 		public := make([][32]byte, len(keys))
-		curve.X25519BaseBatch(public, keys)
+		for index, key := range keys {
+			public[index] = key.Private
+		}
+		curve.X25519BaseBatch(public, public)
 		return public
 	}
 	ring := mixkey.NewRing(stored, save)

@@ -1,6 +1,6 @@
 // Package peerwatch is a validator's failure detector and network clock.
 //
-// Late in every slot, when the links are idle, each validator sends every other one a heartbeat. It
+// In the middle of every slot, when the links are idle, each validator sends every other one a heartbeat. It
 // then probes the peers that it has not heard, and suspects those that stay silent or are not ready.
 // The same messages measure the offsets between clocks. Both results affect only speed and routing.
 package peerwatch
@@ -36,6 +36,8 @@ type Config struct {
 	IsReady func() bool
 	// OnChange is called after the suspects or the clock's offset change.
 	OnChange func()
+	// OnEvaluate, if not nil, gets the suspects once per slot, on a goroutine of its own.
+	OnEvaluate func(suspects chain.Bitmap)
 }
 
 type stage uint8
@@ -185,7 +187,7 @@ func (w *Watcher) advance(now time.Time) time.Time {
 	}
 	switch w.stage {
 	case stageHeartbeat:
-		w.cycleStart = now.Add(-interval / 10)
+		w.cycleStart = now.Add(-interval / 20)
 		for id := range w.listPeers().All() {
 			w.sendHeartbeat(now, id, false, false)
 		}
@@ -200,6 +202,9 @@ func (w *Watcher) advance(now time.Time) time.Time {
 	case stageEvaluate:
 		w.updateSuspects()
 		w.updateOffset()
+		if w.config.OnEvaluate != nil && w.config.Clock.IsSynchronized() {
+			go w.config.OnEvaluate(w.suspects)
+		}
 		w.stage, w.stageAt = stageHeartbeat, w.findNextHeartbeat(now)
 		if !w.config.Clock.IsSynchronized() {
 			w.stage, w.stageAt = stageProbe, now
@@ -208,10 +213,11 @@ func (w *Watcher) advance(now time.Time) time.Time {
 	return w.stageAt
 }
 
-// findNextHeartbeat returns the next time that lies a quarter of a slot before a boundary.
+// findNextHeartbeat returns the next time that lies in the middle of a slot. The replies have passed by then, and a
+// certificate of the suspects still reaches the phones before they route their next packets.
 func (w *Watcher) findNextHeartbeat(now time.Time) time.Time {
 	interval := w.config.Genesis.Parameters.BlockInterval
-	phase := (w.config.Clock.ToNetwork(now).Sub(w.config.Genesis.Time) + interval/4) % interval
+	phase := (w.config.Clock.ToNetwork(now).Sub(w.config.Genesis.Time) + interval/2) % interval
 	return now.Add(interval - (phase+interval)%interval)
 }
 

@@ -77,14 +77,14 @@ func TestFaultyMinorityCannotSetNetworkTimeWhileOthersAreSilent(t *testing.T) {
 	}
 }
 
-func TestSilentAndUnreadyPeersAreSuspectedBeforeTheNextSlot(t *testing.T) {
+func TestSilentAndUnreadyPeersAreSuspectedBeforePhonesRoute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := startNodes(t, 0, 0, 0, 0)
-		time.Sleep(17 * time.Second)
+		time.Sleep(14 * time.Second)
 		nodes[1].down.Store(true)
 		nodes[2].notReady.Store(true)
 		nodes[3].lossyLink.Store(true) // A probe reaches it.
-		time.Sleep(3 * time.Second)
+		time.Sleep(3100 * time.Millisecond)
 		if suspects := nodes[0].GetSuspects(); suspects != chaintest.NewBitmap(1, 2) {
 			t.Fatalf("suspects are %08b, expected validators 1 and 2", suspects[0])
 		}

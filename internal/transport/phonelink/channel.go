@@ -19,7 +19,7 @@ const (
 	maxFramesInFlight = 6
 	maxQueuedFrames   = 128
 	// maxTransmissions bounds the datagrams of one frame.
-	maxTransmissions = 12
+	maxTransmissions = 16
 	// ackGracePeriod is how long after its deadline a frame still yields an RTT sample.
 	// Without it, a link whose RTT grew beyond the frames' lifetime would never measure that.
 	ackGracePeriod = maxTimeout
@@ -36,6 +36,7 @@ type transmission struct {
 
 type outgoingFrame struct {
 	data          []byte
+	isCoded       bool // the first transmission is in shards
 	deadline      time.Time
 	retransmitAt  time.Time
 	timeoutCount  int
@@ -60,7 +61,7 @@ type channel struct {
 	rtt         latency.Estimator
 
 	counters, frameIDs replaywindow.Short
-	receivedCount      uint32
+	assembly           shardAssembly
 	lastHeard          time.Time
 }
 
@@ -106,7 +107,6 @@ func (c *channel) open(now time.Time, datagram []byte) (packet, error) {
 	if !c.counters.Add(uint64(counter)) {
 		return packet{}, ErrReplay
 	}
-	c.receivedCount++
 	c.lastHeard = now
 	if c.isPhone && c.isNewest(counter) {
 		c.isIsolated = datagram[0]&flagIsolated != 0
@@ -131,7 +131,7 @@ func (c *channel) getTimeout() time.Duration {
 func (c *channel) isExhausted() bool { return c.nextCounter >= maxCounter }
 
 // enqueue adds a frame for the next flush. It retains frame and does not modify it.
-func (c *channel) enqueue(frame []byte, deadline time.Time) error {
+func (c *channel) enqueue(frame []byte, deadline time.Time, isCoded bool) error {
 	switch {
 	case len(frame) > MaxFrameSize:
 		return ErrFrameSize
@@ -140,7 +140,7 @@ func (c *channel) enqueue(frame []byte, deadline time.Time) error {
 	case len(c.queue) >= maxQueuedFrames:
 		return ErrQueueFull
 	}
-	c.queue = append(c.queue, outgoingFrame{data: frame, deadline: deadline})
+	c.queue = append(c.queue, outgoingFrame{data: frame, deadline: deadline, isCoded: isCoded})
 	return nil
 }
 
@@ -170,8 +170,10 @@ func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 }
 
 func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte)) {
-	copyCount := 1
-	if len(frame.transmissions) > 0 {
+	kind, copyCount, shards := typeFrame, 1, [][]byte(nil)
+	if len(frame.transmissions) == 0 && frame.isCoded {
+		kind, copyCount, shards = typeShard, shardCount, encodeShards(frame.data)
+	} else if len(frame.transmissions) > 0 {
 		frame.timeoutCount++
 		// The phone's first retransmission is doubled: three attempts then fit in one
 		// timeout, which shortens the lead by a round trip. See journal/phone-lead-time.md.
@@ -188,21 +190,31 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 			frame.deadline = now.Add(-time.Nanosecond)
 			break
 		}
-		frame.transmissions = append(frame.transmissions, transmission{counter: c.nextCounter, isCopy: copyIndex > 0, sentAt: now})
-		send(c.seal(typeFrame, []byte{byte(distance)}, frame.data))
+		data, isCopy := frame.data, copyIndex > 0
+		if shards != nil {
+			data, isCopy = shards[copyIndex], copyIndex >= dataShardCount
+		}
+		frame.transmissions = append(frame.transmissions, transmission{counter: c.nextCounter, isCopy: isCopy, sentAt: now})
+		send(c.seal(kind, []byte{byte(distance)}, data))
 	}
 	// Loss on a radio link is rarely congestion, so the first two timeouts are equal. After
 	// them a stalled peer is the likelier cause, and more copies would prolong its stall.
 	frame.retransmitAt = now.Add(min(c.getTimeout()<<(2*max(frame.timeoutCount-1, 0)), maxTimeout))
 }
 
-// acceptFrame returns the contents of a frame packet, or nil for a duplicate or a ping.
-func (c *channel) acceptFrame(received packet) []byte {
+// acceptFrame returns the frame that a frame or shard packet completes, or nil for a duplicate or a ping, and
+// whether to acknowledge the packet.
+func (c *channel) acceptFrame(received packet) (frame []byte, shouldAcknowledge bool) {
 	distance := uint32(received.payload[0])
-	if distance > received.counter || !c.frameIDs.Add(uint64(received.counter-distance)) || len(received.payload) == 1 {
-		return nil
+	if frame, shouldAcknowledge = received.payload[1:], true; received.kind == typeShard {
+		if frame, shouldAcknowledge = c.assembly.add(received); frame == nil {
+			return nil, shouldAcknowledge
+		}
 	}
-	return received.payload[1:]
+	if distance > received.counter || !c.frameIDs.Add(uint64(received.counter-distance)) || len(frame) == 0 || len(frame) > MaxFrameSize {
+		return nil, true
+	}
+	return frame, true
 }
 
 // sendAck acknowledges the datagram with the given counter, with suffix appended.
@@ -226,11 +238,4 @@ func (c *channel) acceptAck(now time.Time, payload []byte) (frame []byte, roundT
 		}
 	}
 	return nil, latency.RoundTrip{}, false
-}
-
-// isLossy reports whether more than 3% of the peer's datagrams were lost. Above that
-// rate a second acknowledgement costs fewer bytes than the retransmissions it prevents.
-func (c *channel) isLossy() bool {
-	sentCount := c.counters.Highest() + 1
-	return 100*(sentCount-uint64(c.receivedCount)) > 3*sentCount
 }

@@ -31,6 +31,7 @@ const (
 	typePathResponse
 	typeLookupRequest
 	typeLookupResponse
+	typeShard
 
 	// flagIsolated is added to the type of an entry's encrypted datagrams while it is cut off from the other validators.
 	flagIsolated byte = 0x40

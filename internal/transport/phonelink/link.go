@@ -185,20 +185,30 @@ func (l *Link) ToLocalTime(network time.Time) time.Time {
 	return l.clock.localOrigin.Add(network.Sub(l.clock.networkOrigin) - l.clock.transit.Mean + l.RTT()/2)
 }
 
-// ComputeLead returns how long before a deadline at the entry a frame must be sent so
-// that both copies of its first retransmission arrive in time. It depends only on the link.
+// ComputeLead returns how long before a deadline at the entry a frame must be sent so that all of its
+// shards, or both copies of its first retransmission, arrive in time. It depends only on the link.
 func (l *Link) ComputeLead() time.Duration {
-	// The second copy queues behind the first. On the slowest links, serializing a
-	// frame takes about a sixth of the RTT.
-	serialization := l.RTT() / 6
-	return l.Timeout() + l.RTT()/2 + serialization + l.clock.transit.Deviation*3/2
+	// The last datagram queues behind the others. On the slowest links, serializing a
+	// frame takes about an eighth of the RTT.
+	transit := l.RTT()/2 + l.RTT()/8 + 2*l.clock.transit.Deviation
+	if l.isCoded() {
+		return transit + codedLeadMargin
+	}
+	return l.Timeout() + transit
 }
 
 // Send queues frame for the next Flush, which retransmits it until deadline. It retains
 // frame. An empty frame is a ping: the entry acknowledges it and delivers nothing.
 func (l *Link) Send(frame []byte, deadline time.Time) error {
-	return l.channel.enqueue(frame, deadline)
+	return l.channel.enqueue(frame, deadline, false)
 }
+
+// SendWithinLead is Send for a frame that should arrive within ComputeLead.
+func (l *Link) SendWithinLead(frame []byte, deadline time.Time) error {
+	return l.channel.enqueue(frame, deadline, l.isCoded())
+}
+
+func (l *Link) isCoded() bool { return l.RTT() > codedLinkRTT }
 
 // Flush passes every datagram that is due to send, and returns when to call Flush again,
 // or the zero time if no frame is in flight. Call it after Send and HandleDatagram too.
@@ -222,7 +232,8 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 		return Event{}, err
 	case received.kind == typeFrame:
 		l.channel.sendAck(received.counter, nil, send)
-		return Event{Frame: l.channel.acceptFrame(received)}, nil
+		frame, _ := l.channel.acceptFrame(received)
+		return Event{Frame: frame}, nil
 	case received.kind == typePathChallenge && len(received.payload) == pathCookieSize:
 		if !l.channel.isExhausted() {
 			send(l.channel.seal(typePathResponse, nil, received.payload))

@@ -148,7 +148,7 @@ func (s *Server) handleTransport(from path, data []byte) (session *Session, fram
 	now, networkTime := time.Now(), s.config.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(data) < 1+indexSize || (data[0] < typeFrame || data[0] > typeClose) && data[0] != typePathResponse {
+	if len(data) < 1+indexSize || (data[0] < typeFrame || data[0] > typeClose) && data[0] != typePathResponse && data[0] != typeShard {
 		s.drops["malformed"]++
 		return nil, nil
 	}
@@ -219,7 +219,7 @@ func (s *Server) SetIsolated(isIsolated bool) {
 	now := time.Now()
 	for _, session := range s.byDevice {
 		session.active.isIsolated = isIsolated
-		_ = session.active.enqueue(nil, now.Add(maxTimeout)) // The frames of a full queue carry the flag too.
+		_ = session.active.enqueue(nil, now.Add(maxTimeout), false) // The frames of a full queue carry the flag too.
 		s.advanceSession(now, session)
 	}
 }

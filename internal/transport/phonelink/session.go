@@ -53,7 +53,7 @@ func (s *Session) Send(frame []byte, lifetime time.Duration) error {
 		return ErrSessionClosed
 	}
 	now := time.Now()
-	if err := s.active.enqueue(frame, now.Add(lifetime)); err != nil {
+	if err := s.active.enqueue(frame, now.Add(lifetime), false); err != nil {
 		s.server.drops["send_refused"]++
 		return err
 	}
@@ -92,12 +92,11 @@ func (s *Session) receive(now, networkTime time.Time, from path, received packet
 		s.server.drops["datagram_rate"]++
 		return nil, nil
 	}
-	arrival := appendTime(make([]byte, 0, timeSize), networkTime)
-	link.sendAck(received.counter, arrival, sendToSource)
-	if isPing := len(received.payload) == 1; !isPing && link.isLossy() {
-		link.sendAck(received.counter, arrival, sendToSource)
+	frame, shouldAcknowledge := link.acceptFrame(received)
+	if shouldAcknowledge {
+		link.sendAck(received.counter, appendTime(make([]byte, 0, timeSize), networkTime), sendToSource)
 	}
-	return link.acceptFrame(received), nil
+	return frame, nil
 }
 
 // newProvisionalRTT returns an estimate that the first real sample replaces. The delay

@@ -12,7 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/plan"
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
 // Datagram is one datagram on a phone's link, as seen at the phone.
@@ -38,11 +38,11 @@ const (
 
 func (d Datagram) getClass() class {
 	switch {
-	case d.IsUplink && d.Bytes >= sphinx.PacketSize:
+	case d.IsUplink && d.Bytes >= message.UplinkSize:
 		return uplinkFrame
 	case d.IsUplink:
 		return uplinkControl
-	case d.Bytes >= sphinx.PayloadSize:
+	case d.Bytes >= message.ReplySize:
 		return downlinkReply
 	case d.Bytes > maxControlBytes:
 		return downlinkBeacon

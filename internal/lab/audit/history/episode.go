@@ -10,7 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
@@ -108,21 +108,20 @@ func (e *episode) drawTransit() time.Duration {
 }
 
 // routePacket sends a packet of phone, which reaches its entry at arrival, through the three layers.
-func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
-	entry := e.view.Roster.Layer(chain.LayerEntry)[phone%e.LayerSize]
-	drawn := e.random.DrawRoute(&e.view, e.parameters.MeanHopDelay, entry, uint64(slot), sphinx.ReplyAddress{})
+func (e *episode) routePacket(_, slot int, arrival time.Duration) packet {
+	drawn := e.random.DrawRoute(&e.view, onion.Label{Slot: uint32(slot)})
 	p := packet{
-		slot: slot, arrival: arrival, middle: int(drawn.Forward[1].Node) / chain.LayerCount,
-		exit: int(drawn.Forward[2].Node) / chain.LayerCount,
+		slot: slot, arrival: arrival, middle: int(drawn.Middle.Node) / chain.LayerCount,
+		exit: int(drawn.Exit.Node) / chain.LayerCount,
 	}
-	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.Forward[0].Delay)
+	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.EntryDelay)
 	p.isForwarded = inTime && arrival < never/2
 	p.isDelivered = p.isForwarded && !e.isMiddleDead(p.middle, slot)
 	p.entryDeparture = departure.Sub(timeOrigin)
 	p.middleArrival = p.entryDeparture + e.drawTransit()
-	p.middleDeparture = p.middleArrival + drawn.Forward[1].Delay
+	p.middleDeparture = p.middleArrival + drawn.Middle.Delay
 	p.exitArrival = p.middleDeparture + e.drawTransit()
-	p.ready = p.exitArrival + drawn.Forward[2].Delay
+	p.ready = p.exitArrival + drawn.Exit.Delay
 	return p
 }
 
@@ -186,7 +185,7 @@ func (e *episode) pay(phone int) *payment {
 // resolveAnswers gives box the answers that reach the phone before it sends next.
 func (e *episode) resolveAnswers(box *outbox.Outbox, realPackets []realPacket, senders []int, next packet) {
 	for index, c := range realPackets {
-		answerSlot := int(mix.GetAnswerSlot(e.genesis, uint64(c.slot), timeOrigin.Add(c.ready)))
+		answerSlot := int(mix.GetAnswerSlot(e.genesis, e.parameters.HandoffOffset, uint64(c.slot), timeOrigin.Add(c.ready)))
 		if !c.isAnswered || e.getSlotStart(answerSlot)+answerTime > next.arrival {
 			continue
 		}

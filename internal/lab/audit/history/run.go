@@ -140,7 +140,7 @@ func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*sim
 		members[id] = chain.Member{Name: name, Address: name + ".test:1", Stake: 1, Layer: uint8(id%chain.LayerCount + 1), LinkKey: key, MixKey: key}
 		copy(members[id].VoteKey[:], key[:])
 	}
-	roster, err := chain.NewRoster(0, members, chain.Protocol{})
+	roster, err := chain.NewRoster(0, members, chain.Protocol{Parameters: sim.parameters})
 	if err != nil {
 		return nil, fmt.Errorf("simulated roster: %w", err)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -76,7 +75,7 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 		phoneProfile.LossBurst = meanLossBurst
 	}
 	s := &linkSimulation{
-		responses: make(chan []byte, 2), // A lossy link's frames are acknowledged twice.
+		responses: make(chan []byte, 2),
 		up:        [...]netem.Link{netem.NewLink(phoneProfile, netem.Up, seed), netem.NewLink(homeProfile, netem.Down, seed+1)},
 		down:      [...]netem.Link{netem.NewLink(homeProfile, netem.Up, seed+1), netem.NewLink(phoneProfile, netem.Down, seed)},
 	}
@@ -86,11 +85,11 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 		return result, err
 	}
 	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
-	frame := message.Uplink{Kind: message.UplinkPayload, Packet: new(sphinx.Packet)}.Encode()
+	frame := message.Uplink{Kind: message.UplinkPayload, Packet: make([]byte, message.OuterPacketSize)}.Encode()
 	for index := -warmupFrames; index < frameCount; index++ {
 		boundary := time.Duration(index+warmupFrames+1) * parameters.BlockInterval
 		// The floor is the lowest that a client draws.
-		lead := max(s.link.ComputeLead(), parameters.BlockInterval*8/100)
+		lead := max(s.link.ComputeLead(), parameters.BlockInterval*62/1000)
 		s.now = s.link.ToLocalTime(timeOrigin.Add(boundary)).Add(-lead).Sub(timeOrigin)
 		if err := s.sendFrame(frame, s.now+lead+parameters.MeanHopDelay); err != nil {
 			return result, err
@@ -154,7 +153,7 @@ func (s *linkSimulation) connect(credentials linkCredentials, oneWayDelay time.D
 // sendFrame runs the link until frame is acknowledged or past its deadline, and no datagram is in transit.
 func (s *linkSimulation) sendFrame(frame []byte, deadline time.Duration) error {
 	s.arrival, s.datagramCount = never, 0
-	if err := s.link.Send(frame, timeOrigin.Add(deadline)); err != nil {
+	if err := s.link.SendWithinLead(frame, timeOrigin.Add(deadline)); err != nil {
 		return err
 	}
 	sendUp := func(data []byte) {

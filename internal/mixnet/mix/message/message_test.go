@@ -5,30 +5,39 @@ import (
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
 )
 
-func TestBeaconSizeDoesNotDependOnTheChunk(t *testing.T) {
-	chunk := chain.SliceObject(chain.ObjectID{Kind: chain.ObjectMixKeys}, make([]byte, 100), BeaconChunkSize, BeaconChunkSize)
-	frame := EncodeBeacon(chain.BlockProof{}, chunk)
-	if empty := EncodeBeacon(chain.BlockProof{}, chain.DirectoryChunk{}); len(frame) != len(empty) {
-		t.Fatalf("beacons have %d and %d bytes", len(frame), len(empty))
+func TestCompactProofRestoresTheHeader(t *testing.T) {
+	known := chain.Header{Height: 3, RosterEpoch: 2, RosterHash: chain.Hash{1}, MixKeysHash: chain.Hash{2}, Live: chain.Bitmap{0xff}}
+	proof := chain.BlockProof{Header: known, Certificate: chain.Certificate{Round: 1, Signers: chain.Bitmap{7}}}
+	proof.Header.Height, proof.Header.Slot, proof.Header.AccountRoot, proof.Header.DetailHash = 4, 9, chain.Hash{3}, chain.Hash{4}
+	decoded, err := DecodeDownlink(Downlink{Proof: &proof, IsCompact: true}.Encode(), known)
+	if err != nil || *decoded.Proof != proof || ComputeViewDigest(known) != ComputeViewDigest(proof.Header) {
+		t.Fatalf("decoded %+v, %v; expected %+v", decoded.Proof, err, proof)
 	}
-	if decoded, err := DecodeDownlink(frame); err != nil || len(decoded.Chunk.Data) != 100-BeaconChunkSize {
-		t.Fatalf("chunk has %d bytes; error %v", len(decoded.Chunk.Data), err)
+	if known.Live.Clear(1); ComputeViewDigest(known) == ComputeViewDigest(proof.Header) {
+		t.Fatal("the view digest ignores the live set")
 	}
 }
 
-func FuzzFrames(f *testing.F) {
-	f.Add(Uplink{Kind: UplinkPayload, Packet: new(sphinx.Packet)}.Encode())
-	f.Add(EncodeReply(1, make([]byte, sphinx.PayloadSize)))
-	f.Add(EncodeBeacon(chain.BlockProof{}, chain.DirectoryChunk{}))
-	f.Fuzz(func(t *testing.T, frame []byte) {
-		if uplink, err := DecodeUplink(frame); err == nil && !bytes.Equal(uplink.Encode(), frame) {
-			t.Fatal("uplink frame has a second encoding")
+func FuzzDecode(f *testing.F) {
+	reply := make([]byte, ReplySize)
+	f.Add(Uplink{Kind: UplinkPayload, Tag: 3, Slot: 5, Packet: make([]byte, OuterPacketSize)}.Encode())
+	f.Add(Uplink{Kind: UplinkDirectory}.Encode())
+	f.Add(Downlink{Proof: new(chain.BlockProof), Reply: reply, Suspicion: new(suspicion.Certificate)}.Encode())
+	f.Add(Packet{Data: make([]byte, InnerPacketSize)}.Encode())
+	f.Add(Replies{MessageCount: 1, Items: []Reply{{7, reply}}}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if uplink, err := DecodeUplink(data); err == nil && !bytes.Equal(uplink.Encode(), data) {
+			t.Fatalf("uplink %+v is not canonical", uplink)
 		}
-		if downlink, err := DecodeDownlink(frame); err == nil && len(downlink.Chunk.Data) > int(downlink.Chunk.Total) {
-			t.Fatal("chunk is longer than its object")
+		if downlink, err := DecodeDownlink(data, chain.Header{}); err == nil && data[0]&hasChunk == 0 && !bytes.Equal(downlink.Encode(), data) {
+			t.Fatalf("downlink %+v is not canonical", downlink)
+		}
+		decoded, err := DecodePeerMessage(data)
+		if content, ok := decoded.(interface{ Encode() []byte }); err == nil && ok && !bytes.Equal(content.Encode(), data) {
+			t.Fatalf("message %+v is not canonical", decoded)
 		}
 	})
 }

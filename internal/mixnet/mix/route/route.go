@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
 // Source is a cryptographic generator. It is not safe for concurrent use.
@@ -37,33 +37,20 @@ func (s *Source) DrawExponential(mean time.Duration) time.Duration {
 	return time.Duration(s.ExpFloat64() * float64(mean))
 }
 
-// DrawRoute returns a phone's round trip from entry through a fresh middle and exit, and back through
-// another fresh middle. slot is the slot that the packet is for: under the slotted schedule a payload
-// packet names the boundary that it precedes, and any other packet names the slot in which it is sent.
-func (s *Source) DrawRoute(view *chain.View, meanDelay time.Duration, entry chain.ValidatorID, slot uint64, address sphinx.ReplyAddress) sphinx.Route {
-	path := Path{
-		Origin: entry, Outbound: view.DrawMix(chain.LayerMiddle, s.Rand),
-		Destination: view.DrawMix(chain.LayerExit, s.Rand), Inbound: view.DrawMix(chain.LayerMiddle, s.Rand),
-	}
-	return s.DrawDelays(view, meanDelay, path, slot, address)
+// DrawRoute returns a phone's route through a fresh middle and exit. Under the slotted schedule a payload
+// packet's label names the boundary that it precedes, and any other label the slot in which the packet is sent.
+func (s *Source) DrawRoute(view *chain.View, label onion.Label) onion.Route {
+	return s.DrawDelays(view, label, view.DrawMix(chain.LayerMiddle, s.Rand), view.DrawMix(chain.LayerExit, s.Rand))
 }
 
-// Path lists the mixes of a round trip: Origin, Outbound, Destination, Inbound and Origin again.
-type Path struct {
-	Origin, Outbound, Destination, Inbound chain.ValidatorID
-}
-
-// DrawDelays returns the route along path, with an independent exponential delay at every hop.
-func (s *Source) DrawDelays(view *chain.View, meanDelay time.Duration, path Path, slot uint64, address sphinx.ReplyAddress) sphinx.Route {
-	drawDelay := func() time.Duration { return s.DrawExponential(meanDelay).Round(time.Millisecond) }
-	drawHop := func(id chain.ValidatorID) sphinx.Hop {
-		return sphinx.Hop{Node: uint16(id), PublicKey: view.GetMixKey(id), Delay: drawDelay()}
+// DrawDelays returns the route through middle and exit, with an independent exponential delay at each of
+// the three hops.
+func (s *Source) DrawDelays(view *chain.View, label onion.Label, middle, exit chain.ValidatorID) onion.Route {
+	drawDelay := func() time.Duration {
+		return s.DrawExponential(view.Roster.Parameters.MeanHopDelay).Round(time.Millisecond)
 	}
-	return sphinx.Route{
-		Slot:           uint32(slot),
-		Forward:        [...]sphinx.Hop{drawHop(path.Origin), drawHop(path.Outbound), drawHop(path.Destination)},
-		ExitReplyDelay: drawDelay(),
-		Reply:          [...]sphinx.Hop{drawHop(path.Inbound), drawHop(path.Origin)},
-		Address:        address,
+	drawHop := func(id chain.ValidatorID) onion.Hop {
+		return onion.Hop{Node: uint16(id), PublicKey: view.GetMixKey(id), Delay: drawDelay()}
 	}
+	return onion.Route{Label: label, EntryDelay: drawDelay(), Middle: drawHop(middle), Exit: drawHop(exit)}
 }

@@ -7,30 +7,29 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
-	"github.com/bilvana/mixledger/internal/mixnet/sphinx"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
 func TestRoutesAvoidDeadMixesAndHaveIndependentExponentialDelays(t *testing.T) {
-	const routeCount, mean = 20000, 200 * time.Millisecond
+	const routeCount, mean = 20000, 100 * time.Millisecond
 	view := chaintest.NewNetwork(t, 9, chain.GetDefaultParameters("")).Directory.GetView()
 	view.Live = view.Live.Subtract(chaintest.NewBitmap(1, 2))
 	source := NewSeededSource([32]byte{})
-	var longCounts [6]float64
+	var longCounts [3]float64
 	var bothLongCount float64
 	for range routeCount {
-		route := source.DrawRoute(&view, mean, 0, 1, sphinx.ReplyAddress{})
-		for _, hop := range append(route.Forward[:], route.Reply[:]...) {
+		route := source.DrawRoute(&view, onion.Label{})
+		for _, hop := range []onion.Hop{route.Middle, route.Exit} {
 			if !view.Live.Has(chain.ValidatorID(hop.Node)) {
 				t.Fatalf("route uses the dead mix %d", hop.Node)
 			}
 		}
-		forward, reply := route.Forward, route.Reply
-		for index, delay := range []time.Duration{forward[0].Delay, forward[1].Delay, forward[2].Delay, route.ExitReplyDelay, reply[0].Delay, reply[1].Delay} {
+		for index, delay := range []time.Duration{route.EntryDelay, route.Middle.Delay, route.Exit.Delay} {
 			if delay > mean {
 				longCounts[index]++
 			}
 		}
-		if forward[0].Delay > mean && forward[1].Delay > mean {
+		if route.EntryDelay > mean && route.Middle.Delay > mean {
 			bothLongCount++
 		}
 	}

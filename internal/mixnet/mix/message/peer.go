@@ -1,0 +1,100 @@
+package message
+
+import (
+	"encoding/binary"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
+)
+
+// The first byte of a message between mixes. Lower values belong to heartbeats, which share the mix class.
+const (
+	kindPacket byte = 0x80 + iota
+	kindBatchedPacket
+	kindReply
+	kindBundle
+	kindSuspicion
+)
+
+const (
+	// PacketHeaderSize is the number of bytes that precede an onion in a Packet.
+	PacketHeaderSize = 1 + 4
+	// MaxBundleReplies keeps one message of a bundle within the size limit of validator links.
+	MaxBundleReplies = 128
+)
+
+// IsPeerMessage reports whether data belongs to the mix.
+func IsPeerMessage(data []byte) bool { return len(data) > 0 && data[0] >= kindPacket }
+
+// Packet is an onion between two mixes. Its size tells whether it is an outer or an inner packet.
+type Packet struct {
+	Label onion.Label
+	Data  []byte
+}
+
+// Encode returns the message.
+func (p Packet) Encode() []byte {
+	data := append(make([]byte, 0, PacketHeaderSize+len(p.Data)), kindPacket)
+	if p.Label.IsBatched {
+		data[0] = kindBatchedPacket
+	}
+	return append(binary.BigEndian.AppendUint32(data, p.Label.Slot), p.Data...)
+}
+
+// Reply answers the packet with CircuitID that the recipient sent.
+type Reply struct {
+	CircuitID uint32
+	Data      []byte
+}
+
+// Replies is one reply to a packet that is not batched, or one message of a bundle. A bundle holds all of one
+// mix's replies to another's batched packets of one slot, and is sent even if there are none.
+type Replies struct {
+	Label onion.Label
+	// MessageCount is the number of messages of the bundle, or 1.
+	MessageCount uint8
+	Items        []Reply
+}
+
+// Encode returns the message.
+func (r Replies) Encode() []byte {
+	data := append(make([]byte, 0, PacketHeaderSize+1+len(r.Items)*(4+ReplySize)), kindReply)
+	if r.Label.IsBatched {
+		data[0] = kindBundle
+	}
+	data = append(binary.BigEndian.AppendUint32(data, r.Label.Slot), r.MessageCount)
+	for _, item := range r.Items {
+		data = append(binary.BigEndian.AppendUint32(data, item.CircuitID), item.Data...)
+	}
+	return data
+}
+
+// EncodeSuspicion returns the message for a validator's statement to an entry.
+func EncodeSuspicion(statement suspicion.Certificate) []byte {
+	return statement.Append([]byte{kindSuspicion})
+}
+
+// DecodePeerMessage returns a Packet, Replies or suspicion.Certificate that aliases data.
+func DecodePeerMessage(data []byte) (decoded any, err error) {
+	reader := wire.NewReader(data)
+	switch kind := reader.Uint8(); kind {
+	case kindPacket, kindBatchedPacket:
+		packet := Packet{onion.Label{Slot: reader.Uint32(), IsBatched: kind == kindBatchedPacket}, reader.Rest()}
+		if size := len(packet.Data); size != OuterPacketSize && size != InnerPacketSize {
+			reader.Fail("packet has %d bytes, expected %d or %d", size, OuterPacketSize, InnerPacketSize)
+		}
+		decoded = packet
+	case kindReply, kindBundle:
+		replies := Replies{Label: onion.Label{Slot: reader.Uint32(), IsBatched: kind == kindBundle}, MessageCount: reader.Uint8()}
+		for reader.Err() == nil && reader.Len() > 0 && len(replies.Items) < MaxBundleReplies {
+			replies.Items = append(replies.Items, Reply{reader.Uint32(), reader.Bytes(ReplySize)})
+		}
+		decoded = replies
+	case kindSuspicion:
+		decoded = suspicion.ReadCertificate(reader)
+	default:
+		reader.Fail("unknown mix message kind %#x", kind)
+	}
+	return decoded, reader.Finish()
+}

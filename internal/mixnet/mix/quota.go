@@ -1,0 +1,47 @@
+package mix
+
+import (
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+)
+
+const (
+	// forwardingPercent is the share of a slot's uplink capacity that packets and their replies may take.
+	// They leave ahead of votes, so without this bound a flood would stop the validator from voting.
+	forwardingPercent = 70
+	// roundTripWireSize is what one packet costs a mix's uplink, with its reply and the headers of both.
+	roundTripWireSize = message.OuterPacketSize + message.ReplySize + 128
+	// minPeerQuota leaves room for loops, a bundle and a statement.
+	minPeerQuota = 32
+	// A peer may send to one next hop pairFactor times an equal share of its quota, and at least minPairQuota.
+	pairFactor, minPairQuota = 4, 10
+	// maxImmediatePackets bounds one phone's loop and drop packets per slot. Their mean is below 0.2.
+	maxImmediatePackets = 4
+)
+
+// quotas divide a mix's capacity for one slot equally between the live members of a layer, so that a
+// flood displaces only its sender's packets. They are immutable.
+type quotas struct {
+	total  int
+	byPeer [chain.MaxValidators]uint32
+	// liveCounts is indexed by layer.
+	liveCounts [chain.LayerCount + 1]uint32
+}
+
+func computeQuotas(directory *chain.Directory, uplinkBitsPerSecond int64) *quotas {
+	roster := directory.Roster
+	slotBytes := float64(uplinkBitsPerSecond) / 8 * roster.Parameters.BlockInterval.Seconds()
+	limits := &quotas{total: int(slotBytes * forwardingPercent / 100 / roundTripWireSize)}
+	for id := range directory.Live.Intersect(roster.Occupied()).All() {
+		limits.liveCounts[roster.Members[id].Layer]++
+	}
+	for id := range roster.Occupied().All() {
+		limits.byPeer[id] = max(uint32(limits.total)/max(limits.liveCounts[roster.Members[id].Layer], 1), minPeerQuota)
+	}
+	return limits
+}
+
+// getPairQuota keeps one entry from using up, through honest middles, their quotas at one exit.
+func (q *quotas) getPairQuota(previous chain.ValidatorID, nextLayer int) uint32 {
+	return max(pairFactor*q.byPeer[previous]/max(q.liveCounts[nextLayer], 1), minPairQuota)
+}

@@ -1,0 +1,82 @@
+package mix
+
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// pastSlotCount is the number of slots before the current one whose packets are still accepted.
+const pastSlotCount = 2
+
+// slotState is everything that a mix remembers about the packets that name one slot.
+//
+// Both layers of a packet authenticate its slot, so the replay filter needs only a window of slots. After
+// a restart it refuses every slot that the previous process could have accepted, and therefore stores
+// nothing on disk. See journal/replay-filter.md.
+type slotState struct {
+	replayTags map[[16]byte]struct{}
+	circuits   map[circuitKey]*circuit
+	pairCounts map[[2]chain.ValidatorID]uint32 // packets by previous and next hop
+	batch      replyBatch
+}
+
+func (m *Mixer) getSlotState(slot uint64) *slotState {
+	if m.slots[slot] == nil {
+		m.slots[slot] = &slotState{
+			replayTags: make(map[[16]byte]struct{}), circuits: make(map[circuitKey]*circuit),
+			pairCounts: make(map[[2]chain.ValidatorID]uint32),
+		}
+	}
+	return m.slots[slot]
+}
+
+// getNewestSlot returns the highest slot that a mix accepts at a local time. No honest hop sends a packet
+// before its slot starts, so the margin covers only the error of network time.
+func (m *Mixer) getNewestSlot(at time.Time) uint64 {
+	genesis := m.config.Genesis
+	return genesis.GetSlot(m.config.Clock.ToNetwork(at).Add(genesis.Parameters.BlockInterval / 20))
+}
+
+func (m *Mixer) isInWindow(now time.Time, slot uint64) bool {
+	return slot <= m.getNewestSlot(now) && slot+pastSlotCount >= m.currentSlot
+}
+
+// admitOnce returns the reason to drop an authentic packet, or "" after recording it.
+func (m *Mixer) admitOnce(now time.Time, slot uint64, tag [16]byte) dropReason {
+	switch {
+	case !m.isInWindow(now, slot):
+		return dropSlotOutsideWindow
+	case slot <= m.getNewestSlot(m.startedAt):
+		return dropSlotBeforeStart
+	}
+	tags := m.getSlotState(slot).replayTags
+	if _, found := tags[tag]; found {
+		return dropReplay
+	}
+	tags[tag] = struct{}{}
+	return ""
+}
+
+// startSlot does the bookkeeping of a slot boundary once it has passed, and returns the next boundary.
+func (m *Mixer) startSlot(now time.Time) time.Time {
+	slot := m.config.Genesis.GetSlot(m.config.Clock.ToNetwork(now))
+	if slot != m.currentSlot {
+		if slot != m.currentSlot+1 || m.exit.settledSlot > slot { // Start-up, a pause or a step of network time.
+			m.exit.settledSlot = max(slot, 1) - 1
+		}
+		m.currentSlot = slot
+		m.getSlotState(slot)
+		// One slot beyond the window is kept, so that a small correction of the clock admits no replay.
+		for known := range m.slots {
+			if known+pastSlotCount+1 < slot || known > slot+2 {
+				delete(m.slots, known)
+			}
+		}
+		m.statistics.QueueDepth = len(m.exit.deliveries) + m.entry.departures.Len()
+		m.mutex.Lock()
+		clear(m.peerCounts[:])
+		m.mutex.Unlock()
+	}
+	return m.getSlotStart(slot + 1)
+}

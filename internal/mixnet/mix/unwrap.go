@@ -1,0 +1,74 @@
+package mix
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
+)
+
+// maxDelayFactor times the mean is the longest accepted delay; an honest one exceeds it with probability 1e-13.
+const maxDelayFactor = 30
+
+type arrivedPacket struct {
+	at   time.Time
+	from chain.ValidatorID
+	onion.Layer
+}
+
+// unwrapPackets tries each key on the packets that the earlier keys did not authenticate.
+func (m *Mixer) unwrapPackets(now time.Time, packets []*arrivedPacket) {
+	reason := dropNotReady
+	for index := 0; index < len(m.state.Keys) && len(packets) > 0 && m.config.Clock.IsSynchronized(); index++ {
+		layers := make([]*onion.Layer, len(packets))
+		for position, packet := range packets {
+			layers[position] = &packet.Layer
+		}
+		onion.UnwrapBatch(&m.state.Keys[index], layers)
+		packets, reason = slices.DeleteFunc(packets, func(packet *arrivedPacket) bool {
+			if packet.IsAuthentic {
+				m.countDrop(m.dispatchPacket(now, packet))
+			}
+			return packet.IsAuthentic
+		}), dropUnwrap
+	}
+	for range packets {
+		m.countDrop(reason)
+	}
+}
+
+// dispatchPacket acts on an authentic packet, or returns the reason to drop it.
+func (m *Mixer) dispatchPacket(now time.Time, packet *arrivedPacket) dropReason {
+	slot, isOuter := uint64(packet.Label.Slot), len(packet.Packet) == message.OuterPacketSize
+	if reason := m.admitOnce(now, slot, packet.GetReplayTag()); reason != "" {
+		return reason
+	}
+	role := chain.LayerExit
+	if isOuter {
+		role = chain.LayerMiddle
+	}
+	// A batch passes through the layers in order. A loop may start or end in any layer.
+	if !m.isValidDelay(packet.Instruction.Delay) || packet.Label.IsBatched && m.getLayer(m.state.Self) != role {
+		return dropRoute
+	}
+	ready := packet.at.Add(packet.Instruction.Delay)
+	upstream := &circuit{label: packet.Label, previous: packet.from, previousID: onion.GetCircuitID(packet.Packet), key: packet.ReplyKey}
+	if !isOuter {
+		return m.deliver(ready, upstream, packet.Content)
+	}
+	next, pairCounts := chain.ValidatorID(packet.Instruction.Next), m.getSlotState(slot).pairCounts
+	if !m.getRoster().Has(next) {
+		return dropRoute
+	}
+	pair := [2]chain.ValidatorID{packet.from, next}
+	if pairCounts[pair]++; pairCounts[pair] > m.limits.getPairQuota(packet.from, m.getLayer(next)) {
+		return dropPairQuota
+	}
+	return m.forward(ready, next, upstream, packet.Content)
+}
+
+func (m *Mixer) isValidDelay(delay time.Duration) bool {
+	return delay <= maxDelayFactor*m.getParameters().MeanHopDelay
+}

@@ -1,0 +1,64 @@
+// Package onion builds and unwraps the packets of the mixnet.
+//
+//	phone ──Noise──> entry ──outer packet──> middle ──inner packet──> exit
+//	phone <──Noise── entry <──reply⊕stream── middle <──sealed reply── exit
+//
+// The entry's layer is the phone's link session. The other two are nested HPKE ciphertexts (RFC 9180), so
+// the first honest mix drops an altered packet. The reply retraces the path under keys that the two HPKE
+// contexts export, as in Vuvuzela, and needs no header. docs/protocol/onion.md specifies the format.
+package onion
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+const (
+	keySize         = 32
+	tagSize         = 16
+	instructionSize = 2 + 2 // next node, delay
+
+	// LayerOverhead is the number of bytes that each of the two layers adds to a body.
+	LayerOverhead = keySize + instructionSize + tagSize
+	// ReplyOverhead is the number of bytes that sealing adds to a reply body.
+	ReplyOverhead = tagSize
+	// MaxDelay is the longest encodable delay. Longer delays saturate.
+	MaxDelay = 65535 * time.Millisecond
+)
+
+// Label is sent beside a packet on every link, and both layers authenticate it.
+type Label struct {
+	// Slot bounds the time in which a mix accepts the packet.
+	Slot uint32
+	// IsBatched makes the reply return in the slot's batch, and not after delays of its own.
+	IsBatched bool
+}
+
+func (l Label) encode() []byte {
+	data := binary.BigEndian.AppendUint32(make([]byte, 0, 5), l.Slot)
+	if l.IsBatched {
+		return append(data, 1)
+	}
+	return append(data, 0)
+}
+
+// Instruction tells one hop how long to hold a packet and where to send it. Next is 0 at the exit.
+type Instruction struct {
+	Next  uint16
+	Delay time.Duration
+}
+
+// Append appends the binary form, with Delay in whole milliseconds.
+func (i Instruction) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(buffer, i.Next)
+	return binary.BigEndian.AppendUint16(buffer, uint16(min(max(i.Delay, 0), MaxDelay).Milliseconds()))
+}
+
+// DecodeInstruction parses the first four bytes of data.
+func DecodeInstruction(data [instructionSize]byte) Instruction {
+	return Instruction{binary.BigEndian.Uint16(data[:]), time.Duration(binary.BigEndian.Uint16(data[2:])) * time.Millisecond}
+}
+
+// GetCircuitID returns the name of packet on one link, by which its reply is matched. It is a prefix of the
+// layer's ephemeral key, so it shows neither arrival order nor the packet's name on another link.
+func GetCircuitID(packet []byte) uint32 { return binary.BigEndian.Uint32(packet) }

@@ -1,0 +1,137 @@
+package onion
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func generateKeyPair() *KeyPair {
+	key := must(ecdh.X25519().GenerateKey(rand.Reader))
+	return &KeyPair{[32]byte(key.Bytes()), [32]byte(key.PublicKey().Bytes())}
+}
+
+var (
+	middleKey, exitKey = generateKeyPair(), generateKeyPair()
+	testBody           = bytes.Repeat([]byte("body"), 100)
+	testRoute          = Route{
+		Label:  Label{Slot: 77, IsBatched: true},
+		Middle: Hop{4, middleKey.Public, 120 * time.Millisecond}, Exit: Hop{500, exitKey.Public, 2 * MaxDelay},
+	}
+)
+
+func unwrapLayer(key *KeyPair, label Label, packet []byte) *Layer {
+	layer := &Layer{Label: label, Packet: packet}
+	UnwrapBatch(key, []*Layer{layer})
+	return layer
+}
+
+func TestRoundTrip(t *testing.T) {
+	envelope := must(NewEnvelope(testRoute, rand.Reader))
+	packet := envelope.Seal(testBody)
+	outer := unwrapLayer(middleKey, testRoute.Label, packet)
+	inner := unwrapLayer(exitKey, testRoute.Label, outer.Content)
+	if len(packet) != len(testBody)+2*LayerOverhead || outer.Instruction != (Instruction{500, 120 * time.Millisecond}) ||
+		inner.Instruction != (Instruction{0, MaxDelay}) || !bytes.Equal(inner.Content, testBody) {
+		t.Fatalf("the layers are %+v and %+v", outer, inner)
+	}
+	reply, keys := inner.ReplyKey.Seal([]byte("answer")), envelope.GetReplyKeys()
+	if _, ok := keys.Open(reply); ok {
+		t.Fatal("a reply without the middle's layer opened")
+	}
+	outer.ReplyKey.Mask(reply)
+	if body, ok := keys.Open(reply); !ok || string(body) != "answer" {
+		t.Fatalf("the reply opened to %q, %t", body, ok)
+	}
+	for index := range reply {
+		altered := slices.Clone(reply)
+		altered[index] ^= 1
+		if _, ok := keys.Open(altered); ok {
+			t.Fatalf("a reply with byte %d altered opened", index)
+		}
+	}
+}
+
+func TestFirstMixDropsEveryAlteration(t *testing.T) {
+	packet := must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)
+	layers := []*Layer{{Label: Label{78, true}, Packet: packet}, {Label: Label{77, false}, Packet: packet}}
+	for index := range packet {
+		altered := slices.Clone(packet)
+		altered[index] ^= 0x80 // In byte 31, X25519 ignores this bit.
+		layers = append(layers, &Layer{Label: testRoute.Label, Packet: altered}, &Layer{Label: testRoute.Label, Packet: packet[:index]})
+	}
+	UnwrapBatch(middleKey, append(layers, &Layer{Label: testRoute.Label, Packet: packet}))
+	if index := slices.IndexFunc(layers, func(layer *Layer) bool { return layer.IsAuthentic }); index >= 0 {
+		t.Fatalf("alteration %d is authentic", index)
+	}
+	if unwrapLayer(exitKey, testRoute.Label, packet).IsAuthentic || !unwrapLayer(middleKey, testRoute.Label, packet).IsAuthentic {
+		t.Fatal("expected only the middle's key to open the packet, also after another key was tried")
+	}
+}
+
+func TestLowOrderMixKeyIsRefused(t *testing.T) {
+	route := testRoute
+	route.Exit.PublicKey = [32]byte{1}
+	if _, err := NewEnvelope(route, rand.Reader); !errors.Is(err, curve.ErrLowOrderPoint) {
+		t.Fatalf("error is %v, expected ErrLowOrderPoint", err)
+	}
+}
+
+// The standard library's HPKE passes the vectors of RFC 9180.
+func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
+	privateKey := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(middleKey.Private[:]))))
+	associatedData := []byte{0, 0, 0, 77, 1}
+
+	envelope := must(NewEnvelope(testRoute, rand.Reader))
+	packet := envelope.Seal(testBody)
+	recipient := must(hpke.NewRecipient(packet[:keySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte("mixledger/onion/2")))
+	plaintext, keys := must(recipient.Open(associatedData, packet[keySize:])), envelope.GetReplyKeys()
+	if !bytes.HasPrefix(plaintext, []byte{1, 244, 0, 120}) || !bytes.Equal(must(recipient.Export("reply", keySize)), keys.middle[:]) {
+		t.Fatalf("crypto/hpke opened %x, or exports another reply key", plaintext)
+	}
+
+	ephemeralKey, sender, err := hpke.NewSender(privateKey.PublicKey(), hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte("mixledger/onion/2"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	layer := unwrapLayer(middleKey, testRoute.Label, append(ephemeralKey, must(sender.Seal(associatedData, plaintext))...))
+	if !bytes.Equal(layer.Content, plaintext[instructionSize:]) || !bytes.Equal(must(sender.Export("reply", keySize)), layer.ReplyKey[:]) {
+		t.Fatalf("a layer of crypto/hpke unwrapped to %+v", layer)
+	}
+}
+
+func BenchmarkUnwrap(b *testing.B) {
+	for _, size := range []int{1, 8, 32} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			layers := make([]*Layer, size)
+			for index := range layers {
+				layers[index] = &Layer{Label: testRoute.Label, Packet: must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)}
+			}
+			for b.Loop() {
+				UnwrapBatch(middleKey, layers)
+			}
+			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*size), "µs/packet")
+		})
+	}
+}
+
+func BenchmarkNewEnvelope(b *testing.B) {
+	for b.Loop() {
+		must(NewEnvelope(testRoute, rand.Reader))
+	}
+}

@@ -1,0 +1,39 @@
+package onion
+
+import (
+	"bytes"
+
+	"golang.org/x/crypto/chacha20"
+)
+
+// ReplyKey is one mix's key for the reply to one packet. It is used once, so the nonce is zero.
+type ReplyKey [keySize]byte
+
+var zeroNonce [chacha20.NonceSize]byte
+
+// Seal returns the exit's reply, which is ReplyOverhead bytes longer than body.
+func (k *ReplyKey) Seal(body []byte) []byte {
+	return newAEAD((*[keySize]byte)(k)).Seal(nil, zeroNonce[:], body, nil)
+}
+
+// Mask adds or removes the middle's layer in place. It authenticates nothing, so an entry cannot tell a
+// reply from one that the exit spoiled or the middle made up.
+func (k *ReplyKey) Mask(reply []byte) {
+	stream, err := chacha20.NewUnauthenticatedCipher(k[:], zeroNonce[:])
+	if err != nil {
+		panic(err) // Both sizes are constants.
+	}
+	stream.XORKeyStream(reply, reply)
+}
+
+// ReplyKeys is what a sender keeps until the reply arrives.
+type ReplyKeys struct{ middle, exit ReplyKey }
+
+// Open returns the body of reply, or false if reply was altered or belongs to another envelope.
+// It does not modify reply.
+func (k *ReplyKeys) Open(reply []byte) (body []byte, ok bool) {
+	sealed := bytes.Clone(reply)
+	k.middle.Mask(sealed)
+	body, err := newAEAD((*[keySize]byte)(&k.exit)).Open(sealed[:0], zeroNonce[:], sealed, nil)
+	return body, err == nil
+}
