@@ -24,13 +24,13 @@ A host that starts during the load takes itself for the replacement of a lost ma
 |---|---|
 | Derive the plan on each host from a secret | Needs deterministic RSA key generation, which Go prevents on purpose, and still leaves the start time, the end and the copying. Not built. |
 | One key directory, with a plan derived from it per scenario | The same three are left. Not built. |
-| One host serves the plan, holds a barrier and collects the results | Chosen. The load starts at the first boundary at which every phone is connected, 20 s after genesis on loopback, and the hosts stop about 4 s after the last outcome. |
+| One host serves the plan, holds a barrier and collects the results | Chosen. The load starts at the first boundary at which every phone is connected, 20 s after genesis on loopback, and all stop 3 s after the last host has finished. |
 
 The same 40 s scenario on four loopback hosts ended 88 s after the start of the load with three idle blocks, and after 56 s with the barrier. `prepare`, `host` and `merge` remain for runs in which the coordinator itself may lose power.
 
 ## CPU per phone
 
-6,000 phones and 300 payments per second. The first profile had 27% of the samples in the scheduler's wake-ups, 23% in onions, 10% in garbage collection, 7% in stack growth and 5% in reading every phone's health each second. Signing the tokens adds 1.4 ms per phone, once.
+6,000 phones and 300 payments per second. Apart from tokens, the first profile had 27% of the samples in the scheduler's wake-ups, 23% in onions, 10% in garbage collection, 7% in stack growth and 5% in reading every phone's health each second. Signing the tokens adds 1.4 ms per phone, once.
 
 | worker configuration, cumulative | cores | CPU per phone and slot | resident | worst lag | p99 |
 |---|---|---|---|---|---|

@@ -52,6 +52,7 @@ func TestVerdictFollowsTheFirstGuess(t *testing.T) {
 	for expected, point := range map[string]posterior.Point{
 		"Identifies the phone after 7 payments": {Transactions: 7, Accounts: 40, SetSize: 58_672, TopOne: 0.94},
 		"Identifies 30% of the phones":          {Transactions: 7, Accounts: 40, SetSize: 58_672, TopOne: 0.3},
+		"Identifies 15% of the phones":          {Transactions: 7, Accounts: 20, SetSize: 10, TopOne: 0.15},
 		"Does not identify the phone":           {Transactions: 7, Accounts: 40, SetSize: 700, TopOne: 0.025},
 	} {
 		if verdict := judgePoints("", "", []posterior.Point{point}); !strings.HasPrefix(verdict.Result, expected) || verdict.Succeeds != (point.TopOne > 0.1) {

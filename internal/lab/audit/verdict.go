@@ -42,8 +42,8 @@ func judgePoints(setting, adversary string, points []posterior.Point) Verdict {
 	verdict, last := Verdict{Setting: setting, Adversary: adversary, Succeeds: true}, points[len(points)-1]
 	if point, found := findIdentification(points); found {
 		verdict.Result = fmt.Sprintf("Identifies the phone after %d payments.", point.Transactions)
-	} else if last.BoundTopOne() > partlyIdentifiedShare {
-		verdict.Result = fmt.Sprintf("Identifies %.0f%% of the phones after %d payments.", 100*last.TopOne, last.Transactions)
+	} else if last.BoundTopOne() > partlyIdentifiedShare || last.SetSize < 1/partlyIdentifiedShare {
+		verdict.Result = fmt.Sprintf("Identifies %.0f%% of the phones after %d payments, and narrows the median account to %.0f.", 100*last.TopOne, last.Transactions, last.SetSize)
 	} else {
 		verdict.Succeeds = false
 		verdict.Result = fmt.Sprintf("Does not identify the phone. After %d payments %.0f phones remain, and the first guess is right for %s of the accounts.",
