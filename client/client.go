@@ -45,7 +45,7 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	wallet.findHeader = connection.findHeader
+	wallet.findHeader, wallet.readUnconfirmedTimeout = connection.findHeader, connection.readUnconfirmedTimeout
 	if err := connection.start(); err != nil {
 		return nil, err
 	}

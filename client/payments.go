@@ -198,11 +198,11 @@ func (w *wallet) armDeadline() {
 	var earliest time.Time
 	for _, entry := range w.open {
 		if !entry.isOverdue {
-			earliest = gridtimer.Earliest(earliest, entry.deadline)
+			earliest = gridtimer.Earliest(earliest, entry.startedAt)
 		}
 	}
 	if !earliest.IsZero() {
-		w.deadlineTimer = time.AfterFunc(time.Until(earliest), w.reportOverdue)
+		w.deadlineTimer = time.AfterFunc(time.Until(earliest.Add(w.readUnconfirmedTimeout())), w.reportOverdue)
 	}
 }
 
@@ -212,9 +212,9 @@ func (w *wallet) reportOverdue() {
 	if w.deadlineTimer = nil; errors.Is(w.failure, ErrClosed) {
 		return
 	}
-	now := time.Now()
+	timeout := w.readUnconfirmedTimeout()
 	for _, entry := range w.open {
-		if !entry.isOverdue && !now.Before(entry.deadline) {
+		if !entry.isOverdue && time.Since(entry.startedAt) >= timeout {
 			entry.isOverdue = true
 			w.notifyPayment(entry)
 		}

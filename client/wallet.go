@@ -25,7 +25,7 @@ const maxUsedKeys = 10_000
 // payment is a paymentRecord with its volatile state.
 type payment struct {
 	paymentRecord
-	deadline  time.Time
+	startedAt time.Time // monotonic; StatusUnconfirmed counts from it
 	isOverdue bool
 }
 
@@ -46,12 +46,13 @@ type wallet struct {
 	failure error // ErrClosed or a storage error
 	account accountRecord
 
-	open, history  []*payment // by number; by time of the outcome
-	byKey          map[string]*payment
-	usedKeys       []string // record keys, oldest first
-	nextNumber     uint64
-	queuedRowCount int
-	deadlineTimer  *time.Timer // nil while no deadline is pending
+	open, history          []*payment // by number; by time of the outcome
+	byKey                  map[string]*payment
+	usedKeys               []string // record keys, oldest first
+	nextNumber             uint64
+	queuedRowCount         int
+	readUnconfirmedTimeout func() time.Duration
+	deadlineTimer          *time.Timer // nil while no deadline is pending
 
 	// transactions has consecutive sequence numbers from account.Base.Count.
 	transactions []*transactionRecord
@@ -75,10 +76,11 @@ func loadWallet(config *Config, records map[string][]byte) (*wallet, error) {
 	credentials := &config.Credentials
 	networkID := config.Network.genesis.ID().String()
 	w := &wallet{
-		config:  config,
-		key:     ed25519.NewKeyFromSeed(credentials.AccountSeed[:]),
-		byKey:   make(map[string]*payment),
-		account: accountRecord{NetworkID: networkID, Number: credentials.Account, Synchronized: !credentials.Restored},
+		config:                 config,
+		readUnconfirmedTimeout: func() time.Duration { return config.Network.genesis.Parameters.UnconfirmedAfter }, // until Open sets it
+		key:                    ed25519.NewKeyFromSeed(credentials.AccountSeed[:]),
+		byKey:                  make(map[string]*payment),
+		account:                accountRecord{NetworkID: networkID, Number: credentials.Account, Synchronized: !credentials.Restored},
 	}
 	usedKeyNumbers := make(map[string]uint64)
 	for _, key := range slices.Sorted(maps.Keys(records)) {
@@ -176,8 +178,7 @@ func (w *wallet) addPayment(added *payment, age time.Duration) {
 	}
 	w.open = append(w.open, added)
 	w.queuedRowCount += countOpenRows(added.Rows)
-	timeout := w.config.Network.genesis.Parameters.UnconfirmedAfter
-	added.deadline = time.Now().Add(timeout - min(max(age, 0), timeout))
+	added.startedAt = time.Now().Add(-max(age, 0))
 }
 
 func countOpenRows(rows []Row) (count int) {

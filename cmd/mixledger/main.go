@@ -23,7 +23,8 @@ type commands struct {
 	Init      initCommand      `cmd:"" help:"Create a validator's keys, configuration and public descriptor."`
 	Genesis   genesisCommands  `cmd:"" help:"Assemble, verify or install a genesis."`
 	Status    statusCommand    `cmd:"" help:"Show a running validator's health."`
-	Roster    rosterCommands   `cmd:"" help:"List or change the validators."`
+	Roster    rosterCommands   `cmd:"" help:"List or change the validators and the protocol parameters."`
+	Restart   restartCommands  `cmd:"" help:"Upgrade the network, or resume it after a third of the stake lost its disks."`
 	Wallet    walletCommand    `cmd:"" help:"Create, run and use a wallet."`
 	Payout    payoutCommand    `cmd:"" help:"Check, approve, run and report a payout from a spreadsheet."`
 	Registrar registrarCommand `cmd:"" help:"Enrol accounts and issue device tokens."`

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"path/filepath"
-	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/node"
@@ -14,7 +12,7 @@ import (
 )
 
 type rosterCommands struct {
-	Show    rosterShowCommand    `cmd:"" help:"List the validators."`
+	Show    rosterShowCommand    `cmd:"" help:"List the validators and the protocol parameters."`
 	Propose rosterProposeCommand `cmd:"" help:"Write a change for the operators to approve."`
 	Approve rosterApproveCommand `cmd:"" help:"Print a change's effect and sign it with this validator's key."`
 	Submit  rosterSubmitCommand  `cmd:"" help:"Submit a change that more than two-thirds of stake approved."`
@@ -38,33 +36,40 @@ type rosterShowCommand struct{ runningValidator }
 func (c *rosterShowCommand) Run(ctx context.Context) error {
 	roster, err := c.getRoster(ctx)
 	if err == nil {
-		fmt.Printf("roster epoch %d\n%s", roster.Epoch, operator.DescribeRoster(roster))
+		fmt.Printf("roster epoch %d\n%s%s", roster.Epoch, operator.DescribeRoster(roster), operator.DescribeProtocol(roster))
 	}
 	return err
 }
 
-type rosterProposeCommand struct {
+// changeArguments are the arguments of roster propose and restart propose.
+type changeArguments struct {
 	runningValidator
-	Add    []string          `type:"existingfile" placeholder:"DESCRIPTOR" help:"Add a validator, or replace the keys, address and stake of the one with its name."`
-	Remove []string          `placeholder:"NAME" help:"Remove a validator."`
-	Stake  map[string]uint64 `placeholder:"NAME=STAKE" help:"Set a validator's stake."`
-	Out    string            `required:"" placeholder:"FILE" help:"Change file to create."`
+	Add        []string          `type:"existingfile" placeholder:"DESCRIPTOR" help:"Add a validator, or replace the keys, address and stake of the one with its name."`
+	Remove     []string          `placeholder:"NAME" help:"Remove a validator."`
+	Stake      map[string]uint64 `placeholder:"NAME=STAKE" help:"Set a validator's stake."`
+	Parameters string            `type:"existingfile" placeholder:"FILE" help:"JSON object that overrides keys of the current protocol parameters."`
+	Roles      string            `type:"existingfile" placeholder:"FILE" help:"JSON object like roles in genesis.json, which replaces all role keys."`
+	Out        string            `required:"" placeholder:"FILE" help:"File to create."`
 }
 
+func (c *changeArguments) buildChange(ctx context.Context) (*chain.Roster, chain.RosterChange, error) {
+	roster, err := c.getRoster(ctx)
+	if err != nil {
+		return nil, chain.RosterChange{}, err
+	}
+	change, err := operator.BuildChange(roster, operator.ChangeOptions{
+		DescriptorPaths: c.Add, Remove: c.Remove, Stakes: c.Stake, ParametersPath: c.Parameters, RolesPath: c.Roles,
+	})
+	return roster, change, err
+}
+
+type rosterProposeCommand struct{ changeArguments }
+
 func (c *rosterProposeCommand) Run(ctx context.Context) error {
-	roster, rosterErr := c.getRoster(ctx)
-	upsert, readErr := operator.ReadEach[chain.Member](c.Add)
-	if err := cmp.Or(rosterErr, readErr); err != nil {
+	roster, change, err := c.buildChange(ctx)
+	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.Stake)) {
-		member, err := operator.Restake(roster, name, c.Stake[name])
-		if err != nil {
-			return err
-		}
-		upsert = append(upsert, member)
-	}
-	change := chain.RosterChange{Epoch: roster.Epoch, Remove: c.Remove, Upsert: upsert}
 	description, err := operator.DescribeChange(roster, change)
 	if err != nil {
 		return err

@@ -184,7 +184,8 @@ func (d *Directory) CheckEvidence(scheme Scheme, chainID Hash, evidence Evidence
 	if d.Equivocators.Has(id) {
 		return fmt.Errorf("evidence against validator %d is already recorded", id)
 	}
-	if first.Type != second.Type || first.Height != second.Height || first.Round != second.Round || first.Block == second.Block {
+	if first.Type != second.Type || first.Height != second.Height || first.Round != second.Round || first.Block == second.Block ||
+		first.Round == RestartRound { // An operator may withdraw from a restart that cannot be certified.
 		return fmt.Errorf("votes of validator %d do not conflict", id)
 	}
 	for index, vote := range evidence.Votes {

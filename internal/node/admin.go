@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"time"
 
@@ -22,7 +21,7 @@ const (
 
 // serveAdmin serves the operator's endpoints.
 func (n *Node) serveAdmin(ctx context.Context) error {
-	listener, err := net.Listen("tcp", n.config.AdminAddress)
+	listener, err := n.environment.ListenTCP(n.config.AdminAddress)
 	if err != nil {
 		return fmt.Errorf("admin_address: %w", err)
 	}
@@ -50,6 +49,7 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 		writeJSON(response, n.chainState.Load().Directory.Roster)
 	})
 	routes.HandleFunc("PUT /roster", n.handleRosterChange)
+	n.addRestartRoutes(routes)
 	if fallback := n.environment.AdminFallback; fallback != nil {
 		routes.Handle("/", fallback)
 	}
@@ -77,11 +77,15 @@ func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Re
 	if err == nil {
 		err = n.callReplica(request.Context(), func(now time.Time) { n.replica.SubmitActions(now, chain.Actions{Change: &change}) })
 	}
+	writeResult(response, "ok", err)
+}
+
+func writeResult(response http.ResponseWriter, result any, err error) {
 	if err != nil {
 		http.Error(response, err.Error(), http.StatusBadRequest)
 		return
 	}
-	writeJSON(response, "ok")
+	writeJSON(response, result)
 }
 
 func writeJSON(response http.ResponseWriter, value any) {

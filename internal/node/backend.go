@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -19,7 +18,7 @@ func (n *Node) serveAPI(ctx context.Context) error {
 	if n.config.APIAddress == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", n.config.APIAddress)
+	listener, err := n.environment.ListenTCP(n.config.APIAddress)
 	if err != nil {
 		return fmt.Errorf("api_address: %w", err)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -17,6 +18,8 @@ type Environment struct {
 	// Version is the release that the status reports.
 	Version string
 	Listen  ListenFunc
+	// ListenTCP opens the admin server and the office API.
+	ListenTCP func(address string) (net.Listener, error)
 	// ReadWallClock is called once, at the start.
 	ReadWallClock func() time.Time
 	// AdminFallback, if not nil, serves the requests to admin_address that match no endpoint of the validator.
@@ -28,5 +31,8 @@ type Environment struct {
 
 // NewEnvironment returns the operating system's socket and clock.
 func NewEnvironment(logger *slog.Logger, version string) Environment {
-	return Environment{Logger: logger, Version: version, Listen: udp.Listen, ReadWallClock: time.Now}
+	return Environment{
+		Logger: logger, Version: version, Listen: udp.Listen, ReadWallClock: time.Now,
+		ListenTCP: func(address string) (net.Listener, error) { return net.Listen("tcp", address) },
+	}
 }

@@ -24,7 +24,7 @@ type guardSchedule struct {
 
 // maySign reports whether the validator may vote and propose at the current height.
 func (r *Replica) maySign() bool {
-	return r.self != noValidator && r.signer.MaySign() && r.isCaughtUp()
+	return r.self != noValidator && r.signer.MaySign() && r.isCaughtUp() && !r.isFenced()
 }
 
 func (r *Replica) isCaughtUp() bool { return r.signer.IsSynchronized() && !r.sync.IsBehind() }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -59,6 +60,9 @@ func (r *Replica) openFiles() (err error) {
 		Nonce: r.random.Uint64() ^ uint64(r.now.UnixNano()), Logger: r.logger, CountEvent: r.countEvent,
 	})
 	if err != nil {
+		return err
+	}
+	if r.approver, err = restart.OpenApprover(r.config.FS); err != nil {
 		return err
 	}
 	if r.blocks, err = store.OpenBlockLog(r.config.FS); err != nil {

@@ -302,8 +302,8 @@ func TestRollingRestartKeepsBlocksOnTime(t *testing.T) {
 	}
 }
 
-func (n *testNetwork) changeRoster(change chain.RosterChange) {
-	n.t.Helper()
+// certifyChange returns change, for the current epoch, with the signature of every member.
+func (n *testNetwork) certifyChange(change chain.RosterChange) *chain.CertifiedChange {
 	node := n.nodes[1]
 	change.Epoch = node.getRoster().Epoch
 	certified := &chain.CertifiedChange{Change: change, Signers: node.getRoster().Occupied()}
@@ -312,7 +312,14 @@ func (n *testNetwork) changeRoster(change chain.RosterChange) {
 		signatures = append(signatures, additiveKey(node.getRoster().Members[id].VoteKey).Sign(change.SignBytes(node.chainID)))
 	}
 	certified.Signature, _ = additiveScheme{}.Aggregate(signatures)
-	node.SubmitActions(n.now, chain.Actions{Change: certified})
+	return certified
+}
+
+func (n *testNetwork) changeRoster(change chain.RosterChange) {
+	n.t.Helper()
+	node := n.nodes[1]
+	change.Epoch = node.getRoster().Epoch
+	node.SubmitActions(n.now, chain.Actions{Change: n.certifyChange(change)})
 	if n.runBlocks(1); node.getRoster().Epoch != change.Epoch+1 {
 		n.t.Fatalf("roster epoch is %d, expected %d", node.getRoster().Epoch, change.Epoch+1)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -49,6 +50,7 @@ type Replica struct {
 	rosters   *blocksync.RosterHistory
 	snapshots *blocksync.Snapshots
 	signer    *signer.Signer
+	approver  *restart.Approver
 	sync      *blocksync.Client
 	server    *blocksync.Server
 
@@ -251,7 +253,7 @@ func (r *Replica) dispatchRoundMessage(from chain.ValidatorID, message protocol.
 // runPolls repeats the poll functions until none of them has more to do.
 func (r *Replica) runPolls() error {
 	polls := [...]func(){
-		r.pollCommit, r.pollGuard, r.pollRound, r.pollHandoff, r.pollProposer, r.pollStreams,
+		r.pollCommit, r.pollRestart, r.pollGuard, r.pollRound, r.pollHandoff, r.pollProposer, r.pollStreams,
 		r.pollTimeouts, r.pollVotes, r.pollStatus, r.pollSync, r.server.Poll,
 	}
 	for r.changed = true; r.changed && r.err == nil; {

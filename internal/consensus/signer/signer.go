@@ -183,9 +183,12 @@ func (s *Signer) SkipTo(height uint64) error {
 	return s.writeState()
 }
 
-// Release is SkipTo, and also ends the stale state. The caller must know that the key has not signed at height or above.
+// Release is SkipTo, and also ends the stale state unless a witness shows a vote at height or above.
+// The caller must know that there is no such vote.
 func (s *Signer) Release(height uint64) error {
-	s.state.isStale, s.state.witnessedHeight = false, 0
+	if s.state.witnessedHeight < height {
+		s.state.isStale, s.state.witnessedHeight = false, 0
+	}
 	return s.SkipTo(height)
 }
 

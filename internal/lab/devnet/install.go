@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"time"
 
@@ -83,9 +84,11 @@ func (n *Network) Install(options InstallOptions) (cluster *Cluster, err error) 
 
 func (c *Cluster) writeGenesis() error {
 	if previous, err := chain.LoadGenesis(c.GenesisPath); err == nil {
-		if previous.ID() != c.Genesis.ID() {
+		// The file decides, because the template of an earlier release no longer encodes to its genesis.
+		if !previous.Time.Equal(c.Genesis.Time) || !slices.Equal(previous.Members, c.Genesis.Members) {
 			return fmt.Errorf("%s belongs to another run, which started at %s; remove its directory", c.GenesisPath, previous.Time.Format(time.RFC3339))
 		}
+		c.Genesis = previous
 		return nil
 	}
 	data, err := c.Genesis.Encode()

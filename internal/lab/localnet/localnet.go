@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/lab/process"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -52,6 +53,11 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	}
 	readyContext, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
+	if isUpgraded, err := cluster.UpgradeFormat(readyContext); err != nil {
+		return err
+	} else if isUpgraded {
+		printLine(output, "Upgraded the network to format %d.", chain.CurrentFormat)
+	}
 	if err := cluster.WaitUntilReady(readyContext); err != nil {
 		return err
 	}

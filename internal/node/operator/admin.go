@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"slices"
 	"time"
 
@@ -24,12 +25,15 @@ const (
 )
 
 // Admin calls the admin server of the operator's own validator.
-type Admin struct{ address string }
+type Admin struct {
+	Client             *http.Client
+	directory, address string
+}
 
 // NewAdmin returns the Admin of the validator that runs from nodeDirectory.
 func NewAdmin(nodeDirectory string) (Admin, error) {
 	config, err := node.LoadConfig(nodeDirectory)
-	return Admin{config.AdminAddress}, err
+	return Admin{http.DefaultClient, nodeDirectory, config.AdminAddress}, err
 }
 
 func (a Admin) call(ctx context.Context, method, path string, argument, result any) error {
@@ -37,13 +41,17 @@ func (a Admin) call(ctx context.Context, method, path string, argument, result a
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	timeout := requestTimeout
+	if method == http.MethodPost {
+		timeout = changeTimeout // A restart copies the ledger and verifies every approval.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+a.address+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := a.Client.Do(request)
 	if err != nil {
 		return fmt.Errorf("no validator answers at admin_address %s: %w", a.address, err)
 	}
@@ -69,6 +77,11 @@ func (a Admin) GetRoster(ctx context.Context) (*chain.Roster, error) {
 	if err := a.call(ctx, http.MethodGet, "/roster", nil, &fields); err != nil {
 		return nil, err
 	}
+	return restoreRoster(&fields)
+}
+
+// restoreRoster derives the fields that JSON omits.
+func restoreRoster(fields *chain.Roster) (*chain.Roster, error) {
 	return chain.NewRoster(fields.Epoch, fields.Members, fields.Protocol)
 }
 
@@ -106,7 +119,7 @@ func (a Admin) SubmitChange(ctx context.Context, change chain.RosterChange, appr
 // isResultOf ignores the mix key epoch in which the change was applied.
 func isResultOf(next, roster *chain.Roster, change chain.RosterChange) bool {
 	expected, err := roster.Apply(change, 0, 0)
-	return err == nil && slices.EqualFunc(expected.Members, next.Members, func(a, b chain.Member) bool {
+	return err == nil && reflect.DeepEqual(expected.Parameters, next.Parameters) && reflect.DeepEqual(expected.Roles, next.Roles) && slices.EqualFunc(expected.Members, next.Members, func(a, b chain.Member) bool {
 		a.FirstTableEpoch = b.FirstTableEpoch
 		return a == b
 	})

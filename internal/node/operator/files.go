@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -23,7 +24,7 @@ func ReadJSONInto(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoder := json.NewDecoder(bytes.NewReader(textfile.Decode(data)))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
 		return fmt.Errorf("%s: %w", path, err)

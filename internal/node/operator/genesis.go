@@ -52,15 +52,20 @@ func VerifyGenesis(networkDirectory string) (*chain.Genesis, error) {
 }
 
 func checkGenesis(genesis *chain.Genesis, allocation ledger.Allocation) error {
-	roster, roles := genesis.Directory().Roster, genesis.Roles
+	roster := genesis.Directory().Roster
 	sizes := []int{len(roster.Layer(1)), len(roster.Layer(2)), len(roster.Layer(3))}
-	approvers := slices.Compact(slices.SortedFunc(slices.Values(roles.Approvers), func(a, b chain.Key) int { return slices.Compare(a[:], b[:]) }))
 	switch {
 	case slices.Max(sizes)-slices.Min(sizes) > 1:
 		return fmt.Errorf("layers have %v members, which is not balanced", sizes)
 	case allocation.ComputeRoot() != genesis.AccountRoot:
 		return fmt.Errorf("%s does not match account_root", node.AllocationFile)
-	case len(approvers) < 2 || len(roles.Registrars) == 0 || roles.TokenAuthority == (chain.Key{}):
+	}
+	return cmp.Or(checkRoles(genesis.Roles), chain.VerifyPossessions(new(bls.Scheme), genesis.Members))
+}
+
+func checkRoles(roles chain.Roles) error {
+	approvers := slices.Compact(slices.SortedFunc(slices.Values(roles.Approvers), func(a, b chain.Key) int { return slices.Compare(a[:], b[:]) }))
+	if len(approvers) < 2 || len(roles.Registrars) == 0 || roles.TokenAuthority == (chain.Key{}) {
 		return errors.New("roles need two different approvers, a registrar and a token authority")
 	}
 	for _, key := range slices.Concat(roles.Approvers, roles.Registrars, roles.Auditors, roles.Payers, []chain.Key{roles.TokenAuthority}) {
@@ -68,7 +73,7 @@ func checkGenesis(genesis *chain.Genesis, allocation ledger.Allocation) error {
 			return fmt.Errorf("role key %s is not an Ed25519 public key, or has low order, so that anybody could sign for it", key)
 		}
 	}
-	return chain.VerifyPossessions(new(bls.Scheme), genesis.Members)
+	return nil
 }
 
 // InstallGenesis verifies the network in networkDirectory and installs it in nodeDirectory. isMember is
@@ -101,8 +106,10 @@ func DescribeGenesis(genesis *chain.Genesis) string {
 	} else {
 		fmt.Fprintf(&text, "parameters: NOT the defaults: %+v\n", genesis.Parameters)
 	}
-	roles := genesis.Roles
-	fmt.Fprintf(&text, "approvers: %s\nregistrars: %s\nauditors: %s\npayers: %s\ntoken authority: %s\n",
+	return text.String() + describeRoles(genesis.Roles) + DescribeRoster(genesis.Directory().Roster)
+}
+
+func describeRoles(roles chain.Roles) string {
+	return fmt.Sprintf("approvers: %s\nregistrars: %s\nauditors: %s\npayers: %s\ntoken authority: %s\n",
 		roles.Approvers, roles.Registrars, roles.Auditors, roles.Payers, roles.TokenAuthority)
-	return text.String() + DescribeRoster(genesis.Directory().Roster)
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -29,22 +28,14 @@ func DescribeRoster(roster *chain.Roster) string {
 	return text.String()
 }
 
-// Restake returns member name's entry with another stake, for RosterChange.Upsert.
-func Restake(roster *chain.Roster, name string, stake uint64) (chain.Member, error) {
-	index := slices.IndexFunc(roster.Members, func(member chain.Member) bool { return member.Stake > 0 && member.Name == name })
-	if index < 0 {
-		return chain.Member{}, fmt.Errorf("validator %q is not a member", name)
-	}
-	member := roster.Members[index]
-	member.Stake = stake
-	return member, nil
-}
-
 // DescribeChange validates change and returns its whole effect, one line per member.
 func DescribeChange(roster *chain.Roster, change chain.RosterChange) (string, error) {
 	next, err := roster.Apply(change, 0, 0)
 	if err == nil {
 		err = chain.VerifyPossessions(new(bls.Scheme), change.Upsert)
+	}
+	if err == nil && change.Roles != nil {
+		err = checkRoles(*change.Roles)
 	}
 	if err != nil {
 		return "", err
@@ -66,7 +57,7 @@ func DescribeChange(roster *chain.Roster, change chain.RosterChange) (string, er
 		}
 	}
 	fmt.Fprintf(&text, "total stake: %d -> %d\n", roster.TotalStake(), next.TotalStake())
-	return text.String(), nil
+	return text.String() + describeProtocolChange(roster, next), nil
 }
 
 // CertifyChange aggregates approvals, and fails unless they hold more than two-thirds of the stake.

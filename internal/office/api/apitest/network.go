@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/pipelistener"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/assembly"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
@@ -58,7 +59,7 @@ type Network struct {
 	allocation ledger.Allocation
 
 	mutex       sync.Mutex
-	listeners   map[string]*pipeListener
+	listeners   map[string]*pipelistener.Listener
 	header      chain.Header
 	directory   *chain.Directory
 	records     []store.Record
@@ -94,7 +95,7 @@ func NewGenesis(accountCount int) (*chain.Genesis, ledger.Allocation, []*bls.Pri
 
 // Start returns a running network with an honest validator at the address "honest:1".
 func Start(t *testing.T, accountCount int) *Network {
-	n := &Network{t: t, listeners: make(map[string]*pipeListener)}
+	n := &Network{t: t, listeners: make(map[string]*pipelistener.Listener)}
 	n.Genesis, n.allocation, n.Signers = NewGenesis(accountCount)
 	n.header, n.directory = n.Genesis.Header(), n.Genesis.Directory()
 	var err error
@@ -129,7 +130,7 @@ func (n *Network) runUntilCleanup(run func() error) {
 
 // Serve runs the API of backend at address, under signer's identity.
 func (n *Network) Serve(address string, signer chain.Signer, backend api.Backend) {
-	listener := newPipeListener()
+	listener := pipelistener.New()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.listeners[address] = listener
@@ -146,7 +147,7 @@ func (n *Network) Dial(ctx context.Context, _, address string) (net.Conn, error)
 	if listener == nil {
 		return nil, errors.New("connection refused")
 	}
-	return listener.dial(ctx)
+	return listener.Dial(ctx)
 }
 
 // Connect returns a client with role's key. addresses defaults to the honest validator.

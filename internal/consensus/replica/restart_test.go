@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/restart"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// haltByWiping gives the nodes empty disks, and returns once all nodes have caught up and the chain has stayed halted.
+func (n *testNetwork) haltByWiping(nodes ...*testNode) {
+	n.t.Helper()
+	height := n.getHeight()
+	for _, node := range nodes {
+		node.restartWith(vfs.NewMemory())
+	}
+	if n.runFor(time.Minute); n.getHeight() != height {
+		n.t.Fatalf("height went from %d to %d, expected a halt", height, n.getHeight())
+	}
+}
+
+func (node *testNode) planRestart(change chain.RosterChange, attempt uint32) *restart.Plan {
+	node.network.t.Helper()
+	plan, err := node.PlanRestart(node.network.now, change, attempt)
+	node.network.requireNoError(err)
+	return plan
+}
+
+func (n *testNetwork) approveRestart(plan *restart.Plan, others []restart.Approval, nodes ...*testNode) (approvals []restart.Approval) {
+	n.t.Helper()
+	for _, node := range nodes {
+		approval, err := node.ApproveRestart(n.now, plan, others)
+		n.requireNoError(err)
+		approvals = append(approvals, approval)
+	}
+	return approvals
+}
+
+func (n *testNetwork) requireRefusal(err error, expected string) {
+	n.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		n.t.Fatalf("error is %v, expected %q", err, expected)
+	}
+}
+
+func (n *testNetwork) requireApprovalRefused(node *testNode, plan *restart.Plan, others []restart.Approval, expected string) {
+	n.t.Helper()
+	_, err := node.ApproveRestart(n.now, plan, others)
+	n.requireRefusal(err, expected)
+}
+
+// requireResumed checks that every node, wiped or not, votes again and stores the whole chain.
+func (n *testNetwork) requireResumed() {
+	n.t.Helper()
+	height := n.getHeight()
+	n.runToHeight(height+3, 5*slotLength)
+	for _, node := range n.listRunning() {
+		if n.requireCompleteLog(node); node.highestVoteHeight <= height {
+			n.t.Fatalf("validator %d has not voted above height %d", node.id, height)
+		}
+	}
+}
+
+// certifyWithoutCommit returns the next block once the given nodes, a quorum, have precommitted it and lost power.
+// Every other node misses the block and its votes.
+func (n *testNetwork) certifyWithoutCommit(quorum chain.Bitmap) (block chain.Hash) {
+	var signers chain.Bitmap
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		if vote, isVote := message.(*protocol.Vote); isVote && signer.IsLock(vote.Vote) {
+			block = vote.Vote.Block
+			signers.Set(from)
+			return false
+		}
+		return quorum.Has(to) && message.GetKind() != protocol.KindStatus
+	}
+	n.runUntil(3*slotLength, "quorum of precommits", func() bool { return signers == quorum })
+	n.filter, n.deliveries = nil, nil
+	for _, node := range n.nodes {
+		node.stop()
+	}
+	return block
+}
+
+func startWithoutCollectors(t *testing.T, count int) *testNetwork {
+	return startNetwork(t, count, func(n *testNetwork) { n.genesis.Parameters.CollectorCount = 0 })
+}
+
+func TestRestartKeepsABlockThatAQuorumPrecommittedAndNobodySaved(t *testing.T) {
+	for _, changesRoster := range []bool{false, true} {
+		n := startWithoutCollectors(t, 4)
+		n.runLoadedBlocks(10)
+		proposer, roster := n.getProposer(), n.nodes[0].getRoster()
+		absent := n.nodes[(proposer.id+1)%4]
+		for account := range testAccountCount {
+			proposer.Submit(n.now, [][]byte{n.signPayment(account, 3)})
+		}
+		if changesRoster {
+			restaked := createMember(int(absent.id))
+			restaked.Stake = 2
+			proposer.SubmitActions(n.now, chain.Actions{Change: n.certifyChange(chain.RosterChange{Upsert: []chain.Member{restaked}})})
+		}
+		quorum := roster.Occupied()
+		quorum.Clear(absent.id)
+		certified := n.certifyWithoutCommit(quorum)
+		// One signer keeps its disk, and hides its lock from the validator that first proposes a restart.
+		n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+			if status, isStatus := message.(*protocol.Status); isStatus && from == proposer.id {
+				status.Certificates, status.Votes = nil, nil
+			}
+			return from != proposer.id || message.GetKind() != protocol.KindCertificate && message.GetKind() != protocol.KindProposal
+		}
+		proposer.start()
+		absent.start()
+		n.haltByWiping(n.nodes[(proposer.id+2)%4], n.nodes[(proposer.id+3)%4])
+		n.requireApprovalRefused(proposer, absent.planRestart(chain.RosterChange{}, 0), nil, "may have been certified")
+
+		n.filter = nil
+		n.runFor(slotLength)
+		plan := absent.planRestart(chain.RosterChange{}, 0)
+		n.requireNoError(absent.CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes...)))
+		if n.hashes[11] != certified || changesRoster != (plan.Change.Epoch == 1) {
+			t.Fatalf("block 11 is %s, expected %s; plan is %+v", n.hashes[11], certified, plan)
+		}
+		n.requireResumed()
+		n.requireExecuted()
+	}
+}
+
+func TestRestartIsRefusedWhenOnlyLostDisksKnewTheLastBlock(t *testing.T) {
+	n := startWithoutCollectors(t, 4)
+	n.runLoadedBlocks(2)
+	absent := n.nodes[(n.getProposer().id+1)%4]
+	quorum := absent.getRoster().Occupied()
+	quorum.Clear(absent.id)
+	n.certifyWithoutCommit(quorum)
+	absent.start()
+	n.haltByWiping(n.nodes[(absent.id+1)%4], n.nodes[(absent.id+2)%4], n.nodes[(absent.id+3)%4])
+	plan := absent.planRestart(chain.RosterChange{}, 0)
+	n.requireRefusal(absent.CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes...)), "less than a third")
+	if n.runFor(time.Minute); n.getHeight() != 2 {
+		t.Fatalf("height is %d after a refused restart, expected 2", n.getHeight())
+	}
+}
+
+func TestRestoredBackupDoesNotCountAsAnIntactDisk(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runLoadedBlocks(2)
+	backup := n.nodes[1].fs.Clone()
+	n.runLoadedBlocks(5)
+	n.nodes[1].restartWith(backup)
+	n.haltByWiping(n.nodes[2], n.nodes[3])
+	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
+	n.requireRefusal(n.nodes[0].CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes...)), "less than a third")
+}
+
+func TestApprovalSurvivesPowerLossAndStopsVotes(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runLoadedBlocks(2)
+	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
+	approvals := n.approveRestart(plan, nil, n.nodes[:2]...)
+	n.nodes[0].restartWith(n.nodes[0].fs)
+	if n.runFor(time.Minute); n.getHeight() != 2 {
+		t.Fatalf("height is %d, but half of the stake has approved a restart at height 3", n.getHeight())
+	}
+	modified := *plan
+	modified.Slot--
+	n.requireApprovalRefused(n.nodes[2], &modified, nil, "was modified")
+	forged := n.approveRestart(plan, nil, n.nodes[2])
+	forged[0].IsDiskIntact = false
+	n.requireRefusal(n.nodes[3].CommitRestart(n.now, plan, append(forged, approvals...)), "not a signature of this restart")
+	n.requireRefusal(n.nodes[3].CommitRestart(n.now, plan, append(approvals, approvals...)), "not more than two-thirds")
+	n.requireNoError(n.nodes[3].CommitRestart(n.now, plan, append(approvals, n.approveRestart(plan, nil, n.nodes[2])...)))
+	n.requireResumed()
+	n.requireApprovalRefused(n.nodes[3], plan, nil, "last block is")
+}
+
+func TestOperatorsWithdrawOnlyFromARestartThatCannotBeCertified(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runLoadedBlocks(2)
+	n.haltByWiping(n.nodes[2:]...)
+	first := n.nodes[0].planRestart(chain.RosterChange{}, 0)
+	n.approveRestart(first, nil, n.nodes[:2]...)
+	change := chain.RosterChange{Remove: []string{createMember(3).Name}}
+	n.requireApprovalRefused(n.nodes[0], n.nodes[2].planRestart(change, 0), nil, "--attempt 2")
+
+	second := n.nodes[2].planRestart(change, 2)
+	approvals := n.approveRestart(second, nil, n.nodes[2])
+	n.requireApprovalRefused(n.nodes[0], second, approvals, "which may be certified")
+	approvals = append(approvals, n.approveRestart(second, nil, n.nodes[3])...)
+	n.requireApprovalRefused(n.nodes[3], first, nil, "--attempt 3")
+	approvals = append(approvals, n.approveRestart(second, approvals, n.nodes[:2]...)...)
+	n.requireNoError(n.nodes[0].CommitRestart(n.now, second, approvals))
+	n.nodes[3].stop()
+	n.requireResumed()
+}
+
+func TestRestartDoesNotReleaseADiskThatIsLostAfterIt(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runLoadedBlocks(2)
+	n.haltByWiping(n.nodes[2:]...)
+	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
+	n.requireNoError(n.nodes[0].CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes...)))
+	n.runToHeight(3, slotLength)
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		vote, isVote := message.(*protocol.Vote)
+		return !isVote || vote.Vote.Type == chain.Prevote
+	}
+	n.runUntil(2*slotLength, "a vote after the restart", func() bool { return n.nodes[3].highestVoteHeight > 3 })
+	n.filter, n.deliveries = nil, nil
+	n.haltByWiping(n.nodes[2:]...)
+}
+
+func TestRestartCannotBeProposedInConsensus(t *testing.T) {
+	n := startNetwork(t, 4)
+	node, change := n.nodes[0], chain.RosterChange{RestartHeight: 1}
+	for _, certified := range []*chain.CertifiedChange{{Change: change}, n.certifyChange(change)} {
+		_, err := node.directory.Apply(additiveScheme{}, n.genesis, 1, 0, chain.Actions{Change: certified})
+		n.requireRefusal(err, "cannot be proposed")
+	}
+}

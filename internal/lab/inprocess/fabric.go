@@ -1,0 +1,113 @@
+package inprocess
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/pipelistener"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+const (
+	linkDelay       = 10 * time.Millisecond
+	socketQueueSize = 4096
+)
+
+// fabric is a lossless in-memory network with a fixed delay.
+type fabric struct {
+	mutex     sync.Mutex
+	sockets   map[netip.AddrPort]*socket
+	listeners map[string]*pipelistener.Listener
+	isolated  map[netip.AddrPort]bool
+}
+
+type arrival struct {
+	at time.Time
+	udp.Datagram
+}
+
+type socket struct {
+	fabric   *fabric
+	address  netip.AddrPort
+	arrivals chan arrival
+	cancel   context.CancelFunc
+}
+
+func (f *fabric) listenUDP(address string, receive func([]udp.Datagram)) (udp.Conn, error) {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &socket{f, parsed, make(chan arrival, socketQueueSize), cancel}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.sockets[parsed] = s
+	go s.deliverArrivals(ctx, receive)
+	return s, nil
+}
+
+func (s *socket) deliverArrivals(ctx context.Context, receive func([]udp.Datagram)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-s.arrivals:
+			select {
+			case <-ctx.Done():
+			case <-time.After(time.Until(next.at)):
+				receive([]udp.Datagram{next.Datagram})
+			}
+		}
+	}
+}
+
+func (s *socket) Send(batch []udp.Datagram) {
+	f := s.fabric
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, datagram := range batch {
+		if recipient := f.sockets[datagram.Address]; recipient != nil && !f.isolated[s.address] && !f.isolated[datagram.Address] {
+			select {
+			case recipient.arrivals <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: s.address, Data: slices.Clone(datagram.Data)}}:
+			default:
+			}
+		}
+	}
+}
+
+func (s *socket) Close() error {
+	s.cancel()
+	return nil
+}
+
+func (s *socket) LocalAddress() netip.AddrPort { return s.address }
+
+// phoneSocket implements client.Socket.
+type phoneSocket struct{ udp.Conn }
+
+func (s phoneSocket) Send(to netip.AddrPort, data []byte) {
+	s.Conn.Send([]udp.Datagram{{Address: to, Data: data}})
+}
+
+func (f *fabric) listenTCP(address string) (net.Listener, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.listeners[address] = pipelistener.New()
+	return f.listeners[address], nil
+}
+
+func (f *fabric) dialTCP(ctx context.Context, _, address string) (net.Conn, error) {
+	f.mutex.Lock()
+	listener := f.listeners[address]
+	f.mutex.Unlock()
+	if listener == nil {
+		return nil, fmt.Errorf("nothing listens on %s", address)
+	}
+	return listener.Dial(ctx)
+}

@@ -1,0 +1,163 @@
+package operator_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/restart"
+	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/node/operator"
+)
+
+func requireError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected %q", err, expected)
+	}
+}
+
+func writeTemporaryFile(t *testing.T, contents string) string {
+	path := filepath.Join(t.TempDir(), "input.json")
+	if err := os.WriteFile(path, []byte(contents), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func approveChange(n *inprocess.Network, change chain.RosterChange, indexes ...int) (approvals []operator.Approval) {
+	for _, index := range indexes {
+		key, err := node.LoadVoteKey(n.Validators[index].Directory)
+		n.RequireNoError(err)
+		approvals = append(approvals, operator.Approval{VoteKey: key.PublicKey(), Signature: key.Sign(change.SignBytes(n.Genesis.ID()))})
+	}
+	return approvals
+}
+
+func TestInvalidChangesAreRefusedBeforeAnyoneSigns(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		roster, err := n.GetAdmin(0).GetRoster(t.Context())
+		n.RequireNoError(err)
+		for expected, options := range map[string]operator.ChangeOptions{
+			"change is empty":         {},
+			`"nobody" is not`:         {Stakes: map[string]uint64{"nobody": 2}},
+			"has no validator":        {Remove: []string{"validator-000"}},
+			"unknown field":           {ParametersPath: writeTemporaryFile(t, `{"colector_count": 0}`)},
+			"max_block_bytes must":    {ParametersPath: writeTemporaryFile(t, `{"max_block_bytes": 1}`)},
+			"fixed by genesis":        {ParametersPath: writeTemporaryFile(t, `{"block_interval_ns": 20000000000}`)},
+			"two different approvers": {RolesPath: writeTemporaryFile(t, `{}`)},
+		} {
+			change, err := operator.BuildChange(roster, options)
+			if err == nil {
+				_, err = operator.DescribeChange(roster, change)
+			}
+			requireError(t, err, expected)
+		}
+	})
+}
+
+func TestRunningValidatorsAndPhonesApplyAParameterChange(t *testing.T) {
+	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+		phone, admin := n.OpenPhone(0), n.GetAdmin(0)
+		n.ConfirmPayment(phone, "before", 1, 10)
+		roster, err := admin.GetRoster(t.Context())
+		n.RequireNoError(err)
+		change, err := operator.BuildChange(roster, operator.ChangeOptions{
+			ParametersPath: writeTemporaryFile(t, `{"snapshot_blocks": 2, "mean_hop_delay_ns": 50000000, "unconfirmed_after_ns": 600000000000}`),
+		})
+		n.RequireNoError(err)
+		if description, _ := operator.DescribeChange(roster, change); !strings.Contains(description, "snapshot_blocks: 60 -> 2\n") {
+			t.Fatalf("description is %q", description)
+		}
+		_, err = admin.SubmitChange(t.Context(), change, approveChange(n, change, 0, 1))
+		requireError(t, err, "not more than two-thirds")
+		_, err = admin.SubmitChange(t.Context(), change, approveChange(n, change, 0, 1, 2))
+		n.RequireNoError(err)
+		n.ConfirmPayment(phone, "after", 1, 10)
+		n.ConfirmPayment(n.OpenPhone(2), "from genesis", 1, 10)
+		if snapshots, _ := filepath.Glob(filepath.Join(n.Validators[3].GetDataDirectory(), "snapshot-*")); len(snapshots) == 0 {
+			t.Fatal("validator 3 wrote no snapshot under the new snapshot_blocks")
+		}
+
+		n.StopValidators(1, 2, 3)
+		_, err = phone.Pay(client.Order{Key: "halted", Outputs: []client.Output{{Recipient: 1, Amount: 10}}})
+		n.RequireNoError(err)
+		<-time.After(3 * roster.Parameters.UnconfirmedAfter)
+		if payment, _ := phone.GetPayment("halted"); payment.Status == client.StatusUnconfirmed {
+			t.Fatal("the phone uses the old unconfirmed_after_ns")
+		}
+		n.StartValidators(1, 2, 3)
+		n.WaitForConfirmation(phone, "halted")
+		if restored, err := n.GetAdmin(3).GetRoster(t.Context()); err != nil || *restored.Parameters != *change.Parameters {
+			t.Fatalf("validator 3 restarted with the roster %+v; error %v", restored, err)
+		}
+	})
+}
+
+// wipeValidators returns once the wiped validators have fetched the chain again.
+func wipeValidators(n *inprocess.Network, indexes ...int) {
+	n.StopValidators(indexes...)
+	for _, index := range indexes {
+		n.RequireNoError(n.Validators[index].WipeData())
+	}
+	n.StartValidators(indexes...)
+	for _, index := range indexes {
+		n.WaitForStatus(index, "the halt", func(status node.Status) bool { return status.Replica.CaughtUp && status.IsHalted() })
+	}
+}
+
+func approveRestart(t *testing.T, n *inprocess.Network, plan restart.Plan, indexes ...int) (approvals []restart.Approval) {
+	for _, index := range indexes {
+		approval, err := n.GetAdmin(index).ApproveRestart(t.Context(), plan, nil)
+		n.RequireNoError(err)
+		approvals = append(approvals, approval)
+	}
+	return approvals
+}
+
+func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
+	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+		phone := n.OpenPhone(0)
+		n.ConfirmPayment(phone, "before", 1, 10)
+		wipeValidators(n, 2, 3)
+		_, err := phone.Pay(client.Order{Key: "halted", Outputs: []client.Output{{Recipient: 1, Amount: 20}}})
+		n.RequireNoError(err)
+		if problem := n.GetStatus(2).Problem; !strings.Contains(problem, "mixledger restart") {
+			t.Fatalf("problem of a wiped validator is %q", problem)
+		}
+		plan, err := n.GetAdmin(0).ProposeRestart(t.Context(), chain.RosterChange{}, 0)
+		n.RequireNoError(err)
+		if description, err := n.GetAdmin(3).DescribeRestart(t.Context(), plan); !strings.Contains(description, "last saved block") {
+			t.Fatalf("description is %q; error %v", description, err)
+		}
+
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+n.Validators[0].AdminAddress+"/restart/approve", strings.NewReader("{}"))
+		n.RequireNoError(err)
+		response, err := n.HTTPClient.Do(request)
+		n.RequireNoError(err)
+		body, _ := io.ReadAll(response.Body)
+		if n.RequireNoError(response.Body.Close()); !strings.Contains(string(body), "not signed with this validator's vote key") {
+			t.Fatalf("an approval without the key returned %q", body)
+		}
+
+		approvals := approveRestart(t, n, plan, 2, 3, 0)
+		requireError(t, n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals[:2]), "not more than two-thirds")
+		requireError(t, n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals), "less than a third")
+		approvals = append(approvals, approveRestart(t, n, plan, 1)...)
+		for range 2 {
+			n.RequireNoError(n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals))
+		}
+		n.WaitForConfirmation(phone, "halted")
+		if balance := n.QueryBalance(n.OpenPhone(1)); balance != inprocess.OpeningBalance+30 {
+			t.Fatalf("recipient's balance is %d after payments of 10 and 20", balance)
+		}
+		n.WaitForStatus(3, "all votes", func(status node.Status) bool { return status.Ready && status.VotingStake == 4 })
+	})
+}
