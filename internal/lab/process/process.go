@@ -43,6 +43,9 @@ func Start(command *exec.Cmd, logPath string) (*Process, error) {
 	return p, nil
 }
 
+// GetID returns the operating system's process ID.
+func (p *Process) GetID() int { return p.command.Process.Pid }
+
 // Done is closed when the process has exited.
 func (p *Process) Done() <-chan struct{} { return p.done }
 

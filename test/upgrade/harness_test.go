@@ -1,0 +1,280 @@
+//go:build e2e
+
+// Package upgrade_test runs the operators' procedures for an upgrade, a recovery and a parameter change on real
+// processes. It uses only documented commands.
+package upgrade_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/devnet"
+	"github.com/bilvana/mixledger/internal/lab/process"
+	"github.com/bilvana/mixledger/internal/node"
+)
+
+const (
+	// releasedCommit is the last release that wrote format 1. The clone must hold it.
+	releasedCommit = "8338c1c"
+	stepTimeout    = 3 * time.Minute
+	pollInterval   = 200 * time.Millisecond
+)
+
+var (
+	validatorNames        = []string{"a", "b", "c", "d"}
+	buildDirectory        string
+	getCurrentExecutable  = sync.OnceValues(func() (string, error) { return buildExecutable("current", "true") })
+	getReleasedExecutable = sync.OnceValues(func() (string, error) {
+		return buildExecutable("released", `mkdir "$0.src" && git archive `+releasedCommit+` | tar -x -C "$0.src" && cd "$0.src"`)
+	})
+)
+
+func buildExecutable(name, preparation string) (string, error) {
+	path := filepath.Join(buildDirectory, name)
+	command := exec.Command("sh", "-c", preparation+` && go build -buildvcs=false -o "$0" ./cmd/mixledger`, path)
+	command.Dir = "../.."
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the %s version: %w\n%s", name, err, output)
+	}
+	return path, nil
+}
+
+func TestMain(m *testing.M) {
+	var err error
+	status := 1
+	if buildDirectory, err = os.MkdirTemp("", "mixledger-upgrade"); err == nil {
+		status = m.Run()
+	}
+	if err = errors.Join(err, os.RemoveAll(buildDirectory)); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(status)
+}
+
+// site is a working directory that holds every party's files, and the release that they run.
+type site struct {
+	t           *testing.T
+	directory   string
+	executable  string
+	environment []string
+	processes   map[string]*process.Process // validators and wallets, by directory
+}
+
+func newSite(t *testing.T, getExecutable func() (string, error)) *site {
+	s := &site{t: t, directory: t.TempDir(), processes: make(map[string]*process.Process)}
+	s.installRelease(getExecutable)
+	t.Cleanup(func() {
+		for name, running := range s.processes {
+			if running.Kill(); t.Failed() {
+				t.Logf("log of %s:\n%s", name, process.ReadLogExcerpt(s.getPath(name+".log")))
+			}
+		}
+	})
+	return s
+}
+
+func (s *site) installRelease(getExecutable func() (string, error)) {
+	var err error
+	s.executable, err = getExecutable()
+	s.requireNoError(err)
+}
+
+func (s *site) requireNoError(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) requireText(actual string, expected ...string) {
+	s.t.Helper()
+	for _, text := range expected {
+		if !strings.Contains(actual, text) {
+			s.t.Fatalf("expected %q in:\n%s", text, actual)
+		}
+	}
+}
+
+func (s *site) getPath(name string) string { return filepath.Join(s.directory, name) }
+
+func (s *site) writeFile(name, contents string) {
+	s.requireNoError(os.WriteFile(s.getPath(name), []byte(contents), 0o600))
+}
+
+func (s *site) buildCommand(format string, arguments ...any) *exec.Cmd {
+	command := exec.Command(s.executable, strings.Fields(fmt.Sprintf(format, arguments...))...)
+	command.Dir, command.Env = s.directory, append([]string{"GOMAXPROCS=2"}, s.environment...)
+	return command
+}
+
+// tryCommand returns standard output, or an error with both output streams.
+func (s *site) tryCommand(format string, arguments ...any) (string, error) {
+	command := s.buildCommand(format, arguments...)
+	var diagnostics bytes.Buffer
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("%.200s: %w\n%s%s", command, err, output, &diagnostics)
+	}
+	return strings.TrimSpace(string(output)), nil
+}
+
+func (s *site) runCommand(format string, arguments ...any) string {
+	s.t.Helper()
+	output, err := s.tryCommand(format, arguments...)
+	s.requireNoError(err)
+	return output
+}
+
+func (s *site) requireRefusal(expected, format string, arguments ...any) {
+	s.t.Helper()
+	output, err := s.tryCommand(format, arguments...)
+	if err == nil {
+		s.t.Fatalf("%s succeeded:\n%s", fmt.Sprintf(format, arguments...), output)
+	}
+	s.requireText(err.Error(), expected)
+}
+
+// startProcesses runs commandFormat with each name.
+func (s *site) startProcesses(commandFormat string, names ...string) {
+	for _, name := range names {
+		s.startProcess(name, fmt.Sprintf(commandFormat, name))
+	}
+}
+
+func (s *site) startProcess(name, commandLine string) {
+	started, err := process.Start(s.buildCommand("%s", commandLine), s.getPath(name+".log"))
+	s.requireNoError(err)
+	s.processes[name] = started
+}
+
+func (s *site) killProcesses(names ...string) {
+	for _, name := range names {
+		s.processes[name].Kill()
+	}
+}
+
+// waitUntil repeats check until it returns nil.
+func (s *site) waitUntil(description string, check func() error) {
+	s.t.Helper()
+	for deadline, ticks := time.Now().Add(stepTimeout), time.Tick(pollInterval); ; <-ticks {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			s.t.Fatalf("%s: not reached within %v: %v", description, stepTimeout, err)
+		}
+	}
+}
+
+func (s *site) readStatus(name string) (status node.Status, err error) {
+	output, err := s.tryCommand("status %s --json", name)
+	if err == nil {
+		err = json.Unmarshal([]byte(output), &status)
+	}
+	return status, err
+}
+
+// waitForStatus returns the status of the last named validator, once each has satisfied condition.
+func (s *site) waitForStatus(description string, condition func(node.Status) bool, names ...string) (status node.Status) {
+	s.t.Helper()
+	for _, name := range names {
+		s.waitUntil(description, func() (err error) {
+			if status, err = s.readStatus(name); err == nil && !condition(status) {
+				err = fmt.Errorf("%s has the problem %q and the status %+v", name, status.Problem, status.Replica)
+			}
+			return err
+		})
+	}
+	return status
+}
+
+func isReady(status node.Status) bool { return status.Ready && status.Height > 0 }
+
+// startNetwork follows the operator guide for four validators of equal stake.
+func (s *site) startNetwork(parameters string) {
+	firstPort, err := devnet.FindFreePorts(s.t.Context(), len(validatorNames))
+	s.requireNoError(err)
+	var descriptors, apiAddresses []string
+	for index, name := range validatorNames {
+		address := fmt.Sprintf("%s:%d", devnet.LoopbackHost, firstPort+2*index)
+		s.runCommand("init %s --name %[1]s --address %s --stake 10", name, address)
+		apiAddress, adminAddress := address, fmt.Sprintf("%s:%d", devnet.LoopbackHost, firstPort+2*index+1)
+		s.writeFile(name+"/config.toml", fmt.Sprintf("format = 1\nlisten = %q\napi_address = %q\nadmin_address = %q\nuplink_mbit_s = 100\n", address, apiAddress, adminAddress))
+		descriptors, apiAddresses = append(descriptors, name+"/descriptor.json"), append(apiAddresses, apiAddress)
+	}
+	s.environment = []string{
+		"MIXLEDGER_GENESIS=network/genesis.json", "MIXLEDGER_API=" + strings.Join(apiAddresses, ","),
+		"MIXLEDGER_PASSPHRASE=test passphrase", "MIXLEDGER_KEY_PASSPHRASE=test passphrase",
+	}
+	createKey := func(name string) string { return s.runCommand("key create %s.key", name) }
+	s.writeFile("parameters.json", parameters)
+	s.runCommand("genesis assemble %s --out network --name test --start %s --currency XTS --parameters parameters.json "+
+		"--approver %s,%s --registrar %s --auditor %s --token-authority %s", strings.Join(descriptors, " "), time.Now().UTC().Format(time.RFC3339),
+		createKey("first"), createKey("second"), createKey("registrar"), createKey("auditor"), createKey("token"))
+	for _, name := range validatorNames {
+		s.runCommand("genesis install network %s", name)
+	}
+	s.startProcesses("node %s", validatorNames...)
+	s.waitForStatus("the first block", isReady, validatorNames...)
+}
+
+// executeProposal adds the second approval to a proposal and submits it.
+func (s *site) executeProposal(name string) {
+	s.t.Helper()
+	s.runCommand("office approve %s --key second.key --yes", name)
+	s.runCommand("office submit %s --key registrar.key", name)
+}
+
+// enrolWallets creates running wallets with 1,000.00 each, and returns their account numbers.
+func (s *site) enrolWallets(names ...string) map[string]string {
+	s.runCommand("registrar start-period --period period.key --key token.key")
+	s.writeFile("invitation.txt", s.runCommand("registrar invite --period period.key"))
+	accounts := make(map[string]string)
+	for _, name := range names {
+		s.runCommand("wallet create --wallet %s", name)
+		s.writeFile("request.txt", s.runCommand("wallet request invitation.txt --wallet %s", name))
+		grant := s.runCommand("registrar enrol request.txt --period period.key --key registrar.key")
+		s.writeFile("grant.txt", grant)
+		s.runCommand("wallet accept grant.txt --wallet %s", name)
+		accounts[name] = strings.Fields(grant)[0]
+		s.startProcesses("wallet run --wallet %s", name)
+		s.runCommand("office issue %s 1000 --proposal %s.proposal --key first.key --yes", accounts[name], name)
+		s.executeProposal(name + ".proposal")
+	}
+	return accounts
+}
+
+// requireBalance checks the balance that a running wallet verifies, in minor units.
+func (s *site) requireBalance(wallet string, expected uint64) {
+	s.t.Helper()
+	var result struct{ Balance struct{ Amount uint64 } }
+	output := s.runCommand("wallet balance --wallet %s --json", wallet)
+	if s.requireNoError(json.Unmarshal([]byte(output), &result)); result.Balance.Amount != expected {
+		s.t.Fatalf("balance of %s is %d, expected %d:\n%.2000s", wallet, result.Balance.Amount, expected, output)
+	}
+}
+
+// approveRestart has each named operator sign restart.json, and returns the approval files.
+func (s *site) approveRestart(names ...string) (files string) {
+	s.t.Helper()
+	for _, name := range names {
+		// A validator refuses until it has fetched a block that may have been certified.
+		s.waitUntil("the approval of "+name, func() error {
+			_, err := s.tryCommand("restart approve %s restart.json --out %[1]s.approval", name)
+			return err
+		})
+		files += " " + name + ".approval"
+	}
+	return files
+}

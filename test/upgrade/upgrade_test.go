@@ -1,0 +1,256 @@
+//go:build e2e && linux
+
+package upgrade_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/node"
+)
+
+// shortSlotsV1 puts snapshots and mix key rotations into a short format 1 chain.
+const shortSlotsV1 = `{"block_interval_ns": 2000000000, "mean_hop_delay_ns": 15000000, "handoff_offsets_ns": [150000000, 300000000],
+	"answer_deadline_ns": 1200000000, "reply_drain_ns": 300000000, "snapshot_blocks": 8, "mix_key_epoch_blocks": 8}`
+
+// longListRowCount fills a format 1 transaction beyond the size of a format 2 request.
+const longListRowCount = 200
+
+// payments records what the wallets have accepted, and the balances that follow if each executes once.
+type payments struct {
+	*site
+	accounts map[string]string
+
+	mutex    sync.Mutex
+	ids      map[string][]string // by wallet
+	balances map[string]uint64
+}
+
+func (p *payments) recordPayment(payer, recipient, id string, amount uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.ids[payer] = append(p.ids[payer], id)
+	p.balances[payer] -= amount
+	p.balances[recipient] += amount
+}
+
+// queuePayment pays cents, which is below 100, and does not wait for the outcome.
+func (p *payments) queuePayment(payer, recipient, id string, cents uint64) error {
+	_, err := p.tryCommand("wallet pay %s 0.%02d --id %s --wallet %s --wait 0", p.accounts[recipient], cents, id, payer)
+	if err != nil && p.readPayment(payer, id).Key != id { // The exit status is not 0 without a final outcome.
+		return err
+	}
+	p.recordPayment(payer, recipient, id, cents)
+	return nil
+}
+
+func (p *payments) readPayment(wallet, id string) (payment client.Payment) {
+	output, _ := p.buildCommand("wallet status %s --wallet %s --json", id, wallet).Output()
+	_ = json.Unmarshal(output, &payment) // A failure leaves the zero value, which no caller accepts.
+	return payment
+}
+
+// startLoad has each wallet pay the next one several times a slot, until stop is called.
+func (p *payments) startLoad(wallets ...string) (stop func()) {
+	var group sync.WaitGroup
+	done := make(chan struct{})
+	for index, payer := range wallets {
+		group.Go(func() {
+			for number, ticks := uint64(0), time.Tick(700*time.Millisecond); ; number++ {
+				if err := p.queuePayment(payer, wallets[(index+1)%len(wallets)], fmt.Sprint("load-", number), 1+(number*7+uint64(index))%99); err != nil {
+					p.t.Error(err)
+				}
+				select {
+				case <-done:
+					return
+				case <-ticks:
+				}
+			}
+		})
+	}
+	stop = sync.OnceFunc(func() { close(done); group.Wait() })
+	p.t.Cleanup(stop)
+	return stop
+}
+
+func (p *payments) countByStatus() map[client.Status]int {
+	counts := make(map[client.Status]int)
+	for wallet, ids := range p.ids {
+		for _, id := range ids {
+			counts[p.readPayment(wallet, id).Status]++
+		}
+	}
+	return counts
+}
+
+// failNextBlockWrite limits each validator's file size to that of its block log. The validators then certify one
+// more block, show it to the phones, and exit because none of them can save it.
+func (s *site) failNextBlockWrite() {
+	height := s.waitForStatus("a block", isReady, "a").Height
+	s.waitForStatus("the next block", func(status node.Status) bool { return status.Height > height }, validatorNames...)
+	for _, name := range validatorNames {
+		info, err := os.Stat(s.getPath(name + "/data/blocks-00000000000000000000.log"))
+		s.requireNoError(err)
+		limit := unix.Rlimit{Cur: uint64(info.Size()), Max: uint64(info.Size())}
+		s.requireNoError(unix.Prlimit(s.processes[name].GetID(), unix.RLIMIT_FSIZE, &limit, nil))
+	}
+	s.waitUntil("two validators to exit", func() error {
+		runningCount := 0
+		for _, name := range validatorNames {
+			if !s.processes[name].HasExited() {
+				runningCount++
+			}
+		}
+		if runningCount > 2 {
+			return errors.New("a quorum is still running")
+		}
+		return nil
+	})
+	s.killProcesses(validatorNames...)
+}
+
+func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, getReleasedExecutable)
+	s.startNetwork(shortSlotsV1)
+	wallets := []string{"ada", "ben", "cem", "dia"}
+	p := &payments{site: s, accounts: s.enrolWallets(wallets...), ids: make(map[string][]string), balances: make(map[string]uint64)}
+	for _, wallet := range wallets {
+		p.balances[wallet] = 1000_00
+	}
+
+	// What must survive: a receipt, a half-paid payout, a half-approved proposal, a roster change and an export.
+	s.runCommand("wallet pay %s 12.50 --id early --wallet dia", p.accounts["ada"])
+	p.recordPayment("dia", "ada", "early", 12_50)
+	s.runCommand("wallet receipt early old.receipt --wallet dia")
+	s.writeFile("half.csv", fmt.Sprintf("account,amount\n%s,10\n", p.accounts["ben"]))
+	s.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,10\n%s,20\n", p.accounts["ben"], p.accounts["cem"]))
+	s.runCommand("payout approve week.csv --name week --payer %s --proposal week.proposal --key first.key --yes", p.accounts["dia"])
+	s.executeProposal("week.proposal")
+	s.runCommand("wallet pay-list half.csv --payout week --id half --wallet dia")
+	p.recordPayment("dia", "ben", "half", 10_00)
+	s.runCommand("office issue %s 5 --proposal open.proposal --key first.key --yes", p.accounts["cem"])
+	s.changeRoster("--stake d=11")
+	s.runCommand("export chain old.chain --key auditor.key")
+
+	stopLoad := p.startLoad(wallets[:3]...)
+	height := s.waitForStatus("a block", isReady, "a").Height
+	s.waitForStatus("blocks under load", func(status node.Status) bool { return status.Height > height+2 }, "a")
+	s.failNextBlockWrite()
+	stopLoad()
+	s.writeFile("long.csv", "account,amount\n"+strings.Repeat(p.accounts["ada"]+",1.50\n", longListRowCount))
+	_, _ = s.tryCommand("wallet pay-list long.csv --id long --wallet dia --wait 5s") // It has no outcome while the chain is halted.
+	p.recordPayment("dia", "ada", "long", longListRowCount*1_50)
+	s.requireNoError(p.queuePayment("dia", "ben", "queued", 77))
+	before := p.countByStatus()
+	if t.Logf("payments before the upgrade: %v", before); before[client.StatusConfirmed] < 6 || before[client.StatusSent] == 0 || before[client.StatusQueued] == 0 || before[""] > 0 {
+		t.Fatal("expected confirmed, sent and queued payments")
+	}
+	s.killProcesses(wallets...)
+
+	// The procedure of docs/operator.md. Operator d takes no part and comes back later.
+	s.installRelease(getCurrentExecutable)
+	s.startProcesses("node %s", "a", "b", "c")
+	s.startProcesses("wallet run --wallet %s", wallets...)
+	s.waitForStatus("the wait for the upgrade", func(status node.Status) bool { return strings.Contains(status.Problem, "waiting for the upgrade") }, "a", "b", "c")
+	s.waitUntil("a restart that keeps the certified block", func() error {
+		s.requireNoError(os.RemoveAll(s.getPath("restart.json")))
+		output, err := s.tryCommand("restart propose a --out restart.json")
+		if err == nil && !(strings.Contains(output, "which may have been certified") && strings.Contains(output, "format: 1 -> 2")) {
+			err = errors.New(output)
+		}
+		return err
+	})
+	approvals := s.approveRestart("a", "b", "c")
+	s.killProcesses("c")
+	s.installRelease(getReleasedExecutable)
+	s.requireRefusal("signing state has format", "node c")
+	s.installRelease(getCurrentExecutable)
+	s.startProcesses("node %s", "c")
+	s.runCommand("restart submit b restart.json %s", approvals)
+	s.startProcesses("node %s", "d")
+	s.waitForStatus("format 2", func(status node.Status) bool { return status.Ready && status.Format == chain.Format2 }, validatorNames...)
+
+	s.waitUntil("every payment's confirmation", func() error {
+		if counts := p.countByStatus(); len(counts) != 1 || counts[client.StatusConfirmed] == 0 {
+			return fmt.Errorf("payments are %v", counts)
+		}
+		return nil
+	})
+	s.runCommand("wallet pay %s 12.50 --id early --wallet dia", p.accounts["ada"])
+	_, _ = s.tryCommand("wallet pay-list week.csv --payout week --id week --wallet dia") // The ledger skips the paid row.
+	p.recordPayment("dia", "cem", "week", 20_00)
+	s.executeProposal("open.proposal")
+	p.balances["cem"] += 5_00
+	s.runCommand("wallet pay %s 3 --id late --wallet ada", p.accounts["dia"])
+	p.recordPayment("ada", "dia", "late", 3_00)
+	for _, wallet := range wallets {
+		s.requireBalance(wallet, p.balances[wallet])
+	}
+
+	s.runCommand("wallet receipt early early.receipt --wallet dia")
+	s.runCommand("wallet receipt late late.receipt --wallet ada")
+	s.runCommand("verify old.chain")
+	for _, file := range []string{"old.chain", "new.chain"} {
+		s.runCommand("export chain %s --key auditor.key", file)
+	}
+	for _, file := range []string{"old.receipt", "early.receipt", "late.receipt", "old.chain", "new.chain"} {
+		s.runCommand("verify %s", file)
+	}
+	s.requireText(s.runCommand("export supply --chain old.chain"), "4005.00")
+
+	// A validator replays both formats from its own log, and one with an empty disk fetches them.
+	s.killProcesses("c")
+	snapshots, err := filepath.Glob(s.getPath("c/data/snapshot-*"))
+	s.requireNoError(err)
+	for _, path := range snapshots {
+		s.requireNoError(os.Remove(path))
+	}
+	s.startProcesses("node %s", "c")
+	s.waitForStatus("the replay", isReady, "c")
+	s.wipeValidators("d")
+	s.waitForStatus("the whole chain", func(status node.Status) bool { return status.Ready && !status.Replica.Backfilling }, "d")
+	s.runCommand("storage verify d/data")
+}
+
+func TestEndToEndLocalNetworkOfFormat1Continues(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, getReleasedExecutable)
+	s.environment = []string{"MIXLEDGER_PASSPHRASE=localnet", "MIXLEDGER_WALLET=local/wallet-1"}
+	for index, getExecutable := range []func() (string, error){getReleasedExecutable, getCurrentExecutable} {
+		s.installRelease(getExecutable)
+		s.startProcesses("localnet --validators 4 --wallets 2 --directory %s", "local")
+		s.waitUntil("the local network", func() error {
+			if log, _ := os.ReadFile(s.getPath("local.log")); strings.Count(string(log), "validators are ready") <= index {
+				return errors.New(string(log))
+			}
+			return nil
+		})
+		s.startProcess("wallet", "wallet run")
+		s.waitUntil("a payment", func() error {
+			_, err := s.tryCommand("wallet pay %s 1 --id payment-%d", ledger.FormatAccount(1), index)
+			return err
+		})
+		if index == 1 {
+			s.requireBalance("local/wallet-1", 100_000_000-2_00)
+			roster := s.runCommand("roster show local/validator-000")
+			defaults, err := json.MarshalIndent(chain.GetDefaultParameters(""), "", "  ")
+			s.requireNoError(err)
+			s.requireText(roster, "format 2 with the parameters "+string(defaults))
+		}
+		s.killProcesses("wallet")
+		s.processes["local"].Stop(stepTimeout)
+	}
+}
