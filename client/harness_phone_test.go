@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -59,7 +60,7 @@ func (s *testSocket) transmit(links *[2]netem.Link, data []byte, deliver func())
 			return
 		}
 	}
-	time.AfterFunc(time.Until(selectLater(origin.Add(at), s.n.stalledUntil)), deliver)
+	time.AfterFunc(time.Until(gridtimer.Latest(origin.Add(at), s.n.stalledUntil)), deliver)
 }
 
 func (s *testSocket) Send(to netip.AddrPort, data []byte) {

@@ -119,19 +119,12 @@ func (c *connection) planPayload(now time.Time) *payloadPacket {
 	floor := state.lastSendTime.Add(interval / 2)
 	// A phone that wakes late still sends the planned slot's packet, which keeps its rate constant.
 	if packet.slot == 0 || packet.slot != c.getReachableSlot(now.Add(-interval/4)) {
-		if packet.slot = c.getReachableSlot(selectLater(now, floor)); packet.slot == state.lastSlot {
+		if packet.slot = c.getReachableSlot(gridtimer.Latest(now, floor)); packet.slot == state.lastSlot {
 			packet.slot++
 		}
 	}
-	packet.sendAt = selectLater(c.entries.current.ToLocalTime(c.genesis.GetSlotStart(packet.slot)).Add(-c.getLead()), floor)
+	packet.sendAt = gridtimer.Latest(c.entries.current.ToLocalTime(c.genesis.GetSlotStart(packet.slot)).Add(-c.getLead()), floor)
 	return packet
-}
-
-func selectLater(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }
 
 // beginPreparation returns the next payload packet if its request is now due, and otherwise nil.
@@ -144,7 +137,7 @@ func (c *connection) beginPreparation(now time.Time) *payloadPacket {
 		return nil
 	}
 	// A late timer postpones the packet, real or cover, so that the wallet keeps most of its time.
-	packet.sendAt, packet.isPreparing = selectLater(packet.sendAt, now.Add(c.config.PrepareTime*3/4)), true
+	packet.sendAt, packet.isPreparing = gridtimer.Latest(packet.sendAt, now.Add(c.config.PrepareTime*3/4)), true
 	return packet
 }
 
@@ -250,7 +243,7 @@ func (c *connection) sendPayload(now time.Time, packet *payloadPacket) {
 		c.schedule.last, deadline = packet, c.entries.current.ToLocalTime(c.genesis.GetSlotStart(packet.slot))
 		// The entry accepts the packet until its first delay has passed. The phone uses the
 		// mean, because a deadline that followed the drawn delay would reveal it.
-		deadline = selectLater(deadline.Add(c.getParameters().MeanHopDelay), now)
+		deadline = gridtimer.Latest(deadline.Add(c.getParameters().MeanHopDelay), now)
 	}
 	packet.frame = c.sendOnions(now, message.UplinkPayload, packet.envelope, message.EncodeBody(kind, packet.request), packet.requestNumber, deadline)
 	packet.envelope = nil

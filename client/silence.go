@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+)
 
 // A phone finds that its entry is silent as late as it can, because handshakes from all of its
 // phones would prolong the stall of an entry that is only busy (journal/phone-stalls.md). Under
@@ -53,7 +57,7 @@ func (c *connection) getSilenceThreshold(now time.Time) time.Time {
 	if sooner := state.overduePingAt.Add(timeout); !since.After(state.overduePingAt) && sooner.Before(threshold) {
 		threshold = sooner
 	}
-	return selectLater(threshold, c.getHandshakeTime(now))
+	return gridtimer.Latest(threshold, c.getHandshakeTime(now))
 }
 
 // getProbeTime returns the silence threshold if it is ahead.
@@ -88,7 +92,7 @@ func (c *connection) advanceOverduePing(now time.Time) time.Time {
 		return time.Time{}
 	}
 	handshakeAt := c.getHandshakeTime(now)
-	if pingAt := selectLater(handshakeAt.Add(-2*timeout), boundary.Add(interval*overduePercent/100+current.RTT()/2)); now.Before(pingAt) {
+	if pingAt := gridtimer.Latest(handshakeAt.Add(-2*timeout), boundary.Add(interval*overduePercent/100+current.RTT()/2)); now.Before(pingAt) {
 		return pingAt
 	}
 	state.overdueSlot, state.overduePingAt = slot, now
@@ -113,7 +117,7 @@ func (c *connection) advancePings(now time.Time) time.Time {
 	if state.current.unansweredSince.IsZero() || (state.mode == probeBackups && state.probeRound > maxPingRound) {
 		return time.Time{}
 	}
-	pingAt := selectLater(state.current.unansweredSince.Add(2*c.getProbeTimeout()), state.pingedAt.Add(c.genesis.Parameters.BlockInterval/4))
+	pingAt := gridtimer.Latest(state.current.unansweredSince.Add(2*c.getProbeTimeout()), state.pingedAt.Add(c.genesis.Parameters.BlockInterval/4))
 	if now.Before(pingAt) {
 		return pingAt
 	}

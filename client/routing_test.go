@@ -1,0 +1,71 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
+)
+
+func TestRouteAvoidsCertifiedSuspectsForOneSlot(t *testing.T) {
+	const slot, suspect = 7, 4
+	network := chaintest.NewNetwork(t, 9, chain.GetDefaultParameters(""))
+	genesisFile, err := network.Genesis.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	shared, err := NewNetwork(genesisFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := newConnection(&Config{Network: shared, Credentials: Credentials{Token: make([]byte, token.Size)}}, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	usesSuspect := func(slot uint64) bool {
+		for range 100 {
+			if c.buildEnvelope(c.getEnvelopeInputs(slot), true, 1).paths[0].Route.Middle.Node == suspect {
+				return true
+			}
+		}
+		return false
+	}
+	roster, collector := network.Directory.Roster, suspicion.Collector{ChainID: network.Genesis.ID(), Scheme: network.Scheme}
+	for id := range chain.ValidatorID(3) {
+		signer := network.GetValidator(roster.Members[id].Name).VoteKey
+		certificate, isComplete := collector.Add(roster, slot, id, suspicion.Sign(signer, network.Genesis.ID(), roster, id, slot, chaintest.NewBitmap(suspect)))
+		if err := c.handleSuspicion(&certificate); (err == nil) != isComplete || usesSuspect(slot+1) == isComplete {
+			t.Fatalf("with %d of 9 signers: error %v; expected the suspect to be avoided from 3 on", id+1, err)
+		}
+	}
+	if !usesSuspect(slot + 2) {
+		t.Fatal("the certificate still applies two slots later")
+	}
+}
+
+func TestLeadIsExtendedFromTheSecondMissedSlot(t *testing.T) {
+	runNetwork(t, 1, nil, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless2G)
+		time.Sleep(3 * slotLength)
+		shortLead := phone.GetHealth().Lead
+		expectExtended := func(expected bool) {
+			t.Helper()
+			if lead := phone.GetHealth().Lead; (lead > shortLead+time.Second/2) != expected {
+				n.t.Fatalf("the lead was %v and is %v; expected extension: %t", shortLead, lead, expected)
+			}
+		}
+		for _, expected := range []bool{false, true} {
+			n.advanceToOffset(7 * time.Second)
+			n.update(func() { phone.socket.isOffline = true })
+			n.advanceToOffset(time.Second)
+			n.update(func() { phone.socket.isOffline = false })
+			time.Sleep(slotLength)
+			expectExtended(expected)
+		}
+		time.Sleep(firstExtensionSlots * slotLength)
+		expectExtended(false)
+	})
+}
