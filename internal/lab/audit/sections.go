@@ -76,10 +76,12 @@ func describeCapture(report *capture.Report) (sections []section) {
 	if presence := report.Presence; presence != nil && len(presence.Points) > 0 {
 		s := section{
 			Title: prefix + formatPresenceName(presence), Plots: drawPlots(report.Phones, []series{{"observer of online times", presence.Points}}),
-			Rows: [][]string{{"payments", "accounts", "first guess right", "phones left"}},
+			Rows: [][]string{{"payments", "accounts", "first guess right", "phones left", "first guess right if carried payments were marked"}},
 		}
-		for _, point := range presence.Points {
-			s.Rows = append(s.Rows, []string{fmt.Sprint(point.Transactions), fmt.Sprint(point.Accounts), fmt.Sprintf("%.2f%%", 100*point.TopOne), fmt.Sprintf("%.0f", point.SetSize)})
+		for index, point := range presence.Points {
+			s.Rows = append(s.Rows, []string{
+				fmt.Sprint(point.Transactions), fmt.Sprint(point.Accounts), formatShare(point.TopOne), fmt.Sprintf("%.0f", point.SetSize), formatShare(presence.UpperBound[index].TopOne),
+			})
 		}
 		sections = append(sections, s)
 	}

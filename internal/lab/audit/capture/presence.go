@@ -3,11 +3,9 @@ package capture
 import (
 	"cmp"
 	"math"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/lab/audit/carrying"
 	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
 )
@@ -25,6 +23,9 @@ type Presence struct {
 	CarriedShare float64 `json:"carried_share"`
 	// Points covers every account with that many payments.
 	Points []posterior.Point `json:"points"`
+	// UpperBound is the same for an adversary that is told which payments were carried. No property of a
+	// transaction that hints at that could give more.
+	UpperBound []posterior.Point `json:"upper_bound"`
 }
 
 // lagWeights[1][k] is the share of payments offered to a disconnected phone that execute with its k-th frame
@@ -36,9 +37,16 @@ type lagWeights [2][maxLagFrames]float64
 // The exposure is the time whose offers the phone releases into that block: about one slot while it is
 // connected, none while it is not, and the whole gap after it has reconnected.
 type presenceAttack struct {
-	carriedShare float64
+	// ignoresCarried is set for the upper bound.
+	ignoresCarried bool
 	// rates and logRates are by slot and phone. rates are cumulative.
 	rates, logRates [][]float32
+}
+
+// executedPayment is one output of an account's transaction.
+type executedPayment struct {
+	slot      int
+	isCarried bool
 }
 
 // listFrameSlots returns, for each phone, the slots before which it sent an acknowledged frame. Slot 0 is
@@ -82,7 +90,7 @@ func (c *Capture) calibrateLags(frames [][]int, executionSlots map[string]int) (
 }
 
 func newPresenceAttack(frames [][]int, weights lagWeights, carriedShare float64, slotCount int) *presenceAttack {
-	a := &presenceAttack{carriedShare: carriedShare}
+	a := &presenceAttack{}
 	exposures := make([][]float64, slotCount)
 	for slot := range exposures {
 		exposures[slot] = make([]float64, len(frames))
@@ -106,68 +114,73 @@ func newPresenceAttack(frames [][]int, weights lagWeights, carriedShare float64,
 	return a
 }
 
-// attackAccount returns the score at each checkpoint that paidSlots, one element per payment, reaches. The
-// account's own rate is unknown, so the likelihood is that of the payments' blocks given their number.
-func (a *presenceAttack) attackAccount(owner int, paidSlots, checkpoints []int) (scores []posterior.Score) {
-	sums := make([]float32, len(a.rates[0]))
-	for index, slot := range paidSlots {
-		for phone, logRate := range a.logRates[slot] {
-			sums[phone] += logRate
+// attackAccount returns the score at each checkpoint that payments reaches. The account's own rate is
+// unknown, so the likelihood is that of the payments' blocks given their number.
+func (a *presenceAttack) attackAccount(owner int, payments []executedPayment, checkpoints []int) (scores []posterior.Score) {
+	sums, usedCount := make([]float32, len(a.rates[0])), 0.0
+	for index, payment := range payments {
+		if !payment.isCarried || !a.ignoresCarried {
+			usedCount++
+			for phone, logRate := range a.logRates[payment.slot] {
+				sums[phone] += logRate
+			}
 		}
 		if !slices.Contains(checkpoints, index+1) {
 			continue
 		}
 		belief := posterior.New(len(sums), 1)
 		for phone, sum := range sums {
-			belief.AddPhoneLog(phone, float64(sum)-float64(index+1)*math.Log(float64(a.rates[slot][phone])))
+			belief.AddPhoneLog(phone, float64(sum)-usedCount*math.Log(float64(a.rates[payment.slot][phone])))
 		}
 		scores = append(scores, belief.Evaluate(owner))
 	}
 	return scores
 }
 
-// attackPresence covers the blocks of the load. It returns nil if there are none.
-func (c *Capture) attackPresence() *Presence {
-	slotCount, executionSlots, paidSlots := c.countSlots()+1, map[string]int{}, make([][]int, len(c.Datagrams))
-	for _, transaction := range c.Ledger {
-		if slot := int(transaction.ProposedMs) / c.getSlotMs(); slot >= 0 && slot < slotCount {
-			executionSlots[transaction.ID] = slot
-			paidSlots[transaction.Sender] = append(paidSlots[transaction.Sender], slices.Repeat([]int{slot}, len(transaction.Outputs))...)
+// attackAccounts takes each account's payments in order of execution.
+func (a *presenceAttack) attackAccounts(payments [][]executedPayment) (points []posterior.Point) {
+	longest := slices.MaxFunc(payments, func(a, b []executedPayment) int { return cmp.Compare(len(a), len(b)) })
+	checkpoints, scores := posterior.ListCheckpoints(len(longest), carrying.ReferencePayments), make([][]posterior.Score, len(payments))
+	parallel.RunRanges(len(payments), 1, func(start, end int) {
+		for account := start; account < end; account++ {
+			scores[account] = a.attackAccount(account, payments[account], checkpoints)
+		}
+	})
+	for index, checkpoint := range checkpoints {
+		var column []posterior.Score
+		for _, accountScores := range scores {
+			if index < len(accountScores) {
+				column = append(column, accountScores[index])
+			}
+		}
+		if len(column) >= minAccounts {
+			points = append(points, posterior.Summarize(checkpoint, column))
 		}
 	}
-	if len(executionSlots) == 0 {
-		return nil
-	}
-	result := &Presence{}
+	return points
+}
+
+// attackPresence covers the blocks of the load.
+func (c *Capture) attackPresence() *Presence {
+	result, isCarried := &Presence{}, map[string]bool{}
 	for _, payment := range c.Payments {
 		if payment.Carrier != nil {
-			result.CarriedShare++
+			result.CarriedShare, isCarried[payment.GetTransactionID()] = result.CarriedShare+1, true
 		}
 	}
 	result.CarriedShare /= float64(max(len(c.Payments), 1))
+	slotCount, executionSlots, payments := c.countSlots()+1, map[string]int{}, make([][]executedPayment, len(c.Datagrams))
+	for _, t := range c.Ledger {
+		if slot := int(t.ProposedMs) / c.getSlotMs(); slot >= 0 && slot < slotCount {
+			executionSlots[t.ID] = slot
+			payments[t.Sender] = append(payments[t.Sender], slices.Repeat([]executedPayment{{slot, isCarried[t.ID]}}, len(t.Outputs))...)
+		}
+	}
 	frames := c.listFrameSlots(slotCount)
-	attack := newPresenceAttack(frames, c.calibrateLags(frames, executionSlots), result.CarriedShare, slotCount)
-	longest := slices.MaxFunc(paidSlots, func(a, b []int) int { return cmp.Compare(len(a), len(b)) })
-	checkpoints, scores := posterior.ListCheckpoints(len(longest), carrying.ReferencePayments), make([][]posterior.Score, len(paidSlots))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for account, slots := range paidSlots {
-		group.Go(func() error {
-			scores[account] = attack.attackAccount(account, slots, checkpoints)
-			return nil
-		})
-	}
-	_ = group.Wait() // No task fails.
-	for index, checkpoint := range checkpoints {
-		scores = slices.DeleteFunc(scores, func(accountScores []posterior.Score) bool { return len(accountScores) <= index })
-		if len(scores) < minAccounts {
-			break
-		}
-		var column []posterior.Score
-		for _, accountScores := range scores {
-			column = append(column, accountScores[index])
-		}
-		result.Points = append(result.Points, posterior.Summarize(checkpoint, column))
-	}
+	weights := c.calibrateLags(frames, executionSlots)
+	result.Points = newPresenceAttack(frames, weights, result.CarriedShare, slotCount).attackAccounts(payments)
+	informed := newPresenceAttack(frames, weights, 0, slotCount)
+	informed.ignoresCarried = true
+	result.UpperBound = informed.attackAccounts(payments)
 	return result
 }

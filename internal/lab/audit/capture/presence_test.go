@@ -53,8 +53,12 @@ func generateChurn(carriedShare float64) *Capture {
 
 func TestPresenceAttackIdentifiesOnlyPhonesThatSendTheirPayments(t *testing.T) {
 	for carriedShare, expected := range map[float64][2]float64{0: {0.98, 1.01}, 0.5: {0.3, 0.98}, 1: {0.004, 0.006}} {
-		points := generateChurn(carriedShare).attackPresence().Points
-		point := points[slices.IndexFunc(points, func(p posterior.Point) bool { return p.Transactions == carrying.ReferencePayments })]
+		presence := generateChurn(carriedShare).attackPresence()
+		index := slices.IndexFunc(presence.Points, func(p posterior.Point) bool { return p.Transactions == carrying.ReferencePayments })
+		point := presence.Points[index]
+		if bound := presence.UpperBound[index]; bound.TopOne < point.TopOne {
+			t.Errorf("%v carried: the upper bound %+v is below %+v", carriedShare, bound, point)
+		}
 		if point.TopOne < expected[0] || point.TopOne > expected[1] {
 			t.Errorf("%v carried: %+v, expected a first guess that is right for %v to %v of the accounts", carriedShare, point, expected[0], expected[1])
 		}
