@@ -1,0 +1,171 @@
+// Package reachability tells an entry whether it can serve phones: whether it reaches the other
+// validators, and whether a host that it has not sent to can reach it.
+package reachability
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/transport/mesh"
+)
+
+// All waits are counted in rounds and not by the clock, so a paused process gives its peers the full time to answer.
+const (
+	// pingInterval exceeds the RTT between two slow links.
+	pingInterval = 400 * time.Millisecond
+	// sampleSize peers are asked first. All are asked only if that fails.
+	sampleSize = 3
+	// isolationRoundCount unanswered rounds to all peers show a partition.
+	isolationRoundCount = 4
+
+	portProbeTimeout = 2 * time.Second
+	// portProbeRoundCount rounds in which no probe arrives show a closed port.
+	portProbeRoundCount = 3
+	openPortInterval    = time.Minute
+	closedPortInterval  = 10 * time.Second
+)
+
+// Links is the part of mesh.Mesh that a Monitor uses.
+type Links interface {
+	Ping(to uint16)
+	RequestPortProbe(to uint16)
+	GetPeerState(id uint16) mesh.PeerState
+}
+
+// Monitor runs the two checks. Set the exported fields before use.
+type Monitor struct {
+	Links Links
+	// GetRoster returns the current roster and this validator's ID. Only an entry is checked.
+	GetRoster func() (*chain.Roster, chain.ValidatorID)
+	// OnIsolationChange reports whether the validator reaches less than a third of the stake, so that
+	// the chain can continue without it.
+	OnIsolationChange func(isIsolated bool)
+	// OnPortChange reports a change of IsPortClosed.
+	OnPortChange func(isClosed bool)
+
+	isPortClosed atomic.Bool
+}
+
+// IsPortClosed reports that validators reach this entry only because it sends to them first.
+func (m *Monitor) IsPortClosed() bool { return m.isPortClosed.Load() }
+
+// check is the peers of one entry, in random order, at the start of one measurement.
+type check struct {
+	links     Links
+	roster    *chain.Roster
+	self      chain.ValidatorID
+	peers     []chain.ValidatorID
+	startedAt time.Time
+}
+
+// startCheck returns nil unless the validator is an entry.
+func (m *Monitor) startCheck() *check {
+	roster, self := m.GetRoster()
+	if !roster.Has(self) || roster.Members[self].Layer != chain.LayerEntry {
+		return nil
+	}
+	peers := slices.DeleteFunc(slices.Collect(roster.Occupied().All()), func(id chain.ValidatorID) bool { return id == self })
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return &check{m.Links, roster, self, peers, time.Now()}
+}
+
+func (c *check) getSample() []chain.ValidatorID { return c.peers[:min(sampleSize, len(c.peers))] }
+
+// selectSince returns the peers whose event, as getTime reads it, is later than the start.
+func (c *check) selectSince(peers []chain.ValidatorID, getTime func(mesh.PeerState) time.Time) (selected chain.Bitmap) {
+	for _, id := range peers {
+		if getTime(c.links.GetPeerState(uint16(id))).After(c.startedAt) {
+			selected.Set(id)
+		}
+	}
+	return selected
+}
+
+// sendAndWait calls send for each of peers, waits for timeout and reports whether ctx is still active.
+func sendAndWait(ctx context.Context, peers []chain.ValidatorID, send func(to uint16), timeout time.Duration) bool {
+	for _, id := range peers {
+		send(uint16(id))
+	}
+	select {
+	case <-time.After(timeout):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// WatchIsolation calls OnIsolationChange until ctx ends.
+func (m *Monitor) WatchIsolation(ctx context.Context) error {
+	for wasIsolated := false; ; {
+		c := m.startCheck()
+		isIsolated := c != nil && c.measureIsolation(ctx, wasIsolated)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if isIsolated != wasIsolated {
+			m.OnIsolationChange(isIsolated)
+		}
+		if wasIsolated = isIsolated; c == nil {
+			sendAndWait(ctx, nil, nil, closedPortInterval)
+		}
+	}
+}
+
+func (c *check) measureIsolation(ctx context.Context, wasIsolated bool) bool {
+	getLastHeard := func(state mesh.PeerState) time.Time { return state.LastHeard }
+	// A sample can lie within a small partition, so it never ends an isolation.
+	if sample := c.getSample(); !wasIsolated &&
+		(!sendAndWait(ctx, sample, c.links.Ping, pingInterval) || 2*c.selectSince(sample, getLastHeard).Count() > len(sample)) {
+		return false
+	}
+	for range isolationRoundCount {
+		isActive := sendAndWait(ctx, c.peers, c.links.Ping, pingInterval)
+		heard := c.selectSince(c.peers, getLastHeard)
+		if heard.Set(c.self); !isActive || c.roster.IncludesHonest(c.roster.SumStake(heard)) {
+			return false
+		}
+	}
+	return true
+}
+
+// WatchPort updates IsPortClosed until ctx ends.
+func (m *Monitor) WatchPort(ctx context.Context) error {
+	for interval := portProbeTimeout; sendAndWait(ctx, nil, nil, interval); {
+		isClosed, isKnown := false, true
+		c := m.startCheck()
+		if c != nil {
+			isClosed, isKnown = c.measurePort(ctx)
+		}
+		if isKnown && m.isPortClosed.Swap(isClosed) != isClosed {
+			m.OnPortChange(isClosed)
+		}
+		if interval = closedPortInterval; c != nil && isKnown && !isClosed {
+			interval = openPortInterval
+		}
+	}
+	return ctx.Err()
+}
+
+// measurePort needs a third of the stake to have sent probes in every round, so faulty peers cannot close a port.
+func (c *check) measurePort(ctx context.Context) (isClosed, isKnown bool) {
+	peers := c.getSample()
+	for round := range 1 + portProbeRoundCount {
+		c.startedAt = time.Now()
+		if !sendAndWait(ctx, peers, c.links.RequestPortProbe, portProbeTimeout) {
+			return false, false
+		}
+		if c.selectSince(peers, func(state mesh.PeerState) time.Time { return state.PortProbeArrivedAt }).Count() > 0 {
+			return false, true
+		}
+		senders := c.selectSince(peers, func(state mesh.PeerState) time.Time { return state.PortProbeSentAt })
+		if round > 0 && !c.roster.IncludesHonest(c.roster.SumStake(senders)) {
+			return false, false
+		}
+		peers = c.peers
+	}
+	return true, true
+}

@@ -1,0 +1,96 @@
+package reachability
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/transport/mesh"
+)
+
+const memberCount = 24
+
+// fakeLinks answers for the peers below reachableCount after one round trip.
+type fakeLinks struct {
+	mutex          sync.Mutex
+	states         [memberCount]mesh.PeerState
+	reachableCount uint16
+	isPortClosed   bool
+	isIsolated     bool
+}
+
+func (l *fakeLinks) update(change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	change()
+}
+
+func (l *fakeLinks) answer(to uint16, change func(*mesh.PeerState)) {
+	time.AfterFunc(150*time.Millisecond, func() {
+		l.update(func() {
+			if to < l.reachableCount {
+				change(&l.states[to])
+			}
+		})
+	})
+}
+
+func (l *fakeLinks) Ping(to uint16) {
+	l.answer(to, func(state *mesh.PeerState) { state.LastHeard = time.Now() })
+}
+
+func (l *fakeLinks) RequestPortProbe(to uint16) {
+	l.answer(to, func(state *mesh.PeerState) {
+		if state.PortProbeSentAt = time.Now(); !l.isPortClosed {
+			state.PortProbeArrivedAt = time.Now()
+		}
+	})
+}
+
+func (l *fakeLinks) GetPeerState(id uint16) (state mesh.PeerState) {
+	l.update(func() { state = l.states[id] })
+	return state
+}
+
+func TestMonitorFollowsPartitionsAndTheFirewall(t *testing.T) {
+	roster := chaintest.NewNetwork(t, memberCount, chain.GetDefaultParameters("")).Directory.Roster
+	self := roster.Layer(chain.LayerEntry)[0]
+	synctest.Test(t, func(t *testing.T) {
+		links := new(fakeLinks)
+		monitor := &Monitor{
+			Links: links, GetRoster: func() (*chain.Roster, chain.ValidatorID) { return roster, self },
+			OnIsolationChange: func(isIsolated bool) { links.update(func() { links.isIsolated = isIsolated }) },
+			OnPortChange:      func(bool) {},
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { _ = monitor.WatchIsolation(ctx) }()
+		go func() { _ = monitor.WatchPort(ctx) }()
+		const portTimeout = openPortInterval + closedPortInterval + 5*portProbeTimeout
+		for index, step := range []struct {
+			reachableCount                               uint16
+			isPortClosed, expectsIsolated, expectsClosed bool
+			duration                                     time.Duration
+		}{
+			{memberCount, false, false, false, portTimeout},
+			{0, false, true, false, (2 + isolationRoundCount) * pingInterval},
+			{4, true, true, false, portTimeout}, // Too little stake says that it has sent probes.
+			{memberCount / 2, false, false, false, 3 * pingInterval},
+			{memberCount, true, false, true, portTimeout},
+			{memberCount, false, false, false, closedPortInterval + 2*portProbeTimeout},
+		} {
+			links.update(func() { links.reachableCount, links.isPortClosed = step.reachableCount, step.isPortClosed })
+			time.Sleep(step.duration)
+			synctest.Wait()
+			links.update(func() {
+				if links.isIsolated != step.expectsIsolated || monitor.IsPortClosed() != step.expectsClosed {
+					t.Errorf("step %d: isolated is %v and port closed is %v", index, links.isIsolated, monitor.IsPortClosed())
+				}
+			})
+		}
+	})
+}

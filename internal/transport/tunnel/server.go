@@ -1,0 +1,184 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/bilvana/mixledger/internal/base/connlimit"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+const (
+	// maxConnections holds an entry's phones at five times the design load.
+	maxConnections      = 4096
+	maxSetupConnections = 1024
+	// acceptInterval limits TLS handshakes to about a fifth of a core. It also keeps new connections
+	// from evicting one whose session is in use.
+	acceptInterval = 4 * time.Millisecond
+)
+
+// virtualPrefix holds the addresses that stand for connections. It is the discard prefix of RFC 6666.
+var virtualPrefix = netip.MustParsePrefix("100::/64")
+
+// IsAddress reports whether address stands for a connection of a Server and not for a UDP peer.
+func IsAddress(address netip.AddrPort) bool { return virtualPrefix.Contains(address.Addr()) }
+
+// Server is a validator's side. It is safe for concurrent use.
+type Server struct {
+	receive func(udp.Datagram)
+
+	mutex          sync.Mutex
+	connections    map[netip.AddrPort]*serverConnection
+	acceptedCount  uint64
+	evictedCount   uint64
+	queueFullCount uint64
+}
+
+type serverConnection struct {
+	stream
+	cancel context.CancelFunc
+	// usedAt is when it was accepted or last carried a datagram of a session, which needs a device token.
+	usedAt time.Time
+}
+
+// NewServer returns a Server that passes each datagram to receive, under an address for which IsAddress is true.
+func NewServer(receive func(udp.Datagram)) *Server {
+	return &Server{receive: receive, connections: make(map[netip.AddrPort]*serverConnection)}
+}
+
+// Serve accepts connections on listener until ctx ends, and then closes them all.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	certificate, err := createCertificate()
+	if err != nil {
+		_ = listener.Close()
+		return fmt.Errorf("tunnel: create TLS certificate: %w", err)
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET "+urlPath, s.handleConnection)
+	server := &http.Server{
+		Handler: routes, ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096,
+		ConnState: connlimit.NewHook(maxSetupConnections), BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // Its messages name phones' addresses.
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	// Without session tickets, TLS links no two connections of a phone.
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, CurvePreferences: keyExchanges, SessionTicketsDisabled: true}
+	if err = server.Serve(tls.NewListener(pacedListener{listener}, config)); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("tunnel: %w", err)
+}
+
+type pacedListener struct{ net.Listener }
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	time.Sleep(acceptInterval)
+	return l.Listener.Accept()
+}
+
+func createCertificate() (tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	template := &x509.Certificate{NotBefore: time.Now().AddDate(0, 0, -1), NotAfter: time.Now().AddDate(10, 0, 0)}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, err
+}
+
+func (s *Server) handleConnection(response http.ResponseWriter, request *http.Request) {
+	conn, err := websocket.Accept(response, request, nil)
+	if err != nil {
+		return // Accept has answered.
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	connection := &serverConnection{make(stream, queueLength), cancel, time.Now()}
+	address := s.addConnection(connection)
+	connection.run(ctx, conn, func(data []byte) { s.receive(udp.Datagram{Address: address, Data: data}) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, address)
+}
+
+// addConnection evicts the least recently used connection if there is no room, so idle ones lock nobody out.
+func (s *Server) addConnection(added *serverConnection) netip.AddrPort {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.connections) >= maxConnections {
+		var oldest netip.AddrPort
+		for address, connection := range s.connections {
+			if !oldest.IsValid() || connection.usedAt.Before(s.connections[oldest].usedAt) {
+				oldest = address
+			}
+		}
+		s.connections[oldest].cancel()
+		delete(s.connections, oldest)
+		s.evictedCount++
+	}
+	s.acceptedCount++
+	host := virtualPrefix.Addr().As16()
+	binary.BigEndian.PutUint64(host[8:], s.acceptedCount)
+	address := netip.AddrPortFrom(netip.AddrFrom16(host), 0)
+	s.connections[address] = added
+	return address
+}
+
+// Send queues a copy of a datagram whose address came from the Server. It does not block.
+func (s *Server) Send(datagram udp.Datagram) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	connection := s.connections[datagram.Address]
+	if connection == nil {
+		return // The session outlives its connection, as it would a NAT mapping.
+	}
+	if phonelink.IsSessionDatagram(datagram.Data) {
+		connection.usedAt = time.Now()
+	}
+	if !connection.send(bytes.Clone(datagram.Data)) {
+		s.queueFullCount++
+	}
+}
+
+// GetStatistics returns the number of open connections and the drops by reason.
+func (s *Server) GetStatistics() (connectionCount int, drops map[string]uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections), map[string]uint64{"evicted": s.evictedCount, "queue_full": s.queueFullCount}
+}
+
+// Wrap returns conn with the datagrams for the Server's addresses diverted to it, so that one scheduler paces both.
+func (s *Server) Wrap(conn udp.Conn) udp.Conn { return divertingConn{conn, s} }
+
+type divertingConn struct {
+	udp.Conn
+	server *Server
+}
+
+func (c divertingConn) Send(batch []udp.Datagram) {
+	start := 0
+	for index, datagram := range batch {
+		if IsAddress(datagram.Address) {
+			c.Conn.Send(batch[start:index])
+			c.server.Send(datagram)
+			start = index + 1
+		}
+	}
+	c.Conn.Send(batch[start:])
+}

@@ -1,0 +1,137 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+var entryAddress = netip.MustParseAddrPort("192.0.2.1:7400")
+
+// pipeListener connects a Client to a Server in memory.
+type pipeListener struct {
+	net.Listener
+	accepted  chan net.Conn
+	closed    chan struct{}
+	dialCount atomic.Int32
+	// blockedDial is the number of the connection whose writes vanish, as after a change of address.
+	blockedDial atomic.Int32
+}
+
+type blockableConn struct {
+	net.Conn
+	isBlocked func() bool
+}
+
+func (c blockableConn) Write(data []byte) (int, error) {
+	if c.isBlocked() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (l *pipeListener) dial(context.Context, string, string) (net.Conn, error) {
+	client, server := net.Pipe()
+	number := l.dialCount.Add(1)
+	l.accepted <- server
+	return blockableConn{client, func() bool { return l.blockedDial.Load() == number }}, nil
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.accepted:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error { close(l.closed); return nil }
+
+// runEcho calls test with a function that sends a datagram and reports whether it came back.
+func runEcho(t *testing.T, test func(t *testing.T, server *Server, listener *pipeListener, echo func(size int) bool)) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
+		var server *Server
+		server = NewServer(func(datagram udp.Datagram) {
+			if IsAddress(datagram.Address) {
+				server.Send(datagram)
+			}
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _ = server.Serve(ctx, listener) }()
+		received := make(chan []byte, 1)
+		client := NewClient(func(_ netip.AddrPort, data []byte) { received <- data })
+		client.dial = listener.dial
+		test(t, server, listener, func(size int) bool {
+			data := bytes.Repeat([]byte{byte(size)}, size)
+			client.Send(entryAddress, data)
+			time.Sleep(time.Second)
+			return len(received) > 0 && bytes.Equal(<-received, data)
+		})
+		_ = client.Close()
+		cancel()
+		time.Sleep(time.Minute) // TLS's closing alert waits for a reader.
+	})
+}
+
+func TestDatagramsShareOneConnectionUntilItIsIdle(t *testing.T) {
+	runEcho(t, func(t *testing.T, server *Server, listener *pipeListener, echo func(int) bool) {
+		for size := 1; size <= maxMessageSize; size += 25 {
+			if !echo(size) {
+				t.Fatalf("datagram of %d bytes did not return", size)
+			}
+		}
+		time.Sleep(idleTimeout + 15*time.Second)
+		if count, _ := server.GetStatistics(); count != 0 || listener.dialCount.Load() != 1 || !echo(10) {
+			t.Errorf("%d connections are open after %d dials, expected 0, 1 and then a new one", count, listener.dialCount.Load())
+		}
+	})
+}
+
+func TestOversizedMessageEndsOnlyItsConnection(t *testing.T) {
+	runEcho(t, func(t *testing.T, _ *Server, _ *pipeListener, echo func(int) bool) {
+		isEchoed := echo(maxMessageSize + 2)
+		if time.Sleep(setupTimeout); isEchoed || !echo(10) {
+			t.Error("expected no answer to the oversized message and one to the next")
+		}
+	})
+}
+
+func TestStalledConnectionIsReplaced(t *testing.T) {
+	runEcho(t, func(t *testing.T, _ *Server, listener *pipeListener, echo func(int) bool) {
+		echo(10)
+		listener.blockedDial.Store(1)
+		for start := time.Now(); !echo(10); {
+			if time.Since(start) > stallTimeout+2*time.Second {
+				t.Fatalf("no answer within %v", time.Since(start))
+			}
+		}
+	})
+}
+
+func TestConnectionWithoutASessionIsEvictedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := NewServer(nil)
+		var evicted []int
+		addConnection := func(index int) netip.AddrPort {
+			time.Sleep(acceptInterval)
+			return server.addConnection(&serverConnection{make(stream, 1), func() { evicted = append(evicted, index) }, time.Now()})
+		}
+		first := addConnection(0)
+		for index := 1; index < maxConnections; index++ {
+			addConnection(index)
+		}
+		server.Send(udp.Datagram{Address: first, Data: []byte{0x82}})
+		if addConnection(maxConnections); len(evicted) != 1 || evicted[0] != 1 {
+			t.Errorf("evicted connections are %v, expected [1]", evicted)
+		}
+	})
+}
