@@ -42,6 +42,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Mix packets leave late. Check the CPU and uplink_mbit_s."}
+      - alert: MixledgerPhonePortClosed
+        expr: mixledger_phone_port_closed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Phones cannot reach this entry. Forward its UDP and TCP port."}
       - alert: MixledgerClockOffset
         expr: abs(mixledger_clock_offset_seconds) > 1
         for: 5m

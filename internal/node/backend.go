@@ -22,7 +22,7 @@ func (n *Node) serveAPI(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("api_address: %w", err)
 	}
-	return api.Serve(ctx, listener, api.Config{Genesis: n.genesis, Signer: n.signer, Backend: n, Logger: n.logger})
+	return api.Serve(ctx, n.transport.scheduler.PaceListener(listener), api.Config{Genesis: n.genesis, Signer: n.signer, Backend: n, Logger: n.logger})
 }
 
 // GetState implements api.Backend.

@@ -18,8 +18,10 @@ type Environment struct {
 	// Version is the release that the status reports.
 	Version string
 	Listen  ListenFunc
-	// ListenTCP opens the admin server and the office API.
+	// ListenTCP opens the admin server, the office API and the WebSocket server.
 	ListenTCP func(address string) (net.Listener, error)
+	// SendFromOtherPort sends the datagram with which an entry tests its port.
+	SendFromOtherPort func(datagram udp.Datagram)
 	// ReadWallClock is called once, at the start.
 	ReadWallClock func() time.Time
 	// AdminFallback, if not nil, serves the requests to admin_address that match no endpoint of the validator.
@@ -32,7 +34,7 @@ type Environment struct {
 // NewEnvironment returns the operating system's socket and clock.
 func NewEnvironment(logger *slog.Logger, version string) Environment {
 	return Environment{
-		Logger: logger, Version: version, Listen: udp.Listen, ReadWallClock: time.Now,
+		Logger: logger, Version: version, Listen: udp.Listen, SendFromOtherPort: udp.SendFromNewPort, ReadWallClock: time.Now,
 		ListenTCP: func(address string) (net.Listener, error) { return net.Listen("tcp", address) },
 	}
 }

@@ -58,6 +58,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("disk_free_bytes", "Space left for the data directory.", float64(status.DiskFreeBytes), nil)
 	emit("peers", "Validators with an established link.", float64(status.ConnectedPeers), nil)
 	emit("phones", "Connected phones.", float64(status.PhoneCount), nil)
+	emit("phone_port_closed", "1 if this entry admits no datagram from a host that it has not sent to.", convertBool(status.PhoneAccess.PortClosed), nil)
 	emit("mix_queue_depth", "Packets held at the start of the slot.", float64(status.Mix.QueueDepth), nil)
 	emit("mix_lateness_p99_seconds", "99th percentile of mix departure lateness over the last one to two minutes.", status.RecentLatenessP99.Seconds(), nil)
 	emit("loop_failure_ratio", "Moving average of the share of own loops that were late or lost.", status.Mix.Loops.FailureRatio, nil)

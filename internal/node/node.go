@@ -107,7 +107,7 @@ func (n *Node) openReplica(keys validatorKeys) error {
 	n.signer = bls.DeriveKey(keys.identity.VoteSeed)
 	n.mixKeys = mixkey.NewRing(keys.mixSeed, func(seed mixkey.Seed) error { return saveSecret(n.directory, mixSeedFile, seed) })
 	n.watcher = peerwatch.New(peerwatch.Config{
-		Genesis: n.genesis, Clock: n.clock, VoteKey: n.signer.PublicKey(), IsReady: n.serving.Load,
+		Genesis: n.genesis, Clock: n.clock, VoteKey: n.signer.PublicKey(), IsReady: n.isMixing,
 		Send: func(to chain.ValidatorID, reliable bool, message []byte) {
 			n.transport.mesh.Send(uint16(to), egress.ClassMix, reliable, message)
 		},
@@ -136,7 +136,10 @@ func (n *Node) openReplica(keys validatorKeys) error {
 
 func (n *Node) runParts(parent context.Context) error {
 	group, ctx := errgroup.WithContext(parent)
-	for _, part := range []func(context.Context) error{n.resolvePeers, n.runReplica, n.serveAdmin, n.serveAPI} {
+	for _, part := range []func(context.Context) error{
+		n.resolvePeers, n.runReplica, n.serveAdmin, n.serveAPI,
+		n.serveWebSocket, n.transport.monitor.WatchIsolation, n.transport.monitor.WatchPort,
+	} {
 		group.Go(func() error { return part(ctx) })
 	}
 	for _, part := range []interface {

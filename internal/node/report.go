@@ -102,6 +102,7 @@ func (s *Status) ListReportRows() []ReportRow {
 		{"Mix lateness", fmt.Sprintf("p99 at most %v", s.RecentLatenessP99), s.RecentLatenessP99 > maxLateness},
 		{"Queue depth", fmt.Sprintf("%d packets, %d transactions", s.Mix.QueueDepth, s.Replica.PoolSize), false},
 		{"Connections", fmt.Sprintf("%d validators, %d phones", s.ConnectedPeers, s.PhoneCount), false},
+		s.PhoneAccess.buildReportRow(s.Layer),
 		{"Clock offset", s.ClockOffset.Round(time.Millisecond).String(), s.ClockOffset.Abs() > maxClockOffset},
 		{"Disk left", fmt.Sprintf("%.1f GB", float64(s.DiskFreeBytes)/1e9), s.DiskFreeBytes < minDiskFree},
 		{"Equivocations", fmt.Sprint(s.Replica.EvidenceCount), s.Replica.EvidenceCount > 0},

@@ -3,34 +3,30 @@ package node
 import (
 	"context"
 	"log/slog"
-	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/transport/mesh"
+	"github.com/bilvana/mixledger/internal/transport/resolver"
 )
 
-const (
-	resolveInterval = 30 * time.Second
-	resolveTimeout  = 2 * time.Second
-)
+const resolveInterval = 30 * time.Second
 
 // peerResolver turns a roster into the mesh's peers.
 type peerResolver struct {
-	resolve  func(ctx context.Context, address string) (netip.AddrPort, error)
+	resolve  resolver.LookupFunc
 	setPeers func([]mesh.Peer)
 	logger   *slog.Logger
-	resolved map[string]netip.AddrPort // the last successful result for each Member.Address
+	resolved map[string][]netip.AddrPort // the last successful result for each Member.Address
 }
 
 // resolvePeers gives the mesh the roster's addresses, after each roster change and periodically for host names.
 func (n *Node) resolvePeers(ctx context.Context) error {
-	resolver := peerResolver{resolveAddress, n.transport.mesh.SetPeers, n.logger, make(map[string]netip.AddrPort)}
+	peers := peerResolver{resolver.LookUp, n.transport.mesh.SetPeers, n.logger, make(map[string][]netip.AddrPort)}
 	for {
-		resolver.updatePeers(ctx, n.chainState.Load().Directory.Roster)
+		peers.updatePeers(ctx, n.chainState.Load().Directory.Roster)
 		select {
 		case <-n.rosterChanged:
 		case <-time.After(resolveInterval):
@@ -46,8 +42,8 @@ func (r *peerResolver) updatePeers(ctx context.Context, roster *chain.Roster) {
 	var hostNamed []chain.Member
 	for id := range roster.Occupied().All() {
 		member := roster.Members[id]
-		if literal, err := netip.ParseAddrPort(member.Address); err == nil {
-			r.resolved[member.Address] = netip.AddrPortFrom(literal.Addr().Unmap(), literal.Port())
+		if literal := resolver.ParseLiteral(member.Address); literal != nil {
+			r.resolved[member.Address] = literal
 		} else {
 			hostNamed = append(hostNamed, member)
 		}
@@ -56,7 +52,7 @@ func (r *peerResolver) updatePeers(ctx context.Context, roster *chain.Roster) {
 		return
 	}
 	var lookups sync.WaitGroup
-	addresses, errs := make([]netip.AddrPort, len(hostNamed)), make([]error, len(hostNamed))
+	addresses, errs := make([][]netip.AddrPort, len(hostNamed)), make([]error, len(hostNamed))
 	for index, member := range hostNamed {
 		lookups.Go(func() { addresses[index], errs[index] = r.resolve(ctx, member.Address) })
 	}
@@ -74,24 +70,9 @@ func (r *peerResolver) updatePeers(ctx context.Context, roster *chain.Roster) {
 func (r *peerResolver) publishPeers(roster *chain.Roster) {
 	var peers []mesh.Peer
 	for id := range roster.Occupied().All() {
-		if address, found := r.resolved[roster.Members[id].Address]; found {
-			peers = append(peers, mesh.Peer{ID: uint16(id), Address: address, LinkKey: roster.Members[id].LinkKey})
+		if addresses := r.resolved[roster.Members[id].Address]; len(addresses) > 0 {
+			peers = append(peers, mesh.Peer{ID: uint16(id), Address: addresses[0], Alternatives: addresses[1:], LinkKey: roster.Members[id].LinkKey})
 		}
 	}
 	r.setPeers(peers)
-}
-
-func resolveAddress(ctx context.Context, address string) (netip.AddrPort, error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	hosts, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	first := slices.MinFunc(hosts, func(a, b netip.Addr) int { return a.Unmap().Compare(b.Unmap()) }) // IPv4 sorts first
-	return netip.ParseAddrPort(net.JoinHostPort(first.Unmap().String(), port))
 }

@@ -17,22 +17,23 @@ import (
 func TestLookupTimeoutsDoNotDelayOtherPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		roster := chaintest.NewNetwork(t, 10, chain.GetDefaultParameters("")).Directory.Roster
+		const resolveTimeout = 2 * time.Second
 		var delays []time.Duration
 		start := time.Now()
 		resolver := peerResolver{
-			resolve: func(_ context.Context, address string) (netip.AddrPort, error) {
+			resolve: func(_ context.Context, address string) ([]netip.AddrPort, error) {
 				if strings.HasPrefix(address, "v9.") {
-					return netip.MustParseAddrPort("127.0.0.1:7400"), nil
+					return []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:7400")}, nil
 				}
 				time.Sleep(resolveTimeout)
-				return netip.AddrPort{}, context.DeadlineExceeded
+				return nil, context.DeadlineExceeded
 			},
 			setPeers: func(peers []mesh.Peer) {
 				if len(peers) == 1 && peers[0].ID == 9 {
 					delays = append(delays, time.Since(start))
 				}
 			},
-			logger: slog.New(slog.DiscardHandler), resolved: make(map[string]netip.AddrPort),
+			logger: slog.New(slog.DiscardHandler), resolved: make(map[string][]netip.AddrPort),
 		}
 		for _, limit := range []time.Duration{resolveTimeout, 0} { // The second call has a cached address.
 			start, delays = time.Now(), nil

@@ -45,6 +45,7 @@ type Status struct {
 	DiskFreeBytes  uint64         `json:"disk_free_bytes"`
 	ConnectedPeers int            `json:"connected_peers"`
 	PhoneCount     int            `json:"phone_count"`
+	PhoneAccess    PhoneAccess    `json:"phone_access"`
 	Replica        replica.Status `json:"replica"`
 	Mix            mix.Statistics `json:"mix"`
 	// MixLateness is the time from a mix packet's scheduled departure to its transmission.
@@ -118,6 +119,7 @@ func (n *Node) GetStatus() Status {
 		"mix": status.Mix.Drops, "replica": status.Replica.Drops,
 		"node": {"inbox_full": n.inbox.getDropCount(), "malformed_heartbeat": n.malformedHeartbeats.Load()},
 	}
+	status.PhoneAccess, components["websocket"] = n.getPhoneAccess()
 	if socket, ok := n.transport.conn.(udp.DropCounter); ok {
 		components["socket"] = socket.GetDrops()
 	}

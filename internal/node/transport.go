@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -10,15 +11,20 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/mesh"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
+	"github.com/bilvana/mixledger/internal/transport/reachability"
+	"github.com/bilvana/mixledger/internal/transport/tunnel"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
-// transport is the validator's one socket and the two protocols that share it.
+// transport is the validator's UDP socket, the two protocols that share it, and the phones' TCP fallback.
 type transport struct {
-	scheduler *egress.Scheduler
-	mesh      *mesh.Mesh
-	phones    *phonelink.Server
-	conn      udp.Conn
+	scheduler        *egress.Scheduler
+	mesh             *mesh.Mesh
+	phones           *phonelink.Server
+	conn             udp.Conn
+	tunnel           *tunnel.Server
+	monitor          *reachability.Monitor
+	webSocketProblem atomic.Pointer[string]
 }
 
 // createTransport sends and receives nothing until listen is called.
@@ -27,7 +33,7 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 	t.scheduler = egress.New(egress.Config{UplinkBitsPerSecond: n.getUplinkRate(), Disabled: n.environment.DisableScheduler})
 	t.mesh, err = mesh.New(mesh.Config{
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), Scheduler: t.scheduler,
-		Handler: n.handlePeerMessage, MaxDatagramSize: n.config.MaxDatagramSize,
+		Handler: n.handlePeerMessage, MaxDatagramSize: n.config.MaxDatagramSize, SendFromOtherPort: n.environment.SendFromOtherPort,
 	})
 	t.phones = phonelink.NewServer(phonelink.Config{
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), TokenAuthority: n.genesis.Roles.TokenAuthority,
@@ -42,6 +48,7 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 		// A phone sends a little over one frame per slot and path, on up to three paths.
 		FrameInterval: n.genesis.Parameters.BlockInterval / 5,
 	})
+	t.tunnel, t.monitor = tunnel.NewServer(t.phones.HandleDatagram), n.createMonitor()
 	return err
 }
 
@@ -51,7 +58,7 @@ func (t *transport) listen(address string, listen ListenFunc) (err error) {
 	if t.conn, err = listen(address, t.receive); err != nil {
 		return err
 	}
-	t.scheduler.Start(t.conn)
+	t.scheduler.Start(t.tunnel.Wrap(t.conn))
 	return nil
 }
 
@@ -66,7 +73,7 @@ func (t *transport) close() {
 func (t *transport) receive(batch []udp.Datagram) {
 	t.mesh.HandleDatagrams(batch)
 	for _, datagram := range batch {
-		if phonelink.IsDatagram(datagram.Data) {
+		if phonelink.IsDatagram(datagram.Data) && !tunnel.IsAddress(datagram.Address) {
 			t.phones.HandleDatagram(datagram)
 		}
 	}

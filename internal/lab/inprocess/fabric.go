@@ -20,10 +20,10 @@ const (
 
 // fabric is a lossless in-memory network with a fixed delay.
 type fabric struct {
-	mutex     sync.Mutex
-	sockets   map[netip.AddrPort]*socket
-	listeners map[string]*pipelistener.Listener
-	isolated  map[netip.AddrPort]bool
+	mutex                         sync.Mutex
+	sockets                       map[netip.AddrPort]*socket
+	listeners                     map[string]*pipelistener.Listener
+	isolated, partitioned, closed map[netip.AddrPort]bool
 }
 
 type arrival struct {
@@ -72,13 +72,25 @@ func (s *socket) Send(batch []udp.Datagram) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, datagram := range batch {
-		if recipient := f.sockets[datagram.Address]; recipient != nil && !f.isolated[s.address] && !f.isolated[datagram.Address] {
+		if recipient := f.sockets[datagram.Address]; recipient != nil && f.isOpen(s.address, datagram.Address) {
 			select {
 			case recipient.arrivals <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: s.address, Data: slices.Clone(datagram.Data)}}:
 			default:
 			}
 		}
 	}
+}
+
+// isOpen tells validators from other senders by their common host. The caller holds the mutex.
+func (f *fabric) isOpen(from, to netip.AddrPort) bool {
+	if from.Addr() == to.Addr() && f.partitioned[from] != f.partitioned[to] || from.Addr() != to.Addr() && f.closed[to] {
+		return false
+	}
+	return !f.isolated[from] && !f.isolated[to]
+}
+
+func (f *fabric) sendFromOtherPort(datagram udp.Datagram) {
+	(&socket{fabric: f}).Send([]udp.Datagram{datagram})
 }
 
 func (s *socket) Close() error {

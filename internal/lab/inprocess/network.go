@@ -51,6 +51,7 @@ func Run(t *testing.T, validatorCount int, test func(*testing.T, *Network)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &Network{t: t, stops: make([]func(), validatorCount), fabric: fabric{
 			sockets: map[netip.AddrPort]*socket{}, listeners: map[string]*pipelistener.Listener{}, isolated: map[netip.AddrPort]bool{},
+			partitioned: map[netip.AddrPort]bool{}, closed: map[netip.AddrPort]bool{},
 		}}
 		n.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: n.fabric.dialTCP, DisableKeepAlives: true}}
 		created, err := devnet.Create(directory, devnet.Spec{
@@ -87,6 +88,7 @@ func (n *Network) StartValidators(indexes ...int) {
 		logger := slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("validator", index)
 		environment := node.NewEnvironment(logger, Version)
 		environment.Listen, environment.ListenTCP = n.fabric.listenUDP, n.fabric.listenTCP
+		environment.SendFromOtherPort = n.fabric.sendFromOtherPort
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
 		go func() { result <- node.Run(ctx, n.Validators[index].Directory, environment) }()
@@ -115,6 +117,20 @@ func (n *Network) SetIsolated(index int, isIsolated bool) {
 	n.fabric.mutex.Lock()
 	defer n.fabric.mutex.Unlock()
 	n.fabric.isolated[netip.MustParseAddrPort(n.Genesis.Members[index].Address)] = isIsolated
+}
+
+// SetPartitioned drops or delivers the datagrams between a validator and the others, but not its phones'.
+func (n *Network) SetPartitioned(index int, isPartitioned bool) {
+	n.fabric.mutex.Lock()
+	defer n.fabric.mutex.Unlock()
+	n.fabric.partitioned[netip.MustParseAddrPort(n.Genesis.Members[index].Address)] = isPartitioned
+}
+
+// SetPortClosed drops or delivers the datagrams to a validator that do not come from another validator's socket.
+func (n *Network) SetPortClosed(index int, isClosed bool) {
+	n.fabric.mutex.Lock()
+	defer n.fabric.mutex.Unlock()
+	n.fabric.closed[netip.MustParseAddrPort(n.Genesis.Members[index].Address)] = isClosed
 }
 
 // GetAdmin returns what the operator of a validator calls.

@@ -8,6 +8,7 @@ package egress
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -78,6 +79,11 @@ type directQueue struct {
 type Scheduler struct {
 	timer *gridtimer.Timer
 
+	// Connections of PaceListener take turns at grants. grantBytes is 0 if nothing is paced.
+	grants             chan struct{}
+	grantBytes         int
+	waitingStreamCount atomic.Int32
+
 	mutex        sync.Mutex
 	source       Source
 	queues       [ClassCount]directQueue
@@ -97,6 +103,7 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{timer: gridtimer.NewShared(), buffer: make([]byte, 0, maxBatchBytes+udp.MaxDatagramSize)}
 	if !config.Disabled && config.UplinkBitsPerSecond > 0 {
 		s.pacer.bytesPerSecond = float64(config.UplinkBitsPerSecond) / 8 * pacingFraction
+		s.grants, s.grantBytes = make(chan struct{}), max(int(s.pacer.bytesPerSecond*grantDuration.Seconds()), minGrantBytes)
 	}
 	return s
 }
@@ -160,8 +167,12 @@ func (s *Scheduler) advance(now time.Time) (next time.Time) {
 		}
 	}
 	s.flushBatch()
+	hasWaitingStream := s.grantStreams()
 	if s.pacer.isFull() {
 		return s.pacer.scheduleTick()
+	}
+	if hasWaitingStream {
+		return now
 	}
 	if source != nil {
 		return source.GetDeadline()

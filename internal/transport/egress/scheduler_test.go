@@ -57,7 +57,6 @@ func sendDatagrams(scheduler *Scheduler, class Class, count int) {
 	for range count {
 		scheduler.SendDatagram(class, udp.Datagram{Data: data})
 	}
-	clear(data)
 }
 
 func TestPacingUsesUplinkWithoutFillingItsQueue(t *testing.T) {

@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/node"
+)
+
+func findEntry(n *inprocess.Network, phone *client.Client) int {
+	n.WaitUntil("a connection", func() bool { return phone.GetHealth().Ready })
+	return phone.GetHealth().Entry
+}
+
+func TestEntryBehindAClosedPortWarnsAndLeavesTheDirectory(t *testing.T) {
+	inprocess.Run(t, 6, func(t *testing.T, n *inprocess.Network) {
+		phone := n.OpenPhone(0)
+		home := findEntry(n, phone)
+		isLive := func(status node.Status) bool { return status.Members[home].Live }
+		n.SetPortClosed(home, true)
+		status := n.WaitForStatus(home, "removal from the directory", func(status node.Status) bool { return !isLive(status) })
+		requireResponse(t, n, home, "/", "phones cannot reach this entry")
+		requireResponse(t, n, home, "/metrics", "mixledger_phone_port_closed 1")
+		if n.ConfirmPayment(phone, "elsewhere", 1, 1); status.VotingStake != status.TotalStake {
+			t.Errorf("stake %d of %d votes, expected all", status.VotingStake, status.TotalStake)
+		}
+		n.SetPortClosed(home, false)
+		n.WaitForStatus(home, "its return", func(status node.Status) bool { return isLive(status) && !status.PhoneAccess.PortClosed })
+		n.WaitUntil("the phone's return", func() bool { return phone.GetHealth().Entry == home })
+	})
+}
+
+// The payment is offered just after a payload packet has left, and the fault strikes at each instant
+// of the slot of the next one.
+func TestFailedEntryCostsItsPhonesOneSlot(t *testing.T) {
+	faults := map[string]func(*inprocess.Network, int, bool){
+		"silent": (*inprocess.Network).SetIsolated, "partitioned": (*inprocess.Network).SetPartitioned,
+	}
+	for name, setFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inprocess.Run(t, 9, func(t *testing.T, n *inprocess.Network) {
+				const slot = 10 * time.Second
+				phone := n.OpenPhone(0)
+				home := findEntry(n, phone)
+				for offset := 250 * time.Millisecond; offset < slot+4*time.Second; offset += 1300 * time.Millisecond {
+					n.WaitUntil("the phone's return", func() bool { return phone.GetHealth().Entry == home })
+					time.Sleep(2*slot - time.Since(n.Genesis.Time)%slot)
+					start := time.Now()
+					time.AfterFunc(offset, func() { setFault(n, home, true) })
+					n.ConfirmPayment(phone, fmt.Sprint(offset), 1, 1)
+					if latency := time.Since(start); latency > 2*slot+slot/2+slot/10 {
+						t.Errorf("a fault %v after the payment was offered gave a latency of %v", offset, latency)
+					}
+					time.Sleep(slot)
+					setFault(n, home, false)
+				}
+			})
+		})
+	}
+}

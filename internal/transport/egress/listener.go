@@ -1,0 +1,88 @@
+package egress
+
+import (
+	"net"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+)
+
+const (
+	// grantDuration of the uplink is granted at a time, so a mix packet waits at most that much longer.
+	grantDuration = gridtimer.Tick * 3 / 4
+	minGrantBytes = 1500
+	// maxGrantWait keeps a stream alive, at one grant in this time, while higher classes fill the uplink.
+	maxGrantWait = 250 * time.Millisecond
+)
+
+// PaceListener returns listener with the writes of its connections paced in ClassSync, after all datagrams.
+func (s *Scheduler) PaceListener(listener net.Listener) net.Listener {
+	if s.grantBytes == 0 {
+		return listener
+	}
+	return pacedListener{listener, s}
+}
+
+type pacedListener struct {
+	net.Listener
+	scheduler *Scheduler
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &pacedConn{Conn: conn, scheduler: l.scheduler}, nil
+}
+
+// pacedConn expects one writer at a time, as TLS and HTTP ensure.
+type pacedConn struct {
+	net.Conn
+	scheduler   *Scheduler
+	creditBytes int
+}
+
+func (c *pacedConn) Write(data []byte) (writtenCount int, err error) {
+	for err == nil && writtenCount < len(data) {
+		if c.creditBytes == 0 {
+			c.scheduler.waitForGrant()
+			c.creditBytes = c.scheduler.grantBytes
+		}
+		var count int
+		count, err = c.Conn.Write(data[writtenCount:min(len(data), writtenCount+c.creditBytes)])
+		writtenCount, c.creditBytes = writtenCount+count, c.creditBytes-count
+	}
+	return writtenCount, err
+}
+
+// waitForGrant returns once the pacer has set aside grantBytes, or after maxGrantWait.
+func (s *Scheduler) waitForGrant() {
+	s.waitingStreamCount.Add(1)
+	defer s.waitingStreamCount.Add(-1)
+	now := time.Now()
+	s.timer.Schedule(now, now)
+	select {
+	case <-s.grants:
+	case <-time.After(maxGrantWait):
+	}
+}
+
+// grantStreams gives the rest of a tick to the waiting connections, and reports whether any still waits.
+func (s *Scheduler) grantStreams() bool {
+	for waitingCount := s.waitingStreamCount.Load(); waitingCount > 0; waitingCount-- {
+		if s.pacer.isFull() {
+			return true
+		}
+		select {
+		case s.grants <- struct{}{}:
+			s.pacer.addDatagram(s.grantBytes)
+			s.mutex.Lock()
+			s.statistics.Bytes[ClassSync] += uint64(s.grantBytes)
+			s.mutex.Unlock()
+		default:
+			return true // It has not begun to receive yet.
+		}
+	}
+	return false
+}
