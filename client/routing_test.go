@@ -7,6 +7,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
 )
 
@@ -65,7 +66,7 @@ func TestLeadIsExtendedFromTheSecondMissedSlot(t *testing.T) {
 			time.Sleep(slotLength)
 			expectExtended(expected)
 		}
-		time.Sleep(firstExtensionSlots * slotLength)
+		time.Sleep(route.FirstExtensionSlots * slotLength)
 		expectExtended(false)
 	})
 }

@@ -25,7 +25,7 @@ const (
 // whatever is ready by then.
 type schedule struct {
 	minLead   time.Duration
-	extension leadExtension
+	extension route.LeadExtension
 	next      *payloadPacket
 	// last is the latest payload packet of the slotted schedule, until the entry acknowledges it.
 	last         *payloadPacket
@@ -90,7 +90,7 @@ func drawMinLead(random *route.Source, interval time.Duration) time.Duration {
 // accepts it from half a slot before the boundary.
 func (c *connection) getLead() time.Duration {
 	lead := c.entries.current.ComputeLead()
-	if c.schedule.extension.isActive(c.schedule.lastSlot) {
+	if c.schedule.extension.IsActive(c.schedule.lastSlot) {
 		lead += c.entries.current.Timeout()
 	}
 	return min(max(lead, c.schedule.minLead), c.genesis.Parameters.BlockInterval*45/100)

@@ -88,11 +88,12 @@ func describeCapture(report *capture.Report) (sections []section) {
 	if len(report.Links) > 0 {
 		links := section{
 			Title: prefix + "frames", Note: fmt.Sprint("Phones without a payload frame in each slot: ", report.AbsentPhones),
-			Rows: [][]string{{"link", "slots without a frame", "median lead", "uplink frames per slot"}},
+			Rows: [][]string{{"link", "slots without a frame", "median lead", "uplink frames per slot", "slots without a reply"}},
 		}
 		for _, link := range report.Links {
 			links.Rows = append(links.Rows, []string{
 				link.Profile, fmt.Sprintf("%.4f%%", 100*link.AbsentShare), fmt.Sprint(link.MedianLeadMs, " ms"), fmt.Sprintf("%.3f", link.DatagramsPerSlot),
+				fmt.Sprintf("%.4f%%", 100*link.UnansweredShare),
 			})
 		}
 		sections = append(sections, links)

@@ -2,26 +2,35 @@ package invariants
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 )
 
 const (
-	slotMs     = 10_000
-	onionBytes = 1024
+	slotMs = 10_000
+	// An uplink datagram holds an onion or a shard of one, unless it has at most maxControlBytes or the size
+	// of a handshake initiation or a lookup request. All sizes include the IPv4 and UDP headers.
+	maxControlBytes, initiationBytes, lookupBytes = 100, 713, 828
+	// A coded onion is shardsPerOnion datagrams. Each has linkOverheadBytes and one of dataShardCount parts
+	// of the frame and a padding byte.
+	shardsPerOnion, dataShardCount, linkOverheadBytes = 6, 3, 54
+	// maxShardBytes separates shards from whole onions, each of which has room for a request of 256 B.
+	maxShardBytes = 400
 	// maxWindowCount bounds the memory of a capture: phones times slots.
 	maxWindowCount = 1 << 27
 )
 
 // The counters of one phone in one window.
 const (
-	counterOnions = iota // uplink datagrams large enough for an onion, retransmissions included
+	counterOnions = iota // in units of 1 / shardsPerOnion, retransmissions included
 	counterUplinkBytes
 	counterDownlinkBytes
 	counterCount
 )
 
-var counterNames = [counterCount]string{"onions sent", "bytes sent", "bytes received"}
+var counterNames = [counterCount]string{"sixths of onions sent", "bytes sent", "bytes received"}
 
 // capture is packets.csv.gz, summed per phone and window. Window w is centred on the slot boundary at
 // (w + 1) * slotMs, so that it holds that slot's payload packet whatever the phone's lead.
@@ -55,7 +64,7 @@ func readCapture(r *evidence) (*capture, error) {
 }
 
 func (c *capture) addPacket(packet record.Packet) {
-	isOnion := packet.Uplink && packet.Bytes >= onionBytes
+	isOnion := packet.Uplink && packet.Bytes > maxControlBytes && packet.Bytes != initiationBytes && packet.Bytes != lookupBytes
 	if isOnion {
 		c.onionSizes[packet.Bytes]++
 	}
@@ -68,7 +77,18 @@ func (c *capture) addPacket(packet record.Packet) {
 		counters[counterDownlinkBytes] += uint32(packet.Bytes)
 		return
 	}
-	if counters[counterUplinkBytes] += uint32(packet.Bytes); isOnion {
+	if counters[counterUplinkBytes] += uint32(packet.Bytes); isOnion && packet.Bytes <= maxShardBytes {
 		counters[counterOnions]++
+	} else if isOnion {
+		counters[counterOnions] += shardsPerOnion
 	}
+}
+
+// hasOneOnionSize reports whether all onions have one size, whether they are whole or coded.
+func (c *capture) hasOneOnionSize() bool {
+	sizes := slices.Sorted(maps.Keys(c.onionSizes))
+	if len(sizes) != 2 {
+		return len(sizes) == 1
+	}
+	return sizes[0] <= maxShardBytes && sizes[0] == linkOverheadBytes+(sizes[1]-linkOverheadBytes+dataShardCount)/dataShardCount
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
@@ -17,6 +18,8 @@ import (
 const (
 	fixturePhoneCount = 300
 	fixtureSlotCount  = 20
+	fixtureOnionBytes = 582
+	fixtureShardBytes = 231
 	fixtureBalance    = 1000
 	fixtureScenario   = `capture = true
 [validators]
@@ -77,9 +80,13 @@ func buildFixture() *fixture {
 		}
 		boundaryMs := (slot + 1) * slotMs
 		for phone := range uint32(fixturePhoneCount) {
-			f.packets = append(f.packets, packet{boundaryMs - 1000, phone, "up", 1087}, packet{boundaryMs + 4000, phone, "down", 908})
+			payload := []packet{{boundaryMs - 1000, phone, "up", fixtureOnionBytes}}
+			if phone%2 == 1 {
+				payload = slices.Repeat([]packet{{boundaryMs - 1000, phone, "up", fixtureShardBytes}}, 6)
+			}
+			f.packets = append(append(f.packets, payload...), packet{boundaryMs + 4000, phone, "down", 908})
 			if random.IntN(6) == 0 {
-				f.packets = append(f.packets, packet{boundaryMs - random.Int64N(slotMs), phone, "up", 1087})
+				f.packets = append(f.packets, packet{boundaryMs - random.Int64N(slotMs), phone, "up", fixtureOnionBytes})
 			}
 		}
 		if boundaryMs < 30_000 || boundaryMs >= 110_000 {

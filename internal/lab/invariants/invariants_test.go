@@ -83,6 +83,15 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 		{"a crash does not excuse two", func(f *fixture) { f.delayAcrossCrash(2) }, []Rule{RuleMissedDeadline}},
 		{"no outcome", func(f *fixture) { p := f.findUnconfirmed(); p.Status, p.FinalMs = record.StatusUnconfirmed, nil }, []Rule{RuleNoOutcome}},
 		{"one longer onion", func(f *fixture) { f.packets[0].size++ }, []Rule{RulePacketSize}},
+		{"one longer shard", func(f *fixture) { f.packets = append(f.packets, packet{0, 1, "up", fixtureShardBytes + 1}) }, []Rule{RulePacketSize}},
+		{"shards of another onion size", func(f *fixture) {
+			for index, p := range f.packets {
+				if p.size == fixtureShardBytes {
+					f.packets[index].size += 10
+				}
+			}
+		}, []Rule{RulePacketSize}},
+		{"extra shard for a payment", func(f *fixture) { f.addPacketsAfterPayments(0, "up", fixtureShardBytes) }, []Rule{RuleTrafficDependence}},
 		{"cover pauses in a halt", func(f *fixture) {
 			f.removePackets(func(p packet) bool { return p.timeMs > 55_000 && p.timeMs < 65_000 })
 		}, []Rule{RuleSendRate}},
@@ -92,8 +101,8 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 			f.removePackets(func(p packet) bool { return p.phone%2 == 1 && p.timeMs/slotMs%2 == 0 })
 		}, []Rule{RuleSendRate}},
 		{"double rate", func(f *fixture) { f.packets = append(f.packets, f.packets...) }, []Rule{RuleSendRate}},
-		{"extra onion for a payment", func(f *fixture) { f.addPacketsAfterPayments(0, "up", 1087) }, []Rule{RuleTrafficDependence}},
-		{"extra onion for a resend", func(f *fixture) { f.addPacketsAfterPayments(30_000, "up", 1087) }, []Rule{RuleTrafficDependence}},
+		{"extra onion for a payment", func(f *fixture) { f.addPacketsAfterPayments(0, "up", fixtureOnionBytes) }, []Rule{RuleTrafficDependence}},
+		{"extra onion for a resend", func(f *fixture) { f.addPacketsAfterPayments(30_000, "up", fixtureOnionBytes) }, []Rule{RuleTrafficDependence}},
 		{"small datagram for a confirmation", func(f *fixture) { f.addPacketsAfterPayments(10_000, "down", 60) }, []Rule{RuleTrafficDependence}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

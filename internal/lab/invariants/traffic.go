@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// configuredRate is in onions per slot under both schedules: one payload packet, and 60 loops or drops an hour.
-	configuredRate = 1 + 1.0/6
+	// The configured rates are in onions per slot: one payload packet, and 12 loops an hour or 60 loops and drops.
+	slottedRate, poissonRate = 1 + 1.0/30, 1 + 1.0/6
 	// maxRetransmissionFactor covers the 2g profile, which loses a tenth of its round trips and then sends two copies.
 	maxRetransmissionFactor = 1.5
 	// maxSilentShare is the share of slots in which a phone on the slotted schedule may send no onion.
@@ -32,8 +32,8 @@ func checkTraffic(r *evidence, report *Report) error {
 	} else if err != nil {
 		return err
 	}
-	if len(c.onionSizes) != 1 {
-		report.addViolationf(RulePacketSize, "onion datagrams by size are %v, expected one size", c.onionSizes)
+	if !c.hasOneOnionSize() {
+		report.addViolationf(RulePacketSize, "onion datagrams by size are %v, expected one size and that of its shards", c.onionSizes)
 	}
 	phonesByLink := groupPhonesByLink(r)
 	checkRates(r, c, phonesByLink, report)
@@ -76,13 +76,17 @@ func checkRates(r *evidence, c *capture, phonesByLink map[string][]int, report *
 		report.addNotef("promise 3: rates NOT CHECKED, since in no slot all phones were certain to be connected")
 		return
 	}
+	configuredRate := slottedRate
+	if r.scenario.Schedule == "poisson" {
+		configuredRate = poissonRate
+	}
 	for _, link := range slices.Sorted(maps.Keys(phonesByLink)) {
 		var sampleCount, onionCount, silentCount float64
 		for _, phone := range phonesByLink[link] {
 			for _, window := range windows {
 				count := c.counters[phone*c.windowCount+window][counterOnions]
-				sampleCount, onionCount = sampleCount+1, onionCount+float64(count)
-				if count == 0 {
+				sampleCount, onionCount = sampleCount+1, onionCount+float64(count)/shardsPerOnion
+				if count < shardsPerOnion {
 					silentCount++
 				}
 			}
@@ -121,7 +125,7 @@ func checkIndependence(r *evidence, c *capture, phonesByLink map[string][]int, r
 				report.addViolationf(RuleTrafficDependence, "%d slots after a payment, %s differ from idle phones' by %+.3f (standard error %.3f)", lag, name, effect, standardError)
 			}
 			if counter == counterOnions {
-				onionError = max(onionError, standardError)
+				onionError = max(onionError, standardError/shardsPerOnion)
 			}
 		}
 	}

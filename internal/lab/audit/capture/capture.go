@@ -5,6 +5,7 @@ package capture
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -17,28 +18,43 @@ import (
 
 // Datagram is one datagram on a phone's link, as seen at the phone.
 type Datagram struct {
-	TimeMs   int32
-	Bytes    uint16
-	IsUplink bool
+	TimeMs       int32
+	Bytes        uint16
+	IsUplink     bool
+	isLaterShard bool
 }
 
 // class groups datagrams by direction and by what their size implies.
 type class int
 
 const (
+	// uplinkFrame is a whole frame or the first shard of a coded one.
 	uplinkFrame class = iota
+	uplinkLaterShard
 	uplinkControl
 	downlinkReply
 	downlinkBeacon
 	downlinkControl
 	classCount
+)
 
+// Sizes with IPv4 and UDP headers.
+const (
 	maxControlBytes = 100
+	// linkOverhead is what the headers and the phone link add to a frame or a shard.
+	linkOverhead = 54
+	frameBytes   = linkOverhead + message.UplinkSize
+	// shardBytes is a third of a frame and its padding byte, rounded up.
+	shardBytes = linkOverhead + (message.UplinkSize+3)/3
+	// maxShardSpreadMs bounds the time between two shards of one frame, which are sent together.
+	maxShardSpreadMs = 20
 )
 
 func (d Datagram) getClass() class {
 	switch {
-	case d.IsUplink && d.Bytes >= message.UplinkSize:
+	case d.isLaterShard:
+		return uplinkLaterShard
+	case d.IsUplink && (d.Bytes == frameBytes || d.Bytes == shardBytes):
 		return uplinkFrame
 	case d.IsUplink:
 		return uplinkControl
@@ -84,15 +100,22 @@ func Load(directory string) (*Capture, error) {
 	}
 	c := &Capture{s, parameters, make([][]Datagram, s.Phones.Count), stored.Payments, stored.Ledger}
 	err = record.VisitPackets(directory, s.Phones.Count, func(packet record.Packet) {
-		c.Datagrams[packet.Phone] = append(c.Datagrams[packet.Phone], Datagram{int32(packet.TimeMs), packet.Bytes, packet.Uplink})
+		c.Datagrams[packet.Phone] = append(c.Datagrams[packet.Phone], Datagram{TimeMs: int32(packet.TimeMs), Bytes: packet.Bytes, IsUplink: packet.Uplink})
 	})
 	c.sortDatagrams()
 	return c, err
 }
 
+// sortDatagrams also marks the shards that follow another of their frame.
 func (c *Capture) sortDatagrams() {
 	for _, datagrams := range c.Datagrams {
 		slices.SortStableFunc(datagrams, func(a, b Datagram) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+		lastShardMs := int32(math.MinInt32)
+		for index, d := range datagrams {
+			if d.IsUplink && d.Bytes == shardBytes {
+				datagrams[index].isLaterShard, lastShardMs = d.TimeMs <= lastShardMs+maxShardSpreadMs, d.TimeMs
+			}
+		}
 	}
 }
 

@@ -16,7 +16,6 @@ var runDirectory = flag.String("capture", "", "apply the leaky variants to this 
 
 const (
 	testSlotCount = 24
-	frameBytes    = 1087
 	replyBytes    = 908
 	ackBytes      = 57
 )
@@ -61,7 +60,7 @@ func generateCapture(schedule chain.Schedule, phoneCount int) *Capture {
 }
 
 func (c *Capture) addDatagram(phone, timeMs int, size uint16, isUplink bool) {
-	c.Datagrams[phone] = append(c.Datagrams[phone], Datagram{int32(timeMs), size, isUplink})
+	c.Datagrams[phone] = append(c.Datagrams[phone], Datagram{TimeMs: int32(timeMs), Bytes: size, IsUplink: isUplink})
 }
 
 // applyLeak returns a copy of c in which leak has changed the traffic of each payment.
@@ -151,5 +150,25 @@ func TestIntersectionSucceedsOnlyAgainstPoisson(t *testing.T) {
 	}
 	if report.AbsentPhones[3] != 1 || math.Abs(report.Links[0].AbsentShare-1.0/200) > 1e-9 {
 		t.Errorf("absent phones %v, links %+v; expected one absent phone", report.AbsentPhones, report.Links)
+	}
+}
+
+func TestShardsCountAsOneFrame(t *testing.T) {
+	c := generateCapture(chain.ScheduleSlotted, 20)
+	expected := c.measureLinks()
+	for phone, datagrams := range c.Datagrams {
+		for index, d := range datagrams {
+			if d.Bytes == frameBytes {
+				c.Datagrams[phone][index].Bytes = shardBytes
+				for range 5 {
+					c.addDatagram(phone, int(d.TimeMs), shardBytes, true)
+				}
+			}
+		}
+	}
+	c.sortDatagrams()
+	// Two frames of one phone that leave within maxShardSpreadMs count as one.
+	if link := c.measureLinks()[0]; link.AbsentShare != expected[0].AbsentShare || math.Abs(link.DatagramsPerSlot-expected[0].DatagramsPerSlot) > 0.01 {
+		t.Errorf("coded frames give %+v, expected %+v", link, expected[0])
 	}
 }

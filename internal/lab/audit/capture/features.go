@@ -9,7 +9,7 @@ import (
 type featureSet [classCount]bool
 
 var (
-	allTimes = featureSet{true, true, true, true, true}
+	allTimes = featureSet{true, true, true, true, true, true}
 	// frameTimes leaves out the times of downlink frames and of their acknowledgements. They follow the commit, which
 	// is public and later under load.
 	frameTimes = featureSet{uplinkFrame: true}

@@ -39,6 +39,8 @@ type LinkResult struct {
 	MedianLeadMs int     `json:"median_lead_ms"`
 	// DatagramsPerSlot counts the uplink frames: payload, loops and retransmissions.
 	DatagramsPerSlot float64 `json:"datagrams_per_slot"`
+	// UnansweredShare of the slots with an acknowledged frame have no downlink frame of a reply's size.
+	UnansweredShare float64 `json:"unanswered_share"`
 }
 
 // findLead returns how long before the boundary of slot phone sent a frame that the entry then acknowledged.
@@ -130,12 +132,16 @@ func (c *Capture) measureLinks() (results []LinkResult) {
 	profiles, slots := workload.DrawLinks(c.Scenario), c.listHealthySlots()
 	for _, profile := range slices.Sorted(maps.Keys(c.Scenario.Phones.Links)) {
 		var leads []int
-		var slotCount, frameCount float64
+		var slotCount, frameCount, unansweredCount float64
 		for phone := range c.Datagrams {
 			for index := 0; profiles[phone] == profile && index < len(slots); index++ {
 				slotCount++
 				if lead, found := c.findLead(phone, slots[index]); found {
 					leads = append(leads, lead)
+					replies := c.selectDatagrams(phone, slots[index]*c.getSlotMs(), (slots[index]+1)*c.getSlotMs())
+					if !slices.ContainsFunc(replies, func(d Datagram) bool { return d.getClass() == downlinkReply }) {
+						unansweredCount++
+					}
 				}
 				for _, d := range c.selectDatagrams(phone, (slots[index]-1)*c.getSlotMs(), slots[index]*c.getSlotMs()) {
 					if d.getClass() == uplinkFrame {
@@ -145,7 +151,7 @@ func (c *Capture) measureLinks() (results []LinkResult) {
 			}
 		}
 		if slices.Sort(leads); len(leads) > 0 {
-			results = append(results, LinkResult{profile, 1 - float64(len(leads))/slotCount, leads[len(leads)/2], frameCount / slotCount})
+			results = append(results, LinkResult{profile, 1 - float64(len(leads))/slotCount, leads[len(leads)/2], frameCount / slotCount, unansweredCount / float64(len(leads))})
 		}
 	}
 	return results

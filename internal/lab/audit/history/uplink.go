@@ -13,6 +13,7 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -22,6 +23,9 @@ const never = time.Duration(math.MaxInt64 / 4)
 
 // warmupFrames are not counted: an always-online phone has settled estimates.
 const warmupFrames = 20
+
+// restartSlots is how long a phone remembers its missed slots: it is restarted once a day.
+const restartSlots = 8640
 
 var (
 	// phoneProfiles gives the link of phone i at index i / LayerSize mod 10: the shares of the design point.
@@ -86,13 +90,25 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 	}
 	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
 	frame := message.Uplink{Kind: message.UplinkPayload, Packet: make([]byte, message.OuterPacketSize)}.Encode()
+	var extension route.LeadExtension
 	for index := -warmupFrames; index < frameCount; index++ {
 		boundary := time.Duration(index+warmupFrames+1) * parameters.BlockInterval
+		slot, lead := uint64(index+warmupFrames+1), s.link.ComputeLead()
+		if slot%restartSlots == 0 {
+			extension = route.LeadExtension{}
+		}
+		if extension.IsActive(slot - 1) {
+			lead += s.link.Timeout()
+		}
 		// The floor is the lowest that a client draws.
-		lead := max(s.link.ComputeLead(), parameters.BlockInterval*62/1000)
+		lead = max(lead, parameters.BlockInterval*62/1000)
 		s.now = s.link.ToLocalTime(timeOrigin.Add(boundary)).Add(-lead).Sub(timeOrigin)
 		if err := s.sendFrame(frame, s.now+lead+parameters.MeanHopDelay); err != nil {
 			return result, err
+		}
+		// The entry forwards a late frame until its delay has passed, which is about the mean.
+		if s.arrival > boundary+parameters.MeanHopDelay {
+			extension.RecordMiss(slot)
 		}
 		if index < 0 {
 			continue

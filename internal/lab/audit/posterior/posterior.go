@@ -111,8 +111,8 @@ func buildScore(total, weightedLogs, aboveCount, tiedCount float64) Score {
 type Point struct {
 	Transactions int `json:"transactions"`
 	Accounts     int `json:"accounts"`
-	// SetSize is the median over the accounts, and WorstSetSize the minimum. Neither exceeds 1 / BoundTopOne: a belief
-	// can be almost uniform and still have the owner on top.
+	// SetSize is the median over the accounts, and WorstSetSize the minimum. A belief can be almost uniform and
+	// still have the owner on top, so first guesses that are right for the median or the worst account limit them.
 	SetSize      float64 `json:"anonymity_set"`
 	WorstSetSize float64 `json:"worst_anonymity_set"`
 	TopOne       float64 `json:"top_one_success"`
@@ -131,8 +131,11 @@ func Summarize(transactions int, scores []Score) Point {
 		point.RankSetSize += (2*score.Rank - 1) / count
 	}
 	slices.Sort(sizes)
-	limit := 1 / point.BoundTopOne()
-	point.SetSize, point.WorstSetSize = min(sizes[len(sizes)/2], limit), min(sizes[0], limit)
+	point.SetSize, point.WorstSetSize = sizes[len(sizes)/2], min(sizes[0], 1/point.BoundTopOne())
+	if point.TopOne >= 0.5 {
+		point.SetSize = min(point.SetSize, 1/point.TopOne)
+		point.WorstSetSize = min(point.WorstSetSize, point.SetSize)
+	}
 	return point
 }
 
