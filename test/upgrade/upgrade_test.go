@@ -31,7 +31,8 @@ const longListRowCount = 200
 // payments records what the wallets have accepted, and the balances that follow if each executes once.
 type payments struct {
 	*site
-	accounts map[string]string
+	accounts       map[string]string
+	unknownAccount uint32 // the last one that a list has named
 
 	mutex    sync.Mutex
 	ids      map[string][]string // by wallet
@@ -54,6 +55,18 @@ func (p *payments) queuePayment(payer, recipient, id string, cents uint64) error
 	}
 	p.recordPayment(payer, recipient, id, cents)
 	return nil
+}
+
+// queueLongList pays 1.50 in the last row of a list whose other accounts do not exist.
+func (p *payments) queueLongList(payer, recipient, id string) {
+	list := "account,amount\n"
+	for range longListRowCount - 1 {
+		p.unknownAccount++
+		list += ledger.FormatAccount(p.unknownAccount) + ",0.01\n"
+	}
+	p.writeFile("long.csv", list+p.accounts[recipient]+",1.50\n")
+	_, _ = p.tryCommand("wallet pay-list long.csv --id %s --wallet %s --wait 0", id, payer) // countByStatus shows a refusal.
+	p.recordPayment(payer, recipient, id, 1_50)
 }
 
 func (p *payments) readPayment(wallet, id string) (payment client.Payment) {
@@ -126,7 +139,7 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 	s := newSite(t, getReleasedExecutable)
 	s.startNetwork(shortSlotsV1)
 	wallets := []string{"ada", "ben", "cem", "dia"}
-	p := &payments{site: s, accounts: s.enrolWallets(wallets...), ids: make(map[string][]string), balances: make(map[string]uint64)}
+	p := &payments{site: s, accounts: s.enrolWallets(wallets...), unknownAccount: 1000, ids: make(map[string][]string), balances: make(map[string]uint64)}
 	for _, wallet := range wallets {
 		p.balances[wallet] = 1000_00
 	}
@@ -150,13 +163,21 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 	s.waitForStatus("blocks under load", func(status node.Status) bool { return status.Height > height+2 }, "a")
 	s.failNextBlockWrite()
 	stopLoad()
-	s.writeFile("long.csv", "account,amount\n"+strings.Repeat(p.accounts["ada"]+",1.50\n", longListRowCount))
-	_, _ = s.tryCommand("wallet pay-list long.csv --id long --wallet dia --wait 5s") // It has no outcome while the chain is halted.
-	p.recordPayment("dia", "ada", "long", longListRowCount*1_50)
-	s.requireNoError(p.queuePayment("dia", "ben", "queued", 77))
+	p.queueLongList("dia", "ada", "signed")
+	s.waitUntil("a signed list", func() error {
+		if payment := p.readPayment("dia", "signed"); payment.Status != client.StatusSent {
+			return fmt.Errorf("list has the status %q", payment.Status)
+		}
+		return nil
+	})
 	before := p.countByStatus()
-	if t.Logf("payments before the upgrade: %v", before); before[client.StatusConfirmed] < 6 || before[client.StatusSent] == 0 || before[client.StatusQueued] == 0 || before[""] > 0 {
-		t.Fatal("expected confirmed, sent and queued payments")
+	// A wallet signs one such list per slot, so the last one is still queued when the wallet is killed.
+	for number := range 4 {
+		p.queueLongList("dia", "ben", fmt.Sprint("list-", number))
+	}
+	last := p.readPayment("dia", "list-3").Status
+	if t.Logf("payments before the upgrade: %v", before); before[client.StatusConfirmed] < 6 || before[client.StatusSent] < 2 || last != client.StatusQueued {
+		t.Fatalf("expected confirmed and sent payments, and a queued list, which is %q", last)
 	}
 	s.killProcesses(wallets...)
 
