@@ -1,13 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
@@ -44,6 +47,8 @@ type Credentials struct {
 type TokenRequest struct {
 	Certificate  []byte   `json:"certificate"`
 	BlindingSeed [32]byte `json:"blinding_seed"`
+	// Authority signed Certificate. Zero means the token authority in genesis.
+	Authority [32]byte `json:"authority,omitzero"`
 }
 
 func generateSecret() (secret [32]byte) {
@@ -84,8 +89,18 @@ func (c *Credentials) GetTokenExpiry() time.Time {
 
 // BeginTokenRequest returns the blinded message that the registrar who holds certificate
 // must sign. Repeating the call returns the same message. Save the credentials afterwards.
+// certificate is the content of an invitation, which includes a proof of its token
+// authority if genesis does not list that key.
 func (c *Credentials) BeginTokenRequest(network *Network, certificate []byte) ([]byte, error) {
-	pending := &TokenRequest{Certificate: certificate, BlindingSeed: generateSecret()}
+	size := min(len(certificate), token.CertificateSize)
+	roles, err := ledger.VerifyRoleProof(network.genesis, new(bls.Scheme), certificate[size:])
+	if err != nil {
+		return nil, err
+	}
+	pending := &TokenRequest{Certificate: certificate[:size], BlindingSeed: generateSecret()}
+	if pending.Authority, err = roles.FindTokenAuthority(pending.Certificate); err != nil {
+		return nil, err
+	}
 	if c.TokenRequest != nil {
 		pending.BlindingSeed = c.TokenRequest.BlindingSeed
 	}
@@ -115,7 +130,7 @@ func (c *Credentials) FinishTokenRequest(network *Network, blindSignature []byte
 }
 
 func (c *Credentials) buildTokenRequest(network *Network, pending *TokenRequest) (*token.Request, error) {
-	return token.NewRequest(network.genesis.Roles.TokenAuthority, pending.Certificate, c.GetDevicePublicKey(), pending.BlindingSeed)
+	return token.NewRequest(cmp.Or(pending.Authority, network.genesis.Roles.TokenAuthority), pending.Certificate, c.GetDevicePublicKey(), pending.BlindingSeed)
 }
 
 // SaveCredentials durably writes credentials to store.

@@ -182,7 +182,7 @@ func TestPayoutRowsAreNotMergedWithOrdinaryPayments(t *testing.T) {
 		phone.pay("ordinary", Output{1, 5})
 		_, err := phone.Pay(Order{Key: "payout", Outputs: buildList(200, 1000), PayoutID: payoutID[:]})
 		n.require(err)
-		if payment, _ := phone.waitForStatus("payout", StatusRejected, 2*settleTimeout); payment.Rows[0].Reason != ledger.OutcomeNotApproved.String() {
+		if payment, _ := phone.waitForStatus("payout", StatusRejected, 2*settleTimeout); payment.Rows[0].Reason != ledger.OutcomeUnknownPayout.String() {
 			n.t.Errorf("reason is %q", payment.Rows[0].Reason)
 		}
 		n.expectSpent(0, 5)

@@ -16,19 +16,20 @@ import (
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/office/payout"
-	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
 type officeCommand struct {
-	Issue       officeIssueCommand       `cmd:"" help:"Propose to create money in an account."`
-	Redeem      officeRedeemCommand      `cmd:"" help:"Propose to remove money from an account."`
-	ReplaceKey  officeReplaceKeyCommand  `cmd:"" help:"Propose to move an account to a new phone's key."`
-	ClosePayout officeClosePayoutCommand `cmd:"" help:"Propose to end a payout, so that its unpaid rows can no longer be paid."`
-	Approve     officeApproveCommand     `cmd:"" help:"Read a proposal and add the second approval. Works offline."`
-	Submit      officeSubmitCommand      `cmd:"" help:"Execute an approved proposal. Safe to repeat."`
-	Freeze      officeFreezeCommand      `cmd:"" help:"Stop an account from paying and receiving."`
-	Unfreeze    officeUnfreezeCommand    `cmd:"" help:"Undo a freeze."`
-	Account     officeAccountCommand     `cmd:"" help:"Show an account's key and whether it is frozen; to an auditor, also its balance."`
+	Issue         officeIssueCommand         `cmd:"" help:"Propose to create money in an account."`
+	Redeem        officeRedeemCommand        `cmd:"" help:"Propose to remove money from an account."`
+	ReplaceKey    officeReplaceKeyCommand    `cmd:"" help:"Propose to move an account to a new phone's key."`
+	ClosePayout   officeClosePayoutCommand   `cmd:"" help:"Propose to end a payout, so that its unpaid rows can no longer be paid."`
+	ReversePayout officeReversePayoutCommand `cmd:"" help:"Propose to take back what a payout paid to one account."`
+	Role          officeRoleCommand          `cmd:"" help:"List the role keys, or propose to change them."`
+	Approve       officeApproveCommand       `cmd:"" help:"Read a proposal and add the second approval. Works offline."`
+	Submit        officeSubmitCommand        `cmd:"" help:"Execute an approved proposal. Safe to repeat."`
+	Freeze        officeFreezeCommand        `cmd:"" help:"Stop an account from paying and receiving."`
+	Unfreeze      officeUnfreezeCommand      `cmd:"" help:"Undo a freeze. An approver's freeze needs an approver."`
+	Account       officeAccountCommand       `cmd:"" help:"Show an account's key and whether it is frozen; to an auditor, also its balance."`
 }
 
 // accountArgument is an account number in its text form.
@@ -62,11 +63,11 @@ type roleFlags struct {
 	key ed25519.PrivateKey
 }
 
-func (f *roleFlags) loadRole() (err error) {
-	if f.key, err = keyfile.Read(f.KeyPath); err != nil {
-		return err
+func (f *roleFlags) loadRole(ctx context.Context) (err error) {
+	if err = f.loadGenesis(); err == nil && f.key == nil {
+		f.key, err = readRoleKey(ctx, f.KeyPath)
 	}
-	return f.loadGenesis()
+	return err
 }
 
 type apiFlags struct {
@@ -76,7 +77,7 @@ type apiFlags struct {
 
 // useOffice connects with role's key and runs operation with a progress display.
 func (f *apiFlags) useOffice(ctx context.Context, role *roleFlags, operation func(*office.Office) error) error {
-	if err := role.loadRole(); err != nil {
+	if err := role.loadRole(ctx); err != nil {
 		return err
 	}
 	client, err := api.Connect(ctx, role.genesis, role.key, f.API, nil)
@@ -89,46 +90,6 @@ func (f *apiFlags) useOffice(ctx context.Context, role *roleFlags, operation fun
 	return operation(&office.Office{Client: client, Key: role.key, Timeout: f.Timeout, OnProgress: progress.Update})
 }
 
-type approvalFlags struct {
-	roleFlags
-	Yes bool `help:"Sign without asking."`
-}
-
-// approveProposal shows proposal, asks for confirmation, signs it and writes it to path.
-func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Proposal, path string) error {
-	fmt.Print(proposal.Describe(f.currency))
-	if err := proposal.CheckApprover(f.genesis, office.GetPublicKey(f.key)); err != nil {
-		return err
-	}
-	if err := console.Confirm(ctx, "Approve this?", f.Yes); err != nil {
-		return err
-	}
-	if err := proposal.Approve(f.genesis, f.key); err != nil {
-		return err
-	}
-	if err := proposal.Write(path); err != nil {
-		return err
-	}
-	if proposal.IsApproved() {
-		fmt.Printf("%s has both approvals and can be submitted.\n", path)
-	} else {
-		fmt.Printf("%s has 1 of 2 approvals. Pass it to a second approver.\n", path)
-	}
-	return nil
-}
-
-type proposalFlags struct {
-	approvalFlags
-	Proposal string `required:"" placeholder:"FILE" help:"The proposal file to create."`
-}
-
-func (f *proposalFlags) proposeAction(ctx context.Context, action office.Action) error {
-	if _, err := os.Lstat(f.Proposal); err == nil {
-		return fmt.Errorf("%s exists; approve or submit it, or choose another file for a new proposal", f.Proposal)
-	}
-	return f.approveProposal(ctx, office.NewProposal(f.genesis, action), f.Proposal)
-}
-
 type supplyFlags struct {
 	Account accountArgument `arg:"" help:"Account number."`
 	Amount  string          `arg:"" help:"Amount, such as 1250.50."`
@@ -136,14 +97,10 @@ type supplyFlags struct {
 }
 
 func (f *supplyFlags) proposeSupplyChange(ctx context.Context, kind ledger.Kind) error {
-	if err := f.loadRole(); err != nil {
-		return err
-	}
-	value, err := f.currency.ParseTyped(f.Amount)
-	if err != nil {
-		return err
-	}
-	return f.proposeAction(ctx, office.Action{Kind: kind, Outputs: []ledger.Output{{Recipient: uint32(f.Account), Amount: value}}})
+	return f.proposeAction(ctx, false, func() (office.Action, error) {
+		value, err := f.currency.ParseTyped(f.Amount)
+		return office.Action{Kind: kind, Outputs: []ledger.Output{{Recipient: uint32(f.Account), Amount: value}}}, err
+	})
 }
 
 type officeIssueCommand struct{ supplyFlags }
@@ -162,24 +119,19 @@ type officeReplaceKeyCommand struct {
 	Account accountArgument `arg:"" help:"Account number."`
 	Request string          `arg:"" help:"The new phone's request code, or a file that holds it."`
 	proposalFlags
-	apiFlags
 }
 
 func (c *officeReplaceKeyCommand) Run(ctx context.Context) error {
-	code, err := console.ReadCodes(ctx, c.Request)
-	if err != nil {
-		return err
-	}
-	request, err := enrolment.DecodeRequest(code)
-	if err != nil {
-		return err
-	}
-	return c.useOffice(ctx, &c.roleFlags, func(session *office.Office) error {
-		action, err := session.PrepareKeyReplacement(ctx, uint32(c.Account), request.AccountKey)
+	return c.proposeAction(ctx, true, func() (office.Action, error) {
+		code, err := console.ReadCodes(ctx, c.Request)
 		if err != nil {
-			return err
+			return office.Action{}, err
 		}
-		return c.proposeAction(ctx, action)
+		request, err := enrolment.DecodeRequest(code)
+		if err != nil {
+			return office.Action{}, err
+		}
+		return c.session.PrepareKeyReplacement(ctx, uint32(c.Account), request.AccountKey)
 	})
 }
 
@@ -189,26 +141,28 @@ type officeClosePayoutCommand struct {
 }
 
 func (c *officeClosePayoutCommand) Run(ctx context.Context) error {
-	if err := c.loadRole(); err != nil {
-		return err
-	}
-	return c.proposeAction(ctx, office.Action{Kind: ledger.KindClosePayout, PayoutName: c.Name})
+	return c.proposeAction(ctx, false, func() (office.Action, error) {
+		if c.session != nil {
+			// The payout may still be approved before this proposal is submitted, and the ledger then decides.
+			if err := c.session.CheckPayoutOpen(ctx, c.Name); err != nil {
+				fmt.Fprintln(os.Stderr, "Note:", err)
+			}
+		}
+		return office.Action{Kind: ledger.KindClosePayout, PayoutName: c.Name}, nil
+	})
 }
 
-type officeApproveCommand struct {
-	Proposal string `arg:"" help:"Proposal file."`
-	approvalFlags
+type officeReversePayoutCommand struct {
+	Name    string           `arg:"" help:"Payout name."`
+	Account accountArgument  `arg:"" help:"The account that was paid."`
+	To      *accountArgument `placeholder:"ACCOUNT" help:"The account that gets the money; default: the payout's only payer."`
+	proposalFlags
 }
 
-func (c *officeApproveCommand) Run(ctx context.Context) error {
-	if err := c.loadRole(); err != nil {
-		return err
-	}
-	proposal, err := office.ReadProposal(c.genesis, c.Proposal)
-	if err != nil {
-		return err
-	}
-	return c.approveProposal(ctx, proposal, c.Proposal)
+func (c *officeReversePayoutCommand) Run(ctx context.Context) error {
+	return c.proposeAction(ctx, true, func() (office.Action, error) {
+		return c.session.PrepareReversal(ctx, c.Name, uint32(c.Account), (*uint32)(c.To))
+	})
 }
 
 type officeSubmitCommand struct {
@@ -235,6 +189,8 @@ func printResult(result office.Result, err error) error {
 		return err
 	case len(result.Rejections) > 0:
 		return fmt.Errorf("rejected in block %d: %w", result.Height, errors.Join(result.Rejections...))
+	case result.Outcomes == nil:
+		fmt.Printf("Already included in block %d, before the upgrade; nothing was repeated. An export shows its outcome.\n", result.Height)
 	case result.WasExecuted:
 		fmt.Printf("Already executed in block %d; nothing was repeated.\n", result.Height)
 	default:
@@ -274,10 +230,14 @@ func (c *officeAccountCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("Key:     %s\nFrozen:  %t\n", info.Key, info.Frozen)
+		fmt.Printf("Key:     %s\nFrozen:  %t\n", info.Key, info.FrozenBy != 0)
+		if info.FrozenBy != 0 {
+			fmt.Printf("By:      %v\n", info.FrozenBy)
+		}
 		if info.Balance != nil {
 			fmt.Printf("Balance: %s\n", c.currency.FormatWithCode(*info.Balance))
 		}
+		fmt.Printf("Verified in %v.\n", info.Block)
 		return nil
 	})
 }

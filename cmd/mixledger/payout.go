@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,12 +13,12 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/payout"
-	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
 type payoutCommand struct {
 	Check   payoutCheckCommand   `cmd:"" help:"List every bad row of a CSV or XLSX file, and print the row count and total. Works offline."`
 	Approve payoutApproveCommand `cmd:"" help:"Sign a file's exact rows. Two approvers each run this. Works offline."`
+	Diff    payoutDiffCommand    `cmd:"" help:"Write every row that a proposal adds, removes or changes as CSV. Works offline."`
 	Run     payoutRunCommand     `cmd:"" help:"Pay an approved file. Safe to repeat, from any machine."`
 	Report  payoutReportCommand  `cmd:"" help:"Write each row's current state as CSV."`
 }
@@ -65,32 +64,74 @@ type payoutApproveCommand struct {
 	Name     string            `required:"" help:"Payout name, such as 2027-w02. The ledger pays each account once per name."`
 	Payer    []accountArgument `required:"" placeholder:"ACCOUNT" help:"Account that may pay the rows: the office's or a field worker's. Repeatable."`
 	Proposal string            `required:"" placeholder:"FILE" help:"Proposal file. The first approver creates it and the second completes it."`
+	Replaces string            `placeholder:"FILE" help:"For a correction without --api: the proposal of the payout's current approval."`
 	approvalFlags
+	expiryFlag
 }
 
 func (c *payoutApproveCommand) Run(ctx context.Context) error {
-	if err := c.loadRole(); err != nil {
-		return err
+	return c.useLedger(ctx, false, func() error {
+		list, err := c.readValidList(c.currency)
+		if err != nil {
+			return err
+		}
+		var payers []uint32
+		for _, payer := range c.Payer {
+			payers = append(payers, uint32(payer))
+		}
+		action := office.NewPayoutAction(c.Name, payers, list)
+		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
+		if errors.Is(err, fs.ErrNotExist) {
+			if err = c.findReplaced(ctx, &action); err == nil {
+				proposal, err = c.newProposal(&c.roleFlags, action)
+			}
+		}
+		switch {
+		case err != nil:
+			return err
+		case !proposal.Equal(action):
+			return fmt.Errorf("your name, payers or rows differ from those in %s, which holds:\n%s", c.Proposal, proposal.Describe(c.genesis))
+		}
+		return c.approveProposal(ctx, proposal, c.Proposal)
+	})
+}
+
+// findReplaced sets action.Replaces from --replaces, or else from the ledger.
+func (c *payoutApproveCommand) findReplaced(ctx context.Context, action *office.Action) error {
+	if c.Replaces == "" && c.session != nil {
+		return c.session.PrepareCorrection(ctx, action)
+	} else if c.Replaces == "" {
+		return nil
 	}
-	list, err := c.readValidList(c.currency)
+	earlier, err := office.ReadProposal(c.genesis, c.Replaces)
 	if err != nil {
 		return err
 	}
-	var payers []uint32
-	for _, payer := range c.Payer {
-		payers = append(payers, uint32(payer))
+	if !earlier.IsPayoutApproval() || payout.DeriveID(earlier.PayoutName) != payout.DeriveID(c.Name) {
+		return fmt.Errorf("%s is not an approval of the payout %q", c.Replaces, c.Name)
 	}
-	action := office.NewPayoutAction(c.Name, payers, list)
-	proposal, err := office.ReadProposal(c.genesis, c.Proposal)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		proposal = office.NewProposal(c.genesis, action)
-	case err != nil:
+	action.Replaces = &office.ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs}
+	return nil
+}
+
+type payoutDiffCommand struct {
+	Proposal string `arg:"" help:"Proposal file from payout approve."`
+	outputFlag
+	genesisFlag
+}
+
+func (c *payoutDiffCommand) Run() error {
+	if err := c.loadGenesis(); err != nil {
 		return err
-	case !proposal.Equal(action):
-		return fmt.Errorf("your name, payers or rows differ from those in %s, which holds:\n%s", c.Proposal, proposal.Describe(c.currency))
 	}
-	return c.approveProposal(ctx, proposal, c.Proposal)
+	proposal, err := office.ReadProposal(c.genesis, c.Proposal)
+	if err != nil {
+		return err
+	}
+	if !proposal.IsPayoutApproval() {
+		return fmt.Errorf("%s proposes %q, not a payout", c.Proposal, proposal.Kind)
+	}
+	return c.writeOutput(func(output io.Writer) error { return proposal.WriteRowChanges(output, c.currency) })
 }
 
 type outputFlag struct {
@@ -125,9 +166,11 @@ type payoutRunCommand struct {
 func (c *payoutRunCommand) Run(ctx context.Context) error {
 	var report payout.Report
 	err := c.useOffice(ctx, &c.roleFlags, func(session *office.Office) (err error) {
-		run := office.PayoutRun{Name: c.Name, RowsPerBlock: c.RowsPerBlock}
-		if run.PayerKey, err = keyfile.Read(cmp.Or(c.PayerKey, c.KeyPath)); err != nil {
-			return err
+		run := office.PayoutRun{Name: c.Name, PayerKey: c.key, RowsPerBlock: c.RowsPerBlock}
+		if c.PayerKey != "" {
+			if run.PayerKey, err = readRoleKey(ctx, c.PayerKey); err != nil {
+				return err
+			}
 		}
 		if run.List, err = c.readValidList(c.currency); err != nil {
 			return err
@@ -169,10 +212,12 @@ func (c *payoutReportCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		outcomes, err := session.ReportPayout(ctx, c.Name, list)
+		outcomes, record, err := session.ReportPayout(ctx, c.Name, list)
 		if err != nil {
 			return err
 		}
+		fmt.Fprintf(os.Stderr, "Verified in %v: the whole payout has paid %d of %d rows, %s.\n",
+			record.Block, record.PaidCount, record.ApprovedCount, c.currency.FormatWithCode(record.PaidTotal))
 		return c.writeReport(payout.Report{Currency: c.currency, Rows: list.Rows, Outcomes: outcomes})
 	})
 }

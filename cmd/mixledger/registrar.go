@@ -32,13 +32,13 @@ type periodFlag struct {
 	Period string `required:"" placeholder:"FILE" help:"The secret file of the token period."`
 }
 
-func (f *periodFlag) loadIssuer() (*token.Issuer, error) {
-	const maxFileSize = 1 << 16
+func (f *periodFlag) loadPeriod() (office.Period, error) {
+	const maxFileSize = 16 << 20
 	data, err := keyfile.ReadSecret(f.Period, maxFileSize)
 	if err != nil {
-		return nil, err
+		return office.Period{}, err
 	}
-	return token.DecodeIssuer(data)
+	return office.DecodePeriod(data)
 }
 
 type qrFlag struct {
@@ -53,20 +53,42 @@ func (f *qrFlag) printCode(code string) error {
 type registrarStartPeriodCommand struct {
 	periodFlag
 	roleFlags
-	Days uint16 `default:"180" help:"Days until the period's tokens expire."`
+	API  []string `name:"api" env:"MIXLEDGER_API" placeholder:"HOST:PORT" help:"Validators' API addresses. Needed for a token authority that genesis does not list."`
+	Days uint16   `default:"180" help:"Days until the period's tokens expire."`
 }
 
-func (c *registrarStartPeriodCommand) Run() error {
-	if err := c.loadRole(); err != nil {
+// proveAuthority returns Period.RoleProof for the command's key.
+func (c *registrarStartPeriodCommand) proveAuthority(ctx context.Context) (encoded []byte, err error) {
+	key := office.GetPublicKey(c.key)
+	if key == c.genesis.Roles.TokenAuthority {
+		return nil, nil
+	} else if len(c.API) == 0 {
+		return nil, fmt.Errorf("key %s is not the token authority in this genesis file; if it was added later, pass --api", key)
+	}
+	err = (&apiFlags{API: c.API}).useOffice(ctx, &c.roleFlags, func(session *office.Office) error {
+		proof, err := session.Client.GetRoles(ctx)
+		if err != nil {
+			return err
+		}
+		if encoded = proof.Encode(); proof.Roles.FindRoles(key)&ledger.RoleTokenAuthority == 0 {
+			return fmt.Errorf("key %s is not the token authority", key)
+		}
+		return nil
+	})
+	return encoded, err
+}
+
+func (c *registrarStartPeriodCommand) Run(ctx context.Context) (err error) {
+	if err := c.loadRole(ctx); err != nil {
 		return err
 	}
-	if key := office.GetPublicKey(c.key); key != c.genesis.Roles.TokenAuthority {
-		return fmt.Errorf("key %s is not the token authority in this genesis file", key)
+	var period office.Period
+	if period.RoleProof, err = c.proveAuthority(ctx); err != nil {
+		return err
 	}
 	expiry := time.Now().UTC().Truncate(24*time.Hour).AddDate(0, 0, int(c.Days)+1)
-	issuer, err := token.NewIssuer(c.key, expiry)
-	if err == nil {
-		err = keyfile.WriteSecret(c.Period, issuer.Encode())
+	if period.Issuer, err = token.NewIssuer(c.key, expiry); err == nil {
+		err = keyfile.WriteSecret(c.Period, period.Encode())
 	}
 	if err == nil {
 		fmt.Printf("Tokens of %s expire on %s. Give this one file to every registrar.\n", c.Period, expiry.Format(time.DateOnly))
@@ -80,32 +102,35 @@ type registrarInviteCommand struct {
 }
 
 func (c *registrarInviteCommand) Run() error {
-	issuer, err := c.loadIssuer()
+	period, err := c.loadPeriod()
 	if err != nil {
 		return err
 	}
-	return c.printCode(enrolment.EncodeInvitation(issuer.Certificate()))
+	return c.printCode(enrolment.EncodeInvitation(append(period.Certificate(), period.RoleProof...)))
 }
 
 type grantFlags struct {
-	Requests    string `arg:"" help:"A request code, or a file with one code per line (- for standard input)."`
+	Requests    string `arg:"" help:"A request code, or a text, CSV or XLSX file with one code per line (- for standard input)."`
 	QRDirectory string `name:"qr-directory" placeholder:"DIRECTORY" help:"Also write each grant as LINE-ACCOUNT.png."`
 	periodFlag
 	roleFlags
 	apiFlags
 }
 
-// grantRequests prints one grant per request, in order.
+// grantRequests prints one line per input line.
 func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error {
-	issuer, err := f.loadIssuer()
+	period, err := f.loadPeriod()
 	if err != nil {
+		return err
+	}
+	if err := f.loadRole(ctx); err != nil { // A passphrase precedes requests on standard input.
 		return err
 	}
 	text, err := console.ReadCodes(ctx, f.Requests)
 	if err != nil {
 		return err
 	}
-	applicants, err := office.ParseRequests(text, issuer)
+	requests, err := office.ParseRequests([]byte(text), period.Issuer)
 	if err != nil {
 		return err
 	}
@@ -115,23 +140,25 @@ func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error
 		}
 	}
 	err = f.useOffice(ctx, &f.roleFlags, func(session *office.Office) error {
-		return session.GrantRequests(ctx, issuer, applicants, openAccounts)
+		return session.GrantRequests(ctx, period.Issuer, requests.Applicants, openAccounts)
 	})
+	if err == nil {
+		err = requests.WriteGrants(os.Stdout)
+	}
 	if err != nil {
 		return err
 	}
 	var images errgroup.Group
 	images.SetLimit(runtime.GOMAXPROCS(0))
-	for _, applicant := range applicants {
+	for _, applicant := range requests.Applicants {
 		account := ledger.FormatAccount(applicant.Account)
-		fmt.Println(account, applicant.Encode())
-		if f.QRDirectory != "" && ctx.Err() == nil {
+		if f.QRDirectory != "" && applicant.Refusal == nil && ctx.Err() == nil {
 			images.Go(func() error {
 				return console.WriteQRCode(filepath.Join(f.QRDirectory, fmt.Sprintf("%d-%s.png", applicant.Line, account)), applicant.Encode())
 			})
 		}
 	}
-	return cmp.Or(images.Wait(), ctx.Err())
+	return cmp.Or(images.Wait(), ctx.Err(), requests.CheckRefusals())
 }
 
 type registrarEnrolCommand struct{ grantFlags }
@@ -149,13 +176,13 @@ type registrarEnrolKeyCommand struct {
 }
 
 func (c *registrarEnrolKeyCommand) Run(ctx context.Context) error {
-	var accounts map[chain.Key]uint32
+	var accounts map[chain.Key]office.Enrolment
 	err := c.useOffice(ctx, &c.roleFlags, func(session *office.Office) (err error) {
 		accounts, err = session.EnrolKeys(ctx, []chain.Key{c.PublicKey})
 		return err
 	})
-	if err == nil {
-		fmt.Println(ledger.FormatAccount(accounts[c.PublicKey]))
+	if err = cmp.Or(err, accounts[c.PublicKey].Refusal); err == nil {
+		fmt.Println(ledger.FormatAccount(accounts[c.PublicKey].Account))
 	}
 	return err
 }

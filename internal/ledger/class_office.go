@@ -4,19 +4,23 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 const (
 	// MaxPayers bounds the accounts that may pay one payout.
 	MaxPayers = 4096
+	// MaxPayoutNameSize bounds Revision.Name, in bytes.
+	MaxPayoutNameSize = 256
 	// ApprovalSize is the size of a role key and its signature.
 	ApprovalSize = ed25519.PublicKeySize + ed25519.SignatureSize
 )
 
-// Office kinds are signed by role keys from genesis. They have no sequence
+// Office kinds are signed by the current role keys. They have no sequence
 // number: an ID executes at most once. They execute before the account kinds of
 // their block, in the order of these values.
 const (
@@ -26,7 +30,8 @@ const (
 	KindIssue Kind = 17
 	// KindRedeem destroys money in the accounts of Outputs. Two approvers sign.
 	KindRedeem Kind = 18
-	// KindUnfreeze unfreezes Account. One registrar or approver signs.
+	// KindUnfreeze unfreezes Account. One registrar or approver signs; only an
+	// approver lifts an approver's freeze.
 	KindUnfreeze Kind = 19
 	// KindReplaceKey changes the key of Account from Keys[0] to Keys[1]. It does
 	// not unfreeze the account. Two approvers sign.
@@ -34,11 +39,34 @@ const (
 	// KindFreeze stops payments from and to Account. One registrar or approver signs.
 	KindFreeze Kind = 21
 	// KindApprovePayout adds Payers and the rows in Outputs to Payout. It moves no
-	// money, and repeating a row is harmless. Two approvers sign.
+	// money, and repeating a row is harmless. Two approvers sign. It is the
+	// approval of format 1, and is rejected once Payout has a revision.
 	KindApprovePayout Kind = 22
 	// KindClosePayout deletes the rows of Payout and makes its ID unusable. Two approvers sign.
 	KindClosePayout Kind = 23
+	// KindRevisePayout is one transaction of a Revision, which replaces the payers
+	// and the unpaid rows of Payout, or creates it. Two approvers sign.
+	KindRevisePayout Kind = 24
+	// KindReversePayout takes back what Payout paid to Account. Outputs[0] holds
+	// that amount and the account that gets it. Two approvers sign.
+	KindReversePayout Kind = 25
+	// KindChangeRoles applies RoleChanges from the next block on. Two approvers sign.
+	KindChangeRoles Kind = 26
 )
+
+// expiringKindOffset is added to the first byte of a format 1 kind that has an ExpirySlot.
+const expiringKindOffset = 16
+
+// Revision describes the approval that a KindRevisePayout belongs to. Nothing
+// changes until all its transactions have executed.
+type Revision struct {
+	// Name is the payout's name, for reports.
+	Name string
+	// Digest identifies the approval's payers and rows. Base is the digest of those that the
+	// approvers saw it replace, or zero. The ledger rejects it if they are not the current ones.
+	Base, Digest                       chain.Hash
+	TransactionIndex, TransactionCount uint16
+}
 
 type fieldSet uint8
 
@@ -48,15 +76,9 @@ const (
 	fieldPayers
 	fieldOutputs
 	fieldKeys
-)
-
-// RoleSet is a bit set of roles.
-type RoleSet uint8
-
-// Roles.
-const (
-	RoleRegistrar RoleSet = 1 << iota
-	RoleApprover
+	fieldRevision
+	fieldRoleChanges
+	fieldExpiry
 )
 
 type officeRule struct {
@@ -66,19 +88,60 @@ type officeRule struct {
 	roles       RoleSet
 }
 
-var officeRules = [256]officeRule{
-	KindEnrol:         {"enrol", fieldKeys, 1, RoleRegistrar},
-	KindIssue:         {"issue", fieldOutputs, 2, RoleApprover},
-	KindRedeem:        {"redeem", fieldOutputs, 2, RoleApprover},
-	KindUnfreeze:      {"unfreeze", fieldAccount, 1, RoleRegistrar | RoleApprover},
-	KindReplaceKey:    {"replace-key", fieldAccount | fieldKeys, 2, RoleApprover},
-	KindFreeze:        {"freeze", fieldAccount, 1, RoleRegistrar | RoleApprover},
-	KindApprovePayout: {"approve-payout", fieldPayout | fieldPayers | fieldOutputs, 2, RoleApprover},
-	KindClosePayout:   {"close-payout", fieldPayout, 2, RoleApprover},
+var officeRules = buildOfficeRules()
+
+func buildOfficeRules() [256]officeRule {
+	rules := [256]officeRule{
+		KindEnrol:         {"enrol", fieldKeys, 1, RoleRegistrar},
+		KindIssue:         {"issue", fieldOutputs, ApproverQuorum, RoleApprover},
+		KindRedeem:        {"redeem", fieldOutputs, ApproverQuorum, RoleApprover},
+		KindUnfreeze:      {"unfreeze", fieldAccount, 1, RoleRegistrar | RoleApprover},
+		KindReplaceKey:    {"replace-key", fieldAccount | fieldKeys, ApproverQuorum, RoleApprover},
+		KindFreeze:        {"freeze", fieldAccount, 1, RoleRegistrar | RoleApprover},
+		KindApprovePayout: {"approve-payout", fieldPayout | fieldPayers | fieldOutputs, ApproverQuorum, RoleApprover},
+		KindClosePayout:   {"close-payout", fieldPayout, ApproverQuorum, RoleApprover},
+		KindRevisePayout:  {"approve-payout", fieldPayout | fieldPayers | fieldOutputs | fieldRevision | fieldExpiry, ApproverQuorum, RoleApprover},
+		KindReversePayout: {"reverse-payout", fieldAccount | fieldPayout | fieldOutputs | fieldExpiry, ApproverQuorum, RoleApprover},
+		KindChangeRoles:   {"change-roles", fieldRoleChanges | fieldExpiry, ApproverQuorum, RoleApprover},
+	}
+	for _, kind := range []Kind{KindIssue, KindRedeem, KindReplaceKey, KindClosePayout} {
+		rules[kind+expiringKindOffset] = rules[kind]
+		rules[kind+expiringKindOffset].fields |= fieldExpiry
+	}
+	return rules
 }
 
 // GetSignerRoles returns the roles that may sign an office kind.
 func (k Kind) GetSignerRoles() RoleSet { return officeRules[k].roles }
+
+// CreditsOutputs reports whether a confirmed row of this kind pays its recipient.
+func (k Kind) CreditsOutputs() bool {
+	return k.GetClass() == ClassAccount || k == KindIssue || k == KindReversePayout
+}
+
+// ListSigners returns the role keys that signed a well-formed office transaction, and nil for another class.
+func (t Transaction) ListSigners() (keys []chain.Key) {
+	if Kind(t[0]).GetClass() == ClassOffice {
+		_, approvals := t.SplitSignatures()
+		for approval := range slices.Chunk(approvals, ApprovalSize) {
+			keys = append(keys, chain.Key(approval))
+		}
+	}
+	return keys
+}
+
+// RepeatOutcome returns outcome for every row.
+func (c *Contents) RepeatOutcome(outcome Outcome) []Outcome {
+	return slices.Repeat([]Outcome{outcome}, c.CountRows())
+}
+
+// getEncodedKind returns the first byte of an office transaction.
+func (c *Contents) getEncodedKind() Kind {
+	if c.ExpirySlot != 0 && !c.Kind.hasField(fieldExpiry) {
+		return c.Kind + expiringKindOffset
+	}
+	return c.Kind
+}
 
 func (k Kind) hasField(field fieldSet) bool { return officeRules[k].fields&field != 0 }
 
@@ -96,14 +159,30 @@ func (c *Contents) validateOffice() error {
 	switch {
 	case c.Kind == KindReplaceKey && len(c.Keys) != 2:
 		return fmt.Errorf("%v has %d keys, expected the current and the new key", c.Kind, len(c.Keys))
-	case c.Kind == KindApprovePayout && (len(c.Payers) < 1 || len(c.Payers) > MaxPayers):
+	case c.Kind == KindReversePayout && len(c.Outputs) != 1:
+		return fmt.Errorf("%v has %d outputs, expected 1", c.Kind, len(c.Outputs))
+	case c.Kind > KindChangeRoles || c.getEncodedKind().hasField(fieldExpiry) != (c.ExpirySlot != 0):
+		return fmt.Errorf("%v cannot have expiry slot %d", c.Kind, c.ExpirySlot)
+	case c.Kind == KindRevisePayout && (c.Revision == nil || c.Revision.TransactionIndex >= c.Revision.TransactionCount):
+		return fmt.Errorf("%v has no revision, or its transaction index is not below the count", c.Kind)
+	case c.Kind == KindRevisePayout && len(c.Revision.Name) > MaxPayoutNameSize:
+		return fmt.Errorf("payout name has %d bytes, expected at most %d", len(c.Revision.Name), MaxPayoutNameSize)
+	case c.Kind == KindChangeRoles && (len(c.RoleChanges) < 1 || len(c.RoleChanges) > MaxRoleKeys):
+		return fmt.Errorf("%v has %d changes, expected 1 to %d", c.Kind, len(c.RoleChanges), MaxRoleKeys)
+	case slices.ContainsFunc(c.RoleChanges, func(change RoleChange) bool { return !change.isWellFormed() }):
+		return fmt.Errorf("%v has a change that does not name exactly one role", c.Kind)
+	case c.Kind.hasField(fieldPayers) && (len(c.Payers) < 1 || len(c.Payers) > MaxPayers):
 		return fmt.Errorf("%v has %d payers, expected 1 to %d", c.Kind, len(c.Payers), MaxPayers)
 	}
 	return nil
 }
 
+// appendOfficeFields takes a buffer that ends in Kind, and replaces that by the encoded kind.
 func (c *Contents) appendOfficeFields(buffer []byte) []byte {
-	buffer = append(buffer, c.Salt[:]...)
+	buffer = append(append(buffer[:len(buffer)-1], byte(c.getEncodedKind())), c.Salt[:]...)
+	if c.ExpirySlot != 0 {
+		buffer = binary.AppendUvarint(buffer, c.ExpirySlot)
+	}
 	if c.Kind.hasField(fieldAccount) {
 		buffer = binary.AppendUvarint(buffer, uint64(c.Account))
 	}
@@ -122,11 +201,26 @@ func (c *Contents) appendOfficeFields(buffer []byte) []byte {
 			buffer = append(buffer, c.Keys[index][:]...)
 		}
 	}
+	if revision := c.Revision; revision != nil && c.Kind.hasField(fieldRevision) {
+		buffer = append(append(wire.AppendSized(buffer, []byte(revision.Name)), revision.Base[:]...), revision.Digest[:]...)
+		buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, revision.TransactionIndex), revision.TransactionCount)
+	}
+	if c.Kind.hasField(fieldRoleChanges) {
+		buffer = binary.AppendUvarint(buffer, uint64(len(c.RoleChanges)))
+		for _, change := range c.RoleChanges {
+			buffer = change.appendTo(buffer)
+		}
+	}
 	return buffer
 }
 
 func (c *Contents) readOfficeFields(reader *wire.Reader) {
 	reader.Fill(c.Salt[:])
+	if c.Kind.hasField(fieldExpiry) {
+		if c.ExpirySlot = reader.Uvarint(); c.Kind > KindChangeRoles && c.ExpirySlot != 0 {
+			c.Kind -= expiringKindOffset
+		}
+	}
 	if c.Kind.hasField(fieldAccount) {
 		c.Account = codec.ReadAccountNumber(reader)
 	}
@@ -143,6 +237,14 @@ func (c *Contents) readOfficeFields(reader *wire.Reader) {
 		c.Keys = make([][32]byte, codec.ReadCount(reader, MaxRows, 32))
 		for index := range c.Keys {
 			reader.Fill(c.Keys[index][:])
+		}
+	}
+	if c.Kind.hasField(fieldRevision) {
+		c.Revision = &Revision{string(reader.Sized(MaxPayoutNameSize)), chain.ReadHash(reader), chain.ReadHash(reader), reader.Uint16(), reader.Uint16()}
+	}
+	if c.Kind.hasField(fieldRoleChanges) {
+		for range codec.ReadCount(reader, MaxRoleKeys, 34) {
+			c.RoleChanges = append(c.RoleChanges, readRoleChange(reader))
 		}
 	}
 }

@@ -30,6 +30,17 @@ const (
 	OutcomeInvalidKey
 	OutcomeKeyMismatch
 	OutcomeLimitExceeded
+	OutcomeNeedsPayout
+	_ // outcomeEscape
+	OutcomeUnknownPayout
+	OutcomeExpired
+	OutcomeRetiredKey
+	OutcomeApproverNeeded
+	OutcomeApprovalChanged
+	OutcomeNotPaid
+	OutcomeRoleHeld
+	OutcomeRoleNotHeld
+	OutcomeTooFewApprovers
 )
 
 var outcomeReasons = [...]string{
@@ -47,11 +58,21 @@ var outcomeReasons = [...]string{
 	OutcomeInvalidKey:        "key is not a valid public key",
 	OutcomeKeyMismatch:       "account's current key differs from the approved one",
 	OutcomeLimitExceeded:     "a ledger limit would be exceeded",
+	OutcomeNeedsPayout:       "this recipient and amount belong to an approved payout; pay them under its name",
+	OutcomeUnknownPayout:     "no payout with this name is approved",
+	OutcomeExpired:           "the proposal has expired",
+	OutcomeRetiredKey:        "key was replaced and can never be used again",
+	OutcomeApproverNeeded:    "only an approver can lift an approver's freeze, or freeze an account of the office",
+	OutcomeApprovalChanged:   "the payout has an approval that this one did not take into account",
+	OutcomeNotPaid:           "the payout did not pay this amount to this account, or the row is reversed already",
+	OutcomeRoleHeld:          "key already has this role",
+	OutcomeRoleNotHeld:       "key does not have this role",
+	OutcomeTooFewApprovers:   "fewer than two approvers would remain",
 }
 
 // String returns the reason in English.
 func (o Outcome) String() string {
-	if int(o) >= len(outcomeReasons) {
+	if int(o) >= len(outcomeReasons) || o == outcomeEscape {
 		return fmt.Sprintf("outcome %d", uint8(o))
 	}
 	return outcomeReasons[o]
@@ -64,6 +85,9 @@ const (
 	MaxSummarySize = 320
 	// digestMarker starts a summary that was replaced by its hash.
 	digestMarker = 1<<outcomeBits - 1
+	// outcomeEscape, in a run that stores its full length, means that the outcome follows in one byte.
+	// An account transaction has such an outcome only for all its rows at once.
+	outcomeEscape = 1<<outcomeBits - 1
 )
 
 // OutcomeSummary is the run-length encoding of a transaction's outcomes. It is
@@ -80,7 +104,11 @@ func SummarizeOutcomes(outcomes []Outcome) OutcomeSummary {
 		for end < len(outcomes) && outcomes[end] == outcomes[start] {
 			end++
 		}
-		summary = binary.AppendUvarint(summary, uint64(end-start-1)<<outcomeBits|uint64(outcomes[start]))
+		if outcome := outcomes[start]; outcome < outcomeEscape {
+			summary = binary.AppendUvarint(summary, uint64(end-start-1)<<outcomeBits|uint64(outcome))
+		} else {
+			summary = append(binary.AppendUvarint(summary, uint64(end-start)<<outcomeBits|outcomeEscape), byte(outcome))
+		}
 	}
 	return summary
 }
@@ -110,9 +138,17 @@ func (o OutcomeSummary) Expand(rowCount int) ([]Outcome, error) {
 	}
 	reader := wire.NewReader(o)
 	for index := 0; index < rowCount && reader.Err() == nil; {
-		run := reader.Bounded(uint64(rowCount-index)<<outcomeBits - 1)
-		for range run>>outcomeBits + 1 {
-			outcomes[index] = Outcome(run % (1 << outcomeBits))
+		run := reader.Uvarint()
+		length, outcome := run>>outcomeBits+1, Outcome(run%(1<<outcomeBits))
+		if outcome == outcomeEscape {
+			length, outcome = length-1, Outcome(reader.Uint8())
+		}
+		if length == 0 || length > uint64(rowCount-index) {
+			reader.Fail("run at row index %d has length %d", index, length)
+			break
+		}
+		for range length {
+			outcomes[index] = outcome
 			index++
 		}
 	}

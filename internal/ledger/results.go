@@ -135,7 +135,7 @@ func (r *BlockResults) VisitOutcomes(body []byte, visit func(Transaction, *Conte
 	_, err := VisitBody(body, func(transaction Transaction, contents *Contents) {
 		var summary OutcomeSummary
 		if index == rejectedIndex {
-			summary = reader.Sized(MaxRows)
+			summary = reader.Sized(2 * MaxRows)
 			rejectedIndex = readIndex()
 		}
 		visit(transaction, contents, summary)
@@ -155,6 +155,8 @@ type ExecutedTransaction struct {
 	// Enrolled is set for KindEnrol: the account number of each key whose outcome
 	// is OutcomeConfirmed or OutcomeDuplicateKey.
 	Enrolled []uint32
+	// Signers holds the role keys that signed an office transaction.
+	Signers []chain.Key
 }
 
 // DecodeBlock returns the transactions of a block in execution order.
@@ -169,7 +171,7 @@ func DecodeBlock(body, results []byte) ([]ExecutedTransaction, error) {
 		if rowError != nil {
 			return
 		}
-		entry := ExecutedTransaction{Contents: *contents, ID: transaction.ComputeID()}
+		entry := ExecutedTransaction{Contents: *contents, ID: transaction.ComputeID(), Signers: transaction.ListSigners()}
 		*contents = Contents{} // entry owns the slices now
 		entry.Outcomes, rowError = summary.Expand(entry.CountRows())
 		if entry.Kind == KindEnrol {

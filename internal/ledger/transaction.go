@@ -102,6 +102,11 @@ type Contents struct {
 	Outputs  []Output
 	Payers   []uint32
 	Keys     [][32]byte
+
+	// ExpirySlot is the first slot in which a proposal is rejected. It is 0 in a format 1 encoding.
+	ExpirySlot  uint64
+	Revision    *Revision
+	RoleChanges []RoleChange
 }
 
 // CountRows returns the number of outcomes that executing the transaction produces.

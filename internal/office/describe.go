@@ -1,50 +1,123 @@
 package office
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
-// Describe returns the text that an approver reads before signing. It is computed from the fields that are signed.
-func (p *Proposal) Describe(currency amount.Currency) string {
-	var text strings.Builder
-	addLine := func(label, format string, arguments ...any) {
-		fmt.Fprintf(&text, "%-13s%s\n", label+":", fmt.Sprintf(format, arguments...))
-	}
-	addLine("Action", "%s", p.Kind)
-	if p.PayoutName != "" {
-		addLine("Payout", "%q", p.PayoutName)
-	}
-	for _, payer := range p.Payers {
-		addLine("Payer", "%s", ledger.FormatAccount(payer))
-	}
-	if p.Kind == ledger.KindReplaceKey && len(p.Keys) == 2 {
-		addLine("Account", "%s", ledger.FormatAccount(p.Account))
-		addLine("Current key", "%s", p.Keys[0])
-		addLine("New key", "%s", p.Keys[1])
-	}
+// maxListedChanges bounds the changed rows that a description names.
+const maxListedChanges = 20
+
+type description struct {
+	strings.Builder
+	currency amount.Currency
+}
+
+func (d *description) addLine(label, format string, arguments ...any) {
+	fmt.Fprintf(d, "%-13s%s\n", label+":", fmt.Sprintf(format, arguments...))
+}
+
+func (d *description) formatTotal(outputs []ledger.Output) string {
 	var total uint64
-	for _, output := range p.Outputs {
-		total = min(total+output.Amount, ledger.MaxAmount+1)
-		if p.Kind != ledger.KindApprovePayout {
-			addLine("Account", "%s, %s", ledger.FormatAccount(output.Recipient), currency.FormatWithCode(output.Amount))
+	for _, output := range outputs {
+		if total += output.Amount; output.Amount > ledger.MaxAmount || total > ledger.MaxAmount {
+			return "more than " + d.currency.FormatWithCode(ledger.MaxAmount)
 		}
 	}
-	if p.Kind == ledger.KindApprovePayout {
-		addLine("Rows", "%d", len(p.Outputs))
-		if total > ledger.MaxAmount {
-			addLine("Total", "more than %s", currency.FormatWithCode(ledger.MaxAmount))
-		} else {
-			addLine("Total", "%s", currency.FormatWithCode(total))
+	return d.currency.FormatWithCode(total)
+}
+
+// Describe returns the text that an approver reads before signing. It is computed from the fields that are signed.
+func (p *Proposal) Describe(genesis *chain.Genesis) string {
+	d := &description{currency: amount.GetCurrency(genesis)}
+	d.addLine("Action", "%s", p.Kind)
+	if p.PayoutName != "" {
+		d.addLine("Payout", "%q", p.PayoutName)
+	}
+	switch {
+	case p.IsPayoutApproval():
+		d.addPayout(p.Action)
+	case p.Kind == ledger.KindReplaceKey && len(p.Keys) == 2:
+		d.addLine("Account", "%s", ledger.FormatAccount(p.Account))
+		d.addLine("Current key", "%s", p.Keys[0])
+		d.addLine("New key", "%s", p.Keys[1])
+	case p.Kind == ledger.KindReversePayout && len(p.Outputs) == 1:
+		d.addLine("Take from", "%s, %s", ledger.FormatAccount(p.Account), d.formatTotal(p.Outputs))
+		d.addLine("Return to", "%s", ledger.FormatAccount(p.Outputs[0].Recipient))
+	default:
+		for _, output := range p.Outputs {
+			d.addLine("Account", "%s, %s", ledger.FormatAccount(output.Recipient), d.currency.FormatWithCode(output.Amount))
 		}
-		addLine("Digest", "%s", payout.ComputeDigest(p.Outputs))
+	}
+	for _, change := range p.RoleChanges {
+		d.addLine(map[bool]string{false: "Add", true: "Revoke"}[change.Revoke], "%v %s", change.Role, change.Key)
+	}
+	if p.ExpirySlot != 0 {
+		d.addLine("Expires", "%s", genesis.GetSlotStart(p.ExpirySlot).UTC().Format(time.RFC3339))
 	}
 	for _, approval := range p.Approvals {
-		addLine("Approved by", "%s", approval.Key)
+		d.addLine("Approved by", "%s", approval.Key)
 	}
-	return text.String()
+	return d.String()
+}
+
+func (d *description) addPayout(action Action) {
+	for _, payer := range action.Payers {
+		d.addLine("Payer", "%s", ledger.FormatAccount(payer))
+	}
+	d.addLine("Rows", "%d", len(action.Outputs))
+	d.addLine("Total", "%s", d.formatTotal(action.Outputs))
+	d.addLine("Digest", "%s", payout.ComputeDigest(action.Outputs))
+	replaced := action.Replaces
+	if replaced == nil {
+		return
+	}
+	d.addLine("Replaces", "the approval of %d rows and %s; rows that are paid stay paid", len(replaced.Outputs), d.formatTotal(replaced.Outputs))
+	for _, payer := range subtractAccounts(action.Payers, replaced.Payers) {
+		d.addLine("Added", "payer %s", ledger.FormatAccount(payer))
+	}
+	for _, payer := range subtractAccounts(replaced.Payers, action.Payers) {
+		d.addLine("Removed", "payer %s", ledger.FormatAccount(payer))
+	}
+	d.addRowChanges(action.ListRowChanges())
+}
+
+// addRowChanges counts all changes and names the largest.
+func (d *description) addRowChanges(changes []RowChange) {
+	var addedCount, removedCount int
+	for _, change := range changes {
+		if change.Before == 0 {
+			addedCount++
+		} else if change.After == 0 {
+			removedCount++
+		}
+	}
+	d.addLine("Difference", "%d rows added, %d removed, %d changed", addedCount, removedCount, len(changes)-addedCount-removedCount)
+	computeSize := func(change RowChange) uint64 {
+		return max(change.Before, change.After) - min(change.Before, change.After)
+	}
+	slices.SortFunc(changes, func(a, b RowChange) int {
+		return cmp.Or(cmp.Compare(computeSize(b), computeSize(a)), cmp.Compare(a.Recipient, b.Recipient))
+	})
+	for _, change := range changes[:min(len(changes), maxListedChanges)] {
+		switch account := ledger.FormatAccount(change.Recipient); {
+		case change.Before == 0:
+			d.addLine("Added", "%s, %s", account, d.currency.FormatWithCode(change.After))
+		case change.After == 0:
+			d.addLine("Removed", "%s, %s", account, d.currency.FormatWithCode(change.Before))
+		default:
+			d.addLine("Changed", "%s, from %s to %s", account, d.currency.Format(change.Before), d.currency.FormatWithCode(change.After))
+		}
+	}
+	if len(changes) > maxListedChanges {
+		d.addLine("Not shown", "%d differences that are no larger; mixledger payout diff lists all", len(changes)-maxListedChanges)
+	}
 }

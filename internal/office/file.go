@@ -22,4 +22,4 @@ func WriteReport(path string, write func(io.Writer) error) error {
 	return vfs.ReplaceFile(path, write)
 }
 
-var reportHeader = regexp.MustCompile("^\ufeff(row,account,amount,reference,status|first_height,last_height|height,time,kind),")
+var reportHeader = regexp.MustCompile("^\ufeff(row,account,amount,reference,status|first_height,last_height|height,time,kind|account,amount_before|account,balance|payout,id),")

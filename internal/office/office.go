@@ -4,15 +4,18 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api"
 )
 
@@ -72,6 +75,9 @@ func (o *Office) submitUntilExecuted(ctx context.Context, listPending func() ([]
 				resubmitTime = time.Now().Add(resubmitBlocks * interval)
 			}
 		}
+		if errors.As(err, new(signerError)) {
+			return err
+		}
 		if err != nil && !errors.Is(err, api.ErrUnavailable) || time.Since(lastProgress) >= o.Timeout {
 			return errors.Join(ErrUnconfirmed, err)
 		}
@@ -94,9 +100,10 @@ func limitSize(transactions []ledger.Transaction) []ledger.Transaction {
 	return transactions
 }
 
-// Result holds the outcomes of office transactions, row by row, as a validator reports them.
+// Result holds the proven outcomes of office transactions, row by row.
 type Result struct {
-	Height   uint64 // of the last transaction
+	Height uint64 // of the last transaction
+	// Outcomes is nil if a transaction executed in format 1, whose state does not hold outcomes.
 	Outcomes []ledger.Outcome
 	// Rejections describes the rows whose outcome is not OutcomeConfirmed.
 	Rejections []error
@@ -104,37 +111,50 @@ type Result struct {
 	WasExecuted bool
 }
 
-// executeTransactions executes transactions signed by role keys. They have rowCount rows in all.
-func (o *Office) executeTransactions(ctx context.Context, stage string, transactions []ledger.Transaction, rowCount int) (Result, error) {
-	results := make(map[chain.Hash]api.OfficeResult)
-	ids := make([]chain.Hash, len(transactions))
+// executeTransactions executes transactions that have the same signers.
+func (o *Office) executeTransactions(ctx context.Context, stage string, transactions []ledger.Transaction) (Result, error) {
+	ids, rowCounts, totalCount := make([]chain.Hash, len(transactions)), make([]int, len(transactions)), 0
 	for index, transaction := range transactions {
-		ids[index] = transaction.ComputeID()
+		contents, err := transaction.Decode()
+		if err != nil {
+			return Result{}, err
+		}
+		ids[index], rowCounts[index], totalCount = transaction.ComputeID(), contents.CountRows(), totalCount+contents.CountRows()
 	}
-	result, doneCount := Result{WasExecuted: true}, 0
+	records, result := make(map[chain.Hash]system.Record), Result{WasExecuted: true}
+	isExecuted := func(id chain.Hash) bool { return records[id].Height > 0 }
+	var signersCheckedAt time.Time
 	err := o.submitUntilExecuted(ctx, func() (pending []ledger.Transaction, err error) {
-		pendingIDs := slices.DeleteFunc(slices.Clone(ids), func(id chain.Hash) bool { return results[id].Height > 0 })
-		latest, err := o.Client.GetResults(ctx, pendingIDs)
+		// The signers are checked first: once they are revoked, what has not executed never will.
+		var signersError error
+		if time.Since(signersCheckedAt) >= o.Client.Genesis.Parameters.BlockInterval {
+			signersError, signersCheckedAt = o.checkSigners(ctx, transactions[0]), time.Now()
+		}
+		latest, err := o.Client.GetRecords(ctx, slices.DeleteFunc(slices.Clone(ids), isExecuted))
 		if err != nil {
 			return nil, err
 		}
-		for index, id := range pendingIDs {
-			results[id] = latest[index]
-			doneCount += len(latest[index].Outcomes)
-		}
+		maps.Copy(records, latest)
+		doneCount := totalCount
 		for index, id := range ids {
-			if results[id].Height == 0 {
-				pending, result.WasExecuted = append(pending, transactions[index]), false
+			if !isExecuted(id) {
+				pending, result.WasExecuted, doneCount = append(pending, transactions[index]), false, doneCount-rowCounts[index]
 			}
 		}
-		o.reportProgress(stage, min(doneCount, rowCount), rowCount)
-		return pending, nil
+		if o.reportProgress(stage, doneCount, totalCount); len(pending) == 0 {
+			return nil, nil
+		}
+		return pending, signersError
 	})
-	for _, id := range ids {
-		result.Height, result.Outcomes = max(result.Height, results[id].Height), append(result.Outcomes, results[id].Outcomes...)
+	hasOutcomes := true
+	for index := 0; err == nil && index < len(ids); index++ {
+		var outcomes []ledger.Outcome
+		record := records[ids[index]]
+		outcomes, err = record.Outcomes.Expand(rowCounts[index])
+		result.Height, result.Outcomes, hasOutcomes = max(result.Height, record.Height), append(result.Outcomes, outcomes...), hasOutcomes && record.HasOutcomes()
 	}
-	if err == nil && len(result.Outcomes) != rowCount {
-		err = fmt.Errorf("validator reported %d outcomes, expected %d", len(result.Outcomes), rowCount)
+	if !hasOutcomes {
+		result.Outcomes = nil
 	}
 	return result, err
 }
@@ -145,11 +165,32 @@ func (o *Office) SubmitProposal(ctx context.Context, proposal *Proposal) (Result
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := o.executeTransactions(ctx, "Submitting", transactions, max(1, len(proposal.Outputs)))
-	if err == nil {
+	result, err := o.executeTransactions(ctx, "Submitting", transactions)
+	if err != nil {
+		return result, err
+	}
+	if rejection := result.findWholeRejection(); rejection != nil {
+		result.Rejections = []error{rejection}
+	} else if proposal.Kind == ledger.KindReversePayout {
+		result.listRejections(nil)
+	} else {
 		result.listRejections(proposal.Outputs)
 	}
-	return result, err
+	return result, nil
+}
+
+// findWholeRejection returns the reason that applies to a proposal rather than to one of its rows, if there is one.
+func (r *Result) findWholeRejection() error {
+	for _, outcome := range r.Outcomes {
+		switch outcome {
+		case ledger.OutcomeExpired, ledger.OutcomePayoutClosed:
+			return errors.New(outcome.String())
+		case ledger.OutcomeApprovalChanged:
+			return fmt.Errorf("%v; approve the file again in a new proposal, with --api or --replaces, so that the approvers see the difference", outcome)
+		default:
+		}
+	}
+	return nil
 }
 
 // listRejections fills in Rejections. outputs is empty, or has one element per outcome.
@@ -171,23 +212,16 @@ func (o *Office) PrepareKeyReplacement(ctx context.Context, account uint32, newK
 	if err != nil {
 		return Action{}, err
 	}
-	owners, err := o.Client.FindAccounts(ctx, []chain.Key{newKey})
-	if owner, isUsed := owners[newKey]; isUsed {
-		err = fmt.Errorf("the request's key already belongs to account %s", ledger.FormatAccount(owner))
+	enrolments, err := o.findEnrolments(ctx, []chain.Key{newKey})
+	if entry, isUsed := enrolments[newKey]; isUsed {
+		err = cmp.Or(entry.Refusal, fmt.Errorf("the request's key already belongs to account %s", ledger.FormatAccount(entry.Account)))
 	}
 	return Action{Kind: ledger.KindReplaceKey, Account: account, Keys: []chain.Key{info.Key, newKey}}, err
 }
 
-func (o *Office) requireRole(roles api.Role, name string) error {
-	if key := GetPublicKey(o.Key); api.FindRoles(o.Client.Genesis, key)&roles == 0 {
-		return fmt.Errorf("key %s is not %s in this genesis file", key, name)
-	}
-	return nil
-}
-
 // SetFrozen freezes or unfreezes account. It needs one registrar or approver, and not the phone.
 func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Result, error) {
-	if err := o.requireRole(api.RoleRegistrar|api.RoleApprover, "a registrar or an approver"); err != nil {
+	if _, err := o.requireRole(ctx, ledger.RoleRegistrar|ledger.RoleApprover); err != nil {
 		return Result{}, err
 	}
 	contents := ledger.Contents{Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt()}
@@ -198,7 +232,7 @@ func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Re
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := o.executeTransactions(ctx, "Submitting", []ledger.Transaction{transaction}, 1)
+	result, err := o.executeTransactions(ctx, "Submitting", []ledger.Transaction{transaction})
 	result.listRejections(nil)
 	return result, err
 }

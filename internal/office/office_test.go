@@ -46,7 +46,7 @@ func connectOffice(network *apitest.Network, role string, addresses ...string) *
 }
 
 func approveAction(t testing.TB, genesis *chain.Genesis, action Action) *Proposal {
-	proposal := NewProposal(genesis, action)
+	proposal := NewProposal(genesis, action, time.Now().Add(time.Hour))
 	requireNoError(t, errors.Join(proposal.Approve(genesis, apitest.DeriveKey("approver-1")), proposal.Approve(genesis, apitest.DeriveKey("approver-2"))))
 	return proposal
 }
@@ -55,7 +55,7 @@ var issueAction = Action{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recip
 
 func TestProposalNeedsTwoDifferentApprovers(t *testing.T) {
 	genesis, _, _ := apitest.NewGenesis(2)
-	proposal := NewProposal(genesis, issueAction)
+	proposal := NewProposal(genesis, issueAction, time.Now().Add(time.Hour))
 	requireNoError(t, proposal.Approve(genesis, apitest.DeriveKey("approver-1")))
 	requireError(t, proposal.Approve(genesis, apitest.DeriveKey("approver-1")), "must differ")
 	requireError(t, proposal.Approve(genesis, apitest.DeriveKey("registrar")), "not an approver")
@@ -161,12 +161,14 @@ func TestEnrolmentIsIdempotentAndRenewalOpensNoAccount(t *testing.T) {
 		requireNoError(t, err)
 		code := enrolment.EncodeRequest(apitest.DeriveKey("phone"), enrolment.ComputePeriodID(issuer.Certificate()), request.Blinded())
 
-		_, err = ParseRequests(code+"\n\n"+code[:100]+"\n"+enrolment.EncodeRequest(apitest.DeriveKey("phone"), enrolment.PeriodID{}, request.Blinded()), issuer)
+		_, err = ParseRequests([]byte(code+"\n\n"+code[:100]+"\n"+enrolment.EncodeRequest(apitest.DeriveKey("phone"), enrolment.PeriodID{}, request.Blinded())), issuer)
 		requireError(t, err, "line 3: code has")
 		requireError(t, err, "line 4: request answers another period")
-		applicants, err := ParseRequests(code+"\r\n"+code, issuer)
+		requests, err := ParseRequests([]byte(code+"\r\n"+code), issuer)
 		requireNoError(t, err)
-		requireError(t, office.GrantRequests(t.Context(), issuer, applicants, false), "no account has the request's key")
+		applicants := requests.Applicants
+		requireNoError(t, office.GrantRequests(t.Context(), issuer, applicants, false))
+		requireError(t, requests.CheckRefusals(), "no account has the request's key")
 		for _, openAccounts := range []bool{true, true, false} {
 			requireNoError(t, office.GrantRequests(t.Context(), issuer, applicants, openAccounts))
 			if count := network.State.GetSummary().AccountCount; count != 3 || applicants[0].Account != 2 || applicants[1].Account != 2 {

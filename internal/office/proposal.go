@@ -10,21 +10,24 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 const (
-	proposalFormat  = 1
-	maxProposalSize = 64 << 20
-	approverCount   = 2
+	// proposalFormat 1 had no expiry, and its payout approvals added rows.
+	proposalFormat  = 2
+	maxProposalSize = 256 << 20
 )
 
-// Action is what two approvers agree to. It becomes one transaction per ledger.MaxRows outputs.
+// Action is what two approvers agree to. A payout's approval becomes one transaction per ledger.MaxRows outputs.
 type Action struct {
 	Kind       ledger.Kind     `json:"kind"`
 	Account    uint32          `json:"account,omitempty"`
@@ -32,20 +35,29 @@ type Action struct {
 	Payers     []uint32        `json:"payers,omitempty"`
 	Keys       []chain.Key     `json:"keys,omitempty"`
 	Outputs    []ledger.Output `json:"outputs,omitempty"`
+
+	Replaces    *ReplacedApproval   `json:"replaces,omitempty"`
+	RoleChanges []ledger.RoleChange `json:"role_changes,omitempty"`
 }
 
 // NewPayoutAction returns the approval of list. It does not depend on the order of the rows or of payers.
 func NewPayoutAction(name string, payers []uint32, list *payout.List) Action {
 	return Action{
-		Kind: ledger.KindApprovePayout, PayoutName: name,
+		Kind: ledger.KindRevisePayout, PayoutName: name,
 		Payers: slices.Compact(slices.Sorted(slices.Values(payers))), Outputs: payout.SortOutputs(list.ListOutputs()),
 	}
 }
 
-// Equal reports whether a and other yield the same transactions.
+// IsPayoutApproval reports whether the action approves a payout, in either format.
+func (a Action) IsPayoutApproval() bool {
+	return a.Kind == ledger.KindRevisePayout || a.Kind == ledger.KindApprovePayout
+}
+
+// Equal reports whether a and other ask for the same, whatever approval they replace.
 func (a Action) Equal(other Action) bool {
-	return a.Kind == other.Kind && a.Account == other.Account && payout.DeriveID(a.PayoutName) == payout.DeriveID(other.PayoutName) &&
-		slices.Equal(a.Payers, other.Payers) && slices.Equal(a.Keys, other.Keys) && slices.Equal(a.Outputs, other.Outputs)
+	return (a.Kind == other.Kind || a.IsPayoutApproval() && other.IsPayoutApproval()) && a.Account == other.Account &&
+		payout.DeriveID(a.PayoutName) == payout.DeriveID(other.PayoutName) && slices.Equal(a.Payers, other.Payers) &&
+		slices.Equal(a.Keys, other.Keys) && slices.Equal(a.Outputs, other.Outputs) && slices.Equal(a.RoleChanges, other.RoleChanges)
 }
 
 // Proposal is an Action with the approvals collected so far. Its file passes from one approver to the next; the
@@ -54,8 +66,11 @@ type Proposal struct {
 	Format  int        `json:"format"`
 	ChainID chain.Hash `json:"chain_id"`
 	// Salt makes two proposals with equal actions distinct. One proposal executes once, however often it is submitted.
-	Salt      [8]byte    `json:"salt"`
-	Approvals []Approval `json:"approvals"`
+	Salt       [8]byte    `json:"salt"`
+	ExpirySlot uint64     `json:"expiry_slot,omitempty"`
+	Approvals  []Approval `json:"approvals"`
+	// RoleProof is an encoded ledger.RoleProof, by which an offline approver recognises keys that genesis does not list.
+	RoleProof []byte `json:"role_proof,omitempty"`
 	Action
 }
 
@@ -65,9 +80,9 @@ type Approval struct {
 	Signatures [][]byte  `json:"signatures"`
 }
 
-// NewProposal returns an unsigned proposal of action.
-func NewProposal(genesis *chain.Genesis, action Action) *Proposal {
-	return &Proposal{Format: proposalFormat, ChainID: genesis.ID(), Salt: drawSalt(), Action: action}
+// NewProposal returns an unsigned proposal of action, which the ledger rejects from expiry on.
+func NewProposal(genesis *chain.Genesis, action Action, expiry time.Time) *Proposal {
+	return &Proposal{Format: proposalFormat, ChainID: genesis.ID(), Salt: drawSalt(), ExpirySlot: genesis.GetSlot(expiry) + 1, Action: action}
 }
 
 func drawSalt() (salt [8]byte) {
@@ -76,38 +91,63 @@ func drawSalt() (salt [8]byte) {
 }
 
 func (p *Proposal) listContents() []ledger.Contents {
-	base := ledger.Contents{Kind: p.Kind, Account: p.Account, Salt: p.Salt, Payers: p.Payers}
+	base := ledger.Contents{Kind: p.Kind, Account: p.Account, Salt: p.Salt, Payers: p.Payers, ExpirySlot: p.ExpirySlot, RoleChanges: p.RoleChanges}
 	if p.PayoutName != "" {
 		base.Payout = payout.DeriveID(p.PayoutName)
 	}
 	for _, key := range p.Keys {
 		base.Keys = append(base.Keys, key)
 	}
-	if len(p.Outputs) == 0 {
+	if base.Outputs = p.Outputs; len(p.Outputs) == 0 || !p.IsPayoutApproval() {
 		return []ledger.Contents{base}
 	}
 	var contents []ledger.Contents
 	for base.Outputs = range slices.Chunk(p.Outputs, ledger.MaxRows) {
 		contents = append(contents, base)
 	}
+	if p.Kind == ledger.KindRevisePayout {
+		revision := ledger.Revision{
+			Name: p.PayoutName, Base: p.Replaces.computeDigest(), Digest: system.ComputeApprovalDigest(p.Payers, p.Outputs),
+			TransactionCount: uint16(len(contents)),
+		}
+		for index := range contents {
+			revision.TransactionIndex = uint16(index)
+			contents[index].Revision = new(revision)
+		}
+	}
 	return contents
 }
 
-// CheckApprover returns an error unless key may add an approval.
+// CheckApprover returns an error unless key may add an approval, according to RoleProof or else to genesis.
 func (p *Proposal) CheckApprover(genesis *chain.Genesis, key chain.Key) error {
-	switch {
-	case api.FindRoles(genesis, key)&api.RoleApprover == 0:
-		return fmt.Errorf("key %s is not an approver in this genesis file", key)
-	case slices.ContainsFunc(p.Approvals, func(approval Approval) bool { return approval.Key == key }):
+	roles, err := ledger.VerifyRoleProof(genesis, new(bls.Scheme), p.RoleProof)
+	if err != nil {
+		return err
+	}
+	switch expiry := genesis.GetSlotStart(p.ExpirySlot); {
+	case p.hasApproval(key):
 		return fmt.Errorf("key %s has already approved this proposal; the two approvers must differ", key)
 	case p.IsApproved():
 		return errors.New("the proposal already has both approvals")
+	case p.ExpirySlot != 0 && !time.Now().Before(expiry):
+		return fmt.Errorf("the proposal expired on %s; make a new one", expiry.UTC().Format(time.RFC3339))
+	}
+	for _, approval := range append(slices.Clip(p.Approvals), Approval{Key: key}) {
+		if err := checkRole(roles, approval.Key, ledger.RoleApprover); err != nil && len(p.RoleProof) == 0 {
+			return fmt.Errorf("%w in this genesis file; if it was added later, pass --api", err)
+		} else if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
+func (p *Proposal) hasApproval(key chain.Key) bool {
+	return slices.ContainsFunc(p.Approvals, func(approval Approval) bool { return approval.Key == key })
+}
+
 // IsApproved reports whether the proposal can be submitted.
-func (p *Proposal) IsApproved() bool { return len(p.Approvals) >= approverCount }
+func (p *Proposal) IsApproved() bool { return len(p.Approvals) >= ledger.ApproverQuorum }
 
 // Approve adds key's signatures.
 func (p *Proposal) Approve(genesis *chain.Genesis, key ed25519.PrivateKey) error {
@@ -132,7 +172,7 @@ func (a Approval) getSignature(index int) ledger.Approval {
 
 func (p *Proposal) assembleTransactions() ([]ledger.Transaction, error) {
 	if !p.IsApproved() {
-		return nil, fmt.Errorf("the proposal has %d of %d approvals", len(p.Approvals), approverCount)
+		return nil, fmt.Errorf("the proposal has %d of %d approvals", len(p.Approvals), ledger.ApproverQuorum)
 	}
 	var transactions []ledger.Transaction
 	for index, contents := range p.listContents() {
@@ -153,7 +193,7 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 	switch err := decoder.Decode(proposal); {
 	case err != nil:
 		return nil, fmt.Errorf("not a proposal file: %w", err)
-	case proposal.Format != proposalFormat:
+	case proposal.Format < 1 || proposal.Format > proposalFormat:
 		return nil, fmt.Errorf("format is %d, expected %d", proposal.Format, proposalFormat)
 	case proposal.ChainID != genesis.ID():
 		return nil, fmt.Errorf("proposal is for the network %s, but the genesis file is that of %s", proposal.ChainID, genesis.ID())
@@ -161,13 +201,13 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 		return nil, errors.New("proposal has no approval")
 	}
 	approvals, contents := proposal.Approvals, proposal.listContents()
-	if err := checkAllFieldsSigned(contents[0]); err != nil {
+	if err := errors.Join(checkAllFieldsSigned(contents[0]), proposal.checkPayoutRows()); err != nil {
 		return nil, err
 	}
 	proposal.Approvals = nil
 	for _, approval := range approvals {
-		if err := proposal.CheckApprover(genesis, approval.Key); err != nil {
-			return nil, err
+		if proposal.hasApproval(approval.Key) || proposal.IsApproved() {
+			return nil, errors.New("the proposal has a repeated or a third approval; the file was modified")
 		}
 		isValid := len(approval.Signatures) == len(contents)
 		for index := 0; isValid && index < len(contents); index++ {
@@ -181,6 +221,18 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 	return proposal, nil
 }
 
+func (p *Proposal) checkPayoutRows() error {
+	switch {
+	case p.Replaces != nil && p.Kind != ledger.KindRevisePayout:
+		return fmt.Errorf("the action %q replaces nothing; the file was modified", p.Kind)
+	case p.Replaces != nil:
+		return errors.Join(checkAscending(p.Outputs), checkAscending(p.Replaces.Outputs))
+	case p.IsPayoutApproval():
+		return checkAscending(p.Outputs)
+	}
+	return nil
+}
+
 // checkAllFieldsSigned refuses a field that the kind's encoding omits: an approver would read it, but not sign it.
 func checkAllFieldsSigned(contents ledger.Contents) error {
 	encoded, err := contents.Encode()
@@ -189,7 +241,8 @@ func checkAllFieldsSigned(contents ledger.Contents) error {
 	}
 	signed, err := ledger.DecodeContents(encoded)
 	if err == nil && (signed.Account != contents.Account || signed.Payout != contents.Payout || !slices.Equal(signed.Payers, contents.Payers) ||
-		!slices.Equal(signed.Keys, contents.Keys) || !slices.Equal(signed.Outputs, contents.Outputs)) {
+		!slices.Equal(signed.Keys, contents.Keys) || !slices.Equal(signed.Outputs, contents.Outputs) ||
+		!slices.Equal(signed.RoleChanges, contents.RoleChanges)) {
 		err = fmt.Errorf("proposal has fields that do not belong to the action %q; the file was modified", contents.Kind)
 	}
 	return err
@@ -206,7 +259,7 @@ func ReadProposal(genesis *chain.Genesis, path string) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	proposal, err := DecodeProposal(genesis, data)
+	proposal, err := DecodeProposal(genesis, textfile.Decode(data))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

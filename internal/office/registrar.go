@@ -6,30 +6,45 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
-// EnrolKeys returns the account of each key, and opens one for each key that has none.
-func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key]uint32, error) {
-	if err := o.requireRole(api.RoleRegistrar, "a registrar"); err != nil {
+// Enrolment is the account of a key, or the reason why it has none.
+type Enrolment struct {
+	Account uint32
+	Refusal error
+}
+
+// findEnrolments returns an entry for each key that has an account, or that was replaced in format 1.
+func (o *Office) findEnrolments(ctx context.Context, keys []chain.Key) (map[chain.Key]Enrolment, error) {
+	owners, err := o.Client.FindAccounts(ctx, keys)
+	enrolments := make(map[chain.Key]Enrolment, len(keys))
+	for key, account := range owners.Accounts {
+		enrolments[key] = Enrolment{Account: account}
+	}
+	for key := range owners.Replaced {
+		if _, hasAccount := owners.Accounts[key]; !hasAccount {
+			enrolments[key] = Enrolment{Refusal: errors.New(ledger.OutcomeRetiredKey.String())}
+		}
+	}
+	return enrolments, err
+}
+
+// EnrolKeys returns an entry for each key, and opens an account for each new key.
+func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key]Enrolment, error) {
+	if _, err := o.requireRole(ctx, ledger.RoleRegistrar); err != nil {
 		return nil, err
 	}
-	accounts, err := o.Client.FindAccounts(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	newKeys := slices.DeleteFunc(slices.Clone(keys), func(key chain.Key) bool { _, exists := accounts[key]; return exists })
-	if len(newKeys) == 0 {
-		return accounts, nil
+	enrolments, err := o.findEnrolments(ctx, keys)
+	newKeys := slices.DeleteFunc(slices.Clone(keys), func(key chain.Key) bool { _, isKnown := enrolments[key]; return isKnown })
+	if err != nil || len(newKeys) == 0 {
+		return enrolments, err
 	}
 	var transactions []ledger.Transaction
 	for chunk := range slices.Chunk(newKeys, ledger.MaxRows) {
@@ -43,86 +58,65 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 		}
 		transactions = append(transactions, transaction)
 	}
-	result, err := o.executeTransactions(ctx, "Enrolling", transactions, len(newKeys))
+	result, err := o.executeTransactions(ctx, "Enrolling", transactions)
 	if err != nil {
 		return nil, err
 	}
-	if accounts, err = o.Client.FindAccounts(ctx, keys); err != nil {
+	opened, err := o.findEnrolments(ctx, newKeys)
+	if err != nil {
 		return nil, errors.Join(ErrUnconfirmed, err)
 	}
 	for index, key := range newKeys {
-		if _, exists := accounts[key]; exists {
-			continue
-		}
+		entry, isKnown := opened[key]
 		if outcome := result.Outcomes[index]; outcome != ledger.OutcomeConfirmed && outcome != ledger.OutcomeDuplicateKey {
-			return nil, fmt.Errorf("key %s was rejected: %s", key, outcome)
+			entry = Enrolment{Refusal: errors.New(outcome.String())}
+		} else if !isKnown {
+			return nil, ErrUnconfirmed // The validator omitted the key.
 		}
-		return nil, ErrUnconfirmed // The client moved to a validator that is a block behind.
+		enrolments[key] = entry
 	}
-	return accounts, nil
+	return enrolments, nil
 }
 
-// Applicant is one request code and the answer to it.
-type Applicant struct {
-	Line int // in the input, from 1
-	enrolment.Request
-	enrolment.Grant
-}
+var errNoAccount = errors.New("no account has the request's key; enrol it, or submit the key replacement first")
 
-// ParseRequests reads one request code per line, and names every bad line.
-func ParseRequests(text string, issuer *token.Issuer) ([]Applicant, error) {
-	if expiry, err := token.ReadExpiry(issuer.Certificate()); err != nil || time.Now().After(expiry) {
-		return nil, errors.Join(fmt.Errorf("the token period ended on %s; start a new one", expiry.Format(time.DateOnly)), err)
-	}
-	period := enrolment.ComputePeriodID(issuer.Certificate())
-	var applicants []Applicant
-	var problems []error
-	for index, line := range strings.Split(text, "\n") {
-		if strings.TrimSpace(line) == "" {
-			continue
-		}
-		request, err := enrolment.DecodeRequest(line)
-		if err == nil && request.Period != period {
-			err = errors.New("request answers another period's invitation; give the phone the current one")
-		}
-		if err != nil {
-			problems = append(problems, fmt.Errorf("line %d: %w", index+1, err))
-		}
-		applicants = append(applicants, Applicant{Line: index + 1, Request: request})
-	}
-	if len(applicants) == 0 {
-		return nil, errors.New("there is no request code")
-	}
-	return applicants, errors.Join(problems...)
-}
-
-// GrantRequests fills in each applicant's Grant. With openAccounts false, every key must already have an account.
+// GrantRequests fills in each applicant's Grant or Refusal. With openAccounts false, a key without an account is refused.
 func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applicants []Applicant, openAccounts bool) error {
+	roles, err := o.requireRole(ctx, ledger.RoleRegistrar)
+	if err != nil {
+		return err
+	}
+	if _, err := roles.FindTokenAuthority(issuer.Certificate()); err != nil {
+		return fmt.Errorf("%w; start a new period", err)
+	}
 	keys := make([]chain.Key, len(applicants))
 	for index, applicant := range applicants {
 		keys[index] = applicant.AccountKey
 	}
-	findAccounts := o.Client.FindAccounts
+	findEnrolments := o.findEnrolments
 	if openAccounts {
-		findAccounts = o.EnrolKeys
+		findEnrolments = o.EnrolKeys
 	}
-	accounts, err := findAccounts(ctx, keys)
+	enrolments, err := findEnrolments(ctx, keys)
 	if err != nil {
 		return err
 	}
+	addresses := o.Client.ListLiveAddresses(enrolment.MaxAddressCount)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range applicants {
-		group.Go(func() (err error) {
-			applicant := &applicants[index]
-			var exists bool
-			if applicant.Account, exists = accounts[applicant.AccountKey]; !exists {
-				return fmt.Errorf("line %d: no account has the request's key; enrol it, or submit the key replacement first", applicant.Line)
-			}
-			if applicant.BlindSignature, err = issuer.SignBlinded(applicant.Blinded); err != nil {
-				return fmt.Errorf("line %d: %w", applicant.Line, err)
-			}
-			return nil
+		applicant := &applicants[index]
+		entry, isKnown := enrolments[applicant.AccountKey]
+		if !isKnown {
+			entry.Refusal = errNoAccount
+		}
+		if applicant.Grant, applicant.Refusal = (enrolment.Grant{}), entry.Refusal; entry.Refusal != nil {
+			continue
+		}
+		group.Go(func() error {
+			applicant.Account, applicant.ValidatorAddresses = entry.Account, addresses
+			applicant.BlindSignature, applicant.Refusal = issuer.SignBlinded(applicant.Blinded)
+			return context.Cause(ctx)
 		})
 	}
 	return group.Wait()

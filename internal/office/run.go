@@ -48,18 +48,18 @@ type signedRows struct {
 // RunPayout pays the list and returns each row's outcome, proven against a certified header. With an error, rows
 // without a proven outcome are unconfirmed; the outcomes are nil if nothing was submitted.
 //
-// Rows that a validator reports as paid are submitted too, last. The ledger's answer "already paid" is proven, so a
-// lying validator cannot make the office skip a recipient.
+// A row is not submitted if a certified block shows that it is paid or would be rejected.
 func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome, error) {
 	if run.RowsPerBlock < 1 {
 		return nil, fmt.Errorf("rows per block is %d, expected at least 1", run.RowsPerBlock)
 	}
 	if proposal := run.Proposal; proposal != nil {
-		if proposal.Kind != ledger.KindApprovePayout || payout.DeriveID(proposal.PayoutName) != payout.DeriveID(run.Name) {
+		if !proposal.IsPayoutApproval() || payout.DeriveID(proposal.PayoutName) != payout.DeriveID(run.Name) {
 			return nil, fmt.Errorf("the proposal is not an approval of the payout %q", run.Name)
 		}
-		// planRun reports the rows whose approval the ledger rejected.
-		if _, err := o.SubmitProposal(ctx, proposal); err != nil {
+		// planRun reports single rows whose approval the ledger rejected.
+		result, err := o.SubmitProposal(ctx, proposal)
+		if err = errors.Join(err, result.findWholeRejection()); err != nil {
 			return nil, err
 		}
 	}
@@ -67,7 +67,6 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 	if err := runner.planRun(ctx); err != nil {
 		return nil, err
 	}
-	runner.outcomes = slices.Repeat([]payout.Outcome{{Status: payout.StatusUnconfirmed}}, len(run.List.Rows))
 	for len(runner.queue) > 0 {
 		pending, err := runner.signNextRows()
 		if err == nil {
@@ -86,7 +85,7 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 	return runner.outcomes, nil
 }
 
-// planRun refuses a run that cannot complete, and orders the rows.
+// planRun refuses a run that cannot complete, settles the rows that need no transaction, and queues the others.
 func (r *payoutRunner) planRun(ctx context.Context) (err error) {
 	// The balance is read before the rows. If an earlier run's transactions execute in between, they then lower the
 	// remainder and not the balance that it is compared with.
@@ -95,31 +94,31 @@ func (r *payoutRunner) planRun(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
-	record, err := r.getOpenPayout(ctx, r.Name, r.List)
+	record, err := r.getOpenPayout(ctx, r.Name)
 	if err != nil {
 		return err
 	}
 	payer, currency := ledger.FormatAccount(r.statement.Number), amount.GetCurrency(r.Client.Genesis)
 	var mismatches payout.List
-	var paidRows []int
 	var remainder uint64
+	r.outcomes = listRowOutcomes(record, r.List, currency)
 	for index, row := range r.List.Rows {
-		switch state := record.Rows[index]; {
-		case state.Approved != row.Amount && !state.Unknown:
-			mismatches.Problems = append(mismatches.Problems, payout.Problem{Row: row.Number, Message: payout.DescribeMismatch(currency, state.Approved)})
-		case state.Paid:
-			paidRows = append(paidRows, index)
-			continue
-		case !state.Unknown && !state.Frozen:
-			remainder += row.Amount
+		switch outcome := &r.outcomes[index]; {
+		case outcome.Status == payout.StatusMismatch:
+			mismatches.Problems = append(mismatches.Problems, payout.Problem{Row: row.Number, Message: outcome.Reason})
+		case outcome.Status == payout.StatusPaid:
+			outcome.Status = payout.StatusAlreadyPaid
+		case outcome.Status == payout.StatusUnpaid && outcome.Reason != "":
+			outcome.Status = payout.StatusRejected
+		case outcome.Status == payout.StatusUnpaid:
+			outcome.Status, remainder, r.queue = payout.StatusUnconfirmed, remainder+row.Amount, append(r.queue, index)
 		}
-		r.queue = append(r.queue, index)
 	}
-	r.queue = append(r.queue, paidRows...)
+	r.doneCount = len(r.outcomes) - len(r.queue)
 	switch {
 	case !slices.Contains(record.Payers, r.statement.Number):
 		return fmt.Errorf("account %s is not among the approved payers of %q", payer, r.Name)
-	case r.statement.Frozen:
+	case r.statement.Frozen && len(r.queue) > 0:
 		return fmt.Errorf("the payer account %s is frozen", payer)
 	case len(mismatches.Problems) == 0 && remainder > r.statement.Balance:
 		return fmt.Errorf("the unpaid rows need %s, but the payer account %s holds %s", currency.FormatWithCode(remainder), payer, currency.FormatWithCode(r.statement.Balance))
@@ -172,53 +171,9 @@ func (r *payoutRunner) collectOutcomes(ctx context.Context, pending []signedRows
 			return pending, err
 		}
 		for position, index := range signed.rows {
-			outcome := outcomes[position]
-			if outcome == ledger.OutcomeNotApproved && r.List.Rows[index].Recipient >= statement.AccountCount {
-				outcome = ledger.OutcomeUnknownAccount // The ledger refused the row's approval for this reason.
-			}
-			r.outcomes[index] = payout.ConvertOutcome(outcome)
+			r.outcomes[index] = payout.ConvertOutcome(outcomes[position])
 		}
 		r.doneCount += len(signed.rows)
 	}
 	return pending, nil
-}
-
-func (o *Office) getOpenPayout(ctx context.Context, name string, list *payout.List) (api.Payout, error) {
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name), list.ListOutputs())
-	switch {
-	case err != nil:
-	case !record.Exists:
-		err = fmt.Errorf("the ledger has no payout %q; check the name, or submit its approved proposal", name)
-	case record.Closed:
-		err = fmt.Errorf("the payout %q is closed; mixledger export payout lists its rows", name)
-	}
-	return record, err
-}
-
-// ReportPayout returns each row's current state, as a validator reports it.
-func (o *Office) ReportPayout(ctx context.Context, name string, list *payout.List) ([]payout.Outcome, error) {
-	record, err := o.getOpenPayout(ctx, name, list)
-	if err != nil {
-		return nil, err
-	}
-	currency := amount.GetCurrency(o.Client.Genesis)
-	outcomes := make([]payout.Outcome, len(list.Rows))
-	for index, state := range record.Rows {
-		outcome := payout.Outcome{Status: payout.StatusUnpaid}
-		switch {
-		case state.Unknown:
-			outcome.Reason = ledger.OutcomeUnknownAccount.String()
-		case state.Approved != list.Rows[index].Amount:
-			outcome = payout.Outcome{Status: payout.StatusMismatch, Reason: payout.DescribeMismatch(currency, state.Approved)}
-			if state.Paid {
-				outcome.Reason += ", which is paid"
-			}
-		case state.Paid:
-			outcome.Status = payout.StatusPaid
-		case state.Frozen:
-			outcome.Reason = ledger.OutcomeRecipientFrozen.String()
-		}
-		outcomes[index] = outcome
-	}
-	return outcomes, nil
 }

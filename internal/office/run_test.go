@@ -32,7 +32,7 @@ func buildList(first, count uint32) *payout.List {
 func startPayout(t *testing.T, list *payout.List) (*apitest.Network, PayoutRun) {
 	network := apitest.Start(t, 2+rowCount)
 	proposal := approveAction(t, network.Genesis, NewPayoutAction("week 2", []uint32{1, 0}, list))
-	_, err := connectOffice(network, "registrar").SubmitProposal(t.Context(), proposal)
+	_, err := connectOffice(network, "approver-1").SubmitProposal(t.Context(), proposal)
 	requireNoError(t, err)
 	return network, PayoutRun{Name: "Week-2", List: list, PayerKey: apitest.DeriveKey(0), Proposal: proposal, RowsPerBlock: 30}
 }
@@ -61,19 +61,19 @@ func TestInterruptedRunResumesInAnotherOrder(t *testing.T) {
 		network, run := startPayout(t, buildList(2, rowCount))
 		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second) // One block has executed; 30 more rows are pending.
 		defer cancel()
-		outcomes, err := connectOffice(network, "registrar").RunPayout(ctx, run)
+		outcomes, err := connectOffice(network, "approver-1").RunPayout(ctx, run)
 		if !errors.Is(err, ErrUnconfirmed) {
 			t.Fatalf("interrupted run returned %v", err)
 		}
 		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusPaid: 30, payout.StatusUnconfirmed: 70})
 
 		slices.Reverse(run.List.Rows)
-		outcomes, err = connectOffice(network, "registrar").RunPayout(t.Context(), run)
+		outcomes, err = connectOffice(network, "approver-1").RunPayout(t.Context(), run)
 		if err != nil || slices.ContainsFunc(outcomes, func(outcome payout.Outcome) bool { return !outcome.IsPaid() }) {
 			t.Fatalf("second run returned %v, %v", outcomes, err)
 		}
 		requirePaidOnce(t, network)
-		outcomes, err = connectOffice(network, "registrar").RunPayout(t.Context(), run)
+		outcomes, err = connectOffice(network, "approver-1").RunPayout(t.Context(), run)
 		requireNoError(t, err)
 		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusAlreadyPaid: rowCount})
 		requireBalance(t, network, 0, -apitest.OpeningBalance)
@@ -87,7 +87,7 @@ func TestConcurrentRunsWithOverlappingListsPayOnce(t *testing.T) {
 		outcomes := make([][]payout.Outcome, 3)
 		// Runs 0 and 2 share a payer and so compete for sequence numbers.
 		for index, list := range []*payout.List{buildList(2, 60), buildList(32, 50), buildList(42, 60)} {
-			office, run := connectOffice(network, "registrar"), run
+			office, run := connectOffice(network, "approver-1"), run
 			run.List, run.PayerKey = list, apitest.DeriveKey(index%2)
 			group.Go(func() {
 				var err error
@@ -105,11 +105,11 @@ func TestConcurrentRunsWithOverlappingListsPayOnce(t *testing.T) {
 func TestUnknownAndFrozenRecipientsAreRejectedWithTheReason(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, run := startPayout(t, buildList(rowCount, 3)) // The third account does not exist.
-		office := connectOffice(network, "registrar")
+		office := connectOffice(network, "approver-1")
 		_, err := office.SetFrozen(t.Context(), rowCount+1, true)
 		requireNoError(t, err)
 		outcomes, runError := office.RunPayout(t.Context(), run)
-		report, reportError := office.ReportPayout(t.Context(), run.Name, run.List)
+		report, _, reportError := office.ReportPayout(t.Context(), run.Name, run.List)
 		requireNoError(t, errors.Join(runError, reportError))
 		for index, reason := range []string{"", ledger.OutcomeRecipientFrozen.String(), ledger.OutcomeUnknownAccount.String()} {
 			if outcomes[index].Reason != reason || report[index].Reason != reason || outcomes[index].IsPaid() != (index == 0) || report[index].IsPaid() != (index == 0) {
@@ -135,7 +135,7 @@ func TestRunIsRefusedBeforeAnyPayment(t *testing.T) {
 		} {
 			run := approved
 			modify(&run)
-			_, err := connectOffice(network, "registrar").RunPayout(t.Context(), run)
+			_, err := connectOffice(network, "approver-1").RunPayout(t.Context(), run)
 			requireError(t, err, expected)
 		}
 		network.AdvanceBlocks(1)

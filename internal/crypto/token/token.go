@@ -77,6 +77,12 @@ func buildCertificateMessage(certificate []byte) []byte {
 	return append([]byte(certificateContext), certificate[:certifiedSize]...)
 }
 
+// IsCertifiedBy reports whether authority signed certificate.
+func IsCertifiedBy(authority [32]byte, certificate []byte) bool {
+	_, err := verifyCertificate(authority, certificate)
+	return err == nil
+}
+
 // verifyCertificate checks the authority's signature and returns the certified RSA key.
 func verifyCertificate(authority [32]byte, certificate []byte) (*rsa.PublicKey, error) {
 	if len(certificate) != CertificateSize {

@@ -115,7 +115,7 @@ func BenchmarkPayout(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(execution.Body)), "body-B")
 			f.commitExecution(execution)
-			if summary, _ := f.state.GetPayout(ledger.PayoutID{}); summary.PaidCount != uint64(rowCount) {
+			if summary := f.state.GetSystem().Payouts[ledger.PayoutID{}]; summary.PaidCount != uint64(rowCount) {
 				b.Fatalf("paid %d rows, expected %d", summary.PaidCount, rowCount)
 			}
 		})

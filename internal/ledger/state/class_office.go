@@ -15,7 +15,7 @@ type officeClass struct{}
 func (officeClass) isAdmissible(*State, *candidate) bool { return true }
 
 func (officeClass) isStale(s *State, item *candidate) bool {
-	_, executed := s.officeHeights[item.id]
+	_, executed := s.officeIndexes[item.id]
 	return executed
 }
 
@@ -44,21 +44,23 @@ func (c officeClass) resolveConflicts(s *State, items []*candidate) []*candidate
 }
 
 // limitSize admits small transactions first, so that bulk enrolments and
-// approvals cannot delay a freeze.
+// approvals cannot delay a freeze. A change of roles precedes them, so that a
+// stolen key cannot delay its own revocation.
 func (officeClass) limitSize(items []*candidate, _ uint64, maxBytes int) []*candidate {
 	ranks := make([]rank, len(items))
 	for index, item := range items {
 		ranks[index] = rank{cost: len(item.transaction), index: index}
+		if item.kind == ledger.KindChangeRoles {
+			ranks[index].cost = 0
+		}
 	}
 	return keepBestRanked(items, ranks, maxBytes)
 }
 
 func (officeClass) executeTransactions(run *executor, items []*candidate) []*candidate {
-	run.findKeyOwners(items)
+	office := newOfficeExecutor(run, items)
 	for _, item := range items {
-		run.decodeTransaction(item)
-		run.executeOffice(item.id)
-		run.results.AddTransaction(ledger.SummarizeOutcomes(run.outcomes))
+		office.executeTransaction(item)
 	}
 	return items
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // Execution is a block and its effect on the state from which it was computed.
@@ -31,21 +32,19 @@ type changeSet struct {
 	treeUpdates     []merkle.LevelUpdate
 	newKeys         [][32]byte
 	newKeyOwners    []uint32 // parallel to newKeys
-	officeLog       []officeRecord
-	officeDigest    chain.Hash
-	payouts         map[ledger.PayoutID]*payout
+	officeLog       []system.Record
+	system          *system.State
 	chains          chainExtender // here only so that its buffers are reused
 }
 
 // executor runs one block on an overlay of the state.
 type executor struct {
 	*changeSet
-	state          *State
-	changedPayouts map[ledger.PayoutID]*payout
-	keyOwners      map[[32]byte]uint32 // for the keys that this block names
-	contents       ledger.Contents     // of the current transaction
-	outcomes       []ledger.Outcome    // of the current transaction
-	results        ledger.ResultsBuilder
+	state    *State
+	editor   *system.Editor
+	contents ledger.Contents  // of the current transaction
+	outcomes []ledger.Outcome // of the current transaction
+	results  ledger.ResultsBuilder
 }
 
 // Execute builds the block at height from batches, without changing the state.
@@ -79,13 +78,13 @@ func appendTransactions(body []byte, items []*candidate) []byte {
 }
 
 func (s *State) newExecutor(height uint64) *executor {
-	changes := &changeSet{parent: s.summary, summary: s.summary, officeDigest: s.officeDigest, payouts: s.payouts}
+	changes := &changeSet{parent: s.summary, summary: s.summary}
 	changes.summary.Height, changes.summary.Format = height, s.next.protocol.Format
 	if spare := s.spareChanges; spare != nil {
 		changes.numbers, changes.accounts, changes.treeUpdates = spare.numbers[:0], spare.accounts[:0], spare.treeUpdates
 		changes.chains, s.spareChanges = spare.chains, nil
 	}
-	return &executor{changeSet: changes, state: s}
+	return &executor{changeSet: changes, state: s, editor: s.newSystemEditor()}
 }
 
 func (e *executor) decodeTransaction(item *candidate) {

@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 func TestRowsExecuteInOrderWithSeparateOutcomes(t *testing.T) {
@@ -199,10 +200,11 @@ func TestIssueAndRedeemKeepSupplyWithinLimit(t *testing.T) {
 	f.requireOutcomes(redeem, ledger.OutcomeInsufficientFunds, ledger.OutcomeConfirmed, ledger.OutcomeUnknownAccount)
 	f.commitExecution(f.executeBatches(testMaxBodyBytes, oldBatch, f.checkTransactions(issue, redeem)))
 	f.requireBalances(ledger.MaxAmount-100, 70)
-	if supply := f.state.GetSummary().Supply; supply != (Supply{200, ledger.MaxAmount - 200, 30}) {
+	if supply := f.state.GetSummary().Supply; supply != (system.Supply{Opening: 200, Issued: ledger.MaxAmount - 200, Redeemed: 30}) {
 		t.Fatalf("supply is %+v", supply)
 	}
-	if height, _ := f.state.GetOfficeHeight(redeem.ComputeID()); height != 2 {
+	index, _ := f.state.FindRecord(redeem.ComputeID())
+	if height := f.state.GetSystem().Records[index].Height; height != 2 {
 		t.Fatalf("redeem executed at height %d, expected 2", height)
 	}
 }
@@ -256,7 +258,7 @@ func TestPayoutPaysEachApprovedRowOnce(t *testing.T) {
 	signApproval := func(payer uint32, outputs ...ledger.Output) ledger.Transaction {
 		return f.signContents(ledger.Contents{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{payer}, Outputs: outputs})
 	}
-	f.requireOutcomes(signPayout(0, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomeNotApproved)
+	f.requireOutcomes(signPayout(0, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomeUnknownPayout)
 	f.requireOutcomes(signApproval(0, ledger.Output{Recipient: 3, Amount: 60}, ledger.Output{Recipient: 4, Amount: 60}, ledger.Output{Recipient: 6, Amount: 1}), ledger.OutcomeConfirmed, ledger.OutcomeConfirmed, ledger.OutcomeUnknownAccount)
 	f.requireOutcomes(signApproval(1, ledger.Output{Recipient: 3, Amount: 60}, ledger.Output{Recipient: 4, Amount: 61}, ledger.Output{Recipient: 5, Amount: 7}, ledger.Output{Recipient: 2, Amount: ledger.MaxAmount}),
 		ledger.OutcomeConfirmed, ledger.OutcomeAmountConflict, ledger.OutcomeConfirmed, ledger.OutcomeLimitExceeded)
@@ -267,7 +269,8 @@ func TestPayoutPaysEachApprovedRowOnce(t *testing.T) {
 		ledger.OutcomeNotApproved, ledger.OutcomeConfirmed, ledger.OutcomeAlreadyPaid, ledger.OutcomeInsufficientFunds, ledger.OutcomeNotApproved)
 	f.requireOutcomes(signApproval(0, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomeConfirmed)
 	f.requireOutcomes(signPayout(1, ledger.Output{Recipient: 4, Amount: 60}, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomeConfirmed, ledger.OutcomeAlreadyPaid)
-	if rows := f.state.GetPayoutRows(id, []uint32{3, 5, 2}); !slices.Equal(rows, []PayoutRow{{60, true}, {7, false}, {}}) {
+	record := f.state.GetSystem().Payouts[id]
+	if rows := [3]system.PayoutRow{record.GetRow(3), record.GetRow(5), record.GetRow(2)}; rows != [3]system.PayoutRow{{Amount: 60, Paid: true}, {Amount: 7}} {
 		t.Fatalf("rows are %+v", rows)
 	}
 
@@ -275,7 +278,7 @@ func TestPayoutPaysEachApprovedRowOnce(t *testing.T) {
 	f.requireOutcomes(signApproval(0, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomePayoutClosed)
 	f.requireOutcomes(signPayout(1, ledger.Output{Recipient: 5, Amount: 7}), ledger.OutcomePayoutClosed)
 	f.requireBalances(40, 40, 100, 160, 160, 100)
-	if summary, _ := f.state.GetPayout(id); !summary.Closed || summary.ApprovedTotal != 127 || summary.PaidCount != 2 || summary.PaidTotal != 120 {
+	if summary := f.state.GetSystem().Payouts[id]; !summary.Closed || summary.ApprovedTotal != 127 || summary.PaidCount != 2 || summary.PaidTotal != 120 {
 		t.Fatalf("summary is %+v", summary)
 	}
 }

@@ -65,13 +65,17 @@ type fixture struct {
 }
 
 func newFixture(t testingT, accountCount int, balance uint64) *fixture {
+	return newFormatFixture(t, chain.CurrentFormat, accountCount, balance)
+}
+
+func newFormatFixture(t testingT, format chain.Format, accountCount int, balance uint64) *fixture {
 	allocation := make(ledger.Allocation, accountCount)
 	parallel.RunRanges(accountCount, 1024, func(start, end int) {
 		for index := start; index < end; index++ {
 			allocation[index] = ledger.OpeningAccount{Key: derivePublicKey(index), Balance: balance}
 		}
 	})
-	genesis := &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: allocation.ComputeRoot(), Roles: chain.Roles{
+	genesis := &chain.Genesis{Format: format, AccountRoot: allocation.ComputeRoot(), Roles: chain.Roles{
 		Registrars: []chain.Key{ledger.GetPublicKey(registrarKey)},
 		Approvers:  []chain.Key{ledger.GetPublicKey(approverKeys[0]), ledger.GetPublicKey(approverKeys[1])},
 	}}

@@ -7,14 +7,16 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
 // newSampleChain commits every transaction kind.
-func newSampleChain(t testingT) *fixture {
-	f := newFixture(t, 3, 100)
+func newSampleChain(t testingT) *fixture { return commitSampleBlocks(newFixture(t, 3, 100)) }
+
+func commitSampleBlocks(f *fixture) *fixture {
 	f.commitBlock(
 		f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(3), derivePublicKey(4)}}),
 		f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 3, Amount: 500}}}),
@@ -33,7 +35,7 @@ func newSampleChain(t testingT) *fixture {
 
 // TestFormatsAreStable fails on any change that would fork an existing chain.
 func TestFormatsAreStable(t *testing.T) {
-	block := newSampleChain(t).blocks[1]
+	block := commitSampleBlocks(newFormatFixture(t, chain.Format1, 3, 100)).blocks[1]
 	resultsHash := sha256.Sum256(block.Results)
 	const expected = "5496b875952de353 2730f9f03928a950 6509e22c844d7c7d"
 	if actual := fmt.Sprintf("%x %x %x", block.AccountRoot[:8], block.SystemRoot[:8], resultsHash[:8]); actual != expected {

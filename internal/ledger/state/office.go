@@ -4,58 +4,87 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
-// findKeyOwners looks up all keys that the block names, in one scan of the accounts.
-func (e *executor) findKeyOwners(office []*candidate) {
-	var keys [][32]byte
-	for _, item := range office {
-		if item.kind == ledger.KindEnrol || item.kind == ledger.KindReplaceKey {
-			e.decodeTransaction(item)
-			keys = append(keys, e.contents.Keys...)
-		}
-	}
-	e.keyOwners = e.state.findAccounts(keys)
+// officeExecutor runs the office transactions of one block.
+type officeExecutor struct {
+	*executor
+	// Both cover the keys that the block names.
+	keyOwners   map[[32]byte]uint32
+	retiredKeys map[[32]byte]bool
 }
 
-func (e *executor) executeOffice(id chain.Hash) {
-	e.officeLog = append(e.officeLog, officeRecord{id, e.summary.Height})
-	switch contents := &e.contents; contents.Kind {
-	case ledger.KindEnrol:
+// newOfficeExecutor looks up all keys that items name, in one scan of the accounts.
+func newOfficeExecutor(run *executor, items []*candidate) officeExecutor {
+	var keys [][32]byte
+	for _, item := range items {
+		if item.kind == ledger.KindEnrol || item.kind == ledger.KindReplaceKey {
+			run.decodeTransaction(item)
+			keys = append(keys, run.contents.Keys...)
+		}
+	}
+	return officeExecutor{run, run.state.findAccounts(keys), run.state.system.FindRetiredKeys(keys)}
+}
+
+func (e officeExecutor) executeTransaction(item *candidate) {
+	e.decodeTransaction(item)
+	contents := &e.contents
+	switch {
+	case e.editor.IsExpired(contents):
+		e.outcomes = contents.RepeatOutcome(ledger.OutcomeExpired)
+	case contents.Kind == ledger.KindEnrol:
 		for _, key := range contents.Keys {
 			e.outcomes = append(e.outcomes, e.enrolKey(key))
 			e.results.AddEnrolled(e.keyOwners[key])
 		}
-	case ledger.KindIssue:
+	case contents.Kind == ledger.KindIssue:
 		e.executeRows(e.issueAmount)
-	case ledger.KindRedeem:
+	case contents.Kind == ledger.KindRedeem:
 		e.executeRows(e.redeemAmount)
-	case ledger.KindFreeze, ledger.KindUnfreeze:
-		e.outcomes = append(e.outcomes, e.setFrozen(contents.Account, contents.Kind == ledger.KindFreeze))
-	case ledger.KindReplaceKey:
-		e.outcomes = append(e.outcomes, e.replaceKey(contents.Account, contents.Keys[0], contents.Keys[1]))
-	case ledger.KindApprovePayout:
-		e.approvePayout(e.editPayout(contents.Payout), contents.Payers)
-	case ledger.KindClosePayout:
-		record := e.editPayout(contents.Payout)
-		record.Closed, record.pages = true, nil
-		e.outcomes = append(e.outcomes, ledger.OutcomeConfirmed)
+	case contents.Kind == ledger.KindApprovePayout:
+		e.outcomes = e.editor.ApprovePayout(contents, e.summary.AccountCount)
+	case contents.Kind == ledger.KindRevisePayout:
+		e.outcomes = e.editor.RevisePayout(contents, e.summary.AccountCount)
 	default:
-		panic("ledger: no execution rule for " + contents.Kind.String())
+		e.outcomes = append(e.outcomes, e.executeSingleRow(item))
 	}
+	summary := ledger.SummarizeOutcomes(e.outcomes)
+	e.results.AddTransaction(summary)
+	record := system.Record{ID: item.id, Height: e.summary.Height, Kind: contents.Kind, Account: contents.Account, Outcomes: summary}
+	e.officeLog = append(e.officeLog, e.editor.AddRecord(record))
 }
 
-func (e *executor) executeRows(executeRow func(ledger.Output) ledger.Outcome) {
+func (e officeExecutor) executeSingleRow(item *candidate) ledger.Outcome {
+	switch contents := &e.contents; contents.Kind {
+	case ledger.KindFreeze, ledger.KindUnfreeze:
+		return e.setFrozen(contents.Account, contents.Kind == ledger.KindFreeze, item.transaction.ListSigners()[0])
+	case ledger.KindReplaceKey:
+		return e.replaceKey(contents.Account, contents.Keys[0], contents.Keys[1])
+	case ledger.KindClosePayout:
+		return e.editor.ClosePayout(contents.Payout)
+	case ledger.KindReversePayout:
+		return e.reversePayoutRow(contents.Payout, contents.Account, contents.Outputs[0])
+	case ledger.KindChangeRoles:
+		return e.editor.ChangeRoles(contents.RoleChanges)
+	}
+	panic("ledger: no execution rule for " + e.contents.Kind.String())
+}
+
+func (e officeExecutor) executeRows(executeRow func(ledger.Output) ledger.Outcome) {
 	for _, output := range e.contents.Outputs {
 		e.outcomes = append(e.outcomes, executeRow(output))
 	}
 }
 
-// checkNewKey rejects a key that has an account, is not a curve point, or has
-// low order, for which ZIP-215 would let anybody sign.
-func (e *executor) checkNewKey(key [32]byte) ledger.Outcome {
+// checkNewKey rejects a key that has or had an account, is not a curve point, or
+// has low order, for which ZIP-215 would let anybody sign.
+func (e officeExecutor) checkNewKey(key [32]byte) ledger.Outcome {
 	if _, found := e.keyOwners[key]; found {
 		return ledger.OutcomeDuplicateKey
+	}
+	if e.retiredKeys[key] {
+		return ledger.OutcomeRetiredKey
 	}
 	if _, valid := curve.ConvertPublicKey(key); !valid {
 		return ledger.OutcomeInvalidKey
@@ -63,13 +92,14 @@ func (e *executor) checkNewKey(key [32]byte) ledger.Outcome {
 	return ledger.OutcomeConfirmed
 }
 
-func (e *executor) assignKey(number uint32, key [32]byte) {
+func (e officeExecutor) assignKey(number uint32, key [32]byte) {
 	e.editAccount(number).Key = key
+	e.editor.SetAccountKey(number, key)
 	e.keyOwners[key] = number
 	e.newKeys, e.newKeyOwners = append(e.newKeys, key), append(e.newKeyOwners, number)
 }
 
-func (e *executor) enrolKey(key [32]byte) ledger.Outcome {
+func (e officeExecutor) enrolKey(key [32]byte) ledger.Outcome {
 	if outcome := e.checkNewKey(key); outcome != ledger.OutcomeConfirmed {
 		return outcome
 	}
@@ -81,7 +111,7 @@ func (e *executor) enrolKey(key [32]byte) ledger.Outcome {
 	return ledger.OutcomeConfirmed
 }
 
-func (e *executor) replaceKey(number uint32, currentKey, newKey [32]byte) ledger.Outcome {
+func (e officeExecutor) replaceKey(number uint32, currentKey, newKey [32]byte) ledger.Outcome {
 	if number >= e.summary.AccountCount {
 		return ledger.OutcomeUnknownAccount
 	}
@@ -91,19 +121,23 @@ func (e *executor) replaceKey(number uint32, currentKey, newKey [32]byte) ledger
 	outcome := e.checkNewKey(newKey)
 	if outcome == ledger.OutcomeConfirmed {
 		e.assignKey(number, newKey)
+		e.editor.RetireKey(currentKey)
 	}
 	return outcome
 }
 
-func (e *executor) setFrozen(number uint32, frozen bool) ledger.Outcome {
+func (e officeExecutor) setFrozen(number uint32, frozen bool, signer chain.Key) ledger.Outcome {
 	if number >= e.summary.AccountCount {
 		return ledger.OutcomeUnknownAccount
 	}
-	e.editAccount(number).Frozen = frozen
-	return ledger.OutcomeConfirmed
+	outcome := e.editor.ChangeFreeze(number, e.peekAccount(number).Key, frozen, e.state.system.Roles.FindRoles(signer))
+	if outcome == ledger.OutcomeConfirmed {
+		e.editAccount(number).Frozen = frozen
+	}
+	return outcome
 }
 
-func (e *executor) issueAmount(output ledger.Output) ledger.Outcome {
+func (e officeExecutor) issueAmount(output ledger.Output) ledger.Outcome {
 	if outcome := e.checkRecipient(output.Recipient); outcome != ledger.OutcomeConfirmed {
 		return outcome
 	}
@@ -116,33 +150,39 @@ func (e *executor) issueAmount(output ledger.Output) ledger.Outcome {
 	return ledger.OutcomeConfirmed
 }
 
-// redeemAmount also applies to a frozen account.
-func (e *executor) redeemAmount(output ledger.Output) ledger.Outcome {
-	if output.Recipient >= e.summary.AccountCount {
+// debitAccount also applies to a frozen account.
+func (e officeExecutor) debitAccount(number uint32, amount uint64) ledger.Outcome {
+	if number >= e.summary.AccountCount {
 		return ledger.OutcomeUnknownAccount
 	}
-	if e.peekAccount(output.Recipient).Balance < output.Amount {
+	if e.peekAccount(number).Balance < amount {
 		return ledger.OutcomeInsufficientFunds
 	}
-	e.editAccount(output.Recipient).Balance -= output.Amount
-	e.summary.Supply.Redeemed += output.Amount
+	e.editAccount(number).Balance -= amount
 	return ledger.OutcomeConfirmed
 }
 
-func (e *executor) approvePayout(record *payout, payers []uint32) {
-	rejection := ledger.OutcomeConfirmed
-	if record.Closed {
-		rejection = ledger.OutcomePayoutClosed
-	} else if !record.addPayers(payers) {
-		rejection = ledger.OutcomeLimitExceeded
+func (e officeExecutor) redeemAmount(output ledger.Output) ledger.Outcome {
+	outcome := e.debitAccount(output.Recipient, output.Amount)
+	if outcome == ledger.OutcomeConfirmed {
+		e.summary.Supply.Redeemed += output.Amount
 	}
-	e.executeRows(func(output ledger.Output) ledger.Outcome {
-		switch {
-		case rejection != ledger.OutcomeConfirmed:
-			return rejection
-		case output.Recipient >= e.summary.AccountCount:
-			return ledger.OutcomeUnknownAccount
-		}
-		return record.approveRow(output)
-	})
+	return outcome
+}
+
+// reversePayoutRow moves what the payout with id paid to recipient into the account of refund.
+func (e officeExecutor) reversePayoutRow(id ledger.PayoutID, recipient uint32, refund ledger.Output) ledger.Outcome {
+	row := ledger.Output{Recipient: recipient, Amount: refund.Amount}
+	outcome := e.editor.CheckReversal(id, row)
+	if outcome == ledger.OutcomeConfirmed {
+		outcome = e.checkRecipient(refund.Recipient)
+	}
+	if outcome == ledger.OutcomeConfirmed {
+		outcome = e.debitAccount(recipient, refund.Amount)
+	}
+	if outcome == ledger.OutcomeConfirmed {
+		e.creditAccount(refund)
+		e.editor.MarkReversed(id, row)
+	}
+	return outcome
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"maps"
 	"math/bits"
 	"slices"
 
@@ -93,28 +92,6 @@ func (e *executor) getParentAccount(number uint32) *ledger.Account {
 	return &e.state.accounts[number]
 }
 
-func (e *executor) peekPayout(id ledger.PayoutID) *payout {
-	if record := e.changedPayouts[id]; record != nil {
-		return record
-	}
-	return e.payouts[id]
-}
-
-// editPayout returns the overlay's copy of a payout, which it creates if necessary.
-func (e *executor) editPayout(id ledger.PayoutID) *payout {
-	if e.changedPayouts == nil {
-		e.changedPayouts = map[ledger.PayoutID]*payout{}
-	}
-	if e.changedPayouts[id] == nil {
-		record := new(payout)
-		if parent := e.payouts[id]; parent != nil {
-			record.PayoutSummary, record.pages = parent.PayoutSummary, slices.Clone(parent.pages)
-		}
-		e.changedPayouts[id] = record
-	}
-	return e.changedPayouts[id]
-}
-
 // finishExecution computes the roots and Results and clears overlayIndexes.
 func (e *executor) finishExecution(body []byte) *Execution {
 	e.chains.computeAccumulators(e.accounts)
@@ -142,17 +119,8 @@ func (e *executor) finishExecution(body []byte) *Execution {
 	}
 	e.summary.AccountRoot = e.state.tree.ComputeUpdate(e.treeUpdates, e.summary.AccountCount)
 
-	if len(e.changedPayouts) > 0 {
-		e.payouts = maps.Clone(e.payouts)
-		for id, record := range e.changedPayouts {
-			record.computeDigest()
-			e.payouts[id] = record
-		}
-	}
-	if len(e.officeLog) > 0 || len(e.changedPayouts) > 0 {
-		e.officeDigest = extendOfficeDigest(e.officeDigest, e.officeLog)
-		e.summary.SystemRoot = computeSystemRoot(e.summary.Supply, e.officeDigest, e.payouts)
-	}
+	e.system = e.editor.Finish(e.summary.Supply)
+	e.summary.SystemRoot = e.system.Root
 	return &Execution{
 		Height: e.summary.Height, Body: body, Results: e.results.EncodeResults(),
 		AccountRoot: e.summary.AccountRoot, SystemRoot: e.summary.SystemRoot,

@@ -8,6 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // snapshotMagic is followed by the format of the state, as the file's version.
@@ -20,19 +21,16 @@ func (s *State) EncodeSnapshot() []byte {
 	buffer := append(make([]byte, 0, 1024+116*len(s.accounts)), snapshotMagic...)
 	buffer = append(buffer, byte(s.summary.Format))
 	buffer = binary.AppendUvarint(append(buffer, s.chainID[:]...), s.summary.Height)
-	buffer = s.summary.Supply.appendTo(buffer)
+	buffer = s.summary.Supply.AppendTo(buffer)
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.accounts)))
 	for index := range s.accounts {
 		buffer = s.accounts[index].AppendTo(buffer)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.officeLog)))
 	for index := range s.officeLog {
-		buffer = s.officeLog[index].appendTo(buffer)
+		buffer = s.officeLog[index].AppendTo(buffer, s.summary.Format)
 	}
-	buffer = binary.AppendUvarint(buffer, uint64(len(s.payouts)))
-	for _, id := range sortPayoutIDs(s.payouts) {
-		buffer = s.payouts[id].appendTo(append(buffer, id[:]...))
-	}
+	buffer = s.system.AppendTo(buffer, s.summary.Format)
 	return codec.AppendChecksum(buffer)
 }
 
@@ -52,23 +50,18 @@ func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 	if reader.Fill(chainID[:]); chainID != genesis.ID() {
 		reader.Fail("chain ID differs from the genesis ID")
 	}
-	state := &State{payouts: map[ledger.PayoutID]*payout{}}
+	state := &State{system: system.NewState(&genesis.Roles)}
 	state.summary.Height, state.summary.Format = reader.Uvarint(), format
-	state.summary.Supply = Supply{reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
+	state.summary.Supply = system.Supply{Opening: reader.Uvarint(), Issued: reader.Uvarint(), Redeemed: reader.Uvarint()}
 	state.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts, 32+ledger.MinAccountSize))
 	for index := range state.accounts {
 		state.accounts[index].ReadFrom(reader)
 	}
-	state.officeLog = make([]officeRecord, codec.ReadCount(reader, math.MaxInt, 33))
+	state.officeLog = make([]system.Record, codec.ReadCount(reader, math.MaxInt, 33))
 	for index := range state.officeLog {
-		reader.Fill(state.officeLog[index].id[:])
-		state.officeLog[index].height = reader.Uvarint()
+		state.officeLog[index] = system.ReadRecord(reader, format)
 	}
-	for range codec.ReadCount(reader, math.MaxInt, 15) {
-		var id ledger.PayoutID
-		reader.Fill(id[:])
-		state.payouts[id] = readPayout(reader)
-	}
+	state.system.ReadFrom(reader, format)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("ledger: decode snapshot: %w", err)
 	}

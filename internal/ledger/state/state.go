@@ -1,10 +1,7 @@
 package state
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -14,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // keyPageSize is the unit in which expanded keys are allocated and copied on write.
@@ -21,42 +19,13 @@ const keyPageSize = 64
 
 type keyPage [keyPageSize]curve.VerifyKey
 
-type roleKey struct {
-	roles ledger.RoleSet
-	key   curve.VerifyKey
-}
-
-// officeRecord notes the execution of one office transaction.
-type officeRecord struct {
-	id     chain.Hash
-	height uint64
-}
-
-func (r *officeRecord) appendTo(buffer []byte) []byte {
-	return binary.AppendUvarint(append(buffer, r.id[:]...), r.height)
-}
-
-func extendOfficeDigest(digest chain.Hash, records []officeRecord) chain.Hash {
-	for index := range records {
-		digest = sha256.Sum256(records[index].appendTo(digest[:]))
-	}
-	return digest
-}
-
-// Supply holds the money totals. The balances sum to Opening + Issued - Redeemed.
-type Supply struct{ Opening, Issued, Redeemed uint64 }
-
-func (s Supply) appendTo(buffer []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(buffer, s.Opening), s.Issued), s.Redeemed)
-}
-
 // Summary describes the state after the block at Height.
 type Summary struct {
 	Height                  uint64
 	AccountRoot, SystemRoot chain.Hash
 	AccountCount            uint32
 	Format                  chain.Format // of the block at Height; the genesis format at height 0
-	Supply                  Supply
+	Supply                  system.Supply
 }
 
 // State is the ledger after the last committed block, in memory.
@@ -65,8 +34,7 @@ type Summary struct {
 // Every other method is safe from any goroutine and waits only while Commit
 // copies an execution's changes, never for the execution.
 type State struct {
-	chainID  chain.Hash
-	roleKeys map[[32]byte]*roleKey
+	chainID chain.Hash
 
 	// Used by the writer only.
 	overlayIndexes []uint32   // per account, 1 + its index in changeSet.accounts; all 0 between executions
@@ -80,13 +48,13 @@ type State struct {
 	tree     merkle.Tree
 	// A key in keyPages is never overwritten, so Check uses it after unlocking.
 	keyPages []*keyPage
-	// keyVersion counts the commits that added or replaced a key.
+	// keyVersion counts the commits that added or replaced a key, or changed the roles.
 	keyVersion            uint64
-	officeLog             []officeRecord
-	officeHeights         map[chain.Hash]uint64
-	officeDigest          chain.Hash
-	payouts               map[ledger.PayoutID]*payout // the map and its values are immutable
-	lastBody, lastResults []byte                      // the block at summary.Height; nil after a snapshot
+	roleKeys              map[[32]byte]*roleKey // immutable
+	system                *system.State
+	officeLog             []system.Record
+	officeIndexes         map[chain.Hash]int // into officeLog
+	lastBody, lastResults []byte             // the block at summary.Height; nil after a snapshot
 }
 
 // NewState returns the state at height 0. The first block has height 1.
@@ -95,7 +63,7 @@ func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, err
 	if err != nil {
 		return nil, err
 	}
-	state := &State{accounts: allocation.BuildAccounts(), payouts: map[ledger.PayoutID]*payout{}}
+	state := &State{accounts: allocation.BuildAccounts(), system: system.NewState(&genesis.Roles)}
 	state.summary.Supply.Opening, state.summary.Format = total, genesis.Format
 	state.buildIndexes(genesis)
 	if state.summary.AccountRoot != genesis.AccountRoot {
@@ -108,22 +76,10 @@ func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, err
 // buildIndexes derives everything that a snapshot does not store.
 func (s *State) buildIndexes(genesis *chain.Genesis) {
 	s.chainID, s.next = genesis.ID(), newGenesisContext(genesis)
-	s.roleKeys = map[[32]byte]*roleKey{}
-	for _, key := range genesis.Roles.Registrars {
-		s.addRole(key, ledger.RoleRegistrar)
-	}
-	for _, key := range genesis.Roles.Approvers {
-		s.addRole(key, ledger.RoleApprover)
-	}
-	s.officeHeights = make(map[chain.Hash]uint64, len(s.officeLog))
-	for _, record := range s.officeLog {
-		s.officeHeights[record.id] = record.height
-	}
-	s.officeDigest = extendOfficeDigest(chain.Hash{}, s.officeLog)
+	s.restoreSystem()
 	s.tree = ledger.BuildTree(s.accounts)
 	s.summary.AccountCount = uint32(len(s.accounts))
 	s.summary.AccountRoot = s.tree.ComputeRoot()
-	s.summary.SystemRoot = computeSystemRoot(s.summary.Supply, s.officeDigest, s.payouts)
 
 	s.keyPages = make([]*keyPage, (len(s.accounts)+keyPageSize-1)/keyPageSize)
 	parallel.RunRanges(len(s.keyPages), 16, func(start, end int) {
@@ -137,28 +93,6 @@ func (s *State) buildIndexes(genesis *chain.Genesis) {
 			curve.ExpandKeys(s.keyPages[page][:len(keys)], keys)
 		}
 	})
-}
-
-func (s *State) addRole(key [32]byte, role ledger.RoleSet) {
-	if s.roleKeys[key] == nil {
-		var expanded [1]curve.VerifyKey
-		curve.ExpandKeys(expanded[:], [][32]byte{key})
-		s.roleKeys[key] = &roleKey{key: expanded[0]}
-	}
-	s.roleKeys[key].roles |= role
-}
-
-func sortPayoutIDs(payouts map[ledger.PayoutID]*payout) []ledger.PayoutID {
-	return slices.SortedFunc(maps.Keys(payouts), func(a, b ledger.PayoutID) int { return slices.Compare(a[:], b[:]) })
-}
-
-// computeSystemRoot commits to all state outside the account tree.
-func computeSystemRoot(supply Supply, officeDigest chain.Hash, payouts map[ledger.PayoutID]*payout) chain.Hash {
-	buffer := append(supply.appendTo([]byte("mxl-system")), officeDigest[:]...)
-	for _, id := range sortPayoutIDs(payouts) {
-		buffer = append(append(buffer, id[:]...), payouts[id].digest[:]...)
-	}
-	return sha256.Sum256(buffer)
 }
 
 // Commit applies an execution. It panics if the execution was not computed from
@@ -186,11 +120,7 @@ func (s *State) Commit(execution *Execution) {
 		s.keyPages = keyPages
 		s.keyVersion++
 	}
-	s.officeLog = append(s.officeLog, changes.officeLog...)
-	for _, record := range changes.officeLog {
-		s.officeHeights[record.id] = record.height
-	}
-	s.officeDigest, s.payouts = changes.officeDigest, changes.payouts
+	s.commitSystem(changes)
 	s.lastBody, s.lastResults = execution.Body, execution.Results
 	execution.changes = nil
 	// Buffers that an unusually large block grew are released after the next small one.
@@ -270,40 +200,4 @@ func (s *State) findAccounts(keys [][32]byte) map[[32]byte]uint32 {
 		}
 	}
 	return owners
-}
-
-// GetOfficeHeight returns the height at which an office transaction executed.
-func (s *State) GetOfficeHeight(id chain.Hash) (height uint64, executed bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	height, executed = s.officeHeights[id]
-	return height, executed
-}
-
-func (s *State) getPayout(id ledger.PayoutID) *payout {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.payouts[id]
-}
-
-// GetPayout returns a payout's payers and totals, and whether it exists.
-func (s *State) GetPayout(id ledger.PayoutID) (PayoutSummary, bool) {
-	record := s.getPayout(id)
-	if record == nil {
-		return PayoutSummary{}, false
-	}
-	summary := record.PayoutSummary
-	summary.Payers = slices.Clone(summary.Payers)
-	return summary, true
-}
-
-// GetPayoutRows returns one row per recipient. A closed or unknown payout has only zero rows.
-func (s *State) GetPayoutRows(id ledger.PayoutID, recipients []uint32) []PayoutRow {
-	rows := make([]PayoutRow, len(recipients))
-	if record := s.getPayout(id); record != nil {
-		for index, recipient := range recipients {
-			rows[index] = record.getRow(recipient)
-		}
-	}
-	return rows
 }

@@ -131,8 +131,8 @@ func TestInvalidRequestsAreNotRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := apitest.Start(t, 2).Connect("registrar")
 		_, accountError := client.GetAccount(t.Context(), 2)
-		for _, err := range []error{accountError, client.Submit(t.Context(), []ledger.Transaction{{0xff}})} {
-			if requireError(t, err, "invalid request"); errors.Is(err, api.ErrUnavailable) {
+		for expected, err := range map[string]error{"does not exist in block 1": accountError, "invalid request": client.Submit(t.Context(), []ledger.Transaction{{0xff}})} {
+			if requireError(t, err, expected); errors.Is(err, api.ErrUnavailable) {
 				t.Errorf("%v is marked as temporary", err)
 			}
 		}

@@ -5,10 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -46,11 +44,8 @@ func (c *Client) GetStatement(ctx context.Context, key ed25519.PrivateKey, accou
 		if statement = answer.Statement; statement == nil || statement.Key != [32]byte(key.Public().(ed25519.PublicKey)) || account != nil && statement.Number != *account {
 			return errors.New("answer has no statement of this account")
 		}
-		header := c.Genesis.Header()
-		if statement.Height > 0 {
-			header, err = c.fetchHeader(ctx, c.addresses[c.addressIndex], statement.Height)
-		}
-		if err == nil && statement.ComputeRoot() != header.AccountRoot {
+		proof, err := c.fetchProof(ctx, c.addresses[c.addressIndex], statement.Height)
+		if err == nil && statement.ComputeRoot() != proof.Header.AccountRoot {
 			err = fmt.Errorf("statement does not match the certified account root of height %d", statement.Height)
 		}
 		return err
@@ -78,64 +73,6 @@ func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement
 		}
 	}
 	return entries, nil
-}
-
-// The results below are the word of an authenticated validator. They carry no proof.
-
-func checkResponseLength(length, expected int) error {
-	if length != expected {
-		return fmt.Errorf("response has %d elements, expected %d", length, expected)
-	}
-	return nil
-}
-
-// GetResults returns the state of each office transaction in ids.
-func (c *Client) GetResults(ctx context.Context, ids []chain.Hash) ([]OfficeResult, error) {
-	var results []OfficeResult
-	for chunk := range slices.Chunk(ids, maxOfficeIDs) {
-		response, err := callMethod(ctx, c, resultsMethod, chunk, func(response []OfficeResult) error { return checkResponseLength(len(response), len(chunk)) })
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, response...)
-	}
-	return results, nil
-}
-
-// FindAccounts returns the account number of each key that has one.
-func (c *Client) FindAccounts(ctx context.Context, keys []chain.Key) (map[chain.Key]uint32, error) {
-	accounts := make(map[chain.Key]uint32)
-	for chunk := range slices.Chunk(keys, maxListLength) {
-		response, err := callMethod(ctx, c, findMethod, chunk, nil)
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(accounts, response)
-	}
-	return accounts, nil
-}
-
-// GetAccount returns an account's key and state.
-func (c *Client) GetAccount(ctx context.Context, account uint32) (AccountInfo, error) {
-	return callMethod(ctx, c, accountMethod, account, nil)
-}
-
-// GetPayout returns a payout with one row for each of outputs, which must not be empty.
-func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID, outputs []ledger.Output) (payout Payout, err error) {
-	var rows []PayoutRow
-	for chunk := range slices.Chunk(outputs, maxListLength) {
-		request := payoutRequest{ID: id, Recipients: make([]uint32, len(chunk))}
-		for index, output := range chunk {
-			request.Recipients[index] = output.Recipient
-		}
-		payout, err = callMethod(ctx, c, payoutMethod, request, func(response Payout) error { return checkResponseLength(len(response.Rows), len(chunk)) })
-		if err != nil {
-			return Payout{}, err
-		}
-		rows = append(rows, payout.Rows...)
-	}
-	payout.Rows = rows
-	return payout, nil
 }
 
 // GetBlocks returns some consecutive blocks from firstHeight on, at least one. The caller verifies them.

@@ -23,6 +23,9 @@ import (
 // ErrUnavailable marks an error after which the same call may succeed later.
 var ErrUnavailable = errors.New("no validator answered")
 
+// ErrNoRole reports that a validator ended the handshake, as it does for a key without a role.
+var ErrNoRole = errors.New("validator refused the key, which has no role on its ledger")
+
 const responseHeaderTimeout = 20 * time.Second
 
 // DialFunc opens a connection to address.
@@ -40,6 +43,10 @@ type Client struct {
 	roster atomic.Pointer[chain.Roster]
 	// rosterHeader is the header that introduced roster. The previous roster certified it.
 	rosterHeader chain.Header
+	transitions  []chain.Transition // from genesis to roster
+	// highestHeight and live come from the highest verified header.
+	highestHeight uint64
+	live          chain.Bitmap
 	// publicTransport skips the membership check. It carries only proofs, which are public and verified, and is how
 	// the client learns of a validator that joined after genesis.
 	transport, publicTransport *http.Transport
@@ -47,9 +54,6 @@ type Client struct {
 
 // Connect returns a client that has followed the roster from genesis. dial may be nil.
 func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey, addresses []string, dial DialFunc) (*Client, error) {
-	if publicKey := chain.Key(key.Public().(ed25519.PublicKey)); FindRoles(genesis, publicKey) == 0 {
-		return nil, fmt.Errorf("key %s has no role in this genesis file", publicKey)
-	}
 	if len(addresses) == 0 {
 		return nil, errors.New("no API address is given")
 	}
@@ -71,11 +75,30 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 	client.transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		return verifyValidator(state, client.scheme, genesis.ID(), client.roster.Load())
 	}
-	if _, err := client.GetHeader(ctx, 0); err != nil {
+	if err := client.waitForFirstBlock(ctx); err != nil {
 		client.Close()
 		return nil, fmt.Errorf("check the API address and the genesis file: %w", err)
 	}
 	return client, nil
+}
+
+// waitForFirstBlock waits a few block intervals on a network that is just starting, since genesis proves nothing
+// about the system state.
+func (c *Client) waitForFirstBlock(ctx context.Context) error {
+	const maxPollCount, pollsPerBlock = 40, 10
+	for range maxPollCount {
+		header, err := c.GetHeader(ctx, 0)
+		if err != nil || header.Height > 0 && header.Height >= c.roster.Load().FormatHeight {
+			return err
+		}
+		c.SwitchValidator()
+		select {
+		case <-time.After(c.Genesis.Parameters.BlockInterval / pollsPerBlock):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
 }
 
 // Close closes the client's connections.
@@ -122,7 +145,9 @@ func postRequest(ctx context.Context, transport *http.Transport, url string, arg
 		return err
 	}
 	response, err := transport.RoundTrip(request)
-	if err != nil {
+	if alert := (*net.OpError)(nil); errors.As(err, &alert) && alert.Op == "remote error" {
+		return fmt.Errorf("%w: %w", ErrNoRole, err)
+	} else if err != nil {
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
@@ -154,39 +179,45 @@ func callMethod[Request, Response any](ctx context.Context, c *Client, m method[
 
 // GetHeader returns the certified header at height, which must be in the current roster epoch; 0 selects the latest.
 func (c *Client) GetHeader(ctx context.Context, height uint64) (header chain.Header, err error) {
-	err = c.tryValidators(ctx, func(address string) (err error) {
-		header, err = c.fetchHeader(ctx, address, height)
+	err = c.tryValidators(ctx, func(address string) error {
+		proof, err := c.fetchProof(ctx, address, height)
+		header = proof.Header
 		return err
 	})
 	return header, err
 }
 
-func (c *Client) fetchHeader(ctx context.Context, address string, height uint64) (chain.Header, error) {
+func (c *Client) fetchProof(ctx context.Context, address string, height uint64) (chain.BlockProof, error) {
 	var response proofResponse
 	for isComplete := false; !isComplete; isComplete = len(response.Transitions) < maxTransitions {
 		response = proofResponse{}
 		request := proofRequest{Height: height, RosterEpoch: c.roster.Load().Epoch}
 		if err := postRequest(ctx, c.publicTransport, "https://"+address+proofMethod.path, request, &response); err != nil {
-			return chain.Header{}, err
+			return chain.BlockProof{}, err
 		}
 		for _, encoded := range response.Transitions {
 			if err := c.followTransition(encoded); err != nil {
-				return chain.Header{}, err
+				return chain.BlockProof{}, err
 			}
 		}
 	}
 	if len(response.Proof) == 0 && height == 0 {
-		return c.Genesis.Header(), nil
+		return chain.BlockProof{Header: c.Genesis.Header()}, nil
 	}
 	proof, err := wire.Decode(response.Proof, chain.ReadBlockProof)
 	switch {
 	case err != nil:
 	case height != 0 && proof.Header.Height != height:
 		err = fmt.Errorf("proof is for height %d, expected %d", proof.Header.Height, height)
-	case proof.Header != c.rosterHeader:
+	case proof.Header == c.rosterHeader && len(c.transitions) > 0:
+		proof = c.transitions[len(c.transitions)-1].Proof
+	default:
 		err = proof.Verify(c.scheme, c.Genesis.ID(), c.roster.Load())
 	}
-	return proof.Header, err
+	if err == nil && proof.Header.Height >= c.highestHeight {
+		c.highestHeight, c.live = proof.Header.Height, proof.Header.Live
+	}
+	return proof, err
 }
 
 func (c *Client) followTransition(encoded []byte) error {
@@ -199,7 +230,7 @@ func (c *Client) followTransition(encoded []byte) error {
 		return err
 	}
 	c.roster.Store(roster)
-	c.rosterHeader = transition.Proof.Header
+	c.rosterHeader, c.transitions = transition.Proof.Header, append(c.transitions, transition)
 	c.transport.CloseIdleConnections() // The validator may have been removed.
 	return nil
 }

@@ -1,10 +1,9 @@
 package api
 
 import (
-	"slices"
-
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // Limits of one call. The Client splits longer lists.
@@ -12,56 +11,35 @@ const (
 	maxRequestSize  = 8 << 20
 	maxResponseSize = 256 << 20
 	maxListLength   = 50_000
-	maxOfficeIDs    = 64
+	maxOfficeIDs    = 256
 	maxTransitions  = 64
 	maxBlockCount   = 1000
 	blockBatchSize  = 4 << 20
 	answerSize      = 64 << 10
 )
 
-// Role is a set of genesis roles.
-type Role uint8
-
-// The roles.
-const (
-	RolePayer Role = 1 << iota
-	RoleRegistrar
-	RoleApprover
-	RoleAuditor
-
-	anyRole = RolePayer | RoleRegistrar | RoleApprover | RoleAuditor
-)
-
-// FindRoles returns the roles that genesis gives to key.
-func FindRoles(genesis *chain.Genesis, key chain.Key) Role {
-	var roles Role
-	for role, keys := range map[Role][]chain.Key{
-		RolePayer: genesis.Roles.Payers, RoleRegistrar: genesis.Roles.Registrars,
-		RoleApprover: genesis.Roles.Approvers, RoleAuditor: genesis.Roles.Auditors,
-	} {
-		if slices.Contains(keys, key) {
-			roles |= role
-		}
-	}
-	return roles
-}
-
 // method ties a path to its request and response types, for the server and the client alike.
 type method[Request, Response any] struct {
 	path  string
-	roles Role
+	roles ledger.RoleSet
 }
 
+// officers excludes the payer, whose machine runs unattended, and the token authority.
+const officers = ledger.RoleRegistrar | ledger.RoleApprover | ledger.RoleAuditor
+
 var (
-	proofMethod      = method[proofRequest, proofResponse]{"/v1/proof", anyRole}
-	submitMethod     = method[[]byte, struct{}]{"/v1/submit", anyRole}
-	queryMethod      = method[[]byte, []byte]{"/v1/query", anyRole}
-	resultsMethod    = method[[]chain.Hash, []OfficeResult]{"/v1/results", anyRole}
-	findMethod       = method[[]chain.Key, map[chain.Key]uint32]{"/v1/find", anyRole &^ RolePayer}
-	accountMethod    = method[uint32, AccountInfo]{"/v1/account", anyRole &^ RolePayer}
-	payoutMethod     = method[payoutRequest, Payout]{"/v1/payout", anyRole}
-	blocksMethod     = method[uint64, []Block]{"/v1/blocks", RoleAuditor}
-	allocationMethod = method[struct{}, []byte]{"/v1/allocation", RoleAuditor}
+	proofMethod      = method[proofRequest, proofResponse]{"/v1/proof", ledger.AllRoles}
+	submitMethod     = method[[]byte, struct{}]{"/v1/submit", officers | ledger.RolePayer}
+	queryMethod      = method[[]byte, []byte]{"/v1/query", officers | ledger.RolePayer}
+	blocksMethod     = method[uint64, []Block]{"/v1/blocks", ledger.RoleAuditor}
+	allocationMethod = method[struct{}, []byte]{"/v1/allocation", ledger.RoleAuditor}
+
+	rolesMethod   = method[struct{}, provenResponse[[]byte]]{"/v2/roles", ledger.AllRoles}
+	resultsMethod = method[[]chain.Hash, provenResponse[recordsOpening]]{"/v2/results", officers | ledger.RolePayer}
+	findMethod    = method[[]chain.Key, provenResponse[keysOpening]]{"/v2/find", officers}
+	accountMethod = method[uint32, provenResponse[accountOpening]]{"/v2/account", officers}
+	// A registrar knows who holds each account, and so must not learn amounts.
+	payoutMethod = method[ledger.PayoutID, provenResponse[payoutOpening]]{"/v2/payout", ledger.RoleApprover | ledger.RoleAuditor | ledger.RolePayer}
 )
 
 type proofRequest struct {
@@ -74,38 +52,45 @@ type proofResponse struct {
 	Transitions [][]byte `json:"transitions"`
 }
 
-// OfficeResult is the state of a transaction signed by role keys.
-type OfficeResult struct {
-	Height   uint64           `json:"height"` // 0 if it has not executed
-	Outcomes []ledger.Outcome `json:"outcomes"`
+// stateAnchor links a ledger.SystemCommitment to the header at Height.
+type stateAnchor struct {
+	Height     uint64 `json:"height"`
+	Detail     []byte `json:"detail"`
+	Commitment []byte `json:"commitment"`
 }
 
-// AccountInfo is what a registrar or an approver may know about an account.
-type AccountInfo struct {
-	Key     chain.Key `json:"key"`
-	Frozen  bool      `json:"frozen"`
-	Balance *uint64   `json:"balance,omitempty"` // for auditors only
+// provenResponse opens a part of the anchor's commitment.
+type provenResponse[Opening any] struct {
+	Anchor  stateAnchor `json:"anchor"`
+	Opening Opening     `json:"opening"`
 }
 
-type payoutRequest struct {
-	ID         ledger.PayoutID `json:"id"`
-	Recipients []uint32        `json:"recipients"`
+type recordsOpening struct {
+	Records map[int]system.Record `json:"records"` // by index in the office log
+	Log     system.ListProof      `json:"log"`
 }
 
-// Payout is the ledger's record of a payout and of the requested recipients.
-type Payout struct {
-	Exists bool        `json:"exists"`
-	Closed bool        `json:"closed"`
-	Payers []uint32    `json:"payers"`
-	Rows   []PayoutRow `json:"rows"`
+type keysOpening struct {
+	Accounts map[chain.Key]uint32 `json:"accounts"`
+	Keys     system.ListProof     `json:"keys"`
+	// Replacements and Transactions hold the format 1 replacements of requested keys, by index in the office log.
+	Replacements recordsOpening             `json:"replacements"`
+	Transactions map[int]ledger.Transaction `json:"transactions"`
 }
 
-// PayoutRow is one recipient's state in a payout.
-type PayoutRow struct {
-	Approved uint64 `json:"approved,omitempty"` // amount
-	Paid     bool   `json:"paid,omitempty"`
-	Unknown  bool   `json:"unknown,omitempty"` // no such account
-	Frozen   bool   `json:"frozen,omitempty"`
+type registryOpening struct {
+	Keys   system.ListProof `json:"keys"`
+	Frozen system.FrozenSet `json:"frozen"`
+}
+
+type accountOpening struct {
+	Registry  registryOpening `json:"registry"`
+	Statement []byte          `json:"statement,omitempty"` // for auditors only
+}
+
+type payoutOpening struct {
+	Payout   system.PayoutProof `json:"payout"`
+	Registry registryOpening    `json:"registry"`
 }
 
 // Block holds what an auditor needs to verify and execute one block.

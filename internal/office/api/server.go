@@ -12,14 +12,12 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
 const (
-	maxConnectionCount = 256
 	maxConcurrentCalls = 4
 	handshakeTimeout   = 10 * time.Second
 	transferTimeout    = 10 * time.Minute
@@ -33,6 +31,16 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
+// findRoles returns the current roles of key. Until the validator is ready, when every call is answered with an
+// error, it returns those of genesis.
+func (c *Config) findRoles(key chain.Key) ledger.RoleSet {
+	state, err := c.Backend.GetState()
+	if err != nil {
+		return ledger.NewRoleTable(&c.Genesis.Roles).FindRoles(key)
+	}
+	return state.GetSystem().Roles.FindRoles(key)
+}
+
 // Serve answers callers on listener until ctx is done, and closes listener. It returns nil after ctx is done.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	certificate, err := createValidatorCertificate(config.Genesis.ID(), config.Signer)
@@ -40,18 +48,18 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return errors.Join(err, listener.Close())
 	}
 	server := &http.Server{
-		Handler:           newHandler(config),
+		Handler: newHandler(config), ConnState: newConnectionHook(),
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err = server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{
+	err = server.Serve(tls.NewListener(listener, &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
 		ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			key, err := getPeerKey(state)
-			if err == nil && FindRoles(config.Genesis, key) == 0 {
-				err = errors.New("caller's key has no role in genesis")
+			if err == nil && config.findRoles(key) == 0 {
+				err = errors.New("caller's key has no role")
 			}
 			return err
 		},
@@ -64,10 +72,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 
 // call is one authorised request.
 type call struct {
-	ctx     context.Context
-	roles   Role
-	backend Backend
-	state   *ledgerstate.State
+	ctx          context.Context
+	roles        ledger.RoleSet
+	replacements *format1Replacements
+	backend      Backend
+	state        *ledgerstate.State
 }
 
 // errInvalid marks an error that no retry or other validator can resolve.
@@ -76,7 +85,8 @@ var errInvalid = errors.New("invalid request")
 type handler struct {
 	Config
 	*http.ServeMux
-	activeCalls chan struct{}
+	activeCalls  chan struct{}
+	replacements format1Replacements
 }
 
 func newHandler(config Config) http.Handler {
@@ -84,10 +94,11 @@ func newHandler(config Config) http.Handler {
 	registerMethod(h, proofMethod, call.readProof)
 	registerMethod(h, submitMethod, call.submitTransactions)
 	registerMethod(h, queryMethod, call.answerQuery)
-	registerMethod(h, resultsMethod, call.readResults)
-	registerMethod(h, findMethod, call.findAccounts)
-	registerMethod(h, accountMethod, call.readAccount)
-	registerMethod(h, payoutMethod, call.readPayout)
+	registerMethod(h, rolesMethod, proveResult(call.openRoles))
+	registerMethod(h, resultsMethod, proveResult(call.openRecords))
+	registerMethod(h, findMethod, proveResult(call.openKeys))
+	registerMethod(h, accountMethod, proveResult(call.openAccount))
+	registerMethod(h, payoutMethod, proveResult(call.openPayout))
 	registerMethod(h, blocksMethod, call.readBlocks)
 	registerMethod(h, allocationMethod, call.readAllocation)
 	return http.MaxBytesHandler(h, maxRequestSize)
@@ -96,9 +107,7 @@ func newHandler(config Config) http.Handler {
 func registerMethod[Request, Response any](h *handler, m method[Request, Response], execute func(call, Request) (Response, error)) {
 	h.HandleFunc("POST "+m.path, func(writer http.ResponseWriter, request *http.Request) {
 		key, _ := getPeerKey(*request.TLS) // The handshake has checked it.
-		roles := FindRoles(h.Genesis, key)
-		if roles&m.roles == 0 {
-			http.Error(writer, fmt.Sprintf("the role of key %s does not permit %s", key, m.path), http.StatusForbidden)
+		if !h.authorize(writer, key, m.path, m.roles) {
 			return
 		}
 		var arguments Request
@@ -108,7 +117,7 @@ func registerMethod[Request, Response any](h *handler, m method[Request, Respons
 		}
 		var response Response
 		err := h.runLimited(request.Context(), func(state *ledgerstate.State) (err error) {
-			response, err = execute(call{request.Context(), roles, h.Backend, state}, arguments)
+			response, err = execute(call{request.Context(), state.GetSystem().Roles.FindRoles(key), &h.replacements, h.Backend, state}, arguments)
 			return err
 		})
 		switch {
@@ -121,6 +130,21 @@ func registerMethod[Request, Response any](h *handler, m method[Request, Respons
 			_ = json.NewEncoder(writer).Encode(response) // An error means that the caller has disconnected.
 		}
 	})
+}
+
+// authorize answers the request unless key has one of roles now, which may differ from the time of the handshake.
+func (h *handler) authorize(writer http.ResponseWriter, key chain.Key, path string, roles ledger.RoleSet) bool {
+	state, err := h.Backend.GetState()
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return false
+	}
+	if state.GetSystem().Roles.FindRoles(key)&roles == 0 {
+		writer.Header().Set("Connection", "close")
+		http.Error(writer, fmt.Sprintf("the role of key %s does not permit %s, which needs one of: %v", key, path, roles), http.StatusForbidden)
+		return false
+	}
+	return true
 }
 
 // runLimited bounds the CPU that the API takes from consensus and mixing. Network transfers lie outside the limit.

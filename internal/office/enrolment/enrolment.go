@@ -1,8 +1,8 @@
 // Package enrolment defines the three codes that a registrar and a phone exchange as text or as a QR code.
 //
-//	registrar -> every phone   invitation: the token certificate of the current period
+//	registrar -> every phone   invitation: the token certificate of the current period, and a proof of its authority
 //	phone -> registrar         request:    the account's public key and a blinded device key
-//	registrar -> phone         grant:      the account number and the blind signature
+//	registrar -> phone         grant:      the account number, the blind signature and validators' addresses
 //
 // No code is secret. A code is a prefix followed by base32, so it fits the alphanumeric mode of a QR code.
 package enrolment
@@ -44,35 +44,51 @@ func encodeCode(prefix string, fields ...[]byte) string {
 }
 
 // decodeCode ignores letter case and white space, which messaging apps and line wrapping change.
-func decodeCode(prefix, code string, payloadSize int) ([]byte, error) {
+// The payload has at least minSize bytes.
+func decodeCode(prefix, code string, minSize int) ([]byte, error) {
 	text, hasPrefix := strings.CutPrefix(strings.ToUpper(strings.Join(strings.Fields(strings.TrimPrefix(code, "\ufeff")), "")), prefix)
 	if !hasPrefix {
 		return nil, fmt.Errorf("code does not start with %q", prefix)
 	}
-	if expected := codeEncoding.EncodedLen(payloadSize + checksumSize); len(text) != expected {
-		return nil, fmt.Errorf("code has %d characters after %q, expected %d; copy it again", len(text), prefix, expected)
+	if expected := codeEncoding.EncodedLen(minSize + checksumSize); len(text) < expected {
+		return nil, fmt.Errorf("code has %d characters after %q, expected at least %d; copy it again", len(text), prefix, expected)
 	}
 	data, err := codeEncoding.DecodeString(text)
-	if err != nil || len(data) != payloadSize+checksumSize || !bytes.Equal(data[payloadSize:], computeChecksum(prefix, data[:payloadSize])) {
+	end := len(data) - checksumSize
+	if err != nil || end < minSize || len(text) != codeEncoding.EncodedLen(len(data)) || !bytes.Equal(data[end:], computeChecksum(prefix, data[:end])) {
 		return nil, errors.New("checksum of the code does not match; copy it again")
 	}
-	return data[:payloadSize], nil
+	return data[:end], nil
 }
 
-// EncodeInvitation returns the invitation for a token certificate.
+// EncodeInvitation returns the invitation for a token certificate. If the token authority in genesis did not sign
+// it, certificate is followed by an encoded ledger.RoleProof.
 func EncodeInvitation(certificate []byte) string { return encodeCode(invitationPrefix, certificate) }
 
-// DecodeInvitation returns the token certificate in code, unverified.
+// DecodeInvitation inverts EncodeInvitation. It verifies nothing but the checksum.
 func DecodeInvitation(code string) ([]byte, error) {
 	return decodeCode(invitationPrefix, code, token.CertificateSize)
 }
+
+// cutCode splits text before the first prefix, in any letter case. code is empty if there is none.
+func cutCode(text, prefix string) (before, code string) {
+	for end := len(prefix); end <= len(text); end++ {
+		if start := end - len(prefix); text[end-1] == ':' && strings.EqualFold(text[start:end], prefix) {
+			return strings.TrimSpace(text[:start]), text[start:]
+		}
+	}
+	return text, ""
+}
+
+// CutRequest splits text into a label and the request code that follows it, if any.
+func CutRequest(text string) (label, code string) { return cutCode(text, requestPrefix) }
 
 // PeriodID identifies the invitation that a request answers.
 type PeriodID [periodIDSize]byte
 
 // ComputePeriodID returns the id of a token certificate.
 func ComputePeriodID(certificate []byte) PeriodID {
-	return PeriodID(computeChecksum(invitationPrefix, certificate))
+	return PeriodID(computeChecksum(invitationPrefix, certificate[:min(len(certificate), token.CertificateSize)]))
 }
 
 // Request is a verified request code.
@@ -100,29 +116,39 @@ func DecodeRequest(code string) (Request, error) {
 		Period:     PeriodID(payload[ed25519.PublicKeySize:]),
 		Blinded:    payload[ed25519.PublicKeySize+periodIDSize : contentsSize],
 	}
-	if !ed25519.Verify(request.AccountKey[:], append([]byte(requestContext), payload[:contentsSize]...), payload[contentsSize:]) {
+	if !ed25519.Verify(request.AccountKey[:], append([]byte(requestContext), payload[:contentsSize]...), payload[contentsSize:]) { // also false for a longer payload
 		return Request{}, errors.New("request is not signed by its account key")
 	}
 	return request, nil
 }
 
+// MaxAddressCount bounds Grant.ValidatorAddresses.
+const MaxAddressCount = 4
+
 // Grant is the registrar's answer to a Request.
 type Grant struct {
 	Account        uint32
 	BlindSignature []byte
+	// ValidatorAddresses tells a phone where to ask for roster changes if it reaches no validator that genesis lists.
+	ValidatorAddresses []string
 }
 
 // Encode returns the grant code.
 func (g Grant) Encode() string {
-	return encodeCode(grantPrefix, binary.BigEndian.AppendUint32(nil, g.Account), g.BlindSignature)
+	return encodeCode(grantPrefix, binary.BigEndian.AppendUint32(nil, g.Account), g.BlindSignature, []byte(strings.Join(g.ValidatorAddresses, " ")))
 }
 
-// DecodeGrant parses code, which may follow an account number as in the registrar's output. The phone verifies the
+// DecodeGrant parses code, which may be a whole line of the registrar's output. The phone verifies the
 // signature when it unblinds it.
 func DecodeGrant(code string) (Grant, error) {
-	payload, err := decodeCode(grantPrefix, strings.TrimLeft(code, "0123456789 "), 4+token.SignatureSize)
+	const fixedSize = 4 + token.SignatureSize
+	if _, found := cutCode(code, grantPrefix); found != "" {
+		code = strings.TrimRight(found, ", \r\n")
+	}
+	payload, err := decodeCode(grantPrefix, code, fixedSize)
 	if err != nil {
 		return Grant{}, err
 	}
-	return Grant{Account: binary.BigEndian.Uint32(payload), BlindSignature: payload[4:]}, nil
+	addresses := strings.Fields(string(payload[fixedSize:]))
+	return Grant{binary.BigEndian.Uint32(payload), payload[4:fixedSize], addresses[:min(len(addresses), MaxAddressCount)]}, nil
 }

@@ -22,7 +22,12 @@ const (
 	StatusUnconfirmed Status = "unconfirmed"  // no proof yet; it may be paid
 	StatusUnpaid      Status = "unpaid"       // as of the report
 	StatusMismatch    Status = "mismatch"     // the file differs from the ledger
+	StatusReversed    Status = "reversed"     // paid, and taken back by two approvers
+	StatusPaidOutside Status = "paid outside" // by a payment that did not name the payout
 )
+
+// ReasonReversed explains StatusReversed.
+const ReasonReversed = "two approvers took this payment back"
 
 // Outcome is what happened to one row.
 type Outcome struct {
@@ -100,7 +105,7 @@ func (r Report) ListSubtotals() []Subtotal {
 		totals[outcome.Status] += r.Rows[index].Amount
 	}
 	var subtotals []Subtotal
-	for _, status := range []Status{StatusPaid, StatusAlreadyPaid, StatusRejected, StatusUnconfirmed, StatusUnpaid, StatusMismatch} {
+	for _, status := range []Status{StatusPaid, StatusAlreadyPaid, StatusRejected, StatusUnconfirmed, StatusUnpaid, StatusMismatch, StatusReversed, StatusPaidOutside} {
 		if counts[status] > 0 {
 			subtotals = append(subtotals, Subtotal{status, counts[status], r.Currency.Format(totals[status])})
 		}
@@ -129,7 +134,7 @@ func (r Report) FormatSubtotals() string {
 func (r Report) CheckRejections() error {
 	var problems []Problem
 	for index, outcome := range r.Outcomes {
-		if outcome.Status == StatusRejected {
+		if outcome.Status == StatusRejected || outcome.Status == StatusReversed {
 			problems = append(problems, Problem{r.Rows[index].Number, fmt.Sprintf("account %s: %s", ledger.FormatAccount(r.Rows[index].Recipient), outcome.Reason)})
 		}
 	}

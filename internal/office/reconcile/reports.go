@@ -115,7 +115,7 @@ func recordPayoutRows(entries map[uint32]payoutEntry, height uint64, transaction
 	payer, transactionID := ledger.FormatAccount(transaction.Account), transaction.ID.String()
 	for index, output := range transaction.Outputs {
 		entry, outcome := entries[output.Recipient], transaction.Outcomes[index]
-		switch isApproval := transaction.Kind == ledger.KindApprovePayout; {
+		switch isApproval := transaction.Kind == ledger.KindApprovePayout || transaction.Kind == ledger.KindRevisePayout; {
 		case isApproval && entry.approved == 0 && outcome == ledger.OutcomeConfirmed:
 			entry = payoutEntry{output.Amount, payout.Outcome{Status: payout.StatusUnpaid}}
 		case isApproval && entry.approved == 0:

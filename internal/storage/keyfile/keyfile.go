@@ -1,6 +1,7 @@
 // Package keyfile stores one Ed25519 role key in a text file that only its owner can read.
 //
-// The file is one line: "mixledger-key-v1 SEED PUBLIC", both in hexadecimal. The public key doubles as the checksum.
+// The file is one line: "mixledger-key-v2 ENCRYPTED-SEED PUBLIC", or unencrypted "mixledger-key-v1 SEED PUBLIC", in
+// hexadecimal. The public key doubles as the checksum.
 package keyfile
 
 import (
@@ -13,17 +14,19 @@ import (
 	"runtime"
 	"strings"
 
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 const (
-	formatName  = "mixledger-key-v1"
-	maxFileSize = 1024
+	plainFormat     = "mixledger-key-v1"
+	encryptedFormat = "mixledger-key-v2"
+	maxFileSize     = 1024
 )
 
-// Write creates path with mode 0600. It never replaces an existing file.
+// Write creates an unencrypted key file with mode 0600, for a test network. It never replaces an existing file.
 func Write(path string, key ed25519.PrivateKey) error {
-	return WriteSecret(path, fmt.Appendf(nil, "%s %x %x\n", formatName, key.Seed(), []byte(key.Public().(ed25519.PublicKey))))
+	return WriteSecret(path, fmt.Appendf(nil, "%s %x %x\n", plainFormat, key.Seed(), []byte(key.Public().(ed25519.PublicKey))))
 }
 
 // WriteSecret creates path with mode 0600 and syncs it. It never replaces an existing file.
@@ -34,17 +37,24 @@ func WriteSecret(path string, data []byte) error {
 	return nil
 }
 
-// Read loads the key at path.
-func Read(path string) (ed25519.PrivateKey, error) {
+// File is a parsed key file.
+type File struct {
+	PublicKey   [32]byte
+	IsEncrypted bool
+	secret      []byte // the seed, or a salt and the encrypted seed
+}
+
+// Open parses the key file at path.
+func Open(path string) (*File, error) {
 	data, err := ReadSecret(path, maxFileSize)
 	if err != nil {
 		return nil, err
 	}
-	key, err := decodeKey(string(data))
+	file, err := decodeFile(string(textfile.Decode(data)))
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
-	return key, nil
+	return file, nil
 }
 
 // ReadSecret returns at most maxSize bytes of path. It refuses a file that other users can access.
@@ -68,17 +78,37 @@ func ReadSecret(path string, maxSize int64) ([]byte, error) {
 	return data, nil
 }
 
-func decodeKey(text string) (ed25519.PrivateKey, error) {
+func decodeFile(text string) (*File, error) {
 	fields := strings.Fields(text)
-	if len(fields) != 3 || fields[0] != formatName {
-		return nil, fmt.Errorf("format is not %s", formatName)
+	if len(fields) != 3 || fields[0] != plainFormat && fields[0] != encryptedFormat {
+		return nil, fmt.Errorf("format is neither %s nor %s", encryptedFormat, plainFormat)
 	}
-	seed, err := hex.DecodeString(fields[1])
-	if err != nil || len(seed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("seed is not %d hexadecimal digits", 2*ed25519.SeedSize)
+	file, secretSize := &File{IsEncrypted: fields[0] == encryptedFormat}, ed25519.SeedSize
+	if file.IsEncrypted {
+		secretSize = sealedSize
+	}
+	secret, secretError := hex.DecodeString(fields[1])
+	publicKey, publicError := hex.DecodeString(fields[2])
+	if secretError != nil || publicError != nil || len(secret) != secretSize || len(publicKey) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("file is corrupt: expected %d and %d hexadecimal digits", 2*secretSize, 2*ed25519.PublicKeySize)
+	}
+	if file.secret, file.PublicKey = secret, [32]byte(publicKey); file.IsEncrypted {
+		return file, nil
+	}
+	_, err := file.Decrypt("")
+	return file, err
+}
+
+// Decrypt returns the key. It ignores passphrase if the file is not encrypted.
+func (f *File) Decrypt(passphrase string) (_ ed25519.PrivateKey, err error) {
+	seed := f.secret
+	if f.IsEncrypted {
+		if seed, err = f.decryptSeed(passphrase); err != nil {
+			return nil, err
+		}
 	}
 	key := ed25519.NewKeyFromSeed(seed)
-	if hex.EncodeToString(key.Public().(ed25519.PublicKey)) != fields[2] {
+	if [32]byte(key[ed25519.SeedSize:]) != f.PublicKey {
 		return nil, errors.New("file is corrupt: the public key does not match the seed")
 	}
 	return key, nil

@@ -2,6 +2,7 @@ package keyfile
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,7 +27,7 @@ func TestWriteNeverReplacesAKey(t *testing.T) {
 	if err := Write(path, other); err == nil {
 		t.Error("second Write succeeded")
 	}
-	if loaded, err := Read(path); err != nil || !loaded.Equal(key) {
+	if loaded, err := readKey(path, ""); err != nil || !loaded.Equal(key) {
 		t.Errorf("Read returned another key, or %v", err)
 	}
 }
@@ -36,7 +37,7 @@ func TestReadRefusesOpenPermissions(t *testing.T) {
 	if err := os.Chmod(path, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Read(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
+	if _, err := readKey(path, ""); err == nil || !strings.Contains(err.Error(), "chmod 600") {
 		t.Errorf("Read returned %v; expected the remedy", err)
 	}
 }
@@ -60,4 +61,39 @@ func FuzzDecodeKey(f *testing.F) {
 			t.Fatalf("key has %d bytes", len(key))
 		}
 	})
+}
+
+func readKey(path, passphrase string) (ed25519.PrivateKey, error) {
+	file, err := Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return file.Decrypt(passphrase)
+}
+
+func decodeKey(text string) (ed25519.PrivateKey, error) {
+	file, err := decodeFile(text)
+	if err != nil {
+		return nil, err
+	}
+	return file.Decrypt("")
+}
+
+func TestEncryptedKeyOpensInEveryNormalFormAndAfterAByteOrderMark(t *testing.T) {
+	path, key, plain := writeTestKey(t)
+	encrypted := EncodeEncrypted(key, "caf\u00e9 au lait")
+	if strings.Contains(string(encrypted), strings.Fields(string(plain))[1]) {
+		t.Fatal("the encrypted file holds the seed")
+	}
+	for _, contents := range [][]byte{plain, encrypted} {
+		if err := os.WriteFile(path, append([]byte("\ufeff"), contents...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if loaded, err := readKey(path, "cafe\u0301 au lait"); err != nil || !loaded.Equal(key) {
+			t.Errorf("%.16s: another key was read, or %v", contents, err)
+		}
+	}
+	if _, err := readKey(path, "cafe au lait"); !errors.Is(err, ErrWrongPassphrase) {
+		t.Errorf("a wrong passphrase gave %v", err)
+	}
 }

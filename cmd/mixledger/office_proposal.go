@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/console"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/api"
+)
+
+// optionalConnectTimeout bounds the wait of a command that also works offline.
+const optionalConnectTimeout = 15 * time.Second
+
+type approvalFlags struct {
+	roleFlags
+	API     []string      `name:"api" env:"MIXLEDGER_API" placeholder:"HOST:PORT" help:"Validators' API addresses, for the current role keys and payouts."`
+	Timeout time.Duration `hidden:"" help:"Has no effect, since approving submits nothing."`
+	Yes     bool          `help:"Sign without asking."`
+
+	// session and roles are nil while offline.
+	session *office.Office
+	roles   *ledger.RoleProof
+}
+
+// useLedger runs operation with the key loaded and, if a validator is reachable, with session set.
+func (f *approvalFlags) useLedger(ctx context.Context, needsValidator bool, operation func() error) error {
+	if err := f.loadRole(ctx); err != nil {
+		return err
+	}
+	if len(f.API) == 0 && needsValidator {
+		return errors.New("this command reads the ledger; pass --api or set MIXLEDGER_API")
+	} else if len(f.API) == 0 {
+		return operation()
+	}
+	connectContext := ctx
+	if !needsValidator {
+		var cancel context.CancelFunc
+		connectContext, cancel = context.WithTimeout(ctx, optionalConnectTimeout)
+		defer cancel()
+	}
+	client, err := api.Connect(connectContext, f.genesis, f.key, f.API, nil)
+	if err == nil {
+		defer client.Close()
+		f.roles, err = client.GetRoles(connectContext)
+	}
+	switch {
+	case err == nil:
+		f.session = &office.Office{Client: client, Key: f.key}
+	case needsValidator || errors.Is(err, api.ErrNoRole) || ctx.Err() != nil:
+		return err
+	default:
+		fmt.Fprintln(os.Stderr, "Note: no validator answered, so this runs offline.")
+	}
+	return operation()
+}
+
+// approveProposal shows proposal, asks for confirmation, signs it and writes it to path.
+func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Proposal, path string) error {
+	fmt.Print(proposal.Describe(f.genesis))
+	if f.roles != nil {
+		proposal.RoleProof = f.roles.Encode()
+	}
+	if err := proposal.CheckApprover(f.genesis, office.GetPublicKey(f.key)); err != nil {
+		return err
+	}
+	if f.roles != nil {
+		if err := proposal.CheckRoleChanges(f.roles.Roles); err != nil {
+			return err
+		}
+	}
+	if err := console.Confirm(ctx, "Approve this?", f.Yes); err != nil {
+		return err
+	}
+	if err := proposal.Approve(f.genesis, f.key); err != nil {
+		return err
+	}
+	if err := proposal.Write(path); err != nil {
+		return err
+	}
+	if proposal.IsApproved() {
+		fmt.Printf("%s has both approvals and can be submitted.\n", path)
+	} else {
+		fmt.Printf("%s has 1 of 2 approvals. Pass it to a second approver.\n", path)
+	}
+	return nil
+}
+
+type expiryFlag struct {
+	ValidFor time.Duration `default:"168h" help:"Time after which a new proposal can no longer execute; at most a year."`
+}
+
+func (f *expiryFlag) newProposal(role *roleFlags, action office.Action) (*office.Proposal, error) {
+	if f.ValidFor <= 0 || f.ValidFor > 366*24*time.Hour {
+		return nil, fmt.Errorf("--valid-for is %v, expected more than 0 and at most a year", f.ValidFor)
+	}
+	return office.NewProposal(role.genesis, action, time.Now().Add(f.ValidFor)), nil
+}
+
+type proposalFlags struct {
+	approvalFlags
+	expiryFlag
+	Proposal string `required:"" placeholder:"FILE" help:"The proposal file to create."`
+}
+
+// proposeAction creates a proposal of the action that prepare returns, with the first approval.
+func (f *proposalFlags) proposeAction(ctx context.Context, needsValidator bool, prepare func() (office.Action, error)) error {
+	if _, err := os.Lstat(f.Proposal); err == nil {
+		return fmt.Errorf("%s exists; approve or submit it, or choose another file for a new proposal", f.Proposal)
+	}
+	return f.useLedger(ctx, needsValidator, func() error {
+		action, err := prepare()
+		if err != nil {
+			return err
+		}
+		proposal, err := f.newProposal(&f.roleFlags, action)
+		if err != nil {
+			return err
+		}
+		return f.approveProposal(ctx, proposal, f.Proposal)
+	})
+}
+
+type officeApproveCommand struct {
+	Proposal string `arg:"" help:"Proposal file."`
+	approvalFlags
+}
+
+func (c *officeApproveCommand) Run(ctx context.Context) error {
+	return c.useLedger(ctx, false, func() error {
+		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
+		if err != nil {
+			return err
+		}
+		return c.approveProposal(ctx, proposal, c.Proposal)
+	})
+}

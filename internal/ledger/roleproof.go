@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// VerifySystemCommitment returns an error unless detail belongs to header and commitment opens its system root.
+func VerifySystemCommitment(header chain.Header, detail chain.Detail, commitment SystemCommitment) error {
+	if detail.Hash() != header.DetailHash || commitment.ComputeRoot() != detail.SystemRoot {
+		return fmt.Errorf("state does not match the certified block at height %d", header.Height)
+	}
+	return nil
+}
+
+// RoleProof shows offline, from genesis, who had which role at one height.
+type RoleProof struct {
+	Transitions []chain.Transition
+	Block       chain.BlockProof
+	Detail      chain.Detail
+	Commitment  SystemCommitment
+	Roles       RoleTable
+}
+
+// Encode returns the binary form.
+func (p *RoleProof) Encode() []byte {
+	return p.Roles.Append(p.Commitment.Append(p.Detail.Append(p.Block.Append(wire.AppendList(nil, p.Transitions)))))
+}
+
+// VerifyRoleProof returns the roles that encoded proves, or those of genesis if it is empty.
+func VerifyRoleProof(genesis *chain.Genesis, scheme chain.Scheme, encoded []byte) (RoleTable, error) {
+	if len(encoded) == 0 {
+		return NewRoleTable(&genesis.Roles), nil
+	}
+	proof, err := wire.Decode(encoded, func(reader *wire.Reader) RoleProof {
+		return RoleProof{
+			wire.ReadList(reader, reader.Len(), chain.ReadTransition), chain.ReadBlockProof(reader), chain.ReadDetail(reader),
+			ReadSystemCommitment(reader), ReadRoleTable(reader),
+		}
+	})
+	if err == nil {
+		err = proof.verify(genesis, scheme)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("proof of the role keys: %w", err)
+	}
+	return proof.Roles, nil
+}
+
+func (p *RoleProof) verify(genesis *chain.Genesis, scheme chain.Scheme) (err error) {
+	roster := genesis.Directory().Roster
+	for _, transition := range p.Transitions {
+		if transition.Proof.Header == p.Block.Header {
+			break // The roster before this change certified the block.
+		}
+		if roster, err = roster.Follow(scheme, genesis.ID(), transition); err != nil {
+			return err
+		}
+	}
+	if p.Roles.ComputeDigest() != p.Commitment.Roles {
+		return errors.New("role keys do not match the certified state")
+	}
+	return errors.Join(p.Block.Verify(scheme, genesis.ID(), roster), VerifySystemCommitment(p.Block.Header, p.Detail, p.Commitment))
+}

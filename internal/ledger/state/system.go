@@ -1,0 +1,79 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+)
+
+type roleKey struct {
+	roles ledger.RoleSet
+	key   curve.VerifyKey
+}
+
+func expandRoleKeys(table ledger.RoleTable) map[[32]byte]*roleKey {
+	keys := make(map[[32]byte]*roleKey, len(table))
+	for _, entry := range table {
+		var expanded [1]curve.VerifyKey
+		curve.ExpandKeys(expanded[:], [][32]byte{entry.Key})
+		keys[entry.Key] = &roleKey{entry.Roles, expanded[0]}
+	}
+	return keys
+}
+
+// restoreSystem completes a new or decoded system state.
+func (s *State) restoreSystem() {
+	s.system.Restore(s.summary.Format, s.summary.Supply, s.accounts, s.officeLog)
+	s.summary.SystemRoot, s.roleKeys = s.system.Root, expandRoleKeys(s.system.Roles)
+	s.officeIndexes = make(map[chain.Hash]int, len(s.officeLog))
+	for index := range s.officeLog {
+		s.officeIndexes[s.officeLog[index].ID] = index
+	}
+}
+
+func (s *State) newSystemEditor() *system.Editor {
+	editor := s.system.NewEditor(s.next.protocol, s.next.parentSlot)
+	if s.summary.Format == chain.Format1 && s.next.protocol.Format != chain.Format1 {
+		editor.ConvertFormat1(s.accounts, s.officeLog)
+	}
+	return editor
+}
+
+// commitSystem requires the mutex.
+func (s *State) commitSystem(changes *changeSet) {
+	if !slices.Equal(changes.system.Roles, s.system.Roles) {
+		s.roleKeys = expandRoleKeys(changes.system.Roles)
+		s.keyVersion++
+	}
+	s.system = changes.system
+	for _, record := range changes.officeLog {
+		s.officeIndexes[record.ID] = len(s.officeLog)
+		s.officeLog = append(s.officeLog, record)
+	}
+}
+
+// SystemView is the system state of one height. It is immutable.
+type SystemView struct {
+	Summary Summary
+	*system.State
+	// Records is the office log.
+	Records []system.Record
+}
+
+// GetSystem returns the system state of the last committed block.
+func (s *State) GetSystem() SystemView {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return SystemView{s.summary, s.system, slices.Clip(s.officeLog)}
+}
+
+// FindRecord returns the index in the office log of the transaction with id, and whether it has executed.
+func (s *State) FindRecord(id chain.Hash) (index int, isExecuted bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index, isExecuted = s.officeIndexes[id]
+	return index, isExecuted
+}

@@ -1,0 +1,144 @@
+package system
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// format1ProposalLifetime is how long after the change to format 2 a proposal without an expiry stays valid.
+const format1ProposalLifetime = 90 * 24 * time.Hour
+
+// Editor applies one block to a State, which it does not change.
+type Editor struct {
+	next     State
+	protocol *chain.Protocol
+	// ownsPayouts and ownsFrozen report that the field of next is no longer the parent's.
+	ownsPayouts, ownsFrozen bool
+	editedPayouts           []*Payout
+}
+
+// NewEditor starts the block that follows one in parentSlot, under protocol.
+func (s *State) NewEditor(protocol *chain.Protocol, parentSlot uint64) *Editor {
+	e := &Editor{next: *s, protocol: protocol}
+	if !e.isFormat1() {
+		copy(e.next.recentSlots[1:], s.recentSlots[:])
+		e.next.recentSlots[0] = parentSlot
+	}
+	return e
+}
+
+func (e *Editor) isFormat1() bool { return e.protocol.Format == chain.Format1 }
+
+// ConvertFormat1 must come first in the first block of format 2. Format 1 does not
+// record who froze an account, so every existing freeze counts as an approver's.
+func (e *Editor) ConvertFormat1(accounts []ledger.Account, log []Record) {
+	next := &e.next
+	for index := range next.recentSlots {
+		next.recentSlots[index] = next.recentSlots[0]
+	}
+	next.defaultExpirySlot = next.recentSlots[0] + uint64(format1ProposalLifetime/e.protocol.Parameters.BlockInterval)
+	next.buildLists(accounts, log)
+	next.payoutsByPayer = nil
+	for number := range accounts {
+		if accounts[number].Frozen {
+			e.setFrozen(uint32(number), ledger.RoleApprover)
+		}
+	}
+}
+
+// IsExpired reports whether contents is a proposal past its expiry. A slot is only a
+// proposer's claim, so the time is the median of the last five, which two faulty proposers cannot move out of the honest range.
+func (e *Editor) IsExpired(contents *ledger.Contents) bool {
+	expirySlot, slots := contents.ExpirySlot, e.next.recentSlots
+	if expirySlot == 0 && contents.Kind.CountSigners() == ledger.ApproverQuorum {
+		expirySlot = e.next.defaultExpirySlot
+	}
+	slices.Sort(slots[:])
+	return expirySlot != 0 && slots[len(slots)/2] >= expirySlot
+}
+
+// AddRecord appends to the office log and returns what this format keeps of record.
+func (e *Editor) AddRecord(record Record) Record {
+	if e.next.extendOfficeDigest(&record); e.isFormat1() {
+		return Record{ID: record.ID, Height: record.Height}
+	}
+	e.next.OfficeLog.appendItem(record.ComputeDigest())
+	return record
+}
+
+// SetAccountKey records the key of a new or an existing account.
+func (e *Editor) SetAccountKey(account uint32, key [32]byte) {
+	if !e.isFormat1() {
+		e.next.AccountKeys.setItem(int(account), key)
+	}
+}
+
+// RetireKey bars key from every account.
+func (e *Editor) RetireKey(key [32]byte) {
+	if !e.isFormat1() {
+		e.next.retiredKeys.appendItem(key)
+	}
+}
+
+// ChangeFreeze freezes or unfreezes account, which has accountKey, for a signer with signerRoles. A
+// registrar can neither lift an approver's freeze nor freeze an account of the office.
+func (e *Editor) ChangeFreeze(account uint32, accountKey chain.Key, freeze bool, signerRoles ledger.RoleSet) ledger.Outcome {
+	role, current := ledger.RoleRegistrar, e.next.Frozen.FindRole(account)
+	if signerRoles&ledger.RoleApprover != 0 {
+		role = ledger.RoleApprover
+	}
+	switch {
+	case e.isFormat1() || freeze && current == ledger.RoleApprover:
+	case role == ledger.RoleRegistrar && (current == ledger.RoleApprover || freeze && e.next.Roles.FindRoles(accountKey) != 0):
+		return ledger.OutcomeApproverNeeded
+	case freeze:
+		e.setFrozen(account, role)
+	default:
+		e.setFrozen(account, 0)
+	}
+	return ledger.OutcomeConfirmed
+}
+
+func (e *Editor) setFrozen(account uint32, role ledger.RoleSet) {
+	if !e.ownsFrozen {
+		e.next.Frozen, e.next.Commitment.Frozen, e.ownsFrozen = slices.Clone(e.next.Frozen), chain.Hash{}, true
+	}
+	e.next.Frozen = e.next.Frozen.setRole(account, role)
+}
+
+// ChangeRoles applies all of changes or none.
+func (e *Editor) ChangeRoles(changes []ledger.RoleChange) (outcome ledger.Outcome) {
+	e.next.Roles, outcome = e.next.Roles.ApplyChanges(changes)
+	return outcome
+}
+
+// editPayout returns the block's copy of a payout, which it creates if necessary.
+func (e *Editor) editPayout(id ledger.PayoutID) *Payout {
+	if !e.ownsPayouts {
+		e.next.Payouts, e.next.payoutsDigest, e.ownsPayouts = maps.Clone(e.next.Payouts), chain.Hash{}, true
+	}
+	payout := e.next.Payouts[id]
+	if payout == nil || payout.digest != (chain.Hash{}) {
+		payout = payout.clone()
+		e.next.Payouts[id], e.editedPayouts = payout, append(e.editedPayouts, payout)
+	}
+	return payout
+}
+
+// Finish returns the state after the block. Role keys that a quorum of stake has
+// set are adopted last, so that no transaction of the replaced keys outlasts them.
+func (e *Editor) Finish(supply Supply) *State {
+	next := &e.next
+	if !e.isFormat1() && e.protocol.RolesEpoch > next.rolesEpoch {
+		next.Roles, next.rolesEpoch = ledger.NewRoleTable(e.protocol.Roles), e.protocol.RolesEpoch
+	}
+	for _, payout := range e.editedPayouts {
+		payout.computeDigest()
+	}
+	next.computeRoot(e.protocol.Format, supply)
+	return new(*next)
+}

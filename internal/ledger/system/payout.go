@@ -1,0 +1,233 @@
+package system
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
+)
+
+const (
+	payoutPageSize = 64
+	// A row is stored as amount<<1, plus these flags.
+	rowPaid     = 1
+	rowReversed = 1 << 62
+)
+
+// PayoutSummary holds the payers and totals of a payout.
+type PayoutSummary struct {
+	Closed                       bool
+	Payers                       []uint32 // ascending
+	ApprovedCount, ApprovedTotal uint64
+	PaidCount, PaidTotal         uint64 // without the reversed rows
+	ReversedCount, ReversedTotal uint64
+}
+
+// PayoutRow is the state of one recipient in a payout.
+type PayoutRow struct {
+	Amount   uint64 // 0: not approved
+	Paid     bool
+	Reversed bool // implies Paid
+}
+
+// payoutPage holds the rows of payoutPageSize consecutive accounts. It is
+// immutable once digest is set, so executions share unchanged pages.
+type payoutPage struct {
+	index  uint32
+	rows   [payoutPageSize]uint64
+	digest chain.Hash
+}
+
+// Payout holds the approved rows of one payout ID. It is immutable once digest is set.
+type Payout struct {
+	PayoutSummary
+	pages []*payoutPage // ascending by index
+	// revisionDigest is Revision.Digest of the latest revision, or zero.
+	revisionDigest chain.Hash
+	drafts         []draft
+	digest         chain.Hash
+	// approvalDigest caches ComputeApprovalDigest while the payout is editable.
+	approvalDigest chain.Hash
+}
+
+// IsApproved reports whether an approval has taken effect. p may be nil.
+func (p *Payout) IsApproved() bool { return p != nil && len(p.Payers) > 0 }
+
+// clone returns an editable copy of p, which may be nil.
+func (p *Payout) clone() *Payout {
+	if p == nil {
+		return new(Payout)
+	}
+	return &Payout{PayoutSummary: p.PayoutSummary, pages: slices.Clone(p.pages), revisionDigest: p.revisionDigest, drafts: slices.Clone(p.drafts)}
+}
+
+func (p *Payout) findPage(recipient uint32) (int, bool) {
+	index := recipient / payoutPageSize
+	// A large payout usually has consecutive pages, and a search has a cache miss per step.
+	if len(p.pages) > 0 {
+		if position := index - p.pages[0].index; position < uint32(len(p.pages)) && p.pages[position].index == index {
+			return int(position), true
+		}
+	}
+	return slices.BinarySearchFunc(p.pages, index, func(page *payoutPage, index uint32) int {
+		return cmp.Compare(page.index, index)
+	})
+}
+
+// GetRow returns the row of recipient. A closed payout has only zero rows.
+func (p *Payout) GetRow(recipient uint32) PayoutRow {
+	position, found := p.findPage(recipient)
+	if !found {
+		return PayoutRow{}
+	}
+	return decodeRow(p.pages[position].rows[recipient%payoutPageSize])
+}
+
+func decodeRow(value uint64) PayoutRow {
+	return PayoutRow{Amount: value &^ rowReversed >> 1, Paid: value&rowPaid != 0, Reversed: value&rowReversed != 0}
+}
+
+// ListRows yields each recipient with its row, in ascending order.
+func (p *Payout) ListRows() iter.Seq2[uint32, PayoutRow] {
+	return func(yield func(uint32, PayoutRow) bool) {
+		for _, page := range p.pages {
+			for offset, value := range page.rows {
+				if value != 0 && !yield(page.index*payoutPageSize+uint32(offset), decodeRow(value)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *Payout) setRow(recipient uint32, row PayoutRow) {
+	position, found := p.findPage(recipient)
+	if !found {
+		p.pages = slices.Insert(p.pages, position, &payoutPage{index: recipient / payoutPageSize})
+	} else if page := p.pages[position]; page.digest != (chain.Hash{}) {
+		p.pages[position] = &payoutPage{index: page.index, rows: page.rows}
+	}
+	value := row.Amount << 1
+	if row.Paid {
+		value |= rowPaid
+	}
+	if row.Reversed {
+		value |= rowReversed
+	}
+	p.pages[position].rows[recipient%payoutPageSize] = value
+}
+
+// addPayers reports false, and adds none, if the result would exceed MaxPayers.
+func (p *Payout) addPayers(payers []uint32) bool {
+	merged := slices.Concat(p.Payers, payers)
+	slices.Sort(merged)
+	if merged = slices.Compact(merged); len(merged) > ledger.MaxPayers {
+		return false
+	}
+	p.Payers, p.approvalDigest = merged, chain.Hash{}
+	return true
+}
+
+func (p *Payout) approveRow(output ledger.Output) ledger.Outcome {
+	switch row := p.GetRow(output.Recipient); {
+	case row.Amount == output.Amount:
+		return ledger.OutcomeConfirmed
+	case row.Amount != 0:
+		return ledger.OutcomeAmountConflict
+	case output.Amount > ledger.MaxAmount-p.ApprovedTotal:
+		return ledger.OutcomeLimitExceeded
+	}
+	p.setRow(output.Recipient, PayoutRow{Amount: output.Amount})
+	p.ApprovedCount++
+	p.ApprovedTotal += output.Amount
+	return ledger.OutcomeConfirmed
+}
+
+// computeDigest sets the digests of the payout and of its changed pages.
+func (p *Payout) computeDigest() {
+	buffer := p.appendSummary(make([]byte, 0, 64+sha256.Size*len(p.pages)))
+	var encoded []byte
+	for _, page := range p.pages {
+		if page.digest == (chain.Hash{}) {
+			encoded = page.appendTo(encoded[:0])
+			page.digest = sha256.Sum256(encoded)
+		}
+		buffer = append(buffer, page.digest[:]...)
+	}
+	// A payout that uses nothing of format 2 keeps its format 1 digest.
+	if p.isRevised() || p.ReversedCount > 0 || len(p.drafts) > 0 {
+		buffer = p.appendExtension(buffer, func(buffer []byte, rows *Payout) []byte {
+			if rows.digest == (chain.Hash{}) {
+				rows.computeDigest()
+			}
+			return append(buffer, rows.digest[:]...)
+		})
+	}
+	p.digest = sha256.Sum256(buffer)
+}
+
+func (p *payoutPage) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(p.index))
+	for _, row := range p.rows {
+		buffer = binary.AppendUvarint(buffer, row)
+	}
+	return buffer
+}
+
+func (p *Payout) appendSummary(buffer []byte) []byte {
+	buffer = codec.AppendAccountNumbers(wire.AppendBool(buffer, p.Closed), p.Payers)
+	return appendUvarints(buffer, p.ApprovedCount, p.ApprovedTotal, p.PaidCount, p.PaidTotal, uint64(len(p.pages)))
+}
+
+// appendExtension appends the fields that format 2 adds.
+func (p *Payout) appendExtension(buffer []byte, appendRows func([]byte, *Payout) []byte) []byte {
+	buffer = appendUvarints(append(buffer, p.revisionDigest[:]...), p.ReversedCount, p.ReversedTotal, uint64(len(p.drafts)))
+	for _, pending := range p.drafts {
+		buffer = appendRows(appendUvarints(append(buffer, pending.id[:]...), pending.executedCount), pending.rows)
+	}
+	return buffer
+}
+
+func (p *Payout) appendTo(buffer []byte, format chain.Format) []byte {
+	buffer = p.appendSummary(buffer)
+	for _, page := range p.pages {
+		buffer = page.appendTo(buffer)
+	}
+	if format == chain.Format1 {
+		return buffer
+	}
+	return p.appendExtension(buffer, func(buffer []byte, rows *Payout) []byte { return rows.appendTo(buffer, chain.Format1) })
+}
+
+func readPayout(reader *wire.Reader, format chain.Format) *Payout {
+	record := &Payout{PayoutSummary: PayoutSummary{
+		Closed: reader.Bool(), Payers: codec.ReadAccountNumbers(reader, ledger.MaxPayers),
+		ApprovedCount: reader.Uvarint(), ApprovedTotal: reader.Uvarint(),
+		PaidCount: reader.Uvarint(), PaidTotal: reader.Uvarint(),
+	}}
+	record.pages = make([]*payoutPage, codec.ReadCount(reader, ledger.MaxAccounts/payoutPageSize, payoutPageSize))
+	for position := range record.pages {
+		page := &payoutPage{index: codec.ReadAccountNumber(reader)}
+		for index := range page.rows {
+			page.rows[index] = reader.Uvarint()
+		}
+		if position > 0 && page.index <= record.pages[position-1].index {
+			reader.Fail("payout pages are not in ascending order")
+		}
+		record.pages[position] = page
+	}
+	if format != chain.Format1 {
+		record.revisionDigest, record.ReversedCount, record.ReversedTotal = chain.ReadHash(reader), reader.Uvarint(), reader.Uvarint()
+		record.drafts = wire.ReadList(reader, reader.Len(), func(reader *wire.Reader) draft {
+			return draft{chain.ReadHash(reader), reader.Uvarint(), readPayout(reader, chain.Format1)}
+		})
+	}
+	record.computeDigest()
+	return record
+}

@@ -1,0 +1,137 @@
+package api
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+)
+
+// This file holds the methods whose results are proven against Detail.SystemRoot.
+
+var errStateChanged = errors.New("a block was committed during the call")
+
+// proveResult calls open on the latest system state, and again if a commit interfered.
+func proveResult[Request, Opening any](open func(call, ledgerstate.SystemView, Request) (Opening, error)) func(call, Request) (provenResponse[Opening], error) {
+	return func(c call, request Request) (response provenResponse[Opening], err error) {
+		for range 3 {
+			view := c.state.GetSystem()
+			if view.Summary.Height == 0 || view.Summary.Format == chain.Format1 {
+				return response, errors.New("the network has no block of the current format yet")
+			}
+			if response.Opening, err = open(c, view, request); err != nil {
+				return response, err
+			}
+			if c.state.GetSummary().Height == view.Summary.Height {
+				record, err := c.backend.ReadRecord(view.Summary.Height)
+				response.Anchor = stateAnchor{Height: view.Summary.Height, Detail: record.Detail, Commitment: view.Commitment.Append(nil)}
+				return response, err
+			}
+		}
+		return response, errStateChanged
+	}
+}
+
+func (call) openRoles(view ledgerstate.SystemView, _ struct{}) ([]byte, error) {
+	return view.Roles.Append(nil), nil
+}
+
+func (c call) openRecords(view ledgerstate.SystemView, ids []chain.Hash) (recordsOpening, error) {
+	if err := checkLength(len(ids), maxOfficeIDs); err != nil {
+		return recordsOpening{}, err
+	}
+	var indexes []int
+	for _, id := range ids {
+		if index, isExecuted := c.state.FindRecord(id); isExecuted && index < len(view.Records) {
+			indexes = append(indexes, index)
+		}
+	}
+	return buildRecordsOpening(view, indexes), nil
+}
+
+func buildRecordsOpening(view ledgerstate.SystemView, indexes []int) recordsOpening {
+	opening := recordsOpening{Records: make(map[int]system.Record), Log: view.OfficeLog.BuildProof(indexes...)}
+	for _, index := range indexes {
+		opening.Records[index] = view.Records[index]
+	}
+	return opening
+}
+
+func (c call) openKeys(view ledgerstate.SystemView, keys []chain.Key) (keysOpening, error) {
+	if err := checkLength(len(keys), maxListLength); err != nil {
+		return keysOpening{}, err
+	}
+	rawKeys := make([][32]byte, len(keys))
+	for index, key := range keys {
+		rawKeys[index] = key
+	}
+	opening := keysOpening{Accounts: make(map[chain.Key]uint32), Transactions: make(map[int]ledger.Transaction)}
+	var accounts, records []int
+	for key, account := range c.state.FindAccounts(rawKeys) {
+		opening.Accounts[key], accounts = account, append(accounts, int(account))
+	}
+	replacements := c.replacements.load(c, view.Records)
+	for _, key := range keys {
+		if transaction := replacements[key]; transaction != nil {
+			index, _ := c.state.FindRecord(transaction.ComputeID())
+			opening.Transactions[index], records = transaction, append(records, index)
+		}
+	}
+	opening.Keys, opening.Replacements = view.AccountKeys.BuildProof(accounts...), buildRecordsOpening(view, records)
+	return opening, nil
+}
+
+// format1Replacements indexes the key replacements of format 1 blocks by the replaced key. The state of that format
+// did not keep retired keys, so only the blocks have them.
+type format1Replacements struct {
+	mutex        sync.Mutex
+	transactions map[chain.Key]ledger.Transaction // immutable once isComplete
+	isComplete   bool
+}
+
+// load skips a block that this validator lacks, and tries it again in the next call.
+func (r *format1Replacements) load(source ledgerstate.BlockSource, log []system.Record) map[chain.Key]ledger.Transaction {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isComplete {
+		return r.transactions
+	}
+	r.transactions, r.isComplete = make(map[chain.Key]ledger.Transaction), true
+	for index := 0; index < len(log) && !log[index].HasOutcomes(); index++ {
+		if index == 0 || log[index].Height != log[index-1].Height {
+			r.isComplete = r.addBlock(source, log[index].Height) == nil && r.isComplete
+		}
+	}
+	return r.transactions
+}
+
+func (r *format1Replacements) addBlock(source ledgerstate.BlockSource, height uint64) error {
+	body, results, err := source.ReadBlock(height)
+	if err != nil {
+		return err
+	}
+	sections, err := ledger.SplitResults(results)
+	if err != nil {
+		return err
+	}
+	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.Contents, rejection ledger.OutcomeSummary) {
+		if contents.Kind == ledger.KindReplaceKey && len(rejection) == 0 {
+			r.transactions[contents.Keys[0]] = append(ledger.Transaction(nil), transaction...)
+		}
+	})
+}
+
+func (c call) openAccount(view ledgerstate.SystemView, account uint32) (accountOpening, error) {
+	opening := accountOpening{Registry: registryOpening{view.AccountKeys.BuildProof(int(account)), view.Frozen}}
+	if statement, exists := c.state.GetStatement(account); exists && c.roles&ledger.RoleAuditor != 0 {
+		opening.Statement = statement.Encode()
+	}
+	return opening, nil
+}
+
+func (call) openPayout(view ledgerstate.SystemView, id ledger.PayoutID) (payoutOpening, error) {
+	return payoutOpening{view.BuildPayoutProof(id), registryOpening{view.AccountKeys.BuildProof(), view.Frozen}}, nil
+}

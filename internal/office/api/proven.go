@@ -1,0 +1,237 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+)
+
+// maxKeyProofAge is the age of the oldest block from which FindAccounts accepts a key, in block intervals. A
+// validator could otherwise prove from an old block that a replaced key still has its account.
+const maxKeyProofAge = 30
+
+// CertifiedBlock is the block against which a result was verified.
+type CertifiedBlock struct {
+	Height uint64
+	Time   time.Time
+
+	proof      chain.BlockProof
+	detail     chain.Detail
+	commitment ledger.SystemCommitment
+}
+
+func (b CertifiedBlock) String() string {
+	return fmt.Sprintf("block %d (%s)", b.Height, b.Time.Format(time.RFC3339))
+}
+
+// verifyAnchor refuses a block older than one that the client has verified before.
+func (c *Client) verifyAnchor(ctx context.Context, anchor stateAnchor) (block CertifiedBlock, err error) {
+	if anchor.Height < max(c.highestHeight, 1) {
+		return block, fmt.Errorf("validator is at height %d, behind height %d", anchor.Height, c.highestHeight)
+	}
+	var proofError, detailError, commitmentError error
+	block.proof, proofError = c.fetchProof(ctx, c.addresses[c.addressIndex], anchor.Height)
+	block.detail, detailError = wire.Decode(anchor.Detail, chain.ReadDetail)
+	block.commitment, commitmentError = wire.Decode(anchor.Commitment, ledger.ReadSystemCommitment)
+	if err := errors.Join(proofError, detailError, commitmentError); err != nil {
+		return block, err
+	}
+	block.Height, block.Time = anchor.Height, c.Genesis.GetSlotStart(block.proof.Header.Slot).UTC()
+	return block, ledger.VerifySystemCommitment(block.proof.Header, block.detail, block.commitment)
+}
+
+// callProven returns the block of the first response that verify accepts.
+func callProven[Request, Opening any](
+	ctx context.Context, c *Client, m method[Request, provenResponse[Opening]], request Request, verify func(CertifiedBlock, Opening) error,
+) (block CertifiedBlock, err error) {
+	_, err = callMethod(ctx, c, m, request, func(response provenResponse[Opening]) (err error) {
+		if block, err = c.verifyAnchor(ctx, response.Anchor); err != nil {
+			return err
+		}
+		return verify(block, response.Opening)
+	})
+	return block, err
+}
+
+// GetRoles returns the current role keys, with their proof from genesis.
+func (c *Client) GetRoles(ctx context.Context) (*ledger.RoleProof, error) {
+	var roles ledger.RoleTable
+	block, err := callProven(ctx, c, rolesMethod, struct{}{}, func(block CertifiedBlock, encoded []byte) (err error) {
+		if roles, err = wire.Decode(encoded, ledger.ReadRoleTable); err == nil && roles.ComputeDigest() != block.commitment.Roles {
+			err = errors.New("role keys do not match the certified state")
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &ledger.RoleProof{Transitions: slices.Clip(c.transitions), Block: block.proof, Detail: block.detail, Commitment: block.commitment, Roles: roles}, nil
+}
+
+// GetRecords returns the record of each office transaction in ids that has executed. An omission is not proven.
+func (c *Client) GetRecords(ctx context.Context, ids []chain.Hash) (map[chain.Hash]system.Record, error) {
+	records := make(map[chain.Hash]system.Record)
+	for chunk := range slices.Chunk(ids, maxOfficeIDs) {
+		response, err := callMethod(ctx, c, resultsMethod, chunk, func(response provenResponse[recordsOpening]) error {
+			if len(response.Opening.Records) == 0 {
+				return nil
+			}
+			block, err := c.verifyAnchor(ctx, response.Anchor)
+			if err != nil {
+				return err
+			}
+			return response.Opening.verify(block)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range response.Opening.Records {
+			records[record.ID] = record
+		}
+	}
+	return records, nil
+}
+
+func (o recordsOpening) verify(block CertifiedBlock) error {
+	for index, record := range o.Records {
+		if digest, _ := o.Log.GetItem(index); digest != record.ComputeDigest() {
+			return fmt.Errorf("result of transaction %s does not match the certified state", record.ID)
+		}
+	}
+	return o.Log.Verify(block.commitment.OfficeLog)
+}
+
+// KeyOwners is the result of FindAccounts.
+type KeyOwners struct {
+	// Accounts holds the account of each key that has one. An omission is not proven.
+	Accounts map[chain.Key]uint32
+	// Replaced holds the keys that were replaced in format 1, which the ledger's own list of retired keys lacks.
+	Replaced map[chain.Key]bool
+}
+
+// FindAccounts looks up keys in a recent block.
+func (c *Client) FindAccounts(ctx context.Context, keys []chain.Key) (KeyOwners, error) {
+	owners := KeyOwners{make(map[chain.Key]uint32), make(map[chain.Key]bool)}
+	for chunk := range slices.Chunk(keys, maxListLength) {
+		_, err := callProven(ctx, c, findMethod, chunk, func(block CertifiedBlock, opening keysOpening) error {
+			if age := time.Since(block.Time); age > max(time.Minute, maxKeyProofAge*c.Genesis.Parameters.BlockInterval) {
+				return fmt.Errorf("the latest %v is %v old: the chain is halted, the validator is behind or this machine's clock is wrong", block, age.Round(time.Second))
+			}
+			replaced, err := opening.verify(block)
+			if err == nil {
+				maps.Copy(owners.Accounts, opening.Accounts)
+				maps.Copy(owners.Replaced, replaced)
+			}
+			return err
+		})
+		if err != nil {
+			return KeyOwners{}, err
+		}
+	}
+	return owners, nil
+}
+
+func (o keysOpening) verify(block CertifiedBlock) (replaced map[chain.Key]bool, err error) {
+	for key, account := range o.Accounts {
+		if actual, isOpened := o.Keys.GetItem(int(account)); !isOpened || chain.Key(actual) != key {
+			return nil, fmt.Errorf("account of key %s does not match the certified state", key)
+		}
+	}
+	replaced = make(map[chain.Key]bool)
+	for index, record := range o.Replacements.Records {
+		contents, err := o.Transactions[index].Decode()
+		if err != nil || contents.Kind != ledger.KindReplaceKey || o.Transactions[index].ComputeID() != record.ID {
+			return nil, fmt.Errorf("transaction %s is not a key replacement", record.ID)
+		}
+		replaced[contents.Keys[0]] = true
+	}
+	return replaced, errors.Join(o.Keys.Verify(block.commitment.AccountKeys), o.Replacements.verify(block))
+}
+
+// Registry tells which accounts exist and which are frozen.
+type Registry struct {
+	AccountCount uint32
+	Frozen       system.FrozenSet
+}
+
+func (o registryOpening) verify(block CertifiedBlock) (Registry, error) {
+	if o.Frozen.ComputeDigest() != block.commitment.Frozen {
+		return Registry{}, errors.New("frozen accounts do not match the certified state")
+	}
+	return Registry{uint32(o.Keys.Count), o.Frozen}, o.Keys.Verify(block.commitment.AccountKeys)
+}
+
+// AccountInfo is what a registrar or an approver may know about an account.
+type AccountInfo struct {
+	Block    CertifiedBlock
+	Key      chain.Key
+	FrozenBy ledger.RoleSet // 0 if the account is not frozen
+	Balance  *uint64        // for auditors only
+}
+
+// GetAccount returns an account's key and state.
+func (c *Client) GetAccount(ctx context.Context, account uint32) (info AccountInfo, err error) {
+	var registry Registry
+	block, err := callProven(ctx, c, accountMethod, account, func(block CertifiedBlock, opening accountOpening) (err error) {
+		if registry, err = opening.Registry.verify(block); err != nil || account >= registry.AccountCount {
+			return err
+		}
+		key, isOpened := opening.Registry.Keys.GetItem(int(account))
+		if !isOpened {
+			return errors.New("response lacks the account's key")
+		}
+		info = AccountInfo{Block: block, Key: chain.Key(key), FrozenBy: registry.Frozen.FindRole(account)}
+		if len(opening.Statement) == 0 {
+			return nil
+		}
+		statement, err := ledger.DecodeStatement(opening.Statement)
+		if err != nil || statement.Number != account || statement.ComputeRoot() != block.proof.Header.AccountRoot {
+			return errors.Join(errors.New("balance does not match the certified state"), err)
+		}
+		info.Balance = &statement.Balance
+		return nil
+	})
+	if err == nil && account >= registry.AccountCount {
+		err = fmt.Errorf("account %s does not exist in %v", ledger.FormatAccount(account), block)
+	}
+	return info, err
+}
+
+// Payout is the ledger's record of a payout, with the state of the accounts in the same block.
+type Payout struct {
+	*system.Payout // nil if the ledger has none
+	Registry
+	Block CertifiedBlock
+}
+
+// GetPayout returns the whole payout with id.
+func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID) (payout Payout, err error) {
+	_, err = callProven(ctx, c, payoutMethod, id, func(block CertifiedBlock, opening payoutOpening) error {
+		record, payoutError := opening.Payout.Verify(block.commitment, id)
+		registry, registryError := opening.Registry.verify(block)
+		payout = Payout{record, registry, block}
+		return errors.Join(payoutError, registryError)
+	})
+	return payout, err
+}
+
+// ListLiveAddresses returns the addresses of at most count random validators that the latest verified block lists as live.
+func (c *Client) ListLiveAddresses(count int) (addresses []string) {
+	roster := c.roster.Load()
+	for id := range c.live.All() {
+		if roster.Has(id) {
+			addresses = append(addresses, roster.Members[id].Address)
+		}
+	}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(count, len(addresses))]
+}
