@@ -1,0 +1,60 @@
+package qr
+
+import (
+	"bytes"
+	"errors"
+	"image"
+	"image/color"
+	"image/jpeg"
+	"image/png"
+	"strings"
+	"testing"
+
+	"golang.org/x/image/draw"
+	"golang.org/x/image/math/f64"
+)
+
+// takePhoto returns a JPEG image of width pixels, with code tilted on a grey background.
+func takePhoto(t testing.TB, code []byte, width int) []byte {
+	photo := image.NewRGBA(image.Rect(0, 0, width, width*3/4))
+	draw.Draw(photo, photo.Rect, image.NewUniform(color.Gray{Y: 90}), image.Point{}, draw.Src)
+	if source, err := png.Decode(bytes.NewReader(code)); err == nil {
+		scale := float64(width) / 2 / float64(source.Bounds().Dx())
+		transform := f64.Aff3{scale, -scale / 6, float64(width) / 4, scale / 6, scale, float64(width) / 12}
+		draw.ApproxBiLinear.Transform(photo, transform, source, source.Bounds(), draw.Over, nil)
+	}
+	var encoded bytes.Buffer
+	if err := jpeg.Encode(&encoded, photo, nil); err != nil {
+		t.Fatal(err)
+	}
+	return encoded.Bytes()
+}
+
+func TestDecodeReadsScreenshotsAndPhotos(t *testing.T) {
+	text := "PAY2:" + strings.Repeat("ABC234XYZ", 45)
+	code, err := Encode(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, picture := range [][]byte{code, takePhoto(t, code, 640), takePhoto(t, code, 2000)} {
+		if actual, err := Decode(picture); err != nil || actual != text {
+			t.Errorf("picture %d gave %q, %v", index, actual, err)
+		}
+	}
+	for expected, picture := range map[error][]byte{ErrNotFound: takePhoto(t, nil, 320), ErrNotImage: code[:len(code)/2]} {
+		if _, err := Decode(picture); !errors.Is(err, expected) {
+			t.Errorf("error = %v, expected %v", err, expected)
+		}
+	}
+}
+
+func BenchmarkDecode(b *testing.B) {
+	code, _ := Encode("PAY2:" + strings.Repeat("ABC234XYZ", 45))
+	for name, picture := range map[string][]byte{"frame": takePhoto(b, code, 1280), "empty frame": takePhoto(b, nil, 1280), "12 MP photo": takePhoto(b, code, 4000)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, _ = Decode(picture)
+			}
+		})
+	}
+}
