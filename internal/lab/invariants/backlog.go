@@ -2,6 +2,7 @@ package invariants
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
@@ -14,14 +15,15 @@ const (
 	backlogWindowBlocks = 4
 	// backlogGraceMs is the time after a fault in which mixes may still lose packets.
 	backlogGraceMs = 20_000
-	// Up to maxStragglerShare of the phones, and minStragglerCount, may wait because of their own link.
-	maxStragglerShare = 0.01
-	minStragglerCount = 5
+	// Up to maxStragglerShare of the phones, and minStragglerCount, may wait because of their own link. Under
+	// the Poisson schedule e^-4, or 1.8%, send no packet during a window.
+	maxStragglerShare, maxPoissonStragglerShare = 0.01, 0.03
+	minStragglerCount                           = 5
 	// maxSenderRowsPerSlot is the most that one phone is certain to get into its packet.
 	maxSenderRowsPerSlot = 50
 )
 
-// queuedPayment is a payment with the height at which it executed, or neverMs.
+// queuedPayment is a payment with the height at which it executed, or math.MaxUint64.
 type queuedPayment struct {
 	sender    uint32
 	offeredMs int64
@@ -37,7 +39,11 @@ func checkBacklog(r *evidence, report *Report) {
 	}
 	payments := r.listQueuedPayments()
 	capacityBytes, capacityPayments := r.estimateCapacity()
-	stragglerLimit := max(minStragglerCount, int(maxStragglerShare*float64(r.scenario.Phones.Count)))
+	stragglerShare := maxStragglerShare
+	if r.scenario.Schedule == "poisson" {
+		stragglerShare = maxPoissonStragglerShare
+	}
+	stragglerLimit := max(minStragglerCount, int(stragglerShare*float64(r.scenario.Phones.Count)))
 	var windowCount, waitingCount, drainingCount int
 	lowestFullness := 1.0
 	for index := 1; index+backlogWindowBlocks <= len(r.blocks); index++ {
@@ -77,7 +83,7 @@ func (r *evidence) listQueuedPayments() []queuedPayment {
 	}
 	payments := make([]queuedPayment, len(r.Payments))
 	for index, p := range r.Payments {
-		payments[index] = queuedPayment{p.Sender, p.OfferedMs, cmp.Or(heights[p.GetTransactionID()], neverMs)}
+		payments[index] = queuedPayment{p.Sender, p.OfferedMs, cmp.Or(heights[p.GetTransactionID()], math.MaxUint64)}
 	}
 	return payments
 }
