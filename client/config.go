@@ -30,8 +30,8 @@ type Config struct {
 	Store       Store
 	// Listen defaults to a UDP socket on an ephemeral port.
 	Listen ListenFunc
-	// ListenFallback opens the Socket that is used while Listen's reaches no entry. If Listen is
-	// nil it defaults to ListenWebSocket, and otherwise to none.
+	// ListenFallback opens the Socket that is used while Listen's reaches no entry. It should
+	// repair losses itself, as TCP does. If Listen is nil it defaults to ListenWebSocket, and otherwise to none.
 	ListenFallback ListenFunc
 	// OnUpdate receives a payment after each durable change of a row, in order. It runs
 	// with no lock held and may call the Client, but it must not block. Changes committed

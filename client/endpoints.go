@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ type fallbackState struct {
 // ListenWebSocket is the default Config.ListenFallback. It carries datagrams over WebSocket and TLS,
 // to the TCP port with the number of the destination's UDP port.
 func ListenWebSocket(receive func(from netip.AddrPort, data []byte)) (Socket, error) {
-	return tunnel.NewClient(receive), nil
+	return tunnel.NewClient(net.Dialer{}, receive), nil
 }
 
 func (c *connection) sendDatagram(to endpoint, data []byte) {

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,8 +68,8 @@ func (s *testSocket) Send(to netip.AddrPort, data []byte) {
 	s.n.mutex.Lock()
 	defer s.n.mutex.Unlock()
 	s.sent = append(s.sent, capturedDatagram{time.Now(), len(data)})
-	id, from := chain.ValidatorID(to.Addr().As4()[3]-1), s.address
-	if !s.n.validators[id].isDead {
+	id, from := chain.ValidatorID(to.Addr().As16()[15]-1), s.address
+	if s.n.isRoutable(to) && !s.n.validators[id].isDead {
 		s.transmit(&s.up, data, func() { s.n.getServer(id).HandleDatagram(udp.Datagram{Address: from, Data: data}) })
 	}
 }
@@ -76,6 +77,11 @@ func (s *testSocket) Send(to netip.AddrPort, data []byte) {
 func (s *testSocket) Close() error {
 	s.n.update(func() { delete(s.n.sockets, s.address) })
 	return nil
+}
+
+// isRoutable reports whether address is on the validators' subnet, where the last byte selects one.
+func (n *testNetwork) isRoutable(address netip.AddrPort) bool {
+	return netip.MustParsePrefix("10.0.0.0/16").Contains(address.Addr()) && !slices.Contains(n.unroutable, address.String())
 }
 
 // assignAddress moves the socket to an unused address. The caller holds the network's mutex.

@@ -79,6 +79,7 @@ type testNetwork struct {
 	validators []*testValidator
 	sockets    map[netip.AddrPort]*testSocket
 	portCount  uint16
+	unroutable []string // former addresses of validators
 	blocks     []testBlock
 	pool       ledgerstate.Pool
 	isHalted   bool

@@ -157,6 +157,9 @@ func (c *connection) handleResponse(now time.Time, data []byte) bool {
 	if state.refusal = err; err != nil {
 		return true
 	}
+	if to.isFallback {
+		link.UseStream()
+	}
 	candidate := &session{
 		Link: link, entry: answered.entry, linkKey: answered.linkKey, endpoint: to, heightAt: now,
 		send: func(data []byte) { c.sendDatagram(to, data) },

@@ -51,8 +51,9 @@ type outgoingFrame struct {
 type channel struct {
 	sendCipher, receiveCipher noise.Cipher
 	// index addresses the session on the server. Only the phone's datagrams carry it.
-	index   uint32
-	isPhone bool
+	index    uint32
+	isPhone  bool
+	isStream bool // see Link.UseStream
 	// isIsolated is flagIsolated: the value to send on the server, and the newest received on the phone.
 	isIsolated bool
 
@@ -125,6 +126,11 @@ func (c *channel) getTimeout() time.Duration {
 		slack = c.rtt.Deviation * 2
 	}
 	return min(c.rtt.Mean+max(slack, minTimeoutSlack), maxTimeout)
+}
+
+// getStreamTimeout returns about when TCP retransmits a lone segment. Linux waits at least 200 ms beyond the RTT.
+func (c *channel) getStreamTimeout() time.Duration {
+	return c.rtt.Mean + max(6*c.rtt.Deviation, 300*time.Millisecond)
 }
 
 // isExhausted reports that the session must end because its counter is nearly used up.
@@ -200,6 +206,9 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 	// Loss on a radio link is rarely congestion, so the first two timeouts are equal. After
 	// them a stalled peer is the likelier cause, and more copies would prolong its stall.
 	frame.retransmitAt = now.Add(min(c.getTimeout()<<(2*max(frame.timeoutCount-1, 0)), maxTimeout))
+	if c.isStream {
+		frame.retransmitAt = now.Add(min(4*c.getStreamTimeout(), maxTimeout)) // The connection may have been replaced.
+	}
 }
 
 // acceptFrame returns the frame that a frame or shard packet completes, or nil for a duplicate or a ping, and

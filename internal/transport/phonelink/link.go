@@ -194,6 +194,9 @@ func (l *Link) ComputeLead() time.Duration {
 	if l.isCoded() {
 		return transit + codedLeadMargin
 	}
+	if l.channel.isStream {
+		return transit + l.channel.getStreamTimeout()
+	}
 	return l.Timeout() + transit
 }
 
@@ -208,7 +211,11 @@ func (l *Link) SendWithinLead(frame []byte, deadline time.Time) error {
 	return l.channel.enqueue(frame, deadline, l.isCoded())
 }
 
-func (l *Link) isCoded() bool { return l.RTT() > codedLinkRTT }
+func (l *Link) isCoded() bool { return l.RTT() > codedLinkRTT && !l.channel.isStream }
+
+// UseStream says that the datagrams travel over TCP, which repairs losses itself and delivers in order.
+// The lead then allows for one of its retransmissions, and frames are neither coded nor repeated early.
+func (l *Link) UseStream() { l.channel.isStream = true }
 
 // Flush passes every datagram that is due to send, and returns when to call Flush again,
 // or the zero time if no frame is in flight. Call it after Send and HandleDatagram too.

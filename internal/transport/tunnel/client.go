@@ -42,9 +42,8 @@ type clientConnection struct {
 }
 
 // NewClient returns a Client without connections that passes each datagram to receive.
-func NewClient(receive func(from netip.AddrPort, data []byte)) *Client {
-	// The link's own packets keep the connection alive.
-	dialer := &net.Dialer{KeepAlive: -1}
+func NewClient(dialer net.Dialer, receive func(from netip.AddrPort, data []byte)) *Client {
+	dialer.KeepAlive = -1 // The link's own packets keep the connection alive.
 	return &Client{receive: receive, dial: dialer.DialContext, connections: make(map[netip.AddrPort]*clientConnection)}
 }
 

@@ -68,7 +68,7 @@ func runEcho(t *testing.T, test func(t *testing.T, server *Server, listener *pip
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { _ = server.Serve(ctx, listener) }()
 		received := make(chan []byte, 1)
-		client := NewClient(func(_ netip.AddrPort, data []byte) { received <- data })
+		client := NewClient(net.Dialer{}, func(_ netip.AddrPort, data []byte) { received <- data })
 		client.dial = listener.dial
 		test(t, server, listener, func(size int) bool {
 			data := bytes.Repeat([]byte{byte(size)}, size)

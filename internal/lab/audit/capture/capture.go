@@ -158,7 +158,7 @@ func (c *Capture) Audit() *Report {
 		report.Presence = c.attackPresence()
 		return report
 	}
-	report.Classifiers, report.Intersection = c.runClassifiers(), c.intersectLedger()
+	report.Classifiers, report.Intersection = c.RunClassifiers(), c.intersectLedger()
 	if c.Parameters.Schedule == chain.ScheduleSlotted {
 		report.Links = c.measureLinks()
 	}

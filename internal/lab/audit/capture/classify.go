@@ -34,7 +34,8 @@ type Result struct {
 	Negatives     int     `json:"negatives"`
 }
 
-func (c *Capture) runClassifiers() (results []Result) {
+// RunClassifiers trains and scores each classifier for which the capture has enough samples.
+func (c *Capture) RunClassifiers() (results []Result) {
 	classify := func(name string, samples []sample) {
 		var counts [2][2]int // by class and fold
 		for _, s := range samples {
