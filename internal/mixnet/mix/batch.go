@@ -52,9 +52,11 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 			deadline = gridtimer.Earliest(deadline, releaseAt)
 			continue
 		}
-		if layer == chain.LayerEntry {
+		if offset := now.Sub(m.getSlotStart(slot)); layer == chain.LayerEntry {
+			m.statistics.ReleaseTimes = ReleaseTimes{Entry: offset}
 			m.sendSlotFrames(now, state.batch.circuits)
 		} else {
+			m.statistics.ReleaseTimes = ReleaseTimes{Middle: offset}
 			m.releaseMiddleBatch(slot, state.batch.circuits)
 		}
 		state.batch = replyBatch{isReleased: true}

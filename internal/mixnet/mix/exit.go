@@ -123,6 +123,7 @@ func (m *Mixer) advanceExit(now time.Time) time.Time {
 	if !HoldsReplies(m.config.Genesis) {
 		m.sendSlotFrames(now, nil)
 	} else if m.getLayer(m.state.Self) == chain.LayerExit {
+		m.statistics.ReleaseTimes = ReleaseTimes{Exit: time.Since(m.getSlotStart(slot))}
 		m.sendBundles(slot, batch)
 	}
 	return time.Time{}

@@ -41,10 +41,19 @@ type Statistics struct {
 	DummyReplies  uint64 `json:"dummy_replies"` // for a forwarded packet whose reply missed the batch
 	QueueDepth    int    `json:"queue_depth"`   // packets held at the start of the slot
 	// DrainTime is the result of Mixer.GetDrainTime.
-	DrainTime             time.Duration     `json:"drain_time_ns"`
+	DrainTime time.Duration `json:"drain_time_ns"`
+	// ReleaseTimes holds when the last batch of replies left, from its slot boundary.
+	ReleaseTimes          ReleaseTimes      `json:"release_times"`
 	SuspicionCertificates uint64            `json:"suspicion_certificates"`
 	Loops                 LoopStatistics    `json:"loops"`
 	Drops                 map[string]uint64 `json:"drops"`
+}
+
+// ReleaseTimes is zero for the layers that the validator is not in.
+type ReleaseTimes struct {
+	Exit   time.Duration `json:"exit_ns"`
+	Middle time.Duration `json:"middle_ns"`
+	Entry  time.Duration `json:"entry_ns"`
 }
 
 // GetStatistics returns the totals.
