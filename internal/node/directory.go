@@ -90,7 +90,7 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 func lockDirectory(directory string) (io.Closer, error) {
 	lock := flock.New(filepath.Join(directory, KeysDirectory, "lock"))
 	if locked, err := lock.TryLock(); !locked {
-		return nil, errors.Join(fmt.Errorf("cannot lock %s; is a validator running from it?", directory), err)
+		return nil, errors.Join(fmt.Errorf("cannot lock %s; is another validator running from it?", directory), err)
 	}
 	return lock, nil
 }

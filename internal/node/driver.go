@@ -73,10 +73,11 @@ func (n *Node) publishStatus() {
 	status := n.replica.GetStatus()
 	n.replicaStatus.Store(&status)
 	state := n.chainState.Load()
-	n.serving.Store(status.CaughtUp && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
-		state.Directory.Roster.Format == chain.CurrentFormat)
-	n.watcher.SetVoting(!status.Abstaining)
-	n.recordOutage(time.Now())
+	isServing := status.CaughtUp && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
+		state.Directory.Roster.Format == chain.CurrentFormat
+	if wasServing := n.serving.Swap(isServing); isServing && !wasServing {
+		n.watcher.AnnounceReadiness()
+	}
 }
 
 // onCommit publishes a block to the other goroutines.

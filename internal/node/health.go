@@ -116,23 +116,18 @@ func (s *Status) findProblem() string {
 }
 
 // listMembers returns the state of each member of the roster after the last block.
-func (n *Node) listMembers(directory *chain.Directory, self chain.ValidatorID) (members []MemberStatus) {
-	reachable, voting := n.watcher.GetPeerStates()
+func (n *Node) listMembers(directory *chain.Directory, self chain.ValidatorID, voters chain.Bitmap) (members []MemberStatus) {
+	reachable := n.watcher.GetReachable()
 	for id := range directory.Roster.Occupied().All() {
 		member, state := &directory.Roster.Members[id], MemberUnreachable
-		if id == self && n.isVoting() || id != self && voting.Has(id) {
-			state = MemberVoting
-		} else if id == self || reachable.Has(id) {
-			state = MemberAbstaining
+		if id == self || reachable.Has(id) {
+			if state = MemberAbstaining; voters.Has(id) {
+				state = MemberVoting
+			}
 		}
 		members = append(members, MemberStatus{id, member.Name, member.Stake, state, directory.Live.Has(id)})
 	}
 	return members
-}
-
-func (n *Node) isVoting() bool {
-	status := n.replicaStatus.Load()
-	return status != nil && !status.Abstaining
 }
 
 // getCommitTime returns when the last block was saved. For a block that was read from the disk or from a peer, that
@@ -144,27 +139,4 @@ func (n *Node) getCommitTime(header chain.Header, lastVotedHeight uint64) time.T
 		return slotStart
 	}
 	return committedAt
-}
-
-// outageSlots is how long loops that failed during an outage keep a healthy mix among the suspects.
-const outageSlots = 12
-
-// recordOutage notes the time if the directory routes through a member that this validator cannot reach.
-func (n *Node) recordOutage(now time.Time) {
-	state := n.chainState.Load()
-	reachable, _ := n.watcher.GetPeerStates()
-	missing := state.Directory.Live.Subtract(reachable)
-	if state.Directory.Roster.Has(state.Self) {
-		missing.Clear(state.Self)
-	}
-	if missing != (chain.Bitmap{}) {
-		n.outageAt.Store(&now)
-	}
-}
-
-// hasRecentOutage reports whether loop failures have a known cause, so that they say nothing about the other mixes
-// on their paths.
-func (n *Node) hasRecentOutage(now time.Time) bool {
-	outageAt := n.outageAt.Load()
-	return outageAt != nil && now.Sub(*outageAt) < outageSlots*n.genesis.Parameters.BlockInterval
 }

@@ -1,4 +1,4 @@
-// Package node runs one validator from its directory. It connects the parts, each on its own goroutine:
+// Package node runs one validator from its directory. It connects the components, each on its own goroutine:
 //
 //	socket ─┬─ phonelink ─────────── mix.Mixer ── transactions ──┐
 //	        └─ mesh ─┬─ onions ──────┘   └── answers ── ledger ──┤
@@ -55,7 +55,6 @@ type Node struct {
 	chainState    atomic.Pointer[mix.ChainState]
 	ledgerState   atomic.Pointer[ledgerstate.State]
 	committedAt   atomic.Pointer[time.Time]
-	outageAt      atomic.Pointer[time.Time]
 	replicaStatus atomic.Pointer[replica.Status]
 	serving       atomic.Bool // see Status.Serving
 	rosterChanged chan struct{}
@@ -100,7 +99,7 @@ func Run(ctx context.Context, directory string, environment Environment) error {
 	if err := n.transport.listen(config.Listen, environment.Listen); err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
-	return n.runParts(ctx)
+	return n.runComponents(ctx)
 }
 
 func (n *Node) openReplica(keys validatorKeys) error {
@@ -134,20 +133,20 @@ func (n *Node) openReplica(keys validatorKeys) error {
 	return nil
 }
 
-func (n *Node) runParts(parent context.Context) error {
+func (n *Node) runComponents(parent context.Context) error {
 	group, ctx := errgroup.WithContext(parent)
-	for _, part := range []func(context.Context) error{
+	for _, component := range []func(context.Context) error{
 		n.resolvePeers, n.runReplica, n.serveAdmin, n.serveAPI,
 		n.serveWebSocket, n.transport.monitor.WatchIsolation, n.transport.monitor.WatchPort,
 	} {
-		group.Go(func() error { return part(ctx) })
+		group.Go(func() error { return component(ctx) })
 	}
-	for _, part := range []interface {
+	for _, component := range []interface {
 		Run()
 		Stop()
 	}{n.watcher, n.mixer} {
-		context.AfterFunc(ctx, part.Stop)
-		group.Go(func() error { part.Run(); return nil })
+		context.AfterFunc(ctx, component.Stop)
+		group.Go(func() error { component.Run(); return nil })
 	}
 	n.logger.Info("validator started", "chain", n.genesis.ID(), "height", n.replicaStatus.Load().Height, "listen", n.config.Listen)
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

@@ -86,7 +86,7 @@ func (s *Status) ListReportRows() []ReportRow {
 		{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 || s.ComputeQuorumMargin() < minQuorumMargin},
 		{"Safe to stop", stopText, false},
 		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
-		{"Not voting", formatNames(abstaining), len(abstaining) > 0},
+		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
 	}
 	if s.Name == "" {
 		rows = rows[1:]
@@ -108,7 +108,7 @@ func (s *Status) ListReportRows() []ReportRow {
 		{"Equivocations", fmt.Sprint(s.Replica.EvidenceCount), s.Replica.EvidenceCount > 0},
 	}...)
 	for _, reason := range slices.Sorted(maps.Keys(s.Drops)) {
-		rows = append(rows, ReportRow{"Drops: " + reason, fmt.Sprint(s.Drops[reason]), false})
+		rows = append(rows, ReportRow{"Drops", fmt.Sprintf("%d %s", s.Drops[reason], reason), false})
 	}
 	return rows
 }

@@ -83,17 +83,17 @@ func (w *latenessWindow) getRecent(now time.Time, total egress.Histogram) egress
 
 // GetStatus returns the validator's status without waiting for the replica.
 func (n *Node) GetStatus() Status {
-	state, now := n.chainState.Load(), time.Now()
+	state, replicaStatus, now := n.chainState.Load(), n.replicaStatus.Load(), time.Now()
 	header, roster := state.Proof.Header, state.Directory.Roster
 	meshTotals, egressTotals, phoneTotals := n.transport.mesh.GetStatistics(), n.transport.scheduler.GetStatistics(), n.transport.phones.GetStatistics()
 	status := Status{
 		ChainID: n.genesis.ID(), Serving: n.serving.Load(), Height: header.Height, Slot: header.Slot,
 		Version: n.environment.Version, Format: roster.Format, BlockInterval: n.genesis.Parameters.BlockInterval, AccountRoot: header.AccountRoot,
 		RosterEpoch: header.RosterEpoch, MixKeyEpoch: header.MixKeyEpoch,
-		Members: n.listMembers(state.Directory, state.Self), DiskFreeBytes: readFreeBytes(filepath.Join(n.directory, DataDirectory)),
+		Members: n.listMembers(state.Directory, state.Self, replicaStatus.Voters), DiskFreeBytes: readFreeBytes(filepath.Join(n.directory, DataDirectory)),
 		ClockOffset:    n.clock.ToNetwork(now).Sub(now.Round(0)),
-		ConnectedPeers: meshTotals.ConnectedPeers, PhoneCount: phoneTotals.SessionCount,
-		Replica: *n.replicaStatus.Load(), Mix: n.mixer.GetStatistics(), MixLateness: egressTotals.MixLateness,
+		ConnectedPeers: min(meshTotals.ConnectedPeers, n.watcher.GetReachable().Count()), PhoneCount: phoneTotals.SessionCount,
+		Replica: *replicaStatus, Mix: n.mixer.GetStatistics(), MixLateness: egressTotals.MixLateness,
 		IngressBytes: meshTotals.IngressBytes, EgressBytes: egressTotals.Bytes, Retransmissions: meshTotals.Retransmissions,
 		RecentLatenessP99: n.lateness.getRecent(now, egressTotals.MixLateness).Quantile(0.99),
 		TotalStake:        roster.TotalStake(), Drops: make(map[string]uint64),
@@ -110,9 +110,6 @@ func (n *Node) GetStatus() Status {
 	}
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))
-	if n.hasRecentOutage(now) {
-		status.Mix.Loops.Suspects = nil
-	}
 	status.assessHealth()
 	components := map[string]map[string]uint64{
 		"mesh": meshTotals.Drops, "egress": egressTotals.Drops, "phonelink": phoneTotals.Drops,

@@ -13,8 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/node"
 )
@@ -148,11 +146,8 @@ func TestEndToEndOperatorsReplaceValidators(t *testing.T) {
 	o.startWallet("recipient")
 	requireText(t, o.runCommand("wallet balance --wallet recipient"), "110.00")
 
-	requireText(t, o.runCommand("status e"), "ready", "Quorum margin")
+	requireText(t, o.runCommand("status e"), "ready", "Quorum margin", "Layer 3", "Loop loss", "Mix lateness", "Queue depth", "Clock offset", "Disk left")
 	requireText(t, o.fetchPath("e", "/metrics"), "mixledger_ready 1", `mixledger_layer_members{layer="1"} 2`)
-	page := startBrowser(t)
-	page.submitSteps(chromedp.Navigate("http://" + o.configs["e"].AdminAddress))
-	page.waitForText("status", "Quorum margin", "Layer 3", "Loop loss", "Mix lateness", "Queue depth", "Clock offset", "Disk left")
 
 	keys, err := os.Stat(filepath.Join(o.directory, "e", node.KeysDirectory, "identity.json"))
 	if err != nil || keys.Mode().Perm() != 0o600 {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -222,4 +224,41 @@ func TestRestartCannotBeProposedInConsensus(t *testing.T) {
 		_, err := node.directory.Apply(additiveScheme{}, n.genesis, 1, 0, chain.Actions{Change: certified})
 		n.requireRefusal(err, "cannot be proposed")
 	}
+}
+
+// The files are those of a validator of release 8338c1c that had precommitted block 3 with a quorum. The candidate
+// log holds the proposer's input, with duplicates, conflicts, gaps and cancellations, and not the body.
+func TestUpgradeKeepsAFormat1BlockThatNobodySaved(t *testing.T) {
+	const directory, certified = "testdata/format1-uncommitted/", "797c8f0507a14a5553c85f2c4036bbc2a04733199e9733ecd41ed816229d9fed"
+	n := startNetwork(t, 4)
+	genesis, err := chain.LoadGenesis(directory + "genesis.json")
+	n.requireNoError(err)
+	entries, err := os.ReadDir(directory + "data")
+	n.requireNoError(err)
+	n.genesis, n.hashes = genesis, map[uint64]chain.Hash{}
+	for _, node := range n.nodes {
+		disk := vfs.NewMemory()
+		for _, entry := range entries[:len(entries)*min(int(node.id), 1)] { // Validator 0 has lost its disk.
+			data, err := os.ReadFile(directory + "data/" + entry.Name())
+			n.requireNoError(errors.Join(err, vfs.WriteFileAtomic(disk, entry.Name(), data)))
+		}
+		node.restartWith(disk)
+	}
+	if n.runFor(time.Minute); n.getHeight() != 2 || len(n.votes) > 0 {
+		t.Fatalf("height is %d after %d votes in format 1, expected 2 and none", n.getHeight(), len(n.votes))
+	}
+	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
+	n.requireNoError(n.nodes[0].CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes[:3]...)))
+	if roster := n.nodes[0].getRoster(); n.hashes[3].String() != certified || roster.GetFormat(4) != chain.Format1 || roster.GetFormat(5) != chain.Format2 {
+		t.Fatalf("block 3 is %s, expected %s; protocol is %+v", n.hashes[3], certified, roster.Protocol)
+	}
+	for number := range n.sequences {
+		account, _ := n.nodes[0].state.GetAccount(uint32(number))
+		n.sequences[number] = account.Sent.Count
+	}
+	n.requireResumed()
+	n.runLoadedBlocks(10)
+	n.nodes[1].restartWith(vfs.NewMemory())
+	n.runUntilRecovered(n.nodes[1])
+	n.requireExecuted()
 }

@@ -117,8 +117,10 @@ func (m *Mixer) finishLoop(at time.Time, loop *pendingLoop, reply []byte) {
 		outcome = 0
 	}
 	statistics.FailureRatio += (float64(outcome) - statistics.FailureRatio) * lossWeight / 10
+	// A member that is known to be down explains the failure, which then says nothing about the other one.
+	isExplained := m.suspects.Has(loop.path[0]) || m.suspects.Has(loop.path[1])
 	for _, id := range loop.path {
-		if id != m.state.Self {
+		if id != m.state.Self && !isExplained {
 			m.loops.failures[id] += (outcome - m.loops.failures[id]) * lossWeight
 		}
 	}

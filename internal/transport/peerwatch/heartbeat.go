@@ -10,7 +10,6 @@ import (
 // heartbeat carries one NTP-style exchange. Times are steady times in Unix nanoseconds.
 type heartbeat struct {
 	ready   bool // the sender is caught up and mixes
-	voting  bool // the sender may sign votes
 	request bool // the recipient should answer at once
 	sentAt  int64
 	echo    int64         // sentAt of the last heartbeat from the recipient, or 0
@@ -18,7 +17,7 @@ type heartbeat struct {
 }
 
 func (h heartbeat) encode() []byte {
-	message := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, h.ready), h.voting), h.request)
+	message := wire.AppendBool(wire.AppendBool(nil, h.ready), h.request)
 	for _, field := range []int64{h.sentAt, h.echo, int64(h.held)} {
 		message = binary.BigEndian.AppendUint64(message, uint64(field))
 	}
@@ -26,7 +25,7 @@ func (h heartbeat) encode() []byte {
 }
 
 func readHeartbeat(reader *wire.Reader) heartbeat {
-	return heartbeat{reader.Bool(), reader.Bool(), reader.Bool(), int64(reader.Uint64()), int64(reader.Uint64()), time.Duration(reader.Uint64())}
+	return heartbeat{reader.Bool(), reader.Bool(), int64(reader.Uint64()), int64(reader.Uint64()), time.Duration(reader.Uint64())}
 }
 
 // measureOffset returns the sender's steady time minus the recipient's. It fails if the exchange was

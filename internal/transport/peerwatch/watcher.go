@@ -54,7 +54,6 @@ type peer struct {
 	answeredAt time.Time // local
 	sentAt     int64     // of its last heartbeat
 	ready      bool
-	voting     bool
 	isSilent   bool // in the last evaluated cycle and since
 	offset     time.Duration
 	hasOffset  bool
@@ -72,7 +71,6 @@ type Watcher struct {
 	suspects   chain.Bitmap
 	stage      stage
 	stageAt    time.Time // local
-	isVoting   bool
 	cycleStart time.Time // local; a peer heard since then is alive
 }
 
@@ -112,29 +110,25 @@ func (w *Watcher) GetSuspects() chain.Bitmap {
 	return w.suspects
 }
 
-// GetPeerStates returns the other members that answer heartbeats, and those of them that may sign votes.
-func (w *Watcher) GetPeerStates() (reachable, voting chain.Bitmap) {
+// GetReachable returns the other members that answer heartbeats, whether or not they are ready.
+func (w *Watcher) GetReachable() (reachable chain.Bitmap) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for id := range w.listPeers().All() {
 		if state := &w.peers[id]; !state.isSilent && !state.heardAt.IsZero() {
-			if reachable.Set(id); state.voting {
-				voting.Set(id)
-			}
+			reachable.Set(id)
 		}
 	}
-	return reachable, voting
+	return reachable
 }
 
-// SetVoting sets whether this validator may sign votes, and tells its peers of a change at once.
-func (w *Watcher) SetVoting(isVoting bool) {
+// AnnounceReadiness sends a heartbeat to every peer at once. Without it, validators that start together suspect
+// each other until the next slot, and their first block removes every mix.
+func (w *Watcher) AnnounceReadiness() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if isVoting != w.isVoting {
-		w.isVoting = isVoting
-		for id := range w.listPeers().All() {
-			w.sendHeartbeat(time.Now(), id, false, false)
-		}
+	for id := range w.listPeers().All() {
+		w.sendHeartbeat(time.Now(), id, false, false)
 	}
 }
 
@@ -149,7 +143,7 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	}
 	sender := &w.peers[from]
 	sender.heardAt, sender.sentAt, sender.ready = now, received.sentAt, received.ready
-	sender.voting, sender.isSilent = received.voting, false
+	sender.isSilent = false
 	if offset, ok := received.measureOffset(w.config.Clock.ToSteady(now).UnixNano()); ok {
 		sender.offset, sender.hasOffset = offset, true
 		if !w.config.Clock.IsSynchronized() {
@@ -169,7 +163,7 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 
 func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, reliable bool) {
 	recipient := &w.peers[to]
-	message := heartbeat{ready: w.config.IsReady(), voting: w.isVoting, request: request, sentAt: w.config.Clock.ToSteady(now).UnixNano()}
+	message := heartbeat{ready: w.config.IsReady(), request: request, sentAt: w.config.Clock.ToSteady(now).UnixNano()}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)
 	}
