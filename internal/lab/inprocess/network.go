@@ -23,7 +23,7 @@ import (
 
 // The opening accounts, and the version that the validators report.
 const (
-	AccountCount   = 4
+	AccountCount   = 120
 	OpeningBalance = 1000
 	Version        = "in-process"
 )
