@@ -81,6 +81,10 @@ func (t *transport) receive(batch []udp.Datagram) {
 
 // Send implements replica.Network.
 func (t *transport) Send(to chain.ValidatorID, priority replica.Priority, reliable bool, message []byte) {
+	if priority == replica.PriorityProtected {
+		t.mesh.SendWithParity(uint16(to), egress.ClassVote, message)
+		return
+	}
 	classes := [...]egress.Class{
 		replica.PriorityVote: egress.ClassVote, replica.PriorityBulk: egress.ClassBulk, replica.PrioritySync: egress.ClassSync,
 	}

@@ -1,9 +1,6 @@
 package erasure
 
-import (
-	"encoding/binary"
-	"fmt"
-)
+import "fmt"
 
 // Assembler collects the shards of one stripe and restores its data. It holds at
 // most one shard per index. It is not safe for concurrent use.
@@ -31,7 +28,7 @@ func (a *Assembler) Add(shard []byte) (index int, err error) {
 	a.shards[index] = shard
 	a.shardCount++
 	if a.shardCount == a.codec.requiredCount {
-		err = a.restoreData(int(binary.BigEndian.Uint32(shard[2:])))
+		err = a.restoreData(readDataSize(shard))
 	}
 	return index, err
 }

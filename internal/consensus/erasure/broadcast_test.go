@@ -16,7 +16,7 @@ func generateData(size int) []byte {
 
 func encodeTestStripe(tb testing.TB, shardCount, dataSize int) (*Codec, *Stripe) {
 	tb.Helper()
-	codec, err := NewCodec(shardCount)
+	codec, err := NewCodec(shardCount, (2*shardCount+2)/3)
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -30,7 +30,7 @@ func encodeTestStripe(tb testing.TB, shardCount, dataSize int) (*Codec, *Stripe)
 func assembleStripe(tb testing.TB, codec *Codec, stripe *Stripe, order []int) *Assembler {
 	tb.Helper()
 	assembler := codec.NewAssembler(stripe.Root)
-	for _, index := range order[:codec.GetRequiredCount()] {
+	for _, index := range order[:codec.requiredCount] {
 		if assembler.IsComplete() {
 			tb.Fatal("stripe is complete before the required shard count")
 		}
@@ -43,7 +43,7 @@ func assembleStripe(tb testing.TB, codec *Codec, stripe *Stripe, order []int) *A
 
 func TestAnyTwoThirdsRestoreStripe(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, shardCount := range []int{1, 2, 3, 4, 5, 7, 16, 100, 240, 255, 256, 257, MaxShardCount} {
+	for _, shardCount := range []int{1, 2, 3, 4, 5, 7, 16, 100, 240, 255, MaxShardCount} {
 		for _, dataSize := range []int{0, 1, 65, 10_000, 1 << 30} {
 			codec, stripe := encodeTestStripe(t, shardCount, dataSize)
 			parityFirst := slices.SortedFunc(slices.Values(random.Perm(shardCount)), func(a, b int) int { return b - a })
@@ -60,24 +60,16 @@ func TestAnyTwoThirdsRestoreStripe(t *testing.T) {
 	}
 }
 
-func TestEncodeSplitsAtStripeCapacity(t *testing.T) {
+func TestEncodeStripeRejectsDataAboveTheCapacity(t *testing.T) {
 	codec, _ := encodeTestStripe(t, 4, 0)
-	data := generateData(2*codec.GetStripeCapacity() + 1)
-	stripes, err := codec.Encode(data)
-	if err != nil || len(stripes) != 3 {
-		t.Fatalf("Encode returned %d stripes, %v; expected 3", len(stripes), err)
-	}
-	if !bytes.Equal(slices.Concat(stripes[0].Data, stripes[1].Data, stripes[2].Data), data) {
-		t.Fatal("concatenated stripes differ from the input")
-	}
-	if _, err := codec.EncodeStripe(data); err == nil {
-		t.Fatal("EncodeStripe accepted data above the capacity")
+	if _, err := codec.EncodeStripe(generateData(codec.GetStripeCapacity() + 1)); err == nil {
+		t.Fatal("EncodeStripe succeeded")
 	}
 }
 
 func TestNewCodecRejectsShardCountOutOfRange(t *testing.T) {
-	for _, shardCount := range []int{-1, 0, MaxShardCount + 1} {
-		if _, err := NewCodec(shardCount); err == nil {
+	for _, shardCount := range []int{-1, 0, 1, MaxShardCount + 1} {
+		if _, err := NewCodec(shardCount, 2); err == nil {
 			t.Errorf("NewCodec(%d) succeeded", shardCount)
 		}
 	}

@@ -1,7 +1,6 @@
 // Package erasure erasure-codes data for dissemination through relays.
 //
-// A [Codec] splits data into stripes and each stripe into one shard per relay.
-// Any two thirds of a stripe's shards (rounded up) restore it. Each shard
+// A [Codec] codes a stripe of data as shards, of which any required count restores it. Each shard
 // carries a Merkle path to its stripe's root, so a receiver that trusts the
 // root rejects a forged shard on arrival. The package does no I/O.
 //
@@ -18,15 +17,15 @@ import (
 
 const (
 	// MaxShardCount is the greatest number of shards in a stripe.
-	MaxShardCount = 1024
+	MaxShardCount = fieldSize
 	// MaxShardPayloadSize is the greatest number of coded bytes in a shard.
-	MaxShardPayloadSize = 3840
+	MaxShardPayloadSize = 1216
 	// MaxShardSize is the greatest length of an encoded shard. With a message
-	// header of up to 230 bytes it fits three 1,412-byte datagram payloads.
+	// header of up to 64 bytes it fits one 1,412-byte datagram payload.
 	MaxShardSize = shardHeaderSize + maxPathLength*nodeSize + MaxShardPayloadSize
 
-	// An encoded shard is its index (2), the stripe's data size (4), the Merkle path and the payload.
-	shardHeaderSize = 6
+	// An encoded shard is its index (1), the stripe's data size (3), the Merkle path and the payload.
+	shardHeaderSize = 4
 	// payloadAlignment is the vector width of the coding kernels.
 	payloadAlignment = 64
 )
@@ -54,36 +53,18 @@ type Codec struct {
 	pathLength    int
 }
 
-// NewCodec returns a codec for shardCount shards, from 1 to MaxShardCount.
-func NewCodec(shardCount int) (*Codec, error) {
-	if shardCount < 1 || shardCount > MaxShardCount {
-		return nil, fmt.Errorf("shardCount is %d, expected 1 to %d", shardCount, MaxShardCount)
+// NewCodec returns a codec for shardCount shards, of which any requiredCount restore a stripe.
+func NewCodec(shardCount, requiredCount int) (*Codec, error) {
+	if requiredCount < 1 || shardCount < requiredCount || shardCount > MaxShardCount {
+		return nil, fmt.Errorf("requiredCount is %d and shardCount is %d, expected an ascending pair from 1 to %d", requiredCount, shardCount, MaxShardCount)
 	}
-	return &Codec{shardCount: shardCount, requiredCount: (2*shardCount + 2) / 3, pathLength: computePathLength(shardCount)}, nil
+	return &Codec{shardCount: shardCount, requiredCount: requiredCount, pathLength: computePathLength(shardCount)}, nil
 }
 
-// GetShardCount returns the number of shards in a stripe.
-func (c *Codec) GetShardCount() int { return c.shardCount }
-
-// GetRequiredCount returns the number of shards that restore a stripe.
-func (c *Codec) GetRequiredCount() int { return c.requiredCount }
+func readDataSize(shard []byte) int { return int(binary.BigEndian.Uint32(shard) & (1<<24 - 1)) }
 
 // GetStripeCapacity returns the greatest number of data bytes in a stripe.
 func (c *Codec) GetStripeCapacity() int { return c.requiredCount * MaxShardPayloadSize }
-
-// Encode splits data into full stripes and one remainder. Empty data has no stripes.
-func (c *Codec) Encode(data []byte) ([]*Stripe, error) {
-	var stripes []*Stripe
-	for len(data) > 0 {
-		size := min(len(data), c.GetStripeCapacity())
-		stripe, err := c.EncodeStripe(data[:size])
-		if err != nil {
-			return nil, err
-		}
-		stripes, data = append(stripes, stripe), data[size:]
-	}
-	return stripes, nil
-}
 
 // EncodeStripe encodes at most GetStripeCapacity bytes as one stripe. It is
 // deterministic, so it also checks a stripe's data against its root.
@@ -98,8 +79,7 @@ func (c *Codec) EncodeStripe(data []byte) (*Stripe, error) {
 	payloads := make([][]byte, c.shardCount)
 	for index := range payloads {
 		shard := buffer[index*shardSize:][:shardSize:shardSize]
-		binary.BigEndian.PutUint16(shard, uint16(index))
-		binary.BigEndian.PutUint32(shard[2:], uint32(len(data)))
+		binary.BigEndian.PutUint32(shard, uint32(index<<24|len(data)))
 		stripe.Shards[index], payloads[index] = shard, shard[c.getPayloadOffset():]
 		copy(payloads[index], data[min(index*payloadSize, len(data)):])
 	}
@@ -121,7 +101,7 @@ func (c *Codec) CommitShards(shards [][]byte) Root {
 	for index, shard := range shards {
 		tree.writePath(shard[shardHeaderSize:], index)
 	}
-	return hashRoot(c.shardCount, int(binary.BigEndian.Uint32(shards[0][2:])), tree.getTop())
+	return hashRoot(c.shardCount, readDataSize(shards[0]), tree.getTop())
 }
 
 // VerifyShard checks an encoded shard against root and returns its index.
@@ -139,8 +119,7 @@ func (c *Codec) ComputeRoot(shard []byte) (root Root, index int, err error) {
 	if len(shard) < shardHeaderSize {
 		return Root{}, 0, fmt.Errorf("%w: length %d", ErrInvalidShard, len(shard))
 	}
-	index = int(binary.BigEndian.Uint16(shard))
-	dataSize := int(min(binary.BigEndian.Uint32(shard[2:]), uint32(c.GetStripeCapacity())+1))
+	index, dataSize := int(shard[0]), readDataSize(shard)
 	if index >= c.shardCount || dataSize > c.GetStripeCapacity() || len(shard) != c.getPayloadOffset()+c.computePayloadSize(dataSize) {
 		return Root{}, 0, fmt.Errorf("%w: index %d, data size %d, length %d", ErrInvalidShard, index, dataSize, len(shard))
 	}

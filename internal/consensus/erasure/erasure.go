@@ -4,10 +4,9 @@ import (
 	"github.com/klauspost/reedsolomon"
 )
 
-// The code is systematic Reed-Solomon. Up to 256 shards, payload i holds the
+// The code is systematic Reed-Solomon. Payload i holds the
 // values at x = i of polynomials over GF(2^8), so both encoding and decoding are
-// one multiplication by a Lagrange interpolation matrix. Larger stripes need
-// GF(2^16) and use Leopard, whose tables cost each process far more memory.
+// one multiplication by a Lagrange interpolation matrix.
 // journal/erasure-coding.md has the measurements.
 const (
 	fieldSize  = 256
@@ -33,13 +32,6 @@ func buildFieldTables() (exponents [fieldOrder]byte, logarithms [fieldSize]int) 
 
 // computeParity fills payloads[dataCount:] from payloads[:dataCount].
 func computeParity(payloads [][]byte, dataCount int) error {
-	if len(payloads) > fieldSize {
-		encoder, err := newLeopardEncoder(len(payloads), dataCount)
-		if err != nil {
-			return err
-		}
-		return encoder.Encode(payloads)
-	}
 	indexes := make([]int, len(payloads))
 	for index := range indexes {
 		indexes[index] = index
@@ -50,13 +42,6 @@ func computeParity(payloads [][]byte, dataCount int) error {
 // restoreDataPayloads fills the empty elements of payloads[:dataCount] within
 // their capacity. Exactly dataCount elements of payloads must be non-empty.
 func restoreDataPayloads(payloads [][]byte, dataCount int) error {
-	if len(payloads) > fieldSize {
-		encoder, err := newLeopardEncoder(len(payloads), dataCount)
-		if err != nil {
-			return err
-		}
-		return encoder.ReconstructData(payloads)
-	}
 	var sources, targets []int
 	for index, payload := range payloads {
 		if len(payload) > 0 {
@@ -67,10 +52,6 @@ func restoreDataPayloads(payloads [][]byte, dataCount int) error {
 		}
 	}
 	return interpolatePayloads(payloads, sources, targets)
-}
-
-func newLeopardEncoder(shardCount, dataCount int) (reedsolomon.Encoder, error) {
-	return reedsolomon.New(dataCount, shardCount-dataCount, reedsolomon.WithLeopardGF16(true))
 }
 
 // interpolatePayloads computes the payloads at the indexes targets from those at the indexes sources.

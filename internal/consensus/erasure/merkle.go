@@ -11,7 +11,7 @@ import (
 // and it gains nothing over coding the stripe inconsistently.
 const (
 	nodeSize      = 16
-	maxPathLength = 10
+	maxPathLength = 8
 )
 
 type node = [nodeSize]byte

@@ -1,8 +1,9 @@
 package protocol
 
 import (
-	"math"
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -11,38 +12,77 @@ import (
 
 const (
 	// MaxStripeCount bounds the stripes of one round.
-	MaxStripeCount = 1 << 20
+	MaxStripeCount = 1 << 14
 	// MaxHandoffSize bounds Handoff.Transactions.
 	MaxHandoffSize = 240 << 10
 	// HandoffAlignment divides the size of every encoded Handoff.
 	HandoffAlignment = 4 << 10
+	// HandoffHeaderSize bounds what a Handoff adds to its transactions before the padding.
+	HandoffHeaderSize = 32
+	// MaxHandoffDelay bounds how long after chain.Parameters.HandoffOffset an exit hands off.
+	MaxHandoffDelay = 4 * time.Second
+	// maxUplinkRate leaves room to sum and scale rates without overflow.
+	maxUplinkRate = 1 << 40
 )
 
-// Handoff carries pending transactions to a round's proposer.
+// Handoff is one fragment of a validator's transactions for a round's proposer.
 type Handoff struct {
 	Position
-	Index         int // into chain.Parameters.HandoffOffsets
-	FragmentCount int // number of messages that the sender uses for Index
-	Transactions  []byte
+	Offset       int // of Transactions in the whole hand-off
+	Size         int // of the whole hand-off
+	Transactions []byte
 }
 
 // GetKind implements Message.
 func (*Handoff) GetKind() Kind { return KindHandoff }
 
 func (h *Handoff) appendTo(buffer []byte) []byte {
-	buffer = slices.Grow(buffer, len(h.Transactions)+2*HandoffAlignment)
-	buffer = appendInteger(appendInteger(h.appendPosition(buffer), h.Index), h.FragmentCount)
-	buffer = wire.AppendSized(buffer, h.Transactions)
+	buffer = slices.Grow(buffer, len(h.Transactions)+HandoffAlignment+HandoffHeaderSize)
+	buffer = wire.AppendSized(appendInteger(appendInteger(h.appendPosition(buffer), h.Offset), h.Size), h.Transactions)
 	return append(buffer, make([]byte, -len(buffer)&(HandoffAlignment-1))...)
 }
 
 func (h *Handoff) readFrom(reader *wire.Reader) {
-	*h = Handoff{
-		Position: readPosition(reader), Index: readInteger(reader, math.MaxUint8),
-		FragmentCount: readInteger(reader, math.MaxUint16),
-		Transactions:  reader.Sized(MaxHandoffSize),
-	}
+	const maxSize = 1 << 28
+	*h = Handoff{readPosition(reader), readInteger(reader, maxSize), readInteger(reader, maxSize), reader.Sized(MaxHandoffSize)}
 	reader.Rest() // Padding.
+}
+
+// HandoffDelay tells a round's proposer that an exit's mix has not drained yet.
+type HandoffDelay struct {
+	Position
+	Delay time.Duration // from now to the hand-off, in whole milliseconds
+}
+
+// GetKind implements Message.
+func (*HandoffDelay) GetKind() Kind { return KindHandoffDelay }
+
+func (h *HandoffDelay) appendTo(buffer []byte) []byte {
+	return appendInteger(h.appendPosition(buffer), int(h.Delay.Milliseconds()))
+}
+
+func (h *HandoffDelay) readFrom(reader *wire.Reader) {
+	*h = HandoffDelay{readPosition(reader), time.Duration(readInteger(reader, int(MaxHandoffDelay.Milliseconds()))) * time.Millisecond}
+}
+
+// Capacity tells a round's proposer that the sender has started the round and can relay.
+type Capacity struct {
+	Position
+	UplinkBitsPerSecond int64
+}
+
+// GetKind implements Message.
+func (*Capacity) GetKind() Kind { return KindCapacity }
+
+func (c *Capacity) appendTo(buffer []byte) []byte {
+	return appendRate(c.appendPosition(buffer), c.UplinkBitsPerSecond)
+}
+func (c *Capacity) readFrom(reader *wire.Reader) {
+	*c = Capacity{readPosition(reader), int64(reader.Bounded(maxUplinkRate))}
+}
+
+func appendRate(buffer []byte, bitsPerSecond int64) []byte {
+	return binary.AppendUvarint(buffer, uint64(min(bitsPerSecond, maxUplinkRate)))
 }
 
 // Report is the sender's liveness report for a round's proposer.
@@ -77,42 +117,33 @@ func (a *Actions) readFrom(reader *wire.Reader) {
 	*a = Actions{readPosition(reader), chain.ReadActions(reader)}
 }
 
-// Heartbeat tells validators that the proposer has started its round.
+// Heartbeat tells validators that the proposer is working on its round.
 type Heartbeat struct {
 	Position
-	Decline bool // the proposer may not propose in this round
+	Decline             bool // the proposer will not propose in this round
+	UplinkBitsPerSecond int64
 }
 
 // GetKind implements Message.
 func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
 
 func (h *Heartbeat) appendTo(buffer []byte) []byte {
-	return wire.AppendBool(h.appendPosition(buffer), h.Decline)
+	return appendRate(wire.AppendBool(h.appendPosition(buffer), h.Decline), h.UplinkBitsPerSecond)
 }
 func (h *Heartbeat) readFrom(reader *wire.Reader) {
-	*h = Heartbeat{readPosition(reader), reader.Bool()}
+	*h = Heartbeat{readPosition(reader), reader.Bool(), int64(reader.Bounded(maxUplinkRate))}
 }
-
-// Boundary tells what a stripe ends. A part is a run of stripes that holds whole transactions.
-type Boundary uint8
-
-// The boundaries. The last part of a block starts with the block's chain.Actions.
-const (
-	BoundaryNone Boundary = iota
-	BoundaryPart
-	BoundaryBlock
-)
 
 // Stripe describes one stripe of a round. The proposer signs it together with the stripe's root.
 type Stripe struct {
 	Position
-	Index      int
-	ShardCount int
-	Boundary   Boundary
+	Index         int
+	ShardCount    int
+	RequiredCount int // of shards, to restore the stripe
 }
 
 func (s Stripe) appendStripe(buffer []byte) []byte {
-	return appendInteger(appendInteger(appendInteger(s.appendPosition(buffer), s.Index), s.ShardCount), int(s.Boundary))
+	return appendInteger(appendInteger(appendInteger(s.appendPosition(buffer), s.Index), s.ShardCount), s.RequiredCount)
 }
 
 // BuildSignBytes returns the message that the proposer signs for the stripe with root.
@@ -138,7 +169,7 @@ func (s *Shard) appendTo(buffer []byte) []byte {
 func (s *Shard) readFrom(reader *wire.Reader) {
 	s.Stripe = Stripe{
 		Position: readPosition(reader), Index: readInteger(reader, MaxStripeCount-1),
-		ShardCount: readInteger(reader, erasure.MaxShardCount), Boundary: Boundary(readInteger(reader, int(BoundaryBlock))),
+		ShardCount: readInteger(reader, erasure.MaxShardCount), RequiredCount: readInteger(reader, erasure.MaxShardCount),
 	}
 	s.Signature, s.Relay, s.Data = chain.ReadSignature(reader), reader.Bool(), reader.Rest()
 }
@@ -168,7 +199,7 @@ type Proposal struct {
 	Detail chain.Detail
 	// Certificate is the prevote quorum of a block that is proposed again, and nil for a new block.
 	Certificate *Certificate
-	// StripeCount and Tail describe a new block. Tail is its last part if that was too small to stream.
+	// StripeCount and Tail describe a new block. Tail is its whole stream if that was too small for a stripe.
 	StripeCount int
 	Tail        []byte
 }

@@ -39,6 +39,8 @@ const (
 	KindProbeReply
 	KindChunkRequest
 	KindChunk
+	KindHandoffDelay
+	KindCapacity
 )
 
 // Message is a pointer to one of this package's message types.
@@ -63,6 +65,8 @@ var constructors = map[Kind]func() Message{
 	KindProbe:        func() Message { return new(Probe) },
 	KindProbeReply:   func() Message { return new(ProbeReply) },
 	KindChunkRequest: func() Message { return new(ChunkRequest) },
+	KindHandoffDelay: func() Message { return new(HandoffDelay) },
+	KindCapacity:     func() Message { return new(Capacity) },
 	KindChunk:        func() Message { return new(Chunk) },
 }
 

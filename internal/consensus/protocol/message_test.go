@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 )
@@ -18,9 +19,9 @@ func listExamples() []Message {
 		Evidence: []chain.Evidence{{Votes: [2]chain.Vote{vote.Vote, vote.Vote}}},
 	}
 	return []Message{
-		vote, certificate, &request, &Heartbeat{position, true}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
+		vote, certificate, &request, &Heartbeat{position, true, 5e6}, &HandoffDelay{position, time.Second}, &Capacity{position, 2e7}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
 		&Proposal{position, chain.Header{Height: 300}, chain.Detail{Round: 1}, certificate, 4, data},
-		&Shard{Stripe{position, 3, 240, BoundaryBlock}, chain.Signature{1}, true, data},
+		&Shard{Stripe{position, 3, 240, 200}, chain.Signature{1}, true, data},
 		&ShardRequest{position, 3, chain.Bitmap{3}},
 		&Handoff{position, 1, 2, data},
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}},
@@ -55,7 +56,7 @@ func TestDecodeRejectsValuesOutOfRange(t *testing.T) {
 	for _, message := range []Message{
 		&Vote{Vote: chain.Vote{Type: 3}}, &Vote{Vote: chain.Vote{Type: chain.Prevote, Round: MaxRound + 1}},
 		&Heartbeat{Position: Position{Round: -1}}, &Heartbeat{Position: Position{Height: 1 << 63}}, &Status{Step: 3},
-		&Shard{Stripe: Stripe{ShardCount: 1025}}, &Shard{Data: make([]byte, MaxMessageSize)},
+		&Shard{Stripe: Stripe{ShardCount: 257}}, &Shard{Data: make([]byte, MaxMessageSize)},
 		&ChunkRequest{Object: ObjectID{Kind: 4}},
 	} {
 		if _, err := Decode(Encode(message)); err == nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -15,78 +16,22 @@ import (
 // them or they are obsolete. A later change replaces an earlier one. Reports come from SetSuspects and are ignored.
 func (r *Replica) SubmitActions(now time.Time, actions chain.Actions) {
 	r.setTime(now)
-	pending := &r.mempool.actions
-	for _, announcement := range actions.MixKeys {
-		if !slices.Contains(pending.MixKeys, announcement) {
-			pending.MixKeys = append(pending.MixKeys, announcement)
-		}
-	}
-	pending.MixKeys = pending.MixKeys[max(0, len(pending.MixKeys)-chain.MaxAnnouncements):]
+	r.actions.AddMixKeys(actions.MixKeys)
+	r.actions.SetChange(actions.Change)
 	for _, evidence := range actions.Evidence {
 		if r.directory.CheckEvidence(r.config.Scheme, r.chainID, evidence) == nil {
 			r.keepEvidence(evidence)
 		}
 	}
-	pending.Change = cmp.Or(actions.Change, pending.Change)
 }
 
-// sendActions discards the pending actions that can no longer be valid, and sends those that are valid now.
+func (r *Replica) getActionVerifier() mempool.Verifier {
+	return mempool.Verifier{Directory: r.directory, Scheme: r.config.Scheme, ChainID: r.chainID}
+}
+
 func (r *Replica) sendActions(round *roundState) {
-	pending, directory, scheme := &r.mempool.actions, r.directory, r.config.Scheme
-	var valid chain.Actions
-	pending.MixKeys = slices.DeleteFunc(pending.MixKeys, func(announcement chain.MixKeyAnnouncement) bool {
-		if directory.CheckAnnouncement(scheme, r.chainID, announcement) != nil {
-			return announcement.Epoch <= directory.Pending.Epoch
-		}
-		valid.MixKeys = append(valid.MixKeys, announcement)
-		return false
-	})
-	pending.Evidence = slices.DeleteFunc(pending.Evidence, func(evidence chain.Evidence) bool {
-		if len(valid.Evidence) == chain.MaxEvidence {
-			return false
-		}
-		if directory.CheckEvidence(scheme, r.chainID, evidence) != nil {
-			return true
-		}
-		valid.Evidence = append(valid.Evidence, evidence)
-		return false
-	})
-	if change := pending.Change; change != nil && change.Change.Epoch <= directory.Roster.Epoch {
-		if _, err := directory.CheckChange(scheme, r.chainID, *change); err == nil {
-			valid.Change = change
-		}
-		pending.Change = valid.Change
-	}
-	if len(valid.MixKeys) > 0 || len(valid.Evidence) > 0 || valid.Change != nil {
+	if valid, found := r.actions.SelectValid(r.getActionVerifier()); found {
 		r.sendMessage(round.proposer, PriorityVote, &protocol.Actions{Position: r.getPosition(round), Actions: valid})
-	}
-}
-
-// handleActions verifies offered actions on arrival, before the proposal is due.
-func (r *Replica) handleActions(from chain.ValidatorID, accepted *chain.Actions, offered chain.Actions) {
-	var err error
-	for _, announcement := range offered.MixKeys {
-		isKnown := slices.ContainsFunc(accepted.MixKeys, func(a chain.MixKeyAnnouncement) bool { return a.Validator == announcement.Validator })
-		if err == nil && !isKnown && len(accepted.MixKeys) < chain.MaxAnnouncements {
-			if err = r.directory.CheckAnnouncement(r.config.Scheme, r.chainID, announcement); err == nil {
-				accepted.MixKeys = append(accepted.MixKeys, announcement)
-			}
-		}
-	}
-	for _, evidence := range offered.Evidence {
-		if err == nil && !containsEvidence(accepted.Evidence, evidence.Validator) && len(accepted.Evidence) < chain.MaxEvidence {
-			if err = r.directory.CheckEvidence(r.config.Scheme, r.chainID, evidence); err == nil {
-				accepted.Evidence = append(accepted.Evidence, evidence)
-			}
-		}
-	}
-	if err == nil && offered.Change != nil && accepted.Change == nil {
-		if _, err = r.directory.CheckChange(r.config.Scheme, r.chainID, *offered.Change); err == nil {
-			accepted.Change = offered.Change
-		}
-	}
-	if err != nil {
-		r.mutePeer(from, "invalid action")
 	}
 }
 
@@ -98,10 +43,10 @@ func (r *Replica) sendReport(round *roundState) {
 	occupied := r.getRoster().Occupied()
 	suspects := r.suspects.Intersect(occupied)
 	suspects.Clear(r.self)
-	if suspects == *cmp.Or(round.sentReport, new(occupied.Subtract(r.directory.Live))) {
+	if suspects == *cmp.Or(round.handoff.sentReport, new(occupied.Subtract(r.directory.Live))) {
 		return
 	}
-	round.sentReport = &suspects
+	round.handoff.sentReport = &suspects
 	signature := r.config.Signer.Sign(chain.BuildReportSignBytes(r.chainID, r.current.height, uint32(round.number), suspects))
 	r.sendMessage(round.proposer, PriorityVote, &protocol.Report{Position: r.getPosition(round), Suspects: suspects, Signature: signature})
 }
@@ -140,13 +85,9 @@ func (r *Replica) aggregateReports(round *roundState) (reports []chain.LivenessR
 	return reports
 }
 
-func containsEvidence(list []chain.Evidence, id chain.ValidatorID) bool {
-	return slices.ContainsFunc(list, func(evidence chain.Evidence) bool { return evidence.Validator == id })
-}
-
 // handleConflict keeps evidence of two unverified votes of one type and round, once for each validator.
 func (r *Replica) handleConflict(id chain.ValidatorID, first, second *protocol.Vote) {
-	if r.directory.Equivocators.Has(id) || containsEvidence(r.mempool.actions.Evidence, id) {
+	if r.directory.Equivocators.Has(id) || r.actions.HasEvidence(id) {
 		return
 	}
 	evidence := chain.Evidence{
@@ -161,8 +102,7 @@ func (r *Replica) handleConflict(id chain.ValidatorID, first, second *protocol.V
 }
 
 func (r *Replica) keepEvidence(evidence chain.Evidence) {
-	if pending := &r.mempool.actions; !containsEvidence(pending.Evidence, evidence.Validator) {
-		pending.Evidence = append(pending.Evidence, evidence)
+	if r.actions.AddEvidence(evidence) {
 		r.recordError(r.evidence.Put(uint64(evidence.Validator), evidence.Append(nil)))
 	}
 }
@@ -172,7 +112,7 @@ func (r *Replica) loadEvidence() {
 	for _, key := range r.evidence.ListKeys() {
 		data, _ := r.evidence.Get(key)
 		if evidence, err := wire.Decode(data, chain.ReadEvidence); err == nil {
-			r.mempool.actions.Evidence = append(r.mempool.actions.Evidence, evidence)
+			r.actions.AddEvidence(evidence)
 		}
 	}
 }

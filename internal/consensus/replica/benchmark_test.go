@@ -1,43 +1,63 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
-	"math"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// BenchmarkPeakBlock reports the simulated time from the slot boundary to the median and the last commit of a 2.5 MB
-// block, with 240 validators on 20 Mbit/s uplinks. Computation, disks and packet loss take no simulated time.
+func getHomeLink(int) linkProfile { return homeLink }
+
+// getUnevenLink makes 15% of the validators slow.
+func getUnevenLink(id int) linkProfile {
+	if id%20 < 3 {
+		return slowLink
+	}
+	return homeLink
+}
+
+// BenchmarkPeakBlock reports simulated times from the hand-off offset, for one block of 240 validators. Links are
+// modelled, and each validator's computation is charged at its measured duration. Disks, the transport's CPU and BLS are free.
 func BenchmarkPeakBlock(b *testing.B) {
-	for _, variant := range []struct {
-		name      string
-		configure func(*chain.Parameters)
-		inject    func(*testNetwork)
-	}{
-		{name: "default"},
-		{name: "all_shards", inject: func(n *testNetwork) { n.getProposer().fullRedundancyUntil = 2 }},
-		{name: "20_relays_dead", inject: func(n *testNetwork) {
-			for _, node := range n.nodes[:20] {
-				node.stop()
-			}
-		}},
-		{name: "all_to_all", configure: func(p *chain.Parameters) { p.CollectorCount = 0 }},
-		{name: "silent_proposer", inject: func(n *testNetwork) { n.getProposer().stop() }},
-		{name: "suspected_proposer", inject: func(n *testNetwork) {
-			proposer := n.getProposer()
-			proposer.stop()
-			n.setSuspects(n.listRunning(), proposer.id)
-		}},
-		{name: "silent_collectors", inject: func(n *testNetwork) {
-			for id := range n.nodes[0].current.round.collectors.All() {
+	stopInMidSlot := func(n *testNetwork, ids []chain.ValidatorID) {
+		proposer := n.getProposer()
+		n.runFor(n.genesis.GetSlotStart(1).Add(500 * time.Millisecond).Sub(n.now))
+		for _, id := range ids {
+			if id != proposer.id {
 				n.nodes[id].stop()
 			}
+		}
+	}
+	for _, variant := range []struct {
+		name         string
+		paymentCount int
+		getLink      func(int) linkProfile
+		inject       func(*testNetwork)
+	}{
+		{name: "default"},
+		{name: "3000_payments", paymentCount: 3000},
+		{name: "150000_payments", paymentCount: 150_000},
+		{name: "300000_payments_data_centre", paymentCount: 300_000, getLink: func(int) linkProfile { return dataCentreLink }},
+		{name: "uneven_links", getLink: getUnevenLink},
+		{name: "slow_proposer", getLink: getUnevenLink, inject: func(n *testNetwork) {
+			proposer := n.getProposer()
+			proposer.link.linkProfile, proposer.config.UplinkBitsPerSecond = slowLink, slowLink.uplinkBitsPerSecond
 		}},
+		{name: "full_redundancy", inject: func(n *testNetwork) { n.getProposer().fullRedundancyUntil = 2 }},
+		{name: "20_middles_die", inject: func(n *testNetwork) { stopInMidSlot(n, n.genesis.Directory().Roster.Layer(chain.LayerMiddle)[:20]) }},
+		{name: "20_exits_die", inject: func(n *testNetwork) { stopInMidSlot(n, n.genesis.Directory().Roster.Layer(chain.LayerExit)[:20]) }},
+		{name: "silent_proposer", inject: func(n *testNetwork) { n.getProposer().stop() }},
+		{name: "proposer_dies_in_mid_stream", inject: func(n *testNetwork) {
+			n.scheduleEvent(n.genesis.GetSlotStart(1).Add(n.genesis.Parameters.HandoffOffset+600*time.Millisecond), n.getProposer().stop)
+		}},
+		{name: "silent_collectors", inject: func(n *testNetwork) { stopInMidSlot(n, slices.Collect(n.nodes[0].current.round.collectors.All())) }},
 		{name: "94_relays_withhold", inject: func(n *testNetwork) {
 			proposer := n.getProposer().id
 			n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
@@ -47,50 +67,63 @@ func BenchmarkPeakBlock(b *testing.B) {
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			for b.Loop() {
-				n := startNetwork(b, 240, func(n *testNetwork) {
-					n.addAccounts(2000)
-					if n.uplinkBytesPerSecond = 2_500_000; variant.configure != nil {
-						variant.configure(&n.genesis.Parameters)
-					}
-				})
-				if n.runBlocks(1); variant.inject != nil {
+				paymentCount, getLink := cmp.Or(variant.paymentCount, 30_000), variant.getLink
+				if getLink == nil {
+					getLink = getHomeLink
+				}
+				n := startNetwork(b, 240, useLinks(getLink), func(n *testNetwork) { n.addAccounts(min(paymentCount, 30_000)) })
+				n.runBlocks(1)
+				n.submitToExits(paymentCount)
+				if variant.inject != nil {
 					variant.inject(n)
 				}
-				measurePeakBlock(b, n)
+				measureBlock(b, n)
 			}
 		})
 	}
 }
 
-func measurePeakBlock(b *testing.B, n *testNetwork) {
-	b.Helper()
-	// A transaction reaches its exit after two links and three exponential delays.
-	arrivals := make([]time.Duration, len(n.keys))
-	for index := range arrivals {
-		delays := n.random.ExpFloat64() + n.random.ExpFloat64() + n.random.ExpFloat64()
-		arrivals[index] = 2*linkDelay + time.Duration(math.Round(delays*float64(n.genesis.Parameters.MeanHopDelay)))
-	}
-	slices.Sort(arrivals)
+// submitToExits gives single payments from the accounts in turn to random exits.
+func (n *testNetwork) submitToExits(count int) {
 	exits := n.genesis.Directory().Roster.Layer(chain.LayerExit)
-	clear(n.sentCounts)
-	for account, arrival := range arrivals {
-		n.runFor(n.genesis.GetSlotStart(1).Add(arrival).Sub(n.now))
-		if exit := n.nodes[exits[n.random.IntN(len(exits))]]; exit.Replica != nil {
-			exit.Submit(n.now, [][]byte{n.signPayment(account, 400)})
-			exit.mempool.bulkUntilHeight = 0
+	for index := range count {
+		n.nodes[exits[n.random.IntN(len(exits))]].Submit(n.now, [][]byte{n.signRandomPayment(index % len(n.keys))})
+	}
+}
+
+func (n *testNetwork) signRandomPayment(account int) []byte {
+	output := ledger.Output{Recipient: n.random.Uint32N(uint32(len(n.keys))), Amount: 1 + n.random.Uint64N(1000)}
+	return n.signOutputs(account, output)
+}
+
+func measureBlock(b *testing.B, n *testNetwork) {
+	b.Helper()
+	// A collection of all validators' memory would be charged to one of them.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(12 << 30))
+	n.chargesComputation = true
+	n.runToHeight(2, 3*slotLength)
+	var commits, executions []time.Duration
+	var computationTime time.Duration
+	var sentBytes int
+	for _, node := range n.listRunning() {
+		commits, computationTime, sentBytes = append(commits, node.stages.Commit), computationTime+node.computationTime, max(sentBytes, node.link.sentBytes)
+		if n.genesis.Members[node.id].Layer == chain.LayerExit {
+			executions = append(executions, node.executedAt.Sub(n.genesis.GetSlotStart(1)))
 		}
 	}
-	n.runToHeight(2, 3*slotLength)
-	var commits []time.Duration
-	for _, node := range n.listRunning() {
-		commits = append(commits, node.stages.Commit)
+	reportQuantile := func(times []time.Duration, percent int, unit string) {
+		slices.Sort(times)
+		b.ReportMetric(float64((times[(len(times)-1)*percent/100] - n.genesis.Parameters.HandoffOffset).Milliseconds()), unit)
 	}
-	slices.Sort(commits)
-	b.ReportMetric(float64(commits[len(commits)/2].Milliseconds()), "median-ms")
-	b.ReportMetric(float64(commits[len(commits)-1].Milliseconds()), "last-ms")
-	b.ReportMetric(float64(len(n.listRunning()[0].latestRecord.Load().Body))/1e6, "block-MB")
-	b.ReportMetric(float64(n.sentCounts[protocol.KindShard]), "shards")
-	b.ReportMetric(float64(n.sentCounts[protocol.KindVote]+n.sentCounts[protocol.KindCertificate]+n.sentCounts[protocol.KindStatus]), "vote-messages")
+	reportQuantile(executions, 50, "exit-p50-ms")
+	reportQuantile(executions, 100, "exit-max-ms")
+	reportQuantile(commits, 50, "commit-p50-ms")
+	node := n.listRunning()[0]
+	b.ReportMetric(float64(node.stages.TransactionCount), "payments")
+	b.ReportMetric(float64(len(node.latestRecord.Load().Body))/float64(node.stages.TransactionCount), "B/payment")
+	b.ReportMetric(float64(sentBytes)/1e6, "max-upload-MB")
+	b.ReportMetric(computationTime.Seconds()*1000/float64(len(commits)), "cpu-ms")
 }
 
 // BenchmarkOpen restarts a validator 59 empty blocks after its last snapshot, on chains of several lengths.

@@ -15,17 +15,8 @@ import (
 type block struct {
 	*assembly.Block
 
-	// parts holds transactions whose execution gives the block.
-	parts        []*part
 	isStored     bool
 	addedInRound tendermint.Round
-}
-
-// part is a run of transactions.
-type part struct {
-	transactions []byte
-	batch        *ledgerstate.Batch
-	key          uint64 // in the candidate log; 0 if it is not there
 }
 
 // buildBlock returns the block of execution and actions, with Header.Slot left for the caller.
@@ -38,17 +29,14 @@ func (r *Replica) buildBlock(execution *ledgerstate.Execution, actions chain.Act
 	return &block{Block: assembled}, nil
 }
 
-// executeParts builds the block of checked parts.
-func (r *Replica) executeParts(parts []*part, actions chain.Actions, proposer chain.ValidatorID, round uint32) (*block, error) {
-	batches := make([]*ledgerstate.Batch, len(parts))
-	for index, p := range parts {
-		batches[index] = p.batch
+// executeChunks builds the new block of round.
+func (r *Replica) executeChunks(round *roundState, chunks []ledgerstate.Chunk, actions chain.Actions) (*block, error) {
+	execution, err := r.state.ExecuteChunks(r.current.height, chunks)
+	if err != nil {
+		return nil, err
 	}
-	b, err := r.buildBlock(r.state.Execute(r.current.height, batches, r.parameters.MaxBlockBytes), actions, proposer, round)
-	if err == nil {
-		b.parts = parts
-	}
-	return b, err
+	r.setTimer(&r.current.executionTimer, 0)
+	return r.buildBlock(execution, actions, round.proposer, uint32(round.number))
 }
 
 // addBlock makes a valid block available to the machine, the commit and peers.
@@ -76,6 +64,5 @@ func (r *Replica) replayRecord(record *blocksync.Block, replay func(height uint6
 	if err != nil {
 		return nil, fmt.Errorf("certified block %d does not follow from the local state: %w", record.Record.Height, err)
 	}
-	b.parts = []*part{{transactions: record.Record.Body}}
 	return b, nil
 }

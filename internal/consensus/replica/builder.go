@@ -1,58 +1,54 @@
 package replica
 
 import (
-	"hash/maphash"
+	"fmt"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/dissemination"
+	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
 const (
-	// handoffGrace is the least time that the proposer waits for the other exits once half have handed off.
-	handoffGrace = 250 * time.Millisecond
-	// earlyHandoffGrace replaces it before the last hand-off: a straggler joins the next part, and the uplink is idle.
-	earlyHandoffGrace = 80 * time.Millisecond
-	maxMemberShare    = 4 << 10
-	// handoffTimeout is the longest that it waits after a hand-off is due.
-	handoffTimeout = 2 * time.Second
+	// lateRoundDelay lets hand-offs and capacities arrive in a round that starts after the hand-off offset.
+	lateRoundDelay = 200 * time.Millisecond
+	// capacityTimeout is the time into a round after which an exit without a Capacity message is not awaited.
+	capacityTimeout = time.Second
+	// flushLead is the queue on the uplink below which the proposer sends a stripe that is not full.
+	flushLead = 50 * time.Millisecond
+	// shardOverhead is what its message, the transport, UDP and IP add to a shard.
+	shardOverhead = 130
 )
 
 // builder is the proposer's state of one round.
 type builder struct {
-	senders map[chain.ValidatorID]*handoffSender
-	seed    maphash.Seed
-	// seen removes duplicates, which are common after a halt because phones resend to different exits.
-	seen map[uint64]struct{}
-	// sharedBytes counts what senders have used beyond their reserved shares.
-	sharedBytes int
-	unchecked   []ledger.Transaction
-	reports     map[chain.ValidatorID]*protocol.Report
-	actions     chain.Actions
+	capacities dissemination.Capacities
+	started    chain.Bitmap // the members in capacities
+	isSlow     bool         // most of the stake has a much faster uplink
+	collector  *mempool.Collector
+	reports    map[chain.ValidatorID]*protocol.Report
+	actions    chain.Actions
 
 	// hasBegun means that the signing state records this round as proposed, by this process.
-	hasBegun    bool
-	nextHandoff int
-	// halfArrivedAt is when half of the exits had completed hand-off halfArrivedIndex.
-	halfArrivedAt    time.Time
-	halfArrivedIndex int
-	parts            []*part
-	proposal         *protocol.Proposal
+	hasBegun        bool
+	lastHeartbeatAt time.Time
+
+	// sender and body are nil until the first slice. remainingBytes is what the body may still grow by.
+	sender         *dissemination.Sender
+	body           *ledgerstate.BodyBuilder
+	chunks         []ledgerstate.Chunk
+	remainingBytes int
+	// uplinkFreeAt estimates when the queued shards will have left.
+	uplinkFreeAt time.Time
+	proposal     *protocol.Proposal
 }
 
-type handoffSender struct {
-	// completeCount is one more than the highest hand-off index that has arrived whole.
-	completeCount int
-	fragments     map[int]int // received, by hand-off index
-	reservedBytes int
-	sharedBytes   int
-}
-
-func newBuilder() *builder {
+func (r *Replica) newBuilder() *builder {
 	return &builder{
-		senders: make(map[chain.ValidatorID]*handoffSender), seed: maphash.MakeSeed(), seen: make(map[uint64]struct{}),
-		reports: make(map[chain.ValidatorID]*protocol.Report), halfArrivedIndex: -1,
+		capacities: make(dissemination.Capacities), reports: make(map[chain.ValidatorID]*protocol.Report),
+		collector: mempool.NewCollector(r.getRoster(), r.getHandoffLimits(r.config.UplinkBitsPerSecond), r.addDrops),
 	}
 }
 
@@ -62,111 +58,132 @@ func (r *Replica) dispatchProposerMessage(from chain.ValidatorID, round *roundSt
 		r.countDrop("not the proposer")
 		return
 	}
-	switch message := message.(type) {
-	case *protocol.Handoff:
-		r.handleHandoff(from, round, message)
-	case *protocol.Report:
-		b.reports[from] = message
-	case *protocol.Actions:
-		if b.proposal == nil {
-			r.handleActions(from, &b.actions, message.Actions)
-		}
-	}
-}
-
-// handleHandoff admits transactions within the block's budget. Half of it is reserved for the exits in equal shares,
-// so that no sender can fill a block. Of the other half, a sender gets at most three quarters of what it finds. Every
-// other member also has a small share beyond the budget, so that colluding senders cannot exclude an account freeze.
-func (r *Replica) handleHandoff(from chain.ValidatorID, round *roundState, handoff *protocol.Handoff) {
-	b := round.builder
 	if b.proposal != nil {
-		if sender := b.senders[from]; b.proposal.Certificate == nil && (sender == nil || sender.completeCount <= handoff.Index) {
+		if handoff, isHandoff := message.(*protocol.Handoff); isHandoff && handoff.Offset == 0 && b.proposal.Certificate == nil {
 			r.countDrop("late hand-off")
 		}
 		return
 	}
-	transactions, err := ledger.SplitTransactions(handoff.Transactions)
-	if err != nil || handoff.Index >= len(r.listHandoffOffsets()) {
-		r.mutePeer(from, "invalid hand-off")
-		return
-	}
-	sender := b.senders[from]
-	if sender == nil {
-		sender = &handoffSender{fragments: make(map[int]int)}
-		b.senders[from] = sender
-	}
-	if sender.fragments[handoff.Index]++; sender.fragments[handoff.Index] >= handoff.FragmentCount {
-		sender.completeCount = max(sender.completeCount, handoff.Index+1)
-	}
-	halfBudget := r.getBlockBudget(round.number) / 2
-	reservedShare := min(maxMemberShare, halfBudget/4/len(r.getRoster().Members))
-	if r.getRoster().Members[from].Layer == chain.LayerExit {
-		reservedShare = halfBudget / len(r.getRoster().Layer(chain.LayerExit))
-	}
-	admitBytes := func(size int) bool {
-		switch {
-		case sender.reservedBytes+size <= reservedShare:
-			sender.reservedBytes += size
-		case b.sharedBytes+size <= halfBudget && sender.sharedBytes <= 3*(halfBudget-b.sharedBytes):
-			sender.sharedBytes += size
-			b.sharedBytes += size
-		default:
-			return false
+	switch message := message.(type) {
+	case *protocol.Capacity:
+		if b.capacities[from] == 0 && message.UplinkBitsPerSecond > 0 {
+			b.capacities[from] = message.UplinkBitsPerSecond
+			b.started.Set(from)
+			b.isSlow = b.isSlow || message.UplinkBitsPerSecond > r.config.UplinkBitsPerSecond && b.capacities.IsSlow(r.getRoster(), r.config.UplinkBitsPerSecond)
 		}
-		return true
-	}
-	for index, transaction := range transactions {
-		key := maphash.Bytes(b.seed, transaction)
-		if _, isDuplicate := b.seen[key]; isDuplicate {
-			continue
+	case *protocol.HandoffDelay:
+		dueAt := r.now.Add(message.Delay)
+		if latest := r.getSlotStart().Add(r.getMaxHandoffOffset()); dueAt.After(latest) {
+			dueAt = latest
 		}
-		if !admitBytes(len(transaction)) {
-			r.addDrops("block full", len(transactions)-index)
-			return
+		b.collector.HandleDelay(from, dueAt)
+	case *protocol.Handoff:
+		if b.collector.HandleFragment(r.now, from, message) != nil {
+			r.mutePeer(from, "invalid hand-off")
 		}
-		b.seen[key] = struct{}{}
-		b.unchecked = append(b.unchecked, transaction)
+	case *protocol.Report:
+		b.reports[from] = message
+	case *protocol.Actions:
+		if r.getActionVerifier().MergeActions(&b.actions, message.Actions) != nil {
+			r.mutePeer(from, "invalid action")
+		}
 	}
 }
 
-// findCollectedHandoff returns the index of a hand-off that the proposer should stop waiting for, or -1.
-func (r *Replica) findCollectedHandoff(b *builder) int {
-	index := r.findDueHandoff(b.nextHandoff, r.hasReached)
-	if index < 0 {
-		return -1
+// buildNewBlock advances the proposer's pipeline by at most one long computation.
+func (r *Replica) buildNewBlock(round *roundState) {
+	b := round.builder
+	b.collector.Advance(r.now, mempool.Schedule{
+		Expected: r.listExpectedExits(round), DueAt: findLatest(r.getHandoffTime(), round.startedAt.Add(lateRoundDelay)),
+		BusyUntil: b.uplinkFreeAt, IsDue: r.isDue,
+	})
+	if b.collector.IsClosed() && r.current.stages.HandoffsIn == 0 {
+		r.current.stages.HandoffsIn = r.getStageTime()
 	}
-	expected, arrivedCount := r.removeSuspects(r.getExits().Intersect(r.directory.Live)), 0
-	// A sender that is midway through a hand-off, such as an office's validator, is waited for as well.
-	for id, sender := range b.senders {
-		if sender.fragments[index] > 0 {
-			expected.Set(id)
+	if (b.collector.HasSlice() || b.collector.IsDrained()) && r.startComputation() {
+		if b.sender == nil {
+			r.openStream(round)
+		}
+		if b.collector.IsDrained() {
+			r.proposeBlock(round)
+			return
+		}
+		r.streamSlice(b)
+	}
+	if b.sender != nil && !b.collector.IsDrained() && r.hasReached(b.uplinkFreeAt.Add(-flushLead)) {
+		r.recordError(b.sender.Flush())
+	}
+}
+
+// listExpectedExits returns the exits that have started the round, and until that is known the live ones too.
+func (r *Replica) listExpectedExits(round *roundState) chain.Bitmap {
+	started := round.builder.started
+	if roster := r.getRoster(); r.now.Sub(round.startedAt) < capacityTimeout || !roster.IsQuorum(roster.SumStake(started)) {
+		started = started.Union(r.removeSuspects(r.directory.Live))
+	}
+	return started.Intersect(r.getExits())
+}
+
+// listRelayCandidates returns the first of several sets, from the most to the least likely to be running, that is a quorum.
+func (r *Replica) listRelayCandidates(b *builder) (candidates chain.Bitmap) {
+	roster := r.getRoster()
+	for _, candidates = range [...]chain.Bitmap{b.started, r.removeSuspects(r.directory.Live), r.removeSuspects(roster.Occupied()), roster.Occupied()} {
+		if candidates = candidates.Intersect(roster.Occupied()); roster.IsQuorum(roster.SumStake(candidates)) && candidates.Count() > 1 {
+			break
 		}
 	}
-	for id := range expected.All() {
-		if sender := b.senders[id]; sender != nil && sender.completeCount > index {
-			arrivedCount++
+	candidates.Clear(r.self)
+	return candidates
+}
+
+func (r *Replica) openStream(round *roundState) {
+	h, b := r.current, round.builder
+	hasFullRedundancy := h.failedStreamCount > 1 || h.height <= r.fullRedundancyUntil
+	relays := dissemination.SelectRelays(r.listRelayCandidates(b), b.capacities, r.config.UplinkBitsPerSecond, hasFullRedundancy, r.random)
+	b.body, b.remainingBytes = r.state.NewBodyBuilder(h.height), r.getBlockBudget(relays.GetRate())
+	b.sender = dissemination.NewSender(r.identifyStream(round), r.config.Signer, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {
+		bits := 8 * time.Duration(len(shard.Data)+shardOverhead)
+		b.uplinkFreeAt = findLatest(b.uplinkFreeAt, r.now).Add(bits * time.Second / time.Duration(r.config.UplinkBitsPerSecond))
+		r.sendMessage(relay, PriorityBulk, shard)
+	})
+}
+
+func (r *Replica) streamSlice(b *builder) {
+	transactions, quota := b.collector.TakeSlice(b.remainingBytes)
+	batch, err := r.state.Check(transactions)
+	if r.recordError(err) { // The collector has parsed them.
+		return
+	}
+	chunk, omittedCount := b.body.BuildChunk(batch, quota)
+	r.addDrops("invalid transaction", batch.InvalidCount)
+	r.addDrops("block full", omittedCount)
+	if data := chunk.GetData(); len(data) > 0 {
+		b.chunks, b.remainingBytes = append(b.chunks, chunk), b.remainingBytes-len(data)
+		r.recordError(b.sender.Write(data))
+	}
+}
+
+// proposeBlock ends the stream before it executes, so that the relays work meanwhile.
+func (r *Replica) proposeBlock(round *roundState) {
+	h, b := r.current, round.builder
+	actions := b.actions
+	actions.Reports = r.aggregateReports(round)
+	if actions.Change != nil {
+		// The change was checked alone, and an epoch boundary in this block can still invalidate it.
+		if _, err := r.directory.Apply(r.config.Scheme, r.config.Genesis, h.height, uint32(round.number), actions); err != nil {
+			actions.Change = nil
 		}
 	}
-	// Other senders are not expected, so they need the grace period if the only exit may be the proposer itself, or
-	// if the round started too late for validators to hand off at one time.
-	due := r.getHandoffTime(index)
-	maySkipGrace := expected.Count() > 1 && due.After(r.current.round.startedAt)
-	if maySkipGrace && arrivedCount == expected.Count() || r.isDue(due.Add(handoffTimeout)) {
-		return index
+	stripeCount, tail, err := b.sender.Close(actions.Append(nil))
+	if r.recordError(err) {
+		return
 	}
-	if 2*arrivedCount < expected.Count() {
-		return -1
+	built, err := r.executeChunks(round, b.chunks, actions)
+	if err != nil {
+		r.recordError(fmt.Errorf("own proposal at height %d is invalid: %w", h.height, err))
+		return
 	}
-	if b.halfArrivedIndex != index {
-		b.halfArrivedIndex, b.halfArrivedAt = index, r.now
-	}
-	grace := earlyHandoffGrace
-	if index == len(r.listHandoffOffsets())-1 {
-		// If the first half was slow, the cause probably delays the second half too.
-		grace = max(handoffGrace, b.halfArrivedAt.Sub(due))
-	}
-	if r.isDue(b.halfArrivedAt.Add(grace)) {
-		return index
-	}
-	return -1
+	built.Header.Slot = r.getProposalSlot()
+	r.addBlock(built)
+	r.sendProposal(round, &protocol.Proposal{Header: built.Header, Detail: built.Detail, StripeCount: stripeCount, Tail: tail})
 }

@@ -3,21 +3,25 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 // The candidate log makes a block durable before its precommit. Without it, a power loss on every validator could
-// leave a certified block, and the locks on it, with no copy of its transactions. Parts are written as they arrive,
-// so the write before the precommit holds only the last part and a descriptor that lists the others.
+// leave a certified block, and the locks on it, with no copy of its transactions.
+//
+// A descriptor holds the header, detail, actions and a list of chunks, each inline (key 0) or under its own key. This
+// version writes the body as one inline chunk. Format 1 wrote the proposer's transactions before their selection.
 const (
 	candidatePrefix = "candidates-"
 	candidateSuffix = ".log"
-	// descriptorKeyFlag separates descriptors, keyed by block hash, from parts, keyed by a counter.
+	// descriptorKeyFlag separates descriptors, keyed by block hash, from chunks, keyed by a counter.
 	descriptorKeyFlag = 1 << 63
 )
 
@@ -64,26 +68,6 @@ func (r *Replica) removeCandidateLogs() {
 	}
 }
 
-// storePart writes a part ahead of its block. Later rounds skip this, which bounds the log while rounds fail.
-func (r *Replica) storePart(round *roundState, p *part) {
-	if round.number >= firstSynchronizedRound || !r.maySign() {
-		return
-	}
-	log := r.openCandidateLog()
-	if log == nil {
-		return
-	}
-	key := uint64(1)
-	for _, used := range log.ListKeys() {
-		if used&descriptorKeyFlag == 0 {
-			key = used + 1
-		}
-	}
-	if !r.recordError(log.Put(key, p.transactions)) {
-		p.key = key
-	}
-}
-
 func (r *Replica) storeCandidate(b *block) {
 	if b.isStored {
 		return
@@ -92,12 +76,7 @@ func (r *Replica) storeCandidate(b *block) {
 	if log == nil {
 		return
 	}
-	descriptor := binary.AppendUvarint(b.Actions.Append(b.Detail.Append(b.Header.Append(nil))), uint64(len(b.parts)))
-	for _, p := range b.parts {
-		if descriptor = binary.AppendUvarint(descriptor, p.key); p.key == 0 {
-			descriptor = wire.AppendSized(descriptor, p.transactions)
-		}
-	}
+	descriptor := wire.AppendSized(append(b.Actions.Append(b.Detail.Append(b.Header.Append(nil))), 1, 0), b.Execution.Body)
 	b.isStored = !r.recordError(log.Put(computeDescriptorKey(b.Header.Hash()), descriptor))
 }
 
@@ -127,31 +106,38 @@ func (r *Replica) loadCandidate(log *store.KeyedLog, key uint64) (*block, error)
 	descriptor, _ := log.Get(key)
 	reader := wire.NewReader(descriptor)
 	header, detail, actions := chain.ReadHeader(reader), chain.ReadDetail(reader), chain.ReadActions(reader)
-	parts := wire.ReadList(reader, len(descriptor), func(reader *wire.Reader) *part {
-		p := &part{key: reader.Uvarint()}
-		if p.key == 0 {
-			p.transactions = reader.Sized(len(descriptor))
-		} else {
-			p.transactions, _ = log.Get(p.key)
+	chunks := wire.ReadList(reader, len(descriptor), func(reader *wire.Reader) []byte {
+		if chunkKey := reader.Uvarint(); chunkKey != 0 {
+			data, _ := log.Get(chunkKey)
+			return data
 		}
-		return p
+		return reader.Sized(len(descriptor))
 	})
-	err := reader.Finish()
-	for _, p := range parts {
-		if err == nil {
-			p.batch, err = r.state.Check(p.transactions)
-		}
+	if err := reader.Finish(); err != nil {
+		return nil, err
 	}
+	execution, err := r.executeStored(slices.Concat(chunks...))
 	if err != nil {
 		return nil, err
 	}
-	b, err := r.executeParts(parts, actions, detail.Proposer, detail.Round)
+	b, err := r.buildBlock(execution, actions, detail.Proposer, detail.Round)
 	if err != nil {
 		return nil, err
 	}
 	if !b.MatchHeader(header) {
-		return nil, fmt.Errorf("stored parts do not give block %s", header.Hash())
+		return nil, fmt.Errorf("stored chunks do not give block %s", header.Hash())
 	}
 	b.isStored = true
 	return b, nil
+}
+
+func (r *Replica) executeStored(data []byte) (*ledgerstate.Execution, error) {
+	if r.getRoster().Format != chain.Format1 {
+		return r.state.ReplayStored(r.current.height, data)
+	}
+	batch, err := r.state.Check(data)
+	if err != nil {
+		return nil, err
+	}
+	return r.state.Execute(r.current.height, []*ledgerstate.Batch{batch}, r.parameters.MaxBlockBytes), nil
 }

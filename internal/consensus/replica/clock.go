@@ -119,3 +119,12 @@ func findLatest(first, second time.Time) time.Time {
 	}
 	return first
 }
+
+// startComputation reports whether a long computation may run now. One runs in each call of Advance, so that the
+// caller can pass in the shards to relay between two of them. No timeout expires after it, since now is out of date.
+func (c *clock) startComputation() bool {
+	mayStart := c.advancing
+	c.advancing = false
+	c.wakeAt(c.now)
+	return mayStart
+}

@@ -42,7 +42,7 @@ func (r *Replica) commitBlock(b *block, certificate chain.Certificate, isDownloa
 	if record.Height%r.parameters.SnapshotBlocks == 0 {
 		r.writeSnapshot()
 	}
-	r.pruneMempool()
+	r.mempool.Prune(r.state)
 	r.enterHeight(isDownloaded)
 	r.removeCandidateLogs()
 }

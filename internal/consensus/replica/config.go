@@ -13,11 +13,13 @@ import (
 // Priority is the egress class of a message.
 type Priority uint8
 
-// The priorities, highest first.
+// The priorities. The first three descend.
 const (
-	PriorityVote Priority = iota // votes, certificates, proposals, status, small hand-offs
-	PriorityBulk                 // shards and large hand-offs
+	PriorityVote Priority = iota // votes, certificates, heartbeats, status, hand-offs
+	PriorityBulk                 // shards, their proposal, and an office's hand-offs
 	PrioritySync                 // catch-up data
+	// PriorityProtected is PriorityVote for a reliable message that carries redundancy against the loss of one datagram.
+	PriorityProtected
 )
 
 // Network sends messages over authenticated, unordered links.

@@ -30,6 +30,10 @@ type heightState struct {
 	claimedRounds map[chain.ValidatorID]tendermint.Round
 	voters        chain.Bitmap // who claims to have voted at this height
 
+	// skippedRoundCount counts the rounds whose proposer was suspected or declined, and failedStreamCount those that sent stripes.
+	skippedRoundCount tendermint.Round
+	failedStreamCount int
+
 	certificates map[certificateKey]*protocol.Certificate
 	// validCertificate is the highest prevote quorum for a block, and decision a precommit quorum for one.
 	validCertificate, decision, latestCertificate *protocol.Certificate
@@ -72,14 +76,13 @@ type roundState struct {
 	// ownVotes holds the votes that this validator has signed, prevote first.
 	ownVotes []*protocol.Vote
 
-	nextHandoff  int
-	handoffBytes int
-	sentReport   *chain.Bitmap
+	// proposerBitsPerSecond is the proposer's uplink rate, or 0 before its heartbeat.
+	proposerBitsPerSecond int64
+	handoff               handoffState
 
 	proposal    *protocol.Proposal
 	isEvaluated bool // the machine has been told the verdict on proposal
 	stream      stream
-	relays      relayCycle
 	builder     *builder // on the proposer only
 }
 
@@ -139,8 +142,9 @@ func (r *Replica) createRound(number tendermint.Round) *roundState {
 		collectors: SelectCollectors(r.directory, r.current.height, number, r.parameters.CollectorCount),
 	}
 	if round.proposer == r.self {
-		round.builder = newBuilder()
+		round.builder = r.newBuilder()
 	}
+	round.stream.receiver = r.newReceiver(round)
 	return round
 }
 
@@ -168,6 +172,9 @@ func (r *Replica) enterRound(number tendermint.Round) {
 	h := r.current
 	if h.rounds[number] == nil {
 		h.rounds[number] = r.createRound(number)
+	}
+	if previous := h.round; previous != nil && (previous.stream.receiver.HasStarted() || previous.builder != nil && previous.builder.sender != nil) {
+		h.failedStreamCount++
 	}
 	h.round, h.statusTimer = h.rounds[number], timer{}
 	h.tally.SetCurrentRound(number)

@@ -122,8 +122,8 @@ func testSharedBudget(t *testing.T, faultyCount, rowCount int) {
 	unknownAccount := ledger.Contents{Kind: ledger.KindCancel, Account: 1 << 20}
 	template, err := unknownAccount.Sign(n.genesis.ID(), n.keys[0])
 	n.requireNoError(err)
-	for salt := uint64(0); int(salt)*len(template) < proposer.getBlockBudget(0); {
-		handoff := &protocol.Handoff{Position: protocol.Position{Height: 2}, FragmentCount: 1}
+	for salt := uint64(0); int(salt)*len(template) < proposer.getBlockBudget(defaultUplinkBitsPerSecond); {
+		handoff := &protocol.Handoff{Position: protocol.Position{Height: 2}, Offset: int(salt) * len(template), Size: 1 << 27}
 		for range 1000 {
 			salt++
 			binary.BigEndian.PutUint64(template[1:], salt)

@@ -67,6 +67,7 @@ type delivery struct {
 	order    int
 	from, to chain.ValidatorID
 	data     []byte
+	run      func() // replaces the delivery if it is not nil
 }
 
 type deliveryHeap []delivery
@@ -100,8 +101,10 @@ type testNetwork struct {
 	sentCount  int
 	// filter may modify message, and returns whether to deliver it.
 	filter func(from, to chain.ValidatorID, message protocol.Message) bool
-	// uplinkBytesPerSecond paces bulk and sync messages if it is not 0.
-	uplinkBytesPerSecond int
+	// getLinkProfile is nil if links have no rate limit and no loss.
+	getLinkProfile func(id int) linkProfile
+	// chargesComputation adds the real duration of each call to the simulated time, for benchmarks.
+	chargesComputation bool
 
 	hashes map[uint64]chain.Hash
 	votes  map[voteSlot]chain.Hash
@@ -120,8 +123,11 @@ type testNode struct {
 	// failure is the error that stopped the replica. It fails the test unless isFailureExpected is set.
 	failure           error
 	isFailureExpected bool
-	uplinkFreeAt      time.Time
-	highestVoteHeight uint64
+	link              *link // nil without testNetwork.getLinkProfile
+	// busyUntil delays every input, as a computation or a pause does.
+	busyUntil, callStartedAt, executedAt time.Time
+	computationTime                      time.Duration
+	highestVoteHeight                    uint64
 }
 
 func startNetwork(t testing.TB, count int, options ...func(*testNetwork)) *testNetwork {
@@ -159,6 +165,9 @@ func (n *testNetwork) addAccounts(count int) {
 func (n *testNetwork) addNode() *testNode {
 	node := &testNode{network: n, id: chain.ValidatorID(len(n.nodes)), fs: vfs.NewMemory()}
 	n.requireNoError(Initialize(node.fs, n.genesis, createMember(int(node.id)).VoteKey))
+	if n.getLinkProfile != nil {
+		node.link = &link{linkProfile: n.getLinkProfile(len(n.nodes))}
+	}
 	n.nodes = append(n.nodes, node)
 	return node
 }
@@ -172,10 +181,15 @@ func (n *testNetwork) requireNoError(err error) {
 
 func (node *testNode) start() {
 	n := node.network
+	var uplinkBitsPerSecond int64
+	if node.link != nil {
+		uplinkBitsPerSecond = node.link.uplinkBitsPerSecond
+	}
 	replica, err := Open(Config{
 		Genesis: n.genesis, LoadAllocation: func() (ledger.Allocation, error) { return n.allocation, nil },
 		Signer: additiveKey(createMember(int(node.id)).VoteKey), Scheme: additiveScheme{}, FS: node.fs, Network: node,
-		Seed: n.random.Uint64(), OnCommit: n.checkCommit,
+		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond,
+		OnExecute: func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
 	}, n.now)
 	n.requireNoError(err)
 	node.Replica, node.failure = replica, nil
@@ -184,6 +198,9 @@ func (node *testNode) start() {
 // stop cuts the node's power.
 func (node *testNode) stop() {
 	node.Replica = nil
+	if node.link != nil {
+		clear(node.link.queues[:])
+	}
 	node.fs.Crash(node.network.random)
 }
 
@@ -214,7 +231,7 @@ func (n *testNetwork) checkCommit(commit Commit) {
 }
 
 // Send implements Network.
-func (node *testNode) Send(to chain.ValidatorID, priority Priority, _ bool, data []byte) {
+func (node *testNode) Send(to chain.ValidatorID, priority Priority, isReliable bool, data []byte) {
 	n, kind := node.network, protocol.Kind(data[0])
 	n.sentCounts[kind]++
 	if n.filter != nil || kind == protocol.KindVote {
@@ -228,18 +245,17 @@ func (node *testNode) Send(to chain.ValidatorID, priority Priority, _ bool, data
 		}
 		data = protocol.Encode(message)
 	}
-	departure := n.now
-	if n.uplinkBytesPerSecond > 0 && priority != PriorityVote {
-		departure = findLatest(n.now, node.uplinkFreeAt).Add(time.Duration(len(data)) * time.Second / time.Duration(n.uplinkBytesPerSecond))
-		node.uplinkFreeAt = departure
+	if node.link != nil {
+		node.enqueueMessage(to, priority, isReliable, data)
+	} else {
+		n.scheduleDelivery(n.now, node.id, to, data)
 	}
-	n.scheduleDelivery(departure, node.id, to, data)
 }
 
 func (n *testNetwork) scheduleDelivery(departure time.Time, from, to chain.ValidatorID, data []byte) {
 	n.sentCount++
 	jitter := time.Duration(n.random.Int64N(int64(20 * time.Millisecond)))
-	heap.Push(&n.deliveries, delivery{departure.Add(linkDelay + jitter), n.sentCount, from, to, data})
+	heap.Push(&n.deliveries, delivery{departure.Add(linkDelay + jitter), n.sentCount, from, to, data, nil})
 }
 
 func (node *testNode) checkVote(vote chain.Vote) {
@@ -255,21 +271,27 @@ func (node *testNode) checkVote(vote chain.Vote) {
 func (n *testNetwork) runStep(limit time.Time) bool {
 	var earliest *testNode
 	for _, node := range n.nodes {
-		if node.Replica != nil && !node.NextDeadline().After(limit) {
-			earliest, limit = node, node.NextDeadline()
+		if node.Replica != nil && !node.NextDeadline().After(limit) && !node.busyUntil.After(limit) {
+			earliest, limit = node, findLatest(node.NextDeadline(), node.busyUntil)
 		}
 	}
 	if len(n.deliveries) > 0 && !n.deliveries[0].time.After(limit) {
 		next := heap.Pop(&n.deliveries).(delivery)
 		n.now = findLatest(n.now, next.time)
-		if node := n.nodes[next.to]; node.Replica != nil {
-			node.handleResult(node.HandleMessage(n.now, next.from, next.data))
+		switch node := n.nodes[next.to]; {
+		case next.run != nil:
+			next.run()
+		case node.busyUntil.After(n.now):
+			next.time = node.busyUntil
+			heap.Push(&n.deliveries, next)
+		case node.Replica != nil:
+			node.runCall(func() error { return node.HandleMessage(n.now, next.from, next.data) })
 		}
 		return true
 	}
 	n.now = findLatest(n.now, limit)
 	if earliest != nil {
-		earliest.handleResult(earliest.Advance(n.now))
+		earliest.runCall(func() error { return earliest.Advance(n.now) })
 	}
 	return earliest != nil
 }
@@ -327,10 +349,15 @@ func (n *testNetwork) getProposer() *testNode {
 }
 
 func (n *testNetwork) signPayment(account, rowCount int) []byte {
-	contents := ledger.Contents{Kind: ledger.KindPayment, Account: uint32(account), Sequence: n.sequences[account]}
-	for row := range rowCount {
-		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: uint32((account + 1 + row%(len(n.keys)-1)) % len(n.keys)), Amount: 1})
+	outputs := make([]ledger.Output, rowCount)
+	for row := range outputs {
+		outputs[row] = ledger.Output{Recipient: uint32((account + 1 + row%(len(n.keys)-1)) % len(n.keys)), Amount: 1}
 	}
+	return n.signOutputs(account, outputs...)
+}
+
+func (n *testNetwork) signOutputs(account int, outputs ...ledger.Output) []byte {
+	contents := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: uint32(account), Sequence: n.sequences[account], Outputs: outputs}
 	n.sequences[account]++
 	transaction, err := contents.Sign(n.genesis.ID(), n.keys[account])
 	n.requireNoError(err)

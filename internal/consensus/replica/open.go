@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
@@ -40,6 +41,7 @@ func Open(config Config, now time.Time) (*Replica, error) {
 		clock:  clock{now: now, deadline: now},
 		drops:  make(map[string]uint64), events: make(map[string]uint64),
 	}
+	r.mempool = mempool.New(r.addDrops)
 	for _, step := range [...]func() error{r.openFiles, r.loadState, r.replayBlocks} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, r.Close())

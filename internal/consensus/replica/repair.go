@@ -10,32 +10,42 @@ import (
 const (
 	// repairDelay is the silence, after the proposal, that makes a validator ask for shards.
 	repairDelay = 300 * time.Millisecond
-	// maxRepairStripes bounds the stripes of one repair attempt.
-	maxRepairStripes = 32
 	// repairSourceCount peers are asked in each attempt after the first, which shows that few hold the stripe.
 	repairSourceCount = 3
 	// proposerRepairFanout is how many validators ask the proposer in each attempt if none can restore a stripe.
 	// The others ask each other, so the repaired stripe spreads exponentially.
 	proposerRepairFanout = 2
+	// fullRedundancyBlocks is how long after a repair of several attempts a proposer lets a third of its relays fail.
+	fullRedundancyBlocks = 18
 )
+
+type repairState struct {
+	// nextAttemptAt is zero until the relays have fallen silent.
+	nextAttemptAt time.Time
+	attemptCount  int
+	askedPeers    chain.Bitmap
+}
+
+func (s *repairState) recordShard(from chain.ValidatorID) {
+	if !s.askedPeers.Has(from) {
+		s.nextAttemptAt = time.Time{} // The relays are still delivering.
+	}
+}
 
 // repairStream asks for the shards that the relays have not delivered.
 func (r *Replica) repairStream(round *roundState) {
-	s := &round.stream
-	deadline, sourceCount := s.nextRepair, repairSourceCount
+	s, delay := &round.stream.repair, repairDelay+r.getSlowdown()/4
+	deadline, sourceCount := s.nextAttemptAt, repairSourceCount
 	if deadline.IsZero() {
-		deadline, sourceCount = round.lastActivity.Add(repairDelay+r.getSlowdown()/4), 1
+		deadline, sourceCount = round.lastActivity.Add(delay), 1
 	}
 	if !r.isDue(deadline) {
 		return
 	}
-	if sourceCount > 1 {
-		r.fullRedundancyUntil = r.current.height + fullRedundancyBlocks
-	}
-	s.nextRepair = r.now.Add(repairDelay + r.getSlowdown()/4 + min(r.now.Sub(round.lastActivity)/4, statusInterval))
-	r.wakeAt(s.nextRepair)
+	s.attemptCount, s.nextAttemptAt = s.attemptCount+1, r.now.Add(delay+min(r.now.Sub(round.lastActivity)/4, statusInterval))
+	r.wakeAt(s.nextAttemptAt)
 	candidates := r.removeSuspects(r.getRoster().Occupied())
-	for _, request := range r.listRepairRequests(round, sourceCount) {
+	for _, request := range round.stream.receiver.ListRepairRequests(round.proposal.StripeCount, sourceCount) {
 		r.countEvent("shard request")
 		var sources chain.Bitmap
 		for range sourceCount {
@@ -51,53 +61,17 @@ func (r *Replica) repairStream(round *roundState) {
 	}
 }
 
-// listRepairRequests asks for a stripe of which it holds no shard only among its first unseenLimit requests: the
-// proposal overtakes the stripes, so the proposer may not have sent the stripe yet.
-func (r *Replica) listRepairRequests(round *roundState, unseenLimit int) (requests []protocol.Message) {
-	s, position := &round.stream, r.getPosition(round)
-	for index := s.consumedCount; index < round.proposal.StripeCount && len(requests) < maxRepairStripes; index++ {
-		held := s.stripes[index]
-		if held == nil && len(requests) < unseenLimit || held != nil && !held.assembler.IsComplete() {
-			requests = append(requests, &protocol.ShardRequest{Position: position, StripeIndex: index, Held: held.listHeldShards()})
-		}
-	}
-	return requests
-}
-
-// listHeldShards accepts a nil stripe.
-func (s *stripe) listHeldShards() (held chain.Bitmap) {
-	for index := 0; s != nil && index < s.codec.GetShardCount(); index++ {
-		if s.getShard(index) != nil {
-			held.Set(chain.ValidatorID(index))
-		}
-	}
-	return held
-}
-
 func (r *Replica) handleShardRequest(from chain.ValidatorID, round *roundState, request *protocol.ShardRequest) {
-	held := round.stream.stripes[request.StripeIndex]
-	for _, data := range r.selectRepairShards(from, held, request.Held) {
-		r.sendMessage(from, PriorityBulk, &protocol.Shard{Stripe: held.header, Signature: held.signature, Data: data})
-	}
-}
-
-// selectRepairShards returns shards of source, which may be nil, that complete those that the peer holds.
-func (r *Replica) selectRepairShards(to chain.ValidatorID, source *stripe, held chain.Bitmap) (shards [][]byte) {
-	if source == nil {
-		return nil
-	}
-	if r.now.Before(r.server.GetNextAdmission(to)) {
+	if r.now.Before(r.server.GetNextAdmission(from)) {
 		r.countDrop("request rate exceeded")
-		return nil
+		return
 	}
-	shardCount, neededCount := source.codec.GetShardCount(), source.codec.GetRequiredCount()-held.Count()
-	first := r.random.IntN(shardCount)
-	for step := 0; step < shardCount && len(shards) < neededCount; step++ {
-		index := (first + step) % shardCount
-		if data := source.getShard(index); data != nil && !held.Has(chain.ValidatorID(index)) {
-			r.server.Charge(to, len(data))
-			shards = append(shards, data)
-		}
+	selectShards := round.stream.receiver.SelectRepairShards
+	if b := round.builder; b != nil && b.sender != nil {
+		selectShards = b.sender.SelectRepairShards
 	}
-	return shards
+	for _, shard := range selectShards(request, r.random) {
+		r.server.Charge(from, len(shard.Data))
+		r.sendMessage(from, PriorityBulk, shard)
+	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
@@ -62,9 +63,10 @@ type Replica struct {
 	current  *heightState
 	peers    peerTable
 	guard    guardSchedule
-	mempool  mempool
+	mempool  *mempool.Mempool
+	actions  mempool.PendingActions
 	suspects *chain.Bitmap // nil before SetSuspects
-	// fullRedundancyUntil is the last height at which this validator, as proposer, sends every shard.
+	// fullRedundancyUntil is the last height at which this validator, as proposer, sends the most spare shards.
 	fullRedundancyUntil uint64
 	handoffOffset       time.Duration
 	// inbox holds messages to self and buffered messages whose height has started.
@@ -136,7 +138,7 @@ func (r *Replica) GetStatus() Status {
 		Voters: voters, VotingStake: r.getRoster().SumStake(voters),
 		Member: r.self != noValidator, ID: r.self, NextProposer: r.current.round.proposer,
 		SignedStake: r.getRoster().SumStake(r.proof.Certificate.Signers), TotalStake: r.getRoster().TotalStake(),
-		Backfilling: r.sync.IsBackfilling(), PoolSize: r.mempool.pool.Len(), EvidenceCount: len(r.evidence.ListKeys()),
+		Backfilling: r.sync.IsBackfilling(), PoolSize: r.mempool.Len(), EvidenceCount: len(r.evidence.ListKeys()),
 		Drops: maps.Clone(r.drops), Events: maps.Clone(r.events), Stages: r.stages,
 	}
 }
@@ -237,7 +239,8 @@ func (r *Replica) dispatchRoundMessage(from chain.ValidatorID, message protocol.
 	switch message := message.(type) {
 	case *protocol.Heartbeat:
 		if from == round.proposer {
-			round.lastActivity, round.isDeclined = r.now, message.Decline
+			round.lastActivity, round.isDeclined = r.now, round.isDeclined || message.Decline
+			round.proposerBitsPerSecond = message.UplinkBitsPerSecond
 		}
 	case *protocol.Proposal:
 		r.handleProposal(from, round, message)

@@ -13,7 +13,7 @@ import (
 const (
 	// collectorTimeout runs from a vote to the first broadcast.
 	collectorTimeout = time.Second
-	// commitTimeout runs from the last hand-off to the first broadcast of a validator that has not voted.
+	// commitTimeout runs from the hand-off, or the proposer's latest activity, to the first broadcast of a validator that has not voted.
 	commitTimeout = 4 * time.Second
 	// statusInterval separates further broadcasts. It does not grow, so a halt of any length ends equally fast.
 	statusInterval = 2500 * time.Millisecond
@@ -24,7 +24,7 @@ const (
 func (r *Replica) pollStatus() {
 	h := r.current
 	if h.statusTimer.isSet && !r.hasExpired(&h.statusTimer) ||
-		!h.statusTimer.isSet && !r.isDue(r.getFinalHandoffTime().Add(commitTimeout+r.getSlowdown())) {
+		!h.statusTimer.isSet && !r.isDue(findLatest(r.getOwnHandoffTime(), h.round.lastActivity).Add(commitTimeout+r.getSlowdown())) {
 		return
 	}
 	r.countEvent("status broadcast")

@@ -2,123 +2,82 @@ package replica
 
 import (
 	"errors"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
-	"github.com/bilvana/mixledger/internal/consensus/erasure"
+	"github.com/bilvana/mixledger/internal/consensus/dissemination"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
-// stream holds the stripes of one round and the work done on them.
-type stream struct {
-	stripes map[int]*stripe
-	// chargedBytes bounds the memory and the pairings that the proposer can cause.
-	chargedBytes int
-	relayedBytes int
-	// nextRepair is zero until the relays have fallen silent.
-	nextRepair time.Time
-	askedPeers chain.Bitmap
+// maxChunkCount exceeds the chunks of an honest proposer's largest block. Each has a fixed cost.
+const maxChunkCount = 2048
 
-	consumedCount int    // stripes
-	partial       []byte // the consumed stripes of an unfinished part
-	parts         []*part
-	// actions is set once the last part has been consumed.
-	actions *chain.Actions
-	// isFinished means that the stripes gave block, or that they are invalid if block is nil.
+// stream is the work done on the stream of another validator's round.
+type stream struct {
+	receiver     *dissemination.Receiver
+	relayedBytes int
+	repair       repairState
+
+	chunks    []ledgerstate.Chunk
+	bodyBytes int
+	// isFinished means that the stream gave block, or that it is invalid if block is nil.
 	isFinished bool
 	block      *block
 }
 
-type stripe struct {
-	header    protocol.Stripe
-	signature chain.Signature
-	root      erasure.Root
-	codec     *erasure.Codec
-	// assembler is set on receivers, and ownShards on the proposer.
-	assembler *erasure.Assembler
-	ownShards [][]byte
-	isRelayed bool
+func (r *Replica) identifyStream(round *roundState) dissemination.Round {
+	return dissemination.Round{ChainID: r.chainID, Position: r.getPosition(round)}
 }
 
-func (s *stream) addStripe(added *stripe) {
-	if s.stripes == nil {
-		s.stripes = make(map[int]*stripe)
-	}
-	s.stripes[added.header.Index] = added
-}
-
-func (s *stream) isNextComplete() bool {
-	next := s.stripes[s.consumedCount]
-	return next != nil && next.assembler.IsComplete()
-}
-
-func (s *stripe) getShard(index int) []byte {
-	if s.assembler == nil {
-		return s.ownShards[index]
-	}
-	return s.assembler.GetShard(index)
+func (r *Replica) newReceiver(round *roundState) *dissemination.Receiver {
+	maxSize := r.parameters.MaxBlockBytes + blocksync.MaxActionsSize
+	return dissemination.NewReceiver(r.identifyStream(round), maxSize, func(message []byte, signature chain.Signature) bool {
+		return r.getRoster().VerifySignature(r.config.Scheme, round.proposer, message, signature)
+	})
 }
 
 func (r *Replica) handleShard(from chain.ValidatorID, round *roundState, shard *protocol.Shard) {
 	if round.proposer == r.self {
 		return
 	}
-	known := round.stream.stripes[shard.Index]
-	if known == nil {
-		if known = r.admitStripe(from, round, shard); known == nil {
-			return
-		}
+	s := &round.stream
+	receipt, err := s.receiver.HandleShard(shard, from == round.proposer)
+	if errors.Is(err, dissemination.ErrInvalidStripe) {
+		r.mutePeer(from, err.Error())
+	} else if err != nil {
+		r.countDrop(err.Error())
 	}
-	mustRelay := shard.Relay && from == round.proposer && !known.isRelayed
-	if known.assembler.IsComplete() && !mustRelay {
+	if receipt.IsNew {
+		round.lastActivity = r.now
+		s.repair.recordShard(from)
+	}
+	// A proposer that resumes after a pause must not occupy the uplinks in its successor's round.
+	if receipt.Forward != nil && round.number >= r.current.round.number {
+		r.relayShard(round, receipt.Forward)
+	}
+}
+
+// relayShard forwards a shard to all but the proposer. An oversized block must not occupy the uplink into
+// the next round, so a round's relaying is bounded.
+func (r *Replica) relayShard(round *roundState, shard *protocol.Shard) {
+	s := &round.stream
+	if s.relayedBytes += len(shard.Data) * len(r.getRoster().Members); s.relayedBytes > 4*r.getBlockBudget(r.config.UplinkBitsPerSecond)+blocksync.MaxActionsSize {
+		r.countDrop("relay budget exceeded")
 		return
 	}
-	if r.addShard(from, round, known, shard.Data) && mustRelay {
-		known.isRelayed = true
-		r.relayShard(round, &protocol.Shard{Stripe: known.header, Signature: known.signature, Data: shard.Data}, len(shard.Data))
-	}
+	recipients := r.removeSuspects(r.getRoster().Occupied())
+	recipients.Clear(round.proposer)
+	r.broadcastToExitsFirst(recipients, PriorityBulk, false, shard)
 }
 
-// addShard reports whether data is a shard of target.
-func (r *Replica) addShard(from chain.ValidatorID, round *roundState, target *stripe, data []byte) bool {
-	neededCount := target.assembler.CountNeededShards()
-	// An equivocating proposer makes honest relays send shards of another stripe, so the sender is not muted.
-	if _, err := target.assembler.Add(data); err != nil {
-		r.countDrop("invalid shard")
-		return false
-	}
-	if target.assembler.CountNeededShards() < neededCount {
-		round.lastActivity = r.now
-		if !round.stream.askedPeers.Has(from) {
-			round.stream.nextRepair = time.Time{} // The relays are still delivering.
-		}
-	}
-	return true
-}
-
-// admitStripe verifies the proposer's signature on the first shard of a stripe.
-func (r *Replica) admitStripe(from chain.ValidatorID, round *roundState, shard *protocol.Shard) *stripe {
-	if round.stream.chargedBytes > 4*r.parameters.MaxBlockBytes+4*blocksync.MaxActionsSize {
-		r.countDrop("stream too large")
-		return nil
-	}
-	codec, err := erasure.NewCodec(shard.ShardCount)
-	var root erasure.Root
-	if err == nil {
-		root, _, err = codec.ComputeRoot(shard.Data)
-	}
-	if err != nil || !r.getRoster().VerifySignature(r.config.Scheme, round.proposer, shard.BuildSignBytes(r.chainID, root), shard.Signature) {
-		r.mutePeer(from, "invalid stripe")
-		return nil
-	}
-	// The second term is what relaying a shard to all costs.
-	round.stream.chargedBytes += max(shard.ShardCount*len(shard.Data), len(r.getRoster().Members)*erasure.MaxShardSize/4)
-	admitted := &stripe{header: shard.Stripe, signature: shard.Signature, root: root, codec: codec, assembler: codec.NewAssembler(root)}
-	round.stream.addStripe(admitted)
-	return admitted
+// broadcastToExitsFirst is for a block's data. Phones wait for the exits' execution, and the others only vote.
+func (r *Replica) broadcastToExitsFirst(recipients chain.Bitmap, priority Priority, reliable bool, message protocol.Message) {
+	exits := r.getExits()
+	r.broadcastMessage(recipients.Intersect(exits), priority, reliable, message)
+	r.broadcastMessage(recipients.Subtract(exits), priority, reliable, message)
 }
 
 func (r *Replica) handleProposal(from chain.ValidatorID, round *roundState, proposal *protocol.Proposal) {
@@ -133,11 +92,13 @@ func (r *Replica) handleProposal(from chain.ValidatorID, round *roundState, prop
 			return
 		}
 		r.handleCertificate(from, certificate)
+	} else if proposal.StripeCount == 0 {
+		round.stream.receiver.SetTail(proposal.Tail)
 	}
 	round.proposal, round.lastActivity = proposal, r.now
 }
 
-// pollStreams processes the current round's stripes, and those of a neighbouring round whose block is certified.
+// pollStreams processes the current round's stream, and that of a neighbouring round whose block is certified.
 func (r *Replica) pollStreams() {
 	h := r.current
 	r.pollStream(h.round)
@@ -153,16 +114,8 @@ func (r *Replica) pollStream(round *roundState) {
 	if round.isEvaluated {
 		return
 	}
-	isStreamed := round.proposer != r.self && (proposal == nil || proposal.Certificate == nil)
-	if isStreamed && !r.consumeStripes(round) {
-		return
-	}
-	if proposal == nil {
-		return
-	}
-	if isStreamed {
-		if !s.isFinished {
-			r.repairStream(round)
+	if round.proposer != r.self && (proposal == nil || proposal.Certificate == nil) {
+		if r.consumeRecord(round); !s.isFinished || proposal == nil {
 			return
 		}
 		// The stripes may be at fault and not the block, so the machine is not told that the block is invalid.
@@ -172,7 +125,13 @@ func (r *Replica) pollStream(round *roundState) {
 			r.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
 			return
 		}
+		if s.repair.attemptCount > 1 {
+			r.fullRedundancyUntil = h.height + fullRedundancyBlocks
+		}
 		r.addBlock(s.block)
+	}
+	if proposal == nil {
+		return
 	}
 	hash, validRound := proposal.Header.Hash(), tendermint.NoRound
 	if proposal.Certificate != nil {
@@ -184,63 +143,38 @@ func (r *Replica) pollStream(round *roundState) {
 	}
 }
 
-// consumeStripes checks each part as it completes and executes after the last. It returns false if it has yielded
-// after an early part, so that the caller can relay queued shards before the next long computation.
-func (r *Replica) consumeStripes(round *roundState) bool {
+// consumeRecord checks the next chunk, or executes after the last one, or else has the stream repaired.
+func (r *Replica) consumeRecord(round *roundState) {
 	s := &round.stream
-	for !s.isFinished && s.actions == nil {
-		if proposal := round.proposal; proposal != nil && s.consumedCount >= proposal.StripeCount {
-			r.consumeLastPart(round, proposal.Tail)
-			break
-		}
-		if !s.isNextComplete() || r.isHandoffImminent() {
-			break
-		}
-		next := s.stripes[s.consumedCount]
-		s.consumedCount++
-		data := next.assembler.GetData()
-		if s.partial != nil || next.header.Boundary == protocol.BoundaryNone {
-			data = append(s.partial, data...)
-		}
-		s.partial = nil
-		switch next.header.Boundary {
-		case protocol.BoundaryNone:
-			s.partial = data
-		case protocol.BoundaryBlock:
-			r.consumeLastPart(round, data)
-		case protocol.BoundaryPart:
-			if s.isFinished = r.checkPart(s, data) != nil; !s.isFinished && (round.proposal == nil || !s.isNextComplete()) {
-				r.storePart(round, s.parts[len(s.parts)-1])
-				r.wakeAt(r.now)
-				return false
+	if s.isFinished {
+		return
+	}
+	record, found := s.receiver.PeekRecord()
+	if !found {
+		if round.proposal != nil {
+			if s.isFinished = s.receiver.IsExhausted(round.proposal.StripeCount); !s.isFinished {
+				r.repairStream(round)
 			}
 		}
+		return
 	}
-	if s.actions != nil && !s.isFinished {
+	if !r.startComputation() {
+		return
+	}
+	s.receiver.SkipRecord()
+	round.lastActivity = r.now
+	if record.IsLast {
 		s.isFinished, r.current.stages.LastStripe = true, r.getStageTime()
-		s.block, _ = r.executeParts(s.parts, *s.actions, round.proposer, uint32(round.number))
-		r.setTimer(&r.current.executionTimer, 0)
+		if actions, err := wire.Decode(record.Data, chain.ReadActions); err == nil {
+			s.block, _ = r.executeChunks(round, s.chunks, actions)
+		}
+		s.chunks = nil
+		return
 	}
-	return true
-}
-
-func (r *Replica) checkPart(s *stream, transactions []byte) error {
-	if len(s.parts) > len(r.listHandoffOffsets())+2*r.parameters.MaxBlockBytes/minPartLimit {
-		return errors.New("more parts than a full block has")
-	}
-	batch, err := r.state.Check(transactions)
-	if err == nil {
-		s.parts = append(s.parts, &part{transactions: transactions, batch: batch})
-	}
-	return err
-}
-
-func (r *Replica) consumeLastPart(round *roundState, data []byte) {
-	s, reader := &round.stream, wire.NewReader(data)
-	actions := chain.ReadActions(reader)
-	if transactions := reader.Rest(); reader.Finish() == nil && r.checkPart(s, transactions) == nil {
-		s.actions = &actions
-	} else {
+	if s.bodyBytes += len(record.Data); s.bodyBytes > r.parameters.MaxBlockBytes || len(s.chunks) == maxChunkCount {
 		s.isFinished = true
+		return
 	}
+	chunk, err := r.state.CheckChunk(record.Data)
+	s.chunks, s.isFinished = append(s.chunks, chunk), err != nil
 }

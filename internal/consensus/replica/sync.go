@@ -79,7 +79,7 @@ func (s syncHost) FindNeededCertificate() (*protocol.Certificate, time.Time) {
 
 func (s syncHost) IsDownloadDue(neededAt time.Time) bool {
 	r, round := s.r, s.r.current.round
-	if len(round.stream.stripes) > 0 && !round.isEvaluated {
+	if round.stream.receiver.HasStarted() && !round.isEvaluated {
 		delay := stalledStreamDelay + r.getSlowdown()/2
 		return r.isDue(findLatest(neededAt, round.lastActivity).Add(delay)) || r.isDue(neededAt.Add(3*delay))
 	}
@@ -127,7 +127,7 @@ func (s syncHost) InstallSnapshot(proof chain.BlockProof, content []byte) error 
 	r.countEvent("snapshot installed")
 	r.logger.Info("installed a snapshot", "height", proof.Header.Height)
 	r.publishCommit()
-	r.pruneMempool()
+	r.mempool.Prune(r.state)
 	r.enterHeight(true)
 	r.removeCandidateLogs()
 	return nil

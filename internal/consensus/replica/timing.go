@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 )
 
@@ -13,13 +14,15 @@ const (
 	roundLead = 400 * time.Millisecond
 	// silenceTimeout runs from the start of a round to the proposer's first message.
 	silenceTimeout = 1200 * time.Millisecond
-	// inactivityTimeout runs from the later of the last hand-off and the proposer's latest data.
-	inactivityTimeout = 5 * time.Second
-	// proposeTimeout runs from the last hand-off, and bounds a proposer that sends slowly on purpose.
+	// inactivityTimeout runs from the later of the hand-off and the proposer's latest heartbeat or shard.
+	inactivityTimeout = 2 * time.Second
+	// repairTimeout replaces it after the proposal. The proposer has then sent everything, so the block can be fetched.
+	repairTimeout = 5 * time.Second
+	// proposeTimeout runs from the hand-off, and bounds a proposer that sends slowly on purpose.
 	proposeTimeout = 12 * time.Second
 	// voteTimeout is the algorithm's timeoutPrevote and timeoutPrecommit.
 	voteTimeout = 1500 * time.Millisecond
-	// timeoutIncrement is added for each round up to maxTimeoutRound.
+	// timeoutIncrement is added for each round that was not skipped, up to maxTimeoutRound.
 	timeoutIncrement = 500 * time.Millisecond
 	maxTimeoutRound  = 120
 	// clockTolerance is how much earlier than this validator a third of stake may vote before it follows their schedule.
@@ -29,11 +32,16 @@ const (
 	// faulty validators could keep honest ones in different rounds forever.
 	firstSynchronizedRound = 2
 	// suspicionRoundLimit ends early nil votes, in case the suspicions are what stops the height.
-	suspicionRoundLimit = 16
+	suspicionRoundLimit = 32
 )
 
 func (r *Replica) extendTimeout(timeout time.Duration) time.Duration {
-	return timeout + r.getSlowdown() + time.Duration(min(r.current.round.number, maxTimeoutRound))*timeoutIncrement
+	return timeout + r.getSlowdown() + time.Duration(r.countTimedRounds())*timeoutIncrement
+}
+
+// countTimedRounds returns the number of earlier rounds that a longer timeout might have saved.
+func (r *Replica) countTimedRounds() tendermint.Round {
+	return min(max(0, r.current.round.number-r.current.skippedRoundCount), maxTimeoutRound)
 }
 
 // getSlot returns the slot of the current height. The previous header's slot is the proposer's claim, so it
@@ -58,29 +66,25 @@ func (r *Replica) getSlotStart() time.Time {
 	return h.enteredAt.Add(delay)
 }
 
-// getProposalSlot returns Header.Slot of a block proposed now: the latest slot whose hand-offs are over.
+// getProposalSlot returns Header.Slot of a block proposed now: the latest slot whose hand-off is over.
 func (r *Replica) getProposalSlot() uint64 {
 	genesis, now := r.config.Genesis, r.getNetworkTime()
 	return max(genesis.GetSlot(now.Add(-r.parameters.HandoffOffset)), min(r.getSlot(), genesis.GetSlot(now)))
 }
 
-// getHandoffTime returns when hand-off index of the current round is due.
-func (r *Replica) getHandoffTime(index int) time.Time {
+// getHandoffTime returns the earliest time of the exits' hand-offs in the current round.
+func (r *Replica) getHandoffTime() time.Time {
 	h := r.current
-	return findLatest(r.getSlotStart().Add(r.listHandoffOffsets()[index]), findLatest(h.round.startedAt, h.enteredAt))
+	return findLatest(r.getSlotStart().Add(r.parameters.HandoffOffset), findLatest(h.round.startedAt, h.enteredAt))
 }
 
-func (r *Replica) getFinalHandoffTime() time.Time {
-	return r.getHandoffTime(len(r.listHandoffOffsets()) - 1)
+// getOwnHandoffTime is getHandoffTime, postponed until this validator's mix has drained.
+func (r *Replica) getOwnHandoffTime() time.Time {
+	return findLatest(r.getHandoffTime(), r.getSlotStart().Add(min(r.handoffOffset, r.getMaxHandoffOffset())))
 }
 
-// findDueHandoff returns the highest hand-off index from first on whose time satisfies isDue, or -1.
-func (r *Replica) findDueHandoff(first int, isDue func(time.Time) bool) int {
-	due := -1
-	for index := first; index < len(r.listHandoffOffsets()) && isDue(r.getHandoffTime(index)); index++ {
-		due = index
-	}
-	return due
+func (r *Replica) getMaxHandoffOffset() time.Duration {
+	return min(r.parameters.HandoffOffset+protocol.MaxHandoffDelay, r.parameters.AnswerDeadline)
 }
 
 // getStageTime returns now relative to the slot boundary.
@@ -129,9 +133,15 @@ func (r *Replica) pollTimeouts() {
 	if h.decision != nil {
 		return
 	}
-	if step == tendermint.StepPropose && !round.startedAt.IsZero() && r.maySign() && r.hasProposeTimedOut() {
-		r.countEvent("propose timeout")
-		r.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
+	if step == tendermint.StepPropose && !round.startedAt.IsZero() && r.maySign() {
+		isSkipped := round.proposal == nil && round.number < suspicionRoundLimit && (round.isDeclined || r.isSuspected(round.proposer))
+		if isSkipped {
+			h.skippedRoundCount++
+		}
+		if isSkipped || r.hasProposeTimedOut() {
+			r.countEvent("propose timeout")
+			r.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
+		}
 	}
 	for _, voteType := range [...]chain.VoteType{chain.Prevote, chain.Precommit} {
 		t := &round.timers[voteType]
@@ -147,18 +157,21 @@ func (r *Replica) pollTimeouts() {
 }
 
 func (r *Replica) hasProposeTimedOut() bool {
-	round := r.current.round
-	if round.proposal == nil && (round.isDeclined || round.number < suspicionRoundLimit && r.isSuspected(round.proposer)) {
+	round, handoffTime := r.current.round, r.getOwnHandoffTime()
+	// After nil prevotes from a third of stake, no block can get a quorum in this round.
+	if round.proposal == nil && round.isDeclined || r.getRoster().IncludesHonest(round.ballots[chain.Prevote].getStake(chain.Hash{})) {
 		return true
 	}
-	if round.lastActivity.IsZero() {
+	// Until the hand-off, a proposer's heartbeats may wait behind its onions. Only the first one of round 0 precedes them.
+	if round.lastActivity.IsZero() && round.number == 0 {
 		return r.isDue(round.startedAt.Add(r.extendTimeout(silenceTimeout)))
 	}
-	finalHandoff := r.getFinalHandoffTime()
-	return r.isDue(findLatest(round.lastActivity, finalHandoff).Add(r.extendTimeout(inactivityTimeout))) ||
-		r.isDue(finalHandoff.Add(r.extendTimeout(proposeTimeout)))
-}
-
-func (r *Replica) listHandoffOffsets() []time.Duration {
-	return []time.Duration{max(r.parameters.HandoffOffset, r.handoffOffset)}
+	timeout := inactivityTimeout
+	if round.lastActivity.IsZero() {
+		timeout = silenceTimeout
+	} else if round.proposal != nil {
+		timeout = repairTimeout
+	}
+	return r.isDue(findLatest(round.lastActivity, handoffTime).Add(r.extendTimeout(timeout))) ||
+		r.isDue(handoffTime.Add(r.extendTimeout(proposeTimeout)))
 }

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -202,12 +200,13 @@ func TestWithheldShardsAreRepaired(t *testing.T) {
 			n.genesis.Members[index].Stake = 10
 		}
 	})
-	n.filter = func(from, _ chain.ValidatorID, _ protocol.Message) bool { return from >= 15 || n.getHeight() == 0 }
 	n.runBlocks(1)
-	for _, node := range n.nodes[:15] {
-		node.stop()
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		return from >= 15 || message.GetKind() != protocol.KindShard
 	}
-	n.submitPayments(testAccountCount, 100)
+	for account := range testAccountCount {
+		n.nodes[15+account%15].Submit(n.now, [][]byte{n.signPayment(account, 100)})
+	}
 	n.runBlocks(1)
 	n.requireExecuted()
 	if n.countEvents("shard request") == 0 {
@@ -218,16 +217,13 @@ func TestWithheldShardsAreRepaired(t *testing.T) {
 func TestProposersSendSpareShardsAfterARepair(t *testing.T) {
 	n := startNetwork(t, 100)
 	for _, expectsRepair := range []bool{true, false} {
-		relayCount, requestsBefore := 0, n.sentCounts[protocol.KindShardRequest]
+		requestsBefore := n.sentCounts[protocol.KindShardRequest]
 		// 30 of 99 relays fail: more than the usual spare shards cover, and fewer than the code tolerates.
-		n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
 			shard, isShard := message.(*protocol.Shard)
-			if isShard && shard.Relay {
-				relayCount++
-			}
-			return !isShard || !shard.Relay || relayCount > 30
+			return !isShard || !shard.Relay || to >= 30
 		}
-		for account := range 8 {
+		for account := range 10 {
 			n.nodes[0].Submit(n.now, [][]byte{n.signPayment(account, ledger.MaxRows)})
 		}
 		n.runBlocks(1)
@@ -254,21 +250,13 @@ func TestCensoredTransactionsReachTheNextProposer(t *testing.T) {
 	n := startNetwork(t, 7)
 	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
 		if handoff, isHandoff := message.(*protocol.Handoff); isHandoff && handoff.Height == 1 {
-			handoff.Transactions = nil
+			*handoff = protocol.Handoff{Position: handoff.Position}
 		}
 		return true
 	}
 	n.submitPayments(testAccountCount, 1)
 	n.runBlocks(2)
 	n.requireExecuted()
-}
-
-func TestHandoffHidesTheOrderOfArrival(t *testing.T) {
-	n := startNetwork(t, 4)
-	first, second := n.signPayment(1, 1), n.signPayment(2, 1)
-	if a, b := splitFragments(slices.Concat(first, second)), splitFragments(slices.Concat(second, first)); !reflect.DeepEqual(a, b) {
-		t.Fatal("the hand-off depends on the order of its transactions")
-	}
 }
 
 func TestLargeSubmissionIsFragmented(t *testing.T) {
@@ -335,7 +323,8 @@ func TestMixKeyAnnouncementsAreCommitted(t *testing.T) {
 		announcement.Signature = node.config.Signer.Sign(announcement.SignBytes(node.chainID))
 		node.SubmitActions(n.now, chain.Actions{MixKeys: []chain.MixKeyAnnouncement{announcement}})
 	}
-	if n.runBlocks(3); n.nodes[0].directory.Announced.Count() != len(n.nodes) || len(n.nodes[0].mempool.actions.MixKeys) > 0 {
+	n.runBlocks(3)
+	if _, hasPending := n.nodes[0].actions.SelectValid(n.nodes[0].getActionVerifier()); n.nodes[0].directory.Announced.Count() != len(n.nodes) || hasPending {
 		t.Fatalf("%d announcements are committed, expected %d", n.nodes[0].directory.Announced.Count(), len(n.nodes))
 	}
 }

@@ -153,7 +153,7 @@ func (a *adversary) recodeStripes(messages []protocol.Message) {
 		}
 		altered := pickElement(a.node.world.random, encoded...)
 		a.flipBit(altered[len(altered)-64:]) // Every payload has at least 64 bytes.
-		codec, _ := erasure.NewCodec(len(stripe))
+		codec, _ := erasure.NewCodec(len(stripe), shard.RequiredCount)
 		signature := a.node.validator.signer.Sign(shard.BuildSignBytes(a.node.world.genesis.ID(), codec.CommitShards(encoded)))
 		for _, member := range stripe {
 			member.Signature = signature

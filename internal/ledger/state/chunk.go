@@ -28,6 +28,14 @@ func (s *State) CheckChunk(data []byte) (Chunk, error) {
 	if err != nil {
 		return Chunk{}, err
 	}
+	// Each section has a fixed cost of about a hundred signatures.
+	if len(batch.sections) > 1+batch.Len()/(sectionSize/2) {
+		return Chunk{}, fmt.Errorf("%d transactions are in %d sections, expected at least %d in each", batch.Len(), len(batch.sections), sectionSize/2)
+	}
+	return Chunk{batch}, s.verifyChunk(batch, keys)
+}
+
+func (s *State) verifyChunk(batch *Batch, keys signerKeys) error {
 	valid, next := make([]bool, batch.Len()), 0
 	for _, section := range batch.sections {
 		s.verifyInParallel(batch.candidates[next:section.First], keys, valid[next:section.First])
@@ -42,9 +50,9 @@ func (s *State) CheckChunk(data []byte) (Chunk, error) {
 		}
 	})
 	if index := slices.Index(valid, false); index >= 0 {
-		return Chunk{}, fmt.Errorf("transaction %d, or the section that it starts, has an invalid signature", index)
+		return fmt.Errorf("transaction %d, or the section that it starts, has an invalid signature", index)
 	}
-	return Chunk{batch}, nil
+	return nil
 }
 
 func (s *State) parseChunk(data []byte) (*Batch, signerKeys, error) {
@@ -85,8 +93,11 @@ func (s *State) ExecuteChunks(height uint64, chunks []Chunk) (*Execution, error)
 // Replay executes a certified body, signature checks included. The caller
 // compares the roots with the header before it calls Commit.
 func (s *State) Replay(height uint64, body []byte) (*Execution, error) {
-	chunk, err := s.CheckChunk(body)
-	return s.replayChunk(height, chunk, err)
+	batch, keys, err := s.parseChunk(body)
+	if err == nil {
+		err = s.verifyChunk(batch, keys)
+	}
+	return s.replayChunk(height, Chunk{batch}, err)
 }
 
 // ReplayStored is Replay without signature checks, for a body that this

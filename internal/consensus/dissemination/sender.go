@@ -1,0 +1,72 @@
+package dissemination
+
+import (
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/erasure"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+const (
+	// maxTailSize is the largest stream that goes to every validator directly, inside the proposal.
+	maxTailSize = 800
+	// minFlushSize is the least data that is worth a stripe's signature and spare shards.
+	minFlushSize = 32 << 10
+)
+
+// Sender codes the stream on its proposer.
+type Sender struct {
+	stripeSet
+	round  Round
+	signer chain.Signer
+	relays *Relays
+	send   func(relay chain.ValidatorID, shard *protocol.Shard)
+	buffer []byte
+}
+
+// NewSender returns a sender that passes each shard to send.
+func NewSender(round Round, signer chain.Signer, relays *Relays, send func(relay chain.ValidatorID, shard *protocol.Shard)) *Sender {
+	return &Sender{stripeSet: make(stripeSet), round: round, signer: signer, relays: relays, send: send}
+}
+
+// Write appends a run of the body and sends the stripes that it fills.
+func (s *Sender) Write(data []byte) error {
+	s.buffer = appendRecord(s.buffer, Record{Data: data})
+	return s.sendStripes(s.relays.getStripeCapacity())
+}
+
+// Flush sends a stripe that is not full, unless it would be very small. It is for an uplink that would otherwise be idle.
+func (s *Sender) Flush() error { return s.sendStripes(minFlushSize) }
+
+// Close appends the last record. It returns the stream itself if that is too small for a stripe.
+func (s *Sender) Close(actions []byte) (stripeCount int, tail []byte, err error) {
+	s.buffer = appendRecord(s.buffer, Record{Data: actions, IsLast: true})
+	if len(s.stripeSet) == 0 && len(s.buffer) <= maxTailSize {
+		return 0, s.buffer, nil
+	}
+	err = s.sendStripes(1)
+	return len(s.stripeSet), nil, err
+}
+
+func (s *Sender) sendStripes(minSize int) error {
+	for len(s.buffer) >= minSize {
+		size := min(len(s.buffer), s.relays.getStripeCapacity())
+		header := protocol.Stripe{Position: s.round.Position, Index: len(s.stripeSet)}
+		header.ShardCount, header.RequiredCount = s.relays.countShards(size)
+		codec, err := erasure.NewCodec(header.ShardCount, header.RequiredCount)
+		if err != nil {
+			return err
+		}
+		coded, err := codec.EncodeStripe(s.buffer[:size])
+		if err != nil {
+			return err
+		}
+		sent := &stripe{header: header, signature: s.signer.Sign(header.BuildSignBytes(s.round.ChainID, coded.Root)), ownShards: coded.Shards}
+		s.stripeSet[header.Index], s.buffer = sent, s.buffer[size:]
+		for _, shard := range coded.Shards {
+			message := sent.buildMessage(shard)
+			message.Relay = true
+			s.send(s.relays.takeNext(), message)
+		}
+	}
+	return nil
+}

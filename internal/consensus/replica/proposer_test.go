@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+)
+
+// startLoadedNetwork returns a network on modelled links whose next block takes about half a second to upload.
+func startLoadedNetwork(t *testing.T, getLink func(int) linkProfile) *testNetwork {
+	t.Helper()
+	n := startNetwork(t, 15, useLinks(func(id int) linkProfile {
+		profile := getLink(id)
+		profile.uplinkBitsPerSecond /= 20
+		return profile
+	}), func(n *testNetwork) { n.addAccounts(1000) })
+	n.runBlocks(1)
+	n.submitToExits(1000)
+	return n
+}
+
+// getSlotTime returns the instant that is offset after the boundary of the next height's slot.
+func (n *testNetwork) getSlotTime(offset time.Duration) time.Time {
+	return n.listRunning()[0].getSlotStart().Add(offset)
+}
+
+// requireExecutedBy checks when each running validator except omitted executed the last block.
+func (n *testNetwork) requireExecutedBy(deadline time.Time, omitted *testNode) {
+	n.t.Helper()
+	for _, node := range n.listRunning() {
+		if node != omitted && node.executedAt.After(deadline) {
+			n.t.Fatalf("validator %d executed the block %v after the deadline", node.id, node.executedAt.Sub(deadline))
+		}
+	}
+}
+
+func TestProposerFailureAtAnyInstantCostsLessThanASlot(t *testing.T) {
+	faults := map[string]func(*testNetwork, *testNode){
+		"killed": func(_ *testNetwork, proposer *testNode) { proposer.stop() },
+		"paused": func(n *testNetwork, proposer *testNode) { proposer.busyUntil = n.now.Add(3 * time.Second) },
+		"cut off": func(n *testNetwork, proposer *testNode) {
+			clear(proposer.link.queues[:])
+			n.filter = func(from, to chain.ValidatorID, _ protocol.Message) bool {
+				return from != proposer.id && to != proposer.id
+			}
+		},
+	}
+	for name, inject := range faults {
+		for offset := -500 * time.Millisecond; offset < 2500*time.Millisecond; offset += 150 * time.Millisecond {
+			t.Run(fmt.Sprint(name, offset), func(t *testing.T) {
+				t.Parallel()
+				n := startLoadedNetwork(t, getHomeLink)
+				proposer, deadline := n.getProposer(), n.getSlotTime(7*time.Second)
+				n.scheduleEvent(n.getSlotTime(offset), func() { inject(n, proposer) })
+				n.runFor(deadline.Add(time.Second).Sub(n.now))
+				witness := n.nodes[(proposer.id+1)%15]
+				if witness.getHeight() != 2 || witness.stages.TransactionCount < 700 {
+					t.Fatalf("height is %d with %d transactions, expected 2 with those of at least four exits", witness.getHeight(), witness.stages.TransactionCount)
+				}
+				n.requireExecutedBy(deadline, proposer)
+			})
+		}
+	}
+}
+
+func TestTwentyProposersDieInConsecutiveSlots(t *testing.T) {
+	n := startNetwork(t, 70, useLinks(getHomeLink))
+	n.runBlocks(1)
+	var dead []chain.ValidatorID
+	for range 20 {
+		proposer, deadline := n.getProposer(), n.getSlotTime(7*time.Second)
+		n.scheduleEvent(n.getSlotTime(n.genesis.Parameters.HandoffOffset+50*time.Millisecond), proposer.stop)
+		n.runBlocks(1)
+		n.requireExecutedBy(deadline, nil)
+		dead = append(dead, proposer.id)
+		n.setSuspects(n.listRunning(), dead...)
+	}
+}
+
+func TestTwentySuspectedProposersOfOneHeightAreSkipped(t *testing.T) {
+	n := startNetwork(t, 70)
+	n.runBlocks(1)
+	deadline := n.getSlotTime(slotLength)
+	var dead []chain.ValidatorID
+	for round := range tendermint.Round(20) {
+		dead = append(dead, SelectProposer(n.listRunning()[0].directory, 2, round))
+		n.nodes[dead[round]].stop()
+	}
+	n.setSuspects(n.listRunning(), dead...)
+	n.runToHeight(2, 3*slotLength)
+	n.requireExecutedBy(deadline, nil)
+}
+
+func TestSlowProposerDeclinesAndSlowValidatorsRelayNothing(t *testing.T) {
+	probe := startNetwork(t, 15)
+	probe.runBlocks(1)
+	slowID := probe.getProposer().id
+	n := startLoadedNetwork(t, func(id int) linkProfile {
+		if id == int(slowID) {
+			return slowLink
+		}
+		return homeLink
+	})
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		if shard, isShard := message.(*protocol.Shard); isShard && (from == slowID || shard.Relay && to == slowID) {
+			t.Errorf("validator %d sent a shard to %d, expected the slow validator %d to upload none", from, to, slowID)
+		}
+		return true
+	}
+	n.runBlocks(1)
+	n.requireExecuted()
+	n.requireLastCommit(1, n.genesis.Parameters.HandoffOffset+2*time.Second)
+}
+
+func TestProposerFollowsTheExitsDrainTime(t *testing.T) {
+	for _, offsets := range [][2]time.Duration{{4500 * time.Millisecond, 4500 * time.Millisecond}, {0, 2300 * time.Millisecond}, {3 * time.Second, 4 * time.Second}} {
+		n := startLoadedNetwork(t, getHomeLink)
+		exits := slices.Collect(n.nodes[0].getExits().All())
+		for index, id := range exits {
+			n.nodes[id].SetHandoffOffset(n.now, offsets[index/4])
+		}
+		n.scheduleEvent(n.getSlotTime(offsets[1]-time.Millisecond), func() { n.nodes[exits[4]].Submit(n.now, [][]byte{n.signPayment(0, 1)}) })
+		n.runBlocks(1)
+		n.requireExecuted()
+		n.requireLastCommit(0, offsets[1]+2*time.Second)
+		if count := n.countEvents("status broadcast") + n.countEvents("propose timeout"); count > 0 {
+			t.Errorf("offsets %v: %d timeouts expired, expected none", offsets, count)
+		}
+	}
+}
+
+func TestOneExitCannotDelayTheBlockForLong(t *testing.T) {
+	for name, test := range map[string]struct {
+		inject func(*testNetwork, *testNode)
+		cost   time.Duration
+	}{
+		"dead before the round":  {func(_ *testNetwork, exit *testNode) { exit.stop() }, 0},
+		"dead in the round":      {func(n *testNetwork, exit *testNode) { n.scheduleEvent(n.getSlotTime(0), exit.stop) }, 400 * time.Millisecond},
+		"claims a very slow mix": {func(n *testNetwork, exit *testNode) { exit.SetHandoffOffset(n.now, time.Hour) }, 1900 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 15)
+			n.runBlocks(1)
+			exits := n.nodes[0].getExits().Subtract(n.nodes[0].current.round.collectors)
+			exits.Clear(n.getProposer().id)
+			test.inject(n, n.nodes[slices.Collect(exits.All())[0]])
+			n.runBlocks(1)
+			n.requireLastCommit(0, n.genesis.Parameters.HandoffOffset+450*time.Millisecond+test.cost)
+		})
+	}
+}
+
+// Phones resend to different exits, so the pools overlap, and each holds sequence numbers with gaps.
+func TestBacklogDrainsInFullBlocks(t *testing.T) {
+	const blockBytes, accountCount, paymentCount = 1 << 16, 3000, 12_000
+	for _, halt := range []time.Duration{0, time.Minute, 5 * time.Minute, 15 * time.Minute} {
+		t.Run(halt.String(), func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, 9, func(n *testNetwork) {
+				n.genesis.Parameters.MaxBlockBytes = blockBytes
+				n.addAccounts(accountCount)
+			})
+			n.runBlocks(1)
+			exits := slices.Collect(n.nodes[0].getExits().All())
+			payments := make([][]byte, paymentCount)
+			for index := range payments {
+				payments[index] = n.signRandomPayment(index % accountCount)
+			}
+			resend := func() {
+				for _, index := range n.random.Perm(paymentCount) {
+					n.nodes[exits[n.random.IntN(len(exits))]].Submit(n.now, payments[index:index+1])
+				}
+			}
+			n.filter = func(from, to chain.ValidatorID, _ protocol.Message) bool { return (from < 5) == (to < 5) }
+			resend()
+			n.runFor(halt)
+			n.filter = nil
+			for remainingCount, blockCount := paymentCount, 0; remainingCount > 0; blockCount++ {
+				resend()
+				n.runBlocks(1)
+				node := n.nodes[0]
+				size := len(node.latestRecord.Load().Body)
+				if remainingCount -= node.stages.TransactionCount; size < blockBytes*9/10 && remainingCount > paymentCount/100 || blockCount > 8 {
+					t.Fatalf("block %d of the backlog has %d bytes while %d payments wait", blockCount, size, remainingCount)
+				}
+			}
+			n.requireExecuted()
+		})
+	}
+}
+
+func TestLateHeightHasTheFullBudget(t *testing.T) {
+	n := startNetwork(t, 6)
+	n.runBlocks(1)
+	expected := n.nodes[0].getBlockBudget(defaultUplinkBitsPerSecond)
+	n.filter = func(from, to chain.ValidatorID, _ protocol.Message) bool { return (from < 3) == (to < 3) }
+	if n.runFor(150 * time.Second); n.nodes[0].getBlockBudget(defaultUplinkBitsPerSecond) != expected || expected < 150_000*38 {
+		t.Fatalf("budget is %d after a halt and %d before, expected room for 150,000 payments in both", n.nodes[0].getBlockBudget(defaultUplinkBitsPerSecond), expected)
+	}
+}
