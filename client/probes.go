@@ -77,7 +77,7 @@ func (c *connection) sendProbes(now time.Time) time.Duration {
 	for _, backup := range c.selectBackups(now) {
 		c.startHandshake(now, backup, backupFallback)
 	}
-	if round > promptRoundCount && state.standby == nil && state.refusal == nil {
+	if round > promptRoundCount && state.standby == nil {
 		c.sendLookups(now, backupFallback)
 	}
 	if state.mode == probeIsolated {

@@ -273,7 +273,7 @@ func (m *Mesh) handleChallenge(now instant, datagram udp.Datagram) {
 		return
 	}
 	updated := slices.Concat(old[:challengeOffset], datagram.Data[4:end], old[challengeOffset+8:initiationSize-tagSize])
-	p.initiation.datagram, p.addressState = append(updated, p.computeMAC(updated)...), p.getReturnPath(datagram)
+	p.initiation.datagram, p.addressState = slices.Concat(updated, p.computeMAC(updated)), p.getReturnPath(datagram)
 	p.initiation.isSent, p.initiation.timeout, p.handshakeDeadline = false, firstHandshakeTimeout, now
 	m.advanceHandshake(now, p)
 	m.updateDeadline(p)

@@ -215,7 +215,7 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 // whether to acknowledge the packet.
 func (c *channel) acceptFrame(received packet) (frame []byte, shouldAcknowledge bool) {
 	distance := uint32(received.payload[0])
-	if frame, shouldAcknowledge = received.payload[1:], true; received.kind == typeShard {
+	if frame = received.payload[1:]; received.kind == typeShard {
 		if frame, shouldAcknowledge = c.assembly.add(received); frame == nil {
 			return nil, shouldAcknowledge
 		}
