@@ -99,7 +99,7 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 	case status == statusNotReady:
 		dropReason = "session_limit"
 	default:
-		payload = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(payload, index), s.deriveMailbox(deviceKey))
+		payload = binary.BigEndian.AppendUint32(payload, index)
 		holdTime := min(time.Since(initiation.receivedAt).Milliseconds(), math.MaxUint16)
 		payload = binary.BigEndian.AppendUint16(appendTime(payload, initiation.networkTime), uint16(holdTime))
 		payload = append(append(payload, initiation.data[indexSize]), welcome...)
@@ -140,9 +140,4 @@ func (s *Server) reserveIndex(deviceKey [32]byte) (index uint32, status byte) {
 
 func (s *Server) hasCapacity(deviceKey [32]byte) bool {
 	return s.byDevice[deviceKey] != nil || len(s.byDevice) < s.config.MaxSessions
-}
-
-// deriveMailbox gives all handshakes of a device one nonzero mailbox, which no other party can predict.
-func (s *Server) deriveMailbox(deviceKey [32]byte) uint64 {
-	return binary.BigEndian.Uint64(s.computeMAC(deviceKey[:])) | 1
 }

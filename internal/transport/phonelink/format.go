@@ -46,8 +46,8 @@ const (
 
 	handshakeHeaderSize = 1 + indexSize
 	initiationSize      = handshakeHeaderSize + keySize + keySize + tagSize + token.Size + tagSize
-	// An accepting response holds status, session index, mailbox, receive time, hold time and repeat number.
-	responseFieldsSize = 1 + indexSize + 8 + timeSize + 2 + 1
+	// An accepting response holds status, session index, receive time, hold time and repeat number.
+	responseFieldsSize = 1 + indexSize + timeSize + 2 + 1
 	responseOverhead   = handshakeHeaderSize + keySize + responseFieldsSize + tagSize
 
 	// maxDatagramSize fits an MTU of 1,280 bytes with IPv6 and UDP headers.

@@ -115,9 +115,8 @@ func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Lin
 			index: binary.BigEndian.Uint32(payload[1:]), isPhone: true, lastHeard: now,
 			isIsolated: payload[0] == statusAcceptedIsolated,
 		},
-		mailbox: binary.BigEndian.Uint64(payload[1+indexSize:]),
 	}
-	timeFields := payload[1+indexSize+8:]
+	timeFields := payload[1+indexSize:]
 	holdTime := time.Duration(binary.BigEndian.Uint16(timeFields[timeSize:])) * time.Millisecond
 	if previous != nil {
 		link.channel.rtt = previous.channel.rtt
@@ -138,7 +137,6 @@ func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Lin
 // Parameters named now and deadline are local monotonic times.
 type Link struct {
 	channel channel
-	mailbox uint64
 	clock   arrivalClock
 }
 
@@ -159,9 +157,6 @@ type Event struct {
 	// ArrivedAt is the network time at which the entry received Acknowledged.
 	ArrivedAt time.Time
 }
-
-// Mailbox returns the address under which the entry delivers replies to this session.
-func (l *Link) Mailbox() uint64 { return l.mailbox }
 
 // RTT returns the mean round-trip time of a frame.
 func (l *Link) RTT() time.Duration { return l.channel.rtt.Mean }

@@ -24,18 +24,13 @@ func (s *Server) sendDatagram(to path, data []byte) {
 	s.config.Send(udp.Datagram{Address: to.remote, Local: to.local, Data: data})
 }
 
-// computeMAC returns a value that only this Server can compute. Inputs of different purposes differ in length.
-func (s *Server) computeMAC(input []byte) []byte {
-	mac := hmac.New(sha256.New, s.secret[:])
-	mac.Write(input)
-	return mac.Sum(nil)
-}
-
 // computePathCookie returns the challenge for candidate, so that validation needs no state.
 func (s *Session) computePathCookie(candidate path) []byte {
 	address := candidate.remote.Addr().As16()
 	input := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(address[:], candidate.remote.Port()), s.active.index)
-	return s.server.computeMAC(input)[:pathCookieSize]
+	mac := hmac.New(sha256.New, s.server.secret[:])
+	mac.Write(input)
+	return mac.Sum(nil)[:pathCookieSize]
 }
 
 // acceptPathResponse moves the session to from. Only the newest datagram does, so a delayed one cannot move it back.

@@ -2,6 +2,7 @@ package phonelink
 
 import (
 	"container/heap"
+	"math/rand/v2"
 	"time"
 )
 
@@ -89,8 +90,8 @@ func (s *Server) confirmHandshake(now time.Time, handshake *pendingHandshake, fi
 	}
 	session := s.byDevice[handshake.deviceKey]
 	if session == nil {
-		session = &Session{server: s, deviceKey: handshake.deviceKey, mailbox: s.deriveMailbox(handshake.deviceKey)}
-		s.byDevice[session.deviceKey], s.byMailbox[session.mailbox] = session, session
+		session = &Session{server: s, deviceKey: handshake.deviceKey, order: rand.Uint64()}
+		s.byDevice[session.deviceKey] = session
 		heap.Push(&s.deadlines, session)
 	}
 	session.dropActive()

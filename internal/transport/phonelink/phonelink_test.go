@@ -139,7 +139,7 @@ func (f *fixture) queueFrame(link *Link, frame []byte) (retransmitAt time.Time) 
 func (f *fixture) connect() (*Link, *Session) {
 	link := must(f.tryHandshake())
 	f.sendFrame(link, phoneAddress, nil)
-	return link, f.server.Lookup(link.Mailbox())
+	return link, f.server.ListSessions()[0]
 }
 
 func (f *fixture) expectDrops(reason string, expected uint64) {
@@ -298,15 +298,15 @@ func TestSendQueueIsBounded(t *testing.T) {
 
 func TestOneTokenHasOneSessionAndOneRateLimit(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		first, _ := f.connect()
+		first, firstSession := f.connect()
 		for range DefaultFrameBurst {
 			f.sendFrame(first, phoneAddress, []byte{1})
 		}
-		second, _ := f.connect()
+		second, secondSession := f.connect()
 		f.sendFrame(second, phoneAddress, []byte{2})
 		f.queueFrame(first, []byte{3})
 		f.exchange(phoneAddress, f.takeUp()...)
-		if second.Mailbox() != first.Mailbox() || len(f.server.ListSessions()) != 1 || len(f.frames) != DefaultFrameBurst {
+		if secondSession != firstSession || len(f.server.ListSessions()) != 1 || len(f.frames) != DefaultFrameBurst {
 			f.t.Errorf("server has %d sessions and delivered %d frames", len(f.server.ListSessions()), len(f.frames))
 		}
 		f.expectDrops("frame_rate", 1)

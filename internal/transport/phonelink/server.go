@@ -1,6 +1,7 @@
 package phonelink
 
 import (
+	"cmp"
 	"container/heap"
 	"crypto/rand"
 	"encoding/binary"
@@ -69,7 +70,7 @@ type Server struct {
 	config   Config
 	keyPair  noise.DHKey
 	verifier *token.Verifier
-	secret   [32]byte // keys mailboxes and path cookies
+	secret   [32]byte // keys path cookies
 	// Handshakes and lookups run on their own goroutine, so a burst of them does not delay the socket's reader.
 	requests  chan request
 	closed    chan struct{}
@@ -78,7 +79,6 @@ type Server struct {
 
 	mutex            sync.Mutex
 	byDevice         map[[32]byte]*Session
-	byMailbox        map[uint64]*Session
 	byIndex          map[uint32]*Session
 	pending          pendingTable
 	isIsolated       bool
@@ -97,16 +97,15 @@ func NewServer(config Config) *Server {
 	setDefault(&config.FrameInterval, DefaultFrameInterval)
 	setDefault(&config.FrameBurst, DefaultFrameBurst)
 	server := &Server{
-		config:    config,
-		keyPair:   newKeyPair(config.PrivateKey),
-		verifier:  token.NewVerifier(config.TokenAuthority),
-		requests:  make(chan request, maxQueuedRequests),
-		closed:    make(chan struct{}),
-		byDevice:  make(map[[32]byte]*Session),
-		byMailbox: make(map[uint64]*Session),
-		byIndex:   make(map[uint32]*Session),
-		pending:   newPendingTable(),
-		drops:     make(map[string]uint64),
+		config:   config,
+		keyPair:  newKeyPair(config.PrivateKey),
+		verifier: token.NewVerifier(config.TokenAuthority),
+		requests: make(chan request, maxQueuedRequests),
+		closed:   make(chan struct{}),
+		byDevice: make(map[[32]byte]*Session),
+		byIndex:  make(map[uint32]*Session),
+		pending:  newPendingTable(),
+		drops:    make(map[string]uint64),
 	}
 	_, _ = rand.Read(server.secret[:])
 	server.timer = time.AfterFunc(time.Hour, server.handleTimer)
@@ -182,23 +181,13 @@ func (s *Server) handleTransport(from path, data []byte) (session *Session, fram
 	return session, frame
 }
 
-// ListSessions returns the established sessions in ascending order of mailbox, which is
-// a fixed order that does not depend on any phone's traffic.
+// ListSessions returns the sessions in a random but fixed order, which does not depend on any phone's traffic.
 func (s *Server) ListSessions() []*Session {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	sessions := make([]*Session, 0, len(s.byMailbox))
-	for _, mailbox := range slices.Sorted(maps.Keys(s.byMailbox)) {
-		sessions = append(sessions, s.byMailbox[mailbox])
-	}
+	sessions := slices.AppendSeq(make([]*Session, 0, len(s.byDevice)), maps.Values(s.byDevice))
+	s.mutex.Unlock()
+	slices.SortFunc(sessions, func(a, b *Session) int { return cmp.Compare(a.order, b.order) })
 	return sessions
-}
-
-// Lookup returns the established session with the given mailbox, or nil.
-func (s *Server) Lookup(mailbox uint64) *Session {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.byMailbox[mailbox]
 }
 
 // GetStatistics returns a copy of the totals.
@@ -264,7 +253,6 @@ func (s *Server) handleTimer() {
 func (s *Server) removeSession(session *Session) {
 	session.dropActive()
 	delete(s.byDevice, session.deviceKey)
-	delete(s.byMailbox, session.mailbox)
 	heap.Remove(&s.deadlines, session.heapIndex)
 }
 

@@ -14,12 +14,12 @@ const (
 	ackBurst    = 64
 )
 
-// Session is one device's state on a Server. It keeps its mailbox and rate limit when the
+// Session is one device's state on a Server. It keeps its identity and rate limit when the
 // device repeats the handshake, so a token never has more than one.
 type Session struct {
 	server    *Server
 	deviceKey [32]byte
-	mailbox   uint64
+	order     uint64 // random
 
 	// The fields below are guarded by server.mutex.
 	path                     path      // validated: the phone has shown that it receives there
@@ -29,9 +29,6 @@ type Session struct {
 	deadline                 time.Time
 	heapIndex                int
 }
-
-// Mailbox returns the session's random, nonzero reply address.
-func (s *Session) Mailbox() uint64 { return s.mailbox }
 
 // RTT returns the mean round-trip time of a frame, or 0 if the session has ended.
 func (s *Session) RTT() time.Duration {
