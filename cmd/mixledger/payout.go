@@ -135,7 +135,15 @@ func (c *payoutDiffCommand) Run() error {
 }
 
 type outputFlag struct {
-	Out string `placeholder:"FILE" help:"CSV file to write; default: standard output."`
+	Out string `placeholder:"FILE" help:"CSV or XLSX file to write; default: standard output."`
+}
+
+// AfterApply refuses an unusable file before the command does any work.
+func (f *outputFlag) AfterApply() error {
+	if f.Out == "" {
+		return nil
+	}
+	return office.CheckReportPath(f.Out)
 }
 
 func (f *outputFlag) writeOutput(write func(io.Writer) error) error {
@@ -157,13 +165,16 @@ type payoutRunCommand struct {
 	Proposal     string `placeholder:"FILE" help:"Approved proposal, which is submitted first unless it is on the ledger already."`
 	PayerKey     string `placeholder:"FILE" help:"Key of the paying account, if it is not --key."`
 	RowsPerBlock int    `default:"100000" help:"Most rows to submit for one block."`
-	Report       string `placeholder:"FILE" help:"Write each row's proven outcome as CSV."`
+	Report       string `placeholder:"FILE" help:"Write each row's proven outcome as CSV or XLSX."`
 	JSON         bool   `help:"Print the subtotals as JSON."`
 	roleFlags
 	apiFlags
 }
 
 func (c *payoutRunCommand) Run(ctx context.Context) error {
+	if err := (&outputFlag{c.Report}).AfterApply(); err != nil {
+		return err
+	}
 	var report payout.Report
 	err := c.useOffice(ctx, &c.roleFlags, func(session *office.Office) (err error) {
 		run := office.PayoutRun{Name: c.Name, PayerKey: c.key, RowsPerBlock: c.RowsPerBlock}

@@ -112,6 +112,7 @@ func (c *registrarInviteCommand) Run() error {
 type grantFlags struct {
 	Requests    string `arg:"" help:"A request code, or a text, CSV or XLSX file with one code per line (- for standard input)."`
 	QRDirectory string `name:"qr-directory" placeholder:"DIRECTORY" help:"Also write each grant as LINE-ACCOUNT.png."`
+	outputFlag
 	periodFlag
 	roleFlags
 	apiFlags
@@ -143,7 +144,7 @@ func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error
 		return session.GrantRequests(ctx, period.Issuer, requests.Applicants, openAccounts)
 	})
 	if err == nil {
-		err = requests.WriteGrants(os.Stdout)
+		err = f.writeOutput(requests.WriteGrants)
 	}
 	if err != nil {
 		return err

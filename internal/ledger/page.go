@@ -10,7 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
-// IssuerAccount is the Sender of issued money.
+// IssuerAccount is the Sender of money that the office issued or took back from a payout row.
 const IssuerAccount = ^uint32(0)
 
 // SentEntry is one executed transaction of an account.
@@ -32,7 +32,7 @@ type ReceivedEntry struct {
 // BuildReceivedEntry returns the entry of a confirmed row, without its Index.
 func BuildReceivedEntry(height uint64, contents *Contents, amount uint64) ReceivedEntry {
 	entry := ReceivedEntry{Height: height, Sender: contents.Account, Sequence: contents.Sequence, Amount: amount}
-	if contents.Kind == KindIssue {
+	if contents.Kind.GetClass() == ClassOffice {
 		entry.Sender = IssuerAccount
 	}
 	return entry

@@ -159,7 +159,7 @@ func (f *RequestFile) WriteGrants(output io.Writer) error {
 			*answer = [3]string{ledger.FormatAccount(applicant.Account), applicant.Encode()}
 		}
 	}
-	if !f.hasLabels {
+	if _, isWorkbook := output.(sheet.RowOutput); !f.hasLabels && !isWorkbook {
 		return writePlainGrants(output, answers)
 	}
 	if index := slices.IndexFunc(f.labels, func(labels []string) bool { return len(labels) == width }); index < f.Applicants[0].Line-1 && !isBlank(f.labels[index]) {

@@ -87,15 +87,17 @@ func (e *executor) recordSent(item *candidate) {
 func (e *executor) executePayment() {
 	contents := &e.contents
 	for _, output := range contents.Outputs {
-		outcome := ledger.OutcomeConfirmed
+		var outcome ledger.Outcome
 		if contents.Kind == ledger.KindPayout {
-			outcome = e.peekPayout(contents.Payout).checkRow(contents.Account, output)
+			outcome = e.editor.CheckPayoutRow(contents.Payout, contents.Account, output)
+		} else {
+			outcome = e.editor.CheckPlainRow(contents.Account, output)
 		}
 		if outcome == ledger.OutcomeConfirmed {
 			outcome = e.transferAmount(output)
 		}
 		if outcome == ledger.OutcomeConfirmed && contents.Kind == ledger.KindPayout {
-			e.editPayout(contents.Payout).markPaid(output)
+			e.editor.MarkPaid(contents.Payout, output)
 		}
 		e.outcomes = append(e.outcomes, outcome)
 	}

@@ -182,7 +182,7 @@ func (r *historyReader) readSegments(height uint64, segments map[ledger.ChainKey
 		if target := segments[ledger.GetSentKey(contents.Account)]; target != nil && contents.Kind.GetClass() == ledger.ClassAccount {
 			target.sent = append(target.sent, ledger.SentEntry{Sequence: contents.Sequence, ID: transaction.ComputeID(), Outcomes: bytes.Clone(summary.LimitSize())})
 		}
-		if contents.Kind.GetClass() == ledger.ClassAccount || contents.Kind == ledger.KindIssue {
+		if contents.Kind.CreditsOutputs() {
 			collectReceived(height, contents, summary, segments)
 		}
 	})

@@ -51,7 +51,7 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 	}
 	summary := ledger.SummarizeOutcomes(e.outcomes)
 	e.results.AddTransaction(summary)
-	record := system.Record{ID: item.id, Height: e.summary.Height, Kind: contents.Kind, Account: contents.Account, Outcomes: summary}
+	record := system.Record{ID: item.id, Height: e.summary.Height, Kind: contents.Kind, Account: contents.Account, Payout: contents.Payout, Outcomes: summary}
 	e.officeLog = append(e.officeLog, e.editor.AddRecord(record))
 }
 

@@ -116,6 +116,9 @@ func (e *Editor) ChangeRoles(changes []ledger.RoleChange) (outcome ledger.Outcom
 	return outcome
 }
 
+// GetPayout returns the payout with id as edited so far, or nil.
+func (e *Editor) GetPayout(id ledger.PayoutID) *Payout { return e.next.Payouts[id] }
+
 // editPayout returns the block's copy of a payout, which it creates if necessary.
 func (e *Editor) editPayout(id ledger.PayoutID) *Payout {
 	if !e.ownsPayouts {

@@ -15,6 +15,7 @@ type Record struct {
 	Height   uint64                `json:"height"`
 	Kind     ledger.Kind           `json:"kind"`
 	Account  uint32                `json:"account"`
+	Payout   ledger.PayoutID       `json:"payout"`
 	Outcomes ledger.OutcomeSummary `json:"outcomes"`
 }
 
@@ -27,7 +28,8 @@ func (r *Record) AppendTo(buffer []byte, format chain.Format) []byte {
 	if format == chain.Format1 {
 		return buffer
 	}
-	return wire.AppendSized(binary.AppendUvarint(append(buffer, byte(r.Kind)), uint64(r.Account)), r.Outcomes)
+	buffer = binary.AppendUvarint(append(buffer, byte(r.Kind)), uint64(r.Account))
+	return wire.AppendSized(append(buffer, r.Payout[:]...), r.Outcomes)
 }
 
 // ReadRecord inverts Record.AppendTo.
@@ -35,6 +37,7 @@ func ReadRecord(reader *wire.Reader, format chain.Format) Record {
 	record := Record{ID: chain.ReadHash(reader), Height: reader.Uvarint()}
 	if format != chain.Format1 {
 		record.Kind, record.Account = ledger.Kind(reader.Uint8()), codec.ReadAccountNumber(reader)
+		reader.Fill(record.Payout[:])
 		record.Outcomes = append(record.Outcomes, reader.Sized(reader.Len())...)
 	}
 	return record

@@ -37,6 +37,7 @@ type Outcome struct {
 	Height      uint64
 	Payer       string
 	Transaction string
+	Approvers   string
 }
 
 // IsPaid reports whether the recipient has the money.
@@ -59,8 +60,9 @@ type Report struct {
 	Currency amount.Currency
 	Rows     []Row
 	Outcomes []Outcome
-	// HasExecutionColumns adds the height, the payer and the transaction id.
+	// HasExecutionColumns adds the height, the payer, the transaction id, Name and the approvers.
 	HasExecutionColumns bool
+	Name                string
 }
 
 func formatNonZero(number uint64) string {
@@ -72,7 +74,7 @@ func formatNonZero(number uint64) string {
 
 // WriteCSV writes one line per row.
 func (r Report) WriteCSV(output io.Writer) error {
-	header := []string{"row", "account", "amount", "reference", "status", "reason", "height", "payer", "transaction"}
+	header := []string{"row", "account", "amount", "reference", "status", "reason", "height", "payer", "transaction", "payout", "approvers"}
 	if !r.HasExecutionColumns {
 		header = header[:6]
 	}
@@ -84,7 +86,7 @@ func (r Report) WriteCSV(output io.Writer) error {
 		outcome := r.Outcomes[index]
 		writer.WriteRow([]string{
 			formatNonZero(uint64(row.Number)), ledger.FormatAccount(row.Recipient), r.Currency.Format(row.Amount), row.Reference,
-			string(outcome.Status), outcome.Reason, formatNonZero(outcome.Height), outcome.Payer, outcome.Transaction,
+			string(outcome.Status), outcome.Reason, formatNonZero(outcome.Height), outcome.Payer, outcome.Transaction, r.Name, outcome.Approvers,
 		}[:len(header)]...)
 	}
 	return writer.Flush()

@@ -13,12 +13,9 @@ import (
 	"os"
 	"slices"
 
-	"github.com/gofrs/flock"
-
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // A chain file is the magic line, the chain id, a frame with the opening allocation, and one frame per block. A frame
@@ -114,17 +111,22 @@ func (r *Replay) Run(ctx context.Context, input io.Reader) (*Ledger, error) {
 		return nil, fmt.Errorf("opening allocation: %w", err)
 	}
 	r.verifiedSize = int64(len(header))
-	err = r.acceptFrame(current, len(payload))
-	for err == nil {
+	if err := r.acceptFrame(current, len(payload)); err != nil {
+		return current, err
+	}
+	return current, r.resume(ctx, current, input)
+}
+
+// resume applies the frames of input to current.
+func (r *Replay) resume(ctx context.Context, current *Ledger, input io.Reader) error {
+	for {
 		blocks, sizes, readError := readBatch(input)
-		if err = r.applyBatch(ctx, current, blocks, sizes); err == nil && readError != nil {
-			if errors.Is(readError, io.EOF) {
-				return current, nil
-			}
-			err = fmt.Errorf("block %d: %w", current.Header.Height+1, readError)
+		if err := r.applyBatch(ctx, current, blocks, sizes); err != nil || errors.Is(readError, io.EOF) {
+			return err
+		} else if readError != nil {
+			return fmt.Errorf("block %d: %w", current.Header.Height+1, readError)
 		}
 	}
-	return current, err
 }
 
 // readBatch returns the next blocks and their payload sizes. With an error, it returns the blocks before it.
@@ -179,69 +181,4 @@ func (r *Replay) RunFile(ctx context.Context, path string) (*Ledger, error) {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return result, err
-}
-
-// ExportChain creates the chain file at path, or extends it, up to the validator's latest block. It writes only
-// blocks that it has verified, and resumes an interrupted export.
-func ExportChain(ctx context.Context, client *api.Client, path string, onProgress func(height, lastHeight uint64)) (_ *Ledger, err error) {
-	latest, err := client.GetHeader(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
-		if err := createChainFile(ctx, client, path); err != nil {
-			return nil, err
-		}
-	}
-	lock := flock.New(path)
-	if isLocked, err := lock.TryLock(); !isLocked {
-		return nil, errors.Join(fmt.Errorf("%s is in use by another export", path), err)
-	}
-	defer func() { err = errors.Join(err, lock.Unlock()) }()
-	replay := Replay{Genesis: client.Genesis, OnBlock: func(current *Ledger) error {
-		onProgress(current.Header.Height, max(latest.Height, current.Header.Height))
-		return nil
-	}}
-	current, err := replay.RunFile(ctx, path)
-	if current != nil && errors.Is(err, errTruncated) {
-		err = os.Truncate(path, replay.verifiedSize)
-	}
-	if err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
-	for current.Header.Height < latest.Height {
-		blocks, err := client.GetBlocks(ctx, current.Header.Height+1)
-		if err != nil {
-			return nil, err
-		}
-		for _, block := range blocks {
-			if err := current.applyBlock(block, false); err != nil {
-				return nil, fmt.Errorf("block %d from the validator: %w", current.Header.Height+1, err)
-			}
-			if _, err := file.Write(encodeFrame(encodeBlock(block))); err != nil {
-				return nil, err
-			}
-			_ = replay.OnBlock(current) // It only reports progress.
-		}
-	}
-	return current, nil
-}
-
-func createChainFile(ctx context.Context, client *api.Client, path string) error {
-	allocation, err := client.GetAllocation(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := newLedger(client.Genesis, allocation); err != nil {
-		return fmt.Errorf("opening allocation from the validator: %w", err)
-	}
-	return vfs.ReplaceFile(path, func(output io.Writer) error {
-		_, err := output.Write(append(encodeFileHeader(client.Genesis), encodeFrame(allocation)...))
-		return err
-	})
 }

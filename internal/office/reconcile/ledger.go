@@ -1,5 +1,5 @@
 // Package reconcile is the auditor's side: it exports the chain to a file, verifies that file offline by executing
-// it from genesis, and derives reports from the execution.
+// it from genesis, and derives reports from the certified blocks and state.
 package reconcile
 
 import (
@@ -21,12 +21,13 @@ type Ledger struct {
 	Genesis *chain.Genesis
 	Header  chain.Header
 	State   *ledgerstate.State
-	// TransactionCount covers all verified blocks.
+	// TransactionCount covers the blocks that this value has executed.
 	TransactionCount int
 
-	scheme    chain.Scheme
-	directory *chain.Directory
-	execution *ledgerstate.Execution // of Header; nil at height 0
+	scheme     chain.Scheme
+	directory  *chain.Directory
+	execution  *ledgerstate.Execution // of Header; nil at height 0 and after a checkpoint
+	transition *chain.Transition      // of Header, if it changed the roster
 }
 
 func newLedger(genesis *chain.Genesis, encodedAllocation []byte) (*Ledger, error) {
@@ -102,16 +103,11 @@ func (l *Ledger) applyBlock(block api.Block, isCertified bool) error {
 	l.State.Commit(execution)
 	l.Header, l.directory, l.execution = header, assembled.Directory, execution
 	l.State.SetParent(l.Header, l.directory.Roster)
+	if l.transition = nil; actions.Change != nil {
+		l.transition = &chain.Transition{Proof: proof, Change: actions.Change.Change}
+	}
 	l.TransactionCount += execution.TransactionCount
 	return nil
-}
-
-// ListTransactions returns the transactions of the block at Header.
-func (l *Ledger) ListTransactions() ([]ledger.ExecutedTransaction, error) {
-	if l.execution == nil {
-		return nil, nil
-	}
-	return ledger.DecodeBlock(l.execution.Body, l.execution.Results)
 }
 
 // GetTime returns the start of the slot that Header names.

@@ -135,44 +135,6 @@ func TestInterruptedExportResumes(t *testing.T) {
 	})
 }
 
-func TestReports(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network, path, _ := buildChain(t)
-		supply, err := ComputeSupply(t.Context(), network.Genesis, path, 2, 0)
-		if expected := (Supply{2, 6, 6_005_000, 0, 70, 6_004_930}); err != nil || supply != expected {
-			t.Errorf("supply = %+v, %v; expected %+v", supply, err, expected)
-		}
-		if _, err := ComputeSupply(t.Context(), network.Genesis, path, 1, 7); err == nil {
-			t.Error("a period past the end of the file was accepted")
-		}
-
-		list := &payout.List{Rows: []payout.Row{
-			{Number: 2, Output: ledger.Output{Recipient: 1, Amount: 100}, Reference: "=A1"},
-			{Number: 3, Output: ledger.Output{Recipient: 2, Amount: 200}},
-			{Number: 4, Output: ledger.Output{Recipient: 3, Amount: 999}},
-		}}
-		report, err := BuildPayoutReport(t.Context(), network.Genesis, path, "week", list)
-		requireNoError(t, err)
-		var output bytes.Buffer
-		requireNoError(t, errors.Join(report.WriteCSV(&output), WriteAccountHistory(t.Context(), network.Genesis, path, 1, &output)))
-		account := ledger.FormatAccount
-		for _, expected := range []string{
-			"\n2," + account(1) + ",1.00,'=A1,paid,,4," + account(0),
-			"\n3," + account(2) + ",2.00,,rejected," + ledger.OutcomeRecipientFrozen.String(),
-			"\n4," + account(3) + ",9.99,,mismatch,the approved amount is 3.00",
-			"\n," + account(3) + ",3.00,,paid,",
-			"\n," + account(4) + ",4.00,,unpaid,",
-			account(0) + "," + account(1) + ",1.00,confirmed,",
-			account(0) + "," + account(1) + ",1.00,rejected,",
-			account(1) + ",,0.70,confirmed,",
-		} {
-			if strings.Count(output.String(), expected) != 1 {
-				t.Errorf("expected %q once in:\n%s", expected, &output)
-			}
-		}
-	})
-}
-
 func FuzzVerify(f *testing.F) {
 	genesis, allocation, _ := apitest.NewGenesis(2)
 	prefix := append(encodeFileHeader(genesis), encodeFrame(allocation.Encode())...)

@@ -125,13 +125,25 @@ func iterateRecords(text []byte, delimiter rune) iter.Seq2[Row, error] {
 	}
 }
 
+// RowOutput is an output with a format of its own. A Writer passes it the rows unchanged, and writes no CSV.
+type RowOutput interface {
+	io.Writer
+	WriteRow(cells []string)
+	Flush() error
+}
+
 // Writer writes UTF-8 CSV in which no cell is evaluated as a formula.
 type Writer struct {
 	writer *csv.Writer
+	rows   RowOutput
 }
 
 // NewWriter writes the byte-order mark by which Excel recognises UTF-8, and the header.
 func NewWriter(output io.Writer, header ...string) (*Writer, error) {
+	if rows, hasFormat := output.(RowOutput); hasFormat {
+		rows.WriteRow(header)
+		return &Writer{rows: rows}, nil
+	}
 	if _, err := io.WriteString(output, "\ufeff"); err != nil {
 		return nil, err
 	}
@@ -142,6 +154,10 @@ func NewWriter(output io.Writer, header ...string) (*Writer, error) {
 
 // WriteRow buffers one row. Flush reports any write error.
 func (w *Writer) WriteRow(cells ...string) {
+	if w.rows != nil {
+		w.rows.WriteRow(cells)
+		return
+	}
 	escaped := make([]string, len(cells))
 	for index, cell := range cells {
 		escaped[index] = escapeFormula(cell)
@@ -151,6 +167,9 @@ func (w *Writer) WriteRow(cells ...string) {
 
 // Flush writes the buffered rows and returns the first write error.
 func (w *Writer) Flush() error {
+	if w.rows != nil {
+		return w.rows.Flush()
+	}
 	w.writer.Flush()
 	return w.writer.Error()
 }

@@ -1,0 +1,53 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+)
+
+// Bounds limits a report to a period. A zero field sets no limit.
+type Bounds struct {
+	FirstHeight, LastHeight uint64
+	// Start is inclusive and End exclusive. A block's time is the start of its slot.
+	Start, End time.Time
+}
+
+// Period is a range of blocks. It is empty if FirstHeight is LastHeight + 1.
+type Period struct{ FirstHeight, LastHeight uint64 }
+
+// FindPeriod returns the blocks of the archive within bounds.
+func (a *Archive) FindPeriod(bounds Bounds) (Period, error) {
+	height := a.Last.Header.Height
+	switch required := max(bounds.FirstHeight, bounds.LastHeight); {
+	case bounds.LastHeight != 0 && bounds.LastHeight < bounds.FirstHeight:
+		return Period{}, fmt.Errorf("heights %d to %d are not a range", bounds.FirstHeight, bounds.LastHeight)
+	case !bounds.End.IsZero() && !bounds.Start.Before(bounds.End):
+		return Period{}, errors.New("the period ends before it starts")
+	case required > height:
+		return Period{}, fmt.Errorf("%s ends at height %d, before height %d", a.path, height, required)
+	case bounds.Start.After(a.Last.GetTime()):
+		return Period{}, fmt.Errorf("%s ends at %s, before the period; export the chain again", a.path, a.Last.GetTime().Format(time.RFC3339))
+	}
+	period := Period{max(bounds.FirstHeight, 1), cmp.Or(bounds.LastHeight, height)}
+	startCount, startError := a.countBlocksBefore(bounds.Start, 0)
+	endCount, endError := a.countBlocksBefore(bounds.End, height)
+	period.LastHeight = min(period.LastHeight, endCount)
+	period.FirstHeight = min(max(period.FirstHeight, startCount+1), period.LastHeight+1)
+	return period, errors.Join(startError, endError)
+}
+
+// countBlocksBefore returns defaultCount for the zero limit.
+func (a *Archive) countBlocksBefore(limit time.Time, defaultCount uint64) (count uint64, err error) {
+	if limit.IsZero() {
+		return defaultCount, nil
+	}
+	count = uint64(sort.Search(int(a.Last.Header.Height), func(index int) bool {
+		probed, readError := a.readBlock(uint64(index) + 1)
+		err = cmp.Or(err, readError)
+		return readError != nil || !probed.time.Before(limit)
+	}))
+	return count, err
+}
