@@ -127,8 +127,9 @@ func (s udpSocket) Send(to netip.AddrPort, data []byte) {
 }
 
 type load struct {
-	phones []*client.Client
-	start  time.Time
+	phones       []*client.Client
+	start        time.Time
+	usageAtStart []client.Usage
 
 	mutex    sync.Mutex
 	payments []record.Payment
@@ -175,6 +176,10 @@ func (l *load) recordUpdate(payment client.Payment) {
 }
 
 func (l *load) offerPayments(interval time.Duration) error {
+	time.Sleep(time.Until(l.start))
+	for _, phone := range l.phones {
+		l.usageAtStart = append(l.usageAtStart, phone.GetHealth().Usage)
+	}
 	end, meanGap := time.Duration(*slotCount)*interval, float64(paymentPeriodSlots*interval)/float64(len(l.phones))
 	for at := time.Duration(0); at < end; at += time.Duration(rand.ExpFloat64() * meanGap) {
 		time.Sleep(time.Until(l.start.Add(at)))
@@ -247,7 +252,9 @@ func (l *load) printGroup(first int, group *capture.Capture) {
 			}
 		}
 		health := l.phones[first+index].GetHealth()
-		lateCount, sentCount, leadSum = lateCount+health.Usage.LateFrames, sentCount+health.Usage.PacketsSent, leadSum+health.Lead
+		lateCount += health.Usage.LateFrames - l.usageAtStart[first+index].LateFrames
+		sentCount += health.Usage.PacketsSent - l.usageAtStart[first+index].PacketsSent
+		leadSum += health.Lead
 		if health.UsesFallback {
 			fallbackCount++
 		}
