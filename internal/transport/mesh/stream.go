@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// maxStreamMessages also bounds the span of unfinished message IDs, which must
-	// stay within the receiver's replay window.
-	maxStreamMessages = 1024
+	// maxIDSpan keeps the IDs of the messages in flight within the receiver's replay window. Later messages wait.
+	maxIDSpan = 1920
+	// In a small network one link carries most of an entry's onions.
+	maxStreamMessages = 16384
 	maxStreamBytes    = 4 << 20
 
 	maxDelayedBytes = 64 << 20
@@ -110,7 +111,7 @@ func (s *stream) findNextFragment() (next fragmentReference, ok bool) {
 	if len(s.lost) > 0 {
 		next = s.lost[0]
 	}
-	if next.message == nil || s.peer.current == nil {
+	if next.message == nil || s.peer.current == nil || next.message.id-s.messages[0].id >= maxIDSpan {
 		return next, false
 	}
 	return next, !next.message.isReliable() || !s.isWindowed() || s.mayProbe || s.inFlightBytes < s.peer.windowBytes

@@ -110,3 +110,22 @@ func TestPingPrecedesABacklogOfOnions(t *testing.T) {
 		}
 	})
 }
+
+// The first onion is lost for as long as the others fill the receiver's window of message IDs.
+func TestOneLinkCarriesAllOnionsOfAnEntry(t *testing.T) {
+	runNetwork(t, 2, 0, func(t *testing.T, n *testNetwork) {
+		const firstSize = 1400
+		start, expected := time.Now(), [][]byte{makeMessage(0, firstSize)}
+		n.setFilter(func(_, _ int, data []byte) bool {
+			return len(data) < firstSize || len(data) == DefaultDatagramSize || time.Since(start) > time.Second
+		})
+		for index := 1; index < 3750; index++ {
+			expected = append(expected, makeMessage(index, 520))
+		}
+		for _, onion := range expected {
+			n.nodes[0].SendAt(start, 1, onion)
+		}
+		advanceClock(lifetimes[egress.ClassMix])
+		requireMessages(t, n.nodes[1], expected...)
+	})
+}
