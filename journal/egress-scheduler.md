@@ -42,3 +42,10 @@ figure is with the garbage collector off, the one in brackets from a second run 
 
 The last two rows are choices for the code that checks blocks: leave one P free, and run at a lower priority. They help only
 once the pacer no longer limits throughput.
+
+## The office API
+
+API responses used to bypass the scheduler, so a chain export filled the link's queue ahead of mix packets. A TCP connection now
+takes grants of 3 ms of the uplink, after all datagrams. One grant per 4 ms tick caps a connection at 71% of the link; a whole tick
+would double what a mix packet can wait. A connection that gets no grant for 250 ms proceeds with one, so that a submission is still
+answered under load. This is checked on a simulated clock only.

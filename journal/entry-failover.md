@@ -33,6 +33,43 @@ D is a slot slower and meets the target. It gives up nothing when the entry dies
 because a stall is the commoner event, and under C a stall hurt all phones for a minute. Both runs had two moves for each
 affected phone, out and back (3,007 and 2,887 for about 1,500 phones).
 
+## One slot at the worst instant
+
+The target then fell to 25 s, which allows one lost slot, and the slot's frame moved to about 3.5 s after the boundary. That leaves
+5 s between "the frame is late" and the next payload packet, where B and C had almost none. So option A came back, with what made
+C a storm taken out:
+
+| step | why |
+|---|---|
+| Ping only if the slot's frame has not come, timed back from the next packet (4.5 to 6.5 s) | Nothing extra is sent in a normal slot. My old objection, that pings reveal the load, was empty: the frame's own time does. |
+| Handshakes need a missing frame *and* an unanswered ping, and are spread over 1.5 s | A late block alone causes none. |
+| The phone moves only just before its packet | An entry that recovers by then loses no phone, and the group decides at one moment. |
+| A repeated initiation gets a copy of the response | 0.5 µs in place of 210 µs, so retries do not feed an overload. |
+| The handshake queue holds 4,096, not 2,048 | 3,750 phones cost 0.8 s of a core (1.65 s without AVX-512), by `BenchmarkAnswerInitiation`. Not measured as a burst on real sockets. |
+
+`go test ./client -run FailoverBudget -v -failover-phones 90` has 4G, 3G and 2G phones with loss on a simulated clock. Two
+neighbouring entries of four die at five offsets from the boundary of a payment's first packet.
+
+| death at | phones more than one slot late, without the ping | with it (two runs) |
+|---|---|---|
+| −2 s | 0 of 130 | 0 of 284 |
+| −0.5 s | 89 of 141 | 0 of 261 |
+| −0.05 s | 139 of 139 | 0 of 277 |
+| +1 s | 132 of 133 | 0 of 271 |
+| +3 s | 133 of 133 | 1 of 252 |
+
+Each phone completed 1.6 handshakes. 9 of 1,345 were on another backup than their group when the next packet left. One slot is
+still not guaranteed when the chain is slow as well: an entry that answers the ping and dies before its late frame costs two.
+
+## A partitioned entry says so
+
+By its frames, a partitioned entry looks like a slow chain. Asking other entries for their height in every slow slot would cost each
+phone three exchanges (one backup is in the same partition a quarter of the time), at the moment of overload. Going silent when cut
+off would reuse the dead-entry path, but the phone may have pinged just before, and cover would stop in a total outage. The entry
+itself can tell within 2 s, for 7.5 pings a second: it hears less than a third of the stake, which is exactly when the chain can go on
+without it. It sets a flag on its datagrams and pings each phone. `TestFailedEntryCostsItsPhonesOneSlot` sweeps both faults over the
+slot with whole nodes. The slower rules below remain for an entry that lies.
+
 ## Entries that answer and do not deliver
 
 A partitioned entry keeps acknowledging and sends its old header, which looks the same as a halted chain. Counting

@@ -47,3 +47,39 @@ measured, because a user-space emulator cannot drop its packets.
 
 Without CPU load there are 1,671 retransmissions per slot, so most under load are still needless. A longer timeout would remove
 them but slow every real loss, and they are about 1% of all datagrams.
+
+## Fewer datagrams at five times the load
+
+With 520 B onions an entry sends 47 to each middle per slot, and each had its own datagram and nearly its own acknowledgement. One
+entry and 80 middles on `home` links, on a simulated clock, mean of eight slots; one run each:
+
+| 3,750 onions a slot | data datagrams | data kB | acknowledgements | their kB | latency p50 / p99.9, ms |
+|---|---|---|---|---|---|
+| before | 3,770 | 2,217 | 2,480 | 186 | 455 / 793 |
+| coalescing alone | 1,911 | 2,092 | 1,702 | 122 | 427 / 766 |
+| deferred acknowledgements alone | 3,769 | 2,190 | 641 | 46 | 451 / 771 |
+| **both** | **1,908** | **2,091** | **572** | **41** | 428 / 778 |
+
+The last three rows also have 7 B less header. At 750 onions, datagrams fall from 1,297 to 829, and the slowest onion of 6,000 rises
+from 247 to 335 ms: a lost onion whose successor comes late waits up to 100 ms longer. A fixed longer delay would charge that to every
+loss. The sender knows its delay queue, so it asks for the deferral only while more onions wait for that peer, and the last one, on
+which the drain depends, is never deferred.
+
+I expected CPU to matter. It does not: parsing several frames made `BenchmarkMessage` slower (2.7 to 3.2 µs, on a busy machine), and
+in a run with 3,000 phones on each entry the profile showed no transport function above the socket calls, with all six validators at
+0.2 cores. The uplink is the limit. That run did find a fault. A stream refused its 1,025th
+unacknowledged message, so with only two middles 23% of the onions were dropped. Messages beyond the receiver's ID window now wait.
+
+Acknowledgements of onions now leave before onions. By reasoning, not by measurement: at this load a middle has a backlog of its own
+for most of a second, during which it would acknowledge nothing.
+
+## Replayed initiations
+
+"No timestamp" was right and its argument was incomplete. A replay could not displace a session in use, but it could use up the
+one answer per 100 ms and replace the unconfirmed session, and so keep a restarted validator out for good. Several unconfirmed
+sessions would only raise the number of recorded initiations that an attacker needs. A challenge that each accepted initiation uses
+up makes replays stateless, for one more round trip per handshake. The limit on challenges is per distinct initiation, since any
+limit per peer can be used up again.
+
+The phone link had the same fault: four replays evicted a phone's pending handshake. A challenge would cost 2G a second in a failover,
+so there nothing is evicted, and the handshake rate limit bounds the table (about 60,000 entries).
