@@ -175,8 +175,8 @@ func (n *Network) WaitForStatus(index int, description string, condition func(no
 	return status
 }
 
-// OpenPhone starts the only phone of an opening account.
-func (n *Network) OpenPhone(account uint32) *client.Client {
+// GetPhoneConfig returns the configuration of the only phone of an opening account, with an empty store.
+func (n *Network) GetPhoneConfig(account uint32) client.Config {
 	genesisFile, err := os.ReadFile(n.GenesisPath)
 	n.RequireNoError(err)
 	config := client.Config{Store: new(client.MemoryStore)}
@@ -189,7 +189,12 @@ func (n *Network) OpenPhone(account uint32) *client.Client {
 		conn, err := n.fabric.listenUDP(address.String(), func(batch []udp.Datagram) { receive(batch[0].Address, batch[0].Data) })
 		return phoneSocket{conn}, err
 	}
-	phone, err := client.Open(config)
+	return config
+}
+
+// OpenPhone starts the only phone of an opening account.
+func (n *Network) OpenPhone(account uint32) *client.Client {
+	phone, err := client.Open(n.GetPhoneConfig(account))
 	n.RequireNoError(err)
 	n.t.Cleanup(func() { _ = phone.Close() })
 	return phone
