@@ -55,3 +55,42 @@ why all public-key work is in `NewEnvelope` and is not done hop by hop.
 
 A separate Python script, using the `cryptography` package, reproduced the MACs, replay tags, next headers and reply
 padding of the committed vectors. It did not cover the Adiantum layer.
+
+# Format 2: two HPKE layers
+
+Commit `8dc0377` is the last with the KEM Sphinx format above.
+
+## Problem
+
+A phone's budget of 0.6 MB an hour is 1,667 B per slot, in both directions and with all headers. The old packet alone took
+1,088 B up, and its reply and beacon 1,330 B down.
+
+## Where the bytes went
+
+| step | packet | reply | why it is safe |
+|---|---|---|---|
+| 8338c1c | 1,024 B | 853 B | |
+| no reply block ([reply-path.md](reply-path.md)) | 893 | 853 | |
+| no layer for the entry | 836 | 853 | The phone's Noise session already encrypts to the entry, drops replays and has forward secrecy. Tor's first hop makes the same saving. |
+| AEAD layers in place of a MAC, a wide-block cipher and 16 zeros | 810 | 852 | Layers are stratified, so a mix knows its position and a packet may shrink. |
+| 400 B of request and 480 B of answer | **505** | **496** | [ledger-confirmation.md](ledger-confirmation.md) |
+
+With AEAD layers the first honest mix drops a tagged packet. Sphinx carries an altered payload to the exit, which let an entry
+and an exit recognise a packet by destroying it. The shortened reply block, our own unreviewed construction, is gone.
+
+## Header kinds
+
+Microseconds on one core at a load average of 15 to 18, median of three. The blinded header is in `blinded_test.go`.
+
+| header | packet | unwrap in eights: kernels / libraries | all mixes of a round trip | phone: kernels / libraries |
+|---|---|---|---|---|
+| KEM Sphinx, five hops | 1,024 B | 7.3 / 41 | 36 / 205 | 46 / 243 |
+| **one HPKE key per layer** | 505 B | 9.1 / 36 | 18 / 72 | 46 / 95 |
+| one blinded element, as in the Sphinx paper | 473 B | middle 12.6 / 70 | 22 / 106 | 77 / 156 |
+
+Blinding saves 32 B, which is 2% of a phone's data and 10 ms at the entry's uplink. It doubles the middle's cost on machines
+without AVX-512, and it is no longer RFC 9180, so there would be no outside implementation to test against. With five hops,
+as the design document assumed, it would have saved 128 B and won.
+
+I expected HPKE's seven HMACs to be lost in the noise. With the kernels they are half of an unwrap, and an envelope for two
+hops costs what one for five did, since both take one pass through the eight lanes. It is 7 ms per mix and slot.

@@ -76,3 +76,41 @@ median: 4G payments take 0.7 s longer.
 The phone does not estimate a clock offset and a one-way delay separately, which would need a symmetric path; 2G's is
 0.2 s slower up than down. Each acknowledgement carries the arrival time, and the phone predicts arrivals from its own send
 times. Every datagram has its own counter, so a retransmitted frame still gives an unambiguous sample.
+
+# Format 2: coding the frame on 2G
+
+With a 527 B frame the first option under "Not built" fits the 2G budget of 0.9 MB an hour. Rows marked * are on paper; the
+others are 43,200 frames of `TestLinkBudget`.
+
+| 2G | lead | missed, independent loss | MB/h |
+|---|---|---|---|
+| doubled retransmission (before) | 2.19 s | 0.015% | 1.20 |
+| two copies at once * | 0.8 s | 0.28% | 0.78 |
+| three copies * | 0.9 s | 0.014% | 1.0 |
+| any 2 of 4 shards * | 0.8 s | 0.058% | 0.80 |
+| **any 3 of 6 shards** | 0.85 s | 0.002% (0.01% on paper) | 0.83 |
+
+My first choice was two copies, because 0.028% over all phones is inside the limit of 0.05%. The audit showed that the limit
+is far too loose: a further 0.01% of missed frames on all links takes the anonymity set after 1,000 payments from 58,000 to
+50,500, since each miss rules a phone out for good.
+
+Faster links keep retransmission. Coding would take 3G from 0.53 to 0.8 MB/h to save 0.4 s.
+
+## Bursts undo it
+
+With `loss_burst_ms = 150`, all six shards leave within 280 ms and often fall in one burst: 2G then misses 2.45% of its frames,
+and the audit identifies every 2G account. Spreading the shards would cost every phone the time that coding saved. So the phone
+finds out. The entry's slot frame says whether it forwarded a packet, and after the second miss the phone adds one timeout
+to its lead, for four times as long after each further miss.
+
+| bursts of 150 ms | mean lead | missed |
+|---|---|---|
+| 4G | 0.59 s | 0.06% |
+| 3G | 0.83 s | 0.09% |
+| 2G, with the extension | 2.05 s | 0.19% |
+
+The first version extended after one miss. `TestStalledEntryCostsOneSlotAndNoHandshake` failed, rightly: one stall of an entry
+would have slowed all of its phones for half an hour. The floor then rose from 0.45–0.70 s to 0.62–0.74 s, which gives 4G a
+third independent attempt and does not move the p99, since 3G needs 0.74 s anyway.
+
+Bursts still miss the limit of 0.05%, on every link. Meeting it needs a further timeout in everybody's lead, about 0.45 s of the p99.

@@ -26,3 +26,12 @@ The slot number tells a hop nothing under `slotted`, where all payload packets o
 ## What it assumes
 
 Network time must not step back by more than a slot. The first design kept a persistent high-water mark against that. It was dropped because it turns a clock that was wrong in the forward direction into a mix that refuses everything until that time arrives, which is the "clock jump halts the network" failure in another form. Network time is a stake-weighted median of monotonic clocks, so stepping it back takes validators with a third of the stake or more restarting with wrong clocks.
+
+## Format 2: deaf for at most the slot in progress
+
+The 5 to 15 s came from one fact: an entry received packets half a slot early, so every mix accepted the next slot from then
+on, and had to refuse it after a restart. The entry no longer unwraps anything, and no honest hop sends a packet before its
+slot starts. The margin is now 0.5 s, for the error of network time, and a restarted mix carries the next boundary's
+payload. A durable high-water mark would have done the same with an fsync in every slot, and an old disk would defeat it.
+
+Under `poisson` a restarted mix still refuses the rest of the current slot.

@@ -1,0 +1,21 @@
+# Quotas by peer, by pair and by phone
+
+## Problem
+
+A mix kept 30% of its uplink for consensus with one counter per slot, and allowed each peer 20,000 packets, more than the
+counter. One validator that sent 12,000 onions a slot therefore used up the middles' capacity, and payments took 75 s.
+
+## Choice
+
+Each peer gets the capacity divided by the live members of its layer: about 190 packets at the design point, where an honest
+entry sends 9, or 47 at five times the phones, and twice that while it is a backup. Fair queuing would use idle shares
+better, but a mix cannot hold packets back to schedule them fairly without changing their delays.
+
+That alone is not enough. A faulty entry can stay within its quota at all 80 middles and address every packet to one exit.
+Each honest middle then exceeds its own quota there, and the exit drops other entries' packets. So a middle also limits each
+pair of previous and next hop to four equal shares, and at least 10. An honest pair has a Poisson mean of 0.1 to 1.2, so it
+reaches 10 about once in ten million slots.
+
+A phone has one payload packet and four loops per slot. Payload arrives first in a slot, so loops cannot displace it.
+
+`TestFloodDisplacesOnlyItsSendersPackets` sends twice a middle's capacity ahead of an honest packet.
