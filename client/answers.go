@@ -13,37 +13,69 @@ import (
 // maxWaitingAnswers bounds the answers that arrived before the header that proves them.
 const maxWaitingAnswers = 4
 
+var errWrongRoot = fmt.Errorf("%w: answer does not match the certified account root", ErrInvalidProof)
+
 // certifiedHeader is a verified block proof and the roster changes that lead to its signers.
 type certifiedHeader struct {
 	proof       chain.BlockProof
 	transitions []chain.Transition
 }
 
-// openedAnswer is a decrypted, unverified answer to a payload packet.
-type openedAnswer struct {
-	*ledger.Answer
-	packet uint64
+// waitingAnswer is a decoded, unverified answer. An exit answers before the block is certified, so
+// the header at height may come later, or be that of another block.
+type waitingAnswer struct {
+	packet, height uint64
+	apply          func(certifiedHeader) error
 }
 
-// provenStatement is a statement that matches a certified header.
-type provenStatement struct {
-	*ledger.Statement
+// provenPage is the end of a sent history, verified against header.
+type provenPage struct {
 	header certifiedHeader
+	proof  *ledger.AccountProof
+	page   ledger.Page
 }
 
-// handleAnswer processes the sealed answer to a packet. An error means that it was forged or damaged.
-func (w *wallet) handleAnswer(packet uint64, sealed []byte) error {
-	answer, err := ledger.OpenAnswer(w.key, sealed)
-	if err != nil {
-		return err
-	}
+// handleAnswer processes the answer to a packet. An error means that it was forged, damaged or for a block that was not saved.
+func (w *wallet) handleAnswer(packet uint64, data []byte) error {
 	w.mutex.Lock()
 	defer w.unlock()
+	index := slices.IndexFunc(w.sentRequests, func(sent *sentRequest) bool { return sent.packet == packet })
+	if index < 0 || w.failure != nil {
+		return nil
+	}
+	sent := w.sentRequests[index]
+	handle := w.handleCarriedAnswer
+	if sent.group == outbox.OwnGroup {
+		if handle = w.handleConfirmation; len(sent.transactions) == 0 {
+			handle = w.handleQueryAnswer
+		}
+	}
+	return errors.Join(w.applyAndCommit(packet, func() error { return handle(sent, data) }), w.processWaiting())
+}
+
+// applyAndCommit runs a change that the reply to packet causes, or a code if packet is 0.
+func (w *wallet) applyAndCommit(packet uint64, apply func() error) error {
+	if w.failure != nil {
+		return w.failure
+	}
+	w.freezeQuery(packet)
+	before := w.getBalance()
+	err := apply()
+	if commitErr := w.commit(); commitErr != nil {
+		return commitErr
+	}
+	if balance := w.getBalance(); balance != before {
+		queueCallback(w, w.config.OnAccountUpdate, balance)
+	}
+	return err
+}
+
+// awaitHeader makes processWaiting call apply with the certified header at height.
+func (w *wallet) awaitHeader(packet, height uint64, apply func(certifiedHeader) error) {
 	if len(w.waiting) == maxWaitingAnswers {
 		w.waiting = slices.Delete(w.waiting, 0, 1)
 	}
-	w.waiting = append(w.waiting, openedAnswer{answer, packet})
-	return w.processWaiting()
+	w.waiting = append(w.waiting, waitingAnswer{packet, height, apply})
 }
 
 // retryAnswers processes the answers that lacked their header.
@@ -56,18 +88,12 @@ func (w *wallet) retryAnswers() error {
 func (w *wallet) processWaiting() (err error) {
 	// The flag is set before the lookup, so a header that arrives in between causes a retry.
 	w.awaitsHeader.Store(true)
-	w.waiting = slices.DeleteFunc(w.waiting, func(answer openedAnswer) bool {
-		statement := provenStatement{Statement: answer.Statement}
-		if answer.Statement != nil {
-			var found bool
-			if statement.header, found = w.findHeader(answer.Statement.Height); !found {
-				return answer.Statement.Height < w.account.Balance.Height
-			}
+	w.waiting = slices.DeleteFunc(w.waiting, func(answer waitingAnswer) bool {
+		header, found := w.findHeader(answer.height)
+		if found && w.failure == nil {
+			err = errors.Join(err, w.applyAndCommit(answer.packet, func() error { return answer.apply(header) }))
 		}
-		if w.failure == nil {
-			err = errors.Join(err, w.applyAnswer(answer.packet, statement, answer.Page))
-		}
-		return true
+		return found || answer.packet+requestLifetimePackets < w.lastPacket
 	})
 	if len(w.waiting) == 0 {
 		w.waiting = nil
@@ -76,143 +102,122 @@ func (w *wallet) processWaiting() (err error) {
 	return err
 }
 
-func (w *wallet) applyAnswer(packet uint64, statement provenStatement, page *ledger.Page) (err error) {
-	w.freezeQuery(packet)
-	before := w.getBalance()
-	if statement.Statement != nil {
-		if err := w.verifyStatement(statement); err != nil {
-			return err
-		}
-		err = w.applyStatement(packet, statement)
+func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
+	confirmation, err := ledger.DecodeConfirmation(data, w.account.Number, sent.transactions)
+	if err != nil {
+		return err
 	}
-	if page != nil && err == nil {
-		err = w.applyPage(packet, page)
+	if confirmation.Proof == nil {
+		return errors.New("confirmation has no proof")
 	}
-	if w.commit() == nil && w.config.OnAccountUpdate != nil {
-		if balance := w.getBalance(); balance != before {
-			w.notifications = append(w.notifications, func() { w.config.OnAccountUpdate(balance) })
+	w.awaitHeader(sent.packet, confirmation.Proof.Height, func(header certifiedHeader) error {
+		return w.applyConfirmation(sent.packet, header, confirmation)
+	})
+	return nil
+}
+
+// applyConfirmation verifies a confirmation for the wallet's account and applies it. packet is 0 for a receipt code.
+func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confirmation *ledger.Confirmation) error {
+	if !confirmation.Verify(header.proof.Header.AccountRoot) {
+		return errWrongRoot
+	}
+	if confirmation.SealedKey != nil && w.account.ViewKey == nil {
+		w.setViewKey(new(confirmation.SealedKey.Open(w.key)), packet)
+	}
+	if w.viewKey != nil {
+		if statement := confirmation.OpenStatement(ledger.GetPublicKey(w.key), *w.viewKey); statement != nil {
+			w.applyStatement(packet, header, statement)
+		} else if confirmation.SealedKey == nil {
+			w.dropUnverifiedViewKey(packet)
 		}
+	}
+	w.applySentPage(packet, provenPage{header, confirmation.Proof, confirmation.Page})
+	return nil
+}
+
+func (w *wallet) setViewKey(viewKey *ledger.ViewKey, packet uint64) {
+	w.viewKey = viewKey
+	w.hasViewKey.Set(viewKey != nil, packet)
+}
+
+func (w *wallet) dropUnverifiedViewKey(packet uint64) {
+	if w.account.ViewKey == nil && w.viewKey != nil {
+		w.setViewKey(nil, packet)
+	}
+}
+
+// openAnswer decrypts the answer to a query.
+func (w *wallet) openAnswer(packet uint64, data []byte) (*ledger.Answer, error) {
+	var viewKey ledger.ViewKey
+	if w.viewKey != nil {
+		viewKey = *w.viewKey
+	}
+	answer, err := ledger.OpenAnswerWithViewKey(w.key, viewKey, data)
+	switch {
+	case err != nil:
+		w.dropUnverifiedViewKey(packet)
+	case w.account.ViewKey == nil && answer.Statement == nil:
+		w.setViewKey(&answer.ViewKey, packet)
+	}
+	return answer, err
+}
+
+func (w *wallet) handleQueryAnswer(sent *sentRequest, data []byte) error {
+	answer, err := w.openAnswer(sent.packet, data)
+	switch {
+	case err != nil:
+	case answer.Statement != nil:
+		w.awaitHeader(sent.packet, answer.Height, func(header certifiedHeader) error { return w.applyQueryAnswer(sent.packet, header, answer) })
+	case answer.Page != nil:
+		w.applyReceivedPage(sent.packet, answer.Page)
+		w.advanceScan(sent.packet, answer.Page)
 	}
 	return err
 }
 
-func (w *wallet) verifyStatement(statement provenStatement) error {
-	if statement.ComputeRoot() != statement.header.proof.Header.AccountRoot {
-		return errors.New("statement does not match the certified account root")
-	}
+// applyQueryAnswer verifies an answer that has a statement and applies it. packet is 0 for a code.
+func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer *ledger.Answer) error {
+	statement := answer.Statement
 	isNumberKnown := w.account.Synchronized || w.config.Credentials.Enrolled
-	if statement.Key != [32]byte(w.key[32:]) || (isNumberKnown && statement.Number != w.account.Number) {
-		return errors.New("statement is for another account or key")
+	if !statement.Verify(header.proof.Header.AccountRoot) || isNumberKnown && statement.Number != w.account.Number {
+		return errWrongRoot
 	}
+	w.applyStatement(packet, header, statement)
+	proven := provenPage{header, statement.GetProof(), ledger.Page{Start: statement.Sent}}
+	if page := answer.Page; page != nil && len(page.Sent) > 0 && page.Verify(statement.Sent) {
+		proven.page = *page
+	} else if page != nil {
+		w.applyReceivedPage(packet, page)
+	}
+	w.applySentPage(packet, proven)
 	return nil
 }
 
-func (w *wallet) applyStatement(packet uint64, statement provenStatement) error {
+// applyStatement adopts a verified statement, unless the wallet knows a later state.
+func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement *ledger.Statement) {
 	account := &w.account
-	if statement.Sent.Count < account.Base.Count || statement.Height < account.Balance.Height {
-		return nil
+	if w.stageAccount(); account.ViewKey == nil {
+		account.ViewKey = slices.Concat(statement.Key[:], statement.ViewKey[:])
+		w.setViewKey(new(statement.ViewKey), packet)
 	}
-	defer func() { w.stage(accountKey, encodeRecord(account)) }()
+	if statement.Sent.Count < account.ProvenCount || statement.Height < account.Balance.Height {
+		return
+	}
+	slot := header.proof.Header.Slot
+	w.clock.addAnchor(clockAnchor{statement.Height, slot})
 	account.Balance = Balance{
 		Known: true, Account: statement.Number, AccountCount: statement.AccountCount,
 		Amount: statement.Balance, Frozen: statement.Frozen, Height: statement.Height,
-		Time: w.config.Network.genesis.GetSlotStart(statement.header.proof.Header.Slot),
+		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
 	}
-	w.advanceQueries(packet, statement.Statement)
-	if !account.Synchronized {
-		account.Number, account.Synchronized = statement.Number, true
-		w.signFromPacket = packet + outbox.ReplyLag
+	account.BalanceSentCount, account.NextSequence = statement.Sent.Count, max(account.NextSequence, statement.Sequences.End)
+	if packet != 0 {
+		w.advanceQueries(packet, statement, account.Balance.Time)
 	}
-	if statement.Sent.Count == account.Base.Count {
-		w.outbox.Resolve(account.Base.Count, packet)
-		return nil
+	// Without open payments there is nothing to learn from a long history.
+	isUnrelated := len(w.open) == 0 && statement.Sent.Count > account.Base.Count+maxForeignEntries
+	if !account.Synchronized || isUnrelated {
+		account.Number, account.Synchronized, w.queries.scan = statement.Number, true, nil
+		account.Base, account.BaseSequenceEnd, account.Settled = statement.Sent, statement.Sequences.End, nil
 	}
-	if len(w.transactions) == 0 {
-		return w.settleTransactions(packet, statement, ledger.Page{}, false)
-	}
-	candidates := make([][]chain.Hash, len(w.transactions))
-	for i, transaction := range w.transactions {
-		candidates[i] = []chain.Hash{transaction.Signed.ComputeID()}
-		if transaction.Cancel != nil {
-			candidates[i] = append(candidates[i], transaction.Cancel.ComputeID())
-		}
-	}
-	entries, err := statement.ResolveOutcomes(account.Base, candidates)
-	switch {
-	case errors.Is(err, ledger.ErrHistoryNeeded):
-		w.startHistoryScan(packet, statement)
-		return nil
-	case err != nil:
-		return err
-	}
-	return w.settleTransactions(packet, statement, ledger.Page{Start: account.Base, Sent: entries}, true)
-}
-
-// settleTransactions applies the proven entries of page to the transactions below
-// statement.Sent.Count and moves the base there. isWhole says that page ends at
-// statement.Sent, which a receipt needs.
-func (w *wallet) settleTransactions(packet uint64, statement provenStatement, page ledger.Page, isWhole bool) error {
-	baseCount := w.account.Base.Count
-	settled := w.transactions[:min(uint64(len(w.transactions)), statement.Sent.Count-baseCount)]
-	outcomes, err := expandOutcomes(settled, page)
-	if err != nil {
-		return err
-	}
-	for i, transaction := range settled {
-		w.stage(formatRecordKey(transactionPrefix, transaction.Sequence), nil)
-		if outcomes[i] == nil {
-			w.releaseRows(packet, transaction)
-			continue
-		}
-		w.updateRows(transaction, func(_ *payment, row *Row, outputIndex int) {
-			status, reason := convertOutcome(outcomes[i][outputIndex])
-			row.Reason = reason
-			w.finishRow(row, status)
-		})
-		if isWhole && !w.config.DiscardReceipts {
-			w.stage(receiptPrefix+transaction.Signed.ComputeID().String(), encodeRecord(encodeReceipt(statement, page, transaction.Signed)))
-		}
-	}
-	if statement.Sent.Count > baseCount+uint64(len(settled)) {
-		w.signFromPacket = packet + outbox.ReplyLag // Another device moved the next sequence number.
-	}
-	w.transactions = slices.Delete(w.transactions, 0, len(settled))
-	w.account.Base, w.queries.scan = statement.Sent, nil
-	w.outbox.Resolve(statement.Sent.Count, packet)
-	w.stage(accountKey, encodeRecord(&w.account))
-	return nil
-}
-
-// expandOutcomes returns the outcomes of each transaction's rows, or nil for one whose
-// sequence number a different transaction took.
-func expandOutcomes(transactions []*transactionRecord, page ledger.Page) ([][]ledger.Outcome, error) {
-	outcomes := make([][]ledger.Outcome, len(transactions))
-	for i, transaction := range transactions {
-		// The position in a verified page gives the sequence number.
-		index := transaction.Sequence - page.Start.Count
-		if index >= uint64(len(page.Sent)) {
-			return nil, fmt.Errorf("history lacks sequence number %d", transaction.Sequence)
-		}
-		if page.Sent[index].ID != transaction.Signed.ComputeID() {
-			continue
-		}
-		var err error
-		if outcomes[i], err = page.Sent[index].Outcomes.Expand(transaction.countRows()); err != nil {
-			return nil, err
-		}
-	}
-	return outcomes, nil
-}
-
-// releaseRows handles a transaction that is proven never to execute: its rows are cancelled
-// if the user asked for that, and are otherwise queued to be signed again.
-func (w *wallet) releaseRows(packet uint64, transaction *transactionRecord) {
-	w.updateRows(transaction, func(owner *payment, row *Row, _ int) {
-		row.Status, row.TransactionID = StatusQueued, ""
-		if owner.CancelRequested {
-			w.finishRow(row, StatusCancelled)
-		} else {
-			w.signFromPacket = packet + outbox.ReplyLag
-		}
-	})
 }

@@ -46,8 +46,11 @@ func Open(config Config) (*Client, error) {
 		return nil, err
 	}
 	wallet.findHeader, wallet.readUnconfirmedTimeout = connection.findHeader, connection.readUnconfirmedTimeout
-	if err := connection.start(); err != nil {
-		return nil, err
+	wallet.readLightClient = connection.readLightClient
+	if !config.Offline {
+		if err := connection.start(); err != nil {
+			return nil, err
+		}
 	}
 	wallet.mutex.Lock()
 	defer wallet.unlock()
@@ -57,8 +60,10 @@ func Open(config Config) (*Client, error) {
 
 // Close stops all traffic and all writes to the Store, which it does not close. It saves and
 // sends nothing, so it is equivalent to a crash. Open payments resume at the next Open.
-func (c *Client) Close() error {
-	err := c.connection.close()
+func (c *Client) Close() (err error) {
+	if !c.wallet.config.Offline {
+		err = c.connection.close()
+	}
 	c.wallet.close()
 	return err
 }

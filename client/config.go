@@ -39,12 +39,16 @@ type Config struct {
 	OnUpdate func(Payment)
 	// OnAccountUpdate is called like OnUpdate after each newer account proof.
 	OnAccountUpdate func(Balance)
+	// OnCarriedUpdate is called like OnUpdate after each change of a code that this phone carries.
+	OnCarriedUpdate func(Carried)
+	// Offline opens no socket. Everything that needs no network works, and payments stay queued.
+	Offline bool
 	// WallClock defaults to time.Now. It sets Payment.CreatedAt and carries the
 	// timeout of StatusUnconfirmed across a restart; the protocol never reads it.
 	WallClock func() time.Time
 	// MaxQueuedRows bounds the rows without a final outcome. Zero selects DefaultMaxQueuedRows.
 	MaxQueuedRows int
-	// HistoryLimit bounds the final payments, and the incoming payments, kept in Store.
+	// HistoryLimit bounds the final payments, the incoming payments and the final carried codes kept in Store.
 	// Zero selects DefaultHistoryLimit.
 	HistoryLimit int
 	// DiscardReceipts saves about 1.5 KB of storage per transaction in the history. It is off

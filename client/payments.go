@@ -3,15 +3,12 @@ package client
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 	"unicode/utf8"
 
-	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 const maxKeySize = 128
@@ -20,11 +17,13 @@ const maxKeySize = 128
 // packets that have room. It works while disconnected. Repeating an order returns the
 // existing payment. After a storage error the order may or may not be queued: reopen
 // the wallet and repeat it with the same key.
-func (c *Client) Pay(order Order) (Payment, error) {
+func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.addOrder(order, nil) }
+
+// addOrder stores a new order. If the order is still unpaid, prepare may change it within the same commit.
+func (w *wallet) addOrder(order Order, prepare func(added *payment)) (Payment, error) {
 	if err := order.validate(); err != nil {
 		return Payment{}, err
 	}
-	w := c.wallet
 	w.mutex.Lock()
 	defer w.unlock()
 	if w.failure != nil {
@@ -37,28 +36,32 @@ func (c *Client) Pay(order Order) (Payment, error) {
 		}
 		return existing.takeSnapshot(), nil
 	}
-	if len(w.usedKeys) > 0 && slices.Contains(w.usedKeys, w.formatUsedKey(order.Key)) {
+	if w.isUsedKey(order.Key) {
 		return Payment{}, ErrAlreadyFinal
 	}
 	if w.queuedRowCount+len(order.Outputs) > w.config.MaxQueuedRows {
 		return Payment{}, fmt.Errorf("%w: %d rows are queued, the order has %d, and the limit is %d",
 			ErrQueueFull, w.queuedRowCount, len(order.Outputs), w.config.MaxQueuedRows)
 	}
-	added := &payment{paymentRecord: paymentRecord{
-		Payment: Payment{Key: order.Key, Status: StatusQueued, Rows: make([]Row, len(order.Outputs)), CreatedAt: readWallClock(w.config)},
-		Number:  w.nextNumber, PayoutID: slices.Clone(order.PayoutID),
-	}}
+	added := &payment{paymentRecord: paymentRecord{Number: w.nextNumber, Payment: Payment{
+		Key: order.Key, Status: StatusQueued, Rows: make([]Row, len(order.Outputs)),
+		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
+	}}}
 	for i, output := range order.Outputs {
 		added.Rows[i] = Row{Output: output, Status: StatusQueued}
 	}
 	if added.Number == 0 {
-		w.stage(accountKey, encodeRecord(&w.account))
-	}
-	w.markChanged(added)
-	if err := w.commit(); err != nil {
-		return Payment{}, err
+		w.stageAccount()
 	}
 	w.addPayment(added, 0)
+	w.markChanged(added)
+	if w.recognizeEarlier(added); prepare != nil && added.hasRow(StatusQueued) {
+		prepare(added)
+	}
+	if err := w.commit(); err != nil {
+		w.removePayment(added)
+		return Payment{}, err
+	}
 	w.armDeadline()
 	return added.takeSnapshot(), nil
 }
@@ -88,11 +91,8 @@ func (o *Order) validate() error {
 	return nil
 }
 
-// Cancel tries to stop a payment. Unsigned rows are cancelled at once. For signed rows the
-// client sends a cancellation that competes for their sequence number, and they stay open
-// until a proof shows which of the two executed.
-func (c *Client) Cancel(key string) (Payment, error) {
-	w := c.wallet
+// changePayment calls change on the payment with key and commits the result, unless change fails.
+func (w *wallet) changePayment(key string, change func(target *payment) error) (Payment, error) {
 	w.mutex.Lock()
 	defer w.unlock()
 	target := w.byKey[key]
@@ -101,38 +101,64 @@ func (c *Client) Cancel(key string) (Payment, error) {
 		return Payment{}, w.failure
 	case target == nil:
 		return Payment{}, ErrUnknownPayment
-	case target.CancelRequested:
-		return target.takeSnapshot(), nil
-	case target.Status.IsFinal():
-		return target.takeSnapshot(), ErrAlreadyFinal
 	}
-	before := target.Payment
-	target.Rows, target.CancelRequested = slices.Clone(target.Rows), true
-	for i := range target.Rows {
-		if target.Rows[i].Status == StatusQueued {
-			w.finishRow(&target.Rows[i], StatusCancelled)
-		}
+	if err := change(target); err != nil {
+		return target.takeSnapshot(), err
 	}
-	for _, transaction := range w.transactions {
-		isTarget := func(span rowSpan) bool { return span.Payment == target.Number }
-		if transaction.Cancel == nil && slices.ContainsFunc(transaction.Spans, isTarget) {
-			transaction.Cancel = w.sign(&ledger.Contents{Kind: ledger.KindCancel, Account: w.account.Number, Sequence: transaction.Sequence})
-			w.stage(formatRecordKey(transactionPrefix, transaction.Sequence), encodeRecord(transaction))
-			w.outbox.Put(outbox.Item{Sequence: transaction.Sequence, Data: transaction.Cancel})
-		}
-	}
-	w.markChanged(target)
 	if err := w.commit(); err != nil {
-		// The stored payment may still be paid after a restart, so it must not appear cancelled.
-		target.Payment = before
 		return Payment{}, err
 	}
 	return target.takeSnapshot(), nil
 }
 
-func (w *wallet) finishRow(row *Row, status Status) {
-	row.Status = status
-	w.queuedRowCount--
+// Cancel tries to stop a payment. For signed rows, also those of a code, the client sends a cancellation
+// that competes for their sequence number, and they stay open until a proof shows which of the two executed.
+// Unsigned rows are cancelled at once, unless they were queued before Open: a later copy of the wallet may
+// have paid those, so they stay open until the client has seen the account.
+func (c *Client) Cancel(key string) (Payment, error) {
+	w := c.wallet
+	return w.changePayment(key, func(target *payment) error {
+		switch {
+		case target.CancelRequested:
+			return nil
+		case target.Status.IsFinal():
+			return ErrAlreadyFinal
+		}
+		w.markChanged(target)
+		if target.CancelRequested = true; !w.mayBePaid(target) {
+			w.changeRows(target, StatusQueued, StatusCancelled)
+		}
+		for _, transaction := range w.transactions {
+			isTarget := func(span rowSpan) bool { return span.Payment == target.Number }
+			if transaction.Cancel == nil && slices.ContainsFunc(transaction.Spans, isTarget) {
+				transaction.Cancel = w.signCancel(transaction.Sequence)
+				w.stageTransaction(transaction)
+				w.sendTransaction(transaction)
+			}
+		}
+		return nil
+	})
+}
+
+// changeRows gives the status to to the rows of target that have the open status from.
+func (w *wallet) changeRows(target *payment, from, to Status) {
+	for i := range target.Rows {
+		if row := &target.Rows[i]; row.Status == from {
+			w.markChanged(target)
+			w.setRowStatus(row, to)
+		}
+	}
+}
+
+func (p *payment) hasRow(status Status) bool {
+	return slices.ContainsFunc(p.Rows, func(row Row) bool { return row.Status == status })
+}
+
+// setRowStatus requires a row that is not final.
+func (w *wallet) setRowStatus(row *Row, status Status) {
+	if row.Status = status; status.IsFinal() {
+		w.queuedRowCount--
+	}
 }
 
 // GetPayment returns the payment with the idempotency key, or ErrUnknownPayment.
@@ -158,66 +184,37 @@ func (c *Client) ListPayments() []Payment {
 	return payments
 }
 
+// takeSnapshot returns the durable state of the payment. A change that the Store may lack is never shown.
 func (p *payment) takeSnapshot() Payment {
 	snapshot := p.Payment
-	snapshot.Rows = slices.Clone(p.Rows)
-	if p.isOverdue && !p.Status.IsFinal() {
-		snapshot.Status = StatusUnconfirmed
+	if p.committed != nil {
+		snapshot = *p.committed
+	}
+	snapshot.Rows, snapshot.PayoutID = slices.Clone(snapshot.Rows), slices.Clone(snapshot.PayoutID)
+	if p.isOverdue {
+		snapshot.Status = snapshot.Status.markOverdue()
 		for i := range snapshot.Rows {
-			if !snapshot.Rows[i].Status.IsFinal() {
-				snapshot.Rows[i].Status = StatusUnconfirmed
-			}
+			snapshot.Rows[i].Status = snapshot.Rows[i].Status.markOverdue()
 		}
 	}
 	return snapshot
 }
 
-func summarizeRows(rows []Row) Status {
-	hasStatus := func(status Status) bool {
-		return slices.ContainsFunc(rows, func(row Row) bool { return row.Status == status })
+func (s Status) markOverdue() Status {
+	if s == StatusQueued || s == StatusSent {
+		return StatusUnconfirmed
 	}
-	switch {
-	case hasStatus(StatusSent), hasStatus(StatusQueued) && (hasStatus(StatusConfirmed) || hasStatus(StatusRejected)):
+	return s
+}
+
+func (p *payment) summarizeRows() Status {
+	if p.hasRow(StatusQueued) && (p.hasRow(StatusConfirmed) || p.hasRow(StatusRejected)) {
 		return StatusSent
-	case hasStatus(StatusQueued):
-		return StatusQueued
-	case hasStatus(StatusConfirmed):
-		return StatusConfirmed
-	case hasStatus(StatusRejected):
-		return StatusRejected
-	default:
-		return StatusCancelled
 	}
-}
-
-// armDeadline starts the timer for the earliest deadline, unless it is running.
-func (w *wallet) armDeadline() {
-	if w.deadlineTimer != nil {
-		return
-	}
-	var earliest time.Time
-	for _, entry := range w.open {
-		if !entry.isOverdue {
-			earliest = gridtimer.Earliest(earliest, entry.startedAt)
+	for _, status := range []Status{StatusSent, StatusQueued, StatusHeld, StatusConfirmed, StatusDismissed, StatusRejected} {
+		if p.hasRow(status) {
+			return status
 		}
 	}
-	if !earliest.IsZero() {
-		w.deadlineTimer = time.AfterFunc(time.Until(earliest.Add(w.readUnconfirmedTimeout())), w.reportOverdue)
-	}
-}
-
-func (w *wallet) reportOverdue() {
-	w.mutex.Lock()
-	defer w.unlock()
-	if w.deadlineTimer = nil; errors.Is(w.failure, ErrClosed) {
-		return
-	}
-	timeout := w.readUnconfirmedTimeout()
-	for _, entry := range w.open {
-		if !entry.isOverdue && time.Since(entry.startedAt) >= timeout {
-			entry.isOverdue = true
-			w.notifyPayment(entry)
-		}
-	}
-	w.armDeadline()
+	return StatusCancelled
 }

@@ -111,7 +111,7 @@ func TestRowsHaveTheirOwnOutcomesAndReasons(t *testing.T) {
 
 func TestSinglePaymentsMergeOnlyWhenTheyDoNotFitThePacket(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
-		for account, testCase := range []struct{ paymentCount, expectedTransactionCount int }{{7, 7}, {40, 1}} {
+		for account, testCase := range []struct{ paymentCount, expectedTransactionCount int }{{5, 5}, {40, 1}} {
 			phone := n.connectPhone(uint32(account), lossless)
 			n.advanceToOffset(time.Second)
 			for i := range testCase.paymentCount {
@@ -268,8 +268,8 @@ func TestReceiptVerifiesOfflineAndAForgedOneFails(t *testing.T) {
 		}
 		// Encode recomputes the file's checksum, so only the proofs can reject these.
 		for name, forge := range map[string]func(*ledger.Receipt){
-			"balance":     func(r *ledger.Receipt) { r.Statement.Balance++ },
-			"outcome":     func(r *ledger.Receipt) { r.Page.Sent[0].Outcomes = nil },
+			"sender":      func(r *ledger.Receipt) { r.Confirmation.Proof.Number++ },
+			"outcome":     func(r *ledger.Receipt) { r.Confirmation.Page.Sent[0].Outcomes = nil },
 			"header":      func(r *ledger.Receipt) { r.Proof[0] ^= 1 },
 			"certificate": func(r *ledger.Receipt) { r.Proof[len(r.Proof)-2] ^= 1 },
 		} {

@@ -2,8 +2,8 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
@@ -14,8 +14,6 @@ const (
 	pageTimeoutPackets = 8
 	// incomingQueryPeriod gives the incoming payments one packet in this many while transactions are queued.
 	incomingQueryPeriod = 4
-	// maxScanEntries bounds the sent entries that a history scan keeps.
-	maxScanEntries = 4096
 )
 
 // queryState tracks the account queries in progress. Queries are not durable.
@@ -25,8 +23,10 @@ type queryState struct {
 	// incomingCursor is set once a statement has fixed incomingCount.
 	incomingCursor *pageCursor
 	incomingCount  uint64
+	incomingTime   time.Time
 	scan           *historyScan
-	lastPacket     uint64 // that carried a query
+	// lastPacket carried a query, and lastOutboxPacket was offered to the outbox.
+	lastPacket, lastOutboxPacket uint64
 
 	// Packets below frozenUntil carry frozen, the query from before the latest reply.
 	frozen      plannedQuery
@@ -40,12 +40,20 @@ type pageCursor struct {
 	packet uint64
 }
 
-// historyScan pages the sent history back to the wallet's base, to learn which
-// transactions took its sequence numbers.
+// historyScan pages a sent history backwards from a proven end.
 type historyScan struct {
-	pageCursor
-	statement provenStatement
-	entries   []ledger.SentEntry
+	provenPage
+	// packet is the one whose answer last extended the page.
+	packet uint64
+}
+
+// prependPage adds page if it ends where the scan's page starts, and reports whether it does.
+func (s *historyScan) prependPage(page *ledger.Page, packet uint64) bool {
+	if s == nil || len(page.Sent) == 0 || !page.Verify(s.page.Start) {
+		return false
+	}
+	s.page, s.packet = ledger.Page{Start: page.Start, Sent: slices.Concat(page.Sent, s.page.Sent)}, packet
+	return true
 }
 
 type plannedQuery struct {
@@ -61,18 +69,11 @@ func (c *Client) RequestBalance() error { return c.wallet.requestQuery(false) }
 // RequestIncoming is RequestBalance followed by the pages of the latest Config.HistoryLimit incoming payments.
 func (c *Client) RequestIncoming() error { return c.wallet.requestQuery(true) }
 
-// GetBalance returns the last proven state of the account. Every answer to a payment updates it too.
+// GetBalance returns the last proven state of the account. Every answer to a payment updates it too. It needs no network.
 func (c *Client) GetBalance() Balance {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
 	return c.wallet.getBalance()
-}
-
-// ListIncoming returns the proven incoming payments, newest first.
-func (c *Client) ListIncoming() []IncomingPayment {
-	c.wallet.mutex.Lock()
-	defer c.wallet.unlock()
-	return slices.Clone(c.wallet.incoming)
 }
 
 func (w *wallet) getBalance() Balance {
@@ -103,7 +104,7 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 func (w *wallet) planQuery() plannedQuery {
 	state := &w.queries
 	newQuery := func(kind ledger.QueryKind, end ledger.Checkpoint) *ledger.Query {
-		return &ledger.Query{Kind: kind, Account: w.account.Number, End: end}
+		return &ledger.Query{Kind: kind, Account: w.account.Number, End: end, HasViewKey: w.viewKey != nil}
 	}
 	switch {
 	case !w.account.Synchronized && !w.config.Credentials.Enrolled:
@@ -111,7 +112,9 @@ func (w *wallet) planQuery() plannedQuery {
 	case !w.account.Synchronized:
 		return plannedQuery{newQuery(ledger.QueryBalance, ledger.Checkpoint{}), true}
 	case state.scan != nil:
-		return plannedQuery{newQuery(ledger.QuerySent, state.scan.end), true}
+		return plannedQuery{newQuery(ledger.QuerySent, state.scan.page.Start), true}
+	case w.needsCheck:
+		return plannedQuery{newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
 	case state.incomingCursor != nil:
 		return plannedQuery{query: newQuery(ledger.QueryReceived, state.incomingCursor.end)}
 	case state.incomingFrom != 0:
@@ -133,7 +136,7 @@ func (w *wallet) freezeQuery(packet uint64) {
 func (w *wallet) selectQuery() (query *ledger.Query, isUrgent bool) {
 	state := &w.queries
 	if state.scan != nil && w.lastPacket > state.scan.packet+pageTimeoutPackets {
-		state.scan = nil
+		state.scan, w.needsCheck = nil, true
 	}
 	if state.incomingCursor != nil && w.lastPacket > state.incomingCursor.packet+pageTimeoutPackets*incomingQueryPeriod {
 		state.incomingCursor = nil
@@ -150,69 +153,14 @@ func (w *wallet) selectQuery() (query *ledger.Query, isUrgent bool) {
 	return planned.query, planned.blocksPayments || isStarved
 }
 
-// advanceQueries completes or continues the requests that a proven statement answers.
-func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement) {
+// advanceQueries completes or continues the requests that a proven statement from networkTime answers.
+func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, networkTime time.Time) {
 	state := &w.queries
 	if packet >= state.balanceFrom {
 		state.balanceFrom = 0
 	}
 	if state.incomingFrom != 0 && packet >= state.incomingFrom && state.incomingCursor == nil {
-		state.incomingCount = statement.Received.Count
+		state.incomingCount, state.incomingTime = statement.Received.Count, networkTime
 		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: packet})
 	}
-}
-
-// moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing.
-func (w *wallet) moveIncomingCursor(cursor pageCursor) {
-	state := &w.queries
-	firstIndex := state.incomingCount - min(state.incomingCount, uint64(w.config.HistoryLimit))
-	knownEnd := firstIndex
-	for _, entry := range slices.Backward(w.incoming) {
-		if entry.Index == knownEnd {
-			knownEnd++
-		}
-	}
-	if state.incomingCursor = &cursor; knownEnd >= cursor.end.Count {
-		state.incomingFrom, state.incomingCursor = 0, nil
-	}
-}
-
-func (w *wallet) startHistoryScan(packet uint64, statement provenStatement) {
-	if w.queries.scan == nil {
-		w.queries.scan = &historyScan{pageCursor: pageCursor{end: statement.Sent, packet: packet}, statement: statement}
-	}
-}
-
-// applyPage consumes a page that continues a cursor. Any other page is a repeat or a forgery, and is ignored.
-func (w *wallet) applyPage(packet uint64, page *ledger.Page) error {
-	if len(page.Sent) > 0 && len(page.Received) > 0 {
-		return errors.New("page holds both sent and received entries")
-	}
-	if cursor := w.queries.incomingCursor; cursor != nil && len(page.Received) > 0 && page.Verify(cursor.end) {
-		w.addIncoming(page.Received)
-		w.moveIncomingCursor(pageCursor{end: page.Start, packet: packet})
-	}
-	scan := w.queries.scan
-	if scan == nil || len(page.Sent) == 0 || !page.Verify(scan.end) {
-		return nil
-	}
-	scan.pageCursor = pageCursor{end: page.Start, packet: packet}
-	scan.entries = slices.Concat(page.Sent, scan.entries[:min(len(scan.entries), maxScanEntries)])
-	if page.Start.Count > w.account.Base.Count {
-		return nil
-	}
-	isWhole := page.Start.Count+uint64(len(scan.entries)) == scan.statement.Sent.Count
-	return w.settleTransactions(packet, scan.statement, ledger.Page{Start: page.Start, Sent: scan.entries}, isWhole)
-}
-
-func (w *wallet) addIncoming(entries []ledger.ReceivedEntry) {
-	for _, entry := range entries {
-		w.incoming = append(w.incoming, IncomingPayment{
-			Index: entry.Index, Sender: entry.Sender, Issued: entry.Sender == ledger.IssuerAccount, Amount: entry.Amount, Height: entry.Height,
-		})
-	}
-	slices.SortFunc(w.incoming, func(a, b IncomingPayment) int { return cmp.Compare(b.Index, a.Index) })
-	w.incoming = slices.Compact(w.incoming)
-	w.incoming = w.incoming[:min(len(w.incoming), w.config.HistoryLimit)]
-	w.stage(incomingKey, encodeRecord(w.incoming))
 }

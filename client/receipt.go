@@ -22,15 +22,18 @@ type Receipt struct {
 	Rows   []Row     `json:"rows"`
 }
 
-func encodeReceipt(statement provenStatement, page ledger.Page, transaction ledger.Transaction) []byte {
-	proof := wire.AppendList(statement.header.proof.Append(nil), statement.header.transitions)
-	receipt := ledger.Receipt{Proof: proof, Statement: *statement.Statement, Page: page, Transaction: transaction}
-	return receipt.Encode()
+// stageReceipt stores the receipt for transaction, which had outcomes and is proven.page.Sent[offset].
+func (w *wallet) stageReceipt(proven *provenPage, offset int, transaction ledger.Transaction, outcomes []ledger.Outcome) {
+	if !w.config.DiscardReceipts {
+		proof := wire.AppendList(proven.header.proof.Append(nil), proven.header.transitions)
+		receipt := ledger.NewReceipt(proof, proven.proof, &proven.page, offset, transaction, outcomes)
+		w.stage(receiptPrefix+transaction.ComputeID().String(), encodeRecord(receipt.Encode()))
+	}
 }
 
-// ExportReceipts returns one receipt file for each executed transaction of a payment. A
-// receipt discloses the account's balance and every row of its transaction, which may
-// include rows of other payments that were queued at the same time.
+// ExportReceipts returns one receipt file for each executed transaction of a payment. A receipt discloses
+// that payment's rows, and neither the balance nor another payment in the same transaction. A receipt that
+// version 0.1 stored discloses the balance, and is not exported if it holds another payment.
 func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	w := c.wallet
 	w.mutex.Lock()
@@ -46,8 +49,8 @@ func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	var receipts [][]byte
 	for _, id := range listTransactionIDs(found) {
 		if record := records[receiptPrefix+id]; record != nil {
-			var receipt []byte
-			if err := decodeRecord(receiptPrefix+id, record, &receipt); err != nil {
+			receipt, err := found.restrictReceipt(id, record)
+			if err != nil {
 				return nil, err
 			}
 			receipts = append(receipts, receipt)
@@ -59,19 +62,41 @@ func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	return receipts, nil
 }
 
+// restrictReceipt returns the file of a stored receipt, with the rows of other payments hidden.
+func (p *payment) restrictReceipt(id string, record []byte) ([]byte, error) {
+	var file []byte
+	if err := decodeRecord(receiptPrefix+id, record, &file); err != nil {
+		return nil, err
+	}
+	receipt, err := ledger.DecodeReceipt(file)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
+	}
+	rowCount, firstOutput := 0, p.FirstOutputs[id]
+	for _, row := range p.Rows {
+		if row.TransactionID == id {
+			rowCount++
+		}
+	}
+	if err := receipt.Restrict(func(index int) bool { return index >= firstOutput && index < firstOutput+rowCount }); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoReceipt, err)
+	}
+	return receipt.Encode(), nil
+}
+
 // VerifyReceipt checks a receipt file against genesis, offline.
 func (n *Network) VerifyReceipt(data []byte) (Receipt, error) {
 	decoded, err := ledger.DecodeReceipt(data)
 	if err != nil {
-		return Receipt{}, err
+		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
 	header, err := n.verifyReceiptProof(decoded.Proof)
 	if err != nil {
-		return Receipt{}, fmt.Errorf("client: receipt's block proof: %w", err)
+		return Receipt{}, fmt.Errorf("%w: receipt's block proof: %w", ErrInvalidProof, err)
 	}
 	executed, err := decoded.Verify(header.AccountRoot)
 	if err != nil {
-		return Receipt{}, err
+		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
 	receipt := Receipt{
 		TransactionID: executed.ID.String(), Sender: executed.Account, Sequence: executed.Sequence,
@@ -87,23 +112,28 @@ func (n *Network) VerifyReceipt(data []byte) (Receipt, error) {
 
 func (n *Network) verifyReceiptProof(encoded []byte) (chain.Header, error) {
 	reader := wire.NewReader(encoded)
-	proof, transitions := chain.ReadBlockProof(reader), wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
+	header := certifiedHeader{chain.ReadBlockProof(reader), wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)}
 	if err := reader.Finish(); err != nil {
 		return chain.Header{}, err
 	}
+	return header.proof.Header, n.verifyHeader(header)
+}
+
+// verifyHeader follows the roster changes from genesis to the header's certificate.
+func (n *Network) verifyHeader(header certifiedHeader) error {
 	roster := n.genesis.Directory().Roster
-	for _, transition := range transitions {
+	for _, transition := range header.transitions {
 		next, err := roster.Follow(n.scheme, n.genesis.ID(), transition)
 		if err != nil {
-			return chain.Header{}, err
+			return err
 		}
 		// The block that holds a change is signed by the roster before it.
-		if transition.Proof.Header == proof.Header {
-			return proof.Header, nil
+		if transition.Proof.Header == header.proof.Header {
+			return nil
 		}
 		roster = next
 	}
-	return proof.Header, proof.Verify(n.scheme, n.genesis.ID(), roster)
+	return header.proof.Verify(n.scheme, n.genesis.ID(), roster)
 }
 
 func convertOutcome(outcome ledger.Outcome) (status Status, reason string) {

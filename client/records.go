@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -15,11 +16,15 @@ const (
 	credentialsKey    = "credentials"
 	accountKey        = "account"
 	incomingKey       = "incoming"
+	clockKey          = "clock"
+	foreignKey        = "foreign"
 	directoryKey      = "directory"
 	paymentPrefix     = "payment/"     // + payment number
+	carriedPrefix     = "carried/"     // + carried number
 	transactionPrefix = "transaction/" // + sequence number
 	receiptPrefix     = "receipt/"     // + transaction id
 	usedKeyPrefix     = "used/"        // + hash of an idempotency key
+	listPrefix        = "list/"        // + hash of a list's rows
 )
 
 // accountRecord is the wallet's proven view of its account.
@@ -29,17 +34,39 @@ type accountRecord struct {
 	Number    uint32 `json:"number"`
 	// Synchronized is false until a restored wallet has learned Number and Base.
 	Synchronized bool `json:"synchronized"`
-	// Base is the position in the sent history up to which all outcomes are known.
-	Base    ledger.Checkpoint `json:"base"`
-	Balance Balance           `json:"balance"`
+	// Base is the position in the sent history up to which the wallet has accounted for every entry.
+	Base ledger.Checkpoint `json:"base"`
+	// BaseSequenceEnd is 1 + the highest sequence number before Base.
+	BaseSequenceEnd uint64 `json:"base_sequence_end,omitempty"`
+	// Settled holds the wallet's own entries after Base.
+	Settled []settledEntry `json:"settled,omitempty"`
+	// ProvenCount is the greatest length of the sent history in any proof.
+	ProvenCount  uint64 `json:"proven_count,omitempty"`
+	NextSequence uint64 `json:"next_sequence,omitempty"`
+
+	Balance Balance `json:"balance"`
+	// BalanceSentCount is the length of the sent history in the statement that Balance comes from.
+	BalanceSentCount uint64 `json:"balance_sent_count,omitempty"`
+	// ViewKey is the account key followed by its verified view key, or empty.
+	ViewKey []byte `json:"view_key,omitempty"`
+}
+
+// settledEntry is an opaque entry of the sent history, at Index.
+type settledEntry struct {
+	Index    uint64     `json:"index"`
+	Sequence uint64     `json:"sequence"`
+	Digest   chain.Hash `json:"digest"`
 }
 
 // paymentRecord is a Payment in which no Status is StatusUnconfirmed.
 type paymentRecord struct {
 	Payment
 	// Number orders the payments of a wallet.
-	Number   uint64 `json:"number"`
-	PayoutID []byte `json:"payout,omitempty"`
+	Number uint64 `json:"number"`
+	// CodeID is the transaction ID in Code.
+	CodeID string `json:"code_id,omitempty"`
+	// FirstOutputs holds, by transaction ID, the index of the payment's first output, unless that is 0.
+	FirstOutputs map[string]int `json:"first_outputs,omitempty"`
 }
 
 // rowSpan names consecutive rows of one payment.
@@ -55,8 +82,19 @@ type transactionRecord struct {
 	Signed   ledger.Transaction `json:"signed"`
 	// Cancel competes with Signed for Sequence, and is sent in its stead.
 	Cancel ledger.Transaction `json:"cancel,omitempty"`
+	// Superseded holds the earlier values of Signed and Cancel, from before the account's key was replaced.
+	Superseded []ledger.Transaction `json:"superseded,omitempty"`
 	// Spans lists the rows that are the outputs of Signed, in order.
 	Spans []rowSpan `json:"spans"`
+}
+
+// listVersions returns everything that the wallet has signed for Sequence.
+func (t *transactionRecord) listVersions() []ledger.Transaction {
+	versions := append([]ledger.Transaction{t.Signed}, t.Superseded...)
+	if t.Cancel != nil {
+		versions = append(versions, t.Cancel)
+	}
+	return versions
 }
 
 func (t *transactionRecord) countRows() (count int) {

@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
-	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"iter"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
@@ -12,37 +14,8 @@ import (
 // transactionCapacity is the space for transactions in one packet.
 const transactionCapacity = message.MaxRequestSize - ledger.RequestOverhead
 
-// maxSignedTransactions bounds the transactions without an outcome, which every answer must be matched against.
-const maxSignedTransactions = 64
-
-// buildRequest returns the number and the ledger request of the next payload packet. The
-// request is nil for cover. Every transaction in it is durable.
-// The caller holds w.mutex.
-func (w *wallet) buildRequest() (packet uint64, request []byte) {
-	w.lastPacket++
-	if w.failure != nil {
-		return w.lastPacket, nil
-	}
-	query, isUrgent := w.selectQuery()
-	if !isUrgent {
-		items, firstSequence := w.outbox.Fill(w.lastPacket, transactionCapacity, w.signQueuedRows)
-		if w.commit() != nil {
-			return w.lastPacket, nil
-		}
-		if len(items) > 0 {
-			transactions := make([]ledger.Transaction, len(items))
-			for i, item := range items {
-				transactions[i] = item.Data
-			}
-			return w.lastPacket, ledger.EncodeSubmission(firstSequence, transactions)
-		}
-	}
-	if query == nil {
-		return w.lastPacket, nil
-	}
-	w.queries.lastPacket = w.lastPacket
-	return w.lastPacket, query.Sign(w.config.Network.genesis.ID(), w.key)
-}
+// maxSequenceSpan keeps a packet of new transactions from moving the ledger's window past an open one.
+const maxSequenceSpan = ledger.WindowSize - 12
 
 // draft is an unsigned transaction and the rows that it would pay.
 type draft struct {
@@ -50,24 +23,50 @@ type draft struct {
 	spans    []rowSpan
 }
 
-// signQueuedRows signs queued rows, oldest first, into at most freeBytes. Each payment gets
-// its own transaction, unless the queue then does not fit: merging saves a signature per payment.
-func (w *wallet) signQueuedRows(freeBytes int) []outbox.Item {
-	if !w.account.Synchronized || w.lastPacket < w.signFromPacket || len(w.transactions) >= maxSignedTransactions {
-		return nil
+// listQueuedRows yields each payment of payments with the index of each of its queued rows.
+func listQueuedRows(payments []*payment) iter.Seq2[*payment, int] {
+	return func(yield func(*payment, int) bool) {
+		for _, source := range payments {
+			for rowIndex := range source.Rows {
+				if source.Rows[rowIndex].Status == StatusQueued && !yield(source, rowIndex) {
+					return
+				}
+			}
+		}
 	}
+}
+
+// mayBePaid reports whether a later copy of the Store may have paid queued rows of source without the wallet's knowledge.
+func (w *wallet) mayBePaid(source *payment) bool {
+	return source.isLoaded && (w.needsCheck || w.queries.scan != nil)
+}
+
+func (w *wallet) canSign(source *payment) bool {
+	return !source.CancelRequested && source.firstPacket <= w.lastPacket && !w.mayBePaid(source)
+}
+
+func (w *wallet) hasUnsigned() bool {
+	if oldest, found := w.outbox.GetOldestOwnID(); !w.account.Synchronized || found && w.account.NextSequence > oldest+maxSequenceSpan {
+		return false
+	}
+	for source := range listQueuedRows(w.open) {
+		if w.canSign(source) {
+			return true
+		}
+	}
+	return false
+}
+
+// signQueuedRows signs queued rows, oldest first. Each payment gets its
+// own transaction, unless the queue then does not fit: merging saves a signature per payment.
+func (w *wallet) signQueuedRows(freeBytes int) (items []outbox.Item) {
 	drafts, isComplete := w.planTransactions(freeBytes, false)
 	if !isComplete {
 		drafts, _ = w.planTransactions(freeBytes, true)
 	}
-	var items []outbox.Item
 	for _, planned := range drafts {
-		transaction := &transactionRecord{Sequence: planned.contents.Sequence, Signed: w.sign(&planned.contents), Spans: planned.spans}
-		id := transaction.Signed.ComputeID().String()
-		w.updateRows(transaction, func(_ *payment, row *Row, _ int) { row.Status, row.TransactionID = StatusSent, id })
-		w.transactions = append(w.transactions, transaction)
-		w.stage(formatRecordKey(transactionPrefix, transaction.Sequence), encodeRecord(transaction))
-		items = append(items, outbox.Item{Sequence: transaction.Sequence, Data: transaction.Signed})
+		transaction := w.addTransaction(planned, false)
+		items = append(items, outbox.Item{ID: transaction.Sequence, Data: transaction.Signed})
 	}
 	return items
 }
@@ -77,59 +76,99 @@ func (w *wallet) planTransactions(freeBytes int, mergePayments bool) (drafts []*
 	var current *draft
 	var previous *payment
 	currentSize := 0
-	for _, source := range w.open {
-		for rowIndex, row := range source.Rows {
-			if row.Status != StatusQueued {
-				continue
-			}
-			if source != previous && (!mergePayments || previous == nil || !bytes.Equal(previous.PayoutID, source.PayoutID)) {
-				freeBytes -= currentSize
-				current = w.newDraft(source, len(drafts))
-			}
-			previous = source
-			outputs := &current.contents.Outputs
-			*outputs = append(*outputs, ledger.Output(row.Output))
-			if currentSize = current.contents.ComputeSize(); currentSize > freeBytes {
-				*outputs = (*outputs)[:len(*outputs)-1]
-				return drafts, false
-			}
-			if len(*outputs) == 1 {
-				drafts = append(drafts, current)
-			}
-			current.addRow(source.Number, rowIndex)
+	for source, rowIndex := range listQueuedRows(w.open) {
+		if !w.canSign(source) {
+			continue
+		}
+		if source != previous && (!mergePayments || previous == nil || !bytes.Equal(previous.PayoutID, source.PayoutID)) {
+			freeBytes -= currentSize
+			current = w.newDraft(source, w.account.NextSequence+uint64(len(drafts)))
+		}
+		previous = source
+		extended := current.contents
+		extended.Outputs = append(extended.Outputs, ledger.Output(source.Rows[rowIndex].Output))
+		if currentSize = extended.ComputeSize(); currentSize > freeBytes {
+			return drafts, false
+		}
+		if current.addRow(source, rowIndex); len(extended.Outputs) == 1 {
+			drafts = append(drafts, current)
 		}
 	}
 	return drafts, true
 }
 
-// newDraft returns an empty transaction for source that follows draftCount other drafts.
-func (w *wallet) newDraft(source *payment, draftCount int) *draft {
-	contents := ledger.Contents{
-		Kind: ledger.KindPayment, Account: w.account.Number,
-		Sequence: w.account.Base.Count + uint64(len(w.transactions)+draftCount),
-	}
+// newDraft returns an empty transaction for rows of source.
+func (w *wallet) newDraft(source *payment, sequence uint64) *draft {
+	contents := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: w.account.Number, Sequence: sequence}
 	if len(source.PayoutID) > 0 {
 		contents.Kind, contents.Payout = ledger.KindPayout, ledger.PayoutID(source.PayoutID)
 	}
 	return &draft{contents: contents}
 }
 
-func (d *draft) addRow(paymentNumber uint64, rowIndex int) {
-	if last := len(d.spans) - 1; last >= 0 && d.spans[last].Payment == paymentNumber && d.spans[last].FirstRow+d.spans[last].RowCount == rowIndex {
+func (d *draft) addRow(source *payment, rowIndex int) {
+	d.contents.Outputs = append(d.contents.Outputs, ledger.Output(source.Rows[rowIndex].Output))
+	if last := len(d.spans) - 1; last >= 0 && d.spans[last].Payment == source.Number && d.spans[last].FirstRow+d.spans[last].RowCount == rowIndex {
 		d.spans[last].RowCount++
 	} else {
-		d.spans = append(d.spans, rowSpan{Payment: paymentNumber, FirstRow: rowIndex, RowCount: 1})
+		d.spans = append(d.spans, rowSpan{Payment: source.Number, FirstRow: rowIndex, RowCount: 1})
 	}
 }
 
-// sign draws the salt of contents and signs it.
-func (w *wallet) sign(contents *ledger.Contents) ledger.Transaction {
-	_, _ = rand.Read(contents.Salt[:])
-	transaction, err := contents.Sign(w.config.Network.genesis.ID(), w.key)
+// addTransaction signs a draft that has the next sequence number.
+func (w *wallet) addTransaction(planned *draft, isCode bool) *transactionRecord {
+	transaction := &transactionRecord{Sequence: planned.contents.Sequence, Spans: planned.spans}
+	w.transactions, w.account.NextSequence = append(w.transactions, transaction), transaction.Sequence+1
+	w.signTransaction(transaction, &planned.contents, isCode)
+	return transaction
+}
+
+// signTransaction sets transaction.Signed and stages it with its rows.
+func (w *wallet) signTransaction(transaction *transactionRecord, contents *ledger.Contents, isCode bool) {
+	var opening ledger.NonceOpening
+	transaction.Signed, opening = w.signRows(contents, transaction.Spans[0])
+	id := transaction.Signed.ComputeID().String()
+	w.updateRows(transaction, func(owner *payment, row *Row, _ int) {
+		if row.Status, row.TransactionID = StatusSent, id; isCode {
+			owner.Code, owner.CodeID = w.encodePaymentCode(transaction.Signed, opening, owner.SaleID), id
+		}
+	})
+	w.stageTransaction(transaction)
+}
+
+// signRows hedges the nonce with the device and with the first row's idempotency key. Two phones of one
+// account thus never sign equal bytes, while an older copy of this wallet reproduces what this one signed.
+func (w *wallet) signRows(contents *ledger.Contents, first rowSpan) (ledger.Transaction, ledger.NonceOpening) {
+	owner := w.findOpenPayment(first.Payment)
+	saleID, _ := hex.DecodeString(owner.SaleID) // SignCode validates it.
+	return w.signContents(contents, append(binary.AppendUvarint(nil, uint64(first.FirstRow)), owner.Key...), saleID)
+}
+
+func (w *wallet) signCancel(sequence uint64) ledger.Transaction {
+	cancel, _ := w.signContents(&ledger.Contents{Kind: ledger.KindCancel, Packed: true, Account: w.account.Number, Sequence: sequence}, nil, nil)
+	return cancel
+}
+
+func (w *wallet) signContents(contents *ledger.Contents, hedge, commitment []byte) (ledger.Transaction, ledger.NonceOpening) {
+	transaction, opening, err := contents.SignHedged(w.config.Network.genesis.ID(), w.key, append(w.config.Credentials.DeviceKey[:], hedge...), commitment)
 	if err != nil {
 		panic(err) // Pay and loadRecord validate every row, and a packet holds far fewer than ledger.MaxRows.
 	}
-	return transaction
+	return transaction, opening
+}
+
+// sendTransaction puts the transaction, or its cancel, into the outbox.
+func (w *wallet) sendTransaction(transaction *transactionRecord) {
+	item := outbox.Item{ID: transaction.Sequence, Data: transaction.Signed}
+	if transaction.Cancel != nil {
+		item.Data = transaction.Cancel
+	}
+	w.outbox.Put(item)
+}
+
+// isCode reports whether the transaction is for another phone to send.
+func (w *wallet) isCode(transaction *transactionRecord) bool {
+	return w.findOpenPayment(transaction.Spans[0].Payment).Code != ""
 }
 
 // updateRows calls update for each output of transaction and adds the payments to the next commit.
@@ -137,10 +176,10 @@ func (w *wallet) updateRows(transaction *transactionRecord, update func(owner *p
 	outputIndex := 0
 	for _, span := range transaction.Spans {
 		owner := w.findOpenPayment(span.Payment)
+		w.markChanged(owner)
 		for i := range span.RowCount {
 			update(owner, &owner.Rows[span.FirstRow+i], outputIndex)
 			outputIndex++
 		}
-		w.markChanged(owner)
 	}
 }

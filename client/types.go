@@ -22,12 +22,26 @@ var (
 	ErrUnknownPayment = errors.New("client: unknown payment")
 	// ErrNoReceipt reports that no proof is stored for a payment.
 	ErrNoReceipt = errors.New("client: no receipt")
+	// ErrStorage reports a failed write to the Store. The Client does nothing more until it is reopened.
+	ErrStorage = errors.New("client: storage failed, reopen the wallet")
+	// ErrNotHeld reports ResolveHeld on a payment without a row in StatusHeld.
+	ErrNotHeld = errors.New("client: payment is not held")
+	// ErrNotSynchronized reports a restored wallet that has not yet looked up its account.
+	ErrNotSynchronized = errors.New("client: the restored wallet must connect once")
+	// ErrInvalidCode reports a code that is damaged, incomplete or of another kind.
+	ErrInvalidCode = errors.New("client: invalid code")
+	// ErrWrongNetwork reports a code for another genesis.
+	ErrWrongNetwork = errors.New("client: code is for another network")
+	// ErrWrongSale reports a payment code that was not signed for the sale, or for another recipient or amount.
+	ErrWrongSale = errors.New("client: code is not for this sale")
+	// ErrInvalidProof reports a receipt or receipt code that does not chain from genesis to its claim.
+	ErrInvalidProof = errors.New("client: invalid proof")
 )
 
 // Status is the state of a payment or of one of its rows. A timeout is never a failure.
 type Status string
 
-// The values of Status. Confirmed, rejected and cancelled are final.
+// The values of Status. Confirmed, rejected, cancelled and dismissed are final.
 const (
 	// StatusQueued means durable on the phone and not yet sent.
 	StatusQueued Status = "queued"
@@ -40,13 +54,18 @@ const (
 	StatusConfirmed Status = "confirmed"
 	// StatusRejected means proven to have executed without moving money; see Row.Reason.
 	StatusRejected Status = "rejected"
-	// StatusCancelled means never signed, or proven to have lost its sequence number after Cancel.
+	// StatusCancelled means proven never to move money: unsigned, or signed for a sequence number that is closed.
 	StatusCancelled Status = "cancelled"
+	// StatusHeld means that the row may have been paid: the wallet may be an older copy, and the account has a
+	// transaction that it can neither recognise nor rule out. Nothing is sent until Client.ResolveHeld.
+	StatusHeld Status = "held"
+	// StatusDismissed means held, and then not paid again. The money may have moved.
+	StatusDismissed Status = "dismissed"
 )
 
 // IsFinal reports whether the status can no longer change.
 func (s Status) IsFinal() bool {
-	return s == StatusConfirmed || s == StatusRejected || s == StatusCancelled
+	return s == StatusConfirmed || s == StatusRejected || s == StatusCancelled || s == StatusDismissed
 }
 
 // Output is one recipient and an amount in minor units.
@@ -59,7 +78,8 @@ type Output struct {
 type Order struct {
 	// Key is the idempotency key, 1 to 128 bytes. It never leaves the phone.
 	Key string
-	// Outputs holds one recipient or a list. They execute in order, each with its own outcome.
+	// Outputs holds one recipient or a list. Each has its own outcome. They execute in order, unless
+	// a list takes several packets and an earlier one is lost.
 	Outputs []Output
 	// PayoutID is the 8-byte id of an approved payout, whose recipients the ledger pays at most once.
 	// It is empty for an ordinary payment.
@@ -79,15 +99,19 @@ type Row struct {
 // Payment is a snapshot of one Order.
 type Payment struct {
 	Key string `json:"key"`
-	// Status is final once all rows are: confirmed if any row is, else rejected if any row is, else cancelled.
+	// Status is final once all rows are: the first of confirmed, dismissed, rejected and cancelled that a row has.
 	Status Status `json:"status"`
 	Rows   []Row  `json:"rows"`
 	// CreatedAt is the phone's wall clock at Pay, for display.
 	CreatedAt       time.Time `json:"created_at"`
 	CancelRequested bool      `json:"cancel_requested,omitempty"`
+	PayoutID        []byte    `json:"payout,omitempty"`
+	// Code is the payment code of SignCode, until SendDirectly. SaleID is the sale that it was signed for.
+	Code   string `json:"code,omitempty"`
+	SaleID string `json:"sale_id,omitempty"`
 }
 
-// Balance is the account's state as last proven against a certified header.
+// Balance is the account's state as last proven against a certified header, less the payments proven since.
 type Balance struct {
 	// Known is false until the first proof.
 	Known bool `json:"known"`
@@ -100,6 +124,8 @@ type Balance struct {
 	Height       uint64 `json:"height"`
 	// Time is the network time of the block's slot; compare it with Health.NetworkTime.
 	Time time.Time `json:"time"`
+	// IncomingTime is the network time as of which ListIncoming is complete, or zero.
+	IncomingTime time.Time `json:"incoming_time,omitzero"`
 	// QueryPending is true from RequestBalance or RequestIncoming until the verified answer.
 	QueryPending bool `json:"query_pending"`
 }
@@ -113,6 +139,9 @@ type IncomingPayment struct {
 	Issued bool   `json:"issued,omitempty"`
 	Amount uint64 `json:"amount"`
 	Height uint64 `json:"height"`
+	// The block's slot started between EarliestTime and Time. They differ if the chain skipped slots while the phone was offline.
+	EarliestTime time.Time `json:"earliest_time"`
+	Time         time.Time `json:"time"`
 }
 
 // Health describes the connection. Nothing in it but QueuedRows and Estimate depends on payments.

@@ -3,173 +3,88 @@ package client
 import (
 	"cmp"
 	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
-// maxUsedKeys bounds the hashes of idempotency keys that outlive their payments.
-const maxUsedKeys = 10_000
-
 // payment is a paymentRecord with its volatile state.
 type payment struct {
 	paymentRecord
-	startedAt time.Time // monotonic; StatusUnconfirmed counts from it
+	// committed is the payment as the Store has it, from markChanged until a commit succeeds.
+	committed *Payment
 	isOverdue bool
+	// isLoaded marks a payment that was open before Open. A later copy of the Store may have paid it.
+	isLoaded bool
+	// firstPacket is the first one that may sign queued rows.
+	firstPacket uint64
 }
 
 // wallet holds everything that depends on the account. The connection never waits for
 // its mutex, so neither signing nor storage can shift a datagram.
+//
+//	payments.go: queue ── signing.go ── requests.go ──> packet <── carrier.go: other accounts' codes
+//	reply ──> answers.go ── settlement.go: outcomes ── recovery.go: transactions of other copies
 //
 // Invariant: a change is in the Store before it is sent or reported. After a failed
 // commit the wallet signs nothing more and the phone sends only cover.
 type wallet struct {
 	config *Config
 	key    ed25519.PrivateKey
-	// findHeader returns a header that this phone has verified.
-	findHeader func(height uint64) (certifiedHeader, bool)
+	// Open sets these functions, which read the connection.
+	findHeader             func(height uint64) (certifiedHeader, bool)
+	readLightClient        func() (chain.Header, []chain.Transition)
+	readUnconfirmedTimeout func() time.Duration
 	// awaitsHeader tells the connection to call retryAnswers after the next header.
 	awaitsHeader atomic.Bool
 
 	mutex   sync.Mutex
-	failure error // ErrClosed or a storage error
+	failure error // ErrClosed or ErrStorage
 	account accountRecord
+	// viewKey is nil if unknown. It is unverified unless account.ViewKey holds it.
+	viewKey    *ledger.ViewKey
+	hasViewKey outbox.Lagged[bool]
 
-	open, history          []*payment // by number; by time of the outcome
-	byKey                  map[string]*payment
-	usedKeys               []string // record keys, oldest first
-	nextNumber             uint64
-	queuedRowCount         int
-	readUnconfirmedTimeout func() time.Duration
-	deadlineTimer          *time.Timer // nil while no deadline is pending
+	open, history  []*payment // by number; by time of the outcome
+	byKey          map[string]*payment
+	usedKeys       map[string]struct{}  // by record key
+	prunedLists    map[string]time.Time // by record key
+	nextNumber     uint64
+	queuedRowCount int
+	deadlines      []deadline  // oldest first
+	deadlineTimer  *time.Timer // nil while no deadline is pending
 
-	// transactions has consecutive sequence numbers from account.Base.Count.
-	transactions []*transactionRecord
+	transactions []*transactionRecord // by sequence number
+	// needsCheck makes the wallet query its sent history until it has accounted for every entry.
+	needsCheck bool
+	foreign    []ledger.SentEntry // the latest entries that the wallet did not sign
+	carrier    carrierState
+
 	outbox       outbox.Outbox
 	lastPacket   uint64
-	// signFromPacket delays signing that a reply has caused by outbox.ReplyLag.
-	signFromPacket uint64
+	sentRequests []*sentRequest // oldest first
+	halt         haltDetector
 
 	queries  queryState
 	incoming []IncomingPayment // newest first
-	waiting  []openedAnswer
+	clock    blockClock
+	waiting  []waitingAnswer
 
-	// changes and changed accumulate until commit.
-	changes       map[string][]byte
-	changed       []*payment
-	notifications []func()
-	isNotifying   bool
+	// These accumulate until commit.
+	changes          map[string][]byte
+	changed          []*payment
+	isAccountChanged bool
+	notifications    []func()
+	isNotifying      bool
 }
 
-func loadWallet(config *Config, records map[string][]byte) (*wallet, error) {
-	credentials := &config.Credentials
-	networkID := config.Network.genesis.ID().String()
-	w := &wallet{
-		config:                 config,
-		readUnconfirmedTimeout: func() time.Duration { return config.Network.genesis.Parameters.UnconfirmedAfter }, // until Open sets it
-		key:                    ed25519.NewKeyFromSeed(credentials.AccountSeed[:]),
-		byKey:                  make(map[string]*payment),
-		account:                accountRecord{NetworkID: networkID, Number: credentials.Account, Synchronized: !credentials.Restored},
-	}
-	usedKeyNumbers := make(map[string]uint64)
-	for _, key := range slices.Sorted(maps.Keys(records)) {
-		if err := w.loadRecord(key, records[key], usedKeyNumbers); err != nil {
-			return nil, err
-		}
-	}
-	w.usedKeys = slices.SortedFunc(maps.Keys(usedKeyNumbers), func(a, b string) int {
-		return cmp.Compare(usedKeyNumbers[a], usedKeyNumbers[b])
-	})
-	if w.account.NetworkID != networkID {
-		return nil, fmt.Errorf("client: store belongs to network %s, but genesis is %s", w.account.NetworkID, networkID)
-	}
-	if w.account.Number != credentials.Account && (credentials.Enrolled || !credentials.Restored) {
-		return nil, fmt.Errorf("client: store belongs to account %d, but Credentials.Account is %d", w.account.Number, credentials.Account)
-	}
-	for i, transaction := range w.transactions {
-		if err := w.restoreTransaction(w.account.Base.Count+uint64(i), transaction); err != nil {
-			return nil, fmt.Errorf("%w: transaction %d: %w", ErrStoreCorrupt, transaction.Sequence, err)
-		}
-	}
-	return w, nil
-}
-
-func (w *wallet) loadRecord(key string, data []byte, usedKeyNumbers map[string]uint64) error {
-	switch {
-	case key == accountKey:
-		return decodeRecord(key, data, &w.account)
-	case key == incomingKey:
-		return decodeRecord(key, data, &w.incoming)
-	case strings.HasPrefix(key, paymentPrefix):
-		loaded := new(payment)
-		if err := decodeRecord(key, data, &loaded.paymentRecord); err != nil {
-			return err
-		}
-		if loaded.Number < w.nextNumber || (len(loaded.PayoutID) != 0 && len(loaded.PayoutID) != len(ledger.PayoutID{})) {
-			return fmt.Errorf("%w: record %q has an invalid number or payout id", ErrStoreCorrupt, key)
-		}
-		if slices.ContainsFunc(loaded.Rows, func(row Row) bool { return !isValidAmount(row.Amount) }) {
-			return fmt.Errorf("%w: record %q has an invalid amount", ErrStoreCorrupt, key)
-		}
-		w.addPayment(loaded, w.config.WallClock().Sub(loaded.CreatedAt))
-	case strings.HasPrefix(key, transactionPrefix):
-		transaction := new(transactionRecord)
-		w.transactions = append(w.transactions, transaction)
-		return decodeRecord(key, data, transaction)
-	case strings.HasPrefix(key, usedKeyPrefix):
-		var number uint64
-		err := decodeRecord(key, data, &number)
-		usedKeyNumbers[key], w.nextNumber = number, max(w.nextNumber, number+1)
-		return err
-	}
-	return nil
-}
-
-// restoreTransaction checks a loaded transaction and puts it into the outbox. It signs the
-// same contents again, which gives the same bytes unless the account's key was replaced.
-func (w *wallet) restoreTransaction(expectedSequence uint64, transaction *transactionRecord) error {
-	if transaction.Sequence != expectedSequence {
-		return fmt.Errorf("expected sequence number %d", expectedSequence)
-	}
-	for _, span := range transaction.Spans {
-		owner := w.findOpenPayment(span.Payment)
-		if owner == nil || span.FirstRow < 0 || span.RowCount < 0 || span.RowCount > len(owner.Rows)-span.FirstRow {
-			return errors.New("its rows are not in an open payment")
-		}
-	}
-	signAgain := func(signed *ledger.Transaction) error {
-		contents, err := signed.Decode()
-		if err == nil {
-			*signed, err = contents.Sign(w.config.Network.genesis.ID(), w.key)
-		}
-		return err
-	}
-	if err := signAgain(&transaction.Signed); err != nil {
-		return err
-	}
-	item := outbox.Item{Sequence: transaction.Sequence, Data: transaction.Signed}
-	if transaction.Cancel != nil {
-		if err := signAgain(&transaction.Cancel); err != nil {
-			return err
-		}
-		item.Data = transaction.Cancel
-	}
-	w.outbox.Put(item)
-	return nil
-}
-
-// addPayment indexes a durable payment that was created age ago.
+// addPayment indexes a payment that was created age ago.
 func (w *wallet) addPayment(added *payment, age time.Duration) {
 	w.byKey[added.Key], w.nextNumber = added, added.Number+1
 	if added.Status.IsFinal() {
@@ -178,7 +93,19 @@ func (w *wallet) addPayment(added *payment, age time.Duration) {
 	}
 	w.open = append(w.open, added)
 	w.queuedRowCount += countOpenRows(added.Rows)
-	added.startedAt = time.Now().Add(-max(age, 0))
+	w.addDeadline(age, func() {
+		if added.isOverdue = true; w.byKey[added.Key] == added && added.takeSnapshot().Status == StatusUnconfirmed {
+			w.notifyPayment(added)
+		}
+	})
+}
+
+// removePayment undoes addPayment after a failed commit.
+func (w *wallet) removePayment(added *payment) {
+	isAdded := func(other *payment) bool { return other == added }
+	delete(w.byKey, added.Key)
+	w.open, w.history = slices.DeleteFunc(w.open, isAdded), slices.DeleteFunc(w.history, isAdded)
+	w.queuedRowCount -= countOpenRows(added.Rows)
 }
 
 func countOpenRows(rows []Row) (count int) {
@@ -204,10 +131,10 @@ func (w *wallet) unlock() {
 	if !w.isNotifying {
 		w.isNotifying = true
 		for len(w.notifications) > 0 {
-			batch := w.notifications
+			queued := w.notifications
 			w.notifications = nil
 			w.mutex.Unlock()
-			for _, notify := range batch {
+			for _, notify := range queued {
 				notify()
 			}
 			w.mutex.Lock()
@@ -217,11 +144,15 @@ func (w *wallet) unlock() {
 	w.mutex.Unlock()
 }
 
-func (w *wallet) notifyPayment(changed *payment) {
-	if w.config.OnUpdate != nil {
-		snapshot := changed.takeSnapshot()
-		w.notifications = append(w.notifications, func() { w.config.OnUpdate(snapshot) })
+// queueCallback makes unlock call callback, which may be nil, with value.
+func queueCallback[T any](w *wallet, callback func(T), value T) {
+	if callback != nil {
+		w.notifications = append(w.notifications, func() { callback(value) })
 	}
+}
+
+func (w *wallet) notifyPayment(changed *payment) {
+	queueCallback(w, w.config.OnUpdate, changed.takeSnapshot())
 }
 
 // stage adds a record to the next commit. A nil value deletes the record.
@@ -232,85 +163,51 @@ func (w *wallet) stage(key string, value []byte) {
 	w.changes[key] = value
 }
 
-// markChanged adds a payment to the next commit.
+func (w *wallet) stageAccount() { w.isAccountChanged = true }
+
+func (w *wallet) stageTransaction(transaction *transactionRecord) {
+	w.stage(formatRecordKey(transactionPrefix, transaction.Sequence), encodeRecord(transaction))
+}
+
+// markChanged adds an open payment to the next commit. It must precede the change.
 func (w *wallet) markChanged(changed *payment) {
-	key := formatRecordKey(paymentPrefix, changed.Number)
-	if _, found := w.changes[key]; !found {
-		w.stage(key, nil)
-		w.changed = append(w.changed, changed)
+	if changed.committed == nil {
+		changed.committed = new(changed.Payment)
+		changed.Rows, w.changed = slices.Clone(changed.Rows), append(w.changed, changed)
 	}
 }
 
 // commit makes the staged records and changed payments durable, then queues their notifications.
 func (w *wallet) commit() error {
-	changed := w.changed
+	changed, historyCount := w.changed, len(w.history)
 	for _, entry := range changed {
-		entry.Status = summarizeRows(entry.Rows)
+		entry.Status = entry.summarizeRows()
 		w.stage(formatRecordKey(paymentPrefix, entry.Number), encodeRecord(&entry.paymentRecord))
 		if entry.Status.IsFinal() {
 			w.history = append(w.history, entry)
 		}
 	}
-	w.open = slices.DeleteFunc(w.open, func(p *payment) bool { return p.Status.IsFinal() })
-	w.pruneHistory()
+	if len(w.history) > historyCount {
+		w.open = slices.DeleteFunc(w.open, func(p *payment) bool { return p.Status.IsFinal() })
+	}
+	if w.pruneHistory(); w.isAccountChanged {
+		w.stage(accountKey, encodeRecord(&w.account))
+	}
 	changes := w.changes
-	w.changes, w.changed = nil, nil
+	w.changes, w.changed, w.isAccountChanged = nil, nil, false
 	if len(changes) == 0 {
 		return nil
 	}
 	if err := w.config.Store.Commit(changes); err != nil {
-		w.failure = fmt.Errorf("client: storage failed, reopen the wallet: %w", err)
+		w.failure = fmt.Errorf("%w: %w", ErrStorage, err)
 		return w.failure
 	}
 	for _, entry := range changed {
+		entry.committed = nil
 		w.notifyPayment(entry)
 	}
+	w.publishCarried()
 	return nil
-}
-
-// pruneHistory replaces the oldest final payments by keyed hashes of their idempotency keys.
-func (w *wallet) pruneHistory() {
-	excess := len(w.history) - w.config.HistoryLimit
-	if excess <= 0 {
-		return
-	}
-	for _, pruned := range w.history[:excess] {
-		usedKey := w.formatUsedKey(pruned.Key)
-		w.stage(formatRecordKey(paymentPrefix, pruned.Number), nil)
-		w.stage(usedKey, encodeRecord(pruned.Number))
-		w.usedKeys = append(w.usedKeys, usedKey)
-		delete(w.byKey, pruned.Key)
-	}
-	if !w.config.DiscardReceipts {
-		retained := listTransactionIDs(slices.Concat(w.history[excess:], w.open)...)
-		for _, id := range listTransactionIDs(w.history[:excess]...) {
-			if !slices.Contains(retained, id) {
-				w.stage(receiptPrefix+id, nil)
-			}
-		}
-	}
-	w.history = slices.Delete(w.history, 0, excess)
-	for ; len(w.usedKeys) > maxUsedKeys; w.usedKeys = w.usedKeys[1:] {
-		w.stage(w.usedKeys[0], nil)
-	}
-}
-
-func (w *wallet) formatUsedKey(idempotencyKey string) string {
-	hash := hmac.New(sha256.New, []byte(w.account.NetworkID))
-	hash.Write([]byte(idempotencyKey))
-	return usedKeyPrefix + hex.EncodeToString(hash.Sum(nil)[:12])
-}
-
-// listTransactionIDs returns the ids of the transactions that hold the payments' rows, without adjacent repeats.
-func listTransactionIDs(payments ...*payment) (ids []string) {
-	for _, entry := range payments {
-		for _, row := range entry.Rows {
-			if row.TransactionID != "" && (len(ids) == 0 || ids[len(ids)-1] != row.TransactionID) {
-				ids = append(ids, row.TransactionID)
-			}
-		}
-	}
-	return ids
 }
 
 // saveDirectory stores the light client's state.
@@ -330,4 +227,11 @@ func (w *wallet) close() {
 	if w.deadlineTimer != nil {
 		w.deadlineTimer.Stop()
 	}
+}
+
+// readLightClient returns the highest verified header and the roster changes since genesis. The wallet's mutex is held.
+func (c *connection) readLightClient() (chain.Header, []chain.Transition) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lightClient.Header(), c.lightClient.ListTransitions()
 }

@@ -24,7 +24,7 @@ const (
 
 	// accountTextOffset gives every text form at least 6 digits and no leading zero.
 	accountTextOffset = 1000
-	// MinAccountSize is the shortest output of Account.appendFields.
+	// MinAccountSize is the shortest output of Account.AppendTo, without the key.
 	MinAccountSize = 2*sha256.Size + 7
 )
 
@@ -65,14 +65,14 @@ type Checkpoint struct {
 
 // Account is the content of one Merkle leaf.
 type Account struct {
-	Key     [32]byte // Ed25519
-	Balance uint64
-	Frozen  bool
-	// Sent.Count is the next sequence number.
+	Key            [32]byte // Ed25519
+	Balance        uint64
+	Frozen         bool
 	Sent, Received Checkpoint
 	Sequences      SequenceWindow
-	// RejectionEnd is 1 + the last sequence number that had a rejected row, or 0.
-	// Confirming transactions from this sequence number on needs no history.
+	// ViewKey is zero in format 1.
+	ViewKey ViewKey
+	// RejectionEnd is 1 + the last sequence number that had a rejected row, or 0. Only format 1 has it.
 	RejectionEnd uint64
 }
 
@@ -90,41 +90,39 @@ func (c *Checkpoint) ReadFrom(reader *wire.Reader) {
 	reader.Fill(c.Accumulator[:])
 }
 
-// appendFields encodes everything but Key, which an answer omits.
-func (a *Account) appendFields(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, a.Balance)
-	buffer = wire.AppendBool(buffer, a.Frozen)
-	buffer = binary.AppendUvarint(buffer, a.RejectionEnd)
-	return a.Received.AppendTo(a.Sent.AppendTo(buffer))
+// AppendTo appends the account's form in a snapshot of the given format. That of format 1 is also the leaf.
+func (a *Account) AppendTo(buffer []byte, format chain.Format) []byte {
+	if buffer = append(buffer, a.Key[:]...); format != chain.Format1 {
+		return a.appendHalves(append(buffer, a.ViewKey[:]...))
+	}
+	buffer = wire.AppendBool(binary.AppendUvarint(buffer, a.Balance), a.Frozen)
+	return a.Received.AppendTo(a.Sent.AppendTo(binary.AppendUvarint(buffer, a.RejectionEnd)))
 }
 
-func (a *Account) readFields(reader *wire.Reader) {
-	a.Balance = reader.Uvarint()
-	a.Frozen = reader.Bool()
-	a.RejectionEnd = reader.Uvarint()
+// ReadFrom inverts AppendTo.
+func (a *Account) ReadFrom(reader *wire.Reader, format chain.Format) {
+	if reader.Fill(a.Key[:]); format != chain.Format1 {
+		reader.Fill(a.ViewKey[:])
+		a.readHalves(reader)
+		return
+	}
+	a.readFormat1Fields(reader)
+}
+
+func (a *Account) readFormat1Fields(reader *wire.Reader) {
+	a.Balance, a.Frozen, a.RejectionEnd = reader.Uvarint(), reader.Bool(), reader.Uvarint()
 	a.Sent.ReadFrom(reader)
 	a.Received.ReadFrom(reader)
 	a.Sequences = SequenceWindow{End: a.Sent.Count}
 }
 
-// AppendTo appends the encoding to buffer.
-func (a *Account) AppendTo(buffer []byte) []byte {
-	return a.appendFields(append(buffer, a.Key[:]...))
-}
-
-// ReadFrom inverts AppendTo.
-func (a *Account) ReadFrom(reader *wire.Reader) {
-	reader.Fill(a.Key[:])
-	a.readFields(reader)
-}
-
-// QueueLeaf queues the computation of the account's Merkle leaf.
+// QueueLeaf queues the computation of the account's Merkle leaf in format 1.
 func (a *Account) QueueLeaf(queue *sha256batch.Queue, leaf *chain.Hash) {
 	var buffer [160]byte
-	queue.Add((*[32]byte)(leaf), a.AppendTo(buffer[:0]))
+	queue.Add((*[32]byte)(leaf), a.AppendTo(buffer[:0], chain.Format1))
 }
 
-// BuildTree returns the Merkle tree over accounts.
+// BuildTree returns the account tree of format 1.
 func BuildTree(accounts []Account) merkle.Tree {
 	return merkle.Build(len(accounts), func(queue *sha256batch.Queue, index uint32, leaf *chain.Hash) {
 		accounts[index].QueueLeaf(queue, leaf)
@@ -142,9 +140,17 @@ type Allocation []OpeningAccount
 
 const allocationMagic = "MXLALLO\x01"
 
-// ComputeRoot returns the value of Genesis.AccountRoot.
-func (a Allocation) ComputeRoot() chain.Hash {
-	return BuildTree(a.BuildAccounts()).ComputeRoot()
+// ComputeRoot returns the value of Genesis.AccountRoot for a new network.
+func (a Allocation) ComputeRoot() chain.Hash { return a.ComputeRootInFormat(chain.CurrentFormat) }
+
+// ComputeRootInFormat returns the value of Genesis.AccountRoot for a genesis of the given format.
+func (a Allocation) ComputeRootInFormat(format chain.Format) chain.Hash {
+	accounts := a.BuildAccounts()
+	if format == chain.Format1 {
+		return BuildTree(accounts).ComputeRoot()
+	}
+	tree := BuildAccountTree(ConvertAccounts(accounts), accounts)
+	return tree.Nodes.ComputeRoot()
 }
 
 // BuildAccounts returns the accounts at height 0.

@@ -2,8 +2,8 @@
 // the proofs that a phone verifies against a certified header. Package state
 // holds what only a validator or an auditor needs: the state and its execution.
 //
-// A wallet uses [Contents.Sign], [EncodeSubmission], [OpenAnswer],
-// [Statement.ComputeRoot] and [Statement.ResolveOutcomes].
+// A wallet uses [Contents.SignHedged], [Submission], [DecodeConfirmation],
+// [SentEntry.Match], [Query] and [OpenAnswer].
 //
-// The package does no I/O. The formats are specified in docs/protocol/ledger.md.
+// The package does no I/O. The formats are specified in docs/protocol/ledger.md and proofs.md.
 package ledger

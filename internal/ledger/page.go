@@ -6,19 +6,11 @@ import (
 	"math"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 // IssuerAccount is the Sender of money that the office issued or took back from a payout row.
 const IssuerAccount = ^uint32(0)
-
-// SentEntry is one executed transaction of an account.
-type SentEntry struct {
-	Sequence uint64
-	ID       chain.Hash
-	Outcomes OutcomeSummary
-}
 
 // ReceivedEntry is one confirmed row that paid an account.
 type ReceivedEntry struct {
@@ -39,11 +31,6 @@ func BuildReceivedEntry(height uint64, contents *Contents, amount uint64) Receiv
 }
 
 // AppendTo appends the encoding to buffer.
-func (e *SentEntry) AppendTo(buffer []byte) []byte {
-	return wire.AppendSized(append(buffer, e.ID[:]...), e.Outcomes)
-}
-
-// AppendTo appends the encoding to buffer.
 func (e *ReceivedEntry) AppendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), uint64(e.Sender))
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, e.Sequence), e.Amount)
@@ -53,7 +40,7 @@ func (e *ReceivedEntry) AppendTo(buffer []byte) []byte {
 // without knowing which blocks held its transactions.
 func (c *Checkpoint) AppendSent(entry *SentEntry, height uint64) {
 	var buffer [128]byte
-	*c = Checkpoint{c.Count + 1, sha256.Sum256(entry.AppendTo(append(buffer[:0], c.Accumulator[:]...))), height}
+	*c = Checkpoint{c.Count + 1, sha256.Sum256(entry.AppendChained(append(buffer[:0], c.Accumulator[:]...))), height}
 }
 
 // AppendReceived advances a received chain by entry.
@@ -73,33 +60,39 @@ type Page struct {
 	Received []ReceivedEntry
 }
 
-// Verify reports whether the page ends at end, which must be Sent or Received of
-// a verified statement, or Start of a verified page.
-func (p *Page) Verify(end Checkpoint) bool {
-	if len(p.Sent) > 0 && len(p.Received) > 0 || p.Start.Count > end.Count {
-		return false
-	}
+// ComputeEnd returns the position after the last entry, without its Height.
+func (p *Page) ComputeEnd() Checkpoint {
 	position := p.Start
 	for index := range p.Sent {
-		if p.Sent[index].Sequence != position.Count {
-			return false
-		}
 		position.AppendSent(&p.Sent[index], 0)
 	}
 	for index := range p.Received {
-		if p.Received[index].Index != position.Count {
-			return false
-		}
 		position.AppendReceived(&p.Received[index])
 	}
-	return position.Count == end.Count && position.Accumulator == end.Accumulator
+	return Checkpoint{Count: position.Count, Accumulator: position.Accumulator}
 }
 
-// AppendTo appends the encoding to buffer.
-func (p *Page) AppendTo(buffer []byte) []byte {
+// Verify reports whether a decoded page ends at end, which must be Sent or Received of
+// a verified statement, or Start of a verified page.
+func (p *Page) Verify(end Checkpoint) bool {
+	end.Height = 0
+	return (len(p.Sent) == 0 || len(p.Received) == 0) && p.Start.Count <= end.Count && p.ComputeEnd() == end
+}
+
+// RedactFrom returns the sent entries from Sent[offset] on, all opaque.
+func (p *Page) RedactFrom(offset int) Page {
+	redacted := Page{Start: (&Page{Start: p.Start, Sent: p.Sent[:offset]}).ComputeEnd()}
+	for index := range p.Sent[offset:] {
+		redacted.Sent = append(redacted.Sent, p.Sent[offset+index].Redact())
+	}
+	return redacted
+}
+
+// AppendTo appends the binary form. known lists transactions that the reader has.
+func (p *Page) AppendTo(buffer []byte, known []Transaction) []byte {
 	buffer = binary.AppendUvarint(p.Start.AppendTo(buffer), uint64(len(p.Sent)))
 	for index := range p.Sent {
-		buffer = p.Sent[index].AppendTo(buffer)
+		buffer = p.Sent[index].AppendTo(buffer, known)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(p.Received)))
 	for index := range p.Received {
@@ -109,13 +102,10 @@ func (p *Page) AppendTo(buffer []byte) []byte {
 }
 
 // ReadFrom inverts AppendTo.
-func (p *Page) ReadFrom(reader *wire.Reader) {
+func (p *Page) ReadFrom(reader *wire.Reader, known []Transaction) {
 	p.Start.ReadFrom(reader)
-	for index := range codec.ReadCount(reader, math.MaxInt, 33) {
-		entry := SentEntry{Sequence: p.Start.Count + uint64(index)}
-		reader.Fill(entry.ID[:])
-		entry.Outcomes = readSummary(reader)
-		p.Sent = append(p.Sent, entry)
+	for index := range codec.ReadCount(reader, math.MaxInt, 2) {
+		p.Sent = append(p.Sent, readSentEntry(reader, p.Start.Count+uint64(index), known))
 	}
 	for index := range codec.ReadCount(reader, math.MaxInt, 4) {
 		p.Received = append(p.Received, ReceivedEntry{
@@ -123,8 +113,4 @@ func (p *Page) ReadFrom(reader *wire.Reader) {
 			Sender: codec.ReadAccountNumber(reader), Sequence: reader.Uvarint(), Amount: reader.Uvarint(),
 		})
 	}
-}
-
-func readSummary(reader *wire.Reader) OutcomeSummary {
-	return append(OutcomeSummary(nil), reader.Sized(MaxSummarySize)...)
 }

@@ -11,12 +11,19 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
-// RequestOverhead bounds what EncodeSubmission adds to the transactions' bytes,
-// for sequence numbers below 2^35.
-const RequestOverhead = 6
+// Sizes that Submission.Encode adds to the transactions' bytes.
+const (
+	RequestOverhead = 1
+	// CursorSize bounds the addition for an End that is not zero.
+	CursorSize = 2 * binary.MaxVarintLen64
+)
 
-// requestSubmission is the first byte of a submission. A query starts with its QueryKind.
-const requestSubmission = 0x10
+// The first byte of a request is a QueryKind or requestSubmission, and flags.
+const (
+	requestSubmission = 0x10
+	requestHasViewKey = 0x20
+	requestHasCursor  = 0x40
+)
 
 // QueryKind selects what a query returns.
 type QueryKind uint8
@@ -40,18 +47,34 @@ type Query struct {
 	Kind    QueryKind
 	Account uint32
 	End     Checkpoint // Accumulator is not sent
+	// HasViewKey leaves the view key out of the answer, which saves 32 bytes and a key exchange.
+	HasViewKey bool
 
-	// Key and Signature are set by DecodeRequest.
-	Key       [32]byte
-	Signature [64]byte
+	Key       [32]byte // set by DecodeRequest
+	Signature [64]byte // set by DecodeRequest
+}
+
+func setFlag(flags, flag byte, isSet bool) byte {
+	if isSet {
+		return flags | flag
+	}
+	return flags
+}
+
+func (c *Checkpoint) appendCursor(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, c.Count), c.Height)
+}
+
+func readCursor(reader *wire.Reader) Checkpoint {
+	return Checkpoint{Count: reader.Uvarint(), Height: reader.Uvarint()}
 }
 
 func (q *Query) encodeUnsigned(key [32]byte) []byte {
-	buffer := binary.AppendUvarint(append([]byte{byte(q.Kind)}, key[:]...), uint64(q.Account))
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, q.End.Count), q.End.Height)
+	buffer := append([]byte{setFlag(byte(q.Kind), requestHasViewKey, q.HasViewKey)}, key[:]...)
+	return q.End.appendCursor(binary.AppendUvarint(buffer, uint64(q.Account)))
 }
 
-// ComputeSignedMessage returns what Signature must sign.
+// ComputeSignedMessage returns the message that Key must have signed.
 func (q *Query) ComputeSignedMessage(chainID chain.Hash) SignedMessage {
 	return computeSignedMessage(queryPrefix, chainID, q.encodeUnsigned(q.Key))
 }
@@ -63,11 +86,23 @@ func (q *Query) Sign(chainID chain.Hash, key ed25519.PrivateKey) []byte {
 	return append(unsigned, ed25519.Sign(key, message[:])...)
 }
 
-// EncodeSubmission returns the request that submits one or more transactions of
-// one account and asks for the outcomes from firstSequence on.
-func EncodeSubmission(firstSequence uint64, transactions []Transaction) []byte {
-	buffer := binary.AppendUvarint([]byte{requestSubmission}, firstSequence)
-	for _, transaction := range transactions {
+// Submission offers one or more transactions of one account and asks for a Confirmation of them. It is
+// the same whether the owner or a carrier sends it.
+type Submission struct {
+	Transactions []Transaction
+	// HasViewKey says that the account's owner has its view key.
+	HasViewKey bool
+	// End, unless its Count is 0, asks for the page before that position and for no AccountProof.
+	End Checkpoint
+}
+
+// Encode returns the request.
+func (s Submission) Encode() []byte {
+	buffer := []byte{setFlag(setFlag(requestSubmission, requestHasViewKey, s.HasViewKey), requestHasCursor, s.End.Count > 0)}
+	if s.End.Count > 0 {
+		buffer = s.End.appendCursor(buffer)
+	}
+	for _, transaction := range s.Transactions {
 		buffer = append(buffer, transaction...)
 	}
 	return buffer
@@ -75,24 +110,29 @@ func EncodeSubmission(firstSequence uint64, transactions []Transaction) []byte {
 
 // Request is a decoded submission or query. Its signatures are not verified yet.
 type Request struct {
-	Account       uint32
-	FirstSequence uint64
-	Transactions  []byte // concatenated; empty in a query
-	Query         *Query // nil in a submission
+	Account      uint32
+	Transactions []byte     // concatenated; empty in a query
+	Submission   Submission // zero in a query
+	Sequences    []uint64   // parallel to Submission.Transactions
+	Query        *Query     // nil in a submission
 }
 
 // DecodeRequest decodes a request that may be followed by zero padding. The result aliases data.
 func DecodeRequest(data []byte) (Request, error) {
 	var request Request
 	reader := wire.NewReader(data)
-	switch kind := reader.Uint8(); {
-	case kind == requestSubmission:
-		request.FirstSequence = reader.Uvarint()
+	flags := reader.Uint8()
+	hasViewKey := flags&requestHasViewKey != 0
+	switch kind := flags &^ requestHasViewKey; {
+	case kind&^requestHasCursor == requestSubmission:
+		if request.Submission.HasViewKey = hasViewKey; kind != requestSubmission {
+			request.Submission.End = readCursor(reader)
+		}
 		request.readTransactions(reader, data[len(data)-reader.Len():])
 	case kind >= byte(QueryBalance) && kind <= byte(QueryFind):
-		query := &Query{Kind: QueryKind(kind)}
+		query := &Query{Kind: QueryKind(kind), HasViewKey: hasViewKey}
 		reader.Fill(query.Key[:])
-		query.Account, query.End.Count, query.End.Height = codec.ReadAccountNumber(reader), reader.Uvarint(), reader.Uvarint()
+		query.Account, query.End = codec.ReadAccountNumber(reader), readCursor(reader)
 		reader.Fill(query.Signature[:])
 		request = Request{Account: query.Account, Query: query}
 	default:
@@ -117,7 +157,8 @@ func (r *Request) readTransactions(reader *wire.Reader, unread []byte) {
 			reader.Fail("%v", err)
 			return
 		}
-		r.Account = contents.Account
+		r.Account, r.Sequences = contents.Account, append(r.Sequences, contents.Sequence)
+		r.Submission.Transactions = append(r.Submission.Transactions, transaction)
 		size += len(transaction)
 	}
 	r.Transactions = reader.Bytes(size)

@@ -48,6 +48,18 @@ func verifySignature(key [32]byte, message SignedMessage, signature *[64]byte) b
 	return curve.VerifyBatch(items, make([]bool, 1))
 }
 
+// ComputeSignedMessage returns the message that the transaction's signatures cover.
+func (t Transaction) ComputeSignedMessage(chainID chain.Hash) SignedMessage {
+	unsigned, _ := t.SplitSignatures()
+	return computeSignedMessage(transactionPrefix, chainID, unsigned)
+}
+
+// VerifySignature reports whether key signed t, which must be a well-formed account kind.
+func (t Transaction) VerifySignature(chainID chain.Hash, key [32]byte) bool {
+	_, signature := t.SplitSignatures()
+	return verifySignature(key, t.ComputeSignedMessage(chainID), (*[64]byte)(signature))
+}
+
 // Approval is one key's signature over a transaction's contents.
 type Approval struct {
 	Key       [32]byte

@@ -131,7 +131,7 @@ func (r *payoutRunner) signNextRows() ([]signedRows, error) {
 	var pending []signedRows
 	for rows := range slices.Chunk(r.queue[:count], maxProvenRows) {
 		contents := ledger.Contents{
-			Kind: ledger.KindPayout, Account: r.statement.Number, Sequence: r.statement.Sent.Count + uint64(len(pending)),
+			Kind: ledger.KindPayout, Account: r.statement.Number, Sequence: r.statement.Sequences.End + uint64(len(pending)),
 			Salt: drawSalt(), Payout: payout.DeriveID(r.Name),
 		}
 		for _, index := range rows {
@@ -151,29 +151,32 @@ func (r *payoutRunner) signNextRows() ([]signedRows, error) {
 func (r *payoutRunner) collectOutcomes(ctx context.Context, pending []signedRows) ([]signedRows, error) {
 	defer func() { r.reportProgress("Paying", r.doneCount, len(r.outcomes)) }()
 	statement, err := r.Client.GetStatement(ctx, r.PayerKey, &r.statement.Number)
-	if err != nil || statement.Sent.Count <= pending[0].sequence {
+	if err != nil || statement.Sent.Count <= r.statement.Sent.Count {
 		return pending, err
 	}
-	entries, err := r.Client.ListSent(ctx, r.PayerKey, statement, pending[0].sequence)
+	entries, err := r.Client.ListSent(ctx, r.PayerKey, statement, r.statement.Sent.Count)
 	if err != nil {
 		return pending, err
 	}
 	r.statement = statement
-	for ; len(pending) > 0 && pending[0].sequence < statement.Sent.Count; pending = pending[1:] {
-		signed, entry := pending[0], entries[pending[0].sequence]
-		if entry.ID != signed.transaction.ComputeID() {
-			// Another run with the same payer took the sequence number, so this transaction can never execute.
-			r.queue = append(r.queue, signed.rows...)
+	var open []signedRows
+	for _, signed := range pending {
+		if statement.Sequences.IsOpen(signed.sequence) {
+			open = append(open, signed)
 			continue
 		}
-		outcomes, err := entry.Outcomes.Expand(len(signed.rows))
-		if err != nil {
-			return pending, err
+		entry := entries[signed.sequence]
+		outcomes, verdict := entry.Match(signed.transaction)
+		if verdict != ledger.VerdictSame {
+			// Another run with the same payer closed the sequence number, or the validator withheld the
+			// outcomes. Sending a payout's rows again pays none of them twice.
+			r.queue = append(r.queue, signed.rows...)
+			continue
 		}
 		for position, index := range signed.rows {
 			r.outcomes[index] = payout.ConvertOutcome(outcomes[position])
 		}
 		r.doneCount += len(signed.rows)
 	}
-	return pending, nil
+	return open, nil
 }

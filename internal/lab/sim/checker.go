@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -26,7 +28,7 @@ type committedBlock struct {
 }
 
 // modelAccount is the reference model of an account.
-type modelAccount struct{ balance, nextSequence uint64 }
+type modelAccount struct{ balance, sentCount uint64 }
 
 func newChecker(w *world) *checker {
 	first := committedBlock{header: w.genesis.Header(), directory: w.genesis.Directory()}
@@ -108,14 +110,20 @@ func (c *checker) appendBlock(n *node, commit replica.Commit) {
 	w.recordNewBlock()
 }
 
+// computeSequenceKey returns the key in executedIDs that marks a used sequence number.
+func computeSequenceKey(account uint32, sequence uint64) chain.Hash {
+	return chain.ComputeHash("sequence", fmt.Append(nil, account, sequence))
+}
+
 // applyTransaction moves the confirmed amounts, so the model conserves money by construction.
 func (c *checker) applyTransaction(accounts *[accountCount]modelAccount, transaction ledger.ExecutedTransaction) {
 	sender := &accounts[transaction.Account]
-	if c.executedIDs[transaction.ID] || transaction.Sequence != sender.nextSequence {
-		c.world.reportViolation(ViolationLedger, "account %d executed sequence %d, expected %d", transaction.Account, transaction.Sequence, sender.nextSequence)
+	sequenceKey := computeSequenceKey(transaction.Account, transaction.Sequence)
+	if c.executedIDs[transaction.ID] || c.executedIDs[sequenceKey] {
+		c.world.reportViolation(ViolationLedger, "account %d executed sequence %d twice", transaction.Account, transaction.Sequence)
 	}
-	c.executedIDs[transaction.ID] = true
-	sender.nextSequence++
+	c.executedIDs[transaction.ID], c.executedIDs[sequenceKey] = true, true
+	sender.sentCount++
 	for row, output := range transaction.Outputs {
 		if transaction.Outcomes[row] != ledger.OutcomeConfirmed {
 			continue

@@ -68,7 +68,7 @@ func (l *workload) createPayment() {
 }
 
 func (l *workload) isExecuted(payment signedPayment) bool {
-	return payment.sequence < l.world.checker.getLatestBlock().accounts[payment.account].nextSequence
+	return l.world.checker.executedIDs[computeSequenceKey(payment.account, payment.sequence)]
 }
 
 func (l *workload) isDrained() bool {

@@ -1,4 +1,4 @@
-// Package merkle implements the Merkle tree over accounts.
+// Package merkle implements the Merkle trees over accounts: SaltedTree, and Tree to replay blocks of format 1.
 package merkle
 
 import (
@@ -76,29 +76,6 @@ func (t Tree) getNode(level int, index uint32) *chain.Hash {
 // ComputeRoot returns the value of Header.AccountRoot.
 func (t Tree) ComputeRoot() chain.Hash {
 	return HashRoot(uint32(len(t[0])), t.getNode(len(t)-1, 0))
-}
-
-// BuildPath returns the siblings of the leaf at index, from level 0 up.
-func (t Tree) BuildPath(index uint32) []chain.Hash {
-	path := make([]chain.Hash, len(t)-1)
-	for level := range path {
-		path[level] = *t.getNode(level, index>>level^1)
-	}
-	return path
-}
-
-// BuildUpdatedPath is BuildPath of the tree after updates, which ComputeUpdate has filled.
-func (t Tree) BuildUpdatedPath(updates []LevelUpdate, index uint32) []chain.Hash {
-	path := make([]chain.Hash, len(updates)-1)
-	for level := range path {
-		sibling := index>>level ^ 1
-		if offset, found := slices.BinarySearch(updates[level].Indexes, sibling); found {
-			path[level] = updates[level].Nodes[offset]
-		} else {
-			path[level] = *t.getNode(level, sibling)
-		}
-	}
-	return path
 }
 
 // ComputeUpdate fills updates[1:] from the leaves in updates[0], which must

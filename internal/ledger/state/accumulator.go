@@ -29,7 +29,7 @@ type chainExtender struct {
 }
 
 func (c *chainExtender) addSent(overlayIndex uint32, entry *ledger.SentEntry) {
-	c.addExtension(2*overlayIndex, entry.AppendTo(c.entries))
+	c.addExtension(2*overlayIndex, entry.AppendChained(c.entries))
 }
 
 func (c *chainExtender) addReceived(overlayIndex uint32, entry *ledger.ReceivedEntry) {

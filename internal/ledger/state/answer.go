@@ -1,102 +1,213 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // minParallelAnswers is the number of answers that justifies one more goroutine.
-const minParallelAnswers = 128
+const minParallelAnswers = 512
 
-// AnswerBatch answers requests from one committed height. Each answer has exactly
-// size bytes and is sealed to the account's current key. It is nil for an unknown
-// account, a query that the current key did not sign, or an unavailable page.
+// reply is an answer under construction.
+type reply struct {
+	request   *ledger.Request
+	statement *ledger.Statement // nil if the request gets no answer
+	// confirmation is set for a submission, and answer for a query.
+	confirmation   *ledger.Confirmation
+	answer         *ledger.Answer
+	walk           *walk
+	needsSealedKey bool
+}
+
+// AnswerBatch answers requests from one committed height. Each answer has exactly size bytes. It is nil for
+// an unknown account, a request that the account's key did not sign, an unavailable page, and in format 1.
 //
-// Only pages and rejections read history, which may be nil. Those reads are
-// bounded per call; when the bound is reached, answers are shorter.
+// Only requests for a page read history, which may be nil. Those reads are bounded per call; when the
+// bound is reached, pages are shorter.
 func (s *State) AnswerBatch(requests []ledger.Request, history BlockSource, size int) [][]byte {
 	return s.answerBatch(nil, requests, history, size)
 }
 
 func (s *State) answerBatch(view *View, requests []ledger.Request, history BlockSource, size int) [][]byte {
-	authentic := s.verifyQueries(requests)
-	statements, reader := s.buildStatements(view, requests, authentic)
-	reader.source = history
-
-	answers := make([]ledger.Answer, len(requests))
-	for index, statement := range statements {
-		if statement != nil {
-			reader.planAnswer(&answers[index], &requests[index], statement, size-ledger.SealOverhead)
+	replies := make([]reply, len(requests))
+	var queries, unproven []*reply
+	for index := range requests {
+		if replies[index].request = &requests[index]; requests[index].Query != nil {
+			queries = append(queries, &replies[index])
 		}
 	}
-	reader.completeAnswers()
+	s.dropForged(queries)
+	logs, reader := s.buildStatements(view, replies)
+	reader.source = history
 
-	sealed, keys := make([][]byte, len(requests)), make([][32]byte, len(requests))
-	parallel.RunRanges(len(requests), minParallelAnswers, func(start, end int) {
-		for index := start; index < end; index++ {
-			if answers[index] != (ledger.Answer{}) {
-				sealed[index], keys[index] = answers[index].AppendTo(make([]byte, 0, max(size, 0))), statements[index].Key
-			}
+	for index := range replies {
+		if current := &replies[index]; current.statement != nil && current.request.Query == nil && !current.planConfirmation(logs, size) {
+			unproven = append(unproven, current)
 		}
-		ledger.SealAnswers(sealed[start:end], keys[start:end], size)
-	})
+	}
+	s.dropForged(unproven)
+	for index := range replies {
+		if current := &replies[index]; current.statement != nil {
+			current.planPage(reader, size)
+		}
+	}
+	reader.completeWalks()
+
+	sealed := make([][]byte, len(replies))
+	parallel.RunRanges(len(replies), minParallelAnswers, func(start, end int) { sealReplies(sealed[start:end], replies[start:end], size) })
 	return sealed
 }
 
-// verifyQueries reports for each request whether it is a query that its own key signed.
-func (s *State) verifyQueries(requests []ledger.Request) []bool {
-	var indexes []int
-	var keys [][32]byte
-	for index, request := range requests {
-		if request.Query != nil {
-			indexes, keys = append(indexes, index), append(keys, request.Query.Key)
+// dropForged clears each reply whose query, or else whose first transaction, has an invalid signature.
+func (s *State) dropForged(replies []*reply) {
+	if len(replies) == 0 {
+		return
+	}
+	keys, expanded := make([][32]byte, len(replies)), make([]curve.VerifyKey, len(replies))
+	items, verdicts := make([]curve.SignedMessage, len(replies)), make([]bool, len(replies))
+	for index, current := range replies {
+		var message ledger.SignedMessage
+		if query := current.request.Query; query != nil {
+			keys[index], message, items[index].Signature = query.Key, query.ComputeSignedMessage(s.chainID), &query.Signature
+		} else {
+			transaction := current.request.Submission.Transactions[0]
+			_, signature := transaction.SplitSignatures()
+			keys[index], message, items[index].Signature = current.statement.Key, transaction.ComputeSignedMessage(s.chainID), (*[64]byte)(signature)
+		}
+		items[index].Key, items[index].Message = &expanded[index], message[:]
+	}
+	curve.ExpandKeys(expanded, keys)
+	if curve.VerifyBatch(items, verdicts) {
+		return
+	}
+	for index, current := range replies {
+		if !verdicts[index] {
+			*current = reply{request: new(ledger.Request)}
 		}
 	}
-	authentic := make([]bool, len(requests))
-	if len(keys) == 0 {
-		return authentic
-	}
-	expanded := make([]curve.VerifyKey, len(keys))
-	curve.ExpandKeys(expanded, keys)
-	items, verdicts := make([]curve.SignedMessage, len(keys)), make([]bool, len(keys))
-	for offset, index := range indexes {
-		query := requests[index].Query
-		message := query.ComputeSignedMessage(s.chainID)
-		items[offset] = curve.SignedMessage{Key: &expanded[offset], Message: message[:], Signature: &query.Signature}
-	}
-	allValid := curve.VerifyBatch(items, verdicts)
-	for offset, index := range indexes {
-		authentic[index] = allValid || verdicts[offset]
-	}
-	return authentic
 }
 
-// buildStatements returns the statement of each request that gets an answer, and
-// a history reader for the same height.
-func (s *State) buildStatements(view *View, requests []ledger.Request, authentic []bool) ([]*ledger.Statement, *historyReader) {
+// buildStatements sets the statement of each reply that has one. It returns the history of the same height.
+func (s *State) buildStatements(view *View, replies []reply) ([]*sentLog, *historyReader) {
 	var lookupKeys [][32]byte
-	for index, request := range requests {
-		if authentic[index] && request.Query.Kind == ledger.QueryFind {
-			lookupKeys = append(lookupKeys, request.Query.Key)
+	for _, current := range replies {
+		if query := current.request.Query; query != nil && query.Kind == ledger.QueryFind {
+			lookupKeys = append(lookupKeys, query.Key)
 		}
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	statements := make([]*ledger.Statement, len(requests))
 	source, isCurrent := s.openReader(view)
 	if !isCurrent {
-		return statements, source.newHistoryReader()
+		return nil, source.newHistoryReader()
 	}
 	owners := source.findAccounts(lookupKeys)
-	for index, request := range requests {
-		number, query := request.Account, request.Query
+	for index, current := range replies {
+		number, query := current.request.Account, current.request.Query
 		if query != nil && query.Kind == ledger.QueryFind {
 			number = owners[query.Key]
 		}
-		if query == nil || authentic[index] && number < source.getSummary().AccountCount && source.getAccount(number).Key == query.Key {
-			statements[index] = source.buildStatement(number)
+		if len(current.request.Sequences) > 0 || query != nil && number < source.getSummary().AccountCount && source.getAccount(number).Key == query.Key {
+			replies[index].statement = source.buildStatement(number)
 		}
 	}
-	return statements, source.newHistoryReader()
+	return source.listSentLogs(), source.newHistoryReader()
+}
+
+// planConfirmation builds the answer to a submission from memory. It reports whether a submitted transaction
+// is among its entries. The unguessable R of that transaction then authorizes the answer, with no signature check.
+func (r *reply) planConfirmation(logs []*sentLog, size int) (isProven bool) {
+	submission, account := &r.request.Submission, &r.statement.Account
+	if r.confirmation = new(ledger.Confirmation); submission.End.Count > 0 {
+		return false
+	}
+	confirmation := r.confirmation
+	confirmation.Proof, confirmation.Page.Start = r.statement.GetProof(), account.Sent
+	computeRoom := func() int { return size - len(confirmation.AppendTo(make([]byte, 0, size), submission.Transactions)) }
+	confirmation.Page = buildRecentPage(logs, r.request, account.Sent, computeRoom()-1)
+	for _, sequence := range r.request.Sequences {
+		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == sequence }
+		if !account.Sequences.IsOpen(sequence) && !slices.ContainsFunc(confirmation.Page.Sent, hasSequence) {
+			confirmation.IsIncomplete = true
+		}
+	}
+	r.needsSealedKey = !submission.HasViewKey && computeRoom() >= len(ledger.SealedViewKey{})
+	return slices.ContainsFunc(confirmation.Page.Sent, func(entry ledger.SentEntry) bool { return entry.Transaction != nil })
+}
+
+// planPage starts the answer to a query, and the walk for the page that a request asks for.
+func (r *reply) planPage(reader *historyReader, size int) {
+	statement, query := r.statement, r.request.Query
+	if query == nil {
+		if end := r.request.Submission.End; end.Count > 0 {
+			r.walk = &walk{key: ledger.GetSentKey(statement.Number), maxSize: size - 1, submission: r.request}
+			reader.planWalk(r.walk, statement.Sent, end)
+		}
+		return
+	}
+	r.answer, r.needsSealedKey = &ledger.Answer{Height: statement.Height, ViewKey: statement.ViewKey}, !query.HasViewKey
+	key, head := ledger.GetSentKey(statement.Number), statement.Sent
+	if query.Kind == ledger.QueryReceived {
+		key, head = ledger.GetReceivedKey(statement.Number), statement.Received
+	}
+	hasPage := query.Kind == ledger.QuerySent || query.Kind == ledger.QueryReceived
+	if !hasPage || query.End.Count == 0 {
+		r.answer.Statement = statement
+	}
+	room := size - r.answer.ComputeSize(r.needsSealedKey)
+	if room < 0 {
+		r.answer.Statement = nil
+	} else if hasPage {
+		r.walk = &walk{key: key, maxSize: room}
+		reader.planWalk(r.walk, head, query.End)
+	}
+}
+
+func sealReplies(sealed [][]byte, replies []reply, size int) {
+	var accounts []*ledger.Account
+	for _, current := range replies {
+		if current.needsSealedKey {
+			accounts = append(accounts, &current.statement.Account)
+		}
+	}
+	sealedKeys := ledger.SealViewKeys(accounts)
+	for index := range replies {
+		var sealedKey *ledger.SealedViewKey
+		current := &replies[index]
+		if current.needsSealedKey {
+			sealedKey, sealedKeys = sealedKeys[0], sealedKeys[1:]
+		}
+		if current.statement != nil {
+			sealed[index] = current.sealAnswer(sealedKey, size)
+		}
+	}
+}
+
+func (r *reply) sealAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
+	var page *ledger.Page
+	if r.walk != nil {
+		page = r.walk.page
+	}
+	if r.answer != nil {
+		if r.answer.Page = page; r.walk != nil && page == nil && r.answer.Statement == nil || r.answer.ComputeSize(sealedKey != nil) > size {
+			return nil
+		}
+		return r.answer.Seal(sealedKey, size)
+	}
+	switch confirmation := r.confirmation; {
+	case confirmation.Proof != nil:
+		if len(confirmation.AppendTo(make([]byte, 0, size), r.request.Submission.Transactions)) > size {
+			return nil
+		}
+		confirmation.SealedKey = sealedKey
+		confirmation.EncryptPrivate(&r.statement.Account)
+	case page == nil:
+		return nil
+	default:
+		confirmation.Page = *page
+	}
+	return r.confirmation.AppendTo(make([]byte, 0, size), r.request.Submission.Transactions)[:size]
 }

@@ -31,7 +31,7 @@ func buildPeakBlock(b *testing.B, accountCount int) (*fixture, []byte) {
 	for height := uint64(1); ; height++ {
 		var data []byte
 		for range accountCount / 2 {
-			contents := ledger.Contents{Kind: ledger.KindPayment, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
+			contents := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
 			if height > warmUpCount {
 				data = append(data, f.signNext(contents)...)
 				continue
@@ -81,14 +81,20 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 		_, err := DecodeSnapshot(f.genesis, snapshot)
 		requireNoError(b, err)
 	})
-	// One of 80 exits answers this share of the block's senders.
-	requests := make([]ledger.Request, accountCount/2/80)
-	for index := range requests {
-		requests[index] = ledger.Request{Account: uint32(index * 157)}
+	// One of 80 exits answers this share of the block's transactions.
+	transactions, err := ledger.SplitTransactions(data)
+	requireNoError(b, err)
+	view := f.state.NewView(f.executeBatches(testMaxBodyBytes, batch))
+	for name, hasViewKey := range map[string]bool{"AnswerBatch": true, "AnswerFirstPayments": false} {
+		requests := make([]ledger.Request, len(transactions)/80)
+		for index := range requests {
+			requests[index], err = ledger.DecodeRequest(ledger.Submission{Transactions: transactions[index:][:1], HasViewKey: hasViewKey}.Encode())
+			requireNoError(b, err)
+		}
+		runStage(name, func(*testing.B) { view.AnswerBatch(requests, f, testAnswerSize) })
 	}
-	runStage("AnswerBatch", func(*testing.B) { f.state.AnswerBatch(requests, f, testAnswerSize) })
 	runStage("ScanBlock", func(b *testing.B) {
-		reader := newHistoryReader(0, nil, nil)
+		reader := newHistoryReader(f.state.next.protocol, 0, nil, nil)
 		reader.source = f
 		requireNoError(b, reader.readSegments(uint64(len(f.blocks)), map[ledger.ChainKey]*segment{ledger.GetSentKey(1): {}, ledger.GetReceivedKey(2): {}}))
 	})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/prefetch"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -27,7 +28,7 @@ func (accountClass) appendSignatures(items []curve.SignedMessage, keys signerKey
 }
 
 func (accountClass) resolveConflicts(s *State, items []*candidate) []*candidate {
-	return s.keepConsecutive(sortByAccount(items))
+	return s.keepExecutable(sortByAccount(items))
 }
 
 func (accountClass) limitSize(items []*candidate, height uint64, maxBytes int) []*candidate {
@@ -42,6 +43,7 @@ func (accountClass) executeTransactions(run *executor, items []*candidate) []*ca
 		})
 	}
 	run.preloadAccounts(items)
+	run.sentLog.reserveEntries(len(items))
 	for index, item := range items {
 		run.prefetchPayments(items[index:])
 		run.decodeTransaction(item)
@@ -75,12 +77,16 @@ func (e *executor) recordSent(item *candidate) {
 	e.results.AddTransaction(summary)
 	index := e.loadAccount(item.account)
 	sender := &e.accounts[index]
-	sender.Sent.Count, sender.Sent.Height = item.sequence+1, e.summary.Height
-	sender.Sequences.MarkUsed(item.sequence)
-	if len(summary) > 0 {
-		sender.RejectionEnd = sender.Sent.Count
+	entry := ledger.SentEntry{ID: item.id, Outcomes: summary.LimitSize(), IsFormat1: true}
+	if e.summary.Format != chain.Format1 {
+		entry = ledger.BuildSentEntry(item.transaction, item.id, &e.contents, e.outcomes)
+		e.sentLog.addEntry(item.account, &sender.Sent, &entry)
+	} else if len(summary) > 0 {
+		sender.RejectionEnd = item.sequence + 1
 	}
-	e.chains.addSent(index, &ledger.SentEntry{ID: item.id, Outcomes: summary.LimitSize()})
+	sender.Sent.Count, sender.Sent.Height = sender.Sent.Count+1, e.summary.Height
+	sender.Sequences.MarkUsed(item.sequence)
+	e.chains.addSent(index, &entry)
 }
 
 // executePayment runs an account kind. KindCancel has no outputs and no effect here.

@@ -6,7 +6,6 @@ import (
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/ledger/merkle"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
@@ -29,7 +28,8 @@ type changeSet struct {
 	parent, summary Summary
 	numbers         []uint32
 	accounts        []ledger.Account // parallel to numbers
-	treeUpdates     []merkle.LevelUpdate
+	tree            treeChange
+	sentLog         *sentLog
 	newKeys         [][32]byte
 	newKeyOwners    []uint32 // parallel to newKeys
 	officeLog       []system.Record
@@ -48,7 +48,7 @@ type executor struct {
 }
 
 // Execute builds the block at height from batches, without changing the state.
-// It drops duplicates, transactions after a gap in an account's sequence numbers,
+// It drops duplicates, transactions whose sequence number is not open,
 // and whatever exceeds maxBodyBytes. Executing Check(Body) gives the same
 // execution. Several executions of one height may exist at once.
 func (s *State) Execute(height uint64, batches []*Batch, maxBodyBytes int) *Execution {
@@ -81,10 +81,12 @@ func (s *State) newExecutor(height uint64) *executor {
 	changes := &changeSet{parent: s.summary, summary: s.summary}
 	changes.summary.Height, changes.summary.Format = height, s.next.protocol.Format
 	if spare := s.spareChanges; spare != nil {
-		changes.numbers, changes.accounts, changes.treeUpdates = spare.numbers[:0], spare.accounts[:0], spare.treeUpdates
+		changes.numbers, changes.accounts, changes.tree = spare.numbers[:0], spare.accounts[:0], spare.tree
 		changes.chains, s.spareChanges = spare.chains, nil
 	}
-	return &executor{changeSet: changes, state: s, editor: s.newSystemEditor()}
+	run := &executor{changeSet: changes, state: s, editor: s.newSystemEditor()}
+	run.startTreeChange()
+	return run
 }
 
 func (e *executor) decodeTransaction(item *candidate) {

@@ -38,8 +38,21 @@ func TestTransactionExecutesAtMostOnce(t *testing.T) {
 	f.requireBalances(190, 10)
 }
 
-func TestSequenceGapDefersLaterTransactions(t *testing.T) {
+func TestSequenceNumbersExecuteOnceInAnyOrderWithinTheWindow(t *testing.T) {
 	f := newFixture(t, 2, 100)
+	signAt := func(sequence, amount uint64) ledger.Transaction {
+		return f.signContents(ledger.Contents{Kind: ledger.KindPayment, Packed: true, Sequence: sequence, Outputs: []ledger.Output{{Recipient: 1, Amount: amount}}})
+	}
+	f.commitBlock(signAt(ledger.WindowSize, 1), signAt(ledger.MaxSequenceJump, 32))
+	f.requireBalances(99)
+	f.commitBlock(signAt(0, 32), signAt(1, 2), signAt(ledger.WindowSize, 32), signAt(3*ledger.WindowSize, 4))
+	f.requireBalances(93)
+	f.commitBlock(signAt(1, 32), signAt(2, 32), signAt(2*ledger.WindowSize, 32), signAt(2*ledger.WindowSize+1, 8))
+	f.requireBalances(85)
+}
+
+func TestSequenceGapDefersLaterTransactionsInFormat1(t *testing.T) {
+	f := newFormatFixture(t, chain.Format1, 2, 100)
 	first, second, third := f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), f.signPayment(0, ledger.Output{Recipient: 1, Amount: 2}), f.signPayment(0, ledger.Output{Recipient: 1, Amount: 4})
 	f.commitBlock(third, first)
 	f.requireBalances(99)
@@ -50,7 +63,7 @@ func TestSequenceGapDefersLaterTransactions(t *testing.T) {
 func TestCancelPrecedesPaymentInOneBlock(t *testing.T) {
 	f := newFixture(t, 2, 100)
 	payment := f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})
-	executed := f.commitBlock(payment, f.signContents(ledger.Contents{Kind: ledger.KindCancel}))
+	executed := f.commitBlock(payment, f.signContents(ledger.Contents{Kind: ledger.KindCancel, Packed: true}))
 	if len(executed) != 1 || executed[0].Kind != ledger.KindCancel {
 		t.Fatalf("executed %+v, expected only the cancel", executed)
 	}
@@ -153,7 +166,7 @@ func TestReplayRefusesNonCanonicalBodies(t *testing.T) {
 	for name, body := range map[string][]byte{
 		"unsorted":      slices.Concat(second, first),
 		"duplicate":     slices.Concat(first, first),
-		"gap":           second,
+		"jump":          f.signContents(ledger.Contents{Kind: ledger.KindCancel, Sequence: ledger.MaxSequenceJump}),
 		"truncated":     first[:len(first)-1],
 		"bad signature": f.signContents(ledger.Contents{Kind: ledger.KindCancel}, deriveKey(1)),
 	} {
@@ -308,7 +321,8 @@ func TestLargeBlockIsIndependentOfWorkerCount(t *testing.T) {
 		execution, err := state.Replay(1, slices.Concat(transactions...))
 		requireNoError(t, err)
 		state.Commit(execution)
-		if expected := ledger.BuildTree(state.accounts).ComputeRoot(); execution.AccountRoot != expected {
+		rebuilt := ledger.BuildAccountTree(state.tree.Seed, state.accounts)
+		if expected := rebuilt.Nodes.ComputeRoot(); execution.AccountRoot != expected {
 			t.Fatalf("root with %d workers is %v, expected %v", workerCount, execution.AccountRoot, expected)
 		}
 		roots[execution.AccountRoot] = true
@@ -338,7 +352,7 @@ func TestReadersSeeOnlyCommittedHeights(t *testing.T) {
 	}
 	group.Wait()
 	for _, statement := range statements {
-		if statement.Height > 0 && statement.ComputeRoot() != f.blocks[statement.Height-1].AccountRoot {
+		if statement.Height > 0 && !statement.Verify(f.blocks[statement.Height-1].AccountRoot) {
 			t.Fatalf("statement at height %d does not match that block", statement.Height)
 		}
 	}

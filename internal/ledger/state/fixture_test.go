@@ -75,7 +75,7 @@ func newFormatFixture(t testingT, format chain.Format, accountCount int, balance
 			allocation[index] = ledger.OpeningAccount{Key: derivePublicKey(index), Balance: balance}
 		}
 	})
-	genesis := &chain.Genesis{Format: format, AccountRoot: allocation.ComputeRoot(), Roles: chain.Roles{
+	genesis := &chain.Genesis{Format: format, AccountRoot: allocation.ComputeRootInFormat(format), Roles: chain.Roles{
 		Registrars: []chain.Key{ledger.GetPublicKey(registrarKey)},
 		Approvers:  []chain.Key{ledger.GetPublicKey(approverKeys[0]), ledger.GetPublicKey(approverKeys[1])},
 	}}
@@ -107,6 +107,9 @@ func (f *fixture) signContents(contents ledger.Contents, keys ...ed25519.Private
 		keys = append(keys, registrarKey)
 	}
 	transaction, err := contents.Sign(f.genesis.ID(), keys...)
+	if contents.Packed {
+		transaction, _, err = contents.SignHedged(f.genesis.ID(), keys[0], contents.Salt[:], nil)
+	}
 	requireNoError(f.t, err)
 	return transaction
 }
@@ -119,7 +122,7 @@ func (f *fixture) signNext(contents ledger.Contents) ledger.Transaction {
 }
 
 func (f *fixture) signPayment(sender uint32, outputs ...ledger.Output) ledger.Transaction {
-	return f.signNext(ledger.Contents{Kind: ledger.KindPayment, Account: sender, Outputs: outputs})
+	return f.signNext(ledger.Contents{Kind: ledger.KindPayment, Packed: f.state.next.protocol.Format != chain.Format1, Account: sender, Outputs: outputs})
 }
 
 func (f *fixture) checkTransactions(transactions ...ledger.Transaction) *Batch {
@@ -183,7 +186,7 @@ func (f *fixture) fetchAnswer(key ed25519.PrivateKey, encoded []byte) *ledger.An
 	}
 	answer, err := ledger.OpenAnswer(key, sealed)
 	requireNoError(f.t, err)
-	if answer.Statement != nil && answer.Statement.ComputeRoot() != f.state.GetSummary().AccountRoot {
+	if answer.Statement != nil && !answer.Statement.Verify(f.state.GetSummary().AccountRoot) {
 		f.t.Fatalf("statement %+v does not match the account root", answer.Statement)
 	}
 	return answer
@@ -209,9 +212,22 @@ func (f *fixture) fetchHistory(key ed25519.PrivateKey, query ledger.Query) (hist
 	return history
 }
 
-func listCandidates(transactions []ledger.Transaction) (candidates [][]chain.Hash) {
-	for _, transaction := range transactions {
-		candidates = append(candidates, []chain.Hash{transaction.ComputeID()})
+// fetchConfirmation decodes the answer to a submission and verifies its proof.
+func (f *fixture) fetchConfirmation(submission ledger.Submission) *ledger.Confirmation {
+	f.t.Helper()
+	data := f.sealAnswer(submission.Encode())
+	if len(data) != testAnswerSize {
+		f.t.Fatalf("answer has %d bytes, expected %d", len(data), testAnswerSize)
 	}
-	return candidates
+	contents, _ := submission.Transactions[0].Decode()
+	confirmation, err := ledger.DecodeConfirmation(data, contents.Account, submission.Transactions)
+	requireNoError(f.t, err)
+	if submission.End.Count == 0 && !confirmation.Verify(f.state.GetSummary().AccountRoot) {
+		f.t.Fatalf("confirmation %+v does not match the account root", confirmation)
+	}
+	return confirmation
+}
+
+func newSubmission(transactions ...ledger.Transaction) ledger.Submission {
+	return ledger.Submission{Transactions: transactions, HasViewKey: true}
 }

@@ -41,15 +41,20 @@ func TestFormatsAreStable(t *testing.T) {
 	if actual := fmt.Sprintf("%x %x %x", block.AccountRoot[:8], block.SystemRoot[:8], resultsHash[:8]); actual != expected {
 		t.Fatalf("account root, system root and results hash are %s, expected %s", actual, expected)
 	}
+	f := newFixture(t, 3, 100)
+	f.commitBlock(f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), f.signPayment(1, ledger.Output{Recipient: 2, Amount: 1}, ledger.Output{Recipient: 3, Amount: 1}))
+	if actual, expected := f.blocks[0].AccountRoot.String(), "a48a6cdba743b49f968a91d3c104c27c0d3df2e059ddb7f6367ef5bdd1c75c4a"; actual != expected {
+		t.Fatalf("account root of format 2 is %s, expected %s", actual, expected)
+	}
 }
 
 func TestPacketCapacity(t *testing.T) {
 	available := message.MaxRequestSize - ledger.RequestOverhead
-	single := ledger.Contents{Kind: ledger.KindPayment, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: ledger.MaxAccounts - 1, Amount: 30_000_000_000}}}
+	single := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: 1<<20 - 1, Amount: 1000}}}
 	list := single
-	list.Outputs = slices.Repeat(single.Outputs, 70)
-	if 7*single.ComputeSize() > available || list.ComputeSize() > available {
-		t.Fatalf("single payment has %d bytes and 70 rows have %d, with %d available", single.ComputeSize(), list.ComputeSize(), available)
+	list.Outputs = slices.Repeat(single.Outputs, 86)
+	if 5*single.ComputeSize() > available || list.ComputeSize() > available {
+		t.Fatalf("single payment has %d bytes and 86 rows have %d, with %d available", single.ComputeSize(), list.ComputeSize(), available)
 	}
 }
 
@@ -157,7 +162,7 @@ func FuzzResults(f *testing.F) {
 	for _, query := range []ledger.Query{{Kind: ledger.QueryReceived, Account: 1}, {Kind: ledger.QuerySent}} {
 		request, err := ledger.DecodeRequest(query.Sign(sample.genesis.ID(), deriveKey(int(query.Account))))
 		requireNoError(f, err)
-		requests = append(requests, request, ledger.Request{})
+		requests = append(requests, request)
 	}
 	f.Fuzz(func(t *testing.T, body, results []byte) {
 		executed, _ := ledger.DecodeBlock(body, results)
@@ -175,7 +180,8 @@ func FuzzResults(f *testing.F) {
 
 func FuzzRequest(f *testing.F) {
 	sample := newSampleChain(f)
-	f.Add(ledger.EncodeSubmission(0, []ledger.Transaction{sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), sample.signPayment(0, ledger.Output{Recipient: 2, Amount: 1})}))
+	f.Add(newSubmission(sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), sample.signPayment(0, ledger.Output{Recipient: 2, Amount: 1})).Encode())
+	f.Add(ledger.Submission{Transactions: []ledger.Transaction{sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})}, End: ledger.Checkpoint{Count: 1, Height: 1}}.Encode())
 	f.Add((&ledger.Query{Kind: ledger.QuerySent, End: ledger.Checkpoint{Count: 1, Height: 1}}).Sign(sample.genesis.ID(), deriveKey(0)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := ledger.DecodeRequest(data); err == nil {
@@ -190,14 +196,19 @@ func FuzzRequest(f *testing.F) {
 
 func FuzzAnswer(f *testing.F) {
 	sample := newSampleChain(f)
-	f.Add(sample.fetchAnswer(deriveKey(0), (&ledger.Query{Kind: ledger.QuerySent}).Sign(sample.genesis.ID(), deriveKey(0))).AppendTo(nil))
-	f.Add(sample.fetchAnswer(deriveKey(0), ledger.EncodeSubmission(0, []ledger.Transaction{sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})})).AppendTo(nil))
+	submission := newSubmission(sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}))
+	sample.commitBlock(submission.Transactions...)
+	f.Add(sample.sealAnswer((&ledger.Query{Kind: ledger.QuerySent}).Sign(sample.genesis.ID(), deriveKey(0))))
+	f.Add(sample.sealAnswer(submission.Encode()))
+	root := sample.state.GetSummary().AccountRoot
+	account, _ := sample.state.GetAccount(0)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := ledger.OpenAnswer(deriveKey(0), data); err == nil {
-			t.Fatal("unsealed data was opened")
+		if answer, err := ledger.OpenAnswer(deriveKey(0), data); err == nil && answer.Statement != nil && answer.Statement.Verify(root) && answer.Statement.Account != account {
+			t.Fatalf("forged statement %+v was accepted", answer.Statement)
 		}
-		if answer, err := ledger.DecodeAnswer(data, derivePublicKey(0)); err == nil {
-			requireEqualBytes(t, bytes.TrimRight(answer.AppendTo(nil), "\x00"), bytes.TrimRight(data, "\x00"))
+		confirmation, err := ledger.DecodeConfirmation(data, 0, submission.Transactions)
+		if err == nil && confirmation.Verify(root) && confirmation.Proof.Sent.Accumulator != account.Sent.Accumulator {
+			t.Fatalf("forged confirmation %+v was accepted", confirmation)
 		}
 	})
 }
@@ -224,8 +235,7 @@ func FuzzReceipt(f *testing.F) {
 	sample := newFixture(f, 3, 10)
 	fuzzFile(f, buildTestReceipt(sample).Encode(), func(t *testing.T, file []byte) {
 		if receipt, err := ledger.DecodeReceipt(file); err == nil {
-			requireEqualBytes(t, receipt.Encode(), file)
-			if executed, err := receipt.Verify(sample.blocks[0].AccountRoot); err == nil && executed.Outputs[0].Amount > 3 {
+			if executed, err := receipt.Verify(sample.blocks[0].AccountRoot); err == nil && len(executed.Outputs) > 0 && executed.Outputs[0].Amount > 3 {
 				t.Fatalf("forged receipt for %+v was accepted", executed)
 			}
 		}

@@ -3,11 +3,10 @@ package state
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 // Bounds on the history that one AnswerBatch call reads.
@@ -18,6 +17,8 @@ const (
 	minBatchReads = 2 * ledger.AccumulatorInterval
 	// maxPageReads ends a page early, so that one query cannot use the whole bound.
 	maxPageReads = 16
+	// maxHintSize exceeds the outcome summary of any transaction in a phone's packet. A longer one is left out if it does not fit.
+	maxHintSize = 256
 )
 
 // BlockSource reads committed blocks.
@@ -35,96 +36,67 @@ type segment struct {
 
 func (s *segment) countEntries() uint64 { return uint64(len(s.sent) + len(s.received)) }
 
-// walk follows the links of one hash chain from newer to older blocks.
+// walk collects one page by following the links of a hash chain from newer to older blocks.
 type walk struct {
 	key      ledger.ChainKey
 	position ledger.Checkpoint // the entries from position.Count on were visited
-	answer   *ledger.Answer
-	// size and maxSize count bytes: of the whole answer in a rejection walk, of
-	// the entries in a page walk.
+	// size and maxSize count the bytes of the entries.
 	size, maxSize int
-
-	// A rejection walk fills Statement.Rejections, back to firstSequence.
-	firstSequence uint64
-	// A page walk collects segments, newest first.
-	isPage   bool
-	segments []segment
+	// submission is nil if the account's owner asked.
+	submission *ledger.Request
+	// firstIndex is the oldest entry that the page may hold.
+	firstIndex uint64
+	segments   []segment // newest first
+	page       *ledger.Page
 }
 
 // historyReader runs the walks of one batch. Walks that wait for the same block
 // share one read and one scan of it.
 type historyReader struct {
 	source                BlockSource
+	protocol              *chain.Protocol
 	lastHeight            uint64
 	lastBody, lastResults []byte
 	waiting               map[uint64][]*walk // by the height that they read next
-	pageWalks             []*walk
+	walks                 []*walk
 	pagedChains           map[ledger.ChainKey]bool
 	readCount, readBytes  int
 }
 
-func newHistoryReader(lastHeight uint64, lastBody, lastResults []byte) *historyReader {
+func newHistoryReader(protocol *chain.Protocol, lastHeight uint64, lastBody, lastResults []byte) *historyReader {
 	return &historyReader{
-		lastHeight: lastHeight, lastBody: lastBody, lastResults: lastResults,
+		protocol: protocol, lastHeight: lastHeight, lastBody: lastBody, lastResults: lastResults,
 		waiting: map[uint64][]*walk{}, pagedChains: map[ledger.ChainKey]bool{},
 	}
 }
 
-// planAnswer fills answer with what needs no history and starts a walk for the rest.
-func (r *historyReader) planAnswer(answer *ledger.Answer, request *ledger.Request, statement *ledger.Statement, maxSize int) {
-	answer.Statement = statement
-	next := walk{key: ledger.GetSentKey(statement.Number), position: statement.Sent, answer: answer, maxSize: maxSize}
-	query := request.Query
-	switch {
-	case query == nil && request.FirstSequence < statement.RejectionEnd:
-		next.firstSequence, next.size = request.FirstSequence, len(answer.AppendTo(nil))
-		r.waiting[next.position.Height] = append(r.waiting[next.position.Height], new(next))
-		return
-	case query == nil || query.Kind == ledger.QueryBalance || query.Kind == ledger.QueryFind:
-		return
-	case query.Kind == ledger.QueryReceived:
-		next.key, next.position = ledger.GetReceivedKey(statement.Number), statement.Received
+// planWalk schedules next for the page that ends at end, or at head, the end of the chain, if end.Count is 0.
+// next.maxSize is the room for the whole page.
+func (r *historyReader) planWalk(next *walk, head, end ledger.Checkpoint) {
+	if next.position = end; end.Count == 0 {
+		next.position = head
 	}
-	if query.End.Count > 0 {
-		answer.Statement = nil
-		if query.End.Count > next.position.Count || query.End.Height > next.position.Height {
-			return
-		}
-		next.position = query.End
-	}
+	// Page.Start encodes no longer than position; the entry count may take one more byte.
+	next.maxSize -= len((&ledger.Page{Start: next.position}).AppendTo(nil, nil)) + 1
 	// One page per chain bounds the memory of a batch by the bytes that it reads.
-	if next.position.Count > 0 && !r.pagedChains[next.key] {
-		r.pagedChains[next.key] = true
-		// Page.Start encodes no longer than position; the entry count may take one more byte.
-		next.isPage = true
-		next.maxSize -= len((&ledger.Page{Start: next.position}).AppendTo(answer.AppendTo(nil))) + 1
-		if next.maxSize > 0 {
-			r.pageWalks = append(r.pageWalks, new(next))
-		}
+	if head.Count > 0 && end.Count <= head.Count && end.Height <= head.Height && next.maxSize > 0 && !r.pagedChains[next.key] {
+		r.pagedChains[next.key], r.walks = true, append(r.walks, next)
+		r.waiting[next.position.Height] = append(r.waiting[next.position.Height], next)
 	}
 }
 
-// completeAnswers runs rejection walks first, newest block first, because
-// confirmations wait for them. Page walks follow in request order.
-func (r *historyReader) completeAnswers() {
-	for len(r.waiting) > 0 && r.hasBudget(2) {
-		r.advanceWalks(slices.Max(slices.Collect(maps.Keys(r.waiting))))
-	}
-	clear(r.waiting)
-	for _, current := range r.pageWalks {
-		r.waiting[current.position.Height] = append(r.waiting[current.position.Height], current)
-	}
-	for _, current := range r.pageWalks {
-		for r.hasBudget(1) && slices.Contains(r.waiting[current.position.Height], current) {
+// completeWalks builds the pages in request order.
+func (r *historyReader) completeWalks() {
+	for _, current := range r.walks {
+		for r.hasBudget() && slices.Contains(r.waiting[current.position.Height], current) {
 			r.advanceWalks(current.position.Height)
 		}
-		current.answer.Page = current.buildPage()
+		current.page = current.buildPage()
 	}
 }
 
-// hasBudget reports whether less than 1/divisor of the bounds has been used.
-func (r *historyReader) hasBudget(divisor int) bool {
-	return r.readCount*divisor < minBatchReads || r.readCount*divisor < maxBatchReads && r.readBytes*divisor < maxBatchReadBytes
+func (r *historyReader) hasBudget() bool {
+	return r.readCount < minBatchReads || r.readCount < maxBatchReads && r.readBytes < maxBatchReadBytes
 }
 
 // advanceWalks moves every walk that waits for height past that block. A walk
@@ -180,12 +152,25 @@ func (r *historyReader) readSegments(height uint64, segments map[ledger.ChainKey
 	}
 	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.Contents, summary ledger.OutcomeSummary) {
 		if target := segments[ledger.GetSentKey(contents.Account)]; target != nil && contents.Kind.GetClass() == ledger.ClassAccount {
-			target.sent = append(target.sent, ledger.SentEntry{Sequence: contents.Sequence, ID: transaction.ComputeID(), Outcomes: bytes.Clone(summary.LimitSize())})
+			target.sent = append(target.sent, rebuildSentEntry(r.protocol.GetFormat(height), transaction, contents, summary))
 		}
 		if contents.Kind.CreditsOutputs() {
 			collectReceived(height, contents, summary, segments)
 		}
 	})
+}
+
+// rebuildSentEntry returns the form that the owner gets, which discloses a transaction of at most one row. If
+// summary is damaged, the page fails Verify.
+func rebuildSentEntry(format chain.Format, transaction ledger.Transaction, contents *ledger.Contents, summary ledger.OutcomeSummary) ledger.SentEntry {
+	if format == chain.Format1 {
+		return ledger.SentEntry{Sequence: contents.Sequence, ID: transaction.ComputeID(), Outcomes: bytes.Clone(summary.LimitSize()), IsFormat1: true}
+	}
+	entry, _ := ledger.NewSentEntry(transaction, summary)
+	if entry.Transaction = nil; len(contents.Outputs) <= 1 {
+		entry.Transaction = bytes.Clone(transaction)
+	}
+	return entry
 }
 
 func collectReceived(height uint64, contents *ledger.Contents, summary ledger.OutcomeSummary, segments map[ledger.ChainKey]*segment) {
@@ -218,44 +203,44 @@ func (w *walk) consumeSegment(part segment) bool {
 	}
 	part.sent, part.received = part.sent[:min(count, uint64(len(part.sent)))], part.received[:min(count, uint64(len(part.received)))]
 	w.position = part.start.Checkpoint
-	if !w.isPage {
-		return w.addRejections(part.sent) && w.position.Count > w.firstSequence
-	}
 	w.segments = append(w.segments, part)
-	for index := range int(count) {
-		w.size += part.computeEntrySize(index)
+	for index := int(count) - 1; index >= 0; index-- {
+		if len(part.sent) > 0 {
+			w.restrictEntry(&part, index)
+		}
+		w.size += w.computeEntrySize(&part, index)
 	}
-	isComplete := w.size >= w.maxSize || len(w.segments) >= maxPageReads
+	isComplete := w.size >= w.maxSize || len(w.segments) >= maxPageReads || w.firstIndex > 0
 	return w.position.Count > 0 && (!isComplete || !part.start.HasAccumulator)
 }
 
-// addRejections reports whether all rejections among entries fit the answer.
-func (w *walk) addRejections(entries []ledger.SentEntry) bool {
-	statement := w.answer.Statement
-	for _, entry := range slices.Backward(entries) {
-		if entry.Sequence < w.firstSequence {
-			break
+// restrictEntry reduces an entry to what the reader may see. A submission sees no entry before its own.
+func (w *walk) restrictEntry(part *segment, index int) {
+	entry, chainIndex := &part.sent[index], part.start.Count+uint64(index)
+	switch {
+	case w.submission == nil:
+		if entry.Transaction == nil && !entry.IsFormat1 && w.computeEntrySize(part, index) > w.maxSize && len(entry.Outcomes) > maxHintSize {
+			entry.Outcomes = nil
 		}
-		if len(entry.Outcomes) == 0 {
-			continue
-		}
-		w.size += codec.ComputeUvarintSize(statement.Sent.Count-entry.Sequence) +
-			codec.ComputeUvarintSize(uint64(len(entry.Outcomes))) + len(entry.Outcomes)
-		// The last byte is reserved for a two-byte rejection count.
-		if w.size >= w.maxSize {
-			return false
-		}
-		statement.Rejections = append(statement.Rejections, ledger.Rejection{Sequence: entry.Sequence, Outcomes: entry.Outcomes})
+		return
+	case entry.IsFormat1 || entry.Sequence+ledger.WindowSize <= slices.Min(w.submission.Sequences):
+		// No submitted transaction can precede this entry in format 2.
+		w.firstIndex = max(w.firstIndex, chainIndex+1)
+	case slices.Contains(w.submission.Sequences, entry.Sequence):
+		w.firstIndex = max(w.firstIndex, chainIndex)
 	}
-	return true
+	*entry = discloseEntry(w.submission, *entry)
 }
 
-func (s *segment) computeEntrySize(index int) int {
-	var buffer [64]byte
-	if len(s.sent) > 0 {
-		return len(s.sent[index].AppendTo(buffer[:0]))
+func (w *walk) computeEntrySize(part *segment, index int) int {
+	var buffer [128]byte
+	switch {
+	case len(part.sent) == 0:
+		return len(part.received[index].AppendTo(buffer[:0]))
+	case w.submission == nil:
+		return len(part.sent[index].AppendTo(buffer[:0], nil))
 	}
-	return len(s.received[index].AppendTo(buffer[:0]))
+	return len(part.sent[index].AppendTo(buffer[:0], w.submission.Submission.Transactions))
 }
 
 // buildPage starts at the oldest stored accumulator that the walk reached, and
@@ -267,8 +252,8 @@ func (w *walk) buildPage() *ledger.Page {
 			page = &ledger.Page{Start: part.start.Checkpoint}
 		}
 		for index := range int(part.countEntries()) {
-			fits := w.size <= w.maxSize
-			w.size -= part.computeEntrySize(index)
+			fits := w.size <= w.maxSize && part.start.Count+uint64(index) >= w.firstIndex
+			w.size -= w.computeEntrySize(&part, index)
 			switch isSent := len(part.sent) > 0; {
 			case page == nil:
 			case fits && isSent:

@@ -4,11 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
-	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
 // accountSet is a bitmap of account numbers.
@@ -94,31 +91,7 @@ func (e *executor) getParentAccount(number uint32) *ledger.Account {
 
 // finishExecution computes the roots and Results and clears overlayIndexes.
 func (e *executor) finishExecution(body []byte) *Execution {
-	e.chains.computeAccumulators(e.accounts)
-	leaves := e.resetTreeUpdates()
-	indexes := e.state.overlayIndexes
-	parallel.RunRanges(len(leaves.Indexes), merkle.MinParallelHashes, func(start, end int) {
-		var queue sha256batch.Queue
-		for offset := start; offset < end; offset++ {
-			if offset+prefetch.Distance < end {
-				prefetch.RequestValue(&e.accounts[indexes[leaves.Indexes[offset+prefetch.Distance]]-1])
-			}
-			e.accounts[indexes[leaves.Indexes[offset]]-1].QueueLeaf(&queue, &leaves.Nodes[offset])
-		}
-		queue.Flush()
-	})
-	e.results.ReserveLinks(len(leaves.Indexes))
-	for offset, number := range leaves.Indexes {
-		if offset+prefetch.Distance < len(leaves.Indexes) {
-			upcoming := leaves.Indexes[offset+prefetch.Distance]
-			prefetch.RequestValue(e.getParentAccount(upcoming))
-			prefetch.RequestValue(&e.accounts[indexes[upcoming]-1])
-		}
-		e.results.AddLinks(number, e.getParentAccount(number), &e.accounts[indexes[number]-1])
-		indexes[number] = 0
-	}
-	e.summary.AccountRoot = e.state.tree.ComputeUpdate(e.treeUpdates, e.summary.AccountCount)
-
+	e.finishAccounts()
 	e.system = e.editor.Finish(e.summary.Supply)
 	e.summary.SystemRoot = e.system.Root
 	return &Execution{
@@ -126,22 +99,4 @@ func (e *executor) finishExecution(body []byte) *Execution {
 		AccountRoot: e.summary.AccountRoot, SystemRoot: e.summary.SystemRoot,
 		TransactionCount: e.results.TransactionCount, changes: e.changeSet,
 	}
-}
-
-// resetTreeUpdates empties treeUpdates and returns its leaf level, with the
-// changed account numbers in ascending order and a node allocated for each.
-func (e *executor) resetTreeUpdates() *merkle.LevelUpdate {
-	updates := make([]merkle.LevelUpdate, merkle.ComputeDepth(e.summary.AccountCount)+1)
-	for level := range min(len(updates), len(e.treeUpdates)) {
-		updates[level] = merkle.LevelUpdate{Indexes: e.treeUpdates[level].Indexes[:0], Nodes: e.treeUpdates[level].Nodes[:0]}
-	}
-	e.treeUpdates = updates
-	set := newAccountSet(e.summary.AccountCount)
-	for _, number := range e.numbers {
-		set.addNumber(number)
-	}
-	leaves := &updates[0]
-	leaves.Indexes = set.appendNumbers(leaves.Indexes)
-	leaves.Nodes = slices.Grow(leaves.Nodes, len(e.numbers))[:len(e.numbers)]
-	return leaves
 }

@@ -25,10 +25,11 @@ func drawTransaction(t *rapid.T, f *fixture) ledger.Transaction {
 	}
 	account, _ := f.state.GetAccount(contents.Account)
 	contents.Keys = [][32]byte{account.Key, derivePublicKey(rapid.IntRange(0, 2*propertyAccountLimit).Draw(t, "key"))}
-	contents.Sequence = account.Sent.Count + rapid.Uint64Range(0, 2).Draw(t, "sequenceOffset")
+	contents.Sequence = max(account.Sequences.End, 2) - 2 + rapid.Uint64Range(0, 4).Draw(t, "sequenceOffset")
 	if contents.Kind.GetClass() == ledger.ClassOffice {
 		return f.signContents(contents)
 	}
+	contents.Packed = rapid.Bool().Draw(t, "packed")
 	return f.signContents(contents, deriveKey(findKeyIndex(account.Key)))
 }
 
@@ -60,9 +61,7 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 	m.requireFirstUse(t, executed.ID)
 	sender := executed.Account
 	if executed.Kind.GetClass() == ledger.ClassAccount {
-		if executed.Sequence != uint64(len(m.sent[sender])) {
-			t.Fatalf("sequence is %d, expected %d", executed.Sequence, len(m.sent[sender]))
-		}
+		m.requireFirstUse(t, [2]uint64{uint64(sender), executed.Sequence})
 		m.sent[sender] = append(m.sent[sender], executed)
 	}
 	debitAccount := func(number uint32, amount uint64) {

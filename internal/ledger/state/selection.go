@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -81,9 +82,10 @@ func sortByAccount(items []*candidate) []*candidate {
 	return items
 }
 
-// keepConsecutive keeps, for each account, one transaction per sequence number
-// from the account's next one up to the first gap.
-func (s *State) keepConsecutive(items []*candidate) []*candidate {
+// keepExecutable keeps, for each account, one transaction per open sequence number, in ascending order, in which
+// none closes another's. Format 1 has no packed transactions and stops at an account's first unused number.
+func (s *State) keepExecutable(items []*candidate) []*candidate {
+	isFormat1 := s.next.protocol.Format == chain.Format1
 	kept := items[:0]
 	for start, end := 0, 0; start < len(items); start = end {
 		account := items[start].account
@@ -93,11 +95,14 @@ func (s *State) keepConsecutive(items []*candidate) []*candidate {
 		if end-start > 1 {
 			slices.SortFunc(items[start:end], compareWithinAccount)
 		}
-		next := s.accounts[account].Sent.Count
+		window, next := s.accounts[account].Sequences, uint64(0)
 		for _, item := range items[start:end] {
-			if item.sequence == next {
-				kept = append(kept, item)
-				next++
+			isExecutable := item.sequence >= next && window.IsOpen(item.sequence)
+			if isFormat1 {
+				isExecutable = item.sequence == max(next, window.End) && !item.transaction.IsPacked()
+			}
+			if isExecutable {
+				kept, next = append(kept, item), item.sequence+1
 			}
 		}
 	}

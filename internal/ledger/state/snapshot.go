@@ -18,13 +18,16 @@ const snapshotMagic = "MXLSNAP"
 func (s *State) EncodeSnapshot() []byte {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	buffer := append(make([]byte, 0, 1024+116*len(s.accounts)), snapshotMagic...)
+	buffer := append(make([]byte, 0, 1024+136*len(s.accounts)), snapshotMagic...)
 	buffer = append(buffer, byte(s.summary.Format))
 	buffer = binary.AppendUvarint(append(buffer, s.chainID[:]...), s.summary.Height)
 	buffer = s.summary.Supply.AppendTo(buffer)
+	if s.summary.Format != chain.Format1 {
+		buffer = append(buffer, s.tree.Seed[:]...)
+	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.accounts)))
 	for index := range s.accounts {
-		buffer = s.accounts[index].AppendTo(buffer)
+		buffer = s.accounts[index].AppendTo(buffer, s.summary.Format)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.officeLog)))
 	for index := range s.officeLog {
@@ -53,9 +56,12 @@ func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 	state := &State{system: system.NewState(&genesis.Roles)}
 	state.summary.Height, state.summary.Format = reader.Uvarint(), format
 	state.summary.Supply = system.Supply{Opening: reader.Uvarint(), Issued: reader.Uvarint(), Redeemed: reader.Uvarint()}
+	if format != chain.Format1 {
+		reader.Fill(state.tree.Seed[:])
+	}
 	state.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts, 32+ledger.MinAccountSize))
 	for index := range state.accounts {
-		state.accounts[index].ReadFrom(reader)
+		state.accounts[index].ReadFrom(reader, format)
 	}
 	state.officeLog = make([]system.Record, codec.ReadCount(reader, math.MaxInt, 33))
 	for index := range state.officeLog {

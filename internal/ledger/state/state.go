@@ -45,7 +45,9 @@ type State struct {
 	summary  Summary
 	next     blockContext
 	accounts []ledger.Account
-	tree     merkle.Tree
+	tree     ledger.AccountTree
+	treeV1   merkle.Tree // in place of tree while summary.Format is 1
+	sentLogs []*sentLog  // of the latest blocks, oldest first; immutable
 	// A key in keyPages is never overwritten, so Check uses it after unlocking.
 	keyPages []*keyPage
 	// keyVersion counts the commits that added or replaced a key, or changed the roles.
@@ -65,6 +67,9 @@ func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, err
 	}
 	state := &State{accounts: allocation.BuildAccounts(), system: system.NewState(&genesis.Roles)}
 	state.summary.Supply.Opening, state.summary.Format = total, genesis.Format
+	if genesis.Format != chain.Format1 {
+		state.tree.Seed = ledger.ConvertAccounts(state.accounts)
+	}
 	state.buildIndexes(genesis)
 	if state.summary.AccountRoot != genesis.AccountRoot {
 		return nil, fmt.Errorf("ledger: allocation root is %x, genesis expects %x",
@@ -77,9 +82,8 @@ func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, err
 func (s *State) buildIndexes(genesis *chain.Genesis) {
 	s.chainID, s.next = genesis.ID(), newGenesisContext(genesis)
 	s.restoreSystem()
-	s.tree = ledger.BuildTree(s.accounts)
+	s.buildTree()
 	s.summary.AccountCount = uint32(len(s.accounts))
-	s.summary.AccountRoot = s.tree.ComputeRoot()
 
 	s.keyPages = make([]*keyPage, (len(s.accounts)+keyPageSize-1)/keyPageSize)
 	parallel.RunRanges(len(s.keyPages), 16, func(start, end int) {
@@ -115,7 +119,7 @@ func (s *State) Commit(execution *Execution) {
 		}
 		s.accounts[number] = changes.accounts[index]
 	}
-	s.tree.ApplyUpdate(changes.treeUpdates)
+	s.commitTree(changes)
 	if len(changes.newKeys) > 0 {
 		s.keyPages = keyPages
 		s.keyVersion++
@@ -168,7 +172,7 @@ func (s *State) GetAccount(number uint32) (ledger.Account, bool) {
 	return s.accounts[number], true
 }
 
-// GetStatement returns an account with its Merkle path, and whether it exists.
+// GetStatement returns an account with its Merkle path, and whether it exists. Format 1 has no statements.
 func (s *State) GetStatement(number uint32) (*ledger.Statement, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -1,10 +1,9 @@
 package state
 
 import (
-	"cmp"
 	"slices"
-	"sync"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -17,9 +16,6 @@ type View struct {
 	body, results   []byte
 	// changes may be read only while state.summary equals parent, because later executions reuse its buffers.
 	changes *changeSet
-
-	sortOnce sync.Once
-	sorted   []int32 // indexes into changes.numbers, by ascending number
 }
 
 // NewView returns the view after execution, which must not be committed yet. Only the writer calls it.
@@ -60,17 +56,8 @@ func (r stateReader) getSummary() *Summary {
 // getAccount requires number to be below the summary's AccountCount.
 func (r stateReader) getAccount(number uint32) *ledger.Account {
 	if v := r.pending; v != nil {
-		numbers := v.changes.numbers
-		v.sortOnce.Do(func() {
-			v.sorted = make([]int32, len(numbers))
-			for index := range v.sorted {
-				v.sorted[index] = int32(index)
-			}
-			slices.SortFunc(v.sorted, func(a, b int32) int { return cmp.Compare(numbers[a], numbers[b]) })
-		})
-		compare := func(index int32, target uint32) int { return cmp.Compare(numbers[index], target) }
-		if position, found := slices.BinarySearchFunc(v.sorted, number, compare); found {
-			return &v.changes.accounts[v.sorted[position]]
+		if offset, found := slices.BinarySearch(v.changes.tree.loaded, number); found {
+			return &v.changes.accounts[v.changes.tree.overlayIndexes[offset]]
 		}
 	}
 	return &r.state.accounts[number]
@@ -78,16 +65,24 @@ func (r stateReader) getAccount(number uint32) *ledger.Account {
 
 func (r stateReader) buildStatement(number uint32) *ledger.Statement {
 	summary := r.getSummary()
-	if number >= summary.AccountCount {
+	if number >= summary.AccountCount || summary.Format == chain.Format1 {
 		return nil
 	}
-	statement := &ledger.Statement{Height: summary.Height, Number: number, AccountCount: summary.AccountCount, Account: *r.getAccount(number)}
-	if r.pending != nil {
-		statement.Path = r.state.tree.BuildUpdatedPath(r.pending.changes.treeUpdates, number)
-	} else {
-		statement.Path = r.state.tree.BuildPath(number)
+	nodes := &r.state.tree.Nodes
+	if r.pending != nil && r.pending.changes.tree.isRebuilt() {
+		nodes = &r.pending.changes.tree.nodes
 	}
-	return statement
+	return &ledger.Statement{
+		Height: summary.Height, Number: number, AccountCount: summary.AccountCount, Account: *r.getAccount(number), Path: nodes.BuildPath(number),
+	}
+}
+
+// listSentLogs returns the logs of the latest blocks, oldest first.
+func (r stateReader) listSentLogs() []*sentLog {
+	if r.pending != nil {
+		return append(slices.Clip(r.state.sentLogs), r.pending.changes.sentLog)
+	}
+	return r.state.sentLogs
 }
 
 // findAccounts may map a key that the pending block has replaced, so the caller compares the account's key.
@@ -103,7 +98,7 @@ func (r stateReader) findAccounts(keys [][32]byte) map[[32]byte]uint32 {
 
 func (r stateReader) newHistoryReader() *historyReader {
 	if v := r.pending; v != nil {
-		return newHistoryReader(v.summary.Height, v.body, v.results)
+		return newHistoryReader(r.state.next.protocol, v.summary.Height, v.body, v.results)
 	}
-	return newHistoryReader(r.state.summary.Height, r.state.lastBody, r.state.lastResults)
+	return newHistoryReader(r.state.next.protocol, r.state.summary.Height, r.state.lastBody, r.state.lastResults)
 }

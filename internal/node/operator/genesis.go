@@ -57,7 +57,7 @@ func checkGenesis(genesis *chain.Genesis, allocation ledger.Allocation) error {
 	switch {
 	case slices.Max(sizes)-slices.Min(sizes) > 1:
 		return fmt.Errorf("layers have %v members, which is not balanced", sizes)
-	case allocation.ComputeRoot() != genesis.AccountRoot:
+	case allocation.ComputeRootInFormat(genesis.Format) != genesis.AccountRoot:
 		return fmt.Errorf("%s does not match account_root", node.AllocationFile)
 	}
 	return cmp.Or(checkRoles(genesis.Roles), chain.VerifyPossessions(new(bls.Scheme), genesis.Members))

@@ -45,7 +45,7 @@ func (c *Client) GetStatement(ctx context.Context, key ed25519.PrivateKey, accou
 			return errors.New("answer has no statement of this account")
 		}
 		proof, err := c.fetchProof(ctx, c.addresses[c.addressIndex], statement.Height)
-		if err == nil && statement.ComputeRoot() != proof.Header.AccountRoot {
+		if err == nil && !statement.Verify(proof.Header.AccountRoot) {
 			err = fmt.Errorf("statement does not match the certified account root of height %d", statement.Height)
 		}
 		return err
@@ -53,14 +53,14 @@ func (c *Client) GetStatement(ctx context.Context, key ed25519.PrivateKey, accou
 	return statement, err
 }
 
-// ListSent returns the account's executed transactions from firstSequence on, by sequence number, proven against
-// statement.
-func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement *ledger.Statement, firstSequence uint64) (map[uint64]ledger.SentEntry, error) {
+// ListSent returns the account's executed transactions from index firstIndex of its history on, by sequence number,
+// proven against statement. SentEntry.Match proves their outcomes.
+func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement *ledger.Statement, firstIndex uint64) (map[uint64]ledger.SentEntry, error) {
 	entries := make(map[uint64]ledger.SentEntry)
-	for end := statement.Sent; end.Count > firstSequence; {
+	for end := statement.Sent; end.Count > firstIndex; {
 		err := c.queryAccount(ctx, key, ledger.Query{Kind: ledger.QuerySent, Account: statement.Number, End: end}, func(answer *ledger.Answer) error {
 			if answer.Page == nil || len(answer.Page.Sent) == 0 || !answer.Page.Verify(end) {
-				return fmt.Errorf("answer has no valid history page that ends at sequence number %d", end.Count)
+				return fmt.Errorf("answer has no valid history page that ends at index %d", end.Count)
 			}
 			for _, entry := range answer.Page.Sent {
 				entries[entry.Sequence] = entry

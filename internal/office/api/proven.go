@@ -194,7 +194,7 @@ func (c *Client) GetAccount(ctx context.Context, account uint32) (info AccountIn
 			return nil
 		}
 		statement, err := ledger.DecodeStatement(opening.Statement)
-		if err != nil || statement.Number != account || statement.ComputeRoot() != block.proof.Header.AccountRoot {
+		if err != nil || statement.Number != account || !statement.Verify(block.proof.Header.AccountRoot) {
 			return errors.Join(errors.New("balance does not match the certified state"), err)
 		}
 		info.Balance = &statement.Balance

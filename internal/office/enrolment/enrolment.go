@@ -8,16 +8,13 @@
 package enrolment
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/base32"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
@@ -26,48 +23,19 @@ const (
 	requestPrefix    = "REQUEST1:"
 	grantPrefix      = "GRANT1:"
 
-	checksumSize   = 4
 	periodIDSize   = 4
 	requestContext = "mixledger enrolment request v1\x00"
 )
 
-var codeEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
-
-func computeChecksum(prefix string, payload []byte) []byte {
-	digest := sha256.Sum256(slices.Concat([]byte(prefix), payload))
-	return digest[:checksumSize]
-}
-
-func encodeCode(prefix string, fields ...[]byte) string {
-	payload := slices.Concat(fields...)
-	return prefix + codeEncoding.EncodeToString(append(payload, computeChecksum(prefix, payload)...))
-}
-
-// decodeCode ignores letter case and white space, which messaging apps and line wrapping change.
-// The payload has at least minSize bytes.
-func decodeCode(prefix, code string, minSize int) ([]byte, error) {
-	text, hasPrefix := strings.CutPrefix(strings.ToUpper(strings.Join(strings.Fields(strings.TrimPrefix(code, "\ufeff")), "")), prefix)
-	if !hasPrefix {
-		return nil, fmt.Errorf("code does not start with %q", prefix)
-	}
-	if expected := codeEncoding.EncodedLen(minSize + checksumSize); len(text) < expected {
-		return nil, fmt.Errorf("code has %d characters after %q, expected at least %d; copy it again", len(text), prefix, expected)
-	}
-	data, err := codeEncoding.DecodeString(text)
-	end := len(data) - checksumSize
-	if err != nil || end < minSize || len(text) != codeEncoding.EncodedLen(len(data)) || !bytes.Equal(data[end:], computeChecksum(prefix, data[:end])) {
-		return nil, errors.New("checksum of the code does not match; copy it again")
-	}
-	return data[:end], nil
-}
-
 // EncodeInvitation returns the invitation for a token certificate. If the token authority in genesis did not sign
 // it, certificate is followed by an encoded ledger.RoleProof.
-func EncodeInvitation(certificate []byte) string { return encodeCode(invitationPrefix, certificate) }
+func EncodeInvitation(certificate []byte) string {
+	return textcode.Encode(invitationPrefix, certificate)
+}
 
 // DecodeInvitation inverts EncodeInvitation. It verifies nothing but the checksum.
 func DecodeInvitation(code string) ([]byte, error) {
-	return decodeCode(invitationPrefix, code, token.CertificateSize)
+	return textcode.Decode(invitationPrefix, code, token.CertificateSize)
 }
 
 // cutCode splits text before the first prefix, in any letter case. code is empty if there is none.
@@ -88,7 +56,7 @@ type PeriodID [periodIDSize]byte
 
 // ComputePeriodID returns the id of a token certificate.
 func ComputePeriodID(certificate []byte) PeriodID {
-	return PeriodID(computeChecksum(invitationPrefix, certificate[:min(len(certificate), token.CertificateSize)]))
+	return PeriodID(textcode.ComputeChecksum(invitationPrefix, certificate[:min(len(certificate), token.CertificateSize)]))
 }
 
 // Request is a verified request code.
@@ -101,13 +69,13 @@ type Request struct {
 // EncodeRequest returns a request signed by accountKey, so that only the holder of an account can renew its token.
 func EncodeRequest(accountKey ed25519.PrivateKey, period PeriodID, blinded []byte) string {
 	contents := slices.Concat(accountKey.Public().(ed25519.PublicKey), period[:], blinded)
-	return encodeCode(requestPrefix, contents, ed25519.Sign(accountKey, append([]byte(requestContext), contents...)))
+	return textcode.Encode(requestPrefix, contents, ed25519.Sign(accountKey, append([]byte(requestContext), contents...)))
 }
 
 // DecodeRequest parses code and verifies its signature.
 func DecodeRequest(code string) (Request, error) {
 	const contentsSize = ed25519.PublicKeySize + periodIDSize + token.SignatureSize
-	payload, err := decodeCode(requestPrefix, code, contentsSize+ed25519.SignatureSize)
+	payload, err := textcode.Decode(requestPrefix, code, contentsSize+ed25519.SignatureSize)
 	if err != nil {
 		return Request{}, err
 	}
@@ -135,7 +103,7 @@ type Grant struct {
 
 // Encode returns the grant code.
 func (g Grant) Encode() string {
-	return encodeCode(grantPrefix, binary.BigEndian.AppendUint32(nil, g.Account), g.BlindSignature, []byte(strings.Join(g.ValidatorAddresses, " ")))
+	return textcode.Encode(grantPrefix, binary.BigEndian.AppendUint32(nil, g.Account), g.BlindSignature, []byte(strings.Join(g.ValidatorAddresses, " ")))
 }
 
 // DecodeGrant parses code, which may be a whole line of the registrar's output. The phone verifies the
@@ -145,7 +113,7 @@ func DecodeGrant(code string) (Grant, error) {
 	if _, found := cutCode(code, grantPrefix); found != "" {
 		code = strings.TrimRight(found, ", \r\n")
 	}
-	payload, err := decodeCode(grantPrefix, code, fixedSize)
+	payload, err := textcode.Decode(grantPrefix, code, fixedSize)
 	if err != nil {
 		return Grant{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
@@ -38,7 +39,7 @@ func TestMistypedGrantNeverChangesTheAccount(t *testing.T) {
 }
 
 func TestRequestNeedsTheAccountKey(t *testing.T) {
-	forged := encodeCode(requestPrefix, testKey[ed25519.SeedSize:], make([]byte, periodIDSize), testSignature, make([]byte, ed25519.SignatureSize))
+	forged := textcode.Encode(requestPrefix, testKey[ed25519.SeedSize:], make([]byte, periodIDSize), testSignature, make([]byte, ed25519.SignatureSize))
 	for code, expected := range map[string]string{forged: "not signed", testGrant: "does not start with"} {
 		if _, err := DecodeRequest(code); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v; expected one with %q", err, expected)

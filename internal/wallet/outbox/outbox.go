@@ -7,93 +7,196 @@ package outbox
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
 // ReplyLag is the distance from a packet to the first one that its reply may affect.
 const ReplyLag = 2
 
-// Item is a signed transaction.
+// Nobody can verify another account's item before it executes, so an invalid one must not fill every packet.
+const (
+	maxPromptSends = 20
+	backoffPackets = 10
+)
+
+// Group names the items that may share a packet: those of one account. An exit that saw two accounts in
+// a packet would know that one is carried, and a reply has room for one Merkle path.
+type Group uint64
+
+// OwnGroup is the phone's own account.
+const OwnGroup Group = 0
+
+// Item is a signed transaction, or a signed query that has a Group of its own.
 type Item struct {
-	Sequence uint64
-	Data     []byte
+	Group Group
+	// ID is unique within the group, and orders it.
+	ID   uint64
+	Data []byte
+	// HasViewKey is the signer's flag for the submission of a carried item.
+	HasViewKey bool
 }
 
 type entry struct {
 	Item
-	// firstPacket and lastPacket carried the item, and the reply to resolvingPacket proved its outcome. Zero means none.
-	firstPacket, lastPacket, resolvingPacket uint64
+	// duePacket is the first packet in which the item is new or overdue.
+	duePacket uint64
+	// lastPacket carried the item, and expiryPacket is the first that must not. Zero means none.
+	lastPacket, expiryPacket uint64
+	sendCount                int
 }
 
-// Outbox holds signed transactions in order of sequence number. The zero value is empty.
-type Outbox struct{ entries []entry }
+// Outbox holds signed items. The zero value is empty.
+type Outbox struct {
+	entries    []entry // by group and ID
+	lastPacket uint64
+	lastGroup  Group
+	// unsignedSince is the first packet that a Source's waiting rows could have used, or 0.
+	unsignedSince uint64
+}
 
-// Put adds an item that was not signed inside Fill, or replaces the one with its sequence number.
-func (o *Outbox) Put(item Item) {
-	index, found := slices.BinarySearchFunc(o.entries, item.Sequence, func(e entry, sequence uint64) int {
-		return cmp.Compare(e.Sequence, sequence)
+// Source signs the phone's own payments at the last moment.
+type Source struct {
+	// HasUnsigned reports whether SignItems would return an item for an empty packet.
+	HasUnsigned func() bool
+	// SignItems returns new items of OwnGroup with at most freeBytes in total.
+	SignItems func(freeBytes int) []Item
+}
+
+func (o *Outbox) findEntry(group Group, id uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(o.entries, id, func(e entry, id uint64) int {
+		return cmp.Or(cmp.Compare(e.Group, group), cmp.Compare(e.ID, id))
 	})
-	if found {
-		o.entries[index] = entry{Item: item}
+}
+
+// Put adds an item, or replaces the one with its group and ID.
+func (o *Outbox) Put(item Item) {
+	added := entry{Item: item, duePacket: o.lastPacket + 1}
+	if index, found := o.findEntry(item.Group, item.ID); found {
+		o.entries[index] = added
 	} else {
-		o.entries = slices.Insert(o.entries, index, entry{Item: item})
+		o.entries = slices.Insert(o.entries, index, added)
 	}
 }
 
-// Resolve records that the reply to packet proved the outcome of every sequence number below endSequence.
-func (o *Outbox) Resolve(endSequence, packet uint64) {
-	for i := range o.entries {
-		if e := &o.entries[i]; e.Sequence < endSequence && (e.resolvingPacket == 0 || packet < e.resolvingPacket) {
-			e.resolvingPacket = packet
+// Resolve records that the reply to packet proved an item's outcome. packet is 0 if the cause is not a reply.
+func (o *Outbox) Resolve(group Group, id, packet uint64) {
+	if index, found := o.findEntry(group, id); found {
+		e := &o.entries[index]
+		e.expiryPacket = min(cmp.Or(e.expiryPacket, math.MaxUint64), packet+ReplyLag)
+		if packet == 0 {
+			e.expiryPacket = 1
 		}
 	}
 }
 
-// Fill returns the items of packet, at most capacity bytes in order of sequence number,
-// and the first sequence number whose outcome the reply should prove. In order of priority:
+// GetOldestOwnID returns the lowest ID of OwnGroup as the packet that Fill is building may know it.
+func (o *Outbox) GetOldestOwnID() (id uint64, found bool) {
+	if len(o.entries) == 0 || o.entries[0].Group != OwnGroup {
+		return 0, false
+	}
+	return o.entries[0].ID, true
+}
+
+// selectGroup returns the group that has been due for longest, or else that of the previous packet.
+func (o *Outbox) selectGroup(packet uint64, source Source) Group {
+	group, earliest := o.lastGroup, packet+1
+	if !source.HasUnsigned() {
+		o.unsignedSince = 0
+	} else {
+		o.unsignedSince = cmp.Or(o.unsignedSince, packet)
+		group, earliest = OwnGroup, o.unsignedSince
+	}
+	for _, e := range o.entries {
+		if e.duePacket < earliest {
+			group, earliest = e.Group, e.duePacket
+		}
+	}
+	return group
+}
+
+// Fill returns the items of packet: those of one group, by ID, with at most getCapacity(group) bytes.
+// In order of priority:
 //
-//  1. Overdue items that the previous packet left out. Nothing can execute before them.
-//  2. New items, which sign returns for the given free bytes. They must have higher
-//     sequence numbers than all others. sign is not called if an overdue item did not fit.
+//  1. Items that were never sent, and overdue items that the previous packet left out.
+//  2. New items from source, unless an item of rule 1 did not fit.
 //  3. The items first sent in the previous packet, whether or not they are resolved by now.
 //  4. The remaining items, oldest first.
-func (o *Outbox) Fill(packet uint64, capacity int, sign func(freeBytes int) []Item) (items []Item, firstSequence uint64) {
-	o.entries = slices.DeleteFunc(o.entries, func(e entry) bool {
-		return e.resolvingPacket != 0 && e.resolvingPacket+ReplyLag <= packet
-	})
-	// take selects the matching entries until one does not fit, and reports whether all did.
-	take := func(matches func(e *entry) bool) bool {
+func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source) (items []Item) {
+	o.entries = slices.DeleteFunc(o.entries, func(e entry) bool { return e.expiryPacket != 0 && e.expiryPacket <= packet })
+	group := o.selectGroup(packet, source)
+	o.lastPacket, o.lastGroup = packet-1, group
+	capacity := getCapacity(group)
+	// takeEntries selects the matching entries until one does not fit, and reports whether all did.
+	takeEntries := func(matches func(e *entry) bool) bool {
 		for i := range o.entries {
 			e := &o.entries[i]
-			if e.lastPacket == packet || !matches(e) {
+			if e.Group != group || e.lastPacket == packet || !matches(e) {
 				continue
 			}
 			if len(e.Data) > capacity {
 				return false
 			}
 			capacity -= len(e.Data)
-			e.firstPacket, e.lastPacket = cmp.Or(e.firstPacket, packet), packet
+			if e.lastPacket, e.duePacket, e.sendCount = packet, packet+ReplyLag, e.sendCount+1; e.isBackedOff() {
+				e.duePacket = packet + backoffPackets
+			}
 		}
 		return true
 	}
-	isOverdue := func(e *entry) bool { return e.lastPacket == 0 || e.lastPacket+1 < packet }
-	if take(isOverdue) {
-		for _, item := range sign(capacity) {
-			o.entries = append(o.entries, entry{Item: item})
+	isDue := func(e *entry) bool { return e.duePacket <= packet }
+	if takeEntries(isDue) && group == OwnGroup && o.unsignedSince != 0 {
+		for _, item := range source.SignItems(capacity) {
+			o.Put(item)
 		}
-		take(isOverdue)
+		takeEntries(isDue)
 	}
-	take(func(e *entry) bool { return e.firstPacket+1 == packet })
-	take(func(*entry) bool { return true })
+	takeEntries(func(e *entry) bool { return e.sendCount == 1 })
+	takeEntries(func(e *entry) bool { return !e.isBackedOff() })
 
+	if o.lastPacket = packet; group == OwnGroup {
+		o.unsignedSince = 0
+	}
 	for _, e := range o.entries {
 		if e.lastPacket == packet {
 			items = append(items, e.Item)
 		}
 	}
-	if len(items) == 0 {
-		o.entries = slices.Clip(o.entries)
-		return nil, 0
+	if len(o.entries) == 0 {
+		o.entries = nil
 	}
-	return items, o.entries[0].Sequence
+	return items
+}
+
+func (e *entry) isBackedOff() bool { return e.Group != OwnGroup && e.sendCount >= maxPromptSends }
+
+// Lagged is a value that replies change and packets read. The zero value holds the zero T.
+type Lagged[T any] struct {
+	current T
+	changes []laggedChange[T]
+}
+
+type laggedChange[T any] struct {
+	firstPacket uint64
+	value       T
+}
+
+// Set records a change by the reply to packet. packet is 0 if the cause is not a reply.
+func (l *Lagged[T]) Set(value T, packet uint64) {
+	if packet == 0 {
+		*l = Lagged[T]{current: value}
+		return
+	}
+	l.changes = append(l.changes, laggedChange[T]{packet + ReplyLag, value})
+}
+
+// Get returns the value for packet. Successive calls must not decrease packet.
+func (l *Lagged[T]) Get(packet uint64) T {
+	l.changes = slices.DeleteFunc(l.changes, func(change laggedChange[T]) bool {
+		if change.firstPacket <= packet {
+			l.current = change.value
+		}
+		return change.firstPacket <= packet
+	})
+	return l.current
 }

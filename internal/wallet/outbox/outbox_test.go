@@ -16,23 +16,28 @@ type sender struct {
 	nextSequence uint64
 }
 
-func (s *sender) fillPacket(packet uint64) (sequences []uint64, firstSequence uint64) {
-	items, firstSequence := s.Fill(packet, capacity, func(freeBytes int) (items []Item) {
+func (s *sender) fillPacket(packet uint64) (sequences []uint64) {
+	source := Source{HasUnsigned: func() bool { return len(s.queuedSizes) > 0 }}
+	source.SignItems = func(freeBytes int) (items []Item) {
 		for ; len(s.queuedSizes) > 0 && s.queuedSizes[0] <= freeBytes; s.queuedSizes = s.queuedSizes[1:] {
-			items = append(items, Item{s.nextSequence, make([]byte, s.queuedSizes[0])})
+			items = append(items, Item{ID: s.nextSequence, Data: make([]byte, s.queuedSizes[0])})
 			freeBytes -= s.queuedSizes[0]
 			s.nextSequence++
 		}
 		return items
-	})
+	}
+	items := s.Fill(packet, func(Group) int { return capacity }, source)
 	size := 0
 	for _, item := range items {
-		sequences, size = append(sequences, item.Sequence), size+len(item.Data)
+		sequences, size = append(sequences, item.ID), size+len(item.Data)
+		if item.Group != items[0].Group {
+			panic("packet holds two groups")
+		}
 	}
 	if size > capacity {
 		panic("packet exceeds its capacity")
 	}
-	return sequences, firstSequence
+	return sequences
 }
 
 func TestPacketContents(t *testing.T) {
@@ -56,46 +61,72 @@ func TestPacketContents(t *testing.T) {
 		for index, step := range steps {
 			packet := uint64(index + 1)
 			s.queuedSizes = append(s.queuedSizes, step.queue...)
-			if sequences, _ := s.fillPacket(packet); !slices.Equal(sequences, step.expected) {
+			if sequences := s.fillPacket(packet); !slices.Equal(sequences, step.expected) {
 				t.Errorf("%s: packet %d holds %v, expected %v", name, packet, sequences, step.expected)
 			}
-			s.Resolve(step.resolvedEnd, packet)
+			for id := range step.resolvedEnd {
+				s.Resolve(OwnGroup, id, packet)
+			}
 		}
 	}
 }
 
+func TestGroupsTakeTurnsAndAnUnansweredOneBacksOff(t *testing.T) {
+	s := sender{queuedSizes: []int{90, 90}}
+	s.Put(Item{Group: 1, ID: 101, Data: make([]byte, 10)})
+	s.Put(Item{Group: 2, ID: 102, Data: make([]byte, 10)})
+	var sent []uint64
+	for packet := uint64(1); packet <= 100; packet++ {
+		for _, id := range s.fillPacket(packet) {
+			if sent = append(sent, id); id != 102 {
+				s.Resolve(Group(id/100), id, packet)
+			}
+		}
+	}
+	if expected := []uint64{0, 101, 102, 1}; !slices.Equal(sent[:4], expected) || len(sent) > 3+maxPromptSends+100/backoffPackets {
+		t.Fatalf("packets held %v, expected %v and then few resends", sent, expected)
+	}
+}
+
 // Two phones get the same replies, one of them a packet later. Their packets must be equal,
-// and everything must execute once losses stop.
+// and everything must be resolved once losses stop.
 func TestContentsIgnoreThePreviousReplyAndEverythingExecutes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		const lossyPacketCount, packetCount = 30, 200
+		const lossyPacketCount, packetCount, firstCarriedID = 30, 200, 1000
 		var prompt, delayed sender
-		var executedEnd, delayedEnd uint64
+		var promptValue, delayedValue Lagged[uint64]
+		var lateIDs []uint64
+		groups := map[uint64]Group{}
 		for packet := uint64(1); packet <= packetCount; packet++ {
-			isLost, isReplyLost := false, false
+			isLost := false
 			if packet <= lossyPacketCount {
 				sizes := rapid.SliceOfN(rapid.IntRange(10, capacity), 0, 2).Draw(t, "sizes")
 				prompt.queuedSizes, delayed.queuedSizes = append(prompt.queuedSizes, sizes...), append(delayed.queuedSizes, sizes...)
-				isLost, isReplyLost = rapid.Bool().Draw(t, "lost"), rapid.Bool().Draw(t, "reply lost")
+				if item := (Item{Group: Group(rapid.IntRange(0, 3).Draw(t, "group")), ID: firstCarriedID + packet, Data: make([]byte, 30)}); item.Group != OwnGroup {
+					groups[item.ID] = item.Group
+					prompt.Put(item)
+					delayed.Put(item)
+				}
+				isLost = rapid.Bool().Draw(t, "lost")
 			}
-			sequences, firstSequence := prompt.fillPacket(packet)
-			delayedSequences, delayedFirst := delayed.fillPacket(packet)
-			if !slices.Equal(sequences, delayedSequences) || firstSequence != delayedFirst {
-				t.Fatalf("packet %d holds %v from %d, but %v from %d with a late reply", packet, sequences, firstSequence, delayedSequences, delayedFirst)
+			ids, delayedIDs := prompt.fillPacket(packet), delayed.fillPacket(packet)
+			if !slices.Equal(ids, delayedIDs) || promptValue.Get(packet) != delayedValue.Get(packet) {
+				t.Fatalf("packet %d holds %v, but %v with a late reply", packet, ids, delayedIDs)
 			}
-			delayed.Resolve(delayedEnd, packet-1)
-			delayedEnd = 0
-			// The ledger here keeps no pool: an item after a gap is discarded.
-			for !isLost && slices.Contains(sequences, executedEnd) {
-				executedEnd++
+			for _, id := range lateIDs {
+				delayed.Resolve(groups[id], id, packet-1)
+				delayedValue.Set(id, packet-1)
 			}
-			if !isLost && !isReplyLost && len(sequences) > 0 {
-				prompt.Resolve(executedEnd, packet)
-				delayedEnd = executedEnd
+			if lateIDs = nil; !isLost {
+				lateIDs = ids
+			}
+			for _, id := range lateIDs {
+				prompt.Resolve(groups[id], id, packet)
+				promptValue.Set(id, packet)
 			}
 		}
-		if len(prompt.queuedSizes) > 0 || executedEnd != prompt.nextSequence || len(prompt.entries) > 0 {
-			t.Fatalf("%d of %d items executed; %d are queued and %d retained", executedEnd, prompt.nextSequence, len(prompt.queuedSizes), len(prompt.entries))
+		if len(prompt.queuedSizes) > 0 || len(prompt.entries) > 0 {
+			t.Fatalf("%d items are queued and %d retained", len(prompt.queuedSizes), len(prompt.entries))
 		}
 	})
 }

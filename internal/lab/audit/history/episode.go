@@ -2,7 +2,6 @@ package history
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -147,37 +146,32 @@ func (e *episode) pay(phone int) *payment {
 	}
 	var box outbox.Outbox
 	var senders []int // by sequence number: the first realPacket to get it to a proposer, or -1
-	sign := func(freeBytes int) (items []outbox.Item) {
+	source := outbox.Source{HasUnsigned: func() bool { return len(senders) < count }}
+	source.SignItems = func(freeBytes int) (items []outbox.Item) {
 		for ; len(senders) < count && size <= freeBytes; freeBytes -= size {
-			items, senders = append(items, outbox.Item{Sequence: uint64(len(senders)), Data: make([]byte, size)}), append(senders, -1)
+			items, senders = append(items, outbox.Item{ID: uint64(len(senders)), Data: make([]byte, size)}), append(senders, -1)
 		}
 		return items
 	}
 	result := &payment{phone: phone}
 	for p := range e.schedule.listPackets(e, phone) {
 		e.resolveAnswers(&box, result.realPackets, senders, p)
-		items, _ := box.Fill(uint64(len(result.realPackets)+1), packetCapacity, sign)
+		items := box.Fill(uint64(len(result.realPackets)+1), func(outbox.Group) int { return packetCapacity }, source)
 		if len(items) == 0 || len(result.realPackets) == maxPackets {
 			break
 		}
 		c := e.carry(p)
 		for _, item := range items {
-			if sender := &senders[item.Sequence]; c.block != noBlock && (*sender < 0 || c.block < result.realPackets[*sender].block) {
+			if sender := &senders[item.ID]; c.block != noBlock && (*sender < 0 || c.block < result.realPackets[*sender].block) {
 				*sender = len(result.realPackets)
 			}
 		}
 		result.realPackets = append(result.realPackets, c)
 	}
-	// A transaction executes once it and all earlier ones have arrived.
-	last := -1
 	for _, sender := range senders {
-		if sender < 0 {
-			break
+		if sender >= 0 {
+			result.realPackets[sender].executedCount++
 		}
-		if last < 0 || result.realPackets[sender].block > result.realPackets[last].block {
-			last = sender
-		}
-		result.realPackets[last].executedCount++
 	}
 	return result
 }
@@ -189,10 +183,10 @@ func (e *episode) resolveAnswers(box *outbox.Outbox, realPackets []realPacket, s
 		if !c.isAnswered || e.getSlotStart(answerSlot)+answerTime > next.arrival {
 			continue
 		}
-		executed := slices.IndexFunc(senders, func(sender int) bool { return sender < 0 || realPackets[sender].block > answerSlot })
-		if executed < 0 {
-			executed = len(senders)
+		for sequence, sender := range senders {
+			if sender >= 0 && realPackets[sender].block <= answerSlot {
+				box.Resolve(outbox.OwnGroup, uint64(sequence), uint64(index+1))
+			}
 		}
-		box.Resolve(uint64(executed), uint64(index+1))
 	}
 }

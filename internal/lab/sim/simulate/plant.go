@@ -36,7 +36,7 @@ var plantedBugs = []plantedBug{
 		{"internal/storage/store/statefile.go", "return file.Sync()", "if sequence > 1 {\nreturn nil\n}\nreturn file.Sync()"},
 	}},
 	{"no sequence check", []sourceEdit{
-		{"internal/ledger/state/selection.go", "item.sequence == next", "item.sequence <= next"},
+		{"internal/ledger/state/selection.go", "item.sequence >= next && window.IsOpen(item.sequence)", "true"},
 	}},
 	{"no stale-disk guard", []sourceEdit{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},

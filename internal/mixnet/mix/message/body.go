@@ -11,9 +11,9 @@ import (
 // Every size on a link derives from the first two constants.
 const (
 	// MaxRequestSize is the room for a request, which the mix treats as opaque bytes.
-	MaxRequestSize = 705
+	MaxRequestSize = 400
 	// AnswerSize is the size of every answer. One that is all zeros stands for none.
-	AnswerSize = 836
+	AnswerSize = 480
 
 	// InnerPacketSize is the size of a packet from a middle, and OuterPacketSize that of one to a middle.
 	InnerPacketSize = 1 + MaxRequestSize + onion.LayerOverhead

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// maxOpenCarried bounds the codes without an outcome.
+const maxOpenCarried = 256
+
+// Sale is a seller's request for one payment. The client does not store it.
+type Sale struct {
+	// ID is random. A code for the sale commits to it, and the ledger never sees it.
+	ID        string `json:"id"`
+	Recipient uint32 `json:"recipient"`
+	// Amount is 0 if the buyer chooses it.
+	Amount uint64 `json:"amount"`
+}
+
+// Carried is a snapshot of a code that this phone sends for another account.
+type Carried struct {
+	// ID is the transaction's ID, or a hash of the query.
+	ID      string `json:"id"`
+	IsQuery bool   `json:"is_query,omitempty"`
+	// SaleID is set by CarryForSale only. That sale is paid if Status is StatusConfirmed.
+	SaleID string `json:"sale_id,omitempty"`
+	Sender uint32 `json:"sender"`
+	Output
+	// Status is StatusCancelled if another transaction took the sequence number. A forged or void code stays
+	// StatusUnconfirmed. A query is StatusConfirmed once it has a reply, which only its owner can verify.
+	Status Status `json:"status"`
+	Reason string `json:"reason,omitempty"`
+	// CreatedAt is the phone's wall clock at Carry. Time is the network time of the proof; the payment is no later.
+	CreatedAt time.Time `json:"created_at"`
+	Time      time.Time `json:"time,omitzero"`
+	// ReceiptCode is for the payer's AcceptReceiptCode. It is set once Status is final.
+	ReceiptCode string `json:"receipt_code,omitempty"`
+}
+
+// NewSale returns a request to pay amount to this wallet. It needs no network.
+func (c *Client) NewSale(amount uint64) (Sale, error) {
+	if amount > ledger.MaxAmount {
+		return Sale{}, fmt.Errorf("%w: amount is %d, expected at most %d", ErrInvalidPayment, amount, uint64(ledger.MaxAmount))
+	}
+	recipient, err := c.wallet.getAccountNumber()
+	if err != nil {
+		return Sale{}, err
+	}
+	var id [saleIDSize]byte
+	_, _ = rand.Read(id[:]) // Documented never to return an error.
+	return Sale{ID: hex.EncodeToString(id[:]), Recipient: recipient, Amount: amount}, nil
+}
+
+// Carry durably queues a payment or balance code, which leaves in a packet that was due anyway. Repeating a
+// payment code returns the existing record. An outcome shows that the transaction executed, perhaps long
+// ago, so a seller uses CarryForSale.
+func (c *Client) Carry(code string) (Carried, error) {
+	decoded, err := c.wallet.config.Network.decodeRequestCode(code)
+	if err != nil {
+		return Carried{}, err
+	}
+	return c.wallet.addCarried(decoded, "")
+}
+
+// CarryForSale is Carry for the payment of sale. It returns ErrWrongSale for any other code.
+func (c *Client) CarryForSale(sale Sale, code string) (Carried, error) {
+	decoded, err := c.wallet.config.Network.decodeRequestCode(code)
+	if err != nil {
+		return Carried{}, err
+	}
+	switch described, _ := decoded.describe(); {
+	case sale.ID == "" || decoded.saleID != strings.ToLower(sale.ID):
+		return Carried{}, fmt.Errorf("%w: it was signed for another request", ErrWrongSale)
+	case described.Recipient != sale.Recipient:
+		return Carried{}, fmt.Errorf("%w: it pays account %s", ErrWrongSale, ledger.FormatAccount(described.Recipient))
+	case sale.Amount != 0 && described.Amount != sale.Amount:
+		return Carried{}, fmt.Errorf("%w: its amount is %d, expected %d", ErrWrongSale, described.Amount, sale.Amount)
+	}
+	return c.wallet.addCarried(decoded, sale.ID)
+}
+
+func (w *wallet) addCarried(code requestCode, saleID string) (Carried, error) {
+	w.mutex.Lock()
+	defer w.unlock()
+	if w.failure != nil {
+		return Carried{}, w.failure
+	}
+	described, _ := code.describe()
+	target := w.carrier.findByID(described.ID)
+	if target != nil && target.IsQuery && target.Status.IsFinal() {
+		w.removeCarried(target) // Equal queries have equal codes, and the owner expects a new reply.
+		target = nil
+	}
+	if target == nil {
+		if w.carrier.countOpen() >= maxOpenCarried {
+			return Carried{}, fmt.Errorf("%w: %d carried codes are open", ErrQueueFull, maxOpenCarried)
+		}
+		described.Status, described.CreatedAt = StatusSent, readWallClock(w.config)
+		target = &carriedCode{carriedRecord: carriedRecord{Carried: described, Number: w.carrier.nextNumber, Code: code}}
+		w.indexCarried(target, 0)
+		w.markCarried(target)
+	}
+	if saleID != "" && target.SaleID == "" {
+		target.SaleID = saleID
+		w.markCarried(target)
+	}
+	// The ID does not cover the whole signature, so a damaged code must not shadow the genuine one.
+	if !target.Status.IsFinal() && !bytes.Equal(target.Code.Data, code.Data) {
+		target.Code = code
+		w.markCarried(target)
+		w.outbox.Put(target.buildItem())
+	}
+	if err := w.commit(); err != nil {
+		return Carried{}, err
+	}
+	w.armDeadline()
+	return target.takeSnapshot(), nil
+}
+
+// GetCarried returns the carried code with id, or ErrUnknownPayment.
+func (c *Client) GetCarried(id string) (Carried, error) {
+	c.wallet.mutex.Lock()
+	defer c.wallet.unlock()
+	if found := c.wallet.carrier.findByID(id); found != nil && found.committed.ID != "" {
+		return found.takeSnapshot(), nil
+	}
+	return Carried{}, ErrUnknownPayment
+}
+
+// ListCarried returns the open carried codes and the latest final ones, in the order of their Carry calls.
+func (c *Client) ListCarried() (snapshots []Carried) {
+	c.wallet.mutex.Lock()
+	defer c.wallet.unlock()
+	for _, entry := range c.wallet.carrier.codes {
+		snapshots = append(snapshots, entry.takeSnapshot())
+	}
+	return slices.DeleteFunc(snapshots, func(snapshot Carried) bool { return snapshot.ID == "" })
+}
+
+// DiscardCarried forgets a carried code and stops sending it. A payment that was sent may still execute.
+func (c *Client) DiscardCarried(id string) error {
+	w := c.wallet
+	w.mutex.Lock()
+	defer w.unlock()
+	target := w.carrier.findByID(id)
+	switch {
+	case w.failure != nil:
+		return w.failure
+	case target == nil:
+		return ErrUnknownPayment
+	}
+	w.outbox.Resolve(target.getGroup(), target.Number, 0)
+	w.removeCarried(target)
+	return w.commit()
+}

@@ -1,0 +1,250 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
+)
+
+// The outbox group of a carried payment is paymentGroupFlag and the payer's account; that of a query is
+// queryGroupFlag and the record's number.
+const (
+	paymentGroupFlag outbox.Group = 1 << 62
+	queryGroupFlag   outbox.Group = 1 << 63
+)
+
+// carriedRecord is a Carried whose Status is not StatusUnconfirmed.
+type carriedRecord struct {
+	Carried
+	Number uint64      `json:"number"`
+	Code   requestCode `json:"code"`
+}
+
+// carriedCode is a carriedRecord with its volatile state.
+type carriedCode struct {
+	carriedRecord
+	// committed is the code as the Store has it.
+	committed Carried
+	isOverdue bool
+}
+
+// carrierState holds the codes of other accounts.
+type carrierState struct {
+	codes      []*carriedCode // by number
+	nextNumber uint64
+	changed    []*carriedCode
+	scans      map[outbox.Group]*carriedScan
+}
+
+// carriedScan pages back from head to a transaction that head had no room or no memory for.
+type carriedScan struct {
+	historyScan
+	head   *ledger.Confirmation
+	cursor outbox.Lagged[ledger.Checkpoint]
+	// unansweredCount counts the payer's packets since the last page.
+	unansweredCount int
+	isFinished      bool
+}
+
+func (c *carriedCode) takeSnapshot() Carried {
+	snapshot := c.committed
+	if c.isOverdue {
+		snapshot.Status = snapshot.Status.markOverdue()
+	}
+	return snapshot
+}
+
+func (c *carriedCode) isOpen() bool { return !c.Status.IsFinal() }
+
+func (c *carriedCode) getGroup() outbox.Group {
+	if c.IsQuery {
+		return queryGroupFlag | outbox.Group(c.Number)
+	}
+	return paymentGroupFlag | outbox.Group(c.Sender)
+}
+
+func (c *carriedCode) buildItem() outbox.Item {
+	return outbox.Item{Group: c.getGroup(), ID: c.Number, Data: c.Code.Data, HasViewKey: c.Code.HasViewKey}
+}
+
+func (s *carrierState) hasOpen() bool { return slices.ContainsFunc(s.codes, (*carriedCode).isOpen) }
+
+func (s *carrierState) countOpen() (count int) {
+	for _, code := range s.codes {
+		if code.isOpen() {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *carrierState) findByID(id string) *carriedCode {
+	if index := slices.IndexFunc(s.codes, func(code *carriedCode) bool { return code.ID == id }); index >= 0 {
+		return s.codes[index]
+	}
+	return nil
+}
+
+func (s *carrierState) listOpen(group outbox.Group) []*carriedCode {
+	return slices.DeleteFunc(slices.Clone(s.codes), func(code *carriedCode) bool { return !code.isOpen() || code.getGroup() != group })
+}
+
+func (w *wallet) loadCarried(key string, data []byte) error {
+	loaded := new(carriedCode)
+	if err := decodeRecord(key, data, &loaded.carriedRecord); err != nil {
+		return err
+	}
+	loaded.committed, loaded.Code.isQuery = loaded.Carried, loaded.IsQuery
+	if described, err := loaded.Code.describe(); err != nil || described.Sender != loaded.Sender || loaded.Number < w.carrier.nextNumber {
+		return fmt.Errorf("%w: record %q has an invalid code or number", ErrStoreCorrupt, key)
+	}
+	w.indexCarried(loaded, w.config.WallClock().Sub(loaded.CreatedAt))
+	return nil
+}
+
+// indexCarried adds a code that was scanned age ago.
+func (w *wallet) indexCarried(added *carriedCode, age time.Duration) {
+	if w.carrier.codes, w.carrier.nextNumber = append(w.carrier.codes, added), added.Number+1; !added.isOpen() {
+		return
+	}
+	w.outbox.Put(added.buildItem())
+	w.addDeadline(age, func() {
+		if added.isOverdue = true; added.committed.Status == StatusSent && slices.Contains(w.carrier.codes, added) {
+			queueCallback(w, w.config.OnCarriedUpdate, added.takeSnapshot())
+		}
+	})
+}
+
+// markCarried adds a code to the next commit. It must follow the change.
+func (w *wallet) markCarried(changed *carriedCode) {
+	w.stage(formatRecordKey(carriedPrefix, changed.Number), encodeRecord(&changed.carriedRecord))
+	if !slices.Contains(w.carrier.changed, changed) {
+		w.carrier.changed = append(w.carrier.changed, changed)
+	}
+}
+
+// publishCarried follows a successful commit.
+func (w *wallet) publishCarried() {
+	for _, changed := range w.carrier.changed {
+		changed.committed = changed.Carried
+		queueCallback(w, w.config.OnCarriedUpdate, changed.takeSnapshot())
+	}
+	w.carrier.changed = nil
+}
+
+func (w *wallet) removeCarried(removed *carriedCode) {
+	w.carrier.codes = slices.DeleteFunc(w.carrier.codes, func(code *carriedCode) bool { return code == removed })
+	w.stage(formatRecordKey(carriedPrefix, removed.Number), nil)
+}
+
+// finishCarried records an outcome that the reply to packet proved, and prunes the oldest other final code.
+func (w *wallet) finishCarried(packet uint64, header certifiedHeader, code *carriedCode, status Status) {
+	if len(w.carrier.codes)-w.carrier.countOpen() >= w.config.HistoryLimit {
+		w.removeCarried(w.carrier.codes[slices.IndexFunc(w.carrier.codes, func(code *carriedCode) bool { return !code.isOpen() })])
+	}
+	code.Status, code.Time = status, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
+	w.outbox.Resolve(code.getGroup(), code.Number, packet)
+	w.markCarried(code)
+}
+
+// getCursor returns Submission.End for a packet of group.
+func (s *carrierState) getCursor(group outbox.Group, packet uint64) ledger.Checkpoint {
+	for other, scan := range s.scans {
+		// An exit may lack the blocks, and the height in a cursor is an unverified hint.
+		if other == group {
+			scan.unansweredCount++
+		}
+		if scan.unansweredCount > pageTimeoutPackets || other != group && packet > scan.packet+maxOpenCarried {
+			delete(s.scans, other)
+		}
+	}
+	if scan := s.scans[group]; scan != nil {
+		return scan.cursor.Get(packet)
+	}
+	return ledger.Checkpoint{}
+}
+
+func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
+	if sent.group&queryGroupFlag != 0 {
+		return w.handleCarriedQueryAnswer(sent, data)
+	}
+	confirmation, err := ledger.DecodeConfirmation(data, uint32(sent.group), sent.transactions)
+	if err != nil {
+		return err
+	}
+	if confirmation.Proof == nil {
+		if scan := w.carrier.scans[sent.group]; scan != nil && scan.prependPage(&confirmation.Page, sent.packet) {
+			w.applyCarriedPage(sent, scan)
+		}
+		return nil
+	}
+	w.awaitHeader(sent.packet, confirmation.Proof.Height, func(header certifiedHeader) error {
+		if !confirmation.Verify(header.proof.Header.AccountRoot) {
+			return errWrongRoot
+		}
+		w.applyCarriedPage(sent, &carriedScan{historyScan: historyScan{provenPage{header, confirmation.Proof, confirmation.Page}, sent.packet}, head: confirmation})
+		return nil
+	})
+	return nil
+}
+
+// applyCarriedPage finishes the codes whose sequence numbers the scan's page has, and continues the scan if others may precede it.
+func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
+	needsOlderPage := false
+	for _, code := range w.carrier.listOpen(sent.group) {
+		contents, _ := ledger.Transaction(code.Code.Data).Decode()
+		if offset := slices.IndexFunc(scan.page.Sent, func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }); offset >= 0 {
+			w.settleCarried(sent.packet, code, scan, offset)
+		} else {
+			needsOlderPage = scan.head.IsIncomplete && scan.page.Start.Count > 0
+		}
+	}
+	switch current := w.carrier.scans[sent.group]; {
+	case needsOlderPage && (current == nil || current == scan || current.isFinished):
+		if w.carrier.scans == nil {
+			w.carrier.scans = make(map[outbox.Group]*carriedScan)
+		}
+		w.carrier.scans[sent.group], scan.unansweredCount = scan, 0
+		scan.cursor.Set(scan.page.Start, sent.packet)
+	case !needsOlderPage && current != nil:
+		current.isFinished = true
+		current.cursor.Set(ledger.Checkpoint{}, sent.packet)
+	}
+}
+
+// settleCarried finishes code, whose sequence number is that of scan.page.Sent[offset].
+func (w *wallet) settleCarried(packet uint64, code *carriedCode, scan *carriedScan, offset int) {
+	transaction, status := ledger.Transaction(code.Code.Data), StatusCancelled
+	confirmation := ledger.Confirmation{Proof: scan.proof, Page: scan.page.RedactFrom(offset), SealedKey: scan.head.SealedKey, Private: scan.head.Private}
+	switch outcomes, verdict := scan.page.Sent[offset].Match(transaction); verdict {
+	case ledger.VerdictSame:
+		status, code.Reason = convertOutcome(outcomes[0])
+		confirmation.Page.Sent[0].Transaction, confirmation.Page.Sent[0].Outcomes = transaction, ledger.SummarizeOutcomes(outcomes)
+	case ledger.VerdictDifferent:
+		code.Reason = "the payer cancelled the code, or used its sequence number for another payment"
+	default:
+		return
+	}
+	fields := confirmation.AppendTo(wire.AppendSized(nil, transaction), []ledger.Transaction{transaction})
+	code.ReceiptCode = w.config.Network.encodeReplyCode(ReceiptCodePrefix, scan.header, code.Code.RosterEpoch, fields)
+	w.finishCarried(packet, scan.header, code, status)
+}
+
+func (w *wallet) handleCarriedQueryAnswer(sent *sentRequest, data []byte) error {
+	height, err := ledger.ReadAnswerHeight(data)
+	if err != nil {
+		return err
+	}
+	w.awaitHeader(sent.packet, height, func(header certifiedHeader) error {
+		for _, code := range w.carrier.listOpen(sent.group) {
+			code.ReceiptCode = w.config.Network.encodeReplyCode(BalanceReplyPrefix, header, code.Code.RosterEpoch, data)
+			w.finishCarried(sent.packet, header, code, StatusConfirmed)
+		}
+		return nil
+	})
+	return nil
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/textcode"
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// A code is one of these prefixes, and unpadded base32 with a checksum. Letter case and white space are ignored.
+const (
+	// PaymentCodePrefix starts the result of SignCode.
+	PaymentCodePrefix = "PAY2:"
+	// BalanceCodePrefix starts the result of SignBalanceCode.
+	BalanceCodePrefix = "ASK2:"
+	// ReceiptCodePrefix starts Carried.ReceiptCode of a payment.
+	ReceiptCodePrefix = "PAID2:"
+	// BalanceReplyPrefix starts Carried.ReceiptCode of a balance query.
+	BalanceReplyPrefix = "BALANCE2:"
+)
+
+const (
+	// networkTagSize bytes of the network's ID turn a mix-up into a clear error. Signatures cover the whole ID.
+	networkTagSize = 4
+	saleIDSize     = 16
+)
+
+// requestCode is a decoded payment or balance code. Only the ledger can verify its signature.
+type requestCode struct {
+	// RosterEpoch is the number of roster changes that the signer knows.
+	RosterEpoch uint32 `json:"roster_epoch"`
+	HasViewKey  bool   `json:"has_view_key,omitempty"`
+	// Data is the transaction or the query.
+	Data    []byte `json:"data"`
+	isQuery bool
+	saleID  string
+}
+
+// encodeCode returns a code that starts with the network's tag.
+func (n *Network) encodeCode(prefix string, fields ...[]byte) string {
+	id := n.genesis.ID()
+	return textcode.Encode(prefix, slices.Concat(id[:networkTagSize], slices.Concat(fields...)))
+}
+
+// decodeCode returns a reader of the fields, and whether code has secondPrefix and not firstPrefix.
+func (n *Network) decodeCode(code, firstPrefix, secondPrefix string) (reader *wire.Reader, isSecond bool, err error) {
+	prefix := firstPrefix
+	if isSecond = textcode.HasPrefix(code, secondPrefix); isSecond {
+		prefix = secondPrefix
+	}
+	payload, err := textcode.Decode(prefix, code, networkTagSize)
+	if err != nil {
+		return nil, false, fmt.Errorf("%w: %w", ErrInvalidCode, err)
+	}
+	id := n.genesis.ID()
+	payload, found := bytes.CutPrefix(payload, id[:networkTagSize])
+	if !found {
+		return nil, false, ErrWrongNetwork
+	}
+	return wire.NewReader(payload), isSecond, nil
+}
+
+func (w *wallet) encodeRequestCode(prefix string, fields ...[]byte) string {
+	_, transitions := w.readLightClient()
+	header := wire.AppendBool(binary.AppendUvarint(nil, uint64(len(transitions))), w.viewKey != nil)
+	return w.config.Network.encodeCode(prefix, header, slices.Concat(fields...))
+}
+
+// encodePaymentCode sends the nonce's opening in place of R. The carrier derives R from it and the sale's
+// ID, so a transaction that was signed for another sale cannot be given this one's.
+func (w *wallet) encodePaymentCode(transaction ledger.Transaction, opening ledger.NonceOpening, saleID string) string {
+	unsigned, signature := transaction.SplitSignatures()
+	commitment, _ := hex.DecodeString(saleID) // SignCode validates it.
+	return w.encodeRequestCode(PaymentCodePrefix, wire.AppendSized(nil, commitment), unsigned, opening[:], signature[len(opening):])
+}
+
+func (n *Network) decodeRequestCode(code string) (requestCode, error) {
+	reader, isQuery, err := n.decodeCode(code, PaymentCodePrefix, BalanceCodePrefix)
+	if err != nil {
+		return requestCode{}, err
+	}
+	decoded := requestCode{RosterEpoch: uint32(reader.Bounded(maxReceiptTransitions)), HasViewKey: reader.Bool(), isQuery: isQuery}
+	var commitment []byte
+	if !isQuery {
+		commitment = reader.Sized(saleIDSize)
+	}
+	decoded.Data, decoded.saleID = reader.Rest(), hex.EncodeToString(commitment)
+	if _, err = decoded.describe(); err == nil && !isQuery {
+		var nonce [32]byte
+		_, signature := ledger.Transaction(decoded.Data).SplitSignatures()
+		nonce, err = ledger.ComputeCommittedNonce(ledger.NonceOpening(signature), commitment)
+		copy(signature, nonce[:])
+	}
+	if err != nil {
+		return requestCode{}, fmt.Errorf("%w: %w", ErrInvalidCode, err)
+	}
+	return decoded, nil
+}
+
+// describe returns the fields of Carried that the code determines.
+func (c *requestCode) describe() (Carried, error) {
+	if c.isQuery {
+		request, err := ledger.DecodeRequest(c.Data)
+		if err != nil || request.Query == nil || request.Query.Kind != ledger.QueryBalance || len(c.Data) > getCapacity(queryGroupFlag) {
+			return Carried{}, fmt.Errorf("%d bytes are not a balance query", len(c.Data))
+		}
+		return Carried{ID: chain.ComputeHash("carried query", c.Data).String(), IsQuery: true, Sender: request.Account}, nil
+	}
+	transaction := ledger.Transaction(c.Data)
+	contents, err := transaction.Decode()
+	if err != nil || !contents.Packed || len(contents.Outputs) != 1 {
+		return Carried{}, fmt.Errorf("%d bytes are not a single payment", len(c.Data))
+	}
+	return Carried{ID: transaction.ComputeID().String(), Sender: contents.Account, Output: Output(contents.Outputs[0])}, nil
+}
+
+// encodeReplyCode returns a code with header, the roster changes after knownEpoch, and fields.
+func (n *Network) encodeReplyCode(prefix string, header certifiedHeader, knownEpoch uint32, fields ...[]byte) string {
+	// The change that header itself holds is always included, since it is what certifies that header.
+	first := min(int(knownEpoch), len(header.transitions))
+	if first > 0 && header.transitions[first-1].Proof.Header == header.proof.Header {
+		first--
+	}
+	proof := wire.AppendList(binary.AppendUvarint(header.proof.Append(nil), uint64(first)), header.transitions[first:])
+	return n.encodeCode(prefix, proof, slices.Concat(fields...))
+}
+
+// readReplyHeader reads and verifies the start of a reply code. known lists the roster changes that the reader has.
+func (n *Network) readReplyHeader(reader *wire.Reader, known []chain.Transition) (certifiedHeader, error) {
+	header := certifiedHeader{proof: chain.ReadBlockProof(reader)}
+	first := reader.Bounded(uint64(len(known)))
+	header.transitions = slices.Concat(known[:first], wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition))
+	if err := reader.Err(); err != nil {
+		return certifiedHeader{}, fmt.Errorf("%w: %w", ErrInvalidCode, err)
+	}
+	if err := n.verifyHeader(header); err != nil {
+		return certifiedHeader{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+	}
+	return header, nil
+}

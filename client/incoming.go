@@ -1,0 +1,102 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// maxClockAnchors bounds the headers that the wallet remembers in order to date incoming payments.
+const maxClockAnchors = 128
+
+// clockAnchor is the height and slot of a certified header.
+type clockAnchor struct {
+	Height uint64 `json:"height"`
+	Slot   uint64 `json:"slot"`
+}
+
+// blockClock dates a height, since a received entry has no time. It holds ascending anchors: the
+// first and the last of each run of blocks in consecutive slots.
+type blockClock []clockAnchor
+
+func (c *blockClock) addAnchor(anchor clockAnchor) {
+	last := len(*c) - 1
+	isInRun := func(index int) bool {
+		return index >= 0 && (*c)[index].Slot-(*c)[index].Height == anchor.Slot-anchor.Height
+	}
+	switch {
+	case anchor.Height == 0 || last >= 0 && anchor.Height <= (*c)[last].Height:
+	case isInRun(last) && isInRun(last-1):
+		(*c)[last] = anchor
+	default:
+		*c = append((*c)[max(len(*c)-maxClockAnchors+1, 0):], anchor)
+	}
+}
+
+// findSlots bounds the slot of a height that is not above the last anchor. A slot has at most one block.
+func (c blockClock) findSlots(height uint64) (earliest, latest uint64) {
+	index, found := slices.BinarySearchFunc(c, height, func(anchor clockAnchor, height uint64) int { return cmp.Compare(anchor.Height, height) })
+	if index == len(c) {
+		return 0, 0
+	}
+	var before clockAnchor
+	if index > 0 {
+		before = c[index-1]
+	}
+	after := c[index]
+	switch {
+	case found:
+		return after.Slot, after.Slot
+	case after.Slot < before.Slot+after.Height-before.Height: // A proposer's clock was wrong.
+		return min(before.Slot, after.Slot), max(before.Slot, after.Slot)
+	}
+	return before.Slot + height - before.Height, after.Slot - (after.Height - height)
+}
+
+// ListIncoming returns the proven incoming payments, newest first. It needs no network.
+func (c *Client) ListIncoming() []IncomingPayment {
+	c.wallet.mutex.Lock()
+	defer c.wallet.unlock()
+	return slices.Clone(c.wallet.incoming)
+}
+
+func (w *wallet) setIncomingTime(incoming *IncomingPayment) {
+	earliest, latest := w.clock.findSlots(incoming.Height)
+	incoming.EarliestTime, incoming.Time = w.config.Network.genesis.GetSlotStart(earliest), w.config.Network.genesis.GetSlotStart(latest)
+}
+
+// moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing.
+func (w *wallet) moveIncomingCursor(cursor pageCursor) {
+	state := &w.queries
+	knownEnd := state.incomingCount - min(state.incomingCount, uint64(w.config.HistoryLimit))
+	for _, entry := range slices.Backward(w.incoming) {
+		if entry.Index == knownEnd {
+			knownEnd++
+		}
+	}
+	if state.incomingCursor = &cursor; knownEnd >= cursor.end.Count {
+		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = 0, nil, state.incomingTime
+		w.stageAccount()
+		w.stage(clockKey, encodeRecord(w.clock))
+	}
+}
+
+// applyReceivedPage consumes a page that continues the cursor. Any other page is a repeat or a forgery, and is ignored.
+func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
+	if cursor := w.queries.incomingCursor; cursor == nil || len(page.Received) == 0 || !page.Verify(cursor.end) {
+		return
+	}
+	for _, entry := range page.Received {
+		incoming := IncomingPayment{
+			Index: entry.Index, Sender: entry.Sender, Issued: entry.Sender == ledger.IssuerAccount, Amount: entry.Amount, Height: entry.Height,
+		}
+		w.setIncomingTime(&incoming)
+		w.incoming = append(w.incoming, incoming)
+	}
+	slices.SortStableFunc(w.incoming, func(a, b IncomingPayment) int { return cmp.Compare(b.Index, a.Index) })
+	w.incoming = slices.CompactFunc(w.incoming, func(a, b IncomingPayment) bool { return a.Index == b.Index })
+	w.incoming = w.incoming[:min(len(w.incoming), w.config.HistoryLimit)]
+	w.stage(incomingKey, encodeRecord(w.incoming))
+	w.moveIncomingCursor(pageCursor{end: page.Start, packet: packet})
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// A transaction that the wallet does not know comes from another phone of the account, or from a later
+// copy of this Store. Signing is deterministic, so the wallet recognises the latter by signing its queued
+// rows for that sequence number. What it can neither recognise nor rule out, it holds.
+
+// maxForeignEntries bounds the unknown entries that the wallet keeps, to recognise an order that is repeated later.
+const maxForeignEntries = 256
+
+// foreignEntry is a proven entry that the wallet has no record of. proven is nil if it was stored.
+type foreignEntry struct {
+	*ledger.SentEntry
+	proven *provenPage
+	offset int
+}
+
+// applyForeign recognises or holds the queued rows that entries may have paid.
+func (w *wallet) applyForeign(entries []foreignEntry) {
+	var unknown []ledger.SentEntry
+	isSearchFutile := false
+	for _, entry := range entries {
+		// After one unrecognised list every loaded row is held, so further searches would only cost time.
+		isList := entry.Transaction == nil
+		if isCancel(entry.Transaction) || !(isList && isSearchFutile) && w.recognizeEntry(entry, w.open) {
+			continue
+		}
+		unknown, isSearchFutile = append(unknown, *entry.SentEntry), isSearchFutile || isList
+	}
+	if len(unknown) == 0 {
+		return
+	}
+	for source, rowIndex := range listQueuedRows(w.open) {
+		mayHavePaid := func(entry ledger.SentEntry) bool {
+			return entry.Transaction == nil || paysOnly(entry.Transaction, source.Rows[rowIndex].Output)
+		}
+		if source.isLoaded && slices.ContainsFunc(unknown, mayHavePaid) {
+			w.markChanged(source)
+			source.Rows[rowIndex].Status = StatusHeld
+		}
+	}
+	w.foreign = append(w.foreign, unknown...)
+	w.foreign = w.foreign[max(len(w.foreign)-maxForeignEntries, 0):]
+	w.stage(foreignKey, encodeRecord(w.foreign))
+}
+
+// recognizeEarlier finishes the rows of a new order that a later copy of this Store has paid under the same key.
+func (w *wallet) recognizeEarlier(added *payment) {
+	count := len(w.foreign)
+	w.foreign = slices.DeleteFunc(w.foreign, func(entry ledger.SentEntry) bool {
+		return w.recognizeEntry(foreignEntry{SentEntry: &entry}, []*payment{added})
+	})
+	if len(w.foreign) < count {
+		w.stage(foreignKey, encodeRecord(w.foreign))
+	}
+}
+
+func paysOnly(transaction ledger.Transaction, output Output) bool {
+	contents, err := transaction.Decode()
+	return err == nil && len(contents.Outputs) == 1 && Output(contents.Outputs[0]) == output
+}
+
+// recognizeEntry finishes the queued rows of payments that entry is proven to be, and reports whether there are any.
+func (w *wallet) recognizeEntry(entry foreignEntry, payments []*payment) bool {
+	if entry.IsFormat1 {
+		return false // Its salt was random.
+	}
+	disclosed, _ := entry.Transaction.Decode()
+	var current *draft
+	var first *payment
+	for source, rowIndex := range listQueuedRows(payments) {
+		if entry.Transaction != nil && !slices.Equal(disclosed.Outputs, []ledger.Output{ledger.Output(source.Rows[rowIndex].Output)}) {
+			continue
+		}
+		// A transaction of several rows starts at the oldest queued row.
+		if first == nil || entry.Transaction != nil {
+			first, current = source, w.newDraft(source, entry.Sequence)
+		}
+		if current.addRow(source, rowIndex); !bytes.Equal(first.PayoutID, source.PayoutID) || current.contents.ComputeSize() > transactionCapacity {
+			return false
+		}
+		if entry.Transaction == nil && len(current.contents.Outputs) == 1 {
+			continue
+		}
+		signed, _ := w.signRows(&current.contents, current.spans[0])
+		if outcomes, verdict := entry.Match(signed); verdict == ledger.VerdictSame {
+			paid := w.applyOutcomes(&transactionRecord{Spans: current.spans}, signed, outcomes)
+			if entry.proven != nil {
+				w.subtractPaid(entry.proven.page.Start.Count+uint64(entry.offset), paid)
+				w.stageReceipt(entry.proven, entry.offset, signed, outcomes)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// ResolveHeld ends StatusHeld, once the user has checked the balance or asked the recipients. With payAgain
+// the held rows are queued, and otherwise they become StatusDismissed.
+func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
+	w := c.wallet
+	return w.changePayment(key, func(target *payment) error {
+		switch {
+		case !target.hasRow(StatusHeld):
+			return ErrNotHeld
+		case payAgain:
+			w.changeRows(target, StatusHeld, StatusQueued)
+			target.CancelRequested = false
+		default:
+			w.changeRows(target, StatusHeld, StatusDismissed)
+		}
+		return nil
+	})
+}

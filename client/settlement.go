@@ -1,0 +1,254 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
+)
+
+// Settlement has two steps. A transaction that appears in a proven page gets its outcomes at once. A
+// transaction that can no longer execute is released only when the wallet has accounted for every entry
+// of the sent history, because an entry that it does not know may have paid the same rows.
+
+// maxInferenceHashes bounds the search of inferEntries.
+const maxInferenceHashes = 4096
+
+// applySentPage applies the proven end of the account's sent history. packet is 0 if it came in a code.
+func (w *wallet) applySentPage(packet uint64, proven provenPage) {
+	account := &w.account
+	w.stageAccount()
+	account.ProvenCount = max(account.ProvenCount, proven.proof.Sent.Count)
+	if start := proven.page.Start; start.Count > account.Base.Count {
+		if inferred := w.inferEntries(start); inferred != nil {
+			proven.page = ledger.Page{Start: account.Base, Sent: slices.Concat(inferred, proven.page.Sent)}
+		}
+	}
+	for offset := range proven.page.Sent {
+		w.settleEntry(packet, &proven, offset)
+	}
+	if !w.advanceBase(packet, &proven) && packet != 0 && w.queries.scan == nil {
+		// The owner's pages disclose what a confirmation leaves opaque, so the scan starts at the end.
+		proven.page = ledger.Page{Start: proven.proof.Sent}
+		if w.queries.scan = (&historyScan{proven, packet}); proven.page.Start.Height == 0 {
+			w.queries.scan, w.needsCheck = nil, true
+		}
+	}
+}
+
+// advanceScan consumes a page that continues the scan. Any other page is a repeat or a forgery, and is ignored.
+func (w *wallet) advanceScan(packet uint64, page *ledger.Page) {
+	scan := w.queries.scan
+	if slices.ContainsFunc(page.Sent, isOpaque) || !scan.prependPage(page, packet) {
+		return
+	}
+	if w.applySentPage(packet, scan.provenPage); scan.page.Start.Count <= w.account.Base.Count && w.queries.scan == scan {
+		w.queries.scan, w.needsCheck = nil, true // An outcome summary was false.
+	}
+}
+
+func isOpaque(entry ledger.SentEntry) bool { return entry.ID == [32]byte{} }
+
+// inferEntries returns the entries from the base to end if they are all the wallet's own, and otherwise nil.
+// It tries the likely outcomes of its transactions in the likely order first, and so needs no history
+// to prove any number of confirmed transactions of any age.
+func (w *wallet) inferEntries(end ledger.Checkpoint) []ledger.SentEntry {
+	account := &w.account
+	if end.Count-account.Base.Count > uint64(len(w.transactions)+len(account.Settled)) {
+		return nil
+	}
+	entries, isUsed := make([]ledger.SentEntry, end.Count-account.Base.Count), make([]bool, len(w.transactions))
+	candidates := make([][]ledger.SentEntry, len(w.transactions))
+	remainingHashes := maxInferenceHashes + len(entries)
+	var searchFrom func(ledger.Checkpoint) bool
+	tryEntry := func(position ledger.Checkpoint, entry ledger.SentEntry) bool {
+		entries[position.Count-account.Base.Count] = entry
+		position.AppendSent(&entry, 0)
+		remainingHashes--
+		return searchFrom(position)
+	}
+	searchFrom = func(position ledger.Checkpoint) bool {
+		if position.Count == end.Count {
+			return position.Accumulator == end.Accumulator
+		}
+		if index, found := account.findSettled(position.Count); found {
+			return tryEntry(position, ledger.SentEntry{Sequence: account.Settled[index].Sequence, Digest: account.Settled[index].Digest})
+		}
+		for i := 0; i < len(w.transactions) && remainingHashes > 0; i++ {
+			if isUsed[i] {
+				continue
+			}
+			if isUsed[i] = true; candidates[i] == nil {
+				candidates[i] = w.transactions[i].listLikelyEntries()
+			}
+			if slices.ContainsFunc(candidates[i], func(entry ledger.SentEntry) bool { return tryEntry(position, entry) }) {
+				return true
+			}
+			isUsed[i] = false
+		}
+		return false
+	}
+	if !searchFrom(account.Base) {
+		return nil
+	}
+	return entries
+}
+
+// listLikelyEntries returns the entries that the transaction's versions have if every row is confirmed.
+func (t *transactionRecord) listLikelyEntries() (entries []ledger.SentEntry) {
+	for _, version := range t.listVersions() {
+		entry, _ := ledger.NewSentEntry(version, nil) // Every version was signed or checked by this wallet.
+		if entries = append(entries, entry); !version.IsPacked() {
+			entries = append(entries, ledger.SentEntry{Sequence: t.Sequence, ID: entry.ID, IsFormat1: true})
+		}
+	}
+	return entries
+}
+
+func (a *accountRecord) findSettled(index uint64) (int, bool) {
+	return slices.BinarySearchFunc(a.Settled, index, func(entry settledEntry, index uint64) int { return cmp.Compare(entry.Index, index) })
+}
+
+func (w *wallet) findTransaction(sequence uint64) *transactionRecord {
+	index, found := slices.BinarySearchFunc(w.transactions, sequence, func(t *transactionRecord, sequence uint64) int {
+		return cmp.Compare(t.Sequence, sequence)
+	})
+	if !found {
+		return nil
+	}
+	return w.transactions[index]
+}
+
+// matchEntry returns the version of the transaction that entry is, if any. The verdict is VerdictDifferent if it is none of them.
+func (t *transactionRecord) matchEntry(entry *ledger.SentEntry) (ledger.Transaction, []ledger.Outcome, ledger.Verdict) {
+	result := ledger.VerdictDifferent
+	for _, version := range t.listVersions() {
+		switch outcomes, verdict := entry.Match(version); verdict {
+		case ledger.VerdictSame:
+			return version, outcomes, verdict
+		case ledger.VerdictUnknown:
+			result = verdict
+		}
+	}
+	return nil, nil, result
+}
+
+func isCancel(transaction ledger.Transaction) bool {
+	contents, err := transaction.Decode()
+	return err == nil && contents.Kind == ledger.KindCancel
+}
+
+// settleEntry applies proven.page.Sent[offset] to the wallet's transaction with the same sequence number.
+func (w *wallet) settleEntry(packet uint64, proven *provenPage, offset int) {
+	account, entry, index := &w.account, &proven.page.Sent[offset], proven.page.Start.Count+uint64(offset)
+	account.NextSequence = max(account.NextSequence, entry.Sequence+1)
+	transaction := w.findTransaction(entry.Sequence)
+	if transaction == nil || index < account.Base.Count {
+		return
+	}
+	version, outcomes, verdict := transaction.matchEntry(entry)
+	if position, found := account.findSettled(index); verdict == ledger.VerdictSame && !found {
+		account.Settled = slices.Insert(account.Settled, position, settledEntry{index, entry.Sequence, entry.Digest})
+	}
+	switch {
+	case verdict == ledger.VerdictSame && !isCancel(version):
+		w.subtractPaid(index, w.applyOutcomes(transaction, version, outcomes))
+		w.stageReceipt(proven, offset, version, outcomes)
+		w.removeTransaction(packet, transaction)
+	case verdict != ledger.VerdictUnknown && w.isCode(transaction):
+		w.releaseRows(packet, transaction) // A code is never signed again, so the rest of the history is irrelevant.
+	}
+}
+
+// applyOutcomes finishes the rows of transaction, whose version executed, and returns the amount that moved.
+func (w *wallet) applyOutcomes(transaction *transactionRecord, version ledger.Transaction, outcomes []ledger.Outcome) (paid uint64) {
+	id := version.ComputeID().String()
+	var previous *payment
+	w.updateRows(transaction, func(owner *payment, row *Row, outputIndex int) {
+		if owner != previous && outputIndex > 0 {
+			if owner.FirstOutputs == nil {
+				owner.FirstOutputs = make(map[string]int)
+			}
+			owner.FirstOutputs[id] = outputIndex
+		}
+		previous = owner
+		status, reason := convertOutcome(outcomes[outputIndex])
+		if row.TransactionID, row.Reason = id, reason; status == StatusConfirmed {
+			paid += row.Amount
+		}
+		w.setRowStatus(row, status)
+	})
+	return paid
+}
+
+// subtractPaid corrects a balance that was proven before the sent entry at index. If the payment
+// exceeds that balance, unknown payments have come in.
+func (w *wallet) subtractPaid(index, paid uint64) {
+	if balance := &w.account.Balance; index >= w.account.BalanceSentCount {
+		balance.Known, balance.Amount = balance.Known && paid <= balance.Amount, balance.Amount-min(paid, balance.Amount)
+	}
+}
+
+func (w *wallet) removeTransaction(packet uint64, transaction *transactionRecord) {
+	w.transactions = slices.DeleteFunc(w.transactions, func(other *transactionRecord) bool { return other == transaction })
+	w.stage(formatRecordKey(transactionPrefix, transaction.Sequence), nil)
+	w.outbox.Resolve(outbox.OwnGroup, transaction.Sequence, packet)
+}
+
+// releaseRows handles a transaction that is proven never to execute. A code is cancelled, and other rows are queued again.
+func (w *wallet) releaseRows(packet uint64, transaction *transactionRecord) {
+	w.updateRows(transaction, func(owner *payment, row *Row, _ int) {
+		if row.Status, row.TransactionID, owner.firstPacket = StatusQueued, "", packet+outbox.ReplyLag; owner.Code != "" {
+			w.setRowStatus(row, StatusCancelled)
+		}
+	})
+	w.removeTransaction(packet, transaction)
+}
+
+// advanceBase moves the base to the end of the page and releases the transactions that lost, if the page
+// reaches back to the base and every entry is known. It reports whether nothing before that end is unexplained.
+func (w *wallet) advanceBase(packet uint64, proven *provenPage) bool {
+	account, page, end := &w.account, &proven.page, proven.proof.Sent
+	if end.Count < account.Base.Count || page.Start.Count > account.Base.Count {
+		return end.Count < account.Base.Count
+	}
+	var foreign []foreignEntry
+	usedSequences, sequenceEnd := map[uint64]bool{}, account.BaseSequenceEnd
+	for offset := int(account.Base.Count - page.Start.Count); offset < len(page.Sent); offset++ {
+		entry := &page.Sent[offset]
+		usedSequences[entry.Sequence], sequenceEnd = true, max(sequenceEnd, entry.Sequence+1)
+		if _, isOwn := account.findSettled(page.Start.Count + uint64(offset)); isOwn {
+			continue
+		}
+		if transaction := w.findTransaction(entry.Sequence); transaction != nil {
+			if _, _, verdict := transaction.matchEntry(entry); verdict != ledger.VerdictDifferent {
+				return false
+			}
+		}
+		if isOpaque(*entry) {
+			return false
+		}
+		foreign = append(foreign, foreignEntry{entry, proven, offset})
+	}
+	for _, transaction := range slices.Clone(w.transactions) {
+		if usedSequences[transaction.Sequence] || transaction.Sequence+ledger.WindowSize < sequenceEnd {
+			w.releaseRows(packet, transaction)
+		}
+	}
+	account.Base, account.BaseSequenceEnd = end, sequenceEnd
+	account.Settled = slices.DeleteFunc(account.Settled, func(entry settledEntry) bool { return entry.Index < end.Count })
+	if scan := w.queries.scan; scan != nil && scan.proof.Sent.Count <= end.Count {
+		w.queries.scan = nil
+	}
+	w.applyForeign(foreign)
+	// A code may be old, so it cannot show that nothing has happened since.
+	if w.needsCheck = w.needsCheck && packet == 0; !w.needsCheck {
+		for _, entry := range w.open {
+			if entry.CancelRequested {
+				w.changeRows(entry, StatusQueued, StatusCancelled)
+			}
+		}
+	}
+	return true
+}

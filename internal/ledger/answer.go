@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+)
+
+// The first byte of an answer, which is never 0. The height follows, unencrypted, so that a carrier can add the header.
+const (
+	answerToQuery = 1 << iota
+	answerToSubmission
+	answerHasSealedKey
+	answerHasProof
+	answerIsIncomplete
+)
+
+// Flags in the first plaintext byte of the answer to a query.
+const (
+	answerHasStatement = 1 << iota
+	answerHasPage
+)
+
+const answerNonceSize = 16
+
+// ErrNotAnswer means that the data is not an answer that this key opens.
+var ErrNotAnswer = errors.New("ledger: data is not an answer for this key")
+
+// Answer is the answer to a query. Anybody can seal one, so the caller must verify Statement and Page.
+// Both are nil if a statement does not fit beside the sealed view key; the next query then sets HasViewKey.
+type Answer struct {
+	Height    uint64
+	ViewKey   ViewKey
+	Statement *Statement
+	Page      *Page
+}
+
+func (a *Answer) appendPlaintext(buffer []byte) []byte {
+	buffer = append(buffer, setFlag(setFlag(0, answerHasStatement, a.Statement != nil), answerHasPage, a.Page != nil))
+	if a.Statement != nil {
+		buffer = a.Statement.appendFields(buffer)
+	}
+	if a.Page != nil {
+		buffer = a.Page.AppendTo(buffer, nil)
+	}
+	return buffer
+}
+
+// ComputeSize returns the least size that Seal needs.
+func (a *Answer) ComputeSize(hasSealedKey bool) int {
+	size := len(a.appendPlaintext(binary.AppendUvarint([]byte{answerToQuery}, a.Height)))
+	if hasSealedKey {
+		return size + len(SealedViewKey{})
+	}
+	return size + answerNonceSize
+}
+
+// Seal returns exactly size bytes, which must be at least ComputeSize. sealedKey may be nil.
+func (a *Answer) Seal(sealedKey *SealedViewKey, size int) []byte {
+	buffer := append(make([]byte, 0, size), setFlag(answerToQuery, answerHasSealedKey, sealedKey != nil))
+	buffer = binary.AppendUvarint(buffer, a.Height)
+	nonceOffset := len(buffer)
+	if sealedKey != nil {
+		buffer = append(buffer, sealedKey[:]...)
+	} else {
+		buffer = buffer[:nonceOffset+answerNonceSize]
+		_, _ = rand.Read(buffer[nonceOffset:]) // never fails
+	}
+	sealed := a.appendPlaintext(buffer)[:size]
+	a.ViewKey.applyCipher(sealed[len(buffer):], buffer[nonceOffset:][:answerNonceSize])
+	return sealed
+}
+
+// ReadAnswerHeight returns the height that the answer to a query claims.
+func ReadAnswerHeight(sealed []byte) (uint64, error) {
+	reader := wire.NewReader(sealed)
+	flags, height := reader.Uint8(), reader.Uvarint()
+	if flags&^answerHasSealedKey != answerToQuery || reader.Err() != nil {
+		return 0, ErrNotAnswer
+	}
+	return height, nil
+}
+
+// OpenAnswer decrypts and decodes the answer to a query without HasViewKey.
+func OpenAnswer(key ed25519.PrivateKey, sealed []byte) (*Answer, error) {
+	return OpenAnswerWithViewKey(key, ViewKey{}, sealed)
+}
+
+// OpenAnswerWithViewKey is OpenAnswer for any query. It ignores viewKey if the answer holds one.
+func OpenAnswerWithViewKey(key ed25519.PrivateKey, viewKey ViewKey, sealed []byte) (*Answer, error) {
+	if _, err := ReadAnswerHeight(sealed); err != nil {
+		return nil, err
+	}
+	reader := wire.NewReader(sealed[1:])
+	answer := &Answer{Height: reader.Uvarint(), ViewKey: viewKey}
+	var prefix SealedViewKey
+	if reader.Fill(prefix[:answerNonceSize]); sealed[0]&answerHasSealedKey != 0 {
+		reader.Fill(prefix[answerNonceSize:])
+		answer.ViewKey = prefix.Open(key)
+	}
+	plaintext := slices.Clone(reader.Rest())
+	answer.ViewKey.applyCipher(plaintext, prefix[:answerNonceSize])
+
+	reader = wire.NewReader(plaintext)
+	flags := reader.Bounded(answerHasStatement | answerHasPage)
+	if flags&answerHasStatement != 0 {
+		answer.Statement = &Statement{Height: answer.Height, Account: Account{Key: GetPublicKey(key), ViewKey: answer.ViewKey}}
+		answer.Statement.readFields(reader)
+	}
+	if flags&answerHasPage != 0 {
+		answer.Page = new(Page)
+		answer.Page.ReadFrom(reader, nil)
+	}
+	if err := finishPadded(reader); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotAnswer, err)
+	}
+	return answer, nil
+}

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// privateSize is the size to which the private half is padded, so that the ciphertext's size discloses nothing.
+const privateSize = 80
+
+// Confirmation is the answer to a Submission. Whoever has the submitted transactions can verify their
+// outcomes with it. Other transactions appear as opaque entries, and only the owner decrypts the balance.
+type Confirmation struct {
+	// Proof is nil if the submission had an End. Page ends there, or else at Proof.Sent.
+	Proof *AccountProof
+	Page  Page
+	// IsIncomplete is the exit's word that a submitted sequence number is closed and not in Page.
+	IsIncomplete bool
+	// SealedKey is set if the owner lacks the view key and there is room.
+	SealedKey *SealedViewKey
+	// Private is the encrypted private half of the account. It is truncated where room is short.
+	Private []byte
+}
+
+// AppendTo appends the binary form, which is not self-delimiting. known lists transactions that the reader has.
+func (c *Confirmation) AppendTo(buffer []byte, known []Transaction) []byte {
+	flags := setFlag(setFlag(answerToSubmission, answerHasProof, c.Proof != nil), answerIsIncomplete, c.IsIncomplete)
+	buffer = append(buffer, setFlag(flags, answerHasSealedKey, c.SealedKey != nil))
+	if proof := c.Proof; proof != nil {
+		buffer = proof.Path.AppendTo(append(binary.AppendUvarint(buffer, proof.Height), proof.PrivateDigest[:]...))
+	}
+	if buffer = c.Page.AppendTo(buffer, known); c.SealedKey != nil {
+		buffer = append(buffer, c.SealedKey[:]...)
+	}
+	return append(buffer, c.Private...)
+}
+
+// EncryptPrivate sets Private for the account that Proof describes. The digest of the plaintext is the
+// nonce, so that the exit needs neither randomness nor a public-key operation.
+func (c *Confirmation) EncryptPrivate(account *Account) {
+	c.Private = account.appendPrivate(make([]byte, 0, privateSize))[:privateSize]
+	account.ViewKey.applyCipher(c.Private, c.Proof.PrivateDigest[:])
+}
+
+// DecodeConfirmation inverts AppendTo, for a submission of account. The result aliases data.
+func DecodeConfirmation(data []byte, account uint32, known []Transaction) (*Confirmation, error) {
+	reader := wire.NewReader(data)
+	flags := reader.Uint8()
+	if flags&^(answerHasProof|answerIsIncomplete|answerHasSealedKey) != answerToSubmission {
+		reader.Fail("first byte is %#x", flags)
+	}
+	confirmation := &Confirmation{IsIncomplete: flags&answerIsIncomplete != 0}
+	if flags&answerHasProof != 0 {
+		confirmation.Proof = &AccountProof{Height: reader.Uvarint(), Number: account, PrivateDigest: chain.ReadHash(reader)}
+		confirmation.Proof.Path.ReadFrom(reader, MaxAccounts)
+	}
+	if confirmation.Page.ReadFrom(reader, known); len(confirmation.Page.Received) > 0 {
+		reader.Fail("page has received entries")
+	}
+	if flags&answerHasSealedKey != 0 {
+		confirmation.SealedKey = new(SealedViewKey)
+		reader.Fill(confirmation.SealedKey[:])
+	}
+	confirmation.Private = reader.Bytes(min(reader.Len(), privateSize))
+	if err := finishPadded(reader); err != nil {
+		return nil, fmt.Errorf("ledger: decode confirmation: %w", err)
+	}
+	if confirmation.Proof != nil {
+		confirmation.Proof.Sent = confirmation.Page.ComputeEnd()
+	}
+	return confirmation, nil
+}
+
+// Verify reports whether Proof and Page match the header's accountRoot at Proof.Height.
+func (c *Confirmation) Verify(accountRoot chain.Hash) bool {
+	return c.Proof != nil && c.Page.Verify(c.Proof.Sent) && c.Proof.Verify(accountRoot)
+}
+
+// OpenStatement returns the whole account, as trustworthy as Proof, or nil if a key is wrong or Private is truncated.
+func (c *Confirmation) OpenStatement(key [32]byte, viewKey ViewKey) *Statement {
+	proof, plaintext := c.Proof, slices.Clone(c.Private)
+	viewKey.applyCipher(plaintext, proof.PrivateDigest[:])
+	statement := &Statement{
+		Height: proof.Height, Number: proof.Number, AccountCount: proof.Path.LeafCount, Path: proof.Path,
+		Account: Account{Key: key, ViewKey: viewKey, Sent: proof.Sent},
+	}
+	if statement.readPrivate(wire.NewReader(plaintext)); statement.computePrivateDigest() != proof.PrivateDigest {
+		return nil
+	}
+	return statement
+}

@@ -1,0 +1,234 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
+)
+
+func payOne(amount uint64) ledger.Output { return ledger.Output{Recipient: 1, Amount: amount} }
+
+func requireMatch(t *testing.T, entry ledger.SentEntry, transaction ledger.Transaction, expected ...ledger.Outcome) {
+	t.Helper()
+	if outcomes, verdict := entry.Match(transaction); verdict != ledger.VerdictSame || !slices.Equal(outcomes, expected) {
+		t.Fatalf("outcomes are %q with verdict %d, expected %q", outcomes, verdict, expected)
+	}
+}
+
+func TestConfirmationProvesOneTransactionAndHidesTheRest(t *testing.T) {
+	f := newFixture(t, 5, 987_654_321)
+	earlier, carried := f.signPayment(0, payOne(1)), f.signPayment(0, payOne(ledger.MaxAmount))
+	sameBlock, nextBlock := f.signPayment(0, payOne(ledger.MaxAmount), payOne(2)), f.signPayment(0, payOne(3))
+	f.commitBlock(earlier, carried, sameBlock)
+	f.commitBlock(nextBlock)
+	confirmation := f.fetchConfirmation(ledger.Submission{Transactions: []ledger.Transaction{carried}})
+	if len(confirmation.Page.Sent) != 3 || confirmation.IsIncomplete || f.readCount != 0 {
+		t.Fatalf("confirmation is %+v after %d reads, expected 3 entries and none", confirmation, f.readCount)
+	}
+	requireMatch(t, confirmation.Page.Sent[0], carried, ledger.OutcomeInsufficientFunds)
+	for _, entry := range confirmation.Page.Sent[1:] {
+		if entry.ID != (chain.Hash{}) || entry.Transaction != nil || entry.Outcomes != nil {
+			t.Errorf("entry %+v is not opaque", entry)
+		}
+	}
+	statement := confirmation.OpenStatement(derivePublicKey(0), confirmation.SealedKey.Open(deriveKey(0)))
+	if account, _ := f.state.GetAccount(0); statement == nil || statement.Account != account {
+		t.Fatalf("the owner reads %+v, expected %+v", statement, account)
+	}
+	if confirmation.OpenStatement(derivePublicKey(0), confirmation.SealedKey.Open(deriveKey(1))) != nil {
+		t.Error("another key reads the balance")
+	}
+	f.commitBlock(f.signContents(ledger.Contents{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)}}))
+	if f.fetchConfirmation(newSubmission(carried)).OpenStatement(derivePublicKey(9), statement.ViewKey) != nil {
+		t.Error("the view key of a replaced key reads the balance")
+	}
+}
+
+func TestEveryBitOfAConfirmationIsVerified(t *testing.T) {
+	f := newFixture(t, 3, 10)
+	known := []ledger.Transaction{f.signPayment(0, payOne(50), payOne(1))}
+	f.commitBlock(known[0], f.signPayment(0, payOne(1)))
+	account, _ := f.state.GetAccount(0)
+	data := f.sealAnswer(newSubmission(known...).Encode())
+	genuine := f.fetchConfirmation(newSubmission(known...))
+	for bit := range 8 * len(data) {
+		confirmation, err := ledger.DecodeConfirmation(flipBit(data, bit), 0, known)
+		if err != nil || !confirmation.Verify(f.blocks[0].AccountRoot) {
+			continue
+		}
+		requireMatch(t, confirmation.Page.Sent[0], known[0], ledger.OutcomeInsufficientFunds, ledger.OutcomeConfirmed)
+		statement := confirmation.OpenStatement(account.Key, account.ViewKey)
+		if confirmation.Proof.Sent != genuine.Proof.Sent || confirmation.Proof.Path.LeafCount != 3 || statement != nil && statement.Account != account {
+			t.Errorf("with bit %d flipped, %+v was accepted", bit, confirmation)
+		}
+	}
+}
+
+func TestDifferentTransactionAtSequenceIsProven(t *testing.T) {
+	f := newFixture(t, 2, 10)
+	payment := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{payOne(50)}}
+	own, other := f.signContents(payment), f.signContents(payment)
+	f.commitBlock(other)
+	entry := f.fetchConfirmation(newSubmission(own)).Page.Sent[0]
+	if _, verdict := entry.Match(own); verdict != ledger.VerdictDifferent {
+		t.Fatalf("verdict is %d, expected VerdictDifferent", verdict)
+	}
+	// An exit that withholds a rejection cannot make it look like a different transaction.
+	requireMatch(t, entry, other, ledger.OutcomeInsufficientFunds)
+}
+
+func TestCarrierPagesBackToAnOldTransactionAndNoFurther(t *testing.T) {
+	f := newFixture(t, 2, 1000)
+	f.commitBlock(f.signPayment(0, payOne(1)))
+	submission := newSubmission(f.signPayment(0, payOne(5000)))
+	f.commitBlock(submission.Transactions...)
+	for range maxSentLogCount + 5 {
+		f.commitBlock(f.signPayment(0, payOne(1)), f.signPayment(0, payOne(1)))
+	}
+	confirmation := f.fetchConfirmation(submission)
+	if !confirmation.IsIncomplete || len(confirmation.Page.Sent) != 0 || f.readCount != 0 {
+		t.Fatalf("confirmation is %+v after %d reads, expected an incomplete one and none", confirmation, f.readCount)
+	}
+	page := confirmation.Page
+	for page.Start.Count > 1 {
+		submission.End = page.Start
+		if page = f.fetchConfirmation(submission).Page; !page.Verify(submission.End) {
+			t.Fatalf("page %+v does not end at %+v", page, submission.End)
+		}
+	}
+	requireMatch(t, page.Sent[0], submission.Transactions[0], ledger.OutcomeInsufficientFunds)
+}
+
+func TestAnswersFitAtTheLargestAccountCount(t *testing.T) {
+	f := newFixture(t, 1, 10)
+	transaction := f.signPayment(0, payOne(1))
+	// The largest balance, 268 million entries per chain, 85 years of blocks and a full window.
+	position := ledger.Checkpoint{Count: 1<<28 - 1, Height: 1<<28 - 1}
+	statement := &ledger.Statement{
+		Height: position.Height, Number: ledger.MaxAccounts - 1,
+		Account: ledger.Account{Balance: ledger.MaxAmount, Sent: position, Received: position, Sequences: ledger.SequenceWindow{End: 1 << 34, Skipped: 1 << 63}},
+		Path:    merkle.SaltedPath{LeafCount: ledger.MaxAccounts, Siblings: make([]byte, 21*merkle.NodeSize)},
+	}
+	if size := (&ledger.Answer{Height: position.Height, Statement: statement}).ComputeSize(false); size > testAnswerSize {
+		t.Errorf("statement has %d bytes, expected at most %d", size, testAnswerSize)
+	}
+	entries := []ledger.SentEntry{{Transaction: transaction, Outcomes: ledger.OutcomeSummary{1}}, {Sequence: 1 << 34}}
+	confirmation := ledger.Confirmation{Proof: statement.GetProof(), Page: ledger.Page{Start: position, Sent: entries}}
+	if size := len(confirmation.AppendTo(nil, []ledger.Transaction{transaction})); size > testAnswerSize {
+		t.Errorf("confirmation with one later transaction has %d bytes, expected at most %d", size, testAnswerSize)
+	}
+}
+
+func TestViewKeyComesAloneIfAStatementDoesNotFitBesideIt(t *testing.T) {
+	f := newFixture(t, 2, 10)
+	fetchAnswer := func(viewKey ledger.ViewKey) *ledger.Answer {
+		request, err := ledger.DecodeRequest((&ledger.Query{Kind: ledger.QueryFind, HasViewKey: viewKey != ledger.ViewKey{}}).Sign(f.genesis.ID(), deriveKey(1)))
+		requireNoError(t, err)
+		// This leaves as little room beside the path as the largest account count does.
+		answer, err := ledger.OpenAnswerWithViewKey(deriveKey(1), viewKey, f.state.AnswerBatch([]ledger.Request{request}, f, 120)[0])
+		requireNoError(t, err)
+		return answer
+	}
+	first := fetchAnswer(ledger.ViewKey{})
+	if second := fetchAnswer(first.ViewKey); first.Statement != nil || !second.Statement.Verify(f.genesis.AccountRoot) {
+		t.Fatalf("answers are %+v and %+v, expected a statement only in the second", first, second)
+	}
+}
+
+func TestSaltDependsOnEveryChangeAndNotOnEmptyBlocks(t *testing.T) {
+	f := newFixture(t, 3, 10)
+	first := f.executeBatches(testMaxBodyBytes, f.checkTransactions(f.signPayment(0, payOne(1))))
+	second := f.executeBatches(testMaxBodyBytes, f.checkTransactions(f.signPayment(2, payOne(1))))
+	if bytes.Equal(first.AccountRoot[:16], second.AccountRoot[:16]) {
+		t.Error("two different blocks have the same salt")
+	}
+	f.commitExecution(first)
+	if f.commitBlock(); f.blocks[1].AccountRoot != first.AccountRoot {
+		t.Error("an empty block changed the root")
+	}
+}
+
+// upgradeFormat makes the next block the first of format 2.
+func (f *fixture) upgradeFormat() {
+	f.state.next.protocol = &chain.Protocol{Format: chain.Format2, FormatHeight: uint64(len(f.blocks) + 1), Parameters: new(chain.GetDefaultParameters(""))}
+}
+
+func TestSentChainContinuesAcrossTheFormatChange(t *testing.T) {
+	f := newFormatFixture(t, chain.Format1, 3, 10)
+	transactions := []ledger.Transaction{f.signPayment(0, payOne(50)), f.signPayment(0, payOne(1))}
+	f.commitBlock(transactions[0])
+	restored, err := DecodeSnapshot(f.genesis, f.state.EncodeSnapshot())
+	requireNoError(t, err)
+	f.upgradeFormat()
+	transactions = append(transactions, f.signPayment(0, payOne(2)))
+	f.commitBlock(transactions[1:]...)
+	sent := f.fetchHistory(deriveKey(0), ledger.Query{Kind: ledger.QuerySent}).Sent
+	for index, expected := range []ledger.Outcome{ledger.OutcomeInsufficientFunds, ledger.OutcomeConfirmed, ledger.OutcomeConfirmed} {
+		requireMatch(t, sent[index], transactions[index], expected)
+	}
+	restored.next = f.state.next
+	replayed, err := restored.Replay(2, f.blocks[1].Body)
+	requireNoError(t, err)
+	if restored.Commit(replayed); !bytes.Equal(restored.EncodeSnapshot(), f.state.EncodeSnapshot()) {
+		t.Error("a state that was converted from a snapshot differs")
+	}
+}
+
+func buildTestReceipt(f *fixture) *ledger.Receipt {
+	transaction := f.signPayment(0, payOne(3), ledger.Output{Recipient: 2, Amount: 77_777})
+	executed := f.commitBlock(transaction, f.signPayment(0, payOne(1)))
+	confirmation := f.fetchConfirmation(newSubmission(transaction))
+	return ledger.NewReceipt([]byte("proof"), confirmation.Proof, &confirmation.Page, 0, transaction, executed[0].Outcomes)
+}
+
+func TestReceiptDisclosesOnlyTheChosenRows(t *testing.T) {
+	f := newFixture(t, 3, 10)
+	whole, err := ledger.DecodeReceipt(buildTestReceipt(f).Encode())
+	requireNoError(t, err)
+	if executed, err := whole.Verify(f.blocks[0].AccountRoot); err != nil || !slices.Equal(executed.Outcomes, []ledger.Outcome{ledger.OutcomeConfirmed, ledger.OutcomeInsufficientFunds}) {
+		t.Fatalf("Verify returned %+v and error %v", executed, err)
+	}
+	requireNoError(t, whole.Restrict(func(rowIndex int) bool { return rowIndex == 0 }))
+	file := whole.Encode()
+	for name, modify := range map[string]func(*ledger.Receipt){
+		"genuine": nil,
+		"outcome": func(r *ledger.Receipt) { r.Rows[0].Outcome++ },
+		"amount":  func(r *ledger.Receipt) { r.Rows[0].Amount++ },
+		"row":     func(r *ledger.Receipt) { r.Rows[1] = r.Rows[0] },
+		"account": func(r *ledger.Receipt) { r.Confirmation.Proof.Number = 1 },
+		"id":      func(r *ledger.Receipt) { r.Confirmation.Page.Sent[0].ID[0]++ },
+		"whole":   func(r *ledger.Receipt) { r.Transaction = f.signPayment(0, payOne(9)) },
+	} {
+		receipt, err := ledger.DecodeReceipt(file)
+		requireNoError(t, err)
+		if modify != nil {
+			modify(receipt)
+		}
+		executed, err := receipt.Verify(f.blocks[0].AccountRoot)
+		isAccepted := err == nil && slices.Equal(executed.Outputs, []ledger.Output{payOne(3)}) && len(receipt.Transaction) == 0 && receipt.Rows[1].Amount == 0
+		if modify == nil && !isAccepted || modify != nil && err == nil {
+			t.Errorf("%s: Verify returned %+v and error %v", name, executed, err)
+		}
+	}
+}
+
+func TestReceiptOfAFormat1BlockCannotHideRows(t *testing.T) {
+	f := newFormatFixture(t, chain.Format1, 3, 10)
+	transaction := f.signPayment(0, payOne(1), payOne(2))
+	executed := f.commitBlock(transaction)
+	f.upgradeFormat()
+	f.commitBlock()
+	answer := f.fetchAnswer(deriveKey(0), (&ledger.Query{Kind: ledger.QuerySent}).Sign(f.genesis.ID(), deriveKey(0)))
+	receipt, err := ledger.DecodeReceipt(ledger.NewReceipt(nil, answer.Statement.GetProof(), answer.Page, 0, transaction, executed[0].Outcomes).Encode())
+	requireNoError(t, err)
+	_, err = receipt.Verify(f.blocks[1].AccountRoot)
+	requireNoError(t, err)
+	if err := receipt.Restrict(func(rowIndex int) bool { return rowIndex == 0 }); !errors.Is(err, ledger.ErrNotRestrictable) {
+		t.Errorf("Restrict returned %v, expected ErrNotRestrictable", err)
+	}
+}
