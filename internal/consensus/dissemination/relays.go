@@ -14,9 +14,10 @@ import (
 const (
 	// minRequiredShards makes it unlikely that more than a third of a small stripe's relays are down.
 	minRequiredShards = 16
-	// A stripe survives the loss of a ninth of its shards, and of toleratedRelayCount relays up to a third of them. That
-	// covers packet loss together with a twelfth of the relays failing during the round.
-	spareShardDivisor   = 8
+	// A stripe has minSpareShards and one more for every spareShardDivisor required ones. That covers packet loss together
+	// with a twelfth of the relays failing during the round. It also survives toleratedRelayCount relays, up to a third.
+	minSpareShards      = 10
+	spareShardDivisor   = 12
 	toleratedRelayCount = 12
 	// slowFactor is how far below the median an uplink must be to count as slow.
 	slowFactor = 2
@@ -106,7 +107,7 @@ func (r *Relays) addSpareShards(requiredCount int) (shardCount int) {
 	}
 	if !r.hasFullRedundancy {
 		lostCount := divideUp(requiredCount*toleratedRelayCount, relayCount-toleratedRelayCount)
-		spareCount = min(spareCount, max(divideUp(requiredCount, spareShardDivisor), toleratedRelayCount, lostCount))
+		spareCount = min(spareCount, max(minSpareShards+divideUp(requiredCount, spareShardDivisor), lostCount))
 	}
 	return requiredCount + spareCount
 }

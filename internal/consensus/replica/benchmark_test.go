@@ -10,6 +10,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -137,5 +138,37 @@ func BenchmarkOpen(b *testing.B) {
 				n.nodes[0].start()
 			}
 		})
+	}
+}
+
+// BenchmarkValidatorCount reports each validator's computation for a block of 3,000 payments, with real BLS signatures.
+func BenchmarkValidatorCount(b *testing.B) {
+	for _, count := range []int{60, 120, 240, 480} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				n := startNetwork(b, count, useLinks(getHomeLink), useBLS, func(n *testNetwork) { n.addAccounts(3000) })
+				n.runBlocks(1)
+				const blockCount = 2
+				n.chargesComputation = true
+				for range blockCount {
+					n.submitToExits(3000)
+					n.runBlocks(1)
+				}
+				var total time.Duration
+				for _, node := range n.nodes {
+					total += node.computationTime
+				}
+				b.ReportMetric(total.Seconds()*1000/float64(count*blockCount), "cpu-ms/block")
+			}
+		})
+	}
+}
+
+// useBLS shares only the decompression of public keys, which a validator does once in its life.
+func useBLS(n *testNetwork) {
+	n.scheme = new(bls.Scheme)
+	for index := range n.genesis.Members {
+		key := bls.DeriveKey([32]byte{byte(index), byte(index >> 8)})
+		n.signers, n.genesis.Members[index].VoteKey = append(n.signers, key), key.PublicKey()
 	}
 }

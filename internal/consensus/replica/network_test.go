@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"container/heap"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -101,6 +102,9 @@ type testNetwork struct {
 	sentCount  int
 	// filter may modify message, and returns whether to deliver it.
 	filter func(from, to chain.ValidatorID, message protocol.Message) bool
+	// scheme and signers replace additiveScheme and additiveKey if they are set.
+	scheme  chain.Scheme
+	signers []chain.Signer
 	// getLinkProfile is nil if links have no rate limit and no loss.
 	getLinkProfile func(id int) linkProfile
 	// chargesComputation adds the real duration of each call to the simulated time, for benchmarks.
@@ -164,7 +168,7 @@ func (n *testNetwork) addAccounts(count int) {
 
 func (n *testNetwork) addNode() *testNode {
 	node := &testNode{network: n, id: chain.ValidatorID(len(n.nodes)), fs: vfs.NewMemory()}
-	n.requireNoError(Initialize(node.fs, n.genesis, createMember(int(node.id)).VoteKey))
+	n.requireNoError(Initialize(node.fs, n.genesis, node.getSigner().PublicKey()))
 	if n.getLinkProfile != nil {
 		node.link = &link{linkProfile: n.getLinkProfile(len(n.nodes))}
 	}
@@ -179,6 +183,13 @@ func (n *testNetwork) requireNoError(err error) {
 	}
 }
 
+func (node *testNode) getSigner() chain.Signer {
+	if signers := node.network.signers; signers != nil {
+		return signers[node.id]
+	}
+	return additiveKey(createMember(int(node.id)).VoteKey)
+}
+
 func (node *testNode) start() {
 	n := node.network
 	var uplinkBitsPerSecond int64
@@ -187,7 +198,7 @@ func (node *testNode) start() {
 	}
 	replica, err := Open(Config{
 		Genesis: n.genesis, LoadAllocation: func() (ledger.Allocation, error) { return n.allocation, nil },
-		Signer: additiveKey(createMember(int(node.id)).VoteKey), Scheme: additiveScheme{}, FS: node.fs, Network: node,
+		Signer: node.getSigner(), Scheme: cmp.Or[chain.Scheme](n.scheme, additiveScheme{}), FS: node.fs, Network: node,
 		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond,
 		OnExecute: func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
 	}, n.now)
