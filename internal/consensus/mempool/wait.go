@@ -43,8 +43,15 @@ func (c *Collector) Advance(now time.Time, schedule Schedule) {
 	}
 	watermark := endKey
 	for id, s := range c.senders {
-		isAwaited := schedule.Expected.Has(id) || !s.lastArrival.IsZero()
-		if isAwaited && !s.isComplete() && !schedule.IsDue(c.getDeadline(s, schedule)) {
+		if s.isComplete() || !schedule.Expected.Has(id) && s.lastArrival.IsZero() {
+			continue
+		}
+		// A member that is not an exit has started early, and gets only the grace period.
+		deadline := c.timing.halfStartedAt.Add(c.timing.grace)
+		if c.roster.Members[id].Layer == chain.LayerExit {
+			deadline = c.getExitDeadline(s)
+		}
+		if !schedule.IsDue(findLatest(deadline, schedule.BusyUntil)) {
 			watermark = min(watermark, s.prefix.key)
 		}
 	}
@@ -91,15 +98,15 @@ func (c *Collector) findMedianDueTime(schedule Schedule) time.Time {
 	return times[len(times)/2]
 }
 
-// getDeadline returns when to stop waiting for s: one grace period after it should have sent its next fragment.
-func (c *Collector) getDeadline(s *sender, schedule Schedule) time.Time {
+// getExitDeadline returns when to stop waiting for s: one grace period after it should have sent its next fragment.
+func (c *Collector) getExitDeadline(s *sender) time.Time {
 	t, expectedAt := &c.timing, s.lastArrival
 	if latest := t.halfStartedAt.Add(maxStragglerDelay); expectedAt.IsZero() {
 		expectedAt = slices.MinFunc([]time.Time{s.dueAt, latest}, time.Time.Compare)
 	} else if latest = findLatest(latest, t.halfCompletedAt.Add(maxStragglerDelay)); !t.halfCompletedAt.IsZero() && expectedAt.After(latest) {
 		expectedAt = latest
 	}
-	return findLatest(findLatest(expectedAt, t.halfStartedAt).Add(t.grace), schedule.BusyUntil)
+	return findLatest(expectedAt, t.halfStartedAt).Add(t.grace)
 }
 
 func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

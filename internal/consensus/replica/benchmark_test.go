@@ -78,7 +78,7 @@ func BenchmarkPeakBlock(b *testing.B) {
 				if variant.inject != nil {
 					variant.inject(n)
 				}
-				measureBlock(b, n)
+				measureBlock(b, n, paymentCount)
 			}
 		})
 	}
@@ -97,11 +97,11 @@ func (n *testNetwork) signRandomPayment(account int) []byte {
 	return n.signOutputs(account, output)
 }
 
-func measureBlock(b *testing.B, n *testNetwork) {
+func measureBlock(b *testing.B, n *testNetwork, paymentCount int) {
 	b.Helper()
 	// A collection of all validators' memory would be charged to one of them.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(12 << 30))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(8<<30 + int64(paymentCount)<<17))
 	n.chargesComputation = true
 	n.runToHeight(2, 3*slotLength)
 	var commits, executions []time.Duration
