@@ -3,8 +3,10 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -37,15 +39,33 @@ type commands struct {
 	Storage   storageCommands  `cmd:"" help:"Verify or archive a validator's block log."`
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	command := kong.Parse(&commands{},
+// getVersion returns the release, or for any other build the commit that it was built from.
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "development" {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s-%.7s", version, setting.Value)
+			}
+		}
+	}
+	return version
+}
+
+func buildParser(ctx context.Context) *kong.Kong {
+	return kong.Must(&commands{},
 		kong.Name("mixledger"),
 		kong.Description("A payment ledger whose validators are also a mixnet."),
-		kong.Vars{"version": version},
+		kong.Vars{"version": getVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))
-	err := command.Run()
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	parser := buildParser(ctx)
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
+	err = command.Run()
 	stop()
 	command.FatalIfErrorf(err)
 }

@@ -29,7 +29,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 
 func (c *nodeCommand) prepareEnvironment() node.Environment {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minValidatorThreads))
-	return node.NewEnvironment(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})), version)
+	return node.NewEnvironment(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})), getVersion())
 }
 
 type initCommand struct {

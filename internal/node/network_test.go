@@ -3,6 +3,8 @@ package node_test
 import (
 	"io"
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -57,6 +59,11 @@ func TestStatusTellsTheTruthUnderFaults(t *testing.T) {
 		requireResponse(t, n, 0, "/readyz", "503", "no quorum")
 		requireResponse(t, n, 0, "/", "validator-001, validator-003", "Suspected mixes<td>none", "Layer 2<td>0 of 1 live")
 		requireResponse(t, n, 0, "/metrics", "mixledger_halted 1", "mixledger_ready 0")
+		alerts, err := os.ReadFile("../../deploy/alerts.yml")
+		n.RequireNoError(err)
+		for _, metric := range regexp.MustCompile(`mixledger_\w+`).FindAllString(string(alerts), -1) {
+			requireResponse(t, n, 0, "/metrics", "# TYPE "+metric+" ")
+		}
 
 		n.StopValidators(0)
 		n.StartValidators(0)
@@ -75,6 +82,7 @@ func TestWipedValidatorIsNotReadyAndNotInTheMarginWhileItAbstains(t *testing.T) 
 		n.RequireNoError(n.Validators[3].WipeData())
 		n.StartValidators(3)
 		n.WaitForStatus(3, "catch-up", func(status node.Status) bool { return status.Serving })
+		n.WaitForStatus(0, "a smaller margin", func(status node.Status) bool { return status.VotingStake == 3 })
 		requireResponse(t, n, 3, "/readyz", "503", "abstaining")
 		requireResponse(t, n, 0, "/", "Abstaining<td>validator-003", "no, the others lack a quorum")
 		n.WaitForStatus(3, "readiness", func(status node.Status) bool { return status.Ready })

@@ -189,7 +189,7 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 	s.waitUntil("a restart that keeps the certified block", func() error {
 		s.requireNoError(os.RemoveAll(s.getPath("restart.json")))
 		output, err := s.tryCommand("restart propose a --out restart.json")
-		if err == nil && !(strings.Contains(output, "which may have been certified") && strings.Contains(output, "format: 1 -> 2")) {
+		if err == nil && (!strings.Contains(output, "which may have been certified") || !strings.Contains(output, "format: 1 -> 2")) {
 			err = errors.New(output)
 		}
 		return err

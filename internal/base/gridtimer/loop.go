@@ -78,7 +78,11 @@ func newRuntimeAlarm() *runtimeAlarm {
 	return &runtimeAlarm{timer, make(chan struct{})}
 }
 
-func (a *runtimeAlarm) set(deadline time.Time) { a.timer.Reset(time.Until(deadline)) }
+func (a *runtimeAlarm) set(deadline time.Time) { a.timer.Reset(ClampDelay(time.Until(deadline))) }
+
+// ClampDelay returns a positive delay for a channel timer. In a synctest bubble, goroutines that receive from expired
+// timers at the same time share one context of Go 1.26's race detector, which then crashes.
+func ClampDelay(delay time.Duration) time.Duration { return max(delay, time.Nanosecond) }
 
 func (a *runtimeAlarm) wait() bool {
 	select {

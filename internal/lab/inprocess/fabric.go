@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/base/pipelistener"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -60,7 +61,7 @@ func (s *socket) deliverArrivals(ctx context.Context, receive func([]udp.Datagra
 		case next := <-s.arrivals:
 			select {
 			case <-ctx.Done():
-			case <-time.After(time.Until(next.at)):
+			case <-time.After(gridtimer.ClampDelay(time.Until(next.at))):
 				receive([]udp.Datagram{next.Datagram})
 			}
 		}
