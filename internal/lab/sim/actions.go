@@ -4,33 +4,34 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
 )
 
 // submitRosterChange offers the next planned change, approved by every member, to a random node.
-func (w *world) submitRosterChange() {
-	roster, target := w.checker.getRoster(), w.pickNode()
-	if int(roster.Epoch) == len(w.scenario.changes) || w.healedAt == 0 && w.random.IntN(2) == 0 {
+func (sim *simulation) submitRosterChange() {
+	roster, target := sim.checker.getRoster(), sim.pickNode()
+	if int(roster.Epoch) == len(sim.scenario.changes) || sim.healedAt == 0 && (sim.now < sim.scenario.changeTime || sim.random.IntN(2) == 0) {
 		return
 	}
-	change := &chain.CertifiedChange{Change: w.scenario.changes[roster.Epoch], Signers: roster.Occupied()}
+	change := &chain.CertifiedChange{Change: sim.scenario.changes[roster.Epoch], Signers: roster.Occupied()}
 	var signatures []chain.Signature
 	for id := range change.Signers.All() {
-		signatures = append(signatures, decodeSigner(roster.Members[id].VoteKey).Sign(change.Change.SignBytes(w.genesis.ID())))
+		signatures = append(signatures, chaintest.DecodeSigner(roster.Members[id].VoteKey).Sign(change.Change.SignBytes(sim.genesis.ID())))
 	}
-	change.Signature, _ = additiveScheme{}.Aggregate(signatures)
+	change.Signature, _ = chaintest.AdditiveScheme{}.Aggregate(signatures)
 	target.submitActions(chain.Actions{Change: change})
 }
 
 // announceMixKey makes a random running member announce a key for the pending epoch.
-func (w *world) announceMixKey() {
-	target := w.pickNode()
+func (sim *simulation) announceMixKey() {
+	target := sim.pickNode()
 	if target.replica == nil {
 		return
 	}
 	directory := target.commit.Directory
 	if id, isMember := directory.Roster.FindVoteKey(target.validator.member.VoteKey); isMember {
 		announcement := chain.MixKeyAnnouncement{Validator: id, Epoch: directory.Pending.Epoch, Key: chain.Key{3, byte(target.index)}}
-		announcement.Signature = target.validator.signer.Sign(announcement.SignBytes(w.genesis.ID()))
+		announcement.Signature = target.validator.signer.Sign(announcement.SignBytes(sim.genesis.ID()))
 		target.submitActions(chain.Actions{MixKeys: []chain.MixKeyAnnouncement{announcement}})
 	}
 }

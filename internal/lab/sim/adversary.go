@@ -25,11 +25,13 @@ const (
 	behaviorFalseSync                           // alters chunks, heights, snapshot offers and probe replies
 	behaviorFalseSuspicion                      // reports every honest validator as down
 	behaviorFlood                               // adds altered copies and votes of distant rounds
+	behaviorEcho                                // agrees with every peer, and hides witnesses
+	behaviorIgnoreLocks                         // ignores prevotes for blocks, and so proposes new blocks in later rounds
 )
 
 var behaviorNames = [...]string{
 	"twin", "silent", "equivocate", "vote for all", "invalid block", "inconsistent coding", "withhold shards", "censor",
-	"false collector", "hide lock", "false sync", "false suspicion", "flood",
+	"false collector", "hide lock", "false sync", "false suspicion", "flood", "echo", "ignore locks",
 }
 
 func (b behavior) listNames() (names []string) {
@@ -52,7 +54,7 @@ type adversary struct {
 
 func newAdversary(n *node) *adversary {
 	for _, name := range n.validator.behaviors.listNames() {
-		n.world.countEvent("behavior: " + name)
+		n.simulation.countEvent("behavior: " + name)
 	}
 	return &adversary{node: n, supported: make(map[chain.Vote]bool)}
 }
@@ -61,18 +63,31 @@ func (a *adversary) hasBehavior(b behavior) bool { return a.node.validator.behav
 
 // shouldAct is true for one in period calls if the adversary has behaviour b.
 func (a *adversary) shouldAct(b behavior, period int) bool {
-	return a.hasBehavior(b) && a.node.world.random.IntN(period) == 0
+	return a.hasBehavior(b) && a.node.simulation.random.IntN(period) == 0
 }
 
-// acceptMessage observes an incoming message and reports whether the replica receives it.
-func (a *adversary) acceptMessage(message protocol.Message) bool {
-	switch message := message.(type) {
+// acceptMessage observes an incoming message, may replace its data, and reports whether the replica receives it.
+func (a *adversary) acceptMessage(sent *outgoingMessage) bool {
+	isIgnored := func(vote chain.Vote) bool {
+		return a.hasBehavior(behaviorIgnoreLocks) && vote.Type == chain.Prevote && vote.Block != chain.Hash{}
+	}
+	switch message := sent.message.(type) {
 	case *protocol.Handoff, *protocol.Actions, *protocol.Report:
 		return !a.hasBehavior(behaviorCensor)
 	case *protocol.Proposal:
 		a.supportBlock(message.Position, message.Header.Hash())
 	case *protocol.Vote:
 		a.supportBlock(message.GetPosition(), message.Vote.Block)
+		return !isIgnored(message.Vote)
+	case *protocol.Certificate:
+		return !isIgnored(message.Vote)
+	case *protocol.Status:
+		if a.hasBehavior(behaviorIgnoreLocks) {
+			status := *message
+			status.Votes = slices.DeleteFunc(slices.Clone(status.Votes), func(vote *protocol.Vote) bool { return isIgnored(vote.Vote) })
+			status.Certificates = slices.DeleteFunc(slices.Clone(status.Certificates), func(c *protocol.Certificate) bool { return isIgnored(c.Vote) })
+			sent.data = protocol.Encode(&status)
+		}
 	}
 	return true
 }
@@ -91,7 +106,7 @@ func (a *adversary) supportBlock(position protocol.Position, block chain.Hash) {
 }
 
 func (a *adversary) signVote(vote chain.Vote) *protocol.Vote {
-	return &protocol.Vote{Vote: vote, Signature: a.node.validator.signer.Sign(vote.SignBytes(a.node.world.genesis.ID()))}
+	return &protocol.Vote{Vote: vote, Signature: a.node.validator.signer.Sign(vote.SignBytes(a.node.simulation.genesis.ID()))}
 }
 
 func (a *adversary) sendMessage(to chain.ValidatorID, message protocol.Message) {
@@ -99,7 +114,7 @@ func (a *adversary) sendMessage(to chain.ValidatorID, message protocol.Message) 
 }
 
 func (a *adversary) sendData(to chain.ValidatorID, data []byte) {
-	network := &a.node.world.network
+	network := &a.node.simulation.network
 	network.transmit(a.node, outgoingMessage{to: to, data: data, message: network.decodeMessage(data)})
 }
 
@@ -126,7 +141,7 @@ func (a *adversary) flushMessages() {
 }
 
 func (a *adversary) floodPeer(to chain.ValidatorID, message protocol.Message) {
-	random := a.node.world.random
+	random := a.node.simulation.random
 	altered := protocol.Encode(message)
 	altered[random.IntN(min(len(altered), 1<<random.IntN(10)))] = byte(random.Uint32())
 	a.sendData(to, altered[:pickElement(random, len(altered), len(altered), random.IntN(len(altered)))])

@@ -56,7 +56,7 @@ func (s *Summary) addResult(result Result) {
 	if result.Violation != nil {
 		s.Failures = append(s.Failures, result)
 		s.Counters["violation: "+string(result.Violation.Kind)]++
-	} else {
+	} else if result.RecoveryDelay > 0 {
 		s.RecoveryDelays[result.HasLastingFault] = append(s.RecoveryDelays[result.HasLastingFault], result.RecoveryDelay)
 	}
 }

@@ -4,6 +4,9 @@ import (
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -11,7 +14,7 @@ import (
 // checker observes every commit and every vote of honest nodes. It does its own
 // stake arithmetic and bookkeeping, so that it shares no rule with the code under test.
 type checker struct {
-	world *world
+	simulation *simulation
 	// blocks holds the first block committed at each height, from genesis.
 	blocks      []committedBlock
 	executedIDs map[chain.Hash]bool
@@ -23,6 +26,8 @@ type checker struct {
 type committedBlock struct {
 	header    chain.Header
 	bodyHash  chain.Hash
+	proof     chain.BlockProof
+	content   []byte // as block sync serves it
 	directory *chain.Directory
 	accounts  [accountCount]modelAccount
 }
@@ -30,13 +35,13 @@ type committedBlock struct {
 // modelAccount is the reference model of an account.
 type modelAccount struct{ balance, sentCount uint64 }
 
-func newChecker(w *world) *checker {
-	first := committedBlock{header: w.genesis.Header(), directory: w.genesis.Directory()}
+func newChecker(sim *simulation) *checker {
+	first := committedBlock{header: sim.genesis.Header(), directory: sim.genesis.Directory()}
 	for account := range first.accounts {
 		first.accounts[account].balance = openingBalance
 	}
-	c := &checker{world: w, blocks: []committedBlock{first}, executedIDs: make(map[chain.Hash]bool), histories: make(map[*validator]*voteHistory)}
-	for _, v := range w.scenario.validators {
+	c := &checker{simulation: sim, blocks: []committedBlock{first}, executedIDs: make(map[chain.Hash]bool), histories: make(map[*validator]*voteHistory)}
+	for _, v := range sim.scenario.validators {
 		c.histories[v] = &voteHistory{votes: make(map[voteKey]chain.Hash)}
 	}
 	return c
@@ -59,55 +64,61 @@ func (c *checker) isCertified(proof chain.BlockProof) bool {
 		keys, stake = append(keys, roster.Members[id].VoteKey), stake+roster.Members[id].Stake
 	}
 	vote := chain.Vote{Type: chain.Precommit, Height: proof.Header.Height, Round: proof.Certificate.Round, Block: proof.Header.Hash()}
-	return 3*stake > 2*roster.TotalStake() && additiveScheme{}.Verify(keys, vote.SignBytes(c.world.genesis.ID()), proof.Certificate.Signature)
+	return 3*stake > 2*roster.TotalStake() && chaintest.AdditiveScheme{}.Verify(keys, vote.SignBytes(c.simulation.genesis.ID()), proof.Certificate.Signature)
 }
 
 // checkCommit also checks Byzantine nodes, since their replicas receive unmodified certificates.
 func (c *checker) checkCommit(n *node, commit replica.Commit) {
-	w, header := c.world, commit.Proof.Header
+	sim, header := c.simulation, commit.Proof.Header
 	switch {
 	case header.Height == 0:
 		return
-	case header.Height > c.getHeight()+1 || !w.options.ForksOnly && !c.isCertified(commit.Proof):
-		w.reportViolation(ViolationQuorum, "%s committed height %d with signers %v", n.name, header.Height, commit.Proof.Certificate.Signers.Append(nil))
+	case header.Height > c.getHeight()+1 || !sim.options.ForksOnly && !c.isCertified(commit.Proof):
+		sim.reportViolation(ViolationQuorum, "%s committed height %d with signers %v", n.name, header.Height, commit.Proof.Certificate.Signers.Append(nil))
 		return
 	case header.Height > c.getHeight():
 		c.appendBlock(n, commit)
 	}
+	c.checkCertificate(&protocol.Certificate{
+		Vote:    chain.Vote{Type: chain.Precommit, Height: header.Height, Round: commit.Proof.Certificate.Round, Block: header.Hash()},
+		Signers: commit.Proof.Certificate.Signers,
+	})
 	expected := &c.blocks[header.Height]
 	if header != expected.header {
-		w.reportViolation(ViolationFork, "%s committed %.6s at height %d after %.6s", n.name, header.Hash(), header.Height, expected.header.Hash())
+		sim.reportViolation(ViolationFork, "%s committed %.6s at height %d after %.6s", n.name, header.Hash(), header.Height, expected.header.Hash())
 	}
 	for number, model := range expected.accounts {
 		if account, _ := commit.State.GetAccount(uint32(number)); (modelAccount{account.Balance, account.Sent.Count}) != model {
-			w.reportViolation(ViolationLedger, "%s at height %d: account %d is %+v, expected %+v", n.name, header.Height, number, account, model)
+			sim.reportViolation(ViolationLedger, "%s at height %d: account %d is %+v, expected %+v", n.name, header.Height, number, account, model)
 		}
 	}
 }
 
 func (c *checker) appendBlock(n *node, commit replica.Commit) {
-	w, header := c.world, commit.Proof.Header
-	body, results, err := n.replica.ReadBlock(header.Height)
+	sim, header := c.simulation, commit.Proof.Header
+	record, err := n.replica.ReadRecord(header.Height)
+	body, results := record.Body, record.Results
 	var transactions []ledger.ExecutedTransaction
 	if err == nil {
 		transactions, err = ledger.DecodeBlock(body, results)
 	}
 	if err != nil {
-		w.reportViolation(ViolationLedger, "%s cannot read the block that it committed: %v", n.name, err)
+		sim.reportViolation(ViolationLedger, "%s cannot read the block that it committed: %v", n.name, err)
 	}
 	block := committedBlock{header: header, bodyHash: chain.HashBody(body), directory: commit.Directory, accounts: c.getLatestBlock().accounts}
+	block.proof, block.content = commit.Proof, blocksync.EncodeContent(&record)
 	for _, transaction := range transactions {
 		c.applyTransaction(&block.accounts, transaction)
 	}
 	for id := range c.getLatestBlock().header.Live.Subtract(header.Live).Subtract(c.suspectedByHonest).All() {
 		previous := c.getRoster().Members[id]
-		if commit.Directory.Roster.Members[id].VoteKey == previous.VoteKey && w.scenario.getValidator(previous.VoteKey).behaviors == 0 {
-			w.reportViolation(ViolationDirectory, "height %d removes %s, which no honest validator suspects", header.Height, previous.Name)
+		if commit.Directory.Roster.Members[id].VoteKey == previous.VoteKey && sim.scenario.getValidator(previous.VoteKey).behaviors == 0 {
+			sim.reportViolation(ViolationDirectory, "height %d removes %s, which no honest validator suspects", header.Height, previous.Name)
 		}
 	}
 	c.blocks = append(c.blocks, block)
-	w.result.Counters["transactions"] += uint64(len(transactions))
-	w.recordNewBlock()
+	sim.result.Counters["transactions"] += uint64(len(transactions))
+	sim.recordNewBlock()
 }
 
 // computeSequenceKey returns the key in executedIDs that marks a used sequence number.
@@ -120,7 +131,7 @@ func (c *checker) applyTransaction(accounts *[accountCount]modelAccount, transac
 	sender := &accounts[transaction.Account]
 	sequenceKey := computeSequenceKey(transaction.Account, transaction.Sequence)
 	if c.executedIDs[transaction.ID] || c.executedIDs[sequenceKey] {
-		c.world.reportViolation(ViolationLedger, "account %d executed sequence %d twice", transaction.Account, transaction.Sequence)
+		c.simulation.reportViolation(ViolationLedger, "account %d executed sequence %d twice", transaction.Account, transaction.Sequence)
 	}
 	c.executedIDs[transaction.ID], c.executedIDs[sequenceKey] = true, true
 	sender.sentCount++
@@ -129,7 +140,7 @@ func (c *checker) applyTransaction(accounts *[accountCount]modelAccount, transac
 			continue
 		}
 		if output.Recipient >= accountCount || output.Amount > sender.balance {
-			c.world.reportViolation(ViolationLedger, "account %d with balance %d paid %+v", transaction.Account, sender.balance, output)
+			c.simulation.reportViolation(ViolationLedger, "account %d with balance %d paid %+v", transaction.Account, sender.balance, output)
 			return
 		}
 		sender.balance -= output.Amount

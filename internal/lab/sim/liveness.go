@@ -13,50 +13,60 @@ import (
 const (
 	// maxRecoveryDelay bounds the time from healing to the next block in a run without a lasting fault.
 	maxRecoveryDelay = 15 * time.Second
-	livenessTimeout  = 10 * time.Minute
+	// haltObservationTime replaces livenessTimeout in a run that may rightly halt.
+	haltObservationTime = 40 * time.Second
+	livenessTimeout     = 10 * time.Minute
 )
 
 // startLivenessPhase ends every fault except the adversaries. Clocks may
 // remain wrong: by one common error in half of the runs, each by its own in the rest.
-func (w *world) startLivenessPhase() {
-	w.writeTrace("liveness phase")
-	w.healedAt = w.now
-	w.network.filters, w.network.lossRate, w.network.maxExtraDelay = nil, 0, 0
-	areClocksSynchronized := w.random.IntN(2) == 0
-	for _, n := range w.nodes {
+func (sim *simulation) startLivenessPhase() {
+	sim.writeTrace("liveness phase")
+	sim.healedAt = sim.now
+	sim.network.filters, sim.network.lossRate, sim.network.maxExtraDelay = nil, 0, 0
+	sim.network.partition = nil
+	areClocksSynchronized := sim.random.IntN(2) == 0
+	for _, n := range sim.nodes {
 		n.disk.ClearFaults()
 		if areClocksSynchronized {
-			n.setClockError(w.nodes[0].clockError)
+			n.setClockError(sim.nodes[0].clockError)
 		}
-		w.result.HasLastingFault = w.result.HasLastingFault || n.clockError != w.nodes[0].clockError
+		sim.result.HasLastingFault = sim.result.HasLastingFault || n.clockError != sim.nodes[0].clockError
 		n.start()
 	}
-	w.scheduleEvery(time.Second, func() {
-		switch pending := w.findPendingGoal(); {
+	sim.scheduleEvery(time.Second, func() {
+		switch pending := sim.findPendingGoal(); {
 		case pending == nil:
-			w.checkBlockLogs()
-			w.isFinished = true
-		case w.now-w.healedAt > livenessTimeout:
-			w.reportViolation(ViolationLiveness, "at height %d: %v", w.checker.getHeight(), pending)
+			sim.checkBlockLogs()
+			sim.isFinished = true
+		case sim.mayHalt && sim.now-sim.healedAt > haltObservationTime:
+			sim.countEvent("runs halted by a third of stale stake")
+			sim.isFinished = true
+		case sim.now-sim.healedAt > livenessTimeout:
+			sim.reportViolation(ViolationLiveness, "at height %d: %v", sim.checker.getHeight(), pending)
 		}
 	})
 }
 
-// recordNewBlock measures the recovery delay.
-func (w *world) recordNewBlock() {
-	if w.healedAt == 0 || w.result.RecoveryDelay != 0 {
+// recordNewBlock triggers a waiting fault and measures the recovery delay.
+func (sim *simulation) recordNewBlock() {
+	if sim.afterNewBlock != nil {
+		sim.scheduleAfter(0, sim.afterNewBlock)
+		sim.afterNewBlock = nil
+	}
+	if sim.healedAt == 0 || sim.result.RecoveryDelay != 0 {
 		return
 	}
-	w.result.RecoveryDelay = max(1, w.now-w.healedAt)
-	if w.result.RecoveryDelay > maxRecoveryDelay && !w.result.HasLastingFault {
-		w.reportViolation(ViolationRecoveryDelay, "first block came %v after healing", w.result.RecoveryDelay)
+	sim.result.RecoveryDelay = max(1, sim.now-sim.healedAt)
+	if sim.result.RecoveryDelay > maxRecoveryDelay && !sim.result.HasLastingFault && !sim.mayHalt {
+		sim.reportViolation(ViolationRecoveryDelay, "first block came %v after healing", sim.result.RecoveryDelay)
 	}
 }
 
 // listHonestMembers returns the honest nodes whose key is in the latest roster.
-func (w *world) listHonestMembers() (members []*node) {
-	for _, n := range w.nodes {
-		if _, isMember := w.checker.getRoster().FindVoteKey(n.validator.member.VoteKey); isMember && n.adversary == nil {
+func (sim *simulation) listHonestMembers() (members []*node) {
+	for _, n := range sim.nodes {
+		if _, isMember := sim.checker.getRoster().FindVoteKey(n.validator.member.VoteKey); isMember && n.adversary == nil {
 			members = append(members, n)
 		}
 	}
@@ -64,17 +74,17 @@ func (w *world) listHonestMembers() (members []*node) {
 }
 
 // findPendingGoal describes the first goal of the liveness phase that is not met, or returns nil.
-func (w *world) findPendingGoal() error {
+func (sim *simulation) findPendingGoal() error {
 	switch {
-	case w.result.RecoveryDelay == 0:
+	case sim.result.RecoveryDelay == 0:
 		return errors.New("no new block")
-	case !w.workload.isDrained():
+	case !sim.workload.isDrained():
 		return errors.New("a payment has not executed")
-	case int(w.checker.getRoster().Epoch) < len(w.scenario.changes):
+	case int(sim.checker.getRoster().Epoch) < len(sim.scenario.changes):
 		return errors.New("a roster change has not executed")
 	}
-	for _, n := range w.listHonestMembers() {
-		if n.replica == nil || n.getHeight() < w.checker.getHeight() {
+	for _, n := range sim.listHonestMembers() {
+		if n.replica == nil || n.getHeight() < sim.checker.getHeight() {
 			return fmt.Errorf("%s is at height %d", n.name, n.getHeight())
 		}
 		status := n.replica.GetStatus()
@@ -86,32 +96,32 @@ func (w *world) findPendingGoal() error {
 }
 
 // checkBlockLogs requires every honest member to hold the whole chain after a final power loss.
-func (w *world) checkBlockLogs() {
-	w.result.Counters["blocks"] += w.checker.getHeight()
-	w.result.Counters["validators with evidence on chain"] += uint64(w.checker.getLatestBlock().directory.Equivocators.Count())
-	for _, n := range w.listHonestMembers() {
+func (sim *simulation) checkBlockLogs() {
+	sim.result.Counters["blocks"] += sim.checker.getHeight()
+	sim.result.Counters["validators with evidence on chain"] += uint64(sim.checker.getLatestBlock().directory.Equivocators.Count())
+	for _, n := range sim.listHonestMembers() {
 		n.stop(true)
 		log, err := store.OpenBlockLogReadOnly(n.disk)
-		for height := uint64(1); err == nil && height <= w.checker.getHeight(); height++ {
+		for height := uint64(1); err == nil && height <= sim.checker.getHeight(); height++ {
 			// A replica finds a damaged record only when it reads it.
-			if err = w.checkStoredBlock(log, height); errors.Is(err, store.ErrCorrupt) && n.hasDamagedDisk {
+			if err = sim.checkStoredBlock(log, height); errors.Is(err, store.ErrCorrupt) && n.hasDamagedDisk {
 				err = nil
 			}
 		}
 		if err != nil {
-			w.reportViolation(ViolationDurability, "%s: %v", n.name, err)
+			sim.reportViolation(ViolationDurability, "%s: %v", n.name, err)
 		}
 	}
 }
 
-func (w *world) checkStoredBlock(log *store.BlockLog, height uint64) error {
+func (sim *simulation) checkStoredBlock(log *store.BlockLog, height uint64) error {
 	record, err := log.Read(height)
 	if err != nil {
 		return err
 	}
-	expected := w.checker.blocks[height]
+	expected := sim.checker.blocks[height]
 	proof, err := wire.Decode(record.Proof, chain.ReadBlockProof)
-	if err != nil || proof.Header != expected.header || chain.HashBody(record.Body) != expected.bodyHash || !w.checker.isCertified(proof) {
+	if err != nil || proof.Header != expected.header || chain.HashBody(record.Body) != expected.bodyHash || !sim.checker.isCertified(proof) {
 		return fmt.Errorf("stored block %d differs from the committed one", height)
 	}
 	return nil

@@ -24,8 +24,9 @@ type linkFilter func(from, to *node, message protocol.Message) bool
 
 // network delivers messages after random delays, so they are also reordered.
 type network struct {
-	world   *world
-	filters []*linkFilter
+	simulation *simulation
+	filters    []*linkFilter
+	partition  *quorumPartition // nil if there is none
 	// maxExtraDelay and lossRate are non-zero while the links are degraded.
 	maxExtraDelay time.Duration
 	lossRate      float64
@@ -49,68 +50,75 @@ func (t *network) decodeMessage(data []byte) protocol.Message {
 // addFilter applies filter for duration, or until the fault phase ends.
 func (t *network) addFilter(duration time.Duration, filter linkFilter) {
 	t.filters = append(t.filters, &filter)
-	t.world.scheduleAfter(duration, func() {
+	t.simulation.scheduleAfter(duration, func() {
 		t.filters = slices.DeleteFunc(t.filters, func(other *linkFilter) bool { return other == &filter })
 	})
 }
 
 func (t *network) isBlocked(from, to *node, message protocol.Message) bool {
-	return slices.ContainsFunc(t.filters, func(filter *linkFilter) bool { return (*filter)(from, to, message) })
+	return t.partition.isBlocked(from, to, message) || slices.ContainsFunc(t.filters, func(filter *linkFilter) bool { return (*filter)(from, to, message) })
 }
 
 // transmit sends to every node that holds the key which the sender's roster lists for sent.to.
 func (t *network) transmit(sender *node, sent outgoingMessage) {
-	w, roster := t.world, sender.commit.Directory.Roster
-	w.result.Fingerprint = mixIntegers(w.result.Fingerprint, uint64(w.now), uint64(sent.to), uint64(crc32.ChecksumIEEE(sent.data)))
+	sim, roster := t.simulation, sender.commit.Directory.Roster
+	sim.result.Fingerprint = mixIntegers(sim.result.Fingerprint, uint64(sim.now), uint64(sent.to), uint64(crc32.ChecksumIEEE(sent.data)))
 	if !roster.Has(sent.to) {
 		return
 	}
-	recipient := w.scenario.getValidator(roster.Members[sent.to].VoteKey)
-	for _, receiver := range w.nodes {
+	recipient := sim.scenario.getValidator(roster.Members[sent.to].VoteKey)
+	for _, receiver := range sim.nodes {
 		if receiver.validator != recipient {
 			continue
 		}
-		isDropped := t.isBlocked(sender, receiver, sent.message) || w.random.Float64() < t.lossRate
-		if w.options.Trace != nil {
-			w.writeTrace("%s -> %s: %s, dropped %v", sender.name, receiver.name, describeMessage(sent.message), isDropped)
+		if receiver.validator.behaviors&behaviorEcho != 0 && sender.adversary == nil {
+			receiver.adversary.echoMessage(sender, sent.message)
+		}
+		isDropped := t.isBlocked(sender, receiver, sent.message) || sim.random.Float64() < t.lossRate
+		if sim.options.Trace != nil {
+			sim.writeTrace("%s -> %s: %s, dropped %v", sender.name, receiver.name, describeMessage(sent.message), isDropped)
 		}
 		if isDropped {
 			continue
 		}
 		t.scheduleDelivery(sender, receiver, sent)
-		if t.maxExtraDelay > 0 && w.random.IntN(8) == 0 {
+		if t.maxExtraDelay > 0 && sim.random.IntN(8) == 0 {
 			t.scheduleDelivery(sender, receiver, sent)
 		}
 	}
 }
 
 func (t *network) scheduleDelivery(sender, receiver *node, sent outgoingMessage) {
-	w := t.world
-	delay := w.drawDuration(w.scenario.maxLatency)
+	sim := t.simulation
+	delay := sim.drawDuration(sim.scenario.maxLatency)
 	if t.maxExtraDelay > 0 {
-		delay += w.drawScaledDuration(t.maxExtraDelay)
+		delay += sim.drawScaledDuration(t.maxExtraDelay)
 	}
-	w.scheduleAfter(delay, func() { receiver.receiveMessage(sender, sent) })
+	sim.scheduleAfter(delay, func() {
+		if !t.partition.isBlocked(sender, receiver, sent.message) {
+			receiver.receiveMessage(sender, sent)
+		}
+	})
 }
 
 // updateSuspects models the failure detector: a node suspects the members whose heartbeats cannot arrive.
-func (w *world) updateSuspects() {
-	for _, n := range w.nodes {
+func (sim *simulation) updateSuspects() {
+	for _, n := range sim.nodes {
 		if n.replica == nil {
 			continue
 		}
 		roster := n.commit.Directory.Roster
 		suspects := roster.Occupied()
-		for _, peer := range w.nodes {
+		for _, peer := range sim.nodes {
 			id, isMember := roster.FindVoteKey(peer.validator.member.VoteKey)
-			isHeard := peer.replica != nil && peer.pausedUntil <= w.now && !w.network.isBlocked(peer, n, nil)
+			isHeard := peer.replica != nil && peer.pausedUntil <= sim.now && !sim.network.isBlocked(peer, n, nil)
 			isAccused := n.validator.behaviors&behaviorFalseSuspicion != 0 && peer.adversary == nil
 			if isMember && isHeard && !isAccused {
 				suspects.Clear(id)
 			}
 		}
 		if n.adversary == nil {
-			w.checker.suspectedByHonest = w.checker.suspectedByHonest.Union(suspects)
+			sim.checker.suspectedByHonest = sim.checker.suspectedByHonest.Union(suspects)
 		}
 		if n.suspects == nil || *n.suspects != suspects {
 			n.suspects = &suspects

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -17,18 +18,15 @@ import (
 const (
 	// maxAdvancesPerInstant detects a replica whose deadline never moves.
 	maxAdvancesPerInstant = 10_000
-	maxRestartDelay       = 40 * time.Second
 )
 
 // node is one machine: a disk, a clock and at most one replica process.
 type node struct {
-	world     *world
-	index     int
-	name      string
-	validator *validator
-	adversary *adversary // nil on an honest node
-	// witnessedVotes holds the last vote that the running process has received from each validator.
-	witnessedVotes map[*validator]voteKey
+	simulation *simulation
+	index      int
+	name       string
+	validator  *validator
+	adversary  *adversary // nil on an honest node
 
 	disk *vfs.Memory
 	// backups holds earlier copies of disk.
@@ -36,8 +34,11 @@ type node struct {
 	hasDamagedDisk bool
 	// durableHeight is the height that an intact disk must recover.
 	durableHeight uint64
-	// faultyUntilHeight is non-zero while a wiped or restored disk counts against the fault budget.
-	faultyUntilHeight uint64
+	// recoveryHeight is non-zero while the node may not vote because its disk was replaced.
+	recoveryHeight uint64
+	rollback       *rollback
+	// replacedDisk is the disk that the node had before it began to recover.
+	replacedDisk backup
 
 	// clockSkew is the local clock minus the simulated one, and clockError is the same for the node's network time.
 	clockSkew, clockError time.Duration
@@ -50,43 +51,40 @@ type node struct {
 	wakeTime     time.Duration // of the earliest scheduled Advance; 0 if there is none
 	lastAdvance  time.Duration
 	advanceCount int
+	// heightBeforeCall is the height at which the latest call of the replica began.
+	heightBeforeCall uint64
 
 	// afterVote and afterCommit are faults that wait for the node's next vote or block.
 	afterVote, afterCommit func()
 }
 
-type backup struct {
-	disk   *vfs.Memory
-	height uint64
-}
-
-func (w *world) addNode(v *validator) error {
-	n := &node{world: w, index: len(w.nodes), name: v.member.Name, validator: v, disk: vfs.NewMemory()}
-	if n.index > 0 && w.nodes[n.index-1].validator == v {
+func (sim *simulation) addNode(v *validator) error {
+	n := &node{simulation: sim, index: len(sim.nodes), name: v.member.Name, validator: v, disk: vfs.NewMemory()}
+	if n.index > 0 && sim.nodes[n.index-1].validator == v {
 		n.name += "'"
 	}
 	if v.behaviors != 0 {
-		n.adversary, w.result.HasLastingFault = newAdversary(n), true
+		n.adversary, sim.result.HasLastingFault = newAdversary(n), true
 	}
-	w.nodes = append(w.nodes, n)
-	return replica.Initialize(n.disk, w.genesis, v.member.VoteKey)
+	sim.nodes = append(sim.nodes, n)
+	return replica.Initialize(n.disk, sim.genesis, v.member.VoteKey)
 }
 
-func (n *node) getLocalTime() time.Time { return genesisTime.Add(n.world.now + n.clockSkew) }
+func (n *node) getLocalTime() time.Time { return genesisTime.Add(n.simulation.now + n.clockSkew) }
 func (n *node) getHeight() uint64       { return n.commit.Proof.Header.Height }
 
 // start launches the replica unless it is running.
 func (n *node) start() {
-	w := n.world
+	sim := n.simulation
 	if n.replica != nil || n.validator.behaviors&behaviorSilent != 0 {
 		return
 	}
-	w.writeTrace("%s starts", n.name)
-	n.clockSkew, n.pausedUntil, n.suspects, n.wakeTime = w.drawDuration(time.Hour), 0, nil, 0
+	sim.writeTrace("%s starts", n.name)
+	n.clockSkew, n.pausedUntil, n.suspects, n.wakeTime = sim.drawDuration(time.Hour), 0, nil, 0
 	var opened replica.Commit
 	started, err := replica.Open(replica.Config{
-		Genesis: w.genesis, LoadAllocation: func() (ledger.Allocation, error) { return allocation, nil },
-		Signer: n.validator.signer, Scheme: additiveScheme{}, FS: n.disk, Network: n, Seed: w.random.Uint64(), Logger: n.createLogger(),
+		Genesis: sim.genesis, LoadAllocation: func() (ledger.Allocation, error) { return allocation, nil },
+		Signer: n.validator.signer, Scheme: chaintest.AdditiveScheme{}, FS: n.disk, Network: n, Seed: sim.random.Uint64(), Logger: n.createLogger(),
 		OnCommit: func(commit replica.Commit) {
 			if opened = commit; n.replica != nil {
 				n.handleCommit(commit)
@@ -98,26 +96,28 @@ func (n *node) start() {
 		return
 	}
 	if height := opened.Proof.Header.Height; height < n.durableHeight && !n.hasDamagedDisk {
-		w.reportViolation(ViolationDurability, "%s restarted at height %d after it had stored height %d", n.name, height, n.durableHeight)
+		sim.reportViolation(ViolationDurability, "%s restarted at height %d after it had stored height %d", n.name, height, n.durableHeight)
 	}
-	n.replica, n.commit, n.witnessedVotes = started, opened, make(map[*validator]voteKey)
-	w.checker.checkCommit(n, opened)
+	if n.replica, n.commit = started, opened; n.rollback != nil {
+		n.rollback.nonce, n.rollback.isWitnessed = 0, false
+	}
+	sim.checker.checkCommit(n, opened)
 	n.setClockError(n.clockError)
 }
 
 // createLogger returns a logger that writes to the trace, or nil without one.
 func (n *node) createLogger() *slog.Logger {
-	w := n.world
-	if w.options.Trace == nil {
+	sim := n.simulation
+	if sim.options.Trace == nil {
 		return nil
 	}
 	useSimulatedTime := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
-			attribute.Value = slog.DurationValue(w.now)
+			attribute.Value = slog.DurationValue(sim.now)
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(w.options.Trace, &slog.HandlerOptions{ReplaceAttr: useSimulatedTime})).With("node", n.name)
+	return slog.New(slog.NewTextHandler(sim.options.Trace, &slog.HandlerOptions{ReplaceAttr: useSimulatedTime})).With("node", n.name)
 }
 
 func (n *node) setClockError(clockError time.Duration) {
@@ -130,17 +130,17 @@ func (n *node) setClockError(clockError time.Duration) {
 
 func (n *node) handleCommit(commit replica.Commit) {
 	n.commit = commit
-	n.world.writeTrace("%s commits height %d of round %d", n.name, n.getHeight(), commit.Proof.Certificate.Round)
-	n.world.checker.checkCommit(n, commit)
-	n.world.triggerFault(&n.afterCommit)
+	n.simulation.writeTrace("%s commits height %d of round %d", n.name, n.getHeight(), commit.Proof.Certificate.Round)
+	n.simulation.checker.checkCommit(n, commit)
+	n.simulation.triggerFault(&n.afterCommit)
 }
 
 // stop ends the process, and with isPowerLoss also damages its unsynced writes.
 func (n *node) stop(isPowerLoss bool) {
-	n.world.writeTrace("%s stops, power loss %v", n.name, isPowerLoss)
+	n.simulation.writeTrace("%s stops, power loss %v", n.name, isPowerLoss)
 	n.collectCounters()
 	if n.replica = nil; isPowerLoss {
-		n.disk.Crash(n.world.random)
+		n.disk.Crash(n.simulation.random)
 	} else {
 		n.disk.KillProcess()
 	}
@@ -148,42 +148,46 @@ func (n *node) stop(isPowerLoss bool) {
 
 func (n *node) scheduleRestart() {
 	var delay time.Duration
-	if n.world.healedAt == 0 {
-		delay = n.world.drawScaledDuration(maxRestartDelay)
+	if n.simulation.healedAt == 0 {
+		delay = n.simulation.drawScaledDuration(n.simulation.scenario.maxRestartDelay)
 	}
-	n.world.scheduleAfter(delay, n.start)
+	n.simulation.scheduleAfter(delay, n.start)
 }
 
 // handleError acts as a supervisor: it restarts a process that an injected disk fault has ended.
 func (n *node) handleError(err error) {
 	isInjected := slices.ContainsFunc([]error{vfs.ErrCrashed, vfs.ErrDiskFull, vfs.ErrSyncFailed}, func(cause error) bool { return errors.Is(err, cause) })
 	if !isInjected {
-		n.world.reportViolation(ViolationError, "%s failed: %v", n.name, err)
+		n.simulation.reportViolation(ViolationError, "%s failed: %v", n.name, err)
 		return
 	}
-	n.world.writeTrace("%s fails: %v", n.name, err)
-	n.world.countEvent("process ended by a disk error")
-	n.stop(n.world.random.IntN(2) == 0)
+	n.simulation.writeTrace("%s fails: %v", n.name, err)
+	n.simulation.countEvent("process ended by a disk error")
+	n.stop(n.simulation.random.IntN(2) == 0)
 	n.scheduleRestart()
 }
 
 // callReplica runs call now, or when a pause ends, or not at all if the process has ended by then.
 func (n *node) callReplica(call func(now time.Time) error) {
-	w, process := n.world, n.replica
+	sim, process := n.simulation, n.replica
 	if process == nil {
 		return
 	}
-	if w.now < n.pausedUntil {
-		w.scheduleAfter(n.pausedUntil-w.now, func() {
+	if sim.now < n.pausedUntil {
+		sim.scheduleAfter(n.pausedUntil-sim.now, func() {
 			if n.replica == process {
 				n.callReplica(call)
 			}
 		})
 		return
 	}
+	n.heightBeforeCall = n.getHeight()
 	err := call(n.getLocalTime())
 	if n.adversary != nil {
 		n.adversary.flushMessages()
+	}
+	if n.rollback != nil {
+		n.classifyRollback(err == nil)
 	}
 	if err != nil {
 		n.handleError(err)
@@ -194,21 +198,21 @@ func (n *node) callReplica(call func(now time.Time) error) {
 }
 
 func (n *node) scheduleAdvance() {
-	w, process := n.world, n.replica
-	wakeTime := w.now + max(0, process.NextDeadline().Sub(n.getLocalTime()))
+	sim, process := n.simulation, n.replica
+	wakeTime := sim.now + max(0, process.NextDeadline().Sub(n.getLocalTime()))
 	if n.wakeTime != 0 && n.wakeTime <= wakeTime {
 		return
 	}
 	n.wakeTime = wakeTime
-	w.scheduleAfter(wakeTime-w.now, func() {
+	sim.scheduleAfter(wakeTime-sim.now, func() {
 		if n.replica != process || n.wakeTime != wakeTime {
 			return
 		}
-		if n.lastAdvance != w.now {
-			n.lastAdvance, n.advanceCount = w.now, 0
+		if n.lastAdvance != sim.now {
+			n.lastAdvance, n.advanceCount = sim.now, 0
 		}
 		if n.advanceCount++; n.advanceCount > maxAdvancesPerInstant {
-			w.reportViolation(ViolationError, "%s is in a busy loop", n.name)
+			sim.reportViolation(ViolationError, "%s is in a busy loop", n.name)
 		}
 		n.callReplica(func(now time.Time) error {
 			n.wakeTime = 0
@@ -219,15 +223,15 @@ func (n *node) scheduleAdvance() {
 
 // Send implements replica.Network.
 func (n *node) Send(to chain.ValidatorID, _ replica.Priority, _ bool, data []byte) {
-	sent := outgoingMessage{to: to, data: data, message: n.world.network.decodeMessage(data)}
+	sent := outgoingMessage{to: to, data: data, message: n.simulation.network.decodeMessage(data)}
 	switch {
 	case sent.message == nil:
-		n.world.reportViolation(ViolationError, "%s sent a malformed message of kind %d", n.name, data[0])
+		n.simulation.reportViolation(ViolationError, "%s sent a malformed message of kind %d", n.name, data[0])
 	case n.adversary != nil:
 		n.adversary.outbox = append(n.adversary.outbox, sent)
 	default:
-		n.world.checker.checkMessage(n, sent.message)
-		n.world.network.transmit(n, sent)
+		n.simulation.checker.checkMessage(n, sent.message)
+		n.simulation.network.transmit(n, sent)
 	}
 }
 
@@ -235,11 +239,11 @@ func (n *node) Send(to chain.ValidatorID, _ replica.Priority, _ bool, data []byt
 func (n *node) receiveMessage(sender *node, sent outgoingMessage) {
 	n.callReplica(func(now time.Time) error {
 		from, isMember := n.commit.Directory.Roster.FindVoteKey(sender.validator.member.VoteKey)
-		if !isMember || n.adversary != nil && !n.adversary.acceptMessage(sent.message) {
+		if !isMember || n.adversary != nil && !n.adversary.acceptMessage(&sent) {
 			return nil
 		}
-		if vote, isVote := sent.message.(*protocol.Vote); isVote {
-			n.witnessedVotes[sender.validator] = voteKey{vote.Vote.Height, vote.Vote.Round, vote.Vote.Type}
+		if reply, isReply := sent.message.(*protocol.ProbeReply); isReply {
+			n.recordProbeReply(sender, reply)
 		}
 		return n.replica.HandleMessage(now, from, sent.data)
 	})
@@ -252,7 +256,7 @@ func (n *node) collectCounters() {
 	status := n.replica.GetStatus()
 	for prefix, counters := range map[string]map[string]uint64{"replica drop": status.Drops, "replica event": status.Events} {
 		for name, count := range counters {
-			n.world.result.Counters[fmt.Sprintf("%s: %s", prefix, name)] += count
+			n.simulation.result.Counters[fmt.Sprintf("%s: %s", prefix, name)] += count
 		}
 	}
 }

@@ -18,13 +18,18 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 	case *protocol.Proposal:
 		a.rewriteProposal(to, message)
 	case *protocol.Shard:
-		return !a.hasBehavior(behaviorWithholdShards) || message.Relay && a.node.world.random.IntN(2) == 0
+		return !a.hasBehavior(behaviorWithholdShards) || message.Relay && a.node.simulation.random.IntN(2) == 0
 	case *protocol.Status:
 		a.rewriteStatus(to, message)
 	case *protocol.ProbeReply:
 		if a.hasBehavior(behaviorFalseSync) {
 			message.Height, message.Horizon, message.Witnesses = a.falsifyNumber(message.Height), a.falsifyNumber(message.Horizon), nil
 		}
+		if a.shouldAct(behaviorFalseSync, 2) {
+			forged := a.signVote(chain.Vote{Type: chain.Precommit, Height: message.Height + 2})
+			message.Witnesses = []*protocol.Certificate{{Vote: forged.Vote, Signature: forged.Signature}}
+		}
+		return !a.hasBehavior(behaviorEcho)
 	case *protocol.Actions:
 		if len(message.Actions.MixKeys) > 0 && a.shouldAct(behaviorInvalidBlock, 2) {
 			message.Actions.MixKeys[0].Key[0]++
@@ -45,7 +50,7 @@ func (a *adversary) isHiddenFrom(to chain.ValidatorID, vote chain.Vote) bool {
 func (a *adversary) rewriteVote(to chain.ValidatorID, vote *protocol.Vote) bool {
 	if a.shouldAct(behaviorEquivocate, 2) {
 		conflicting := vote.Vote
-		conflicting.Block = pickElement(a.node.world.random, chain.Hash{}, chain.Hash{1})
+		conflicting.Block = pickElement(a.node.simulation.random, chain.Hash{}, chain.Hash{1})
 		*vote = *a.signVote(conflicting)
 	}
 	return !a.isHiddenFrom(to, vote.Vote)
@@ -56,7 +61,7 @@ func (a *adversary) rewriteCertificate(to chain.ValidatorID, certificate *protoc
 		return !a.isHiddenFrom(to, certificate.Vote)
 	}
 	roster := a.node.commit.Directory.Roster
-	switch a.node.world.random.IntN(16) {
+	switch a.node.simulation.random.IntN(16) {
 	case 0:
 		certificate.Vote.Type = chain.Precommit // A prevote quorum must not commit.
 	case 1:
@@ -110,7 +115,7 @@ func (a *adversary) rewriteChunk(chunk *protocol.Chunk) bool {
 	if !a.hasBehavior(behaviorFalseSync) {
 		return !a.hasBehavior(behaviorWithholdShards) || chunk.Object.Kind != protocol.ObjectCandidate
 	}
-	switch a.node.world.random.IntN(5) {
+	switch a.node.simulation.random.IntN(5) {
 	case 0:
 		return false
 	case 1:
@@ -126,11 +131,11 @@ func (a *adversary) rewriteChunk(chunk *protocol.Chunk) bool {
 }
 
 func (a *adversary) falsifyNumber(number uint64) uint64 {
-	return pickElement(a.node.world.random, 0, number/2, number+1, number+1000)
+	return pickElement(a.node.simulation.random, 0, number/2, number+1, number+1000)
 }
 
 func (a *adversary) flipBit(data []byte) {
-	if random := a.node.world.random; len(data) > 0 {
+	if random := a.node.simulation.random; len(data) > 0 {
 		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
 	}
 }
@@ -151,14 +156,14 @@ func (a *adversary) recodeStripes(messages []protocol.Message) {
 		for index := range stripe {
 			encoded[index] = stripe[index].Data
 		}
-		altered := pickElement(a.node.world.random, encoded...)
+		altered := pickElement(a.node.simulation.random, encoded...)
 		a.flipBit(altered[len(altered)-64:]) // Every payload has at least 64 bytes.
 		codec, _ := erasure.NewCodec(len(stripe), shard.RequiredCount)
-		signature := a.node.validator.signer.Sign(shard.BuildSignBytes(a.node.world.genesis.ID(), codec.CommitShards(encoded)))
+		signature := a.node.validator.signer.Sign(shard.BuildSignBytes(a.node.simulation.genesis.ID(), codec.CommitShards(encoded)))
 		for _, member := range stripe {
 			member.Signature = signature
 		}
 		stripe = nil
-		a.node.world.countEvent("inconsistent stripes")
+		a.node.simulation.countEvent("inconsistent stripes")
 	}
 }

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // validator is one vote key. A Twins validator runs on two nodes.
 type validator struct {
-	signer    additiveSigner
+	signer    chaintest.AdditiveSigner
 	member    chain.Member
 	behaviors behavior // 0 for an honest validator
 }
@@ -30,11 +31,16 @@ type scenario struct {
 	// faults holds the enabled kinds. A random subset per run reaches states that all kinds together would mask.
 	faults     []faultKind
 	faultCount int
-	// hasReliableWitnesses means that restored backups are the only fault, so only another restore can erase a witness.
-	hasReliableWitnesses bool
-	maxLatency           time.Duration
-	paymentCount         int
-	maxRowCount          int
+	// hasQuorumShifts selects the faults of partition.go. In each shift, a member of the previous quorum suffers one of
+	// stateLosses, if there are any.
+	hasQuorumShifts bool
+	stateLosses     []faultKind
+	// changeTime is when roster changes are first submitted.
+	changeTime      time.Duration
+	maxRestartDelay time.Duration
+	maxLatency      time.Duration
+	paymentCount    int
+	maxRowCount     int
 	// burstSize is the number of payments made at once. Bursts of long lists give blocks of several download chunks.
 	burstSize int
 	// hasLongHalt partitions the network three ways from a random time until the liveness phase.
@@ -51,12 +57,13 @@ func pickElement[T any](random *rand.Rand, elements ...T) T {
 
 func generateScenario(random *rand.Rand) (*scenario, error) {
 	s := &scenario{
-		faultDuration: time.Duration(20+random.IntN(80)) * time.Second,
-		faultCount:    1 + random.IntN(16),
-		maxLatency:    pickElement[time.Duration](random, 2, 40, 150) * time.Millisecond,
-		burstSize:     1,
-		paymentCount:  2 + random.IntN(10),
-		maxRowCount:   pickElement(random, 4, 4, 300, 300, 2000),
+		faultDuration:   time.Duration(20+random.IntN(80)) * time.Second,
+		faultCount:      1 + random.IntN(16),
+		maxLatency:      pickElement[time.Duration](random, 2, 40, 150) * time.Millisecond,
+		maxRestartDelay: 40 * time.Second,
+		burstSize:       1,
+		paymentCount:    2 + random.IntN(10),
+		maxRowCount:     pickElement(random, 4, 4, 300, 300, 2000),
 	}
 	validatorCount := pickElement(random, 4, 4, 4, 4, 5, 6, 6, 7, 7, 10)
 	// The expensive variants are rare.
@@ -67,24 +74,27 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 		s.paymentCount, s.burstSize, s.maxRowCount = 2, 24, ledger.MaxRows
 	case choice < 6:
 		s.hasLongHalt, s.faultDuration = true, 10*time.Minute
+	case choice < 46:
+		validatorCount = pickElement(random, 4, 4, 4, 4, 4, 4, 5, 7)
+		s.enableQuorumShifts(random)
 	}
 	maxStake := pickElement(random, 1, 1, 3, 20)
+	if s.hasQuorumShifts && random.IntN(3) > 0 {
+		maxStake = 1
+	}
 	for range validatorCount {
 		s.addValidator(1 + random.IntN(maxStake))
 	}
 	if err := s.createGenesis(random); err != nil {
 		return nil, err
 	}
-	if s.hasReliableWitnesses = !s.hasLongHalt && random.IntN(20) == 0; s.hasReliableWitnesses {
-		s.faults = []faultKind{faultRestoreBackup}
-		return s, nil
-	}
-	for range pickElement(random, 0, 0, 0, 1, 2) {
+	s.changeTime = time.Duration(random.Int64N(int64(s.faultDuration))) >> random.IntN(6)
+	for range pickElement(random, 0, 0, 1, 1, 2) {
 		if err := s.addRosterChange(random, maxStake); err != nil {
 			return nil, err
 		}
 	}
-	if random.IntN(2) == 0 {
+	if random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 {
 		s.assignBehaviors(random)
 	}
 	for len(s.faults) == 0 {
@@ -93,9 +103,16 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 	return s, nil
 }
 
+func (s *scenario) enableQuorumShifts(random *rand.Rand) {
+	s.hasQuorumShifts, s.faultDuration = true, time.Duration(100+random.IntN(200))*time.Second
+	s.faultCount, s.maxRowCount, s.maxRestartDelay = pickElement(random, 0, 0, 1, 4), 4, 10*time.Second
+	s.stateLosses = pickElement(random, nil, []faultKind{faultCrash}, []faultKind{faultCrash, faultRestoreBackup},
+		[]faultKind{faultWipeDisk, faultRestoreBackup}, []faultKind{faultCrash, faultWipeDisk, faultRestoreBackup})
+}
+
 func (s *scenario) addValidator(stake int) *validator {
 	number := len(s.validators)
-	signer := additiveSigner(number + 1)
+	signer := chaintest.AdditiveSigner(number + 1)
 	key := signer.PublicKey()
 	added := &validator{signer: signer, member: chain.Member{
 		Name: fmt.Sprintf("v%d", number), Address: fmt.Sprintf("v%d.invalid:1", number), Stake: uint64(stake),
@@ -106,7 +123,7 @@ func (s *scenario) addValidator(stake int) *validator {
 }
 
 func (s *scenario) getValidator(key chain.VoteKey) *validator {
-	return s.validators[decodeSigner(key)-1]
+	return s.validators[chaintest.DecodeSigner(key)-1]
 }
 
 func (s *scenario) createGenesis(random *rand.Rand) error {
@@ -158,6 +175,10 @@ func (s *scenario) assignBehaviors(random *rand.Rand) {
 	}
 	for _, candidate := range candidates {
 		if s.isWithinFaultBudget(func(v *validator) bool { return v == candidate }) && s.hasOtherPermanentMember(candidate) {
+			if s.hasQuorumShifts && random.IntN(6) > 0 {
+				candidate.behaviors = behaviorEcho | pickElement(random, 0, 0, behaviorIgnoreLocks)
+				continue
+			}
 			for range 1 + random.IntN(3) {
 				candidate.behaviors |= 1 << random.IntN(len(behaviorNames))
 			}
@@ -205,6 +226,9 @@ func (s *scenario) String() string {
 		fmt.Fprintf(&text, "change(remove %v, upsert %d) ", change.Remove, len(change.Upsert))
 	}
 	parameters := &s.genesis.Parameters
+	if s.hasQuorumShifts {
+		fmt.Fprintf(&text, "quorum shifts with %d kinds of loss, ", len(s.stateLosses))
+	}
 	fmt.Fprintf(&text, "collectors %d, snapshot every %d, latency below %v, faults for %v",
 		parameters.CollectorCount, parameters.SnapshotBlocks, s.maxLatency, s.faultDuration)
 	return text.String()

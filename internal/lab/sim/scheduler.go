@@ -51,3 +51,15 @@ func (s *scheduler) runNextEvent() {
 	s.now = next.time
 	next.run()
 }
+
+// mixIntegers is a fast non-cryptographic hash of values.
+func mixIntegers(values ...uint64) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	var state uint64
+	for _, value := range values {
+		state = (state ^ value + 1) * multiplier
+		state = (state ^ state>>32) * multiplier
+		state ^= state >> 29
+	}
+	return state
+}

@@ -2,7 +2,7 @@
 // clock, network and disk. A seed determines the whole run: the validator set,
 // the adversary, a fault phase, and a liveness phase without new faults.
 //
-//	scenario -> world (nodes, network, faults, workload, adversaries) -> checker -> Result
+//	scenario -> simulation (nodes, network, faults, workload, adversaries) -> checker -> Result
 //
 // docs/simulation.md lists the faults and the checked properties.
 package sim
@@ -63,14 +63,14 @@ type Result struct {
 	// Counters holds the injected faults and the replicas' slow paths, by name.
 	Counters      map[string]uint64
 	SimulatedTime time.Duration
-	// RecoveryDelay is the time from the end of the fault phase to the next new block.
+	// RecoveryDelay is the time from the end of the fault phase to the next new block, or 0 if none is required.
 	RecoveryDelay time.Duration
 	// HasLastingFault reports that an adversary or disagreeing clocks remained in the liveness phase.
 	HasLastingFault bool
 }
 
-// world is the state of one run.
-type world struct {
+// simulation is the state of one run.
+type simulation struct {
 	scheduler
 	options  Options
 	random   *rand.Rand
@@ -84,6 +84,14 @@ type world struct {
 	// healedAt is zero during the fault phase.
 	healedAt   time.Duration
 	isFinished bool
+	// mayHalt means that stale and Byzantine validators have together held a third of stake, so liveness is not required.
+	mayHalt bool
+	// shiftHeight is the height of the chain at the last quorum shift.
+	shiftHeight uint64
+	// revealedHeight is the highest block that behaviorEcho serves.
+	revealedHeight uint64
+	// afterNewBlock is a fault that waits for the first commit of a height.
+	afterNewBlock func()
 }
 
 const (
@@ -94,89 +102,92 @@ const (
 
 // Run simulates seed and returns at the first violation or at the end of the liveness phase.
 func Run(seed uint64, options Options) (result Result) {
-	w := &world{options: options, random: rand.New(rand.NewPCG(seed, randomStream))}
-	w.result = Result{Seed: seed, Counters: make(map[string]uint64)}
+	sim := &simulation{options: options, random: rand.New(rand.NewPCG(seed, randomStream))}
+	sim.result = Result{Seed: seed, Counters: make(map[string]uint64)}
 	defer func() {
 		if cause := recover(); cause != nil {
-			w.reportViolation(ViolationError, "panic: %v\n%s", cause, debug.Stack())
+			sim.reportViolation(ViolationError, "panic: %v\n%s", cause, debug.Stack())
 		}
-		w.result.SimulatedTime = w.now
-		result = w.result
+		sim.result.SimulatedTime = sim.now
+		if sim.mayHalt {
+			sim.result.RecoveryDelay = 0
+		}
+		result = sim.result
 	}()
-	if err := w.initialize(); err != nil {
-		w.reportViolation(ViolationError, "initialize: %v", err)
+	if err := sim.initialize(); err != nil {
+		sim.reportViolation(ViolationError, "initialize: %v", err)
 	}
-	for !w.isFinished {
-		if w.runNextEvent(); w.eventCount > maxEventCount {
-			w.reportViolation(ViolationError, "more than %d events", maxEventCount)
+	for !sim.isFinished {
+		if sim.runNextEvent(); sim.eventCount > maxEventCount {
+			sim.reportViolation(ViolationError, "more than %d events", maxEventCount)
 		}
 	}
-	for _, n := range w.nodes {
+	for _, n := range sim.nodes {
 		n.collectCounters()
 	}
-	return w.result
+	return sim.result
 }
 
-func (w *world) initialize() (err error) {
-	if w.scenario, err = generateScenario(w.random); err != nil {
+func (sim *simulation) initialize() (err error) {
+	if sim.scenario, err = generateScenario(sim.random); err != nil {
 		return err
 	}
-	w.genesis = w.scenario.genesis
-	w.network.world, w.workload.world, w.checker = w, w, newChecker(w)
-	w.writeTrace("scenario: %v", w.scenario)
-	for _, v := range w.scenario.validators {
+	sim.genesis = sim.scenario.genesis
+	sim.network.simulation, sim.workload.simulation, sim.checker = sim, sim, newChecker(sim)
+	sim.writeTrace("scenario: %v", sim.scenario)
+	for _, v := range sim.scenario.validators {
 		instanceCount := 1
 		if v.behaviors&behaviorTwin != 0 {
 			instanceCount = 2
 		}
 		for range instanceCount {
-			if err := w.addNode(v); err != nil {
+			if err := sim.addNode(v); err != nil {
 				return err
 			}
 		}
 	}
-	for _, n := range w.nodes {
-		w.scheduleAfter(w.drawDuration(time.Second), n.start)
+	for _, n := range sim.nodes {
+		sim.scheduleAfter(sim.drawDuration(time.Second), n.start)
 	}
-	for range w.scenario.paymentCount {
-		delay := w.drawDuration(w.scenario.faultDuration)
-		for range w.scenario.burstSize {
-			w.scheduleAfter(delay, w.workload.createPayment)
+	for range sim.scenario.paymentCount {
+		delay := sim.drawDuration(sim.scenario.faultDuration)
+		for range sim.scenario.burstSize {
+			sim.scheduleAfter(delay, sim.workload.createPayment)
 		}
 	}
-	w.scheduleEvery(resendInterval, w.workload.resendPayments)
-	w.scheduleEvery(suspicionInterval, w.updateSuspects)
-	w.scheduleEvery(resendInterval, w.submitRosterChange)
-	w.scheduleEvery(resendInterval, w.announceMixKey)
-	w.scheduleFaults()
-	w.scheduleAfter(w.scenario.faultDuration, w.startLivenessPhase)
+	sim.scheduleEvery(resendInterval, sim.workload.resendPayments)
+	sim.scheduleEvery(suspicionInterval, sim.updateSuspects)
+	sim.scheduleEvery(resendInterval, sim.submitRosterChange)
+	sim.scheduleEvery(resendInterval, sim.announceMixKey)
+	sim.scheduleFaults()
+	sim.scheduleAfter(sim.scenario.faultDuration, sim.startLivenessPhase)
 	return nil
 }
 
-func (w *world) reportViolation(kind ViolationKind, format string, arguments ...any) {
-	if w.result.Violation == nil {
-		w.result.Violation = &Violation{Kind: kind, Time: w.now, Message: fmt.Sprintf(format, arguments...)}
-		w.writeTrace("violation: %v", w.result.Violation)
+func (sim *simulation) reportViolation(kind ViolationKind, format string, arguments ...any) {
+	if sim.result.Violation == nil {
+		sim.result.Violation = &Violation{Kind: kind, Time: sim.now, Message: fmt.Sprintf(format, arguments...)}
+		sim.writeTrace("violation: %v", sim.result.Violation)
 	}
-	w.isFinished = true
+	sim.isFinished = true
 }
 
-func (w *world) writeTrace(format string, arguments ...any) {
-	if w.options.Trace != nil {
-		_, _ = fmt.Fprintf(w.options.Trace, "%10.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
+func (sim *simulation) writeTrace(format string, arguments ...any) {
+	if sim.options.Trace != nil {
+		_, _ = fmt.Fprintf(sim.options.Trace, "%10.4f %s\n", sim.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
 }
 
-func (w *world) countEvent(name string) { w.result.Counters[name]++ }
+func (sim *simulation) countEvent(name string) { sim.result.Counters[name]++ }
 
-func (w *world) pickNode() *node { return w.nodes[w.random.IntN(len(w.nodes))] }
+func (sim *simulation) pickNode() *node { return sim.nodes[sim.random.IntN(len(sim.nodes))] }
 
 // drawDuration returns a uniformly random duration less than limit.
-func (w *world) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(w.random.Int64N(int64(limit)))
+func (sim *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(sim.random.Int64N(int64(limit)))
 }
 
 // drawScaledDuration returns a duration less than limit whose magnitude is random too.
-func (w *world) drawScaledDuration(limit time.Duration) time.Duration {
-	return w.drawDuration(limit >> w.random.IntN(10))
+func (sim *simulation) drawScaledDuration(limit time.Duration) time.Duration {
+	return sim.drawDuration(limit >> sim.random.IntN(10))
 }

@@ -17,44 +17,10 @@ type voteKey struct {
 type voteHistory struct {
 	votes         map[voteKey]chain.Hash
 	highestHeight uint64
-	latestVote    voteKey
 	// forbiddenHeight is the highest height at which the validator must not sign again.
 	forbiddenHeight uint64
-	// excusedHeight is the highest height at which a restored backup makes the validator count as faulty.
-	excusedHeight uint64
-}
-
-func (c *checker) forbidSignedHeights(v *validator) {
-	history := c.histories[v]
-	history.forbiddenHeight = history.highestHeight
-}
-
-// recordRollback notes that v restarts from a backup whose last block is backupHeight. The protocol
-// detects this only through peers that saw and still remember the later votes.
-func (c *checker) recordRollback(v *validator, backupHeight uint64) {
-	hasWitnesses := c.world.scenario.hasReliableWitnesses
-	if hasWitnesses && backupHeight+1 < c.histories[v].highestHeight {
-		c.forbidSignedHeights(v)
-	}
-	// Overlapping rollbacks can each erase the only witness of the other's votes.
-	var recovering []*validator
-	for _, n := range c.world.nodes {
-		if n.validator == v || hasWitnesses && n.isRecovering() {
-			recovering = append(recovering, n.validator)
-		}
-	}
-	for _, affected := range recovering {
-		if history := c.histories[affected]; !hasWitnesses || len(recovering) > 1 && !c.isLatestVoteWitnessed(affected) {
-			history.excusedHeight, history.forbiddenHeight = history.highestHeight, 0
-		}
-	}
-}
-
-// isLatestVoteWitnessed reports whether a running peer has received the latest vote of v since its own start.
-func (c *checker) isLatestVoteWitnessed(v *validator) bool {
-	return slices.ContainsFunc(c.world.nodes, func(n *node) bool {
-		return n.validator != v && n.replica != nil && n.witnessedVotes[v] == c.histories[v].latestVote
-	})
+	// faultyHeight is the highest height at which an undetected rollback makes the validator count as faulty.
+	faultyHeight uint64
 }
 
 // checkMessage checks the votes that an honest node sends, alone or inside a certificate.
@@ -62,9 +28,13 @@ func (c *checker) checkMessage(sender *node, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.Vote:
 		c.checkOwnVote(sender, message.Vote)
-		c.world.triggerFault(&sender.afterVote)
+		c.simulation.triggerFault(&sender.afterVote)
 	case *protocol.Certificate:
 		c.checkCertificate(message)
+	case *protocol.Probe:
+		if sender.rollback != nil {
+			sender.rollback.nonce = message.Nonce
+		}
 	case *protocol.Status:
 		for _, vote := range message.Votes {
 			c.checkOwnVote(sender, vote.Vote)
@@ -76,19 +46,27 @@ func (c *checker) checkMessage(sender *node, message protocol.Message) {
 }
 
 func (c *checker) checkOwnVote(sender *node, vote chain.Vote) {
-	if vote.Height <= c.histories[sender.validator].forbiddenHeight && !c.world.options.ForksOnly {
-		c.world.reportViolation(ViolationStaleVote, "%s sent %s after losing its votes of that height", sender.name, describeVote(vote))
+	if vote.Height <= c.histories[sender.validator].forbiddenHeight && !c.simulation.options.ForksOnly {
+		c.simulation.reportViolation(ViolationStaleVote, "%s sent %s after losing its votes of that height", sender.name, describeVote(vote))
 	}
 	c.recordVote(sender.validator, vote)
 }
 
 func (c *checker) checkCertificate(certificate *protocol.Certificate) {
 	roster := c.getSigningRoster(certificate.Vote.Height)
-	for id := range certificate.Signers.All() {
-		if signer := c.world.scenario.getValidator(roster.Members[id].VoteKey); signer.behaviors == 0 {
+	for id := range certificate.Signers.Intersect(roster.Occupied()).All() {
+		if signer := c.simulation.scenario.getValidator(roster.Members[id].VoteKey); signer.behaviors == 0 {
 			c.recordVote(signer, certificate.Vote)
 		}
 	}
+}
+
+// isFaultyAt reports whether v may contradict itself at height. A validator that signs while its rollback is
+// unclassified has just trusted the disk.
+func (c *checker) isFaultyAt(v *validator, height uint64) bool {
+	return v.behaviors != 0 || height <= c.histories[v].faultyHeight || slices.ContainsFunc(c.simulation.nodes, func(n *node) bool {
+		return n.validator == v && n.rollback != nil && !n.rollback.isWitnessed && height <= n.rollback.forgottenHeight
+	})
 }
 
 func (c *checker) recordVote(v *validator, vote chain.Vote) {
@@ -96,14 +74,13 @@ func (c *checker) recordVote(v *validator, vote chain.Vote) {
 	earlier, isKnown := history.votes[key]
 	if !isKnown {
 		history.votes[key], history.highestHeight = vote.Block, max(history.highestHeight, vote.Height)
-		history.latestVote = key
 	}
 	switch {
-	case vote.Height <= history.excusedHeight || c.world.options.ForksOnly:
+	case c.isFaultyAt(v, vote.Height) || c.simulation.options.ForksOnly:
 	case isKnown && earlier != vote.Block:
-		c.world.reportViolation(ViolationDoubleSign, "%s sent %s after a vote for %.6s", v.member.Name, describeVote(vote), earlier)
+		c.simulation.reportViolation(ViolationDoubleSign, "%s sent %s after a vote for %.6s", v.member.Name, describeVote(vote), earlier)
 	case !isKnown && vote.Type == chain.Prevote && vote.Block != chain.Hash{} && !c.isPermittedByLock(history, vote):
-		c.world.reportViolation(ViolationLock, "%s sent %s while locked on another block", v.member.Name, describeVote(vote))
+		c.simulation.reportViolation(ViolationLock, "%s sent %s while locked on another block", v.member.Name, describeVote(vote))
 	}
 }
 
@@ -113,9 +90,8 @@ func (c *checker) isPermittedByLock(history *voteHistory, prevote chain.Vote) bo
 	roster := c.getSigningRoster(prevote.Height)
 	for round := prevote.Round; round > 0; {
 		round--
-		stake := c.world.scenario.sumStake(roster, func(v *validator) bool {
-			other := c.histories[v]
-			return v.behaviors != 0 || prevote.Height <= other.excusedHeight || other.votes[voteKey{prevote.Height, round, chain.Prevote}] == prevote.Block
+		stake := c.simulation.scenario.sumStake(roster, func(v *validator) bool {
+			return c.isFaultyAt(v, prevote.Height) || c.histories[v].votes[voteKey{prevote.Height, round, chain.Prevote}] == prevote.Block
 		})
 		if 3*stake > 2*roster.TotalStake() {
 			return true

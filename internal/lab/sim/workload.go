@@ -34,13 +34,13 @@ type signedPayment struct {
 // workload models phones that pay, sign conflicting payments, and resend both
 // unconfirmed and already executed transactions.
 type workload struct {
-	world         *world
+	simulation    *simulation
 	nextSequences [accountCount]uint64
 	payments      []signedPayment
 }
 
 func (l *workload) createPayment() {
-	random := l.world.random
+	random := l.simulation.random
 	account := uint32(random.IntN(accountCount))
 	sequence := l.nextSequences[account]
 	if sequence > 0 && random.IntN(5) == 0 {
@@ -50,7 +50,7 @@ func (l *workload) createPayment() {
 	}
 	rowCount := 1
 	if random.IntN(4) == 0 {
-		rowCount = 1 + random.IntN(l.world.scenario.maxRowCount)
+		rowCount = 1 + random.IntN(l.simulation.scenario.maxRowCount)
 	}
 	contents := ledger.Contents{Kind: ledger.KindPayment, Account: account, Sequence: sequence, Salt: [8]byte{byte(len(l.payments))}}
 	for range rowCount {
@@ -58,9 +58,9 @@ func (l *workload) createPayment() {
 		amount := 1 + random.Uint64N(openingBalance/uint64(rowCount))
 		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: uint32(random.IntN(accountCount + 1)), Amount: amount})
 	}
-	transaction, err := contents.Sign(l.world.genesis.ID(), accountKeys[account])
+	transaction, err := contents.Sign(l.simulation.genesis.ID(), accountKeys[account])
 	if err != nil {
-		l.world.reportViolation(ViolationError, "sign payment: %v", err)
+		l.simulation.reportViolation(ViolationError, "sign payment: %v", err)
 		return
 	}
 	l.payments = append(l.payments, signedPayment{account, sequence, transaction})
@@ -68,7 +68,7 @@ func (l *workload) createPayment() {
 }
 
 func (l *workload) isExecuted(payment signedPayment) bool {
-	return l.world.checker.executedIDs[computeSequenceKey(payment.account, payment.sequence)]
+	return l.simulation.checker.executedIDs[computeSequenceKey(payment.account, payment.sequence)]
 }
 
 func (l *workload) isDrained() bool {
@@ -78,7 +78,7 @@ func (l *workload) isDrained() bool {
 func (l *workload) resendPayments() {
 	var transactions [][]byte
 	for _, payment := range l.payments {
-		if !l.isExecuted(payment) || l.world.random.IntN(8) == 0 {
+		if !l.isExecuted(payment) || l.simulation.random.IntN(8) == 0 {
 			transactions = append(transactions, payment.transaction)
 		}
 	}
@@ -88,7 +88,7 @@ func (l *workload) resendPayments() {
 }
 
 func (l *workload) submitTransactions(transactions [][]byte) {
-	target := l.world.pickNode()
+	target := l.simulation.pickNode()
 	if target.adversary == nil || !target.adversary.hasBehavior(behaviorCensor) {
 		target.callReplica(func(now time.Time) error {
 			target.replica.Submit(now, transactions)

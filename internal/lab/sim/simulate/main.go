@@ -37,11 +37,12 @@ func (c *runCommand) Run(ctx context.Context) error {
 }
 
 type traceCommand struct {
-	Seed uint64 `arg:""`
+	Seed      uint64 `arg:""`
+	ForksOnly bool   `help:"Disable the checks of single votes and certificates."`
 }
 
 func (c *traceCommand) Run() error {
-	if violation := sim.Run(c.Seed, sim.Options{Trace: os.Stdout}).Violation; violation != nil {
+	if violation := sim.Run(c.Seed, sim.Options{Trace: os.Stdout, ForksOnly: c.ForksOnly}).Violation; violation != nil {
 		return violation
 	}
 	return nil
@@ -49,9 +50,9 @@ func (c *traceCommand) Run() error {
 
 func main() {
 	var commands struct {
-		Run   runCommand   `cmd:"" help:"Run a range of seeds on GOMAXPROCS cores and print a summary."`
-		Trace traceCommand `cmd:"" help:"Print every fault, message and commit of one seed."`
-		Plant plantCommand `cmd:"" help:"Run the seeds once per planted bug and fail unless each is detected. Run it in the module root."`
+		Run    runCommand    `cmd:"" help:"Run a range of seeds on GOMAXPROCS cores and print a summary."`
+		Trace  traceCommand  `cmd:"" help:"Print every fault, message and commit of one seed."`
+		Mutate mutateCommand `cmd:"" aliases:"plant" help:"Run the seeds once per mutation of the source and fail unless each is detected. Run it in the module root."`
 	}
 	debug.SetGCPercent(garbageCollectionPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+func (e sourceEdit) readMutatedSource(moduleRoot string) (string, error) {
+	source, err := os.ReadFile(filepath.Join(moduleRoot, e.path))
+	if err != nil {
+		return "", err
+	}
+	if count := strings.Count(string(source), e.original); count != 1 {
+		return "", fmt.Errorf("%s contains %q %d times, expected once", e.path, e.original, count)
+	}
+	return strings.Replace(string(source), e.original, e.replacement, 1), nil
+}
+
+// buildSimulator compiles this command with the mutation into outputDirectory and returns the executable's path.
+func (m mutation) buildSimulator(ctx context.Context, outputDirectory string) (string, error) {
+	replacements := make(map[string]string)
+	for index, edit := range m.edits {
+		source, err := edit.readMutatedSource(".")
+		if err != nil {
+			return "", err
+		}
+		replacements[edit.path] = filepath.Join(outputDirectory, fmt.Sprintf("source%d.go", index))
+		if err := os.WriteFile(replacements[edit.path], []byte(source), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlayPath, executablePath := filepath.Join(outputDirectory, "overlay.json"), filepath.Join(outputDirectory, "simulate")
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+		return "", err
+	}
+	output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-o", executablePath, "./internal/lab/sim/simulate").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("go build: %w: %s", err, output)
+	}
+	return executablePath, nil
+}
+
+var violationCountPattern = regexp.MustCompile(`(?m)^ *\d+  violation: .*$`)
+
+type mutateCommand struct {
+	seedRange
+	Only string `help:"Run only the mutations whose name contains this text."`
+}
+
+// findDetection returns the first line of report that shows m. A slow or halted run does not count.
+func (c *mutateCommand) findDetection(m mutation, report []byte) []byte {
+	kinds := "fork|quorum|double-sign|lock|stale-vote|ledger"
+	if c.ForksOnly {
+		kinds = string(m.consequence)
+	}
+	return regexp.MustCompile(`(?m)^seed \d+: (` + kinds + `) .*$`).Find(report)
+}
+
+func (c *mutateCommand) Run(ctx context.Context) (err error) {
+	directory, err := os.MkdirTemp("", "simulate")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	selected := slices.DeleteFunc(slices.Clone(mutations), func(m mutation) bool { return !strings.Contains(m.name, c.Only) })
+	if len(selected) == 0 {
+		return fmt.Errorf("no mutation's name contains %q", c.Only)
+	}
+	var undetected []string
+	for _, m := range selected {
+		executablePath, err := m.buildSimulator(ctx, directory)
+		if err != nil {
+			return fmt.Errorf("mutation %q: %w", m.name, err)
+		}
+		// The exit status is non-zero whenever a seed fails, so the report decides.
+		report, _ := exec.CommandContext(ctx, executablePath, "run", "--first", strconv.FormatUint(c.First, 10),
+			"--count", strconv.FormatUint(c.Count, 10), "--forks-only="+strconv.FormatBool(c.ForksOnly)).Output()
+		detection := c.findDetection(m, report)
+		if detection == nil {
+			undetected, detection = append(undetected, m.name), []byte("NOT DETECTED")
+		}
+		fmt.Printf("%s: %s\n", m.name, detection)
+		for _, line := range violationCountPattern.FindAll(report, -1) {
+			fmt.Printf("%s\n", line)
+		}
+	}
+	if len(undetected) > 0 {
+		return fmt.Errorf("%d seeds did not detect: %s", c.Count, strings.Join(undetected, "; "))
+	}
+	return nil
+}

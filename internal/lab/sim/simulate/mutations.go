@@ -1,0 +1,47 @@
+package main
+
+import "github.com/bilvana/mixledger/internal/lab/sim"
+
+// mutation is a bug in the production source. It is applied through the go command's -overlay flag, so neither the
+// work tree nor a release contains it.
+type mutation struct {
+	name string
+	// consequence is the violation that some seed must show when the checks of single votes are off.
+	consequence sim.ViolationKind
+	edits       []sourceEdit
+}
+
+// sourceEdit replaces the single occurrence of original in the file at path, relative to the module root.
+type sourceEdit struct{ path, original, replacement string }
+
+var mutations = []mutation{
+	{"no lock", sim.ViolationFork, []sourceEdit{
+		{"internal/consensus/tendermint/rules.go", "received.valid && lockPermits", "received.valid && (lockPermits || true)"},
+	}},
+	{"quorum of more than half", sim.ViolationFork, []sourceEdit{
+		{"internal/chain/roster.go", "3*stake > 2*r.totalStake", "2*stake > r.totalStake"},
+		{"internal/consensus/tendermint/tally.go", "return stake > limit", "return stake > limit || numerator == 2 && 2*stake > t.totalStake"},
+	}},
+	// Two such quorums share a third of stake, which is more than the faulty stake. The stored certificates show it.
+	{"quorum of exactly two-thirds", sim.ViolationDurability, []sourceEdit{
+		{"internal/chain/roster.go", "3*stake > 2*r.totalStake", "3*stake >= 2*r.totalStake"},
+		{"internal/consensus/tendermint/tally.go", "return stake > limit", "return stake > limit || numerator == 2 && 3*stake == low"},
+	}},
+	{"no fsync before a vote", sim.ViolationFork, []sourceEdit{
+		// The first save, which initialises the directory, keeps its fsync.
+		{"internal/storage/store/statefile.go", "return file.Sync()", "if sequence > 1 {\nreturn nil\n}\nreturn file.Sync()"},
+	}},
+	{"no sequence check", sim.ViolationLedger, []sourceEdit{
+		{"internal/ledger/state/class_account.go", "!s.accounts[item.account].Sequences.IsOpen(item.sequence)", "false"},
+		{"internal/ledger/state/selection.go", "item.sequence >= next && window.IsOpen(item.sequence)", "true"},
+	}},
+	{"no stale-disk guard", sim.ViolationFork, []sourceEdit{
+		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
+	}},
+	{"horizon of an unchecked disk counts", sim.ViolationFork, []sourceEdit{
+		{"internal/consensus/signer/guard.go", "reply.Disk == protocol.DiskTrusted && reply.Horizon", "reply.Disk != protocol.DiskStale && reply.Horizon"},
+	}},
+	{"witness of an unknown roster is dropped", sim.ViolationFork, []sourceEdit{
+		{"internal/consensus/signer/guard.go", "s.verifyWitness(certificate, reply.Keys)", "s.verifyWitness(certificate, nil)"},
+	}},
+}
