@@ -36,7 +36,7 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 		Handler: n.handlePeerMessage, MaxDatagramSize: n.config.MaxDatagramSize, SendFromOtherPort: n.environment.SendFromOtherPort,
 	})
 	t.phones = phonelink.NewServer(phonelink.Config{
-		PrivateKey: linkKey, NetworkID: n.genesis.ID(), TokenAuthority: n.genesis.Roles.TokenAuthority,
+		PrivateKey: linkKey, NetworkID: n.genesis.ID(), ListTokenAuthorities: n.listTokenAuthorities,
 		Now:     func() time.Time { return n.clock.ToNetwork(time.Now()) },
 		Send:    func(datagram udp.Datagram) { t.scheduler.SendDatagram(egress.ClassMix, datagram) },
 		Welcome: n.buildHandshakeFrame,

@@ -198,9 +198,9 @@ func (m *machine) executeProposal(format string, arguments ...any) {
 	m.t.Helper()
 	path := filepath.Join(m.t.TempDir(), "proposal")
 	m.runCommand("office %s --proposal %s --key @approver-1 --yes", fmt.Sprintf(format, arguments...), path)
-	requireText(m.t, m.runRefusedCommand("office submit %s --key @registrar", path), "1 of 2 approvals")
+	requireText(m.t, m.runRefusedCommand("office submit %s --key @approver-1", path), "1 of 2 approvals")
 	m.runWithInput("yes\n", "office approve "+path+" --key @approver-2")
-	requireText(m.t, m.runCommand("office submit %s --key @registrar", path), "Executed in block")
+	requireText(m.t, m.runCommand("office submit %s --key @approver-1", path), "Executed in block")
 }
 
 func (m *machine) approvePayout(file, name string, payers ...string) {

@@ -3,7 +3,7 @@
 // A token is an RFC 9474 blind RSA signature over the hash of a device's static
 // X25519 public key. The issuer never sees that key, so it cannot link a token to
 // the enrolment that produced it. Each validity period has its own RSA key, which
-// the genesis token authority certifies together with an expiry.
+// a token authority certifies together with an expiry.
 //
 //	issuer, _ := token.NewIssuer(authorityKey, expiry)                           // registrar, once per period
 //	request, _ := token.NewRequest(authority, issuer.Certificate(), deviceKey, seed) // phone
@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"sync"
 	"time"
 
@@ -98,17 +99,28 @@ func verifyCertificate(authority [32]byte, certificate []byte) (*rsa.PublicKey, 
 	return &rsa.PublicKey{N: modulus, E: publicExponent}, nil
 }
 
-// Verifier checks tokens against one authority. It is safe for concurrent use.
+// Verifier checks tokens against the token authorities. It is safe for concurrent use.
 type Verifier struct {
-	authority [32]byte
+	listAuthorities func() [][32]byte
 
 	mutex sync.Mutex
-	keys  map[[CertificateSize]byte]*rsa.PublicKey
+	keys  map[[CertificateSize]byte]issuerKey
+}
+
+// issuerKey is the content of a verified certificate.
+type issuerKey struct {
+	authority [32]byte
+	key       *rsa.PublicKey
 }
 
 // NewVerifier returns a Verifier for the Ed25519 public key authority.
 func NewVerifier(authority [32]byte) *Verifier {
-	return &Verifier{authority: authority, keys: make(map[[CertificateSize]byte]*rsa.PublicKey)}
+	return NewDynamicVerifier(func() [][32]byte { return [][32]byte{authority} })
+}
+
+// NewDynamicVerifier returns a Verifier that asks for the current authorities at each token.
+func NewDynamicVerifier(listAuthorities func() [][32]byte) *Verifier {
+	return &Verifier{listAuthorities: listAuthorities, keys: make(map[[CertificateSize]byte]issuerKey)}
 }
 
 // Verify checks that token admits the X25519 public key deviceKey at time now, and returns its expiry.
@@ -132,18 +144,22 @@ func (v *Verifier) Verify(token []byte, deviceKey [32]byte, now time.Time) (time
 }
 
 func (v *Verifier) getIssuerKey(certificate [CertificateSize]byte) (*rsa.PublicKey, error) {
+	authorities := v.listAuthorities()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if key, found := v.keys[certificate]; found {
-		return key, nil
+	if cached, found := v.keys[certificate]; found && slices.Contains(authorities, cached.authority) {
+		return cached.key, nil
 	}
-	key, err := verifyCertificate(v.authority, certificate[:])
-	if err != nil {
-		return nil, err
+	err := fmt.Errorf("%w: there is no token authority", ErrInvalid)
+	for _, authority := range authorities {
+		var key *rsa.PublicKey
+		if key, err = verifyCertificate(authority, certificate[:]); err == nil {
+			if len(v.keys) >= maxCachedCertificates {
+				clear(v.keys)
+			}
+			v.keys[certificate] = issuerKey{authority, key}
+			return key, nil
+		}
 	}
-	if len(v.keys) >= maxCachedCertificates {
-		clear(v.keys)
-	}
-	v.keys[certificate] = key
-	return key, nil
+	return nil, err
 }

@@ -47,8 +47,8 @@ func TestServerRefusesAKeyWithoutARole(t *testing.T) {
 		edited, _, _ := apitest.NewGenesis(2)
 		edited.Roles.Auditors = []chain.Key{apitest.DerivePublicKey("outsider")}
 		_, err := api.Connect(t.Context(), edited, apitest.DeriveKey("outsider"), []string{"honest:1"}, network.Dial)
-		if !errors.Is(err, api.ErrUnavailable) {
-			t.Fatalf("Connect returned %v; expected a failed handshake", err)
+		if !errors.Is(err, api.ErrNoRole) {
+			t.Fatalf("Connect returned %v; expected ErrNoRole", err)
 		}
 	})
 }

@@ -23,8 +23,8 @@ import (
 // ErrUnavailable marks an error after which the same call may succeed later.
 var ErrUnavailable = errors.New("no validator answered")
 
-// ErrNoRole reports that a validator ended the handshake, as it does for a key without a role.
-var ErrNoRole = errors.New("validator refused the key, which has no role on its ledger")
+// ErrNoRole reports that a validator does not know the key, which was revoked or never added.
+var ErrNoRole = errors.New("the key has no role on this validator's ledger")
 
 const responseHeaderTimeout = 20 * time.Second
 
@@ -145,9 +145,7 @@ func postRequest(ctx context.Context, transport *http.Transport, url string, arg
 		return err
 	}
 	response, err := transport.RoundTrip(request)
-	if alert := (*net.OpError)(nil); errors.As(err, &alert) && alert.Op == "remote error" {
-		return fmt.Errorf("%w: %w", ErrNoRole, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
@@ -157,6 +155,9 @@ func postRequest(ctx context.Context, transport *http.Transport, url string, arg
 	}
 	if response.StatusCode == http.StatusOK {
 		return json.Unmarshal(data, result)
+	}
+	if response.StatusCode == http.StatusUnauthorized {
+		return ErrNoRole // Not final: this validator may be a block behind.
 	}
 	message := fmt.Sprintf("validator answered %.300q", strings.TrimSpace(string(data)))
 	if response.StatusCode < http.StatusInternalServerError && transport.TLSClientConfig.VerifyConnection != nil {

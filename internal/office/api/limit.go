@@ -11,14 +11,14 @@ import (
 
 const (
 	maxAuthenticatedCount = 256
-	// Connections that have sent no request are limited per group of source addresses.
+	// Connections that have sent no request with a role key are limited per group of source addresses.
 	sourceGroupCount = 8
 	maxPendingCount  = 128
 )
 
 // newConnectionHook returns an http.Server.ConnState under which a new connection is always accepted. One without
-// a role key can displace only others of its source group that have not yet sent a request.
-func newConnectionHook() func(net.Conn, http.ConnState) {
+// a role key can displace only others of its source group that have not yet shown one.
+func newConnectionHook(hasRole func(net.Conn) bool) func(net.Conn, http.ConnState) {
 	seed, trackAuthenticated := maphash.MakeSeed(), connlimit.NewHook(maxAuthenticatedCount)
 	var trackPending [sourceGroupCount]func(net.Conn, http.ConnState)
 	for group := range trackPending {
@@ -33,9 +33,13 @@ func newConnectionHook() func(net.Conn, http.ConnState) {
 			trackPending[group](conn, state)
 			return
 		}
-		if group, wasPending := pendingGroups.LoadAndDelete(conn); wasPending {
-			trackPending[group.(uint64)](conn, http.StateClosed)
-			if state == http.StateActive { // A request follows a complete handshake.
+		if group, isPending := pendingGroups.Load(conn); isPending {
+			// A request follows a complete handshake.
+			if state != http.StateClosed && (state != http.StateActive || !hasRole(conn)) {
+				return
+			}
+			pendingGroups.Delete(conn)
+			if trackPending[group.(uint64)](conn, http.StateClosed); state == http.StateActive {
 				trackAuthenticated(conn, http.StateNew)
 			}
 		}

@@ -19,6 +19,7 @@ import (
 
 const (
 	maxConcurrentCalls = 4
+	maxHeaderSize      = 4 << 10
 	handshakeTimeout   = 10 * time.Second
 	transferTimeout    = 10 * time.Minute
 )
@@ -31,14 +32,19 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// findRoles returns the current roles of key. Until the validator is ready, when every call is answered with an
-// error, it returns those of genesis.
-func (c *Config) findRoles(key chain.Key) ledger.RoleSet {
+// findRoles returns the current roles of the peer of a complete handshake, or an error while the validator is not ready.
+func (c *Config) findRoles(connection tls.ConnectionState) (ledger.RoleSet, error) {
 	state, err := c.Backend.GetState()
-	if err != nil {
-		return ledger.NewRoleTable(&c.Genesis.Roles).FindRoles(key)
+	key, keyError := getPeerKey(connection)
+	if err != nil || keyError != nil {
+		return 0, err
 	}
-	return state.GetSystem().Roles.FindRoles(key)
+	return state.GetSystem().Roles.FindRoles(key), nil
+}
+
+func (c *Config) hasRole(connection net.Conn) bool {
+	roles, _ := c.findRoles(connection.(*tls.Conn).ConnectionState()) // An error leaves no role.
+	return roles != 0
 }
 
 // Serve answers callers on listener until ctx is done, and closes listener. It returns nil after ctx is done.
@@ -48,7 +54,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return errors.Join(err, listener.Close())
 	}
 	server := &http.Server{
-		Handler: newHandler(config), ConnState: newConnectionHook(),
+		Handler: newHandler(config), ConnState: newConnectionHook(config.hasRole), MaxHeaderBytes: maxHeaderSize,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelDebug),
 	}
@@ -56,13 +62,6 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	err = server.Serve(tls.NewListener(listener, &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
 		ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			key, err := getPeerKey(state)
-			if err == nil && config.findRoles(key) == 0 {
-				err = errors.New("caller's key has no role")
-			}
-			return err
-		},
 	}))
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
@@ -106,8 +105,8 @@ func newHandler(config Config) http.Handler {
 
 func registerMethod[Request, Response any](h *handler, m method[Request, Response], execute func(call, Request) (Response, error)) {
 	h.HandleFunc("POST "+m.path, func(writer http.ResponseWriter, request *http.Request) {
-		key, _ := getPeerKey(*request.TLS) // The handshake has checked it.
-		if !h.authorize(writer, key, m.path, m.roles) {
+		roles := h.authorize(writer, request, m.roles)
+		if roles == 0 {
 			return
 		}
 		var arguments Request
@@ -117,7 +116,7 @@ func registerMethod[Request, Response any](h *handler, m method[Request, Respons
 		}
 		var response Response
 		err := h.runLimited(request.Context(), func(state *ledgerstate.State) (err error) {
-			response, err = execute(call{request.Context(), state.GetSystem().Roles.FindRoles(key), &h.replacements, h.Backend, state}, arguments)
+			response, err = execute(call{request.Context(), roles, &h.replacements, h.Backend, state}, arguments)
 			return err
 		})
 		switch {
@@ -132,19 +131,22 @@ func registerMethod[Request, Response any](h *handler, m method[Request, Respons
 	})
 }
 
-// authorize answers the request unless key has one of roles now, which may differ from the time of the handshake.
-func (h *handler) authorize(writer http.ResponseWriter, key chain.Key, path string, roles ledger.RoleSet) bool {
-	state, err := h.Backend.GetState()
-	if err != nil {
+// authorize returns the caller's roles at the time of the request. Without one of required, it answers and returns 0.
+func (h *handler) authorize(writer http.ResponseWriter, request *http.Request, required ledger.RoleSet) ledger.RoleSet {
+	roles, err := h.findRoles(*request.TLS)
+	if roles&required != 0 {
+		return roles
+	}
+	switch writer.Header().Set("Connection", "close"); {
+	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return false
+	case roles == 0:
+		http.Error(writer, ErrNoRole.Error(), http.StatusUnauthorized)
+	default:
+		message := fmt.Sprintf("the key's role (%v) does not permit %s, which needs one of: %v", roles, request.URL.Path, required)
+		http.Error(writer, message, http.StatusForbidden)
 	}
-	if state.GetSystem().Roles.FindRoles(key)&roles == 0 {
-		writer.Header().Set("Connection", "close")
-		http.Error(writer, fmt.Sprintf("the role of key %s does not permit %s, which needs one of: %v", key, path, roles), http.StatusForbidden)
-		return false
-	}
-	return true
+	return 0
 }
 
 // runLimited bounds the CPU that the API takes from consensus and mixing. Network transfers lie outside the limit.

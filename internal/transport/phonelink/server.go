@@ -34,6 +34,8 @@ type Config struct {
 	PrivateKey     [32]byte
 	NetworkID      [32]byte
 	TokenAuthority [32]byte
+	// ListTokenAuthorities, if set, replaces TokenAuthority. It is called for each handshake.
+	ListTokenAuthorities func() [][32]byte
 	// Now returns network time. Timeouts use the local monotonic clock.
 	Now func() time.Time
 	// Send transmits a datagram and owns its Data. It must not block or call the Server.
@@ -96,10 +98,14 @@ func NewServer(config Config) *Server {
 	setDefault(&config.IdleTimeout, DefaultIdleTimeout)
 	setDefault(&config.FrameInterval, DefaultFrameInterval)
 	setDefault(&config.FrameBurst, DefaultFrameBurst)
+	verifier := token.NewVerifier(config.TokenAuthority)
+	if config.ListTokenAuthorities != nil {
+		verifier = token.NewDynamicVerifier(config.ListTokenAuthorities)
+	}
 	server := &Server{
 		config:   config,
 		keyPair:  newKeyPair(config.PrivateKey),
-		verifier: token.NewVerifier(config.TokenAuthority),
+		verifier: verifier,
 		requests: make(chan request, maxQueuedRequests),
 		closed:   make(chan struct{}),
 		byDevice: make(map[[32]byte]*Session),

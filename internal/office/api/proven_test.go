@@ -1,0 +1,149 @@
+package api_test
+
+import (
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
+	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// executeApproved signs contents with both approvers, waits for its block and returns its ID.
+func executeApproved(t *testing.T, network *apitest.Network, contents ledger.Contents) chain.Hash {
+	transaction, err := contents.Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
+	requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
+	network.AdvanceBlocks(1)
+	return transaction.ComputeID()
+}
+
+func copyState(t *testing.T, network *apitest.Network) *ledgerstate.State {
+	state, err := ledgerstate.DecodeSnapshot(network.Genesis, network.State.EncodeSnapshot())
+	requireNoError(t, err)
+	return state
+}
+
+// Each forgery keeps the certified commitment and changes what it opens.
+func TestEveryForgedResultIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 3)
+		executeApproved(t, network, ledger.Contents{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}})
+		rejected := executeApproved(t, network, ledger.Contents{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}})
+		network.SetHalted(true)
+		getPayout := func(client *api.Client) error { _, err := client.GetPayout(t.Context(), ledger.PayoutID{}); return err }
+		getAccount := func(client *api.Client) error { _, err := client.GetAccount(t.Context(), 1); return err }
+		otherKeys := apitest.Start(t, 4).State.GetSystem().AccountKeys
+		for name, forgery := range map[string]struct {
+			modify func(ledgerstate.SystemView)
+			call   func(*api.Client) error
+		}{
+			"outcome": {func(view ledgerstate.SystemView) { view.Records[1].Outcomes = nil }, func(client *api.Client) error {
+				_, err := client.GetRecords(t.Context(), []chain.Hash{rejected})
+				return err
+			}},
+			"role": {func(view ledgerstate.SystemView) { view.Roles[0].Roles = ledger.AllRoles }, func(client *api.Client) error {
+				_, err := client.GetRoles(t.Context())
+				return err
+			}},
+			"owner": {func(view ledgerstate.SystemView) { view.AccountKeys = otherKeys }, func(client *api.Client) error {
+				_, err := client.FindAccounts(t.Context(), []chain.Key{apitest.DerivePublicKey(1)})
+				return err
+			}},
+			"count":      {func(view ledgerstate.SystemView) { view.AccountKeys = otherKeys }, getAccount},
+			"freeze":     {func(view ledgerstate.SystemView) { view.Frozen = []uint32{2} }, getAccount},
+			"paid":       {func(view ledgerstate.SystemView) { view.Payouts[ledger.PayoutID{}].PaidCount++ }, getPayout},
+			"absence":    {func(view ledgerstate.SystemView) { clear(view.Payouts) }, getPayout},
+			"commitment": {func(view ledgerstate.SystemView) { view.Commitment.Roles[0]++ }, getPayout},
+		} {
+			forged := copyState(t, network)
+			forgery.modify(forged.GetSystem())
+			network.Serve(name+":1", network.Signers[1], forgedState{network, forged})
+			requireError(t, forgery.call(network.Connect("auditor", name+":1")), "not match the certified")
+			requireNoError(t, forgery.call(network.Connect("auditor", name+":1", "honest:1")))
+		}
+	})
+}
+
+func TestOldBlockProvesNoKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 1)
+		network.AdvanceBlocks(1)
+		network.Serve("stale:1", network.Signers[1], forgedState{network, copyState(t, network)})
+		network.AdvanceBlocks(31)
+		_, err := network.Connect("registrar", "stale:1").FindAccounts(t.Context(), []chain.Key{apitest.DerivePublicKey(0)})
+		requireError(t, err, "the validator is behind")
+	})
+}
+
+func TestRegistrarCannotReadAmounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := apitest.Start(t, 1).Connect("registrar").GetPayout(t.Context(), ledger.PayoutID{})
+		requireError(t, err, "does not permit")
+	})
+}
+
+func TestAccessFollowsTheLedgersRoles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 1)
+		connected := network.Connect("auditor")
+		member, signer := apitest.NewMember(3)
+		network.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
+		executeApproved(t, network, ledger.Contents{Kind: ledger.KindChangeRoles, ExpirySlot: 100, RoleChanges: []ledger.RoleChange{
+			{Role: ledger.RoleAuditor, Key: apitest.DerivePublicKey("auditor"), Revoke: true}, {Role: ledger.RoleAuditor, Key: apitest.DerivePublicKey("successor")},
+		}})
+		_, err := connected.GetHeader(t.Context(), 0)
+		requireError(t, err, "has no role")
+		if _, err := api.Connect(t.Context(), network.Genesis, apitest.DeriveKey("auditor"), []string{"honest:1"}, network.Dial); !errors.Is(err, api.ErrNoRole) {
+			t.Fatalf("the revoked key got %v", err)
+		}
+		for range 2 { // at the block that changes the roster, and after it
+			proof, err := network.Connect("successor").GetRoles(t.Context())
+			requireNoError(t, err)
+			roles, err := ledger.VerifyRoleProof(network.Genesis, new(bls.Scheme), proof.Encode())
+			if err != nil || roles.FindRoles(apitest.DerivePublicKey("successor")) != ledger.RoleAuditor {
+				t.Fatalf("roles are %v, %v", roles, err)
+			}
+			proof.Roles = ledger.NewRoleTable(&network.Genesis.Roles)
+			_, err = ledger.VerifyRoleProof(network.Genesis, new(bls.Scheme), proof.Encode())
+			requireError(t, err, "not match the certified")
+			network.AdvanceBlocks(1)
+		}
+	})
+}
+
+func TestIdleConnectionsDelayNoCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 1)
+		network.AdvanceBlocks(1)
+		start, connected := time.Now(), network.Connect("auditor")
+		var idle []net.Conn
+		for range 600 {
+			connection, err := network.Dial(t.Context(), "tcp", "honest:1")
+			requireNoError(t, err)
+			idle = append(idle, connection)
+		}
+		for _, client := range []*api.Client{connected, network.Connect("auditor")} {
+			_, err := client.GetAccount(t.Context(), 0)
+			requireNoError(t, err)
+		}
+		if elapsed := time.Since(start); elapsed > 0 {
+			t.Errorf("the bubble's clock advanced by %v, so a call waited for a timeout", elapsed)
+		}
+		for _, connection := range idle {
+			_ = connection.Close()
+		}
+	})
+}

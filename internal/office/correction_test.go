@@ -1,0 +1,125 @@
+package office
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+func submitAction(t *testing.T, office *Office, action Action) error {
+	result, err := office.SubmitProposal(t.Context(), approveAction(t, office.Client.Genesis, action))
+	return errors.Join(err, errors.Join(result.Rejections...))
+}
+
+func TestCorrectionShowsItsDifferenceAndReplacesTheUnpaidRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office := connectOffice(network, "approver-1")
+		run.List = buildList(2, 1)
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+
+		run.List, run.Proposal = buildList(2, 4), nil
+		run.List.Rows[0].Amount++
+		requireError(t, office.PrepareCorrection(t.Context(), new(NewPayoutAction(run.Name, []uint32{0}, run.List))), "has been paid 100.00 XTS")
+		run.List.Rows[0].Amount, run.List.Rows[1].Amount = rowAmount, 900
+		run.List.Rows = append(run.List.Rows[:2], run.List.Rows[3])
+		action := NewPayoutAction(run.Name, []uint32{0}, run.List)
+		requireError(t, submitAction(t, office, action), "so that the approvers see the difference")
+
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action))
+		description := approveAction(t, network.Genesis, action).Describe(network.Genesis)
+		for _, expected := range []string{"Removed:     payer 100105", "1 rows added, 1 removed, 1 changed", "Changed:     100396, from 100.00 to 9.00 XTS", "Removed:     100493, 100.00"} {
+			if !strings.Contains(description, expected) {
+				t.Errorf("expected %q in:\n%s", expected, description)
+			}
+		}
+		requireNoError(t, submitAction(t, office, action))
+		outcomes, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusAlreadyPaid: 1, payout.StatusPaid: 2})
+		requireBalance(t, network, 0, -2*rowAmount-900)
+	})
+}
+
+func TestRepeatedRunSubmitsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(rowCount-1, 4)) // The last account does not exist.
+		office := connectOffice(network, "approver-1")
+		_, freezeError := office.SetFrozen(t.Context(), rowCount, true)
+		_, runError := office.RunPayout(t.Context(), run)
+		reversal, err := office.PrepareReversal(t.Context(), run.Name, rowCount-1, new(uint32(0)))
+		requireNoError(t, errors.Join(freezeError, runError, err, submitAction(t, office, reversal)))
+		before, _ := network.State.GetAccount(0)
+		outcomes, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusAlreadyPaid: 1, payout.StatusRejected: 2, payout.StatusReversed: 1})
+		network.AdvanceBlocks(1)
+		if after, _ := network.State.GetAccount(0); after != before {
+			t.Errorf("the payer's account changed from %+v to %+v", before, after)
+		}
+	})
+}
+
+func TestProposalOfSeveralTransactionsCannotBeCutOrRebased(t *testing.T) {
+	genesis, _, _ := apitest.NewGenesis(2)
+	action := NewPayoutAction("week", []uint32{0}, buildList(0, ledger.MaxRows+1))
+	action.Replaces = &ReplacedApproval{Outputs: action.Outputs[:1]}
+	for name, modify := range map[string]func(*Proposal){
+		"": func(*Proposal) {},
+		"cut": func(p *Proposal) {
+			p.Outputs, p.Approvals[0].Signatures, p.Approvals[1].Signatures = p.Outputs[:ledger.MaxRows], p.Approvals[0].Signatures[:1], p.Approvals[1].Signatures[:1]
+		},
+		"base":   func(p *Proposal) { p.Replaces = &ReplacedApproval{Outputs: p.Outputs} },
+		"expiry": func(p *Proposal) { p.ExpirySlot++ },
+	} {
+		proposal, path := approveAction(t, genesis, action), filepath.Join(t.TempDir(), "proposal")
+		modify(proposal)
+		requireNoError(t, proposal.Write(path))
+		data, err := os.ReadFile(path)
+		requireNoError(t, errors.Join(err, os.WriteFile(path, append([]byte("\ufeff"), data...), 0o600)))
+		if _, err := ReadProposal(genesis, path); (err == nil) != (name == "") {
+			t.Errorf("modification %q gave %v", name, err)
+		}
+	}
+}
+
+func TestExpiredOrRevokedApprovalsDoNotExecute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		office := connectOffice(network, "registrar")
+		expired, unsigned := approveAction(t, network.Genesis, issueAction), NewProposal(network.Genesis, issueAction, time.Now().Add(time.Hour))
+		network.AdvanceBlocks(365)
+		requireError(t, unsigned.Approve(network.Genesis, apitest.DeriveKey("approver-1")), "expired on")
+		result, err := office.SubmitProposal(t.Context(), expired)
+		requireError(t, errors.Join(append(result.Rejections, err)...), "has expired")
+
+		executed, pending := approveAction(t, network.Genesis, issueAction), approveAction(t, network.Genesis, issueAction)
+		_, err = office.SubmitProposal(t.Context(), executed)
+		replacement := NewRolesAction(ledger.RoleApprover, []chain.Key{apitest.DerivePublicKey("approver-2")}, []chain.Key{apitest.DerivePublicKey("successor")})
+		requireNoError(t, errors.Join(err, submitAction(t, office, replacement)))
+		if result, err := office.SubmitProposal(t.Context(), executed); err != nil || !result.WasExecuted {
+			t.Errorf("the executed proposal gave %+v, %v", result, err)
+		}
+		_, err = office.SubmitProposal(t.Context(), pending)
+		requireError(t, err, "is not an approver in block")
+		requireBalance(t, network, 1, 500)
+
+		proposal := NewProposal(network.Genesis, issueAction, time.Now().Add(time.Hour))
+		requireError(t, proposal.Approve(network.Genesis, apitest.DeriveKey("successor")), "pass --api")
+		proof, err := office.Client.GetRoles(t.Context())
+		requireNoError(t, err)
+		proposal.RoleProof = proof.Encode()
+		requireError(t, proposal.Approve(network.Genesis, apitest.DeriveKey("approver-2")), "not an approver")
+		requireNoError(t, proposal.Approve(network.Genesis, apitest.DeriveKey("successor")))
+	})
+}
