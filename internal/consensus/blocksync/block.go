@@ -35,8 +35,8 @@ func ParseRecord(record store.Record) (*Block, error) {
 
 // ComputeContentLimit bounds the content of a block whose body has at most maxBlockBytes.
 func ComputeContentLimit(maxBlockBytes int) int {
-	// The results of a row are never nine times as large as the row.
-	return int(min(10*int64(maxBlockBytes)+2*MaxActionsSize, protocol.MaxObjectSize))
+	// The results of a row are never 15 times as large as the row.
+	return int(min(16*int64(maxBlockBytes)+2*MaxActionsSize, protocol.MaxObjectSize))
 }
 
 // EncodeContent returns the content of a block object: the record without its proof.

@@ -44,8 +44,6 @@ type heightState struct {
 	candidateLog *store.KeyedLog
 
 	statusTimer timer
-	// overtakenAt is when a peer first claimed to have committed this height.
-	overtakenAt time.Time
 
 	buffered      []envelope
 	bufferedBytes map[chain.ValidatorID]int

@@ -203,3 +203,21 @@ func TestLateHeightHasTheFullBudget(t *testing.T) {
 		t.Fatalf("budget is %d after a halt and %d before, expected room for 150,000 payments in both", n.nodes[0].getBlockBudget(defaultUplinkBitsPerSecond), expected)
 	}
 }
+
+// The validators that are on time have prevoted nil, and are short of a quorum.
+func TestLateProposerDoesNotUploadABlockThatCannotCommit(t *testing.T) {
+	n := startLoadedNetwork(t, getHomeLink)
+	proposer := n.getProposer()
+	for step := range chain.ValidatorID(6) {
+		n.nodes[(proposer.id+step)%15].busyUntil = n.getSlotTime(6 * time.Second)
+	}
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		if shard, isShard := message.(*protocol.Shard); isShard && shard.Round == 0 {
+			t.Fatal("the late proposer streamed its block")
+		}
+		return true
+	}
+	n.runBlocks(1)
+	n.requireExecuted()
+	n.requireLastCommit(1, 8*time.Second)
+}

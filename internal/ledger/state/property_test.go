@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"maps"
 	"reflect"
 	"slices"
 	"testing"
@@ -125,6 +126,33 @@ func requireEqualExecutions(t *rapid.T, actual, expected *Execution) {
 	}
 }
 
+// requireValidChunks builds a body as a proposer does, which cannot take back a chunk that it has sent.
+func requireValidChunks(t *rapid.T, f *fixture, transactions []ledger.Transaction, maxChunkBytes int) {
+	t.Helper()
+	groups := map[int][]ledger.Transaction{}
+	for _, transaction := range transactions {
+		contents, err := transaction.Decode()
+		requireNoError(t, err)
+		key := -1
+		if contents.Kind.GetClass() == ledger.ClassAccount {
+			key = int(contents.Account)
+		}
+		groups[key] = append(groups[key], transaction)
+	}
+	height := f.state.summary.Height + 1
+	builder := f.state.NewBodyBuilder(height)
+	var chunks []Chunk
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		chunk, _ := builder.BuildChunk(f.checkTransactions(groups[key]...), maxChunkBytes)
+		chunks = append(chunks, chunk)
+	}
+	proposed, err := f.state.ExecuteChunks(height, chunks)
+	requireNoError(t, err)
+	replayed, err := f.state.Replay(height, proposed.Body)
+	requireNoError(t, err)
+	requireEqualExecutions(t, replayed, proposed)
+}
+
 // TestRandomChains checks order independence, idempotence, snapshots, conservation,
 // at-most-once execution and paged history over all transaction kinds.
 func TestRandomChains(t *testing.T) {
@@ -164,6 +192,7 @@ func TestRandomChains(t *testing.T) {
 				requireEqualExecutions(t, replayed, execution)
 			}
 
+			requireValidChunks(t, f, transactions, maxBodyBytes)
 			for _, executed := range f.commitExecution(execution) {
 				expected.applyTransaction(t, execution.Height, executed)
 			}
