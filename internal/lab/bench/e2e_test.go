@@ -111,6 +111,23 @@ func TestEndToEndSeveralHostsPassWithDigests(t *testing.T) {
 	}
 }
 
+func TestEndToEndCarriedPaymentsOfOfflinePayersPassBothCheckers(t *testing.T) {
+	t.Parallel()
+	executable, directory := buildExecutable(t), t.TempDir()
+	path := filepath.Join(directory, "scenario.toml")
+	requireNoError(t, os.WriteFile(path, []byte(`drain_s = 60
+validators.count = 6
+phones = { count = 200, mean_online_s = 1000, mean_offline_s = 1000 }
+phases = [{ duration_s = 20, tx_per_s = 5, carried_share = 1 }]`), 0o600))
+	runCommand(t, executable, "bench", path, "--out", directory)
+	runCommand(t, executable, "bench", "promises", directory)
+	var result summary.Summary
+	requireNoError(t, record.ReadJSON(filepath.Join(directory, record.SummaryFile), &result))
+	if result.Offered == 0 || result.Carried.Confirmed != result.Offered {
+		t.Errorf("the summary is\n%v", &result)
+	}
+}
+
 func TestEndToEndDemoConfirmsAPaymentAndRemovesItsFiles(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -95,7 +95,7 @@ func checkDeadlines(r *evidence, report *Report) {
 		switch {
 		case toldMs <= p.OfferedMs+deadlineMs+clockToleranceMs:
 		case toldMs <= extendDeadline(p.OfferedMs, crashes)+clockToleranceMs:
-			excusedSenders[p.Sender] = true
+			excusedSenders[p.GetSendingPhone()] = true
 		default:
 			report.addViolationf(RuleMissedDeadline, "%v had no status for %d ms, expected at most %d", p, toldMs-p.OfferedMs, deadlineMs)
 		}

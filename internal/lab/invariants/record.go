@@ -71,7 +71,7 @@ func (r *evidence) validate() error {
 	}
 	accountCount := uint32(len(r.Balances))
 	for index, p := range r.Payments {
-		if max(p.Sender, p.Recipient) >= accountCount || p.OfferedMs < 0 {
+		if max(p.Sender, p.Recipient, p.GetSendingPhone()) >= accountCount || p.OfferedMs < 0 {
 			return fmt.Errorf("payments.jsonl, line %d: %v has an unknown account or a negative time", index+1, p)
 		}
 		if isValid := isOutcome(p.Status) && p.FinalMs != nil || p.Status == record.StatusUnconfirmed && p.FinalMs == nil; !isValid {

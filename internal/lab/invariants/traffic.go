@@ -113,6 +113,7 @@ func checkIndependence(r *evidence, c *capture, phonesByLink map[string][]int, r
 		for _, p := range r.Payments {
 			if window := findWindow(p.OfferedMs) + lag; window >= 0 && window < int64(c.windowCount) {
 				isPaying[int(p.Sender)*c.windowCount+int(window)] = true
+				isPaying[int(p.GetSendingPhone())*c.windowCount+int(window)] = true
 			}
 		}
 		for counter, name := range counterNames {

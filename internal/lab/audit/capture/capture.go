@@ -94,7 +94,7 @@ func Load(directory string) (*Capture, error) {
 		return nil, err
 	}
 	isUnknown := func(account uint32) bool { return int(account) >= s.Phones.Count }
-	if slices.ContainsFunc(stored.Payments, func(p record.Payment) bool { return isUnknown(p.Sender) }) ||
+	if slices.ContainsFunc(stored.Payments, func(p record.Payment) bool { return isUnknown(max(p.Sender, p.GetSendingPhone())) }) ||
 		slices.ContainsFunc(stored.Ledger, func(t record.Transaction) bool { return isUnknown(t.Sender) }) {
 		return nil, fmt.Errorf("%s: a sender is not below phones.count = %d", directory, s.Phones.Count)
 	}

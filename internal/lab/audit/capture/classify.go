@@ -80,7 +80,7 @@ func (c *Capture) countOffers() [][]int {
 	}
 	for _, payment := range c.Payments {
 		if slot := int(payment.OfferedMs) / c.getSlotMs(); slot >= 0 && slot < c.countSlots() {
-			offers[*cmp.Or(payment.Carrier, &payment.Sender)][slot]++
+			offers[payment.GetSendingPhone()][slot]++
 		}
 	}
 	return offers

@@ -15,6 +15,8 @@ import (
 // outcomeTable collects what the clients report. A payment's idempotency key is the index of its first row.
 type outcomeTable struct {
 	payments []workload.Payment
+	// hasFinalCarried signals that finalCarried has grown.
+	hasFinalCarried chan struct{}
 
 	mutex          sync.Mutex
 	loadStart      time.Time
@@ -22,10 +24,19 @@ type outcomeTable struct {
 	offeredCount   int
 	finalCount     int
 	contradictions []string
+	// carriedIndexes maps the transaction id of a carried payment to its index.
+	carriedIndexes map[string]int
+	// payerRows holds the payers' final reports of carried payments. A payer that is online may learn an outcome first.
+	payerRows map[int]client.Row
+	// finalCarried holds the final carried payments until takeFinalCarried.
+	finalCarried []client.Carried
 }
 
 func newOutcomeTable(payments []workload.Payment) *outcomeTable {
-	return &outcomeTable{payments: payments, outcomes: make([]Outcome, len(payments))}
+	return &outcomeTable{
+		payments: payments, outcomes: make([]Outcome, len(payments)),
+		hasFinalCarried: make(chan struct{}, 1), carriedIndexes: map[string]int{}, payerRows: map[int]client.Row{},
+	}
 }
 
 func (t *outcomeTable) buildOrder(firstIndex int) client.Order {
@@ -66,8 +77,63 @@ func (t *outcomeTable) recordUpdate(update client.Payment) {
 	}
 	elapsedMs := now.Sub(t.loadStart).Milliseconds() - t.payments[firstIndex].OfferedMs
 	for i, row := range update.Rows {
-		t.recordRow(firstIndex+i, row, elapsedMs)
+		if !t.outcomes[firstIndex+i].IsCarried {
+			t.recordRow(firstIndex+i, row, elapsedMs)
+		} else if row.Status.IsFinal() {
+			t.payerRows[firstIndex+i] = row
+			t.comparePayerRow(firstIndex + i)
+		}
 	}
+}
+
+func (t *outcomeTable) recordCarrier(index int, transactionID string, carrier uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.carriedIndexes[transactionID], t.outcomes[index].TransactionID = index, transactionID
+	t.outcomes[index].IsCarried, t.outcomes[index].Carrier = true, carrier
+}
+
+// recordCarriedUpdate is the clients' OnCarriedUpdate callback.
+func (t *outcomeTable) recordCarriedUpdate(update client.Carried) {
+	now := time.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index, found := t.carriedIndexes[update.ID]
+	if !found || update.Output != t.buildOrder(index).Outputs[0] || update.Sender != t.payments[index].Sender {
+		t.contradictions = append(t.contradictions, fmt.Sprintf("a carrier reports %+v, which was never offered", update))
+		return
+	}
+	t.recordRow(index, client.Row{Status: update.Status, TransactionID: update.ID}, now.Sub(t.loadStart).Milliseconds()-t.payments[index].OfferedMs)
+	if update.Status.IsFinal() {
+		t.comparePayerRow(index)
+		t.finalCarried = append(t.finalCarried, update)
+		select {
+		case t.hasFinalCarried <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// comparePayerRow compares the payer's outcome of a carried payment with the carrier's, once both have one.
+func (t *outcomeTable) comparePayerRow(index int) {
+	if row, found := t.payerRows[index]; found && t.outcomes[index].Final {
+		t.recordRow(index, row, 0)
+	}
+}
+
+// isFinalForPayer reports whether the payer of a carried payment has verified its outcome.
+func (t *outcomeTable) isFinalForPayer(index int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, found := t.payerRows[index]
+	return found
+}
+
+func (t *outcomeTable) takeFinalCarried() (final []client.Carried) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	final, t.finalCarried = t.finalCarried, nil
+	return final
 }
 
 func (t *outcomeTable) recordRow(index int, row client.Row, elapsedMs int64) {

@@ -39,3 +39,20 @@ func TestOutcomesKeepTheFirstReportOfEachRow(t *testing.T) {
 		}
 	})
 }
+
+func TestCarriedPaymentTakesTheCarriersOutcomeAndIsComparedWithThePayers(t *testing.T) {
+	for payerStatus, expectedContradictions := range map[client.Status]int{client.StatusConfirmed: 0, client.StatusRejected: 1} {
+		table := newOutcomeTable([]workload.Payment{{Sender: 1, Recipient: 2, Amount: 5, RowCount: 1, IsCarried: true}})
+		table.recordCarrier(0, "id", 7)
+		table.recordUpdate(client.Payment{Key: "0", Rows: []client.Row{{Status: payerStatus, TransactionID: "id"}}})
+		if table.getProgress().FinalCount != 0 || !table.isFinalForPayer(0) {
+			t.Fatal("the payer's report counts as the carrier's")
+		}
+		table.recordCarriedUpdate(client.Carried{ID: "id", Sender: 1, Output: client.Output{Recipient: 2, Amount: 5}, Status: client.StatusConfirmed})
+		result := table.buildResult(false)
+		payment := result.Outcomes[0].Describe(table.payments[0], "")
+		if payment.Status != "confirmed" || payment.GetSendingPhone() != 7 || len(result.Contradictions) != expectedContradictions || len(table.takeFinalCarried()) != 1 {
+			t.Errorf("payer reports %s: the result is %+v", payerStatus, result)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package phones
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -11,8 +12,18 @@ import (
 type phone struct {
 	config client.Config
 	link   string
-	// outageCount is the number of offline periods and crashes in effect.
-	outageCount int
+	// isOffline is set during an offline period, and crashCount is the number of crashes in effect.
+	isOffline  bool
+	crashCount int
+	// carriedCount is the number of open payments that the phone carries. They keep it online.
+	carriedCount int
+	// orderCount is the number of orders that were handed to the client, as payments or for a code.
+	orderCount int
+	// heldCodes holds the indexes of carried payments that are not signed yet, and openCodes those without an outcome.
+	heldCodes []int
+	openCodes []openCode
+	// receipts holds the receipt codes that the phone has not verified yet.
+	receipts []receipt
 	// backlog holds the orders that were offered during an outage.
 	backlog []client.Order
 
@@ -52,6 +63,9 @@ func (p *phone) open() error {
 	for _, payment := range opened.ListPayments() {
 		p.config.OnUpdate(payment)
 	}
+	for _, carried := range opened.ListCarried() {
+		p.config.OnCarriedUpdate(carried)
+	}
 	backlog := p.backlog
 	p.backlog = nil
 	for _, order := range backlog {
@@ -74,20 +88,25 @@ func (p *phone) offer(order client.Order) error {
 		p.backlog = append(p.backlog, order)
 		return nil
 	}
+	p.orderCount++
 	if _, err := p.client.Pay(order); err != nil {
 		return fmt.Errorf("phone %d refused a payment of %d rows: %w", p.config.Credentials.Account, len(order.Outputs), err)
 	}
 	return nil
 }
 
-func (p *phone) beginOutage() error {
-	p.outageCount++
-	return p.close()
-}
+func (p *phone) shouldRun() bool { return p.crashCount == 0 && (!p.isOffline || p.carriedCount > 0) }
 
-func (p *phone) endOutage() error {
-	if p.outageCount--; p.outageCount > 0 {
-		return nil
+// useClient calls use with the running client, or with one that is opened without a network for this call.
+func (p *phone) useClient(use func(*client.Client) error) error {
+	if p.client != nil {
+		return use(p.client)
 	}
-	return p.open()
+	config := p.config
+	config.Offline = true
+	opened, err := client.Open(config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(opened), opened.Close())
 }

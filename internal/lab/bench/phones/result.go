@@ -53,6 +53,9 @@ type Outcome struct {
 	LatencyMs       int64
 	// OverdueMs is the time from the arrival to the first report of a missed deadline, or 0.
 	OverdueMs int64
+	// Carrier is set if IsCarried.
+	IsCarried bool
+	Carrier   uint32
 }
 
 // Describe combines o with the offered payment into a line of the record.
@@ -66,6 +69,9 @@ func (o Outcome) Describe(offered workload.Payment, link string) record.Payment 
 	}
 	if o.TransactionID != "" {
 		payment.TransactionID = new(o.TransactionID)
+	}
+	if o.IsCarried {
+		payment.Carrier = new(o.Carrier)
 	}
 	if o.OverdueMs != 0 {
 		payment.UnconfirmedMs = new(offered.OfferedMs + o.OverdueMs)

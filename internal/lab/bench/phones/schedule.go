@@ -3,6 +3,8 @@ package phones
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -16,8 +18,10 @@ type eventKind uint8
 // Events of one instant run in this order.
 const (
 	eventMeasure eventKind = iota
-	eventBeginOutage
-	eventEndOutage
+	eventGoOffline
+	eventCrash
+	eventGoOnline
+	eventRestart
 	eventOffer
 )
 
@@ -41,7 +45,7 @@ func (w *worker) listEvents() []event {
 	}
 	for account := w.index; account < s.Phones.Count; account += w.plan.WorkerCount {
 		for start, end := range workload.DrawOfflinePeriods(s, account, limit) {
-			events = append(events, event{start, eventBeginOutage, account}, event{end, eventEndOutage, account})
+			events = append(events, event{start, eventGoOffline, account}, event{end, eventGoOnline, account})
 		}
 	}
 	for i := range s.Faults {
@@ -61,9 +65,9 @@ func (w *worker) appendCrashes(events []event, faultIndex int) []event {
 			continue
 		}
 		start := fault.ComputeStart(rank)
-		events = append(events, event{start, eventBeginOutage, account})
+		events = append(events, event{start, eventCrash, account})
 		if fault.Duration > 0 {
-			events = append(events, event{start + fault.Duration.Duration(), eventEndOutage, account})
+			events = append(events, event{start + fault.Duration.Duration(), eventRestart, account})
 		}
 	}
 	return events
@@ -72,14 +76,13 @@ func (w *worker) appendCrashes(events []event, faultIndex int) []event {
 // runEvents runs the events until ctx is done. It is open-loop: an event that is late runs at once,
 // and its latency still counts from the scheduled time.
 func (w *worker) runEvents(ctx context.Context, events []event, loadStart time.Time) (totals Totals, err error) {
-	var previous, onlineTime, startCPUTime time.Duration
+	var startCPUTime time.Duration
 	var startBytes uint64
 	for _, e := range events {
-		if !process.SleepUntil(ctx, loadStart.Add(e.at)) {
-			break
+		if err := w.waitForEvent(ctx, loadStart.Add(e.at)); err != nil || ctx.Err() != nil {
+			return totals, err
 		}
-		onlineTime += (e.at - previous) * time.Duration(w.onlineCount)
-		previous, totals.MaxLag = e.at, max(totals.MaxLag, time.Since(loadStart)-e.at)
+		totals.MaxLag = max(totals.MaxLag, time.Since(loadStart)-e.at)
 		switch {
 		case e.kind != eventMeasure:
 			if err := w.applyEvent(e); err != nil {
@@ -87,29 +90,80 @@ func (w *worker) runEvents(ctx context.Context, events []event, loadStart time.T
 			}
 		case e.at == 0:
 			startBytes, startCPUTime = w.traffic.byteCount.Load(), process.ReadOwnUsage().CPUTime
+			w.online.total, w.online.since = 0, time.Now()
 		default:
-			totals.Bytes, totals.OnlineTime = w.traffic.byteCount.Load()-startBytes, onlineTime
+			w.online.addPhones(0)
+			totals.Bytes, totals.OnlineTime = w.traffic.byteCount.Load()-startBytes, w.online.total
 			totals.CPUCores = float64(process.ReadOwnUsage().CPUTime-startCPUTime) / float64(e.at)
 		}
 	}
-	<-ctx.Done()
-	return totals, nil
+	return totals, w.waitForEvent(ctx, time.Now().Add(math.MaxInt64/2))
+}
+
+// waitForEvent returns receipts until deadline or until ctx is done.
+func (w *worker) waitForEvent(ctx context.Context, deadline time.Time) error {
+	if !time.Now().Before(deadline) {
+		return nil
+	}
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return w.returnReceipts()
+		case <-timer.C:
+			return nil
+		case <-w.outcomes.hasFinalCarried:
+			if err := w.returnReceipts(); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 func (w *worker) applyEvent(e event) error {
 	if e.kind == eventOffer {
 		w.outcomes.countOffer(e.subject)
-		return w.getPhone(int(w.outcomes.payments[e.subject].Sender)).offer(w.outcomes.buildOrder(e.subject))
+		payment := w.outcomes.payments[e.subject]
+		if payment.IsCarried {
+			return w.offerCode(w.getPhone(int(payment.Sender)), e.subject)
+		}
+		return w.getPhone(int(payment.Sender)).offer(w.outcomes.buildOrder(e.subject))
 	}
 	p := w.getPhone(e.subject)
-	if e.kind == eventBeginOutage {
-		if p.outageCount == 0 {
-			w.onlineCount--
-		}
-		return p.beginOutage()
+	switch e.kind {
+	case eventCrash:
+		p.crashCount++
+	case eventRestart:
+		p.crashCount--
+	default:
+		p.isOffline = e.kind == eventGoOffline
 	}
-	if p.outageCount == 1 {
-		w.onlineCount++
+	return w.updatePhone(p)
+}
+
+// updatePhone opens or closes the phone's client as its state requires, and does what the phone had put off.
+func (w *worker) updatePhone(p *phone) (err error) {
+	switch isRunning := p.client != nil; {
+	case isRunning && !p.shouldRun():
+		w.online.addPhones(-1)
+		err = p.close()
+	case !isRunning && p.shouldRun():
+		w.online.addPhones(1)
+		err = p.open()
 	}
-	return p.endOutage()
+	return errors.Join(err, w.acceptReceipts(p), w.releaseCodes(p))
+}
+
+// onlineMeter integrates the number of running phones over time.
+type onlineMeter struct {
+	phoneCount int
+	since      time.Time
+	total      time.Duration
+}
+
+func (m *onlineMeter) addPhones(count int) {
+	now := time.Now()
+	m.total += now.Sub(m.since) * time.Duration(m.phoneCount)
+	m.phoneCount, m.since = m.phoneCount+count, now
 }

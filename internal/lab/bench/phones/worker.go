@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"sync"
@@ -41,12 +42,15 @@ type worker struct {
 	genesis *chain.Genesis
 	index   int
 
-	network     *client.Network
-	links       *netem.PhoneNetwork
-	phones      []phone
-	onlineCount int
-	outcomes    *outcomeTable
-	traffic     trafficMeter
+	network  *client.Network
+	links    *netem.PhoneNetwork
+	phones   []phone
+	online   onlineMeter
+	outcomes *outcomeTable
+	traffic  trafficMeter
+	// carried holds the open carried payments by transaction id.
+	carried       map[string]carriedPayment
+	carrierRandom *rand.Rand
 }
 
 // RunWorker runs the phones of one worker until input ends or ctx is done.
@@ -94,7 +98,7 @@ func newWorker(options Options) (*worker, error) {
 	if options.Index < 0 || options.Index >= p.WorkerCount {
 		return nil, fmt.Errorf("worker index is %d, expected 0 to %d", options.Index, p.WorkerCount-1)
 	}
-	w := &worker{plan: p, index: options.Index}
+	w := &worker{plan: p, index: options.Index, carried: map[string]carriedPayment{}, carrierRandom: workload.NewCarrierStream(p.Scenario, options.Index)}
 	genesisData, err := os.ReadFile(options.GenesisPath)
 	if err != nil {
 		return nil, err
@@ -110,8 +114,8 @@ func newWorker(options Options) (*worker, error) {
 		return nil, err
 	}
 	w.outcomes = newOutcomeTable(load.Payments)
-	w.onlineCount = (p.Scenario.Phones.Count - w.index + p.WorkerCount - 1) / p.WorkerCount
-	w.phones = make([]phone, w.onlineCount)
+	w.online.phoneCount = (p.Scenario.Phones.Count - w.index + p.WorkerCount - 1) / p.WorkerCount
+	w.phones = make([]phone, w.online.phoneCount)
 	w.traffic.capture, w.traffic.origin = p.Scenario.Capture, time.Now()
 	w.links, err = netem.NewPhoneNetwork()
 	return w, err
@@ -148,11 +152,12 @@ func (w *worker) openPhones() error {
 		w.phones[i].link = linkNames[account]
 		config := &w.phones[i].config
 		*config = client.Config{
-			Network:   w.network,
-			Store:     &client.MemoryStore{},
-			Listen:    buildListenFunc(w.links, profile, address, workload.DrawLinkSeed(s, "phone", account), w.traffic.buildObserver(uint32(account))),
-			OnUpdate:  w.outcomes.recordUpdate,
-			WallClock: func() time.Time { return time.Now().Add(skew) },
+			Network:         w.network,
+			Store:           &client.MemoryStore{},
+			Listen:          buildListenFunc(w.links, profile, address, workload.DrawLinkSeed(s, "phone", account), w.traffic.buildObserver(uint32(account))),
+			OnUpdate:        w.outcomes.recordUpdate,
+			OnCarriedUpdate: w.outcomes.recordCarriedUpdate,
+			WallClock:       func() time.Time { return time.Now().Add(skew) },
 			// The load is open-loop, so a backlog must show as latency and not as a refusal.
 			MaxQueuedRows:   math.MaxInt32,
 			DiscardReceipts: true,

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 )
@@ -52,6 +53,9 @@ func (p Payment) GetTransactionID() string {
 	}
 	return *p.TransactionID
 }
+
+// GetSendingPhone returns the carrier, or the sender if there is none.
+func (p Payment) GetSendingPhone() uint32 { return *cmp.Or(p.Carrier, &p.Sender) }
 
 func (p Payment) String() string {
 	return fmt.Sprintf("payment of %d from %d to %d (%s, offered_ms %d, tx %q)", p.Amount, p.Sender, p.Recipient, p.Link, p.OfferedMs, p.GetTransactionID())

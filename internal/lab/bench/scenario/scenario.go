@@ -73,6 +73,8 @@ type Phase struct {
 	// ListShare is the share of payments that are rows of lists of 2 to ListMaxRows rows.
 	ListShare   float64 `toml:"list_share"`
 	ListMaxRows int     `toml:"list_max_rows"`
+	// CarriedShare is the share of single payments that another phone sends for the payer.
+	CarriedShare float64 `toml:"carried_share"`
 }
 
 // Action is the kind of a fault.

@@ -58,6 +58,7 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 		{"2g = 0.5", "2g = 0.2", "sum to 0.7"},
 		{"tx_per_s = 2.5", "tx_per_s = nan", "phases[0].tx_per_s"},
 		{"tx_per_s = 2.5", "list_share = 0.5", "list_max_rows"},
+		{"tx_per_s = 2.5", "carried_share = 90", "phases[0].carried_share"},
 		{`"kill"`, `"explode"`, "faults[0].action"},
 		{`"kill"`, `"crash_phones"`, "do not apply"},
 		{"proposer = true", "layer = 2\ncount = 3", "faults[0].count is 3, expected 1 to 2"},

@@ -98,6 +98,7 @@ func (v *validation) checkPhase(prefix string, phase Phase) {
 	v.requireRange(prefix+"sender_zipf", phase.SenderZipf, 0, maxZipf)
 	v.requireRange(prefix+"recipient_zipf", phase.RecipientZipf, 0, maxZipf)
 	v.requireRange(prefix+"list_share", phase.ListShare, 0, 1)
+	v.requireRange(prefix+"carried_share", phase.CarriedShare, 0, 1)
 	if phase.ListShare > 0 {
 		v.requireRange(prefix+"list_max_rows", float64(phase.ListMaxRows), 2, maxListRows)
 	}

@@ -44,6 +44,7 @@ type Summary struct {
 	Links   map[string]Group `json:"links"`
 	Lists   Group            `json:"lists"`
 	Singles Group            `json:"singles"`
+	Carried Group            `json:"carried"`
 	Faults  []FaultWindow    `json:"faults"`
 	Usage
 	PhoneBytesPerHour float64 `json:"phone_bytes_per_hour"`
@@ -75,6 +76,7 @@ func Build(input Input) *Summary {
 		Links:           map[string]Group{},
 		Lists:           summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows > 0 }),
 		Singles:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
+		Carried:         summarizeGroup(payments, func(p *record.Payment) bool { return p.Carrier != nil }),
 		Faults:          input.summarizeFaults(),
 		Usage:           resources.measureRun(),
 		PhoneCPUCores:   input.PhoneCPUCores,
@@ -113,6 +115,9 @@ func (s *Summary) String() string {
 	if s.Lists.Offered > 0 {
 		printGroup("single payments", s.Singles)
 		printGroup("list rows", s.Lists)
+	}
+	if s.Carried.Offered > 0 {
+		printGroup("carried payments", s.Carried)
 	}
 	for _, fault := range s.Faults {
 		printGroup(fault.formatName(), fault.Group, "; ", fault.Backlog)

@@ -17,7 +17,8 @@ type Payment struct {
 	Sender, Recipient uint32
 	// RowCount is the number of consecutive payments, this one among them, that are handed to the
 	// client in one call. It is 1 for a single payment.
-	RowCount int32
+	RowCount  int32
+	IsCarried bool
 }
 
 // Workload is a scenario's payments in order of arrival.
@@ -41,12 +42,12 @@ func Build(s *scenario.Scenario, includeSender func(sender uint32) bool) (*Workl
 	w := &Workload{}
 	for i, phase := range s.Phases {
 		senders, recipients := newZipf(senderRanks, phase.SenderZipf), newZipf(recipientRanks, phase.RecipientZipf)
-		w.appendPhase(phase, newStream(s.Seed, "phase", i), senders, recipients, includeSender)
+		w.appendPhase(phase, newStream(s.Seed, "phase", i), newStream(s.Seed, "carried", i), senders, recipients, includeSender)
 	}
 	return w, nil
 }
 
-func (w *Workload) appendPhase(phase scenario.Phase, random *rand.Rand, senders, recipients zipf, includeSender func(uint32) bool) {
+func (w *Workload) appendPhase(phase scenario.Phase, random, carriedRandom *rand.Rand, senders, recipients zipf, includeSender func(uint32) bool) {
 	startMs := w.Duration.Milliseconds()
 	w.Duration += phase.Duration.Duration()
 	meanRowCount := float64(2+phase.ListMaxRows) / 2
@@ -63,6 +64,7 @@ func (w *Workload) appendPhase(phase scenario.Phase, random *rand.Rand, senders,
 		if random.Float64()*arrivalRate < listRate {
 			payment.RowCount = int32(2 + random.IntN(phase.ListMaxRows-1))
 		}
+		payment.IsCarried = phase.CarriedShare > 0 && payment.RowCount == 1 && carriedRandom.Float64() < phase.CarriedShare
 		included := includeSender(payment.Sender)
 		for range payment.RowCount {
 			payment.Recipient = payment.Sender

@@ -63,6 +63,11 @@ func DrawLinkSeed(s *scenario.Scenario, hostKind string, index int) uint64 {
 	return newStream(s.Seed, "link of "+hostKind, index).Uint64() >> 1 // TOML integers have 63 bits
 }
 
+// NewCarrierStream returns the generator from which a phone worker draws carriers.
+func NewCarrierStream(s *scenario.Scenario, worker int) *rand.Rand {
+	return newStream(s.Seed, "carriers", worker)
+}
+
 // DrawClockSkew returns the error of a phone's wall clock.
 func DrawClockSkew(s *scenario.Scenario, phone int) time.Duration {
 	return (s.Phones.ClockSkew * scenario.Seconds(2*newStream(s.Seed, "clock skew", phone).Float64()-1)).Duration()

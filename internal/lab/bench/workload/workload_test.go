@@ -78,7 +78,7 @@ func includeAll(uint32) bool { return true }
 
 func TestTraceGroupsRowsIntoLists(t *testing.T) {
 	w, err := readTrace(strings.NewReader("\ufeff"+traceHeader+"9,1,3,30\n5,2,1,7\n9,0,1,1\n9, 1,2,20\n"), 4, includeAll)
-	expected := []Payment{{5, 7, 2, 1, 1}, {9, 1, 0, 1, 1}, {9, 30, 1, 3, 2}, {9, 20, 1, 2, 2}}
+	expected := []Payment{{5, 7, 2, 1, 1, false}, {9, 1, 0, 1, 1, false}, {9, 30, 1, 3, 2, false}, {9, 20, 1, 2, 2, false}}
 	if err != nil || !slices.Equal(w.Payments, expected) || w.Duration != 9*time.Millisecond {
 		t.Errorf("readTrace returned %+v, %v; expected %+v", w, err, expected)
 	}
@@ -151,5 +151,30 @@ func TestValidatorLinksMatchShares(t *testing.T) {
 	}
 	if counts["home"] != 204 || counts["slow"] != 36 {
 		t.Errorf("link counts are %v, expected 204 home and 36 slow", counts)
+	}
+}
+
+func TestCarriedShareMarksSinglePaymentsAndChangesNoOtherDraw(t *testing.T) {
+	s := &scenario.Scenario{Phones: scenario.Phones{Count: 100}, Phases: []scenario.Phase{{Duration: 100, PaymentsPerSecond: 100, ListShare: 0.5, ListMaxRows: 5}}}
+	direct, directErr := Build(s, nil)
+	s.Phases[0].CarriedShare = 0.9
+	carried, err := Build(s, nil)
+	if err != nil || directErr != nil || len(carried.Payments) != len(direct.Payments) {
+		t.Fatalf("the workloads differ in length, or failed with %v, %v", directErr, err)
+	}
+	var singleCount, carriedCount float64
+	for i, payment := range carried.Payments {
+		if payment.RowCount == 1 {
+			singleCount++
+			if payment.IsCarried {
+				carriedCount, payment.IsCarried = carriedCount+1, false
+			}
+		}
+		if payment != direct.Payments[i] {
+			t.Fatalf("payment %d is %+v, expected %+v", i, payment, direct.Payments[i])
+		}
+	}
+	if share := carriedCount / singleCount; share < 0.88 || share > 0.92 {
+		t.Errorf("%.3f of the single payments are carried, expected 0.9", share)
 	}
 }
