@@ -1,13 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"crypto/cipher"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -37,23 +34,18 @@ var (
 	ErrStoreCorrupt = errors.New("client: wallet is corrupt")
 )
 
-// wallet.key holds the random data key, encrypted under the passphrase. wallet.data holds
-// all records and is replaced atomically on each commit, so deleted history does not linger in it.
+// wallet.key holds the random data key, encrypted under the passphrase. segments.go describes wallet.data.
 const (
 	keyFileName  = "wallet.key"
 	dataFileName = "wallet.data"
 	lockFileName = "wallet.lock"
 
-	keyFileMagic  = "mxlwkey\x01"
-	dataFileMagic = "mxlwdat\x01"
+	keyFileMagic = "mxlwkey\x01"
 
 	saltSize      = 16
 	keyHeaderSize = len(keyFileMagic) + 4 + 1 + saltSize
 	sealOverhead  = chacha20poly1305.NonceSizeX + chacha20poly1305.Overhead
 	keyFileSize   = keyHeaderSize + chacha20poly1305.KeySize + sealOverhead + sha256.Size
-
-	// dataPadding hides the number of payments from someone who sees only the file's size.
-	dataPadding = 64 << 10
 
 	argonLanes        = 4
 	maxArgonMemoryKiB = 1 << 20
@@ -71,12 +63,14 @@ var defaultKeyDerivation = keyDerivation{memoryKiB: 64 << 10, passes: 3}
 
 // FileStore is a Store in one directory, encrypted under a passphrase.
 type FileStore struct {
-	mutex   sync.Mutex
-	files   vfs.FS
-	lock    io.Closer
-	aead    cipher.AEAD // nil once closed
-	records map[string][]byte
-	buffer  []byte // the last ciphertext, whose memory the next commit reuses
+	mutex             sync.Mutex
+	files             vfs.FS
+	lock              io.Closer
+	aead              cipher.AEAD // nil once closed
+	records           map[string][]byte
+	segments          []segment
+	commitsUntilMerge int
+	buffer            []byte // the last ciphertext, whose memory the next commit reuses
 }
 
 // CreateFileStore creates an empty wallet in directory, and the directory itself if needed.
@@ -151,14 +145,9 @@ func openStore(files vfs.FS, passphrase string) (*FileStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	dataFile, err := vfs.ReadFile(files, dataFileName)
-	if err != nil {
-		return nil, fmt.Errorf("%w: read %s: %w", ErrStoreCorrupt, dataFileName, err)
-	}
 	store := &FileStore{files: files, aead: newAEAD(dataKey), records: make(map[string][]byte)}
-	plaintext, ok := openBlob(store.aead, len(dataFileMagic), dataFile)
-	if !ok || json.Unmarshal(plaintext, &store.records) != nil {
-		return nil, fmt.Errorf("%w: %s fails authentication; restore the wallet from its recovery phrase", ErrStoreCorrupt, dataFileName)
+	if err := store.readSegments(); err != nil {
+		return nil, err
 	}
 	return store, nil
 }
@@ -253,36 +242,11 @@ func (s *FileStore) Commit(changes map[string][]byte) error {
 	if s.aead == nil {
 		return ErrClosed
 	}
-	plaintext := s.buffer[:0]
-	plaintext = append(plaintext, '{')
-	for key, value := range s.records {
-		if _, isChanged := changes[key]; !isChanged {
-			plaintext = appendMember(plaintext, key, value)
-		}
-	}
-	for key, value := range changes {
-		if value != nil {
-			plaintext = appendMember(plaintext, key, value)
-		}
-	}
-	plaintext = append(bytes.TrimSuffix(plaintext, []byte(",")), '}')
-	// JSON allows trailing white space.
-	plaintext = append(plaintext, bytes.Repeat([]byte{' '}, dataPadding-len(plaintext)%dataPadding)...)
-	nonce := generateNonce()
-	s.buffer = s.aead.Seal(plaintext[:0], nonce, plaintext, []byte(dataFileMagic))
-	if err := vfs.WriteFileAtomic(s.files, dataFileName, []byte(dataFileMagic), nonce, s.buffer); err != nil {
-		return fmt.Errorf("client: write %s: %w", dataFileName, err)
+	if err := s.writeSegment(changes); err != nil {
+		return err
 	}
 	applyChanges(s.records, changes)
 	return nil
-}
-
-// appendMember appends one member of a JSON object and a comma. Every commit encodes all records within
-// Config.PrepareTime, and json.Marshal of the map sorts and allocates too much (journal/interface-timing.md).
-func appendMember(buffer []byte, key string, value []byte) []byte {
-	quotedKey, _ := json.Marshal(key) // A string always encodes.
-	buffer = append(append(buffer, quotedKey...), `:"`...)
-	return append(base64.StdEncoding.AppendEncode(buffer, value), `",`...)
 }
 
 // Close releases the directory. Close the Client that uses the store first.
@@ -323,8 +287,8 @@ func wipeFiles(files vfs.FS) error {
 		return fmt.Errorf("client: open %s: %w", keyFileName, err)
 	}
 	_, err = keyFile.WriteAt(make([]byte, keyFileSize), 0)
-	err = errors.Join(err, keyFile.Sync(), keyFile.Close())
-	for _, name := range []string{keyFileName + vfs.TemporarySuffix, dataFileName + vfs.TemporarySuffix, dataFileName, keyFileName} {
+	err = errors.Join(err, keyFile.Sync(), keyFile.Close(), removeSegments(files, 0))
+	for _, name := range []string{keyFileName + vfs.TemporarySuffix, keyFileName} {
 		if removeErr := files.Remove(name); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}

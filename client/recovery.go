@@ -28,7 +28,7 @@ func (w *wallet) applyForeign(entries []foreignEntry) {
 	for _, entry := range entries {
 		// After one unrecognised list every loaded row is held, so further searches would only cost time.
 		isList := entry.Transaction == nil
-		if isCancel(entry.Transaction) || !(isList && isSearchFutile) && w.recognizeEntry(entry, w.open) {
+		if isCancel(entry.Transaction) || (!isList || !isSearchFutile) && w.recognizeEntry(entry, w.open) {
 			continue
 		}
 		unknown, isSearchFutile = append(unknown, *entry.SentEntry), isSearchFutile || isList

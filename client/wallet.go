@@ -173,7 +173,7 @@ func (w *wallet) stageTransaction(transaction *transactionRecord) {
 func (w *wallet) markChanged(changed *payment) {
 	if changed.committed == nil {
 		changed.committed = new(changed.Payment)
-		changed.Rows, w.changed = slices.Clone(changed.Rows), append(w.changed, changed)
+		changed.committed.Rows, w.changed = slices.Clone(changed.Rows), append(w.changed, changed)
 	}
 }
 

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func openOfflineClient(t testing.TB, network *Network, store Store) *Client {
+	t.Helper()
+	credentials := Credentials{Enrolled: true, AccountSeed: getAccountSeed(0), DeviceKey: [32]byte{1}}
+	var err error
+	credentials.Token, err = getTestIssuer().IssueUnblinded(credentials.GetDevicePublicKey())
+	requireNoError(t, err)
+	wallet, err := Open(Config{Network: network, Store: store, Credentials: credentials, Offline: true})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, wallet.Close()) })
+	return wallet
+}
+
+func TestIdempotencyKeyIsRememberedAfterMoreThan10000LaterPayments(t *testing.T) {
+	t.Parallel()
+	network, store := newOfflineNetwork(t), new(MemoryStore)
+	wallet := openOfflineClient(t, network, store)
+	for number := range 10_100 {
+		_, err := wallet.Pay(Order{Key: fmt.Sprint(number), Outputs: []Output{{1, 1}}})
+		requireNoError(t, err)
+		_, err = wallet.Cancel(fmt.Sprint(number))
+		requireNoError(t, err)
+	}
+	for _, wallet := range []*Client{wallet, openOfflineClient(t, network, store)} {
+		if _, err := wallet.Pay(Order{Key: "0", Outputs: []Output{{1, 1}}}); !errors.Is(err, ErrAlreadyFinal) {
+			t.Errorf("the first key gave %v, expected ErrAlreadyFinal", err)
+		}
+	}
+}
+
+func TestEarlierListIsRecognisedInAnyOrderAfterItLeavesTheHistory(t *testing.T) {
+	runNetwork(t, 1, nil, func(n *testNetwork) {
+		phone, list, cancelled := n.newPhone(0, lossless), buildList(3, 5), buildList(3, 6)
+		phone.config.HistoryLimit = 1
+		phone.start().pay("cancelled", cancelled...)
+		_, err := phone.Cancel("cancelled")
+		n.require(err)
+		phone.pay("list", list...)
+		slices.Reverse(list)
+		if match, found := phone.FindMatchingList(list); !found || match.Key != "list" {
+			n.t.Errorf("the open list gave %+v", match)
+		}
+		paid, _ := phone.waitForStatus("list", StatusConfirmed, settleTimeout)
+		phone.pay("later", Output{1, 1})
+		phone.waitForStatus("later", StatusConfirmed, settleTimeout)
+		if match, found := phone.start().FindMatchingList(list); !found || match.Key != "" || !match.CreatedAt.Equal(paid.CreatedAt) {
+			n.t.Errorf("the pruned list gave %+v", match)
+		}
+		for _, other := range [][]Output{cancelled, list[:2], {{1, 1}}} {
+			if _, found := phone.FindMatchingList(other); found {
+				n.t.Errorf("%v matches", other)
+			}
+		}
+	})
+}
+
+func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		payer, online := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
+		payer.pay("p", Output{1, 5}, Output{2, 5})
+		payer.waitForStatus("p", StatusConfirmed, settleTimeout)
+		paidAt := payer.GetBalance().Time
+		for _, isHalted := range []bool{false, true, false} {
+			n.update(func() { n.isHalted = isHalted })
+			time.Sleep(2 * slotLength)
+		}
+		for phone, expectedRange := range map[*testPhone]time.Duration{online: 0, n.connectPhone(2, lossless): 2 * slotLength} {
+			n.require(phone.RequestIncoming())
+			n.waitUntil("the query is answered", 2*settleTimeout, func() bool { return !phone.GetBalance().QueryPending })
+			incoming, balance := phone.start().ListIncoming()[0], phone.GetBalance()
+			if paidAt.Before(incoming.EarliestTime) || paidAt.After(incoming.Time) || incoming.Time.Sub(incoming.EarliestTime) != expectedRange || !balance.IncomingTime.After(paidAt) {
+				n.t.Errorf("incoming payment is %+v as of %v, expected a range of %v around %v", incoming, balance.IncomingTime, expectedRange, paidAt)
+			}
+		}
+	})
+}
+
+func TestReceiptDisclosesNoOtherPaymentOfItsTransaction(t *testing.T) {
+	runNetwork(t, 1, nil, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		n.advanceToOffset(time.Second)
+		for number := range uint64(10) {
+			phone.pay(fmt.Sprint(number), buildList(int(1+number%2), number+1)...)
+		}
+		phone.waitForStatus("9", StatusConfirmed, settleTimeout)
+		if count := len(n.listExecuted(0)); count != 1 {
+			n.t.Fatalf("the payments took %d transactions, expected 1", count)
+		}
+		for _, payment := range phone.start().ListPayments() {
+			files, err := phone.ExportReceipts(payment.Key)
+			n.require(err)
+			if receipt, err := n.network.VerifyReceipt(files[0]); err != nil || !slices.Equal(receipt.Rows, payment.Rows) {
+				n.t.Errorf("receipt has rows %v and error %v, expected %v", receipt.Rows, err, payment.Rows)
+			}
+		}
+	})
+}

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+const recoveryTimeout = 5 * time.Minute
+
+// copyStore returns a backup of the phone's store.
+func (p *testPhone) copyStore() Store {
+	records, err := p.config.Store.Load()
+	p.n.require(err)
+	return &MemoryStore{records: records}
+}
+
+func (p *testPhone) restore(backup Store) *testPhone {
+	p.config.Store = backup
+	return p.start()
+}
+
+// execute offers transactions to the next block, as another phone would.
+func (n *testNetwork) execute(transactions ...ledger.Transaction) {
+	batch, err := n.state.Check(slices.Concat(transactions...))
+	n.require(err)
+	n.update(func() { n.pool.Add(batch) })
+	time.Sleep(slotLength)
+}
+
+func (n *testNetwork) signAs(account uint32, contents ledger.Contents) ledger.Transaction {
+	seed := getAccountSeed(account)
+	contents.Account = account
+	transaction, err := contents.Sign(n.chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:]))
+	n.require(err)
+	return transaction
+}
+
+func TestOlderCopyRecognisesWhatALaterOnePaid(t *testing.T) {
+	for name, testCase := range map[string]struct{ paymentCount, rowCount int }{"single": {1, 1}, "singles": {4, 1}, "merged": {30, 1}, "lists": {2, 200}} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone, lastKey := n.connectPhone(0, lossless), fmt.Sprint(testCase.paymentCount-1)
+				n.advanceToOffset(time.Second)
+				for number := range testCase.paymentCount {
+					phone.pay(fmt.Sprint(number), buildList(testCase.rowCount, 7)...)
+				}
+				backup := phone.copyStore()
+				phone.waitForStatus(lastKey, StatusConfirmed, recoveryTimeout)
+				phone.pay("later", Output{1, 1000})
+				phone.waitForStatus("later", StatusConfirmed, recoveryTimeout)
+
+				if payment, err := phone.restore(backup).Cancel("0"); err != nil || payment.Status.IsFinal() {
+					n.t.Fatalf("Cancel gave %s and error %v before the account was checked", payment.Status, err)
+				}
+				phone.waitForStatus("0", StatusConfirmed, recoveryTimeout)
+				phone.waitForStatus(lastKey, StatusConfirmed, recoveryTimeout)
+				// The copy has never seen this key.
+				phone.start().pay("later", Output{1, 1000})
+				phone.pay("new", Output{1, 1000})
+				phone.waitForStatus("later", StatusConfirmed, recoveryTimeout)
+				phone.waitForStatus("new", StatusConfirmed, recoveryTimeout)
+				n.expectSpent(0, uint64(2000+7*testCase.paymentCount*testCase.rowCount))
+				_, err := phone.ExportReceipts(lastKey)
+				n.require(err)
+			})
+		})
+	}
+}
+
+func TestOlderCopyHoldsWhatItCannotRuleOut(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		n.advanceToOffset(time.Second)
+		phone.pay("paid", Output{1, 5})
+		phone.pay("dropped", Output{2, 50})
+		backup := phone.copyStore()
+		_, err := phone.Cancel("dropped")
+		n.require(err)
+		// These share a transaction with the first payment, and the copy does not know them.
+		for number := range 10 {
+			phone.pay(fmt.Sprint(number), Output{3, 1})
+		}
+		phone.waitForStatus("paid", StatusConfirmed, settleTimeout)
+
+		phone.restore(backup).waitForStatus("paid", StatusHeld, recoveryTimeout)
+		if payment, err := phone.start().Cancel("paid"); err != nil || payment.Status != StatusHeld {
+			n.t.Fatalf("Cancel gave %s and error %v, expected a held payment", payment.Status, err)
+		}
+		time.Sleep(recoveryTimeout)
+		n.expectSpent(0, 15)
+		if payment, err := phone.ResolveHeld("paid", false); err != nil || payment.Status != StatusDismissed {
+			n.t.Errorf("ResolveHeld gave %s and error %v", payment.Status, err)
+		}
+		if _, err := phone.ResolveHeld("paid", true); !errors.Is(err, ErrNotHeld) {
+			n.t.Errorf("a second ResolveHeld gave %v, expected ErrNotHeld", err)
+		}
+		_, err = phone.ResolveHeld("dropped", true)
+		n.require(err)
+		phone.waitForStatus("dropped", StatusConfirmed, settleTimeout)
+		n.expectSpent(0, 65)
+	})
+}
+
+func TestReopenedWalletPaysOrCancelsDespiteAnotherPhonesSinglePayments(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		phone.config.Offline = true
+		phone.start().pay("different", Output{1, 5})
+		phone.pay("equal", Output{1, 100})
+		phone.pay("cancelled", Output{1, 7})
+		n.execute(n.signAs(0, ledger.Contents{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 100}}}))
+		phone.config.Offline = false
+		_, err := phone.start().Cancel("cancelled")
+		n.require(err)
+		phone.waitForStatus("different", StatusConfirmed, recoveryTimeout)
+		phone.waitForStatus("equal", StatusHeld, 0)
+		phone.waitForStatus("cancelled", StatusCancelled, 0)
+		n.expectSpent(0, 105)
+	})
+}
+
+// The records are those of version 0.1: salted transactions, of which two exceed the present packet.
+func TestPendingTransactionsOfVersion1PayExactlyOnce(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		records := map[string][]byte{accountKey: fmt.Appendf([]byte{1}, `{"network":%q,"number":0,"synchronized":true}`, n.network.ID())}
+		var executed []ledger.Transaction
+		var total uint64
+		for number, rowCount := range []int{150, 150, 1, 1, 2} {
+			stored := paymentRecord{Number: uint64(number), Payment: Payment{Key: fmt.Sprint(number), Status: StatusSent}}
+			contents := ledger.Contents{Kind: ledger.KindPayment, Sequence: uint64(number), Salt: [8]byte{1}}
+			if number == 4 {
+				stored.Status = StatusQueued
+			}
+			for _, output := range buildList(rowCount, uint64(1000+number)) {
+				stored.Rows, contents.Outputs, total = append(stored.Rows, Row{Output: output, Status: stored.Status}), append(contents.Outputs, ledger.Output(output)), total+output.Amount
+			}
+			if records[formatRecordKey(paymentPrefix, stored.Number)] = encodeRecord(stored); number == 4 {
+				break
+			}
+			transaction := transactionRecord{Sequence: stored.Number, Signed: n.signAs(0, contents), Spans: []rowSpan{{Payment: stored.Number, RowCount: rowCount}}}
+			if records[formatRecordKey(transactionPrefix, stored.Number)] = encodeRecord(transaction); number%2 == 0 {
+				executed = append(executed, transaction.Signed)
+			}
+		}
+		n.execute(executed...)
+		phone := n.newPhone(0, lossless).restore(&MemoryStore{records: records})
+		for number := range 5 {
+			phone.waitForStatus(fmt.Sprint(number), StatusConfirmed, recoveryTimeout)
+		}
+		n.expectSpent(0, total)
+	})
+}
+
+func TestResendLongAfterExecutionGetsTheOriginalOutcomes(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		for account, amount := range []uint64{5, openingBalance + 1} {
+			phone := n.connectPhone(uint32(account), lossless)
+			phone.pay("p", Output{9, amount})
+			n.waitUntil("the payment executes", settleTimeout, func() bool { return len(n.listExecuted(uint32(account))) == 1 })
+			n.require(phone.Close())
+			time.Sleep(40 * slotLength)
+			phone.start().waitForStatus("p", []Status{StatusConfirmed, StatusRejected}[account], recoveryTimeout)
+		}
+	})
+}
+
+func TestHaltStopsResendsAndTheQueueDrainsInOnePacket(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		const paymentCount = 40
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(2 * slotLength)
+		n.update(func() { n.isHalted = true })
+		for number := range paymentCount {
+			phone.pay(fmt.Sprint(number), Output{1, 1})
+			time.Sleep(slotLength)
+		}
+		n.update(func() {
+			if n.isHalted = false; len(n.requests) > haltSlots+2 {
+				n.t.Errorf("exits received %d requests during the halt, expected at most %d", len(n.requests), haltSlots+2)
+			}
+		})
+		phone.waitForStatus(fmt.Sprint(paymentCount-1), StatusConfirmed, 4*slotLength)
+		n.expectSpent(0, paymentCount)
+	})
+}
