@@ -1,8 +1,10 @@
 package mobile
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"net"
 	"path/filepath"
 	"strings"
@@ -13,8 +15,11 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 func must[T any](value T, err error) T {
@@ -48,18 +53,22 @@ func buildGenesis(t *testing.T, authority ed25519.PrivateKey) []byte {
 	return must(genesis.Encode())
 }
 
-func TestWalletLifecycle(t *testing.T) {
-	expectCode := func(err error, expected string) {
-		t.Helper()
-		if err == nil || ClassifyError(err.Error()) != expected {
-			t.Fatalf("error is %v, expected the code %s", err, expected)
-		}
+func requireKind(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || ClassifyError(err.Error()) != expected {
+		t.Fatalf("error is %v, expected the kind %s", err, expected)
 	}
+}
+
+func TestWalletLifecycle(t *testing.T) {
 	authority := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	directory, genesis := filepath.Join(t.TempDir(), "wallet"), buildGenesis(t, authority)
 	issuer := must(token.NewIssuer(authority, time.Unix(2_000_000_000, 0)))
 	wallet := must(CreateWallet(directory, genesis, "passphrase"))
-	expectCode(wallet.Start(nil), "other")
+	requireKind(t, wallet.Start(nil), "not_enrolled")
+	requireKind(t, wallet.FinishEnrolment("grant"), "invalid_code")
+	requireKind(t, getError(UnlockWallet(directory, "passphrase")), "wallet_in_use")
+	requireKind(t, getError(CreateWallet(directory, genesis, "passphrase")), "wallet_exists")
 
 	request := must(enrolment.DecodeRequest(must(wallet.BeginEnrolment(enrolment.EncodeInvitation(issuer.Certificate())))))
 	must(0, wallet.FinishEnrolment(enrolment.Grant{Account: 7, BlindSignature: must(issuer.SignBlinded(request.Blinded))}.Encode()))
@@ -68,20 +77,26 @@ func TestWalletLifecycle(t *testing.T) {
 	}
 
 	order, listener := NewOrder("rent"), new(recordingListener)
-	expectCode(order.AddRow(ledger.FormatAccount(8)+"1", 5), "other")
-	expectCode(order.AddRow(ledger.FormatAccount(8), -5), "other")
+	requireKind(t, order.AddRow(ledger.FormatAccount(8)+"1", 5), "invalid_account")
+	requireKind(t, order.AddRow(ledger.FormatAccount(8), -5), "invalid_amount")
 	must(0, order.AddRow(ledger.FormatAccount(8), 5))
 	_, err := wallet.Pay(order)
-	expectCode(err, "not_started")
+	requireKind(t, err, "not_started")
 	must(0, wallet.Start(listener))
 	if queued := must(wallet.Pay(order)); len(listener.payments) != 1 || listener.payments[0] != queued {
 		t.Errorf("listener received %q, expected %q", listener.payments, queued)
 	}
 	phrase := wallet.GetRecoveryPhrase()
 	must(0, wallet.Close())
+	if wallet.GetRecoveryPhrase() != "" || wallet.GetAccount() != "" || wallet.GetTokenExpiry() != 0 {
+		t.Error("a closed wallet discloses its credentials")
+	}
+	for _, err := range []error{wallet.Start(nil), getError(wallet.ListPayments()), getError(wallet.BeginEnrolment("")), getError(wallet.SignBalanceCode())} {
+		requireKind(t, err, "wallet_closed")
+	}
 
 	_, err = UnlockWallet(directory, "wrong")
-	expectCode(err, "wrong_passphrase")
+	requireKind(t, err, "wrong_passphrase")
 	wallet = must(UnlockWallet(directory, "passphrase"))
 	must(0, wallet.Start(nil))
 	var payments []client.Payment
@@ -89,15 +104,46 @@ func TestWalletLifecycle(t *testing.T) {
 	if len(payments) != 1 || payments[0].Rows[0].Output != (client.Output{Recipient: 8, Amount: 5}) {
 		t.Errorf("payments are %+v after a restart", payments)
 	}
-	if cancelled := must(wallet.Cancel("rent")); !strings.Contains(cancelled, `"status":"cancelled"`) || must(wallet.CountReceipts("rent")) != 0 {
+	if cancelled := must(wallet.Cancel("rent")); !strings.Contains(cancelled, `"cancel_requested":true`) || must(wallet.CountReceipts("rent")) != 0 {
 		t.Errorf("payment is %s after Cancel", cancelled)
 	}
 	must(0, wallet.Close())
 
 	must(0, WipeWallet(directory))
+	if wallet.GetRecoveryPhrase() != "" {
+		t.Error("an erased wallet discloses its recovery phrase")
+	}
+	requireKind(t, getError(UnlockWallet(directory, "passphrase")), "no_wallet")
+	requireKind(t, getError(RestoreWallet(directory, genesis, "new", phrase[6:])), "invalid_phrase")
 	wallet = must(RestoreWallet(directory, genesis, "new", phrase))
 	if wallet.GetRecoveryPhrase() != phrase {
 		t.Error("the restored wallet has another key")
 	}
 	must(0, wallet.Close())
+}
+
+func TestAmountsAndErrorKinds(t *testing.T) {
+	closed := &Wallet{currency: amount.Currency{Code: "USD", Decimals: 2}}
+	if value := must(closed.ParseAmount("١٢،٥٠")); value != 1250 || must(closed.FormatAmount(value)) != "12.50 USD" {
+		t.Errorf("amount = %d", value)
+	}
+	requireKind(t, getError(closed.FormatAmount(-1)), "invalid_amount")
+	requireKind(t, getError(closed.ParseAmount("[queue_full] "+client.ErrQueueFull.Error())), "invalid_amount")
+	requireKind(t, getError(closed.ParseRequest("mixledger:"+ledger.FormatAccount(1)+"?amount=x")), "invalid_request")
+	requireKind(t, getError(closed.Pay(nil)), "invalid_argument")
+	requireKind(t, getError(FormatAccount(-1)), "invalid_account")
+	requireKind(t, errors.New("another library's error"), "other")
+}
+
+// The office ignores letter case and spacing in a payout's name, so a wallet that did not would be refused.
+func TestPayoutNameGivesTheOfficesID(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		payer, order := openFundedWallet(t, n, 0), NewOrder("payout")
+		must(0, order.AddRow(ledger.FormatAccount(1), 5))
+		order.SetPayout("2027-W02")
+		must(0, payer.Start(nil))
+		if actual, expected := decodeJSON[client.Payment](payer.Pay(order)).PayoutID, payout.DeriveID("2027-w02"); !bytes.Equal(actual, expected[:]) {
+			t.Errorf("payout id = %x, expected %x", actual, expected)
+		}
+	})
 }

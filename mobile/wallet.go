@@ -2,12 +2,13 @@ package mobile
 
 import (
 	"errors"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
@@ -16,10 +17,18 @@ const prepareTime = 150 * time.Millisecond
 
 // Wallet is an unlocked wallet directory. It is safe for concurrent use. Calls that write
 // to storage or derive the passphrase's key block, so keep them off the UI thread.
+//
+// It sends nothing until Start. Before that it shows the balance and the history, makes sales, signs codes and
+// verifies receipts.
 type Wallet struct {
+	currency        amount.Currency
+	carriedListener atomic.Pointer[CarriedListener]
+	// listen replaces the UDP socket in tests.
+	listen client.ListenFunc
+
 	mutex    sync.Mutex
-	unlocked *wallet.Wallet
-	running  *client.Client
+	unlocked *wallet.Wallet  // nil once closed
+	session  *wallet.Session // opened offline by the first call that needs it, and replaced by Start
 }
 
 // CreateWallet generates keys in an empty directory. genesis is the contents of genesis.json.
@@ -31,7 +40,7 @@ func CreateWallet(directory string, genesis []byte, passphrase string) (*Wallet,
 func RestoreWallet(directory string, genesis []byte, passphrase, recoveryPhrase string) (*Wallet, error) {
 	credentials, err := client.RestoreCredentials(recoveryPhrase)
 	if err != nil {
-		return nil, err
+		return nil, exportError(err)
 	}
 	return wrapWallet(wallet.Create(directory, genesis, passphrase, credentials))
 }
@@ -43,67 +52,96 @@ func UnlockWallet(directory, passphrase string) (*Wallet, error) {
 
 func wrapWallet(unlocked *wallet.Wallet, err error) (*Wallet, error) {
 	if err != nil {
-		return nil, err
+		return nil, exportError(err)
 	}
-	return &Wallet{unlocked: unlocked}, nil
+	return &Wallet{currency: unlocked.Currency, unlocked: unlocked}, nil
 }
 
-// GetRecoveryPhrase returns the words that RestoreWallet accepts.
+// getCredentials returns false once the wallet is closed.
+func (w *Wallet) getCredentials() (client.Credentials, bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.unlocked == nil {
+		return client.Credentials{}, false
+	}
+	return w.unlocked.Credentials, true
+}
+
+// GetRecoveryPhrase returns the words that RestoreWallet accepts, or an empty string after Close.
 func (w *Wallet) GetRecoveryPhrase() string {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.unlocked.Credentials.GetRecoveryPhrase()
+	if credentials, isOpen := w.getCredentials(); isOpen {
+		return credentials.GetRecoveryPhrase()
+	}
+	return ""
 }
 
-// GetAccount returns the account in text form, or an empty string before enrolment.
+// GetAccount returns the account in text form, or an empty string before enrolment and after Close.
 func (w *Wallet) GetAccount() string {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if !w.unlocked.Credentials.Enrolled {
-		return ""
+	if credentials, _ := w.getCredentials(); credentials.Enrolled {
+		return ledger.FormatAccount(credentials.Account)
 	}
-	return ledger.FormatAccount(w.unlocked.Credentials.Account)
+	return ""
 }
 
 // GetTokenExpiry returns the device token's expiry in Unix seconds, or 0 without a token.
 func (w *Wallet) GetTokenExpiry() int64 {
+	credentials, _ := w.getCredentials()
+	return max(credentials.GetTokenExpiry().Unix(), 0)
+}
+
+// callLocked runs call under the mutex, unless the wallet is closed.
+func (w *Wallet) callLocked(call func() error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return max(w.unlocked.Credentials.GetTokenExpiry().Unix(), 0)
+	if w.unlocked == nil {
+		return errClosed
+	}
+	return call()
 }
 
 // BeginEnrolment returns the request code for a registrar's invitation code. It also renews a token.
-func (w *Wallet) BeginEnrolment(invitation string) (string, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.unlocked.BeginEnrolment(invitation)
+func (w *Wallet) BeginEnrolment(invitation string) (request string, err error) {
+	err = w.callLocked(func() error {
+		request, err = w.unlocked.BeginEnrolment(invitation)
+		return err
+	})
+	return exportResult(request, err)
 }
 
 // FinishEnrolment stores the registrar's grant code. A started wallet uses it after Stop and Start.
 func (w *Wallet) FinishEnrolment(grant string) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.unlocked.FinishEnrolment(grant)
+	return exportError(w.callLocked(func() error { return w.unlocked.FinishEnrolment(grant) }))
 }
+
+// SetCarriedListener replaces the listener for carried codes. listener may be nil.
+func (w *Wallet) SetCarriedListener(listener CarriedListener) { w.carriedListener.Store(&listener) }
 
 // Start connects and begins the cover traffic. listener may be nil.
 func (w *Wallet) Start(listener Listener) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.running != nil {
-		return errors.New("mobile: wallet is already started")
-	}
-	if len(w.unlocked.Credentials.Token) == 0 {
-		return errors.New("mobile: wallet has no device token; call BeginEnrolment and FinishEnrolment")
+	return exportError(w.callLocked(func() error {
+		if w.session != nil && !w.session.IsOffline {
+			return errAlreadyStarted
+		}
+		return w.replaceSession(false, listener)
+	}))
+}
+
+func (w *Wallet) replaceSession(isOffline bool, listener Listener) (err error) {
+	if err := w.closeSession(); err != nil {
+		return err
 	}
 	config := w.unlocked.GetClientConfig()
-	config.PrepareTime = prepareTime
+	config.PrepareTime, config.Offline, config.Listen = prepareTime, isOffline, w.listen
 	if listener != nil {
 		config.OnUpdate = func(payment client.Payment) { notifyListener(listener.OnPayment, payment) }
 		config.OnAccountUpdate = func(balance client.Balance) { notifyListener(listener.OnBalance, balance) }
 	}
-	running, err := client.Open(config)
-	w.running = running
+	config.OnCarriedUpdate = func(carried client.Carried) {
+		if listener := w.carriedListener.Load(); listener != nil && *listener != nil {
+			notifyListener((*listener).OnCarried, carried)
+		}
+	}
+	w.session, err = w.unlocked.Connect(config)
 	return err
 }
 
@@ -113,108 +151,47 @@ func notifyListener(notify func(string), value any) {
 	}
 }
 
+func (w *Wallet) closeSession() error {
+	session := w.session
+	if w.session = nil; session == nil {
+		return nil
+	}
+	return session.Client.Close()
+}
+
 // Stop ends all traffic. Open payments resume at the next Start.
 func (w *Wallet) Stop() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	running := w.running
-	if w.running = nil; running == nil {
-		return nil
-	}
-	return running.Close()
+	return exportError(w.closeSession())
 }
 
-// Close stops and locks the wallet.
-func (w *Wallet) Close() error { return errors.Join(w.Stop(), w.unlocked.Close()) }
-
-func (w *Wallet) getClient() (*client.Client, error) {
+// Close stops and locks the wallet, and drops its keys. Only the parsers work afterwards.
+func (w *Wallet) Close() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.running == nil {
-		return nil, errNotStarted
+	unlocked := w.unlocked
+	if w.unlocked = nil; unlocked == nil {
+		return nil
 	}
-	return w.running, nil
+	return exportError(errors.Join(w.closeSession(), unlocked.Close()))
 }
 
-// callClient returns the result of call on the started client as JSON.
-func callClient[T any](w *Wallet, call func(*client.Client) (T, error)) (string, error) {
-	running, err := w.getClient()
-	if err != nil {
-		return "", err
-	}
-	return encodeResult(call(running))
-}
-
-// Pay durably queues order and returns its client.Payment as JSON.
-func (w *Wallet) Pay(order *Order) (string, error) {
-	if order == nil {
-		return "", errors.New("mobile: order is nil")
-	}
-	return callClient(w, func(c *client.Client) (client.Payment, error) { return c.Pay(order.order) })
-}
-
-// Cancel tries to stop a payment and returns its client.Payment as JSON.
-func (w *Wallet) Cancel(idempotencyKey string) (string, error) {
-	return callClient(w, func(c *client.Client) (client.Payment, error) { return c.Cancel(idempotencyKey) })
-}
-
-// ListPayments returns a JSON array of client.Payment, oldest first.
-func (w *Wallet) ListPayments() (string, error) {
-	return callClient(w, func(c *client.Client) ([]client.Payment, error) { return c.ListPayments(), nil })
-}
-
-// ListIncoming returns a JSON array of client.IncomingPayment, newest first.
-func (w *Wallet) ListIncoming() (string, error) {
-	return callClient(w, func(c *client.Client) ([]client.IncomingPayment, error) {
-		return append([]client.IncomingPayment{}, c.ListIncoming()...), nil
-	})
-}
-
-// GetBalance returns the last proven client.Balance as JSON.
-func (w *Wallet) GetBalance() (string, error) {
-	return callClient(w, func(c *client.Client) (client.Balance, error) { return c.GetBalance(), nil })
-}
-
-// GetHealth returns client.Health as JSON.
-func (w *Wallet) GetHealth() (string, error) {
-	return callClient(w, func(c *client.Client) (client.Health, error) { return c.GetHealth(), nil })
-}
-
-// RequestRefresh asks for the balance and the incoming payments. Call it only on the user's request.
-func (w *Wallet) RequestRefresh() error {
-	running, err := w.getClient()
-	if err != nil {
+// callSession runs call outside the mutex, so that a listener may call the wallet.
+func callSession[T any](w *Wallet, needsStart bool, call func(*wallet.Session) (T, error)) (result T, err error) {
+	var session *wallet.Session
+	err = w.callLocked(func() (err error) {
+		if needsStart && (w.session == nil || w.session.IsOffline) {
+			return errNotStarted
+		}
+		if w.session == nil {
+			err = w.replaceSession(true, nil)
+		}
+		session = w.session
 		return err
-	}
-	return running.RequestIncoming()
-}
-
-// CountReceipts returns the number of receipt files of a payment, one per executed transaction.
-func (w *Wallet) CountReceipts(idempotencyKey string) (int, error) {
-	receipts, err := w.exportReceipts(idempotencyKey)
-	return len(receipts), err
-}
-
-// ExportReceipt returns the receipt file at index, counted from 0. It discloses the account's balance.
-func (w *Wallet) ExportReceipt(idempotencyKey string, index int) ([]byte, error) {
-	receipts, err := w.exportReceipts(idempotencyKey)
+	})
 	if err != nil {
-		return nil, err
+		return result, err
 	}
-	if index < 0 || index >= len(receipts) {
-		return nil, fmt.Errorf("mobile: receipt index is %d, but the payment has %d receipts", index, len(receipts))
-	}
-	return receipts[index], nil
-}
-
-func (w *Wallet) exportReceipts(idempotencyKey string) ([][]byte, error) {
-	running, err := w.getClient()
-	if err != nil {
-		return nil, err
-	}
-	receipts, err := running.ExportReceipts(idempotencyKey)
-	if errors.Is(err, client.ErrNoReceipt) {
-		return nil, nil
-	}
-	return receipts, err
+	return call(session)
 }

@@ -25,8 +25,14 @@ type walletCommand struct {
 	Accept  walletAcceptCommand  `cmd:"" help:"Store the account number and device token from a registrar's grant."`
 	Phrase  walletPhraseCommand  `cmd:"" help:"Print the recovery phrase."`
 	Run     walletRunCommand     `cmd:"" help:"Connect, send cover traffic and serve the wallet page until interrupted."`
-	Pay     walletPayCommand     `cmd:"" help:"Pay one account through the running wallet."`
+	Pay     walletPayCommand     `cmd:"" help:"Pay one account, or sign the code for a seller's request."`
 	PayList walletPayListCommand `cmd:"" help:"Pay the rows of a CSV or XLSX file through the running wallet."`
+	Sell    walletSellCommand    `cmd:"" help:"Start a sale and print its request."`
+	Collect walletCollectCommand `cmd:"" help:"Carry the buyer's code for a sale, and print the receipt code."`
+	Scan    walletScanCommand    `cmd:"" help:"Verify a receipt code or a balance answer, or carry someone's code."`
+	Send    walletSendCommand    `cmd:"" help:"Send a signed code from this wallet after all."`
+	Retry   walletRetryCommand   `cmd:"" help:"Pay the rejected and cancelled rows of a payment, once."`
+	Resolve walletResolveCommand `cmd:"" help:"Decide about a held payment, which may have been paid."`
 	Balance walletBalanceCommand `cmd:"" help:"Ask the network privately for the balance and incoming payments."`
 	Status  walletStatusCommand  `cmd:"" help:"Show the connection and payments. Sends nothing."`
 	Cancel  walletCancelCommand  `cmd:"" help:"Try to cancel a payment that has no outcome yet."`
@@ -170,7 +176,9 @@ func (c *walletPhraseCommand) Run(ctx context.Context) error {
 }
 
 type walletRunCommand struct {
-	Listen netip.AddrPort `default:"127.0.0.1:0" help:"Loopback address of the page; port 0 selects a free one."`
+	Listen     netip.AddrPort `default:"127.0.0.1:0" help:"Loopback address of the page; port 0 selects the last run's, or a free one."`
+	NewAddress bool           `help:"Give the page a new address, so that the old one stops working."`
+	Offline    bool           `help:"Send nothing. Codes, receipts and the history still work."`
 	walletFlag
 }
 
@@ -179,9 +187,9 @@ func (c *walletRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return walletweb.Run(ctx, unlocked, c.Listen, func(url string) {
+	return walletweb.Run(ctx, unlocked, walletweb.Options{Address: c.Listen, RenewsAddress: c.NewAddress, IsOffline: c.Offline, OnReady: func(url string) {
 		fmt.Printf("Account %s is running. Open this address, and show it to nobody:\n%s\n", ledger.FormatAccount(unlocked.Credentials.Account), url)
-	})
+	}})
 }
 
 type walletWipeCommand struct {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
@@ -37,7 +36,7 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 	reply, err := wallet.FollowPayment(ctx, f.Directory, command, f.Wait, func(reply *wallet.Reply) {
 		if summary := reply.Summarize(reply.Payment); summary.Label != label && !f.JSON {
 			if label == "" {
-				fmt.Printf("Payment %s: %s to %s\n", summary.Key, summary.Total, summary.Recipients)
+				fmt.Printf("Payment %s: %s to %s\n", wallet.QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients)
 			}
 			fmt.Printf("%s. %s\n", summary.Label, summary.Detail)
 			label = summary.Label
@@ -53,12 +52,14 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 		fmt.Print(reply.FormatRows(slices.DeleteFunc(slices.Clone(summary.Rows), func(row client.Row) bool { return row.Status == expected })))
 	}
 	isExpected := summary.IsSettled
-	if expected == client.StatusCancelled {
+	if expected != client.StatusConfirmed {
 		isExpected = summary.Status == expected
 	}
 	switch {
+	case summary.Status == client.StatusHeld:
+		return errors.Join(fmt.Errorf("the payment may have been paid; ask the recipient, then run mixledger wallet resolve %s with pay or dismiss", wallet.QuoteText(summary.Key)), err)
 	case !summary.Status.IsFinal() && (f.Wait > 0 || err != nil):
-		return errors.Join(fmt.Errorf("no proof yet, and the payment may still go through; do not pay again or in cash. Follow it with mixledger wallet status %s", summary.Key), err)
+		return errors.Join(fmt.Errorf("no proof yet, and the payment may still go through; do not pay again or in cash. Follow it with mixledger wallet status %s", wallet.QuoteText(summary.Key)), err)
 	case summary.Status.IsFinal() && !isExpected:
 		return errors.Join(fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)), err)
 	}
@@ -77,10 +78,13 @@ func (f *paymentIDFlag) getKey() string {
 }
 
 type walletPayCommand struct {
-	Recipient string `arg:"" help:"Account number, or the text of a request's QR code."`
+	Recipient string `arg:"" help:"Account number, or a request as text, a file or a picture."`
 	Amount    string `arg:"" optional:"" help:"Amount, such as 12.50."`
+	Carry     bool   `xor:"method" help:"Print a code for another wallet to carry, and send nothing. Default for the request of a sale."`
+	Direct    bool   `xor:"method" help:"Send the payment of a sale from this wallet."`
 	paymentIDFlag
-	paymentFlags
+	codeFlags
+	waitFlag
 }
 
 func (c *walletPayCommand) Run(ctx context.Context) error {
@@ -88,16 +92,50 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	output, err := wallet.ParseOutput(reply.Currency, c.Recipient, c.Amount)
+	recipient := c.Recipient
+	// An account number is never a file name.
+	if _, err := wallet.ParseRequest(reply.Currency, recipient); err != nil {
+		if recipient, err = readCode(ctx, recipient); err != nil {
+			return err
+		}
+	}
+	order, err := wallet.ParseOrder(reply.Currency, recipient, c.Amount)
 	if err != nil {
 		return err
 	}
-	return c.followPayment(ctx, wallet.Command{Key: c.getKey(), Outputs: []ledger.Output{output}}, client.StatusConfirmed)
+	if order.SaleID != "" && c.ID != "" {
+		return errors.New("the request names a sale, which is its id and is paid once; omit --id")
+	}
+	if order.Key, order.IsCarried = c.getKey(), c.Carry || order.IsCarried && !c.Direct; !order.IsCarried {
+		return (&paymentFlags{c.controlFlags, c.waitFlag}).payOrder(ctx, order)
+	}
+	if reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPay, Order: order}); err != nil {
+		return err
+	}
+	summary := reply.Summarize(reply.Payment)
+	fmt.Fprint(os.Stderr, wallet.FormatPayment(summary))
+	if summary.Status.IsFinal() && !summary.IsSettled {
+		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)))
+	}
+	return c.printCode(reply.Payment.Code, reply.Payment)
+}
+
+func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
+	err := f.followPayment(ctx, wallet.Command{Action: wallet.ActionPay, Key: order.GetKey(), Order: order}, client.StatusConfirmed)
+	if wallet.GetErrorKind(err) == wallet.KindRepeatedList {
+		err = fmt.Errorf("%w; see mixledger wallet status, and pass --repeat to pay everyone again", err)
+	}
+	return err
+}
+
+type repeatFlag struct {
+	Repeat bool `help:"Pay although this wallet has paid a list with the same rows."`
 }
 
 type walletPayListCommand struct {
 	listFlags
 	Payout string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
+	repeatFlag
 	paymentIDFlag
 	paymentFlags
 }
@@ -114,29 +152,77 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err := wallet.CheckListSize(len(list.Rows)); err != nil {
 		return err
 	}
-	return c.followPayment(ctx, wallet.Command{Key: c.getKey(), Outputs: list.ListOutputs(), Payout: c.Payout}, client.StatusConfirmed)
+	return c.payOrder(ctx, wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), Payout: c.Payout, IsRepeat: c.Repeat})
 }
 
-type walletCancelCommand struct {
+// paymentArguments belong to the commands that change one payment.
+type paymentArguments struct {
 	ID string `arg:"" help:"Payment id."`
 	paymentFlags
 }
 
+type walletCancelCommand struct{ paymentArguments }
+
 func (c *walletCancelCommand) Run(ctx context.Context) error {
-	return c.followPayment(ctx, wallet.Command{Key: c.ID, Cancel: true}, client.StatusCancelled)
+	return c.followPayment(ctx, wallet.Command{Action: wallet.ActionCancel, Key: c.ID}, client.StatusCancelled)
+}
+
+type walletSendCommand struct{ paymentArguments }
+
+func (c *walletSendCommand) Run(ctx context.Context) error {
+	return c.followPayment(ctx, wallet.Command{Action: wallet.ActionSend, Key: c.ID}, client.StatusConfirmed)
+}
+
+type walletRetryCommand struct {
+	paymentArguments
+	Payout string `placeholder:"NAME" help:"The payout's name, if it was mistyped. Default: the payment's payout."`
+	repeatFlag
+}
+
+func (c *walletRetryCommand) Run(ctx context.Context) error {
+	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPrepareRetry, Key: c.ID, Text: c.Payout})
+	if err != nil {
+		return err
+	}
+	reply.Order.IsRepeat = c.Repeat
+	return c.payOrder(ctx, reply.Order)
+}
+
+type walletResolveCommand struct {
+	paymentArguments
+	Decision string `arg:"" enum:"pay,dismiss" help:"pay if the recipient does not have the money, and otherwise dismiss."`
+}
+
+func (c *walletResolveCommand) Run(ctx context.Context) error {
+	if c.Decision == "pay" {
+		return c.followPayment(ctx, wallet.Command{Action: wallet.ActionPayAgain, Key: c.ID}, client.StatusConfirmed)
+	}
+	return c.followPayment(ctx, wallet.Command{Action: wallet.ActionDismiss, Key: c.ID}, client.StatusDismissed)
 }
 
 type walletBalanceCommand struct {
-	controlFlags
+	Carry bool `help:"Print a code for another wallet to carry, and send nothing. Pass its answer to mixledger wallet scan."`
+	codeFlags
 	waitFlag
 }
 
 func (c *walletBalanceCommand) Run(ctx context.Context) error {
-	reply, err := wallet.WaitForReply(ctx, c.Directory, wallet.Command{Refresh: true}, c.Wait, func(reply *wallet.Reply) bool { return !reply.Balance.QueryPending })
+	if c.Carry {
+		reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionSignBalanceCode})
+		if err != nil {
+			return err
+		}
+		return c.printCode(reply.Code, map[string]string{"code": reply.Code})
+	}
+	reply, err := wallet.WaitForReply(ctx, c.Directory, wallet.Command{Action: wallet.ActionRefresh}, c.Wait, func(reply *wallet.Reply) bool {
+		return !reply.Balance.QueryPending || reply.IsOffline
+	})
 	if err != nil {
 		return err
 	}
-	if reply.Balance.QueryPending && c.Wait > 0 {
+	if reply.IsOffline && c.Wait > 0 {
+		err = errors.New("the wallet is offline, so the balance shown is the last verified one; pass --carry to ask through another wallet")
+	} else if reply.Balance.QueryPending && c.Wait > 0 {
 		err = errors.New("no answer yet; the wallet keeps asking, and the balance shown is the last verified one")
 	}
 	if c.JSON {
@@ -152,7 +238,11 @@ type walletStatusCommand struct {
 }
 
 func (c *walletStatusCommand) Run(ctx context.Context) error {
-	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Key: c.ID})
+	command := wallet.Command{Action: wallet.ActionGetPayment, Key: c.ID}
+	if c.ID == "" {
+		command.Action = wallet.ActionGetSnapshot
+	}
+	reply, err := wallet.SendCommand(ctx, c.Directory, command)
 	switch {
 	case err != nil:
 		return err
@@ -165,6 +255,9 @@ func (c *walletStatusCommand) Run(ctx context.Context) error {
 	default:
 		summary := reply.Summarize(reply.Payment)
 		fmt.Printf("%s. %s\n%s", summary.Label, summary.Detail, reply.FormatRows(summary.Rows))
+		if summary.ShowsCode {
+			fmt.Println(summary.Code)
+		}
 	}
 	return nil
 }
@@ -176,7 +269,7 @@ type walletReceiptCommand struct {
 }
 
 func (c *walletReceiptCommand) Run(ctx context.Context) error {
-	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Key: c.ID, Receipts: true})
+	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionExportReceipts, Key: c.ID})
 	if err != nil {
 		return err
 	}

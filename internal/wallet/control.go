@@ -13,35 +13,13 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 const (
+	errorKindHeader       = "Error-Kind"
 	maxControlRequestSize = 4 << 20
 	maxSocketPathSize     = 103 // sun_path on macOS; Linux allows 107
 )
-
-// Command is one request on the control socket. At most one action is set; every reply carries a Snapshot.
-type Command struct {
-	Key      string          `json:"key,omitempty"` // the payment to create, cancel or report
-	Outputs  []ledger.Output `json:"outputs,omitempty"`
-	Payout   string          `json:"payout,omitempty"`
-	Cancel   bool            `json:"cancel,omitempty"`
-	Refresh  bool            `json:"refresh,omitempty"`
-	Receipts bool            `json:"receipts,omitempty"`
-	// Follow asks for another reply after each change of the payment, until it is final. These replies list no other
-	// payments.
-	Follow bool `json:"follow,omitempty"`
-}
-
-// Reply answers a Command.
-type Reply struct {
-	Snapshot
-	Payment  client.Payment `json:"payment,omitzero"` // set if Command.Key is
-	Receipts [][]byte       `json:"receipts,omitempty"`
-}
 
 // ListenControl opens the control socket. The wallet directory's mode is its access control, so no other user can
 // connect to it or imitate it.
@@ -76,39 +54,21 @@ func NewControlHandler(session *Session, updates *Updates) http.Handler {
 			reply, err = session.executeCommand(command)
 		}
 		if err != nil {
+			writer.Header().Set(errorKindHeader, string(GetErrorKind(err)))
 			http.Error(writer, FormatError(err), http.StatusBadRequest)
 			return
 		}
 		// A write error means that the caller has disconnected.
-		for json.NewEncoder(writer).Encode(reply) == nil && command.Follow && !reply.Payment.Status.IsFinal() {
+		for json.NewEncoder(writer).Encode(reply) == nil && command.Follow && isInProgress(reply.Payment) {
 			_ = http.NewResponseController(writer).Flush()
 			select {
 			case reply.Payment = <-changes:
-				reply.Snapshot = session.getSummary()
+				reply.Snapshot = session.GetOverview()
 			case <-request.Context().Done():
 				return
 			}
 		}
 	})
-}
-
-func (s *Session) executeCommand(command Command) (reply Reply, err error) {
-	switch {
-	case len(command.Outputs) > 0:
-		reply.Payment, err = s.Pay(command.Key, command.Outputs, command.Payout)
-	case command.Cancel:
-		reply.Payment, err = s.Cancel(command.Key)
-	case command.Receipts:
-		reply.Receipts, err = s.Client.ExportReceipts(command.Key)
-	case command.Refresh:
-		err = s.Client.RequestIncoming()
-	case command.Key != "":
-		reply.Payment, err = s.Client.GetPayment(command.Key)
-	}
-	if reply.Snapshot = s.getSummary(); !command.Follow {
-		reply.Snapshot = s.GetSnapshot()
-	}
-	return reply, err
 }
 
 // openReplies passes command to the wallet that runs in directory, and returns the stream of its replies.
@@ -130,7 +90,7 @@ func openReplies(ctx context.Context, directory string, command Command) (io.Rea
 	}
 	if response.StatusCode != http.StatusOK {
 		message, err := io.ReadAll(response.Body)
-		return nil, errors.Join(errors.New(strings.TrimSpace(string(message))), err, response.Body.Close())
+		return nil, errors.Join(WithKind(ErrorKind(response.Header.Get(errorKindHeader)), errors.New(strings.TrimSpace(string(message)))), err, response.Body.Close())
 	}
 	return response.Body, nil
 }
@@ -149,7 +109,7 @@ func SendCommand(ctx context.Context, directory string, command Command) (*Reply
 	return &reply, nil
 }
 
-// FollowPayment sends command, and passes each reply to handleReply until the payment is final or timeout has passed
+// FollowPayment sends command, and passes each reply to handleReply until the payment is final, needs the user, or timeout has passed
 // since the first. It returns the latest reply, also with an error.
 func FollowPayment(ctx context.Context, directory string, command Command, timeout time.Duration, handleReply func(*Reply)) (latest *Reply, err error) {
 	streamContext, cancel := context.WithCancel(ctx)
@@ -172,7 +132,7 @@ func FollowPayment(ctx context.Context, directory string, command Command, timeo
 	}
 	err = readReply()
 	defer time.AfterFunc(timeout, cancel).Stop()
-	for err == nil && timeout > 0 && !latest.Payment.Status.IsFinal() {
+	for err == nil && timeout > 0 && isInProgress(latest.Payment) {
 		if err = readReply(); err != nil && streamContext.Err() != nil {
 			return latest, context.Cause(ctx) // nil after the timeout
 		}
@@ -180,11 +140,11 @@ func FollowPayment(ctx context.Context, directory string, command Command, timeo
 	return latest, err
 }
 
-// WaitForReply sends command, and then polls the wallet until isDone accepts a reply or timeout passes. It returns
-// the latest reply, also with an error.
+// WaitForReply sends command, and then polls the wallet until isDone accepts a reply or timeout passes. The polls
+// name the sale or the carried code of the first reply. It returns the latest reply, also with an error.
 func WaitForReply(ctx context.Context, directory string, command Command, timeout time.Duration, isDone func(*Reply) bool) (latest *Reply, err error) {
-	const pollInterval = 250 * time.Millisecond
-	for deadline := time.Now().Add(timeout); ; command = (Command{}) {
+	const pollInterval = 100 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; command = latest.buildPoll() {
 		reply, err := SendCommand(ctx, directory, command)
 		if err != nil {
 			return latest, err

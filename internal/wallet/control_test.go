@@ -28,7 +28,7 @@ func TestFollowPaymentNeedsNoHistory(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 
-	command := Command{Key: "bread", Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
+	command := Command{Action: ActionPay, Key: "bread", Order: Order{Key: "bread", IsRepeat: true, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}}
 	expected := []client.Status{client.StatusQueued, client.StatusSent, client.StatusConfirmed}
 	var statuses []client.Status
 	_, err = FollowPayment(t.Context(), wallet.Directory, command, time.Hour, func(reply *Reply) {

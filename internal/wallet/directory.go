@@ -44,7 +44,7 @@ func Create(directory string, genesisData []byte, passphrase string, credentials
 		return nil, err
 	}
 	if entries, err := os.ReadDir(directory); err == nil && len(entries) > 0 {
-		return nil, fmt.Errorf("wallet directory %s is not empty", directory)
+		return nil, WithKind(KindWalletExists, fmt.Errorf("wallet directory %s is not empty", directory))
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func Create(directory string, genesisData []byte, passphrase string, credentials
 func loadGenesis(directory string, genesisData []byte) (*Wallet, chain.Hash, error) {
 	genesis, err := chain.DecodeGenesis(genesisData)
 	if err != nil {
-		return nil, chain.Hash{}, err
+		return nil, chain.Hash{}, WithKind(KindInvalidGenesis, err)
 	}
 	network, err := client.NewNetwork(genesisData)
 	if err != nil {
@@ -80,7 +80,7 @@ func loadGenesis(directory string, genesisData []byte) (*Wallet, chain.Hash, err
 func CheckExists(directory string) error {
 	_, err := os.Stat(filepath.Join(directory, storeName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("no wallet in %s; pass --wallet, or make one with mixledger wallet create", directory)
+		return WithKind(KindNoWallet, fmt.Errorf("no wallet in %s; pass --wallet, or make one with mixledger wallet create", directory))
 	}
 	return err
 }
@@ -100,7 +100,7 @@ func Unlock(directory, passphrase string) (*Wallet, error) {
 	}
 	records, err := wallet.store.Load()
 	if err == nil && string(records[genesisRecord]) != string(genesisID[:]) {
-		err = fmt.Errorf("%s in %s is not the one that the wallet was created with", genesisName, directory)
+		err = WithKind(KindWalletCorrupt, fmt.Errorf("%s in %s is not the one that the wallet was created with", genesisName, directory))
 	}
 	if err == nil {
 		wallet.Credentials, err = client.LoadCredentials(wallet.store)
@@ -111,8 +111,11 @@ func Unlock(directory, passphrase string) (*Wallet, error) {
 	return wallet, nil
 }
 
-// Close locks the wallet.
-func (w *Wallet) Close() error { return w.store.Close() }
+// Close locks the wallet and forgets its keys.
+func (w *Wallet) Close() error {
+	w.Credentials = client.Credentials{}
+	return w.store.Close()
+}
 
 // Wipe erases the wallet in directory, which must not be unlocked. It needs no passphrase, and leaves files that are
 // not the wallet's.
@@ -137,11 +140,11 @@ func Wipe(directory string) error {
 func (w *Wallet) BeginEnrolment(invitation string) (string, error) {
 	certificate, err := enrolment.DecodeInvitation(invitation)
 	if err != nil {
-		return "", fmt.Errorf("invitation: %w", err)
+		return "", WithKind(KindInvalidCode, fmt.Errorf("invitation: %w", err))
 	}
 	blinded, err := w.Credentials.BeginTokenRequest(w.network, certificate)
 	if err != nil {
-		return "", fmt.Errorf("invitation: %w", err)
+		return "", WithKind(KindInvalidCode, fmt.Errorf("invitation: %w", err))
 	}
 	request := enrolment.EncodeRequest(ed25519.NewKeyFromSeed(w.Credentials.AccountSeed[:]), enrolment.ComputePeriodID(certificate), blinded)
 	return request, client.SaveCredentials(w.store, w.Credentials)
@@ -151,34 +154,36 @@ func (w *Wallet) BeginEnrolment(invitation string) (string, error) {
 func (w *Wallet) FinishEnrolment(code string) error {
 	grant, err := enrolment.DecodeGrant(code)
 	if err != nil {
-		return fmt.Errorf("grant: %w", err)
+		return WithKind(KindInvalidCode, fmt.Errorf("grant: %w", err))
 	}
 	credentials := w.Credentials
 	if credentials.Enrolled && credentials.Account != grant.Account {
-		return fmt.Errorf("grant is for account %s, but this wallet holds %s", ledger.FormatAccount(grant.Account), ledger.FormatAccount(credentials.Account))
+		return WithKind(KindInvalidCode, fmt.Errorf("grant is for account %s, but this wallet holds %s", ledger.FormatAccount(grant.Account), ledger.FormatAccount(credentials.Account)))
 	}
 	if err := credentials.FinishTokenRequest(w.network, grant.BlindSignature); err != nil {
-		return fmt.Errorf("grant does not answer this wallet's latest request: %w", err)
+		return WithKind(KindInvalidCode, fmt.Errorf("grant does not answer this wallet's latest request: %w", err))
 	}
 	if !credentials.Enrolled {
 		// After a key replacement the account already has a sequence number, which the client must query.
 		credentials.Account, credentials.Enrolled, credentials.Restored = grant.Account, true, true
 	}
+	if len(grant.ValidatorAddresses) > 0 {
+		credentials.ValidatorAddresses = grant.ValidatorAddresses
+	}
 	w.Credentials = credentials
 	return client.SaveCredentials(w.store, credentials)
 }
 
-// Connect starts the client, and with it the cover traffic. onUpdate may be nil.
-func (w *Wallet) Connect(onUpdate func(client.Payment)) (*client.Client, error) {
+// Connect opens a session with config, which is GetClientConfig's with the caller's callbacks. Unless config is
+// offline, this starts the cover traffic.
+func (w *Wallet) Connect(config client.Config) (*Session, error) {
 	if len(w.Credentials.Token) == 0 {
-		return nil, errors.New("wallet has no device token; get one with mixledger wallet request and mixledger wallet accept")
+		return nil, WithKind(KindNotEnrolled, errors.New("wallet has no device token; answer a registrar's invitation with a request, and accept the grant"))
 	}
-	config := w.GetClientConfig()
-	config.OnUpdate = onUpdate
-	return client.Open(config)
+	return OpenSession(config, w.Currency)
 }
 
-// GetClientConfig returns the arguments with which Connect opens the client.
+// GetClientConfig returns the arguments with which Connect opens the client by default.
 func (w *Wallet) GetClientConfig() client.Config {
 	return client.Config{Network: w.network, Credentials: w.Credentials, Store: w.store}
 }

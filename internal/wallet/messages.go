@@ -2,10 +2,8 @@ package wallet
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
-	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -25,8 +23,8 @@ func FormatDuration(duration time.Duration) string {
 	return fmt.Sprintf("%d days", duration/(24*time.Hour))
 }
 
-// FormatError returns err's message without the library's package prefix.
-func FormatError(err error) string { return strings.TrimPrefix(err.Error(), "client: ") }
+// FormatTime writes a time in the device's time zone, and names the zone.
+func FormatTime(instant time.Time) string { return instant.Local().Format("2 Jan 2006 15:04 MST") }
 
 // FormatSender names the sender of an incoming payment.
 func FormatSender(sender uint32) string {
@@ -36,20 +34,28 @@ func FormatSender(sender uint32) string {
 	return ledger.FormatAccount(sender)
 }
 
-// DescribeBalanceAge says when the balance was proven, by network time.
-func (s Snapshot) DescribeBalanceAge() string {
+func (s Snapshot) describeProofAge(provenAt time.Time) string {
 	switch {
-	case !s.Balance.Known:
+	case provenAt.IsZero():
 		return "Not checked yet"
 	case s.Health.NetworkTime.IsZero():
-		return "Verified on " + s.Balance.Time.UTC().Format("2006-01-02 15:04 UTC")
+		return "Verified on " + FormatTime(provenAt)
 	}
-	return "Verified " + FormatDuration(s.Health.NetworkTime.Sub(s.Balance.Time)) + " ago"
+	return "Verified " + FormatDuration(s.Health.NetworkTime.Sub(provenAt)) + " ago"
 }
+
+// DescribeBalanceAge says when the balance was proven, by network time.
+func (s Snapshot) DescribeBalanceAge() string { return s.describeProofAge(s.Balance.Time) }
+
+// DescribeIncomingAge says up to when the incoming payments are complete. Every payment renews the balance, but only
+// a check renews them.
+func (s Snapshot) DescribeIncomingAge() string { return s.describeProofAge(s.Balance.IncomingTime) }
 
 // DescribeConnection summarises the connection and the path health.
 func (s Snapshot) DescribeConnection() string {
 	switch health := s.Health; {
+	case s.IsOffline:
+		return "Offline; nothing is sent"
 	case health.Problem != "" && health.Ready:
 		return "Connected, with a problem: " + health.Problem
 	case health.Problem != "":
@@ -58,6 +64,8 @@ func (s Snapshot) DescribeConnection() string {
 		return "Connecting"
 	case health.Usage.RepliesReceived == 0:
 		return "Connected; waiting for the first reply"
+	case health.UsesFallback:
+		return fmt.Sprintf("Connected over TCP, since UDP is blocked; %.0f%% of recent packets answered", 100*health.PathHealth)
 	default:
 		return fmt.Sprintf("Connected; %.0f%% of recent packets answered", 100*health.PathHealth)
 	}
@@ -87,100 +95,4 @@ func (s Snapshot) DescribeEstimate() string {
 		return "No time estimate until the network answers."
 	}
 	return "Expected in about " + FormatDuration(s.Health.Estimate) + "."
-}
-
-// Summary is a payment in words.
-type Summary struct {
-	client.Payment
-	Recipients string // one account number, or the row count
-	Total      string
-	Label      string // one or two words
-	Detail     string // what happened to the money, and what to do
-	IsPartial  bool   // final, with both paid and unpaid rows
-	IsSettled  bool   // every recipient has the money, from this payment or an earlier one of the same payout
-}
-
-// Summarize describes payment under the snapshot's network conditions.
-func (s Snapshot) Summarize(payment client.Payment) Summary {
-	summary := Summary{Payment: payment, Recipients: fmt.Sprintf("%d accounts", len(payment.Rows))}
-	var total, paidTotal uint64
-	var paidCount, alreadyPaidCount int
-	reason := ""
-	for _, row := range payment.Rows {
-		total += row.Amount
-		switch {
-		case row.Status == client.StatusConfirmed:
-			paidCount, paidTotal = paidCount+1, paidTotal+row.Amount
-		case IsAlreadyPaid(row):
-			alreadyPaidCount++
-		case reason == "":
-			reason = row.Reason
-		case row.Reason != "" && row.Reason != reason:
-			reason = "see each row"
-		}
-	}
-	summary.Total = s.Currency.FormatWithCode(total)
-	if len(payment.Rows) == 1 {
-		summary.Recipients = ledger.FormatAccount(payment.Rows[0].Recipient)
-	}
-	summary.Label = formatStatus(payment.Status)
-	switch payment.Status {
-	case client.StatusQueued:
-		summary.Detail = "Saved on this phone; it leaves with the next scheduled packet. " + s.DescribeEstimate()
-	case client.StatusSent:
-		summary.Detail = "Waiting for proof from the network. " + s.DescribeEstimate()
-	case client.StatusUnconfirmed:
-		summary.Detail = "No proof yet. The money may already have moved, so do not pay again or in cash. The wallet keeps resending. " + s.DescribeEstimate()
-	case client.StatusConfirmed:
-		summary.Detail = "Paid, and verified by proof."
-	case client.StatusRejected:
-		summary.Detail = "This payment moved no money. Reason: " + reason + "."
-	case client.StatusCancelled:
-		summary.Detail = "This payment moved no money, and never will."
-	}
-	summary.IsSettled = paidCount+alreadyPaidCount == len(payment.Rows)
-	if payment.Status.IsFinal() && paidCount < len(payment.Rows) && paidCount+alreadyPaidCount > 0 {
-		summary.describeMixedOutcome(paidCount, alreadyPaidCount, s.Currency.FormatWithCode(paidTotal))
-	}
-	if payment.CancelRequested && payment.Status == client.StatusConfirmed {
-		summary.Detail += " The cancellation came too late for what was paid."
-	}
-	if payment.CancelRequested && !payment.Status.IsFinal() {
-		summary.Label = "Cancelling"
-		summary.Detail = "Not cancelled yet: the payment can still go through until the network proves otherwise. Do not pay again or in cash. " + s.DescribeEstimate()
-	}
-	return summary
-}
-
-func (s *Summary) describeMixedOutcome(paidCount, alreadyPaidCount int, paidTotal string) {
-	s.Detail = fmt.Sprintf("%d of %d rows paid (%s), verified by proof.", paidCount, len(s.Rows), paidTotal)
-	if alreadyPaidCount > 0 {
-		s.Detail += fmt.Sprintf(" %d already paid under this payout; do not pay those again.", alreadyPaidCount)
-	}
-	if s.IsPartial = !s.IsSettled; s.IsPartial {
-		s.Label, s.Detail = "Partly paid", s.Detail+" See each row for the rest."
-	} else if paidCount == 0 {
-		s.Label = alreadyPaidLabel
-	}
-}
-
-const alreadyPaidLabel = "Already paid"
-
-// IsAlreadyPaid reports whether the ledger skipped row because its payout had paid the recipient. Such a row is never
-// shown as rejected, since a field worker would then pay it in cash.
-func IsAlreadyPaid(row client.Row) bool { return row.Reason == ledger.OutcomeAlreadyPaid.String() }
-
-// FormatRowStatus returns the label of one row.
-func FormatRowStatus(row client.Row) string {
-	if IsAlreadyPaid(row) {
-		return alreadyPaidLabel
-	}
-	return formatStatus(row.Status)
-}
-
-func formatStatus(status client.Status) string {
-	return map[client.Status]string{
-		client.StatusQueued: "Queued", client.StatusSent: "Sent", client.StatusUnconfirmed: "Unconfirmed",
-		client.StatusConfirmed: "Confirmed", client.StatusRejected: "Rejected", client.StatusCancelled: "Cancelled",
-	}[status]
 }

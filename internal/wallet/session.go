@@ -1,38 +1,137 @@
 package wallet
 
 import (
-	"errors"
+	"encoding/json"
 	"fmt"
-	"net/url"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
-// Client is the part of *client.Client that the page and the control socket use.
+// stateRecord is the key of localState in the wallet's encrypted store.
+const stateRecord = "wallet/state"
+
+// Client is the part of *client.Client that a Session uses.
 type Client interface {
 	Pay(order client.Order) (client.Payment, error)
 	Cancel(key string) (client.Payment, error)
+	ResolveHeld(key string, payAgain bool) (client.Payment, error)
 	GetPayment(key string) (client.Payment, error)
 	ListPayments() []client.Payment
+	FindMatchingList(outputs []client.Output) (client.ListMatch, bool)
 	ExportReceipts(key string) ([][]byte, error)
 	RequestIncoming() error
 	GetBalance() client.Balance
 	ListIncoming() []client.IncomingPayment
 	GetHealth() client.Health
+
+	SignCode(order client.Order, saleID string) (client.Payment, error)
+	SignBalanceCode() (string, error)
+	SendDirectly(key string) (client.Payment, error)
+	AcceptReceiptCode(code string) (client.Payment, error)
+
+	NewSale(amount uint64) (client.Sale, error)
+	Carry(code string) (client.Carried, error)
+	CarryForSale(sale client.Sale, code string) (client.Carried, error)
+	GetCarried(id string) (client.Carried, error)
+	ListCarried() []client.Carried
+	DiscardCarried(id string) error
+
+	Close() error
 }
 
-// Session is a running wallet.
+// Session is an open wallet. The page, the commands and package mobile all act through it.
 type Session struct {
 	Client   Client
+	Network  *client.Network
 	Account  uint32
 	Currency amount.Currency
 	// TokenExpiry is the end of the device token's validity.
 	TokenExpiry time.Time
+	// IsOffline is set if the client sends nothing.
+	IsOffline bool
+
+	// orderMutex makes the check for a repeated list and its payment one step, and likewise a sale and its one code.
+	orderMutex sync.Mutex
+
+	mutex sync.Mutex
+	store client.Store
+	state localState
+}
+
+// localState is what the wallet program stores beside the client's records.
+type localState struct {
+	Sales       []saleRecord `json:"sales,omitempty"`        // oldest first
+	PayoutNames []string     `json:"payout_names,omitempty"` // as typed; the ledger knows only their hashes
+	Page        PageAddress  `json:"page,omitzero"`
+}
+
+// PageAddress is where the wallet page is served. It is stored so that a bookmark survives a restart.
+type PageAddress struct {
+	Host   string `json:"host"` // address:port
+	Secret string `json:"secret"`
+}
+
+// OpenSession opens the client that config describes. Close it with Session.Client.Close.
+func OpenSession(config client.Config, currency amount.Currency) (*Session, error) {
+	session := &Session{
+		Network: config.Network, Account: config.Credentials.Account, Currency: currency,
+		TokenExpiry: config.Credentials.GetTokenExpiry(), IsOffline: config.Offline, store: config.Store,
+	}
+	records, err := config.Store.Load()
+	if err != nil {
+		return nil, err
+	}
+	if record := records[stateRecord]; record != nil {
+		if err := json.Unmarshal(record, &session.state); err != nil {
+			return nil, fmt.Errorf("%w: record %s: %w", client.ErrStoreCorrupt, stateRecord, err)
+		}
+	}
+	if session.Client, err = client.Open(config); err != nil {
+		return nil, err
+	}
+	return session, nil
+}
+
+// getState returns the current state, whose slices must not be modified.
+func (s *Session) getState() localState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
+
+// updateState stores the state after update, which must replace any slice that it changes.
+func (s *Session) updateState(update func(*localState)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next := s.state
+	update(&next)
+	record, err := json.Marshal(next)
+	if err == nil {
+		err = s.store.Commit(map[string][]byte{stateRecord: record})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrStorage, err)
+	}
+	s.state = next
+	return nil
+}
+
+// appendBounded returns a new slice with the last limit elements of values and value.
+func appendBounded[T any](values []T, value T, limit int) []T {
+	values = values[max(0, len(values)+1-limit):]
+	return append(values[:len(values):len(values)], value)
+}
+
+// GetPageAddress returns the stored address, or the zero value.
+func (s *Session) GetPageAddress() PageAddress { return s.getState().Page }
+
+// SavePageAddress stores address.
+func (s *Session) SavePageAddress(address PageAddress) error {
+	return s.updateState(func(state *localState) { state.Page = address })
 }
 
 // Snapshot is everything that a wallet shows. Reading it sends nothing.
@@ -40,95 +139,26 @@ type Snapshot struct {
 	Account     string                   `json:"account"`
 	Currency    amount.Currency          `json:"currency"`
 	TokenExpiry time.Time                `json:"token_expiry"`
+	IsOffline   bool                     `json:"offline,omitempty"`
 	Balance     client.Balance           `json:"balance"`
 	Health      client.Health            `json:"health"`
+	PayoutNames []string                 `json:"payout_names,omitempty"`
 	Payments    []client.Payment         `json:"payments"`
 	Incoming    []client.IncomingPayment `json:"incoming"`
+	Sales       []Sale                   `json:"sales,omitempty"`
 }
 
 // GetSnapshot returns the wallet's current state.
 func (s *Session) GetSnapshot() Snapshot {
-	snapshot := s.getSummary()
-	snapshot.Payments, snapshot.Incoming = s.Client.ListPayments(), s.Client.ListIncoming()
+	snapshot := s.GetOverview()
+	snapshot.Payments, snapshot.Incoming, snapshot.Sales = s.Client.ListPayments(), s.Client.ListIncoming(), s.ListSales()
 	return snapshot
 }
 
-// getSummary returns a Snapshot without its lists.
-func (s *Session) getSummary() Snapshot {
+// GetOverview returns a Snapshot without its payments and sales.
+func (s *Session) GetOverview() Snapshot {
 	return Snapshot{
-		Account: ledger.FormatAccount(s.Account), Currency: s.Currency, TokenExpiry: s.TokenExpiry,
-		Balance: s.Client.GetBalance(), Health: s.Client.GetHealth(),
+		Account: ledger.FormatAccount(s.Account), Currency: s.Currency, TokenExpiry: s.TokenExpiry, IsOffline: s.IsOffline,
+		Balance: s.Client.GetBalance(), Health: s.Client.GetHealth(), PayoutNames: s.getState().PayoutNames,
 	}
-}
-
-// Pay queues outputs under the idempotency key. payoutName is empty for an ordinary payment.
-func (s *Session) Pay(key string, outputs []ledger.Output, payoutName string) (client.Payment, error) {
-	order := client.Order{Key: key, Outputs: make([]client.Output, len(outputs))}
-	for index, output := range outputs {
-		if output.Recipient == s.Account {
-			return client.Payment{}, fmt.Errorf("account %s is this wallet's own", ledger.FormatAccount(s.Account))
-		}
-		order.Outputs[index] = client.Output(output)
-	}
-	if payoutName != "" {
-		id := payout.DeriveID(payoutName)
-		order.PayoutID = id[:]
-	}
-	return s.Client.Pay(order)
-}
-
-// Cancel asks to cancel a payment. If its outcome has arrived first, Cancel returns it unchanged.
-func (s *Session) Cancel(key string) (client.Payment, error) {
-	payment, err := s.Client.Cancel(key)
-	if errors.Is(err, client.ErrAlreadyFinal) {
-		return s.Client.GetPayment(key)
-	}
-	return payment, err
-}
-
-const requestScheme = "mixledger:"
-
-// FormatRequest returns the text of a payment request's QR code. A zero value leaves the amount to the payer.
-func FormatRequest(currency amount.Currency, account uint32, value uint64) string {
-	request := requestScheme + ledger.FormatAccount(account)
-	if value > 0 {
-		request += "?amount=" + currency.Format(value)
-	}
-	return request
-}
-
-// ParseOutput reads a typed payment. recipientText is an account number or a payment request; amountText may be empty
-// if the request has an amount.
-func ParseOutput(currency amount.Currency, recipientText, amountText string) (ledger.Output, error) {
-	accountText, query, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(recipientText)), requestScheme), "?")
-	recipient, err := payout.ParseAccount(accountText)
-	if err != nil {
-		return ledger.Output{}, err
-	}
-	parameters, err := url.ParseQuery(query)
-	if err != nil {
-		return ledger.Output{}, fmt.Errorf("payment request: %w", err)
-	}
-	var requested uint64
-	if parameters.Has("amount") {
-		if requested, err = currency.Parse(parameters.Get("amount"), amount.Point); err != nil {
-			return ledger.Output{}, fmt.Errorf("payment request: %w", err)
-		}
-		if strings.TrimSpace(amountText) == "" {
-			return ledger.Output{Recipient: recipient, Amount: requested}, nil
-		}
-	}
-	value, err := currency.ParseTyped(amountText)
-	if err == nil && requested != 0 && value != requested {
-		err = errors.New("amount differs from the request's " + currency.FormatWithCode(requested) + "; leave it empty, or enter the account number alone")
-	}
-	return ledger.Output{Recipient: recipient, Amount: value}, err
-}
-
-// CheckListSize returns an error if a list of rowCount rows can never fit the wallet's queue.
-func CheckListSize(rowCount int) error {
-	if rowCount > client.DefaultMaxQueuedRows {
-		return fmt.Errorf("the list has %d rows; a wallet takes at most %d", rowCount, client.DefaultMaxQueuedRows)
-	}
-	return nil
 }

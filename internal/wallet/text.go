@@ -2,7 +2,9 @@ package wallet
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -24,8 +26,13 @@ func (s Snapshot) FormatBalance() string {
 // FormatIncoming returns one line per verified incoming payment.
 func (s Snapshot) FormatIncoming() string {
 	var text strings.Builder
+	fmt.Fprintf(&text, "Incoming:  %s\n", s.DescribeIncomingAge())
 	for _, incoming := range s.Incoming {
-		fmt.Fprintf(&text, "Received:  %s from %s in block %d\n", s.Currency.FormatWithCode(incoming.Amount), FormatSender(incoming.Sender), incoming.Height)
+		fmt.Fprintf(&text, "Received:  %s from %s in block %d", s.Currency.FormatWithCode(incoming.Amount), FormatSender(incoming.Sender), incoming.Height)
+		if !incoming.Time.IsZero() {
+			fmt.Fprintf(&text, ", %s", FormatTime(incoming.Time))
+		}
+		text.WriteByte('\n')
 	}
 	return text.String()
 }
@@ -38,20 +45,53 @@ func (s Snapshot) FormatActivity() string {
 		fmt.Fprintln(&text, reminder)
 	}
 	for _, payment := range s.Payments {
-		summary := s.Summarize(payment)
-		fmt.Fprintf(&text, "Payment %s: %s to %s. %s. %s\n", summary.Key, summary.Total, summary.Recipients, summary.Label, summary.Detail)
+		text.WriteString(FormatPayment(s.Summarize(payment)))
+	}
+	for _, sale := range s.Sales {
+		text.WriteString(s.FormatSale(sale))
 	}
 	return text.String()
+}
+
+// QuoteText returns a user's text as it is, or quoted if it holds a character that a terminal would act on.
+func QuoteText(text string) string {
+	if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// FormatPayment returns one line with the status of a payment.
+func FormatPayment(summary Summary) string {
+	return fmt.Sprintf("Payment %s: %s to %s. %s. %s\n", QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients, summary.Label, summary.Detail)
+}
+
+// FormatSale returns one line with the status of a sale.
+func (s Snapshot) FormatSale(sale Sale) string {
+	notice, subject := s.DescribeSale(sale), "any amount"
+	if sale.Carried != nil {
+		subject = s.Currency.FormatWithCode(sale.Carried.Amount) + " from " + ledger.FormatAccount(sale.Carried.Sender)
+	} else if sale.Amount > 0 {
+		subject = s.Currency.FormatWithCode(sale.Amount)
+	}
+	return fmt.Sprintf("Sale %s of %s: %s. %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, notice.Label, notice.Detail)
+}
+
+// FormatCarried returns one line with the status of a code that was scanned outside a sale.
+func (s Snapshot) FormatCarried(carried client.Carried) string {
+	notice, subject := s.DescribeCarried(carried), "Balance query"
+	if !carried.IsQuery {
+		subject = fmt.Sprintf("%s from %s to %s", s.Currency.FormatWithCode(carried.Amount), ledger.FormatAccount(carried.Sender), ledger.FormatAccount(carried.Recipient))
+	}
+	return fmt.Sprintf("%s, first scanned on %s. %s. %s\n", subject, FormatTime(carried.CreatedAt), notice.Label, notice.Detail)
 }
 
 // FormatRows returns one line per row.
 func (s Snapshot) FormatRows(rows []client.Row) string {
 	var text strings.Builder
 	for _, row := range rows {
-		status := FormatRowStatus(row)
-		if row.Reason != "" && !IsAlreadyPaid(row) {
-			status += ": " + row.Reason
-		}
+		notice := DescribeRow(row)
+		status := strings.TrimSuffix(notice.Label+": "+notice.Detail, ": ")
 		fmt.Fprintf(&text, "%9s %14s  %s\n", ledger.FormatAccount(row.Recipient), s.Currency.Format(row.Amount), status)
 	}
 	return text.String()

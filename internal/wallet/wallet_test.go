@@ -44,7 +44,7 @@ func createWallet(t *testing.T) *Wallet {
 
 func TestEnrolmentSurvivesARestart(t *testing.T) {
 	wallet := createWallet(t)
-	_, err := wallet.Connect(nil)
+	_, err := wallet.Connect(wallet.GetClientConfig())
 	requireError(t, err, "no device token")
 	issuer, err := token.NewIssuer(apitest.DeriveKey("token-authority"), time.Now().Add(time.Hour))
 	requireNoError(t, err)
@@ -58,9 +58,9 @@ func TestEnrolmentSurvivesARestart(t *testing.T) {
 	wallet, err = Unlock(wallet.Directory, "passphrase")
 	requireNoError(t, err)
 	requireError(t, wallet.FinishEnrolment(enrolment.Grant{Account: 8, BlindSignature: request.Blinded}.Encode()), "does not answer")
-	requireNoError(t, wallet.FinishEnrolment(enrolment.Grant{Account: 7, BlindSignature: signature}.Encode()))
+	requireNoError(t, wallet.FinishEnrolment(enrolment.Grant{Account: 7, BlindSignature: signature, ValidatorAddresses: []string{"entry.test:7400"}}.Encode()))
 	requireError(t, wallet.FinishEnrolment(enrolment.Grant{Account: 8, BlindSignature: signature}.Encode()), "this wallet holds")
-	if stored, err := client.LoadCredentials(wallet.store); err != nil || stored.Account != 7 || len(stored.Token) != token.Size {
+	if stored, err := client.LoadCredentials(wallet.store); err != nil || stored.Account != 7 || len(stored.Token) != token.Size || len(stored.ValidatorAddresses) != 1 {
 		t.Errorf("stored account %d with a token of %d bytes, %v", stored.Account, len(stored.Token), err)
 	}
 	requireNoError(t, wallet.Close())
@@ -87,32 +87,6 @@ func TestWipeRemovesOnlyAWallet(t *testing.T) {
 	}
 }
 
-func TestParseOutput(t *testing.T) {
-	account, request := ledger.FormatAccount(5), FormatRequest(testCurrency, 5, 1250)
-	for _, fields := range [][2]string{{account, "12,50"}, {request, ""}, {strings.ToUpper(request), "12.5"}, {FormatRequest(testCurrency, 5, 0), "12.50"}} {
-		if output, err := ParseOutput(testCurrency, fields[0], fields[1]); err != nil || output != (ledger.Output{Recipient: 5, Amount: 1250}) {
-			t.Errorf("%q gave %+v, %v", fields, output, err)
-		}
-	}
-	for fields, expected := range map[[2]string]string{{account, ""}: "amount is empty", {request, "13"}: "differs", {"2" + account[1:], "1"}: "mistyped"} {
-		_, err := ParseOutput(testCurrency, fields[0], fields[1])
-		requireError(t, err, expected)
-	}
-}
-
-func FuzzParseOutput(f *testing.F) {
-	f.Add(FormatRequest(testCurrency, 5, 1250), "")
-	f.Fuzz(func(t *testing.T, recipientText, amountText string) {
-		output, err := ParseOutput(testCurrency, recipientText, amountText)
-		if err != nil {
-			return
-		}
-		if again, err := ParseOutput(testCurrency, FormatRequest(testCurrency, output.Recipient, output.Amount), ""); err != nil || again != output {
-			t.Fatalf("%+v became %+v, %v", output, again, err)
-		}
-	})
-}
-
 func TestOnlyProofIsWordedAsFinal(t *testing.T) {
 	for _, status := range []client.Status{client.StatusQueued, client.StatusSent, client.StatusUnconfirmed} {
 		for _, cancelRequested := range []bool{false, true} {
@@ -131,7 +105,7 @@ func TestOnlyProofIsWordedAsFinal(t *testing.T) {
 func TestAlreadyPaidRowsAreNotCalledRejected(t *testing.T) {
 	row := client.Row{Status: client.StatusRejected, Reason: ledger.OutcomeAlreadyPaid.String()}
 	summary := Snapshot{}.Summarize(client.Payment{Status: client.StatusRejected, Rows: []client.Row{row}})
-	if summary.Label != "Already paid" || !summary.IsSettled || FormatRowStatus(row) != "Already paid" || !strings.Contains(summary.Detail, "do not pay those again") {
+	if summary.Label != "Already paid" || !summary.IsSettled || DescribeRow(row).Label != "Already paid" || !strings.Contains(summary.Detail, "do not pay those again") {
 		t.Errorf("summary = %+v", summary)
 	}
 }
@@ -150,7 +124,21 @@ func TestPartlyPaidListIsNotCalledConfirmed(t *testing.T) {
 	summary := Snapshot{Currency: testCurrency}.Summarize(client.Payment{Status: client.StatusConfirmed, Rows: []client.Row{
 		{Output: client.Output{Amount: 100}, Status: client.StatusConfirmed}, {Output: client.Output{Amount: 50}, Status: client.StatusRejected},
 	}})
-	if summary.Label != "Partly paid" || !strings.HasPrefix(summary.Detail, "1 of 2 rows paid (1.00 XTS)") {
+	if summary.Label != "Partly paid" || summary.FormatTotal() != "1.00 XTS of 1.50 XTS" || !strings.HasPrefix(summary.Detail, "1 of 2 rows paid (1.00 XTS)") {
 		t.Errorf("summary = %q, %q", summary.Label, summary.Detail)
+	}
+}
+
+func TestIncomingPaymentsHaveTheirOwnAge(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	snapshot := Snapshot{Health: client.Health{NetworkTime: now}, Balance: client.Balance{Known: true, Time: now.Add(-5 * time.Second), IncomingTime: now.Add(-3 * time.Hour)}}
+	if balance, incoming := snapshot.FormatBalance(), snapshot.FormatIncoming(); !strings.Contains(balance, "Verified 5 s ago") || !strings.Contains(incoming, "Verified 3 h ago") {
+		t.Errorf("the ages are %q and %q", balance, incoming)
+	}
+}
+
+func TestUserTextCannotControlTheTerminal(t *testing.T) {
+	if line := FormatPayment(Snapshot{}.Summarize(client.Payment{Key: "a\n\x1b[2J"})); strings.Count(line, "\n") != 1 || strings.Contains(line, "\x1b") {
+		t.Errorf("line = %q", line)
 	}
 }

@@ -92,7 +92,7 @@ func (o Options) newColumnError(names []string, format string, arguments ...any)
 	if len(err.Columns) < 2 {
 		err.Columns, err.Message = nil, err.Message+o.selectRemedy("; add a header, or map its names with --account-column and --amount-column", "; add a first row with these two names")
 	} else {
-		err.Message += o.selectRemedy(fmt.Sprintf("; select from %q with --account-column and --amount-column", err.Columns), "; choose the columns")
+		err.Message += o.selectRemedy(fmt.Sprintf("; select from %s with --account-column and --amount-column", quoteNames(err.Columns)), "; choose the columns")
 	}
 	return err
 }

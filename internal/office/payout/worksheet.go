@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger/amount"
@@ -43,6 +44,14 @@ func (s Source) String() string {
 		text += fmt.Sprintf(", references from %s", s.Reference)
 	}
 	return text
+}
+
+func quoteNames(names []string) string {
+	quoted := make([]string, len(names))
+	for index, name := range names {
+		quoted[index] = strconv.Quote(name)
+	}
+	return strings.Join(quoted, ", ")
 }
 
 // hasData reports whether a worksheet holds a number, which an empty one or one with instructions does not.
@@ -101,7 +110,7 @@ func (r *listReader) selectWorksheet(tables []sheet.Table) ([]sheet.Table, error
 	case len(candidates) == 0:
 		return nil, errors.New("no worksheet has rows with numbers")
 	case len(candidates) > 1:
-		return nil, &ChoiceError{Worksheets: names, Message: fmt.Sprintf("the worksheets %q all have rows, and only one is paid; ", names) +
+		return nil, &ChoiceError{Worksheets: names, Message: fmt.Sprintf("the worksheets %s all have rows, and only one is paid; ", quoteNames(names)) +
 			r.options.selectRemedy("select it with --sheet", "choose it")}
 	}
 	for _, table := range tables {
@@ -110,7 +119,7 @@ func (r *listReader) selectWorksheet(tables []sheet.Table) ([]sheet.Table, error
 		}
 	}
 	if len(skippedNames) > 0 {
-		r.addNotice("these worksheets are not read: %q", skippedNames)
+		r.addNotice("these worksheets are not read: %s", quoteNames(skippedNames))
 	}
 	return candidates, nil
 }

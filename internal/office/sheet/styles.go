@@ -101,7 +101,7 @@ func parseNumberFormat(code string) (format numberFormat) {
 			format.label += strings.Trim(token, `"\`)
 		case token == "%":
 			return numberFormat{problem: percentageProblem}
-		case strings.Contains("0#?", token), lower == "general", lower == "standard":
+		case token == "0", token == "#", token == "?", lower == "general", lower == "standard":
 			hasDigit, format.label = true, format.label+" "
 		default:
 			hasDateLetter, format.label = hasDateLetter || strings.Contains(dateLetters, lower), format.label+token

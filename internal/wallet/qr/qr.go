@@ -31,7 +31,12 @@ func Encode(text string) ([]byte, error) {
 }
 
 // Decode returns the text of the QR code in a PNG or JPEG image.
-func Decode(data []byte) (string, error) {
+func Decode(data []byte) (string, error) { return decodeAtScales(data, 3) }
+
+// DecodeFrame is Decode for a camera's frames. It tries one scale, since most hold no code and the next one follows.
+func DecodeFrame(data []byte) (string, error) { return decodeAtScales(data, 1) }
+
+func decodeAtScales(data []byte, scaleCount int) (string, error) {
 	config, _, err := image.DecodeConfig(bytes.NewReader(data))
 	if err != nil {
 		return "", ErrNotImage
@@ -48,7 +53,7 @@ func Decode(data []byte) (string, error) {
 	}
 	// The detector fails at some scales on an image that it reads at another.
 	longSide := max(config.Width, config.Height)
-	for _, size := range []int{min(longSide, 1600), min(longSide*2/3, 900), min(longSide*3/2, 2400)} {
+	for _, size := range []int{min(longSide, 1600), min(longSide*2/3, 900), min(longSide*3/2, 2400)}[:scaleCount] {
 		scaled := picture
 		if size != longSide {
 			target := image.NewGray(image.Rect(0, 0, max(1, config.Width*size/longSide), max(1, config.Height*size/longSide)))

@@ -51,9 +51,13 @@ func TestDecodeReadsScreenshotsAndPhotos(t *testing.T) {
 func BenchmarkDecode(b *testing.B) {
 	code, _ := Encode("PAY2:" + strings.Repeat("ABC234XYZ", 45))
 	for name, picture := range map[string][]byte{"frame": takePhoto(b, code, 1280), "empty frame": takePhoto(b, nil, 1280), "12 MP photo": takePhoto(b, code, 4000)} {
+		decode := Decode
+		if strings.HasSuffix(name, "frame") {
+			decode = DecodeFrame
+		}
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				_, _ = Decode(picture)
+				_, _ = decode(picture)
 			}
 		})
 	}

@@ -1,147 +1,167 @@
 package walletweb
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
-	"net/url"
-	"strconv"
+	"slices"
 	"strings"
+	"time"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
-// form holds what the user entered. Key is drawn when the empty form is rendered, so a double click, a reload and a
-// resubmission all carry the same idempotency key.
-type form struct {
-	Key, Recipient, Amount, Rows, Payout, Separator string
-}
+// repeatWindow is how long a finished payment makes an equal one suspect.
+const repeatWindow = 10 * time.Minute
 
-func readForm(request *http.Request) form {
-	return form{
-		Key: request.FormValue("key"), Recipient: request.FormValue("recipient"), Amount: request.FormValue("amount"),
-		Rows: request.FormValue("rows"), Payout: strings.TrimSpace(request.FormValue("payout")), Separator: request.FormValue("separator"),
+var errExpiredDraft = errors.New("this page has expired; look at your payments before you pay again")
+
+// selectKey returns the key that was drawn with the empty form, so that a form that is sent twice pays once. A form
+// that is sent again with other rows gets a new key.
+func (s *Server) selectKey(request *http.Request, outputs []ledger.Output) string {
+	key := request.FormValue("key")
+	existing, err := s.session.Client.GetPayment(key)
+	if key == "" || err == nil && !hasOutputs(existing, outputs) {
+		return rand.Text()
 	}
+	return key
 }
 
-// review is a parsed payment that awaits confirmation.
-type review struct {
-	Outputs  []ledger.Output
-	Total    uint64
-	Warnings []string
+func hasOutputs(payment client.Payment, outputs []ledger.Output) bool {
+	return slices.EqualFunc(payment.Rows, outputs, func(row client.Row, output ledger.Output) bool { return row.Output == client.Output(output) })
 }
 
-// EncodeOutputs returns the reviewed rows in minor units, so that confirmation does not parse the user's text again.
-func (r review) EncodeOutputs() string {
-	var encoded []byte
-	for _, output := range r.Outputs {
-		encoded = fmt.Appendf(encoded, "%d:%d ", output.Recipient, output.Amount)
-	}
-	return string(encoded)
-}
-
-func decodeOutputs(encoded string) ([]ledger.Output, error) {
-	var outputs []ledger.Output
-	for field := range strings.FieldsSeq(encoded) {
-		recipientText, amountText, _ := strings.Cut(field, ":")
-		recipient, recipientError := strconv.ParseUint(recipientText, 10, 32)
-		value, amountError := strconv.ParseUint(amountText, 10, 64)
-		if recipientError != nil || amountError != nil {
-			return nil, fmt.Errorf("reviewed row %q is malformed", field)
-		}
-		outputs = append(outputs, ledger.Output{Recipient: uint32(recipient), Amount: value})
-	}
-	return outputs, nil
-}
-
-func (s *Server) showForm(name string) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		data := s.newPage()
-		data.Form.Key = rand.Text()
-		renderPage(writer, name, data)
-	}
-}
-
-func (s *Server) reviewPayment(writer http.ResponseWriter, request *http.Request) {
-	values := readForm(request)
-	output, err := wallet.ParseOutput(s.session.Currency, values.Recipient, values.Amount)
-	if err != nil {
-		s.renderError(writer, "pay", values, err)
+// redirectToReview shows the review of stored.Order, or else the form with the error.
+func (s *Server) redirectToReview(writer http.ResponseWriter, formName string, stored draft, err error) {
+	if err = cmp.Or(err, s.session.CheckRecipients(stored.Order)); err != nil {
+		s.redirectToDraft(writer, formName, stored, err)
 		return
 	}
-	s.renderReview(writer, values, review{Outputs: []ledger.Output{output}, Total: output.Amount})
+	s.redirectToDraft(writer, "review", stored, nil)
 }
 
-func (s *Server) reviewList(writer http.ResponseWriter, request *http.Request) {
-	if err := request.ParseMultipartForm(maxRequestSize); err != nil {
-		s.renderError(writer, "list", form{Key: rand.Text()}, fmt.Errorf("upload is unreadable or larger than %d MB: %w", maxRequestSize>>20, err))
-		return
-	}
-	values := readForm(request)
-	list, err := s.readList(request, values)
-	if err != nil {
-		s.renderError(writer, "list", values, err)
-		return
-	}
-	s.renderReview(writer, values, review{Outputs: list.ListOutputs(), Total: list.Total, Warnings: list.Notices})
+func (s *Server) submitPayment(writer http.ResponseWriter, request *http.Request) {
+	recipient := request.FormValue("recipient")
+	order, err := wallet.ParseOrder(s.session.Currency, recipient, request.FormValue("amount"))
+	order.Key, order.IsCarried = s.selectKey(request, order.Outputs), wallet.HasRequest(recipient)
+	s.redirectToReview(writer, "pay", draft{Form: request.Form, Order: order}, err)
 }
 
-func (s *Server) readList(request *http.Request, values form) (*payout.List, error) {
-	data := []byte(values.Rows)
-	if file, _, err := request.FormFile("file"); err == nil {
-		defer func() { _ = file.Close() }()
-		if strings.TrimSpace(values.Rows) != "" {
-			return nil, errors.New("both a file and pasted rows are given; use one")
-		}
-		if data, err = io.ReadAll(file); err != nil {
-			return nil, err
+func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
+	file, err := readUpload(request)
+	stored := draft{Form: request.Form, File: file}
+	if previous := s.drafts.find(request); file.data == nil && strings.TrimSpace(request.FormValue("rows")) == "" {
+		stored.File, stored.Worksheets, stored.Columns = previous.File, previous.Worksheets, previous.Columns
+	} else if file.data != nil {
+		// These were chosen for another file.
+		for _, name := range []string{"sheet", "account_column", "amount_column"} {
+			stored.Form.Del(name)
 		}
 	}
-	list, err := payout.ReadList(data, payout.Options{Currency: s.session.Currency, Separator: amount.ParseSeparator(values.Separator)})
+	var list *payout.List
+	if err == nil {
+		list, err = s.readList(stored)
+	}
+	if choice, ok := errors.AsType[*payout.ChoiceError](err); ok && len(choice.Worksheets) > 0 {
+		stored.Worksheets = choice.Worksheets
+	} else if ok {
+		stored.Columns = choice.Columns
+	}
+	if list != nil {
+		stored.Source, stored.Notes = list.Source.String(), list.Notices
+		stored.Order = wallet.Order{Outputs: list.ListOutputs(), Payout: strings.TrimSpace(request.FormValue("payout"))}
+		stored.Order.Key = s.selectKey(request, stored.Order.Outputs)
+	}
+	s.redirectToReview(writer, "list", stored, err)
+}
+
+// readList returns the list also if its rows have problems.
+func (s *Server) readList(stored draft) (*payout.List, error) {
+	data, pasted := stored.File.data, stored.Form.Get("rows")
+	switch hasPasted := strings.TrimSpace(pasted) != ""; {
+	case data != nil && hasPasted:
+		return nil, errors.New("both a file and pasted rows are given; delete the pasted rows to use the file")
+	case hasPasted:
+		data = []byte(pasted)
+	case data == nil:
+		return nil, errors.New("choose a file, or paste the rows")
+	}
+	list, err := payout.ReadList(data, payout.Options{
+		Currency: s.session.Currency, Separator: amount.ParseSeparator(stored.Form.Get("separator")), IsForm: true,
+		Worksheet: stored.Form.Get("sheet"), AccountColumn: stored.Form.Get("account_column"), AmountColumn: stored.Form.Get("amount_column"),
+		CommasSeparateColumns: stored.Form.Has("commas"),
+	})
 	if err != nil {
 		return nil, err
 	}
-	return list, errors.Join(list.Validate(), wallet.CheckListSize(len(list.Rows)))
+	return list, cmp.Or(wallet.CheckListSize(len(list.Rows)), list.Validate())
 }
 
-func (s *Server) renderReview(writer http.ResponseWriter, values form, reviewed review) {
-	data := s.newPage()
-	if data.Balance.Known && reviewed.Total > data.Balance.Amount {
-		reviewed.Warnings = append(reviewed.Warnings, "The total is more than the last verified balance of "+s.session.Currency.FormatWithCode(data.Balance.Amount)+". What the balance does not cover is rejected.")
+// findRepeat returns the earlier payment that order seems to repeat.
+func (s *Server) findRepeat(order wallet.Order) *client.ListMatch {
+	if match, found := s.session.FindEarlierList(order); found {
+		return &match
 	}
-	for _, payment := range data.Payments {
-		if !payment.Status.IsFinal() && payment.Key != values.Key && len(payment.Rows) == len(reviewed.Outputs) && ledger.Output(payment.Rows[0].Output) == reviewed.Outputs[0] {
-			reviewed.Warnings = append(reviewed.Warnings, "A payment like this one is still waiting for its proof. Confirming makes a second payment.")
-			break
+	if len(order.Outputs) > 1 {
+		return nil
+	}
+	for _, earlier := range slices.Backward(s.session.Client.ListPayments()) {
+		isRecent := !earlier.Status.IsFinal() || time.Since(earlier.CreatedAt) < repeatWindow
+		if isRecent && earlier.Key != order.GetKey() && hasOutputs(earlier, order.Outputs) && wallet.MayHavePaid(earlier) {
+			return &client.ListMatch{Key: earlier.Key, CreatedAt: earlier.CreatedAt}
 		}
 	}
-	data.Form, data.Review = values, reviewed
-	renderPage(writer, "review", data)
+	return nil
+}
+
+type reviewView struct {
+	Total     uint64
+	Rows      rowPage[ledger.Output]
+	Repeat    *client.ListMatch
+	CanBeCode bool
+}
+
+func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
+	order := s.drafts.find(request).Order
+	if len(order.Outputs) == 0 {
+		s.renderError(writer, errExpiredDraft)
+		return
+	}
+	// Back after paying, and a request that is scanned again, both end here.
+	if payment, err := s.session.Client.GetPayment(order.GetKey()); err == nil {
+		s.renderPayment(writer, request, payment, true)
+		return
+	}
+	view := reviewView{
+		Rows: selectRowPage(request, order.Outputs), Repeat: s.findRepeat(order),
+		CanBeCode: len(order.Outputs) == 1 && order.Payout == "" && len(order.PayoutID) == 0,
+	}
+	for _, output := range order.Outputs {
+		view.Total += output.Amount
+	}
+	s.renderPage(writer, request, "review", view)
 }
 
 func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Request) {
-	values := readForm(request)
-	outputs, err := decodeOutputs(request.FormValue("outputs"))
-	if err == nil {
-		_, err = s.session.Pay(values.Key, outputs, values.Payout)
-	}
-	s.redirectToPayment(writer, request, err)
-}
-
-func (s *Server) cancelPayment(writer http.ResponseWriter, request *http.Request) {
-	_, err := s.session.Cancel(request.FormValue("key"))
-	s.redirectToPayment(writer, request, err)
-}
-
-func (s *Server) redirectToPayment(writer http.ResponseWriter, request *http.Request, err error) {
-	if err != nil {
-		s.renderError(writer, "error", form{}, err)
+	stored := s.drafts.find(request)
+	order := stored.Order
+	if len(order.Outputs) == 0 {
+		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
 		return
 	}
-	s.redirect(writer, request, "/payment?key="+url.QueryEscape(request.FormValue("key")))
+	var err error
+	if _, lookupError := s.session.Client.GetPayment(order.GetKey()); lookupError != nil {
+		order.IsCarried, order.IsRepeat = request.FormValue("method") == "code", request.FormValue("repeat") != ""
+		if !order.IsRepeat && s.findRepeat(order) != nil {
+			s.redirectToDraft(writer, "review", stored, errors.New("nothing was paid; to pay a second time, tick the box first"))
+			return
+		}
+		_, err = s.session.Pay(order)
+	}
+	s.redirectOrFail(writer, err, "payment", "key", order.GetKey())
 }

@@ -2,6 +2,7 @@ package walletweb
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -18,21 +19,35 @@ const (
 	shutdownTimeout = time.Second
 )
 
-// Run connects unlocked and serves its page at address and its control socket, until ctx is done or the user erases
-// the wallet. It closes unlocked. onReady receives the page's URL.
-func Run(ctx context.Context, unlocked *wallet.Wallet, address netip.AddrPort, onReady func(url string)) (err error) {
-	if !address.Addr().IsLoopback() {
-		return errors.Join(fmt.Errorf("page address %s is not a loopback address", address), unlocked.Close())
+// Options are the arguments of Run.
+type Options struct {
+	// Address is a loopback address. Port 0 selects the port of the last run, or else a free one.
+	Address netip.AddrPort
+	// RenewsAddress invalidates the page's previous URL.
+	RenewsAddress bool
+	// IsOffline sends nothing to the network.
+	IsOffline bool
+	// OnReady receives the page's URL.
+	OnReady func(url string)
+}
+
+// Run connects unlocked and serves its page and its control socket, until ctx is done or the user erases the wallet.
+// It closes unlocked.
+func Run(ctx context.Context, unlocked *wallet.Wallet, options Options) (err error) {
+	if !options.Address.Addr().IsLoopback() {
+		return errors.Join(fmt.Errorf("page address %s is not a loopback address", options.Address), unlocked.Close())
 	}
 	var updates wallet.Updates
-	connected, err := unlocked.Connect(updates.Publish)
+	config := unlocked.GetClientConfig()
+	config.OnUpdate, config.Offline = updates.Publish, options.IsOffline
+	session, err := unlocked.Connect(config)
 	if err != nil {
 		return errors.Join(err, unlocked.Close())
 	}
-	closeWallet := sync.OnceValue(func() error { return errors.Join(connected.Close(), unlocked.Close()) })
+	closeWallet := sync.OnceValue(func() error { return errors.Join(session.Client.Close(), unlocked.Close()) })
 	defer func() { err = errors.Join(err, closeWallet()) }()
 
-	pageListener, err := new(net.ListenConfig).Listen(ctx, "tcp", address.String())
+	pageListener, address, err := listenForPage(ctx, session, options)
 	if err != nil {
 		return err
 	}
@@ -42,8 +57,7 @@ func Run(ctx context.Context, unlocked *wallet.Wallet, address netip.AddrPort, o
 	}
 	// The first result ends the run: at most one from each server and one from erasing.
 	results := make(chan error, 3)
-	session := &wallet.Session{Client: connected, Account: unlocked.Credentials.Account, Currency: unlocked.Currency, TokenExpiry: unlocked.Credentials.GetTokenExpiry()}
-	page := NewServer(session, pageListener.Addr().String(), sync.OnceValue(func() error {
+	page := NewServer(session, address, sync.OnceValue(func() error {
 		_ = closeWallet() // Reported when Run returns; it must not prevent erasing.
 		err := wallet.Wipe(unlocked.Directory)
 		results <- err
@@ -54,13 +68,36 @@ func Run(ctx context.Context, unlocked *wallet.Wallet, address netip.AddrPort, o
 		go func() { results <- server.Serve(listener) }()
 		defer stopServer(server)
 	}
-	onReady(page.GetURL())
+	options.OnReady(page.GetURL())
 	select {
 	case <-ctx.Done():
 		return nil
 	case err := <-results:
 		return err
 	}
+}
+
+// listenForPage listens at the stored address if it can. Any other port gets a new secret, because the program that
+// holds the old port may have received the old one.
+func listenForPage(ctx context.Context, session *wallet.Session, options Options) (net.Listener, wallet.PageAddress, error) {
+	var config net.ListenConfig
+	address := session.GetPageAddress()
+	stored, err := netip.ParseAddrPort(address.Host)
+	isRequested := stored == options.Address || netip.AddrPortFrom(stored.Addr(), 0) == options.Address
+	if err == nil && isRequested && !options.RenewsAddress {
+		if listener, err := config.Listen(ctx, "tcp", address.Host); err == nil {
+			return listener, address, nil
+		}
+	}
+	listener, err := config.Listen(ctx, "tcp", options.Address.String())
+	if err != nil {
+		return nil, address, errors.Join(err, session.SavePageAddress(wallet.PageAddress{}))
+	}
+	address = wallet.PageAddress{Host: listener.Addr().String(), Secret: rand.Text()}
+	if err := session.SavePageAddress(address); err != nil {
+		return nil, address, errors.Join(err, listener.Close())
+	}
+	return listener, address, nil
 }
 
 // stopServer lets responses in progress finish, and then closes the connections that a browser opened in advance.

@@ -1,124 +1,112 @@
-// Package walletweb serves the wallet page: server-rendered HTML with no script, for a browser on the same device.
+// Package walletweb serves the wallet page: server-rendered HTML for a browser on the same device. Its script adds the
+// camera, live updates and a guard against double taps; every action also works without it.
 //
-// Three checks protect it. The path starts with a secret that is new at each start, which excludes other users of the
-// device; a cookie would not, since browsers send cookies to every port of a host. The Host header must be the
-// listener's, which excludes DNS rebinding. Cross-origin form posts are refused.
+// Three checks protect it. The path starts with a secret, which excludes other users of the device; a cookie would
+// not, since browsers send cookies to every port of a host. The Host header must be the listener's, which excludes DNS
+// rebinding. Cross-origin form posts are refused.
+//
+// Every post is answered with a redirect, so Back and reload never repeat one.
 package walletweb
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/subtle"
 	"embed"
-	"html/template"
 	"net/http"
 	"strings"
 
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
-const maxRequestSize = 8 << 20
+const (
+	maxRequestSize = 16 << 20
 
-//go:embed templates
+	securityPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src 'self' data:; " +
+		"form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
+)
+
+//go:embed templates static/*.css static/*.js
 var assets embed.FS
-
-var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"formatAccount": ledger.FormatAccount,
-	"formatSender":  wallet.FormatSender,
-	"formatStatus":  wallet.FormatRowStatus,
-	"isAlreadyPaid": wallet.IsAlreadyPaid,
-}).ParseFS(assets, "templates/*.html"))
 
 // Server is the page's http.Handler.
 type Server struct {
 	session *wallet.Session
-	host    string
-	prefix  string // "/SECRET"
-	wipe    func() error
-	routes  http.Handler
+	address wallet.PageAddress
+	// pollSecret replaces the address's secret in the requests that an open tab sends by itself. They go on after the
+	// wallet has stopped, when another program may hold its port, so this secret lasts one run and cannot pay.
+	pollSecret string
+	wipe       func() error
+	routes     http.Handler
+	drafts     draftCache
+	assembler  wallet.Assembler
 }
 
-// NewServer returns the page for a listener at host, given as address:port. wipe stops and erases the wallet.
-func NewServer(session *wallet.Session, host string, wipe func() error) *Server {
-	server := &Server{session: session, host: host, prefix: "/" + rand.Text(), wipe: wipe}
+// NewServer returns the page for a listener at address. wipe stops and erases the wallet.
+func NewServer(session *wallet.Session, address wallet.PageAddress, wipe func() error) *Server {
+	server := &Server{session: session, address: address, pollSecret: rand.Text(), wipe: wipe}
 	routes := http.NewServeMux()
 	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /{$}":      server.showHome,
-		"POST /refresh": server.requestRefresh,
+		"GET /{$}":           server.showHome,
+		"GET /history":       server.showHistory,
+		"POST /refresh":      server.requestRefresh,
+		"GET /balance-code":  server.showBalanceCode,
+		"POST /balance-code": server.signBalanceCode,
+		"GET /more":          server.showForm("more"),
+		"GET /error":         server.showForm("error"),
+		"GET /wipe":          server.showForm("wipe"),
+		"POST /wipe":         server.wipeWallet,
+
+		"GET /scan":   server.showForm("scan"),
+		"POST /scan":  server.handleScan,
+		"POST /frame": server.readFrame,
+		"GET /qr":     serveQRCode,
+
 		"GET /pay":      server.showForm("pay"),
-		"POST /pay":     server.reviewPayment,
+		"POST /pay":     server.submitPayment,
 		"GET /list":     server.showForm("list"),
-		"POST /list":    server.reviewList,
+		"POST /list":    server.submitList,
+		"GET /review":   server.showReview,
 		"POST /confirm": server.confirmPayment,
 		"GET /payment":  server.showPayment,
-		"POST /cancel":  server.cancelPayment,
-		"GET /receipt":  server.downloadReceipt,
-		"GET /request":  server.showRequest,
-		"GET /wipe":     server.showForm("wipe"),
-		"POST /wipe":    server.wipeWallet,
-		"GET /style.css": func(writer http.ResponseWriter, request *http.Request) {
-			http.ServeFileFS(writer, request, assets, "templates/style.css")
-		},
+		"POST /payment": server.changePayment,
+		"POST /retry":   server.retryPayment,
+
+		"GET /request":  server.showForm("request"),
+		"POST /request": server.createSale,
+		"GET /sale":     server.showSale,
+		"GET /carried":  server.showCarried,
+		"POST /discard": server.discardCarried,
+
+		"GET /receipt":      server.showReceipt,
+		"GET /receipt-file": server.downloadReceipt,
+		"GET /verify":       server.showForm("verify"),
+		"POST /verify":      server.verifyReceipt,
+
+		"GET /static/": http.FileServerFS(assets).ServeHTTP,
 	} {
 		routes.Handle(pattern, handler)
 	}
-	server.routes = http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(http.StripPrefix(server.prefix, routes), maxRequestSize))
+	server.routes = http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxRequestSize))
 	return server
 }
 
-// GetURL returns the address of the page. Whoever knows it can spend from the wallet.
-func (s *Server) GetURL() string { return "http://" + s.host + s.prefix + "/" }
+// GetURL returns the address of the page. Whoever knows it can spend from the running wallet.
+func (s *Server) GetURL() string { return "http://" + s.address.Host + "/" + s.address.Secret + "/" }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
-	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'")
+	header.Set("Content-Security-Policy", securityPolicy)
 	header.Set("Cache-Control", "no-store")
 	header.Set("Referrer-Policy", "same-origin")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cross-Origin-Opener-Policy", "same-origin")
 	header.Set("Cross-Origin-Resource-Policy", "same-origin")
-	secret, _, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	if request.Host != s.host || !hasSlash || subtle.ConstantTimeCompare([]byte("/"+secret), []byte(s.prefix)) != 1 {
+	secret, path, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	isSecret := func(expected string) bool { return subtle.ConstantTimeCompare([]byte(secret), []byte(expected)) == 1 }
+	isPoll := isSecret(s.pollSecret) && (request.Method == http.MethodGet || path == "frame")
+	if request.Host != s.address.Host || !hasSlash || !isSecret(s.address.Secret) && !isPoll {
 		http.Error(writer, "Open the address that the wallet printed when it started.", http.StatusForbidden)
 		return
 	}
-	s.routes.ServeHTTP(writer, request)
-}
-
-// page is the data of every template.
-type page struct {
-	wallet.Snapshot
-	RefreshSeconds int // reload interval; zero on pages with input fields
-	Errors         []string
-	Form           form
-	Summaries      []wallet.Summary
-	Review         review
-	Request        paymentRequest
-	ReceiptIndexes []int
-}
-
-func (s *Server) newPage() *page { return &page{Snapshot: s.session.GetSnapshot()} }
-
-func renderPage(writer http.ResponseWriter, name string, data *page) {
-	var output bytes.Buffer
-	if err := templates.ExecuteTemplate(&output, name+".html", data); err != nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	if len(data.Errors) > 0 {
-		writer.WriteHeader(http.StatusUnprocessableEntity)
-	}
-	_, _ = output.WriteTo(writer) // An error means that the browser has disconnected.
-}
-
-func (s *Server) renderError(writer http.ResponseWriter, name string, values form, err error) {
-	data := s.newPage()
-	data.Form, data.Errors = values, strings.Split(wallet.FormatError(err), "\n")
-	renderPage(writer, name, data)
-}
-
-func (s *Server) redirect(writer http.ResponseWriter, request *http.Request, path string) {
-	http.Redirect(writer, request, s.prefix+path, http.StatusSeeOther)
+	http.StripPrefix("/"+secret, s.routes).ServeHTTP(writer, request)
 }

@@ -1,155 +1,206 @@
 package walletweb
 
 import (
-	"html"
+	"fmt"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"net/url"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/ledger/amount"
-	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/wallet"
+	"github.com/bilvana/mixledger/internal/wallet/qr"
 )
 
-// silentSocket discards every datagram, so the real client runs as a phone without coverage.
-type silentSocket struct{}
-
-func (silentSocket) Send(netip.AddrPort, []byte) {}
-func (silentSocket) Close() error                { return nil }
-
-type testPage struct {
-	*Server
-	t         *testing.T
-	wipeCount int
-}
-
-func openTestPage(t *testing.T) *testPage {
-	genesis, _, _ := apitest.NewGenesis(1)
-	genesisData, err := genesis.Encode()
-	if err != nil {
-		t.Fatal(err)
-	}
-	network, err := client.NewNetwork(genesisData)
-	if err != nil {
-		t.Fatal(err)
-	}
-	credentials := client.NewCredentials()
-	credentials.Enrolled, credentials.Token = true, make([]byte, token.Size)
-	connected, err := client.Open(client.Config{
-		Network: network, Credentials: credentials, Store: new(client.MemoryStore),
-		Listen: func(func(netip.AddrPort, []byte)) (client.Socket, error) { return silentSocket{}, nil },
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = connected.Close() })
-	page := &testPage{t: t}
-	page.Server = NewServer(&wallet.Session{Client: connected, Currency: amount.GetCurrency(genesis)}, "127.0.0.1:8000", func() error { page.wipeCount++; return nil })
-	return page
-}
-
-// buildRequest returns a GET request if values is nil, and otherwise a form post.
-func (p *testPage) buildRequest(path string, values url.Values) *http.Request {
-	if values == nil {
-		return httptest.NewRequest(http.MethodGet, p.GetURL()+path, nil)
-	}
-	request := httptest.NewRequest(http.MethodPost, p.GetURL()+path, strings.NewReader(values.Encode()))
-	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	return request
-}
-
-func (p *testPage) requireResponse(request *http.Request, expectedStatus int, expectedText string) string {
+func (p *testPage) reviewPayment(recipient, amount string, expected ...string) {
 	p.t.Helper()
-	response := httptest.NewRecorder()
-	p.ServeHTTP(response, request)
-	if response.Code != expectedStatus || !strings.Contains(response.Body.String(), expectedText) {
-		p.t.Fatalf("%s gave status %d, expected %d with %q:\n%s", request.URL.Path, response.Code, expectedStatus, expectedText, response.Body)
-	}
-	return response.Body.String()
+	p.openPath("pay")
+	p.submitForm("pay", map[string]string{"recipient": recipient, "amount": amount}, nil, expected...)
 }
 
-func readHiddenFields(body string) url.Values {
-	values := url.Values{}
-	for _, match := range regexp.MustCompile(`type="hidden" name="(\w+)" value="([^"]*)"`).FindAllStringSubmatch(body, -1) {
-		values.Set(match[1], html.UnescapeString(match[2]))
+func (p *testPage) requirePaymentCount(expected int) {
+	p.t.Helper()
+	if payments := p.session.Client.ListPayments(); len(payments) != expected {
+		p.t.Fatalf("payments = %+v; expected %d", payments, expected)
 	}
-	return values
+}
+
+func (p *testPage) waitForText(n *inprocess.Network, text string) {
+	p.t.Helper()
+	n.WaitUntil(text, func() bool {
+		p.openPath(p.path)
+		return p.hasText(text)
+	})
 }
 
 func TestOtherSitesAndUsersAreRefused(t *testing.T) {
-	page := openTestPage(t)
+	page := openPage(t, buildOfflineConfig())
+	page.reviewPayment(ledger.FormatAccount(1), "1")
 	for name, modify := range map[string]func(*http.Request){
 		"no secret":          func(r *http.Request) { r.URL.Path = "/confirm" },
-		"wrong secret":       func(r *http.Request) { r.URL.Path = "/" + strings.Repeat("A", len(page.prefix)-1) + "/confirm" },
+		"wrong secret":       func(r *http.Request) { r.URL.Path = "/SECRES/confirm" },
+		"poll secret":        func(r *http.Request) { r.URL.Path = "/" + page.pollSecret + "/confirm" },
 		"rebound host name":  func(r *http.Request) { r.Host = "other.example:8000" },
 		"cross-site post":    func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") },
 		"another local port": func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "same-site") },
 		"another origin":     func(r *http.Request) { r.Header.Set("Origin", "http://127.0.0.1:8001") },
 	} {
-		request := page.buildRequest("confirm", url.Values{"key": {name}, "outputs": {"1:100"}})
+		request := page.buildPost("confirm", must(url.Parse(page.path)).Query(), nil)
 		modify(request)
-		if body := page.requireResponse(request, http.StatusForbidden, ""); strings.Contains(body, page.prefix) {
-			t.Errorf("%s: the response discloses the secret", name)
+		if response := page.serveRequest(request); response.Code != http.StatusForbidden || strings.Contains(response.Body.String(), "SECRET") {
+			t.Errorf("%s gave status %d: %s", name, response.Code, response.Body)
 		}
 	}
-	if payments := page.session.Client.ListPayments(); len(payments) > 0 {
-		t.Errorf("refused requests made the payments %+v", payments)
-	}
+	page.requirePaymentCount(0)
 }
 
-func TestDoubleClickPaysOnce(t *testing.T) {
-	page := openTestPage(t)
-	values := readHiddenFields(page.requireResponse(page.buildRequest("pay", nil), http.StatusOK, ""))
-	values.Set("recipient", ledger.FormatAccount(1))
-	values.Set("amount", "12,50")
+func TestRepeatedFormPaysOnceAndARepeatNeedsATick(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	page.openPath("pay")
+	form := page.body
+	page.submitForm("pay", map[string]string{"recipient": ledger.FormatAccount(1), "amount": "12,50"}, nil, "12.50 XTS")
+	reviewPath, review := page.path, page.body
 	for range 2 {
-		reviewed := readHiddenFields(page.requireResponse(page.buildRequest("pay", values), http.StatusOK, "12.50 XTS"))
-		page.requireResponse(page.buildRequest("confirm", reviewed), http.StatusSeeOther, "")
+		page.body = review
+		page.submitForm("confirm", nil, nil, "No time estimate")
 	}
-	if payments := page.session.Client.ListPayments(); len(payments) != 1 || payments[0].Rows[0].Output != (client.Output{Recipient: 1, Amount: 1250}) {
-		t.Fatalf("payments = %+v; expected one of 12.50", payments)
-	}
-	page.requireResponse(page.buildRequest("payment?key="+values.Get("key"), nil), http.StatusOK, "No time estimate")
-	values.Set("key", "another form")
-	page.requireResponse(page.buildRequest("pay", values), http.StatusOK, "makes a second payment")
+	page.openPath(reviewPath, "already made this payment")
+	page.body = form
+	page.submitForm("pay", map[string]string{"recipient": ledger.FormatAccount(1), "amount": "12.50"}, nil, "already made this payment")
+	page.requirePaymentCount(1)
+
+	page.reviewPayment(ledger.FormatAccount(1), "12.5", "the same payment before")
+	page.submitForm("confirm", nil, nil, "nothing was paid")
+	page.requirePaymentCount(1)
+	page.submitForm("confirm", map[string]string{"repeat": "on"}, nil, "Waiting")
+	page.requirePaymentCount(2)
 }
 
 func TestBadInputIsExplainedAndEscaped(t *testing.T) {
-	page := openTestPage(t)
-	body := page.requireResponse(page.buildRequest("pay", url.Values{"recipient": {"<script>"}, "amount": {"1"}}), http.StatusUnprocessableEntity, "not an account number")
-	if strings.Contains(body, "<script") {
+	page := openPage(t, buildOfflineConfig())
+	if page.reviewPayment("<i>", "1", "not an account number"); strings.Contains(page.body, "<i>") {
 		t.Error("the page contains unescaped input")
 	}
-	page.requireResponse(page.buildRequest("request?amount=1.000", nil), http.StatusUnprocessableEntity, "ambiguous")
-	page.requireResponse(page.buildRequest("confirm", url.Values{"key": {"k"}, "outputs": {"0:1"}}), http.StatusUnprocessableEntity, "own")
-	page.requireResponse(page.buildRequest("confirm", url.Values{"key": {"k"}, "outputs": {"1:-1"}}), http.StatusUnprocessableEntity, "malformed")
-	page.requireResponse(page.buildRequest("receipt?key=k&number=1", nil), http.StatusNotFound, "")
+	page.reviewPayment(ledger.FormatAccount(0), "1", "own")
+	page.submitForm("request", map[string]string{"amount": "1.000"}, nil, "ambiguous", `value="1.000"`)
+	page.submitForm("confirm", map[string]string{"draft": "unknown"}, nil, "expired")
+	page.submitForm("verify", nil, []byte("receipt"), "proves nothing")
+	page.submitForm("scan", nil, []byte("photo"), "not a PNG or JPEG")
+	page.pasteCode("scan", "hello", "not a payment request")
+	page.pasteCode("scan", client.PaymentCodePrefix+"ABCD", "damaged")
+	page.openPath("receipt?key=k", "no such payment")
+	page.openPath("sale?id=k", "no such sale")
+	page.requirePaymentCount(0)
+}
+
+func TestListErrorKeepsTheFileAndOffersItsColumns(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	file := fmt.Appendf(nil, "No;<i>Sum\n%s;1,250\n%s;2\n", ledger.FormatAccount(1), ledger.FormatAccount(2))
+	choices := map[string]string{"account_column": "No", "amount_column": "<i>Sum", "payout": "<i>"}
+	page.openPath("list")
+	for index, expected := range []string{"choose the columns", "ambiguous", "1252.00 XTS"} {
+		page.submitForm("list", choices, file, expected)
+		if strings.Contains(page.body, " --") || strings.Contains(page.body, "<i>") || strings.Contains(page.body, "<b>upload") {
+			t.Fatalf("the page names a flag, or has unescaped input:\n%s", page.body)
+		}
+		if file = nil; index == 1 {
+			choices["separator"] = "point"
+		}
+	}
+	page.openPath(page.path, `amounts from column B "<i>Sum"`)
 }
 
 func TestViewingNeverQueriesTheNetwork(t *testing.T) {
-	page := openTestPage(t)
-	for _, path := range []string{"", "pay", "list", "request", "wipe", "style.css"} {
-		page.requireResponse(page.buildRequest(path, nil), http.StatusOK, "")
+	page := openPage(t, buildOfflineConfig())
+	for _, path := range []string{"", "history", "more", "scan", "pay", "list", "request", "verify", "wipe"} {
+		page.openPath(path, "Not connected")
 	}
 	if page.session.Client.GetBalance().QueryPending {
 		t.Fatal("viewing a page started a query")
 	}
-	page.requireResponse(page.buildRequest("refresh", url.Values{}), http.StatusSeeOther, "")
-	page.requireResponse(page.buildRequest("", nil), http.StatusOK, "Checking")
+	if page.submitForm("refresh", nil, nil); !page.session.Client.GetBalance().QueryPending {
+		t.Fatal("the button started no query")
+	}
 }
 
 func TestWipeNeedsTheTypedWord(t *testing.T) {
-	page := openTestPage(t)
-	page.requireResponse(page.buildRequest("wipe", url.Values{"confirmation": {"no"}}), http.StatusUnprocessableEntity, "")
-	page.requireResponse(page.buildRequest("wipe", url.Values{"confirmation": {"Erase "}}), http.StatusOK, "Erased")
-	if page.wipeCount != 1 {
+	page := openPage(t, buildOfflineConfig())
+	page.submitForm("wipe", map[string]string{"confirmation": "no"}, nil, "type the word")
+	if page.serveRequest(page.buildPost("wipe", url.Values{"confirmation": {"Erase "}}, nil)); page.wipeCount != 1 {
 		t.Errorf("wiped %d times, expected 1", page.wipeCount)
 	}
+}
+
+func TestAddressSurvivesARestartUnlessItsPortIsTaken(t *testing.T) {
+	config := buildOfflineConfig()
+	startPage := func(renewsAddress bool) wallet.PageAddress {
+		options := Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), RenewsAddress: renewsAddress}
+		listener, address, err := listenForPage(t.Context(), openPage(t, config).session, options)
+		must(0, err)
+		must(0, listener.Close())
+		return address
+	}
+	first, second, renewed := startPage(false), startPage(false), startPage(true)
+	defer must(net.Listen("tcp", renewed.Host)).Close()
+	if moved := startPage(false); first != second || renewed.Secret == first.Secret || moved.Secret == renewed.Secret {
+		t.Errorf("the addresses are %v, %v, %v and %v", first, second, renewed, moved)
+	}
+}
+
+func TestSaleWithAnOfflineBuyer(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		buyerConfig := n.GetPhoneConfig(0)
+		buyerConfig.Offline = true
+		buyer, seller := openPage(t, buyerConfig), openPage(t, n.GetPhoneConfig(1))
+		seller.submitForm("request", nil, nil, "Any amount")
+		request, scanPath := seller.getCode(), strings.Replace(seller.path, "sale?id=", "scan?sale=", 1)
+
+		buyer.pasteCode("scan", "Please pay "+request+", thanks", "How much")
+		buyer.submitForm("pay", map[string]string{"amount": "٢،٥٠"}, nil, "2.50 XTS", `id="confirm" class="large" name="method" value="code"`)
+		buyer.submitForm("confirm", map[string]string{"method": "code"}, nil, "Show this to the seller")
+		code := buyer.getCode()
+		buyer.pasteCode("scan?expect=receipt", request, "not a receipt yet")
+		buyer.pasteCode("scan", request, "already made this payment", code)
+
+		seller.pasteCode(scanPath, request, "not a buyer's payment code")
+		seller.pasteCode(scanPath, code, "Keep the goods")
+		seller.waitForText(n, "The money is yours, verified")
+		receiptPath := "scan?expect=receipt&key=" + buyer.session.Client.ListPayments()[0].Key
+		buyer.pasteCode(receiptPath+"other", seller.getCode(), "for something else")
+		buyer.openPath(receiptPath)
+		for _, part := range wallet.SplitCode(seller.getCode()) {
+			buyer.submitForm("scan", nil, must(qr.Encode(part)))
+		}
+		buyer.openPath(buyer.path, "Paid, and verified by proof", "2.50 XTS")
+
+		seller.submitForm("request", map[string]string{"amount": "2.50"}, nil)
+		seller.pasteCode(strings.Replace(seller.path, "sale?id=", "scan?sale=", 1), code, "not for this sale")
+		if seller.pasteCode("scan", code, "Not a new sale"); seller.hasText("Paid") {
+			t.Errorf("an old code reads as paid:\n%s", seller.body)
+		}
+
+		buyer.submitForm("balance-code", nil, nil)
+		seller.pasteCode("scan", buyer.getCode())
+		seller.waitForText(n, "Answer is here")
+		buyer.pasteCode("scan?expect=receipt", seller.getCode(), "7.50 XTS")
+	})
+}
+
+func TestPartlyPaidListAndItsReceipt(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		page := openPage(t, n.GetPhoneConfig(0))
+		page.submitForm("list", map[string]string{"key": "list", "rows": fmt.Sprintf("account,amount\n%s,6\n%s,7", ledger.FormatAccount(1), ledger.FormatAccount(2))}, nil)
+		page.submitForm("confirm", nil, nil)
+		page.waitForText(n, "Partly paid")
+		page.openPath(page.path, `class="figure">6.00 XTS`, "of 13.00 XTS")
+		page.submitForm("retry", nil, nil, `class="figure">7.00 XTS`, ledger.FormatAccount(2))
+		page.openPath("", "<b>6.00 XTS</b>", `id="incoming-age">Not checked yet`)
+		page.openPath("receipt?key=list", "To "+ledger.FormatAccount(1), ledger.OutcomeInsufficientFunds.String())
+		page.openPath("receipt-file?key=list")
+		page.submitForm("verify", nil, []byte(page.body), "To "+ledger.FormatAccount(1))
+	})
 }

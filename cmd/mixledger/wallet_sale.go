@@ -1,0 +1,187 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/base/console"
+	"github.com/bilvana/mixledger/internal/wallet"
+	"github.com/bilvana/mixledger/internal/wallet/qr"
+)
+
+// codeFlags belong to the commands that can print a code. The code alone goes to standard output, so that it can be
+// redirected, and the words around it to standard error.
+type codeFlags struct {
+	controlFlags
+	QR string `name:"qr" placeholder:"FILE" help:"Also write the code as a PNG image. A long code adds FILE-2.png and so on."`
+}
+
+// printCode prints code, or result with --json.
+func (f *codeFlags) printCode(code string, result any) error {
+	if f.JSON {
+		if err := printJSON(result); err != nil {
+			return err
+		}
+	} else if code != "" {
+		fmt.Println(code)
+	}
+	if f.QR == "" || code == "" {
+		return nil
+	}
+	for index, part := range wallet.SplitCode(code) {
+		path, extension := f.QR, filepath.Ext(f.QR)
+		if index > 0 {
+			path = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(path, extension), index+1, extension)
+		}
+		image, err := qr.Encode(part)
+		if err == nil {
+			err = os.WriteFile(path, image, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, "Wrote", path)
+	}
+	return nil
+}
+
+// readCode returns the code that arguments hold together. Each is its text, a text file, a picture, or - for
+// standard input.
+func readCode(ctx context.Context, arguments ...string) (string, error) {
+	var assembler wallet.Assembler
+	var progress wallet.Progress
+	for _, text := range arguments {
+		if info, err := os.Stat(text); text == "-" || err == nil && !info.IsDir() {
+			name := text
+			if text, err = console.ReadCodes(ctx, name); err != nil {
+				return "", err
+			}
+			if decoded, err := qr.Decode([]byte(text)); err == nil {
+				text = decoded
+			} else if !errors.Is(err, qr.ErrNotImage) {
+				return "", fmt.Errorf("%s: %w", name, err)
+			}
+		} else if slices.Contains([]string{".txt", ".png", ".jpg", ".jpeg"}, strings.ToLower(filepath.Ext(text))) {
+			return "", fmt.Errorf("file %q does not exist", text)
+		}
+		if progress = assembler.Add(text); progress.Code != "" && len(arguments) > progress.PartCount {
+			return "", errors.New("the arguments hold more than one code; pass one")
+		}
+	}
+	if progress.ReadCount < progress.PartCount {
+		return "", fmt.Errorf("the code has %d pictures, and %d are given", progress.PartCount, progress.ReadCount)
+	}
+	return progress.Code, nil
+}
+
+type walletSellCommand struct {
+	Amount string `arg:"" optional:"" help:"Amount, such as 12.50. Without it the buyer chooses."`
+	codeFlags
+}
+
+func (c *walletSellCommand) Run(ctx context.Context) error {
+	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{})
+	command := wallet.Command{Action: wallet.ActionCreateSale}
+	if err == nil && c.Amount != "" {
+		command.Amount, err = wallet.ParseAmount(reply.Currency, c.Amount)
+	}
+	if err == nil {
+		reply, err = wallet.SendCommand(ctx, c.Directory, command)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "Show this request to the buyer, then pass the buyer's code to mixledger wallet collect.")
+	return c.printCode(reply.Scan.Sale.Request, reply.Scan.Sale)
+}
+
+type scanFlags struct {
+	Code []string `arg:"" help:"The code as text, a file that holds it, its pictures, or - for standard input."`
+	codeFlags
+	waitFlag
+}
+
+func getCarried(result wallet.ScanResult) *client.Carried {
+	if result.Sale != nil {
+		return result.Sale.Carried
+	}
+	return result.Carried
+}
+
+// submitCode sends command with the code, and waits for the outcome of a code that the wallet carries.
+func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err error) {
+	if command.Text, err = readCode(ctx, f.Code...); err != nil {
+		return err
+	}
+	reply, err := wallet.WaitForReply(ctx, f.Directory, command, f.Wait, func(reply *wallet.Reply) bool {
+		carried := getCarried(reply.Scan)
+		return carried == nil || carried.Status.IsFinal() || reply.IsOffline
+	})
+	if reply == nil {
+		return err
+	}
+	if carried := getCarried(reply.Scan); carried != nil {
+		return errors.Join(err, f.reportCarried(reply, carried))
+	}
+	if f.JSON {
+		err = printJSON(reply.Scan)
+	}
+	switch result := reply.Scan; {
+	case result.Payment != nil:
+		summary := reply.Summarize(*result.Payment)
+		if !f.JSON {
+			fmt.Print(wallet.FormatPayment(summary))
+		}
+		if !summary.IsSettled {
+			err = errors.Join(err, fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)))
+		}
+	case f.JSON:
+	case result.Request != nil:
+		fmt.Printf("This is a request, and nothing is paid. Pay it with:\nmixledger wallet pay '%s'\n", result.Request.Format(reply.Currency))
+	default:
+		fmt.Print(reply.FormatBalance())
+	}
+	return err
+}
+
+func (f *scanFlags) reportCarried(reply *wallet.Reply, carried *client.Carried) error {
+	var result any = carried
+	if sale := reply.Scan.Sale; sale != nil {
+		result = sale
+		fmt.Fprint(os.Stderr, reply.FormatSale(*sale))
+	} else {
+		fmt.Fprint(os.Stderr, reply.FormatCarried(*carried))
+	}
+	if carried.ReceiptCode != "" {
+		fmt.Fprintln(os.Stderr, "Give this code to the other wallet, for mixledger wallet scan.")
+	}
+	err := f.printCode(carried.ReceiptCode, result)
+	switch {
+	case !carried.Status.IsFinal() && f.Wait > 0:
+		return errors.Join(err, errors.New("no proof yet; the wallet keeps sending the code while it is connected, so repeat this command"))
+	case carried.Status.IsFinal() && !carried.IsQuery && carried.Status != client.StatusConfirmed:
+		return errors.Join(err, errors.New("the code moved no money"))
+	}
+	return err
+}
+
+type walletCollectCommand struct {
+	scanFlags
+	Sale string `placeholder:"ID" help:"The sale, as in mixledger wallet status. Default: the newest."`
+}
+
+func (c *walletCollectCommand) Run(ctx context.Context) error {
+	return c.submitCode(ctx, wallet.Command{Action: wallet.ActionCollect, Key: c.Sale})
+}
+
+type walletScanCommand struct{ scanFlags }
+
+func (c *walletScanCommand) Run(ctx context.Context) error {
+	return c.submitCode(ctx, wallet.Command{Action: wallet.ActionScan})
+}

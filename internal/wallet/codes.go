@@ -1,0 +1,130 @@
+package wallet
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode"
+
+	"github.com/bilvana/mixledger/client"
+)
+
+// CodeKind says what a scanned or pasted text is.
+type CodeKind string
+
+// The kinds of code.
+const (
+	CodeRequest CodeKind = "request"       // from a seller; see ParseRequest
+	CodePayment CodeKind = "payment"       // from a buyer, to carry
+	CodeQuery   CodeKind = "balance_query" // to carry
+	CodeReceipt CodeKind = "receipt"       // from a carrier: the outcome of a payment or the answer to a query
+)
+
+const (
+	// maxPartSize is the most characters of a code in one QR image. Cameras read larger ones in fewer than half of
+	// their frames (journal/wallet-page.md).
+	maxPartSize  = 420
+	maxPartCount = 500
+	maxTextSize  = 256 << 10
+)
+
+var (
+	codeKinds = map[string]CodeKind{
+		client.PaymentCodePrefix: CodePayment, client.BalanceCodePrefix: CodeQuery, client.ReceiptCodePrefix: CodeReceipt, client.BalanceReplyPrefix: CodeReceipt,
+	}
+	codePattern = regexp.MustCompile(`(?i)(` + strings.Join(slices.Sorted(maps.Keys(codeKinds)), "|") + `)\s*([A-Z2-7]+)`)
+	// continuationPattern matches the next piece of a wrapped code: a long word, or a whole line in upper case.
+	continuationPattern = regexp.MustCompile(`^(?:\s+([A-Za-z2-7]{16,})|[ \t\r]*\n\s*([A-Z2-7]+)(?m:[ \t\r]*$))`)
+	partPattern         = regexp.MustCompile(`^PART1:([0-9A-F]{8}):(\d{1,3})/(\d{1,3}):(\S+)$`)
+
+	errNoCode = WithKind(KindInvalidCode, errors.New("this is not a payment request, a payment code or a receipt code"))
+)
+
+// FindCode returns the code in text, which may have words around it and line breaks inside it. For a request it
+// returns text itself.
+func FindCode(text string) (kind CodeKind, code string, _ error) {
+	text = strings.Map(func(character rune) rune {
+		if unicode.Is(unicode.Cf, character) {
+			return -1
+		}
+		return character
+	}, text[:min(len(text), maxTextSize)])
+	match := codePattern.FindStringSubmatchIndex(text)
+	if match == nil && HasRequest(text) {
+		return CodeRequest, text, nil
+	}
+	if match == nil {
+		return "", "", errNoCode
+	}
+	pieces := []string{text[match[2]:match[3]], text[match[4]:match[5]]}
+	for rest := text[match[1]:]; ; {
+		next := continuationPattern.FindStringSubmatch(rest)
+		if next == nil {
+			return codeKinds[strings.ToUpper(pieces[0])], strings.ToUpper(strings.Join(pieces, "")), nil
+		}
+		pieces, rest = append(pieces, next[1], next[2]), rest[len(next[0]):]
+	}
+}
+
+func computeCodeDigest(code string) string {
+	digest := sha256.Sum256([]byte(code))
+	return fmt.Sprintf("%X", digest[:16])
+}
+
+// SplitCode returns the texts of the QR images that show code, one after the other.
+func SplitCode(code string) []string {
+	partCount := (len(code) + maxPartSize - 1) / maxPartSize
+	if partCount <= 1 {
+		return []string{code}
+	}
+	parts, digest := make([]string, partCount), computeCodeDigest(code)
+	for index := range parts {
+		parts[index] = fmt.Sprintf("PART1:%.8s:%d/%d:%s", digest, index+1, partCount, code[index*len(code)/partCount:(index+1)*len(code)/partCount])
+	}
+	return parts
+}
+
+// Assembler joins the parts of SplitCode, in any order and with repeats. The zero value is ready, and it is safe for
+// concurrent use.
+type Assembler struct {
+	mutex  sync.Mutex
+	digest string
+	parts  []string
+}
+
+// Progress is the state of an Assembler.
+type Progress struct {
+	Code      string `json:"code"` // empty until every part is read
+	ReadCount int    `json:"read_count"`
+	PartCount int    `json:"part_count"`
+}
+
+// Add takes the text of one QR image. Text that is not a part is a whole code, and a part of another code starts over.
+func (a *Assembler) Add(text string) Progress {
+	match := partPattern.FindStringSubmatch(strings.TrimSpace(text))
+	if match == nil {
+		return Progress{Code: text, ReadCount: 1, PartCount: 1}
+	}
+	number, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
+	partCount, _ := strconv.Atoi(match[3])
+	if number < 1 || number > partCount || partCount > maxPartCount {
+		return Progress{Code: text, ReadCount: 1, PartCount: 1}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.digest != match[1] || len(a.parts) != partCount {
+		a.digest, a.parts = match[1], make([]string, partCount)
+	}
+	a.parts[number-1] = match[4]
+	progress := Progress{ReadCount: len(slices.DeleteFunc(slices.Clone(a.parts), func(part string) bool { return part == "" })), PartCount: partCount}
+	if progress.ReadCount == partCount {
+		progress.Code, a.parts = strings.Join(a.parts, ""), nil
+	}
+	return progress
+}

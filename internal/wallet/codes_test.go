@@ -1,0 +1,83 @@
+package wallet
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+var testRequest = Request{Recipient: 5, Amount: 1250, SaleID: strings.Repeat("0a", 16)}
+
+func TestParseOrder(t *testing.T) {
+	account, request := ledger.FormatAccount(5), testRequest.Format(testCurrency)
+	for fields, isSale := range map[[2]string]bool{
+		{account, "12,50"}: false, {account, "١٢،٥٠"}: false, {"mixledger:" + account + "?amount=12.50", ""}: false, {"Pay mixledger:" + account + ".", "12.50"}: false,
+		{request, ""}: true, {strings.ToUpper(request), "12.5"}: true, {"[10:31] Shop: please pay (" + request + "), thanks\n2 eggs", ""}: true,
+		{"\u200f" + request + "، شكرا", ""}: true, {request + " " + request, ""}: true,
+	} {
+		order, err := ParseOrder(testCurrency, fields[0], fields[1])
+		if err != nil || !slices.Equal(order.Outputs, []ledger.Output{{Recipient: 5, Amount: 1250}}) || order.IsCarried != isSale || (order.SaleID == testRequest.SaleID) != isSale {
+			t.Errorf("%q gave %+v, %v", fields, order, err)
+		}
+	}
+	for fields, expected := range map[[2]string]ErrorKind{
+		{account, ""}: KindInvalidAmount, {request, "13"}: KindInvalidAmount, {"2" + account[1:], "1"}: KindInvalidAccount,
+		{request[:len(request)-1], ""}: KindInvalidRequest, {request[:strings.Index(request, "le=")], ""}: KindInvalidRequest,
+		{request + "&amount=1", ""}: KindInvalidRequest, {"mixledger:" + account + "?amount=12,50", ""}: KindInvalidRequest,
+		{request + " mixledger:" + ledger.FormatAccount(6), ""}: KindInvalidRequest,
+	} {
+		if _, err := ParseOrder(testCurrency, fields[0], fields[1]); GetErrorKind(err) != expected {
+			t.Errorf("%q gave %v, expected the kind %s", fields, err, expected)
+		}
+	}
+}
+
+func FuzzParseRequest(f *testing.F) {
+	f.Add(testRequest.Format(testCurrency))
+	f.Fuzz(func(t *testing.T, text string) {
+		request, err := ParseRequest(testCurrency, text)
+		if err != nil {
+			return
+		}
+		if again, err := ParseRequest(testCurrency, request.Format(testCurrency)); err != nil || again != request {
+			t.Fatalf("%+v became %+v, %v", request, again, err)
+		}
+	})
+}
+
+func TestFindCodeInAMessage(t *testing.T) {
+	code := client.ReceiptCodePrefix + strings.Repeat("ABC234", 27)
+	for _, text := range []string{
+		code, "Here: " + code + ". OK", code + " I paid", code + "\nthanks", "\u200e" + strings.ToLower(code) + " bye",
+		"Receipt\r\n" + code[:80] + "\r\n" + code[80:160] + "\r\n" + code[160:] + "\r\nSee you",
+	} {
+		if kind, actual, err := FindCode(text); err != nil || kind != CodeReceipt || actual != code {
+			t.Errorf("%q gave %s, %q, %v", text, kind, actual, err)
+		}
+	}
+	if _, _, err := FindCode("https://example.org"); GetErrorKind(err) != KindInvalidCode {
+		t.Errorf("another kind of QR code gave %v", err)
+	}
+}
+
+func TestPartsJoinInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		code := client.ReceiptCodePrefix + rapid.StringOfN(rapid.RuneFrom([]rune("ABC234")), 1, 4000, -1).Draw(t, "code") + strings.Repeat("A", rapid.IntRange(0, 3000).Draw(t, "padding"))
+		var assembler Assembler
+		assembler.Add(SplitCode(code + strings.Repeat("B", maxPartSize))[0])
+		parts := rapid.Permutation(SplitCode(code)).Draw(t, "parts")
+		for index, part := range parts[1:] {
+			if assembler.Add(part); assembler.Add(part) != (Progress{ReadCount: index + 1, PartCount: len(parts)}) {
+				t.Fatalf("part %d of %d was not counted once", index+1, len(parts))
+			}
+		}
+		if actual := assembler.Add(parts[0]).Code; actual != code {
+			t.Fatalf("joined %q", actual)
+		}
+	})
+}

@@ -1,0 +1,113 @@
+package wallet
+
+import (
+	"fmt"
+
+	"github.com/bilvana/mixledger/client"
+)
+
+// Action is what a Command does.
+type Action string
+
+// The actions. Each names the fields of Command that it reads.
+const (
+	ActionGetOverview     Action = ""
+	ActionGetSnapshot     Action = "get_snapshot"
+	ActionGetIncoming     Action = "get_incoming"
+	ActionRefresh         Action = "refresh"
+	ActionSignBalanceCode Action = "sign_balance_code"
+	ActionPay             Action = "pay"             // Order
+	ActionGetPayment      Action = "get_payment"     // Key
+	ActionCancel          Action = "cancel"          // Key
+	ActionSend            Action = "send"            // Key
+	ActionPayAgain        Action = "pay_again"       // Key of a held payment
+	ActionDismiss         Action = "dismiss"         // Key of a held payment
+	ActionPrepareRetry    Action = "prepare_retry"   // Key, and the payout name in Text
+	ActionExportReceipts  Action = "export_receipts" // Key
+	ActionCreateSale      Action = "create_sale"     // Amount
+	ActionGetSale         Action = "get_sale"        // Key
+	ActionCollect         Action = "collect"         // Key of the sale, and the code in Text
+	ActionScan            Action = "scan"            // Text
+	ActionGetCarried      Action = "get_carried"     // Key
+)
+
+// Command is one request on the control socket.
+type Command struct {
+	Action Action `json:"action,omitempty"`
+	Key    string `json:"key,omitempty"`
+	Order  Order  `json:"order,omitzero"`
+	Text   string `json:"text,omitempty"`
+	Amount uint64 `json:"amount,omitempty"`
+	// Follow asks for another reply after each change of the payment with Key, while it is in progress.
+	Follow bool `json:"follow,omitempty"`
+}
+
+// Reply answers a Command. Its Snapshot has lists only where the action asks for them.
+type Reply struct {
+	Snapshot
+	Payment  client.Payment `json:"payment,omitzero"`
+	Order    Order          `json:"order,omitzero"`
+	Scan     ScanResult     `json:"scan,omitzero"` // also holds the sale or the carried code of other actions
+	Code     string         `json:"code,omitempty"`
+	Receipts [][]byte       `json:"receipts,omitempty"`
+}
+
+// buildPoll returns the command that reads the subject of r again.
+func (r *Reply) buildPoll() Command {
+	switch {
+	case r.Scan.Sale != nil:
+		return Command{Action: ActionGetSale, Key: r.Scan.Sale.ID}
+	case r.Scan.Carried != nil:
+		return Command{Action: ActionGetCarried, Key: r.Scan.Carried.ID}
+	}
+	return Command{Action: ActionGetIncoming}
+}
+
+// isInProgress reports whether payment can change without the user.
+func isInProgress(payment client.Payment) bool {
+	return !payment.Status.IsFinal() && payment.Status != client.StatusHeld && (payment.Code == "" || payment.CancelRequested)
+}
+
+func (s *Session) executeCommand(command Command) (reply Reply, err error) {
+	switch command.Action {
+	case ActionGetOverview, ActionGetIncoming:
+	case ActionGetSnapshot:
+		return Reply{Snapshot: s.GetSnapshot()}, nil
+	case ActionRefresh:
+		err = s.Client.RequestIncoming()
+	case ActionSignBalanceCode:
+		reply.Code, err = s.Client.SignBalanceCode()
+	case ActionPay:
+		reply.Payment, err = s.Pay(command.Order)
+	case ActionGetPayment:
+		reply.Payment, err = s.Client.GetPayment(command.Key)
+	case ActionCancel:
+		reply.Payment, err = s.Cancel(command.Key)
+	case ActionSend:
+		reply.Payment, err = s.SendDirectly(command.Key)
+	case ActionPayAgain, ActionDismiss:
+		reply.Payment, err = s.Client.ResolveHeld(command.Key, command.Action == ActionPayAgain)
+	case ActionPrepareRetry:
+		reply.Order, err = s.PrepareRetry(command.Key, command.Text)
+	case ActionExportReceipts:
+		reply.Receipts, err = s.Client.ExportReceipts(command.Key)
+	case ActionCreateSale:
+		reply.Scan.Sale, err = getPointer(s.CreateSale(command.Amount))
+	case ActionGetSale:
+		reply.Scan.Sale, err = getPointer(s.GetSale(command.Key))
+	case ActionCollect:
+		reply.Scan.Sale, err = getPointer(s.Collect(command.Key, command.Text))
+	case ActionScan:
+		reply.Scan, err = s.Scan(command.Text)
+	case ActionGetCarried:
+		reply.Scan.Carried, err = getPointer(s.Client.GetCarried(command.Key))
+	default:
+		err = fmt.Errorf("the running wallet does not know the action %q; restart it", command.Action)
+	}
+	if reply.Snapshot = s.GetOverview(); command.Action == ActionGetIncoming || command.Action == ActionRefresh {
+		reply.Incoming = s.Client.ListIncoming()
+	}
+	return reply, err
+}
+
+func getPointer[T any](value T, err error) (*T, error) { return &value, err }

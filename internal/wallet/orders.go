@@ -1,0 +1,189 @@
+package wallet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+const (
+	saleKeyPrefix  = "sale-"
+	retryKeyPrefix = "retry-"
+	maxPayoutNames = 20
+)
+
+// Order is a payment to make.
+type Order struct {
+	// Key is the idempotency key. A sale's payment ignores it and uses the sale's id, so a request is paid once.
+	Key     string          `json:"key,omitempty"`
+	Outputs []ledger.Output `json:"outputs"`
+	SaleID  string          `json:"sale_id,omitempty"`
+	// IsCarried signs a code for another phone to carry. This phone then sends nothing.
+	IsCarried bool `json:"carried,omitempty"`
+	// Payout names an approved payout. Without a name, PayoutID selects one.
+	Payout   string `json:"payout,omitempty"`
+	PayoutID []byte `json:"payout_id,omitempty"`
+	// IsRepeat pays a list although an earlier one has the same rows.
+	IsRepeat bool `json:"repeat,omitempty"`
+}
+
+// GetKey returns the key under which the order is paid.
+func (o Order) GetKey() string {
+	if o.SaleID != "" {
+		return saleKeyPrefix + o.SaleID
+	}
+	return o.Key
+}
+
+func (o Order) convert() client.Order {
+	order := client.Order{Key: o.GetKey(), Outputs: make([]client.Output, len(o.Outputs)), PayoutID: o.PayoutID}
+	for index, output := range o.Outputs {
+		order.Outputs[index] = client.Output(output)
+	}
+	if strings.TrimSpace(o.Payout) != "" {
+		id := payout.DeriveID(o.Payout)
+		order.PayoutID = id[:]
+	}
+	return order
+}
+
+// CheckListSize returns an error if a list of rowCount rows can never fit the wallet's queue.
+func CheckListSize(rowCount int) error {
+	if rowCount > client.DefaultMaxQueuedRows {
+		return WithKind(KindInvalidList, fmt.Errorf("the list has %d rows; a wallet takes at most %d", rowCount, client.DefaultMaxQueuedRows))
+	}
+	return nil
+}
+
+// CheckRecipients returns an error if order pays this wallet's own account.
+func (s *Session) CheckRecipients(order Order) error {
+	if slices.ContainsFunc(order.Outputs, func(output ledger.Output) bool { return output.Recipient == s.Account }) {
+		return WithKind(KindOwnAccount, fmt.Errorf("account %s is this wallet's own", ledger.FormatAccount(s.Account)))
+	}
+	return nil
+}
+
+// IsUnpaid reports whether row is proven not to have reached its recipient, in this payment or under its payout.
+func IsUnpaid(row client.Row) bool {
+	return row.Status == client.StatusCancelled || row.Status == client.StatusRejected && !IsAlreadyPaid(row)
+}
+
+// MayHavePaid reports whether any row of payment has reached its recipient, or still can.
+func MayHavePaid(payment client.Payment) bool {
+	return slices.ContainsFunc(payment.Rows, func(row client.Row) bool { return !IsUnpaid(row) })
+}
+
+// FindEarlierList returns an earlier list with the rows of order that may have been paid. Under a payout there is
+// none, because the ledger skips paid rows.
+func (s *Session) FindEarlierList(order Order) (client.ListMatch, bool) {
+	converted := order.convert()
+	if _, err := s.Client.GetPayment(converted.Key); err == nil || len(converted.Outputs) < 2 {
+		return client.ListMatch{}, false
+	}
+	match, found := s.Client.FindMatchingList(converted.Outputs)
+	if !found || match.Key == "" {
+		return match, found && len(converted.PayoutID) == 0
+	}
+	// The match is one of possibly several lists with these rows.
+	sorted := payout.SortOutputs(slices.Clone(order.Outputs))
+	for _, earlier := range slices.Backward(s.Client.ListPayments()) {
+		isSkippedByLedger := len(converted.PayoutID) > 0 && len(earlier.PayoutID) > 0
+		if len(earlier.Rows) == len(sorted) && !isSkippedByLedger && MayHavePaid(earlier) && slices.Equal(sorted, payout.SortOutputs(listOutputs(earlier.Rows))) {
+			return client.ListMatch{Key: earlier.Key, CreatedAt: earlier.CreatedAt}, true
+		}
+	}
+	return client.ListMatch{}, false
+}
+
+func listOutputs(rows []client.Row) []ledger.Output {
+	outputs := make([]ledger.Output, len(rows))
+	for index, row := range rows {
+		outputs[index] = ledger.Output(row.Output)
+	}
+	return outputs
+}
+
+// Pay durably queues order, or signs its code.
+func (s *Session) Pay(order Order) (client.Payment, error) {
+	if err := s.CheckRecipients(order); err != nil {
+		return client.Payment{}, err
+	}
+	s.orderMutex.Lock()
+	defer s.orderMutex.Unlock()
+	if order.IsCarried || order.SaleID != "" {
+		payment, err := s.Client.SignCode(order.convert(), order.SaleID)
+		if err != nil || order.IsCarried {
+			return payment, err
+		}
+		return s.SendDirectly(payment.Key)
+	}
+	if !order.IsRepeat {
+		if match, found := s.FindEarlierList(order); found {
+			return client.Payment{}, WithKind(KindRepeatedList, fmt.Errorf("this wallet was given a list with the same rows on %s, so nothing was paid now", FormatTime(match.CreatedAt)))
+		}
+	}
+	if order.Payout != "" && !slices.Contains(s.getState().PayoutNames, order.Payout) {
+		if err := s.updateState(func(state *localState) {
+			state.PayoutNames = appendBounded(state.PayoutNames, order.Payout, maxPayoutNames)
+		}); err != nil {
+			return client.Payment{}, err
+		}
+	}
+	return s.Client.Pay(order.convert())
+}
+
+// GetPayoutName returns the name under which payment was made, or nothing.
+func (s Snapshot) GetPayoutName(payment client.Payment) string {
+	for _, name := range s.PayoutNames {
+		if id := payout.DeriveID(name); bytes.Equal(id[:], payment.PayoutID) {
+			return name
+		}
+	}
+	return ""
+}
+
+// GetRetryKey returns the key of the payment that retries the unpaid rows of the one with key.
+func GetRetryKey(key string) string {
+	return retryKeyPrefix + strings.ToLower(computeCodeDigest(key)[:16])
+}
+
+// PrepareRetry returns the order for the unpaid rows of a final payment. Its key follows from key, so they are
+// retried once. An empty payoutName keeps the payment's payout.
+func (s *Session) PrepareRetry(key, payoutName string) (Order, error) {
+	payment, err := s.Client.GetPayment(key)
+	if err != nil {
+		return Order{}, err
+	}
+	unpaid := slices.DeleteFunc(slices.Clone(payment.Rows), func(row client.Row) bool { return !IsUnpaid(row) })
+	if !payment.Status.IsFinal() || len(unpaid) == 0 {
+		return Order{}, WithKind(KindNothingToRetry, errors.New("the payment is still open, or has no rejected or cancelled row"))
+	}
+	if payoutName == "" {
+		payoutName = s.GetOverview().GetPayoutName(payment)
+	}
+	return Order{Key: GetRetryKey(key), Outputs: listOutputs(unpaid), Payout: payoutName, PayoutID: payment.PayoutID}, nil
+}
+
+// Cancel asks to cancel a payment. If its outcome has arrived first, Cancel returns it unchanged.
+func (s *Session) Cancel(key string) (client.Payment, error) {
+	return s.changeOpenPayment(key, s.Client.Cancel)
+}
+
+// SendDirectly sends a payment's code from this phone. If its outcome has arrived first, it returns it unchanged.
+func (s *Session) SendDirectly(key string) (client.Payment, error) {
+	return s.changeOpenPayment(key, s.Client.SendDirectly)
+}
+
+func (s *Session) changeOpenPayment(key string, change func(key string) (client.Payment, error)) (client.Payment, error) {
+	payment, err := change(key)
+	if errors.Is(err, client.ErrAlreadyFinal) {
+		return s.Client.GetPayment(key)
+	}
+	return payment, err
+}

@@ -1,0 +1,126 @@
+package walletweb
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/wallet"
+)
+
+type paymentView struct {
+	wallet.Summary
+	Page        rowPage[client.Row] // unpaid rows first
+	IsRevisited bool                // the user tried to make this payment again
+	HasReceipt  bool
+	RetryKey    string // set once the unpaid rows are retried
+}
+
+func (s *Server) showPayment(writer http.ResponseWriter, request *http.Request) {
+	payment, err := s.session.Client.GetPayment(request.FormValue("key"))
+	if err != nil {
+		s.renderError(writer, err)
+		return
+	}
+	s.renderPayment(writer, request, payment, false)
+}
+
+func (s *Server) renderPayment(writer http.ResponseWriter, request *http.Request, payment client.Payment, isRevisited bool) {
+	view := paymentView{Summary: s.session.GetOverview().Summarize(payment), IsRevisited: isRevisited}
+	var unpaid, others []client.Row
+	for _, row := range payment.Rows {
+		if wallet.IsUnpaid(row) {
+			unpaid = append(unpaid, row)
+		} else {
+			others = append(others, row)
+		}
+	}
+	view.Page = selectRowPage(request, slices.Concat(unpaid, others))
+	if payment.Status.IsFinal() {
+		_, err := s.session.Client.ExportReceipts(payment.Key)
+		retry, _ := s.session.Client.GetPayment(wallet.GetRetryKey(payment.Key)) // The zero value if there is none.
+		view.HasReceipt, view.RetryKey = err == nil, retry.Key
+	}
+	s.renderPage(writer, request, "payment", view)
+}
+
+func (s *Server) changePayment(writer http.ResponseWriter, request *http.Request) {
+	key := request.FormValue("key")
+	var err error
+	switch action := request.FormValue("change"); action {
+	case "cancel":
+		_, err = s.session.Cancel(key)
+	case "send":
+		_, err = s.session.SendDirectly(key)
+	case "pay-again", "dismiss":
+		_, err = s.session.Client.ResolveHeld(key, action == "pay-again")
+	default:
+		err = fmt.Errorf("change %q is unknown", action)
+	}
+	s.redirectOrFail(writer, err, "payment", "key", key)
+}
+
+func (s *Server) retryPayment(writer http.ResponseWriter, request *http.Request) {
+	order, err := s.session.PrepareRetry(request.FormValue("key"), strings.TrimSpace(request.FormValue("payout")))
+	s.redirectToReview(writer, "error", draft{Order: order}, err)
+}
+
+// receiptView is one verified receipt among those of a payment.
+type receiptView struct {
+	client.Receipt
+	Number, Previous, Next, Count int // from 1; Previous and Next are 0 at the ends
+}
+
+// findReceipt returns the receipt file that request names, and its position.
+func (s *Server) findReceipt(request *http.Request) ([]byte, receiptView, error) {
+	receipts, err := s.session.Client.ExportReceipts(request.FormValue("key"))
+	number, _ := strconv.Atoi(cmp.Or(request.FormValue("number"), "1")) // Zero, and so out of range, if malformed.
+	if err != nil || number < 1 || number > len(receipts) {
+		return nil, receiptView{}, cmp.Or(err, client.ErrNoReceipt)
+	}
+	return receipts[number-1], receiptView{Number: number, Previous: number - 1, Next: (number + 1) % (len(receipts) + 1), Count: len(receipts)}, nil
+}
+
+func (s *Server) showReceipt(writer http.ResponseWriter, request *http.Request) {
+	if uploaded := s.drafts.find(request).Receipt; uploaded != nil {
+		s.renderPage(writer, request, "receipt", receiptView{Receipt: *uploaded})
+		return
+	}
+	data, view, err := s.findReceipt(request)
+	if err == nil {
+		view.Receipt, err = s.session.Network.VerifyReceipt(data)
+	}
+	if err != nil {
+		s.renderError(writer, err)
+		return
+	}
+	s.renderPage(writer, request, "receipt", view)
+}
+
+func (s *Server) downloadReceipt(writer http.ResponseWriter, request *http.Request) {
+	data, view, err := s.findReceipt(request)
+	if err != nil {
+		http.NotFound(writer, request)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="payment-%d.receipt"`, view.Number))
+	_, _ = writer.Write(data) // An error means that the browser has disconnected.
+}
+
+func (s *Server) verifyReceipt(writer http.ResponseWriter, request *http.Request) {
+	file, err := readUpload(request)
+	var receipt client.Receipt
+	if err == nil {
+		receipt, err = s.session.Network.VerifyReceipt(file.data)
+	}
+	if err != nil {
+		s.redirectToDraft(writer, "verify", draft{}, fmt.Errorf("this file is not a valid receipt, and proves nothing (%w)", err))
+		return
+	}
+	s.redirectToDraft(writer, "receipt", draft{Receipt: &receipt}, nil)
+}

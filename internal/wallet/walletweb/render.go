@@ -1,0 +1,92 @@
+package walletweb
+
+import (
+	"bytes"
+	"crypto/rand"
+	"html/template"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet"
+)
+
+const rowsPerPage = 100
+
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"formatAccount": ledger.FormatAccount,
+	"formatSender":  wallet.FormatSender,
+	"formatTime":    wallet.FormatTime,
+	"formatRFC3339": func(instant time.Time) string { return instant.UTC().Format(time.RFC3339) },
+	"describeRow":   wallet.DescribeRow,
+	"splitCode":     wallet.SplitCode,
+	"generateKey":   rand.Text,
+}).ParseFS(assets, "templates/*.html"))
+
+// page is the data of every template.
+type page struct {
+	wallet.Snapshot
+	draft
+	PollSecret string
+	Query      url.Values
+	View       any // the template's own data
+}
+
+// renderPage shows the named template with the request's draft. A form's fields start as the draft's, or else as the
+// request's parameters.
+func (s *Server) renderPage(writer http.ResponseWriter, request *http.Request, name string, view any) {
+	data := page{Snapshot: s.session.GetOverview(), draft: s.drafts.find(request), PollSecret: s.pollSecret, Query: request.URL.Query(), View: view}
+	if data.Form == nil {
+		data.Form = data.Query
+	}
+	writePage(writer, name, data)
+}
+
+func (s *Server) renderError(writer http.ResponseWriter, err error) {
+	writePage(writer, "error", page{Snapshot: s.session.GetOverview(), draft: draft{Errors: formatErrorLines(err)}, PollSecret: s.pollSecret})
+}
+
+func writePage(writer http.ResponseWriter, name string, data page) {
+	var output bytes.Buffer
+	if err := templates.ExecuteTemplate(&output, name+".html", data); err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	if len(data.Errors) > 0 {
+		writer.WriteHeader(http.StatusUnprocessableEntity)
+	}
+	_, _ = output.WriteTo(writer) // An error means that the browser has disconnected.
+}
+
+func (s *Server) showForm(name string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) { s.renderPage(writer, request, name, nil) }
+}
+
+// rowPage is the part of a long list that one page shows.
+type rowPage[T any] struct {
+	Rows               []T
+	First, Last, Count int    // First and Last count from 1
+	Previous, Next     string // links, empty at the ends
+}
+
+func selectRowPage[T any](request *http.Request, rows []T) rowPage[T] {
+	start, _ := strconv.Atoi(request.FormValue("start")) // A missing or malformed value selects the first page.
+	start = max(0, min(start, len(rows)-1))
+	end := min(start+rowsPerPage, len(rows))
+	formatLink := func(start int) string {
+		query := request.URL.Query()
+		query.Set("start", strconv.Itoa(start))
+		return "?" + query.Encode()
+	}
+	selected := rowPage[T]{Rows: rows[start:end], First: start + 1, Last: end, Count: len(rows)}
+	if start > 0 {
+		selected.Previous = formatLink(max(0, start-rowsPerPage))
+	}
+	if end < len(rows) {
+		selected.Next = formatLink(end)
+	}
+	return selected
+}

@@ -1,0 +1,96 @@
+// Keeps a page up to date without reloading it, shows times in the phone's zone, and cycles the parts of a long code.
+
+const POLL_INTERVAL_MS = 1000;
+const PART_INTERVAL_MS = 400;
+const CONTROLS = "a, button, summary, input";
+
+/**
+ * Sends a request that holds this run's poll secret, and not the lasting one of the page's address.
+ * @param {string} path
+ * @param {RequestInit} [options]
+ * @returns {Promise<Response>}
+ */
+export function fetchFromWallet(path, options) {
+  return fetch(`/${document.documentElement.dataset.pollSecret}/${path}`, { ...options, referrerPolicy: "no-referrer" });
+}
+
+/** @param {Document} page */
+function localizeTimes(page) {
+  for (const element of page.querySelectorAll("time")) {
+    const time = new Date(element.dateTime);
+    const day = time.toDateString() === new Date().toDateString() ? "Today" : time.toLocaleDateString([], { dateStyle: "medium" });
+    element.textContent = `${day} ${time.toLocaleTimeString([], { timeStyle: "short" })}`;
+  }
+}
+
+/** @param {Node} node @returns {boolean} */
+function hasControl(node) {
+  return node instanceof Element && (node.matches(CONTROLS) || node.querySelector(CONTROLS) !== null);
+}
+
+/**
+ * Makes current equal to next, and keeps the nodes that already are, with their focus and scroll position. An element
+ * whose data-static value is unchanged is left as the user has it.
+ * @param {ChildNode} current
+ * @param {ChildNode} next
+ * @returns {boolean} whether a control was replaced
+ */
+function updateNode(current, next) {
+  if (current instanceof HTMLElement && next instanceof HTMLElement && current.tagName === next.tagName) {
+    if (current.tagName === "NOSCRIPT" || (current.dataset.static && current.dataset.static === next.dataset.static)) return false;
+  }
+  if (current.isEqualNode(next)) return false;
+  if (!current.cloneNode(false).isEqualNode(next.cloneNode(false)) || current.childNodes.length !== next.childNodes.length) {
+    current.replaceWith(next);
+    return hasControl(current) || hasControl(next);
+  }
+  const nextChildren = [...next.childNodes];
+  return [...current.childNodes].map((child, index) => updateNode(child, nextChildren[index])).includes(true);
+}
+
+/** @returns {Promise<boolean>} whether the wallet answered */
+async function updatePage() {
+  const response = await fetchFromWallet(location.pathname.split("/")[2] + location.search).catch(() => null);
+  if (!response || response.status === 403) return false;
+  const next = new DOMParser().parseFromString(await response.text(), "text/html");
+  localizeTimes(next);
+  for (const selector of document.querySelector("[data-live]") ? ["header", "main"] : ["header"]) {
+    const [current, replacement] = [document.querySelector(selector), next.querySelector(selector)];
+    if (current && replacement && updateNode(current, replacement) && selector === "main") dispatchEvent(new Event("controlschange"));
+  }
+  return true;
+}
+
+async function pollWallet() {
+  if (!document.hidden) {
+    const isRunning = await updatePage().catch(() => false);
+    document.body.classList.toggle("stopped", !isRunning);
+    document.getElementById("stopped")?.toggleAttribute("hidden", isRunning);
+  }
+  setTimeout(pollWallet, POLL_INTERVAL_MS);
+}
+
+let partTick = 0;
+function showNextPart() {
+  partTick++;
+  for (const code of document.querySelectorAll(".qr")) {
+    [...code.children].forEach((part, index, parts) => part.classList.toggle("shown", index === partTick % parts.length));
+    code.classList.add("cycling");
+  }
+}
+
+addEventListener("click", async (event) => {
+  const button = event.target;
+  const source = button instanceof HTMLElement && document.getElementById(button.dataset.copy ?? "");
+  if (button instanceof HTMLElement && source instanceof HTMLTextAreaElement) {
+    source.select();
+    button.textContent = await navigator.clipboard.writeText(source.value).then(() => "Copied", () => "Hold the text, then choose Copy");
+  }
+});
+
+// Back restores a review from the browser's memory, although it may have been confirmed since.
+addEventListener("pageshow", (event) => { if (event.persisted && document.getElementById("confirm")) location.reload(); });
+
+localizeTimes(document);
+setInterval(showNextPart, PART_INTERVAL_MS);
+setTimeout(pollWallet, POLL_INTERVAL_MS);

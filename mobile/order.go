@@ -1,0 +1,123 @@
+package mobile
+
+import (
+	"errors"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/wallet"
+)
+
+// Order is a payment to one recipient or a list.
+type Order struct{ order wallet.Order }
+
+// NewOrder returns an order without rows. Paying twice with one idempotencyKey pays once.
+func NewOrder(idempotencyKey string) *Order { return &Order{wallet.Order{Key: idempotencyKey}} }
+
+// AddRow appends a recipient. It fails for a mistyped account or an amount that is not positive.
+func (o *Order) AddRow(account string, amount int64) error {
+	recipient, err := payout.ParseAccount(account)
+	if err != nil {
+		return exportError(wallet.WithKind(wallet.KindInvalidAccount, err))
+	}
+	if amount <= 0 {
+		return newArgumentError(wallet.KindInvalidAmount, "amount is %d, expected a positive number of minor units", amount)
+	}
+	o.order.Outputs = append(o.order.Outputs, ledger.Output{Recipient: recipient, Amount: uint64(amount)})
+	return nil
+}
+
+// SetPayout makes the rows part of the approved payout with the given name, ignoring letter case and spacing.
+func (o *Order) SetPayout(name string) { o.order.Payout = name }
+
+// SetCarried selects whether Pay signs a code for another phone to carry, or sends the payment itself.
+func (o *Order) SetCarried(isCarried bool) { o.order.IsCarried = isCarried }
+
+// AllowRepeat lets Pay take a list although an earlier one has the same rows.
+func (o *Order) AllowRepeat() { o.order.IsRepeat = true }
+
+// ParseAmount returns the minor units of an amount that a person typed, in any script.
+func (w *Wallet) ParseAmount(text string) (int64, error) {
+	value, err := wallet.ParseAmount(w.currency, text)
+	return exportResult(int64(value), err)
+}
+
+// FormatAmount returns minor units as text with the currency's code.
+func (w *Wallet) FormatAmount(amount int64) (string, error) {
+	if amount < 0 {
+		return "", newArgumentError(wallet.KindInvalidAmount, "amount is %d, expected 0 or more", amount)
+	}
+	return w.currency.FormatWithCode(uint64(amount)), nil
+}
+
+// ParseRequest reads an account number, or the payment request in text, and returns JSON with recipient, amount
+// (0 leaves it to the payer) and sale_id. It pays nothing.
+func (w *Wallet) ParseRequest(text string) (string, error) {
+	return encodeResult(wallet.ParseRequest(w.currency, text))
+}
+
+// NewOrderForRequest returns the order that pays the account number or request in text. amountText is what the payer
+// typed, and is empty if the request has an amount. A request is carried by default, and one that names a sale is paid
+// once whatever idempotencyKey is.
+func (w *Wallet) NewOrderForRequest(idempotencyKey, text, amountText string) (*Order, error) {
+	order, err := wallet.ParseOrder(w.currency, text, amountText)
+	order.Key, order.IsCarried = idempotencyKey, wallet.HasRequest(text)
+	return exportResult(&Order{order}, err)
+}
+
+// ListOptions holds the user's choices for a file whose layout ParseList cannot infer. Each may be empty.
+type ListOptions struct {
+	Worksheet, AccountColumn, AmountColumn string
+	// DecimalSeparator is "point" or "comma".
+	DecimalSeparator string
+	// CommasSeparateColumns reads an unquoted 12,50 as the amount 12 and the next column.
+	CommasSeparateColumns bool
+}
+
+// NewListOptions returns options with no choice made.
+func NewListOptions() *ListOptions { return new(ListOptions) }
+
+// List is a parsed CSV or XLSX file.
+type List struct {
+	check               payout.Check
+	outputs             []ledger.Output
+	worksheets, columns []string
+	err                 error
+}
+
+// ParseList reads a CSV or XLSX file as the office does. options may be nil. Any problem is in the result.
+func (w *Wallet) ParseList(data []byte, options *ListOptions) *List {
+	if options == nil {
+		options = NewListOptions()
+	}
+	parsed, err := payout.ReadList(data, payout.Options{
+		Currency: w.currency, IsForm: true, Worksheet: options.Worksheet, AccountColumn: options.AccountColumn, AmountColumn: options.AmountColumn,
+		Separator: amount.ParseSeparator(options.DecimalSeparator), CommasSeparateColumns: options.CommasSeparateColumns,
+	})
+	if err == nil {
+		err = wallet.CheckListSize(len(parsed.Rows))
+	}
+	list := &List{check: payout.NewCheck(w.currency, parsed, err), err: err}
+	if choice, ok := errors.AsType[*payout.ChoiceError](err); ok {
+		list.worksheets, list.columns = choice.Worksheets, choice.Columns
+	} else if err == nil {
+		list.outputs, list.err = parsed.ListOutputs(), parsed.Validate()
+	}
+	return list
+}
+
+// GetSummary returns the JSON of "mixledger payout check --json", whose source says which cells were read: show it.
+// If the user must choose, worksheets or columns holds the values for ListOptions.
+func (l *List) GetSummary() (string, error) {
+	return encodeResult(struct {
+		payout.Check
+		Worksheets []string `json:"worksheets,omitempty"`
+		Columns    []string `json:"columns,omitempty"`
+	}{l.check, l.worksheets, l.columns}, nil)
+}
+
+// NewOrder returns the order that pays every row. It fails if the list has a problem.
+func (l *List) NewOrder(idempotencyKey string) (*Order, error) {
+	return exportResult(&Order{wallet.Order{Key: idempotencyKey, Outputs: l.outputs}}, wallet.WithKind(wallet.KindInvalidList, l.err))
+}

@@ -1,0 +1,98 @@
+package mobile
+
+import (
+	"errors"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/wallet"
+)
+
+// Pay durably queues order and returns its client.Payment as JSON. A carried order needs no Start: the result's code
+// is for the seller to scan. A list with the rows of an earlier one fails with repeated_list.
+func (w *Wallet) Pay(order *Order) (string, error) {
+	if order == nil {
+		return "", newArgumentError(wallet.KindInvalidArgument, "order is nil")
+	}
+	return encodeResult(callSession(w, !order.order.IsCarried, func(s *wallet.Session) (client.Payment, error) { return s.Pay(order.order) }))
+}
+
+// NewRetryOrder returns the order for the rejected and cancelled rows of a final payment. It pays once, however often
+// it is made.
+func (w *Wallet) NewRetryOrder(idempotencyKey string) (*Order, error) {
+	order, err := callSession(w, false, func(s *wallet.Session) (wallet.Order, error) { return s.PrepareRetry(idempotencyKey, "") })
+	return exportResult(&Order{order}, err)
+}
+
+// Cancel tries to stop a payment and returns its client.Payment as JSON.
+func (w *Wallet) Cancel(idempotencyKey string) (string, error) {
+	return encodeResult(callSession(w, true, func(s *wallet.Session) (client.Payment, error) { return s.Client.Cancel(idempotencyKey) }))
+}
+
+// SendDirectly sends a carried payment from this phone after all, and returns its client.Payment as JSON.
+func (w *Wallet) SendDirectly(idempotencyKey string) (string, error) {
+	return encodeResult(callSession(w, true, func(s *wallet.Session) (client.Payment, error) { return s.SendDirectly(idempotencyKey) }))
+}
+
+// ResolveHeld pays or dismisses a payment that may have been paid, and returns its client.Payment as JSON.
+func (w *Wallet) ResolveHeld(idempotencyKey string, payAgain bool) (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Payment, error) { return s.Client.ResolveHeld(idempotencyKey, payAgain) }))
+}
+
+// GetPayment returns one client.Payment as JSON.
+func (w *Wallet) GetPayment(idempotencyKey string) (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Payment, error) { return s.Client.GetPayment(idempotencyKey) }))
+}
+
+// ListPayments returns a JSON array of client.Payment, oldest first.
+func (w *Wallet) ListPayments() (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) ([]client.Payment, error) { return s.Client.ListPayments(), nil }))
+}
+
+// ListIncoming returns a JSON array of client.IncomingPayment, newest first. The balance's incoming_time is its age.
+func (w *Wallet) ListIncoming() (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) ([]client.IncomingPayment, error) {
+		return append([]client.IncomingPayment{}, s.Client.ListIncoming()...), nil
+	}))
+}
+
+// GetBalance returns the last proven client.Balance as JSON.
+func (w *Wallet) GetBalance() (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Balance, error) { return s.Client.GetBalance(), nil }))
+}
+
+// GetHealth returns client.Health as JSON.
+func (w *Wallet) GetHealth() (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Health, error) { return s.Client.GetHealth(), nil }))
+}
+
+// RequestRefresh asks for the balance and the incoming payments. Call it only on the user's request.
+func (w *Wallet) RequestRefresh() error {
+	_, err := callSession(w, true, func(s *wallet.Session) (any, error) { return nil, s.Client.RequestIncoming() })
+	return exportError(err)
+}
+
+// CountReceipts returns the number of receipt files of a payment, one per executed transaction.
+func (w *Wallet) CountReceipts(idempotencyKey string) (int, error) {
+	receipts, err := w.exportReceipts(idempotencyKey)
+	return exportResult(len(receipts), err)
+}
+
+// ExportReceipt returns the receipt file at index, counted from 0.
+func (w *Wallet) ExportReceipt(idempotencyKey string, index int) ([]byte, error) {
+	receipts, err := w.exportReceipts(idempotencyKey)
+	if err != nil {
+		return nil, exportError(err)
+	}
+	if index < 0 || index >= len(receipts) {
+		return nil, newArgumentError(wallet.KindNoReceipt, "receipt index is %d, but the payment has %d receipts", index, len(receipts))
+	}
+	return receipts[index], nil
+}
+
+func (w *Wallet) exportReceipts(idempotencyKey string) ([][]byte, error) {
+	receipts, err := callSession(w, false, func(s *wallet.Session) ([][]byte, error) { return s.Client.ExportReceipts(idempotencyKey) })
+	if errors.Is(err, client.ErrNoReceipt) {
+		return nil, nil
+	}
+	return receipts, err
+}

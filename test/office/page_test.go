@@ -1,0 +1,193 @@
+//go:build e2e
+
+package office_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/xuri/excelize/v2"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+func (p *phone) startSale(amount string) {
+	p.t.Helper()
+	p.tapTwice("#home")
+	p.tapTwice("#sell")
+	p.typeText("amount", amount)
+	p.waitForText("sale-amount", "Show my code")
+	p.tapTwice("#next")
+	p.waitForText("sale-request", "Show this to the buyer", "Not paid yet")
+}
+
+func (p *phone) enterPayment(recipient, amount string) {
+	p.t.Helper()
+	p.tapTwice("#home")
+	p.tapTwice("#pay")
+	p.waitForText("scan", "Point the camera")
+	p.tapTwice("#type-account")
+	p.typeText("recipient", recipient)
+	p.typeText("amount", amount)
+	p.tapTwice("#next")
+}
+
+func TestEndToEndSaleBetweenTwoCameras(t *testing.T) {
+	t.Parallel()
+	m := startNetwork(t, 3, 5, getFastParameters())
+	buyerAccount, shopAccount := m.createFundedWallet("buyer", 0), m.createFundedWallet("shop", 1)
+	buyerProcess, buyerURL := m.startWallet("buyer --offline")
+	_, shopURL := m.startWallet("shop")
+	buyer, shop := startPhone(t, buyerURL), startPhone(t, shopURL)
+	buyer.waitForText("buyer-home-new", "Not connected", "Not checked yet")
+
+	shop.startSale("١٢،٥٠")
+	buyer.pointCameraAt(shop)
+	buyer.tapTwice("#pay")
+	buyer.waitForText("buyer-review", "Do you want to pay this?", "12.50 XTS", shopAccount)
+	buyer.tapTwice("#confirm")
+	buyer.waitForText("buyer-code", "Show this to the seller")
+	shop.pointCameraAt(buyer)
+	shop.tapTwice("#scan-payment")
+	shop.waitForText("sale-waiting", "From "+buyerAccount)
+	shop.waitForText("sale-paid", "Show this receipt", "Paid", "12.50 XTS")
+	buyer.tapTwice("#scan-receipt")
+	buyer.waitForText("buyer-scan-too-early", "not a receipt yet")
+	buyer.pointCameraAt(shop)
+	buyer.tapTwice("#start-camera")
+	buyer.waitForText("buyer-paid", "Paid, and verified by proof", "12.50 XTS")
+
+	// The shop's camera still shows the first code.
+	shop.startSale("12.50")
+	shop.tapTwice("#scan-payment")
+	shop.waitForText("sale-old-code", "not for this sale")
+	shop.tapTwice("a[href^=sale]")
+	request := shop.waitForValue(`document.querySelector("#code")?.value`)
+
+	buyer.tapTwice("#done")
+	buyer.tapTwice("#balance-code")
+	buyer.waitForText("buyer-balance-code", "Show this to a phone with signal")
+	screenshot := buyer.takeScreenshot()
+	answer := m.runCommand("wallet scan %s --wallet shop", m.writeFile("query.png", string(screenshot)))
+	buyer.tapTwice("#scan-receipt")
+	buyer.waitForText("buyer-old-receipt", "for something else")
+	buyer.tapTwice("#paste summary")
+	buyer.typeText("code", "Your answer: "+answer+" Bye!")
+	buyer.waitForText("buyer-paste", "Continue")
+	buyer.tapTwice("#continue")
+	buyer.waitForText("buyer-home-balance", "987.50 XTS")
+	requireText(t, m.runCommand("wallet status --wallet buyer"), "Data used: 0 kB")
+
+	m.killCommand(buyerProcess)
+	buyer.waitForText("buyer-stopped", "The wallet has stopped")
+	if _, url := m.startWallet("buyer"); url != buyerURL {
+		t.Fatalf("the address changed from %s to %s", buyerURL, url)
+	}
+	buyer.tapTwice("#stopped")
+	buyer.waitForText("buyer-restarted", "Check my money")
+
+	m.runCommand("wallet pay %s --direct --wallet buyer", request)
+	if text := shop.waitForText("sale-arrival", "arrived from "+buyerAccount, "Today", "Not paid yet"); strings.Count(text, "arrived") != 1 {
+		t.Errorf("the sale lists an old payment:\n%s", text)
+	}
+	shop.tapTwice("#home")
+	shop.waitForText("shop-home", "1025.00 XTS")
+	shop.tapTwice("#history")
+	shop.waitForText("shop-history", "+12.50 XTS")
+}
+
+func (m *machine) writeWorkbook(name string, worksheets map[string][][]any) string {
+	file, path := excelize.NewFile(), filepath.Join(m.directory, name)
+	for title, rows := range worksheets {
+		_, err := file.NewSheet(title)
+		for index := range rows {
+			err = errors.Join(err, file.SetSheetRow(title, fmt.Sprint("A", index+1), &rows[index]))
+		}
+		requireNoError(m.t, err)
+	}
+	requireNoError(m.t, file.SaveAs(path))
+	return path
+}
+
+func TestEndToEndWalletPage(t *testing.T) {
+	t.Parallel()
+	m := startNetwork(t, 3, 5, getFastParameters())
+	payer, shop := m.createFundedWallet("payer", 0), ledger.FormatAccount(1)
+	payerProcess, url := m.startWallet("payer")
+	p := startPhone(t, url)
+	p.waitForText("home-new", "Check my money", "Not checked yet", payer)
+	p.tapTwice("#refresh")
+	p.waitForText("home-balance", "1000.00 XTS", "Verified")
+
+	p.enterPayment("2"+shop[1:], "12,50")
+	p.waitForText("pay-mistyped", "mistyped")
+	p.typeText("recipient", shop)
+	p.tapTwice("#next")
+	p.waitForText("pay-review", "Do you want to pay this?", "12.50 XTS", shop)
+	p.tapTwice("#confirm")
+	p.waitForText("pay-confirmed", "Paid, and verified by proof", "Today")
+	p.goBack()
+	p.waitForText("pay-back", "already made this payment")
+	p.tapTwice("#receipt")
+	p.waitForText("receipt", "To "+shop, "12.50 XTS")
+	p.enterPayment(shop, "12.5")
+	p.waitForText("pay-repeat", "the same payment before")
+
+	p.tapTwice("#signal")
+	p.waitForText("more", "packets answered", "kB since start")
+	p.tapTwice("#list")
+	p.chooseFile(m.writeWorkbook("list.xlsx", map[string][][]any{
+		"Week 1": {{"Account", "Amount"}, {shop, 900}},
+		"Week 2": {{"No", "Sum"}, {ledger.FormatAccount(2), 1.5}, {ledger.FormatAccount(3), 20}, {ledger.FormatAccount(5000), 3}},
+	}))
+	p.tapTwice("#next")
+	p.waitForText("list-sheet", "Which sheet?", "list.xlsx")
+	p.typeText("sheet", "Week 2")
+	p.tapTwice("#next")
+	p.waitForText("list-columns", "Which column")
+	p.typeText("account_column", "No")
+	p.typeText("amount_column", "Sum")
+	p.tapTwice("#next")
+	p.waitForText("list-review", "24.50 XTS", `sheet "Week 2"`)
+	p.tapTwice("#confirm")
+	p.waitForText("list-outcome", "Partly paid", "21.50 XTS", "2 of 3 rows paid", ledger.OutcomeUnknownAccount.String())
+	p.tapTwice("#retry")
+	p.waitForText("list-retry", "Do you want to pay this?", "3.00 XTS")
+
+	// Without one of its three validators the chain has no quorum.
+	requireNoError(t, m.cluster.Validators[2].SetPaused(true))
+	p.enterPayment(shop, "100")
+	p.tapTwice("#confirm")
+	p.waitForText("pay-waiting", "Waiting")
+	p.waitForText("pay-unconfirmed", "No answer yet", "do not pay again or in cash")
+	p.tapTwice("#ask-cancel")
+	p.waitForText("pay-cancel", "Yes, try to cancel", "No answer yet")
+	p.tapTwice("#cancel")
+	p.waitForText("pay-cancelling", "Not cancelled yet")
+	requireNoError(t, m.cluster.Validators[2].SetPaused(false))
+	// Either outcome is correct, provided that the balance agrees with it.
+	outcome, _ := m.buildCommand("wallet cancel --wallet payer " + p.waitForValue(`new URLSearchParams(location.search).get("key")`)).CombinedOutput()
+	expectedText, balance := "and never will", "966.00 XTS"
+	if !strings.Contains(string(outcome), "Cancelled.") {
+		expectedText, balance = "came too late", "866.00 XTS"
+	}
+	p.waitForText("pay-cancel-outcome", expectedText)
+	p.tapTwice("#done")
+	p.waitForText("home-payments", balance)
+
+	p.tapTwice("#more")
+	p.tapTwice("a[href=wipe]")
+	p.typeText("confirmation", "erase")
+	p.waitForText("wipe", "Type the word erase")
+	p.tapTwice("form button")
+	p.waitForText("wiped", "Erased")
+	requireNoError(t, payerProcess.Wait())
+	if _, err := os.Stat(filepath.Join(m.directory, "payer")); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the wallet directory remains: %v", err)
+	}
+}
