@@ -8,7 +8,9 @@ A run on 240 machines paid for a fixed warm-up of 40 s, for a start time chosen 
 
 ## Why no payment was committed
 
-That run's logs are lost, so the cause is inferred. Three candidates were tried at a smaller scale.
+**The phone hosts ran out of ports.** Those machines have an ephemeral range of 16,384 ports, and each had 18,750 phones. Every worker failed to bind and exited. The 0.1.0 binary reproduces it there. Workers now choose their own ports, from 1,024 up, and a plan with more than 48,000 phones on a host is refused.
+
+I had first ruled ports out, because this machine's range has 28,232, and blamed the third candidate below. It gives the same symptom, so it was a second bug and not the cause.
 
 | candidate | test | result |
 |---|---|---|
@@ -41,4 +43,4 @@ The same 40 s scenario on four loopback hosts ended 88 s after the start of the 
 
 The mean is a quarter of a core, but the work falls into two bursts a slot, so 6,000 phones on a core is the limit and 3,000 is clean. Idle phones have no goroutine. What is left is the client's own work, which a benchmark must not skip.
 
-Phones now bind ports from 16,384 up, so one address holds 48,000 and not 28,000. Sharing a socket among phones with different entries, as a carrier's NAT does, would lift that limit too, but eight cores run out of CPU at the same number.
+Sharing a socket among phones with different entries, as a carrier's NAT does, would lift the limit of 48,000 phones on a host, but eight cores run out of CPU at the same number.

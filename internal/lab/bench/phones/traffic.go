@@ -1,26 +1,14 @@
 package phones
 
 import (
-	"errors"
-	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/netem"
-)
-
-const (
-	anyAddress = "0.0.0.0:0"
-	// Phones on anyAddress use the ports from firstPhonePort on, which are 49,152 in place of the
-	// system's ephemeral range of usually 28,232.
-	firstPhonePort  = 1 << 14
-	maxBindAttempts = 1000
 )
 
 // trafficMeter counts, and optionally captures, the datagrams on a worker's phone links.
@@ -63,10 +51,10 @@ func (s emulatedSocket) Send(to netip.AddrPort, data []byte) {
 	s.Conn.Send([]netem.Datagram{{Address: to, Data: data}})
 }
 
-func buildListenFunc(network *netem.PhoneNetwork, profile *netem.Profile, address string, seed uint64, observer netem.Observer) client.ListenFunc {
+func buildListenFunc(network *netem.PhoneNetwork, profile *netem.Profile, ports portChooser, seed uint64, observer netem.Observer) client.ListenFunc {
 	return func(receive func(from netip.AddrPort, data []byte)) (client.Socket, error) {
 		seed++ // a reopened link must not repeat the previous one's losses
-		conn, err := bindFreePort(address, func(address string) (netem.Conn, error) {
+		conn, err := ports.bindFreePort(func(address string) (netem.Conn, error) {
 			return network.Open(profile, address, seed, observer, func(batch []netem.Datagram) {
 				for _, datagram := range batch {
 					receive(datagram.Address, datagram.Data)
@@ -78,17 +66,4 @@ func buildListenFunc(network *netem.PhoneNetwork, profile *netem.Profile, addres
 		}
 		return emulatedSocket{conn}, nil
 	}
-}
-
-func bindFreePort(address string, open func(address string) (netem.Conn, error)) (conn netem.Conn, err error) {
-	if address != anyAddress {
-		return open(address)
-	}
-	for range maxBindAttempts {
-		port := firstPhonePort + rand.IntN(1<<16-firstPhonePort)
-		if conn, err = open(fmt.Sprintf("0.0.0.0:%d", port)); !errors.Is(err, syscall.EADDRINUSE) {
-			break
-		}
-	}
-	return conn, err
 }

@@ -15,7 +15,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 
@@ -123,21 +122,8 @@ func newWorker(options Options) (*worker, error) {
 
 func (w *worker) getPhone(account int) *phone { return &w.phones[account/w.plan.WorkerCount] }
 
-// chooseLocalAddress gives each worker its own loopback address where the system has more than one,
-// because one address has only about 28,000 ephemeral ports. The parent's process id separates concurrent runs.
-func (w *worker) chooseLocalAddress() string {
-	switch {
-	case !devnet.IsLoopback(w.genesis.Members[0].Address):
-		return anyAddress
-	case runtime.GOOS == "linux":
-		return fmt.Sprintf("127.%d.%d.%d:0", os.Getppid()%250+1, w.index/250, w.index%250+1)
-	default:
-		return devnet.LoopbackHost + ":0"
-	}
-}
-
 func (w *worker) openPhones() error {
-	s, address := w.plan.Scenario, w.chooseLocalAddress()
+	s, ports := w.plan.Scenario, w.newPortChooser()
 	linkNames := workload.DrawLinks(s)
 	return devnet.RunParallel(len(w.phones), func(i int) (err error) {
 		account := i*w.plan.WorkerCount + w.index
@@ -154,7 +140,7 @@ func (w *worker) openPhones() error {
 		*config = client.Config{
 			Network:         w.network,
 			Store:           &client.MemoryStore{},
-			Listen:          buildListenFunc(w.links, profile, address, workload.DrawLinkSeed(s, "phone", account), w.traffic.buildObserver(uint32(account))),
+			Listen:          buildListenFunc(w.links, profile, ports, workload.DrawLinkSeed(s, "phone", account), w.traffic.buildObserver(uint32(account))),
 			OnUpdate:        w.outcomes.recordUpdate,
 			OnCarriedUpdate: w.outcomes.recordCarriedUpdate,
 			WallClock:       func() time.Time { return time.Now().Add(skew) },

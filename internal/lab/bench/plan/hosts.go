@@ -17,7 +17,7 @@ const (
 	// maxPhonesPerWorker keeps a worker far below the usual limit on open files, and within what
 	// the one goroutine that receives for all of its phones can handle.
 	maxPhonesPerWorker = 4000
-	// maxPhonesPerHost leaves some of the 49,152 ports free that phones use on one address.
+	// maxPhonesPerHost leaves a quarter of a host's ports free, so that a random one is found quickly.
 	maxPhonesPerHost = 48_000
 )
 
