@@ -42,7 +42,7 @@ func (s *Signer) SetTip(tip Tip) {
 			return !wasMember && !isMember
 		})
 	}
-	if s.tip = tip; tip.Certificate != nil && tip.SigningRoster != nil {
+	if s.tip, s.hasNewInput = tip, true; tip.Certificate != nil && tip.SigningRoster != nil {
 		s.RecordCertificate(tip.SigningRoster, tip.Certificate)
 	}
 }
@@ -77,6 +77,7 @@ func (s *Signer) HandleReply(from chain.VoteKey, reply *protocol.ProbeReply) err
 		return nil
 	}
 	sender := s.getPeer(from)
+	s.hasNewInput = true
 	if previous := sender.reply; previous == nil || previous.Disk != protocol.DiskTrusted && previous.Disk != reply.Disk {
 		sender.reply = &protocol.ProbeReply{Height: reply.Height, Horizon: reply.Horizon, Disk: reply.Disk}
 	}
@@ -124,14 +125,15 @@ func (s *Signer) IsSynchronized() bool { return s.isSynchronized }
 // time has come, and otherwise arrange another call then. If isRepaired is set, the caller must restart its state
 // machine from GetRecord.
 func (s *Signer) Update(now time.Time, hasReached func(time.Time) bool) (isRepaired bool, err error) {
-	if !s.isChecked {
+	hasNewInput := s.hasNewInput || s.isDirty || s.isInGrace && hasReached(s.quorumAt.Add(probeGrace))
+	if s.hasNewInput = false; hasNewInput && !s.isChecked {
 		s.checkReplies(now, hasReached)
 	}
-	if s.state.isStale && s.hasPassedHorizons() {
+	if hasNewInput && s.state.isStale && s.hasPassedHorizons() {
 		s.config.Logger.Info("chain has passed every height that this key may have signed", "height", s.tip.Height)
 		// Everything forgotten is at or below the tip, so a record above it is an upper bound again.
 		s.advanceRecord(s.tip.Height+1, s.tip.Certificate)
-		s.state.isStale, s.isChecked, s.isSynchronized, s.isDirty = false, true, true, true
+		s.state.isStale, s.isInGrace, s.isChecked, s.isSynchronized, s.isDirty = false, false, true, true, true
 	}
 	if !s.isDirty {
 		return false, nil
@@ -157,13 +159,13 @@ func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	if self, isMember := roster.FindVoteKey(s.state.key); isMember {
 		reached.Set(self)
 	}
-	if !roster.IsQuorum(roster.SumStake(reached)) {
+	if s.isInGrace = false; !roster.IsQuorum(roster.SumStake(reached)) {
 		return
 	}
 	if s.quorumAt.IsZero() {
 		s.quorumAt = now
 	}
-	if reached != roster.Occupied() && !hasReached(s.quorumAt.Add(probeGrace)) {
+	if s.isInGrace = reached != roster.Occupied() && !hasReached(s.quorumAt.Add(probeGrace)); s.isInGrace {
 		return
 	}
 	stale := s.selectReplies(roster, func(reply *protocol.ProbeReply) bool { return reply.Disk == protocol.DiskStale })

@@ -61,9 +61,11 @@ type Signer struct {
 	probe       *protocol.Probe
 	probeRoster *chain.Roster
 
+	// hasNewInput means that a reply or a tip has arrived since the last Update.
+	hasNewInput bool
 	// quorumAt is when a quorum's replies first counted.
-	quorumAt                  time.Time
-	isSynchronized, isChecked bool
+	quorumAt                             time.Time
+	isInGrace, isSynchronized, isChecked bool
 	// repairedHeight is the height of a rollback that this process has repaired, or 0.
 	repairedHeight uint64
 }

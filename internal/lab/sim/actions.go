@@ -10,7 +10,7 @@ import (
 // submitRosterChange offers the next planned change, approved by every member, to a random node.
 func (sim *simulation) submitRosterChange() {
 	roster, target := sim.checker.getRoster(), sim.pickNode()
-	if int(roster.Epoch) == len(sim.scenario.changes) || sim.healedAt == 0 && (sim.now < sim.scenario.changeTime || sim.random.IntN(2) == 0) {
+	if int(roster.Epoch) == len(sim.scenario.changes) || sim.healedAt == 0 && !sim.isChangeDue(roster.Epoch) {
 		return
 	}
 	change := &chain.CertifiedChange{Change: sim.scenario.changes[roster.Epoch], Signers: roster.Occupied()}
@@ -20,6 +20,14 @@ func (sim *simulation) submitRosterChange() {
 	}
 	change.Signature, _ = chaintest.AdditiveScheme{}.Aggregate(signatures)
 	target.submitActions(chain.Actions{Change: change})
+}
+
+// isChangeDue spreads the changes over the fault phase. Each quorum of a quorum-shift run makes at most one.
+func (sim *simulation) isChangeDue(epoch uint32) bool {
+	if sim.scenario.hasQuorumShifts {
+		return sim.network.partition != nil && epoch == sim.checker.blocks[sim.shiftHeight].header.RosterEpoch
+	}
+	return sim.now >= sim.scenario.changeTime && sim.random.IntN(2) == 0
 }
 
 // announceMixKey makes a random running member announce a key for the pending epoch.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
@@ -29,14 +30,14 @@ type committedBlock struct {
 	proof     chain.BlockProof
 	content   []byte // as block sync serves it
 	directory *chain.Directory
-	accounts  [accountCount]modelAccount
+	accounts  []modelAccount
 }
 
 // modelAccount is the reference model of an account.
 type modelAccount struct{ balance, sentCount uint64 }
 
 func newChecker(sim *simulation) *checker {
-	first := committedBlock{header: sim.genesis.Header(), directory: sim.genesis.Directory()}
+	first := committedBlock{header: sim.genesis.Header(), directory: sim.genesis.Directory(), accounts: make([]modelAccount, len(sim.scenario.allocation))}
 	for account := range first.accounts {
 		first.accounts[account].balance = openingBalance
 	}
@@ -105,10 +106,10 @@ func (c *checker) appendBlock(n *node, commit replica.Commit) {
 	if err != nil {
 		sim.reportViolation(ViolationLedger, "%s cannot read the block that it committed: %v", n.name, err)
 	}
-	block := committedBlock{header: header, bodyHash: chain.HashBody(body), directory: commit.Directory, accounts: c.getLatestBlock().accounts}
+	block := committedBlock{header: header, bodyHash: chain.HashBody(body), directory: commit.Directory, accounts: slices.Clone(c.getLatestBlock().accounts)}
 	block.proof, block.content = commit.Proof, blocksync.EncodeContent(&record)
 	for _, transaction := range transactions {
-		c.applyTransaction(&block.accounts, transaction)
+		c.applyTransaction(block.accounts, transaction)
 	}
 	for id := range c.getLatestBlock().header.Live.Subtract(header.Live).Subtract(c.suspectedByHonest).All() {
 		previous := c.getRoster().Members[id]
@@ -118,7 +119,9 @@ func (c *checker) appendBlock(n *node, commit replica.Commit) {
 	}
 	c.blocks = append(c.blocks, block)
 	sim.result.Counters["transactions"] += uint64(len(transactions))
-	sim.recordNewBlock()
+	if sim.recordNewBlock(); sim.scenario.hasOverload {
+		sim.scheduleAfter(0, func() { sim.workload.checkBacklog(len(body)) })
+	}
 }
 
 // computeSequenceKey returns the key in executedIDs that marks a used sequence number.
@@ -127,7 +130,7 @@ func computeSequenceKey(account uint32, sequence uint64) chain.Hash {
 }
 
 // applyTransaction moves the confirmed amounts, so the model conserves money by construction.
-func (c *checker) applyTransaction(accounts *[accountCount]modelAccount, transaction ledger.ExecutedTransaction) {
+func (c *checker) applyTransaction(accounts []modelAccount, transaction ledger.ExecutedTransaction) {
 	sender := &accounts[transaction.Account]
 	sequenceKey := computeSequenceKey(transaction.Account, transaction.Sequence)
 	if c.executedIDs[transaction.ID] || c.executedIDs[sequenceKey] {
@@ -139,7 +142,7 @@ func (c *checker) applyTransaction(accounts *[accountCount]modelAccount, transac
 		if transaction.Outcomes[row] != ledger.OutcomeConfirmed {
 			continue
 		}
-		if output.Recipient >= accountCount || output.Amount > sender.balance {
+		if output.Recipient >= uint32(len(accounts)) || output.Amount > sender.balance {
 			c.simulation.reportViolation(ViolationLedger, "account %d with balance %d paid %+v", transaction.Account, sender.balance, output)
 			return
 		}

@@ -34,6 +34,10 @@ func (sim *simulation) startLivenessPhase() {
 		sim.result.HasLastingFault = sim.result.HasLastingFault || n.clockError != sim.nodes[0].clockError
 		n.start()
 	}
+	timeout := livenessTimeout
+	if sim.scenario.hasOverload {
+		timeout += sim.healedAt // The backlog can take as long to drain as it took to build.
+	}
 	sim.scheduleEvery(time.Second, func() {
 		switch pending := sim.findPendingGoal(); {
 		case pending == nil:
@@ -42,7 +46,7 @@ func (sim *simulation) startLivenessPhase() {
 		case sim.mayHalt && sim.now-sim.healedAt > haltObservationTime:
 			sim.countEvent("runs halted by a third of stale stake")
 			sim.isFinished = true
-		case sim.now-sim.healedAt > livenessTimeout:
+		case sim.now-sim.healedAt > timeout:
 			sim.reportViolation(ViolationLiveness, "at height %d: %v", sim.checker.getHeight(), pending)
 		}
 	})
@@ -82,9 +86,17 @@ func (sim *simulation) findPendingGoal() error {
 		return errors.New("a payment has not executed")
 	case int(sim.checker.getRoster().Epoch) < len(sim.scenario.changes):
 		return errors.New("a roster change has not executed")
+	case sim.scenario.hasOverload && sim.now < sim.healedAt+loadAfterHealing:
+		return errors.New("payments are still arriving")
 	}
+	return sim.findUnrecoveredNode(0)
+}
+
+// findUnrecoveredNode describes an honest member that is more than maxLag blocks behind or does not fully take part,
+// or returns nil.
+func (sim *simulation) findUnrecoveredNode(maxLag uint64) error {
 	for _, n := range sim.listHonestMembers() {
-		if n.replica == nil || n.getHeight() < sim.checker.getHeight() {
+		if n.replica == nil || n.getHeight()+maxLag < sim.checker.getHeight() {
 			return fmt.Errorf("%s is at height %d", n.name, n.getHeight())
 		}
 		status := n.replica.GetStatus()

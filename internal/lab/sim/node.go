@@ -83,7 +83,7 @@ func (n *node) start() {
 	n.clockSkew, n.pausedUntil, n.suspects, n.wakeTime = sim.drawDuration(time.Hour), 0, nil, 0
 	var opened replica.Commit
 	started, err := replica.Open(replica.Config{
-		Genesis: sim.genesis, LoadAllocation: func() (ledger.Allocation, error) { return allocation, nil },
+		Genesis: sim.genesis, LoadAllocation: func() (ledger.Allocation, error) { return sim.scenario.allocation, nil },
 		Signer: n.validator.signer, Scheme: chaintest.AdditiveScheme{}, FS: n.disk, Network: n, Seed: sim.random.Uint64(), Logger: n.createLogger(),
 		OnCommit: func(commit replica.Commit) {
 			if opened = commit; n.replica != nil {

@@ -22,6 +22,7 @@ type validator struct {
 // scenario holds the choices that a seed makes before the run starts.
 type scenario struct {
 	genesis    *chain.Genesis
+	allocation ledger.Allocation
 	validators []*validator
 	// rosters is indexed by epoch, and changes[e] leads from rosters[e] to rosters[e+1].
 	rosters []*chain.Roster
@@ -45,11 +46,11 @@ type scenario struct {
 	burstSize int
 	// hasLongHalt partitions the network three ways from a random time until the liveness phase.
 	hasLongHalt bool
+	// hasOverload selects the workload and the checks of overload.go.
+	hasOverload bool
 }
 
 var genesisTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-var accountRoot = allocation.ComputeRoot()
 
 func pickElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
@@ -58,6 +59,7 @@ func pickElement[T any](random *rand.Rand, elements ...T) T {
 func generateScenario(random *rand.Rand) (*scenario, error) {
 	s := &scenario{
 		faultDuration:   time.Duration(20+random.IntN(80)) * time.Second,
+		allocation:      allocation[:defaultAccountCount],
 		faultCount:      1 + random.IntN(16),
 		maxLatency:      pickElement[time.Duration](random, 2, 40, 150) * time.Millisecond,
 		maxRestartDelay: 40 * time.Second,
@@ -74,6 +76,8 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 		s.paymentCount, s.burstSize, s.maxRowCount = 2, 24, ledger.MaxRows
 	case choice < 6:
 		s.hasLongHalt, s.faultDuration = true, 10*time.Minute
+	case choice == 6 && random.IntN(2) == 0:
+		s.enableOverload(random)
 	case choice < 46:
 		validatorCount = pickElement(random, 4, 4, 4, 4, 4, 4, 5, 7)
 		s.enableQuorumShifts(random)
@@ -89,18 +93,33 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 		return nil, err
 	}
 	s.changeTime = time.Duration(random.Int64N(int64(s.faultDuration))) >> random.IntN(6)
-	for range pickElement(random, 0, 0, 1, 1, 2) {
+	changeCount := pickElement(random, 0, 0, 0, 1, 2)
+	if s.hasQuorumShifts {
+		changeCount = pickElement(random, 0, 0, 2, 4)
+	}
+	for range changeCount {
 		if err := s.addRosterChange(random, maxStake); err != nil {
 			return nil, err
 		}
 	}
-	if random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 {
+	if !s.hasOverload && random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 {
 		s.assignBehaviors(random)
 	}
 	for len(s.faults) == 0 {
 		s.faults = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return random.IntN(3) > 0 })
 	}
 	return s, nil
+}
+
+// enableOverload builds a backlog by a burst, or by a halt of 1, 5 or 15 minutes.
+func (s *scenario) enableOverload(random *rand.Rand) {
+	s.hasOverload, s.allocation, s.faultCount, s.maxRowCount = true, allocation, random.IntN(3), pickElement(random, 20, 200)
+	if minutes := pickElement[time.Duration](random, 0, 0, 1, 1, 5, 15); minutes > 0 {
+		s.hasLongHalt, s.faultDuration = true, maxFaultDuration+minutes*time.Minute
+	}
+	if s.faultDuration > 5*time.Minute {
+		s.maxRowCount = 200 // Fewer signatures keep the run short.
+	}
 }
 
 func (s *scenario) enableQuorumShifts(random *rand.Rand) {
@@ -131,7 +150,10 @@ func (s *scenario) createGenesis(random *rand.Rand) error {
 	parameters.CollectorCount = pickElement(random, 0, 1, 2, 3, 3)
 	parameters.SnapshotBlocks = pickElement[uint64](random, 2, 3, 5, 60)
 	parameters.MixKeyEpochBlocks = 4
-	s.genesis = &chain.Genesis{Format: chain.GenesisFormat, Name: "simulation", Time: genesisTime, Parameters: parameters, AccountRoot: accountRoot}
+	if s.hasOverload {
+		parameters.MaxBlockBytes = overloadBlockBytes
+	}
+	s.genesis = &chain.Genesis{Format: chain.GenesisFormat, Name: "simulation", Time: genesisTime, Parameters: parameters, AccountRoot: s.allocation.ComputeRoot()}
 	for _, v := range s.validators {
 		s.genesis.Members = append(s.genesis.Members, v.member)
 	}
@@ -148,13 +170,13 @@ func (s *scenario) addRosterChange(random *rand.Rand, maxStake int) error {
 	roster := s.rosters[len(s.rosters)-1]
 	change := chain.RosterChange{Epoch: roster.Epoch}
 	existing := roster.Members[pickElement(random, slices.Collect(roster.Occupied().All())...)]
-	switch choice := random.IntN(4); {
+	switch choice := random.IntN(6); {
 	case choice == 0:
 		existing.Stake += uint64(1 + random.IntN(maxStake))
 		change.Upsert = []chain.Member{existing}
 	case choice == 1 && roster.Occupied().Count() > 4:
 		change.Remove = []string{existing.Name}
-	case choice == 2:
+	case choice >= 3:
 		change.Remove = []string{existing.Name}
 		fallthrough
 	default:
@@ -228,6 +250,9 @@ func (s *scenario) String() string {
 	parameters := &s.genesis.Parameters
 	if s.hasQuorumShifts {
 		fmt.Fprintf(&text, "quorum shifts with %d kinds of loss, ", len(s.stateLosses))
+	}
+	if s.hasOverload {
+		fmt.Fprintf(&text, "overload with up to %d rows, ", s.maxRowCount)
 	}
 	fmt.Fprintf(&text, "collectors %d, snapshot every %d, latency below %v, faults for %v",
 		parameters.CollectorCount, parameters.SnapshotBlocks, s.maxLatency, s.faultDuration)

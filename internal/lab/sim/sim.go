@@ -32,6 +32,7 @@ const (
 	ViolationDurability    ViolationKind = "durability"     // an intact disk lost or changed a block
 	ViolationLiveness      ViolationKind = "liveness"       // the liveness phase did not complete
 	ViolationRecoveryDelay ViolationKind = "recovery-delay" // the first block after healing was late
+	ViolationBacklog       ViolationKind = "backlog"        // a block left executable payments out although it had room, or a backlog grew
 	ViolationError         ViolationKind = "error"          // a panic, a busy loop, or an error without an injected cause
 )
 
@@ -149,15 +150,9 @@ func (sim *simulation) initialize() (err error) {
 	for _, n := range sim.nodes {
 		sim.scheduleAfter(sim.drawDuration(time.Second), n.start)
 	}
-	for range sim.scenario.paymentCount {
-		delay := sim.drawDuration(sim.scenario.faultDuration)
-		for range sim.scenario.burstSize {
-			sim.scheduleAfter(delay, sim.workload.createPayment)
-		}
-	}
-	sim.scheduleEvery(resendInterval, sim.workload.resendPayments)
+	sim.workload.schedulePayments()
 	sim.scheduleEvery(suspicionInterval, sim.updateSuspects)
-	sim.scheduleEvery(resendInterval, sim.submitRosterChange)
+	sim.scheduleEvery(resendInterval/2, sim.submitRosterChange)
 	sim.scheduleEvery(resendInterval, sim.announceMixKey)
 	sim.scheduleFaults()
 	sim.scheduleAfter(sim.scenario.faultDuration, sim.startLivenessPhase)

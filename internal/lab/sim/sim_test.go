@@ -14,7 +14,9 @@ func TestSeedsKeepEveryProperty(t *testing.T) {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
 	}
 	// The seeds must reach every fault, behaviour and recovery path, or passing means little.
-	expected := []string{"replica event: snapshot installed", "replica event: block backfilled", "replica event: stale disk", "validators with evidence on chain"}
+	expected := []string{"replica event: snapshot installed", "replica event: block backfilled", "replica event: stale disk", "validators with evidence on chain",
+		"rollback: detected", "rollback: undetected", "replica drop: forged witness", "fault: quorum shift", "fault: " + faultReturnDisk.name,
+	}
 	for _, kind := range faultKinds {
 		expected = append(expected, "fault: "+kind.name)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -9,16 +10,16 @@ import (
 )
 
 const (
-	accountCount   = 4
-	openingBalance = 1_000_000_000
-	resendInterval = 5 * time.Second
+	defaultAccountCount = 4
+	openingBalance      = 1_000_000_000
+	resendInterval      = 5 * time.Second
 )
 
 var accountKeys, allocation = createAccounts()
 
-func createAccounts() (keys [accountCount]ed25519.PrivateKey, opening ledger.Allocation) {
+func createAccounts() (keys [overloadAccountCount]ed25519.PrivateKey, opening ledger.Allocation) {
 	for account := range keys {
-		keys[account] = ed25519.NewKeyFromSeed(slices.Repeat([]byte{byte(account + 1)}, ed25519.SeedSize))
+		keys[account] = ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, ed25519.SeedSize-8), uint64(account)))
 		opening = append(opening, ledger.OpeningAccount{Key: [32]byte(keys[account][ed25519.SeedSize:]), Balance: openingBalance})
 	}
 	return keys, opening
@@ -35,13 +36,29 @@ type signedPayment struct {
 // unconfirmed and already executed transactions.
 type workload struct {
 	simulation    *simulation
-	nextSequences [accountCount]uint64
+	nextSequences [overloadAccountCount]uint64
 	payments      []signedPayment
+	backlog       backlog
+}
+
+func (l *workload) schedulePayments() {
+	sim := l.simulation
+	if sim.scenario.hasOverload {
+		l.scheduleOverload()
+		return
+	}
+	for range sim.scenario.paymentCount {
+		delay := sim.drawDuration(sim.scenario.faultDuration)
+		for range sim.scenario.burstSize {
+			sim.scheduleAfter(delay, l.createPayment)
+		}
+	}
+	sim.scheduleEvery(resendInterval, l.resendPayments)
 }
 
 func (l *workload) createPayment() {
 	random := l.simulation.random
-	account := uint32(random.IntN(accountCount))
+	account := uint32(random.IntN(defaultAccountCount))
 	sequence := l.nextSequences[account]
 	if sequence > 0 && random.IntN(5) == 0 {
 		sequence-- // A second phone with the same wallet reuses the sequence number.
@@ -52,19 +69,23 @@ func (l *workload) createPayment() {
 	if random.IntN(4) == 0 {
 		rowCount = 1 + random.IntN(l.simulation.scenario.maxRowCount)
 	}
-	contents := ledger.Contents{Kind: ledger.KindPayment, Account: account, Sequence: sequence, Salt: [8]byte{byte(len(l.payments))}}
+	var outputs []ledger.Output
 	for range rowCount {
 		// Some rows name an unknown recipient, and some single payments exceed the balance.
 		amount := 1 + random.Uint64N(openingBalance/uint64(rowCount))
-		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: uint32(random.IntN(accountCount + 1)), Amount: amount})
+		outputs = append(outputs, ledger.Output{Recipient: uint32(random.IntN(defaultAccountCount + 1)), Amount: amount})
 	}
+	l.simulation.pickNode().submitTransactions([][]byte{l.signPayment(account, sequence, outputs)})
+}
+
+func (l *workload) signPayment(account uint32, sequence uint64, outputs []ledger.Output) []byte {
+	contents := ledger.Contents{Kind: ledger.KindPayment, Account: account, Sequence: sequence, Outputs: outputs}
 	transaction, err := contents.Sign(l.simulation.genesis.ID(), accountKeys[account])
 	if err != nil {
 		l.simulation.reportViolation(ViolationError, "sign payment: %v", err)
-		return
 	}
 	l.payments = append(l.payments, signedPayment{account, sequence, transaction})
-	l.submitTransactions([][]byte{transaction})
+	return transaction
 }
 
 func (l *workload) isExecuted(payment signedPayment) bool {
@@ -83,15 +104,14 @@ func (l *workload) resendPayments() {
 		}
 	}
 	if len(transactions) > 0 {
-		l.submitTransactions(transactions)
+		l.simulation.pickNode().submitTransactions(transactions)
 	}
 }
 
-func (l *workload) submitTransactions(transactions [][]byte) {
-	target := l.simulation.pickNode()
-	if target.adversary == nil || !target.adversary.hasBehavior(behaviorCensor) {
-		target.callReplica(func(now time.Time) error {
-			target.replica.Submit(now, transactions)
+func (n *node) submitTransactions(transactions [][]byte) {
+	if n.adversary == nil || !n.adversary.hasBehavior(behaviorCensor) {
+		n.callReplica(func(now time.Time) error {
+			n.replica.Submit(now, transactions)
 			return nil
 		})
 	}
