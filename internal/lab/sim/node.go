@@ -73,6 +73,12 @@ func (sim *simulation) addNode(v *validator) error {
 func (n *node) getLocalTime() time.Time { return genesisTime.Add(n.simulation.now + n.clockSkew) }
 func (n *node) getHeight() uint64       { return n.commit.Proof.Header.Height }
 
+// isMember reports whether the node is in the roster of its own last block.
+func (n *node) isMember() bool {
+	_, isMember := n.simulation.checker.blocks[n.getHeight()].directory.Roster.FindVoteKey(n.validator.member.VoteKey)
+	return isMember
+}
+
 // start launches the replica unless it is running.
 func (n *node) start() {
 	sim := n.simulation

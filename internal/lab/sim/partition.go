@@ -54,10 +54,10 @@ func (p *quorumPartition) isBlocked(from, to *node, message protocol.Message) bo
 	return p != nil && p.quorum[from] != p.quorum[to] && p.passing[1<<from.index|1<<to.index]&classifyMessage(message) == 0
 }
 
-// drawPartition returns a partition with a minimal quorum of the roster of a random node, which may be behind.
+// drawPartition returns a partition with a minimal quorum of the latest roster, or of the one before the last shift.
 func (sim *simulation) drawPartition() *quorumPartition {
 	p := &quorumPartition{quorum: make(map[*node]bool), passing: make(map[uint64]messageClasses)}
-	roster := sim.checker.blocks[sim.pickNode().getHeight()].directory.Roster
+	roster := pickElement(sim.random, sim.checker.getRoster(), sim.checker.blocks[sim.shiftHeight].directory.Roster)
 	isCounted := func(v *validator) bool {
 		return v.behaviors&behaviorEcho != 0 || slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.validator == v && p.quorum[n] })
 	}
@@ -68,7 +68,8 @@ func (sim *simulation) drawPartition() *quorumPartition {
 		case n.adversary != nil:
 			p.quorum[n] = sim.random.IntN(2) == 0 && (n.adversary.hasBehavior(behaviorIgnoreLocks) || !n.adversary.hasBehavior(behaviorEcho))
 		case !isMember:
-			p.quorum[n] = isWhole || sim.random.IntN(5) > 0
+			// The latest roster may add the node, and an earlier one has not heard of it.
+			p.quorum[n] = isWhole || roster.Epoch == sim.checker.getRoster().Epoch && sim.random.IntN(8) > 0
 		default:
 			p.quorum[n] = isWhole || 3*sim.scenario.sumStake(roster, isCounted) <= 2*roster.TotalStake()
 		}
@@ -94,9 +95,12 @@ func (sim *simulation) shiftQuorum() {
 		return
 	}
 	previous, isHalted := sim.network.partition, sim.checker.getHeight() == sim.shiftHeight
+	sim.network.partition = sim.drawPartition()
 	sim.shiftHeight, sim.revealedHeight = sim.checker.getHeight(), sim.checker.getHeight()
-	for _, n := range sim.listHonestMembers() {
-		sim.revealedHeight = min(sim.revealedHeight, n.getHeight())
+	for _, n := range sim.nodes {
+		if n.adversary == nil && sim.network.partition.quorum[n] && n.isMember() {
+			sim.revealedHeight = min(sim.revealedHeight, n.getHeight())
+		}
 	}
 	if previous != nil && isHalted {
 		sim.network.partition = nil
@@ -106,7 +110,6 @@ func (sim *simulation) shiftQuorum() {
 		sim.scheduleShift(1)
 		return
 	}
-	sim.network.partition = sim.drawPartition()
 	sim.countEvent("fault: quorum shift")
 	for _, n := range sim.nodes {
 		sim.writeTrace("quorum shift: %s is in the quorum: %v", n.name, sim.network.partition.quorum[n])
