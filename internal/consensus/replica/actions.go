@@ -94,7 +94,7 @@ func (r *Replica) handleConflict(id chain.ValidatorID, first, second *protocol.V
 		Validator: id, Votes: [2]chain.Vote{first.Vote, second.Vote}, Signatures: [2]chain.Signature{first.Signature, second.Signature},
 	}
 	if r.directory.CheckEvidence(r.config.Scheme, r.chainID, evidence) != nil {
-		r.mutePeer(id, "invalid signature")
+		r.ignorePeer(id, "invalid signature")
 		return
 	}
 	r.logger.Warn("validator signed conflicting votes", "validator", id, "height", first.Vote.Height, "round", first.Vote.Round)

@@ -79,13 +79,13 @@ func (r *Replica) dispatchProposerMessage(from chain.ValidatorID, round *roundSt
 		b.collector.HandleDelay(from, dueAt)
 	case *protocol.Handoff:
 		if b.collector.HandleFragment(r.now, from, message) != nil {
-			r.mutePeer(from, "invalid hand-off")
+			r.ignorePeer(from, "invalid hand-off")
 		}
 	case *protocol.Report:
 		b.reports[from] = message
 	case *protocol.Actions:
 		if r.getActionVerifier().MergeActions(&b.actions, message.Actions) != nil {
-			r.mutePeer(from, "invalid action")
+			r.ignorePeer(from, "invalid action")
 		}
 	}
 }

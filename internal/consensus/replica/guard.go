@@ -43,6 +43,7 @@ func (r *Replica) handleProbe(from chain.ValidatorID, probe *protocol.Probe) {
 	}
 	sender.nextProbeTime, sender.isVoting = r.now.Add(replyInterval), false
 	reply, priority := r.signer.AnswerProbe(r.getRoster().Members[from].VoteKey, probe), PriorityVote
+	reply.Horizon = max(reply.Horizon, r.approver.GetFencedHeight()+1) // An approval of a restart is a precommit too.
 	if len(reply.Keys) > 0 {
 		priority = PrioritySync // Any member can ask for this reply, which is large.
 	}

@@ -28,7 +28,7 @@ func TestFloodIsDroppedAndCounted(t *testing.T) {
 		"distant round": func(index int) protocol.Message {
 			return &protocol.Heartbeat{Position: protocol.Position{Height: 2, Round: tendermint.Round(2 + index)}}
 		},
-		"muted sender": func(index int) protocol.Message {
+		"ignored sender": func(index int) protocol.Message {
 			return &protocol.Certificate{Vote: chain.Vote{Type: chain.Prevote, Height: 2, Round: uint32(index)}, Signers: chain.Bitmap{15}}
 		},
 		"request rate exceeded": func(int) protocol.Message {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// muteDuration bounds the pairings that a peer can waste with invalid signatures.
-	muteDuration = 30 * time.Second
+	// ignoreDuration bounds the pairings that a peer can waste with invalid signatures.
+	ignoreDuration = 30 * time.Second
 	// rekeyDelay exceeds the time that the transport needs to apply a roster.
 	rekeyDelay = 2 * time.Second
 	// recentContact is how long a message overrides a suspicion.
@@ -19,7 +19,7 @@ const (
 // peer holds what is known of one validator across heights.
 type peer struct {
 	lastHeard     time.Time
-	mutedUntil    time.Time
+	ignoredUntil  time.Time
 	nextReplyTime time.Time // of a Status
 	nextProbeTime time.Time // of a ProbeReply
 	// isVoting is the peer's latest claim that it may sign.
@@ -52,17 +52,17 @@ func (r *Replica) forgetReplacedPeers(next *chain.Roster) {
 	previous := r.getRoster()
 	for id := range previous.Occupied().All() {
 		if !next.Has(id) || next.Members[id].VoteKey != previous.Members[id].VoteKey {
-			*r.peers.get(id) = peer{mutedUntil: r.now.Add(rekeyDelay)}
+			*r.peers.get(id) = peer{ignoredUntil: r.now.Add(rekeyDelay)}
 			r.sync.ForgetPeer(id)
 		}
 	}
 }
 
-// mutePeer handles a message that no honest validator sends.
-func (r *Replica) mutePeer(id chain.ValidatorID, reason string) {
+// ignorePeer handles a message that no honest validator sends.
+func (r *Replica) ignorePeer(id chain.ValidatorID, reason string) {
 	r.countDrop(reason)
 	if id != r.self {
-		r.peers.get(id).mutedUntil = r.now.Add(muteDuration)
+		r.peers.get(id).ignoredUntil = r.now.Add(ignoreDuration)
 	}
 }
 

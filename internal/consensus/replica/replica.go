@@ -154,8 +154,8 @@ func (r *Replica) receiveMessage(from chain.ValidatorID, data []byte) {
 		return
 	}
 	sender := r.peers.get(from)
-	if r.now.Before(sender.mutedUntil) {
-		r.countDrop("muted sender")
+	if r.now.Before(sender.ignoredUntil) {
+		r.countDrop("ignored sender")
 		return
 	}
 	message, err := protocol.Decode(data)
@@ -265,7 +265,7 @@ func (r *Replica) runPolls() error {
 		for r.err == nil && len(r.inbox) > 0 {
 			next := r.inbox[0]
 			r.inbox[0], r.inbox = envelope{}, r.inbox[1:]
-			if next.from == r.self || !r.now.Before(r.peers.get(next.from).mutedUntil) {
+			if next.from == r.self || !r.now.Before(r.peers.get(next.from).ignoredUntil) {
 				r.dispatchMessage(next.from, next.message)
 			}
 		}

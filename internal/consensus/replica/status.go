@@ -60,7 +60,7 @@ func (r *Replica) handleStatus(from chain.ValidatorID, status *protocol.Status) 
 		return
 	}
 	for _, certificate := range status.Certificates {
-		if certificate.Vote.Height == h.height && !r.now.Before(r.peers.get(from).mutedUntil) {
+		if certificate.Vote.Height == h.height && !r.now.Before(r.peers.get(from).ignoredUntil) {
 			r.handleCertificate(from, certificate)
 		}
 	}

@@ -46,7 +46,7 @@ func (r *Replica) handleShard(from chain.ValidatorID, round *roundState, shard *
 	s := &round.stream
 	receipt, err := s.receiver.HandleShard(shard, from == round.proposer)
 	if errors.Is(err, dissemination.ErrInvalidStripe) {
-		r.mutePeer(from, err.Error())
+		r.ignorePeer(from, err.Error())
 	} else if err != nil {
 		r.countDrop(err.Error())
 	}
@@ -88,7 +88,7 @@ func (r *Replica) handleProposal(from chain.ValidatorID, round *roundState, prop
 		vote := certificate.Vote
 		if vote != (chain.Vote{Type: chain.Prevote, Height: proposal.Height, Round: vote.Round, Block: proposal.Header.Hash()}) ||
 			tendermint.Round(vote.Round) >= round.number {
-			r.mutePeer(from, "invalid proposal")
+			r.ignorePeer(from, "invalid proposal")
 			return
 		}
 		r.handleCertificate(from, certificate)

@@ -107,7 +107,7 @@ func (r *Replica) handleCertificate(from chain.ValidatorID, certificate *protoco
 		return
 	}
 	if r.getRoster().VerifyQuorum(r.config.Scheme, certificate.Signers, content.SignBytes(r.chainID), certificate.Signature) != nil {
-		r.mutePeer(from, "invalid certificate")
+		r.ignorePeer(from, "invalid certificate")
 		return
 	}
 	r.addCertificate(certificate)
@@ -169,7 +169,7 @@ func (s *signatureSet) computeAggregate(scheme chain.Scheme, ids []chain.Validat
 	return scheme.Aggregate(signatures)
 }
 
-// aggregateSignatures removes the invalid signatures from set, mutes their senders and returns the aggregate of the rest.
+// aggregateSignatures removes the invalid signatures from set, ignores their senders and returns the aggregate of the rest.
 func (r *Replica) aggregateSignatures(set *signatureSet, message []byte) (aggregate chain.Signature, invalid chain.Bitmap) {
 	var bisect func(ids []chain.ValidatorID)
 	var lastValid chain.Bitmap
@@ -185,7 +185,7 @@ func (r *Replica) aggregateSignatures(set *signatureSet, message []byte) (aggreg
 		case len(ids) == 1:
 			invalid.Set(ids[0])
 			set.stake -= r.getRoster().Members[ids[0]].Stake
-			r.mutePeer(ids[0], "invalid signature")
+			r.ignorePeer(ids[0], "invalid signature")
 		case len(ids) > 1:
 			bisect(ids[:len(ids)/2])
 			bisect(ids[len(ids)/2:])

@@ -89,7 +89,19 @@ func (sim *simulation) findPendingGoal() error {
 	case sim.scenario.hasOverload && sim.now < sim.healedAt+loadAfterHealing:
 		return errors.New("payments are still arriving")
 	}
-	return sim.findUnrecoveredNode(0)
+	if err := sim.findUnrecoveredNode(0); err != nil {
+		return err
+	}
+	members := sim.listHonestMembers()
+	for _, n := range members {
+		voters := n.replica.GetStatus().Voters
+		for _, peer := range members {
+			if id, _ := sim.checker.getRoster().FindVoteKey(peer.validator.member.VoteKey); !voters.Has(id) {
+				return fmt.Errorf("%s does not count %s as a voter", n.name, peer.name)
+			}
+		}
+	}
+	return nil
 }
 
 // findUnrecoveredNode describes an honest member that is more than maxLag blocks behind or does not fully take part,
@@ -112,6 +124,7 @@ func (sim *simulation) checkBlockLogs() {
 	sim.result.Counters["blocks"] += sim.checker.getHeight()
 	sim.result.Counters["validators with evidence on chain"] += uint64(sim.checker.getLatestBlock().directory.Equivocators.Count())
 	for _, n := range sim.listHonestMembers() {
+		sim.checkTransitions(n)
 		n.stop(true)
 		log, err := store.OpenBlockLogReadOnly(n.disk)
 		for height := uint64(1); err == nil && height <= sim.checker.getHeight(); height++ {
@@ -122,6 +135,20 @@ func (sim *simulation) checkBlockLogs() {
 		}
 		if err != nil {
 			sim.reportViolation(ViolationDurability, "%s: %v", n.name, err)
+		}
+	}
+}
+
+// checkTransitions requires each stored transition to carry the header of the block that holds its change.
+func (sim *simulation) checkTransitions(n *node) {
+	for height, block := range sim.checker.blocks[1:] {
+		epoch := sim.checker.blocks[height].header.RosterEpoch
+		if block.header.RosterEpoch == epoch {
+			continue
+		}
+		data, _ := n.replica.ReadTransition(epoch)
+		if transition, err := wire.Decode(data, chain.ReadTransition); err != nil && !n.hasDamagedDisk || err == nil && transition.Proof.Header != block.header {
+			sim.reportViolation(ViolationDurability, "%s does not hold the transition of epoch %d from height %d", n.name, epoch, block.header.Height)
 		}
 	}
 }

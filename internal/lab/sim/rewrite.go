@@ -115,6 +115,13 @@ func (a *adversary) rewriteChunk(chunk *protocol.Chunk) bool {
 	if !a.hasBehavior(behaviorFalseSync) {
 		return !a.hasBehavior(behaviorWithholdShards) || chunk.Object.Kind != protocol.ObjectCandidate
 	}
+	if chunk.Object.Kind == protocol.ObjectTransition && a.shouldAct(behaviorFalseSync, 2) {
+		// The true change, with the proof of the block after it.
+		if blocks, next := a.node.simulation.checker.blocks, chunk.Proof.Header.Height+1; chunk.Size > 0 && next < uint64(len(blocks)) {
+			chunk.Proof = blocks[next].proof
+		}
+		return true
+	}
 	switch a.node.simulation.random.IntN(5) {
 	case 0:
 		return false
