@@ -22,7 +22,8 @@ func (n *Node) createMixer() *mix.Mixer {
 		Send: func(to chain.ValidatorID, data []byte) {
 			n.transport.mesh.SendWithParity(uint16(to), egress.ClassMix, data)
 		},
-		ListPhones: n.transport.listPhones, Answer: n.answerFromCommitted, ReadTransition: n.ReadTransition,
+		GetPhoneBacklog: func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
+		ListPhones:      n.transport.listPhones, Answer: n.answerFromCommitted, ReadTransition: n.ReadTransition,
 	})
 }
 

@@ -136,3 +136,22 @@ func TestThirdOfTheStakeCertifiesSuspectsWhileTheChainIsHalted(t *testing.T) {
 		}
 	})
 }
+
+func TestSlotFramesArePacedAndPauseWhileTheUplinkIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
+		network.advanceTo(22 * time.Second)
+		var last *testPhone
+		for range 1000 {
+			last = network.connectPhone(entryID)
+		}
+		network.update(func() { network.phoneBacklog = 1 << 20 })
+		network.commitBlock()
+		network.advanceTo(24 * time.Second)
+		network.update(func() { network.phoneBacklog = 0 })
+		network.advanceTo(25 * time.Second)
+		frame := last.takeFrames()[0]
+		duration := time.Duration(999*8*(frame.size+frameOverhead)) * time.Second / time.Duration(network.uplink*pacingPercent/100)
+		expectNear(t, "last frame", frame.at, 24*time.Second+duration)
+	})
+}

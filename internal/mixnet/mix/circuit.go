@@ -95,7 +95,7 @@ func (m *Mixer) returnReply(at time.Time, upstream *circuit, reply []byte) {
 	case upstream.loop != nil:
 		m.finishLoop(at, upstream.loop, reply)
 	case upstream.phone != nil:
-		m.queueFrame(m.drawDeparture(at), upstream.phone.phone, message.Downlink{Reply: reply, Tag: upstream.tag}.Encode())
+		m.queueDelayedFrame(m.drawDeparture(at), upstream.phone.phone, message.Downlink{Reply: reply, Tag: upstream.tag}.Encode())
 	default:
 		upstream.key.Mask(reply)
 		m.sendSingleReply(at, upstream, reply)

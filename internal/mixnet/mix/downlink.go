@@ -19,6 +19,13 @@ const (
 	pacingPercent = 88
 	// minFrameGap bounds the frame rate on a fast uplink, where the CPU would otherwise be the queue.
 	minFrameGap = 40 * time.Microsecond
+	// maxBacklog of the uplink's time may be queued before frames pause. Late frames meet the next slot's
+	// packets, which leave first, and would otherwise delay acknowledgements until the phones fail over.
+	maxBacklog = 20 * time.Millisecond
+	// maxCatchUp bounds the frames that a late timer sends at once.
+	maxCatchUp = 12 * time.Millisecond
+	// maxFramesBeforeUrgent bounds how far directory downloads can delay a slot's frames.
+	maxFramesBeforeUrgent = 1000
 	// rttStep groups phones by link speed. Slow links are served first, since they set the latency tail.
 	rttStep = 250 * time.Millisecond
 )
@@ -50,7 +57,7 @@ func (m *Mixer) sendSlotFrames(now time.Time, circuits []*circuit) {
 			Chunk: chain.SliceObject(request.Object, m.loadObject(request.Object), int(request.Offset), message.BeaconChunkSize),
 		}
 		if !HoldsReplies(m.config.Genesis) {
-			m.queuePacedFrame(now, state.phone, downlink)
+			m.queuePacedFrame(state.phone, downlink)
 			continue
 		}
 		for path := range 1 + m.getParameters().RedundantPaths {
@@ -63,7 +70,7 @@ func (m *Mixer) sendSlotFrames(now time.Time, circuits []*circuit) {
 				}
 			}
 			m.statistics.ReplyFrames++
-			m.queuePacedFrame(now, state.phone, downlink)
+			m.queuePacedFrame(state.phone, downlink)
 			downlink = message.Downlink{}
 		}
 	}
@@ -85,34 +92,53 @@ func (m *Mixer) listPhoneStates() []*phoneState {
 }
 
 // advanceDownlink sends the frames that are due and returns the next deadline.
-func (m *Mixer) advanceDownlink(now time.Time) time.Time {
-	departures := &m.entry.departures
-	for departures.Len() > 0 {
-		if departure := m.startedAt.Add(departures.PeekKey()); departure.After(now) {
-			return departure
-		}
-		_, queued := departures.Pop()
-		if queued.phone.Send(queued.frame, m.config.Genesis.Parameters.BlockInterval*6/10) != nil {
-			m.countDrop(dropDownlinkFull)
+func (m *Mixer) advanceDownlink(now time.Time) (deadline time.Time) {
+	state := &m.entry
+	for state.departures.Len() > 0 && deadline.IsZero() {
+		if departure := m.startedAt.Add(state.departures.PeekKey()); departure.After(now) {
+			deadline = departure
+		} else {
+			_, queued := state.departures.Pop()
+			m.sendFrame(queued)
 		}
 	}
-	return time.Time{}
+	state.pacedUntil = gridtimer.Latest(state.pacedUntil, now.Add(-maxCatchUp))
+	for ; len(state.paced) > 0; state.paced = state.paced[1:] {
+		if backlog := m.config.GetPhoneBacklog; backlog != nil && m.computeUplinkTime(backlog()) > maxBacklog {
+			state.pacedUntil = gridtimer.Latest(state.pacedUntil, now.Add(maxBacklog/4))
+		}
+		if state.pacedUntil.After(now) {
+			return gridtimer.Earliest(deadline, state.pacedUntil)
+		}
+		m.sendFrame(state.paced[0])
+		state.pacedUntil = state.pacedUntil.Add(max(m.computeUplinkTime(len(state.paced[0].frame)+frameOverhead)*100/pacingPercent, minFrameGap))
+	}
+	state.paced = nil
+	return deadline
 }
 
-func (m *Mixer) queuePacedFrame(earliest time.Time, phone Phone, downlink message.Downlink) {
-	m.entry.pacedUntil = gridtimer.Latest(m.entry.pacedUntil, earliest)
-	if frame := downlink.Encode(); m.queueFrame(m.entry.pacedUntil, phone, frame) {
-		bits := time.Duration(len(frame)+frameOverhead) * 8
-		rate := time.Duration(m.config.UplinkBitsPerSecond * pacingPercent / 100)
-		m.entry.pacedUntil = m.entry.pacedUntil.Add(max(bits*time.Second/rate, minFrameGap))
+func (m *Mixer) computeUplinkTime(size int) time.Duration {
+	return time.Duration(8*size) * time.Second / time.Duration(m.config.UplinkBitsPerSecond)
+}
+
+func (m *Mixer) sendFrame(queued queuedFrame) {
+	if queued.phone.Send(queued.frame, m.config.Genesis.Parameters.BlockInterval*6/10) != nil {
+		m.countDrop(dropDownlinkFull)
 	}
 }
 
-func (m *Mixer) queueFrame(departure time.Time, phone Phone, frame []byte) (queued bool) {
+func (m *Mixer) queuePacedFrame(phone Phone, downlink message.Downlink) {
+	if len(m.entry.paced) >= maxQueuedFrames {
+		m.countDrop(dropDownlinkFull)
+		return
+	}
+	m.entry.paced = append(m.entry.paced, queuedFrame{phone, downlink.Encode()})
+}
+
+func (m *Mixer) queueDelayedFrame(departure time.Time, phone Phone, frame []byte) {
 	if m.entry.departures.Len() >= maxQueuedFrames {
 		m.countDrop(dropDownlinkFull)
-		return false
+		return
 	}
 	m.entry.departures.Push(departure.Sub(m.startedAt), queuedFrame{phone, frame})
-	return true
 }

@@ -36,7 +36,8 @@ func (c *slotCounter) increment(slot uint64) int {
 // entry is the state of the entry role.
 type entry struct {
 	phones     map[Phone]*phoneState
-	departures deadlineheap.Heap[time.Duration, queuedFrame] // by time since Mixer.startedAt
+	departures deadlineheap.Heap[time.Duration, queuedFrame] // single replies, by time since Mixer.startedAt
+	paced      []queuedFrame
 	pacedUntil time.Time
 	objectID   chain.ObjectID // of object, the directory object that was requested last
 	object     []byte
@@ -54,7 +55,7 @@ func (m *Mixer) getPhoneState(phone Phone) *phoneState {
 func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) dropReason {
 	state, slot := m.getPhoneState(phone), uint64(uplink.Slot)
 	state.request, state.view = uplink.Request, uplink.View
-	m.serveUrgentRequest(at, state)
+	m.serveUrgentRequest(state)
 	if uplink.Kind == message.UplinkDirectory {
 		return ""
 	}
@@ -90,16 +91,16 @@ func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) d
 
 // serveUrgentRequest sends a directory object to a phone that cannot route, from whatever uplink capacity the
 // current slot leaves.
-func (m *Mixer) serveUrgentRequest(now time.Time, state *phoneState) {
+func (m *Mixer) serveUrgentRequest(state *phoneState) {
 	request := state.request
-	if !request.Urgent || m.entry.pacedUntil.Sub(now) > m.config.Genesis.Parameters.BlockInterval/20 {
+	if !request.Urgent || len(m.entry.paced) > maxFramesBeforeUrgent {
 		return
 	}
 	object := m.loadObject(request.Object)
 	for index := range message.DirectoryFrameCount {
 		offset := int(request.Offset) + index*message.DirectoryChunkSize
 		if chunk := chain.SliceObject(request.Object, object, offset, message.DirectoryChunkSize); len(chunk.Data) > 0 {
-			m.queuePacedFrame(now, state.phone, message.Downlink{Chunk: chunk})
+			m.queuePacedFrame(state.phone, message.Downlink{Chunk: chunk})
 		}
 	}
 }

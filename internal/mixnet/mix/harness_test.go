@@ -73,10 +73,11 @@ type testNetwork struct {
 	t      *testing.T
 	uplink int64
 
-	mutex  sync.Mutex
-	phones []*testPhone
-	mixers []*Mixer
-	sent   []sentMessage
+	mutex        sync.Mutex
+	phones       []*testPhone
+	mixers       []*Mixer
+	sent         []sentMessage
+	phoneBacklog int
 	// isBlocked, if not nil, selects the messages that are lost.
 	isBlocked func(sentMessage) bool
 }
@@ -152,6 +153,10 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 	mixer := New(Config{
 		Genesis: n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
 		UplinkBitsPerSecond: n.uplink, Answer: answerAll,
+		GetPhoneBacklog: func() (size int) {
+			n.update(func() { size = n.phoneBacklog })
+			return size
+		},
 		SendAt: sendAt, Send: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []Phone) {
 			n.update(func() {

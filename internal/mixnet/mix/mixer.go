@@ -52,6 +52,8 @@ type Config struct {
 	Send func(to chain.ValidatorID, message []byte)
 	// ListPhones returns the connected phones in an order that does not depend on their traffic.
 	ListPhones func() []Phone
+	// GetPhoneBacklog, if not nil, returns the bytes for phones that wait for the uplink.
+	GetPhoneBacklog func() int
 	// Answer uses the latest committed state.
 	Answer AnswerFunc
 	// ReadTransition returns the encoded chain.Transition that leaves a roster epoch.
@@ -237,7 +239,7 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
 		case suspicion.Certificate:
-			m.announceSuspicion(now, &content)
+			m.announceSuspicion(&content)
 		}
 	}
 	m.unwrapPackets(now, packets)

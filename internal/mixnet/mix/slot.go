@@ -73,7 +73,7 @@ func (m *Mixer) startSlot(now time.Time) time.Time {
 				delete(m.slots, known)
 			}
 		}
-		m.statistics.QueueDepth = len(m.exit.deliveries) + m.entry.departures.Len()
+		m.statistics.QueueDepth = len(m.exit.deliveries) + m.entry.departures.Len() + len(m.entry.paced)
 		m.mutex.Lock()
 		clear(m.peerCounts[:])
 		m.mutex.Unlock()

@@ -52,9 +52,9 @@ func (m *Mixer) collectStatement(from chain.ValidatorID, statement suspicion.Cer
 }
 
 // announceSuspicion sends every phone the certificate in a frame of its own.
-func (m *Mixer) announceSuspicion(now time.Time, certificate *suspicion.Certificate) {
+func (m *Mixer) announceSuspicion(certificate *suspicion.Certificate) {
 	m.statistics.SuspicionCertificates++
 	for _, state := range m.listPhoneStates() {
-		m.queuePacedFrame(now, state.phone, message.Downlink{Suspicion: certificate})
+		m.queuePacedFrame(state.phone, message.Downlink{Suspicion: certificate})
 	}
 }

@@ -143,6 +143,13 @@ func (s *Scheduler) SendDatagram(class Class, datagram udp.Datagram) {
 	s.timer.Schedule(now, now)
 }
 
+// GetQueuedBytes returns the size of the datagrams of class that SendDatagram has queued.
+func (s *Scheduler) GetQueuedBytes(class Class) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queues[class].byteCount
+}
+
 // GetStatistics returns a copy of the counters.
 func (s *Scheduler) GetStatistics() Statistics {
 	s.mutex.Lock()
