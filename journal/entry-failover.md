@@ -70,6 +70,16 @@ itself can tell within 2 s, for 7.5 pings a second: it hears less than a third o
 without it. It sets a flag on its datagrams and pings each phone. `TestFailedEntryCostsItsPhonesOneSlot` sweeps both faults over the
 slot with whole nodes. The slower rules below remain for an entry that lies.
 
+With real processes (24 validators, 3,000 phones, 100 tx/s, 2 of 8 entries for 35 s, one run on a busy shared machine):
+
+| fault, and its offset from the boundary | p99 from 20 s before to 30 s after | maximum |
+|---|---|---|
+| kill at −0.2 s / −1 s | 21.2 / 20.9 s | 33.0 s |
+| pause at −0.2 s / +1.5 s | 21.0 / 21.2 s | 31.9 s |
+| partition at −0.2 s / +1.8 s | 22.0 / 12.9 s | 31.0 s |
+
+There were 9,047 moves for about 4,500 affected phones, out and back. I did not trace the few payments that lost two slots.
+
 ## Entries that answer and do not deliver
 
 A partitioned entry keeps acknowledging and sends its old header, which looks the same as a halted chain. Counting
