@@ -53,5 +53,5 @@ priority on a busy machine, and its UDP control had 19 s too. The final figures 
 0.488, 0.460 and 0.508 in the three runs, with standard errors of at least 0.015, 0.014 and 0.009.
 
 A phone that was on UDP waits a whole slot without any answer before it opens TCP. Falling back sooner would answer each stall of an entry
-with thousands of TLS handshakes, the storm of [phone-stalls.md](phone-stalls.md) again. The price is up to three slots when UDP is
+with thousands of TLS handshakes, the storm of [phone-stalls.md](phone-stalls.md) again. The price is several slots (the test allows four) when UDP is
 cut in mid-session.
