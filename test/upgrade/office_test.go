@@ -1,0 +1,64 @@
+//go:build e2e && linux
+
+package upgrade_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/node"
+)
+
+func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, getReleasedExecutable)
+	s.startNetwork(shortSlotsV1)
+	accounts := s.enrolWallets("ada", "lost") // request.txt now holds the request of "lost"
+	ada, lost := accounts["ada"], accounts["lost"]
+	s.runCommand("wallet create --wallet new")
+	s.runCommand("office replace-key %s %s --proposal move.proposal --key first.key --yes", lost, s.runCommand("wallet request invitation.txt --wallet new"))
+	s.executeProposal("move.proposal")
+	s.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,10\n", lost))
+	s.runCommand("payout approve week.csv --name week --payer %s --proposal week.proposal --key first.key --yes", ada)
+	s.executeProposal("week.proposal")
+	s.runCommand("wallet pay-list week.csv --payout week --wallet ada")
+	s.runCommand("wallet pay %s 10 --wallet ada", lost)
+	s.runCommand("office freeze %s --key registrar.key", lost)
+	s.killProcesses(append([]string{"ada", "lost"}, validatorNames...)...)
+
+	s.installRelease(getCurrentExecutable)
+	s.startProcesses("node %s", validatorNames...)
+	s.waitUntil("a restart proposal", func() error { _, err := s.tryCommand("restart propose a --out restart.json"); return err })
+	s.runCommand("restart submit a restart.json %s", s.approveRestart(validatorNames...))
+	s.waitForStatus("format 2", func(status node.Status) bool { return status.Ready && status.Format == chain.Format2 }, validatorNames...)
+
+	s.requireRefusal("was replaced", "registrar enrol request.txt --period period.key --key registrar.key")
+	s.requireRefusal("only an approver", "office unfreeze %s --key registrar.key", lost)
+	s.requireText(s.runCommand("office submit move.proposal --key registrar.key"), "before the upgrade; nothing was repeated")
+	s.runCommand("office reverse-payout week %s --proposal reverse.proposal --key first.key --yes", lost)
+	s.executeProposal("reverse.proposal")
+
+	s.runCommand("key encrypt auditor.key")
+	keys := []any{s.runCommand("key create third.key"), s.runCommand("key create fourth.key")}
+	for _, name := range []string{"registrar", "auditor", "token"} {
+		keys = append(keys, s.runCommand("key show %s.key", name))
+	}
+	s.writeFile("roles.json", fmt.Sprintf(`{"approvers": [%q, %q], "registrars": [%q], "auditors": [%q], "token_authority": %q}`, keys...))
+	s.changeRoster("--roles roles.json")
+	s.waitUntil("the new approvers", func() error { _, err := s.tryCommand("office unfreeze %s --key third.key", lost); return err })
+	s.waitUntil("the revocation", func() error {
+		if _, err := s.tryCommand("office role list --key first.key"); err == nil || !strings.Contains(err.Error(), "has no role") {
+			return fmt.Errorf("the replaced approver got %w", err)
+		}
+		return nil
+	})
+
+	s.runCommand("export chain chain.export --key auditor.key")
+	s.runCommand("verify chain.export")
+	s.requireText(s.runCommand("export payout week.csv --name week --chain chain.export"), lost+",10.00,,reversed,", lost+",10.00,,paid outside,")
+	s.requireText(s.runCommand("export account %s --chain chain.export", lost), ",replace-key,", ",freeze,", ",1020.00,", ",unfreeze,")
+	s.requireText(s.runCommand("export payouts --chain chain.export"), ",1,10.00,0,0.00,1,10.00,"+ada)
+	s.requireText(s.runCommand("export balances --chain chain.export"), ada+",990.00", lost+",1010.00")
+}
