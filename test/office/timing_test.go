@@ -3,6 +3,7 @@
 package office_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,7 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 var timedRowCount = flag.Int("rows", 0, "accounts and payout rows of TestCommandTimes")
@@ -68,4 +72,26 @@ func TestCommandTimes(t *testing.T) {
 	t.Log("without the cache:")
 	timeCommand("export supply --chain chain")
 	timeCommand("verify chain")
+}
+
+// TestEnrolmentTime prints the time to enrol -rows phones from a file with a household column.
+func TestEnrolmentTime(t *testing.T) {
+	if *timedRowCount == 0 {
+		t.Skip("pass -rows")
+	}
+	m := startNetwork(t, 3, 1, nil)
+	m.runCommand("registrar start-period --period period.key --key @token-authority")
+	certificate, decodeError := enrolment.DecodeInvitation(m.runCommand("registrar invite --period period.key"))
+	request, requestError := token.NewRequest(m.cluster.Genesis.Roles.TokenAuthority, certificate, [32]byte{1}, [32]byte{2})
+	requireNoError(t, errors.Join(decodeError, requestError))
+	var text strings.Builder
+	for index := range *timedRowCount {
+		fmt.Fprintf(&text, "H%d,%s\n", index, enrolment.EncodeRequest(apitest.DeriveKey(index), enrolment.ComputePeriodID(certificate), request.Blinded()))
+	}
+	m.writeFile("requests.csv", "household,code\n"+text.String())
+	start := time.Now()
+	if records := parseReport(t, m.runCommand("registrar enrol requests.csv --period period.key --key @registrar")); len(records) != *timedRowCount {
+		t.Fatalf("output has %d rows, expected %d", len(records), *timedRowCount)
+	}
+	t.Logf("%.1f s wall", time.Since(start).Seconds())
 }
