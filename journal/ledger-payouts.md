@@ -38,3 +38,5 @@ A shared sequence number would make approvers who sign offline, days apart, inva
 would let the set of executed IDs be pruned, but an offline approver does not know the height. So each ID executes once and is
 kept. The set grows by one entry per office transaction, and a signed proposal stays valid until it is submitted. A key
 replacement names the current key, so an old one cannot undo a later replacement.
+
+Format 2 replaces approvals and lets proposals expire: see [payout-corrections.md](payout-corrections.md) and [role-keys.md](role-keys.md).

@@ -34,3 +34,5 @@ million-row payout (43 MB), verification took 3.8 s and the row report 11.3 s, a
 grows with the chain, since there are no checkpoints: extending an export also replays what it already holds.
 
 A test flips one bit every 29 bytes of an export, and each flip is refused.
+
+The unproven results and the replay for each report were removed later: see [office-proofs.md](office-proofs.md).

@@ -44,6 +44,9 @@ type Archive struct {
 	rosters     []*chain.Roster
 	// verifiedParent is the ID of the block before the one read last, which thus needs no certificate.
 	verifiedParent chain.Hash
+	// lastReadHeight and lastReadEnd are the height and frame end of the block read last.
+	lastReadHeight uint64
+	lastReadEnd    int64
 }
 
 // UseArchive runs use on the chain file at path. use must be repeatable: it runs again after a damaged cache is rebuilt.
@@ -115,8 +118,22 @@ type block struct {
 	frameEnd int64 // offset in the chain file
 }
 
-// readBlock verifies a certificate unless the previous call read the next height.
+// maxLinkedBytes is about as much of the chain file as can be hashed in the time of one certificate's verification.
+const maxLinkedBytes = 128 << 10
+
+// readBlock follows parent hashes from a block that it has just read nearby, and otherwise verifies a certificate.
 func (a *Archive) readBlock(height uint64) (*block, error) {
+	if frameEnd, _, err := a.cache.readOffsets(height); err == nil && a.lastReadEnd-frameEnd <= maxLinkedBytes {
+		for a.lastReadHeight > height+1 {
+			if _, err := a.verifyBlock(a.lastReadHeight - 1); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return a.verifyBlock(height)
+}
+
+func (a *Archive) verifyBlock(height uint64) (*block, error) {
 	if err := context.Cause(a.ctx); err != nil {
 		return nil, err
 	}
@@ -128,7 +145,7 @@ func (a *Archive) readBlock(height uint64) (*block, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: block %d: %w: %w", a.path, height, errCacheMismatch, err)
 	}
-	a.verifiedParent = parsed.Detail.Parent
+	a.verifiedParent, a.lastReadHeight, a.lastReadEnd = parsed.Detail.Parent, height, frameEnd
 	return &block{parsed, a.replay.Genesis.GetSlotStart(parsed.Proof.Header.Slot).UTC(), frameEnd}, nil
 }
 

@@ -178,7 +178,8 @@ func (w *Writer) Flush() error {
 // or line break, where a spreadsheet with another list separator would start a new cell.
 func escapeFormula(cell string) string {
 	const formulaCharacters = "=+-@＝＋－＠"
-	if !strings.ContainsAny(cell, formulaCharacters) {
+	// ContainsAny is much slower with a set that is not ASCII. Every full-width form starts with the byte 0xef.
+	if !strings.ContainsAny(cell, "=+-@") && strings.IndexByte(cell, 0xef) < 0 {
 		return cell
 	}
 	var escaped strings.Builder
