@@ -79,10 +79,23 @@ That is an explanation and not a pass. The limits are unchanged, and the run was
 
 ### The two long intervals
 
-Heights 15 and 16 took 21 and 14 s, although a quorum was reachable. No promise bounds this. The causes below are read from each validator's counters and 2 s traffic samples. They were not reproduced, and neither is fixed.
+Heights 15 and 16 took 21 and 14 s, although a quorum was reachable. No promise bounds this. The causes below are read from each validator's counters and 2 s traffic samples. Both were later reproduced on modelled links, at the end of this section.
 
 - **Height 15: its proposer was one block behind.** It was one of the 96 restarted validators, and committed height 14 at 126.4 s, 8 s after the median and 6.4 s into the next slot. Of 87 restarted validators with samples, 57 also committed after that slot began. All 120 others with samples had a propose timeout, but those that never restarted are 60% of the validators, short of a quorum. Only 10 of the 87 had one. The proposer streamed a full block from 127 s to about 132 s, the round ended only then, and round 1 committed at 139.8 s. A validator that has seen nil prevotes from a third of the stake could prevote nil at once, since no block can then get a quorum in that round. That was not tried.
 - **Height 16: relays failed during its stream.** The pause at 140 s and the destroyed machine at 141 s removed 13% of the validators just as the round began, and the spare shards cover a twelfth. The stream ended at about 146 s. The median count of shard requests rose from 12 to 26, and the repair completed at 152 s, still in round 0. The slow disks were not ruled out as a second cause.
+
+| reproduction (simulated time, one run each, no computation time) | commit after the slot boundary |
+|---|---|
+| Height 15: 30 validators, 12 of them and the proposer 6.4 s late, a block that takes 3 s to upload; the rule below removed | 15.9 s, in round 1 |
+| The same, and a validator prevotes nil once a third of the stake has | 11.2 s, in round 1 |
+| Height 16: 240 validators on home links, a block of 1.3 MB, no fault | 2.5 s |
+| 31 validators (13%) die at the slot boundary; 1.1 MB | 4.8 s, after 2,418 shard requests |
+| 48 (20%) die; 1.0 MB | 4.9 s, after 3,021 shard requests |
+
+The first cause is confirmed and fixed: the upload of a block that could no longer get a quorum cost 4.7 s. The 6.4 s remain, because no quorum
+exists before the late validators arrive. The second is confirmed in kind: each survivor sent 11.6 shard requests, where the real run's median rose by 14.
+With the pipelined dissemination the repair costs 2.3 s and stays within the slot. It was not measured on the old dissemination, or with that run's larger block and slow disks.
+More spare shards would avoid the repair, but cost every block upload time.
 
 Recovery from the long partition took 10.9 of the 15 s allowed, against 1.2 s after the local 110 s partition. It needed round 2, for a reason that was not found.
 

@@ -32,6 +32,49 @@ just never counts. `docs/protocol/consensus.md` has the argument.
 The state machine keeps running while the validator abstains, and one function signs whatever it has cast in the current round
 once signing is allowed. So there is no separate follower mode, and a validator can join in the middle of a height.
 
+## Two forks in the first guard
+
+Directed tests showed both, with 2 of 7 faulty validators. The first guard's argument said "an honest validator with an intact
+disk". The code used "a peer that does not say that it is stale".
+
+| Fork | Cause | Options | Choice |
+|---|---|---|---|
+| A restored backup released a wiped validator | It reported its old horizon before its own check had found it stale | Answer no probe before the check: a restart of all validators deadlocks. Use two quorums | Three states in the reply. Any reply that is not stale counts for a check; only a trusted one counts for a release |
+| A witness of a later roster was dropped | Its bitmap was read with the old roster, and a failed signature looks like a forgery | Abstain on an unverifiable witness: one liar silences anybody. Fetch the transitions first: the one peer that has them may be unreachable by then, and each epoch repeats the problem. Keep only single votes: just the collectors see them | The witness carries its signers' keys and proofs of possession |
+
+The second choice removed code: the queue of witnesses that waited for a roster, and the signer's need for the roster history. A witness is now acted on when it arrives.
+It costs 146 B a signer, so about 25 KB a reply at 240 validators. That is sent only if the vote is beyond the prober's state and the rosters differ, and at the priority of catch-up.
+Without the proofs of possession, a rogue key would forge a witness; a test builds one with real BLS. A faulty peer can make a restarting validator check up to 1,024 proofs, once.
+
+Writing the proof down step by step found more:
+
+- **An approved restart was not in the horizon.** Approvals are precommits outside the signing state. A validator that voted just after a restart block and was then wiped signed a conflicting prevote in a test.
+- **A lock was lost if a later vote was repaired first.** The later vote made the lock's witness look covered. Coverage now includes the lock.
+- **A release had to wait out a block that changes the roster.** Replies are now kept by key, so they count in the roster that signed the block.
+
+## Exhaustive search
+
+A model in another language would have repeated the first mistake: the argument was right, and the code was not the argument. So the search runs the production `Signer`.
+Each distinct local state is stored once and each of its transitions is executed once, so the global search handles only integers.
+
+| version | states with one restart | with two |
+|---|---|---|
+| Single votes as steps, every earlier disk as a backup | over 2.2 million, stopped | |
+| Certificates as the only witnesses, symmetry, no backups after the last restart | 186,014 | over 4.8 million, stopped |
+| Only trusted disks as backups, no replies kept once trusted, the Byzantine reply at once | 44,670 | 5,523,073, in about 15 s |
+
+It finds both forks' causes when they are put back, and also a horizon that ignores a lock.
+
+## Transitions and snapshots
+
+A header does not say whether its block changed the roster, so a transition verified with the proof of any later block that the old roster's quorum had also signed. Backfill then
+used the wrong roster for ever. Phones adopt a transition's header too, and precommits that are a quorum only of the wrong roster certify nothing. Sending the block's detail and actions
+with the transition would have fixed validators only, or cost phones up to tens of kilobytes. In format 2 the roster's hash covers the height of the block that produced it, which fixes every verifier in one place.
+Format 1 transitions stay unbound, so backfill now picks a roster by the block's own epoch and actions, and replaces a wrong transition when it meets the block.
+
+A snapshot needed offers from a third of the stake only because its size cannot be verified in advance. That remains the fast path. When the next block cannot be fetched, single peers take turns, smallest offer first.
+Letting a smaller offer interrupt a download was rejected, because two faulty peers could alternate for ever.
+
 ## The block must be durable before the precommit
 
 Persisting only votes and the lock is not enough. If all validators lose power after precommitting, a phone may hold the certificate while

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,7 +55,8 @@ var violationCountPattern = regexp.MustCompile(`(?m)^ *\d+  violation: .*$`)
 
 type mutateCommand struct {
 	seedRange
-	Only string `help:"Run only the mutations whose name contains this text."`
+	Only     string `help:"Run only the mutations whose name contains this text."`
+	AllSeeds bool   `help:"Run every seed and count the violations, instead of stopping at the first detection."`
 }
 
 // findDetection returns the first line of report that shows m. A slow or halted run does not count.
@@ -64,6 +66,21 @@ func (c *mutateCommand) findDetection(m mutation, report []byte) []byte {
 		kinds = string(m.consequence)
 	}
 	return regexp.MustCompile(`(?m)^seed \d+: (` + kinds + `) .*$`).Find(report)
+}
+
+// runMutant runs batches of seeds until one detects m, and returns that batch's report.
+func (c *mutateCommand) runMutant(ctx context.Context, m mutation, executablePath string) (report, detection []byte) {
+	batchSize := uint64(200)
+	if c.AllSeeds {
+		batchSize = c.Count
+	}
+	for offset := uint64(0); offset < c.Count && detection == nil && ctx.Err() == nil; offset += batchSize {
+		// The exit status is non-zero whenever a seed fails, so the report decides.
+		report, _ = exec.CommandContext(ctx, executablePath, "run", "--first", strconv.FormatUint(c.First+offset, 10),
+			"--count", strconv.FormatUint(min(batchSize, c.Count-offset), 10), "--forks-only="+strconv.FormatBool(c.ForksOnly)).Output()
+		detection = c.findDetection(m, report)
+	}
+	return report, detection
 }
 
 func (c *mutateCommand) Run(ctx context.Context) (err error) {
@@ -82,16 +99,13 @@ func (c *mutateCommand) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return fmt.Errorf("mutation %q: %w", m.name, err)
 		}
-		// The exit status is non-zero whenever a seed fails, so the report decides.
-		report, _ := exec.CommandContext(ctx, executablePath, "run", "--first", strconv.FormatUint(c.First, 10),
-			"--count", strconv.FormatUint(c.Count, 10), "--forks-only="+strconv.FormatBool(c.ForksOnly)).Output()
-		detection := c.findDetection(m, report)
+		report, detection := c.runMutant(ctx, m, executablePath)
 		if detection == nil {
 			undetected, detection = append(undetected, m.name), []byte("NOT DETECTED")
 		}
 		fmt.Printf("%s: %s\n", m.name, detection)
-		for _, line := range violationCountPattern.FindAll(report, -1) {
-			fmt.Printf("%s\n", line)
+		if c.AllSeeds {
+			fmt.Printf("%s\n", bytes.Join(violationCountPattern.FindAll(report, -1), []byte("\n")))
 		}
 	}
 	if len(undetected) > 0 {
