@@ -52,6 +52,9 @@ Writing the proof down step by step found more:
 - **A lock was lost if a later vote was repaired first.** The later vote made the lock's witness look covered. Coverage now includes the lock.
 - **A release had to wait out a block that changes the roster.** Replies are now kept by key, so they count in the roster that signed the block.
 
+The extended simulator then found a third way to drop a witness, in one of 20,000 seeds. A replica ignores an ID for 2 s after it passes to another key, and replaying the block log
+at a start triggered that too. The new member's reply, with the only witness, was discarded. Replay no longer ignores anybody, and the witnesses of an ignored sender are still read.
+
 ## Exhaustive search
 
 A model in another language would have repeated the first mistake: the argument was right, and the code was not the argument. So the search runs the production `Signer`.

@@ -62,7 +62,7 @@ func (r *Replica) applyBlock(b *block, certificate chain.Certificate) {
 // setCommitted adopts a new last block. signingRoster is nil at height 0 and if it is unknown.
 func (r *Replica) setCommitted(proof chain.BlockProof, detail chain.Detail, directory *chain.Directory, signingRoster *chain.Roster) {
 	if r.directory == nil || r.directory.Roster.Hash() != directory.Roster.Hash() {
-		if r.directory != nil {
+		if r.current != nil { // Nothing has been received during Open.
 			r.forgetReplacedPeers(directory.Roster)
 		}
 		r.self = noValidator

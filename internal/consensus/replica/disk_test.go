@@ -162,3 +162,27 @@ func TestApprovedRestartRaisesTheHorizon(t *testing.T) {
 		t.Fatalf("wiped validator voted again at height %d", node.highestVoteHeight)
 	}
 }
+
+// A replica ignores an ID for a moment after it has passed to another key.
+func TestWitnessFromAReplacedIDDetectsARollback(t *testing.T) {
+	const replacedID = 3
+	for _, isReplayed := range []bool{true, false} {
+		n := startNetwork(t, 7)
+		node := n.nodes[0]
+		n.runBlocks(1)
+		successor := createMember(7)
+		n.changeRoster(chain.RosterChange{Remove: []string{createMember(replacedID).Name}, Upsert: []chain.Member{successor}})
+		n.nodes[replacedID].stop()
+		if isReplayed {
+			node.restartWith(node.fs)
+		}
+		vote := n.signVote(node.id, chain.Vote{Type: chain.Prevote, Height: 9})
+		reply := &protocol.ProbeReply{Witnesses: []*protocol.Certificate{{Vote: vote.Vote, Signature: vote.Signature}}}
+		node.handleResult(node.Advance(n.now))
+		probe, _ := node.signer.BuildProbe()
+		reply.Nonce = probe.Nonce
+		if node.handleResult(node.HandleMessage(n.now, replacedID, protocol.Encode(reply))); !node.signer.IsStale() {
+			t.Errorf("replayed %v: disk is %v, expected stale", isReplayed, node.signer.GetDiskState())
+		}
+	}
+}

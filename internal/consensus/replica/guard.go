@@ -61,6 +61,17 @@ func (r *Replica) handleProbeReply(from chain.ValidatorID, reply *protocol.Probe
 	}
 }
 
+// extractWitnesses uses the witnesses in a message of an ignored sender, since they prove themselves.
+func (r *Replica) extractWitnesses(sender *peer, data []byte) {
+	if len(data) == 0 || protocol.Kind(data[0]) != protocol.KindProbeReply {
+		return
+	}
+	if reply, err := protocol.Decode(data); err == nil {
+		// The message is already counted as a drop.
+		_ = r.signer.HandleWitnesses(sender.previousKey, reply.(*protocol.ProbeReply))
+	}
+}
+
 func (r *Replica) pollGuard() {
 	isRepaired, err := r.signer.Update(r.now, r.hasReached)
 	if r.recordError(err) {

@@ -18,8 +18,10 @@ const (
 
 // peer holds what is known of one validator across heights.
 type peer struct {
-	lastHeard     time.Time
-	ignoredUntil  time.Time
+	lastHeard    time.Time
+	ignoredUntil time.Time
+	// previousKey owned the ID before the last roster change, and may have sent what arrives before ignoredUntil.
+	previousKey   chain.VoteKey
 	nextReplyTime time.Time // of a Status
 	nextProbeTime time.Time // of a ProbeReply
 	// isVoting is the peer's latest claim that it may sign.
@@ -52,7 +54,7 @@ func (r *Replica) forgetReplacedPeers(next *chain.Roster) {
 	previous := r.getRoster()
 	for id := range previous.Occupied().All() {
 		if !next.Has(id) || next.Members[id].VoteKey != previous.Members[id].VoteKey {
-			*r.peers.get(id) = peer{ignoredUntil: r.now.Add(rekeyDelay)}
+			*r.peers.get(id) = peer{ignoredUntil: r.now.Add(rekeyDelay), previousKey: previous.Members[id].VoteKey}
 			r.sync.ForgetPeer(id)
 		}
 	}

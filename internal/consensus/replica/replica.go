@@ -156,6 +156,7 @@ func (r *Replica) receiveMessage(from chain.ValidatorID, data []byte) {
 	sender := r.peers.get(from)
 	if r.now.Before(sender.ignoredUntil) {
 		r.countDrop("ignored sender")
+		r.extractWitnesses(sender, data)
 		return
 	}
 	message, err := protocol.Decode(data)

@@ -81,8 +81,14 @@ func (s *Signer) HandleReply(from chain.VoteKey, reply *protocol.ProbeReply) err
 	if previous := sender.reply; previous == nil || previous.Disk != protocol.DiskTrusted && previous.Disk != reply.Disk {
 		sender.reply = &protocol.ProbeReply{Height: reply.Height, Horizon: reply.Horizon, Disk: reply.Disk}
 	}
+	return s.HandleWitnesses(from, reply)
+}
+
+// HandleWitnesses is the part of HandleReply that holds whoever sent reply. from is blamed for a forgery.
+func (s *Signer) HandleWitnesses(from chain.VoteKey, reply *protocol.ProbeReply) error {
+	sender := s.getPeer(from)
 	for _, certificate := range reply.Witnesses {
-		if sender.hasForged || !s.isLostVote(certificate.Vote) {
+		if s.probe == nil || sender.hasForged || !s.isLostVote(certificate.Vote) {
 			continue
 		}
 		if sender.hasForged = !s.verifyWitness(certificate, reply.Keys); sender.hasForged {
