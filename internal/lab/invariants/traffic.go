@@ -108,12 +108,16 @@ func checkRates(r *evidence, c *capture, phonesByLink map[string][]int, report *
 // stay pending and also causes retransmissions, which would pass for a leak.
 func checkIndependence(r *evidence, c *capture, phonesByLink map[string][]int, report *Report) {
 	var worstScore, onionError float64
+	// A carrier is chosen for being online, so where phones go down its traffic differs without a leak.
+	includesCarriers := !r.scenario.Phones.HasChurn() && len(r.listPhoneCrashes()) == 0
 	for lag := range int64(maxLagWindows + 1) {
 		isPaying := make([]bool, len(c.counters))
 		for _, p := range r.Payments {
 			if window := findWindow(p.OfferedMs) + lag; window >= 0 && window < int64(c.windowCount) {
 				isPaying[int(p.Sender)*c.windowCount+int(window)] = true
-				isPaying[int(p.GetSendingPhone())*c.windowCount+int(window)] = true
+				if includesCarriers {
+					isPaying[int(p.GetSendingPhone())*c.windowCount+int(window)] = true
+				}
 			}
 		}
 		for counter, name := range counterNames {
