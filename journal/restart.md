@@ -8,7 +8,7 @@ stale-disk guard releases a wiped validator only after another block is certifie
 halted chain that phones can verify from genesis.
 
 The hard case is a block that a quorum precommitted and nobody saved. The old release shows a block to phones before it writes it, so
-a phone can hold its receipt. Limiting the file size of four old validators produces that state every time
+a phone can hold its receipt. Limiting the file size of four old validators has produced that state in every run
 (`test/upgrade`, `failNextBlockWrite`).
 
 ## Options
@@ -50,6 +50,11 @@ Each rule was disabled in turn, against `internal/consensus/replica/restart_test
   own approved block is its last one.
 - *One plan per halt is enough.* If two of four operators sign a plan with a mistake, the other two cannot finish any. Letting either
   side switch on the other's word certifies both, so plans carry attempt numbers, as in Paxos.
+- *Checking the intact third at submission is enough.* The scripted tests passed, and a randomised one (message loss, a power cut at a
+  random vote, a third to two-thirds of the disks wiped) then failed in 69 of 1,000 seeds, most with no restart possible. The wiped validators and
+  one intact validator had signed a plan that a locked one refused: too few to submit it, too many to prove it dead. Those signatures
+  were also a valid certificate for anyone who aggregated them by hand. A wiped validator now precommits only after the intact third,
+  and until then signs a partial approval, which is Paxos's promise. SEEDS
 - *Fence by advancing the signing state.* That erases the lock, which a second plan must still respect. The fence has its own file.
 - *The candidate log holds the block.* It holds the proposer's input. In the stored example 1,911 B with duplicates, conflicts and gaps
   give a body of 1,197 B, so format 1's selection must stay as it was. `testdata/format1-uncommitted` pins it.
@@ -68,4 +73,4 @@ Wall time on a shared 32-core VM, three runs each, so noisy.
 
 The intact third intersects a lost quorum in as little as one validator, so its honesty is assumed. No rule can do better: the others
 have forgotten. With less than a third intact, or a third of the keys lost, there is no restart and no flag to force one. The
-simulator does not draw restarts; they are covered by scripted cases only.
+simulator does not draw restarts, so no test combines one with faulty validators.

@@ -3,10 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/node/operator"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 type restartCommands struct {
@@ -51,7 +54,7 @@ func (c *restartArguments) readFiles(approvalPaths []string) (operator.Admin, re
 
 type restartApproveCommand struct {
 	restartArguments
-	Approvals []string `arg:"" optional:"" type:"existingfile" help:"Other operators' approvals, needed only to withdraw from an earlier restart."`
+	Approvals []string `arg:"" optional:"" type:"existingfile" help:"Other operators' approvals, which a validator needs if it has lost its disk or has approved an earlier restart."`
 	Out       string   `placeholder:"FILE" help:"Approval file to create. Without it, nothing is signed. Once signed, this validator does not vote until the restart."`
 }
 
@@ -68,8 +71,15 @@ func (c *restartApproveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !approval.IsDiskIntact {
-		fmt.Println("This validator has lost signing state. Its approval counts towards the two-thirds, but not towards the intact third.")
+	if approval.Missing != "" {
+		err = fmt.Errorf("not approved yet: %s. Repeat the command with their files as further arguments", approval.Missing)
+		if plan.Attempt == 1 {
+			return err
+		}
+		// Operators who abandon an earlier restart need it.
+		fmt.Printf("Send %s.partial to the other operators.\n", c.Out)
+		data, encodeErr := json.MarshalIndent(approval, "", "  ")
+		return errors.Join(err, encodeErr, vfs.ReplaceFileData(c.Out+".partial", data))
 	}
 	return operator.WriteJSON(c.Out, approval)
 }

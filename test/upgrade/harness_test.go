@@ -265,13 +265,13 @@ func (s *site) requireBalance(wallet string, expected uint64) {
 	}
 }
 
-// approveRestart has each named operator sign restart.json, and returns the approval files.
-func (s *site) approveRestart(names ...string) (files string) {
+// approveRestart has each named operator sign restart.json, and returns files with their approval files added.
+func (s *site) approveRestart(files string, names ...string) string {
 	s.t.Helper()
 	for _, name := range names {
 		// A validator refuses until it has fetched a block that may have been certified.
 		s.waitUntil("the approval of "+name, func() error {
-			_, err := s.tryCommand("restart approve %s restart.json --out %[1]s.approval", name)
+			_, err := s.tryCommand("restart approve %s restart.json %s --out %[1]s.approval", name, files)
 			return err
 		})
 		files += " " + name + ".approval"

@@ -3,6 +3,7 @@
 package upgrade_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -42,17 +43,30 @@ func TestEndToEndRecoveryAndParameterChange(t *testing.T) {
 	s.waitForStatus("the halt", func(status node.Status) bool { return status.Replica.CaughtUp && status.IsHalted() }, validatorNames...)
 	s.requireText(s.runCommand("status a"), "only stake 20 of 40 can vote", "c, d")
 	s.requireRefusal("", "wallet pay %s 2 --id halted --wallet ada --wait 3s", accounts["ben"])
-	s.runCommand("restart propose a --out restart.json")
-	s.requireRefusal("less than a third", "restart submit a restart.json %s", s.approveRestart("a", "c", "d"))
-	s.runCommand("restart submit c restart.json a.approval c.approval %s", s.approveRestart("b"))
+	// The operators abandon a first restart that one of them has signed.
+	s.runCommand("restart propose a --stake a=19 --out mistaken.json")
+	s.runCommand("restart approve a mistaken.json --out mistaken.approval")
+	s.requireRefusal("less than a third", "restart approve c mistaken.json mistaken.approval --out c.approval")
+	s.requireText(s.runCommand("restart propose a --out restart.json"), "attempt 2")
+	approvals := s.approveRestart("", "b")
+	s.requireRefusal("another restart", "restart approve a restart.json b.approval --out a.approval")
+	s.requireRefusal("less than a third", "restart approve c restart.json b.approval --out c.approval")
+	s.runCommand("restart submit c restart.json %s", s.approveRestart(approvals+" c.approval.partial", "a", "c", "d"))
 	s.waitForStatus("the recovery", isReady, validatorNames...)
 	s.runCommand("wallet pay %s 2 --id halted --wallet ada", accounts["ben"])
 
+	// The first approver's key is lost, so the stake replaces it.
+	s.requireNoError(os.Remove(s.getPath("first.key")))
+	s.writeFile("roles.json", fmt.Sprintf(`{"approvers": [%q, %q], "registrars": [%q], "auditors": [%q], "token_authority": %q}`,
+		s.runCommand("key create first.key"), s.runCommand("key show second.key"), s.runCommand("key show registrar.key"),
+		s.runCommand("key show auditor.key"), s.runCommand("key show token.key")))
 	s.writeFile("next.json", `{"snapshot_blocks": 2, "mean_hop_delay_ns": 10000000, "collector_count": 0}`)
-	s.requireText(s.changeRoster("--parameters next.json"), "snapshot_blocks: 60 -> 2", "collector_count: 3 -> 0")
+	s.requireText(s.changeRoster("--parameters next.json --roles roles.json"), "ALL role keys", "snapshot_blocks: 60 -> 2", "collector_count: 3 -> 0")
 	s.runCommand("wallet pay %s 4 --id changed --wallet ada", accounts["ben"])
 	s.requireText(s.runCommand("roster show d"), `"snapshot_blocks": 2,`)
-	s.requireBalance("ben", 1007_00)
+	s.runCommand("office issue %s 8 --proposal replaced.proposal --key first.key --yes", accounts["ben"])
+	s.executeProposal("replaced.proposal")
+	s.requireBalance("ben", 1015_00)
 
 	s.runCommand("wallet receipt before before.receipt --wallet ada")
 	s.runCommand("wallet receipt changed changed.receipt --wallet ada")

@@ -194,7 +194,7 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 		}
 		return err
 	})
-	approvals := s.approveRestart("a", "b", "c")
+	approvals := s.approveRestart("", "a", "b", "c")
 	s.killProcesses("c")
 	s.installRelease(getReleasedExecutable)
 	s.requireRefusal("signing state has format", "node c")

@@ -214,8 +214,8 @@ func (r *Replica) isFenced() bool {
 // pollRestart ends the approvals that the chain has passed. If the last block is an approved restart, no height
 // above it had begun before the approval, so a validator that lost its disk has signed nothing there.
 func (r *Replica) pollRestart() {
-	header, fencedHeight := r.proof.Header, r.approver.GetFencedHeight()
-	if fencedHeight == 0 || header.Height < fencedHeight || !r.isCaughtUp() {
+	header := r.proof.Header
+	if !r.approver.IsObsolete(header.Height, r.getRoster().RestartHeight) || !r.isCaughtUp() {
 		return
 	}
 	if header.Height == r.getRoster().RestartHeight && r.approver.HasApproved(header.Hash()) && r.recordError(r.signer.Release(header.Height+1)) {

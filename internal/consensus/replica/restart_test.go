@@ -2,7 +2,9 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,14 +35,28 @@ func (node *testNode) planRestart(change chain.RosterChange, attempt uint32) *re
 	return plan
 }
 
-func (n *testNetwork) approveRestart(plan *restart.Plan, others []restart.Approval, nodes ...*testNode) (approvals []restart.Approval) {
+// approveRestart returns others and the approvals of nodes. A node whose first one is partial is asked again.
+func (n *testNetwork) approveRestart(plan *restart.Plan, others []restart.Approval, nodes ...*testNode) []restart.Approval {
 	n.t.Helper()
-	for _, node := range nodes {
+	for _, node := range slices.Concat(nodes, nodes) {
 		approval, err := node.ApproveRestart(n.now, plan, others)
 		n.requireNoError(err)
-		approvals = append(approvals, approval)
+		others = append(slices.DeleteFunc(slices.Clone(others), func(other restart.Approval) bool { return other.VoteKey == approval.VoteKey }), approval)
 	}
-	return approvals
+	return others
+}
+
+// requireOnlyOnePrecommit checks that no certificate of plan can be assembled, not even by hand.
+func (n *testNetwork) requireOnlyOnePrecommit(plan *restart.Plan) {
+	n.t.Helper()
+	approvals := n.approveRestart(plan, nil, n.nodes...)
+	n.requireRefusal(n.nodes[0].CommitRestart(n.now, plan, approvals), "stake 1 of 4")
+	refusals := slices.DeleteFunc(approvals, func(a restart.Approval) bool {
+		return len(a.Precommits) > 0 || !strings.Contains(a.Missing, "less than a third")
+	})
+	if len(refusals) != 3 {
+		n.t.Fatalf("%d validators withheld their precommits, expected 3", len(refusals))
+	}
 }
 
 func (n *testNetwork) requireRefusal(err error, expected string) {
@@ -52,7 +68,10 @@ func (n *testNetwork) requireRefusal(err error, expected string) {
 
 func (n *testNetwork) requireApprovalRefused(node *testNode, plan *restart.Plan, others []restart.Approval, expected string) {
 	n.t.Helper()
-	_, err := node.ApproveRestart(n.now, plan, others)
+	approval, err := node.ApproveRestart(n.now, plan, others)
+	if err == nil && len(approval.Precommits) == 0 {
+		err = errors.New(approval.Missing)
+	}
 	n.requireRefusal(err, expected)
 }
 
@@ -62,9 +81,9 @@ func (n *testNetwork) requireResumed() {
 	height := n.getHeight()
 	n.runToHeight(height+3, 5*slotLength)
 	for _, node := range n.listRunning() {
-		if n.requireCompleteLog(node); node.highestVoteHeight <= height {
-			n.t.Fatalf("validator %d has not voted above height %d", node.id, height)
-		}
+		// One that did not approve abstains a little longer, and a slow one may see a block decided before it votes.
+		n.runUntil(5*slotLength, fmt.Sprint("a vote of validator ", node.id), func() bool { return node.highestVoteHeight > height })
+		n.requireCompleteLog(node)
 	}
 }
 
@@ -119,12 +138,14 @@ func TestRestartKeepsABlockThatAQuorumPrecommittedAndNobodySaved(t *testing.T) {
 		proposer.start()
 		absent.start()
 		n.haltByWiping(n.nodes[(proposer.id+2)%4], n.nodes[(proposer.id+3)%4])
-		n.requireApprovalRefused(proposer, absent.planRestart(chain.RosterChange{}, 0), nil, "may have been certified")
+		first := absent.planRestart(chain.RosterChange{}, 0)
+		n.requireApprovalRefused(proposer, first, nil, "may have been certified")
+		n.approveRestart(first, nil, absent, n.nodes[(proposer.id+2)%4], n.nodes[(proposer.id+3)%4])
 
 		n.filter = nil
 		n.runFor(slotLength)
 		plan := absent.planRestart(chain.RosterChange{}, 0)
-		n.requireNoError(absent.CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes...)))
+		n.requireNoError(absent.CommitRestart(n.now, plan, n.approveRestart(plan, nil, slices.Concat(n.nodes, n.nodes)...)))
 		if n.hashes[11] != certified || changesRoster != (plan.Change.Epoch == 1) {
 			t.Fatalf("block 11 is %s, expected %s; plan is %+v", n.hashes[11], certified, plan)
 		}
@@ -143,7 +164,7 @@ func TestRestartIsRefusedWhenOnlyLostDisksKnewTheLastBlock(t *testing.T) {
 	absent.start()
 	n.haltByWiping(n.nodes[(absent.id+1)%4], n.nodes[(absent.id+2)%4], n.nodes[(absent.id+3)%4])
 	plan := absent.planRestart(chain.RosterChange{}, 0)
-	n.requireRefusal(absent.CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes...)), "less than a third")
+	n.requireOnlyOnePrecommit(plan)
 	if n.runFor(time.Minute); n.getHeight() != 2 {
 		t.Fatalf("height is %d after a refused restart, expected 2", n.getHeight())
 	}
@@ -157,7 +178,7 @@ func TestRestoredBackupDoesNotCountAsAnIntactDisk(t *testing.T) {
 	n.nodes[1].restartWith(backup)
 	n.haltByWiping(n.nodes[2], n.nodes[3])
 	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
-	n.requireRefusal(n.nodes[0].CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes...)), "less than a third")
+	n.requireOnlyOnePrecommit(plan)
 }
 
 func TestApprovalSurvivesPowerLossAndStopsVotes(t *testing.T) {
@@ -193,9 +214,9 @@ func TestOperatorsWithdrawOnlyFromARestartThatCannotBeCertified(t *testing.T) {
 	second := n.nodes[2].planRestart(change, 2)
 	approvals := n.approveRestart(second, nil, n.nodes[2])
 	n.requireApprovalRefused(n.nodes[0], second, approvals, "which may be certified")
-	approvals = append(approvals, n.approveRestart(second, nil, n.nodes[3])...)
+	approvals = n.approveRestart(second, approvals, n.nodes[3])
 	n.requireApprovalRefused(n.nodes[3], first, nil, "--attempt 3")
-	approvals = append(approvals, n.approveRestart(second, approvals, n.nodes[:2]...)...)
+	approvals = n.approveRestart(second, approvals, n.nodes...)
 	n.requireNoError(n.nodes[0].CommitRestart(n.now, second, approvals))
 	n.nodes[3].stop()
 	n.requireResumed()

@@ -15,13 +15,19 @@ import (
 const (
 	fileName   = "restart.bin"
 	fileFormat = 1
+	// maxPlanBlocks counts the pending block and the restart block.
+	maxPlanBlocks = 2
 )
 
 // Approver keeps what one validator has precommitted for restarts. It is not safe for concurrent use.
 type Approver struct {
-	fs      vfs.FS
-	attempt uint32
-	votes   []chain.Vote
+	fs vfs.FS
+	// The validator has promised to approve no other plan than that of restartBlock with an attempt up to this
+	// one, during the halt at baseHeight.
+	attempt      uint32
+	restartBlock chain.Hash
+	baseHeight   uint64
+	votes        []chain.Vote // of all plans
 }
 
 func appendChecksum(content []byte) []byte {
@@ -41,7 +47,8 @@ func OpenApprover(data vfs.FS) (*Approver, error) {
 	}
 	reader := wire.NewReader(content)
 	reader.Uint8()
-	a.attempt, a.votes = reader.Uint32(), wire.ReadList(reader, len(content), chain.ReadVote)
+	a.attempt, a.restartBlock, a.baseHeight = reader.Uint32(), chain.ReadHash(reader), reader.Uint64()
+	a.votes = wire.ReadList(reader, len(content), chain.ReadVote)
 	if !slices.Equal(content, a.encode()) {
 		return nil, fmt.Errorf("%s is corrupt or its format is not %d; delete it only if the restart is complete", fileName, fileFormat)
 	}
@@ -49,7 +56,8 @@ func OpenApprover(data vfs.FS) (*Approver, error) {
 }
 
 func (a *Approver) encode() []byte {
-	return appendChecksum(wire.AppendList(binary.BigEndian.AppendUint32([]byte{fileFormat}, a.attempt), a.votes))
+	content := append(binary.BigEndian.AppendUint32([]byte{fileFormat}, a.attempt), a.restartBlock[:]...)
+	return appendChecksum(wire.AppendList(binary.BigEndian.AppendUint64(content, a.baseHeight), a.votes))
 }
 
 // GetFencedHeight returns the height up to which the validator must not vote, or 0.
@@ -67,49 +75,70 @@ func (a *Approver) HasApproved(block chain.Hash) bool {
 
 // GetNextAttempt returns the attempt of a new plan that continues baseHeight.
 func (a *Approver) GetNextAttempt(baseHeight uint64) uint32 {
-	if a.GetFencedHeight() <= baseHeight {
+	if a.attempt == 0 || a.baseHeight+maxPlanBlocks <= baseHeight {
 		return 1
 	}
 	return a.attempt + 1
 }
 
 // Approve durably records plan and then signs it. The caller has checked plan against its chain and its lock, and
-// passes the rosters that sign the plan's votes. others are verified approvals of plan by other validators. They are
-// needed only to withdraw from an earlier plan: a third of the stake must show that it never precommitted that
-// plan's blocks, which then cannot be certified.
+// passes the rosters that sign the plan's votes. others are verified approvals of plan by other validators. If they
+// lack evidence that this validator needs, the result is a partial approval.
 func (a *Approver) Approve(key chain.Signer, plan *Plan, rosters []*chain.Roster, isDiskIntact bool, others []Approval) (Approval, error) {
-	planned := plan.ListVotes()
-	votes := slices.DeleteFunc(slices.Clone(a.votes), func(vote chain.Vote) bool { return vote.Height <= plan.BaseHeight })
-	isRepeated := plan.Attempt == a.attempt && len(votes) > 0 && votes[len(votes)-1] == planned[len(planned)-1]
-	if next := a.GetNextAttempt(plan.BaseHeight); plan.Attempt < next && !isRepeated {
+	if next := a.GetNextAttempt(plan.BaseHeight); plan.Attempt < next && (plan.Attempt != a.attempt || plan.RestartBlock != a.restartBlock) {
 		return Approval{}, fmt.Errorf("this validator has approved another restart as attempt %d; propose one with --attempt %d", next-1, next)
 	}
-	votes = slices.DeleteFunc(votes, func(vote chain.Vote) bool { return slices.Contains(planned, vote) })
-	for _, vote := range votes {
-		roster := rosters[min(int(vote.Height-plan.BaseHeight), len(rosters))-1]
-		stake := roster.SumStake(selectSigners(roster, others, func(other Approval) bool { return !slices.Contains(other.Precommitted, vote.Block) }))
-		if !isRepeated && !roster.IncludesHonest(stake) {
-			return Approval{}, fmt.Errorf("this validator has approved another restart, with block %s, which may be certified; "+
-				"pass approvals of the new one by a third of the stake that did not approve it (given: %d of %d)", vote.Block, stake, roster.TotalStake())
-		}
+	next := Approver{a.fs, plan.Attempt, plan.RestartBlock, plan.BaseHeight, nil}
+	next.votes = slices.DeleteFunc(slices.Clone(a.votes), func(vote chain.Vote) bool { return vote.Height <= plan.BaseHeight })
+	approval, planned := Approval{VoteKey: key.PublicKey(), IsDiskIntact: isDiskIntact}, plan.ListVotes()
+	abandoned := slices.DeleteFunc(slices.Clone(next.votes), func(vote chain.Vote) bool { return slices.Contains(planned, vote) })
+	if approval.Missing = findMissingEvidence(plan, rosters, abandoned, isDiskIntact, others); approval.Missing == "" {
+		next.votes = append(abandoned, planned...)
 	}
-	next := Approver{a.fs, plan.Attempt, append(votes, planned...)}
 	if err := vfs.WriteFileAtomic(a.fs, fileName, next.encode()); err != nil {
 		return Approval{}, fmt.Errorf("save restart approval: %w", err)
 	}
 	*a = next
-	approval := Approval{VoteKey: key.PublicKey(), IsDiskIntact: isDiskIntact}
 	for _, vote := range a.votes {
 		approval.Precommitted = append(approval.Precommitted, vote.Block)
 	}
-	for _, vote := range planned {
-		approval.Precommits = append(approval.Precommits, key.Sign(vote.SignBytes(plan.ChainID)))
+	if approval.Missing == "" {
+		for _, vote := range planned {
+			approval.Precommits = append(approval.Precommits, key.Sign(vote.SignBytes(plan.ChainID)))
+		}
 	}
 	approval.Signature = key.Sign(approval.buildSignBytes(plan))
 	return approval, nil
 }
 
-// Clear forgets all approvals. The chain must have reached GetFencedHeight.
+// findMissingEvidence returns what others must still show before the validator may precommit plan, or "".
+//
+// A lost disk precommits only after an intact third has. No certificate can then be assembled without that third,
+// and a plan that it refuses never gathers so many precommits that the operators cannot abandon it.
+func findMissingEvidence(plan *Plan, rosters []*chain.Roster, abandoned []chain.Vote, isDiskIntact bool, others []Approval) string {
+	for _, vote := range abandoned {
+		roster := rosters[min(int(vote.Height-plan.BaseHeight), len(rosters))-1]
+		stake := roster.SumStake(selectSigners(roster, others, func(other Approval) bool { return !slices.Contains(other.Precommitted, vote.Block) }))
+		if !roster.IncludesHonest(stake) {
+			return fmt.Sprintf("this validator has approved another restart, with block %.16s, which may be certified; complete that one, or pass full or partial "+
+				"approvals of the new one by a third of the stake that did not approve that block (given: %d of %d)", vote.Block, stake, roster.TotalStake())
+		}
+	}
+	for _, roster := range rosters {
+		if err := checkIntactStake(roster, others); err != nil && !isDiskIntact {
+			return fmt.Sprintf("this validator has lost signing state, so it needs the approvals of the others first; %v", err)
+		}
+	}
+	return ""
+}
+
+// IsObsolete reports whether the validator has approvals of which none can matter any more, given the height of the
+// last block and of the last restart. A restart above baseHeight rules out every other plan of that halt.
+func (a *Approver) IsObsolete(height, restartHeight uint64) bool {
+	return a.attempt > 0 && (restartHeight > a.baseHeight || height >= a.baseHeight+maxPlanBlocks)
+}
+
+// Clear forgets all approvals. IsObsolete must hold.
 func (a *Approver) Clear() error {
 	*a = Approver{fs: a.fs}
 	return errors.Join(a.fs.Remove(fileName), a.fs.SyncDirectory())

@@ -8,7 +8,7 @@
 //
 //   - A validator approves only a plan that continues its last block and respects its lock.
 //   - After that it signs no vote up to the restart height.
-//   - The approvals with intact disks must hold a third of the stake, so that they intersect every earlier quorum.
+//   - One that lost its disk approves only after intact ones with a third of the stake, who intersect every earlier quorum.
 //
 // docs/protocol/chain.md states the assumptions.
 package restart
@@ -62,13 +62,17 @@ type Approval struct {
 	VoteKey chain.VoteKey `json:"vote_key"`
 	// IsDiskIntact states that the validator knows every vote that it has signed.
 	IsDiskIntact bool `json:"disk_intact"`
-	// Precommitted lists the blocks of all plans that the validator has approved during this halt, this one included.
+	// Precommitted lists the blocks of all plans that the validator has fully approved during this halt.
 	Precommitted []chain.Hash `json:"precommitted"`
 	// Signature covers the fields above and the plan.
 	Signature chain.Signature `json:"signature"`
-	// Precommits holds the signatures of Plan.ListVotes.
-	Precommits []chain.Signature `json:"precommits"`
+	// Precommits holds the signatures of Plan.ListVotes. A partial approval has none, and says in Missing which other
+	// approvals the validator needs first. It only promises to approve no plan with a lower attempt.
+	Precommits []chain.Signature `json:"precommits,omitempty"`
+	Missing    string            `json:"missing,omitempty"`
 }
+
+func (a *Approval) isPartial() bool { return len(a.Precommits) == 0 }
 
 func (a *Approval) buildSignBytes(plan *Plan) []byte {
 	content := wire.AppendBool(plan.Append(nil), a.IsDiskIntact)
@@ -83,9 +87,9 @@ func VerifyApprovals(scheme chain.Scheme, plan *Plan, approvals []Approval) erro
 	votes := plan.ListVotes()
 	for index, approval := range approvals {
 		keys := []chain.VoteKey{approval.VoteKey}
-		isValid := len(approval.Precommits) == len(votes) && scheme.Verify(keys, approval.buildSignBytes(plan), approval.Signature)
-		for voteIndex, vote := range votes {
-			isValid = isValid && scheme.Verify(keys, vote.SignBytes(plan.ChainID), approval.Precommits[voteIndex])
+		isValid := (approval.isPartial() || len(approval.Precommits) == len(votes)) && scheme.Verify(keys, approval.buildSignBytes(plan), approval.Signature)
+		for voteIndex, precommit := range approval.Precommits {
+			isValid = isValid && scheme.Verify(keys, votes[voteIndex].SignBytes(plan.ChainID), precommit)
 		}
 		if !isValid {
 			return fmt.Errorf("approval %d, of vote key %x, is not a signature of this restart", index+1, approval.VoteKey[:8])
@@ -104,12 +108,21 @@ func selectSigners(roster *chain.Roster, approvals []Approval, predicate func(Ap
 	return signers
 }
 
+func checkIntactStake(roster *chain.Roster, approvals []Approval) error {
+	stake := roster.SumStake(selectSigners(roster, approvals, func(a Approval) bool { return a.IsDiskIntact && !a.isPartial() }))
+	if !roster.IncludesHonest(stake) {
+		return fmt.Errorf("approvals with intact disks hold stake %d of %d, which is less than a third: "+
+			"the others may have certified a block that this restart would revert", stake, roster.TotalStake())
+	}
+	return nil
+}
+
 // Certify aggregates verified approvals into the certificate of the plan's vote at voteIndex, which roster signs.
 func Certify(scheme chain.Scheme, roster *chain.Roster, approvals []Approval, voteIndex int) (chain.Certificate, error) {
 	certificate := chain.Certificate{Round: chain.RestartRound}
 	var signatures []chain.Signature
 	for _, approval := range approvals {
-		if id, isMember := roster.FindVoteKey(approval.VoteKey); isMember && !certificate.Signers.Has(id) {
+		if id, isMember := roster.FindVoteKey(approval.VoteKey); isMember && !approval.isPartial() && !certificate.Signers.Has(id) {
 			certificate.Signers.Set(id)
 			signatures = append(signatures, approval.Precommits[voteIndex])
 		}
@@ -117,10 +130,8 @@ func Certify(scheme chain.Scheme, roster *chain.Roster, approvals []Approval, vo
 	if stake := roster.SumStake(certificate.Signers); !roster.IsQuorum(stake) {
 		return certificate, fmt.Errorf("approvals hold stake %d of %d, which is not more than two-thirds", stake, roster.TotalStake())
 	}
-	intactStake := roster.SumStake(selectSigners(roster, approvals, func(a Approval) bool { return a.IsDiskIntact }))
-	if !roster.IncludesHonest(intactStake) {
-		return certificate, fmt.Errorf("approvals with intact disks hold stake %d of %d, which is less than a third: "+
-			"the others may have certified a block that this restart would revert", intactStake, roster.TotalStake())
+	if err := checkIntactStake(roster, approvals); err != nil {
+		return certificate, err
 	}
 	var err error
 	certificate.Signature, err = scheme.Aggregate(signatures)

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -115,7 +116,7 @@ func wipeValidators(n *inprocess.Network, indexes ...int) {
 
 func approveRestart(t *testing.T, n *inprocess.Network, plan restart.Plan, indexes ...int) (approvals []restart.Approval) {
 	for _, index := range indexes {
-		approval, err := n.GetAdmin(index).ApproveRestart(t.Context(), plan, nil)
+		approval, err := n.GetAdmin(index).ApproveRestart(t.Context(), plan, approvals)
 		n.RequireNoError(err)
 		approvals = append(approvals, approval)
 	}
@@ -147,10 +148,10 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 			t.Fatalf("an approval without the key returned %q", body)
 		}
 
-		approvals := approveRestart(t, n, plan, 2, 3, 0)
-		requireError(t, n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals[:2]), "not more than two-thirds")
-		requireError(t, n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals), "less than a third")
-		approvals = append(approvals, approveRestart(t, n, plan, 1)...)
+		approvals := approveRestart(t, n, plan, 0, 2, 3)
+		requireError(t, errors.New(approvals[2].Missing), "less than a third")
+		requireError(t, n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals), "not more than two-thirds")
+		approvals = approveRestart(t, n, plan, 0, 1, 2, 3)
 		for range 2 {
 			n.RequireNoError(n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals))
 		}

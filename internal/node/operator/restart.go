@@ -41,7 +41,7 @@ func (a Admin) DescribeRestart(ctx context.Context, plan restart.Plan) (string, 
 }
 
 // ApproveRestart has the validator sign plan. It then votes no more until a restart, or other validators, pass the
-// restart height. others are needed only if it has approved another plan.
+// restart height. The result is partial if it needs more of others; see restart.Approval.
 func (a Admin) ApproveRestart(ctx context.Context, plan restart.Plan, others []restart.Approval) (approval restart.Approval, err error) {
 	key, err := node.LoadVoteKey(a.directory)
 	if err != nil {

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/restart"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+var restartSeedCount = flag.Uint64("restart-seeds", 25, "number of seeds of TestRandomRestartsKeepEveryCertifiedBlock")
+
+// listCertifiedBlocks returns, by height, the blocks for which a quorum has sent precommits, whoever received them.
+func (n *testNetwork) listCertifiedBlocks() map[uint64]chain.Hash {
+	counts, certified := make(map[chain.Vote]int), make(map[uint64]chain.Hash)
+	for slot, block := range n.votes {
+		if vote := slot.vote; vote.Type == chain.Precommit && block != (chain.Hash{}) {
+			vote.Block = block
+			if counts[vote]++; 3*counts[vote] > 2*len(n.nodes) {
+				certified[vote.Height] = block
+			}
+		}
+	}
+	return certified
+}
+
+// tryRestart has every node approve plan four times, in a random order and at different times, and then submits it.
+func (n *testNetwork) tryRestart(plan *restart.Plan) error {
+	var approvals []restart.Approval
+	for _, index := range n.random.Perm(4 * len(n.nodes)) {
+		n.runFor(time.Duration(n.random.Int64N(int64(500 * time.Millisecond))))
+		if approval, err := n.nodes[index/4].ApproveRestart(n.now, plan, approvals); err == nil {
+			approvals = append(approvals, approval)
+		}
+	}
+	var err error
+	for _, index := range n.random.Perm(len(n.nodes)) { // A node that lags refuses.
+		if err = n.nodes[index].CommitRestart(n.now, plan, approvals); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// Each seed loses messages, cuts all power at a random step of consensus and wipes from a third to two-thirds of
+// the disks. The network fails the test on a fork or on conflicting votes.
+func TestRandomRestartsKeepEveryCertifiedBlock(t *testing.T) {
+	unsavedCount := 0
+	seeds := []uint64{1951} // An abandoned plan had a higher restart height than the certified one.
+	for seed := range *restartSeedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			count := 4 + random.IntN(4)
+			n := startNetwork(t, count, func(n *testNetwork) { n.random, n.genesis.Parameters.CollectorCount = random, random.IntN(3) })
+			n.runLoadedBlocks(1)
+			n.submitPayments(8, 2)
+			lossPercent, voteLimit := random.IntN(40), len(n.votes)+1+random.IntN(5*count)
+			n.filter = func(_, _ chain.ValidatorID, _ protocol.Message) bool { return random.IntN(100) >= lossPercent }
+			n.runUntil(time.Hour, "the power loss", func() bool { return len(n.votes) >= voteLimit })
+			certified, savedHeight := n.listCertifiedBlocks(), n.getHeight()
+			if _, isUnsaved := certified[savedHeight+1]; isUnsaved {
+				unsavedCount++
+			}
+			n.deliveries = nil
+			lowest := (count + 2) / 3
+			for rank, index := range random.Perm(count) {
+				disk := n.nodes[index].fs
+				if rank < lowest || rank < count-lowest && random.IntN(2) == 0 {
+					disk = vfs.NewMemory()
+				}
+				n.nodes[index].restartWith(disk)
+			}
+			var failures []string
+			var plans []*restart.Plan
+			for attempt := uint32(1); ; attempt++ {
+				n.runFor(time.Duration(random.Int64N(int64(5 * time.Second))))
+				// Operators propose a new plan, or return to an earlier one.
+				plan, err := n.nodes[random.IntN(count)].PlanRestart(n.now, chain.RosterChange{}, attempt)
+				if err == nil {
+					plans = append(plans, plan)
+					if random.IntN(2) == 0 {
+						plan = plans[random.IntN(len(plans))]
+					}
+					plan.Attempt = attempt
+					err = n.tryRestart(plan)
+				}
+				if err == nil {
+					break
+				}
+				if failures = append(failures, err.Error()); attempt == 100 {
+					t.Fatalf("no restart succeeded:\n%s", strings.Join(failures, "\n"))
+				}
+			}
+			n.filter = nil
+			n.requireResumed()
+			for height, block := range certified {
+				if n.hashes[height] != block {
+					t.Fatalf("block %d was certified as %s, but the chain has %s", height, block, n.hashes[height])
+				}
+			}
+		})
+	}
+	t.Logf("%d of %d seeds had a certified block that nobody had saved", unsavedCount, len(seeds))
+}
