@@ -28,7 +28,7 @@ With the last, the light client, block sync, the office and `verify` needed no c
 everyone to the same height, normal gossip spreads the locked block, and the normal probes expose old copies of a disk.
 
 The format and the parameters went into the roster and not the header. A phone downloads each roster change once, so they cost no
-byte per block. Their encoding is JSON (about 350 B per change), so that adding a parameter is one line.
+byte per block. Their encoding is JSON, so that adding a parameter is one line.
 
 ## What each rule does alone
 
@@ -54,7 +54,10 @@ Each rule was disabled in turn, against `internal/consensus/replica/restart_test
   random vote, a third to two-thirds of the disks wiped) then failed in 69 of 1,000 seeds, most with no restart possible. The wiped validators and
   one intact validator had signed a plan that a locked one refused: too few to submit it, too many to prove it dead. Those signatures
   were also a valid certificate for anyone who aggregated them by hand. A wiped validator now precommits only after the intact third,
-  and until then signs a partial approval, which is Paxos's promise. SEEDS
+  and until then signs a partial approval, which is Paxos's promise.
+- *An approval ends when the chain passes its height.* In one seed of 5,000 the abandoned plan had a pending block and the certified one
+  did not, so three of five validators stayed fenced at the next height. Any restart now ends all approvals of its halt. After both
+  fixes 5,000 seeds pass, 447 of them with a certified block that nobody had saved (`-restart-seeds 5000`).
 - *Fence by advancing the signing state.* That erases the lock, which a second plan must still respect. The fence has its own file.
 - *The candidate log holds the block.* It holds the proposer's input. In the stored example 1,911 B with duplicates, conflicts and gaps
   give a body of 1,197 B, so format 1's selection must stay as it was. `testdata/format1-uncommitted` pins it.

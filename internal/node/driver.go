@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
@@ -41,7 +42,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 			announcedHeight = height
 			n.announceMixKey()
 		}
-		timer.Reset(min(n.replica.NextDeadline().Sub(n.getSteadyTime()), 4*statusInterval))
+		timer.Reset(gridtimer.ClampDelay(min(n.replica.NextDeadline().Sub(n.getSteadyTime()), 4*statusInterval)))
 	}
 }
 
