@@ -31,7 +31,7 @@ func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testi
 	s.installRelease(getCurrentExecutable)
 	s.startProcesses("node %s", validatorNames...)
 	s.waitUntil("a restart proposal", func() error { _, err := s.tryCommand("restart propose a --out restart.json"); return err })
-	s.runCommand("restart submit a restart.json %s", s.approveRestart(validatorNames...))
+	s.runCommand("restart submit a restart.json %s", s.approveRestart("", validatorNames...))
 	s.waitForStatus("format 2", func(status node.Status) bool { return status.Ready && status.Format == chain.Format2 }, validatorNames...)
 
 	s.requireRefusal("was replaced", "registrar enrol request.txt --period period.key --key registrar.key")
