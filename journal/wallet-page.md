@@ -3,38 +3,97 @@
 ## Problem
 
 A page on loopback that can spend money is reachable by every site in the browser and every user of the device. Its
-wording also decides whether staff pay twice.
+wording decides whether people pay twice, or hand over goods for nothing. The first page was built around lists and
+account numbers. Most aid is spent in a shop, by people who read little and often have no signal.
 
-## Access
+## Access, and an address that lasts
 
 | option | verdict |
 |---|---|
 | Session cookie | Cookies are not separated by port, so another user's server on 127.0.0.1 would receive it. Not built. |
-| Token in a header, set by script | Needs a script and a toolchain to check it. Not built. |
-| **Secret path prefix, Host check, cross-origin post check** | Chosen. The secret stays in the browser's history, so it is new at each start. |
+| Secret path, new at each start | The first design. Every restart broke the bookmark and the open tab. |
+| Fixed address and a passphrase page | A program on the port could imitate that page and take the passphrase, which is worth more. Not built. |
+| **Secret path and port kept in the encrypted store** | Chosen, with a Host check and a cross-origin post check. |
 
-The page has no script, and its content security policy allows none. Status pages reload themselves, which reads local
-state only; a test asserts that no page view starts a query. Commands use a Unix socket in the wallet's directory. A
-file with a port number was rejected because after a crash another user could bind that port and answer "confirmed".
+The cost: a program that takes the port while the wallet is stopped receives the secret if the user opens the bookmark
+then. Two measures narrow that. A start that finds the port taken draws a new secret. The requests that an open tab sends
+by itself use a second secret, which lasts one run and cannot pay. Commands use a Unix socket in the wallet's directory.
 
-The idempotency key is drawn when the empty form is rendered, so a double click, a reload and a second review carry the
-same key. The browser test double-clicks and checks both balances.
+## Double taps
 
-## What the screenshots changed
+The old browser test used a double click, whose two events reach the same page. A person's second tap comes 100 to 250 ms
+later and lands on the next page. The idempotency key did nothing against that, since the second button is another action.
 
-The first version passed its browser test at 360 pixels. Looking at the pages and their wording showed three faults that
-no assertion covered:
+| option | verdict |
+|---|---|
+| Never put two actions in one position | Positions depend on font size, warnings and scrolling. Not built. |
+| Cover each new page for 500 ms | It also drops a deliberate tap elsewhere. Kept for browsers without script. |
+| **Ignore a tap within 500 ms and 60 px of the last one, across pages** | Chosen. A control that appears on a slow page or by a live update is also ignored for 350 ms. |
 
-- A payment whose cancellation lost the race read only "Confirmed". It now says that the cancellation came too late.
-- Payments had no time, so two to one shop could not be told apart.
-- A list row that the ledger skipped as already paid would carry the red "Rejected" label. For a field worker that is the
-  same trap as "failed" on a timeout. It now reads "Already paid", and the command exits 0 if every recipient has the money.
+Cancelling and repeating a payment also take two different controls, and the server checks the repeat. The browser tests
+now tap every control twice, with touch events 100, 175 or 250 ms apart. A screenshot showed such a second tap on "Yes,
+pay" under a duplicate warning. With the guard removed, the test fails where a double tap opens and closes the cancel section.
 
-Following the guide with the default 10 s slots showed the estimate rising from 11 s to 16 s once a payment was sent,
-because it counted from the next unsent packet. With the tests' 2 s slots this had not been noticeable.
+Every post redirects to a page that reads an immutable draft, which ended the browser error on Back. Wrong guess: that
+`Cache-Control: no-store` makes Back reload. Chromium restored the review of a payment that was already made, so the script
+reloads it.
+
+## Reading codes
+
+Simulated camera frames, 40 per cell: the code fills 55 to 80% of the height, with up to 14 degrees of rotation, mild
+perspective, blur, noise and JPEG. The figures are frames read. No real camera was tried.
+
+| characters | gozxing, 640 px | gozxing, 1280 px | piglig/go-qr, 640 / 1280 px |
+|---|---|---|---|
+| 70 (a request) | 40 | 39 | 6 / 7 |
+| 170 (a payment) | 40 | 40 | 5 / 1 |
+| 450 | 34 | 37 | 1 / 1 |
+| 650 | 26 | 35 | 1 / 0 |
+| 1,200 (a receipt or an answer) | 12 | 27 | 0 / 0 |
+
+go-qr has the newer release (2026 against 2021), but read few of these frames, so gozxing was chosen. A receipt has about
+880 characters, and more after validator changes, so a code is shown in parts of at most 420, each for 400 ms.
+
+Trying three scales helps a single photo, but cost 226 ms on a frame without a code, which is most of them. Frames get one
+scale: 24 ms. A 12-megapixel photo takes 0.2 to 0.3 s.
+
+## What "Paid" means to a seller
+
+A proof that a code executed is not enough, since a returning buyer can show last week's. A sale has a random id that the
+buyer's signature commits to, and takes one code. A code scanned outside a sale is carried, but never called paid.
+
+A buyer may also pay directly. The ledger does not hold the sale's id, so that payment is listed as an arrival with its
+sender and time. Arrivals need queries, and I expected them to compete with the carried payment for the seller's one packet
+a block. They do not: over 20 sales on an in-process network, scan to proof took 2 to 11 s with them and 3 to 12 s without.
+
+## What the screenshots and the browser test changed
+
+- A buyer who scanned an older receipt saw a green "Paid" for the older payment. The scan now names the payment it expects.
+- "New sale" was below the receipt and off the screen, and the receipt page led with a transaction hash.
+- On an offline wallet the balance's time was in the server's zone, next to payments in the browser's.
+- Earlier: a row that the ledger skipped as already paid was red and "Rejected", which invites paying it in cash.
+
+## Timing
+
+One run each at a load average of 40 to 60 on 32 cores. Large is a history of 50 lists of 9,000 or 10,000 rows. Commands
+include about 0.06 s to start the process and the measuring shell.
+
+| | small | large |
+|---|---|---|
+| `sell`, `pay` with a code | 0.06 s | 0.06 s |
+| `pay-list` of 10,000 rows, until queued | 0.15 s | 0.13 s |
+| `status`, rows sent as JSON (three runs) | 0.06 s | 0.82 to 0.89 s |
+| `status`, formatted in the wallet process (three runs) | not run | 0.07 to 0.09 s |
+| home page | 2 ms | 32 ms |
+| `mobile`: `ParseList` of 2 and 10,000 rows | 0.2 ms | 17 ms |
+| `mobile`: `Pay` with a code | 3 ms | 1.5 ms |
+| `mobile`: first offline call after unlocking | 1 ms | 490 ms |
+| `mobile`: `CreateSale`, as the first write after unlocking | 2 ms | 250 ms |
+| `mobile`: `ListPayments` | 0.3 ms | 230 ms |
+
+`status` was the worst gap. The last three remain: they load, store or encode every row of the history.
 
 ## Enrolment codes
 
-The aim was text short enough to type. A blind RSA signature alone is 256 B, so the codes have 430 to 585 characters and
-travel as QR codes or pasted messages. All four kinds of QR image were read back with an independent decoder (zbar);
-none was tried with a phone's camera. Only the account number, 6 to 9 digits, is meant to be read aloud.
+The aim was text short enough to type. A blind RSA signature alone is 256 B, so the codes have over 400 characters and
+travel as QR codes or pasted messages. Only the account number, 6 to 9 digits, is meant to be read aloud.

@@ -19,7 +19,7 @@ var (
 )
 
 // ClassifyError returns the stable kind of an error from this package, given its message, since only messages cross
-// the language boundary. docs/client.md lists the kinds; any other message gives "other".
+// the language boundary. docs/mobile.md lists the kinds; any other message gives "other".
 func ClassifyError(message string) string {
 	if match := kindPrefix.FindStringSubmatch(message); match != nil {
 		return match[1]

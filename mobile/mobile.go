@@ -2,7 +2,7 @@
 //
 // Accounts are their checksummed text form and amounts are minor units. Structured results
 // are the JSON encodings of package client's types, in which accounts are plain numbers.
-// docs/client.md is the guide.
+// docs/mobile.md is the guide.
 package mobile
 
 import (

@@ -239,8 +239,10 @@ type walletStatusCommand struct {
 
 func (c *walletStatusCommand) Run(ctx context.Context) error {
 	command := wallet.Command{Action: wallet.ActionGetPayment, Key: c.ID}
-	if c.ID == "" {
+	if c.ID == "" && c.JSON {
 		command.Action = wallet.ActionGetSnapshot
+	} else if c.ID == "" {
+		command.Action = wallet.ActionFormatStatus
 	}
 	reply, err := wallet.SendCommand(ctx, c.Directory, command)
 	switch {
@@ -251,7 +253,7 @@ func (c *walletStatusCommand) Run(ctx context.Context) error {
 	case c.JSON:
 		return printJSON(reply.Payment)
 	case c.ID == "":
-		fmt.Print(reply.FormatBalance(), reply.FormatActivity())
+		fmt.Print(reply.Text)
 	default:
 		summary := reply.Summarize(reply.Payment)
 		fmt.Printf("%s. %s\n%s", summary.Label, summary.Detail, reply.FormatRows(summary.Rows))

@@ -75,7 +75,7 @@ func readCode(ctx context.Context, arguments ...string) (string, error) {
 		}
 	}
 	if progress.ReadCount < progress.PartCount {
-		return "", fmt.Errorf("the code has %d pictures, and %d are given", progress.PartCount, progress.ReadCount)
+		return "", fmt.Errorf("the arguments hold %d of the code's %d pictures; pass them all", progress.ReadCount, progress.PartCount)
 	}
 	return progress.Code, nil
 }

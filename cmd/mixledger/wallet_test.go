@@ -158,6 +158,7 @@ func TestWalletPaysAnIDAndAListOnce(t *testing.T) {
 	shell.requireSuccess("pay-list list.csv --repeat --id second --wait 0")
 	shell.requireSuccess("cancel second", "Cancelled")
 	shell.requireSuccess("status second", "7.50  Cancelled")
+	shell.requireSuccess("status", "Offline", "Payment second: 0.00 XTS of 12.50 XTS")
 	var snapshot wallet.Snapshot
 	shell.requireNoError(json.Unmarshal([]byte(shell.requireSuccess("status --json")), &snapshot))
 	if len(snapshot.Payments) != 3 || snapshot.Health.Usage.BytesSent != 0 {

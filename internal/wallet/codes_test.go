@@ -27,7 +27,7 @@ func TestParseOrder(t *testing.T) {
 	}
 	for fields, expected := range map[[2]string]ErrorKind{
 		{account, ""}: KindInvalidAmount, {request, "13"}: KindInvalidAmount, {"2" + account[1:], "1"}: KindInvalidAccount,
-		{request[:len(request)-1], ""}: KindInvalidRequest, {request[:strings.Index(request, "le=")], ""}: KindInvalidRequest,
+		{request[:len(request)-1], ""}: KindInvalidRequest, {strings.TrimSuffix(request, "le="+testRequest.SaleID), ""}: KindInvalidRequest,
 		{request + "&amount=1", ""}: KindInvalidRequest, {"mixledger:" + account + "?amount=12,50", ""}: KindInvalidRequest,
 		{request + " mixledger:" + ledger.FormatAccount(6), ""}: KindInvalidRequest,
 	} {

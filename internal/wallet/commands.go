@@ -13,6 +13,7 @@ type Action string
 const (
 	ActionGetOverview     Action = ""
 	ActionGetSnapshot     Action = "get_snapshot"
+	ActionFormatStatus    Action = "format_status" // returns text, which is far smaller than the rows of a long history
 	ActionGetIncoming     Action = "get_incoming"
 	ActionRefresh         Action = "refresh"
 	ActionSignBalanceCode Action = "sign_balance_code"
@@ -48,6 +49,7 @@ type Reply struct {
 	Payment  client.Payment `json:"payment,omitzero"`
 	Order    Order          `json:"order,omitzero"`
 	Scan     ScanResult     `json:"scan,omitzero"` // also holds the sale or the carried code of other actions
+	Text     string         `json:"text,omitempty"`
 	Code     string         `json:"code,omitempty"`
 	Receipts [][]byte       `json:"receipts,omitempty"`
 }
@@ -73,6 +75,9 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 	case ActionGetOverview, ActionGetIncoming:
 	case ActionGetSnapshot:
 		return Reply{Snapshot: s.GetSnapshot()}, nil
+	case ActionFormatStatus:
+		snapshot := s.GetSnapshot()
+		reply.Text = snapshot.FormatBalance() + snapshot.FormatActivity()
 	case ActionRefresh:
 		err = s.Client.RequestIncoming()
 	case ActionSignBalanceCode:

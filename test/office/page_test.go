@@ -5,6 +5,7 @@ package office_test
 import (
 	"errors"
 	"fmt"
+	"image"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -69,13 +70,27 @@ func TestEndToEndSaleBetweenTwoCameras(t *testing.T) {
 	shop.tapTwice("a[href^=sale]")
 	request := shop.waitForValue(`document.querySelector("#code")?.value`)
 
+	// Chromium on Linux has no BarcodeDetector, so a mock stands in for it. The camera is dark.
+	buyer.writeVideo(image.NewGray(image.Rect(0, 0, 2, 2)))
 	buyer.tapTwice("#done")
+	buyer.tapTwice("#pay")
+	buyer.tapTwice("#paste summary")
+	buyer.tapTwice("#continue")
+	buyer.waitForText("buyer-no-code", "not a payment request")
+	buyer.waitForValue(fmt.Sprintf(`(window.BarcodeDetector = class { async detect() { return [{rawValue: %q}]; } }).name || "mock"`, request))
+	buyer.tapTwice("#start-camera")
+	buyer.waitForText("buyer-repeat", "the same payment before")
+	buyer.tapTwice(".check")
+	buyer.waitForValue(`document.querySelector("#repeat").checked && "checked"`)
+	buyer.pointCameraAt(shop)
+
+	buyer.tapTwice("#home")
 	buyer.tapTwice("#balance-code")
 	buyer.waitForText("buyer-balance-code", "Show this to a phone with signal")
 	screenshot := buyer.takeScreenshot()
 	answer := m.runCommand("wallet scan %s --wallet shop", m.writeFile("query.png", string(screenshot)))
 	buyer.tapTwice("#scan-receipt")
-	buyer.waitForText("buyer-old-receipt", "for something else")
+	buyer.waitForText("buyer-wrong-answer", "not a receipt yet")
 	buyer.tapTwice("#paste summary")
 	buyer.typeText("code", "Your answer: "+answer+" Bye!")
 	buyer.waitForText("buyer-paste", "Continue")

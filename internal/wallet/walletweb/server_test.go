@@ -204,3 +204,29 @@ func TestPartlyPaidListAndItsReceipt(t *testing.T) {
 		page.submitForm("verify", nil, []byte(page.body), "To "+ledger.FormatAccount(1))
 	})
 }
+
+// holdingClient has one held payment, and records the decision about it.
+type holdingClient struct {
+	wallet.Client
+	status client.Status
+}
+
+func (c *holdingClient) GetPayment(key string) (client.Payment, error) {
+	return client.Payment{Key: key, Status: c.status, Rows: []client.Row{{Output: client.Output{Recipient: 1, Amount: 5}, Status: c.status}}}, nil
+}
+
+func (c *holdingClient) ResolveHeld(key string, payAgain bool) (client.Payment, error) {
+	c.status = map[bool]client.Status{true: client.StatusQueued, false: client.StatusDismissed}[payAgain]
+	return c.GetPayment(key)
+}
+
+func TestHeldPaymentIsNeverCalledUnpaid(t *testing.T) {
+	for change, expected := range map[string]string{"dismiss": "may have paid it", "pay-again": "about to be sent"} {
+		page := openPage(t, buildOfflineConfig())
+		page.session.Client = &holdingClient{Client: page.session.Client, status: client.StatusHeld}
+		page.openPath("payment?key=rent", "May be paid", `value="`+change+`"`)
+		if page.submitForm("payment", map[string]string{"change": change}, nil, expected, "0.05 XTS"); page.hasText("no money") || page.hasText(`id="retry"`) {
+			t.Errorf("after %s the page reads:\n%s", change, page.body)
+		}
+	}
+}
