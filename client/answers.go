@@ -111,15 +111,19 @@ func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
 		return errors.New("confirmation has no proof")
 	}
 	w.awaitHeader(sent.packet, confirmation.Proof.Height, func(header certifiedHeader) error {
-		return w.applyConfirmation(sent.packet, header, confirmation)
+		isComplete, err := w.applyConfirmation(sent.packet, header, confirmation)
+		if err == nil && !isComplete {
+			w.scanIfUnresolved(sent, provenPage{header, confirmation.Proof, confirmation.Page}, confirmation)
+		}
+		return err
 	})
 	return nil
 }
 
-// applyConfirmation verifies a confirmation for the wallet's account and applies it. packet is 0 for a receipt code.
-func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confirmation *ledger.Confirmation) error {
+// applyConfirmation verifies a confirmation for the wallet's account and applies it like applySentPage.
+func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confirmation *ledger.Confirmation) (isComplete bool, err error) {
 	if !confirmation.Verify(header.proof.Header.AccountRoot) {
-		return errWrongRoot
+		return false, errWrongRoot
 	}
 	if confirmation.SealedKey != nil && w.account.ViewKey == nil {
 		w.setViewKey(new(confirmation.SealedKey.Open(w.key)), packet)
@@ -131,8 +135,7 @@ func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confir
 			w.dropUnverifiedViewKey(packet)
 		}
 	}
-	w.applySentPage(packet, provenPage{header, confirmation.Proof, confirmation.Page})
-	return nil
+	return w.applySentPage(packet, provenPage{header, confirmation.Proof, confirmation.Page}), nil
 }
 
 func (w *wallet) setViewKey(viewKey *ledger.ViewKey, packet uint64) {
@@ -189,7 +192,9 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	} else if page != nil {
 		w.applyReceivedPage(packet, page)
 	}
-	w.applySentPage(packet, proven)
+	if !w.applySentPage(packet, proven) && packet != 0 {
+		w.startScan(packet, proven, nil)
+	}
 	return nil
 }
 

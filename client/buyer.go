@@ -110,7 +110,11 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 		return Payment{}, fmt.Errorf("%w: receipt code has no confirmation", ErrInvalidCode)
 	}
 	confirmation.Proof.Height = header.proof.Header.Height
-	if err := w.applyAndCommit(0, func() error { return w.applyConfirmation(0, header, confirmation) }); err != nil {
+	err = w.applyAndCommit(0, func() error {
+		_, err := w.applyConfirmation(0, header, confirmation)
+		return err
+	})
+	if err != nil {
 		return Payment{}, err
 	}
 	if !target.Status.IsFinal() && target.Code != "" {

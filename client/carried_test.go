@@ -213,6 +213,33 @@ func TestLateCarrierGetsTheOutcomeDespiteManyLaterTransactions(t *testing.T) {
 	})
 }
 
+func TestCodesOfABusyPayerDoNotDelayItsDirectPayments(t *testing.T) {
+	runNetwork(t, 2, useShortDelays, func(n *testNetwork) {
+		const roundCount, carrierCount = 3, 15
+		payer, carriers, codes := n.connectPhone(0, lossless), []*testPhone{}, map[string]*testPhone{}
+		for account := range uint32(roundCount * carrierCount) {
+			carriers = append(carriers, n.connectPhone(account+1, lossless))
+		}
+		for round := range roundCount {
+			n.advanceToOffset(7 * time.Second)
+			for index, carrier := range carriers[round*carrierCount:][:carrierCount] {
+				// Every other code is never carried, which defeats the payer's guess of the order.
+				if code := payer.signCode(fmt.Sprint(round, index), Output{1, 1}, ""); index%2 == 0 || round > 0 {
+					_, err := carrier.Carry(code)
+					n.require(err)
+					codes[code] = carrier
+				}
+			}
+			payer.pay(fmt.Sprint(round), Output{1, 1})
+			payer.waitForStatus(fmt.Sprint(round), StatusConfirmed, 9*time.Second)
+		}
+		time.Sleep(5 * slotLength)
+		for code, carrier := range codes {
+			payer.acceptReceipt(carrier.carry(code, StatusConfirmed, 0))
+		}
+	})
+}
+
 func TestBuyerVerifiesAReceiptCodeAfterValidatorChanges(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)

@@ -186,7 +186,8 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 		if !confirmation.Verify(header.proof.Header.AccountRoot) {
 			return errWrongRoot
 		}
-		w.applyCarriedPage(sent, &carriedScan{historyScan: historyScan{provenPage{header, confirmation.Proof, confirmation.Page}, sent.packet}, head: confirmation})
+		proven := provenPage{header, confirmation.Proof, confirmation.Page}
+		w.applyCarriedPage(sent, &carriedScan{historyScan: historyScan{proven, sent.packet, confirmation.ListOmitted(sent.transactions)}, head: confirmation})
 		return nil
 	})
 	return nil
@@ -199,8 +200,8 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 		contents, _ := ledger.Transaction(code.Code.Data).Decode()
 		if offset := slices.IndexFunc(scan.page.Sent, func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }); offset >= 0 {
 			w.settleCarried(sent.packet, code, scan, offset)
-		} else {
-			needsOlderPage = scan.head.IsIncomplete && scan.page.Start.Count > 0
+		} else if slices.Contains(scan.sequences, contents.Sequence) {
+			needsOlderPage = scan.page.Start.Count > 0
 		}
 	}
 	switch current := w.carrier.scans[sent.group]; {
@@ -210,7 +211,7 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 		}
 		w.carrier.scans[sent.group], scan.unansweredCount = scan, 0
 		scan.cursor.Set(scan.page.Start, sent.packet)
-	case !needsOlderPage && current != nil:
+	case !needsOlderPage && current != nil && (current == scan || len(w.carrier.listOpen(sent.group)) == 0):
 		current.isFinished = true
 		current.cursor.Set(ledger.Checkpoint{}, sent.packet)
 	}

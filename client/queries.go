@@ -45,6 +45,8 @@ type historyScan struct {
 	provenPage
 	// packet is the one whose answer last extended the page.
 	packet uint64
+	// sequences lists the transactions that the scan looks for. The wallet's own scan has none if it must reach the base.
+	sequences []uint64
 }
 
 // prependPage adds page if it ends where the scan's page starts, and reports whether it does.
@@ -112,7 +114,7 @@ func (w *wallet) planQuery() plannedQuery {
 	case !w.account.Synchronized:
 		return plannedQuery{newQuery(ledger.QueryBalance, ledger.Checkpoint{}), true}
 	case state.scan != nil:
-		return plannedQuery{newQuery(ledger.QuerySent, state.scan.page.Start), true}
+		return plannedQuery{newQuery(ledger.QuerySent, state.scan.page.Start), false}
 	case w.needsCheck:
 		return plannedQuery{newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
 	case state.incomingCursor != nil:
@@ -149,7 +151,9 @@ func (w *wallet) selectQuery() (query *ledger.Query, isUrgent bool) {
 		state.lastPacket = w.lastPacket
 		return nil, false
 	}
-	isStarved := planned.query.Kind == ledger.QueryReceived && w.lastPacket >= state.lastPacket+incomingQueryPeriod
+	// A page's answer changes the query two packets later, so a scan loses no time by leaving every other packet to payments.
+	isStarved := planned.query.Kind == ledger.QueryReceived && w.lastPacket >= state.lastPacket+incomingQueryPeriod ||
+		planned.query.Kind == ledger.QuerySent && w.lastPacket >= state.lastPacket+outbox.ReplyLag
 	return planned.query, planned.blocksPayments || isStarved
 }
 

@@ -15,8 +15,12 @@ import (
 // maxInferenceHashes bounds the search of inferEntries.
 const maxInferenceHashes = 4096
 
-// applySentPage applies the proven end of the account's sent history. packet is 0 if it came in a code.
-func (w *wallet) applySentPage(packet uint64, proven provenPage) {
+// maxSettledEntries is the number of own entries after the base from which the wallet scans the history in between.
+const maxSettledEntries = 256
+
+// applySentPage applies the proven end of the account's sent history, and reports whether the wallet has
+// accounted for every entry before it. packet is 0 if it came in a code.
+func (w *wallet) applySentPage(packet uint64, proven provenPage) (isComplete bool) {
 	account := &w.account
 	w.stageAccount()
 	account.ProvenCount = max(account.ProvenCount, proven.proof.Sent.Count)
@@ -28,14 +32,43 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage) {
 	for offset := range proven.page.Sent {
 		w.settleEntry(packet, &proven, offset)
 	}
-	if !w.advanceBase(packet, &proven) && packet != 0 && w.queries.scan == nil {
-		// The owner's pages disclose what a confirmation leaves opaque, so the scan starts at the end.
-		proven.page = ledger.Page{Start: proven.proof.Sent}
-		if w.queries.scan = (&historyScan{proven, packet}); proven.page.Start.Height == 0 {
-			w.queries.scan, w.needsCheck = nil, true
+	return w.advanceBase(packet, &proven)
+}
+
+// startScan pages back from the end of proven, until it has settled sequences or, if that is empty, to the base.
+// The owner's pages disclose what a confirmation leaves opaque.
+func (w *wallet) startScan(packet uint64, proven provenPage, sequences []uint64) {
+	if scan := w.queries.scan; scan != nil {
+		if len(sequences) == 0 {
+			scan.sequences = nil
+		}
+		return
+	}
+	if len(proven.page.Sent) > 0 && slices.ContainsFunc(proven.page.Sent, isOpaque) {
+		if proven.page = (ledger.Page{Start: proven.proof.Sent}); proven.page.Start.Height == 0 {
+			w.needsCheck = true // Only a statement has the height.
+			return
 		}
 	}
+	w.queries.scan = &historyScan{proven, packet, sequences}
 }
+
+// scanIfUnresolved starts a scan if a confirmation, which left entries unexplained, did not settle what the phone sent.
+func (w *wallet) scanIfUnresolved(sent *sentRequest, proven provenPage, confirmation *ledger.Confirmation) {
+	closed := confirmation.ListOmitted(sent.transactions)
+	for _, entry := range proven.page.Sent {
+		if transaction := w.findTransaction(entry.Sequence); transaction != nil && (transaction.Cancel != nil || !w.isCode(transaction)) {
+			closed = append(closed, entry.Sequence)
+		}
+	}
+	if len(w.account.Settled) > maxSettledEntries {
+		w.startScan(sent.packet, proven, nil)
+	} else if closed = slices.DeleteFunc(closed, w.isSettled); len(closed) > 0 {
+		w.startScan(sent.packet, proven, closed)
+	}
+}
+
+func (w *wallet) isSettled(sequence uint64) bool { return w.findTransaction(sequence) == nil }
 
 // advanceScan consumes a page that continues the scan. Any other page is a repeat or a forgery, and is ignored.
 func (w *wallet) advanceScan(packet uint64, page *ledger.Page) {
@@ -43,8 +76,14 @@ func (w *wallet) advanceScan(packet uint64, page *ledger.Page) {
 	if slices.ContainsFunc(page.Sent, isOpaque) || !scan.prependPage(page, packet) {
 		return
 	}
-	if w.applySentPage(packet, scan.provenPage); scan.page.Start.Count <= w.account.Base.Count && w.queries.scan == scan {
-		w.queries.scan, w.needsCheck = nil, true // An outcome summary was false.
+	isComplete := w.applySentPage(packet, scan.provenPage)
+	if len(scan.sequences) > 0 {
+		scan.sequences = slices.DeleteFunc(scan.sequences, w.isSettled)
+		isComplete = isComplete || len(scan.sequences) == 0
+	}
+	if isComplete || scan.page.Start.Count <= w.account.Base.Count {
+		// A scan that reaches the base and is not complete has had a false outcome summary.
+		w.queries.scan, w.needsCheck = nil, w.needsCheck || !isComplete
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	answerToSubmission
 	answerHasSealedKey
 	answerHasProof
-	answerIsIncomplete
+	answerHasOmitted
 )
 
 // Flags in the first plaintext byte of the answer to a query.

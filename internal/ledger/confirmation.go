@@ -18,8 +18,8 @@ type Confirmation struct {
 	// Proof is nil if the submission had an End. Page ends there, or else at Proof.Sent.
 	Proof *AccountProof
 	Page  Page
-	// IsIncomplete is the exit's word that a submitted sequence number is closed and not in Page.
-	IsIncomplete bool
+	// Bit i of Omitted is the exit's word that the sequence number of submitted transaction i is closed and not in Page.
+	Omitted uint8
 	// SealedKey is set if the owner lacks the view key and there is room.
 	SealedKey *SealedViewKey
 	// Private is the encrypted private half of the account. It is truncated where room is short.
@@ -28,8 +28,10 @@ type Confirmation struct {
 
 // AppendTo appends the binary form, which is not self-delimiting. known lists transactions that the reader has.
 func (c *Confirmation) AppendTo(buffer []byte, known []Transaction) []byte {
-	flags := setFlag(setFlag(answerToSubmission, answerHasProof, c.Proof != nil), answerIsIncomplete, c.IsIncomplete)
-	buffer = append(buffer, setFlag(flags, answerHasSealedKey, c.SealedKey != nil))
+	flags := setFlag(setFlag(answerToSubmission, answerHasProof, c.Proof != nil), answerHasOmitted, c.Omitted != 0)
+	if buffer = append(buffer, setFlag(flags, answerHasSealedKey, c.SealedKey != nil)); c.Omitted != 0 {
+		buffer = append(buffer, c.Omitted)
+	}
 	if proof := c.Proof; proof != nil {
 		buffer = proof.Path.AppendTo(append(binary.AppendUvarint(buffer, proof.Height), proof.PrivateDigest[:]...))
 	}
@@ -50,10 +52,13 @@ func (c *Confirmation) EncryptPrivate(account *Account) {
 func DecodeConfirmation(data []byte, account uint32, known []Transaction) (*Confirmation, error) {
 	reader := wire.NewReader(data)
 	flags := reader.Uint8()
-	if flags&^(answerHasProof|answerIsIncomplete|answerHasSealedKey) != answerToSubmission {
+	if flags&^(answerHasProof|answerHasOmitted|answerHasSealedKey) != answerToSubmission {
 		reader.Fail("first byte is %#x", flags)
 	}
-	confirmation := &Confirmation{IsIncomplete: flags&answerIsIncomplete != 0}
+	confirmation := new(Confirmation)
+	if flags&answerHasOmitted != 0 {
+		confirmation.Omitted = reader.Uint8()
+	}
 	if flags&answerHasProof != 0 {
 		confirmation.Proof = &AccountProof{Height: reader.Uvarint(), Number: account, PrivateDigest: chain.ReadHash(reader)}
 		confirmation.Proof.Path.ReadFrom(reader, MaxAccounts)
@@ -78,6 +83,19 @@ func DecodeConfirmation(data []byte, account uint32, known []Transaction) (*Conf
 // Verify reports whether Proof and Page match the header's accountRoot at Proof.Height.
 func (c *Confirmation) Verify(accountRoot chain.Hash) bool {
 	return c.Proof != nil && c.Page.Verify(c.Proof.Sent) && c.Proof.Verify(accountRoot)
+}
+
+// ListOmitted returns the sequence numbers that Omitted names among the submitted transactions.
+func (c *Confirmation) ListOmitted(submitted []Transaction) (sequences []uint64) {
+	for index, transaction := range submitted {
+		if c.Omitted>>index&1 == 0 {
+			continue
+		}
+		if contents, err := transaction.Decode(); err == nil {
+			sequences = append(sequences, contents.Sequence)
+		}
+	}
+	return sequences
 }
 
 // OpenStatement returns the whole account, as trustworthy as Proof, or nil if a key is wrong or Private is truncated.

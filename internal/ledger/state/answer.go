@@ -11,6 +11,9 @@ import (
 // minParallelAnswers is the number of answers that justifies one more goroutine.
 const minParallelAnswers = 512
 
+// pageReserve is the room for Confirmation.Omitted and for a second byte of the entry count.
+const pageReserve = 2
+
 // reply is an answer under construction.
 type reply struct {
 	request   *ledger.Request
@@ -127,11 +130,11 @@ func (r *reply) planConfirmation(logs []*sentLog, size int) (isProven bool) {
 	confirmation := r.confirmation
 	confirmation.Proof, confirmation.Page.Start = r.statement.GetProof(), account.Sent
 	computeRoom := func() int { return size - len(confirmation.AppendTo(make([]byte, 0, size), submission.Transactions)) }
-	confirmation.Page = buildRecentPage(logs, r.request, account.Sent, computeRoom()-1)
-	for _, sequence := range r.request.Sequences {
+	confirmation.Page = buildRecentPage(logs, r.request, account.Sent, computeRoom()-pageReserve)
+	for index, sequence := range r.request.Sequences {
 		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == sequence }
 		if !account.Sequences.IsOpen(sequence) && !slices.ContainsFunc(confirmation.Page.Sent, hasSequence) {
-			confirmation.IsIncomplete = true
+			confirmation.Omitted |= 1 << index
 		}
 	}
 	r.needsSealedKey = !submission.HasViewKey && computeRoom() >= len(ledger.SealedViewKey{})

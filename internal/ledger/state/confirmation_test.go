@@ -27,7 +27,7 @@ func TestConfirmationProvesOneTransactionAndHidesTheRest(t *testing.T) {
 	f.commitBlock(earlier, carried, sameBlock)
 	f.commitBlock(nextBlock)
 	confirmation := f.fetchConfirmation(ledger.Submission{Transactions: []ledger.Transaction{carried}})
-	if len(confirmation.Page.Sent) != 3 || confirmation.IsIncomplete || f.readCount != 0 {
+	if len(confirmation.Page.Sent) != 3 || confirmation.Omitted != 0 || f.readCount != 0 {
 		t.Fatalf("confirmation is %+v after %d reads, expected 3 entries and none", confirmation, f.readCount)
 	}
 	requireMatch(t, confirmation.Page.Sent[0], carried, ledger.OutcomeInsufficientFunds)
@@ -91,7 +91,7 @@ func TestCarrierPagesBackToAnOldTransactionAndNoFurther(t *testing.T) {
 		f.commitBlock(f.signPayment(0, payOne(1)), f.signPayment(0, payOne(1)))
 	}
 	confirmation := f.fetchConfirmation(submission)
-	if !confirmation.IsIncomplete || len(confirmation.Page.Sent) != 0 || f.readCount != 0 {
+	if confirmation.Omitted != 1 || len(confirmation.Page.Sent) != 0 || f.readCount != 0 {
 		t.Fatalf("confirmation is %+v after %d reads, expected an incomplete one and none", confirmation, f.readCount)
 	}
 	page := confirmation.Page
@@ -102,6 +102,28 @@ func TestCarrierPagesBackToAnOldTransactionAndNoFurther(t *testing.T) {
 		}
 	}
 	requireMatch(t, page.Sent[0], submission.Transactions[0], ledger.OutcomeInsufficientFunds)
+}
+
+func TestCarriersOfOnePayerAllGetTheirPagesFromOneRead(t *testing.T) {
+	f := newFixture(t, 2, 1000)
+	var transactions []ledger.Transaction
+	for range 10 {
+		transactions = append(transactions, f.signPayment(0, payOne(1)))
+	}
+	f.commitBlock(transactions...)
+	f.commitBlock()
+	account, _ := f.state.GetAccount(0)
+	requests := make([]ledger.Request, len(transactions))
+	for index := range requests {
+		requests[index], _ = ledger.DecodeRequest(ledger.Submission{Transactions: transactions[index:][:1], End: account.Sent}.Encode())
+	}
+	for index, data := range f.state.AnswerBatch(requests, f, testAnswerSize) {
+		confirmation, err := ledger.DecodeConfirmation(data, 0, transactions[index:][:1])
+		if err != nil || !confirmation.Page.Verify(account.Sent) || f.readCount != 1 {
+			t.Fatalf("carrier %d got %+v and error %v after %d reads", index, confirmation, err, f.readCount)
+		}
+		requireMatch(t, confirmation.Page.Sent[0], transactions[index], ledger.OutcomeConfirmed)
+	}
 }
 
 func TestAnswersFitAtTheLargestAccountCount(t *testing.T) {

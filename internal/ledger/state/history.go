@@ -17,6 +17,8 @@ const (
 	minBatchReads = 2 * ledger.AccumulatorInterval
 	// maxPageReads ends a page early, so that one query cannot use the whole bound.
 	maxPageReads = 16
+	// maxChainWalks bounds the hashing of a batch by a multiple of the bytes that it reads. Many carriers may page one payer.
+	maxChainWalks = 32
 	// maxHintSize exceeds the outcome summary of any transaction in a phone's packet. A longer one is left out if it does not fit.
 	maxHintSize = 256
 )
@@ -26,7 +28,7 @@ type BlockSource interface {
 	ReadBlock(height uint64) (body, results []byte, err error)
 }
 
-// segment is the part of one hash chain that one block added.
+// segment is the blockSegment of one hash chain that one block added.
 type segment struct {
 	height   uint64
 	start    ledger.Link
@@ -59,14 +61,14 @@ type historyReader struct {
 	lastBody, lastResults []byte
 	waiting               map[uint64][]*walk // by the height that they read next
 	walks                 []*walk
-	pagedChains           map[ledger.ChainKey]bool
+	walkCounts            map[ledger.ChainKey]int
 	readCount, readBytes  int
 }
 
 func newHistoryReader(protocol *chain.Protocol, lastHeight uint64, lastBody, lastResults []byte) *historyReader {
 	return &historyReader{
 		protocol: protocol, lastHeight: lastHeight, lastBody: lastBody, lastResults: lastResults,
-		waiting: map[uint64][]*walk{}, pagedChains: map[ledger.ChainKey]bool{},
+		waiting: map[uint64][]*walk{}, walkCounts: map[ledger.ChainKey]int{},
 	}
 }
 
@@ -78,9 +80,9 @@ func (r *historyReader) planWalk(next *walk, head, end ledger.Checkpoint) {
 	}
 	// Page.Start encodes no longer than position; the entry count may take one more byte.
 	next.maxSize -= len((&ledger.Page{Start: next.position}).AppendTo(nil, nil)) + 1
-	// One page per chain bounds the memory of a batch by the bytes that it reads.
-	if head.Count > 0 && end.Count <= head.Count && end.Height <= head.Height && next.maxSize > 0 && !r.pagedChains[next.key] {
-		r.pagedChains[next.key], r.walks = true, append(r.walks, next)
+	if head.Count > 0 && end.Count <= head.Count && end.Height <= head.Height && next.maxSize > 0 && r.walkCounts[next.key] < maxChainWalks {
+		r.walkCounts[next.key]++
+		r.walks = append(r.walks, next)
 		r.waiting[next.position.Height] = append(r.waiting[next.position.Height], next)
 	}
 }
@@ -196,74 +198,81 @@ func collectReceived(height uint64, contents *ledger.Contents, summary ledger.Ou
 
 // consumeSegment takes the entries before the walk's position and reports
 // whether the walk needs the next older segment.
-func (w *walk) consumeSegment(part segment) bool {
-	count := w.position.Count - part.start.Count
-	if w.position.Count <= part.start.Count || count > part.countEntries() {
+func (w *walk) consumeSegment(blockSegment segment) bool {
+	count := w.position.Count - blockSegment.start.Count
+	if w.position.Count <= blockSegment.start.Count || count > blockSegment.countEntries() {
 		return false // Query.End named the wrong height
 	}
-	part.sent, part.received = part.sent[:min(count, uint64(len(part.sent)))], part.received[:min(count, uint64(len(part.received)))]
-	w.position = part.start.Checkpoint
-	w.segments = append(w.segments, part)
+	blockSegment.sent, blockSegment.received = blockSegment.sent[:min(count, uint64(len(blockSegment.sent)))], blockSegment.received[:min(count, uint64(len(blockSegment.received)))]
+	w.position = blockSegment.start.Checkpoint
+	w.segments = append(w.segments, blockSegment)
 	for index := int(count) - 1; index >= 0; index-- {
-		if len(part.sent) > 0 {
-			w.restrictEntry(&part, index)
+		if len(blockSegment.sent) > 0 {
+			w.limitRange(&blockSegment.sent[index], blockSegment.start.Count+uint64(index))
 		}
-		w.size += w.computeEntrySize(&part, index)
+		w.size += w.computeEntrySize(&blockSegment, index)
 	}
 	isComplete := w.size >= w.maxSize || len(w.segments) >= maxPageReads || w.firstIndex > 0
-	return w.position.Count > 0 && (!isComplete || !part.start.HasAccumulator)
+	return w.position.Count > 0 && (!isComplete || !blockSegment.start.HasAccumulator)
 }
 
-// restrictEntry reduces an entry to what the reader may see. A submission sees no entry before its own.
-func (w *walk) restrictEntry(part *segment, index int) {
-	entry, chainIndex := &part.sent[index], part.start.Count+uint64(index)
+// limitRange keeps a submission from seeing entries before its own.
+func (w *walk) limitRange(entry *ledger.SentEntry, chainIndex uint64) {
 	switch {
 	case w.submission == nil:
-		if entry.Transaction == nil && !entry.IsFormat1 && w.computeEntrySize(part, index) > w.maxSize && len(entry.Outcomes) > maxHintSize {
-			entry.Outcomes = nil
-		}
-		return
 	case entry.IsFormat1 || entry.Sequence+ledger.WindowSize <= slices.Min(w.submission.Sequences):
 		// No submitted transaction can precede this entry in format 2.
 		w.firstIndex = max(w.firstIndex, chainIndex+1)
 	case slices.Contains(w.submission.Sequences, entry.Sequence):
 		w.firstIndex = max(w.firstIndex, chainIndex)
 	}
-	*entry = discloseEntry(w.submission, *entry)
 }
 
-func (w *walk) computeEntrySize(part *segment, index int) int {
-	var buffer [128]byte
-	switch {
-	case len(part.sent) == 0:
-		return len(part.received[index].AppendTo(buffer[:0]))
-	case w.submission == nil:
-		return len(part.sent[index].AppendTo(buffer[:0], nil))
+// restrictEntry returns what the reader may see of an entry. Segments are shared between walks.
+func (w *walk) restrictEntry(entry ledger.SentEntry) ledger.SentEntry {
+	if w.submission != nil {
+		return discloseEntry(w.submission, entry)
 	}
-	return len(part.sent[index].AppendTo(buffer[:0], w.submission.Submission.Transactions))
+	if !entry.IsFormat1 && len(entry.Outcomes) > maxHintSize && len(entry.AppendTo(nil, nil)) > w.maxSize {
+		entry.Outcomes = nil
+	}
+	return entry
+}
+
+func (w *walk) computeEntrySize(blockSegment *segment, index int) int {
+	var buffer [128]byte
+	if len(blockSegment.sent) == 0 {
+		return len(blockSegment.received[index].AppendTo(buffer[:0]))
+	}
+	var known []ledger.Transaction
+	if w.submission != nil {
+		known = w.submission.Submission.Transactions
+	}
+	entry := w.restrictEntry(blockSegment.sent[index])
+	return len(entry.AppendTo(buffer[:0], known))
 }
 
 // buildPage starts at the oldest stored accumulator that the walk reached, and
 // hashes entries into Page.Start until the remainder fits. It returns nil if no entry remains.
 func (w *walk) buildPage() *ledger.Page {
 	var page *ledger.Page
-	for _, part := range slices.Backward(w.segments) {
-		if page == nil && part.start.HasAccumulator {
-			page = &ledger.Page{Start: part.start.Checkpoint}
+	for _, blockSegment := range slices.Backward(w.segments) {
+		if page == nil && blockSegment.start.HasAccumulator {
+			page = &ledger.Page{Start: blockSegment.start.Checkpoint}
 		}
-		for index := range int(part.countEntries()) {
-			fits := w.size <= w.maxSize && part.start.Count+uint64(index) >= w.firstIndex
-			w.size -= w.computeEntrySize(&part, index)
-			switch isSent := len(part.sent) > 0; {
+		for index := range int(blockSegment.countEntries()) {
+			fits := w.size <= w.maxSize && blockSegment.start.Count+uint64(index) >= w.firstIndex
+			w.size -= w.computeEntrySize(&blockSegment, index)
+			switch isSent := len(blockSegment.sent) > 0; {
 			case page == nil:
 			case fits && isSent:
-				page.Sent = append(page.Sent, part.sent[index])
+				page.Sent = append(page.Sent, w.restrictEntry(blockSegment.sent[index]))
 			case fits:
-				page.Received = append(page.Received, part.received[index])
+				page.Received = append(page.Received, blockSegment.received[index])
 			case isSent:
-				page.Start.AppendSent(&part.sent[index], part.height)
+				page.Start.AppendSent(&blockSegment.sent[index], blockSegment.height)
 			default:
-				page.Start.AppendReceived(&part.received[index])
+				page.Start.AppendReceived(&blockSegment.received[index])
 			}
 		}
 	}

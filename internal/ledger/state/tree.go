@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
+	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -62,7 +63,12 @@ func (e *executor) finishAccounts() {
 	}
 	change.loaded, change.overlayIndexes = set.appendNumbers(change.loaded[:0]), change.overlayIndexes[:0]
 	e.results.ReserveLinks(len(change.loaded))
-	for _, number := range change.loaded {
+	for offset, number := range change.loaded {
+		if offset+prefetch.Distance < len(change.loaded) {
+			upcoming := change.loaded[offset+prefetch.Distance]
+			prefetch.RequestValue(e.getParentAccount(upcoming))
+			prefetch.RequestValue(&e.accounts[indexes[upcoming]-1])
+		}
 		change.overlayIndexes = append(change.overlayIndexes, indexes[number]-1)
 		e.results.AddLinks(number, e.getParentAccount(number), &e.accounts[indexes[number]-1])
 		indexes[number] = 0
