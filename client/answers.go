@@ -128,7 +128,7 @@ func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confir
 	if confirmation.SealedKey != nil && w.account.ViewKey == nil {
 		w.setViewKey(new(confirmation.SealedKey.Open(w.key)), packet)
 	}
-	if w.viewKey != nil {
+	if w.viewKey != nil && confirmation.Proof.RecentLeaf == 0 {
 		if statement := confirmation.OpenStatement(ledger.GetPublicKey(w.key), *w.viewKey); statement != nil {
 			w.applyStatement(packet, header, statement)
 		} else if confirmation.SealedKey == nil {

@@ -213,7 +213,7 @@ func TestLateCarrierGetsTheOutcomeDespiteManyLaterTransactions(t *testing.T) {
 	})
 }
 
-func TestCodesOfABusyPayerDoNotDelayItsDirectPayments(t *testing.T) {
+func TestCodesAndDirectPaymentsOfABusyPayerConfirmInOneSlot(t *testing.T) {
 	runNetwork(t, 2, useShortDelays, func(n *testNetwork) {
 		const roundCount, carrierCount = 3, 15
 		payer, carriers, codes := n.connectPhone(0, lossless), []*testPhone{}, map[string]*testPhone{}
@@ -233,7 +233,7 @@ func TestCodesOfABusyPayerDoNotDelayItsDirectPayments(t *testing.T) {
 			payer.pay(fmt.Sprint(round), Output{1, 1})
 			payer.waitForStatus(fmt.Sprint(round), StatusConfirmed, 9*time.Second)
 		}
-		time.Sleep(5 * slotLength)
+		time.Sleep(2 * time.Second)
 		for code, carrier := range codes {
 			payer.acceptReceipt(carrier.carry(code, StatusConfirmed, 0))
 		}

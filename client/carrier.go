@@ -201,7 +201,7 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 		if offset := slices.IndexFunc(scan.page.Sent, func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }); offset >= 0 {
 			w.settleCarried(sent.packet, code, scan, offset)
 		} else if slices.Contains(scan.sequences, contents.Sequence) {
-			needsOlderPage = scan.page.Start.Count > 0
+			needsOlderPage = scan.page.Start.Count > 0 && scan.proof.RecentLeaf == 0
 		}
 	}
 	switch current := w.carrier.scans[sent.group]; {

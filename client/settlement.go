@@ -24,6 +24,11 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage) (isComplete boo
 	account := &w.account
 	w.stageAccount()
 	account.ProvenCount = max(account.ProvenCount, proven.proof.Sent.Count)
+	if proven.proof.RecentLeaf != 0 {
+		w.settleEntry(packet, &proven, 0)
+		w.foldSettled()
+		return false
+	}
 	if start := proven.page.Start; start.Count > account.Base.Count {
 		if inferred := w.inferEntries(start); inferred != nil {
 			proven.page = ledger.Page{Start: account.Base, Sent: slices.Concat(inferred, proven.page.Sent)}
@@ -35,6 +40,18 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage) (isComplete boo
 	return w.advanceBase(packet, &proven)
 }
 
+// foldSettled moves the base over the finished entries that follow it.
+func (w *wallet) foldSettled() {
+	for account := &w.account; len(account.Settled) > 0; account.Settled = account.Settled[1:] {
+		next := account.Settled[0]
+		if next.Index != account.Base.Count || next.Digest == [32]byte{} || !w.isSettled(next.Sequence) {
+			return
+		}
+		account.Base.AppendSent(&ledger.SentEntry{Sequence: next.Sequence, Digest: next.Digest}, 0)
+		account.BaseSequenceEnd = max(account.BaseSequenceEnd, next.Sequence+1)
+	}
+}
+
 // startScan pages back from the end of proven, until it has settled sequences or, if that is empty, to the base.
 // The owner's pages disclose what a confirmation leaves opaque.
 func (w *wallet) startScan(packet uint64, proven provenPage, sequences []uint64) {
@@ -44,11 +61,9 @@ func (w *wallet) startScan(packet uint64, proven provenPage, sequences []uint64)
 		}
 		return
 	}
-	if len(proven.page.Sent) > 0 && slices.ContainsFunc(proven.page.Sent, isOpaque) {
-		if proven.page = (ledger.Page{Start: proven.proof.Sent}); proven.page.Start.Height == 0 {
-			w.needsCheck = true // Only a statement has the height.
-			return
-		}
+	if proven.proof.RecentLeaf != 0 || proven.page.Start.Height == 0 || slices.ContainsFunc(proven.page.Sent, isOpaque) {
+		w.needsCheck = true // The scan starts from the answer to that query.
+		return
 	}
 	w.queries.scan = &historyScan{proven, packet, sequences}
 }

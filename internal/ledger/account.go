@@ -149,7 +149,7 @@ func (a Allocation) ComputeRootInFormat(format chain.Format) chain.Hash {
 	if format == chain.Format1 {
 		return BuildTree(accounts).ComputeRoot()
 	}
-	tree := BuildAccountTree(ConvertAccounts(accounts), accounts)
+	tree := BuildAccountTree(ConvertAccounts(accounts), accounts, merkle.DigestUpdate{})
 	return tree.Nodes.ComputeRoot()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 // privateSize is the size to which the private half is padded, so that the ciphertext's size discloses nothing.
@@ -33,7 +34,8 @@ func (c *Confirmation) AppendTo(buffer []byte, known []Transaction) []byte {
 		buffer = append(buffer, c.Omitted)
 	}
 	if proof := c.Proof; proof != nil {
-		buffer = proof.Path.AppendTo(append(binary.AppendUvarint(buffer, proof.Height), proof.PrivateDigest[:]...))
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, proof.Height), uint64(proof.RecentLeaf))
+		buffer = proof.Path.AppendTo(append(buffer, proof.PrivateDigest[:]...))
 	}
 	if buffer = c.Page.AppendTo(buffer, known); c.SealedKey != nil {
 		buffer = append(buffer, c.SealedKey[:]...)
@@ -60,7 +62,7 @@ func DecodeConfirmation(data []byte, account uint32, known []Transaction) (*Conf
 		confirmation.Omitted = reader.Uint8()
 	}
 	if flags&answerHasProof != 0 {
-		confirmation.Proof = &AccountProof{Height: reader.Uvarint(), Number: account, PrivateDigest: chain.ReadHash(reader)}
+		confirmation.Proof = &AccountProof{Height: reader.Uvarint(), Number: account, RecentLeaf: codec.ReadAccountNumber(reader), PrivateDigest: chain.ReadHash(reader)}
 		confirmation.Proof.Path.ReadFrom(reader, MaxAccounts)
 	}
 	if confirmation.Page.ReadFrom(reader, known); len(confirmation.Page.Received) > 0 {
@@ -82,6 +84,9 @@ func DecodeConfirmation(data []byte, account uint32, known []Transaction) (*Conf
 
 // Verify reports whether Proof and Page match the header's accountRoot at Proof.Height.
 func (c *Confirmation) Verify(accountRoot chain.Hash) bool {
+	if c.Proof != nil && c.Proof.RecentLeaf != 0 {
+		return c.verifyRecent(accountRoot)
+	}
 	return c.Proof != nil && c.Page.Verify(c.Proof.Sent) && c.Proof.Verify(accountRoot)
 }
 
@@ -103,10 +108,10 @@ func (c *Confirmation) OpenStatement(key [32]byte, viewKey ViewKey) *Statement {
 	proof, plaintext := c.Proof, slices.Clone(c.Private)
 	viewKey.applyCipher(plaintext, proof.PrivateDigest[:])
 	statement := &Statement{
-		Height: proof.Height, Number: proof.Number, AccountCount: proof.Path.LeafCount, Path: proof.Path,
+		Height: proof.Height, Number: proof.Number, AccountCount: proof.Path.AccountCount, Path: proof.Path,
 		Account: Account{Key: key, ViewKey: viewKey, Sent: proof.Sent},
 	}
-	if statement.readPrivate(wire.NewReader(plaintext)); statement.computePrivateDigest() != proof.PrivateDigest {
+	if statement.readPrivate(wire.NewReader(plaintext)); proof.RecentLeaf != 0 || statement.computePrivateDigest() != proof.PrivateDigest {
 		return nil
 	}
 	return statement

@@ -121,14 +121,14 @@ func ComputeLeafDigests(digests []byte, getAccount func(index int) *Account) {
 // AccountTree is the account tree of format 2.
 type AccountTree struct {
 	Seed    TreeSeed
-	Digests []byte // of the leaves, concatenated
+	Digests []byte // of the accounts' leaves, concatenated
 	Nodes   merkle.SaltedTree
 }
 
-// BuildAccountTree returns the tree that seed describes.
-func BuildAccountTree(seed TreeSeed, accounts []Account) AccountTree {
+// BuildAccountTree returns the tree that seed describes. extra holds the leaves that follow the accounts.
+func BuildAccountTree(seed TreeSeed, accounts []Account, extra merkle.DigestUpdate) AccountTree {
 	tree := AccountTree{Seed: seed, Digests: make([]byte, len(accounts)*merkle.DigestSize)}
 	ComputeLeafDigests(tree.Digests, func(index int) *Account { return &accounts[index] })
-	tree.Nodes.Build(seed.DeriveSalt(), uint32(len(accounts)), tree.Digests, merkle.DigestUpdate{})
+	tree.Nodes.Build(seed.DeriveSalt(), merkle.Shape{AccountCount: uint32(len(accounts)), ExtraCount: uint32(len(extra.Indexes))}, tree.Digests, extra)
 	return tree
 }

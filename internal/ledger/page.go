@@ -82,6 +82,9 @@ func (p *Page) Verify(end Checkpoint) bool {
 // RedactFrom returns the sent entries from Sent[offset] on, all opaque.
 func (p *Page) RedactFrom(offset int) Page {
 	redacted := Page{Start: (&Page{Start: p.Start, Sent: p.Sent[:offset]}).ComputeEnd()}
+	if offset == 0 {
+		redacted.Start = p.Start // The proof of a RecentEntry covers its Height.
+	}
 	for index := range p.Sent[offset:] {
 		redacted.Sent = append(redacted.Sent, p.Sent[offset+index].Redact())
 	}

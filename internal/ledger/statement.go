@@ -28,7 +28,7 @@ func (s *Statement) GetProof() *AccountProof {
 
 // Verify reports whether the tree with accountRoot holds the account.
 func (s *Statement) Verify(accountRoot chain.Hash) bool {
-	return s.AccountCount == s.Path.LeafCount && s.GetProof().Verify(accountRoot)
+	return s.AccountCount == s.Path.AccountCount && s.GetProof().Verify(accountRoot)
 }
 
 // appendFields encodes everything but Height and the two keys.
@@ -40,7 +40,7 @@ func (s *Statement) readFields(reader *wire.Reader) {
 	s.Number = codec.ReadAccountNumber(reader)
 	s.readHalves(reader)
 	s.Path.ReadFrom(reader, MaxAccounts)
-	s.AccountCount = s.Path.LeafCount
+	s.AccountCount = s.Path.AccountCount
 }
 
 // Encode returns the statement with its keys, for a reader of the ledger.
@@ -66,9 +66,12 @@ type AccountProof struct {
 	Sent          Checkpoint // Verify does not cover its Height
 	PrivateDigest chain.Hash
 	Path          merkle.SaltedPath
+	// RecentLeaf, unless it is 0, is the index of the RecentEntry that Path proves in place of the account.
+	// Sent.Count is then 1 + the index of that entry, and the accumulators are meaningless.
+	RecentLeaf uint32
 }
 
 // Verify reports whether the tree with accountRoot holds the account.
 func (p *AccountProof) Verify(accountRoot chain.Hash) bool {
-	return p.Path.Verify(accountRoot, p.Number, sha256.Sum256(appendLeafPreimage(nil, &p.PrivateDigest, &p.Sent)))
+	return p.RecentLeaf == 0 && p.Number < p.Path.AccountCount && p.Path.Verify(accountRoot, p.Number, sha256.Sum256(appendLeafPreimage(nil, &p.PrivateDigest, &p.Sent)))
 }

@@ -29,11 +29,16 @@ const (
 // Salt is the public parameter of one tree.
 type Salt = [sha256batch.SaltSize]byte
 
+// Shape counts a tree's leaves: first those of accounts, then extra ones. The root commits to both counts.
+type Shape struct{ AccountCount, ExtraCount uint32 }
+
+func (s Shape) countLeaves() uint32 { return s.AccountCount + s.ExtraCount }
+
 // SaltedTree is a binary Merkle tree over digests. A node with no leaf below it is all zero.
 type SaltedTree struct {
-	salt      Salt
-	leafCount uint32
-	levels    [][]byte // from the leaves up, each with an even number of nodes
+	salt   Salt
+	shape  Shape
+	levels [][]byte // from the leaves up, each with an even number of nodes
 }
 
 // DigestUpdate replaces or appends the digests at Indexes, which ascend.
@@ -54,9 +59,10 @@ func (u DigestUpdate) Apply(digests []byte, firstIndex uint32) {
 func computePosition(depth, level int, index uint32) uint32 { return 1<<(depth-level) + index }
 
 // Build overwrites t, whose memory it reuses, with the tree over digests after update. It changes neither.
-func (t *SaltedTree) Build(salt Salt, leafCount uint32, digests []byte, update DigestUpdate) {
+func (t *SaltedTree) Build(salt Salt, shape Shape, digests []byte, update DigestUpdate) {
+	leafCount := shape.countLeaves()
 	depth := ComputeDepth(leafCount)
-	t.salt, t.leafCount, t.levels = salt, leafCount, slices.Grow(t.levels[:0], depth+1)[:depth+1]
+	t.salt, t.shape, t.levels = salt, shape, slices.Grow(t.levels[:0], depth+1)[:depth+1]
 	for level := range t.levels {
 		nodeCount := int(leafCount+1<<level-1) >> level
 		size := max(nodeCount+nodeCount%2, 2) * NodeSize
@@ -80,30 +86,31 @@ func (t *SaltedTree) Build(salt Salt, leafCount uint32, digests []byte, update D
 	}
 }
 
-// hashSaltedRoot binds the leaf count, which fixes the length of every path.
-func hashSaltedRoot(salt *Salt, leafCount uint32, top []byte) (root chain.Hash) {
+// hashSaltedRoot binds the shape, which fixes the length of every path.
+func hashSaltedRoot(salt *Salt, shape Shape, top []byte) (root chain.Hash) {
 	var input [DigestSize]byte
-	binary.BigEndian.PutUint32(input[copy(input[:], top[:NodeSize]):], leafCount)
+	binary.BigEndian.PutUint32(input[copy(input[:], top[:NodeSize]):], shape.AccountCount)
+	binary.BigEndian.PutUint32(input[NodeSize+4:], shape.ExtraCount)
 	sha256batch.HashTweaked(root[copy(root[:], salt[:rootSaltSize]):], salt, 0, input[:])
 	return root
 }
 
 // ComputeRoot returns the value of Header.AccountRoot.
 func (t *SaltedTree) ComputeRoot() chain.Hash {
-	return hashSaltedRoot(&t.salt, t.leafCount, t.levels[len(t.levels)-1])
+	return hashSaltedRoot(&t.salt, t.shape, t.levels[len(t.levels)-1])
 }
 
 // SaltedPath proves one leaf of a SaltedTree.
 type SaltedPath struct {
-	LeafCount uint32
-	SaltTail  [sha256batch.SaltSize - rootSaltSize]byte
-	Siblings  []byte // concatenated, from the leaf up
+	Shape
+	SaltTail [sha256batch.SaltSize - rootSaltSize]byte
+	Siblings []byte // concatenated, from the leaf up
 }
 
 // BuildPath returns the path of the leaf at index.
 func (t *SaltedTree) BuildPath(index uint32) SaltedPath {
 	depth := len(t.levels) - 1
-	path := SaltedPath{LeafCount: t.leafCount, Siblings: make([]byte, 0, depth*NodeSize)}
+	path := SaltedPath{Shape: t.shape, Siblings: make([]byte, 0, depth*NodeSize)}
 	copy(path.SaltTail[:], t.salt[rootSaltSize:])
 	for level, nodes := range t.levels[:depth] {
 		path.Siblings = append(path.Siblings, nodes[(index>>level^1)*NodeSize:][:NodeSize]...)
@@ -113,8 +120,8 @@ func (t *SaltedTree) BuildPath(index uint32) SaltedPath {
 
 // Verify reports whether the tree with root has digest at index.
 func (p *SaltedPath) Verify(root chain.Hash, index uint32, digest chain.Hash) bool {
-	depth := ComputeDepth(p.LeafCount)
-	if index >= p.LeafCount || len(p.Siblings) != depth*NodeSize {
+	depth := ComputeDepth(p.countLeaves())
+	if index >= p.countLeaves() || len(p.Siblings) != depth*NodeSize {
 		return false
 	}
 	var salt Salt
@@ -128,17 +135,19 @@ func (p *SaltedPath) Verify(root chain.Hash, index uint32, digest chain.Hash) bo
 		copy(pair[NodeSize-offset:], p.Siblings[level*NodeSize:][:NodeSize])
 		sha256batch.HashTweaked(node[:], &salt, computePosition(depth, level+1, index>>(level+1)), pair[:])
 	}
-	return hashSaltedRoot(&salt, p.LeafCount, node[:]) == root
+	return hashSaltedRoot(&salt, p.Shape, node[:]) == root
 }
 
 // AppendTo appends the binary form.
 func (p *SaltedPath) AppendTo(buffer []byte) []byte {
-	return append(append(binary.AppendUvarint(buffer, uint64(p.LeafCount)), p.SaltTail[:]...), p.Siblings...)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.AccountCount)), uint64(p.ExtraCount))
+	return append(append(buffer, p.SaltTail[:]...), p.Siblings...)
 }
 
 // ReadFrom inverts AppendTo for a tree of at most maxLeafCount leaves. Siblings aliases the input.
 func (p *SaltedPath) ReadFrom(reader *wire.Reader, maxLeafCount uint32) {
-	p.LeafCount = uint32(reader.Bounded(uint64(maxLeafCount)))
+	p.AccountCount = uint32(reader.Bounded(uint64(maxLeafCount)))
+	p.ExtraCount = uint32(reader.Bounded(uint64(maxLeafCount - p.AccountCount)))
 	reader.Fill(p.SaltTail[:])
-	p.Siblings = reader.Bytes(ComputeDepth(p.LeafCount) * NodeSize)
+	p.Siblings = reader.Bytes(ComputeDepth(p.countLeaves()) * NodeSize)
 }

@@ -45,7 +45,7 @@ func TestSaltedTreeMatchesTheSpecificationAndProvesEveryLeaf(t *testing.T) {
 		if leafCount > 0 {
 			update = DigestUpdate{[]uint32{leafCount - 1}, digests[len(digests)-DigestSize:]}
 		}
-		tree.Build(salt, leafCount, digests[:len(digests)-len(update.Digests)], update)
+		tree.Build(salt, Shape{AccountCount: leafCount}, digests[:len(digests)-len(update.Digests)], update)
 		root := tree.ComputeRoot()
 		if expected := computeReferenceRoot(salt, digests); root != expected {
 			t.Fatalf("root of %d leaves is %v, expected %v", leafCount, root, expected)

@@ -21,6 +21,7 @@ type reply struct {
 	// confirmation is set for a submission, and answer for a query.
 	confirmation   *ledger.Confirmation
 	answer         *ledger.Answer
+	recent         *recentLeaf
 	walk           *walk
 	needsSealedKey bool
 }
@@ -115,6 +116,7 @@ func (s *State) buildStatements(view *View, replies []reply) ([]*sentLog, *histo
 		}
 		if len(current.request.Sequences) > 0 || query != nil && number < source.getSummary().AccountCount && source.getAccount(number).Key == query.Key {
 			replies[index].statement = source.buildStatement(number)
+			replies[index].recent = source.findRecentLeaf(current.request)
 		}
 	}
 	return source.listSentLogs(), source.newHistoryReader()
@@ -137,8 +139,15 @@ func (r *reply) planConfirmation(logs []*sentLog, size int) (isProven bool) {
 			confirmation.Omitted |= 1 << index
 		}
 	}
-	r.needsSealedKey = !submission.HasViewKey && computeRoom() >= len(ledger.SealedViewKey{})
-	return slices.ContainsFunc(confirmation.Page.Sent, func(entry ledger.SentEntry) bool { return entry.Transaction != nil })
+	if confirmation.Omitted == 0 {
+		confirmation.Page.Start.Height = 0 // It dates another payment, and only a cursor needs it.
+	}
+	if len(confirmation.Page.Sent) == 0 && r.recent != nil {
+		r.confirmation = r.recent.buildConfirmation(r.request, r.statement.Height)
+	} else {
+		r.needsSealedKey = !submission.HasViewKey && computeRoom() >= len(ledger.SealedViewKey{})
+	}
+	return slices.ContainsFunc(r.confirmation.Page.Sent, func(entry ledger.SentEntry) bool { return entry.Transaction != nil })
 }
 
 // planPage starts the answer to a query, and the walk for the page that a request asks for.
@@ -205,8 +214,9 @@ func (r *reply) sealAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
 		if len(confirmation.AppendTo(make([]byte, 0, size), r.request.Submission.Transactions)) > size {
 			return nil
 		}
-		confirmation.SealedKey = sealedKey
-		confirmation.EncryptPrivate(&r.statement.Account)
+		if confirmation.SealedKey = sealedKey; confirmation.Proof.RecentLeaf == 0 {
+			confirmation.EncryptPrivate(&r.statement.Account)
+		}
 	case page == nil:
 		return nil
 	default:

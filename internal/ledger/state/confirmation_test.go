@@ -63,7 +63,7 @@ func TestEveryBitOfAConfirmationIsVerified(t *testing.T) {
 		}
 		requireMatch(t, confirmation.Page.Sent[0], known[0], ledger.OutcomeInsufficientFunds, ledger.OutcomeConfirmed)
 		statement := confirmation.OpenStatement(account.Key, account.ViewKey)
-		if confirmation.Proof.Sent != genuine.Proof.Sent || confirmation.Proof.Path.LeafCount != 3 || statement != nil && statement.Account != account {
+		if confirmation.Proof.Sent != genuine.Proof.Sent || confirmation.Proof.Path.AccountCount != 3 || statement != nil && statement.Account != account {
 			t.Errorf("with bit %d flipped, %+v was accepted", bit, confirmation)
 		}
 	}
@@ -104,6 +104,39 @@ func TestCarrierPagesBackToAnOldTransactionAndNoFurther(t *testing.T) {
 	requireMatch(t, page.Sent[0], submission.Transactions[0], ledger.OutcomeInsufficientFunds)
 }
 
+func TestEveryTransactionOfABusyPayerIsProvenInOneAnswer(t *testing.T) {
+	f := newFixture(t, 2, 150)
+	var transactions []ledger.Transaction
+	for range recentBlockCount + 1 {
+		for range 100 {
+			transactions = append(transactions, f.signPayment(0, payOne(1)))
+		}
+		f.commitBlock(transactions[len(transactions)-100:]...)
+	}
+	root := f.state.GetSummary().AccountRoot
+	for index, transaction := range transactions[100:] {
+		confirmation, expected := f.fetchConfirmation(newSubmission(transaction)), ledger.OutcomeConfirmed
+		if index >= 50 {
+			expected = ledger.OutcomeInsufficientFunds
+		}
+		requireMatch(t, confirmation.Page.Sent[0], transaction, expected)
+		receipt, err := ledger.DecodeReceipt(ledger.NewReceipt(nil, confirmation.Proof, &confirmation.Page, 0, transaction, []ledger.Outcome{expected}).Encode())
+		requireNoError(t, err)
+		_, err = receipt.Verify(root)
+		requireNoError(t, err)
+		if confirmation.Proof.Number++; confirmation.Verify(root) {
+			t.Fatal("the proof verifies for another account")
+		}
+	}
+	if f.readCount != 0 || len(f.state.recent) != 100*recentBlockCount || f.fetchConfirmation(newSubmission(transactions[0])).Omitted != 1 {
+		t.Errorf("%d reads and %d recent entries, expected none and those of %d blocks", f.readCount, len(f.state.recent), recentBlockCount)
+	}
+	restored, err := DecodeSnapshot(f.genesis, f.state.EncodeSnapshot())
+	if err != nil || restored.GetSummary() != f.state.GetSummary() {
+		t.Errorf("the snapshot gives another state or error %v", err)
+	}
+}
+
 func TestCarriersOfOnePayerAllGetTheirPagesFromOneRead(t *testing.T) {
 	f := newFixture(t, 2, 1000)
 	var transactions []ledger.Transaction
@@ -134,7 +167,7 @@ func TestAnswersFitAtTheLargestAccountCount(t *testing.T) {
 	statement := &ledger.Statement{
 		Height: position.Height, Number: ledger.MaxAccounts - 1,
 		Account: ledger.Account{Balance: ledger.MaxAmount, Sent: position, Received: position, Sequences: ledger.SequenceWindow{End: 1 << 34, Skipped: 1 << 63}},
-		Path:    merkle.SaltedPath{LeafCount: ledger.MaxAccounts, Siblings: make([]byte, 21*merkle.NodeSize)},
+		Path:    merkle.SaltedPath{Shape: merkle.Shape{AccountCount: ledger.MaxAccounts - 20_000, ExtraCount: 20_000}, Siblings: make([]byte, 21*merkle.NodeSize)},
 	}
 	if size := (&ledger.Answer{Height: position.Height, Statement: statement}).ComputeSize(false); size > testAnswerSize {
 		t.Errorf("statement has %d bytes, expected at most %d", size, testAnswerSize)

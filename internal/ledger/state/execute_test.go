@@ -321,8 +321,8 @@ func TestLargeBlockIsIndependentOfWorkerCount(t *testing.T) {
 		execution, err := state.Replay(1, slices.Concat(transactions...))
 		requireNoError(t, err)
 		state.Commit(execution)
-		rebuilt := ledger.BuildAccountTree(state.tree.Seed, state.accounts)
-		if expected := rebuilt.Nodes.ComputeRoot(); execution.AccountRoot != expected {
+		state.buildTree()
+		if expected := state.summary.AccountRoot; execution.AccountRoot != expected {
 			t.Fatalf("root with %d workers is %v, expected %v", workerCount, execution.AccountRoot, expected)
 		}
 		roots[execution.AccountRoot] = true

@@ -59,6 +59,10 @@ func (l *sentLog) findEntries(account uint32) (start ledger.Checkpoint, first, e
 	if !found {
 		return ledger.Checkpoint{}, 0, 0
 	}
+	return l.getSenderEntries(index)
+}
+
+func (l *sentLog) getSenderEntries(index int) (start ledger.Checkpoint, first, end int) {
 	if end = len(l.entries); index+1 < len(l.senders) {
 		end = l.senders[index+1].firstEntry
 	}

@@ -23,7 +23,10 @@ func (s *State) EncodeSnapshot() []byte {
 	buffer = binary.AppendUvarint(append(buffer, s.chainID[:]...), s.summary.Height)
 	buffer = s.summary.Supply.AppendTo(buffer)
 	if s.summary.Format != chain.Format1 {
-		buffer = append(buffer, s.tree.Seed[:]...)
+		buffer = binary.AppendUvarint(append(buffer, s.tree.Seed[:]...), uint64(len(s.recent)))
+		for index := range s.recent {
+			buffer = s.recent[index].AppendTo(buffer)
+		}
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.accounts)))
 	for index := range s.accounts {
@@ -58,8 +61,9 @@ func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 	state.summary.Supply = system.Supply{Opening: reader.Uvarint(), Issued: reader.Uvarint(), Redeemed: reader.Uvarint()}
 	if format != chain.Format1 {
 		reader.Fill(state.tree.Seed[:])
+		state.recent = ledger.ReadRecentEntries(reader, ledger.MaxAccounts)
 	}
-	state.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts, 32+ledger.MinAccountSize))
+	state.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts-len(state.recent), 32+ledger.MinAccountSize))
 	for index := range state.accounts {
 		state.accounts[index].ReadFrom(reader, format)
 	}

@@ -18,7 +18,9 @@ type treeChange struct {
 
 	seed   ledger.TreeSeed
 	update merkle.DigestUpdate
-	nodes  merkle.SaltedTree // valid if isRebuilt
+	// nodes and recent are valid if isRebuilt.
+	nodes  merkle.SaltedTree
+	recent []ledger.RecentEntry
 	// isConversion marks the first block of format 2.
 	isConversion bool
 
@@ -27,14 +29,16 @@ type treeChange struct {
 
 func (t *treeChange) isRebuilt() bool { return len(t.update.Indexes) > 0 || t.isConversion }
 
-// buildTree derives the tree and the account root from the accounts and tree.Seed.
+// buildTree derives the tree and the account root from the accounts, the recent entries and tree.Seed.
 func (s *State) buildTree() {
 	if s.summary.Format == chain.Format1 {
 		s.treeV1 = ledger.BuildTree(s.accounts)
 		s.summary.AccountRoot = s.treeV1.ComputeRoot()
 		return
 	}
-	s.tree = ledger.BuildAccountTree(s.tree.Seed, s.accounts)
+	var extra merkle.DigestUpdate
+	appendRecentLeaves(&extra, uint32(len(s.accounts)), s.recent)
+	s.tree = ledger.BuildAccountTree(s.tree.Seed, s.accounts, extra)
 	s.summary.AccountRoot = s.tree.Nodes.ComputeRoot()
 }
 
@@ -98,8 +102,10 @@ func (e *executor) rebuildTree() {
 		}
 	}
 	if change.isRebuilt() {
+		change.recent = listRecentEntries(e.state.recent, e.sentLog, ledger.MaxAccounts-int(e.summary.AccountCount))
+		appendRecentLeaves(&change.update, e.summary.AccountCount, change.recent)
 		change.seed = change.seed.Advance(change.update.Digests)
-		change.nodes.Build(change.seed.DeriveSalt(), e.summary.AccountCount, parent, change.update)
+		change.nodes.Build(change.seed.DeriveSalt(), merkle.Shape{AccountCount: e.summary.AccountCount, ExtraCount: uint32(len(change.recent))}, parent, change.update)
 		e.summary.AccountRoot = change.nodes.ComputeRoot()
 	}
 }
@@ -129,6 +135,7 @@ func (s *State) commitTree(changes *changeSet) {
 	if change.isRebuilt() {
 		s.tree.Digests = append(s.tree.Digests, make([]byte, len(s.accounts)*merkle.DigestSize-len(s.tree.Digests))...)
 		change.update.Apply(s.tree.Digests, 0)
+		s.recent = change.recent
 		s.treeV1, s.tree.Seed, s.tree.Nodes, change.nodes = nil, change.seed, change.nodes, s.tree.Nodes
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
 // View is the read-only state after an execution that need not be committed. It
@@ -68,13 +69,17 @@ func (r stateReader) buildStatement(number uint32) *ledger.Statement {
 	if number >= summary.AccountCount || summary.Format == chain.Format1 {
 		return nil
 	}
-	nodes := &r.state.tree.Nodes
-	if r.pending != nil && r.pending.changes.tree.isRebuilt() {
-		nodes = &r.pending.changes.tree.nodes
-	}
+	nodes, _ := r.getTree()
 	return &ledger.Statement{
 		Height: summary.Height, Number: number, AccountCount: summary.AccountCount, Account: *r.getAccount(number), Path: nodes.BuildPath(number),
 	}
+}
+
+func (r stateReader) getTree() (*merkle.SaltedTree, []ledger.RecentEntry) {
+	if r.pending != nil && r.pending.changes.tree.isRebuilt() {
+		return &r.pending.changes.tree.nodes, r.pending.changes.tree.recent
+	}
+	return &r.state.tree.Nodes, r.state.recent
 }
 
 // listSentLogs returns the logs of the latest blocks, oldest first.
