@@ -174,6 +174,7 @@ func (w *wallet) handleQueryAnswer(sent *sentRequest, data []byte) error {
 	case answer.Page != nil:
 		w.applyReceivedPage(sent.packet, answer.Page)
 		w.advanceScan(sent.packet, answer.Page)
+		w.applyRestoredPage(answer.Page)
 	}
 	return err
 }
@@ -222,7 +223,7 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 	// Without open payments there is nothing to learn from a long history.
 	isUnrelated := len(w.open) == 0 && statement.Sent.Count > account.Base.Count+maxForeignEntries
 	if !account.Synchronized || isUnrelated {
-		account.Number, account.Synchronized, w.queries.scan = statement.Number, true, nil
+		account.Number, account.Synchronized, account.RestoredAt, w.queries.scan = statement.Number, true, statement.Sent, nil
 		account.Base, account.BaseSequenceEnd, account.Settled = statement.Sent, statement.Sequences.End, nil
 	}
 }

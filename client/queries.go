@@ -25,6 +25,8 @@ type queryState struct {
 	incomingCount  uint64
 	incomingTime   time.Time
 	scan           *historyScan
+	// restoreQueryCount counts the queries for accountRecord.RestoredAt, whose blocks the exits may lack.
+	restoreQueryCount int
 	// lastPacket carried a query, and lastOutboxPacket was offered to the outbox.
 	lastPacket, lastOutboxPacket uint64
 
@@ -123,6 +125,8 @@ func (w *wallet) planQuery() plannedQuery {
 		return plannedQuery{query: newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
 	case state.balanceFrom != 0:
 		return plannedQuery{query: newQuery(ledger.QueryBalance, ledger.Checkpoint{})}
+	case w.account.RestoredAt.Count > 0 && state.restoreQueryCount < pageTimeoutPackets:
+		return plannedQuery{query: newQuery(ledger.QuerySent, w.account.RestoredAt)}
 	}
 	return plannedQuery{}
 }

@@ -43,6 +43,8 @@ type accountRecord struct {
 	// ProvenCount is the greatest length of the sent history in any proof.
 	ProvenCount  uint64 `json:"proven_count,omitempty"`
 	NextSequence uint64 `json:"next_sequence,omitempty"`
+	// RestoredAt is the end of the sent history that a restored wallet found, until it has read the page before it.
+	RestoredAt ledger.Checkpoint `json:"restored_at,omitzero"`
 
 	Balance Balance `json:"balance"`
 	// BalanceSentCount is the length of the sent history in the statement that Balance comes from.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -45,9 +46,47 @@ func (w *wallet) applyForeign(entries []foreignEntry) {
 			source.Rows[rowIndex].Status = StatusHeld
 		}
 	}
-	w.foreign = append(w.foreign, unknown...)
-	w.foreign = w.foreign[max(len(w.foreign)-maxForeignEntries, 0):]
+	w.storeForeign(append(w.foreign, unknown...))
+}
+
+func (w *wallet) storeForeign(entries []ledger.SentEntry) {
+	w.foreign = entries[max(len(entries)-maxForeignEntries, 0):]
 	w.stage(foreignKey, encodeRecord(w.foreign))
+}
+
+// applyRestoredPage keeps the latest transactions from before the wallet was restored. It ignores any other page.
+func (w *wallet) applyRestoredPage(page *ledger.Page) {
+	if len(page.Sent) > 0 && !slices.ContainsFunc(page.Sent, isOpaque) && page.Verify(w.account.RestoredAt) {
+		w.account.RestoredAt = ledger.Checkpoint{}
+		w.stageAccount()
+		w.storeForeign(slices.Concat(w.foreign, slices.DeleteFunc(slices.Clone(page.Sent), func(entry ledger.SentEntry) bool { return isCancel(entry.Transaction) })))
+	}
+}
+
+// OtherPayment is a proven transaction of the account that this wallet did not sign.
+type OtherPayment struct {
+	TransactionID string `json:"transaction_id"`
+	Sequence      uint64 `json:"sequence"`
+	// Row is nil unless the transaction is a single payment of format 2.
+	Row *Row `json:"row,omitempty"`
+}
+
+// ListOtherPayments returns the latest transactions that other phones or copies of this wallet made, newest first.
+// A wallet that is restored from its phrase reads about eight of them, so that its user sees what the lost phone paid.
+func (c *Client) ListOtherPayments() (payments []OtherPayment) {
+	c.wallet.mutex.Lock()
+	defer c.wallet.unlock()
+	for _, entry := range c.wallet.foreign {
+		other := OtherPayment{TransactionID: entry.ID.String(), Sequence: entry.Sequence}
+		contents, _ := entry.Transaction.Decode()
+		if outcomes, verdict := entry.Match(entry.Transaction); verdict == ledger.VerdictSame && len(contents.Outputs) == 1 {
+			other.Row = &Row{Output: Output(contents.Outputs[0]), TransactionID: other.TransactionID}
+			other.Row.Status, other.Row.Reason = convertOutcome(outcomes[0])
+		}
+		payments = append(payments, other)
+	}
+	slices.SortFunc(payments, func(a, b OtherPayment) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	return payments
 }
 
 // recognizeEarlier finishes the rows of a new order that a later copy of this Store has paid under the same key.

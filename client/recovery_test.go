@@ -125,6 +125,21 @@ func TestReopenedWalletPaysOrCancelsDespiteAnotherPhonesSinglePayments(t *testin
 	})
 }
 
+func TestWalletRestoredFromItsPhraseShowsWhatTheLostPhonePaid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, restored := n.connectPhone(0, lossless), n.newPhone(0, lossless)
+		lost.pay("list", buildList(2, 1)...)
+		lost.pay("single", Output{1, 5})
+		expected, _ := lost.waitForStatus("single", StatusConfirmed, settleTimeout)
+		restored.config.Credentials.Restored, restored.config.Credentials.Enrolled = true, false
+		restored.start()
+		n.waitUntil("the history is read", recoveryTimeout, func() bool { return len(restored.ListOtherPayments()) > 0 })
+		if others := restored.start().ListOtherPayments(); len(others) != 2 || *others[0].Row != expected.Rows[0] || others[1].Row != nil {
+			n.t.Errorf("other payments are %+v, expected %+v and a list", others, expected.Rows[0])
+		}
+	})
+}
+
 // The records are those of version 0.1: salted transactions, of which two exceed the present packet.
 func TestPendingTransactionsOfVersion1PayExactlyOnce(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {

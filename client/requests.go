@@ -70,7 +70,9 @@ func (w *wallet) buildRequest() (packet uint64, request []byte) {
 	if query == nil {
 		return w.lastPacket, nil
 	}
-	w.queries.lastPacket = w.lastPacket
+	if w.queries.lastPacket = w.lastPacket; query.End.Count > 0 && query.End == w.account.RestoredAt {
+		w.queries.restoreQueryCount++
+	}
 	w.sentRequests = append(w.sentRequests, &sentRequest{packet: w.lastPacket})
 	return w.lastPacket, query.Sign(w.config.Network.genesis.ID(), w.key)
 }
