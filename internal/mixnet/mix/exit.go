@@ -68,6 +68,9 @@ func (m *Mixer) deliver(ready time.Time, upstream *circuit, body []byte) dropRea
 	case kind == message.BodyLoop && !isBatched:
 		m.sendSingleReply(ready, upstream, message.SealAnswer(&upstream.key, nil))
 		return ""
+	case isBatched != HoldsReplies(m.config.Genesis) || m.getLayer(m.state.Self) != chain.LayerExit:
+		// No phone sends such a payload packet. Each could cause a call of Answer, whose work is bounded only per call.
+		return dropRoute
 	case len(m.exit.deliveries) >= maxDeliveries:
 		return dropExitFull
 	}
