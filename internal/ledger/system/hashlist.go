@@ -114,10 +114,10 @@ func (p ListProof) Verify(root chain.Hash) error {
 	return nil
 }
 
-// GetItem returns the item at index of a verified proof, and whether the proof opens it.
+// GetItem returns the item at index, and whether the proof opens it. The item is unproven until Verify succeeds.
 func (p ListProof) GetItem(index int) (chain.Hash, bool) {
 	items, offset := p.Pages[index/listPageSize], 32*(index%listPageSize)
-	if index < 0 || offset >= len(items) {
+	if index < 0 || offset+32 > len(items) {
 		return chain.Hash{}, false
 	}
 	return chain.Hash(items[offset:]), true
