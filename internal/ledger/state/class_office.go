@@ -61,6 +61,8 @@ func (officeClass) executeTransactions(run *executor, items []*candidate) []*can
 	office := newOfficeExecutor(run, items)
 	for _, item := range items {
 		office.executeTransaction(item)
+		// The seed of an empty allocation is public. The signatures keep the view keys of the first accounts secret.
+		run.tree.seed = run.tree.seed.Advance(item.transaction)
 	}
 	return items
 }
