@@ -170,8 +170,13 @@ func (s *scenario) addRosterChange(random *rand.Rand, maxStake int) error {
 	roster := s.rosters[len(s.rosters)-1]
 	change := chain.RosterChange{Epoch: roster.Epoch}
 	existing := roster.Members[pickElement(random, slices.Collect(roster.Occupied().All())...)]
+	// One genesis member stays, since a node that starts from genesis knows no other.
+	isLastOriginal := !slices.ContainsFunc(s.genesis.Members, func(original chain.Member) bool {
+		_, isMember := roster.FindVoteKey(original.VoteKey)
+		return isMember && original.Name != existing.Name
+	})
 	switch choice := random.IntN(6); {
-	case choice == 0:
+	case choice == 0 || isLastOriginal:
 		existing.Stake += uint64(1 + random.IntN(maxStake))
 		change.Upsert = []chain.Member{existing}
 	case choice == 1 && roster.Occupied().Count() > 4:

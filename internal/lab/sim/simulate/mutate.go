@@ -61,7 +61,7 @@ type mutateCommand struct {
 
 // findDetection returns the first line of report that shows m. A slow or halted run does not count.
 func (c *mutateCommand) findDetection(m mutation, report []byte) []byte {
-	kinds := "fork|quorum|double-sign|lock|stale-vote|ledger"
+	kinds := "fork|quorum|double-sign|lock|stale-vote|ledger|backlog"
 	if c.ForksOnly {
 		kinds = string(m.consequence)
 	}

@@ -35,6 +35,9 @@ var mutations = []mutation{
 		{"internal/ledger/state/class_account.go", "!s.accounts[item.account].Sequences.IsOpen(item.sequence)", "false"},
 		{"internal/ledger/state/selection.go", "item.sequence >= next && window.IsOpen(item.sequence)", "true"},
 	}},
+	{"hand-offs too small to fill a block", sim.ViolationBacklog, []sourceEdit{
+		{"internal/consensus/mempool/mempool.go", "4*l.BlockBytes/", "l.BlockBytes/2/"},
+	}},
 	{"no stale-disk guard", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
 	}},
