@@ -43,13 +43,14 @@ type LinkResult struct {
 	UnansweredShare float64 `json:"unanswered_share"`
 }
 
-// findLead returns how long before the boundary of slot phone sent a frame that the entry then acknowledged.
+// findLead returns how long before the boundary of slot phone sent a frame after which it heard from an entry.
+// A reply counts too, because both acknowledgements of a coded frame are lost in 0.25% of the slots on 2G.
 func (c *Capture) findLead(phone, slot int) (leadMs int, found bool) {
 	boundary := slot * c.getSlotMs()
-	for _, d := range c.selectDatagrams(phone, boundary-c.getSlotMs()/2, boundary+c.getSlotMs()/5) {
+	for _, d := range c.selectDatagrams(phone, boundary-c.getSlotMs()/2, boundary+c.getSlotMs()/2) {
 		if d.getClass() == uplinkFrame && leadMs == 0 && int(d.TimeMs) < boundary {
 			leadMs = boundary - int(d.TimeMs)
-		} else if d.getClass() == downlinkControl && leadMs > 0 {
+		} else if !d.IsUplink && leadMs > 0 {
 			return leadMs, true
 		}
 	}
