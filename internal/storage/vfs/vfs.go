@@ -65,11 +65,11 @@ func ReadFile(fs FS, name string) (data []byte, err error) {
 }
 
 // WriteFileAtomic durably replaces the file name with the concatenation of
-// parts. After a crash the file has either its old or its new contents.
-func WriteFileAtomic(fs FS, name string, parts ...[]byte) error {
-	readers := make([]io.Reader, len(parts))
-	for index, part := range parts {
-		readers[index] = bytes.NewReader(part)
+// chunks. After a crash the file has either its old or its new contents.
+func WriteFileAtomic(fs FS, name string, chunks ...[]byte) error {
+	readers := make([]io.Reader, len(chunks))
+	for index, chunk := range chunks {
+		readers[index] = bytes.NewReader(chunk)
 	}
 	return CopyFileAtomic(fs, name, readers...)
 }
