@@ -52,8 +52,11 @@ func (b *ResultsBuilder) AddTransaction(summary OutcomeSummary) {
 // AddEnrolled records the account number of the next key of a KindEnrol.
 func (b *ResultsBuilder) AddEnrolled(number uint32) { b.enrolled = append(b.enrolled, number) }
 
-// ReserveLinks allocates capacity for the links of accountCount accounts.
-func (b *ResultsBuilder) ReserveLinks(accountCount int) { b.links = make([]byte, 0, 16*accountCount) }
+// SetLinkBuffer makes AddLinks use the memory of buffer. EncodeResults does not alias it.
+func (b *ResultsBuilder) SetLinkBuffer(buffer []byte) { b.links = buffer[:0] }
+
+// GetLinkBuffer returns that memory, which AddLinks may have replaced.
+func (b *ResultsBuilder) GetLinkBuffer() []byte { return b.links }
 
 // AddLinks must be called in ascending order of number.
 func (b *ResultsBuilder) AddLinks(number uint32, before, after *Account) {

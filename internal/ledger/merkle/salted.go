@@ -66,7 +66,10 @@ func (t *SaltedTree) Build(salt Salt, shape Shape, digests []byte, update Digest
 	for level := range t.levels {
 		nodeCount := int(leafCount+1<<level-1) >> level
 		size := max(nodeCount+nodeCount%2, 2) * NodeSize
-		nodes := slices.Grow(t.levels[level][:0], size)[:size]
+		if cap(t.levels[level]) < size {
+			t.levels[level] = make([]byte, size, size+size/16) // The number of extra leaves varies.
+		}
+		nodes := t.levels[level][:size]
 		clear(nodes[nodeCount*NodeSize:])
 		t.levels[level] = nodes
 		parallel.RunRanges(nodeCount, 4*MinParallelHashes, func(start, end int) {

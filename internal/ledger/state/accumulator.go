@@ -2,7 +2,6 @@ package state
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
@@ -26,6 +25,15 @@ type chainExtender struct {
 	extensions, sorted []extension
 	entryCounts        []uint32 // by chainIndex
 	roundSizes         []int
+}
+
+// reserveEntries makes room for more entries of the usual sizes, in the chains of accountCount accounts.
+func (c *chainExtender) reserveEntries(sentCount, receivedCount, accountCount int) {
+	const sentSize, receivedSize = 36, 12
+	c.entries, c.extensions = growBuffer(c.entries, sentCount*sentSize+receivedCount*receivedSize), growBuffer(c.extensions, sentCount+receivedCount)
+	if missingCount := 2*accountCount - len(c.entryCounts); missingCount > 0 {
+		c.entryCounts = append(growBuffer(c.entryCounts, missingCount), make([]uint32, missingCount)...)
+	}
 }
 
 func (c *chainExtender) addSent(overlayIndex uint32, entry *ledger.SentEntry) {
@@ -57,7 +65,7 @@ func (c *chainExtender) computeAccumulators(accounts []ledger.Account) {
 	for round, size := range c.roundSizes {
 		offsets[round], total = total, total+size
 	}
-	c.sorted = slices.Grow(c.sorted[:0], total)[:total]
+	c.sorted = resetBuffer(c.sorted, total)[:total]
 	for _, item := range c.extensions {
 		c.sorted[offsets[item.round]] = item
 		offsets[item.round]++

@@ -21,7 +21,6 @@ type reply struct {
 	// confirmation is set for a submission, and answer for a query.
 	confirmation   *ledger.Confirmation
 	answer         *ledger.Answer
-	recent         *recentLeaf
 	walk           *walk
 	needsSealedKey bool
 }
@@ -37,21 +36,15 @@ func (s *State) AnswerBatch(requests []ledger.Request, history BlockSource, size
 
 func (s *State) answerBatch(view *View, requests []ledger.Request, history BlockSource, size int) [][]byte {
 	replies := make([]reply, len(requests))
-	var queries, unproven []*reply
+	var queries []*reply
 	for index := range requests {
 		if replies[index].request = &requests[index]; requests[index].Query != nil {
 			queries = append(queries, &replies[index])
 		}
 	}
 	s.dropForged(queries)
-	logs, reader := s.buildStatements(view, replies)
+	reader, unproven := s.buildStatements(view, replies, size)
 	reader.source = history
-
-	for index := range replies {
-		if current := &replies[index]; current.statement != nil && current.request.Query == nil && !current.planConfirmation(logs, size) {
-			unproven = append(unproven, current)
-		}
-	}
 	s.dropForged(unproven)
 	for index := range replies {
 		if current := &replies[index]; current.statement != nil {
@@ -65,7 +58,8 @@ func (s *State) answerBatch(view *View, requests []ledger.Request, history Block
 	return sealed
 }
 
-// dropForged clears each reply whose query, or else whose first transaction, has an invalid signature.
+// dropForged clears each reply whose query, or else whose transaction with the lowest sequence number, has an
+// invalid signature. That number bounds how far back a submission may page.
 func (s *State) dropForged(replies []*reply) {
 	if len(replies) == 0 {
 		return
@@ -77,7 +71,8 @@ func (s *State) dropForged(replies []*reply) {
 		if query := current.request.Query; query != nil {
 			keys[index], message, items[index].Signature = query.Key, query.ComputeSignedMessage(s.chainID), &query.Signature
 		} else {
-			transaction := current.request.Submission.Transactions[0]
+			sequences := current.request.Sequences
+			transaction := current.request.Submission.Transactions[slices.Index(sequences, slices.Min(sequences))]
 			_, signature := transaction.SplitSignatures()
 			keys[index], message, items[index].Signature = current.statement.Key, transaction.ComputeSignedMessage(s.chainID), (*[64]byte)(signature)
 		}
@@ -94,8 +89,9 @@ func (s *State) dropForged(replies []*reply) {
 	}
 }
 
-// buildStatements sets the statement of each reply that has one. It returns the history of the same height.
-func (s *State) buildStatements(view *View, replies []reply) ([]*sentLog, *historyReader) {
+// buildStatements sets the statement and the confirmation of each reply that has one. It returns the history
+// of the same height, and the submissions whose signature must still be checked.
+func (s *State) buildStatements(view *View, replies []reply, size int) (reader *historyReader, unproven []*reply) {
 	var lookupKeys [][32]byte
 	for _, current := range replies {
 		if query := current.request.Query; query != nil && query.Kind == ledger.QueryFind {
@@ -106,32 +102,36 @@ func (s *State) buildStatements(view *View, replies []reply) ([]*sentLog, *histo
 	defer s.mutex.RUnlock()
 	source, isCurrent := s.openReader(view)
 	if !isCurrent {
-		return nil, source.newHistoryReader()
+		return source.newHistoryReader(), nil
 	}
-	owners := source.findAccounts(lookupKeys)
-	for index, current := range replies {
+	owners, logs, scratch := source.findAccounts(lookupKeys), source.listSentLogs(), make([]byte, 0, max(size, 0))
+	for index := range replies {
+		current := &replies[index]
 		number, query := current.request.Account, current.request.Query
 		if query != nil && query.Kind == ledger.QueryFind {
 			number = owners[query.Key]
 		}
 		if len(current.request.Sequences) > 0 || query != nil && number < source.getSummary().AccountCount && source.getAccount(number).Key == query.Key {
-			replies[index].statement = source.buildStatement(number)
-			replies[index].recent = source.findRecentLeaf(current.request)
+			current.statement = source.buildStatement(number)
+		}
+		if current.statement != nil && query == nil && !current.planConfirmation(source, logs, scratch) {
+			unproven = append(unproven, current)
 		}
 	}
-	return source.listSentLogs(), source.newHistoryReader()
+	return source.newHistoryReader(), unproven
 }
 
 // planConfirmation builds the answer to a submission from memory. It reports whether a submitted transaction
 // is among its entries. The unguessable R of that transaction then authorizes the answer, with no signature check.
-func (r *reply) planConfirmation(logs []*sentLog, size int) (isProven bool) {
+// The capacity of scratch is the size of an answer.
+func (r *reply) planConfirmation(source stateReader, logs []*sentLog, scratch []byte) (isProven bool) {
 	submission, account := &r.request.Submission, &r.statement.Account
 	if r.confirmation = new(ledger.Confirmation); submission.End.Count > 0 {
 		return false
 	}
 	confirmation := r.confirmation
 	confirmation.Proof, confirmation.Page.Start = r.statement.GetProof(), account.Sent
-	computeRoom := func() int { return size - len(confirmation.AppendTo(make([]byte, 0, size), submission.Transactions)) }
+	computeRoom := func() int { return cap(scratch) - len(confirmation.AppendTo(scratch, submission.Transactions)) }
 	confirmation.Page = buildRecentPage(logs, r.request, account.Sent, computeRoom()-pageReserve)
 	for index, sequence := range r.request.Sequences {
 		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == sequence }
@@ -142,10 +142,11 @@ func (r *reply) planConfirmation(logs []*sentLog, size int) (isProven bool) {
 	if confirmation.Omitted == 0 {
 		confirmation.Page.Start.Height = 0 // It dates another payment, and only a cursor needs it.
 	}
-	if len(confirmation.Page.Sent) == 0 && r.recent != nil {
-		r.confirmation = r.recent.buildConfirmation(r.request, r.statement.Height)
-	} else {
-		r.needsSealedKey = !submission.HasViewKey && computeRoom() >= len(ledger.SealedViewKey{})
+	r.needsSealedKey = !submission.HasViewKey && computeRoom() >= len(ledger.SealedViewKey{})
+	if len(confirmation.Page.Sent) == 0 {
+		if leaf := source.findRecentLeaf(r.request); leaf != nil {
+			r.confirmation, r.needsSealedKey = leaf.buildConfirmation(r.request, r.statement.Height), false
+		}
 	}
 	return slices.ContainsFunc(r.confirmation.Page.Sent, func(entry ledger.SentEntry) bool { return entry.Transaction != nil })
 }
@@ -209,9 +210,10 @@ func (r *reply) sealAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
 		}
 		return r.answer.Seal(sealedKey, size)
 	}
+	buffer := make([]byte, 0, size)
 	switch confirmation := r.confirmation; {
 	case confirmation.Proof != nil:
-		if len(confirmation.AppendTo(make([]byte, 0, size), r.request.Submission.Transactions)) > size {
+		if len(confirmation.AppendTo(buffer, r.request.Submission.Transactions)) > size {
 			return nil
 		}
 		if confirmation.SealedKey = sealedKey; confirmation.Proof.RecentLeaf == 0 {
@@ -222,5 +224,6 @@ func (r *reply) sealAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
 	default:
 		confirmation.Page = *page
 	}
-	return r.confirmation.AppendTo(make([]byte, 0, size), r.request.Submission.Transactions)[:size]
+	clear(buffer[:size])
+	return r.confirmation.AppendTo(buffer, r.request.Submission.Transactions)[:size]
 }

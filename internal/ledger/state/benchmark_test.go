@@ -50,7 +50,7 @@ func buildPeakBlock(b *testing.B, accountCount int) (*fixture, []byte) {
 }
 
 func BenchmarkPeakBlock(b *testing.B) {
-	for _, accountCount := range []int{60_000, 600_000} {
+	for _, accountCount := range []int{60_000, 300_000, 600_000} {
 		b.Run(fmt.Sprint(accountCount), func(b *testing.B) { runPeakBenchmarks(b, accountCount) })
 	}
 }
@@ -75,6 +75,15 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 		f.state.spareChanges = execution.changes // as Commit does
 		b.ReportMetric(float64(len(execution.Body)), "body-B")
 		b.ReportMetric(float64(len(execution.Results)), "results-B")
+	})
+	// A validator gets the transactions in block order.
+	body := f.executeBatches(testMaxBodyBytes, batch).Body
+	sorted, _, err := f.state.parseChunk(body)
+	requireNoError(b, err)
+	runStage("ExecuteChunks", func(b *testing.B) {
+		execution, err := f.state.ExecuteChunks(uint64(len(f.blocks)+1), []Chunk{{sorted}})
+		requireNoError(b, err)
+		f.state.spareChanges = execution.changes
 	})
 	runStage("EncodeSnapshot", func(b *testing.B) { b.ReportMetric(float64(len(f.state.EncodeSnapshot())), "snapshot-B") })
 	runStage("DecodeSnapshot", func(b *testing.B) {

@@ -43,7 +43,6 @@ func (accountClass) executeTransactions(run *executor, items []*candidate) []*ca
 		})
 	}
 	run.preloadAccounts(items)
-	run.sentLog.reserveEntries(len(items))
 	for index, item := range items {
 		run.prefetchPayments(items[index:])
 		run.decodeTransaction(item)
@@ -65,8 +64,9 @@ func (e *executor) prefetchPayments(upcoming []*candidate) {
 		prefetch.RequestValue(&indexes[recipient])
 	}
 	item := upcoming[prefetch.Distance]
-	if int(item.recipient) < len(indexes) && indexes[item.recipient] != 0 {
+	if int(item.recipient) < len(indexes) && indexes[item.recipient] != 0 && 2*int(indexes[item.recipient]) <= len(e.chains.entryCounts) {
 		prefetch.RequestValue(&e.accounts[indexes[item.recipient]-1])
+		prefetch.RequestValue(&e.chains.entryCounts[2*(indexes[item.recipient]-1)+1])
 	}
 	prefetch.RequestValue(&e.accounts[indexes[item.account]-1])
 }

@@ -25,3 +25,19 @@ func TestViewKeyDoesNotFollowFromGenesisAndABalanceCode(t *testing.T) {
 		t.Fatalf("a view key derived from public values opens balance %d", answer.Statement.Balance)
 	}
 }
+
+func TestUnsignedTransactionDoesNotExtendACarriersPages(t *testing.T) {
+	f := newFixture(t, 2, 1000)
+	var carried ledger.Transaction
+	for range 2 * ledger.WindowSize {
+		carried = f.signPayment(0, payOne(1))
+		f.commitBlock(carried)
+	}
+	forged := f.signContents(ledger.Contents{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{payOne(1)}}, deriveKey(1))
+	for _, transactions := range [][]ledger.Transaction{{carried}, {carried, forged}, {forged, carried}} {
+		submission := ledger.Submission{Transactions: transactions, HasViewKey: true, End: ledger.Checkpoint{Count: 8, Height: 8}}
+		if f.sealAnswer(submission.Encode()) != nil {
+			t.Errorf("%d transactions, of which only sequence 127 is signed, got the page before entry 8", len(transactions))
+		}
+	}
+}

@@ -82,7 +82,7 @@ func (s *State) newExecutor(height uint64) *executor {
 	changes.summary.Height, changes.summary.Format = height, s.next.protocol.Format
 	if spare := s.spareChanges; spare != nil {
 		changes.numbers, changes.accounts, changes.tree = spare.numbers[:0], spare.accounts[:0], spare.tree
-		changes.chains, s.spareChanges = spare.chains, nil
+		changes.chains, changes.sentLog, s.spareChanges = spare.chains, spare.sentLog, nil
 	}
 	run := &executor{changeSet: changes, state: s, editor: s.newSystemEditor()}
 	run.startTreeChange()

@@ -2,7 +2,6 @@ package state
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -27,12 +26,15 @@ func (s accountSet) appendNumbers(numbers []uint32) []uint32 {
 
 // preloadAccounts copies the accounts of single payments to the overlay in
 // ascending order, which turns this and all later passes over them into
-// sequential memory access, and reserves capacity for the recipients of lists.
+// sequential memory access, and reserves capacity for the recipients of lists and for the new chain entries.
 // It does not affect the result.
 func (e *executor) preloadAccounts(payments []*candidate) {
 	set := newAccountSet(e.summary.AccountCount)
-	listRowCount := 0
-	for _, item := range payments {
+	senderCount, listRowCount := 0, 0
+	for index, item := range payments {
+		if index == 0 || payments[index-1].account != item.account {
+			senderCount++
+		}
 		set.addNumber(item.account)
 		if item.amount == 0 {
 			listRowCount += int(item.rowCount)
@@ -40,8 +42,11 @@ func (e *executor) preloadAccounts(payments []*candidate) {
 			set.addNumber(item.recipient)
 		}
 	}
-	numbers := set.appendNumbers(make([]uint32, 0, min(2*len(payments), int(e.summary.AccountCount))))
-	e.accounts = slices.Grow(e.accounts, min(len(numbers)+listRowCount, int(e.summary.AccountCount)))
+	numbers := set.appendNumbers(resetBuffer(e.tree.loaded, min(2*len(payments), int(e.summary.AccountCount))))
+	loadCount := min(len(numbers)+listRowCount, int(e.summary.AccountCount))
+	e.tree.loaded, e.numbers, e.accounts = numbers, growBuffer(e.numbers, loadCount), growBuffer(e.accounts, loadCount)
+	e.sentLog.reserveEntries(senderCount, len(payments))
+	e.chains.reserveEntries(len(payments), len(payments)+listRowCount, len(e.accounts)+loadCount)
 	for index, number := range numbers {
 		if index+prefetch.Distance < len(numbers) {
 			prefetch.RequestValue(e.getParentAccount(numbers[index+prefetch.Distance]))

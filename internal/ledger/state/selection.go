@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -61,6 +62,9 @@ func sumSizes(items []*candidate) (size int) {
 
 // sortByAccount is a two-pass radix sort. It may overwrite items.
 func sortByAccount(items []*candidate) []*candidate {
+	if slices.IsSortedFunc(items, func(a, b *candidate) int { return cmp.Compare(a.account, b.account) }) {
+		return items // as in a proposed block
+	}
 	const digitBits = 11 // two digits cover MaxAccounts
 	buffer := make([]*candidate, len(items))
 	for shift := 0; shift < 2*digitBits; shift += digitBits {
@@ -88,6 +92,10 @@ func (s *State) keepExecutable(items []*candidate) []*candidate {
 	isFormat1 := s.next.protocol.Format == chain.Format1
 	kept := items[:0]
 	for start, end := 0, 0; start < len(items); start = end {
+		if start+2*prefetch.Distance < len(items) {
+			prefetch.RequestValue(items[start+2*prefetch.Distance])
+			prefetch.RequestValue(&s.accounts[items[start+prefetch.Distance].account].Sequences)
+		}
 		account := items[start].account
 		for end < len(items) && items[end].account == account {
 			end++

@@ -8,14 +8,14 @@ import (
 )
 
 // Bounds on the logs that a State keeps, so that answering a submission reads no block. A phone repeats a
-// transaction in its next two packets, and later ones are rare.
+// transaction in its next packet, and later resends are rare.
 const (
-	minSentLogCount   = 2
+	minSentLogCount   = 1
 	maxSentLogCount   = 30
 	maxSentLogEntries = 100_000
 )
 
-// sentLog holds the sent entries of one block, by account. It is immutable once the block is executed.
+// sentLog holds the sent entries of one block, by account. Readers hold State.mutex, because an expired log is reused.
 type sentLog struct {
 	height   uint64
 	accounts []uint32 // ascending
@@ -35,8 +35,8 @@ type loggedEntry struct {
 	digest   chain.Hash
 }
 
-func (l *sentLog) reserveEntries(count int) {
-	l.accounts, l.senders, l.entries = make([]uint32, 0, count), make([]loggedSender, 0, count), make([]loggedEntry, 0, count)
+func (l *sentLog) reserveEntries(senderCount, entryCount int) {
+	l.accounts, l.senders, l.entries = resetBuffer(l.accounts, senderCount), resetBuffer(l.senders, senderCount), resetBuffer(l.entries, entryCount)
 }
 
 // addEntry takes the account's position before the entry. Its accumulator is current only for the block's first entry.
@@ -73,8 +73,8 @@ func (l *sentLog) getEntry(index int) ledger.SentEntry {
 	return ledger.SentEntry{Sequence: l.entries[index].sequence, Digest: l.entries[index].digest, Outcomes: l.summaries[index]}
 }
 
-// appendSentLog returns a new slice with latest and without the logs that exceed the bounds.
-func appendSentLog(logs []*sentLog, latest *sentLog) []*sentLog {
+// appendSentLog returns logs with latest and without those that exceed the bounds, and one of those or nil.
+func appendSentLog(logs []*sentLog, latest *sentLog) (kept []*sentLog, expired *sentLog) {
 	first, entryCount := len(logs), len(latest.entries)
 	for ; first > 0; first-- {
 		keptCount := len(logs) - first + 1
@@ -83,7 +83,10 @@ func appendSentLog(logs []*sentLog, latest *sentLog) []*sentLog {
 			break
 		}
 	}
-	return append(slices.Clone(logs[first:]), latest)
+	if first > 0 {
+		expired = logs[first-1]
+	}
+	return append(slices.Delete(logs, 0, first), latest), expired
 }
 
 // discloseEntry returns the entry with the submission's transaction if it has it, and otherwise its opaque form.

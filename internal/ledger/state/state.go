@@ -47,8 +47,8 @@ type State struct {
 	accounts []ledger.Account
 	tree     ledger.AccountTree
 	treeV1   merkle.Tree          // in place of tree while summary.Format is 1
-	recent   []ledger.RecentEntry // by account and index; immutable
-	sentLogs []*sentLog           // of the latest blocks, oldest first; immutable
+	recent   []ledger.RecentEntry // by account and index
+	sentLogs []*sentLog           // of the latest blocks, oldest first
 	// A key in keyPages is never overwritten, so Check uses it after unlocking.
 	keyPages []*keyPage
 	// keyVersion counts the commits that added or replaced a key, or changed the roles.

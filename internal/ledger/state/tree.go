@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -25,6 +23,7 @@ type treeChange struct {
 	isConversion bool
 
 	levelsV1 []merkle.LevelUpdate
+	links    []byte // here only so that the buffer is reused
 }
 
 func (t *treeChange) isRebuilt() bool { return len(t.update.Indexes) > 0 || t.isConversion }
@@ -44,7 +43,12 @@ func (s *State) buildTree() {
 
 // startTreeChange runs before the block's transactions. The first block of format 2 changes every account.
 func (e *executor) startTreeChange() {
-	e.tree.seed, e.sentLog = e.state.tree.Seed, &sentLog{height: e.summary.Height}
+	e.tree.seed = e.state.tree.Seed
+	if spare := e.sentLog; spare != nil {
+		*spare = sentLog{height: e.summary.Height, accounts: spare.accounts[:0], senders: spare.senders[:0], entries: spare.entries[:0]}
+	} else {
+		e.sentLog = &sentLog{height: e.summary.Height}
+	}
 	if e.tree.isConversion = e.parent.Format == chain.Format1 && e.summary.Format != chain.Format1; e.tree.isConversion {
 		for number := range e.parent.AccountCount {
 			e.loadAccount(number)
@@ -65,8 +69,8 @@ func (e *executor) finishAccounts() {
 	for _, number := range e.numbers {
 		set.addNumber(number)
 	}
-	change.loaded, change.overlayIndexes = set.appendNumbers(change.loaded[:0]), change.overlayIndexes[:0]
-	e.results.ReserveLinks(len(change.loaded))
+	change.loaded, change.overlayIndexes = set.appendNumbers(resetBuffer(change.loaded, len(e.numbers))), resetBuffer(change.overlayIndexes, len(e.numbers))
+	e.results.SetLinkBuffer(resetBuffer(change.links, 16*len(change.loaded)))
 	for offset, number := range change.loaded {
 		if offset+prefetch.Distance < len(change.loaded) {
 			upcoming := change.loaded[offset+prefetch.Distance]
@@ -77,7 +81,7 @@ func (e *executor) finishAccounts() {
 		e.results.AddLinks(number, e.getParentAccount(number), &e.accounts[indexes[number]-1])
 		indexes[number] = 0
 	}
-	if e.summary.Format == chain.Format1 {
+	if change.links = e.results.GetLinkBuffer(); e.summary.Format == chain.Format1 {
 		e.updateTreeV1()
 	} else {
 		e.rebuildTree()
@@ -91,10 +95,10 @@ func (e *executor) getLoadedAccount(offset int) *ledger.Account {
 func (e *executor) rebuildTree() {
 	change, parent := &e.tree, e.state.tree.Digests
 	size := len(change.loaded) * merkle.DigestSize
-	digests := slices.Grow(change.update.Digests[:0], size)[:size]
+	digests := resetBuffer(change.update.Digests, size+len(e.state.recent)*2*merkle.DigestSize)[:size]
 	ledger.ComputeLeafDigests(digests, e.getLoadedAccount)
 	// The seed must not depend on which unchanged accounts the executor happened to load.
-	change.update = merkle.DigestUpdate{Indexes: change.update.Indexes[:0], Digests: digests[:0]}
+	change.update = merkle.DigestUpdate{Indexes: resetBuffer(change.update.Indexes, len(change.loaded)+2*len(e.state.recent)), Digests: digests[:0]}
 	for offset, number := range change.loaded {
 		digest, start := digests[offset*merkle.DigestSize:][:merkle.DigestSize], int(number)*merkle.DigestSize
 		if start >= len(parent) || chain.Hash(digest) != chain.Hash(parent[start:]) {
@@ -102,7 +106,7 @@ func (e *executor) rebuildTree() {
 		}
 	}
 	if change.isRebuilt() {
-		change.recent = listRecentEntries(e.state.recent, e.sentLog, ledger.MaxAccounts-int(e.summary.AccountCount))
+		change.recent = listRecentEntries(change.recent, e.state.recent, e.sentLog, ledger.MaxAccounts-int(e.summary.AccountCount))
 		appendRecentLeaves(&change.update, e.summary.AccountCount, change.recent)
 		change.seed = change.seed.Advance(change.update.Digests)
 		change.nodes.Build(change.seed.DeriveSalt(), merkle.Shape{AccountCount: e.summary.AccountCount, ExtraCount: uint32(len(change.recent))}, parent, change.update)
@@ -124,18 +128,18 @@ func (e *executor) updateTreeV1() {
 	e.summary.AccountRoot = e.state.treeV1.ComputeUpdate(e.tree.levelsV1, e.summary.AccountCount)
 }
 
-// commitTree requires the mutex and the new summary. It leaves the old nodes in changes, for reuse.
+// commitTree requires the mutex and the new summary. It leaves the old nodes and an expired log in changes, for reuse.
 func (s *State) commitTree(changes *changeSet) {
 	change := &changes.tree
 	if s.summary.Format == chain.Format1 {
 		s.treeV1.ApplyUpdate(change.levelsV1)
 		return
 	}
-	s.sentLogs = appendSentLog(s.sentLogs, changes.sentLog)
+	s.sentLogs, changes.sentLog = appendSentLog(s.sentLogs, changes.sentLog)
 	if change.isRebuilt() {
 		s.tree.Digests = append(s.tree.Digests, make([]byte, len(s.accounts)*merkle.DigestSize-len(s.tree.Digests))...)
 		change.update.Apply(s.tree.Digests, 0)
-		s.recent = change.recent
+		s.recent, change.recent = change.recent, s.recent
 		s.treeV1, s.tree.Seed, s.tree.Nodes, change.nodes = nil, change.seed, change.nodes, s.tree.Nodes
 	}
 }
