@@ -11,6 +11,10 @@ import (
 // minParallelAnswers is the number of answers that justifies one more goroutine.
 const minParallelAnswers = 512
 
+// maxSealedConfirmations bounds the key exchanges for first payments in one batch, which delay every reply of
+// the slot. A wallet that gets none has its outcome, and reads its balance with its next payment or query.
+const maxSealedConfirmations = 512
+
 // pageReserve is the room for Confirmation.Omitted and for a second byte of the entry count.
 const pageReserve = 2
 
@@ -46,8 +50,14 @@ func (s *State) answerBatch(view *View, requests []ledger.Request, history Block
 	reader, unproven := s.buildStatements(view, replies, size)
 	reader.source = history
 	s.dropForged(unproven)
+	sealedCount := 0
 	for index := range replies {
-		if current := &replies[index]; current.statement != nil {
+		current := &replies[index]
+		if current.needsSealedKey {
+			sealedCount++
+			current.needsSealedKey = sealedCount <= maxSealedConfirmations
+		}
+		if current.statement != nil {
 			current.planPage(reader, size)
 		}
 	}

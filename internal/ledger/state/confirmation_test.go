@@ -49,6 +49,20 @@ func TestConfirmationProvesOneTransactionAndHidesTheRest(t *testing.T) {
 	}
 }
 
+func TestBatchBoundsTheKeyExchangesOfFirstPayments(t *testing.T) {
+	f := newFixture(t, 2, 10)
+	known := []ledger.Transaction{f.signPayment(0, payOne(1))}
+	f.commitBlock(known...)
+	request, err := ledger.DecodeRequest(ledger.Submission{Transactions: known}.Encode())
+	requireNoError(t, err)
+	for index, data := range f.state.AnswerBatch(slices.Repeat([]ledger.Request{request}, maxSealedConfirmations+1), f, testAnswerSize) {
+		confirmation, err := ledger.DecodeConfirmation(data, 0, known)
+		if err != nil || !confirmation.Verify(f.blocks[0].AccountRoot) || (confirmation.SealedKey != nil) != (index < maxSealedConfirmations) {
+			t.Fatalf("answer %d is %+v with error %v", index, confirmation, err)
+		}
+	}
+}
+
 func TestEveryBitOfAConfirmationIsVerified(t *testing.T) {
 	f := newFixture(t, 3, 10)
 	known := []ledger.Transaction{f.signPayment(0, payOne(50), payOne(1))}
