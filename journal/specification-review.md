@@ -2,10 +2,13 @@
 
 ## The problem
 
-The code was written quickly and in parallel, and its tests were written by its authors. Such tests share the
-author's reading of a specification, and mostly cover crashes and loss. So a reader who had written none of it
-compared it with the specifications, and then read `chain`, `mix`, `mixkey`, `peerwatch`, `node`, `operator` and
-`ledger` line by line with one question: what can one faulty validator, one phone or one power loss do here?
+The code was written quickly and in parallel by language models, and its tests were written by its authors. Such tests
+share the author's reading of a specification, and mostly cover crashes and loss. So a separate model session, which had
+written none of it, compared it with the specifications, and then read `chain`, `mix`, `mixkey`, `peerwatch`, `node`,
+`operator` and `ledger` line by line with one question: what can one faulty validator, one phone or one power loss do here?
+
+**No person has reviewed the code or this reading.** It covers version 0.1, whose `sphinx` package has since been replaced.
+[format-2-review.md](format-2-review.md) covers the newer constructions.
 
 A suspicion counted only once a test failed on the old behaviour. The exceptions are the directory fsyncs on the
 real file system, which the in-memory one does not model; `strace` shows them for key files and node directories.
@@ -25,7 +28,7 @@ real file system, which the in-memory one does not model; `strace` shows them fo
 | TLS 1.3 | `crypto/tls` from memory | `api` | conforms |
 | Tendermint | arXiv 1807.04938: lines 23, 29 and 38 to 41 from quotations, the rest from memory | `consensus`, `replica` | the lock rules conform; three differences, kept |
 
-"From memory" means that the text was not open beside the code. The assembly kernels were not read; they rest on
+"From memory" means that the model did not have the text and relied on its training. The assembly kernels were not read; they rest on
 their differential tests.
 
 ## Findings
