@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -162,7 +163,19 @@ func (r *Replica) ApproveRestart(now time.Time, plan *restart.Plan, others []res
 	if r.recordError(r.signer.SkipTo(0)) {
 		return restart.Approval{}, r.err
 	}
-	return r.approver.Approve(r.config.Signer, plan, rosters, !r.signer.IsStale(), others)
+	return r.approver.Approve(r.config.Signer, plan, rosters, !r.signer.IsStale(), r.confirmIntactDisks(others))
+}
+
+// confirmIntactDisks returns approvals with IsDiskIntact cleared for each member that has not confirmed it to this
+// process. The files of a restart that was completed before this disk was lost would otherwise release it.
+func (r *Replica) confirmIntactDisks(approvals []restart.Approval) []restart.Approval {
+	confirmed := slices.Clone(approvals)
+	for index, approval := range confirmed {
+		if _, isMember := r.getRoster().FindVoteKey(approval.VoteKey); isMember && !r.signer.IsPeerIntact(approval.VoteKey) {
+			confirmed[index].IsDiskIntact = false
+		}
+	}
+	return confirmed
 }
 
 // CommitRestart saves the blocks of plan if approvals certify them. Peers fetch them like any other. Repeating it is safe.

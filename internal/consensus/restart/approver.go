@@ -117,19 +117,49 @@ func (a *Approver) Approve(key chain.Signer, plan *Plan, rosters []*chain.Roster
 // and a plan that it refuses never gathers so many precommits that the operators cannot abandon it.
 func findMissingEvidence(plan *Plan, rosters []*chain.Roster, abandoned []chain.Vote, isDiskIntact bool, others []Approval) string {
 	for _, vote := range abandoned {
-		roster := rosters[min(int(vote.Height-plan.BaseHeight), len(rosters))-1]
-		stake := roster.SumStake(selectSigners(roster, others, func(other Approval) bool { return !slices.Contains(other.Precommitted, vote.Block) }))
-		if !roster.IncludesHonest(stake) {
-			return fmt.Sprintf("this validator has approved another restart, with block %.16s, which may be certified; complete that one, or pass full or partial "+
-				"approvals of the new one by a third of the stake that did not approve that block (given: %d of %d)", vote.Block, stake, roster.TotalStake())
+		if missing := findMissingExclusion(rosters[min(int(vote.Height-plan.BaseHeight), len(rosters))-1], vote.Block, others); missing != "" {
+			return "this validator has approved " + missing
+		}
+	}
+	if len(abandoned) > 0 {
+		// This validator's partial approval may have let others leave one of plan's blocks for theirs. A precommit does
+		// not name its attempt, so their earlier ones would combine with its own.
+		for _, block := range listOtherBlocks(plan, others) {
+			for _, roster := range rosters {
+				if missing := findMissingExclusion(roster, block, others); missing != "" {
+					return "a validator has approved " + missing
+				}
+			}
 		}
 	}
 	for _, roster := range rosters {
 		if err := checkIntactStake(roster, others); err != nil && !isDiskIntact {
-			return fmt.Sprintf("this validator has lost signing state, so it needs the approvals of the others first; %v", err)
+			return fmt.Sprintf("this validator has lost signing state, so it first needs the approvals of others, which must be running; %v", err)
 		}
 	}
 	return ""
+}
+
+// findMissingExclusion returns "" if others show that roster has not certified block.
+func findMissingExclusion(roster *chain.Roster, block chain.Hash, others []Approval) string {
+	stake := roster.SumStake(selectSigners(roster, others, func(other Approval) bool { return !slices.Contains(other.Precommitted, block) }))
+	if roster.IncludesHonest(stake) {
+		return ""
+	}
+	return fmt.Sprintf("another restart, with block %.16s, which may be certified; complete that one, or pass full or partial approvals of the new one by a third "+
+		"of the stake that did not approve that block, not even before it lost a disk (given: %d of %d)", block, stake, roster.TotalStake())
+}
+
+// listOtherBlocks returns the blocks that others have precommitted and that are not in plan.
+func listOtherBlocks(plan *Plan, others []Approval) (blocks []chain.Hash) {
+	for _, other := range others {
+		for _, block := range other.Precommitted {
+			if block != plan.PendingBlock && block != plan.RestartBlock && !slices.Contains(blocks, block) {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks
 }
 
 // IsObsolete reports whether the validator has approvals of which none can matter any more, given the height of the

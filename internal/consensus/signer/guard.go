@@ -127,6 +127,12 @@ func (s *Signer) markStale(witnessedHeight uint64) {
 // IsSynchronized reports whether the tip has reached the heights that a quorum reported to this process.
 func (s *Signer) IsSynchronized() bool { return s.isSynchronized }
 
+// IsPeerIntact reports whether the validator with vote key has told this process that it is neither stale nor above the tip.
+func (s *Signer) IsPeerIntact(key chain.VoteKey) bool {
+	p := s.peers[key]
+	return p != nil && p.reply != nil && p.reply.Disk != protocol.DiskStale && p.reply.Height <= s.tip.Height
+}
+
 // Update makes the transitions that the replies permit, and saves what has changed. hasReached must report whether a
 // time has come, and otherwise arrange another call then. If isRepaired is set, the caller must restart its state
 // machine from GetRecord.
