@@ -125,7 +125,7 @@ func (m *monitor) refreshStatus(ctx context.Context) {
 		m.counters[name] = restartableCounter{m.counters[name].past, value}
 	}
 	if stages := status.Replica.Stages; stages.Height != 0 && stages.Height != m.status.Replica.Stages.Height {
-		committed := locateOffset(time.Since(m.genesisTime)+clockTolerance, stages.Commit, m.blockInterval)
+		committed := locateCommit(time.Since(m.genesisTime), status, m.blockInterval)
 		proposed := committed - stages.Commit + cmp.Or(stages.LastStripe, stages.Executed, stages.Commit)
 		metrics := flattenNumbers(body)
 		lateness := status.MixLateness.Subtract(m.lateness)
@@ -158,6 +158,12 @@ func (m *monitor) countIdleBlocks(since time.Duration) (count int) {
 		count++
 	}
 	return count
+}
+
+// locateCommit returns the time of the commit that status, read at now, describes. A validator that was paused
+// reports it slots later.
+func locateCommit(now time.Duration, status node.Status, blockInterval time.Duration) time.Duration {
+	return locateOffset(now-status.BlockAge+clockTolerance, status.Replica.Stages.Commit, blockInterval)
 }
 
 // locateOffset returns the last time up to limit that is offset after some slot boundary. This turns

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
+	"github.com/bilvana/mixledger/internal/node"
 )
 
 func TestLocateOffsetFindsTheLatestMatchingTime(t *testing.T) {
@@ -17,6 +18,14 @@ func TestLocateOffsetFindsTheLatestMatchingTime(t *testing.T) {
 		if actual := locateOffset(test.limit, test.offset, 10); actual != test.expected {
 			t.Errorf("locateOffset(%d, %d, 10) is %d, expected %d", test.limit, test.offset, actual, test.expected)
 		}
+	}
+}
+
+func TestCommitThatIsReadAfterAPauseKeepsItsTime(t *testing.T) {
+	status := node.Status{BlockAge: 21 * time.Second}
+	status.Replica.Stages.Commit = 1700 * time.Millisecond
+	if actual, expected := locateCommit(192700*time.Millisecond, status, 10*time.Second), 171700*time.Millisecond; actual != expected {
+		t.Errorf("the commit is at %v, expected %v", actual, expected)
 	}
 }
 
