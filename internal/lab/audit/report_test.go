@@ -73,3 +73,10 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestVerdictUsesTheStrongestEvidence(t *testing.T) {
+	points := []posterior.Point{{Transactions: 40, Accounts: 2017, SetSize: 2979, TopOne: 0.033}, {Transactions: 50, Accounts: 141, SetSize: 2114, TopOne: 0.021}}
+	if verdict := judgePoints("", "", points); !strings.HasPrefix(verdict.Result, "Identifies 3% of the phones after 40 payments") {
+		t.Errorf("the verdict is %+v", verdict)
+	}
+}

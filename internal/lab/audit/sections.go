@@ -50,7 +50,7 @@ func formatCaptureTitle(report *capture.Report) string {
 }
 
 func formatPresenceName(presence *capture.Presence) string {
-	return fmt.Sprintf("observer of online times with the ledger, %.0f%% carried", 100*presence.CarriedShare)
+	return fmt.Sprintf("observer of online times with the ledger, %.0f%% carried, offline for %.0f s at a time", 100*presence.CarriedShare, presence.MeanOfflineSeconds)
 }
 
 func describeCapture(report *capture.Report) (sections []section) {

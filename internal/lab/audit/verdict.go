@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -40,6 +41,10 @@ func findIdentification(points []posterior.Point) (point posterior.Point, found 
 
 func judgePoints(setting, adversary string, points []posterior.Point) Verdict {
 	verdict, last := Verdict{Setting: setting, Adversary: adversary, Succeeds: true}, points[len(points)-1]
+	// A capture's last point has few accounts, so an earlier one can be stronger evidence.
+	if best := slices.MaxFunc(points, func(a, b posterior.Point) int { return cmp.Compare(a.BoundTopOne(), b.BoundTopOne()) }); best.BoundTopOne() > max(last.BoundTopOne(), partlyIdentifiedShare) {
+		last = best
+	}
 	if point, found := findIdentification(points); found {
 		verdict.Result = fmt.Sprintf("Identifies the phone after %d payments.", point.Transactions)
 	} else if last.BoundTopOne() > partlyIdentifiedShare || last.SetSize < 1/partlyIdentifiedShare {

@@ -20,7 +20,8 @@ const (
 // Presence is the attack on phones that go offline. The adversary sees in which slots each phone sent
 // a frame, and the block of each payment. It does not see which payments were carried.
 type Presence struct {
-	CarriedShare float64 `json:"carried_share"`
+	CarriedShare       float64 `json:"carried_share"`
+	MeanOfflineSeconds float64 `json:"mean_offline_s"`
 	// Points covers every account with that many payments.
 	Points []posterior.Point `json:"points"`
 	// UpperBound is the same for an adversary that is told which payments were carried. No property of a
@@ -162,7 +163,7 @@ func (a *presenceAttack) attackAccounts(payments [][]executedPayment) (points []
 
 // attackPresence covers the blocks of the load.
 func (c *Capture) attackPresence() *Presence {
-	result, isCarried := &Presence{}, map[string]bool{}
+	result, isCarried := &Presence{MeanOfflineSeconds: float64(c.Scenario.Phones.MeanOffline)}, map[string]bool{}
 	for _, payment := range c.Payments {
 		if payment.Carrier != nil {
 			result.CarriedShare, isCarried[payment.GetTransactionID()] = result.CarriedShare+1, true

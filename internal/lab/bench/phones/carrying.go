@@ -12,6 +12,8 @@ const (
 	// maxCodeDistance holds a payer's next code back while its oldest open one is that many payments
 	// earlier. The ledger voids a code once one that is 64 later has executed.
 	maxCodeDistance = 48
+	// maxHeldCodes is about what a payer gets carried in one slot. A busier payer sends the excess itself.
+	maxHeldCodes = 20
 	// maxCarrierDraws ends the search for a phone that is online when almost none is.
 	maxCarrierDraws = 1000
 )
@@ -33,6 +35,9 @@ type receipt struct {
 // offerCode has the payer sign the payment of the given index, and hands the code to a carrier. A payer that is
 // crashed, or has too many open codes, does that later.
 func (w *worker) offerCode(payer *phone, index int) error {
+	if len(payer.heldCodes) >= maxHeldCodes && payer.crashCount == 0 {
+		return payer.offer(w.outcomes.buildOrder(index))
+	}
 	payer.heldCodes = append(payer.heldCodes, index)
 	return w.releaseCodes(payer)
 }
