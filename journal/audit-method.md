@@ -29,3 +29,25 @@ depends on whether a packet is real.
 | Hand-offs are padded to a multiple of 4 KiB, so a link shows an exit's count to about 50 transactions | Kept. It says less than the proposer sees. |
 | An exit computes all answers before any reply leaves, so a history query delays them all | Kept. It marks the exit's slot, not a packet. |
 | The device key outlives its token, and a new wallet connects just after enrolment | Stated as limits. |
+
+## The audit of 100 ms hops and retraced replies
+
+**The hop delay was the wrong worry.** Before the new mix existed, the simulation ran with 100 ms hops and hand-offs at 1.1, 1.3 and 1.5 s. Every proposer was left with 48,275, 47,890 and 47,957 phones, against 47,703 at 200 ms. All packets of a slot start at the boundary, so halving the delay only rescales time. What fails the targets is frames that miss their slot: a further 0.01% takes any validator from 58,019 to 50,544.
+
+**Bursty loss fails them.** With 150 ms episodes, a doubled retransmission or all six shards fall into one episode.
+
+| 150 ms bursts | late on 4G / 3G / 2G | any validator | first guess right |
+|---|---|---|---|
+| Fixed lead | 0.035% / 0.11% / 2.45% | | 12.5% |
+| With the lead extension, phone restarted daily | 0.035% / 0.069% / 0.096% | 27,659 | 0% |
+
+With a fixed lead a 2G phone misses 25 of 1,000 slots, its account pays in the slot after each, and that identifies it. The first run of the audit lacked the extension, because that was private to the client. It is now in `route`, and both use it.
+
+**Retracing removes a chance and adds one.** A malicious exit used to have two draws at a malicious middle, forward and back, and now has one. But idle phones now lose fewer replies to malicious middles, so forcing one phone to change entry stands out more. At a limit of 30 losses it gains nothing (725 phones left against 732). At 12 the first guess is right for 11.5% of the accounts.
+
+| mistake | correction |
+|---|---|
+| The report showed 58,672 phones beside a first guess that was right for 94% of the accounts. A malicious entry is scored only on its own phones, but its belief kept the other 59,250 at full weight. | Its prior is its own phones. The verdict follows the first guess, and the set is at most two once half of those are right. |
+| I first capped the median set at 1 / first guess for any share. It then showed 49 phones where one account in eight was identified and the others had thousands. | Below 50% the cap applies only to the worst account. |
+| A frame counted as sent only if it was acknowledged. On 2G both acknowledgements of a coded frame are lost in 0.25% of the slots, so the attack ruled out phones that had sent. | Any later datagram from the entry counts. |
+| The checker's size rule ignored datagrams under 1,024 B, which would have been every new frame. | It covers everything over 100 B but handshakes and lookups. |
