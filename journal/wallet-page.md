@@ -30,6 +30,11 @@ later and lands on the next page. The idempotency key did nothing against that, 
 | Cover each new page for 500 ms | It also drops a deliberate tap elsewhere. Kept for browsers without script. |
 | **Ignore a tap within 500 ms and 60 px of the last one, across pages** | Chosen. A control that appears on a slow page or by a live update is also ignored for 350 ms. |
 
+The 60 px rule failed once in about ten browser runs: after a double tap the buyer was one page too far. The likely cause
+is that the second tap was scaled by the new page's provisional zoom (360/980), which puts it on exactly that button; six
+traced runs did not reproduce it. A closing keyboard also moves the viewport, so on a new page a touch is now ignored
+wherever it lands.
+
 Cancelling and repeating a payment also take two different controls, and the server checks the repeat. The browser tests
 now tap every control twice, with touch events 100, 175 or 250 ms apart. A screenshot showed such a second tap on "Yes,
 pay" under a duplicate warning. With the guard removed, the test fails where a double tap opens and closes the cancel section.

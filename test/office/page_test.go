@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/xuri/excelize/v2"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -153,7 +154,9 @@ func TestEndToEndWalletPage(t *testing.T) {
 	p.enterPayment(shop, "12.5")
 	p.waitForText("pay-repeat", "the same payment before")
 
-	p.tapTwice("#signal")
+	// A second tap that lands elsewhere on the new page, here on "Pay a list", is ignored too.
+	x, y := p.findCentre("#signal")
+	requireNoError(t, chromedp.Do(p.ctx, chromedp.Sleep(readingTime), chromedp.TapXY(x, y), chromedp.Sleep(doubleTapGaps[2]), chromedp.TapXY(screenWidth/2, 140), chromedp.Sleep(readingTime)))
 	p.waitForText("more", "packets answered", "kB since start")
 	p.tapTwice("#list")
 	p.chooseFile(m.writeWorkbook("list.xlsx", map[string][][]any{

@@ -9,7 +9,7 @@
   const SLOW_PAGE_MS = 3000;
   const CONTROLS = "a, button, summary, .check, .upload";
 
-  /** @typedef {{x: number, y: number, time: number, page: number}} Tap */
+  /** @typedef {{x: number, y: number, time: number, page: number, isTouch: boolean}} Tap */
 
   let shownAt = Date.now();
   let changedAt = 0;
@@ -29,9 +29,12 @@
   const isSecondTap = (event) => {
     const now = Date.now();
     if (now - changedAt < SETTLE_MS) return true;
-    if (!lastTap || Math.hypot(event.clientX - lastTap.x, event.clientY - lastTap.y) > TAP_DISTANCE_PX) return false;
+    if (!lastTap) return false;
+    const isNewPage = lastTap.page !== performance.timeOrigin;
+    // On a touch screen the zoom and the keyboard can change with the page, so positions do not compare.
+    const isNear = (isNewPage && lastTap.isTouch) || Math.hypot(event.clientX - lastTap.x, event.clientY - lastTap.y) <= TAP_DISTANCE_PX;
     const elapsed = Math.abs(now - lastTap.time);
-    return elapsed < TAP_INTERVAL_MS || (lastTap.page !== performance.timeOrigin && elapsed < SLOW_PAGE_MS && now - shownAt < SETTLE_MS);
+    return isNear && (elapsed < TAP_INTERVAL_MS || (isNewPage && elapsed < SLOW_PAGE_MS && now - shownAt < SETTLE_MS));
   };
 
   // Preventing mousedown keeps the second tap from focusing a field.
@@ -54,7 +57,7 @@
     } else {
       return;
     }
-    lastTap = { x: event.clientX, y: event.clientY, time: Date.now(), page: performance.timeOrigin };
+    lastTap = { x: event.clientX, y: event.clientY, time: Date.now(), page: performance.timeOrigin, isTouch: event.pointerType !== "mouse" };
     try {
       sessionStorage.setItem("lastTap", JSON.stringify(lastTap));
     } catch {
