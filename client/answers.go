@@ -194,6 +194,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 		w.applyReceivedPage(packet, page)
 	}
 	if !w.applySentPage(packet, proven) && packet != 0 {
+		w.checkByCount(statement)
 		w.startScan(packet, proven, nil)
 	}
 	return nil

@@ -86,6 +86,8 @@ type transactionRecord struct {
 	Cancel ledger.Transaction `json:"cancel,omitempty"`
 	// Superseded holds the earlier values of Signed and Cancel, from before the account's key was replaced.
 	Superseded []ledger.Transaction `json:"superseded,omitempty"`
+	// IsUnchecked marks a transaction that was signed while the wallet might be an older copy.
+	IsUnchecked bool `json:"unchecked,omitempty"`
 	// Spans lists the rows that are the outputs of Signed, in order.
 	Spans []rowSpan `json:"spans"`
 }

@@ -22,6 +22,38 @@ type foreignEntry struct {
 	offset int
 }
 
+func (w *wallet) mayBeOlderCopy() bool {
+	return !w.isLatestCopy && (w.needsCheck || w.queries.scan != nil)
+}
+
+// mayBePaid reports whether a later copy of the Store may have paid queued rows of source without the wallet's knowledge.
+func (w *wallet) mayBePaid(source *payment) bool { return source.isLoaded && w.mayBeOlderCopy() }
+
+// checkByCount ends the check without a scan if the unexplained entries are as many as the wallet's open
+// transactions whose numbers are used. A later copy would have needed a further number to pay a queued row.
+func (w *wallet) checkByCount(statement *ledger.Statement) {
+	count, window := w.account.Base.Count+uint64(len(w.account.Settled)), statement.Sequences
+	for _, transaction := range w.transactions {
+		sequence := transaction.Sequence
+		if !transaction.IsUnchecked && sequence < window.End && sequence+ledger.WindowSize >= window.End && !window.IsOpen(sequence) {
+			count++
+		}
+	}
+	if count == statement.Sent.Count && count == w.account.ProvenCount {
+		w.needsCheck, w.isLatestCopy = false, true
+		w.finishCancelled()
+	}
+}
+
+// finishCancelled cancels the queued rows that Cancel had to leave open.
+func (w *wallet) finishCancelled() {
+	for _, entry := range w.open {
+		if entry.CancelRequested && !w.mayBePaid(entry) {
+			w.changeRows(entry, StatusQueued, StatusCancelled)
+		}
+	}
+}
+
 // applyForeign recognises or holds the queued rows that entries may have paid.
 func (w *wallet) applyForeign(entries []foreignEntry) {
 	var unknown []ledger.SentEntry

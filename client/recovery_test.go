@@ -125,6 +125,44 @@ func TestReopenedWalletPaysOrCancelsDespiteAnotherPhonesSinglePayments(t *testin
 	})
 }
 
+func TestReopenedWalletSignsWithoutWaitingForAScanOfItsOwnTransactions(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		for number := range 60 {
+			// The wallet cannot guess this outcome.
+			phone.signCode(fmt.Sprint(number), Output{accountCount, 1}, "")
+		}
+		phone.pay("queued", Output{1, 5})
+		var signed []ledger.Transaction
+		for _, transaction := range phone.wallet.transactions {
+			signed = append(signed, transaction.Signed)
+		}
+		n.execute(signed...)
+		phone.config.Offline = false
+		phone.start().waitForStatus("queued", StatusConfirmed, 5*slotLength)
+		phone.waitForStatus("0", StatusRejected, recoveryTimeout)
+	})
+}
+
+func TestCodeOfAnOlderCopyDoesNotMaskWhatALaterOnePaid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		n.advanceToOffset(time.Second)
+		phone.pay("list", buildList(80, 1000)...)
+		backup := phone.copyStore()
+		phone.waitForStatus("list", StatusConfirmed, settleTimeout)
+		phone.config.Offline = true
+		phone.restore(backup).signCode("code", Output{1, 5}, "")
+		phone.config.Offline = false
+		phone.start().waitForStatus("code", StatusCancelled, recoveryTimeout)
+		phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
+		n.expectSpent(0, 80*1000)
+		if phone.wallet.isLatestCopy {
+			n.t.Error("the wallet took the later copy's transaction for its code")
+		}
+	})
+}
+
 func TestWalletRestoredFromItsPhraseShowsWhatTheLostPhonePaid(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		lost, restored := n.connectPhone(0, lossless), n.newPhone(0, lossless)

@@ -149,13 +149,18 @@ func (w *wallet) inferEntries(end ledger.Checkpoint) []ledger.SentEntry {
 	return entries
 }
 
-// listLikelyEntries returns the entries that the transaction's versions have if every row is confirmed.
+// listLikelyEntries returns the entries that the transaction's versions have if every row is confirmed,
+// and that of a single payment that exceeds the balance.
 func (t *transactionRecord) listLikelyEntries() (entries []ledger.SentEntry) {
 	for _, version := range t.listVersions() {
 		entry, _ := ledger.NewSentEntry(version, nil) // Every version was signed or checked by this wallet.
 		if entries = append(entries, entry); !version.IsPacked() {
 			entries = append(entries, ledger.SentEntry{Sequence: t.Sequence, ID: entry.ID, IsFormat1: true})
 		}
+	}
+	if t.countRows() == 1 {
+		rejected, _ := ledger.NewSentEntry(t.Signed, ledger.SummarizeOutcomes([]ledger.Outcome{ledger.OutcomeInsufficientFunds}))
+		entries = append(entries, rejected)
 	}
 	return entries
 }
@@ -297,12 +302,7 @@ func (w *wallet) advanceBase(packet uint64, proven *provenPage) bool {
 	}
 	w.applyForeign(foreign)
 	// A code may be old, so it cannot show that nothing has happened since.
-	if w.needsCheck = w.needsCheck && packet == 0; !w.needsCheck {
-		for _, entry := range w.open {
-			if entry.CancelRequested {
-				w.changeRows(entry, StatusQueued, StatusCancelled)
-			}
-		}
-	}
+	w.needsCheck = w.needsCheck && packet == 0
+	w.finishCancelled()
 	return true
 }

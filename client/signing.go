@@ -36,11 +36,6 @@ func listQueuedRows(payments []*payment) iter.Seq2[*payment, int] {
 	}
 }
 
-// mayBePaid reports whether a later copy of the Store may have paid queued rows of source without the wallet's knowledge.
-func (w *wallet) mayBePaid(source *payment) bool {
-	return source.isLoaded && (w.needsCheck || w.queries.scan != nil)
-}
-
 func (w *wallet) canSign(source *payment) bool {
 	return !source.CancelRequested && source.firstPacket <= w.lastPacket && !w.mayBePaid(source)
 }
@@ -117,7 +112,7 @@ func (d *draft) addRow(source *payment, rowIndex int) {
 
 // addTransaction signs a draft that has the next sequence number.
 func (w *wallet) addTransaction(planned *draft, isCode bool) *transactionRecord {
-	transaction := &transactionRecord{Sequence: planned.contents.Sequence, Spans: planned.spans}
+	transaction := &transactionRecord{Sequence: planned.contents.Sequence, Spans: planned.spans, IsUnchecked: w.mayBeOlderCopy()}
 	w.transactions, w.account.NextSequence = append(w.transactions, transaction), transaction.Sequence+1
 	w.signTransaction(transaction, &planned.contents, isCode)
 	return transaction

@@ -63,8 +63,10 @@ type wallet struct {
 	transactions []*transactionRecord // by sequence number
 	// needsCheck makes the wallet query its sent history until it has accounted for every entry.
 	needsCheck bool
-	foreign    []ledger.SentEntry // the latest entries that the wallet did not sign
-	carrier    carrierState
+	// isLatestCopy is set once a statement has shown that no other copy has signed since this one was stored.
+	isLatestCopy bool
+	foreign      []ledger.SentEntry // the latest entries that the wallet did not sign
+	carrier      carrierState
 
 	outbox       outbox.Outbox
 	lastPacket   uint64
