@@ -160,19 +160,26 @@ func TestInvalidProposalCostsOneRound(t *testing.T) {
 		"tail":         func(p *protocol.Proposal) { p.Tail = []byte{255} },
 		"stripe count": func(p *protocol.Proposal) { p.StripeCount = protocol.MaxStripeCount },
 	} {
-		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 7)
-			n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
-				if proposal, isProposal := message.(*protocol.Proposal); isProposal && proposal.Round == 0 {
-					corrupt(proposal)
+		// The smaller block travels in the proposal. The larger is a stream, which marks its own end and needs neither
+		// the tail nor the stripe count.
+		for _, paymentCount := range []int{4, testAccountCount} {
+			t.Run(fmt.Sprint(name, " ", paymentCount), func(t *testing.T) {
+				n, expectedRound := startNetwork(t, 7), int32(1)
+				if paymentCount == testAccountCount && (name == "tail" || name == "stripe count") {
+					expectedRound = 0
 				}
-				return true
-			}
-			n.submitPayments(4, 1)
-			n.runToHeight(1, 2*slotLength)
-			n.requireLastCommit(1, slotLength)
-			n.requireExecuted()
-		})
+				n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+					if proposal, isProposal := message.(*protocol.Proposal); isProposal && proposal.Round == 0 {
+						corrupt(proposal)
+					}
+					return true
+				}
+				n.submitPayments(paymentCount, 1)
+				n.runToHeight(1, 2*slotLength)
+				n.requireLastCommit(expectedRound, slotLength)
+				n.requireExecuted()
+			})
+		}
 	}
 }
 

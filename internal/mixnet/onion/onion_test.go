@@ -67,6 +67,27 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
+// Cover has a constant body, and a constant byte would show an observer where its padding or its layers lie.
+func TestNoByteIsConstantOnAnyLink(t *testing.T) {
+	const sampleCount = 16
+	var samples [sampleCount][4][]byte
+	for index := range samples {
+		packet := must(NewEnvelope(testRoute, rand.Reader)).Seal(make([]byte, len(testBody)))
+		outer := unwrapLayer(middleKey, testRoute.Label, slices.Clone(packet))
+		reply := unwrapLayer(exitKey, testRoute.Label, slices.Clone(outer.Content)).ReplyKey.Seal(make([]byte, len(testBody)))
+		masked := slices.Clone(reply)
+		outer.ReplyKey.Mask(masked)
+		samples[index] = [...][]byte{packet, outer.Content, reply, masked}
+	}
+	for link, first := range samples[0] {
+		for offset := range first {
+			if !slices.ContainsFunc(samples[1:], func(sample [4][]byte) bool { return sample[link][offset] != first[offset] }) {
+				t.Fatalf("link %d: byte %d is constant", link, offset)
+			}
+		}
+	}
+}
+
 func TestFirstMixDropsEveryAlteration(t *testing.T) {
 	packet := must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)
 	layers := []*Layer{{Label: Label{78, true}, Packet: packet}, {Label: Label{77, false}, Packet: packet}}
