@@ -9,7 +9,7 @@ import (
 
 const (
 	// rowsPerPacket is the number of rows of the largest usual size that fit a packet.
-	rowsPerPacket = 70
+	rowsPerPacket = 80
 	// commitAllowance is the usual time from the hand-off to the slot's frame.
 	commitAllowance = 2000 * time.Millisecond
 )
