@@ -74,6 +74,8 @@ Wall time on a shared 32-core VM, three runs each, so noisy.
 
 ## Limits
 
+A [second reading](second-reading.md) found three more ways to certify conflicting blocks. Two are closed, and one is an assumption.
+
 The intact third intersects a lost quorum in as little as one validator, so its honesty is assumed. No rule can do better: the others
 have forgotten. With less than a third intact, or a third of the keys lost, there is no restart and no flag to force one. The
 simulator does not draw restarts, so no test combines one with faulty validators.

@@ -55,6 +55,8 @@ Writing the proof down step by step found more:
 The extended simulator then found a third way to drop a witness, in one of 20,000 seeds. A replica ignores an ID for 2 s after it passes to another key, and replaying the block log
 at a start triggered that too. The new member's reply, with the only witness, was discarded. Replay no longer ignores anybody, and the witnesses of an ignored sender are still read.
 
+A [second reading](second-reading.md) compared the proof with the code.
+
 ## Exhaustive search
 
 A model in another language would have repeated the first mistake: the argument was right, and the code was not the argument. So the search runs the production `Signer`.

@@ -1,0 +1,74 @@
+# A second reading of the guard, the restart and the changed tests
+
+A language model that had written none of this code did the reading. No person has reviewed it.
+
+## Problem
+
+The first guard had a correct argument and code that differed from it. The restart was new, and its random test never loses a disk
+once approvals have begun. Many fault tests changed together with the protocol that they test.
+
+## The guard: no fork found
+
+| step of the proof in consensus.md | code | result |
+|---|---|---|
+| Only a trusted validator signs, after a durable write | `MaySign`, `Save`, `SignVote`; a failed write leaves `isDirty` set | Holds |
+| 1. A vote above `c` needs a certificate of `c` | `SignVote` requires the height after the tip | Holds for votes. **Not for approvals**: a plan precommits `h + 2` before `h + 1` is certified |
+| 2. Two quorums of one roster | `hasPassedHorizons` sums over `SigningRoster`, by key, and waits if a snapshot left it unknown | Holds |
+| 3. The reply follows the precommit | The nonce is random for each process; only `DiskTrusted` replies count, and the first such reply is final | Holds |
+| 4. The horizon exceeds a precommit | `AnswerProbe`: the tip, the record's height, its lock; `handleProbe` adds the fence | Holds, also when damage has put the tip below the record |
+| A witness cannot be forged or dropped | `verifyWitness`, `extractWitnesses`; every replayed or fetched certificate passes `SetTip` | Holds |
+
+Two things are weaker than they read.
+
+- "Undetected rollback" is defined by what the check saw, so the claim says nothing about how often that happens. Witnesses of the current height live in
+  memory. If all validators restart and one has a copy from earlier in that height, it is trusted and counts against the third.
+- A message names its sender by ID. After an ID changes owner it is ignored for 2 s, which is a timing assumption: a reply of the previous owner
+  that is handled later counts for the new one. It needs a removed validator that still runs, which the assumptions exclude. It was not reproduced.
+
+## The restart: three forks with honest operators
+
+Each was reproduced with four validators and no faulty one.
+
+| sequence | cause | result |
+|---|---|---|
+| Attempt 1: 0 and 1 sign X. Attempt 2: 2 and 3 sign Z. Attempt 3: 3 gives a partial approval of Y, and the others sign it. Attempt 4: 3 signs X. Both X and Y have three precommits. | A precommit does not name its attempt. Validator 3 had to rule out only its own Z, although its partial approval had let 0 and 1 leave X. | Fixed: a validator that changes plans rules out every block that the approvals list. `TestPrecommitsOfSeveralAttemptsCertifyOnlyOneRestart` |
+| A restart completes and the chain goes on without 1. Then 2 and 3 are wiped, reach only 1, and their operators approve the old file with the old approvals. They vote again at heights that they have forgotten. | An approval is not fresh, and approving the last block released the guard. | Fixed: an intact approver must also have answered this process's probe. `TestOldApprovalsDoNotReleaseLostDisks` |
+| 0, 2 and 3 sign X, and only 2 saves it. 2 and 3 are wiped and approve Y, truthfully listing no earlier precommit. That releases 0, and Y is saved at the same height. | An approval is on one disk and has no witness. | **Now an assumption**, in the operator guide and in the refusal's text. |
+
+The first fix suffices because the last validator to change plans has seen a third that signed something else, and none of that third can change later.
+Putting the attempt into the signed round would also do, but the round is in the restart block's header and in every verifier.
+
+Three cures of the third were rejected on paper.
+
+| cure | why not |
+|---|---|
+| Count only intact disks as evidence | With two of four wiped, one operator who signs a plan that a locked validator refuses halts the chain for good. The intact validators cannot tell that state from the fork's. |
+| Count a disk that was already lost when the first plan was signed | It may have signed earlier still, and been wiped in between. |
+| Keep approvals beside the keys | It helps only when `data/` alone is lost. |
+
+A variant needs one faulty validator and only one plan: an approver of `h + 1` and `h + 2` is wiped, is released at `h + 1` by peers that approve after
+their replies, and votes at `h + 2`. It was not reproduced, and the same assumption covers it. After both fixes 1,500 seeds of the random test still complete a restart.
+
+## Tests and rules that changed since 8338c1c
+
+"Old value" means that the earlier limit or workload was run on the new code. `test/faults/*.toml` and its runner are unchanged.
+
+| change | old value | verdict |
+|---|---|---|
+| Mesh restart: 250 to 400 ms | Fails in 2 of 30 runs; 300 ms passes all | Justified: the challenge against replays adds a round trip, of 128 ms there |
+| Invalid proposal: 64 to 4 payments | Two of four cases commit in round 0, rightly: a stream ignores the tail and the stripe count | **Weaker**, since no streamed block had a false header any more. It now runs both sizes |
+| `TestNoByteIsConstantOnAnyLink` deleted with the old onion | | **Weaker.** Written again; it passes |
+| The simulator signed only format 1 payments | | **A gap.** It now signs both; 1,500 seeds pass |
+| Withheld shards: silent relays in place of stopped ones | No repair is needed | Justified: a stopped validator is no longer chosen as a relay |
+| Spare shards: 8 to 10 lists | Passes | As strict |
+| Mix timing: 10 to 25 ms | The slot frame is 15 ms late | Justified: slot frames are paced. The wider margin also applies to departures, which do not need it |
+| Identical uplinks: at least 60 to 40 datagrams; equal probe draws | Fails on the count alone | Justified: beacon and reply are one frame. The comparison is unchanged |
+| Suspicion within 3.1 s, not 3 s, of a failure 3 s earlier in the slot | | The deadline is earlier in the slot, and the delay 0.1 s longer; it follows the new heartbeat times |
+| 5 single payments in a packet, not 7; at most 256 shards | | Follow the formats |
+| Link budget | | Stricter |
+| Simulator: a sequence number once, in place of in order | | Justified by the window. The simulator does not check the window's bound; `state.TestSequenceNumbersExecuteOnceInAnyOrderWithinTheWindow` does |
+| Simulator: no liveness once a third is stale; rollbacks classified by the replies received | | Stricter: such runs were not drawn before, and every rollback beside another fault was excused |
+| Mutations: 1,000 to 30,000 seeds | | A larger search for more and rarer mutations; it stops at the first detection |
+| `send_rate`: 1.03 onions a slot under `slotted`, not 1.17 | | Follows the parameters; the upper limit fell with it |
+| `packet_size` exempts the handshake's and the lookup's sizes | | As before, when all under 1,024 B was exempt; now only two sizes and 100 B |
+| `missed_deadline` counts from `handed_ms` for a code that the benchmark held back | | Justified: no client knew of it. It cannot apply to a direct payment |
