@@ -36,6 +36,12 @@ func (f *fixture) delayAcrossCrash(senderCount int) {
 	}
 }
 
+// holdCode holds an unconfirmed payment back for heldMs, and delays its report by delayMs.
+func (f *fixture) holdCode(heldMs, delayMs int64) {
+	p := f.findUnconfirmed()
+	p.HandedMs, p.UnconfirmedMs = new(p.OfferedMs+heldMs), new(*p.UnconfirmedMs+delayMs)
+}
+
 func (f *fixture) removePackets(isRemoved func(packet) bool) {
 	f.packets = slices.DeleteFunc(f.packets, isRemoved)
 }
@@ -79,6 +85,8 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 		{"no block after healing", func(f *fixture) { f.blocks = f.blocks[:2] }, []Rule{RuleSlowRecovery}},
 		{"deadline not reported", func(f *fixture) { f.findUnconfirmed().UnconfirmedMs = nil }, []Rule{RuleMissedDeadline}},
 		{"deadline reported late", func(f *fixture) { *f.findUnconfirmed().UnconfirmedMs += 2000 }, []Rule{RuleMissedDeadline}},
+		{"held code reported 60 s after its release", func(f *fixture) { f.holdCode(2000, 2000) }, nil},
+		{"held code reported 62 s after its release", func(f *fixture) { f.holdCode(2000, 4000) }, []Rule{RuleMissedDeadline}},
 		{"a crash excuses one phone", func(f *fixture) { f.delayAcrossCrash(1) }, nil},
 		{"a crash does not excuse two", func(f *fixture) { f.delayAcrossCrash(2) }, []Rule{RuleMissedDeadline}},
 		{"no outcome", func(f *fixture) { p := f.findUnconfirmed(); p.Status, p.FinalMs = record.StatusUnconfirmed, nil }, []Rule{RuleNoOutcome}},

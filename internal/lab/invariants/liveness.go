@@ -1,6 +1,9 @@
 package invariants
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	recoveryLimitMs = 15_000
@@ -92,12 +95,14 @@ func checkDeadlines(r *evidence, report *Report) {
 			}
 			toldMs = min(toldMs, *p.UnconfirmedMs)
 		}
+		// No client knows of a code while the benchmark holds it back.
+		startMs := *cmp.Or(p.HandedMs, &p.OfferedMs)
 		switch {
-		case toldMs <= p.OfferedMs+deadlineMs+clockToleranceMs:
-		case toldMs <= extendDeadline(p.OfferedMs, crashes)+clockToleranceMs:
+		case toldMs <= startMs+deadlineMs+clockToleranceMs:
+		case toldMs <= extendDeadline(startMs, crashes)+clockToleranceMs:
 			excusedSenders[p.GetSendingPhone()] = true
 		default:
-			report.addViolationf(RuleMissedDeadline, "%v had no status for %d ms, expected at most %d", p, toldMs-p.OfferedMs, deadlineMs)
+			report.addViolationf(RuleMissedDeadline, "%v had no status for %d ms, expected at most %d", p, toldMs-startMs, deadlineMs)
 		}
 	}
 	crashCount := 0

@@ -35,19 +35,27 @@ type receipt struct {
 // offerCode has the payer sign the payment of the given index, and hands the code to a carrier. A payer that is
 // crashed, or has too many open codes, does that later.
 func (w *worker) offerCode(payer *phone, index int) error {
-	if len(payer.heldCodes) >= maxHeldCodes && payer.crashCount == 0 {
+	switch {
+	case len(payer.heldCodes) == 0 && payer.canSignCode():
+		return w.handOverCode(payer, index)
+	case len(payer.heldCodes) >= maxHeldCodes && payer.crashCount == 0:
 		return payer.offer(w.outcomes.buildOrder(index))
 	}
 	payer.heldCodes = append(payer.heldCodes, index)
-	return w.releaseCodes(payer)
+	return nil
+}
+
+func (p *phone) canSignCode() bool {
+	return p.crashCount == 0 && (len(p.openCodes) == 0 || p.orderCount-p.openCodes[0].ordinal < maxCodeDistance)
 }
 
 func (w *worker) releaseCodes(payer *phone) error {
-	for len(payer.heldCodes) > 0 && payer.crashCount == 0 && (len(payer.openCodes) == 0 || payer.orderCount-payer.openCodes[0].ordinal < maxCodeDistance) {
+	for len(payer.heldCodes) > 0 && payer.canSignCode() {
 		index := payer.heldCodes[0]
 		payer.heldCodes = payer.heldCodes[1:]
+		w.outcomes.recordRelease(index)
 		if err := w.handOverCode(payer, index); err != nil {
-			return fmt.Errorf("carry a payment of phone %d: %w", payer.config.Credentials.Account, err)
+			return err
 		}
 	}
 	return nil
@@ -64,7 +72,7 @@ func (w *worker) handOverCode(payer *phone, index int) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("phone %d refused to sign a code: %w", payer.config.Credentials.Account, err)
 	}
 	id := signed.Rows[0].TransactionID
 	w.outcomes.recordCarrier(index, id, carrier.config.Credentials.Account)
@@ -72,8 +80,10 @@ func (w *worker) handOverCode(payer *phone, index int) error {
 	payer.openCodes = append(payer.openCodes, openCode{index, payer.orderCount})
 	payer.orderCount++
 	carrier.carriedCount++
-	_, err = carrier.client.Carry(signed.Code)
-	return err
+	if _, err := carrier.client.Carry(signed.Code); err != nil {
+		return fmt.Errorf("phone %d refused to carry a code: %w", carrier.config.Credentials.Account, err)
+	}
+	return nil
 }
 
 // drawCarrier returns another phone of this worker that its schedule has online, or nil. Drawing among all

@@ -86,6 +86,13 @@ func (t *outcomeTable) recordUpdate(update client.Payment) {
 	}
 }
 
+// recordRelease notes that a code that was held back is handed to a client now.
+func (t *outcomeTable) recordRelease(index int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.outcomes[index].HeldMs = time.Since(t.loadStart).Milliseconds() - t.payments[index].OfferedMs
+}
+
 func (t *outcomeTable) recordCarrier(index int, transactionID string, carrier uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -53,6 +53,8 @@ type Outcome struct {
 	LatencyMs       int64
 	// OverdueMs is the time from the arrival to the first report of a missed deadline, or 0.
 	OverdueMs int64
+	// HeldMs is the time for which the payment's code was held back, or 0.
+	HeldMs int64
 	// Carrier is set if IsCarried.
 	IsCarried bool
 	Carrier   uint32
@@ -69,6 +71,9 @@ func (o Outcome) Describe(offered workload.Payment, link string) record.Payment 
 	}
 	if o.TransactionID != "" {
 		payment.TransactionID = new(o.TransactionID)
+	}
+	if o.HeldMs != 0 {
+		payment.HandedMs = new(offered.OfferedMs + o.HeldMs)
 	}
 	if o.IsCarried {
 		payment.Carrier = new(o.Carrier)
