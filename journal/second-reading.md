@@ -55,7 +55,7 @@ their replies, and votes at `h + 2`. It was not reproduced, and the same assumpt
 
 | change | old value | verdict |
 |---|---|---|
-| Mesh restart: 250 to 400 ms | Fails in 2 of 30 runs; 300 ms passes all | Justified: the challenge against replays adds a round trip, of 128 ms there |
+| Mesh restart: 250 to 400 ms | Fails in 13 of 30 runs; 300 ms passes all | Justified: the challenge against replays adds a round trip, of 128 ms there |
 | Invalid proposal: 64 to 4 payments | Two of four cases commit in round 0, rightly: a stream ignores the tail and the stripe count | **Weaker**, since no streamed block had a false header any more. It now runs both sizes |
 | `TestNoByteIsConstantOnAnyLink` deleted with the old onion | | **Weaker.** Written again; it passes |
 | The simulator signed only format 1 payments | | **A gap.** It now signs both; 1,500 seeds pass |
@@ -63,7 +63,7 @@ their replies, and votes at `h + 2`. It was not reproduced, and the same assumpt
 | Spare shards: 8 to 10 lists | Passes | As strict |
 | Mix timing: 10 to 25 ms | The slot frame is 15 ms late | Justified: slot frames are paced. The wider margin also applies to departures, which do not need it |
 | Identical uplinks: at least 60 to 40 datagrams; equal probe draws | Fails on the count alone | Justified: beacon and reply are one frame. The comparison is unchanged |
-| Suspicion within 3.1 s, not 3 s, of a failure 3 s earlier in the slot | | The deadline is earlier in the slot, and the delay 0.1 s longer; it follows the new heartbeat times |
+| Suspicion within 3.1 s, not 3 s, of a failure 3 s earlier in the slot | | Justified: the heartbeat moved to the middle of the slot, and the deadline from its end to 2.9 s before it |
 | 5 single payments in a packet, not 7; at most 256 shards | | Follow the formats |
 | Link budget | | Stricter |
 | Simulator: a sequence number once, in place of in order | | Justified by the window. The simulator does not check the window's bound; `state.TestSequenceNumbersExecuteOnceInAnyOrderWithinTheWindow` does |
