@@ -87,6 +87,21 @@ func TestCarriedSaleAndBalanceQuery(t *testing.T) {
 	})
 }
 
+func TestRestoredWalletListsWhatTheLostOnePaid(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		lost := n.OpenPhone(0)
+		n.ConfirmPayment(lost, "rent", 1, 70)
+		must(0, lost.Close())
+		restored := openFundedWallet(t, n, 0)
+		restored.unlocked.Credentials.Restored = true
+		must(0, restored.Start(nil))
+		n.WaitUntil("the lost phone's payment", func() bool { return must(restored.ListOtherPayments()) != "[]" })
+		if others := decodeJSON[[]client.OtherPayment](restored.ListOtherPayments()); len(others) != 1 || others[0].Row.Amount != 70 {
+			t.Errorf("other payments = %+v", others)
+		}
+	})
+}
+
 func TestListReceiptsAndHistoryWhileStopped(t *testing.T) {
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		payer := openFundedWallet(t, n, 0)

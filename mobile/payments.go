@@ -48,6 +48,14 @@ func (w *Wallet) ListPayments() (string, error) {
 	return encodeResult(callSession(w, false, func(s *wallet.Session) ([]client.Payment, error) { return s.Client.ListPayments(), nil }))
 }
 
+// ListOtherPayments returns a JSON array of client.OtherPayment, newest first: what other phones or copies of this
+// wallet have paid. Show it after a restore and beside a held payment.
+func (w *Wallet) ListOtherPayments() (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) ([]client.OtherPayment, error) {
+		return append([]client.OtherPayment{}, s.Client.ListOtherPayments()...), nil
+	}))
+}
+
 // ListIncoming returns a JSON array of client.IncomingPayment, newest first. The balance's incoming_time is its age.
 func (w *Wallet) ListIncoming() (string, error) {
 	return encodeResult(callSession(w, false, func(s *wallet.Session) ([]client.IncomingPayment, error) {

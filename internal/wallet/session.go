@@ -21,6 +21,7 @@ type Client interface {
 	ResolveHeld(key string, payAgain bool) (client.Payment, error)
 	GetPayment(key string) (client.Payment, error)
 	ListPayments() []client.Payment
+	ListOtherPayments() []client.OtherPayment
 	FindMatchingList(outputs []client.Output) (client.ListMatch, bool)
 	ExportReceipts(key string) ([][]byte, error)
 	RequestIncoming() error
@@ -146,12 +147,15 @@ type Snapshot struct {
 	Payments    []client.Payment         `json:"payments"`
 	Incoming    []client.IncomingPayment `json:"incoming"`
 	Sales       []Sale                   `json:"sales,omitempty"`
+	// OtherPayments were made by other phones or copies of this wallet.
+	OtherPayments []client.OtherPayment `json:"other_payments,omitempty"`
 }
 
 // GetSnapshot returns the wallet's current state.
 func (s *Session) GetSnapshot() Snapshot {
 	snapshot := s.GetOverview()
 	snapshot.Payments, snapshot.Incoming, snapshot.Sales = s.Client.ListPayments(), s.Client.ListIncoming(), s.ListSales()
+	snapshot.OtherPayments = s.Client.ListOtherPayments()
 	return snapshot
 }
 

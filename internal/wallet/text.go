@@ -47,6 +47,13 @@ func (s Snapshot) FormatActivity() string {
 	for _, payment := range s.Payments {
 		text.WriteString(FormatPayment(s.Summarize(payment)))
 	}
+	for _, other := range s.OtherPayments {
+		if other.Row == nil {
+			fmt.Fprintf(&text, "From another copy of this wallet: transaction %s\n", other.TransactionID)
+		} else {
+			fmt.Fprintf(&text, "From another copy of this wallet: %s", s.FormatRows([]client.Row{*other.Row}))
+		}
+	}
 	for _, sale := range s.Sales {
 		text.WriteString(s.FormatSale(sale))
 	}

@@ -156,7 +156,9 @@ func TestEndToEndWalletPage(t *testing.T) {
 
 	// A second tap that lands elsewhere on the new page, here on "Pay a list", is ignored too.
 	x, y := p.findCentre("#signal")
-	requireNoError(t, chromedp.Do(p.ctx, chromedp.Sleep(readingTime), chromedp.TapXY(x, y), chromedp.Sleep(doubleTapGaps[2]), chromedp.TapXY(screenWidth/2, 140), chromedp.Sleep(readingTime)))
+	requireNoError(t, chromedp.Do(p.ctx, chromedp.Sleep(readingTime)))
+	p.tapAt(x, y, doubleTapGaps[2])
+	p.tapAt(screenWidth/2, 140, readingTime)
 	p.waitForText("more", "packets answered", "kB since start")
 	p.tapTwice("#list")
 	p.chooseFile(m.writeWorkbook("list.xlsx", map[string][][]any{

@@ -4,6 +4,8 @@ package office_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"image"
 	"image/draw"
@@ -14,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 )
 
@@ -96,7 +99,26 @@ func (p *phone) tapTwice(selector string) {
 	requireNoError(p.t, chromedp.Do(p.ctx, chromedp.Sleep(readingTime)))
 	x, y := p.findCentre(selector)
 	p.tapCount++
-	requireNoError(p.t, chromedp.Do(p.ctx, chromedp.TapXY(x, y), chromedp.Sleep(doubleTapGaps[p.tapCount%len(doubleTapGaps)]), chromedp.TapXY(x, y)))
+	p.tapAt(x, y, doubleTapGaps[p.tapCount%len(doubleTapGaps)])
+	p.tapAt(x, y, 0)
+}
+
+// tapAt touches the screen and then pauses. Chromium may never acknowledge a touch that a navigation interrupts, so a
+// missing acknowledgement is no error; the next check of the page shows what the tap did.
+func (p *phone) tapAt(x, y float64, pause time.Duration) {
+	p.t.Helper()
+	const acknowledgementTimeout = 2 * time.Second
+	for _, event := range []input.DispatchTouchEventParams{
+		{Type: input.DispatchTouchEventTypeTouchStart, TouchPoints: []*input.TouchPoint{{X: x, Y: y}}},
+		{Type: input.DispatchTouchEventTypeTouchEnd, TouchPoints: []*input.TouchPoint{}},
+	} {
+		ctx, cancel := context.WithTimeout(p.ctx, acknowledgementTimeout)
+		_, err := chromedp.Call(ctx, input.DispatchTouchEvent, event)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			requireNoError(p.t, err)
+		}
+	}
+	requireNoError(p.t, chromedp.Do(p.ctx, chromedp.Sleep(pause)))
 }
 
 func (p *phone) typeText(name, text string) {

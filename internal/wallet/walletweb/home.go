@@ -15,17 +15,17 @@ const homeRowCount = 3
 
 // historyView holds the lists, newest first.
 type historyView struct {
-	Open       []wallet.Summary // payments without an outcome
-	OpenTotal  uint64           // of their open rows, which the balance may not reflect
-	Payments   []wallet.Summary
-	Incoming   []client.IncomingPayment
-	Sales      []wallet.Sale // with a scanned code
-	IsComplete bool
+	Open      []wallet.Summary // payments without an outcome
+	OpenTotal uint64           // of their open rows, which the balance may not reflect
+	Payments  []wallet.Summary
+	Incoming  []client.IncomingPayment
+	Sales     []wallet.Sale // with a scanned code
+	Others    []client.OtherPayment
 }
 
 func (s *Server) buildHistory(limit int) historyView {
 	snapshot := s.session.GetSnapshot()
-	view := historyView{Incoming: snapshot.Incoming[:min(len(snapshot.Incoming), limit)]}
+	view := historyView{Incoming: snapshot.Incoming[:min(len(snapshot.Incoming), limit)], Others: snapshot.OtherPayments[:min(len(snapshot.OtherPayments), limit)]}
 	for _, payment := range slices.Backward(snapshot.Payments) {
 		switch {
 		case !payment.Status.IsFinal():
@@ -55,9 +55,7 @@ func (s *Server) showHome(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *Server) showHistory(writer http.ResponseWriter, request *http.Request) {
-	view := s.buildHistory(client.DefaultMaxQueuedRows)
-	view.IsComplete = true
-	s.renderPage(writer, request, "history", view)
+	s.renderPage(writer, request, "history", s.buildHistory(client.DefaultMaxQueuedRows))
 }
 
 func (s *Server) requestRefresh(writer http.ResponseWriter, _ *http.Request) {

@@ -102,7 +102,8 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 	return list, cmp.Or(wallet.CheckListSize(len(list.Rows)), list.Validate())
 }
 
-// findRepeat returns the earlier payment that order seems to repeat.
+// findRepeat returns the earlier payment that order seems to repeat. One from another copy of the wallet has no
+// key and no time.
 func (s *Server) findRepeat(order wallet.Order) *client.ListMatch {
 	if match, found := s.session.FindEarlierList(order); found {
 		return &match
@@ -114,6 +115,11 @@ func (s *Server) findRepeat(order wallet.Order) *client.ListMatch {
 		isRecent := !earlier.Status.IsFinal() || time.Since(earlier.CreatedAt) < repeatWindow
 		if isRecent && earlier.Key != order.GetKey() && hasOutputs(earlier, order.Outputs) && wallet.MayHavePaid(earlier) {
 			return &client.ListMatch{Key: earlier.Key, CreatedAt: earlier.CreatedAt}
+		}
+	}
+	for _, other := range s.session.Client.ListOtherPayments() {
+		if other.Row != nil && other.Row.Output == client.Output(order.Outputs[0]) && !wallet.IsUnpaid(*other.Row) {
+			return new(client.ListMatch)
 		}
 	}
 	return nil

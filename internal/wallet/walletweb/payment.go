@@ -14,8 +14,9 @@ import (
 
 type paymentView struct {
 	wallet.Summary
-	Page        rowPage[client.Row] // unpaid rows first
-	IsRevisited bool                // the user tried to make this payment again
+	Page        rowPage[client.Row]   // unpaid rows first
+	IsRevisited bool                  // the user tried to make this payment again
+	Others      []client.OtherPayment // for a held payment, which may be one of them
 	HasReceipt  bool
 	RetryKey    string // set once the unpaid rows are retried
 }
@@ -40,6 +41,9 @@ func (s *Server) renderPayment(writer http.ResponseWriter, request *http.Request
 		}
 	}
 	view.Page = selectRowPage(request, slices.Concat(unpaid, others))
+	if payment.Status == client.StatusHeld {
+		view.Others = s.session.Client.ListOtherPayments()
+	}
 	if payment.Status.IsFinal() {
 		_, err := s.session.Client.ExportReceipts(payment.Key)
 		retry, _ := s.session.Client.GetPayment(wallet.GetRetryKey(payment.Key)) // The zero value if there is none.

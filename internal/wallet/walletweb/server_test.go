@@ -212,7 +212,14 @@ type holdingClient struct {
 }
 
 func (c *holdingClient) GetPayment(key string) (client.Payment, error) {
+	if key != "rent" {
+		return c.Client.GetPayment(key)
+	}
 	return client.Payment{Key: key, Status: c.status, Rows: []client.Row{{Output: client.Output{Recipient: 1, Amount: 5}, Status: c.status}}}, nil
+}
+
+func (c *holdingClient) ListOtherPayments() []client.OtherPayment {
+	return []client.OtherPayment{{Row: &client.Row{Output: client.Output{Recipient: 2, Amount: 700}, Status: client.StatusConfirmed}}, {}}
 }
 
 func (c *holdingClient) ResolveHeld(key string, payAgain bool) (client.Payment, error) {
@@ -224,7 +231,9 @@ func TestHeldPaymentIsNeverCalledUnpaid(t *testing.T) {
 	for change, expected := range map[string]string{"dismiss": "may have paid it", "pay-again": "about to be sent"} {
 		page := openPage(t, buildOfflineConfig())
 		page.session.Client = &holdingClient{Client: page.session.Client, status: client.StatusHeld}
-		page.openPath("payment?key=rent", "May be paid", `value="`+change+`"`)
+		page.openPath("", "From your other phone", "7.00 XTS")
+		page.reviewPayment(ledger.FormatAccount(2), "7", "before: from your other phone")
+		page.openPath("payment?key=rent", "May be paid", "7.00 XTS", `value="`+change+`"`)
 		if page.submitForm("payment", map[string]string{"change": change}, nil, expected, "0.05 XTS"); page.hasText("no money") || page.hasText(`id="retry"`) {
 			t.Errorf("after %s the page reads:\n%s", change, page.body)
 		}
