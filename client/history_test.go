@@ -63,6 +63,20 @@ func TestEarlierListIsRecognisedInAnyOrderAfterItLeavesTheHistory(t *testing.T) 
 	})
 }
 
+func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone, outputs := n.connectPhone(0, lossless), buildList(250, 1000)
+		for index := 0; index < len(outputs); index += 50 {
+			outputs[index].Recipient = 1<<20 - 1
+		}
+		time.Sleep(2 * slotLength)
+		n.advanceToOffset(0)
+		phone.pay("list", outputs...)
+		phone.waitForStatus("list", StatusConfirmed, 3*slotLength+5*time.Second)
+		n.expectSpent(0, 245*1000)
+	})
+}
+
 func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		payer, online := n.connectPhone(0, lossless), n.connectPhone(1, lossless)

@@ -39,7 +39,7 @@ func (w *wallet) checkByCount(statement *ledger.Statement) {
 			count++
 		}
 	}
-	if count == statement.Sent.Count && count == w.account.ProvenCount {
+	if isLatest := statement.Sent.Count == w.account.ProvenCount; isLatest && count == statement.Sent.Count {
 		w.needsCheck, w.isLatestCopy = false, true
 		w.finishCancelled()
 	}

@@ -1,5 +1,8 @@
 # Confirming transactions in one reply
 
+This is the design of format 1. [salted-account-tree.md](salted-account-tree.md) replaces its tree and answer; the hash chains,
+the pages and the owner's inference remain.
+
 ## Problem
 
 A reply has 836 B for the answer. At 1,048,576 accounts the Merkle path takes 640 B, and sealing to the account's key takes

@@ -21,7 +21,7 @@ the same uplink sizes and times from all three.
 Rows stay unsigned until a packet has room for them. A backlog then merges into one transaction at about 5 B a row, where a
 single payment takes about 82 B, and an unsigned row can be cancelled without the ledger. The cost is that payments can share a
 transaction. Cancelling one of them cancels the transaction, and the others are signed again after the proof, and a receipt
-shows them all.
+must hide the other rows, which is why a sent entry commits to each row under its own blinding.
 
 ## Filling a packet
 
@@ -47,6 +47,33 @@ A failed commit may or may not be durable. The wallet stops signing until it is 
 the caller's retry safe. A test fails each of a payment's commits, both applied and not applied, and checks the ledger's
 total. `Cancel` is the one change that is rolled back in memory: a payment shown as cancelled, and then paid after a restart,
 is the error that makes staff pay twice.
+
+Rewriting everything made a queue quadratic: 1,000 single payments took 2.5 s and 10,000 took 80 s. A log was rejected again, now
+because a torn last frame cannot be told from a damaged one. Above 256 KiB the store keeps later changes in a short stack of
+atomically replaced files, and merges them at intervals. The same queue takes 2.6 s and 18 s (one run each,
+loaded machine). That also made it affordable to keep every idempotency key; the limit of 10,000 had let an old key pay again.
+
+## An older copy of the files
+
+A restored copy signed its queued rows, found the sequence number taken, and signed them again: 3,014 was spent in place of 2,007
+in the test. It also cancelled an "unsigned" payment that had executed.
+
+| option | why not |
+|---|---|
+| Detect the copy from inode numbers or change times | A file system snapshot restores those too. |
+| Derive the nonce from the idempotency key alone | Two phones that both use the key "1" would mistake each other's payments. |
+| Reserve a sequence number in `Pay` | Rules out merging, and with the window a copy that splits a list differently still pays twice. |
+| A flag that makes a transaction execute only above all used numbers | Needs no query, but shows the ledger which wallets have restarted. |
+| Hold every queued payment whenever the account has an unknown transaction | Safe, but asks the user what the wallet can find out. |
+| Check the account, re-sign to recognise, hold the rest (chosen) | A payment that was queued across a restart takes two more slots. |
+
+The nonce is hedged with the device key and the idempotency key, not with fresh randomness, so a copy can reproduce an ID. The first
+version finished a scan of the history before it signed. A fault run with sessions of 30 s showed wallets that never signed, since the
+scan restarted with each session. The check now ends at once if the unexplained entries are as many as the wallet's own open
+transactions with used numbers.
+
+What remains: a transaction of the later copy that is still in flight during the check, behind an unused number, is not seen. Nor is a
+payment recognised that the later copy merged with others and that is entered again by hand.
 
 ## Recovery phrase
 
