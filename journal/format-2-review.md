@@ -68,7 +68,7 @@ from the real client.
 
 Only the first was run; the others come from reading.
 
-- **The pair quota shows an entry which exit a packet chose.** The entry sends the packet, and then exactly one quota of its own to
+- **The pair quota showed an entry which exit a packet chose** (since randomised; see [mix-quotas.md](mix-quotas.md)). The entry sends the packet, and then exactly one quota of its own to
   exit X through the same middle. One reply is missing if and only if the packet went to X (968 against 969 replies with 24
   validators), and the packet is still delivered. At the design point that tests about 19 exits per middle and slot. Dummy replies
   would not help, since the entry can open the replies to its own packets. An entry that colludes with an exit learns more by

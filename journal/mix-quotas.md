@@ -19,3 +19,13 @@ reaches 10 about once in ten million slots.
 A phone has one payload packet and four loops per slot. Payload arrives first in a slot, so loops cannot displace it.
 
 `TestFloodDisplacesOnlyItsSendersPackets` sends twice a middle's capacity ahead of an honest packet.
+
+## The fixed pair quota was an oracle
+
+The second reading found that an entry could send a phone's packet and then exactly ten of its own to one exit. Nine replies
+meant that the phone had chosen that exit. Its quota allowed 19 such tests per middle and slot, so it learned the exit of a
+quarter of its packets, unseen by any loop. Any fixed limit on a hidden attribute has this fault.
+
+The quota is now drawn for each pair and slot: the floor times one plus two exponentials. One packet shifts that distribution
+by 3.7% in total variation, and a test costs 30 packets, so an entry gains about a hundredth of what it did. A flood at one
+exit can now be 2,400 packets and not 800, which adds 0.5 s to that exit's bundles and is within the middles' timeout.

@@ -1,6 +1,8 @@
 package mix
 
 import (
+	"math/rand/v2"
+
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
@@ -13,7 +15,7 @@ const (
 	roundTripWireSize = message.OuterPacketSize + message.ReplySize + 128
 	// minPeerQuota leaves room for loops, a bundle and a statement.
 	minPeerQuota = 32
-	// A peer may send to one next hop pairFactor times an equal share of its quota, and at least minPairQuota.
+	// A peer may send to one next hop at least pairFactor equal shares of its quota, and at least minPairQuota.
 	pairFactor, minPairQuota = 4, 10
 	// maxImmediatePackets bounds one phone's loop and drop packets per slot. Their mean is below 0.2.
 	maxImmediatePackets = 4
@@ -41,7 +43,10 @@ func computeQuotas(directory *chain.Directory, uplinkBitsPerSecond int64) *quota
 	return limits
 }
 
-// getPairQuota keeps one entry from using up, through honest middles, their quotas at one exit.
-func (q *quotas) getPairQuota(previous chain.ValidatorID, nextLayer int) uint32 {
-	return max(pairFactor*q.byPeer[previous]/max(q.liveCounts[nextLayer], 1), minPairQuota)
+// drawPairQuota keeps one entry from using up, through honest middles, their quotas at one exit. An entry
+// can count how many of its own packets get through, so a fixed quota would tell it whether a phone's packet
+// chose that exit too. The sum of two exponentials has no step in its density for such a count to find.
+func (q *quotas) drawPairQuota(random *rand.Rand, previous chain.ValidatorID, nextLayer int) int {
+	floor := float64(max(pairFactor*q.byPeer[previous]/max(q.liveCounts[nextLayer], 1), minPairQuota))
+	return int(floor * (1 + random.ExpFloat64() + random.ExpFloat64()))
 }

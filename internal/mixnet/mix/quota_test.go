@@ -1,6 +1,9 @@
 package mix
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,7 +37,6 @@ func TestFloodDisplacesOnlyItsSendersPackets(t *testing.T) {
 		}
 		peerQuota := uint64(limits.total / layerSize)
 		network.expectDrops(middleID, dropPeerQuota, uint64(2*limits.total)-peerQuota)
-		network.expectDrops(middleID, dropPairQuota, peerQuota-pairFactor*peerQuota/layerSize)
 		forwarded := listSent[message.Packet](network, middleID)
 		expectNear(t, "honest departure", forwarded[len(forwarded)-1].departure, 20*time.Second+2*hopDelay+linkDelay)
 	})
@@ -56,6 +58,45 @@ func TestPacketsAndRepliesLeaveUplinkCapacityForConsensus(t *testing.T) {
 		}
 		if share := float64(8*size) / float64(10*network.uplink); share < 0.55 || share > 0.7 {
 			t.Errorf("the mix took %.2f of the uplink, expected 0.55 to 0.7", share)
+		}
+	})
+}
+
+// The entry's best test for a phone's packet to one exit is the count of its own packets that were admitted.
+func TestPairQuotaBoundsAFloodAndHidesOnePacket(t *testing.T) {
+	const drawCount = 400_000
+	limits, random := &quotas{}, rand.New(rand.NewPCG(1, 2))
+	limits.byPeer[entryID], limits.liveCounts[chain.LayerExit] = 190, 80
+	var sum int
+	counts := make(map[int]int)
+	for range drawCount {
+		quota := limits.drawPairQuota(random, entryID, chain.LayerExit)
+		counts[quota]++
+		sum += quota
+	}
+	advantage := float64(slices.Max(slices.Collect(maps.Values(counts)))) / drawCount // of a shift by one
+	if lowest := slices.Min(slices.Collect(maps.Keys(counts))); lowest != minPairQuota || sum/drawCount > 30 || advantage > 0.04 {
+		t.Fatalf("quotas start at %d with mean %d, and a probe has advantage %.3f; expected 10, at most 30 and 0.04", lowest, sum/drawCount, advantage)
+	}
+}
+
+func TestMiddleAppliesThePairQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const packetCount = 250 // A quota is higher once in a billion draws.
+		network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
+		middle := network.getMixer(middleID)
+		middle.updateInputs(func(*inputs) {
+			limits := *middle.quotas
+			limits.liveCounts[chain.LayerExit], middle.quotas = limits.byPeer[entryID], &limits
+		})
+		network.advanceTo(19 * time.Second)
+		for range packetCount {
+			network.connectPhone(entryID).sendPayload(2, coverBody)
+		}
+		network.advanceTo(21 * time.Second)
+		forwardedCount := middle.GetStatistics().Forwarded
+		if network.expectDrops(middleID, dropPairQuota, packetCount-forwardedCount); forwardedCount < minPairQuota || forwardedCount == packetCount {
+			t.Fatalf("the middle forwarded %d of %d packets for one exit", forwardedCount, packetCount)
 		}
 	})
 }

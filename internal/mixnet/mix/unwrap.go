@@ -58,12 +58,15 @@ func (m *Mixer) dispatchPacket(now time.Time, packet *arrivedPacket) dropReason 
 	if !isOuter {
 		return m.deliver(ready, upstream, packet.Content)
 	}
-	next, pairCounts := chain.ValidatorID(packet.Instruction.Next), m.getSlotState(slot).pairCounts
+	next, budgets := chain.ValidatorID(packet.Instruction.Next), m.getSlotState(slot).pairBudgets
 	if !m.getRoster().Has(next) {
 		return dropRoute
 	}
 	pair := [2]chain.ValidatorID{packet.from, next}
-	if pairCounts[pair]++; pairCounts[pair] > m.limits.getPairQuota(packet.from, m.getLayer(next)) {
+	if _, isDrawn := budgets[pair]; !isDrawn {
+		budgets[pair] = m.limits.drawPairQuota(m.random.Rand, packet.from, m.getLayer(next))
+	}
+	if budgets[pair]--; budgets[pair] < 0 {
 		return dropPairQuota
 	}
 	return m.forward(ready, next, upstream, packet.Content)
