@@ -52,3 +52,19 @@ Validators are polled every 2 s, which cannot resolve a block interval of 10 s a
 - **Closed clients took their counters with them**, so under churn "packets sent" was 7,563 against 17,287 frames at the entries.
 - **The harness did not show its own overload.** In that same 240-validator run, on an overloaded machine, five of 15 workers grew from about 0.35 GB to 1.2 to 1.6 GB, and late frames rose from 12,700 to 115,000. In the one profiled worker, handshakes took 22% of the CPU time and onions 12%. The p99 was 69 s and nothing in the summary pointed at the workers. It now reports how far they fell behind their schedule.
 - I assumed that a token costs 1 ms. Under load it cost 1.7 ms, which is 100 core-seconds before 60,000 phones can connect.
+
+## The backlog invariant
+
+A record does not show what a proposer had, so "executable transactions wait" is inferred: a phone that had a payment a slot before four consecutive blocks, and got nothing into them, has a transaction at its lowest open sequence number. One block would not do, because a phone resends only every few slots.
+
+On the old selection, `halt-backlog.toml` cut to 360 s broke both rules in 16 of 17 runs of blocks, with blocks down to 9% full. On the new one, with 9 validators and 3,000 phones, one run each:
+
+| scenario | overdue at the peak | gone after healing | violations |
+|---|---|---|---|
+| `halt-backlog.toml` (120 s) | 19,793 | 33 s | none |
+| 1 minute, 64 KiB blocks | 5,877 | 43 s | none |
+| 5 minutes | 25,070 | 83 s | none |
+| 15 minutes | 72,986 | 93 s | none |
+| Bursts of ten times the capacity | | | none; eight blocks in a row are over 99.9% full |
+
+A halt fifteen times as long takes only twice as long to drain, because a phone packs its queued payments into one transaction.
