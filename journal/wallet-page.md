@@ -59,8 +59,16 @@ perspective, blur, noise and JPEG. The figures are frames read. No real camera w
 go-qr has the newer release (2026 against 2021), but read few of these frames, so gozxing was chosen. A receipt has about
 880 characters, and more after validator changes, so a code is shown in parts of at most 420, each for 400 ms.
 
-Trying three scales helps a single photo, but cost 226 ms on a frame without a code, which is most of them. Frames get one
-scale: 24 ms. A 12-megapixel photo takes 0.2 to 0.3 s.
+Wrong guess: that a clean, still picture always reads. One browser run in twelve stayed at "2 of 3" parts: the detector
+misses certain codes at a given scale, every time. Random codes, as a 304 px screenshot in JPEG and as the encoder's own file:
+
+| decoder | screenshots missed | files missed | time for a 1280 px frame without a code |
+|---|---|---|---|
+| one pass | 272 of 1,800 | not run | 24 ms |
+| three scales | 2 of 600 | 5 of 600 | 226 ms |
+| **four scales, each also turned by half, and a pass without the detector** | 0 of 1,800 | 0 of 1,800 | 100 ms, as frames take the eight variants in turn |
+
+A 12-megapixel photo takes 0.4 s.
 
 ## What "Paid" means to a seller
 

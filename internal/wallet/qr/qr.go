@@ -8,6 +8,7 @@ import (
 	"image"
 	_ "image/jpeg" // registers the format of photos and camera frames
 	_ "image/png"  // registers the format of screenshots
+	"slices"
 
 	"github.com/makiuchi-d/gozxing"
 	zxingqr "github.com/makiuchi-d/gozxing/qrcode"
@@ -30,43 +31,76 @@ func Encode(text string) ([]byte, error) {
 	return qrcode.Encode(text, qrcode.Low, -pixelsPerModule)
 }
 
+// variantCount is the number of ways in which decodeVariant presents a picture. The detector misses about one code in
+// seven at any one scale and orientation, and misses it every time (journal/wallet-page.md).
+const variantCount = 8
+
 // Decode returns the text of the QR code in a PNG or JPEG image.
-func Decode(data []byte) (string, error) { return decodeAtScales(data, 3) }
-
-// DecodeFrame is Decode for a camera's frames. It tries one scale, since most hold no code and the next one follows.
-func DecodeFrame(data []byte) (string, error) { return decodeAtScales(data, 1) }
-
-func decodeAtScales(data []byte, scaleCount int) (string, error) {
-	config, _, err := image.DecodeConfig(bytes.NewReader(data))
+func Decode(data []byte) (string, error) {
+	picture, err := decodeImage(data)
 	if err != nil {
-		return "", ErrNotImage
+		return "", err
+	}
+	// The output of Encode needs no detector.
+	text, err := readCode(picture, gozxing.DecodeHintType_PURE_BARCODE)
+	for variant := 0; err != nil && variant < variantCount; variant++ {
+		text, err = decodeVariant(picture, variant)
+	}
+	return text, err
+}
+
+// DecodeFrame is Decode for a camera's frames, of which most hold no code. It tries one variant, which changes with
+// frameIndex.
+func DecodeFrame(data []byte, frameIndex uint32) (string, error) {
+	picture, err := decodeImage(data)
+	if err != nil {
+		return "", err
+	}
+	return decodeVariant(picture, int(frameIndex%variantCount))
+}
+
+func decodeImage(data []byte) (image.Image, error) {
+	config, _, err := image.DecodeConfig(bytes.NewReader(data))
+	if err != nil || config.Width == 0 || config.Height == 0 {
+		return nil, ErrNotImage
 	}
 	if int64(config.Width)*int64(config.Height) > maxPixelCount {
-		return "", fmt.Errorf("the picture has %d by %d pixels; the limit is %d million", config.Width, config.Height, maxPixelCount/1_000_000)
+		return nil, fmt.Errorf("the picture has %d by %d pixels; the limit is %d million", config.Width, config.Height, maxPixelCount/1_000_000)
 	}
 	picture, _, err := image.Decode(bytes.NewReader(data))
 	if err != nil {
-		return "", ErrNotImage
+		return nil, ErrNotImage
 	}
 	if photo, isJPEG := picture.(*image.YCbCr); isJPEG {
-		picture = &image.Gray{Pix: photo.Y, Stride: photo.YStride, Rect: photo.Rect}
+		return &image.Gray{Pix: photo.Y, Stride: photo.YStride, Rect: photo.Rect}, nil
 	}
-	// The detector fails at some scales on an image that it reads at another.
-	longSide := max(config.Width, config.Height)
-	for _, size := range []int{min(longSide, 1600), min(longSide*2/3, 900), min(longSide*3/2, 2400)}[:scaleCount] {
-		scaled := picture
-		if size != longSide {
-			target := image.NewGray(image.Rect(0, 0, max(1, config.Width*size/longSide), max(1, config.Height*size/longSide)))
-			draw.ApproxBiLinear.Scale(target, target.Rect, picture, picture.Bounds(), draw.Src, nil)
-			scaled = target
-		}
-		bitmap, err := gozxing.NewBinaryBitmapFromImage(scaled)
-		if err != nil {
-			return "", err
-		}
-		if result, err := zxingqr.NewQRCodeReader().Decode(bitmap, map[gozxing.DecodeHintType]any{gozxing.DecodeHintType_TRY_HARDER: true}); err == nil {
-			return result.GetText(), nil
-		}
+	return picture, nil
+}
+
+func decodeVariant(picture image.Image, variant int) (string, error) {
+	size := picture.Bounds().Size()
+	longSide := max(size.X, size.Y)
+	target := [...]int{min(longSide, 1600), min(longSide*3/2, 2000), min(longSide*4/5, 900), min(longSide*5/4, 1300)}[variant/2]
+	scaled := image.NewGray(image.Rect(0, 0, max(1, size.X*target/longSide), max(1, size.Y*target/longSide)))
+	if target == longSide {
+		draw.Draw(scaled, scaled.Rect, picture, picture.Bounds().Min, draw.Src)
+	} else {
+		draw.ApproxBiLinear.Scale(scaled, scaled.Rect, picture, picture.Bounds(), draw.Src, nil)
 	}
-	return "", ErrNotFound
+	if variant%2 == 1 {
+		slices.Reverse(scaled.Pix) // a half turn
+	}
+	return readCode(scaled, gozxing.DecodeHintType_TRY_HARDER)
+}
+
+func readCode(picture image.Image, hint gozxing.DecodeHintType) (string, error) {
+	bitmap, err := gozxing.NewBinaryBitmapFromImage(picture)
+	if err != nil {
+		return "", err
+	}
+	result, err := zxingqr.NewQRCodeReader().Decode(bitmap, map[gozxing.DecodeHintType]any{hint: true})
+	if err != nil {
+		return "", ErrNotFound
+	}
+	return result.GetText(), nil
 }

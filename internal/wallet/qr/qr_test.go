@@ -2,6 +2,8 @@ package qr
 
 import (
 	"bytes"
+	"crypto/sha512"
+	"encoding/base32"
 	"errors"
 	"image"
 	"image/color"
@@ -48,12 +50,36 @@ func TestDecodeReadsScreenshotsAndPhotos(t *testing.T) {
 	}
 }
 
+// A single pass of the detector misses some of these screenshots.
+func TestEveryCodeIsReadFromAStillScreen(t *testing.T) {
+	for index := range 40 {
+		digest := sha512.Sum512([]byte{byte(index)})
+		text := strings.Repeat(base32.StdEncoding.EncodeToString(digest[:60]), 4)
+		code, _ := Encode(text)
+		source, err := png.Decode(bytes.NewReader(code))
+		if err != nil {
+			t.Fatal(err)
+		}
+		screen := image.NewGray(image.Rect(0, 0, 360, 400))
+		draw.BiLinear.Scale(screen, image.Rect(28, 50, 332, 354), source, source.Bounds(), draw.Src, nil)
+		var frame bytes.Buffer
+		actual, err := "", jpeg.Encode(&frame, screen, nil)
+		for frameIndex := uint32(0); frameIndex < variantCount && actual == ""; frameIndex++ {
+			actual, err = DecodeFrame(frame.Bytes(), frameIndex)
+		}
+		if actual != text {
+			t.Errorf("code %d gave %q, %v", index, actual, err)
+		}
+	}
+}
+
 func BenchmarkDecode(b *testing.B) {
 	code, _ := Encode("PAY2:" + strings.Repeat("ABC234XYZ", 45))
 	for name, picture := range map[string][]byte{"frame": takePhoto(b, code, 1280), "empty frame": takePhoto(b, nil, 1280), "12 MP photo": takePhoto(b, code, 4000)} {
 		decode := Decode
 		if strings.HasSuffix(name, "frame") {
-			decode = DecodeFrame
+			frameIndex := uint32(0)
+			decode = func(data []byte) (string, error) { frameIndex++; return DecodeFrame(data, frameIndex) }
 		}
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -38,7 +38,8 @@ func (s *Server) readPart(request *http.Request, decode func([]byte) (string, er
 
 // readFrame answers one camera frame with a wallet.Progress. It does not act on the code.
 func (s *Server) readFrame(writer http.ResponseWriter, request *http.Request) {
-	progress, _ := s.readPart(request, qr.DecodeFrame) // Most frames hold no code, which is no progress.
+	decode := func(data []byte) (string, error) { return qr.DecodeFrame(data, s.frameCount.Add(1)) }
+	progress, _ := s.readPart(request, decode) // Most frames hold no code, which is no progress.
 	writer.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(writer).Encode(progress) // An error means that the browser has disconnected.
 }

@@ -14,6 +14,7 @@ import (
 	"embed"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/bilvana/mixledger/internal/wallet"
 )
@@ -38,6 +39,7 @@ type Server struct {
 	wipe       func() error
 	routes     http.Handler
 	drafts     draftCache
+	frameCount atomic.Uint32
 	assembler  wallet.Assembler
 }
 
