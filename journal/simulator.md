@@ -68,3 +68,42 @@ treated a record found on open as acknowledged.
 
 After these changes, seeds 0 to 99,999 pass at commit ae3f8c8. The planted bugs were measured at abbaf51. Seed numbers
 changed whenever a scenario choice was added, so the seeds that first showed the bugs above no longer do.
+
+## Why those 100,000 seeds missed two forks
+
+The [first stale-disk guard](stale-disk-guard.md) could fork in two ways. More seeds would never have shown either.
+
+| Gap | Effect |
+|---|---|
+| Stale and Byzantine validators together stayed below a third | A wiped validator that votes again was then just one more tolerated fault. The section above says that a missing guard "cannot fork here", and that was taken for a property of the protocol. It was a hole in the test: the documents promise safety with any number of stale disks |
+| A restored backup was exempt from the vote checks unless restores were the only fault | Restores never met a wipe or a roster change under a check |
+| Partitions blocked everything, or only the messages of a round | No probe could cross a link that blocks could not |
+| A faulty validator was one replica on one side, and hid witnesses only while it also lied about its height | No second quorum could form in ignorance of the first |
+
+The checker now decides afterwards whether a rollback was faulty: it is only if the validator trusts the disk without having been shown a later height. About 8% of runs end there,
+because a third of the stake is then faulty.
+
+Lifting the budget was not enough. Forks with `--forks-only`, as each part was added:
+
+| Generator | No guard | Unchecked horizon | Dropped witness |
+|---|---|---|---|
+| Quorum shifts at random times, links that pass classes of message, the echo adversary | 165 of 2,000 | 0 of 2,000 | 0 of 2,000 |
+| The echo adversary reveals missed blocks one at a time | | 0 of 8,000 | 0 of 8,000 |
+| Shifts after 1 to 4 blocks, mostly four equal validators, and replaced disks are returned after a halt | | 1 of 3,000 | 0 of 3,000 |
+| One roster change per shift | | 4 of 6,000 | 0 of 6,000 |
+| The new quorum may be one of the roster before the last shift | | | 1 of 8,000 |
+
+The wrong guess was that the right ingredients would combine by chance. Multiplying the probabilities of the ten or so choices that the first fork needs gave about 1 in 100,000 seeds, and traces showed that most runs
+halted at their first shift and idled. Each later row removes waste; none scripts a fork. The checks of single votes first showed these two at seeds 218 and 436, and forks at 1,062 and 7,449.
+
+The final generator was then run against the old code itself (8338c1c with its packages moved, and the disk state added to its status): **88 of 20,000 seeds fork.** Of the first 20, 14 follow a release of a stale validator, and 6 follow a roster change
+and no release. That is more than the mutations give, probably because the old guard also left a witness unexamined until its check ended.
+
+| First seen within | Finding | Fix |
+|---|---|---|
+| 20,000 seeds | A witness was discarded, because its sender's ID had just changed keys | Read the witnesses of an ignored sender |
+| 3,000 | Checker: restoring a backup that lacked no vote kept the ban of an earlier rollback | A backup carries its own ban |
+| 50,000 | Generator: four roster changes removed every genesis member, against a stated assumption | Keep one |
+
+The backlog check passed at once on the new dissemination, so a mutation shows that it can fail.
+Seeds 0 to 99,999 then showed no violation at commit 76dbf50.

@@ -163,7 +163,7 @@ func TestWitnessOfALaterRosterDetectsARollback(t *testing.T) {
 			// Height 3 holds the roster change. The committer sees the votes of validator 0 only in certificates.
 			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
 				isDirectVote := message.GetKind() == protocol.KindVote || message.GetKind() == protocol.KindStatus
-				return isLagging(from) == isLagging(to) && !(from == restoredID && to == committerID && isDirectVote)
+				return isLagging(from) == isLagging(to) && (from != restoredID || to != committerID || !isDirectVote)
 			}
 			member := createMember(1)
 			member.Address = "127.0.0.1:2001"
