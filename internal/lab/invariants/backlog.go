@@ -28,6 +28,9 @@ type queuedPayment struct {
 	sender    uint32
 	offeredMs int64
 	height    uint64
+	// sharesPhone means that the sending phone had another account's payment open meanwhile. A packet holds one
+	// account's transactions, so this one may have waited for a packet and not for room in a block.
+	sharesPhone bool
 }
 
 // checkBacklog checks two rules on every run of consecutive blocks without a fault. While phones wait,
@@ -82,8 +85,23 @@ func (r *evidence) listQueuedPayments() []queuedPayment {
 		heights[t.ID] = t.Height
 	}
 	payments := make([]queuedPayment, len(r.Payments))
+	indexesByPhone := map[uint32][]int{}
 	for index, p := range r.Payments {
-		payments[index] = queuedPayment{p.Sender, p.OfferedMs, cmp.Or(heights[p.GetTransactionID()], math.MaxUint64)}
+		payments[index] = queuedPayment{sender: p.Sender, offeredMs: p.OfferedMs, height: cmp.Or(heights[p.GetTransactionID()], math.MaxUint64)}
+		indexesByPhone[p.GetSendingPhone()] = append(indexesByPhone[p.GetSendingPhone()], index)
+	}
+	isOpenAt := func(p record.Payment, timeMs int64) bool {
+		return p.OfferedMs <= timeMs && (p.FinalMs == nil || timeMs <= *p.FinalMs)
+	}
+	for index, carried := range r.Payments {
+		if carried.Carrier == nil {
+			continue
+		}
+		for _, otherIndex := range indexesByPhone[*carried.Carrier] {
+			if other := r.Payments[otherIndex]; other.Sender != carried.Sender && (isOpenAt(other, carried.OfferedMs) || isOpenAt(carried, other.OfferedMs)) {
+				payments[index].sharesPhone, payments[otherIndex].sharesPhone = true, true
+			}
+		}
 	}
 	return payments
 }
@@ -128,7 +146,7 @@ func measureWindow(payments []queuedPayment, previous, last record.Block) (w win
 		if p.offeredMs > previous.ProposedMs-slotMs && p.offeredMs <= last.ProposedMs-slotMs {
 			w.offeredCount++
 		}
-		if p.offeredMs <= previous.ProposedMs-slotMs {
+		if p.offeredMs <= previous.ProposedMs-slotMs && !p.sharesPhone {
 			waiting[p.sender] = true
 		}
 		if p.offeredMs <= previous.ProposedMs-2*slotMs {

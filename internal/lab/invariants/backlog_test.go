@@ -29,6 +29,14 @@ func buildBacklog(servedPerBlock int) *evidence {
 	return r
 }
 
+// assignCarriers has each carrier of r send the payments of payerCount payers.
+func assignCarriers(r *evidence, payerCount int) *evidence {
+	for index := range r.Payments {
+		r.Payments[index].Carrier = new(uint32(len(r.Payments) + index/payerCount))
+	}
+	return r
+}
+
 func TestBacklogRules(t *testing.T) {
 	duringFault := buildBacklog(40)
 	duringFault.outages = []outage{{StartMs: 0, EndMs: neverMs}}
@@ -40,7 +48,9 @@ func TestBacklogRules(t *testing.T) {
 		"blocks 81% full":               {buildBacklog(81), nil},
 		"blocks 70% full":               {buildBacklog(70), []Rule{RuleUnderfullBlock}},
 		"blocks below the offered load": {buildBacklog(40), []Rule{RuleGrowingBacklog, RuleUnderfullBlock}},
-		"the same during a fault":       {duringFault, nil},
+		"70% full, one payer a carrier": {assignCarriers(buildBacklog(70), 1), []Rule{RuleUnderfullBlock}},
+		"70% full, carriers are busy":   {assignCarriers(buildBacklog(70), 10), nil},
+		"few payments during a fault":   {duringFault, nil},
 	} {
 		report := &Report{Violations: map[Rule]Violations{}}
 		if checkBacklog(test.record, report); !slices.Equal(report.ListBrokenRules(), test.expected) {
