@@ -23,7 +23,7 @@ type testRunner[T any] interface {
 func runOnBackends[T testRunner[T]](t T, run func(T, backend)) {
 	t.Run("library", func(t T) { run(t, libraryBackend{}) })
 	if activeBackend != (libraryBackend{}) {
-		t.Run("ifma", func(t T) { run(t, activeBackend) })
+		t.Run("kernels", func(t T) { run(t, activeBackend) })
 	}
 }
 

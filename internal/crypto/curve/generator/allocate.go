@@ -8,20 +8,28 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
+// vectorBytes is the size of eight lanes in memory, and of a spill slot.
 const vectorBytes = 64
+
+// memoryOperandRank is added to the distance to the next use of a value that can be a memory operand.
+const memoryOperandRank = 30
 
 // allocator emits scheduled nodes with physical vector registers, because avo's
 // own allocator cannot spill. It evicts the value whose next use is furthest.
 type allocator struct {
-	registers [32]*node
+	isAVX2    bool
+	registers []*node
 	uses      map[*node][]int // Indexes of the instructions that still read a value.
 	spillArea operand.Mem
 	slots     []*node
 }
 
 // emitNodes returns the number of bytes of spillArea that the code uses.
-func emitNodes(ordered []*node, spillArea operand.Mem) (spillBytes int) {
-	a := &allocator{uses: map[*node][]int{}, spillArea: spillArea}
+func emitNodes(ordered []*node, spillArea operand.Mem, isAVX2 bool) (spillBytes int) {
+	a := &allocator{isAVX2: isAVX2, registers: make([]*node, 32), uses: map[*node][]int{}, spillArea: spillArea}
+	if isAVX2 {
+		a.registers = a.registers[:16]
+	}
 	for index, n := range ordered {
 		for _, input := range n.listInputs() {
 			a.uses[input] = append(a.uses[input], index)
@@ -37,9 +45,30 @@ func getRegister(index int, size reg.Spec) reg.Physical {
 	return reg.Vector.Lookup(reg.Index(index), size)
 }
 
-func getZMM(index int) reg.Physical { return getRegister(index, reg.S512) }
+func (a *allocator) getVector(index int) reg.Physical {
+	if a.isAVX2 {
+		return getRegister(index, reg.S256)
+	}
+	return getRegister(index, reg.S512)
+}
 
-func (a *allocator) findRegister(n *node) int { return slices.Index(a.registers[:], n) }
+func (a *allocator) emitMove(source, destination operand.Op) {
+	if a.isAVX2 {
+		build.VMOVDQU(source, destination)
+	} else {
+		build.VMOVDQU64(source, destination)
+	}
+}
+
+// getEvictionRank is highest for the value that is cheapest to evict.
+func (a *allocator) getEvictionRank(n *node) int {
+	if a.isAVX2 && (n.prefersMemory || n.isConstant) {
+		return a.uses[n][0] + memoryOperandRank
+	}
+	return a.uses[n][0]
+}
+
+func (a *allocator) findRegister(n *node) int { return slices.Index(a.registers, n) }
 
 // acquireRegister returns an empty register without evicting any of pinned.
 func (a *allocator) acquireRegister(pinned []*node) int {
@@ -48,7 +77,7 @@ func (a *allocator) acquireRegister(pinned []*node) int {
 	}
 	victim := -1
 	for index, n := range a.registers {
-		if !slices.Contains(pinned, n) && (victim < 0 || a.uses[n][0] > a.uses[a.registers[victim]][0]) {
+		if !slices.Contains(pinned, n) && (victim < 0 || a.getEvictionRank(n) > a.getEvictionRank(a.registers[victim])) {
 			victim = index
 		}
 	}
@@ -58,7 +87,7 @@ func (a *allocator) acquireRegister(pinned []*node) int {
 			slot, a.slots = len(a.slots), append(a.slots, nil)
 		}
 		a.slots[slot], n.home = n, new(a.spillArea.Offset(slot*vectorBytes))
-		build.VMOVDQU64(getZMM(victim), *n.home)
+		a.emitMove(a.getVector(victim), *n.home)
 	}
 	a.registers[victim] = nil
 	return victim
@@ -67,11 +96,11 @@ func (a *allocator) acquireRegister(pinned []*node) int {
 func (a *allocator) emitCopy(n *node, destination int) {
 	switch source := a.findRegister(n); {
 	case source >= 0:
-		build.VMOVDQA64(getZMM(source), getZMM(destination))
+		build.VMOVDQA64(a.getVector(source), a.getVector(destination))
 	case n.isBroadcast:
-		build.VPBROADCASTQ(*n.home, getZMM(destination))
+		build.VPBROADCASTQ(*n.home, a.getVector(destination))
 	default:
-		build.VMOVDQU64(*n.home, getZMM(destination))
+		a.emitMove(*n.home, a.getVector(destination))
 	}
 }
 
@@ -96,19 +125,25 @@ func (a *allocator) releaseInputs(n *node) {
 }
 
 func (a *allocator) emitNode(n *node) {
+	halfSize, emitInsert, emitExtract := reg.S256, build.VINSERTI64X4, build.VEXTRACTI64X4
+	if a.isAVX2 {
+		halfSize = reg.S128
+		emitInsert = func(o ...operand.Op) { build.VINSERTI128(o[0], o[1], o[2], o[3]) }
+		emitExtract = func(o ...operand.Op) { build.VEXTRACTI128(o[0], o[1], o[2]) }
+	}
 	switch n.opcode {
 	case opLoadHalves:
 		index := a.acquireRegister(nil)
-		build.VMOVDQU64(n.addresses[0], getRegister(index, reg.S256))
-		build.VINSERTI64X4(operand.U8(1), n.addresses[1], getZMM(index), getZMM(index))
+		a.emitMove(n.addresses[0], getRegister(index, halfSize))
+		emitInsert(operand.U8(1), n.addresses[1], a.getVector(index), a.getVector(index))
 		a.registers[index] = n
 	case opStoreHalves:
 		index := a.loadRegister(n.sources[0], nil)
-		build.VMOVDQU64(getRegister(index, reg.S256), n.addresses[0])
-		build.VEXTRACTI64X4(operand.U8(1), getZMM(index), n.addresses[1])
+		a.emitMove(getRegister(index, halfSize), n.addresses[0])
+		emitExtract(operand.U8(1), a.getVector(index), n.addresses[1])
 		a.releaseInputs(n)
 	case opStore:
-		build.VMOVDQU64(getZMM(a.loadRegister(n.sources[0], nil)), n.addresses[0])
+		a.emitMove(a.getVector(a.loadRegister(n.sources[0], nil)), n.addresses[0])
 		a.releaseInputs(n)
 	default:
 		a.emitArithmetic(n)
@@ -117,8 +152,11 @@ func (a *allocator) emitNode(n *node) {
 
 func (a *allocator) emitArithmetic(n *node) {
 	sources, pinned := slices.Clone(n.sources), n.listInputs()
-	if n.opcode.isCommutative && a.findRegister(sources[0]) >= 0 && a.findRegister(sources[1]) < 0 {
+	if n.opcode.isCommutative && a.findRegister(sources[0]) >= 0 && a.findRegister(sources[1]) < 0 && !sources[0].prefersMemory {
 		slices.Reverse(sources)
+	}
+	if a.isAVX2 && (sources[0].isBroadcast || n.immediate != nil) { // Only AVX-512 takes these from memory.
+		a.loadRegister(sources[0], pinned)
 	}
 	for _, source := range sources[1:] {
 		a.loadRegister(source, pinned)
@@ -133,9 +171,12 @@ func (a *allocator) emitArithmetic(n *node) {
 		operands = append(operands, n.immediate)
 	}
 	emit := n.opcode.emit
+	if a.isAVX2 && n.opcode.emitAVX2 != nil {
+		emit = n.opcode.emitAVX2
+	}
 	for _, source := range sources {
 		if index := a.findRegister(source); index >= 0 {
-			operands = append(operands, getZMM(index))
+			operands = append(operands, a.getVector(index))
 			continue
 		}
 		operands = append(operands, *source.home)
@@ -154,7 +195,7 @@ func (a *allocator) emitArithmetic(n *node) {
 	if destination < 0 {
 		destination = a.findRegister(nil)
 	}
-	emit(append(operands, getZMM(destination))...)
+	emit(append(operands, a.getVector(destination))...)
 	a.registers[destination] = n
 }
 

@@ -2,26 +2,24 @@ package main
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/mmcloughlin/avo/operand"
 )
 
-// Arithmetic modulo 2^255-19 on five limbs of radix 2^51. Every limb carries an
-// upper bound, and generation fails if a 64-bit lane could overflow, if a
-// multiplier input could exceed 52 bits, or if a stored limb could exceed what
-// the next kernel assumes.
+// Arithmetic modulo 2^255-19. Memory holds five words of radix 2^51, which an instruction
+// set may split into narrower limbs. Every limb carries an upper bound, and generation fails
+// if a 64-bit lane could overflow, if a multiplier input could be too wide, or if a stored
+// word could exceed what the next kernel assumes.
 const (
 	limbCount    = 5
 	limbBits     = 51
 	limbMask     = 1<<limbBits - 1
 	elementBytes = limbCount * vectorBytes
 
-	// storedBound holds for every element in memory: products are stored without carrying.
+	// storedBound holds for every element in memory: IFMA products are stored without carrying.
 	storedBound = 1 << 60
 	// carriedBound holds after a carry, and for precomputed points.
-	carriedBound    = 1<<limbBits + 1<<18
-	multiplierBound = 1<<52 - 1
+	carriedBound = 1<<limbBits + 1<<18
 )
 
 // limb is a vector whose lanes are at most bound. The zero value is zero.
@@ -30,7 +28,15 @@ type limb struct {
 	bound uint64
 }
 
-type element [limbCount]limb
+type element []limb
+
+// getWidth returns the number of bits between limb index and the next.
+func (e element) getWidth(index int) uint8 {
+	if len(e) == limbCount {
+		return limbBits
+	}
+	return lowLimbBits - uint8(index%2)
+}
 
 func requireBound(actual, limit uint64) {
 	if actual > limit {
@@ -43,27 +49,30 @@ func addBounds(a, b uint64) uint64 {
 	return a + b
 }
 
+// loadWords returns the five words of the element at address.
+func loadWords(address operand.Mem, load func(operand.Mem) *node) (words []*node) {
+	for i := range limbCount {
+		words = append(words, load(address.Offset(i*vectorBytes)))
+	}
+	return words
+}
+
 func newElement(words []*node, bound uint64) (e element) {
-	for i := range e {
-		e[i] = limb{words[i], bound}
+	for _, word := range words[:limbCount] {
+		e = append(e, limb{word, bound})
 	}
 	return e
 }
 
-func loadLimbs(address operand.Mem, bound uint64, load func(operand.Mem) *node) (e element) {
-	for i := range e {
-		e[i] = limb{load(address.Offset(i * vectorBytes)), bound}
-	}
-	return e
+func (g *graph) loadElement(address operand.Mem) element {
+	return g.unpack(loadWords(address, loadVector), storedBound)
 }
 
-func loadElement(address operand.Mem) element { return loadLimbs(address, storedBound, loadVector) }
-
-// listWords returns the limbs of elements that are about to be stored.
-func listWords(bound uint64, elements ...element) (words []*node) {
+// listWords returns the words of elements that are about to be stored.
+func (g *graph) listWords(bound uint64, elements ...element) (words []*node) {
 	for _, e := range elements {
-		for _, l := range e {
-			requireBound(l.bound, bound)
+		for _, l := range g.pack(e) {
+			requireBound(l.bound, g.getWordBound(bound))
 			words = append(words, l.value)
 		}
 	}
@@ -71,7 +80,7 @@ func listWords(bound uint64, elements ...element) (words []*node) {
 }
 
 func (g *graph) storeElements(address operand.Mem, bound uint64, elements ...element) {
-	for i, word := range listWords(bound, elements...) {
+	for i, word := range g.listWords(bound, elements...) {
 		g.store(address.Offset(i*vectorBytes), word)
 	}
 }
@@ -85,20 +94,8 @@ func (g *graph) addLimbs(a, b limb) limb {
 	return limb{g.add(a.value, b.value), addBounds(a.bound, b.bound)}
 }
 
-func (g *graph) accumulateProduct(op *opcode, sum, a, b limb) limb {
-	requireBound(max(a.bound, b.bound), multiplierBound)
-	high, low := bits.Mul64(a.bound, b.bound)
-	bound := high<<12 | low>>52
-	if op == opMultiplyLow {
-		if bound > 0 {
-			low = multiplierBound
-		}
-		bound = low
-	}
-	return limb{g.accumulate(op, sum.value, a.value, b.value), addBounds(sum.bound, bound)}
-}
-
-func (g *graph) addElements(a, b element) (sum element) {
+func (g *graph) addElements(a, b element) element {
+	sum := make(element, len(a))
 	for i := range sum {
 		sum[i] = g.addLimbs(a[i], b[i])
 	}
@@ -106,16 +103,16 @@ func (g *graph) addElements(a, b element) (sum element) {
 }
 
 // addBias adds to a a multiple of p that is at least b in every limb.
-func (g *graph) addBias(a, b element) (biased element) {
-	shift := 0
-	for _, l := range b {
-		for uint64(limbMask-18)<<shift < l.bound {
+func (g *graph) addBias(a, b element) element {
+	shift, biased := 0, make(element, len(b))
+	for i, l := range b {
+		for (uint64(1)<<b.getWidth(i)-19)<<shift < l.bound {
 			shift++
 		}
 	}
 	requireBound(uint64(shift), 64-limbBits)
 	for i := range biased {
-		modulusLimb := uint64(limbMask)
+		modulusLimb := uint64(1)<<b.getWidth(i) - 1
 		if i == 0 {
 			modulusLimb -= 18
 		}
@@ -132,124 +129,45 @@ func (g *graph) subtractElements(a, b element) element {
 	return difference
 }
 
-func (g *graph) blendElements(ifClear, ifSet element) (e element) {
+func (g *graph) blendElements(ifClear, ifSet element) element {
+	e := make(element, len(ifSet))
 	for i := range e {
 		e[i] = limb{g.blend(ifClear[i].value, ifSet[i].value), max(ifClear[i].bound, ifSet[i].bound)}
 	}
 	return e
 }
 
-func (g *graph) splitLimb(l limb) (low, high limb) {
-	high = limb{g.shift(opShiftRight, l.value, limbBits), l.bound >> limbBits}
-	return limb{g.apply(opAnd, g.getConstant(limbMask), l.value), limbMask}, high
+func (g *graph) splitLimb(l limb, width uint8) (low, high limb) {
+	mask := uint64(1)<<width - 1
+	high = limb{g.shift(opShiftRight, l.value, width), l.bound >> width}
+	return limb{g.apply(opAnd, g.getConstant(mask), l.value), mask}, high
 }
 
-// carry moves each limb's excess one limb up, all limbs in parallel.
-func (g *graph) carry(a element) (e element) {
-	var excess element
+// carryWords moves the excess of each of five words one word up, all in parallel.
+func (g *graph) carryWords(a element) element {
+	e, excess := make(element, limbCount), make(element, limbCount)
 	for i := range a {
-		e[i], excess[i] = g.splitLimb(a[i])
+		e[i], excess[i] = g.splitLimb(a[i], limbBits)
 	}
-	e[0] = g.accumulateProduct(opMultiplyLow, e[0], excess[limbCount-1], g.getConstantLimb(19))
+	e[0] = g.addTimes19(e[0], excess[limbCount-1])
 	for i := 1; i < limbCount; i++ {
 		e[i] = g.addLimbs(e[i], excess[i-1])
 	}
 	return e
 }
 
-// canonicalize returns the representative below p, with limbs below 2^51.
+// canonicalize returns the representative of five words below p, with words below 2^51.
 func (g *graph) canonicalize(a element) element {
-	e := g.carry(a)
+	e := g.carryWords(a)
 	// e is below 2p, so the quotient e/p is the carry out of e+19.
 	quotient := g.getConstantLimb(19)
 	for i := range e {
-		_, quotient = g.splitLimb(g.addLimbs(e[i], quotient))
+		_, quotient = g.splitLimb(g.addLimbs(e[i], quotient), limbBits)
 	}
-	e[0] = g.accumulateProduct(opMultiplyLow, e[0], quotient, g.getConstantLimb(19))
+	e[0] = g.addTimes19(e[0], quotient)
 	var excess limb
 	for i := range e {
-		e[i], excess = g.splitLimb(g.addLimbs(excess, e[i]))
+		e[i], excess = g.splitLimb(g.addLimbs(excess, e[i]), limbBits)
 	}
 	return e
-}
-
-// productTerm is half of a limb product, counted 2^doublings times.
-type productTerm struct {
-	op        *opcode
-	a, b      limb
-	doublings int
-}
-
-// product holds the terms of each column of a schoolbook multiplication.
-type product [2 * limbCount][]productTerm
-
-// addTerms adds 2^doublings*a*b to a column. The high half has weight 2^52,
-// which is twice the next column's.
-func (p *product) addTerms(column int, a, b limb, doublings int) {
-	p[column] = append(p[column], productTerm{opMultiplyLow, a, b, doublings})
-	p[column+1] = append(p[column+1], productTerm{opMultiplyHigh, a, b, doublings + 1})
-}
-
-// sumColumn uses one accumulator and doubles it between terms of different weight.
-func (g *graph) sumColumn(terms []productTerm) (sum limb) {
-	for doublings := 2; doublings >= 0; doublings-- {
-		if sum.value != nil {
-			sum = g.addLimbs(sum, sum)
-		}
-		for _, term := range terms {
-			if term.doublings == doublings {
-				sum = g.accumulateProduct(term.op, sum, term.a, term.b)
-			}
-		}
-	}
-	return sum
-}
-
-// reduceProduct folds the upper columns into the lower by 2^255 = 19.
-func (g *graph) reduceProduct(p *product) (e element) {
-	for i := range e {
-		upper := g.sumColumn(p[i+limbCount])
-		e[i] = g.sumColumn(p[i])
-		if upper.value == nil {
-			continue
-		}
-		if upper.bound <= multiplierBound/19 {
-			e[i] = g.accumulateProduct(opMultiplyLow, e[i], upper, g.getConstantLimb(19))
-			continue
-		}
-		requireBound(upper.bound, (1<<64-1)/19)
-		e[i] = g.addLimbs(e[i], limb{g.apply(opMultiply64, g.getConstant(19), upper.value), 19 * upper.bound})
-	}
-	return e
-}
-
-// multiply takes carried inputs and returns an uncarried product, so that a
-// following addition or subtraction shares its carry.
-func (g *graph) multiply(a, b element) element {
-	var p product
-	for i := range a {
-		for j := range b {
-			p.addTerms(i+j, a[i], b[j], 0)
-		}
-	}
-	return g.reduceProduct(&p)
-}
-
-func (g *graph) square(a element) element {
-	var p product
-	for i := range a {
-		p.addTerms(2*i, a[i], a[i], 0)
-		for j := i + 1; j < limbCount; j++ {
-			p.addTerms(i+j, a[i], a[j], 1)
-		}
-	}
-	return g.reduceProduct(&p)
-}
-
-func (g *graph) multiplySmall(a element, factor uint64) element {
-	var p product
-	for i := range a {
-		p.addTerms(i, a[i], g.getConstantLimb(factor), 0)
-	}
-	return g.reduceProduct(&p)
 }

@@ -2,17 +2,18 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
-	"github.com/mmcloughlin/avo/reg"
 )
 
 // opcode describes a vector instruction. Latencies are those of AMD Zen 5.
 type opcode struct {
 	emit          func(...operand.Op)
 	emitBroadcast func(...operand.Op) // Takes an 8-byte memory operand.
+	emitAVX2      func(...operand.Op) // Set if the AVX2 mnemonic differs.
 	latency       int
 	isMultiply    bool
 	isCommutative bool
@@ -21,7 +22,7 @@ type opcode struct {
 var (
 	opAdd          = &opcode{emit: build.VPADDQ, emitBroadcast: build.VPADDQ_BCST, latency: 2, isCommutative: true}
 	opSubtract     = &opcode{emit: build.VPSUBQ, emitBroadcast: build.VPSUBQ_BCST, latency: 2}
-	opAnd          = &opcode{emit: build.VPANDQ, emitBroadcast: build.VPANDQ_BCST, latency: 2, isCommutative: true}
+	opAnd          = &opcode{emit: build.VPANDQ, emitBroadcast: build.VPANDQ_BCST, emitAVX2: adaptBinary(build.VPAND), latency: 2, isCommutative: true}
 	opShiftRight   = &opcode{emit: build.VPSRLQ, emitBroadcast: build.VPSRLQ_BCST, latency: 2}
 	opRotateRight  = &opcode{emit: build.VPRORQ, emitBroadcast: build.VPRORQ_BCST, latency: 2}
 	opTernaryLogic = &opcode{emit: build.VPTERNLOGQ, emitBroadcast: build.VPTERNLOGQ_BCST, latency: 2}
@@ -33,12 +34,24 @@ var (
 	opMultiplyLow  = &opcode{emit: build.VPMADD52LUQ, emitBroadcast: build.VPMADD52LUQ_BCST, latency: 4, isMultiply: true, isCommutative: true}
 	opMultiplyHigh = &opcode{emit: build.VPMADD52HUQ, emitBroadcast: build.VPMADD52HUQ_BCST, latency: 4, isMultiply: true, isCommutative: true}
 
+	// Only the AVX2 kernels use these.
+	opShiftLeft  = &opcode{emit: build.VPSLLQ}
+	opXor        = &opcode{emit: adaptBinary(build.VPXOR), isCommutative: true}
+	opMultiply32 = &opcode{emit: build.VPMULUDQ, isCommutative: true}
+	opPermute32  = &opcode{emit: build.VPERMD}
+	// The last source of opBlendBySign is the mask.
+	opBlendBySign = &opcode{emit: func(o ...operand.Op) { build.VBLENDVPD(o[2], o[0], o[1], o[3]) }}
+
 	opLoadHalves  = &opcode{latency: 10}
 	opStoreHalves = &opcode{latency: 1}
 	opStore       = &opcode{latency: 1}
 )
 
-// node is a 512-bit value in static single assignment form, or a store.
+func adaptBinary(emit func(a, b, out operand.Op)) func(...operand.Op) {
+	return func(o ...operand.Op) { emit(o[0], o[1], o[2]) }
+}
+
+// node is a vector in static single assignment form, or a store.
 // A node without an opcode is a leaf that memory holds from the start.
 type node struct {
 	opcode *opcode
@@ -56,6 +69,11 @@ type node struct {
 	home        *operand.Mem
 	isBroadcast bool
 	isConstant  bool
+
+	// isAnchor keeps the node in program order in scheduleOnDemand.
+	isAnchor bool
+	// prefersMemory marks a value that is read as a memory operand, and so is evicted first.
+	prefersMemory bool
 }
 
 func (n *node) listInputs() []*node {
@@ -67,9 +85,38 @@ func (n *node) listInputs() []*node {
 
 func (n *node) isStore() bool { return n.opcode == opStore || n.opcode == opStoreHalves }
 
+// instructionSet holds the operations that IFMA and AVX2 implement differently.
+type instructionSet interface {
+	// getWordBound returns what holds in place of storedBound or carriedBound.
+	getWordBound(bound uint64) uint64
+	// unpack converts five words in the memory format to limbs, and pack converts back.
+	unpack(words []*node, bound uint64) element
+	pack(e element) element
+	// carry prepares a for multiply, square or multiplySmall.
+	carry(a element) element
+	multiply(a, b element) element
+	square(a element) element
+	multiplySmall(a element, factor uint64) element
+	addTimes19(sum, a limb) limb
+
+	rotateRight(a *node, bitCount uint8) *node
+	// combineBits evaluates truthTable at index a<<2 | b<<1 | c for every bit.
+	combineBits(truthTable uint8, a, b, c *node) *node
+	// blend takes from ifSet the lanes that the kernel's mask selects, and the others from ifClear.
+	blend(ifClear, ifSet *node) *node
+	// selectWord selects by index, from 0 to 15, among the eight words at low and the eight at high.
+	selectWord(index *node, low, high operand.Mem) *node
+	// gatherWords loads wordCount consecutive words from one address per lane and
+	// returns one vector per word. scatterWords is its inverse.
+	gatherWords(lanes []operand.Mem, wordCount int) []*node
+	scatterWords(lanes []operand.Mem, words []*node)
+}
+
 // graph is the straight-line body of a kernel. It has no branches and no
 // data-dependent addresses, so its running time is independent of its inputs.
 type graph struct {
+	instructionSet
+	isAVX2    bool
 	nodes     []*node
 	constants map[string]*node
 }
@@ -90,26 +137,6 @@ func (g *graph) shift(op *opcode, a *node, bitCount uint8) *node {
 	return g.append(&node{opcode: op, sources: []*node{a}, immediate: operand.U8(bitCount)})
 }
 
-// accumulate adds the low or high 52 bits of a*b to sum. A nil sum is zero.
-func (g *graph) accumulate(op *opcode, sum, a, b *node) *node {
-	return g.append(&node{opcode: op, sources: []*node{b, a}, accumulator: sum, isDestructive: true})
-}
-
-// combineBits evaluates truthTable at index a<<2 | b<<1 | c for every bit.
-func (g *graph) combineBits(truthTable uint8, a, b, c *node) *node {
-	return g.append(&node{opcode: opTernaryLogic, sources: []*node{c, b}, accumulator: a, isDestructive: true, immediate: operand.U8(truthTable)})
-}
-
-// blend takes each lane from ifSet where K1 has a one, otherwise from ifClear.
-func (g *graph) blend(ifClear, ifSet *node) *node {
-	return g.append(&node{opcode: opBlend, sources: []*node{ifSet, ifClear}, mask: reg.K1})
-}
-
-// permute selects from the 16 words of low and high by the low 4 bits of index.
-func (g *graph) permute(index, low, high *node) *node {
-	return g.append(&node{opcode: opPermute, sources: []*node{high, index}, accumulator: low, isDestructive: true})
-}
-
 func (g *graph) store(address operand.Mem, value *node) {
 	g.append(&node{opcode: opStore, sources: []*node{value}, addresses: []operand.Mem{address}})
 }
@@ -122,6 +149,9 @@ var constantData = map[string]operand.Mem{}
 
 // getConstant returns a vector of eight words, or one word in every lane.
 func (g *graph) getConstant(words ...uint64) *node {
+	if g.isAVX2 { // It has no broadcast operands.
+		words = slices.Repeat(words, avx2LaneCount)
+	}
 	key := fmt.Sprint(words)
 	address, exists := constantData[key]
 	if !exists {
@@ -135,37 +165,4 @@ func (g *graph) getConstant(words ...uint64) *node {
 		g.constants[key] = &node{home: &address, isBroadcast: len(words) == 1, isConstant: true}
 	}
 	return g.constants[key]
-}
-
-// transposeHalves transposes the 4x4 matrix of words in each 256-bit half.
-func (g *graph) transposeHalves(rows [4]*node) (columns [4]*node) {
-	for parity, op := range []*opcode{opUnpackLow, opUnpackHigh} {
-		first, second := g.apply(op, rows[1], rows[0]), g.apply(op, rows[3], rows[2])
-		columns[parity] = g.permute(g.getConstant(0, 1, 8, 9, 4, 5, 12, 13), first, second)
-		columns[parity+2] = g.permute(g.getConstant(2, 3, 10, 11, 6, 7, 14, 15), first, second)
-	}
-	return columns
-}
-
-// gatherWords loads wordCount consecutive words from one address per lane and
-// returns one vector per word. Shuffles are several times faster than VPGATHERQQ.
-func (g *graph) gatherWords(lanes [8]operand.Mem, wordCount int) (words []*node) {
-	for offset := 0; offset < 8*wordCount; offset += 32 {
-		var rows [4]*node
-		for i := range rows {
-			rows[i] = g.append(&node{opcode: opLoadHalves, addresses: []operand.Mem{lanes[i].Offset(offset), lanes[i+4].Offset(offset)}})
-		}
-		columns := g.transposeHalves(rows)
-		words = append(words, columns[:]...)
-	}
-	return words
-}
-
-// scatterWords is the inverse of gatherWords.
-func (g *graph) scatterWords(lanes [8]operand.Mem, words []*node) {
-	for offset := 0; offset < 8*len(words); offset += 32 {
-		for i, row := range g.transposeHalves([4]*node(words[offset/8:])) {
-			g.append(&node{opcode: opStoreHalves, sources: []*node{row}, addresses: []operand.Mem{lanes[i].Offset(offset), lanes[i+4].Offset(offset)}})
-		}
-	}
 }

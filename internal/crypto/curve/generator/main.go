@@ -1,177 +1,165 @@
-// Command generator writes the assembly of the curve package, whose ifma_amd64.go
+// Command generator writes the assembly of the curve package, whose kernels_amd64.go
 // documents each kernel. It is a separate module so that the product does not
 // depend on avo.
 //
 // Pipeline: formulas (point.go, sha512.go) over bounded limbs (field.go) build a
-// dataflow graph (graph.go), which is scheduled (schedule.go) and assigned
-// registers (allocate.go).
+// dataflow graph (graph.go) for each instruction set (ifma.go, avx2.go), which is
+// scheduled (schedule.go) and assigned registers (allocate.go).
 package main
 
 import (
 	"flag"
-	"strings"
+	"fmt"
 
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
 
-var lookahead = flag.Int("lookahead", 256, "instructions that the scheduler may reorder; 1 keeps program order")
-
-// kernel is a function under construction.
-type kernel struct {
-	*graph
-	spillArea operand.Mem
-}
-
-// beginKernel declares a function. pointers and integers are comma-separated
-// parameter names; the pointers come first.
-func beginKernel(name, pointers, integers string) kernel {
-	parameters := []string{pointers + " *byte"}
-	if integers != "" {
-		parameters = append(parameters, integers+" uint64")
-	}
-	build.TEXT(name, 0, "func("+strings.Join(parameters, ", ")+")")
-	// Go aligns stack frames to 8 bytes only.
-	aligned := build.GP64()
-	build.LEAQ(build.AllocLocal(vectorBytes).Offset(vectorBytes-1), aligned)
-	build.ANDQ(operand.I8(-vectorBytes), aligned)
-	return kernel{&graph{constants: map[string]*node{}}, operand.Mem{Base: aligned}}
-}
-
-func loadPointer(name string) operand.Mem {
-	return operand.Mem{Base: build.Load(build.Param(name), build.GP64())}
-}
-
-func (k kernel) emitBody() {
-	build.AllocLocal(emitNodes(scheduleNodes(removeDeadNodes(k.nodes), *lookahead), k.spillArea))
-}
-
-func emitReturn() {
-	build.VZEROUPPER()
-	build.RET()
-}
-
-func (k kernel) finish() {
-	k.emitBody()
-	emitReturn()
-}
+var lookahead = flag.Int("lookahead", 256, "IFMA instructions that the scheduler may reorder; 1 keeps program order")
 
 func generateFieldOperation(name string, compute func(g *graph, a, b element) element) {
-	k := beginKernel(name, "out, a, b", "")
-	k.storeElements(loadPointer("out"), storedBound, compute(k.graph, loadElement(loadPointer("a")), loadElement(loadPointer("b"))))
-	k.finish()
+	generateKernel(name, "out, a, b", "", func(k *kernel) {
+		k.storeElements(k.pointers["out"], storedBound, compute(k.graph, k.loadElement(k.pointers["a"]), k.loadElement(k.pointers["b"])))
+	})
 }
 
-func generateCanonicalize() {
-	k := beginKernel("canonicalize", "out, a", "")
-	k.storeElements(loadPointer("out"), limbMask, k.canonicalize(loadElement(loadPointer("a"))))
-	k.finish()
+func buildCanonicalize(k *kernel) {
+	words := newElement(loadWords(k.pointers["a"], loadVector), storedBound)
+	for i, l := range k.canonicalize(words) {
+		requireBound(l.bound, limbMask)
+		k.store(k.pointers["out"].Offset(i*vectorBytes), l.value)
+	}
 }
 
-func generateSquarings(name string, elementCount int) {
-	k := beginKernel(name, "out, a", "")
-	input := loadPointer("a")
-	elements := make([]element, elementCount)
-	for i := range elements {
-		elements[i] = loadElement(input.Offset(i * elementBytes))
+// buildSquarings interleaves one chain of five squarings per offset.
+func buildSquarings(k *kernel, offsets ...int) {
+	elements := make([]element, len(offsets))
+	for i, offset := range offsets {
+		elements[i] = k.loadElement(k.pointers["a"].Offset(offset))
 	}
 	for range 5 {
 		for i := range elements {
 			elements[i] = k.square(k.carry(elements[i]))
 		}
 	}
-	k.storeElements(loadPointer("out"), storedBound, elements...)
-	k.finish()
-}
-
-func generateLadderStep() {
-	k := beginKernel("stepLadder", "state, u, swapBits", "bit")
-	build.VPBROADCASTQ(build.Load(build.Param("bit"), build.GP64()), reg.Z0)
-	build.VPTESTMQ(loadPointer("swapBits"), reg.Z0, reg.K1)
-	state := loadPointer("state")
-	load := func(index int) element { return loadElement(state.Offset(index * elementBytes)) }
-	u := loadLimbs(loadPointer("u"), carriedBound, loadVector)
-	k.storeElements(state, storedBound, k.stepLadder(u, load(0), load(1), load(2), load(3))...)
-	k.finish()
-}
-
-func generatePointOperations() {
-	k := beginKernel("addPoints", "out, p, q", "")
-	k.storePoint(loadPointer("out"), k.addPoints(loadPoint(loadPointer("p")), loadPoint(loadPointer("q"))))
-	k.finish()
-
-	k = beginKernel("doublePointTwice", "p", "")
-	address := loadPointer("p")
-	k.storePoint(address, k.doublePoint(k.doublePoint(loadPoint(address))))
-	k.finish()
-
-	k = beginKernel("precomputePoint", "out, x, y", "")
-	q := k.precompute(loadElement(loadPointer("x")), loadElement(loadPointer("y")))
-	k.storeElements(loadPointer("out"), carriedBound, q.sum, q.difference, q.product)
-	k.finish()
-}
-
-func generateAddTableEntry() {
-	k := beginKernel("addTableEntry", "p, table, indexes", "")
-	address, table, indexes := loadPointer("p"), loadPointer("table"), loadVector(loadPointer("indexes"))
-	var coordinates [3]element
-	for word := range len(coordinates) * limbCount {
-		low, high := loadVector(table.Offset(word*vectorBytes)), loadVector(table.Offset(3*elementBytes+word*vectorBytes))
-		coordinates[word/limbCount][word%limbCount] = limb{k.permute(indexes, low, high), carriedBound}
+	for i, offset := range offsets {
+		k.storeElements(k.pointers["out"].Offset(offset), storedBound, elements[i])
 	}
-	k.storePoint(address, k.addPrecomputed(loadPoint(address), precomputedPoint{coordinates[0], coordinates[1], coordinates[2]}, false))
-	k.finish()
 }
 
-func generateAddToBuckets() {
-	k := beginKernel("addToBuckets", "buckets, points, digits", "")
-	buckets, points, digits := loadPointer("buckets"), loadPointer("points"), loadPointer("digits")
-	end := build.GP64()
-	build.LEAQ(digits.Offset(vectorBytes), end)
+func generateSquarings() {
+	k := beginKernel("squareFiveTimes", "out, a", "")
+	k.emitDispatch(func() {
+		if k.isAVX2 {
+			buildSquarings(k, 0, avx2VectorBytes)
+		} else {
+			buildSquarings(k, 0)
+		}
+		k.emitGraph()
+	})
 
-	build.Label("next_point")
-	build.VMOVQ(digits, reg.X0)
-	build.VPMOVB2M(reg.X0, reg.K1)
-	var lanes [8]operand.Mem
-	for lane := range lanes {
-		digit, offset := build.GP64(), build.GP64()
-		build.MOVBQSX(digits.Offset(lane), digit)
-		build.MOVQ(digit, offset)
-		build.NEGQ(offset)
-		build.CMOVQMI(digit, offset)
-		build.IMUL3Q(operand.U32(len(lanes)*bucketBytes), offset, offset)
-		build.ADDQ(buckets.Base, offset)
-		lanes[lane] = operand.Mem{Base: offset, Disp: lane * bucketBytes}
-	}
-	load := func(index int) element {
-		return loadLimbs(points.Offset(index*elementBytes), carriedBound, loadBroadcast)
-	}
-	sum := k.addPrecomputed(k.gatherPoint(lanes), precomputedPoint{load(0), load(1), load(2)}, true)
-	k.scatterWords(lanes, listWords(storedBound, sum.x, sum.y, sum.z, sum.t))
-	k.emitBody()
-	build.ADDQ(operand.U8(8), points.Base)
-	build.ADDQ(operand.U8(8), digits.Base)
-	build.CMPQ(digits.Base, end)
-	build.JNE(operand.LabelRef("next_point"))
+	k = beginKernel("squareFiveTimesWide", "out, a", "")
+	buildSquarings(k, 0, elementBytes, 2*elementBytes, 3*elementBytes)
+	k.emitGraph()
 	emitReturn()
 }
 
-func generateAddBucketRow() {
-	k := beginKernel("addBucketRow", "p, row", "")
-	address, row := loadPointer("p"), loadPointer("row")
-	var lanes [8]operand.Mem
-	for lane := range lanes {
-		lanes[lane] = row.Offset(lane * bucketBytes)
+func buildLadderStep(k *kernel) {
+	bit := build.Load(build.Param("bit"), build.GP64())
+	if k.isAVX2 { // The negation of a single bit has its sign set.
+		build.VMOVQ(bit, reg.X0)
+		build.VPBROADCASTQ(reg.X0, reg.Y0)
+		build.VPAND(k.pointers["swapBits"], reg.Y0, reg.Y0)
+		build.VPXOR(reg.Y1, reg.Y1, reg.Y1)
+		build.VPSUBQ(reg.Y0, reg.Y1, reg.Y0)
+		build.VMOVDQU(reg.Y0, k.maskSlot)
+	} else {
+		build.VPBROADCASTQ(bit, reg.Z0)
+		build.VPTESTMQ(k.pointers["swapBits"], reg.Z0, reg.K1)
 	}
-	k.storePoint(address, k.addPoints(loadPoint(address), k.gatherPoint(lanes)))
-	k.finish()
+	state := k.pointers["state"]
+	load := func(index int) element { return k.loadElement(state.Offset(index * elementBytes)) }
+	u := k.unpack(loadWords(k.pointers["u"], loadVector), carriedBound)
+	k.storeElements(state, storedBound, k.stepLadder(u, load(0), load(1), load(2), load(3))...)
 }
 
-func generateSHA512() {
-	k := beginKernel("compressSHA512", "state, block", "")
-	k.compressSHA512(loadPointer("state"), loadPointer("block"))
-	k.finish()
+func generatePointOperations() {
+	generateKernel("addPoints", "out, p, q", "", func(k *kernel) {
+		k.storePoint(k.pointers["out"], k.addPoints(k.loadPoint(k.pointers["p"]), k.loadPoint(k.pointers["q"])))
+	})
+	generateKernel("doublePointTwice", "p", "", func(k *kernel) {
+		k.storePoint(k.pointers["p"], k.doublePoint(k.doublePoint(k.loadPoint(k.pointers["p"]))))
+	})
+	generateKernel("precomputePoint", "out, x, y", "", func(k *kernel) {
+		q := k.precompute(k.loadElement(k.pointers["x"]), k.loadElement(k.pointers["y"]))
+		k.storeElements(k.pointers["out"], carriedBound, q.sum, q.difference, q.product)
+	})
+}
+
+// loadPrecomputed calls load with the offset of each word of a precomputed point.
+func (k *kernel) loadPrecomputed(address operand.Mem, load func(operand.Mem) *node) precomputedPoint {
+	get := func(index int) element {
+		return k.unpack(loadWords(address.Offset(index*elementBytes), load), carriedBound)
+	}
+	return precomputedPoint{get(0), get(1), get(2)}
+}
+
+func buildAddTableEntry(k *kernel) {
+	indexes := loadVector(k.pointers["indexes"])
+	entry := k.loadPrecomputed(k.pointers["table"], func(low operand.Mem) *node {
+		return k.selectWord(indexes, low, low.Offset(3*elementBytes))
+	})
+	k.storePoint(k.pointers["p"], k.addPrecomputed(k.loadPoint(k.pointers["p"]), entry, false))
+}
+
+// emitBucketAddress returns the address of the bucket of a lane, whose signed digit is at digitAddress.
+func emitBucketAddress(buckets, digitAddress operand.Mem, lane int) operand.Mem {
+	digit, offset := build.GP64(), build.GP64()
+	build.MOVBQSX(digitAddress, digit)
+	build.MOVQ(digit, offset)
+	build.NEGQ(offset)
+	build.CMOVQMI(digit, offset)
+	build.IMUL3Q(operand.U32(laneCount*bucketBytes), offset, offset)
+	build.ADDQ(buckets.Base, offset)
+	return operand.Mem{Base: offset, Disp: lane * bucketBytes}
+}
+
+func buildAddToBuckets(k *kernel) {
+	buckets, points, digits := k.pointers["buckets"], k.pointers["points"], k.pointers["digits"]
+	end, label := build.GP64(), fmt.Sprintf("next_point_%d_lanes", k.getLaneCount())
+	build.LEAQ(digits.Offset(vectorBytes), end)
+
+	build.Label(label)
+	if k.isAVX2 {
+		build.VPMOVSXBQ(digits, reg.Y0)
+		build.VMOVDQU(reg.Y0, k.maskSlot)
+	} else {
+		build.VMOVQ(digits, reg.X0)
+		build.VPMOVB2M(reg.X0, reg.K1)
+	}
+	lanes := make([]operand.Mem, k.getLaneCount())
+	for lane := range lanes {
+		lanes[lane] = emitBucketAddress(buckets, digits.Offset(lane), lane)
+	}
+	q := k.loadPrecomputed(points, loadBroadcast)
+	sum := k.addPrecomputed(k.gatherPoint(lanes), q, true)
+	k.scatterWords(lanes, k.listWords(storedBound, sum.x, sum.y, sum.z, sum.t))
+	k.emitGraph()
+	build.ADDQ(operand.U8(8), points.Base)
+	build.ADDQ(operand.U8(8), digits.Base)
+	build.CMPQ(digits.Base, end)
+	build.JNE(operand.LabelRef(label))
+	build.SUBQ(operand.U8(vectorBytes), points.Base)
+	build.SUBQ(operand.U8(vectorBytes), digits.Base)
+}
+
+func buildAddBucketRow(k *kernel) {
+	lanes := make([]operand.Mem, k.getLaneCount())
+	for lane := range lanes {
+		lanes[lane] = k.pointers["row"].Offset(lane * bucketBytes)
+	}
+	k.storePoint(k.pointers["p"], k.addPoints(k.loadPoint(k.pointers["p"]), k.gatherPoint(lanes)))
 }
 
 func main() {
@@ -180,14 +168,13 @@ func main() {
 	generateFieldOperation("addElements", func(g *graph, a, b element) element { return g.carry(g.addElements(a, b)) })
 	generateFieldOperation("subtractElements", func(g *graph, a, b element) element { return g.carry(g.subtractElements(a, b)) })
 	generateFieldOperation("multiplyElements", func(g *graph, a, b element) element { return g.multiply(g.carry(a), g.carry(b)) })
-	generateCanonicalize()
-	generateSquarings("squareFiveTimes", 1)
-	generateSquarings("squareFiveTimesWide", 4)
-	generateLadderStep()
+	generateKernel("canonicalize", "out, a", "", buildCanonicalize)
+	generateSquarings()
+	generateKernel("stepLadder", "state, u, swapBits", "bit", buildLadderStep)
 	generatePointOperations()
-	generateAddTableEntry()
-	generateAddToBuckets()
-	generateAddBucketRow()
-	generateSHA512()
+	generateKernel("addTableEntry", "p, table, indexes", "", buildAddTableEntry)
+	generateKernel("addToBuckets", "buckets, points, digits", "", buildAddToBuckets)
+	generateKernel("addBucketRow", "p, row", "", buildAddBucketRow)
+	generateKernel("compressSHA512", "state, block", "", func(k *kernel) { k.compressSHA512(k.pointers["state"], k.pointers["block"]) })
 	build.Generate()
 }

@@ -20,8 +20,8 @@ type point struct{ x, y, z, t element }
 // precomputedPoint is an affine point as y+x, y-x and 2dxy, carried.
 type precomputedPoint struct{ sum, difference, product element }
 
-func loadPoint(address operand.Mem) point {
-	load := func(index int) element { return loadElement(address.Offset(index * elementBytes)) }
+func (g *graph) loadPoint(address operand.Mem) point {
+	load := func(index int) element { return g.loadElement(address.Offset(index * elementBytes)) }
 	return point{load(0), load(1), load(2), load(3)}
 }
 
@@ -29,20 +29,24 @@ func (g *graph) storePoint(address operand.Mem, p point) {
 	g.storeElements(address, storedBound, p.x, p.y, p.z, p.t)
 }
 
-func (g *graph) gatherPoint(lanes [8]operand.Mem) point {
+func (g *graph) gatherPoint(lanes []operand.Mem) point {
 	words := g.gatherWords(lanes, pointWordCount)
-	get := func(index int) element { return newElement(words[index*limbCount:], storedBound) }
+	get := func(index int) element { return g.unpack(words[index*limbCount:], storedBound) }
 	return point{get(0), get(1), get(2), get(3)}
 }
 
 // getDoubleD returns twice the curve constant d = -121665/121666.
-func (g *graph) getDoubleD() (e element) {
+func (g *graph) getDoubleD() element {
+	e := make(element, limbCount)
+	if g.isAVX2 {
+		e = make(element, narrowLimbCount)
+	}
 	modulus := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 	value := new(big.Int).ModInverse(big.NewInt(121666), modulus)
 	value.Mul(value, big.NewInt(-2*121665)).Mod(value, modulus)
 	for i := range e {
-		e[i] = g.getConstantLimb(new(big.Int).And(value, big.NewInt(limbMask)).Uint64())
-		value.Rsh(value, limbBits)
+		e[i] = g.getConstantLimb(new(big.Int).And(value, big.NewInt(1<<e.getWidth(i)-1)).Uint64())
+		value.Rsh(value, uint(e.getWidth(i)))
 	}
 	return e
 }
@@ -58,7 +62,7 @@ func (g *graph) combineFactors(e, f, gFactor, h element) point {
 }
 
 // finishAddition takes the intermediate values A to D of the addition formula.
-// With isSigned, it negates C in the lanes that K1 selects.
+// With isSigned, it negates C in the lanes that the mask selects.
 func (g *graph) finishAddition(a, b, c, d element, isSigned bool) point {
 	e, h := g.carry(g.subtractElements(b, a)), g.carry(g.addElements(b, a))
 	f, gFactor := g.carry(g.subtractElements(d, c)), g.carry(g.addElements(d, c))
@@ -68,10 +72,13 @@ func (g *graph) finishAddition(a, b, c, d element, isSigned bool) point {
 	return g.combineFactors(e, f, gFactor, h)
 }
 
-// addPrecomputed returns p+q. With isSigned, it returns p-q in the lanes that K1 selects.
+// addPrecomputed returns p+q. With isSigned, it returns p-q in the lanes that the mask selects.
 func (g *graph) addPrecomputed(p point, q precomputedPoint, isSigned bool) point {
 	if isSigned {
 		q.sum, q.difference = g.blendElements(q.sum, q.difference), g.blendElements(q.difference, q.sum)
+	}
+	if isSigned && g.isAVX2 { // Swapping F and G would give both the larger bound, and cost a carry.
+		q.product, isSigned = g.blendElements(q.product, g.subtractElements(make(element, len(q.product)), q.product)), false
 	}
 	c := g.multiply(g.carry(p.t), q.product)
 	a := g.multiply(g.carry(g.subtractElements(p.y, p.x)), q.difference)
@@ -99,7 +106,7 @@ func (g *graph) doublePoint(p point) point {
 	return g.combineFactors(e, f, carriedG, carriedH)
 }
 
-// stepLadder is one iteration of RFC 7748's ladder, with the swap taken from K1.
+// stepLadder is one iteration of RFC 7748's ladder, with the swap taken from the mask.
 // The differential addition is symmetric, so only the doubling's input is selected.
 func (g *graph) stepLadder(x1, x2, z2, x3, z3 element) []element {
 	a, d := g.carry(g.addElements(x2, z2)), g.carry(g.subtractElements(x3, z3))

@@ -58,6 +58,31 @@ func scheduleNodes(nodes []*node, lookahead int) (ordered []*node) {
 	return ordered
 }
 
+// scheduleOnDemand keeps anchors in program order and puts every other instruction just before
+// its first use, which spills least with 16 registers. Stores follow every read of an argument.
+func scheduleOnDemand(nodes []*node) (ordered []*node) {
+	isScheduled := map[*node]bool{}
+	var visit func(n *node)
+	visit = func(n *node) {
+		if n.opcode == nil || isScheduled[n] {
+			return
+		}
+		isScheduled[n] = true
+		for _, input := range n.listInputs() {
+			visit(input)
+		}
+		ordered = append(ordered, n)
+	}
+	for _, isRoot := range []func(*node) bool{func(n *node) bool { return n.isAnchor }, readsArgument, (*node).isStore} {
+		for _, n := range nodes {
+			if isRoot(n) {
+				visit(n)
+			}
+		}
+	}
+	return ordered
+}
+
 func readsArgument(n *node) bool {
 	return n.opcode == opLoadHalves ||
 		slices.ContainsFunc(n.listInputs(), func(input *node) bool { return input.opcode == nil && !input.isConstant })

@@ -33,7 +33,11 @@ func computeRoundConstants() (constants []uint64) {
 
 // mixBits XORs two rotations of x with a third rotation or shift.
 func (g *graph) mixBits(x *node, first, second uint8, thirdOp *opcode, third uint8) *node {
-	return g.combineBits(tableXor, g.shift(opRotateRight, x, first), g.shift(opRotateRight, x, second), g.shift(thirdOp, x, third))
+	a, b := g.rotateRight(x, first), g.rotateRight(x, second)
+	if thirdOp == opRotateRight {
+		return g.combineBits(tableXor, a, b, g.rotateRight(x, third))
+	}
+	return g.combineBits(tableXor, a, b, g.shift(thirdOp, x, third))
 }
 
 func (g *graph) compressSHA512(state, block operand.Mem) {

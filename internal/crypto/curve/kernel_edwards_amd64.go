@@ -114,7 +114,7 @@ type decompressor struct {
 
 var decompressors pool[decompressor]
 
-func (ifmaBackend) expandKeys(out []VerifyKey, keys [][32]byte) {
+func (kernelBackend) expandKeys(out []VerifyKey, keys [][32]byte) {
 	for i := range out {
 		out[i].encoded = keys[i]
 	}

@@ -4,19 +4,25 @@ package curve
 
 import "golang.org/x/sys/cpu"
 
-//go:generate go run -C generator . -out ../ifma_amd64.s
+//go:generate go run -C generator . -out ../kernels_amd64.s
 
-// ifmaBackend runs eight independent computations in the lanes of AVX-512
-// registers. The kernels below have no data-dependent branches, and only
-// addToBuckets has data-dependent addresses. An output may be the same pointer
-// as an input.
-type ifmaBackend struct{}
+// kernelBackend runs eight independent computations in vector lanes: all at once with AVX-512
+// IFMA, otherwise four at a time with AVX2. The kernels below have no data-dependent branches,
+// and only addToBuckets has data-dependent addresses. An output may be the same pointer as an input.
+type kernelBackend struct{}
+
+// hasIFMA selects the instruction set at the start of every kernel.
+var hasIFMA = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 
 func selectBackend() backend {
-	if cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL {
-		return ifmaBackend{}
+	switch {
+	case hasIFMA:
+		return kernelBackend{}
+	case cpu.X86.HasAVX2:
+		return avx2Backend{}
+	default:
+		return libraryBackend{}
 	}
-	return libraryBackend{}
 }
 
 //go:noescape
@@ -38,7 +44,7 @@ func canonicalize(out, a *element)
 //go:noescape
 func squareFiveTimes(out, a *element)
 
-// squareFiveTimesWide interleaves four chains, which hides the multiplier's latency.
+// squareFiveTimesWide interleaves four chains, which hides the multiplier's latency. It requires hasIFMA.
 //
 //go:noescape
 func squareFiveTimesWide(out, a *[blockWidth]element)
@@ -60,8 +66,8 @@ func doublePointTwice(p *point)
 //go:noescape
 func precomputePoint(out *precomputedPoint, x, y *element)
 
-// addTableEntry adds to each lane of p the entry that the low four bits of its
-// index select. It reads the whole table and selects in registers.
+// addTableEntry adds to each lane of p the entry that its index, from 0 to 15,
+// selects. It reads the whole table and selects in registers.
 //
 //go:noescape
 func addTableEntry(p *point, table *windowTable, indexes *vector)

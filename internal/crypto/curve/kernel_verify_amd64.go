@@ -21,7 +21,7 @@ const (
 	rangeSize = 512
 )
 
-func (ifmaBackend) verify(items []SignedMessage, valid []bool) {
+func (kernelBackend) verify(items []SignedMessage, valid []bool) {
 	verifyRanges(items, valid, chunkSize)
 }
 

@@ -3,16 +3,34 @@
 package curve
 
 import (
+	"bytes"
 	"math/big"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
 func requireKernels(t testing.TB) {
 	t.Helper()
-	if activeBackend != (ifmaBackend{}) {
-		t.Skip("the CPU lacks AVX-512 IFMA")
+	if activeBackend == (libraryBackend{}) {
+		t.Skip("the CPU lacks AVX2")
+	}
+}
+
+// A process selects its instruction set once, so the AVX2 kernels need their own.
+func TestAllWithoutIFMA(t *testing.T) {
+	if !hasIFMA {
+		t.Skip("this process already runs without IFMA")
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v")
+	command.Env = append(os.Environ(), "GODEBUG=cpu.avx512bw=off")
+	output, err := command.CombinedOutput()
+	if err != nil || !bytes.Contains(output, []byte("--- PASS: TestFieldKernelsAtLimbBounds")) {
+		t.Fatalf("tests with GODEBUG=cpu.avx512bw=off: %v\n%s", err, output)
 	}
 }
 
@@ -32,9 +50,12 @@ func getLaneValue(e *element, lane int) *big.Int {
 // Random field elements almost never reach the limb values where carries go wrong.
 func TestFieldKernelsAtLimbBounds(t *testing.T) {
 	requireKernels(t)
-	const maxLimb = 1 << 60
+	maxLimb := uint64(1 << 60)
+	if !hasIFMA {
+		maxLimb = 1<<51 + 1<<45
+	}
 	random := rand.New(rand.NewPCG(1, 2))
-	limbs := []uint64{0, 1, 18, 19, limbMask - 19, limbMask - 18, limbMask, limbMask, limbMask, limbMask + 1, 1<<52 - 1, maxLimb - 1, maxLimb}
+	limbs := []uint64{0, 1, 18, 19, 1<<26 - 1, 1 << 26, limbMask - 19, limbMask - 18, limbMask, limbMask, limbMask, limbMask + 1, min(1<<52-1, maxLimb), maxLimb - 1, maxLimb}
 	generateElement := func() (e element) {
 		for i := range len(e) * laneCount {
 			e[i/laneCount][i%laneCount] = limbs[random.IntN(len(limbs))]
@@ -60,7 +81,7 @@ func TestFieldKernelsAtLimbBounds(t *testing.T) {
 			var out element
 			operation.kernel(&out, &a, &b)
 			if slices.ContainsFunc(out[:], func(v vector) bool { return slices.Max(v[:]) > maxLimb }) {
-				t.Fatalf("%s: a limb of %x exceeds 2^60", name, out)
+				t.Fatalf("%s: a limb of %x exceeds %#x", name, out, maxLimb)
 			}
 			canonicalize(&out, &out)
 			for lane := range laneCount {
@@ -133,7 +154,7 @@ func BenchmarkKernel(b *testing.B) {
 	}{
 		{"stepLadder", func() { stepLadder(&x.ladder, &x.u, &x.indexes, 1) }},
 		{"squareFiveTimes", func() { squareFiveTimes(&d.x[0], &d.x[0]) }},
-		{"squareFiveTimesWide", func() { squareFiveTimesWide(&d.x, &d.x) }},
+		{"squareBlockFiveTimes", func() { squareAll(d.x[:], d.x[:], 5) }},
 		{"addPoints", func() { addPoints(&m.totals[0], &m.totals[0], &m.running[0]) }},
 		{"doublePointTwice", func() { doublePointTwice(&m.totals[0]) }},
 		{"addTableEntry", func() { addTableEntry(&x.multiple, &tables[0], &x.indexes) }},
@@ -151,5 +172,25 @@ func BenchmarkKernel(b *testing.B) {
 				kernel.run()
 			}
 		})
+	}
+}
+
+// A CPU with AVX-512 would execute an AVX-512 instruction in an AVX2 body, so no other test would notice it there.
+func TestAVX2BodiesUseOnlyAVX2(t *testing.T) {
+	source, err := os.ReadFile("kernels_amd64.s")
+	if err != nil {
+		t.Fatal(err)
+	}
+	mnemonics := strings.Fields(`VMOVDQU VMOVQ VPMOVSXBQ VPBROADCASTQ VINSERTI128 VEXTRACTI128 VPUNPCKLQDQ VPUNPCKHQDQ
+		VPERMD VBLENDVPD VPADDQ VPSUBQ VPMULUDQ VPAND VPXOR VPSLLQ VPSRLQ VZEROUPPER`)
+	avx512Operand := regexp.MustCompile(`\b(Z\d+|K\d|[XY](1[6-9]|[23]\d))\b|VPS[LR]LQ.*\(`)
+	bodies := regexp.MustCompile(`(?s)\navx2:.*?\tRET`).FindAllString(string(source), -1)
+	if len(bodies) == 0 {
+		t.Fatal("kernels_amd64.s has no avx2 label")
+	}
+	for line := range strings.Lines(strings.Join(bodies, "")) {
+		if strings.HasPrefix(line, "\tV") && (!slices.Contains(mnemonics, strings.Fields(line)[0]) || avx512Operand.MatchString(line)) {
+			t.Fatalf("not an AVX2 instruction: %s", line)
+		}
 	}
 }

@@ -21,7 +21,8 @@ const (
 type vector [laneCount]uint64
 
 // element is one integer modulo p = 2^255-19 per lane, in five limbs of radix
-// 2^51. Limbs are at most 2^60; the generator proves that the kernels keep this.
+// 2^51. Limbs are at most 2^60 with IFMA and 2^51+2^45 with AVX2; the generator
+// proves that the kernels keep this.
 type element [5]vector
 
 var (
@@ -83,7 +84,7 @@ func multiplyAll(out, a, b []element) {
 // squareAll sets out to a^(2^count) for a positive multiple of five.
 func squareAll(out, a []element, count int) {
 	for ; count > 0; count, a = count-5, out {
-		if len(out) == blockWidth {
+		if hasIFMA && len(out) == blockWidth {
 			squareFiveTimesWide((*[blockWidth]element)(out), (*[blockWidth]element)(a))
 			continue
 		}

@@ -22,7 +22,7 @@ type x25519Workspace struct {
 
 var x25519Workspaces pool[x25519Workspace]
 
-func (ifmaBackend) multiply(out, scalars, points [][32]byte) {
+func (kernelBackend) multiply(out, scalars, points [][32]byte) {
 	computeX25519(out, scalars, func(w *x25519Workspace, start, end int, numerator, denominator *element) {
 		for lane := range end - start {
 			w.u.setLane(lane, &points[start+lane])
@@ -33,7 +33,7 @@ func (ifmaBackend) multiply(out, scalars, points [][32]byte) {
 }
 
 // multiplyBase works on the Edwards curve, where a table replaces the doublings.
-func (ifmaBackend) multiplyBase(out, scalars [][32]byte) {
+func (kernelBackend) multiplyBase(out, scalars [][32]byte) {
 	computeX25519(out, scalars, func(w *x25519Workspace, _, _ int, numerator, denominator *element) {
 		w.multiple = identityPoint
 		addBaseMultiple(&w.multiple, &w.scalars, &w.indexes)

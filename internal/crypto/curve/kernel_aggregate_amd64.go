@@ -2,7 +2,7 @@
 
 package curve
 
-func (ifmaBackend) computeChallenges(items []SignedMessage) []challenge {
+func (kernelBackend) computeChallenges(items []SignedMessage) []challenge {
 	challenges := make([]challenge, len(items))
 	var storage [blockSize]candidate
 	for start := 0; start < len(items); start += blockSize {
@@ -18,7 +18,7 @@ func (ifmaBackend) computeChallenges(items []SignedMessage) []challenge {
 	return challenges
 }
 
-func (ifmaBackend) checkWeightedSum(items []SignedMessage, weights []scalar, keys *keyTermSet) bool {
+func (kernelBackend) checkWeightedSum(items []SignedMessage, weights []scalar, keys *keyTermSet) bool {
 	sum := multiscalarSums.get()
 	defer multiscalarSums.put(sum)
 	sum.reset()
