@@ -14,6 +14,8 @@ import (
 
 var (
 	currencyHeader = regexp.MustCompile(`currency|^(ccy|curr?\.?|devise|monnaie|moneda|moeda|währung|valuta|валюта|(ال)?عملة|para birimi)$`)
+	// titleCurrency matches a code or symbol where a title states one: "Amounts in EUR", "Week 2 (EUR)", "Currency: EUR".
+	titleCurrency = regexp.MustCompile(`(?:\b(?i:in|en|em)\s|[(:]|^)\s*([A-Z]{3}|\p{Sc})\s*(?:[).,;]|$)`)
 	// wordLikeCodes are currency codes that are also words or names. They count only where a currency is expected.
 	wordLikeCodes = strings.Fields("ALL BAM BOB COP CUP GEL MAD MOP PEN RON RUB SOS TOP TRY")
 )
@@ -33,6 +35,7 @@ func findUnit(text string) string {
 // unitFinder finds the currency that a file states for each amount.
 type unitFinder struct {
 	headerUnit string            // in the name of the amount column; it overrides a currency column
+	titleUnit  string            // above the header; it applies to rows that state no currency
 	column     int               // the currency column, or -1
 	neighbours []int             // without one, the unmapped columns beside the amount
 	labelUnits map[string]string // by sheet.Cell.Label
@@ -54,6 +57,15 @@ func newUnitFinder(layout *layout) unitFinder {
 		}
 	}
 	return finder
+}
+
+// readTitle records the currency that a row above the header states.
+func (f *unitFinder) readTitle(row sheet.Row) {
+	for _, text := range listNames(row) {
+		if match := titleCurrency.FindStringSubmatch(text); match != nil && amount.IsUnit(match[1]) && !slices.Contains(wordLikeCodes, match[1]) {
+			f.titleUnit = match[1]
+		}
+	}
 }
 
 // findColumnUnit returns the currency that the header or another cell of row states.
@@ -93,7 +105,11 @@ type statedUnit struct {
 
 // findUnits returns the currencies that row states; a missing one is nil.
 func (r *listReader) findUnits(row sheet.Row) (units [2]*statedUnit) {
-	for index, text := range [...]string{r.units.findColumnUnit(row), r.units.findCellUnit(row.GetCell(r.layout.amount))} {
+	texts := [...]string{r.units.findColumnUnit(row), r.units.findCellUnit(row.GetCell(r.layout.amount))}
+	if texts[0] == "" && texts[1] == "" {
+		texts[0] = r.units.titleUnit
+	}
+	for index, text := range texts {
 		if units[index] = r.statedUnits[text]; units[index] == nil && text != "" {
 			units[index] = new(statedUnit)
 			r.statedUnits[strings.Clone(text)] = units[index]

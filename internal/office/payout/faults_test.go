@@ -51,6 +51,16 @@ func TestTextFiles(t *testing.T) {
 		"account,amount,unit\n$A,7000,AFN\n$B,50,USD":              `row 2: the currency is "AFN"`,
 		"account,amount,name,currency\n$A,7,BOB,usd\n$B,5,Eur,$":   "total 12.00.",
 
+		"Amounts in EUR\naccount,amount\n$A,50":                               `row 3: the currency is "EUR"`,
+		"Currency,AFN\naccount,amount\n$A,50":                                 `row 3: the currency is "AFN"`,
+		"Week 2 (USD)\naccount,amount\n$A,50":                                 "total 50.00.",
+		"Budget in EUR\naccount,amount\n$A,$50":                               "total 50.00.",
+		"SDG 2 programme in ALL\nRate: 1 USD = 70 AFN\naccount,amount\n$A,50": "total 50.00.",
+
+		"account;amount;village\n$A;50;\"\n$B;60;\"":                   "row 2: a quoted cell spans several lines",
+		"village;account;amount\n\";$A;50\n\";$B;60":                   "row 2: a quoted cell spans several lines",
+		"address,account,amount\n\"12, Main St\nwas $B, moved\",$A,50": "total 50.00.",
+
 		"account,amount,usd value\n$A,7000,100\n$B,3500,50": "total 10500.00.",
 		"account,amount,members\n$A,50,5\n$B,60,":           "total 110.00.",
 		"account,amount,reference\n$A,7000,100\n$B,35,50":   "total 7035.00.",

@@ -113,6 +113,32 @@ func hasValue(cells []sheet.Cell) bool {
 	return slices.ContainsFunc(cells, func(cell sheet.Cell) bool { return !isBlank(cell) })
 }
 
+// hasQuotedPayment reports whether a CSV cell of several lines has a line with an account and an amount. Two stray
+// quotes are valid CSV, and turn the rows between them into one cell.
+func hasQuotedPayment(row sheet.Row, delimiter rune) bool {
+	for _, cell := range row.Cells {
+		if delimiter == 0 || !strings.Contains(cell.Value, "\n") {
+			continue
+		}
+		for line := range strings.Lines(cell.Value) {
+			accountCount, numberCount := 0, 0
+			for field := range strings.SplitSeq(line, string(delimiter)) {
+				if len(field) > maxCellSize || !mayBeAmount(sheet.Cell{Value: field}) {
+					continue
+				}
+				if _, err := ParseAccount(field); err == nil {
+					accountCount++
+				}
+				numberCount++
+			}
+			if accountCount > 0 && numberCount > 1 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (r *listReader) collectRecords() error {
 	layout := r.layout
 	var hiddenRows []int
@@ -125,10 +151,14 @@ func (r *listReader) collectRecords() error {
 		switch {
 		case row.Number < layout.headerRow && hasAccount(current.account) && mayBeAmount(current.amount):
 			r.addProblem(row.Number, "a payment is above the header in row %d; move or delete it", layout.headerRow)
-		case row.Number <= layout.headerRow:
+		case row.Number < layout.headerRow:
+			r.units.readTitle(row)
+		case row.Number == layout.headerRow:
 		case row.Err != nil:
 			r.addProblem(row.Number, "%v; enclose the cell in quotes and double the quotes inside it", row.Err)
 		case !hasValue(row.Cells):
+		case hasQuotedPayment(row, layout.table.Delimiter):
+			r.addProblem(row.Number, "a quoted cell spans several lines and contains a payment; remove the stray quotes, such as ditto marks")
 		case strings.EqualFold(strings.Trim(current.account.Value, " \ufeff"), layout.names[layout.account]) && strings.EqualFold(strings.TrimSpace(current.amount.Value), layout.names[layout.amount]):
 			// The header is repeated where two files were concatenated.
 		case layout.table.Delimiter != 0 && hasValue(row.Cells[min(len(layout.names), len(row.Cells)):]):
