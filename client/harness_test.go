@@ -56,10 +56,10 @@ var getAllocation = sync.OnceValue(func() ledger.Allocation {
 })
 
 type testValidator struct {
-	mixer   *mix.Mixer
-	server  *phonelink.Server
-	ring    *mixkey.Ring
-	welcome []byte
+	mixer          *mix.Mixer
+	server         *phonelink.Server
+	ring           *mixkey.Ring
+	handshakeFrame []byte
 	// A dead validator exchanges nothing; a partitioned one reaches only its phones; a
 	// censoring one acknowledges its phones' frames and discards them.
 	isDead, isPartitioned, isCensoring bool
@@ -209,13 +209,13 @@ func (n *testNetwork) restartServer(id chain.ValidatorID) {
 			})
 			return transition
 		},
-		Welcome: func() (welcome []byte) {
+		BuildHandshakeFrame: func() (handshakeFrame []byte) {
 			n.update(func() {
 				if genesis.Members[id].Layer == chain.LayerEntry {
-					welcome = validator.welcome
+					handshakeFrame = validator.handshakeFrame
 				}
 			})
-			return welcome
+			return handshakeFrame
 		},
 		OnFrame: func(session *phonelink.Session, frame []byte) {
 			var isCensoring bool
@@ -246,7 +246,7 @@ func (n *testNetwork) publishState(id chain.ValidatorID) {
 	if err != nil {
 		n.t.Error(err)
 	}
-	validator.welcome = message.Downlink{Proof: &proof}.Encode()
+	validator.handshakeFrame = message.Downlink{Proof: &proof}.Encode()
 	validator.mixer.SetChainState(&mix.ChainState{Proof: proof, Directory: n.chain.Directory, Self: id, Keys: keys})
 }
 

@@ -147,7 +147,7 @@ func (c *connection) handleResponse(now time.Time, data []byte) bool {
 	if state.current != nil {
 		previous = state.current.Link
 	}
-	link, welcome, err := answered.Finish(now, data, previous)
+	link, handshakeFrame, err := answered.Finish(now, data, previous)
 	if errors.Is(err, phonelink.ErrMalformed) {
 		return false
 	}
@@ -164,7 +164,7 @@ func (c *connection) handleResponse(now time.Time, data []byte) bool {
 		Link: link, entry: answered.entry, linkKey: answered.linkKey, endpoint: to, heightAt: now,
 		send: func(data []byte) { c.sendDatagram(to, data) },
 	}
-	if c.handleFrame(now, candidate, welcome) != nil {
+	if c.handleFrame(now, candidate, handshakeFrame) != nil {
 		c.usage.Drops++
 		return true
 	}

@@ -21,16 +21,16 @@ import (
 )
 
 type benchCommand struct {
-	Local    benchRunCommand      `cmd:"" name:"run" default:"withargs" help:"Run a scenario on this machine (the default)."`
-	Join     benchJoinCommand     `cmd:"" help:"Run a scenario on several machines, with the same command on each."`
-	Prepare  benchPrepareCommand  `cmd:"" help:"Create keys and a plan for machines that do not coordinate."`
-	Host     benchHostCommand     `cmd:"" help:"Run one machine's share of a plan."`
-	Merge    benchMergeCommand    `cmd:"" help:"Merge and check the machines' results."`
-	Check    benchCheckCommand    `cmd:"" help:"Check the record of a finished run again."`
-	Promises benchPromisesCommand `cmd:"" help:"Check a record against the four promises, with an independent checker."`
-	Plot     benchPlotCommand     `cmd:"" help:"Draw latency and load over time as an SVG image."`
-	Worker   benchWorkerCommand   `cmd:"" hidden:""`
-	Node     benchNodeCommand     `cmd:"" hidden:""`
+	Local      benchRunCommand        `cmd:"" name:"run" default:"withargs" help:"Run a scenario on this machine (the default)."`
+	Join       benchJoinCommand       `cmd:"" help:"Run a scenario on several machines, with the same command on each."`
+	Prepare    benchPrepareCommand    `cmd:"" help:"Create keys and a plan for machines that do not coordinate."`
+	Host       benchHostCommand       `cmd:"" help:"Run one machine's share of a plan."`
+	Merge      benchMergeCommand      `cmd:"" help:"Merge and check the machines' results."`
+	Check      benchCheckCommand      `cmd:"" help:"Check the record of a finished run again."`
+	Invariants benchInvariantsCommand `cmd:"" aliases:"promises" help:"Check a record against the four guarantees, with an independent checker."`
+	Plot       benchPlotCommand       `cmd:"" help:"Draw latency and load over time as an SVG image."`
+	Worker     benchWorkerCommand     `cmd:"" hidden:""`
+	Node       benchNodeCommand       `cmd:"" hidden:""`
 }
 
 type benchHostFlags struct {

@@ -12,7 +12,7 @@ import (
 
 func TestProductionCodeImportsNothingFromLab(t *testing.T) {
 	const root = "../../"
-	exempt := regexp.MustCompile(`_test\.go$|^(internal/lab|test)/|^cmd/mixledger/(bench|audit|localnet|promises)\w*\.go$`)
+	exempt := regexp.MustCompile(`_test\.go$|^(internal/lab|test)/|^cmd/mixledger/(bench|audit|localnet)\w*\.go$`)
 	checkedCount := 0
 	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		name := strings.TrimPrefix(filepath.ToSlash(path), root)

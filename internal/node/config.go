@@ -23,7 +23,7 @@ type Config struct {
 	Format       int     `toml:"format"`
 	Listen       string  `toml:"listen" comment:"UDP address for validators and phones, and TCP address for phones whose networks block UDP."`
 	AdminAddress string  `toml:"admin_address" comment:"Status page, metrics and health checks. It has no authentication, so keep it on loopback."`
-	APIAddress   string  `toml:"api_address" comment:"TCP address of the office API, for role keys from genesis. Empty turns it off."`
+	APIAddress   string  `toml:"api_address" comment:"TCP address of the office API, for callers with a role key. Empty turns it off."`
 	UplinkMbit   float64 `toml:"uplink_mbit_s" comment:"Upload rate of this host's link. Sending is paced just below it."`
 	// MaxDatagramSize is the largest UDP payload that path MTU discovery tries towards other validators; 0 fits
 	// an MTU of 1,500 B. A larger value saves CPU on links that carry it. See journal/separate-machines.md.

@@ -37,9 +37,9 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 	})
 	t.phones = phonelink.NewServer(phonelink.Config{
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), ListTokenAuthorities: n.listTokenAuthorities,
-		Now:     func() time.Time { return n.clock.ToNetwork(time.Now()) },
-		Send:    func(datagram udp.Datagram) { t.scheduler.SendDatagram(egress.ClassMix, datagram) },
-		Welcome: n.buildHandshakeFrame,
+		Now:                 func() time.Time { return n.clock.ToNetwork(time.Now()) },
+		Send:                func(datagram udp.Datagram) { t.scheduler.SendDatagram(egress.ClassMix, datagram) },
+		BuildHandshakeFrame: n.buildHandshakeFrame,
 		ReadTransition: func(epoch uint32) []byte {
 			transition, _ := n.ReadTransition(epoch) // After an error the phone asks another validator.
 			return transition

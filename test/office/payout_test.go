@@ -3,8 +3,10 @@
 package office_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -93,7 +95,9 @@ func TestEndToEndPayoutPaysExactlyOnce(t *testing.T) {
 	if len(records) != recipientCount {
 		t.Fatalf("the export has %d rows, expected %d", len(records), recipientCount)
 	}
-	final, err := (&reconcile.Replay{Genesis: office.cluster.Genesis}).RunFile(t.Context(), filepath.Join(fresh.directory, "chain.export"))
+	export, err := os.ReadFile(filepath.Join(fresh.directory, "chain.export"))
+	requireNoError(t, err)
+	final, err := (&reconcile.Replay{Genesis: office.cluster.Genesis}).Run(t.Context(), bytes.NewReader(export))
 	requireNoError(t, err)
 	for _, record := range records {
 		number, err := ledger.ParseAccount(record[1])

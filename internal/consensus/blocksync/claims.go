@@ -26,16 +26,9 @@ type claimSummary struct {
 	offer        protocol.SnapshotOffer
 }
 
-func (c *Client) getPeer(id chain.ValidatorID) *peer {
-	for len(c.peers) <= int(id) {
-		c.peers = append(c.peers, new(peer))
-	}
-	return c.peers[id]
-}
-
 // SetPeerHeight records the height that validator id claims for its last block.
 func (c *Client) SetPeerHeight(id chain.ValidatorID, height uint64) {
-	p := c.getPeer(id)
+	p := c.peers.Get(id)
 	if p.height != height && max(p.height, height) > c.height {
 		c.summary = nil
 	}
@@ -44,12 +37,12 @@ func (c *Client) SetPeerHeight(id chain.ValidatorID, height uint64) {
 
 // RaisePeerHeight records that validator id claims at least height.
 func (c *Client) RaisePeerHeight(id chain.ValidatorID, height uint64) {
-	c.SetPeerHeight(id, max(c.getPeer(id).height, height))
+	c.SetPeerHeight(id, max(c.peers.Get(id).height, height))
 }
 
 // SetPeerOffer records the newest snapshot of validator id.
 func (c *Client) SetPeerOffer(id chain.ValidatorID, offer protocol.SnapshotOffer) {
-	p := c.getPeer(id)
+	p := c.peers.Get(id)
 	if p.offer != offer && max(p.offer.Height, offer.Height) > c.height {
 		c.summary = nil
 	}
@@ -57,27 +50,17 @@ func (c *Client) SetPeerOffer(id chain.ValidatorID, offer protocol.SnapshotOffer
 }
 
 // ForgetPeer discards what is known of id, which now belongs to another key or to none.
-func (c *Client) ForgetPeer(id chain.ValidatorID) { *c.getPeer(id), c.summary = peer{}, nil }
+func (c *Client) ForgetPeer(id chain.ValidatorID) { *c.peers.Get(id), c.summary = peer{}, nil }
 
 // IsBehind reports whether a third of stake claims to be two or more blocks ahead.
 func (c *Client) IsBehind() bool { return c.getSummary().honestHeight > c.height+1 }
-
-// selectPeers returns the IDs whose peer satisfies predicate.
-func (c *Client) selectPeers(predicate func(*peer) bool) (selected chain.Bitmap) {
-	for id, p := range c.peers {
-		if predicate(p) {
-			selected.Set(chain.ValidatorID(id))
-		}
-	}
-	return selected
-}
 
 func (c *Client) getSummary() *claimSummary {
 	if c.summary != nil {
 		return c.summary
 	}
 	c.summary = new(claimSummary)
-	members := slices.Collect(c.selectPeers(func(p *peer) bool { return p.height > c.height }).Intersect(c.roster.Occupied()).All())
+	members := slices.Collect(c.peers.SelectIDs(func(p *peer) bool { return p.height > c.height }).Intersect(c.roster.Occupied()).All())
 	slices.SortFunc(members, func(a, b chain.ValidatorID) int { return cmp.Compare(c.peers[b].height, c.peers[a].height) })
 	var stake uint64
 	offerStakes := make(map[protocol.SnapshotOffer]uint64)

@@ -36,7 +36,7 @@ type Client struct {
 	// overtakenAt is when a peer first claimed to have committed the next height.
 	overtakenAt time.Time
 
-	peers   []*peer
+	peers   chain.ValidatorTable[peer]
 	summary *claimSummary // nil after a claim or the roster has changed
 
 	downloads []*download // most urgent first
@@ -222,17 +222,17 @@ func (c *Client) listNextBlocks() (needed []protocol.ObjectID) {
 func (c *Client) listHolders(d *download) (holders chain.Bitmap) {
 	switch id := d.id; {
 	case id.Kind == protocol.ObjectTransition:
-		return c.selectPeers(func(p *peer) bool { return p.height > 0 })
+		return c.peers.SelectIDs(func(p *peer) bool { return p.height > 0 })
 	case id.Kind == protocol.ObjectSnapshot && c.fallback.offer.Height > 0:
 		holders.Set(c.fallback.source)
 		return holders
 	case id.Kind == protocol.ObjectSnapshot:
-		return c.selectPeers(func(p *peer) bool { return p.offer.Height >= id.Number })
+		return c.peers.SelectIDs(func(p *peer) bool { return p.offer.Height >= id.Number })
 	case id.Kind == protocol.ObjectCandidate && d.failureCount > 0:
 		// After a power loss, the only copy of a candidate may be on a validator that signed no known certificate.
 		return c.roster.Occupied()
 	case c.isNextBlock(id):
 		holders = c.host.ListCertifiers(id)
 	}
-	return holders.Union(c.selectPeers(func(p *peer) bool { return p.height >= d.id.Number }))
+	return holders.Union(c.peers.SelectIDs(func(p *peer) bool { return p.height >= d.id.Number }))
 }

@@ -84,7 +84,7 @@ func (c *Client) requestChunks(d *download, limit int) {
 	for _, request := range slices.Clone(d.requests) {
 		if c.config.IsDue(request.expiry) {
 			c.config.CountEvent("chunk timeout")
-			c.getPeer(request.source).avoidedUntil = c.config.GetTime().Add(silentSourceDelay)
+			c.peers.Get(request.source).avoidedUntil = c.config.GetTime().Add(silentSourceDelay)
 			d.rejectSource(request.source)
 		}
 	}
@@ -130,7 +130,7 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 		for _, id := range d.sources {
 			candidates.Clear(id)
 		}
-		preferred := c.config.RemoveSuspects(candidates).Subtract(c.selectPeers(func(p *peer) bool { return c.config.GetTime().Before(p.avoidedUntil) }))
+		preferred := c.config.RemoveSuspects(candidates).Subtract(c.peers.SelectIDs(func(p *peer) bool { return c.config.GetTime().Before(p.avoidedUntil) }))
 		if source, found = c.drawPeer(preferred); !found && len(d.sources) == 0 {
 			source, found = c.drawPeer(candidates)
 		}
@@ -203,7 +203,7 @@ func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 
 func (c *Client) blameSource(d *download, id chain.ValidatorID) {
 	c.config.CountDrop("false sync data")
-	c.getPeer(id).avoidedUntil = c.config.GetTime().Add(falseSourceDelay)
+	c.peers.Get(id).avoidedUntil = c.config.GetTime().Add(falseSourceDelay)
 	d.rejectSource(id)
 }
 

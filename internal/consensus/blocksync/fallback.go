@@ -33,7 +33,7 @@ func (c *Client) updateFallback() protocol.SnapshotOffer {
 	if f.offer.Height > 0 {
 		d := c.findDownload(c.getSnapshotObject(f.offer))
 		if c.config.IsDue(f.deadline) {
-			source := c.getPeer(f.source)
+			source := c.peers.Get(f.source)
 			source.offerTimeoutCount = min(source.offerTimeoutCount+1, maxOfferTimeoutCount)
 		} else if d == nil || d.failureCount == 0 {
 			return f.offer
@@ -45,7 +45,7 @@ func (c *Client) updateFallback() protocol.SnapshotOffer {
 	if !isStalled || !c.config.HasReached(f.deadline) {
 		return f.offer
 	}
-	for id := range c.selectPeers(func(p *peer) bool { return p.offer.Height > c.height }).Subtract(f.tried).All() {
+	for id := range c.peers.SelectIDs(func(p *peer) bool { return p.offer.Height > c.height }).Subtract(f.tried).All() {
 		if offer := c.peers[id].offer; f.offer.Height == 0 || offer.Size < f.offer.Size {
 			f.offer, f.source = offer, id
 		}

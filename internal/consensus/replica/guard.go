@@ -36,7 +36,7 @@ func (r *Replica) witnessVote(from chain.ValidatorID, vote *protocol.Vote) {
 }
 
 func (r *Replica) handleProbe(from chain.ValidatorID, probe *protocol.Probe) {
-	sender := r.peers.get(from)
+	sender := r.peers.Get(from)
 	if !r.getRoster().Has(from) || r.now.Before(sender.nextProbeTime) {
 		r.countDrop("probe refused")
 		return
@@ -112,7 +112,7 @@ func (r *Replica) announceVoting() {
 
 // listVoters returns the members that this validator reaches and that can vote, by their latest claim.
 func (r *Replica) listVoters() chain.Bitmap {
-	voters := r.removeSuspects(r.peers.selectPeers(func(p *peer) bool { return p.isVoting }))
+	voters := r.removeSuspects(r.peers.SelectIDs(func(p *peer) bool { return p.isVoting }))
 	if r.maySign() {
 		voters.Set(r.self)
 	}

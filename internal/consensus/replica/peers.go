@@ -28,33 +28,13 @@ type peer struct {
 	isVoting bool
 }
 
-// peerTable holds the peers by ID.
-type peerTable struct{ peers []*peer }
-
-func (t *peerTable) get(id chain.ValidatorID) *peer {
-	for len(t.peers) <= int(id) {
-		t.peers = append(t.peers, new(peer))
-	}
-	return t.peers[id]
-}
-
-// selectPeers returns the IDs whose peer satisfies predicate.
-func (t *peerTable) selectPeers(predicate func(*peer) bool) (selected chain.Bitmap) {
-	for id, p := range t.peers {
-		if predicate(p) {
-			selected.Set(chain.ValidatorID(id))
-		}
-	}
-	return selected
-}
-
 // forgetReplacedPeers forgets the peers whose ID belongs to another key in next. It ignores such an ID briefly,
 // because messages of its previous owner may still be queued and would count with the new owner's stake.
 func (r *Replica) forgetReplacedPeers(next *chain.Roster) {
 	previous := r.getRoster()
 	for id := range previous.Occupied().All() {
 		if !next.Has(id) || next.Members[id].VoteKey != previous.Members[id].VoteKey {
-			*r.peers.get(id) = peer{ignoredUntil: r.now.Add(rekeyDelay), previousKey: previous.Members[id].VoteKey}
+			*r.peers.Get(id) = peer{ignoredUntil: r.now.Add(rekeyDelay), previousKey: previous.Members[id].VoteKey}
 			r.sync.ForgetPeer(id)
 		}
 	}
@@ -64,12 +44,12 @@ func (r *Replica) forgetReplacedPeers(next *chain.Roster) {
 func (r *Replica) ignorePeer(id chain.ValidatorID, reason string) {
 	r.countDrop(reason)
 	if id != r.self {
-		r.peers.get(id).ignoredUntil = r.now.Add(ignoreDuration)
+		r.peers.Get(id).ignoredUntil = r.now.Add(ignoreDuration)
 	}
 }
 
 func (r *Replica) isSuspected(id chain.ValidatorID) bool {
-	return id != r.self && r.suspects != nil && r.suspects.Has(id) && r.now.Sub(r.peers.get(id).lastHeard) > recentContact
+	return id != r.self && r.suspects != nil && r.suspects.Has(id) && r.now.Sub(r.peers.Get(id).lastHeard) > recentContact
 }
 
 // removeSuspects returns the members of set that are not suspected.

@@ -61,7 +61,7 @@ type Replica struct {
 	corruptHeight atomic.Uint64
 
 	current  *heightState
-	peers    peerTable
+	peers    chain.ValidatorTable[peer]
 	guard    guardSchedule
 	mempool  *mempool.Mempool
 	actions  mempool.PendingActions
@@ -153,7 +153,7 @@ func (r *Replica) receiveMessage(from chain.ValidatorID, data []byte) {
 		r.countDrop("unknown sender")
 		return
 	}
-	sender := r.peers.get(from)
+	sender := r.peers.Get(from)
 	if r.now.Before(sender.ignoredUntil) {
 		r.countDrop("ignored sender")
 		r.extractWitnesses(sender, data)
@@ -266,7 +266,7 @@ func (r *Replica) runPolls() error {
 		for r.err == nil && len(r.inbox) > 0 {
 			next := r.inbox[0]
 			r.inbox[0], r.inbox = envelope{}, r.inbox[1:]
-			if next.from == r.self || !r.now.Before(r.peers.get(next.from).ignoredUntil) {
+			if next.from == r.self || !r.now.Before(r.peers.Get(next.from).ignoredUntil) {
 				r.dispatchMessage(next.from, next.message)
 			}
 		}

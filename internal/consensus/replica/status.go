@@ -55,12 +55,12 @@ func (r *Replica) handleStatus(from chain.ValidatorID, status *protocol.Status) 
 	h := r.current
 	r.sync.SetPeerHeight(from, max(status.Height, 1)-1)
 	r.sync.SetPeerOffer(from, status.Snapshot)
-	r.peers.get(from).isVoting = status.Voting
+	r.peers.Get(from).isVoting = status.Voting
 	if !r.getRoster().Has(from) {
 		return
 	}
 	for _, certificate := range status.Certificates {
-		if certificate.Vote.Height == h.height && !r.now.Before(r.peers.get(from).ignoredUntil) {
+		if certificate.Vote.Height == h.height && !r.now.Before(r.peers.Get(from).ignoredUntil) {
 			r.handleCertificate(from, certificate)
 		}
 	}
@@ -72,7 +72,7 @@ func (r *Replica) handleStatus(from chain.ValidatorID, status *protocol.Status) 
 	if status.Height == h.height && status.Voting {
 		r.recordProgress(from, status.Round, status.Step)
 	}
-	if sender := r.peers.get(from); !status.Reply && !r.now.Before(sender.nextReplyTime) && r.isAheadOf(status) {
+	if sender := r.peers.Get(from); !status.Reply && !r.now.Before(sender.nextReplyTime) && r.isAheadOf(status) {
 		sender.nextReplyTime = r.now.Add(replyInterval)
 		r.sendStatusReply(from, status.Height)
 		if builder := h.round.builder; builder != nil && builder.proposal != nil && status.Height == h.height {

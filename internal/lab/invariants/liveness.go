@@ -81,7 +81,7 @@ func checkDeadlines(r *evidence, report *Report) {
 		return
 	}
 	crashes := r.listPhoneCrashes()
-	endMs, reportedCount, excusedSenders := r.computeEndMs(), 0, map[uint32]bool{}
+	endMs, reportedCount, crashedSenders := r.computeEndMs(), 0, map[uint32]bool{}
 	for _, p := range r.Payments {
 		toldMs := endMs
 		if p.FinalMs != nil {
@@ -100,7 +100,7 @@ func checkDeadlines(r *evidence, report *Report) {
 		switch {
 		case toldMs <= startMs+deadlineMs+clockToleranceMs:
 		case toldMs <= extendDeadline(startMs, crashes)+clockToleranceMs:
-			excusedSenders[p.GetSendingPhone()] = true
+			crashedSenders[p.GetSendingPhone()] = true
 		default:
 			report.addViolationf(RuleMissedDeadline, "%v had no status for %d ms, expected at most %d", p, toldMs-startMs, deadlineMs)
 		}
@@ -109,10 +109,10 @@ func checkDeadlines(r *evidence, report *Report) {
 	for _, crash := range crashes {
 		crashCount += crash.phoneCount
 	}
-	if len(excusedSenders) > crashCount {
-		report.addViolationf(RuleMissedDeadline, "%d phones missed a deadline around a crash, but only %d crashed", len(excusedSenders), crashCount)
+	if len(crashedSenders) > crashCount {
+		report.addViolationf(RuleMissedDeadline, "%d phones missed a deadline around a crash, but only %d crashed", len(crashedSenders), crashCount)
 	}
-	report.addNotef("promise 4: %d payments were reported as unconfirmed; %d phones were late because of a crash", reportedCount, len(excusedSenders))
+	report.addNotef("promise 4: %d payments were reported as unconfirmed; %d phones were late because of a crash", reportedCount, len(crashedSenders))
 }
 
 // extendDeadline returns the deadline of a payment whose phone was hit by every crash. A phone trusts no

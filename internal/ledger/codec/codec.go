@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math/bits"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 )
@@ -43,11 +42,6 @@ func ReadCount(reader *wire.Reader, limit, minItemSize int) int {
 // ReadAccountNumber reads a varint below 2^32.
 func ReadAccountNumber(reader *wire.Reader) uint32 {
 	return uint32(reader.Bounded(1<<32 - 1))
-}
-
-// ComputeUvarintSize returns the encoded size of value in bytes.
-func ComputeUvarintSize(value uint64) int {
-	return (bits.Len64(value|1) + 6) / 7
 }
 
 // AppendAccountNumbers appends a count and one varint per number.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -167,18 +166,4 @@ func (r *Replay) acceptFrame(current *Ledger, payloadSize int) error {
 		return nil
 	}
 	return r.OnBlock(current)
-}
-
-// RunFile is Run on the file at path.
-func (r *Replay) RunFile(ctx context.Context, path string) (*Ledger, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	result, err := r.Run(ctx, file)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return result, err
 }

@@ -126,7 +126,7 @@ func TestInterruptedExportResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, path, data := buildChain(t)
 		requireNoError(t, os.Truncate(path, int64(len(data)-700)))
-		if _, err := (&Replay{Genesis: network.Genesis}).RunFile(t.Context(), path); !errors.Is(err, errTruncated) {
+		if _, err := (&Replay{Genesis: network.Genesis}).Run(t.Context(), bytes.NewReader(data[:len(data)-700])); !errors.Is(err, errTruncated) {
 			t.Fatalf("truncated file gave %v", err)
 		}
 		if !bytes.Equal(exportChain(t, network, path), data) {

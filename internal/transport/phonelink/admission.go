@@ -72,8 +72,8 @@ func (s *Server) answerRequest(received request) (dropReason string) {
 // answerInitiation returns the Noise message that answers initiation, if any, and the reason if it admitted no phone.
 func (s *Server) answerInitiation(id initiationID, initiation request) (response []byte, dropReason string) {
 	// This drop is silent, which spares both sides the public-key work.
-	welcome := s.config.Welcome()
-	if welcome == nil {
+	handshakeFrame := s.config.BuildHandshakeFrame()
+	if handshakeFrame == nil {
 		return nil, "not_ready"
 	}
 	state, err := newNoiseState(s.config.NetworkID, s.keyPair, nil)
@@ -94,15 +94,15 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 		payload[0], dropReason = statusTokenExpired, "token_expired"
 	case tokenErr != nil:
 		payload[0], dropReason = statusTokenInvalid, "token_invalid"
-	case len(welcome) > MaxWelcomeSize:
-		payload[0], dropReason = statusNotReady, "welcome_too_large"
+	case len(handshakeFrame) > MaxHandshakeFrameSize:
+		payload[0], dropReason = statusNotReady, "handshake_frame_too_large"
 	case status == statusNotReady:
 		dropReason = "session_limit"
 	default:
 		payload = binary.BigEndian.AppendUint32(payload, index)
 		holdTime := min(time.Since(initiation.receivedAt).Milliseconds(), math.MaxUint16)
 		payload = binary.BigEndian.AppendUint16(appendTime(payload, initiation.networkTime), uint16(holdTime))
-		payload = append(append(payload, initiation.data[indexSize]), welcome...)
+		payload = append(append(payload, initiation.data[indexSize]), handshakeFrame...)
 	}
 	response, receiveState, sendState, err := state.WriteMessage(nil, payload)
 	if err != nil {

@@ -125,7 +125,7 @@ func TestLookupFetchesATransitionWithoutAmplification(t *testing.T) {
 func BenchmarkAnswerInitiation(b *testing.B) {
 	server := NewServer(Config{
 		PrivateKey: serverKey, TokenAuthority: [32]byte(authorityKey[32:]),
-		Now: time.Now, Welcome: func() []byte { return make([]byte, 300) }, Send: func(udp.Datagram) {},
+		Now: time.Now, BuildHandshakeFrame: func() []byte { return make([]byte, 300) }, Send: func(udp.Datagram) {},
 	})
 	defer server.Close()
 	handshake := must(must(NewDevice([32]byte{}, phoneKey, getToken())).NewHandshake(DerivePublicKey(serverKey)))

@@ -53,9 +53,9 @@ const (
 	// maxDatagramSize fits an MTU of 1,280 bytes with IPv6 and UDP headers.
 	maxDatagramSize = 1280 - 48
 
-	// MaxWelcomeSize keeps the response no larger than the initiation, so that a
+	// MaxHandshakeFrameSize keeps the response no larger than the initiation, so that a
 	// forged source address gains no amplification.
-	MaxWelcomeSize = initiationSize - responseOverhead
+	MaxHandshakeFrameSize = initiationSize - responseOverhead
 	// MaxFrameSize is the size of the largest frame in bytes.
 	MaxFrameSize = maxDatagramSize - (1 + indexSize + counterSize + 1 + tagSize)
 )

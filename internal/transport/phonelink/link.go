@@ -82,7 +82,7 @@ func (h *Handshake) MatchesResponse(datagram []byte) bool {
 // GetRepeatNumber returns which result of BuildInitiation, counted from 0, a response answers.
 func GetRepeatNumber(response []byte) int { return int(response[indexSize]) }
 
-// Finish processes the response and returns the link and the entry's welcome frame. After
+// Finish processes the response and returns the link and the entry's handshake frame. After
 // ErrMalformed the attempt is still usable. ErrNotReady, token.ErrInvalid and
 // token.ErrExpired are authenticated refusals. The entry starts to use the link when it
 // receives the first frame or ping, which must be within PendingTimeout.

@@ -50,23 +50,23 @@ type fixture struct {
 	device *Device
 	up     [][]byte
 
-	mutex       sync.Mutex
-	clockOffset time.Duration
-	welcome     []byte
-	down        [][]byte
-	downAddress netip.AddrPort
-	frames      [][]byte
+	mutex          sync.Mutex
+	clockOffset    time.Duration
+	handshakeFrame []byte
+	down           [][]byte
+	downAddress    netip.AddrPort
+	frames         [][]byte
 }
 
 func runFixture(t *testing.T, test func(f *fixture)) {
 	deviceToken := getToken()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, device: must(NewDevice([32]byte{}, phoneKey, deviceToken)), clockOffset: clockOffset, welcome: make([]byte, MaxWelcomeSize)}
+		f := &fixture{t: t, device: must(NewDevice([32]byte{}, phoneKey, deviceToken)), clockOffset: clockOffset, handshakeFrame: make([]byte, MaxHandshakeFrameSize)}
 		f.server = NewServer(Config{
 			PrivateKey: serverKey, TokenAuthority: [32]byte(authorityKey[32:]),
-			Now:     func() time.Time { return time.Now().Add(f.clockOffset) },
-			Welcome: func() []byte { return f.welcome },
-			OnFrame: func(_ *Session, frame []byte) { f.frames = append(f.frames, frame) },
+			Now:                 func() time.Time { return time.Now().Add(f.clockOffset) },
+			BuildHandshakeFrame: func() []byte { return f.handshakeFrame },
+			OnFrame:             func(_ *Session, frame []byte) { f.frames = append(f.frames, frame) },
 			Send: func(datagram udp.Datagram) {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()
@@ -200,11 +200,11 @@ func TestStallLeavesTheScheduleUnchangedButASlowerPathIsAdopted(t *testing.T) {
 func TestRepeatedInitiationGivesAnExactRTT(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		handshake, first := f.startHandshake()
-		f.welcome = nil
+		f.handshakeFrame = nil
 		if down := f.exchange(phoneAddress, first); len(down) != 0 {
 			f.t.Error("a server that is not ready answered")
 		}
-		f.welcome = []byte{1}
+		f.handshakeFrame = []byte{1}
 		response := f.exchange(phoneAddress, handshake.BuildInitiation(time.Now()))[0]
 		if link, _, err := handshake.Finish(time.Now(), response, nil); err != nil || link.RTT() != 2*oneWayDelay {
 			f.t.Errorf("Finish returned %v, expected a link with RTT %v", err, 2*oneWayDelay)
@@ -224,9 +224,9 @@ func TestRefusedAndUnauthenticatedDatagramsLeaveNoState(t *testing.T) {
 				f.t.Errorf("handshake gave %v, expected %v", err, expected)
 			}
 		}
-		f.welcome = make([]byte, MaxWelcomeSize+1)
+		f.handshakeFrame = make([]byte, MaxHandshakeFrameSize+1)
 		expectRefusal(ErrNotReady)
-		f.welcome, f.clockOffset = []byte{1}, time.Until(tokenExpiry)
+		f.handshakeFrame, f.clockOffset = []byte{1}, time.Until(tokenExpiry)
 		expectRefusal(token.ErrExpired)
 		f.device = must(NewDevice([32]byte{}, [32]byte{3, 3}, getToken()))
 		expectRefusal(token.ErrInvalid)

@@ -40,9 +40,9 @@ type Config struct {
 	Now func() time.Time
 	// Send transmits a datagram and owns its Data. It must not block or call the Server.
 	Send func(datagram udp.Datagram)
-	// Welcome returns the frame, at most MaxWelcomeSize bytes, that accompanies a handshake
-	// response. A nil result means not ready: the initiation is dropped.
-	Welcome func() []byte
+	// BuildHandshakeFrame returns the frame, at most MaxHandshakeFrameSize bytes, that accompanies
+	// a handshake response. A nil result means not ready: the initiation is dropped.
+	BuildHandshakeFrame func() []byte
 	// ReadTransition returns the encoded roster transition that leaves epoch, or nil if there
 	// is none. It answers lookups, and is optional.
 	ReadTransition func(epoch uint32) []byte

@@ -149,10 +149,10 @@ func (s *linkSimulation) connect(credentials linkCredentials, oneWayDelay time.D
 		PrivateKey: serverKey, TokenAuthority: credentials.authority,
 		// The server's rate limit and idle timeout run on the real clock.
 		FrameInterval: time.Nanosecond, FrameBurst: math.MaxInt32, IdleTimeout: time.Hour,
-		Now:     func() time.Time { return timeOrigin.Add(s.now) },
-		Send:    func(datagram udp.Datagram) { s.responses <- datagram.Data },
-		Welcome: func() []byte { return []byte{0} },
-		OnFrame: func(*phonelink.Session, []byte) { s.arrival = s.now },
+		Now:                 func() time.Time { return timeOrigin.Add(s.now) },
+		Send:                func(datagram udp.Datagram) { s.responses <- datagram.Data },
+		BuildHandshakeFrame: func() []byte { return []byte{0} },
+		OnFrame:             func(*phonelink.Session, []byte) { s.arrival = s.now },
 	})
 	handshake, err := credentials.device.NewHandshake(phonelink.DerivePublicKey(serverKey))
 	if err != nil {

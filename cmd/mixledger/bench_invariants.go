@@ -6,11 +6,11 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/invariants"
 )
 
-type benchPromisesCommand struct {
+type benchInvariantsCommand struct {
 	Directory string `arg:"" type:"existingdir" help:"Output directory of a run."`
 }
 
-func (c *benchPromisesCommand) Run() error {
+func (c *benchInvariantsCommand) Run() error {
 	report, err := invariants.CheckDirectory(c.Directory)
 	if err != nil {
 		return err
