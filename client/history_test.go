@@ -87,7 +87,8 @@ func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
 			n.update(func() { n.isHalted = isHalted })
 			time.Sleep(2 * slotLength)
 		}
-		for phone, expectedRange := range map[*testPhone]time.Duration{online: 0, n.connectPhone(2, lossless): 2 * slotLength} {
+		// The chain skipped slot 0 and the two slots of the halt.
+		for phone, expectedRange := range map[*testPhone]time.Duration{online: 0, n.connectPhone(2, lossless): 3 * slotLength} {
 			n.require(phone.RequestIncoming())
 			n.waitUntil("the query is answered", 2*settleTimeout, func() bool { return !phone.GetBalance().QueryPending })
 			incoming, balance := phone.start().ListIncoming()[0], phone.GetBalance()
@@ -96,6 +97,13 @@ func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBlockClockOfAChainThatStartedInSlot0(t *testing.T) {
+	clock := blockClock{{Height: 21, Slot: 20}}
+	if earliest, latest := clock.findSlots(8); earliest != 7 || latest != 7 {
+		t.Errorf("height 8 is in slots %d to %d, expected 7", earliest, latest)
+	}
 }
 
 func TestReceiptDisclosesNoOtherPaymentOfItsTransaction(t *testing.T) {

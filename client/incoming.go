@@ -40,7 +40,7 @@ func (c blockClock) findSlots(height uint64) (earliest, latest uint64) {
 	if index == len(c) {
 		return 0, 0
 	}
-	var before clockAnchor
+	before := clockAnchor{Height: 1} // The first block can be in slot 0.
 	if index > 0 {
 		before = c[index-1]
 	}

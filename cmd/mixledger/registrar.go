@@ -18,6 +18,7 @@ import (
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
+	"github.com/bilvana/mixledger/internal/wallet/qr"
 )
 
 type registrarCommand struct {
@@ -47,7 +48,7 @@ type qrFlag struct {
 
 func (f *qrFlag) printCode(code string) error {
 	fmt.Println(code)
-	return console.WriteQRCode(f.QR, code)
+	return qr.WriteFile(f.QR, code, qr.EncodeForPrint)
 }
 
 type registrarStartPeriodCommand struct {
@@ -155,7 +156,8 @@ func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error
 		account := ledger.FormatAccount(applicant.Account)
 		if f.QRDirectory != "" && applicant.Refusal == nil && ctx.Err() == nil {
 			images.Go(func() error {
-				return console.WriteQRCode(filepath.Join(f.QRDirectory, fmt.Sprintf("%d-%s.png", applicant.Line, account)), applicant.Encode())
+				path := filepath.Join(f.QRDirectory, fmt.Sprintf("%d-%s.png", applicant.Line, account))
+				return qr.WriteFile(path, applicant.Encode(), qr.EncodeForPrint)
 			})
 		}
 	}

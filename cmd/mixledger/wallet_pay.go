@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
@@ -280,7 +281,7 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 		if index > 0 {
 			path = fmt.Sprintf("%s.%d", c.File, index+1)
 		}
-		if err := os.WriteFile(path, receipt, 0o600); err != nil {
+		if err := vfs.ReplaceSameFormat(path, receipt, len("MXLRCPT")); err != nil {
 			return err
 		}
 		fmt.Println("Wrote", path)

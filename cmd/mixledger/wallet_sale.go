@@ -39,11 +39,7 @@ func (f *codeFlags) printCode(code string, result any) error {
 		if index > 0 {
 			path = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(path, extension), index+1, extension)
 		}
-		image, err := qr.Encode(part)
-		if err == nil {
-			err = os.WriteFile(path, image, 0o600)
-		}
-		if err != nil {
+		if err := qr.WriteFile(path, part, qr.Encode); err != nil {
 			return err
 		}
 		fmt.Fprintln(os.Stderr, "Wrote", path)

@@ -127,8 +127,8 @@ func (s *Session) WatchSale(sale Sale) (bool, error) {
 	return true, s.Client.RequestIncoming()
 }
 
-// ListArrivals returns the payments that arrived after sale was made and that this wallet did not carry. They are
-// proven, but nothing ties them to the sale.
+// ListArrivals returns the payments that certainly arrived after sale was made and that this wallet did not carry.
+// They are proven, but nothing ties them to the sale.
 func (s *Session) ListArrivals(sale Sale) (arrivals []client.IncomingPayment) {
 	carried := s.Client.ListCarried()
 	for _, incoming := range s.Client.ListIncoming() {
@@ -138,7 +138,7 @@ func (s *Session) ListArrivals(sale Sale) (arrivals []client.IncomingPayment) {
 		})
 		if index >= 0 {
 			carried = slices.Delete(carried, index, index+1)
-		} else if incoming.Time.After(sale.CreatedAt) {
+		} else if incoming.EarliestTime.After(sale.CreatedAt) {
 			arrivals = append(arrivals, incoming)
 		}
 	}

@@ -30,7 +30,11 @@ func (s Snapshot) FormatIncoming() string {
 	for _, incoming := range s.Incoming {
 		fmt.Fprintf(&text, "Received:  %s from %s in block %d", s.Currency.FormatWithCode(incoming.Amount), FormatSender(incoming.Sender), incoming.Height)
 		if !incoming.Time.IsZero() {
-			fmt.Fprintf(&text, ", %s", FormatTime(incoming.Time))
+			text.WriteString(", ")
+			if earliest := FormatTime(incoming.EarliestTime); !incoming.EarliestTime.IsZero() && earliest != FormatTime(incoming.Time) {
+				text.WriteString(earliest + " to ")
+			}
+			text.WriteString(FormatTime(incoming.Time))
 		}
 		text.WriteByte('\n')
 	}

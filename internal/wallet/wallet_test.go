@@ -137,6 +137,14 @@ func TestIncomingPaymentsHaveTheirOwnAge(t *testing.T) {
 	}
 }
 
+func TestIncomingPaymentOfUncertainTimeShowsItsRange(t *testing.T) {
+	incoming := client.IncomingPayment{EarliestTime: time.Unix(1e9, 0), Time: time.Unix(1e9+3600, 0)}
+	text := Snapshot{Incoming: []client.IncomingPayment{incoming}}.FormatIncoming()
+	if expected := FormatTime(incoming.EarliestTime) + " to " + FormatTime(incoming.Time); !strings.Contains(text, expected) {
+		t.Errorf("text = %q, expected %q", text, expected)
+	}
+}
+
 func TestUserTextCannotControlTheTerminal(t *testing.T) {
 	if line := FormatPayment(Snapshot{}.Summarize(client.Payment{Key: "a\n\x1b[2J"})); strings.Count(line, "\n") != 1 || strings.Contains(line, "\x1b") {
 		t.Errorf("line = %q", line)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/schollz/progressbar/v3"
-	"github.com/skip2/go-qrcode"
 	"golang.org/x/term"
 
 	"github.com/bilvana/mixledger/internal/base/textfile"
@@ -112,15 +111,6 @@ func ReadCodes(ctx context.Context, argument string) (string, error) {
 		data, err := io.ReadAll(io.LimitReader(input, maxInputSize))
 		return textfile.Decode(data), err
 	})
-}
-
-// WriteQRCode writes text as a PNG file. It does nothing if path is empty.
-func WriteQRCode(path, text string) error {
-	const pixelsPerModule = 8
-	if path == "" {
-		return nil
-	}
-	return qrcode.WriteFile(text, qrcode.Medium, -pixelsPerModule, path)
 }
 
 // Progress shows a bar on a terminal, and otherwise prints a line for each change, at most one a second.

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -31,6 +32,23 @@ func ReplaceFileData(path string, data []byte) error {
 		_, err := file.Write(data)
 		return err
 	})
+}
+
+// ReplaceSameFormat is ReplaceFileData for data whose first magicSize bytes identify its format. It refuses to replace
+// a file of another format, so that a mistyped path cannot destroy a key or a list.
+func ReplaceSameFormat(path string, data []byte, magicSize int) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.Mode().IsRegular() { // A pipe or a terminal has nothing to lose, and cannot be renamed over.
+		return os.WriteFile(path, data, 0o600)
+	}
+	existing, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if len(existing) > 0 && !bytes.HasPrefix(existing, data[:magicSize]) {
+		return fmt.Errorf("%s exists and has another format; choose another file", path)
+	}
+	return ReplaceFileData(path, data)
 }
 
 // CreateFile durably creates the file at path. It never replaces an existing file, and leaves none after an error.

@@ -32,3 +32,14 @@ func TestFailedWritesKeepTheFileAndLeaveNoOther(t *testing.T) {
 		t.Errorf("file holds %.20q, and the directory %v", data, entries)
 	}
 }
+
+func TestOnlyAFileOfTheSameFormatIsReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "output")
+	if err := errors.Join(vfs.ReplaceSameFormat(path, []byte("KEY first"), 3), vfs.ReplaceSameFormat(path, []byte("KEY second"), 3)); err != nil {
+		t.Fatal(err)
+	}
+	err := vfs.ReplaceSameFormat(path, []byte("PNG third"), 3)
+	if data, _ := os.ReadFile(path); err == nil || string(data) != "KEY second" {
+		t.Errorf("file holds %q after the error %v, expected a refusal", data, err)
+	}
+}

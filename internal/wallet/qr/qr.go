@@ -14,6 +14,8 @@ import (
 	zxingqr "github.com/makiuchi-d/gozxing/qrcode"
 	"github.com/skip2/go-qrcode"
 	"golang.org/x/image/draw"
+
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 const maxPixelCount = 52_000_000
@@ -29,6 +31,24 @@ var (
 func Encode(text string) ([]byte, error) {
 	const pixelsPerModule = 10
 	return qrcode.Encode(text, qrcode.Low, -pixelsPerModule)
+}
+
+// EncodeForPrint is Encode with the error correction that paper needs.
+func EncodeForPrint(text string) ([]byte, error) {
+	const pixelsPerModule = 8
+	return qrcode.Encode(text, qrcode.Medium, -pixelsPerModule)
+}
+
+// WriteFile writes the image of text that encode returns. It replaces only a PNG file, and does nothing if path is empty.
+func WriteFile(path, text string, encode func(string) ([]byte, error)) error {
+	if path == "" {
+		return nil
+	}
+	picture, err := encode(text)
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceSameFormat(path, picture, len("\x89PNG"))
 }
 
 // variantCount is the number of ways in which decodeVariant presents a picture. The detector misses about one code in
