@@ -1,5 +1,7 @@
 # Block dissemination: stream while the mix drains, and spend the uplink carefully
 
+This entry describes format 1. [block-pipeline.md](block-pipeline.md) replaced streaming.
+
 ## Problem and roofline
 
 A peak block is 2.6 MB. The proposer uploads it once in coded form, and each relay uploads as much again. At 20 Mbit/s, 1.5 copies take 1.6 s. If that starts at the last

@@ -42,3 +42,19 @@ Running block work on a thread of lower priority cut onion lateness in the trans
 ## Inclusion
 
 In ten minutes at the peak, 3,159 of 3,904,651 payload packets ended their delays after the last hand-off, and no hand-off was late. So 99.92% were in time for their block. The Erlang tail alone predicts 0.07%. At the start of a slot no mix held more than 11 packets.
+
+## Thread priority on one core
+
+A stand-alone program pinned to one core had one goroutine compute in 25 ms slices while another slept for 1 to 6 ms, 1,200 times. Two alternating runs, on a busy machine:
+
+| p99 lateness of the sleeper | |
+|---|---|
+| no computation | 2.7, 2.9 ms |
+| computation at equal priority | 6.5, 6.9 ms |
+| computation on a locked thread at nice 10 | 1.1, 1.1 ms |
+
+So short slices alone do not help: the kernel, not Go, picks the thread. (The last row beats the first probably because an idle virtual CPU is slow to wake.) A validator with one CPU now runs its replica
+at nice 5, which gave 1.5 and 1.9 ms and starves it less when other processes use the core. With one hand-off, the proposer also starts its work only after the forward packets have left.
+
+**The proposer's rank did not return to chance.** On 240 one-core machines at the design point it was 0.74 at nice 10, 0.63 at nice 5 and 0.67 at nice 0, each over five blocks, where the standard error is 0.13. Receiving the
+hand-offs takes most of the proposer's core outside the validator's own threads ([block-pipeline.md](block-pipeline.md#separate-machines)), which no priority inside it can change.

@@ -50,3 +50,19 @@ With 24 of 48 validators down for 35 s at 3,000 payments a second, the first blo
 because the proposal had overtaken seconds of stripes. Repair now waits until the relays fall silent, and a height that is more than a slot late gets half the size budget.
 
 After that change, with 240 validators on one busy machine and 100 of them cut off for 30 s at the same load, the first block came about 12 s after healing. The backlog took five more blocks.
+
+## A proposer that dies in mid-block
+
+The 5 s timeout for new data had to cover the proposer's wait for the hand-offs, and so ran past the answer deadline. The proposer now sends a heartbeat every 0.4 s while it sends no shards, and the timeout is 2 s.
+That also lets exits hand off as late as their mix needs, without any validator knowing the load. It is not shorter because heartbeats wait behind onions, which at five times the design load
+fill an entry's uplink for about 1.7 s. A test kills, pauses and cuts off the proposer at 20 instants each: the block is executed within 7 s of the boundary in all. With 240 modelled validators and a
+death in mid-stream it is 5.7 s ([figures](block-pipeline.md)). The halved budget for late heights is gone.
+
+Three more rules address rounds that could not succeed:
+
+- A round whose proposer was suspected or declined no longer lengthens later timeouts, and suspicions count up to round 32, not 16. By the old rules, round 16 alone would wait 9 s for a proposer that everyone knew was dead.
+- A validator that has seen nil prevotes from a third of the stake prevotes nil at once. A late proposer then declines, where it used to upload a block that could not commit (height 15 in [fault-tests.md](fault-tests.md)).
+- Relays and awaited exits are those that answered at the start of the round, so a failure before then costs nothing. Height 16 of that run lost 13% of its relays at the slot boundary, which still needs a repair.
+
+The timeout for a silent proposer now ends 0.8 s after the hand-off, not 0.8 s after the boundary, because under five times the load an entry's first heartbeat can wait a second behind its onions.
+A proposer that dies unnoticed before its round therefore costs 1.15 s more than in the first table.

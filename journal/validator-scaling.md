@@ -25,3 +25,10 @@ profile. The estimate priced each datagram as a wake-up; under load the mesh is 
 ## Lists and busy senders
 
 Both met their 60 s target on the first run, so nothing was changed.
+
+## After the pipeline
+
+`BenchmarkValidatorCount` charges each replica's calls for a block of 3,000 payments, with real BLS and including the ledger's checks and execution: 16.4, 15.2 and 16.3 ms at 60, 240 and 480 validators
+(one noisy run each). It leaves out the mesh, and the decompression of public keys, which a process does once but which a 60 s profile spreads over six blocks.
+The peer summary was sorted again after each peer's first message of a height, which is quadratic; that is gone. A stripe's shard count no longer follows the number of validators. Summing the signers' keys
+is about 1 ms a block at 480, so it was left alone.

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"text/tabwriter"
 
+	"github.com/bilvana/mixledger/internal/base/heapreserve"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/node/operator"
 )
@@ -29,7 +30,9 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 
 func (c *nodeCommand) prepareEnvironment() node.Environment {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minValidatorThreads))
-	return node.NewEnvironment(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})), getVersion())
+	environment := node.NewEnvironment(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})), getVersion())
+	environment.ReserveHeap, environment.CollectGarbage = heapreserve.Reserve, heapreserve.CollectIfUsed
+	return environment
 }
 
 type initCommand struct {

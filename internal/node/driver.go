@@ -41,6 +41,9 @@ func (n *Node) runReplica(ctx context.Context) error {
 		if status := n.replicaStatus.Load(); height != announcedHeight && status.CaughtUp && status.Member {
 			announcedHeight = height
 			n.announceMixKey()
+			if collectGarbage := n.environment.CollectGarbage; collectGarbage != nil {
+				go collectGarbage()
+			}
 		}
 		timer.Reset(gridtimer.ClampDelay(min(n.replica.NextDeadline().Sub(n.getSteadyTime()), 4*statusInterval)))
 	}

@@ -26,6 +26,10 @@ type Environment struct {
 	ReadWallClock func() time.Time
 	// AdminFallback, if not nil, serves the requests to admin_address that match no endpoint of the validator.
 	AdminFallback http.Handler
+	// ReserveHeap, if not nil, is called once with the memory that a full block takes beyond the loaded state.
+	ReserveHeap func(extraBytes int64)
+	// CollectGarbage, if not nil, is called on a new goroutine after each block.
+	CollectGarbage func()
 	// DisableScheduler sends without pacing or priorities. It gains nothing, lets block traffic delay mix
 	// departures, and exists to measure that (journal/coupling.md).
 	DisableScheduler bool

@@ -129,6 +129,10 @@ func (n *Node) openReplica(keys validatorKeys) error {
 	if err = errors.Join(err, n.failure); err != nil {
 		return fmt.Errorf("open %s: %w", filepath.Join(n.directory, DataDirectory), err)
 	}
+	if reserveHeap := n.environment.ReserveHeap; reserveHeap != nil {
+		maxBlockBytes := n.chainState.Load().Directory.Roster.Parameters.MaxBlockBytes
+		reserveHeap(estimateBlockMemory(n.ledgerState.Load().GetSummary().AccountCount, n.getUplinkRate(), maxBlockBytes))
+	}
 	n.publishStatus()
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 // interrupts a block check as soon as a packet is due (journal/coupling.md). With more CPUs a check leaves one
 // free, and the thread would only yield to unrelated processes. The thread ends with the goroutine.
 func yieldToMix() {
-	const niceIncrement, priorityBase = 10, 20
+	const niceIncrement, priorityBase = 5, 20
 	if runtime.NumCPU() > 1 {
 		return
 	}

@@ -1,6 +1,8 @@
 package dissemination
 
 import (
+	"math/rand/v2"
+
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -38,8 +40,8 @@ func (s *Sender) Write(data []byte) error {
 func (s *Sender) Flush() error { return s.sendStripes(minFlushSize) }
 
 // Close appends the last record. It returns the stream itself if that is too small for a stripe.
-func (s *Sender) Close(actions []byte) (stripeCount int, tail []byte, err error) {
-	s.buffer = appendRecord(s.buffer, Record{Data: actions, IsLast: true})
+func (s *Sender) Close(last []byte) (stripeCount int, tail []byte, err error) {
+	s.buffer = appendRecord(s.buffer, Record{Data: last, IsLast: true})
 	if len(s.stripeSet) == 0 && len(s.buffer) <= maxTailSize {
 		return 0, s.buffer, nil
 	}
@@ -62,11 +64,43 @@ func (s *Sender) sendStripes(minSize int) error {
 		}
 		sent := &stripe{header: header, signature: s.signer.Sign(header.BuildSignBytes(s.round.ChainID, coded.Root)), ownShards: coded.Shards}
 		s.stripeSet[header.Index], s.buffer = sent, s.buffer[size:]
-		for _, shard := range coded.Shards {
-			message := sent.buildMessage(shard)
-			message.Relay = true
-			s.send(s.relays.takeNext(), message)
+		for index := range coded.Shards {
+			sent.relayIDs = append(sent.relayIDs, s.relays.takeNext())
+			s.dealShard(sent, index, sent.relayIDs[index])
 		}
 	}
 	return nil
+}
+
+func (s *Sender) dealShard(source *stripe, index int, relay chain.ValidatorID) {
+	message := source.buildMessage(source.ownShards[index])
+	message.Relay = true
+	s.send(relay, message)
+}
+
+// RedealShards gives shards that request lacks to relays whose shards it holds. If relays have failed, everyone lacks
+// the same ones, and this repairs all at once. A false request can only repeat a bounded part of the upload.
+func (s *Sender) RedealShards(request *protocol.ShardRequest, random *rand.Rand) {
+	const maxRedealCount, extraShardCount = 2, 4
+	source := s.stripeSet[request.StripeIndex]
+	if source == nil || source.redealCount == maxRedealCount {
+		return
+	}
+	var working []chain.ValidatorID
+	var missing []int
+	for _, index := range random.Perm(len(source.relayIDs)) {
+		if request.Held.Has(chain.ValidatorID(index)) {
+			working = append(working, source.relayIDs[index])
+		} else {
+			missing = append(missing, index)
+		}
+	}
+	neededCount := source.header.RequiredCount - len(working)
+	if neededCount <= 0 || neededCount > len(working) {
+		return
+	}
+	source.redealCount++
+	for offset, index := range missing[:min(len(missing), neededCount+extraShardCount)] {
+		s.dealShard(source, index, working[offset%len(working)])
+	}
 }

@@ -23,7 +23,7 @@ type Round struct {
 	Position protocol.Position
 }
 
-// Record is a run of the block's body or, if IsLast, the block's actions.
+// Record is a run of the block's body or, if IsLast, the block's slot and actions.
 type Record struct {
 	Data   []byte
 	IsLast bool
@@ -43,8 +43,11 @@ type stripe struct {
 	header    protocol.Stripe
 	signature chain.Signature
 	ownShards [][]byte
-	assembler *erasure.Assembler
-	relayed   chain.Bitmap // by shard index
+	// relayIDs holds the first relay of each of ownShards.
+	relayIDs    []chain.ValidatorID
+	redealCount int
+	assembler   *erasure.Assembler
+	relayed     chain.Bitmap // by shard index
 }
 
 func (s *stripe) getShard(index int) []byte {

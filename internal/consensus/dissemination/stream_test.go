@@ -113,3 +113,26 @@ func TestRelaySharesFollowCapacityUpToTheMedian(t *testing.T) {
 		}
 	}
 }
+
+func TestRedealtShardsGoToWorkingRelaysAndCompleteTheStripe(t *testing.T) {
+	const failedCount = 30
+	receiver, random := newTestReceiver(), rand.New(rand.NewPCG(3, 4))
+	lostCount := 0
+	sender := NewSender(Round{}, hashSigner{}, selectTestRelays(100, nil), func(relay chain.ValidatorID, shard *protocol.Shard) {
+		if relay < failedCount {
+			lostCount++
+		} else if _, err := receiver.HandleShard(shard, false); err != nil {
+			t.Fatal(err)
+		}
+	})
+	stripeCount, _, err := sender.Close(make([]byte, 200_000))
+	requests := receiver.ListRepairRequests(stripeCount, 1)
+	if err != nil || len(requests) != 1 {
+		t.Fatalf("%d repair requests with error %v, expected 1", len(requests), err)
+	}
+	lostCount = 0
+	sender.RedealShards(requests[0], random)
+	if _, found := receiver.PeekRecord(); !found || lostCount > 0 {
+		t.Fatalf("record is found: %v; %d shards went to failed relays again", found, lostCount)
+	}
+}

@@ -8,9 +8,13 @@ import (
 )
 
 const (
-	// pacingFactor is the rate of all exits' hand-offs as a multiple of the proposer's uplink. They must arrive twice as
-	// fast as the block leaves, and a home downlink is about five times its uplink. Unpaced, they overflow its queue.
-	pacingFactor = 4
+	// pacingPercent is the rate of all exits' hand-offs relative to the proposer's uplink, of which 150% keeps that
+	// uplink busy. Faster ones take the proposer's CPU from its checks, and unpaced ones overflow its downlink.
+	pacingPercent = 250
+	// LeadFragmentCount is the number of fragments that the proposer needs before a retransmission could arrive.
+	LeadFragmentCount = 4
+	// maxPacedDuration speeds up the largest hand-offs, of which many transactions may be duplicates.
+	maxPacedDuration = 2800 * time.Millisecond
 	// bulkFragmentSize wastes little padding on an office's large transactions.
 	bulkFragmentSize = 64<<10 - protocol.HandoffHeaderSize
 )
@@ -24,10 +28,9 @@ type Handoff struct {
 
 func newPacedHandoff(transactions []ledger.Transaction, limits Limits) *Handoff {
 	const fragmentBits = 8 * protocol.HandoffAlignment
-	return &Handoff{
-		fragments: cutFragments(transactions, protocol.HandoffAlignment-protocol.HandoffHeaderSize),
-		interval:  fragmentBits * time.Second * time.Duration(limits.ExitCount) / time.Duration(pacingFactor*max(1, limits.UplinkBitsPerSecond)),
-	}
+	fragments := cutFragments(transactions, protocol.HandoffAlignment-protocol.HandoffHeaderSize)
+	interval := fragmentBits * time.Second * time.Duration(limits.ExitCount) / time.Duration(max(1, limits.UplinkBitsPerSecond*pacingPercent/100))
+	return &Handoff{fragments: fragments, interval: min(interval, maxPacedDuration/time.Duration(len(fragments)))}
 }
 
 func newBulkHandoff(transactions []ledger.Transaction) *Handoff {

@@ -24,7 +24,8 @@ func getUnevenLink(id int) linkProfile {
 	return homeLink
 }
 
-// BenchmarkPeakBlock reports simulated times from the hand-off offset, for one block of 240 validators. Links are
+// BenchmarkPeakBlock reports simulated times from the hand-off offset, for one block of 240 validators
+// (60 for the largest, to fit in memory). Links are
 // modelled, and each validator's computation is charged at its measured duration. Disks, the transport's CPU and BLS are free.
 func BenchmarkPeakBlock(b *testing.B) {
 	stopInMidSlot := func(n *testNetwork, ids []chain.ValidatorID) {
@@ -37,15 +38,16 @@ func BenchmarkPeakBlock(b *testing.B) {
 		}
 	}
 	for _, variant := range []struct {
-		name         string
-		paymentCount int
-		getLink      func(int) linkProfile
-		inject       func(*testNetwork)
+		name           string
+		paymentCount   int
+		validatorCount int
+		getLink        func(int) linkProfile
+		inject         func(*testNetwork)
 	}{
 		{name: "default"},
 		{name: "3000_payments", paymentCount: 3000},
 		{name: "150000_payments", paymentCount: 150_000},
-		{name: "300000_payments_data_centre", paymentCount: 300_000, getLink: func(int) linkProfile { return dataCentreLink }},
+		{name: "300000_payments_data_centre", paymentCount: 300_000, validatorCount: 60, getLink: func(int) linkProfile { return dataCentreLink }},
 		{name: "uneven_links", getLink: getUnevenLink},
 		{name: "slow_proposer", getLink: getUnevenLink, inject: func(n *testNetwork) {
 			proposer := n.getProposer()
@@ -72,7 +74,7 @@ func BenchmarkPeakBlock(b *testing.B) {
 				if getLink == nil {
 					getLink = getHomeLink
 				}
-				n := startNetwork(b, 240, useLinks(getLink), func(n *testNetwork) { n.addAccounts(min(paymentCount, 30_000)) })
+				n := startNetwork(b, cmp.Or(variant.validatorCount, 240), useLinks(getLink), func(n *testNetwork) { n.addAccounts(min(paymentCount, 30_000)) })
 				n.runBlocks(1)
 				n.submitToExits(paymentCount)
 				if variant.inject != nil {
@@ -101,7 +103,7 @@ func measureBlock(b *testing.B, n *testNetwork, paymentCount int) {
 	b.Helper()
 	// A collection of all validators' memory would be charged to one of them.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(8<<30 + int64(paymentCount)<<17))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(8<<30 + int64(paymentCount*len(n.nodes))<<9))
 	n.chargesComputation = true
 	n.runToHeight(2, 3*slotLength)
 	var commits, executions []time.Duration

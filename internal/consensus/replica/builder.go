@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -144,6 +146,7 @@ func (r *Replica) openStream(round *roundState) {
 	b.sender = dissemination.NewSender(r.identifyStream(round), r.config.Signer, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {
 		bits := 8 * time.Duration(len(shard.Data)+shardOverhead)
 		b.uplinkFreeAt = findLatest(b.uplinkFreeAt, r.now).Add(bits * time.Second / time.Duration(r.config.UplinkBitsPerSecond))
+		h.stages.FirstShard = cmp.Or(h.stages.FirstShard, r.getStageTime())
 		r.sendMessage(relay, PriorityBulk, shard)
 	})
 }
@@ -174,7 +177,8 @@ func (r *Replica) proposeBlock(round *roundState) {
 			actions.Change = nil
 		}
 	}
-	stripeCount, tail, err := b.sender.Close(actions.Append(nil))
+	slot := r.getProposalSlot()
+	stripeCount, tail, err := b.sender.Close(actions.Append(binary.AppendUvarint(nil, slot)))
 	if r.recordError(err) {
 		return
 	}
@@ -183,7 +187,7 @@ func (r *Replica) proposeBlock(round *roundState) {
 		r.recordError(fmt.Errorf("own proposal at height %d is invalid: %w", h.height, err))
 		return
 	}
-	built.Header.Slot = r.getProposalSlot()
+	built.Header.Slot = slot
 	r.addBlock(built)
 	r.sendProposal(round, &protocol.Proposal{Header: built.Header, Detail: built.Detail, StripeCount: stripeCount, Tail: tail})
 }

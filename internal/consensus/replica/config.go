@@ -79,6 +79,7 @@ type StageTimes struct {
 	Round            int32         `json:"round"`
 	TransactionCount int           `json:"transaction_count"`
 	HandoffsIn       time.Duration `json:"handoffs_in_ns"` // proposer only
+	FirstShard       time.Duration `json:"first_shard_ns"` // sent or received
 	LastStripe       time.Duration `json:"last_stripe_ns"`
 	Executed         time.Duration `json:"executed_ns"`
 	PrevoteQuorum    time.Duration `json:"prevote_quorum_ns"`

@@ -15,8 +15,6 @@ const (
 	payloadPercent = 69
 	// minBlockBudget admits the largest transaction from any sender.
 	minBlockBudget = 4 * protocol.MaxHandoffSize
-	// protectedFragmentCount is the number of fragments that the proposer needs before a retransmission could arrive.
-	protectedFragmentCount = 4
 	// minDelayInterval separates the announcements of a hand-off that is postponed repeatedly.
 	minDelayInterval = 100 * time.Millisecond
 )
@@ -94,7 +92,7 @@ func (r *Replica) pollHandoff() {
 		priority := PriorityVote
 		if s.transactions.IsBulk() {
 			priority = PriorityBulk
-		} else if s.sentFragmentCount < protectedFragmentCount {
+		} else if s.sentFragmentCount < mempool.LeadFragmentCount {
 			priority = PriorityProtected
 		}
 		fragment.Position = r.getPosition(round)

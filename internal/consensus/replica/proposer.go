@@ -88,9 +88,9 @@ func (r *Replica) sendHeartbeat(round *roundState) {
 	r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, isFirst, heartbeat)
 }
 
-// sendProposal queues the proposal of a streamed block behind its shards. It still arrives before the relayed ones.
+// sendProposal queues the proposal of a streamed block behind its shards. It only tells validators to repair what they lack.
 func (r *Replica) sendProposal(round *roundState, proposal *protocol.Proposal) {
-	b, priority := round.builder, PriorityVote
+	b, priority := round.builder, PriorityProtected
 	if proposal.StripeCount > 0 {
 		priority = PriorityBulk
 	}

@@ -221,3 +221,13 @@ func TestLateProposerDoesNotUploadABlockThatCannotCommit(t *testing.T) {
 	n.requireExecuted()
 	n.requireLastCommit(1, 8*time.Second)
 }
+
+func TestStreamCommitsWithoutItsProposalMessage(t *testing.T) {
+	n := startLoadedNetwork(t, getHomeLink)
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		return message.GetKind() != protocol.KindProposal
+	}
+	n.runBlocks(1)
+	n.requireExecuted()
+	n.requireLastCommit(0, n.genesis.Parameters.HandoffOffset+2*time.Second)
+}

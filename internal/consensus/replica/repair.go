@@ -15,14 +15,13 @@ const (
 	// proposerRepairFanout is how many validators ask the proposer in each attempt if none can restore a stripe.
 	// The others ask each other, so the repaired stripe spreads exponentially.
 	proposerRepairFanout = 2
-	// fullRedundancyBlocks is how long after a repair of several attempts a proposer lets a third of its relays fail.
+	// fullRedundancyBlocks is how long after a repair a proposer lets a third of its relays fail.
 	fullRedundancyBlocks = 18
 )
 
 type repairState struct {
 	// nextAttemptAt is zero until the relays have fallen silent.
 	nextAttemptAt time.Time
-	attemptCount  int
 	askedPeers    chain.Bitmap
 }
 
@@ -42,7 +41,7 @@ func (r *Replica) repairStream(round *roundState) {
 	if !r.isDue(deadline) {
 		return
 	}
-	s.attemptCount, s.nextAttemptAt = s.attemptCount+1, r.now.Add(delay+min(r.now.Sub(round.lastActivity)/4, statusInterval))
+	s.nextAttemptAt = r.now.Add(delay + min(r.now.Sub(round.lastActivity)/4, statusInterval))
 	r.wakeAt(s.nextAttemptAt)
 	candidates := r.removeSuspects(r.getRoster().Occupied())
 	for _, request := range round.stream.receiver.ListRepairRequests(round.proposal.StripeCount, sourceCount) {
@@ -68,6 +67,7 @@ func (r *Replica) handleShardRequest(from chain.ValidatorID, round *roundState, 
 	}
 	selectShards := round.stream.receiver.SelectRepairShards
 	if b := round.builder; b != nil && b.sender != nil {
+		b.sender.RedealShards(request, r.random)
 		selectShards = b.sender.SelectRepairShards
 	}
 	for _, shard := range selectShards(request, r.random) {

@@ -53,6 +53,9 @@ func (r *Replica) handleShard(from chain.ValidatorID, round *roundState, shard *
 	if receipt.IsNew {
 		round.lastActivity = r.now
 		s.repair.recordShard(from)
+		if r.current.stages.FirstShard == 0 {
+			r.current.stages.FirstShard = r.getStageTime()
+		}
 	}
 	// A proposer that resumes after a pause must not occupy the uplinks in its successor's round.
 	if receipt.Forward != nil && round.number >= r.current.round.number {
@@ -115,8 +118,13 @@ func (r *Replica) pollStream(round *roundState) {
 		return
 	}
 	if round.proposer != r.self && (proposal == nil || proposal.Certificate == nil) {
-		if r.consumeRecord(round); !s.isFinished || proposal == nil {
+		if r.consumeRecord(round); !s.isFinished {
 			return
+		}
+		// A signed stream is a proposal by itself. Waiting for the message would cost some exit a retransmission in most slots.
+		if proposal == nil && s.block != nil {
+			proposal = &protocol.Proposal{Position: r.getPosition(round), Header: s.block.Header}
+			round.proposal = proposal
 		}
 		// The stripes may be at fault and not the block, so the machine is not told that the block is invalid.
 		if s.block == nil || !s.block.MatchHeader(proposal.Header) {
@@ -125,7 +133,7 @@ func (r *Replica) pollStream(round *roundState) {
 			r.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
 			return
 		}
-		if s.repair.attemptCount > 1 {
+		if s.repair.askedPeers != (chain.Bitmap{}) {
 			r.fullRedundancyUntil = h.height + fullRedundancyBlocks
 		}
 		r.addBlock(s.block)
@@ -165,8 +173,11 @@ func (r *Replica) consumeRecord(round *roundState) {
 	round.lastActivity = r.now
 	if record.IsLast {
 		s.isFinished, r.current.stages.LastStripe = true, r.getStageTime()
-		if actions, err := wire.Decode(record.Data, chain.ReadActions); err == nil {
-			s.block, _ = r.executeChunks(round, s.chunks, actions)
+		reader := wire.NewReader(record.Data)
+		if slot, actions := reader.Uvarint(), chain.ReadActions(reader); reader.Finish() == nil {
+			if s.block, _ = r.executeChunks(round, s.chunks, actions); s.block != nil {
+				s.block.Header.Slot = slot
+			}
 		}
 		s.chunks = nil
 		return

@@ -10,16 +10,19 @@ import (
 
 // Timeouts affect speed and never safety. extendTimeout lengthens them on a slow network.
 const (
-	// roundLead starts round 0 before the slot, so that a dead proposer is replaced while the mix drains.
+	// roundLead starts round 0 before the slot, so that a suspected or slow proposer is replaced while the mix drains.
 	roundLead = 400 * time.Millisecond
-	// silenceTimeout runs from the start of a round to the proposer's first message.
-	silenceTimeout = 1200 * time.Millisecond
+	// silenceTimeout runs from the hand-off to the proposer's first message. Until then, heartbeats may wait behind onions.
+	silenceTimeout = 800 * time.Millisecond
 	// inactivityTimeout runs from the later of the hand-off and the proposer's latest heartbeat or shard.
 	inactivityTimeout = 2 * time.Second
 	// repairTimeout replaces it after the proposal. The proposer has then sent everything, so the block can be fetched.
 	repairTimeout = 5 * time.Second
 	// proposeTimeout runs from the hand-off, and bounds a proposer that sends slowly on purpose.
 	proposeTimeout = 12 * time.Second
+	// minStreamRate, in body bytes per second, extends proposeTimeout to at most twice its length. A late block
+	// shares the uplinks with the mix, and abandoning it would only start the same upload again.
+	minStreamRate = 400_000
 	// voteTimeout is the algorithm's timeoutPrevote and timeoutPrecommit.
 	voteTimeout = 1500 * time.Millisecond
 	// timeoutIncrement is added for each round that was not skipped, up to maxTimeoutRound.
@@ -162,16 +165,13 @@ func (r *Replica) hasProposeTimedOut() bool {
 	if round.proposal == nil && round.isDeclined || r.getRoster().IncludesHonest(round.ballots[chain.Prevote].getStake(chain.Hash{})) {
 		return true
 	}
-	// Until the hand-off, a proposer's heartbeats may wait behind its onions. Only the first one of round 0 precedes them.
-	if round.lastActivity.IsZero() && round.number == 0 {
-		return r.isDue(round.startedAt.Add(r.extendTimeout(silenceTimeout)))
-	}
 	timeout := inactivityTimeout
 	if round.lastActivity.IsZero() {
 		timeout = silenceTimeout
 	} else if round.proposal != nil {
 		timeout = repairTimeout
 	}
+	uploadAllowance := min(time.Duration(round.stream.bodyBytes)*time.Second/minStreamRate, proposeTimeout)
 	return r.isDue(findLatest(round.lastActivity, handoffTime).Add(r.extendTimeout(timeout))) ||
-		r.isDue(handoffTime.Add(r.extendTimeout(proposeTimeout)))
+		r.isDue(handoffTime.Add(r.extendTimeout(proposeTimeout+uploadAllowance)))
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package heapreserve
+
+func adviseHugePages([]byte) {}

@@ -1,0 +1,25 @@
+package heapreserve
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
+
+func TestLimitCoversTheReserveAndFollowsTheLiveHeap(t *testing.T) {
+	const extraBytes = 16 << 20
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	Reserve(extraBytes)
+	if limit := debug.SetMemoryLimit(-1); limit < extraBytes || limit > 3*extraBytes {
+		t.Fatalf("limit is %d, expected a little more than %d", limit, extraBytes)
+	}
+	live := make([]byte, 4*extraBytes)
+	// The cleanup that raises the limit runs on another goroutine, some time after a collection.
+	for attemptCount := 0; debug.SetMemoryLimit(-1) < 6*extraBytes; attemptCount++ {
+		if runtime.GC(); attemptCount == 10_000 {
+			t.Fatalf("limit is %d with %d live bytes", debug.SetMemoryLimit(-1), len(live))
+		}
+	}
+	runtime.KeepAlive(live)
+}
