@@ -29,3 +29,6 @@ quarter of its packets, unseen by any loop. Any fixed limit on a hidden attribut
 The quota is now drawn for each pair and slot: the floor times one plus two exponentials. One packet shifts that distribution
 by 3.7% in total variation, and a test costs 30 packets, so an entry gains about a hundredth of what it did. A flood at one
 exit can now be 2,400 packets and not 800, which adds 0.5 s to that exit's bundles and is within the middles' timeout.
+
+The flood test then failed at times. In a layer of eight, the drawn quota can exceed an entry's whole peer quota, which equalled
+the middle's own quota at the exit, so the flood displaced the honest packet one hop later. A middle's quota is now double.

@@ -38,7 +38,11 @@ func computeQuotas(directory *chain.Directory, uplinkBitsPerSecond int64) *quota
 		limits.liveCounts[roster.Members[id].Layer]++
 	}
 	for id := range roster.Occupied().All() {
-		limits.byPeer[id] = max(uint32(limits.total)/max(limits.liveCounts[roster.Members[id].Layer], 1), minPeerQuota)
+		layer := roster.Members[id].Layer
+		limits.byPeer[id] = max(uint32(limits.total)/max(limits.liveCounts[layer], 1), minPeerQuota)
+		if layer == chain.LayerMiddle { // It may pass on one faulty entry's whole quota beside the honest packets.
+			limits.byPeer[id] *= 2
+		}
 	}
 	return limits
 }
