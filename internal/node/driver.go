@@ -16,7 +16,7 @@ const statusInterval = 250 * time.Millisecond
 // runReplica is the only goroutine that drives the replica.
 func (n *Node) runReplica(ctx context.Context) error {
 	yieldToMix()
-	timer := time.NewTimer(0)
+	timer := time.NewTimer(gridtimer.ClampDelay(0))
 	defer timer.Stop()
 	var publishedAt time.Time
 	var announcedHeight uint64
