@@ -8,6 +8,7 @@ package chain
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"hash"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
@@ -25,7 +26,16 @@ func ComputeHash(domain string, data []byte) Hash {
 }
 
 // HashBody returns the value of Detail.BodyHash for a block body.
-func HashBody(body []byte) Hash { return ComputeHash("body", body) }
+func HashBody(body []byte) Hash { return ComputeHash(bodyDomain, body) }
+
+const bodyDomain = "body"
+
+// NewBodyHash returns a hash whose sum is HashBody of the bytes written to it.
+func NewBodyHash() hash.Hash {
+	digest := sha256.New()
+	digest.Write(wire.AppendSized(nil, []byte(bodyDomain)))
+	return digest
+}
 
 // HashResults returns the value of Detail.ResultsHash for a block's execution results.
 func HashResults(results []byte) Hash { return ComputeHash("results", results) }

@@ -52,37 +52,36 @@ func (b *ResultsBuilder) AddTransaction(summary OutcomeSummary) {
 // AddEnrolled records the account number of the next key of a KindEnrol.
 func (b *ResultsBuilder) AddEnrolled(number uint32) { b.enrolled = append(b.enrolled, number) }
 
-// SetLinkBuffer makes AddLinks use the memory of buffer. EncodeResults does not alias it.
+// SetLinkBuffer makes AddLink use the memory of buffer. EncodeResults does not alias it.
 func (b *ResultsBuilder) SetLinkBuffer(buffer []byte) { b.links = buffer[:0] }
 
-// GetLinkBuffer returns that memory, which AddLinks may have replaced.
+// GetLinkBuffer returns that memory, which AddLink may have replaced.
 func (b *ResultsBuilder) GetLinkBuffer() []byte { return b.links }
 
-// AddLinks must be called in ascending order of number.
-func (b *ResultsBuilder) AddLinks(number uint32, before, after *Account) {
-	b.addLink(GetSentKey(number), &before.Sent, &after.Sent)
-	b.addLink(GetReceivedKey(number), &before.Received, &after.Received)
+// AddLink adds a result of AppendLink, unless it is empty. It must be called in ascending order of key.
+func (b *ResultsBuilder) AddLink(key ChainKey, link []byte) {
+	if len(link) > 0 {
+		b.links, b.lastKey = append(binary.AppendUvarint(b.links, uint64(key-b.lastKey)), link...), key
+	}
 }
 
-func (b *ResultsBuilder) addLink(key ChainKey, before, after *Checkpoint) {
+// AppendLink appends the Link of a chain that a block has moved from before to after, or nothing if it has no new entry.
+func AppendLink(buffer []byte, before, after *Checkpoint) []byte {
 	if before.Count == after.Count {
-		return
+		return buffer
 	}
-	b.links = binary.AppendUvarint(b.links, uint64(key-b.lastKey))
-	b.lastKey = key
 	if before.Count == 0 {
-		b.links = append(b.links, 0)
-		return
+		return append(buffer, 0)
 	}
 	var flag uint64
 	if (before.Count-1)/AccumulatorInterval != (after.Count-1)/AccumulatorInterval {
 		flag = 1
 	}
-	b.links = binary.AppendUvarint(b.links, before.Count<<1|flag)
-	b.links = binary.AppendUvarint(b.links, after.Height-before.Height)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, before.Count<<1|flag), after.Height-before.Height)
 	if flag == 1 {
-		b.links = append(b.links, before.Accumulator[:]...)
+		buffer = append(buffer, before.Accumulator[:]...)
 	}
+	return buffer
 }
 
 // EncodeResults inverts SplitResults.

@@ -35,7 +35,7 @@ func (p Parent) Assemble(
 	}
 	b := &Block{Actions: actions, Execution: execution, Directory: directory}
 	b.Detail = chain.Detail{
-		Parent: p.Header.Hash(), BodyHash: chain.HashBody(execution.Body), ResultsHash: chain.HashResults(execution.Results),
+		Parent: p.Header.Hash(), BodyHash: execution.BodyHash, ResultsHash: chain.HashResults(execution.Results),
 		SystemRoot: execution.SystemRoot, ActionsHash: actions.Hash(), DirectoryHash: directory.Hash(), Proposer: proposer, Round: round,
 	}
 	b.Header = chain.Header{Height: execution.Height, AccountRoot: execution.AccountRoot, DetailHash: b.Detail.Hash()}

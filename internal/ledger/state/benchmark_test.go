@@ -7,7 +7,9 @@ import (
 	"slices"
 	"sort"
 	"testing"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -61,9 +63,13 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 	runStage := func(name string, stage func(b *testing.B)) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
+			fastest := time.Duration(math.MaxInt64)
 			for b.Loop() {
+				start := time.Now()
 				stage(b)
+				fastest = min(fastest, time.Since(start))
 			}
+			b.ReportMetric(fastest.Seconds()*1000, "min-ms")
 		})
 	}
 	runStage("Check", func(*testing.B) { f.checkTransactions(data) })
@@ -78,12 +84,26 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 	})
 	// A validator gets the transactions in block order.
 	body := f.executeBatches(testMaxBodyBytes, batch).Body
-	sorted, _, err := f.state.parseChunk(body)
-	requireNoError(b, err)
+	chunks := f.splitBody(body, sectionSize)
 	runStage("ExecuteChunks", func(b *testing.B) {
-		execution, err := f.state.ExecuteChunks(uint64(len(f.blocks)+1), []Chunk{{sorted}})
+		execution, err := f.state.ExecuteChunks(uint64(len(f.blocks)+1), chunks)
 		requireNoError(b, err)
 		f.state.spareChanges = execution.changes
+	})
+	b.Run("AfterLastChunk", func(b *testing.B) {
+		fastest := time.Duration(math.MaxInt64)
+		for b.Loop() {
+			executor := f.state.NewBodyExecutor(uint64(len(f.blocks) + 1))
+			for _, chunk := range chunks {
+				requireNoError(b, executor.AddChunk(chunk))
+			}
+			start := time.Now()
+			execution, err := executor.FinishExecution()
+			requireNoError(b, err)
+			chain.HashResults(execution.Results)
+			fastest, f.state.spareChanges = min(fastest, time.Since(start)), execution.changes
+		}
+		b.ReportMetric(fastest.Seconds()*1000, "finish-min-ms")
 	})
 	runStage("EncodeSnapshot", func(b *testing.B) { b.ReportMetric(float64(len(f.state.EncodeSnapshot())), "snapshot-B") })
 	runStage("DecodeSnapshot", func(b *testing.B) {

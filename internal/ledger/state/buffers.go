@@ -8,11 +8,3 @@ func resetBuffer[T any](buffer []T, count int) []T {
 	}
 	return make([]T, 0, count+count/8)
 }
-
-// growBuffer is resetBuffer for count more elements after those of buffer.
-func growBuffer[T any](buffer []T, count int) []T {
-	if cap(buffer)-len(buffer) >= count {
-		return buffer
-	}
-	return append(resetBuffer[T](nil, len(buffer)+count), buffer...)
-}

@@ -3,7 +3,6 @@ package state
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
@@ -70,24 +69,15 @@ func (s *State) parseChunk(data []byte) (*Batch, signerKeys, error) {
 	return batch, keys, nil
 }
 
-// ExecuteChunks executes the body that chunks form, without changing the state.
-// It fails unless Execute would keep every transaction, in the same order.
+// ExecuteChunks executes the body that chunks form with a BodyExecutor.
 func (s *State) ExecuteChunks(height uint64, chunks []Chunk) (*Execution, error) {
-	batches, data := make([]*Batch, len(chunks)), make([][]byte, len(chunks))
-	for index, chunk := range chunks {
-		batches[index], data[index] = chunk.batch, chunk.batch.data
-	}
-	run, selected := s.executeSelection(height, batches, math.MaxInt)
-	execution, executed := run.finishExecution(slices.Concat(data...)), slices.Concat(selected[:]...)
-	for _, batch := range batches {
-		for index := range batch.candidates {
-			if len(executed) == 0 || executed[0] != &batch.candidates[index] {
-				return nil, fmt.Errorf("transaction %s is repeated, out of order or not executable", batch.candidates[index].id)
-			}
-			executed = executed[1:]
+	body := s.NewBodyExecutor(height)
+	for _, chunk := range chunks {
+		if err := body.AddChunk(chunk); err != nil {
+			return nil, err
 		}
 	}
-	return execution, nil
+	return body.FinishExecution()
 }
 
 // Replay executes a certified body, signature checks included. The caller

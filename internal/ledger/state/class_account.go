@@ -35,48 +35,36 @@ func (accountClass) limitSize(items []*candidate, height uint64, maxBytes int) [
 	return limitPayments(items, height, maxBytes)
 }
 
+// groupRowCount is the number of rows that are executed and hashed together. Their accounts fit a 1 MB cache.
+const groupRowCount = 2048
+
 func (accountClass) executeTransactions(run *executor, items []*candidate) []*candidate {
-	if len(run.newKeys) > 0 {
-		// Signatures were checked against the keys from before this block.
-		items = slices.DeleteFunc(items, func(item *candidate) bool {
-			return run.peekAccount(item.account).Key != run.state.accounts[item.account].Key
-		})
-	}
-	run.preloadAccounts(items)
-	for index, item := range items {
-		run.prefetchPayments(items[index:])
-		run.decodeTransaction(item)
-		run.executePayment()
-		run.recordSent(item)
+	items = slices.DeleteFunc(items, run.hasReplacedKey)
+	for start, end := 0, 0; start < len(items); start = end {
+		for rowCount := 0; end < len(items) && rowCount < groupRowCount; end++ {
+			rowCount += max(int(items[end].rowCount), 1)
+		}
+		run.preloadAccounts(items[start:end])
+		for _, item := range items[start:end] {
+			run.decodeTransaction(item)
+			run.executePayment()
+			run.recordSent(item)
+		}
+		run.hashDirtyAccounts()
 	}
 	return items
 }
 
-// prefetchPayments advances three dependent loads of upcoming payments by one
-// step each: the candidate, the recipient's overlay index, the recipient.
-func (e *executor) prefetchPayments(upcoming []*candidate) {
-	if len(upcoming) <= 3*prefetch.Distance {
-		return
-	}
-	indexes := e.state.overlayIndexes
-	prefetch.RequestValue(upcoming[3*prefetch.Distance])
-	if recipient := upcoming[2*prefetch.Distance].recipient; int(recipient) < len(indexes) {
-		prefetch.RequestValue(&indexes[recipient])
-	}
-	item := upcoming[prefetch.Distance]
-	if int(item.recipient) < len(indexes) && indexes[item.recipient] != 0 && 2*int(indexes[item.recipient]) <= len(e.chains.entryCounts) {
-		prefetch.RequestValue(&e.accounts[indexes[item.recipient]-1])
-		prefetch.RequestValue(&e.chains.entryCounts[2*(indexes[item.recipient]-1)+1])
-	}
-	prefetch.RequestValue(&e.accounts[indexes[item.account]-1])
+// hasReplacedKey reports whether the block has replaced the key that item's signature was checked against.
+func (e *executor) hasReplacedKey(item *candidate) bool {
+	return len(e.newKeys) > 0 && e.peekAccount(item.account).Key != e.state.accounts[item.account].Key
 }
 
 // recordSent adds the current transaction to the results and to its account's sent chain.
 func (e *executor) recordSent(item *candidate) {
 	summary := ledger.SummarizeOutcomes(e.outcomes)
 	e.results.AddTransaction(summary)
-	index := e.loadAccount(item.account)
-	sender := &e.accounts[index]
+	sender := e.getAccountAt(e.loadAccount(item.account))
 	entry := ledger.SentEntry{ID: item.id, Outcomes: summary.LimitSize(), IsFormat1: true}
 	if e.summary.Format != chain.Format1 {
 		entry = ledger.BuildSentEntry(item.transaction, item.id, &e.contents, e.outcomes)
@@ -86,13 +74,16 @@ func (e *executor) recordSent(item *candidate) {
 	}
 	sender.Sent.Count, sender.Sent.Height = sender.Sent.Count+1, e.summary.Height
 	sender.Sequences.MarkUsed(item.sequence)
-	e.chains.addSent(index, &entry)
+	e.chains.addSent(sender, &entry)
 }
 
 // executePayment runs an account kind. KindCancel has no outputs and no effect here.
 func (e *executor) executePayment() {
 	contents := &e.contents
-	for _, output := range contents.Outputs {
+	for row, output := range contents.Outputs {
+		if upcoming := contents.Outputs[row:]; len(upcoming) > prefetch.Distance && upcoming[prefetch.Distance].Recipient < e.summary.AccountCount {
+			prefetch.RequestValue(e.peekAccount(upcoming[prefetch.Distance].Recipient))
+		}
 		var outcome ledger.Outcome
 		if contents.Kind == ledger.KindPayout {
 			outcome = e.editor.CheckPayoutRow(contents.Payout, contents.Account, output)
@@ -136,10 +127,9 @@ func (e *executor) checkRecipient(number uint32) ledger.Outcome {
 }
 
 func (e *executor) creditAccount(output ledger.Output) {
-	index := e.loadAccount(output.Recipient)
-	recipient := &e.accounts[index]
+	recipient := e.getAccountAt(e.loadAccount(output.Recipient))
 	recipient.Balance += output.Amount
 	recipient.Received.Count, recipient.Received.Height = recipient.Received.Count+1, e.summary.Height
 	entry := ledger.BuildReceivedEntry(e.summary.Height, &e.contents, output.Amount)
-	e.chains.addReceived(index, &entry)
+	e.chains.addReceived(recipient, &entry)
 }

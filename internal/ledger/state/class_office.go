@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -63,6 +64,11 @@ func (officeClass) executeTransactions(run *executor, items []*candidate) []*can
 		office.executeTransaction(item)
 		// The seed of an empty allocation is public. The signatures keep the view keys of the first accounts secret.
 		run.tree.seed = run.tree.seed.Advance(item.transaction)
+	}
+	if run.summary.Format != chain.Format1 {
+		for index, number := range run.newKeyOwners {
+			run.editAccount(number).ViewKey = run.tree.seed.DeriveViewKey(number, run.newKeys[index])
+		}
 	}
 	return items
 }

@@ -14,7 +14,8 @@ import (
 type Execution struct {
 	Height uint64
 	// Body holds the executed transactions, for ledger.VisitBody.
-	Body []byte
+	Body     []byte
+	BodyHash chain.Hash // chain.HashBody(Body)
 	// Results holds the outcomes and the history links of the changed accounts.
 	Results                 []byte
 	AccountRoot, SystemRoot chain.Hash
@@ -25,9 +26,8 @@ type Execution struct {
 
 // changeSet is what Commit copies into the state.
 type changeSet struct {
+	overlay
 	parent, summary Summary
-	numbers         []uint32
-	accounts        []ledger.Account // parallel to numbers
 	tree            treeChange
 	sentLog         *sentLog
 	newKeys         [][32]byte
@@ -52,19 +52,26 @@ type executor struct {
 // and whatever exceeds maxBodyBytes. Executing Check(Body) gives the same
 // execution. Several executions of one height may exist at once.
 func (s *State) Execute(height uint64, batches []*Batch, maxBodyBytes int) *Execution {
-	run, selected := s.executeSelection(height, batches, maxBodyBytes)
-	executed := slices.Concat(selected[:]...)
-	return run.finishExecution(appendTransactions(make([]byte, 0, sumSizes(executed)), executed))
-}
-
-// executeSelection returns the transactions that it has executed. The caller must call finishExecution.
-func (s *State) executeSelection(height uint64, batches []*Batch, maxBodyBytes int) (*executor, selection) {
 	selected := s.selectTransactions(height, batches, maxBodyBytes)
 	run := s.newExecutor(height)
 	for index, class := range classes {
 		selected[index] = class.executeTransactions(run, selected[index])
 	}
-	return run, selected
+	executed := slices.Concat(selected[:]...)
+	body := appendTransactions(make([]byte, 0, sumSizes(executed)), executed)
+	return run.finishExecution(body, chain.HashBody(body))
+}
+
+// finishExecution computes the roots and Results.
+func (e *executor) finishExecution(body []byte, bodyHash chain.Hash) *Execution {
+	e.finishAccounts()
+	e.system = e.editor.Finish(e.summary.Supply)
+	e.summary.SystemRoot = e.system.Root
+	return &Execution{
+		Height: e.summary.Height, Body: body, BodyHash: bodyHash, Results: e.results.EncodeResults(),
+		AccountRoot: e.summary.AccountRoot, SystemRoot: e.summary.SystemRoot,
+		TransactionCount: e.results.TransactionCount, changes: e.changeSet,
+	}
 }
 
 func appendTransactions(body []byte, items []*candidate) []byte {
@@ -81,7 +88,8 @@ func (s *State) newExecutor(height uint64) *executor {
 	changes := &changeSet{parent: s.summary, summary: s.summary}
 	changes.summary.Height, changes.summary.Format = height, s.next.protocol.Format
 	if spare := s.spareChanges; spare != nil {
-		changes.numbers, changes.accounts, changes.tree = spare.numbers[:0], spare.accounts[:0], spare.tree
+		changes.overlay, changes.tree = spare.overlay, spare.tree
+		changes.removeAccounts()
 		changes.chains, changes.sentLog, s.spareChanges = spare.chains, spare.sentLog, nil
 	}
 	run := &executor{changeSet: changes, state: s, editor: s.newSystemEditor()}

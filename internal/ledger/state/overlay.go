@@ -4,13 +4,12 @@ import (
 	"math/bits"
 
 	"github.com/bilvana/mixledger/internal/base/prefetch"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // accountSet is a bitmap of account numbers.
 type accountSet []uint64
-
-func newAccountSet(accountCount uint32) accountSet { return make(accountSet, (accountCount+63)/64) }
 
 func (s accountSet) addNumber(number uint32) { s[number/64] |= 1 << (number % 64) }
 
@@ -24,65 +23,116 @@ func (s accountSet) appendNumbers(numbers []uint32) []uint32 {
 	return numbers
 }
 
-// preloadAccounts copies the accounts of single payments to the overlay in
-// ascending order, which turns this and all later passes over them into
-// sequential memory access, and reserves capacity for the recipients of lists and for the new chain entries.
-// It does not affect the result.
+const overlayPageSize = 64
+
+// overlayAccount is a block's copy of an account. It fills three cache lines.
+type overlayAccount struct {
+	ledger.Account
+	// unhashedCounts counts the entries of the sent and the received chain that are in chainExtender.
+	unhashedCounts [2]uint32
+}
+
+// overlayLeaf is all that the end of a block reads of an overlayAccount.
+type overlayLeaf struct {
+	digest chain.Hash
+	// The sent link and then the received link are at linkOffset of treeChange.encodedLinks.
+	linkOffset uint32
+	linkSizes  [2]uint8
+	isChanged  bool // digest differs from the parent state's
+}
+
+type overlayPage struct {
+	accounts [overlayPageSize]overlayAccount
+	leaves   [overlayPageSize]overlayLeaf
+}
+
+// overlay holds copies of the accounts that a block uses. It grows by pages, because the size of a streamed
+// block is not known in advance.
+type overlay struct {
+	numbers []uint32 // by overlay index
+	pages   []*overlayPage
+	// indexes holds, by account number, 1 + the overlay index, or 0. It may be shorter than the account count.
+	indexes []uint32
+	// dirty holds the accounts whose overlayLeaf is out of date.
+	dirty accountSet
+}
+
+func (o *overlay) getAccountAt(index uint32) *overlayAccount {
+	return &o.pages[index/overlayPageSize].accounts[index%overlayPageSize]
+}
+
+// getLeaf requires the account to be in the overlay.
+func (o *overlay) getLeaf(number uint32) *overlayLeaf {
+	index := o.indexes[number] - 1
+	return &o.pages[index/overlayPageSize].leaves[index%overlayPageSize]
+}
+
+// findAccount returns the overlay's copy of an account, or else the one in parent.
+func (o *overlay) findAccount(number uint32, parent []ledger.Account) *ledger.Account {
+	if int(number) < len(o.indexes) && o.indexes[number] != 0 {
+		return &o.getAccountAt(o.indexes[number] - 1).Account
+	}
+	return &parent[number]
+}
+
+// removeAccounts empties the overlay and keeps its memory.
+func (o *overlay) removeAccounts() {
+	for _, number := range o.numbers {
+		o.indexes[number] = 0
+	}
+	o.numbers = o.numbers[:0]
+}
+
+// growIndexes extends indexes and dirty to accountCount accounts.
+func (o *overlay) growIndexes(accountCount uint32) {
+	o.indexes = append(o.indexes, make([]uint32, int(accountCount)-len(o.indexes))...)
+	o.dirty = append(o.dirty, make(accountSet, int(accountCount+63)/64-len(o.dirty))...)
+}
+
+// preloadAccounts brings the accounts of single payments into the overlay and the CPU's cache, in ascending
+// order and with overlapping cache misses. It does not affect the result.
 func (e *executor) preloadAccounts(payments []*candidate) {
-	set := newAccountSet(e.summary.AccountCount)
-	senderCount, listRowCount := 0, 0
-	for index, item := range payments {
-		if index == 0 || payments[index-1].account != item.account {
-			senderCount++
-		}
-		set.addNumber(item.account)
-		if item.amount == 0 {
-			listRowCount += int(item.rowCount)
-		} else if item.recipient < e.summary.AccountCount {
-			set.addNumber(item.recipient)
+	e.growIndexes(e.summary.AccountCount)
+	for _, item := range payments {
+		if e.dirty.addNumber(item.account); item.amount != 0 && item.recipient < e.summary.AccountCount {
+			e.dirty.addNumber(item.recipient)
 		}
 	}
-	numbers := set.appendNumbers(resetBuffer(e.tree.loaded, min(2*len(payments), int(e.summary.AccountCount))))
-	loadCount := min(len(numbers)+listRowCount, int(e.summary.AccountCount))
-	e.tree.loaded, e.numbers, e.accounts = numbers, growBuffer(e.numbers, loadCount), growBuffer(e.accounts, loadCount)
-	e.sentLog.reserveEntries(senderCount, len(payments))
-	e.chains.reserveEntries(len(payments), len(payments)+listRowCount, len(e.accounts)+loadCount)
-	for index, number := range numbers {
-		if index+prefetch.Distance < len(numbers) {
-			prefetch.RequestValue(e.getParentAccount(numbers[index+prefetch.Distance]))
+	numbers := e.dirty.appendNumbers(e.tree.loaded[:0])
+	for offset, number := range numbers {
+		if offset+2*prefetch.Distance < len(numbers) {
+			prefetch.RequestValue(&e.indexes[numbers[offset+2*prefetch.Distance]])
+			prefetch.RequestValue(e.peekAccount(numbers[offset+prefetch.Distance]))
 		}
 		e.loadAccount(number)
 	}
+	e.tree.loaded = numbers
 }
 
-// peekAccount returns an existing account for reading. The pointer is valid
-// until the next call of editAccount or loadAccount.
+// peekAccount returns an existing account for reading. A later editAccount may return another copy.
 func (e *executor) peekAccount(number uint32) *ledger.Account {
-	if indexes := e.state.overlayIndexes; int(number) < len(indexes) && indexes[number] != 0 {
-		return &e.accounts[indexes[number]-1]
-	}
-	return &e.state.accounts[number]
+	return e.findAccount(number, e.state.accounts)
 }
 
-// editAccount returns the overlay's copy of an account, which is zero for a new
-// account. The pointer is valid until the next call of editAccount or loadAccount.
+// editAccount returns the overlay's copy of an account, which is zero for a new account.
 func (e *executor) editAccount(number uint32) *ledger.Account {
-	index := e.loadAccount(number)
-	return &e.accounts[index]
+	return &e.getAccountAt(e.loadAccount(number)).Account
 }
 
-// loadAccount adds an account to the overlay if necessary and returns its index there.
+// loadAccount adds an account to the overlay if necessary, marks it dirty and returns its overlay index.
 func (e *executor) loadAccount(number uint32) uint32 {
-	state := e.state
-	if int(number) >= len(state.overlayIndexes) {
-		missingCount := int(e.summary.AccountCount) - len(state.overlayIndexes)
-		state.overlayIndexes = append(state.overlayIndexes, make([]uint32, missingCount)...)
+	if int(number) >= len(e.indexes) {
+		e.growIndexes(e.summary.AccountCount)
 	}
-	if state.overlayIndexes[number] == 0 {
-		e.numbers, e.accounts = append(e.numbers, number), append(e.accounts, *e.getParentAccount(number))
-		state.overlayIndexes[number] = uint32(len(e.accounts))
+	if e.dirty.addNumber(number); e.indexes[number] == 0 {
+		index := uint32(len(e.numbers))
+		if int(index) == len(e.pages)*overlayPageSize {
+			e.pages = append(e.pages, new(overlayPage))
+		}
+		e.getAccountAt(index).Account = *e.getParentAccount(number)
+		e.numbers, e.indexes[number] = append(e.numbers, number), index+1
 	}
-	return state.overlayIndexes[number] - 1
+	return e.indexes[number] - 1
 }
 
 var emptyAccount ledger.Account
@@ -92,16 +142,4 @@ func (e *executor) getParentAccount(number uint32) *ledger.Account {
 		return &emptyAccount
 	}
 	return &e.state.accounts[number]
-}
-
-// finishExecution computes the roots and Results and clears overlayIndexes.
-func (e *executor) finishExecution(body []byte) *Execution {
-	e.finishAccounts()
-	e.system = e.editor.Finish(e.summary.Supply)
-	e.summary.SystemRoot = e.system.Root
-	return &Execution{
-		Height: e.summary.Height, Body: body, Results: e.results.EncodeResults(),
-		AccountRoot: e.summary.AccountRoot, SystemRoot: e.summary.SystemRoot,
-		TransactionCount: e.results.TransactionCount, changes: e.changeSet,
-	}
 }

@@ -87,9 +87,8 @@ func sortByAccount(items []*candidate) []*candidate {
 }
 
 // keepExecutable keeps, for each account, one transaction per open sequence number, in ascending order, in which
-// none closes another's. Format 1 has no packed transactions and stops at an account's first unused number.
+// none closes another's.
 func (s *State) keepExecutable(items []*candidate) []*candidate {
-	isFormat1 := s.next.protocol.Format == chain.Format1
 	kept := items[:0]
 	for start, end := 0, 0; start < len(items); start = end {
 		if start+2*prefetch.Distance < len(items) {
@@ -103,18 +102,24 @@ func (s *State) keepExecutable(items []*candidate) []*candidate {
 		if end-start > 1 {
 			slices.SortFunc(items[start:end], compareWithinAccount)
 		}
-		window, next := s.accounts[account].Sequences, uint64(0)
+		var minSequence uint64
 		for _, item := range items[start:end] {
-			isExecutable := item.sequence >= next && window.IsOpen(item.sequence)
-			if isFormat1 {
-				isExecutable = item.sequence == max(next, window.End) && !item.transaction.IsPacked()
-			}
-			if isExecutable {
-				kept, next = append(kept, item), item.sequence+1
+			if s.isExecutable(item, minSequence) {
+				kept, minSequence = append(kept, item), item.sequence+1
 			}
 		}
 	}
 	return kept
+}
+
+// isExecutable takes 1 + the sequence number of the account's previous transaction in the block, or 0.
+// Format 1 has no packed transactions and stops at an account's first unused number.
+func (s *State) isExecutable(item *candidate, minSequence uint64) bool {
+	window := s.accounts[item.account].Sequences
+	if s.next.protocol.Format == chain.Format1 {
+		return item.sequence == max(minSequence, window.End) && !item.transaction.IsPacked()
+	}
+	return item.sequence >= minSequence && window.IsOpen(item.sequence)
 }
 
 // compareWithinAccount breaks ties by descending bytes, which puts KindCancel first.

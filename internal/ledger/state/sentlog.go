@@ -35,8 +35,19 @@ type loggedEntry struct {
 	digest   chain.Hash
 }
 
-func (l *sentLog) reserveEntries(senderCount, entryCount int) {
-	l.accounts, l.senders, l.entries = resetBuffer(l.accounts, senderCount), resetBuffer(l.senders, senderCount), resetBuffer(l.entries, entryCount)
+// newSentLog returns an empty log with room for as many entries as the last of logs has. It reuses spare, which may be nil.
+func newSentLog(height uint64, spare *sentLog, logs []*sentLog) *sentLog {
+	if spare == nil {
+		spare = &sentLog{}
+	}
+	var senderCount, entryCount int
+	if last := len(logs) - 1; last >= 0 {
+		senderCount, entryCount = len(logs[last].senders), len(logs[last].entries)
+	}
+	return &sentLog{
+		height: height, accounts: resetBuffer(spare.accounts, senderCount),
+		senders: resetBuffer(spare.senders, senderCount), entries: resetBuffer(spare.entries, entryCount),
+	}
 }
 
 // addEntry takes the account's position before the entry. Its accumulator is current only for the block's first entry.

@@ -36,9 +36,8 @@ type Summary struct {
 type State struct {
 	chainID chain.Hash
 
-	// Used by the writer only.
-	overlayIndexes []uint32   // per account, 1 + its index in changeSet.accounts; all 0 between executions
-	spareChanges   *changeSet // buffers of the last committed execution
+	// spareChanges holds the buffers of the last committed execution. Only the writer uses it.
+	spareChanges *changeSet
 
 	// The writer reads the fields below without the mutex.
 	mutex    sync.RWMutex
@@ -118,7 +117,7 @@ func (s *State) Commit(execution *Execution) {
 		if index+prefetch.Distance < len(changes.numbers) {
 			prefetch.RequestValue(&s.accounts[changes.numbers[index+prefetch.Distance]])
 		}
-		s.accounts[number] = changes.accounts[index]
+		s.accounts[number] = changes.getAccountAt(uint32(index)).Account
 	}
 	s.commitTree(changes)
 	if len(changes.newKeys) > 0 {
@@ -129,7 +128,7 @@ func (s *State) Commit(execution *Execution) {
 	s.lastBody, s.lastResults = execution.Body, execution.Results
 	execution.changes = nil
 	// Buffers that an unusually large block grew are released after the next small one.
-	if len(changes.accounts) >= cap(changes.accounts)/8 {
+	if len(changes.numbers)/overlayPageSize >= len(changes.pages)/8 {
 		s.spareChanges = changes
 	}
 }

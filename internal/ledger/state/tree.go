@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -11,8 +13,10 @@ import (
 
 // treeChange is a block's effect on the account tree.
 type treeChange struct {
-	// loaded lists the overlay's accounts in ascending order, and overlayIndexes their indexes in changeSet.accounts.
-	loaded, overlayIndexes []uint32
+	// loaded lists the overlay's accounts in ascending order. Until finishAccounts it is a scratch buffer.
+	loaded []uint32
+	// encodedLinks holds the links of each overlayLeaf, and obsolete ones.
+	encodedLinks []byte
 
 	seed   ledger.TreeSeed
 	update merkle.DigestUpdate
@@ -43,68 +47,85 @@ func (s *State) buildTree() {
 
 // startTreeChange runs before the block's transactions. The first block of format 2 changes every account.
 func (e *executor) startTreeChange() {
-	e.tree.seed = e.state.tree.Seed
-	if spare := e.sentLog; spare != nil {
-		*spare = sentLog{height: e.summary.Height, accounts: spare.accounts[:0], senders: spare.senders[:0], entries: spare.entries[:0]}
-	} else {
-		e.sentLog = &sentLog{height: e.summary.Height}
-	}
+	e.tree.seed, e.tree.encodedLinks = e.state.tree.Seed, e.tree.encodedLinks[:0]
+	e.sentLog = newSentLog(e.summary.Height, e.sentLog, e.state.sentLogs)
 	if e.tree.isConversion = e.parent.Format == chain.Format1 && e.summary.Format != chain.Format1; e.tree.isConversion {
-		for number := range e.parent.AccountCount {
-			e.loadAccount(number)
+		converted := slices.Clone(e.state.accounts)
+		e.tree.seed = ledger.ConvertAccounts(converted)
+		for number := range converted {
+			*e.editAccount(uint32(number)) = converted[number]
 		}
-		e.tree.seed = ledger.ConvertAccounts(e.accounts)
 	}
 }
 
-// finishAccounts computes the accumulators, the links and the account root, and clears State.overlayIndexes.
-func (e *executor) finishAccounts() {
-	e.chains.computeAccumulators(e.accounts)
-	change, indexes, set := &e.tree, e.state.overlayIndexes, newAccountSet(e.summary.AccountCount)
+// hashDirtyAccounts updates the accumulators and the overlayLeaf of every dirty account.
+func (e *executor) hashDirtyAccounts() {
+	e.chains.computeAccumulators()
+	change, parentDigests := &e.tree, e.state.tree.Digests
+	numbers := e.dirty.appendNumbers(change.loaded[:0])
+	clear(e.dirty)
+	digests := resetBuffer(change.update.Digests, len(numbers)*merkle.DigestSize)[:len(numbers)*merkle.DigestSize]
 	if e.summary.Format != chain.Format1 {
-		for index, number := range e.newKeyOwners {
-			e.editAccount(number).ViewKey = change.seed.DeriveViewKey(number, e.newKeys[index])
-		}
+		ledger.ComputeLeafDigests(digests, func(offset int) *ledger.Account { return e.peekAccount(numbers[offset]) })
 	}
+	links := change.encodedLinks
+	for offset, number := range numbers {
+		if offset+prefetch.Distance < len(numbers) {
+			prefetch.RequestValue(e.getParentAccount(numbers[offset+prefetch.Distance]))
+			prefetch.RequestValue(e.getLeaf(numbers[offset+prefetch.Distance]))
+		}
+		before, after, leaf := e.getParentAccount(number), e.getAccountAt(e.indexes[number]-1), e.getLeaf(number)
+		after.unhashedCounts = [2]uint32{}
+		sentOffset := len(links)
+		links = ledger.AppendLink(links, &before.Sent, &after.Sent)
+		receivedOffset := len(links)
+		links = ledger.AppendLink(links, &before.Received, &after.Received)
+		leaf.digest, leaf.linkOffset = chain.Hash(digests[offset*merkle.DigestSize:]), uint32(sentOffset)
+		leaf.linkSizes = [2]uint8{uint8(receivedOffset - sentOffset), uint8(len(links) - receivedOffset)}
+		// The seed must not depend on which unchanged accounts the executor happened to load. A link implies a new count.
+		start := int(number) * merkle.DigestSize
+		leaf.isChanged = len(links) > sentOffset || start >= len(parentDigests) || leaf.digest != chain.Hash(parentDigests[start:])
+	}
+	change.loaded, change.encodedLinks, change.update.Digests = numbers, links, digests
+}
+
+// finishAccounts computes the links of Results and the account root.
+func (e *executor) finishAccounts() {
+	e.hashDirtyAccounts()
+	change := &e.tree
 	for _, number := range e.numbers {
-		set.addNumber(number)
+		e.dirty.addNumber(number)
 	}
-	change.loaded, change.overlayIndexes = set.appendNumbers(resetBuffer(change.loaded, len(e.numbers))), resetBuffer(change.overlayIndexes, len(e.numbers))
-	e.results.SetLinkBuffer(resetBuffer(change.links, 16*len(change.loaded)))
-	for offset, number := range change.loaded {
-		if offset+prefetch.Distance < len(change.loaded) {
-			upcoming := change.loaded[offset+prefetch.Distance]
-			prefetch.RequestValue(e.getParentAccount(upcoming))
-			prefetch.RequestValue(&e.accounts[indexes[upcoming]-1])
+	numbers := e.dirty.appendNumbers(resetBuffer(change.loaded, len(e.numbers)))
+	clear(e.dirty)
+	leafCount := len(numbers) + 2*len(e.state.recent)
+	indexes, digests := resetBuffer(change.update.Indexes, leafCount), resetBuffer(change.update.Digests, leafCount*merkle.DigestSize)
+	e.results.SetLinkBuffer(resetBuffer(change.links, 16*len(numbers)))
+	for offset, number := range numbers {
+		if offset+4*prefetch.Distance < len(numbers) {
+			prefetch.RequestValue(e.getLeaf(numbers[offset+4*prefetch.Distance]))
+			upcoming := e.getLeaf(numbers[offset+2*prefetch.Distance])
+			prefetch.RequestBytes(change.encodedLinks[upcoming.linkOffset:][:upcoming.linkSizes[0]+upcoming.linkSizes[1]])
 		}
-		change.overlayIndexes = append(change.overlayIndexes, indexes[number]-1)
-		e.results.AddLinks(number, e.getParentAccount(number), &e.accounts[indexes[number]-1])
-		indexes[number] = 0
+		leaf := e.getLeaf(number)
+		links := change.encodedLinks[leaf.linkOffset:]
+		e.results.AddLink(ledger.GetSentKey(number), links[:leaf.linkSizes[0]])
+		e.results.AddLink(ledger.GetReceivedKey(number), links[leaf.linkSizes[0]:][:leaf.linkSizes[1]])
+		if leaf.isChanged {
+			indexes, digests = append(indexes, number), append(digests, leaf.digest[:]...)
+		}
 	}
-	if change.links = e.results.GetLinkBuffer(); e.summary.Format == chain.Format1 {
+	change.loaded, change.links, change.update = numbers, e.results.GetLinkBuffer(), merkle.DigestUpdate{Indexes: indexes, Digests: digests}
+	if e.summary.Format == chain.Format1 {
+		change.update.Indexes = indexes[:0]
 		e.updateTreeV1()
 	} else {
 		e.rebuildTree()
 	}
 }
 
-func (e *executor) getLoadedAccount(offset int) *ledger.Account {
-	return &e.accounts[e.tree.overlayIndexes[offset]]
-}
-
 func (e *executor) rebuildTree() {
 	change, parent := &e.tree, e.state.tree.Digests
-	size := len(change.loaded) * merkle.DigestSize
-	digests := resetBuffer(change.update.Digests, size+len(e.state.recent)*2*merkle.DigestSize)[:size]
-	ledger.ComputeLeafDigests(digests, e.getLoadedAccount)
-	// The seed must not depend on which unchanged accounts the executor happened to load.
-	change.update = merkle.DigestUpdate{Indexes: resetBuffer(change.update.Indexes, len(change.loaded)+2*len(e.state.recent)), Digests: digests[:0]}
-	for offset, number := range change.loaded {
-		digest, start := digests[offset*merkle.DigestSize:][:merkle.DigestSize], int(number)*merkle.DigestSize
-		if start >= len(parent) || chain.Hash(digest) != chain.Hash(parent[start:]) {
-			change.update.Indexes, change.update.Digests = append(change.update.Indexes, number), append(change.update.Digests, digest...)
-		}
-	}
 	if change.isRebuilt() {
 		change.recent = listRecentEntries(change.recent, e.state.recent, e.sentLog, ledger.MaxAccounts-int(e.summary.AccountCount))
 		appendRecentLeaves(&change.update, e.summary.AccountCount, change.recent)
@@ -119,7 +140,7 @@ func (e *executor) updateTreeV1() {
 	parallel.RunRanges(len(leaves.Nodes), merkle.MinParallelHashes, func(start, end int) {
 		var queue sha256batch.Queue
 		for offset := start; offset < end; offset++ {
-			e.getLoadedAccount(offset).QueueLeaf(&queue, &leaves.Nodes[offset])
+			e.peekAccount(e.tree.loaded[offset]).QueueLeaf(&queue, &leaves.Nodes[offset])
 		}
 		queue.Flush()
 	})

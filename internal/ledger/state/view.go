@@ -56,10 +56,8 @@ func (r stateReader) getSummary() *Summary {
 
 // getAccount requires number to be below the summary's AccountCount.
 func (r stateReader) getAccount(number uint32) *ledger.Account {
-	if v := r.pending; v != nil {
-		if offset, found := slices.BinarySearch(v.changes.tree.loaded, number); found {
-			return &v.changes.accounts[v.changes.tree.overlayIndexes[offset]]
-		}
+	if r.pending != nil {
+		return r.pending.changes.findAccount(number, r.state.accounts)
 	}
 	return &r.state.accounts[number]
 }

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// splitBody returns chunks of chunkLength transactions of a body without sections. It checks no signature.
+func (f *fixture) splitBody(body []byte, chunkLength int) (chunks []Chunk) {
+	transactions, err := ledger.SplitTransactions(body)
+	requireNoError(f.t, err)
+	for group := range slices.Chunk(transactions, chunkLength) {
+		batch, _, err := f.state.parseChunk(slices.Concat(group...))
+		requireNoError(f.t, err)
+		chunks = append(chunks, Chunk{batch})
+	}
+	return chunks
+}
+
+// The expected digest comes from an executor that hashed nothing before the end of a block.
+func TestLargeBlocksKeepTheirRootsAndResults(t *testing.T) {
+	const accountCount, expected = 3000, "64cb9e47d0fc16dcc0e34b797a72fcec90b1b48e67563dc9cb134905d5195de5"
+	for _, chunkLength := range []int{1, 700, 1 << 20} {
+		f, random := newFixture(t, accountCount, 1500), rand.New(rand.NewPCG(3, 4))
+		drawSender, drawRecipient := newZipfSampler(random, accountCount, 0.3), newZipfSampler(random, accountCount+50, 1.1)
+		var digest chain.Hash
+		for block, paymentCount := range []int{5000, 0, 40, 5000, 2500, 1} {
+			transactions := []ledger.Transaction{
+				f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(accountCount + block)}}),
+				f.signContents(ledger.Contents{Kind: ledger.KindFreeze, Account: drawRecipient()}),
+				f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 9}}}),
+			}[:min(paymentCount, 3)]
+			for index := range paymentCount {
+				outputs := make([]ledger.Output, 1+index%100/99*30)
+				for row := range outputs {
+					outputs[row] = ledger.Output{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}
+				}
+				transactions = append(transactions, f.signPacked(drawSender(), outputs...))
+			}
+			body := f.executeBatches(testMaxBodyBytes, f.checkTransactions(transactions...)).Body
+			execution, err := f.state.ExecuteChunks(uint64(block+1), f.splitBody(body, chunkLength))
+			requireNoError(t, err)
+			f.commitExecution(execution)
+			digest = chain.ComputeHash("test", slices.Concat(digest[:], execution.AccountRoot[:], execution.SystemRoot[:], execution.Body, execution.Results, f.state.EncodeSnapshot()))
+		}
+		if digest.String() != expected {
+			t.Errorf("chunks of %d transactions give digest %s, expected %s", chunkLength, digest, expected)
+		}
+	}
+}
