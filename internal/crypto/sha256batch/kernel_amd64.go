@@ -12,6 +12,11 @@ var hasKernel = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 //go:noescape
 func hashLanes(results *[laneCount][64]byte, messages *[laneCount][128]byte, blockCount int)
 
+// hashTweakedLanes is HashTweaked for groupCount groups of laneCount inputs. groupCount must be positive.
+//
+//go:noescape
+func hashTweakedLanes(outputs, inputs *byte, groupCount int, salt *[SaltSize]byte, firstPosition uint32)
+
 // The constants of FIPS 180-4, sections 5.3.3 and 4.2.2.
 //
 //nolint:unused // Read by kernel_amd64.s.
@@ -29,6 +34,8 @@ var (
 		0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
 		0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 	}
+	// inputIndexes maps each element of a register in hashTweakedLanes to its input.
+	inputIndexes = [laneCount]uint32{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15}
 	// byteSwapMask reverses the bytes of each 32-bit word.
 	byteSwapMask = [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12}
 )

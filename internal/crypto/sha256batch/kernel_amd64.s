@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // Each 32-bit element of a register belongs to one message.
@@ -64,6 +65,59 @@
 	SIGMA(minus15, 7, 18, VPSRLD, 3); VPADDD Z8, w, w; VPADDD minus7, w, w; \
 	SIGMA(minus2, 17, 19, VPSRLD, 10); VPADDD Z8, w, w
 
+// COMPRESS runs the 64 rounds on Z0-Z7 and W0 to W15. It overwrites AX and DX.
+#define COMPRESS \
+	LEAQ ·roundConstants(SB), AX; \
+	MOVQ $4, DX; \
+rounds: \
+	ROUND(0, W0, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); \
+	ROUND(1, W1, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6); \
+	ROUND(2, W2, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5); \
+	ROUND(3, W3, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4); \
+	ROUND(4, W4, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3); \
+	ROUND(5, W5, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2); \
+	ROUND(6, W6, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1); \
+	ROUND(7, W7, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0); \
+	ROUND(8, W8, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); \
+	ROUND(9, W9, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6); \
+	ROUND(10, W10, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5); \
+	ROUND(11, W11, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4); \
+	ROUND(12, W12, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3); \
+	ROUND(13, W13, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2); \
+	ROUND(14, W14, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1); \
+	ROUND(15, W15, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0); \
+	DECQ DX; \
+	JZ accumulate; \
+	SCHEDULE(W0, W1, W9, W14); \
+	SCHEDULE(W1, W2, W10, W15); \
+	SCHEDULE(W2, W3, W11, W0); \
+	SCHEDULE(W3, W4, W12, W1); \
+	SCHEDULE(W4, W5, W13, W2); \
+	SCHEDULE(W5, W6, W14, W3); \
+	SCHEDULE(W6, W7, W15, W4); \
+	SCHEDULE(W7, W8, W0, W5); \
+	SCHEDULE(W8, W9, W1, W6); \
+	SCHEDULE(W9, W10, W2, W7); \
+	SCHEDULE(W10, W11, W3, W8); \
+	SCHEDULE(W11, W12, W4, W9); \
+	SCHEDULE(W12, W13, W5, W10); \
+	SCHEDULE(W13, W14, W6, W11); \
+	SCHEDULE(W14, W15, W7, W12); \
+	SCHEDULE(W15, W0, W8, W13); \
+	ADDQ $64, AX; \
+	JMP rounds; \
+accumulate:
+
+#define INITIALIZE \
+	VPBROADCASTD ·initialState+0(SB), Z0; \
+	VPBROADCASTD ·initialState+4(SB), Z1; \
+	VPBROADCASTD ·initialState+8(SB), Z2; \
+	VPBROADCASTD ·initialState+12(SB), Z3; \
+	VPBROADCASTD ·initialState+16(SB), Z4; \
+	VPBROADCASTD ·initialState+20(SB), Z5; \
+	VPBROADCASTD ·initialState+24(SB), Z6; \
+	VPBROADCASTD ·initialState+28(SB), Z7
+
 #define LOAD(index, register) \
 	VMOVDQU32 (128*index)(SI), register; VPSHUFB Z12, register, register
 
@@ -74,14 +128,7 @@ TEXT ·hashLanes(SB), NOSPLIT, $0-24
 	MOVQ messages+8(FP), SI
 	MOVQ blockCount+16(FP), CX
 	VBROADCASTI32X4 ·byteSwapMask(SB), Z12
-	VPBROADCASTD ·initialState+0(SB), Z0
-	VPBROADCASTD ·initialState+4(SB), Z1
-	VPBROADCASTD ·initialState+8(SB), Z2
-	VPBROADCASTD ·initialState+12(SB), Z3
-	VPBROADCASTD ·initialState+16(SB), Z4
-	VPBROADCASTD ·initialState+20(SB), Z5
-	VPBROADCASTD ·initialState+24(SB), Z6
-	VPBROADCASTD ·initialState+28(SB), Z7
+	INITIALIZE
 
 block:
 	VMOVDQU32 Z0, 0(DI)
@@ -97,48 +144,7 @@ block:
 	LOAD(8, Z24); LOAD(9, Z25); LOAD(10, Z26); LOAD(11, Z27)
 	LOAD(12, Z28); LOAD(13, Z29); LOAD(14, Z30); LOAD(15, Z31)
 	TRANSPOSE
-	LEAQ ·roundConstants(SB), AX
-	MOVQ $4, DX
-
-rounds:
-	ROUND(0, W0, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7)
-	ROUND(1, W1, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6)
-	ROUND(2, W2, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5)
-	ROUND(3, W3, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4)
-	ROUND(4, W4, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3)
-	ROUND(5, W5, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2)
-	ROUND(6, W6, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1)
-	ROUND(7, W7, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0)
-	ROUND(8, W8, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7)
-	ROUND(9, W9, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6)
-	ROUND(10, W10, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5)
-	ROUND(11, W11, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4)
-	ROUND(12, W12, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3)
-	ROUND(13, W13, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2)
-	ROUND(14, W14, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1)
-	ROUND(15, W15, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0)
-	DECQ DX
-	JZ accumulate
-	SCHEDULE(W0, W1, W9, W14)
-	SCHEDULE(W1, W2, W10, W15)
-	SCHEDULE(W2, W3, W11, W0)
-	SCHEDULE(W3, W4, W12, W1)
-	SCHEDULE(W4, W5, W13, W2)
-	SCHEDULE(W5, W6, W14, W3)
-	SCHEDULE(W6, W7, W15, W4)
-	SCHEDULE(W7, W8, W0, W5)
-	SCHEDULE(W8, W9, W1, W6)
-	SCHEDULE(W9, W10, W2, W7)
-	SCHEDULE(W10, W11, W3, W8)
-	SCHEDULE(W11, W12, W4, W9)
-	SCHEDULE(W12, W13, W5, W10)
-	SCHEDULE(W13, W14, W6, W11)
-	SCHEDULE(W14, W15, W7, W12)
-	SCHEDULE(W15, W0, W8, W13)
-	ADDQ $64, AX
-	JMP rounds
-
-accumulate:
+	COMPRESS
 	VPADDD 0(DI), Z0, Z0
 	VPADDD 64(DI), Z1, Z1
 	VPADDD 128(DI), Z2, Z2
@@ -176,5 +182,73 @@ accumulate:
 	VMOVDQU32 W13, 832(DI)
 	VMOVDQU32 W14, 896(DI)
 	VMOVDQU32 W15, 960(DI)
+	VZEROUPPER
+	RET
+
+// LOAD_PAIR loads two consecutive 32-byte inputs.
+#define LOAD_PAIR(offset, register) \
+	VMOVDQU32 offset(SI), register; VPSHUFB Z12, register, register
+
+// JOIN sets w to the last 3 bytes of first and the first byte of second.
+#define JOIN(first, second, w) \
+	VPSLLD $8, first, w; VPSRLD $24, second, Z8; VPORD Z8, w, w
+
+// func hashTweakedLanes(outputs, inputs *byte, groupCount int, salt *[20]byte, firstPosition uint32)
+// Element 4*i+j of a register belongs to input 4*j+i of a group, which saves a permutation of the outputs.
+// Z13 holds the positions.
+TEXT ·hashTweakedLanes(SB), NOSPLIT, $0-36
+	MOVQ outputs+0(FP), DI
+	MOVQ inputs+8(FP), SI
+	MOVQ groupCount+16(FP), CX
+	MOVQ salt+24(FP), BX
+	MOVL firstPosition+32(FP), AX
+	VBROADCASTI32X4 ·byteSwapMask(SB), Z12
+	VPBROADCASTD AX, Z13
+	VPADDD ·inputIndexes(SB), Z13, Z13
+
+group:
+	PREFETCHT0 1024(SI)
+	PREFETCHT0 1152(SI)
+	PREFETCHT0 1280(SI)
+	PREFETCHT0 1408(SI)
+	LOAD_PAIR(0, Z0); LOAD_PAIR(128, Z1); LOAD_PAIR(256, Z2); LOAD_PAIR(384, Z3)
+	LOAD_PAIR(64, Z4); LOAD_PAIR(192, Z5); LOAD_PAIR(320, Z6); LOAD_PAIR(448, Z7)
+	TRANSPOSE_WORDS(Z0, Z1, Z2, Z3); TRANSPOSE_WORDS(Z4, Z5, Z6, Z7)
+	SHUFFLE(Z0, Z4); SHUFFLE(Z1, Z5); SHUFFLE(Z2, Z6); SHUFFLE(Z3, Z7)
+
+	// The words of the inputs are now in Z0, Z2, Z1, Z3, Z4, Z6, Z5, Z7.
+	VPBROADCASTD 0(BX), W0; VPSHUFB Z12, W0, W0
+	VPBROADCASTD 4(BX), W1; VPSHUFB Z12, W1, W1
+	VPBROADCASTD 8(BX), W2; VPSHUFB Z12, W2, W2
+	VPBROADCASTD 12(BX), W3; VPSHUFB Z12, W3, W3
+	VPBROADCASTD 16(BX), W4; VPSHUFB Z12, W4, W4
+	MOVL $0x80000000, AX; VPBROADCASTD AX, Z9 // the first byte of the padding
+	JOIN(Z13, Z0, W5)
+	JOIN(Z0, Z2, W6)
+	JOIN(Z2, Z1, W7)
+	JOIN(Z1, Z3, W8)
+	JOIN(Z3, Z4, W9)
+	JOIN(Z4, Z6, W10)
+	JOIN(Z6, Z5, W11)
+	JOIN(Z5, Z7, W12)
+	JOIN(Z7, Z9, W13)
+	VPXORD W14, W14, W14
+	MOVL $(8*const_tweakedSize), AX; VPBROADCASTD AX, W15
+	INITIALIZE
+	COMPRESS
+	VPADDD.BCST ·initialState+0(SB), Z0, Z0; VPSHUFB Z12, Z0, Z0
+	VPADDD.BCST ·initialState+4(SB), Z1, Z1; VPSHUFB Z12, Z1, Z1
+	VPADDD.BCST ·initialState+8(SB), Z2, Z2; VPSHUFB Z12, Z2, Z2
+	VPADDD.BCST ·initialState+12(SB), Z3, Z3; VPSHUFB Z12, Z3, Z3
+	TRANSPOSE_WORDS(Z0, Z1, Z2, Z3)
+	VMOVDQU32 Z0, 0(DI)
+	VMOVDQU32 Z2, 64(DI)
+	VMOVDQU32 Z1, 128(DI)
+	VMOVDQU32 Z3, 192(DI)
+	MOVL $const_laneCount, AX; VPBROADCASTD AX, Z8; VPADDD Z8, Z13, Z13
+	ADDQ $512, SI
+	ADDQ $256, DI
+	DECQ CX
+	JNZ group
 	VZEROUPPER
 	RET
