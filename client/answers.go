@@ -217,7 +217,8 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 		Amount: statement.Balance, Frozen: statement.Frozen, Height: statement.Height,
 		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
 	}
-	account.BalanceSentCount, account.NextSequence = statement.Sent.Count, max(account.NextSequence, statement.Sequences.End)
+	account.BalanceSentCount = statement.Sent.Count
+	w.adoptSequenceEnd(statement.Sequences.End, statement.Sent.Count)
 	if packet != 0 {
 		w.advanceQueries(packet, statement, account.Balance.Time)
 	}

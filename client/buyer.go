@@ -26,8 +26,7 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	if _, err := w.getAccountNumber(); err != nil {
 		return Payment{}, err
 	}
-	signed, err := w.addOrder(order, func(added *payment) {
-		added.SaleID = saleID
+	signed, err := w.addOrder(order, saleID, func(added *payment) {
 		planned := w.newDraft(added, w.account.NextSequence)
 		planned.addRow(added, 0)
 		w.addTransaction(planned, true)

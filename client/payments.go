@@ -17,10 +17,10 @@ const maxKeySize = 128
 // packets that have room. It works while disconnected. Repeating an order returns the
 // existing payment. After a storage error the order may or may not be queued: reopen
 // the wallet and repeat it with the same key.
-func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.addOrder(order, nil) }
+func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.addOrder(order, "", nil) }
 
 // addOrder stores a new order. If the order is still unpaid, prepare may change it within the same commit.
-func (w *wallet) addOrder(order Order, prepare func(added *payment)) (Payment, error) {
+func (w *wallet) addOrder(order Order, saleID string, prepare func(added *payment)) (Payment, error) {
 	if err := order.validate(); err != nil {
 		return Payment{}, err
 	}
@@ -45,7 +45,7 @@ func (w *wallet) addOrder(order Order, prepare func(added *payment)) (Payment, e
 	}
 	added := &payment{paymentRecord: paymentRecord{Number: w.nextNumber, Payment: Payment{
 		Key: order.Key, Status: StatusQueued, Rows: make([]Row, len(order.Outputs)),
-		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
+		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID), SaleID: saleID,
 	}}}
 	for i, output := range order.Outputs {
 		added.Rows[i] = Row{Output: output, Status: StatusQueued}

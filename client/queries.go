@@ -117,7 +117,7 @@ func (w *wallet) planQuery() plannedQuery {
 		return plannedQuery{newQuery(ledger.QueryBalance, ledger.Checkpoint{}), true}
 	case state.scan != nil:
 		return plannedQuery{newQuery(ledger.QuerySent, state.scan.page.Start), false}
-	case w.needsCheck:
+	case w.needsCheck || w.hasUnknownEntries():
 		return plannedQuery{newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
 	case state.incomingCursor != nil:
 		return plannedQuery{query: newQuery(ledger.QueryReceived, state.incomingCursor.end)}

@@ -41,7 +41,9 @@ type accountRecord struct {
 	// Settled holds the wallet's own entries after Base.
 	Settled []settledEntry `json:"settled,omitempty"`
 	// ProvenCount is the greatest length of the sent history in any proof.
-	ProvenCount  uint64 `json:"proven_count,omitempty"`
+	ProvenCount uint64 `json:"proven_count,omitempty"`
+	// UnknownCount is a sent count up to which the history has entries of another copy or phone.
+	UnknownCount uint64 `json:"unknown_count,omitempty"`
 	NextSequence uint64 `json:"next_sequence,omitempty"`
 	// RestoredAt is the end of the sent history that a restored wallet found, until it has read the page before it.
 	RestoredAt ledger.Checkpoint `json:"restored_at,omitzero"`

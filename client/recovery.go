@@ -29,6 +29,19 @@ func (w *wallet) mayBeOlderCopy() bool {
 // mayBePaid reports whether a later copy of the Store may have paid queued rows of source without the wallet's knowledge.
 func (w *wallet) mayBePaid(source *payment) bool { return source.isLoaded && w.mayBeOlderCopy() }
 
+// adoptSequenceEnd raises the next sequence number to end, which the first sentCount entries prove. If the wallet has
+// not signed that far, another copy has, and may have paid an order that the caller repeats.
+func (w *wallet) adoptSequenceEnd(end, sentCount uint64) {
+	if account := &w.account; end > account.NextSequence {
+		if account.NextSequence = end; !w.hasUnknownEntries() {
+			account.UnknownCount = sentCount
+		}
+	}
+}
+
+// hasUnknownEntries reports whether the wallet has yet to read entries of another copy. It signs no queued row until then.
+func (w *wallet) hasUnknownEntries() bool { return w.account.Base.Count < w.account.UnknownCount }
+
 // checkByCount ends the check without a scan if the unexplained entries are as many as the wallet's open
 // transactions whose numbers are used. A later copy would have needed a further number to pay a queued row.
 func (w *wallet) checkByCount(statement *ledger.Statement) {

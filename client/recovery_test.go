@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,6 +162,55 @@ func TestCodeOfAnOlderCopyDoesNotMaskWhatALaterOnePaid(t *testing.T) {
 			n.t.Error("the wallet took the later copy's transaction for its code")
 		}
 	})
+}
+
+// The first repeated order reproduces its transaction, and its confirmation shows the account's next sequence number.
+func TestOlderCopyThatRepeatsOrdersInTurnPaysNoneAgain(t *testing.T) {
+	for _, isReopened := range []bool{false, true} {
+		t.Run(fmt.Sprint("reopened=", isReopened), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				payInTurn := func(keys ...string) {
+					for _, key := range keys {
+						phone.pay(key, Output{1, 100})
+						if phone.waitForStatus(key, StatusConfirmed, recoveryTimeout); isReopened {
+							phone.start()
+						}
+					}
+				}
+				backup := phone.copyStore()
+				payInTurn("a", "b", "c")
+				phone.restore(backup)
+				payInTurn("a", "b", "c", "new")
+				n.expectSpent(0, 400)
+			})
+		})
+	}
+}
+
+func TestOlderCopyRecognisesASaleThatALaterOnePaid(t *testing.T) {
+	for _, isChecked := range []bool{false, true} {
+		t.Run(fmt.Sprint("checked=", isChecked), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone, seller, saleID := n.connectPhone(0, lossless), n.connectPhone(1, lossless), strings.Repeat("ab", saleIDSize)
+				backup := phone.copyStore()
+				phone.pay("first", Output{2, 100})
+				phone.waitForStatus("first", StatusConfirmed, settleTimeout)
+				seller.carry(phone.signCode("sale", Output{1, 5}, saleID), StatusConfirmed, settleTimeout)
+
+				if phone.restore(backup); isChecked {
+					n.require(phone.RequestBalance())
+					n.waitUntil("both payments are known", recoveryTimeout, func() bool { return len(phone.ListOtherPayments()) == 2 })
+				}
+				if phone.signCode("sale", Output{1, 5}, saleID) != "" {
+					_, err := phone.SendDirectly("sale")
+					n.require(err)
+				}
+				phone.waitForStatus("sale", StatusConfirmed, recoveryTimeout)
+				n.expectSpent(0, 105)
+			})
+		})
+	}
 }
 
 func TestWalletRestoredFromItsPhraseShowsWhatTheLostPhonePaid(t *testing.T) {

@@ -201,7 +201,7 @@ func isCancel(transaction ledger.Transaction) bool {
 // settleEntry applies proven.page.Sent[offset] to the wallet's transaction with the same sequence number.
 func (w *wallet) settleEntry(packet uint64, proven *provenPage, offset int) {
 	account, entry, index := &w.account, &proven.page.Sent[offset], proven.page.Start.Count+uint64(offset)
-	account.NextSequence = max(account.NextSequence, entry.Sequence+1)
+	w.adoptSequenceEnd(entry.Sequence+1, index+1)
 	transaction := w.findTransaction(entry.Sequence)
 	if transaction == nil || index < account.Base.Count {
 		return

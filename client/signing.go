@@ -37,7 +37,7 @@ func listQueuedRows(payments []*payment) iter.Seq2[*payment, int] {
 }
 
 func (w *wallet) canSign(source *payment) bool {
-	return !source.CancelRequested && source.firstPacket <= w.lastPacket && !w.mayBePaid(source)
+	return !source.CancelRequested && source.firstPacket <= w.lastPacket && !w.mayBePaid(source) && !w.hasUnknownEntries()
 }
 
 func (w *wallet) hasUnsigned() bool {

@@ -72,7 +72,13 @@ version finished a scan of the history before it signed. A fault run with sessio
 scan restarted with each session. The check now ends at once if the unexplained entries are as many as the wallet's own open
 transactions with used numbers.
 
-What remains: a transaction of the later copy that is still in flight during the check, behind an unused number, is not seen. Nor is a
+Following the manual with a copied directory found two more double payments. A script that repeated three keys in turn spent 600 in
+place of 400: the first order reproduced its transaction, whose confirmation showed the next free sequence number, and the other two were
+signed with new numbers. Now a proof of a number that the wallet has not signed stops all signing until those entries are read. It costs
+a wallet that is the only copy nothing. A repeated sale was not recognised either, because its ID was set after the comparison.
+
+What remains: an order that is repeated before any answer has arrived takes the number of a code that the later copy never had carried,
+and pays again. Checking the account at every `Open` would close that, at two slots for each payment in a session's first 20 s. A transaction of the later copy that is still in flight during the check, behind an unused number, is not seen. Nor is a
 payment recognised that the later copy merged with others and that is entered again by hand.
 
 ## Recovery phrase
