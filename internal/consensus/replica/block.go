@@ -29,9 +29,9 @@ func (r *Replica) buildBlock(execution *ledgerstate.Execution, actions chain.Act
 	return &block{Block: assembled}, nil
 }
 
-// executeChunks builds the new block of round.
-func (r *Replica) executeChunks(round *roundState, chunks []ledgerstate.Chunk, actions chain.Actions) (*block, error) {
-	execution, err := r.state.ExecuteChunks(r.current.height, chunks)
+// finishBlock builds the new block of round from an executor that has all its chunks.
+func (r *Replica) finishBlock(round *roundState, executor *ledgerstate.BodyExecutor, actions chain.Actions) (*block, error) {
+	execution, err := executor.FinishExecution()
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -37,10 +38,11 @@ type builder struct {
 	hasBegun        bool
 	lastHeartbeatAt time.Time
 
-	// sender and body are nil until the first slice. remainingBytes is what the body may still grow by.
+	// sender, body and executor are nil until the first slice. remainingBytes is what the body may still grow by.
 	sender         *dissemination.Sender
 	body           *ledgerstate.BodyBuilder
-	chunks         []ledgerstate.Chunk
+	executor       *ledgerstate.BodyExecutor
+	pendingChunks  []ledgerstate.Chunk // sent and not yet executed
 	remainingBytes int
 	// uplinkFreeAt estimates when the queued shards will have left.
 	uplinkFreeAt time.Time
@@ -111,6 +113,8 @@ func (r *Replica) buildNewBlock(round *roundState) {
 			return
 		}
 		r.streamSlice(b)
+	} else if len(b.pendingChunks) > 0 && r.startComputation() {
+		b.executeChunk() // Only without a slice to send, since all validators wait for the stream.
 	}
 	if b.sender != nil && !b.collector.IsDrained() && r.hasReached(b.uplinkFreeAt.Add(-flushLead)) {
 		r.recordError(b.sender.Flush())
@@ -143,6 +147,7 @@ func (r *Replica) openStream(round *roundState) {
 	hasFullRedundancy := h.failedStreamCount > 1 || h.height <= r.fullRedundancyUntil
 	relays := dissemination.SelectRelays(r.listRelayCandidates(b), b.capacities, r.config.UplinkBitsPerSecond, hasFullRedundancy, r.random)
 	b.body, b.remainingBytes = r.state.NewBodyBuilder(h.height), r.getBlockBudget(relays.GetRate())
+	b.executor = r.state.NewBodyExecutor(h.height)
 	b.sender = dissemination.NewSender(r.identifyStream(round), r.config.Signer, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {
 		bits := 8 * time.Duration(len(shard.Data)+shardOverhead)
 		b.uplinkFreeAt = findLatest(b.uplinkFreeAt, r.now).Add(bits * time.Second / time.Duration(r.config.UplinkBitsPerSecond))
@@ -161,12 +166,17 @@ func (r *Replica) streamSlice(b *builder) {
 	r.addDrops("invalid transaction", batch.InvalidCount)
 	r.addDrops("block full", omittedCount)
 	if data := chunk.GetData(); len(data) > 0 {
-		b.chunks, b.remainingBytes = append(b.chunks, chunk), b.remainingBytes-len(data)
+		b.pendingChunks, b.remainingBytes = append(b.pendingChunks, chunk), b.remainingBytes-len(data)
 		r.recordError(b.sender.Write(data))
 	}
 }
 
-// proposeBlock ends the stream before it executes, so that the relays work meanwhile.
+func (b *builder) executeChunk() {
+	_ = b.executor.AddChunk(b.pendingChunks[0]) // FinishExecution returns the same error.
+	b.pendingChunks = slices.Delete(b.pendingChunks, 0, 1)
+}
+
+// proposeBlock ends the stream before it finishes the execution, so that the relays work meanwhile.
 func (r *Replica) proposeBlock(round *roundState) {
 	h, b := r.current, round.builder
 	actions := b.actions
@@ -182,7 +192,10 @@ func (r *Replica) proposeBlock(round *roundState) {
 	if r.recordError(err) {
 		return
 	}
-	built, err := r.executeChunks(round, b.chunks, actions)
+	for len(b.pendingChunks) > 0 {
+		b.executeChunk()
+	}
+	built, err := r.finishBlock(round, b.executor, actions)
 	if err != nil {
 		r.recordError(fmt.Errorf("own proposal at height %d is invalid: %w", h.height, err))
 		return

@@ -95,7 +95,7 @@ func (r *Replica) sendProposal(round *roundState, proposal *protocol.Proposal) {
 		priority = PriorityBulk
 	}
 	proposal.Position = r.getPosition(round)
-	b.proposal, b.collector, b.chunks = proposal, nil, nil
+	b.proposal, b.collector, b.executor, b.pendingChunks = proposal, nil, nil, nil
 	r.broadcastToExitsFirst(r.getRoster().Occupied(), priority, true, proposal)
 	r.sendMessage(r.self, priority, proposal)
 }

@@ -21,8 +21,9 @@ type stream struct {
 	relayedBytes int
 	repair       repairState
 
-	chunks    []ledgerstate.Chunk
-	bodyBytes int
+	// executor is nil before the first record and after the last one.
+	executor              *ledgerstate.BodyExecutor
+	chunkCount, bodyBytes int
 	// isFinished means that the stream gave block, or that it is invalid if block is nil.
 	isFinished bool
 	block      *block
@@ -151,7 +152,7 @@ func (r *Replica) pollStream(round *roundState) {
 	}
 }
 
-// consumeRecord checks the next chunk, or executes after the last one, or else has the stream repaired.
+// consumeRecord checks and executes the next chunk, or builds the block after the last one, or else has the stream repaired.
 func (r *Replica) consumeRecord(round *roundState) {
 	s := &round.stream
 	if s.isFinished {
@@ -171,21 +172,31 @@ func (r *Replica) consumeRecord(round *roundState) {
 	}
 	s.receiver.SkipRecord()
 	round.lastActivity = r.now
+	if s.executor == nil {
+		s.executor = r.state.NewBodyExecutor(r.current.height)
+	}
 	if record.IsLast {
 		s.isFinished, r.current.stages.LastStripe = true, r.getStageTime()
 		reader := wire.NewReader(record.Data)
 		if slot, actions := reader.Uvarint(), chain.ReadActions(reader); reader.Finish() == nil {
-			if s.block, _ = r.executeChunks(round, s.chunks, actions); s.block != nil {
+			if s.block, _ = r.finishBlock(round, s.executor, actions); s.block != nil {
 				s.block.Header.Slot = slot
 			}
 		}
-		s.chunks = nil
-		return
+	} else {
+		s.isFinished = !r.executeChunk(s, record.Data)
 	}
-	if s.bodyBytes += len(record.Data); s.bodyBytes > r.parameters.MaxBlockBytes || len(s.chunks) == maxChunkCount {
-		s.isFinished = true
-		return
+	if s.isFinished {
+		s.executor = nil
 	}
-	chunk, err := r.state.CheckChunk(record.Data)
-	s.chunks, s.isFinished = append(s.chunks, chunk), err != nil
+}
+
+// executeChunk reports whether data is a valid next chunk of the stream.
+func (r *Replica) executeChunk(s *stream, data []byte) bool {
+	s.chunkCount, s.bodyBytes = s.chunkCount+1, s.bodyBytes+len(data)
+	if s.chunkCount > maxChunkCount || s.bodyBytes > r.parameters.MaxBlockBytes {
+		return false
+	}
+	chunk, err := r.state.CheckChunk(data)
+	return err == nil && s.executor.AddChunk(chunk) == nil
 }
