@@ -207,7 +207,7 @@ func TestLateCarrierGetsTheOutcomeDespiteManyLaterTransactions(t *testing.T) {
 		code := buyer.signCode("p", Output{1, 5}, "")
 		first.carry(code, StatusConfirmed, settleTimeout)
 		for sequence := range uint64(40) {
-			n.execute(n.signAs(0, ledger.Contents{Kind: ledger.KindCancel, Sequence: sequence + 1}))
+			n.execute(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: sequence + 1}))
 		}
 		buyer.acceptReceipt(n.connectPhone(2, lossless).carry(code, StatusConfirmed, recoveryTimeout))
 	})

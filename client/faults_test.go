@@ -269,7 +269,7 @@ func TestForgedAnswersAreDroppedAndDoNotMoveThePhone(t *testing.T) {
 func signForeignPayment(n *testNetwork, state *ledgerstate.State) ledger.Transaction {
 	account, _ := state.GetAccount(5)
 	seed := getAccountSeed(5)
-	contents := ledger.Contents{Kind: ledger.KindPayment, Account: 5, Sequence: account.Sent.Count, Outputs: []ledger.Output{{Recipient: 6, Amount: 1}}}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: account.Sent.Count, Outputs: []ledger.Output{{Recipient: 6, Amount: 1}}}
 	transaction, _ := contents.Sign(n.chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:]))
 	return transaction
 }

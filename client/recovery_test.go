@@ -34,7 +34,7 @@ func (n *testNetwork) execute(transactions ...ledger.Transaction) {
 	time.Sleep(slotLength)
 }
 
-func (n *testNetwork) signAs(account uint32, contents ledger.Contents) ledger.Transaction {
+func (n *testNetwork) signAs(account uint32, contents ledger.UnsignedTransaction) ledger.Transaction {
 	seed := getAccountSeed(account)
 	contents.Account = account
 	transaction, err := contents.Sign(n.chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:]))
@@ -115,7 +115,7 @@ func TestReopenedWalletPaysOrCancelsDespiteAnotherPhonesSinglePayments(t *testin
 		phone.start().pay("different", Output{1, 5})
 		phone.pay("equal", Output{1, 100})
 		phone.pay("cancelled", Output{1, 7})
-		n.execute(n.signAs(0, ledger.Contents{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 100}}}))
+		n.execute(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 100}}}))
 		phone.config.Offline = false
 		_, err := phone.start().Cancel("cancelled")
 		n.require(err)
@@ -236,7 +236,7 @@ func TestPendingTransactionsOfVersion1PayExactlyOnce(t *testing.T) {
 		var total uint64
 		for number, rowCount := range []int{150, 150, 1, 1, 2} {
 			stored := paymentRecord{Number: uint64(number), Payment: Payment{Key: fmt.Sprint(number), Status: StatusSent}}
-			contents := ledger.Contents{Kind: ledger.KindPayment, Sequence: uint64(number), Salt: [8]byte{1}}
+			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Sequence: uint64(number), Salt: [8]byte{1}}
 			if number == 4 {
 				stored.Status = StatusQueued
 			}

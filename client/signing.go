@@ -19,7 +19,7 @@ const maxSequenceSpan = ledger.WindowSize - 12
 
 // draft is an unsigned transaction and the rows that it would pay.
 type draft struct {
-	contents ledger.Contents
+	contents ledger.UnsignedTransaction
 	spans    []rowSpan
 }
 
@@ -94,7 +94,7 @@ func (w *wallet) planTransactions(freeBytes int, mergePayments bool) (drafts []*
 
 // newDraft returns an empty transaction for rows of source.
 func (w *wallet) newDraft(source *payment, sequence uint64) *draft {
-	contents := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: w.account.Number, Sequence: sequence}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: w.account.Number, Sequence: sequence}
 	if len(source.PayoutID) > 0 {
 		contents.Kind, contents.Payout = ledger.KindPayout, ledger.PayoutID(source.PayoutID)
 	}
@@ -119,7 +119,7 @@ func (w *wallet) addTransaction(planned *draft, isCode bool) *transactionRecord 
 }
 
 // signTransaction sets transaction.Signed and stages it with its rows.
-func (w *wallet) signTransaction(transaction *transactionRecord, contents *ledger.Contents, isCode bool) {
+func (w *wallet) signTransaction(transaction *transactionRecord, contents *ledger.UnsignedTransaction, isCode bool) {
 	var opening ledger.NonceOpening
 	transaction.Signed, opening = w.signRows(contents, transaction.Spans[0])
 	id := transaction.Signed.ComputeID().String()
@@ -133,18 +133,18 @@ func (w *wallet) signTransaction(transaction *transactionRecord, contents *ledge
 
 // signRows hedges the nonce with the device and with the first row's idempotency key. Two phones of one
 // account thus never sign equal bytes, while an older copy of this wallet reproduces what this one signed.
-func (w *wallet) signRows(contents *ledger.Contents, first rowSpan) (ledger.Transaction, ledger.NonceOpening) {
+func (w *wallet) signRows(contents *ledger.UnsignedTransaction, first rowSpan) (ledger.Transaction, ledger.NonceOpening) {
 	owner := w.findOpenPayment(first.Payment)
 	saleID, _ := hex.DecodeString(owner.SaleID) // SignCode validates it.
-	return w.signContents(contents, append(binary.AppendUvarint(nil, uint64(first.FirstRow)), owner.Key...), saleID)
+	return w.signUnsigned(contents, append(binary.AppendUvarint(nil, uint64(first.FirstRow)), owner.Key...), saleID)
 }
 
 func (w *wallet) signCancel(sequence uint64) ledger.Transaction {
-	cancel, _ := w.signContents(&ledger.Contents{Kind: ledger.KindCancel, Packed: true, Account: w.account.Number, Sequence: sequence}, nil, nil)
+	cancel, _ := w.signUnsigned(&ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: w.account.Number, Sequence: sequence}, nil, nil)
 	return cancel
 }
 
-func (w *wallet) signContents(contents *ledger.Contents, hedge, commitment []byte) (ledger.Transaction, ledger.NonceOpening) {
+func (w *wallet) signUnsigned(contents *ledger.UnsignedTransaction, hedge, commitment []byte) (ledger.Transaction, ledger.NonceOpening) {
 	transaction, opening, err := contents.SignHedged(w.config.Network.genesis.ID(), w.key, append(w.config.Credentials.DeviceKey[:], hedge...), commitment)
 	if err != nil {
 		panic(err) // Pay and loadRecord validate every row, and a packet holds far fewer than ledger.MaxRows.

@@ -94,7 +94,7 @@ func AppendSection(buffer []byte, transactions []Transaction) []byte {
 }
 
 // visitSection reads the section at the start of data and returns its size.
-func visitSection(data []byte, contents *Contents, visit func(Transaction, *Contents)) (section Section, size int, err error) {
+func visitSection(data []byte, contents *UnsignedTransaction, visit func(Transaction, *UnsignedTransaction)) (section Section, size int, err error) {
 	reader := wire.NewReader(data[1:])
 	section.Count = int(reader.Bounded(curve.MaxAggregateSize))
 	orders, values, verbatim := reader.Bytes(columnCount), codec.NewGolombReader(reader.Sized(len(data))), reader.Sized(len(data))
@@ -136,8 +136,8 @@ func visitSection(data []byte, contents *Contents, visit func(Transaction, *Cont
 
 // VisitBody is VisitTransactions for a block body, and returns its sections. A transaction of a section has zeros in
 // place of the second half of its signature.
-func VisitBody(body []byte, visit func(Transaction, *Contents)) (sections []Section, err error) {
-	var contents Contents
+func VisitBody(body []byte, visit func(Transaction, *UnsignedTransaction)) (sections []Section, err error) {
+	var contents UnsignedTransaction
 	for offset, count := 0, 0; offset < len(body); {
 		if body[offset] == sectionTag {
 			section, size, err := visitSection(body[offset:], &contents, visit)

@@ -19,7 +19,7 @@ const (
 	KindCancel Kind = 3
 )
 
-// The first bytes of the account kinds when Contents.Packed is set. The cancel is
+// The first bytes of the account kinds when UnsignedTransaction.Packed is set. The cancel is
 // the greatest, which gives it precedence.
 const (
 	tagSingle = 4 + iota
@@ -35,14 +35,14 @@ var packedKinds = [256]Kind{tagSingle: KindPayment, tagList: KindPayment, tagPay
 // IsPacked reports whether t has an encoding of format 2.
 func (t Transaction) IsPacked() bool { return len(t) > 0 && packedKinds[t[0]] != 0 }
 
-func (c *Contents) countAccountRows() int {
+func (c *UnsignedTransaction) countAccountRows() int {
 	if c.Kind == KindCancel {
 		return 1
 	}
 	return len(c.Outputs)
 }
 
-func (c *Contents) getAccountTag() byte {
+func (c *UnsignedTransaction) getAccountTag() byte {
 	switch {
 	case !c.Packed:
 		return byte(c.Kind)
@@ -57,7 +57,7 @@ func (c *Contents) getAccountTag() byte {
 }
 
 // appendAccountFields appends the whole unsigned transaction.
-func (c *Contents) appendAccountFields(buffer []byte) []byte {
+func (c *UnsignedTransaction) appendAccountFields(buffer []byte) []byte {
 	tag := c.getAccountTag()
 	if buffer = append(buffer, tag); !c.Packed {
 		buffer = append(buffer, c.Salt[:]...)
@@ -78,7 +78,7 @@ func (c *Contents) appendAccountFields(buffer []byte) []byte {
 }
 
 // readAccountFields reads what follows tag, the first byte.
-func (c *Contents) readAccountFields(reader *wire.Reader, tag byte) {
+func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
 	if !c.Packed {
 		reader.Fill(c.Salt[:])
 	}

@@ -131,12 +131,12 @@ func (t Transaction) ListSigners() (keys []chain.Key) {
 }
 
 // RepeatOutcome returns outcome for every row.
-func (c *Contents) RepeatOutcome(outcome Outcome) []Outcome {
+func (c *UnsignedTransaction) RepeatOutcome(outcome Outcome) []Outcome {
 	return slices.Repeat([]Outcome{outcome}, c.CountRows())
 }
 
 // getEncodedKind returns the first byte of an office transaction.
-func (c *Contents) getEncodedKind() Kind {
+func (c *UnsignedTransaction) getEncodedKind() Kind {
 	if c.ExpirySlot != 0 && !c.Kind.hasField(fieldExpiry) {
 		return c.Kind + expiringKindOffset
 	}
@@ -145,7 +145,7 @@ func (c *Contents) getEncodedKind() Kind {
 
 func (k Kind) hasField(field fieldSet) bool { return officeRules[k].fields&field != 0 }
 
-func (c *Contents) countOfficeRows() int {
+func (c *UnsignedTransaction) countOfficeRows() int {
 	switch {
 	case c.Kind.hasField(fieldOutputs):
 		return len(c.Outputs)
@@ -155,7 +155,7 @@ func (c *Contents) countOfficeRows() int {
 	return 1
 }
 
-func (c *Contents) validateOffice() error {
+func (c *UnsignedTransaction) validateOffice() error {
 	switch {
 	case c.Kind == KindReplaceKey && len(c.Keys) != 2:
 		return fmt.Errorf("%v has %d keys, expected the current and the new key", c.Kind, len(c.Keys))
@@ -178,7 +178,7 @@ func (c *Contents) validateOffice() error {
 }
 
 // appendOfficeFields takes a buffer that ends in Kind, and replaces that by the encoded kind.
-func (c *Contents) appendOfficeFields(buffer []byte) []byte {
+func (c *UnsignedTransaction) appendOfficeFields(buffer []byte) []byte {
 	buffer = append(append(buffer[:len(buffer)-1], byte(c.getEncodedKind())), c.Salt[:]...)
 	if c.ExpirySlot != 0 {
 		buffer = binary.AppendUvarint(buffer, c.ExpirySlot)
@@ -214,7 +214,7 @@ func (c *Contents) appendOfficeFields(buffer []byte) []byte {
 	return buffer
 }
 
-func (c *Contents) readOfficeFields(reader *wire.Reader) {
+func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 	reader.Fill(c.Salt[:])
 	if c.Kind.hasField(fieldExpiry) {
 		if c.ExpirySlot = reader.Uvarint(); c.Kind > KindChangeRoles && c.ExpirySlot != 0 {

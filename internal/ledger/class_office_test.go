@@ -8,20 +8,20 @@ import (
 
 func FuzzOfficeEncodingIsCanonical(f *testing.F) {
 	outputs := []Output{{1, 2}}
-	for _, contents := range []Contents{
+	for _, contents := range []UnsignedTransaction{
 		{Kind: KindIssue, Outputs: outputs}, {Kind: KindIssue, Outputs: outputs, ExpirySlot: 300}, {Kind: KindClosePayout, ExpirySlot: 1},
 		{Kind: KindRevisePayout, Payers: []uint32{1}, Outputs: outputs, ExpirySlot: 1, Revision: &Revision{Name: "week", TransactionCount: 1}},
 		{Kind: KindReversePayout, Outputs: outputs, ExpirySlot: 1}, {Kind: KindChangeRoles, ExpirySlot: 1, RoleChanges: []RoleChange{{Role: RolePayer}}},
 	} {
 		encoded, err := contents.Encode()
-		if decoded, _ := DecodeContents(encoded); err != nil || decoded.Kind != contents.Kind || decoded.ExpirySlot != contents.ExpirySlot {
+		if decoded, _ := DecodeUnsigned(encoded); err != nil || decoded.Kind != contents.Kind || decoded.ExpirySlot != contents.ExpirySlot {
 			f.Fatalf("%+v was decoded as %+v, %v", contents, decoded, err)
 		}
 		f.Add(encoded)
 	}
 	f.Add(append([]byte{byte(KindClosePayout + expiringKindOffset)}, make([]byte, 17)...)) // expiry slot 0
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if contents, err := DecodeContents(data); err == nil && contents.Kind.GetClass() == ClassOffice {
+		if contents, err := DecodeUnsigned(data); err == nil && contents.Kind.GetClass() == ClassOffice {
 			if contents.Kind > KindChangeRoles || !bytes.Equal(contents.AppendTo(nil), data) {
 				t.Fatalf("%x was decoded as %+v", data, contents)
 			}

@@ -69,7 +69,7 @@ func computeEntryDigest(id, rowsDigest chain.Hash) chain.Hash {
 }
 
 // BuildSentEntry returns the entry of format 2 for transaction, given its ID, its outputs and their outcomes.
-func BuildSentEntry(transaction Transaction, id chain.Hash, contents *Contents, outcomes []Outcome) SentEntry {
+func BuildSentEntry(transaction Transaction, id chain.Hash, contents *UnsignedTransaction, outcomes []Outcome) SentEntry {
 	entry := SentEntry{Sequence: contents.Sequence, Digest: id, ID: id, Transaction: transaction}
 	if rows := contents.Outputs; len(rows) > 1 || len(rows) == 1 && outcomes[0] != OutcomeConfirmed {
 		entry.Outcomes = SummarizeOutcomes(outcomes).LimitSize()
@@ -203,7 +203,7 @@ func readFormat1Entry(reader *wire.Reader, index uint64) SentEntry {
 
 // readIDPreimage returns an account kind with zeros for the missing bytes of its signature.
 func readIDPreimage(reader *wire.Reader) Transaction {
-	var contents Contents
+	var contents UnsignedTransaction
 	var signature [64]byte
 	if contents.ReadFrom(reader); contents.Kind.GetClass() != ClassAccount {
 		reader.Fail("%v is not an account kind", contents.Kind)

@@ -36,7 +36,7 @@ func computeNonceTweak(opening NonceOpening, commitment []byte) *edwards25519.Sc
 
 // SignHedged signs an account kind. Equal arguments give equal bytes, and a different hedge gives a different ID.
 // With a commitment that is not empty, the opening lets ComputeCommittedNonce reproduce the signature's R.
-func (c *Contents) SignHedged(chainID chain.Hash, key ed25519.PrivateKey, hedge, commitment []byte) (Transaction, NonceOpening, error) {
+func (c *UnsignedTransaction) SignHedged(chainID chain.Hash, key ed25519.PrivateKey, hedge, commitment []byte) (Transaction, NonceOpening, error) {
 	unsigned, err := c.Encode()
 	if err != nil {
 		return nil, NonceOpening{}, err

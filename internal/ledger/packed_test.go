@@ -18,11 +18,11 @@ func TestPackedContentsSurviveARoundTrip(t *testing.T) {
 		return Output{rapid.Uint32().Draw(t, "recipient"), rapid.Uint64Range(1, MaxAmount).Draw(t, "amount")}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		contents := Contents{
+		contents := UnsignedTransaction{
 			Kind: rapid.SampledFrom([]Kind{KindPayment, KindPayout}).Draw(t, "kind"), Packed: true,
 			Sequence: rapid.Uint64().Draw(t, "sequence"), Outputs: rapid.SliceOfN(drawOutput, 1, 20).Draw(t, "outputs"),
 		}
-		decoded, err := DecodeContents(contents.AppendTo(nil))
+		decoded, err := DecodeUnsigned(contents.AppendTo(nil))
 		if err != nil || !decoded.Packed || decoded.Kind != contents.Kind || !slices.Equal(decoded.Outputs, contents.Outputs) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, contents)
 		}
@@ -35,14 +35,14 @@ func FuzzAccountKindsHaveOneEncoding(f *testing.F) {
 	f.Add([]byte{tagList, 0, 0, 2, 8, 9, 1, 1, 3, 2, 0x80}) // a padding bit
 	f.Add([]byte{tagList, 0, 0, 2, 8, 9, 1, 1, 3, 2, 0})
 	f.Fuzz(func(t *testing.T, unsigned []byte) {
-		if contents, err := DecodeContents(unsigned); err == nil && !bytes.Equal(contents.AppendTo(nil), unsigned) {
+		if contents, err := DecodeUnsigned(unsigned); err == nil && !bytes.Equal(contents.AppendTo(nil), unsigned) {
 			t.Fatalf("%x decodes, but its contents encode as %x", unsigned, contents.AppendTo(nil))
 		}
 	})
 }
 
 func TestHedgedSignatureIsOrdinaryEd25519AndCommitsToItsContext(t *testing.T) {
-	contents := Contents{Kind: KindPayment, Packed: true, Outputs: []Output{{1, 5}}}
+	contents := UnsignedTransaction{Kind: KindPayment, Packed: true, Outputs: []Output{{1, 5}}}
 	ids := map[chain.Hash]bool{}
 	for _, input := range [][2]string{{"a", ""}, {"b", ""}, {"a", "sale 1"}, {"a", "sale 2"}, {"a", "sale 2"}} {
 		transaction, opening, err := contents.SignHedged(chain.Hash{1}, testKey, []byte(input[0]), []byte(input[1]))

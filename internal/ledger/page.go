@@ -22,7 +22,7 @@ type ReceivedEntry struct {
 }
 
 // BuildReceivedEntry returns the entry of a confirmed row, without its Index.
-func BuildReceivedEntry(height uint64, contents *Contents, amount uint64) ReceivedEntry {
+func BuildReceivedEntry(height uint64, contents *UnsignedTransaction, amount uint64) ReceivedEntry {
 	entry := ReceivedEntry{Height: height, Sender: contents.Account, Sequence: contents.Sequence, Amount: amount}
 	if contents.Kind.GetClass() == ClassOffice {
 		entry.Sender = IssuerAccount

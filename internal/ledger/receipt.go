@@ -145,17 +145,17 @@ func readReceipt(reader *wire.Reader) *Receipt {
 	return receipt
 }
 
-func (r *Receipt) matchTransaction() (Contents, []Outcome, error) {
+func (r *Receipt) matchTransaction() (UnsignedTransaction, []Outcome, error) {
 	contents, err := r.Transaction.Decode()
 	if err != nil {
-		return Contents{}, nil, err
+		return UnsignedTransaction{}, nil, err
 	}
 	for _, entry := range r.Confirmation.Page.Sent {
 		if outcomes, verdict := entry.Match(r.Transaction); verdict == VerdictSame {
 			return contents, outcomes, nil
 		}
 	}
-	return Contents{}, nil, fmt.Errorf("ledger: receipt's entries do not include transaction %s", r.Transaction.ComputeID())
+	return UnsignedTransaction{}, nil, fmt.Errorf("ledger: receipt's entries do not include transaction %s", r.Transaction.ComputeID())
 }
 
 // Verify returns the transaction with the disclosed rows and their outcomes. accountRoot comes from the
@@ -167,10 +167,10 @@ func (r *Receipt) Verify(accountRoot chain.Hash) (ExecutedTransaction, error) {
 	}
 	if len(r.Transaction) > 0 {
 		contents, outcomes, err := r.matchTransaction()
-		return ExecutedTransaction{Contents: contents, ID: r.Transaction.ComputeID(), Outcomes: outcomes}, err
+		return ExecutedTransaction{UnsignedTransaction: contents, ID: r.Transaction.ComputeID(), Outcomes: outcomes}, err
 	}
 	entry, hash := &page.Sent[0], sha256.New()
-	executed := ExecutedTransaction{Contents: Contents{Kind: KindPayment, Account: r.Confirmation.Proof.Number, Sequence: entry.Sequence}, ID: entry.ID}
+	executed := ExecutedTransaction{UnsignedTransaction: UnsignedTransaction{Kind: KindPayment, Account: r.Confirmation.Proof.Number, Sequence: entry.Sequence}, ID: entry.ID}
 	for _, row := range r.Rows {
 		if row.Amount != 0 {
 			row.Commitment = sha256.Sum256(appendRowPreimage(nil, row.Blinding[:], row.Output, row.Outcome))

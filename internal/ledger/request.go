@@ -146,7 +146,7 @@ func DecodeRequest(data []byte) (Request, error) {
 
 // readTransactions consumes the transactions at the start of unread, the reader's remaining bytes.
 func (r *Request) readTransactions(reader *wire.Reader, unread []byte) {
-	var contents Contents
+	var contents UnsignedTransaction
 	size := 0
 	for size == 0 || size < len(unread) && unread[size] != 0 {
 		transaction, err := ReadTransaction(unread[size:], &contents)

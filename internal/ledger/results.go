@@ -125,7 +125,7 @@ func (r *BlockResults) VisitLinks(height uint64, visit func(ChainKey, Link)) err
 
 // VisitOutcomes calls visit for each transaction of body. The contents are
 // valid only during the call, and the summary aliases the results.
-func (r *BlockResults) VisitOutcomes(body []byte, visit func(Transaction, *Contents, OutcomeSummary)) error {
+func (r *BlockResults) VisitOutcomes(body []byte, visit func(Transaction, *UnsignedTransaction, OutcomeSummary)) error {
 	reader := wire.NewReader(r.rejections)
 	readIndex := func() uint64 {
 		if reader.Len() == 0 {
@@ -134,7 +134,7 @@ func (r *BlockResults) VisitOutcomes(body []byte, visit func(Transaction, *Conte
 		return reader.Bounded(math.MaxUint32)
 	}
 	index, rejectedIndex := uint64(0), readIndex()
-	_, err := VisitBody(body, func(transaction Transaction, contents *Contents) {
+	_, err := VisitBody(body, func(transaction Transaction, contents *UnsignedTransaction) {
 		var summary OutcomeSummary
 		if index == rejectedIndex {
 			summary = reader.Sized(2 * MaxRows)
@@ -151,9 +151,9 @@ func (r *BlockResults) VisitOutcomes(body []byte, visit func(Transaction, *Conte
 
 // ExecutedTransaction is a transaction of a block with its outcomes.
 type ExecutedTransaction struct {
-	Contents
+	UnsignedTransaction
 	ID       chain.Hash
-	Outcomes []Outcome // Contents.CountRows of them
+	Outcomes []Outcome // UnsignedTransaction.CountRows of them
 	// Enrolled is set for KindEnrol: the account number of each key whose outcome
 	// is OutcomeConfirmed or OutcomeDuplicateKey.
 	Enrolled []uint32
@@ -169,12 +169,12 @@ func DecodeBlock(body, results []byte) ([]ExecutedTransaction, error) {
 	}
 	var executed []ExecutedTransaction
 	var rowError error
-	err = sections.VisitOutcomes(body, func(transaction Transaction, contents *Contents, summary OutcomeSummary) {
+	err = sections.VisitOutcomes(body, func(transaction Transaction, contents *UnsignedTransaction, summary OutcomeSummary) {
 		if rowError != nil {
 			return
 		}
-		entry := ExecutedTransaction{Contents: *contents, ID: transaction.ComputeID(), Signers: transaction.ListSigners()}
-		*contents = Contents{} // entry owns the slices now
+		entry := ExecutedTransaction{UnsignedTransaction: *contents, ID: transaction.ComputeID(), Signers: transaction.ListSigners()}
+		*contents = UnsignedTransaction{} // entry owns the slices now
 		entry.Outcomes, rowError = summary.Expand(entry.CountRows())
 		if entry.Kind == KindEnrol {
 			if len(sections.enrolled) < len(entry.Keys) {

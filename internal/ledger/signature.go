@@ -67,7 +67,7 @@ type Approval struct {
 }
 
 // Approve signs the contents with one key, for approvers who sign separately.
-func (c *Contents) Approve(chainID chain.Hash, key ed25519.PrivateKey) (Approval, error) {
+func (c *UnsignedTransaction) Approve(chainID chain.Hash, key ed25519.PrivateKey) (Approval, error) {
 	unsigned, err := c.Encode()
 	if err != nil {
 		return Approval{}, err
@@ -78,14 +78,14 @@ func (c *Contents) Approve(chainID chain.Hash, key ed25519.PrivateKey) (Approval
 
 // VerifyApproval reports whether approval signs exactly these contents. It does
 // not check that the key has a role.
-func (c *Contents) VerifyApproval(chainID chain.Hash, approval Approval) bool {
+func (c *UnsignedTransaction) VerifyApproval(chainID chain.Hash, approval Approval) bool {
 	unsigned, err := c.Encode()
 	return err == nil &&
 		verifySignature(approval.Key, computeSignedMessage(transactionPrefix, chainID, unsigned), &approval.Signature)
 }
 
 // Assemble joins the contents and their approvals, which it does not verify.
-func (c *Contents) Assemble(approvals ...Approval) (Transaction, error) {
+func (c *UnsignedTransaction) Assemble(approvals ...Approval) (Transaction, error) {
 	transaction, err := c.Encode()
 	if err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func (c *Contents) Assemble(approvals ...Approval) (Transaction, error) {
 }
 
 // Sign signs with the account's key, or with all role keys that an office kind needs.
-func (c *Contents) Sign(chainID chain.Hash, keys ...ed25519.PrivateKey) (Transaction, error) {
+func (c *UnsignedTransaction) Sign(chainID chain.Hash, keys ...ed25519.PrivateKey) (Transaction, error) {
 	approvals := make([]Approval, len(keys))
 	for index, key := range keys {
 		var err error

@@ -89,9 +89,9 @@ type Output struct {
 	Amount    uint64 // 1 to MaxAmount
 }
 
-// Contents is a transaction without its signatures. Fields that Kind does not
+// UnsignedTransaction holds the signed fields of a transaction. Those that Kind does not
 // use are not encoded.
-type Contents struct {
+type UnsignedTransaction struct {
 	Kind Kind
 	// Packed selects the encoding of format 2 for an account kind. It has no Salt, and its ID covers the signature's R.
 	Packed   bool
@@ -110,14 +110,14 @@ type Contents struct {
 }
 
 // CountRows returns the number of outcomes that executing the transaction produces.
-func (c *Contents) CountRows() int {
+func (c *UnsignedTransaction) CountRows() int {
 	if c.Kind.GetClass() == ClassOffice {
 		return c.countOfficeRows()
 	}
 	return c.countAccountRows()
 }
 
-func (c *Contents) validate() error {
+func (c *UnsignedTransaction) validate() error {
 	if c.Kind.GetClass() == ClassUndefined {
 		return fmt.Errorf("%v is undefined", c.Kind)
 	}
@@ -136,7 +136,7 @@ func (c *Contents) validate() error {
 }
 
 // AppendTo is Encode without validation.
-func (c *Contents) AppendTo(buffer []byte) []byte {
+func (c *UnsignedTransaction) AppendTo(buffer []byte) []byte {
 	switch c.Kind.GetClass() {
 	case ClassAccount:
 		return c.appendAccountFields(buffer)
@@ -148,9 +148,9 @@ func (c *Contents) AppendTo(buffer []byte) []byte {
 
 // ReadFrom overwrites c and reuses the capacity of its slices. It dispatches with
 // a switch because an interface call would move every transaction's reader to the heap.
-func (c *Contents) ReadFrom(reader *wire.Reader) {
+func (c *UnsignedTransaction) ReadFrom(reader *wire.Reader) {
 	tag := reader.Uint8()
-	*c = Contents{Kind: Kind(tag), Outputs: c.Outputs[:0]}
+	*c = UnsignedTransaction{Kind: Kind(tag), Outputs: c.Outputs[:0]}
 	if kind := packedKinds[tag]; kind != 0 {
 		c.Kind, c.Packed = kind, true
 	}
@@ -165,7 +165,7 @@ func (c *Contents) ReadFrom(reader *wire.Reader) {
 	}
 }
 
-func (c *Contents) appendOutputs(buffer []byte) []byte {
+func (c *UnsignedTransaction) appendOutputs(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(c.Outputs)))
 	for _, output := range c.Outputs {
 		buffer = output.appendTo(buffer)
@@ -173,33 +173,33 @@ func (c *Contents) appendOutputs(buffer []byte) []byte {
 	return buffer
 }
 
-func (c *Contents) readOutputs(reader *wire.Reader) {
+func (c *UnsignedTransaction) readOutputs(reader *wire.Reader) {
 	for range codec.ReadCount(reader, MaxRows, 2) {
 		c.Outputs = append(c.Outputs, readOutput(reader))
 	}
 }
 
 // Encode returns the unsigned bytes, which are also the form of an office proposal.
-func (c *Contents) Encode() ([]byte, error) {
+func (c *UnsignedTransaction) Encode() ([]byte, error) {
 	if err := c.validate(); err != nil {
 		return nil, fmt.Errorf("ledger: encode transaction: %w", err)
 	}
 	return c.AppendTo(make([]byte, 0, 96)), nil
 }
 
-// DecodeContents inverts Contents.Encode.
-func DecodeContents(unsigned []byte) (Contents, error) {
-	var contents Contents
+// DecodeUnsigned inverts UnsignedTransaction.Encode.
+func DecodeUnsigned(unsigned []byte) (UnsignedTransaction, error) {
+	var contents UnsignedTransaction
 	reader := wire.NewReader(unsigned)
 	contents.ReadFrom(reader)
 	if err := reader.Finish(); err != nil {
-		return Contents{}, fmt.Errorf("ledger: decode transaction: %w", err)
+		return UnsignedTransaction{}, fmt.Errorf("ledger: decode transaction: %w", err)
 	}
 	return contents, nil
 }
 
 // ComputeID returns the ID that the transaction has once it is signed. It fails if Packed is set.
-func (c *Contents) ComputeID() (chain.Hash, error) {
+func (c *UnsignedTransaction) ComputeID() (chain.Hash, error) {
 	if c.Packed {
 		return chain.Hash{}, errors.New("ledger: the ID of a packed transaction depends on its signature")
 	}
@@ -211,12 +211,12 @@ func (c *Contents) ComputeID() (chain.Hash, error) {
 }
 
 // ComputeSize returns the size of the signed transaction in bytes.
-func (c *Contents) ComputeSize() int {
+func (c *UnsignedTransaction) ComputeSize() int {
 	var buffer [640]byte
 	return len(c.AppendTo(buffer[:0])) + c.Kind.computeSignaturesSize()
 }
 
-// Transaction is the signed, self-delimiting encoding of Contents.
+// Transaction is the self-delimiting encoding of an UnsignedTransaction and its signatures.
 type Transaction []byte
 
 // SplitSignatures returns the unsigned bytes and the signatures. Both are nil if t is too short.
@@ -244,13 +244,13 @@ func (t Transaction) GetIDPreimage() []byte {
 func (t Transaction) ComputeID() chain.Hash { return sha256.Sum256(t.GetIDPreimage()) }
 
 // Decode returns the contents. It does not verify signatures.
-func (t Transaction) Decode() (Contents, error) {
+func (t Transaction) Decode() (UnsignedTransaction, error) {
 	unsigned, _ := t.SplitSignatures()
-	return DecodeContents(unsigned)
+	return DecodeUnsigned(unsigned)
 }
 
 // ReadTransaction decodes the first transaction of data into contents and returns its bytes.
-func ReadTransaction(data []byte, contents *Contents) (Transaction, error) {
+func ReadTransaction(data []byte, contents *UnsignedTransaction) (Transaction, error) {
 	reader := wire.NewReader(data)
 	contents.ReadFrom(reader)
 	reader.Bytes(contents.Kind.computeSignaturesSize())
@@ -263,8 +263,8 @@ func ReadTransaction(data []byte, contents *Contents) (Transaction, error) {
 
 // VisitTransactions calls visit for each transaction in data. The contents are
 // valid only during the call.
-func VisitTransactions(data []byte, visit func(Transaction, *Contents)) error {
-	var contents Contents
+func VisitTransactions(data []byte, visit func(Transaction, *UnsignedTransaction)) error {
+	var contents UnsignedTransaction
 	for offset := 0; offset < len(data); {
 		transaction, err := ReadTransaction(data[offset:], &contents)
 		if err != nil {
@@ -279,7 +279,7 @@ func VisitTransactions(data []byte, visit func(Transaction, *Contents)) error {
 // SplitTransactions splits a concatenation of transactions. The results alias data.
 func SplitTransactions(data []byte) ([]Transaction, error) {
 	var transactions []Transaction
-	err := VisitTransactions(data, func(transaction Transaction, _ *Contents) {
+	err := VisitTransactions(data, func(transaction Transaction, _ *UnsignedTransaction) {
 		transactions = append(transactions, transaction)
 	})
 	if err != nil {

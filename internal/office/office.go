@@ -224,7 +224,7 @@ func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Re
 	if _, err := o.requireRole(ctx, ledger.RoleRegistrar|ledger.RoleApprover); err != nil {
 		return Result{}, err
 	}
-	contents := ledger.Contents{Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt()}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt()}
 	if frozen {
 		contents.Kind = ledger.KindFreeze
 	}

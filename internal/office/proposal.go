@@ -90,8 +90,8 @@ func drawSalt() (salt [8]byte) {
 	return salt
 }
 
-func (p *Proposal) listContents() []ledger.Contents {
-	base := ledger.Contents{Kind: p.Kind, Account: p.Account, Salt: p.Salt, Payers: p.Payers, ExpirySlot: p.ExpirySlot, RoleChanges: p.RoleChanges}
+func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
+	base := ledger.UnsignedTransaction{Kind: p.Kind, Account: p.Account, Salt: p.Salt, Payers: p.Payers, ExpirySlot: p.ExpirySlot, RoleChanges: p.RoleChanges}
 	if p.PayoutName != "" {
 		base.Payout = payout.DeriveID(p.PayoutName)
 	}
@@ -99,9 +99,9 @@ func (p *Proposal) listContents() []ledger.Contents {
 		base.Keys = append(base.Keys, key)
 	}
 	if base.Outputs = p.Outputs; len(p.Outputs) == 0 || !p.IsPayoutApproval() {
-		return []ledger.Contents{base}
+		return []ledger.UnsignedTransaction{base}
 	}
-	var contents []ledger.Contents
+	var contents []ledger.UnsignedTransaction
 	for base.Outputs = range slices.Chunk(p.Outputs, ledger.MaxRows) {
 		contents = append(contents, base)
 	}
@@ -155,7 +155,7 @@ func (p *Proposal) Approve(genesis *chain.Genesis, key ed25519.PrivateKey) error
 	if err := p.CheckApprover(genesis, approval.Key); err != nil {
 		return err
 	}
-	for _, contents := range p.listContents() {
+	for _, contents := range p.listUnsigned() {
 		signed, err := contents.Approve(p.ChainID, key)
 		if err != nil {
 			return err
@@ -175,7 +175,7 @@ func (p *Proposal) assembleTransactions() ([]ledger.Transaction, error) {
 		return nil, fmt.Errorf("the proposal has %d of %d approvals", len(p.Approvals), ledger.ApproverQuorum)
 	}
 	var transactions []ledger.Transaction
-	for index, contents := range p.listContents() {
+	for index, contents := range p.listUnsigned() {
 		transaction, err := contents.Assemble(p.Approvals[0].getSignature(index), p.Approvals[1].getSignature(index))
 		if err != nil {
 			return nil, err
@@ -200,7 +200,7 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 	case len(proposal.Approvals) == 0:
 		return nil, errors.New("proposal has no approval")
 	}
-	approvals, contents := proposal.Approvals, proposal.listContents()
+	approvals, contents := proposal.Approvals, proposal.listUnsigned()
 	if err := errors.Join(checkAllFieldsSigned(contents[0]), proposal.checkPayoutRows()); err != nil {
 		return nil, err
 	}
@@ -234,12 +234,12 @@ func (p *Proposal) checkPayoutRows() error {
 }
 
 // checkAllFieldsSigned refuses a field that the kind's encoding omits: an approver would read it, but not sign it.
-func checkAllFieldsSigned(contents ledger.Contents) error {
+func checkAllFieldsSigned(contents ledger.UnsignedTransaction) error {
 	encoded, err := contents.Encode()
 	if err != nil {
 		return err
 	}
-	signed, err := ledger.DecodeContents(encoded)
+	signed, err := ledger.DecodeUnsigned(encoded)
 	if err == nil && (signed.Account != contents.Account || signed.Payout != contents.Payout || !slices.Equal(signed.Payers, contents.Payers) ||
 		!slices.Equal(signed.Keys, contents.Keys) || !slices.Equal(signed.Outputs, contents.Outputs) ||
 		!slices.Equal(signed.RoleChanges, contents.RoleChanges)) {

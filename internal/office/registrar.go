@@ -48,7 +48,7 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 	}
 	var transactions []ledger.Transaction
 	for chunk := range slices.Chunk(newKeys, ledger.MaxRows) {
-		contents := ledger.Contents{Kind: ledger.KindEnrol, Salt: drawSalt()}
+		contents := ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Salt: drawSalt()}
 		for _, key := range chunk {
 			contents.Keys = append(contents.Keys, key)
 		}

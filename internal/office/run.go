@@ -130,7 +130,7 @@ func (r *payoutRunner) signNextRows() ([]signedRows, error) {
 	count := min(len(r.queue), r.RowsPerBlock)
 	var pending []signedRows
 	for rows := range slices.Chunk(r.queue[:count], maxProvenRows) {
-		contents := ledger.Contents{
+		contents := ledger.UnsignedTransaction{
 			Kind: ledger.KindPayout, Account: r.statement.Number, Sequence: r.statement.Sequences.End + uint64(len(pending)),
 			Salt: drawSalt(), Payout: payout.DeriveID(r.Name),
 		}

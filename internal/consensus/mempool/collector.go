@@ -99,7 +99,7 @@ func (c *Collector) HandleFragment(now time.Time, from chain.ValidatorID, fragme
 		return nil
 	}
 	var entries []entry
-	err := ledger.VisitTransactions(fragment.Transactions, func(transaction ledger.Transaction, contents *ledger.Contents) {
+	err := ledger.VisitTransactions(fragment.Transactions, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
 		entries = append(entries, entry{transaction: transaction})
 		if contents.Kind.GetClass() == ledger.ClassAccount {
 			entries[len(entries)-1].key = 1 + sortKey(contents.Account)

@@ -18,7 +18,7 @@ var testLimits = Limits{BlockBytes: 4 << 20, UplinkBitsPerSecond: 20e6, ExitCoun
 // buildPayments returns count payments with invalid signatures, in block order.
 func buildPayments(count int) (payments []ledger.Transaction) {
 	for index := range count {
-		contents := ledger.Contents{
+		contents := ledger.UnsignedTransaction{
 			Kind: ledger.KindPayment, Packed: true, Account: uint32(index / 2), Sequence: uint64(index % 2), Outputs: []ledger.Output{{Amount: 1}},
 		}
 		payments = append(payments, append(contents.AppendTo(nil), make([]byte, 64)...))

@@ -52,7 +52,7 @@ type Context struct {
 // Submit copies transactions. An element may hold several of them.
 func (m *Mempool) Submit(context Context, transactions [][]byte) {
 	for _, data := range transactions {
-		if err := ledger.VisitTransactions(data, func(ledger.Transaction, *ledger.Contents) {}); err != nil {
+		if err := ledger.VisitTransactions(data, func(ledger.Transaction, *ledger.UnsignedTransaction) {}); err != nil {
 			m.countDrops("malformed transaction", 1)
 			continue
 		}

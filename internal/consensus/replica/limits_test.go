@@ -82,7 +82,7 @@ func TestDownloadLimitAdmitsTheLargestResults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	contents := ledger.Contents{Kind: ledger.KindPayment, Outputs: make([]ledger.Output, ledger.MaxRows)}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: make([]ledger.Output, ledger.MaxRows)}
 	for height := uint64(1); height <= 5; height++ {
 		var body []byte
 		for first := 0; first < accountCount; first += ledger.MaxRows {
@@ -119,7 +119,7 @@ func testSharedBudget(t *testing.T, faultyCount, rowCount int) {
 		return node == proposer || n.genesis.Members[node.id].Layer == chain.LayerExit
 	})
 	faulty, office := others[:faultyCount], others[faultyCount]
-	unknownAccount := ledger.Contents{Kind: ledger.KindCancel, Account: 1 << 20}
+	unknownAccount := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 1 << 20}
 	template, err := unknownAccount.Sign(n.genesis.ID(), n.keys[0])
 	n.requireNoError(err)
 	for salt := uint64(0); int(salt)*len(template) < proposer.getBlockBudget(defaultUplinkBitsPerSecond); {

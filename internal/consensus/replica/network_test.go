@@ -368,7 +368,7 @@ func (n *testNetwork) signPayment(account, rowCount int) []byte {
 }
 
 func (n *testNetwork) signOutputs(account int, outputs ...ledger.Output) []byte {
-	contents := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: uint32(account), Sequence: n.sequences[account], Outputs: outputs}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: uint32(account), Sequence: n.sequences[account], Outputs: outputs}
 	n.sequences[account]++
 	transaction, err := contents.Sign(n.genesis.ID(), n.keys[account])
 	n.requireNoError(err)

@@ -33,7 +33,7 @@ func TestInvalidRequestsGetNoAnswer(t *testing.T) {
 		"late height":     signQuery(ledger.Query{Kind: ledger.QuerySent, End: ledger.Checkpoint{Count: 1, Height: 2}}),
 		"height 0":        signQuery(ledger.Query{Kind: ledger.QuerySent, End: ledger.Checkpoint{Count: 1}}),
 		"unknown sender":  newSubmission(f.signPayment(2, ledger.Output{Recipient: 1, Amount: 1})).Encode(),
-		"forged payment":  newSubmission(f.signContents(ledger.Contents{Kind: ledger.KindCancel, Packed: true}, deriveKey(1))).Encode(),
+		"forged payment":  newSubmission(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true}, deriveKey(1))).Encode(),
 	} {
 		if f.sealAnswer(request) != nil {
 			t.Errorf("%s: request was answered", name)
@@ -77,7 +77,7 @@ func TestBatchBoundsAndSharesHistoryReads(t *testing.T) {
 	if f.readCount > maxBatchReads || slices.ContainsFunc(answers, func(answer []byte) bool { return answer == nil }) {
 		t.Fatalf("%d reads, expected at most %d and an answer to every request", f.readCount, maxBatchReads)
 	}
-	f.commitBlock(f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: rows}))
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: rows}))
 	f.commitBlock()
 	f.readCount = 0
 	for number, sealed := range f.state.AnswerBatch(receivedQueries, f, testAnswerSize) {

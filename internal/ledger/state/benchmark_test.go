@@ -33,7 +33,7 @@ func buildPeakBlock(b *testing.B, accountCount int) (*fixture, []byte) {
 	for height := uint64(1); ; height++ {
 		var data []byte
 		for range accountCount / 2 {
-			contents := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
+			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
 			if height > warmUpCount {
 				data = append(data, f.signNext(contents)...)
 				continue
@@ -141,8 +141,8 @@ func BenchmarkPayout(b *testing.B) {
 			var transactions []ledger.Transaction
 			for chunk := range slices.Chunk(outputs, ledger.MaxRows) {
 				transactions = append(transactions,
-					f.signContents(ledger.Contents{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: chunk}),
-					f.signNext(ledger.Contents{Kind: ledger.KindPayout, Outputs: chunk}))
+					f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: chunk}),
+					f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Outputs: chunk}))
 			}
 			var execution *Execution
 			for b.Loop() {

@@ -90,7 +90,7 @@ func (s *State) Check(data []byte) (*Batch, error) {
 
 func (s *State) parseBatch(data []byte) (*Batch, error) {
 	batch := &Batch{data: data, state: s, candidates: make([]candidate, 0, len(data)/typicalTransactionSize+1)}
-	sections, err := ledger.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.Contents) {
+	sections, err := ledger.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
 		item := candidate{transaction: transaction, sequence: contents.Sequence, account: contents.Account, kind: contents.Kind}
 		item.rowCount = uint16(len(contents.Outputs))
 		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 {

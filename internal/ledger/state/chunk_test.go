@@ -20,7 +20,7 @@ func (f *fixture) buildChunks(groups ...[]ledger.Transaction) (chunks []Chunk) {
 }
 
 func (f *fixture) signPacked(account uint32, outputs ...ledger.Output) ledger.Transaction {
-	return f.signNext(ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: account, Outputs: outputs})
+	return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: account, Outputs: outputs})
 }
 
 func TestAggregatedBodyExecutesAsThePlainOne(t *testing.T) {
@@ -36,8 +36,8 @@ func TestAggregatedBodyExecutesAsThePlainOne(t *testing.T) {
 	}
 	row := ledger.Output{Recipient: 1, Amount: 2}
 	transactions = append(transactions, transactions[0], f.signPacked(7, row, row), f.signPacked(8, ledger.Output{Amount: ledger.MaxAmount}),
-		f.signNext(ledger.Contents{Kind: ledger.KindPayment, Account: 9, Outputs: []ledger.Output{row}}),
-		f.signNext(ledger.Contents{Kind: ledger.KindCancel, Packed: true, Account: 9}))
+		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 9, Outputs: []ledger.Output{row}}),
+		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: 9}))
 	expected := f.executeBatches(math.MaxInt, f.checkTransactions(transactions...))
 	proposed, err := f.state.ExecuteChunks(1, f.buildChunks(transactions))
 	requireNoError(t, err)
@@ -83,7 +83,7 @@ func TestChunksMustBeInBlockOrder(t *testing.T) {
 
 func TestBuilderOmitsPaymentsOfAReplacedKey(t *testing.T) {
 	f, row := newFixture(t, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
-	replacement := f.signContents(ledger.Contents{Kind: ledger.KindReplaceKey, Account: 2, Keys: [][32]byte{derivePublicKey(2), derivePublicKey(9)}})
+	replacement := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 2, Keys: [][32]byte{derivePublicKey(2), derivePublicKey(9)}})
 	execution, err := f.state.ExecuteChunks(1, f.buildChunks([]ledger.Transaction{replacement}, []ledger.Transaction{f.signPacked(2, row), f.signPacked(3, row)}))
 	if err != nil || execution.TransactionCount != 2 {
 		t.Fatalf("execution is %+v with error %v, expected the replacement and the payment of account 3", execution, err)

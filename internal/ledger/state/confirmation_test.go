@@ -43,7 +43,7 @@ func TestConfirmationProvesOneTransactionAndHidesTheRest(t *testing.T) {
 	if confirmation.OpenStatement(derivePublicKey(0), confirmation.SealedKey.Open(deriveKey(1))) != nil {
 		t.Error("another key reads the balance")
 	}
-	f.commitBlock(f.signContents(ledger.Contents{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)}}))
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)}}))
 	if f.fetchConfirmation(newSubmission(carried)).OpenStatement(derivePublicKey(9), statement.ViewKey) != nil {
 		t.Error("the view key of a replaced key reads the balance")
 	}
@@ -85,8 +85,8 @@ func TestEveryBitOfAConfirmationIsVerified(t *testing.T) {
 
 func TestDifferentTransactionAtSequenceIsProven(t *testing.T) {
 	f := newFixture(t, 2, 10)
-	payment := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{payOne(50)}}
-	own, other := f.signContents(payment), f.signContents(payment)
+	payment := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{payOne(50)}}
+	own, other := f.signUnsigned(payment), f.signUnsigned(payment)
 	f.commitBlock(other)
 	entry := f.fetchConfirmation(newSubmission(own)).Page.Sent[0]
 	if _, verdict := entry.Match(own); verdict != ledger.VerdictDifferent {

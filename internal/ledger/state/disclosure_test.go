@@ -9,8 +9,8 @@ import (
 // Every network that the genesis command builds has an empty allocation, so its first seed is public.
 func TestViewKeyDoesNotFollowFromGenesisAndABalanceCode(t *testing.T) {
 	f := newFixture(t, 0, 0)
-	f.commitBlock(f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(1)}}))
-	f.commitBlock(f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{payOne(4321)}}))
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(1)}}))
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{payOne(4321)}}))
 	code := (&ledger.Query{Kind: ledger.QueryBalance, Account: 1, HasViewKey: true}).Sign(f.genesis.ID(), deriveKey(1))
 	request, err := ledger.DecodeRequest(code)
 	requireNoError(t, err)
@@ -33,7 +33,7 @@ func TestUnsignedTransactionDoesNotExtendACarriersPages(t *testing.T) {
 		carried = f.signPayment(0, payOne(1))
 		f.commitBlock(carried)
 	}
-	forged := f.signContents(ledger.Contents{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{payOne(1)}}, deriveKey(1))
+	forged := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{payOne(1)}}, deriveKey(1))
 	for _, transactions := range [][]ledger.Transaction{{carried}, {carried, forged}, {forged, carried}} {
 		submission := ledger.Submission{Transactions: transactions, HasViewKey: true, End: ledger.Checkpoint{Count: 8, Height: 8}}
 		if f.sealAnswer(submission.Encode()) != nil {

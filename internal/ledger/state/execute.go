@@ -42,8 +42,8 @@ type executor struct {
 	*changeSet
 	state    *State
 	editor   *system.Editor
-	contents ledger.Contents  // of the current transaction
-	outcomes []ledger.Outcome // of the current transaction
+	contents ledger.UnsignedTransaction // of the current transaction
+	outcomes []ledger.Outcome           // of the current transaction
 	results  ledger.ResultsBuilder
 }
 

@@ -41,7 +41,7 @@ func TestTransactionExecutesAtMostOnce(t *testing.T) {
 func TestSequenceNumbersExecuteOnceInAnyOrderWithinTheWindow(t *testing.T) {
 	f := newFixture(t, 2, 100)
 	signAt := func(sequence, amount uint64) ledger.Transaction {
-		return f.signContents(ledger.Contents{Kind: ledger.KindPayment, Packed: true, Sequence: sequence, Outputs: []ledger.Output{{Recipient: 1, Amount: amount}}})
+		return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Sequence: sequence, Outputs: []ledger.Output{{Recipient: 1, Amount: amount}}})
 	}
 	f.commitBlock(signAt(ledger.WindowSize, 1), signAt(ledger.MaxSequenceJump, 32))
 	f.requireBalances(99)
@@ -63,7 +63,7 @@ func TestSequenceGapDefersLaterTransactionsInFormat1(t *testing.T) {
 func TestCancelPrecedesPaymentInOneBlock(t *testing.T) {
 	f := newFixture(t, 2, 100)
 	payment := f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})
-	executed := f.commitBlock(payment, f.signContents(ledger.Contents{Kind: ledger.KindCancel, Packed: true}))
+	executed := f.commitBlock(payment, f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true}))
 	if len(executed) != 1 || executed[0].Kind != ledger.KindCancel {
 		t.Fatalf("executed %+v, expected only the cancel", executed)
 	}
@@ -73,30 +73,30 @@ func TestCancelPrecedesPaymentInOneBlock(t *testing.T) {
 
 func TestCheckDropsUnauthorizedTransactions(t *testing.T) {
 	f := newFixture(t, 2, 100)
-	payment := ledger.Contents{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
-	issue := ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
+	payment := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
+	issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
 	otherChain, err := payment.Sign(chain.Hash{1}, deriveKey(0))
 	requireNoError(t, err)
 	modifyByte := func(transaction ledger.Transaction, index int) ledger.Transaction {
 		transaction[(index+len(transaction))%len(transaction)] ^= 2
 		return transaction
 	}
-	sameApprover := f.signContents(issue)
+	sameApprover := f.signUnsigned(issue)
 	copy(sameApprover[len(sameApprover)-ledger.ApprovalSize:], sameApprover[len(sameApprover)-2*ledger.ApprovalSize:])
 
-	valid := f.signContents(payment)
+	valid := f.signUnsigned(payment)
 	for name, transaction := range map[string]ledger.Transaction{
-		"other account's key":    f.signContents(payment, deriveKey(1)),
+		"other account's key":    f.signUnsigned(payment, deriveKey(1)),
 		"other chain":            otherChain,
-		"modified amount":        modifyByte(f.signContents(payment), -65),
+		"modified amount":        modifyByte(f.signUnsigned(payment), -65),
 		"unknown sender":         f.signPayment(2, ledger.Output{Recipient: 1, Amount: 5}),
-		"registrar approves":     f.signContents(issue, approverKeys[0], registrarKey),
-		"signer without a role":  f.signContents(ledger.Contents{Kind: ledger.KindFreeze}, deriveKey(0)),
-		"approver enrols":        f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(2)}}, approverKeys[0]),
+		"registrar approves":     f.signUnsigned(issue, approverKeys[0], registrarKey),
+		"signer without a role":  f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze}, deriveKey(0)),
+		"approver enrols":        f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(2)}}, approverKeys[0]),
 		"same approver twice":    sameApprover,
-		"bad first approval":     modifyByte(f.signContents(issue), -ledger.ApprovalSize-20),
-		"bad second approval":    modifyByte(f.signContents(issue), -20),
-		"modified issued amount": modifyByte(f.signContents(issue), -2*ledger.ApprovalSize-1),
+		"bad first approval":     modifyByte(f.signUnsigned(issue), -ledger.ApprovalSize-20),
+		"bad second approval":    modifyByte(f.signUnsigned(issue), -20),
+		"modified issued amount": modifyByte(f.signUnsigned(issue), -2*ledger.ApprovalSize-1),
 	} {
 		if batch := f.checkTransactions(transaction, valid); batch.InvalidCount != 1 || !bytes.Equal(batch.Encode(), valid) {
 			t.Errorf("%s: accepted %d and dropped %d, expected 1 and 1", name, batch.Len(), batch.InvalidCount)
@@ -140,7 +140,7 @@ func TestFullBlockLeavesNoSequenceGap(t *testing.T) {
 func TestCommitDoesNotOverwriteKeysThatCheckMayRead(t *testing.T) {
 	f := newFixture(t, 2, 100)
 	pages := f.state.dropUnusable(new(Batch)).pages
-	f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)}}), ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)}}), ledger.OutcomeConfirmed)
 	if pages[0][0].Bytes() != derivePublicKey(0) {
 		t.Fatal("Commit modified a key page in place")
 	}
@@ -148,9 +148,9 @@ func TestCommitDoesNotOverwriteKeysThatCheckMayRead(t *testing.T) {
 
 func TestFullBlockAdmitsFreezeAndPaymentsBesideBulkOffice(t *testing.T) {
 	f := newFixture(t, 3, 100)
-	transactions := []ledger.Transaction{f.signContents(ledger.Contents{Kind: ledger.KindFreeze, Account: 2}), f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})}
+	transactions := []ledger.Transaction{f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 2}), f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})}
 	for range 20 {
-		transactions = append(transactions, f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 1, Amount: 1}}}))
+		transactions = append(transactions, f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 1, Amount: 1}}}))
 	}
 	execution := f.executeBatches(1000, f.checkTransactions(transactions...))
 	f.commitExecution(execution)
@@ -166,9 +166,9 @@ func TestReplayRefusesNonCanonicalBodies(t *testing.T) {
 	for name, body := range map[string][]byte{
 		"unsorted":      slices.Concat(second, first),
 		"duplicate":     slices.Concat(first, first),
-		"jump":          f.signContents(ledger.Contents{Kind: ledger.KindCancel, Sequence: ledger.MaxSequenceJump}),
+		"jump":          f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: ledger.MaxSequenceJump}),
 		"truncated":     first[:len(first)-1],
-		"bad signature": f.signContents(ledger.Contents{Kind: ledger.KindCancel}, deriveKey(1)),
+		"bad signature": f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel}, deriveKey(1)),
 	} {
 		if _, err := f.state.Replay(1, body); err == nil {
 			t.Errorf("%s: Replay returned no error", name)
@@ -194,9 +194,9 @@ func TestEnrolment(t *testing.T) {
 	for index := range 130 {
 		keys = append(keys, derivePublicKey(index))
 	}
-	f.commitBlock(f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: keys[:129]}))
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: keys[:129]}))
 	lowOrderKey := [32]byte{1}
-	executed := f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{keys[7], keys[129], keys[129], lowOrderKey}}),
+	executed := f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{keys[7], keys[129], keys[129], lowOrderKey}}),
 		ledger.OutcomeDuplicateKey, ledger.OutcomeConfirmed, ledger.OutcomeDuplicateKey, ledger.OutcomeInvalidKey)
 	if !slices.Equal(executed.Enrolled[:3], []uint32{7, 129, 129}) {
 		t.Fatalf("Enrolled is %v, expected 7, 129, 129", executed.Enrolled)
@@ -206,9 +206,9 @@ func TestEnrolment(t *testing.T) {
 
 func TestIssueAndRedeemKeepSupplyWithinLimit(t *testing.T) {
 	f := newFixture(t, 2, 100)
-	issue := f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: ledger.MaxAmount}, {Recipient: 0, Amount: ledger.MaxAmount - 200}, {Recipient: 1, Amount: 1}, {Recipient: 2, Amount: 1}}})
+	issue := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: ledger.MaxAmount}, {Recipient: 0, Amount: ledger.MaxAmount - 200}, {Recipient: 1, Amount: 1}, {Recipient: 2, Amount: 1}}})
 	f.requireOutcomes(issue, ledger.OutcomeLimitExceeded, ledger.OutcomeConfirmed, ledger.OutcomeLimitExceeded, ledger.OutcomeUnknownAccount)
-	redeem := f.signContents(ledger.Contents{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 1, Amount: 101}, {Recipient: 1, Amount: 30}, {Recipient: 2, Amount: 1}}})
+	redeem := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 1, Amount: 101}, {Recipient: 1, Amount: 30}, {Recipient: 2, Amount: 1}}})
 	oldBatch := f.checkTransactions(redeem)
 	f.requireOutcomes(redeem, ledger.OutcomeInsufficientFunds, ledger.OutcomeConfirmed, ledger.OutcomeUnknownAccount)
 	f.commitExecution(f.executeBatches(testMaxBodyBytes, oldBatch, f.checkTransactions(issue, redeem)))
@@ -224,12 +224,12 @@ func TestIssueAndRedeemKeepSupplyWithinLimit(t *testing.T) {
 
 func TestFreezeAppliesInItsOwnBlock(t *testing.T) {
 	f := newFixture(t, 2, 100)
-	freeze := f.signContents(ledger.Contents{Kind: ledger.KindFreeze, Account: 0})
+	freeze := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 0})
 	executed := f.commitBlock(f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), f.signPayment(1, ledger.Output{Recipient: 0, Amount: 1}), freeze)
 	if executed[1].Outcomes[0] != ledger.OutcomeSenderFrozen || executed[2].Outcomes[0] != ledger.OutcomeRecipientFrozen {
 		t.Fatalf("executed %+v, expected two rejections", executed)
 	}
-	f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindUnfreeze, Account: 0}), ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: 0}), ledger.OutcomeConfirmed)
 	f.commitBlock(freeze, f.signPayment(0, ledger.Output{Recipient: 1, Amount: 5}))
 	f.requireBalances(95, 105)
 }
@@ -238,10 +238,10 @@ func TestKeyReplacementInvalidatesPendingTransactions(t *testing.T) {
 	f := newFixture(t, 2, 100)
 	oldKey, newKey := deriveKey(0), deriveKey(9)
 	signPayment := func(key ed25519.PrivateKey, amount uint64) *Batch {
-		return f.checkTransactions(f.signContents(ledger.Contents{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: amount}}}, key))
+		return f.checkTransactions(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: amount}}}, key))
 	}
 	signReplacement := func(current, next int) ledger.Transaction {
-		return f.signContents(ledger.Contents{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(current), derivePublicKey(next)}})
+		return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(current), derivePublicKey(next)}})
 	}
 	f.requireOutcomes(signReplacement(5, 9), ledger.OutcomeKeyMismatch)
 	f.requireOutcomes(signReplacement(0, 1), ledger.OutcomeDuplicateKey)
@@ -266,10 +266,10 @@ func TestPayoutPaysEachApprovedRowOnce(t *testing.T) {
 	f := newFixture(t, 6, 100)
 	id := ledger.DerivePayoutID("week 1")
 	signPayout := func(payer uint32, outputs ...ledger.Output) ledger.Transaction {
-		return f.signNext(ledger.Contents{Kind: ledger.KindPayout, Account: payer, Payout: id, Outputs: outputs})
+		return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: payer, Payout: id, Outputs: outputs})
 	}
 	signApproval := func(payer uint32, outputs ...ledger.Output) ledger.Transaction {
-		return f.signContents(ledger.Contents{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{payer}, Outputs: outputs})
+		return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{payer}, Outputs: outputs})
 	}
 	f.requireOutcomes(signPayout(0, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomeUnknownPayout)
 	f.requireOutcomes(signApproval(0, ledger.Output{Recipient: 3, Amount: 60}, ledger.Output{Recipient: 4, Amount: 60}, ledger.Output{Recipient: 6, Amount: 1}), ledger.OutcomeConfirmed, ledger.OutcomeConfirmed, ledger.OutcomeUnknownAccount)
@@ -277,7 +277,7 @@ func TestPayoutPaysEachApprovedRowOnce(t *testing.T) {
 		ledger.OutcomeConfirmed, ledger.OutcomeAmountConflict, ledger.OutcomeConfirmed, ledger.OutcomeLimitExceeded)
 
 	f.requireOutcomes(signPayout(2, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomeNotPayer)
-	f.executeBatches(testMaxBodyBytes, f.checkTransactions(f.signContents(ledger.Contents{Kind: ledger.KindPayout, Account: 1, Payout: id, Outputs: []ledger.Output{{Recipient: 3, Amount: 60}}})))
+	f.executeBatches(testMaxBodyBytes, f.checkTransactions(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: 1, Payout: id, Outputs: []ledger.Output{{Recipient: 3, Amount: 60}}})))
 	f.requireOutcomes(signPayout(0, ledger.Output{Recipient: 3, Amount: 1}, ledger.Output{Recipient: 3, Amount: 60}, ledger.Output{Recipient: 3, Amount: 60}, ledger.Output{Recipient: 4, Amount: 60}, ledger.Output{Recipient: 2, Amount: 1}),
 		ledger.OutcomeNotApproved, ledger.OutcomeConfirmed, ledger.OutcomeAlreadyPaid, ledger.OutcomeInsufficientFunds, ledger.OutcomeNotApproved)
 	f.requireOutcomes(signApproval(0, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomeConfirmed)
@@ -287,7 +287,7 @@ func TestPayoutPaysEachApprovedRowOnce(t *testing.T) {
 		t.Fatalf("rows are %+v", rows)
 	}
 
-	f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindClosePayout, Payout: id}), ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: id}), ledger.OutcomeConfirmed)
 	f.requireOutcomes(signApproval(0, ledger.Output{Recipient: 3, Amount: 60}), ledger.OutcomePayoutClosed)
 	f.requireOutcomes(signPayout(1, ledger.Output{Recipient: 5, Amount: 7}), ledger.OutcomePayoutClosed)
 	f.requireBalances(40, 40, 100, 160, 160, 100)
@@ -348,7 +348,7 @@ func TestReadersSeeOnlyCommittedHeights(t *testing.T) {
 		}
 	})
 	for index := range blockCount {
-		f.commitBlock(f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(4 + index)}}))
+		f.commitBlock(f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(4 + index)}}))
 	}
 	group.Wait()
 	for _, statement := range statements {

@@ -92,8 +92,8 @@ func (f *fixture) ReadBlock(height uint64) (body, results []byte, err error) {
 	return f.blocks[height-1].Body, f.blocks[height-1].Results, nil
 }
 
-// signContents sets a new salt. Without keys, it uses those that the kind requires.
-func (f *fixture) signContents(contents ledger.Contents, keys ...ed25519.PrivateKey) ledger.Transaction {
+// signUnsigned sets a new salt. Without keys, it uses those that the kind requires.
+func (f *fixture) signUnsigned(contents ledger.UnsignedTransaction, keys ...ed25519.PrivateKey) ledger.Transaction {
 	f.t.Helper()
 	f.saltCount++
 	binary.BigEndian.PutUint64(contents.Salt[:], f.saltCount)
@@ -115,14 +115,14 @@ func (f *fixture) signContents(contents ledger.Contents, keys ...ed25519.Private
 }
 
 // signNext signs contents with the next sequence number of its account.
-func (f *fixture) signNext(contents ledger.Contents) ledger.Transaction {
+func (f *fixture) signNext(contents ledger.UnsignedTransaction) ledger.Transaction {
 	contents.Sequence = f.sequences[contents.Account]
 	f.sequences[contents.Account]++
-	return f.signContents(contents)
+	return f.signUnsigned(contents)
 }
 
 func (f *fixture) signPayment(sender uint32, outputs ...ledger.Output) ledger.Transaction {
-	return f.signNext(ledger.Contents{Kind: ledger.KindPayment, Packed: f.state.next.protocol.Format != chain.Format1, Account: sender, Outputs: outputs})
+	return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: f.state.next.protocol.Format != chain.Format1, Account: sender, Outputs: outputs})
 }
 
 func (f *fixture) checkTransactions(transactions ...ledger.Transaction) *Batch {

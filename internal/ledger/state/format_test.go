@@ -18,18 +18,18 @@ func newSampleChain(t testingT) *fixture { return commitSampleBlocks(newFixture(
 
 func commitSampleBlocks(f *fixture) *fixture {
 	f.commitBlock(
-		f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(3), derivePublicKey(4)}}),
-		f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 3, Amount: 500}}}),
-		f.signContents(ledger.Contents{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 6}}}),
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(3), derivePublicKey(4)}}),
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 3, Amount: 500}}}),
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 6}}}),
 		f.signPayment(0, slices.Repeat([]ledger.Output{{Recipient: 1, Amount: 1}}, 4)...))
 	f.commitBlock(
-		f.signContents(ledger.Contents{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 3, Amount: 50}}}),
-		f.signContents(ledger.Contents{Kind: ledger.KindFreeze, Account: 4}),
-		f.signContents(ledger.Contents{Kind: ledger.KindUnfreeze, Account: 2}),
-		f.signContents(ledger.Contents{Kind: ledger.KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(5)}}),
-		f.signContents(ledger.Contents{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}),
-		f.signNext(ledger.Contents{Kind: ledger.KindPayout, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 1, Amount: 5}}}),
-		f.signNext(ledger.Contents{Kind: ledger.KindCancel, Account: 1}))
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 3, Amount: 50}}}),
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 4}),
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: 2}),
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(5)}}),
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}),
+		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 1, Amount: 5}}}),
+		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 1}))
 	return f
 }
 
@@ -50,7 +50,7 @@ func TestFormatsAreStable(t *testing.T) {
 
 func TestPacketCapacity(t *testing.T) {
 	available := message.MaxRequestSize - ledger.RequestOverhead
-	single := ledger.Contents{Kind: ledger.KindPayment, Packed: true, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: 1<<20 - 1, Amount: 1000}}}
+	single := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: 1<<20 - 1, Amount: 1000}}}
 	list := single
 	list.Outputs = slices.Repeat(single.Outputs, 86)
 	if 5*single.ComputeSize() > available || list.ComputeSize() > available {
@@ -59,7 +59,7 @@ func TestPacketCapacity(t *testing.T) {
 }
 
 func TestEncodeRefusesInvalidContents(t *testing.T) {
-	for name, contents := range map[string]ledger.Contents{
+	for name, contents := range map[string]ledger.UnsignedTransaction{
 		"undefined kind": {Kind: 9},
 		"no rows":        {Kind: ledger.KindPayment},
 		"too many rows":  {Kind: ledger.KindPayment, Outputs: slices.Repeat([]ledger.Output{{Recipient: 1, Amount: 1}}, ledger.MaxRows+1)},
@@ -69,7 +69,7 @@ func TestEncodeRefusesInvalidContents(t *testing.T) {
 		"one key":        {Kind: ledger.KindReplaceKey, Keys: make([][32]byte, 1)},
 	} {
 		_, encodeErr := contents.Encode()
-		if _, decodeErr := ledger.DecodeContents(contents.AppendTo(nil)); encodeErr == nil || decodeErr == nil {
+		if _, decodeErr := ledger.DecodeUnsigned(contents.AppendTo(nil)); encodeErr == nil || decodeErr == nil {
 			t.Errorf("%s: errors are %v and %v, expected two", name, encodeErr, decodeErr)
 		}
 	}
@@ -77,10 +77,10 @@ func TestEncodeRefusesInvalidContents(t *testing.T) {
 
 func TestApprovalCoversExactContents(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	contents := ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
 	approval, err := contents.Approve(f.genesis.ID(), approverKeys[0])
 	requireNoError(t, err)
-	other := ledger.Contents{Kind: ledger.KindRedeem, Outputs: contents.Outputs}
+	other := ledger.UnsignedTransaction{Kind: ledger.KindRedeem, Outputs: contents.Outputs}
 	if !contents.VerifyApproval(f.genesis.ID(), approval) || other.VerifyApproval(f.genesis.ID(), approval) {
 		t.Fatal("VerifyApproval must accept only the approved contents")
 	}

@@ -152,7 +152,7 @@ func (r *historyReader) readSegments(height uint64, segments map[ledger.ChainKey
 	if err != nil {
 		return err
 	}
-	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.Contents, summary ledger.OutcomeSummary) {
+	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary) {
 		if target := segments[ledger.GetSentKey(contents.Account)]; target != nil && contents.Kind.GetClass() == ledger.ClassAccount {
 			target.sent = append(target.sent, rebuildSentEntry(r.protocol.GetFormat(height), transaction, contents, summary))
 		}
@@ -164,7 +164,7 @@ func (r *historyReader) readSegments(height uint64, segments map[ledger.ChainKey
 
 // rebuildSentEntry returns the form that the owner gets, which discloses a transaction of at most one row. If
 // summary is damaged, the page fails Verify.
-func rebuildSentEntry(format chain.Format, transaction ledger.Transaction, contents *ledger.Contents, summary ledger.OutcomeSummary) ledger.SentEntry {
+func rebuildSentEntry(format chain.Format, transaction ledger.Transaction, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary) ledger.SentEntry {
 	if format == chain.Format1 {
 		return ledger.SentEntry{Sequence: contents.Sequence, ID: transaction.ComputeID(), Outcomes: bytes.Clone(summary.LimitSize()), IsFormat1: true}
 	}
@@ -175,7 +175,7 @@ func rebuildSentEntry(format chain.Format, transaction ledger.Transaction, conte
 	return entry
 }
 
-func collectReceived(height uint64, contents *ledger.Contents, summary ledger.OutcomeSummary, segments map[ledger.ChainKey]*segment) {
+func collectReceived(height uint64, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary, segments map[ledger.ChainKey]*segment) {
 	var outcomes []ledger.Outcome
 	for row, output := range contents.Outputs {
 		target := segments[ledger.GetReceivedKey(output.Recipient)]

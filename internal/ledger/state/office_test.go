@@ -24,7 +24,7 @@ func (f *fixture) signRevision(base chain.Hash, payers []uint32, rows []ledger.O
 	f.saltCount++
 	digest = system.ComputeApprovalDigest(payers, rows)
 	for index := range rows {
-		contents := ledger.Contents{
+		contents := ledger.UnsignedTransaction{
 			Kind: ledger.KindRevisePayout, Salt: [8]byte{byte(f.saltCount)}, ExpirySlot: distantSlot, Payers: payers, Outputs: rows[index : index+1],
 			Revision: &ledger.Revision{Base: base, Digest: digest, TransactionIndex: uint16(index), TransactionCount: uint16(len(rows))},
 		}
@@ -36,7 +36,7 @@ func (f *fixture) signRevision(base chain.Hash, payers []uint32, rows []ledger.O
 }
 
 func (f *fixture) signPayoutRows(payer uint32, values ...uint64) ledger.Transaction {
-	return f.signNext(ledger.Contents{Kind: ledger.KindPayout, Account: payer, Outputs: buildRows(values...)})
+	return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: payer, Outputs: buildRows(values...)})
 }
 
 // reloadSnapshot continues from a snapshot, which must have the same roots.
@@ -80,7 +80,7 @@ func TestRevisionReplacesUnpaidRowsAndPayersAtomically(t *testing.T) {
 		_, transactions = f.signRevision(base, []uint32{1}, buildRows(4, 40))
 		f.requireOutcomes(transactions[0], ledger.OutcomeApprovalChanged)
 	}
-	f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindApprovePayout, Payers: []uint32{1}, Outputs: buildRows(4, 40)}), ledger.OutcomeApprovalChanged)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{1}, Outputs: buildRows(4, 40)}), ledger.OutcomeApprovalChanged)
 	if record := f.state.GetSystem().Payouts[ledger.PayoutID{}]; record.ApprovedCount != 3 || record.ApprovedTotal != 69 || record.PaidTotal != 69 {
 		t.Fatalf("summary is %+v", record.PayoutSummary)
 	}
@@ -99,8 +99,8 @@ func TestApprovedRowCannotBePaidWithoutItsPayout(t *testing.T) {
 	f.requireOutcomes(f.signPayment(0, buildRows(2, 10, 3, 20, 3, 1, 4, 10)...),
 		ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout, ledger.OutcomeConfirmed, ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signPayment(1, buildRows(2, 10)...), ledger.OutcomeConfirmed)
-	f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}), ledger.OutcomeUnknownPayout)
-	f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindClosePayout}), ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}), ledger.OutcomeUnknownPayout)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout}), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signPayment(0, buildRows(2, 10)...), ledger.OutcomeConfirmed)
 }
 
@@ -109,7 +109,7 @@ func TestReversalTakesBackOnePaidRowOnce(t *testing.T) {
 	digest, transactions := f.signRevision(chain.Hash{}, []uint32{0}, buildRows(1, 90, 2, 5))
 	f.commitBlock(transactions...)
 	signReversal := func(recipient uint32, amount uint64) ledger.Transaction {
-		return f.signContents(ledger.Contents{Kind: ledger.KindReversePayout, ExpirySlot: distantSlot, Account: recipient, Outputs: buildRows(0, amount)})
+		return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReversePayout, ExpirySlot: distantSlot, Account: recipient, Outputs: buildRows(0, amount)})
 	}
 	f.commitBlock(f.signPayoutRows(0, 1, 90), f.signPayment(1, buildRows(3, 150)...))
 	f.requireOutcomes(signReversal(2, 5), ledger.OutcomeNotPaid)
@@ -136,21 +136,21 @@ func TestReversalTakesBackOnePaidRowOnce(t *testing.T) {
 func TestRetiredKeyNeverGetsAnAccount(t *testing.T) {
 	f := newFixture(t, 2, 0)
 	signReplacement := func(account uint32, current, next int) ledger.Transaction {
-		return f.signContents(ledger.Contents{Kind: ledger.KindReplaceKey, Account: account, Keys: [][32]byte{derivePublicKey(current), derivePublicKey(next)}})
+		return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: account, Keys: [][32]byte{derivePublicKey(current), derivePublicKey(next)}})
 	}
 	f.requireOutcomes(signReplacement(0, 0, 7), ledger.OutcomeConfirmed)
 	f.reloadSnapshot()
-	f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(8)}}), ledger.OutcomeRetiredKey, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(8)}}), ledger.OutcomeRetiredKey, ledger.OutcomeConfirmed)
 	f.requireOutcomes(signReplacement(1, 1, 0), ledger.OutcomeRetiredKey)
 	f.reloadSnapshot()
 }
 
 func (f *fixture) signRoleChanges(changes ...ledger.RoleChange) ledger.Transaction {
-	return f.signContents(ledger.Contents{Kind: ledger.KindChangeRoles, ExpirySlot: distantSlot, RoleChanges: changes})
+	return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindChangeRoles, ExpirySlot: distantSlot, RoleChanges: changes})
 }
 
 func (f *fixture) signFreeze(kind ledger.Kind, account uint32, key ed25519.PrivateKey) ledger.Transaction {
-	return f.signContents(ledger.Contents{Kind: kind, Account: account}, key)
+	return f.signUnsigned(ledger.UnsignedTransaction{Kind: kind, Account: account}, key)
 }
 
 func TestRegistrarCannotOverrideAnApproverOrFreezeTheOffice(t *testing.T) {
@@ -206,8 +206,8 @@ func TestRolesSetByStakeAreAdoptedOnce(t *testing.T) {
 		t.Fatalf("roles are %v; the replaced approvers kept a key", actual)
 	}
 	f.reloadSnapshot()
-	change := ledger.Contents{Kind: ledger.KindChangeRoles, ExpirySlot: distantSlot, RoleChanges: []ledger.RoleChange{{Role: ledger.RoleRegistrar, Key: derivePublicKey(6)}}}
-	f.requireOutcomes(f.signContents(change, deriveKey(8), deriveKey(9)), ledger.OutcomeConfirmed)
+	change := ledger.UnsignedTransaction{Kind: ledger.KindChangeRoles, ExpirySlot: distantSlot, RoleChanges: []ledger.RoleChange{{Role: ledger.RoleRegistrar, Key: derivePublicKey(6)}}}
+	f.requireOutcomes(f.signUnsigned(change, deriveKey(8), deriveKey(9)), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signFreeze(ledger.KindFreeze, 0, deriveKey(6)), ledger.OutcomeConfirmed)
 }
 
@@ -219,7 +219,7 @@ func TestProposalsExpireWhateverTwoProposersClaim(t *testing.T) {
 			expected = ledger.OutcomeExpired
 		}
 		f.setParent(slot, chain.Protocol{})
-		f.requireOutcomes(f.signContents(ledger.Contents{Kind: ledger.KindIssue, ExpirySlot: 100, Outputs: buildRows(0, 1)}), expected)
+		f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, ExpirySlot: 100, Outputs: buildRows(0, 1)}), expected)
 		f.reloadSnapshot()
 	}
 	f.requireBalances(10)
@@ -228,8 +228,8 @@ func TestProposalsExpireWhateverTwoProposersClaim(t *testing.T) {
 func TestFormat1OfficeStateIsConverted(t *testing.T) {
 	f := newFormatFixture(t, chain.Format1, 3, 100)
 	f.commitBlock(
-		f.signFreeze(ledger.KindFreeze, 2, registrarKey), f.signContents(ledger.Contents{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}),
-		f.signContents(ledger.Contents{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: buildRows(1, 5, 2, 6)}), f.signPayment(0, buildRows(1, 5)...))
+		f.signFreeze(ledger.KindFreeze, 2, registrarKey), f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}),
+		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: buildRows(1, 5, 2, 6)}), f.signPayment(0, buildRows(1, 5)...))
 	f.requireBalances(95, 105)
 	replayed := f.state
 	f.reloadSnapshot()
@@ -246,10 +246,10 @@ func TestFormat1OfficeStateIsConverted(t *testing.T) {
 	_, transactions := f.signRevision(system.ComputeApprovalDigest([]uint32{0}, buildRows(1, 5, 2, 6)), []uint32{0}, buildRows(1, 4))
 	f.requireOutcomes(transactions[0], ledger.OutcomeConfirmed)
 
-	issue := ledger.Contents{Kind: ledger.KindIssue, Outputs: buildRows(0, 1)}
-	f.requireOutcomes(f.signContents(issue), ledger.OutcomeConfirmed)
+	issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: buildRows(0, 1)}
+	f.requireOutcomes(f.signUnsigned(issue), ledger.OutcomeConfirmed)
 	f.setParent(distantSlot, chain.Protocol{})
 	f.commitBlock()
 	f.commitBlock()
-	f.requireOutcomes(f.signContents(issue), ledger.OutcomeExpired)
+	f.requireOutcomes(f.signUnsigned(issue), ledger.OutcomeExpired)
 }

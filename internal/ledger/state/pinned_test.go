@@ -30,9 +30,9 @@ func TestLargeBlocksKeepTheirRootsAndResults(t *testing.T) {
 		var digest chain.Hash
 		for block, paymentCount := range []int{5000, 0, 40, 5000, 2500, 1} {
 			transactions := []ledger.Transaction{
-				f.signContents(ledger.Contents{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(accountCount + block)}}),
-				f.signContents(ledger.Contents{Kind: ledger.KindFreeze, Account: drawRecipient()}),
-				f.signContents(ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 9}}}),
+				f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(accountCount + block)}}),
+				f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: drawRecipient()}),
+				f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 9}}}),
 			}[:min(paymentCount, 3)]
 			for index := range paymentCount {
 				outputs := make([]ledger.Output, 1+index%100/99*30)

@@ -19,7 +19,7 @@ func drawTransaction(t *rapid.T, f *fixture) ledger.Transaction {
 	kinds := slices.Repeat([]ledger.Kind{ledger.KindPayment, ledger.KindPayment, ledger.KindPayout}, 5)
 	kinds = append(kinds, ledger.KindCancel, ledger.KindEnrol, ledger.KindIssue, ledger.KindRedeem, ledger.KindFreeze, ledger.KindUnfreeze, ledger.KindReplaceKey,
 		ledger.KindApprovePayout, ledger.KindApprovePayout, ledger.KindClosePayout)
-	contents := ledger.Contents{Kind: rapid.SampledFrom(kinds).Draw(t, "kind"), Account: drawAccount(), Payers: []uint32{drawAccount(), 0, 1}}
+	contents := ledger.UnsignedTransaction{Kind: rapid.SampledFrom(kinds).Draw(t, "kind"), Account: drawAccount(), Payers: []uint32{drawAccount(), 0, 1}}
 	contents.Payout[0] = rapid.ByteMax(1).Draw(t, "payout")
 	for range rapid.IntRange(1, 5).Draw(t, "rowCount") {
 		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: drawAccount(), Amount: rapid.SampledFrom([]uint64{1, 1, 7, 60, ledger.MaxAmount}).Draw(t, "amount")})
@@ -28,10 +28,10 @@ func drawTransaction(t *rapid.T, f *fixture) ledger.Transaction {
 	contents.Keys = [][32]byte{account.Key, derivePublicKey(rapid.IntRange(0, 2*propertyAccountLimit).Draw(t, "key"))}
 	contents.Sequence = max(account.Sequences.End, 2) - 2 + rapid.Uint64Range(0, 4).Draw(t, "sequenceOffset")
 	if contents.Kind.GetClass() == ledger.ClassOffice {
-		return f.signContents(contents)
+		return f.signUnsigned(contents)
 	}
 	contents.Packed = rapid.Bool().Draw(t, "packed")
-	return f.signContents(contents, deriveKey(findKeyIndex(account.Key)))
+	return f.signUnsigned(contents, deriveKey(findKeyIndex(account.Key)))
 }
 
 func findKeyIndex(key [32]byte) int {

@@ -52,7 +52,7 @@ func (e *Editor) ConvertFormat1(accounts []ledger.Account, log []Record) {
 
 // IsExpired reports whether contents is a proposal past its expiry. A slot is only a
 // proposer's claim, so the time is the median of the last five, which two faulty proposers cannot move out of the honest range.
-func (e *Editor) IsExpired(contents *ledger.Contents) bool {
+func (e *Editor) IsExpired(contents *ledger.UnsignedTransaction) bool {
 	expirySlot, slots := contents.ExpirySlot, e.next.recentSlots
 	if expirySlot == 0 && contents.Kind.CountSigners() == ledger.ApproverQuorum {
 		expirySlot = e.next.defaultExpirySlot

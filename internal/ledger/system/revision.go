@@ -48,7 +48,7 @@ func (p *Payout) acceptsRevision(revision *ledger.Revision) bool {
 }
 
 // takeDraft removes the draft of the revision in contents from p and returns it, editable. It may be new.
-func (p *Payout) takeDraft(contents *ledger.Contents) draft {
+func (p *Payout) takeDraft(contents *ledger.UnsignedTransaction) draft {
 	taken := draft{id: chain.ComputeHash("payout draft", slices.Concat(contents.Salt[:], contents.Revision.Digest[:]))}
 	if index := slices.IndexFunc(p.drafts, func(other draft) bool { return other.id == taken.id }); index >= 0 {
 		taken = p.drafts[index]
@@ -62,7 +62,7 @@ func (p *Payout) takeDraft(contents *ledger.Contents) draft {
 
 // replaceApproval adopts the payers of contents and rows, which it overwrites. A paid row stays as it is. So does a
 // reversed one unless its amount changes, or any later correction of the same file would pay it again.
-func (p *Payout) replaceApproval(rows *Payout, contents *ledger.Contents) {
+func (p *Payout) replaceApproval(rows *Payout, contents *ledger.UnsignedTransaction) {
 	for recipient, row := range p.ListRows() {
 		amount := rows.GetRow(recipient).Amount
 		if !row.Paid || row.Reversed && amount != 0 && amount != row.Amount {

@@ -71,7 +71,7 @@ func appendRowOutcomes(outcomes []ledger.Outcome, payout *Payout, outputs []ledg
 }
 
 // ApprovePayout executes KindApprovePayout and returns one outcome per row.
-func (e *Editor) ApprovePayout(contents *ledger.Contents, accountCount uint32) []ledger.Outcome {
+func (e *Editor) ApprovePayout(contents *ledger.UnsignedTransaction, accountCount uint32) []ledger.Outcome {
 	payout := e.editPayout(contents.Payout)
 	e.next.payoutsByPayer = nil
 	switch {
@@ -87,7 +87,7 @@ func (e *Editor) ApprovePayout(contents *ledger.Contents, accountCount uint32) [
 
 // RevisePayout executes one transaction of a revision and returns one outcome per row. The last one replaces the
 // payers and the unpaid rows.
-func (e *Editor) RevisePayout(contents *ledger.Contents, accountCount uint32) []ledger.Outcome {
+func (e *Editor) RevisePayout(contents *ledger.UnsignedTransaction, accountCount uint32) []ledger.Outcome {
 	if payout := e.next.Payouts[contents.Payout]; payout != nil && payout.Closed {
 		return contents.RepeatOutcome(ledger.OutcomePayoutClosed)
 	}

@@ -87,7 +87,7 @@ func TestForgedStatementIsRefusedAndTheNextValidatorUsed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		issue := ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
+		issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
 		transaction, signError := issue.Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
 		execution, replayError := forged.Replay(1, transaction)
 		if err := errors.Join(signError, replayError); err != nil {

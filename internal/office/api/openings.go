@@ -117,7 +117,7 @@ func (r *format1Replacements) addBlock(source ledgerstate.BlockSource, height ui
 	if err != nil {
 		return err
 	}
-	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.Contents, rejection ledger.OutcomeSummary) {
+	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction, rejection ledger.OutcomeSummary) {
 		if contents.Kind == ledger.KindReplaceKey && len(rejection) == 0 {
 			r.transactions[contents.Keys[0]] = append(ledger.Transaction(nil), transaction...)
 		}

@@ -23,7 +23,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 // executeApproved signs contents with both approvers, waits for its block and returns its ID.
-func executeApproved(t *testing.T, network *apitest.Network, contents ledger.Contents) chain.Hash {
+func executeApproved(t *testing.T, network *apitest.Network, contents ledger.UnsignedTransaction) chain.Hash {
 	transaction, err := contents.Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
 	requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
 	network.AdvanceBlocks(1)
@@ -40,8 +40,8 @@ func copyState(t *testing.T, network *apitest.Network) *ledgerstate.State {
 func TestEveryForgedResultIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 3)
-		executeApproved(t, network, ledger.Contents{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}})
-		rejected := executeApproved(t, network, ledger.Contents{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}})
+		executeApproved(t, network, ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}})
+		rejected := executeApproved(t, network, ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}})
 		network.SetHalted(true)
 		getPayout := func(client *api.Client) error { _, err := client.GetPayout(t.Context(), ledger.PayoutID{}); return err }
 		getAccount := func(client *api.Client) error { _, err := client.GetAccount(t.Context(), 1); return err }
@@ -101,7 +101,7 @@ func TestAccessFollowsTheLedgersRoles(t *testing.T) {
 		connected := network.Connect("auditor")
 		member, signer := apitest.NewMember(3)
 		network.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
-		executeApproved(t, network, ledger.Contents{Kind: ledger.KindChangeRoles, ExpirySlot: 100, RoleChanges: []ledger.RoleChange{
+		executeApproved(t, network, ledger.UnsignedTransaction{Kind: ledger.KindChangeRoles, ExpirySlot: 100, RoleChanges: []ledger.RoleChange{
 			{Role: ledger.RoleAuditor, Key: apitest.DerivePublicKey("auditor"), Revoke: true}, {Role: ledger.RoleAuditor, Key: apitest.DerivePublicKey("successor")},
 		}})
 		_, err := connected.GetHeader(t.Context(), 0)

@@ -174,18 +174,18 @@ type transaction struct {
 }
 
 // selectTransactions returns the block's transactions that accept reports true for, last first.
-func (b *block) selectTransactions(accept func(*ledger.Contents) bool) (selected []transaction, err error) {
+func (b *block) selectTransactions(accept func(*ledger.UnsignedTransaction) bool) (selected []transaction, err error) {
 	sections, err := ledger.SplitResults(b.Record.Results)
 	if err != nil {
 		return nil, err
 	}
 	var rowError error
-	err = sections.VisitOutcomes(b.Record.Body, func(signed ledger.Transaction, contents *ledger.Contents, summary ledger.OutcomeSummary) {
+	err = sections.VisitOutcomes(b.Record.Body, func(signed ledger.Transaction, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary) {
 		if !accept(contents) {
 			return
 		}
 		outcomes, err := summary.Expand(contents.CountRows())
-		executed := ledger.ExecutedTransaction{Contents: *contents, ID: signed.ComputeID(), Outcomes: outcomes, Signers: signed.ListSigners()}
+		executed := ledger.ExecutedTransaction{UnsignedTransaction: *contents, ID: signed.ComputeID(), Outcomes: outcomes, Signers: signed.ListSigners()}
 		executed.Outputs, rowError = slices.Clone(contents.Outputs), errors.Join(rowError, err)
 		selected = append(selected, transaction{executed, b.Record.Height, b.time})
 	})
@@ -201,7 +201,7 @@ type search struct {
 	// acceptRecord, if set, selects blocks by their office transactions. It is not asked about those of format 1,
 	// whose records have no details.
 	acceptRecord func(*system.Record) bool
-	accept       func(*ledger.Contents) bool
+	accept       func(*ledger.UnsignedTransaction) bool
 }
 
 func (a *Archive) listStartHeights(s search) (heights []uint64) {

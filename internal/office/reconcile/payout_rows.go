@@ -30,7 +30,7 @@ type payoutReplay struct {
 }
 
 func (r *payoutReplay) applyApproval(executed *transaction) {
-	contents := executed.Contents
+	contents := executed.UnsignedTransaction
 	contents.Outputs = make([]ledger.Output, 0, len(executed.Outputs))
 	for index, output := range executed.Outputs {
 		if outcome := executed.Outcomes[index]; outcome == ledger.OutcomeUnknownAccount {
@@ -86,7 +86,7 @@ func (a *Archive) replayPayout(id ledger.PayoutID, history *payoutHistory, lastH
 			chains[ledger.GetSentKey(payer)] = true
 		}
 	}
-	payments, err := a.findTransactions(search{firstHeight: history.approvals[0].height, chains: chains, accept: func(contents *ledger.Contents) bool {
+	payments, err := a.findTransactions(search{firstHeight: history.approvals[0].height, chains: chains, accept: func(contents *ledger.UnsignedTransaction) bool {
 		return (contents.Kind == ledger.KindPayment || contents.Kind == ledger.KindPayout && contents.Payout == id) && chains[ledger.GetSentKey(contents.Account)]
 	}})
 	// Within a block, office transactions come first.

@@ -81,7 +81,7 @@ func (h *payoutHistory) findApprovers(height uint64) (approvers string) {
 func (a *Archive) readPayoutHistories(acceptID func(ledger.PayoutID) bool) (map[ledger.PayoutID]*payoutHistory, error) {
 	transactions, err := a.findTransactions(search{
 		acceptRecord: func(record *system.Record) bool { return concernsPayout(record.Kind) && acceptID(record.Payout) },
-		accept: func(contents *ledger.Contents) bool {
+		accept: func(contents *ledger.UnsignedTransaction) bool {
 			return concernsPayout(contents.Kind) && acceptID(contents.Payout)
 		},
 	})

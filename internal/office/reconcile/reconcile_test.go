@@ -27,7 +27,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 // executeBlock signs contents with the named keys and waits for its block.
-func executeBlock(t *testing.T, network *apitest.Network, contents ledger.Contents, signers ...any) {
+func executeBlock(t *testing.T, network *apitest.Network, contents ledger.UnsignedTransaction, signers ...any) {
 	var keys []ed25519.PrivateKey
 	for _, signer := range signers {
 		keys = append(keys, apitest.DeriveKey(signer))
@@ -54,13 +54,13 @@ func buildChain(t *testing.T) (network *apitest.Network, path string, data []byt
 	network.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
 	id := payout.DeriveID("week")
 	rows := []ledger.Output{{Recipient: 1, Amount: 100}, {Recipient: 2, Amount: 200}, {Recipient: 3, Amount: 300}, {Recipient: 4, Amount: 400}}
-	executeBlock(t, network, ledger.Contents{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Amount: 5000}}}, "approver-1", "approver-2")
-	executeBlock(t, network, ledger.Contents{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}, "approver-1", "approver-2")
-	executeBlock(t, network, ledger.Contents{Kind: ledger.KindFreeze, Account: 2}, "registrar")
+	executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Amount: 5000}}}, "approver-1", "approver-2")
+	executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}, "approver-1", "approver-2")
+	executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 2}, "registrar")
 	for sequence := range uint64(2) {
-		executeBlock(t, network, ledger.Contents{Kind: ledger.KindPayout, Sequence: sequence, Payout: id, Outputs: rows[:3]}, 0)
+		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayout, Sequence: sequence, Payout: id, Outputs: rows[:3]}, 0)
 	}
-	executeBlock(t, network, ledger.Contents{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 1, Amount: 70}}}, "approver-1", "approver-2")
+	executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 1, Amount: 70}}}, "approver-1", "approver-2")
 	path = filepath.Join(t.TempDir(), "chain")
 	return network, path, exportChain(t, network, path)
 }

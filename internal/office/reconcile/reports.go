@@ -52,7 +52,7 @@ type transfer struct {
 func movesMoney(kind ledger.Kind) bool { return kind.CreditsOutputs() || kind == ledger.KindRedeem }
 
 // listTransfers yields each row of contents with its index, if its kind moves money.
-func listTransfers(contents *ledger.Contents) iter.Seq2[int, transfer] {
+func listTransfers(contents *ledger.UnsignedTransaction) iter.Seq2[int, transfer] {
 	return func(yield func(int, transfer) bool) {
 		for index := 0; movesMoney(contents.Kind) && index < len(contents.Outputs); index++ {
 			row := transfer{contents.Account, contents.Outputs[index].Recipient, contents.Outputs[index].Amount}
@@ -76,7 +76,7 @@ func (a *Archive) ComputeSupply(period Period) (Supply, error) {
 	changesSupply := func(kind ledger.Kind) bool { return kind == ledger.KindIssue || kind == ledger.KindRedeem }
 	transactions, err := a.findTransactions(search{
 		acceptRecord: func(record *system.Record) bool { return changesSupply(record.Kind) },
-		accept:       func(contents *ledger.Contents) bool { return changesSupply(contents.Kind) },
+		accept:       func(contents *ledger.UnsignedTransaction) bool { return changesSupply(contents.Kind) },
 	})
 	if err != nil {
 		return Supply{}, err
@@ -84,7 +84,7 @@ func (a *Archive) ComputeSupply(period Period) (Supply, error) {
 	whole := a.Last.GetSupply()
 	supply := Supply{FirstHeight: period.FirstHeight, LastHeight: period.LastHeight, Opening: whole.Opening, Closing: whole.Closing}
 	for _, executed := range transactions {
-		for index, row := range listTransfers(&executed.Contents) {
+		for index, row := range listTransfers(&executed.UnsignedTransaction) {
 			change, total := row.amount, &supply.Issued
 			if executed.Kind == ledger.KindRedeem {
 				change, total = -row.amount, &supply.Redeemed
@@ -125,7 +125,7 @@ func (a *Archive) computeBalances(height uint64) ([]uint64, error) {
 		if err != nil {
 			return nil, err
 		}
-		transactions, err := current.selectTransactions(func(contents *ledger.Contents) bool {
+		transactions, err := current.selectTransactions(func(contents *ledger.UnsignedTransaction) bool {
 			return movesMoney(contents.Kind) || contents.Kind == ledger.KindEnrol
 		})
 		if err != nil {
@@ -144,7 +144,7 @@ func undoTransaction(balances []uint64, executed *transaction) []uint64 {
 			balances = balances[:len(balances)-1]
 		}
 	}
-	for index, row := range listTransfers(&executed.Contents) {
+	for index, row := range listTransfers(&executed.UnsignedTransaction) {
 		if executed.Outcomes[index] != ledger.OutcomeConfirmed {
 			continue
 		}
@@ -181,7 +181,7 @@ func (a *Archive) findAccountTransactions(account uint32, firstHeight uint64) ([
 		acceptRecord: func(record *system.Record) bool {
 			return movesMoney(record.Kind) || concernsAccount(record.Kind) && record.Account == account
 		},
-		accept: func(contents *ledger.Contents) bool {
+		accept: func(contents *ledger.UnsignedTransaction) bool {
 			for _, row := range listTransfers(contents) {
 				if row.from == account || row.to == account {
 					return true
@@ -206,7 +206,7 @@ func listAccountRows(transactions []transaction, account uint32) (rows []account
 		if concernsAccount(executed.Kind) {
 			rows = append(rows, accountRow{executed, transfer{noAccount, noAccount, 0}, executed.Outcomes[0], 0})
 		}
-		for rowIndex, moved := range listTransfers(&executed.Contents) {
+		for rowIndex, moved := range listTransfers(&executed.UnsignedTransaction) {
 			row := accountRow{transaction: executed, transfer: moved, outcome: executed.Outcomes[rowIndex]}
 			isConfirmed := row.outcome == ledger.OutcomeConfirmed
 			if isConfirmed && moved.from == account {

@@ -103,18 +103,18 @@ func TestReportsFollowCorrectionsReversalsAndPaymentsOutsideThePayout(t *testing
 	synctest.Test(t, func(t *testing.T) {
 		network, path, _ := buildChain(t)
 		id := payout.DeriveID("week")
-		approve := func(contents ledger.Contents) {
+		approve := func(contents ledger.UnsignedTransaction) {
 			contents.Payout, contents.ExpirySlot = id, 1000
 			executeBlock(t, network, contents, "approver-1", "approver-2")
 		}
-		approve(ledger.Contents{Kind: ledger.KindReversePayout, Account: 1, Outputs: []ledger.Output{{Recipient: 0, Amount: 100}}})
+		approve(ledger.UnsignedTransaction{Kind: ledger.KindReversePayout, Account: 1, Outputs: []ledger.Output{{Recipient: 0, Amount: 100}}})
 		record, rows := network.State.GetSystem().Payouts[id], []ledger.Output{{Recipient: 1, Amount: 10}}
-		approve(ledger.Contents{Kind: ledger.KindRevisePayout, Payers: []uint32{5}, Outputs: rows, Revision: &ledger.Revision{
+		approve(ledger.UnsignedTransaction{Kind: ledger.KindRevisePayout, Payers: []uint32{5}, Outputs: rows, Revision: &ledger.Revision{
 			Name: "Week", Base: system.ComputeApprovalDigest(record.Payers, record.ListApproved()), Digest: chain.Hash{1}, TransactionCount: 1,
 		}})
-		executeBlock(t, network, ledger.Contents{Kind: ledger.KindPayout, Account: 5, Payout: id, Outputs: rows}, 5)
-		approve(ledger.Contents{Kind: ledger.KindClosePayout})
-		executeBlock(t, network, ledger.Contents{Kind: ledger.KindPayment, Account: 5, Sequence: 1, Outputs: rows}, 5)
+		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: 5, Payout: id, Outputs: rows}, 5)
+		approve(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout})
+		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: 1, Outputs: rows}, 5)
 		exportChain(t, network, path)
 		text, _ := writeReports(t, network.Genesis, path, Bounds{}, &payout.List{Rows: []payout.Row{{Number: 2, Output: rows[0]}}})
 		requireOnce(t, text,
