@@ -58,7 +58,7 @@ func BenchmarkVerify(b *testing.B) {
 		for _, size := range []int{1, 8, 32, 40, 128, 300, 1024, 4096, 30000} {
 			run("distinct", distinct[:size], false)
 		}
-		for _, size := range []int{512, 2048, 4096} {
+		for _, size := range []int{64, 128, 512, 2048, 4096} {
 			items := distinct[:size]
 			response := aggregateResponses(implementation, items)
 			runPerItem(b, fmt.Sprintf("aggregate/%d", size), size, func() { aggregateResponses(implementation, items) })

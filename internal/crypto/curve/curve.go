@@ -1,13 +1,14 @@
 // Package curve provides batched X25519, and Ed25519 verification and half-aggregation.
 //
 // Every batch function has two implementations with identical results: the
-// eight-lane AVX-512 IFMA kernels of the ifma_ files, selected at run time
-// where the CPU has them, and portable libraries. The purego build tag, or
-// GODEBUG=cpu.avx512bw=off at run time, selects the libraries.
+// vector kernels of the kernel_ files, for AVX-512 IFMA or AVX2 as the CPU
+// allows, and portable libraries. GODEBUG=cpu.avx512bw=off selects AVX2. Adding
+// cpu.avx2=off, or the purego build tag, selects the libraries.
 //
 // All functions are safe for concurrent use and run on the calling goroutine.
 // Slices of different lengths are a programming error and cause a panic.
-// docs/curve-kernels.md has the costs, and journal/ifma-kernels.md the design.
+// docs/curve-kernels.md has the costs, and journal/ifma-kernels.md and
+// journal/avx2-kernels.md the design.
 package curve
 
 import (

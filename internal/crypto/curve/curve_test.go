@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -19,11 +20,12 @@ type testRunner[T any] interface {
 	Run(name string, run func(T)) bool
 }
 
-// runOnBackends runs a test on the libraries and, where available, the kernels.
+// testBackends holds the libraries and, where available, the kernels.
+var testBackends = map[string]backend{"library": libraryBackend{}}
+
 func runOnBackends[T testRunner[T]](t T, run func(T, backend)) {
-	t.Run("library", func(t T) { run(t, libraryBackend{}) })
-	if activeBackend != (libraryBackend{}) {
-		t.Run("kernels", func(t T) { run(t, activeBackend) })
+	for _, name := range slices.Sorted(maps.Keys(testBackends)) {
+		t.Run(name, func(t T) { run(t, testBackends[name]) })
 	}
 }
 

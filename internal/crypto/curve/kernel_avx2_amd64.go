@@ -2,10 +2,12 @@
 
 package curve
 
-// The AVX2 kernels take as long for one item as for eight, so the libraries are faster below these sizes.
+// The libraries are faster below these sizes. See journal/avx2-kernels.md.
 const (
-	minAVX2BatchSize     = 3
-	minAVX2AggregateSize = 32
+	// minAVX2LaneCount applies where one item takes as long as eight.
+	minAVX2LaneCount = 5
+	// minAVX2SignatureCount covers the fixed cost of the buckets.
+	minAVX2SignatureCount = 64
 )
 
 // avx2Backend is kernelBackend without IFMA, and gives small batches to the libraries.
@@ -19,21 +21,21 @@ func selectBySize(size, minKernelSize int) backend {
 }
 
 func (avx2Backend) multiply(out, scalars, points [][32]byte) {
-	selectBySize(len(out), minAVX2BatchSize).multiply(out, scalars, points)
+	selectBySize(len(out), minAVX2LaneCount).multiply(out, scalars, points)
 }
 
 func (avx2Backend) multiplyBase(out, scalars [][32]byte) {
-	selectBySize(len(out), minAVX2BatchSize).multiplyBase(out, scalars)
+	selectBySize(len(out), minAVX2LaneCount).multiplyBase(out, scalars)
 }
 
 func (avx2Backend) expandKeys(out []VerifyKey, keys [][32]byte) {
-	selectBySize(len(out), minAVX2BatchSize).expandKeys(out, keys)
+	selectBySize(len(out), minAVX2LaneCount).expandKeys(out, keys)
 }
 
 func (avx2Backend) verify(items []SignedMessage, valid []bool) {
-	selectBySize(len(items), minAVX2BatchSize).verify(items, valid)
+	selectBySize(len(items), minAVX2SignatureCount).verify(items, valid)
 }
 
 func (avx2Backend) checkWeightedSum(items []SignedMessage, weights []scalar, keys *keyTermSet) bool {
-	return selectBySize(len(items), minAVX2AggregateSize).checkWeightedSum(items, weights, keys)
+	return selectBySize(len(items), minAVX2SignatureCount).checkWeightedSum(items, weights, keys)
 }

@@ -14,6 +14,15 @@ import (
 	"testing"
 )
 
+func init() {
+	if activeBackend != (libraryBackend{}) {
+		testBackends["kernels"] = kernelBackend{}
+	}
+	if activeBackend == (avx2Backend{}) {
+		testBackends["selectedBySize"] = activeBackend
+	}
+}
+
 func requireKernels(t testing.TB) {
 	t.Helper()
 	if activeBackend == (libraryBackend{}) {

@@ -8,7 +8,7 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// vectorBytes is the size of eight lanes in memory, and of a spill slot.
+// vectorBytes is the size of eight lanes in memory.
 const vectorBytes = 64
 
 // memoryOperandRank is added to the distance to the next use of a value that can be a memory operand.
@@ -38,7 +38,7 @@ func emitNodes(ordered []*node, spillArea operand.Mem, isAVX2 bool) (spillBytes 
 	for _, n := range ordered {
 		a.emitNode(n)
 	}
-	return len(a.slots) * vectorBytes
+	return len(a.slots) * int(a.getVector(0).Size())
 }
 
 func getRegister(index int, size reg.Spec) reg.Physical {
@@ -86,7 +86,7 @@ func (a *allocator) acquireRegister(pinned []*node) int {
 		if slot < 0 {
 			slot, a.slots = len(a.slots), append(a.slots, nil)
 		}
-		a.slots[slot], n.home = n, new(a.spillArea.Offset(slot*vectorBytes))
+		a.slots[slot], n.home = n, new(a.spillArea.Offset(slot*int(a.getVector(0).Size())))
 		a.emitMove(a.getVector(victim), *n.home)
 	}
 	a.registers[victim] = nil

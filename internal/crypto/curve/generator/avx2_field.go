@@ -3,8 +3,8 @@ package main
 import "slices"
 
 // AVX2 multiplies 32 by 32 bits, so each word is split into limbs of 26 and 25 bits.
-// Products are carried at once. Sums and differences are carried only if the
-// multiplication or the store that follows could otherwise overflow.
+// Products stay uncarried until they are multiplied or stored. Sums and differences
+// of carried elements are carried only if an operation could otherwise overflow.
 const (
 	narrowLimbCount = 2 * limbCount
 	lowLimbBits     = 26
@@ -14,7 +14,15 @@ const (
 )
 
 func (avx2) getWordBound(uint64) uint64 { return avx2WordBound }
-func (avx2) carry(a element) element    { return a }
+
+func (g avx2) finishProduct(a element) element { return g.carry(a) }
+
+func (g avx2) carry(a element) element {
+	if a[0].bound > avx2MultiplierBound {
+		return g.propagateCarries(a)
+	}
+	return a
+}
 
 func (g avx2) unpack(words []*node, _ uint64) (e element) {
 	for _, word := range newElement(words, avx2WordBound) {
@@ -72,102 +80,114 @@ func (g avx2) propagateCarries(a element) element {
 	return e
 }
 
-// canScale reports whether 19 times each even limb, and 38 times each odd limb, fits the multiplier.
+// canScale reports whether 19 times each limb fits the multiplier.
 func canScale(e element) bool {
-	for i, l := range e {
-		if l.bound*19<<(i%2) > avx2MultiplierBound {
-			return false
-		}
+	return !slices.ContainsFunc(e, func(l limb) bool { return 19*l.bound > avx2MultiplierBound })
+}
+
+func (g avx2) scale(l limb, factor uint64) limb {
+	switch {
+	case factor == 1:
+		return l
+	case l.value.isConstant:
+		return g.getConstantLimb(l.bound * factor)
+	case factor == 2:
+		return g.addLimbs(l, l)
+	default:
+		return g.multiplyLimbs(l, g.getConstantLimb(factor))
 	}
-	return true
 }
 
-// narrowProduct accumulates the ten columns of a product.
-type narrowProduct struct {
-	avx2
-	columns   element
-	multiples map[limbMultiple]limb
-}
-
-type limbMultiple struct {
-	limb
-	factor uint64
-}
-
-func (g avx2) beginProduct() *narrowProduct {
-	return &narrowProduct{g, make(element, narrowLimbCount), map[limbMultiple]limb{}}
-}
-
-// scale computes each multiple of a limb once.
-func (p *narrowProduct) scale(l limb, factor uint64) limb {
-	key := limbMultiple{l, factor}
-	if _, exists := p.multiples[key]; !exists {
-		switch {
-		case factor == 1:
-			p.multiples[key] = l
-		case l.value.isConstant:
-			p.multiples[key] = p.getConstantLimb(l.bound * factor)
-		case factor == 2:
-			p.multiples[key] = p.addLimbs(l, l)
-		default:
-			p.multiples[key] = p.multiplyLimbs(l, p.getConstantLimb(factor))
-		}
-	}
-	return p.multiples[key]
-}
-
-// addTerm adds count times limb i of a times limb j of b. Two odd limbs have twice
-// their column's weight, and columns from 10 on wrap around by 2^255 = 19.
-func (p *narrowProduct) addTerm(a, b element, i, j int, count uint64, isSquare bool) {
-	aFactor, bFactor := count<<(i&j&1), uint64(1)
-	if i+j >= narrowLimbCount {
-		bFactor = 19
-	}
-	// A square then needs only one of 19 and 38 times each limb.
-	if aFactor == 4 || isSquare && bFactor == 19 && j%2 == 1 {
-		aFactor, bFactor = aFactor/2, bFactor*2
-	}
-	multiplier := p.scale(b[j], bFactor)
-	multiplier.value.prefersMemory = true
-	column := &p.columns[(i+j)%narrowLimbCount]
-	*column = p.addLimbs(*column, p.multiplyLimbs(p.scale(a[i], aFactor), multiplier))
+// accumulate adds a*b to column. It keeps column and a in registers, and prefers to read b from memory.
+func (g avx2) accumulate(column *limb, a, b limb) {
+	b.value.prefersMemory = true
+	*column = g.addLimbs(*column, g.multiplyLimbs(a, b))
 	anchor(column.value)
 }
 
-// multiply keeps the columns and one limb of a in registers, and reads b from memory.
-func (g avx2) multiply(a, b element) element {
-	if !canScale(b) {
-		a, b = b, a
+// splitByParity returns the even limbs of e, the odd limbs, and their sums.
+func (g avx2) splitByParity(e element) (parts [3]element) {
+	for i := 0; i < len(e); i += 2 {
+		parts[0], parts[1] = append(parts[0], e[i]), append(parts[1], e[i+1])
+		parts[2] = append(parts[2], g.addLimbs(e[i], e[i+1]))
 	}
-	if !canScale(b) {
-		b = g.propagateCarries(b)
-	}
-	p := g.beginProduct()
+	return parts
+}
+
+// convolve multiplies two polynomials of five coefficients modulo x^5 - 19.
+func (g avx2) convolve(a, b element) element {
+	columns := make(element, limbCount)
 	for i := range a {
 		for j := range b {
-			p.addTerm(a, b, i, j, 1, false)
+			factor := uint64(1)
+			if i+j >= limbCount {
+				factor = 19
+			}
+			g.accumulate(&columns[(i+j)%limbCount], a[i], g.scale(b[j], factor))
 		}
 	}
-	return g.propagateCarries(p.columns)
+	return columns
+}
+
+// multiply uses one level of Karatsuba's method. With x = 2^51, an element is
+// even(x) + 2^26 odd(x), and the square of 2^26 is 2x.
+func (g avx2) multiply(a, b element) element {
+	// Scaling the operand that an earlier product has scaled costs nothing.
+	if !canScale(g.splitByParity(b)[2]) || a[0].value.prefersMemory {
+		a, b = b, a
+	}
+	if !canScale(g.splitByParity(b)[2]) {
+		b = g.propagateCarries(b)
+	}
+	aParts, bParts := g.splitByParity(a), g.splitByParity(b)
+	mixed := g.convolve(aParts[2], bParts[2])
+	// Each term of a column of part is also a term of mixed, so values and bounds both subtract exactly.
+	subtractFromMixed := func(part element) element {
+		for i, l := range part {
+			mixed[i] = limb{anchor(g.subtract(mixed[i].value, l.value)), mixed[i].bound - l.bound}
+		}
+		return part
+	}
+	even := subtractFromMixed(g.convolve(aParts[0], bParts[0]))
+	odd := subtractFromMixed(g.convolve(aParts[1], bParts[1]))
+	product := element{g.addTimes19(even[0], g.scale(odd[limbCount-1], 2)), mixed[0]}
+	for i := 1; i < limbCount; i++ {
+		product = append(product, g.addLimbs(even[i], g.scale(odd[i-1], 2)), mixed[i])
+	}
+	for _, l := range product {
+		anchor(l.value)
+	}
+	return product
 }
 
 func (g avx2) square(a element) element {
 	if !canScale(a) {
 		a = g.propagateCarries(a)
 	}
-	p := g.beginProduct()
+	columns := make(element, len(a))
 	for i := range a {
-		p.addTerm(a, a, i, i, 1, true)
-		for j := i + 1; j < len(a); j++ {
-			p.addTerm(a, a, i, j, 2, true)
+		for j := i; j < len(a); j++ {
+			// Two odd limbs have twice their column's weight, and columns from 10 on wrap around by 2^255 = 19.
+			aFactor, bFactor := uint64(1)<<(i&j&1), uint64(1)
+			if i != j {
+				aFactor *= 2
+			}
+			if i+j >= len(a) {
+				bFactor = 19
+			}
+			// Only one of 19 and 38 times each limb is then needed.
+			if aFactor == 4 || bFactor == 19 && j%2 == 1 {
+				aFactor, bFactor = aFactor/2, bFactor*2
+			}
+			g.accumulate(&columns[(i+j)%len(a)], g.scale(a[i], aFactor), g.scale(a[j], bFactor))
 		}
 	}
-	return g.propagateCarries(p.columns)
+	return columns
 }
 
 func (g avx2) multiplySmall(a element, factor uint64) (e element) {
 	for _, l := range a {
-		e = append(e, g.multiplyLimbs(l, g.getConstantLimb(factor)))
+		e = append(e, g.scale(l, factor))
 	}
-	return g.propagateCarries(e)
+	return e
 }

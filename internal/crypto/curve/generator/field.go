@@ -110,7 +110,7 @@ func (g *graph) addBias(a, b element) element {
 			shift++
 		}
 	}
-	requireBound(uint64(shift), 64-limbBits)
+	requireBound(uint64(shift), 64-uint64(b.getWidth(0)))
 	for i := range biased {
 		modulusLimb := uint64(1)<<b.getWidth(i) - 1
 		if i == 0 {

@@ -94,6 +94,8 @@ type instructionSet interface {
 	pack(e element) element
 	// carry prepares a for multiply, square or multiplySmall.
 	carry(a element) element
+	// finishProduct marks a product that no addition follows, so that AVX2 carries it while it is in registers.
+	finishProduct(a element) element
 	multiply(a, b element) element
 	square(a element) element
 	multiplySmall(a element, factor uint64) element
@@ -116,9 +118,10 @@ type instructionSet interface {
 // data-dependent addresses, so its running time is independent of its inputs.
 type graph struct {
 	instructionSet
-	isAVX2    bool
-	nodes     []*node
-	constants map[string]*node
+	isAVX2      bool
+	nodes       []*node
+	constants   map[string]*node
+	expressions map[expression]*node
 }
 
 func (g *graph) append(n *node) *node {
@@ -126,8 +129,24 @@ func (g *graph) append(n *node) *node {
 	return n
 }
 
+// expression identifies the result of apply.
+type expression struct {
+	opcode  *opcode
+	sources [3]*node
+}
+
+// apply reuses an earlier node with the same opcode and sources, unless g.expressions is nil.
 func (g *graph) apply(op *opcode, sources ...*node) *node {
-	return g.append(&node{opcode: op, sources: sources})
+	key := expression{opcode: op}
+	copy(key.sources[:], sources)
+	n, exists := g.expressions[key]
+	if !exists {
+		n = g.append(&node{opcode: op, sources: sources})
+	}
+	if g.expressions != nil {
+		g.expressions[key] = n
+	}
+	return n
 }
 
 func (g *graph) add(a, b *node) *node      { return g.apply(opAdd, b, a) }

@@ -15,6 +15,7 @@ type ifma struct{ *graph }
 func (ifma) getWordBound(bound uint64) uint64           { return bound }
 func (ifma) unpack(words []*node, bound uint64) element { return newElement(words, bound) }
 func (ifma) pack(e element) element                     { return e }
+func (ifma) finishProduct(a element) element            { return a }
 func (g ifma) carry(a element) element                  { return g.carryWords(a) }
 
 func (g ifma) addTimes19(sum, a limb) limb {

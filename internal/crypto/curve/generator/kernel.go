@@ -50,7 +50,7 @@ func (k *kernel) beginGraph(isAVX2 bool) {
 	k.graph = &graph{isAVX2: isAVX2, constants: map[string]*node{}}
 	k.instructionSet = ifma{k.graph}
 	if isAVX2 {
-		k.instructionSet = avx2{k.graph, loadVector(k.maskSlot)}
+		k.instructionSet, k.expressions = avx2{k.graph, loadVector(k.maskSlot)}, map[expression]*node{}
 	}
 }
 

@@ -40,7 +40,7 @@ func buildSquarings(k *kernel, offsets ...int) {
 	}
 	for range 5 {
 		for i := range elements {
-			elements[i] = k.square(k.carry(elements[i]))
+			elements[i] = k.finishProduct(k.square(k.carry(elements[i])))
 		}
 	}
 	for i, offset := range offsets {

@@ -58,7 +58,8 @@ func (g *graph) precompute(x, y element) precomputedPoint {
 
 // combineFactors returns the point (ef : gh : fg : eh) from carried factors.
 func (g *graph) combineFactors(e, f, gFactor, h element) point {
-	return point{x: g.multiply(e, f), y: g.multiply(gFactor, h), z: g.multiply(f, gFactor), t: g.multiply(e, h)}
+	multiply := func(a, b element) element { return g.finishProduct(g.multiply(a, b)) }
+	return point{x: multiply(e, f), y: multiply(gFactor, h), z: multiply(f, gFactor), t: multiply(e, h)}
 }
 
 // finishAddition takes the intermediate values A to D of the addition formula.
@@ -76,9 +77,6 @@ func (g *graph) finishAddition(a, b, c, d element, isSigned bool) point {
 func (g *graph) addPrecomputed(p point, q precomputedPoint, isSigned bool) point {
 	if isSigned {
 		q.sum, q.difference = g.blendElements(q.sum, q.difference), g.blendElements(q.difference, q.sum)
-	}
-	if isSigned && g.isAVX2 { // Swapping F and G would give both the larger bound, and cost a carry.
-		q.product, isSigned = g.blendElements(q.product, g.subtractElements(make(element, len(q.product)), q.product)), false
 	}
 	c := g.multiply(g.carry(p.t), q.product)
 	a := g.multiply(g.carry(g.subtractElements(p.y, p.x)), q.difference)
@@ -117,10 +115,10 @@ func (g *graph) stepLadder(x1, x2, z2, x3, z3 element) []element {
 	e := g.carry(g.subtractElements(aa, bb))
 	differenceSquared := g.square(difference)
 	scaledE := g.addElements(aa, g.multiplySmall(e, 121665))
-	x3 = g.square(sum)
+	x3 = g.finishProduct(g.square(sum))
 	carriedSquare, carriedScaledE := g.carry(differenceSquared), g.carry(scaledE)
-	x2 = g.multiply(g.carry(aa), g.carry(bb))
-	z3 = g.multiply(carriedSquare, x1)
-	z2 = g.multiply(e, carriedScaledE)
+	x2 = g.finishProduct(g.multiply(g.carry(aa), g.carry(bb)))
+	z3 = g.finishProduct(g.multiply(carriedSquare, x1))
+	z2 = g.finishProduct(g.multiply(e, carriedScaledE))
 	return []element{x2, z2, x3, z3}
 }
