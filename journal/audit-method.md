@@ -17,9 +17,9 @@ their lead: the median change between slots was 130 ms in the first slot, 10 ms 
 learned the session's age. The scenario now waits 60 s and then alternates normal, peak, normal, peak, which gave 0.483.
 An observer can see that a session is new in any case.
 
-## Review of the code
+## Reading the code
 
-I read the phone's schedule, failover and queries, the link, the three mix roles, hand-offs, logs, metrics and the API for anything that
+A language model read the phone's schedule, failover and queries, the link, the three mix roles, hand-offs, logs, metrics and the API for anything that
 depends on whether a packet is real.
 
 | finding | outcome |

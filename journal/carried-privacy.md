@@ -10,7 +10,7 @@ The existing attack gave a phone one of two weights for a block, present or abse
 
 The new attack treats an account's payments as a Poisson process. If phone *j* owns the account, the rate in a block is proportional to *c* + (1 − *c*) *x*, where *c* is the carried share and *x* is the time whose offers *j* releases into that block: 1 slot while online, 0 while offline, and the whole gap on reconnecting. The likelihood is conditioned on the number of payments, so the account's rate need not be known. The lag from a reconnection to the block is calibrated from the capture, so a client that releases a slot later does not escape it. Under that model no ranking is better.
 
-As a control it ran on a capture with nothing carried: 99.6% after 40 payments and 91% after 20.
+As a control it ran on a capture with nothing carried: 99.6% after 40 payments, 91% after 20 and 42% after 10. That capture had the frames of version 0.1.0.
 
 ## Results
 

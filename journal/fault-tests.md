@@ -105,7 +105,7 @@ The machine that restarted an hour behind showed "height 0, 0/8 ready" for the r
 
 ## Separate machines: second run
 
-Commit 72c14fd, with the same scenario, seed, fault plan and limits, and the phones on 12 machines of 6 cores. The plan was started by hand, and every fault came 3 s earlier relative to the load. The first power loss therefore fell before a commit instead of after it. One run, and **both checkers passed**.
+Commit 72c14fd, with the same scenario, seed, fault plan and limits, and the phones on 12 machines of 6 cores. The plan was started with a separate command, and every fault came 3 s earlier relative to the load. The first power loss therefore fell before a commit instead of after it. One run, and **both checkers passed**.
 
 | | first run | second run | limit |
 |---|---|---|---|
@@ -127,8 +127,8 @@ The long intervals did not recur, but that is a matter of timing. The same resta
 
 The slowest recovery, 10.1 s, followed the return of 96 validators. The others had executed height 13 before the halt, and the prevote quorum formed when enough restarted validators had fetched that block.
 
-## Review of the relaxed stale-vote check
+## A second look at the relaxed stale-vote check
 
-Commit 3217b6e relaxed a check of the [simulator](simulator.md) after a failing seed, so it had a second reader. With the earlier check restored on 72c14fd, the 4,653 seeds below 100,000 whose only fault is a restored backup give one failure, seed 78008. In its trace a validator sends its only vote of height 5 to one collector, which has been down for 10 s, and is restored 8 ms later. No peer ever received the vote, and after the restart the validator signs the same vote again. The protocol requires abstention only at a *witnessed* height and counts this case against the fault budget, which the simulator enforces. The earlier check was wrong.
+Commit 3217b6e relaxed a check of the [simulator](simulator.md) after a failing seed, so another model session checked it. With the earlier check restored on 72c14fd, the 4,653 seeds below 100,000 whose only fault is a restored backup give one failure, seed 78008. In its trace a validator sends its only vote of height 5 to one collector, which has been down for 10 s, and is restored 8 ms later. No peer ever received the vote, and after the restart the validator signs the same vote again. The protocol requires abstention only at a *witnessed* height and counts this case against the fault budget, which the simulator enforces. The earlier check was wrong.
 
 The first replacement was broader than that case. It excused every restore that overlaps another, witnessed or not: 5,782 of 16,167. It hid no failure in these seeds, since the earlier check passes on all the others. The check now excuses a validator only if no running peer has received its latest vote. That is 2,112 restores, and all 4,653 seeds pass. This version had a second reader too.

@@ -4,7 +4,7 @@ Figures are from one shared 32-core VM, one run each, with the packet format of 
 
 ## Problem
 
-A run on 240 machines paid for a fixed warm-up of 40 s, for a start time chosen far enough ahead by hand, and for six empty blocks (60 s) at the end. The results then had to be copied from every host, and were too large for that at full size. One run with 150,000 phones on eight hosts had committed no payment, for an unknown reason.
+A run on 240 machines paid for a fixed warm-up of 40 s, for a start time that had to be chosen far ahead, and for six empty blocks (60 s) at the end. The results then had to be copied from every host, and were too large for that at full size. One run with 150,000 phones on eight hosts had committed no payment, for an unknown reason.
 
 ## Why no payment was committed
 

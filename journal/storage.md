@@ -63,3 +63,12 @@ The tests halt the file system at a random operation, recovery included, then ke
 unsynced write independently, eight times in a row per seed. Another test flips a bit in every byte of a small
 segment's header, used index entries and records: the first two lose nothing, and the last loses exactly one record
 and reports it.
+
+## Restart time in version 0.1.0
+
+These are medians of eight kills in a network of four validators with 20 accounts and 60 payments per block, on a shared 32-core VM with cached files. Its slots were shortened to build the chain quickly.
+
+| blocks | data directory | until `/healthz` | until `/readyz` |
+|---|---|---|---|
+| 260 | 1.6 MB | 0.10 s | 1.0 s |
+| 2,450 | 15 MB | 0.06 s | 1.0 s |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-240 validator processes must fit 16 cores, of which the transport and emulator were allowed 4. `internal/mesh/meshload` runs
+240 validator processes must fit 16 cores, of which the transport and emulator were allowed 4. `meshload`, a tool that has since been removed, runs
 only those layers in 240 processes, with a peak slot's traffic on `home` links: per slot 240,000 onions with their
 acknowledgements, 229,440 shards of three datagrams, 240 hand-offs and 57,360 heartbeats, about 1.2 million datagrams. With
 warm caches and no sockets, both ends of an onion cost 4.4 µs and of a shard 9.7 µs (`BenchmarkMessage`), which is 0.33 cores.

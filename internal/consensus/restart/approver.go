@@ -93,7 +93,7 @@ func (a *Approver) Approve(key chain.Signer, plan *Plan, rosters []*chain.Roster
 	approval, planned := Approval{VoteKey: key.PublicKey(), IsDiskIntact: isDiskIntact}, plan.ListVotes()
 	abandoned := slices.DeleteFunc(slices.Clone(next.votes), func(vote chain.Vote) bool { return slices.Contains(planned, vote) })
 	if approval.Missing = findMissingEvidence(plan, rosters, abandoned, isDiskIntact, others); approval.Missing == "" {
-		next.votes = append(abandoned, planned...)
+		next.votes = slices.Concat(abandoned, planned)
 	}
 	if err := vfs.WriteFileAtomic(a.fs, fileName, next.encode()); err != nil {
 		return Approval{}, fmt.Errorf("save restart approval: %w", err)
