@@ -91,7 +91,7 @@ answer verified: only real packets get answers, so a forging exit could otherwis
 The limit was first 6 missing replies in a row. The privacy audit showed that mixes can reach that for a chosen account
 ([reply-dropping.md](reply-dropping.md)), so it is 30, and an entry that discards a phone's frames now holds it for about five minutes.
 I had also suspended the count while the phone lacked the directory, which let an entry keep its phones for ever by withholding
-it. A code review found that; the wait for a directory object now has its own limit of 6 slots.
+it. Reading the code found that; the wait for a directory object now has its own limit of 6 slots.
 
 With 2 of 8 entries partitioned for 70 s, the p99 around the fault was 62 s and the maximum 92 s. The tail was probably
 phones that had picked the other partitioned entry and waited 20 s to retry; the first retry now comes within 5 s. I did

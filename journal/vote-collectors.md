@@ -28,7 +28,7 @@ before the reply deadline. With a core for each validator all-to-all may be the 
 
 The fallback needed no second protocol. The periodic `Status` that replaces gossip already carries the sender's votes, so a validator that has no certificate a second after voting sends it early.
 
-## A fault that review found
+## A fault found by reading the code
 
 Bisection proves each half valid, and the halves were then added without a further check. Two members with opposite keys both have valid signatures, but their aggregate key is the identity, which verification
 rejects. A quorum always includes an honest key, so certificates were safe. A liveness report has no minimum size, so two such members could make every proposer build an invalid block and stop. The proposer now verifies

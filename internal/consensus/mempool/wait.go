@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
@@ -51,7 +52,7 @@ func (c *Collector) Advance(now time.Time, schedule Schedule) {
 		if c.roster.Members[id].Layer == chain.LayerExit {
 			deadline = c.getExitDeadline(s)
 		}
-		if !schedule.IsDue(findLatest(deadline, schedule.BusyUntil)) {
+		if !schedule.IsDue(gridtimer.Latest(deadline, schedule.BusyUntil)) {
 			watermark = min(watermark, s.prefix.key)
 		}
 	}
@@ -92,7 +93,7 @@ func (c *Collector) updateTiming(now time.Time, schedule Schedule) bool {
 func (c *Collector) findMedianDueTime(schedule Schedule) time.Time {
 	times := []time.Time{schedule.DueAt}
 	for id := range schedule.Expected.All() {
-		times = append(times, findLatest(schedule.DueAt, c.senders[id].dueAt))
+		times = append(times, gridtimer.Latest(schedule.DueAt, c.senders[id].dueAt))
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	return times[len(times)/2]
@@ -103,10 +104,8 @@ func (c *Collector) getExitDeadline(s *sender) time.Time {
 	t, expectedAt := &c.timing, s.lastArrival
 	if latest := t.halfStartedAt.Add(maxStragglerDelay); expectedAt.IsZero() {
 		expectedAt = slices.MinFunc([]time.Time{s.dueAt, latest}, time.Time.Compare)
-	} else if latest = findLatest(latest, t.halfCompletedAt.Add(maxStragglerDelay)); !t.halfCompletedAt.IsZero() && expectedAt.After(latest) {
+	} else if latest = gridtimer.Latest(latest, t.halfCompletedAt.Add(maxStragglerDelay)); !t.halfCompletedAt.IsZero() && expectedAt.After(latest) {
 		expectedAt = latest
 	}
-	return findLatest(expectedAt, t.halfStartedAt).Add(t.grace)
+	return gridtimer.Latest(expectedAt, t.halfStartedAt).Add(t.grace)
 }
-
-func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

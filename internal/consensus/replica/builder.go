@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/dissemination"
 	"github.com/bilvana/mixledger/internal/consensus/mempool"
@@ -98,7 +99,7 @@ func (r *Replica) dispatchProposerMessage(from chain.ValidatorID, round *roundSt
 func (r *Replica) buildNewBlock(round *roundState) {
 	b := round.builder
 	b.collector.Advance(r.now, mempool.Schedule{
-		Expected: r.listExpectedExits(round), DueAt: findLatest(r.getHandoffTime(), round.startedAt.Add(lateRoundDelay)),
+		Expected: r.listExpectedExits(round), DueAt: gridtimer.Latest(r.getHandoffTime(), round.startedAt.Add(lateRoundDelay)),
 		BusyUntil: b.uplinkFreeAt, IsDue: r.isDue,
 	})
 	if b.collector.IsClosed() && r.current.stages.HandoffsIn == 0 {
@@ -150,7 +151,7 @@ func (r *Replica) openStream(round *roundState) {
 	b.executor = r.state.NewBodyExecutor(h.height)
 	b.sender = dissemination.NewSender(r.identifyStream(round), r.config.Signer, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {
 		bits := 8 * time.Duration(len(shard.Data)+shardOverhead)
-		b.uplinkFreeAt = findLatest(b.uplinkFreeAt, r.now).Add(bits * time.Second / time.Duration(r.config.UplinkBitsPerSecond))
+		b.uplinkFreeAt = gridtimer.Latest(b.uplinkFreeAt, r.now).Add(bits * time.Second / time.Duration(r.config.UplinkBitsPerSecond))
 		h.stages.FirstShard = cmp.Or(h.stages.FirstShard, r.getStageTime())
 		r.sendMessage(relay, PriorityBulk, shard)
 	})

@@ -113,13 +113,6 @@ func (c *clock) setTimer(t *timer, duration time.Duration) {
 
 func (c *clock) hasExpired(t *timer) bool { return t.isSet && !t.expiry.IsZero() && c.isDue(t.expiry) }
 
-func findLatest(first, second time.Time) time.Time {
-	if second.After(first) {
-		return second
-	}
-	return first
-}
-
 // startComputation reports whether a long computation may run now. One runs in each call of Advance, so that the
 // caller can pass in the shards to relay between two of them. No timeout expires after it, since now is out of date.
 func (c *clock) startComputation() bool {

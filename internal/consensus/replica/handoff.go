@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -107,8 +108,8 @@ func (r *Replica) startHandoff(round *roundState) bool {
 	dueAt := r.getSlotStart().Add(r.parameters.HandoffOffset / 2)
 	if isExit {
 		dueAt = r.getOwnHandoffTime()
-		if expectedAt := findLatest(r.getHandoffTime(), s.announcedAt); dueAt.After(findLatest(expectedAt, r.now)) && r.hasReached(expectedAt) {
-			s.announcedAt = findLatest(dueAt, r.now.Add(minDelayInterval))
+		if expectedAt := gridtimer.Latest(r.getHandoffTime(), s.announcedAt); dueAt.After(gridtimer.Latest(expectedAt, r.now)) && r.hasReached(expectedAt) {
+			s.announcedAt = gridtimer.Latest(dueAt, r.now.Add(minDelayInterval))
 			r.wakeAt(s.announcedAt)
 			r.sendMessage(round.proposer, PriorityProtected, &protocol.HandoffDelay{Position: r.getPosition(round), Delay: dueAt.Sub(r.now)})
 		}

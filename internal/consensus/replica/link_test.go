@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
@@ -92,7 +93,7 @@ func (node *testNode) transmitNext() {
 		delay += 2*delay + 40*time.Millisecond
 	}
 	n.scheduleEvent(departure.Add(delay), func() {
-		target.downlinkFreeAt = findLatest(target.downlinkFreeAt, n.now).Add(bitTime / time.Duration(target.downlinkBitsPerSecond))
+		target.downlinkFreeAt = gridtimer.Latest(target.downlinkFreeAt, n.now).Add(bitTime / time.Duration(target.downlinkBitsPerSecond))
 		n.sentCount++
 		heap.Push(&n.deliveries, delivery{time: target.downlinkFreeAt, order: n.sentCount, from: node.id, to: message.to, data: message.data})
 	})

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -283,12 +284,12 @@ func (n *testNetwork) runStep(limit time.Time) bool {
 	var earliest *testNode
 	for _, node := range n.nodes {
 		if node.Replica != nil && !node.NextDeadline().After(limit) && !node.busyUntil.After(limit) {
-			earliest, limit = node, findLatest(node.NextDeadline(), node.busyUntil)
+			earliest, limit = node, gridtimer.Latest(node.NextDeadline(), node.busyUntil)
 		}
 	}
 	if len(n.deliveries) > 0 && !n.deliveries[0].time.After(limit) {
 		next := heap.Pop(&n.deliveries).(delivery)
-		n.now = findLatest(n.now, next.time)
+		n.now = gridtimer.Latest(n.now, next.time)
 		switch node := n.nodes[next.to]; {
 		case next.run != nil:
 			next.run()
@@ -300,7 +301,7 @@ func (n *testNetwork) runStep(limit time.Time) bool {
 		}
 		return true
 	}
-	n.now = findLatest(n.now, limit)
+	n.now = gridtimer.Latest(n.now, limit)
 	if earliest != nil {
 		earliest.runCall(func() error { return earliest.Advance(n.now) })
 	}

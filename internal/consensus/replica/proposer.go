@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
@@ -79,7 +80,7 @@ func (r *Replica) findValidValue() (best *protocol.Certificate) {
 func (r *Replica) sendHeartbeat(round *roundState) {
 	b := round.builder
 	isFirst := b.lastHeartbeatAt.IsZero()
-	if !r.hasReached(findLatest(b.lastHeartbeatAt, b.uplinkFreeAt).Add(heartbeatInterval)) {
+	if !r.hasReached(gridtimer.Latest(b.lastHeartbeatAt, b.uplinkFreeAt).Add(heartbeatInterval)) {
 		return
 	}
 	b.lastHeartbeatAt, round.lastActivity, round.proposerBitsPerSecond = r.now, r.now, r.config.UplinkBitsPerSecond

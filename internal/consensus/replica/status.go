@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
@@ -24,7 +25,7 @@ const (
 func (r *Replica) pollStatus() {
 	h := r.current
 	if h.statusTimer.isSet && !r.hasExpired(&h.statusTimer) ||
-		!h.statusTimer.isSet && !r.isDue(findLatest(r.getOwnHandoffTime(), h.round.lastActivity).Add(commitTimeout+r.getSlowdown())) {
+		!h.statusTimer.isSet && !r.isDue(gridtimer.Latest(r.getOwnHandoffTime(), h.round.lastActivity).Add(commitTimeout+r.getSlowdown())) {
 		return
 	}
 	r.countEvent("status broadcast")

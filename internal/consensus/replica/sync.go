@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -81,7 +82,7 @@ func (s syncHost) IsDownloadDue(neededAt time.Time) bool {
 	r, round := s.r, s.r.current.round
 	if round.stream.receiver.HasStarted() && !round.isEvaluated {
 		delay := stalledStreamDelay + r.getSlowdown()/2
-		return r.isDue(findLatest(neededAt, round.lastActivity).Add(delay)) || r.isDue(neededAt.Add(3*delay))
+		return r.isDue(gridtimer.Latest(neededAt, round.lastActivity).Add(delay)) || r.isDue(neededAt.Add(3*delay))
 	}
 	return r.isDue(neededAt.Add(downloadDelay))
 }

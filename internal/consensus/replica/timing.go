@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
@@ -78,12 +79,12 @@ func (r *Replica) getProposalSlot() uint64 {
 // getHandoffTime returns the earliest time of the exits' hand-offs in the current round.
 func (r *Replica) getHandoffTime() time.Time {
 	h := r.current
-	return findLatest(r.getSlotStart().Add(r.parameters.HandoffOffset), findLatest(h.round.startedAt, h.enteredAt))
+	return gridtimer.Latest(r.getSlotStart().Add(r.parameters.HandoffOffset), gridtimer.Latest(h.round.startedAt, h.enteredAt))
 }
 
 // getOwnHandoffTime is getHandoffTime, postponed until this validator's mix has drained.
 func (r *Replica) getOwnHandoffTime() time.Time {
-	return findLatest(r.getHandoffTime(), r.getSlotStart().Add(min(r.handoffOffset, r.getMaxHandoffOffset())))
+	return gridtimer.Latest(r.getHandoffTime(), r.getSlotStart().Add(min(r.handoffOffset, r.getMaxHandoffOffset())))
 }
 
 func (r *Replica) getMaxHandoffOffset() time.Duration {
@@ -172,6 +173,6 @@ func (r *Replica) hasProposeTimedOut() bool {
 		timeout = repairTimeout
 	}
 	uploadAllowance := min(time.Duration(round.stream.bodyBytes)*time.Second/minStreamRate, proposeTimeout)
-	return r.isDue(findLatest(round.lastActivity, handoffTime).Add(r.extendTimeout(timeout))) ||
+	return r.isDue(gridtimer.Latest(round.lastActivity, handoffTime).Add(r.extendTimeout(timeout))) ||
 		r.isDue(handoffTime.Add(r.extendTimeout(proposeTimeout+uploadAllowance)))
 }
