@@ -64,7 +64,7 @@ var clientErrors = []struct {
 	{client.ErrInvalidPhrase, "invalid_phrase", ""},
 	{client.ErrInvalidPayment, "invalid_payment", ""},
 	{client.ErrQueueFull, "queue_full", ""},
-	{client.ErrKeyReused, "key_reused", ""},
+	{client.ErrKeyReused, "key_reused", "this ID or sale already belongs to a different payment, so nothing was paid now"},
 	{client.ErrAlreadyFinal, "already_final", "this payment was made before and has left the history; it is not paid again"},
 	{client.ErrUnknownPayment, "unknown_payment", "this wallet has no such payment"},
 	{client.ErrNoReceipt, KindNoReceipt, ""},

@@ -167,7 +167,11 @@ func (s *Session) PrepareRetry(key, payoutName string) (Order, error) {
 	if payoutName == "" {
 		payoutName = s.GetOverview().GetPayoutName(payment)
 	}
-	return Order{Key: GetRetryKey(key), Outputs: listOutputs(unpaid), Payout: payoutName, PayoutID: payment.PayoutID}, nil
+	order := Order{Key: GetRetryKey(key), Outputs: listOutputs(unpaid), Payout: payoutName, PayoutID: payment.PayoutID}
+	if earlier, err := s.Client.GetPayment(order.Key); err == nil && !bytes.Equal(earlier.PayoutID, order.convert().PayoutID) {
+		return Order{}, WithKind(KindNothingToRetry, fmt.Errorf("the payment was already retried under another payout name; retry %s instead", order.Key))
+	}
+	return order, nil
 }
 
 // Cancel asks to cancel a payment. If its outcome has arrived first, Cancel returns it unchanged.

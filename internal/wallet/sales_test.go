@@ -100,6 +100,11 @@ func TestListIsPaidOnceAndItsRejectedRowsRetriedOnce(t *testing.T) {
 		if retry := must(payer.PrepareRetry("typo", "")); retry.Payout != "wek 2" {
 			t.Errorf("the retry has the payout %q", retry.Payout)
 		}
+		retryKey := must(payer.Pay(must(payer.PrepareRetry("typo", "weak 2")))).Key
+		if _, err := payer.PrepareRetry("typo", "week 2"); err == nil || !strings.Contains(err.Error(), "retry "+retryKey+" instead") {
+			t.Errorf("a second retry under another name gave %v", err)
+		}
+		waitForOutcome(n, payer, retryKey)
 
 		for range 2 {
 			must(payer.Pay(Order{Key: "list", Outputs: []ledger.Output{first, second}}))

@@ -131,6 +131,15 @@ func TestNumberFormatOfAnAmount(t *testing.T) {
 	}
 }
 
+func TestStruckPaymentIsRefused(t *testing.T) {
+	for cell, expected := range map[string]string{"B2": "row 2: account or amount is struck", "C2": "row 2: account or amount is struck", "B1": "total 5.00."} {
+		requireResult(t, cell, editWorkbook(t, func(file *excelize.File) error {
+			style, err := file.NewStyle(&excelize.Style{Font: &excelize.Font{Strike: true}})
+			return errors.Join(err, file.SetCellStyle("Week 1", cell, cell, style))
+		}), testOptions, expected)
+	}
+}
+
 func TestUserChoosesAmongWorksheets(t *testing.T) {
 	addWorksheet := func(rows ...[]any) []byte {
 		return editWorkbook(t, func(file *excelize.File) error {

@@ -20,27 +20,35 @@ type numberFormat struct {
 	label   string // see Cell.Label
 }
 
-// styleTable collects the number format of each cell style.
+// styleTable collects the number format and the font of each cell style.
 type styleTable struct {
 	customFormats map[int]numberFormat
-	formatIDs     []int // by style index
+	formatIDs     []int  // by style index
+	fontIDs       []int  // by style index
+	struckFonts   []bool // by font ID
 	section       string
 }
 
 func (t *styleTable) startElement(name, attributes []byte) error {
 	id, _ := strconv.Atoi(string(getAttribute(attributes, "numFmtId"))) // The default is General.
 	switch name := string(name); {
-	case name == "numFmts" || name == "cellXfs":
+	case name == "numFmts" || name == "fonts" || name == "cellXfs":
 		t.section = name
+	case name == "font" && t.section == "fonts":
+		t.struckFonts = append(t.struckFonts, false)
+	case name == "strike" && t.section == "fonts" && len(t.struckFonts) > 0:
+		value := getAttribute(attributes, "val")
+		t.struckFonts[len(t.struckFonts)-1] = value == nil || isTrue(value)
 	case name == "numFmt" && t.section == "numFmts":
 		if t.customFormats == nil {
 			t.customFormats = make(map[int]numberFormat)
 		}
 		t.customFormats[id] = parseNumberFormat(getAttributeText(attributes, "formatCode"))
 	case name == "xf" && t.section == "cellXfs":
-		t.formatIDs = append(t.formatIDs, id)
+		fontID, _ := strconv.Atoi(string(getAttribute(attributes, "fontId"))) // The default is the first font.
+		t.formatIDs, t.fontIDs = append(t.formatIDs, id), append(t.fontIDs, fontID)
 	}
-	if len(t.formatIDs) > maxStyleCount || len(t.customFormats) > maxStyleCount {
+	if max(len(t.formatIDs), len(t.customFormats), len(t.struckFonts)) > maxStyleCount {
 		return fmt.Errorf("more than %d cell styles", maxStyleCount)
 	}
 	return nil
@@ -51,6 +59,14 @@ func (t *styleTable) endElement(name, _ []byte) error {
 		t.section = ""
 	}
 	return nil
+}
+
+func (t *styleTable) isStruck(styleIndex int) bool {
+	if styleIndex < 0 || styleIndex >= len(t.fontIDs) {
+		return false
+	}
+	fontID := t.fontIDs[styleIndex]
+	return fontID >= 0 && fontID < len(t.struckFonts) && t.struckFonts[fontID]
 }
 
 func (t *styleTable) getFormat(styleIndex int) numberFormat {

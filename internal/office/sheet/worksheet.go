@@ -103,6 +103,7 @@ func (s *rowScanner) endElement(name, text []byte) error {
 		if cell.Value == "" || gapSize < 0 {
 			return nil
 		}
+		cell.IsStruck = s.book.styles.isStruck(s.styleIndex)
 		s.row.Cells = append(append(s.row.Cells, make([]Cell, gapSize)...), cell)
 		// Skipped columns and shared strings cost the caller time, and take no room in the XML.
 		return s.book.consumeBudget(gapSize + max(0, len(cell.Value)-len(text)))
