@@ -16,7 +16,7 @@ The plan had assumed 13 µs for the library and treated it as a fallback that ne
 | curve25519-voi, as before | 17 to 18 µs, measured |
 | the same with cached keys | Not possible: its API cannot build a point from coordinates, and its expanded keys hold precomputed tables, too large for 600,000 accounts. |
 | own bucket method on circl's field arithmetic (chosen) | about 10 µs on paper: one square root at 3.5 µs, and 43 additions at 0.13 µs |
-| a four-lane AVX2 kernel | not built |
+| four-lane AVX2 kernels | 5 µs, [built later](avx2-kernels.md). The check below remains for other CPUs and for small batches. |
 
 The library takes two square roots per signature, although the ledger already caches each key's x coordinate. The new check takes one, adds affine points
 (7 multiplications), merges the terms of one key, and works on 8,192 signatures at a time, not 1,024. These four were not measured apart.
