@@ -105,6 +105,20 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 		}
 		b.ReportMetric(fastest.Seconds()*1000, "finish-min-ms")
 	})
+	ordered, err := ledger.SplitTransactions(body)
+	requireNoError(b, err)
+	aggregated := f.buildChunks(slices.Collect(slices.Chunk(ordered, sectionSize))...)
+	runStage("ReceiveChunks", func(b *testing.B) {
+		executor := f.state.NewBodyExecutor(uint64(len(f.blocks) + 1))
+		for _, sent := range aggregated {
+			chunk, err := f.state.CheckChunk(sent.GetData())
+			requireNoError(b, err)
+			requireNoError(b, executor.AddChunk(chunk))
+		}
+		execution, err := executor.FinishExecution()
+		requireNoError(b, err)
+		f.state.spareChanges = execution.changes
+	})
 	runStage("EncodeSnapshot", func(b *testing.B) { b.ReportMetric(float64(len(f.state.EncodeSnapshot())), "snapshot-B") })
 	runStage("DecodeSnapshot", func(b *testing.B) {
 		_, err := DecodeSnapshot(f.genesis, snapshot)
