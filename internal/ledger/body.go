@@ -93,8 +93,11 @@ func AppendSection(buffer []byte, transactions []Transaction) []byte {
 	return append(buffer, make([]byte, len(Section{}.Response))...)
 }
 
+// BodyParser reuses the memory of sections' transactions from one body to the next. The zero value is ready to use.
+type BodyParser struct{ expanded []byte }
+
 // visitSection reads the section at the start of data and returns its size.
-func visitSection(data []byte, contents *UnsignedTransaction, visit func(Transaction, *UnsignedTransaction)) (section Section, size int, err error) {
+func (p *BodyParser) visitSection(data []byte, contents *UnsignedTransaction, visit func(Transaction, *UnsignedTransaction)) (section Section, size int, err error) {
 	reader := wire.NewReader(data[1:])
 	section.Count = int(reader.Bounded(curve.MaxAggregateSize))
 	orders, values, verbatim := reader.Bytes(columnCount), codec.NewGolombReader(reader.Sized(len(data))), reader.Sized(len(data))
@@ -103,7 +106,10 @@ func visitSection(data []byte, contents *UnsignedTransaction, visit func(Transac
 		return section, 0, reader.Err()
 	}
 	const typicalUnsignedSize = 12
-	expanded := make([]byte, 0, len(verbatim)+section.Count*(typicalUnsignedSize+ed25519.SignatureSize))
+	expanded := p.expanded
+	if size := len(verbatim) + section.Count*(typicalUnsignedSize+ed25519.SignatureSize); cap(expanded)-len(expanded) < size {
+		expanded = make([]byte, 0, size)
+	}
 	var account uint64
 	for index := range section.Count {
 		start := len(expanded)
@@ -131,16 +137,23 @@ func visitSection(data []byte, contents *UnsignedTransaction, visit func(Transac
 	if section.Count == 0 || len(verbatim) > 0 || !values.IsFinished() {
 		return section, 0, fmt.Errorf("columns do not hold exactly %d transactions, or the section is empty", section.Count)
 	}
+	p.expanded = expanded
 	return section, len(data) - reader.Len(), nil
 }
 
 // VisitBody is VisitTransactions for a block body, and returns its sections. A transaction of a section has zeros in
 // place of the second half of its signature.
 func VisitBody(body []byte, visit func(Transaction, *UnsignedTransaction)) (sections []Section, err error) {
+	return new(BodyParser).VisitBody(body, visit)
+}
+
+// VisitBody is the function VisitBody. It overwrites the transactions of the previous call.
+func (p *BodyParser) VisitBody(body []byte, visit func(Transaction, *UnsignedTransaction)) (sections []Section, err error) {
+	p.expanded = p.expanded[:0]
 	var contents UnsignedTransaction
 	for offset, count := 0, 0; offset < len(body); {
 		if body[offset] == sectionTag {
-			section, size, err := visitSection(body[offset:], &contents, visit)
+			section, size, err := p.visitSection(body[offset:], &contents, visit)
 			if err != nil {
 				return nil, fmt.Errorf("ledger: section at offset %d: %w", offset, err)
 			}

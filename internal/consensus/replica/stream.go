@@ -194,9 +194,5 @@ func (r *Replica) consumeRecord(round *roundState) {
 // executeChunk reports whether data is a valid next chunk of the stream.
 func (r *Replica) executeChunk(s *stream, data []byte) bool {
 	s.chunkCount, s.bodyBytes = s.chunkCount+1, s.bodyBytes+len(data)
-	if s.chunkCount > maxChunkCount || s.bodyBytes > r.parameters.MaxBlockBytes {
-		return false
-	}
-	chunk, err := r.state.CheckChunk(data)
-	return err == nil && s.executor.AddChunk(chunk) == nil
+	return s.chunkCount <= maxChunkCount && s.bodyBytes <= r.parameters.MaxBlockBytes && s.executor.AddData(data) == nil
 }

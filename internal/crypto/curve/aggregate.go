@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha3"
 	"encoding/binary"
+	"slices"
 
 	"filippo.io/edwards25519"
 )
@@ -23,9 +24,20 @@ const MaxAggregateSize = 4096
 
 const aggregateDomain = "mixledger ed25519 half-aggregation v1"
 
-// deriveWeights returns the z_i: 126 bits of each 16 bytes of SHAKE128(SHA-256(domain, k_1, ..., k_n)).
-func deriveWeights(challenges []challenge) []scalar {
-	transcript := append(make([]byte, 0, len(aggregateDomain)+64*len(challenges)), aggregateDomain...)
+// aggregateTerms holds the k_i and z_i of one aggregate.
+type aggregateTerms struct {
+	challenges []challenge
+	weights    []scalar
+	transcript []byte // here only so that the buffer is reused
+}
+
+var aggregateTermSets pool[aggregateTerms]
+
+// deriveTerms sets the k_i, and the z_i: 126 bits of each 16 bytes of SHAKE128(SHA-256(domain, k_1, ..., k_n)).
+func (t *aggregateTerms) deriveTerms(implementation backend, items []SignedMessage) {
+	challenges, weights := slices.Grow(t.challenges[:0], len(items))[:len(items)], slices.Grow(t.weights[:0], len(items))[:len(items)]
+	implementation.computeChallenges(challenges, items)
+	transcript := append(slices.Grow(t.transcript[:0], len(aggregateDomain)+64*len(challenges)), aggregateDomain...)
 	for i := range challenges {
 		for half := range challenges[i] {
 			for _, word := range challenges[i][half] {
@@ -34,11 +46,11 @@ func deriveWeights(challenges []challenge) []scalar {
 		}
 	}
 	seed := sha256.Sum256(transcript)
-	stream, weights := sha3.SumSHAKE128(seed[:], 16*len(challenges)), make([]scalar, len(challenges))
+	stream := sha3.SumSHAKE128(seed[:], 16*len(challenges))
 	for i := range weights {
 		weights[i] = scalar{binary.LittleEndian.Uint64(stream[16*i:]), binary.LittleEndian.Uint64(stream[16*i+8:]) >> 2}
 	}
-	return weights
+	*t = aggregateTerms{challenges, weights, transcript}
 }
 
 // AggregateResponses returns the s that replaces the second halves of the signatures
@@ -49,7 +61,10 @@ func AggregateResponses(items []SignedMessage) [32]byte {
 
 func aggregateResponses(implementation backend, items []SignedMessage) [32]byte {
 	var sum wideScalar
-	for i, weight := range deriveWeights(implementation.computeChallenges(items)) {
+	terms := aggregateTermSets.get()
+	defer aggregateTermSets.put(terms)
+	terms.deriveTerms(implementation, items)
+	for i, weight := range terms.weights {
 		response := decodeScalar((*[32]byte)(items[i].Signature[32:]))
 		sum.addProduct(0, &weight, &response)
 	}
@@ -81,10 +96,11 @@ func verifyAggregate(implementation backend, items []SignedMessage, response *[3
 	defer keyTermSets.put(keys)
 	keys.reset()
 	copy(keys.terms[0].coefficient[:], s[:])
-	challenges := implementation.computeChallenges(items)
-	weights := deriveWeights(challenges)
+	terms := aggregateTermSets.get()
+	defer aggregateTermSets.put(terms)
+	terms.deriveTerms(implementation, items)
 	for i := range items {
-		keys.addChallenge(items[i].Key, &challenges[i], &weights[i])
+		keys.addChallenge(items[i].Key, &terms.challenges[i], &terms.weights[i])
 	}
-	return implementation.checkWeightedSum(items, weights, keys)
+	return implementation.checkWeightedSum(items, terms.weights, keys)
 }

@@ -28,7 +28,7 @@ type backend interface {
 	verify(items []SignedMessage, valid []bool)
 	// computeChallenges and checkWeightedSum require well-formed items. The latter reports whether every
 	// commitment decodes, and the weighted commitments and the terms of keys sum to a point of small order.
-	computeChallenges(items []SignedMessage) []challenge
+	computeChallenges(challenges []challenge, items []SignedMessage)
 	checkWeightedSum(items []SignedMessage, weights []scalar, keys *keyTermSet) bool
 }
 

@@ -2,8 +2,7 @@
 
 package curve
 
-func (kernelBackend) computeChallenges(items []SignedMessage) []challenge {
-	challenges := make([]challenge, len(items))
+func (kernelBackend) computeChallenges(challenges []challenge, items []SignedMessage) {
 	var storage [blockSize]candidate
 	for start := 0; start < len(items); start += blockSize {
 		block := storage[:min(blockSize, len(items)-start)]
@@ -15,7 +14,6 @@ func (kernelBackend) computeChallenges(items []SignedMessage) []challenge {
 			challenges[start+i] = block[i].challenge
 		}
 	}
-	return challenges
 }
 
 func (kernelBackend) checkWeightedSum(items []SignedMessage, weights []scalar, keys *keyTermSet) bool {

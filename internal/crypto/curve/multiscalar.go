@@ -54,7 +54,8 @@ func checkPortableCombination(items []SignedMessage) bool {
 			return false
 		}
 	}
-	challenges, weights := libraryBackend{}.computeChallenges(items), make([]scalar, len(items))
+	challenges, weights := make([]challenge, len(items)), make([]scalar, len(items))
+	libraryBackend{}.computeChallenges(challenges, items)
 	for i := range items {
 		response := decodeScalar((*[32]byte)(items[i].Signature[32:]))
 		if !response.isCanonical() {
@@ -65,15 +66,13 @@ func checkPortableCombination(items []SignedMessage) bool {
 	return libraryBackend{}.checkWeightedSum(items, weights, keys)
 }
 
-func (libraryBackend) computeChallenges(items []SignedMessage) []challenge {
-	challenges := make([]challenge, len(items))
+func (libraryBackend) computeChallenges(challenges []challenge, items []SignedMessage) {
 	var input []byte
 	for i, item := range items {
 		input = append(append(append(input[:0], item.Signature[:32]...), item.Key.encoded[:]...), item.Message...)
 		digest := sha512.Sum512(input)
 		challenges[i] = challenge{decodeScalar((*[32]byte)(digest[:])), decodeScalar((*[32]byte)(digest[32:]))}
 	}
-	return challenges
 }
 
 func (libraryBackend) checkWeightedSum(items []SignedMessage, weights []scalar, keys *keyTermSet) bool {

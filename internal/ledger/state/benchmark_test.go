@@ -45,7 +45,7 @@ func buildPeakBlock(b *testing.B, accountCount int) (*fixture, []byte) {
 		if height > warmUpCount {
 			return f, data
 		}
-		batch, err := f.state.parseBatch(data)
+		batch, err := f.state.parseBatch(data, new(ledger.BodyParser), nil)
 		requireNoError(b, err)
 		f.commitExecution(f.executeBatches(testMaxBodyBytes, batch))
 	}
@@ -111,9 +111,7 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 	runStage("ReceiveChunks", func(b *testing.B) {
 		executor := f.state.NewBodyExecutor(uint64(len(f.blocks) + 1))
 		for _, sent := range aggregated {
-			chunk, err := f.state.CheckChunk(sent.GetData())
-			requireNoError(b, err)
-			requireNoError(b, executor.AddChunk(chunk))
+			requireNoError(b, executor.AddData(sent.GetData()))
 		}
 		execution, err := executor.FinishExecution()
 		requireNoError(b, err)

@@ -51,8 +51,9 @@ func (b *BodyBuilder) BuildChunk(batch *Batch, maxBytes int) (chunk Chunk, omitt
 	keys := signerKeys{b.state.keyPages, b.state.roleKeys}
 	parallel.RunRanges(len(sections), 1, func(start, end int) {
 		for _, section := range sections[start:end] {
-			items, _ := b.state.listSignatures(built.candidates[section.first:][:section.count], keys, make([]bool, section.count))
-			response := curve.AggregateResponses(items)
+			list := b.state.listSignatures(built.candidates[section.first:][:section.count], keys, make([]bool, section.count))
+			response := curve.AggregateResponses(list.items)
+			signatureLists.Put(list)
 			copy(data[section.endOffset-len(response):], response[:])
 		}
 	})

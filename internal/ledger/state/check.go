@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -14,8 +15,8 @@ import (
 const (
 	// minParallelSignatures is the number of signatures that justifies one more goroutine.
 	minParallelSignatures = 1024
-	// typicalTransactionSize estimates a transaction count from a size in bytes.
-	typicalTransactionSize = 36
+	// Typical sizes in bytes of a transaction with its signature, and in a section. They estimate transaction counts.
+	typicalSignedSize, typicalAggregatedSize = 72, 36
 )
 
 // candidate is a well-formed transaction with the fields that order it in a block.
@@ -64,7 +65,7 @@ func (b *Batch) Encode() []byte {
 // or have a bad signature, and returns the rest. It fails only if data is
 // malformed. The batch retains data, which must not change afterwards.
 func (s *State) Check(data []byte) (*Batch, error) {
-	batch, err := s.parseBatch(data)
+	batch, err := s.parseBatch(data, new(ledger.BodyParser), make([]candidate, 0, len(data)/typicalSignedSize+1))
 	if err != nil {
 		return nil, err
 	}
@@ -88,9 +89,10 @@ func (s *State) Check(data []byte) (*Batch, error) {
 	return batch, nil
 }
 
-func (s *State) parseBatch(data []byte) (*Batch, error) {
-	batch := &Batch{data: data, state: s, candidates: make([]candidate, 0, len(data)/typicalTransactionSize+1)}
-	sections, err := ledger.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
+// parseBatch returns a batch in the memory of parser and buffer.
+func (s *State) parseBatch(data []byte, parser *ledger.BodyParser, buffer []candidate) (*Batch, error) {
+	batch := &Batch{data: data, state: s, candidates: buffer[:0]}
+	sections, err := parser.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
 		item := candidate{transaction: transaction, sequence: contents.Sequence, account: contents.Account, kind: contents.Kind}
 		item.rowCount = uint16(len(contents.Outputs))
 		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 {
@@ -139,11 +141,20 @@ func (s *State) verifyInParallel(candidates []candidate, keys signerKeys, valid 
 	})
 }
 
-// listSignatures returns the signatures of candidates and the index of each one's candidate. It sets
-// valid to whether a candidate's signers are authorized.
-func (s *State) listSignatures(candidates []candidate, keys signerKeys, valid []bool) (items []curve.SignedMessage, owners []int32) {
-	messages := make([]ledger.SignedMessage, len(candidates))
-	items, owners = make([]curve.SignedMessage, 0, len(candidates)), make([]int32, 0, len(candidates))
+// signatureList holds the signatures of candidates and the index of each one's candidate.
+type signatureList struct {
+	items    []curve.SignedMessage
+	owners   []int32
+	messages []ledger.SignedMessage
+}
+
+var signatureLists = sync.Pool{New: func() any { return new(signatureList) }}
+
+// listSignatures sets valid to whether a candidate's signers are authorized. The caller returns the list to signatureLists.
+func (s *State) listSignatures(candidates []candidate, keys signerKeys, valid []bool) *signatureList {
+	list := signatureLists.Get().(*signatureList)
+	messages := resetBuffer(list.messages, len(candidates))[:len(candidates)]
+	items, owners := resetBuffer(list.items, len(candidates)), resetBuffer(list.owners, len(candidates))
 	var queue sha256batch.Queue
 	for index := range candidates {
 		item := &candidates[index]
@@ -155,16 +166,18 @@ func (s *State) listSignatures(candidates []candidate, keys signerKeys, valid []
 		}
 	}
 	queue.Flush()
-	return items, owners
+	*list = signatureList{items, owners, messages}
+	return list
 }
 
 func (s *State) verifyCandidates(candidates []candidate, keys signerKeys, valid []bool) {
-	items, owners := s.listSignatures(candidates, keys, valid)
-	verdicts := make([]bool, len(items))
-	if len(items) == 0 || curve.VerifyBatch(items, verdicts) {
+	list := s.listSignatures(candidates, keys, valid)
+	defer signatureLists.Put(list)
+	verdicts := make([]bool, len(list.items))
+	if len(list.items) == 0 || curve.VerifyBatch(list.items, verdicts) {
 		return
 	}
-	for index, owner := range owners {
+	for index, owner := range list.owners {
 		valid[owner] = valid[owner] && verdicts[index]
 	}
 }

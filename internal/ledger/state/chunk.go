@@ -8,6 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // Chunk is a verified byte range of the next block's body, which holds whole
@@ -20,10 +21,16 @@ func (c Chunk) GetData() []byte { return c.batch.data }
 // Len returns the number of transactions.
 func (c Chunk) Len() int { return c.batch.Len() }
 
-// CheckChunk fails unless every transaction of data is usable and has a valid
-// signature. The chunk retains data, which must not change afterwards.
-func (s *State) CheckChunk(data []byte) (Chunk, error) {
-	batch, keys, err := s.parseChunk(data)
+// chunkBuffers is the memory of a parsed chunk. The zero value is ready to use.
+type chunkBuffers struct {
+	parser     ledger.BodyParser
+	candidates []candidate
+}
+
+// checkChunk fails unless every transaction of data is usable and has a valid
+// signature. The chunk aliases data and buffers.
+func (s *State) checkChunk(data []byte, buffers *chunkBuffers) (Chunk, error) {
+	batch, keys, err := s.parseChunk(data, buffers)
 	if err != nil {
 		return Chunk{}, err
 	}
@@ -44,8 +51,9 @@ func (s *State) verifyChunk(batch *Batch, keys signerKeys) error {
 	parallel.RunRanges(len(batch.sections), 1, func(start, end int) {
 		for _, section := range batch.sections[start:end] {
 			verdicts := valid[section.First:][:section.Count]
-			items, _ := s.listSignatures(batch.candidates[section.First:][:section.Count], keys, verdicts)
-			verdicts[0] = !slices.Contains(verdicts, false) && curve.VerifyAggregate(items, &section.Response)
+			list := s.listSignatures(batch.candidates[section.First:][:section.Count], keys, verdicts)
+			verdicts[0] = !slices.Contains(verdicts, false) && curve.VerifyAggregate(list.items, &section.Response)
+			signatureLists.Put(list)
 		}
 	})
 	if index := slices.Index(valid, false); index >= 0 {
@@ -54,8 +62,9 @@ func (s *State) verifyChunk(batch *Batch, keys signerKeys) error {
 	return nil
 }
 
-func (s *State) parseChunk(data []byte) (*Batch, signerKeys, error) {
-	batch, err := s.parseBatch(data)
+func (s *State) parseChunk(data []byte, buffers *chunkBuffers) (*Batch, signerKeys, error) {
+	buffers.candidates = resetBuffer(buffers.candidates, len(data)/typicalAggregatedSize+1)
+	batch, err := s.parseBatch(data, &buffers.parser, buffers.candidates)
 	if err != nil {
 		return nil, signerKeys{}, err
 	}
@@ -83,7 +92,7 @@ func (s *State) ExecuteChunks(height uint64, chunks []Chunk) (*Execution, error)
 // Replay executes a certified body, signature checks included. The caller
 // compares the roots with the header before it calls Commit.
 func (s *State) Replay(height uint64, body []byte) (*Execution, error) {
-	batch, keys, err := s.parseChunk(body)
+	batch, keys, err := s.parseChunk(body, new(chunkBuffers))
 	if err == nil {
 		err = s.verifyChunk(batch, keys)
 	}
@@ -93,7 +102,7 @@ func (s *State) Replay(height uint64, body []byte) (*Execution, error) {
 // ReplayStored is Replay without signature checks, for a body that this
 // validator checked before it stored it.
 func (s *State) ReplayStored(height uint64, body []byte) (*Execution, error) {
-	batch, _, err := s.parseChunk(body)
+	batch, _, err := s.parseChunk(body, new(chunkBuffers))
 	return s.replayChunk(height, Chunk{batch}, err)
 }
 

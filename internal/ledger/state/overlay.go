@@ -23,8 +23,6 @@ func (s accountSet) appendNumbers(numbers []uint32) []uint32 {
 	return numbers
 }
 
-const overlayPageSize = 64
-
 // overlayAccount is a block's copy of an account. It fills three cache lines.
 type overlayAccount struct {
 	ledger.Account
@@ -41,16 +39,12 @@ type overlayLeaf struct {
 	isChanged  bool // digest differs from the parent state's
 }
 
-type overlayPage struct {
-	accounts [overlayPageSize]overlayAccount
-	leaves   [overlayPageSize]overlayLeaf
-}
-
-// overlay holds copies of the accounts that a block uses. It grows by pages, because the size of a streamed
-// block is not known in advance.
+// overlay holds copies of the accounts that a block uses.
 type overlay struct {
-	numbers []uint32 // by overlay index
-	pages   []*overlayPage
+	// numbers, accounts and leaves are indexed by overlay index.
+	numbers  []uint32
+	accounts pagedList[overlayAccount]
+	leaves   pagedList[overlayLeaf]
 	// indexes holds, by account number, 1 + the overlay index, or 0. It may be shorter than the account count.
 	indexes []uint32
 	// dirty holds the accounts whose overlayLeaf is out of date.
@@ -58,13 +52,12 @@ type overlay struct {
 }
 
 func (o *overlay) getAccountAt(index uint32) *overlayAccount {
-	return &o.pages[index/overlayPageSize].accounts[index%overlayPageSize]
+	return o.accounts.getElement(int(index))
 }
 
 // getLeaf requires the account to be in the overlay.
 func (o *overlay) getLeaf(number uint32) *overlayLeaf {
-	index := o.indexes[number] - 1
-	return &o.pages[index/overlayPageSize].leaves[index%overlayPageSize]
+	return o.leaves.getElement(int(o.indexes[number] - 1))
 }
 
 // findAccount returns the overlay's copy of an account, or else the one in parent.
@@ -80,7 +73,7 @@ func (o *overlay) removeAccounts() {
 	for _, number := range o.numbers {
 		o.indexes[number] = 0
 	}
-	o.numbers = o.numbers[:0]
+	o.numbers, o.accounts.length, o.leaves.length = o.numbers[:0], 0, 0
 }
 
 // growIndexes extends indexes and dirty to accountCount accounts.
@@ -125,12 +118,10 @@ func (e *executor) loadAccount(number uint32) uint32 {
 		e.growIndexes(e.summary.AccountCount)
 	}
 	if e.dirty.addNumber(number); e.indexes[number] == 0 {
-		index := uint32(len(e.numbers))
-		if int(index) == len(e.pages)*overlayPageSize {
-			e.pages = append(e.pages, new(overlayPage))
-		}
-		e.getAccountAt(index).Account = *e.getParentAccount(number)
-		e.numbers, e.indexes[number] = append(e.numbers, number), index+1
+		e.accounts.addElement().Account = *e.getParentAccount(number)
+		e.leaves.addElement()
+		e.numbers = append(growBuffer(e.numbers, 1), number)
+		e.indexes[number] = uint32(len(e.numbers))
 	}
 	return e.indexes[number] - 1
 }

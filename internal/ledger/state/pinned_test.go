@@ -14,7 +14,7 @@ func (f *fixture) splitBody(body []byte, chunkLength int) (chunks []Chunk) {
 	transactions, err := ledger.SplitTransactions(body)
 	requireNoError(f.t, err)
 	for group := range slices.Chunk(transactions, chunkLength) {
-		batch, _, err := f.state.parseChunk(slices.Concat(group...))
+		batch, _, err := f.state.parseChunk(slices.Concat(group...), new(chunkBuffers))
 		requireNoError(f.t, err)
 		chunks = append(chunks, Chunk{batch})
 	}

@@ -151,6 +151,13 @@ func requireValidChunks(t *rapid.T, f *fixture, transactions []ledger.Transactio
 	replayed, err := f.state.Replay(height, proposed.Body)
 	requireNoError(t, err)
 	requireEqualExecutions(t, replayed, proposed)
+	executor := f.state.NewBodyExecutor(height)
+	for _, chunk := range chunks {
+		requireNoError(t, executor.AddData(chunk.GetData()))
+	}
+	received, err := executor.FinishExecution()
+	requireNoError(t, err)
+	requireEqualExecutions(t, received, proposed)
 }
 
 // TestRandomChains checks order independence, idempotence, snapshots, conservation,

@@ -27,13 +27,12 @@ func listRecentEntries(buffer, parent []ledger.RecentEntry, log *sentLog, maxCou
 			}
 		}
 	}
-	for sender, account := range log.accounts {
+	for _, sender := range log.busySenders {
+		account := log.accounts[sender]
 		start, first, end := log.getSenderEntries(sender)
-		if end-first < minBusyEntries {
-			continue
-		}
 		keepParent(account)
-		for offset, entry := range log.entries[first:end] {
+		for offset := range end - first {
+			entry := log.entries.getElement(first + offset)
 			entries = append(entries, ledger.RecentEntry{Account: account, Height: log.height, Index: start.Count + uint64(offset), Sequence: entry.sequence, Digest: entry.digest})
 		}
 	}

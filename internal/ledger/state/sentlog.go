@@ -19,8 +19,10 @@ const (
 type sentLog struct {
 	height   uint64
 	accounts []uint32 // ascending
-	senders  []loggedSender
-	entries  []loggedEntry
+	senders  pagedList[loggedSender]
+	entries  pagedList[loggedEntry]
+	// busySenders holds the indexes of the senders with at least minBusyEntries entries.
+	busySenders []int
 	// summaries holds the outcomes of the entries with a rejected row, by index.
 	summaries map[int]ledger.OutcomeSummary
 }
@@ -35,33 +37,30 @@ type loggedEntry struct {
 	digest   chain.Hash
 }
 
-// newSentLog returns an empty log with room for as many entries as the last of logs has. It reuses spare, which may be nil.
-func newSentLog(height uint64, spare *sentLog, logs []*sentLog) *sentLog {
-	if spare == nil {
-		spare = &sentLog{}
+// newSentLog returns an empty log. It reuses the memory of spare, which may be nil.
+func newSentLog(height uint64, spare *sentLog) *sentLog {
+	log := &sentLog{height: height}
+	if spare != nil {
+		log.accounts, log.senders.pages, log.entries.pages = spare.accounts[:0], spare.senders.pages, spare.entries.pages
 	}
-	var senderCount, entryCount int
-	if last := len(logs) - 1; last >= 0 {
-		senderCount, entryCount = len(logs[last].senders), len(logs[last].entries)
-	}
-	return &sentLog{
-		height: height, accounts: resetBuffer(spare.accounts, senderCount),
-		senders: resetBuffer(spare.senders, senderCount), entries: resetBuffer(spare.entries, entryCount),
-	}
+	return log
 }
 
 // addEntry takes the account's position before the entry. Its accumulator is current only for the block's first entry.
 func (l *sentLog) addEntry(account uint32, position *ledger.Checkpoint, entry *ledger.SentEntry) {
 	if last := len(l.accounts) - 1; last < 0 || l.accounts[last] != account {
-		l.accounts, l.senders = append(l.accounts, account), append(l.senders, loggedSender{*position, len(l.entries)})
+		l.accounts, *l.senders.addElement() = append(growBuffer(l.accounts, 1), account), loggedSender{*position, l.entries.length}
 	}
 	if len(entry.Outcomes) > 0 {
 		if l.summaries == nil {
 			l.summaries = map[int]ledger.OutcomeSummary{}
 		}
-		l.summaries[len(l.entries)] = entry.Outcomes
+		l.summaries[l.entries.length] = entry.Outcomes
 	}
-	l.entries = append(l.entries, loggedEntry{entry.Sequence, entry.Digest})
+	*l.entries.addElement() = loggedEntry{entry.Sequence, entry.Digest}
+	if sender := l.senders.length - 1; l.entries.length-l.senders.getElement(sender).firstEntry == minBusyEntries {
+		l.busySenders = append(l.busySenders, sender)
+	}
 }
 
 // findEntries returns the account's position before the block and the range of its entries, which may be empty.
@@ -74,22 +73,25 @@ func (l *sentLog) findEntries(account uint32) (start ledger.Checkpoint, first, e
 }
 
 func (l *sentLog) getSenderEntries(index int) (start ledger.Checkpoint, first, end int) {
-	if end = len(l.entries); index+1 < len(l.senders) {
-		end = l.senders[index+1].firstEntry
+	if end = l.entries.length; index+1 < l.senders.length {
+		end = l.senders.getElement(index + 1).firstEntry
 	}
-	return l.senders[index].start, l.senders[index].firstEntry, end
+	return l.senders.getElement(index).start, l.senders.getElement(index).firstEntry, end
 }
 
 func (l *sentLog) getEntry(index int) ledger.SentEntry {
-	return ledger.SentEntry{Sequence: l.entries[index].sequence, Digest: l.entries[index].digest, Outcomes: l.summaries[index]}
+	entry := l.entries.getElement(index)
+	return ledger.SentEntry{Sequence: entry.sequence, Digest: entry.digest, Outcomes: l.summaries[index]}
 }
 
 // appendSentLog returns logs with latest and without those that exceed the bounds, and one of those or nil.
 func appendSentLog(logs []*sentLog, latest *sentLog) (kept []*sentLog, expired *sentLog) {
-	first, entryCount := len(logs), len(latest.entries)
+	latest.senders.releasePages()
+	latest.entries.releasePages()
+	first, entryCount := len(logs), latest.entries.length
 	for ; first > 0; first-- {
 		keptCount := len(logs) - first + 1
-		entryCount += len(logs[first-1].entries)
+		entryCount += logs[first-1].entries.length
 		if keptCount >= maxSentLogCount || keptCount >= minSentLogCount && entryCount > maxSentLogEntries {
 			break
 		}

@@ -128,7 +128,7 @@ func (s *State) Commit(execution *Execution) {
 	s.lastBody, s.lastResults = execution.Body, execution.Results
 	execution.changes = nil
 	// Buffers that an unusually large block grew are released after the next small one.
-	if len(changes.numbers)/overlayPageSize >= len(changes.pages)/8 {
+	if len(changes.numbers)/listPageSize >= len(changes.accounts.pages)/8 {
 		s.spareChanges = changes
 	}
 }

@@ -25,8 +25,11 @@ type BodyExecutor struct {
 		sequence uint64
 	}
 	hasPayments bool
-	payments    []*candidate // here only so that the buffer is reused
-	err         error        // once set, every call returns it
+	err         error // once set, every call returns it
+
+	// These buffers are reused for each chunk.
+	buffers  chunkBuffers
+	payments []*candidate
 }
 
 // NewBodyExecutor returns an executor for the block at height. It is valid until the next Commit.
@@ -34,7 +37,16 @@ func (s *State) NewBodyExecutor(height uint64) *BodyExecutor {
 	return &BodyExecutor{run: s.newExecutor(height), bodyHash: chain.NewBodyHash()}
 }
 
-// AddChunk executes the next chunk of the body.
+// AddData checks and executes the next chunk of the body. It may retain data, which must not change afterwards.
+func (b *BodyExecutor) AddData(data []byte) error {
+	var chunk Chunk
+	if b.checkParent() == nil {
+		chunk, b.err = b.run.state.checkChunk(data, &b.buffers)
+	}
+	return b.AddChunk(chunk)
+}
+
+// AddChunk executes the next chunk of the body, which a BodyBuilder has built.
 func (b *BodyExecutor) AddChunk(chunk Chunk) error {
 	if b.checkParent() == nil {
 		b.err = b.executeBatch(chunk.batch)
@@ -71,7 +83,6 @@ func (b *BodyExecutor) executeBatch(batch *Batch) error {
 		return errors.New("the chunk was checked against other keys than the current ones")
 	}
 	b.payments = b.payments[:0]
-	defer func() { clear(b.payments) }() // The garbage collector can free the chunk.
 	for index := range batch.candidates {
 		if err := b.addCandidate(&batch.candidates[index]); err != nil {
 			return err
@@ -81,12 +92,8 @@ func (b *BodyExecutor) executeBatch(batch *Batch) error {
 		return newOrderError(b.payments[index])
 	}
 	accountClass{}.executeTransactions(b.run, b.payments)
-	if size := len(b.body) + len(batch.data); size > cap(b.body) {
-		// Consecutive blocks have similar sizes.
-		capacity := max(size, 2*len(b.body), len(state.lastBody)+len(state.lastBody)/8)
-		b.body = append(make([]byte, 0, capacity), b.body...)
-	}
-	b.body = append(b.body, batch.data...)
+	// The first allocation assumes that consecutive blocks have similar sizes.
+	b.body = append(growBuffer(b.body, max(len(batch.data), len(state.lastBody)*9/8-len(b.body))), batch.data...)
 	b.bodyHash.Write(batch.data)
 	return nil
 }
@@ -97,7 +104,7 @@ func (b *BodyExecutor) addCandidate(item *candidate) error {
 		if b.hasPayments {
 			return newOrderError(item)
 		}
-		b.office = append(b.office, item)
+		b.office = append(b.office, new(*item)) // The next chunk overwrites item.
 		return nil
 	}
 	var minSequence uint64

@@ -47,7 +47,7 @@ func TestBodyExecutorAcceptsWhatExecuteKeeps(t *testing.T) {
 				requireEqualExecutions(t, actual, expected)
 			}
 			for _, chunk := range chunks[len(chunks)/2:] {
-				requireNoError(t, executor.AddChunk(chunk))
+				requireNoError(t, executor.AddData(chunk.GetData()))
 			}
 			streamed, err := executor.FinishExecution()
 			requireNoError(t, err)

@@ -11,6 +11,9 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
+// typicalLinksSize exceeds the mean size in bytes of an account's two links.
+const typicalLinksSize = 16
+
 // treeChange is a block's effect on the account tree.
 type treeChange struct {
 	// loaded lists the overlay's accounts in ascending order. Until finishAccounts it is a scratch buffer.
@@ -48,7 +51,7 @@ func (s *State) buildTree() {
 // startTreeChange runs before the block's transactions. The first block of format 2 changes every account.
 func (e *executor) startTreeChange() {
 	e.tree.seed, e.tree.encodedLinks = e.state.tree.Seed, e.tree.encodedLinks[:0]
-	e.sentLog = newSentLog(e.summary.Height, e.sentLog, e.state.sentLogs)
+	e.sentLog = newSentLog(e.summary.Height, e.sentLog)
 	if e.tree.isConversion = e.parent.Format == chain.Format1 && e.summary.Format != chain.Format1; e.tree.isConversion {
 		converted := slices.Clone(e.state.accounts)
 		e.tree.seed = ledger.ConvertAccounts(converted)
@@ -68,7 +71,7 @@ func (e *executor) hashDirtyAccounts() {
 	if e.summary.Format != chain.Format1 {
 		ledger.ComputeLeafDigests(digests, func(offset int) *ledger.Account { return e.peekAccount(numbers[offset]) })
 	}
-	links := change.encodedLinks
+	links := growBuffer(change.encodedLinks, len(numbers)*typicalLinksSize)
 	for offset, number := range numbers {
 		if offset+prefetch.Distance < len(numbers) {
 			prefetch.RequestValue(e.getParentAccount(numbers[offset+prefetch.Distance]))
@@ -100,7 +103,7 @@ func (e *executor) finishAccounts() {
 	clear(e.dirty)
 	leafCount := len(numbers) + 2*len(e.state.recent)
 	indexes, digests := resetBuffer(change.update.Indexes, leafCount), resetBuffer(change.update.Digests, leafCount*merkle.DigestSize)
-	e.results.SetLinkBuffer(resetBuffer(change.links, 16*len(numbers)))
+	e.results.SetLinkBuffer(resetBuffer(change.links, typicalLinksSize*len(numbers)))
 	for offset, number := range numbers {
 		if offset+4*prefetch.Distance < len(numbers) {
 			prefetch.RequestValue(e.getLeaf(numbers[offset+4*prefetch.Distance]))
