@@ -132,3 +132,27 @@ The slowest recovery, 10.1 s, followed the return of 96 validators. The others h
 Commit 3217b6e relaxed a check of the [simulator](simulator.md) after a failing seed, so another model session checked it. With the earlier check restored on 72c14fd, the 4,653 seeds below 100,000 whose only fault is a restored backup give one failure, seed 78008. In its trace a validator sends its only vote of height 5 to one collector, which has been down for 10 s, and is restored 8 ms later. No peer ever received the vote, and after the restart the validator signs the same vote again. The protocol requires abstention only at a *witnessed* height and counts this case against the fault budget, which the simulator enforces. The earlier check was wrong.
 
 The first replacement was broader than that case. It excused every restore that overlaps another, witnessed or not: 5,782 of 16,167. It hid no failure in these seeds, since the earlier check passes on all the others. The check now excuses a validator only if no running peer has received its latest vote. That is 2,112 restores, and all 4,653 seeds pass. This version had a second reader too.
+
+## Format 2: combined faults
+
+A language model that had written none of the product chose these scenarios and read the records. They are in `test/faults/combined/`, and each ran under both
+schedules on the shared machine. Five of the first eight runs failed the second checker. No record had a fork, a duplicate, an outcome unlike the ledger's or a wrong balance,
+by either checker or by a separate script that pairs the raw files.
+
+| finding | cause | result |
+|---|---|---|
+| `false_outcome`: phones had proofs 19 s before the block's `proposed_ms` | The benchmark dated a commit by the slot in which it read the status, and 7 of 15 validators were paused just after it | It uses the block's age |
+| `missed_deadline`, by minutes | The benchmark held a busy payer's codes back, so no client knew of them | The record has `handed_ms` |
+| `underfull_block` under `poisson` | 24 of the 25 waiting payers were behind a phone with several accounts' payments, and a packet holds one account's | The rule leaves such payments out. It still fails if each carrier has one payer |
+| A carrier got an outcome 131 s after the block, with no fault running | It paged back through a busy payer's history | Recent transactions got leaves of their own. With other changes, the run's longest latency fell from 275 to 213 s, which includes a 70 s halt |
+| With sessions of 30 s, a wallet had 104 payments unsigned at 380 s, the first from 9 s | Each opening started a history scan that signing waited for | It signs at once when its own transactions explain the count |
+| The same wallet then had 21 executed payments without an outcome at 380 s, some from the block at 101 s | Probably the scan again, which is not stored | **Open** |
+
+Two more scenarios kept carriers down for 110 and 190 s while their payers went on. They pass under `slotted`. Under `poisson` both ended with `no_outcome` (77 and 22 payments)
+at a `drain_s` of 150, while held codes were still being released; the first passes with the default of 400 s, and the second was not repeated. One code executed after 56 later
+transactions of its payer. At 64 it would have been void, which the benchmark would report as `no_outcome`.
+
+To test the checker on the new formats, a real record was altered in 26 ways: carried payments executed twice, missing or debited to the carrier; a flipped list row;
+an extra onion, shard or 60 B for a payer or a carrier; five shards of six; and each block and deadline rule. It found 25. One datagram of a handshake's size passes, since it is one to an observer.
+
+`scenarios/promise-check.toml` at 24 validators and 3,000 phones passed under `slotted`. Under `poisson` two carried payments of one payer broke `missed_deadline`, before `handed_ms` existed.
