@@ -2,8 +2,9 @@
 
 ## Problem
 
-Every validator executes each block before its prevote. The goal for 30,000 payments between 60,000 accounts, with the new root
-and without signatures, was 15 ms. **The goal is missed: it takes 25 to 30 ms on a loaded machine**, after the prefetching described below, and took 29 to 62 ms before.
+Every validator executes each block before its prevote, and exits answer from that execution. The goal for 30,000 payments between 60,000 accounts, with the new root
+and without signatures, was 15 ms. **The whole execution still misses it, at about 23 ms, but only 4 ms of that come after the block's last chunk**
+([executing chunks as they arrive](#executing-chunks-as-they-arrive)). The two sections before that one describe the executor of format 1, which ran after the last chunk.
 
 All times are from `go test -bench PeakBlock ./internal/ledger` on a shared 32-core AMD EPYC VM with a load average of 14 to 62.
 Memory-bound code varied by a factor of two between runs; the hash timings did not.
@@ -67,6 +68,49 @@ A likely reason is that an idle machine keeps the state in its 32 MB L3 cache, w
 
 No single function is now above 17% of the profile, and that one is the hash kernel. Rows of lists are not prefetched. Garbage collection was suspected and
 is not a cost: its workers had 1 to 5% of validator CPU in seven profiled runs, so `GOGC` stays at its default.
+
+## Executing chunks as they arrive
+
+On one-core validators, execution after the last chunk took 50 to 170 ms for 30,000 payments and 0.3 to 1.2 s for 150,000, while the core had been mostly idle for the 1 to 3 s of the stream.
+Payments execute in account order, which is the order of the chunks, so they need not wait. Only the tree does: its salt is a hash of all changed leaves.
+
+7. **`BodyExecutor`** executes each chunk on its own overlay. After every 2,048 rows it hashes the chains and leaves of the accounts that they touched, which are still in the cache, and encodes their
+   links. A frequent recipient is hashed again in each group. The body is hashed as it grows. The proposer executes a chunk only while it has no slice to send.
+8. **A kernel for tree nodes** reads consecutive inputs and builds the padded messages in registers: 14 ns a node, from 19.5 ns.
+9. **The check of a chunk reuses its memory**, the overlay and the sent log grow by pages, and the log lists its busy senders instead of being scanned for them.
+
+One core of a Zen 5 with a load average of 17 to 21, minimum of 25 executions, in ms, with the hashes of the body and the results. Rows 1 to 3 ran at the same time, and so did rows 4 and 5.
+Differences under 15% are noise. The benchmarks are `PeakBlock/*/AfterLastChunk` and `ExecuteChunks` in `internal/ledger/state`, with `-cpu 1`.
+
+| after the last chunk (whole execution) | 30,000 payments, 60,000 accounts | 150,000 and 300,000 | 300,000 and 600,000 |
+|---|---|---|---|
+| before | 23.4 (23) | 113 (113) | 217 (217) |
+| change 7 | 4.9 (20) | 26.1 (126) | 52.3 (249) |
+| 7 and 8 | 4.2 (26) | 23.0 (123) | 47.2 (291) |
+| 7 and 8, second series | 4.4 (22) | 22.1 (107) | 43.2 (242) |
+| 7, 8 and 9 | **4.2** (23) | **20.8** (106) | **41.1** (218) |
+| roofline | 2.4 | 12 | 24 |
+
+The roofline is two node hashes per leaf at 14 ns, and one serial SHA-256 at about 2 GB/s over the changed leaves' digests, for the seed, and over the results. The remainder is mostly one pass that
+gathers digests and links in account order, and the digests of the recent leaves. The last chunk's own check and execution, about 5 ms for 2,560 payments, come before these times.
+None of this was measured on separate machines yet.
+
+The total did not fall: hashing recipients again costs about what the cache saves. Groups are too small to split across threads, which lost nothing measurable: 300,000 payments with `-cpu 4` took 225 ms before and 237 ms after.
+
+| bytes per payment, 150,000 payments, with signature checks | before | changes 7 and 8, and the check's reuse | all |
+|---|---|---|---|
+| a validator allocates for its first full block | 1,095 | 1,138 | 679 |
+| of that, live at the block's end | 796 | 572 | 554 |
+| the proposer allocates for its first full block | 1,513 | 1,546 | 1,088 |
+
+For each later full block a validator allocates 117 B per payment, and 533 B without change 9. The heap reserve, which sets the resident size, went from 1,700 to 1,300 B per payment: 60 MB less for 150,000.
+
+*A wrong guess* was that `append` is good enough for lists whose size is no longer known in advance. It grows large slices by a quarter, so the sent log alone allocated 450 B per payment to hold 85 B.
+
+`AnswerBatch` takes 0.7 ms for an exit's share of 30,000 payments and 5 to 7 ms for that of 150,000. Its profile is flat, and it and `Commit` were not tuned. A denser account layout was not built: its cache misses now precede the last chunk.
+
+A test pins the roots, results and snapshots that the earlier executor gave for six blocks of up to 5,000 payments, at three chunk sizes. A property test moves or repeats a transaction in a valid body, and
+requires `BodyExecutor` to accept exactly what `Execute` keeps, with other executions open or abandoned. The tests caught all six bugs planted in `BodyExecutor`.
 
 ## Other stages
 
