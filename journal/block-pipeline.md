@@ -108,5 +108,4 @@ What stayed is the even pacing with parity on four fragments, at nice 5. That co
 
 ## What is left
 
-The Merkle path and signature are 12% of a shard on the wire, or 0.07 s at the design point and 0.37 s at five times. Sending shards without them, and asking for proofs only when a stripe fails
-its hash, would remove most of that. It was not built. Executing chunks as they arrive would hide part of the last 0.2 s at five times. One faulty exit can delay every block by 1.85 s, by claiming that its mix is slow.
+The signature and hash are 4% of a [compact shard](compact-shards.md) on the wire. One faulty exit can delay every block by 1.85 s, by claiming that its mix is slow.

@@ -16,12 +16,17 @@ var (
 	ErrInvalidStripe = errors.New("invalid stripe")
 	// ErrInvalidShard means that the shard is not of the known stripe. An equivocating proposer makes honest relays send one.
 	ErrInvalidShard = errors.New("invalid shard")
+	// ErrCorruptStripe means that the proposer or some relay has forged a compact shard. The sender of the last one may be honest.
+	ErrCorruptStripe = erasure.ErrCorruptStripe
 	// ErrStreamTooLarge means that the proposer has signed more than any block needs.
 	ErrStreamTooLarge = errors.New("stream too large")
 )
 
 // maxRepairStripes bounds the stripes of one repair attempt.
 const maxRepairStripes = 32
+
+// maxRepairSources bounds the peers whose copies of one corrupt stripe are collected at once.
+const maxRepairSources = 16
 
 // Receiver restores the stream on a validator other than its proposer.
 type Receiver struct {
@@ -60,8 +65,14 @@ func (r *Receiver) HandleShard(shard *protocol.Shard, isFromProposer bool) (rece
 	if neededCount == 0 && !mustRelay {
 		return receipt, nil
 	}
-	index, err := known.assembler.Add(shard.Data)
-	if err != nil {
+	assembler := known.assembler
+	if known.isCorrupt && neededCount > 0 {
+		assembler = assembler.CloneEmpty() // The shard is only checked for relaying.
+	}
+	index, err := assembler.Add(shard.Data)
+	if errors.Is(err, ErrCorruptStripe) {
+		known.isCorrupt = true
+	} else if err != nil {
 		return receipt, ErrInvalidShard
 	}
 	receipt.IsNew = known.assembler.CountNeededShards() < neededCount
@@ -69,7 +80,41 @@ func (r *Receiver) HandleShard(shard *protocol.Shard, isFromProposer bool) (rece
 		known.relayed.Set(chain.ValidatorID(index))
 		receipt.Forward = known.buildMessage(shard.Data)
 	}
-	return receipt, nil
+	return receipt, err
+}
+
+// AddRepairSources notes that sources have been sent request. Only such peers can supply a corrupt stripe.
+func (r *Receiver) AddRepairSources(request *protocol.ShardRequest, sources chain.Bitmap) {
+	known := r.stripeSet[request.StripeIndex]
+	if known == nil || !known.isCorrupt {
+		return
+	}
+	if known.sourceAssemblers == nil || len(known.sourceAssemblers) >= maxRepairSources {
+		known.sourceAssemblers = make(map[chain.ValidatorID]*erasure.Assembler)
+	}
+	for source := range sources.All() {
+		if known.sourceAssemblers[source] == nil {
+			known.sourceAssemblers[source] = known.assembler.CloneEmpty()
+		}
+	}
+}
+
+// HandleShardFrom is HandleShard, and also restores a corrupt stripe from the shards of a single repair source.
+func (r *Receiver) HandleShardFrom(from chain.ValidatorID, shard *protocol.Shard, isFromProposer bool) (receipt Receipt, err error) {
+	known := r.stripeSet[shard.Index]
+	if known == nil || known.sourceAssemblers[from] == nil || shard.Relay {
+		return r.HandleShard(shard, isFromProposer)
+	}
+	assembler := known.sourceAssemblers[from]
+	neededCount := assembler.CountNeededShards()
+	if _, err := assembler.Add(shard.Data); err != nil {
+		delete(known.sourceAssemblers, from)
+		return receipt, ErrInvalidShard
+	}
+	if assembler.IsComplete() {
+		known.assembler, known.sourceAssemblers = assembler, nil
+	}
+	return Receipt{IsNew: assembler.CountNeededShards() < neededCount}, nil
 }
 
 // admitStripe verifies the proposer's signature on the first shard of a stripe.
@@ -77,7 +122,7 @@ func (r *Receiver) admitStripe(shard *protocol.Shard) (*stripe, error) {
 	if r.allowance < 0 {
 		return nil, ErrStreamTooLarge
 	}
-	codec, err := erasure.NewCodec(shard.ShardCount, shard.RequiredCount)
+	codec, err := shard.NewCodec()
 	if err != nil {
 		return nil, ErrInvalidStripe
 	}
@@ -132,7 +177,7 @@ func (r *Receiver) ListRepairRequests(stripeCount, unseenLimit int) (requests []
 			continue
 		}
 		for shardIndex := 0; held != nil && shardIndex < held.header.ShardCount; shardIndex++ {
-			if held.getShard(shardIndex) != nil {
+			if held.assembler.GetShard(shardIndex) != nil {
 				request.Held.Set(chain.ValidatorID(shardIndex))
 			}
 		}

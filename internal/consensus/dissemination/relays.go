@@ -19,6 +19,8 @@ const (
 	minSpareShards      = 10
 	spareShardDivisor   = 12
 	toleratedRelayCount = 12
+	// minCompactSize keeps Merkle paths in a small stripe, where they cost little time.
+	minCompactSize = 32 << 10
 	// slowFactor is how far below the median an uplink must be to count as slow.
 	slowFactor = 2
 )
@@ -47,10 +49,11 @@ type Relays struct {
 	relays []relay
 	next   int
 	// fullRate earns a shard in every turn.
-	fullRate          int64
-	rate              int64
-	hasFullRedundancy bool
-	maxRequiredShards int
+	fullRate             int64
+	rate                 int64
+	hasFullRedundancy    bool
+	maxRequiredShards    int
+	allowsCompactStripes bool
 }
 
 // SelectRelays chooses among candidates, which must not be empty. A candidate without a claim counts with the
@@ -91,11 +94,27 @@ func (r *Relays) takeNext() chain.ValidatorID {
 	}
 }
 
-func (r *Relays) getStripeCapacity() int { return r.maxRequiredShards * erasure.MaxShardPayloadSize }
+// AllowCompactStripes omits the Merkle paths of large stripes. One faulty relay can then force everyone to repair them.
+func (r *Relays) AllowCompactStripes() { r.allowsCompactStripes = true }
+
+func (r *Relays) isCompact(dataSize int) bool {
+	return r.allowsCompactStripes && dataSize >= minCompactSize
+}
+
+func getMaxPayloadSize(isCompact bool) int {
+	if isCompact {
+		return erasure.MaxCompactPayloadSize
+	}
+	return erasure.MaxShardPayloadSize
+}
+
+func (r *Relays) getStripeCapacity() int {
+	return r.maxRequiredShards * getMaxPayloadSize(r.allowsCompactStripes)
+}
 
 // countShards returns the shard counts of a stripe of dataSize bytes.
 func (r *Relays) countShards(dataSize int) (shardCount, requiredCount int) {
-	requiredCount = max(divideUp(dataSize, erasure.MaxShardPayloadSize), min(minRequiredShards, divideUp(2*len(r.relays), 3)))
+	requiredCount = max(divideUp(dataSize, getMaxPayloadSize(r.isCompact(dataSize))), min(minRequiredShards, divideUp(2*len(r.relays), 3)))
 	return r.addSpareShards(requiredCount), requiredCount
 }
 

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -52,9 +51,9 @@ func (s *Sender) Close(last []byte) (stripeCount int, tail []byte, err error) {
 func (s *Sender) sendStripes(minSize int) error {
 	for len(s.buffer) >= minSize {
 		size := min(len(s.buffer), s.relays.getStripeCapacity())
-		header := protocol.Stripe{Position: s.round.Position, Index: len(s.stripeSet)}
+		header := protocol.Stripe{Position: s.round.Position, Index: len(s.stripeSet), IsCompact: s.relays.isCompact(size)}
 		header.ShardCount, header.RequiredCount = s.relays.countShards(size)
-		codec, err := erasure.NewCodec(header.ShardCount, header.RequiredCount)
+		codec, err := header.NewCodec()
 		if err != nil {
 			return err
 		}

@@ -48,11 +48,18 @@ type stripe struct {
 	redealCount int
 	assembler   *erasure.Assembler
 	relayed     chain.Bitmap // by shard index
+	// isCorrupt means that compact shards have failed the hash. assembler then stays empty until one of
+	// sourceAssemblers, each of which holds the shards of one peer that was asked, replaces it.
+	isCorrupt        bool
+	sourceAssemblers map[chain.ValidatorID]*erasure.Assembler
 }
 
 func (s *stripe) getShard(index int) []byte {
 	if s.assembler == nil {
 		return s.ownShards[index]
+	}
+	if s.header.IsCompact && !s.assembler.IsComplete() {
+		return nil // Not verified yet.
 	}
 	return s.assembler.GetShard(index)
 }

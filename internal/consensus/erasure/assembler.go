@@ -1,6 +1,9 @@
 package erasure
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Assembler collects the shards of one stripe and restores its data. It holds at
 // most one shard per index. It is not safe for concurrent use.
@@ -19,10 +22,10 @@ func (c *Codec) NewAssembler(root Root) *Assembler {
 
 // Add verifies an encoded shard, retains it without copying, and returns its
 // index. It restores the stripe when enough distinct shards are present. A
-// duplicate is not an error.
+// duplicate is not an error. After ErrCorruptStripe the assembler is empty.
 func (a *Assembler) Add(shard []byte) (index int, err error) {
 	index, err = a.codec.VerifyShard(a.root, shard)
-	if err != nil || a.shards[index] != nil {
+	if err != nil || a.shards[index] != nil || a.codec.isCompact && a.IsComplete() {
 		return index, err
 	}
 	a.shards[index] = shard
@@ -50,9 +53,19 @@ func (a *Assembler) restoreData(dataSize int) error {
 	if err := restoreDataPayloads(payloads, a.codec.requiredCount); err != nil {
 		return fmt.Errorf("restore stripe: %w", err)
 	}
+	// With the padding checked too, the retained shards are those of a consistent coding and can be served to others.
+	if a.codec.isCompact && (hashRoot(a.codec.shardCount, dataSize, hashData(data[:dataSize])) != a.root ||
+		slices.ContainsFunc(data[dataSize:], func(value byte) bool { return value != 0 })) {
+		clear(a.shards)
+		a.shardCount = 0
+		return ErrCorruptStripe
+	}
 	a.data = data[:dataSize]
 	return nil
 }
+
+// CloneEmpty returns an empty assembler for the same stripe.
+func (a *Assembler) CloneEmpty() *Assembler { return a.codec.NewAssembler(a.root) }
 
 // IsComplete reports whether the stripe has been restored.
 func (a *Assembler) IsComplete() bool { return a.data != nil }

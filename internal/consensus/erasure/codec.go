@@ -2,7 +2,8 @@
 //
 // A [Codec] codes a stripe of data as shards, of which any required count restores it. Each shard
 // carries a Merkle path to its stripe's root, so a receiver that trusts the
-// root rejects a forged shard on arrival. The package does no I/O.
+// root rejects a forged shard on arrival. A compact shard carries the hash of the stripe's
+// data instead, so a forged one is detected only when the stripe is restored. The package does no I/O.
 //
 // A root does not prove that its shards are coded consistently: with a faulty
 // encoder, different receivers may restore different bytes. Callers compare the
@@ -20,6 +21,8 @@ const (
 	MaxShardCount = fieldSize
 	// MaxShardPayloadSize is the greatest number of coded bytes in a shard.
 	MaxShardPayloadSize = 1216
+	// MaxCompactPayloadSize is MaxShardPayloadSize for a compact shard.
+	MaxCompactPayloadSize = 1280
 	// MaxShardSize is the greatest length of an encoded shard. With a message
 	// header of up to 64 bytes it fits one 1,412-byte datagram payload.
 	MaxShardSize = shardHeaderSize + maxPathLength*nodeSize + MaxShardPayloadSize
@@ -32,6 +35,9 @@ const (
 
 // ErrInvalidShard means that a shard is malformed or does not belong to the root.
 var ErrInvalidShard = errors.New("invalid shard")
+
+// ErrCorruptStripe means that the data restored from compact shards does not match their hash.
+var ErrCorruptStripe = errors.New("corrupt stripe")
 
 // Root commits to a stripe's shards, shard count and data size.
 type Root = [32]byte
@@ -51,6 +57,7 @@ type Codec struct {
 	shardCount    int
 	requiredCount int
 	pathLength    int
+	isCompact     bool
 }
 
 // NewCodec returns a codec for shardCount shards, of which any requiredCount restore a stripe.
@@ -61,10 +68,24 @@ func NewCodec(shardCount, requiredCount int) (*Codec, error) {
 	return &Codec{shardCount: shardCount, requiredCount: requiredCount, pathLength: computePathLength(shardCount)}, nil
 }
 
+// NewCompactCodec is NewCodec for compact shards.
+func NewCompactCodec(shardCount, requiredCount int) (*Codec, error) {
+	codec, err := NewCodec(shardCount, requiredCount)
+	if err == nil {
+		codec.pathLength, codec.isCompact = 1, true
+	}
+	return codec, err
+}
+
 func readDataSize(shard []byte) int { return int(binary.BigEndian.Uint32(shard) & (1<<24 - 1)) }
 
 // GetStripeCapacity returns the greatest number of data bytes in a stripe.
-func (c *Codec) GetStripeCapacity() int { return c.requiredCount * MaxShardPayloadSize }
+func (c *Codec) GetStripeCapacity() int {
+	if c.isCompact {
+		return c.requiredCount * MaxCompactPayloadSize
+	}
+	return c.requiredCount * MaxShardPayloadSize
+}
 
 // EncodeStripe encodes at most GetStripeCapacity bytes as one stripe. It is
 // deterministic, so it also checks a stripe's data against its root.
@@ -86,7 +107,15 @@ func (c *Codec) EncodeStripe(data []byte) (*Stripe, error) {
 	if err := computeParity(payloads, c.requiredCount); err != nil {
 		return nil, fmt.Errorf("compute parity shards: %w", err)
 	}
-	stripe.Root = c.CommitShards(stripe.Shards)
+	if !c.isCompact {
+		stripe.Root = c.CommitShards(stripe.Shards)
+		return stripe, nil
+	}
+	top := hashData(data)
+	for _, shard := range stripe.Shards {
+		copy(shard[shardHeaderSize:], top[:])
+	}
+	stripe.Root = hashRoot(c.shardCount, len(data), top)
 	return stripe, nil
 }
 
@@ -104,7 +133,7 @@ func (c *Codec) CommitShards(shards [][]byte) Root {
 	return hashRoot(c.shardCount, readDataSize(shards[0]), tree.getTop())
 }
 
-// VerifyShard checks an encoded shard against root and returns its index.
+// VerifyShard checks an encoded shard against root and returns its index. It cannot check a compact shard's index or payload.
 func (c *Codec) VerifyShard(root Root, shard []byte) (index int, err error) {
 	shardRoot, index, err := c.ComputeRoot(shard)
 	if err == nil && shardRoot != root {
@@ -122,6 +151,9 @@ func (c *Codec) ComputeRoot(shard []byte) (root Root, index int, err error) {
 	index, dataSize := int(shard[0]), readDataSize(shard)
 	if index >= c.shardCount || dataSize > c.GetStripeCapacity() || len(shard) != c.getPayloadOffset()+c.computePayloadSize(dataSize) {
 		return Root{}, 0, fmt.Errorf("%w: index %d, data size %d, length %d", ErrInvalidShard, index, dataSize, len(shard))
+	}
+	if c.isCompact {
+		return hashRoot(c.shardCount, dataSize, node(shard[shardHeaderSize:])), index, nil
 	}
 	top := computeTop(index, shard[c.getPayloadOffset():], shard[shardHeaderSize:c.getPayloadOffset()])
 	return hashRoot(c.shardCount, dataSize, top), index, nil

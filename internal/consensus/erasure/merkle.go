@@ -21,13 +21,21 @@ const (
 	prefixLeaf byte = iota
 	prefixInner
 	prefixRoot
+	prefixData
 )
 
 func computePathLength(leafCount int) int { return bits.Len(uint(leafCount - 1)) }
 
 func hashLeaf(index int, payload []byte) node {
+	return hashPayload([]byte{prefixLeaf, byte(index >> 8), byte(index)}, payload)
+}
+
+// hashData returns the top node of a compact stripe.
+func hashData(data []byte) node { return hashPayload([]byte{prefixData}, data) }
+
+func hashPayload(prefix, payload []byte) node {
 	hasher := sha256.New()
-	hasher.Write([]byte{prefixLeaf, byte(index >> 8), byte(index)})
+	hasher.Write(prefix)
 	hasher.Write(payload)
 	var digest [sha256.Size]byte
 	return node(hasher.Sum(digest[:0]))

@@ -69,16 +69,17 @@ func (h *HandoffDelay) readFrom(reader *wire.Reader) {
 type Capacity struct {
 	Position
 	UplinkBitsPerSecond int64
+	RequiresProofs      bool // the sender asks for a stream without compact stripes
 }
 
 // GetKind implements Message.
 func (*Capacity) GetKind() Kind { return KindCapacity }
 
 func (c *Capacity) appendTo(buffer []byte) []byte {
-	return appendRate(c.appendPosition(buffer), c.UplinkBitsPerSecond)
+	return wire.AppendBool(appendRate(c.appendPosition(buffer), c.UplinkBitsPerSecond), c.RequiresProofs)
 }
 func (c *Capacity) readFrom(reader *wire.Reader) {
-	*c = Capacity{readPosition(reader), int64(reader.Bounded(maxUplinkRate))}
+	*c = Capacity{readPosition(reader), int64(reader.Bounded(maxUplinkRate)), reader.Bool()}
 }
 
 func appendRate(buffer []byte, bitsPerSecond int64) []byte {
@@ -139,11 +140,20 @@ type Stripe struct {
 	Position
 	Index         int
 	ShardCount    int
-	RequiredCount int // of shards, to restore the stripe
+	RequiredCount int  // of shards, to restore the stripe
+	IsCompact     bool // the shards have no Merkle paths
 }
 
 func (s Stripe) appendStripe(buffer []byte) []byte {
-	return appendInteger(appendInteger(appendInteger(s.appendPosition(buffer), s.Index), s.ShardCount), s.RequiredCount)
+	return wire.AppendBool(appendInteger(appendInteger(appendInteger(s.appendPosition(buffer), s.Index), s.ShardCount), s.RequiredCount), s.IsCompact)
+}
+
+// NewCodec returns the codec of the stripe's shards.
+func (s Stripe) NewCodec() (*erasure.Codec, error) {
+	if s.IsCompact {
+		return erasure.NewCompactCodec(s.ShardCount, s.RequiredCount)
+	}
+	return erasure.NewCodec(s.ShardCount, s.RequiredCount)
 }
 
 // BuildSignBytes returns the message that the proposer signs for the stripe with root.
@@ -170,6 +180,7 @@ func (s *Shard) readFrom(reader *wire.Reader) {
 	s.Stripe = Stripe{
 		Position: readPosition(reader), Index: readInteger(reader, MaxStripeCount-1),
 		ShardCount: readInteger(reader, erasure.MaxShardCount), RequiredCount: readInteger(reader, erasure.MaxShardCount),
+		IsCompact: reader.Bool(),
 	}
 	s.Signature, s.Relay, s.Data = chain.ReadSignature(reader), reader.Bool(), reader.Rest()
 }

@@ -19,9 +19,9 @@ func listExamples() []Message {
 		Evidence: []chain.Evidence{{Votes: [2]chain.Vote{vote.Vote, vote.Vote}}},
 	}
 	return []Message{
-		vote, certificate, &request, &Heartbeat{position, true, 5e6}, &HandoffDelay{position, time.Second}, &Capacity{position, 2e7}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
+		vote, certificate, &request, &Heartbeat{position, true, 5e6}, &HandoffDelay{position, time.Second}, &Capacity{position, 2e7, true}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
 		&Proposal{position, chain.Header{Height: 300}, chain.Detail{Round: 1}, certificate, 4, data},
-		&Shard{Stripe{position, 3, 240, 200}, chain.Signature{1}, true, data},
+		&Shard{Stripe{position, 3, 240, 200, true}, chain.Signature{1}, true, data},
 		&ShardRequest{position, 3, chain.Bitmap{3}},
 		&Handoff{position, 1, 2, data},
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}},

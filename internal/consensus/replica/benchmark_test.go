@@ -61,6 +61,7 @@ func BenchmarkPeakBlock(b *testing.B) {
 			n.scheduleEvent(n.genesis.GetSlotStart(1).Add(n.genesis.Parameters.HandoffOffset+600*time.Millisecond), n.getProposer().stop)
 		}},
 		{name: "silent_collectors", inject: func(n *testNetwork) { stopInMidSlot(n, slices.Collect(n.nodes[0].current.round.collectors.All())) }},
+		{name: "relay_forges_shards", inject: func(n *testNetwork) { n.forgeShards(func(from, _ chain.ValidatorID) bool { return from == 0 }) }},
 		{name: "94_relays_withhold", inject: func(n *testNetwork) {
 			proposer := n.getProposer().id
 			n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {

@@ -28,12 +28,13 @@ const (
 
 // builder is the proposer's state of one round.
 type builder struct {
-	capacities dissemination.Capacities
-	started    chain.Bitmap // the members in capacities
-	isSlow     bool         // most of the stake has a much faster uplink
-	collector  *mempool.Collector
-	reports    map[chain.ValidatorID]*protocol.Report
-	actions    chain.Actions
+	capacities     dissemination.Capacities
+	started        chain.Bitmap // the members in capacities
+	isSlow         bool         // most of the stake has a much faster uplink
+	requiresProofs bool         // some member has asked for Merkle paths
+	collector      *mempool.Collector
+	reports        map[chain.ValidatorID]*protocol.Report
+	actions        chain.Actions
 
 	// hasBegun means that the signing state records this round as proposed, by this process.
 	hasBegun        bool
@@ -74,6 +75,7 @@ func (r *Replica) dispatchProposerMessage(from chain.ValidatorID, round *roundSt
 		if b.capacities[from] == 0 && message.UplinkBitsPerSecond > 0 {
 			b.capacities[from] = message.UplinkBitsPerSecond
 			b.started.Set(from)
+			b.requiresProofs = b.requiresProofs || message.RequiresProofs
 			b.isSlow = b.isSlow || message.UplinkBitsPerSecond > r.config.UplinkBitsPerSecond && b.capacities.IsSlow(r.getRoster(), r.config.UplinkBitsPerSecond)
 		}
 	case *protocol.HandoffDelay:
@@ -147,6 +149,9 @@ func (r *Replica) openStream(round *roundState) {
 	h, b := r.current, round.builder
 	hasFullRedundancy := h.failedStreamCount > 1 || h.height <= r.fullRedundancyUntil
 	relays := dissemination.SelectRelays(r.listRelayCandidates(b), b.capacities, r.config.UplinkBitsPerSecond, hasFullRedundancy, r.random)
+	if !hasFullRedundancy && !b.requiresProofs && h.failedStreamCount == 0 {
+		relays.AllowCompactStripes()
+	}
 	b.body, b.remainingBytes = r.state.NewBodyBuilder(h.height), r.getBlockBudget(relays.GetRate())
 	b.executor = r.state.NewBodyExecutor(h.height)
 	b.sender = dissemination.NewSender(r.identifyStream(round), r.config.Signer, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {

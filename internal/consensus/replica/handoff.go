@@ -79,7 +79,12 @@ func (r *Replica) pollHandoff() {
 	s := &round.handoff
 	if !s.hasSentCapacity {
 		s.hasSentCapacity = true
-		r.sendMessage(round.proposer, PriorityVote, &protocol.Capacity{Position: r.getPosition(round), UplinkBitsPerSecond: r.config.UplinkBitsPerSecond})
+		if r.current.failedStreamCount > 0 {
+			r.proofsUntil = r.current.height + proofBlocks
+		}
+		r.sendMessage(round.proposer, PriorityVote, &protocol.Capacity{
+			Position: r.getPosition(round), UplinkBitsPerSecond: r.config.UplinkBitsPerSecond, RequiresProofs: r.current.height <= r.proofsUntil,
+		})
 	}
 	r.sendReport(round)
 	if s.transactions == nil && !r.startHandoff(round) {

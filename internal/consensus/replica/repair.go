@@ -17,6 +17,8 @@ const (
 	proposerRepairFanout = 2
 	// fullRedundancyBlocks is how long after a repair a proposer lets a third of its relays fail.
 	fullRedundancyBlocks = 18
+	// proofBlocks is how long after a corrupt stripe or a failed stream a validator asks proposers for Merkle paths.
+	proofBlocks = 360
 )
 
 type repairState struct {
@@ -56,6 +58,7 @@ func (r *Replica) repairStream(round *roundState) {
 			sources.Set(round.proposer)
 		}
 		s.askedPeers = s.askedPeers.Union(sources)
+		round.stream.receiver.AddRepairSources(request, sources)
 		r.broadcastMessage(sources, PriorityVote, true, request)
 	}
 }

@@ -68,7 +68,9 @@ type Replica struct {
 	suspects *chain.Bitmap // nil before SetSuspects
 	// fullRedundancyUntil is the last height at which this validator, as proposer, sends the most spare shards.
 	fullRedundancyUntil uint64
-	handoffOffset       time.Duration
+	// proofsUntil is the last height at which this validator asks for shards with Merkle paths.
+	proofsUntil   uint64
+	handoffOffset time.Duration
 	// inbox holds messages to self and buffered messages whose height has started.
 	inbox []envelope
 

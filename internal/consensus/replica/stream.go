@@ -45,7 +45,10 @@ func (r *Replica) handleShard(from chain.ValidatorID, round *roundState, shard *
 		return
 	}
 	s := &round.stream
-	receipt, err := s.receiver.HandleShard(shard, from == round.proposer)
+	receipt, err := s.receiver.HandleShardFrom(from, shard, from == round.proposer)
+	if errors.Is(err, dissemination.ErrCorruptStripe) {
+		r.proofsUntil = r.current.height + proofBlocks
+	}
 	if errors.Is(err, dissemination.ErrInvalidStripe) {
 		r.ignorePeer(from, err.Error())
 	} else if err != nil {

@@ -18,6 +18,11 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 	case *protocol.Proposal:
 		a.rewriteProposal(to, message)
 	case *protocol.Shard:
+		if message.IsCompact && !message.Relay && a.shouldAct(behaviorWithholdShards, 2) {
+			a.flipBit(message.Data[len(message.Data)-64:])
+			a.node.simulation.countEvent("forged compact shards")
+			return true
+		}
 		return !a.hasBehavior(behaviorWithholdShards) || message.Relay && a.node.simulation.random.IntN(2) == 0
 	case *protocol.Status:
 		a.rewriteStatus(to, message)
@@ -165,10 +170,12 @@ func (a *adversary) recodeStripes(messages []protocol.Message) {
 		}
 		altered := pickElement(a.node.simulation.random, encoded...)
 		a.flipBit(altered[len(altered)-64:]) // Every payload has at least 64 bytes.
-		codec, _ := erasure.NewCodec(len(stripe), shard.RequiredCount)
-		signature := a.node.validator.signer.Sign(shard.BuildSignBytes(a.node.simulation.genesis.ID(), codec.CommitShards(encoded)))
-		for _, member := range stripe {
-			member.Signature = signature
+		if !shard.IsCompact {                // The root of a compact stripe does not cover its shards.
+			codec, _ := erasure.NewCodec(len(stripe), shard.RequiredCount)
+			signature := a.node.validator.signer.Sign(shard.BuildSignBytes(a.node.simulation.genesis.ID(), codec.CommitShards(encoded)))
+			for _, member := range stripe {
+				member.Signature = signature
+			}
 		}
 		stripe = nil
 		a.node.simulation.countEvent("inconsistent stripes")
