@@ -26,6 +26,7 @@ import (
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
@@ -121,9 +122,13 @@ func (n *Node) openReplica(keys validatorKeys) error {
 	if err != nil {
 		return err
 	}
+	keyFS, err := vfs.NewOS(filepath.Join(n.directory, KeysDirectory))
+	if err != nil {
+		return err
+	}
 	n.replica, err = replica.Open(replica.Config{
 		Genesis: n.genesis, LoadAllocation: n.LoadAllocation, Signer: n.signer, Scheme: &n.scheme,
-		FS: data, Network: &n.transport, Seed: rand.Uint64(), OnCommit: n.onCommit, OnExecute: n.onExecute, Logger: n.logger,
+		FS: data, KeyFS: keyFS, Network: &n.transport, Seed: rand.Uint64(), OnCommit: n.onCommit, OnExecute: n.onExecute, Logger: n.logger,
 		UplinkBitsPerSecond: n.getUplinkRate(),
 	}, n.clock.ToSteady(time.Now()))
 	if err = errors.Join(err, n.failure); err != nil {

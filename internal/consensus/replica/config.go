@@ -53,7 +53,9 @@ type Config struct {
 	Signer         chain.Signer
 	Scheme         chain.Scheme
 	FS             vfs.FS
-	Network        Network
+	// KeyFS is the directory of the keys. It keeps restart approvals when FS is wiped. A simulation may leave it nil.
+	KeyFS   vfs.FS
+	Network Network
 	// Seed selects peers and the nonce of the start-up probe. It must differ
 	// between starts of one validator.
 	Seed uint64

@@ -121,10 +121,10 @@ type voteSlot struct {
 }
 
 type testNode struct {
-	*Replica // nil while stopped
-	network  *testNetwork
-	id       chain.ValidatorID
-	fs       *vfs.Memory
+	*Replica  // nil while stopped
+	network   *testNetwork
+	id        chain.ValidatorID
+	fs, keyFS *vfs.Memory
 	// failure is the error that stopped the replica. It fails the test unless isFailureExpected is set.
 	failure           error
 	isFailureExpected bool
@@ -168,7 +168,7 @@ func (n *testNetwork) addAccounts(count int) {
 }
 
 func (n *testNetwork) addNode() *testNode {
-	node := &testNode{network: n, id: chain.ValidatorID(len(n.nodes)), fs: vfs.NewMemory()}
+	node := &testNode{network: n, id: chain.ValidatorID(len(n.nodes)), fs: vfs.NewMemory(), keyFS: vfs.NewMemory()}
 	n.requireNoError(Initialize(node.fs, n.genesis, node.getSigner().PublicKey()))
 	if n.getLinkProfile != nil {
 		node.link = &link{linkProfile: n.getLinkProfile(len(n.nodes))}
@@ -199,7 +199,7 @@ func (node *testNode) start() {
 	}
 	replica, err := Open(Config{
 		Genesis: n.genesis, LoadAllocation: func() (ledger.Allocation, error) { return n.allocation, nil },
-		Signer: node.getSigner(), Scheme: cmp.Or[chain.Scheme](n.scheme, additiveScheme{}), FS: node.fs, Network: node,
+		Signer: node.getSigner(), Scheme: cmp.Or[chain.Scheme](n.scheme, additiveScheme{}), FS: node.fs, KeyFS: node.keyFS, Network: node,
 		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond,
 		OnExecute: func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
 	}, n.now)
@@ -214,6 +214,7 @@ func (node *testNode) stop() {
 		clear(node.link.queues[:])
 	}
 	node.fs.Crash(node.network.random)
+	node.keyFS.Crash(nil)
 }
 
 func (node *testNode) restartWith(fs *vfs.Memory) {

@@ -64,7 +64,7 @@ func (r *Replica) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	if r.approver, err = restart.OpenApprover(r.config.FS); err != nil {
+	if r.approver, err = restart.OpenApprover(r.config.FS, cmp.Or[vfs.FS](r.config.KeyFS, vfs.NewMemory()), r.signer.WasStateLost()); err != nil {
 		return err
 	}
 	if r.blocks, err = store.OpenBlockLog(r.config.FS); err != nil {

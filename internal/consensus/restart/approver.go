@@ -1,63 +1,47 @@
 package restart
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-const (
-	fileName   = "restart.bin"
-	fileFormat = 1
-	// maxPlanBlocks counts the pending block and the restart block.
-	maxPlanBlocks = 2
-)
+// maxPlanBlocks counts the pending block and the restart block.
+const maxPlanBlocks = 2
 
 // Approver keeps what one validator has precommitted for restarts. It is not safe for concurrent use.
+//
+// An approval has no witness, so the key directory, without which the validator cannot sign, holds them all. The data
+// directory holds those given since the signing state was last lost. Only those may end an abstention.
 type Approver struct {
-	fs vfs.FS
-	// The validator has promised to approve no other plan than that of restartBlock with an attempt up to this
-	// one, during the halt at baseHeight.
-	attempt      uint32
-	restartBlock chain.Hash
-	baseHeight   uint64
-	votes        []chain.Vote // of all plans
+	dataFS, keyFS vfs.FS
+	record
+	freshVotes []chain.Vote
 }
 
-func appendChecksum(content []byte) []byte {
-	checksum := chain.ComputeHash("restart approvals", content)
-	return append(content, checksum[:]...)
-}
-
-// OpenApprover loads the approvals in a data directory.
-func OpenApprover(data vfs.FS) (*Approver, error) {
-	a := &Approver{fs: data}
-	content, err := vfs.ReadFile(data, fileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return a, nil
-	}
-	if err != nil {
+// OpenApprover loads the approvals in a data directory and a key directory, either of which may be an old copy.
+// wasSigningStateLost must be true until the validator has written signing state again.
+func OpenApprover(dataFS, keyFS vfs.FS, wasSigningStateLost bool) (*Approver, error) {
+	dataRecord, dataErr := readRecord(dataFS)
+	keyRecord, keyErr := readRecord(keyFS)
+	if err := errors.Join(dataErr, keyErr); err != nil {
 		return nil, err
 	}
-	reader := wire.NewReader(content)
-	reader.Uint8()
-	a.attempt, a.restartBlock, a.baseHeight = reader.Uint32(), chain.ReadHash(reader), reader.Uint64()
-	a.votes = wire.ReadList(reader, len(content), chain.ReadVote)
-	if !slices.Equal(content, a.encode()) {
-		return nil, fmt.Errorf("%s is corrupt or its format is not %d; delete it only if the restart is complete", fileName, fileFormat)
+	a := &Approver{dataFS, keyFS, keyRecord, dataRecord.votes}
+	if dataRecord.isNewerThan(keyRecord) {
+		a.record = dataRecord
+		if err := a.write(keyFS); err != nil {
+			return nil, err
+		}
+	}
+	if wasSigningStateLost && dataRecord.attempt > 0 {
+		a.freshVotes = nil
+		return a, removeRecord(dataFS)
 	}
 	return a, nil
-}
-
-func (a *Approver) encode() []byte {
-	content := append(binary.BigEndian.AppendUint32([]byte{fileFormat}, a.attempt), a.restartBlock[:]...)
-	return appendChecksum(wire.AppendList(binary.BigEndian.AppendUint64(content, a.baseHeight), a.votes))
 }
 
 // GetFencedHeight returns the height up to which the validator must not vote, or 0.
@@ -68,9 +52,9 @@ func (a *Approver) GetFencedHeight() (height uint64) {
 	return height
 }
 
-// HasApproved reports whether the validator has precommitted block for a restart.
+// HasApproved reports whether the validator has precommitted block for a restart since it last lost its signing state.
 func (a *Approver) HasApproved(block chain.Hash) bool {
-	return slices.ContainsFunc(a.votes, func(vote chain.Vote) bool { return vote.Block == block })
+	return slices.ContainsFunc(a.freshVotes, func(vote chain.Vote) bool { return vote.Block == block })
 }
 
 // GetNextAttempt returns the attempt of a new plan that continues baseHeight.
@@ -88,17 +72,20 @@ func (a *Approver) Approve(key chain.Signer, plan *Plan, rosters []*chain.Roster
 	if next := a.GetNextAttempt(plan.BaseHeight); plan.Attempt < next && (plan.Attempt != a.attempt || plan.RestartBlock != a.restartBlock) {
 		return Approval{}, fmt.Errorf("this validator has approved another restart as attempt %d; propose one with --attempt %d", next-1, next)
 	}
-	next := Approver{a.fs, plan.Attempt, plan.RestartBlock, plan.BaseHeight, nil}
+	next := record{plan.Attempt, plan.RestartBlock, plan.BaseHeight, nil}
 	next.votes = slices.DeleteFunc(slices.Clone(a.votes), func(vote chain.Vote) bool { return vote.Height <= plan.BaseHeight })
 	approval, planned := Approval{VoteKey: key.PublicKey(), IsDiskIntact: isDiskIntact}, plan.ListVotes()
 	abandoned := slices.DeleteFunc(slices.Clone(next.votes), func(vote chain.Vote) bool { return slices.Contains(planned, vote) })
+	freshVotes := a.freshVotes
 	if approval.Missing = findMissingEvidence(plan, rosters, abandoned, isDiskIntact, others); approval.Missing == "" {
-		next.votes = slices.Concat(abandoned, planned)
+		next.votes, freshVotes = slices.Concat(abandoned, planned), slices.Concat(freshVotes, planned)
 	}
-	if err := vfs.WriteFileAtomic(a.fs, fileName, next.encode()); err != nil {
+	fresh := next
+	fresh.votes = slices.DeleteFunc(slices.Clone(next.votes), func(vote chain.Vote) bool { return !slices.Contains(freshVotes, vote) })
+	if err := errors.Join(next.write(a.keyFS), fresh.write(a.dataFS)); err != nil {
 		return Approval{}, fmt.Errorf("save restart approval: %w", err)
 	}
-	*a = next
+	a.record, a.freshVotes = next, fresh.votes
 	for _, vote := range a.votes {
 		approval.Precommitted = append(approval.Precommitted, vote.Block)
 	}
@@ -147,7 +134,7 @@ func findMissingExclusion(roster *chain.Roster, block chain.Hash, others []Appro
 		return ""
 	}
 	return fmt.Sprintf("another restart, with block %.16s, which may be certified; complete that one, or pass full or partial approvals of the new one by a third "+
-		"of the stake that did not approve that block, not even before it lost a disk (given: %d of %d)", block, stake, roster.TotalStake())
+		"of the stake that did not approve that block, not even before it restored its keys from a backup (given: %d of %d)", block, stake, roster.TotalStake())
 }
 
 // listOtherBlocks returns the blocks that others have precommitted and that are not in plan.
@@ -170,6 +157,6 @@ func (a *Approver) IsObsolete(height, restartHeight uint64) bool {
 
 // Clear forgets all approvals. IsObsolete must hold.
 func (a *Approver) Clear() error {
-	*a = Approver{fs: a.fs}
-	return errors.Join(a.fs.Remove(fileName), a.fs.SyncDirectory())
+	a.record, a.freshVotes = record{}, nil
+	return errors.Join(removeRecord(a.dataFS), removeRecord(a.keyFS))
 }

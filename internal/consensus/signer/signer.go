@@ -54,6 +54,8 @@ type Signer struct {
 	state  fileState
 	// isDirty means that a witness has changed state and Update has not yet saved it.
 	isDirty bool
+	// wasStateLost means that Open found no signing state.
+	wasStateLost bool
 
 	tip   Tip
 	peers map[chain.VoteKey]*peer
@@ -109,6 +111,7 @@ func (s *Signer) loadState() error {
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
 		s.config.Logger.Warn("signing state is lost; abstaining until the chain has passed every height that this key may have signed", "error", err)
 		s.state = fileState{chainID: s.config.ChainID, key: key, isStale: true, record: newRecord(0, nil)}
+		s.wasStateLost = true
 		return nil
 	}
 	if err == nil {
@@ -136,6 +139,9 @@ func (s *Signer) GetRecord() Record { return s.state.record }
 
 // IsStale reports whether the validator is known to have lost signing state.
 func (s *Signer) IsStale() bool { return s.state.isStale }
+
+// WasStateLost reports whether Open found no signing state, so that the other files may be of any age.
+func (s *Signer) WasStateLost() bool { return s.wasStateLost }
 
 // GetDiskState returns the state of the guard.
 func (s *Signer) GetDiskState() protocol.DiskState {
