@@ -25,12 +25,10 @@ const (
 
 // queuedPayment is a payment with the height at which it executed, or math.MaxUint64.
 type queuedPayment struct {
-	sender    uint32
-	offeredMs int64
-	height    uint64
-	// sharesPhone means that the sending phone had another account's payment open meanwhile. A packet holds one
-	// account's transactions, so this one may have waited for a packet and not for room in a block.
-	sharesPhone bool
+	// phone sends the payment for the account sender. They differ if it is carried.
+	phone, sender uint32
+	offeredMs     int64
+	height        uint64
 }
 
 // checkBacklog checks two rules on every run of consecutive blocks without a fault. While phones wait,
@@ -85,23 +83,8 @@ func (r *evidence) listQueuedPayments() []queuedPayment {
 		heights[t.ID] = t.Height
 	}
 	payments := make([]queuedPayment, len(r.Payments))
-	indexesByPhone := map[uint32][]int{}
 	for index, p := range r.Payments {
-		payments[index] = queuedPayment{sender: p.Sender, offeredMs: p.OfferedMs, height: cmp.Or(heights[p.GetTransactionID()], math.MaxUint64)}
-		indexesByPhone[p.GetSendingPhone()] = append(indexesByPhone[p.GetSendingPhone()], index)
-	}
-	isOpenAt := func(p record.Payment, timeMs int64) bool {
-		return p.OfferedMs <= timeMs && (p.FinalMs == nil || timeMs <= *p.FinalMs)
-	}
-	for index, carried := range r.Payments {
-		if carried.Carrier == nil {
-			continue
-		}
-		for _, otherIndex := range indexesByPhone[*carried.Carrier] {
-			if other := r.Payments[otherIndex]; other.Sender != carried.Sender && (isOpenAt(other, carried.OfferedMs) || isOpenAt(carried, other.OfferedMs)) {
-				payments[index].sharesPhone, payments[otherIndex].sharesPhone = true, true
-			}
-		}
+		payments[index] = queuedPayment{p.GetSendingPhone(), p.Sender, *cmp.Or(p.HandedMs, &p.OfferedMs), cmp.Or(heights[p.GetTransactionID()], math.MaxUint64)}
 	}
 	return payments
 }
@@ -134,31 +117,35 @@ type windowCounts struct {
 
 func measureWindow(payments []queuedPayment, previous, last record.Block) (w windowCounts) {
 	waiting, served, overdue := map[uint32]bool{}, map[uint32]bool{}, map[uint32]int{}
+	overdueSenders := map[uint32][]uint32{} // by phone
 	for _, p := range payments {
 		if p.height <= previous.Height || p.offeredMs > last.ProposedMs {
 			continue
 		}
 		if p.height <= last.Height {
 			w.executedCount++
-			served[p.sender] = true
+			served[p.phone] = true
 		}
 		// A payment needs up to a slot to reach a proposer.
 		if p.offeredMs > previous.ProposedMs-slotMs && p.offeredMs <= last.ProposedMs-slotMs {
 			w.offeredCount++
 		}
-		if p.offeredMs <= previous.ProposedMs-slotMs && !p.sharesPhone {
-			waiting[p.sender] = true
+		if p.offeredMs <= previous.ProposedMs-slotMs {
+			waiting[p.phone] = true
 		}
 		if p.offeredMs <= previous.ProposedMs-2*slotMs {
-			overdue[p.sender]++
+			if overdue[p.phone]++; !slices.Contains(overdueSenders[p.phone], p.sender) {
+				overdueSenders[p.phone] = append(overdueSenders[p.phone], p.sender)
+			}
 		}
 	}
-	for sender := range waiting {
-		if !served[sender] {
+	for phone := range waiting {
+		if !served[phone] {
 			w.unservedSenderCount++
 		}
-		if overdue[sender] <= backlogWindowBlocks*maxSenderRowsPerSlot {
-			w.overdueCount += overdue[sender]
+		// A packet holds one account's transactions.
+		if overdue[phone] <= backlogWindowBlocks*maxSenderRowsPerSlot && len(overdueSenders[phone]) <= backlogWindowBlocks {
+			w.overdueCount += overdue[phone]
 		}
 	}
 	return w

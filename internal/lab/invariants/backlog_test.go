@@ -37,6 +37,14 @@ func assignCarriers(r *evidence, payerCount int) *evidence {
 	return r
 }
 
+// interleaveCarriers deals the payments of r to carrierCount carriers in turn.
+func interleaveCarriers(r *evidence, carrierCount int) *evidence {
+	for index := range r.Payments {
+		r.Payments[index].Carrier = new(uint32(len(r.Payments) + index%carrierCount))
+	}
+	return r
+}
+
 func TestBacklogRules(t *testing.T) {
 	duringFault := buildBacklog(40)
 	duringFault.outages = []outage{{StartMs: 0, EndMs: neverMs}}
@@ -44,13 +52,15 @@ func TestBacklogRules(t *testing.T) {
 		record   *evidence
 		expected []Rule
 	}{
-		"full blocks":                   {buildBacklog(100), nil},
-		"blocks 81% full":               {buildBacklog(81), nil},
-		"blocks 70% full":               {buildBacklog(70), []Rule{RuleUnderfullBlock}},
-		"blocks below the offered load": {buildBacklog(40), []Rule{RuleGrowingBacklog, RuleUnderfullBlock}},
-		"70% full, one payer a carrier": {assignCarriers(buildBacklog(70), 1), []Rule{RuleUnderfullBlock}},
-		"70% full, carriers are busy":   {assignCarriers(buildBacklog(70), 10), nil},
-		"few payments during a fault":   {duringFault, nil},
+		"full blocks":                     {buildBacklog(100), nil},
+		"blocks 81% full":                 {buildBacklog(81), nil},
+		"blocks 70% full":                 {buildBacklog(70), []Rule{RuleUnderfullBlock}},
+		"blocks below the offered load":   {buildBacklog(40), []Rule{RuleGrowingBacklog, RuleUnderfullBlock}},
+		"70% full, one payer a carrier":   {assignCarriers(buildBacklog(70), 1), []Rule{RuleUnderfullBlock}},
+		"70% full, ten payers a carrier":  {assignCarriers(buildBacklog(70), 10), []Rule{RuleUnderfullBlock}},
+		"40% full, two payers a carrier":  {assignCarriers(buildBacklog(40), 2), []Rule{RuleGrowingBacklog, RuleUnderfullBlock}},
+		"70% full, every carrier is busy": {interleaveCarriers(buildBacklog(70), 70), nil},
+		"few payments during a fault":     {duringFault, nil},
 	} {
 		report := &Report{Violations: map[Rule]Violations{}}
 		if checkBacklog(test.record, report); !slices.Equal(report.ListBrokenRules(), test.expected) {

@@ -26,20 +26,20 @@ const (
 type Intersection struct {
 	// Points counts an account's transactions in one block as one. It leaves out the blocks of faults.
 	Points []posterior.Point `json:"intersection"`
-	// AbsentPhones is, for each slot of the load, the number of phones without an acknowledged frame in the half slot
-	// before it. It is set under the slotted schedule.
+	// AbsentPhones is, for each slot of the load, the number of phones that sent no frame in the half slot before it,
+	// or received nothing afterwards. It is set under the slotted schedule.
 	AbsentPhones []int `json:"absent_phones,omitempty"`
 }
 
 // LinkResult describes the slotted payload frames of the phones with one link profile, outside faults.
 type LinkResult struct {
 	Profile string `json:"profile"`
-	// AbsentShare of the phones' slots have no acknowledged frame.
+	// AbsentShare of the phones' slots have no frame that a downlink datagram follows.
 	AbsentShare  float64 `json:"absent_share"`
 	MedianLeadMs int     `json:"median_lead_ms"`
 	// DatagramsPerSlot counts the uplink frames: payload, loops and retransmissions.
 	DatagramsPerSlot float64 `json:"datagrams_per_slot"`
-	// UnansweredShare of the slots with an acknowledged frame have no downlink frame of a reply's size.
+	// UnansweredShare of the other slots have no downlink frame of a reply's size.
 	UnansweredShare float64 `json:"unanswered_share"`
 }
 
