@@ -11,7 +11,8 @@ import (
 
 // SignCode signs order, which has one output, and returns it with Payment.Code for another phone to carry.
 // It needs no network, and this phone does not send the payment. saleID is Sale.ID, or empty if there is no
-// sale. Repeating an order returns the existing payment, so use the sale's ID as the key.
+// sale. Repeating an order returns the existing payment, so use the sale's ID as the key. An order in
+// StatusHeld gets its code from ResolveHeld.
 //
 // Whoever has the code can make it execute, once, until its status is final. Cancel makes it void, and so
 // does the execution of a payment that was signed ledger.WindowSize (64) transactions later.
@@ -27,14 +28,20 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 		return Payment{}, err
 	}
 	signed, err := w.addOrder(order, saleID, func(added *payment) {
-		planned := w.newDraft(added, w.account.NextSequence)
-		planned.addRow(added, 0)
-		w.addTransaction(planned, true)
+		if added.NeedsCode = added.hasRow(StatusHeld); !added.NeedsCode {
+			w.signCode(added)
+		}
 	})
 	if err == nil && signed.SaleID != saleID && !signed.Status.IsFinal() {
 		return Payment{}, ErrKeyReused
 	}
 	return signed, err
+}
+
+func (w *wallet) signCode(source *payment) {
+	planned := w.newDraft(source, w.account.NextSequence)
+	planned.addRow(source, 0)
+	w.addTransaction(planned, true)
 }
 
 // getAccountNumber fails unless the wallet knows its account and sequence number.
@@ -48,16 +55,25 @@ func (w *wallet) getAccountNumber() (uint32, error) {
 }
 
 // SendDirectly makes this phone send the transaction of a code too, and clears Payment.Code. It still executes once.
+// If another copy may have paid the order, the phone cancels the code instead and queues the order once that is proven.
 func (c *Client) SendDirectly(key string) (Payment, error) {
 	w := c.wallet
 	return w.changePayment(key, func(target *payment) error {
 		if target.Status.IsFinal() {
 			return ErrAlreadyFinal
 		}
+		if target.NeedsCode {
+			w.markChanged(target)
+			target.NeedsCode = false
+		}
 		for _, transaction := range w.transactions {
 			if target.Code != "" && transaction.Spans[0].Payment == target.Number {
 				w.markChanged(target)
 				target.Code = ""
+				if transaction.Cancel == nil && (w.isHistoryUnread() || transaction.IsUnchecked && w.mayRepeatForeign(target)) {
+					transaction.Cancel, w.needsCheck = w.signCancel(transaction.Sequence), w.needsCheck || w.isCopy
+					w.stageTransaction(transaction)
+				}
 				w.sendTransaction(transaction)
 			}
 		}

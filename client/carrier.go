@@ -187,7 +187,7 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 			return errWrongRoot
 		}
 		proven := provenPage{header, confirmation.Proof, confirmation.Page}
-		w.applyCarriedPage(sent, &carriedScan{historyScan: historyScan{proven, sent.packet, confirmation.ListOmitted(sent.transactions)}, head: confirmation})
+		w.applyCarriedPage(sent, &carriedScan{historyScan: historyScan{provenPage: proven, packet: sent.packet, sequences: confirmation.ListOmitted(sent.transactions)}, head: confirmation})
 		return nil
 	})
 	return nil

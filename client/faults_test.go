@@ -209,7 +209,9 @@ func TestPhoneCatchesUpWithAnotherPhonesHistory(t *testing.T) {
 		n.require(err)
 		fromPhrase.DeviceKey, fromPhrase.Token = credentials.DeviceKey, credentials.Token
 		*credentials = fromPhrase
-		restored.start().pay("restored", Output{1, 20000})
+		// The merged transactions hide their rows, so without IsRepeat this order would be held.
+		_, err = restored.start().Pay(Order{Key: "restored", Outputs: []Output{{1, 20000}}, IsRepeat: true})
+		n.require(err)
 		restored.waitForStatus("restored", StatusConfirmed, 2*settleTimeout)
 		if statuses := restored.listStatuses("restored"); restored.start().GetBalance().Account != 4 || slices.Contains(statuses[1:], StatusQueued) {
 			n.t.Errorf("balance is %+v after statuses %v, expected account 4 and one signature", restored.GetBalance(), statuses)

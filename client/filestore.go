@@ -65,6 +65,7 @@ var defaultKeyDerivation = keyDerivation{memoryKiB: 64 << 10, passes: 3}
 type FileStore struct {
 	mutex             sync.Mutex
 	files             vfs.FS
+	directory         string // empty unless files is the operating system's
 	lock              io.Closer
 	aead              cipher.AEAD // nil once closed
 	records           map[string][]byte
@@ -81,9 +82,13 @@ func CreateFileStore(directory, passphrase string) (*FileStore, error) {
 	if _, err := vfs.NewOS(directory); err != nil {
 		return nil, fmt.Errorf("client: create wallet directory: %w", err)
 	}
-	return openLocked(directory, func(files vfs.FS) (*FileStore, error) {
+	store, err := openLocked(directory, func(files vfs.FS) (*FileStore, error) {
 		return createStore(files, passphrase, defaultKeyDerivation)
 	})
+	if err == nil {
+		_ = store.writeStamp() // Without a stamp the next opening checks the account.
+	}
+	return store, err
 }
 
 // OpenFileStore opens the wallet in directory. If there is none, the error matches fs.ErrNotExist.
@@ -91,7 +96,11 @@ func OpenFileStore(directory, passphrase string) (*FileStore, error) {
 	if _, err := os.Stat(filepath.Join(directory, keyFileName)); err != nil {
 		return nil, fmt.Errorf("client: no wallet in %s: %w", directory, err)
 	}
-	return openLocked(directory, func(files vfs.FS) (*FileStore, error) { return openStore(files, passphrase) })
+	store, err := openLocked(directory, func(files vfs.FS) (*FileStore, error) { return openStore(files, passphrase) })
+	if err == nil {
+		store.detectCopy()
+	}
+	return store, err
 }
 
 func openLocked(directory string, open func(vfs.FS) (*FileStore, error)) (*FileStore, error) {
@@ -109,7 +118,7 @@ func openLocked(directory string, open func(vfs.FS) (*FileStore, error)) (*FileS
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	store.lock = lock
+	store.lock, store.directory = lock, directory
 	return store, nil
 }
 
@@ -246,6 +255,7 @@ func (s *FileStore) Commit(changes map[string][]byte) error {
 		return err
 	}
 	applyChanges(s.records, changes)
+	_ = s.writeStamp() // With an outdated stamp the next opening checks the account.
 	return nil
 }
 
@@ -288,7 +298,7 @@ func wipeFiles(files vfs.FS) error {
 	}
 	_, err = keyFile.WriteAt(make([]byte, keyFileSize), 0)
 	err = errors.Join(err, keyFile.Sync(), keyFile.Close(), removeSegments(files, 0))
-	for _, name := range []string{keyFileName + vfs.TemporarySuffix, keyFileName} {
+	for _, name := range []string{stampFileName, keyFileName + vfs.TemporarySuffix, keyFileName} {
 		if removeErr := files.Remove(name); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}

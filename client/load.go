@@ -74,6 +74,10 @@ func (w *wallet) loadRecord(key string, data []byte) error {
 		return decodeRecord(key, data, &w.incoming)
 	case key == clockKey:
 		return decodeRecord(key, data, &w.clock)
+	case key == copiedKey:
+		w.isCopy = true
+	case key == scanKey:
+		w.loadScan(data)
 	case key == foreignKey:
 		return decodeRecord(key, data, &w.foreign)
 	case strings.HasPrefix(key, paymentPrefix):

@@ -20,6 +20,7 @@ const maxKeySize = 128
 func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.addOrder(order, "", nil) }
 
 // addOrder stores a new order. If the order is still unpaid, prepare may change it within the same commit.
+// An order for prepare needs a sale while the history is unread, because a seller accepts one code per sale.
 func (w *wallet) addOrder(order Order, saleID string, prepare func(added *payment)) (Payment, error) {
 	if err := order.validate(); err != nil {
 		return Payment{}, err
@@ -39,11 +40,14 @@ func (w *wallet) addOrder(order Order, saleID string, prepare func(added *paymen
 	if w.isUsedKey(order.Key) {
 		return Payment{}, ErrAlreadyFinal
 	}
+	if prepare != nil && saleID == "" && w.isHistoryUnread() {
+		return Payment{}, ErrNotSynchronized
+	}
 	if w.queuedRowCount+len(order.Outputs) > w.config.MaxQueuedRows {
 		return Payment{}, fmt.Errorf("%w: %d rows are queued, the order has %d, and the limit is %d",
 			ErrQueueFull, w.queuedRowCount, len(order.Outputs), w.config.MaxQueuedRows)
 	}
-	added := &payment{paymentRecord: paymentRecord{Number: w.nextNumber, Payment: Payment{
+	added := &payment{paymentRecord: paymentRecord{Number: w.nextNumber, IsRepeat: order.IsRepeat, Payment: Payment{
 		Key: order.Key, Status: StatusQueued, Rows: make([]Row, len(order.Outputs)),
 		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID), SaleID: saleID,
 	}}}
@@ -55,7 +59,7 @@ func (w *wallet) addOrder(order Order, saleID string, prepare func(added *paymen
 	}
 	w.addPayment(added, 0)
 	w.markChanged(added)
-	if w.recognizeEarlier(added); prepare != nil && added.hasRow(StatusQueued) {
+	if w.screenPayment(added); prepare != nil && countOpenRows(added.Rows) > 0 {
 		prepare(added)
 	}
 	if err := w.commit(); err != nil {
@@ -113,7 +117,7 @@ func (w *wallet) changePayment(key string, change func(target *payment) error) (
 
 // Cancel tries to stop a payment. For signed rows, also those of a code, the client sends a cancellation
 // that competes for their sequence number, and they stay open until a proof shows which of the two executed.
-// Unsigned rows are cancelled at once, unless they were queued before Open: a later copy of the wallet may
+// Unsigned rows are cancelled at once, unless they were queued before Open or the Store is a copy: a later copy of the wallet may
 // have paid those, so they stay open until the client has seen the account.
 func (c *Client) Cancel(key string) (Payment, error) {
 	w := c.wallet

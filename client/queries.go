@@ -16,7 +16,7 @@ const (
 	incomingQueryPeriod = 4
 )
 
-// queryState tracks the account queries in progress. Queries are not durable.
+// queryState tracks the account queries in progress. Only scan is durable.
 type queryState struct {
 	// balanceFrom and incomingFrom are the first packets whose answers are recent enough. Zero means no request.
 	balanceFrom, incomingFrom uint64
@@ -25,8 +25,11 @@ type queryState struct {
 	incomingCount  uint64
 	incomingTime   time.Time
 	scan           *historyScan
-	// restoreQueryCount counts the queries for accountRecord.RestoredAt, whose blocks the exits may lack.
-	restoreQueryCount int
+	hasScanRecord  bool
+	// isInterleavingCheck is set once selectCheckQuery has found the account check due.
+	isInterleavingCheck bool
+	// The answer to firstProofPacket, or 0, was the session's first proof of the sent history, which had firstProofCount entries.
+	firstProofPacket, firstProofCount uint64
 	// lastPacket carried a query, and lastOutboxPacket was offered to the outbox.
 	lastPacket, lastOutboxPacket uint64
 
@@ -49,6 +52,10 @@ type historyScan struct {
 	packet uint64
 	// sequences lists the transactions that the scan looks for. The wallet's own scan has none if it must reach the base.
 	sequences []uint64
+	// isStaged is set while the stored record is current, and isResumed if an earlier session started the scan.
+	isStaged, isResumed bool
+	// resumeCount counts the sessions since the page was last extended.
+	resumeCount int
 }
 
 // prependPage adds page if it ends where the scan's page starts, and reports whether it does.
@@ -57,6 +64,7 @@ func (s *historyScan) prependPage(page *ledger.Page, packet uint64) bool {
 		return false
 	}
 	s.page, s.packet = ledger.Page{Start: page.Start, Sent: slices.Concat(page.Sent, s.page.Sent)}, packet
+	s.isStaged, s.resumeCount = false, 0
 	return true
 }
 
@@ -104,12 +112,13 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	return nil
 }
 
+func (w *wallet) newQuery(kind ledger.QueryKind, end ledger.Checkpoint) *ledger.Query {
+	return &ledger.Query{Kind: kind, Account: w.account.Number, End: end, HasViewKey: w.viewKey != nil}
+}
+
 // planQuery returns the most urgent query, given every answer so far.
 func (w *wallet) planQuery() plannedQuery {
-	state := &w.queries
-	newQuery := func(kind ledger.QueryKind, end ledger.Checkpoint) *ledger.Query {
-		return &ledger.Query{Kind: kind, Account: w.account.Number, End: end, HasViewKey: w.viewKey != nil}
-	}
+	state, newQuery := &w.queries, w.newQuery
 	switch {
 	case !w.account.Synchronized && !w.config.Credentials.Enrolled:
 		return plannedQuery{newQuery(ledger.QueryFind, ledger.Checkpoint{}), true}
@@ -117,15 +126,17 @@ func (w *wallet) planQuery() plannedQuery {
 		return plannedQuery{newQuery(ledger.QueryBalance, ledger.Checkpoint{}), true}
 	case state.scan != nil:
 		return plannedQuery{newQuery(ledger.QuerySent, state.scan.page.Start), false}
-	case w.needsCheck || w.hasUnknownEntries():
+	case w.isCheckDue():
 		return plannedQuery{newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
+	case w.account.RestoredAt.Count > 0 && w.hasQueuedRows():
+		return plannedQuery{newQuery(ledger.QuerySent, w.account.RestoredAt), true}
 	case state.incomingCursor != nil:
 		return plannedQuery{query: newQuery(ledger.QueryReceived, state.incomingCursor.end)}
 	case state.incomingFrom != 0:
 		return plannedQuery{query: newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
 	case state.balanceFrom != 0:
 		return plannedQuery{query: newQuery(ledger.QueryBalance, ledger.Checkpoint{})}
-	case w.account.RestoredAt.Count > 0 && state.restoreQueryCount < pageTimeoutPackets:
+	case w.account.RestoredAt.Count > 0:
 		return plannedQuery{query: newQuery(ledger.QuerySent, w.account.RestoredAt)}
 	}
 	return plannedQuery{}
@@ -146,6 +157,12 @@ func (w *wallet) selectQuery() (query *ledger.Query, isUrgent bool) {
 	}
 	if state.incomingCursor != nil && w.lastPacket > state.incomingCursor.packet+pageTimeoutPackets*incomingQueryPeriod {
 		state.incomingCursor = nil
+	}
+	if w.account.RestoreQueryCount >= pageTimeoutPackets {
+		w.abandonRestoredHistory()
+	}
+	if query := w.selectCheckQuery(); query != nil {
+		return query, true
 	}
 	planned := state.frozen
 	if w.lastPacket >= state.frozenUntil {

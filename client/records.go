@@ -18,6 +18,8 @@ const (
 	incomingKey       = "incoming"
 	clockKey          = "clock"
 	foreignKey        = "foreign"
+	scanKey           = "scan"
+	copiedKey         = "copied" // present until a copied Store has checked the account
 	directoryKey      = "directory"
 	paymentPrefix     = "payment/"     // + payment number
 	carriedPrefix     = "carried/"     // + carried number
@@ -45,8 +47,15 @@ type accountRecord struct {
 	// UnknownCount is a sent count up to which the history has entries of another copy or phone.
 	UnknownCount uint64 `json:"unknown_count,omitempty"`
 	NextSequence uint64 `json:"next_sequence,omitempty"`
-	// RestoredAt is the end of the sent history that a restored wallet found, until it has read the page before it.
+	// RestoredAt is the end of the part of the sent history that a restored wallet has yet to read.
 	RestoredAt ledger.Checkpoint `json:"restored_at,omitzero"`
+	// RestoreQueryCount counts the queries for the page before RestoredAt, whose blocks the exits may lack.
+	RestoreQueryCount int `json:"restore_query_count,omitempty"`
+	// IsHistoryIncomplete means that another copy has entries that the wallet did not read or keep.
+	IsHistoryIncomplete bool `json:"history_incomplete,omitempty"`
+	// HoldsSinglePayments is set when a copied or restored wallet finds entries that hide their rows, and
+	// cleared when the user resolves a held single payment by paying it.
+	HoldsSinglePayments bool `json:"holds_single_payments,omitempty"`
 
 	Balance Balance `json:"balance"`
 	// BalanceSentCount is the length of the sent history in the statement that Balance comes from.
@@ -67,6 +76,10 @@ type paymentRecord struct {
 	Payment
 	// Number orders the payments of a wallet.
 	Number uint64 `json:"number"`
+	// IsRepeat is Order.IsRepeat, and is also set by ResolveHeld.
+	IsRepeat bool `json:"repeat,omitempty"`
+	// NeedsCode marks an order of SignCode that was held before it was signed.
+	NeedsCode bool `json:"needs_code,omitempty"`
 	// CodeID is the transaction ID in Code.
 	CodeID string `json:"code_id,omitempty"`
 	// FirstOutputs holds, by transaction ID, the index of the payment's first output, unless that is 0.

@@ -23,11 +23,14 @@ type foreignEntry struct {
 }
 
 func (w *wallet) mayBeOlderCopy() bool {
-	return !w.isLatestCopy && (w.needsCheck || w.queries.scan != nil)
+	scan := w.queries.scan
+	return !w.isLatestCopy && (w.needsCheck || scan != nil && !scan.isResumed)
 }
 
 // mayBePaid reports whether a later copy of the Store may have paid queued rows of source without the wallet's knowledge.
-func (w *wallet) mayBePaid(source *payment) bool { return source.isLoaded && w.mayBeOlderCopy() }
+func (w *wallet) mayBePaid(source *payment) bool {
+	return w.isCopy || source.isLoaded && w.mayBeOlderCopy()
+}
 
 // adoptSequenceEnd raises the next sequence number to end, which the first sentCount entries prove. If the wallet has
 // not signed that far, another copy has, and may have paid an order that the caller repeats.
@@ -53,7 +56,8 @@ func (w *wallet) checkByCount(statement *ledger.Statement) {
 		}
 	}
 	if isLatest := statement.Sent.Count == w.account.ProvenCount; isLatest && count == statement.Sent.Count {
-		w.needsCheck, w.isLatestCopy = false, true
+		w.isLatestCopy = true
+		w.finishCheck()
 		w.finishCancelled()
 	}
 }
@@ -69,7 +73,7 @@ func (w *wallet) finishCancelled() {
 
 // applyForeign recognises or holds the queued rows that entries may have paid.
 func (w *wallet) applyForeign(entries []foreignEntry) {
-	var unknown []ledger.SentEntry
+	var unknown []foreignRecord
 	isSearchFutile := false
 	for _, entry := range entries {
 		// After one unrecognised list every loaded row is held, so further searches would only cost time.
@@ -77,13 +81,15 @@ func (w *wallet) applyForeign(entries []foreignEntry) {
 		if isCancel(entry.Transaction) || (!isList || !isSearchFutile) && w.recognizeEntry(entry, w.open) {
 			continue
 		}
-		unknown, isSearchFutile = append(unknown, *entry.SentEntry), isSearchFutile || isList
+		isConcurrent := w.queries.firstProofPacket != 0 && entry.proven.page.Start.Count+uint64(entry.offset) >= w.queries.firstProofCount
+		unknown, isSearchFutile = append(unknown, foreignRecord{*entry.SentEntry, isConcurrent}), isSearchFutile || isList
+		w.account.HoldsSinglePayments = w.account.HoldsSinglePayments || isList && w.isCopy
 	}
 	if len(unknown) == 0 {
 		return
 	}
 	for source, rowIndex := range listQueuedRows(w.open) {
-		mayHavePaid := func(entry ledger.SentEntry) bool {
+		mayHavePaid := func(entry foreignRecord) bool {
 			return entry.Transaction == nil || paysOnly(entry.Transaction, source.Rows[rowIndex].Output)
 		}
 		if source.isLoaded && slices.ContainsFunc(unknown, mayHavePaid) {
@@ -92,20 +98,6 @@ func (w *wallet) applyForeign(entries []foreignEntry) {
 		}
 	}
 	w.storeForeign(append(w.foreign, unknown...))
-}
-
-func (w *wallet) storeForeign(entries []ledger.SentEntry) {
-	w.foreign = entries[max(len(entries)-maxForeignEntries, 0):]
-	w.stage(foreignKey, encodeRecord(w.foreign))
-}
-
-// applyRestoredPage keeps the latest transactions from before the wallet was restored. It ignores any other page.
-func (w *wallet) applyRestoredPage(page *ledger.Page) {
-	if len(page.Sent) > 0 && !slices.ContainsFunc(page.Sent, isOpaque) && page.Verify(w.account.RestoredAt) {
-		w.account.RestoredAt = ledger.Checkpoint{}
-		w.stageAccount()
-		w.storeForeign(slices.Concat(w.foreign, slices.DeleteFunc(slices.Clone(page.Sent), func(entry ledger.SentEntry) bool { return isCancel(entry.Transaction) })))
-	}
 }
 
 // OtherPayment is a proven transaction of the account that this wallet did not sign.
@@ -117,7 +109,7 @@ type OtherPayment struct {
 }
 
 // ListOtherPayments returns the latest transactions that other phones or copies of this wallet made, newest first.
-// A wallet that is restored from its phrase reads about eight of them, so that its user sees what the lost phone paid.
+// A wallet that is restored from its phrase reads up to 256 of them, so that its user sees what the lost phone paid.
 func (c *Client) ListOtherPayments() (payments []OtherPayment) {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
@@ -137,8 +129,8 @@ func (c *Client) ListOtherPayments() (payments []OtherPayment) {
 // recognizeEarlier finishes the rows of a new order that a later copy of this Store has paid under the same key.
 func (w *wallet) recognizeEarlier(added *payment) {
 	count := len(w.foreign)
-	w.foreign = slices.DeleteFunc(w.foreign, func(entry ledger.SentEntry) bool {
-		return w.recognizeEntry(foreignEntry{SentEntry: &entry}, []*payment{added})
+	w.foreign = slices.DeleteFunc(w.foreign, func(entry foreignRecord) bool {
+		return w.recognizeEntry(foreignEntry{SentEntry: &entry.SentEntry}, []*payment{added})
 	})
 	if len(w.foreign) < count {
 		w.stage(foreignKey, encodeRecord(w.foreign))
@@ -186,7 +178,7 @@ func (w *wallet) recognizeEntry(entry foreignEntry, payments []*payment) bool {
 }
 
 // ResolveHeld ends StatusHeld, once the user has checked the balance or asked the recipients. With payAgain
-// the held rows are queued, and otherwise they become StatusDismissed.
+// the held rows are queued, or signed if the order came from SignCode, and otherwise they become StatusDismissed.
 func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 	w := c.wallet
 	return w.changePayment(key, func(target *payment) error {
@@ -195,7 +187,15 @@ func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 			return ErrNotHeld
 		case payAgain:
 			w.changeRows(target, StatusHeld, StatusQueued)
-			target.CancelRequested = false
+			target.CancelRequested, target.IsRepeat = false, true
+			if len(target.Rows) == 1 && target.SaleID == "" {
+				w.account.HoldsSinglePayments = false
+				w.stageAccount()
+			}
+			if target.NeedsCode {
+				target.NeedsCode = false
+				w.signCode(target)
+			}
 		default:
 			w.changeRows(target, StatusHeld, StatusDismissed)
 		}

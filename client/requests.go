@@ -59,6 +59,7 @@ func (w *wallet) buildRequest() (packet uint64, request []byte) {
 		isUrgent = false
 	}
 	if !isUrgent && !isHalted {
+		w.screenQueuedRows()
 		items := w.outbox.Fill(w.lastPacket, getCapacity, outbox.Source{HasUnsigned: w.hasUnsigned, SignItems: w.signQueuedRows})
 		if w.queries.lastOutboxPacket = w.lastPacket; w.commit() != nil {
 			return w.lastPacket, nil
@@ -70,8 +71,12 @@ func (w *wallet) buildRequest() (packet uint64, request []byte) {
 	if query == nil {
 		return w.lastPacket, nil
 	}
-	if w.queries.lastPacket = w.lastPacket; query.End.Count > 0 && query.End == w.account.RestoredAt {
-		w.queries.restoreQueryCount++
+	if w.queries.lastPacket = w.lastPacket; !isHalted && query.End.Count > 0 && query.End == w.account.RestoredAt {
+		w.account.RestoreQueryCount++
+		w.stageAccount()
+	}
+	if w.commit() != nil {
+		return w.lastPacket, nil
 	}
 	w.sentRequests = append(w.sentRequests, &sentRequest{packet: w.lastPacket})
 	return w.lastPacket, query.Sign(w.config.Network.genesis.ID(), w.key)

@@ -29,6 +29,9 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage) (isComplete boo
 		w.foldSettled()
 		return false
 	}
+	if state := &w.queries; state.firstProofPacket == 0 && packet != 0 && !w.isResumedProof(&proven) {
+		state.firstProofPacket, state.firstProofCount = packet, proven.proof.Sent.Count
+	}
 	if start := proven.page.Start; start.Count > account.Base.Count {
 		if inferred := w.inferEntries(start); inferred != nil {
 			proven.page = ledger.Page{Start: account.Base, Sent: slices.Concat(inferred, proven.page.Sent)}
@@ -57,7 +60,7 @@ func (w *wallet) foldSettled() {
 func (w *wallet) startScan(packet uint64, proven provenPage, sequences []uint64) {
 	if scan := w.queries.scan; scan != nil {
 		if len(sequences) == 0 {
-			scan.sequences = nil
+			scan.sequences, scan.isStaged = nil, scan.isStaged && scan.sequences == nil
 		}
 		return
 	}
@@ -65,7 +68,7 @@ func (w *wallet) startScan(packet uint64, proven provenPage, sequences []uint64)
 		w.needsCheck = true // The scan starts from the answer to that query.
 		return
 	}
-	w.queries.scan = &historyScan{proven, packet, sequences}
+	w.queries.scan = &historyScan{provenPage: proven, packet: packet, sequences: sequences}
 }
 
 // scanIfUnresolved starts a scan if a confirmation, which left entries unexplained, did not settle what the phone sent.
@@ -258,6 +261,7 @@ func (w *wallet) removeTransaction(packet uint64, transaction *transactionRecord
 // releaseRows handles a transaction that is proven never to execute. A code is cancelled, and other rows are queued again.
 func (w *wallet) releaseRows(packet uint64, transaction *transactionRecord) {
 	w.updateRows(transaction, func(owner *payment, row *Row, _ int) {
+		owner.isScreened = false
 		if row.Status, row.TransactionID, owner.firstPacket = StatusQueued, "", packet+outbox.ReplyLag; owner.Code != "" {
 			w.setRowStatus(row, StatusCancelled)
 		}
@@ -273,6 +277,7 @@ func (w *wallet) advanceBase(packet uint64, proven *provenPage) bool {
 		return end.Count < account.Base.Count
 	}
 	var foreign []foreignEntry
+	isResumed := w.isResumedProof(proven)
 	usedSequences, sequenceEnd := map[uint64]bool{}, account.BaseSequenceEnd
 	for offset := int(account.Base.Count - page.Start.Count); offset < len(page.Sent); offset++ {
 		entry := &page.Sent[offset]
@@ -301,8 +306,12 @@ func (w *wallet) advanceBase(packet uint64, proven *provenPage) bool {
 		w.queries.scan = nil
 	}
 	w.applyForeign(foreign)
-	// A code may be old, so it cannot show that nothing has happened since.
-	w.needsCheck = w.needsCheck && packet == 0
+	// A code or a resumed scan may be old, so it cannot show that nothing has happened since.
+	if isResumed {
+		w.needsCheck = w.needsCheck || !w.isLatestCopy && w.hasQueuedRows()
+	} else if packet != 0 {
+		w.finishCheck()
+	}
 	w.finishCancelled()
 	return true
 }

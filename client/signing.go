@@ -37,7 +37,7 @@ func listQueuedRows(payments []*payment) iter.Seq2[*payment, int] {
 }
 
 func (w *wallet) canSign(source *payment) bool {
-	return !source.CancelRequested && source.firstPacket <= w.lastPacket && !w.mayBePaid(source) && !w.hasUnknownEntries()
+	return !source.CancelRequested && source.firstPacket <= w.lastPacket && !w.mayBePaid(source) && !w.isHistoryUnread()
 }
 
 func (w *wallet) hasUnsigned() bool {
@@ -112,7 +112,7 @@ func (d *draft) addRow(source *payment, rowIndex int) {
 
 // addTransaction signs a draft that has the next sequence number.
 func (w *wallet) addTransaction(planned *draft, isCode bool) *transactionRecord {
-	transaction := &transactionRecord{Sequence: planned.contents.Sequence, Spans: planned.spans, IsUnchecked: w.mayBeOlderCopy()}
+	transaction := &transactionRecord{Sequence: planned.contents.Sequence, Spans: planned.spans, IsUnchecked: w.mayBeOlderCopy() || w.isHistoryUnread()}
 	w.transactions, w.account.NextSequence = append(w.transactions, transaction), transaction.Sequence+1
 	w.signTransaction(transaction, &planned.contents, isCode)
 	return transaction

@@ -26,8 +26,8 @@ var (
 	ErrStorage = errors.New("client: storage failed, reopen the wallet")
 	// ErrNotHeld reports ResolveHeld on a payment without a row in StatusHeld.
 	ErrNotHeld = errors.New("client: payment is not held")
-	// ErrNotSynchronized reports a restored wallet that has not yet looked up its account.
-	ErrNotSynchronized = errors.New("client: the restored wallet must connect once")
+	// ErrNotSynchronized reports a restored or copied wallet that has not yet read its account.
+	ErrNotSynchronized = errors.New("client: the restored or copied wallet must connect and check its balance once")
 	// ErrInvalidCode reports a code that is damaged, incomplete or of another kind.
 	ErrInvalidCode = errors.New("client: invalid code")
 	// ErrWrongNetwork reports a code for another genesis.
@@ -84,6 +84,9 @@ type Order struct {
 	// PayoutID is the 8-byte id of an approved payout, whose recipients the ledger pays at most once.
 	// It is empty for an ordinary payment.
 	PayoutID []byte
+	// IsRepeat says that the user has confirmed the order as a new payment, although an earlier one may have the
+	// same rows. It is then not held for resembling a transaction of another copy.
+	IsRepeat bool
 }
 
 // Row is one output of a payment with its outcome.

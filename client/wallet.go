@@ -22,6 +22,8 @@ type payment struct {
 	isOverdue bool
 	// isLoaded marks a payment that was open before Open. A later copy of the Store may have paid it.
 	isLoaded bool
+	// isScreened is set while the queued rows have been compared with every foreign entry.
+	isScreened bool
 	// firstPacket is the first one that may sign queued rows.
 	firstPacket uint64
 }
@@ -65,8 +67,10 @@ type wallet struct {
 	needsCheck bool
 	// isLatestCopy is set once a statement has shown that no other copy has signed since this one was stored.
 	isLatestCopy bool
-	foreign      []ledger.SentEntry // the latest entries that the wallet did not sign
-	carrier      carrierState
+	// isCopy is set while the Store has the record copiedKey.
+	isCopy  bool
+	foreign []foreignRecord // the latest entries that the wallet did not sign
+	carrier carrierState
 
 	outbox       outbox.Outbox
 	lastPacket   uint64
@@ -195,6 +199,7 @@ func (w *wallet) commit() error {
 	if w.pruneHistory(); w.isAccountChanged {
 		w.stage(accountKey, encodeRecord(&w.account))
 	}
+	w.stageScan()
 	changes := w.changes
 	w.changes, w.changed, w.isAccountChanged = nil, nil, false
 	if len(changes) == 0 {

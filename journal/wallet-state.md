@@ -60,7 +60,7 @@ in the test. It also cancelled an "unsigned" payment that had executed.
 
 | option | why not |
 |---|---|
-| Detect the copy from inode numbers or change times | A file system snapshot restores those too. |
+| Detect the copy from inode numbers or change times alone | A file system snapshot restores those too. Added later, on top of the chosen option. |
 | Derive the nonce from the idempotency key alone | Two phones that both use the key "1" would mistake each other's payments. |
 | Reserve a sequence number in `Pay` | Rules out merging, and with the window a copy that splits a list differently still pays twice. |
 | A flag that makes a transaction execute only above all used numbers | Needs no query, but shows the ledger which wallets have restarted. |
@@ -77,9 +77,7 @@ place of 400: the first order reproduced its transaction, whose confirmation sho
 signed with new numbers. Now a proof of a number that the wallet has not signed stops all signing until those entries are read. It costs
 a wallet that is the only copy nothing. A repeated sale was not recognised either, because its ID was set after the comparison.
 
-What remains: an order that is repeated before any answer has arrived takes the number of a code that the later copy never had carried,
-and pays again. Checking the account at every `Open` would close that, at two slots for each payment in a session's first 20 s. A transaction of the later copy that is still in flight during the check, behind an unused number, is not seen. Nor is a
-payment recognised that the later copy merged with others and that is entered again by hand.
+What that left open is in [wallet-copies.md](wallet-copies.md).
 
 ## Recovery phrase
 

@@ -58,13 +58,17 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 	}
 	switch {
 	case summary.Status == client.StatusHeld:
-		return errors.Join(fmt.Errorf("the payment may have been paid; ask the recipient, then run mixledger wallet resolve %s with pay or dismiss", wallet.QuoteText(summary.Key)), err)
+		return errors.Join(newHeldError(summary.Key), err)
 	case !summary.Status.IsFinal() && (f.Wait > 0 || err != nil):
 		return errors.Join(fmt.Errorf("no proof yet, and the payment may still go through; do not pay again or in cash. Follow it with mixledger wallet status %s", wallet.QuoteText(summary.Key)), err)
 	case summary.Status.IsFinal() && !isExpected:
 		return errors.Join(fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)), err)
 	}
 	return err
+}
+
+func newHeldError(key string) error {
+	return fmt.Errorf("the payment may have been paid; ask the recipient, then run mixledger wallet resolve %s with pay or dismiss", wallet.QuoteText(key))
 }
 
 type paymentIDFlag struct {
@@ -115,6 +119,9 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	}
 	summary := reply.Summarize(reply.Payment)
 	fmt.Fprint(os.Stderr, wallet.FormatPayment(summary))
+	if summary.Status == client.StatusHeld {
+		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("%w; after pay, repeat this command for the code", newHeldError(summary.Key)))
+	}
 	if summary.Status.IsFinal() && !summary.IsSettled {
 		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)))
 	}

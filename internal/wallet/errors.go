@@ -73,7 +73,7 @@ var clientErrors = []struct {
 	{client.ErrWrongSale, "wrong_sale", "this code is not for this sale; ask the buyer to scan your request again"},
 	{client.ErrInvalidProof, KindInvalidProof, "this receipt proves nothing: its proof does not verify"},
 	{client.ErrInvalidCode, KindInvalidCode, "this code is damaged or incomplete; scan or copy it again"},
-	{client.ErrNotSynchronized, "not_synchronized", "this wallet must connect once before it can pay without signal"},
+	{client.ErrNotSynchronized, "not_synchronized", "this wallet must connect and check its balance once before it can pay without signal"},
 	{fs.ErrNotExist, KindNoWallet, ""},
 }
 

@@ -29,7 +29,7 @@ type Order struct {
 	// Payout names an approved payout. Without a name, PayoutID selects one.
 	Payout   string `json:"payout,omitempty"`
 	PayoutID []byte `json:"payout_id,omitempty"`
-	// IsRepeat pays a list although an earlier one has the same rows.
+	// IsRepeat pays although an earlier list, or a payment of another copy of the wallet, has the same rows.
 	IsRepeat bool `json:"repeat,omitempty"`
 }
 
@@ -42,7 +42,7 @@ func (o Order) GetKey() string {
 }
 
 func (o Order) convert() client.Order {
-	order := client.Order{Key: o.GetKey(), Outputs: make([]client.Output, len(o.Outputs)), PayoutID: o.PayoutID}
+	order := client.Order{Key: o.GetKey(), Outputs: make([]client.Output, len(o.Outputs)), PayoutID: o.PayoutID, IsRepeat: o.IsRepeat}
 	for index, output := range o.Outputs {
 		order.Outputs[index] = client.Output(output)
 	}
