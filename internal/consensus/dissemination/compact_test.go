@@ -40,13 +40,63 @@ func TestCompactStreamSurvivesTwentyFailedRelays(t *testing.T) {
 			if relay < 20 {
 				continue
 			}
-			if _, err := receiver.HandleShard(shard, false); err != nil {
+			if _, err := receiver.HandleShardFrom(relay, shard, false); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
 	if record, found := receiver.PeekRecord(); !found || !bytes.Equal(record.Data, data) {
 		t.Fatal("the record is missing or differs")
+	}
+}
+
+func TestBareShardsAreRelayedOnceAndAwaitTheirSignature(t *testing.T) {
+	data, receiver := generateData(100_000), newTestReceiver()
+	shards := sendRecords(t, selectCompactRelays(1), data)[0]
+	for index, shard := range shards[signedShardCount:] {
+		message, err := protocol.Decode(protocol.Encode(shard))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for step, expectsForward := range []bool{false, true, false} {
+			receipt, err := receiver.HandleShardFrom(chain.ValidatorID(index), message.(*protocol.Shard), step > 0)
+			if err != nil || receipt.IsNew || (receipt.Forward != nil) != expectsForward {
+				t.Fatalf("shard %d, step %d: receipt is %+v with error %v", index, step, receipt, err)
+			}
+		}
+	}
+	if _, err := receiver.HandleShardFrom(0, shards[0], false); err != nil {
+		t.Fatal(err)
+	}
+	if record, found := receiver.PeekRecord(); !found || !bytes.Equal(record.Data, data) {
+		t.Fatal("the record is missing or differs")
+	}
+}
+
+func TestBareShardsOfEveryStripeSizeHaveAFullPayload(t *testing.T) {
+	for _, relayCount := range []int{1, 239} {
+		relays := selectCompactRelays(relayCount)
+		for size := minCompactSize; size <= relays.getStripeCapacity(); size++ {
+			if _, requiredCount := relays.countShards(size); size <= requiredCount*(1280-64) {
+				t.Fatalf("%d bytes in %d shards have a payload below 1280 bytes", size, requiredCount)
+			}
+		}
+	}
+}
+
+func TestPendingBareShardsAreBounded(t *testing.T) {
+	receiver := newTestReceiver()
+	for index := range 1000 {
+		_, _ = receiver.HandleShardFrom(0, &protocol.Shard{Stripe: protocol.Stripe{Index: index}, Data: make([]byte, 1284), IsBare: true}, false)
+	}
+	if count := len(receiver.bare.pending); count != maxPendingShards {
+		t.Errorf("%d shards are pending, expected %d", count, maxPendingShards)
+	}
+	for _, size := range []int{0, 4, 1283, 1285} {
+		receipt, err := receiver.HandleShardFrom(1, &protocol.Shard{Relay: true, Data: make([]byte, size), IsBare: true}, true)
+		if !errors.Is(err, ErrInvalidShard) || receipt.Forward != nil {
+			t.Errorf("size %d: receipt is %+v with error %v, expected ErrInvalidShard", size, receipt, err)
+		}
 	}
 }
 
@@ -108,7 +158,7 @@ func TestCorruptStripeIsRestoredFromOneHonestRepairSource(t *testing.T) {
 		// A shard that is only relayed must not join the verified ones.
 		_, _ = receiver.HandleShard(forgeLastByte(shards[0]), true)
 		for _, served := range receiver.SelectRepairShards(&protocol.ShardRequest{}, random) {
-			if !bytes.Equal(served.Data, shards[served.Data[0]].Data) {
+			if expected := shards[served.Data[0]].Data; served.IsBare || !bytes.HasSuffix(served.Data, expected[4:]) {
 				t.Fatalf("served shard %d is forged", served.Data[0])
 			}
 		}

@@ -35,6 +35,7 @@ type Receiver struct {
 	verifySignature func(message []byte, signature chain.Signature) bool
 	// allowance is the bytes of memory, or their equivalent in pairings, that the proposer may still cause.
 	allowance int
+	bare      bareShards
 
 	readCount int    // stripes that have entered buffer
 	buffer    []byte // restored bytes that no record has returned
@@ -42,7 +43,7 @@ type Receiver struct {
 
 // NewReceiver returns a receiver of at most about maxSize bytes. verifySignature checks the proposer's signatures.
 func NewReceiver(round Round, maxSize int, verifySignature func(message []byte, signature chain.Signature) bool) *Receiver {
-	return &Receiver{stripeSet: make(stripeSet), round: round, verifySignature: verifySignature, allowance: 3 * maxSize}
+	return &Receiver{stripeSet: make(stripeSet), round: round, verifySignature: verifySignature, allowance: 3 * maxSize, bare: newBareShards()}
 }
 
 // Receipt is the effect of a valid shard.
@@ -53,7 +54,7 @@ type Receipt struct {
 	Forward *protocol.Shard
 }
 
-// HandleShard retains shard. isFromProposer permits the request to relay it.
+// HandleShard retains shard, which is not bare. isFromProposer permits the request to relay it.
 func (r *Receiver) HandleShard(shard *protocol.Shard, isFromProposer bool) (receipt Receipt, err error) {
 	known := r.stripeSet[shard.Index]
 	if known == nil {
@@ -99,8 +100,8 @@ func (r *Receiver) AddRepairSources(request *protocol.ShardRequest, sources chai
 	}
 }
 
-// HandleShardFrom is HandleShard, and also restores a corrupt stripe from the shards of a single repair source.
-func (r *Receiver) HandleShardFrom(from chain.ValidatorID, shard *protocol.Shard, isFromProposer bool) (receipt Receipt, err error) {
+// handleSignedShard is HandleShard, and also restores a corrupt stripe from the shards of a single repair source.
+func (r *Receiver) handleSignedShard(from chain.ValidatorID, shard *protocol.Shard, isFromProposer bool) (receipt Receipt, err error) {
 	known := r.stripeSet[shard.Index]
 	if known == nil || known.sourceAssemblers[from] == nil || shard.Relay {
 		return r.HandleShard(shard, isFromProposer)
@@ -131,7 +132,7 @@ func (r *Receiver) admitStripe(shard *protocol.Shard) (*stripe, error) {
 		return nil, ErrInvalidStripe
 	}
 	r.allowance -= max(shard.ShardCount*len(shard.Data), 3*minFlushSize)
-	r.stripeSet[shard.Index] = &stripe{header: shard.Stripe, signature: shard.Signature, assembler: codec.NewAssembler(root)}
+	r.stripeSet[shard.Index] = &stripe{header: shard.Stripe, signature: shard.Signature, assembler: codec.NewAssembler(root), firstShard: shard.Data}
 	return r.stripeSet[shard.Index], nil
 }
 

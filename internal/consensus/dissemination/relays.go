@@ -19,7 +19,7 @@ const (
 	minSpareShards      = 10
 	spareShardDivisor   = 12
 	toleratedRelayCount = 12
-	// minCompactSize keeps Merkle paths in a small stripe, where they cost little time.
+	// minCompactSize keeps Merkle paths in a small stripe, where they cost little time. From this size on, payloads are full.
 	minCompactSize = 32 << 10
 	// slowFactor is how far below the median an uplink must be to count as slow.
 	slowFactor = 2

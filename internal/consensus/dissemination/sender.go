@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -12,6 +13,8 @@ const (
 	maxTailSize = 800
 	// minFlushSize is the least data that is worth a stripe's signature and spare shards.
 	minFlushSize = 32 << 10
+	// signedShardCount is how many shards of a compact stripe carry its signature. They leave first, to different relays.
+	signedShardCount = 12
 )
 
 // Sender codes the stream on its proposer.
@@ -65,14 +68,17 @@ func (s *Sender) sendStripes(minSize int) error {
 		s.stripeSet[header.Index], s.buffer = sent, s.buffer[size:]
 		for index := range coded.Shards {
 			sent.relayIDs = append(sent.relayIDs, s.relays.takeNext())
-			s.dealShard(sent, index, sent.relayIDs[index])
+			s.dealShard(sent, index, sent.relayIDs[index], header.IsCompact && index >= signedShardCount)
 		}
 	}
 	return nil
 }
 
-func (s *Sender) dealShard(source *stripe, index int, relay chain.ValidatorID) {
+func (s *Sender) dealShard(source *stripe, index int, relay chain.ValidatorID, isBare bool) {
 	message := source.buildMessage(source.ownShards[index])
+	if isBare {
+		message = &protocol.Shard{Stripe: source.header, Data: erasure.RemoveHash(message.Data), IsBare: true}
+	}
 	message.Relay = true
 	s.send(relay, message)
 }
@@ -100,6 +106,6 @@ func (s *Sender) RedealShards(request *protocol.ShardRequest, random *rand.Rand)
 	}
 	source.redealCount++
 	for offset, index := range missing[:min(len(missing), neededCount+extraShardCount)] {
-		s.dealShard(source, index, working[offset%len(working)])
+		s.dealShard(source, index, working[offset%len(working)], false)
 	}
 }

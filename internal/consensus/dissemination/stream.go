@@ -48,6 +48,7 @@ type stripe struct {
 	redealCount int
 	assembler   *erasure.Assembler
 	relayed     chain.Bitmap // by shard index
+	firstShard  []byte       // the one whose signature was verified
 	// isCorrupt means that compact shards have failed the hash. assembler then stays empty until one of
 	// sourceAssemblers, each of which holds the shards of one peer that was asked, replaces it.
 	isCorrupt        bool

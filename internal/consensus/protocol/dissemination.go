@@ -167,13 +167,18 @@ type Shard struct {
 	Signature chain.Signature
 	Relay     bool // the proposer asks the receiver to forward the shard to all
 	Data      []byte
+	// IsBare means that Signature and the hash in Data are omitted. Other shards of the compact stripe carry them.
+	IsBare bool
 }
 
 // GetKind implements Message.
 func (*Shard) GetKind() Kind { return KindShard }
 
 func (s *Shard) appendTo(buffer []byte) []byte {
-	return append(wire.AppendBool(append(s.appendStripe(buffer), s.Signature[:]...), s.Relay), s.Data...)
+	if buffer = wire.AppendBool(s.appendStripe(buffer), s.IsBare); !s.IsBare {
+		buffer = append(buffer, s.Signature[:]...)
+	}
+	return append(wire.AppendBool(buffer, s.Relay), s.Data...)
 }
 
 func (s *Shard) readFrom(reader *wire.Reader) {
@@ -182,7 +187,10 @@ func (s *Shard) readFrom(reader *wire.Reader) {
 		ShardCount: readInteger(reader, erasure.MaxShardCount), RequiredCount: readInteger(reader, erasure.MaxShardCount),
 		IsCompact: reader.Bool(),
 	}
-	s.Signature, s.Relay, s.Data = chain.ReadSignature(reader), reader.Bool(), reader.Rest()
+	if s.IsBare = reader.Bool(); !s.IsBare {
+		s.Signature = chain.ReadSignature(reader)
+	}
+	s.Relay, s.Data = reader.Bool(), reader.Rest()
 }
 
 // ShardRequest asks for enough shards to restore a stripe.
