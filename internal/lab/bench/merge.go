@@ -54,7 +54,7 @@ func Merge(p *plan.Plan, directories []string, outputDirectory string) (*summary
 	if p.Digests {
 		result.SignedTransactions = m.ledger.TransactionCount
 	}
-	result.Violations, result.Warnings = m.report, m.warnings
+	result.Violations, result.Warnings = m.report, slices.Compact(m.warnings)
 	return result, m.writeFiles(outputDirectory, result)
 }
 
