@@ -143,7 +143,7 @@ by either checker or by a separate script that pairs the raw files.
 |---|---|---|
 | `false_outcome`: phones had proofs 19 s before the block's `proposed_ms` | The benchmark dated a commit by the slot in which it read the status, and 7 of 15 validators were paused just after it | It uses the block's age |
 | `missed_deadline`, by minutes | The benchmark held a busy payer's codes back, so no client knew of them | The record has `handed_ms` |
-| `underfull_block` under `poisson` | 24 of the 25 waiting payers were behind a phone with several accounts' payments, and a packet holds one account's | The rule leaves such payments out. It still fails if each carrier has one payer |
+| `underfull_block` under `poisson` | 24 of the 25 waiting payers were behind a phone with several accounts' payments, and a packet holds one account's | The rule counts the sending phones, not the payers. Leaving such payments out was [too weak](second-reading.md#rules-that-changed-after-failing) |
 | A carrier got an outcome 131 s after the block, with no fault running | It paged back through a busy payer's history | Recent transactions got leaves of their own. With other changes, the run's longest latency fell from 275 to 213 s, which includes a 70 s halt |
 | With sessions of 30 s, a wallet had 104 payments unsigned at 380 s, the first from 9 s | Each opening started a history scan that signing waited for | It signs at once when its own transactions explain the count |
 | The same wallet then had 21 executed payments without an outcome at 380 s, some from the block at 101 s | Probably the scan again, which is not stored | **Open** |

@@ -33,12 +33,12 @@ Each was reproduced with four validators and no faulty one.
 |---|---|---|
 | Attempt 1: 0 and 1 sign X. Attempt 2: 2 and 3 sign Z. Attempt 3: 3 gives a partial approval of Y, and the others sign it. Attempt 4: 3 signs X. Both X and Y have three precommits. | A precommit does not name its attempt. Validator 3 had to rule out only its own Z, although its partial approval had let 0 and 1 leave X. | Fixed: a validator that changes plans rules out every block that the approvals list. `TestPrecommitsOfSeveralAttemptsCertifyOnlyOneRestart` |
 | A restart completes and the chain goes on without 1. Then 2 and 3 are wiped, reach only 1, and their operators approve the old file with the old approvals. They vote again at heights that they have forgotten. | An approval is not fresh, and approving the last block released the guard. | Fixed: an intact approver must also have answered this process's probe. `TestOldApprovalsDoNotReleaseLostDisks` |
-| 0, 2 and 3 sign X, and only 2 saves it. 2 and 3 are wiped and approve Y, truthfully listing no earlier precommit. That releases 0, and Y is saved at the same height. | An approval is on one disk and has no witness. | **Now an assumption**, in the operator guide and in the refusal's text. |
+| 0, 2 and 3 sign X, and only 2 saves it. 2 and 3 are wiped and approve Y, truthfully listing no earlier precommit. That releases 0, and Y is saved at the same height. | An approval is on one disk and has no witness. | An assumption at first; [narrowed later](#the-restart-read-again). |
 
 The first fix suffices because the last validator to change plans has seen a third that signed something else, and none of that third can change later.
 Putting the attempt into the signed round would also do, but the round is in the restart block's header and in every verifier.
 
-Three cures of the third were rejected on paper.
+Three cures of the third were rejected on paper. The last was made afterwards.
 
 | cure | why not |
 |---|---|
@@ -72,3 +72,49 @@ their replies, and votes at `h + 2`. It was not reproduced, and the same assumpt
 | `send_rate`: 1.03 onions a slot under `slotted`, not 1.17 | | Follows the parameters; the upper limit fell with it |
 | `packet_size` exempts the handshake's and the lookup's sizes | | As before, when all under 1,024 B was exempt; now only two sizes and 100 B |
 | `missed_deadline` counts from `handed_ms` for a code that the benchmark held back | | Justified: no client knew of it. It cannot apply to a direct payment |
+
+## The restart, read again
+
+Another language model, which had written neither the code nor the two fixes, did this and the following sections. No person has reviewed them.
+
+Both fixes match their arguments. The first checks other blocks only for a validator that leaves a plan of its own. That suffices: any other giver of a partial
+approval has lost its disk, and needs full approvals of an intact third, which intersects the other block's quorum. The second had a way around it.
+
+| sequence | result before | cure |
+|---|---|---|
+| The third fork above | Two certificates at height 3 | `keys/restart.bin` keeps every approval. `TestApprovalOutlivesTheDataDirectory` |
+| **A fourth.** As in the second, but 2 and 3 restore a backup of `data/` from between their approval and the restart block, and delete the signing state as the guide says | `restart.bin` releases them with no new approval, and 3 signs conflicting votes at height 4 | Losing the signing state deletes `data/restart.bin`. `TestOldApprovalsDoNotReleaseLostDisks` |
+
+Keeping approvals beside the keys had been rejected because it helps only when `data/` alone is lost. But a validator cannot sign without `keys/`, so the only case
+left is keys from a backup, which the guide advises against. That remains an assumption. Moving the file would have been unsound: an approval both forbids other plans and
+ends an abstention, and the second must not outlive the disk. So there are two files, and only the one in `data/` releases. 600 seeds of the random test complete a restart.
+
+## Rules that changed after failing
+
+| commit | change | verdict |
+|---|---|---|
+| 5fb80ea | `underfull_block` left out the payments of a phone with several accounts' payments open | **Too weak.** A real backlog makes every carrier such a phone, and the same filter fed `growing_backlog`: with two payers a carrier, blocks 40% full broke neither rule. Both now count by sending phone, so a carrier is excused only if it got something in |
+| 228475c | The audit counts a frame as sent if any downlink datagram follows it, not only an acknowledgement | **Slightly favours the product.** It stops the observer from discarding the true phone after two lost acknowledgements, but also keeps a phone whose frame was lost and which still got a beacon. An ideal observer would weigh the two. Left, and not measured; the fields' comments now say what is counted |
+| c1f5b8e | `missed_deadline` counts from `handed_ms` | As strict as the promise, which starts when a client has the payment. Latency still counts from the offer, and `no_outcome` is unchanged |
+| 722d272 | A commit is dated by the block's age | A correction of the measurement; no rule changed. If the validator has fetched later blocks meanwhile, the date is still too late, which makes `false_outcome` stricter |
+| 76dbf50 | The simulator keeps one genesis member | Matches assumption 6 of consensus.md. A network with none left, joined from a copied snapshot, is not simulated |
+| d4d5c31 | The proposer attack's test uses 50 accounts, not 10 | Justified, with the same limits. Over eight seeds the ratio that must exceed 0.4 is 0.39 to 1.08 with 10 accounts and 0.66 to 0.91 with 50. The worst of 50 sets is a stricter test than the worst of 10 |
+
+## The remaining faults on 8338c1c
+
+Each test's scenario was ported to the old API in a scratch copy. The tests named in guarantees.md pass on the new code.
+
+| row | result on 8338c1c |
+|---|---|
+| A7 | The wiped validator is ready while it abstains, and a peer reports the full margin of 33% |
+| A10 | After the only entry moves, neither a running nor a new phone is confirmed in 2 minutes. Moving only the middle passes |
+| A11 | 19,000 onions of one peer exhaust the middle's 16,025, and the honest packet is dropped. At that uplink, 12,000 alone do not |
+| A12, office | 600 idle connections delay a call by 20 s |
+| B4, wallet | The same list in reverse order is not recognised |
+| B9 | In Chromium a double click 250 ms apart cancels a list. A list that paid 6.00 shows 13.00, and incoming payments have no age. Passing the duplicate warning was not reproduced at 360 by 640 pixels |
+| C1, C2, C3, C5 | All seven tests of `payout/faults_test.go` fail, and so does a genesis file with a byte-order mark |
+| C4 | Three of the five expanding workbooks were tried, and none is refused for its size. A 54 kB workbook of 2,000 sheets takes 78 s; now it is refused in 0.1 s and 27 MB. The 4 GB case was not rebuilt |
+| C6 | "wrong passphrase" |
+
+The five original network scripts pass on the new binary, and `payout check` gives the expected result for all seven original files. `missing-port-forward.sh` passed
+for the wrong reason: it drops only UDP, so the wallet paid over TCP. With both dropped, the status names the cause.
