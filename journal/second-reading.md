@@ -93,7 +93,7 @@ ends an abstention, and the second must not outlive the disk. So there are two f
 
 | commit | change | verdict |
 |---|---|---|
-| 5fb80ea | `underfull_block` left out the payments of a phone with several accounts' payments open | **Too weak.** A real backlog makes every carrier such a phone, and the same filter fed `growing_backlog`: with two payers a carrier, blocks 40% full broke neither rule. Both now count by sending phone, so a carrier is excused only if it got something in |
+| 5fb80ea | `underfull_block` left out the payments of a phone with several accounts' payments open | **Too weak.** A real backlog makes every carrier such a phone, and the same filter fed `growing_backlog`: with two payers a carrier, blocks 40% full broke neither rule. Both now count by sending phone, so a carrier is excused only if it got something in. `carried.toml` passes that rule under both schedules, once each |
 | 228475c | The audit counts a frame as sent if any downlink datagram follows it, not only an acknowledgement | **Slightly favours the product.** It stops the observer from discarding the true phone after two lost acknowledgements, but also keeps a phone whose frame was lost and which still got a beacon. An ideal observer would weigh the two. Left, and not measured; the fields' comments now say what is counted |
 | c1f5b8e | `missed_deadline` counts from `handed_ms` | As strict as the promise, which starts when a client has the payment. Latency still counts from the offer, and `no_outcome` is unchanged |
 | 722d272 | A commit is dated by the block's age | A correction of the measurement; no rule changed. If the validator has fetched later blocks meanwhile, the date is still too late, which makes `false_outcome` stricter |
