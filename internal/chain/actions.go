@@ -44,7 +44,7 @@ func ReadActions(reader *wire.Reader) Actions {
 	return actions
 }
 
-// Hash returns the value of Detail.ActionsHash.
+// Hash returns the value of HeaderExtension.ActionsHash.
 func (a Actions) Hash() Hash { return ComputeHash("actions", a.Append(nil)) }
 
 // LivenessReport states that Signers cannot reach Suspects and can reach every other member.

@@ -79,7 +79,7 @@ func (g *Genesis) ReadDirectory(reader *wire.Reader) *Directory {
 	}
 }
 
-// Hash returns the value of Detail.DirectoryHash.
+// Hash returns the value of HeaderExtension.DirectoryHash.
 func (d *Directory) Hash() Hash {
 	rosterHash := d.Roster.hash
 	return ComputeHash("directory", d.appendTables(d.Live.Append(rosterHash[:])))

@@ -20,7 +20,7 @@ func checkCanonical[T interface{ Append([]byte) []byte }](t *testing.T, data []b
 func checkDecoders(t *testing.T, data []byte) (decoded bool) {
 	for _, result := range []bool{
 		checkCanonical(t, data, chain.ReadActions), checkCanonical(t, data, new(chain.Genesis).ReadDirectory),
-		checkCanonical(t, data, chain.ReadTransition), checkCanonical(t, data, chain.ReadDetail),
+		checkCanonical(t, data, chain.ReadTransition), checkCanonical(t, data, chain.ReadHeaderExtension),
 		checkCanonical(t, data, chain.ReadDirectoryRequest),
 	} {
 		decoded = decoded || result
@@ -39,7 +39,7 @@ func listEncodings(t testing.TB) [][]byte {
 	actions.Reports, actions.Evidence = []chain.LivenessReport{{Suspects: chaintest.NewBitmap(9)}}, []chain.Evidence{{Votes: [2]chain.Vote{vote, vote}}}
 	return [][]byte{
 		actions.Append(nil), network.Directory.Append(nil), network.Transitions[0].Append(nil),
-		chain.Detail{Round: 3}.Append(nil), chain.DirectoryRequest{Urgent: true}.Append(nil),
+		chain.HeaderExtension{Round: 3}.Append(nil), chain.DirectoryRequest{Urgent: true}.Append(nil),
 	}
 }
 

@@ -170,7 +170,7 @@ func (g *Genesis) derive() {
 	g.derived.directory = &Directory{
 		Roster: roster, Live: roster.occupied, Next: MixKeyTable{Epoch: 1}, Pending: MixKeyTable{Epoch: AnnouncementLead},
 	}
-	g.derived.header = Header{AccountRoot: g.AccountRoot, DetailHash: g.derived.id}
+	g.derived.header = Header{AccountRoot: g.AccountRoot, ExtensionHash: g.derived.id}
 	g.derived.directory.FillHeader(&g.derived.header)
 }
 

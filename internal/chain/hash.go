@@ -25,7 +25,7 @@ func ComputeHash(domain string, data []byte) Hash {
 	return Hash(digest.Sum(nil))
 }
 
-// HashBody returns the value of Detail.BodyHash for a block body.
+// HashBody returns the value of HeaderExtension.BodyHash for a block body.
 func HashBody(body []byte) Hash { return ComputeHash(bodyDomain, body) }
 
 const bodyDomain = "body"
@@ -37,7 +37,7 @@ func NewBodyHash() hash.Hash {
 	return digest
 }
 
-// HashResults returns the value of Detail.ResultsHash for a block's execution results.
+// HashResults returns the value of HeaderExtension.ResultsHash for a block's execution results.
 func HashResults(results []byte) Hash { return ComputeHash("results", results) }
 
 // ReadHash reads 32 bytes.

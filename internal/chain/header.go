@@ -19,7 +19,7 @@ type Header struct {
 	MixKeysHash     Hash
 	NextMixKeysHash Hash
 	Live            Bitmap // the members that phones route through
-	DetailHash      Hash
+	ExtensionHash   Hash
 }
 
 // Append appends the binary form.
@@ -29,7 +29,7 @@ func (h Header) Append(buffer []byte) []byte {
 	buffer = append(binary.BigEndian.AppendUint32(buffer, h.RosterEpoch), h.RosterHash[:]...)
 	buffer = append(binary.BigEndian.AppendUint32(buffer, h.MixKeyEpoch), h.MixKeysHash[:]...)
 	buffer = append(buffer, h.NextMixKeysHash[:]...)
-	return append(h.Live.Append(buffer), h.DetailHash[:]...)
+	return append(h.Live.Append(buffer), h.ExtensionHash[:]...)
 }
 
 // ReadHeader reads a Header.
@@ -38,15 +38,15 @@ func ReadHeader(reader *wire.Reader) Header {
 		Height: reader.Uvarint(), Slot: reader.Uvarint(), AccountRoot: ReadHash(reader),
 		RosterEpoch: reader.Uint32(), RosterHash: ReadHash(reader),
 		MixKeyEpoch: reader.Uint32(), MixKeysHash: ReadHash(reader), NextMixKeysHash: ReadHash(reader),
-		Live: ReadBitmap(reader), DetailHash: ReadHash(reader),
+		Live: ReadBitmap(reader), ExtensionHash: ReadHash(reader),
 	}
 }
 
 // Hash returns the block's ID.
 func (h Header) Hash() Hash { return ComputeHash("header", h.Append(make([]byte, 0, 256))) }
 
-// Detail is the part of a block's header that only validators and auditors need.
-type Detail struct {
+// HeaderExtension is the part of a block's header that only validators and auditors need.
+type HeaderExtension struct {
 	Parent        Hash // ID of the previous block; Genesis.Header's at height 1
 	BodyHash      Hash
 	ResultsHash   Hash
@@ -57,20 +57,20 @@ type Detail struct {
 	Round         uint32 // in which the block was first proposed
 }
 
-func (d *Detail) listHashes() []*Hash {
+func (d *HeaderExtension) listHashes() []*Hash {
 	return []*Hash{&d.Parent, &d.BodyHash, &d.ResultsHash, &d.SystemRoot, &d.ActionsHash, &d.DirectoryHash}
 }
 
 // Append appends the binary form.
-func (d Detail) Append(buffer []byte) []byte {
+func (d HeaderExtension) Append(buffer []byte) []byte {
 	for _, hash := range d.listHashes() {
 		buffer = append(buffer, hash[:]...)
 	}
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, uint16(d.Proposer)), d.Round)
 }
 
-// ReadDetail reads a Detail.
-func ReadDetail(reader *wire.Reader) (d Detail) {
+// ReadHeaderExtension reads a HeaderExtension.
+func ReadHeaderExtension(reader *wire.Reader) (d HeaderExtension) {
 	for _, hash := range d.listHashes() {
 		*hash = ReadHash(reader)
 	}
@@ -78,8 +78,8 @@ func ReadDetail(reader *wire.Reader) (d Detail) {
 	return d
 }
 
-// Hash returns the value of Header.DetailHash.
-func (d Detail) Hash() Hash { return ComputeHash("detail", d.Append(nil)) }
+// Hash returns the value of Header.ExtensionHash.
+func (d HeaderExtension) Hash() Hash { return ComputeHash("detail", d.Append(nil)) }
 
 // VoteType tells a prevote from a precommit.
 type VoteType uint8

@@ -8,9 +8,9 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
-// VerifySystemCommitment returns an error unless detail belongs to header and commitment opens its system root.
-func VerifySystemCommitment(header chain.Header, detail chain.Detail, commitment SystemCommitment) error {
-	if detail.Hash() != header.DetailHash || commitment.ComputeRoot() != detail.SystemRoot {
+// VerifySystemCommitment returns an error unless extension belongs to header and commitment opens its system root.
+func VerifySystemCommitment(header chain.Header, extension chain.HeaderExtension, commitment SystemCommitment) error {
+	if extension.Hash() != header.ExtensionHash || commitment.ComputeRoot() != extension.SystemRoot {
 		return fmt.Errorf("state does not match the certified block at height %d", header.Height)
 	}
 	return nil
@@ -20,14 +20,14 @@ func VerifySystemCommitment(header chain.Header, detail chain.Detail, commitment
 type RoleProof struct {
 	Transitions []chain.Transition
 	Block       chain.BlockProof
-	Detail      chain.Detail
+	Extension   chain.HeaderExtension
 	Commitment  SystemCommitment
 	Roles       RoleTable
 }
 
 // Encode returns the binary form.
 func (p *RoleProof) Encode() []byte {
-	return p.Roles.Append(p.Commitment.Append(p.Detail.Append(p.Block.Append(wire.AppendList(nil, p.Transitions)))))
+	return p.Roles.Append(p.Commitment.Append(p.Extension.Append(p.Block.Append(wire.AppendList(nil, p.Transitions)))))
 }
 
 // VerifyRoleProof returns the roles that encoded proves, or those of genesis if it is empty.
@@ -37,7 +37,7 @@ func VerifyRoleProof(genesis *chain.Genesis, scheme chain.Scheme, encoded []byte
 	}
 	proof, err := wire.Decode(encoded, func(reader *wire.Reader) RoleProof {
 		return RoleProof{
-			wire.ReadList(reader, reader.Len(), chain.ReadTransition), chain.ReadBlockProof(reader), chain.ReadDetail(reader),
+			wire.ReadList(reader, reader.Len(), chain.ReadTransition), chain.ReadBlockProof(reader), chain.ReadHeaderExtension(reader),
 			ReadSystemCommitment(reader), ReadRoleTable(reader),
 		}
 	})
@@ -63,5 +63,5 @@ func (p *RoleProof) verify(genesis *chain.Genesis, scheme chain.Scheme) (err err
 	if p.Roles.ComputeDigest() != p.Commitment.Roles {
 		return errors.New("role keys do not match the certified state")
 	}
-	return errors.Join(p.Block.Verify(scheme, genesis.ID(), roster), VerifySystemCommitment(p.Block.Header, p.Detail, p.Commitment))
+	return errors.Join(p.Block.Verify(scheme, genesis.ID(), roster), VerifySystemCommitment(p.Block.Header, p.Extension, p.Commitment))
 }

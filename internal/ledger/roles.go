@@ -195,7 +195,7 @@ func ReadRoleTable(reader *wire.Reader) RoleTable {
 	})
 }
 
-// SystemCommitment is the preimage of Detail.SystemRoot from format 2 on. Each part
+// SystemCommitment is the preimage of HeaderExtension.SystemRoot from format 2 on. Each part
 // can be opened alone, so that a role learns only what it may read.
 type SystemCommitment struct {
 	Roles, OfficeLog, AccountKeys, Frozen chain.Hash
@@ -213,5 +213,5 @@ func ReadSystemCommitment(reader *wire.Reader) SystemCommitment {
 	return SystemCommitment{chain.ReadHash(reader), chain.ReadHash(reader), chain.ReadHash(reader), chain.ReadHash(reader), chain.ReadHash(reader)}
 }
 
-// ComputeRoot returns the value of Detail.SystemRoot.
+// ComputeRoot returns the value of HeaderExtension.SystemRoot.
 func (c SystemCommitment) ComputeRoot() chain.Hash { return chain.ComputeHash("system", c.Append(nil)) }

@@ -19,7 +19,7 @@ type Parent struct {
 // Block is a valid block and the state after it.
 type Block struct {
 	Header    chain.Header
-	Detail    chain.Detail
+	Extension chain.HeaderExtension
 	Actions   chain.Actions
 	Execution *ledgerstate.Execution
 	Directory *chain.Directory
@@ -34,11 +34,11 @@ func (p Parent) Assemble(
 		return nil, err
 	}
 	b := &Block{Actions: actions, Execution: execution, Directory: directory}
-	b.Detail = chain.Detail{
+	b.Extension = chain.HeaderExtension{
 		Parent: p.Header.Hash(), BodyHash: execution.BodyHash, ResultsHash: chain.HashResults(execution.Results),
 		SystemRoot: execution.SystemRoot, ActionsHash: actions.Hash(), DirectoryHash: directory.Hash(), Proposer: proposer, Round: round,
 	}
-	b.Header = chain.Header{Height: execution.Height, AccountRoot: execution.AccountRoot, DetailHash: b.Detail.Hash()}
+	b.Header = chain.Header{Height: execution.Height, AccountRoot: execution.AccountRoot, ExtensionHash: b.Extension.Hash()}
 	directory.FillHeader(&b.Header)
 	return b, nil
 }
@@ -57,6 +57,6 @@ func (b *Block) MatchHeader(header chain.Header) bool {
 func (b *Block) BuildRecord(certificate chain.Certificate) store.Record {
 	return store.Record{
 		Height: b.Header.Height, Proof: chain.BlockProof{Header: b.Header, Certificate: certificate}.Append(nil),
-		Detail: b.Detail.Append(nil), Actions: b.Actions.Append(nil), Body: b.Execution.Body, Results: b.Execution.Results,
+		Extension: b.Extension.Append(nil), Actions: b.Actions.Append(nil), Body: b.Execution.Body, Results: b.Execution.Results,
 	}
 }

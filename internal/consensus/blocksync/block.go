@@ -12,25 +12,25 @@ import (
 
 // Block is a record whose fields match the hashes in its header. Its certificate is not verified.
 type Block struct {
-	Record  store.Record
-	Proof   chain.BlockProof
-	Detail  chain.Detail
-	Actions chain.Actions
+	Record    store.Record
+	Proof     chain.BlockProof
+	Extension chain.HeaderExtension
+	Actions   chain.Actions
 }
 
 // ParseRecord decodes record and checks it against its header.
 func ParseRecord(record store.Record) (*Block, error) {
 	proof, proofErr := wire.Decode(record.Proof, chain.ReadBlockProof)
-	detail, detailErr := wire.Decode(record.Detail, chain.ReadDetail)
+	extension, extensionErr := wire.Decode(record.Extension, chain.ReadHeaderExtension)
 	actions, actionsErr := wire.Decode(record.Actions, chain.ReadActions)
-	if err := errors.Join(proofErr, detailErr, actionsErr); err != nil {
+	if err := errors.Join(proofErr, extensionErr, actionsErr); err != nil {
 		return nil, fmt.Errorf("block %d: %w", record.Height, err)
 	}
-	if proof.Header.Height != record.Height || proof.Header.DetailHash != detail.Hash() || detail.ActionsHash != actions.Hash() ||
-		detail.BodyHash != chain.HashBody(record.Body) || detail.ResultsHash != chain.HashResults(record.Results) {
+	if proof.Header.Height != record.Height || proof.Header.ExtensionHash != extension.Hash() || extension.ActionsHash != actions.Hash() ||
+		extension.BodyHash != chain.HashBody(record.Body) || extension.ResultsHash != chain.HashResults(record.Results) {
 		return nil, fmt.Errorf("block %d does not match its header", record.Height)
 	}
-	return &Block{record, proof, detail, actions}, nil
+	return &Block{record, proof, extension, actions}, nil
 }
 
 // ComputeContentLimit bounds the content of a block whose body has at most maxBlockBytes.
@@ -41,8 +41,8 @@ func ComputeContentLimit(maxBlockBytes int) int {
 
 // EncodeContent returns the content of a block object: the record without its proof.
 func EncodeContent(record *store.Record) []byte {
-	content := make([]byte, 0, len(record.Detail)+len(record.Actions)+len(record.Body)+len(record.Results)+32)
-	for _, field := range [...][]byte{record.Detail, record.Actions, record.Body, record.Results} {
+	content := make([]byte, 0, len(record.Extension)+len(record.Actions)+len(record.Body)+len(record.Results)+32)
+	for _, field := range [...][]byte{record.Extension, record.Actions, record.Body, record.Results} {
 		content = wire.AppendSized(content, field)
 	}
 	return content
@@ -52,7 +52,7 @@ func EncodeContent(record *store.Record) []byte {
 func ParseContent(proof chain.BlockProof, content []byte) (*Block, error) {
 	record, err := wire.Decode(content, func(reader *wire.Reader) store.Record {
 		limit := len(content)
-		return store.Record{Detail: reader.Sized(limit), Actions: reader.Sized(limit), Body: reader.Sized(limit), Results: reader.Sized(limit)}
+		return store.Record{Extension: reader.Sized(limit), Actions: reader.Sized(limit), Body: reader.Sized(limit), Results: reader.Sized(limit)}
 	})
 	if err != nil {
 		return nil, err

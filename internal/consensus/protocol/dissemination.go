@@ -214,8 +214,8 @@ func (s *ShardRequest) readFrom(reader *wire.Reader) {
 // Proposal names a round's block. Only the proposer sends it.
 type Proposal struct {
 	Position
-	Header chain.Header
-	Detail chain.Detail
+	Header    chain.Header
+	Extension chain.HeaderExtension
 	// Certificate is the prevote quorum of a block that is proposed again, and nil for a new block.
 	Certificate *Certificate
 	// StripeCount and Tail describe a new block. Tail is its whole stream if that was too small for a stripe.
@@ -227,13 +227,13 @@ type Proposal struct {
 func (*Proposal) GetKind() Kind { return KindProposal }
 
 func (p *Proposal) appendTo(buffer []byte) []byte {
-	buffer = AppendOptionalCertificate(p.Detail.Append(p.Header.Append(p.appendPosition(buffer))), p.Certificate)
+	buffer = AppendOptionalCertificate(p.Extension.Append(p.Header.Append(p.appendPosition(buffer))), p.Certificate)
 	return append(appendInteger(buffer, p.StripeCount), p.Tail...)
 }
 
 func (p *Proposal) readFrom(reader *wire.Reader) {
 	*p = Proposal{
-		Position: readPosition(reader), Header: chain.ReadHeader(reader), Detail: chain.ReadDetail(reader),
+		Position: readPosition(reader), Header: chain.ReadHeader(reader), Extension: chain.ReadHeaderExtension(reader),
 		Certificate: ReadOptionalCertificate(reader), StripeCount: readInteger(reader, MaxStripeCount), Tail: reader.Rest(),
 	}
 }

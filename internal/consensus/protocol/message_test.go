@@ -20,7 +20,7 @@ func listExamples() []Message {
 	}
 	return []Message{
 		vote, certificate, &request, &Heartbeat{position, true, 5e6}, &HandoffDelay{position, time.Second}, &Capacity{position, 2e7, true}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
-		&Proposal{position, chain.Header{Height: 300}, chain.Detail{Round: 1}, certificate, 4, data},
+		&Proposal{position, chain.Header{Height: 300}, chain.HeaderExtension{Round: 1}, certificate, 4, data},
 		&Shard{Stripe{position, 3, 240, 200, true}, chain.Signature{1}, true, data, false},
 		&ShardRequest{position, 3, chain.Bitmap{3}},
 		&Handoff{position, 1, 2, data},

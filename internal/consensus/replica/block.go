@@ -56,7 +56,7 @@ func (r *Replica) replayRecord(record *blocksync.Block, replay func(height uint6
 	execution, err := replay(record.Record.Height, record.Record.Body)
 	var b *block
 	if err == nil {
-		b, err = r.buildBlock(execution, record.Actions, record.Detail.Proposer, record.Detail.Round)
+		b, err = r.buildBlock(execution, record.Actions, record.Extension.Proposer, record.Extension.Round)
 	}
 	if err == nil && !b.MatchHeader(record.Proof.Header) {
 		err = errors.New("execution gives another header")

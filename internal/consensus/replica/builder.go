@@ -208,5 +208,5 @@ func (r *Replica) proposeBlock(round *roundState) {
 	}
 	built.Header.Slot = slot
 	r.addBlock(built)
-	r.sendProposal(round, &protocol.Proposal{Header: built.Header, Detail: built.Detail, StripeCount: stripeCount, Tail: tail})
+	r.sendProposal(round, &protocol.Proposal{Header: built.Header, Extension: built.Extension, StripeCount: stripeCount, Tail: tail})
 }

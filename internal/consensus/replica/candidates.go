@@ -16,7 +16,7 @@ import (
 // The candidate log makes a block durable before its precommit. Without it, a power loss on every validator could
 // leave a certified block, and the locks on it, with no copy of its transactions.
 //
-// A descriptor holds the header, detail, actions and a list of chunks, each inline (key 0) or under its own key. This
+// A descriptor holds the header, extension, actions and a list of chunks, each inline (key 0) or under its own key. This
 // version writes the body as one inline chunk. Format 1 wrote the proposer's transactions before their selection.
 const (
 	candidatePrefix = "candidates-"
@@ -76,7 +76,7 @@ func (r *Replica) storeCandidate(b *block) {
 	if log == nil {
 		return
 	}
-	descriptor := wire.AppendSized(append(b.Actions.Append(b.Detail.Append(b.Header.Append(nil))), 1, 0), b.Execution.Body)
+	descriptor := wire.AppendSized(append(b.Actions.Append(b.Extension.Append(b.Header.Append(nil))), 1, 0), b.Execution.Body)
 	b.isStored = !r.recordError(log.Put(computeDescriptorKey(b.Header.Hash()), descriptor))
 }
 
@@ -105,7 +105,7 @@ func (r *Replica) restoreCandidates() {
 func (r *Replica) loadCandidate(log *store.KeyedLog, key uint64) (*block, error) {
 	descriptor, _ := log.Get(key)
 	reader := wire.NewReader(descriptor)
-	header, detail, actions := chain.ReadHeader(reader), chain.ReadDetail(reader), chain.ReadActions(reader)
+	header, extension, actions := chain.ReadHeader(reader), chain.ReadHeaderExtension(reader), chain.ReadActions(reader)
 	chunks := wire.ReadList(reader, len(descriptor), func(reader *wire.Reader) []byte {
 		if chunkKey := reader.Uvarint(); chunkKey != 0 {
 			data, _ := log.Get(chunkKey)
@@ -120,7 +120,7 @@ func (r *Replica) loadCandidate(log *store.KeyedLog, key uint64) (*block, error)
 	if err != nil {
 		return nil, err
 	}
-	b, err := r.buildBlock(execution, actions, detail.Proposer, detail.Round)
+	b, err := r.buildBlock(execution, actions, extension.Proposer, extension.Round)
 	if err != nil {
 		return nil, err
 	}

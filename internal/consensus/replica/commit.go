@@ -56,11 +56,11 @@ func (r *Replica) applyBlock(b *block, certificate chain.Certificate) {
 		}
 	}
 	r.state.Commit(b.Execution)
-	r.setCommitted(proof, b.Detail, b.Directory, r.getRoster())
+	r.setCommitted(proof, b.Extension, b.Directory, r.getRoster())
 }
 
 // setCommitted adopts a new last block. signingRoster is nil at height 0 and if it is unknown.
-func (r *Replica) setCommitted(proof chain.BlockProof, detail chain.Detail, directory *chain.Directory, signingRoster *chain.Roster) {
+func (r *Replica) setCommitted(proof chain.BlockProof, extension chain.HeaderExtension, directory *chain.Directory, signingRoster *chain.Roster) {
 	if r.directory == nil || r.directory.Roster.Hash() != directory.Roster.Hash() {
 		if r.current != nil { // Nothing has been received during Open.
 			r.forgetReplacedPeers(directory.Roster)
@@ -70,7 +70,7 @@ func (r *Replica) setCommitted(proof chain.BlockProof, detail chain.Detail, dire
 			r.self = id
 		}
 	}
-	r.proof, r.detail, r.directory, r.parameters = proof, detail, directory, directory.Roster.Parameters
+	r.proof, r.extension, r.directory, r.parameters = proof, extension, directory, directory.Roster.Parameters
 	tip := signer.Tip{Height: proof.Header.Height, SigningRoster: signingRoster, Roster: directory.Roster}
 	if tip.Height > 0 {
 		tip.Certificate = extractCertificate(proof)

@@ -105,7 +105,7 @@ func (r *Replica) loadState() error {
 	if r.state, err = ledgerstate.NewState(r.config.Genesis, allocation); err != nil {
 		return err
 	}
-	r.setCommitted(chain.BlockProof{Header: r.config.Genesis.Header()}, chain.Detail{}, r.config.Genesis.Directory(), nil)
+	r.setCommitted(chain.BlockProof{Header: r.config.Genesis.Header()}, chain.HeaderExtension{}, r.config.Genesis.Directory(), nil)
 	return nil
 }
 

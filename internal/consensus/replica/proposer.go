@@ -58,7 +58,7 @@ func (r *Replica) pollProposer() {
 	}
 	if certificate := r.findValidValue(); certificate != nil {
 		valid := h.blocks[certificate.Vote.Block]
-		r.sendProposal(round, &protocol.Proposal{Header: valid.Header, Detail: valid.Detail, Certificate: certificate})
+		r.sendProposal(round, &protocol.Proposal{Header: valid.Header, Extension: valid.Extension, Certificate: certificate})
 		return
 	}
 	r.buildNewBlock(round)

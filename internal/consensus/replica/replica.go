@@ -41,7 +41,7 @@ type Replica struct {
 
 	// The committed state.
 	proof     chain.BlockProof
-	detail    chain.Detail
+	extension chain.HeaderExtension
 	directory *chain.Directory
 	state     *ledgerstate.State
 	self      chain.ValidatorID // noValidator if the signing key is not in the roster

@@ -93,8 +93,8 @@ func (a *adversary) rewriteProposal(to chain.ValidatorID, proposal *protocol.Pro
 		case 0:
 			proposal.Header.AccountRoot[0]++
 		case 1:
-			proposal.Detail.SystemRoot[0]++
-			proposal.Header.DetailHash = proposal.Detail.Hash()
+			proposal.Extension.SystemRoot[0]++
+			proposal.Header.ExtensionHash = proposal.Extension.Hash()
 		case 2:
 			proposal.Header.Live = chain.Bitmap{}
 		case 3:

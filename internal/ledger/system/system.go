@@ -1,6 +1,6 @@
 // Package system holds the ledger state that lies outside the account tree: role
 // keys, payouts, freezes, account keys and the log of office transactions. Each part
-// has a proof against Detail.SystemRoot, which the office verifies.
+// has a proof against HeaderExtension.SystemRoot, which the office verifies.
 //
 // A State is immutable. An Editor derives the next one and shares what it does not change.
 package system
@@ -41,7 +41,7 @@ type State struct {
 	// OfficeLog holds Record digests in execution order, and AccountKeys the key of each account.
 	OfficeLog, AccountKeys HashList
 	Commitment             ledger.SystemCommitment
-	// Root is the value of Detail.SystemRoot.
+	// Root is the value of HeaderExtension.SystemRoot.
 	Root chain.Hash
 
 	retiredKeys HashList

@@ -55,7 +55,7 @@ type proofResponse struct {
 // stateAnchor links a ledger.SystemCommitment to the header at Height.
 type stateAnchor struct {
 	Height     uint64 `json:"height"`
-	Detail     []byte `json:"detail"`
+	Extension  []byte `json:"detail"`
 	Commitment []byte `json:"commitment"`
 }
 
@@ -95,8 +95,8 @@ type payoutOpening struct {
 
 // Block holds what an auditor needs to verify and execute one block.
 type Block struct {
-	Proof   []byte `json:"proof"`
-	Detail  []byte `json:"detail"`
-	Actions []byte `json:"actions"`
-	Body    []byte `json:"body"`
+	Proof     []byte `json:"proof"`
+	Extension []byte `json:"detail"`
+	Actions   []byte `json:"actions"`
+	Body      []byte `json:"body"`
 }

@@ -75,7 +75,7 @@ func (c call) readBlocks(firstHeight uint64) ([]Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		blocks = append(blocks, Block{Proof: record.Proof, Detail: record.Detail, Actions: record.Actions, Body: record.Body})
+		blocks = append(blocks, Block{Proof: record.Proof, Extension: record.Extension, Actions: record.Actions, Body: record.Body})
 		size += len(record.Actions) + len(record.Body)
 	}
 	return blocks, nil

@@ -10,7 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
-// This file holds the methods whose results are proven against Detail.SystemRoot.
+// This file holds the methods whose results are proven against HeaderExtension.SystemRoot.
 
 var errStateChanged = errors.New("a block was committed during the call")
 
@@ -27,7 +27,7 @@ func proveResult[Request, Opening any](open func(call, ledgerstate.SystemView, R
 			}
 			if c.state.GetSummary().Height == view.Summary.Height {
 				record, err := c.backend.ReadRecord(view.Summary.Height)
-				response.Anchor = stateAnchor{Height: view.Summary.Height, Detail: record.Detail, Commitment: view.Commitment.Append(nil)}
+				response.Anchor = stateAnchor{Height: view.Summary.Height, Extension: record.Extension, Commitment: view.Commitment.Append(nil)}
 				return response, err
 			}
 		}

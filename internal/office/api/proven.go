@@ -25,7 +25,7 @@ type CertifiedBlock struct {
 	Time   time.Time
 
 	proof      chain.BlockProof
-	detail     chain.Detail
+	extension  chain.HeaderExtension
 	commitment ledger.SystemCommitment
 }
 
@@ -38,15 +38,15 @@ func (c *Client) verifyAnchor(ctx context.Context, anchor stateAnchor) (block Ce
 	if anchor.Height < max(c.highestHeight, 1) {
 		return block, fmt.Errorf("validator is at height %d, behind height %d", anchor.Height, c.highestHeight)
 	}
-	var proofError, detailError, commitmentError error
+	var proofError, extensionError, commitmentError error
 	block.proof, proofError = c.fetchProof(ctx, c.addresses[c.addressIndex], anchor.Height)
-	block.detail, detailError = wire.Decode(anchor.Detail, chain.ReadDetail)
+	block.extension, extensionError = wire.Decode(anchor.Extension, chain.ReadHeaderExtension)
 	block.commitment, commitmentError = wire.Decode(anchor.Commitment, ledger.ReadSystemCommitment)
-	if err := errors.Join(proofError, detailError, commitmentError); err != nil {
+	if err := errors.Join(proofError, extensionError, commitmentError); err != nil {
 		return block, err
 	}
 	block.Height, block.Time = anchor.Height, c.Genesis.GetSlotStart(block.proof.Header.Slot).UTC()
-	return block, ledger.VerifySystemCommitment(block.proof.Header, block.detail, block.commitment)
+	return block, ledger.VerifySystemCommitment(block.proof.Header, block.extension, block.commitment)
 }
 
 // callProven returns the block of the first response that verify accepts.
@@ -74,7 +74,7 @@ func (c *Client) GetRoles(ctx context.Context) (*ledger.RoleProof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &ledger.RoleProof{Transitions: slices.Clip(c.transitions), Block: block.proof, Detail: block.detail, Commitment: block.commitment, Roles: roles}, nil
+	return &ledger.RoleProof{Transitions: slices.Clip(c.transitions), Block: block.proof, Extension: block.extension, Commitment: block.commitment, Roles: roles}, nil
 }
 
 // GetRecords returns the record of each office transaction in ids that has executed. An omission is not proven.

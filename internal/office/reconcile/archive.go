@@ -145,7 +145,7 @@ func (a *Archive) verifyBlock(height uint64) (*block, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: block %d: %w: %w", a.path, height, errCacheMismatch, err)
 	}
-	a.verifiedParent, a.lastReadHeight, a.lastReadEnd = parsed.Detail.Parent, height, frameEnd
+	a.verifiedParent, a.lastReadHeight, a.lastReadEnd = parsed.Extension.Parent, height, frameEnd
 	return &block{parsed, a.replay.Genesis.GetSlotStart(parsed.Proof.Header.Slot).UTC(), frameEnd}, nil
 }
 
@@ -162,7 +162,7 @@ func (a *Archive) parseBlock(height uint64) (parsed *blocksync.Block, frameEnd i
 	if err != nil {
 		return nil, 0, err
 	}
-	parsed, err = blocksync.ParseRecord(store.Record{Height: height, Proof: stored.Proof, Detail: stored.Detail, Actions: stored.Actions, Body: stored.Body, Results: results})
+	parsed, err = blocksync.ParseRecord(store.Record{Height: height, Proof: stored.Proof, Extension: stored.Extension, Actions: stored.Actions, Body: stored.Body, Results: results})
 	return parsed, offset + frameHeaderSize + int64(len(payload)), err
 }
 
@@ -199,7 +199,7 @@ type search struct {
 	// chains selects the blocks that extended these hash chains. Each links to the previous one.
 	chains map[ledger.ChainKey]bool
 	// acceptRecord, if set, selects blocks by their office transactions. It is not asked about those of format 1,
-	// whose records have no details.
+	// whose records have no extensions.
 	acceptRecord func(*system.Record) bool
 	accept       func(*ledger.UnsignedTransaction) bool
 }

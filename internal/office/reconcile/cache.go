@@ -163,8 +163,8 @@ func (a *Archive) loadCheckpoint() error {
 		return err
 	}
 	header := last.Proof.Header
-	if summary.AccountRoot != header.AccountRoot || summary.SystemRoot != last.Detail.SystemRoot ||
-		directory.Hash() != last.Detail.DirectoryHash || a.rosters[len(a.rosters)-1].Hash() != header.RosterHash {
+	if summary.AccountRoot != header.AccountRoot || summary.SystemRoot != last.Extension.SystemRoot ||
+		directory.Hash() != last.Extension.DirectoryHash || a.rosters[len(a.rosters)-1].Hash() != header.RosterHash {
 		return errCacheMismatch
 	}
 	state.SetParent(header, directory.Roster)

@@ -61,14 +61,14 @@ func readFrame(input io.Reader) ([]byte, error) {
 
 func encodeBlock(block api.Block) []byte {
 	var payload []byte
-	for _, field := range [][]byte{block.Proof, block.Detail, block.Actions, block.Body} {
+	for _, field := range [][]byte{block.Proof, block.Extension, block.Actions, block.Body} {
 		payload = wire.AppendSized(payload, field)
 	}
 	return payload
 }
 
 func readBlock(reader *wire.Reader) api.Block {
-	return api.Block{Proof: reader.Sized(maxFrameSize), Detail: reader.Sized(maxFrameSize), Actions: reader.Sized(maxFrameSize), Body: reader.Sized(maxFrameSize)}
+	return api.Block{Proof: reader.Sized(maxFrameSize), Extension: reader.Sized(maxFrameSize), Actions: reader.Sized(maxFrameSize), Body: reader.Sized(maxFrameSize)}
 }
 
 func encodeFileHeader(genesis *chain.Genesis) []byte {

@@ -48,8 +48,8 @@ func (l *Ledger) countCertified(blocks []api.Block) (count int) {
 	last := chain.BlockProof{Header: l.Header}
 	for ; count < len(blocks) && last.Header.RosterEpoch == l.Header.RosterEpoch; count++ {
 		proof, proofError := wire.Decode(blocks[count].Proof, chain.ReadBlockProof)
-		detail, detailError := wire.Decode(blocks[count].Detail, chain.ReadDetail)
-		if proofError != nil || detailError != nil || detail.Hash() != proof.Header.DetailHash || detail.Parent != last.Header.Hash() {
+		extension, extensionError := wire.Decode(blocks[count].Extension, chain.ReadHeaderExtension)
+		if proofError != nil || extensionError != nil || extension.Hash() != proof.Header.ExtensionHash || extension.Parent != last.Header.Hash() {
 			break
 		}
 		last = proof
@@ -73,16 +73,16 @@ func (l *Ledger) applyBlock(block api.Block, isCertified bool) error {
 		scheme, replay = certifiedScheme{scheme}, l.State.ReplayStored
 	}
 	proof, proofError := wire.Decode(block.Proof, chain.ReadBlockProof)
-	detail, detailError := wire.Decode(block.Detail, chain.ReadDetail)
+	extension, extensionError := wire.Decode(block.Extension, chain.ReadHeaderExtension)
 	actions, actionsError := wire.Decode(block.Actions, chain.ReadActions)
-	if err := errors.Join(proofError, detailError, actionsError); err != nil {
+	if err := errors.Join(proofError, extensionError, actionsError); err != nil {
 		return err
 	}
 	header := proof.Header
 	switch {
-	case header.Height != l.Header.Height+1 || detail.Parent != l.Header.Hash():
+	case header.Height != l.Header.Height+1 || extension.Parent != l.Header.Hash():
 		return errors.New("block does not follow the previous one")
-	case detail.Hash() != header.DetailHash || chain.HashBody(block.Body) != detail.BodyHash || actions.Hash() != detail.ActionsHash:
+	case extension.Hash() != header.ExtensionHash || chain.HashBody(block.Body) != extension.BodyHash || actions.Hash() != extension.ActionsHash:
 		return errors.New("contents do not match the header")
 	}
 	if err := proof.Verify(scheme, l.Genesis.ID(), l.directory.Roster); err != nil {
@@ -93,7 +93,7 @@ func (l *Ledger) applyBlock(block api.Block, isCertified bool) error {
 		return err
 	}
 	parent := assembly.Parent{Genesis: l.Genesis, Header: l.Header, Directory: l.directory}
-	assembled, err := parent.Assemble(scheme, execution, actions, detail.Proposer, detail.Round)
+	assembled, err := parent.Assemble(scheme, execution, actions, extension.Proposer, extension.Round)
 	if err != nil {
 		return err
 	}

@@ -138,7 +138,7 @@ func TestInterruptedExportResumes(t *testing.T) {
 func FuzzVerify(f *testing.F) {
 	genesis, allocation, _ := apitest.NewGenesis(2)
 	prefix := append(encodeFileHeader(genesis), encodeFrame(allocation.Encode())...)
-	f.Add(encodeBlock(api.Block{Proof: chain.BlockProof{}.Append(nil), Detail: chain.Detail{}.Append(nil), Actions: chain.Actions{}.Append(nil)}))
+	f.Add(encodeBlock(api.Block{Proof: chain.BlockProof{}.Append(nil), Extension: chain.HeaderExtension{}.Append(nil), Actions: chain.Actions{}.Append(nil)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, file := range [][]byte{data, slices.Concat(prefix, encodeFrame(data)), slices.Concat(prefix, data, []byte{0})} {
 			if description, err := Verify(t.Context(), genesis, bufio.NewReader(bytes.NewReader(file))); err == nil {

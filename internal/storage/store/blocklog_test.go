@@ -30,7 +30,7 @@ func requireErrorIs(tb testing.TB, err, expected error) {
 
 func makeRecord(height uint64) Record {
 	return Record{
-		Height: height, Proof: fmt.Appendf(nil, "proof %d", height), Detail: []byte("detail"), Actions: []byte{},
+		Height: height, Proof: fmt.Appendf(nil, "proof %d", height), Extension: []byte("detail"), Actions: []byte{},
 		Body: bytes.Repeat([]byte{byte(height)}, int(height%50)), Results: []byte("results"),
 	}
 }

@@ -7,12 +7,12 @@ import (
 
 // Record is one certified block as the block log stores it.
 type Record struct {
-	Height  uint64
-	Proof   []byte
-	Detail  []byte
-	Actions []byte
-	Body    []byte
-	Results []byte
+	Height    uint64
+	Proof     []byte
+	Extension []byte
+	Actions   []byte
+	Body      []byte
+	Results   []byte
 }
 
 const (
@@ -22,7 +22,7 @@ const (
 )
 
 func (r *Record) listFields() [recordFieldCount]*[]byte {
-	return [...]*[]byte{&r.Proof, &r.Detail, &r.Actions, &r.Body, &r.Results}
+	return [...]*[]byte{&r.Proof, &r.Extension, &r.Actions, &r.Body, &r.Results}
 }
 
 func (r *Record) getSize() int {
@@ -40,7 +40,7 @@ func (r *Record) encodeParts() [][]byte {
 	for _, field := range r.listFields() {
 		prefix = binary.BigEndian.AppendUint32(prefix, uint32(len(*field)))
 	}
-	prefix = append(append(append(prefix, r.Proof...), r.Detail...), r.Actions...)
+	prefix = append(append(append(prefix, r.Proof...), r.Extension...), r.Actions...)
 	header := encodeFrameHeader(kindBlock, r.Height, prefix, r.Body, r.Results)
 	return [][]byte{append(header, prefix...), r.Body, r.Results}
 }

@@ -96,7 +96,7 @@ type Downlink struct {
 
 // ComputeViewDigest identifies the fields of header that most blocks leave unchanged.
 func ComputeViewDigest(header chain.Header) uint32 {
-	header.Height, header.Slot, header.AccountRoot, header.DetailHash = 0, 0, chain.Hash{}, chain.Hash{}
+	header.Height, header.Slot, header.AccountRoot, header.ExtensionHash = 0, 0, chain.Hash{}, chain.Hash{}
 	digest := header.Hash()
 	return binary.BigEndian.Uint32(digest[:])
 }
@@ -108,7 +108,7 @@ func (d Downlink) Encode() []byte {
 		header := &d.Proof.Header
 		frame[0] |= hasCompactProof
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, header.Height), header.Slot)
-		frame = d.Proof.Certificate.Append(append(append(frame, header.AccountRoot[:]...), header.DetailHash[:]...))
+		frame = d.Proof.Certificate.Append(append(append(frame, header.AccountRoot[:]...), header.ExtensionHash[:]...))
 	} else if d.Proof != nil {
 		frame[0] |= hasProof
 		frame = d.Proof.Append(frame)
@@ -137,7 +137,7 @@ func DecodeDownlink(frame []byte, known chain.Header) (Downlink, error) {
 	case sections >= sectionLimit || downlink.IsCompact && sections&hasProof != 0:
 		reader.Fail("invalid downlink sections %#x", sections)
 	case downlink.IsCompact:
-		known.Height, known.Slot, known.AccountRoot, known.DetailHash = reader.Uvarint(), reader.Uvarint(), chain.ReadHash(reader), chain.ReadHash(reader)
+		known.Height, known.Slot, known.AccountRoot, known.ExtensionHash = reader.Uvarint(), reader.Uvarint(), chain.ReadHash(reader), chain.ReadHash(reader)
 		downlink.Proof = &chain.BlockProof{Header: known, Certificate: chain.ReadCertificate(reader)}
 	case sections&hasProof != 0:
 		downlink.Proof = new(chain.ReadBlockProof(reader))

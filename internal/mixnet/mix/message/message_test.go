@@ -11,7 +11,7 @@ import (
 func TestCompactProofRestoresTheHeader(t *testing.T) {
 	known := chain.Header{Height: 3, RosterEpoch: 2, RosterHash: chain.Hash{1}, MixKeysHash: chain.Hash{2}, Live: chain.Bitmap{0xff}}
 	proof := chain.BlockProof{Header: known, Certificate: chain.Certificate{Round: 1, Signers: chain.Bitmap{7}}}
-	proof.Header.Height, proof.Header.Slot, proof.Header.AccountRoot, proof.Header.DetailHash = 4, 9, chain.Hash{3}, chain.Hash{4}
+	proof.Header.Height, proof.Header.Slot, proof.Header.AccountRoot, proof.Header.ExtensionHash = 4, 9, chain.Hash{3}, chain.Hash{4}
 	decoded, err := DecodeDownlink(Downlink{Proof: &proof, IsCompact: true}.Encode(), known)
 	if err != nil || *decoded.Proof != proof || ComputeViewDigest(known) != ComputeViewDigest(proof.Header) {
 		t.Fatalf("decoded %+v, %v; expected %+v", decoded.Proof, err, proof)
