@@ -43,9 +43,13 @@ func (n *Node) answerFromCommitted(requests [][]byte) [][]byte {
 	return n.ledgerState.Load().AnswerBatch(decodeRequests(requests), n.replica, message.AnswerSize)
 }
 
+// onExecute lets the mix answer once this validator's shards have left. Replies have the higher priority, and
+// would hold up the block that the other exits need for theirs. See journal/reply-path.md.
 func (n *Node) onExecute(executed replica.Executed) {
-	n.mixer.SetExecution(executed.Header, func(requests [][]byte) [][]byte {
-		return executed.View.AnswerBatch(decodeRequests(requests), n.replica, message.AnswerSize)
+	n.transport.scheduler.CallAfterBulk(func() {
+		n.mixer.SetExecution(executed.Header, func(requests [][]byte) [][]byte {
+			return executed.View.AnswerBatch(decodeRequests(requests), n.replica, message.AnswerSize)
+		})
 	})
 }
 
