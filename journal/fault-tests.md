@@ -146,7 +146,7 @@ by either checker or by a separate script that pairs the raw files.
 | `underfull_block` under `poisson` | 24 of the 25 waiting payers were behind a phone with several accounts' payments, and a packet holds one account's | The rule counts the sending phones, not the payers. Leaving such payments out was [too weak](second-reading.md#rules-that-changed-after-failing) |
 | A carrier got an outcome 131 s after the block, with no fault running | It paged back through a busy payer's history | Recent transactions got leaves of their own. With other changes, the run's longest latency fell from 275 to 213 s, which includes a 70 s halt |
 | With sessions of 30 s, a wallet had 104 payments unsigned at 380 s, the first from 9 s | Each opening started a history scan that signing waited for | It signs at once when its own transactions explain the count |
-| The same wallet then had 21 executed payments without an outcome at 380 s, some from the block at 101 s | Probably the scan again, which is not stored | **Open** |
+| The same wallet then had 21 executed payments without an outcome at 380 s, some from the block at 101 s | Probably the scan again, which was not stored | It [now resumes](wallet-copies.md#resuming-the-history-scan). Under `poisson` some outcomes are still missing at 380 s: **open** |
 
 Two more scenarios kept carriers down for 110 and 190 s while their payers went on. They pass under `slotted`. Under `poisson` both ended with `no_outcome` (77 and 22 payments)
 at a `drain_s` of 150, while held codes were still being released; the first passes with the default of 400 s, and the second was not repeated. One code executed after 56 later

@@ -50,3 +50,17 @@ A scan reads about eight entries in two slots, and was lost at each `Close`. Wit
 the oldest had none after 12 sessions; it now has. Storing only the pages and joining them to a new scan would need no old proof, but a
 payer who adds more than a page in each session would never reach them. So the proof is stored too. It is old, and does not count as the
 account check. While that check is due it alternates with the pages, in the packet that used to repeat it.
+
+It does not measurably help `test/faults/combined/carried-churn.toml`, where the symptom was found. These runs shared a loaded machine, and
+`poisson` differs from run to run.
+
+| at 380 s | before | after |
+|---|---|---|
+| `slotted`, one run: executed rows without an outcome | 1 | 1 |
+| `poisson`, four runs: executed rows without an outcome | 27, 50, 78, 123 | 21, 25, 36, 61 |
+| The transactions that hold them | 9 to 33 | 13 to 20 |
+| Of those, executed before 280 s | 4, 4, 4, 11 | 7, 8, 8, 10 |
+| Median latency of single payments | 61 to 66 s | 62 to 69 s |
+
+In the two `poisson` runs that were read in detail, no payer had more than four such transactions. So the lost scan was a real defect, but
+was not shown to be the cause there. What delays the rest was not found; a carrier's scan is still not stored.
