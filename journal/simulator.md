@@ -107,3 +107,23 @@ and no release. That is more than the mutations give, probably because the old g
 
 The backlog check passed at once on the new dissemination, so a mutation shows that it can fail.
 Seeds 0 to 99,999 then showed no violation at commit 76dbf50.
+
+## One pause counted as a slow machine
+
+Of 100,000 seeds at commit cf396d6, seed 32,307 failed: the first block came 15.64 s after healing. A validator was paused for 4.7 s just after a vote.
+The vote had set a timer, so the next call was due at once, and the clock recorded the whole pause as computation lag. That added the maximum of 6 s to
+its timeouts. Another validator was abstaining, so every quorum needed the paused one, and it had missed the round's proposal. It waited 7.3 s to prevote nil
+and 8 s to precommit. Dissemination and execution were not involved.
+
+A replica has no clock of its own and cannot distinguish such a pause from a long fsync. Repetition can.
+
+| Option | Result |
+|---|---|
+| Count at most 2 s of lag per call | Chosen. One pause adds at most 3 s, and repeated slow calls still add 6 s. The seed recovers in 9.64 s |
+| Lower the 6 s maximum | Not measured. It also shortens the timeouts of machines that are always slow |
+| Ignore the longest call of each window | Not measured. A machine with one slow call per block would get no extension |
+
+The two traces are identical until that nil prevote, which comes exactly 3 s earlier, so the gain is not from different random draws.
+`TestPauseAfterVoteDoesNotDelayRoundChangePast15Seconds` reproduces the delay without the simulator, and took 16.3 s before the change. Seeds 0 to 3,999 pass with it; the 100,000 were not repeated.
+
+Two limits remain. A machine with a single call of more than 2 s in each 10 s now gets 3 s, where it got up to 6 s. Two such pauses of one validator within 10 s still add 6 s, and could exceed the 15 s bound.

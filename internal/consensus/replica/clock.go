@@ -8,8 +8,11 @@ const (
 
 	lagWindow = 10 * time.Second
 	// usualLag is the lag in one lagWindow that the timeouts allow for.
-	usualLag    = 500 * time.Millisecond
-	maxSlowdown = 6 * time.Second
+	usualLag = 500 * time.Millisecond
+	// maxLagPerCall bounds one measurement, because a process that is suspended while a call is due cannot be
+	// distinguished from a slow one. One suspension therefore adds at most half of maxSlowdown.
+	maxLagPerCall = 2 * time.Second
+	maxSlowdown   = 6 * time.Second
 )
 
 // clock collects the deadlines that the poll functions wait for.
@@ -60,7 +63,7 @@ func (c *clock) recordLag(now time.Time) {
 		c.lags, c.lagWindowStart = [2]time.Duration{0, c.lags[0]}, now
 	}
 	if lag := now.Sub(c.now); !c.isIdle && !c.deadline.After(c.now) && lag < lagWindow {
-		c.lags[0] += lag
+		c.lags[0] += min(lag, maxLagPerCall)
 	}
 }
 

@@ -3,6 +3,9 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
 func TestIdleTimeBeforeOffsetChangeIsNotLag(t *testing.T) {
@@ -17,4 +20,41 @@ func TestIdleTimeBeforeOffsetChangeIsNotLag(t *testing.T) {
 	if slowdown := c.getSlowdown(); slowdown != 3*time.Second {
 		t.Fatalf("slowdown is %v after a call that was 2 s late, expected 3s", slowdown)
 	}
+}
+
+func TestMaxSlowdownRequiresRepeatedLag(t *testing.T) {
+	c := &clock{now: time.Unix(1000, 0)}
+	for index, expected := range []time.Duration{3 * time.Second, maxSlowdown} {
+		c.setTimer(new(timer), time.Second)
+		if c.setTime(c.now.Add(4700 * time.Millisecond)); c.getSlowdown() != expected {
+			t.Fatalf("slowdown after %d calls of 4.7 s is %v, expected %v", index+1, c.getSlowdown(), expected)
+		}
+	}
+}
+
+func TestPauseAfterVoteDoesNotDelayRoundChangePast15Seconds(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(1)
+	directory := n.nodes[0].directory
+	var nonProposers []*testNode
+	for _, node := range n.nodes {
+		if node.id != SelectProposer(directory, 3, 0) && node.id != SelectProposer(directory, 3, 1) {
+			nonProposers = append(nonProposers, node)
+		}
+	}
+	paused, stopped := nonProposers[0], nonProposers[1]
+	n.runUntil(2*slotLength, "vote at height 2", func() bool { return paused.highestVoteHeight == 2 })
+	paused.busyUntil = n.now.Add(4700 * time.Millisecond)
+	n.runToHeight(2, slotLength)
+	// Every quorum of height 3 includes the paused validator, which misses the block of round 0.
+	stopped.stop()
+	n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
+		switch message.(type) {
+		case *protocol.Heartbeat, *protocol.Proposal, *protocol.Shard:
+			return to != paused.id || message.(protocol.RoundMessage).GetPosition().Round > 0
+		}
+		return true
+	}
+	n.runToHeight(3, 3*slotLength)
+	n.requireLastCommit(1, 15*time.Second)
 }
