@@ -142,6 +142,7 @@ by either checker or by a separate script that pairs the raw files.
 | finding | cause | result |
 |---|---|---|
 | `false_outcome`: phones had proofs 19 s before the block's `proposed_ms` | The benchmark dated a commit by the slot in which it read the status, and 7 of 15 validators were paused just after it | It uses the block's age |
+| `block_during_halt` in a later `poisson` run of `total-outage.toml`: a commit dated 7 s before its signers had restarted | Three blocks followed the halt within seconds. One status had the stage times of the second and the age of the third, so the benchmark was a slot early | It dates a block only from a status whose last block it is |
 | `missed_deadline`, by minutes | The benchmark held a busy payer's codes back, so no client knew of them | The record has `handed_ms` |
 | `underfull_block` under `poisson` | 24 of the 25 waiting payers were behind a phone with several accounts' payments, and a packet holds one account's | The rule counts the sending phones, not the payers. Leaving such payments out was [too weak](second-reading.md#rules-that-changed-after-failing) |
 | A carrier got an outcome 131 s after the block, with no fault running | It paged back through a busy payer's history | Recent transactions got leaves of their own. With other changes, the run's longest latency fell from 275 to 213 s, which includes a 70 s halt |

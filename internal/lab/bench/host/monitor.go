@@ -124,7 +124,11 @@ func (m *monitor) refreshStatus(ctx context.Context) {
 	for name, value := range listCounters(status) {
 		m.counters[name] = restartableCounter{m.counters[name].past, value}
 	}
-	if stages := status.Replica.Stages; stages.Height != 0 && stages.Height != m.status.Replica.Stages.Height {
+	stages := status.Replica.Stages
+	if stages.TransactionCount > 0 {
+		m.lastBusyHeight = stages.Height
+	}
+	if hasNewCommit(m.status, status) {
 		committed := locateCommit(time.Since(m.genesisTime), status, m.blockInterval)
 		proposed := committed - stages.Commit + cmp.Or(stages.LastStripe, stages.Executed, stages.Commit)
 		metrics := flattenNumbers(body)
@@ -134,9 +138,6 @@ func (m *monitor) refreshStatus(ctx context.Context) {
 			Validator: m.validator.Index, Height: stages.Height,
 			ProposedMs: proposed.Milliseconds(), CommittedMs: committed.Milliseconds(), Metrics: metrics,
 		})
-		if stages.TransactionCount > 0 {
-			m.lastBusyHeight = stages.Height
-		}
 	}
 	m.status, m.statusJSON = status, body
 }
@@ -158,6 +159,13 @@ func (m *monitor) countIdleBlocks(since time.Duration) (count int) {
 		count++
 	}
 	return count
+}
+
+// hasNewCommit reports whether status has the stage times of a block that previous lacked. BlockAge dates them only
+// if that block is the last one saved.
+func hasNewCommit(previous, status node.Status) bool {
+	height := status.Replica.Stages.Height
+	return height != 0 && height == status.Height && height != previous.Replica.Stages.Height
 }
 
 // locateCommit returns the time of the commit that status, read at now, describes. A validator that was paused

@@ -29,6 +29,17 @@ func TestCommitThatIsReadAfterAPauseKeepsItsTime(t *testing.T) {
 	}
 }
 
+func TestStagesOfAnEarlierBlockAreNotDated(t *testing.T) {
+	var previous, status node.Status
+	previous.Replica.Stages.Height, status.Replica.Stages.Height = 16, 18
+	for savedHeight, expected := range map[uint64]bool{18: true, 19: false} {
+		status.Height = savedHeight
+		if actual := hasNewCommit(previous, status); actual != expected {
+			t.Errorf("hasNewCommit is %v for the stages of height 18 at height %d, expected %v", actual, savedHeight, expected)
+		}
+	}
+}
+
 func TestIdleBlocksFollowTheLoadAndTheLastTransaction(t *testing.T) {
 	m := &monitor{lastBusyHeight: 2}
 	for height := range int64(6) {
