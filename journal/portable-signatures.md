@@ -36,7 +36,7 @@ Idle Zen 3, `go test -bench Verify/library ./internal/curve`, µs per signature 
 
 The gain is 35%. (The commit's subject says "halve"; it compared two noisy runs.) The price is the last row: a batch with a bad signature is checked once more.
 
-On that machine `payout-deadline.toml` no longer collapses ([figures](../docs/performance.md#one-machine)). That comparison with the baseline includes every other change since, but the
+On that machine `payout-deadline.toml` no longer collapses (p99 29.6 s; 45% of the baseline's payments stayed unconfirmed). That comparison with the baseline includes every other change since, but the
 collapsed run above already had the fixes for stalls.
 
 **The one-machine targets for latency and CPU are still missed without AVX-512.** The last stripe is checked 2.3 s after the hand-offs, because 240 validators need

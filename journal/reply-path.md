@@ -53,6 +53,9 @@ tries it.
 The price is state: a mix that restarts loses the replies of one slot. And one exit that withholds its bundles while
 answering heartbeats delays every slot by 1.5 s.
 
+An exit sends its replies after the shards that it has queued, because every batch waits for the validator that gets the block last.
+[No gain was measured](separate-machines.md#five-times-the-users).
+
 ## The hand-off follows the drain
 
 A fixed hand-off has the same fault as fixed batch times. Each exit averages the 98th percentile of the times at which

@@ -66,3 +66,56 @@ The third put 2,500 phones on each validator's machine, since the phones' burst 
 - The last stripe is decoded 0.33 s later than two links need, because relays are still sending earlier stripes. Half-aggregating the Ed25519 signatures would cut a block by 40%. It was not tried: a validator would then check one combined equation and could no longer show a single transaction's signature.
 - The reply drain waits for the 99.8th percentile of two delays. Truncating the delays would allow a shorter wait, but they would no longer be independent exponentials.
 - Everything else is the slot: 9 s of waiting and a 2 s lead. Only more data per hour shortens those.
+
+# Format 2: from 17.7 s to 14.2 s
+
+The sections above describe format 1; its full tables are in `docs/performance.md` at 8338c1c.
+
+## Each change
+
+240 one-core machines, 50 s at 3,000 payments per second, one run per row.
+
+| build | p99 | p50 | MB per hour |
+|---|---|---|---|
+| 8338c1c: three hand-offs | 17.7 s | 12.1 s | 1.12 |
+| 8338c1c with one hand-off, which ends the leak | 19.2 s | | |
+| [replies on the forward path](reply-path.md), 100 ms delays, [coded frames](phone-lead-time.md); 705 B requests and 82 B a payment | 15.76 s | 10.81 s | 0.84 |
+| 400 B requests, [half-aggregation](half-aggregation.md), the [pipeline](block-pipeline.md) | 14.32 s | 9.43 s | 0.58 |
+| heap reserve, paced hand-offs | 14.20 to 14.29 s | 9.3 s | 0.59 |
+
+The changes within a row were not run apart on these machines. `block-pipeline.md` separates those of the block in a simulation: aggregation is 0.7 s of that row's 1.44 s.
+
+The remaining 0.2 s did not yield to four attempts at the proposer's schedule (`block-pipeline.md`). Not tried: a hand-off earlier than 1.15 s, which makes more than 0.3% of packets late. Together with
+lost frames, that would approach the 1% that a p99 allows.
+
+## Request size against list speed
+
+`lists.toml`, 24 validators on one machine, one run each.
+
+| request | p99 of lists of 200 to 250 rows | MB per hour |
+|---|---|---|
+| 256 B | 42.6 s | 0.50 |
+| **400 B** | 28.7 s | 0.56 |
+| 705 B | 20.7 s | 0.69 |
+
+Only 400 B meets both 35 s and 0.6 MB.
+
+## Five times the users
+
+The first run collapsed (72 s), for the reasons in `block-pipeline.md`, and the following ones gave 24.5 to 26.7 s. After [compact shards](compact-shards.md) and
+[execution during the download](ledger-execution.md), the whole scenario gave 21.56 s.
+
+*A wrong guess:* an exit that has executed the block sends its replies while it still owes shards to others, which delays the slowest validators, and every batch waits for those. Replies now queue behind
+the shards. The next run gave 21.78 s, so this was no gain. It stays only because the order is the one that the commit needs; it may be removed.
+
+What the two runs show: the median validator executes at 5.6 s (floor 5.1 s), entries and exits send mix packets a second or more late, and the p99 is 19.6 s even at 1,500 payments per second. So the number of phones
+costs more than the payments do: each mix handles 3,750 packets and replies in a burst on one core, part of which goes to the machines' tunnel. The next step is a profile of an entry in that second.
+
+## Ten times the users
+
+On one-core validators with 25 phone machines, the run never started: about 65% of the frames were late, and the phones kept reconnecting. An entry had 7,500 phones and a phone machine 24,000.
+Which of the two was saturated was not separated.
+
+@TENJ
+
+The 150,000 phones that committed nothing at 8338c1c had run out of ports: a machine had 16,384 ephemeral ones.

@@ -5,8 +5,17 @@
 Consensus cost per validator should not grow with their number. Total CPU cannot show that, since the same 60,000 phones are spread over more mixes. So `--profile` was widened from 3 validators, which
 gave 344 samples in all, to 24, and "consensus" is the replica goroutine minus the signature check and execution. It leaves out the mesh's work for those messages.
 
-Each size ran once, for 60 s at 300 payments a second, one after the other on one idle Zen 3 machine. A figure rests on 116 to 330 samples, so expect 10% of noise. The table is in
-[docs/performance.md](../docs/performance.md#number-of-validators).
+Each size ran once, for 60 s at 300 payments a second, one after the other on one idle Zen 3 machine. A figure rests on 116 to 330 samples, so expect 10% of noise.
+
+| validators | 60 | 120 | 240 | 480 | 240, votes all-to-all |
+|---|---|---|---|---|---|
+| consensus CPU per validator and block (ms) | 16 | 18 | 28 | 46 | 36 |
+| signature checks and execution, likewise (ms) | 85 | 77 | 80 | 74 | 82 |
+| vote-class bytes received, likewise (kB) | 12 | 9 | 10 | 10 | 80 |
+| ledger and consensus ingress (kB/s each; roofline 25) | 37 | 38 | 39 | 39 | 46 |
+| all validators, mixing included (cores) | 5.8 | 7.0 | 10.3 | 14.5 | 10.4 |
+| commit after the slot boundary, p50 (s) | 3.17 | 3.13 | 3.24 | 3.81 | 3.22 |
+| p99 (s) | 25.5 | 17.7 | 17.7 | 18.4 | 17.8 |
 
 ## Findings
 
