@@ -88,6 +88,26 @@ The changes within a row were not run apart on these machines. `block-pipeline.m
 The remaining 0.2 s did not yield to four attempts at the proposer's schedule (`block-pipeline.md`). Not tried: a hand-off earlier than 1.15 s, which makes more than 0.3% of packets late. Together with
 lost frames, that would approach the 1% that a p99 allows.
 
+## Late frames
+
+The entries of one set of machines counted 0.064%, 0.18% and 0.029% of the frames as late in three runs of `payout-deadline.toml`. On another set, eight shorter runs at the same peak counted at most 0.001%.
+The counts rose in a few slots only, which suggests stalls of the phone machines; that was not confirmed. It matters, since a further 0.05% halves the candidates (`docs/privacy.md`).
+
+## One machine, old against new
+
+`payout-deadline.toml` on a 32-core Zen 3 without AVX-512, in the order of the runs. The last column is the time for which the host withheld the virtual cores.
+
+| build | p99 | validator cores | withheld, core-seconds |
+|---|---|---|---|
+| 8338c1c | 87.9 s | 21.0 | 19 |
+| a14099e | 16.33 s | 13.0 | 7 |
+| 8338c1c | 21.4 s | 19.4 | 5 |
+| a14099e | not finished in 420 s | | 2,563 |
+| 8338c1c | 229 s | 21.4 | 1,429 |
+| a14099e | 17.59 s | 15.7 | 285 |
+
+The host was busy during the last three runs, so only the first three compare. An earlier alternation of a 60 s peak, before the AVX2 kernels, gave 63.3, 33.2 and 35.1 s against 18.85, 18.46 and 18.27 s.
+
 ## Request size against list speed
 
 `lists.toml`, 24 validators on one machine, one run each.
@@ -116,6 +136,7 @@ costs more than the payments do: each mix handles 3,750 packets and replies in a
 On one-core validators with 25 phone machines, the run never started: about 65% of the frames were late, and the phones kept reconnecting. An entry had 7,500 phones and a phone machine 24,000.
 Which of the two was saturated was not separated.
 
-@TENJ
+On 120 four-core machines, each with two validators and 5,000 phones, it gave 16.39 s (8338c1c: 17.8 s on twice the cores). The first shard of a full block arrives at 1.4 s and the last stripe is
+decoded at 3.2 s, although its 11 MB are about 0.1 s of the link. So per-datagram CPU, in the validator or in the tunnel, is the likely limit. It was not profiled, and larger datagrams were not tried.
 
 The 150,000 phones that committed nothing at 8338c1c had run out of ports: a machine had 16,384 ephemeral ones.
