@@ -191,6 +191,20 @@ func TestWalletRestoredFromItsPhraseHoldsPaymentsIfTheHistoryIsUnavailable(t *te
 	})
 }
 
+func TestMarkCopiedPersistsTheCopyRecord(t *testing.T) {
+	t.Parallel()
+	directory := createCheapFileStore(t)
+	for _, expected := range []bool{false, true} {
+		store, err := OpenFileStore(directory, "p")
+		requireNoError(t, err)
+		records, err := store.Load()
+		requireNoError(t, errors.Join(err, MarkCopied(store), store.Close()))
+		if actual := records[copiedKey] != nil; actual != expected {
+			t.Errorf("the store is marked as a copy: %v, expected %v", actual, expected)
+		}
+	}
+}
+
 func TestFileStoreDetectsThatItsFilesWereCopied(t *testing.T) {
 	t.Parallel()
 	// isMarkedCopied opens directory, and commits changes.
