@@ -125,8 +125,8 @@ Only 400 B meets both 35 s and 0.6 MB.
 The first run collapsed (72 s), for the reasons in `block-pipeline.md`, and the following ones gave 24.5 to 26.7 s. After [compact shards](compact-shards.md) and
 [execution during the download](ledger-execution.md), the whole scenario gave 21.56 s.
 
-*A wrong guess:* an exit that has executed the block sends its replies while it still owes shards to others, which delays the slowest validators, and every batch waits for those. Replies now queue behind
-the shards. The next run gave 21.78 s, so this was no gain. It stays only because the order is the one that the commit needs; it may be removed.
+A proposer that is an exit executes first, and its replies then displaced the rest of its block: 0.9 s, in a third of the slots. Replies now wait for the queued shards.
+*A wrong guess* was that this set the p99: the next run gave 21.78 s. It is a callback in the egress scheduler, beside the priority classes; a lower class for the exits' replies might do the same more simply.
 
 What the two runs show: the median validator executes at 5.6 s (floor 5.1 s), entries and exits send mix packets a second or more late, and the p99 is 19.6 s even at 1,500 payments per second. So the number of phones
 costs more than the payments do: each mix handles 3,750 packets and replies in a burst on one core, part of which goes to the machines' tunnel. The next step is a profile of an entry in that second.
