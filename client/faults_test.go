@@ -148,7 +148,7 @@ func TestLongOfflinePeriodKeepsTheOriginalOutcome(t *testing.T) {
 		n.require(err)
 		_, err = n.network.VerifyReceipt(receipts[0])
 		n.require(err)
-		if phone.start(); phone.connection.lightClient.Header().RosterEpoch != 8 {
+		if header, _ := phone.start().wallet.readLightClient(); header.RosterEpoch != 8 {
 			n.t.Error("the downloaded roster did not survive a restart")
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/netem"
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -194,4 +195,21 @@ func buildList(rowCount int, amount uint64) (outputs []Output) {
 		outputs = append(outputs, Output{Recipient: uint32(10 + i), Amount: amount})
 	}
 	return outputs
+}
+
+// readWallet returns what read computes from the wallet of phone, under the wallet's mutex.
+func readWallet[T any](phone *testPhone, read func(*wallet) T) T {
+	phone.wallet.mutex.Lock()
+	defer phone.wallet.mutex.Unlock()
+	return read(phone.wallet)
+}
+
+// listSigned returns the transactions that the wallet has stored, by sequence number.
+func (p *testPhone) listSigned() []ledger.Transaction {
+	return readWallet(p, func(w *wallet) (signed []ledger.Transaction) {
+		for _, transaction := range w.transactions {
+			signed = append(signed, transaction.Signed)
+		}
+		return signed
+	})
 }

@@ -134,11 +134,7 @@ func TestReopenedWalletSignsWithoutWaitingForAScanOfItsOwnTransactions(t *testin
 			phone.signCode(fmt.Sprint(number), Output{accountCount, 1}, "")
 		}
 		phone.pay("queued", Output{1, 5})
-		var signed []ledger.Transaction
-		for _, transaction := range phone.wallet.transactions {
-			signed = append(signed, transaction.Signed)
-		}
-		n.execute(signed...)
+		n.execute(phone.listSigned()...)
 		phone.config.Offline = false
 		phone.start().waitForStatus("queued", StatusConfirmed, 5*slotLength)
 		phone.waitForStatus("0", StatusRejected, recoveryTimeout)
@@ -158,7 +154,7 @@ func TestCodeOfAnOlderCopyDoesNotMaskWhatALaterOnePaid(t *testing.T) {
 		phone.start().waitForStatus("code", StatusCancelled, recoveryTimeout)
 		phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
 		n.expectSpent(0, 80*1000)
-		if phone.wallet.isLatestCopy {
+		if readWallet(phone, func(w *wallet) bool { return w.isLatestCopy }) {
 			n.t.Error("the wallet took the later copy's transaction for its code")
 		}
 	})

@@ -4,18 +4,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // executeUninferableCodes signs and executes codeCount rejected codes, whose outcomes only a history scan proves.
 func (p *testPhone) executeUninferableCodes(codeCount int) {
-	var signed []ledger.Transaction
 	for number := range codeCount {
 		p.signCode(fmt.Sprint(number), Output{accountCount, 1}, "")
-		signed = append(signed, p.wallet.transactions[number].Signed)
 	}
-	p.n.execute(signed...)
+	p.n.execute(p.listSigned()...)
 	p.config.Offline = false
 }
 
@@ -50,7 +46,9 @@ func TestResumedScanDoesNotReplaceTheAccountCheck(t *testing.T) {
 		phone := n.openOfflinePhone(0)
 		phone.executeUninferableCodes(12)
 		n.require(phone.start().RequestBalance())
-		n.waitUntil("the scan has started", recoveryTimeout, func() bool { return phone.wallet.queries.scan != nil })
+		n.waitUntil("the scan has started", recoveryTimeout, func() bool {
+			return readWallet(phone, func(w *wallet) bool { return w.queries.scan != nil })
+		})
 		phone.signCode("uncarried", Output{1, 5}, "")
 		phone.pay("queued", Output{2, 100})
 		backup := phone.copyStore()
