@@ -126,4 +126,25 @@ A replica has no clock of its own and cannot distinguish such a pause from a lon
 The two traces are identical until that nil prevote, which comes exactly 3 s earlier, so the gain is not from different random draws.
 `TestPauseAfterVoteDoesNotDelayRoundChangePast15Seconds` reproduces the delay without the simulator, and took 16.3 s before the change. Seeds 0 to 3,999 pass with it; the 100,000 were not repeated.
 
-Two limits remain. A machine with a single call of more than 2 s in each 10 s now gets 3 s, where it got up to 6 s. Two such pauses of one validator within 10 s still add 6 s, and could exceed the 15 s bound.
+A machine with a single call of more than 2 s in each 10 s now gets 3 s, where it got up to 6 s.
+
+## Two pauses
+
+The cap only limited the damage: two pauses within 10 s still added 6 s. `TestPausesDoNotLengthenTimeouts` pauses a needed validator for 2.1 s while a call is due, and then fails a round.
+
+| Pauses | Commit after the slot boundary, with the cap alone | With detection |
+|---|---|---|
+| 1 | 10.3 s | 5.4 s, as without a pause |
+| 2 or 3 | 16.3 s | 5.4 s |
+
+The replica cannot tell a pause from a long call, but the process can: a long call delays one goroutine, and a pause delays all.
+
+| Option | Result |
+|---|---|
+| A goroutine ticks every 250 ms, and an interval with a gap of 1 s is not counted | Chosen (`base/suspension`). The replica asks for the latest gap and is not told of it, because after a pause it may run before the ticking goroutine |
+| A lower cap per call | Not built. Some number of pauses always reaches the maximum |
+| Count only the time inside calls | Not built. It would satisfy the simulator, whose pauses fall between calls, but a real pause also falls inside an fsync |
+| Count CPU time | Not built. It misses slow disks and contended cores, for which the extension exists |
+
+The cap stays, for a disk that stalls once. A disk that stalls twice for 2 s within 10 s, or a series of pauses below 1 s, still counts as a slow machine.
+A host so overloaded that a runnable goroutine waits 0.75 s loses those measurements; that was not measured.

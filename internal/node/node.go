@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bilvana/mixledger/internal/base/suspension"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
@@ -41,6 +42,7 @@ type Node struct {
 	signer      *bls.PrivateKey
 	scheme      bls.Scheme
 	clock       *peerwatch.Clock
+	suspensions suspension.Detector
 	transport   transport
 	watcher     *peerwatch.Watcher
 	mixer       *mix.Mixer
@@ -129,7 +131,7 @@ func (n *Node) openReplica(keys validatorKeys) error {
 	n.replica, err = replica.Open(replica.Config{
 		Genesis: n.genesis, LoadAllocation: n.LoadAllocation, Signer: n.signer, Scheme: &n.scheme,
 		FS: data, KeyFS: keyFS, Network: &n.transport, Seed: rand.Uint64(), OnCommit: n.onCommit, OnExecute: n.onExecute, Logger: n.logger,
-		UplinkBitsPerSecond: n.getUplinkRate(),
+		UplinkBitsPerSecond: n.getUplinkRate(), GetResumeTime: func() time.Time { return n.clock.ToSteady(n.suspensions.GetResumeTime()) },
 	}, n.clock.ToSteady(time.Now()))
 	if err = errors.Join(err, n.failure); err != nil {
 		return fmt.Errorf("open %s: %w", filepath.Join(n.directory, DataDirectory), err)
@@ -145,7 +147,7 @@ func (n *Node) openReplica(keys validatorKeys) error {
 func (n *Node) runComponents(parent context.Context) error {
 	group, ctx := errgroup.WithContext(parent)
 	for _, component := range []func(context.Context) error{
-		n.resolvePeers, n.runReplica, n.serveAdmin, n.serveAPI,
+		n.resolvePeers, n.suspensions.Run, n.runReplica, n.serveAdmin, n.serveAPI,
 		n.serveWebSocket, n.transport.monitor.WatchIsolation, n.transport.monitor.WatchPort,
 	} {
 		group.Go(func() error { return component(ctx) })

@@ -9,8 +9,7 @@ const (
 	lagWindow = 10 * time.Second
 	// usualLag is the lag in one lagWindow that the timeouts allow for.
 	usualLag = 500 * time.Millisecond
-	// maxLagPerCall bounds one measurement, because a process that is suspended while a call is due cannot be
-	// distinguished from a slow one. One suspension therefore adds at most half of maxSlowdown.
+	// maxLagPerCall bounds one measurement, so that a single stall of the disk adds at most half of maxSlowdown.
 	maxLagPerCall = 2 * time.Second
 	maxSlowdown   = 6 * time.Second
 )
@@ -31,6 +30,8 @@ type clock struct {
 	lagWindowStart time.Time
 	// isIdle means that the deadline was moved to an out-of-date now, so the time until the next call is not lag.
 	isIdle bool
+	// getResumeTime is Config.GetResumeTime.
+	getResumeTime func() time.Time
 }
 
 // timer starts at the entry point after the one that set it, because now is out
@@ -54,15 +55,18 @@ func (c *clock) setTime(now time.Time) {
 	c.starting = c.starting[:0]
 }
 
-// recordLag measures calls that compute or write for long: each of them makes the next call due at once. The time
-// until a later deadline is not measured, since a suspended process is not a slow one.
+// recordLag measures calls that compute or write for long: each of them makes the next call due at once. An
+// interval with a suspension is not measured, since a suspended process is not a slow one.
 func (c *clock) recordLag(now time.Time) {
 	if elapsed := now.Sub(c.lagWindowStart); elapsed >= 2*lagWindow {
 		c.lags, c.lagWindowStart = [2]time.Duration{}, now
 	} else if elapsed >= lagWindow {
 		c.lags, c.lagWindowStart = [2]time.Duration{0, c.lags[0]}, now
 	}
-	if lag := now.Sub(c.now); !c.isIdle && !c.deadline.After(c.now) && lag < lagWindow {
+	if c.isIdle || c.deadline.After(c.now) || c.getResumeTime != nil && c.getResumeTime().After(c.now) {
+		return
+	}
+	if lag := now.Sub(c.now); lag < lagWindow {
 		c.lags[0] += min(lag, maxLagPerCall)
 	}
 }

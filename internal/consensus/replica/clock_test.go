@@ -32,7 +32,29 @@ func TestMaxSlowdownRequiresRepeatedLag(t *testing.T) {
 	}
 }
 
-func TestPauseAfterVoteDoesNotDelayRoundChangePast15Seconds(t *testing.T) {
+func TestDiskStallAfterVoteDoesNotDelayRoundChangePast15Seconds(t *testing.T) {
+	n := runRoundChange(t, func(n *testNetwork, node *testNode) { node.busyUntil = n.now.Add(4700 * time.Millisecond) })
+	n.requireLastCommit(1, 15*time.Second)
+}
+
+func TestPausesDoNotLengthenTimeouts(t *testing.T) {
+	const linkJitterAllowance = 200 * time.Millisecond
+	baseline := runRoundChange(t, func(*testNetwork, *testNode) {}).listRunning()[0].GetStatus().Stages.Commit
+	for pauseCount := 1; pauseCount <= 3; pauseCount++ {
+		n := runRoundChange(t, func(n *testNetwork, node *testNode) {
+			for range pauseCount {
+				node.SetSuspects(n.now, chain.Bitmap{}) // A call is due when the pause starts.
+				node.pause(2100 * time.Millisecond)
+				n.runFor(2100 * time.Millisecond)
+			}
+		})
+		n.requireLastCommit(1, baseline+linkJitterAllowance)
+	}
+}
+
+// runRoundChange calls delay after a validator's vote at height 2, and fails round 0 of height 3.
+func runRoundChange(t *testing.T, delay func(*testNetwork, *testNode)) *testNetwork {
+	t.Helper()
 	n := startNetwork(t, 4)
 	n.runBlocks(1)
 	directory := n.nodes[0].directory
@@ -42,19 +64,19 @@ func TestPauseAfterVoteDoesNotDelayRoundChangePast15Seconds(t *testing.T) {
 			nonProposers = append(nonProposers, node)
 		}
 	}
-	paused, stopped := nonProposers[0], nonProposers[1]
-	n.runUntil(2*slotLength, "vote at height 2", func() bool { return paused.highestVoteHeight == 2 })
-	paused.busyUntil = n.now.Add(4700 * time.Millisecond)
+	delayed, stopped := nonProposers[0], nonProposers[1]
+	n.runUntil(2*slotLength, "vote at height 2", func() bool { return delayed.highestVoteHeight == 2 })
+	delay(n, delayed)
 	n.runToHeight(2, slotLength)
-	// Every quorum of height 3 includes the paused validator, which misses the block of round 0.
+	// Every quorum of height 3 includes the delayed validator, which misses the block of round 0.
 	stopped.stop()
 	n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
 		switch message.(type) {
 		case *protocol.Heartbeat, *protocol.Proposal, *protocol.Shard:
-			return to != paused.id || message.(protocol.RoundMessage).GetPosition().Round > 0
+			return to != delayed.id || message.(protocol.RoundMessage).GetPosition().Round > 0
 		}
 		return true
 	}
 	n.runToHeight(3, 3*slotLength)
-	n.requireLastCommit(1, 15*time.Second)
+	return n
 }

@@ -133,6 +133,7 @@ type testNode struct {
 	busyUntil, callStartedAt, executedAt time.Time
 	computationTime                      time.Duration
 	highestVoteHeight                    uint64
+	resumedAt                            time.Time
 }
 
 func startNetwork(t testing.TB, count int, options ...func(*testNetwork)) *testNetwork {
@@ -201,7 +202,8 @@ func (node *testNode) start() {
 		Genesis: n.genesis, LoadAllocation: func() (ledger.Allocation, error) { return n.allocation, nil },
 		Signer: node.getSigner(), Scheme: cmp.Or[chain.Scheme](n.scheme, additiveScheme{}), FS: node.fs, KeyFS: node.keyFS, Network: node,
 		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond,
-		OnExecute: func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
+		OnExecute:     func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
+		GetResumeTime: func() time.Time { return node.resumedAt },
 	}, n.now)
 	n.requireNoError(err)
 	node.Replica, node.failure = replica, nil
@@ -215,6 +217,12 @@ func (node *testNode) stop() {
 	}
 	node.fs.Crash(node.network.random)
 	node.keyFS.Crash(nil)
+}
+
+// pause suspends the node's process.
+func (node *testNode) pause(duration time.Duration) {
+	node.resumedAt = node.network.now.Add(duration)
+	node.busyUntil = node.resumedAt
 }
 
 func (node *testNode) restartWith(fs *vfs.Memory) {

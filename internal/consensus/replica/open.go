@@ -38,7 +38,7 @@ func Open(config Config, now time.Time) (*Replica, error) {
 		config: config, chainID: config.Genesis.ID(), parameters: &config.Genesis.Parameters,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		random: rand.New(rand.NewPCG(config.Seed, goldenRatio)),
-		clock:  clock{now: now, deadline: now},
+		clock:  clock{now: now, deadline: now, getResumeTime: config.GetResumeTime},
 		drops:  make(map[string]uint64), events: make(map[string]uint64),
 	}
 	r.mempool = mempool.New(r.addDrops)

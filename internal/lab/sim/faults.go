@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/suspension"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -115,6 +116,9 @@ func (sim *simulation) crashAllNodes(*node) bool {
 
 func (sim *simulation) pauseNode(target *node) bool {
 	target.pausedUntil = max(target.pausedUntil, min(sim.now+sim.drawFaultDuration(), sim.scenario.faultDuration))
+	if remaining := target.pausedUntil - sim.now; remaining >= suspension.MinDuration {
+		target.resumeTime = target.getLocalTime().Add(remaining)
+	}
 	return true
 }
 

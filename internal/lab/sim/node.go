@@ -43,6 +43,8 @@ type node struct {
 	// clockSkew is the local clock minus the simulated one, and clockError is the same for the node's network time.
 	clockSkew, clockError time.Duration
 	pausedUntil           time.Duration
+	// resumeTime is the local end of the latest pause that a suspension.Detector would report.
+	resumeTime time.Time
 
 	// The fields below belong to the current process. replica is nil while the node is down.
 	replica      *replica.Replica
@@ -87,10 +89,12 @@ func (n *node) start() {
 	}
 	sim.writeTrace("%s starts", n.name)
 	n.clockSkew, n.pausedUntil, n.suspects, n.wakeTime = sim.drawDuration(time.Hour), 0, nil, 0
+	n.resumeTime = time.Time{}
 	var opened replica.Commit
 	started, err := replica.Open(replica.Config{
 		Genesis: sim.genesis, LoadAllocation: func() (ledger.Allocation, error) { return sim.scenario.allocation, nil },
 		Signer: n.validator.signer, Scheme: chaintest.AdditiveScheme{}, FS: n.disk, Network: n, Seed: sim.random.Uint64(), Logger: n.createLogger(),
+		GetResumeTime: func() time.Time { return n.resumeTime },
 		OnCommit: func(commit replica.Commit) {
 			if opened = commit; n.replica != nil {
 				n.handleCommit(commit)
