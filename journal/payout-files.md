@@ -111,6 +111,17 @@ One run each of the whole command, `GOMAXPROCS=2`, load average about 9 on 32 co
 The XLSX change replaced `big.Rat` by a round trip through a double, which is exact for 15 digits; it was not timed
 apart from the others. CSV pays for the currency and footer checks with a larger record.
 
+`TestGigabyteOfTextIsRefusedInLittleMemory` builds the 4 GB case by repeating one compressed block. It counts the bytes that
+opening the workbook allocates:
+
+| input | 8338c1c | with the budget | and the string table allocated once |
+|---|---|---|---|
+| 1 MB, one string of 1,000 MB | accepted, 4,048 MB | refused | refused |
+| the same with a 20 MB picture | accepted, 4,048 MB | refused | refused |
+| a million strings of 1 kB, with the picture | accepted, 1,084 MB | refused, 1,150 MB | refused, under 256 MB |
+
+The third input passes the budget and stops at the 200 MB limit on strings. The table had grown there by `append`.
+
 ## Generated variants
 
 Three small files were rewritten in 153 ways that people and spreadsheets save them. 112 gave the expected result, none

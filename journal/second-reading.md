@@ -113,7 +113,7 @@ Each test's scenario was ported to the old API in a scratch copy. The tests name
 | B4, wallet | The same list in reverse order is not recognised |
 | B9 | In Chromium a double click 250 ms apart cancels a list. A list that paid 6.00 shows 13.00, and incoming payments have no age. Passing the duplicate warning was not reproduced at 360 by 640 pixels |
 | C1, C2, C3, C5 | All seven tests of `payout/faults_test.go` fail, and so does a genesis file with a byte-order mark |
-| C4 | Three of the five expanding workbooks were tried, and none is refused for its size. A 54 kB workbook of 2,000 sheets takes 78 s; now it is refused in 0.1 s and 27 MB. The 4 GB case was not rebuilt |
+| C4 | Three of the five expanding workbooks were tried, and none is refused for its size. A 54 kB workbook of 2,000 sheets takes 78 s; now it is refused in 0.1 s and 27 MB. The 4 GB case was rebuilt later: see [payout-files.md](payout-files.md#workbooks-that-expand) |
 | C6 | "wrong passphrase" |
 
 The five original network scripts pass on the new binary, and `payout check` gives the expected result for all seven original files. `missing-port-forward.sh` passed

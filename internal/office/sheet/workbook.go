@@ -99,6 +99,10 @@ func (w *workbook) loadRelatedParts() (map[string]string, error) {
 		return nil
 	}))
 	if err == nil && stringsPart != "" {
+		if file := w.parts[strings.ToLower(stringsPart)]; file != nil {
+			// Growing in steps would allocate five times the final size.
+			w.sharedStrings.text.Grow(int(min(file.UncompressedSize64, maxSharedStringsSize)))
+		}
 		err = w.scanPart(stringsPart, &w.sharedStrings)
 	}
 	if err == nil && stylesPart != "" {
