@@ -41,8 +41,29 @@ together with its signatures, and the rest still verified. Such files stay valid
 | Reject every payment from a payer to a recipient of the payout | Blocks a refund or a second list for as long as the payout is open |
 | **Reject a payer's row whose recipient and amount equal an approved row** | Chosen. One map lookup per row; its cost was not measured alone |
 
-The rule ends when the payout is closed, because the rows are then deleted. Keeping them longer would block an ordinary payment of
-that amount with no way to lift the block. `export payout` lists such payments, and those from format 1, as `paid outside`.
+### After the closure
+
+The first version of the rule ended when the payout was closed, because the rows were deleted. With the real commands, one worker
+paid under the name, the office closed the payout, and a second worker's `pay-list` without the name was "Confirmed". The wallet's
+check for an earlier list cannot help: that wallet had never seen the list. Reading the rule showed a second hole, a payer whom a
+correction had removed. The options were compared on paper.
+
+| option | memory | why not |
+|---|---|---|
+| `pay-list` requires `--payout` or an explicit opposite | none | Breaks a documented command for everybody, and the opposite flag becomes a habit |
+| A payer never pays a list without a name | none | The ledger sees transactions, and a list of 1 or 87 rows ends in a single payment |
+| Keep the rows for 90 days | not bounded | The double payment returns on day 91 |
+| The last four amounts of each account | 32 B per account | A new structure, hash and proof; with varying amounts it forgets after four weeks |
+| **Keep the rows within a limit, and then apply the second option** | at most 38 MB | Chosen |
+
+Closing now changes no page, so it hashes none. The limit of 65,536 pages holds 69 payouts of 60,000 consecutive accounts, or 6 of
+600,000. The limit of 256 payouts bounds the lookups for one row of a payer; other senders still cost one lookup. The second option
+also covers payouts that format 1 closed, whose rows are gone.
+
+The price: a payer cannot send a recipient exactly an earlier payout's amount, except under a new payout or in two parts, and a
+long-serving payer's account pays no lists of its own. What remains: a single payment after the rows are deleted, which
+`export payout` lists as `paid outside`; an outdated file's row whose amount a correction has changed; and a list that is paid without
+a name before its approval, or by an account that was never a payer. The ledger cannot tell those from ordinary payments.
 
 ## A repeated run
 

@@ -41,6 +41,7 @@ const (
 	OutcomeRoleHeld
 	OutcomeRoleNotHeld
 	OutcomeTooFewApprovers
+	OutcomeListNeedsPayout
 )
 
 var outcomeReasons = [...]string{
@@ -58,7 +59,7 @@ var outcomeReasons = [...]string{
 	OutcomeInvalidKey:        "key is not a valid public key",
 	OutcomeKeyMismatch:       "account's current key differs from the approved one",
 	OutcomeLimitExceeded:     "a ledger limit would be exceeded",
-	OutcomeNeedsPayout:       "this recipient and amount belong to an approved payout; pay them under its name",
+	OutcomeNeedsPayout:       "this recipient and amount belong to an approved payout; pay them only under a payout's name",
 	OutcomeUnknownPayout:     "no payout with this name is approved",
 	OutcomeExpired:           "the proposal has expired",
 	OutcomeRetiredKey:        "key was replaced and can never be used again",
@@ -68,6 +69,7 @@ var outcomeReasons = [...]string{
 	OutcomeRoleHeld:          "key already has this role",
 	OutcomeRoleNotHeld:       "key does not have this role",
 	OutcomeTooFewApprovers:   "fewer than two approvers would remain",
+	OutcomeListNeedsPayout:   "this account has been the payer of a payout, so it pays a list only under a payout's name",
 }
 
 // String returns the reason in English.

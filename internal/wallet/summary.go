@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -65,6 +66,8 @@ func (s Summary) FormatTotal() string {
 	return s.Total
 }
 
+var needsPayoutReasons = []string{ledger.OutcomeNeedsPayout.String(), ledger.OutcomeListNeedsPayout.String(), ledger.OutcomePayoutClosed.String()}
+
 // Summarize describes payment under the snapshot's network conditions.
 func (s Snapshot) Summarize(payment client.Payment) Summary {
 	summary := Summary{
@@ -82,7 +85,7 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 		case IsAlreadyPaid(row):
 			alreadyPaidCount++
 		case IsUnpaid(row):
-			summary.NeedsPayout = summary.NeedsPayout || row.Reason == ledger.OutcomeNeedsPayout.String()
+			summary.NeedsPayout = summary.NeedsPayout || slices.Contains(needsPayoutReasons, row.Reason)
 			if summary.UnpaidCount++; reason == "" {
 				reason = row.Reason
 			} else if row.Reason != "" && row.Reason != reason {
@@ -110,7 +113,7 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 		summary.Detail += fmt.Sprintf(" Check the spelling of the payout name %q, and try again.", summary.PayoutName)
 	}
 	if summary.NeedsPayout {
-		summary.Detail += " Rows of an approved payout may have been paid by someone else: pay no cash, and try again with the payout's name."
+		summary.Detail += " Rows of an approved payout may have been paid by someone else: pay no cash, and try again with an open payout's name."
 	}
 	if payment.CancelRequested && payment.Status == client.StatusConfirmed {
 		summary.Detail += " The cancellation came too late for what was paid."

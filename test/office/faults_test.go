@@ -56,7 +56,13 @@ func TestEndToEndOfficeMistakes(t *testing.T) {
 		m.runCommand("office submit forgotten.proposal --key @payer")
 		m.runCommand("wallet pay-list rows.csv --payout forgotten --wallet first")
 		requireText(t, m.runRefusedCommand("wallet pay-list rows.csv --wallet second"), "approved payout")
+		m.executeProposal("close-payout forgotten")
+		requireText(t, m.runRefusedCommand("wallet pay-list rows.csv --wallet second"), "approved payout")
 		requireText(t, m.runCommand("office account %s --key @auditor", account(6)), "Balance: 1010.00")
+		m.approvePayout("rows.csv", "next-week", first, second)
+		m.runCommand("office submit next-week.proposal --key @payer")
+		m.runCommand("wallet pay-list rows.csv --payout next-week --wallet second")
+		requireText(t, m.runCommand("office account %s --key @auditor", account(6)), "Balance: 1020.00")
 	})
 	runCase("retired key", func(t *testing.T, m *machine) {
 		requests := startPeriod(m, "lost", "new")

@@ -88,7 +88,7 @@ func (e *executor) executePayment() {
 		if contents.Kind == ledger.KindPayout {
 			outcome = e.editor.CheckPayoutRow(contents.Payout, contents.Account, output)
 		} else {
-			outcome = e.editor.CheckPlainRow(contents.Account, output)
+			outcome = e.editor.CheckPlainRow(contents.Account, output, len(contents.Outputs))
 		}
 		if outcome == ledger.OutcomeConfirmed {
 			outcome = e.transferAmount(output)

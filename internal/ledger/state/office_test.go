@@ -101,7 +101,35 @@ func TestApprovedRowCannotBePaidWithoutItsPayout(t *testing.T) {
 	f.requireOutcomes(f.signPayment(1, buildRows(2, 10)...), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}), ledger.OutcomeUnknownPayout)
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout}), ledger.OutcomeConfirmed)
-	f.requireOutcomes(f.signPayment(0, buildRows(2, 10)...), ledger.OutcomeConfirmed)
+	for range 2 {
+		f.requireOutcomes(f.signPayment(0, buildRows(2, 10, 3, 20, 3, 1)...), ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout, ledger.OutcomeConfirmed)
+		f.reloadSnapshot()
+	}
+	next := ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: ledger.PayoutID{2}, Payers: []uint32{0}, Outputs: buildRows(2, 10)}
+	f.requireOutcomes(f.signUnsigned(next), ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: next.Payout, Outputs: next.Outputs}), ledger.OutcomeConfirmed)
+}
+
+func TestRemovedPayerCannotPayARowWithoutItsPayout(t *testing.T) {
+	f := newFixture(t, 4, 100)
+	var base chain.Hash
+	for _, payers := range [][]uint32{{0, 1}, {0}, {0, 1}, {2}, {0}} {
+		digest, transactions := f.signRevision(base, payers, buildRows(3, 10))
+		f.requireOutcomes(transactions[0], ledger.OutcomeConfirmed)
+		f.reloadSnapshot()
+		f.requireOutcomes(f.signPayment(1, buildRows(3, 10, 3, 1)...), ledger.OutcomeNeedsPayout, ledger.OutcomeConfirmed)
+		base = digest
+	}
+}
+
+func TestPayoutClosedInFormat1CannotBePaidAgainAsAList(t *testing.T) {
+	f := newFormatFixture(t, chain.Format1, 3, 100)
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: buildRows(1, 5, 2, 6)}), f.signPayoutRows(0, 1, 5, 2, 6))
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout}))
+	f.setParent(1000, chain.Protocol{})
+	f.requireOutcomes(f.signPayment(0, buildRows(1, 5, 2, 6)...), ledger.OutcomeListNeedsPayout, ledger.OutcomeListNeedsPayout)
+	f.requireOutcomes(f.signPayment(0, buildRows(1, 1)...), ledger.OutcomeConfirmed)
+	f.requireBalances(88, 106, 106)
 }
 
 func TestReversalTakesBackOnePaidRowOnce(t *testing.T) {

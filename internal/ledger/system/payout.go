@@ -18,6 +18,8 @@ const (
 	// A row is stored as amount<<1, plus these flags.
 	rowPaid     = 1
 	rowReversed = 1 << 62
+	// The flags in the first byte of a payout's encoding. With flagHistory, removedPayers and closeNumber follow.
+	flagClosed, flagHistory = 1, 2
 )
 
 // PayoutSummary holds the payers and totals of a payout.
@@ -51,7 +53,11 @@ type Payout struct {
 	// revisionDigest is Revision.Digest of the latest revision, or zero.
 	revisionDigest chain.Hash
 	drafts         []draft
-	digest         chain.Hash
+	// removedPayers holds the accounts that a revision took from Payers, in ascending order.
+	removedPayers []uint32
+	// closeNumber orders the closed payouts that have their rows, and is 0 in any other.
+	closeNumber uint64
+	digest      chain.Hash
 	// approvalDigest caches ComputeApprovalDigest while the payout is editable.
 	approvalDigest chain.Hash
 }
@@ -59,12 +65,20 @@ type Payout struct {
 // IsApproved reports whether an approval has taken effect. p may be nil.
 func (p *Payout) IsApproved() bool { return p != nil && len(p.Payers) > 0 }
 
+func (p *Payout) hasPayer(account uint32) bool {
+	_, found := slices.BinarySearch(p.Payers, account)
+	return found
+}
+
 // clone returns an editable copy of p, which may be nil.
 func (p *Payout) clone() *Payout {
 	if p == nil {
 		return new(Payout)
 	}
-	return &Payout{PayoutSummary: p.PayoutSummary, pages: slices.Clone(p.pages), revisionDigest: p.revisionDigest, drafts: slices.Clone(p.drafts)}
+	return &Payout{
+		PayoutSummary: p.PayoutSummary, pages: slices.Clone(p.pages), revisionDigest: p.revisionDigest, drafts: slices.Clone(p.drafts),
+		removedPayers: p.removedPayers, closeNumber: p.closeNumber,
+	}
 }
 
 func (p *Payout) findPage(recipient uint32) (int, bool) {
@@ -80,7 +94,7 @@ func (p *Payout) findPage(recipient uint32) (int, bool) {
 	})
 }
 
-// GetRow returns the row of recipient. A closed payout has only zero rows.
+// GetRow returns the row of recipient. A closed payout may have only zero rows.
 func (p *Payout) GetRow(recipient uint32) PayoutRow {
 	position, found := p.findPage(recipient)
 	if !found {
@@ -181,7 +195,16 @@ func (p *payoutPage) appendTo(buffer []byte) []byte {
 }
 
 func (p *Payout) appendSummary(buffer []byte) []byte {
-	buffer = codec.AppendAccountNumbers(wire.AppendBool(buffer, p.Closed), p.Payers)
+	var flags byte
+	if p.Closed {
+		flags = flagClosed
+	}
+	if len(p.removedPayers) > 0 || p.closeNumber != 0 {
+		buffer = appendUvarints(codec.AppendAccountNumbers(append(buffer, flags|flagHistory), p.removedPayers), p.closeNumber)
+	} else {
+		buffer = append(buffer, flags)
+	}
+	buffer = codec.AppendAccountNumbers(buffer, p.Payers)
 	return appendUvarints(buffer, p.ApprovedCount, p.ApprovedTotal, p.PaidCount, p.PaidTotal, uint64(len(p.pages)))
 }
 
@@ -206,11 +229,15 @@ func (p *Payout) appendTo(buffer []byte, format chain.Format) []byte {
 }
 
 func readPayout(reader *wire.Reader, format chain.Format) *Payout {
-	record := &Payout{PayoutSummary: PayoutSummary{
-		Closed: reader.Bool(), Payers: codec.ReadAccountNumbers(reader, ledger.MaxPayers),
+	record, flags := new(Payout), reader.Bounded(flagClosed|flagHistory)
+	if flags&flagHistory != 0 {
+		record.removedPayers, record.closeNumber = codec.ReadAccountNumbers(reader, ledger.MaxAccounts), reader.Uvarint()
+	}
+	record.PayoutSummary = PayoutSummary{
+		Closed: flags&flagClosed != 0, Payers: codec.ReadAccountNumbers(reader, ledger.MaxPayers),
 		ApprovedCount: reader.Uvarint(), ApprovedTotal: reader.Uvarint(),
 		PaidCount: reader.Uvarint(), PaidTotal: reader.Uvarint(),
-	}}
+	}
 	record.pages = make([]*payoutPage, codec.ReadCount(reader, ledger.MaxAccounts/payoutPageSize, payoutPageSize))
 	for position := range record.pages {
 		page := &payoutPage{index: codec.ReadAccountNumber(reader)}

@@ -75,6 +75,8 @@ func (p *Payout) replaceApproval(rows *Payout, contents *ledger.UnsignedTransact
 		rows.setRow(recipient, row)
 	}
 	p.pages, p.ApprovedCount, p.ApprovedTotal = rows.pages, rows.ApprovedCount, rows.ApprovedTotal
+	earlierPayers := slices.Sorted(slices.Values(slices.Concat(p.removedPayers, p.Payers)))
 	p.Payers = slices.Compact(slices.Sorted(slices.Values(contents.Payers)))
+	p.removedPayers = slices.DeleteFunc(earlierPayers, p.hasPayer)
 	p.revisionDigest, p.approvalDigest = contents.Revision.Digest, chain.Hash{}
 }

@@ -1,10 +1,6 @@
 package system
 
-import (
-	"slices"
-
-	"github.com/bilvana/mixledger/internal/ledger"
-)
+import "github.com/bilvana/mixledger/internal/ledger"
 
 // This file holds the execution rules of payouts.
 
@@ -19,7 +15,7 @@ func (e *Editor) CheckPayoutRow(id ledger.PayoutID, payer uint32, output ledger.
 	case !payout.IsApproved():
 		return ledger.OutcomeUnknownPayout
 	}
-	if _, found := slices.BinarySearch(payout.Payers, payer); !found {
+	if !payout.hasPayer(payer) {
 		return ledger.OutcomeNotPayer
 	}
 	switch row := payout.GetRow(output.Recipient); {
@@ -39,23 +35,6 @@ func (e *Editor) MarkPaid(id ledger.PayoutID, output ledger.Output) {
 	payout.setRow(output.Recipient, PayoutRow{Amount: output.Amount, Paid: true})
 	payout.PaidCount++
 	payout.PaidTotal += output.Amount
-}
-
-// CheckPlainRow rejects a payment without a payout ID that equals a row, paid or not, of an open payout of payer.
-// The payout would not record it, so the recipient could be paid twice.
-func (e *Editor) CheckPlainRow(payer uint32, output ledger.Output) ledger.Outcome {
-	if e.isFormat1() {
-		return ledger.OutcomeConfirmed
-	}
-	if e.next.payoutsByPayer == nil {
-		e.next.indexPayers(e.next.Payouts)
-	}
-	for _, id := range e.next.payoutsByPayer[payer] {
-		if e.next.Payouts[id].GetRow(output.Recipient).Amount == output.Amount {
-			return ledger.OutcomeNeedsPayout
-		}
-	}
-	return ledger.OutcomeConfirmed
 }
 
 // appendRowOutcomes approves each of outputs in payout.
@@ -122,7 +101,13 @@ func (e *Editor) ClosePayout(id ledger.PayoutID) ledger.Outcome {
 		return ledger.OutcomePayoutClosed
 	}
 	payout := e.editPayout(id)
-	payout.Closed, payout.pages, payout.drafts, e.next.payoutsByPayer = true, nil, nil, nil
+	payout.Closed, payout.drafts, e.next.payoutsByPayer = true, nil, nil
+	if e.isFormat1() {
+		payout.deleteRows()
+	} else if len(payout.pages) > 0 {
+		payout.closeNumber = uint64(e.next.OfficeLog.count) + 1
+		e.evictClosedRows()
+	}
 	return ledger.OutcomeConfirmed
 }
 

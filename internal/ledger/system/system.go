@@ -55,7 +55,7 @@ type State struct {
 
 	// Derived from the above.
 	payoutsDigest, blinding chain.Hash
-	payoutsByPayer          map[uint32][]ledger.PayoutID // open payouts only
+	payoutsByPayer          map[uint32]payerEntry // nil until it is needed
 }
 
 func sortPayoutIDs(payouts map[ledger.PayoutID]*Payout) []ledger.PayoutID {
@@ -160,7 +160,7 @@ func (s *State) Restore(format chain.Format, supply Supply, accounts []ledger.Ac
 	}
 	if format != chain.Format1 {
 		s.buildLists(accounts, log)
-		s.indexPayers(s.Payouts)
+		s.indexPayers()
 	}
 	s.computeRoot(format, supply)
 }
@@ -175,17 +175,5 @@ func (s *State) buildLists(accounts []ledger.Account, log []Record) {
 	}
 	for index := range log {
 		s.OfficeLog.appendItem(log[index].ComputeDigest())
-	}
-}
-
-func (s *State) indexPayers(payouts map[ledger.PayoutID]*Payout) {
-	s.payoutsByPayer = map[uint32][]ledger.PayoutID{}
-	for id, payout := range payouts {
-		if payout.Closed {
-			continue
-		}
-		for _, payer := range payout.Payers {
-			s.payoutsByPayer[payer] = append(s.payoutsByPayer[payer], id)
-		}
 	}
 }

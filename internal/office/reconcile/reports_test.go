@@ -99,6 +99,18 @@ func TestDatesSelectBlocks(t *testing.T) {
 	})
 }
 
+// evictClosedRows approves and closes, in one block, as many payouts as the ledger retains.
+func evictClosedRows(t *testing.T, network *apitest.Network) {
+	for index := range 256 {
+		for _, kind := range []ledger.Kind{ledger.KindApprovePayout, ledger.KindClosePayout} {
+			contents := ledger.UnsignedTransaction{Kind: kind, Payout: ledger.PayoutID{byte(index)}, Payers: []uint32{4}, Outputs: []ledger.Output{{Amount: 1}}}
+			transaction, err := contents.Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
+			requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
+		}
+	}
+	network.AdvanceBlocks(1)
+}
+
 func TestReportsFollowCorrectionsReversalsAndPaymentsOutsideThePayout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, path, _ := buildChain(t)
@@ -114,6 +126,7 @@ func TestReportsFollowCorrectionsReversalsAndPaymentsOutsideThePayout(t *testing
 		}})
 		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: 5, Payout: id, Outputs: rows}, 5)
 		approve(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout})
+		evictClosedRows(t, network)
 		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: 1, Outputs: rows}, 5)
 		exportChain(t, network, path)
 		text, _ := writeReports(t, network.Genesis, path, Bounds{}, &payout.List{Rows: []payout.Row{{Number: 2, Output: rows[0]}}})
