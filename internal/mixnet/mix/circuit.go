@@ -19,8 +19,9 @@ type circuitKey struct {
 type circuit struct {
 	label onion.Label
 
-	phone *phoneState
-	tag   uint8
+	phone  *phoneState
+	tag    uint8
+	isLate bool // see message.Downlink.IsLate
 
 	loop *pendingLoop
 
