@@ -244,7 +244,7 @@ func (c *connection) handleFrame(now time.Time, source *session, frame []byte) e
 		c.handleReply(downlink.Tag, downlink.Reply)
 	}
 	if downlink.Reply != nil && downlink.Proof != nil {
-		c.checkForMissedSlot(now, source, downlink.Tag == 0 || downlink.IsLate)
+		c.checkForMissedSlot(now, source, downlink.Tag)
 	}
 	if downlink.Suspicion != nil {
 		err = errors.Join(err, c.handleSuspicion(downlink.Suspicion))

@@ -241,8 +241,9 @@ func (c *connection) sendPayload(now time.Time, packet *payloadPacket) {
 	if c.isSlotted() {
 		c.schedule.lastSession = c.entries.current
 		c.schedule.last, deadline = packet, c.entries.current.ToLocalTime(c.genesis.GetSlotStart(packet.slot))
-		// A transmission after this deadline would arrive too late for the entry to forward it.
-		deadline = gridtimer.Latest(deadline.Add(route.MaxLatenessHops*c.getParameters().MeanHopDelay-c.entries.current.RTT()/2), now)
+		// The entry accepts the packet until its first delay has passed. The phone uses the
+		// mean, because a deadline that followed the drawn delay would reveal it.
+		deadline = gridtimer.Latest(deadline.Add(c.getParameters().MeanHopDelay), now)
 	}
 	packet.frame = c.sendOnions(now, message.UplinkPayload, packet.envelope, message.EncodeBody(kind, packet.request), packet.requestNumber, deadline)
 	packet.envelope = nil

@@ -150,10 +150,10 @@ func describeHistory(report *history.Report) (sections []section) {
 		s.Plots = drawPlots(report.Scale.Phones, lines)
 		sections = append(sections, s)
 	}
-	links := section{Title: "Simulation: payload frames", Rows: [][]string{{"link", "loss", "late", "missed", "mean lead", "datagrams per frame"}}}
+	links := section{Title: "Simulation: payload frames", Rows: [][]string{{"link", "loss", "late", "mean lead", "datagrams per frame"}}}
 	for _, link := range report.Links {
 		links.Rows = append(links.Rows, []string{
-			link.Profile, link.Loss.String(), fmt.Sprintf("%.4f%%", 100*link.LateShare), fmt.Sprintf("%.4f%%", 100*link.MissedShare),
+			link.Profile, link.Loss.String(), fmt.Sprintf("%.4f%%", 100*link.LateShare),
 			fmt.Sprintf("%.0f ms", link.MeanLeadMs), fmt.Sprintf("%.3f", link.DatagramsPerFrame),
 		})
 	}

@@ -19,9 +19,8 @@ type circuitKey struct {
 type circuit struct {
 	label onion.Label
 
-	phone  *phoneState
-	tag    uint8
-	isLate bool // see message.Downlink.IsLate
+	phone *phoneState
+	tag   uint8
 
 	loop *pendingLoop
 

@@ -63,7 +63,7 @@ func (m *Mixer) sendSlotFrames(now time.Time, circuits []*circuit) {
 		for path := range 1 + m.getParameters().RedundantPaths {
 			downlink.Reply, downlink.Tag = dummyReply, 0
 			if own := byPhone[state]; path < len(own) {
-				if downlink.Tag, downlink.IsLate = own[path].tag, own[path].isLate; own[path].reply != nil {
+				if downlink.Tag = own[path].tag; own[path].reply != nil {
 					downlink.Reply = own[path].reply
 				} else {
 					m.statistics.DummyReplies++

@@ -6,7 +6,6 @@ import (
 	"github.com/bilvana/mixledger/internal/base/deadlineheap"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
@@ -63,7 +62,7 @@ func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) d
 	genesis, clock, delay := m.config.Genesis, m.config.Clock, uplink.Instruction.Delay
 	isPayload := uplink.Kind == message.UplinkPayload
 	label, departure := onion.Label{Slot: uplink.Slot, IsBatched: isPayload && HoldsReplies(genesis)}, at.Add(delay)
-	upstream, windowTime := &circuit{label: label, phone: state, tag: uplink.Tag}, at
+	windowTime := at
 	if label.IsBatched { // A phone on a slow link sends up to half a slot before the boundary.
 		windowTime = at.Add(genesis.Parameters.BlockInterval * 45 / 100)
 	}
@@ -78,20 +77,16 @@ func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) d
 		return dropPhoneQuota
 	case isPayload:
 		m.statistics.PayloadFrames++
-		networkDeparture, lateness := GetEntryDeparture(genesis, slot, clock.ToNetwork(at), delay)
-		meanDelay := m.getParameters().MeanHopDelay
-		if lateness > route.MaxLatenessHops*meanDelay {
+		networkDeparture, inTime := GetEntryDeparture(genesis, slot, clock.ToNetwork(at), delay)
+		if !inTime {
 			return dropLateFrame
 		}
 		if label.IsBatched && state.payload.increment(slot) > 1+m.getParameters().RedundantPaths {
 			return dropSecondPayload
 		}
-		if lateness > 0 {
-			m.statistics.FramesAfterBoundary++
-		}
-		departure, upstream.isLate = clock.ToLocal(networkDeparture), lateness > meanDelay
+		departure = clock.ToLocal(networkDeparture)
 	}
-	return m.forward(departure, chain.ValidatorID(uplink.Instruction.Next), upstream, uplink.Packet)
+	return m.forward(departure, chain.ValidatorID(uplink.Instruction.Next), &circuit{label: label, phone: state, tag: uplink.Tag}, uplink.Packet)
 }
 
 // serveUrgentRequest sends a directory object to a phone that cannot route, from whatever uplink capacity the

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
@@ -19,7 +18,7 @@ func TestSlottedRoundTripHidesSendTimeAndContent(t *testing.T) {
 		payer, idle, silent := network.connectPhone(entryID), network.connectPhone(entryID), network.connectPhone(entryID)
 		network.advanceTo(17 * time.Second)
 		keys := payer.sendPayload(2, requestBody)
-		network.advanceTo(19990 * millisecond)
+		network.advanceTo(20200 * millisecond) // after the boundary, but before its own departure
 		coverKeys := idle.sendPayload(2, coverBody)
 		network.advanceTo(20990 * millisecond)
 		if early := network.getMixer(exitID).TakeRequests(time.Now()); len(early) > 0 {
@@ -82,7 +81,7 @@ func TestEntryDropsLateAndSurplusPackets(t *testing.T) {
 		for range maxImmediatePackets + 1 {
 			phone.sendEnvelope(message.UplinkImmediate, network.buildEnvelope(1, middleID, exitID), coverBody)
 		}
-		network.advanceTo(20*time.Second + route.MaxLatenessHops*network.Genesis.Parameters.MeanHopDelay + millisecond)
+		network.advanceTo(20*time.Second + hopDelay + millisecond)
 		network.connectPhone(entryID).sendPayload(2, coverBody)
 		network.advanceTo(21 * time.Second)
 		for _, reason := range []dropReason{dropSecondPayload, dropSlotOutsideWindow, dropRoute, dropMalformed, dropPhoneQuota, dropLateFrame} {

@@ -33,10 +33,8 @@ const (
 // Statistics holds a Mixer's totals. None of them times a single packet or tells real from cover.
 type Statistics struct {
 	PayloadFrames uint64 `json:"payload_frames"` // from phones
-	// FramesAfterBoundary counts the payload frames that arrived after their slot boundary and were still forwarded.
-	FramesAfterBoundary uint64 `json:"frames_after_boundary"`
-	Forwarded           uint64 `json:"forwarded"`
-	Delivered           uint64 `json:"delivered"` // payload packets at the exit
+	Forwarded     uint64 `json:"forwarded"`
+	Delivered     uint64 `json:"delivered"` // payload packets at the exit
 	// DeliveredLate counts the payload packets whose delays ended after their slot's hand-off.
 	DeliveredLate uint64 `json:"delivered_late"`
 	ReplyFrames   uint64 `json:"reply_frames"`  // slotted reply frames, dummies included

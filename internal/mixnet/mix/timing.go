@@ -9,15 +9,14 @@ import (
 // The functions in this file are the only differences between the two schedules inside a validator.
 // They take and return network times. The privacy audit calls them too.
 
-// GetEntryDeparture returns when the entry forwards a phone's payload packet for slot, and how long after the slot
-// boundary it arrived. Under the slotted schedule the departure of a packet that is not late does not depend on arrival.
-func GetEntryDeparture(genesis *chain.Genesis, slot uint64, arrival time.Time, delay time.Duration) (departure time.Time, lateness time.Duration) {
+// GetEntryDeparture returns when the entry forwards a phone's payload packet for slot. Under the slotted
+// schedule the result does not depend on arrival, and a packet that arrives after it is dropped.
+func GetEntryDeparture(genesis *chain.Genesis, slot uint64, arrival time.Time, delay time.Duration) (departure time.Time, inTime bool) {
 	if genesis.Parameters.Schedule != chain.ScheduleSlotted {
-		return arrival.Add(delay), 0
+		return arrival.Add(delay), true
 	}
-	boundary := genesis.GetSlotStart(slot)
-	lateness = max(arrival.Sub(boundary), 0)
-	return boundary.Add(lateness).Add(delay), lateness
+	departure = genesis.GetSlotStart(slot).Add(delay)
+	return departure, !arrival.After(departure)
 }
 
 // GetAnswerSlot returns the slot whose block, or deadline, makes the exit answer a payload packet for

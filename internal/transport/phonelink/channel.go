@@ -203,13 +203,9 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 		frame.transmissions = append(frame.transmissions, transmission{counter: c.nextCounter, isCopy: isCopy, sentAt: now})
 		send(c.seal(kind, []byte{byte(distance)}, data))
 	}
-	// Loss on a radio link is rarely congestion, so the first timeouts are equal. After them a stalled peer
-	// is the likelier cause, and more copies would prolong its stall. A phone's frame has a deadline, and gets one more.
-	equalTimeoutCount := 2
-	if c.isPhone {
-		equalTimeoutCount++
-	}
-	frame.retransmitAt = now.Add(min(c.getTimeout()<<(2*max(frame.timeoutCount+1-equalTimeoutCount, 0)), maxTimeout))
+	// Loss on a radio link is rarely congestion, so the first two timeouts are equal. After
+	// them a stalled peer is the likelier cause, and more copies would prolong its stall.
+	frame.retransmitAt = now.Add(min(c.getTimeout()<<(2*max(frame.timeoutCount-1, 0)), maxTimeout))
 	if c.isStream {
 		frame.retransmitAt = now.Add(min(4*c.getStreamTimeout(), maxTimeout)) // The connection may have been replaced.
 	}

@@ -113,8 +113,8 @@ func (e *episode) routePacket(_, slot int, arrival time.Duration) packet {
 		slot: slot, arrival: arrival, middle: int(drawn.Middle.Node) / chain.LayerCount,
 		exit: int(drawn.Exit.Node) / chain.LayerCount,
 	}
-	departure, lateness := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.EntryDelay)
-	p.isForwarded = lateness <= e.getMaxLateness()
+	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.EntryDelay)
+	p.isForwarded = inTime && arrival < never/2
 	p.isDelivered = p.isForwarded && !e.isMiddleDead(p.middle, slot)
 	p.entryDeparture = departure.Sub(timeOrigin)
 	p.middleArrival = p.entryDeparture + e.drawTransit()

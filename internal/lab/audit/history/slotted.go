@@ -8,12 +8,11 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
-// computeOnTimeShare returns the share of packets with that lateness whose delays end before their slot's hand-off.
-func (sim *simulation) computeOnTimeShare(lateness time.Duration) float64 {
-	return posterior.ComputeErlangCDF(chain.LayerCount, sim.toHopDelays(sim.parameters.HandoffOffset-meshTransit-lateness))
+// computeCarryOverShare returns the share of packets whose delays outlast their slot's hand-off.
+func (sim *simulation) computeCarryOverShare() float64 {
+	return 1 - posterior.ComputeErlangCDF(chain.LayerCount, sim.toHopDelays(sim.parameters.HandoffOffset-meshTransit))
 }
 
 // slottedModel holds the likelihoods of the slotted schedule. Phones that are on time look alike, so evidence is
@@ -28,30 +27,23 @@ func (slottedModel) listPackets(e *episode, phone int) iter.Seq[packet] {
 	}
 }
 
-func (sim *simulation) getMaxLateness() time.Duration {
-	return route.MaxLatenessHops * sim.parameters.MeanHopDelay
-}
-
-// computeInclusion returns the probability that the packet of phone made its block, relative to a packet that was not late.
-func (e *episode) computeInclusion(s *slot, phone int) float64 {
-	if s.lateness[phone] > e.getMaxLateness() {
-		return 0
-	}
-	return e.computeOnTimeShare(s.lateness[phone]) / e.computeOnTimeShare(0)
+// getAcceptance returns the probability, given its arrival time, that the entry forwarded the frame of phone.
+func (e *episode) getAcceptance(s *slot, phone int) float64 {
+	return math.Exp(-e.toHopDelays(s.lateness[phone]))
 }
 
 func (slottedModel) observeBlock(e *episode, a *attack, c realPacket) {
 	current, previous := e.getSlot(c.block), e.getSlot(c.block-1)
-	carriedOver := 1 - e.computeOnTimeShare(0) + e.getLateHandoffShare()
+	carriedOver := e.computeCarryOverShare() + e.getLateHandoffShare()
 	for _, phone := range current.latePhones {
 		if _, found := previous.lateness[phone]; !found {
-			a.belief.ScalePhone(phone, (1-carriedOver)*e.computeInclusion(current, phone)+carriedOver)
+			a.belief.ScalePhone(phone, (1-carriedOver)*e.getAcceptance(current, phone)+carriedOver)
 		}
 	}
 	// A phone that missed the previous slot has had twice as long to make a payment.
 	for _, phone := range previous.latePhones {
-		before := e.computeInclusion(previous, phone)
-		a.belief.ScalePhone(phone, (1-carriedOver)*e.computeInclusion(current, phone)*(2-before)+carriedOver*before+excluded)
+		before := e.getAcceptance(previous, phone)
+		a.belief.ScalePhone(phone, (1-carriedOver)*e.getAcceptance(current, phone)*(2-before)+carriedOver*before+excluded)
 	}
 	index := slices.IndexFunc(e.handoffOffsets, func(offset time.Duration) bool { return c.ready <= e.getSlotStart(c.slot)+offset })
 	isProposer := e.drawEvent(a.ProposerShare)
@@ -80,14 +72,14 @@ func observeFlow(a *attack, f *flows, counts []float64) {
 	}
 }
 
-// observeExit weighs late phones as if every adversary knew when c left its entry. That favours one without the
-// middle, which can only follow the few packets that leave an entry that late.
-func (slottedModel) observeExit(e *episode, a *attack, c realPacket, _ bool) {
+func (slottedModel) observeExit(e *episode, a *attack, c realPacket, knowsDeparture bool) {
 	s := e.getSlot(c.slot)
 	for _, phone := range s.latePhones {
-		likelihood := 0.0
-		if lateness := s.lateness[phone]; lateness <= e.getMaxLateness() && e.getSlotStart(c.slot)+lateness <= c.entryDeparture {
-			likelihood = math.Exp(e.toHopDelays(lateness))
+		likelihood := e.getAcceptance(s, phone)
+		if knowsDeparture {
+			if likelihood = 0; e.getSlotStart(c.slot)+s.lateness[phone] <= c.entryDeparture {
+				likelihood = 1
+			}
 		}
 		a.belief.ScalePhone(phone, likelihood+excluded)
 	}

@@ -40,8 +40,6 @@ type LinkResult struct {
 	Loss    Loss   `json:"loss"`
 	// LateShare of the frames arrive after the slot boundary or never.
 	LateShare float64 `json:"late_share"`
-	// MissedShare of the frames are so late that the entry does not forward them.
-	MissedShare float64 `json:"missed_share"`
 	// DatagramsPerFrame counts retransmissions too.
 	DatagramsPerFrame float64 `json:"datagrams_per_frame"`
 	MeanLeadMs        float64 `json:"mean_lead_ms"`
@@ -92,7 +90,6 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 	}
 	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
 	frame := message.Uplink{Kind: message.UplinkPayload, Packet: make([]byte, message.OuterPacketSize)}.Encode()
-	maxLateness := route.MaxLatenessHops * parameters.MeanHopDelay
 	var extension route.LeadExtension
 	for index := -warmupFrames; index < frameCount; index++ {
 		boundary := time.Duration(index+warmupFrames+1) * parameters.BlockInterval
@@ -106,10 +103,10 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 		// The floor is the lowest that a client draws.
 		lead = max(lead, parameters.BlockInterval*62/1000)
 		s.now = s.link.ToLocalTime(timeOrigin.Add(boundary)).Add(-lead).Sub(timeOrigin)
-		if err := s.sendFrame(frame, s.now+lead+maxLateness-s.link.RTT()/2); err != nil {
+		if err := s.sendFrame(frame, s.now+lead+parameters.MeanHopDelay); err != nil {
 			return result, err
 		}
-		// This is when the entry reports a frame as late.
+		// The entry forwards a late frame until its delay has passed, which is about the mean.
 		if s.arrival > boundary+parameters.MeanHopDelay {
 			extension.RecordMiss(slot)
 		}
@@ -120,9 +117,6 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 		result.DatagramsPerFrame += float64(s.datagramCount) / float64(frameCount)
 		if s.arrival > boundary {
 			result.lateArrivals = append(result.lateArrivals, s.arrival-boundary)
-		}
-		if s.arrival > boundary+maxLateness {
-			result.MissedShare += 1 / float64(frameCount)
 		}
 	}
 	result.LateShare = float64(len(result.lateArrivals)) / float64(frameCount)

@@ -53,8 +53,7 @@ const (
 
 func listCounters(status node.Status) map[string]uint64 {
 	counters := map[string]uint64{
-		"mesh/retransmissions": status.Retransmissions, "mix/payload_frames": status.Mix.PayloadFrames,
-		"mix/frames_after_boundary": status.Mix.FramesAfterBoundary, "mix/delivered": status.Mix.Delivered,
+		"mesh/retransmissions": status.Retransmissions, "mix/payload_frames": status.Mix.PayloadFrames, "mix/delivered": status.Mix.Delivered,
 		"mix/delivered_late": status.Mix.DeliveredLate, "mix/dummy_replies": status.Mix.DummyReplies,
 	}
 	for class := range egress.Class(egress.ClassCount) {

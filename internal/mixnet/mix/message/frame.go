@@ -78,7 +78,6 @@ const (
 	hasReply
 	hasSuspicion
 	hasChunk
-	isLate // has no section
 	sectionLimit
 )
 
@@ -89,10 +88,8 @@ type Downlink struct {
 	// IsCompact omits the header fields that ComputeViewDigest covers, which the phone already has.
 	IsCompact bool
 	// Reply is nil or has ReplySize bytes. Tag is that of the Uplink that it answers.
-	Reply []byte
-	Tag   uint8
-	// IsLate says that this Uplink arrived more than one mean hop delay after the slot boundary.
-	IsLate    bool
+	Reply     []byte
+	Tag       uint8
 	Suspicion *suspicion.Certificate
 	Chunk     chain.DirectoryChunk
 }
@@ -120,9 +117,6 @@ func (d Downlink) Encode() []byte {
 		frame[0] |= hasReply
 		frame = append(append(frame, d.Tag), d.Reply...)
 	}
-	if d.IsLate {
-		frame[0] |= isLate
-	}
 	if d.Suspicion != nil {
 		frame[0] |= hasSuspicion
 		frame = d.Suspicion.Append(frame)
@@ -138,7 +132,7 @@ func (d Downlink) Encode() []byte {
 func DecodeDownlink(frame []byte, known chain.Header) (Downlink, error) {
 	reader := wire.NewReader(frame)
 	sections := reader.Uint8()
-	downlink := Downlink{IsCompact: sections&hasCompactProof != 0, IsLate: sections&isLate != 0}
+	downlink := Downlink{IsCompact: sections&hasCompactProof != 0}
 	switch {
 	case sections >= sectionLimit || downlink.IsCompact && sections&hasProof != 0:
 		reader.Fail("invalid downlink sections %#x", sections)

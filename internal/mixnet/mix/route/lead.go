@@ -1,13 +1,9 @@
 package route
 
-// MaxLatenessHops times the mean hop delay is how long after the slot boundary an entry still forwards a frame. Such a
-// packet makes its block 95% of the time. A later one would leave the entry among fewer than 2% of the slot's packets.
-const MaxLatenessHops = 4
-
 // A frame that misses its slot lets an observer rule the phone out for every account that paid in that
 // slot. The lead suffices where losses are independent. On a link that loses packets in bursts it does not,
-// so a phone whose frame is late or lost a second time adds one timeout to its lead, and for longer each time.
-// One miss is more often a stall. Real and cover packets count alike. See journal/phone-lead-time.md.
+// so a phone that misses a second slot adds one timeout to its lead, and for longer each time. One miss is
+// more often a stall. Real and cover packets count alike. See journal/phone-lead-time.md.
 const (
 	// FirstExtensionSlots is the length of the first extension.
 	FirstExtensionSlots = 180
@@ -23,7 +19,7 @@ type LeadExtension struct{ endSlot, slotCount uint64 }
 // IsActive reports whether the lead of the packet after slot is extended.
 func (e *LeadExtension) IsActive(slot uint64) bool { return slot < e.endSlot }
 
-// RecordMiss notes that the phone's frame for slot was late or lost.
+// RecordMiss notes that the entry forwarded no packet of the phone in slot.
 func (e *LeadExtension) RecordMiss(slot uint64) {
 	if e.endSlot == 0 || slot > e.endSlot+cleanSlots {
 		e.slotCount = 0
