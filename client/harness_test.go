@@ -175,7 +175,7 @@ func (n *testNetwork) startValidator(id chain.ValidatorID) {
 	validator.mixer = mix.New(mix.Config{
 		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6, Answer: n.answerRequests,
 		Scheme: n.chain.Scheme, Signer: n.chain.GetValidator(genesis.Members[id].Name).VoteKey,
-		SendAt: sendAt, Send: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
+		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []mix.Phone) {
 			for _, session := range n.getServer(id).ListSessions() {
 				phones = append(phones, session)

@@ -19,8 +19,8 @@ func (n *Node) createMixer() *mix.Mixer {
 		SendAt: func(departure time.Time, to chain.ValidatorID, data []byte) {
 			n.transport.mesh.SendAt(departure, uint16(to), data)
 		},
-		Send: func(to chain.ValidatorID, data []byte) {
-			n.transport.mesh.SendWithParity(uint16(to), egress.ClassMix, data)
+		SendBundle: func(to chain.ValidatorID, data []byte) {
+			n.transport.mesh.SendWithParity(uint16(to), egress.ClassReply, data)
 		},
 		GetPhoneBacklog: func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
 		ListPhones:      n.transport.listPhones, Answer: n.answerFromCommitted, ReadTransition: n.ReadTransition,
@@ -43,13 +43,10 @@ func (n *Node) answerFromCommitted(requests [][]byte) [][]byte {
 	return n.ledgerState.Load().AnswerBatch(decodeRequests(requests), n.replica, message.AnswerSize)
 }
 
-// onExecute lets the mix answer once this validator's shards have left. Replies have the higher priority, and
-// would hold up the block that the other exits need for theirs. See journal/reply-path.md.
+// onExecute lets the mix answer before the votes.
 func (n *Node) onExecute(executed replica.Executed) {
-	n.transport.scheduler.CallAfterBulk(func() {
-		n.mixer.SetExecution(executed.Header, func(requests [][]byte) [][]byte {
-			return executed.View.AnswerBatch(decodeRequests(requests), n.replica, message.AnswerSize)
-		})
+	n.mixer.SetExecution(executed.Header, func(requests [][]byte) [][]byte {
+		return executed.View.AnswerBatch(decodeRequests(requests), n.replica, message.AnswerSize)
 	})
 }
 

@@ -98,10 +98,10 @@ func (t *transport) listPhones() (phones []mix.Phone) {
 	return phones
 }
 
-// handlePeerMessage routes a message by class. In the mix class, anything that is not for the mixer is a heartbeat.
+// handlePeerMessage routes a message by class. In the mix's classes, anything that is not for the mixer is a heartbeat.
 func (n *Node) handlePeerMessage(from uint16, class egress.Class, data []byte) {
 	switch id := chain.ValidatorID(from); {
-	case class != egress.ClassMix:
+	case class != egress.ClassMix && class != egress.ClassReply:
 		n.inbox.push(id, data)
 	case message.IsPeerMessage(data):
 		n.mixer.HandleMessage(id, data)

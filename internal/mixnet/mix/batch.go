@@ -126,7 +126,7 @@ func (m *Mixer) sendBundles(slot uint64, circuits []*circuit) {
 		slices.SortFunc(items, func(a, b message.Reply) int { return cmp.Compare(a.CircuitID, b.CircuitID) })
 		count := max(1, (len(items)+message.MaxBundleReplies-1)/message.MaxBundleReplies)
 		for index := range count {
-			m.config.Send(to, message.Replies{
+			m.config.SendBundle(to, message.Replies{
 				Label: onion.Label{Slot: uint32(slot), IsBatched: true}, MessageCount: uint8(min(count, 255)),
 				Items: items[index*len(items)/count : (index+1)*len(items)/count],
 			}.Encode())

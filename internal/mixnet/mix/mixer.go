@@ -48,8 +48,8 @@ type Config struct {
 	Signer  chain.Signer
 	// SendAt sends a message to another validator at a local time.
 	SendAt func(departure time.Time, to chain.ValidatorID, message []byte)
-	// Send sends at once a message for which the recipient waits, so that one lost datagram should cost no time.
-	Send func(to chain.ValidatorID, message []byte)
+	// SendBundle sends a message for which the recipient waits, so that one lost datagram should cost no time.
+	SendBundle func(to chain.ValidatorID, message []byte)
 	// ListPhones returns the connected phones in an order that does not depend on their traffic.
 	ListPhones func() []Phone
 	// GetPhoneBacklog, if not nil, returns the bytes for phones that wait for the uplink.

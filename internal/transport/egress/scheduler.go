@@ -90,7 +90,6 @@ type Scheduler struct {
 	statistics   Statistics
 	refusedCount uint64
 	expiredCount uint64
-	afterBulk    func()
 
 	// Used only by the timer's goroutine.
 	conn   udp.Conn
@@ -144,16 +143,6 @@ func (s *Scheduler) SendDatagram(class Class, datagram udp.Datagram) {
 	s.timer.Schedule(now, now)
 }
 
-// CallAfterBulk calls callback once no datagram of ClassBulk or a higher priority is ready to leave. It
-// replaces an earlier callback that still waits. callback must not block.
-func (s *Scheduler) CallAfterBulk(callback func()) {
-	s.mutex.Lock()
-	s.afterBulk = callback
-	s.mutex.Unlock()
-	now := time.Now()
-	s.timer.Schedule(now, now)
-}
-
 // GetQueuedBytes returns the size of the datagrams of class that SendDatagram has queued.
 func (s *Scheduler) GetQueuedBytes(class Class) int {
 	s.mutex.Lock()
@@ -173,29 +162,18 @@ func (s *Scheduler) GetStatistics() Statistics {
 // advance sends what the pacer allows and returns the time of the next tick.
 func (s *Scheduler) advance(now time.Time) (next time.Time) {
 	s.mutex.Lock()
-	source, afterBulk := s.source, s.afterBulk
-	s.afterBulk = nil
+	source := s.source
 	s.mutex.Unlock()
 	if source != nil {
 		source.Advance(now)
 	}
 	s.pacer.startTick(now)
-	class := ClassMix
-	for class < ClassCount && !s.pacer.isFull() {
+	for class := ClassMix; class < ClassCount && !s.pacer.isFull(); {
 		if !s.sendNext(now, source, class) {
 			class++
 		}
 	}
 	s.flushBatch()
-	if afterBulk != nil && class > ClassBulk {
-		afterBulk()
-	} else if afterBulk != nil {
-		s.mutex.Lock()
-		if s.afterBulk == nil {
-			s.afterBulk = afterBulk
-		}
-		s.mutex.Unlock()
-	}
 	hasWaitingStream := s.grantStreams()
 	if s.pacer.isFull() {
 		return s.pacer.scheduleTick()

@@ -156,18 +156,3 @@ func TestPacerKeepsLinkBusyWhenTicksAreLate(t *testing.T) {
 		t.Errorf("backlog is %v after a long stall, expected at most %v", backlog, maxBacklog)
 	}
 }
-
-func TestCallbackFollowsBulkAndDoesNotWaitForSync(t *testing.T) {
-	callTimes := make(chan time.Time, 2)
-	departures, _ := runScheduler(t, Config{UplinkBitsPerSecond: uplinkBitsPerSecond}, func(s *Scheduler) {
-		sendDatagrams(s, ClassBulk, 500)
-		sendDatagrams(s, ClassSync, 500)
-		s.CallAfterBulk(func() { callTimes <- time.Now() })
-	})
-	if len(callTimes) != 1 {
-		t.Fatalf("the callback ran %d times, expected once", len(callTimes))
-	}
-	if delay := (<-callTimes).Sub(departures[499].time); delay < 0 || delay > 2*gridtimer.Tick {
-		t.Errorf("the callback ran %v after the last bulk datagram, expected at most two ticks", delay)
-	}
-}

@@ -54,8 +54,13 @@ const (
 	flagReliable = 0x10
 	// flagDeferAck says that the sender expects to send more soon, so that one acknowledgement can cover it all.
 	flagDeferAck = 0x08
-	classMask    = 0x03
+	classMask    = 0x07
 )
+
+// readClass returns the class in the first byte of a frame. An unknown one counts as the lowest priority.
+func readClass(first byte) egress.Class {
+	return min(egress.Class(first&classMask), egress.ClassCount-1)
+}
 
 // IsMeshDatagram reports whether data belongs to the mesh and not to the phone link.
 func IsMeshDatagram(data []byte) bool { return len(data) > 0 && data[0] < 0x80 }
@@ -130,7 +135,7 @@ func (f *fragmentFrame) append(buffer []byte) []byte {
 
 // readFragment reads a message or fragment frame after its first byte, and checks that its data lies inside the message.
 func readFragment(first byte, reader *wire.Reader) (f fragmentFrame, ok bool) {
-	f.class, f.reliable, f.defersAck = egress.Class(first&classMask), first&flagReliable != 0, first&flagDeferAck != 0
+	f.class, f.reliable, f.defersAck = readClass(first), first&flagReliable != 0, first&flagDeferAck != 0
 	f.messageID = reader.Uint32()
 	if first&kindMask == kindMessage {
 		f.messageSize = int(reader.Uint16())
@@ -167,7 +172,7 @@ func appendAck(buffer []byte, class egress.Class, received *replaywindow.Long, l
 }
 
 func readAck(first byte, reader *wire.Reader) (a ackFrame, ok bool) {
-	a.class, a.highest = egress.Class(first&classMask), readCounter(reader)
+	a.class, a.highest = readClass(first), readCounter(reader)
 	a.words = reader.Bytes(8 * int(reader.Uint8()))
 	return a, reader.Err() == nil
 }

@@ -73,7 +73,7 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram, deliveries []
 		return deliveries
 	}
 	// The first frame decides the class in the statistics.
-	class, isAccepted, followsGap := egress.Class(plaintext[0]&classMask), true, counter > p.receivedCounters.Highest()+1
+	class, isAccepted, followsGap := readClass(plaintext[0]), true, counter > p.receivedCounters.Highest()+1
 	if plaintext[0]&kindMask == kindSignals {
 		class = egress.ClassMix
 	}

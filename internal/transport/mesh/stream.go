@@ -20,10 +20,11 @@ const (
 
 // lifetimes holds how long a message of each class is queued and retransmitted.
 var lifetimes = [egress.ClassCount]time.Duration{
-	egress.ClassMix:  4 * time.Second,
-	egress.ClassVote: 5 * time.Second,
-	egress.ClassBulk: 10 * time.Second,
-	egress.ClassSync: 20 * time.Second,
+	egress.ClassMix:   4 * time.Second,
+	egress.ClassVote:  5 * time.Second,
+	egress.ClassBulk:  10 * time.Second,
+	egress.ClassReply: 6 * time.Second,
+	egress.ClassSync:  20 * time.Second,
 }
 
 type deliveryMode uint8
@@ -92,9 +93,9 @@ type stream struct {
 	isListed      bool // in Mesh.sendable
 }
 
-// isWindowed reports whether the congestion window limits the stream. Mix and
-// vote traffic is small, and must not wait for acknowledgements of bulk traffic.
-func (s *stream) isWindowed() bool { return s.class >= egress.ClassBulk }
+// isWindowed reports whether the congestion window limits the stream. The other
+// classes are small for each peer, and must not wait for acknowledgements.
+func (s *stream) isWindowed() bool { return s.class == egress.ClassBulk || s.class == egress.ClassSync }
 
 // findNextFragment returns the fragment that the stream can send now, if any.
 func (s *stream) findNextFragment() (next fragmentReference, ok bool) {

@@ -59,7 +59,7 @@ func listCounters(status node.Status) map[string]uint64 {
 	for class := range egress.Class(egress.ClassCount) {
 		counters[egressCounter] += status.EgressBytes[class]
 		counters["bytes/ingress_"+class.String()] = status.IngressBytes[class]
-		if class != egress.ClassMix {
+		if class != egress.ClassMix && class != egress.ClassReply {
 			counters[ledgerIngressCounter] += status.IngressBytes[class]
 		}
 	}
