@@ -59,8 +59,11 @@ func (w *wallet) applyAndCommit(packet uint64, apply func() error) error {
 		return w.failure
 	}
 	w.freezeQuery(packet)
-	before := w.getBalance()
+	before, wasBlocked := w.getBalance(), w.isSigningBlocked()
 	err := apply()
+	if wasBlocked && packet != 0 {
+		w.signAfterReply(packet)
+	}
 	if commitErr := w.commit(); commitErr != nil {
 		return commitErr
 	}
@@ -187,6 +190,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 		return errWrongRoot
 	}
 	w.applyStatement(packet, header, statement)
+	w.queries.hasStatement = w.queries.hasStatement || packet != 0
 	proven := provenPage{header, statement.GetProof(), ledger.Page{Start: statement.Sent}}
 	if page := answer.Page; page != nil && len(page.Sent) > 0 && page.Verify(statement.Sent) {
 		proven.page = *page
@@ -195,7 +199,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	}
 	if !w.applySentPage(packet, proven) && packet != 0 {
 		w.checkByCount(statement)
-		w.startScan(packet, proven, nil)
+		w.startScan(proven, nil)
 	}
 	return nil
 }

@@ -71,7 +71,7 @@ func (c *Client) SendDirectly(key string) (Payment, error) {
 				w.markChanged(target)
 				target.Code = ""
 				if transaction.Cancel == nil && (w.isHistoryUnread() || transaction.IsUnchecked && w.mayRepeatForeign(target)) {
-					transaction.Cancel, w.needsCheck = w.signCancel(transaction.Sequence), w.needsCheck || w.isCopy
+					transaction.Cancel = w.signCancel(transaction.Sequence)
 					w.stageTransaction(transaction)
 				}
 				w.sendTransaction(transaction)

@@ -206,9 +206,7 @@ func TestLateCarrierGetsTheOutcomeDespiteManyLaterTransactions(t *testing.T) {
 		buyer, first := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		code := buyer.signCode("p", Output{1, 5}, "")
 		first.carry(code, StatusConfirmed, settleTimeout)
-		for sequence := range uint64(40) {
-			n.execute(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: sequence + 1}))
-		}
+		n.executeCancels(0, 1, 40)
 		buyer.acceptReceipt(n.connectPhone(2, lossless).carry(code, StatusConfirmed, recoveryTimeout))
 	})
 }

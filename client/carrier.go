@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,14 +41,14 @@ type carrierState struct {
 	scans      map[outbox.Group]*carriedScan
 }
 
-// carriedScan pages back from head to a transaction that head had no room or no memory for.
+// carriedScan pages back from a confirmation to a transaction that it had no room or no memory for.
 type carriedScan struct {
 	historyScan
-	head   *ledger.Confirmation
-	cursor outbox.Lagged[ledger.Checkpoint]
-	// unansweredCount counts the payer's packets since the last page.
-	unansweredCount int
-	isFinished      bool
+	// sealedKey and private are the confirmation's fields for the payer.
+	sealedKey  *ledger.SealedViewKey
+	private    []byte
+	cursor     outbox.Lagged[ledger.Checkpoint]
+	isFinished bool
 }
 
 func (c *carriedCode) takeSnapshot() Carried {
@@ -70,8 +71,6 @@ func (c *carriedCode) getGroup() outbox.Group {
 func (c *carriedCode) buildItem() outbox.Item {
 	return outbox.Item{Group: c.getGroup(), ID: c.Number, Data: c.Code.Data, HasViewKey: c.Code.HasViewKey}
 }
-
-func (s *carrierState) hasOpen() bool { return slices.ContainsFunc(s.codes, (*carriedCode).isOpen) }
 
 func (s *carrierState) countOpen() (count int) {
 	for _, code := range s.codes {
@@ -151,21 +150,26 @@ func (w *wallet) finishCarried(packet uint64, header certifiedHeader, code *carr
 	w.markCarried(code)
 }
 
-// getCursor returns Submission.End for a packet of group.
-func (s *carrierState) getCursor(group outbox.Group, packet uint64) ledger.Checkpoint {
-	for other, scan := range s.scans {
-		// An exit may lack the blocks, and the height in a cursor is an unverified hint.
-		if other == group {
-			scan.unansweredCount++
-		}
-		if scan.unansweredCount > pageTimeoutPackets || other != group && packet > scan.packet+maxOpenCarried {
-			delete(s.scans, other)
-		}
+// setScan makes the packets of group ask for the page before that of scan, which the reply to packet extended.
+func (s *carrierState) setScan(group outbox.Group, scan *carriedScan, packet uint64) {
+	if s.scans == nil {
+		s.scans = make(map[outbox.Group]*carriedScan)
 	}
-	if scan := s.scans[group]; scan != nil {
-		return scan.cursor.Get(packet)
+	s.scans[group] = scan
+	scan.cursor.Set(scan.page.Start, packet)
+}
+
+// takeCursor returns Submission.End for a packet of group, and counts the request.
+func (s *carrierState) takeCursor(group outbox.Group, packet uint64) ledger.Checkpoint {
+	maps.DeleteFunc(s.scans, func(other outbox.Group, scan *carriedScan) bool {
+		return scan.isTimedOut() || len(s.listOpen(other)) == 0 && (!scan.isFinished || scan.cursor.Get(packet).Count == 0)
+	})
+	scan := s.scans[group]
+	if scan == nil {
+		return ledger.Checkpoint{}
 	}
-	return ledger.Checkpoint{}
+	scan.countRequest()
+	return scan.cursor.Get(packet)
 }
 
 func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
@@ -177,7 +181,7 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 		return err
 	}
 	if confirmation.Proof == nil {
-		if scan := w.carrier.scans[sent.group]; scan != nil && scan.prependPage(&confirmation.Page, sent.packet) {
+		if scan := w.carrier.scans[sent.group]; scan != nil && scan.prependPage(&confirmation.Page) {
 			w.applyCarriedPage(sent, scan)
 		}
 		return nil
@@ -186,8 +190,8 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 		if !confirmation.Verify(header.proof.Header.AccountRoot) {
 			return errWrongRoot
 		}
-		proven := provenPage{header, confirmation.Proof, confirmation.Page}
-		w.applyCarriedPage(sent, &carriedScan{historyScan: historyScan{provenPage: proven, packet: sent.packet, sequences: confirmation.ListOmitted(sent.transactions)}, head: confirmation})
+		scan := historyScan{provenPage: provenPage{header, confirmation.Proof, confirmation.Page}, sequences: confirmation.ListOmitted(sent.transactions)}
+		w.applyCarriedPage(sent, &carriedScan{historyScan: scan, sealedKey: confirmation.SealedKey, private: confirmation.Private})
 		return nil
 	})
 	return nil
@@ -206,11 +210,7 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 	}
 	switch current := w.carrier.scans[sent.group]; {
 	case needsOlderPage && (current == nil || current == scan || current.isFinished):
-		if w.carrier.scans == nil {
-			w.carrier.scans = make(map[outbox.Group]*carriedScan)
-		}
-		w.carrier.scans[sent.group], scan.unansweredCount = scan, 0
-		scan.cursor.Set(scan.page.Start, sent.packet)
+		w.carrier.setScan(sent.group, scan, sent.packet)
 	case !needsOlderPage && current != nil && (current == scan || len(w.carrier.listOpen(sent.group)) == 0):
 		current.isFinished = true
 		current.cursor.Set(ledger.Checkpoint{}, sent.packet)
@@ -220,7 +220,7 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 // settleCarried finishes code, whose sequence number is that of scan.page.Sent[offset].
 func (w *wallet) settleCarried(packet uint64, code *carriedCode, scan *carriedScan, offset int) {
 	transaction, status := ledger.Transaction(code.Code.Data), StatusCancelled
-	confirmation := ledger.Confirmation{Proof: scan.proof, Page: scan.page.RedactFrom(offset), SealedKey: scan.head.SealedKey, Private: scan.head.Private}
+	confirmation := ledger.Confirmation{Proof: scan.proof, Page: scan.page.RedactFrom(offset), SealedKey: scan.sealedKey, Private: scan.private}
 	switch outcomes, verdict := scan.page.Sent[offset].Match(transaction); verdict {
 	case ledger.VerdictSame:
 		status, code.Reason = convertOutcome(outcomes[0])

@@ -49,6 +49,7 @@ func loadWallet(config *Config, records map[string][]byte) (*wallet, error) {
 // completeAccount derives the volatile state, and the fields that records of version 0.1 lack.
 func (w *wallet) completeAccount() {
 	account := &w.account
+	w.turn, w.outbox.NextGroup = w.storedTurn, w.storedTurn.NextGroup
 	if account.ProvenCount < account.Base.Count {
 		account.ProvenCount, account.BaseSequenceEnd, account.BalanceSentCount = account.Base.Count, account.Base.Count, account.Base.Count
 	}
@@ -76,8 +77,10 @@ func (w *wallet) loadRecord(key string, data []byte) error {
 		return decodeRecord(key, data, &w.clock)
 	case key == copiedKey:
 		w.isCopy = true
-	case key == scanKey:
-		w.loadScan(data)
+	case key == scanKey || strings.HasPrefix(key, carriedScanPrefix):
+		w.loadScan(key, data)
+	case key == turnKey:
+		return decodeRecord(key, data, &w.storedTurn)
 	case key == foreignKey:
 		return decodeRecord(key, data, &w.foreign)
 	case strings.HasPrefix(key, paymentPrefix):
@@ -117,7 +120,6 @@ func (w *wallet) loadPayment(key string, data []byte) error {
 		return fmt.Errorf("%w: record %q has an invalid amount", ErrStoreCorrupt, key)
 	}
 	w.addPayment(loaded, w.config.WallClock().Sub(loaded.CreatedAt))
-	w.needsCheck = w.needsCheck || loaded.hasRow(StatusQueued)
 	return nil
 }
 

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// pageTimeoutPackets restarts paging that gets no answer: a page's height is an unverified hint.
+	// pageTimeoutPackets restarts paging after that many requests without an answer: an exit may lack the
+	// blocks, and a page's height is an unverified hint.
 	pageTimeoutPackets = 8
 	// incomingQueryPeriod gives the incoming payments one packet in this many while transactions are queued.
 	incomingQueryPeriod = 4
@@ -25,13 +26,12 @@ type queryState struct {
 	incomingCount  uint64
 	incomingTime   time.Time
 	scan           *historyScan
-	hasScanRecord  bool
-	// isInterleavingCheck is set once selectCheckQuery has found the account check due.
-	isInterleavingCheck bool
+	// hasStatement is set once a query of this session has been answered with a statement.
+	hasStatement bool
 	// The answer to firstProofPacket, or 0, was the session's first proof of the sent history, which had firstProofCount entries.
 	firstProofPacket, firstProofCount uint64
-	// lastPacket carried a query, and lastOutboxPacket was offered to the outbox.
-	lastPacket, lastOutboxPacket uint64
+	// lastPacket carried a query, or had none waiting.
+	lastPacket uint64
 
 	// Packets below frozenUntil carry frozen, the query from before the latest reply.
 	frozen      plannedQuery
@@ -48,30 +48,34 @@ type pageCursor struct {
 // historyScan pages a sent history backwards from a proven end.
 type historyScan struct {
 	provenPage
-	// packet is the one whose answer last extended the page.
-	packet uint64
 	// sequences lists the transactions that the scan looks for. The wallet's own scan has none if it must reach the base.
 	sequences []uint64
 	// isStaged is set while the stored record is current, and isResumed if an earlier session started the scan.
 	isStaged, isResumed bool
-	// resumeCount counts the sessions since the page was last extended.
-	resumeCount int
+	// requestCount counts the requests, of any session, since the page was last extended.
+	requestCount int
 }
 
+func (s *historyScan) countRequest() { s.requestCount, s.isStaged = s.requestCount+1, false }
+
+func (s *historyScan) isTimedOut() bool { return s.requestCount >= pageTimeoutPackets }
+
 // prependPage adds page if it ends where the scan's page starts, and reports whether it does.
-func (s *historyScan) prependPage(page *ledger.Page, packet uint64) bool {
+func (s *historyScan) prependPage(page *ledger.Page) bool {
 	if s == nil || len(page.Sent) == 0 || !page.Verify(s.page.Start) {
 		return false
 	}
-	s.page, s.packet = ledger.Page{Start: page.Start, Sent: slices.Concat(page.Sent, s.page.Sent)}, packet
-	s.isStaged, s.resumeCount = false, 0
+	s.page = ledger.Page{Start: page.Start, Sent: slices.Concat(page.Sent, s.page.Sent)}
+	s.isStaged, s.requestCount = false, 0
 	return true
 }
 
 type plannedQuery struct {
 	query *ledger.Query
-	// blocksPayments marks a query without whose answer no transaction can be signed or proven.
-	blocksPayments bool
+	// check takes turns with query, a page of a resumed scan, so that queued rows need not wait for the whole scan.
+	check *ledger.Query
+	// isSigningBlocked is the result of wallet.isSigningBlocked when the query was planned.
+	isSigningBlocked bool
 }
 
 // RequestBalance asks for a proof of the account in the next payload packets. It returns at
@@ -107,7 +111,7 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 		w.queries.incomingFrom = cmp.Or(w.queries.incomingFrom, w.lastPacket+1)
 	}
 	if w.queries.frozen.query == nil {
-		w.queries.frozen = w.planQuery()
+		w.queries.frozen.query = w.planQuery().query
 	}
 	return nil
 }
@@ -118,28 +122,30 @@ func (w *wallet) newQuery(kind ledger.QueryKind, end ledger.Checkpoint) *ledger.
 
 // planQuery returns the most urgent query, given every answer so far.
 func (w *wallet) planQuery() plannedQuery {
-	state, newQuery := &w.queries, w.newQuery
+	state, planned := &w.queries, plannedQuery{isSigningBlocked: w.isSigningBlocked()}
 	switch {
 	case !w.account.Synchronized && !w.config.Credentials.Enrolled:
-		return plannedQuery{newQuery(ledger.QueryFind, ledger.Checkpoint{}), true}
+		planned.query = w.newQuery(ledger.QueryFind, ledger.Checkpoint{})
 	case !w.account.Synchronized:
-		return plannedQuery{newQuery(ledger.QueryBalance, ledger.Checkpoint{}), true}
+		planned.query = w.newQuery(ledger.QueryBalance, ledger.Checkpoint{})
 	case state.scan != nil:
-		return plannedQuery{newQuery(ledger.QuerySent, state.scan.page.Start), false}
-	case w.isCheckDue():
-		return plannedQuery{newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
+		if planned.query = w.newQuery(ledger.QuerySent, state.scan.page.Start); state.scan.isResumed && !state.hasStatement && w.isCheckPending() {
+			planned.check = w.newQuery(ledger.QuerySent, ledger.Checkpoint{})
+		}
+	case w.account.NeedsScan || w.hasUnknownEntries() || w.isCheckPending():
+		planned.query = w.newQuery(ledger.QuerySent, ledger.Checkpoint{})
 	case w.account.RestoredAt.Count > 0 && w.hasQueuedRows():
-		return plannedQuery{newQuery(ledger.QuerySent, w.account.RestoredAt), true}
+		planned.query = w.newQuery(ledger.QuerySent, w.account.RestoredAt)
 	case state.incomingCursor != nil:
-		return plannedQuery{query: newQuery(ledger.QueryReceived, state.incomingCursor.end)}
+		planned.query = w.newQuery(ledger.QueryReceived, state.incomingCursor.end)
 	case state.incomingFrom != 0:
-		return plannedQuery{query: newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
+		planned.query = w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})
 	case state.balanceFrom != 0:
-		return plannedQuery{query: newQuery(ledger.QueryBalance, ledger.Checkpoint{})}
+		planned.query = w.newQuery(ledger.QueryBalance, ledger.Checkpoint{})
 	case w.account.RestoredAt.Count > 0:
-		return plannedQuery{query: newQuery(ledger.QuerySent, w.account.RestoredAt)}
+		planned.query = w.newQuery(ledger.QuerySent, w.account.RestoredAt)
 	}
-	return plannedQuery{}
+	return planned
 }
 
 // freezeQuery keeps the answer to packet from changing the query of the packet after it.
@@ -149,11 +155,12 @@ func (w *wallet) freezeQuery(packet uint64) {
 	}
 }
 
-// selectQuery returns the query for packet w.lastPacket, and whether it takes precedence over transactions.
-func (w *wallet) selectQuery() (query *ledger.Query, isUrgent bool) {
+// selectQuery returns the plan for packet w.lastPacket, and whether its query takes precedence over the outbox.
+func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
 	state := &w.queries
-	if state.scan != nil && w.lastPacket > state.scan.packet+pageTimeoutPackets {
-		state.scan, w.needsCheck = nil, true
+	if state.scan != nil && state.scan.isTimedOut() {
+		state.scan = nil
+		w.requestScan()
 	}
 	if state.incomingCursor != nil && w.lastPacket > state.incomingCursor.packet+pageTimeoutPackets*incomingQueryPeriod {
 		state.incomingCursor = nil
@@ -161,21 +168,36 @@ func (w *wallet) selectQuery() (query *ledger.Query, isUrgent bool) {
 	if w.account.RestoreQueryCount >= pageTimeoutPackets {
 		w.abandonRestoredHistory()
 	}
-	if query := w.selectCheckQuery(); query != nil {
-		return query, true
-	}
-	planned := state.frozen
-	if w.lastPacket >= state.frozenUntil {
+	if planned = state.frozen; w.lastPacket >= state.frozenUntil {
 		planned = w.planQuery()
 	}
-	if planned.query == nil {
+	switch {
+	case planned.query == nil:
 		state.lastPacket = w.lastPacket
-		return nil, false
+		return planned, false
+	case planned.query.Kind == ledger.QueryReceived:
+		return planned, w.lastPacket >= state.lastPacket+incomingQueryPeriod
 	}
-	// A page's answer changes the query two packets later, so a scan loses no time by leaving every other packet to payments.
-	isStarved := planned.query.Kind == ledger.QueryReceived && w.lastPacket >= state.lastPacket+incomingQueryPeriod ||
-		planned.query.Kind == ledger.QuerySent && w.lastPacket >= state.lastPacket+outbox.ReplyLag
-	return planned.query, planned.blocksPayments || isStarved
+	// An answer changes the query two packets later, so leaving every other packet to the outbox loses no time.
+	return planned, !w.turn.WasQuery && (planned.isSigningBlocked || planned.query.Kind == ledger.QuerySent)
+}
+
+// encodeQuery returns the request for the planned query whose turn it is, and counts it.
+func (w *wallet) encodeQuery(planned plannedQuery, isHalted bool) []byte {
+	query, scan := planned.query, w.queries.scan
+	if planned.check != nil && w.turn.IsCheckNext {
+		query = planned.check
+	}
+	switch {
+	case isHalted || query.End.Count == 0:
+	case scan != nil && query.End == scan.page.Start:
+		scan.countRequest()
+	case query.End == w.account.RestoredAt:
+		w.account.RestoreQueryCount++
+		w.stageAccount()
+	}
+	w.queries.lastPacket, w.sentRequests = w.lastPacket, append(w.sentRequests, &sentRequest{packet: w.lastPacket})
+	return query.Sign(w.config.Network.genesis.ID(), w.key)
 }
 
 // advanceQueries completes or continues the requests that a proven statement from networkTime answers.

@@ -19,14 +19,16 @@ const (
 	clockKey          = "clock"
 	foreignKey        = "foreign"
 	scanKey           = "scan"
+	turnKey           = "turn"
 	copiedKey         = "copied" // present until a copied Store has checked the account
 	directoryKey      = "directory"
-	paymentPrefix     = "payment/"     // + payment number
-	carriedPrefix     = "carried/"     // + carried number
-	transactionPrefix = "transaction/" // + sequence number
-	receiptPrefix     = "receipt/"     // + transaction id
-	usedKeyPrefix     = "used/"        // + hash of an idempotency key
-	listPrefix        = "list/"        // + hash of a list's rows
+	paymentPrefix     = "payment/"      // + payment number
+	carriedPrefix     = "carried/"      // + carried number
+	carriedScanPrefix = "carried-scan/" // + outbox group
+	transactionPrefix = "transaction/"  // + sequence number
+	receiptPrefix     = "receipt/"      // + transaction id
+	usedKeyPrefix     = "used/"         // + hash of an idempotency key
+	listPrefix        = "list/"         // + hash of a list's rows
 )
 
 // accountRecord is the wallet's proven view of its account.
@@ -46,6 +48,8 @@ type accountRecord struct {
 	ProvenCount uint64 `json:"proven_count,omitempty"`
 	// UnknownCount is a sent count up to which the history has entries of another copy or phone.
 	UnknownCount uint64 `json:"unknown_count,omitempty"`
+	// NeedsScan makes the wallet query the end of its sent history, from which a scan can start.
+	NeedsScan    bool   `json:"needs_scan,omitempty"`
 	NextSequence uint64 `json:"next_sequence,omitempty"`
 	// RestoredAt is the end of the part of the sent history that a restored wallet has yet to read.
 	RestoredAt ledger.Checkpoint `json:"restored_at,omitzero"`

@@ -22,14 +22,9 @@ type foreignEntry struct {
 	offset int
 }
 
-func (w *wallet) mayBeOlderCopy() bool {
-	scan := w.queries.scan
-	return !w.isLatestCopy && (w.needsCheck || scan != nil && !scan.isResumed)
-}
-
 // mayBePaid reports whether a later copy of the Store may have paid queued rows of source without the wallet's knowledge.
 func (w *wallet) mayBePaid(source *payment) bool {
-	return w.isCopy || source.isLoaded && w.mayBeOlderCopy()
+	return w.isCopy || source.isLoaded && !w.isChecked
 }
 
 // adoptSequenceEnd raises the next sequence number to end, which the first sentCount entries prove. If the wallet has
@@ -56,7 +51,6 @@ func (w *wallet) checkByCount(statement *ledger.Statement) {
 		}
 	}
 	if isLatest := statement.Sent.Count == w.account.ProvenCount; isLatest && count == statement.Sent.Count {
-		w.isLatestCopy = true
 		w.finishCheck()
 		w.finishCancelled()
 	}

@@ -154,9 +154,6 @@ func TestCodeOfAnOlderCopyDoesNotMaskWhatALaterOnePaid(t *testing.T) {
 		phone.start().waitForStatus("code", StatusCancelled, recoveryTimeout)
 		phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
 		n.expectSpent(0, 80*1000)
-		if readWallet(phone, func(w *wallet) bool { return w.isLatestCopy }) {
-			n.t.Error("the wallet took the later copy's transaction for its code")
-		}
 	})
 }
 

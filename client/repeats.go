@@ -22,9 +22,9 @@ func (w *wallet) isHistoryUnread() bool {
 	return w.isCopy || w.hasUnknownEntries() || w.account.RestoredAt.Count > 0
 }
 
-// isCheckDue reports whether the wallet must query the end of its sent history. An idle copy sends no query.
-func (w *wallet) isCheckDue() bool {
-	return w.needsCheck || w.hasUnknownEntries() || w.isCopy && w.hasQueuedRows()
+// isCheckPending reports whether queued rows wait for a proof of the end of the sent history. An idle wallet sends no query.
+func (w *wallet) isCheckPending() bool {
+	return !w.isChecked && slices.ContainsFunc(w.open, func(entry *payment) bool { return w.mayBePaid(entry) && entry.hasRow(StatusQueued) })
 }
 
 func (w *wallet) hasQueuedRows() bool {
@@ -33,7 +33,7 @@ func (w *wallet) hasQueuedRows() bool {
 
 // finishCheck records that a proof from this session has left no entry of a later copy unexplained.
 func (w *wallet) finishCheck() {
-	if w.needsCheck = false; w.isCopy {
+	if w.isChecked, w.account.NeedsScan = true, false; w.isCopy {
 		w.isCopy = false
 		w.stage(copiedKey, nil)
 	}
@@ -85,11 +85,11 @@ func (w *wallet) abandonRestoredHistory() {
 
 // screenQueuedRows must precede signing.
 func (w *wallet) screenQueuedRows() {
-	if len(w.foreign) == 0 && !w.account.IsHistoryIncomplete {
+	if len(w.foreign) == 0 && !w.account.IsHistoryIncomplete || w.isSigningBlocked() {
 		return
 	}
 	for _, source := range w.open {
-		if !source.isScreened && w.canSign(source) {
+		if !source.isScreened && source.canSign(w.lastPacket) {
 			w.screenPayment(source)
 		}
 	}

@@ -53,33 +53,23 @@ func (w *wallet) buildRequest() (packet uint64, request []byte) {
 	header, _ := w.readLightClient()
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
 	isHalted := w.halt.update(header.Height, w.config.Network.genesis.Parameters.BlockInterval)
-	query, isUrgent := w.selectQuery()
-	// While the wallet's own queries go unanswered, it still carries the codes of others.
-	if isUrgent && w.carrier.hasOpen() && w.lastPacket > w.queries.lastOutboxPacket+incomingQueryPeriod {
-		isUrgent = false
-	}
+	planned, isUrgent := w.selectQuery()
+	var items []outbox.Item
 	if !isUrgent && !isHalted {
 		w.screenQueuedRows()
-		items := w.outbox.Fill(w.lastPacket, getCapacity, outbox.Source{HasUnsigned: w.hasUnsigned, SignItems: w.signQueuedRows})
-		if w.queries.lastOutboxPacket = w.lastPacket; w.commit() != nil {
-			return w.lastPacket, nil
-		}
-		if len(items) > 0 {
-			return w.lastPacket, w.encodeItems(items)
-		}
+		hasUnsigned := func() bool { return !planned.isSigningBlocked && w.hasUnsigned() }
+		items = w.outbox.Fill(w.lastPacket, getCapacity, outbox.Source{HasUnsigned: hasUnsigned, SignItems: w.signQueuedRows})
 	}
-	if query == nil {
+	isQuery := len(items) == 0 && planned.query != nil
+	if isQuery {
+		request = w.encodeQuery(planned, isHalted)
+	} else if len(items) > 0 {
+		request = w.encodeItems(items)
+	}
+	if w.advanceTurn(planned, isQuery); w.commit() != nil {
 		return w.lastPacket, nil
 	}
-	if w.queries.lastPacket = w.lastPacket; !isHalted && query.End.Count > 0 && query.End == w.account.RestoredAt {
-		w.account.RestoreQueryCount++
-		w.stageAccount()
-	}
-	if w.commit() != nil {
-		return w.lastPacket, nil
-	}
-	w.sentRequests = append(w.sentRequests, &sentRequest{packet: w.lastPacket})
-	return w.lastPacket, query.Sign(w.config.Network.genesis.ID(), w.key)
+	return w.lastPacket, request
 }
 
 func getCapacity(group outbox.Group) int {
@@ -100,7 +90,7 @@ func (w *wallet) encodeItems(items []outbox.Item) []byte {
 	}
 	submission := ledger.Submission{Transactions: sent.transactions, HasViewKey: w.hasViewKey.Get(w.lastPacket)}
 	if sent.group != outbox.OwnGroup {
-		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, w.carrier.getCursor(sent.group, w.lastPacket)
+		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, w.carrier.takeCursor(sent.group, w.lastPacket)
 	}
 	return submission.Encode()
 }

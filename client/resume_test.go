@@ -2,8 +2,11 @@ package client
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // executeUninferableCodes signs and executes codeCount rejected codes, whose outcomes only a history scan proves.
@@ -56,5 +59,126 @@ func TestResumedScanDoesNotReplaceTheAccountCheck(t *testing.T) {
 		phone.waitForStatus("queued", StatusConfirmed, recoveryTimeout)
 		phone.restore(backup).waitForStatus("queued", StatusConfirmed, recoveryTimeout)
 		n.expectSpent(0, 100)
+	})
+}
+
+// restartUntil runs sessions that each send one packet and get its reply, until condition holds.
+func (p *testPhone) restartUntil(description string, maxSessionCount int, condition func() bool) {
+	p.n.t.Helper()
+	p.config.Offline = false
+	p.n.advanceToOffset(6 * time.Second)
+	for session := 0; !condition(); session++ {
+		if session == maxSessionCount {
+			p.n.t.Fatalf("%d sessions of one packet ended before %s", maxSessionCount, description)
+		}
+		p.start()
+		time.Sleep(slotLength)
+	}
+}
+
+func (p *testPhone) hasStatus(key string, expected Status) bool {
+	payment, err := p.GetPayment(key)
+	p.n.require(err)
+	return payment.Status == expected
+}
+
+func (p *testPhone) isCarriedConfirmed(id string) bool {
+	carried, err := p.GetCarried(id)
+	p.n.require(err)
+	return carried.Status == StatusConfirmed
+}
+
+func (n *testNetwork) executeCancels(account uint32, firstSequence, count uint64) {
+	for sequence := range count {
+		n.execute(n.signAs(account, ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: firstSequence + sequence}))
+	}
+}
+
+func TestQueuedPaymentConfirmsInTwoSessionsOfOnePacket(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		time.Sleep(2 * slotLength)
+		phone.pay("first", Output{1, 5})
+		orderCount := 0
+		phone.restartUntil("the payment is confirmed", 2, func() bool {
+			// Each session loads a queued row, which makes the account check due again.
+			orderCount++
+			phone.pay(fmt.Sprint(orderCount), Output{1, 1})
+			return phone.hasStatus("first", StatusConfirmed)
+		})
+	})
+}
+
+func TestRowsThatAReplyUnblocksLeaveTwoPacketsAfterTheQuery(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		time.Sleep(2 * slotLength)
+		phone.pay("queued", Output{1, 5})
+		phone.config.Offline = false
+		phone.start().waitForStatus("queued", StatusConfirmed, settleTimeout)
+		n.update(func() {
+			if len(n.requests) != 3 || n.requests[0].Query == nil || n.requests[1].Query == nil || n.requests[2].Query != nil {
+				n.t.Errorf("requests are %+v, expected two queries and a submission", n.requests)
+			}
+		})
+	})
+}
+
+func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		phone.signCode("rejected", Output{accountCount, 1}, "")
+		_, err := phone.SendDirectly("rejected")
+		n.require(err)
+		phone.signCode("later", Output{accountCount, 1}, "")
+		for _, transaction := range phone.listSigned() {
+			n.execute(transaction)
+		}
+		n.executeCancels(0, 2, 20)
+		phone.restartUntil("the rejection is proven", 10, func() bool { return phone.hasStatus("rejected", StatusRejected) })
+	})
+}
+
+func TestCarrierPagesBackInSessionsOfOnePacket(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		buyer, carrier := n.openOfflinePhone(0), n.openOfflinePhone(1)
+		carried, err := carrier.Carry(buyer.signCode("p", Output{1, 5}, ""))
+		n.require(err)
+		n.execute(buyer.listSigned()...)
+		n.executeCancels(0, 1, 40)
+		carrier.restartUntil("the code is confirmed", 6, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
+		buyer.acceptReceipt(carrier.carry(buyer.signCode("p", Output{1, 5}, ""), StatusConfirmed, 0))
+		records, _ := carrier.config.Store.Load()
+		for key := range records {
+			if strings.HasPrefix(key, "carried-scan/") {
+				n.t.Errorf("record %q of the finished scan is still stored", key)
+			}
+		}
+	})
+}
+
+func TestVoidCodeDoesNotTakeEverySessionOfOnePacket(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		carrier := n.openOfflinePhone(9)
+		time.Sleep(2 * slotLength)
+		n.executeCancels(0, 2*ledger.WindowSize, 1)
+		var carried Carried
+		for account := range uint32(2) {
+			var err error
+			carried, err = carrier.Carry(n.openOfflinePhone(account).signCode("p", Output{9, 5}, ""))
+			n.require(err)
+		}
+		carrier.restartUntil("the second code is confirmed", 2, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
+	})
+}
+
+func TestCodeWaitsOnePacketForTheCarriersOwnAccountCheck(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		seller := n.openOfflinePhone(1)
+		time.Sleep(2 * slotLength)
+		seller.pay("own", Output{2, 1})
+		seller.config.Offline = false
+		n.advanceToOffset(6 * time.Second)
+		seller.start().carry(n.openOfflinePhone(0).signCode("p", Output{1, 5}, ""), StatusConfirmed, 2*slotLength)
 	})
 }

@@ -57,7 +57,7 @@ func (w *wallet) foldSettled() {
 
 // startScan pages back from the end of proven, until it has settled sequences or, if that is empty, to the base.
 // The owner's pages disclose what a confirmation leaves opaque.
-func (w *wallet) startScan(packet uint64, proven provenPage, sequences []uint64) {
+func (w *wallet) startScan(proven provenPage, sequences []uint64) {
 	if scan := w.queries.scan; scan != nil {
 		if len(sequences) == 0 {
 			scan.sequences, scan.isStaged = nil, scan.isStaged && scan.sequences == nil
@@ -65,10 +65,16 @@ func (w *wallet) startScan(packet uint64, proven provenPage, sequences []uint64)
 		return
 	}
 	if proven.proof.RecentLeaf != 0 || proven.page.Start.Height == 0 || slices.ContainsFunc(proven.page.Sent, isOpaque) {
-		w.needsCheck = true // The scan starts from the answer to that query.
+		w.requestScan()
 		return
 	}
-	w.queries.scan = &historyScan{provenPage: proven, packet: packet, sequences: sequences}
+	w.queries.scan = &historyScan{provenPage: proven, sequences: sequences}
+}
+
+// requestScan makes the wallet query the end of its sent history, until an answer has accounted for every entry.
+func (w *wallet) requestScan() {
+	w.account.NeedsScan = true
+	w.stageAccount()
 }
 
 // scanIfUnresolved starts a scan if a confirmation, which left entries unexplained, did not settle what the phone sent.
@@ -80,9 +86,9 @@ func (w *wallet) scanIfUnresolved(sent *sentRequest, proven provenPage, confirma
 		}
 	}
 	if len(w.account.Settled) > maxSettledEntries {
-		w.startScan(sent.packet, proven, nil)
+		w.startScan(proven, nil)
 	} else if closed = slices.DeleteFunc(closed, w.isSettled); len(closed) > 0 {
-		w.startScan(sent.packet, proven, closed)
+		w.startScan(proven, closed)
 	}
 }
 
@@ -91,7 +97,7 @@ func (w *wallet) isSettled(sequence uint64) bool { return w.findTransaction(sequ
 // advanceScan consumes a page that continues the scan. Any other page is a repeat or a forgery, and is ignored.
 func (w *wallet) advanceScan(packet uint64, page *ledger.Page) {
 	scan := w.queries.scan
-	if slices.ContainsFunc(page.Sent, isOpaque) || !scan.prependPage(page, packet) {
+	if slices.ContainsFunc(page.Sent, isOpaque) || !scan.prependPage(page) {
 		return
 	}
 	isComplete := w.applySentPage(packet, scan.provenPage)
@@ -101,7 +107,7 @@ func (w *wallet) advanceScan(packet uint64, page *ledger.Page) {
 	}
 	if isComplete || scan.page.Start.Count <= w.account.Base.Count {
 		// A scan that reaches the base and is not complete has had a false outcome summary.
-		w.queries.scan, w.needsCheck = nil, w.needsCheck || !isComplete
+		w.queries.scan, w.account.NeedsScan = nil, !isComplete
 	}
 }
 
@@ -307,9 +313,7 @@ func (w *wallet) advanceBase(packet uint64, proven *provenPage) bool {
 	}
 	w.applyForeign(foreign)
 	// A code or a resumed scan may be old, so it cannot show that nothing has happened since.
-	if isResumed {
-		w.needsCheck = w.needsCheck || !w.isLatestCopy && w.hasQueuedRows()
-	} else if packet != 0 {
+	if packet != 0 && !isResumed {
 		w.finishCheck()
 	}
 	w.finishCancelled()

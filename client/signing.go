@@ -36,20 +36,33 @@ func listQueuedRows(payments []*payment) iter.Seq2[*payment, int] {
 	}
 }
 
-func (w *wallet) canSign(source *payment) bool {
-	return !source.CancelRequested && source.firstPacket <= w.lastPacket && !w.mayBePaid(source) && !w.isHistoryUnread()
+func (p *payment) canSign(packet uint64) bool { return !p.CancelRequested && p.firstPacket <= packet }
+
+// isSigningBlocked reports whether every queued row waits for a reply.
+func (w *wallet) isSigningBlocked() bool {
+	return !w.account.Synchronized || w.isHistoryUnread() || w.isCheckPending()
 }
 
 func (w *wallet) hasUnsigned() bool {
-	if oldest, found := w.outbox.GetOldestOwnID(); !w.account.Synchronized || found && w.account.NextSequence > oldest+maxSequenceSpan {
+	if oldest, found := w.outbox.GetOldestOwnID(); w.isSigningBlocked() || found && w.account.NextSequence > oldest+maxSequenceSpan {
 		return false
 	}
 	for source := range listQueuedRows(w.open) {
-		if w.canSign(source) {
+		if source.canSign(w.lastPacket) {
 			return true
 		}
 	}
 	return false
+}
+
+// signAfterReply signs one packet of the rows that waited for the reply to packet. The account check holds for one
+// session, which may end before the first packet that this reply may affect.
+func (w *wallet) signAfterReply(packet uint64) {
+	if w.screenQueuedRows(); w.hasUnsigned() {
+		for _, item := range w.signQueuedRows(transactionCapacity) {
+			w.outbox.PutAfterReply(item, packet)
+		}
+	}
 }
 
 // signQueuedRows signs queued rows, oldest first. Each payment gets its
@@ -72,7 +85,7 @@ func (w *wallet) planTransactions(freeBytes int, mergePayments bool) (drafts []*
 	var previous *payment
 	currentSize := 0
 	for source, rowIndex := range listQueuedRows(w.open) {
-		if !w.canSign(source) {
+		if !source.canSign(w.lastPacket) {
 			continue
 		}
 		if source != previous && (!mergePayments || previous == nil || !bytes.Equal(previous.PayoutID, source.PayoutID)) {
@@ -112,7 +125,7 @@ func (d *draft) addRow(source *payment, rowIndex int) {
 
 // addTransaction signs a draft that has the next sequence number.
 func (w *wallet) addTransaction(planned *draft, isCode bool) *transactionRecord {
-	transaction := &transactionRecord{Sequence: planned.contents.Sequence, Spans: planned.spans, IsUnchecked: w.mayBeOlderCopy() || w.isHistoryUnread()}
+	transaction := &transactionRecord{Sequence: planned.contents.Sequence, Spans: planned.spans, IsUnchecked: w.isSigningBlocked()}
 	w.transactions, w.account.NextSequence = append(w.transactions, transaction), transaction.Sequence+1
 	w.signTransaction(transaction, &planned.contents, isCode)
 	return transaction

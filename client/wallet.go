@@ -63,21 +63,21 @@ type wallet struct {
 	deadlineTimer  *time.Timer // nil while no deadline is pending
 
 	transactions []*transactionRecord // by sequence number
-	// needsCheck makes the wallet query its sent history until it has accounted for every entry.
-	needsCheck bool
-	// isLatestCopy is set once a statement has shown that no other copy has signed since this one was stored.
-	isLatestCopy bool
+	// isChecked is set once a proof of this session has left no entry of a later copy unexplained.
+	isChecked bool
 	// isCopy is set while the Store has the record copiedKey.
 	isCopy  bool
 	foreign []foreignRecord // the latest entries that the wallet did not sign
 	carrier carrierState
 
-	outbox       outbox.Outbox
-	lastPacket   uint64
-	sentRequests []*sentRequest // oldest first
-	halt         haltDetector
+	outbox           outbox.Outbox
+	lastPacket       uint64
+	sentRequests     []*sentRequest // oldest first
+	halt             haltDetector
+	turn, storedTurn turnRecord
 
 	queries  queryState
+	scanKeys []string          // of the scans that the Store has
 	incoming []IncomingPayment // newest first
 	clock    blockClock
 	waiting  []waitingAnswer
@@ -199,7 +199,7 @@ func (w *wallet) commit() error {
 	if w.pruneHistory(); w.isAccountChanged {
 		w.stage(accountKey, encodeRecord(&w.account))
 	}
-	w.stageScan()
+	w.stageScans()
 	changes := w.changes
 	w.changes, w.changed, w.isAccountChanged = nil, nil, false
 	if len(changes) == 0 {

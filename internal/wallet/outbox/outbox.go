@@ -41,6 +41,8 @@ type entry struct {
 	Item
 	// duePacket is the first packet in which the item is new or overdue.
 	duePacket uint64
+	// firstPacket is the first one that may carry the item.
+	firstPacket uint64
 	// lastPacket carried the item, and expiryPacket is the first that must not. Zero means none.
 	lastPacket, expiryPacket uint64
 	sendCount                int
@@ -48,6 +50,10 @@ type entry struct {
 
 // Outbox holds signed items. The zero value is empty.
 type Outbox struct {
+	// NextGroup breaks ties between groups: the first one from it on wins, in cyclic order. A caller that
+	// restarts must restore it, or sessions of one packet would all serve the same group.
+	NextGroup Group
+
 	entries    []entry // by group and ID
 	lastPacket uint64
 	lastGroup  Group
@@ -70,8 +76,13 @@ func (o *Outbox) findEntry(group Group, id uint64) (index int, found bool) {
 }
 
 // Put adds an item, or replaces the one with its group and ID.
-func (o *Outbox) Put(item Item) {
-	added := entry{Item: item, duePacket: o.lastPacket + 1}
+func (o *Outbox) Put(item Item) { o.putFrom(item, 0) }
+
+// PutAfterReply is Put for an item that the reply to packet caused.
+func (o *Outbox) PutAfterReply(item Item, packet uint64) { o.putFrom(item, packet+ReplyLag) }
+
+func (o *Outbox) putFrom(item Item, firstPacket uint64) {
+	added := entry{Item: item, duePacket: max(o.lastPacket+1, firstPacket), firstPacket: firstPacket}
 	if index, found := o.findEntry(item.Group, item.ID); found {
 		o.entries[index] = added
 	} else {
@@ -98,6 +109,16 @@ func (o *Outbox) GetOldestOwnID() (id uint64, found bool) {
 	return o.entries[0].ID, true
 }
 
+// CountGroups returns the number of groups that had items at the last Fill, or have got some since.
+func (o *Outbox) CountGroups() (count int) {
+	for index, e := range o.entries {
+		if index == 0 || e.Group != o.entries[index-1].Group {
+			count++
+		}
+	}
+	return count
+}
+
 // selectGroup returns the group that has been due for longest, or else that of the previous packet.
 func (o *Outbox) selectGroup(packet uint64, source Source) Group {
 	group, earliest := o.lastGroup, packet+1
@@ -108,7 +129,7 @@ func (o *Outbox) selectGroup(packet uint64, source Source) Group {
 		group, earliest = OwnGroup, o.unsignedSince
 	}
 	for _, e := range o.entries {
-		if e.duePacket < earliest {
+		if e.duePacket < earliest || e.duePacket == earliest && earliest <= packet && e.Group-o.NextGroup < group-o.NextGroup {
 			group, earliest = e.Group, e.duePacket
 		}
 	}
@@ -131,7 +152,7 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 	takeEntries := func(matches func(e *entry) bool) bool {
 		for i := range o.entries {
 			e := &o.entries[i]
-			if e.Group != group || e.lastPacket == packet || !matches(e) {
+			if e.Group != group || e.lastPacket == packet || e.firstPacket > packet || !matches(e) {
 				continue
 			}
 			if len(e.Data) > capacity {
@@ -159,7 +180,7 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 	}
 	for _, e := range o.entries {
 		if e.lastPacket == packet {
-			items = append(items, e.Item)
+			items, o.NextGroup = append(items, e.Item), group+1
 		}
 	}
 	if len(o.entries) == 0 {
