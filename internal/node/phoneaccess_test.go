@@ -2,12 +2,17 @@ package node_test
 
 import (
 	"fmt"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 func findEntry(n *inprocess.Network, phone *client.Client) int {
@@ -36,13 +41,17 @@ func TestEntryBehindAClosedPortWarnsAndLeavesTheDirectory(t *testing.T) {
 // The payment is offered just after a payload packet has left, and the fault strikes at each instant
 // of the slot of the next one.
 func TestFailedEntryCostsItsPhonesOneSlot(t *testing.T) {
+	// With the default delays one packet in 1,000 misses the hand-off and takes another slot, with or without a
+	// fault. With these it is 3 in 10^10. The hand-off offset, and so every other latency, is unchanged.
+	parameters := chain.GetDefaultParameters("")
+	parameters.MeanHopDelay = parameters.HandoffOffset / 29
 	faults := map[string]func(*inprocess.Network, int, bool){
 		"silent": (*inprocess.Network).SetIsolated, "partitioned": (*inprocess.Network).SetPartitioned,
 	}
 	for name, setFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			inprocess.Run(t, 9, func(t *testing.T, n *inprocess.Network) {
+			inprocess.RunWithParameters(t, 9, parameters, func(t *testing.T, n *inprocess.Network) {
 				const slot = 10 * time.Second
 				phone := n.OpenPhone(0)
 				home := findEntry(n, phone)
@@ -61,4 +70,23 @@ func TestFailedEntryCostsItsPhonesOneSlot(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Anybody can send lookups, so their responses must not take the uplink from packets, votes and blocks.
+func TestLookupResponsesHaveTheLowestPriority(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		const lookupCount = 1000
+		var receivedBytes atomic.Uint64
+		socket, err := n.GetPhoneConfig(0).Listen(func(_ netip.AddrPort, data []byte) { receivedBytes.Add(uint64(len(data))) })
+		n.RequireNoError(err)
+		defer socket.Close()
+		before := n.GetStatus(0).EgressBytes[egress.ClassSync]
+		for range lookupCount {
+			socket.Send(netip.MustParseAddrPort(n.Genesis.Members[0].Address), phonelink.NewLookup(0).BuildRequest())
+		}
+		time.Sleep(time.Second)
+		if sent, received := n.GetStatus(0).EgressBytes[egress.ClassSync]-before, receivedBytes.Load(); received < lookupCount || sent < received {
+			t.Errorf("%d bytes of responses arrived, and %d bytes were sent in the lowest class", received, sent)
+		}
+	})
 }

@@ -34,7 +34,7 @@ const (
 	pollInterval = 250 * time.Millisecond
 )
 
-// Network is a running network of equal stakes with the default parameters. Its methods fail the test on an error.
+// Network is a running network of equal stakes. Its methods fail the test on an error.
 type Network struct {
 	*devnet.Cluster
 	// HTTPClient reaches the admin servers.
@@ -47,6 +47,11 @@ type Network struct {
 
 // Run calls test in a bubble, once validatorCount validators are ready and have saved a block.
 func Run(t *testing.T, validatorCount int, test func(*testing.T, *Network)) {
+	RunWithParameters(t, validatorCount, chain.GetDefaultParameters(""), test)
+}
+
+// RunWithParameters is Run with other parameters than the defaults.
+func RunWithParameters(t *testing.T, validatorCount int, parameters chain.Parameters, test func(*testing.T, *Network)) {
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		n := &Network{t: t, stops: make([]func(), validatorCount), fabric: fabric{
@@ -56,7 +61,7 @@ func Run(t *testing.T, validatorCount int, test func(*testing.T, *Network)) {
 		n.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: n.fabric.dialTCP, DisableKeepAlives: true}}
 		created, err := devnet.Create(directory, devnet.Spec{
 			Addresses:    devnet.ListAddresses(devnet.LoopbackHost, firstPort, validatorCount),
-			AccountCount: AccountCount, InitialBalance: OpeningBalance, Parameters: chain.GetDefaultParameters(""),
+			AccountCount: AccountCount, InitialBalance: OpeningBalance, Parameters: parameters,
 		})
 		n.RequireNoError(err)
 		options := devnet.InstallOptions{Directory: directory, LogDirectory: directory, Start: time.Now().Add(time.Second)}
