@@ -38,7 +38,7 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 	t.phones = phonelink.NewServer(phonelink.Config{
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), ListTokenAuthorities: n.listTokenAuthorities,
 		Now:                 func() time.Time { return n.clock.ToNetwork(time.Now()) },
-		Send:                func(datagram udp.Datagram) { t.scheduler.SendDatagram(egress.ClassMix, datagram) },
+		Send:                t.sendToPhone,
 		BuildHandshakeFrame: n.buildHandshakeFrame,
 		ReadTransition: func(epoch uint32) []byte {
 			transition, _ := n.ReadTransition(epoch) // After an error the phone asks another validator.
@@ -89,6 +89,15 @@ func (t *transport) Send(to chain.ValidatorID, priority replica.Priority, reliab
 		replica.PriorityVote: egress.ClassVote, replica.PriorityBulk: egress.ClassBulk, replica.PrioritySync: egress.ClassSync,
 	}
 	t.mesh.Send(uint16(to), classes[priority], reliable, message)
+}
+
+// sendToPhone gives lookup responses the lowest priority, because anybody can request them.
+func (t *transport) sendToPhone(datagram udp.Datagram) {
+	class := egress.ClassMix
+	if phonelink.IsLookupResponse(datagram.Data) {
+		class = egress.ClassSync
+	}
+	t.scheduler.SendDatagram(class, datagram)
 }
 
 func (t *transport) listPhones() (phones []mix.Phone) {
