@@ -10,16 +10,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/pipelistener"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 var entryAddress = netip.MustParseAddrPort("192.0.2.1:7400")
 
-// pipeListener connects a Client to a Server in memory.
-type pipeListener struct {
-	net.Listener
-	accepted  chan net.Conn
-	closed    chan struct{}
+// countingListener connects a Client to a Server in memory.
+type countingListener struct {
+	*pipelistener.Listener
 	dialCount atomic.Int32
 	// blockedDial is the number of the connection whose writes vanish, as after a change of address.
 	blockedDial atomic.Int32
@@ -37,28 +36,16 @@ func (c blockableConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func (l *pipeListener) dial(context.Context, string, string) (net.Conn, error) {
-	client, server := net.Pipe()
+func (l *countingListener) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	number := l.dialCount.Add(1)
-	l.accepted <- server
-	return blockableConn{client, func() bool { return l.blockedDial.Load() == number }}, nil
+	conn, err := l.Dial(ctx)
+	return blockableConn{conn, func() bool { return l.blockedDial.Load() == number }}, err
 }
-
-func (l *pipeListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.accepted:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *pipeListener) Close() error { close(l.closed); return nil }
 
 // runEcho calls test with a function that sends a datagram and reports whether it came back.
-func runEcho(t *testing.T, test func(t *testing.T, server *Server, listener *pipeListener, echo func(size int) bool)) {
+func runEcho(t *testing.T, test func(t *testing.T, server *Server, listener *countingListener, echo func(size int) bool)) {
 	synctest.Test(t, func(t *testing.T) {
-		listener := &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
+		listener := &countingListener{Listener: pipelistener.New()}
 		var server *Server
 		server = NewServer(func(datagram udp.Datagram) {
 			if IsAddress(datagram.Address) {
@@ -78,12 +65,12 @@ func runEcho(t *testing.T, test func(t *testing.T, server *Server, listener *pip
 		})
 		_ = client.Close()
 		cancel()
-		time.Sleep(time.Minute) // TLS's closing alert waits for a reader.
+		time.Sleep(time.Minute) // The clock stops when this function returns, and the server has timers.
 	})
 }
 
 func TestDatagramsShareOneConnectionUntilItIsIdle(t *testing.T) {
-	runEcho(t, func(t *testing.T, server *Server, listener *pipeListener, echo func(int) bool) {
+	runEcho(t, func(t *testing.T, server *Server, listener *countingListener, echo func(int) bool) {
 		for size := 1; size <= maxMessageSize; size += 25 {
 			if !echo(size) {
 				t.Fatalf("datagram of %d bytes did not return", size)
@@ -97,7 +84,7 @@ func TestDatagramsShareOneConnectionUntilItIsIdle(t *testing.T) {
 }
 
 func TestOversizedMessageEndsOnlyItsConnection(t *testing.T) {
-	runEcho(t, func(t *testing.T, _ *Server, _ *pipeListener, echo func(int) bool) {
+	runEcho(t, func(t *testing.T, _ *Server, _ *countingListener, echo func(int) bool) {
 		isEchoed := echo(maxMessageSize + 2)
 		if time.Sleep(setupTimeout); isEchoed || !echo(10) {
 			t.Error("expected no answer to the oversized message and one to the next")
@@ -106,7 +93,7 @@ func TestOversizedMessageEndsOnlyItsConnection(t *testing.T) {
 }
 
 func TestStalledConnectionIsReplaced(t *testing.T) {
-	runEcho(t, func(t *testing.T, _ *Server, listener *pipeListener, echo func(int) bool) {
+	runEcho(t, func(t *testing.T, _ *Server, listener *countingListener, echo func(int) bool) {
 		echo(10)
 		listener.blockedDial.Store(1)
 		for start := time.Now(); !echo(10); {
