@@ -1,7 +1,6 @@
 package office
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/json"
@@ -188,9 +187,7 @@ func (p *Proposal) assembleTransactions() ([]ledger.Transaction, error) {
 // DecodeProposal parses a proposal and verifies its approvals against genesis.
 func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 	proposal := new(Proposal)
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	switch err := decoder.Decode(proposal); {
+	switch err := textfile.DecodeJSON(data, proposal); {
 	case err != nil:
 		return nil, fmt.Errorf("not a proposal file: %w", err)
 	case proposal.Format < 1 || proposal.Format > proposalFormat:
@@ -259,7 +256,7 @@ func ReadProposal(genesis *chain.Genesis, path string) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	proposal, err := DecodeProposal(genesis, textfile.Decode(data))
+	proposal, err := DecodeProposal(genesis, data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -3,6 +3,8 @@ package textfile
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 
 	"golang.org/x/text/encoding/unicode"
 )
@@ -24,4 +26,18 @@ func Decode(data []byte) []byte {
 		data, _ = unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Bytes(data)
 	}
 	return bytes.TrimPrefix(data, []byte("\ufeff"))
+}
+
+// DecodeJSON sets target from data, which must be one JSON value without a key that target lacks.
+func DecodeJSON(data []byte, target any) error {
+	data = Decode(data)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return err
+	}
+	if rest := bytes.TrimSpace(data[decoder.InputOffset():]); len(rest) > 0 {
+		return fmt.Errorf("unexpected %.20q after the JSON value", rest)
+	}
+	return nil
 }

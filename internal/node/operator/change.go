@@ -27,14 +27,23 @@ func BuildChange(roster *chain.Roster, options ChangeOptions) (change chain.Rost
 	if change.Upsert, err = ReadEach[chain.Member](options.DescriptorPaths); err != nil {
 		return change, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(options.Stakes)) {
-		index := slices.IndexFunc(roster.Members, func(member chain.Member) bool { return member.Stake > 0 && member.Name == name })
-		if index < 0 {
-			return change, fmt.Errorf("validator %q is not a member", name)
+	for index, member := range change.Upsert {
+		if findMember(change.Upsert, member.Name) != index {
+			return change, fmt.Errorf("validator %q has two descriptors", member.Name)
 		}
-		member := roster.Members[index]
-		member.Stake = options.Stakes[name]
-		change.Upsert = append(change.Upsert, member)
+	}
+	for _, name := range slices.Sorted(maps.Keys(options.Stakes)) {
+		if findMember(change.Upsert, name) < 0 {
+			index := findMember(roster.Members, name)
+			if index < 0 || name == "" {
+				return change, fmt.Errorf("validator %q is not a member", name)
+			}
+			if slices.Contains(options.Remove, name) {
+				return change, fmt.Errorf("validator %q is removed, so it cannot have a stake", name)
+			}
+			change.Upsert = append(change.Upsert, roster.Members[index])
+		}
+		change.Upsert[findMember(change.Upsert, name)].Stake = options.Stakes[name]
 	}
 	if options.ParametersPath != "" {
 		change.Parameters = new(*roster.Parameters)
@@ -45,6 +54,11 @@ func BuildChange(roster *chain.Roster, options ChangeOptions) (change chain.Rost
 		err = ReadJSONInto(options.RolesPath, change.Roles)
 	}
 	return change, err
+}
+
+// findMember returns the index of the first member with name, or -1.
+func findMember(members []chain.Member, name string) int {
+	return slices.IndexFunc(members, func(member chain.Member) bool { return member.Name == name })
 }
 
 // DescribeProtocol returns the format and the parameters of roster.

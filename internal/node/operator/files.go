@@ -3,7 +3,6 @@
 package operator
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -24,9 +23,7 @@ func ReadJSONInto(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(textfile.Decode(data)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
+	if err := textfile.DecodeJSON(data, target); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -1,11 +1,11 @@
 package plan
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 )
@@ -18,12 +18,10 @@ func BuildParameters(s *scenario.Scenario) (chain.Parameters, error) {
 		overrides[name] = convertDurations(value)
 	}
 	data, err := json.Marshal(overrides)
-	if err != nil {
-		return parameters, fmt.Errorf("[parameters]: %w", err)
+	if err == nil {
+		err = textfile.DecodeJSON(data, &parameters)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&parameters); err != nil {
+	if err != nil {
 		return parameters, fmt.Errorf("[parameters]: %w", err)
 	}
 	return parameters, parameters.Validate()
