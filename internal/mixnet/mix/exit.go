@@ -110,7 +110,8 @@ func (m *Mixer) advanceExit(now time.Time) time.Time {
 		return time.Time{}
 	}
 	answer, deadline := m.config.Answer, m.getSlotStart(slot).Add(parameters.AnswerDeadline)
-	isExecuted := m.executed.Slot == slot && m.executed.Height > committed.Height
+	// Only an exit settles before the commit: the beacon of an entry must have the header that proves the answers.
+	isExecuted := m.getLayer(m.state.Self) == chain.LayerExit && m.executed.Slot == slot && m.executed.Height > committed.Height
 	if isExecuted {
 		answer = m.answerExecuted
 	}

@@ -68,6 +68,22 @@ func TestRepliesAndBeaconsContinueWhileTheChainIsHalted(t *testing.T) {
 	}
 }
 
+func TestPoissonBeaconWaitsForTheCertificateOfAnExecutedBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 3, chain.SchedulePoisson, nil)
+		phone := network.connectPhone(entryID)
+		network.advanceTo(22 * time.Second)
+		phone.takeFrames()
+		network.getMixer(entryID).SetExecution(chain.Header{Height: 1, Slot: 2}, answerAll)
+		network.advanceTo(23 * time.Second)
+		network.commitBlock()
+		network.advanceTo(24 * time.Second)
+		if frames := phone.takeFrames(); len(frames) != 1 || frames[0].Proof.Header.Slot != 2 {
+			t.Fatalf("the phone got %+v, expected one beacon with the header of slot 2", frames)
+		}
+	})
+}
+
 func TestEntryDropsLateAndSurplusPackets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
