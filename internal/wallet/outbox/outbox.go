@@ -46,17 +46,20 @@ type entry struct {
 	// lastPacket carried the item, and expiryPacket is the first that must not. Zero means none.
 	lastPacket, expiryPacket uint64
 	sendCount                int
+	// arrival orders the carried items that were added since the first packet. It is 0 for any other item.
+	arrival uint64
 }
 
 // Outbox holds signed items. The zero value is empty.
 type Outbox struct {
-	// NextGroup breaks ties between groups: the first one from it on wins, in cyclic order. A caller that
+	// NextGroup breaks ties between groups of equal arrival: the first one from it on wins, in cyclic order. A caller that
 	// restarts must restore it, or sessions of one packet would all serve the same group.
 	NextGroup Group
 
-	entries    []entry // by group and ID
-	lastPacket uint64
-	lastGroup  Group
+	entries     []entry // by group and ID
+	lastPacket  uint64
+	lastGroup   Group
+	lastArrival uint64
 	// unsignedSince is the first packet that a Source's waiting rows could have used, or 0.
 	unsignedSince uint64
 }
@@ -83,6 +86,10 @@ func (o *Outbox) PutAfterReply(item Item, packet uint64) { o.putFrom(item, packe
 
 func (o *Outbox) putFrom(item Item, firstPacket uint64) {
 	added := entry{Item: item, duePacket: max(o.lastPacket+1, firstPacket), firstPacket: firstPacket}
+	if item.Group != OwnGroup && o.lastPacket > 0 {
+		o.lastArrival++
+		added.arrival = o.lastArrival
+	}
 	if index, found := o.findEntry(item.Group, item.ID); found {
 		o.entries[index] = added
 	} else {
@@ -119,9 +126,9 @@ func (o *Outbox) CountGroups() (count int) {
 	return count
 }
 
-// selectGroup returns the group that has been due for longest, or else that of the previous packet.
+// selectGroup returns the group that has been due for longest and then arrived first, or else that of the previous packet.
 func (o *Outbox) selectGroup(packet uint64, source Source) Group {
-	group, earliest := o.lastGroup, packet+1
+	group, earliest, arrival := o.lastGroup, packet+1, uint64(0)
 	if !source.HasUnsigned() {
 		o.unsignedSince = 0
 	} else {
@@ -129,8 +136,9 @@ func (o *Outbox) selectGroup(packet uint64, source Source) Group {
 		group, earliest = OwnGroup, o.unsignedSince
 	}
 	for _, e := range o.entries {
-		if e.duePacket < earliest || e.duePacket == earliest && earliest <= packet && e.Group-o.NextGroup < group-o.NextGroup {
-			group, earliest = e.Group, e.duePacket
+		order := cmp.Or(cmp.Compare(e.duePacket, earliest), cmp.Compare(e.arrival, arrival), cmp.Compare(e.Group-o.NextGroup, group-o.NextGroup))
+		if order < 0 && e.duePacket <= packet {
+			group, earliest, arrival = e.Group, e.duePacket, e.arrival
 		}
 	}
 	return group

@@ -88,6 +88,18 @@ func TestGroupsTakeTurnsAndAnUnansweredOneBacksOff(t *testing.T) {
 	}
 }
 
+func TestCodesOfOneSlotLeaveInTheOrderOfTheirArrival(t *testing.T) {
+	var s sender
+	s.fillPacket(1)
+	expected := []uint64{7, 3, 5}
+	for _, id := range expected {
+		s.Put(Item{Group: Group(id), ID: id, Data: make([]byte, 10)})
+	}
+	if sent := slices.Concat(s.fillPacket(2), s.fillPacket(3), s.fillPacket(4)); !slices.Equal(sent, expected) {
+		t.Errorf("packets held %v, expected %v", sent, expected)
+	}
+}
+
 // Two phones get the same replies, one of them a packet later. Their packets must be equal,
 // and everything must be resolved once losses stop.
 func TestContentsIgnoreThePreviousReplyAndEverythingExecutes(t *testing.T) {
