@@ -111,7 +111,7 @@ Each test's scenario was ported to the old API in a scratch copy. The tests name
 | A11 | 19,000 onions of one peer exhaust the middle's 16,025, and the honest packet is dropped. At that uplink, 12,000 alone do not |
 | A12, office | 600 idle connections delay a call by 20 s |
 | B4, wallet | The same list in reverse order is not recognised |
-| B9 | In Chromium a double click 250 ms apart cancels a list. A list that paid 6.00 shows 13.00, and incoming payments have no age. Passing the duplicate warning was not reproduced at 360 by 640 pixels |
+| B9 | In Chromium a double click 250 ms apart cancels a list. A list that paid 6.00 shows 13.00, and incoming payments have no age. Passing the duplicate warning was reproduced later: see [wallet-page.md](wallet-page.md#double-taps) |
 | C1, C2, C3, C5 | All seven tests of `payout/faults_test.go` fail, and so does a genesis file with a byte-order mark |
 | C4 | Three of the five expanding workbooks were tried, and none is refused for its size. A 54 kB workbook of 2,000 sheets takes 78 s; now it is refused in 0.1 s and 27 MB. The 4 GB case was rebuilt later: see [payout-files.md](payout-files.md#workbooks-that-expand) |
 | C6 | "wrong passphrase" |

@@ -39,6 +39,11 @@ Cancelling and repeating a payment also take two different controls, and the ser
 now tap every control twice, with touch events 100, 175 or 250 ms apart. A screenshot showed such a second tap on "Yes,
 pay" under a duplicate warning. With the guard removed, the test fails where a double tap opens and closes the cancel section.
 
+A test that also runs on 8338c1c (`doubletap_test.go`, copied with `phone_test.go` and `browser_test.go`) taps each button at three
+heights. There it cancels two of three lists, and confirms one of three repeated payments past the warning. The first attempts had tapped
+only the centre, and with one warning the second tap lands on "Do not pay". A repeat that also exceeds the balance has two, which move
+Confirm under the finger.
+
 Every post redirects to a page that reads an immutable draft, which ended the browser error on Back. Wrong guess: that
 `Cache-Control: no-store` makes Back reload. Chromium restored the review of a payment that was already made, so the script
 reloads it.

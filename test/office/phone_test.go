@@ -93,11 +93,23 @@ func (p *phone) findCentre(selector string) (x, y float64) {
 	return x, y
 }
 
-func (p *phone) tapTwice(selector string) {
+// aimAt returns the position of an element after the pause for reading.
+func (p *phone) aimAt(selector string) (x, y float64) {
 	p.t.Helper()
 	p.findCentre(selector)
 	requireNoError(p.t, chromedp.Do(p.ctx, chromedp.Sleep(readingTime)))
-	x, y := p.findCentre(selector)
+	return p.findCentre(selector)
+}
+
+func (p *phone) tapOnce(selector string) {
+	p.t.Helper()
+	x, y := p.aimAt(selector)
+	p.tapAt(x, y, 0)
+}
+
+func (p *phone) tapTwice(selector string) {
+	p.t.Helper()
+	x, y := p.aimAt(selector)
 	p.tapCount++
 	p.tapAt(x, y, doubleTapGaps[p.tapCount%len(doubleTapGaps)])
 	p.tapAt(x, y, 0)
