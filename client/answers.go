@@ -227,8 +227,9 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 		w.advanceQueries(packet, statement, account.Balance.Time)
 	}
 	// Without open payments there is nothing to learn from a long history.
-	isUnrelated := len(w.open) == 0 && statement.Sent.Count > account.Base.Count+maxForeignEntries
+	isUnrelated := len(w.open) == 0 && account.Fence == nil && statement.Sent.Count > account.Base.Count+maxForeignEntries
 	if !account.Synchronized || isUnrelated {
+		account.NeedsFence = statement.Sent.Count > 0 || w.config.Credentials.IsFromPhrase
 		account.Number, account.Synchronized, account.RestoredAt, w.queries.scan = statement.Number, true, statement.Sent, nil
 		account.Base, account.BaseSequenceEnd, account.Settled = statement.Sent, statement.Sequences.End, nil
 	}

@@ -70,7 +70,7 @@ func (c *Client) SendDirectly(key string) (Payment, error) {
 			if target.Code != "" && transaction.Spans[0].Payment == target.Number {
 				w.markChanged(target)
 				target.Code = ""
-				if transaction.Cancel == nil && (w.isHistoryUnread() || transaction.IsUnchecked && w.mayRepeatForeign(target)) {
+				if transaction.Cancel == nil && (w.isHistoryUnread() || w.account.NeedsFence || transaction.IsUnchecked && w.mayRepeatForeign(target)) {
 					transaction.Cancel = w.signCancel(transaction.Sequence)
 					w.stageTransaction(transaction)
 				}

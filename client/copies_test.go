@@ -124,9 +124,10 @@ func TestOlderCopyHoldsASinglePaymentThatMayHaveBeenMerged(t *testing.T) {
 func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 	paidSaleID := strings.Repeat("ab", saleIDSize)
 	sendSale := func(phone *testPhone, saleID string, amount uint64) {
-		phone.signCode(saleID, Output{1, amount}, saleID)
-		_, err := phone.SendDirectly(saleID)
-		phone.n.require(err)
+		if phone.signCode(saleID, Output{1, amount}, saleID) != "" {
+			_, err := phone.SendDirectly(saleID)
+			phone.n.require(err)
+		}
 		phone.waitForStatus(saleID, StatusConfirmed, recoveryTimeout)
 	}
 	for name, testCase := range map[string]struct {
@@ -135,7 +136,11 @@ func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 	}{"paid": {paidSaleID, 5, 5}, "new": {strings.Repeat("cd", saleIDSize), 7, 12}} {
 		t.Run(name, func(t *testing.T) {
 			runWithOlderCopy(t, func(phone *testPhone) { sendSale(phone, paidSaleID, 5) }, func(phone *testPhone) {
-				sendSale(phone, testCase.saleID, testCase.amount)
+				order := Order{Key: testCase.saleID, Outputs: []Output{{1, testCase.amount}}}
+				if _, err := phone.SignCode(order, testCase.saleID); !errors.Is(err, ErrNotSynchronized) {
+					phone.n.t.Fatalf("SignCode gave %v, expected ErrNotSynchronized", err)
+				}
+				sendSale(phone.checkBalance(), testCase.saleID, testCase.amount)
 				phone.n.expectSpent(0, testCase.expectedSpent)
 			})
 		})
@@ -187,6 +192,9 @@ func TestWalletRestoredFromItsPhraseHoldsPaymentsIfTheHistoryIsUnavailable(t *te
 			restored.start()
 		}
 		restored.waitForStatus("rent", StatusHeld, 0)
+		if code := restored.signCode("sale", Output{2, 100}, strings.Repeat("ab", saleIDSize)); code != "" {
+			n.t.Error("the wallet signed a code for a sale that the unread history may have paid")
+		}
 		n.expectSpent(0, 100)
 	})
 }

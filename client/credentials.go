@@ -31,6 +31,8 @@ type Credentials struct {
 	// client then queries its sequence number before it signs, and its account number
 	// too unless Enrolled is set; see Balance.Account.
 	Restored bool `json:"restored"`
+	// IsFromPhrase is set by RestoreCredentials. Another device may have signed with this key, even if nothing has executed.
+	IsFromPhrase bool `json:"from_phrase,omitempty"`
 	// AccountSeed is an Ed25519 seed.
 	AccountSeed [32]byte `json:"account_seed"`
 	// DeviceKey is an X25519 private key, and Token admits it to entries.
@@ -67,7 +69,7 @@ func RestoreCredentials(phrase string) (Credentials, error) {
 	if err != nil {
 		return Credentials{}, err
 	}
-	return Credentials{AccountSeed: seed, DeviceKey: generateSecret(), Restored: true}, nil
+	return Credentials{AccountSeed: seed, DeviceKey: generateSecret(), Restored: true, IsFromPhrase: true}, nil
 }
 
 // GetRecoveryPhrase returns the 18 words that RestoreCredentials accepts.

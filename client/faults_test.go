@@ -201,7 +201,8 @@ func TestPhoneCatchesUpWithAnotherPhonesHistory(t *testing.T) {
 		// This phone signs sequence number 0, and must page back to it before it signs again.
 		stale := n.connectPhone(4, lossless)
 		stale.pay("stale", Output{1, 1000})
-		stale.waitForStatus("stale", StatusConfirmed, 10*time.Minute)
+		stale.waitForStatus("stale", StatusHeld, 10*time.Minute)
+		stale.resolveAndConfirm("stale")
 
 		restored := n.newPhone(4, lossless)
 		credentials := &restored.config.Credentials

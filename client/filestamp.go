@@ -14,7 +14,7 @@ import (
 const stampFileName = "wallet.stamp"
 
 // MarkCopied records that store may be an older copy. The next Client on it reads the account's history before it
-// signs anything that it would send. FileStore detects a copy of its files by itself, but not a file system snapshot.
+// signs anything. FileStore detects a copy of its files by itself, but not a file system snapshot.
 func MarkCopied(store Store) error {
 	if err := store.Commit(map[string][]byte{copiedKey: encodeRecord(true)}); err != nil {
 		return fmt.Errorf("client: mark store as copied: %w", err)
@@ -29,7 +29,7 @@ func (s *FileStore) computeStamp() ([]byte, error) {
 	return stamp[:], err
 }
 
-// writeStamp follows every commit. It needs no fsync, because a lost stamp only costs one account check.
+// writeStamp follows every commit. A wallet that has lost its stamp signs no code until it has connected, hence the fsync.
 func (s *FileStore) writeStamp() error {
 	if s.directory == "" {
 		return nil
@@ -43,7 +43,7 @@ func (s *FileStore) writeStamp() error {
 		return err
 	}
 	_, err = file.Write(stamp)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // detectCopy adds the record copiedKey unless the stamp matches. The first commit writes all records, so the

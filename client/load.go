@@ -34,6 +34,7 @@ func loadWallet(config *Config, records map[string][]byte) (*wallet, error) {
 	}
 	slices.SortStableFunc(w.deadlines, func(a, b deadline) int { return a.startedAt.Compare(b.startedAt) })
 	w.completeAccount()
+	w.restoreFence()
 	for i, transaction := range w.transactions {
 		err := w.restoreTransaction(transaction)
 		if i > 0 && transaction.Sequence <= w.transactions[i-1].Sequence {
@@ -154,17 +155,18 @@ func (w *wallet) restoreTransaction(transaction *transactionRecord) error {
 	return nil
 }
 
+func (w *wallet) isSignedByCurrentKey(signed ledger.Transaction) bool {
+	return signed.VerifySignature(w.config.Network.genesis.ID(), ledger.GetPublicKey(w.key))
+}
+
 // signWithCurrentKey signs the same contents again if the account's key was replaced. Either version may be the one that executed.
 func (w *wallet) signWithCurrentKey(transaction *transactionRecord) {
-	isCurrent := func(signed ledger.Transaction) bool {
-		return signed == nil || signed.VerifySignature(w.config.Network.genesis.ID(), ledger.GetPublicKey(w.key))
-	}
-	if !isCurrent(transaction.Signed) {
+	if !w.isSignedByCurrentKey(transaction.Signed) {
 		contents, _ := transaction.Signed.Decode()
 		transaction.Superseded = append(transaction.Superseded, transaction.Signed)
 		w.signTransaction(transaction, &contents, w.isCode(transaction))
 	}
-	if !isCurrent(transaction.Cancel) {
+	if transaction.Cancel != nil && !w.isSignedByCurrentKey(transaction.Cancel) {
 		transaction.Superseded, transaction.Cancel = append(transaction.Superseded, transaction.Cancel), w.signCancel(transaction.Sequence)
 		w.stageTransaction(transaction)
 	}

@@ -51,13 +51,16 @@ type accountRecord struct {
 	// NeedsScan makes the wallet query the end of its sent history, from which a scan can start.
 	NeedsScan    bool   `json:"needs_scan,omitempty"`
 	NextSequence uint64 `json:"next_sequence,omitempty"`
+	// NeedsFence is set from the first check of a copied or restored wallet until its Fence is proven to have executed.
+	NeedsFence bool         `json:"needs_fence,omitempty"`
+	Fence      *fenceRecord `json:"fence,omitempty"`
 	// RestoredAt is the end of the part of the sent history that a restored wallet has yet to read.
 	RestoredAt ledger.Checkpoint `json:"restored_at,omitzero"`
 	// RestoreQueryCount counts the queries for the page before RestoredAt, whose blocks the exits may lack.
 	RestoreQueryCount int `json:"restore_query_count,omitempty"`
 	// IsHistoryIncomplete means that another copy has entries that the wallet did not read or keep.
 	IsHistoryIncomplete bool `json:"history_incomplete,omitempty"`
-	// HoldsSinglePayments is set when a copied or restored wallet finds entries that hide their rows, and
+	// HoldsSinglePayments is set when the wallet finds entries of an earlier copy that hide their rows, and
 	// cleared when the user resolves a held single payment by paying it.
 	HoldsSinglePayments bool `json:"holds_single_payments,omitempty"`
 

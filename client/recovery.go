@@ -24,7 +24,7 @@ type foreignEntry struct {
 
 // mayBePaid reports whether a later copy of the Store may have paid queued rows of source without the wallet's knowledge.
 func (w *wallet) mayBePaid(source *payment) bool {
-	return w.isCopy || source.isLoaded && !w.isChecked
+	return w.isCopy || w.account.NeedsFence || source.isLoaded && !w.isChecked
 }
 
 // adoptSequenceEnd raises the next sequence number to end, which the first sentCount entries prove. If the wallet has
@@ -75,9 +75,10 @@ func (w *wallet) applyForeign(entries []foreignEntry) {
 		if isCancel(entry.Transaction) || (!isList || !isSearchFutile) && w.recognizeEntry(entry, w.open) {
 			continue
 		}
-		isConcurrent := w.queries.firstProofPacket != 0 && entry.proven.page.Start.Count+uint64(entry.offset) >= w.queries.firstProofCount
+		isConcurrent := !w.isCopy && !w.account.NeedsFence && w.queries.firstProofPacket != 0 &&
+			entry.proven.page.Start.Count+uint64(entry.offset) >= w.queries.firstProofCount
 		unknown, isSearchFutile = append(unknown, foreignRecord{*entry.SentEntry, isConcurrent}), isSearchFutile || isList
-		w.account.HoldsSinglePayments = w.account.HoldsSinglePayments || isList && w.isCopy
+		w.account.HoldsSinglePayments = w.account.HoldsSinglePayments || isList && !isConcurrent
 	}
 	if len(unknown) == 0 {
 		return
@@ -182,7 +183,7 @@ func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 		case payAgain:
 			w.changeRows(target, StatusHeld, StatusQueued)
 			target.CancelRequested, target.IsRepeat = false, true
-			if len(target.Rows) == 1 && target.SaleID == "" {
+			if len(target.Rows) == 1 && w.mayBeHidden(target) {
 				w.account.HoldsSinglePayments = false
 				w.stageAccount()
 			}

@@ -24,7 +24,7 @@ func (w *wallet) isHistoryUnread() bool {
 
 // isCheckPending reports whether queued rows wait for a proof of the end of the sent history. An idle wallet sends no query.
 func (w *wallet) isCheckPending() bool {
-	return !w.isChecked && slices.ContainsFunc(w.open, func(entry *payment) bool { return w.mayBePaid(entry) && entry.hasRow(StatusQueued) })
+	return !w.isChecked && slices.ContainsFunc(w.open, func(entry *payment) bool { return (w.isCopy || entry.isLoaded) && entry.hasRow(StatusQueued) })
 }
 
 func (w *wallet) hasQueuedRows() bool {
@@ -34,7 +34,7 @@ func (w *wallet) hasQueuedRows() bool {
 // finishCheck records that a proof from this session has left no entry of a later copy unexplained.
 func (w *wallet) finishCheck() {
 	if w.isChecked, w.account.NeedsScan = true, false; w.isCopy {
-		w.isCopy = false
+		w.isCopy, w.account.NeedsFence = false, true
 		w.stage(copiedKey, nil)
 	}
 }
@@ -104,14 +104,19 @@ func (w *wallet) screenPayment(source *payment) {
 		return
 	}
 	paid, hasUndisclosed := w.listForeignOutputs()
-	// A sale is signed as a transaction of one row, which the history discloses.
-	holdsAll := hasUndisclosed && (len(source.Rows) > 1 || w.account.HoldsSinglePayments && source.SaleID == "")
+	holdsAll := hasUndisclosed && (len(source.Rows) > 1 || w.account.HoldsSinglePayments && w.mayBeHidden(source))
 	for rowIndex := range source.Rows {
 		if row := &source.Rows[rowIndex]; row.Status == StatusQueued && (holdsAll || paid[row.Output]) {
 			w.markChanged(source)
 			row.Status = StatusHeld
 		}
 	}
+}
+
+// mayBeHidden reports whether an earlier payment of source may be among the entries whose rows the wallet does not
+// know. A sale is a transaction of one row, which the history discloses as far as the wallet has read it.
+func (w *wallet) mayBeHidden(source *payment) bool {
+	return source.SaleID == "" || w.account.IsHistoryIncomplete
 }
 
 // listForeignOutputs returns the confirmed single payments of earlier copies, and whether any entry hides its rows.

@@ -85,7 +85,7 @@ func (w *wallet) scanIfUnresolved(sent *sentRequest, proven provenPage, confirma
 			closed = append(closed, entry.Sequence)
 		}
 	}
-	if len(w.account.Settled) > maxSettledEntries {
+	if len(w.account.Settled) > maxSettledEntries || w.account.Fence != nil {
 		w.startScan(proven, nil)
 	} else if closed = slices.DeleteFunc(closed, w.isSettled); len(closed) > 0 {
 		w.startScan(proven, closed)
@@ -312,6 +312,7 @@ func (w *wallet) advanceBase(packet uint64, proven *provenPage) bool {
 		w.queries.scan = nil
 	}
 	w.applyForeign(foreign)
+	w.settleFence(packet, foreign)
 	// A code or a resumed scan may be old, so it cannot show that nothing has happened since.
 	if packet != 0 && !isResumed {
 		w.finishCheck()

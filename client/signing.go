@@ -40,7 +40,7 @@ func (p *payment) canSign(packet uint64) bool { return !p.CancelRequested && p.f
 
 // isSigningBlocked reports whether every queued row waits for a reply.
 func (w *wallet) isSigningBlocked() bool {
-	return !w.account.Synchronized || w.isHistoryUnread() || w.isCheckPending()
+	return !w.account.Synchronized || w.isHistoryUnread() || w.isCheckPending() || w.account.Fence != nil
 }
 
 func (w *wallet) hasUnsigned() bool {
@@ -48,7 +48,8 @@ func (w *wallet) hasUnsigned() bool {
 		return false
 	}
 	for source := range listQueuedRows(w.open) {
-		if source.canSign(w.lastPacket) {
+		// A cancellation of queued rows waits for the fence too.
+		if source.canSign(w.lastPacket) || w.account.NeedsFence && source.CancelRequested {
 			return true
 		}
 	}
@@ -68,6 +69,9 @@ func (w *wallet) signAfterReply(packet uint64) {
 // signQueuedRows signs queued rows, oldest first. Each payment gets its
 // own transaction, unless the queue then does not fit: merging saves a signature per payment.
 func (w *wallet) signQueuedRows(freeBytes int) (items []outbox.Item) {
+	if w.account.NeedsFence {
+		return w.signFence(freeBytes)
+	}
 	drafts, isComplete := w.planTransactions(freeBytes, false)
 	if !isComplete {
 		drafts, _ = w.planTransactions(freeBytes, true)
@@ -79,6 +83,11 @@ func (w *wallet) signQueuedRows(freeBytes int) (items []outbox.Item) {
 	return items
 }
 
+// canMergeWith keeps a sale in a transaction of one row, which the history discloses to other copies.
+func (p *payment) canMergeWith(other *payment) bool {
+	return bytes.Equal(p.PayoutID, other.PayoutID) && p.SaleID == "" && other.SaleID == ""
+}
+
 // planTransactions packs queued rows into freeBytes and reports whether all of them fit.
 func (w *wallet) planTransactions(freeBytes int, mergePayments bool) (drafts []*draft, isComplete bool) {
 	var current *draft
@@ -88,7 +97,7 @@ func (w *wallet) planTransactions(freeBytes int, mergePayments bool) (drafts []*
 		if !source.canSign(w.lastPacket) {
 			continue
 		}
-		if source != previous && (!mergePayments || previous == nil || !bytes.Equal(previous.PayoutID, source.PayoutID)) {
+		if source != previous && (!mergePayments || previous == nil || !previous.canMergeWith(source)) {
 			freeBytes -= currentSize
 			current = w.newDraft(source, w.account.NextSequence+uint64(len(drafts)))
 		}
@@ -152,8 +161,12 @@ func (w *wallet) signRows(contents *ledger.UnsignedTransaction, first rowSpan) (
 	return w.signUnsigned(contents, append(binary.AppendUvarint(nil, uint64(first.FirstRow)), owner.Key...), saleID)
 }
 
+func (w *wallet) newCancel(sequence uint64) *ledger.UnsignedTransaction {
+	return &ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: w.account.Number, Sequence: sequence}
+}
+
 func (w *wallet) signCancel(sequence uint64) ledger.Transaction {
-	cancel, _ := w.signUnsigned(&ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: w.account.Number, Sequence: sequence}, nil, nil)
+	cancel, _ := w.signUnsigned(w.newCancel(sequence), nil, nil)
 	return cancel
 }
 

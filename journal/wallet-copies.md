@@ -63,4 +63,52 @@ It does not measurably help `test/faults/combined/carried-churn.toml`, where the
 | Median latency of single payments | 61 to 66 s | 62 to 69 s |
 
 In the two `poisson` runs that were read in detail, no payer had more than four such transactions. So the lost scan was a real defect, but
-was not shown to be the cause there. What delays the rest was not found; a carrier's scan is still not stored.
+was not shown to be the cause there. The causes are in [short-sessions.md](short-sessions.md).
+
+## The four cases that the manual still listed
+
+Each row has a test in `client/fence_test.go` or `copies_test.go` that failed before the change, except that the test of a merged sale
+was checked by removing the rule.
+
+| case | before | now |
+|---|---|---|
+| The other copy's code is carried after this one has paid | 200 spent for 100 | Void |
+| It is carried between the check and the payment | Confirmed again | Held |
+| It is carried after this copy has cancelled the order | `cancelled`, and 100 spent | Void |
+| The original is used after a copy has paid, and signs a code | 200 spent for 100 | Void, then recognised |
+| A snapshot repeats a payment that was merged | Confirmed again | Held |
+| A copy signs a sale's code before the reading | Signed | Refused |
+| A sale, when part of the history is unread; a requeued sale that is merged | Signed; hidden | Held; never merged |
+
+The first four have one cause: the history shows only what has executed. The window already voids a number once one that is 64 higher has
+executed, so a cancel far ahead turns "has not executed" into "never will", with no change to the ledger.
+
+| option | verdict |
+|---|---|
+| Sign the first payment itself far ahead | Saves two slots, but the other copy's code can execute between the check and that payment. |
+| Fence at the restore, or at the first balance check | Would cover codes too. But every validator would see the account act just after a new device appears, and looking at an old backup would void the live phone's codes. |
+| Fence before the first payment that the phone sends (chosen) | That payment is on the ledger anyway. It costs two slots once, the copy's own open codes, and a few bits per later payment. |
+
+The fence is signed with a random nonce and is dropped when the store is found to be a copy. With a deterministic or inherited one, a backup
+that is restored twice would take the first restore's fence for its own. Two phones that both fence void each other's numbers once, and both then pay.
+
+Refusing sale codes makes a false "copy" expensive, since the wallet then cannot pay without signal until it has connected. So the stamp is now
+synced, and Windows, where every opening counted as a copy, has a file identity. That code was only cross-compiled.
+
+## What remains
+
+**A store that was rolled back unnoticed** has the same bytes as the latest one, so until a proof arrives it must act as the latest one does.
+Its transaction is harmless if the later copy used that number, which it did unless the number went to an uncarried code or a lost packet.
+
+| way to close the gap | why not |
+|---|---|
+| Query at every `Open` | An exit would see the account whenever its phone reconnects, which is the strongest input of the online-time attack. |
+| Query before a session's first payment | Two more slots for that payment, however long the wallet has run, and for every payment on iOS. A code still cannot wait. |
+| Query only for orders given just after `Open` | The same cost for a user who opens the app to pay, and a later repeat is not covered. |
+| Direct payments may not fill a gap, or have numbers of their own | The ledger or the exit could tell them from carried ones. |
+| The ledger remembers a tag per order | State and bytes per payment grow, and a key is random per command. |
+
+**A code** is signed without a network, so no proof can precede it. **Two copies in use at once** cannot both wait for each other, and an
+order on each is two payments by invariant 8. **Hidden rows** leave the choice between asking for ever and asking once. Disclosing rows in the
+owner's pages would remove merged payments from that case, but not format 1 or the history beyond 256, and would slow the reading of full lists
+about sixfold (one per page, by their sizes). It was not built.

@@ -1,0 +1,196 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// checkBalance returns once the wallet has read its history.
+func (p *testPhone) checkBalance() *testPhone {
+	p.n.t.Helper()
+	p.n.require(p.RequestBalance())
+	p.n.waitUntil("the history is read", recoveryTimeout, func() bool {
+		return !p.GetBalance().QueryPending && !readWallet(p, (*wallet).isHistoryUnread)
+	})
+	return p
+}
+
+// runWithUncarriedCode calls test with a second wallet of an account whose first wallet has signed, but nobody has
+// carried, the payment of 100 to account 2. Its sequence number is not the next one.
+func runWithUncarriedCode(t *testing.T, test func(second *testPhone, uncarried ledger.Transaction)) {
+	for name, openSecond := range map[string]func(n *testNetwork) *testPhone{
+		"copy": func(n *testNetwork) *testPhone {
+			second := n.newPhone(0, lossless)
+			n.require(MarkCopied(second.config.Store))
+			return second.start()
+		},
+		"phrase": func(n *testNetwork) *testPhone {
+			second := n.newPhone(0, lossless)
+			credentials := &second.config.Credentials
+			restored, err := RestoreCredentials(credentials.GetRecoveryPhrase())
+			n.require(err)
+			restored.DeviceKey, restored.Token = credentials.DeviceKey, credentials.Token
+			*credentials = restored
+			return second.start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				first := n.openOfflinePhone(0)
+				for number := range 3 {
+					first.signCode(fmt.Sprint(number), Output{1, 9}, "")
+				}
+				first.signCode("rent", Output{2, 100}, "")
+				time.Sleep(2 * slotLength)
+				test(openSecond(n), first.listSigned()[3])
+			})
+		})
+	}
+}
+
+func TestCodeOfAnotherCopyIsVoidOnceTheOrderIsPaid(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.payAndConfirm("rent", Output{2, 100})
+		second.n.execute(uncarried)
+		second.n.expectSpent(0, 100)
+		second.start().pay("next", Output{2, 7})
+		second.waitForStatus("next", StatusConfirmed, 2*slotLength)
+	})
+}
+
+func TestCodeOfAnotherCopyIsVoidOnceItsSaleIsSentDirectly(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.checkBalance().signCode("rent", Output{2, 100}, strings.Repeat("ab", saleIDSize))
+		_, err := second.SendDirectly("rent")
+		second.n.require(err)
+		second.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
+		second.n.execute(uncarried)
+		second.n.expectSpent(0, 100)
+	})
+}
+
+func TestCodeThatExecutesAfterTheCheckHoldsTheOrder(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.checkBalance().n.execute(uncarried)
+		second.payAndExpectHeld("rent", Output{2, 100})
+		second.n.expectSpent(0, 100)
+	})
+}
+
+func TestCopyThatOnlyChecksItsBalanceVoidsNoCode(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.checkBalance()
+		time.Sleep(settleTimeout)
+		second.n.execute(uncarried)
+		second.n.expectSpent(0, 100)
+	})
+}
+
+func TestCopyPaysAndCancelsInSessionsOfOnePacket(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.pay("rent", Output{2, 100})
+		_, err := second.start().Cancel("rent")
+		second.n.require(err)
+		second.restartUntil("the order is cancelled", 4, func() bool { return second.hasStatus("rent", StatusCancelled) })
+		second.n.execute(uncarried)
+		second.n.expectSpent(0, 0)
+	})
+}
+
+func TestOriginalPaysNothingAgainAfterACopyHasPaid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		original, moved := phone.config.Store, phone.copyStore()
+		n.require(MarkCopied(moved))
+		// This code leaves the original's next sequence number unused.
+		phone.restore(moved).checkBalance().signCode("uncarried", Output{1, 9}, "")
+		phone.payAndConfirm("rent", Output{2, 100})
+
+		phone.restore(original).signCode("rent", Output{2, 100}, "")
+		n.execute(phone.listSigned()...)
+		n.expectSpent(0, 100)
+		_, err := phone.SendDirectly("rent")
+		n.require(err)
+		phone.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
+		phone.payAndConfirm("new", Output{2, 7})
+		n.expectSpent(0, 107)
+	})
+}
+
+func TestCopiedFenceIsSignedAgain(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		n.require(MarkCopied(phone.config.Store))
+		phone.start().pay("first", Output{1, 5})
+		n.waitUntil("the fence is signed", recoveryTimeout, func() bool {
+			return readWallet(phone, func(w *wallet) bool { return w.account.Fence != nil })
+		})
+		backup := phone.copyStore()
+		n.require(MarkCopied(backup))
+		phone.waitForStatus("first", StatusConfirmed, recoveryTimeout)
+		phone.signCode("uncarried", Output{1, 9}, "")
+		phone.signCode("rent", Output{2, 100}, "")
+		uncarried := phone.listSigned()[1]
+		phone.restore(backup).payAndConfirm("rent", Output{2, 100})
+		n.execute(uncarried)
+		n.expectSpent(0, 105)
+	})
+}
+
+func TestTwoPhonesThatFenceAtOnceEachPayOnce(t *testing.T) {
+	runNetwork(t, 1, nil, func(n *testNetwork) {
+		phones := []*testPhone{n.newPhone(0, lossless), n.newPhone(0, lossless)}
+		for index, phone := range phones {
+			n.require(MarkCopied(phone.config.Store))
+			phone.start().pay("same", Output{1, uint64(50 + index)})
+		}
+		for _, phone := range phones {
+			phone.waitForStatus("same", StatusConfirmed, recoveryTimeout)
+		}
+		n.expectSpent(0, 101)
+	})
+}
+
+func TestNewlyEnrolledWalletSendsNoFence(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.restoreFromPhrase(0).payAndConfirm("first", Output{1, 5})
+		if executed := n.listExecuted(0); len(executed) != 1 {
+			n.t.Errorf("the ledger has %d transactions, expected 1", len(executed))
+		}
+	})
+}
+
+func TestUndetectedOlderCopyHoldsAPaymentThatWasMerged(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		snapshot := phone.copyStore()
+		for number := range 10 {
+			phone.pay(fmt.Sprint(number), Output{2, 1})
+		}
+		phone.waitForStatus("9", StatusConfirmed, recoveryTimeout)
+		phone.restore(snapshot).payAndExpectHeld("3", Output{2, 1})
+		n.expectSpent(0, 10)
+	})
+}
+
+func TestRequeuedSaleIsNotMerged(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, _ ledger.Transaction) {
+		second.checkBalance().signCode("sale", Output{2, 100}, strings.Repeat("ab", saleIDSize))
+		_, err := second.SendDirectly("sale")
+		second.n.require(err)
+		for number := range 10 {
+			second.pay(fmt.Sprint(number), Output{3, 1})
+		}
+		sale, _ := second.waitForStatus("sale", StatusConfirmed, recoveryTimeout)
+		if slices.ContainsFunc(second.ListPayments(), func(other Payment) bool {
+			return other.Key != sale.Key && other.Rows[0].TransactionID == sale.Rows[0].TransactionID
+		}) {
+			second.n.t.Error("the sale shares its transaction with another payment")
+		}
+	})
+}
