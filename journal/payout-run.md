@@ -59,3 +59,26 @@ Approvers sign the rows sorted by account, each from their own copy of the file,
 else computed. A test found that a proposal file could carry a field that its kind does not encode, such as a payout
 name on an issue: it was shown to the second approver and covered by no signature. Decoding now compares the fields with
 what survives encoding. Payout names ignore case and spacing, because `Week 2` and `week-2` as two payouts would pay twice.
+
+## Mistakes on a running network
+
+The guides' commands were run with ordinary mistakes against six local validators with 10 s blocks and 60,000 accounts. No
+run paid a row twice or lost one. Times are single runs, and include the block of the approval.
+
+| mistake | before | cause and change | after |
+|---|---|---|---|
+| Two machines run two payouts with one payer | 79 and 89 s | Both sign the same sequence numbers, and the greater salt wins each, so each run lost half of its transactions in every block. One salt for a round gives all to one run | 18 and 28 s |
+| Two machines run one payout | 90 and 99 s, at 25,000 rows a block; every row was on the chain twice | The same. The loser now also reads the payout again before it resends | 18 s both, in one block |
+| The payer's role is revoked in mid-run | Waited for the whole timeout, then blamed the API address | A 401 counted as an outage. It is final if no validator serves the call | Ends at the next poll |
+| A correction executes in mid-run | "rejected", with 10,000 lines, although it took effect; `run` then refused the corrected file for good | Rows that were paid at the old amount counted as a wrong file | `submit` says that it took effect; `run` pays the others |
+| A correction is approved as `2027-w2`, for `2027-w02` | A second payout, shown like any other | See below | Refused |
+| An unset variable as the name | Approved, and could not be run | | Refused |
+| A list of one row is paid twice from a wallet | Paid twice | Only lists of two or more rows were compared | Refused while the first is in the history |
+
+Equal rows cannot tell a misspelt name from next week's payout, and a stronger normalisation would change the IDs of stored
+payouts. The ledger has only the hashes of names, so the approver's command hashes the spellings of the typed name, at most 262,144,
+and compares them with the proven list of IDs. That command takes 0.5 s for a name of nine parts. It needs the API, and a wrong
+digit is still a new payout.
+
+A payout file and two request files were also rewritten in 115 ways that people save files. No amount or account was misread. In a
+request file, a title was taken for the header, and a household above the first code got no "no request code"; both are fixed.

@@ -117,13 +117,13 @@ func (c *officeRedeemCommand) Run(ctx context.Context) error {
 
 type officeReplaceKeyCommand struct {
 	Account accountArgument `arg:"" help:"Account number."`
-	Request string          `arg:"" help:"The new phone's request code, or a file that holds it."`
+	Request string          `arg:"" help:"The new phone's request code, or a file or picture that holds it."`
 	proposalFlags
 }
 
 func (c *officeReplaceKeyCommand) Run(ctx context.Context) error {
 	return c.proposeAction(ctx, true, func() (office.Action, error) {
-		code, err := console.ReadCodes(ctx, c.Request)
+		code, err := readTextOrPicture(ctx, c.Request)
 		if err != nil {
 			return office.Action{}, err
 		}
@@ -187,6 +187,8 @@ func printResult(result office.Result, err error) error {
 	switch {
 	case err != nil:
 		return err
+	case result.IsPartial:
+		return fmt.Errorf("the approval took effect in block %d, and the payout can be run, but without these rows:\n%w", result.Height, errors.Join(result.Rejections...))
 	case len(result.Rejections) > 0:
 		return fmt.Errorf("rejected in block %d: %w", result.Height, errors.Join(result.Rejections...))
 	case result.Outcomes == nil:

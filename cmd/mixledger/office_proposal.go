@@ -72,6 +72,13 @@ func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Pr
 		if err := proposal.CheckRoleChanges(f.roles.Roles); err != nil {
 			return err
 		}
+		notice, err := f.session.ReviewAction(ctx, proposal.Action)
+		if err != nil {
+			return err
+		}
+		if notice != "" {
+			fmt.Fprintln(os.Stderr, "Note:", notice)
+		}
 	}
 	if err := console.Confirm(ctx, "Approve this?", f.Yes); err != nil {
 		return err

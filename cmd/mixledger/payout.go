@@ -70,6 +70,9 @@ type payoutApproveCommand struct {
 }
 
 func (c *payoutApproveCommand) Run(ctx context.Context) error {
+	if err := payout.CheckName(c.Name); err != nil {
+		return err
+	}
 	return c.useLedger(ctx, false, func() error {
 		list, err := c.readValidList(c.currency)
 		if err != nil {

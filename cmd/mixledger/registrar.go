@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bilvana/mixledger/internal/base/console"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -111,7 +110,7 @@ func (c *registrarInviteCommand) Run() error {
 }
 
 type grantFlags struct {
-	Requests    string `arg:"" help:"A request code, or a text, CSV or XLSX file with one code per line (- for standard input)."`
+	Requests    string `arg:"" help:"A request code or its picture, or a text, CSV or XLSX file with one code per line (- for standard input)."`
 	QRDirectory string `name:"qr-directory" placeholder:"DIRECTORY" help:"Also write each grant as LINE-ACCOUNT.png."`
 	outputFlag
 	periodFlag
@@ -128,7 +127,7 @@ func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error
 	if err := f.loadRole(ctx); err != nil { // A passphrase precedes requests on standard input.
 		return err
 	}
-	text, err := console.ReadCodes(ctx, f.Requests)
+	text, err := readTextOrPicture(ctx, f.Requests)
 	if err != nil {
 		return err
 	}

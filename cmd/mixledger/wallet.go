@@ -128,13 +128,13 @@ func (c *walletRestoreCommand) Run(ctx context.Context) error {
 }
 
 type walletRequestCommand struct {
-	Invitation string `arg:"" help:"The registrar's invitation code, or a file that holds it."`
+	Invitation string `arg:"" help:"The registrar's invitation code, or a file or picture that holds it."`
 	qrFlag
 	walletFlag
 }
 
 func (c *walletRequestCommand) Run(ctx context.Context) error {
-	invitation, err := console.ReadCodes(ctx, c.Invitation)
+	invitation, err := readTextOrPicture(ctx, c.Invitation)
 	if err != nil {
 		return err
 	}
@@ -148,12 +148,12 @@ func (c *walletRequestCommand) Run(ctx context.Context) error {
 }
 
 type walletAcceptCommand struct {
-	Grant string `arg:"" help:"The registrar's grant code, or a file that holds it."`
+	Grant string `arg:"" help:"The registrar's grant code, or a file or picture that holds it."`
 	walletFlag
 }
 
 func (c *walletAcceptCommand) Run(ctx context.Context) error {
-	grant, err := console.ReadCodes(ctx, c.Grant)
+	grant, err := readTextOrPicture(ctx, c.Grant)
 	if err != nil {
 		return err
 	}

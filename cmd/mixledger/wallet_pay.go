@@ -160,7 +160,7 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err := wallet.CheckListSize(len(list.Rows)); err != nil {
 		return err
 	}
-	return c.payOrder(ctx, wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), Payout: c.Payout, IsRepeat: c.Repeat})
+	return c.payOrder(ctx, wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat})
 }
 
 // paymentArguments belong to the commands that change one payment.

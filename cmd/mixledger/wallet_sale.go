@@ -47,6 +47,21 @@ func (f *codeFlags) printCode(code string, result any) error {
 	return nil
 }
 
+// readTextOrPicture is console.ReadCodes that also reads the QR code in a picture.
+func readTextOrPicture(ctx context.Context, argument string) (string, error) {
+	text, err := console.ReadCodes(ctx, argument)
+	if err != nil {
+		return "", err
+	}
+	decoded, err := qr.Decode([]byte(text))
+	if errors.Is(err, qr.ErrNotImage) {
+		return text, nil
+	} else if err != nil {
+		return "", fmt.Errorf("%s: %w", argument, err)
+	}
+	return decoded, nil
+}
+
 // readCode returns the code that arguments hold together. Each is its text, a text file, a picture, or - for
 // standard input.
 func readCode(ctx context.Context, arguments ...string) (string, error) {
@@ -54,14 +69,8 @@ func readCode(ctx context.Context, arguments ...string) (string, error) {
 	var progress wallet.Progress
 	for _, text := range arguments {
 		if info, err := os.Stat(text); text == "-" || err == nil && !info.IsDir() {
-			name := text
-			if text, err = console.ReadCodes(ctx, name); err != nil {
+			if text, err = readTextOrPicture(ctx, text); err != nil {
 				return "", err
-			}
-			if decoded, err := qr.Decode([]byte(text)); err == nil {
-				text = decoded
-			} else if !errors.Is(err, qr.ErrNotImage) {
-				return "", fmt.Errorf("%s: %w", name, err)
 			}
 		} else if slices.Contains([]string{".txt", ".png", ".jpg", ".jpeg"}, strings.ToLower(filepath.Ext(text))) {
 			return "", fmt.Errorf("file %q does not exist", text)

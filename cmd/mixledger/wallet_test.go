@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -15,7 +17,9 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/wallet"
+	"github.com/bilvana/mixledger/internal/wallet/qr"
 	"github.com/bilvana/mixledger/internal/wallet/walletweb"
 )
 
@@ -188,4 +192,31 @@ func TestWalletExchangesCodesAsTextAndPictures(t *testing.T) {
 	shell.requireSuccess("send favour --wait 0", "Waiting for proof")
 	shell.writeFile("stdin", "My code: "+shell.requireSuccess("balance --carry"))
 	shell.requireSuccess("scan - --wait 0 --wallet shop", "Balance query", "Carrying")
+}
+
+func TestWalletPaysAListOfOneRowOnce(t *testing.T) {
+	shell := newWalletShell(t)
+	shell.startOfflineWallet("wallet", 0)
+	shell.writeFile("list.csv", "account,amount\n"+ledger.FormatAccount(1)+",5\n")
+	shell.requireSuccess("pay-list list.csv --wait 0", "Queued")
+	shell.requireRefusal("pay-list list.csv --wait 0", "same rows", "--repeat")
+	shell.requireSuccess("pay-list list.csv --repeat --wait 0", "Queued")
+}
+
+func TestWalletEnrolsFromPictures(t *testing.T) {
+	shell := newWalletShell(t)
+	issuer, err := token.NewIssuer(apitest.DeriveKey("token-authority"), time.Now().Add(time.Hour))
+	shell.requireNoError(err)
+	shell.requireNoError(qr.WriteFile("invitation.png", enrolment.EncodeInvitation(issuer.Certificate()), qr.EncodeForPrint))
+	shell.requireSuccess("create")
+	shell.requireSuccess("request invitation.png --qr request.png")
+	code, err := readTextOrPicture(t.Context(), "request.png")
+	request, decodeError := enrolment.DecodeRequest(code)
+	shell.requireNoError(errors.Join(err, decodeError))
+	signature, err := issuer.SignBlinded(request.Blinded)
+	grant := enrolment.Grant{Account: 1, BlindSignature: signature}.Encode()
+	shell.requireNoError(errors.Join(err, qr.WriteFile("grant.png", grant, qr.EncodeForPrint)))
+	shell.writeFile("grants.txt", grant+"\n"+grant+"\n")
+	shell.requireRefusal("accept grants.txt", "holds 2 grants")
+	shell.requireSuccess("accept grant.png", ledger.FormatAccount(1))
 }

@@ -123,3 +123,46 @@ func TestExpiredOrRevokedApprovalsDoNotExecute(t *testing.T) {
 		requireNoError(t, proposal.Approve(network.Genesis, apitest.DeriveKey("successor")))
 	})
 }
+
+func TestRowsPaidBeforeTheirCorrectionDoNotHoldUpTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const paidCount = maxListedRows + 5
+		network, run := startPayout(t, buildList(2, 30))
+		office, corrected := connectOffice(network, "payer"), buildList(2, 30)
+		for index := range corrected.Rows {
+			corrected.Rows[index].Amount = 7
+		}
+		action := NewPayoutAction(run.Name, []uint32{0}, corrected)
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action))
+		run.List = buildList(2, paidCount)
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+
+		run.List, run.Proposal = corrected, approveAction(t, network.Genesis, action)
+		result, err := office.SubmitProposal(t.Context(), run.Proposal)
+		if err != nil || !result.IsPartial || len(result.Rejections) != maxListedRows+1 {
+			t.Fatalf("the correction gave %+v, %v", result, err)
+		}
+		outcomes, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusMismatch: paidCount, payout.StatusPaid: 5})
+		requireError(t, payout.Report{Rows: corrected.Rows, Outcomes: outcomes}.CheckRejections(), "100.00, which is paid")
+		requireBalance(t, network, 0, -paidCount*rowAmount-5*7)
+	})
+}
+
+func TestApproverIsToldOfAMisspeltNameAndOfUnknownAccounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office := connectOffice(network, "approver-2")
+		_, err := office.ReviewAction(t.Context(), NewPayoutAction("Week02", []uint32{0}, run.List))
+		requireError(t, err, `has a payout "week-2"`)
+		requireError(t, office.CheckPayoutOpen(t.Context(), "week 02"), `it has "week-2"`)
+		for name, list := range map[string]*payout.List{"week 2": run.List, "week 3": run.List, "week 20": buildList(rowCount, 3)} {
+			notice, err := office.ReviewAction(t.Context(), NewPayoutAction(name, []uint32{0}, list))
+			if err != nil || strings.HasPrefix(notice, "1 of the accounts do not exist") != (list != run.List) {
+				t.Errorf("%s gave %q, %v", name, notice, err)
+			}
+		}
+	})
+}

@@ -13,8 +13,8 @@ import (
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
-// maxListedChanges bounds the changed rows that a description names.
-const maxListedChanges = 20
+// maxListedRows bounds the rows that a description or an error names.
+const maxListedRows = 20
 
 type description struct {
 	strings.Builder
@@ -107,7 +107,7 @@ func (d *description) addRowChanges(changes []RowChange) {
 	slices.SortFunc(changes, func(a, b RowChange) int {
 		return cmp.Or(cmp.Compare(computeSize(b), computeSize(a)), cmp.Compare(a.Recipient, b.Recipient))
 	})
-	for _, change := range changes[:min(len(changes), maxListedChanges)] {
+	for _, change := range changes[:min(len(changes), maxListedRows)] {
 		switch account := ledger.FormatAccount(change.Recipient); {
 		case change.Before == 0:
 			d.addLine("Added", "%s, %s", account, d.currency.FormatWithCode(change.After))
@@ -117,7 +117,7 @@ func (d *description) addRowChanges(changes []RowChange) {
 			d.addLine("Changed", "%s, from %s to %s", account, d.currency.Format(change.Before), d.currency.FormatWithCode(change.After))
 		}
 	}
-	if len(changes) > maxListedChanges {
-		d.addLine("Not shown", "%d differences that are no larger; mixledger payout diff lists all", len(changes)-maxListedChanges)
+	if len(changes) > maxListedRows {
+		d.addLine("Not shown", "%d differences that are no larger; mixledger payout diff lists all", len(changes)-maxListedRows)
 	}
 }

@@ -43,7 +43,7 @@ func CheckReportPath(path string) error {
 			break
 		}
 	}
-	return fmt.Errorf("%s exists and is not a report; choose another file", path)
+	return fmt.Errorf("%s exists and is not a report, so it is never replaced; choose another file", path)
 }
 
 // WriteReport is vfs.ReplaceFile for what write passes to a sheet.Writer: XLSX if path has that extension, and otherwise

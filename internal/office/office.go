@@ -105,8 +105,10 @@ type Result struct {
 	Height uint64 // of the last transaction
 	// Outcomes is nil if a transaction executed in format 1, whose state does not hold outcomes.
 	Outcomes []ledger.Outcome
-	// Rejections describes the rows whose outcome is not OutcomeConfirmed.
+	// Rejections describes the first rows whose outcome is not OutcomeConfirmed.
 	Rejections []error
+	// IsPartial reports that a payout's approval took effect without the rows in Rejections.
+	IsPartial bool
 	// WasExecuted reports that everything had executed before the call.
 	WasExecuted bool
 }
@@ -175,6 +177,7 @@ func (o *Office) SubmitProposal(ctx context.Context, proposal *Proposal) (Result
 		result.listRejections(nil)
 	} else {
 		result.listRejections(proposal.Outputs)
+		result.IsPartial = proposal.IsPayoutApproval() && len(result.Rejections) > 0
 	}
 	return result, nil
 }
@@ -195,14 +198,20 @@ func (r *Result) findWholeRejection() error {
 
 // listRejections fills in Rejections. outputs is empty, or has one element per outcome.
 func (r *Result) listRejections(outputs []ledger.Output) {
+	omittedCount := 0
 	for index, outcome := range r.Outcomes {
 		switch {
 		case outcome == ledger.OutcomeConfirmed:
+		case len(r.Rejections) == maxListedRows:
+			omittedCount++
 		case len(outputs) == 0:
 			r.Rejections = append(r.Rejections, errors.New(outcome.String()))
 		default:
 			r.Rejections = append(r.Rejections, fmt.Errorf("account %s: %s", ledger.FormatAccount(outputs[index].Recipient), outcome))
 		}
+	}
+	if omittedCount > 0 {
+		r.Rejections = append(r.Rejections, fmt.Errorf("and %d more", omittedCount))
 	}
 }
 

@@ -17,7 +17,11 @@ func (o *Office) getOpenPayout(ctx context.Context, name string) (api.Payout, er
 	case record.Payout != nil && record.Closed:
 		err = fmt.Errorf("the payout %q is closed; mixledger export payout lists its rows", name)
 	case !record.IsApproved():
-		err = fmt.Errorf("the ledger has no payout %q in %v; check the name, or submit its approved proposal", name, record.Block)
+		remedy := "check the name, or submit its approved proposal"
+		if similar, found := payout.FindSimilarName(name, record.AllIDs); found && record.Payout == nil {
+			remedy = fmt.Sprintf("it has %q", similar)
+		}
+		err = fmt.Errorf("the ledger has no payout %q in %v; %s", name, record.Block, remedy)
 	}
 	return record, err
 }

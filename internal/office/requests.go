@@ -143,12 +143,24 @@ func (f *RequestFile) decodeCodes(codes []string, period enrolment.PeriodID) err
 
 const maxHeaderSize = 100
 
+// findHeader returns the index of the line above the first request that has the most texts, or -1. A title has fewer
+// than the header, and a household without a code has no more.
+func (f *RequestFile) findHeader() int {
+	headerIndex, maxTextCount := -1, 0
+	for index, labels := range f.labels[:f.Applicants[0].Line-1] {
+		if texts := slices.DeleteFunc(slices.Clone(labels), func(label string) bool { return strings.TrimSpace(label) == "" }); len(texts) > maxTextCount {
+			headerIndex, maxTextCount = index, len(texts)
+		}
+	}
+	return headerIndex
+}
+
 // WriteGrants writes line n of its output for line n of the input. A file of codes gives "ACCOUNT GRANT" lines.
 // Another gives CSV: the input's columns without the codes, then account, grant and problem.
 func (f *RequestFile) WriteGrants(output io.Writer) error {
-	answers, width := make([][3]string, len(f.labels)), 0
+	answers, width, headerIndex := make([][3]string, len(f.labels)), 0, f.findHeader()
 	for index, labels := range f.labels {
-		if width = max(width, len(labels)); f.hasLabels && !isBlank(labels) && index >= f.Applicants[0].Line {
+		if width = max(width, len(labels)); f.hasLabels && !isBlank(labels) && index > headerIndex {
 			answers[index][2] = "no request code"
 		}
 	}
@@ -162,8 +174,8 @@ func (f *RequestFile) WriteGrants(output io.Writer) error {
 	if _, isWorkbook := output.(sheet.RowOutput); !f.hasLabels && !isWorkbook {
 		return writePlainGrants(output, answers)
 	}
-	if index := slices.IndexFunc(f.labels, func(labels []string) bool { return len(labels) == width }); index < f.Applicants[0].Line-1 && !isBlank(f.labels[index]) {
-		answers[index] = [3]string{"account", "grant", "problem"}
+	if headerIndex >= 0 {
+		answers[headerIndex] = [3]string{"account", "grant", "problem"}
 	}
 	buildRow := func(index int) []string {
 		return slices.Concat(f.labels[index], make([]string, width-len(f.labels[index])), answers[index][:])

@@ -45,12 +45,13 @@ func TestEachOutputLineAnswersItsInputLine(t *testing.T) {
 		requireNoError(t, err)
 		retired := ledger.OutcomeRetiredKey.String()
 		for input, expected := range map[string]string{
-			"\n@1\n\n \n@0\n":                  "\n100105 G\n\n\n100008 G\n",
-			"@0\r\n@2\r\n@1":                   "100008 G\nREFUSED " + retired + "\n100105 G\n",
-			"code\n@1":                         "\n100105 G\n",
-			"household,code\nA,@1\n\nB,\nC,@0": "\ufeffhousehold,code,account,grant,problem\nA,,100105,G,\n,,,,\nB,,,,no request code\nC,,100008,G,\n",
-			"\ufeff@0;\"=x, y\"\n@2;z\n":       "\ufeff,\"'=x, y\",100008,G,\n,z,,," + retired + "\n",
-			"Abu Amal @1\n":                    "\ufeffAbu Amal,100105,G,\n",
+			"\n@1\n\n \n@0\n":                       "\n100105 G\n\n\n100008 G\n",
+			"@0\r\n@2\r\n@1":                        "100008 G\nREFUSED " + retired + "\n100105 G\n",
+			"code\n@1":                              "\n100105 G\n",
+			"household,code\nA,@1\n\nB,\nC,@0":      "\ufeffhousehold,code,account,grant,problem\nA,,100105,G,\n,,,,\nB,,,,no request code\nC,,100008,G,\n",
+			"\ufeff@0;\"=x, y\"\n@2;z\n":            "\ufeff,\"'=x, y\",100008,G,\n,z,,," + retired + "\n",
+			"Camp 2,\nhousehold,code\nB,torn\nA,@1": "\ufeffCamp 2,,,,\nhousehold,code,account,grant,problem\nB,torn,,,no request code\nA,,100105,G,\n",
+			"Abu Amal @1\n":                         "\ufeffAbu Amal,100105,G,\n",
 		} {
 			requests, err := ParseRequests([]byte(codes.Replace(input)), issuer)
 			requireNoError(t, err)

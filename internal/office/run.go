@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -36,6 +37,8 @@ type payoutRunner struct {
 	queue     []int
 	outcomes  []payout.Outcome
 	doneCount int
+	// hasRequeued reports that queue has rows which another run may have paid since the payout was read.
+	hasRequeued bool
 }
 
 // signedRows is a transaction that awaits its outcome.
@@ -81,6 +84,9 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 		if err != nil {
 			return runner.outcomes, err
 		}
+		if runner.hasRequeued {
+			runner.skipPaidRows(ctx)
+		}
 	}
 	return runner.outcomes, nil
 }
@@ -90,7 +96,7 @@ func (r *payoutRunner) planRun(ctx context.Context) (err error) {
 	// The balance is read before the rows. If an earlier run's transactions execute in between, they then lower the
 	// remainder and not the balance that it is compared with.
 	if r.statement, err = r.Client.GetStatement(ctx, r.PayerKey, nil); errors.Is(err, api.ErrNoAccount) {
-		return fmt.Errorf("the payer key %s has no account; enrol it with mixledger registrar enrol-key", GetPublicKey(r.PayerKey))
+		return fmt.Errorf("the payer key %s has no account; use the key of an approved payer, or enrol this one with mixledger registrar enrol-key", GetPublicKey(r.PayerKey))
 	} else if err != nil {
 		return err
 	}
@@ -104,7 +110,8 @@ func (r *payoutRunner) planRun(ctx context.Context) (err error) {
 	r.outcomes = listRowOutcomes(record, r.List, currency)
 	for index, row := range r.List.Rows {
 		switch outcome := &r.outcomes[index]; {
-		case outcome.Status == payout.StatusMismatch:
+		// A row that was paid before its correction executed stays a mismatch, and does not hold up the others.
+		case outcome.Status == payout.StatusMismatch && !record.GetRow(row.Recipient).Paid:
 			mismatches.Problems = append(mismatches.Problems, payout.Problem{Row: row.Number, Message: outcome.Reason})
 		case outcome.Status == payout.StatusPaid:
 			outcome.Status = payout.StatusAlreadyPaid
@@ -126,13 +133,32 @@ func (r *payoutRunner) planRun(ctx context.Context) (err error) {
 	return mismatches.Validate()
 }
 
+// skipPaidRows settles the queued rows that are now paid. If the payout cannot be read, the ledger rejects them instead.
+func (r *payoutRunner) skipPaidRows(ctx context.Context) {
+	record, err := r.getOpenPayout(ctx, r.Name)
+	if err != nil {
+		return
+	}
+	r.queue, r.hasRequeued = slices.DeleteFunc(r.queue, func(index int) bool {
+		row := r.List.Rows[index]
+		if record.GetRow(row.Recipient) != (system.PayoutRow{Amount: row.Amount, Paid: true}) {
+			return false
+		}
+		r.outcomes[index].Status, r.doneCount = payout.StatusAlreadyPaid, r.doneCount+1
+		return true
+	}), false
+	r.reportProgress("Paying", r.doneCount, len(r.outcomes))
+}
+
 func (r *payoutRunner) signNextRows() ([]signedRows, error) {
-	count := min(len(r.queue), r.RowsPerBlock)
+	// Of two transactions with one sequence number the ledger takes the greater, which the salt decides. With one salt, one
+	// of two runs with the same payer gets all the numbers. With a salt per transaction, each would lose half in every block.
+	count, salt := min(len(r.queue), r.RowsPerBlock), drawSalt()
 	var pending []signedRows
 	for rows := range slices.Chunk(r.queue[:count], maxProvenRows) {
 		contents := ledger.UnsignedTransaction{
 			Kind: ledger.KindPayout, Account: r.statement.Number, Sequence: r.statement.Sequences.End + uint64(len(pending)),
-			Salt: drawSalt(), Payout: payout.DeriveID(r.Name),
+			Salt: salt, Payout: payout.DeriveID(r.Name),
 		}
 		for _, index := range rows {
 			contents.Outputs = append(contents.Outputs, r.List.Rows[index].Output)
@@ -170,7 +196,7 @@ func (r *payoutRunner) collectOutcomes(ctx context.Context, pending []signedRows
 		if verdict != ledger.VerdictSame {
 			// Another run with the same payer closed the sequence number, or the validator withheld the
 			// outcomes. Sending a payout's rows again pays none of them twice.
-			r.queue = append(r.queue, signed.rows...)
+			r.queue, r.hasRequeued = append(r.queue, signed.rows...), true
 			continue
 		}
 		for position, index := range signed.rows {

@@ -10,7 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -157,5 +159,66 @@ func TestAlternatingOutcomesAreAllProven(t *testing.T) {
 		})
 		requireNoError(t, err)
 		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusPaid: pairCount, payout.StatusRejected: pairCount})
+	})
+}
+
+// runConcurrently runs run under each name at once, and returns all outcomes and the number of blocks that it took.
+func runConcurrently(t *testing.T, network *apitest.Network, run PayoutRun, names ...string) ([]payout.Outcome, uint64) {
+	var group sync.WaitGroup
+	outcomes, errs, startHeight := make([][]payout.Outcome, len(names)), make([]error, len(names)), network.State.GetSummary().Height
+	for index, name := range names {
+		office, run := connectOffice(network, "payer"), run
+		run.Name = name
+		group.Go(func() { outcomes[index], errs[index] = office.RunPayout(t.Context(), run) })
+	}
+	group.Wait()
+	requireNoError(t, errors.Join(errs...))
+	return slices.Concat(outcomes...), network.State.GetSummary().Height - startHeight
+}
+
+func TestRunsWithOnePayerTakeTurnsAndRepeatNoRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transactionCount = 12
+		list := buildList(1, transactionCount*maxProvenRows)
+		for index := range list.Rows {
+			list.Rows[index].Amount = 1
+		}
+		network, count := apitest.Start(t, 1+len(list.Rows)), len(list.Rows)
+		for _, name := range []string{"a", "b", "c"} {
+			requireNoError(t, submitAction(t, connectOffice(network, "payer"), NewPayoutAction(name, []uint32{0}, list)))
+		}
+		run := PayoutRun{List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: count}
+		outcomes, _ := runConcurrently(t, network, run, "a", "a")
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusPaid: count, payout.StatusAlreadyPaid: count})
+		if payer, _ := network.State.GetAccount(0); payer.Sent.Count != transactionCount {
+			t.Errorf("two runs of one payout executed %d transactions, expected %d", payer.Sent.Count, transactionCount)
+		}
+		outcomes, blockCount := runConcurrently(t, network, run, "b", "c")
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusPaid: 2 * count})
+		if blockCount != 2 {
+			t.Errorf("runs of two payouts took %d blocks, expected 2", blockCount)
+		}
+	})
+}
+
+func TestRunEndsWhenItsKeyIsRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, rowCount))
+		var group sync.WaitGroup
+		approver, office := connectOffice(network, "approver-1"), connectOffice(network, "payer")
+		group.Go(func() {
+			if err := submitAction(t, approver, NewRolesAction(ledger.RolePayer, []chain.Key{apitest.DerivePublicKey("payer")}, nil)); err != nil {
+				t.Error(err)
+			}
+		})
+		startHeight := network.State.GetSummary().Height
+		_, err := office.RunPayout(t.Context(), run)
+		if blockCount := network.State.GetSummary().Height - startHeight; !errors.Is(err, ErrUnconfirmed) || !errors.Is(err, api.ErrNoRole) || blockCount > 2 {
+			t.Errorf("the run ended after %d blocks with %v", blockCount, err)
+		}
+		group.Wait()
+		_, err = approver.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requirePaidOnce(t, network)
 	})
 }

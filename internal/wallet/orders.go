@@ -29,6 +29,8 @@ type Order struct {
 	// Payout names an approved payout. Without a name, PayoutID selects one.
 	Payout   string `json:"payout,omitempty"`
 	PayoutID []byte `json:"payout_id,omitempty"`
+	// IsList marks the rows of a file, so that a repeat is recognised even if there is only one.
+	IsList bool `json:"list,omitempty"`
 	// IsRepeat pays although an earlier list, or a payment of another copy of the wallet, has the same rows.
 	IsRepeat bool `json:"repeat,omitempty"`
 }
@@ -83,14 +85,13 @@ func MayHavePaid(payment client.Payment) bool {
 // none, because the ledger skips paid rows.
 func (s *Session) FindEarlierList(order Order) (client.ListMatch, bool) {
 	converted := order.convert()
-	if _, err := s.Client.GetPayment(converted.Key); err == nil || len(converted.Outputs) < 2 {
+	if _, err := s.Client.GetPayment(converted.Key); err == nil || len(order.Outputs) < 2 && !order.IsList {
 		return client.ListMatch{}, false
 	}
-	match, found := s.Client.FindMatchingList(converted.Outputs)
-	if !found || match.Key == "" {
+	if match, found := s.Client.FindMatchingList(converted.Outputs); len(order.Outputs) > 1 && (!found || match.Key == "") {
 		return match, found && len(converted.PayoutID) == 0
 	}
-	// The match is one of possibly several lists with these rows.
+	// The match is one of possibly several lists with these rows. A single row is recognised only while it is in the history.
 	sorted := payout.SortOutputs(slices.Clone(order.Outputs))
 	for _, earlier := range slices.Backward(s.Client.ListPayments()) {
 		isSkippedByLedger := len(converted.PayoutID) > 0 && len(earlier.PayoutID) > 0

@@ -85,6 +85,14 @@ func TestEndToEndOfficeMistakes(t *testing.T) {
 		requireText(t, lines[2], records[0][2]+" ")
 		requireText(t, m.runCommand("wallet accept %s --wallet b", records[0][3]), records[0][2])
 	})
+	runCase("misspelt payout name", func(t *testing.T, m *machine) {
+		m.writeFile("rows.csv", fmt.Sprintf("account,amount\n%s,77\n%s,1\n", account(5), account(9000)))
+		m.approvePayout("rows.csv", "2027-w02", account(5))
+		requireText(t, m.runRefusedCommand("office submit 2027-w02.proposal --key @payer"), "took effect", account(9000)+": unknown account")
+		for name, expected := range map[string]string{"2027-w2": `has a payout "2027-w02"`, "": "payout name is"} {
+			requireText(t, m.runRefusedCommand("payout approve rows.csv --name=%s --payer %s --proposal again --key @approver-1 --yes", name, account(5)), expected)
+		}
+	})
 	runCase("unknown payout", func(t *testing.T, m *machine) {
 		m.runCommand("office close-payout mistyped --proposal close.proposal --key @approver-1 --yes")
 		m.runCommand("office approve close.proposal --key @approver-2 --yes")

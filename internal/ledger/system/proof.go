@@ -9,6 +9,8 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
+const digestEntrySize = len(ledger.PayoutID{}) + len(chain.Hash{})
+
 // PayoutProof opens one payout, or shows that it does not exist.
 type PayoutProof struct {
 	Blinding chain.Hash `json:"blinding"`
@@ -25,12 +27,20 @@ func (s *State) BuildPayoutProof(id ledger.PayoutID) PayoutProof {
 	return proof
 }
 
+// ListIDs returns the ID of every payout. It requires a successful Verify.
+func (p PayoutProof) ListIDs() (ids []ledger.PayoutID) {
+	for entry := range slices.Chunk(p.Digests, digestEntrySize) {
+		ids = append(ids, ledger.PayoutID(entry))
+	}
+	return ids
+}
+
 // Verify returns the payout with id in the state with commitment, or nil if it has none.
 func (p PayoutProof) Verify(commitment ledger.SystemCommitment, id ledger.PayoutID) (*Payout, error) {
 	if hashMoney(p.Blinding, chain.ComputeHash("payouts", p.Digests)) != commitment.Money {
 		return nil, errors.New("list of payouts does not match the certified state")
 	}
-	for entry := range slices.Chunk(p.Digests, len(id)+len(chain.Hash{})) {
+	for entry := range slices.Chunk(p.Digests, digestEntrySize) {
 		if ledger.PayoutID(entry) != id {
 			continue
 		}

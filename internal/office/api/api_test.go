@@ -53,6 +53,15 @@ func TestServerRefusesAKeyWithoutARole(t *testing.T) {
 	})
 }
 
+func TestAddressesAreTrimmedAndAURLIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		network.Connect("auditor", "down:1", " honest:1")
+		_, err := api.Connect(t.Context(), network.Genesis, apitest.DeriveKey("auditor"), []string{"https://honest:1"}, network.Dial)
+		requireError(t, err, "expected HOST:PORT")
+	})
+}
+
 func TestClientTrustsOnlyMembersOfTheCurrentRoster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 2)

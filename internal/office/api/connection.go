@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,8 +24,8 @@ import (
 // ErrUnavailable marks an error after which the same call may succeed later.
 var ErrUnavailable = errors.New("no validator answered")
 
-// ErrNoRole reports that a validator does not know the key, which was revoked or never added.
-var ErrNoRole = errors.New("the key has no role on this validator's ledger")
+// ErrNoRole reports that no validator served the key, and at least one does not know it.
+var ErrNoRole = errors.New("the key has no role: it was revoked, or never added; use another role key")
 
 const responseHeaderTimeout = 20 * time.Second
 
@@ -57,6 +58,12 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 	if len(addresses) == 0 {
 		return nil, errors.New("no API address is given")
 	}
+	addresses = slices.Clone(addresses)
+	for index, address := range addresses {
+		if addresses[index] = strings.TrimSpace(address); strings.Contains(address, "/") {
+			return nil, fmt.Errorf("API address is %q, expected HOST:PORT", address)
+		}
+	}
 	certificate, err := createCertificate(key)
 	if err != nil {
 		return nil, err
@@ -76,7 +83,9 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 		return verifyValidator(state, client.scheme, genesis.ID(), client.roster.Load())
 	}
 	if err := client.waitForFirstBlock(ctx); err != nil {
-		client.Close()
+		if client.Close(); errors.Is(err, ErrNoRole) {
+			return nil, err
+		}
 		return nil, fmt.Errorf("check the API address and the genesis file: %w", err)
 	}
 	return client, nil
@@ -124,6 +133,9 @@ func (c *Client) tryValidators(ctx context.Context, attempt func(address string)
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", address, err))
 		c.SwitchValidator()
+	}
+	if errors.Is(errors.Join(failures...), ErrNoRole) {
+		return ErrNoRole
 	}
 	return fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
 }

@@ -211,6 +211,8 @@ type Payout struct {
 	*system.Payout // nil if the ledger has none
 	Registry
 	Block CertifiedBlock
+	// AllIDs lists the ledger's payouts, open or closed.
+	AllIDs []ledger.PayoutID
 }
 
 // GetPayout returns the whole payout with id.
@@ -218,8 +220,11 @@ func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID) (payout Payo
 	_, err = callProven(ctx, c, payoutMethod, id, func(block CertifiedBlock, opening payoutOpening) error {
 		record, payoutError := opening.Payout.Verify(block.commitment, id)
 		registry, registryError := opening.Registry.verify(block)
-		payout = Payout{record, registry, block}
-		return errors.Join(payoutError, registryError)
+		if err := errors.Join(payoutError, registryError); err != nil {
+			return err
+		}
+		payout = Payout{record, registry, block, opening.Payout.ListIDs()}
+		return nil
 	})
 	return payout, err
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -111,6 +112,9 @@ func (g Grant) Encode() string {
 func DecodeGrant(code string) (Grant, error) {
 	const fixedSize = 4 + token.SignatureSize
 	if _, found := cutCode(code, grantPrefix); found != "" {
+		if count := strings.Count(strings.ToUpper(found), grantPrefix); count > 1 {
+			return Grant{}, fmt.Errorf("the text holds %d grants; pass only this phone's line", count)
+		}
 		code = strings.TrimRight(found, ", \r\n")
 	}
 	payload, err := textcode.Decode(grantPrefix, code, fixedSize)

@@ -145,7 +145,3 @@ func ComputeDigest(outputs []ledger.Output) string {
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:16])
 }
-
-// DeriveID returns the ledger's id for a payout name. Letter case and spacing are ignored, because a name that is
-// typed differently would otherwise be a second payout to the same people.
-func DeriveID(name string) ledger.PayoutID { return ledger.DerivePayoutID(normalizeName(name)) }

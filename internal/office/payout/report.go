@@ -132,13 +132,13 @@ func (r Report) FormatSubtotals() string {
 	return text.String()
 }
 
-// CheckRejections returns an error that names the first rejected rows, if there are any.
+// CheckRejections returns an error that names the first rows that a run cannot pay, if there are any.
 func (r Report) CheckRejections() error {
 	var problems []Problem
 	for index, outcome := range r.Outcomes {
-		if outcome.Status == StatusRejected || outcome.Status == StatusReversed {
+		if outcome.Status == StatusRejected || outcome.Status == StatusReversed || outcome.Status == StatusMismatch {
 			problems = append(problems, Problem{r.Rows[index].Number, fmt.Sprintf("account %s: %s", ledger.FormatAccount(r.Rows[index].Recipient), outcome.Reason)})
 		}
 	}
-	return joinProblems("the ledger rejected some rows, which moved no money", problems)
+	return joinProblems("this run moved no money for some rows", problems)
 }
