@@ -127,7 +127,7 @@ func (r *Replica) buildNewBlock(round *roundState) {
 // listExpectedExits returns the exits that have started the round, and until that is known the live ones too.
 func (r *Replica) listExpectedExits(round *roundState) chain.Bitmap {
 	started := round.builder.started
-	if roster := r.getRoster(); r.now.Sub(round.startedAt) < capacityTimeout || !roster.IsQuorum(roster.SumStake(started)) {
+	if roster := r.getRoster(); !r.hasReached(round.startedAt.Add(capacityTimeout)) || !roster.IsQuorum(roster.SumStake(started)) {
 		started = started.Union(r.removeSuspects(r.directory.Live))
 	}
 	return started.Intersect(r.getExits())

@@ -48,8 +48,9 @@ func (r *Replica) ignorePeer(id chain.ValidatorID, reason string) {
 	}
 }
 
+// isSuspected requests a call when a message stops overriding the suspicion.
 func (r *Replica) isSuspected(id chain.ValidatorID) bool {
-	return id != r.self && r.suspects != nil && r.suspects.Has(id) && r.now.Sub(r.peers.Get(id).lastHeard) > recentContact
+	return id != r.self && r.suspects != nil && r.suspects.Has(id) && r.hasReached(r.peers.Get(id).lastHeard.Add(recentContact))
 }
 
 // removeSuspects returns the members of set that are not suspected.

@@ -231,3 +231,20 @@ func TestStreamCommitsWithoutItsProposalMessage(t *testing.T) {
 	n.requireExecuted()
 	n.requireLastCommit(0, n.genesis.Parameters.HandoffOffset+2*time.Second)
 }
+
+func TestSuspectedProposerIsSkippedWhenItsLastMessageStopsCounting(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(1)
+	proposer := n.getProposer()
+	observer := n.nodes[(proposer.id+1)%4]
+	n.runFor(n.getSlotTime(-1200 * time.Millisecond).Sub(n.now))
+	proposer.stop()
+	n.setSuspects([]*testNode{observer}, proposer.id)
+	n.requireNoError(observer.HandleMessage(n.now, proposer.id, protocol.Encode(&protocol.Status{Position: protocol.Position{Height: 2}, Reply: true})))
+	if n.runFor(recentContact - time.Millisecond); observer.highestVoteHeight == 2 {
+		t.Fatal("the validator voted while the proposer's message overrode the suspicion")
+	}
+	if n.runFor(time.Millisecond); observer.highestVoteHeight != 2 {
+		t.Fatalf("the validator has not voted %v after the suspect's last message", recentContact)
+	}
+}
