@@ -53,14 +53,16 @@ func BenchmarkPeakBlock(b *testing.B) {
 			proposer := n.getProposer()
 			proposer.link.linkProfile, proposer.config.UplinkBitsPerSecond = slowLink, slowLink.uplinkBitsPerSecond
 		}},
-		{name: "full_redundancy", inject: func(n *testNetwork) { n.getProposer().fullRedundancyUntil = 2 }},
+		{name: "full_redundancy", inject: func(n *testNetwork) { n.getProposer().streams.fullRedundancyUntil = 2 }},
 		{name: "20_middles_die", inject: func(n *testNetwork) { stopInMidSlot(n, n.genesis.Directory().Roster.Layer(chain.LayerMiddle)[:20]) }},
 		{name: "20_exits_die", inject: func(n *testNetwork) { stopInMidSlot(n, n.genesis.Directory().Roster.Layer(chain.LayerExit)[:20]) }},
 		{name: "silent_proposer", inject: func(n *testNetwork) { n.getProposer().stop() }},
 		{name: "proposer_dies_in_mid_stream", inject: func(n *testNetwork) {
 			n.scheduleEvent(n.genesis.GetSlotStart(1).Add(n.genesis.Parameters.HandoffOffset+600*time.Millisecond), n.getProposer().stop)
 		}},
-		{name: "silent_collectors", inject: func(n *testNetwork) { stopInMidSlot(n, slices.Collect(n.nodes[0].current.round.collectors.All())) }},
+		{name: "silent_collectors", inject: func(n *testNetwork) {
+			stopInMidSlot(n, slices.Collect(n.nodes[0].current.round.voter.collectors.All()))
+		}},
 		{name: "relay_forges_shards", inject: func(n *testNetwork) { n.forgeShards(func(from, _ chain.ValidatorID) bool { return from == 0 }) }},
 		{name: "94_relays_withhold", inject: func(n *testNetwork) {
 			proposer := n.getProposer().id
@@ -125,7 +127,7 @@ func measureBlock(b *testing.B, n *testNetwork, paymentCount int) {
 	reportQuantile(commits, 50, "commit-p50-ms")
 	node := n.listRunning()[0]
 	b.ReportMetric(float64(node.stages.TransactionCount), "payments")
-	b.ReportMetric(float64(len(node.latestRecord.Load().Body))/float64(node.stages.TransactionCount), "B/payment")
+	b.ReportMetric(float64(len(node.store.latestRecord.Load().Body))/float64(node.stages.TransactionCount), "B/payment")
 	b.ReportMetric(float64(sentBytes)/1e6, "max-upload-MB")
 	b.ReportMetric(computationTime.Seconds()*1000/float64(len(commits)), "cpu-ms")
 }

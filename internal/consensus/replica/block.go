@@ -7,9 +7,53 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/assembly"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/mempool"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
+
+// noValidator is the ID of a replica that is not a member.
+const noValidator chain.ValidatorID = chain.MaxValidators
+
+// tip is the last block and what follows from it. Only the next commit modifies state, and nothing modifies the rest.
+type tip struct {
+	proof     chain.BlockProof
+	extension chain.HeaderExtension
+	directory *chain.Directory
+	state     *ledgerstate.State
+	// signingRoster is nil at height 0 and if it is unknown. roster and parameters apply to height, which is the next one.
+	signingRoster, roster *chain.Roster
+	parameters            *chain.Parameters
+	height                uint64
+	self                  chain.ValidatorID // noValidator if the signing key is not in roster
+}
+
+// getCertificate returns the certificate of the last block, or nil at height 0.
+func (t *tip) getCertificate() *protocol.Certificate {
+	header, certificate := &t.proof.Header, &t.proof.Certificate
+	if header.Height == 0 {
+		return nil
+	}
+	return &protocol.Certificate{
+		Vote:    chain.Vote{Type: chain.Precommit, Height: header.Height, Round: certificate.Round, Block: header.Hash()},
+		Signers: certificate.Signers, Signature: certificate.Signature,
+	}
+}
+
+// scope is what every part that works on one height can read.
+type scope struct {
+	*environment
+	*tip
+}
+
+func (s scope) getMempoolContext() mempool.Context {
+	return mempool.Context{State: s.state, MaxBlockBytes: s.parameters.MaxBlockBytes, Seed: s.random.Uint64()}
+}
+
+func (s scope) getActionVerifier() mempool.Verifier {
+	return mempool.Verifier{Directory: s.directory, Scheme: s.config.Scheme, ChainID: s.chainID}
+}
 
 // block is a valid block of the current height and the state after it.
 type block struct {
@@ -20,43 +64,21 @@ type block struct {
 }
 
 // buildBlock returns the block of execution and actions, with Header.Slot left for the caller.
-func (r *Replica) buildBlock(execution *ledgerstate.Execution, actions chain.Actions, proposer chain.ValidatorID, round uint32) (*block, error) {
-	parent := assembly.Parent{Genesis: r.config.Genesis, Header: r.proof.Header, Directory: r.directory}
-	assembled, err := parent.Assemble(r.config.Scheme, execution, actions, proposer, round)
+func (s scope) buildBlock(execution *ledgerstate.Execution, actions chain.Actions, proposer chain.ValidatorID, round uint32) (*block, error) {
+	parent := assembly.Parent{Genesis: s.config.Genesis, Header: s.proof.Header, Directory: s.directory}
+	assembled, err := parent.Assemble(s.config.Scheme, execution, actions, proposer, round)
 	if err != nil {
 		return nil, err
 	}
 	return &block{Block: assembled}, nil
 }
 
-// finishBlock builds the new block of round from an executor that has all its chunks.
-func (r *Replica) finishBlock(round *roundState, executor *ledgerstate.BodyExecutor, actions chain.Actions) (*block, error) {
-	execution, err := executor.FinishExecution()
-	if err != nil {
-		return nil, err
-	}
-	r.setTimer(&r.current.executionTimer, 0)
-	return r.buildBlock(execution, actions, round.proposer, uint32(round.number))
-}
-
-// addBlock makes a valid block available to the machine, the commit and peers.
-func (r *Replica) addBlock(b *block) {
-	h, hash := r.current, b.Header.Hash()
-	if h.blocks[hash] == nil {
-		h.blocks[hash], b.addedInRound, r.changed = b, h.round.number, true
-		if r.config.OnExecute != nil {
-			r.config.OnExecute(Executed{Header: b.Header, Directory: b.Directory, View: r.state.NewView(b.Execution)})
-		}
-		r.applyOutputs(h.machine.HandleValidValue(hash))
-	}
-}
-
 // replayRecord executes a block that a quorum has voted for, so an error means that the local state has diverged.
-func (r *Replica) replayRecord(record *blocksync.Block, replay func(height uint64, body []byte) (*ledgerstate.Execution, error)) (*block, error) {
+func (s scope) replayRecord(record *blocksync.Block, replay func(height uint64, body []byte) (*ledgerstate.Execution, error)) (*block, error) {
 	execution, err := replay(record.Record.Height, record.Record.Body)
 	var b *block
 	if err == nil {
-		b, err = r.buildBlock(execution, record.Actions, record.Extension.Proposer, record.Extension.Round)
+		b, err = s.buildBlock(execution, record.Actions, record.Extension.Proposer, record.Extension.Round)
 	}
 	if err == nil && !b.MatchHeader(record.Proof.Header) {
 		err = errors.New("execution gives another header")

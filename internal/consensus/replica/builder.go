@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,8 +27,9 @@ const (
 	shardOverhead = 130
 )
 
-// builder is the proposer's state of one round.
+// builder makes a new block from the other validators' contributions, and streams it while it grows.
 type builder struct {
+	*roundInfo
 	capacities     dissemination.Capacities
 	started        chain.Bitmap // the members in capacities
 	isSlow         bool         // most of the stake has a much faster uplink
@@ -35,10 +37,6 @@ type builder struct {
 	collector      *mempool.Collector
 	reports        map[chain.ValidatorID]*protocol.Report
 	actions        chain.Actions
-
-	// hasBegun means that the signing state records this round as proposed, by this process.
-	hasBegun        bool
-	lastHeartbeatAt time.Time
 
 	// sender, body and executor are nil until the first slice. remainingBytes is what the body may still grow by.
 	sender         *dissemination.Sender
@@ -48,132 +46,118 @@ type builder struct {
 	remainingBytes int
 	// uplinkFreeAt estimates when the queued shards will have left.
 	uplinkFreeAt time.Time
-	proposal     *protocol.Proposal
 }
 
-func (r *Replica) newBuilder() *builder {
+func newBuilder(r *roundInfo) *builder {
 	return &builder{
-		capacities: make(dissemination.Capacities), reports: make(map[chain.ValidatorID]*protocol.Report),
-		collector: mempool.NewCollector(r.getRoster(), r.getHandoffLimits(r.config.UplinkBitsPerSecond), r.addDrops),
+		roundInfo: r, capacities: make(dissemination.Capacities), reports: make(map[chain.ValidatorID]*protocol.Report),
+		collector: mempool.NewCollector(r.roster, r.streams.getHandoffLimits(r.peers.exits, r.config.UplinkBitsPerSecond), r.addDrops),
 	}
 }
 
-func (r *Replica) dispatchProposerMessage(from chain.ValidatorID, round *roundState, message protocol.RoundMessage) {
-	b := round.builder
-	if b == nil {
-		r.countDrop("not the proposer")
-		return
-	}
-	if b.proposal != nil {
-		if handoff, isHandoff := message.(*protocol.Handoff); isHandoff && handoff.Offset == 0 && b.proposal.Certificate == nil {
-			r.countDrop("late hand-off")
-		}
-		return
-	}
+func (b *builder) handleMessage(from chain.ValidatorID, message protocol.RoundMessage) {
 	switch message := message.(type) {
 	case *protocol.Capacity:
 		if b.capacities[from] == 0 && message.UplinkBitsPerSecond > 0 {
 			b.capacities[from] = message.UplinkBitsPerSecond
 			b.started.Set(from)
 			b.requiresProofs = b.requiresProofs || message.RequiresProofs
-			b.isSlow = b.isSlow || message.UplinkBitsPerSecond > r.config.UplinkBitsPerSecond && b.capacities.IsSlow(r.getRoster(), r.config.UplinkBitsPerSecond)
+			b.isSlow = b.isSlow || message.UplinkBitsPerSecond > b.config.UplinkBitsPerSecond && b.capacities.IsSlow(b.roster, b.config.UplinkBitsPerSecond)
 		}
 	case *protocol.HandoffDelay:
-		dueAt := r.now.Add(message.Delay)
-		if latest := r.getSlotStart().Add(r.getMaxHandoffOffset()); dueAt.After(latest) {
+		dueAt := b.clock.now.Add(message.Delay)
+		if latest := b.schedule.getSlotStart().Add(b.schedule.getMaxHandoffOffset()); dueAt.After(latest) {
 			dueAt = latest
 		}
 		b.collector.HandleDelay(from, dueAt)
 	case *protocol.Handoff:
-		if b.collector.HandleFragment(r.now, from, message) != nil {
-			r.ignorePeer(from, "invalid hand-off")
+		if b.collector.HandleFragment(b.clock.now, from, message) != nil {
+			b.peers.ignore(from, "invalid hand-off")
 		}
 	case *protocol.Report:
 		b.reports[from] = message
 	case *protocol.Actions:
-		if r.getActionVerifier().MergeActions(&b.actions, message.Actions) != nil {
-			r.ignorePeer(from, "invalid action")
+		if b.getActionVerifier().MergeActions(&b.actions, message.Actions) != nil {
+			b.peers.ignore(from, "invalid action")
 		}
 	}
 }
 
-// buildNewBlock advances the proposer's pipeline by at most one long computation.
-func (r *Replica) buildNewBlock(round *roundState) {
-	b := round.builder
-	b.collector.Advance(r.now, mempool.Schedule{
-		Expected: r.listExpectedExits(round), DueAt: gridtimer.Latest(r.getHandoffTime(), round.startedAt.Add(lateRoundDelay)),
-		BusyUntil: b.uplinkFreeAt, IsDue: r.isDue,
+// advance performs at most one long computation, and returns the block and its proposal after the last one.
+func (b *builder) advance() (*protocol.Proposal, *block) {
+	b.collector.Advance(b.clock.now, mempool.Schedule{
+		Expected: b.listExpectedExits(), DueAt: gridtimer.Latest(b.schedule.getHandoffTime(), b.schedule.startedAt.Add(lateRoundDelay)),
+		BusyUntil: b.uplinkFreeAt, IsDue: b.clock.isDue,
 	})
-	if b.collector.IsClosed() && r.current.stages.HandoffsIn == 0 {
-		r.current.stages.HandoffsIn = r.getStageTime()
+	if b.collector.IsClosed() {
+		b.schedule.recordStageOnce(&b.schedule.stages.HandoffsIn)
 	}
-	if (b.collector.HasSlice() || b.collector.IsDrained()) && r.startComputation() {
+	if (b.collector.HasSlice() || b.collector.IsDrained()) && b.clock.startComputation() {
 		if b.sender == nil {
-			r.openStream(round)
+			b.openStream()
 		}
 		if b.collector.IsDrained() {
-			r.proposeBlock(round)
-			return
+			return b.finishProposal()
 		}
-		r.streamSlice(b)
-	} else if len(b.pendingChunks) > 0 && r.startComputation() {
+		b.streamSlice()
+	} else if len(b.pendingChunks) > 0 && b.clock.startComputation() {
 		b.executeChunk() // Only without a slice to send, since all validators wait for the stream.
 	}
-	if b.sender != nil && !b.collector.IsDrained() && r.hasReached(b.uplinkFreeAt.Add(-flushLead)) {
-		r.recordError(b.sender.Flush())
+	if b.sender != nil && !b.collector.IsDrained() && b.clock.hasReached(b.uplinkFreeAt.Add(-flushLead)) {
+		b.recordError(b.sender.Flush())
 	}
+	return nil, nil
 }
 
 // listExpectedExits returns the exits that have started the round, and until that is known the live ones too.
-func (r *Replica) listExpectedExits(round *roundState) chain.Bitmap {
-	started := round.builder.started
-	if roster := r.getRoster(); !r.hasReached(round.startedAt.Add(capacityTimeout)) || !roster.IsQuorum(roster.SumStake(started)) {
-		started = started.Union(r.removeSuspects(r.directory.Live))
+func (b *builder) listExpectedExits() chain.Bitmap {
+	started := b.started
+	if roster := b.roster; !b.clock.hasReached(b.schedule.startedAt.Add(capacityTimeout)) || !roster.IsQuorum(roster.SumStake(started)) {
+		started = started.Union(b.peers.removeSuspects(b.directory.Live))
 	}
-	return started.Intersect(r.getExits())
+	return started.Intersect(b.peers.exits)
 }
 
 // listRelayCandidates returns the first of several sets, from the most to the least likely to be running, that is a quorum.
-func (r *Replica) listRelayCandidates(b *builder) (candidates chain.Bitmap) {
-	roster := r.getRoster()
-	for _, candidates = range [...]chain.Bitmap{b.started, r.removeSuspects(r.directory.Live), r.removeSuspects(roster.Occupied()), roster.Occupied()} {
+func (b *builder) listRelayCandidates() (candidates chain.Bitmap) {
+	roster := b.roster
+	for _, candidates = range [...]chain.Bitmap{b.started, b.peers.removeSuspects(b.directory.Live), b.peers.removeSuspects(roster.Occupied()), roster.Occupied()} {
 		if candidates = candidates.Intersect(roster.Occupied()); roster.IsQuorum(roster.SumStake(candidates)) && candidates.Count() > 1 {
 			break
 		}
 	}
-	candidates.Clear(r.self)
+	candidates.Clear(b.self)
 	return candidates
 }
 
-func (r *Replica) openStream(round *roundState) {
-	h, b := r.current, round.builder
-	hasFullRedundancy := h.failedStreamCount > 1 || h.height <= r.fullRedundancyUntil
-	relays := dissemination.SelectRelays(r.listRelayCandidates(b), b.capacities, r.config.UplinkBitsPerSecond, hasFullRedundancy, r.random)
-	if !hasFullRedundancy && !b.requiresProofs && h.failedStreamCount == 0 {
+func (b *builder) openStream() {
+	hasFullRedundancy, allowsCompactStripes := b.streams.selectCoding()
+	relays := dissemination.SelectRelays(b.listRelayCandidates(), b.capacities, b.config.UplinkBitsPerSecond, hasFullRedundancy, b.random)
+	if allowsCompactStripes && !b.requiresProofs {
 		relays.AllowCompactStripes()
 	}
-	b.body, b.remainingBytes = r.state.NewBodyBuilder(h.height), r.getBlockBudget(relays.GetRate())
-	b.executor = r.state.NewBodyExecutor(h.height)
-	b.sender = dissemination.NewSender(r.identifyStream(round), r.config.Signer, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {
+	b.body, b.remainingBytes = b.state.NewBodyBuilder(b.height), b.streams.getBlockBudget(relays.GetRate())
+	b.executor = b.state.NewBodyExecutor(b.height)
+	b.sender = dissemination.NewSender(dissemination.Round{ChainID: b.chainID, Position: b.position}, b.config.Signer, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {
 		bits := 8 * time.Duration(len(shard.Data)+shardOverhead)
-		b.uplinkFreeAt = gridtimer.Latest(b.uplinkFreeAt, r.now).Add(bits * time.Second / time.Duration(r.config.UplinkBitsPerSecond))
-		h.stages.FirstShard = cmp.Or(h.stages.FirstShard, r.getStageTime())
-		r.sendMessage(relay, PriorityBulk, shard)
+		b.uplinkFreeAt = gridtimer.Latest(b.uplinkFreeAt, b.clock.now).Add(bits * time.Second / time.Duration(b.config.UplinkBitsPerSecond))
+		b.schedule.recordStageOnce(&b.schedule.stages.FirstShard)
+		b.outbox.send(relay, PriorityBulk, shard)
 	})
 }
 
-func (r *Replica) streamSlice(b *builder) {
+func (b *builder) streamSlice() {
 	transactions, quota := b.collector.TakeSlice(b.remainingBytes)
-	batch, err := r.state.Check(transactions)
-	if r.recordError(err) { // The collector has parsed them.
+	batch, err := b.state.Check(transactions)
+	if b.recordError(err) { // The collector has parsed them.
 		return
 	}
 	chunk, omittedCount := b.body.BuildChunk(batch, quota)
-	r.addDrops("invalid transaction", batch.InvalidCount)
-	r.addDrops("block full", omittedCount)
+	b.addDrops("invalid transaction", batch.InvalidCount)
+	b.addDrops("block full", omittedCount)
 	if data := chunk.GetData(); len(data) > 0 {
 		b.pendingChunks, b.remainingBytes = append(b.pendingChunks, chunk), b.remainingBytes-len(data)
-		r.recordError(b.sender.Write(data))
+		b.recordError(b.sender.Write(data))
 	}
 }
 
@@ -182,31 +166,65 @@ func (b *builder) executeChunk() {
 	b.pendingChunks = slices.Delete(b.pendingChunks, 0, 1)
 }
 
-// proposeBlock ends the stream before it finishes the execution, so that the relays work meanwhile.
-func (r *Replica) proposeBlock(round *roundState) {
-	h, b := r.current, round.builder
+// finishProposal ends the stream before it finishes the execution, so that the relays work meanwhile.
+func (b *builder) finishProposal() (*protocol.Proposal, *block) {
 	actions := b.actions
-	actions.Reports = r.aggregateReports(round)
+	actions.Reports = b.aggregateReports()
 	if actions.Change != nil {
 		// The change was checked alone, and an epoch boundary in this block can still invalidate it.
-		if _, err := r.directory.Apply(r.config.Scheme, r.config.Genesis, h.height, uint32(round.number), actions); err != nil {
+		if _, err := b.directory.Apply(b.config.Scheme, b.config.Genesis, b.height, uint32(b.number), actions); err != nil {
 			actions.Change = nil
 		}
 	}
-	slot := r.getProposalSlot()
+	slot := b.schedule.getProposalSlot()
 	stripeCount, tail, err := b.sender.Close(actions.Append(binary.AppendUvarint(nil, slot)))
-	if r.recordError(err) {
-		return
+	if b.recordError(err) {
+		return nil, nil
 	}
 	for len(b.pendingChunks) > 0 {
 		b.executeChunk()
 	}
-	built, err := r.finishBlock(round, b.executor, actions)
+	built, err := b.finishBlock(b.executor, actions, slot)
 	if err != nil {
-		r.recordError(fmt.Errorf("own proposal at height %d is invalid: %w", h.height, err))
-		return
+		b.recordError(fmt.Errorf("own proposal at height %d is invalid: %w", b.height, err))
+		return nil, nil
 	}
-	built.Header.Slot = slot
-	r.addBlock(built)
-	r.sendProposal(round, &protocol.Proposal{Header: built.Header, Extension: built.Extension, StripeCount: stripeCount, Tail: tail})
+	return &protocol.Proposal{Header: built.Header, Extension: built.Extension, StripeCount: stripeCount, Tail: tail}, built
+}
+
+// releaseInputs frees everything but the stream, which repairs still need.
+func (b *builder) releaseInputs() { b.collector, b.executor, b.pendingChunks = nil, nil, nil }
+
+// aggregateReports returns verified reports that change the live set as all received ones would. Every validator
+// checks each distinct report, so it takes the heaviest ones and no more than it needs.
+func (b *builder) aggregateReports() (reports []chain.LivenessReport) {
+	sets := make(map[chain.Bitmap]*signatureSet)
+	var unverified []chain.LivenessReport
+	for _, id := range slices.Sorted(maps.Keys(b.reports)) {
+		report := b.reports[id]
+		if sets[report.Suspects] == nil {
+			sets[report.Suspects] = new(signatureSet)
+			unverified = append(unverified, chain.LivenessReport{Suspects: report.Suspects})
+		}
+		sets[report.Suspects].add(b.roster, id, report.Signature)
+	}
+	for index := range unverified {
+		unverified[index].Signers = sets[unverified[index].Suspects].signers
+	}
+	slices.SortStableFunc(unverified, func(a, b chain.LivenessReport) int {
+		return cmp.Compare(sets[b.Suspects].stake, sets[a.Suspects].stake)
+	})
+	expected := b.directory.ComputeLive(unverified)
+	for _, report := range unverified {
+		if len(reports) == chain.MaxReportGroups || b.directory.ComputeLive(reports) == expected {
+			break
+		}
+		set, message := sets[report.Suspects], chain.BuildReportSignBytes(b.chainID, b.height, uint32(b.number), report.Suspects)
+		report.Signature, _ = set.verify(b.scope, message)
+		// Valid signatures have an invalid aggregate if their keys sum to the identity, which faulty members can arrange.
+		if report.Signers = set.signers; b.roster.VerifyAggregate(b.config.Scheme, report.Signers, message, report.Signature) {
+			reports = append(reports, report)
+		}
+	}
+	return reports
 }

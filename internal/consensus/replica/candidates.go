@@ -3,12 +3,14 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
@@ -25,90 +27,103 @@ const (
 	descriptorKeyFlag = 1 << 63
 )
 
-func formatCandidateName(height uint64) string {
-	return candidatePrefix + strconv.FormatUint(height, 10) + candidateSuffix
-}
-
 func computeDescriptorKey(hash chain.Hash) uint64 {
 	return binary.BigEndian.Uint64(hash[:]) | descriptorKeyFlag
 }
 
-// openCandidateLog returns the current height's log, or nil after a fatal error.
-func (r *Replica) openCandidateLog() *store.KeyedLog {
-	h := r.current
-	if h.candidateLog == nil && r.err == nil {
-		log, err := store.OpenKeyedLog(r.config.FS, formatCandidateName(h.height))
-		if !r.recordError(err) {
-			h.candidateLog = log
+// candidateSet holds the valid blocks of one height.
+type candidateSet struct {
+	scope
+	blocks map[chain.Hash]*block
+	log    *store.KeyedLog
+}
+
+func (s *candidateSet) get(hash chain.Hash) *block { return s.blocks[hash] }
+
+func (s *candidateSet) add(b *block, round tendermint.Round) (hash chain.Hash, isNew bool) {
+	if hash = b.Header.Hash(); s.blocks[hash] != nil {
+		return hash, false
+	}
+	s.blocks[hash], b.addedInRound = b, round
+	if s.emit(blockAdded); s.config.OnExecute != nil {
+		s.config.OnExecute(Executed{Header: b.Header, Directory: b.Directory, View: s.state.NewView(b.Execution)})
+	}
+	return hash, true
+}
+
+// discardBlocks discards the blocks added before round, except the stored ones and those in retained.
+func (s *candidateSet) discardBlocks(round tendermint.Round, retained ...chain.Hash) {
+	maps.DeleteFunc(s.blocks, func(hash chain.Hash, b *block) bool {
+		return b.addedInRound < round && !b.isStored && !slices.Contains(retained, hash)
+	})
+}
+
+// openLog reports whether the log is open, which it is unless the replica has failed.
+func (s *candidateSet) openLog() bool {
+	if s.log == nil && s.err == nil {
+		log, err := store.OpenKeyedLog(s.config.FS, candidatePrefix+strconv.FormatUint(s.height, 10)+candidateSuffix)
+		if !s.recordError(err) {
+			s.log = log
 		}
 	}
-	return h.candidateLog
+	return s.log != nil
 }
 
-func (r *Replica) closeCandidateLog(h *heightState) {
-	if h.candidateLog != nil {
-		r.recordError(h.candidateLog.Close())
-		h.candidateLog = nil
+func (s *candidateSet) closeLog() (err error) {
+	if s.log != nil {
+		s.log, err = nil, s.log.Close()
 	}
+	return err
 }
 
-// removeCandidateLogs removes the logs up to the last block, which must be durable.
-func (r *Replica) removeCandidateLogs() {
-	if r.err != nil {
+// removeOlderLogs removes the logs up to the last block, which must be durable.
+func (s *candidateSet) removeOlderLogs() {
+	if s.err != nil {
 		return
 	}
-	names, err := r.config.FS.ListFiles()
-	r.recordError(err)
+	names, err := s.config.FS.ListFiles()
+	s.recordError(err)
 	for _, name := range names {
 		digits, isCandidate := strings.CutPrefix(name, candidatePrefix)
 		digits, _, _ = strings.Cut(digits, ".")
-		if height, err := strconv.ParseUint(digits, 10, 64); isCandidate && err == nil && height <= r.proof.Header.Height && r.err == nil {
-			r.recordError(r.config.FS.Remove(name))
+		if height, err := strconv.ParseUint(digits, 10, 64); isCandidate && err == nil && height <= s.proof.Header.Height && s.err == nil {
+			s.recordError(s.config.FS.Remove(name))
 		}
 	}
 }
 
-func (r *Replica) storeCandidate(b *block) {
-	if b.isStored {
-		return
+func (s *candidateSet) storeBlock(b *block) {
+	if !b.isStored && s.openLog() {
+		descriptor := wire.AppendSized(append(b.Actions.Append(b.Extension.Append(b.Header.Append(nil))), 1, 0), b.Execution.Body)
+		b.isStored = !s.recordError(s.log.Put(computeDescriptorKey(b.Header.Hash()), descriptor))
 	}
-	log := r.openCandidateLog()
-	if log == nil {
-		return
-	}
-	descriptor := wire.AppendSized(append(b.Actions.Append(b.Extension.Append(b.Header.Append(nil))), 1, 0), b.Execution.Body)
-	b.isStored = !r.recordError(log.Put(computeDescriptorKey(b.Header.Hash()), descriptor))
 }
 
-// restoreCandidates reloads the stored blocks and the lock's certificate. Blocks that this validator only prevoted
+// restoreBlocks passes each stored block to add. Blocks that this validator only prevoted
 // matter too, because the copy on a locked peer may be damaged.
-func (r *Replica) restoreCandidates() {
-	if certificate := r.signer.GetRecord().LockCertificate; certificate != nil {
-		r.addCertificate(certificate)
-	}
-	log := r.openCandidateLog()
-	if log == nil {
+func (s *candidateSet) restoreBlocks(add func(*block)) {
+	if !s.openLog() {
 		return
 	}
-	for _, key := range log.ListKeys() {
+	for _, key := range s.log.ListKeys() {
 		if key&descriptorKeyFlag == 0 {
 			continue
 		}
-		if b, err := r.loadCandidate(log, key); err == nil {
-			r.addBlock(b)
+		if b, err := s.loadBlock(key); err == nil {
+			add(b)
 		} else {
-			r.logger.Warn("stored candidate block is unusable", "height", r.current.height, "error", err)
+			s.logger.Warn("stored candidate block is unusable", "height", s.height, "error", err)
 		}
 	}
 }
 
-func (r *Replica) loadCandidate(log *store.KeyedLog, key uint64) (*block, error) {
-	descriptor, _ := log.Get(key)
+func (s *candidateSet) loadBlock(key uint64) (*block, error) {
+	descriptor, _ := s.log.Get(key)
 	reader := wire.NewReader(descriptor)
 	header, extension, actions := chain.ReadHeader(reader), chain.ReadHeaderExtension(reader), chain.ReadActions(reader)
 	chunks := wire.ReadList(reader, len(descriptor), func(reader *wire.Reader) []byte {
 		if chunkKey := reader.Uvarint(); chunkKey != 0 {
-			data, _ := log.Get(chunkKey)
+			data, _ := s.log.Get(chunkKey)
 			return data
 		}
 		return reader.Sized(len(descriptor))
@@ -116,11 +131,11 @@ func (r *Replica) loadCandidate(log *store.KeyedLog, key uint64) (*block, error)
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	execution, err := r.executeStored(slices.Concat(chunks...))
+	execution, err := s.executeStored(slices.Concat(chunks...))
 	if err != nil {
 		return nil, err
 	}
-	b, err := r.buildBlock(execution, actions, extension.Proposer, extension.Round)
+	b, err := s.buildBlock(execution, actions, extension.Proposer, extension.Round)
 	if err != nil {
 		return nil, err
 	}
@@ -131,13 +146,13 @@ func (r *Replica) loadCandidate(log *store.KeyedLog, key uint64) (*block, error)
 	return b, nil
 }
 
-func (r *Replica) executeStored(data []byte) (*ledgerstate.Execution, error) {
-	if r.getRoster().Format != chain.Format1 {
-		return r.state.ReplayStored(r.current.height, data)
+func (s *candidateSet) executeStored(data []byte) (*ledgerstate.Execution, error) {
+	if s.roster.Format != chain.Format1 {
+		return s.state.ReplayStored(s.height, data)
 	}
-	batch, err := r.state.Check(data)
+	batch, err := s.state.Check(data)
 	if err != nil {
 		return nil, err
 	}
-	return r.state.Execute(r.current.height, []*ledgerstate.Batch{batch}, r.parameters.MaxBlockBytes), nil
+	return s.state.Execute(s.height, []*ledgerstate.Batch{batch}, s.parameters.MaxBlockBytes), nil
 }

@@ -14,16 +14,15 @@ const (
 	maxSlowdown   = 6 * time.Second
 )
 
-// clock collects the deadlines that the poll functions wait for.
+// clock holds the time of the current call, and collects the deadlines that the tasks request.
 type clock struct {
 	now      time.Time
-	offset   time.Duration
 	deadline time.Time
+	// offset and handoffOffset are the arguments of SetClockOffset and SetHandoffOffset.
+	offset, handoffOffset time.Duration
 	// advancing is true inside Advance.
 	advancing bool
-	// changed requests another pass of the poll functions.
-	changed  bool
-	starting []*timer
+	starting  []*timer
 
 	// lags holds the time spent in calls in the current lagWindow and in the one before it.
 	lags           [2]time.Duration
@@ -83,12 +82,24 @@ func (c *clock) setOffset(offset time.Duration) {
 	c.wakeAt(c.now)
 }
 
+func (c *clock) setHandoffOffset(offset time.Duration) {
+	c.handoffOffset = offset
+	c.wakeAt(c.now)
+}
+
 func (c *clock) getNetworkTime() time.Time { return c.now.Add(c.offset) }
 
-func (c *clock) resetDeadline() {
+// collectDeadline returns the earliest deadline that run requests.
+func (c *clock) collectDeadline(run func()) time.Time {
 	c.deadline = c.now.Add(maxSleep)
-	if len(c.starting) > 0 {
-		c.deadline = c.now
+	run()
+	return c.deadline
+}
+
+// endCall requests the next call at deadline, or at once if a timer waits to start.
+func (c *clock) endCall(deadline time.Time) {
+	if c.deadline, c.advancing = deadline, false; len(c.starting) > 0 {
+		c.wakeAt(c.now)
 	}
 }
 
@@ -118,7 +129,14 @@ func (c *clock) setTimer(t *timer, duration time.Duration) {
 	c.wakeAt(c.now)
 }
 
-func (c *clock) hasExpired(t *timer) bool { return t.isSet && !t.expiry.IsZero() && c.isDue(t.expiry) }
+// hasExpired is isDue for a timer that is set. One that has not started requests a call at once.
+func (c *clock) hasExpired(t *timer) bool {
+	if t.expiry.IsZero() {
+		c.wakeAt(c.now)
+		return false
+	}
+	return c.isDue(t.expiry)
+}
 
 // startComputation reports whether a long computation may run now. One runs in each call of Advance, so that the
 // caller can pass in the shards to relay between two of them. No timeout expires after it, since now is out of date.

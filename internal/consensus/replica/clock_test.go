@@ -57,7 +57,7 @@ func runRoundChange(t *testing.T, delay func(*testNetwork, *testNode)) *testNetw
 	t.Helper()
 	n := startNetwork(t, 4)
 	n.runBlocks(1)
-	directory := n.nodes[0].directory
+	directory := n.nodes[0].store.directory
 	var nonProposers []*testNode
 	for _, node := range n.nodes {
 		if node.id != SelectProposer(directory, 3, 0) && node.id != SelectProposer(directory, 3, 1) {

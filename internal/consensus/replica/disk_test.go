@@ -179,10 +179,10 @@ func TestWitnessFromAReplacedIDDetectsARollback(t *testing.T) {
 		vote := n.signVote(node.id, chain.Vote{Type: chain.Prevote, Height: 9})
 		reply := &protocol.ProbeReply{Witnesses: []*protocol.Certificate{{Vote: vote.Vote, Signature: vote.Signature}}}
 		node.handleResult(node.Advance(n.now))
-		probe, _ := node.signer.BuildProbe()
+		probe, _ := node.guard.signer.BuildProbe()
 		reply.Nonce = probe.Nonce
-		if node.handleResult(node.HandleMessage(n.now, replacedID, protocol.Encode(reply))); !node.signer.IsStale() {
-			t.Errorf("replayed %v: disk is %v, expected stale", isReplayed, node.signer.GetDiskState())
+		if node.handleResult(node.HandleMessage(n.now, replacedID, protocol.Encode(reply))); !node.guard.signer.IsStale() {
+			t.Errorf("replayed %v: disk is %v, expected stale", isReplayed, node.guard.signer.GetDiskState())
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 )
@@ -15,119 +16,140 @@ const (
 	votingRefreshInterval = 30 * time.Second
 )
 
-// guardSchedule holds the times of the signer's probes and of the announcements of maySign.
-type guardSchedule struct {
-	nextProbe   time.Time
-	announcedAt time.Time
-	wasVoting   bool
+// guard decides whether the validator may sign, and exchanges the probes and announcements that this takes.
+type guard struct {
+	scope
+	signer   *signer.Signer
+	approver *restart.Approver
+	isBehind func() bool
+
+	permission             permission // at the latest update
+	nextProbe, announcedAt time.Time
+	wasVoting              bool
 }
 
-// maySign reports whether the validator may vote and propose at the current height.
-func (r *Replica) maySign() bool {
-	return r.self != noValidator && r.signer.MaySign() && r.isCaughtUp() && !r.isFenced()
+type permission struct{ maySign, isCaughtUp, isStale bool }
+
+func (g *guard) setTip(t *tip) {
+	g.tip = t
+	g.signer.SetTip(signer.Tip{Height: t.proof.Header.Height, Certificate: t.getCertificate(), SigningRoster: t.signingRoster, Roster: t.roster})
 }
 
-func (r *Replica) isCaughtUp() bool { return r.signer.IsSynchronized() && !r.sync.IsBehind() }
+// maySign reports whether the validator may vote and propose at the current height. Only a restart can decide a
+// height of an old format, or one for which the validator has approved a restart.
+func (g *guard) maySign() bool {
+	isFenced := g.roster.Format < chain.CurrentFormat || g.height <= g.approver.GetFencedHeight()
+	return g.self != noValidator && g.signer.MaySign() && g.isCaughtUp() && !isFenced
+}
 
-func (r *Replica) witnessVote(from chain.ValidatorID, vote *protocol.Vote) {
-	if roster := r.getRoster(); roster.Has(from) {
-		r.signer.RecordVote(roster.Members[from].VoteKey, vote)
+func (g *guard) isCaughtUp() bool { return g.signer.IsSynchronized() && !g.isBehind() }
+
+func (g *guard) witnessVote(from chain.ValidatorID, vote *protocol.Vote) {
+	if g.roster.Has(from) {
+		g.signer.RecordVote(g.roster.Members[from].VoteKey, vote)
 	}
 }
 
-func (r *Replica) handleProbe(from chain.ValidatorID, probe *protocol.Probe) {
-	sender := r.peers.Get(from)
-	if !r.getRoster().Has(from) || r.now.Before(sender.nextProbeTime) {
-		r.countDrop("probe refused")
-		return
+// answerProbe reports whether it has replied.
+func (g *guard) answerProbe(from chain.ValidatorID, probe *protocol.Probe) bool {
+	sender := g.peers.byID.Get(from)
+	if !g.roster.Has(from) || g.clock.now.Before(sender.nextProbeTime) {
+		g.countDrop("probe refused")
+		return false
 	}
-	sender.nextProbeTime, sender.isVoting = r.now.Add(replyInterval), false
-	reply, priority := r.signer.AnswerProbe(r.getRoster().Members[from].VoteKey, probe), PriorityVote
-	reply.Horizon = max(reply.Horizon, r.approver.GetFencedHeight()+1) // An approval of a restart is a precommit too.
+	sender.nextProbeTime, sender.isVoting = g.clock.now.Add(replyInterval), false
+	reply, priority := g.signer.AnswerProbe(g.roster.Members[from].VoteKey, probe), PriorityVote
+	reply.Horizon = max(reply.Horizon, g.approver.GetFencedHeight()+1) // An approval of a restart is a precommit too.
 	if len(reply.Keys) > 0 {
 		priority = PrioritySync // Any member can ask for this reply, which is large.
 	}
-	r.sendMessage(from, priority, reply)
-	r.sendStatusReply(from, 0)
+	g.outbox.send(from, priority, reply)
+	return true
 }
 
-func (r *Replica) handleProbeReply(from chain.ValidatorID, reply *protocol.ProbeReply) {
-	if !r.getRoster().Has(from) {
-		return
+func (g *guard) handleProbeReply(from chain.ValidatorID, reply *protocol.ProbeReply) {
+	if err := g.signer.HandleReply(g.roster.Members[from].VoteKey, reply); err != nil {
+		g.countDrop(err.Error())
 	}
-	r.sync.RaisePeerHeight(from, reply.Height)
-	if err := r.signer.HandleReply(r.getRoster().Members[from].VoteKey, reply); err != nil {
-		r.countDrop(err.Error())
-	}
+	g.emit(peerStateReceived)
 }
 
 // extractWitnesses uses the witnesses in a message of an ignored sender, since they prove themselves.
-func (r *Replica) extractWitnesses(sender *peer, data []byte) {
+func (g *guard) extractWitnesses(from chain.ValidatorID, data []byte) {
 	if len(data) == 0 || protocol.Kind(data[0]) != protocol.KindProbeReply {
 		return
 	}
 	if reply, err := protocol.Decode(data); err == nil {
 		// The message is already counted as a drop.
-		_ = r.signer.HandleWitnesses(sender.previousKey, reply.(*protocol.ProbeReply))
+		_ = g.signer.HandleWitnesses(g.peers.byID.Get(from).previousKey, reply.(*protocol.ProbeReply))
+		g.emit(peerStateReceived)
 	}
 }
 
-func (r *Replica) pollGuard() {
-	isRepaired, err := r.signer.Update(r.now, r.hasReached)
-	if r.recordError(err) {
-		return
+// update reports whether the signing state has been repaired, so that the height must start again from it.
+func (g *guard) update() bool {
+	isRepaired, err := g.signer.Update(g.clock.now, g.clock.hasReached)
+	if current := (permission{g.maySign(), g.isCaughtUp(), g.signer.IsStale()}); current != g.permission {
+		g.permission = current
+		g.emit(permissionChanged)
 	}
-	if isRepaired {
-		r.enterHeight(true)
-	}
-	if r.signer.GetDiskState() != protocol.DiskTrusted && r.isDue(r.guard.nextProbe) {
+	return !g.recordError(err) && isRepaired
+}
+
+func (g *guard) sendProbe() {
+	if g.signer.GetDiskState() != protocol.DiskTrusted && g.clock.isDue(g.nextProbe) {
 		// Reliable repetitions would queue up for a peer that is down and reach it all at once.
-		isFirst := r.guard.nextProbe.IsZero()
-		r.guard.nextProbe = r.now.Add(probeInterval)
-		r.wakeAt(r.guard.nextProbe)
-		probe, recipients := r.signer.BuildProbe()
-		r.broadcastMessage(recipients, PriorityVote, isFirst, probe)
+		isFirst := g.nextProbe.IsZero()
+		g.nextProbe = g.clock.now.Add(probeInterval)
+		g.clock.wakeAt(g.nextProbe)
+		probe, recipients := g.signer.BuildProbe()
+		g.outbox.broadcast(recipients, PriorityVote, isFirst, probe)
 	}
-	r.announceVoting()
 }
 
 // announceVoting keeps every peer's Status.VotingStake true. It repeats an abstention often, since a peer that has
 // missed it would let its operator stop a validator that the quorum needs.
-func (r *Replica) announceVoting() {
-	isVoting, interval := r.maySign(), statusInterval
-	hasChanged := isVoting != r.guard.wasVoting
+func (g *guard) announceVoting(position protocol.Position, offer protocol.SnapshotOffer) {
+	isVoting, interval := g.maySign(), statusInterval
+	hasChanged := isVoting != g.wasVoting
 	if hasChanged {
 		interval = replyInterval
 	} else if isVoting {
 		interval = votingRefreshInterval
 	}
-	if r.self == noValidator || !r.hasReached(r.guard.announcedAt.Add(interval)) {
+	if g.self == noValidator || !g.clock.hasReached(g.announcedAt.Add(interval)) {
 		return
 	}
-	r.guard.announcedAt, r.guard.wasVoting = r.now, isVoting
-	r.wakeAt(r.now.Add(statusInterval))
-	status := &protocol.Status{Position: r.getPosition(r.current.round), Voting: isVoting, Reply: true, Snapshot: r.snapshots.GetOffer()}
-	r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, hasChanged, status)
+	g.announcedAt, g.wasVoting = g.clock.now, isVoting
+	g.clock.wakeAt(g.clock.now.Add(statusInterval))
+	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, hasChanged, &protocol.Status{Position: position, Voting: isVoting, Reply: true, Snapshot: offer})
 }
 
 // listVoters returns the members that this validator reaches and that can vote, by their latest claim.
-func (r *Replica) listVoters() chain.Bitmap {
-	voters := r.removeSuspects(r.peers.SelectIDs(func(p *peer) bool { return p.isVoting }))
-	if r.maySign() {
-		voters.Set(r.self)
+func (g *guard) listVoters() chain.Bitmap {
+	voters := g.peers.removeSuspects(g.peers.byID.SelectIDs(func(p *peer) bool { return p.isVoting }))
+	if g.maySign() {
+		voters.Set(g.self)
 	}
-	return voters.Intersect(r.getRoster().Occupied())
+	return voters.Intersect(g.roster.Occupied())
 }
 
-// saveSigningState makes the machine's state durable. maySign must hold.
-func (r *Replica) saveSigningState() {
-	h := r.current
-	record := signer.Record{State: h.machine.GetState(), ProposedRound: tendermint.NoRound}
-	record.LockCertificate = h.certificates[certificateKey{record.State.LockedRound, chain.Prevote}]
-	if h.round.builder != nil && h.round.builder.hasBegun {
-		record.ProposedRound = h.round.number
+// saveState makes the machine's state durable, and reports whether that succeeded. maySign must hold.
+func (g *guard) saveState(state tendermint.State, certificates *certificateSet, proposedRound tendermint.Round) bool {
+	record := signer.Record{State: state, ProposedRound: proposedRound, LockCertificate: certificates.get(state.LockedRound, chain.Prevote)}
+	return g.err == nil && !g.recordError(g.signer.Save(record))
+}
+
+// clearObsoleteApprovals ends the approvals that the chain has passed. If the last block is an approved restart, no
+// height above it had begun before the approval, so a validator that lost its disk has signed nothing there.
+func (g *guard) clearObsoleteApprovals() {
+	header := &g.proof.Header
+	if !g.approver.IsObsolete(header.Height, g.roster.RestartHeight) || !g.isCaughtUp() {
+		return
 	}
-	if r.err == nil {
-		r.recordError(r.signer.Save(record))
+	if header.Height == g.roster.RestartHeight && g.approver.HasApproved(header.Hash()) && g.recordError(g.signer.Release(g.height)) {
+		return
 	}
+	g.recordError(g.approver.Clear())
+	g.emit(approvalsChanged)
 }

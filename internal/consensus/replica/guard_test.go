@@ -51,7 +51,7 @@ func TestUncheckedBackupDoesNotReleaseAWipedValidator(t *testing.T) {
 					reply.Witnesses = nil // A faulty validator ignores its witnesses.
 				}
 				// Votes are delayed until validator 1 has detected its rollback.
-				if restored := n.nodes[restoredID]; restored.Replica == nil || isBackupRestored && restored.events["stale disk"] == 0 {
+				if restored := n.nodes[restoredID]; restored.Replica == nil || isBackupRestored && restored.slowPaths["stale disk"] == 0 {
 					if status, isStatus := message.(*protocol.Status); isStatus {
 						status.Votes = nil
 					} else if message.GetKind() == protocol.KindVote {
@@ -77,7 +77,7 @@ func TestUncheckedBackupDoesNotReleaseAWipedValidator(t *testing.T) {
 			n.submitPayments(16, 1)
 			defer func() {
 				t.Logf("validator 1: %d stale disk events; validator 0: voted at height %d after the wipe",
-					n.nodes[restoredID].events["stale disk"], n.nodes[wipedID].highestVoteHeight)
+					n.nodes[restoredID].slowPaths["stale disk"], n.nodes[wipedID].highestVoteHeight)
 			}()
 			n.runFor(2 * time.Minute)
 		})
@@ -103,10 +103,10 @@ func TestTransitionWithALaterProofIsRefused(t *testing.T) {
 			parsed, err := blocksync.ParseRecord(record)
 			n.requireNoError(err)
 			laterProof := parsed.Proof
-			laterProof.Certificate.Signers = source.getRoster().Occupied()
+			laterProof.Certificate.Signers = source.store.roster.Occupied()
 			var signatures []chain.Signature
 			for id := range laterProof.Certificate.Signers.All() {
-				vote := extractCertificate(laterProof).Vote
+				vote := (&tip{proof: laterProof}).getCertificate().Vote
 				if n.votes[voteSlot{id, chain.Vote{Type: vote.Type, Height: vote.Height, Round: vote.Round}}] != vote.Block {
 					t.Fatalf("validator %d did not precommit height 7", id)
 				}
@@ -125,7 +125,7 @@ func TestTransitionWithALaterProofIsRefused(t *testing.T) {
 			}
 			node := n.nodes[0]
 			node.restartWith(vfs.NewMemory())
-			n.runUntil(3*slotLength, "transition", func() bool { return node.rosters.GetEpoch() == 1 })
+			n.runUntil(3*slotLength, "transition", func() bool { return node.store.rosters.GetEpoch() == 1 })
 			n.filter = nil
 			n.runFor(5 * time.Minute)
 			node.restartWith(node.fs)
@@ -172,7 +172,7 @@ func TestWitnessOfALaterRosterDetectsARollback(t *testing.T) {
 				n.addNode()
 			}
 			change := chain.RosterChange{Upsert: []chain.Member{member}}
-			certified := &chain.CertifiedChange{Change: change, Signers: n.nodes[1].getRoster().Occupied()}
+			certified := &chain.CertifiedChange{Change: change, Signers: n.nodes[1].store.roster.Occupied()}
 			var signatures []chain.Signature
 			for id := range certified.Signers.All() {
 				signatures = append(signatures, additiveKey(createMember(int(id)).VoteKey).Sign(change.SignBytes(n.genesis.ID())))
@@ -206,7 +206,7 @@ func TestWitnessOfALaterRosterDetectsARollback(t *testing.T) {
 				n.nodes[id].restartWith(backups[id])
 			}
 			defer func() {
-				t.Logf("probe reply held a vote of height %d; isStale %v", witnessedHeight, n.nodes[restoredID].signer.IsStale())
+				t.Logf("probe reply held a vote of height %d; isStale %v", witnessedHeight, n.nodes[restoredID].guard.signer.IsStale())
 			}()
 			n.runFor(2 * time.Minute)
 		})

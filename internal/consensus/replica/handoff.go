@@ -10,18 +10,15 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
-const (
-	// uploadTime is how long the largest proposal occupies the proposer's uplink, of which payloadPercent is body.
-	uploadTime     = 4 * time.Second
-	payloadPercent = 69
-	// minBlockBudget admits the largest transaction from any sender.
-	minBlockBudget = 4 * protocol.MaxHandoffSize
-	// minDelayInterval separates the announcements of a hand-off that is postponed repeatedly.
-	minDelayInterval = 100 * time.Millisecond
-)
+// minDelayInterval separates the announcements of a hand-off that is postponed repeatedly.
+const minDelayInterval = 100 * time.Millisecond
 
-// handoffState is what this validator has sent to one round's proposer.
-type handoffState struct {
+// handoffSender sends one round's proposer this validator's capacity, liveness report, actions and transactions.
+type handoffSender struct {
+	*roundInfo
+	mempool *mempool.Mempool
+	actions *mempool.PendingActions
+
 	hasSentCapacity bool
 	sentReport      *chain.Bitmap
 	// announcedAt is when the proposer expects the hand-off, if it has been told of a delay.
@@ -32,67 +29,21 @@ type handoffState struct {
 	sentFragmentCount int
 }
 
-// Submit queues transactions for the next hand-off and copies them. An element may hold several transactions.
-func (r *Replica) Submit(now time.Time, transactions [][]byte) {
-	r.setTime(now)
-	r.mempool.Submit(r.getMempoolContext(), transactions)
-}
-
-func (r *Replica) getMempoolContext() mempool.Context {
-	return mempool.Context{State: r.state, MaxBlockBytes: r.parameters.MaxBlockBytes, Seed: r.random.Uint64()}
-}
-
-func (r *Replica) addDrops(reason string, count int) {
-	if count > 0 {
-		r.drops[reason] += uint64(count)
-	}
-}
-
-// getBlockBudget returns the largest body for an uplink of bitsPerSecond. It halves with every second stream
-// that has failed at this height, in case size is the cause. A late height has the full budget, or a backlog would grow.
-func (r *Replica) getBlockBudget(bitsPerSecond int64) int {
-	budget := bitsPerSecond / 8 * int64(uploadTime/time.Second) * payloadPercent / 100
-	return int(min(max(budget>>(r.current.failedStreamCount/2), minBlockBudget), int64(r.parameters.MaxBlockBytes)))
-}
-
-func (r *Replica) getHandoffLimits(proposerBitsPerSecond int64) mempool.Limits {
-	return mempool.Limits{
-		BlockBytes: r.getBlockBudget(proposerBitsPerSecond), UplinkBitsPerSecond: proposerBitsPerSecond,
-		ExitCount: r.getExits().Intersect(r.directory.Live).Count(),
-	}
-}
-
-// getExits returns the validators that hand off whether or not they hold transactions.
-func (r *Replica) getExits() (exits chain.Bitmap) {
-	for _, id := range r.getRoster().Layer(chain.LayerExit) {
-		exits.Set(id)
-	}
-	return exits
-}
-
-// pollHandoff sends the round's proposer this validator's capacity, liveness report, actions and transactions.
-func (r *Replica) pollHandoff() {
-	round := r.current.round
-	if round.startedAt.IsZero() || round.isDeclined || round.proposal != nil || r.current.decision != nil || r.self == noValidator {
-		return
-	}
-	s := &round.handoff
+// advance sends what is due.
+func (s *handoffSender) advance() {
 	if !s.hasSentCapacity {
 		s.hasSentCapacity = true
-		if r.current.failedStreamCount > 0 {
-			r.proofsUntil = r.current.height + proofBlocks
-		}
-		r.sendMessage(round.proposer, PriorityVote, &protocol.Capacity{
-			Position: r.getPosition(round), UplinkBitsPerSecond: r.config.UplinkBitsPerSecond, RequiresProofs: r.current.height <= r.proofsUntil,
+		s.outbox.send(s.proposerID, PriorityVote, &protocol.Capacity{
+			Position: s.position, UplinkBitsPerSecond: s.config.UplinkBitsPerSecond, RequiresProofs: s.streams.requestProofs(),
 		})
 	}
-	r.sendReport(round)
-	if s.transactions == nil && !r.startHandoff(round) {
+	s.sendReport()
+	if s.transactions == nil && !s.startHandoff() {
 		return
 	}
 	for ; s.sentFragmentCount < s.transactions.CountFragments(); s.sentFragmentCount++ {
 		fragment, delay := s.transactions.GetFragment(s.sentFragmentCount)
-		if !r.hasReached(s.startedAt.Add(delay)) {
+		if !s.clock.hasReached(s.startedAt.Add(delay)) {
 			return
 		}
 		priority := PriorityVote
@@ -101,33 +52,51 @@ func (r *Replica) pollHandoff() {
 		} else if s.sentFragmentCount < mempool.LeadFragmentCount {
 			priority = PriorityProtected
 		}
-		fragment.Position = r.getPosition(round)
-		r.sendMessage(round.proposer, priority, fragment)
+		fragment.Position = s.position
+		s.outbox.send(s.proposerID, priority, fragment)
 	}
 }
 
 // startHandoff reports whether the hand-off is due. A validator that is not an exit has no mix to drain, and
 // hands off early, because the proposer does not wait for it to start.
-func (r *Replica) startHandoff(round *roundState) bool {
-	s, isExit := &round.handoff, r.getRoster().Members[r.self].Layer == chain.LayerExit
-	dueAt := r.getSlotStart().Add(r.parameters.HandoffOffset / 2)
+func (s *handoffSender) startHandoff() bool {
+	isExit := s.roster.Members[s.self].Layer == chain.LayerExit
+	dueAt := s.schedule.getSlotStart().Add(s.parameters.HandoffOffset / 2)
 	if isExit {
-		dueAt = r.getOwnHandoffTime()
-		if expectedAt := gridtimer.Latest(r.getHandoffTime(), s.announcedAt); dueAt.After(gridtimer.Latest(expectedAt, r.now)) && r.hasReached(expectedAt) {
-			s.announcedAt = gridtimer.Latest(dueAt, r.now.Add(minDelayInterval))
-			r.wakeAt(s.announcedAt)
-			r.sendMessage(round.proposer, PriorityProtected, &protocol.HandoffDelay{Position: r.getPosition(round), Delay: dueAt.Sub(r.now)})
+		dueAt = s.schedule.getOwnHandoffTime()
+		if expectedAt := gridtimer.Latest(s.schedule.getHandoffTime(), s.announcedAt); dueAt.After(gridtimer.Latest(expectedAt, s.clock.now)) && s.clock.hasReached(expectedAt) {
+			s.announcedAt = gridtimer.Latest(dueAt, s.clock.now.Add(minDelayInterval))
+			s.clock.wakeAt(s.announcedAt)
+			s.outbox.send(s.proposerID, PriorityProtected, &protocol.HandoffDelay{Position: s.position, Delay: dueAt.Sub(s.clock.now)})
 		}
 	}
 	// Only Advance hands off, so the caller can submit the latest transactions just before it.
-	if !r.isDue(dueAt) {
+	if !s.clock.isDue(dueAt) {
 		return false
 	}
-	r.sendActions(round)
-	limits := r.getHandoffLimits(cmp.Or(round.proposerBitsPerSecond, max(r.config.UplinkBitsPerSecond, defaultUplinkBitsPerSecond)))
-	s.transactions, s.startedAt = r.mempool.CreateHandoff(r.getMempoolContext(), limits), r.now
+	if valid, found := s.actions.SelectValid(s.getActionVerifier()); found {
+		s.outbox.send(s.proposerID, PriorityVote, &protocol.Actions{Position: s.position, Actions: valid})
+	}
+	limits := s.streams.getHandoffLimits(s.peers.exits, cmp.Or(s.proposerBitsPerSecond, max(s.config.UplinkBitsPerSecond, defaultUplinkBitsPerSecond)))
+	s.transactions, s.startedAt = s.mempool.CreateHandoff(s.getMempoolContext(), limits), s.clock.now
 	if !isExit && s.transactions.IsEmpty() {
 		s.sentFragmentCount = s.transactions.CountFragments()
 	}
 	return true
+}
+
+// sendReport tells the proposer whom this validator suspects, if that differs from the live set or from its last report.
+func (s *handoffSender) sendReport() {
+	if s.peers.suspects == nil {
+		return
+	}
+	occupied := s.roster.Occupied()
+	suspects := s.peers.suspects.Intersect(occupied)
+	suspects.Clear(s.self)
+	if suspects == *cmp.Or(s.sentReport, new(occupied.Subtract(s.directory.Live))) {
+		return
+	}
+	s.sentReport = &suspects
+	signature := s.config.Signer.Sign(chain.BuildReportSignBytes(s.chainID, s.height, uint32(s.number), suspects))
+	s.outbox.send(s.proposerID, PriorityVote, &protocol.Report{Position: s.position, Suspects: suspects, Signature: signature})
 }

@@ -2,25 +2,23 @@ package replica
 
 import (
 	"maps"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
-	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
-// heightState holds everything about the height after the last block.
+// heightState connects the machine of the height after the last block to that height's messages and parts.
 //
 // The machine runs whether or not the validator may sign. A vote that it casts
-// meanwhile is like one that the network delays or loses; pollVotes alone signs.
+// meanwhile is like one that the network delays or loses; sendVotes alone signs.
 type heightState struct {
-	height    uint64
-	enteredAt time.Time
-	// isJoinedLate means that a restart or a download led to this height, and that no round has started since.
-	isJoinedLate bool
-	// isOverdue means that others have voted long before the slot by this validator's clock.
-	isOverdue bool
+	scope
+	components
+	schedule     *schedule
+	certificates *certificateSet
+	candidates   *candidateSet
+	gossip       *gossip
 
 	machine *tendermint.Machine
 	tally   *tendermint.Tally
@@ -29,173 +27,333 @@ type heightState struct {
 	rounds        map[tendermint.Round]*roundState
 	claimedRounds map[chain.ValidatorID]tendermint.Round
 	voters        chain.Bitmap // who claims to have voted at this height
+	// isJoinedLate means that a restart or a download led to this height, and that no round has started since.
+	isJoinedLate bool
 
-	// skippedRoundCount counts the rounds whose proposer was suspected or declined, and failedStreamCount those that sent stripes.
-	skippedRoundCount tendermint.Round
-	failedStreamCount int
-
-	certificates map[certificateKey]*protocol.Certificate
-	// validCertificate is the highest prevote quorum for a block, and decision a precommit quorum for one.
-	validCertificate, decision, latestCertificate *protocol.Certificate
-	// certifiedAt is when validCertificate or decision last changed.
-	certifiedAt time.Time
-
-	blocks       map[chain.Hash]*block // all valid
-	candidateLog *store.KeyedLog
-
-	statusTimer timer
-
+	// buffered holds messages of the next height, which their senders reached first.
 	buffered      []envelope
 	bufferedBytes map[chain.ValidatorID]int
-	stages        StageTimes
-	// executionTimer has no duration: it starts when the call that executed the block has returned.
-	executionTimer timer
 }
 
-type certificateKey struct {
-	round    tendermint.Round
-	voteType chain.VoteType
-}
-
-type roundState struct {
-	number     tendermint.Round
-	proposer   chain.ValidatorID
-	collectors chain.Bitmap
-
-	// startedAt is zero until the round's schedule applies; see pollRound.
-	startedAt time.Time
-	// lastActivity is when something new last came from the proposer, also through a relay.
-	lastActivity time.Time
-	// isDeclined means that the proposer has said that it will not propose.
-	isDeclined bool
-	// timers and ballots are indexed by vote type.
-	timers  [chain.Precommit + 1]timer
-	ballots [chain.Precommit + 1]ballot
-	// ownVotes holds the votes that this validator has signed, prevote first.
-	ownVotes []*protocol.Vote
-
-	// proposerBitsPerSecond is the proposer's uplink rate, or 0 before its heartbeat.
-	proposerBitsPerSecond int64
-	handoff               handoffState
-
-	proposal    *protocol.Proposal
-	isEvaluated bool // the machine has been told the verdict on proposal
-	stream      stream
-	builder     *builder // on the proposer only
-}
-
-// enterHeight starts the height after the last block, from the signing state if it is of that height.
-func (r *Replica) enterHeight(isJoinedLate bool) {
-	previous, members := r.current, r.getRoster().Members
-	stakes := make([]uint64, len(members))
-	for id := range members {
-		stakes[id] = members[id].Stake
+// startHeight starts the height after the tip of s, from the signing state if it is of that height.
+func startHeight(s scope, c components, isJoinedLate bool) *heightState {
+	stakes := make([]uint64, len(s.roster.Members))
+	for id := range stakes {
+		stakes[id] = s.roster.Members[id].Stake
 	}
 	h := &heightState{
-		height: r.proof.Header.Height + 1, enteredAt: r.now, isJoinedLate: isJoinedLate,
-		tally:         tendermint.NewTally(stakes),
+		scope: s, components: c, isJoinedLate: isJoinedLate, tally: tendermint.NewTally(stakes),
+		schedule:      &schedule{scope: s, enteredAt: s.clock.now},
+		certificates:  &certificateSet{byKey: make(map[certificateKey]*protocol.Certificate)},
+		candidates:    &candidateSet{scope: s, blocks: make(map[chain.Hash]*block)},
 		rounds:        make(map[tendermint.Round]*roundState),
 		claimedRounds: make(map[chain.ValidatorID]tendermint.Round),
-		certificates:  make(map[certificateKey]*protocol.Certificate),
-		blocks:        make(map[chain.Hash]*block),
 		bufferedBytes: make(map[chain.ValidatorID]int),
 	}
-	r.current, r.changed = h, true
-	if previous != nil {
-		r.closeCandidateLog(previous)
-		r.inbox = append(r.inbox, previous.buffered...)
+	h.gossip = &gossip{scope: s, guard: c.guard, certificates: h.certificates, getOffer: c.store.snapshots.GetOffer}
+	c.streams.enterHeight(s.tip)
+	state, signed := tendermint.NewState(), c.guard.signer.GetRecord()
+	certificate := signed.ParentCertificate
+	if signed.Height == s.height {
+		state, certificate = signed.State, signed.LockCertificate
 	}
-	state, signed := tendermint.NewState(), r.signer.GetRecord()
-	if signed.Height == h.height {
-		state = signed.State
-	}
-	// pollProposer is lines 14-19 of the algorithm. It proposes the highest prevote quorum known from any
-	// peer, where the machine knows only those that it saw in their own round.
 	h.machine = tendermint.NewMachine(state)
-	r.applyOutputs(h.machine.Start())
-	if signed.Height == h.height {
-		r.restoreCandidates()
-	} else if parent := signed.ParentCertificate; parent != nil && parent.Vote.Height == h.height {
-		r.addCertificate(parent)
+	h.applyOutputs(h.machine.Start())
+	if certificate != nil && certificate.Vote.Height == s.height {
+		h.addCertificate(certificate)
 	}
+	if signed.Height == s.height {
+		h.candidates.restoreBlocks(h.addBlock)
+	}
+	return h
 }
 
-func (r *Replica) getPosition(round *roundState) protocol.Position {
-	return protocol.Position{Height: r.current.height, Round: round.number}
+// bufferMessage admits more than one peer's share of the shards of a full block.
+func (h *heightState) bufferMessage(from chain.ValidatorID, message protocol.Message, size int) {
+	const perMessageOverhead = 512
+	if h.bufferedBytes[from] += size + perMessageOverhead; h.bufferedBytes[from] > 1<<20+2*h.parameters.MaxBlockBytes/len(h.roster.Members) {
+		h.countDrop("next-height buffer full")
+		return
+	}
+	h.buffered = append(h.buffered, envelope{from, message})
 }
 
-// getRound returns the state of round number, or nil if it is not next to the current round.
-func (r *Replica) getRound(number tendermint.Round) *roundState {
-	h := r.current
-	if h.rounds[number] == nil && number >= 0 && number >= h.round.number-1 && number <= h.round.number+1 {
-		h.rounds[number] = r.createRound(number)
-	}
-	return h.rounds[number]
-}
-
-func (r *Replica) createRound(number tendermint.Round) *roundState {
-	round := &roundState{
-		number:     number,
-		proposer:   SelectProposer(r.directory, r.current.height, number),
-		collectors: SelectCollectors(r.directory, r.current.height, number, r.parameters.CollectorCount),
-	}
-	if round.proposer == r.self {
-		round.builder = r.newBuilder()
-	}
-	round.stream.receiver = r.newReceiver(round)
-	return round
-}
-
-func (r *Replica) applyThresholds(thresholds []tendermint.Threshold) {
-	for _, threshold := range thresholds {
-		r.applyOutputs(r.current.machine.HandleThreshold(threshold))
-	}
-}
-
-// applyOutputs performs the machine's outputs. pollVotes takes votes from the machine's state, and pollCommit
-// acts on the certificate, so those outputs only request another poll.
-func (r *Replica) applyOutputs(outputs []tendermint.Output) {
-	for _, output := range outputs {
-		r.changed = true
-		switch {
-		case output.Kind == tendermint.OutputStartRound:
-			r.enterRound(output.Round)
-		case output.Kind == tendermint.OutputScheduleTimeout && output.Step != tendermint.StepPropose:
-			r.setTimer(&r.current.round.timers[output.Step], r.extendTimeout(voteTimeout))
+// handleMessage routes a member's message of this height.
+func (h *heightState) handleMessage(from chain.ValidatorID, message protocol.RoundMessage) {
+	switch message := message.(type) {
+	case *protocol.Vote:
+		h.handleVote(from, message)
+	case *protocol.Certificate:
+		h.handleCertificate(from, message)
+	default:
+		if round := h.getRound(message.GetPosition().Round); round == nil {
+			h.countDrop("distant round")
+		} else if certificate := round.handleMessage(from, message); certificate != nil {
+			h.handleCertificate(from, certificate)
 		}
 	}
 }
 
-func (r *Replica) enterRound(number tendermint.Round) {
-	h := r.current
-	if h.rounds[number] == nil {
-		h.rounds[number] = r.createRound(number)
+func (h *heightState) handleStatus(from chain.ValidatorID, status *protocol.Status) {
+	for _, certificate := range status.Certificates {
+		if certificate.Vote.Height == h.height && !h.peers.isIgnored(from) {
+			h.handleCertificate(from, certificate)
+		}
 	}
-	if previous := h.round; previous != nil && (previous.stream.receiver.HasStarted() || previous.builder != nil && previous.builder.sender != nil) {
-		h.failedStreamCount++
+	for _, vote := range status.Votes {
+		if h.guard.witnessVote(from, vote); vote.Vote.Height == h.height {
+			h.handleVote(from, vote)
+		}
 	}
-	h.round, h.statusTimer = h.rounds[number], timer{}
-	h.tally.SetCurrentRound(number)
-	maps.DeleteFunc(h.rounds, func(other tendermint.Round, _ *roundState) bool { return other < number-1 })
-	locked := chain.Hash(h.machine.GetState().LockedValue)
-	maps.DeleteFunc(h.blocks, func(hash chain.Hash, b *block) bool {
-		isCertified := h.validCertificate != nil && h.validCertificate.Vote.Block == hash || h.decision != nil
-		return hash != locked && !isCertified && !b.isStored && b.addedInRound < number-1
-	})
-	if number > 0 {
-		r.countEvent("round change")
+	if status.Height == h.height && status.Voting {
+		h.recordProgress(from, status.Round, status.Step)
 	}
-	if number >= firstSynchronizedRound {
-		r.setTimer(&h.statusTimer, 0)
+	h.gossip.answerStatus(from, status, h.round)
+}
+
+func (h *heightState) handleVote(from chain.ValidatorID, vote *protocol.Vote) {
+	number, voteType := tendermint.Round(vote.Vote.Round), vote.Vote.Type
+	h.recordProgress(from, number, tendermint.Step(voteType))
+	round := h.getRound(number)
+	if round == nil {
+		return
+	}
+	votes := &round.voter.ballots[voteType]
+	if earlier := votes.addVote(h.roster, from, vote); earlier != nil {
+		if earlier.Vote != vote.Vote {
+			h.actions.handleConflict(h.directory, from, earlier, vote)
+		}
+	} else if h.certificates.get(number, voteType) == nil {
+		if certificate := votes.buildCertificate(h.scope, vote.Vote); certificate != nil {
+			h.addCertificate(certificate)
+		}
+	}
+}
+
+func (h *heightState) handleCertificate(from chain.ValidatorID, certificate *protocol.Certificate) {
+	content := certificate.Vote
+	if h.certificates.get(tendermint.Round(content.Round), content.Type) != nil {
+		return
+	}
+	if h.roster.VerifyQuorum(h.config.Scheme, certificate.Signers, content.SignBytes(h.chainID), certificate.Signature) != nil {
+		h.peers.ignore(from, "invalid certificate")
+		return
+	}
+	h.addCertificate(certificate)
+}
+
+// addCertificate records a verified quorum.
+func (h *heightState) addCertificate(certificate *protocol.Certificate) {
+	content, number := certificate.Vote, tendermint.Round(certificate.Vote.Round)
+	// A collector also forwards another collector's certificate, which a faulty one might have sent to it alone.
+	if round := h.getRound(number); round != nil && h.guard.signer.IsSynchronized() && round.voter.collectors.Has(h.self) {
+		h.outbox.broadcast(h.roster.Occupied(), PriorityVote, true, certificate)
+	}
+	if h.certificates.add(certificate, h.clock.now); h.certificates.valid == certificate {
+		h.schedule.stages.PrevoteQuorum = h.schedule.getStageTime()
+	}
+	h.guard.signer.RecordCertificate(h.roster, certificate)
+	h.emit(certificateAdded)
+	h.applyThresholds(h.tally.AddAggregate(tendermint.VoteType(content.Type), number, content.Block, func(yield func(int) bool) {
+		certificate.Signers.All()(func(id chain.ValidatorID) bool { return yield(int(id)) })
+	}))
+}
+
+// addBlock makes a valid block available to the machine, the commit and peers.
+func (h *heightState) addBlock(b *block) {
+	if hash, isNew := h.candidates.add(b, h.round.number); isNew {
+		h.applyOutputs(h.machine.HandleValidValue(hash))
 	}
 }
 
 // recordProgress notes that validator id has reached step of round.
-func (r *Replica) recordProgress(id chain.ValidatorID, round tendermint.Round, step tendermint.Step) {
-	h := r.current
+func (h *heightState) recordProgress(id chain.ValidatorID, round tendermint.Round, step tendermint.Step) {
 	h.claimedRounds[id] = max(h.claimedRounds[id], round)
 	if round > 0 || step > tendermint.StepPropose {
 		h.voters.Set(id)
 	}
-	r.applyThresholds(h.tally.AddProgress(round, step, int(id)))
+	h.emit(progressClaimed)
+	h.applyThresholds(h.tally.AddProgress(round, step, int(id)))
+}
+
+func (h *heightState) applyThresholds(thresholds []tendermint.Threshold) {
+	for _, threshold := range thresholds {
+		h.applyOutputs(h.machine.HandleThreshold(threshold))
+	}
+}
+
+// applyOutputs performs the machine's outputs. Votes are taken from its state, and the commit from the certificate.
+func (h *heightState) applyOutputs(outputs []tendermint.Output) {
+	for _, output := range outputs {
+		switch h.emit(stepChanged); {
+		case output.Kind == tendermint.OutputStartRound:
+			h.enterRound(output.Round)
+		case output.Kind == tendermint.OutputScheduleTimeout && output.Step != tendermint.StepPropose:
+			h.round.voter.startTimeout(chain.VoteType(output.Step))
+		}
+	}
+}
+
+// getRound returns the state of round number, or nil if it is not next to the current round.
+func (h *heightState) getRound(number tendermint.Round) *roundState {
+	if current := h.schedule.round; h.rounds[number] == nil && number >= max(0, current-1) && number <= current+1 {
+		h.rounds[number] = newRound(h.schedule, h.components, h.certificates, h.candidates, number)
+	}
+	return h.rounds[number]
+}
+
+func (h *heightState) enterRound(number tendermint.Round) {
+	if h.round != nil && h.round.hasStream() {
+		h.streams.recordFailure()
+	}
+	h.schedule.enterRound(number)
+	h.gossip.enterRound(number)
+	h.tally.SetCurrentRound(number)
+	h.round = h.getRound(number)
+	maps.DeleteFunc(h.rounds, func(other tendermint.Round, _ *roundState) bool { return other < number-1 })
+	if h.certificates.decision == nil {
+		h.candidates.discardBlocks(number-1, h.machine.GetState().LockedValue, getCertifiedHash(h.certificates.valid))
+	}
+	if h.emit(roundEntered); number > 0 {
+		h.countSlowPath("round change")
+	}
+}
+
+// startRound starts the schedule of the current round.
+func (h *heightState) startRound() {
+	if h.guard.maySign() && h.claimedRounds[h.self] < h.round.number {
+		h.recordProgress(h.self, h.round.number, tendermint.StepPropose)
+	}
+	if h.schedule.hasStarted() || h.self == noValidator || !h.guard.isCaughtUp() {
+		return
+	}
+	if h.guard.maySign() {
+		h.candidates.openLog()
+	}
+	if h.round.number >= firstSynchronizedRound && !h.hasQuorumEntered() || !h.schedule.startRound(h.voters) {
+		return
+	}
+	// A validator that has missed messages of this height asks for them at once.
+	if h.isJoinedLate && h.clock.now.After(h.schedule.getSlotStart()) {
+		h.gossip.scheduleBroadcast(0)
+	}
+	h.isJoinedLate = false
+}
+
+func (h *heightState) hasQuorumEntered() bool {
+	var entered chain.Bitmap
+	for id, round := range h.claimedRounds {
+		if round >= h.round.number {
+			entered.Set(id)
+		}
+	}
+	return h.roster.IsQuorum(h.roster.SumStake(entered))
+}
+
+// isBlockAwaited reports whether the current round has started and its proposer may still build a block.
+func (h *heightState) isBlockAwaited() bool {
+	return h.schedule.hasStarted() && !h.round.isDeclined && h.certificates.decision == nil
+}
+
+func (h *heightState) sendHandoff() {
+	if h.isBlockAwaited() && h.round.proposal == nil {
+		h.round.handoff.advance()
+	}
+}
+
+func (h *heightState) advanceProposer() {
+	if p := h.round.proposer; p != nil && h.isBlockAwaited() {
+		proposal, built := p.advance(h.machine.GetState())
+		if built != nil {
+			h.addBlock(built)
+		}
+		if proposal != nil {
+			p.sendProposal(proposal)
+		}
+	}
+}
+
+// evaluateProposals processes the current round's stream, and that of a neighbouring round whose block is certified.
+func (h *heightState) evaluateProposals() {
+	h.evaluateProposal(h.round)
+	if needed := h.findNeededCertificate(); needed != nil {
+		if round := h.rounds[tendermint.Round(needed.Vote.Round)]; round != nil && round != h.round {
+			h.evaluateProposal(round)
+		}
+	}
+}
+
+func (h *heightState) evaluateProposal(round *roundState) {
+	if round.isEvaluated {
+		return
+	}
+	if round.proposer == nil && (round.proposal == nil || round.proposal.Certificate == nil) {
+		streamed, isFinished := round.stream.advance()
+		if !isFinished {
+			return
+		}
+		if streamed == nil {
+			// The stripes may be at fault and not the block, so the machine is not told that the block is invalid.
+			round.markEvaluated()
+			h.countDrop("invalid block")
+			h.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
+			return
+		}
+		h.addBlock(streamed)
+	}
+	if proposal := round.proposal; proposal != nil && h.candidates.get(proposal.Header.Hash()) != nil {
+		validRound := tendermint.NoRound
+		if proposal.Certificate != nil {
+			validRound = tendermint.Round(proposal.Certificate.Vote.Round)
+		}
+		round.markEvaluated()
+		h.applyOutputs(h.machine.HandleProposal(round.number, proposal.Header.Hash(), validRound, true))
+	}
+}
+
+// expireTimeouts passes expired timeouts to the machine, early if the outcome of the step is already certain.
+func (h *heightState) expireTimeouts() {
+	round := h.round
+	if h.certificates.decision != nil {
+		return
+	}
+	if h.machine.GetState().Step == tendermint.StepPropose && h.schedule.hasStarted() && h.guard.maySign() &&
+		h.schedule.hasProposeTimedOut(round.roundInfo, round.stream.bodyBytes, round.voter.isNilCertain(chain.Prevote)) {
+		h.countSlowPath("propose timeout")
+		h.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
+	}
+	for _, voteType := range [...]chain.VoteType{chain.Prevote, chain.Precommit} {
+		if round.voter.takeTimeout(voteType) {
+			h.applyOutputs(h.machine.HandleTimeout(tendermint.Step(voteType), round.number))
+		}
+	}
+}
+
+func (h *heightState) sendVotes() {
+	if h.round.voter.sendVotes(h.machine.GetState()) {
+		h.gossip.scheduleBroadcast(collectorTimeout + h.clock.getSlowdown()/2)
+		h.emit(votesSent)
+	}
+}
+
+// getDecidedBlock returns nil unless the height has a precommit quorum for a block that is held.
+func (h *heightState) getDecidedBlock() (b *block, certificate chain.Certificate) {
+	if decision := h.certificates.decision; decision != nil {
+		return h.candidates.get(decision.Vote.Block), chain.Certificate{Round: decision.Vote.Round, Signers: decision.Signers, Signature: decision.Signature}
+	}
+	return nil, certificate
+}
+
+// findNeededCertificate returns the most urgent certificate whose block is not held.
+func (h *heightState) findNeededCertificate() *protocol.Certificate {
+	byUrgency := [...]*protocol.Certificate{h.certificates.decision, nil, h.certificates.valid}
+	if proposal := h.round.proposal; proposal != nil && proposal.Certificate != nil {
+		byUrgency[1] = h.certificates.get(tendermint.Round(proposal.Certificate.Vote.Round), chain.Prevote)
+	}
+	for _, certificate := range byUrgency {
+		if hash := getCertifiedHash(certificate); hash != (chain.Hash{}) && h.candidates.get(hash) == nil {
+			return certificate
+		}
+	}
+	return nil
 }

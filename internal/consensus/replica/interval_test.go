@@ -32,7 +32,7 @@ func TestRelaysThatDieBeforeTheStreamCostLessThanASlot(t *testing.T) {
 	const validatorCount, deadCount = 100, 20
 	n := startNetwork(t, validatorCount, useLinks(getHomeLink), func(n *testNetwork) { n.addAccounts(300) })
 	n.runBlocks(1)
-	exits := slices.Collect(n.nodes[0].getExits().All())
+	exits := slices.Collect(n.nodes[0].peers.exits.All())
 	for account := range 300 {
 		n.nodes[exits[account%len(exits)]].Submit(n.now, [][]byte{n.signPayment(account, 200)})
 	}

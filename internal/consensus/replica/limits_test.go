@@ -122,7 +122,7 @@ func testSharedBudget(t *testing.T, faultyCount, rowCount int) {
 	unknownAccount := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 1 << 20}
 	template, err := unknownAccount.Sign(n.genesis.ID(), n.keys[0])
 	n.requireNoError(err)
-	for salt := uint64(0); int(salt)*len(template) < proposer.getBlockBudget(defaultUplinkBitsPerSecond); {
+	for salt := uint64(0); int(salt)*len(template) < proposer.streams.getBlockBudget(defaultUplinkBitsPerSecond); {
 		handoff := &protocol.Handoff{Position: protocol.Position{Height: 2}, Offset: int(salt) * len(template), Size: 1 << 27}
 		for range 1000 {
 			salt++
@@ -141,7 +141,7 @@ func FuzzDownloadedContent(f *testing.F) {
 	n.submitPayments(4, 2)
 	n.runBlocks(1)
 	node := n.nodes[0]
-	proof, blockContent := node.proof, blocksync.EncodeContent(node.latestRecord.Load())
+	proof, blockContent := node.store.proof, blocksync.EncodeContent(node.store.latestRecord.Load())
 	snapshot, err := store.ReadSnapshot(node.fs, 1)
 	n.requireNoError(err)
 	snapshotContent := snapshot[len(proof.Append(nil)):]
@@ -151,7 +151,7 @@ func FuzzDownloadedContent(f *testing.F) {
 		if _, err := blocksync.ParseContent(proof, content); (err == nil) != bytes.Equal(content, blockContent) {
 			t.Fatalf("ParseContent returned %v", err)
 		}
-		if err := node.adoptSnapshot(proof, content); (err == nil) != bytes.Equal(content, snapshotContent) {
+		if err := node.store.adoptSnapshot(proof, content); (err == nil) != bytes.Equal(content, snapshotContent) {
 			t.Fatalf("adoptSnapshot returned %v", err)
 		}
 	})

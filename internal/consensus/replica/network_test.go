@@ -231,7 +231,7 @@ func (node *testNode) restartWith(fs *vfs.Memory) {
 	node.start()
 }
 
-func (node *testNode) getHeight() uint64 { return node.proof.Header.Height }
+func (node *testNode) getHeight() uint64 { return node.store.proof.Header.Height }
 
 func (node *testNode) handleResult(err error) {
 	if err != nil && !node.isFailureExpected {
@@ -398,7 +398,7 @@ func (n *testNetwork) requireExecuted() {
 	n.t.Helper()
 	for _, node := range n.listRunning() {
 		for number, expected := range n.sequences {
-			if account, _ := node.state.GetAccount(uint32(number)); account.Sent.Count != expected {
+			if account, _ := node.store.state.GetAccount(uint32(number)); account.Sent.Count != expected {
 				n.t.Fatalf("validator %d: account %d has sent %d transactions, expected %d", node.id, number, account.Sent.Count, expected)
 			}
 		}
@@ -407,7 +407,7 @@ func (n *testNetwork) requireExecuted() {
 
 func (n *testNetwork) countEvents(name string) (count uint64) {
 	for _, node := range n.listRunning() {
-		count += node.events[name] + node.drops[name]
+		count += node.slowPaths[name] + node.drops[name]
 	}
 	return count
 }
@@ -432,7 +432,7 @@ func (n *testNetwork) requireCompleteLog(node *testNode) {
 		if parsed.Proof.Header.Hash() != n.hashes[height] {
 			n.t.Fatalf("validator %d stores another block at height %d", node.id, height)
 		}
-		n.requireNoError(node.rosters.VerifyBlock(additiveScheme{}, node.chainID, parsed))
+		n.requireNoError(node.store.rosters.VerifyBlock(additiveScheme{}, node.chainID, parsed))
 	}
 }
 

@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -14,7 +11,6 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
-	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -33,125 +29,83 @@ func Initialize(fs vfs.FS, genesis *chain.Genesis, key chain.VoteKey) error {
 // Open recovers a replica from config.FS: the newest intact snapshot, then the blocks after it. Whatever is missing
 // or damaged is fetched from peers afterwards. Open calls OnCommit once and sends nothing.
 func Open(config Config, now time.Time) (*Replica, error) {
-	config.UplinkBitsPerSecond = cmp.Or(config.UplinkBitsPerSecond, defaultUplinkBitsPerSecond)
-	r := &Replica{
-		config: config, chainID: config.Genesis.ID(), parameters: &config.Genesis.Parameters,
-		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		random: rand.New(rand.NewPCG(config.Seed, goldenRatio)),
-		clock:  clock{now: now, deadline: now, getResumeTime: config.GetResumeTime},
-		drops:  make(map[string]uint64), events: make(map[string]uint64),
-	}
-	r.mempool = mempool.New(r.addDrops)
-	for _, step := range [...]func() error{r.openFiles, r.loadState, r.replayBlocks} {
+	e := newEnvironment(config, now)
+	r := &Replica{environment: e, components: components{
+		store: &chainStore{scope: scope{environment: e}, snapshots: blocksync.NewSnapshots(config.FS)},
+		guard: &guard{scope: scope{environment: e}}, actions: &actionPool{environment: e}, streams: new(streamHistory), mempool: mempool.New(e.addDrops),
+	}}
+	for _, step := range [...]func() error{r.openFiles, r.store.loadState, r.replayBlocks} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
 	}
-	r.loadEvidence()
+	r.scheduler = newScheduler(e.clock, &e.eventSink, r.listTasks())
+	r.actions.loadEvidence()
 	r.enterHeight(true)
-	if r.removeCandidateLogs(); r.err != nil {
+	if r.current.candidates.removeOlderLogs(); r.err != nil {
 		return nil, errors.Join(r.err, r.Close())
 	}
-	r.publishCommit()
+	r.store.publishCommit()
 	return r, nil
 }
 
 func (r *Replica) openFiles() (err error) {
-	r.signer, err = signer.Open(signer.Config{
-		ChainID: r.chainID, Key: r.config.Signer, Scheme: r.config.Scheme, FS: r.config.FS,
-		Nonce: r.random.Uint64() ^ uint64(r.now.UnixNano()), Logger: r.logger, CountEvent: r.countEvent,
+	config, g, s := &r.config, r.guard, r.store
+	g.signer, err = signer.Open(signer.Config{
+		ChainID: r.chainID, Key: config.Signer, Scheme: config.Scheme, FS: config.FS,
+		Nonce: r.random.Uint64() ^ uint64(r.clock.now.UnixNano()), Logger: r.logger, CountEvent: r.countSlowPath,
 	})
 	if err != nil {
 		return err
 	}
-	if r.approver, err = restart.OpenApprover(r.config.FS, cmp.Or[vfs.FS](r.config.KeyFS, vfs.NewMemory()), r.signer.WasStateLost()); err != nil {
+	if g.approver, err = restart.OpenApprover(config.FS, cmp.Or[vfs.FS](config.KeyFS, vfs.NewMemory()), g.signer.WasStateLost()); err != nil {
 		return err
 	}
-	if r.blocks, err = store.OpenBlockLog(r.config.FS); err != nil {
+	if s.blocks, err = store.OpenBlockLog(config.FS); err != nil {
 		return fmt.Errorf("open block log: %w", err)
 	}
-	if r.evidence, err = store.OpenKeyedLog(r.config.FS, evidenceFileName); err != nil {
+	if r.actions.evidence, err = store.OpenKeyedLog(config.FS, evidenceFileName); err != nil {
 		return err
 	}
-	if r.rosters, err = blocksync.OpenRosterHistory(r.config.FS, r.config.Genesis.Directory().Roster); err != nil {
+	if s.rosters, err = blocksync.OpenRosterHistory(config.FS, config.Genesis.Directory().Roster); err != nil {
 		return err
 	}
-	r.snapshots = blocksync.NewSnapshots(r.config.FS)
-	host := syncHost{r}
 	syncConfig := blocksync.Config{
-		Environment: host, ChainID: r.chainID, Scheme: r.config.Scheme, Random: r.random, Blocks: r.blocks, Rosters: r.rosters, Snapshots: r.snapshots,
+		Environment: syncEnvironment{r.environment}, ChainID: r.chainID, Scheme: config.Scheme, Random: r.random,
+		Blocks: s.blocks, Rosters: s.rosters, Snapshots: s.snapshots,
 	}
-	r.sync, r.server = blocksync.NewClient(syncConfig, host), blocksync.NewServer(syncConfig, r.config.UplinkBitsPerSecond, host.findRecord)
+	r.sync, r.server = blocksync.NewClient(syncConfig, syncHost{r}), blocksync.NewServer(syncConfig, config.UplinkBitsPerSecond, syncHost{r}.findRecord)
+	g.isBehind = r.sync.IsBehind
 	return nil
 }
 
-// loadState loads the newest usable snapshot, or else genesis.
-func (r *Replica) loadState() error {
-	heights, err := store.ListSnapshots(r.config.FS)
-	if err != nil {
-		return err
-	}
-	for _, height := range slices.Backward(heights) {
-		err := r.snapshots.Load(height, r.adoptSnapshot)
-		if err == nil || errors.Is(err, store.ErrUnsupportedVersion) {
-			return err
-		}
-		r.logger.Warn("snapshot is unusable", "height", height, "error", err)
-	}
-	allocation, err := r.config.LoadAllocation()
-	if err != nil {
-		return fmt.Errorf("load opening allocation: %w", err)
-	}
-	if r.state, err = ledgerstate.NewState(r.config.Genesis, allocation); err != nil {
-		return err
-	}
-	r.setCommitted(chain.BlockProof{Header: r.config.Genesis.Header()}, chain.HeaderExtension{}, r.config.Genesis.Directory(), nil)
-	return nil
-}
-
+// replayBlocks shows the signer every block, since each certificate is a witness.
 func (r *Replica) replayBlocks() error {
-	for r.err == nil {
-		record, err := r.blocks.Read(r.proof.Header.Height + 1)
-		if errors.Is(err, store.ErrCorrupt) {
-			r.logger.Warn("stored block is corrupt; fetching it from peers", "error", err)
-			return nil
-		}
-		if errors.Is(err, store.ErrNotFound) {
-			return nil
-		}
-		if err != nil {
+	for {
+		r.distributeTip()
+		if found, err := r.store.replayNextBlock(); !found || err != nil {
 			return err
 		}
-		parsed, err := blocksync.ParseRecord(record)
-		if err != nil {
-			return err
-		}
-		b, err := r.replayRecord(parsed, r.state.ReplayStored)
-		if err != nil {
-			return err
-		}
-		r.applyBlock(b, parsed.Proof.Certificate)
 	}
-	return r.err
 }
 
 // Close releases the replica's files. Everything is already durable.
 func (r *Replica) Close() error {
 	var errs []error
-	if r.current != nil && r.current.candidateLog != nil {
-		errs = append(errs, r.current.candidateLog.Close())
+	if r.current != nil {
+		errs = append(errs, r.current.candidates.closeLog())
 	}
-	if r.rosters != nil {
-		errs = append(errs, r.rosters.Close())
+	if r.store.rosters != nil {
+		errs = append(errs, r.store.rosters.Close())
 	}
-	if r.evidence != nil {
-		errs = append(errs, r.evidence.Close())
+	if r.actions.evidence != nil {
+		errs = append(errs, r.actions.evidence.Close())
 	}
-	if r.blocks != nil {
-		errs = append(errs, r.blocks.Close())
+	if r.store.blocks != nil {
+		errs = append(errs, r.store.blocks.Close())
 	}
-	if r.signer != nil {
-		errs = append(errs, r.signer.Close())
+	if r.guard.signer != nil {
+		errs = append(errs, r.guard.signer.Close())
 	}
 	r.recordError(errors.New("replica is closed"))
 	return errors.Join(errs...)

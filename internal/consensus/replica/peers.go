@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -28,48 +27,81 @@ type peer struct {
 	isVoting bool
 }
 
-// forgetReplacedPeers forgets the peers whose ID belongs to another key in next. It ignores such an ID briefly,
-// because messages of its previous owner may still be queued and would count with the new owner's stake.
-func (r *Replica) forgetReplacedPeers(next *chain.Roster) {
-	previous := r.getRoster()
+// peerTable holds the members, and which of them are reachable and well-behaved.
+type peerTable struct {
+	sink     *eventSink
+	counters counters
+	clock    *clock
+
+	roster *chain.Roster
+	self   chain.ValidatorID
+	// exits holds the validators that hand off whether or not they hold transactions.
+	exits    chain.Bitmap
+	byID     chain.ValidatorTable[peer]
+	suspects *chain.Bitmap // nil before SetSuspects
+}
+
+// setRoster forgets and returns the peers whose ID belongs to another key in next. If isRunning, it ignores such an ID
+// briefly, because messages of its previous owner may still be queued and would count with the new owner's stake.
+func (t *peerTable) setRoster(next *chain.Roster, self chain.ValidatorID, isRunning bool) (replaced chain.Bitmap) {
+	previous := t.roster
+	t.roster, t.self, t.exits = next, self, chain.Bitmap{}
+	for _, id := range next.Layer(chain.LayerExit) {
+		t.exits.Set(id)
+	}
+	if !isRunning || previous.Hash() == next.Hash() {
+		return replaced
+	}
 	for id := range previous.Occupied().All() {
 		if !next.Has(id) || next.Members[id].VoteKey != previous.Members[id].VoteKey {
-			*r.peers.Get(id) = peer{ignoredUntil: r.now.Add(rekeyDelay), previousKey: previous.Members[id].VoteKey}
-			r.sync.ForgetPeer(id)
+			*t.byID.Get(id) = peer{ignoredUntil: t.clock.now.Add(rekeyDelay), previousKey: previous.Members[id].VoteKey}
+			replaced.Set(id)
 		}
+	}
+	return replaced
+}
+
+// ignore handles a message that no honest validator sends.
+func (t *peerTable) ignore(id chain.ValidatorID, reason string) {
+	if t.counters.countDrop(reason); id != t.self {
+		t.byID.Get(id).ignoredUntil = t.clock.now.Add(ignoreDuration)
 	}
 }
 
-// ignorePeer handles a message that no honest validator sends.
-func (r *Replica) ignorePeer(id chain.ValidatorID, reason string) {
-	r.countDrop(reason)
-	if id != r.self {
-		r.peers.Get(id).ignoredUntil = r.now.Add(ignoreDuration)
+func (t *peerTable) isIgnored(id chain.ValidatorID) bool {
+	return t.clock.now.Before(t.byID.Get(id).ignoredUntil)
+}
+
+func (t *peerTable) setVoting(id chain.ValidatorID, isVoting bool) {
+	t.byID.Get(id).isVoting = isVoting
+}
+
+func (t *peerTable) setSuspects(suspects chain.Bitmap) {
+	t.suspects = &suspects
+	t.sink.emit(suspectsChanged)
+	t.clock.wakeAt(t.clock.now)
+}
+
+func (t *peerTable) recordContact(id chain.ValidatorID) {
+	if t.isSuspected(id) {
+		t.sink.emit(suspectsChanged)
 	}
+	t.byID.Get(id).lastHeard = t.clock.now
 }
 
 // isSuspected requests a call when a message stops overriding the suspicion.
-func (r *Replica) isSuspected(id chain.ValidatorID) bool {
-	return id != r.self && r.suspects != nil && r.suspects.Has(id) && r.hasReached(r.peers.Get(id).lastHeard.Add(recentContact))
+func (t *peerTable) isSuspected(id chain.ValidatorID) bool {
+	return id != t.self && t.suspects != nil && t.suspects.Has(id) && t.clock.hasReached(t.byID.Get(id).lastHeard.Add(recentContact))
 }
 
 // removeSuspects returns the members of set that are not suspected.
-func (r *Replica) removeSuspects(set chain.Bitmap) chain.Bitmap {
-	if r.suspects != nil {
-		for id := range r.suspects.Intersect(set).All() {
-			if r.isSuspected(id) {
+func (t *peerTable) removeSuspects(set chain.Bitmap) chain.Bitmap {
+	if t.suspects != nil {
+		for id := range t.suspects.Intersect(set).All() {
+			if t.isSuspected(id) {
 				set.Clear(id)
 			}
 		}
 	}
 	return set
-}
-
-// drawPeer returns a uniformly random member of candidates other than self.
-func (r *Replica) drawPeer(candidates chain.Bitmap) (id chain.ValidatorID, found bool) {
-	ids := slices.DeleteFunc(slices.Collect(candidates.All()), func(id chain.ValidatorID) bool { return id == r.self })
-	if len(ids) == 0 {
-		return 0, false
-	}
-	return ids[r.random.IntN(len(ids))], true
 }

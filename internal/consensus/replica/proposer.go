@@ -21,82 +21,96 @@ const (
 	validBlockTimeout = 3 * time.Second
 )
 
-// pollProposer is lines 14-19 of the algorithm.
-func (r *Replica) pollProposer() {
-	h := r.current
-	round := h.round
-	b := round.builder
-	if b == nil || b.proposal != nil || round.startedAt.IsZero() || round.isDeclined || h.decision != nil {
-		return
-	}
-	// An earlier process may have sent other stripes in this round.
-	signed := r.signer.GetRecord()
-	hasProposed := !b.hasBegun && signed.Height == h.height && signed.ProposedRound >= round.number
-	isTooSlow := b.isSlow && b.sender == nil && round.number < slowProposerRoundLimit
-	if hasProposed || isTooSlow || r.signer.IsStale() || h.machine.GetState().Step != tendermint.StepPropose {
-		round.isDeclined, r.changed = true, true
-		r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, true, &protocol.Heartbeat{Position: r.getPosition(round), Decline: true})
-		return
-	}
-	if !r.maySign() {
-		return
-	}
-	if !b.hasBegun {
-		b.hasBegun = true
-		r.saveSigningState()
-	}
-	r.sendHeartbeat(round)
-	if b.sender != nil {
-		r.buildNewBlock(round)
-		return
-	}
-	if round.number >= firstSynchronizedRound && !r.hasReached(round.startedAt.Add(time.Duration(max(1, r.countTimedRounds()-1))*lockGossipDelay)) {
-		return
-	}
-	if best := h.validCertificate; best != nil && h.blocks[best.Vote.Block] == nil && !r.hasReached(round.startedAt.Add(r.extendTimeout(validBlockTimeout))) {
-		return
-	}
-	if certificate := r.findValidValue(); certificate != nil {
-		valid := h.blocks[certificate.Vote.Block]
-		r.sendProposal(round, &protocol.Proposal{Header: valid.Header, Extension: valid.Extension, Certificate: certificate})
-		return
-	}
-	r.buildNewBlock(round)
+// proposer is lines 14-19 of the algorithm in one round. It proposes the highest prevote quorum known from any
+// peer, where the machine knows only those that it saw in their own round, or else has builder make a block.
+type proposer struct {
+	*roundInfo
+	guard        *guard
+	certificates *certificateSet
+	candidates   *candidateSet
+	builder      *builder
+
+	// hasBegun means that the signing state records this round as proposed, by this process.
+	hasBegun        bool
+	lastHeartbeatAt time.Time
+	sentProposal    *protocol.Proposal
 }
 
-// findValidValue returns the highest prevote quorum of an earlier round whose block is held.
-func (r *Replica) findValidValue() (best *protocol.Certificate) {
-	h := r.current
-	for key, certificate := range h.certificates {
-		if key.voteType == chain.Prevote && key.round < h.round.number && h.blocks[certificate.Vote.Block] != nil &&
-			(best == nil || certificate.Vote.Round > best.Vote.Round) {
-			best = certificate
-		}
+func (p *proposer) handleContribution(from chain.ValidatorID, message protocol.RoundMessage) {
+	if p.sentProposal == nil {
+		p.builder.handleMessage(from, message)
+		p.emit(contributionReceived)
+	} else if handoff, isHandoff := message.(*protocol.Handoff); isHandoff && handoff.Offset == 0 && p.sentProposal.Certificate == nil {
+		p.countDrop("late hand-off")
 	}
-	return best
+}
+
+// advance returns the proposal for sendProposal once it is ready, and its block if that is new.
+func (p *proposer) advance(state tendermint.State) (*protocol.Proposal, *block) {
+	if p.sentProposal != nil || p.declineRound(state.Step) || !p.guard.maySign() {
+		return nil, nil
+	}
+	if !p.hasBegun {
+		p.hasBegun = true
+		p.guard.saveState(state, p.certificates, p.number)
+	}
+	if p.sendHeartbeat(); p.builder.sender != nil {
+		return p.builder.advance()
+	}
+	if p.isAwaitingLocks() {
+		return nil, nil
+	}
+	isUsable := func(round tendermint.Round, hash chain.Hash) bool {
+		return round < p.number && p.candidates.get(hash) != nil
+	}
+	if certificate := p.certificates.findHighestPrevotes(isUsable); certificate != nil {
+		valid := p.candidates.get(certificate.Vote.Block)
+		return &protocol.Proposal{Header: valid.Header, Extension: valid.Extension, Certificate: certificate}, nil
+	}
+	return p.builder.advance()
+}
+
+// declineRound reports whether this validator will not propose, and then tells the others.
+func (p *proposer) declineRound(step tendermint.Step) bool {
+	// An earlier process may have sent other stripes in this round.
+	signed := p.guard.signer.GetRecord()
+	hasProposed := !p.hasBegun && signed.Height == p.height && signed.ProposedRound >= p.number
+	isTooSlow := p.builder.isSlow && p.builder.sender == nil && p.number < slowProposerRoundLimit
+	if hasProposed || isTooSlow || p.guard.signer.IsStale() || step != tendermint.StepPropose {
+		p.isDeclined = true
+		p.emit(proposalProgressed)
+		p.outbox.broadcast(p.roster.Occupied(), PriorityVote, true, &protocol.Heartbeat{Position: p.position, Decline: true})
+	}
+	return p.isDeclined
+}
+
+// isAwaitingLocks reports whether the highest prevote quorum, or its block, may still arrive.
+func (p *proposer) isAwaitingLocks() bool {
+	s, best := p.schedule, p.certificates.valid
+	return p.number >= firstSynchronizedRound && !p.clock.hasReached(s.startedAt.Add(time.Duration(max(1, s.countTimedRounds()-1))*lockGossipDelay)) ||
+		best != nil && p.candidates.get(best.Vote.Block) == nil && !p.clock.hasReached(s.startedAt.Add(s.extendTimeout(validBlockTimeout)))
 }
 
 // sendHeartbeat tells the others that the round is in progress, unless shards do.
-func (r *Replica) sendHeartbeat(round *roundState) {
-	b := round.builder
-	isFirst := b.lastHeartbeatAt.IsZero()
-	if !r.hasReached(gridtimer.Latest(b.lastHeartbeatAt, b.uplinkFreeAt).Add(heartbeatInterval)) {
+func (p *proposer) sendHeartbeat() {
+	if !p.clock.hasReached(gridtimer.Latest(p.lastHeartbeatAt, p.builder.uplinkFreeAt).Add(heartbeatInterval)) {
 		return
 	}
-	b.lastHeartbeatAt, round.lastActivity, round.proposerBitsPerSecond = r.now, r.now, r.config.UplinkBitsPerSecond
-	r.wakeAt(r.now.Add(heartbeatInterval))
-	heartbeat := &protocol.Heartbeat{Position: r.getPosition(round), UplinkBitsPerSecond: r.config.UplinkBitsPerSecond}
-	r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, isFirst, heartbeat)
+	heartbeat := &protocol.Heartbeat{Position: p.position, UplinkBitsPerSecond: p.config.UplinkBitsPerSecond}
+	p.outbox.broadcast(p.roster.Occupied(), PriorityVote, p.lastHeartbeatAt.IsZero(), heartbeat)
+	p.recordHeartbeat(heartbeat)
+	p.lastHeartbeatAt = p.clock.now
+	p.clock.wakeAt(p.clock.now.Add(heartbeatInterval))
 }
 
 // sendProposal queues the proposal of a streamed block behind its shards. It only tells validators to repair what they lack.
-func (r *Replica) sendProposal(round *roundState, proposal *protocol.Proposal) {
-	b, priority := round.builder, PriorityProtected
+func (p *proposer) sendProposal(proposal *protocol.Proposal) {
+	priority := PriorityProtected
 	if proposal.StripeCount > 0 {
 		priority = PriorityBulk
 	}
-	proposal.Position = r.getPosition(round)
-	b.proposal, b.collector, b.executor, b.pendingChunks = proposal, nil, nil, nil
-	r.broadcastToExitsFirst(r.getRoster().Occupied(), priority, true, proposal)
-	r.sendMessage(r.self, priority, proposal)
+	proposal.Position, p.sentProposal = p.position, proposal
+	p.builder.releaseInputs()
+	p.outbox.broadcastToExitsFirst(p.roster.Occupied(), priority, true, proposal)
+	p.outbox.send(p.self, priority, proposal)
 }

@@ -26,7 +26,7 @@ func startLoadedNetwork(t *testing.T, getLink func(int) linkProfile) *testNetwor
 
 // getSlotTime returns the instant that is offset after the boundary of the next height's slot.
 func (n *testNetwork) getSlotTime(offset time.Duration) time.Time {
-	return n.listRunning()[0].getSlotStart().Add(offset)
+	return n.listRunning()[0].current.schedule.getSlotStart().Add(offset)
 }
 
 // requireExecutedBy checks when each running validator except omitted executed the last block.
@@ -88,7 +88,7 @@ func TestTwentySuspectedProposersOfOneHeightAreSkipped(t *testing.T) {
 	deadline := n.getSlotTime(slotLength)
 	var dead []chain.ValidatorID
 	for round := range tendermint.Round(20) {
-		dead = append(dead, SelectProposer(n.listRunning()[0].directory, 2, round))
+		dead = append(dead, SelectProposer(n.listRunning()[0].store.directory, 2, round))
 		n.nodes[dead[round]].stop()
 	}
 	n.setSuspects(n.listRunning(), dead...)
@@ -120,7 +120,7 @@ func TestSlowProposerDeclinesAndSlowValidatorsRelayNothing(t *testing.T) {
 func TestProposerFollowsTheExitsDrainTime(t *testing.T) {
 	for _, offsets := range [][2]time.Duration{{4500 * time.Millisecond, 4500 * time.Millisecond}, {0, 2300 * time.Millisecond}, {3 * time.Second, 4 * time.Second}} {
 		n := startLoadedNetwork(t, getHomeLink)
-		exits := slices.Collect(n.nodes[0].getExits().All())
+		exits := slices.Collect(n.nodes[0].peers.exits.All())
 		for index, id := range exits {
 			n.nodes[id].SetHandoffOffset(n.now, offsets[index/4])
 		}
@@ -146,7 +146,7 @@ func TestOneExitCannotDelayTheBlockForLong(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 15)
 			n.runBlocks(1)
-			exits := n.nodes[0].getExits().Subtract(n.nodes[0].current.round.collectors)
+			exits := n.nodes[0].peers.exits.Subtract(n.nodes[0].current.round.voter.collectors)
 			exits.Clear(n.getProposer().id)
 			test.inject(n, n.nodes[slices.Collect(exits.All())[0]])
 			n.runBlocks(1)
@@ -166,7 +166,7 @@ func TestBacklogDrainsInFullBlocks(t *testing.T) {
 				n.addAccounts(accountCount)
 			})
 			n.runBlocks(1)
-			exits := slices.Collect(n.nodes[0].getExits().All())
+			exits := slices.Collect(n.nodes[0].peers.exits.All())
 			payments := make([][]byte, paymentCount)
 			for index := range payments {
 				payments[index] = n.signRandomPayment(index % accountCount)
@@ -184,7 +184,7 @@ func TestBacklogDrainsInFullBlocks(t *testing.T) {
 				resend()
 				n.runBlocks(1)
 				node := n.nodes[0]
-				size := len(node.latestRecord.Load().Body)
+				size := len(node.store.latestRecord.Load().Body)
 				if remainingCount -= node.stages.TransactionCount; size < blockBytes*9/10 && remainingCount > paymentCount/100 || blockCount > 8 {
 					t.Fatalf("block %d of the backlog has %d bytes while %d payments wait", blockCount, size, remainingCount)
 				}
@@ -197,10 +197,10 @@ func TestBacklogDrainsInFullBlocks(t *testing.T) {
 func TestLateHeightHasTheFullBudget(t *testing.T) {
 	n := startNetwork(t, 6)
 	n.runBlocks(1)
-	expected := n.nodes[0].getBlockBudget(defaultUplinkBitsPerSecond)
+	expected := n.nodes[0].streams.getBlockBudget(defaultUplinkBitsPerSecond)
 	n.filter = func(from, to chain.ValidatorID, _ protocol.Message) bool { return (from < 3) == (to < 3) }
-	if n.runFor(150 * time.Second); n.nodes[0].getBlockBudget(defaultUplinkBitsPerSecond) != expected || expected < 150_000*38 {
-		t.Fatalf("budget is %d after a halt and %d before, expected room for 150,000 payments in both", n.nodes[0].getBlockBudget(defaultUplinkBitsPerSecond), expected)
+	if n.runFor(150 * time.Second); n.nodes[0].streams.getBlockBudget(defaultUplinkBitsPerSecond) != expected || expected < 150_000*38 {
+		t.Fatalf("budget is %d after a halt and %d before, expected room for 150,000 payments in both", n.nodes[0].streams.getBlockBudget(defaultUplinkBitsPerSecond), expected)
 	}
 }
 

@@ -163,12 +163,12 @@ func TestRollbackWithinAHeightRestoresTheLock(t *testing.T) {
 	n.runUntil(slotLength, "prevote", func() bool { return node.highestVoteHeight == 1 })
 	disk := node.fs.Clone()
 	n.runFor(time.Second)
-	locked := node.signer.GetRecord().State.LockedValue
+	locked := node.guard.signer.GetRecord().State.LockedValue
 	node.restartWith(disk)
-	if node.signer.GetRecord().State.LockedValue == locked {
+	if node.guard.signer.GetRecord().State.LockedValue == locked {
 		t.Fatal("the copy of the disk already holds the lock")
 	}
-	n.runUntil(slotLength, "repair", node.maySign)
+	n.runUntil(slotLength, "repair", node.guard.maySign)
 	if state := node.current.machine.GetState(); state.LockedValue != locked || state.Round != 1 {
 		t.Fatalf("state is %+v, expected the lock of round 0 in round 1", state)
 	}
@@ -219,7 +219,7 @@ func TestFalseSyncDataIsRejected(t *testing.T) {
 			node.start()
 			n.runUntilRecovered(node)
 			n.requireExecuted()
-			if node.events["snapshot installed"] == 0 {
+			if node.slowPaths["snapshot installed"] == 0 {
 				t.Fatal("no snapshot was installed")
 			}
 		})
@@ -264,7 +264,7 @@ func TestDiskFailureStopsTheReplica(t *testing.T) {
 		node.fs.SetCapacity(0)
 		node.start()
 		for slot := range n.votes {
-			if slot.signer == node.id && !node.signer.GetRecord().Covers(slot.vote) {
+			if slot.signer == node.id && !node.guard.signer.GetRecord().Covers(slot.vote) {
 				t.Fatalf("vote %+v was sent, but is not durable", slot.vote)
 			}
 		}
@@ -283,7 +283,7 @@ func TestCrashAtEveryDiskOperation(t *testing.T) {
 		n.submitPayments(1, 200)
 		n.runUntilRecovered(node)
 	}
-	if node.events["stale disk"]+node.events["signing state repaired"] > 0 {
+	if node.slowPaths["stale disk"]+node.slowPaths["signing state repaired"] > 0 {
 		t.Fatal("a crash lost signing state")
 	}
 }
@@ -297,7 +297,7 @@ func TestRollingRestartKeepsBlocksOnTime(t *testing.T) {
 		n.runLoadedBlocks(1)
 	}
 	n.requireExecuted()
-	if slot := n.nodes[0].proof.Header.Slot; slot != 7 {
+	if slot := n.nodes[0].store.proof.Header.Slot; slot != 7 {
 		t.Fatalf("block 8 has slot %d, expected 7", slot)
 	}
 }
@@ -305,11 +305,11 @@ func TestRollingRestartKeepsBlocksOnTime(t *testing.T) {
 // certifyChange returns change, for the current epoch, with the signature of every member.
 func (n *testNetwork) certifyChange(change chain.RosterChange) *chain.CertifiedChange {
 	node := n.nodes[1]
-	change.Epoch = node.getRoster().Epoch
-	certified := &chain.CertifiedChange{Change: change, Signers: node.getRoster().Occupied()}
+	change.Epoch = node.store.roster.Epoch
+	certified := &chain.CertifiedChange{Change: change, Signers: node.store.roster.Occupied()}
 	var signatures []chain.Signature
 	for id := range certified.Signers.All() {
-		signatures = append(signatures, additiveKey(node.getRoster().Members[id].VoteKey).Sign(change.SignBytes(node.chainID)))
+		signatures = append(signatures, additiveKey(node.store.roster.Members[id].VoteKey).Sign(change.SignBytes(node.chainID)))
 	}
 	certified.Signature, _ = additiveScheme{}.Aggregate(signatures)
 	return certified
@@ -318,10 +318,10 @@ func (n *testNetwork) certifyChange(change chain.RosterChange) *chain.CertifiedC
 func (n *testNetwork) changeRoster(change chain.RosterChange) {
 	n.t.Helper()
 	node := n.nodes[1]
-	change.Epoch = node.getRoster().Epoch
+	change.Epoch = node.store.roster.Epoch
 	node.SubmitActions(n.now, chain.Actions{Change: n.certifyChange(change)})
-	if n.runBlocks(1); node.getRoster().Epoch != change.Epoch+1 {
-		n.t.Fatalf("roster epoch is %d, expected %d", node.getRoster().Epoch, change.Epoch+1)
+	if n.runBlocks(1); node.store.roster.Epoch != change.Epoch+1 {
+		n.t.Fatalf("roster epoch is %d, expected %d", node.store.roster.Epoch, change.Epoch+1)
 	}
 }
 
@@ -344,8 +344,8 @@ func TestRosterChangesWithoutAHalt(t *testing.T) {
 	// A wiped validator follows both transitions to a snapshot, and verifies old blocks against their rosters.
 	joining.restartWith(vfs.NewMemory())
 	n.runUntilRecovered(joining)
-	if _, err := joining.ReadTransition(1); err != nil || joining.events["snapshot installed"] != 1 {
-		t.Fatalf("ReadTransition(1) returned %v with events %v", err, joining.events)
+	if _, err := joining.ReadTransition(1); err != nil || joining.slowPaths["snapshot installed"] != 1 {
+		t.Fatalf("ReadTransition(1) returned %v with events %v", err, joining.slowPaths)
 	}
 	n.nodes[3].stop()
 	n.runLoadedBlocks(1)

@@ -62,8 +62,8 @@ func TestApprovalOutlivesARestoredKeyDirectory(t *testing.T) {
 	n.approveRestart(node.planRestart(chain.RosterChange{}, 0), nil, node)
 	node.keyFS = vfs.NewMemory()
 	for _, data := range []*vfs.Memory{node.fs, vfs.NewMemory()} {
-		if node.restartWith(data); node.approver.GetFencedHeight() != 3 {
-			t.Fatalf("the fenced height is %d, expected 3", node.approver.GetFencedHeight())
+		if node.restartWith(data); node.guard.approver.GetFencedHeight() != 3 {
+			t.Fatalf("the fenced height is %d, expected 3", node.guard.approver.GetFencedHeight())
 		}
 	}
 }

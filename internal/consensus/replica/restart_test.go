@@ -115,7 +115,7 @@ func TestRestartKeepsABlockThatAQuorumPrecommittedAndNobodySaved(t *testing.T) {
 	for _, changesRoster := range []bool{false, true} {
 		n := startWithoutCollectors(t, 4)
 		n.runLoadedBlocks(10)
-		proposer, roster := n.getProposer(), n.nodes[0].getRoster()
+		proposer, roster := n.getProposer(), n.nodes[0].store.roster
 		absent := n.nodes[(proposer.id+1)%4]
 		for account := range testAccountCount {
 			proposer.Submit(n.now, [][]byte{n.signPayment(account, 3)})
@@ -158,7 +158,7 @@ func TestRestartIsRefusedWhenOnlyLostDisksKnewTheLastBlock(t *testing.T) {
 	n := startWithoutCollectors(t, 4)
 	n.runLoadedBlocks(2)
 	absent := n.nodes[(n.getProposer().id+1)%4]
-	quorum := absent.getRoster().Occupied()
+	quorum := absent.store.roster.Occupied()
 	quorum.Clear(absent.id)
 	n.certifyWithoutCommit(quorum)
 	absent.start()
@@ -242,7 +242,7 @@ func TestRestartCannotBeProposedInConsensus(t *testing.T) {
 	n := startNetwork(t, 4)
 	node, change := n.nodes[0], chain.RosterChange{RestartHeight: 1}
 	for _, certified := range []*chain.CertifiedChange{{Change: change}, n.certifyChange(change)} {
-		_, err := node.directory.Apply(additiveScheme{}, n.genesis, 1, 0, chain.Actions{Change: certified})
+		_, err := node.store.directory.Apply(additiveScheme{}, n.genesis, 1, 0, chain.Actions{Change: certified})
 		n.requireRefusal(err, "cannot be proposed")
 	}
 }
@@ -270,11 +270,11 @@ func TestUpgradeKeepsAFormat1BlockThatNobodySaved(t *testing.T) {
 	}
 	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
 	n.requireNoError(n.nodes[0].CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes[:3]...)))
-	if roster := n.nodes[0].getRoster(); n.hashes[3].String() != certified || roster.GetFormat(4) != chain.Format1 || roster.GetFormat(5) != chain.Format2 {
+	if roster := n.nodes[0].store.roster; n.hashes[3].String() != certified || roster.GetFormat(4) != chain.Format1 || roster.GetFormat(5) != chain.Format2 {
 		t.Fatalf("block 3 is %s, expected %s; protocol is %+v", n.hashes[3], certified, roster.Protocol)
 	}
 	for number := range n.sequences {
-		account, _ := n.nodes[0].state.GetAccount(uint32(number))
+		account, _ := n.nodes[0].store.state.GetAccount(uint32(number))
 		n.sequences[number] = account.Sent.Count
 	}
 	n.requireResumed()

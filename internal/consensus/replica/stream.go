@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -12,14 +14,26 @@ import (
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
-// maxChunkCount exceeds the chunks of an honest proposer's largest block. Each has a fixed cost.
-const maxChunkCount = 2048
+const (
+	// maxChunkCount exceeds the chunks of an honest proposer's largest block. Each has a fixed cost.
+	maxChunkCount = 2048
+	// repairDelay is the silence, after the proposal, that makes a validator ask for shards.
+	repairDelay = 300 * time.Millisecond
+	// repairSourceCount peers are asked in each attempt after the first, which shows that few hold the stripe.
+	repairSourceCount = 3
+	// proposerRepairFanout is how many validators ask the proposer in each attempt if none can restore a stripe.
+	// The others ask each other, so the repaired stripe spreads exponentially.
+	proposerRepairFanout = 2
+)
 
-// stream is the work done on the stream of another validator's round.
-type stream struct {
+// streamReceiver receives one round's proposal, and relays, repairs and executes its stream.
+type streamReceiver struct {
+	*roundInfo
 	receiver     *dissemination.Receiver
 	relayedBytes int
-	repair       repairState
+	// nextRepairAt is zero until the relays have fallen silent.
+	nextRepairAt time.Time
+	askedPeers   chain.Bitmap
 
 	// executor is nil before the first record and after the last one.
 	executor              *ledgerstate.BodyExecutor
@@ -29,173 +43,142 @@ type stream struct {
 	block      *block
 }
 
-func (r *Replica) identifyStream(round *roundState) dissemination.Round {
-	return dissemination.Round{ChainID: r.chainID, Position: r.getPosition(round)}
+func newStreamReceiver(r *roundInfo) *streamReceiver {
+	round, maxSize := dissemination.Round{ChainID: r.chainID, Position: r.position}, r.parameters.MaxBlockBytes+blocksync.MaxActionsSize
+	return &streamReceiver{roundInfo: r, receiver: dissemination.NewReceiver(round, maxSize, func(message []byte, signature chain.Signature) bool {
+		return r.roster.VerifySignature(r.config.Scheme, r.proposerID, message, signature)
+	})}
 }
 
-func (r *Replica) newReceiver(round *roundState) *dissemination.Receiver {
-	maxSize := r.parameters.MaxBlockBytes + blocksync.MaxActionsSize
-	return dissemination.NewReceiver(r.identifyStream(round), maxSize, func(message []byte, signature chain.Signature) bool {
-		return r.getRoster().VerifySignature(r.config.Scheme, round.proposer, message, signature)
-	})
-}
-
-func (r *Replica) handleShard(from chain.ValidatorID, round *roundState, shard *protocol.Shard) {
-	if round.proposer == r.self {
-		return
-	}
-	s := &round.stream
-	receipt, err := s.receiver.HandleShardFrom(from, shard, from == round.proposer)
+func (s *streamReceiver) handleShard(from chain.ValidatorID, shard *protocol.Shard) {
+	receipt, err := s.receiver.HandleShardFrom(from, shard, from == s.proposerID)
 	if errors.Is(err, dissemination.ErrCorruptStripe) {
-		r.proofsUntil = r.current.height + proofBlocks
+		s.streams.recordCorruption()
 	}
 	if errors.Is(err, dissemination.ErrInvalidStripe) {
-		r.ignorePeer(from, err.Error())
+		s.peers.ignore(from, err.Error())
 	} else if err != nil {
-		r.countDrop(err.Error())
+		s.countDrop(err.Error())
 	}
-	if receipt.IsNew {
-		round.lastActivity = r.now
-		s.repair.recordShard(from)
-		if r.current.stages.FirstShard == 0 {
-			r.current.stages.FirstShard = r.getStageTime()
+	if s.emit(proposalProgressed); receipt.IsNew {
+		s.lastActivity = s.clock.now
+		if !s.askedPeers.Has(from) {
+			s.nextRepairAt = time.Time{} // The relays are still delivering.
 		}
+		s.schedule.recordStageOnce(&s.schedule.stages.FirstShard)
 	}
 	// A proposer that resumes after a pause must not occupy the uplinks in its successor's round.
-	if receipt.Forward != nil && round.number >= r.current.round.number {
-		r.relayShard(round, receipt.Forward)
+	if receipt.Forward != nil && s.number >= s.schedule.round {
+		s.relayShard(receipt.Forward)
 	}
 }
 
 // relayShard forwards a shard to all but the proposer. An oversized block must not occupy the uplink into
 // the next round, so a round's relaying is bounded.
-func (r *Replica) relayShard(round *roundState, shard *protocol.Shard) {
-	s := &round.stream
-	if s.relayedBytes += len(shard.Data) * len(r.getRoster().Members); s.relayedBytes > 4*r.getBlockBudget(r.config.UplinkBitsPerSecond)+blocksync.MaxActionsSize {
-		r.countDrop("relay budget exceeded")
+func (s *streamReceiver) relayShard(shard *protocol.Shard) {
+	if s.relayedBytes += len(shard.Data) * len(s.roster.Members); s.relayedBytes > 4*s.streams.getBlockBudget(s.config.UplinkBitsPerSecond)+blocksync.MaxActionsSize {
+		s.countDrop("relay budget exceeded")
 		return
 	}
-	recipients := r.removeSuspects(r.getRoster().Occupied())
-	recipients.Clear(round.proposer)
-	r.broadcastToExitsFirst(recipients, PriorityBulk, false, shard)
+	recipients := s.peers.removeSuspects(s.roster.Occupied())
+	recipients.Clear(s.proposerID)
+	s.outbox.broadcastToExitsFirst(recipients, PriorityBulk, false, shard)
 }
 
-// broadcastToExitsFirst is for a block's data. Phones wait for the exits' execution, and the others only vote.
-func (r *Replica) broadcastToExitsFirst(recipients chain.Bitmap, priority Priority, reliable bool, message protocol.Message) {
-	exits := r.getExits()
-	r.broadcastMessage(recipients.Intersect(exits), priority, reliable, message)
-	r.broadcastMessage(recipients.Subtract(exits), priority, reliable, message)
-}
-
-func (r *Replica) handleProposal(from chain.ValidatorID, round *roundState, proposal *protocol.Proposal) {
-	if from != round.proposer || round.proposal != nil {
-		return
+// handleProposal reports whether it has accepted the proposer's message. The caller verifies its certificate.
+func (s *streamReceiver) handleProposal(proposal *protocol.Proposal) bool {
+	if s.proposal != nil {
+		return false
 	}
 	if certificate := proposal.Certificate; certificate != nil {
 		vote := certificate.Vote
 		if vote != (chain.Vote{Type: chain.Prevote, Height: proposal.Height, Round: vote.Round, Block: proposal.Header.Hash()}) ||
-			tendermint.Round(vote.Round) >= round.number {
-			r.ignorePeer(from, "invalid proposal")
-			return
+			tendermint.Round(vote.Round) >= s.number {
+			s.peers.ignore(s.proposerID, "invalid proposal")
+			return false
 		}
-		r.handleCertificate(from, certificate)
 	} else if proposal.StripeCount == 0 {
-		round.stream.receiver.SetTail(proposal.Tail)
+		s.receiver.SetTail(proposal.Tail)
 	}
-	round.proposal, round.lastActivity = proposal, r.now
+	s.proposal, s.lastActivity = proposal, s.clock.now
+	s.emit(proposalProgressed)
+	return true
 }
 
-// pollStreams processes the current round's stream, and that of a neighbouring round whose block is certified.
-func (r *Replica) pollStreams() {
-	h := r.current
-	r.pollStream(h.round)
-	if needed := r.findNeededCertificate(); needed != nil {
-		if round := h.rounds[tendermint.Round(needed.Vote.Round)]; round != nil && round != h.round {
-			r.pollStream(round)
-		}
+// advance performs at most one long computation. A finished stream gives its block, or nil if that is invalid.
+func (s *streamReceiver) advance() (b *block, isFinished bool) {
+	if !s.isFinished {
+		s.consumeRecord()
 	}
-}
-
-func (r *Replica) pollStream(round *roundState) {
-	h, s, proposal := r.current, &round.stream, round.proposal
-	if round.isEvaluated {
-		return
+	// A signed stream is a proposal by itself. Waiting for the message would cost some exit a retransmission in most slots.
+	if s.proposal == nil && s.block != nil {
+		s.proposal = &protocol.Proposal{Position: s.position, Header: s.block.Header}
 	}
-	if round.proposer != r.self && (proposal == nil || proposal.Certificate == nil) {
-		if r.consumeRecord(round); !s.isFinished {
-			return
-		}
-		// A signed stream is a proposal by itself. Waiting for the message would cost some exit a retransmission in most slots.
-		if proposal == nil && s.block != nil {
-			proposal = &protocol.Proposal{Position: r.getPosition(round), Header: s.block.Header}
-			round.proposal = proposal
-		}
-		// The stripes may be at fault and not the block, so the machine is not told that the block is invalid.
-		if s.block == nil || !s.block.MatchHeader(proposal.Header) {
-			round.isEvaluated = true
-			r.countDrop("invalid block")
-			r.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
-			return
-		}
-		if s.repair.askedPeers != (chain.Bitmap{}) {
-			r.fullRedundancyUntil = h.height + fullRedundancyBlocks
-		}
-		r.addBlock(s.block)
+	if s.block == nil || !s.block.MatchHeader(s.proposal.Header) {
+		return nil, s.isFinished
 	}
-	if proposal == nil {
-		return
+	if s.askedPeers != (chain.Bitmap{}) {
+		s.streams.recordRepair()
 	}
-	hash, validRound := proposal.Header.Hash(), tendermint.NoRound
-	if proposal.Certificate != nil {
-		validRound = tendermint.Round(proposal.Certificate.Vote.Round)
-	}
-	if h.blocks[hash] != nil {
-		round.isEvaluated = true
-		r.applyOutputs(h.machine.HandleProposal(round.number, hash, validRound, true))
-	}
+	return s.block, true
 }
 
 // consumeRecord checks and executes the next chunk, or builds the block after the last one, or else has the stream repaired.
-func (r *Replica) consumeRecord(round *roundState) {
-	s := &round.stream
-	if s.isFinished {
-		return
-	}
+func (s *streamReceiver) consumeRecord() {
 	record, found := s.receiver.PeekRecord()
-	if !found {
-		if round.proposal != nil {
-			if s.isFinished = s.receiver.IsExhausted(round.proposal.StripeCount); !s.isFinished {
-				r.repairStream(round)
-			}
+	if !found && s.proposal != nil {
+		if s.isFinished = s.receiver.IsExhausted(s.proposal.StripeCount); !s.isFinished {
+			s.requestRepair()
 		}
-		return
 	}
-	if !r.startComputation() {
+	if !found || !s.clock.startComputation() {
 		return
 	}
 	s.receiver.SkipRecord()
-	round.lastActivity = r.now
+	s.lastActivity = s.clock.now
 	if s.executor == nil {
-		s.executor = r.state.NewBodyExecutor(r.current.height)
+		s.executor = s.state.NewBodyExecutor(s.height)
 	}
 	if record.IsLast {
-		s.isFinished, r.current.stages.LastStripe = true, r.getStageTime()
+		s.isFinished, s.schedule.stages.LastStripe = true, s.schedule.getStageTime()
 		reader := wire.NewReader(record.Data)
 		if slot, actions := reader.Uvarint(), chain.ReadActions(reader); reader.Finish() == nil {
-			if s.block, _ = r.finishBlock(round, s.executor, actions); s.block != nil {
-				s.block.Header.Slot = slot
-			}
+			s.block, _ = s.finishBlock(s.executor, actions, slot)
 		}
 	} else {
-		s.isFinished = !r.executeChunk(s, record.Data)
+		s.chunkCount, s.bodyBytes = s.chunkCount+1, s.bodyBytes+len(record.Data)
+		s.isFinished = s.chunkCount > maxChunkCount || s.bodyBytes > s.parameters.MaxBlockBytes || s.executor.AddData(record.Data) != nil
 	}
 	if s.isFinished {
 		s.executor = nil
 	}
 }
 
-// executeChunk reports whether data is a valid next chunk of the stream.
-func (r *Replica) executeChunk(s *stream, data []byte) bool {
-	s.chunkCount, s.bodyBytes = s.chunkCount+1, s.bodyBytes+len(data)
-	return s.chunkCount <= maxChunkCount && s.bodyBytes <= r.parameters.MaxBlockBytes && s.executor.AddData(data) == nil
+// requestRepair asks for the shards that the relays have not delivered.
+func (s *streamReceiver) requestRepair() {
+	now, delay := s.clock.now, repairDelay+s.clock.getSlowdown()/4
+	deadline, sourceCount := s.nextRepairAt, repairSourceCount
+	if deadline.IsZero() {
+		deadline, sourceCount = s.lastActivity.Add(delay), 1
+	}
+	if !s.clock.isDue(deadline) {
+		return
+	}
+	s.nextRepairAt = now.Add(delay + min(now.Sub(s.lastActivity)/4, statusInterval))
+	s.clock.wakeAt(s.nextRepairAt)
+	reachable := s.peers.removeSuspects(s.roster.Occupied())
+	others := slices.DeleteFunc(slices.Collect(reachable.All()), func(id chain.ValidatorID) bool { return id == s.self })
+	for _, request := range s.receiver.ListRepairRequests(s.proposal.StripeCount, sourceCount) {
+		s.countSlowPath("shard request")
+		var sources chain.Bitmap
+		for count := 0; count < sourceCount && len(others) > 0; count++ {
+			sources.Set(others[s.random.IntN(len(others))])
+		}
+		if s.random.IntN(max(1, reachable.Count())) < proposerRepairFanout {
+			sources.Set(s.proposerID)
+		}
+		s.askedPeers = s.askedPeers.Union(sources)
+		s.receiver.AddRepairSources(request, sources)
+		s.outbox.broadcast(sources, PriorityVote, true, request)
+	}
 }

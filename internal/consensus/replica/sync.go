@@ -7,7 +7,6 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -18,98 +17,79 @@ const (
 	stalledStreamDelay = 1200 * time.Millisecond
 )
 
-// ReadTransition returns the encoded chain.Transition that leaves roster epoch, or an error that matches
-// store.ErrNotFound. It is safe for concurrent use. The caller must not modify the result.
-func (r *Replica) ReadTransition(epoch uint32) ([]byte, error) {
-	return r.rosters.ReadTransition(uint64(epoch))
-}
-
-func (r *Replica) pollSync() {
-	if height := r.corruptHeight.Swap(0); height > 0 && r.sync.ReportCorruptBlock(height) {
+func (r *Replica) downloadBlocks() {
+	if height := r.store.corruptHeight.Swap(0); height > 0 && r.sync.ReportCorruptBlock(height) {
 		r.logger.Warn("stored block is corrupt; fetching it from peers", "height", height)
-		if height > r.snapshots.GetOffer().Height {
-			r.writeSnapshot() // Neither a restart nor a peer could replay this disk up to the state in memory.
+		if height > r.store.snapshots.GetOffer().Height {
+			r.store.writeSnapshot() // Neither a restart nor a peer could replay this disk up to the state in memory.
 		}
 	}
-	hasConsumed, err := r.sync.Poll(r.isCaughtUp())
-	if !r.recordError(err) && hasConsumed {
-		r.advancing, r.changed = false, true
+	if hasConsumed, err := r.sync.Poll(r.guard.isCaughtUp()); !r.recordError(err) && hasConsumed {
+		r.clock.startComputation() // It has already run, and must be the only one of this call.
+		r.emit(downloadConsumed)
 	}
 }
 
-// findNeededCertificate returns the most urgent certificate of the current height whose block is not held.
-func (r *Replica) findNeededCertificate() *protocol.Certificate {
-	h := r.current
-	candidates := [...]*protocol.Certificate{h.decision, nil, h.validCertificate}
-	if proposal := h.round.proposal; proposal != nil && proposal.Certificate != nil {
-		candidates[1] = h.certificates[certificateKey{tendermint.Round(proposal.Certificate.Vote.Round), chain.Prevote}]
-	}
-	for _, certificate := range candidates {
-		if certificate != nil && certificate.Vote.Block != (chain.Hash{}) && h.blocks[certificate.Vote.Block] == nil {
-			return certificate
-		}
-	}
-	return nil
+// syncEnvironment implements blocksync.Environment.
+type syncEnvironment struct{ *environment }
+
+func (e syncEnvironment) GetTime() time.Time                { return e.clock.now }
+func (e syncEnvironment) HasReached(instant time.Time) bool { return e.clock.hasReached(instant) }
+func (e syncEnvironment) IsDue(deadline time.Time) bool     { return e.clock.isDue(deadline) }
+func (e syncEnvironment) WakeAt(deadline time.Time)         { e.clock.wakeAt(deadline) }
+func (e syncEnvironment) CountEvent(name string)            { e.countSlowPath(name) }
+func (e syncEnvironment) CountDrop(reason string)           { e.countDrop(reason) }
+
+func (e syncEnvironment) RemoveSuspects(set chain.Bitmap) chain.Bitmap {
+	return e.peers.removeSuspects(set)
 }
 
-// syncHost implements blocksync.Environment and blocksync.Host.
-type syncHost struct{ r *Replica }
-
-func (s syncHost) GetTime() time.Time                           { return s.r.now }
-func (s syncHost) HasReached(instant time.Time) bool            { return s.r.hasReached(instant) }
-func (s syncHost) IsDue(deadline time.Time) bool                { return s.r.isDue(deadline) }
-func (s syncHost) WakeAt(deadline time.Time)                    { s.r.wakeAt(deadline) }
-func (s syncHost) RemoveSuspects(set chain.Bitmap) chain.Bitmap { return s.r.removeSuspects(set) }
-func (s syncHost) CountEvent(name string)                       { s.r.countEvent(name) }
-func (s syncHost) CountDrop(reason string)                      { s.r.countDrop(reason) }
-func (s syncHost) IsDecided() bool                              { return s.r.current.decision != nil }
-
-func (s syncHost) Send(to chain.ValidatorID, message protocol.Message) {
+func (e syncEnvironment) Send(to chain.ValidatorID, message protocol.Message) {
 	priority := PriorityVote
 	if chunk, isChunk := message.(*protocol.Chunk); isChunk {
 		if priority = PrioritySync; chunk.Size == 0 || chunk.Object.Kind == protocol.ObjectCandidate {
 			priority = PriorityBulk
 		}
 	}
-	s.r.sendMessage(to, priority, message)
+	e.outbox.send(to, priority, message)
 }
 
+// syncHost implements blocksync.Host. It is the Replica's own adapter, since an installed block replaces the height.
+type syncHost struct{ r *Replica }
+
+func (s syncHost) IsDecided() bool { return s.r.current.certificates.decision != nil }
+
 func (s syncHost) FindNeededCertificate() (*protocol.Certificate, time.Time) {
-	return s.r.findNeededCertificate(), s.r.current.certifiedAt
+	return s.r.current.findNeededCertificate(), s.r.current.certificates.certifiedAt
 }
 
 func (s syncHost) IsDownloadDue(neededAt time.Time) bool {
-	r, round := s.r, s.r.current.round
+	c, round := s.r.clock, s.r.current.round
 	if round.stream.receiver.HasStarted() && !round.isEvaluated {
-		delay := stalledStreamDelay + r.getSlowdown()/2
-		return r.isDue(gridtimer.Latest(neededAt, round.lastActivity).Add(delay)) || r.isDue(neededAt.Add(3*delay))
+		delay := stalledStreamDelay + c.getSlowdown()/2
+		return c.isDue(gridtimer.Latest(neededAt, round.lastActivity).Add(delay)) || c.isDue(neededAt.Add(3*delay))
 	}
-	return r.isDue(neededAt.Add(downloadDelay))
+	return c.isDue(neededAt.Add(downloadDelay))
 }
 
-func (s syncHost) ListCertifiers(id protocol.ObjectID) (holders chain.Bitmap) {
-	h := s.r.current
-	for _, certificate := range h.certificates {
-		if id.Kind == protocol.ObjectCandidate && certificate.Vote.Block == id.Hash || id.Kind == protocol.ObjectBlock && certificate == h.decision {
-			holders = holders.Union(certificate.Signers)
-		}
-	}
-	return holders
+func (s syncHost) ListCertifiers(id protocol.ObjectID) chain.Bitmap {
+	return s.r.current.certificates.listCertifiers(id)
 }
 
 // executeBlock returns nil after a fatal error.
 func (s syncHost) executeBlock(downloaded *blocksync.Block) *block {
-	if b := s.r.current.blocks[downloaded.Proof.Header.Hash()]; b != nil {
+	h := s.r.current
+	if b := h.candidates.get(downloaded.Proof.Header.Hash()); b != nil {
 		return b
 	}
-	b, err := s.r.replayRecord(downloaded, s.r.state.Replay)
-	s.r.recordError(err)
+	b, err := h.replayRecord(downloaded, h.state.Replay)
+	h.recordError(err)
 	return b
 }
 
 func (s syncHost) InstallCandidate(downloaded *blocksync.Block) {
 	if b := s.executeBlock(downloaded); b != nil {
-		s.r.addBlock(b)
+		s.r.current.addBlock(b)
 	}
 }
 
@@ -121,22 +101,20 @@ func (s syncHost) InstallBlock(downloaded *blocksync.Block) {
 
 func (s syncHost) InstallSnapshot(proof chain.BlockProof, content []byte) error {
 	r := s.r
-	if err := r.adoptSnapshot(proof, content); err != nil {
+	if err := r.store.adoptSnapshot(proof, content); err != nil {
 		return err
 	}
-	r.recordError(r.snapshots.Write(proof, content))
-	r.countEvent("snapshot installed")
+	r.recordError(r.store.snapshots.Write(proof, content))
+	r.countSlowPath("snapshot installed")
 	r.logger.Info("installed a snapshot", "height", proof.Header.Height)
-	r.publishCommit()
-	r.mempool.Prune(r.state)
-	r.enterHeight(true)
-	r.removeCandidateLogs()
+	r.store.publishCommit()
+	r.followTip(true)
 	return nil
 }
 
 // findRecord returns the block or candidate id if this validator holds it intact.
 func (s syncHost) findRecord(id protocol.ObjectID) (store.Record, bool) {
-	if b := s.r.current.blocks[id.Hash]; b != nil {
+	if b := s.r.current.candidates.get(id.Hash); b != nil {
 		return b.BuildRecord(chain.Certificate{}), true
 	}
 	if id.Number >= s.r.current.height {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -9,6 +10,75 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 )
 
+// voter signs, routes and collects the votes of one round, and holds the timeouts of its two voting steps.
+type voter struct {
+	*roundInfo
+	guard        *guard
+	certificates *certificateSet
+	candidates   *candidateSet
+	collectors   chain.Bitmap
+
+	// timers and ballots are indexed by vote type.
+	timers  [chain.Precommit + 1]timer
+	ballots [chain.Precommit + 1]ballot
+	// ownVotes holds the votes that this validator has signed, prevote first.
+	ownVotes []*protocol.Vote
+}
+
+// sendVotes signs and sends the votes that the machine has cast in state, and reports whether there were new ones.
+//
+// Invariant: the signing state that covers a vote, and the block that it locks, are durable before the vote exists.
+func (v *voter) sendVotes(state tendermint.State) bool {
+	if int(state.Step) <= len(v.ownVotes) || !v.guard.maySign() {
+		return false
+	}
+	if locked := v.candidates.get(state.LockedValue); locked != nil {
+		v.candidates.storeBlock(locked)
+	} else if precommit := (signer.Record{Height: v.height, State: state}).BuildVote(chain.Precommit); signer.IsLock(precommit) && !v.guard.signer.GetRecord().Covers(precommit) {
+		return false // The block must be downloaded first.
+	}
+	if !v.guard.saveState(state, v.certificates, tendermint.NoRound) {
+		return false
+	}
+	for voteType := chain.VoteType(len(v.ownVotes) + 1); voteType <= chain.VoteType(state.Step); voteType++ {
+		vote, err := v.guard.signer.SignVote(voteType)
+		if v.recordError(err) {
+			return false
+		}
+		v.ownVotes = append(v.ownVotes, vote)
+		v.outbox.broadcast(cmp.Or(v.collectors, v.roster.Occupied()), PriorityVote, v.collectors != chain.Bitmap{}, vote)
+		v.outbox.send(v.self, PriorityVote, vote)
+	}
+	// This write overlaps the collection of prevotes, so that the precommit waits only for the signing state.
+	if prevoted := v.candidates.get(state.PrevoteValue); prevoted != nil && v.number < firstSynchronizedRound {
+		v.candidates.storeBlock(prevoted)
+	}
+	return true
+}
+
+// isNilCertain reports whether a third of stake has voted nil, so that no block can get a quorum.
+func (v *voter) isNilCertain(voteType chain.VoteType) bool {
+	set := v.ballots[voteType].supporters[chain.Hash{}]
+	return set != nil && v.roster.IncludesHonest(set.stake)
+}
+
+func (v *voter) startTimeout(voteType chain.VoteType) {
+	v.clock.setTimer(&v.timers[voteType], v.schedule.extendTimeout(voteTimeout))
+}
+
+// takeTimeout reports, once, that the timeout of voteType has expired or that its step can only end in nil.
+func (v *voter) takeTimeout(voteType chain.VoteType) bool {
+	t, isNilCertain := &v.timers[voteType], v.isNilCertain(voteType)
+	if certificate := v.certificates.get(v.number, voteType); certificate != nil {
+		isNilCertain = certificate.Vote.Block == chain.Hash{}
+	}
+	isOver := t.isSet && (isNilCertain || v.clock.hasExpired(t))
+	if isOver {
+		*t = timer{}
+	}
+	return isOver
+}
+
 // ballot holds each validator's first vote of one type in one round. Signatures are verified only when they
 // would complete a quorum, and then with one pairing check. The zero value is empty.
 type ballot struct {
@@ -16,132 +86,38 @@ type ballot struct {
 	supporters map[chain.Hash]*signatureSet
 }
 
-func (b *ballot) getStake(block chain.Hash) uint64 {
-	if set := b.supporters[block]; set != nil {
-		return set.stake
+// addVote records the first vote of from. If vote is not the first, it returns that one.
+func (b *ballot) addVote(roster *chain.Roster, from chain.ValidatorID, vote *protocol.Vote) (earlier *protocol.Vote) {
+	if first, hasVoted := b.choices[from]; hasVoted {
+		earlier = &protocol.Vote{Vote: vote.Vote, Signature: b.supporters[first].signatures[from]}
+		earlier.Vote.Block = first
+		return earlier
 	}
-	return 0
+	if b.choices == nil {
+		*b = ballot{make(map[chain.ValidatorID]chain.Hash), make(map[chain.Hash]*signatureSet)}
+	}
+	block := vote.Vote.Block
+	if b.choices[from] = block; b.supporters[block] == nil {
+		b.supporters[block] = new(signatureSet)
+	}
+	b.supporters[block].add(roster, from, vote.Signature)
+	return nil
 }
 
-// pollVotes signs and sends the votes that the machine has cast in the current round.
-//
-// Invariant: the signing state that covers a vote, and the block that it locks, are durable before the vote exists.
-func (r *Replica) pollVotes() {
-	h := r.current
-	round, state := h.round, h.machine.GetState()
-	if int(state.Step) <= len(round.ownVotes) || !r.maySign() {
-		return
+// buildCertificate returns nil unless the valid signatures of content, for which there is a vote, are a quorum.
+func (b *ballot) buildCertificate(s scope, content chain.Vote) *protocol.Certificate {
+	supporters := b.supporters[content.Block]
+	if !s.roster.IsQuorum(supporters.stake) {
+		return nil
 	}
-	if locked := h.blocks[state.LockedValue]; locked != nil {
-		r.storeCandidate(locked)
-	} else if precommit := (signer.Record{Height: h.height, State: state}).BuildVote(chain.Precommit); signer.IsLock(precommit) && !r.signer.GetRecord().Covers(precommit) {
-		return // pollSync downloads the block.
-	}
-	if r.saveSigningState(); r.err != nil {
-		return
-	}
-	for voteType := chain.VoteType(len(round.ownVotes) + 1); voteType <= chain.VoteType(state.Step); voteType++ {
-		r.sendVote(round, voteType)
-	}
-	r.setTimer(&h.statusTimer, collectorTimeout+r.getSlowdown()/2)
-	// This write overlaps the collection of prevotes, so that the precommit waits only for the signing state.
-	if prevoted := h.blocks[state.PrevoteValue]; prevoted != nil && round.number < firstSynchronizedRound {
-		r.storeCandidate(prevoted)
-	}
-}
-
-func (r *Replica) sendVote(round *roundState, voteType chain.VoteType) {
-	vote, err := r.signer.SignVote(voteType)
-	if r.recordError(err) {
-		return
-	}
-	round.ownVotes = append(round.ownVotes, vote)
-	if round.collectors == (chain.Bitmap{}) {
-		r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, false, vote)
-	} else {
-		r.broadcastMessage(round.collectors, PriorityVote, true, vote)
-	}
-	r.sendMessage(r.self, PriorityVote, vote)
-}
-
-func (r *Replica) handleVote(from chain.ValidatorID, vote *protocol.Vote) {
-	content := vote.Vote
-	r.recordProgress(from, tendermint.Round(content.Round), tendermint.Step(content.Type))
-	round := r.getRound(tendermint.Round(content.Round))
-	if round == nil {
-		return
-	}
-	votes := &round.ballots[content.Type]
-	if first, hasVoted := votes.choices[from]; hasVoted {
-		if first != content.Block {
-			earlier := protocol.Vote{Vote: content, Signature: votes.supporters[first].signatures[from]}
-			earlier.Vote.Block = first
-			r.handleConflict(from, &earlier, vote)
-		}
-		return
-	}
-	if votes.choices == nil {
-		*votes = ballot{make(map[chain.ValidatorID]chain.Hash), make(map[chain.Hash]*signatureSet)}
-	}
-	if votes.supporters[content.Block] == nil {
-		votes.supporters[content.Block] = new(signatureSet)
-	}
-	supporters, roster := votes.supporters[content.Block], r.getRoster()
-	votes.choices[from] = content.Block
-	supporters.add(roster, from, vote.Signature)
-	if r.current.certificates[certificateKey{round.number, content.Type}] != nil || !roster.IsQuorum(supporters.stake) {
-		return
-	}
-	aggregate, invalid := r.aggregateSignatures(supporters, content.SignBytes(r.chainID))
+	aggregate, invalid := supporters.verify(s, content.SignBytes(s.chainID))
 	for id := range invalid.All() {
-		delete(votes.choices, id)
+		delete(b.choices, id)
 	}
-	if roster.IsQuorum(supporters.stake) {
-		r.addCertificate(&protocol.Certificate{Vote: content, Signers: supporters.signers, Signature: aggregate})
+	if !s.roster.IsQuorum(supporters.stake) {
+		return nil
 	}
-}
-
-func (r *Replica) handleCertificate(from chain.ValidatorID, certificate *protocol.Certificate) {
-	content := certificate.Vote
-	if r.current.certificates[certificateKey{tendermint.Round(content.Round), content.Type}] != nil {
-		return
-	}
-	if r.getRoster().VerifyQuorum(r.config.Scheme, certificate.Signers, content.SignBytes(r.chainID), certificate.Signature) != nil {
-		r.ignorePeer(from, "invalid certificate")
-		return
-	}
-	r.addCertificate(certificate)
-}
-
-// addCertificate records a verified quorum of the current height.
-func (r *Replica) addCertificate(certificate *protocol.Certificate) {
-	h, content := r.current, certificate.Vote
-	number := tendermint.Round(content.Round)
-	h.certificates[certificateKey{number, content.Type}] = certificate
-	// A collector also forwards another collector's certificate, which a faulty one might have sent to it alone.
-	if round := r.getRound(number); round != nil && r.signer.IsSynchronized() && round.collectors.Has(r.self) {
-		r.broadcastMessage(r.getRoster().Occupied(), PriorityVote, true, certificate)
-	}
-	if h.latestCertificate == nil || signer.CompareVotes(content, h.latestCertificate.Vote) > 0 {
-		h.latestCertificate = certificate
-	}
-	switch {
-	case content.Block == chain.Hash{}:
-	case content.Type == chain.Precommit:
-		h.decision, h.certifiedAt = certificate, r.now
-	case h.validCertificate == nil || content.Round > h.validCertificate.Vote.Round:
-		h.validCertificate, h.certifiedAt = certificate, r.now
-		h.stages.PrevoteQuorum = r.getStageTime()
-	}
-	r.signer.RecordCertificate(r.getRoster(), certificate)
-	r.changed = true
-	r.applyThresholds(h.tally.AddAggregate(tendermint.VoteType(content.Type), number, content.Block, func(yield func(int) bool) {
-		for id := range certificate.Signers.All() {
-			if !yield(int(id)) {
-				return
-			}
-		}
-	}))
+	return &protocol.Certificate{Vote: content, Signers: supporters.signers, Signature: aggregate}
 }
 
 // signatureSet holds validators' signatures of one message. The zero value is empty.
@@ -169,8 +145,8 @@ func (s *signatureSet) computeAggregate(scheme chain.Scheme, ids []chain.Validat
 	return scheme.Aggregate(signatures)
 }
 
-// aggregateSignatures removes the invalid signatures from set, ignores their senders and returns the aggregate of the rest.
-func (r *Replica) aggregateSignatures(set *signatureSet, message []byte) (aggregate chain.Signature, invalid chain.Bitmap) {
+// verify removes the invalid signatures, ignores their senders and returns the aggregate of the rest.
+func (s *signatureSet) verify(height scope, message []byte) (aggregate chain.Signature, invalid chain.Bitmap) {
 	var bisect func(ids []chain.ValidatorID)
 	var lastValid chain.Bitmap
 	bisect = func(ids []chain.ValidatorID) {
@@ -178,23 +154,23 @@ func (r *Replica) aggregateSignatures(set *signatureSet, message []byte) (aggreg
 		for _, id := range ids {
 			signers.Set(id)
 		}
-		sum, err := set.computeAggregate(r.config.Scheme, ids)
+		sum, err := s.computeAggregate(height.config.Scheme, ids)
 		switch {
-		case err == nil && r.getRoster().VerifyAggregate(r.config.Scheme, signers, message, sum):
-			set.verified, lastValid, aggregate = set.verified.Union(signers), signers, sum
+		case err == nil && height.roster.VerifyAggregate(height.config.Scheme, signers, message, sum):
+			s.verified, lastValid, aggregate = s.verified.Union(signers), signers, sum
 		case len(ids) == 1:
 			invalid.Set(ids[0])
-			set.stake -= r.getRoster().Members[ids[0]].Stake
-			r.ignorePeer(ids[0], "invalid signature")
+			s.stake -= height.roster.Members[ids[0]].Stake
+			height.peers.ignore(ids[0], "invalid signature")
 		case len(ids) > 1:
 			bisect(ids[:len(ids)/2])
 			bisect(ids[len(ids)/2:])
 		}
 	}
-	bisect(slices.Collect(set.signers.Subtract(set.verified).All()))
-	if set.signers = set.verified; lastValid != set.signers {
+	bisect(slices.Collect(s.signers.Subtract(s.verified).All()))
+	if s.signers = s.verified; lastValid != s.signers {
 		// Every operand has been part of a successful aggregation.
-		aggregate, _ = set.computeAggregate(r.config.Scheme, slices.Collect(set.signers.All()))
+		aggregate, _ = s.computeAggregate(height.config.Scheme, slices.Collect(s.signers.All()))
 	}
 	return aggregate, invalid
 }

@@ -21,7 +21,7 @@ func TestFastPathCommitsEachSlot(t *testing.T) {
 				n.requireExecuted()
 				n.requireLastCommit(0, 3200*time.Millisecond)
 			}
-			if slot := n.nodes[0].proof.Header.Slot; slot != 2 {
+			if slot := n.nodes[0].store.proof.Header.Slot; slot != 2 {
 				t.Fatalf("third block has slot %d, expected 2", slot)
 			}
 			for _, slowPath := range []string{"status broadcast", "shard request", "block downloaded"} {
@@ -123,7 +123,7 @@ func TestHiddenLockIsProposedAgain(t *testing.T) {
 	}
 	n.runUntil(2*slotLength, "round 1", func() bool { return locked.current.round.number == 1 })
 	state := locked.current.machine.GetState()
-	if state.LockedRound != 0 || n.nodes[1].current.validCertificate != nil {
+	if state.LockedRound != 0 || n.nodes[1].current.certificates.valid != nil {
 		t.Fatalf("lock is not hidden: %+v", state)
 	}
 	silent.stop()
@@ -145,7 +145,7 @@ func TestEquivocationIsRecordedOnChain(t *testing.T) {
 		return true
 	}
 	n.runBlocks(3)
-	if equivocators := n.nodes[0].directory.Equivocators; !equivocators.Has(equivocator) || equivocators.Count() != 1 {
+	if equivocators := n.nodes[0].store.directory.Equivocators; !equivocators.Has(equivocator) || equivocators.Count() != 1 {
 		t.Fatalf("Equivocators has %d members, expected only %d", equivocators.Count(), equivocator)
 	}
 	if n.nodes[0].GetStatus().EvidenceCount+n.nodes[1].GetStatus().EvidenceCount+n.nodes[3].GetStatus().EvidenceCount == 0 {
@@ -284,7 +284,7 @@ func TestOneSenderCannotFillABlock(t *testing.T) {
 	n.runFor(4 * time.Second)
 	n.nodes[exits[1]].Submit(n.now, [][]byte{n.signPayment(0, 1)})
 	n.runBlocks(1)
-	if account, _ := n.nodes[0].state.GetAccount(0); account.Sent.Count != 1 || n.countEvents("block full") == 0 {
+	if account, _ := n.nodes[0].store.state.GetAccount(0); account.Sent.Count != 1 || n.countEvents("block full") == 0 {
 		t.Fatalf("account 0 has sent %d transactions, expected 1 in a full block", account.Sent.Count)
 	}
 }
@@ -303,13 +303,13 @@ func TestLiveSetFollowsAThirdOfStake(t *testing.T) {
 	n := startNetwork(t, 10)
 	n.runBlocks(1)
 	n.setSuspects(n.nodes[:3], 9)
-	if n.runBlocks(1); !n.nodes[0].directory.Live.Has(9) {
+	if n.runBlocks(1); !n.nodes[0].store.directory.Live.Has(9) {
 		t.Fatal("less than a third of stake removed a member")
 	}
 	dead := n.getProposer()
 	dead.stop()
 	n.setSuspects(n.listRunning(), dead.id)
-	if n.runBlocks(1); n.listRunning()[0].directory.Live.Has(dead.id) {
+	if n.runBlocks(1); n.listRunning()[0].store.directory.Live.Has(dead.id) {
 		t.Fatal("the next block did not remove the dead member")
 	}
 	for range 12 {
@@ -318,7 +318,7 @@ func TestLiveSetFollowsAThirdOfStake(t *testing.T) {
 	}
 	dead.start()
 	n.setSuspects(n.nodes)
-	if n.runBlocks(1); !dead.directory.Live.Has(dead.id) {
+	if n.runBlocks(1); !dead.store.directory.Live.Has(dead.id) {
 		t.Fatal("the next block did not restore the member")
 	}
 }
@@ -326,13 +326,13 @@ func TestLiveSetFollowsAThirdOfStake(t *testing.T) {
 func TestMixKeyAnnouncementsAreCommitted(t *testing.T) {
 	n := startNetwork(t, chain.MaxAnnouncements+2)
 	for _, node := range n.nodes {
-		announcement := chain.MixKeyAnnouncement{Validator: node.id, Epoch: node.directory.Pending.Epoch, Key: chain.Key{9, byte(node.id)}}
+		announcement := chain.MixKeyAnnouncement{Validator: node.id, Epoch: node.store.directory.Pending.Epoch, Key: chain.Key{9, byte(node.id)}}
 		announcement.Signature = node.config.Signer.Sign(announcement.SignBytes(node.chainID))
 		node.SubmitActions(n.now, chain.Actions{MixKeys: []chain.MixKeyAnnouncement{announcement}})
 	}
 	n.runBlocks(3)
-	if _, hasPending := n.nodes[0].actions.SelectValid(n.nodes[0].getActionVerifier()); n.nodes[0].directory.Announced.Count() != len(n.nodes) || hasPending {
-		t.Fatalf("%d announcements are committed, expected %d", n.nodes[0].directory.Announced.Count(), len(n.nodes))
+	if _, hasPending := n.nodes[0].actions.pending.SelectValid(n.nodes[0].store.getActionVerifier()); n.nodes[0].store.directory.Announced.Count() != len(n.nodes) || hasPending {
+		t.Fatalf("%d announcements are committed, expected %d", n.nodes[0].store.directory.Announced.Count(), len(n.nodes))
 	}
 }
 
@@ -377,7 +377,7 @@ func TestSlowComputationExtendsTimeoutsForAWhile(t *testing.T) {
 	if c.setTime(c.now.Add(2 * time.Second)); c.getSlowdown() != 3*time.Second {
 		t.Fatalf("slowdown after a call of 2 s is %v, expected 3 s", c.getSlowdown())
 	}
-	c.resetDeadline()
+	c.endCall(c.now.Add(maxSleep))
 	if c.setTime(c.now.Add(2 * lagWindow)); c.getSlowdown() != 0 {
 		t.Fatalf("slowdown after two idle windows is %v, expected 0", c.getSlowdown())
 	}

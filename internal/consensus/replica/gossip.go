@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+)
+
+// A Status carries the sender's votes and certificates, so broadcasting it is both the all-to-all path that
+// replaces faulty collectors and the gossip that the algorithm assumes.
+const (
+	// collectorTimeout runs from a vote to the first broadcast.
+	collectorTimeout = time.Second
+	// commitTimeout runs from the hand-off, or the proposer's latest activity, to the first broadcast of a validator that has not voted.
+	commitTimeout = 4 * time.Second
+	// statusInterval separates further broadcasts. It does not grow, so a halt of any length ends equally fast.
+	statusInterval = 2500 * time.Millisecond
+	// replyInterval limits the replies to one peer.
+	replyInterval = 500 * time.Millisecond
+)
+
+// gossip sends the Status messages of one height. Each round parameter is the current round.
+type gossip struct {
+	scope
+	guard        *guard
+	certificates *certificateSet
+	getOffer     func() protocol.SnapshotOffer
+	timer        timer
+}
+
+func (g *gossip) scheduleBroadcast(delay time.Duration) { g.clock.setTimer(&g.timer, delay) }
+
+func (g *gossip) enterRound(number tendermint.Round) {
+	if g.timer = (timer{}); number >= firstSynchronizedRound {
+		g.scheduleBroadcast(0)
+	}
+}
+
+// broadcastStatus broadcasts if that is due.
+func (g *gossip) broadcastStatus(round *roundState) {
+	if g.timer.isSet && !g.clock.hasExpired(&g.timer) ||
+		!g.timer.isSet && !g.clock.isDue(gridtimer.Latest(round.schedule.getOwnHandoffTime(), round.lastActivity).Add(commitTimeout+g.clock.getSlowdown())) {
+		return
+	}
+	g.countSlowPath("status broadcast")
+	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, false, g.buildStatus(round))
+	g.scheduleBroadcast(statusInterval)
+}
+
+func (g *gossip) buildStatus(round *roundState) *protocol.Status {
+	votes, valid := round.voter.ownVotes, g.certificates.valid
+	status := &protocol.Status{Position: round.position, Step: tendermint.Step(len(votes)), Voting: g.guard.maySign(), Votes: votes, Snapshot: g.getOffer()}
+	if valid != nil {
+		status.Certificates = append(status.Certificates, valid)
+	}
+	if latest := cmp.Or(g.certificates.decision, g.certificates.latest); latest != nil && latest != valid {
+		status.Certificates = append(status.Certificates, latest)
+	}
+	return status
+}
+
+// answerStatus replies to a member that is behind.
+func (g *gossip) answerStatus(from chain.ValidatorID, status *protocol.Status, round *roundState) {
+	if sender := g.peers.byID.Get(from); !status.Reply && !g.clock.now.Before(sender.nextReplyTime) && g.isAheadOf(status, round) {
+		sender.nextReplyTime = g.clock.now.Add(replyInterval)
+		g.sendReply(from, status.Height, round)
+		if proposal := round.getOwnProposal(); proposal != nil && status.Height == g.height {
+			g.outbox.send(from, PriorityVote, proposal)
+		}
+	}
+}
+
+// isAheadOf reports whether a reply would let the sender of status make progress.
+func (g *gossip) isAheadOf(status *protocol.Status, round *roundState) bool {
+	switch {
+	case status.Height != g.height:
+		return status.Height < g.height
+	case status.Round != round.number:
+		return status.Round < round.number
+	}
+	return g.certificates.decision != nil || status.Step == tendermint.StepPropose && round.getOwnProposal() != nil ||
+		status.Step == tendermint.StepPrevote && g.certificates.get(status.Round, chain.Prevote) != nil
+}
+
+// sendReply adds the last block's certificate if the recipient is still at that height.
+func (g *gossip) sendReply(to chain.ValidatorID, recipientHeight uint64, round *roundState) {
+	reply := g.buildStatus(round)
+	if reply.Reply = true; recipientHeight > 0 && recipientHeight == g.proof.Header.Height {
+		reply.Certificates = append(reply.Certificates, g.getCertificate())
+	}
+	g.outbox.send(to, PriorityVote, reply)
+}

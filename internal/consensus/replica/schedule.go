@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+)
+
+// Timeouts affect speed and never safety. extendTimeout lengthens them on a slow network.
+const (
+	// roundLead starts round 0 before the slot, so that a suspected or slow proposer is replaced while the mix drains.
+	roundLead = 400 * time.Millisecond
+	// silenceTimeout runs from the hand-off to the proposer's first message. Until then, heartbeats may wait behind onions.
+	silenceTimeout = 800 * time.Millisecond
+	// inactivityTimeout runs from the later of the hand-off and the proposer's latest heartbeat or shard.
+	inactivityTimeout = 2 * time.Second
+	// repairTimeout replaces it after the proposal. The proposer has then sent everything, so the block can be fetched.
+	repairTimeout = 5 * time.Second
+	// proposeTimeout runs from the hand-off, and bounds a proposer that sends slowly on purpose.
+	proposeTimeout = 12 * time.Second
+	// minStreamRate, in body bytes per second, extends proposeTimeout to at most twice its length. A late block
+	// shares the uplinks with the mix, and abandoning it would only start the same upload again.
+	minStreamRate = 400_000
+	// voteTimeout is the algorithm's timeoutPrevote and timeoutPrecommit.
+	voteTimeout = 1500 * time.Millisecond
+	// timeoutIncrement is added for each round that was not skipped, up to maxTimeoutRound.
+	timeoutIncrement = 500 * time.Millisecond
+	maxTimeoutRound  = 120
+	// clockTolerance is how much earlier than this validator a third of stake may vote before it follows their schedule.
+	clockTolerance = 1500 * time.Millisecond
+
+	// firstSynchronizedRound is the first round that starts only when a quorum has entered it. Without this,
+	// faulty validators could keep honest ones in different rounds forever.
+	firstSynchronizedRound = 2
+	// suspicionRoundLimit ends early nil votes, in case the suspicions are what stops the height.
+	suspicionRoundLimit = 32
+)
+
+// schedule gives the times of one height and of its current round, and records when the stages ended.
+type schedule struct {
+	scope
+	enteredAt time.Time
+	// isOverdue means that others have voted long before the slot by this validator's clock.
+	isOverdue bool
+
+	round tendermint.Round
+	// startedAt is zero until the round's times apply.
+	startedAt time.Time
+	// skippedRoundCount counts the rounds whose proposer was suspected or declined.
+	skippedRoundCount tendermint.Round
+
+	stages StageTimes
+	// executionTimer has no duration: it starts when the call that executed the block has returned.
+	executionTimer timer
+}
+
+func (s *schedule) enterRound(number tendermint.Round) { s.round, s.startedAt = number, time.Time{} }
+func (s *schedule) hasStarted() bool                   { return !s.startedAt.IsZero() }
+
+// startRound starts the round if its time has come. voters have voted at this height.
+func (s *schedule) startRound(voters chain.Bitmap) bool {
+	if s.getSlotStart().Sub(s.clock.now) > clockTolerance && s.roster.IncludesHonest(s.roster.SumStake(voters)) {
+		s.isOverdue = true
+	}
+	if s.clock.hasReached(s.getSlotStart().Add(-min(roundLead, s.parameters.BlockInterval/10))) {
+		s.startedAt = s.clock.now
+		s.emit(scheduleChanged)
+	}
+	return s.hasStarted()
+}
+
+func (s *schedule) extendTimeout(timeout time.Duration) time.Duration {
+	return timeout + s.clock.getSlowdown() + time.Duration(s.countTimedRounds())*timeoutIncrement
+}
+
+// countTimedRounds returns the number of earlier rounds that a longer timeout might have saved.
+func (s *schedule) countTimedRounds() tendermint.Round {
+	return min(max(0, s.round-s.skippedRoundCount), maxTimeoutRound)
+}
+
+// hasProposeTimedOut reports whether to stop waiting for the block of round, of which receivedBytes have arrived.
+// isNilCertain means that no block can get a quorum in it.
+func (s *schedule) hasProposeTimedOut(round *roundInfo, receivedBytes int, isNilCertain bool) bool {
+	if round.proposal == nil && s.round < suspicionRoundLimit && (round.isDeclined || s.peers.isSuspected(round.proposerID)) {
+		s.skippedRoundCount++
+		return true
+	}
+	if round.proposal == nil && round.isDeclined || isNilCertain {
+		return true
+	}
+	timeout, handoffTime := inactivityTimeout, s.getOwnHandoffTime()
+	if round.lastActivity.IsZero() {
+		timeout = silenceTimeout
+	} else if round.proposal != nil {
+		timeout = repairTimeout
+	}
+	uploadAllowance := min(time.Duration(receivedBytes)*time.Second/minStreamRate, proposeTimeout)
+	return s.clock.isDue(gridtimer.Latest(round.lastActivity, handoffTime).Add(s.extendTimeout(timeout))) ||
+		s.clock.isDue(handoffTime.Add(s.extendTimeout(proposeTimeout+uploadAllowance)))
+}
+
+// getSlot returns the slot of the height. The previous header's slot is the proposer's claim, so it
+// cannot postpone the height past the next boundary.
+func (s *schedule) getSlot() uint64 {
+	if s.height == 1 {
+		return 0
+	}
+	return min(s.proof.Header.Slot, s.config.Genesis.GetSlot(s.enteredAt.Add(s.clock.offset))) + 1
+}
+
+// getSlotStart returns the local time of the height's slot boundary.
+func (s *schedule) getSlotStart() time.Time {
+	if s.isOverdue {
+		return s.enteredAt.Add(-s.parameters.HandoffOffset)
+	}
+	delay := s.config.Genesis.GetSlotStart(s.getSlot()).Sub(s.enteredAt.Add(s.clock.offset))
+	if s.height > 1 && delay > s.parameters.BlockInterval {
+		delay %= s.parameters.BlockInterval // The clock has jumped to before genesis.
+	}
+	return s.enteredAt.Add(delay)
+}
+
+// getProposalSlot returns Header.Slot of a block proposed now: the latest slot whose hand-off is over.
+func (s *schedule) getProposalSlot() uint64 {
+	genesis, now := s.config.Genesis, s.clock.getNetworkTime()
+	return max(genesis.GetSlot(now.Add(-s.parameters.HandoffOffset)), min(s.getSlot(), genesis.GetSlot(now)))
+}
+
+// getHandoffTime returns the earliest time of the exits' hand-offs in the current round.
+func (s *schedule) getHandoffTime() time.Time {
+	return gridtimer.Latest(s.getSlotStart().Add(s.parameters.HandoffOffset), gridtimer.Latest(s.startedAt, s.enteredAt))
+}
+
+// getOwnHandoffTime is getHandoffTime, postponed until this validator's mix has drained.
+func (s *schedule) getOwnHandoffTime() time.Time {
+	return gridtimer.Latest(s.getHandoffTime(), s.getSlotStart().Add(min(s.clock.handoffOffset, s.getMaxHandoffOffset())))
+}
+
+func (s *schedule) getMaxHandoffOffset() time.Duration {
+	return min(s.parameters.HandoffOffset+protocol.MaxHandoffDelay, s.parameters.AnswerDeadline)
+}
+
+// getStageTime returns now relative to the slot boundary.
+func (s *schedule) getStageTime() time.Duration { return s.clock.now.Sub(s.getSlotStart()) }
+
+// recordStageOnce sets a field of stages unless it is set.
+func (s *schedule) recordStageOnce(stage *time.Duration) {
+	if *stage == 0 {
+		*stage = s.getStageTime()
+	}
+}
+
+// finishStages returns the stages of the height, which commits b now.
+func (s *schedule) finishStages(b *block, certificate chain.Certificate) StageTimes {
+	stages := s.stages
+	stages.Height, stages.Round, stages.TransactionCount, stages.Commit = s.height, int32(certificate.Round), b.Execution.TransactionCount, s.getStageTime()
+	if executedAt := s.executionTimer.expiry; !executedAt.IsZero() {
+		stages.Executed = executedAt.Sub(s.getSlotStart())
+	}
+	return stages
+}
