@@ -307,6 +307,7 @@ func (n *testNetwork) runStep(limit time.Time) bool {
 			heap.Push(&n.deliveries, next)
 		case node.Replica != nil:
 			node.runCall(func() error { return node.HandleMessage(n.now, next.from, next.data) })
+			node.requireIdleTasks(next.data)
 		}
 		return true
 	}
