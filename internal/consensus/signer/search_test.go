@@ -1,3 +1,6 @@
+// These tests use one goroutine, and take minutes under the race detector.
+//go:build !race
+
 package signer
 
 import (
