@@ -160,9 +160,20 @@ func TestLoopsFindTheMixThatDropsPackets(t *testing.T) {
 			}
 		}
 		network.blockMessages(func(sent sentMessage) bool { return sent.from == droppingMix })
-		network.advanceTo(150 * time.Second)
-		if loops := network.getMixer(entryID).GetStatistics().Loops; !slices.Contains(loops.Suspects, droppingMix) || loops.FailureRatio < 0.05 {
+		// Loops take random paths, so the checks follow the count of losses and not the time. A fifth of them is lost.
+		waitForLosses := func(count uint64) LoopStatistics {
+			for range 1000 {
+				if time.Sleep(time.Second); network.getMixer(entryID).GetStatistics().Loops.Lost >= count {
+					break
+				}
+			}
+			return network.getMixer(entryID).GetStatistics().Loops
+		}
+		if loops := waitForLosses(8); !slices.Contains(loops.Suspects, droppingMix) {
 			t.Fatalf("loop statistics are %+v, expected suspect %d", loops, droppingMix)
+		}
+		if loops := waitForLosses(40); loops.FailureRatio < 0.05 {
+			t.Fatalf("loop statistics are %+v, expected a failure ratio of at least 0.05", loops)
 		}
 	})
 }
