@@ -3,6 +3,7 @@
 package office_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"image"
@@ -11,10 +12,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/xuri/excelize/v2"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -130,9 +133,21 @@ func (m *machine) writeWorkbook(name string, worksheets map[string][][]any) stri
 	return path
 }
 
+func (m *machine) waitUntilSigned(walletName, key string) {
+	m.t.Helper()
+	for deadline, ticks := time.Now().Add(stepTimeout), time.Tick(200*time.Millisecond); time.Now().Before(deadline); <-ticks {
+		var payment client.Payment
+		output, _ := m.buildCommand("wallet status --json --wallet " + walletName + " " + key).Output() // It fails without a final outcome.
+		if json.Unmarshal(output, &payment) == nil && payment.Rows[0].TransactionID != "" {
+			return
+		}
+	}
+	m.t.Fatalf("payment %s is not signed after %v", key, stepTimeout)
+}
+
 func TestEndToEndWalletPage(t *testing.T) {
 	t.Parallel()
-	m := startNetwork(t, 3, 5, getFastParameters())
+	m := startNetwork(t, 4, 5, getFastParameters())
 	payer, shop := m.createFundedWallet("payer", 0), ledger.FormatAccount(1)
 	payerProcess, url := m.startWallet("payer")
 	p := startPhone(t, url)
@@ -179,19 +194,24 @@ func TestEndToEndWalletPage(t *testing.T) {
 	p.tapTwice("#retry")
 	p.waitForText("list-retry", "Do you want to pay this?", "3.00 XTS")
 
-	// Without one of its three validators the chain has no quorum.
-	requireNoError(t, m.cluster.Validators[2].SetPaused(true))
+	// Without the only exit the payment cannot execute. The chain halts only after the wallet has signed it, because
+	// a wallet signs nothing during a halt and cancels an unsigned payment at once.
+	middle, exit := m.cluster.Validators[1], m.cluster.Validators[2]
+	requireNoError(t, exit.SetPaused(true))
 	p.enterPayment(shop, "100")
 	p.tapTwice("#confirm")
 	p.waitForText("pay-waiting", "Waiting")
+	key := p.waitForValue(`new URLSearchParams(location.search).get("key")`)
+	m.waitUntilSigned("payer", key)
+	requireNoError(t, middle.SetPaused(true))
 	p.waitForText("pay-unconfirmed", "No answer yet", "do not pay again or in cash")
 	p.tapTwice("#ask-cancel")
 	p.waitForText("pay-cancel", "Yes, try to cancel", "No answer yet")
 	p.tapTwice("#cancel")
 	p.waitForText("pay-cancelling", "Not cancelled yet")
-	requireNoError(t, m.cluster.Validators[2].SetPaused(false))
+	requireNoError(t, errors.Join(middle.SetPaused(false), exit.SetPaused(false)))
 	// Either outcome is correct, provided that the balance agrees with it.
-	outcome, _ := m.buildCommand("wallet cancel --wallet payer " + p.waitForValue(`new URLSearchParams(location.search).get("key")`)).CombinedOutput()
+	outcome, _ := m.buildCommand("wallet cancel --wallet payer " + key).CombinedOutput()
 	expectedText, balance := "and never will", "966.00 XTS"
 	if !strings.Contains(string(outcome), "Cancelled.") {
 		expectedText, balance = "came too late", "866.00 XTS"

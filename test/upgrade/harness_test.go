@@ -157,6 +157,15 @@ func (s *site) startProcess(name, commandLine string) {
 	s.processes[name] = started
 }
 
+// startWallets returns once each wallet accepts commands.
+func (s *site) startWallets(names ...string) {
+	s.t.Helper()
+	s.startProcesses("wallet run --wallet %s", names...)
+	for _, name := range names {
+		s.waitUntil("the start of "+name, func() error { _, err := s.tryCommand("wallet status --wallet %s", name); return err })
+	}
+}
+
 func (s *site) killProcesses(names ...string) {
 	for _, name := range names {
 		s.processes[name].Kill()
@@ -248,7 +257,7 @@ func (s *site) enrolWallets(names ...string) map[string]string {
 		s.writeFile("grant.txt", grant)
 		s.runCommand("wallet accept grant.txt --wallet %s", name)
 		accounts[name] = strings.Fields(grant)[0]
-		s.startProcesses("wallet run --wallet %s", name)
+		s.startWallets(name)
 		s.runCommand("office issue %s 1000 --proposal %s.proposal --key first.key --yes", accounts[name], name)
 		s.executeProposal(name + ".proposal")
 	}

@@ -184,7 +184,7 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 	// The procedure of docs/operator.md. Operator d takes no part and comes back later.
 	s.installRelease(getCurrentExecutable)
 	s.startProcesses("node %s", "a", "b", "c")
-	s.startProcesses("wallet run --wallet %s", wallets...)
+	s.startWallets(wallets...)
 	s.waitForStatus("the wait for the upgrade", func(status node.Status) bool { return strings.Contains(status.Problem, "waiting for the upgrade") }, "a", "b", "c")
 	s.waitUntil("a restart that keeps the certified block", func() error {
 		s.requireNoError(os.RemoveAll(s.getPath("restart.json")))

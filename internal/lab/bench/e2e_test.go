@@ -35,6 +35,16 @@ func runCommand(t *testing.T, name string, arguments ...string) string {
 	return string(output)
 }
 
+// countWarnings omits the warning that depends on the machine's other load.
+func countWarnings(result summary.Summary) (count int) {
+	for _, warning := range result.Warnings {
+		if !strings.HasSuffix(warning, workerLagWarning) {
+			count++
+		}
+	}
+	return count
+}
+
 func writeHostList(t *testing.T, path string) {
 	t.Helper()
 	firstPort, err := devnet.FindFreePorts(t.Context(), 10)
@@ -68,7 +78,7 @@ func TestEndToEndJoinedHostsLeaveACheckedRecordOnTheCoordinator(t *testing.T) {
 	})
 	var result summary.Summary
 	requireNoError(t, record.ReadJSON(filepath.Join(directory, "b", record.SummaryFile), &result))
-	if result.Offered == 0 || result.Confirmed != result.Offered || len(result.Warnings) != 0 {
+	if result.Offered == 0 || result.Confirmed != result.Offered || countWarnings(result) != 0 {
 		t.Errorf("the summary is\n%v", &result)
 	}
 	requireNoError(t, CheckDirectory(filepath.Join(directory, "b")))
@@ -99,14 +109,14 @@ func runHosts(t *testing.T, prepareFlags []string, lostHosts ...string) (result 
 
 func TestEndToEndSeveralHostsPassWithoutTwoHostsResults(t *testing.T) {
 	t.Parallel()
-	if result := runHosts(t, nil, "a", "d"); result.Offered == 0 || result.Confirmed != result.Offered || len(result.Warnings) != 2 {
+	if result := runHosts(t, nil, "a", "d"); result.Offered == 0 || result.Confirmed != result.Offered || countWarnings(result) != 2 {
 		t.Errorf("the summary is\n%v", &result)
 	}
 }
 
 func TestEndToEndSeveralHostsPassWithDigests(t *testing.T) {
 	t.Parallel()
-	if result := runHosts(t, []string{"--digests"}); result.SignedTransactions == 0 || result.Confirmed != result.Offered || len(result.Warnings) != 0 {
+	if result := runHosts(t, []string{"--digests"}); result.SignedTransactions == 0 || result.Confirmed != result.Offered || countWarnings(result) != 0 {
 		t.Errorf("the summary is\n%v", &result)
 	}
 }

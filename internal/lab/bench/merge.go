@@ -18,8 +18,11 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 )
 
-// maxWorkerLag is about the slack of a phone on a fast link.
-const maxWorkerLag = 500 * time.Millisecond
+const (
+	// maxWorkerLag is about the slack of a phone on a fast link.
+	maxWorkerLag     = 500 * time.Millisecond
+	workerLagWarning = "the phones lacked CPU time and the latency is inflated"
+)
 
 type merger struct {
 	*collection
@@ -49,7 +52,7 @@ func Merge(p *plan.Plan, directories []string, outputDirectory string) (*summary
 	result := summary.Build(m.input)
 	checker.Wait()
 	if m.input.PhoneMaxLag > maxWorkerLag {
-		m.warnings = append(m.warnings, fmt.Sprintf("a phone worker was %v behind its schedule, so the phones lacked CPU time and the latency is inflated", m.input.PhoneMaxLag.Round(time.Millisecond)))
+		m.warnings = append(m.warnings, fmt.Sprintf("a phone worker was %v behind its schedule, so %s", m.input.PhoneMaxLag.Round(time.Millisecond), workerLagWarning))
 	}
 	if p.Digests {
 		result.SignedTransactions = m.ledger.TransactionCount
