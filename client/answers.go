@@ -129,41 +129,44 @@ func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confir
 		return false, errWrongRoot
 	}
 	if confirmation.SealedKey != nil && w.account.ViewKey == nil {
-		w.setViewKey(new(confirmation.SealedKey.Open(w.key)), packet)
+		w.setViewKey(confirmation.SealedKey.Open(w.key), packet)
 	}
-	if w.viewKey != nil && confirmation.Proof.RecentLeaf == 0 {
-		if statement := confirmation.OpenStatement(ledger.GetPublicKey(w.key), *w.viewKey); statement != nil {
+	if confirmation.Proof.RecentLeaf == 0 {
+		if statement := confirmation.OpenStatement(ledger.GetPublicKey(w.key), w.viewKey); statement != nil {
 			w.applyStatement(packet, header, statement)
-		} else if confirmation.SealedKey == nil {
-			w.dropUnverifiedViewKey(packet)
+		} else if confirmation.SealedKey == nil && (w.account.ViewKey == nil || confirmation.HasWholePrivate()) {
+			w.requestViewKey(packet)
 		}
 	}
 	return w.applySentPage(packet, provenPage{header, confirmation.Proof, confirmation.Page}), nil
 }
 
-func (w *wallet) setViewKey(viewKey *ledger.ViewKey, packet uint64) {
-	w.viewKey = viewKey
-	w.hasViewKey.Set(viewKey != nil, packet)
+func (w *wallet) setViewKey(viewKey ledger.ViewKey, packet uint64) {
+	w.viewKey, w.isViewKeyCurrent = viewKey, true
+	w.hasViewKey.Set(true, packet)
 }
 
-func (w *wallet) dropUnverifiedViewKey(packet uint64) {
-	if w.account.ViewKey == nil && w.viewKey != nil {
-		w.setViewKey(nil, packet)
+// requestViewKey makes later requests ask for the view key, which the ledger may have rotated. The old key still opens
+// the answers to earlier requests, in case the one that it did not open was damaged.
+func (w *wallet) requestViewKey(packet uint64) {
+	if w.account.ViewKey != nil {
+		w.stageAccount()
+		w.account.ViewKey = nil
+	}
+	if w.isViewKeyCurrent {
+		w.isViewKeyCurrent = false
+		w.hasViewKey.Set(false, packet)
 	}
 }
 
 // openAnswer decrypts the answer to a query.
 func (w *wallet) openAnswer(packet uint64, data []byte) (*ledger.Answer, error) {
-	var viewKey ledger.ViewKey
-	if w.viewKey != nil {
-		viewKey = *w.viewKey
-	}
-	answer, err := ledger.OpenAnswerWithViewKey(w.key, viewKey, data)
+	answer, err := ledger.OpenAnswerWithViewKey(w.key, w.viewKey, data)
 	switch {
 	case err != nil:
-		w.dropUnverifiedViewKey(packet)
+		w.requestViewKey(packet)
 	case w.account.ViewKey == nil && answer.Statement == nil:
-		w.setViewKey(&answer.ViewKey, packet)
+		w.setViewKey(answer.ViewKey, packet)
 	}
 	return answer, err
 }
@@ -209,7 +212,7 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 	account := &w.account
 	if w.stageAccount(); account.ViewKey == nil {
 		account.ViewKey = slices.Concat(statement.Key[:], statement.ViewKey[:])
-		w.setViewKey(new(statement.ViewKey), packet)
+		w.setViewKey(statement.ViewKey, packet)
 	}
 	if statement.Sent.Count < account.ProvenCount || statement.Height < account.Balance.Height {
 		return

@@ -92,7 +92,7 @@ func (c *Client) SignBalanceCode() (string, error) {
 	case !w.account.Synchronized && !w.config.Credentials.Enrolled:
 		return "", ErrNotSynchronized
 	}
-	query := ledger.Query{Kind: ledger.QueryBalance, Account: w.account.Number, HasViewKey: w.viewKey != nil}
+	query := ledger.Query{Kind: ledger.QueryBalance, Account: w.account.Number, HasViewKey: w.isViewKeyCurrent}
 	return w.encodeRequestCode(BalanceCodePrefix, query.Sign(w.config.Network.genesis.ID(), w.key)), nil
 }
 
@@ -151,7 +151,7 @@ func (w *wallet) applyBalanceReply(header certifiedHeader, sealed []byte) error 
 	answer, err := w.openAnswer(0, sealed)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%w: %w", ErrInvalidProof, err)
+		return fmt.Errorf("%w: %w; if it answers this wallet's code, have a new balance code carried", ErrInvalidProof, err)
 	case answer.Statement == nil:
 		return fmt.Errorf("%w: the reply had room only for the view key; have a new balance code carried", ErrInvalidProof)
 	}

@@ -68,7 +68,7 @@ func (n *Network) decodeCode(code, firstPrefix, secondPrefix string) (reader *wi
 
 func (w *wallet) encodeRequestCode(prefix string, fields ...[]byte) string {
 	_, transitions := w.readLightClient()
-	header := wire.AppendBool(binary.AppendUvarint(nil, uint64(len(transitions))), w.viewKey != nil)
+	header := wire.AppendBool(binary.AppendUvarint(nil, uint64(len(transitions))), w.isViewKeyCurrent)
 	return w.config.Network.encodeCode(prefix, header, slices.Concat(fields...))
 }
 

@@ -56,7 +56,7 @@ func (w *wallet) completeAccount() {
 	}
 	account.NextSequence = max(account.NextSequence, account.BaseSequenceEnd)
 	if viewKey, found := strings.CutPrefix(string(account.ViewKey), string(w.key[ed25519.SeedSize:])); found && len(viewKey) == len(ledger.ViewKey{}) {
-		w.setViewKey(new(ledger.ViewKey([]byte(viewKey))), 0)
+		w.setViewKey(ledger.ViewKey([]byte(viewKey)), 0)
 	} else {
 		account.ViewKey = nil
 	}

@@ -117,7 +117,7 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 }
 
 func (w *wallet) newQuery(kind ledger.QueryKind, end ledger.Checkpoint) *ledger.Query {
-	return &ledger.Query{Kind: kind, Account: w.account.Number, End: end, HasViewKey: w.viewKey != nil}
+	return &ledger.Query{Kind: kind, Account: w.account.Number, End: end, HasViewKey: w.isViewKeyCurrent}
 }
 
 // planQuery returns the most urgent query, given every answer so far.

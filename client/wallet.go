@@ -49,9 +49,11 @@ type wallet struct {
 	mutex   sync.Mutex
 	failure error // ErrClosed or ErrStorage
 	account accountRecord
-	// viewKey is nil if unknown. It is unverified unless account.ViewKey holds it.
-	viewKey    *ledger.ViewKey
-	hasViewKey outbox.Lagged[bool]
+	// viewKey is zero if unknown. It is unverified unless account.ViewKey holds it.
+	viewKey ledger.ViewKey
+	// isViewKeyCurrent is the HasViewKey of queries and codes, and hasViewKey that of submissions.
+	isViewKeyCurrent bool
+	hasViewKey       outbox.Lagged[bool]
 
 	open, history  []*payment // by number; by time of the outcome
 	byKey          map[string]*payment

@@ -73,7 +73,7 @@ Only the first was run; the others come from reading.
   validators), and the packet is still delivered. At the design point that tests about 19 exits per middle and slot. Dummy replies
   would not help, since the entry can open the replies to its own packets. An entry that colludes with an exit learns more by
   delaying the packet, but loops can detect a delay.
-- **A view key is only as secret as the ledger once was.** A former validator or auditor keeps it until the account's key is replaced,
+- **A view key is only as secret as the ledger once was.** (Keys now [rotate](salted-account-tree.md#rotating-the-view-keys).) A former validator or auditor keeps it until the account's key is replaced,
   and with one old signed transaction can read the balance. A registrar can derive those of the accounts that it enrolled before the
   first transaction that it has not seen, and needs a carrier's answer to use them.
 - **A carrier can resubmit its code for ever.** It sees the payer's transaction count and each change of the private digest, and so
@@ -84,5 +84,5 @@ Only the first was run; the others come from reading.
 - **128 bits is exact only against an outsider.** The root holds 128 of the salt's 160 bits. A proposer that finds `k` blocks whose salts agree
   in them has `k` targets: about 12 after 2^120 hashes, for a total near 2^124. One that finds another seed with the same whole salt,
   after 2^80 hashes, can serve a snapshot with true accounts from which a validator cannot execute the next block. Either search must
-  end before the block is proposed.
+  end before the block is proposed. [The options](salted-account-tree.md#124-bits-against-a-proposer) were costed later.
 - A validator can present a rejected key replacement as proof that a key was replaced. That only makes the registrar refuse the key.

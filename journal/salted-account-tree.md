@@ -80,3 +80,53 @@ The aim was to execute well under the old time, and it was missed. The salted no
 leaf doubles the leaf hashing. At 150,000 payments the hash kernel is a fifth of the profile; the rest is mostly cache misses in five
 passes over 184 B accounts. A dense array of only the changing fields is the next step. First confirmations cost 29 to 42 ms per 1,875,
 so an exit now seals at most 512 a slot.
+
+## Rotating the view keys
+
+A reader of the ledger knows every view key, and holds a signed transaction of nearly every account. After it had left, it could
+send that transaction again and decrypt the current balance, for as long as the account kept its key. The options were compared on paper.
+
+| option | why not |
+|---|---|
+| Leave the private half out of the answer to an old transaction | Free, but a logged query can be replayed too, and the private digest still confirms guesses of the balance |
+| Seal every answer to the account's key | 48 B and a key exchange per answer, and the same digest |
+| Rotate all keys at each roster or role change | Every leaf changes in one block, and all phones ask for sealed keys at once, against a limit of 512 per exit and slot |
+| Rotate when an account first changes in a period | A test for every changed account, and redemptions and freezes leave no height to test |
+| **Each block rotates the accounts whose number is its height modulo 2^18** | Chosen. No new state, and at most eight leaves a block |
+
+The new key comes from the seed, which has absorbed the IDs of transactions that the former reader never saw. Rotation starts at height
+2^18, when the oldest key has that age, so stored chains of format 2 keep their roots. The answer does not change.
+
+One core, 60,000 accounts, medians of 21 executions, alternating three times on a machine with a load of about 60:
+
+| block | without a rotation | with one |
+|---|---|---|
+| 30,000 payments | 47.4, 45.3, 43.5 ms | 43.8, 43.1, 42.8 ms |
+| empty, which now rebuilds the tree | under 0.01 ms | 3.3, 3.0, 2.8 ms |
+
+The phone pays once in 30 days: one more round trip for a balance, a second balance code, or a payment whose balance is found by
+subtraction. It cannot tell a rotation from a damaged answer, so it keeps the old key while it asks; dropping it would let a wrongly
+scanned reply make its own pending reply unreadable. A shorter period would cost a weekly user that round trip every time. A former
+reader still has up to 30 days.
+
+## 124 bits against a proposer
+
+The root holds 128 of the salt's 160 bits. A proposer that hashes `q` candidate blocks and keeps the `k` whose salts agree there can
+test one false tree against `k` roots. The same holds for inner nodes under equal whole salts. The work below is `q` plus the expected
+guesses, minimised over `q` with `k` from the Poisson distribution. It is arithmetic, and nothing was built.
+
+| salt | of it in the root | root attack | node attack | cost |
+|---|---|---|---|---|
+| 20 B (now) | 16 B | 2^124.4, `k` = 14 | 2^126, `k` = 4 | |
+| 20 B | 15 B | 2^128 | 2^126 | 1 B of each path |
+| 24 B | 14 B | 2^128 | 2^127 | 6 B of each path; a node no longer fits one SHA-256 block, unless the salt gets its own, precomputed one |
+| 32 B | 14 B | 2^128 | 2^128 | 14 B of each path, and new hash kernels that start from that precomputed block |
+| 32 B, in the header | none; the root is a whole hash | 2^128 | 2^128 | The kernels, and 32 B per phone and slot: 0.012 MB an hour, where 0.595 of the 0.6 MB are used |
+
+Bytes of the path come out of the page. At 2^21 leaves that has room for one opaque entry, and the private half is already cut off.
+
+It was left as it is. Every row changes `AccountRoot`, so stored blocks of format 2 would need the present construction for ever, in
+validators, phones and receipts, beside the new one. The gain would be two bits, not four: a forged aggregate signature takes 2^126
+attempts, and that search needs no proposer's turn. This one must fit between the previous block and the proposal, because the salt
+depends on that block. The design's 128 bits therefore hold for a saved block, and are missed by 3.6 against a proposer. A later format
+that changes the tree anyway should take the 32 B salt.

@@ -103,6 +103,9 @@ func (c *Confirmation) ListOmitted(submitted []Transaction) (sequences []uint64)
 	return sequences
 }
 
+// HasWholePrivate reports whether Private is not truncated.
+func (c *Confirmation) HasWholePrivate() bool { return len(c.Private) == privateSize }
+
 // OpenStatement returns the whole account, as trustworthy as Proof, or nil if a key is wrong or Private is truncated.
 func (c *Confirmation) OpenStatement(key [32]byte, viewKey ViewKey) *Statement {
 	proof, plaintext := c.Proof, slices.Clone(c.Private)

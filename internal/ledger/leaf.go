@@ -17,10 +17,13 @@ import (
 // ViewKey is a secret that validators share with the holder of an account's current key.
 type ViewKey [16]byte
 
+// ViewKeyLifetime is the number of blocks after which an account's view key is replaced: 30 days of 10 s blocks.
+const ViewKeyLifetime = 1 << 18
+
 // TreeSeed is a hash of every leaf that the account tree has had. Only readers of the ledger know it.
 type TreeSeed chain.Hash
 
-// DeriveViewKey returns the view key that account gets together with key.
+// DeriveViewKey returns the view key that account gets together with key, or by rotation while it has key.
 func (s TreeSeed) DeriveViewKey(account uint32, key [32]byte) ViewKey {
 	digest := chain.ComputeHash("view key", append(binary.BigEndian.AppendUint32(s[:], account), key[:]...))
 	return ViewKey(digest[:])

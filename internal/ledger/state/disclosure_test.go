@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -39,5 +40,37 @@ func TestUnsignedTransactionDoesNotExtendACarriersPages(t *testing.T) {
 		if f.sealAnswer(submission.Encode()) != nil {
 			t.Errorf("%d transactions, of which only sequence 127 is signed, got the page before entry 8", len(transactions))
 		}
+	}
+}
+
+func TestFormerValidatorLosesEveryViewKey(t *testing.T) {
+	f := newFixture(t, 3, 1000)
+	payment := f.signPayment(0, payOne(1))
+	f.commitBlock(payment)
+	former, err := DecodeSnapshot(f.genesis, f.state.EncodeSnapshot())
+	requireNoError(t, err)
+	f.commitBlock(f.signPayment(2, payOne(1))) // The former validator never sees this one.
+	for height := uint64(ledger.ViewKeyLifetime - 1); height < ledger.ViewKeyLifetime+4; height++ {
+		before := slices.Clone(f.state.accounts)
+		streamed, err := f.state.ExecuteChunks(height, nil)
+		requireNoError(t, err)
+		if f.commitExecution(f.state.Execute(height, nil, testMaxBodyBytes)); f.state.GetSummary().AccountRoot != streamed.AccountRoot {
+			t.Fatalf("at height %d a streamed block has another root", height)
+		}
+		former.Commit(former.Execute(height, nil, testMaxBodyBytes))
+		f.reloadSnapshot()
+		for number, account := range f.state.accounts {
+			isRotated := account.ViewKey != before[number].ViewKey
+			if account.ViewKey = before[number].ViewKey; account != before[number] || isRotated != (height == ledger.ViewKeyLifetime+uint64(number)) {
+				t.Errorf("at height %d account %d changed from %+v to %+v; rotated: %t", height, number, before[number], account, isRotated)
+			}
+		}
+	}
+	confirmation := f.fetchConfirmation(ledger.Submission{Transactions: []ledger.Transaction{payment}})
+	if confirmation.OpenStatement(derivePublicKey(0), former.accounts[0].ViewKey) != nil {
+		t.Error("the former validator reads the balance with an old transaction")
+	}
+	if statement := confirmation.OpenStatement(derivePublicKey(0), confirmation.SealedKey.Open(deriveKey(0))); statement == nil || statement.Balance != 999 {
+		t.Errorf("the owner reads %+v, expected balance 999", statement)
 	}
 }

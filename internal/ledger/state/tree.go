@@ -59,6 +59,18 @@ func (e *executor) startTreeChange() {
 			*e.editAccount(uint32(number)) = converted[number]
 		}
 	}
+	if e.summary.Format != chain.Format1 && e.summary.Height >= ledger.ViewKeyLifetime {
+		e.rotateViewKeys()
+	}
+}
+
+// rotateViewKeys replaces the view keys of at most eight accounts, so that a former reader of the ledger, who does not
+// know the current seed, loses each key within ledger.ViewKeyLifetime blocks.
+func (e *executor) rotateViewKeys() {
+	for number := uint32(e.summary.Height % ledger.ViewKeyLifetime); number < e.summary.AccountCount; number += ledger.ViewKeyLifetime {
+		account := e.editAccount(number)
+		account.ViewKey = e.tree.seed.DeriveViewKey(number, account.Key)
+	}
 }
 
 // hashDirtyAccounts updates the accumulators and the overlayLeaf of every dirty account.

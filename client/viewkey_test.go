@@ -1,0 +1,68 @@
+package client
+
+import (
+	"errors"
+	"testing"
+)
+
+// outdateViewKey leaves the wallet with a verified view key that is no longer the ledger's, as a rotation does.
+func (p *testPhone) outdateViewKey() {
+	isVerified := readWallet(p, func(w *wallet) bool {
+		w.viewKey[0]++
+		return w.account.ViewKey != nil
+	})
+	if !isVerified {
+		p.n.t.Fatal("the wallet has no verified view key")
+	}
+}
+
+func (p *testPhone) expectBalance(expected uint64) {
+	p.n.t.Helper()
+	if balance := p.GetBalance(); balance.Amount != expected {
+		p.n.t.Fatalf("balance is %+v, expected %d", balance, expected)
+	}
+}
+
+func TestConnectedWalletFetchesARotatedViewKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		owner, other := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		owner.outdateViewKey()
+		other.payAndConfirm("first", Output{0, 100})
+		owner.checkBalance().expectBalance(openingBalance + 100)
+
+		owner.outdateViewKey()
+		other.payAndConfirm("second", Output{0, 100})
+		owner.payAndConfirm("with the old key", Output{1, 1})
+		owner.start().payAndConfirm("with the new key", Output{1, 1})
+		owner.expectBalance(openingBalance + 198)
+	})
+}
+
+func TestOfflineWalletFetchesARotatedViewKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		owner, carrier := n.openOfflinePhone(0), n.connectPhone(1, lossless)
+		fetchReply := func() string {
+			code, err := owner.SignBalanceCode()
+			n.require(err)
+			return carrier.carry(code, StatusConfirmed, settleTimeout).ReceiptCode
+		}
+		acceptReply := func(code string, expected error) {
+			if _, err := owner.AcceptReceiptCode(code); !errors.Is(err, expected) {
+				t.Fatalf("the reply gave %v, expected %v", err, expected)
+			}
+		}
+		acceptReply(fetchReply(), nil)
+		owner.outdateViewKey()
+		carrier.payAndConfirm("gift", Output{0, 100})
+		acceptReply(fetchReply(), ErrInvalidProof)
+		acceptReply(fetchReply(), nil)
+		owner.expectBalance(openingBalance + 100)
+
+		// A reply to another wallet does not cost the key.
+		own := fetchReply()
+		code, err := carrier.SignBalanceCode()
+		n.require(err)
+		acceptReply(n.connectPhone(2, lossless).carry(code, StatusConfirmed, settleTimeout).ReceiptCode, ErrInvalidProof)
+		acceptReply(own, nil)
+	})
+}
