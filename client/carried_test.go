@@ -201,6 +201,26 @@ func TestSellerCarriesSeveralBuyersBesideItsOwnPayments(t *testing.T) {
 	})
 }
 
+func TestCodeAndTheSellersOwnPaymentLeaveInTheOrderOfTheirArrival(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
+		time.Sleep(2 * slotLength)
+		n.advanceToOffset(7 * time.Second)
+		code := buyer.signCode("earlier", Output{1, 5}, "")
+		_, err := seller.Carry(code)
+		n.require(err)
+		seller.pay("later", Output{2, 1})
+		seller.carry(code, StatusConfirmed, slotLength)
+
+		time.Sleep(3 * slotLength)
+		n.advanceToOffset(7 * time.Second)
+		seller.pay("earlier", Output{2, 1})
+		_, err = seller.Carry(buyer.signCode("later", Output{1, 5}, ""))
+		n.require(err)
+		seller.waitForStatus("earlier", StatusConfirmed, slotLength)
+	})
+}
+
 func TestLateCarrierGetsTheOutcomeDespiteManyLaterTransactions(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, first := n.openOfflinePhone(0), n.connectPhone(1, lossless)

@@ -66,7 +66,9 @@ func (w *wallet) addOrder(order Order, saleID string, prepare func(added *paymen
 		w.removePayment(added)
 		return Payment{}, err
 	}
-	w.armDeadline()
+	if w.armDeadline(); added.hasRow(StatusQueued) {
+		w.outbox.NoteUnsigned()
+	}
 	return added.takeSnapshot(), nil
 }
 

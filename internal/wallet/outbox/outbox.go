@@ -62,6 +62,8 @@ type Outbox struct {
 	lastArrival uint64
 	// unsignedSince is the first packet that a Source's waiting rows could have used, or 0.
 	unsignedSince uint64
+	// unsignedArrival is entry.arrival for those rows.
+	unsignedArrival uint64
 }
 
 // Source signs the phone's own payments at the last moment.
@@ -86,14 +88,28 @@ func (o *Outbox) PutAfterReply(item Item, packet uint64) { o.putFrom(item, packe
 
 func (o *Outbox) putFrom(item Item, firstPacket uint64) {
 	added := entry{Item: item, duePacket: max(o.lastPacket+1, firstPacket), firstPacket: firstPacket}
-	if item.Group != OwnGroup && o.lastPacket > 0 {
-		o.lastArrival++
-		added.arrival = o.lastArrival
+	if item.Group != OwnGroup {
+		added.arrival = o.allocateArrival()
 	}
 	if index, found := o.findEntry(item.Group, item.ID); found {
 		o.entries[index] = added
 	} else {
 		o.entries = slices.Insert(o.entries, index, added)
+	}
+}
+
+// allocateArrival returns 0 before the first packet, so that NextGroup orders what a caller restores.
+func (o *Outbox) allocateArrival() uint64 {
+	if o.lastPacket > 0 {
+		o.lastArrival++
+	}
+	return o.lastArrival
+}
+
+// NoteUnsigned records the arrival of rows that the Source will sign.
+func (o *Outbox) NoteUnsigned() {
+	if o.unsignedArrival == 0 {
+		o.unsignedArrival = o.allocateArrival()
 	}
 }
 
@@ -130,10 +146,10 @@ func (o *Outbox) CountGroups() (count int) {
 func (o *Outbox) selectGroup(packet uint64, source Source) Group {
 	group, earliest, arrival := o.lastGroup, packet+1, uint64(0)
 	if !source.HasUnsigned() {
-		o.unsignedSince = 0
+		o.unsignedSince, o.unsignedArrival = 0, 0
 	} else {
 		o.unsignedSince = cmp.Or(o.unsignedSince, packet)
-		group, earliest = OwnGroup, o.unsignedSince
+		group, earliest, arrival = OwnGroup, o.unsignedSince, o.unsignedArrival
 	}
 	for _, e := range o.entries {
 		order := cmp.Or(cmp.Compare(e.duePacket, earliest), cmp.Compare(e.arrival, arrival), cmp.Compare(e.Group-o.NextGroup, group-o.NextGroup))
@@ -184,7 +200,7 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 	takeEntries(func(e *entry) bool { return !e.isBackedOff() })
 
 	if o.lastPacket = packet; group == OwnGroup {
-		o.unsignedSince = 0
+		o.unsignedSince, o.unsignedArrival = 0, 0
 	}
 	for _, e := range o.entries {
 		if e.lastPacket == packet {
