@@ -159,8 +159,9 @@ func (w *wallet) freezeQuery(packet uint64) {
 func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
 	state := &w.queries
 	if state.scan != nil && state.scan.isTimedOut() {
-		state.scan = nil
-		w.requestScan()
+		// Whatever still needs the scan starts it again. An idle wallet must not query for ever.
+		state.scan, w.account.NeedsScan = nil, false
+		w.stageAccount()
 	}
 	if state.incomingCursor != nil && w.lastPacket > state.incomingCursor.packet+pageTimeoutPackets*incomingQueryPeriod {
 		state.incomingCursor = nil

@@ -139,6 +139,31 @@ func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
 	})
 }
 
+func TestIdleWalletStopsAScanThatNoExitAnswers(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		phone.executeUninferableCodes(12)
+		n.update(func() {
+			n.rewriteAnswer = func(request ledger.Request, answer []byte) []byte {
+				if request.Query != nil && request.Query.End.Count > 0 {
+					return nil
+				}
+				return answer
+			}
+		})
+		n.require(phone.start().RequestBalance())
+		time.Sleep(recoveryTimeout)
+		n.update(func() { n.requests = nil })
+		phone.start()
+		time.Sleep(settleTimeout)
+		n.update(func() {
+			if len(n.requests) > 0 {
+				n.t.Errorf("exits received %d requests after the scan had timed out, expected none", len(n.requests))
+			}
+		})
+	})
+}
+
 func TestCarrierPagesBackInSessionsOfOnePacket(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, carrier := n.openOfflinePhone(0), n.openOfflinePhone(1)
