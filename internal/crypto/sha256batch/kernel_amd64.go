@@ -2,24 +2,42 @@
 
 package sha256batch
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
-var hasKernel = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+var (
+	hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	hasKernel = hasAVX512 || cpu.X86.HasSSSE3 && cpuid.CPU.Has(cpuid.SHA)
+)
 
-// hashLanes hashes the first blockCount blocks of each padded message into the
-// first 32 bytes of the result with the same index.
+// hashLanes hashes the first blockCount blocks of at least the first messageCount padded messages
+// into the first 32 bytes of the result with the same index. Both counts must be positive.
+func hashLanes(results *[laneCount][64]byte, messages *[laneCount][128]byte, blockCount, messageCount int) {
+	if hasAVX512 {
+		hashLanesAVX512(results, messages, blockCount)
+	} else {
+		hashLanePairs(results, messages, blockCount, (messageCount+1)/2)
+	}
+}
+
+//go:noescape
+func hashLanesAVX512(results *[laneCount][64]byte, messages *[laneCount][128]byte, blockCount int)
+
+// hashLanePairs uses the SHA extensions.
 //
 //go:noescape
-func hashLanes(results *[laneCount][64]byte, messages *[laneCount][128]byte, blockCount int)
+func hashLanePairs(results *[laneCount][64]byte, messages *[laneCount][128]byte, blockCount, pairCount int)
 
-// hashTweakedLanes is HashTweaked for groupCount groups of laneCount inputs. groupCount must be positive.
+// hashTweakedLanes is HashTweaked for groupCount groups of laneCount inputs. groupCount must be positive. It requires hasAVX512.
 //
 //go:noescape
 func hashTweakedLanes(outputs, inputs *byte, groupCount int, salt *[SaltSize]byte, firstPosition uint32)
 
 // The constants of FIPS 180-4, sections 5.3.3 and 4.2.2.
 //
-//nolint:unused // Read by kernel_amd64.s.
+//nolint:unused // Read by the assembly.
 var (
 	initialState = [8]uint32{
 		0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,

@@ -2,12 +2,12 @@
 
 package sha256batch
 
-const hasKernel = false
+const hasAVX512, hasKernel = false, false
 
-func hashLanes(*[laneCount][64]byte, *[laneCount][128]byte, int) {
+func hashLanes(*[laneCount][64]byte, *[laneCount][128]byte, int, int) {
 	panic("sha256batch: hashLanes called although hasKernel is false")
 }
 
 func hashTweakedLanes(*byte, *byte, int, *[SaltSize]byte, uint32) {
-	panic("sha256batch: hashTweakedLanes called although hasKernel is false")
+	panic("sha256batch: hashTweakedLanes called although hasAVX512 is false")
 }

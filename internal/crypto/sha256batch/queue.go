@@ -1,6 +1,6 @@
-// Package sha256batch computes the SHA-256 digests of many short messages, 16 at
-// a time on CPUs with AVX-512 and with crypto/sha256 elsewhere. The purego build
-// tag, or GODEBUG=cpu.avx512f=off at run time, selects crypto/sha256.
+// Package sha256batch computes the SHA-256 digests of many short messages: 16 at a time with AVX-512,
+// otherwise two at a time with the x86 SHA extensions, otherwise with crypto/sha256. The purego
+// build tag selects crypto/sha256, and GODEBUG=cpu.avx512f=off turns AVX-512 off at run time.
 package sha256batch
 
 import (
@@ -96,7 +96,7 @@ func (g *laneGroup) hashMessages(blockCount int) {
 		return
 	}
 	var results [laneCount][sha256.BlockSize]byte
-	hashLanes(&results, &g.messages, blockCount)
+	hashLanes(&results, &g.messages, blockCount, len(digests))
 	for lane, digest := range digests {
 		*digest = [32]byte(results[lane][:])
 	}

@@ -121,9 +121,9 @@ accumulate:
 #define LOAD(index, register) \
 	VMOVDQU32 (128*index)(SI), register; VPSHUFB Z12, register, register
 
-// func hashLanes(results *[16][64]byte, messages *[16][128]byte, blockCount int)
+// func hashLanesAVX512(results *[16][64]byte, messages *[16][128]byte, blockCount int)
 // The first half of results holds the state between blocks.
-TEXT ·hashLanes(SB), NOSPLIT, $0-24
+TEXT ·hashLanesAVX512(SB), NOSPLIT, $0-24
 	MOVQ results+0(FP), DI
 	MOVQ messages+8(FP), SI
 	MOVQ blockCount+16(FP), CX
