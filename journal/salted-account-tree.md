@@ -109,6 +109,10 @@ subtraction. It cannot tell a rotation from a damaged answer, so it keeps the ol
 scanned reply make its own pending reply unreadable. A shorter period would cost a weekly user that round trip every time. A former
 reader still has up to 30 days.
 
+No test chain is that high, so the client's tests were also run once with one rotation at heights from 4 to 60. Two failed, both by
+these delays: a balance code needed its repeat, and a history scan in 30 s sessions took 14 sessions where the test allows 12. With a
+rotation every 8 blocks, the week of `TestEndToEndWeek` still passed on real processes.
+
 ## 124 bits against a proposer
 
 The root holds 128 of the salt's 160 bits. A proposer that hashes `q` candidate blocks and keeps the `k` whose salts agree there can

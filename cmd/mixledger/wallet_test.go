@@ -219,4 +219,5 @@ func TestWalletEnrolsFromPictures(t *testing.T) {
 	shell.writeFile("grants.txt", grant+"\n"+grant+"\n")
 	shell.requireRefusal("accept grants.txt", "holds 2 grants")
 	shell.requireSuccess("accept grant.png", ledger.FormatAccount(1))
+	shell.requireRefusal("accept grant.png", "already accepted")
 }

@@ -160,7 +160,9 @@ func (w *Wallet) FinishEnrolment(code string) error {
 	if credentials.Enrolled && credentials.Account != grant.Account {
 		return WithKind(KindInvalidCode, fmt.Errorf("grant is for account %s, but this wallet holds %s", ledger.FormatAccount(grant.Account), ledger.FormatAccount(credentials.Account)))
 	}
-	if err := credentials.FinishTokenRequest(w.network, grant.BlindSignature); err != nil {
+	if err := credentials.FinishTokenRequest(w.network, grant.BlindSignature); credentials.Enrolled && errors.Is(err, client.ErrNoTokenRequest) {
+		return WithKind(KindInvalidCode, fmt.Errorf("this wallet has already accepted a grant for account %s; to renew, make a request first: %w", ledger.FormatAccount(grant.Account), err))
+	} else if err != nil {
 		return WithKind(KindInvalidCode, fmt.Errorf("grant does not answer this wallet's latest request: %w", err))
 	}
 	if !credentials.Enrolled {
