@@ -32,8 +32,9 @@ func (p *testPhone) waitForFallback(expected bool, timeout time.Duration) {
 	})
 }
 
+// No payload packet may be lost in the return. A loop leaves at a random time, and can be in flight then.
 func TestPhoneFallsBackToTheSameEntryAndReturnsToUDP(t *testing.T) {
-	runNetwork(t, 4, nil, func(n *testNetwork) {
+	runNetwork(t, 4, disableLoops, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
 		fallback := phone.addFallback()
 		phone.start().waitForFallback(false, slotLength)

@@ -27,9 +27,10 @@ func (s *slowStore) Commit(changes map[string][]byte) error {
 	return s.MemoryStore.Commit(changes)
 }
 
+func disableLoops(parameters *chain.Parameters) { parameters.PhoneLoopInterval = 1e6 * time.Minute }
+
 func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
-	withoutLoops := func(parameters *chain.Parameters) { parameters.PhoneLoopInterval = 1e6 * time.Minute }
-	runNetwork(t, 1, withoutLoops, func(n *testNetwork) {
+	runNetwork(t, 1, disableLoops, func(n *testNetwork) {
 		idle, paying, slow := n.newPhone(0, lossless), n.newPhone(1, lossless), n.newPhone(2, lossless)
 		slow.config.Store = &slowStore{commitTime: 3 * DefaultPrepareTime}
 		phones := []*testPhone{idle.start(), paying.start(), slow.start()}
