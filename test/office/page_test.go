@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/xuri/excelize/v2"
 
 	"github.com/bilvana/mixledger/client"
@@ -170,8 +169,7 @@ func TestEndToEndWalletPage(t *testing.T) {
 	p.waitForText("pay-repeat", "the same payment before")
 
 	// A second tap that lands elsewhere on the new page, here on "Pay a list", is ignored too.
-	x, y := p.findCentre("#signal")
-	requireNoError(t, chromedp.Do(p.ctx, chromedp.Sleep(readingTime)))
+	x, y := p.aimAt("#signal")
 	p.tapAt(x, y, doubleTapGaps[2])
 	p.tapAt(screenWidth/2, 140, readingTime)
 	p.waitForText("more", "packets answered", "kB since start")

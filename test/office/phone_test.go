@@ -12,11 +12,13 @@ import (
 	"image/png"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 )
 
@@ -24,6 +26,18 @@ import (
 const readingTime = 700 * time.Millisecond
 
 var doubleTapGaps = []time.Duration{100 * time.Millisecond, 175 * time.Millisecond, 250 * time.Millisecond}
+
+// pageScript runs before each page. It replaces the page's clock with one that only taps advance, because a busy
+// machine delivers a touch late: by readingTime after aimAt, and otherwise by the longest gap of a double tap. It also
+// marks a page whose navigation has started.
+var pageScript = fmt.Sprintf(`
+	Date.now = () => Number(sessionStorage.testTime ?? 1e12);
+	addEventListener("mousedown", () => {
+		sessionStorage.testTime = Date.now() + (sessionStorage.isAimed ? %d : %d);
+		delete sessionStorage.isAimed;
+	}, true);
+	addEventListener("beforeunload", () => { window.isUnloading = true; });
+	addEventListener("pageshow", () => { window.isUnloading = false; });`, readingTime.Milliseconds(), slices.Max(doubleTapGaps).Milliseconds())
 
 // phone is a browser with a touch screen and a camera. Its user taps everything twice.
 type phone struct {
@@ -37,6 +51,8 @@ func startPhone(t *testing.T, url string) *phone {
 	p.browser = startBrowser(t, chromedp.Flag("use-fake-ui-for-media-stream", true), chromedp.Flag("use-fake-device-for-media-stream", true),
 		chromedp.Flag("use-file-for-fake-video-capture", p.cameraPath))
 	p.writeVideo(image.NewGray(image.Rect(0, 0, 2, 2)))
+	_, err := chromedp.Call(p.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: pageScript})
+	requireNoError(t, err)
 	p.submitSteps(chromedp.EmulateViewport(screenWidth, screenHeight, chromedp.EmulateMobile, chromedp.EmulateTouch), chromedp.Navigate(url))
 	return p
 }
@@ -56,7 +72,7 @@ func (p *phone) waitForValue(expression string) string {
 	p.t.Helper()
 	for deadline, ticks := time.Now().Add(stepTimeout), time.Tick(50*time.Millisecond); time.Now().Before(deadline); <-ticks {
 		// A navigation can interrupt the call.
-		if value, err := p.evaluate(fmt.Sprintf(`document.readyState === "complete" && (%s) || ""`, expression)); err == nil && value != "" {
+		if value, err := p.evaluate(fmt.Sprintf(`document.readyState === "complete" && !window.isUnloading && (%s) || ""`, expression)); err == nil && value != "" {
 			return value
 		}
 	}
@@ -98,6 +114,7 @@ func (p *phone) aimAt(selector string) (x, y float64) {
 	p.t.Helper()
 	p.findCentre(selector)
 	requireNoError(p.t, chromedp.Do(p.ctx, chromedp.Sleep(readingTime)))
+	p.waitForValue(`sessionStorage.isAimed = "true"`)
 	return p.findCentre(selector)
 }
 

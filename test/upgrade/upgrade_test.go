@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -111,14 +112,28 @@ func (p *payments) countByStatus() map[client.Status]int {
 // failNextBlockWrite limits each validator's file size to that of its block log. The validators then certify one
 // more block, show it to the phones, and exit because none of them can save it.
 func (s *site) failNextBlockWrite() {
-	height := s.waitForStatus("a block", isReady, "a").Height
-	s.waitForStatus("the next block", func(status node.Status) bool { return status.Height > height }, validatorNames...)
-	for _, name := range validatorNames {
-		info, err := os.Stat(s.getPath(name + "/data/blocks-00000000000000000000.log"))
-		s.requireNoError(err)
-		limit := unix.Rlimit{Cur: uint64(info.Size()), Max: uint64(info.Size())}
-		s.requireNoError(unix.Prlimit(s.processes[name].GetID(), unix.RLIMIT_FSIZE, &limit, nil))
+	setPaused := func(isPaused bool) {
+		for _, name := range validatorNames {
+			s.requireNoError(s.processes[name].SetPaused(isPaused))
+		}
 	}
+	s.waitUntil("equal block logs", func() error {
+		setPaused(true)
+		defer setPaused(false)
+		var sizes []uint64
+		for _, name := range validatorNames {
+			info, err := os.Stat(s.getPath(name + "/data/blocks-00000000000000000000.log"))
+			s.requireNoError(err)
+			sizes = append(sizes, uint64(info.Size()))
+		}
+		if slices.Min(sizes) != slices.Max(sizes) {
+			return fmt.Errorf("block logs have the sizes %v", sizes)
+		}
+		for _, name := range validatorNames {
+			s.requireNoError(unix.Prlimit(s.processes[name].GetID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: sizes[0], Max: sizes[0]}, nil))
+		}
+		return nil
+	})
 	s.waitUntil("two validators to exit", func() error {
 		runningCount := 0
 		for _, name := range validatorNames {
@@ -160,7 +175,7 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 
 	stopLoad := p.startLoad(wallets[:3]...)
 	height := s.waitForStatus("a block", isReady, "a").Height
-	s.waitForStatus("blocks under load", func(status node.Status) bool { return status.Height > height+2 }, "a")
+	s.waitForStatus("blocks under load", func(status node.Status) bool { return status.Height > height+3 }, "a")
 	s.failNextBlockWrite()
 	stopLoad()
 	p.queueLongList("dia", "ada", "signed")
