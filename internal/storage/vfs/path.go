@@ -12,8 +12,11 @@ import (
 )
 
 // ReplaceFile durably replaces the file at path with what write produces, with mode 0600. After a crash or an error
-// the file has either its old or its new contents.
+// the file has either its old or its new contents. A symbolic link stays, and its target is replaced.
 func ReplaceFile(path string, write func(io.Writer) error) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	// The directory is the user's, so the temporary name must not be that of another file.
 	directory, name := &OS{directory: filepath.Dir(path)}, filepath.Base(path)
 	err := replaceFile(directory, name, "."+name+"."+rand.Text()[:8]+TemporarySuffix, func(file io.Writer) error {

@@ -43,3 +43,15 @@ func TestOnlyAFileOfTheSameFormatIsReplaced(t *testing.T) {
 		t.Errorf("file holds %q after the error %v, expected a refusal", data, err)
 	}
 }
+
+// Otherwise key encrypt would leave the unencrypted key behind the link.
+func TestReplacementFollowsASymbolicLink(t *testing.T) {
+	target, link := filepath.Join(t.TempDir(), "target"), filepath.Join(t.TempDir(), "link")
+	if err := errors.Join(os.WriteFile(target, []byte("old"), 0o600), os.Symlink(target, link), vfs.ReplaceFileData(link, []byte("new"))); err != nil {
+		t.Fatal(err)
+	}
+	data, _ := os.ReadFile(target)
+	if _, err := os.Readlink(link); err != nil || string(data) != "new" {
+		t.Errorf("the target holds %q, and reading the link gave %v", data, err)
+	}
+}
