@@ -111,7 +111,7 @@ func (c *connection) start() error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.socket, c.timer = socket, time.AfterFunc(0, c.handleTimer)
+	c.socket, c.timer = socket, time.AfterFunc(gridtimer.ClampDelay(0), c.handleTimer)
 	return nil
 }
 
@@ -175,7 +175,7 @@ func (c *connection) advance(now time.Time) {
 	}
 	if !next.Equal(c.wakeAt) {
 		c.wakeAt = next
-		c.timer.Reset(next.Sub(now))
+		c.timer.Reset(gridtimer.ClampDelay(next.Sub(now)))
 	}
 }
 

@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 )
 
 // deadline is the time from which StatusUnconfirmed counts, for a payment or a carried code.
@@ -19,7 +21,8 @@ func (w *wallet) addDeadline(age time.Duration, expire func()) {
 // armDeadline starts the timer for the earliest deadline, unless it is running.
 func (w *wallet) armDeadline() {
 	if w.deadlineTimer == nil && len(w.deadlines) > 0 {
-		w.deadlineTimer = time.AfterFunc(time.Until(w.deadlines[0].startedAt.Add(w.readUnconfirmedTimeout())), w.reportOverdue)
+		delay := time.Until(w.deadlines[0].startedAt.Add(w.readUnconfirmedTimeout()))
+		w.deadlineTimer = time.AfterFunc(gridtimer.ClampDelay(delay), w.reportOverdue)
 	}
 }
 

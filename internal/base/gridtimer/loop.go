@@ -80,8 +80,8 @@ func newRuntimeAlarm() *runtimeAlarm {
 
 func (a *runtimeAlarm) set(deadline time.Time) { a.timer.Reset(ClampDelay(time.Until(deadline))) }
 
-// ClampDelay returns a positive delay for a channel timer. In a synctest bubble, goroutines that receive from expired
-// timers at the same time share one context of Go 1.26's race detector, which then crashes.
+// ClampDelay returns a positive delay for a timer. In a synctest bubble, an expired timer runs on the goroutine that
+// sets it, and all of a bubble's timers share one context of Go 1.26's race detector, which crashes on concurrent use.
 func ClampDelay(delay time.Duration) time.Duration { return max(delay, time.Nanosecond) }
 
 func (a *runtimeAlarm) wait() bool {

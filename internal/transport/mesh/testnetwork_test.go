@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/transport/egress"
@@ -161,7 +162,7 @@ func (node *testNode) runActions(queue chan timedAction) {
 		select {
 		case action := <-queue:
 			select {
-			case <-time.After(time.Until(action.time)):
+			case <-time.After(gridtimer.ClampDelay(time.Until(action.time))):
 				action.run()
 			case <-node.stopped:
 				return
