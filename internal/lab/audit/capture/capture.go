@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/bench/check"
 	"github.com/bilvana/mixledger/internal/lab/bench/plan"
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
@@ -89,6 +90,9 @@ func Load(directory string) (*Capture, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := requireCompleteRecord(directory); err != nil {
+		return nil, err
+	}
 	stored, err := record.Read(directory)
 	if err != nil {
 		return nil, err
@@ -104,6 +108,20 @@ func Load(directory string) (*Capture, error) {
 	})
 	c.sortDatagrams()
 	return c, err
+}
+
+// requireCompleteRecord refuses a run that lost phones or its ledger, on which every attack would fail for lack of data.
+func requireCompleteRecord(directory string) error {
+	var summary struct {
+		Violations check.Report `json:"violations"`
+	}
+	if err := record.ReadJSON(filepath.Join(directory, record.SummaryFile), &summary); err != nil {
+		return err
+	}
+	if finding, found := summary.Violations[check.KindIncomplete]; found {
+		return fmt.Errorf("%s: %w", directory, check.Report{check.KindIncomplete: finding}.Err())
+	}
+	return nil
 }
 
 // sortDatagrams also marks the shards that follow another of their frame.

@@ -4,7 +4,10 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -150,6 +153,21 @@ func TestIntersectionSucceedsOnlyAgainstPoisson(t *testing.T) {
 	}
 	if report.AbsentPhones[3] != 1 || math.Abs(report.Links[0].AbsentShare-1.0/200) > 1e-9 {
 		t.Errorf("absent phones %v, links %+v; expected one absent phone", report.AbsentPhones, report.Links)
+	}
+}
+
+func TestLoadRefusesARunThatLostAPhoneWorker(t *testing.T) {
+	directory := t.TempDir()
+	for name, contents := range map[string]string{
+		record.ScenarioFile: "capture = true\n[validators]\ncount = 3\n[phones]\ncount = 2\n[[phases]]\nduration_s = 10\ntx_per_s = 1\n",
+		record.SummaryFile:  `{"violations": {"incomplete_record": {"count": 1, "examples": ["phone worker 0 failed"]}}}`,
+	} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(contents), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := Load(directory); err == nil || !strings.Contains(err.Error(), "phone worker 0 failed") {
+		t.Errorf("Load gave %v, expected the violation", err)
 	}
 }
 
