@@ -37,9 +37,32 @@ loaded machine, at 0.5 payments per phone and slot, one run each:
 | all direct | 8.0 s | 13.1 s |
 | 90% carried, each by a random phone | 10.4 s | 39.1 s |
 
-A payment that has its carrier to itself is as fast as a direct one, and the tests check that both give the exit equal requests.
-The tail is the queue at carriers that the benchmark gives three or four buyers within ten seconds. Removing it would take three
-proofs per answer, about 850 B, and would give up the exit's ignorance. A stall serves one buyer at a time, so it was left.
+The tests check that both give the exit equal requests. To separate the queue from the rest, a later run (2,000 phones that stay online, 0.41 payments per
+phone and slot, 90% carried) grouped the payments by how many other accounts were waiting on the sending phone when they were offered:
+
+| waiting ahead | share | carried p50 / p99 | direct p50 / p99 |
+|---|---|---|---|
+| 0 | 65% | 8.1 / 13.4 s | 8.1 / 13.2 s |
+| 1 | 27% | 14.8 / 22.0 s | 15.0 / 21.8 s |
+| 2 | 7% | 23.7 / 30.2 s | 23.9 / 38.0 s |
+| all | | 10.5 / 35.6 s | 10.0 / 32.2 s |
+| all, at 0.05 payments per phone and slot | | 8.2 / 16.3 s | 8.2 / 15.8 s |
+
+So the tail is the benchmark's load: it gives every phone a buyer each 27 s, at Poisson times, who does not wait for the previous one's receipt. Offline carriers play
+no part, since a carrier stays online. On the client's harness, a seller who takes the next code only after the outcome had 9.2 / 14.7 s, the same as direct payments.
+
+Three delays were real, and are fixed:
+
+| cause | p99 with nobody waiting ahead |
+|---|---|
+| Codes of one slot left in the order of their account numbers | 32.9 s, in a run with a 4 s stall |
+| The seller's own later payment went first | 20.3 s |
+| (neither) | 13.4 s |
+
+The third was the seller's own account check, which took the first two packets after an `Open` and now takes every other one.
+
+One buyer per slot remains. Removing it would take several proofs per answer, about 850 B for three, and an exit would see two accounts in a packet. A further
+packet would make the phone's traffic depend on its sales.
 
 ## What is repeated
 
