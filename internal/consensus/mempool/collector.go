@@ -39,8 +39,9 @@ type fragmentEnd struct {
 }
 
 type sender struct {
-	// dueAt is zero unless the sender has announced a delay.
-	dueAt time.Time
+	// delay is how long after Schedule.EarliestAt the sender starts, if hasAnnounced.
+	delay        time.Duration
+	hasAnnounced bool
 	// lastArrival is zero before the first fragment.
 	lastArrival time.Time
 	// size is what the sender claims, and receivedSize what has arrived of it.
@@ -84,11 +85,6 @@ func (c *Collector) getSender(id chain.ValidatorID) *sender {
 		c.senders[id] = &sender{fragments: make(map[int]fragmentEnd)}
 	}
 	return c.senders[id]
-}
-
-// HandleDelay notes that the hand-off of member from will start at dueAt.
-func (c *Collector) HandleDelay(from chain.ValidatorID, dueAt time.Time) {
-	c.getSender(from).dueAt = dueAt
 }
 
 // HandleFragment retains a fragment from a member. It fails only if the fragment is malformed.

@@ -48,38 +48,32 @@ func (h *Handoff) readFrom(reader *wire.Reader) {
 	reader.Rest() // Padding.
 }
 
-// HandoffDelay tells a round's proposer that an exit's mix has not drained yet.
-type HandoffDelay struct {
-	Position
-	Delay time.Duration // from now to the hand-off, in whole milliseconds
-}
-
-// GetKind implements Message.
-func (*HandoffDelay) GetKind() Kind { return KindHandoffDelay }
-
-func (h *HandoffDelay) appendTo(buffer []byte) []byte {
-	return appendInteger(h.appendPosition(buffer), int(h.Delay.Milliseconds()))
-}
-
-func (h *HandoffDelay) readFrom(reader *wire.Reader) {
-	*h = HandoffDelay{readPosition(reader), time.Duration(readInteger(reader, int(MaxHandoffDelay.Milliseconds()))) * time.Millisecond}
-}
-
 // Capacity tells a round's proposer that the sender has started the round and can relay.
 type Capacity struct {
 	Position
 	UplinkBitsPerSecond int64
 	RequiresProofs      bool // the sender asks for a stream without compact stripes
+	// HandoffDelay is how long after chain.Parameters.HandoffOffset the sender's mix will have drained.
+	HandoffDelay time.Duration
 }
 
 // GetKind implements Message.
 func (*Capacity) GetKind() Kind { return KindCapacity }
 
 func (c *Capacity) appendTo(buffer []byte) []byte {
-	return wire.AppendBool(appendRate(c.appendPosition(buffer), c.UplinkBitsPerSecond), c.RequiresProofs)
+	return appendDelay(wire.AppendBool(appendRate(c.appendPosition(buffer), c.UplinkBitsPerSecond), c.RequiresProofs), c.HandoffDelay)
 }
 func (c *Capacity) readFrom(reader *wire.Reader) {
-	*c = Capacity{readPosition(reader), int64(reader.Bounded(maxUplinkRate)), reader.Bool()}
+	*c = Capacity{readPosition(reader), int64(reader.Bounded(maxUplinkRate)), reader.Bool(), readDelay(reader)}
+}
+
+// appendDelay rounds down to whole milliseconds.
+func appendDelay(buffer []byte, delay time.Duration) []byte {
+	return appendInteger(buffer, int(delay.Milliseconds()))
+}
+
+func readDelay(reader *wire.Reader) time.Duration {
+	return time.Duration(readInteger(reader, int(MaxHandoffDelay.Milliseconds()))) * time.Millisecond
 }
 
 func appendRate(buffer []byte, bitsPerSecond int64) []byte {
@@ -123,16 +117,18 @@ type Heartbeat struct {
 	Position
 	Decline             bool // the proposer will not propose in this round
 	UplinkBitsPerSecond int64
+	// HandoffDelayLimit is the longest Capacity.HandoffDelay that the proposer waits for.
+	HandoffDelayLimit time.Duration
 }
 
 // GetKind implements Message.
 func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
 
 func (h *Heartbeat) appendTo(buffer []byte) []byte {
-	return appendRate(wire.AppendBool(h.appendPosition(buffer), h.Decline), h.UplinkBitsPerSecond)
+	return appendDelay(appendRate(wire.AppendBool(h.appendPosition(buffer), h.Decline), h.UplinkBitsPerSecond), h.HandoffDelayLimit)
 }
 func (h *Heartbeat) readFrom(reader *wire.Reader) {
-	*h = Heartbeat{readPosition(reader), reader.Bool(), int64(reader.Bounded(maxUplinkRate))}
+	*h = Heartbeat{readPosition(reader), reader.Bool(), int64(reader.Bounded(maxUplinkRate)), readDelay(reader)}
 }
 
 // Stripe describes one stripe of a round. The proposer signs it together with the stripe's root.

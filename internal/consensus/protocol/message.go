@@ -39,7 +39,6 @@ const (
 	KindProbeReply
 	KindChunkRequest
 	KindChunk
-	KindHandoffDelay
 	KindCapacity
 )
 
@@ -65,7 +64,6 @@ var constructors = map[Kind]func() Message{
 	KindProbe:        func() Message { return new(Probe) },
 	KindProbeReply:   func() Message { return new(ProbeReply) },
 	KindChunkRequest: func() Message { return new(ChunkRequest) },
-	KindHandoffDelay: func() Message { return new(HandoffDelay) },
 	KindCapacity:     func() Message { return new(Capacity) },
 	KindChunk:        func() Message { return new(Chunk) },
 }

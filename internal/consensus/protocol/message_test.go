@@ -19,7 +19,7 @@ func listExamples() []Message {
 		Evidence: []chain.Evidence{{Votes: [2]chain.Vote{vote.Vote, vote.Vote}}},
 	}
 	return []Message{
-		vote, certificate, &request, &Heartbeat{position, true, 5e6}, &HandoffDelay{position, time.Second}, &Capacity{position, 2e7, true}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
+		vote, certificate, &request, &Heartbeat{position, true, 5e6, MaxHandoffDelay}, &Capacity{position, 2e7, true, time.Second}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
 		&Proposal{position, chain.Header{Height: 300}, chain.HeaderExtension{Round: 1}, certificate, 4, data},
 		&Shard{Stripe{position, 3, 240, 200, true}, chain.Signature{1}, true, data, false},
 		&ShardRequest{position, 3, chain.Bitmap{3}},
@@ -55,7 +55,7 @@ func TestHandoffSizeRevealsOnlyAMultipleOfTheAlignment(t *testing.T) {
 func TestDecodeRejectsValuesOutOfRange(t *testing.T) {
 	for _, message := range []Message{
 		&Vote{Vote: chain.Vote{Type: 3}}, &Vote{Vote: chain.Vote{Type: chain.Prevote, Round: MaxRound + 1}},
-		&Heartbeat{Position: Position{Round: -1}}, &Heartbeat{Position: Position{Height: 1 << 63}}, &Status{Step: 3},
+		&Heartbeat{Position: Position{Round: -1}}, &Heartbeat{Position: Position{Height: 1 << 63}}, &Status{Step: 3}, &Capacity{HandoffDelay: 2 * MaxHandoffDelay},
 		&Shard{Stripe: Stripe{ShardCount: 257}}, &Shard{Data: make([]byte, MaxMessageSize)},
 		&ChunkRequest{Object: ObjectID{Kind: 4}},
 	} {

@@ -56,6 +56,13 @@ func BenchmarkPeakBlock(b *testing.B) {
 		{name: "full_redundancy", inject: func(n *testNetwork) { n.getProposer().streams.fullRedundancyUntil = 2 }},
 		{name: "20_middles_die", inject: func(n *testNetwork) { stopInMidSlot(n, n.genesis.Directory().Roster.Layer(chain.LayerMiddle)[:20]) }},
 		{name: "20_exits_die", inject: func(n *testNetwork) { stopInMidSlot(n, n.genesis.Directory().Roster.Layer(chain.LayerExit)[:20]) }},
+		{name: "15_percent_of_exits_drain_1_s_late", inject: func(n *testNetwork) {
+			n.setHandoffOffsets(n.listOtherExits(12), n.genesis.Parameters.HandoffOffset+time.Second)
+		}},
+		{name: "1_exit_withholds", inject: func(n *testNetwork) { n.withholdHandoffs(n.listOtherExits(1)) }},
+		{name: "26_exits_withhold", inject: func(n *testNetwork) { n.withholdHandoffs(n.listOtherExits(26)) }},
+		{name: "1_exit_trickles", inject: func(n *testNetwork) { n.trickleHandoffs(n.listOtherExits(1)) }},
+		{name: "26_exits_trickle", inject: func(n *testNetwork) { n.trickleHandoffs(n.listOtherExits(26)) }},
 		{name: "silent_proposer", inject: func(n *testNetwork) { n.getProposer().stop() }},
 		{name: "proposer_dies_in_mid_stream", inject: func(n *testNetwork) {
 			n.scheduleEvent(n.genesis.GetSlotStart(1).Add(n.genesis.Parameters.HandoffOffset+600*time.Millisecond), n.getProposer().stop)

@@ -61,15 +61,12 @@ func (b *builder) handleMessage(from chain.ValidatorID, message protocol.RoundMe
 		if b.capacities[from] == 0 && message.UplinkBitsPerSecond > 0 {
 			b.capacities[from] = message.UplinkBitsPerSecond
 			b.started.Set(from)
+			if b.peers.exits.Has(from) {
+				b.collector.HandleDelay(from, min(message.HandoffDelay, b.schedule.getMaxHandoffDelay()))
+			}
 			b.requiresProofs = b.requiresProofs || message.RequiresProofs
 			b.isSlow = b.isSlow || message.UplinkBitsPerSecond > b.config.UplinkBitsPerSecond && b.capacities.IsSlow(b.roster, b.config.UplinkBitsPerSecond)
 		}
-	case *protocol.HandoffDelay:
-		dueAt := b.clock.now.Add(message.Delay)
-		if latest := b.schedule.getSlotStart().Add(b.schedule.getMaxHandoffOffset()); dueAt.After(latest) {
-			dueAt = latest
-		}
-		b.collector.HandleDelay(from, dueAt)
 	case *protocol.Handoff:
 		if b.collector.HandleFragment(b.clock.now, from, message) != nil {
 			b.peers.ignore(from, "invalid hand-off")
@@ -87,7 +84,7 @@ func (b *builder) handleMessage(from chain.ValidatorID, message protocol.RoundMe
 func (b *builder) advance() (*protocol.Proposal, *block) {
 	b.collector.Advance(b.clock.now, mempool.Schedule{
 		Expected: b.listExpectedExits(), DueAt: gridtimer.Latest(b.schedule.getHandoffTime(), b.schedule.startedAt.Add(lateRoundDelay)),
-		BusyUntil: b.uplinkFreeAt, IsDue: b.clock.isDue,
+		EarliestAt: b.schedule.getSlotStart().Add(b.parameters.HandoffOffset), BusyUntil: b.uplinkFreeAt, IsDue: b.clock.isDue,
 	})
 	if b.collector.IsClosed() {
 		b.schedule.recordStageOnce(&b.schedule.stages.HandoffsIn)
@@ -107,6 +104,10 @@ func (b *builder) advance() (*protocol.Proposal, *block) {
 		b.recordError(b.sender.Flush())
 	}
 	return nil, nil
+}
+
+func (b *builder) getDelayLimit() time.Duration {
+	return b.collector.GetDelayLimit(b.listExpectedExits())
 }
 
 // listExpectedExits returns the exits that have started the round, and until that is known the live ones too.

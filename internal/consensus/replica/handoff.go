@@ -4,14 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
-
-// minDelayInterval separates the announcements of a hand-off that is postponed repeatedly.
-const minDelayInterval = 100 * time.Millisecond
 
 // handoffSender sends one round's proposer this validator's capacity, liveness report, actions and transactions.
 type handoffSender struct {
@@ -21,8 +17,7 @@ type handoffSender struct {
 
 	hasSentCapacity bool
 	sentReport      *chain.Bitmap
-	// announcedAt is when the proposer expects the hand-off, if it has been told of a delay.
-	announcedAt time.Time
+	announcedDelay  time.Duration
 	// transactions is nil until startedAt.
 	transactions      *mempool.Handoff
 	startedAt         time.Time
@@ -32,9 +27,9 @@ type handoffSender struct {
 // advance sends what is due.
 func (s *handoffSender) advance() {
 	if !s.hasSentCapacity {
-		s.hasSentCapacity = true
+		s.hasSentCapacity, s.announcedDelay = true, s.schedule.getOwnHandoffDelay()
 		s.outbox.send(s.proposerID, PriorityVote, &protocol.Capacity{
-			Position: s.position, UplinkBitsPerSecond: s.config.UplinkBitsPerSecond, RequiresProofs: s.streams.requestProofs(),
+			Position: s.position, UplinkBitsPerSecond: s.config.UplinkBitsPerSecond, RequiresProofs: s.streams.requestProofs(), HandoffDelay: s.announcedDelay,
 		})
 	}
 	s.sendReport()
@@ -63,12 +58,7 @@ func (s *handoffSender) startHandoff() bool {
 	isExit := s.roster.Members[s.self].Layer == chain.LayerExit
 	dueAt := s.schedule.getSlotStart().Add(s.parameters.HandoffOffset / 2)
 	if isExit {
-		dueAt = s.schedule.getOwnHandoffTime()
-		if expectedAt := gridtimer.Latest(s.schedule.getHandoffTime(), s.announcedAt); dueAt.After(gridtimer.Latest(expectedAt, s.clock.now)) && s.clock.hasReached(expectedAt) {
-			s.announcedAt = gridtimer.Latest(dueAt, s.clock.now.Add(minDelayInterval))
-			s.clock.wakeAt(s.announcedAt)
-			s.outbox.send(s.proposerID, PriorityProtected, &protocol.HandoffDelay{Position: s.position, Delay: dueAt.Sub(s.clock.now)})
-		}
+		dueAt = s.schedule.getDelayedHandoffTime(min(s.announcedDelay, s.handoffDelayLimit))
 	}
 	// Only Advance hands off, so the caller can submit the latest transactions just before it.
 	if !s.clock.isDue(dueAt) {

@@ -96,7 +96,7 @@ func (p *proposer) sendHeartbeat() {
 	if !p.clock.hasReached(gridtimer.Latest(p.lastHeartbeatAt, p.builder.uplinkFreeAt).Add(heartbeatInterval)) {
 		return
 	}
-	heartbeat := &protocol.Heartbeat{Position: p.position, UplinkBitsPerSecond: p.config.UplinkBitsPerSecond}
+	heartbeat := &protocol.Heartbeat{Position: p.position, UplinkBitsPerSecond: p.config.UplinkBitsPerSecond, HandoffDelayLimit: p.builder.getDelayLimit()}
 	p.outbox.broadcast(p.roster.Occupied(), PriorityVote, p.lastHeartbeatAt.IsZero(), heartbeat)
 	p.recordHeartbeat(heartbeat)
 	p.lastHeartbeatAt = p.clock.now

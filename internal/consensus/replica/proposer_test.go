@@ -117,41 +117,39 @@ func TestSlowProposerDeclinesAndSlowValidatorsRelayNothing(t *testing.T) {
 	n.requireLastCommit(1, n.genesis.Parameters.HandoffOffset+2*time.Second)
 }
 
+// The last slowCount of five exits drain at slowOffset, and one of them receives a payment just before.
 func TestProposerFollowsTheExitsDrainTime(t *testing.T) {
-	for _, offsets := range [][2]time.Duration{{4500 * time.Millisecond, 4500 * time.Millisecond}, {0, 2300 * time.Millisecond}, {3 * time.Second, 4 * time.Second}} {
+	for _, test := range []struct {
+		offset, slowOffset time.Duration
+		slowCount          int
+		isPaymentDeferred  bool
+	}{
+		{0, 4500 * time.Millisecond, 5, false},
+		{0, 2300 * time.Millisecond, 3, false},
+		{3 * time.Second, 4 * time.Second, 3, false},
+		{0, 1500 * time.Millisecond, 1, false},
+		{3 * time.Second, 3350 * time.Millisecond, 1, false},
+		{0, 2300 * time.Millisecond, 1, true},
+		{3 * time.Second, 4 * time.Second, 1, true},
+	} {
 		n := startLoadedNetwork(t, getHomeLink)
 		exits := slices.Collect(n.nodes[0].peers.exits.All())
-		for index, id := range exits {
-			n.nodes[id].SetHandoffOffset(n.now, offsets[index/4])
-		}
-		n.scheduleEvent(n.getSlotTime(offsets[1]-time.Millisecond), func() { n.nodes[exits[4]].Submit(n.now, [][]byte{n.signPayment(0, 1)}) })
+		n.setHandoffOffsets(exits, test.offset)
+		n.setHandoffOffsets(exits[5-test.slowCount:], test.slowOffset)
+		submitAt := n.getSlotTime(test.slowOffset - time.Millisecond)
+		n.scheduleEvent(submitAt, func() { n.nodes[exits[4]].Submit(n.now, [][]byte{n.signPayment(0, 1)}) })
 		n.runBlocks(1)
-		n.requireExecuted()
-		n.requireLastCommit(0, offsets[1]+2*time.Second)
-		if count := n.countEvents("status broadcast") + n.countEvents("propose timeout"); count > 0 {
-			t.Errorf("offsets %v: %d timeouts expired, expected none", offsets, count)
+		n.requireLastCommit(0, test.slowOffset+2*time.Second)
+		if count := n.nodes[0].stages.TransactionCount; count < 1000 {
+			t.Errorf("%+v: the block has %d payments, expected the 1000 that arrived in time", test, count)
 		}
-	}
-}
-
-func TestOneExitCannotDelayTheBlockForLong(t *testing.T) {
-	for name, test := range map[string]struct {
-		inject func(*testNetwork, *testNode)
-		cost   time.Duration
-	}{
-		"dead before the round":  {func(_ *testNetwork, exit *testNode) { exit.stop() }, 0},
-		"dead in the round":      {func(n *testNetwork, exit *testNode) { n.scheduleEvent(n.getSlotTime(0), exit.stop) }, 400 * time.Millisecond},
-		"claims a very slow mix": {func(n *testNetwork, exit *testNode) { exit.SetHandoffOffset(n.now, time.Hour) }, 1900 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t, 15)
+		if test.isPaymentDeferred {
 			n.runBlocks(1)
-			exits := n.nodes[0].peers.exits.Subtract(n.nodes[0].current.round.voter.collectors)
-			exits.Clear(n.getProposer().id)
-			test.inject(n, n.nodes[slices.Collect(exits.All())[0]])
-			n.runBlocks(1)
-			n.requireLastCommit(0, n.genesis.Parameters.HandoffOffset+450*time.Millisecond+test.cost)
-		})
+		}
+		n.requireExecuted()
+		if count := n.countEvents("status broadcast") + n.countEvents("propose timeout"); count > 0 {
+			t.Errorf("%+v: %d timeouts expired, expected none", test, count)
+		}
 	}
 }
 

@@ -97,7 +97,7 @@ func (r *Replica) SetClockOffset(offset time.Duration) {
 }
 
 // SetHandoffOffset sets the time after the slot boundary by which this exit's mix has drained. The exit hands off
-// then, but not before chain.Parameters.HandoffOffset. It may be called at any time, and lasts until the next call.
+// then, but not before chain.Parameters.HandoffOffset or long after most exits. It applies from the next start of a round.
 func (r *Replica) SetHandoffOffset(now time.Time, offset time.Duration) {
 	r.setTime(now)
 	r.clock.setHandoffOffset(offset)

@@ -26,12 +26,17 @@ type roundInfo struct {
 	isDeclined bool
 	// proposerBitsPerSecond is the proposer's uplink rate, or 0 before its heartbeat.
 	proposerBitsPerSecond int64
-	proposal              *protocol.Proposal
+	// handoffDelayLimit is the lowest one of the proposer's heartbeats.
+	handoffDelayLimit time.Duration
+	proposal          *protocol.Proposal
 }
 
 func (r *roundInfo) recordHeartbeat(heartbeat *protocol.Heartbeat) {
 	r.lastActivity, r.isDeclined, r.proposerBitsPerSecond = r.clock.now, r.isDeclined || heartbeat.Decline, heartbeat.UplinkBitsPerSecond
-	r.emit(proposalProgressed)
+	if r.emit(proposalProgressed); heartbeat.HandoffDelayLimit < r.handoffDelayLimit {
+		r.handoffDelayLimit = heartbeat.HandoffDelayLimit
+		r.emit(scheduleChanged)
+	}
 }
 
 // finishBlock builds the round's new block from an executor that has all its chunks.
@@ -62,7 +67,7 @@ type roundState struct {
 
 func newRound(s *schedule, c components, certificates *certificateSet, candidates *candidateSet, number tendermint.Round) *roundState {
 	info := &roundInfo{
-		scope: s.scope, schedule: s, streams: c.streams, number: number,
+		scope: s.scope, schedule: s, streams: c.streams, number: number, handoffDelayLimit: protocol.MaxHandoffDelay,
 		position: protocol.Position{Height: s.height, Round: number}, proposerID: SelectProposer(s.directory, s.height, number),
 	}
 	r := &roundState{

@@ -134,13 +134,21 @@ func (s *schedule) getHandoffTime() time.Time {
 	return gridtimer.Latest(s.getSlotStart().Add(s.parameters.HandoffOffset), gridtimer.Latest(s.startedAt, s.enteredAt))
 }
 
-// getOwnHandoffTime is getHandoffTime, postponed until this validator's mix has drained.
-func (s *schedule) getOwnHandoffTime() time.Time {
-	return gridtimer.Latest(s.getHandoffTime(), s.getSlotStart().Add(min(s.clock.handoffOffset, s.getMaxHandoffOffset())))
+// getDelayedHandoffTime is getHandoffTime for an exit whose mix drains delay after the hand-off offset.
+func (s *schedule) getDelayedHandoffTime(delay time.Duration) time.Time {
+	return gridtimer.Latest(s.getHandoffTime(), s.getSlotStart().Add(s.parameters.HandoffOffset+delay))
 }
 
-func (s *schedule) getMaxHandoffOffset() time.Duration {
-	return min(s.parameters.HandoffOffset+protocol.MaxHandoffDelay, s.parameters.AnswerDeadline)
+func (s *schedule) getOwnHandoffTime() time.Time {
+	return s.getDelayedHandoffTime(s.getOwnHandoffDelay())
+}
+
+func (s *schedule) getOwnHandoffDelay() time.Duration {
+	return max(0, min(s.clock.handoffOffset-s.parameters.HandoffOffset, s.getMaxHandoffDelay()))
+}
+
+func (s *schedule) getMaxHandoffDelay() time.Duration {
+	return min(protocol.MaxHandoffDelay, s.parameters.AnswerDeadline-s.parameters.HandoffOffset)
 }
 
 // getStageTime returns now relative to the slot boundary.

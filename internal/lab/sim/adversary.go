@@ -19,7 +19,7 @@ const (
 	behaviorInvalidBlock                        // proposes a wrong root or altered contents
 	behaviorInconsistent                        // signs stripes whose shards are not one codeword
 	behaviorWithholdShards                      // as proposer and as relay
-	behaviorCensor                              // ignores transactions and actions
+	behaviorCensor                              // ignores transactions and actions, and delays hand-offs
 	behaviorFalseCollector                      // withholds and forges certificates
 	behaviorHideLock                            // reveals votes and certificates to one peer only
 	behaviorFalseSync                           // alters chunks, heights, snapshot offers and probe replies

@@ -35,6 +35,18 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 			message.Witnesses = []*protocol.Certificate{{Vote: forged.Vote, Signature: forged.Signature}}
 		}
 		return !a.hasBehavior(behaviorEcho)
+	case *protocol.Capacity:
+		if a.hasBehavior(behaviorCensor) {
+			message.HandoffDelay = protocol.MaxHandoffDelay
+		}
+	case *protocol.Handoff:
+		if a.hasBehavior(behaviorCensor) {
+			message.Size++ // The hand-off never ends.
+		}
+	case *protocol.Heartbeat:
+		if a.hasBehavior(behaviorCensor) {
+			message.HandoffDelayLimit = 0
+		}
 	case *protocol.Actions:
 		if len(message.Actions.MixKeys) > 0 && a.shouldAct(behaviorInvalidBlock, 2) {
 			message.Actions.MixKeys[0].Key[0]++

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// listOtherExits returns count exits that are neither the next proposer nor its collectors.
+func (n *testNetwork) listOtherExits(count int) []chain.ValidatorID {
+	exits := n.nodes[0].peers.exits.Subtract(n.nodes[0].current.round.voter.collectors)
+	exits.Clear(n.getProposer().id)
+	return slices.Collect(exits.All())[:count]
+}
+
+func (n *testNetwork) setHandoffOffsets(exits []chain.ValidatorID, offset time.Duration) {
+	for _, id := range exits {
+		n.nodes[id].SetHandoffOffset(n.now, offset)
+	}
+}
+
+// withholdHandoffs makes exits announce the longest delay and send nothing.
+func (n *testNetwork) withholdHandoffs(exits []chain.ValidatorID) {
+	n.setHandoffOffsets(exits, time.Hour)
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		return message.GetKind() != protocol.KindHandoff || !slices.Contains(exits, from)
+	}
+}
+
+// trickleHandoffs makes exits send a fragment every 250 ms at the next height, without ever passing account 0.
+func (n *testNetwork) trickleHandoffs(exits []chain.ValidatorID) {
+	n.withholdHandoffs(exits)
+	proposer, payment := n.getProposer(), n.signPayment(0, 1)
+	n.sequences[0]--
+	for index := range 40 {
+		fragment := &protocol.Handoff{Position: proposer.current.round.position, Offset: index * len(payment), Size: 41 * len(payment), Transactions: payment}
+		n.scheduleEvent(n.getSlotTime(n.genesis.Parameters.HandoffOffset+time.Duration(index)*250*time.Millisecond), func() {
+			for _, id := range exits {
+				n.sendForged(id, proposer.id, fragment)
+			}
+		})
+	}
+}
+
+func TestLessThanAThirdOfExitsCannotDelayTheBlockForLong(t *testing.T) {
+	stopExits := func(n *testNetwork, exits []chain.ValidatorID) {
+		for _, id := range exits {
+			n.nodes[id].stop()
+		}
+	}
+	for name, test := range map[string]struct {
+		inject func(*testNetwork, []chain.ValidatorID)
+		cost   time.Duration
+	}{
+		"dead before the round": {stopExits, 0},
+		"dead in the round": {func(n *testNetwork, exits []chain.ValidatorID) {
+			n.scheduleEvent(n.getSlotTime(0), func() { stopExits(n, exits) })
+		}, 400 * time.Millisecond},
+		"very slow mix":           {func(n *testNetwork, exits []chain.ValidatorID) { n.setHandoffOffsets(exits, time.Hour) }, 400 * time.Millisecond},
+		"announces and withholds": {(*testNetwork).withholdHandoffs, 750 * time.Millisecond},
+		"trickles":                {(*testNetwork).trickleHandoffs, 750 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, count := range []int{1, 3} {
+				n := startNetwork(t, 30)
+				n.runBlocks(1)
+				test.inject(n, n.listOtherExits(count))
+				n.runBlocks(1)
+				n.requireLastCommit(0, n.genesis.Parameters.HandoffOffset+450*time.Millisecond+test.cost)
+			}
+		})
+	}
+}
+
+func TestPaymentsOfAnExitThatIsAlwaysSlowWaitAtMostOneBlock(t *testing.T) {
+	n := startNetwork(t, 15, useLinks(getHomeLink))
+	n.runBlocks(1)
+	exit := n.nodes[n.listOtherExits(1)[0]]
+	exit.SetHandoffOffset(n.now, 4*time.Second)
+	for slot := range uint64(8) {
+		for account, offset := range []time.Duration{1400 * time.Millisecond, 3900 * time.Millisecond} {
+			n.scheduleEvent(n.getSlotTime(offset), func() { exit.Submit(n.now, [][]byte{n.signPayment(account, 1)}) })
+		}
+		n.runBlocks(1)
+		early, _ := exit.store.state.GetAccount(0)
+		if late, _ := exit.store.state.GetAccount(1); early.Sent.Count != slot+1 || late.Sent.Count != slot {
+			t.Fatalf("%d early and %d late payments have executed, expected %d and %d", early.Sent.Count, late.Sent.Count, slot+1, slot)
+		}
+	}
+}
