@@ -108,4 +108,4 @@ What stayed is the even pacing with parity on four fragments, at nice 5. That co
 
 ## What is left
 
-Merkle paths and most signatures have since been [removed](compact-shards.md). One faulty exit can delay every block by 1.85 s, by claiming that its mix is slow.
+Merkle paths and most signatures have since been [removed](compact-shards.md). One faulty exit could delay every block by 1.85 s, by claiming that its mix is slow; that is now [bounded](slow-exits.md).

@@ -19,8 +19,6 @@ const (
 	commitTimeout = 4 * time.Second
 	// statusInterval separates further broadcasts. It does not grow, so a halt of any length ends equally fast.
 	statusInterval = 2500 * time.Millisecond
-	// replyInterval limits the replies to one peer.
-	replyInterval = 500 * time.Millisecond
 )
 
 // gossip sends the Status messages of one height. Each round parameter is the current round.
@@ -65,8 +63,7 @@ func (g *gossip) buildStatus(round *roundState) *protocol.Status {
 
 // answerStatus replies to a member that is behind.
 func (g *gossip) answerStatus(from chain.ValidatorID, status *protocol.Status, round *roundState) {
-	if sender := g.peers.byID.Get(from); !status.Reply && !g.clock.now.Before(sender.nextReplyTime) && g.isAheadOf(status, round) {
-		sender.nextReplyTime = g.clock.now.Add(replyInterval)
+	if !status.Reply && g.isAheadOf(status, round) && g.peers.admitStatus(from) {
 		g.sendReply(from, status.Height, round)
 		if proposal := round.getOwnProposal(); proposal != nil && status.Height == g.height {
 			g.outbox.send(from, PriorityVote, proposal)

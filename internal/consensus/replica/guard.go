@@ -52,12 +52,11 @@ func (g *guard) witnessVote(from chain.ValidatorID, vote *protocol.Vote) {
 
 // answerProbe reports whether it has replied.
 func (g *guard) answerProbe(from chain.ValidatorID, probe *protocol.Probe) bool {
-	sender := g.peers.byID.Get(from)
-	if !g.roster.Has(from) || g.clock.now.Before(sender.nextProbeTime) {
+	if !g.roster.Has(from) || !g.peers.admitProbe(from) {
 		g.countDrop("probe refused")
 		return false
 	}
-	sender.nextProbeTime, sender.isVoting = g.clock.now.Add(replyInterval), false
+	g.peers.setVoting(from, false)
 	reply, priority := g.signer.AnswerProbe(g.roster.Members[from].VoteKey, probe), PriorityVote
 	reply.Horizon = max(reply.Horizon, g.approver.GetFencedHeight()+1) // An approval of a restart is a precommit too.
 	if len(reply.Keys) > 0 {
@@ -81,7 +80,7 @@ func (g *guard) extractWitnesses(from chain.ValidatorID, data []byte) {
 	}
 	if reply, err := protocol.Decode(data); err == nil {
 		// The message is already counted as a drop.
-		_ = g.signer.HandleWitnesses(g.peers.byID.Get(from).previousKey, reply.(*protocol.ProbeReply))
+		_ = g.signer.HandleWitnesses(g.peers.getPreviousKey(from), reply.(*protocol.ProbeReply))
 		g.emit(peerStateReceived)
 	}
 }
@@ -127,7 +126,7 @@ func (g *guard) announceVoting(position protocol.Position, offer protocol.Snapsh
 
 // listVoters returns the members that this validator reaches and that can vote, by their latest claim.
 func (g *guard) listVoters() chain.Bitmap {
-	voters := g.peers.removeSuspects(g.peers.byID.SelectIDs(func(p *peer) bool { return p.isVoting }))
+	voters := g.peers.listVoters()
 	if g.maySign() {
 		voters.Set(g.self)
 	}

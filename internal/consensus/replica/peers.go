@@ -13,6 +13,8 @@ const (
 	rekeyDelay = 2 * time.Second
 	// recentContact is how long a message overrides a suspicion.
 	recentContact = 2 * time.Second
+	// replyInterval limits the replies of each kind to one peer.
+	replyInterval = 500 * time.Millisecond
 )
 
 // peer holds what is known of one validator across heights.
@@ -70,6 +72,30 @@ func (t *peerTable) ignore(id chain.ValidatorID, reason string) {
 
 func (t *peerTable) isIgnored(id chain.ValidatorID) bool {
 	return t.clock.now.Before(t.byID.Get(id).ignoredUntil)
+}
+
+func (t *peerTable) getPreviousKey(id chain.ValidatorID) chain.VoteKey {
+	return t.byID.Get(id).previousKey
+}
+
+// admitProbe and admitStatus report whether id may get a reply now, and then postpone the next one.
+func (t *peerTable) admitProbe(id chain.ValidatorID) bool {
+	return t.admitReply(&t.byID.Get(id).nextProbeTime)
+}
+func (t *peerTable) admitStatus(id chain.ValidatorID) bool {
+	return t.admitReply(&t.byID.Get(id).nextReplyTime)
+}
+
+func (t *peerTable) admitReply(nextTime *time.Time) bool {
+	isAdmitted := !t.clock.now.Before(*nextTime)
+	if isAdmitted {
+		*nextTime = t.clock.now.Add(replyInterval)
+	}
+	return isAdmitted
+}
+
+func (t *peerTable) listVoters() chain.Bitmap {
+	return t.removeSuspects(t.byID.SelectIDs(func(p *peer) bool { return p.isVoting }))
 }
 
 func (t *peerTable) setVoting(id chain.ValidatorID, isVoting bool) {
