@@ -82,7 +82,14 @@ func (s *streamReceiver) relayShard(shard *protocol.Shard) {
 	}
 	recipients := s.peers.removeSuspects(s.roster.Occupied())
 	recipients.Clear(s.proposerID)
-	s.outbox.broadcastToExitsFirst(recipients, PriorityBulk, false, shard)
+	s.outbox.broadcastToExitsFirst(recipients, getShardPriority(shard), false, shard)
+}
+
+func getShardPriority(shard *protocol.Shard) Priority {
+	if dissemination.IsReserve(shard) {
+		return PrioritySync
+	}
+	return PriorityBulk
 }
 
 // handleProposal reports whether it has accepted the proposer's message. The caller verifies its certificate.
