@@ -7,7 +7,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/erasure"
-	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
 // The uplink bounds how soon a large block arrives, so these constants trade redundancy for bytes
@@ -20,25 +19,11 @@ const (
 	minSpareShards      = 10
 	spareShardDivisor   = 12
 	toleratedRelayCount = 12
-	// Packet loss alone takes more than minLossShards, and one for every lossShardDivisor required ones, from
-	// about one stripe in 20,000 at each receiver.
-	minLossShards    = 5
-	lossShardDivisor = 40
 	// minCompactSize keeps Merkle paths in a small stripe, where they cost little time. From this size on, payloads are full.
 	minCompactSize = 32 << 10
 	// slowFactor is how far below the median an uplink must be to count as slow.
 	slowFactor = 2
 )
-
-// IsReserve reports whether a valid shard is one of the spare ones that are needed only if relays fail. Those can
-// leave after the other shards of all stripes.
-func IsReserve(shard *protocol.Shard) bool {
-	return int(shard.Data[0]) >= addLossShards(shard.RequiredCount)
-}
-
-func addLossShards(requiredCount int) int {
-	return requiredCount + minLossShards + requiredCount/lossShardDivisor
-}
 
 // Capacities holds the uplink rates, in bit/s, that members have claimed in one round.
 type Capacities map[chain.ValidatorID]int64
@@ -97,18 +82,6 @@ func SelectRelays(candidates chain.Bitmap, capacities Capacities, ownRate int64,
 
 // GetRate returns the bit/s of shards that the proposer and the relays can sustain.
 func (r *Relays) GetRate() int64 { return r.rate }
-
-// assignShards returns the relay of each shard of a stripe. The reserve uses up no turn, so that every relay gets
-// the other shards at even intervals, and has forwarded one when the next arrives.
-func (r *Relays) assignShards(shardCount, requiredCount int) (ids []chain.ValidatorID) {
-	for source := r; len(ids) < shardCount; {
-		if len(ids) == addLossShards(requiredCount) {
-			source = &Relays{relays: slices.Clone(r.relays), next: r.next, fullRate: r.fullRate}
-		}
-		ids = append(ids, source.takeNext())
-	}
-	return ids
-}
 
 func (r *Relays) takeNext() chain.ValidatorID {
 	for {

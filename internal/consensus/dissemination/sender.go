@@ -66,9 +66,9 @@ func (s *Sender) sendStripes(minSize int) error {
 		}
 		sent := &stripe{header: header, signature: s.signer.Sign(header.BuildSignBytes(s.round.ChainID, coded.Root)), ownShards: coded.Shards}
 		s.stripeSet[header.Index], s.buffer = sent, s.buffer[size:]
-		sent.relayIDs = s.relays.assignShards(header.ShardCount, header.RequiredCount)
-		for index, relay := range sent.relayIDs {
-			s.dealShard(sent, index, relay, header.IsCompact && index >= signedShardCount)
+		for index := range coded.Shards {
+			sent.relayIDs = append(sent.relayIDs, s.relays.takeNext())
+			s.dealShard(sent, index, sent.relayIDs[index], header.IsCompact && index >= signedShardCount)
 		}
 	}
 	return nil

@@ -44,7 +44,7 @@ type builder struct {
 	executor       *ledgerstate.BodyExecutor
 	pendingChunks  []ledgerstate.Chunk // sent and not yet executed
 	remainingBytes int
-	// uplinkFreeAt estimates when the queued shards, without the reserve, will have left.
+	// uplinkFreeAt estimates when the queued shards will have left.
 	uplinkFreeAt time.Time
 }
 
@@ -140,12 +140,10 @@ func (b *builder) openStream() {
 	b.body, b.remainingBytes = b.state.NewBodyBuilder(b.height), b.streams.getBlockBudget(relays.GetRate())
 	b.executor = b.state.NewBodyExecutor(b.height)
 	b.sender = dissemination.NewSender(dissemination.Round{ChainID: b.chainID, Position: b.position}, b.config.Signer, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {
-		priority, bits := getShardPriority(shard), 8*time.Duration(len(shard.Data)+shardOverhead)
-		if priority == PriorityBulk {
-			b.uplinkFreeAt = gridtimer.Latest(b.uplinkFreeAt, b.clock.now).Add(bits * time.Second / time.Duration(b.config.UplinkBitsPerSecond))
-		}
+		bits := 8 * time.Duration(len(shard.Data)+shardOverhead)
+		b.uplinkFreeAt = gridtimer.Latest(b.uplinkFreeAt, b.clock.now).Add(bits * time.Second / time.Duration(b.config.UplinkBitsPerSecond))
 		b.schedule.recordStageOnce(&b.schedule.stages.FirstShard)
-		b.outbox.send(relay, priority, shard)
+		b.outbox.send(relay, PriorityBulk, shard)
 	})
 }
 

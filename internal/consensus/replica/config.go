@@ -17,7 +17,7 @@ type Priority uint8
 const (
 	PriorityVote Priority = iota // votes, certificates, heartbeats, status, hand-offs
 	PriorityBulk                 // shards, their proposal, and an office's hand-offs
-	PrioritySync                 // reserve shards and catch-up data
+	PrioritySync                 // catch-up data
 	// PriorityProtected is PriorityVote for a reliable message that carries redundancy against the loss of one datagram.
 	PriorityProtected
 )

@@ -82,14 +82,7 @@ func (s *streamReceiver) relayShard(shard *protocol.Shard) {
 	}
 	recipients := s.peers.removeSuspects(s.roster.Occupied())
 	recipients.Clear(s.proposerID)
-	s.outbox.broadcastToExitsFirst(recipients, getShardPriority(shard), false, shard)
-}
-
-func getShardPriority(shard *protocol.Shard) Priority {
-	if dissemination.IsReserve(shard) {
-		return PrioritySync
-	}
-	return PriorityBulk
+	s.outbox.broadcastToExitsFirst(recipients, PriorityBulk, false, shard)
 }
 
 // handleProposal reports whether it has accepted the proposer's message. The caller verifies its certificate.
