@@ -21,6 +21,10 @@ As a control it ran on a capture with nothing carried: 99.6% after 40 payments, 
 | 60 s / 40 s | 0.5% | 0.15 | 8.5% |
 | 600 s / 400 s | 3.3% | 0.4 | 13.7% |
 
+Repeated after the changes of [short-sessions.md](short-sessions.md), the two rows gave 0.2% (7.5% if marked) and 2.8% (12.6%). A pair of runs in which the
+machine stalled the phones for three minutes gave 0.2% and 1.5%; the manual does not use it. Another pair lost its
+phone workers to that stall, and the audit reported the empty record as "does not identify the phone". It now refuses an incomplete record.
+
 **The target holds for short offline periods and not for long ones.** It does not name a period, and real ones are long. The simulation of 60,000 phones gives 0.1% at 40 s and 23% at an hour. Four of 40 payments are direct, and 1.6 of those were made offline. A reconnection every 2.5 hours is a one-in-900 event, so two coincidences single out a phone.
 
 If the same payments left at a random later online time, the simulation gives under 0.1% after 40 payments and 0.1% after 300. That costs hours of latency on a payment that is already late, needs no change outside the client, and is not built. [remote-payments.md](remote-payments.md) compares it with the alternatives.
@@ -37,4 +41,4 @@ If the same payments left at a random later online time, the simulation gives un
 
 - **Busy payers starved their carriers.** With 30 payments of one account in a block, carriers paged back through its history for 30 to 70 s, and some never finished. The ledger now gives a busy payer's recent transactions leaves of their own.
 - **A false leak.** Counting carriers as paying phones in the traffic rule gave 4.0 and 4.3 standard errors in two runs with phone crashes. A carrier is chosen for being online, so it sends more than a crashed phone. Without carriers the same record gives 2.4. They now count only where all phones are online.
-- **Random carriers queue.** A packet holds one payer's transactions, and each online phone was handed 0.37 codes a slot. The median carried payment took 10.1 s and the p99 34 s. A real seller with a queue of customers is limited to one a slot.
+- **Random carriers queue.** A packet holds one payer's transactions, and each online phone was handed 0.37 codes a slot. The median carried payment took 10.1 s and the p99 34 s. A real seller with a queue of customers is limited to one a slot ([measured](carried-payments.md#one-account-per-packet)).
