@@ -62,3 +62,20 @@ scalar code leaves pipes idle for its sibling, and the kernels do not.
 On a CPU with IFMA, `TestAllWithoutIFMA` runs the package's tests again on the AVX2 bodies, including the ZIP-215 edge cases and limbs at their bounds.
 Run once on AVX2, with no difference: 100,000 random inputs each for X25519, public keys and decompression against the libraries, and 527,000 signatures in 400 batches and aggregates,
 half of them with one altered bit. The kernels have run on Zen 3 and Zen 5 only.
+
+## What is left on one machine
+
+A profile of `ablation/peak.toml` on a 32-core Zen 3 gave about 550 ms of CPU for each validator and block, where the target of 10 cores allows 417 ms.
+
+| work | ms | what could be saved |
+|---|---|---|
+| aggregate signatures | 245 | See below |
+| execution and hashing | 65 | SHA-256 was 45 ms of the profile, 19 of them around the library's block function |
+| pairings, mostly for 14 stripes | 29 | About 20 ms with a second, cheaper signing key. Not built |
+| the rest: kernel, scheduler, link emulator, mix, disk | 210 | No function above 6% of the whole |
+
+A kernel for the SHA extensions now hashes two messages at once. With AVX-512 off on a busy Zen 5, a message of 48 B takes 49 ns and not 107, and a tree node 77 ns and not 136.
+That should be 4% of a validator, but three alternating runs did not resolve it: 13.54, 12.13 and 12.62 cores before, 12.73, 12.55 and 12.49 after, with a p99 of 16.64, 16.11 and 16.40 s against 16.37, 16.32 and 16.21 s.
+
+One multiscalar sum over the whole block, with 11-bit digits, would need 30% fewer point additions. Its buckets are 3.9 MB for each validator, so on a shared machine they would come from main memory.
+Adding the sections' equations without random factors would keep the short coefficients, but errors in different sections could then cancel. Neither was built, and 10 cores are out of reach without AVX-512.

@@ -106,6 +106,25 @@ What stayed is the even pacing with parity on four fragments, at nice 5. That co
 - **The bottleneck now is the proposer's core.** While hand-offs arrive, the validator got a quarter to a third of it; the rest probably goes to the machines' network tunnel. A 20 ms check then took 50 to 250 ms, and the uplink idled for
   0.1 s at the design point and 0.3 to 1 s at five times. More parity made that worse. The floor for 150,000 payments is 5.1 s; the median exit executed at 5.6 to 6.6 s.
 
+## Spare shards after the block: not kept
+
+Packet loss needs about `5 + k/40` spare shards, and the others only cover failed relays. At 88fb95e the proposer and the relays sent those others at the lowest priority. On paper that takes 8 to 13% off the upload.
+Times are the slowest exit's execution from the hand-off, in the [model](#method), with one figure per run.
+
+| case | spare shards with their stripe | deferred |
+|---|---|---|
+| 30,000 payments | 0.87, 0.90, 0.88 s | 0.89, 0.86, 0.88, 0.88 s |
+| 20 middles die | 0.96, 0.96 s | 1.20, 1.00, 1.06 s |
+| 150,000 payments | 3.21 s | 3.19 s |
+| 30,000 payments, hand-offs at 3 times the uplink with parity on every fragment | 0.84 s | 0.83 s |
+
+Most of the deferred runs also flushed stripes at a queue of 20 ms and not 50 ms, which saved two or three stripes and no measurable time.
+
+*The wrong guess* was that the uplink is full. A trace showed it waiting for the hand-offs: after each of the first rounds of fragments, and for 70 ms at the first lost fragment without parity. Bytes that are saved then only lengthen the waits.
+Hand-offs at 4 times the uplink gave 0.80 s. They were not adopted, because on one-core machines faster hand-offs and more parity had both made the proposer slower, and the model has no transport CPU.
+
+Not built: exits could add late transactions to the fragments that they have not sent yet. On paper the hand-off could then start 0.08 s earlier with no more late packets overall, but the lowest accounts would miss their block twice as often as now.
+
 ## What is left
 
 Merkle paths and most signatures have since been [removed](compact-shards.md). One faulty exit could delay every block by 1.85 s, by claiming that its mix is slow; that is now [bounded](slow-exits.md).

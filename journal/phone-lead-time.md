@@ -114,3 +114,21 @@ would have slowed all of its phones for half an hour. The floor then rose from 0
 third independent attempt and does not move the p99, since 3G needs 0.74 s anyway.
 
 Bursts still miss the limit of 0.05%, on every link. Meeting it needs a further timeout in everybody's lead, about 0.45 s of the p99.
+
+## Forwarding late frames: not kept
+
+An entry drops a frame that arrives after its own departure time. At bf230f1 it forwarded any frame up to four mean delays late, with the delay counted from its arrival, and the phone made one more attempt.
+Such a packet still makes its block 95% of the time, so a ledger reader can no longer rule its phone out. I expected a gain for everybody.
+
+`mixledger audit --only slotted/bursty`, one run per row. The cells are the phones left after 1,000 payments, for the median and the worst of 40 accounts.
+
+| frames are forwarded | missed on 4G / 3G / 2G | any validator | 30% of the mixes | its first guess right |
+|---|---|---|---|---|
+| **until their own delay has passed** | up to 0.034 / 0.068 / 0.126% | 26,409; 26,031 | 326; 226 | 0.8% |
+| up to 0.2 s late | 0.032 / 0.068 / 0.126% | 26,408; 26,030 | 327; 226 | 0.8% |
+| up to 0.4 s late | 0.007 / 0.035 / 0.126% | 38,837; 38,552 | 313; **3** | 12.5% |
+
+The last row moves the cost from the bystanders to the sender. A packet that is `a` late leaves its entry among few others, which makes its phone `exp(a / mean delay)` times as likely as the rest: 55 times at 0.4 s.
+The present rule forwards it with probability `exp(-a / mean delay)`, which cancels that factor exactly. So it is the most generous rule under which lateness is never evidence *for* a phone. That had not been noticed when it was chosen.
+
+In the last two rows the audit gave every malicious exit the packet's departure from the entry, which overstates an adversary without the middle. The worst account was too far off to refine that.

@@ -53,8 +53,15 @@ tries it.
 The price is state: a mix that restarts loses the replies of one slot. And one exit that withholds its bundles while
 answering heartbeats delays every slot by 1.5 s.
 
-An exit sends its replies after the shards that it has queued, because every batch waits for the validator that gets the block last.
-[No gain was measured](separate-machines.md#five-times-the-users).
+Bundles have their own egress class, below votes and shards, because every batch waits for the validator that gets the block and its certificate last. They first had the mix's priority, and an exit delayed them by a callback until its shards had left.
+A bundle of 3,750 replies then held a validator's votes up for a second. With 24 validators and 30,000 phones, which gives each mix the load of `five-times.toml`, three alternating runs gave:
+
+| | the slowest block's commit | p99 |
+|---|---|---|
+| at the mix's priority | 3.15, 3.13, 3.12 s | 16.25, 16.26, 16.23 s |
+| **after votes and shards** | 3.00, 2.98, 3.05 s | 16.19, 16.22, 16.28 s |
+
+The p99 did not move, since the entries wait longer for the replies than for the commit. The class stays because it is simpler than the callback.
 
 ## The hand-off follows the drain
 

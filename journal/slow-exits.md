@@ -43,6 +43,6 @@ Each case has the same number of payments in its block before and after. In the 
 ## What it costs
 
 A payment that reaches an exit more than 0.35 s after the median exit's drain time now waits one block, where up to 1.5 s it used to delay everyone. If that is more than 1% of payments, the p99 gets worse.
-The spread of drain times on separate machines was not measured. `maxStragglerDelay` sets the balance.
+The spread of drain times on separate machines was not measured. On one machine, `uneven-links.toml` with a 60 s peak had a p99 of 19.69, 18.37 and 18.29 s before and 18.44, 18.36 and 18.41 s after, in alternating runs that also include the replica's split. `maxStragglerDelay` sets the balance.
 
 An exit with a much larger hand-off than the median one, such as an office's, is cut off 0.7 s behind it, and sends the rest at the next heights.
