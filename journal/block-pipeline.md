@@ -118,6 +118,7 @@ Times are the slowest exit's execution from the hand-off, in the [model](#method
 | 150,000 payments | 3.21 s | 3.19 s |
 | 30,000 payments, hand-offs at 3 times the uplink with parity on every fragment | 0.84 s | 0.83 s |
 
+Other jobs ran beside these. In one period the machine ran out of memory: a further deferred run of 150,000 payments failed then, and the runs with uneven links were discarded.
 Most of the deferred runs also flushed stripes at a queue of 20 ms and not 50 ms, which saved two or three stripes and no measurable time.
 
 *The wrong guess* was that the uplink is full. A trace showed it waiting for the hand-offs: after each of the first rounds of fragments, and for 70 ms at the first lost fragment without parity. Bytes that are saved then only lengthen the waits.

@@ -129,7 +129,7 @@ A proposer that is an exit executes first, and its replies then displaced the re
 *A wrong guess* was that this set the p99: the next run gave 21.78 s. A [class for replies](reply-path.md#what-it-changed-besides) has since replaced that wait.
 
 What the two runs show: the median validator executes at 5.6 s (floor 5.1 s), entries and exits send mix packets a second or more late, and the p99 is 19.6 s even at 1,500 payments per second. I first blamed the core.
-It is the uplink: 3,750 packets take 0.9 s of it, and so do their replies at the exit and again at the middle, and the frames 1.15 s. With 24 validators and 30,000 phones on a machine with idle cores, the last frames also come about 3 s after the execution.
+It is the uplink: 3,750 packets take 0.9 s of it, and so do their replies at the exit and again at the middle, and the frames 1.15 s. With 24 validators and 30,000 phones on a machine with idle cores, the p50 of 11.2 s implies the same 3 s from the execution to the last frames.
 
 So the floor is about 19 s: 10.7 s of wait and lead, 5.1 s to the execution, and 3.2 s of replies. The rest is the spread between slots: the median validator executed at 5.3 to 7.3 s, depending on the proposer, and the worst slots set the p99.
 Splitting a slot's replies into five batches of 60,000 phones would overlap the three reply stages and save about 1.4 s on paper. It would also leave an exit 60,000 candidates of 300,000, and was not built.
