@@ -25,6 +25,10 @@ type fenceRecord struct {
 
 func (f *fenceRecord) buildItem() outbox.Item { return outbox.Item{ID: f.Sequence, Data: f.Signed} }
 
+// canSignCode is false while the history is unread or a fence is unproven. A code after a fence that never executes would
+// be beyond the next copy's fence too, because that copy derives the same sequence number from the same history.
+func (w *wallet) canSignCode() bool { return !w.isHistoryUnread() && w.account.Fence == nil }
+
 // signFence returns no item if the fence exceeds freeBytes. Its nonce is random, so that the wallet never takes
 // the fence of another copy for its own.
 func (w *wallet) signFence(freeBytes int) []outbox.Item {

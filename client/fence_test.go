@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -191,6 +192,95 @@ func TestRequeuedSaleIsNotMerged(t *testing.T) {
 			return other.Key != sale.Key && other.Rows[0].TransactionID == sale.Rows[0].TransactionID
 		}) {
 			second.n.t.Error("the sale shares its transaction with another payment")
+		}
+	})
+}
+
+// signFenceOffline makes the only wallet of account 0 sign a fence that never reaches the ledger.
+func signFenceOffline(n *testNetwork) *testPhone {
+	phone := n.openOfflinePhone(0)
+	readWallet(phone, func(w *wallet) bool {
+		w.account.NeedsFence = true
+		w.signFence(transactionCapacity)
+		return w.commit() == nil
+	})
+	return phone
+}
+
+func TestCodeIsRefusedWhileTheFenceIsUnproven(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := signFenceOffline(n)
+		for _, order := range []Order{{Key: "other", Outputs: []Output{{1, 9}}}, {Key: "rent", Outputs: []Output{{2, 100}}}} {
+			if _, err := lost.SignCode(order, ""); !errors.Is(err, ErrNotSynchronized) {
+				n.t.Errorf("SignCode gave %v, expected ErrNotSynchronized", err)
+			}
+		}
+		restored := n.newPhone(0, lossless)
+		n.require(MarkCopied(restored.config.Store))
+		restored.start().payAndConfirm("rent", Output{2, 100})
+		n.execute(lost.listSigned()...)
+		n.expectSpent(0, 100)
+	})
+}
+
+func TestRunningPhoneSignsVoidedPaymentsAgainAndPaysThemOnce(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original := n.openOfflinePhone(0)
+		original.pay("rent", Output{2, 100})
+		original.signCode("uncarried", Output{1, 9}, "")
+		readWallet(original, func(w *wallet) bool {
+			w.signQueuedRows(transactionCapacity)
+			return w.commit() == nil
+		})
+		voided := original.listSigned()
+		second := n.newPhone(0, lossless)
+		n.require(MarkCopied(second.config.Store))
+		second.start().payAndConfirm("other", Output{3, 5})
+
+		original.config.Offline = false
+		original.start().waitForStatus("rent", StatusConfirmed, recoveryTimeout)
+		original.waitForStatus("uncarried", StatusCancelled, 0)
+		n.execute(voided...)
+		n.expectSpent(0, 105)
+	})
+}
+
+func TestCopyPaysItsSentAndQueuedPaymentsOnceInShortSessions(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		for number := range 12 {
+			phone.pay(fmt.Sprint(number), Output{2, uint64(1 + number)})
+			readWallet(phone, func(w *wallet) bool {
+				w.signQueuedRows(transactionCapacity)
+				return w.commit() == nil
+			})
+		}
+		phone.pay("queued", Output{1, 100})
+		sent, moved := phone.listSigned(), phone.copyStore()
+		n.execute(sent[1])
+		n.require(MarkCopied(moved))
+		phone.restore(moved).restartUntil("every payment is confirmed", 20, func() bool {
+			return !slices.ContainsFunc(phone.ListPayments(), func(payment Payment) bool { return payment.Status != StatusConfirmed })
+		})
+		n.execute(sent...)
+		n.expectSpent(0, 178)
+	})
+}
+
+func TestHeldOrderGetsNoCodeWhileTheFenceIsUnproven(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.n.execute(uncarried)
+		second.checkBalance().signCode("rent", Output{2, 100}, "")
+		second.pay("other", Output{1, 5})
+		second.n.waitUntil("the fence is signed", recoveryTimeout, func() bool {
+			return readWallet(second, func(w *wallet) bool { return w.account.Fence != nil })
+		})
+		if _, err := second.ResolveHeld("rent", true); !errors.Is(err, ErrNotSynchronized) {
+			second.n.t.Fatalf("ResolveHeld gave %v, expected ErrNotSynchronized", err)
+		}
+		second.waitForStatus("other", StatusConfirmed, recoveryTimeout)
+		if resolved, err := second.ResolveHeld("rent", true); err != nil || resolved.Code == "" {
+			second.n.t.Errorf("ResolveHeld gave code %q and error %v after the fence, expected a code", resolved.Code, err)
 		}
 	})
 }

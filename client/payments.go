@@ -20,7 +20,7 @@ const maxKeySize = 128
 func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.addOrder(order, "", nil) }
 
 // addOrder stores a new order. If the order is still unpaid, prepare may change it within the same commit.
-// An order for prepare is refused while the history is unread, because it cannot wait for the reading.
+// An order for prepare is refused unless canSignCode, because it cannot wait for a reply.
 func (w *wallet) addOrder(order Order, saleID string, prepare func(added *payment)) (Payment, error) {
 	if err := order.validate(); err != nil {
 		return Payment{}, err
@@ -40,7 +40,7 @@ func (w *wallet) addOrder(order Order, saleID string, prepare func(added *paymen
 	if w.isUsedKey(order.Key) {
 		return Payment{}, ErrAlreadyFinal
 	}
-	if prepare != nil && w.isHistoryUnread() {
+	if prepare != nil && !w.canSignCode() {
 		return Payment{}, ErrNotSynchronized
 	}
 	if w.queuedRowCount+len(order.Outputs) > w.config.MaxQueuedRows {

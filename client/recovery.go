@@ -180,6 +180,8 @@ func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 		switch {
 		case !target.hasRow(StatusHeld):
 			return ErrNotHeld
+		case payAgain && target.NeedsCode && !w.canSignCode():
+			return ErrNotSynchronized
 		case payAgain:
 			w.changeRows(target, StatusHeld, StatusQueued)
 			target.CancelRequested, target.IsRepeat = false, true

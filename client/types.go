@@ -26,7 +26,7 @@ var (
 	ErrStorage = errors.New("client: storage failed, reopen the wallet")
 	// ErrNotHeld reports ResolveHeld on a payment without a row in StatusHeld.
 	ErrNotHeld = errors.New("client: payment is not held")
-	// ErrNotSynchronized reports a restored or copied wallet that has not yet read its account.
+	// ErrNotSynchronized reports a restored or copied wallet that has not yet read its account, or whose fence is unproven.
 	ErrNotSynchronized = errors.New("client: the restored or copied wallet must connect and check its balance once")
 	// ErrInvalidCode reports a code that is damaged, incomplete or of another kind.
 	ErrInvalidCode = errors.New("client: invalid code")
