@@ -103,6 +103,10 @@ func FuzzAuthenticatedFrames(f *testing.F) {
 	parity.index = 2
 	f.Add(parity.append(nil), second.append([]byte{kindSignals | 0x0f}))
 	f.Add(appendAck(nil, egress.ClassMix, new(replaywindow.Long), 0), []byte{})
+	for class := egress.Class(egress.ClassCount); class <= classMask; class++ {
+		first.class, second.class = class, class
+		f.Add(first.append(appendAck(nil, class, new(replaywindow.Long), 0)), second.append(nil))
+	}
 	f.Fuzz(func(t *testing.T, firstFrame, secondFrame []byte) {
 		pair := newConnectedPair(t, func(_ uint16, class egress.Class, message []byte) {
 			if class >= egress.ClassCount || len(message) == 0 || len(message) > MaxMessageSize {
