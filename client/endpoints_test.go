@@ -34,7 +34,12 @@ func (p *testPhone) waitForFallback(expected bool, timeout time.Duration) {
 
 // No payload packet may be lost in the return. A loop leaves at a random time, and can be in flight then.
 func TestPhoneFallsBackToTheSameEntryAndReturnsToUDP(t *testing.T) {
-	runNetwork(t, 4, disableLoops, func(n *testNetwork) {
+	t.Run("without loops", func(t *testing.T) { checkFallbackAndReturn(t, disableLoops, 0) })
+	t.Run("with loops", func(t *testing.T) { checkFallbackAndReturn(t, nil, 2) })
+}
+
+func checkFallbackAndReturn(t *testing.T, adjustParameters func(*chain.Parameters), maxLostCount float64) {
+	runNetwork(t, 4, adjustParameters, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
 		fallback := phone.addFallback()
 		phone.start().waitForFallback(false, slotLength)
@@ -51,12 +56,15 @@ func TestPhoneFallsBackToTheSameEntryAndReturnsToUDP(t *testing.T) {
 		const slotCount = 100
 		before := phone.GetHealth().Usage
 		time.Sleep(slotCount * slotLength)
+		if health := phone.GetHealth().PathHealth; health != 1 {
+			n.t.Errorf("path health is %v on the fallback, expected 1", health)
+		}
 		n.update(func() { phone.socket.isOffline = false })
 		phone.waitForFallback(false, (maxUDPProbeSlots+2)*slotLength)
 		time.Sleep(3 * slotLength)
 		after := phone.GetHealth()
 		if sentCount := after.Usage.PacketsSent - before.PacketsSent; sentCount < slotCount || after.Usage.LateFrames != before.LateFrames ||
-			after.Usage.EntryChanges != 0 || after.PathHealth != 1 {
+			after.Usage.EntryChanges != 0 || after.PathHealth < 1-maxLostCount/healthWindow {
 			n.t.Errorf("usage was %+v on the fallback, and health is %+v after the return", before, after)
 		}
 	})

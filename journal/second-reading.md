@@ -118,3 +118,34 @@ Each test's scenario was ported to the old API in a scratch copy. The tests name
 
 The five original network scripts pass on the new binary, and `payout check` gives the expected result for all seven original files. `missing-port-forward.sh` passed
 for the wrong reason: it drops only UDP, so the wallet paid over TCP. With both dropped, the status names the cause.
+
+## Tests that were made deterministic
+
+A language model that had written none of the changes did this section and the next. No person has reviewed them. A *mutation* is a temporary defect in the product.
+
+| test | check | verdict |
+|---|---|---|
+| `TestFailedEntryCostsItsPhonesOneSlot`, 40 ms hops | All 22 latencies are the same with 40 and 100 ms, in one run each: 11.25 or 21.25 s | As strict |
+| `TestLoopsFindTheMixThatDropsPackets` | It waited 1,000 s in place of 110 s, and passed with a fifth of the loops and with a 300 s timeout | **Weaker; restored.** It now fails with half of the loops, a 100 s timeout, or a quarter of the weight in the failure ratio. 50 runs pass |
+| `TestPhoneFallsBackToTheSameEntryAndReturnsToUDP` | Read: no loop crossed the fallback any more | **Weaker; restored.** A second case has loops, loses nothing on the fallback, and may lose two packets in the return. 250 runs pass |
+| `TestEndToEndWalletPage` | Fails with tap intervals of 200 ms in `taps.js` | As strict: every second tap now has the longest gap. The page's clock stands still during a navigation, so a tap delayed by a slow page is never tested |
+| `TestEndToEndUpgradeFromFormat1UnderLoad` | Read only. It still requires a block that "may have been certified", after as many blocks of load | As strict |
+| Three benchmark tests ignore the lag warning | Read: nothing else checked that a worker keeps its schedule | **Weaker; restored** for the event loop by `TestWorkerLagsOnlyByItsLateStart`. A worker that computes too slowly still passes |
+| `TestProposerFollowsTheExitsDrainTime`, `TestLessThanAThirdOfExitsCannotDelayTheBlockForLong` | Together they fail with `maxStragglerDelay` 0 or 500 ms, an ignored limit, and an unannounced delay | Stricter on time. Two cases accept one payment a block later, which is the [intended change](slow-exits.md#what-it-costs) |
+| `client/segments_test.go`, `signer/search_test.go` without `-race` | Read: the tests start no goroutine, and CI also runs without `-race` | As strict |
+
+## Slow exits, suspensions and the reply class
+
+**One defect: bulk traffic could starve reply bundles.** Bundles had moved below shards in a strict priority, and one peer may request repairs and candidate blocks at the whole uplink
+rate in that class. Behind 4 MB for one peer a bundle arrived after 1.84 s, and its recipient waits 1.5 s from the median bundle. This was reproduced in the mesh, not with a faulty validator.
+A bundle now precedes bulk traffic after 0.75 s (`TestRepliesFollowBulkOnlyUpToMaxReplyDelay`). An exit with more than 0.75 s of its own shards queued now sends the rest after its replies; that cost was not measured.
+A lower class for repairs was not built, because catch-up would then delay them.
+
+| question | answer |
+|---|---|
+| Unknown class bits | Read as the lowest class. No test covered it, and without the clamp a member crashes the node; three fuzz seeds now do |
+| Can faulty exits make honest payments miss every block? | Not in the case tried: 4 of 10 finish first and the honest ones drain up to 2 s apart (`TestExitsThatFinishEarlyDoNotCutOffTheOthers`). They do move the median to the fastest honest exit, so what the others' mixes deliver later waits a block. A hand-off that lags by 0.7 s loses its highest accounts each time |
+| Can a faulty proposer? | In its own blocks, as before. Its limit lasts one round |
+| Can it shorten a mix delay? | No. An exit submits a transaction only after its delay, and never hands off before the offset (`TestProposerCannotRequestAHandoffBeforeTheOffset`). It can choose each slow exit's instant, and so learns which transactions had arrived by then. mixing.md says so; the audit does not model it |
+| Suspensions | No defect found. It only omits extensions of timeouts, which still grow with the round. `TestPausesDoNotLengthenTimeouts` fails without the check |
+| `/status` | Index 3 of `ingress_bytes` and `egress_bytes` changed from `sync` to `reply`. The changelog now says so |

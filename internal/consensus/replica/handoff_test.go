@@ -91,3 +91,40 @@ func TestPaymentsOfAnExitThatIsAlwaysSlowWaitAtMostOneBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestExitsThatFinishEarlyDoNotCutOffTheOthers(t *testing.T) {
+	n := startNetwork(t, 30, useLinks(getHomeLink), func(n *testNetwork) { n.addAccounts(1000) })
+	n.runBlocks(1)
+	faulty := n.listOtherExits(4)
+	honest := slices.DeleteFunc(slices.Collect(n.nodes[0].peers.exits.All()), func(id chain.ValidatorID) bool { return slices.Contains(faulty, id) })
+	// The faulty exits send an empty hand-off first. With them, the fastest honest exit is the median.
+	for index, id := range honest {
+		n.nodes[id].SetHandoffOffset(n.now, 2*time.Second+time.Duration(index)*400*time.Millisecond)
+	}
+	for account := range 1000 {
+		n.nodes[honest[account%len(honest)]].Submit(n.now, [][]byte{n.signPayment(account, 1)})
+	}
+	n.runBlocks(1)
+	n.requireExecuted()
+}
+
+func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
+	n := startNetwork(t, 15)
+	n.runBlocks(1)
+	proposer, exits, earliest := n.getProposer(), n.listOtherExits(1), n.getSlotTime(n.genesis.Parameters.HandoffOffset)
+	n.setHandoffOffsets(exits, 3*time.Second)
+	n.scheduleEvent(n.getSlotTime(0), func() {
+		n.sendForged(proposer.id, exits[0], &protocol.Heartbeat{Position: proposer.current.round.position})
+	})
+	var sentAt time.Time
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		if from == exits[0] && message.GetKind() == protocol.KindHandoff && sentAt.IsZero() {
+			sentAt = n.now
+		}
+		return true
+	}
+	n.runBlocks(1)
+	if delay := sentAt.Sub(earliest); delay < 0 || delay > 200*time.Millisecond {
+		t.Errorf("with a delay limit of 0 the hand-off came %v after the hand-off offset, expected 0 to 200 ms", delay)
+	}
+}

@@ -2,6 +2,7 @@ package mix
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -160,20 +161,32 @@ func TestLoopsFindTheMixThatDropsPackets(t *testing.T) {
 			}
 		}
 		network.blockMessages(func(sent sentMessage) bool { return sent.from == droppingMix })
+		getLoops := func() LoopStatistics { return network.getMixer(entryID).GetStatistics().Loops }
 		// Loops take random paths, so the checks follow the count of losses and not the time. A fifth of them is lost.
 		waitForLosses := func(count uint64) LoopStatistics {
-			for range 1000 {
-				if time.Sleep(time.Second); network.getMixer(entryID).GetStatistics().Loops.Lost >= count {
-					break
+			for deadline := time.Now().Add(1000 * time.Second); getLoops().Lost < count; time.Sleep(time.Second) {
+				if time.Now().After(deadline) {
+					t.Fatalf("loop statistics are %+v, expected %d losses", getLoops(), count)
 				}
 			}
-			return network.getMixer(entryID).GetStatistics().Loops
+			return getLoops()
 		}
-		if loops := waitForLosses(8); !slices.Contains(loops.Suspects, droppingMix) {
-			t.Fatalf("loop statistics are %+v, expected suspect %d", loops, droppingMix)
+		startedAt, sentBefore := time.Now(), getLoops().Sent
+		// Each loss adds 0.01 to the ratio, and each later loop removes at most 1% of it.
+		loops := waitForLosses(8)
+		if minRatio := 0.08 * math.Pow(0.99, float64(loops.Sent)); !slices.Contains(loops.Suspects, droppingMix) || loops.FailureRatio < minRatio {
+			t.Fatalf("loop statistics are %+v, expected suspect %d and a failure ratio of at least %.3f", loops, droppingMix, minRatio)
 		}
 		if loops := waitForLosses(40); loops.FailureRatio < 0.05 {
 			t.Fatalf("loop statistics are %+v, expected a failure ratio of at least 0.05", loops)
+		}
+		// The time to detection follows from the timeout of a loop and the rate of loops, which are checked separately.
+		network.blockMessages(func(sentMessage) bool { return false })
+		time.Sleep(time.Minute)
+		lostCount := getLoops().Lost
+		time.Sleep(2 * time.Minute)
+		if loops, elapsed := getLoops(), time.Since(startedAt); loops.Lost != lostCount || float64(loops.Sent-sentBefore) < 0.7*elapsed.Seconds() {
+			t.Fatalf("loop statistics are %+v, expected %d losses as a minute after the fault, and a loop per second for %v", loops, lostCount, elapsed)
 		}
 	})
 }
