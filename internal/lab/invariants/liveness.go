@@ -95,7 +95,7 @@ func checkDeadlines(r *evidence, report *Report) {
 			}
 			toldMs = min(toldMs, *p.UnconfirmedMs)
 		}
-		// No client knows of a code while the benchmark holds it back.
+		// No client knows of a payment while the benchmark holds it back.
 		startMs := *cmp.Or(p.HandedMs, &p.OfferedMs)
 		switch {
 		case toldMs <= startMs+deadlineMs+clockToleranceMs:
