@@ -149,3 +149,21 @@ A lower class for repairs was not built, because catch-up would then delay them.
 | Can it shorten a mix delay? | No. An exit submits a transaction only after its delay, and never hands off before the offset (`TestProposerCannotRequestAHandoffBeforeTheOffset`). It can choose each slow exit's instant, and so learns which transactions had arrived by then. mixing.md says so; the audit does not model it |
 | Suspensions | No defect found. It only omits extensions of timeouts, which still grow with the round. `TestPausesDoNotLengthenTimeouts` fails without the check |
 | `/status` | Index 3 of `ingress_bytes` and `egress_bytes` changed from `sync` to `reply`. The changelog now says so |
+
+## Late hand-overs in the promise check
+
+A language model that had not written "Record when any late payment reached its client" read it, and the overdue payments of the run that broke `missed_deadline` three times.
+
+**The diagnosis is probable, not proven:** that record has no hand-over times for these payments.
+
+- Neither sender's deadline restarted, so neither crashed. Their three earlier payments were reported within 1 ms of the deadline.
+- The excesses of 1.37 to 1.75 s are below the largest worker lag, 2.479 s. Other senders' payments of those seconds are late too.
+- One late client timer does not explain it: `reportOverdue` at 288912 ms would also have expired the payment due at 288294 ms. Two reports at 290013 ms fit a worker that catches up.
+- The restart at 227900 ms does not explain all of it: the payment offered at 227540 ms precedes it in the event order, so that worker would have been 1.37 s behind already.
+- Repeated stalls from 288 to 290 s, when a quarter of the phones had no entry, are not excluded. The changed rule still reports those, so the promise check must be repeated.
+
+**Both rules had become weaker.** A worker calls `Open`, `Pay` and `Close` synchronously. A client that blocked there delayed later hand-overs, and `handed_ms` excused any such delay: the deadline moved, and the backlog rules did not count the payment as waiting.
+`computeStartMs` now accepts at most 3 s after the offer, or after a phone crash in effect at that time (`TestComputeStartMsLimitsWorkerLag`, and a forgery with a 5 s hand-over delay). The limit was chosen with the measured 2.479 s known.
+
+From the hand-over, the limit is 61 s as before. What remains weaker: blocking of up to 3 s is attributed to the load generator, a carried code's delay has no limit, and a payment that is handed over within 3 s of a restart no longer counts toward the number of crashed phones.
+A held code that finds no carrier gets the 3 s limit, which can give a false violation.
