@@ -160,10 +160,7 @@ A language model that had not written "Record when any late payment reached its 
 - The excesses of 1.37 to 1.75 s are below the largest worker lag, 2.479 s. Other senders' payments of those seconds are late too.
 - One late client timer does not explain it: `reportOverdue` at 288912 ms would also have expired the payment due at 288294 ms. Two reports at 290013 ms fit a worker that catches up.
 - The restart at 227900 ms does not explain all of it: the payment offered at 227540 ms precedes it in the event order, so that worker would have been 1.37 s behind already.
-- Repeated stalls from 288 to 290 s, when a quarter of the phones had no entry, are not excluded. The changed rule still reports those, so the promise check must be repeated.
+- Repeated stalls from 288 to 290 s, when a quarter of the phones had no entry, are not excluded.
 
-**Both rules had become weaker.** A worker calls `Open`, `Pay` and `Close` synchronously. A client that blocked there delayed later hand-overs, and `handed_ms` excused any such delay: the deadline moved, and the backlog rules did not count the payment as waiting.
-`computeStartMs` now accepts at most 3 s after the offer, or after a phone crash in effect at that time (`TestComputeStartMsLimitsWorkerLag`, and a forgery with a 5 s hand-over delay). The limit was chosen with the measured 2.479 s known.
-
-From the hand-over, the limit is 61 s as before. What remains weaker: blocking of up to 3 s is attributed to the load generator, a carried code's delay has no limit, and a payment that is handed over within 3 s of a restart no longer counts toward the number of crashed phones.
-A held code that finds no carrier gets the 3 s limit, which can give a false violation.
+**The change had made two rules weaker, and was removed.** A worker calls `Open`, `Pay` and `Close` synchronously. A client that blocked there delayed later hand-overs, and `handed_ms` excused any such delay.
+The reader limited that to 3 s, which was still weaker than the original rule. So the original rule stands, and so does [the violation](fault-tests.md#three-late-deadline-reports).

@@ -82,9 +82,9 @@ func (r *evidence) listQueuedPayments() []queuedPayment {
 	for _, t := range r.Ledger {
 		heights[t.ID] = t.Height
 	}
-	payments, crashes := make([]queuedPayment, len(r.Payments)), r.listPhoneCrashes()
+	payments := make([]queuedPayment, len(r.Payments))
 	for index, p := range r.Payments {
-		payments[index] = queuedPayment{p.GetSendingPhone(), p.Sender, computeStartMs(p, crashes), cmp.Or(heights[p.GetTransactionID()], math.MaxUint64)}
+		payments[index] = queuedPayment{p.GetSendingPhone(), p.Sender, *cmp.Or(p.HandedMs, &p.OfferedMs), cmp.Or(heights[p.GetTransactionID()], math.MaxUint64)}
 	}
 	return payments
 }

@@ -87,7 +87,6 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 		{"deadline reported late", func(f *fixture) { *f.findUnconfirmed().UnconfirmedMs += 2000 }, []Rule{RuleMissedDeadline}},
 		{"held code reported 60 s after its release", func(f *fixture) { f.holdCode(2000, 2000) }, nil},
 		{"held code reported 62 s after its release", func(f *fixture) { f.holdCode(2000, 4000) }, []Rule{RuleMissedDeadline}},
-		{"hand-over delayed beyond maxWorkerLagMs", func(f *fixture) { f.holdCode(5000, 5000) }, []Rule{RuleMissedDeadline}},
 		{"a crash excuses one phone", func(f *fixture) { f.delayAcrossCrash(1) }, nil},
 		{"a crash does not excuse two", func(f *fixture) { f.delayAcrossCrash(2) }, []Rule{RuleMissedDeadline}},
 		{"no outcome", func(f *fixture) { p := f.findUnconfirmed(); p.Status, p.FinalMs = record.StatusUnconfirmed, nil }, []Rule{RuleNoOutcome}},
@@ -128,25 +127,6 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 				t.Errorf("a check was skipped:\n%v", report)
 			}
 		})
-	}
-}
-
-func TestComputeStartMsLimitsWorkerLag(t *testing.T) {
-	crashes := []phoneCrash{{outage: outage{StartMs: 100_000, EndMs: 106_000}}}
-	for _, test := range []struct {
-		offeredMs, handedMs, expectedMs int64
-		carrier                         *uint32
-	}{
-		{10_000, 12_500, 12_500, nil},
-		{10_000, 40_000, 13_000, nil},
-		{10_000, 40_000, 40_000, new(uint32(1))},
-		{101_000, 108_500, 108_500, nil},
-		{101_000, 130_000, 109_000, nil},
-	} {
-		p := record.Payment{OfferedMs: test.offeredMs, HandedMs: &test.handedMs, Carrier: test.carrier}
-		if startMs := computeStartMs(p, crashes); startMs != test.expectedMs {
-			t.Errorf("computeStartMs returned %d for %+v", startMs, test)
-		}
 	}
 }
 

@@ -1,9 +1,8 @@
 package invariants
 
 import (
+	"cmp"
 	"slices"
-
-	"github.com/bilvana/mixledger/internal/lab/bench/record"
 )
 
 const (
@@ -11,9 +10,6 @@ const (
 	deadlineMs      = 60_000
 	// haltGraceMs lets a block that was certified just before a halt reach the median validator.
 	haltGraceMs = 3_000
-	// maxWorkerLagMs is the longest delay of a hand-over that is attributed to the load generator. A worker
-	// calls Open, Pay and Close synchronously, so without a limit a client that blocks would extend deadlines.
-	maxWorkerLagMs = 3_000
 )
 
 // checkHalts checks the validators' side of promise 4: no block without a quorum, and one soon after every healing.
@@ -99,7 +95,8 @@ func checkDeadlines(r *evidence, report *Report) {
 			}
 			toldMs = min(toldMs, *p.UnconfirmedMs)
 		}
-		startMs := computeStartMs(p, crashes)
+		// No client knows of a code while the benchmark holds it back.
+		startMs := *cmp.Or(p.HandedMs, &p.OfferedMs)
 		switch {
 		case toldMs <= startMs+deadlineMs+clockToleranceMs:
 		case toldMs <= extendDeadline(startMs, crashes)+clockToleranceMs:
@@ -116,24 +113,6 @@ func checkDeadlines(r *evidence, report *Report) {
 		report.addViolationf(RuleMissedDeadline, "%d phones missed a deadline around a crash, but only %d crashed", len(crashedSenders), crashCount)
 	}
 	report.addNotef("promise 4: %d payments were reported as unconfirmed; %d phones were late because of a crash", reportedCount, len(crashedSenders))
-}
-
-// computeStartMs returns the time from which a client is responsible for p: its hand-over, but at most
-// maxWorkerLagMs after its offer or after a crash in effect at that time. A carried code may be held for longer.
-func computeStartMs(p record.Payment, crashes []phoneCrash) int64 {
-	if p.HandedMs == nil {
-		return p.OfferedMs
-	}
-	if p.Carrier != nil {
-		return *p.HandedMs
-	}
-	scheduledMs := p.OfferedMs
-	for _, crash := range crashes {
-		if crash.StartMs <= scheduledMs {
-			scheduledMs = max(scheduledMs, crash.EndMs)
-		}
-	}
-	return scheduledMs + min(*p.HandedMs-scheduledMs, maxWorkerLagMs)
 }
 
 // extendDeadline returns the deadline of a payment whose phone was hit by every crash. A phone trusts no

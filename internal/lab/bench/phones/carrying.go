@@ -53,6 +53,7 @@ func (w *worker) releaseCodes(payer *phone) error {
 	for len(payer.heldCodes) > 0 && payer.canSignCode() {
 		index := payer.heldCodes[0]
 		payer.heldCodes = payer.heldCodes[1:]
+		w.outcomes.recordRelease(index)
 		if err := w.handOverCode(payer, index); err != nil {
 			return err
 		}
@@ -66,10 +67,8 @@ func (w *worker) handOverCode(payer *phone, index int) error {
 		return payer.offer(w.outcomes.buildOrder(index))
 	}
 	var signed client.Payment
-	order := w.outcomes.buildOrder(index)
-	w.outcomes.recordHandOver(order)
 	err := payer.useClient(func(c *client.Client) (err error) {
-		signed, err = c.SignCode(order, "")
+		signed, err = c.SignCode(w.outcomes.buildOrder(index), "")
 		return err
 	})
 	if err != nil {

@@ -12,9 +12,6 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 )
 
-// minHeldMs is the least delay between an offer and its hand-over that the record shows.
-const minHeldMs = 500
-
 // outcomeTable collects what the clients report. A payment's idempotency key is the index of its first row.
 type outcomeTable struct {
 	payments []workload.Payment
@@ -89,16 +86,11 @@ func (t *outcomeTable) recordUpdate(update client.Payment) {
 	}
 }
 
-// recordHandOver notes that order, which buildOrder has built, is about to be handed to a client.
-func (t *outcomeTable) recordHandOver(order client.Order) {
-	firstIndex, _ := strconv.Atoi(order.Key)
+// recordRelease notes that a code that was held back is handed to a client now.
+func (t *outcomeTable) recordRelease(index int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if heldMs := time.Since(t.loadStart).Milliseconds() - t.payments[firstIndex].OfferedMs; heldMs >= minHeldMs {
-		for row := range order.Outputs {
-			t.outcomes[firstIndex+row].HeldMs = heldMs
-		}
-	}
+	t.outcomes[index].HeldMs = time.Since(t.loadStart).Milliseconds() - t.payments[index].OfferedMs
 }
 
 func (t *outcomeTable) recordCarrier(index int, transactionID string, carrier uint32) {

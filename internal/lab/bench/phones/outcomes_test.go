@@ -56,22 +56,3 @@ func TestCarriedPaymentTakesTheCarriersOutcomeAndIsComparedWithThePayers(t *test
 		}
 	}
 }
-
-func TestLateHandOverIsRecordedAndDoesNotShortenTheLatency(t *testing.T) {
-	for delayMs, isRecorded := range map[int64]bool{minHeldMs - 1: false, 2000: true} {
-		synctest.Test(t, func(t *testing.T) {
-			row := workload.Payment{OfferedMs: 1000, RowCount: 2}
-			table := newOutcomeTable([]workload.Payment{row, row})
-			table.setLoadStart(time.Now())
-			time.Sleep(time.Duration(row.OfferedMs+delayMs) * time.Millisecond)
-			table.recordHandOver(table.buildOrder(0))
-			table.recordUpdate(client.Payment{Key: "0", Rows: []client.Row{{Status: client.StatusConfirmed}, {Status: client.StatusConfirmed}}})
-			for _, outcome := range table.buildResult(false).Outcomes {
-				handedMs := outcome.Describe(row, "4g").HandedMs
-				if outcome.LatencyMs != delayMs || (handedMs != nil) != isRecorded || isRecorded && *handedMs != row.OfferedMs+delayMs {
-					t.Errorf("after %d ms the outcome is %+v, expected that latency and a hand-over time: %t", delayMs, outcome, isRecorded)
-				}
-			}
-		})
-	}
-}

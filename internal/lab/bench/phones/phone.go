@@ -12,8 +12,6 @@ import (
 type phone struct {
 	config client.Config
 	link   string
-	// onHandOver is called before each Pay.
-	onHandOver func(client.Order)
 	// isOffline is set during an offline period, and crashCount is the number of crashes in effect.
 	isOffline  bool
 	crashCount int
@@ -91,7 +89,6 @@ func (p *phone) offer(order client.Order) error {
 		return nil
 	}
 	p.orderCount++
-	p.onHandOver(order)
 	if _, err := p.client.Pay(order); err != nil {
 		return fmt.Errorf("phone %d refused a payment of %d rows: %w", p.config.Credentials.Account, len(order.Outputs), err)
 	}

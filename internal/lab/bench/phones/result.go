@@ -53,7 +53,7 @@ type Outcome struct {
 	LatencyMs       int64
 	// OverdueMs is the time from the arrival to the first report of a missed deadline, or 0.
 	OverdueMs int64
-	// HeldMs is the time until the payment was handed to a client, or 0 if that is below minHeldMs.
+	// HeldMs is the time for which the payment's code was held back, or 0.
 	HeldMs int64
 	// Carrier is set if IsCarried.
 	IsCarried bool

@@ -135,7 +135,7 @@ func (w *worker) openPhones() error {
 			profile.LossBurst = time.Duration(s.Phones.LossBurstMs * float64(time.Millisecond))
 		}
 		skew := workload.DrawClockSkew(s, account)
-		w.phones[i].link, w.phones[i].onHandOver = linkNames[account], w.outcomes.recordHandOver
+		w.phones[i].link = linkNames[account]
 		config := &w.phones[i].config
 		*config = client.Config{
 			Network:         w.network,

@@ -44,7 +44,7 @@ type Payment struct {
 	ListRows int32 `json:"list_rows,omitempty"`
 	// Carrier is the phone that sent the payment and verified its outcome, or nil if the sender's phone did.
 	Carrier *uint32 `json:"carrier,omitempty"`
-	// HandedMs is when a payment that the benchmark held back reached a client, and otherwise nil.
+	// HandedMs is when a code that the benchmark held back reached a client, and otherwise nil.
 	HandedMs *int64 `json:"handed_ms,omitempty"`
 }
 
