@@ -164,5 +164,5 @@ an extra onion, shard or 60 B for a payer or a carrier; five shards of six; and 
 three were reported after 61.4 to 61.8 s, where the rule allows 61 s. Every other rule passed. The summary warned that a phone worker had been 2.5 s behind its schedule.
 
 My first guess was that the workers had handed those payments over late, while they restarted 15,000 phones at 227.9 s. I recorded hand-over times, and a [second reading](second-reading.md#late-hand-overs-in-the-promise-check) found both the guess doubtful and the rule weaker.
-Eleven reports of that period are more than 0.3 s late. They belong to seven phones, and five of those were offered their payment before the restart. All fall between 288.2 and 290.2 s, six seconds after 110 validators were killed,
-when nearly half of the phones were changing their entry. So stalls of the phone machines are the likelier cause. That was not proven, and a stall inside the client is not excluded.
+Eleven reports of that period are more than 0.3 s late. They belong to seven phones, and six of those were offered a payment before the restart. All fall between 288.2 and 290.2 s, six seconds after 110 validators were killed,
+when their phones were changing their entry. So stalls of the phone machines are the likelier cause. That was not proven, and a stall inside the client is not excluded.
