@@ -148,3 +148,15 @@ The replica cannot tell a pause from a long call, but the process can: a long ca
 
 The cap stays, for a disk that stalls once. A disk that stalls twice for 2 s within 10 s, or a series of pauses below 1 s, still counts as a slow machine.
 A host so overloaded that a runnable goroutine waits 0.75 s loses those measurements; that was not measured.
+
+## A lock on a block that nobody had
+
+Seed 88535 of 100,000 halted for good at 1a4494c. A validator locked in round 3, a bit flipped in its stored copy of the block, and then all validators lost power. The others had held the block and its prevote certificate,
+but stored prevoted blocks only in rounds 0 and 1, which bounds their memory. The locked validator prevoted nil for every other block, and the faulty quarter of the stake did not make up for it.
+
+| option | result |
+|---|---|
+| Store every prevoted block before the prevote | It closes the gap. But stored blocks stay in memory, so each failed round would add one, and the write would no longer overlap the votes. Not built |
+| **After a vote, store the block of the highest prevote certificate** | At most one block for each certificate, as for locks. The seed and a new test pass |
+
+What remains needs the same two faults before the others have heard of the certificate and voted again. It halts the chain only if the locked validator is needed for a quorum, and never forks it.

@@ -70,6 +70,37 @@ func TestCertifiedBlockSurvivesPowerLossBeforeAnyCommit(t *testing.T) {
 	n.requireExecuted()
 }
 
+// One validator locks in a late round, and the others learn of the prevote quorum only after their nil precommits.
+func TestCertifiedBlockSurvivesLossOfTheLockedValidatorsCopy(t *testing.T) {
+	const lockRound = firstSynchronizedRound
+	n := startNetwork(t, 4, func(n *testNetwork) { n.genesis.Parameters.CollectorCount = 0 })
+	n.submitPayments(testAccountCount, 10)
+	var locked, nilVoter *testNode
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		if kind := message.GetKind(); kind == protocol.KindProposal || kind == protocol.KindShard {
+			if n.nodes[from].current.round.number != lockRound {
+				return false
+			}
+			if locked == nil {
+				locked, nilVoter = n.nodes[(from+1)%4], n.nodes[(from+2)%4]
+			}
+			return to != nilVoter.id
+		}
+		return locked == nil || from != locked.id || n.nodes[to].current.round.number > lockRound
+	}
+	n.runUntil(12*slotLength, "two more rounds", func() bool { return locked != nil && locked.current.round.number > lockRound+2 })
+	lockedHash := locked.current.machine.GetState().LockedValue
+	n.filter, n.deliveries = nil, nil
+	for _, node := range n.nodes {
+		node.restartWith(node.fs)
+	}
+	locked.restartWithFiles(signer.FileName)
+	nilVoter.stop()
+	if n.runToHeight(1, 12*slotLength); n.hashes[1] != lockedHash {
+		t.Fatalf("block %s was committed, expected the locked block %s", n.hashes[1], lockedHash)
+	}
+}
+
 func TestCertificateSurvivesDamageToItsOnlyRecord(t *testing.T) {
 	n := startNetwork(t, 4, func(n *testNetwork) { n.genesis.Parameters.CollectorCount = 0 })
 	node := n.nodes[0]

@@ -53,6 +53,10 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 	if prevoted := v.candidates.get(state.PrevoteValue); prevoted != nil && v.number < firstSynchronizedRound {
 		v.candidates.storeBlock(prevoted)
 	}
+	// A validator that is locked on this block votes for no other, so its own copy must not be the only durable one.
+	if certified := v.candidates.get(getCertifiedHash(v.certificates.valid)); certified != nil {
+		v.candidates.storeBlock(certified)
+	}
 	return true
 }
 
