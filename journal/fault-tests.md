@@ -166,3 +166,12 @@ three were reported after 61.4 to 61.8 s, where the rule allows 61 s. Every othe
 My first guess was that the workers had handed those payments over late, while they restarted 15,000 phones at 227.9 s. I recorded hand-over times, and a [second reading](second-reading.md#late-hand-overs-in-the-promise-check) found both the guess doubtful and the rule weaker.
 Eleven reports of that period are more than 0.3 s late. They belong to seven phones, and six of those were offered a payment before the restart. All fall between 288.2 and 290.2 s, six seconds after 110 validators were killed,
 when their phones were changing their entry. So stalls of the phone machines are the likelier cause. That was not proven, and a stall inside the client is not excluded.
+
+The same scenario on 240 machines had passed every rule at an earlier commit. On one 32-core machine it broke three, with the phone workers 4.5 s behind: 731 late reports, no onion in 0.14% of the 2G phones' slots,
+and a first block 17.4 s after 110 validators restarted. That shows that a lack of CPU gives this symptom, not that it caused the three.
+
+## The proposer's worst instant on one machine
+
+`sweeps/kill.toml` at 0987fd6 gave 23.8 and 29.7 s for a proposer that was killed 1.5 and 2.0 s after the boundary; separate machines had given 18.2 s at most. The second round's hand-offs were in at 6.3 and 6.8 s, and the
+median validator executed at 8.1 and 8.7 s, past the answer deadline. Slow checks delay the timeout twice: executing a chunk counts as the proposer's activity, and its duration also enters the slowdown.
+Counting it once would save about 0.8 s on paper. It was not tried, because the same time also starts repairs, which a validator that is merely behind should not request.
