@@ -79,3 +79,5 @@ That should be 4% of a validator, but three alternating runs did not resolve it:
 
 One multiscalar sum over the whole block, with 11-bit digits, would need 30% fewer point additions. Its buckets are 3.9 MB for each validator, so on a shared machine they would come from main memory.
 Adding the sections' equations without random factors would keep the short coefficients, but errors in different sections could then cancel. Neither was built, and 10 cores are out of reach without AVX-512.
+
+The kernel's first version also sent single hashes through its queue. A node of a proof then took 512 ns and an allocation; with the library it takes 96 ns.

@@ -25,23 +25,36 @@ func HashTweaked(outputs []byte, salt *[SaltSize]byte, firstPosition uint32, inp
 		hashTweakedLanes(&outputs[0], &inputs[0], count/laneCount, salt, firstPosition)
 		index = count - count%laneCount
 	}
-	if index < count {
+	if count-index >= minLaneCount {
 		hashTweakedInQueue(outputs[index*OutputSize:], salt, firstPosition+uint32(index), inputs[index*InputSize:])
+		return
 	}
+	// A proof is verified one node at a time, which would not repay the queue's allocation.
+	var message tweakedMessage
+	for ; index < count; index++ {
+		digest := sha256.Sum256(message.encode(salt, firstPosition+uint32(index), inputs[index*InputSize:]))
+		copy(outputs[index*OutputSize:], digest[:OutputSize])
+	}
+}
+
+type tweakedMessage [tweakedSize]byte
+
+// encode fills m with salt, position and the first input of inputs, and returns it.
+func (m *tweakedMessage) encode(salt *[SaltSize]byte, position uint32, inputs []byte) []byte {
+	binary.BigEndian.PutUint32(m[SaltSize-1:], position) // The salt overwrites the first byte.
+	*(*[SaltSize]byte)(m[:]) = *salt
+	*(*[InputSize]byte)(m[inputOffset:]) = [InputSize]byte(inputs)
+	return m[:]
 }
 
 func hashTweakedInQueue(outputs []byte, salt *[SaltSize]byte, position uint32, inputs []byte) {
 	var queue Queue
 	var digests [laneCount][sha256.Size]byte
-	var message [tweakedSize]byte
-	copy(message[:], salt[:])
+	var message tweakedMessage
 	for group := range slices.Chunk(outputs, laneCount*OutputSize) {
 		count := len(group) / OutputSize
 		for lane := range count {
-			// The first byte of this store is the last of the salt.
-			binary.BigEndian.PutUint32(message[SaltSize-1:], uint32(salt[SaltSize-1])<<24|position)
-			copy(message[inputOffset:], inputs)
-			queue.Add(&digests[lane], message[:])
+			queue.Add(&digests[lane], message.encode(salt, position, inputs))
 			position, inputs = position+1, inputs[InputSize:]
 		}
 		queue.Flush()
