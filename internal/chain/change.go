@@ -17,6 +17,9 @@ const maxChangeEntries = 64
 // so the encoding of every other change is that of format 1.
 const protocolChangeMarker = 127
 
+// restartChangeMarker replaces protocolChangeMarker in a restart that has a Format.
+const restartChangeMarker = 126
+
 // RosterChange adds, removes, re-keys and re-stakes validators, and changes the Protocol. Members are matched by name.
 type RosterChange struct {
 	Epoch  uint32   `json:"epoch"` // of the roster that the change applies to
@@ -26,8 +29,9 @@ type RosterChange struct {
 	Parameters *Parameters `json:"parameters,omitempty"` // replace all parameters
 	Roles      *Roles      `json:"roles,omitempty"`      // replace all role keys
 	// RestartHeight is the height of the restart block that holds the change, or 0 in any other block.
-	// A restart moves the network to CurrentFormat.
 	RestartHeight uint64 `json:"restart_height,omitempty"`
+	// Format is the format of the blocks after a restart. It is 0 in any other change, and in a restart into format 2.
+	Format Format `json:"format,omitempty"`
 }
 
 func (c RosterChange) changesProtocol() bool {
@@ -38,7 +42,12 @@ func (c RosterChange) changesProtocol() bool {
 func (c RosterChange) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, c.Epoch)
 	if c.changesProtocol() {
-		buffer = appendSetting(appendSetting(append(buffer, protocolChangeMarker), c.Parameters), c.Roles)
+		if c.Format == 0 {
+			buffer = append(buffer, protocolChangeMarker)
+		} else {
+			buffer = append(buffer, restartChangeMarker, byte(c.Format))
+		}
+		buffer = appendSetting(appendSetting(buffer, c.Parameters), c.Roles)
 		buffer = binary.AppendUvarint(buffer, c.RestartHeight)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(c.Remove)))
@@ -51,11 +60,18 @@ func (c RosterChange) Append(buffer []byte) []byte {
 // ReadRosterChange reads a RosterChange.
 func ReadRosterChange(reader *wire.Reader) RosterChange {
 	c := RosterChange{Epoch: reader.Uint32()}
-	if lookahead := *reader; lookahead.Uint8() == protocolChangeMarker {
+	lookahead := *reader
+	if marker := lookahead.Uint8(); marker == protocolChangeMarker || marker == restartChangeMarker {
 		*reader = lookahead
+		if marker == restartChangeMarker {
+			c.Format = Format(reader.Uint8())
+		}
 		c.Parameters, c.Roles, c.RestartHeight = readSetting[Parameters](reader), readSetting[Roles](reader), reader.Uvarint()
 		if !c.changesProtocol() {
 			reader.Fail("roster change has an empty protocol change")
+		}
+		if marker == restartChangeMarker && (c.Format < Format3 || c.Format > CurrentFormat || c.RestartHeight == 0) {
+			reader.Fail("restart at height %d has format %d, expected 3 to %d", c.RestartHeight, c.Format, CurrentFormat)
 		}
 	}
 	readName := func(reader *wire.Reader) string { return string(reader.Sized(maxNameSize)) }

@@ -115,7 +115,7 @@ func (g *Genesis) decodeParameters(data []byte) (err error) {
 		if err = decodeStrictJSON(data, g.parametersV1); err == nil {
 			g.Parameters, err = g.parametersV1.convert()
 		}
-	case Format2:
+	case Format2, Format3:
 		err = decodeStrictJSON(data, &g.Parameters)
 	}
 	return err

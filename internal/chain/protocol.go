@@ -13,11 +13,12 @@ import (
 // Format is the version of the encodings and execution rules of a block.
 type Format uint8
 
-// The formats. Format 1 blocks are read and verified, but no longer produced.
+// The formats. Blocks of a format before CurrentFormat are read and verified, but no longer produced.
 const (
 	Format1       Format = 1
 	Format2       Format = 2
-	CurrentFormat        = Format2
+	Format3       Format = 3
+	CurrentFormat        = Format3
 )
 
 // RestartRound is the round of a restart block and of the certificates that operators sign for it. Consensus
@@ -31,6 +32,8 @@ type Protocol struct {
 	Format Format `json:"format"`
 	// FormatHeight is the first height with Format, or 0 if the network started with it.
 	FormatHeight uint64 `json:"format_height,omitempty"`
+	// Format2Height is the first height after format 1, or 0 if there was none. It is 0 before format 3.
+	Format2Height uint64 `json:"format2_height,omitempty"`
 	// RestartHeight is the height of the latest restart block, or 0.
 	RestartHeight uint64 `json:"restart_height,omitempty"`
 	// ChangeHeight is the height of the block that produced the roster, which binds a Transition to that block. It is
@@ -46,16 +49,23 @@ type Protocol struct {
 
 // GetFormat returns the format of the block at height, which this roster or an earlier one signs.
 func (p *Protocol) GetFormat(height uint64) Format {
-	if height < p.FormatHeight {
-		return Format1
+	switch {
+	case height >= p.FormatHeight:
+		return p.Format
+	case p.Format > Format2 && height >= p.Format2Height:
+		return Format2
 	}
-	return p.Format
+	return Format1
 }
 
 func appendProtocol(buffer []byte, p *Protocol) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(p.Format)), p.FormatHeight), p.RestartHeight)
 	buffer = binary.AppendUvarint(buffer, p.ChangeHeight)
-	return binary.BigEndian.AppendUint32(appendSetting(appendSetting(buffer, p.Parameters), p.Roles), p.RolesEpoch)
+	buffer = binary.BigEndian.AppendUint32(appendSetting(appendSetting(buffer, p.Parameters), p.Roles), p.RolesEpoch)
+	if p.Format > Format2 {
+		buffer = binary.AppendUvarint(buffer, p.Format2Height)
+	}
+	return buffer
 }
 
 func readProtocol(reader *wire.Reader) Protocol {
@@ -63,8 +73,11 @@ func readProtocol(reader *wire.Reader) Protocol {
 		Format: Format(reader.Uint8()), FormatHeight: reader.Uvarint(), RestartHeight: reader.Uvarint(), ChangeHeight: reader.Uvarint(),
 		Parameters: readSetting[Parameters](reader), Roles: readSetting[Roles](reader), RolesEpoch: reader.Uint32(),
 	}
-	if p.Format != CurrentFormat || p.Parameters == nil {
-		reader.Fail("roster has format %d, expected %d with parameters", p.Format, CurrentFormat)
+	if p.Format > Format2 {
+		p.Format2Height = reader.Uvarint()
+	}
+	if p.Format < Format2 || p.Format > CurrentFormat || p.Parameters == nil {
+		reader.Fail("roster has format %d, expected 2 to %d with parameters", p.Format, CurrentFormat)
 	}
 	return p
 }
@@ -90,17 +103,28 @@ func readSetting[T Parameters | Roles](reader *wire.Reader) *T {
 	return value
 }
 
+// upgradeFormat makes format apply from height on.
+func (p *Protocol) upgradeFormat(format Format, height uint64) {
+	if p.Format == Format2 {
+		p.Format2Height = p.FormatHeight
+	} else if format > Format2 {
+		p.Format2Height = height
+	}
+	p.Format, p.FormatHeight = format, height
+}
+
 // applyChange returns the protocol of the roster after change, which the block at height holds.
 func (p Protocol) applyChange(change RosterChange, height uint64) (Protocol, error) {
 	if change.RestartHeight > 0 {
 		if change.RestartHeight <= p.RestartHeight {
 			return p, fmt.Errorf("restart height %d is not above the previous one, %d", change.RestartHeight, p.RestartHeight)
 		}
-		if p.RestartHeight = change.RestartHeight; p.Format < CurrentFormat {
-			if change.Parameters == nil {
-				return p, errors.New("a restart that changes the format must set the parameters")
+		p.RestartHeight = change.RestartHeight
+		if format := max(change.Format, Format2); p.Format < format {
+			if p.Format == Format1 && change.Parameters == nil {
+				return p, errors.New("a restart that leaves format 1 must set the parameters")
 			}
-			p.Format, p.FormatHeight = CurrentFormat, change.RestartHeight+1
+			p.upgradeFormat(format, change.RestartHeight+1)
 		}
 	}
 	if p.Format == Format1 && change.changesProtocol() {

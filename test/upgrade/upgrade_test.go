@@ -217,7 +217,7 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 	s.startProcesses("node %s", "c")
 	s.runCommand("restart submit b restart.json %s", approvals)
 	s.startProcesses("node %s", "d")
-	s.waitForStatus("format 2", func(status node.Status) bool { return status.Ready && status.Format == chain.Format2 }, validatorNames...)
+	s.waitForStatus("the current format", func(status node.Status) bool { return status.Ready && status.Format == chain.CurrentFormat }, validatorNames...)
 
 	s.waitUntil("every payment's confirmation", func() error {
 		if counts := p.countByStatus(); len(counts) != 1 || counts[client.StatusConfirmed] == 0 {

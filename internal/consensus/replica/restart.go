@@ -105,7 +105,8 @@ func (p restartPlanner) createPlan(change chain.RosterChange, attempt uint32) (*
 	if pending := p.candidates.get(plan.PendingBlock); pending != nil {
 		roster, height = pending.Directory.Roster, height+1
 	}
-	if plan.Change.Epoch, plan.Change.RestartHeight = roster.Epoch, height; roster.Format < chain.CurrentFormat && change.Parameters == nil {
+	plan.Change.Epoch, plan.Change.RestartHeight, plan.Change.Format = roster.Epoch, height, chain.CurrentFormat
+	if roster.Format == chain.Format1 && change.Parameters == nil {
 		plan.Change.Parameters = roster.Parameters
 	}
 	b, err := p.buildRestartBlock(plan)

@@ -270,7 +270,7 @@ func TestUpgradeKeepsAFormat1BlockThatNobodySaved(t *testing.T) {
 	}
 	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
 	n.requireNoError(n.nodes[0].CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes[:3]...)))
-	if roster := n.nodes[0].store.roster; n.hashes[3].String() != certified || roster.GetFormat(4) != chain.Format1 || roster.GetFormat(5) != chain.Format2 {
+	if roster := n.nodes[0].store.roster; n.hashes[3].String() != certified || roster.GetFormat(4) != chain.Format1 || roster.GetFormat(5) != chain.CurrentFormat {
 		t.Fatalf("block 3 is %s, expected %s; protocol is %+v", n.hashes[3], certified, roster.Protocol)
 	}
 	for number := range n.sequences {

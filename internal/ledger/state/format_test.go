@@ -41,7 +41,7 @@ func TestFormatsAreStable(t *testing.T) {
 	if actual := fmt.Sprintf("%x %x %x", block.AccountRoot[:8], block.SystemRoot[:8], resultsHash[:8]); actual != expected {
 		t.Fatalf("account root, system root and results hash are %s, expected %s", actual, expected)
 	}
-	f := newFixture(t, 3, 100)
+	f := newFormatFixture(t, chain.Format2, 3, 100)
 	f.commitBlock(f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), f.signPayment(1, ledger.Output{Recipient: 2, Amount: 1}, ledger.Output{Recipient: 3, Amount: 1}))
 	if actual, expected := f.blocks[0].AccountRoot.String(), "a48a6cdba743b49f968a91d3c104c27c0d3df2e059ddb7f6367ef5bdd1c75c4a"; actual != expected {
 		t.Fatalf("account root of format 2 is %s, expected %s", actual, expected)

@@ -25,7 +25,7 @@ func (f *fixture) splitBody(body []byte, chunkLength int) (chunks []Chunk) {
 func TestLargeBlocksKeepTheirRootsAndResults(t *testing.T) {
 	const accountCount, expected = 3000, "64cb9e47d0fc16dcc0e34b797a72fcec90b1b48e67563dc9cb134905d5195de5"
 	for _, chunkLength := range []int{1, 700, 1 << 20} {
-		f, random := newFixture(t, accountCount, 1500), rand.New(rand.NewPCG(3, 4))
+		f, random := newFormatFixture(t, chain.Format2, accountCount, 1500), rand.New(rand.NewPCG(3, 4))
 		drawSender, drawRecipient := newZipfSampler(random, accountCount, 0.3), newZipfSampler(random, accountCount+50, 1.1)
 		var digest chain.Hash
 		for block, paymentCount := range []int{5000, 0, 40, 5000, 2500, 1} {

@@ -45,8 +45,8 @@ func (s *State) EncodeSnapshot() []byte {
 // GetSummary with a certified header.
 func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 	format := chain.CurrentFormat
-	if len(data) > len(snapshotMagic) && data[len(snapshotMagic)] == byte(chain.Format1) {
-		format = chain.Format1
+	if len(data) > len(snapshotMagic) && data[len(snapshotMagic)] > 0 {
+		format = min(format, chain.Format(data[len(snapshotMagic)]))
 	}
 	reader, err := codec.OpenFile(data, snapshotMagic+string(rune(format)))
 	if err != nil {
