@@ -23,7 +23,7 @@ func (n *testNetwork) openOfflinePhone(account uint32) *testPhone {
 func (p *testPhone) signCode(key string, output Output, saleID string) string {
 	p.n.t.Helper()
 	payment, err := p.SignCode(Order{Key: key, Outputs: []Output{output}}, saleID)
-	p.n.require(err)
+	p.n.Require(err)
 	return payment.Code
 }
 
@@ -31,8 +31,8 @@ func (p *testPhone) signCode(key string, output Output, saleID string) string {
 func (p *testPhone) carry(code string, expected Status, timeout time.Duration) Carried {
 	p.n.t.Helper()
 	carried, err := p.Carry(code)
-	p.n.require(err)
-	p.n.waitUntil("the carried code is final", timeout, func() bool {
+	p.n.Require(err)
+	p.n.WaitUntil("the carried code is final", timeout, func() bool {
 		carried, err = p.GetCarried(carried.ID)
 		return err != nil || carried.Status.IsFinal()
 	})
@@ -55,15 +55,15 @@ func TestSellerCarriesTheSaleOfAnOfflineBuyer(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		sale, err := seller.NewSale(250)
-		n.require(err)
+		n.Require(err)
 		code := buyer.signCode(sale.ID, Output{sale.Recipient, sale.Amount}, sale.ID)
 		if again := buyer.start().signCode(sale.ID, Output{sale.Recipient, sale.Amount}, sale.ID); again != code || len(code) > 180 {
 			n.t.Fatalf("codes are %q and %q, expected one of at most 180 characters", code, again)
 		}
 		time.Sleep(2 * slotLength)
-		n.advanceToOffset(0)
+		n.AdvanceToOffset(0)
 		_, err = seller.CarryForSale(sale, strings.ToLower(code))
-		n.require(err)
+		n.Require(err)
 		carried := seller.carry(code, StatusConfirmed, slotLength+6*time.Second)
 		if carried.SaleID != sale.ID || carried.Sender != 0 || len(seller.start().ListCarried()) != 1 || seller.GetBalance().Known {
 			n.t.Errorf("carried code is %+v and the seller's balance %+v", carried, seller.GetBalance())
@@ -74,11 +74,11 @@ func TestSellerCarriesTheSaleOfAnOfflineBuyer(t *testing.T) {
 			n.t.Errorf("the buyer's balance is %+v and its socket %v", balance, buyer.socket)
 		}
 		files, err := buyer.ExportReceipts(sale.ID)
-		n.require(err)
+		n.Require(err)
 		if receipt, err := n.network.VerifyReceipt(files[0]); err != nil || !slices.Equal(receipt.Rows, payment.Rows) {
 			n.t.Errorf("receipt has rows %v and error %v, expected %v", receipt.Rows, err, payment.Rows)
 		}
-		n.expectSpent(0, 250)
+		n.ExpectSpent(0, 250)
 	})
 }
 
@@ -86,14 +86,14 @@ func TestExitSeesTheSameRequestsForCarriedAndDirectPayments(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, carrier, direct := n.openOfflinePhone(0), n.connectPhone(1, lossless), n.connectPhone(2, lossless)
 		for round := range 2 {
-			n.advanceToOffset(time.Second)
+			n.AdvanceToOffset(time.Second)
 			direct.pay(fmt.Sprint(round), Output{9, 5})
 			buyer.acceptReceipt(carrier.carry(buyer.signCode(fmt.Sprint(round), Output{9, 5}, strings.Repeat("ab", saleIDSize)), StatusConfirmed, settleTimeout))
 			time.Sleep(3 * slotLength)
 		}
 		observed := map[uint32][]string{}
-		n.update(func() {
-			for _, request := range n.requests {
+		n.Update(func() {
+			for _, request := range n.Requests {
 				unsigned, _ := ledger.Transaction(request.Transactions).SplitSignatures()
 				observed[request.Account] = append(observed[request.Account], fmt.Sprintf("%x %x %x %d", request.Submission.Encode()[0], unsigned[0], unsigned[2:], len(request.Transactions)))
 			}
@@ -127,18 +127,18 @@ func TestCodePaysOnceAndOnlyForItsSale(t *testing.T) {
 		var oldID, newID []byte
 		_, _ = fmt.Sscanf(oldSale.ID+" "+newSale.ID, "%x %x", &oldID, &newID)
 		edited, err := seller.CarryForSale(newSale, textcode.Encode(PaymentCodePrefix, bytes.Replace(payload, oldID, newID, 1)))
-		n.require(err)
+		n.Require(err)
 		seller.pay("own", Output{9, 1})
 		seller.waitForStatus("own", StatusConfirmed, settleTimeout)
 		time.Sleep(10 * slotLength)
 		if edited, _ = seller.GetCarried(edited.ID); edited.Status != StatusUnconfirmed {
 			n.t.Errorf("the edited code is %s", edited.Status)
 		}
-		n.require(seller.DiscardCarried(edited.ID))
+		n.Require(seller.DiscardCarried(edited.ID))
 		if _, err := seller.start().GetCarried(edited.ID); !errors.Is(err, ErrUnknownPayment) {
 			n.t.Errorf("a discarded code gave %v", err)
 		}
-		n.expectSpent(0, 10)
+		n.ExpectSpent(0, 10)
 	})
 }
 
@@ -158,7 +158,7 @@ func TestCodesExecuteInAnyOrderAndAnUnsubmittedOneBlocksNothing(t *testing.T) {
 		}
 		buyer.waitForStatus("never", StatusCancelled, settleTimeout)
 		buyer.acceptReceipt(seller.carry(codes[0], StatusCancelled, settleTimeout))
-		if n.expectSpent(0, 6); buyer.GetBalance().Amount != openingBalance-6 {
+		if n.ExpectSpent(0, 6); buyer.GetBalance().Amount != openingBalance-6 {
 			n.t.Errorf("the buyer's balance is %+v", buyer.GetBalance())
 		}
 	})
@@ -174,9 +174,9 @@ func TestCodeIsVoidOnlyOnceItHasLeftTheWindow(t *testing.T) {
 		buyer.acceptReceipt(seller.carry(codes[ledger.WindowSize], StatusConfirmed, settleTimeout))
 		buyer.waitForStatus("0", StatusCancelled, 0)
 		_, err := seller.Carry(codes[0])
-		n.require(err)
+		n.Require(err)
 		buyer.acceptReceipt(seller.carry(codes[1], StatusConfirmed, settleTimeout))
-		n.expectSpent(0, 2)
+		n.ExpectSpent(0, 2)
 	})
 }
 
@@ -189,7 +189,7 @@ func TestSellerCarriesSeveralBuyersBesideItsOwnPayments(t *testing.T) {
 			for number := range 2 {
 				code := buyer.signCode(fmt.Sprint(number), Output{9, 3}, "")
 				_, err := seller.Carry(code)
-				n.require(err)
+				n.Require(err)
 				codes[code] = buyer
 			}
 		}
@@ -197,7 +197,7 @@ func TestSellerCarriesSeveralBuyersBesideItsOwnPayments(t *testing.T) {
 		for code, buyer := range codes {
 			buyer.acceptReceipt(seller.carry(code, StatusConfirmed, 0))
 		}
-		n.expectSpent(2, 6)
+		n.ExpectSpent(2, 6)
 	})
 }
 
@@ -205,18 +205,18 @@ func TestCodeAndTheSellersOwnPaymentLeaveInTheOrderOfTheirArrival(t *testing.T) 
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		time.Sleep(2 * slotLength)
-		n.advanceToOffset(7 * time.Second)
+		n.AdvanceToOffset(7 * time.Second)
 		code := buyer.signCode("earlier", Output{1, 5}, "")
 		_, err := seller.Carry(code)
-		n.require(err)
+		n.Require(err)
 		seller.pay("later", Output{2, 1})
 		seller.carry(code, StatusConfirmed, slotLength)
 
 		time.Sleep(3 * slotLength)
-		n.advanceToOffset(7 * time.Second)
+		n.AdvanceToOffset(7 * time.Second)
 		seller.pay("earlier", Output{2, 1})
 		_, err = seller.Carry(buyer.signCode("later", Output{1, 5}, ""))
-		n.require(err)
+		n.Require(err)
 		seller.waitForStatus("earlier", StatusConfirmed, slotLength)
 	})
 }
@@ -239,12 +239,12 @@ func TestCodesAndDirectPaymentsOfABusyPayerConfirmInOneSlot(t *testing.T) {
 			carriers = append(carriers, n.connectPhone(account+1, lossless))
 		}
 		for round := range roundCount {
-			n.advanceToOffset(7 * time.Second)
+			n.AdvanceToOffset(7 * time.Second)
 			for index, carrier := range carriers[round*carrierCount:][:carrierCount] {
 				// Every other code is never carried, which defeats the payer's guess of the order.
 				if code := payer.signCode(fmt.Sprint(round, index), Output{1, 1}, ""); index%2 == 0 || round > 0 {
 					_, err := carrier.Carry(code)
-					n.require(err)
+					n.Require(err)
 					codes[code] = carrier
 				}
 			}
@@ -262,10 +262,10 @@ func TestBuyerVerifiesAReceiptCodeAfterValidatorChanges(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		for range 2 {
-			n.update(func() {
-				member := n.chain.Directory.Roster.Members[2]
+			n.Update(func() {
+				member := n.Chain.Directory.Roster.Members[2]
 				member.Stake++
-				n.actions.Change = n.chain.Approve(n.t, chain.RosterChange{Epoch: n.chain.Directory.Roster.Epoch, Upsert: []chain.Member{member}})
+				n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Epoch: n.Chain.Directory.Roster.Epoch, Upsert: []chain.Member{member}})
 			})
 			time.Sleep(3 * slotLength)
 		}
@@ -291,7 +291,7 @@ func TestCarriedBalanceQueryIsReadableOnlyByItsOwner(t *testing.T) {
 		carrier.carry(owner.signCode("p", Output{1, 5}, ""), StatusConfirmed, settleTimeout)
 		for _, expected := range []uint64{openingBalance - 5, openingBalance + 95, openingBalance + 195} {
 			code, err := owner.SignBalanceCode()
-			n.require(err)
+			n.Require(err)
 			carried := carrier.carry(code, StatusConfirmed, settleTimeout)
 			if _, err := carrier.AcceptReceiptCode(carried.ReceiptCode); !errors.Is(err, ErrInvalidProof) {
 				n.t.Errorf("the carrier's wallet gave %v, expected ErrInvalidProof", err)
@@ -311,12 +311,12 @@ func TestCodeThatIsAlsoSentDirectlyPaysOnce(t *testing.T) {
 		buyer, seller := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
 		code := buyer.signCode("p", Output{1, 5}, "")
 		time.Sleep(3 * slotLength)
-		n.expectSpent(0, 0)
+		n.ExpectSpent(0, 0)
 		_, err := buyer.SendDirectly("p")
-		n.require(err)
+		n.Require(err)
 		buyer.start().waitForStatus("p", StatusConfirmed, settleTimeout)
 		buyer.acceptReceipt(seller.carry(code, StatusConfirmed, settleTimeout))
-		n.expectSpent(0, 5)
+		n.ExpectSpent(0, 5)
 	})
 }
 

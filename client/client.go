@@ -16,16 +16,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/transport/udp"
+	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
 // Client is one wallet and its connection. It is safe for concurrent use, and has no goroutine while idle.
 type Client struct {
 	wallet     *wallet
-	connection *connection
+	connection *connection.Connection
 }
 
 // Open loads the wallet from config.Store and starts connecting. It does not wait for the network.
@@ -41,29 +40,20 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection, err := newConnection(&config, wallet, records[directoryKey])
+	opened, err := openConnection(&config, wallet, records[directoryKey])
 	if err != nil {
 		return nil, err
-	}
-	wallet.findHeader, wallet.readUnconfirmedTimeout = connection.findHeader, connection.readUnconfirmedTimeout
-	wallet.readLightClient = connection.readLightClient
-	if !config.Offline {
-		if err := connection.start(); err != nil {
-			return nil, err
-		}
 	}
 	wallet.mutex.Lock()
 	defer wallet.unlock()
 	wallet.armDeadline()
-	return &Client{wallet: wallet, connection: connection}, nil
+	return &Client{wallet: wallet, connection: opened}, nil
 }
 
 // Close stops all traffic and all writes to the Store, which it does not close. It saves and
 // sends nothing, so it is equivalent to a crash. Open payments resume at the next Open.
-func (c *Client) Close() (err error) {
-	if !c.wallet.config.Offline {
-		err = c.connection.close()
-	}
+func (c *Client) Close() error {
+	err := c.connection.Close()
 	c.wallet.close()
 	return err
 }
@@ -77,33 +67,8 @@ func (c *Config) applyDefaults() error {
 	}
 	c.MaxQueuedRows = cmp.Or(c.MaxQueuedRows, DefaultMaxQueuedRows)
 	c.HistoryLimit = cmp.Or(c.HistoryLimit, DefaultHistoryLimit)
-	c.PrepareTime = min(cmp.Or(c.PrepareTime, DefaultPrepareTime), c.Network.genesis.Parameters.BlockInterval/5)
 	if c.WallClock == nil {
 		c.WallClock = time.Now
 	}
-	if c.Listen == nil {
-		c.Listen = listenUDP
-		if c.ListenFallback == nil {
-			c.ListenFallback = ListenWebSocket
-		}
-	}
 	return nil
-}
-
-type udpSocket struct{ udp.Conn }
-
-func (s udpSocket) Send(to netip.AddrPort, data []byte) {
-	s.Conn.Send([]udp.Datagram{{Address: to, Data: data}})
-}
-
-func listenUDP(receive func(from netip.AddrPort, data []byte)) (Socket, error) {
-	conn, err := udp.Listen(":0", func(batch []udp.Datagram) {
-		for _, datagram := range batch {
-			receive(datagram.Address, datagram.Data)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return udpSocket{conn}, nil
 }

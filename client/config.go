@@ -3,24 +3,29 @@ package client
 import (
 	"net/netip"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
 // Defaults of Config.
 const (
 	DefaultMaxQueuedRows = 10_000
 	DefaultHistoryLimit  = 50
-	DefaultPrepareTime   = 80 * time.Millisecond
+	DefaultPrepareTime   = connection.DefaultPrepareTime
 )
 
-// Socket sends datagrams from one local UDP port.
-type Socket interface {
-	// Send must neither block, retain data, nor call the receive function synchronously.
-	Send(to netip.AddrPort, data []byte)
-	Close() error
-}
+// Socket sends datagrams from one local UDP port: Send(to netip.AddrPort, data []byte) and Close() error.
+// Send must neither block, retain data, nor call the receive function synchronously.
+type Socket = connection.Socket
 
 // ListenFunc opens a Socket that passes each datagram to receive. data need only be valid during the call.
-type ListenFunc func(receive func(from netip.AddrPort, data []byte)) (Socket, error)
+type ListenFunc = connection.ListenFunc
+
+// ListenWebSocket is the default Config.ListenFallback. It carries datagrams over WebSocket and TLS,
+// to the TCP port with the number of the destination's UDP port.
+func ListenWebSocket(receive func(from netip.AddrPort, data []byte)) (Socket, error) {
+	return connection.ListenWebSocket(receive)
+}
 
 // Config holds the arguments of Open. Network, Credentials and Store are required.
 type Config struct {
@@ -59,4 +64,7 @@ type Config struct {
 	// and committed to Store. Contents that take longer miss the packet, which leaves as cover.
 	// Raise it for slow storage; it adds to latency. Zero selects DefaultPrepareTime.
 	PrepareTime time.Duration
+
+	// timingSeed is connection.Config.TimingSeed, for tests.
+	timingSeed [32]byte
 }

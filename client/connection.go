@@ -3,318 +3,64 @@ package client
 import (
 	"errors"
 	"fmt"
-	"net/netip"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/base/gridtimer"
-	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
-	"github.com/bilvana/mixledger/internal/transport/phonelink"
-	"github.com/bilvana/mixledger/internal/transport/udp"
+	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
-// maxRecentHeaders bounds the headers against which an answer can be verified.
-const maxRecentHeaders = 3
+// connectedWallet implements connection.Wallet.
+type connectedWallet struct{ *wallet }
 
-// connection is the half of a Client that owns the socket:
-//
-//	timer ──── failover.go: which entry ── schedule.go: when to send ──> phonelink ──> socket
-//	socket ──> phonelink ──> beacons to the light client; replies to the wallet
-//
-// Invariant: when it sends, how much and to whom depends only on the link, on public
-// headers and on whether replies arrive. It takes one request per payload packet from
-// the wallet, and never waits for the wallet while holding its mutex.
-type connection struct {
-	config  *Config
-	genesis *chain.Genesis
-	wallet  *wallet
-	device  *phonelink.Device
-	// pendingResponseCount bounds the goroutines that process handshake responses.
-	pendingResponseCount atomic.Int32
+func (w connectedWallet) StageRequest() {}
 
-	mutex  sync.Mutex
-	socket Socket // nil before start and after close
-	// fallback is nil if Config.ListenFallback is.
-	fallback Socket
-	timer    *time.Timer
-	wakeAt   time.Time
-	random   *route.Source
-	usage    Usage
-
-	lightClient *chain.LightClient
-	headers     []certifiedHeader // ascending
-	// heightAdvancedAt is when the verified height last rose.
-	heightAdvancedAt time.Time
-
-	entries  entrySelector
-	schedule schedule
-	replies  replyTracker
+func (w connectedWallet) BuildRequest(_ time.Time, submit func(number uint64, request []byte)) {
+	w.mutex.Lock()
+	defer w.unlock()
+	if number, request := w.buildRequest(); request != nil {
+		submit(number, request)
+	}
 }
 
-// session is a link to one entry.
-type session struct {
-	*phonelink.Link
-	entry    chain.ValidatorID
-	linkKey  chain.Key
-	endpoint endpoint
-	send     func([]byte)
-	// unansweredSince is the time of the first frame or ping since the entry was last heard, or zero.
-	unansweredSince time.Time
-	// height is that of the newest verified header from this entry, which it sent at heightAt.
-	height   uint64
-	heightAt time.Time
-	// proofAt is when the entry last sent a proof, new or not, as it does once per slot.
-	proofAt time.Time
-	// awaitsObjectSince is when the phone began to wait for an urgent directory object, or zero.
-	awaitsObjectSince time.Time
-	// latestProof is set while the entry's last proof awaits the download of roster changes.
-	latestProof *chain.BlockProof
+func (w connectedWallet) HandleAnswer(number uint64, answer []byte) error {
+	return w.handleAnswer(number, answer)
 }
 
-func newConnection(config *Config, wallet *wallet, directoryRecord []byte) (*connection, error) {
-	network := config.Network
-	device, err := phonelink.NewDevice(network.genesis.ID(), config.Credentials.DeviceKey, config.Credentials.Token)
-	if err != nil {
-		return nil, fmt.Errorf("client: Credentials.Token: %w", err)
-	}
-	c := &connection{
-		config: config, genesis: network.genesis, wallet: wallet, device: device,
-		random: route.NewSource(), lightClient: chain.NewLightClient(network.verifier),
-	}
+func (w connectedWallet) AwaitsHeader() bool { return w.awaitsHeader.Load() }
+
+func (w connectedWallet) HandleHeader() error { return w.retryAnswers() }
+
+func (w connectedWallet) SaveDirectory(state []byte) { w.saveDirectory(state) }
+
+// openConnection connects w and a new connection to each other, and starts that unless config.Offline is set.
+func openConnection(config *Config, w *wallet, directoryRecord []byte) (*connection.Connection, error) {
+	var directory []byte
 	if directoryRecord != nil {
-		var state []byte
-		if err := decodeRecord(directoryKey, directoryRecord, &state); err != nil {
+		if err := decodeRecord(directoryKey, directoryRecord, &directory); err != nil {
 			return nil, err
 		}
-		if c.lightClient, err = chain.RestoreLightClient(network.verifier, state); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
-		}
 	}
-	c.schedule.minLead = drawMinLead(c.random, c.genesis.Parameters.BlockInterval)
-	c.initializeEntries()
-	return c, nil
-}
-
-func (c *connection) start() error {
-	socket, err := c.config.Listen(c.handleDatagram)
-	if err != nil {
-		return fmt.Errorf("client: open socket: %w", err)
-	}
-	if c.config.ListenFallback != nil {
-		if c.fallback, err = c.config.ListenFallback(c.handleDatagram); err != nil {
-			return errors.Join(fmt.Errorf("client: open fallback socket: %w", err), socket.Close())
-		}
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.socket, c.timer = socket, time.AfterFunc(gridtimer.ClampDelay(0), c.handleTimer)
-	return nil
-}
-
-func (c *connection) close() error {
-	c.mutex.Lock()
-	socket := c.socket
-	c.socket = nil
-	c.timer.Stop()
-	c.mutex.Unlock()
-	if socket == nil {
-		return nil
-	}
-	if c.fallback != nil {
-		return errors.Join(socket.Close(), c.fallback.Close())
-	}
-	return socket.Close()
-}
-
-// sendFrame queues a frame, or a ping if it is empty, on the current session.
-func (c *connection) sendFrame(now time.Time, frame []byte, deadline time.Time) {
-	c.recordSend(now, c.entries.current.Send(frame, deadline))
-}
-
-func (c *connection) recordSend(now time.Time, err error) {
-	current := c.entries.current
-	if err != nil {
-		c.usage.Drops++
-	}
-	if current.unansweredSince.IsZero() {
-		current.unansweredSince = now
-	}
-}
-
-func (c *connection) handleTimer() {
-	c.mutex.Lock()
-	var preparing *payloadPacket
-	if c.socket != nil {
-		now := time.Now()
-		if !c.wakeAt.IsZero() {
-			c.discountOwnStall(now.Sub(c.wakeAt))
-		}
-		c.wakeAt = time.Time{}
-		c.usage.TimerWakeUps++
-		preparing = c.beginPreparation(now)
-		c.advance(now)
-	}
-	c.mutex.Unlock()
-	if preparing != nil {
-		c.prepareRequest(preparing)
-	}
-}
-
-// advance does everything that is due and sets the timer.
-func (c *connection) advance(now time.Time) {
-	next := c.advanceEntries(now)
-	if current := c.entries.current; current != nil {
-		next = gridtimer.Earliest(next, c.advanceSchedule(now))
-		next = gridtimer.Earliest(next, current.Flush(now, current.send))
-		// A frame that was just sent may have started a silence.
-		next = gridtimer.Earliest(next, c.getProbeTime(now))
-	}
-	if !next.Equal(c.wakeAt) {
-		c.wakeAt = next
-		c.timer.Reset(gridtimer.ClampDelay(next.Sub(now)))
-	}
-}
-
-func (c *connection) handleDatagram(from netip.AddrPort, data []byte) {
-	if phonelink.IsResponse(data) {
-		// The caller may serve many sockets, whose acknowledgements must not wait for a handshake.
-		if c.pendingResponseCount.Add(1) <= maxAttempts {
-			go func(receivedAt time.Time, data []byte) {
-				c.processDatagram(receivedAt, from, data)
-				c.pendingResponseCount.Add(-1)
-			}(time.Now(), slices.Clone(data))
-			return
-		}
-		c.pendingResponseCount.Add(-1)
-	}
-	c.processDatagram(time.Now(), from, data)
-}
-
-func (c *connection) processDatagram(receivedAt time.Time, from netip.AddrPort, data []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.socket == nil {
-		return
-	}
-	c.usage.BytesReceived += uint64(udp.Datagram{Address: from, Data: data}.WireSize())
-	if !c.handleResponse(receivedAt, data) && !c.handleLookupResponse(receivedAt, data) && !c.handleTransport(receivedAt, data) {
-		c.usage.Drops++
-		return
-	}
-	c.advance(time.Now())
-}
-
-// handleTransport reports whether data was an authentic datagram of a session, from whatever address.
-func (c *connection) handleTransport(now time.Time, data []byte) bool {
-	var source *session
-	var event phonelink.Event
-	err := phonelink.ErrMalformed
-	for _, candidate := range [...]*session{c.entries.current, c.entries.previous} {
-		if candidate != nil && errors.Is(err, phonelink.ErrMalformed) {
-			source = candidate
-			event, err = source.HandleDatagram(now, data, source.send)
-		}
-	}
-	if err != nil {
-		return false
-	}
-	source.unansweredSince = time.Time{}
-	if event.Acknowledged != nil {
-		c.recordArrival(event.Acknowledged, event.ArrivedAt)
-	}
-	if event.Frame != nil && c.handleFrame(now, source, event.Frame) != nil {
-		c.usage.Drops++
-	}
-	return true
-}
-
-func (c *connection) handleFrame(now time.Time, source *session, frame []byte) error {
-	downlink, err := message.DecodeDownlink(frame, c.lightClient.Header())
-	if err != nil {
-		return err
-	}
-	if downlink.Proof != nil {
-		err = c.handleProof(now, source, *downlink.Proof)
-	}
-	if downlink.Reply != nil {
-		c.handleReply(downlink.Tag, downlink.Reply)
-	}
-	if downlink.Reply != nil && downlink.Proof != nil {
-		c.checkForMissedSlot(now, source, downlink.Tag)
-	}
-	if downlink.Suspicion != nil {
-		err = errors.Join(err, c.handleSuspicion(downlink.Suspicion))
-	}
-	// Chunks cannot be verified singly, so they count only while their sender is the entry.
-	if source != c.entries.current {
-		downlink.Chunk = chain.DirectoryChunk{}
-	}
-	completed, chunkErr := c.lightClient.AddChunk(downlink.Chunk)
-	if completed {
-		c.schedule.directoryAt, source.awaitsObjectSince = time.Time{}, time.Time{}
-		go c.wallet.saveDirectory(c.lightClient.Append(nil))
-		if source.latestProof != nil {
-			_ = c.handleProof(now, source, *source.latestProof) // Counted when it arrived.
-		}
-	}
-	c.rankEntries()
-	return errors.Join(err, chunkErr)
-}
-
-func (c *connection) handleProof(now time.Time, source *session, proof chain.BlockProof) error {
-	previousHeight, height := c.lightClient.Header().Height, proof.Header.Height
-	source.latestProof, source.proofAt = nil, now
-	if source != c.entries.current && proof.Header.RosterEpoch > c.lightClient.Header().RosterEpoch {
-		source.latestProof = &proof // Not verifiable yet, and only the entry may start a download.
-		return nil
-	}
-	if err := c.lightClient.Update(proof); errors.Is(err, chain.ErrRosterBehind) {
-		source.latestProof = &proof
-		return nil
+	credentials := &config.Credentials
+	opened, err := connection.New(connection.Config{
+		Network: config.Network.shared, DeviceKey: credentials.DeviceKey, Token: credentials.Token,
+		ValidatorAddresses: credentials.ValidatorAddresses, Directory: directory, Listen: config.Listen,
+		ListenFallback: config.ListenFallback, PrepareTime: config.PrepareTime, TimingSeed: config.timingSeed,
+	}, connectedWallet{w})
+	if errors.Is(err, connection.ErrInvalidDirectory) {
+		return nil, fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	} else if err != nil {
-		return err
+		return nil, fmt.Errorf("client: %w", err)
 	}
-	if height > source.height {
-		source.height, source.heightAt = height, now
+	w.findHeader = func(height uint64) (certifiedHeader, bool) {
+		proof, transitions, found := opened.FindHeader(height)
+		return certifiedHeader{proof, transitions}, found
 	}
-	if height > previousHeight || c.heightAdvancedAt.IsZero() {
-		c.heightAdvancedAt = now
+	w.readLightClient = opened.GetLatestHeader
+	w.readUnconfirmedTimeout = func() time.Duration { return opened.GetParameters().UnconfirmedAfter }
+	if config.Offline {
+		return opened, nil
 	}
-	index := slices.IndexFunc(c.headers, func(known certifiedHeader) bool { return known.proof.Header.Height >= height })
-	if index < 0 {
-		index = len(c.headers)
-	} else if c.headers[index].proof.Header.Height == height {
-		return nil
+	if err := opened.Start(); err != nil {
+		return nil, fmt.Errorf("client: %w", err)
 	}
-	c.headers = slices.Insert(c.headers, index, certifiedHeader{proof, c.lightClient.ListTransitions()})
-	c.headers = slices.Delete(c.headers, 0, max(len(c.headers)-maxRecentHeaders, 0))
-	if c.wallet.awaitsHeader.Load() {
-		go func() { c.countWalletError(c.wallet.retryAnswers()) }()
-	}
-	return nil
-}
-
-// findHeader is called with the wallet's mutex held.
-func (c *connection) findHeader(height uint64) (certifiedHeader, bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, known := range c.headers {
-		if known.proof.Header.Height == height {
-			return known, true
-		}
-	}
-	return certifiedHeader{}, false
-}
-
-// countWalletError counts a forged answer. It has no other effect, since only real packets get answers.
-func (c *connection) countWalletError(err error) {
-	if err != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.usage.Drops++
-	}
+	return opened, nil
 }

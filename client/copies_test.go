@@ -30,7 +30,7 @@ func copyDirectory(t *testing.T, source string) string {
 
 func (p *testPhone) startOnDirectory(directory string) *testPhone {
 	store, err := OpenFileStore(directory, "p")
-	p.n.require(err)
+	p.n.Require(err)
 	p.n.t.Cleanup(func() { _ = store.Close() })
 	return p.restore(store)
 }
@@ -62,7 +62,7 @@ func (p *testPhone) payAndExpectHeld(key string, outputs ...Output) {
 func (p *testPhone) resolveAndConfirm(key string) {
 	p.n.t.Helper()
 	_, err := p.ResolveHeld(key, true)
-	p.n.require(err)
+	p.n.Require(err)
 	p.start().waitForStatus(key, StatusConfirmed, recoveryTimeout)
 }
 
@@ -75,9 +75,9 @@ func (n *testNetwork) restoreFromPhrase(account uint32) *testPhone {
 func TestOlderCopyDoesNotRepeatAnOrderWithTheSequenceNumberOfAnUncarriedCode(t *testing.T) {
 	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("first", Output{2, 100}) }, func(phone *testPhone) {
 		phone.payAndConfirm("first", Output{2, 100})
-		phone.n.expectSpent(0, 100)
+		phone.n.ExpectSpent(0, 100)
 		phone.payAndConfirm("new", Output{2, 100})
-		phone.n.expectSpent(0, 200)
+		phone.n.ExpectSpent(0, 200)
 	})
 }
 
@@ -87,8 +87,8 @@ func TestOlderCopySignsACodeWithoutASaleOnlyAfterTheAccountCheck(t *testing.T) {
 		if _, err := phone.SignCode(order, ""); !errors.Is(err, ErrNotSynchronized) {
 			phone.n.t.Fatalf("SignCode gave %v, expected ErrNotSynchronized", err)
 		}
-		phone.n.require(phone.RequestBalance())
-		phone.n.waitUntil("the history is read", recoveryTimeout, func() bool { return len(phone.ListOtherPayments()) > 0 })
+		phone.n.Require(phone.RequestBalance())
+		phone.n.WaitUntil("the history is read", recoveryTimeout, func() bool { return len(phone.ListOtherPayments()) > 0 })
 		if payment, err := phone.start().SignCode(order, ""); err != nil || payment.Status != StatusConfirmed {
 			phone.n.t.Errorf("SignCode gave %s and error %v, expected the earlier outcome", payment.Status, err)
 		}
@@ -99,10 +99,10 @@ func TestOlderCopyHoldsAListWithAnotherKey(t *testing.T) {
 	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("random-1", buildList(3, 10)...) }, func(phone *testPhone) {
 		phone.payAndExpectHeld("random-2", buildList(3, 10)...)
 		time.Sleep(recoveryTimeout)
-		phone.n.expectSpent(0, 30)
+		phone.n.ExpectSpent(0, 30)
 		phone.resolveAndConfirm("random-2")
 		phone.payAndExpectHeld("random-3", buildList(3, 10)...)
-		phone.n.expectSpent(0, 60)
+		phone.n.ExpectSpent(0, 60)
 	})
 }
 
@@ -114,7 +114,7 @@ func TestOlderCopyHoldsASinglePaymentThatMayHaveBeenMerged(t *testing.T) {
 		phone.waitForStatus("9", StatusConfirmed, recoveryTimeout)
 	}, func(phone *testPhone) {
 		phone.payAndExpectHeld("3", Output{2, 1})
-		phone.n.expectSpent(0, 10)
+		phone.n.ExpectSpent(0, 10)
 		phone.payAndExpectHeld("new", Output{3, 5})
 		phone.resolveAndConfirm("new")
 		phone.payAndConfirm("next", Output{3, 6})
@@ -126,7 +126,7 @@ func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 	sendSale := func(phone *testPhone, saleID string, amount uint64) {
 		if phone.signCode(saleID, Output{1, amount}, saleID) != "" {
 			_, err := phone.SendDirectly(saleID)
-			phone.n.require(err)
+			phone.n.Require(err)
 		}
 		phone.waitForStatus(saleID, StatusConfirmed, recoveryTimeout)
 	}
@@ -141,7 +141,7 @@ func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 					phone.n.t.Fatalf("SignCode gave %v, expected ErrNotSynchronized", err)
 				}
 				sendSale(phone.checkBalance(), testCase.saleID, testCase.amount)
-				phone.n.expectSpent(0, testCase.expectedSpent)
+				phone.n.ExpectSpent(0, testCase.expectedSpent)
 			})
 		})
 	}
@@ -159,7 +159,7 @@ func TestWalletRestoredFromItsPhraseHoldsWhatTheLostPhoneMayHavePaid(t *testing.
 		restored.payAndExpectHeld("rent", Output{2, 100})
 		restored.payAndConfirm("different", Output{2, 7})
 		restored.payAndConfirm("list", buildList(2, 1)...)
-		n.expectSpent(0, 129)
+		n.ExpectSpent(0, 129)
 
 		if code := restored.signCode("code", Output{2, 100}, ""); code != "" {
 			n.t.Error("the wallet signed a code for a payment that the lost phone may have made")
@@ -168,17 +168,17 @@ func TestWalletRestoredFromItsPhraseHoldsWhatTheLostPhoneMayHavePaid(t *testing.
 			n.t.Errorf("ResolveHeld gave %+v and error %v, expected a code", payment, err)
 		}
 		_, err := restored.Pay(Order{Key: "next-rent", Outputs: []Output{{2, 100}}, IsRepeat: true})
-		n.require(err)
+		n.Require(err)
 		restored.waitForStatus("next-rent", StatusConfirmed, recoveryTimeout)
-		n.expectSpent(0, 229)
+		n.ExpectSpent(0, 229)
 	})
 }
 
 func TestWalletRestoredFromItsPhraseHoldsPaymentsIfTheHistoryIsUnavailable(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		n.connectPhone(0, lossless).payAndConfirm("rent", Output{2, 100})
-		n.update(func() {
-			n.rewriteAnswer = func(request ledger.Request, answer []byte) []byte {
+		n.Update(func() {
+			n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
 				if request.Query != nil && request.Query.End.Count > 0 {
 					return nil
 				}
@@ -195,7 +195,7 @@ func TestWalletRestoredFromItsPhraseHoldsPaymentsIfTheHistoryIsUnavailable(t *te
 		if code := restored.signCode("sale", Output{2, 100}, strings.Repeat("ab", saleIDSize)); code != "" {
 			n.t.Error("the wallet signed a code for a sale that the unread history may have paid")
 		}
-		n.expectSpent(0, 100)
+		n.ExpectSpent(0, 100)
 	})
 }
 

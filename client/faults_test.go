@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
@@ -50,7 +51,7 @@ func TestCrashAroundEveryCommitPaysExactlyOnce(t *testing.T) {
 			phones = append(phones, phone.start())
 		}
 		restartCount := 0
-		n.waitUntil("every payment is confirmed", 5*time.Minute, func() bool {
+		n.WaitUntil("every payment is confirmed", 5*time.Minute, func() bool {
 			isDone := true
 			for _, phone := range phones {
 				for _, order := range orders {
@@ -68,7 +69,7 @@ func TestCrashAroundEveryCommitPaysExactlyOnce(t *testing.T) {
 			n.t.Errorf("%d phones crashed, expected %d", restartCount, len(phones))
 		}
 		for _, phone := range phones {
-			n.expectSpent(phone.config.Credentials.Account, 7+200*1000)
+			n.ExpectSpent(phone.config.Credentials.Account, 7+200*1000)
 		}
 	})
 }
@@ -87,9 +88,9 @@ func TestFailedCommitSendsOnlyCoverAndHidesTheCancellation(t *testing.T) {
 		if payment, _ := canceller.GetPayment("p"); payment.Status.IsFinal() {
 			n.t.Errorf("a cancellation that is not durable shows as %s", payment.Status)
 		}
-		n.update(func() {
-			if len(n.requests) != 0 {
-				n.t.Errorf("exits received %d requests that were not durable", len(n.requests))
+		n.Update(func() {
+			if len(n.Requests) != 0 {
+				n.t.Errorf("exits received %d requests that were not durable", len(n.Requests))
 			}
 		})
 		if health := signer.GetHealth(); health.Usage.PacketsSent < 4 || !strings.Contains(health.Problem, "storage failed") {
@@ -118,19 +119,19 @@ func TestLongOfflinePeriodKeepsTheOriginalOutcome(t *testing.T) {
 	runNetwork(t, 1, adjust, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		phone.pay("before", Output{1, 5}, Output{2, openingBalance})
-		n.waitUntil("the payment executes", settleTimeout, func() bool { return len(n.listExecuted(0)) == 1 })
-		n.require(phone.Close())
+		n.WaitUntil("the payment executes", settleTimeout, func() bool { return len(n.ListExecuted(0)) == 1 })
+		n.Require(phone.Close())
 		for block := range 24 {
-			n.update(func() {
-				directory := n.chain.Directory
-				for id, validator := range n.validators {
-					if key, found := validator.ring.GetPublicKey(directory.Pending.Epoch); found && !directory.Announced.Has(chain.ValidatorID(id)) {
-						n.actions.MixKeys = append(n.actions.MixKeys, n.chain.Announce(n.t, chain.ValidatorID(id), key))
+			n.Update(func() {
+				directory := n.Chain.Directory
+				for id, validator := range n.Validators {
+					if key, found := validator.Ring.GetPublicKey(directory.Pending.Epoch); found && !directory.Announced.Has(chain.ValidatorID(id)) {
+						n.Actions.MixKeys = append(n.Actions.MixKeys, n.Chain.Announce(n.t, chain.ValidatorID(id), key))
 					}
 				}
 				if member := directory.Roster.Members[2]; block%3 == 0 {
 					member.Stake++
-					n.actions.Change = n.chain.Approve(n.t, chain.RosterChange{Epoch: directory.Roster.Epoch, Upsert: []chain.Member{member}})
+					n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Epoch: directory.Roster.Epoch, Upsert: []chain.Member{member}})
 				}
 			})
 			time.Sleep(slotLength + time.Millisecond)
@@ -143,11 +144,11 @@ func TestLongOfflinePeriodKeepsTheOriginalOutcome(t *testing.T) {
 		if payment.Rows[1].Status != StatusRejected {
 			n.t.Errorf("rows are %+v, expected the second to be rejected", payment.Rows)
 		}
-		n.expectSpent(0, 105)
+		n.ExpectSpent(0, 105)
 		receipts, err := phone.ExportReceipts("after")
-		n.require(err)
+		n.Require(err)
 		_, err = n.network.VerifyReceipt(receipts[0])
-		n.require(err)
+		n.Require(err)
 		if header, _ := phone.start().wallet.readLightClient(); header.RosterEpoch != 8 {
 			n.t.Error("the downloaded roster did not survive a restart")
 		}
@@ -159,10 +160,10 @@ func TestChangedAddressKeepsTheSession(t *testing.T) {
 		phone := n.connectPhone(0, lossless)
 		phone.pay("p", Output{1, 1})
 		phone.waitForStatus("p", StatusSent, slotLength)
-		n.advanceToOffset(time.Second)
-		n.update(phone.socket.assignAddress)
+		n.AdvanceToOffset(time.Second)
+		n.Update(phone.socket.AssignAddress)
 		phone.waitForStatus("p", StatusConfirmed, 2*slotLength)
-		if count := n.getServer(0).GetStatistics().Handshakes; count != 1 {
+		if count := n.GetServer(0).GetStatistics().Handshakes; count != 1 {
 			n.t.Errorf("entry completed %d handshakes, expected 1", count)
 		}
 	})
@@ -178,14 +179,14 @@ func TestTwoPhonesOfOneWalletEachPayOnce(t *testing.T) {
 		first, _ := phones[0].waitForStatus("same", StatusConfirmed, 5*time.Minute)
 		second, _ := phones[1].waitForStatus("same", StatusConfirmed, 5*time.Minute)
 		var executedIDs []string
-		for _, executed := range n.listExecuted(0) {
+		for _, executed := range n.ListExecuted(0) {
 			executedIDs = append(executedIDs, executed.ID.String())
 		}
 		reportedIDs := []string{first.Rows[0].TransactionID, second.Rows[0].TransactionID}
 		if !slices.Equal(slices.Sorted(slices.Values(executedIDs)), slices.Sorted(slices.Values(reportedIDs))) {
 			n.t.Errorf("ledger executed %v, the phones report %v", executedIDs, reportedIDs)
 		}
-		n.expectSpent(0, 100)
+		n.ExpectSpent(0, 100)
 	})
 }
 
@@ -207,24 +208,24 @@ func TestPhoneCatchesUpWithAnotherPhonesHistory(t *testing.T) {
 		restored := n.newPhone(4, lossless)
 		credentials := &restored.config.Credentials
 		fromPhrase, err := RestoreCredentials(credentials.GetRecoveryPhrase())
-		n.require(err)
+		n.Require(err)
 		fromPhrase.DeviceKey, fromPhrase.Token = credentials.DeviceKey, credentials.Token
 		*credentials = fromPhrase
 		// The merged transactions hide their rows, so without IsRepeat this order would be held.
 		_, err = restored.start().Pay(Order{Key: "restored", Outputs: []Output{{1, 20000}}, IsRepeat: true})
-		n.require(err)
+		n.Require(err)
 		restored.waitForStatus("restored", StatusConfirmed, 2*settleTimeout)
 		if statuses := restored.listStatuses("restored"); restored.start().GetBalance().Account != 4 || slices.Contains(statuses[1:], StatusQueued) {
 			n.t.Errorf("balance is %+v after statuses %v, expected account 4 and one signature", restored.GetBalance(), statuses)
 		}
-		n.expectSpent(4, batchCount*batchSize+1000+20000)
+		n.ExpectSpent(4, batchCount*batchSize+1000+20000)
 	})
 }
 
 func TestHaltedChainGivesUnconfirmedAndThenTheBacklogDrains(t *testing.T) {
 	runNetwork(t, 2, nil, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		n.update(func() { n.isHalted = true })
+		n.Update(func() { n.IsHalted = true })
 		phone.pay("p", Output{1, 1})
 		if _, elapsed := phone.waitForStatus("p", StatusUnconfirmed, time.Minute); elapsed != time.Minute {
 			n.t.Errorf("unconfirmed after %v, expected 1m0s", elapsed)
@@ -236,20 +237,20 @@ func TestHaltedChainGivesUnconfirmedAndThenTheBacklogDrains(t *testing.T) {
 		if health := phone.GetHealth(); health.Estimate != 0 || health.Usage.EntryChanges != 0 || !health.Ready {
 			n.t.Errorf("health is %+v, expected the same entry and no estimate", health)
 		}
-		n.update(func() { n.isHalted = false })
+		n.Update(func() { n.IsHalted = false })
 		phone.waitForStatus("29", StatusConfirmed, 2*time.Minute)
-		n.expectSpent(0, 1+30*10*200)
+		n.ExpectSpent(0, 1+30*10*200)
 	})
 }
 
 func TestForgedAnswersAreDroppedAndDoNotMoveThePhone(t *testing.T) {
 	runNetwork(t, 2, useShortDelays, func(n *testNetwork) {
 		// The forger executes the phone's transactions on a private state, at the real height.
-		forged, err := ledgerstate.NewState(n.chain.Genesis, getAllocation())
-		n.require(err)
-		n.update(func() {
-			n.rewriteAnswer = func(request ledger.Request, _ []byte) []byte {
-				for forged.GetSummary().Height < uint64(len(n.blocks)) {
+		forged, err := ledgerstate.NewState(n.Chain.Genesis, phonenet.GetAllocation())
+		n.Require(err)
+		n.Update(func() {
+			n.RewriteAnswer = func(request ledger.Request, _ []byte) []byte {
+				for forged.GetSummary().Height < uint64(len(n.Blocks)) {
 					batch, _ := forged.Check(slices.Concat(request.Transactions, signForeignPayment(n, forged)))
 					forged.Commit(forged.Execute(forged.GetSummary().Height+1, []*ledgerstate.Batch{batch}, 1<<20))
 				}
@@ -263,7 +264,7 @@ func TestForgedAnswersAreDroppedAndDoNotMoveThePhone(t *testing.T) {
 		if usage := phone.GetHealth().Usage; usage.Drops < 8 || usage.EntryChanges != 0 || phone.GetBalance().Known {
 			n.t.Errorf("usage is %+v and balance %+v, expected only drops", usage, phone.GetBalance())
 		}
-		n.update(func() { n.rewriteAnswer = nil })
+		n.Update(func() { n.RewriteAnswer = nil })
 		phone.waitForStatus("p", StatusConfirmed, settleTimeout)
 	})
 }
@@ -271,9 +272,9 @@ func TestForgedAnswersAreDroppedAndDoNotMoveThePhone(t *testing.T) {
 // signForeignPayment returns the next payment of account 5 in state.
 func signForeignPayment(n *testNetwork, state *ledgerstate.State) ledger.Transaction {
 	account, _ := state.GetAccount(5)
-	seed := getAccountSeed(5)
+	seed := phonenet.GetAccountSeed(5)
 	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: account.Sent.Count, Outputs: []ledger.Output{{Recipient: 6, Amount: 1}}}
-	transaction, _ := contents.Sign(n.chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:]))
+	transaction, _ := contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:]))
 	return transaction
 }
 

@@ -14,8 +14,8 @@ import (
 // checkBalance returns once the wallet has read its history.
 func (p *testPhone) checkBalance() *testPhone {
 	p.n.t.Helper()
-	p.n.require(p.RequestBalance())
-	p.n.waitUntil("the history is read", recoveryTimeout, func() bool {
+	p.n.Require(p.RequestBalance())
+	p.n.WaitUntil("the history is read", recoveryTimeout, func() bool {
 		return !p.GetBalance().QueryPending && !readWallet(p, (*wallet).isHistoryUnread)
 	})
 	return p
@@ -27,14 +27,14 @@ func runWithUncarriedCode(t *testing.T, test func(second *testPhone, uncarried l
 	for name, openSecond := range map[string]func(n *testNetwork) *testPhone{
 		"copy": func(n *testNetwork) *testPhone {
 			second := n.newPhone(0, lossless)
-			n.require(MarkCopied(second.config.Store))
+			n.Require(MarkCopied(second.config.Store))
 			return second.start()
 		},
 		"phrase": func(n *testNetwork) *testPhone {
 			second := n.newPhone(0, lossless)
 			credentials := &second.config.Credentials
 			restored, err := RestoreCredentials(credentials.GetRecoveryPhrase())
-			n.require(err)
+			n.Require(err)
 			restored.DeviceKey, restored.Token = credentials.DeviceKey, credentials.Token
 			*credentials = restored
 			return second.start()
@@ -58,7 +58,7 @@ func TestCodeOfAnotherCopyIsVoidOnceTheOrderIsPaid(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
 		second.payAndConfirm("rent", Output{2, 100})
 		second.n.execute(uncarried)
-		second.n.expectSpent(0, 100)
+		second.n.ExpectSpent(0, 100)
 		second.start().pay("next", Output{2, 7})
 		second.waitForStatus("next", StatusConfirmed, 2*slotLength)
 	})
@@ -68,10 +68,10 @@ func TestCodeOfAnotherCopyIsVoidOnceItsSaleIsSentDirectly(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
 		second.checkBalance().signCode("rent", Output{2, 100}, strings.Repeat("ab", saleIDSize))
 		_, err := second.SendDirectly("rent")
-		second.n.require(err)
+		second.n.Require(err)
 		second.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
 		second.n.execute(uncarried)
-		second.n.expectSpent(0, 100)
+		second.n.ExpectSpent(0, 100)
 	})
 }
 
@@ -79,7 +79,7 @@ func TestCodeThatExecutesAfterTheCheckHoldsTheOrder(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
 		second.checkBalance().n.execute(uncarried)
 		second.payAndExpectHeld("rent", Output{2, 100})
-		second.n.expectSpent(0, 100)
+		second.n.ExpectSpent(0, 100)
 	})
 }
 
@@ -88,7 +88,7 @@ func TestCopyThatOnlyChecksItsBalanceVoidsNoCode(t *testing.T) {
 		second.checkBalance()
 		time.Sleep(settleTimeout)
 		second.n.execute(uncarried)
-		second.n.expectSpent(0, 100)
+		second.n.ExpectSpent(0, 100)
 	})
 }
 
@@ -96,10 +96,10 @@ func TestCopyPaysAndCancelsInSessionsOfOnePacket(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
 		second.pay("rent", Output{2, 100})
 		_, err := second.start().Cancel("rent")
-		second.n.require(err)
+		second.n.Require(err)
 		second.restartUntil("the order is cancelled", 4, func() bool { return second.hasStatus("rent", StatusCancelled) })
 		second.n.execute(uncarried)
-		second.n.expectSpent(0, 0)
+		second.n.ExpectSpent(0, 0)
 	})
 }
 
@@ -107,39 +107,39 @@ func TestOriginalPaysNothingAgainAfterACopyHasPaid(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		original, moved := phone.config.Store, phone.copyStore()
-		n.require(MarkCopied(moved))
+		n.Require(MarkCopied(moved))
 		// This code leaves the original's next sequence number unused.
 		phone.restore(moved).checkBalance().signCode("uncarried", Output{1, 9}, "")
 		phone.payAndConfirm("rent", Output{2, 100})
 
 		phone.restore(original).signCode("rent", Output{2, 100}, "")
 		n.execute(phone.listSigned()...)
-		n.expectSpent(0, 100)
+		n.ExpectSpent(0, 100)
 		_, err := phone.SendDirectly("rent")
-		n.require(err)
+		n.Require(err)
 		phone.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
 		phone.payAndConfirm("new", Output{2, 7})
-		n.expectSpent(0, 107)
+		n.ExpectSpent(0, 107)
 	})
 }
 
 func TestCopiedFenceIsSignedAgain(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
-		n.require(MarkCopied(phone.config.Store))
+		n.Require(MarkCopied(phone.config.Store))
 		phone.start().pay("first", Output{1, 5})
-		n.waitUntil("the fence is signed", recoveryTimeout, func() bool {
+		n.WaitUntil("the fence is signed", recoveryTimeout, func() bool {
 			return readWallet(phone, func(w *wallet) bool { return w.account.Fence != nil })
 		})
 		backup := phone.copyStore()
-		n.require(MarkCopied(backup))
+		n.Require(MarkCopied(backup))
 		phone.waitForStatus("first", StatusConfirmed, recoveryTimeout)
 		phone.signCode("uncarried", Output{1, 9}, "")
 		phone.signCode("rent", Output{2, 100}, "")
 		uncarried := phone.listSigned()[1]
 		phone.restore(backup).payAndConfirm("rent", Output{2, 100})
 		n.execute(uncarried)
-		n.expectSpent(0, 105)
+		n.ExpectSpent(0, 105)
 	})
 }
 
@@ -147,20 +147,20 @@ func TestTwoPhonesThatFenceAtOnceEachPayOnce(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		phones := []*testPhone{n.newPhone(0, lossless), n.newPhone(0, lossless)}
 		for index, phone := range phones {
-			n.require(MarkCopied(phone.config.Store))
+			n.Require(MarkCopied(phone.config.Store))
 			phone.start().pay("same", Output{1, uint64(50 + index)})
 		}
 		for _, phone := range phones {
 			phone.waitForStatus("same", StatusConfirmed, recoveryTimeout)
 		}
-		n.expectSpent(0, 101)
+		n.ExpectSpent(0, 101)
 	})
 }
 
 func TestNewlyEnrolledWalletSendsNoFence(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		n.restoreFromPhrase(0).payAndConfirm("first", Output{1, 5})
-		if executed := n.listExecuted(0); len(executed) != 1 {
+		if executed := n.ListExecuted(0); len(executed) != 1 {
 			n.t.Errorf("the ledger has %d transactions, expected 1", len(executed))
 		}
 	})
@@ -175,7 +175,7 @@ func TestUndetectedOlderCopyHoldsAPaymentThatWasMerged(t *testing.T) {
 		}
 		phone.waitForStatus("9", StatusConfirmed, recoveryTimeout)
 		phone.restore(snapshot).payAndExpectHeld("3", Output{2, 1})
-		n.expectSpent(0, 10)
+		n.ExpectSpent(0, 10)
 	})
 }
 
@@ -183,7 +183,7 @@ func TestRequeuedSaleIsNotMerged(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, _ ledger.Transaction) {
 		second.checkBalance().signCode("sale", Output{2, 100}, strings.Repeat("ab", saleIDSize))
 		_, err := second.SendDirectly("sale")
-		second.n.require(err)
+		second.n.Require(err)
 		for number := range 10 {
 			second.pay(fmt.Sprint(number), Output{3, 1})
 		}
@@ -216,10 +216,10 @@ func TestCodeIsRefusedWhileTheFenceIsUnproven(t *testing.T) {
 			}
 		}
 		restored := n.newPhone(0, lossless)
-		n.require(MarkCopied(restored.config.Store))
+		n.Require(MarkCopied(restored.config.Store))
 		restored.start().payAndConfirm("rent", Output{2, 100})
 		n.execute(lost.listSigned()...)
-		n.expectSpent(0, 100)
+		n.ExpectSpent(0, 100)
 	})
 }
 
@@ -234,14 +234,14 @@ func TestRunningPhoneSignsVoidedPaymentsAgainAndPaysThemOnce(t *testing.T) {
 		})
 		voided := original.listSigned()
 		second := n.newPhone(0, lossless)
-		n.require(MarkCopied(second.config.Store))
+		n.Require(MarkCopied(second.config.Store))
 		second.start().payAndConfirm("other", Output{3, 5})
 
 		original.config.Offline = false
 		original.start().waitForStatus("rent", StatusConfirmed, recoveryTimeout)
 		original.waitForStatus("uncarried", StatusCancelled, 0)
 		n.execute(voided...)
-		n.expectSpent(0, 105)
+		n.ExpectSpent(0, 105)
 	})
 }
 
@@ -258,12 +258,12 @@ func TestCopyPaysItsSentAndQueuedPaymentsOnceInShortSessions(t *testing.T) {
 		phone.pay("queued", Output{1, 100})
 		sent, moved := phone.listSigned(), phone.copyStore()
 		n.execute(sent[1])
-		n.require(MarkCopied(moved))
+		n.Require(MarkCopied(moved))
 		phone.restore(moved).restartUntil("every payment is confirmed", 20, func() bool {
 			return !slices.ContainsFunc(phone.ListPayments(), func(payment Payment) bool { return payment.Status != StatusConfirmed })
 		})
 		n.execute(sent...)
-		n.expectSpent(0, 178)
+		n.ExpectSpent(0, 178)
 	})
 }
 
@@ -272,7 +272,7 @@ func TestHeldOrderGetsNoCodeWhileTheFenceIsUnproven(t *testing.T) {
 		second.n.execute(uncarried)
 		second.checkBalance().signCode("rent", Output{2, 100}, "")
 		second.pay("other", Output{1, 5})
-		second.n.waitUntil("the fence is signed", recoveryTimeout, func() bool {
+		second.n.WaitUntil("the fence is signed", recoveryTimeout, func() bool {
 			return readWallet(second, func(w *wallet) bool { return w.account.Fence != nil })
 		})
 		if _, err := second.ResolveHeld("rent", true); !errors.Is(err, ErrNotSynchronized) {

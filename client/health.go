@@ -1,18 +1,13 @@
 package client
 
 import (
-	"errors"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
-const (
-	// rowsPerPacket is the number of rows of the largest usual size that fit a packet.
-	rowsPerPacket = 80
-	// commitAllowance is the usual time from the hand-off to the slot's frame.
-	commitAllowance = 2000 * time.Millisecond
-)
+// rowsPerPacket is the number of rows of the largest usual size that fit a packet.
+const rowsPerPacket = 80
 
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {
@@ -23,59 +18,25 @@ func (c *Client) GetHealth() Health {
 		unsentRowCount -= transaction.countRows()
 	}
 	c.wallet.unlock()
-	health := c.connection.getHealth(queuedRowCount, unsentRowCount)
-	if failure != nil {
-		health.Ready, health.Estimate, health.Problem = false, 0, failure.Error()
-	}
-	return health
-}
-
-func (c *connection) getHealth(queuedRowCount, unsentRowCount int) Health {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now, state := time.Now(), &c.entries
+	status := c.connection.GetStatus()
 	health := Health{
-		Height: c.lightClient.Header().Height, PathHealth: c.replies.computeHealth(),
-		QueuedRows: queuedRowCount, Usage: c.usage,
+		Connected: status.Connected, Ready: status.Ready, Problem: status.Problem, Entry: status.Entry,
+		UsesFallback: status.UsesFallback, NetworkTime: status.NetworkTime, Height: status.Height, RTT: status.RTT,
+		Lead: status.Lead, PathHealth: status.PathHealth, QueuedRows: queuedRowCount, Usage: Usage(status.Usage),
 	}
-	if current := state.current; current != nil {
-		health.Connected, health.Entry = c.socket != nil && state.mode != probeBackups, int(current.entry)
-		health.NetworkTime, health.RTT = current.ToNetworkTime(now), current.RTT()
-		health.UsesFallback = current.endpoint.isFallback
-		if c.isSlotted() {
-			health.Lead = c.getLead()
-		}
-	}
-	switch {
-	case !health.Connected && errors.Is(state.refusal, token.ErrExpired):
-		health.Problem = "the device token has expired; request a new one from a registrar"
-	case !health.Connected && errors.Is(state.refusal, token.ErrInvalid):
-		health.Problem = "the device token is not valid on this network"
-	case !health.Connected:
-		health.Problem = "no entry has accepted a connection"
-	case c.lightClient.GetRequest().Urgent:
-		health.Problem = "downloading the mix directory"
-	default:
-		health.Ready = true
-		if !c.isStale(now, c.heightAdvancedAt) {
-			health.Estimate = c.estimateCompletion(now, queuedRowCount, unsentRowCount)
-		}
+	if failure != nil {
+		health.Ready, health.Problem = false, failure.Error()
+	} else if status.Forecast != nil {
+		health.Estimate = estimateCompletion(status, queuedRowCount, unsentRowCount)
 	}
 	return health
 }
 
-func (c *connection) estimateCompletion(now time.Time, queuedRowCount, unsentRowCount int) time.Duration {
-	parameters := c.getParameters()
-	sendToAnswer := parameters.HandoffOffset + min(commitAllowance, parameters.AnswerDeadline-parameters.HandoffOffset) + c.entries.current.RTT()/2
-	if c.isSlotted() {
-		sendToAnswer += c.getLead()
-	} else {
-		sendToAnswer += parameters.BlockInterval / 2
+func estimateCompletion(status connection.Status, queuedRowCount, unsentRowCount int) time.Duration {
+	forecast := status.Forecast
+	if queuedRowCount > 0 && unsentRowCount == 0 && forecast.LastAnswer > 0 {
+		return forecast.LastAnswer
 	}
-	next := c.planPayload(now)
-	if remaining := c.schedule.lastSendTime.Add(sendToAnswer).Sub(now); queuedRowCount > 0 && unsentRowCount == 0 && !next.isPreparing && remaining > 0 {
-		return remaining
-	}
-	packetCount := float64(max((unsentRowCount+rowsPerPacket-1)/rowsPerPacket, 1)) / max(c.replies.computeHealth(), 0.25)
-	return max(next.sendAt.Sub(now), 0) + time.Duration((packetCount-1)*float64(parameters.BlockInterval)) + sendToAnswer
+	packetCount := float64(max((unsentRowCount+rowsPerPacket-1)/rowsPerPacket, 1)) / max(status.PathHealth, 0.25)
+	return forecast.NextAnswer + time.Duration((packetCount-1)*float64(forecast.PacketInterval))
 }

@@ -6,13 +6,15 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 )
 
 func openOfflineClient(t testing.TB, network *Network, store Store) *Client {
 	t.Helper()
-	credentials := Credentials{Enrolled: true, AccountSeed: getAccountSeed(0), DeviceKey: [32]byte{1}}
+	credentials := Credentials{Enrolled: true, AccountSeed: phonenet.GetAccountSeed(0), DeviceKey: [32]byte{1}}
 	var err error
-	credentials.Token, err = getTestIssuer().IssueUnblinded(credentials.GetDevicePublicKey())
+	credentials.Token, err = phonenet.GetIssuer().IssueUnblinded(credentials.GetDevicePublicKey())
 	requireNoError(t, err)
 	wallet, err := Open(Config{Network: network, Store: store, Credentials: credentials, Offline: true})
 	requireNoError(t, err)
@@ -43,7 +45,7 @@ func TestEarlierListIsRecognisedInAnyOrderAfterItLeavesTheHistory(t *testing.T) 
 		phone.config.HistoryLimit = 1
 		phone.start().pay("cancelled", cancelled...)
 		_, err := phone.Cancel("cancelled")
-		n.require(err)
+		n.Require(err)
 		phone.pay("list", list...)
 		slices.Reverse(list)
 		if match, found := phone.FindMatchingList(list); !found || match.Key != "list" {
@@ -70,10 +72,10 @@ func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) {
 			outputs[index].Recipient = 1<<20 - 1
 		}
 		time.Sleep(2 * slotLength)
-		n.advanceToOffset(0)
+		n.AdvanceToOffset(0)
 		phone.pay("list", outputs...)
 		phone.waitForStatus("list", StatusConfirmed, 3*slotLength+5*time.Second)
-		n.expectSpent(0, 245*1000)
+		n.ExpectSpent(0, 245*1000)
 	})
 }
 
@@ -84,13 +86,13 @@ func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
 		payer.waitForStatus("p", StatusConfirmed, settleTimeout)
 		paidAt := payer.GetBalance().Time
 		for _, isHalted := range []bool{false, true, false} {
-			n.update(func() { n.isHalted = isHalted })
+			n.Update(func() { n.IsHalted = isHalted })
 			time.Sleep(2 * slotLength)
 		}
 		// The chain skipped slot 0 and the two slots of the halt.
 		for phone, expectedRange := range map[*testPhone]time.Duration{online: 0, n.connectPhone(2, lossless): 3 * slotLength} {
-			n.require(phone.RequestIncoming())
-			n.waitUntil("the query is answered", 2*settleTimeout, func() bool { return !phone.GetBalance().QueryPending })
+			n.Require(phone.RequestIncoming())
+			n.WaitUntil("the query is answered", 2*settleTimeout, func() bool { return !phone.GetBalance().QueryPending })
 			incoming, balance := phone.start().ListIncoming()[0], phone.GetBalance()
 			if paidAt.Before(incoming.EarliestTime) || paidAt.After(incoming.Time) || incoming.Time.Sub(incoming.EarliestTime) != expectedRange || !balance.IncomingTime.After(paidAt) {
 				n.t.Errorf("incoming payment is %+v as of %v, expected a range of %v around %v", incoming, balance.IncomingTime, expectedRange, paidAt)
@@ -109,17 +111,17 @@ func TestBlockClockOfAChainThatStartedInSlot0(t *testing.T) {
 func TestReceiptDisclosesNoOtherPaymentOfItsTransaction(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		n.advanceToOffset(time.Second)
+		n.AdvanceToOffset(time.Second)
 		for number := range uint64(10) {
 			phone.pay(fmt.Sprint(number), buildList(int(1+number%2), number+1)...)
 		}
 		phone.waitForStatus("9", StatusConfirmed, settleTimeout)
-		if count := len(n.listExecuted(0)); count != 1 {
+		if count := len(n.ListExecuted(0)); count != 1 {
 			n.t.Fatalf("the payments took %d transactions, expected 1", count)
 		}
 		for _, payment := range phone.start().ListPayments() {
 			files, err := phone.ExportReceipts(payment.Key)
-			n.require(err)
+			n.Require(err)
 			if receipt, err := n.network.VerifyReceipt(files[0]); err != nil || !slices.Equal(receipt.Rows, payment.Rows) {
 				n.t.Errorf("receipt has rows %v and error %v, expected %v", receipt.Rows, err, payment.Rows)
 			}

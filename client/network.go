@@ -3,18 +3,15 @@ package client
 import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
-	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
-	"github.com/bilvana/mixledger/internal/transport/resolver"
+	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
 // Network is the root of trust of one network. Clients that share a Network verify each
 // public certificate once. It is safe for concurrent use.
 type Network struct {
-	genesis    *chain.Genesis
-	scheme     chain.Scheme
-	verifier   *chain.ProofVerifier
-	suspicions *suspicion.Verifier
-	resolver   *resolver.Cache
+	genesis *chain.Genesis
+	scheme  chain.Scheme
+	shared  *connection.Network
 }
 
 // NewNetwork parses the contents of genesis.json.
@@ -24,10 +21,7 @@ func NewNetwork(genesisFile []byte) (*Network, error) {
 		return nil, err
 	}
 	scheme := new(bls.Scheme)
-	return &Network{
-		genesis: genesis, scheme: scheme, verifier: chain.NewProofVerifier(genesis, scheme),
-		suspicions: &suspicion.Verifier{ChainID: genesis.ID(), Scheme: scheme}, resolver: resolver.NewCache(resolver.LookUp),
-	}, nil
+	return &Network{genesis: genesis, scheme: scheme, shared: connection.NewNetwork(genesis, scheme)}, nil
 }
 
 // ID returns the hexadecimal hash of genesis.

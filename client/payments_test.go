@@ -16,13 +16,11 @@ import (
 const settleTimeout = 55 * time.Second
 
 // useShortDelays makes a missed block or reply frame practically impossible, for tests that count slots.
-func useShortDelays(parameters *chain.Parameters) { parameters.MeanHopDelay = 20 * time.Millisecond }
-
 func TestPaymentIsConfirmedWithinOneSlotAndThePipeline(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(2 * slotLength)
-		n.advanceToOffset(0)
+		n.AdvanceToOffset(0)
 		phone.pay("rent", Output{1, 250})
 		queuedEstimate := time.Now().Add(phone.GetHealth().Estimate)
 		phone.waitForStatus("rent", StatusSent, slotLength)
@@ -35,7 +33,7 @@ func TestPaymentIsConfirmedWithinOneSlotAndThePipeline(t *testing.T) {
 		if statuses := phone.listStatuses("rent"); !slices.Equal(statuses, []Status{StatusQueued, StatusSent, StatusConfirmed}) {
 			n.t.Errorf("OnUpdate reported %v", statuses)
 		}
-		if executed := n.listExecuted(0); len(executed) != 1 || executed[0].ID.String() != payment.Rows[0].TransactionID {
+		if executed := n.ListExecuted(0); len(executed) != 1 || executed[0].ID.String() != payment.Rows[0].TransactionID {
 			n.t.Errorf("ledger has %v, the phone reports %v", executed, payment)
 		}
 		if balance := phone.GetBalance(); !balance.Known || balance.Amount != openingBalance-250 || balance.AccountCount != accountCount {
@@ -55,7 +53,7 @@ func TestPaymentsAreConfirmedOnEveryLinkUnderBothSchedules(t *testing.T) {
 				}
 				for account, phone := range phones {
 					phone.waitForStatus("p", StatusConfirmed, 10*time.Minute)
-					n.expectSpent(uint32(account), 7)
+					n.ExpectSpent(uint32(account), 7)
 				}
 			})
 		})
@@ -71,12 +69,12 @@ func TestRedundantPathsPayOnceAndEitherReplyConfirms(t *testing.T) {
 		const paymentCount = 12
 		phone := n.connectPhone(0, lossless)
 		for i := range paymentCount {
-			n.advanceToOffset(8 * time.Second)
+			n.AdvanceToOffset(8 * time.Second)
 			phone.pay(fmt.Sprint(i), Output{1, 1})
 			phone.waitForStatus(fmt.Sprint(i), StatusConfirmed, 9*time.Second)
 		}
-		n.expectSpent(0, paymentCount)
-		if frameCount := n.validators[0].mixer.GetStatistics().PayloadFrames; frameCount != 2*paymentCount || phone.GetHealth().Usage.Drops != 0 {
+		n.ExpectSpent(0, paymentCount)
+		if frameCount := n.Validators[0].Mixer.GetStatistics().PayloadFrames; frameCount != 2*paymentCount || phone.GetHealth().Usage.Drops != 0 {
 			n.t.Errorf("entry received %d payload frames, expected %d; usage is %+v", frameCount, 2*paymentCount, phone.GetHealth().Usage)
 		}
 	})
@@ -85,10 +83,10 @@ func TestRedundantPathsPayOnceAndEitherReplyConfirms(t *testing.T) {
 func TestListOf250RowsIsConfirmedWithinAMinute(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		n.advanceToOffset(0)
+		n.AdvanceToOffset(0)
 		phone.pay("list", buildList(250, 3000)...)
 		phone.waitForStatus("list", StatusConfirmed, time.Minute)
-		n.expectSpent(0, 250*3000)
+		n.ExpectSpent(0, 250*3000)
 	})
 }
 
@@ -105,7 +103,7 @@ func TestRowsHaveTheirOwnOutcomesAndReasons(t *testing.T) {
 			}
 		}
 		phone.waitForStatus("rejected", StatusRejected, settleTimeout)
-		n.expectSpent(0, 11)
+		n.ExpectSpent(0, 11)
 	})
 }
 
@@ -113,13 +111,13 @@ func TestSinglePaymentsMergeOnlyWhenTheyDoNotFitThePacket(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		for account, testCase := range []struct{ paymentCount, expectedTransactionCount int }{{5, 5}, {40, 1}} {
 			phone := n.connectPhone(uint32(account), lossless)
-			n.advanceToOffset(time.Second)
+			n.AdvanceToOffset(time.Second)
 			for i := range testCase.paymentCount {
 				phone.pay(fmt.Sprint(i), Output{9, 1})
 			}
 			phone.waitForStatus(fmt.Sprint(testCase.paymentCount-1), StatusConfirmed, settleTimeout)
-			n.expectSpent(uint32(account), uint64(testCase.paymentCount))
-			if count := len(n.listExecuted(uint32(account))); count != testCase.expectedTransactionCount {
+			n.ExpectSpent(uint32(account), uint64(testCase.paymentCount))
+			if count := len(n.ListExecuted(uint32(account))); count != testCase.expectedTransactionCount {
 				n.t.Errorf("%d payments took %d transactions, expected %d", testCase.paymentCount, count, testCase.expectedTransactionCount)
 			}
 		}
@@ -146,7 +144,7 @@ func TestIdempotencyKeyPaysOnceEvenAfterItLeavesTheHistory(t *testing.T) {
 		if payments := phone.ListPayments(); len(payments) != 1 || len(records) != 4 {
 			n.t.Errorf("%d payments and %d records remain, expected 1 and 4 (account, payment, receipt, used key)", len(payments), len(records))
 		}
-		n.expectSpent(0, 11)
+		n.ExpectSpent(0, 11)
 	})
 }
 
@@ -181,11 +179,11 @@ func TestPayoutRowsAreNotMergedWithOrdinaryPayments(t *testing.T) {
 		phone, payoutID := n.connectPhone(0, lossless), ledger.DerivePayoutID("week 1")
 		phone.pay("ordinary", Output{1, 5})
 		_, err := phone.Pay(Order{Key: "payout", Outputs: buildList(200, 1000), PayoutID: payoutID[:]})
-		n.require(err)
+		n.Require(err)
 		if payment, _ := phone.waitForStatus("payout", StatusRejected, 2*settleTimeout); payment.Rows[0].Reason != ledger.OutcomeUnknownPayout.String() {
 			n.t.Errorf("reason is %q", payment.Rows[0].Reason)
 		}
-		n.expectSpent(0, 5)
+		n.ExpectSpent(0, 5)
 	})
 }
 
@@ -207,17 +205,17 @@ func TestCancelIsFinalOnlyWhenUnsignedOrProven(t *testing.T) {
 		phone.waitForStatus("executed", StatusConfirmed, settleTimeout)
 
 		// Twenty payments share one transaction, which is lost. Cancelling one must not cancel the others.
-		n.update(func() { n.validators[0].isCensoring = true })
+		n.Update(func() { n.Validators[0].IsCensoring = true })
 		for i := range 20 {
 			phone.pay(fmt.Sprint(i), Output{1, 100})
 		}
 		phone.waitForStatus("3", StatusSent, slotLength)
 		time.Sleep(2 * time.Second)
 		cancel("3", StatusSent)
-		n.update(func() { n.validators[0].isCensoring = false })
+		n.Update(func() { n.Validators[0].IsCensoring = false })
 		phone.start().waitForStatus("3", StatusCancelled, settleTimeout)
 		phone.waitForStatus("19", StatusConfirmed, settleTimeout)
-		n.expectSpent(0, 2+19*100)
+		n.ExpectSpent(0, 2+19*100)
 	})
 }
 
@@ -233,13 +231,13 @@ func TestRecipientVerifiesIncomingPaymentsAcrossPages(t *testing.T) {
 		}
 		payer.pay("many", outputs...)
 		payer.waitForStatus("many", StatusConfirmed, 2*settleTimeout)
-		n.update(func() {
-			if slices.ContainsFunc(n.requests, func(request ledger.Request) bool { return request.Account == 1 }) {
+		n.Update(func() {
+			if slices.ContainsFunc(n.Requests, func(request ledger.Request) bool { return request.Account == 1 }) {
 				n.t.Error("the recipient sent a request before its user asked")
 			}
 		})
-		n.require(recipient.RequestIncoming())
-		n.waitUntil("the query is answered", 10*time.Minute, func() bool { return !recipient.GetBalance().QueryPending })
+		n.Require(recipient.RequestIncoming())
+		n.WaitUntil("the query is answered", 10*time.Minute, func() bool { return !recipient.GetBalance().QueryPending })
 		incoming := recipient.start().ListIncoming()
 		if len(incoming) != paymentCount-10 || recipient.GetBalance().Amount != openingBalance+paymentCount*(paymentCount+1)/2 {
 			n.t.Fatalf("%d incoming payments, balance %+v", len(incoming), recipient.GetBalance())
@@ -261,7 +259,7 @@ func TestReceiptVerifiesOfflineAndAForgedOneFails(t *testing.T) {
 		}
 		payment, _ := phone.waitForStatus("p", StatusConfirmed, settleTimeout)
 		files, err := phone.start().ExportReceipts("p")
-		n.require(err)
+		n.Require(err)
 		receipt, err := n.network.VerifyReceipt(files[0])
 		if err != nil || !slices.Equal(receipt.Rows, payment.Rows) {
 			n.t.Fatalf("receipt has rows %v and error %v, expected %v", receipt.Rows, err, payment.Rows)
@@ -274,7 +272,7 @@ func TestReceiptVerifiesOfflineAndAForgedOneFails(t *testing.T) {
 			"certificate": func(r *ledger.Receipt) { r.Proof[len(r.Proof)-2] ^= 1 },
 		} {
 			forged, err := ledger.DecodeReceipt(slices.Clone(files[0]))
-			n.require(err)
+			n.Require(err)
 			forge(forged)
 			if _, err := n.network.VerifyReceipt(forged.Encode()); err == nil {
 				n.t.Errorf("receipt with a forged %s verifies", name)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -17,7 +18,7 @@ const recoveryTimeout = 5 * time.Minute
 // copyStore returns a backup of the phone's store.
 func (p *testPhone) copyStore() Store {
 	records, err := p.config.Store.Load()
-	p.n.require(err)
+	p.n.Require(err)
 	return &MemoryStore{records: records}
 }
 
@@ -28,17 +29,17 @@ func (p *testPhone) restore(backup Store) *testPhone {
 
 // execute offers transactions to the next block, as another phone would.
 func (n *testNetwork) execute(transactions ...ledger.Transaction) {
-	batch, err := n.state.Check(slices.Concat(transactions...))
-	n.require(err)
-	n.update(func() { n.pool.Add(batch) })
+	batch, err := n.State.Check(slices.Concat(transactions...))
+	n.Require(err)
+	n.Update(func() { n.Pool.Add(batch) })
 	time.Sleep(slotLength)
 }
 
 func (n *testNetwork) signAs(account uint32, contents ledger.UnsignedTransaction) ledger.Transaction {
-	seed := getAccountSeed(account)
+	seed := phonenet.GetAccountSeed(account)
 	contents.Account = account
-	transaction, err := contents.Sign(n.chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:]))
-	n.require(err)
+	transaction, err := contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:]))
+	n.Require(err)
 	return transaction
 }
 
@@ -47,7 +48,7 @@ func TestOlderCopyRecognisesWhatALaterOnePaid(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				phone, lastKey := n.connectPhone(0, lossless), fmt.Sprint(testCase.paymentCount-1)
-				n.advanceToOffset(time.Second)
+				n.AdvanceToOffset(time.Second)
 				for number := range testCase.paymentCount {
 					phone.pay(fmt.Sprint(number), buildList(testCase.rowCount, 7)...)
 				}
@@ -66,9 +67,9 @@ func TestOlderCopyRecognisesWhatALaterOnePaid(t *testing.T) {
 				phone.pay("new", Output{1, 1000})
 				phone.waitForStatus("later", StatusConfirmed, recoveryTimeout)
 				phone.waitForStatus("new", StatusConfirmed, recoveryTimeout)
-				n.expectSpent(0, uint64(2000+7*testCase.paymentCount*testCase.rowCount))
+				n.ExpectSpent(0, uint64(2000+7*testCase.paymentCount*testCase.rowCount))
 				_, err := phone.ExportReceipts(lastKey)
-				n.require(err)
+				n.Require(err)
 			})
 		})
 	}
@@ -77,12 +78,12 @@ func TestOlderCopyRecognisesWhatALaterOnePaid(t *testing.T) {
 func TestOlderCopyHoldsWhatItCannotRuleOut(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		n.advanceToOffset(time.Second)
+		n.AdvanceToOffset(time.Second)
 		phone.pay("paid", Output{1, 5})
 		phone.pay("dropped", Output{2, 50})
 		backup := phone.copyStore()
 		_, err := phone.Cancel("dropped")
-		n.require(err)
+		n.Require(err)
 		// These share a transaction with the first payment, and the copy does not know them.
 		for number := range 10 {
 			phone.pay(fmt.Sprint(number), Output{3, 1})
@@ -94,7 +95,7 @@ func TestOlderCopyHoldsWhatItCannotRuleOut(t *testing.T) {
 			n.t.Fatalf("Cancel gave %s and error %v, expected a held payment", payment.Status, err)
 		}
 		time.Sleep(recoveryTimeout)
-		n.expectSpent(0, 15)
+		n.ExpectSpent(0, 15)
 		if payment, err := phone.ResolveHeld("paid", false); err != nil || payment.Status != StatusDismissed {
 			n.t.Errorf("ResolveHeld gave %s and error %v", payment.Status, err)
 		}
@@ -102,9 +103,9 @@ func TestOlderCopyHoldsWhatItCannotRuleOut(t *testing.T) {
 			n.t.Errorf("a second ResolveHeld gave %v, expected ErrNotHeld", err)
 		}
 		_, err = phone.ResolveHeld("dropped", true)
-		n.require(err)
+		n.Require(err)
 		phone.waitForStatus("dropped", StatusConfirmed, settleTimeout)
-		n.expectSpent(0, 65)
+		n.ExpectSpent(0, 65)
 	})
 }
 
@@ -118,11 +119,11 @@ func TestReopenedWalletPaysOrCancelsDespiteAnotherPhonesSinglePayments(t *testin
 		n.execute(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 100}}}))
 		phone.config.Offline = false
 		_, err := phone.start().Cancel("cancelled")
-		n.require(err)
+		n.Require(err)
 		phone.waitForStatus("different", StatusConfirmed, recoveryTimeout)
 		phone.waitForStatus("equal", StatusHeld, 0)
 		phone.waitForStatus("cancelled", StatusCancelled, 0)
-		n.expectSpent(0, 105)
+		n.ExpectSpent(0, 105)
 	})
 }
 
@@ -144,7 +145,7 @@ func TestReopenedWalletSignsWithoutWaitingForAScanOfItsOwnTransactions(t *testin
 func TestCodeOfAnOlderCopyDoesNotMaskWhatALaterOnePaid(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		n.advanceToOffset(time.Second)
+		n.AdvanceToOffset(time.Second)
 		phone.pay("list", buildList(80, 1000)...)
 		backup := phone.copyStore()
 		phone.waitForStatus("list", StatusConfirmed, settleTimeout)
@@ -153,7 +154,7 @@ func TestCodeOfAnOlderCopyDoesNotMaskWhatALaterOnePaid(t *testing.T) {
 		phone.config.Offline = false
 		phone.start().waitForStatus("code", StatusCancelled, recoveryTimeout)
 		phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
-		n.expectSpent(0, 80*1000)
+		n.ExpectSpent(0, 80*1000)
 	})
 }
 
@@ -175,7 +176,7 @@ func TestOlderCopyThatRepeatsOrdersInTurnPaysNoneAgain(t *testing.T) {
 				payInTurn("a", "b", "c")
 				phone.restore(backup)
 				payInTurn("a", "b", "c", "new")
-				n.expectSpent(0, 400)
+				n.ExpectSpent(0, 400)
 			})
 		})
 	}
@@ -192,15 +193,15 @@ func TestOlderCopyRecognisesASaleThatALaterOnePaid(t *testing.T) {
 				seller.carry(phone.signCode("sale", Output{1, 5}, saleID), StatusConfirmed, settleTimeout)
 
 				if phone.restore(backup); isChecked {
-					n.require(phone.RequestBalance())
-					n.waitUntil("both payments are known", recoveryTimeout, func() bool { return len(phone.ListOtherPayments()) == 2 })
+					n.Require(phone.RequestBalance())
+					n.WaitUntil("both payments are known", recoveryTimeout, func() bool { return len(phone.ListOtherPayments()) == 2 })
 				}
 				if phone.signCode("sale", Output{1, 5}, saleID) != "" {
 					_, err := phone.SendDirectly("sale")
-					n.require(err)
+					n.Require(err)
 				}
 				phone.waitForStatus("sale", StatusConfirmed, recoveryTimeout)
-				n.expectSpent(0, 105)
+				n.ExpectSpent(0, 105)
 			})
 		})
 	}
@@ -214,7 +215,7 @@ func TestWalletRestoredFromItsPhraseShowsWhatTheLostPhonePaid(t *testing.T) {
 		expected, _ := lost.waitForStatus("single", StatusConfirmed, settleTimeout)
 		restored.config.Credentials.Restored, restored.config.Credentials.Enrolled = true, false
 		restored.start()
-		n.waitUntil("the history is read", recoveryTimeout, func() bool { return len(restored.ListOtherPayments()) > 0 })
+		n.WaitUntil("the history is read", recoveryTimeout, func() bool { return len(restored.ListOtherPayments()) > 0 })
 		if others := restored.start().ListOtherPayments(); len(others) != 2 || *others[0].Row != expected.Rows[0] || others[1].Row != nil {
 			n.t.Errorf("other payments are %+v, expected %+v and a list", others, expected.Rows[0])
 		}
@@ -249,7 +250,7 @@ func TestPendingTransactionsOfVersion1PayExactlyOnce(t *testing.T) {
 		for number := range 5 {
 			phone.waitForStatus(fmt.Sprint(number), StatusConfirmed, recoveryTimeout)
 		}
-		n.expectSpent(0, total)
+		n.ExpectSpent(0, total)
 	})
 }
 
@@ -258,8 +259,8 @@ func TestResendLongAfterExecutionGetsTheOriginalOutcomes(t *testing.T) {
 		for account, amount := range []uint64{5, openingBalance + 1} {
 			phone := n.connectPhone(uint32(account), lossless)
 			phone.pay("p", Output{9, amount})
-			n.waitUntil("the payment executes", settleTimeout, func() bool { return len(n.listExecuted(uint32(account))) == 1 })
-			n.require(phone.Close())
+			n.WaitUntil("the payment executes", settleTimeout, func() bool { return len(n.ListExecuted(uint32(account))) == 1 })
+			n.Require(phone.Close())
 			time.Sleep(40 * slotLength)
 			phone.start().waitForStatus("p", []Status{StatusConfirmed, StatusRejected}[account], recoveryTimeout)
 		}
@@ -271,17 +272,17 @@ func TestHaltStopsResendsAndTheQueueDrainsInOnePacket(t *testing.T) {
 		const paymentCount = 40
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(2 * slotLength)
-		n.update(func() { n.isHalted = true })
+		n.Update(func() { n.IsHalted = true })
 		for number := range paymentCount {
 			phone.pay(fmt.Sprint(number), Output{1, 1})
 			time.Sleep(slotLength)
 		}
-		n.update(func() {
-			if n.isHalted = false; len(n.requests) > haltSlots+2 {
-				n.t.Errorf("exits received %d requests during the halt, expected at most %d", len(n.requests), haltSlots+2)
+		n.Update(func() {
+			if n.IsHalted = false; len(n.Requests) > haltSlots+2 {
+				n.t.Errorf("exits received %d requests during the halt, expected at most %d", len(n.Requests), haltSlots+2)
 			}
 		})
 		phone.waitForStatus(fmt.Sprint(paymentCount-1), StatusConfirmed, 4*slotLength)
-		n.expectSpent(0, paymentCount)
+		n.ExpectSpent(0, paymentCount)
 	})
 }

@@ -24,7 +24,7 @@ func TestHistoryScanResumesAcrossSessionsOf30Seconds(t *testing.T) {
 		phone := n.openOfflinePhone(0)
 		phone.config.HistoryLimit = 2 * codeCount
 		phone.executeUninferableCodes(codeCount)
-		n.require(phone.start().RequestBalance())
+		n.Require(phone.start().RequestBalance())
 		for session := range maxSessionCount {
 			// The next session loads this payment, and must check the account before it signs.
 			time.Sleep(3 * slotLength)
@@ -33,11 +33,11 @@ func TestHistoryScanResumesAcrossSessionsOf30Seconds(t *testing.T) {
 		}
 		phone.waitForStatus("0", StatusRejected, 0)
 		files, err := phone.ExportReceipts("0")
-		n.require(err)
+		n.Require(err)
 		_, err = n.network.VerifyReceipt(files[0])
-		n.require(err)
+		n.Require(err)
 		phone.waitForStatus(fmt.Sprint("session-", maxSessionCount-1), StatusConfirmed, recoveryTimeout)
-		n.expectSpent(0, maxSessionCount)
+		n.ExpectSpent(0, maxSessionCount)
 		if records, _ := phone.config.Store.Load(); records["scan"] != nil {
 			n.t.Error("the record of the finished scan is still stored")
 		}
@@ -48,8 +48,8 @@ func TestResumedScanDoesNotReplaceTheAccountCheck(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
 		phone.executeUninferableCodes(12)
-		n.require(phone.start().RequestBalance())
-		n.waitUntil("the scan has started", recoveryTimeout, func() bool {
+		n.Require(phone.start().RequestBalance())
+		n.WaitUntil("the scan has started", recoveryTimeout, func() bool {
 			return readWallet(phone, func(w *wallet) bool { return w.queries.scan != nil })
 		})
 		phone.signCode("uncarried", Output{1, 5}, "")
@@ -58,7 +58,7 @@ func TestResumedScanDoesNotReplaceTheAccountCheck(t *testing.T) {
 		phone.signCode("gap", Output{1, 6}, "")
 		phone.waitForStatus("queued", StatusConfirmed, recoveryTimeout)
 		phone.restore(backup).waitForStatus("queued", StatusConfirmed, recoveryTimeout)
-		n.expectSpent(0, 100)
+		n.ExpectSpent(0, 100)
 	})
 }
 
@@ -66,7 +66,7 @@ func TestResumedScanDoesNotReplaceTheAccountCheck(t *testing.T) {
 func (p *testPhone) restartUntil(description string, maxSessionCount int, condition func() bool) {
 	p.n.t.Helper()
 	p.config.Offline = false
-	p.n.advanceToOffset(6 * time.Second)
+	p.n.AdvanceToOffset(6 * time.Second)
 	for session := 0; !condition(); session++ {
 		if session == maxSessionCount {
 			p.n.t.Fatalf("%d sessions of one packet ended before %s", maxSessionCount, description)
@@ -78,13 +78,13 @@ func (p *testPhone) restartUntil(description string, maxSessionCount int, condit
 
 func (p *testPhone) hasStatus(key string, expected Status) bool {
 	payment, err := p.GetPayment(key)
-	p.n.require(err)
+	p.n.Require(err)
 	return payment.Status == expected
 }
 
 func (p *testPhone) isCarriedConfirmed(id string) bool {
 	carried, err := p.GetCarried(id)
-	p.n.require(err)
+	p.n.Require(err)
 	return carried.Status == StatusConfirmed
 }
 
@@ -116,9 +116,9 @@ func TestRowsThatAReplyUnblocksLeaveTwoPacketsAfterTheQuery(t *testing.T) {
 		phone.pay("queued", Output{1, 5})
 		phone.config.Offline = false
 		phone.start().waitForStatus("queued", StatusConfirmed, settleTimeout)
-		n.update(func() {
-			if len(n.requests) != 3 || n.requests[0].Query == nil || n.requests[1].Query == nil || n.requests[2].Query != nil {
-				n.t.Errorf("requests are %+v, expected two queries and a submission", n.requests)
+		n.Update(func() {
+			if len(n.Requests) != 3 || n.Requests[0].Query == nil || n.Requests[1].Query == nil || n.Requests[2].Query != nil {
+				n.t.Errorf("requests are %+v, expected two queries and a submission", n.Requests)
 			}
 		})
 	})
@@ -129,7 +129,7 @@ func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
 		phone := n.openOfflinePhone(0)
 		phone.signCode("rejected", Output{accountCount, 1}, "")
 		_, err := phone.SendDirectly("rejected")
-		n.require(err)
+		n.Require(err)
 		phone.signCode("later", Output{accountCount, 1}, "")
 		for _, transaction := range phone.listSigned() {
 			n.execute(transaction)
@@ -143,22 +143,22 @@ func TestIdleWalletStopsAScanThatNoExitAnswers(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
 		phone.executeUninferableCodes(12)
-		n.update(func() {
-			n.rewriteAnswer = func(request ledger.Request, answer []byte) []byte {
+		n.Update(func() {
+			n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
 				if request.Query != nil && request.Query.End.Count > 0 {
 					return nil
 				}
 				return answer
 			}
 		})
-		n.require(phone.start().RequestBalance())
+		n.Require(phone.start().RequestBalance())
 		time.Sleep(recoveryTimeout)
-		n.update(func() { n.requests = nil })
+		n.Update(func() { n.Requests = nil })
 		phone.start()
 		time.Sleep(settleTimeout)
-		n.update(func() {
-			if len(n.requests) > 0 {
-				n.t.Errorf("exits received %d requests after the scan had timed out, expected none", len(n.requests))
+		n.Update(func() {
+			if len(n.Requests) > 0 {
+				n.t.Errorf("exits received %d requests after the scan had timed out, expected none", len(n.Requests))
 			}
 		})
 	})
@@ -168,7 +168,7 @@ func TestCarrierPagesBackInSessionsOfOnePacket(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, carrier := n.openOfflinePhone(0), n.openOfflinePhone(1)
 		carried, err := carrier.Carry(buyer.signCode("p", Output{1, 5}, ""))
-		n.require(err)
+		n.Require(err)
 		n.execute(buyer.listSigned()...)
 		n.executeCancels(0, 1, 40)
 		carrier.restartUntil("the code is confirmed", 6, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
@@ -191,7 +191,7 @@ func TestVoidCodeDoesNotTakeEverySessionOfOnePacket(t *testing.T) {
 		for account := range uint32(2) {
 			var err error
 			carried, err = carrier.Carry(n.openOfflinePhone(account).signCode("p", Output{9, 5}, ""))
-			n.require(err)
+			n.Require(err)
 		}
 		carrier.restartUntil("the second code is confirmed", 2, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
 	})
@@ -203,7 +203,7 @@ func TestCodeWaitsOnePacketForTheCarriersOwnAccountCheck(t *testing.T) {
 		time.Sleep(2 * slotLength)
 		seller.pay("own", Output{2, 1})
 		seller.config.Offline = false
-		n.advanceToOffset(6 * time.Second)
+		n.AdvanceToOffset(6 * time.Second)
 		seller.start().carry(n.openOfflinePhone(0).signCode("p", Output{1, 5}, ""), StatusConfirmed, 2*slotLength)
 	})
 }

@@ -43,7 +43,7 @@ func TestOfflineWalletFetchesARotatedViewKey(t *testing.T) {
 		owner, carrier := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		fetchReply := func() string {
 			code, err := owner.SignBalanceCode()
-			n.require(err)
+			n.Require(err)
 			return carrier.carry(code, StatusConfirmed, settleTimeout).ReceiptCode
 		}
 		acceptReply := func(code string, expected error) {
@@ -61,7 +61,7 @@ func TestOfflineWalletFetchesARotatedViewKey(t *testing.T) {
 		// A reply to another wallet does not cost the key.
 		own := fetchReply()
 		code, err := carrier.SignBalanceCode()
-		n.require(err)
+		n.Require(err)
 		acceptReply(n.connectPhone(2, lossless).carry(code, StatusConfirmed, settleTimeout).ReceiptCode, ErrInvalidProof)
 		acceptReply(own, nil)
 	})

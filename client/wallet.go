@@ -237,10 +237,3 @@ func (w *wallet) close() {
 		w.deadlineTimer.Stop()
 	}
 }
-
-// readLightClient returns the highest verified header and the roster changes since genesis. The wallet's mutex is held.
-func (c *connection) readLightClient() (chain.Header, []chain.Transition) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.lightClient.Header(), c.lightClient.ListTransitions()
-}

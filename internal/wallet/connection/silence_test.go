@@ -1,4 +1,4 @@
-package client
+package connection
 
 import (
 	"flag"
@@ -20,17 +20,17 @@ func TestEntryThatDiesAfterAcknowledgingCostsOneSlot(t *testing.T) {
 			t.Run(fmt.Sprint(link, "/", deadCount), func(t *testing.T) {
 				runNetwork(t, entryCount, nil, func(n *testNetwork) {
 					phone := n.connectPhone(0, link)
-					home := phone.GetHealth().Entry
+					home := phone.GetStatus().Entry
 					time.Sleep(3 * slotLength)
-					n.advanceToOffset(slotLength / 2)
-					phone.pay("p", Output{1, 1})
-					n.advanceToOffset(slotLength - time.Millisecond)
-					n.update(func() {
+					n.AdvanceToOffset(slotLength / 2)
+					phone.sendRequest()
+					n.AdvanceToOffset(slotLength - time.Millisecond)
+					n.Update(func() {
 						for distance := range deadCount {
-							n.validators[(home+distance)%entryCount].isDead = true
+							n.Validators[(home+distance)%entryCount].IsDead = true
 						}
 					})
-					phone.waitForStatus("p", StatusConfirmed, slotLength*17/10)
+					phone.waitForAnswer(slotLength * 17 / 10)
 				})
 			})
 		}
@@ -41,20 +41,20 @@ func TestLateSlotFrameCostsPingsAndNoHandshake(t *testing.T) {
 	runNetwork(t, 3, nil, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(3 * slotLength)
-		n.advanceToOffset(0)
-		n.update(func() { n.isHalted = true })
+		n.AdvanceToOffset(0)
+		n.Update(func() { n.IsHalted = true })
 		time.Sleep(slotLength)
-		n.update(func() { n.isHalted = false })
+		n.Update(func() { n.IsHalted = false })
 		time.Sleep(slotLength)
-		if count := n.countHandshakes(); count != 1 || phone.GetHealth().Usage.EntryChanges != 0 {
+		if count := n.countHandshakes(); count != 1 || phone.GetStatus().Usage.EntryChanges != 0 {
 			n.t.Errorf("entries completed %d handshakes, expected 1", count)
 		}
 	})
 }
 
 func (n *testNetwork) countHandshakes() (count uint64) {
-	for id := range n.validators {
-		count += n.getServer(chain.ValidatorID(id)).GetStatistics().Handshakes
+	for id := range n.Validators {
+		count += n.GetServer(chain.ValidatorID(id)).GetStatistics().Handshakes
 	}
 	return count
 }
@@ -79,27 +79,27 @@ func measureFailover(n *testNetwork, offset time.Duration) {
 		phones = append(phones, n.newPhone(account, links[int(account)%len(links)]).start())
 	}
 	time.Sleep(20 * slotLength)
-	n.advanceToOffset(slotLength / 2)
-	affected := slices.DeleteFunc(slices.Clone(phones), func(phone *testPhone) bool { return phone.GetHealth().Entry > 1 })
+	n.AdvanceToOffset(slotLength / 2)
+	affected := slices.DeleteFunc(slices.Clone(phones), func(phone *testPhone) bool { return phone.GetStatus().Entry > 1 })
 	var homes []int
 	for _, phone := range affected {
-		homes = append(homes, phone.GetHealth().Entry)
-		phone.pay("p", Output{accountCount - 1, 1})
+		homes = append(homes, phone.GetStatus().Entry)
+		phone.sendRequest()
 	}
 	handshakeCount := n.countHandshakes()
 	time.Sleep(slotLength/2 + offset)
-	n.update(func() { n.validators[0].isDead, n.validators[1].isDead = true, true })
+	n.Update(func() { n.Validators[0].IsDead, n.Validators[1].IsDead = true, true })
 	time.Sleep(slotLength - offset)
 	handshakeCount = n.countHandshakes() - handshakeCount
 	var groupSizes [2][4]int // by home and new entry
 	for index, phone := range affected {
-		groupSizes[homes[index]][phone.GetHealth().Entry]++
+		groupSizes[homes[index]][phone.GetStatus().Entry]++
 	}
 	time.Sleep(slotLength * 8 / 10)
 	lateCounts := map[string]int{}
 	for _, phone := range affected {
-		if payment, _ := phone.GetPayment("p"); payment.Status != StatusConfirmed {
-			lateCounts[links[int(phone.config.Credentials.Account)%len(links)]]++
+		if !phone.isAnswered() {
+			lateCounts[links[int(phone.account)%len(links)]]++
 		}
 	}
 	n.t.Logf("%d phones, %d handshakes, groups by entry %v; over one slot late: %v", len(affected), handshakeCount, groupSizes, lateCounts)

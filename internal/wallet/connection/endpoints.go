@@ -1,12 +1,10 @@
-package client
+package connection
 
 import (
-	"net"
 	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/transport/tunnel"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -28,21 +26,15 @@ type endpoint struct {
 type fallbackState struct {
 	// reachedAddress is where the last response came from. Its family is tried first.
 	reachedAddress netip.Addr
-	// udpHeardAt is the later of the start of the probe mode and the last response over UDP.
-	udpHeardAt    time.Time
-	fallbackRound int
+	// lastUDPReceiveTime is the later of the start of the probe mode and the last response over UDP.
+	lastUDPReceiveTime time.Time
+	fallbackRound      int
 
 	udpProbeAt    time.Time
 	udpProbeSlots int
 }
 
-// ListenWebSocket is the default Config.ListenFallback. It carries datagrams over WebSocket and TLS,
-// to the TCP port with the number of the destination's UDP port.
-func ListenWebSocket(receive func(from netip.AddrPort, data []byte)) (Socket, error) {
-	return tunnel.NewClient(net.Dialer{}, receive), nil
-}
-
-func (c *connection) sendDatagram(to endpoint, data []byte) {
+func (c *Connection) sendDatagram(to endpoint, data []byte) {
 	c.usage.BytesSent += uint64(udp.Datagram{Address: to.address, Data: data}.WireSize())
 	if to.isFallback {
 		c.fallback.Send(to.address, data)
@@ -53,8 +45,8 @@ func (c *connection) sendDatagram(to endpoint, data []byte) {
 
 // listEndpoints returns where to send a probe for hostPort. The first goes to the likeliest address.
 // After a failure the name is resolved again, and every address gets its turn.
-func (c *connection) listEndpoints(hostPort string, hasFailed, usesFallback bool) (endpoints []endpoint) {
-	addresses, reached := slices.Clone(c.config.Network.resolver.Get(hostPort, hasFailed)), c.entries.reachedAddress
+func (c *Connection) listEndpoints(hostPort string, hasFailed, usesFallback bool) (endpoints []endpoint) {
+	addresses, reached := slices.Clone(c.config.Network.Resolver.Get(hostPort, hasFailed)), c.entries.reachedAddress
 	if len(addresses) > 1 && hasFailed {
 		c.entries.random.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 		addresses = addresses[:min(len(addresses), maxAddressesPerRound)]
@@ -70,23 +62,23 @@ func (c *connection) listEndpoints(hostPort string, hasFailed, usesFallback bool
 	return endpoints
 }
 
-func (c *connection) recordReachable(now time.Time, reached endpoint) {
+func (c *Connection) recordReachable(now time.Time, reached endpoint) {
 	if c.entries.reachedAddress = reached.address.Addr(); !reached.isFallback {
-		c.entries.udpHeardAt = now
+		c.entries.lastUDPReceiveTime = now
 	}
 }
 
 // selectFallback reports whether this round of probes also uses the fallback for the assigned entry and for
 // other validators. A stalled entry must not get a TLS handshake from each of its phones, so a phone that
 // was using UDP first waits for a slot in which no validator has answered.
-func (c *connection) selectFallback(now time.Time) (forTarget, forOthers bool) {
+func (c *Connection) selectFallback(now time.Time) (forTarget, forOthers bool) {
 	state, delay := &c.entries, c.genesis.Parameters.BlockInterval
 	if state.current == nil {
 		delay = promptRoundCount * initialTimeout
 	} else if state.current.endpoint.isFallback {
 		return true, true
 	}
-	if c.fallback == nil || state.mode != probeBackups || now.Sub(state.udpHeardAt) < delay {
+	if c.fallback == nil || state.mode != probeBackups || now.Sub(state.lastUDPReceiveTime) < delay {
 		return false, false
 	}
 	state.fallbackRound++
@@ -94,7 +86,7 @@ func (c *connection) selectFallback(now time.Time) (forTarget, forOthers bool) {
 }
 
 // scheduleUDPProbe is called before adopted becomes the current session. UDP that worked only briefly keeps the backoff.
-func (c *connection) scheduleUDPProbe(now time.Time, adopted *session) {
+func (c *Connection) scheduleUDPProbe(now time.Time, adopted *session) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
 	if !adopted.endpoint.isFallback {
 		return
@@ -106,7 +98,7 @@ func (c *connection) scheduleUDPProbe(now time.Time, adopted *session) {
 }
 
 // probeUDP tries UDP again just after a slot's frame, when a new session loses no packet in flight.
-func (c *connection) probeUDP(now time.Time) {
+func (c *Connection) probeUDP(now time.Time) {
 	state := &c.entries
 	current := state.current
 	if !current.endpoint.isFallback || !current.proofAt.After(state.udpProbeAt) || !c.isCurrentEntry(current.entry) {
@@ -118,7 +110,7 @@ func (c *connection) probeUDP(now time.Time) {
 }
 
 // restoresUDP reports whether candidate reaches the current entry without the fallback that the phone is using.
-func (c *connection) restoresUDP(candidate *session) bool {
+func (c *Connection) restoresUDP(candidate *session) bool {
 	current := c.entries.current
 	return current != nil && current.endpoint.isFallback && !candidate.endpoint.isFallback && candidate.linkKey == current.linkKey
 }

@@ -1,4 +1,4 @@
-package client
+package connection
 
 import (
 	"testing"
@@ -14,15 +14,7 @@ import (
 func TestRouteAvoidsCertifiedSuspectsForOneSlot(t *testing.T) {
 	const slot, suspect = 7, 4
 	network := chaintest.NewNetwork(t, 9, chain.GetDefaultParameters(""))
-	genesisFile, err := network.Genesis.Encode()
-	if err != nil {
-		t.Fatal(err)
-	}
-	shared, err := NewNetwork(genesisFile)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c, err := newConnection(&Config{Network: shared, Credentials: Credentials{Token: make([]byte, token.Size)}}, nil, nil)
+	c, err := New(Config{Network: NewNetwork(network.Genesis, network.Scheme), Token: make([]byte, token.Size)}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,18 +43,18 @@ func TestLeadIsExtendedFromTheSecondMissedSlot(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless2G)
 		time.Sleep(3 * slotLength)
-		shortLead := phone.GetHealth().Lead
+		shortLead := phone.GetStatus().Lead
 		expectExtended := func(expected bool) {
 			t.Helper()
-			if lead := phone.GetHealth().Lead; (lead > shortLead+time.Second/2) != expected {
+			if lead := phone.GetStatus().Lead; (lead > shortLead+time.Second/2) != expected {
 				n.t.Fatalf("the lead was %v and is %v; expected extension: %t", shortLead, lead, expected)
 			}
 		}
 		for _, expected := range []bool{false, true} {
-			n.advanceToOffset(7 * time.Second)
-			n.update(func() { phone.socket.isOffline = true })
-			n.advanceToOffset(time.Second)
-			n.update(func() { phone.socket.isOffline = false })
+			n.AdvanceToOffset(7 * time.Second)
+			n.Update(func() { phone.socket.IsOffline = true })
+			n.AdvanceToOffset(time.Second)
+			n.Update(func() { phone.socket.IsOffline = false })
 			time.Sleep(slotLength)
 			expectExtended(expected)
 		}

@@ -1,4 +1,4 @@
-package client
+package connection
 
 import (
 	"slices"
@@ -35,7 +35,7 @@ type lookupState struct {
 }
 
 // sendLookups repeats the downloads that make progress, and starts some at other validators.
-func (c *connection) sendLookups(now time.Time, usesFallback bool) {
+func (c *Connection) sendLookups(now time.Time, usesFallback bool) {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
 	state.lookups = slices.DeleteFunc(state.lookups, func(pending *lookup) bool { return !pending.hasProgress || pending.epoch != roster.Epoch })
 	for _, pending := range state.lookups {
@@ -54,9 +54,9 @@ func (c *connection) sendLookups(now time.Time, usesFallback bool) {
 	selected := slices.Clone(state.unasked[:count])
 	state.unasked = state.unasked[count:]
 	for _, hostPort := range state.unasked[:min(lookupsPerRound, len(state.unasked))] {
-		c.config.Network.resolver.Get(hostPort, false) // Resolves the next round's names.
+		c.config.Network.Resolver.Get(hostPort, false) // Resolves the next round's names.
 	}
-	if hints := c.config.Credentials.ValidatorAddresses; len(hints) > 0 {
+	if hints := c.config.ValidatorAddresses; len(hints) > 0 {
 		selected = slices.Insert(selected, 0, hints[state.probeRound%len(hints)])
 	}
 	for _, hostPort := range selected {
@@ -71,7 +71,7 @@ func (c *connection) sendLookups(now time.Time, usesFallback bool) {
 }
 
 // handleLookupResponse reports whether data answered a lookup.
-func (c *connection) handleLookupResponse(now time.Time, data []byte) bool {
+func (c *Connection) handleLookupResponse(now time.Time, data []byte) bool {
 	state := &c.entries
 	index := slices.IndexFunc(state.lookups, func(pending *lookup) bool { return pending.MatchesResponse(data) })
 	if index < 0 {
@@ -93,7 +93,7 @@ func (c *connection) handleLookupResponse(now time.Time, data []byte) bool {
 }
 
 // adoptTransition reports whether transition was valid, and then restarts the probes with the new roster.
-func (c *connection) adoptTransition(now time.Time, transition []byte) bool {
+func (c *Connection) adoptTransition(now time.Time, transition []byte) bool {
 	state := &c.entries
 	if len(transition) == 0 {
 		state.lookupsPausedUntil = now.Add(lookupPauseSlots * c.genesis.Parameters.BlockInterval)
@@ -103,7 +103,7 @@ func (c *connection) adoptTransition(now time.Time, transition []byte) bool {
 		c.usage.Drops++
 		return false
 	}
-	go c.wallet.saveDirectory(c.lightClient.Append(nil))
+	go c.wallet.SaveDirectory(c.lightClient.Append(nil))
 	c.rankEntries()
 	// The delay lets the next transition arrive first.
 	state.unasked, state.standby, state.probeRound, state.probeAt = nil, nil, 0, now.Add(c.getProbeTimeout())

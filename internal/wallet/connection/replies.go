@@ -1,4 +1,4 @@
-package client
+package connection
 
 import (
 	"math/bits"
@@ -64,7 +64,7 @@ func (t *replyTracker) computeHealth() float64 {
 }
 
 // handleReply ignores a reply that does not open: a mix replaces a missing reply with such a dummy.
-func (c *connection) handleReply(tag uint8, reply []byte) {
+func (c *Connection) handleReply(tag uint8, reply []byte) {
 	for index, awaited := range c.replies.awaited {
 		if awaited.tag != tag {
 			continue
@@ -78,7 +78,7 @@ func (c *connection) handleReply(tag uint8, reply []byte) {
 		c.replies.consecutiveLosses = 0
 		c.usage.RepliesReceived++
 		if answer != nil && awaited.requestNumber != 0 {
-			go func() { c.countWalletError(c.wallet.handleAnswer(awaited.requestNumber, answer)) }()
+			go func() { c.countWalletError(c.wallet.HandleAnswer(awaited.requestNumber, answer)) }()
 		}
 		return
 	}

@@ -1,4 +1,4 @@
-package client
+package connection
 
 import (
 	"time"
@@ -33,17 +33,17 @@ type silenceState struct {
 }
 
 // getDecisionTime returns the last time at which the phone can move and send its next payload packet on time.
-func (c *connection) getDecisionTime(now time.Time) time.Time {
+func (c *Connection) getDecisionTime(now time.Time) time.Time {
 	return c.planPayload(now).sendAt.Add(-c.config.PrepareTime - c.genesis.Parameters.BlockInterval/100)
 }
 
 // getHandshakeTime returns when to probe backups so that three rounds precede the decision.
-func (c *connection) getHandshakeTime(now time.Time) time.Time {
+func (c *Connection) getHandshakeTime(now time.Time) time.Time {
 	return c.getDecisionTime(now).Add(-3*c.getProbeTimeout() - c.entries.probeSpread)
 }
 
 // getSilenceThreshold returns when an unanswered session counts as silent, or the zero time.
-func (c *connection) getSilenceThreshold(now time.Time) time.Time {
+func (c *Connection) getSilenceThreshold(now time.Time) time.Time {
 	state, timeout := &c.entries, c.getProbeTimeout()
 	since := state.current.unansweredSince
 	if since.IsZero() || state.mode == probeBackups {
@@ -61,15 +61,15 @@ func (c *connection) getSilenceThreshold(now time.Time) time.Time {
 }
 
 // getProbeTime returns the silence threshold if it is ahead.
-func (c *connection) getProbeTime(now time.Time) time.Time {
+func (c *Connection) getProbeTime(now time.Time) time.Time {
 	if threshold := c.getSilenceThreshold(now); threshold.After(now) {
 		return threshold
 	}
 	return time.Time{}
 }
 
-// discountOwnStall keeps time in which this process did not run from counting as the entry's silence.
-func (c *connection) discountOwnStall(stall time.Duration) {
+// excludeLocalPause keeps time in which this process did not run from counting as the entry's silence.
+func (c *Connection) excludeLocalPause(stall time.Duration) {
 	state := &c.entries
 	if current := state.current; current != nil && stall > minProbeTimeout/2 {
 		current.heightAt = current.heightAt.Add(stall)
@@ -81,7 +81,7 @@ func (c *connection) discountOwnStall(stall time.Duration) {
 
 // advanceOverduePing pings once in a slot whose frame is overdue, and returns when that will be. It finds
 // an entry that died after acknowledging the payload packet, and sends nothing while frames are on time.
-func (c *connection) advanceOverduePing(now time.Time) time.Time {
+func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
 	if !c.isSlotted() || state.mode == probeBackups {
 		return time.Time{}
@@ -103,7 +103,7 @@ func (c *connection) advanceOverduePing(now time.Time) time.Time {
 }
 
 // sendPing returns when the ping expires.
-func (c *connection) sendPing(now time.Time) time.Time {
+func (c *Connection) sendPing(now time.Time) time.Time {
 	deadline := now.Add(c.genesis.Parameters.BlockInterval / 4)
 	c.entries.pingedAt = now
 	c.sendFrame(now, nil, deadline)
@@ -111,7 +111,7 @@ func (c *connection) sendPing(now time.Time) time.Time {
 }
 
 // advancePings keeps a ping in flight while the entry leaves a frame unanswered, and returns the time of the next one.
-func (c *connection) advancePings(now time.Time) time.Time {
+func (c *Connection) advancePings(now time.Time) time.Time {
 	state := &c.entries
 	// After a few rounds of handshakes the phone is probably offline, and pings would only cost wake-ups.
 	if state.current.unansweredSince.IsZero() || (state.mode == probeBackups && state.probeRound > maxPingRound) {

@@ -1,4 +1,4 @@
-package client
+package connection
 
 import (
 	"crypto/sha256"
@@ -83,15 +83,15 @@ func deriveDeviceSeed(deviceKey [32]byte) uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
-func (c *connection) initializeEntries() {
-	c.entries.deviceSeed = deriveDeviceSeed(c.config.Credentials.DeviceKey)
-	c.entries.random = rand.New(rand.NewChaCha8(generateSecret()))
+func (c *Connection) initializeEntries() {
+	c.entries.deviceSeed = deriveDeviceSeed(c.config.DeviceKey)
+	c.entries.random = rand.New(rand.NewChaCha8(c.config.TimingSeed))
 	c.entries.probeSpread = time.Duration(c.entries.random.Int64N(int64(c.genesis.Parameters.BlockInterval * probeSpreadPercent / 100)))
 	c.rankEntries()
 }
 
 // rankEntries updates the ranking if the directory has changed or the ranking was cleared.
-func (c *connection) rankEntries() {
+func (c *Connection) rankEntries() {
 	state, view := &c.entries, c.lightClient.GetView()
 	key := viewKey{view.Live, view.Roster.Epoch, view.Keys.Epoch}
 	if key == state.view && state.ranking != nil {
@@ -124,7 +124,7 @@ func (c *connection) rankEntries() {
 	state.ranking = ranking
 }
 
-func (c *connection) avoidCurrentEntry(now time.Time) {
+func (c *Connection) avoidCurrentEntry(now time.Time) {
 	state := &c.entries
 	if !slices.Contains(state.avoided, state.current.entry) {
 		state.avoided = append(state.avoided, state.current.entry)
@@ -135,18 +135,18 @@ func (c *connection) avoidCurrentEntry(now time.Time) {
 }
 
 // isStale reports that an event that is due once per slot last happened over two and a half slots ago.
-func (c *connection) isStale(now, lastTime time.Time) bool {
+func (c *Connection) isStale(now, lastTime time.Time) bool {
 	return now.Sub(lastTime) > c.genesis.Parameters.BlockInterval*5/2
 }
 
 // sendsOldHeaders reports that the current entry answers but its height has stopped: it is cut off, or the chain is halted.
-func (c *connection) sendsOldHeaders(now time.Time) bool {
+func (c *Connection) sendsOldHeaders(now time.Time) bool {
 	current := c.entries.current
 	return current != nil && c.isStale(now, current.heightAt) && now.Sub(current.LastHeard()) < c.genesis.Parameters.BlockInterval
 }
 
 // assessDelivery reports whether the current entry answers but withholds replies or the directory.
-func (c *connection) assessDelivery(now time.Time) (isWithholding bool) {
+func (c *Connection) assessDelivery(now time.Time) (isWithholding bool) {
 	current := c.entries.current
 	// The phone itself may be offline, which must not count against the entry once it answers again.
 	isSilent := c.entries.mode == probeBackups
@@ -170,7 +170,7 @@ func (c *connection) assessDelivery(now time.Time) (isWithholding bool) {
 }
 
 // advanceEntries pings, probes and moves as needed, and returns the next deadline.
-func (c *connection) advanceEntries(now time.Time) time.Time {
+func (c *Connection) advanceEntries(now time.Time) time.Time {
 	state := &c.entries
 	if state.previous != nil && !now.Before(state.previousUntil) {
 		c.closePrevious()
@@ -200,7 +200,7 @@ func (c *connection) advanceEntries(now time.Time) time.Time {
 	return next
 }
 
-func (c *connection) selectProbeMode(now time.Time) probeMode {
+func (c *Connection) selectProbeMode(now time.Time) probeMode {
 	state := &c.entries
 	if state.current == nil {
 		return probeBackups
@@ -219,14 +219,14 @@ func (c *connection) selectProbeMode(now time.Time) probeMode {
 }
 
 // isCurrentEntry compares link keys, because a roster change can give an ID to another validator.
-func (c *connection) isCurrentEntry(id chain.ValidatorID) bool {
+func (c *Connection) isCurrentEntry(id chain.ValidatorID) bool {
 	return c.entries.current != nil && c.entries.current.linkKey == c.lightClient.GetView().Roster.Members[id].LinkKey
 }
 
-func (c *connection) enterProbeMode(now time.Time, mode probeMode) {
+func (c *Connection) enterProbeMode(now time.Time, mode probeMode) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
 	state.mode, state.probeRound, state.probeAt, state.decideAt, state.standby = mode, 0, now, now, nil
-	state.udpHeardAt, state.fallbackRound = now, 0
+	state.lastUDPReceiveTime, state.fallbackRound = now, 0
 	if state.current != nil && c.isSlotted() {
 		state.decideAt = c.getDecisionTime(now)
 	}
@@ -243,7 +243,7 @@ func (c *connection) enterProbeMode(now time.Time, mode probeMode) {
 }
 
 // rankSession returns a lower value for a better candidate, and -1 for one that is not an entry.
-func (c *connection) rankSession(candidate *session) int {
+func (c *Connection) rankSession(candidate *session) int {
 	rank := slices.Index(c.entries.ranking, candidate.entry)
 	if rank >= 0 && candidate.IsIsolated() {
 		rank += len(c.entries.ranking)
@@ -251,8 +251,8 @@ func (c *connection) rankSession(candidate *session) int {
 	return rank
 }
 
-// considerSession adopts candidate, keeps it as the standby, or discards it.
-func (c *connection) considerSession(now time.Time, candidate *session) {
+// evaluateCandidateSession adopts candidate, keeps it as the standby, or discards it.
+func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session) {
 	state := &c.entries
 	// One block of difference can be a beacon in flight.
 	if c.sendsOldHeaders(now) && candidate.height >= state.current.height+2 {
@@ -275,7 +275,7 @@ func (c *connection) considerSession(now time.Time, candidate *session) {
 }
 
 // advanceStandby adopts the standby once it has waited, and returns that time until then.
-func (c *connection) advanceStandby(now time.Time) time.Time {
+func (c *Connection) advanceStandby(now time.Time) time.Time {
 	state := &c.entries
 	switch {
 	case state.standby == nil:
@@ -287,7 +287,7 @@ func (c *connection) advanceStandby(now time.Time) time.Time {
 	return time.Time{}
 }
 
-func (c *connection) adoptSession(now time.Time, adopted *session) {
+func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	state := &c.entries
 	c.closePrevious()
 	if old := state.current; old != nil && old.linkKey != adopted.linkKey {
@@ -310,7 +310,7 @@ func (c *connection) adoptSession(now time.Time, adopted *session) {
 	c.resendPayload(now)
 }
 
-func (c *connection) closePrevious() {
+func (c *Connection) closePrevious() {
 	if previous := c.entries.previous; previous != nil {
 		previous.Close(previous.send)
 		c.entries.previous = nil

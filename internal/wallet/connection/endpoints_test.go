@@ -1,4 +1,4 @@
-package client
+package connection
 
 import (
 	"context"
@@ -7,18 +7,16 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/transport/resolver"
 )
 
 // addFallback gives the phone a second socket when it starts.
-func (p *testPhone) addFallback() *testSocket {
-	socket := &testSocket{n: p.n}
-	p.config.ListenFallback = func(receive func(netip.AddrPort, []byte)) (Socket, error) {
-		p.n.update(func() {
-			socket.receive = receive
-			socket.assignAddress()
-			socket.setLink(lossless)
-		})
+func (p *testPhone) addFallback() *phonenet.Socket {
+	var deliver func(netip.AddrPort, []byte)
+	socket := p.n.OpenSocket(lossless, func(from netip.AddrPort, data []byte) { deliver(from, data) })
+	p.settings.ListenFallback = func(receive func(netip.AddrPort, []byte)) (Socket, error) {
+		deliver = receive
 		return socket, nil
 	}
 	return socket
@@ -26,8 +24,8 @@ func (p *testPhone) addFallback() *testSocket {
 
 func (p *testPhone) waitForFallback(expected bool, timeout time.Duration) {
 	p.n.t.Helper()
-	p.n.waitUntil("the phone changes its socket", timeout, func() bool {
-		health := p.GetHealth()
+	p.n.WaitUntil("the phone changes its socket", timeout, func() bool {
+		health := p.GetStatus()
 		return health.Ready && health.UsesFallback == expected
 	})
 }
@@ -44,25 +42,25 @@ func checkFallbackAndReturn(t *testing.T, adjustParameters func(*chain.Parameter
 		fallback := phone.addFallback()
 		phone.start().waitForFallback(false, slotLength)
 		time.Sleep(3 * slotLength)
-		n.update(func() {
-			if phone.socket.isOffline = true; len(fallback.sent) != 0 {
+		n.Update(func() {
+			if phone.socket.IsOffline = true; len(fallback.Sent) != 0 {
 				n.t.Error("the fallback was used while UDP worked")
 			}
 		})
 		phone.waitForFallback(true, 4*slotLength)
-		phone.pay("blocked", Output{1, 1})
-		phone.waitForStatus("blocked", StatusConfirmed, 2*slotLength)
+		phone.sendRequest()
+		phone.waitForAnswer(2 * slotLength)
 
 		const slotCount = 100
-		before := phone.GetHealth().Usage
+		before := phone.GetStatus().Usage
 		time.Sleep(slotCount * slotLength)
-		if health := phone.GetHealth().PathHealth; health != 1 {
+		if health := phone.GetStatus().PathHealth; health != 1 {
 			n.t.Errorf("path health is %v on the fallback, expected 1", health)
 		}
-		n.update(func() { phone.socket.isOffline = false })
+		n.Update(func() { phone.socket.IsOffline = false })
 		phone.waitForFallback(false, (maxUDPProbeSlots+2)*slotLength)
 		time.Sleep(3 * slotLength)
-		after := phone.GetHealth()
+		after := phone.GetStatus()
 		if sentCount := after.Usage.PacketsSent - before.PacketsSent; sentCount < slotCount || after.Usage.LateFrames != before.LateFrames ||
 			after.Usage.EntryChanges != 0 || after.PathHealth < 1-maxLostCount/healthWindow {
 			n.t.Errorf("usage was %+v on the fallback, and health is %+v after the return", before, after)
@@ -75,10 +73,10 @@ func TestPhoneWithoutUDPStartsAndFailsOverOnTheFallback(t *testing.T) {
 		phone := n.newPhone(0, lossless)
 		phone.addFallback()
 		phone.start()
-		n.update(func() { phone.socket.isOffline = true })
+		n.Update(func() { phone.socket.IsOffline = true })
 		phone.waitForFallback(true, 4*slotLength)
-		home := phone.GetHealth().Entry
-		n.update(func() { n.validators[home].isDead = true })
+		home := phone.GetStatus().Entry
+		n.Update(func() { n.Validators[home].IsDead = true })
 		phone.waitForEntry((home+1)%4, 2*slotLength)
 	})
 }
@@ -88,13 +86,13 @@ func TestDeadEntryCausesNoFallback(t *testing.T) {
 		phone := n.newPhone(0, lossless)
 		fallback := phone.addFallback()
 		phone.start().waitForFallback(false, slotLength)
-		home := phone.GetHealth().Entry
-		n.update(func() { n.validators[home].isDead = true })
+		home := phone.GetStatus().Entry
+		n.Update(func() { n.Validators[home].IsDead = true })
 		time.Sleep(30 * slotLength)
 		phone.waitForEntry((home+1)%4, 0)
-		n.update(func() {
-			if len(fallback.sent) != 0 {
-				n.t.Errorf("%d datagrams used the fallback, expected none", len(fallback.sent))
+		n.Update(func() {
+			if len(fallback.Sent) != 0 {
+				n.t.Errorf("%d datagrams used the fallback, expected none", len(fallback.Sent))
 			}
 		})
 	})
@@ -103,23 +101,23 @@ func TestDeadEntryCausesNoFallback(t *testing.T) {
 func TestEveryAddressOfANameIsTriedAndAChangeIsFollowed(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		published := "10.0.1.1:7400"
-		n.network.resolver = resolver.NewCache(func(context.Context, string) (addresses []netip.AddrPort, _ error) {
-			n.update(func() {
+		n.network.Resolver = resolver.NewCache(func(context.Context, string) (addresses []netip.AddrPort, _ error) {
+			n.Update(func() {
 				for _, address := range []string{"192.0.2.1:7400", "192.0.2.2:7400", "[2001:db8::1]:7400", published} {
 					addresses = append(addresses, netip.MustParseAddrPort(address))
 				}
 			})
 			return addresses, nil
 		})
-		n.update(func() {
-			member := n.chain.Directory.Roster.Members[0]
-			n.unroutable, member.Address = append(n.unroutable, member.Address), "entry.test:7400"
-			n.actions.Change = n.chain.Approve(n.t, chain.RosterChange{Upsert: []chain.Member{member}})
+		n.Update(func() {
+			member := n.Chain.Directory.Roster.Members[0]
+			n.Unroutable, member.Address = append(n.Unroutable, member.Address), "entry.test:7400"
+			n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Upsert: []chain.Member{member}})
 		})
 		time.Sleep(2 * slotLength)
 		phone := n.connectPhone(0, lossless)
-		n.update(func() { n.unroutable, published = append(n.unroutable, published), "10.0.2.1:7400" })
-		phone.pay("p", Output{1, 1})
-		phone.waitForStatus("p", StatusConfirmed, 2*time.Minute)
+		n.Update(func() { n.Unroutable, published = append(n.Unroutable, published), "10.0.2.1:7400" })
+		phone.sendRequest()
+		phone.waitForAnswer(2 * time.Minute)
 	})
 }

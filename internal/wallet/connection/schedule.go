@@ -1,6 +1,7 @@
-package client
+package connection
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -48,8 +49,9 @@ type payloadPacket struct {
 	sendAt time.Time
 	// buildLead is how long before sendAt the envelope is built. It is random, which
 	// spreads the public-key work of clients that share a machine.
-	buildLead time.Duration
-	envelope  *envelope
+	buildLead   time.Duration
+	envelope    *envelope
+	isAnnounced bool
 	// isPreparing fixes slot and sendAt. The wallet then sets requestNumber and request.
 	isPreparing   bool
 	requestNumber uint64
@@ -73,22 +75,22 @@ type envelopeInputs struct {
 }
 
 // getParameters returns the parameters of the latest verified roster.
-func (c *connection) getParameters() *chain.Parameters {
+func (c *Connection) getParameters() *chain.Parameters {
 	return c.lightClient.GetView().Roster.Parameters
 }
 
-func (c *connection) isSlotted() bool { return c.genesis.Parameters.Schedule == chain.ScheduleSlotted }
+func (c *Connection) isSlotted() bool { return c.genesis.Parameters.Schedule == chain.ScheduleSlotted }
 
 // drawMinLead returns the phone's floor on the lead. Slower links set the latency tail, so a
 // fast link can afford to tolerate a short stall of either host, and the spread keeps an
 // entry's phones from arriving at once. See journal/phone-lead-time.md.
-func drawMinLead(random *route.Source, interval time.Duration) time.Duration {
+func drawMinLead(random *rand.Rand, interval time.Duration) time.Duration {
 	return interval*62/1000 + time.Duration(random.Int64N(int64(interval*12/1000)))
 }
 
 // getLead returns how long before the slot boundary the payload packet is sent. An entry
 // accepts it from half a slot before the boundary.
-func (c *connection) getLead() time.Duration {
+func (c *Connection) getLead() time.Duration {
 	lead := c.entries.current.ComputeLead()
 	if c.schedule.extension.IsActive(c.schedule.lastSlot) {
 		lead += c.entries.current.Timeout()
@@ -97,16 +99,22 @@ func (c *connection) getLead() time.Duration {
 }
 
 // getReachableSlot returns the first boundary that a frame sent at sendTime can precede.
-func (c *connection) getReachableSlot(sendTime time.Time) uint64 {
+func (c *Connection) getReachableSlot(sendTime time.Time) uint64 {
 	current := c.entries.current
 	return c.genesis.GetSlot(current.ToNetworkTime(sendTime).Add(current.RTT()*2/3)) + 1
 }
 
+// drawBuildLead leaves Wallet.StageRequest a tenth of a slot or more.
+func (c *Connection) drawBuildLead() time.Duration {
+	interval := c.genesis.Parameters.BlockInterval
+	return c.config.PrepareTime + interval/10 + time.Duration(c.random.Int64N(int64(interval/10)))
+}
+
 // planPayload returns the next payload packet with its time brought up to date. There is a current session.
-func (c *connection) planPayload(now time.Time) *payloadPacket {
+func (c *Connection) planPayload(now time.Time) *payloadPacket {
 	state, interval := &c.schedule, c.genesis.Parameters.BlockInterval
 	if state.next == nil {
-		state.next = &payloadPacket{buildLead: c.config.PrepareTime + interval/50 + time.Duration(c.random.Int64N(int64(interval/6)))}
+		state.next = &payloadPacket{buildLead: c.drawBuildLead()}
 		if !c.isSlotted() {
 			state.next.sendAt = now.Add(c.random.DrawExponential(interval))
 		}
@@ -127,8 +135,21 @@ func (c *connection) planPayload(now time.Time) *payloadPacket {
 	return packet
 }
 
+// beginAnnouncement reports whether Wallet.StageRequest is now due for the next payload packet.
+func (c *Connection) beginAnnouncement(now time.Time) bool {
+	if c.entries.current == nil {
+		return false
+	}
+	packet := c.planPayload(now)
+	if packet.isAnnounced || now.Before(packet.sendAt.Add(-packet.buildLead)) {
+		return false
+	}
+	packet.isAnnounced = true
+	return true
+}
+
 // beginPreparation returns the next payload packet if its request is now due, and otherwise nil.
-func (c *connection) beginPreparation(now time.Time) *payloadPacket {
+func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 	if c.entries.current == nil {
 		return nil
 	}
@@ -143,23 +164,19 @@ func (c *connection) beginPreparation(now time.Time) *payloadPacket {
 
 // prepareRequest runs without c.mutex. If it finishes after packet has left as cover, the
 // wallet treats the request like one that the network lost.
-func (c *connection) prepareRequest(packet *payloadPacket) {
-	c.wallet.mutex.Lock()
-	defer c.wallet.unlock()
-	number, request := c.wallet.buildRequest()
-	if request == nil {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	packet.requestNumber, packet.request = number, request
-	if packet != c.schedule.next {
-		c.usage.LateRequests++
-	}
+func (c *Connection) prepareRequest(packet *payloadPacket) {
+	c.wallet.BuildRequest(packet.sendAt, func(number uint64, request []byte) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		packet.requestNumber, packet.request = number, request
+		if packet != c.schedule.next {
+			c.usage.LateRequests++
+		}
+	})
 }
 
 // advanceSchedule sends what is due and returns the next deadline. There is a current session.
-func (c *connection) advanceSchedule(now time.Time) time.Time {
+func (c *Connection) advanceSchedule(now time.Time) time.Time {
 	state, parameters := &c.schedule, c.getParameters()
 	c.replies.expireReplies(now, c.entries.current)
 	packet := c.planPayload(now)
@@ -172,7 +189,7 @@ func (c *connection) advanceSchedule(now time.Time) time.Time {
 		packet = c.planPayload(now)
 	}
 	next := packet.sendAt
-	if buildAt := packet.sendAt.Add(-packet.buildLead); now.Before(buildAt) {
+	if buildAt := packet.sendAt.Add(-packet.buildLead); now.Before(buildAt) || !packet.isAnnounced {
 		next = buildAt
 	} else if c.refreshEnvelope(packet); !packet.isPreparing {
 		next = packet.sendAt.Add(-c.config.PrepareTime)
@@ -183,7 +200,7 @@ func (c *connection) advanceSchedule(now time.Time) time.Time {
 }
 
 // refreshEnvelope builds the packet's envelope, or rebuilds it for a new entry, slot or directory.
-func (c *connection) refreshEnvelope(packet *payloadPacket) {
+func (c *Connection) refreshEnvelope(packet *payloadPacket) {
 	slot := packet.slot
 	if !c.isSlotted() {
 		slot = c.genesis.GetSlot(c.entries.current.ToNetworkTime(packet.sendAt))
@@ -193,7 +210,7 @@ func (c *connection) refreshEnvelope(packet *payloadPacket) {
 	}
 }
 
-func (c *connection) getEnvelopeInputs(slot uint64) envelopeInputs {
+func (c *Connection) getEnvelopeInputs(slot uint64) envelopeInputs {
 	inputs := envelopeInputs{session: c.entries.current, slot: slot, viewVersion: c.entries.viewVersion}
 	if certificate := c.schedule.suspicion; certificate != nil && certificate.AppliesTo(slot) {
 		inputs.suspects = certificate.Suspects
@@ -202,7 +219,7 @@ func (c *connection) getEnvelopeInputs(slot uint64) envelopeInputs {
 }
 
 // handleSuspicion adopts the first valid certificate of a slot.
-func (c *connection) handleSuspicion(certificate *suspicion.Certificate) error {
+func (c *Connection) handleSuspicion(certificate *suspicion.Certificate) error {
 	if known := c.schedule.suspicion; known != nil && known.Slot == certificate.Slot {
 		return nil
 	}
@@ -214,7 +231,7 @@ func (c *connection) handleSuspicion(certificate *suspicion.Certificate) error {
 }
 
 // buildEnvelope returns nil if no route can be built.
-func (c *connection) buildEnvelope(inputs envelopeInputs, isBatched bool, pathCount int) *envelope {
+func (c *Connection) buildEnvelope(inputs envelopeInputs, isBatched bool, pathCount int) *envelope {
 	view, built := c.lightClient.GetView(), &envelope{inputs: inputs}
 	view.Live = view.Live.Subtract(inputs.suspects)
 	for range maxRouteDraws * pathCount {
@@ -230,7 +247,7 @@ func (c *connection) buildEnvelope(inputs envelopeInputs, isBatched bool, pathCo
 	return nil
 }
 
-func (c *connection) sendPayload(now time.Time, packet *payloadPacket) {
+func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 	if c.refreshEnvelope(packet); packet.envelope == nil {
 		return
 	}
@@ -251,14 +268,14 @@ func (c *connection) sendPayload(now time.Time, packet *payloadPacket) {
 
 // resendPayload repeats the last payload packet through a new entry, if the old one never
 // acknowledged it and its boundary is still ahead.
-func (c *connection) resendPayload(now time.Time) {
+func (c *Connection) resendPayload(now time.Time) {
 	if last := c.schedule.last; last != nil && c.getReachableSlot(now) == last.slot {
 		c.sendPayload(now, last)
 	}
 }
 
 // sendOnions sends body on each path of sent, awaits the replies, and returns the first frame.
-func (c *connection) sendOnions(now time.Time, kind message.UplinkKind, sent *envelope, body []byte, requestNumber uint64, deadline time.Time) (firstFrame []byte) {
+func (c *Connection) sendOnions(now time.Time, kind message.UplinkKind, sent *envelope, body []byte, requestNumber uint64, deadline time.Time) (firstFrame []byte) {
 	for _, path := range sent.paths {
 		uplink := c.newUplink(kind)
 		uplink.Slot, uplink.Instruction, uplink.Packet = path.Route.Slot, path.Route.GetEntryInstruction(), path.Seal(body)
@@ -282,12 +299,12 @@ func (c *connection) sendOnions(now time.Time, kind message.UplinkKind, sent *en
 	return firstFrame
 }
 
-func (c *connection) newUplink(kind message.UplinkKind) message.Uplink {
+func (c *Connection) newUplink(kind message.UplinkKind) message.Uplink {
 	return message.Uplink{Kind: kind, Request: c.lightClient.GetRequest(), View: message.ComputeViewDigest(c.lightClient.Header())}
 }
 
 // recordArrival notes that the entry received frame at network time arrivedAt.
-func (c *connection) recordArrival(frame []byte, arrivedAt time.Time) {
+func (c *Connection) recordArrival(frame []byte, arrivedAt time.Time) {
 	if last := c.schedule.last; last != nil && &last.frame[0] == &frame[0] {
 		c.schedule.last = nil
 		if arrivedAt.After(c.genesis.GetSlotStart(last.slot)) {
@@ -297,7 +314,7 @@ func (c *connection) recordArrival(frame []byte, arrivedAt time.Time) {
 }
 
 // advanceStream runs a Poisson stream of loop or drop packets. It is off if meanInterval is 0.
-func (c *connection) advanceStream(now time.Time, sendAt *time.Time, meanInterval time.Duration, kind message.BodyKind) time.Time {
+func (c *Connection) advanceStream(now time.Time, sendAt *time.Time, meanInterval time.Duration, kind message.BodyKind) time.Time {
 	if meanInterval == 0 || now.Before(*sendAt) {
 		return *sendAt
 	}
@@ -311,7 +328,7 @@ func (c *connection) advanceStream(now time.Time, sendAt *time.Time, meanInterva
 }
 
 // advanceDirectory requests the directory objects without which the phone cannot route or verify.
-func (c *connection) advanceDirectory(now time.Time) time.Time {
+func (c *Connection) advanceDirectory(now time.Time) time.Time {
 	state, request := &c.schedule, c.lightClient.GetRequest()
 	if !request.Urgent {
 		state.directoryAt, state.directoryRequestCount = time.Time{}, 0

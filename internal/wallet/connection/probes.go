@@ -1,4 +1,4 @@
-package client
+package connection
 
 import (
 	"errors"
@@ -31,12 +31,12 @@ type attempt struct {
 }
 
 // drawJitter returns a duration from limit/2 to limit.
-func (c *connection) drawJitter(limit time.Duration) time.Duration {
+func (c *Connection) drawJitter(limit time.Duration) time.Duration {
 	return limit - time.Duration(c.entries.random.Int64N(int64(limit/2)))
 }
 
 // getProbeTimeout returns the time after which a ping or handshake counts as lost.
-func (c *connection) getProbeTimeout() time.Duration {
+func (c *Connection) getProbeTimeout() time.Duration {
 	if c.entries.current == nil {
 		return initialTimeout
 	}
@@ -44,7 +44,7 @@ func (c *connection) getProbeTimeout() time.Duration {
 }
 
 // sendProbes sends one round of handshakes and lookups, and returns the time until the next round.
-func (c *connection) sendProbes(now time.Time) time.Duration {
+func (c *Connection) sendProbes(now time.Time) time.Duration {
 	state, interval, timeout := &c.entries, c.genesis.Parameters.BlockInterval, c.getProbeTimeout()
 	round, backups := state.probeRound, state.ranking[1:]
 	computeBackoff := func(base, limit time.Duration) time.Duration {
@@ -88,7 +88,7 @@ func (c *connection) sendProbes(now time.Time) time.Duration {
 
 // selectBackups returns the backups of this round. One usually suffices. The next two rounds try the
 // same ones, so that a lost datagram does not split the group.
-func (c *connection) selectBackups(now time.Time) (selected []chain.ValidatorID) {
+func (c *Connection) selectBackups(now time.Time) (selected []chain.ValidatorID) {
 	state := &c.entries
 	round, backups, count := state.probeRound, state.ranking[1:], backupProbeCount
 	if state.current == nil {
@@ -108,7 +108,7 @@ func (c *connection) selectBackups(now time.Time) (selected []chain.ValidatorID)
 }
 
 // startHandshake repeats the pending attempt for entry, or starts one.
-func (c *connection) startHandshake(now time.Time, entry chain.ValidatorID, usesFallback bool) {
+func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, usesFallback bool) {
 	state, member := &c.entries, &c.lightClient.GetView().Roster.Members[entry]
 	index := slices.IndexFunc(state.attempts, func(pending *attempt) bool { return pending.linkKey == member.LinkKey })
 	endpoints := c.listEndpoints(member.Address, index >= 0, usesFallback)
@@ -136,7 +136,7 @@ func (c *connection) startHandshake(now time.Time, entry chain.ValidatorID, uses
 }
 
 // handleResponse reports whether data was an authentic handshake response.
-func (c *connection) handleResponse(now time.Time, data []byte) bool {
+func (c *Connection) handleResponse(now time.Time, data []byte) bool {
 	state := &c.entries
 	index := slices.IndexFunc(state.attempts, func(pending *attempt) bool { return pending.MatchesResponse(data) })
 	if index < 0 {
@@ -168,6 +168,6 @@ func (c *connection) handleResponse(now time.Time, data []byte) bool {
 		c.usage.Drops++
 		return true
 	}
-	c.considerSession(now, candidate)
+	c.evaluateCandidateSession(now, candidate)
 	return true
 }

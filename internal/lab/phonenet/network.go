@@ -1,0 +1,387 @@
+// Package phonenet is the network that tests of the phone's code connect to. It runs the production mixes, phone
+// link and ledger inside a synctest bubble, and imports nothing of the phone.
+package phonenet
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
+	"github.com/bilvana/mixledger/internal/transport/peerwatch"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+// Constants of every Network.
+const (
+	SlotLength     = 10 * time.Second
+	commitOffset   = 3500 * time.Millisecond
+	meshDelay      = 60 * time.Millisecond
+	AccountCount   = 300
+	OpeningBalance = 1_000_000
+)
+
+// Authority is the token authority of genesis.
+var Authority = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// GetIssuer returns an issuer of tokens that outlast every test.
+var GetIssuer = sync.OnceValue(func() *token.Issuer {
+	issuer, err := token.NewIssuer(Authority, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+	if err != nil {
+		panic(err)
+	}
+	return issuer
+})
+
+// GetAccountSeed returns the Ed25519 seed of an account of genesis.
+func GetAccountSeed(account uint32) [32]byte {
+	return chain.ComputeHash("test account", fmt.Append(nil, account))
+}
+
+// GetAllocation returns the accounts of genesis.
+var GetAllocation = sync.OnceValue(func() ledger.Allocation {
+	allocation := make(ledger.Allocation, AccountCount)
+	for account := range allocation {
+		seed := GetAccountSeed(uint32(account))
+		key := ed25519.NewKeyFromSeed(seed[:])[ed25519.SeedSize:]
+		allocation[account] = ledger.OpeningAccount{Key: [32]byte(key), Balance: OpeningBalance}
+	}
+	return allocation
+})
+
+// Validator is one mix with its phone link.
+type Validator struct {
+	Mixer          *mix.Mixer
+	server         *phonelink.Server
+	Ring           *mixkey.Ring
+	handshakeFrame []byte
+	// A dead validator exchanges nothing; a partitioned one reaches only its phones; a
+	// censoring one acknowledges its phones' frames and discards them.
+	IsDead, IsPartitioned, IsCensoring bool
+}
+
+type block struct{ body, results []byte }
+
+// Network commits one block at commitOffset into each slot, in the role of consensus. Change its fields,
+// and those of its validators and sockets, inside Update.
+type Network struct {
+	t           *testing.T
+	Chain       *chaintest.Network
+	GenesisFile []byte
+	State       *ledgerstate.State
+
+	mutex      sync.Mutex
+	Validators []*Validator
+	sockets    map[netip.AddrPort]*Socket
+	portCount  uint16
+	Unroutable []string // former addresses of validators
+	Blocks     []block
+	Pool       ledgerstate.Pool
+	// LossBurst is the mean length of the loss episodes on links that are set afterwards.
+	LossBurst time.Duration
+	IsHalted  bool
+	isStopped bool
+	// Datagrams between phones and entries are held until StalledUntil.
+	StalledUntil time.Time
+	Actions      chain.Actions
+	// RewriteAnswer, if set, replaces each answer of an exit.
+	RewriteAnswer func(request ledger.Request, answer []byte) []byte
+	Requests      []ledger.Request
+}
+
+// Run calls test with a network of entryCount entries, one middle and one exit.
+func Run(t *testing.T, entryCount int, adjust func(*chain.Parameters), test func(t *testing.T, n *Network)) {
+	t.Helper()
+	t.Parallel()
+	GetIssuer()
+	synctest.Test(t, func(t *testing.T) {
+		parameters := chain.GetDefaultParameters("")
+		parameters.NodeLoopInterval = 1e6 * time.Minute
+		if adjust != nil {
+			adjust(&parameters)
+		}
+		n := newNetwork(t, entryCount, parameters)
+		defer n.stop()
+		test(t, n)
+	})
+}
+
+// UsePoisson selects the Poisson schedule.
+func UsePoisson(parameters *chain.Parameters) {
+	loopInterval := parameters.NodeLoopInterval
+	*parameters = chain.GetDefaultParameters(chain.SchedulePoisson)
+	parameters.NodeLoopInterval = loopInterval
+}
+
+// UseShortDelays makes a packet almost certain to reach its slot's block.
+func UseShortDelays(parameters *chain.Parameters) { parameters.MeanHopDelay = 20 * time.Millisecond }
+
+// DisableLoops leaves phones only their payload packets.
+func DisableLoops(parameters *chain.Parameters) { parameters.PhoneLoopInterval = 1e6 * time.Minute }
+
+func formatValidatorAddress(id int) string { return fmt.Sprintf("10.0.0.%d:7400", id+1) }
+
+func newNetwork(t *testing.T, entryCount int, parameters chain.Parameters) *Network {
+	n := &Network{
+		t: t, Chain: chaintest.NewNetwork(t, entryCount+2, parameters), sockets: make(map[netip.AddrPort]*Socket),
+	}
+	genesis := &chain.Genesis{
+		Format: chain.GenesisFormat, Time: n.Chain.Genesis.Time, Parameters: parameters, AccountRoot: GetAllocation().ComputeRoot(),
+		Roles: chain.Roles{TokenAuthority: chain.Key(Authority[32:])}, Members: slices.Clone(n.Chain.Genesis.Members),
+	}
+	for id := range genesis.Members {
+		member := &genesis.Members[id]
+		member.Address, member.LinkKey = formatValidatorAddress(id), phonelink.DerivePublicKey(chain.ComputeHash("link", []byte(member.Name)))
+		member.Layer = uint8(max(chain.LayerEntry, id-entryCount+chain.LayerMiddle))
+	}
+	var err error
+	n.GenesisFile, err = genesis.Encode()
+	n.Require(err)
+	n.State, err = ledgerstate.NewState(genesis, GetAllocation())
+	n.Require(err)
+	n.Chain.Genesis, n.Chain.Directory, n.Chain.Proof.Header = genesis, genesis.Directory(), genesis.Header()
+	for _, member := range genesis.Members {
+		n.Validators = append(n.Validators, &Validator{Ring: mixkey.NewRing(n.Chain.GetValidator(member.Name).MixSeed, func(mixkey.Seed) error { return nil })})
+	}
+	for id := range n.Validators {
+		n.startValidator(chain.ValidatorID(id))
+	}
+	time.AfterFunc(SlotLength+commitOffset, n.commitBlock)
+	return n
+}
+
+// Require ends the test if err is not nil.
+func (n *Network) Require(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// Update runs change with the network's mutex held.
+func (n *Network) Update(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+}
+
+func (n *Network) startValidator(id chain.ValidatorID) {
+	validator, genesis := n.Validators[id], n.Chain.Genesis
+	clock := peerwatch.NewClock(time.Now())
+	clock.SetOffset(0)
+	sendAt := func(departure time.Time, to chain.ValidatorID, data []byte) {
+		time.AfterFunc(time.Until(departure)+meshDelay, func() {
+			if n.isConnected(id) && n.isConnected(to) {
+				n.Validators[to].Mixer.HandleMessage(id, slices.Clone(data))
+			}
+		})
+	}
+	validator.Mixer = mix.New(mix.Config{
+		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6, Answer: n.answerRequests,
+		Scheme: n.Chain.Scheme, Signer: n.Chain.GetValidator(genesis.Members[id].Name).VoteKey,
+		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
+		ListPhones: func() (phones []mix.Phone) {
+			for _, session := range n.GetServer(id).ListSessions() {
+				phones = append(phones, session)
+			}
+			return phones
+		},
+		ReadTransition: func(epoch uint32) (transition []byte, err error) {
+			n.Update(func() { transition = n.Chain.Transitions[epoch].Append(nil) })
+			return transition, nil
+		},
+	})
+	n.RestartServer(id)
+	n.Update(func() { n.publishState(id) })
+	go validator.Mixer.Run()
+}
+
+// RestartServer gives validator id a phone link server without sessions.
+func (n *Network) RestartServer(id chain.ValidatorID) {
+	validator, genesis := n.Validators[id], n.Chain.Genesis
+	address := netip.MustParseAddrPort(formatValidatorAddress(int(id)))
+	server := phonelink.NewServer(phonelink.Config{
+		PrivateKey: chain.ComputeHash("link", []byte(genesis.Members[id].Name)), NetworkID: genesis.ID(),
+		TokenAuthority: genesis.Roles.TokenAuthority, Now: time.Now,
+		// The server's lock is held here, and the network's is taken before it elsewhere.
+		Send: func(datagram udp.Datagram) { go n.sendDownlink(validator, address, datagram.Address, datagram.Data) },
+		ReadTransition: func(epoch uint32) (transition []byte) {
+			n.Update(func() {
+				if int(epoch) < len(n.Chain.Transitions) {
+					transition = n.Chain.Transitions[epoch].Append(nil)
+				}
+			})
+			return transition
+		},
+		BuildHandshakeFrame: func() (handshakeFrame []byte) {
+			n.Update(func() {
+				if genesis.Members[id].Layer == chain.LayerEntry {
+					handshakeFrame = validator.handshakeFrame
+				}
+			})
+			return handshakeFrame
+		},
+		OnFrame: func(session *phonelink.Session, frame []byte) {
+			var IsCensoring bool
+			if n.Update(func() { IsCensoring = validator.IsCensoring }); !IsCensoring {
+				validator.Mixer.HandleFrame(session, frame)
+			}
+		},
+	})
+	n.Update(func() { validator.server, server = server, validator.server })
+	if server != nil {
+		server.Close()
+	}
+}
+
+// GetServer returns the phone link server of validator id.
+func (n *Network) GetServer(id chain.ValidatorID) (server *phonelink.Server) {
+	n.Update(func() { server = n.Validators[id].server })
+	return server
+}
+
+func (n *Network) isConnected(id chain.ValidatorID) (isConnected bool) {
+	n.Update(func() { isConnected = !n.isStopped && !n.Validators[id].IsDead && !n.Validators[id].IsPartitioned })
+	return isConnected
+}
+
+func (n *Network) publishState(id chain.ValidatorID) {
+	validator, proof := n.Validators[id], n.Chain.Proof
+	keys, err := validator.Ring.Update(n.Chain.Directory, id, proof.Header.Height%n.Chain.Genesis.Parameters.MixKeyEpochBlocks)
+	if err != nil {
+		n.t.Error(err)
+	}
+	validator.handshakeFrame = message.Downlink{Proof: &proof}.Encode()
+	validator.Mixer.SetChainState(&mix.ChainState{Proof: proof, Directory: n.Chain.Directory, Self: id, Keys: keys})
+}
+
+func (n *Network) answerRequests(encoded [][]byte) [][]byte {
+	requests := make([]ledger.Request, len(encoded))
+	for index, data := range encoded {
+		requests[index], _ = ledger.DecodeRequest(data)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.Requests = append(n.Requests, requests...)
+	answers := n.State.AnswerBatch(requests, n, message.AnswerSize)
+	for i := range answers {
+		if n.RewriteAnswer != nil {
+			answers[i] = n.RewriteAnswer(requests[i], answers[i])
+		}
+	}
+	return answers
+}
+
+// ReadBlock implements ledgerstate.BlockSource. The caller holds the mutex.
+func (n *Network) ReadBlock(height uint64) (body, results []byte, err error) {
+	if height == 0 || height > uint64(len(n.Blocks)) {
+		return nil, nil, errors.New("no such block")
+	}
+	return n.Blocks[height-1].body, n.Blocks[height-1].results, nil
+}
+
+// commitBlock executes what the exits hold, and marks dead and partitioned validators as not live.
+func (n *Network) commitBlock() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isStopped {
+		return
+	}
+	time.AfterFunc(SlotLength, n.commitBlock)
+	genesis, directory := n.Chain.Genesis, *n.Chain.Directory
+	for id, validator := range n.Validators {
+		if directory.Live.Set(chain.ValidatorID(id)); validator.IsDead || validator.IsPartitioned {
+			directory.Live.Clear(chain.ValidatorID(id))
+		}
+		for _, data := range validator.Mixer.TakeRequests(time.Now()) {
+			request, _ := ledger.DecodeRequest(data)
+			if batch, err := n.State.Check(request.Transactions); err == nil {
+				n.Pool.Add(batch)
+			}
+		}
+	}
+	if n.IsHalted {
+		return
+	}
+	batch, err := n.State.Check(slices.Concat(n.Pool.Select(1<<20, 0)...))
+	execution := n.State.Execute(uint64(len(n.Blocks)+1), []*ledgerstate.Batch{batch}, 1<<20)
+	n.State.Commit(execution)
+	n.Pool.Prune(n.State, 3)
+	n.Blocks = append(n.Blocks, block{execution.Body, execution.Results})
+
+	header := chain.Header{Height: execution.Height, Slot: genesis.GetSlot(time.Now()), AccountRoot: execution.AccountRoot}
+	next, applyErr := directory.Apply(n.Chain.Scheme, genesis, header.Height, 0, n.Actions)
+	if err := errors.Join(err, applyErr); err != nil {
+		n.t.Error(err)
+		return
+	}
+	next.FillHeader(&header)
+	n.Chain.Proof, n.Chain.Directory = n.Chain.Certify(n.t, header, directory.Roster.Occupied()), next
+	if n.Actions.Change != nil {
+		n.Chain.Transitions = append(n.Chain.Transitions, chain.Transition{Proof: n.Chain.Proof, Change: n.Actions.Change.Change})
+	}
+	n.Actions = chain.Actions{}
+	for id := range next.Live.All() {
+		n.publishState(id)
+	}
+}
+
+func (n *Network) stop() {
+	n.Update(func() { n.isStopped = true })
+	for _, validator := range n.Validators {
+		validator.Mixer.Stop()
+		validator.server.Close()
+	}
+}
+
+// ListExecuted returns the ledger's transactions of account.
+func (n *Network) ListExecuted(account uint32) (executed []ledger.ExecutedTransaction) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, block := range n.Blocks {
+		transactions, err := ledger.DecodeBlock(block.body, block.results)
+		n.Require(err)
+		executed = append(executed, slices.DeleteFunc(transactions, func(t ledger.ExecutedTransaction) bool { return t.Account != account })...)
+	}
+	return executed
+}
+
+// ExpectSpent ends the test unless the balance of account has fallen by expected.
+func (n *Network) ExpectSpent(account uint32, expected uint64) {
+	n.t.Helper()
+	if state, _ := n.State.GetAccount(account); OpeningBalance-state.Balance != expected {
+		n.t.Fatalf("account %d has spent %d, expected %d", account, OpeningBalance-state.Balance, expected)
+	}
+}
+
+// AdvanceToOffset advances the bubble's clock to the next time that is offset into a slot.
+func (n *Network) AdvanceToOffset(offset time.Duration) {
+	time.Sleep((offset - time.Since(n.Chain.Genesis.Time)%SlotLength + SlotLength) % SlotLength)
+}
+
+// WaitUntil advances the bubble's clock until condition holds, and returns the time that took.
+func (n *Network) WaitUntil(description string, timeout time.Duration, condition func() bool) time.Duration {
+	n.t.Helper()
+	start := time.Now()
+	for synctest.Wait(); !condition(); synctest.Wait() {
+		if time.Since(start) >= timeout {
+			n.t.Fatalf("timeout of %v expired while waiting until %s", timeout, description)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return time.Since(start)
+}

@@ -1,0 +1,85 @@
+package connection
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
+	"github.com/bilvana/mixledger/internal/transport/resolver"
+)
+
+// DefaultPrepareTime is the default of Config.PrepareTime.
+const DefaultPrepareTime = 80 * time.Millisecond
+
+// ErrInvalidDirectory reports a Config.Directory that Wallet.SaveDirectory did not receive for this network.
+var ErrInvalidDirectory = errors.New("stored directory is invalid")
+
+// Wallet is the source of requests. Except for AwaitsHeader, its methods are called with no lock held, from any
+// goroutine, and may block. Neither their duration nor their results change what the Connection sends or when.
+type Wallet interface {
+	// StageRequest is called once before each BuildRequest, at least a tenth of a slot before the packet leaves
+	// unless the session is new. It is the time for slow work, such as signing and storing what is queued.
+	StageRequest()
+	// BuildRequest is called once for each payload packet, Config.PrepareTime before it leaves at sendAt. The packet
+	// holds the request of the last call of submit before sendAt, and is otherwise cover. number is not 0.
+	BuildRequest(sendAt time.Time, submit func(number uint64, request []byte))
+	// HandleAnswer receives the exit's unverified answer to a request. An error is only counted.
+	HandleAnswer(number uint64, answer []byte) error
+	// AwaitsHeader reports whether HandleHeader is needed. It must neither block nor call the Connection.
+	AwaitsHeader() bool
+	// HandleHeader is called when FindHeader has a new header. An error is only counted.
+	HandleHeader() error
+	// SaveDirectory receives the next Config.Directory.
+	SaveDirectory(state []byte)
+}
+
+// Network is what the connections to one network share, so that each public certificate is verified once.
+type Network struct {
+	Genesis    *chain.Genesis
+	Resolver   *resolver.Cache
+	verifier   *chain.ProofVerifier
+	suspicions *suspicion.Verifier
+}
+
+// NewNetwork returns a Network that resolves names with the system's resolver.
+func NewNetwork(genesis *chain.Genesis, scheme chain.Scheme) *Network {
+	return &Network{
+		Genesis:    genesis,
+		Resolver:   resolver.NewCache(resolver.LookUp),
+		verifier:   chain.NewProofVerifier(genesis, scheme),
+		suspicions: &suspicion.Verifier{ChainID: genesis.ID(), Scheme: scheme},
+	}
+}
+
+// Config holds the arguments of New. Network, DeviceKey and Token are required.
+type Config struct {
+	Network   *Network
+	DeviceKey [32]byte
+	Token     []byte
+	// ValidatorAddresses holds untrusted host:port values at which to ask for roster changes.
+	ValidatorAddresses []string
+	// Directory is the last argument of Wallet.SaveDirectory, or nil to start from genesis.
+	Directory []byte
+	// Listen defaults to a UDP socket, and then ListenFallback defaults to ListenWebSocket.
+	Listen, ListenFallback ListenFunc
+	// PrepareTime is how long before a payload packet leaves Wallet.BuildRequest is called.
+	PrepareTime time.Duration
+	// TimingSeed determines the jitter of leads and probes, and never routes or keys. Zero selects a random one.
+	TimingSeed [32]byte
+}
+
+func (c *Config) applyDefaults() {
+	c.PrepareTime = min(cmp.Or(c.PrepareTime, DefaultPrepareTime), c.Network.Genesis.Parameters.BlockInterval/5)
+	if c.TimingSeed == [32]byte{} {
+		_, _ = rand.Read(c.TimingSeed[:]) // Never fails.
+	}
+	if c.Listen == nil {
+		c.Listen = listenUDP
+		if c.ListenFallback == nil {
+			c.ListenFallback = ListenWebSocket
+		}
+	}
+}

@@ -1,0 +1,320 @@
+// Package connection keeps a phone connected to an entry and sends its packets on schedule. It knows nothing
+// of payments: a Wallet supplies each payload packet's contents when asked, and receives the answers.
+//
+//	timer ──── failover.go: which entry ── schedule.go: when to send ──> phonelink ──> socket
+//	socket ──> phonelink ──> headers to the light client; answers to the Wallet
+//
+// Invariant: when it sends, how much and to whom depends only on the link and on public headers. It never
+// waits for the Wallet while it holds its mutex, so the Wallet may call it with a lock held.
+package connection
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+// maxRecentHeaders bounds the headers against which an answer can be verified.
+const maxRecentHeaders = 3
+
+// Connection is safe for concurrent use, and has no goroutine while idle.
+type Connection struct {
+	config  Config
+	genesis *chain.Genesis
+	wallet  Wallet
+	device  *phonelink.Device
+	// pendingResponseCount bounds the goroutines that process handshake responses.
+	pendingResponseCount atomic.Int32
+
+	mutex  sync.Mutex
+	socket Socket // nil before start and after close
+	// fallback is nil if Config.ListenFallback is.
+	fallback Socket
+	timer    *time.Timer
+	wakeAt   time.Time
+	random   *route.Source
+	usage    Usage
+
+	lightClient *chain.LightClient
+	headers     []certifiedHeader // ascending
+	// heightAdvancedAt is when the verified height last rose.
+	heightAdvancedAt time.Time
+
+	entries  entrySelector
+	schedule schedule
+	replies  replyTracker
+}
+
+// certifiedHeader is a verified block proof and the roster changes that lead to its signers.
+type certifiedHeader struct {
+	proof       chain.BlockProof
+	transitions []chain.Transition
+}
+
+// session is a link to one entry.
+type session struct {
+	*phonelink.Link
+	entry    chain.ValidatorID
+	linkKey  chain.Key
+	endpoint endpoint
+	send     func([]byte)
+	// unansweredSince is the time of the first frame or ping since the entry was last heard, or zero.
+	unansweredSince time.Time
+	// height is that of the newest verified header from this entry, which it sent at heightAt.
+	height   uint64
+	heightAt time.Time
+	// proofAt is when the entry last sent a proof, new or not, as it does once per slot.
+	proofAt time.Time
+	// awaitsObjectSince is when the phone began to wait for an urgent directory object, or zero.
+	awaitsObjectSince time.Time
+	// latestProof is set while the entry's last proof awaits the download of roster changes.
+	latestProof *chain.BlockProof
+}
+
+// New returns a Connection that has no socket until Start.
+func New(config Config, wallet Wallet) (*Connection, error) {
+	network := config.Network
+	device, err := phonelink.NewDevice(network.Genesis.ID(), config.DeviceKey, config.Token)
+	if err != nil {
+		return nil, fmt.Errorf("device token: %w", err)
+	}
+	config.applyDefaults()
+	c := &Connection{
+		config: config, genesis: network.Genesis, wallet: wallet, device: device,
+		random: route.NewSource(), lightClient: chain.NewLightClient(network.verifier),
+	}
+	if config.Directory != nil {
+		if c.lightClient, err = chain.RestoreLightClient(network.verifier, config.Directory); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidDirectory, err)
+		}
+	}
+	c.initializeEntries()
+	c.schedule.minLead = drawMinLead(c.entries.random, c.genesis.Parameters.BlockInterval)
+	return c, nil
+}
+
+// Start opens the sockets and begins to connect. It does not wait for the network.
+func (c *Connection) Start() error {
+	socket, err := c.config.Listen(c.handleDatagram)
+	if err != nil {
+		return fmt.Errorf("open socket: %w", err)
+	}
+	if c.config.ListenFallback != nil {
+		if c.fallback, err = c.config.ListenFallback(c.handleDatagram); err != nil {
+			return errors.Join(fmt.Errorf("open fallback socket: %w", err), socket.Close())
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.socket, c.timer = socket, time.AfterFunc(gridtimer.ClampDelay(0), c.handleTimer)
+	return nil
+}
+
+// Close stops all traffic and sends nothing. Calls to the Wallet that have begun may outlast it.
+func (c *Connection) Close() error {
+	c.mutex.Lock()
+	socket := c.socket
+	c.socket = nil
+	c.mutex.Unlock()
+	if socket == nil {
+		return nil
+	}
+	c.timer.Stop()
+	if c.fallback != nil {
+		return errors.Join(socket.Close(), c.fallback.Close())
+	}
+	return socket.Close()
+}
+
+// sendFrame queues a frame, or a ping if it is empty, on the current session.
+func (c *Connection) sendFrame(now time.Time, frame []byte, deadline time.Time) {
+	c.recordSend(now, c.entries.current.Send(frame, deadline))
+}
+
+func (c *Connection) recordSend(now time.Time, err error) {
+	current := c.entries.current
+	if err != nil {
+		c.usage.Drops++
+	}
+	if current.unansweredSince.IsZero() {
+		current.unansweredSince = now
+	}
+}
+
+func (c *Connection) handleTimer() {
+	c.mutex.Lock()
+	var preparing *payloadPacket
+	var isAnnounced bool
+	if c.socket != nil {
+		now := time.Now()
+		if !c.wakeAt.IsZero() {
+			c.excludeLocalPause(now.Sub(c.wakeAt))
+		}
+		c.wakeAt = time.Time{}
+		c.usage.TimerWakeUps++
+		isAnnounced = c.beginAnnouncement(now)
+		preparing = c.beginPreparation(now)
+		c.advance(now)
+	}
+	c.mutex.Unlock()
+	if isAnnounced {
+		c.wallet.StageRequest()
+	}
+	if preparing != nil {
+		c.prepareRequest(preparing)
+	}
+}
+
+// advance does everything that is due and sets the timer.
+func (c *Connection) advance(now time.Time) {
+	next := c.advanceEntries(now)
+	if current := c.entries.current; current != nil {
+		next = gridtimer.Earliest(next, c.advanceSchedule(now))
+		next = gridtimer.Earliest(next, current.Flush(now, current.send))
+		// A frame that was just sent may have started a silence.
+		next = gridtimer.Earliest(next, c.getProbeTime(now))
+	}
+	if !next.Equal(c.wakeAt) {
+		c.wakeAt = next
+		c.timer.Reset(gridtimer.ClampDelay(next.Sub(now)))
+	}
+}
+
+func (c *Connection) handleDatagram(from netip.AddrPort, data []byte) {
+	if phonelink.IsResponse(data) {
+		// The caller may serve many sockets, whose acknowledgements must not wait for a handshake.
+		if c.pendingResponseCount.Add(1) <= maxAttempts {
+			go func(receivedAt time.Time, data []byte) {
+				c.processDatagram(receivedAt, from, data)
+				c.pendingResponseCount.Add(-1)
+			}(time.Now(), slices.Clone(data))
+			return
+		}
+		c.pendingResponseCount.Add(-1)
+	}
+	c.processDatagram(time.Now(), from, data)
+}
+
+func (c *Connection) processDatagram(receivedAt time.Time, from netip.AddrPort, data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.socket == nil {
+		return
+	}
+	c.usage.BytesReceived += uint64(udp.Datagram{Address: from, Data: data}.WireSize())
+	if !c.handleResponse(receivedAt, data) && !c.handleLookupResponse(receivedAt, data) && !c.handleTransport(receivedAt, data) {
+		c.usage.Drops++
+		return
+	}
+	c.advance(time.Now())
+}
+
+// handleTransport reports whether data was an authentic datagram of a session, from whatever address.
+func (c *Connection) handleTransport(now time.Time, data []byte) bool {
+	var source *session
+	var event phonelink.Event
+	err := phonelink.ErrMalformed
+	for _, candidate := range [...]*session{c.entries.current, c.entries.previous} {
+		if candidate != nil && errors.Is(err, phonelink.ErrMalformed) {
+			source = candidate
+			event, err = source.HandleDatagram(now, data, source.send)
+		}
+	}
+	if err != nil {
+		return false
+	}
+	source.unansweredSince = time.Time{}
+	if event.Acknowledged != nil {
+		c.recordArrival(event.Acknowledged, event.ArrivedAt)
+	}
+	if event.Frame != nil && c.handleFrame(now, source, event.Frame) != nil {
+		c.usage.Drops++
+	}
+	return true
+}
+
+func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) error {
+	downlink, err := message.DecodeDownlink(frame, c.lightClient.Header())
+	if err != nil {
+		return err
+	}
+	if downlink.Proof != nil {
+		err = c.handleProof(now, source, *downlink.Proof)
+	}
+	if downlink.Reply != nil {
+		c.handleReply(downlink.Tag, downlink.Reply)
+	}
+	if downlink.Reply != nil && downlink.Proof != nil {
+		c.checkForMissedSlot(now, source, downlink.Tag)
+	}
+	if downlink.Suspicion != nil {
+		err = errors.Join(err, c.handleSuspicion(downlink.Suspicion))
+	}
+	// Chunks cannot be verified singly, so they count only while their sender is the entry.
+	if source != c.entries.current {
+		downlink.Chunk = chain.DirectoryChunk{}
+	}
+	completed, chunkErr := c.lightClient.AddChunk(downlink.Chunk)
+	if completed {
+		c.schedule.directoryAt, source.awaitsObjectSince = time.Time{}, time.Time{}
+		go c.wallet.SaveDirectory(c.lightClient.Append(nil))
+		if source.latestProof != nil {
+			_ = c.handleProof(now, source, *source.latestProof) // Counted when it arrived.
+		}
+	}
+	c.rankEntries()
+	return errors.Join(err, chunkErr)
+}
+
+func (c *Connection) handleProof(now time.Time, source *session, proof chain.BlockProof) error {
+	previousHeight, height := c.lightClient.Header().Height, proof.Header.Height
+	source.latestProof, source.proofAt = nil, now
+	if source != c.entries.current && proof.Header.RosterEpoch > c.lightClient.Header().RosterEpoch {
+		source.latestProof = &proof // Not verifiable yet, and only the entry may start a download.
+		return nil
+	}
+	if err := c.lightClient.Update(proof); errors.Is(err, chain.ErrRosterBehind) {
+		source.latestProof = &proof
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if height > source.height {
+		source.height, source.heightAt = height, now
+	}
+	if height > previousHeight || c.heightAdvancedAt.IsZero() {
+		c.heightAdvancedAt = now
+	}
+	index := slices.IndexFunc(c.headers, func(known certifiedHeader) bool { return known.proof.Header.Height >= height })
+	if index < 0 {
+		index = len(c.headers)
+	} else if c.headers[index].proof.Header.Height == height {
+		return nil
+	}
+	c.headers = slices.Insert(c.headers, index, certifiedHeader{proof, c.lightClient.ListTransitions()})
+	c.headers = slices.Delete(c.headers, 0, max(len(c.headers)-maxRecentHeaders, 0))
+	if c.wallet.AwaitsHeader() {
+		go func() { c.countWalletError(c.wallet.HandleHeader()) }()
+	}
+	return nil
+}
+
+// countWalletError counts a forged answer. It has no other effect, since only real packets get answers.
+func (c *Connection) countWalletError(err error) {
+	if err != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.usage.Drops++
+	}
+}

@@ -1,0 +1,128 @@
+package connection
+
+import (
+	"errors"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/token"
+)
+
+// commitAllowance is the usual time from the hand-off to the slot's frame.
+const commitAllowance = 2000 * time.Millisecond
+
+// Status describes a Connection. client.Health documents the fields that it shares.
+type Status struct {
+	Connected, Ready bool
+	Problem          string
+	Entry            int
+	UsesFallback     bool
+	NetworkTime      time.Time
+	Height           uint64
+	RTT, Lead        time.Duration
+	PathHealth       float64
+	Usage            Usage
+	// Forecast is nil unless the Connection is Ready and the chain advances.
+	Forecast *Forecast
+}
+
+// Forecast gives expected times, from now.
+type Forecast struct {
+	// LastAnswer is the time until the answer to the last packet, and is not positive once that is due or
+	// the next packet is being prepared. NextAnswer is the time until the answer to the next packet.
+	LastAnswer, NextAnswer time.Duration
+	// PacketInterval is the mean time between payload packets.
+	PacketInterval time.Duration
+}
+
+// Usage counts traffic since Start. Byte counts include IP and UDP headers.
+type Usage struct {
+	BytesSent       uint64
+	BytesReceived   uint64
+	PacketsSent     uint64
+	RepliesReceived uint64
+	// LateFrames counts payload packets that the entry acknowledged after their slot boundary, or never.
+	LateFrames uint64
+	// LateRequests counts requests that took longer than Config.PrepareTime, so that their packet left as cover.
+	LateRequests uint64
+	// TimerWakeUps counts how often the client ran without a datagram having arrived.
+	TimerWakeUps uint64
+	// EntryChanges counts moves to a different entry.
+	EntryChanges uint64
+	// Drops counts datagrams, frames and answers that were malformed, unsolicited or failed verification.
+	Drops uint64
+}
+
+// GetStatus returns the current state.
+func (c *Connection) GetStatus() Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, state := time.Now(), &c.entries
+	status := Status{Height: c.lightClient.Header().Height, PathHealth: c.replies.computeHealth(), Usage: c.usage}
+	if current := state.current; current != nil {
+		status.Connected, status.Entry = c.socket != nil && state.mode != probeBackups, int(current.entry)
+		status.NetworkTime, status.RTT = current.ToNetworkTime(now), current.RTT()
+		status.UsesFallback = current.endpoint.isFallback
+		if c.isSlotted() {
+			status.Lead = c.getLead()
+		}
+	}
+	switch {
+	case !status.Connected && errors.Is(state.refusal, token.ErrExpired):
+		status.Problem = "the device token has expired; request a new one from a registrar"
+	case !status.Connected && errors.Is(state.refusal, token.ErrInvalid):
+		status.Problem = "the device token is not valid on this network"
+	case !status.Connected:
+		status.Problem = "no entry has accepted a connection"
+	case c.lightClient.GetRequest().Urgent:
+		status.Problem = "downloading the mix directory"
+	default:
+		status.Ready = true
+		if !c.isStale(now, c.heightAdvancedAt) {
+			status.Forecast = c.computeForecast(now)
+		}
+	}
+	return status
+}
+
+func (c *Connection) computeForecast(now time.Time) *Forecast {
+	parameters := c.getParameters()
+	sendToAnswer := min(parameters.HandoffOffset+commitAllowance, parameters.AnswerDeadline) + c.entries.current.RTT()/2
+	if c.isSlotted() {
+		sendToAnswer += c.getLead()
+	} else {
+		sendToAnswer += parameters.BlockInterval / 2
+	}
+	next := c.planPayload(now)
+	forecast := &Forecast{NextAnswer: max(next.sendAt.Sub(now), 0) + sendToAnswer, PacketInterval: parameters.BlockInterval}
+	if !next.isPreparing {
+		forecast.LastAnswer = c.schedule.lastSendTime.Add(sendToAnswer).Sub(now)
+	}
+	return forecast
+}
+
+// FindHeader returns the verified proof at height, if it is recent, and the roster changes that lead to its signers.
+func (c *Connection) FindHeader(height uint64) (proof chain.BlockProof, transitions []chain.Transition, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, known := range c.headers {
+		if known.proof.Header.Height == height {
+			return known.proof, known.transitions, true
+		}
+	}
+	return chain.BlockProof{}, nil, false
+}
+
+// GetLatestHeader returns the highest verified header and the roster changes since genesis.
+func (c *Connection) GetLatestHeader() (chain.Header, []chain.Transition) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lightClient.Header(), c.lightClient.ListTransitions()
+}
+
+// GetParameters returns the parameters of the latest verified roster.
+func (c *Connection) GetParameters() chain.Parameters {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return *c.getParameters()
+}

@@ -1,0 +1,79 @@
+package connection
+
+import (
+	"flag"
+	"testing"
+	"time"
+)
+
+var linkSlotCount = flag.Int("link-slots", 60, "slots that TestLinkBudget simulates")
+var linkLossBurst = flag.Duration("link-burst", 0, "mean length of the loss episodes on phone links")
+
+// Run with -v -link-slots=3600 for the figures in docs/protocol/phone-link.md.
+func TestLinkBudget(t *testing.T) {
+	const phoneCount = 12
+	for link, limit := range map[string]struct {
+		lead         time.Duration
+		bytesPerHour uint64
+	}{"4g": {750 * time.Millisecond, 580_000}, "3g": {850 * time.Millisecond, 580_000}, "2g": {1100 * time.Millisecond, 900_000}} {
+		t.Run(link, func(t *testing.T) {
+			runNetwork(t, 2, nil, func(n *testNetwork) {
+				n.LossBurst = *linkLossBurst
+				var phones []*testPhone
+				for account := range uint32(phoneCount) {
+					phones = append(phones, n.newPhone(account, link).start())
+				}
+				// readTotals is called in the middle of a slot, when no payload frame is in flight.
+				readTotals := func() (sent, received, acceptedCount uint64) {
+					for _, phone := range phones {
+						usage := phone.GetStatus().Usage
+						sent, received = sent+usage.BytesSent, received+usage.BytesReceived
+					}
+					for _, validator := range n.Validators {
+						statistics := validator.Mixer.GetStatistics()
+						acceptedCount += statistics.PayloadFrames - statistics.Drops["late_frame"]
+					}
+					return sent, received, acceptedCount
+				}
+				time.Sleep(3*slotLength + slotLength/2)
+				sentBefore, receivedBefore, acceptedBefore := readTotals()
+				var leadSum time.Duration
+				for range *linkSlotCount {
+					time.Sleep(slotLength)
+					for _, phone := range phones {
+						leadSum += phone.GetStatus().Lead
+					}
+				}
+				sent, received, acceptedCount := readTotals()
+				frameCount := uint64(phoneCount * *linkSlotCount)
+				lead, missedCount := leadSum/time.Duration(frameCount), frameCount-(acceptedCount-acceptedBefore)
+				sent, received = (sent-sentBefore)*360/frameCount, (received-receivedBefore)*360/frameCount
+				n.t.Logf("lead %v, %d of %d frames missed their slot, bytes per hour %d up + %d down = %d",
+					lead.Round(time.Millisecond), missedCount, frameCount, sent, received, sent+received)
+				// The margins allow for the variance of a short run.
+				if lead > limit.lead || missedCount > 5+frameCount/2000 || sent+received > limit.bytesPerHour {
+					n.t.Errorf("expected at most %+v, and under 0.05%% missed slots", limit)
+				}
+			})
+		})
+	}
+}
+
+// A slot needs three wake-ups: to build the envelope, to prepare the contents and to send. Loops add a sixth of one.
+func TestIdlePhoneWakesAFewTimesPerSlot(t *testing.T) {
+	runNetwork(t, 4, nil, func(n *testNetwork) {
+		const slotCount = 60
+		phone := n.connectPhone(0, lossless)
+		for _, state := range []struct {
+			isOffline         bool
+			maxWakeUpsPerSlot uint64
+		}{{false, 4}, {true, 12}} {
+			n.Update(func() { phone.socket.IsOffline = state.isOffline })
+			before := phone.GetStatus().Usage.TimerWakeUps
+			time.Sleep(slotCount * slotLength)
+			if count := phone.GetStatus().Usage.TimerWakeUps - before; count < 3*(slotCount-1) || count > state.maxWakeUpsPerSlot*slotCount {
+				n.t.Errorf("offline %t: %d wake-ups in %d slots, expected 3 to %d per slot", state.isOffline, count, slotCount, state.maxWakeUpsPerSlot)
+			}
+		}
+	})
+}
