@@ -132,7 +132,7 @@ func TestListReceiptsAndHistoryWhileStopped(t *testing.T) {
 		if retried := waitForOutcome(must(payer.Pay(must(payer.NewRetryOrder("list"))))); len(retried.Rows) != 1 || retried.Status != client.StatusConfirmed {
 			t.Errorf("retry = %+v", retried)
 		}
-		signed := decodeJSON[client.Payment](payer.Pay(must(payer.NewOrderForRequest("code", "mixledger:"+ledger.FormatAccount(1), "0,50"))))
+		signed := decodeJSON[client.Payment](payer.Pay(must(payer.NewOrderForRequest("code", wallet.Request{Recipient: 1}.Format(payer.currency), "0,50"))))
 		if sent := waitForOutcome(must(payer.SendDirectly(signed.Key))); signed.Code == "" || sent.Status != client.StatusConfirmed {
 			t.Errorf("%+v became %+v", signed, sent)
 		}

@@ -216,8 +216,8 @@ func TestWalletEnrolsFromPictures(t *testing.T) {
 	signature, err := issuer.SignBlinded(request.Blinded)
 	grant := enrolment.Grant{Account: 1, BlindSignature: signature}.Encode()
 	shell.requireNoError(errors.Join(err, qr.WriteFile("grant.png", grant, qr.EncodeForPrint)))
-	shell.writeFile("grants.txt", grant+"\n"+grant+"\n")
-	shell.requireRefusal("accept grants.txt", "holds 2 grants")
+	shell.writeFile("grants.txt", grant+"\n"+enrolment.Grant{Account: 2, BlindSignature: signature}.Encode()+"\n")
+	shell.requireRefusal("accept grants.txt", "several codes")
 	shell.requireSuccess("accept grant.png", ledger.FormatAccount(1))
 	shell.requireRefusal("accept grant.png", "already accepted")
 }

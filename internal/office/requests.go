@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -39,6 +42,9 @@ type RequestFile struct {
 func ParseRequests(data []byte, issuer *token.Issuer) (*RequestFile, error) {
 	if expiry, err := token.ReadExpiry(issuer.Certificate()); err != nil || time.Now().After(expiry) {
 		return nil, errors.Join(fmt.Errorf("the token period ended on %s; start a new one", expiry.Format(time.DateOnly)), err)
+	}
+	if text := textfile.Decode(data); utf8.Valid(text) {
+		data = []byte(enrolment.UnwrapRequests(string(text)))
 	}
 	table, err := selectRequestTable(data)
 	if err != nil {
@@ -130,8 +136,7 @@ func (f *RequestFile) decodeCodes(codes []string, period enrolment.PeriodID) err
 		}
 	}
 	for index, labels := range f.labels {
-		// In a file of codes, other text is a damaged code, unless it is a header.
-		if !f.hasLabels && !hasCode[index] && !isBlank(labels) && (index > 0 || len(strings.Join(labels, "")) > maxHeaderSize) {
+		if !f.hasLabels && !hasCode[index] && codeFragmentPattern.MatchString(strings.Join(labels, "")) {
 			problems[index] = errors.New("text is not a request code")
 		}
 		if problems[index] != nil {
@@ -141,7 +146,8 @@ func (f *RequestFile) decodeCodes(codes []string, period enrolment.PeriodID) err
 	return errors.Join(problems...)
 }
 
-const maxHeaderSize = 100
+// codeFragmentPattern matches the start or a piece of a request code, and no header, greeting or signature.
+var codeFragmentPattern = regexp.MustCompile(`^\s*REQ[A-Z1]*\s*$|[A-Za-z2-7]{32}`)
 
 // findHeader returns the index of the line above the first request that has the most texts, or -1. A title has fewer
 // than the header, and a household without a code has no more.

@@ -77,6 +77,19 @@ func TestEachOutputLineAnswersItsInputLine(t *testing.T) {
 	})
 }
 
+func TestRequestsAreFoundInAMail(t *testing.T) {
+	issuer, codes := newRequestCodes(t)
+	first, second := codes.Replace("@0"), codes.Replace("@1")
+	for _, ending := range []string{"", " is my brother's"} {
+		mail := "Hello\n\n" + first[:72] + "\n" + first[72:] + "\n" + second + ending + "\nThanks\nAmina\n"
+		requests, err := ParseRequests([]byte(mail), issuer)
+		requireNoError(t, err)
+		if applicants := requests.Applicants; len(applicants) != 2 || applicants[0].Line != 3 || applicants[1].Line != 5 {
+			t.Errorf("applicants = %+v, expected lines 3 and 5", applicants)
+		}
+	}
+}
+
 func TestWorkbookKeepsUsersTextAsText(t *testing.T) {
 	path, texts := filepath.Join(t.TempDir(), "report.xlsx"), []string{"007", "1-2", "1E5", "=A1", "12345678901234567890"}
 	for range 2 { // The second call replaces the first report.

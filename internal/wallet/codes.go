@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"unicode"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/base/textcode"
 )
 
 // CodeKind says what a scanned or pasted text is.
@@ -38,38 +38,28 @@ var (
 	codeKinds = map[string]CodeKind{
 		client.PaymentCodePrefix: CodePayment, client.BalanceCodePrefix: CodeQuery, client.ReceiptCodePrefix: CodeReceipt, client.BalanceReplyPrefix: CodeReceipt,
 	}
-	codePattern = regexp.MustCompile(`(?i)(` + strings.Join(slices.Sorted(maps.Keys(codeKinds)), "|") + `)\s*([A-Z2-7]+)`)
-	// continuationPattern matches the next piece of a wrapped code: a long word, or a whole line in upper case.
-	continuationPattern = regexp.MustCompile(`^(?:\s+([A-Za-z2-7]{16,})|[ \t\r]*\n\s*([A-Z2-7]+)(?m:[ \t\r]*$))`)
-	partPattern         = regexp.MustCompile(`^PART1:([0-9A-F]{8}):(\d{1,3})/(\d{1,3}):(\S+)$`)
+	partPattern = regexp.MustCompile(`^PART1:([0-9A-F]{8}):(\d{1,3})/(\d{1,3}):(\S+)$`)
 
-	errNoCode = WithKind(KindInvalidCode, errors.New("this is not a payment request, a payment code or a receipt code"))
+	errNoCode       = WithKind(KindInvalidCode, errors.New("this is not a payment request, a payment code or a receipt code"))
+	errSeveralCodes = WithKind(KindInvalidCode, errors.New("the text holds several codes; copy only one"))
 )
 
-// FindCode returns the code in text, which may have words around it and line breaks inside it. For a request it
+// FindCode returns the first code in text, which may have words around it and line breaks inside it. For a request it
 // returns text itself.
 func FindCode(text string) (kind CodeKind, code string, _ error) {
-	text = strings.Map(func(character rune) rune {
-		if unicode.Is(unicode.Cf, character) {
-			return -1
-		}
-		return character
-	}, text[:min(len(text), maxTextSize)])
-	match := codePattern.FindStringSubmatchIndex(text)
-	if match == nil && HasRequest(text) {
+	text = text[:min(len(text), maxTextSize)]
+	match, err := textcode.Find(text, slices.Sorted(maps.Keys(codeKinds))...)
+	switch {
+	case err == nil:
+		return codeKinds[match.Prefix], match.Code, nil
+	case errors.Is(err, textcode.ErrDamaged):
+		return "", "", fmt.Errorf("%w: %w", client.ErrInvalidCode, err)
+	case errors.Is(err, textcode.ErrSeveral):
+		return "", "", errSeveralCodes
+	case HasRequest(text):
 		return CodeRequest, text, nil
 	}
-	if match == nil {
-		return "", "", errNoCode
-	}
-	pieces := []string{text[match[2]:match[3]], text[match[4]:match[5]]}
-	for rest := text[match[1]:]; ; {
-		next := continuationPattern.FindStringSubmatch(rest)
-		if next == nil {
-			return codeKinds[strings.ToUpper(pieces[0])], strings.ToUpper(strings.Join(pieces, "")), nil
-		}
-		pieces, rest = append(pieces, next[1], next[2]), rest[len(next[0]):]
-	}
+	return "", "", errNoCode
 }
 
 func computeCodeDigest(code string) string {

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -16,7 +17,9 @@ var testRequest = Request{Recipient: 5, Amount: 1250, SaleID: strings.Repeat("0a
 func TestParseOrder(t *testing.T) {
 	account, request := ledger.FormatAccount(5), testRequest.Format(testCurrency)
 	for fields, isSale := range map[[2]string]bool{
-		{account, "12,50"}: false, {account, "١٢،٥٠"}: false, {"mixledger:" + account + "?amount=12.50", ""}: false, {"Pay mixledger:" + account + ".", "12.50"}: false,
+		{account, "12,50"}: false, {account, "١٢،٥٠"}: false,
+		{Request{Recipient: 5, Amount: 1250}.Format(testCurrency), ""}:                       false,
+		{"Pay with mixledger: " + Request{Recipient: 5}.Format(testCurrency) + ".", "12.50"}: false,
 		{request, ""}: true, {strings.ToUpper(request), "12.5"}: true, {"[10:31] Shop: please pay (" + request + "), thanks\n2 eggs", ""}: true,
 		{"\u200f" + request + "، شكرا", ""}: true, {request + " " + request, ""}: true,
 	} {
@@ -27,12 +30,34 @@ func TestParseOrder(t *testing.T) {
 	}
 	for fields, expected := range map[[2]string]ErrorKind{
 		{account, ""}: KindInvalidAmount, {request, "13"}: KindInvalidAmount, {"2" + account[1:], "1"}: KindInvalidAccount,
-		{request[:len(request)-1], ""}: KindInvalidRequest, {strings.TrimSuffix(request, "le="+testRequest.SaleID), ""}: KindInvalidRequest,
-		{request + "&amount=1", ""}: KindInvalidRequest, {"mixledger:" + account + "?amount=12,50", ""}: KindInvalidRequest,
+		{request[:len(request)-1], ""}: KindInvalidRequest, {"mixledger:" + account, "1"}: KindInvalidRequest,
+		{request + " " + Request{Recipient: 6}.Format(testCurrency), ""}: KindInvalidRequest, {"mixledger:" + account + "?amount=12,50", ""}: KindInvalidRequest,
 		{request + " mixledger:" + ledger.FormatAccount(6), ""}: KindInvalidRequest,
 	} {
 		if _, err := ParseOrder(testCurrency, fields[0], fields[1]); GetErrorKind(err) != expected {
 			t.Errorf("%q gave %v, expected the kind %s", fields, err, expected)
+		}
+	}
+}
+
+func TestDamagedRequestIsNeverReadAsAnother(t *testing.T) {
+	expected := Request{Recipient: 5, Amount: 12550, SaleID: strings.Repeat("3d", 16)}
+	text := expected.Format(testCurrency)
+	for index := 1; index < len(text); index++ {
+		head, tail := text[:index], text[index:]
+		for _, lineBreak := range []string{"\n", "\r\n", "\r\n> ", " ", "\u200b"} {
+			wrapped := "Please pay\n" + head + lineBreak + tail + "\n2 eggs"
+			if actual, err := ParseRequest(testCurrency, wrapped); err != nil || actual != expected {
+				t.Errorf("%q gave %+v, %v; expected it to be repaired", wrapped, actual, err)
+			}
+		}
+		for _, damaged := range []string{
+			head, tail, head + tail[1:], head + "1" + tail, head + "7" + tail[1:], head + "=\r\n" + tail, head + "...\n" + tail,
+			head + "\nSent from my phone\n" + tail,
+		} {
+			if actual, err := ParseRequest(testCurrency, damaged); err == nil && actual != expected {
+				t.Errorf("%q was read as %+v", damaged, actual)
+			}
 		}
 	}
 }
@@ -51,9 +76,9 @@ func FuzzParseRequest(f *testing.F) {
 }
 
 func TestFindCodeInAMessage(t *testing.T) {
-	code := client.ReceiptCodePrefix + strings.Repeat("ABC234", 27)
+	code := textcode.Encode(client.ReceiptCodePrefix, []byte(strings.Repeat("receipt", 15)))
 	for _, text := range []string{
-		code, "Here: " + code + ". OK", code + " I paid", code + "\nthanks", "\u200e" + strings.ToLower(code) + " bye",
+		code, "Here: " + code + ". OK", code + " I paid", code + "\nTHANKS", code[:90] + "\n> " + code[90:], "\u200e" + strings.ToLower(code) + " bye",
 		"Receipt\r\n" + code[:80] + "\r\n" + code[80:160] + "\r\n" + code[160:] + "\r\nSee you",
 	} {
 		if kind, actual, err := FindCode(text); err != nil || kind != CodeReceipt || actual != code {

@@ -3,22 +3,30 @@ package wallet
 import (
 	"errors"
 	"fmt"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
+	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
+// A request is mixledger:ACCOUNT?[amount=AMOUNT&][sale=ID&]check=CHECKSUM. The checksum is last, has a fixed size and
+// covers everything before it, so no part of a request is another request.
 const requestScheme = "mixledger:"
 
 var (
-	requestPattern = regexp.MustCompile(requestScheme + `/* ?\d+(\?[^\s"'<>)\]»”]*)?`)
-	saleIDPattern  = regexp.MustCompile(`^[0-9a-f]{32}$`)
+	// requestPattern matches what follows requestScheme.
+	requestPattern = regexp.MustCompile(`^/*((\d+)\?(?:amount=([\d.]+)&)?(?:sale=([0-9a-f]{32})&)?)check=([0-9a-f]{8})`)
+	// mailDecoder undoes HTML escaping and the soft line breaks of quoted-printable text.
+	mailDecoder = strings.NewReplacer("&amp;", "&", "=\r\n", "\n", "=\n", "\n")
+	// parameterPattern restores the equals sign that mailDecoder removes where a line ends after a parameter's name.
+	parameterPattern = regexp.MustCompile(`([?&](?:amount|sale|check))=?`)
+
+	errDamagedRequest  = WithKind(KindInvalidRequest, errors.New("this payment request is damaged, incomplete or from an older wallet; ask the seller to show it again"))
+	errSeveralRequests = WithKind(KindInvalidRequest, errors.New("the text holds several payment requests; copy only one"))
 )
 
 // Request asks for a payment.
@@ -30,48 +38,68 @@ type Request struct {
 
 // Format returns the text of the request's QR code.
 func (r Request) Format(currency amount.Currency) string {
-	parameters := url.Values{}
+	fields := ledger.FormatAccount(r.Recipient) + "?"
 	if r.Amount > 0 {
-		parameters.Set("amount", currency.Format(r.Amount))
+		fields += "amount=" + currency.Format(r.Amount) + "&"
 	}
 	if r.SaleID != "" {
-		parameters.Set("sale", r.SaleID)
+		fields += "sale=" + r.SaleID + "&"
 	}
-	return strings.TrimSuffix(requestScheme+ledger.FormatAccount(r.Recipient)+"?"+parameters.Encode(), "?")
+	return requestScheme + fields + "check=" + computeRequestChecksum(fields)
 }
 
-// findRequests returns the distinct requests in text, without the punctuation of the sentence around them.
-func findRequests(text string) []string {
-	requests := requestPattern.FindAllString(strings.ToLower(amount.NormalizeDigits(text)), -1)
-	for index, request := range requests {
-		requests[index] = strings.TrimRightFunc(request, func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) })
-	}
-	return slices.Compact(requests)
+func computeRequestChecksum(fields string) string {
+	return fmt.Sprintf("%x", textcode.ComputeChecksum(requestScheme, []byte(fields)))
 }
 
-// HasRequest reports whether text holds a payment request, and not only an account number.
-func HasRequest(text string) bool { return len(findRequests(text)) > 0 }
+// splitRequests returns the text after each requestScheme, without the white space and quotation marks that a mail
+// program inserts. The checksum shows whether that restored the request.
+func splitRequests(text string) []string {
+	text = amount.NormalizeDigits(mailDecoder.Replace(text[:min(len(text), maxTextSize)]))
+	text = strings.NewReplacer(" ", "", ">", "", "|", "").Replace(strings.ToLower(text))
+	return strings.Split(parameterPattern.ReplaceAllString(text, "$1="), requestScheme)[1:]
+}
+
+// HasRequest reports whether text holds a payment request, which may be damaged, and not only an account number.
+func HasRequest(text string) bool { return len(splitRequests(text)) > 0 }
 
 // ParseRequest reads an account number, or the payment request in text.
-func ParseRequest(currency amount.Currency, text string) (request Request, err error) {
-	if requests := findRequests(text); len(requests) > 1 {
-		return Request{}, WithKind(KindInvalidRequest, errors.New("the text holds several payment requests; copy only one"))
-	} else if len(requests) == 1 {
-		text = strings.TrimLeft(requests[0][len(requestScheme):], "/")
-	}
-	accountText, query, _ := strings.Cut(text, "?")
-	if request.Recipient, err = payout.ParseAccount(accountText); err != nil {
-		return Request{}, WithKind(KindInvalidAccount, err)
-	}
-	parameters, err := url.ParseQuery(query)
-	if request.SaleID = parameters.Get("sale"); err == nil && parameters.Has("amount") {
-		request.Amount, err = currency.Parse(parameters.Get("amount"), amount.Point)
-	}
-	for name, values := range parameters {
-		// A request that lost its end must not become one for another amount or without its sale.
-		if len(values) > 1 || name != "amount" && (name != "sale" || !saleIDPattern.MatchString(request.SaleID)) {
-			err = errors.New("it is damaged or incomplete; scan or copy it again")
+func ParseRequest(currency amount.Currency, text string) (Request, error) {
+	var requests []Request
+	for _, candidate := range splitRequests(text) {
+		if candidate == "" || !strings.ContainsAny(candidate[:1], "/0123456789") {
+			continue // the program's name in a sentence
 		}
+		request, err := decodeRequest(currency, candidate)
+		if err != nil {
+			return Request{}, err
+		}
+		requests = slices.Compact(append(requests, request))
+		if len(requests) > 1 {
+			return Request{}, errSeveralRequests
+		}
+	}
+	switch {
+	case len(requests) == 1:
+		return requests[0], nil
+	case HasRequest(text):
+		return Request{}, errDamagedRequest
+	}
+	recipient, err := payout.ParseAccount(text)
+	return Request{Recipient: recipient}, WithKind(KindInvalidAccount, err)
+}
+
+// decodeRequest reads the request at the start of an element of splitRequests.
+func decodeRequest(currency amount.Currency, text string) (Request, error) {
+	match := requestPattern.FindStringSubmatch(text)
+	if match == nil || match[5] != computeRequestChecksum(match[1]) {
+		return Request{}, errDamagedRequest
+	}
+	accountText, amountText, saleID := match[2], match[3], match[4]
+	recipient, err := ledger.ParseAccount(accountText)
+	request := Request{Recipient: recipient, SaleID: saleID}
+	if err == nil && amountText != "" {
+		request.Amount, err = currency.Parse(amountText, amount.Point)
 	}
 	if err != nil {
 		return Request{}, WithKind(KindInvalidRequest, fmt.Errorf("payment request: %w", err))

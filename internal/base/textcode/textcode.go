@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base32"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,7 +47,7 @@ func Decode(prefix, code string, minSize int) ([]byte, error) {
 	data, err := encoding.DecodeString(text)
 	end := len(data) - checksumSize
 	if err != nil || end < minSize || len(text) != encoding.EncodedLen(len(data)) || !bytes.Equal(data[end:], ComputeChecksum(prefix, data[:end])) {
-		return nil, errors.New("checksum of the code does not match; copy it again")
+		return nil, ErrDamaged
 	}
 	return data[:end], nil
 }

@@ -11,7 +11,6 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -34,23 +33,47 @@ func EncodeInvitation(certificate []byte) string {
 	return textcode.Encode(invitationPrefix, certificate)
 }
 
-// DecodeInvitation inverts EncodeInvitation. It verifies nothing but the checksum.
+// DecodeInvitation finds the result of EncodeInvitation in a text. It verifies nothing but the checksum.
 func DecodeInvitation(code string) ([]byte, error) {
-	return textcode.Decode(invitationPrefix, code, token.CertificateSize)
+	return textcode.FindAndDecode(invitationPrefix, code, token.CertificateSize)
 }
 
-// cutCode splits text before the first prefix, in any letter case. code is empty if there is none.
-func cutCode(text, prefix string) (before, code string) {
-	for end := len(prefix); end <= len(text); end++ {
-		if start := end - len(prefix); text[end-1] == ':' && strings.EqualFold(text[start:end], prefix) {
-			return strings.TrimSpace(text[:start]), text[start:]
+// CutRequest splits text into its first request code, if any, and the label around it. A damaged code extends to the
+// end of text.
+func CutRequest(text string) (label, code string) {
+	matches := textcode.FindAll(text, requestPrefix)
+	if len(matches) == 0 {
+		return text, ""
+	}
+	first := matches[0]
+	if first.Code == "" || len(matches) > 1 {
+		return strings.TrimSpace(text[:first.Start]), text[first.Start:]
+	}
+	return strings.TrimSpace(text[:first.Start] + text[first.End:]), first.Code
+}
+
+// UnwrapRequests returns text with each intact request code on the line where it starts. Later lines keep their numbers.
+func UnwrapRequests(text string) string {
+	var unwrapped strings.Builder
+	copiedSize, missingLineCount := 0, 0
+	copyUntil := func(end int) {
+		lineBreaks := strings.Repeat("\n", missingLineCount+1)
+		if strings.Contains(text[copiedSize:end], "\n") {
+			missingLineCount = 0
+		}
+		unwrapped.WriteString(strings.Replace(text[copiedSize:end], "\n", lineBreaks, 1))
+	}
+	for _, match := range textcode.FindAll(text, requestPrefix) {
+		if match.Code != "" && match.Start >= copiedSize {
+			copyUntil(match.Start)
+			unwrapped.WriteString(match.Code)
+			copiedSize = match.End
+			missingLineCount += strings.Count(text[match.Start:match.End], "\n")
 		}
 	}
-	return text, ""
+	copyUntil(len(text))
+	return unwrapped.String()
 }
-
-// CutRequest splits text into a label and the request code that follows it, if any.
-func CutRequest(text string) (label, code string) { return cutCode(text, requestPrefix) }
 
 // PeriodID identifies the invitation that a request answers.
 type PeriodID [periodIDSize]byte
@@ -73,10 +96,10 @@ func EncodeRequest(accountKey ed25519.PrivateKey, period PeriodID, blinded []byt
 	return textcode.Encode(requestPrefix, contents, ed25519.Sign(accountKey, append([]byte(requestContext), contents...)))
 }
 
-// DecodeRequest parses code and verifies its signature.
+// DecodeRequest finds the request in code and verifies its signature.
 func DecodeRequest(code string) (Request, error) {
 	const contentsSize = ed25519.PublicKeySize + periodIDSize + token.SignatureSize
-	payload, err := textcode.Decode(requestPrefix, code, contentsSize+ed25519.SignatureSize)
+	payload, err := textcode.FindAndDecode(requestPrefix, code, contentsSize+ed25519.SignatureSize)
 	if err != nil {
 		return Request{}, err
 	}
@@ -107,17 +130,11 @@ func (g Grant) Encode() string {
 	return textcode.Encode(grantPrefix, binary.BigEndian.AppendUint32(nil, g.Account), g.BlindSignature, []byte(strings.Join(g.ValidatorAddresses, " ")))
 }
 
-// DecodeGrant parses code, which may be a whole line of the registrar's output. The phone verifies the
+// DecodeGrant finds the grant in code, such as a line of the registrar's output. The phone verifies the
 // signature when it unblinds it.
 func DecodeGrant(code string) (Grant, error) {
 	const fixedSize = 4 + token.SignatureSize
-	if _, found := cutCode(code, grantPrefix); found != "" {
-		if count := strings.Count(strings.ToUpper(found), grantPrefix); count > 1 {
-			return Grant{}, fmt.Errorf("the text holds %d grants; pass only this phone's line", count)
-		}
-		code = strings.TrimRight(found, ", \r\n")
-	}
-	payload, err := textcode.Decode(grantPrefix, code, fixedSize)
+	payload, err := textcode.FindAndDecode(grantPrefix, code, fixedSize)
 	if err != nil {
 		return Grant{}, err
 	}

@@ -27,6 +27,18 @@ func TestCodesSurviveCaseAndLineWrapping(t *testing.T) {
 	}
 }
 
+func TestEveryCodeIsFoundInAMessage(t *testing.T) {
+	formatMessage := func(code string) string {
+		return "Hello,\nhere it is: " + code[:70] + "\n> " + code[70:] + " thanks\nAMINA"
+	}
+	_, invitationError := DecodeInvitation(formatMessage(EncodeInvitation(make([]byte, token.CertificateSize))))
+	_, requestError := DecodeRequest(formatMessage(testRequest))
+	_, grantError := DecodeGrant(formatMessage(testGrant))
+	if invitationError != nil || requestError != nil || grantError != nil {
+		t.Errorf("invitation: %v; request: %v; grant: %v", invitationError, requestError, grantError)
+	}
+}
+
 func TestMistypedGrantNeverChangesTheAccount(t *testing.T) {
 	for index := range len(testGrant) {
 		for _, replacement := range "AQ7" {
@@ -40,7 +52,7 @@ func TestMistypedGrantNeverChangesTheAccount(t *testing.T) {
 
 func TestRequestNeedsTheAccountKey(t *testing.T) {
 	forged := textcode.Encode(requestPrefix, testKey[ed25519.SeedSize:], make([]byte, periodIDSize), testSignature, make([]byte, ed25519.SignatureSize))
-	for code, expected := range map[string]string{forged: "not signed", testGrant: "does not start with"} {
+	for code, expected := range map[string]string{forged: "not signed", testGrant: "no code that starts with"} {
 		if _, err := DecodeRequest(code); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v; expected one with %q", err, expected)
 		}

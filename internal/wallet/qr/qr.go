@@ -113,14 +113,18 @@ func decodeVariant(picture image.Image, variant int) (string, error) {
 	return readCode(scaled, gozxing.DecodeHintType_TRY_HARDER)
 }
 
+// readCode also reads light modules on a dark background, as a forced dark mode or colour inversion shows them.
 func readCode(picture image.Image, hint gozxing.DecodeHintType) (string, error) {
-	bitmap, err := gozxing.NewBinaryBitmapFromImage(picture)
-	if err != nil {
-		return "", err
+	source := gozxing.NewLuminanceSourceFromImage(picture)
+	for _, polarity := range []gozxing.LuminanceSource{source, source.Invert()} {
+		bitmap, err := gozxing.NewBinaryBitmap(gozxing.NewHybridBinarizer(polarity))
+		if err != nil {
+			return "", err
+		}
+		result, err := zxingqr.NewQRCodeReader().Decode(bitmap, map[gozxing.DecodeHintType]any{hint: true})
+		if err == nil {
+			return result.GetText(), nil
+		}
 	}
-	result, err := zxingqr.NewQRCodeReader().Decode(bitmap, map[gozxing.DecodeHintType]any{hint: true})
-	if err != nil {
-		return "", ErrNotFound
-	}
-	return result.GetText(), nil
+	return "", ErrNotFound
 }

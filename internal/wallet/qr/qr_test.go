@@ -9,6 +9,7 @@ import (
 	"image/color"
 	"image/jpeg"
 	"image/png"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +48,29 @@ func TestDecodeReadsScreenshotsAndPhotos(t *testing.T) {
 		if _, err := Decode(picture); !errors.Is(err, expected) {
 			t.Errorf("error = %v, expected %v", err, expected)
 		}
+	}
+}
+
+func TestInvertedCodeIsRead(t *testing.T) {
+	text := "PAY2:" + strings.Repeat("ABC234XYZ", 20)
+	code, _ := Encode(text)
+	source, err := png.Decode(bytes.NewReader(code))
+	if err != nil {
+		t.Fatal(err)
+	}
+	slices.Reverse(source.(*image.Paletted).Palette)
+	var inverted bytes.Buffer
+	if err := png.Encode(&inverted, source); err != nil {
+		t.Fatal(err)
+	}
+	photo := takePhoto(t, inverted.Bytes(), 640)
+	for index, picture := range [][]byte{inverted.Bytes(), photo} {
+		if actual, err := Decode(picture); err != nil || actual != text {
+			t.Errorf("picture %d gave %q, %v", index, actual, err)
+		}
+	}
+	if actual, err := DecodeFrame(photo, 0); err != nil || actual != text {
+		t.Errorf("the camera frame gave %q, %v", actual, err)
 	}
 }
 
