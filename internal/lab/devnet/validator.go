@@ -152,6 +152,15 @@ func (v *Validator) SetBlocked(ctx context.Context, addresses []netip.AddrPort) 
 	return err
 }
 
+// SetDegradations replaces the faults with which the process runs.
+func (v *Validator) SetDegradations(ctx context.Context, degradations []labnode.Degradation) error {
+	body, err := json.Marshal(degradations)
+	if err == nil {
+		_, err = v.callAdmin(ctx, http.MethodPut, "/degradations", body)
+	}
+	return err
+}
+
 // FetchProfile returns a pprof profile, such as "heap" or "profile?seconds=30".
 func (v *Validator) FetchProfile(ctx context.Context, name string) ([]byte, error) {
 	return v.callAdmin(ctx, http.MethodGet, "/debug/pprof/"+name, nil)

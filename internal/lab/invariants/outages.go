@@ -72,7 +72,7 @@ func deriveOutages(s *scenario.Scenario) []outage {
 			}
 			least, most := boundStakeShare(s.Validators, count)
 			isPartition := fault.Action == scenario.ActionPartition
-			o.Halts = o.Halts || least >= 1.0/3 && (!isPartition || most <= 2.0/3)
+			o.Halts = o.Halts || fault.Action != scenario.ActionDegrade && least >= 1.0/3 && (!isPartition || most <= 2.0/3)
 			o.EntriesReachable = o.EntriesReachable && (isPartition || fault.Layer > 1 && !fault.Proposer)
 			if totalCount += count; fault.Proposer && fault.Layer != 0 {
 				totalCount++ // a proposer outside the layer is an additional target

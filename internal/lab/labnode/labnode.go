@@ -1,5 +1,5 @@
-// Package labnode runs a validator with the hooks of a test network: an emulated link, a skewed clock, partitions
-// and profiles. `mixledger node` has none of them.
+// Package labnode runs a validator with the hooks of a test network: an emulated link, a skewed clock, partitions,
+// degradations and profiles. `mixledger node` has none of them.
 package labnode
 
 import (
@@ -50,7 +50,7 @@ func LoadHooks(directory string) (hooks Hooks, err error) {
 	return hooks, err
 }
 
-// Install adds the hooks to environment, and PUT /blocked and /debug/pprof to its admin server.
+// Install adds the hooks to environment, and PUT /blocked, PUT /degradations and /debug/pprof to its admin server.
 func (h Hooks) Install(environment *node.Environment) (err error) {
 	var profile *netem.Profile
 	if h.LinkProfile != "" {
@@ -60,15 +60,19 @@ func (h Hooks) Install(environment *node.Environment) (err error) {
 	}
 	socket := new(filteredSocket)
 	environment.Listen = func(address string, receive func([]udp.Datagram)) (_ udp.Conn, err error) {
-		socket.Conn, err = netem.Listen(address, profile, h.LinkSeed, func(batch []udp.Datagram) { receive(socket.removeBlocked(batch)) })
+		socket.Conn, err = netem.Listen(address, profile, h.LinkSeed, func(batch []udp.Datagram) {
+			receive(socket.degrader.removeLost(socket.removeBlocked(batch), true))
+		})
 		if err != nil {
 			return nil, err
 		}
 		return socket, nil
 	}
 	environment.ReadWallClock = func() time.Time { return time.Now().Add(h.ClockSkew) }
+	environment.WrapDataDirectory = func(data vfs.FS) vfs.FS { return degradedFS{data, &socket.degrader} }
 	routes := http.NewServeMux()
 	routes.HandleFunc("PUT /blocked", socket.handleBlocked)
+	routes.HandleFunc("PUT /degradations", socket.degrader.handleDegradations)
 	routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 	routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -76,13 +80,16 @@ func (h Hooks) Install(environment *node.Environment) (err error) {
 	return nil
 }
 
-// filteredSocket drops all datagrams to and from the blocked addresses.
+// filteredSocket drops all datagrams to and from the blocked addresses, and degrades the others.
 type filteredSocket struct {
 	udp.Conn
-	blocked atomic.Pointer[map[netip.AddrPort]bool]
+	blocked  atomic.Pointer[map[netip.AddrPort]bool]
+	degrader degrader
 }
 
-func (s *filteredSocket) Send(batch []udp.Datagram) { s.Conn.Send(s.removeBlocked(batch)) }
+func (s *filteredSocket) Send(batch []udp.Datagram) {
+	s.degrader.sendBatch(s.Conn, s.removeBlocked(batch))
+}
 
 // GetDrops implements udp.DropCounter.
 func (s *filteredSocket) GetDrops() map[string]uint64 { return s.Conn.(udp.DropCounter).GetDrops() }

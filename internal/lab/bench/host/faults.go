@@ -72,6 +72,8 @@ func (r *run) runFault(ctx context.Context, index int, fault scenario.Fault) {
 		switch {
 		case fault.Action == scenario.ActionPartition:
 			group.Go(func() { r.runPartition(ctx, t, index, selected) })
+		case rank >= 0 && fault.Action == scenario.ActionDegrade:
+			group.Go(func() { r.runDegradation(ctx, t, index, rank) })
 		case rank >= 0:
 			group.Go(func() {
 				r.runInterval(ctx, fault, rank, func() error { return t.applyFault(fault.Action) }, func() error { return t.undoFault(fault.Action) })
@@ -124,7 +126,7 @@ func (r *run) runPartition(ctx context.Context, t *target, index int, selected [
 	}
 	update := func(addresses []netip.AddrPort, change int) error {
 		t.setPartition(index, addresses, change)
-		if err := t.sendBlocked(ctx); err != nil {
+		if err := t.sendHookState(ctx); err != nil {
 			r.reportWarning("a change of partition is delayed: %v", err) // the monitor retries
 		}
 		return nil

@@ -138,7 +138,10 @@ func (r *run) install() error {
 	r.disk = newDiskReader(r.cluster)
 	for _, validator := range r.cluster.Validators {
 		m := &monitor{validator: validator, genesisTime: r.genesisTime, blockInterval: r.cluster.Genesis.Parameters.BlockInterval, counters: map[string]restartableCounter{}}
-		r.targets = append(r.targets, &target{Validator: validator, monitor: m, disk: r.disk, partitions: map[int][]netip.AddrPort{}})
+		r.targets = append(r.targets, &target{
+			Validator: validator, monitor: m, disk: r.disk,
+			partitions: map[int][]netip.AddrPort{}, degradations: map[int]labnode.Degradation{},
+		})
 	}
 	return r.resolveAddresses()
 }
@@ -166,7 +169,7 @@ func (r *run) startProcesses(ctx context.Context, group *sync.WaitGroup) error {
 	}
 	for _, t := range r.targets {
 		// A restarted process may not be listening yet, so a failure is retried after the next sample.
-		group.Go(func() { t.monitor.run(ctx, func() { _ = t.sendBlocked(ctx) }) })
+		group.Go(func() { t.monitor.run(ctx, func() { _ = t.sendHookState(ctx) }) })
 	}
 	// The stores of a resumed host's phones were in memory. Phones with empty stores would offer their payments again.
 	if !r.result.Resumed {

@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
+	"github.com/bilvana/mixledger/internal/lab/labnode"
 )
 
 // target is one validator with the faults that are in effect on it. Faults may overlap, so each kind is counted.
@@ -24,10 +25,12 @@ type target struct {
 	crashed              bool
 	// partitions maps a fault's index to the addresses that it blocks.
 	partitions map[int][]netip.AddrPort
+	// degradations is indexed in the same way.
+	degradations map[int]labnode.Degradation
 	// isolationCount is the number of partitions that have this validator among their targets.
 	isolationCount int
-	// blockedStale is set until the running process has accepted the blocked addresses.
-	blockedStale bool
+	// isHookStateStale is set until the running process has accepted the blocked addresses and the degradations.
+	isHookStateStale bool
 	// commits holds the blocks of disks that were wiped or replaced.
 	commits []record.Commit
 }
@@ -41,7 +44,7 @@ func (t *target) saveOldDisk() error {
 	return errors.Join(t.SetPaused(true), devnet.CopyDirectory(t.getOldDiskDirectory(), t.GetDataDirectory()), t.SetPaused(false))
 }
 
-// applyFault applies any action but a partition.
+// applyFault applies any action but a partition or a degradation.
 func (t *target) applyFault(action scenario.Action) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -69,7 +72,7 @@ func (t *target) undoFault(action scenario.Action) error {
 	if action == scenario.ActionPause {
 		t.stopCount--
 	} else if t.killCount--; t.killCount == 0 {
-		t.crashed, t.blockedStale = false, len(t.partitions) > 0
+		t.crashed, t.isHookStateStale = false, len(t.partitions)+len(t.degradations) > 0
 		t.monitor.resetCounters()
 		if err := t.Start(); err != nil {
 			return err
@@ -82,24 +85,25 @@ func (t *target) undoFault(action scenario.Action) error {
 func (t *target) setPartition(faultIndex int, addresses []netip.AddrPort, isolationChange int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.partitions[faultIndex], t.blockedStale = addresses, true
+	t.partitions[faultIndex], t.isHookStateStale = addresses, true
 	if addresses == nil {
 		delete(t.partitions, faultIndex)
 	}
 	t.isolationCount += isolationChange
 }
 
-// sendBlocked tells a running process its blocked addresses if it does not have them yet.
-func (t *target) sendBlocked(ctx context.Context) error {
+// sendHookState tells a running process its blocked addresses and degradations if it does not have them yet.
+func (t *target) sendHookState(ctx context.Context) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.blockedStale || t.killCount > 0 || t.stopCount > 0 || t.crashed {
+	if !t.isHookStateStale || t.killCount > 0 || t.stopCount > 0 || t.crashed {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	err := t.SetBlocked(ctx, slices.Concat(slices.Collect(maps.Values(t.partitions))...))
-	t.blockedStale = err != nil
+	err = errors.Join(err, t.SetDegradations(ctx, slices.Collect(maps.Values(t.degradations))))
+	t.isHookStateStale = err != nil
 	return err
 }
 
@@ -116,5 +120,5 @@ func (t *target) takeCrash() error {
 func (t *target) getCondition() (healthy, crashed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.killCount == 0 && t.stopCount == 0 && t.isolationCount == 0 && !t.crashed, t.crashed
+	return t.killCount+t.stopCount+t.isolationCount+len(t.degradations) == 0 && !t.crashed, t.crashed
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -88,6 +89,7 @@ const (
 	ActionWipeDisk       Action = "wipe_disk"
 	ActionRestoreOldDisk Action = "restore_old_disk"
 	ActionCrashPhones    Action = "crash_phones"
+	ActionDegrade        Action = "degrade"
 )
 
 // Fault is one scheduled failure.
@@ -106,7 +108,35 @@ type Fault struct {
 	Stagger Seconds `toml:"stagger_s"`
 	// RepeatAt lists further start times. Parse replaces each with a fault of its own, which has its own targets.
 	RepeatAt []Seconds `toml:"repeat_at_s,omitempty"`
+	Degradation
 }
+
+// Degradation holds the keys of ActionDegrade.
+type Degradation struct {
+	InboundLoss  float64 `toml:"inbound_loss,omitempty" json:"inbound_loss,omitempty"`
+	OutboundLoss float64 `toml:"outbound_loss,omitempty" json:"outbound_loss,omitempty"`
+	// AddedDelay applies to what the validator sends.
+	AddedDelay Milliseconds `toml:"added_delay_ms,omitempty" json:"added_delay_ms,omitempty"`
+	SyncDelay  Milliseconds `toml:"fsync_ms,omitempty" json:"fsync_ms,omitempty"`
+	// The process is paused for Stall once in every StallPeriod.
+	Stall       Milliseconds `toml:"stall_ms,omitempty" json:"stall_ms,omitempty"`
+	StallPeriod Milliseconds `toml:"stall_period_ms,omitempty" json:"stall_period_ms,omitempty"`
+	// The link loses every datagram for Outage once in every OutagePeriod.
+	Outage       Milliseconds `toml:"outage_ms,omitempty" json:"outage_ms,omitempty"`
+	OutagePeriod Milliseconds `toml:"outage_period_ms,omitempty" json:"outage_period_ms,omitempty"`
+}
+
+// String lists the keys that are set.
+func (d Degradation) String() string {
+	encoded, _ := toml.Marshal(d) // No field can fail.
+	return strings.NewReplacer(" = ", "=", ".0\n", " ", "\n", " ").Replace(string(encoded))
+}
+
+// Milliseconds is a duration as the keys that end in _ms write it.
+type Milliseconds float64
+
+// Duration converts m to a time.Duration.
+func (m Milliseconds) Duration() time.Duration { return Seconds(m / 1000).Duration() }
 
 // ComputeStart returns when the fault applies to the target of the given rank, counted from 0.
 func (f Fault) ComputeStart(rank int) time.Duration {

@@ -102,3 +102,26 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestDegradeKeysAreValidatedAndSurviveEncoding(t *testing.T) {
+	const prefix = "[validators]\ncount = 9\n[phones]\ncount = 9\n[[phases]]\nduration_s = 9\n[[faults]]\ncount = 1\n"
+	s, err := Parse([]byte(prefix + "action = 'degrade'\ninbound_loss = 1\nstall_ms = 1000\nstall_period_ms = 3300"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	encoded, _ := s.Encode()
+	decoded, err := Parse(encoded)
+	if err != nil || decoded.Faults[0].Degradation != (Degradation{InboundLoss: 1, Stall: 1000, StallPeriod: 3300}) {
+		t.Fatalf("%s parses with error %v or loses a key", encoded, err)
+	}
+	for keys, expected := range map[string]string{
+		"action = 'degrade'":                     "needs inbound_loss",
+		"action = 'degrade'\noutbound_loss = 30": "outbound_loss is 30",
+		"action = 'degrade'\nstall_ms = 500":     "stall_period_ms is 0",
+		"action = 'kill'\nfsync_ms = 500":        "fsync_ms=500 applies only to degrade",
+	} {
+		if _, err := Parse([]byte(prefix + keys)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q gives error %v, expected %q", keys, err, expected)
+		}
+	}
+}

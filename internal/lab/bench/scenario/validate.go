@@ -115,13 +115,36 @@ func (v *validation) checkFault(prefix string, fault Fault, s *Scenario) {
 	}
 	switch fault.Action {
 	case ActionKill, ActionPause, ActionWipeDisk, ActionRestoreOldDisk:
+	case ActionDegrade:
+		v.checkDegradation(prefix, fault.Degradation)
 	case ActionPartition:
 		v.require(fault.Stagger == 0, "%sstagger_s does not apply to %s", prefix, fault.Action)
 	case ActionCrashPhones:
 		candidateCount = s.Phones.Count
 		v.require(fault.Layer == 0 && !fault.Proposer, "%slayer and proposer do not apply to %s", prefix, fault.Action)
 	default:
-		v.require(false, "%saction is %q, expected kill, pause, partition, wipe_disk, restore_old_disk or crash_phones", prefix, fault.Action)
+		v.require(false, "%saction is %q, expected kill, pause, partition, wipe_disk, restore_old_disk, degrade or crash_phones",
+			prefix, fault.Action)
 	}
+	v.require(fault.Action == ActionDegrade || fault.Degradation == Degradation{},
+		"%s%vapplies only to degrade, not to %s", prefix, fault.Degradation, fault.Action)
 	v.requireRange(prefix+"count", float64(fault.Count), 1, float64(candidateCount))
+}
+
+func (v *validation) checkDegradation(prefix string, d Degradation) {
+	const maxMilliseconds, minPeriod = 1000 * maxSeconds, 10
+	v.require(d != Degradation{},
+		"%saction degrade needs inbound_loss, outbound_loss, added_delay_ms, fsync_ms, stall_ms or outage_ms", prefix)
+	v.requireRange(prefix+"inbound_loss", d.InboundLoss, 0, 1)
+	v.requireRange(prefix+"outbound_loss", d.OutboundLoss, 0, 1)
+	v.requireRange(prefix+"added_delay_ms", float64(d.AddedDelay), 0, maxMilliseconds)
+	v.requireRange(prefix+"fsync_ms", float64(d.SyncDelay), 0, maxMilliseconds)
+	checkPeriodic := func(name string, length, period Milliseconds) {
+		if length != 0 || period != 0 {
+			v.requireRange(prefix+name+"_period_ms", float64(period), minPeriod, maxMilliseconds)
+			v.requireRange(prefix+name+"_ms", float64(length), 1, max(float64(period), 1))
+		}
+	}
+	checkPeriodic("stall", d.Stall, d.StallPeriod)
+	checkPeriodic("outage", d.Outage, d.OutagePeriod)
 }

@@ -121,6 +121,10 @@ func (s *Summary) String() string {
 	}
 	for _, fault := range s.Faults {
 		printGroup(fault.formatName(), fault.Group, "; ", fault.Backlog)
+		if fault.Action == scenario.ActionDegrade {
+			printGroup("  first three slots", fault.Onset.Group, "; ", fault.Degradation)
+			printGroup("  from the fourth slot", fault.Sustained.Group)
+		}
 	}
 	fmt.Fprintf(&text, "outcomes:   %d confirmed, %d rejected, in %d signed transactions\n", s.Confirmed, s.Rejected, s.SignedTransactions)
 	fmt.Fprintf(&text, "blocks:     interval p50 %.2f s, max %.2f s\n", s.BlockInterval.P50/1000, s.BlockInterval.Max/1000)

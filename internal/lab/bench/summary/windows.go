@@ -12,6 +12,8 @@ import (
 const (
 	beforeFaultMs = 20_000
 	afterFaultMs  = 30_000
+	// onsetSlotCount slots may pass before the network has excluded a fault's targets.
+	onsetSlotCount = 3
 )
 
 // Window summarizes the payments offered from StartMs up to EndMs.
@@ -37,6 +39,10 @@ type FaultWindow struct {
 	Layer    int     `json:"layer,omitempty"`
 	Proposer bool    `json:"proposer,omitempty"`
 	Backlog  Backlog `json:"backlog"`
+	scenario.Degradation
+	// Onset holds the payments offered in the fault's first three slots, and Sustained those from then until it is undone.
+	Onset     Window `json:"first_three_slots"`
+	Sustained Window `json:"from_fourth_slot"`
 }
 
 func (w FaultWindow) formatName() string {
@@ -83,7 +89,14 @@ func (input *Input) summarizeFaults() []FaultWindow {
 			}
 		}
 		slotCount := len(selectWindow(input.Payments, healedMs-input.SlotMs, healedMs))
+		endMs := healedMs
+		if fault.Duration == 0 && len(input.Payments) > 0 {
+			endMs = max(atMs, input.Payments[len(input.Payments)-1].OfferedMs+1)
+		}
+		onsetEndMs := min(atMs+onsetSlotCount*input.SlotMs, endMs)
 		windows = append(windows, FaultWindow{
+			Degradation: fault.Degradation,
+			Onset:       input.summarizeWindow(atMs, onsetEndMs), Sustained: input.summarizeWindow(onsetEndMs, endMs),
 			Action: fault.Action, Window: input.summarizeWindow(atMs-beforeFaultMs, atMs+afterFaultMs),
 			AtMs: atMs, Count: fault.Count, Layer: fault.Layer, Proposer: fault.Proposer,
 			Backlog: curve.measureBacklog(atMs, healedMs, nextMs, slotCount),
