@@ -119,21 +119,8 @@ func (n *Network) verifyReceiptProof(encoded []byte) (chain.Header, error) {
 	return header.proof.Header, n.verifyHeader(header)
 }
 
-// verifyHeader follows the roster changes from genesis to the header's certificate.
 func (n *Network) verifyHeader(header certifiedHeader) error {
-	roster := n.genesis.Directory().Roster
-	for _, transition := range header.transitions {
-		next, err := roster.Follow(n.scheme, n.genesis.ID(), transition)
-		if err != nil {
-			return err
-		}
-		// The block that holds a change is signed by the roster before it.
-		if transition.Proof.Header == header.proof.Header {
-			return nil
-		}
-		roster = next
-	}
-	return header.proof.Verify(n.scheme, n.genesis.ID(), roster)
+	return n.genesis.VerifyHeader(n.scheme, header.proof, header.transitions)
 }
 
 func convertOutcome(outcome ledger.Outcome) (status Status, reason string) {

@@ -149,7 +149,8 @@ func ReadBlockProof(reader *wire.Reader) BlockProof {
 	return BlockProof{ReadHeader(reader), ReadCertificate(reader)}
 }
 
-// Verify checks the certificate against roster, which the previous height's header names.
+// Verify checks the certificate against roster, which the saved header of the previous height names. A caller that
+// does not hold that header must use RosterChain.VerifyHeader.
 func (p BlockProof) Verify(scheme Scheme, chainID Hash, roster *Roster) error {
 	// Precommits that are no quorum of the height's own roster can be one of the next.
 	if p.Header.Height <= roster.ChangeHeight {

@@ -29,14 +29,13 @@ func NewProofVerifier(genesis *Genesis, scheme Scheme) *ProofVerifier {
 	return &ProofVerifier{genesis: genesis, scheme: scheme, verified: make(map[BlockProof]struct{})}
 }
 
-// verify requires that roster has the epoch that the header names.
-func (v *ProofVerifier) verify(proof BlockProof, roster *Roster) error {
+func (v *ProofVerifier) verify(proof BlockProof, rosters RosterChain) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if _, found := v.verified[proof]; found {
 		return nil
 	}
-	if err := proof.Verify(v.scheme, v.genesis.ID(), roster); err != nil {
+	if err := rosters.VerifyHeader(v.scheme, v.genesis.ID(), proof); err != nil {
 		return err
 	}
 	if len(v.verified) >= maxCachedProofs {
@@ -50,8 +49,7 @@ func (v *ProofVerifier) verify(proof BlockProof, roster *Roster) error {
 type LightClient struct {
 	verifier     *ProofVerifier
 	header       Header
-	roster       *Roster
-	transitions  []Transition // from genesis to roster
+	rosters      RosterChain
 	active, next MixKeyTable
 	ahead        *BlockProof // the latest proof that returned ErrRosterBehind
 	download     download
@@ -62,7 +60,7 @@ func NewLightClient(verifier *ProofVerifier) *LightClient {
 	directory := verifier.genesis.Directory()
 	return &LightClient{
 		verifier: verifier, header: verifier.genesis.Header(),
-		roster: directory.Roster, active: directory.Active, next: directory.Next,
+		rosters: NewRosterChain(verifier.genesis), active: directory.Active, next: directory.Next,
 	}
 }
 
@@ -71,24 +69,24 @@ func (c *LightClient) Header() Header { return c.header }
 
 // ListTransitions returns the roster changes since genesis, which an offline verifier needs. The caller
 // must not modify the result.
-func (c *LightClient) ListTransitions() []Transition { return c.transitions }
+func (c *LightClient) ListTransitions() []Transition { return c.rosters.Transitions }
 
 // GetView returns the routing view of Header. Its keys are stale while GetRequest is urgent.
-func (c *LightClient) GetView() View { return View{c.roster, c.header.Live, c.active} }
+func (c *LightClient) GetView() View { return View{c.rosters.Roster, c.header.Live, c.active} }
 
 // Update verifies proof and adopts it if it is higher than Header. A nil result means that proof
 // and ListTransitions together certify proof.Header, whatever its height.
 func (c *LightClient) Update(proof BlockProof) error {
 	switch epoch := proof.Header.RosterEpoch; {
-	case proof.Header == c.getRosterHeader():
+	case proof.Header == c.verifier.genesis.Header():
 		return nil
-	case epoch > c.roster.Epoch:
+	case epoch > c.rosters.Roster.Epoch:
 		c.ahead = &proof
 		return ErrRosterBehind
-	case epoch < c.roster.Epoch:
+	case epoch < c.rosters.Roster.Epoch:
 		return fmt.Errorf("height %d has the retired roster epoch %d", proof.Header.Height, epoch)
 	}
-	if err := c.verifier.verify(proof, c.roster); err != nil {
+	if err := c.verifier.verify(proof, c.rosters); err != nil {
 		return err
 	}
 	if proof.Header.Height > c.header.Height {
@@ -96,14 +94,6 @@ func (c *LightClient) Update(proof BlockProof) error {
 		c.adoptHeader(proof.Header)
 	}
 	return nil
-}
-
-// getRosterHeader returns the header that introduced the roster. Genesis or a transition certifies it.
-func (c *LightClient) getRosterHeader() Header {
-	if len(c.transitions) == 0 {
-		return c.verifier.genesis.Header()
-	}
-	return c.transitions[len(c.transitions)-1].Proof.Header
 }
 
 func (c *LightClient) adoptHeader(header Header) {
@@ -118,7 +108,7 @@ func (c *LightClient) GetRequest() DirectoryRequest {
 	var request DirectoryRequest
 	switch epoch := c.header.MixKeyEpoch; {
 	case c.ahead != nil:
-		request = DirectoryRequest{Object: ObjectID{ObjectTransition, c.roster.Epoch}, Urgent: true}
+		request = DirectoryRequest{Object: ObjectID{ObjectTransition, c.rosters.Roster.Epoch}, Urgent: true}
 	case c.active.Epoch != epoch:
 		request = DirectoryRequest{Object: ObjectID{ObjectMixKeys, epoch}, Urgent: true}
 	case c.next.Epoch != epoch+1:
@@ -160,13 +150,12 @@ func (c *LightClient) AddTransition(object []byte) error {
 	if err != nil {
 		return err
 	}
-	roster, err := c.roster.Follow(c.verifier.scheme, c.verifier.genesis.ID(), transition)
+	c.rosters, err = c.rosters.Extend(c.verifier.scheme, c.verifier.genesis.ID(), transition)
 	if err != nil {
 		return err
 	}
-	c.roster, c.transitions = roster, append(c.transitions, transition)
 	c.adoptHeader(transition.Proof.Header)
-	if ahead := c.ahead; ahead != nil && ahead.Header.RosterEpoch <= roster.Epoch {
+	if ahead := c.ahead; ahead != nil && ahead.Header.RosterEpoch <= c.rosters.Roster.Epoch {
 		c.ahead = nil
 		_ = c.Update(*ahead) // A forged proof does not invalidate the transition, and the next beacon replaces it.
 	}
@@ -191,24 +180,24 @@ func (c *LightClient) addMixKeys(object []byte) error {
 
 // Append appends the verified state.
 func (c *LightClient) Append(buffer []byte) []byte {
-	return wire.AppendList(c.next.Append(c.active.Append(c.header.Append(buffer))), c.transitions)
+	return wire.AppendList(c.next.Append(c.active.Append(c.header.Append(buffer))), c.rosters.Transitions)
 }
 
 // RestoreLightClient returns the client whose state Append wrote to trusted storage.
 func RestoreLightClient(verifier *ProofVerifier, data []byte) (*LightClient, error) {
 	client, reader := NewLightClient(verifier), wire.NewReader(data)
 	client.header, client.active, client.next = ReadHeader(reader), ReadMixKeyTable(reader), ReadMixKeyTable(reader)
-	client.transitions = wire.ReadList(reader, len(data), ReadTransition)
+	client.rosters.Transitions = wire.ReadList(reader, len(data), ReadTransition)
 	err := reader.Finish()
-	for _, transition := range client.transitions {
+	for _, transition := range client.rosters.Transitions {
 		if err == nil {
-			client.roster, err = client.roster.ApplyTransition(transition)
+			client.rosters.Roster, err = client.rosters.Roster.ApplyTransition(transition)
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("light client state: %w", err)
 	}
-	if client.roster.hash != client.header.RosterHash {
+	if client.rosters.Roster.hash != client.header.RosterHash {
 		return nil, errors.New("light client state belongs to another network")
 	}
 	return client, nil

@@ -50,18 +50,12 @@ func VerifyRoleProof(genesis *chain.Genesis, scheme chain.Scheme, encoded []byte
 	return proof.Roles, nil
 }
 
-func (p *RoleProof) verify(genesis *chain.Genesis, scheme chain.Scheme) (err error) {
-	roster := genesis.Directory().Roster
-	for _, transition := range p.Transitions {
-		if transition.Proof.Header == p.Block.Header {
-			break // The roster before this change certified the block.
-		}
-		if roster, err = roster.Follow(scheme, genesis.ID(), transition); err != nil {
-			return err
-		}
+func (p *RoleProof) verify(genesis *chain.Genesis, scheme chain.Scheme) error {
+	if err := genesis.VerifyHeader(scheme, p.Block, p.Transitions); err != nil {
+		return err
 	}
 	if p.Roles.ComputeDigest() != p.Commitment.Roles {
 		return errors.New("role keys do not match the certified state")
 	}
-	return errors.Join(p.Block.Verify(scheme, genesis.ID(), roster), VerifySystemCommitment(p.Block.Header, p.Extension, p.Commitment))
+	return VerifySystemCommitment(p.Block.Header, p.Extension, p.Commitment)
 }

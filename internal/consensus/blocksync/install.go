@@ -11,9 +11,9 @@ import (
 )
 
 var (
-	// errFalseProof blames the source of chunk 0, and errFalseContent any of the sources.
-	errFalseProof   = errors.New("false proof")
-	errFalseContent = errors.New("false content")
+	// errInvalidProof penalizes the source of chunk 0, and errInvalidContent any of the sources.
+	errInvalidProof   = errors.New("invalid proof")
+	errInvalidContent = errors.New("invalid content")
 )
 
 // consumeDownload verifies a complete object and installs it, or restarts its download.
@@ -23,11 +23,11 @@ func (c *Client) consumeDownload(d *download) error {
 	case d.id.Kind == protocol.ObjectTransition:
 		err = c.installTransition(d.proof, content)
 	case d.proof.Header.Height != d.id.Number:
-		err = errFalseProof
+		err = errInvalidProof
 	case d.id.Kind == protocol.ObjectSnapshot:
 		// HandleChunk has verified the proof.
 		if firstSkipped := c.height + 1; c.host.InstallSnapshot(d.proof, content) != nil {
-			err = errFalseContent
+			err = errInvalidContent
 		} else if c.backfillFrom == 0 || c.backfillFrom > firstSkipped {
 			c.backfillFrom = firstSkipped
 		}
@@ -35,9 +35,9 @@ func (c *Client) consumeDownload(d *download) error {
 		err = c.installBlock(d.id, d.proof, content)
 	}
 	switch {
-	case errors.Is(err, errFalseProof):
+	case errors.Is(err, errInvalidProof):
 		c.rejectProof(d)
-	case errors.Is(err, errFalseContent):
+	case errors.Is(err, errInvalidContent):
 		c.rejectContent(d)
 	default:
 		c.removeDownload(d)
@@ -47,14 +47,13 @@ func (c *Client) consumeDownload(d *download) error {
 }
 
 func (c *Client) isSnapshotCertified(proof chain.BlockProof) bool {
-	roster, err := c.config.Rosters.FindSigningRoster(proof.Header)
-	return err == nil && proof.Verify(c.config.Scheme, c.config.ChainID, roster) == nil
+	return c.config.Rosters.VerifyHeader(c.config.Scheme, c.config.ChainID, proof) == nil
 }
 
 func (c *Client) installTransition(proof chain.BlockProof, content []byte) error {
 	change, err := wire.Decode(content, chain.ReadRosterChange)
 	if err != nil {
-		return errFalseContent
+		return errInvalidContent
 	}
 	rosters, transition := c.config.Rosters, chain.Transition{Proof: proof, Change: change}
 	roster, err := rosters.GetRoster(rosters.GetEpoch())
@@ -62,7 +61,7 @@ func (c *Client) installTransition(proof chain.BlockProof, content []byte) error
 		return err
 	}
 	if _, err := roster.Follow(c.config.Scheme, c.config.ChainID, transition); err != nil {
-		return errFalseContent
+		return errInvalidContent
 	}
 	return rosters.AddTransition(transition)
 }
@@ -71,12 +70,12 @@ func (c *Client) installBlock(id protocol.ObjectID, proof chain.BlockProof, cont
 	isCandidate := id.Kind == protocol.ObjectCandidate
 	if isCandidate && proof.Header.Hash() != id.Hash ||
 		!isCandidate && c.isNextBlock(id) && proof.Verify(c.config.Scheme, c.config.ChainID, c.roster) != nil {
-		return errFalseProof
+		return errInvalidProof
 	}
 	block, err := ParseContent(proof, content)
 	switch {
 	case err != nil:
-		return errFalseContent
+		return errInvalidContent
 	case c.isBackfill(id):
 		return c.backfillBlock(block)
 	}
@@ -90,7 +89,7 @@ func (c *Client) installBlock(id protocol.ObjectID, proof chain.BlockProof, cont
 
 func (c *Client) backfillBlock(block *Block) error {
 	if c.config.Rosters.VerifyBlock(c.config.Scheme, c.config.ChainID, block) != nil {
-		return errFalseProof
+		return errInvalidProof
 	}
 	c.config.CountEvent("block backfilled")
 	height := block.Record.Height

@@ -113,13 +113,26 @@ func (h *RosterHistory) FindSigningRoster(header chain.Header) (*chain.Roster, e
 	return h.GetRoster(epoch)
 }
 
+// VerifyHeader verifies a header of any epoch that the history holds.
+func (h *RosterHistory) VerifyHeader(scheme chain.Scheme, chainID chain.Hash, proof chain.BlockProof) error {
+	roster, err := h.GetRoster(proof.Header.RosterEpoch)
+	if err != nil {
+		return err
+	}
+	return chain.RosterChain{Roster: roster, Transitions: h.transitions[:roster.Epoch]}.VerifyHeader(scheme, chainID, proof)
+}
+
+// GetSigningEpoch returns the roster epoch that the block's parent names.
+func (b *Block) GetSigningEpoch() uint32 {
+	if change := b.Actions.Change; change != nil {
+		return change.Change.Epoch
+	}
+	return b.Proof.Header.RosterEpoch
+}
+
 // VerifyBlock verifies the certificate of a block of any epoch that the history holds.
 func (h *RosterHistory) VerifyBlock(scheme chain.Scheme, chainID chain.Hash, block *Block) error {
-	epoch := block.Proof.Header.RosterEpoch
-	if change := block.Actions.Change; change != nil {
-		epoch = change.Change.Epoch
-	}
-	roster, err := h.GetRoster(epoch)
+	roster, err := h.GetRoster(block.GetSigningEpoch())
 	if err != nil {
 		return err
 	}

@@ -40,11 +40,8 @@ type Client struct {
 	scheme       chain.Scheme
 	addresses    []string
 	addressIndex int
-	// roster is the latest verified one. Handshakes read it on other goroutines.
-	roster atomic.Pointer[chain.Roster]
-	// rosterHeader is the header that introduced roster. The previous roster certified it.
-	rosterHeader chain.Header
-	transitions  []chain.Transition // from genesis to roster
+	// rosters leads to the latest verified roster. Handshakes read it on other goroutines.
+	rosters atomic.Pointer[chain.RosterChain]
 	// highestHeight and live come from the highest verified header.
 	highestHeight uint64
 	live          chain.Bitmap
@@ -71,8 +68,8 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
 	}
-	client := &Client{Genesis: genesis, scheme: new(bls.Scheme), addresses: addresses, rosterHeader: genesis.Header()}
-	client.roster.Store(genesis.Directory().Roster)
+	client := &Client{Genesis: genesis, scheme: new(bls.Scheme), addresses: addresses}
+	client.rosters.Store(new(chain.NewRosterChain(genesis)))
 	client.publicTransport = &http.Transport{
 		DialContext: dial, TLSHandshakeTimeout: handshakeTimeout, ResponseHeaderTimeout: responseHeaderTimeout,
 		// Certificate authorities and host names play no part; VerifyConnection below replaces them.
@@ -80,7 +77,7 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 	}
 	client.transport = client.publicTransport.Clone()
 	client.transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
-		return verifyValidator(state, client.scheme, genesis.ID(), client.roster.Load())
+		return verifyValidator(state, client.scheme, genesis.ID(), client.rosters.Load().Roster)
 	}
 	if err := client.waitForFirstBlock(ctx); err != nil {
 		if client.Close(); errors.Is(err, ErrNoRole) {
@@ -97,7 +94,7 @@ func (c *Client) waitForFirstBlock(ctx context.Context) error {
 	const maxPollCount, pollsPerBlock = 40, 10
 	for range maxPollCount {
 		header, err := c.GetHeader(ctx, 0)
-		if err != nil || header.Height > 0 && header.Height >= c.roster.Load().FormatHeight {
+		if err != nil || header.Height > 0 && header.Height >= c.rosters.Load().Roster.FormatHeight {
 			return err
 		}
 		c.SwitchValidator()
@@ -204,7 +201,7 @@ func (c *Client) fetchProof(ctx context.Context, address string, height uint64) 
 	var response proofResponse
 	for isComplete := false; !isComplete; isComplete = len(response.Transitions) < maxTransitions {
 		response = proofResponse{}
-		request := proofRequest{Height: height, RosterEpoch: c.roster.Load().Epoch}
+		request := proofRequest{Height: height, RosterEpoch: c.rosters.Load().Roster.Epoch}
 		if err := postRequest(ctx, c.publicTransport, "https://"+address+proofMethod.path, request, &response); err != nil {
 			return chain.BlockProof{}, err
 		}
@@ -222,10 +219,8 @@ func (c *Client) fetchProof(ctx context.Context, address string, height uint64) 
 	case err != nil:
 	case height != 0 && proof.Header.Height != height:
 		err = fmt.Errorf("proof is for height %d, expected %d", proof.Header.Height, height)
-	case proof.Header == c.rosterHeader && len(c.transitions) > 0:
-		proof = c.transitions[len(c.transitions)-1].Proof
 	default:
-		err = proof.Verify(c.scheme, c.Genesis.ID(), c.roster.Load())
+		err = c.rosters.Load().VerifyHeader(c.scheme, c.Genesis.ID(), proof)
 	}
 	if err == nil && proof.Header.Height >= c.highestHeight {
 		c.highestHeight, c.live = proof.Header.Height, proof.Header.Live
@@ -238,12 +233,11 @@ func (c *Client) followTransition(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	roster, err := c.roster.Load().Follow(c.scheme, c.Genesis.ID(), transition)
+	rosters, err := c.rosters.Load().Extend(c.scheme, c.Genesis.ID(), transition)
 	if err != nil {
 		return err
 	}
-	c.roster.Store(roster)
-	c.rosterHeader, c.transitions = transition.Proof.Header, append(c.transitions, transition)
+	c.rosters.Store(&rosters)
 	c.transport.CloseIdleConnections() // The validator may have been removed.
 	return nil
 }

@@ -22,7 +22,8 @@ const maxKeyProofAge = 30
 // CertifiedBlock is the block against which a result was verified.
 type CertifiedBlock struct {
 	Height uint64
-	Time   time.Time
+	// Time is the start of the block's slot. A validator can show an old block, but none from the future.
+	Time time.Time
 
 	proof      chain.BlockProof
 	extension  chain.HeaderExtension
@@ -44,6 +45,11 @@ func (c *Client) verifyAnchor(ctx context.Context, anchor stateAnchor) (block Ce
 	block.commitment, commitmentError = wire.Decode(anchor.Commitment, ledger.ReadSystemCommitment)
 	if err := errors.Join(proofError, extensionError, commitmentError); err != nil {
 		return block, err
+	}
+	// Earlier formats have slots that are one proposer's claim, and state that no root covers.
+	if format := c.rosters.Load().Roster.GetFormat(anchor.Height); format < chain.Format3 {
+		return block, fmt.Errorf("block %d has format %d: the validator is behind, or the network awaits its upgrade",
+			anchor.Height, format)
 	}
 	block.Height, block.Time = anchor.Height, c.Genesis.GetSlotStart(block.proof.Header.Slot).UTC()
 	return block, ledger.VerifySystemCommitment(block.proof.Header, block.extension, block.commitment)
@@ -74,7 +80,10 @@ func (c *Client) GetRoles(ctx context.Context) (*ledger.RoleProof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &ledger.RoleProof{Transitions: slices.Clip(c.transitions), Block: block.proof, Extension: block.extension, Commitment: block.commitment, Roles: roles}, nil
+	return &ledger.RoleProof{
+		Transitions: c.rosters.Load().Transitions, Block: block.proof, Extension: block.extension,
+		Commitment: block.commitment, Roles: roles,
+	}, nil
 }
 
 // GetRecords returns the record of each office transaction in ids that has executed. An omission is not proven.
@@ -123,7 +132,7 @@ func (c *Client) FindAccounts(ctx context.Context, keys []chain.Key) (KeyOwners,
 	owners := KeyOwners{make(map[chain.Key]uint32), make(map[chain.Key]bool)}
 	for chunk := range slices.Chunk(keys, maxListLength) {
 		_, err := callProven(ctx, c, findMethod, chunk, func(block CertifiedBlock, opening keysOpening) error {
-			if age := time.Since(block.Time); age > max(time.Minute, maxKeyProofAge*c.Genesis.Parameters.BlockInterval) {
+			if age := time.Since(block.Time); age.Abs() > max(time.Minute, maxKeyProofAge*c.Genesis.Parameters.BlockInterval) {
 				return fmt.Errorf("the latest %v is %v old: the chain is halted, the validator is behind or this machine's clock is wrong", block, age.Round(time.Second))
 			}
 			replaced, err := opening.verify(block)
@@ -231,7 +240,7 @@ func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID) (payout Payo
 
 // ListLiveAddresses returns the addresses of at most count random validators that the latest verified block lists as live.
 func (c *Client) ListLiveAddresses(count int) (addresses []string) {
-	roster := c.roster.Load()
+	roster := c.rosters.Load().Roster
 	for id := range c.live.All() {
 		if roster.Has(id) {
 			addresses = append(addresses, roster.Members[id].Address)

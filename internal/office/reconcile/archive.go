@@ -9,7 +9,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -139,7 +138,7 @@ func (a *Archive) verifyBlock(height uint64) (*block, error) {
 	}
 	parsed, frameEnd, err := a.parseBlock(height)
 	if err == nil && parsed.Proof.Header.Hash() != a.verifiedParent {
-		epoch := sort.Search(len(a.transitions), func(index int) bool { return a.transitions[index].Proof.Header.Height >= height })
+		epoch := min(parsed.GetSigningEpoch(), uint32(len(a.transitions)))
 		err = parsed.Proof.Verify(new(bls.Scheme), a.replay.Genesis.ID(), a.rosters[epoch])
 	}
 	if err != nil {
