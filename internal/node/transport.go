@@ -40,6 +40,7 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 		Now:                 func() time.Time { return n.clock.ToNetwork(time.Now()) },
 		Send:                t.sendToPhone,
 		BuildHandshakeFrame: n.buildHandshakeFrame,
+		GetHeight:           n.getHeight,
 		ReadTransition: func(epoch uint32) []byte {
 			transition, _ := n.ReadTransition(epoch) // After an error the phone asks another validator.
 			return transition
@@ -91,10 +92,10 @@ func (t *transport) Send(to chain.ValidatorID, priority replica.Priority, reliab
 	t.mesh.Send(uint16(to), classes[priority], reliable, message)
 }
 
-// sendToPhone gives lookup responses the lowest priority, because anybody can request them.
+// sendToPhone gives the lowest priority to the responses that anybody can request.
 func (t *transport) sendToPhone(datagram udp.Datagram) {
 	class := egress.ClassMix
-	if phonelink.IsLookupResponse(datagram.Data) {
+	if phonelink.IsPublicResponse(datagram.Data) {
 		class = egress.ClassSync
 	}
 	t.scheduler.SendDatagram(class, datagram)
@@ -117,6 +118,13 @@ func (n *Node) handlePeerMessage(from uint16, class egress.Class, data []byte) {
 	case n.watcher.HandleMessage(id, data) != nil:
 		n.malformedHeartbeats.Add(1)
 	}
+}
+
+func (n *Node) getHeight() uint64 {
+	if state := n.chainState.Load(); state != nil {
+		return state.Proof.Header.Height
+	}
+	return 0
 }
 
 // buildHandshakeFrame refuses phones until the validator is ready, and on any layer but the first.

@@ -69,6 +69,7 @@ type Validator struct {
 	server         *phonelink.Server
 	Ring           *mixkey.Ring
 	handshakeFrame []byte
+	height         uint64
 	// A dead validator exchanges nothing; a partitioned one reaches only its phones; a
 	// censoring one acknowledges its phones' frames and discards them.
 	IsDead, IsPartitioned, IsCensoring bool
@@ -227,6 +228,10 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 			})
 			return transition
 		},
+		GetHeight: func() (height uint64) {
+			n.Update(func() { height = validator.height })
+			return height
+		},
 		BuildHandshakeFrame: func() (handshakeFrame []byte) {
 			n.Update(func() {
 				if genesis.Members[id].Layer == chain.LayerEntry {
@@ -265,6 +270,7 @@ func (n *Network) publishState(id chain.ValidatorID) {
 	if err != nil {
 		n.t.Error(err)
 	}
+	validator.height = proof.Header.Height
 	validator.handshakeFrame = message.Downlink{Proof: &proof}.Encode()
 	validator.Mixer.SetChainState(&mix.ChainState{Proof: proof, Directory: n.Chain.Directory, Self: id, Keys: keys})
 }

@@ -42,7 +42,7 @@ func (m *Mixer) forward(departure time.Time, next chain.ValidatorID, upstream *c
 		return dropLatePacket
 	case state.circuits[key] != nil:
 		return dropReplay
-	case len(state.circuits) >= m.limits.total:
+	case !m.hasCapacity(state, isBatched):
 		return dropUplinkQuota
 	case isBatched:
 		state.batch.circuits = append(state.batch.circuits, upstream)

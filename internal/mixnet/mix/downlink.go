@@ -39,7 +39,7 @@ type queuedFrame struct {
 }
 
 // sendSlotFrames gives every connected phone the slot's frame: the beacon and, under the slotted schedule,
-// the reply of its circuit or a dummy. Each redundant path has a further frame.
+// the reply of its circuit or a dummy. Each further packet of the phone has a further frame.
 func (m *Mixer) sendSlotFrames(now time.Time, circuits []*circuit) {
 	byPhone := make(map[*phoneState][]*circuit, len(circuits))
 	for _, upstream := range circuits {
@@ -60,7 +60,7 @@ func (m *Mixer) sendSlotFrames(now time.Time, circuits []*circuit) {
 			m.queuePacedFrame(state.phone, downlink)
 			continue
 		}
-		for path := range 1 + m.getParameters().RedundantPaths {
+		for path := range max(1+m.getParameters().RedundantPaths, len(byPhone[state])) {
 			downlink.Reply, downlink.Tag = dummyReply, 0
 			if own := byPhone[state]; path < len(own) {
 				if downlink.Tag = own[path].tag; own[path].reply != nil {
@@ -85,6 +85,12 @@ func (m *Mixer) listPhoneStates() []*phoneState {
 	for index, phone := range phones {
 		states[index] = m.getPhoneState(phone)
 		connected[phone], ranks[states[index]] = states[index], phone.RTT()/rttStep
+	}
+	// A phone that closes its session and returns keeps the counts of this slot.
+	for phone, state := range m.entry.phones {
+		if max(state.payload.slot, state.immediate.slot) == m.currentSlot || state.payload.slot == m.currentSlot+1 {
+			connected[phone] = state
+		}
 	}
 	m.entry.phones = connected
 	slices.SortStableFunc(states, func(a, b *phoneState) int { return cmp.Compare(ranks[b], ranks[a]) })

@@ -71,7 +71,7 @@ func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) d
 		return dropNotReady
 	case !m.isInWindow(windowTime, slot):
 		return dropSlotOutsideWindow
-	case !m.isValidDelay(delay):
+	case !m.isValidDelay(delay) || m.getLayer(chain.ValidatorID(uplink.Instruction.Next)) != chain.LayerMiddle:
 		return dropRoute
 	case !isPayload && state.immediate.increment(m.currentSlot) > maxImmediatePackets:
 		return dropPhoneQuota
@@ -81,8 +81,8 @@ func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) d
 		if !inTime {
 			return dropLateFrame
 		}
-		if label.IsBatched && state.payload.increment(slot) > 1+m.getParameters().RedundantPaths {
-			return dropSecondPayload
+		if label.IsBatched && state.payload.increment(slot) > maxPayloadPackets+m.getParameters().RedundantPaths {
+			return dropExcessPayload
 		}
 		departure = clock.ToLocal(networkDeparture)
 	}

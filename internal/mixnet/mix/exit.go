@@ -181,7 +181,7 @@ func (m *Mixer) measureDrainTime() {
 		return
 	}
 	slices.Sort(offsets)
-	parameters, sample := m.getParameters(), offsets[(len(offsets)-1)*drainPercentile/100]
+	parameters, sample := m.getParameters(), m.estimateDrainSample(offsets)
 	limit := min(parameters.BlockInterval*maxHandoffPercent/100, parameters.AnswerDeadline/2)
 	if sample = min(sample, limit); m.exit.drainTime == 0 {
 		m.exit.drainTime = sample

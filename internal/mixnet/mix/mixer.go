@@ -102,7 +102,7 @@ type Mixer struct {
 	inbox      []arrival
 	latest     inputs
 	quotas     *quotas
-	peerCounts [chain.MaxValidators]uint32 // messages in this slot
+	peerCounts [chain.MaxValidators]messageCounts // in this slot
 	requests   []heldRequest
 	drops      map[string]uint64
 	published  Statistics
@@ -164,10 +164,7 @@ func (m *Mixer) SetSuspects(suspects chain.Bitmap) {
 // HandleMessage takes ownership of a message from an authenticated validator.
 func (m *Mixer) HandleMessage(from chain.ValidatorID, data []byte) {
 	m.mutex.Lock()
-	isWithinQuota := m.peerCounts[from] < m.quotas.byPeer[from]
-	if isWithinQuota {
-		m.peerCounts[from]++
-	}
+	isWithinQuota := m.peerCounts[from].admit(data, m.quotas.byPeer[from])
 	m.mutex.Unlock()
 	if !isWithinQuota {
 		m.countDrop(dropPeerQuota)

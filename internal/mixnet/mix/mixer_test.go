@@ -90,8 +90,9 @@ func TestEntryDropsLateAndSurplusPackets(t *testing.T) {
 		network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
 		phone := network.connectPhone(entryID)
 		network.advanceTo(19 * time.Second)
-		phone.sendPayload(2, coverBody)
-		phone.sendPayload(2, coverBody)
+		for range maxPayloadPackets + 1 {
+			phone.sendPayload(2, coverBody)
+		}
 		phone.sendPayload(3, coverBody)
 		network.connectPhone(entryID).sendEnvelope(message.UplinkPayload, network.buildEnvelope(2, exitID, exitID), coverBody)
 		network.getMixer(entryID).HandleFrame(phone, []byte{1, 2, 3})
@@ -101,7 +102,7 @@ func TestEntryDropsLateAndSurplusPackets(t *testing.T) {
 		network.advanceTo(20*time.Second + hopDelay + millisecond)
 		network.connectPhone(entryID).sendPayload(2, coverBody)
 		network.advanceTo(21 * time.Second)
-		for _, reason := range []dropReason{dropSecondPayload, dropSlotOutsideWindow, dropRoute, dropMalformed, dropPhoneQuota, dropLateFrame} {
+		for _, reason := range []dropReason{dropExcessPayload, dropSlotOutsideWindow, dropRoute, dropMalformed, dropPhoneQuota, dropLateFrame} {
 			network.expectDrops(entryID, reason, 1)
 		}
 	})
@@ -196,9 +197,11 @@ func TestDrainTimeFollowsTheArrivalsUpToItsLimit(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			network := startNetwork(t, 3, chain.ScheduleSlotted, func(parameters *chain.Parameters) { parameters.MeanHopDelay = 100 * millisecond })
 			network.advanceTo(19 * time.Second)
-			envelope := network.buildEnvelope(2, middleID, exitID)
-			envelope.Route.EntryDelay += lateness
-			network.connectPhone(entryID).sendEnvelope(message.UplinkPayload, envelope, coverBody)
+			for range 4 * maxPayloadPackets { // Fewer could be mostly those of one token.
+				envelope := network.buildEnvelope(2, middleID, exitID)
+				envelope.Route.EntryDelay += lateness
+				network.connectPhone(entryID).sendEnvelope(message.UplinkPayload, envelope, coverBody)
+			}
 			network.advanceTo(29 * time.Second)
 			expectNear(t, "drain time", network.getMixer(exitID).GetDrainTime(), expected)
 		})

@@ -11,14 +11,18 @@ const (
 	// forwardingPercent is the share of a slot's uplink capacity that packets and their replies may take.
 	// They leave ahead of votes, so without this bound a flood would stop the validator from voting.
 	forwardingPercent = 70
+	// loopPercent of those packets may be loops under the slotted schedule, which leaves the rest for payload.
+	loopPercent = 20
 	// roundTripWireSize is what one packet costs a mix's uplink, with its reply and the headers of both.
 	roundTripWireSize = message.OuterPacketSize + message.ReplySize + 128
-	// minPeerQuota leaves room for loops, a bundle and a statement.
+	// minPeerQuota applies where the capacity is small.
 	minPeerQuota = 32
 	// A peer may send to one next hop at least pairFactor equal shares of its quota, and at least minPairQuota.
 	pairFactor, minPairQuota = 4, 10
 	// maxImmediatePackets bounds one phone's loop and drop packets per slot. Their mean is below 0.2.
 	maxImmediatePackets = 4
+	// maxPayloadPackets allows one phone a probe beside its packet, before redundant paths.
+	maxPayloadPackets = 2
 )
 
 // quotas divide a mix's capacity for one slot equally between the live members of a layer, so that a
@@ -28,6 +32,32 @@ type quotas struct {
 	byPeer [chain.MaxValidators]uint32
 	// liveCounts is indexed by layer.
 	liveCounts [chain.LayerCount + 1]uint32
+}
+
+// messageCounts counts one peer's messages by type. Phones and other validators can make an honest peer send loops
+// and their replies, which therefore must not use the quota of its batched packets or its bundle.
+type messageCounts [8]uint32
+
+// admit counts data and reports whether it is within quota. The low bits of the first byte are the type.
+func (c *messageCounts) admit(data []byte, quota uint32) bool {
+	if len(data) == 0 {
+		return false
+	}
+	count := &c[int(data[0])%len(c)]
+	if *count >= quota {
+		return false
+	}
+	*count++
+	return true
+}
+
+// hasCapacity reports whether the mix may forward another packet in the slot of state.
+func (m *Mixer) hasCapacity(state *slotState, isBatched bool) bool {
+	if len(state.circuits) >= m.limits.total {
+		return false
+	}
+	unbatchedCount := len(state.circuits) - len(state.batch.circuits)
+	return isBatched || !HoldsReplies(m.config.Genesis) || unbatchedCount < m.limits.total*loopPercent/100
 }
 
 func computeQuotas(directory *chain.Directory, uplinkBitsPerSecond int64) *quotas {

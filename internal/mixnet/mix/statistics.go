@@ -22,7 +22,7 @@ const (
 	dropReplay            dropReason = "replay"
 	dropRoute             dropReason = "invalid_route"
 	dropLateFrame         dropReason = "late_frame"
-	dropSecondPayload     dropReason = "second_payload_in_slot"
+	dropExcessPayload     dropReason = "excess_payload_in_slot"
 	dropLateReply         dropReason = "late_reply"
 	dropLatePacket        dropReason = "late_packet"
 	dropUnknownCircuit    dropReason = "unknown_circuit"

@@ -45,12 +45,7 @@ func (m *Mixer) dispatchPacket(now time.Time, packet *arrivedPacket) dropReason 
 	if reason := m.admitOnce(now, slot, packet.GetReplayTag()); reason != "" {
 		return reason
 	}
-	role := chain.LayerExit
-	if isOuter {
-		role = chain.LayerMiddle
-	}
-	// A batch passes through the layers in order. A loop may start or end in any layer.
-	if !m.isValidDelay(packet.Instruction.Delay) || packet.Label.IsBatched && m.getLayer(m.state.Self) != role {
+	if !m.isValidDelay(packet.Instruction.Delay) || !m.followsLayers(packet, isOuter) {
 		return dropRoute
 	}
 	ready := packet.at.Add(packet.Instruction.Delay)
@@ -59,9 +54,6 @@ func (m *Mixer) dispatchPacket(now time.Time, packet *arrivedPacket) dropReason 
 		return m.deliver(ready, upstream, packet.Content)
 	}
 	next, budgets := chain.ValidatorID(packet.Instruction.Next), m.getSlotState(slot).pairBudgets
-	if !m.getRoster().Has(next) {
-		return dropRoute
-	}
 	pair := [2]chain.ValidatorID{packet.from, next}
 	if _, isDrawn := budgets[pair]; !isDrawn {
 		budgets[pair] = m.limits.drawPairQuota(m.random.Rand, packet.from, m.getLayer(next))
@@ -70,6 +62,21 @@ func (m *Mixer) dispatchPacket(now time.Time, packet *arrivedPacket) dropReason 
 		return dropPairQuota
 	}
 	return m.forward(ready, next, upstream, packet.Content)
+}
+
+// followsLayers reports whether packet crosses a middle from one outer layer to the other, as a batched one does from
+// the entries to the exits. A middle's own loop starts at it. On any other path a peer could spend this
+// validator's quota at the next mix, or get around the quota of a pair.
+func (m *Mixer) followsLayers(packet *arrivedPacket, isOuter bool) bool {
+	previous, own, isBatched := m.getLayer(packet.from), m.getLayer(m.state.Self), packet.Label.IsBatched
+	if !isOuter {
+		return previous == chain.LayerMiddle && (own == chain.LayerExit || own == chain.LayerEntry && !isBatched)
+	}
+	next := m.getLayer(chain.ValidatorID(packet.Instruction.Next))
+	isOwnLoop := packet.from == m.state.Self
+	isForward := next == chain.LayerExit && (previous == chain.LayerEntry || isOwnLoop)
+	isBackward := next == chain.LayerEntry && (previous == chain.LayerExit || isOwnLoop)
+	return own == chain.LayerMiddle && (isForward || isBackward && !isBatched)
 }
 
 func (m *Mixer) isValidDelay(delay time.Duration) bool {

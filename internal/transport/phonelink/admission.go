@@ -11,52 +11,13 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
-const (
-	// maxQueuedRequests holds the phones of one failed entry at five times the design load.
-	maxQueuedRequests = 4096
-	// After maxRequestAge the phone has repeated its request or given up.
-	maxRequestAge = 1500 * time.Millisecond
-	// handshakeInterval limits handshakes and lookups, valid or not, to about half a core.
-	handshakeInterval = 500 * time.Microsecond
-)
-
-// request is an initiation or a lookup request.
-type request struct {
-	from                    path
-	data                    []byte
-	receivedAt, networkTime time.Time
-}
-
-func (s *Server) queueRequest(from path, data []byte) {
-	now, networkTime := time.Now(), s.config.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.requests) == maxQueuedRequests || !s.handshakeLimiter.allow(now, handshakeInterval, maxQueuedRequests) {
-		s.drops["handshake_rate"]++
-		return
-	}
-	s.requests <- request{from: from, data: slices.Clone(data), receivedAt: now, networkTime: networkTime}
-}
-
-func (s *Server) answerRequests() {
-	for {
-		select {
-		case received := <-s.requests:
-			if dropReason := s.answerRequest(received); dropReason != "" {
-				s.countDrop(dropReason)
-			}
-		case <-s.closed:
-			return
-		}
-	}
-}
-
 func (s *Server) answerRequest(received request) (dropReason string) {
-	if time.Since(received.receivedAt) > maxRequestAge {
-		return "handshake_stale"
-	}
-	if received.data[0] == typeLookupRequest {
+	switch received.data[0] {
+	case typeLookupRequest:
 		return s.answerLookup(received)
+	case typeStatusRequest:
+		s.answerStatus(received)
+		return ""
 	}
 	id := initiationID{[keySize]byte(received.data[handshakeHeaderSize:]), received.from}
 	response := s.findResponse(id)
@@ -80,7 +41,7 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 	if err != nil {
 		return nil, "handshake_error"
 	}
-	deviceToken, _, _, err := state.ReadMessage(nil, initiation.data[handshakeHeaderSize:])
+	deviceToken, _, _, err := state.ReadMessage(nil, initiation.data[handshakeHeaderSize:initiationSize])
 	if err != nil {
 		return nil, "malformed"
 	}

@@ -32,6 +32,9 @@ const (
 	typeLookupRequest
 	typeLookupResponse
 	typeShard
+	typeStatusRequest
+	typeStatusResponse
+	typeSourceChallenge
 
 	// flagIsolated is added to the type of an entry's encrypted datagrams while it is cut off from the other validators.
 	flagIsolated byte = 0x40
@@ -125,4 +128,15 @@ func decodeTime(data []byte) time.Time {
 	var encoded [8]byte
 	copy(encoded[8-timeSize:], data)
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(encoded[:])))
+}
+
+// IsPublicResponse reports whether a datagram that a Server sends is one that anybody can cause, without a token.
+func IsPublicResponse(data []byte) bool {
+	return IsDatagram(data) &&
+		(data[0] == typeLookupResponse || data[0] == typeStatusResponse || data[0] == typeSourceChallenge)
+}
+
+// IsSessionDatagram reports whether a datagram that a Server sends belongs to a confirmed session.
+func IsSessionDatagram(data []byte) bool {
+	return IsDatagram(data) && data[0] != typeResponse && !IsPublicResponse(data)
 }

@@ -69,6 +69,24 @@ func (h *Handshake) BuildInitiation(now time.Time) []byte {
 	return datagram
 }
 
+// AcceptChallenge reports whether datagram is a congested entry's cookie for this attempt. The next
+// BuildInitiation returns it. A cookie that the attempt already has is ignored.
+func (h *Handshake) AcceptChallenge(datagram []byte) bool {
+	if len(datagram) != handshakeHeaderSize+cookieSize || datagram[0] != typeSourceChallenge || !h.hasAttemptID(datagram) {
+		return false
+	}
+	cookie := datagram[handshakeHeaderSize:]
+	if bytes.Equal(h.initiation[initiationSize:], cookie) {
+		return false
+	}
+	h.initiation = append(h.initiation[:initiationSize], cookie...)
+	return true
+}
+
+func (h *Handshake) hasAttemptID(datagram []byte) bool {
+	return bytes.Equal(datagram[1:indexSize], h.initiation[1:indexSize]) && int(datagram[indexSize]) < len(h.sendTimes)
+}
+
 // IsResponse reports whether datagram has the type of a handshake response.
 func IsResponse(datagram []byte) bool {
 	return len(datagram) >= handshakeHeaderSize && datagram[0] == typeResponse
@@ -76,10 +94,10 @@ func IsResponse(datagram []byte) bool {
 
 // MatchesResponse reports whether datagram claims to answer this attempt.
 func (h *Handshake) MatchesResponse(datagram []byte) bool {
-	return IsResponse(datagram) && bytes.Equal(datagram[1:indexSize], h.initiation[1:indexSize]) && int(datagram[indexSize]) < len(h.sendTimes)
+	return IsResponse(datagram) && h.hasAttemptID(datagram)
 }
 
-// GetRepeatNumber returns which result of BuildInitiation, counted from 0, a response answers.
+// GetRepeatNumber returns which result of BuildInitiation, counted from 0, a response or challenge answers.
 func GetRepeatNumber(response []byte) int { return int(response[indexSize]) }
 
 // Finish processes the response and returns the link and the entry's handshake frame. After
@@ -236,7 +254,7 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 		l.channel.sendAck(received.counter, nil, send)
 		frame, _ := l.channel.acceptFrame(received)
 		return Event{Frame: frame}, nil
-	case received.kind == typePathChallenge && len(received.payload) == pathCookieSize:
+	case received.kind == typePathChallenge && len(received.payload) == cookieSize:
 		if !l.channel.isExhausted() {
 			send(l.channel.seal(typePathResponse, nil, received.payload))
 		}

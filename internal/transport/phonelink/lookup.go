@@ -55,9 +55,6 @@ func (l *Lookup) AddResponse(datagram []byte) (transition []byte, isFinished boo
 	return l.received, len(l.received) >= total || len(chunk) < lookupChunkSize
 }
 
-// IsLookupResponse reports whether a datagram that a Server sends answers a lookup.
-func IsLookupResponse(data []byte) bool { return len(data) > 0 && data[0] == typeLookupResponse }
-
 func (s *Server) answerLookup(lookup request) (dropReason string) {
 	if s.config.ReadTransition == nil {
 		return "not_ready"

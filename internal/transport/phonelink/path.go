@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -12,7 +13,11 @@ import (
 // Invariant: frames go only to an address at which the phone has received a secret, either the
 // handshake response or a path challenge. A forged source address therefore redirects nothing.
 
-const pathCookieSize = 8
+const (
+	cookieSize = 8
+	// sourceCookieSeconds is the longest time for which a source cookie is valid.
+	sourceCookieSeconds = 120
+)
 
 // path is a phone's address and the address of this host that the phone sends to.
 type path struct {
@@ -24,13 +29,33 @@ func (s *Server) sendDatagram(to path, data []byte) {
 	s.config.Send(udp.Datagram{Address: to.remote, Local: to.local, Data: data})
 }
 
-// computePathCookie returns the challenge for candidate, so that validation needs no state.
+// computeCookie returns a secret for an address, so that validation needs no state.
+func (s *Server) computeCookie(kind byte, remote netip.AddrPort, context uint32) []byte {
+	address := remote.Addr().As16()
+	input := binary.BigEndian.AppendUint16(append([]byte{kind}, address[:]...), remote.Port())
+	mac := hmac.New(sha256.New, s.secret[:])
+	mac.Write(binary.BigEndian.AppendUint32(input, context))
+	return mac.Sum(nil)[:cookieSize]
+}
+
 func (s *Session) computePathCookie(candidate path) []byte {
-	address := candidate.remote.Addr().As16()
-	input := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(address[:], candidate.remote.Port()), s.active.index)
-	mac := hmac.New(sha256.New, s.server.secret[:])
-	mac.Write(input)
-	return mac.Sum(nil)[:pathCookieSize]
+	return s.server.computeCookie(typePathChallenge, candidate.remote, s.active.index)
+}
+
+// checkSourceCookie reports whether received is an initiation that ends with the cookie of its source address.
+// It answers any other initiation with that cookie.
+func (s *Server) checkSourceCookie(received request) bool {
+	if received.data[0] != typeInitiation {
+		return false
+	}
+	period := uint32(received.receivedAt.Unix() / sourceCookieSeconds)
+	cookie := s.computeCookie(typeSourceChallenge, received.from.remote, period)
+	if hmac.Equal(received.data[initiationSize:], cookie) {
+		return true
+	}
+	attemptID := received.data[1:handshakeHeaderSize]
+	s.sendDatagram(received.from, slices.Concat([]byte{typeSourceChallenge}, attemptID, cookie))
+	return false
 }
 
 // acceptPathResponse moves the session to from. Only the newest datagram does, so a delayed one cannot move it back.

@@ -100,8 +100,3 @@ func (s *Server) confirmHandshake(now time.Time, handshake *pendingHandshake, fi
 	s.byIndex[link.index] = session
 	return session
 }
-
-// IsSessionDatagram reports whether a datagram that a Server sends belongs to a confirmed session.
-func IsSessionDatagram(data []byte) bool {
-	return IsDatagram(data) && data[0] != typeResponse && data[0] != typeLookupResponse
-}

@@ -323,8 +323,15 @@ func TestSessionEnds(t *testing.T) {
 			runFixture(t, func(f *fixture) {
 				link, session := f.connect()
 				end(f, link)
-				if err := session.Send([]byte{1}, time.Second); !errors.Is(err, ErrSessionClosed) || len(f.server.byDevice) != 0 {
-					f.t.Errorf("Send returned %v with %d sessions, expected ErrSessionClosed and none", err, len(f.server.byDevice))
+				err := session.Send([]byte{1}, time.Second)
+				if count := len(f.server.ListSessions()); !errors.Is(err, ErrSessionClosed) || count != 0 {
+					f.t.Errorf("Send returned %v with %d sessions, expected ErrSessionClosed and none", err, count)
+				}
+				time.Sleep(DefaultIdleTimeout + time.Second)
+				f.server.mutex.Lock()
+				defer f.server.mutex.Unlock()
+				if count := len(f.server.byDevice); count != 0 {
+					f.t.Errorf("the server holds the limits of %d devices, expected none", count)
 				}
 			})
 		})

@@ -46,6 +46,8 @@ type Config struct {
 	// ReadTransition returns the encoded roster transition that leaves epoch, or nil if there
 	// is none. It answers lookups, and is optional.
 	ReadTransition func(epoch uint32) []byte
+	// GetHeight returns the height of the latest block. It answers status requests, and is optional.
+	GetHeight func() uint64
 	// OnFrame receives each frame once and owns it. It runs inside HandleDatagram with no lock held.
 	OnFrame func(session *Session, frame []byte)
 
@@ -72,24 +74,24 @@ type Server struct {
 	config   Config
 	keyPair  noise.DHKey
 	verifier *token.Verifier
-	secret   [32]byte // keys path cookies
-	// Handshakes and lookups run on their own goroutine, so a burst of them does not delay the socket's reader.
-	requests  chan request
-	closed    chan struct{}
-	closeOnce sync.Once
-	worker    sync.WaitGroup
+	secret   [32]byte // keys cookies
+	// Requests run on their own goroutine, so a burst of them does not delay the socket's reader.
+	requestSignal chan struct{}
+	closed        chan struct{}
+	closeOnce     sync.Once
+	worker        sync.WaitGroup
 
-	mutex            sync.Mutex
-	byDevice         map[[32]byte]*Session
-	byIndex          map[uint32]*Session
-	pending          pendingTable
-	isIsolated       bool
-	deadlines        sessionHeap
-	timer            *time.Timer
-	timerDeadline    time.Time
-	handshakeLimiter rateLimiter
-	handshakeCount   uint64
-	drops            map[string]uint64
+	mutex          sync.Mutex
+	byDevice       map[[32]byte]*Session
+	byIndex        map[uint32]*Session
+	pending        pendingTable
+	isIsolated     bool
+	deadlines      sessionHeap
+	timer          *time.Timer
+	timerDeadline  time.Time
+	requests       requestQueue
+	handshakeCount uint64
+	drops          map[string]uint64
 }
 
 // NewServer starts a Server. Close releases it.
@@ -103,15 +105,15 @@ func NewServer(config Config) *Server {
 		verifier = token.NewDynamicVerifier(config.ListTokenAuthorities)
 	}
 	server := &Server{
-		config:   config,
-		keyPair:  newKeyPair(config.PrivateKey),
-		verifier: verifier,
-		requests: make(chan request, maxQueuedRequests),
-		closed:   make(chan struct{}),
-		byDevice: make(map[[32]byte]*Session),
-		byIndex:  make(map[uint32]*Session),
-		pending:  newPendingTable(),
-		drops:    make(map[string]uint64),
+		config:        config,
+		keyPair:       newKeyPair(config.PrivateKey),
+		verifier:      verifier,
+		requestSignal: make(chan struct{}, 1),
+		closed:        make(chan struct{}),
+		byDevice:      make(map[[32]byte]*Session),
+		byIndex:       make(map[uint32]*Session),
+		pending:       newPendingTable(),
+		drops:         make(map[string]uint64),
 	}
 	_, _ = rand.Read(server.secret[:])
 	server.timer = time.AfterFunc(time.Hour, server.handleTimer)
@@ -140,7 +142,7 @@ func (s *Server) Close() {
 // HandleDatagram processes one datagram for which IsDatagram is true. It does not retain its Data.
 func (s *Server) HandleDatagram(datagram udp.Datagram) {
 	from, data := path{datagram.Address, datagram.Local}, datagram.Data
-	if len(data) == initiationSize && data[0] == typeInitiation || len(data) == lookupSize && data[0] == typeLookupRequest {
+	if isRequest(data) {
 		s.queueRequest(from, data)
 		return
 	}
@@ -191,6 +193,7 @@ func (s *Server) handleTransport(from path, data []byte) (session *Session, fram
 func (s *Server) ListSessions() []*Session {
 	s.mutex.Lock()
 	sessions := slices.AppendSeq(make([]*Session, 0, len(s.byDevice)), maps.Values(s.byDevice))
+	sessions = slices.DeleteFunc(sessions, func(session *Session) bool { return session.active == nil })
 	s.mutex.Unlock()
 	slices.SortFunc(sessions, func(a, b *Session) int { return cmp.Compare(a.order, b.order) })
 	return sessions
@@ -200,7 +203,7 @@ func (s *Server) ListSessions() []*Session {
 func (s *Server) GetStatistics() Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Statistics{SessionCount: len(s.byDevice), Handshakes: s.handshakeCount, Drops: maps.Clone(s.drops)}
+	return Statistics{SessionCount: len(s.byIndex), Handshakes: s.handshakeCount, Drops: maps.Clone(s.drops)}
 }
 
 // SetIsolated sets whether the validator is cut off from the others. The phones learn a change at once.
@@ -212,7 +215,7 @@ func (s *Server) SetIsolated(isIsolated bool) {
 	}
 	s.isIsolated = isIsolated
 	now := time.Now()
-	for _, session := range s.byDevice {
+	for _, session := range s.byIndex {
 		session.active.isIsolated = isIsolated
 		_ = session.active.enqueue(nil, now.Add(maxTimeout), false) // The frames of a full queue carry the flag too.
 		s.advanceSession(now, session)

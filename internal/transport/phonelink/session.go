@@ -14,8 +14,8 @@ const (
 	ackBurst    = 64
 )
 
-// Session is one device's state on a Server. It keeps its identity and rate limit when the
-// device repeats the handshake, so a token never has more than one.
+// Session is one device's state on a Server. It keeps its identity and rate limits when the
+// device closes it or repeats the handshake, so a token never has more than one.
 type Session struct {
 	server    *Server
 	deviceKey [32]byte
@@ -103,13 +103,18 @@ func newProvisionalRTT(confirmationDelay time.Duration) latency.Estimator {
 	return latency.Estimator{Mean: bound, Deviation: bound / 10}
 }
 
-// advance sends what is due. It returns the session's next deadline, or the zero time if the session has ended.
+// advance sends what is due. It returns the session's next deadline, or the zero time if it can be forgotten.
 func (s *Session) advance(now time.Time) time.Time {
 	idleTimeout := s.server.config.IdleTimeout
-	if s.active == nil || now.Sub(s.active.lastHeard) >= idleTimeout || !now.Before(s.tokenExpiry) {
-		return time.Time{}
+	if s.active != nil && now.Sub(s.active.lastHeard) < idleTimeout && now.Before(s.tokenExpiry) {
+		return gridtimer.Earliest(s.active.flush(now, s.sendDatagram), s.active.lastHeard.Add(idleTimeout))
 	}
-	return gridtimer.Earliest(s.active.flush(now, s.sendDatagram), s.active.lastHeard.Add(idleTimeout))
+	s.dropActive()
+	// The receiver of frames counts them by Session, so that outlives its full limiters by one idle timeout.
+	if forgetAt := gridtimer.Latest(s.frameLimiter.fullAt, s.ackLimiter.fullAt).Add(idleTimeout); forgetAt.After(now) {
+		return forgetAt
+	}
+	return time.Time{}
 }
 
 func (s *Session) dropActive() {

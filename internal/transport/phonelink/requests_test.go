@@ -1,0 +1,98 @@
+package phonelink
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+func TestCloseKeepsTheTokensSessionAndRateLimit(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		_, first := f.connect()
+		start := time.Now()
+		for range 5 * DefaultFrameBurst {
+			link, session := f.connect()
+			if session != first {
+				f.t.Fatal("the token got another Session after a close")
+			}
+			f.sendFrame(link, phoneAddress, []byte{1})
+			link.Close(f.sendUp)
+			f.exchange(phoneAddress, f.takeUp()...)
+		}
+		if limit := DefaultFrameBurst + int(time.Since(start)/DefaultFrameInterval); len(f.frames) > limit {
+			f.t.Errorf("the server delivered %d frames, expected at most %d", len(f.frames), limit)
+		}
+	})
+}
+
+// The flood has four times the rate that the server answers. It cannot read the server's datagrams.
+func TestRequestFloodDoesNotKeepAPhoneFromConnecting(t *testing.T) {
+	const requestsPerStep, step = 80, 10 * time.Millisecond
+	for name, getSource := range map[string]func(index int) netip.AddrPort{
+		"one socket": func(int) netip.AddrPort { return otherAddress },
+		"same host":  func(int) netip.AddrPort { return netip.AddrPortFrom(phoneAddress.Addr(), 9) },
+		"many ports": func(index int) netip.AddrPort { return netip.AddrPortFrom(otherAddress.Addr(), uint16(index)) },
+		"forged addresses": func(index int) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, byte(index >> 8), byte(index)}), 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				responses := make(chan []byte, MaxRepeats)
+				f.server.config.Send = func(datagram udp.Datagram) {
+					if datagram.Address == phoneAddress {
+						responses <- datagram.Data
+					}
+				}
+				junk, sentCount := make([]byte, initiationSize), 0
+				junk[0] = typeInitiation
+				sendJunk := func(duration time.Duration) {
+					for range duration / step {
+						time.Sleep(step)
+						for range requestsPerStep {
+							sentCount++
+							f.server.HandleDatagram(udp.Datagram{Address: getSource(sentCount), Data: junk})
+						}
+					}
+				}
+				sendJunk(2 * time.Second)
+				handshake, initiation := f.startHandshake()
+				for range 2 {
+					f.server.HandleDatagram(udp.Datagram{Address: phoneAddress, Data: initiation})
+					sendJunk(600 * time.Millisecond)
+					if len(responses) == 0 {
+						break
+					}
+					response := <-responses
+					if !handshake.AcceptChallenge(response) {
+						_, _, err := handshake.Finish(time.Now(), response, nil)
+						must(0, err)
+						return
+					}
+					initiation = handshake.BuildInitiation(time.Now())
+				}
+				f.t.Errorf("the phone got no response; drops are %v", f.server.GetStatistics().Drops)
+			})
+		})
+	}
+}
+
+func TestStatusResponseHasTheSizeOfItsRequest(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.server.config.GetHeight = func() uint64 { return 77 }
+		for _, isSet := range []bool{false, true} {
+			f.server.SetIsolated(isSet)
+			request := NewStatusRequest(isSet)
+			response := f.exchange(phoneAddress, request)[0]
+			status, matches := request.ReadResponse(response)
+			if expected := (PeerStatus{Height: 77, IsAvailable: !isSet}); !matches || status != expected {
+				f.t.Errorf("status is %+v, expected %+v", status, expected)
+			}
+			if _, matches = NewStatusRequest(isSet).ReadResponse(response); matches {
+				f.t.Error("the response matches another request")
+			}
+		}
+	})
+}

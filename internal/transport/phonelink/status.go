@@ -1,0 +1,61 @@
+package phonelink
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+)
+
+// statusSize is the size of a status request and its response: type, random ID (4), flag (1) and height (8).
+const (
+	statusHeaderSize = 1 + 4
+	statusSize       = statusHeaderSize + 1 + 8
+)
+
+// PeerStatus is a validator's unauthenticated claim. It only tells a phone whether a handshake is worth its data.
+type PeerStatus struct {
+	Height uint64
+	// IsAvailable is set by an entry that accepts phones and is not isolated.
+	IsAvailable bool
+}
+
+// StatusRequest is the datagram that asks a validator of any layer for its PeerStatus.
+type StatusRequest []byte
+
+// NewStatusRequest returns a request. With isFullSize, it and its response have the size of the largest datagram.
+func NewStatusRequest(isFullSize bool) StatusRequest {
+	size := statusSize
+	if isFullSize {
+		size = maxDatagramSize
+	}
+	datagram := make([]byte, size)
+	datagram[0] = typeStatusRequest
+	_, _ = rand.Read(datagram[1:statusHeaderSize])
+	return datagram
+}
+
+// ReadResponse returns the status in datagram, if that answers r.
+func (r StatusRequest) ReadResponse(datagram []byte) (status PeerStatus, matches bool) {
+	if len(datagram) != len(r) || datagram[0] != typeStatusResponse ||
+		!bytes.Equal(datagram[1:statusHeaderSize], r[1:statusHeaderSize]) {
+		return PeerStatus{}, false
+	}
+	fields := datagram[statusHeaderSize:]
+	return PeerStatus{IsAvailable: fields[0] == 1, Height: binary.BigEndian.Uint64(fields[1:])}, true
+}
+
+func (s *Server) answerStatus(received request) {
+	response := make([]byte, len(received.data))
+	response[0] = typeStatusResponse
+	copy(response[1:statusHeaderSize], received.data[1:])
+	s.mutex.Lock()
+	isIsolated := s.isIsolated
+	s.mutex.Unlock()
+	if !isIsolated && s.config.BuildHandshakeFrame() != nil {
+		response[statusHeaderSize] = 1
+	}
+	if s.config.GetHeight != nil {
+		binary.BigEndian.PutUint64(response[statusHeaderSize+1:], s.config.GetHeight())
+	}
+	s.sendDatagram(received.from, response)
+}
