@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
+	"crypto/hmac"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,8 +25,6 @@ const (
 	answerHasStatement = 1 << iota
 	answerHasPage
 )
-
-const answerNonceSize = 16
 
 // ErrNotAnswer means that the data is not an answer that this key opens.
 var ErrNotAnswer = errors.New("ledger: data is not an answer for this key")
@@ -55,24 +53,23 @@ func (a *Answer) appendPlaintext(buffer []byte) []byte {
 func (a *Answer) ComputeSize(hasSealedKey bool) int {
 	size := len(a.appendPlaintext(binary.AppendUvarint([]byte{answerToQuery}, a.Height)))
 	if hasSealedKey {
-		return size + len(SealedViewKey{})
+		size += len(SealedViewKey{})
 	}
-	return size + answerNonceSize
+	return size + tagSize
 }
 
 // Seal returns exactly size bytes, which must be at least ComputeSize. sealedKey may be nil.
 func (a *Answer) Seal(sealedKey *SealedViewKey, size int) []byte {
 	buffer := append(make([]byte, 0, size), setFlag(answerToQuery, answerHasSealedKey, sealedKey != nil))
 	buffer = binary.AppendUvarint(buffer, a.Height)
-	nonceOffset := len(buffer)
 	if sealedKey != nil {
 		buffer = append(buffer, sealedKey[:]...)
-	} else {
-		buffer = buffer[:nonceOffset+answerNonceSize]
-		_, _ = rand.Read(buffer[nonceOffset:]) // never fails
 	}
-	sealed := a.appendPlaintext(buffer)[:size]
-	a.ViewKey.applyCipher(sealed[len(buffer):], buffer[nonceOffset:][:answerNonceSize])
+	sealed := a.appendPlaintext(buffer[:len(buffer)+tagSize])[:size]
+	plaintext := sealed[len(buffer)+tagSize:]
+	tag := a.ViewKey.computeTag(buffer, plaintext)
+	copy(sealed[len(buffer):], tag)
+	a.ViewKey.applyCipher(plaintext, tag)
 	return sealed
 }
 
@@ -98,13 +95,17 @@ func OpenAnswerWithViewKey(key ed25519.PrivateKey, viewKey ViewKey, sealed []byt
 	}
 	reader := wire.NewReader(sealed[1:])
 	answer := &Answer{Height: reader.Uvarint(), ViewKey: viewKey}
-	var prefix SealedViewKey
-	if reader.Fill(prefix[:answerNonceSize]); sealed[0]&answerHasSealedKey != 0 {
-		reader.Fill(prefix[answerNonceSize:])
-		answer.ViewKey = prefix.Open(key)
+	if sealed[0]&answerHasSealedKey != 0 {
+		var sealedKey SealedViewKey
+		reader.Fill(sealedKey[:])
+		answer.ViewKey = sealedKey.Open(key)
 	}
-	plaintext := slices.Clone(reader.Rest())
-	answer.ViewKey.applyCipher(plaintext, prefix[:answerNonceSize])
+	prefix := sealed[:len(sealed)-reader.Len()]
+	tag, plaintext := reader.Bytes(tagSize), slices.Clone(reader.Rest())
+	answer.ViewKey.applyCipher(plaintext, tag)
+	if !hmac.Equal(tag, answer.ViewKey.computeTag(prefix, plaintext)) {
+		return nil, ErrNotAnswer
+	}
 
 	reader = wire.NewReader(plaintext)
 	flags := reader.Bounded(answerHasStatement | answerHasPage)

@@ -106,7 +106,20 @@ func (c *Confirmation) ListOmitted(submitted []Transaction) (sequences []uint64)
 // HasWholePrivate reports whether Private is not truncated.
 func (c *Confirmation) HasWholePrivate() bool { return len(c.Private) == privateSize }
 
-// OpenStatement returns the whole account, as trustworthy as Proof, or nil if a key is wrong or Private is truncated.
+// computePrivateBound returns a size that the private half does not exceed, and that depends on nothing that is hidden
+// from a carrier. The sequence window is not hidden.
+func (a *Account) computePrivateBound() int {
+	const counterBound = 1<<28 - 1 // 85 years of blocks
+	widest := *a
+	widest.Balance = MaxAmount
+	for _, counter := range []*uint64{&widest.Sent.Height, &widest.Received.Height, &widest.Received.Count} {
+		*counter = max(*counter, counterBound)
+	}
+	return len(widest.appendPrivate(nil))
+}
+
+// OpenStatement returns the whole account, as trustworthy as Proof. It returns nil if a key is wrong, if any byte of
+// Private is modified, or if Private is too short for some balance.
 func (c *Confirmation) OpenStatement(key [32]byte, viewKey ViewKey) *Statement {
 	proof, plaintext := c.Proof, slices.Clone(c.Private)
 	viewKey.applyCipher(plaintext, proof.PrivateDigest[:])
@@ -114,7 +127,10 @@ func (c *Confirmation) OpenStatement(key [32]byte, viewKey ViewKey) *Statement {
 		Height: proof.Height, Number: proof.Number, AccountCount: proof.Path.AccountCount, Path: proof.Path,
 		Account: Account{Key: key, ViewKey: viewKey, Sent: proof.Sent},
 	}
-	if statement.readPrivate(wire.NewReader(plaintext)); proof.RecentLeaf != 0 || statement.computePrivateDigest() != proof.PrivateDigest {
+	reader := wire.NewReader(plaintext)
+	statement.readPrivate(reader)
+	if finishPadded(reader) != nil || len(plaintext) < statement.computePrivateBound() ||
+		proof.RecentLeaf != 0 || statement.computePrivateDigest() != proof.PrivateDigest {
 		return nil
 	}
 	return statement

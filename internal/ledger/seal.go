@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
 	"slices"
 
@@ -10,7 +12,12 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
-// Answers are encrypted without a tag: the reader verifies everything in them against a certified root.
+// Answers are encrypted in the manner of SIV (Rogaway and Shrimpton, 2006): the nonce is a keyed hash of the plaintext,
+// which the reader checks. A carrier sees how the wallet reacts to an answer, so whether an edited answer opens must
+// not depend on its plaintext.
+
+// tagSize is the size of the nonce of a query's answer.
+const tagSize = 16
 
 // SealedViewKey is an ephemeral X25519 key and a view key that only the account's private key decrypts.
 type SealedViewKey [32 + len(ViewKey{})]byte
@@ -54,7 +61,16 @@ func (s *SealedViewKey) Open(key ed25519.PrivateKey) ViewKey {
 	return viewKey
 }
 
-// applyCipher encrypts or decrypts data. nonce must be random or determine the plaintext.
+// computeTag authenticates plaintext and the unencrypted prefix before it, which is self-delimiting.
+func (k ViewKey) computeTag(prefix, plaintext []byte) []byte {
+	key := chain.ComputeHash("view tag", k[:])
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write(prefix)
+	mac.Write(plaintext)
+	return mac.Sum(nil)[:tagSize]
+}
+
+// applyCipher encrypts or decrypts data. nonce must determine the plaintext.
 func (k ViewKey) applyCipher(data, nonce []byte) {
 	applyKeyStream(data, chain.ComputeHash("view cipher", append(k[:], nonce...)))
 }
