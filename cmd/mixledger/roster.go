@@ -41,8 +41,7 @@ func (c *rosterShowCommand) Run(ctx context.Context) error {
 	return err
 }
 
-// changeArguments are the arguments of roster propose and restart propose.
-type changeArguments struct {
+type rosterProposeCommand struct {
 	runningValidator
 	Add        []string          `type:"existingfile" placeholder:"DESCRIPTOR" help:"Add a validator, or replace the keys, address and stake of the one with its name."`
 	Remove     []string          `placeholder:"NAME" help:"Remove a validator."`
@@ -52,21 +51,14 @@ type changeArguments struct {
 	Out        string            `required:"" placeholder:"FILE" help:"File to create."`
 }
 
-func (c *changeArguments) buildChange(ctx context.Context) (*chain.Roster, chain.RosterChange, error) {
+func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	roster, err := c.getRoster(ctx)
 	if err != nil {
-		return nil, chain.RosterChange{}, err
+		return err
 	}
 	change, err := operator.BuildChange(roster, operator.ChangeOptions{
 		DescriptorPaths: c.Add, Remove: c.Remove, Stakes: c.Stake, ParametersPath: c.Parameters, RolesPath: c.Roles,
 	})
-	return roster, change, err
-}
-
-type rosterProposeCommand struct{ changeArguments }
-
-func (c *rosterProposeCommand) Run(ctx context.Context) error {
-	roster, change, err := c.buildChange(ctx)
 	if err != nil {
 		return err
 	}

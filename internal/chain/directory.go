@@ -185,7 +185,7 @@ func (d *Directory) CheckEvidence(scheme Scheme, chainID Hash, evidence Evidence
 		return fmt.Errorf("evidence against validator %d is already recorded", id)
 	}
 	if first.Type != second.Type || first.Height != second.Height || first.Round != second.Round || first.Block == second.Block ||
-		first.Round == RestartRound { // An operator may withdraw from a restart that cannot be certified.
+		first.Round == RestartRound || first.Round > RestartRound && d.Roster.Format >= Format3 { // Stale validators vote there.
 		return fmt.Errorf("votes of validator %d do not conflict", id)
 	}
 	for index, vote := range evidence.Votes {

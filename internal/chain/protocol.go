@@ -21,8 +21,8 @@ const (
 	CurrentFormat        = Format3
 )
 
-// RestartRound is the round of a restart block and of the certificates that operators sign for it. Consensus
-// cannot reach it.
+// RestartRound is the round in a restart block's header. Validators vote in the rounds above it only with their
+// operators' approval. Releases before format 3 certified restarts in this round itself.
 const RestartRound = 1 << 30
 
 const maxSettingSize = 16 << 10

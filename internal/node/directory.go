@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -26,6 +27,10 @@ const (
 	KeysDirectory  = "keys"
 	DataDirectory  = "data"
 )
+
+// unusedMarkerFile is in KeysDirectory from the creation of the keys until their first installation or start. Keys from
+// a backup or from an earlier release lack it.
+const unusedMarkerFile = "unused"
 
 // InitOptions are an operator's choices for a new validator.
 type InitOptions struct {
@@ -49,7 +54,10 @@ func InitDirectory(directory string, options InitOptions) (chain.Member, error) 
 		err = keys.save(directory)
 	}
 	if err == nil {
-		err = errors.Join(GetDefaultConfig(options.Address).Save(directory), writeFile(directory, DescriptorFile, descriptor))
+		err = errors.Join(
+			GetDefaultConfig(options.Address).Save(directory), writeFile(directory, DescriptorFile, descriptor),
+			writeFile(filepath.Join(directory, KeysDirectory), unusedMarkerFile, nil),
+		)
 	}
 	if err != nil {
 		return chain.Member{}, fmt.Errorf("initialize %s: %w", directory, err)
@@ -58,7 +66,7 @@ func InitDirectory(directory string, options InitOptions) (chain.Member, error) 
 }
 
 // InstallGenesis copies a network's genesis and opening allocation into a node directory that has none, and
-// marks its data directory as one whose keys have never signed.
+// marks its data directory as one whose keys have never signed. It refuses keys that may have.
 func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if _, err := os.Stat(filepath.Join(directory, GenesisFile)); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s already belongs to a network: %s exists", directory, GenesisFile)
@@ -76,6 +84,15 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if err != nil {
 		return err
 	}
+	wereUnused, err := removeUnusedMarker(directory)
+	if err != nil {
+		return err
+	}
+	// No key can have signed on a chain that has not started.
+	if !wereUnused && !time.Now().Before(genesis.Time) {
+		return fmt.Errorf("the keys in %s may have signed on this chain; copy %s and %s into it and start the validator, "+
+			"which abstains until it cannot contradict an earlier vote", directory, GenesisFile, AllocationFile)
+	}
 	data, err := OpenDataDirectory(directory)
 	if err != nil {
 		return err
@@ -86,11 +103,28 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	return writeFile(directory, GenesisFile, genesisData)
 }
 
+// removeUnusedMarker durably removes unusedMarkerFile, and reports whether it existed.
+func removeUnusedMarker(directory string) (existed bool, err error) {
+	keys, err := vfs.NewOS(filepath.Join(directory, KeysDirectory))
+	if err != nil {
+		return false, err
+	}
+	if err := keys.Remove(unusedMarkerFile); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, keys.SyncDirectory()
+}
+
 // lockDirectory excludes every other process that could sign with the keys in a node directory.
 func lockDirectory(directory string) (io.Closer, error) {
 	lock := flock.New(filepath.Join(directory, KeysDirectory, "lock"))
 	if locked, err := lock.TryLock(); !locked {
 		return nil, errors.Join(fmt.Errorf("cannot lock %s; is another validator running from it?", directory), err)
+	}
+	if _, err := removeUnusedMarker(directory); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }

@@ -274,16 +274,21 @@ func (s *site) requireBalance(wallet string, expected uint64) {
 	}
 }
 
-// approveRestart has each named operator sign restart.json, and returns files with their approval files added.
-func (s *site) approveRestart(files string, names ...string) string {
+// approveRestart has each named operator approve a restart at the height that the first one's validator shows.
+func (s *site) approveRestart(names ...string) {
 	s.t.Helper()
+	var savedHeight, height uint64
+	s.waitForStatus("the end of the catch-up", func(status node.Status) bool { return status.Replica.CaughtUp }, names...)
+	_, err := fmt.Sscanf(s.runCommand("restart show %s", names[0]), "last saved block: %d\nrestart height: %d", &savedHeight, &height)
+	s.requireNoError(err)
 	for _, name := range names {
-		// A validator refuses until it has fetched a block that may have been certified.
+		// A validator refuses while it is behind, and once the others have completed the restart.
 		s.waitUntil("the approval of "+name, func() error {
-			_, err := s.tryCommand("restart approve %s restart.json %s --out %[1]s.approval", name, files)
+			_, err := s.tryCommand("restart approve %s %d", name, height)
+			if err != nil && strings.Contains(err.Error(), "restart is complete") {
+				return nil
+			}
 			return err
 		})
-		files += " " + name + ".approval"
 	}
-	return files
 }

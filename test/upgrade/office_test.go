@@ -30,8 +30,7 @@ func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testi
 
 	s.installRelease(getCurrentExecutable)
 	s.startProcesses("node %s", validatorNames...)
-	s.waitUntil("a restart proposal", func() error { _, err := s.tryCommand("restart propose a --out restart.json"); return err })
-	s.runCommand("restart submit a restart.json %s", s.approveRestart("", validatorNames...))
+	s.approveRestart(validatorNames...)
 	s.waitForStatus("the current format", func(status node.Status) bool { return status.Ready && status.Format == chain.CurrentFormat }, validatorNames...)
 
 	s.requireRefusal("was replaced", "registrar enrol request.txt --period period.key --key registrar.key")

@@ -3,8 +3,10 @@
 package upgrade_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/node"
@@ -43,15 +45,15 @@ func TestEndToEndRecoveryAndParameterChange(t *testing.T) {
 	s.waitForStatus("the halt", func(status node.Status) bool { return status.Replica.CaughtUp && status.IsHalted() }, validatorNames...)
 	s.requireText(s.runCommand("status a"), "only stake 20 of 40 can vote", "c, d")
 	s.requireRefusal("", "wallet pay %s 2 --id halted --wallet ada --wait 3s", accounts["ben"])
-	// The operators abandon a first restart that one of them has signed.
-	s.runCommand("restart propose a --stake a=19 --out mistaken.json")
-	s.runCommand("restart approve a mistaken.json --out mistaken.approval")
-	s.requireRefusal("less than a third", "restart approve c mistaken.json mistaken.approval --out c.approval")
-	s.requireText(s.runCommand("restart propose a --out restart.json"), "attempt 2")
-	approvals := s.approveRestart("", "b")
-	s.requireRefusal("another restart", "restart approve a restart.json b.approval --out a.approval")
-	s.requireRefusal("less than a third", "restart approve c restart.json b.approval --out c.approval")
-	s.runCommand("restart submit c restart.json %s", s.approveRestart(approvals+" c.approval.partial", "a", "c", "d"))
+	s.requireRefusal("next height is", "restart approve a 1000000")
+	s.approveRestart("c", "d", "a")
+	s.waitUntil("three approvals", func() error {
+		if output := s.runCommand("restart show b"); !strings.Contains(output, "not approved: b") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	s.approveRestart("b")
 	s.waitForStatus("the recovery", isReady, validatorNames...)
 	s.runCommand("wallet pay %s 2 --id halted --wallet ada", accounts["ben"])
 

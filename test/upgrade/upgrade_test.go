@@ -201,23 +201,21 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 	s.startProcesses("node %s", "a", "b", "c")
 	s.startWallets(wallets...)
 	s.waitForStatus("the wait for the upgrade", func(status node.Status) bool { return strings.Contains(status.Problem, "waiting for the upgrade") }, "a", "b", "c")
-	s.waitUntil("a restart that keeps the certified block", func() error {
-		s.requireNoError(os.RemoveAll(s.getPath("restart.json")))
-		output, err := s.tryCommand("restart propose a --out restart.json")
-		if err == nil && (!strings.Contains(output, "which may have been certified") || !strings.Contains(output, "format: 1 -> 2")) {
-			err = errors.New(output)
-		}
-		return err
-	})
-	approvals := s.approveRestart("", "a", "b", "c")
+	description := s.runCommand("restart show a")
+	s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
+	s.approveRestart("a", "c")
 	s.killProcesses("c")
 	s.installRelease(getReleasedExecutable)
 	s.requireRefusal("signing state has format", "node c")
 	s.installRelease(getCurrentExecutable)
 	s.startProcesses("node %s", "c")
-	s.runCommand("restart submit b restart.json %s", approvals)
+	s.approveRestart("b")
 	s.startProcesses("node %s", "d")
 	s.waitForStatus("the current format", func(status node.Status) bool { return status.Ready && status.Format == chain.CurrentFormat }, validatorNames...)
+	var savedHeight uint64
+	_, _ = fmt.Sscanf(description, "last saved block: %d", &savedHeight)
+	// The block that was certified and not saved precedes the restart block.
+	s.requireText(s.runCommand("restart show a"), fmt.Sprintf("latest completed restart: block %d\n", savedHeight+2))
 
 	s.waitUntil("every payment's confirmation", func() error {
 		if counts := p.countByStatus(); len(counts) != 1 || counts[client.StatusConfirmed] == 0 {
@@ -284,7 +282,7 @@ func TestEndToEndLocalNetworkOfFormat1Continues(t *testing.T) {
 			roster := s.runCommand("roster show local/validator-000")
 			defaults, err := json.MarshalIndent(chain.GetDefaultParameters(""), "", "  ")
 			s.requireNoError(err)
-			s.requireText(roster, "format 2 with the parameters "+string(defaults))
+			s.requireText(roster, "format 3 with the parameters "+string(defaults))
 		}
 		s.killProcesses("wallet")
 		s.processes["local"].Stop(stepTimeout)

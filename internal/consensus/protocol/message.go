@@ -15,7 +15,7 @@ const (
 	// MaxMessageSize bounds an encoded message.
 	MaxMessageSize = 256 << 10
 	// MaxRound leaves room to add to a decoded round without overflow.
-	MaxRound = 1 << 30
+	MaxRound = 3 << 29
 	// maxHeight leaves room to add to a decoded height without overflow.
 	maxHeight = math.MaxInt64
 )

@@ -7,8 +7,6 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
-const maxWitnesses = 2
-
 // DiskState is what a validator knows about its own signing state.
 type DiskState uint8
 
@@ -16,10 +14,11 @@ type DiskState uint8
 const (
 	DiskUnchecked DiskState = iota // peers have not yet been asked for votes that it lacks
 	DiskStale                      // it may lack votes
+	DiskIntact                     // a quorum has shown no vote that it lacks, but too much of that quorum is stale
 	DiskTrusted
 )
 
-var diskStateNames = [...]string{"unchecked", "stale", "trusted"}
+var diskStateNames = [...]string{"unchecked", "stale", "intact", "trusted"}
 
 func (d DiskState) String() string { return diskStateNames[d] }
 
@@ -70,13 +69,12 @@ func readSignerKey(reader *wire.Reader) (k SignerKey) {
 type ProbeReply struct {
 	Nonce  uint64
 	Height uint64 // of the sender's last block
-	// Horizon exceeds every height at which the sender has precommitted a block, if Disk is DiskTrusted.
+	// Horizon exceeds every height at which the sender has precommitted a block, if Disk is at least DiskIntact.
 	Horizon uint64
 	Disk    DiskState
-	// Witnesses holds the receiver's latest precommit for a block and its latest vote, as the sender saw them. One
-	// without signers is the receiver's vote alone.
-	Witnesses []*Certificate
-	// Keys describes the signers of Witnesses if their roster is not that of Probe.RosterEpoch.
+	// Witness holds the receiver's latest vote that the sender saw, or is nil. Without signers it is that vote alone.
+	Witness *Certificate
+	// Keys describes the signers of Witness if their roster is not that of Probe.RosterEpoch.
 	Keys []SignerKey
 }
 
@@ -86,13 +84,13 @@ func (*ProbeReply) GetKind() Kind { return KindProbeReply }
 func (p *ProbeReply) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.Height)
 	buffer = appendInteger(binary.AppendUvarint(buffer, p.Horizon), int(p.Disk))
-	return wire.AppendList(wire.AppendList(buffer, p.Witnesses), p.Keys)
+	return wire.AppendList(AppendOptionalCertificate(buffer, p.Witness), p.Keys)
 }
 
 func (p *ProbeReply) readFrom(reader *wire.Reader) {
 	*p = ProbeReply{
 		Nonce: reader.Uint64(), Height: reader.Bounded(maxHeight), Horizon: reader.Bounded(maxHeight),
-		Disk:      DiskState(readInteger(reader, int(DiskTrusted))),
-		Witnesses: wire.ReadList(reader, maxWitnesses, readCertificate), Keys: wire.ReadList(reader, chain.MaxValidators, readSignerKey),
+		Disk:    DiskState(readInteger(reader, int(DiskTrusted))),
+		Witness: ReadOptionalCertificate(reader), Keys: wire.ReadList(reader, chain.MaxValidators, readSignerKey),
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	maxStatusVotes        = 2
-	maxStatusCertificates = 3
+	maxStatusCertificates = 4
 )
 
 func readVoteContent(reader *wire.Reader) chain.Vote {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,13 +22,9 @@ import (
 const (
 	candidatePrefix = "candidates-"
 	candidateSuffix = ".log"
-	// descriptorKeyFlag separates descriptors, keyed by block hash, from chunks, keyed by a counter.
+	// descriptorKeyFlag separates descriptors from chunks.
 	descriptorKeyFlag = 1 << 63
 )
-
-func computeDescriptorKey(hash chain.Hash) uint64 {
-	return binary.BigEndian.Uint64(hash[:]) | descriptorKeyFlag
-}
 
 // candidateSet holds the valid blocks of one height.
 type candidateSet struct {
@@ -95,8 +90,17 @@ func (s *candidateSet) removeOlderLogs() {
 func (s *candidateSet) storeBlock(b *block) {
 	if !b.isStored && s.openLog() {
 		descriptor := wire.AppendSized(append(b.Actions.Append(b.Extension.Append(b.Header.Append(nil))), 1, 0), b.Execution.Body)
-		b.isStored = !s.recordError(s.log.Put(computeDescriptorKey(b.Header.Hash()), descriptor))
+		b.isStored = !s.recordError(s.log.Put(s.findUnusedKey(), descriptor))
 	}
+}
+
+// findUnusedKey returns a key for a descriptor. A proposer could make keys collide if they depended on the block.
+func (s *candidateSet) findUnusedKey() uint64 {
+	key, used := uint64(descriptorKeyFlag), s.log.ListKeys()
+	for slices.Contains(used, key) {
+		key++
+	}
+	return key
 }
 
 // restoreBlocks passes each stored block to add. Blocks that this validator only prevoted
@@ -131,7 +135,7 @@ func (s *candidateSet) loadBlock(key uint64) (*block, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	execution, err := s.executeStored(slices.Concat(chunks...))
+	execution, err := s.executeStored(slices.Concat(chunks...), extension.BodyHash)
 	if err != nil {
 		return nil, err
 	}
@@ -146,8 +150,8 @@ func (s *candidateSet) loadBlock(key uint64) (*block, error) {
 	return b, nil
 }
 
-func (s *candidateSet) executeStored(data []byte) (*ledgerstate.Execution, error) {
-	if s.roster.Format != chain.Format1 {
+func (s *candidateSet) executeStored(data []byte, bodyHash chain.Hash) (*ledgerstate.Execution, error) {
+	if s.roster.Format != chain.Format1 || chain.HashBody(data) == bodyHash {
 		return s.state.ReplayStored(s.height, data)
 	}
 	batch, err := s.state.Check(data)

@@ -166,8 +166,3 @@ func (s *chainStore) adoptSnapshot(proof chain.BlockProof, content []byte) error
 	s.setTip(&tip{proof: proof, extension: extension, directory: directory, state: state, signingRoster: signingRoster})
 	return nil
 }
-
-func (s *chainStore) isSaved(height uint64, hash chain.Hash) bool {
-	record, err := s.readRecord(height)
-	return err == nil && chain.ReadHeader(wire.NewReader(record.Proof)).Hash() == hash
-}

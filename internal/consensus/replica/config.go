@@ -53,7 +53,7 @@ type Config struct {
 	Signer         chain.Signer
 	Scheme         chain.Scheme
 	FS             vfs.FS
-	// KeyFS is the directory of the keys. It keeps restart approvals when FS is wiped. A simulation may leave it nil.
+	// KeyFS is the directory of the keys. It may hold restart approvals of an earlier release, and may be nil.
 	KeyFS   vfs.FS
 	Network Network
 	// Seed selects peers and the nonce of the start-up probe. It must differ
@@ -101,11 +101,13 @@ type Status struct {
 	// Abstaining reports that the validator may not sign at Height+1.
 	Abstaining bool `json:"abstaining"`
 	// Disk is "unchecked" until peers have been asked for votes that the disk lacks, "stale" while it may lack
-	// some, and otherwise "trusted".
+	// some, "intact" while too many of those peers are stale, and otherwise "trusted".
 	Disk string `json:"disk"`
 	// Voters holds the members, this one included, that it reaches and that may sign. VotingStake is their stake.
 	Voters      chain.Bitmap `json:"voters"`
 	VotingStake uint64       `json:"voting_stake"`
+	// RestartApprovers holds the members that have entered the restart rounds of Height+1.
+	RestartApprovers chain.Bitmap `json:"restart_approvers"`
 	// Member reports whether the signing key is in the roster, as ID.
 	Member       bool              `json:"member"`
 	ID           chain.ValidatorID `json:"id"`

@@ -143,26 +143,6 @@ func TestVotingStakeExcludesAValidatorThatAbstains(t *testing.T) {
 	requireVotingStake(3)
 }
 
-// Approvals of a restart are precommits outside the signing state, so a peer's horizon must cover them too.
-func TestApprovedRestartRaisesTheHorizon(t *testing.T) {
-	n := startNetwork(t, 4)
-	n.runBlocks(2)
-	node := n.nodes[0]
-	plan := node.planRestart(chain.RosterChange{}, 0)
-	approvals := n.approveRestart(plan, nil, n.nodes...)
-	n.filter = func(from, _ chain.ValidatorID, _ protocol.Message) bool { return from != node.id }
-	n.requireNoError(node.CommitRestart(n.now, plan, approvals))
-	n.runUntil(3*slotLength, "vote after the restart", func() bool { return node.highestVoteHeight == 4 })
-
-	node.restartWith(vfs.NewMemory())
-	n.filter, node.highestVoteHeight = nil, 0
-	n.runFor(5 * time.Second)
-	n.requireNoError(n.nodes[1].CommitRestart(n.now, plan, approvals))
-	if n.runUntil(5*slotLength, "first vote", func() bool { return node.highestVoteHeight > 0 }); node.highestVoteHeight <= 4 {
-		t.Fatalf("wiped validator voted again at height %d", node.highestVoteHeight)
-	}
-}
-
 // A replica ignores an ID for a moment after it has passed to another key.
 func TestWitnessFromAReplacedIDDetectsARollback(t *testing.T) {
 	const replacedID = 3
@@ -177,7 +157,7 @@ func TestWitnessFromAReplacedIDDetectsARollback(t *testing.T) {
 			node.restartWith(node.fs)
 		}
 		vote := n.signVote(node.id, chain.Vote{Type: chain.Prevote, Height: 9})
-		reply := &protocol.ProbeReply{Witnesses: []*protocol.Certificate{{Vote: vote.Vote, Signature: vote.Signature}}}
+		reply := &protocol.ProbeReply{Witness: &protocol.Certificate{Vote: vote.Vote, Signature: vote.Signature}}
 		node.handleResult(node.Advance(n.now))
 		probe, _ := node.guard.signer.BuildProbe()
 		reply.Nonce = probe.Nonce

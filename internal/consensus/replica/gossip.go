@@ -51,7 +51,13 @@ func (g *gossip) broadcastStatus(round *roundState) {
 
 func (g *gossip) buildStatus(round *roundState) *protocol.Status {
 	votes, valid := round.voter.ownVotes, g.certificates.valid
-	status := &protocol.Status{Position: round.position, Step: tendermint.Step(len(votes)), Voting: g.guard.maySign(), Votes: votes, Snapshot: g.getOffer()}
+	status := &protocol.Status{
+		Position: round.position, Step: max(tendermint.Step(len(votes)), round.voter.claimedStep),
+		Voting: g.guard.maySignIn(round.number), Votes: votes, Snapshot: g.getOffer(),
+	}
+	if held := round.voter.findHeldPrevotes(); g.guard.isInRestartRound && held != nil && held != valid {
+		status.Certificates = append(status.Certificates, held) // No proposal carries it.
+	}
 	if valid != nil {
 		status.Certificates = append(status.Certificates, valid)
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 )
@@ -20,26 +19,41 @@ const (
 type guard struct {
 	scope
 	signer   *signer.Signer
-	approver *restart.Approver
 	isBehind func() bool
+	// approvalsV2 holds what the validator has signed for restarts with an earlier release.
+	approvalsV2 []approvalV2
+	// isInRestartRound describes the machine's round, to which peers may have led it.
+	isInRestartRound bool
 
 	permission             permission // at the latest update
 	nextProbe, announcedAt time.Time
 	wasVoting              bool
 }
 
-type permission struct{ maySign, isCaughtUp, isStale bool }
+type permission struct{ maySign, mayRestart, isCaughtUp, isStale bool }
 
 func (g *guard) setTip(t *tip) {
 	g.tip = t
-	g.signer.SetTip(signer.Tip{Height: t.proof.Header.Height, Certificate: t.getCertificate(), SigningRoster: t.signingRoster, Roster: t.roster})
+	g.signer.SetTip(signer.Tip{
+		Height: t.proof.Header.Height, Certificate: t.getCertificate(), SigningRoster: t.signingRoster, Roster: t.roster,
+		HasUnrecordedVotes: hasOpenApprovalV2(g.approvalsV2, t),
+	})
 }
 
-// maySign reports whether the validator may vote and propose at the current height. Only a restart can decide a
-// height of an old format, or one for which the validator has approved a restart.
+// maySign reports whether the validator may vote and propose in an ordinary round of the current height. Only a
+// restart can decide a height of an old format.
 func (g *guard) maySign() bool {
-	isFenced := g.roster.Format < chain.CurrentFormat || g.height <= g.approver.GetFencedHeight()
-	return g.self != noValidator && g.signer.MaySign() && g.isCaughtUp() && !isFenced
+	needsRestart := g.roster.Format < chain.CurrentFormat || g.isInRestartRound || g.signer.IsRestartApproved()
+	return g.self != noValidator && g.signer.MaySign() && g.isCaughtUp() && !needsRestart
+}
+
+// mayRestart reports whether the validator takes part in the restart rounds of the current height.
+func (g *guard) mayRestart() bool {
+	return g.self != noValidator && g.signer.MayRestart() && g.isCaughtUp()
+}
+
+func (g *guard) maySignIn(round tendermint.Round) bool {
+	return round > chain.RestartRound && g.mayRestart() || g.maySign()
 }
 
 func (g *guard) isCaughtUp() bool { return g.signer.IsSynchronized() && !g.isBehind() }
@@ -58,7 +72,6 @@ func (g *guard) answerProbe(from chain.ValidatorID, probe *protocol.Probe) bool 
 	}
 	g.peers.setVoting(from, false)
 	reply, priority := g.signer.AnswerProbe(g.roster.Members[from].VoteKey, probe), PriorityVote
-	reply.Horizon = max(reply.Horizon, g.approver.GetFencedHeight()+1) // An approval of a restart is a precommit too.
 	if len(reply.Keys) > 0 {
 		priority = PrioritySync // Any member can ask for this reply, which is large.
 	}
@@ -73,26 +86,24 @@ func (g *guard) handleProbeReply(from chain.ValidatorID, reply *protocol.ProbeRe
 	g.emit(peerStateReceived)
 }
 
-// extractWitnesses uses the witnesses in a message of an ignored sender, since they prove themselves.
-func (g *guard) extractWitnesses(from chain.ValidatorID, data []byte) {
+// extractWitness uses the witness in a message of an ignored sender, since it proves itself.
+func (g *guard) extractWitness(from chain.ValidatorID, data []byte) {
 	if len(data) == 0 || protocol.Kind(data[0]) != protocol.KindProbeReply {
 		return
 	}
 	if reply, err := protocol.Decode(data); err == nil {
 		// The message is already counted as a drop.
-		_ = g.signer.HandleWitnesses(g.peers.getPreviousKey(from), reply.(*protocol.ProbeReply))
+		_ = g.signer.HandleWitness(g.peers.getPreviousKey(from), reply.(*protocol.ProbeReply))
 		g.emit(peerStateReceived)
 	}
 }
 
-// update reports whether the signing state has been repaired, so that the height must start again from it.
-func (g *guard) update() bool {
-	isRepaired, err := g.signer.Update(g.clock.now, g.clock.hasReached)
-	if current := (permission{g.maySign(), g.isCaughtUp(), g.signer.IsStale()}); current != g.permission {
+func (g *guard) update() {
+	g.recordError(g.signer.Update(g.clock.now, g.clock.hasReached))
+	if current := (permission{g.maySign(), g.mayRestart(), g.isCaughtUp(), g.signer.IsStale()}); current != g.permission {
 		g.permission = current
 		g.emit(permissionChanged)
 	}
-	return !g.recordError(err) && isRepaired
 }
 
 func (g *guard) sendProbe() {
@@ -133,22 +144,8 @@ func (g *guard) listVoters() chain.Bitmap {
 	return voters.Intersect(g.roster.Occupied())
 }
 
-// saveState makes the machine's state durable, and reports whether that succeeded. maySign must hold.
+// saveState makes the machine's state durable, and reports whether that succeeded. maySignIn must hold.
 func (g *guard) saveState(state tendermint.State, certificates *certificateSet, proposedRound tendermint.Round) bool {
 	record := signer.Record{State: state, ProposedRound: proposedRound, LockCertificate: certificates.get(state.LockedRound, chain.Prevote)}
 	return g.err == nil && !g.recordError(g.signer.Save(record))
-}
-
-// clearObsoleteApprovals ends the approvals that the chain has passed. If the last block is an approved restart, no
-// height above it had begun before the approval, so a validator that lost its disk has signed nothing there.
-func (g *guard) clearObsoleteApprovals() {
-	header := &g.proof.Header
-	if !g.approver.IsObsolete(header.Height, g.roster.RestartHeight) || !g.isCaughtUp() {
-		return
-	}
-	if header.Height == g.roster.RestartHeight && g.approver.HasApproved(header.Hash()) && g.recordError(g.signer.Release(g.height)) {
-		return
-	}
-	g.recordError(g.approver.Clear())
-	g.emit(approvalsChanged)
 }

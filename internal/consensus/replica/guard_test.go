@@ -45,10 +45,10 @@ func TestUncheckedBackupDoesNotReleaseAWipedValidator(t *testing.T) {
 			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
 				reply, isReply := message.(*protocol.ProbeReply)
 				if isReply && isFaulty(from) {
-					reply.Horizon, reply.Witnesses = 3, nil
+					reply.Horizon, reply.Witness = 3, nil
 				}
 				if isReply && isFaulty(to) {
-					reply.Witnesses = nil // A faulty validator ignores its witnesses.
+					reply.Witness = nil // A faulty validator ignores its witnesses.
 				}
 				// Votes are delayed until validator 1 has detected its rollback.
 				if restored := n.nodes[restoredID]; restored.Replica == nil || isBackupRestored && restored.slowPaths["stale disk"] == 0 {
@@ -192,10 +192,10 @@ func TestWitnessOfALaterRosterDetectsARollback(t *testing.T) {
 			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
 				reply, isReply := message.(*protocol.ProbeReply)
 				if isReply && (isFaulty(from) || isFaulty(to)) {
-					reply.Witnesses = nil
+					reply.Witness = nil
 				}
 				if isReply && from == committerID && to == restoredID {
-					witnessedHeight = reply.Witnesses[len(reply.Witnesses)-1].Vote.Height
+					witnessedHeight = reply.Witness.Vote.Height
 					return true
 				}
 				isAhead := func(id chain.ValidatorID) bool { return id == 1 || id == committerID || id == 7 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 )
 
@@ -86,7 +87,7 @@ func (h *heightState) handleMessage(from chain.ValidatorID, message protocol.Rou
 	case *protocol.Certificate:
 		h.handleCertificate(from, message)
 	default:
-		if round := h.getRound(message.GetPosition().Round); round == nil {
+		if round := h.getRound(message.GetPosition().Round); round == nil || signer.IsRestartRound(round.number) {
 			h.countDrop("distant round")
 		} else if certificate := round.handleMessage(from, message); certificate != nil {
 			h.handleCertificate(from, certificate)
@@ -206,6 +207,7 @@ func (h *heightState) enterRound(number tendermint.Round) {
 	if h.round != nil && h.round.hasStream() {
 		h.streams.recordFailure()
 	}
+	h.guard.isInRestartRound = signer.IsRestartRound(number)
 	h.schedule.enterRound(number)
 	h.gossip.enterRound(number)
 	h.tally.SetCurrentRound(number)
@@ -224,7 +226,7 @@ func (h *heightState) startRound() {
 	if h.guard.maySign() && h.claimedRounds[h.self] < h.round.number {
 		h.recordProgress(h.self, h.round.number, tendermint.StepPropose)
 	}
-	if h.schedule.hasStarted() || h.self == noValidator || !h.guard.isCaughtUp() {
+	if h.schedule.hasStarted() || h.self == noValidator || !h.guard.isCaughtUp() || h.guard.isInRestartRound {
 		return
 	}
 	if h.guard.maySign() {
@@ -241,13 +243,17 @@ func (h *heightState) startRound() {
 }
 
 func (h *heightState) hasQuorumEntered() bool {
-	var entered chain.Bitmap
+	return h.roster.IsQuorum(h.roster.SumStake(h.listEntered(h.round.number)))
+}
+
+// listEntered returns the members that claim to have reached round number.
+func (h *heightState) listEntered(number tendermint.Round) (entered chain.Bitmap) {
 	for id, round := range h.claimedRounds {
-		if round >= h.round.number {
+		if round >= number {
 			entered.Set(id)
 		}
 	}
-	return h.roster.IsQuorum(h.roster.SumStake(entered))
+	return entered
 }
 
 // isBlockAwaited reports whether the current round has started and its proposer may still build a block.
@@ -346,11 +352,11 @@ func (h *heightState) getDecidedBlock() (b *block, certificate chain.Certificate
 
 // findNeededCertificate returns the most urgent certificate whose block is not held.
 func (h *heightState) findNeededCertificate() *protocol.Certificate {
-	byUrgency := [...]*protocol.Certificate{h.certificates.decision, nil, h.certificates.valid}
+	byPriority := [...]*protocol.Certificate{h.certificates.decision, h.selectMissingPrevotes(), h.certificates.valid}
 	if proposal := h.round.proposal; proposal != nil && proposal.Certificate != nil {
-		byUrgency[1] = h.certificates.get(tendermint.Round(proposal.Certificate.Vote.Round), chain.Prevote)
+		byPriority[1] = h.certificates.get(tendermint.Round(proposal.Certificate.Vote.Round), chain.Prevote)
 	}
-	for _, certificate := range byUrgency {
+	for _, certificate := range byPriority {
 		if hash := getCertifiedHash(certificate); hash != (chain.Hash{}) && h.candidates.get(hash) == nil {
 			return certificate
 		}

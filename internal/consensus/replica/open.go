@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/mempool"
-	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -58,7 +56,7 @@ func (r *Replica) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	if g.approver, err = restart.OpenApprover(config.FS, cmp.Or[vfs.FS](config.KeyFS, vfs.NewMemory()), g.signer.WasStateLost()); err != nil {
+	if g.approvalsV2, err = readApprovalsV2(config.FS, config.KeyFS); err != nil {
 		return err
 	}
 	if s.blocks, err = store.OpenBlockLog(config.FS); err != nil {

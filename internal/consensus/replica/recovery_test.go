@@ -183,7 +183,7 @@ func TestStaleDiskStaysSilentDuringAHalt(t *testing.T) {
 	}
 }
 
-func TestRollbackWithinAHeightRestoresTheLock(t *testing.T) {
+func TestRollbackWithinAHeightAbstainsThroughThatHeight(t *testing.T) {
 	n := startNetwork(t, 4, func(n *testNetwork) { n.genesis.Parameters.CollectorCount = 0 })
 	node := n.nodes[0]
 	n.submitPayments(16, 1)
@@ -199,12 +199,13 @@ func TestRollbackWithinAHeightRestoresTheLock(t *testing.T) {
 	if node.guard.signer.GetRecord().State.LockedValue == locked {
 		t.Fatal("the copy of the disk already holds the lock")
 	}
-	n.runUntil(slotLength, "repair", node.guard.maySign)
-	if state := node.current.machine.GetState(); state.LockedValue != locked || state.Round != 1 {
-		t.Fatalf("state is %+v, expected the lock of round 0 in round 1", state)
-	}
+	node.highestVoteHeight = 0
+	n.runUntil(slotLength, "detection", node.guard.signer.IsStale)
 	n.filter = nil
-	n.runBlocks(1)
+	n.runUntil(5*slotLength, "a vote", func() bool { return node.highestVoteHeight > 0 })
+	if node.highestVoteHeight == 1 || n.hashes[1] != locked {
+		t.Fatalf("first vote is of height %d and block 1 is %s, expected a later height and %s", node.highestVoteHeight, n.hashes[1], locked)
+	}
 }
 
 func TestForgedClaimsDoNotStopARestartedValidator(t *testing.T) {
@@ -214,7 +215,7 @@ func TestForgedClaimsDoNotStopARestartedValidator(t *testing.T) {
 	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
 		if reply, isReply := message.(*protocol.ProbeReply); isReply && from >= 5 {
 			reply.Height, reply.Horizon = 1000, 1000
-			reply.Witnesses = []*protocol.Certificate{{Vote: chain.Vote{Type: chain.Precommit, Height: 999}, Signers: chain.Bitmap{1}}}
+			reply.Witness = &protocol.Certificate{Vote: chain.Vote{Type: chain.Precommit, Height: 999}, Signers: chain.Bitmap{1}}
 		}
 		if status, isStatus := message.(*protocol.Status); isStatus && from >= 5 {
 			status.Height, status.Snapshot = 1000, protocol.SnapshotOffer{Height: 992, Size: 1 << 30}
@@ -314,7 +315,7 @@ func TestCrashAtEveryDiskOperation(t *testing.T) {
 		n.submitPayments(1, 200)
 		n.runUntilRecovered(node)
 	}
-	if node.slowPaths["stale disk"]+node.slowPaths["signing state repaired"] > 0 {
+	if node.slowPaths["stale disk"] > 0 {
 		t.Fatal("a crash lost signing state")
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -53,13 +54,13 @@ func (r *Replica) listTasks() []task {
 	return []task{
 		{r.dispatchLocalMessages, messageQueued},
 		{r.commitDecidedBlock, certificateAdded | blockAdded},
-		{r.guard.clearObsoleteApprovals, roundEntered | permissionChanged},
 		{r.updateGuard, roundEntered | peerStateReceived | certificateAdded | approvalsChanged},
 		{func() { r.current.startRound() }, roundChanges | progressClaimed},
 		{func() { r.current.sendHandoff() }, roundChanges | suspectsChanged},
 		{func() { r.current.advanceProposer() }, roundChanges | suspectsChanged | contributionReceived | stepChanged | certificateAdded | blockAdded},
 		{func() { r.current.evaluateProposals() }, roundChanges | proposalProgressed | certificateAdded | blockAdded},
 		{func() { r.current.expireTimeouts() }, roundChanges | suspectsChanged | proposalProgressed | progressClaimed | stepChanged | certificateAdded},
+		{func() { r.current.advanceRestart() }, roundChanges | peerStateReceived | progressClaimed | stepChanged},
 		{func() { r.current.sendVotes() }, roundChanges | stepChanged | blockAdded},
 		{func() { r.current.gossip.broadcastStatus(r.current.round) }, roundChanges | votesSent},
 		{r.downloadBlocks, roundChanges | suspectsChanged | messageReceived | certificateAdded | proposalProgressed | blockAdded | downloadConsumed},
@@ -129,7 +130,7 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Height: tip.proof.Header.Height, Round: int32(round.number),
 		CaughtUp: r.guard.isCaughtUp(), Abstaining: !r.guard.maySign(), Disk: r.guard.signer.GetDiskState().String(),
-		Voters: voters, VotingStake: tip.roster.SumStake(voters),
+		Voters: voters, VotingStake: tip.roster.SumStake(voters), RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
 		Member: tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,
 		SignedStake: tip.roster.SumStake(tip.proof.Certificate.Signers), TotalStake: tip.roster.TotalStake(),
 		Backfilling: r.sync.IsBackfilling(), PoolSize: r.mempool.Len(), EvidenceCount: r.actions.countEvidence(),
@@ -170,7 +171,7 @@ func (r *Replica) receiveMessage(from chain.ValidatorID, data []byte) {
 	}
 	if r.peers.isIgnored(from) {
 		r.countDrop("ignored sender")
-		r.guard.extractWitnesses(from, data)
+		r.guard.extractWitness(from, data)
 		return
 	}
 	message, err := protocol.Decode(data)
@@ -209,7 +210,7 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 	case *protocol.Status:
 		r.sync.SetPeerHeight(from, max(message.Height, 1)-1)
 		r.sync.SetPeerOffer(from, message.Snapshot)
-		r.peers.setVoting(from, message.Voting)
+		r.peers.setVoting(from, message.Voting && !signer.IsRestartRound(message.Round))
 		if r.emit(peerStateReceived); isMember {
 			h.handleStatus(from, message)
 		}
@@ -242,9 +243,7 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 }
 
 func (r *Replica) updateGuard() {
-	if r.guard.update() {
-		r.enterHeight(true)
-	}
+	r.guard.update()
 	r.guard.sendProbe()
 	r.guard.announceVoting(r.current.round.position, r.store.snapshots.GetOffer())
 }

@@ -4,13 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -30,33 +28,11 @@ func (n *testNetwork) listCertifiedBlocks() map[uint64]chain.Hash {
 	return certified
 }
 
-// tryRestart has every node approve plan four times, in a random order and at different times, and then submits it.
-func (n *testNetwork) tryRestart(plan *restart.Plan) error {
-	var approvals []restart.Approval
-	for _, index := range n.random.Perm(4 * len(n.nodes)) {
-		n.runFor(time.Duration(n.random.Int64N(int64(500 * time.Millisecond))))
-		if approval, err := n.nodes[index/4].ApproveRestart(n.now, plan, approvals); err == nil {
-			approvals = append(approvals, approval)
-		}
-	}
-	var err error
-	for _, index := range n.random.Perm(len(n.nodes)) { // A node that lags refuses.
-		if err = n.nodes[index].CommitRestart(n.now, plan, approvals); err == nil {
-			break
-		}
-	}
-	return err
-}
-
 // Each seed loses messages, cuts all power at a random step of consensus and wipes from a third to two-thirds of
 // the disks. The network fails the test on a fork or on conflicting votes.
 func TestRandomRestartsKeepEveryCertifiedBlock(t *testing.T) {
 	unsavedCount := 0
-	seeds := []uint64{1951} // An abandoned plan had a higher restart height than the certified one.
 	for seed := range *restartSeedCount {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			count := 4 + random.IntN(4)
@@ -79,27 +55,16 @@ func TestRandomRestartsKeepEveryCertifiedBlock(t *testing.T) {
 				}
 				n.nodes[index].restartWith(disk)
 			}
-			var failures []string
-			var plans []*restart.Plan
-			for attempt := uint32(1); ; attempt++ {
+			// Operators approve in a random order and at different times, each once its validator has caught up.
+			for _, index := range random.Perm(count) {
 				n.runFor(time.Duration(random.Int64N(int64(5 * time.Second))))
-				// Operators propose a new plan, or return to an earlier one.
-				plan, err := n.nodes[random.IntN(count)].PlanRestart(n.now, chain.RosterChange{}, attempt)
-				if err == nil {
-					plans = append(plans, plan)
-					if random.IntN(2) == 0 {
-						plan = plans[random.IntN(len(plans))]
-					}
-					plan.Attempt = attempt
-					err = n.tryRestart(plan)
-				}
-				if err == nil {
-					break
-				}
-				if failures = append(failures, err.Error()); attempt == 100 {
-					t.Fatalf("no restart succeeded:\n%s", strings.Join(failures, "\n"))
+				node := n.nodes[index]
+				n.runUntil(time.Hour, "the end of the check", node.guard.isCaughtUp)
+				if node.store.roster.RestartHeight == 0 {
+					n.approveRestart(node)
 				}
 			}
+			n.runUntil(time.Hour, "the restart", func() bool { return n.nodes[0].store.roster.RestartHeight > 0 })
 			n.filter = nil
 			n.requireResumed()
 			for height, block := range certified {
@@ -109,5 +74,5 @@ func TestRandomRestartsKeepEveryCertifiedBlock(t *testing.T) {
 			}
 		})
 	}
-	t.Logf("%d of %d seeds had a certified block that nobody had saved", unsavedCount, len(seeds))
+	t.Logf("%d of %d seeds had a certified block that nobody had saved", unsavedCount, *restartSeedCount)
 }

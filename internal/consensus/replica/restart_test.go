@@ -11,7 +11,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -28,35 +27,35 @@ func (n *testNetwork) haltByWiping(nodes ...*testNode) {
 	}
 }
 
-func (node *testNode) planRestart(change chain.RosterChange, attempt uint32) *restart.Plan {
-	node.network.t.Helper()
-	plan, err := node.PlanRestart(node.network.now, change, attempt)
-	node.network.requireNoError(err)
-	return plan
+// approveRestart has the operator of each node approve a restart after the node's last block.
+func (n *testNetwork) approveRestart(nodes ...*testNode) {
+	n.t.Helper()
+	for _, node := range nodes {
+		n.requireNoError(node.ApproveRestart(n.now, node.getHeight()+1))
+	}
 }
 
-// approveRestart returns others and the approvals of nodes. A node whose first one is partial is asked again.
-func (n *testNetwork) approveRestart(plan *restart.Plan, others []restart.Approval, nodes ...*testNode) []restart.Approval {
+func (n *testNetwork) requireHalted() {
 	n.t.Helper()
-	for _, node := range slices.Concat(nodes, nodes) {
-		approval, err := node.ApproveRestart(n.now, plan, others)
-		n.requireNoError(err)
-		others = append(slices.DeleteFunc(slices.Clone(others), func(other restart.Approval) bool { return other.VoteKey == approval.VoteKey }), approval)
+	height := n.getHeight()
+	n.runFor(5 * time.Minute)
+	if n.getHeight() != height {
+		n.t.Fatalf("height went from %d to %d, expected a halt", height, n.getHeight())
 	}
-	return others
 }
 
-// requireOnlyOnePrecommit checks that no certificate of plan can be assembled, not even by hand.
-func (n *testNetwork) requireOnlyOnePrecommit(plan *restart.Plan) {
+// requireSilentInRestart checks that none of nodes has signed a vote in a restart round.
+func (n *testNetwork) requireSilentInRestart(nodes ...*testNode) {
 	n.t.Helper()
-	approvals := n.approveRestart(plan, nil, n.nodes...)
-	n.requireRefusal(n.nodes[0].CommitRestart(n.now, plan, approvals), "stake 1 of 4")
-	refusals := slices.DeleteFunc(approvals, func(a restart.Approval) bool {
-		return len(a.Precommits) > 0 || !strings.Contains(a.Missing, "less than a third")
-	})
-	if len(refusals) != 3 {
-		n.t.Fatalf("%d validators withheld their precommits, expected 3", len(refusals))
+	for slot := range n.votes {
+		if slot.vote.Round >= chain.RestartRound && slices.Contains(nodes, n.nodes[slot.signer]) {
+			n.t.Fatalf("validator %d signed %+v", slot.signer, slot.vote)
+		}
 	}
+}
+
+func (n *testNetwork) isolateNode(id chain.ValidatorID) {
+	n.deliveries, n.filter = nil, func(from, to chain.ValidatorID, _ protocol.Message) bool { return from != id && to != id }
 }
 
 func (n *testNetwork) requireRefusal(err error, expected string) {
@@ -64,15 +63,6 @@ func (n *testNetwork) requireRefusal(err error, expected string) {
 	if err == nil || !strings.Contains(err.Error(), expected) {
 		n.t.Fatalf("error is %v, expected %q", err, expected)
 	}
-}
-
-func (n *testNetwork) requireApprovalRefused(node *testNode, plan *restart.Plan, others []restart.Approval, expected string) {
-	n.t.Helper()
-	approval, err := node.ApproveRestart(n.now, plan, others)
-	if err == nil && len(approval.Precommits) == 0 {
-		err = errors.New(approval.Missing)
-	}
-	n.requireRefusal(err, expected)
 }
 
 // requireResumed checks that every node, wiped or not, votes again and stores the whole chain.
@@ -138,16 +128,14 @@ func TestRestartKeepsABlockThatAQuorumPrecommittedAndNobodySaved(t *testing.T) {
 		proposer.start()
 		absent.start()
 		n.haltByWiping(n.nodes[(proposer.id+2)%4], n.nodes[(proposer.id+3)%4])
-		first := absent.planRestart(chain.RosterChange{}, 0)
-		n.requireApprovalRefused(proposer, first, nil, "may have been certified")
-		n.approveRestart(first, nil, absent, n.nodes[(proposer.id+2)%4], n.nodes[(proposer.id+3)%4])
+		// The others prevote the restart block. The locked validator refuses it, so the wiped ones lack an intact third.
+		n.approveRestart(n.nodes...)
+		n.requireHalted()
 
 		n.filter = nil
-		n.runFor(slotLength)
-		plan := absent.planRestart(chain.RosterChange{}, 0)
-		n.requireNoError(absent.CommitRestart(n.now, plan, n.approveRestart(plan, nil, slices.Concat(n.nodes, n.nodes)...)))
-		if n.hashes[11] != certified || changesRoster != (plan.Change.Epoch == 1) {
-			t.Fatalf("block 11 is %s, expected %s; plan is %+v", n.hashes[11], certified, plan)
+		n.runToHeight(12, 5*time.Minute)
+		if n.hashes[11] != certified || absent.store.roster.RestartHeight != 12 || changesRoster != (absent.store.roster.Epoch == 2) {
+			t.Fatalf("block 11 is %s, expected %s; roster is %+v", n.hashes[11], certified, absent.store.roster)
 		}
 		n.requireResumed()
 		n.requireExecuted()
@@ -163,11 +151,9 @@ func TestRestartIsRefusedWhenOnlyLostDisksKnewTheLastBlock(t *testing.T) {
 	n.certifyWithoutCommit(quorum)
 	absent.start()
 	n.haltByWiping(n.nodes[(absent.id+1)%4], n.nodes[(absent.id+2)%4], n.nodes[(absent.id+3)%4])
-	plan := absent.planRestart(chain.RosterChange{}, 0)
-	n.requireOnlyOnePrecommit(plan)
-	if n.runFor(time.Minute); n.getHeight() != 2 {
-		t.Fatalf("height is %d after a refused restart, expected 2", n.getHeight())
-	}
+	n.approveRestart(n.nodes...)
+	n.requireHalted()
+	n.requireSilentInRestart(n.nodes[(absent.id+1)%4], n.nodes[(absent.id+2)%4], n.nodes[(absent.id+3)%4])
 }
 
 func TestRestoredBackupDoesNotCountAsAnIntactDisk(t *testing.T) {
@@ -177,57 +163,46 @@ func TestRestoredBackupDoesNotCountAsAnIntactDisk(t *testing.T) {
 	n.runLoadedBlocks(5)
 	n.nodes[1].restartWith(backup)
 	n.haltByWiping(n.nodes[2], n.nodes[3])
-	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
-	n.requireOnlyOnePrecommit(plan)
+	n.approveRestart(n.nodes...)
+	n.requireHalted()
+	n.requireSilentInRestart(n.nodes[1:]...)
 }
 
 func TestApprovalSurvivesPowerLossAndStopsVotes(t *testing.T) {
 	n := startNetwork(t, 4)
 	n.runLoadedBlocks(2)
-	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
-	approvals := n.approveRestart(plan, nil, n.nodes[:2]...)
-	n.nodes[0].restartWith(n.nodes[0].fs)
-	if n.runFor(time.Minute); n.getHeight() != 2 {
-		t.Fatalf("height is %d, but half of the stake has approved a restart at height 3", n.getHeight())
+	n.requireRefusal(n.nodes[0].ApproveRestart(n.now, 4), "next height is 3")
+	n.approveRestart(n.nodes[:2]...)
+	for _, node := range n.nodes {
+		node.restartWith(node.fs)
 	}
-	modified := *plan
-	modified.Slot--
-	n.requireApprovalRefused(n.nodes[2], &modified, nil, "was modified")
-	forged := n.approveRestart(plan, nil, n.nodes[2])
-	forged[0].IsDiskIntact = false
-	n.requireRefusal(n.nodes[3].CommitRestart(n.now, plan, append(forged, approvals...)), "not a signature of this restart")
-	n.requireRefusal(n.nodes[3].CommitRestart(n.now, plan, append(approvals, approvals...)), "not more than two-thirds")
-	n.requireNoError(n.nodes[3].CommitRestart(n.now, plan, append(approvals, n.approveRestart(plan, nil, n.nodes[2])...)))
+	n.requireRefusal(n.nodes[2].ApproveRestart(n.now, 3), "has not caught up")
+	n.requireHalted()
+	n.requireSilentInRestart(n.nodes...)
+	if status := n.nodes[3].GetStatus(); status.RestartApprovers != (chain.Bitmap{0b11}) || status.VotingStake != 0 {
+		t.Fatalf("status is %+v, expected two approvers and no voter", status)
+	}
+	n.approveRestart(n.nodes[2])
 	n.requireResumed()
-	n.requireApprovalRefused(n.nodes[3], plan, nil, "last block is")
+	n.requireSilentInRestart(n.nodes[3])
+	n.requireRefusal(n.nodes[3].ApproveRestart(n.now, 3), "restart is complete")
 }
 
-func TestOperatorsWithdrawOnlyFromARestartThatCannotBeCertified(t *testing.T) {
+func TestApprovalOfAMinorityExpires(t *testing.T) {
 	n := startNetwork(t, 4)
 	n.runLoadedBlocks(2)
-	n.haltByWiping(n.nodes[2:]...)
-	first := n.nodes[0].planRestart(chain.RosterChange{}, 0)
-	n.approveRestart(first, nil, n.nodes[:2]...)
-	change := chain.RosterChange{Remove: []string{createMember(3).Name}}
-	n.requireApprovalRefused(n.nodes[0], n.nodes[2].planRestart(change, 0), nil, "--attempt 2")
-
-	second := n.nodes[2].planRestart(change, 2)
-	approvals := n.approveRestart(second, nil, n.nodes[2])
-	n.requireApprovalRefused(n.nodes[0], second, approvals, "which may be certified")
-	approvals = n.approveRestart(second, approvals, n.nodes[3])
-	n.requireApprovalRefused(n.nodes[3], first, nil, "--attempt 3")
-	approvals = n.approveRestart(second, approvals, n.nodes...)
-	n.requireNoError(n.nodes[0].CommitRestart(n.now, second, approvals))
-	n.nodes[3].stop()
-	n.requireResumed()
+	n.approveRestart(n.nodes[0])
+	n.runUntil(10*slotLength, "a vote of the approver", func() bool { return n.nodes[0].highestVoteHeight > 2 })
+	if height := n.nodes[0].highestVoteHeight; height != 3+signer.ApprovalSpan || n.nodes[0].store.roster.RestartHeight != 0 {
+		t.Fatalf("first vote is of height %d, expected %d without a restart", height, 3+signer.ApprovalSpan)
+	}
 }
 
 func TestRestartDoesNotReleaseADiskThatIsLostAfterIt(t *testing.T) {
 	n := startNetwork(t, 4)
 	n.runLoadedBlocks(2)
 	n.haltByWiping(n.nodes[2:]...)
-	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
-	n.requireNoError(n.nodes[0].CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes...)))
+	n.approveRestart(n.nodes...)
 	n.runToHeight(3, slotLength)
 	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
 		vote, isVote := message.(*protocol.Vote)
@@ -268,8 +243,17 @@ func TestUpgradeKeepsAFormat1BlockThatNobodySaved(t *testing.T) {
 	if n.runFor(time.Minute); n.getHeight() != 2 || len(n.votes) > 0 {
 		t.Fatalf("height is %d after %d votes in format 1, expected 2 and none", n.getHeight(), len(n.votes))
 	}
-	plan := n.nodes[0].planRestart(chain.RosterChange{}, 0)
-	n.requireNoError(n.nodes[0].CommitRestart(n.now, plan, n.approveRestart(plan, nil, n.nodes[:3]...)))
+	n.approveRestart(n.nodes[:3]...)
+	// Validator 0 stores the block in today's form, and must be able to read it again.
+	n.runUntil(slotLength, "a vote", func() bool { return n.nodes[0].highestVoteHeight > 0 })
+	n.deliveries = nil
+	n.nodes[0].restartWith(n.nodes[0].fs)
+	if len(n.nodes[0].current.candidates.blocks) != 1 {
+		t.Fatal("validator 0 has lost the stored block")
+	}
+	n.runUntil(slotLength, "the end of the check", n.nodes[0].guard.isCaughtUp)
+	n.approveRestart(n.nodes[0])
+	n.runToHeight(4, time.Minute)
 	if roster := n.nodes[0].store.roster; n.hashes[3].String() != certified || roster.GetFormat(4) != chain.Format1 || roster.GetFormat(5) != chain.CurrentFormat {
 		t.Fatalf("block 3 is %s, expected %s; protocol is %+v", n.hashes[3], certified, roster.Protocol)
 	}

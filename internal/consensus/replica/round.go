@@ -7,6 +7,7 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/dissemination"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
@@ -78,7 +79,9 @@ func newRound(s *schedule, c components, certificates *certificateSet, candidate
 			collectors: SelectCollectors(s.directory, s.height, number, s.parameters.CollectorCount),
 		},
 	}
-	if info.proposerID == s.self {
+	if signer.IsRestartRound(number) {
+		r.voter.collectors = chain.Bitmap{} // A stale validator must see each vote.
+	} else if info.proposerID == s.self {
 		r.proposer = &proposer{roundInfo: info, guard: c.guard, certificates: certificates, candidates: candidates, builder: newBuilder(info)}
 	}
 	return r

@@ -78,7 +78,7 @@ func (s *schedule) extendTimeout(timeout time.Duration) time.Duration {
 
 // countTimedRounds returns the number of earlier rounds that a longer timeout might have saved.
 func (s *schedule) countTimedRounds() tendermint.Round {
-	return min(max(0, s.round-s.skippedRoundCount), maxTimeoutRound)
+	return min(max(0, s.round%chain.RestartRound-s.skippedRoundCount), maxTimeoutRound)
 }
 
 // hasProposeTimedOut reports whether to stop waiting for the block of round, of which receivedBytes have arrived.

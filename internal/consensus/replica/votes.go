@@ -18,30 +18,33 @@ type voter struct {
 	candidates   *candidateSet
 	collectors   chain.Bitmap
 
-	// timers and ballots are indexed by vote type.
+	// timers is indexed by step, and ballots by vote type.
 	timers  [chain.Precommit + 1]timer
 	ballots [chain.Precommit + 1]ballot
 	// ownVotes holds the votes that this validator has signed, prevote first.
 	ownVotes []*protocol.Vote
+	// claimedStep is the machine's step in a restart round, in which a stale validator may withhold its votes.
+	claimedStep tendermint.Step
 }
 
 // sendVotes signs and sends the votes that the machine has cast in state, and reports whether there were new ones.
 //
 // Invariant: the signing state that covers a vote, and the block that it locks, are durable before the vote exists.
 func (v *voter) sendVotes(state tendermint.State) bool {
-	if int(state.Step) <= len(v.ownVotes) || !v.guard.maySign() {
+	record := signer.Record{Height: v.height, State: state}
+	if !v.maySignNextVote(record) {
 		return false
 	}
-	if locked := v.candidates.get(state.LockedValue); locked != nil {
-		v.candidates.storeBlock(locked)
-	} else if precommit := (signer.Record{Height: v.height, State: state}).BuildVote(chain.Precommit); signer.IsLock(precommit) && !v.guard.signer.GetRecord().Covers(precommit) {
+	precommit := record.BuildVote(chain.Precommit)
+	if signer.IsLock(precommit) && v.candidates.get(precommit.Block) == nil && !v.guard.signer.GetRecord().Covers(precommit) {
 		return false // The block must be downloaded first.
 	}
-	if !v.guard.saveState(state, v.certificates, tendermint.NoRound) {
+	if !v.saveState(state) {
 		return false
 	}
-	for voteType := chain.VoteType(len(v.ownVotes) + 1); voteType <= chain.VoteType(state.Step); voteType++ {
-		vote, err := v.guard.signer.SignVote(voteType)
+	for v.maySignNextVote(record) {
+		voteType := chain.VoteType(len(v.ownVotes) + 1)
+		vote, err := v.guard.signer.SignVote(voteType, v.listSupporters(record.BuildVote(voteType)))
 		if v.recordError(err) {
 			return false
 		}
@@ -58,6 +61,36 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 		v.candidates.storeBlock(certified)
 	}
 	return true
+}
+
+// saveState makes state and the block that it locks durable, and reports whether that succeeded.
+func (v *voter) saveState(state tendermint.State) bool {
+	if locked := v.candidates.get(state.LockedValue); locked != nil {
+		v.candidates.storeBlock(locked)
+	}
+	return v.guard.saveState(state, v.certificates, tendermint.NoRound)
+}
+
+// maySignNextVote reports whether the state of record has cast a vote after ownVotes that the guard permits.
+func (v *voter) maySignNextVote(record signer.Record) bool {
+	next := chain.VoteType(len(v.ownVotes) + 1)
+	return next <= chain.VoteType(record.State.Step) && v.guard.maySignIn(v.number) &&
+		v.guard.signer.IsSupportSufficient(v.listSupporters(record.BuildVote(next)))
+}
+
+// listSupporters returns the members that have sent vote.
+func (v *voter) listSupporters(vote chain.Vote) chain.Bitmap {
+	if set := v.ballots[vote.Type].supporters[vote.Block]; set != nil {
+		return set.signers
+	}
+	return chain.Bitmap{}
+}
+
+// findHeldPrevotes returns the highest prevote quorum of an earlier round whose block is held, or nil.
+func (v *voter) findHeldPrevotes() *protocol.Certificate {
+	return v.certificates.findHighestPrevotes(func(round tendermint.Round, block chain.Hash) bool {
+		return round < v.number && v.candidates.get(block) != nil
+	})
 }
 
 // isNilCertain reports whether a third of stake has voted nil, so that no block can get a quorum.

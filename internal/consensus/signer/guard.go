@@ -20,10 +20,12 @@ var ErrForgedWitness = errors.New("forged witness")
 type peer struct {
 	// reply answers this process's probe. It is replaced while the peer's disk state changes, until that is trusted.
 	reply *protocol.ProbeReply
+	// intactHorizon is the horizon of the first reply from a disk that was intact or trusted, or 0.
+	intactHorizon uint64
 	// hasForged bounds the signature checks that the peer can waste to those of one witness.
 	hasForged bool
-	// latestVote and latestLock prove the peer's latest vote and latest precommit for a block.
-	latestVote, latestLock witness
+	// witness proves the peer's latest vote.
+	witness witness
 }
 
 func (s *Signer) getPeer(key chain.VoteKey) *peer {
@@ -42,7 +44,8 @@ func (s *Signer) SetTip(tip Tip) {
 			return !wasMember && !isMember
 		})
 	}
-	if s.tip, s.hasNewInput = tip, true; tip.Certificate != nil && tip.SigningRoster != nil {
+	s.tip, s.hasNewInput = tip, true
+	if tip.Certificate != nil && tip.SigningRoster != nil {
 		s.RecordCertificate(tip.SigningRoster, tip.Certificate)
 	}
 }
@@ -55,7 +58,8 @@ func (s *Signer) BuildProbe() (probe *protocol.Probe, recipients chain.Bitmap) {
 		s.probe, s.probeRoster = &protocol.Probe{Nonce: s.config.Nonce, RosterEpoch: roster.Epoch, Signed: s.state.record.getPosition()}, roster
 	}
 	if s.GetDiskState() != protocol.DiskTrusted {
-		recipients = roster.Occupied().Subtract(s.selectReplies(roster, func(reply *protocol.ProbeReply) bool { return reply.Disk == protocol.DiskTrusted }))
+		trusted := s.selectPeers(roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskTrusted })
+		recipients = roster.Occupied().Subtract(trusted)
 	}
 	return s.probe, recipients
 }
@@ -67,7 +71,7 @@ func (s *Signer) AnswerProbe(from chain.VoteKey, probe *protocol.Probe) *protoco
 	if record.Height == reply.Horizon && record.State.LockedRound != tendermint.NoRound {
 		reply.Horizon++
 	}
-	s.getPeer(from).appendWitnesses(reply, probe)
+	s.getPeer(from).witness.addToReply(reply, probe)
 	return reply
 }
 
@@ -81,43 +85,35 @@ func (s *Signer) HandleReply(from chain.VoteKey, reply *protocol.ProbeReply) err
 	if previous := sender.reply; previous == nil || previous.Disk != protocol.DiskTrusted && previous.Disk != reply.Disk {
 		sender.reply = &protocol.ProbeReply{Height: reply.Height, Horizon: reply.Horizon, Disk: reply.Disk}
 	}
-	return s.HandleWitnesses(from, reply)
+	if sender.intactHorizon == 0 && reply.Disk >= protocol.DiskIntact {
+		sender.intactHorizon = reply.Horizon
+	}
+	return s.HandleWitness(from, reply)
 }
 
-// HandleWitnesses is the part of HandleReply that holds whoever sent reply. from is blamed for a forgery.
-func (s *Signer) HandleWitnesses(from chain.VoteKey, reply *protocol.ProbeReply) error {
+// HandleWitness is the part of HandleReply that holds whoever sent reply. from is blamed for a forgery.
+func (s *Signer) HandleWitness(from chain.VoteKey, reply *protocol.ProbeReply) error {
 	sender := s.getPeer(from)
-	for _, certificate := range reply.Witnesses {
-		if s.probe == nil || sender.hasForged || !s.isLostVote(certificate.Vote) {
-			continue
-		}
-		if sender.hasForged = !s.verifyWitness(certificate, reply.Keys); sender.hasForged {
-			return ErrForgedWitness
-		}
-		s.recordLostVote(certificate.Vote)
+	if s.probe == nil || sender.hasForged || reply.Witness == nil || !s.isLostVote(reply.Witness.Vote) {
+		return nil
 	}
+	sender.hasForged = !s.verifyWitness(reply.Witness, reply.Keys)
+	if sender.hasForged {
+		return ErrForgedWitness
+	}
+	s.markStale(reply.Witness.Vote.Height)
 	return nil
 }
 
-// isLostVote reports whether this validator's signature of vote would tell it anything new. Operators sign restart
-// certificates outside consensus.
+// isLostVote reports whether this validator's signature of vote would tell it anything new.
 func (s *Signer) isLostVote(vote chain.Vote) bool {
-	return vote.Round != chain.RestartRound && !s.state.record.Covers(vote) && (!s.state.isStale || vote.Height > max(s.state.witnessedHeight, s.tip.Height))
-}
-
-// recordLostVote acts on a verified vote of this validator for which isLostVote holds.
-func (s *Signer) recordLostVote(vote chain.Vote) {
-	if s.state.isStale || vote.Height != s.state.record.Height || vote.Height <= s.tip.Height {
-		s.markStale(vote.Height)
-		return
-	}
-	s.config.CountEvent("signing state repaired")
-	s.state.record.repair(vote)
-	s.repairedHeight, s.isDirty = vote.Height, true
+	isKnownStale := s.state.isStale && vote.Height <= max(s.state.witnessedHeight, s.tip.Height)
+	return vote.Round != chain.RestartRound && !s.state.record.Covers(vote) && !isKnownStale
 }
 
 func (s *Signer) markStale(witnessedHeight uint64) {
 	if !s.state.isStale {
+		s.approvedHeight = 0 // The operator approved under another assumption.
 		s.config.CountEvent("stale disk")
 		s.config.Logger.Warn("disk is older than a vote of this key; abstaining", "disk_height", s.state.record.Height, "vote_height", witnessedHeight)
 	}
@@ -127,36 +123,30 @@ func (s *Signer) markStale(witnessedHeight uint64) {
 // IsSynchronized reports whether the tip has reached the heights that a quorum reported to this process.
 func (s *Signer) IsSynchronized() bool { return s.isSynchronized }
 
-// IsPeerIntact reports whether the validator with vote key has told this process that it is neither stale nor above the tip.
-func (s *Signer) IsPeerIntact(key chain.VoteKey) bool {
-	p := s.peers[key]
-	return p != nil && p.reply != nil && p.reply.Disk != protocol.DiskStale && p.reply.Height <= s.tip.Height
-}
-
 // Update makes the transitions that the replies permit, and saves what has changed. hasReached must report whether a
-// time has come, and otherwise arrange another call then. If isRepaired is set, the caller must restart its state
-// machine from GetRecord.
-func (s *Signer) Update(now time.Time, hasReached func(time.Time) bool) (isRepaired bool, err error) {
+// time has come, and otherwise arrange another call then.
+func (s *Signer) Update(now time.Time, hasReached func(time.Time) bool) error {
 	hasNewInput := s.hasNewInput || s.isDirty || s.isInGrace && hasReached(s.quorumAt.Add(probeGrace))
-	if s.hasNewInput = false; hasNewInput && !s.isChecked {
+	s.hasNewInput = false
+	if hasNewInput && !s.isChecked {
 		s.checkReplies(now, hasReached)
 	}
 	if hasNewInput && s.state.isStale && s.hasPassedHorizons() {
 		s.config.Logger.Info("chain has passed every height that this key may have signed", "height", s.tip.Height)
 		// Everything forgotten is at or below the tip, so a record above it is an upper bound again.
-		s.advanceRecord(s.tip.Height+1, s.tip.Certificate)
+		s.advanceRecord()
 		s.state.isStale, s.isInGrace, s.isChecked, s.isSynchronized, s.isDirty = false, false, true, true, true
 	}
 	if !s.isDirty {
-		return false, nil
+		return nil
 	}
-	return s.repairedHeight == s.tip.Height+1, s.writeState()
+	return s.writeState()
 }
 
-// selectReplies returns the members of roster whose reply satisfies predicate.
-func (s *Signer) selectReplies(roster *chain.Roster, predicate func(*protocol.ProbeReply) bool) (selected chain.Bitmap) {
+// selectPeers returns the members of roster that have replied and satisfy predicate.
+func (s *Signer) selectPeers(roster *chain.Roster, predicate func(*peer) bool) (selected chain.Bitmap) {
 	for id := range roster.Occupied().All() {
-		if p := s.peers[roster.Members[id].VoteKey]; p != nil && p.reply != nil && predicate(p.reply) {
+		if p := s.peers[roster.Members[id].VoteKey]; p != nil && p.reply != nil && predicate(p) {
 			selected.Set(id)
 		}
 	}
@@ -167,37 +157,43 @@ func (s *Signer) selectReplies(roster *chain.Roster, predicate func(*protocol.Pr
 // sender's stake and nothing else. A stale peer has forgotten its witnesses too, so its reply does not count as a check.
 func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	roster := s.tip.Roster
-	reached := s.selectReplies(roster, func(reply *protocol.ProbeReply) bool { return reply.Height <= s.tip.Height })
+	reached := s.selectPeers(roster, func(p *peer) bool { return p.reply.Height <= s.tip.Height })
 	if self, isMember := roster.FindVoteKey(s.state.key); isMember {
 		reached.Set(self)
 	}
-	if s.isInGrace = false; !roster.IsQuorum(roster.SumStake(reached)) {
+	s.isInGrace = false
+	if !roster.IsQuorum(roster.SumStake(reached)) {
 		return
 	}
 	if s.quorumAt.IsZero() {
 		s.quorumAt = now
 	}
-	if s.isInGrace = reached != roster.Occupied() && !hasReached(s.quorumAt.Add(probeGrace)); s.isInGrace {
-		return
+	s.isInGrace = reached != roster.Occupied() && !hasReached(s.quorumAt.Add(probeGrace))
+	if !s.isInGrace {
+		s.isSynchronized, s.isChecked = true, roster.IsQuorum(roster.SumStake(reached.Subtract(s.ListStalePeers())))
 	}
-	stale := s.selectReplies(roster, func(reply *protocol.ProbeReply) bool { return reply.Disk == protocol.DiskStale })
-	s.isSynchronized, s.isChecked = true, roster.IsQuorum(roster.SumStake(reached.Subtract(stale)))
-	if s.isChecked && s.repairedHeight > 0 && s.repairedHeight <= s.tip.Height {
-		// The chain has left the repaired height, so the rollback may span more than that one.
-		s.markStale(s.repairedHeight)
-	}
+}
+
+// ListStalePeers returns the members whose latest reply says that they have lost signing state.
+func (s *Signer) ListStalePeers() chain.Bitmap {
+	return s.selectPeers(s.tip.Roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskStale })
 }
 
 // hasPassedHorizons reports whether every vote that this validator has forgotten is at or below the tip.
 //
 // A vote above it needs a certificate of the tip's height to have existed before this process started. That
-// certificate's quorum intersects the quorum of replies in a validator that is not faulty, whose horizon would be higher.
+// certificate's quorum intersects the replies in a validator that is not faulty, whose horizon would be higher.
 func (s *Signer) hasPassedHorizons() bool {
-	roster := s.tip.SigningRoster
-	if roster == nil || s.tip.Height < s.state.witnessedHeight {
+	roster, height := s.tip.SigningRoster, s.tip.Height
+	if roster == nil || height < s.state.witnessedHeight {
 		return false
 	}
-	return roster.IsQuorum(roster.SumStake(s.selectReplies(roster, func(reply *protocol.ProbeReply) bool {
-		return reply.Disk == protocol.DiskTrusted && reply.Horizon <= s.tip.Height
-	})))
+	trusted := s.selectPeers(roster, func(p *peer) bool {
+		return p.reply.Disk == protocol.DiskTrusted && p.reply.Horizon <= height
+	})
+	if roster.IsQuorum(roster.SumStake(trusted)) {
+		return true
+	}
+	intact := s.selectPeers(roster, func(p *peer) bool { return p.isIntact() && p.intactHorizon <= height })
+	return s.tip.Roster.RestartHeight == height && s.isApprovedAt(height) && roster.IncludesHonest(roster.SumStake(intact))
 }

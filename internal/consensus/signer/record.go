@@ -14,9 +14,8 @@ const (
 	// FileName is the prefix of the two files that hold the signing state.
 	FileName = "signing"
 
-	// formatWithoutKey is read but no longer written.
-	formatWithoutKey = 1
-	formatWithKey    = 2
+	// fileFormat makes a release that does not know the restart rounds refuse the files.
+	fileFormat = 3
 )
 
 // Record is an upper bound on what a validator has signed.
@@ -49,32 +48,13 @@ func (r Record) getPosition() chain.Vote {
 	return chain.Vote{Height: r.Height, Round: uint32(r.State.Round), Type: chain.VoteType(r.State.Step)}
 }
 
-// Covers reports whether the record accounts for vote: it is at or past the vote's step, and holds its lock or a later one.
-func (r Record) Covers(vote chain.Vote) bool {
-	isLockLost := vote.Height == r.Height && IsLock(vote) && tendermint.Round(vote.Round) > r.State.LockedRound
-	return CompareVotes(vote, r.getPosition()) <= 0 && !isLockLost
-}
+// Covers reports whether the record is at or past the step of vote.
+func (r Record) Covers(vote chain.Vote) bool { return CompareVotes(vote, r.getPosition()) <= 0 }
 
 // BuildVote returns the vote of voteType that the record's state has cast in its round.
 func (r Record) BuildVote(voteType chain.VoteType) chain.Vote {
 	values := [...]chain.Hash{chain.Prevote: r.State.PrevoteValue, chain.Precommit: r.State.PrecommitValue}
 	return chain.Vote{Type: voteType, Height: r.Height, Round: uint32(r.State.Round), Block: values[voteType]}
-}
-
-// repair makes the record cover a vote of its own height. It restores the lock that vote proves and leaves the round
-// of vote, in which the validator may have signed more.
-func (r *Record) repair(vote chain.Vote) {
-	state, round := &r.State, tendermint.Round(vote.Round)
-	if round >= state.Round {
-		state.Round, state.Step = round+1, tendermint.StepPropose
-		state.PrevoteValue, state.PrecommitValue = tendermint.NilValue, tendermint.NilValue
-	}
-	if IsLock(vote) && round > state.LockedRound {
-		state.LockedRound, state.LockedValue, r.LockCertificate = round, vote.Block, nil
-		if round >= state.ValidRound {
-			state.ValidRound, state.ValidValue = round, vote.Block
-		}
-	}
 }
 
 // fileState is the content of the signing state's files.
@@ -89,7 +69,7 @@ type fileState struct {
 }
 
 func (s *fileState) encode() []byte {
-	buffer := wire.AppendBool(append(append([]byte{formatWithKey}, s.chainID[:]...), s.key[:]...), s.isStale)
+	buffer := wire.AppendBool(append(append([]byte{fileFormat}, s.chainID[:]...), s.key[:]...), s.isStale)
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.witnessedHeight), s.record.Height)
 	buffer = binary.BigEndian.AppendUint32(s.record.State.AppendTo(buffer), uint32(s.record.ProposedRound))
 	return protocol.AppendOptionalCertificate(protocol.AppendOptionalCertificate(buffer, s.record.LockCertificate), s.record.ParentCertificate)
@@ -97,10 +77,11 @@ func (s *fileState) encode() []byte {
 
 func readFileState(reader *wire.Reader) (s fileState) {
 	format := reader.Uint8()
-	if format != formatWithoutKey && format != formatWithKey {
-		reader.Fail("signing state has format %d, expected at most %d", format, formatWithKey)
+	if format < formatWithoutKey || format > fileFormat {
+		reader.Fail("signing state has format %d, expected at most %d", format, fileFormat)
 	}
-	if reader.Fill(s.chainID[:]); format == formatWithKey {
+	reader.Fill(s.chainID[:])
+	if format > formatWithoutKey {
 		reader.Fill(s.key[:])
 	}
 	s.isStale, s.witnessedHeight, s.record.Height = reader.Bool(), reader.Uint64(), reader.Uint64()
@@ -110,5 +91,8 @@ func readFileState(reader *wire.Reader) (s fileState) {
 	}
 	s.record.State, s.record.ProposedRound = state, tendermint.Round(reader.Uint32())
 	s.record.LockCertificate, s.record.ParentCertificate = protocol.ReadOptionalCertificate(reader), protocol.ReadOptionalCertificate(reader)
+	if format < fileFormat && s.record.wasRepaired() {
+		s.isStale, s.witnessedHeight = true, max(s.witnessedHeight, s.record.Height)
+	}
 	return s
 }

@@ -135,7 +135,7 @@ func (s *search) buildTip(height uint64, certifiers uint8) Tip {
 // describe returns everything that the future of p depends on.
 func (p *process) describe() string {
 	var text strings.Builder
-	fmt.Fprint(&text, p.index, p.voted, p.forgotten, p.isDisproved, p.backups, p.isFinal, string(p.state.encode()), p.tip.Height, p.GetDiskState(), p.repairedHeight)
+	fmt.Fprint(&text, p.index, p.voted, p.forgotten, p.isDisproved, p.backups, p.isFinal, string(p.state.encode()), p.tip.Height, p.GetDiskState())
 	// A trusted Signer gets no more replies, and the branch has ended if a certificate could still make it stale.
 	usesReplies := p.GetDiskState() != protocol.DiskTrusted
 	if usesReplies {
@@ -146,7 +146,7 @@ func (p *process) describe() string {
 		if peer := p.peers[key]; usesReplies && peer.reply != nil {
 			fmt.Fprint(&text, "reply", number, peer.reply.Height, peer.reply.Horizon, peer.reply.Disk, peer.hasForged)
 		}
-		if certificate := p.peers[key].latestVote.certificate; certificate != nil && number <= honestCount {
+		if certificate := p.peers[key].witness.certificate; certificate != nil && number <= honestCount {
 			fmt.Fprint(&text, "witness", number, certificate.Vote.Height, certificate.Signers[0])
 		}
 	}
@@ -171,7 +171,7 @@ func (p *process) getDisk() diskImage {
 // showWitness disproves the disk unless the rollback may be within one height.
 func (p *process) showWitness(witness *protocol.Certificate) {
 	height := witness.Vote.Height
-	p.isDisproved = p.isDisproved || p.forgotten>>height&1 == 1 && height != p.state.record.Height
+	p.isDisproved = p.isDisproved || p.forgotten>>height&1 == 1
 }
 
 func (s *search) applyStep(input step) outcome {
@@ -207,7 +207,7 @@ func (s *search) changeProcess(p *process, input step) (isPossible bool) {
 		p.SetTip(tip)
 	case stepReply:
 		sent := s.replies[input.argument]
-		for _, witness := range sent.reply.Witnesses {
+		if witness := sent.reply.Witness; witness != nil {
 			p.showWitness(witness)
 		}
 		// A rejected witness shows in its consequence.
@@ -227,11 +227,8 @@ func (s *search) changeProcess(p *process, input step) (isPossible bool) {
 }
 
 func (s *search) finishStep(p *process, hasGraceExpired bool) outcome {
-	if _, err := p.Update(time.Unix(1, 0), func(time.Time) bool { return hasGraceExpired }); err != nil {
+	if err := p.Update(time.Unix(1, 0), func(time.Time) bool { return hasGraceExpired }); err != nil {
 		s.t.Fatal(err)
-	}
-	if record := p.state.record; p.repairedHeight == record.Height && record.Covers(createPrecommit(record.Height)) {
-		p.forgotten &^= 1 << record.Height
 	}
 	if p.GetDiskState() == protocol.DiskTrusted && p.forgotten>>(max(p.tip.Height+1, p.state.record.Height)) != 0 {
 		if p.isDisproved {

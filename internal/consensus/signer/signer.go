@@ -3,11 +3,12 @@
 // A validator cannot tell an old copy of its disk from one that was merely offline, so every process starts in
 // protocol.DiskUnchecked and probes its peers:
 //
-//	unchecked --a quorum has replied------> trusted
+//	unchecked --a quorum has replied------> intact --a quorum that is not stale has replied--> trusted
 //	any state --a witness of a lost vote--> stale     (an empty disk starts here; durable)
 //	stale -----a quorum of trusted peers had not precommitted the last block--> trusted
 //
-// Only a trusted validator signs, and only a trusted validator's horizon counts. docs/protocol/consensus.md has the proof.
+// Only a trusted validator signs, and only a trusted validator's horizon counts, except in a restart (restart.go).
+// docs/protocol/consensus.md has the proofs.
 // A Signer has no goroutine or clock and is not safe for concurrent use.
 package signer
 
@@ -21,6 +22,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -45,6 +47,9 @@ type Tip struct {
 	Certificate *protocol.Certificate
 	// SigningRoster signed Certificate, and is nil if it is unknown. Roster signs the next height.
 	SigningRoster, Roster *chain.Roster
+	// HasUnrecordedVotes means that the validator has signed above the block outside the signing state. It is stale
+	// for as long as that holds.
+	HasUnrecordedVotes bool
 }
 
 // Signer holds one validator's signing state and stale-disk guard.
@@ -54,8 +59,6 @@ type Signer struct {
 	state  fileState
 	// isDirty means that a witness has changed state and Update has not yet saved it.
 	isDirty bool
-	// wasStateLost means that Open found no signing state.
-	wasStateLost bool
 
 	tip   Tip
 	peers map[chain.VoteKey]*peer
@@ -68,8 +71,8 @@ type Signer struct {
 	// quorumAt is when a quorum's replies first counted.
 	quorumAt                             time.Time
 	isInGrace, isSynchronized, isChecked bool
-	// repairedHeight is the height of a rollback that this process has repaired, or 0.
-	repairedHeight uint64
+	// approvedHeight is the first height of the operator's approval of a restart, or 0.
+	approvedHeight uint64
 }
 
 // Initialize marks the data directory fs as belonging to key, which has never signed. Call it once, when the
@@ -102,6 +105,9 @@ func Open(config Config) (*Signer, error) {
 	if err := s.loadState(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	if record := s.state.record; !s.state.isStale && IsRestartRound(record.State.Round) {
+		s.approvedHeight = record.Height
+	}
 	return s, nil
 }
 
@@ -111,7 +117,6 @@ func (s *Signer) loadState() error {
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
 		s.config.Logger.Warn("signing state is lost; abstaining until the chain has passed every height that this key may have signed", "error", err)
 		s.state = fileState{chainID: s.config.ChainID, key: key, isStale: true, record: newRecord(0, nil)}
-		s.wasStateLost = true
 		return nil
 	}
 	if err == nil {
@@ -138,34 +143,38 @@ func (s *Signer) Close() error { return s.file.Close() }
 func (s *Signer) GetRecord() Record { return s.state.record }
 
 // IsStale reports whether the validator is known to have lost signing state.
-func (s *Signer) IsStale() bool { return s.state.isStale }
-
-// WasStateLost reports whether Open found no signing state, so that the other files may be of any age.
-func (s *Signer) WasStateLost() bool { return s.wasStateLost }
+func (s *Signer) IsStale() bool { return s.state.isStale || s.tip.HasUnrecordedVotes }
 
 // GetDiskState returns the state of the guard.
 func (s *Signer) GetDiskState() protocol.DiskState {
 	switch {
-	case s.state.isStale:
+	case s.IsStale():
 		return protocol.DiskStale
 	case s.isChecked:
 		return protocol.DiskTrusted
+	case s.isSynchronized:
+		return protocol.DiskIntact
 	}
 	return protocol.DiskUnchecked
 }
 
-// MaySign reports whether the signing state permits votes and proposals at the height after the tip.
+// MaySign reports whether the signing state permits the ordinary rounds of the height after the tip.
 func (s *Signer) MaySign() bool {
 	return s.GetDiskState() == protocol.DiskTrusted && !s.isDirty && s.state.record.Height <= s.tip.Height+1
+}
+
+// MaySignIn reports whether the signing state permits round of the height after the tip.
+func (s *Signer) MaySignIn(round tendermint.Round) bool {
+	return round < chain.RestartRound && s.MaySign() || round > chain.RestartRound && s.MayRestart()
 }
 
 // Save durably records the state of the height after the tip. It sets record's Height and ParentCertificate, and
 // never lowers ProposedRound.
 func (s *Signer) Save(record Record) error {
-	if !s.MaySign() {
+	if !s.MaySignIn(record.State.Round) {
 		return fmt.Errorf("signing state of height %d cannot be saved: disk is %v", s.tip.Height+1, s.GetDiskState())
 	}
-	s.advanceRecord(s.tip.Height+1, s.tip.Certificate)
+	s.advanceRecord()
 	previous := s.state.record
 	record.Height, record.ParentCertificate = previous.Height, previous.ParentCertificate
 	record.ProposedRound = max(record.ProposedRound, previous.ProposedRound)
@@ -176,40 +185,28 @@ func (s *Signer) Save(record Record) error {
 	return s.writeState()
 }
 
-// SignVote signs the vote of voteType that the saved record has cast.
-func (s *Signer) SignVote(voteType chain.VoteType) (*protocol.Vote, error) {
+// SignVote signs the vote of voteType that the saved record has cast. supporters have signed the same vote.
+func (s *Signer) SignVote(voteType chain.VoteType, supporters chain.Bitmap) (*protocol.Vote, error) {
 	vote := s.state.record.BuildVote(voteType)
-	if !s.MaySign() || vote.Height != s.tip.Height+1 || !s.state.record.Covers(vote) {
+	isPermitted := s.MaySignIn(s.state.record.State.Round) && s.IsSupportSufficient(supporters)
+	if !isPermitted || vote.Height != s.tip.Height+1 || !s.state.record.Covers(vote) {
 		return nil, fmt.Errorf("vote %+v is not covered by a trusted signing state", vote)
 	}
 	return &protocol.Vote{Vote: vote, Signature: s.config.Key.Sign(vote.SignBytes(s.config.ChainID))}, nil
 }
 
-// SkipTo durably gives up the right to sign below height.
-func (s *Signer) SkipTo(height uint64) error {
-	s.advanceRecord(height, nil)
-	return s.writeState()
-}
-
-// Release is SkipTo, and also ends the stale state unless a witness shows a vote at height or above.
-// The caller must know that there is no such vote.
-func (s *Signer) Release(height uint64) error {
-	if s.state.witnessedHeight < height {
-		s.state.isStale, s.state.witnessedHeight = false, 0
-	}
-	return s.SkipTo(height)
-}
-
-func (s *Signer) advanceRecord(height uint64, parent *protocol.Certificate) {
-	if s.state.record.Height < height {
-		s.state.record = newRecord(height, parent)
+// advanceRecord moves the record to the height after the tip, unless it has reached it.
+func (s *Signer) advanceRecord() {
+	if s.state.record.Height <= s.tip.Height {
+		s.state.record = newRecord(s.tip.Height+1, s.tip.Certificate)
 	}
 }
 
 // writeState leaves isDirty set after a failure, so that nothing more is signed.
 func (s *Signer) writeState() error {
 	err := s.file.Save(s.state.encode())
-	if s.isDirty = err != nil; err != nil {
+	s.isDirty = err != nil
+	if err != nil {
 		return fmt.Errorf("save signing state: %w", err)
 	}
 	return nil

@@ -88,10 +88,8 @@ func startSigner(t testing.TB, config Config) *Signer {
 	return s
 }
 
-func updateSigner(t testing.TB, s *Signer) (isRepaired bool) {
-	isRepaired, err := s.Update(time.Unix(1, 0), func(time.Time) bool { return true })
-	requireNoError(t, err)
-	return isRepaired
+func updateSigner(t testing.TB, s *Signer) {
+	requireNoError(t, s.Update(time.Unix(1, 0), func(time.Time) bool { return true }))
 }
 
 // passCheck gives s a reply without witnesses from every peer.
@@ -119,11 +117,11 @@ func TestOnlyASavedVoteOfATrustedDiskIsSigned(t *testing.T) {
 		t.Fatal("an unchecked signer saved a record")
 	}
 	passCheck(t, s)
-	if _, err := s.SignVote(chain.Prevote); err == nil {
+	if _, err := s.SignVote(chain.Prevote, chain.Bitmap{}); err == nil {
 		t.Fatal("a vote was signed before its record was saved")
 	}
 	saveLock(t, s, 1)
-	if vote, err := s.SignVote(chain.Precommit); err != nil || vote.Vote != (chain.Vote{Type: chain.Precommit, Height: 1, Round: 1, Block: testBlock}) {
+	if vote, err := s.SignVote(chain.Precommit, chain.Bitmap{}); err != nil || vote.Vote != (chain.Vote{Type: chain.Precommit, Height: 1, Round: 1, Block: testBlock}) {
 		t.Fatalf("SignVote returned %+v, %v", vote, err)
 	}
 	unlocked := newRecord(1, nil)
@@ -144,19 +142,39 @@ func TestReplyToAnEarlierProcessIsIgnored(t *testing.T) {
 	}
 }
 
-func TestLockWitnessIsAdoptedAfterALaterVote(t *testing.T) {
-	s := startSigner(t, createConfig(vfs.NewMemory(), 0))
-	passCheck(t, s)
-	requireNoError(t, s.Save(newRecord(1, nil)))
-	for index, vote := range []chain.Vote{{Type: chain.Prevote, Height: 1, Round: 3}, createPrecommit(1)} {
+func TestRollbackWithinAHeightMakesTheDiskStale(t *testing.T) {
+	for _, vote := range []chain.Vote{{Type: chain.Prevote, Height: 1, Round: 3}, createPrecommit(1)} {
+		config := createConfig(vfs.NewMemory(), 0)
+		s := startSigner(t, config)
+		passCheck(t, s)
+		requireNoError(t, s.Save(newRecord(1, nil)))
 		witness := &protocol.Certificate{Vote: vote, Signature: createKey(0).Sign(vote.SignBytes(testChainID))}
-		requireNoError(t, s.HandleReply(createKey(index+1).PublicKey(), &protocol.ProbeReply{Nonce: testNonce, Witnesses: []*protocol.Certificate{witness}}))
-		if s.MaySign() || !updateSigner(t, s) {
-			t.Fatalf("witness %+v did not suspend signing until a repair", vote)
+		requireNoError(t, s.HandleReply(createKey(1).PublicKey(), &protocol.ProbeReply{Nonce: testNonce, Witness: witness}))
+		updateSigner(t, s)
+		if s.MaySign() || !openSigner(t, config.FS, 0).IsStale() {
+			t.Fatalf("witness %+v did not make the disk durably stale", vote)
 		}
 	}
-	if state := s.GetRecord().State; state.Round != 4 || state.LockedRound != 0 || state.LockedValue != testBlock {
-		t.Fatalf("state is %+v, expected the lock of round 0 in round 4", state)
+}
+
+func TestRecordThatAnEarlierReleaseRepairedIsStale(t *testing.T) {
+	certificate := &protocol.Certificate{Vote: chain.Vote{Type: chain.Prevote, Height: 5, Block: testBlock}}
+	for name, c := range map[string]struct {
+		modify  func(*Record)
+		isStale bool
+	}{
+		"new height":               {func(*Record) {}, false},
+		"proposal":                 {func(r *Record) { r.State.Round, r.ProposedRound = 1, 1 }, false},
+		"lock":                     {func(r *Record) { r.State.LockedRound, r.LockCertificate = 0, certificate }, false},
+		"round without a vote":     {func(r *Record) { r.State.Round = 1 }, true},
+		"lock without certificate": {func(r *Record) { r.State.LockedRound = 0 }, true},
+	} {
+		fs, state := vfs.NewMemory(), fileState{chainID: testChainID, record: newRecord(5, nil)}
+		c.modify(&state.record)
+		writeSigningFile(t, fs, encodeWithoutKey(state))
+		if isStale := openSigner(t, fs, 0).IsStale(); isStale != c.isStale {
+			t.Errorf("%s: IsStale is %v, expected %v", name, isStale, c.isStale)
+		}
 	}
 }
 
@@ -187,7 +205,7 @@ func TestWitnessWithUnknownKeysNeedsTheirProofsOfPossession(t *testing.T) {
 	} {
 		s := startSigner(t, Config{ChainID: testChainID, Key: own.VoteKey, Scheme: scheme, FS: vfs.NewMemory(), Nonce: testNonce})
 		err := s.HandleReply(createKey(1).PublicKey(), &protocol.ProbeReply{
-			Nonce: testNonce, Witnesses: []*protocol.Certificate{{Vote: vote, Signers: chain.Bitmap{0b110000}, Signature: c.signature}},
+			Nonce: testNonce, Witness: &protocol.Certificate{Vote: vote, Signers: chain.Bitmap{0b110000}, Signature: c.signature},
 			Keys: []protocol.SignerKey{{ID: 4, Key: c.first, Possession: own.Member.Possession}, {ID: 5, Key: c.second, Possession: other.Member.Possession}},
 		})
 		if !errors.Is(err, c.expected) || s.IsStale() != (c.expected == nil) {
@@ -199,7 +217,7 @@ func TestWitnessWithUnknownKeysNeedsTheirProofsOfPossession(t *testing.T) {
 func TestCertificateOfOtherValidatorsIsNoWitness(t *testing.T) {
 	s := startSigner(t, createConfig(vfs.NewMemory(), 0))
 	witness := createCertificate(s.tip.Roster, createPrecommit(9), chain.Bitmap{0b1110})
-	err := s.HandleReply(createKey(1).PublicKey(), &protocol.ProbeReply{Nonce: testNonce, Witnesses: []*protocol.Certificate{witness}})
+	err := s.HandleReply(createKey(1).PublicKey(), &protocol.ProbeReply{Nonce: testNonce, Witness: witness})
 	if !errors.Is(err, ErrForgedWitness) || s.IsStale() {
 		t.Fatalf("HandleReply returned %v, and the disk is %v", err, s.GetDiskState())
 	}
@@ -218,7 +236,7 @@ func TestStateWithoutAKeyIsBoundToItsFirstUser(t *testing.T) {
 	if s.IsStale() || s.GetRecord().Height != 5 {
 		t.Fatalf("disk is %v with record %+v, expected an unchecked one of height 5", s.GetDiskState(), s.GetRecord())
 	}
-	requireNoError(t, errors.Join(s.SkipTo(6), s.Close()))
+	requireNoError(t, errors.Join(s.writeState(), s.Close()))
 	if _, err := Open(createConfig(fs, 1)); err == nil {
 		t.Fatal("another key opened the state")
 	}
@@ -230,7 +248,7 @@ func FuzzFileState(f *testing.F) {
 	f.Add(state.encode())
 	f.Add(encodeWithoutKey(state))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if state, err := wire.Decode(data, readFileState); err == nil && !bytes.Equal(state.encode(), data) && !bytes.Equal(encodeWithoutKey(state), data) {
+		if state, err := wire.Decode(data, readFileState); err == nil && data[0] == fileFormat && !bytes.Equal(state.encode(), data) {
 			t.Fatal("signing state has two encodings in one format")
 		}
 	})

@@ -13,16 +13,9 @@ type witness struct {
 	roster      *chain.Roster // gives the keys of certificate.Signers; nil for a single vote, which has none
 }
 
-func (w witness) isAfter(other witness) bool {
-	return other.certificate == nil || CompareVotes(w.certificate.Vote, other.certificate.Vote) > 0
-}
-
 func (p *peer) keepWitness(w witness) {
-	if w.isAfter(p.latestVote) {
-		p.latestVote = w
-	}
-	if IsLock(w.certificate.Vote) && w.isAfter(p.latestLock) {
-		p.latestLock = w
+	if p.witness.certificate == nil || CompareVotes(w.certificate.Vote, p.witness.certificate.Vote) > 0 {
+		p.witness = w
 	}
 }
 
@@ -35,37 +28,30 @@ func (s *Signer) RecordVote(from chain.VoteKey, vote *protocol.Vote) {
 // included. Call Update afterwards.
 func (s *Signer) RecordCertificate(roster *chain.Roster, certificate *protocol.Certificate) {
 	if certificate.Vote.Round == chain.RestartRound {
-		return
+		return // Earlier releases signed this round outside the signing state.
 	}
 	for id := range certificate.Signers.Intersect(roster.Occupied()).All() {
 		if key := roster.Members[id].VoteKey; key != s.state.key {
 			s.getPeer(key).keepWitness(witness{certificate, roster})
 		} else if s.isLostVote(certificate.Vote) {
-			s.recordLostVote(certificate.Vote)
+			s.markStale(certificate.Vote.Height)
 		}
 	}
 }
 
-// appendWitnesses adds the peer's latest vote to reply if it is beyond the state that the peer started with, and the
-// latest lock of that height. It adds the keys of their signers unless probe names the roster that holds them.
-func (p *peer) appendWitnesses(reply *protocol.ProbeReply, probe *protocol.Probe) {
-	latest := p.latestVote.certificate
-	if latest == nil || CompareVotes(latest.Vote, probe.Signed) <= 0 {
+// addToReply adds the witness to reply if it is beyond the state that the prober started with, and the keys of its
+// signers unless probe names the roster that holds them.
+func (w witness) addToReply(reply *protocol.ProbeReply, probe *protocol.Probe) {
+	if w.certificate == nil || CompareVotes(w.certificate.Vote, probe.Signed) <= 0 {
 		return
 	}
-	var described chain.Bitmap
-	for _, w := range slices.Compact([]witness{p.latestLock, p.latestVote}) {
-		if w.certificate == nil || w.certificate.Vote.Height != latest.Vote.Height {
-			continue
-		}
-		reply.Witnesses = append(reply.Witnesses, w.certificate)
-		if w.roster == nil || w.roster.Epoch == probe.RosterEpoch {
-			continue
-		}
-		for id := range w.certificate.Signers.Subtract(described).All() {
-			reply.Keys = append(reply.Keys, protocol.SignerKey{ID: id, Key: w.roster.Members[id].VoteKey, Possession: w.roster.Members[id].Possession})
-			described.Set(id)
-		}
+	reply.Witness = w.certificate
+	if w.roster == nil || w.roster.Epoch == probe.RosterEpoch {
+		return
+	}
+	for id := range w.certificate.Signers.All() {
+		member := &w.roster.Members[id]
+		reply.Keys = append(reply.Keys, protocol.SignerKey{ID: id, Key: member.VoteKey, Possession: member.Possession})
 	}
 }
 

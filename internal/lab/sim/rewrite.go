@@ -28,11 +28,11 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 		a.rewriteStatus(to, message)
 	case *protocol.ProbeReply:
 		if a.hasBehavior(behaviorFalseSync) {
-			message.Height, message.Horizon, message.Witnesses = a.falsifyNumber(message.Height), a.falsifyNumber(message.Horizon), nil
+			message.Height, message.Horizon, message.Witness = a.falsifyNumber(message.Height), a.falsifyNumber(message.Horizon), nil
 		}
 		if a.shouldAct(behaviorFalseSync, 2) {
 			forged := a.signVote(chain.Vote{Type: chain.Precommit, Height: message.Height + 2})
-			message.Witnesses = []*protocol.Certificate{{Vote: forged.Vote, Signature: forged.Signature}}
+			message.Witness = &protocol.Certificate{Vote: forged.Vote, Signature: forged.Signature}
 		}
 		return !a.hasBehavior(behaviorEcho)
 	case *protocol.Capacity:

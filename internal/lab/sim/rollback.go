@@ -110,9 +110,7 @@ func (sim *simulation) installBackup(target *node, restored backup) bool {
 // recordProbeReply notes a witness that the node must act on.
 func (n *node) recordProbeReply(sender *node, reply *protocol.ProbeReply) {
 	if r := n.rollback; r != nil && sender.adversary == nil && reply.Nonce == r.nonce && !n.hasDamagedDisk {
-		r.isWitnessed = r.isWitnessed || slices.ContainsFunc(reply.Witnesses, func(witness *protocol.Certificate) bool {
-			return witness.Vote.Height > r.backupHeight+1
-		})
+		r.isWitnessed = r.isWitnessed || reply.Witness != nil && reply.Witness.Vote.Height > r.backupHeight+1
 	}
 }
 

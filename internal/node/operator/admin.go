@@ -41,11 +41,7 @@ func (a Admin) call(ctx context.Context, method, path string, argument, result a
 	if err != nil {
 		return err
 	}
-	timeout := requestTimeout
-	if method == http.MethodPost {
-		timeout = changeTimeout // A restart copies the ledger and verifies every approval.
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+a.address+path, bytes.NewReader(body))
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
-// ChangeOptions are an operator's choices for a roster change or a restart.
+// ChangeOptions are an operator's choices for a roster change.
 type ChangeOptions struct {
 	DescriptorPaths []string // of the validators to add or replace
 	Remove          []string
@@ -71,7 +71,9 @@ func DescribeProtocol(roster *chain.Roster) string {
 func describeProtocolChange(before, after *chain.Roster) string {
 	var text strings.Builder
 	oldValues, newValues := listParameters(before.Parameters), listParameters(after.Parameters)
-	if before.Format != after.Format {
+	if before.Format != after.Format && before.Format > chain.Format1 {
+		fmt.Fprintf(&text, "format: %d -> %d\n", before.Format, after.Format)
+	} else if before.Format != after.Format {
 		// Format 1 has other parameters, so the comparison is with the defaults.
 		oldValues = listParameters(new(chain.GetDefaultParameters(after.Parameters.Schedule)))
 		fmt.Fprintf(&text, "format: %d -> %d, with its default parameters except as listed\n", before.Format, after.Format)

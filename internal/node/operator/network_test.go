@@ -1,7 +1,6 @@
 package operator_test
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/node/operator"
@@ -114,15 +112,6 @@ func wipeValidators(n *inprocess.Network, indexes ...int) {
 	}
 }
 
-func approveRestart(t *testing.T, n *inprocess.Network, plan restart.Plan, indexes ...int) (approvals []restart.Approval) {
-	for _, index := range indexes {
-		approval, err := n.GetAdmin(index).ApproveRestart(t.Context(), plan, approvals)
-		n.RequireNoError(err)
-		approvals = append(approvals, approval)
-	}
-	return approvals
-}
-
 func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
 		phone := n.OpenPhone(0)
@@ -133,13 +122,10 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 		if problem := n.GetStatus(2).Problem; !strings.Contains(problem, "mixledger restart") {
 			t.Fatalf("problem of a wiped validator is %q", problem)
 		}
-		plan, err := n.GetAdmin(0).ProposeRestart(t.Context(), chain.RosterChange{}, 0)
-		n.RequireNoError(err)
-		if description, err := n.GetAdmin(3).DescribeRestart(t.Context(), plan); !strings.Contains(description, "last saved block") {
-			t.Fatalf("description is %q; error %v", description, err)
-		}
+		height := n.GetStatus(0).Replica.Height + 1
+		requireError(t, n.GetAdmin(0).ApproveRestart(t.Context(), height+1), "next height is")
 
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+n.Validators[0].AdminAddress+"/restart/approve", strings.NewReader("{}"))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+n.Validators[0].AdminAddress+"/restart", strings.NewReader("{}"))
 		n.RequireNoError(err)
 		response, err := n.HTTPClient.Do(request)
 		n.RequireNoError(err)
@@ -148,13 +134,16 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 			t.Fatalf("an approval without the key returned %q", body)
 		}
 
-		approvals := approveRestart(t, n, plan, 0, 2, 3)
-		requireError(t, errors.New(approvals[2].Missing), "less than a third")
-		requireError(t, n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals), "not more than two-thirds")
-		approvals = approveRestart(t, n, plan, 0, 1, 2, 3)
-		for range 2 {
-			n.RequireNoError(n.GetAdmin(1).SubmitRestart(t.Context(), plan, approvals))
+		// One intact validator is less than a third, so the wiped ones do not vote yet.
+		for _, index := range []int{3, 2, 0, 0} {
+			n.RequireNoError(n.GetAdmin(index).ApproveRestart(t.Context(), height))
 		}
+		time.Sleep(time.Minute)
+		description, err := n.GetAdmin(1).DescribeRestart(t.Context())
+		if !strings.Contains(description, "approved: stake 3 of 4") || n.GetStatus(0).Replica.Height >= height {
+			t.Fatalf("description is %q; error %v", description, err)
+		}
+		n.RequireNoError(n.GetAdmin(1).ApproveRestart(t.Context(), height))
 		n.WaitForConfirmation(phone, "halted")
 		if balance := n.QueryBalance(n.OpenPhone(1)); balance != inprocess.OpeningBalance+30 {
 			t.Fatalf("recipient's balance is %d after payments of 10 and 20", balance)

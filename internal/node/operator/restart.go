@@ -1,58 +1,52 @@
 package operator
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/restart"
 	"github.com/bilvana/mixledger/internal/node"
 )
 
-// ProposeRestart returns a restart from the validator's last block that makes change. attempt 0 selects the next one.
-func (a Admin) ProposeRestart(ctx context.Context, change chain.RosterChange, attempt uint32) (plan restart.Plan, err error) {
-	err = a.call(ctx, http.MethodPost, "/restart/plan", node.RestartRequest{Plan: restart.Plan{Change: change, Attempt: attempt}}, &plan)
-	return plan, err
+// ApproveRestart has the validator stop its ordinary votes and vote for a restart at height.
+func (a Admin) ApproveRestart(ctx context.Context, height uint64) error {
+	status, statusErr := a.GetStatus(ctx)
+	key, keyErr := node.LoadVoteKey(a.directory)
+	if err := cmp.Or(statusErr, keyErr); err != nil {
+		return err
+	}
+	request := node.RestartRequest{Height: height}
+	request.Authorization = key.Sign(request.BuildSignBytes(status.ChainID))
+	return a.call(ctx, http.MethodPost, "/restart", request, new(string))
 }
 
-// DescribeRestart has the validator check plan, and returns its whole effect.
-func (a Admin) DescribeRestart(ctx context.Context, plan restart.Plan) (string, error) {
-	var rosters []chain.Roster
-	if err := a.call(ctx, http.MethodPost, "/restart/check", node.RestartRequest{Plan: plan}, &rosters); err != nil {
+// DescribeRestart returns the effect and the progress of a restart after the validator's last block.
+func (a Admin) DescribeRestart(ctx context.Context) (string, error) {
+	status, statusErr := a.GetStatus(ctx)
+	roster, rosterErr := a.GetRoster(ctx)
+	if err := cmp.Or(statusErr, rosterErr); err != nil {
 		return "", err
 	}
-	if len(rosters) == 0 {
-		return "", errors.New("validator returned no roster")
-	}
-	roster, err := restoreRoster(&rosters[len(rosters)-1])
-	if err != nil {
-		return "", err
-	}
-	effect, err := DescribeChange(roster, plan.Change)
 	var text strings.Builder
-	fmt.Fprintf(&text, "restart %s, attempt %d\nlast saved block: %d\n", plan.RestartBlock, plan.Attempt, plan.BaseHeight)
-	if plan.PendingBlock != (chain.Hash{}) {
-		fmt.Fprintf(&text, "also saves block %d, which may have been certified\n", plan.BaseHeight+1)
+	fmt.Fprintf(&text, "last saved block: %d\nrestart height: %d\n", status.Replica.Height, status.Replica.Height+1)
+	if roster.RestartHeight > 0 {
+		fmt.Fprintf(&text, "latest completed restart: block %d\n", roster.RestartHeight)
 	}
-	return text.String() + effect, err
-}
-
-// ApproveRestart has the validator sign plan. It then votes no more until a restart, or other validators, pass the
-// restart height. The result is partial if it needs more of others; see restart.Approval.
-func (a Admin) ApproveRestart(ctx context.Context, plan restart.Plan, others []restart.Approval) (approval restart.Approval, err error) {
-	key, err := node.LoadVoteKey(a.directory)
-	if err != nil {
-		return approval, err
+	after := *roster
+	after.Format = chain.CurrentFormat
+	if roster.Format == chain.Format1 {
+		after.Parameters = roster.Parameters.FitToBlockInterval()
 	}
-	request := node.RestartRequest{Plan: plan, Approvals: others, Authorization: key.Sign(plan.BuildRequestSignBytes())}
-	err = a.call(ctx, http.MethodPost, "/restart/approve", request, &approval)
-	return approval, err
-}
-
-// SubmitRestart returns once the validator has saved the blocks of plan.
-func (a Admin) SubmitRestart(ctx context.Context, plan restart.Plan, approvals []restart.Approval) error {
-	return a.call(ctx, http.MethodPost, "/restart/submit", node.RestartRequest{Plan: plan, Approvals: approvals}, new(string))
+	text.WriteString(describeProtocolChange(roster, &after))
+	fmt.Fprintf(&text, "this validator's disk: %s\n", status.Replica.Disk)
+	var missing []string
+	for id := range roster.Occupied().Subtract(status.Replica.RestartApprovers).All() {
+		missing = append(missing, roster.Members[id].Name)
+	}
+	fmt.Fprintf(&text, "approved: stake %d of %d, of which more than two-thirds are needed\nnot approved: %s\n",
+		roster.SumStake(status.Replica.RestartApprovers), roster.TotalStake(), cmp.Or(strings.Join(missing, ", "), "none"))
+	return text.String(), nil
 }

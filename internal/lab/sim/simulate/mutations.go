@@ -42,9 +42,9 @@ var mutations = []mutation{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
 	}},
 	{"horizon of an unchecked disk counts", sim.ViolationFork, []sourceEdit{
-		{"internal/consensus/signer/guard.go", "reply.Disk == protocol.DiskTrusted && reply.Horizon", "reply.Disk != protocol.DiskStale && reply.Horizon"},
+		{"internal/consensus/signer/guard.go", "p.reply.Disk == protocol.DiskTrusted && p.reply.Horizon", "p.reply.Disk != protocol.DiskStale && p.reply.Horizon"},
 	}},
 	{"witness of an unknown roster is dropped", sim.ViolationFork, []sourceEdit{
-		{"internal/consensus/signer/guard.go", "s.verifyWitness(certificate, reply.Keys)", "s.verifyWitness(certificate, nil)"},
+		{"internal/consensus/signer/guard.go", "s.verifyWitness(reply.Witness, reply.Keys)", "s.verifyWitness(reply.Witness, nil)"},
 	}},
 }

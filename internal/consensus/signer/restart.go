@@ -1,0 +1,45 @@
+package signer
+
+import (
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+)
+
+// The rounds above chain.RestartRound are ordinary rounds of the algorithm that need the operator's approval. In them
+// an intact disk need not be trusted, and a stale validator may repeat a vote that an intact third has signed.
+
+// ApprovalSpan is the number of heights for which an approval holds: one that a slower peer may still deliver, one
+// whose block is locked, and that of the restart block.
+const ApprovalSpan = 3
+
+// IsRestartRound reports whether only a validator that has approved a restart votes in round.
+func IsRestartRound(round tendermint.Round) bool { return round >= chain.RestartRound }
+
+// ApproveRestart permits votes in the restart rounds from height on, until the next restart block. The approval of an
+// intact validator lasts once it has saved such a round. That of a stale one ends with the process.
+func (s *Signer) ApproveRestart(height uint64) { s.approvedHeight = height }
+
+// IsRestartApproved reports whether an approval holds at the height after the tip.
+func (s *Signer) IsRestartApproved() bool {
+	return s.isApprovedAt(s.tip.Height+1) && s.tip.Roster.RestartHeight < s.approvedHeight
+}
+
+func (s *Signer) isApprovedAt(height uint64) bool {
+	return s.approvedHeight > 0 && s.approvedHeight <= height && height < s.approvedHeight+ApprovalSpan
+}
+
+// MayRestart reports whether the signing state permits the restart rounds of the height after the tip.
+func (s *Signer) MayRestart() bool {
+	isKnownDecided := max(s.state.record.Height, s.state.witnessedHeight) > s.tip.Height+1
+	return s.IsRestartApproved() && s.isSynchronized && !s.isDirty && !isKnownDecided
+}
+
+// IsSupportSufficient reports whether the validator may sign a vote that supporters have signed.
+func (s *Signer) IsSupportSufficient(supporters chain.Bitmap) bool {
+	roster := s.tip.Roster
+	return !s.IsStale() || roster.IncludesHonest(roster.SumStake(supporters.Intersect(s.selectPeers(roster, (*peer).isIntact))))
+}
+
+// isIntact reports whether the peer has had all its signing state at some moment since this process started.
+func (p *peer) isIntact() bool { return p.intactHorizon > 0 && p.reply.Disk != protocol.DiskStale }
