@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/console"
@@ -22,7 +21,7 @@ type officeCommand struct {
 	Issue         officeIssueCommand         `cmd:"" help:"Propose to create money in an account."`
 	Redeem        officeRedeemCommand        `cmd:"" help:"Propose to remove money from an account."`
 	ReplaceKey    officeReplaceKeyCommand    `cmd:"" help:"Propose to move an account to a new phone's key."`
-	ClosePayout   officeClosePayoutCommand   `cmd:"" help:"Propose to end a payout, so that its unpaid rows can no longer be paid."`
+	ClosePayout   officeClosePayoutCommand   `cmd:"" help:"Propose to end a payout, and to return the money of its unpaid rows."`
 	ReversePayout officeReversePayoutCommand `cmd:"" help:"Propose to take back what a payout paid to one account."`
 	Role          officeRoleCommand          `cmd:"" help:"List the role keys, or propose to change them."`
 	Approve       officeApproveCommand       `cmd:"" help:"Read a proposal and add the second approval. Works offline."`
@@ -96,23 +95,27 @@ type supplyFlags struct {
 	proposalFlags
 }
 
-func (f *supplyFlags) proposeSupplyChange(ctx context.Context, kind ledger.Kind) error {
+func (f *supplyFlags) proposeSupplyChange(ctx context.Context, kind ledger.Kind, isRepeat bool) error {
 	return f.proposeAction(ctx, false, func() (office.Action, error) {
 		value, err := f.currency.ParseTyped(f.Amount)
-		return office.Action{Kind: kind, Outputs: []ledger.Output{{Recipient: uint32(f.Account), Amount: value}}}, err
+		output := ledger.Output{Recipient: uint32(f.Account), Amount: value}
+		return office.NewSupplyAction(f.genesis, kind, output, f.now, isRepeat), err
 	})
 }
 
 type officeIssueCommand struct{ supplyFlags }
 
 func (c *officeIssueCommand) Run(ctx context.Context) error {
-	return c.proposeSupplyChange(ctx, ledger.KindIssue)
+	return c.proposeSupplyChange(ctx, ledger.KindIssue, false)
 }
 
-type officeRedeemCommand struct{ supplyFlags }
+type officeRedeemCommand struct {
+	supplyFlags
+	Repeat bool `help:"Redeem although an equal redemption has executed in the last six days."`
+}
 
 func (c *officeRedeemCommand) Run(ctx context.Context) error {
-	return c.proposeSupplyChange(ctx, ledger.KindRedeem)
+	return c.proposeSupplyChange(ctx, ledger.KindRedeem, c.Repeat)
 }
 
 type officeReplaceKeyCommand struct {
@@ -142,12 +145,6 @@ type officeClosePayoutCommand struct {
 
 func (c *officeClosePayoutCommand) Run(ctx context.Context) error {
 	return c.proposeAction(ctx, false, func() (office.Action, error) {
-		if c.session != nil {
-			// The payout may still be approved before this proposal is submitted, and the ledger then decides.
-			if err := c.session.CheckPayoutOpen(ctx, c.Name); err != nil {
-				fmt.Fprintln(os.Stderr, "Note:", err)
-			}
-		}
 		return office.Action{Kind: ledger.KindClosePayout, PayoutName: c.Name}, nil
 	})
 }
@@ -155,7 +152,7 @@ func (c *officeClosePayoutCommand) Run(ctx context.Context) error {
 type officeReversePayoutCommand struct {
 	Name    string           `arg:"" help:"Payout name."`
 	Account accountArgument  `arg:"" help:"The account that was paid."`
-	To      *accountArgument `placeholder:"ACCOUNT" help:"The account that gets the money; default: the payout's only payer."`
+	To      *accountArgument `placeholder:"ACCOUNT" help:"The account that gets the money; default: the one that funded the payout."`
 	proposalFlags
 }
 

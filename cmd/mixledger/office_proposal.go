@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/console"
@@ -16,22 +18,33 @@ import (
 // optionalConnectTimeout bounds the wait of a command that also works offline.
 const optionalConnectTimeout = 15 * time.Second
 
-type approvalFlags struct {
+// maxClockDifference is the difference from the certified time above which a command prints a note.
+const maxClockDifference = time.Hour
+
+// optionalAPIFlags belong to a command that also works offline.
+type optionalAPIFlags struct {
 	roleFlags
-	API     []string      `name:"api" env:"MIXLEDGER_API" placeholder:"HOST:PORT" help:"Validators' API addresses, for the current role keys and payouts."`
-	Timeout time.Duration `hidden:"" help:"Has no effect, since approving submits nothing."`
-	Yes     bool          `help:"Sign without asking."`
+	API []string `name:"api" env:"MIXLEDGER_API" placeholder:"HOST:PORT" help:"Validators' API addresses, for the current time, role keys and payouts."`
 
 	// session and roles are nil while offline.
 	session *office.Office
 	roles   *ledger.RoleProof
+	// now is the time of the latest certified block, and only while offline that of this machine.
+	now time.Time
+}
+
+type approvalFlags struct {
+	optionalAPIFlags
+	Timeout time.Duration `hidden:"" help:"Has no effect, since approving submits nothing."`
+	Yes     bool          `help:"Sign without asking."`
 }
 
 // useLedger runs operation with the key loaded and, if a validator is reachable, with session set.
-func (f *approvalFlags) useLedger(ctx context.Context, needsValidator bool, operation func() error) error {
+func (f *optionalAPIFlags) useLedger(ctx context.Context, needsValidator bool, operation func() error) error {
 	if err := f.loadRole(ctx); err != nil {
 		return err
 	}
+	f.now = time.Now()
 	if len(f.API) == 0 && needsValidator {
 		return errors.New("this command reads the ledger; pass --api or set MIXLEDGER_API")
 	} else if len(f.API) == 0 {
@@ -51,6 +64,13 @@ func (f *approvalFlags) useLedger(ctx context.Context, needsValidator bool, oper
 	switch {
 	case err == nil:
 		f.session = &office.Office{Client: client, Key: f.key}
+		if f.now, err = f.session.GetTime(ctx); err != nil {
+			return err
+		}
+		if time.Since(f.now).Abs() > maxClockDifference {
+			fmt.Fprintf(os.Stderr, "Note: the latest block is of %s. This machine's clock is wrong, or the chain has halted.\n",
+				f.now.Format(time.RFC3339))
+		}
 	case needsValidator || errors.Is(err, api.ErrNoRole) || ctx.Err() != nil:
 		return err
 	default:
@@ -59,25 +79,39 @@ func (f *approvalFlags) useLedger(ctx context.Context, needsValidator bool, oper
 	return operation()
 }
 
-// approveProposal shows proposal, asks for confirmation, signs it and writes it to path.
-func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Proposal, path string) error {
-	fmt.Print(proposal.Describe(f.genesis))
+// reviewProposal returns notes for the approver, or the reason why proposal cannot be signed or would be rejected.
+func (f *approvalFlags) reviewProposal(ctx context.Context, proposal *office.Proposal) ([]string, error) {
 	if f.roles != nil {
 		proposal.RoleProof = f.roles.Encode()
 	}
-	if err := proposal.CheckApprover(f.genesis, office.GetPublicKey(f.key)); err != nil {
+	err := cmp.Or(proposal.CheckApprover(f.genesis, office.GetPublicKey(f.key)), proposal.CheckExpiry(f.genesis, f.now))
+	switch {
+	case err != nil:
+		return nil, err
+	case f.session == nil && proposal.IsPayoutApproval() && len(proposal.Approvals) == 0:
+		return []string{"the first approver was offline, and did not see what is already paid"}, nil
+	case f.session == nil:
+		return nil, nil
+	}
+	if err := proposal.CheckRoleChanges(f.roles.Roles); err != nil {
+		return nil, err
+	}
+	return f.session.ReviewAction(ctx, proposal.Action)
+}
+
+// approveProposal shows proposal, asks for confirmation, signs it and writes it to path.
+func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Proposal, path string) error {
+	notes, err := f.reviewProposal(ctx, proposal)
+	if err == nil && proposal.IsPayoutApproval() && len(proposal.Approvals) == 0 {
+		proposal.Notes = append(proposal.Notes, notes...)
+	}
+	fmt.Print(proposal.Describe(f.genesis))
+	if err != nil {
 		return err
 	}
-	if f.roles != nil {
-		if err := proposal.CheckRoleChanges(f.roles.Roles); err != nil {
-			return err
-		}
-		notice, err := f.session.ReviewAction(ctx, proposal.Action)
-		if err != nil {
-			return err
-		}
-		if notice != "" {
-			fmt.Fprintln(os.Stderr, "Note:", notice)
+	for _, note := range notes {
+		if !slices.Contains(proposal.Notes, note) {
+			fmt.Fprintln(os.Stderr, "Note:", note)
 		}
 	}
 	if err := console.Confirm(ctx, "Approve this?", f.Yes); err != nil {
@@ -101,11 +135,11 @@ type expiryFlag struct {
 	ValidFor time.Duration `default:"168h" help:"Time after which a new proposal can no longer execute; at most a year."`
 }
 
-func (f *expiryFlag) newProposal(role *roleFlags, action office.Action) (*office.Proposal, error) {
+func (f *expiryFlag) newProposal(role *optionalAPIFlags, action office.Action) (*office.Proposal, error) {
 	if f.ValidFor <= 0 || f.ValidFor > 366*24*time.Hour {
 		return nil, fmt.Errorf("--valid-for is %v, expected more than 0 and at most a year", f.ValidFor)
 	}
-	return office.NewProposal(role.genesis, action, time.Now().Add(f.ValidFor)), nil
+	return office.NewProposal(role.genesis, action, role.now.Add(f.ValidFor)), nil
 }
 
 type proposalFlags struct {
@@ -124,7 +158,7 @@ func (f *proposalFlags) proposeAction(ctx context.Context, needsValidator bool, 
 		if err != nil {
 			return err
 		}
-		proposal, err := f.newProposal(&f.roleFlags, action)
+		proposal, err := f.newProposal(&f.optionalAPIFlags, action)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -19,7 +21,7 @@ type payoutCommand struct {
 	Check   payoutCheckCommand   `cmd:"" help:"List every bad row of a CSV or XLSX file, and print the row count and total. Works offline."`
 	Approve payoutApproveCommand `cmd:"" help:"Sign a file's exact rows. Two approvers each run this. Works offline."`
 	Diff    payoutDiffCommand    `cmd:"" help:"Write every row that a proposal adds, removes or changes as CSV. Works offline."`
-	Run     payoutRunCommand     `cmd:"" help:"Pay an approved file. Safe to repeat, from any machine."`
+	Run     payoutRunCommand     `cmd:"" help:"Pay an approved file. Exits 0 only if the payout is complete. Safe to repeat, from any machine."`
 	Report  payoutReportCommand  `cmd:"" help:"Write each row's current state as CSV."`
 }
 
@@ -62,8 +64,11 @@ func (c *payoutCheckCommand) Run() error {
 type payoutApproveCommand struct {
 	listFlags
 	Name     string            `required:"" help:"Payout name, such as 2027-w02. The ledger pays each account once per name."`
-	Payer    []accountArgument `required:"" placeholder:"ACCOUNT" help:"Account that may pay the rows: the office's or a field worker's. Repeatable."`
+	Payer    []accountArgument `required:"" placeholder:"ACCOUNT" help:"Account that may release the rows: the office's or a field worker's. Repeatable."`
+	From     *accountArgument  `placeholder:"ACCOUNT" help:"Account that funds the payout; default: the first --payer, or in a correction the same as before."`
 	Proposal string            `required:"" placeholder:"FILE" help:"Proposal file. The first approver creates it and the second completes it."`
+	Repeats  string            `placeholder:"NAME" help:"The latest payout with mostly the same rows, such as last week's. They are paid again."`
+	Correct  bool              `help:"Correct the payout of this name, although it has paid some of these rows. They are not paid again."`
 	Replaces string            `placeholder:"FILE" help:"For a correction without --api: the proposal of the payout's current approval."`
 	approvalFlags
 	expiryFlag
@@ -84,16 +89,23 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		}
 		action := office.NewPayoutAction(c.Name, payers, list)
 		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
-		if errors.Is(err, fs.ErrNotExist) {
-			if err = c.findReplaced(ctx, &action); err == nil {
-				proposal, err = c.newProposal(&c.roleFlags, action)
-			}
+		isNew := errors.Is(err, fs.ErrNotExist)
+		if isNew {
+			err = c.findReplaced(ctx, &action)
+		} else if err == nil {
+			action.Account, action.Repeats = proposal.Account, proposal.Repeats
+		}
+		action.Account = *cmp.Or((*uint32)(c.From), &action.Account)
+		action.Repeats = cmp.Or(c.Repeats, action.Repeats)
+		if isNew && err == nil {
+			proposal, err = c.newProposal(&c.optionalAPIFlags, action)
 		}
 		switch {
 		case err != nil:
 			return err
 		case !proposal.Equal(action):
-			return fmt.Errorf("your name, payers or rows differ from those in %s, which holds:\n%s", c.Proposal, proposal.Describe(c.genesis))
+			return fmt.Errorf("your name, payers or rows, --from or --repeats differ from those in %s, which holds:\n%s",
+				c.Proposal, proposal.Describe(c.genesis))
 		}
 		return c.approveProposal(ctx, proposal, c.Proposal)
 	})
@@ -101,9 +113,12 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 
 // findReplaced sets action.Replaces from --replaces, or else from the ledger.
 func (c *payoutApproveCommand) findReplaced(ctx context.Context, action *office.Action) error {
-	if c.Replaces == "" && c.session != nil {
-		return c.session.PrepareCorrection(ctx, action)
-	} else if c.Replaces == "" {
+	switch {
+	case c.Replaces == "" && c.session != nil:
+		return c.session.PrepareCorrection(ctx, action, c.Correct)
+	case c.Replaces == "" && c.Correct:
+		return errors.New("--correct needs a validator or --replaces")
+	case c.Replaces == "":
 		return nil
 	}
 	earlier, err := office.ReadProposal(c.genesis, c.Replaces)
@@ -112,6 +127,9 @@ func (c *payoutApproveCommand) findReplaced(ctx context.Context, action *office.
 	}
 	if !earlier.IsPayoutApproval() || payout.DeriveID(earlier.PayoutName) != payout.DeriveID(c.Name) {
 		return fmt.Errorf("%s is not an approval of the payout %q", c.Replaces, c.Name)
+	}
+	if earlier.Kind == ledger.KindFundPayout {
+		action.Account, action.Repeats = earlier.Account, earlier.Repeats
 	}
 	action.Replaces = &office.ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs}
 	return nil
@@ -196,6 +214,11 @@ func (c *payoutRunCommand) Run(ctx context.Context) error {
 		}
 		report = payout.Report{Currency: c.currency, Rows: run.List.Rows}
 		report.Outcomes, err = session.RunPayout(ctx, run)
+		if err != nil {
+			return err
+		}
+		totals, err := session.CheckComplete(ctx, c.Name)
+		fmt.Fprintln(os.Stderr, totals)
 		return err
 	})
 	if report.Outcomes == nil {
@@ -209,7 +232,7 @@ func (c *payoutRunCommand) Run(ctx context.Context) error {
 	if c.Report != "" {
 		err = errors.Join(err, office.WriteReport(c.Report, report.WriteCSV))
 	}
-	return errors.Join(err, report.CheckRejections())
+	return errors.Join(report.CheckRejections(), err)
 }
 
 type payoutReportCommand struct {
@@ -230,8 +253,7 @@ func (c *payoutReportCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(os.Stderr, "Verified in %v: the whole payout has paid %d of %d rows, %s.\n",
-			record.Block, record.PaidCount, record.ApprovedCount, c.currency.FormatWithCode(record.PaidTotal))
+		fmt.Fprintln(os.Stderr, session.DescribePayout(record))
 		return c.writeReport(payout.Report{Currency: c.currency, Rows: list.Rows, Outcomes: outcomes})
 	})
 }

@@ -52,41 +52,33 @@ func (f *qrFlag) printCode(code string) error {
 
 type registrarStartPeriodCommand struct {
 	periodFlag
-	roleFlags
-	API  []string `name:"api" env:"MIXLEDGER_API" placeholder:"HOST:PORT" help:"Validators' API addresses. Needed for a token authority that genesis does not list."`
-	Days uint16   `default:"180" help:"Days until the period's tokens expire."`
+	optionalAPIFlags
+	Days uint16 `default:"180" help:"Days until the period's tokens expire."`
 }
 
 // proveAuthority returns Period.RoleProof for the command's key.
-func (c *registrarStartPeriodCommand) proveAuthority(ctx context.Context) (encoded []byte, err error) {
-	key := office.GetPublicKey(c.key)
-	if key == c.genesis.Roles.TokenAuthority {
+func (c *registrarStartPeriodCommand) proveAuthority() ([]byte, error) {
+	switch key := office.GetPublicKey(c.key); {
+	case c.roles != nil && c.roles.Roles.FindRoles(key)&ledger.RoleTokenAuthority == 0:
+		return nil, fmt.Errorf("key %s is not the token authority", key)
+	case key == c.genesis.Roles.TokenAuthority:
 		return nil, nil
-	} else if len(c.API) == 0 {
+	case c.roles == nil:
 		return nil, fmt.Errorf("key %s is not the token authority in this genesis file; if it was added later, pass --api", key)
 	}
-	err = (&apiFlags{API: c.API}).useOffice(ctx, &c.roleFlags, func(session *office.Office) error {
-		proof, err := session.Client.GetRoles(ctx)
-		if err != nil {
-			return err
-		}
-		if encoded = proof.Encode(); proof.Roles.FindRoles(key)&ledger.RoleTokenAuthority == 0 {
-			return fmt.Errorf("key %s is not the token authority", key)
-		}
-		return nil
-	})
-	return encoded, err
+	return c.roles.Encode(), nil
 }
 
-func (c *registrarStartPeriodCommand) Run(ctx context.Context) (err error) {
-	if err := c.loadRole(ctx); err != nil {
-		return err
-	}
+func (c *registrarStartPeriodCommand) Run(ctx context.Context) error {
+	return c.useLedger(ctx, false, c.writePeriod)
+}
+
+func (c *registrarStartPeriodCommand) writePeriod() (err error) {
 	var period office.Period
-	if period.RoleProof, err = c.proveAuthority(ctx); err != nil {
+	if period.RoleProof, err = c.proveAuthority(); err != nil {
 		return err
 	}
-	expiry := time.Now().UTC().Truncate(24*time.Hour).AddDate(0, 0, int(c.Days)+1)
+	expiry := c.now.UTC().Truncate(24*time.Hour).AddDate(0, 0, int(c.Days)+1)
 	if period.Issuer, err = token.NewIssuer(c.key, expiry); err == nil {
 		err = keyfile.WriteSecret(c.Period, period.Encode())
 	}

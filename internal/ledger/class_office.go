@@ -42,22 +42,30 @@ const (
 	// money, and repeating a row is harmless. Two approvers sign. It is the
 	// approval of format 1, and is rejected once Payout has a revision.
 	KindApprovePayout Kind = 22
-	// KindClosePayout deletes the rows of Payout and makes its ID unusable. Two approvers sign.
+	// KindClosePayout ends Payout, returns its balance to its source and makes its ID unusable. Two approvers sign.
 	KindClosePayout Kind = 23
-	// KindRevisePayout is one transaction of a Revision, which replaces the payers
-	// and the unpaid rows of Payout, or creates it. Two approvers sign.
+	// KindRevisePayout is the approval of format 2: KindFundPayout without a source, for payers that hold the money.
 	KindRevisePayout Kind = 24
 	// KindReversePayout takes back what Payout paid to Account. Outputs[0] holds
 	// that amount and the account that gets it. Two approvers sign.
 	KindReversePayout Kind = 25
 	// KindChangeRoles applies RoleChanges from the next block on. Two approvers sign.
 	KindChangeRoles Kind = 26
+	// KindFundPayout is one transaction of a Revision, which creates Payout or replaces its payers and unpaid rows.
+	// The last one moves money between Account and the payout, until that holds the total of its unpaid rows.
+	// Two approvers sign.
+	KindFundPayout Kind = 27
 )
 
-// expiringKindOffset is added to the first byte of a format 1 kind that has an ExpirySlot.
-const expiringKindOffset = 16
+// Offsets that are added to the first byte of a format 1 kind.
+const (
+	// expiringKindOffset marks an ExpirySlot.
+	expiringKindOffset = 16
+	// format3KindOffset marks an ExpirySlot and a RepeatSlot, or BindsSigner.
+	format3KindOffset = 32
+)
 
-// Revision describes the approval that a KindRevisePayout belongs to. Nothing
+// Revision describes the approval that a KindFundPayout belongs to. Nothing
 // changes until all its transactions have executed.
 type Revision struct {
 	// Name is the payout's name, for reports.
@@ -66,9 +74,13 @@ type Revision struct {
 	// approvers saw it replace, or zero. The ledger rejects it if they are not the current ones.
 	Base, Digest                       chain.Hash
 	TransactionIndex, TransactionCount uint16
+	// Repeats is the latest payout that the approvers know this one to repeat, or zero.
+	Repeats PayoutID
+	// NotesDigest identifies the remarks that the approvers read.
+	NotesDigest chain.Hash
 }
 
-type fieldSet uint8
+type fieldSet uint16
 
 const (
 	fieldAccount fieldSet = 1 << iota
@@ -79,6 +91,7 @@ const (
 	fieldRevision
 	fieldRoleChanges
 	fieldExpiry
+	fieldRepeatSlot
 )
 
 type officeRule struct {
@@ -104,11 +117,28 @@ func buildOfficeRules() [256]officeRule {
 		KindReversePayout: {"reverse-payout", fieldAccount | fieldPayout | fieldOutputs | fieldExpiry, ApproverQuorum, RoleApprover},
 		KindChangeRoles:   {"change-roles", fieldRoleChanges | fieldExpiry, ApproverQuorum, RoleApprover},
 	}
+	rules[KindFundPayout] = rules[KindRevisePayout]
+	rules[KindFundPayout].fields |= fieldAccount
 	for _, kind := range []Kind{KindIssue, KindRedeem, KindReplaceKey, KindClosePayout} {
 		rules[kind+expiringKindOffset] = rules[kind]
 		rules[kind+expiringKindOffset].fields |= fieldExpiry
 	}
+	for _, kind := range []Kind{KindIssue, KindRedeem} {
+		rules[kind+format3KindOffset] = rules[kind]
+		rules[kind+format3KindOffset].fields |= fieldExpiry | fieldRepeatSlot
+	}
+	for _, kind := range []Kind{KindFreeze, KindUnfreeze} {
+		rules[kind+format3KindOffset] = rules[kind]
+	}
 	return rules
+}
+
+// IsPayoutApproval reports whether the kind approves a payout, in any format.
+func (k Kind) IsPayoutApproval() bool { return k.hasField(fieldPayers) }
+
+// bindsSigner reports whether the ID of a transaction that starts with k covers its signer's key.
+func (k Kind) bindsSigner() bool {
+	return k == KindFreeze+format3KindOffset || k == KindUnfreeze+format3KindOffset
 }
 
 // GetSignerRoles returns the roles that may sign an office kind.
@@ -137,7 +167,10 @@ func (c *UnsignedTransaction) RepeatOutcome(outcome Outcome) []Outcome {
 
 // getEncodedKind returns the first byte of an office transaction.
 func (c *UnsignedTransaction) getEncodedKind() Kind {
-	if c.ExpirySlot != 0 && !c.Kind.hasField(fieldExpiry) {
+	switch {
+	case c.RepeatSlot != 0 || c.BindsSigner:
+		return c.Kind + format3KindOffset
+	case c.ExpirySlot != 0 && !c.Kind.hasField(fieldExpiry):
 		return c.Kind + expiringKindOffset
 	}
 	return c.Kind
@@ -156,16 +189,20 @@ func (c *UnsignedTransaction) countOfficeRows() int {
 }
 
 func (c *UnsignedTransaction) validateOffice() error {
+	encodedKind := c.getEncodedKind()
 	switch {
+	case encodedKind.hasField(fieldRepeatSlot) != (c.RepeatSlot != 0) || encodedKind.bindsSigner() != c.BindsSigner:
+		return fmt.Errorf("%v cannot have RepeatSlot %d and BindsSigner %t", c.Kind, c.RepeatSlot, c.BindsSigner)
 	case c.Kind == KindReplaceKey && len(c.Keys) != 2:
 		return fmt.Errorf("%v has %d keys, expected the current and the new key", c.Kind, len(c.Keys))
-	case c.Kind == KindReversePayout && len(c.Outputs) != 1:
+	case (c.Kind == KindReversePayout || c.RepeatSlot != 0) && len(c.Outputs) != 1:
 		return fmt.Errorf("%v has %d outputs, expected 1", c.Kind, len(c.Outputs))
-	case c.Kind > KindChangeRoles || c.getEncodedKind().hasField(fieldExpiry) != (c.ExpirySlot != 0):
+	case c.Kind > KindFundPayout || encodedKind.hasField(fieldExpiry) != (c.ExpirySlot != 0):
 		return fmt.Errorf("%v cannot have expiry slot %d", c.Kind, c.ExpirySlot)
-	case c.Kind == KindRevisePayout && (c.Revision == nil || c.Revision.TransactionIndex >= c.Revision.TransactionCount):
+	case c.Kind.hasField(fieldRevision) &&
+		(c.Revision == nil || c.Revision.TransactionIndex >= c.Revision.TransactionCount):
 		return fmt.Errorf("%v has no revision, or its transaction index is not below the count", c.Kind)
-	case c.Kind == KindRevisePayout && len(c.Revision.Name) > MaxPayoutNameSize:
+	case c.Kind.hasField(fieldRevision) && len(c.Revision.Name) > MaxPayoutNameSize:
 		return fmt.Errorf("payout name has %d bytes, expected at most %d", len(c.Revision.Name), MaxPayoutNameSize)
 	case c.Kind == KindChangeRoles && (len(c.RoleChanges) < 1 || len(c.RoleChanges) > MaxRoleKeys):
 		return fmt.Errorf("%v has %d changes, expected 1 to %d", c.Kind, len(c.RoleChanges), MaxRoleKeys)
@@ -182,6 +219,9 @@ func (c *UnsignedTransaction) appendOfficeFields(buffer []byte) []byte {
 	buffer = append(append(buffer[:len(buffer)-1], byte(c.getEncodedKind())), c.Salt[:]...)
 	if c.ExpirySlot != 0 {
 		buffer = binary.AppendUvarint(buffer, c.ExpirySlot)
+	}
+	if c.RepeatSlot != 0 {
+		buffer = binary.AppendUvarint(buffer, c.RepeatSlot)
 	}
 	if c.Kind.hasField(fieldAccount) {
 		buffer = binary.AppendUvarint(buffer, uint64(c.Account))
@@ -204,6 +244,9 @@ func (c *UnsignedTransaction) appendOfficeFields(buffer []byte) []byte {
 	if revision := c.Revision; revision != nil && c.Kind.hasField(fieldRevision) {
 		buffer = append(append(wire.AppendSized(buffer, []byte(revision.Name)), revision.Base[:]...), revision.Digest[:]...)
 		buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, revision.TransactionIndex), revision.TransactionCount)
+		if c.Kind == KindFundPayout {
+			buffer = append(append(buffer, revision.Repeats[:]...), revision.NotesDigest[:]...)
+		}
 	}
 	if c.Kind.hasField(fieldRoleChanges) {
 		buffer = binary.AppendUvarint(buffer, uint64(len(c.RoleChanges)))
@@ -217,9 +260,18 @@ func (c *UnsignedTransaction) appendOfficeFields(buffer []byte) []byte {
 func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 	reader.Fill(c.Salt[:])
 	if c.Kind.hasField(fieldExpiry) {
-		if c.ExpirySlot = reader.Uvarint(); c.Kind > KindChangeRoles && c.ExpirySlot != 0 {
-			c.Kind -= expiringKindOffset
-		}
+		c.ExpirySlot = reader.Uvarint()
+	}
+	if c.Kind.hasField(fieldRepeatSlot) {
+		c.RepeatSlot = reader.Uvarint()
+	}
+	c.BindsSigner = c.Kind.bindsSigner()
+	// validateOffice refuses a kind that keeps its offset.
+	switch {
+	case c.RepeatSlot != 0 || c.BindsSigner:
+		c.Kind -= format3KindOffset
+	case c.ExpirySlot != 0 && c.Kind > KindFundPayout && !c.Kind.hasField(fieldRepeatSlot):
+		c.Kind -= expiringKindOffset
 	}
 	if c.Kind.hasField(fieldAccount) {
 		c.Account = codec.ReadAccountNumber(reader)
@@ -240,7 +292,14 @@ func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 		}
 	}
 	if c.Kind.hasField(fieldRevision) {
-		c.Revision = &Revision{string(reader.Sized(MaxPayoutNameSize)), chain.ReadHash(reader), chain.ReadHash(reader), reader.Uint16(), reader.Uint16()}
+		c.Revision = &Revision{
+			Name: string(reader.Sized(MaxPayoutNameSize)), Base: chain.ReadHash(reader), Digest: chain.ReadHash(reader),
+			TransactionIndex: reader.Uint16(), TransactionCount: reader.Uint16(),
+		}
+		if c.Kind == KindFundPayout {
+			reader.Fill(c.Revision.Repeats[:])
+			c.Revision.NotesDigest = chain.ReadHash(reader)
+		}
 	}
 	if c.Kind.hasField(fieldRoleChanges) {
 		for range codec.ReadCount(reader, MaxRoleKeys, 34) {

@@ -42,6 +42,7 @@ const (
 	OutcomeRoleNotHeld
 	OutcomeTooFewApprovers
 	OutcomeListNeedsPayout
+	OutcomeRepeatsEarlier
 )
 
 var outcomeReasons = [...]string{
@@ -70,6 +71,7 @@ var outcomeReasons = [...]string{
 	OutcomeRoleNotHeld:       "key does not have this role",
 	OutcomeTooFewApprovers:   "fewer than two approvers would remain",
 	OutcomeListNeedsPayout:   "this account has been the payer of a payout, so it pays a list only under a payout's name",
+	OutcomeRepeatsEarlier:    "it repeats an earlier approval, which its approvers did not acknowledge",
 }
 
 // String returns the reason in English.

@@ -107,6 +107,10 @@ type UnsignedTransaction struct {
 	ExpirySlot  uint64
 	Revision    *Revision
 	RoleChanges []RoleChange
+	// RepeatSlot, if not 0, rejects an issue or redemption if an equal one has executed in this slot or later.
+	RepeatSlot uint64
+	// BindsSigner makes the ID of a freeze or unfreeze cover the signer's key. Only then has it an approver's authority.
+	BindsSigner bool
 }
 
 // CountRows returns the number of outcomes that executing the transaction produces.
@@ -198,10 +202,10 @@ func DecodeUnsigned(unsigned []byte) (UnsignedTransaction, error) {
 	return contents, nil
 }
 
-// ComputeID returns the ID that the transaction has once it is signed. It fails if Packed is set.
+// ComputeID returns the ID that the transaction has once it is signed. It fails if Packed or BindsSigner is set.
 func (c *UnsignedTransaction) ComputeID() (chain.Hash, error) {
-	if c.Packed {
-		return chain.Hash{}, errors.New("ledger: the ID of a packed transaction depends on its signature")
+	if c.Packed || c.BindsSigner {
+		return chain.Hash{}, errors.New("ledger: the ID of this transaction depends on its signature")
 	}
 	unsigned, err := c.Encode()
 	if err != nil {
@@ -231,11 +235,14 @@ func (t Transaction) SplitSignatures() (unsigned, signatures []byte) {
 	return t[:end], t[end:]
 }
 
-// GetIDPreimage returns the unsigned bytes, followed in a packed transaction by the signature's R.
+// GetIDPreimage returns the unsigned bytes, followed by the signature's R with Packed, or the key with BindsSigner.
 func (t Transaction) GetIDPreimage() []byte {
 	unsigned, signatures := t.SplitSignatures()
 	if t.IsPacked() {
 		return t[:len(unsigned)+len(signatures)/2]
+	}
+	if len(unsigned) > 0 && Kind(t[0]).bindsSigner() {
+		return t[:len(unsigned)+ed25519.PublicKeySize]
 	}
 	return unsigned
 }

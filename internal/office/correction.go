@@ -68,17 +68,28 @@ func checkAscending(outputs []ledger.Output) error {
 	return nil
 }
 
-// PrepareCorrection sets action.Replaces to the ledger's approval of the same payout, if it has one. It refuses a
-// change to a row that is paid.
-func (o *Office) PrepareCorrection(ctx context.Context, action *Action) error {
+// PrepareCorrection makes action replace the ledger's approval of the same payout, if it has one, and keeps that
+// payout's source. It refuses a change to a row that is paid. Unless isCorrection is set it refuses any row that is
+// paid, because a new week's file under an old name would not pay it.
+func (o *Office) PrepareCorrection(ctx context.Context, action *Action, isCorrection bool) error {
 	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
 	switch {
 	case err != nil:
 		return err
 	case record.Payout != nil && record.Closed:
 		return fmt.Errorf("the payout %q is closed, and its name cannot be used again", action.PayoutName)
+	case !record.IsApproved() && isCorrection:
+		return fmt.Errorf("the ledger has no payout %q to correct in %v; check the name", action.PayoutName, record.Block)
 	case !record.IsApproved():
 		return nil
+	}
+	if paidCount, _ := sumPaidRows(record, action.Outputs); paidCount > 0 && !isCorrection {
+		return fmt.Errorf("the payout %q has already paid %d of these accounts%s, and would not pay them again; "+
+			"for a new payout choose a new name, and to correct this one pass --correct",
+			action.PayoutName, paidCount, o.formatLastPayment(record))
+	}
+	if record.IsFunded() {
+		action.Account = record.Source
 	}
 	action.Replaces = &ReplacedApproval{record.Payers, record.ListApproved()}
 	for _, change := range action.ListRowChanges() {
@@ -91,7 +102,7 @@ func (o *Office) PrepareCorrection(ctx context.Context, action *Action) error {
 }
 
 // PrepareReversal returns the action that takes back what the named payout paid to recipient. The money goes to
-// refundAccount, which may be nil if the payout has one payer.
+// refundAccount, or if that is nil to the payout's source.
 func (o *Office) PrepareReversal(ctx context.Context, name string, recipient uint32, refundAccount *uint32) (Action, error) {
 	record, err := o.getOpenPayout(ctx, name)
 	if err != nil {
@@ -103,6 +114,8 @@ func (o *Office) PrepareReversal(ctx context.Context, name string, recipient uin
 		return Action{}, fmt.Errorf("the row of account %s is already reversed in %v", ledger.FormatAccount(recipient), record.Block)
 	case !row.Paid:
 		return Action{}, fmt.Errorf("the payout %q has not paid account %s as of %v", name, ledger.FormatAccount(recipient), record.Block)
+	case record.IsFunded():
+		refundAccount = cmp.Or(refundAccount, &record.Source)
 	case refundAccount == nil && len(record.Payers) > 1:
 		return Action{}, fmt.Errorf("the payout has %d payers; name the account that gets the money with --to", len(record.Payers))
 	}

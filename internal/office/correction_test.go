@@ -30,13 +30,14 @@ func TestCorrectionShowsItsDifferenceAndReplacesTheUnpaidRows(t *testing.T) {
 
 		run.List, run.Proposal = buildList(2, 4), nil
 		run.List.Rows[0].Amount++
-		requireError(t, office.PrepareCorrection(t.Context(), new(NewPayoutAction(run.Name, []uint32{0}, run.List))), "has been paid 100.00 XTS")
+		requireError(t, office.PrepareCorrection(t.Context(), new(NewPayoutAction(run.Name, []uint32{0}, run.List)), true), "has been paid 100.00 XTS")
 		run.List.Rows[0].Amount, run.List.Rows[1].Amount = rowAmount, 900
 		run.List.Rows = append(run.List.Rows[:2], run.List.Rows[3])
 		action := NewPayoutAction(run.Name, []uint32{0}, run.List)
 		requireError(t, submitAction(t, office, action), "so that the approvers see the difference")
 
-		requireNoError(t, office.PrepareCorrection(t.Context(), &action))
+		requireError(t, office.PrepareCorrection(t.Context(), &action, false), "has already paid 1 of these accounts, last on 2000-01-01T00:00:30Z")
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, true))
 		description := approveAction(t, network.Genesis, action).Describe(network.Genesis)
 		for _, expected := range []string{"Removed:     payer 100105", "1 rows added, 1 removed, 1 changed", "Changed:     100396, from 100.00 to 9.00 XTS", "Removed:     100493, 100.00"} {
 			if !strings.Contains(description, expected) {
@@ -73,14 +74,17 @@ func TestRepeatedRunSubmitsNothing(t *testing.T) {
 func TestProposalOfSeveralTransactionsCannotBeCutOrRebased(t *testing.T) {
 	genesis, _, _ := apitest.NewGenesis(2)
 	action := NewPayoutAction("week", []uint32{0}, buildList(0, ledger.MaxRows+1))
-	action.Replaces = &ReplacedApproval{Outputs: action.Outputs[:1]}
+	action.Replaces, action.Notes = &ReplacedApproval{Outputs: action.Outputs[:1]}, []string{"1 row is hidden"}
 	for name, modify := range map[string]func(*Proposal){
 		"": func(*Proposal) {},
 		"cut": func(p *Proposal) {
 			p.Outputs, p.Approvals[0].Signatures, p.Approvals[1].Signatures = p.Outputs[:ledger.MaxRows], p.Approvals[0].Signatures[:1], p.Approvals[1].Signatures[:1]
 		},
-		"base":   func(p *Proposal) { p.Replaces = &ReplacedApproval{Outputs: p.Outputs} },
-		"expiry": func(p *Proposal) { p.ExpirySlot++ },
+		"base":    func(p *Proposal) { p.Replaces = &ReplacedApproval{Outputs: p.Outputs} },
+		"notes":   func(p *Proposal) { p.Notes = nil },
+		"repeats": func(p *Proposal) { p.Repeats = "other" },
+		"source":  func(p *Proposal) { p.Account++ },
+		"expiry":  func(p *Proposal) { p.ExpirySlot++ },
 	} {
 		proposal, path := approveAction(t, genesis, action), filepath.Join(t.TempDir(), "proposal")
 		modify(proposal)
@@ -99,7 +103,7 @@ func TestExpiredOrRevokedApprovalsDoNotExecute(t *testing.T) {
 		office := connectOffice(network, "registrar")
 		expired, unsigned := approveAction(t, network.Genesis, issueAction), NewProposal(network.Genesis, issueAction, time.Now().Add(time.Hour))
 		network.AdvanceBlocks(365)
-		requireError(t, unsigned.Approve(network.Genesis, apitest.DeriveKey("approver-1")), "expired on")
+		requireError(t, unsigned.CheckExpiry(network.Genesis, time.Now()), "expired on")
 		result, err := office.SubmitProposal(t.Context(), expired)
 		requireError(t, errors.Join(append(result.Rejections, err)...), "has expired")
 
@@ -133,7 +137,7 @@ func TestRowsPaidBeforeTheirCorrectionDoNotHoldUpTheOthers(t *testing.T) {
 			corrected.Rows[index].Amount = 7
 		}
 		action := NewPayoutAction(run.Name, []uint32{0}, corrected)
-		requireNoError(t, office.PrepareCorrection(t.Context(), &action))
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
 		run.List = buildList(2, paidCount)
 		_, err := office.RunPayout(t.Context(), run)
 		requireNoError(t, err)
@@ -151,18 +155,51 @@ func TestRowsPaidBeforeTheirCorrectionDoNotHoldUpTheOthers(t *testing.T) {
 	})
 }
 
-func TestApproverIsToldOfAMisspeltNameAndOfUnknownAccounts(t *testing.T) {
+func TestApproverIsToldOfARepeatedPayoutAndOfUnknownAccounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, run := startPayout(t, buildList(2, 3))
 		office := connectOffice(network, "approver-2")
-		_, err := office.ReviewAction(t.Context(), NewPayoutAction("Week02", []uint32{0}, run.List))
-		requireError(t, err, `has a payout "week-2"`)
-		requireError(t, office.CheckPayoutOpen(t.Context(), "week 02"), `it has "week-2"`)
-		for name, list := range map[string]*payout.List{"week 2": run.List, "week 3": run.List, "week 20": buildList(rowCount, 3)} {
-			notice, err := office.ReviewAction(t.Context(), NewPayoutAction(name, []uint32{0}, list))
-			if err != nil || strings.HasPrefix(notice, "1 of the accounts do not exist") != (list != run.List) {
-				t.Errorf("%s gave %q, %v", name, notice, err)
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		const paid = `"week 2", approved on 2000-01-01T00:00:20Z, has paid 3 of these 3 rows, last on 2000-01-01T00:00:30Z`
+		repeated := NewPayoutAction("week 2 final", []uint32{0}, run.List)
+		_, err = office.ReviewAction(t.Context(), repeated)
+		requireError(t, err, paid)
+		requireError(t, submitAction(t, office, repeated), paid)
+		_, err = office.ReviewAction(t.Context(), NewPayoutAction("Week02", []uint32{0}, buildList(50, 3)))
+		requireError(t, err, `the payout "week 2"`)
+
+		repeated.Repeats = "week 2"
+		for expected, action := range map[string]Action{
+			paid: repeated, "1 of the accounts do not exist": NewPayoutAction("week 20", []uint32{0}, buildList(rowCount, 3)),
+			"3 of these rows, 300.00 XTS, are already paid, last on 2000-01-01T00:00:30Z; this approval pays only 1 rows": NewPayoutAction("week 2", []uint32{0}, buildList(2, 4)),
+		} {
+			notes, err := office.ReviewAction(t.Context(), action)
+			if err != nil || len(notes) != 1 || !strings.Contains(notes[0], expected) {
+				t.Errorf("%s gave %q, %v; expected %q", action.PayoutName, notes, err, expected)
 			}
 		}
+	})
+}
+
+func TestUnfundedApprovalIsNotSubmittedAndStaysUsable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, list := apitest.Start(t, 2), buildList(0, 1)
+		list.Rows[0].Amount = apitest.OpeningBalance + 500
+		action := NewPayoutAction("week", []uint32{1}, list)
+		run := PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(1), RowsPerBlock: 1}
+		run.Proposal = approveAction(t, network.Genesis, action)
+		office := connectOffice(network, "payer")
+		_, err := office.RunPayout(t.Context(), run)
+		requireError(t, err, "lacks 5.00 XTS")
+		_, err = connectOffice(network, "auditor").SubmitProposal(t.Context(), run.Proposal)
+		requireError(t, err, "lacks 5.00 XTS")
+		requireError(t, submitAction(t, connectOffice(network, "registrar"), action), "cannot fund the unpaid rows")
+		requireNoError(t, submitAction(t, office, issueAction))
+		for range 2 {
+			_, err = office.RunPayout(t.Context(), run)
+			requireNoError(t, err)
+		}
+		requireBalance(t, network, 1, -apitest.OpeningBalance)
 	})
 }

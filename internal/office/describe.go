@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -15,6 +16,18 @@ import (
 
 // maxListedRows bounds the rows that a description or an error names.
 const maxListedRows = 20
+
+func formatSlot(genesis *chain.Genesis, slot uint64) string {
+	return genesis.GetSlotStart(slot).UTC().Format(time.RFC3339)
+}
+
+// replaceUnprintable keeps a note from adding lines to a description or controlling the terminal.
+func replaceUnprintable(character rune) rune {
+	if unicode.IsPrint(character) {
+		return character
+	}
+	return ' '
+}
 
 type description struct {
 	strings.Builder
@@ -60,8 +73,14 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 	for _, change := range p.RoleChanges {
 		d.addLine(map[bool]string{false: "Add", true: "Revoke"}[change.Revoke], "%v %s", change.Role, change.Key)
 	}
+	for _, note := range p.Notes {
+		d.addLine("Note", "%s", strings.Map(replaceUnprintable, note))
+	}
+	if p.RepeatSlot != 0 {
+		d.addLine("Unless", "an equal one has executed since %s", formatSlot(genesis, p.RepeatSlot))
+	}
 	if p.ExpirySlot != 0 {
-		d.addLine("Expires", "%s", genesis.GetSlotStart(p.ExpirySlot).UTC().Format(time.RFC3339))
+		d.addLine("Expires", "%s", formatSlot(genesis, p.ExpirySlot))
 	}
 	for _, approval := range p.Approvals {
 		d.addLine("Approved by", "%s", approval.Key)
@@ -70,17 +89,23 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 }
 
 func (d *description) addPayout(action Action) {
+	if action.Kind == ledger.KindFundPayout {
+		d.addLine("Funded by", "%s", ledger.FormatAccount(action.Account))
+	}
 	for _, payer := range action.Payers {
 		d.addLine("Payer", "%s", ledger.FormatAccount(payer))
 	}
 	d.addLine("Rows", "%d", len(action.Outputs))
 	d.addLine("Total", "%s", d.formatTotal(action.Outputs))
 	d.addLine("Digest", "%s", payout.ComputeDigest(action.Outputs))
+	if action.Repeats != "" {
+		d.addLine("Repeats", "%q: rows that it has paid are paid again", action.Repeats)
+	}
 	replaced := action.Replaces
 	if replaced == nil {
 		return
 	}
-	d.addLine("Replaces", "the approval of %d rows and %s; rows that are paid stay paid", len(replaced.Outputs), d.formatTotal(replaced.Outputs))
+	d.addLine("Replaces", "the approval of %d rows and %s; paid rows are not paid again", len(replaced.Outputs), d.formatTotal(replaced.Outputs))
 	for _, payer := range subtractAccounts(action.Payers, replaced.Payers) {
 		d.addLine("Added", "payer %s", ledger.FormatAccount(payer))
 	}

@@ -45,6 +45,12 @@ func GetPublicKey(key ed25519.PrivateKey) chain.Key {
 	return chain.Key(key.Public().(ed25519.PublicKey))
 }
 
+// GetTime returns the time of the latest certified block. Unlike this machine's clock, it is never in the future.
+func (o *Office) GetTime(ctx context.Context) (time.Time, error) {
+	header, err := o.Client.GetHeader(ctx, 0)
+	return o.Client.Genesis.GetSlotStart(header.Slot).UTC(), err
+}
+
 func (o *Office) reportProgress(stage string, doneCount, totalCount int) {
 	if o.OnProgress != nil {
 		o.OnProgress(stage, doneCount, totalCount)
@@ -163,7 +169,15 @@ func (o *Office) executeTransactions(ctx context.Context, stage string, transact
 
 // SubmitProposal executes an approved proposal, unless it has executed already.
 func (o *Office) SubmitProposal(ctx context.Context, proposal *Proposal) (Result, error) {
+	return o.submitProposal(ctx, proposal, o.Key)
+}
+
+// submitProposal reads the balance of a payout's source with accountKey, if that holds it.
+func (o *Office) submitProposal(ctx context.Context, proposal *Proposal, accountKey ed25519.PrivateKey) (Result, error) {
 	transactions, err := proposal.assembleTransactions()
+	if err == nil && proposal.Kind == ledger.KindFundPayout {
+		err = o.checkFunds(ctx, proposal.Action, transactions[len(transactions)-1].ComputeID(), accountKey)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -171,7 +185,7 @@ func (o *Office) SubmitProposal(ctx context.Context, proposal *Proposal) (Result
 	if err != nil {
 		return result, err
 	}
-	if rejection := result.findWholeRejection(); rejection != nil {
+	if rejection := o.findWholeRejection(ctx, proposal.Action, result.Outcomes); rejection != nil {
 		result.Rejections = []error{rejection}
 	} else if proposal.Kind == ledger.KindReversePayout {
 		result.listRejections(nil)
@@ -182,15 +196,23 @@ func (o *Office) SubmitProposal(ctx context.Context, proposal *Proposal) (Result
 	return result, nil
 }
 
-// findWholeRejection returns the reason that applies to a proposal rather than to one of its rows, if there is one.
-func (r *Result) findWholeRejection() error {
-	for _, outcome := range r.Outcomes {
-		switch outcome {
-		case ledger.OutcomeExpired, ledger.OutcomePayoutClosed:
+// findWholeRejection returns the reason that applies to action rather than to one of its rows, if there is one.
+func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes []ledger.Outcome) error {
+	for _, outcome := range outcomes {
+		switch {
+		case outcome == ledger.OutcomeExpired || outcome == ledger.OutcomePayoutClosed:
 			return errors.New(outcome.String())
-		case ledger.OutcomeApprovalChanged:
-			return fmt.Errorf("%v; approve the file again in a new proposal, with --api or --replaces, so that the approvers see the difference", outcome)
-		default:
+		case outcome == ledger.OutcomeApprovalChanged:
+			return fmt.Errorf("%v; for a new payout choose a new name, and for a correction make a new proposal "+
+				"with --api or --replaces, so that the approvers see the difference", outcome)
+		case outcome == ledger.OutcomeRepeatsEarlier && action.Kind == ledger.KindFundPayout:
+			_, err := o.reviewRepeats(ctx, action)
+			return errors.Join(errors.New(outcome.String()), err)
+		case outcome == ledger.OutcomeRepeatsEarlier:
+			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind))
+		case outcome == ledger.OutcomeInsufficientFunds && action.Kind == ledger.KindFundPayout:
+			return fmt.Errorf("account %s cannot fund the unpaid rows; fund it, and approve the file in a new proposal",
+				ledger.FormatAccount(action.Account))
 		}
 	}
 	return nil
@@ -233,7 +255,7 @@ func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Re
 	if _, err := o.requireRole(ctx, ledger.RoleRegistrar|ledger.RoleApprover); err != nil {
 		return Result{}, err
 	}
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt()}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt(), BindsSigner: true}
 	if frozen {
 		contents.Kind = ledger.KindFreeze
 	}

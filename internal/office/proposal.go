@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/textfile"
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// proposalFormat 1 had no expiry, and its payout approvals added rows.
-	proposalFormat  = 2
-	maxProposalSize = 256 << 20
+	// proposalFormat 1 had no expiry, and its payout approvals added rows. Those of format 2 moved no money.
+	proposalFormat  = 3
+	maxProposalSize = 256_000_000
 )
 
 // Action is what two approvers agree to. A payout's approval becomes one transaction per ledger.MaxRows outputs.
@@ -37,24 +37,30 @@ type Action struct {
 
 	Replaces    *ReplacedApproval   `json:"replaces,omitempty"`
 	RoleChanges []ledger.RoleChange `json:"role_changes,omitempty"`
+	// Repeats names the latest payout that the approvers know this one to repeat.
+	Repeats string `json:"repeats,omitempty"`
+	// Notes holds what the file's reader and the ledger told the first approver of a payout.
+	Notes []string `json:"notes,omitempty"`
+	// RepeatSlot is ledger.UnsignedTransaction.RepeatSlot.
+	RepeatSlot uint64 `json:"repeat_slot,omitempty"`
 }
 
-// NewPayoutAction returns the approval of list. It does not depend on the order of the rows or of payers.
+// NewPayoutAction returns the approval of list, which the first of payers funds. It does not depend on the order of the
+// rows or of the other payers.
 func NewPayoutAction(name string, payers []uint32, list *payout.List) Action {
 	return Action{
-		Kind: ledger.KindRevisePayout, PayoutName: name,
+		Kind: ledger.KindFundPayout, PayoutName: name, Account: payers[0], Notes: slices.Clone(list.Notices),
 		Payers: slices.Compact(slices.Sorted(slices.Values(payers))), Outputs: payout.SortOutputs(list.ListOutputs()),
 	}
 }
 
-// IsPayoutApproval reports whether the action approves a payout, in either format.
-func (a Action) IsPayoutApproval() bool {
-	return a.Kind == ledger.KindRevisePayout || a.Kind == ledger.KindApprovePayout
-}
+// IsPayoutApproval reports whether the action approves a payout, in any format.
+func (a Action) IsPayoutApproval() bool { return a.Kind.IsPayoutApproval() }
 
 // Equal reports whether a and other ask for the same, whatever approval they replace.
 func (a Action) Equal(other Action) bool {
 	return (a.Kind == other.Kind || a.IsPayoutApproval() && other.IsPayoutApproval()) && a.Account == other.Account &&
+		payout.DeriveID(a.Repeats) == payout.DeriveID(other.Repeats) &&
 		payout.DeriveID(a.PayoutName) == payout.DeriveID(other.PayoutName) && slices.Equal(a.Payers, other.Payers) &&
 		slices.Equal(a.Keys, other.Keys) && slices.Equal(a.Outputs, other.Outputs) && slices.Equal(a.RoleChanges, other.RoleChanges)
 }
@@ -90,24 +96,30 @@ func drawSalt() (salt [8]byte) {
 }
 
 func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
-	base := ledger.UnsignedTransaction{Kind: p.Kind, Account: p.Account, Salt: p.Salt, Payers: p.Payers, ExpirySlot: p.ExpirySlot, RoleChanges: p.RoleChanges}
+	base := ledger.UnsignedTransaction{
+		Kind: p.Kind, Account: p.Account, Salt: p.Salt, Payers: p.Payers, Outputs: p.Outputs,
+		ExpirySlot: p.ExpirySlot, RepeatSlot: p.RepeatSlot, RoleChanges: p.RoleChanges,
+	}
 	if p.PayoutName != "" {
 		base.Payout = payout.DeriveID(p.PayoutName)
 	}
 	for _, key := range p.Keys {
 		base.Keys = append(base.Keys, key)
 	}
-	if base.Outputs = p.Outputs; len(p.Outputs) == 0 || !p.IsPayoutApproval() {
+	if len(p.Outputs) == 0 || !p.IsPayoutApproval() {
 		return []ledger.UnsignedTransaction{base}
 	}
 	var contents []ledger.UnsignedTransaction
 	for base.Outputs = range slices.Chunk(p.Outputs, ledger.MaxRows) {
 		contents = append(contents, base)
 	}
-	if p.Kind == ledger.KindRevisePayout {
+	if p.Kind != ledger.KindApprovePayout {
 		revision := ledger.Revision{
 			Name: p.PayoutName, Base: p.Replaces.computeDigest(), Digest: system.ComputeApprovalDigest(p.Payers, p.Outputs),
-			TransactionCount: uint16(len(contents)),
+			TransactionCount: uint16(len(contents)), NotesDigest: computeNotesDigest(p.Notes),
+		}
+		if p.Repeats != "" {
+			revision.Repeats = payout.DeriveID(p.Repeats)
 		}
 		for index := range contents {
 			revision.TransactionIndex = uint16(index)
@@ -117,19 +129,33 @@ func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
 	return contents
 }
 
+func computeNotesDigest(notes []string) chain.Hash {
+	var encoded []byte
+	for _, note := range notes {
+		encoded = wire.AppendSized(encoded, []byte(note))
+	}
+	return chain.ComputeHash("proposal notes", encoded)
+}
+
+// CheckExpiry returns an error if the proposal has expired at now.
+func (p *Proposal) CheckExpiry(genesis *chain.Genesis, now time.Time) error {
+	if p.ExpirySlot != 0 && !now.Before(genesis.GetSlotStart(p.ExpirySlot)) {
+		return fmt.Errorf("the proposal expired on %s; make a new one", formatSlot(genesis, p.ExpirySlot))
+	}
+	return nil
+}
+
 // CheckApprover returns an error unless key may add an approval, according to RoleProof or else to genesis.
 func (p *Proposal) CheckApprover(genesis *chain.Genesis, key chain.Key) error {
 	roles, err := ledger.VerifyRoleProof(genesis, new(bls.Scheme), p.RoleProof)
 	if err != nil {
 		return err
 	}
-	switch expiry := genesis.GetSlotStart(p.ExpirySlot); {
+	switch {
 	case p.hasApproval(key):
 		return fmt.Errorf("key %s has already approved this proposal; the two approvers must differ", key)
 	case p.IsApproved():
 		return errors.New("the proposal already has both approvals")
-	case p.ExpirySlot != 0 && !time.Now().Before(expiry):
-		return fmt.Errorf("the proposal expired on %s; make a new one", expiry.UTC().Format(time.RFC3339))
 	}
 	for _, approval := range append(slices.Clip(p.Approvals), Approval{Key: key}) {
 		if err := checkRole(roles, approval.Key, ledger.RoleApprover); err != nil && len(p.RoleProof) == 0 {
@@ -220,7 +246,9 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 
 func (p *Proposal) checkPayoutRows() error {
 	switch {
-	case p.Replaces != nil && p.Kind != ledger.KindRevisePayout:
+	case (p.Repeats != "" || len(p.Notes) > 0) && p.Kind != ledger.KindFundPayout:
+		return fmt.Errorf("the action %q has no notes and repeats no payout; the file was modified", p.Kind)
+	case p.Replaces != nil && p.Kind != ledger.KindFundPayout && p.Kind != ledger.KindRevisePayout:
 		return fmt.Errorf("the action %q replaces nothing; the file was modified", p.Kind)
 	case p.Replaces != nil:
 		return errors.Join(checkAscending(p.Outputs), checkAscending(p.Replaces.Outputs))
@@ -247,12 +275,7 @@ func checkAllFieldsSigned(contents ledger.UnsignedTransaction) error {
 
 // ReadProposal is DecodeProposal on the file at path.
 func ReadProposal(genesis *chain.Genesis, path string) (*Proposal, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	data, err := io.ReadAll(io.LimitReader(file, maxProposalSize))
+	data, err := textfile.ReadFile(path, maxProposalSize)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -80,6 +81,17 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 
 var errNoAccount = errors.New("no account has the request's key; enrol it, or submit the key replacement first")
 
+// checkPeriodOpen refuses an issuer whose tokens have expired by the time of the latest certified block.
+func (o *Office) checkPeriodOpen(ctx context.Context, issuer *token.Issuer) error {
+	expiry, expiryError := token.ReadExpiry(issuer.Certificate())
+	now, timeError := o.GetTime(ctx)
+	if err := errors.Join(expiryError, timeError); err != nil || now.Before(expiry) {
+		return err
+	}
+	return fmt.Errorf("the period's tokens expired on %s, and the network's time is %s; start a new period",
+		expiry.UTC().Format(time.DateOnly), now.Format(time.RFC3339))
+}
+
 // GrantRequests fills in each applicant's Grant or Refusal. With openAccounts false, a key without an account is refused.
 func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applicants []Applicant, openAccounts bool) error {
 	roles, err := o.requireRole(ctx, ledger.RoleRegistrar)
@@ -88,6 +100,9 @@ func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applic
 	}
 	if _, err := roles.FindTokenAuthority(issuer.Certificate()); err != nil {
 		return fmt.Errorf("%w; start a new period", err)
+	}
+	if err := o.checkPeriodOpen(ctx, issuer); err != nil {
+		return err
 	}
 	keys := make([]chain.Key, len(applicants))
 	for index, applicant := range applicants {

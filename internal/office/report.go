@@ -2,6 +2,7 @@ package office
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -17,19 +18,38 @@ func (o *Office) getOpenPayout(ctx context.Context, name string) (api.Payout, er
 	case record.Payout != nil && record.Closed:
 		err = fmt.Errorf("the payout %q is closed; mixledger export payout lists its rows", name)
 	case !record.IsApproved():
-		remedy := "check the name, or submit its approved proposal"
-		if similar, found := payout.FindSimilarName(name, record.AllIDs); found && record.Payout == nil {
-			remedy = fmt.Sprintf("it has %q", similar)
-		}
-		err = fmt.Errorf("the ledger has no payout %q in %v; %s", name, record.Block, remedy)
+		err = fmt.Errorf("the ledger has no payout %q in %v; check the name, or submit its approved proposal", name, record.Block)
 	}
 	return record, err
 }
 
-// CheckPayoutOpen returns an error unless the named payout is approved and not closed.
-func (o *Office) CheckPayoutOpen(ctx context.Context, name string) error {
-	_, err := o.getOpenPayout(ctx, name)
-	return err
+// formatLastPayment returns a clause with the time of the latest payment, or nothing if that preceded format 3.
+func (o *Office) formatLastPayment(record api.Payout) string {
+	if record.PaymentSlot == 0 {
+		return ""
+	}
+	return ", last on " + formatSlot(o.Client.Genesis, record.PaymentSlot)
+}
+
+// DescribePayout returns the totals of a payout as a sentence.
+func (o *Office) DescribePayout(record api.Payout) string {
+	currency := amount.GetCurrency(o.Client.Genesis)
+	return fmt.Sprintf("Verified in %v: the payout has paid %d of %d rows, %s%s, and holds %s.", record.Block,
+		record.PaidCount, record.ApprovedCount, currency.FormatWithCode(record.PaidTotal), o.formatLastPayment(record),
+		currency.FormatWithCode(record.Balance))
+}
+
+// CheckComplete returns DescribePayout of the named payout, and an error if one of its approved rows is unpaid.
+func (o *Office) CheckComplete(ctx context.Context, name string) (string, error) {
+	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+	if err != nil || !record.IsApproved() {
+		return "", errors.Join(ErrUnconfirmed, err)
+	}
+	if rowCount, total := record.SumUnpaid(); rowCount > 0 {
+		err = fmt.Errorf("the payout is not complete: %d approved rows, %s, are unpaid, because they were rejected or are not in this file",
+			rowCount, amount.GetCurrency(o.Client.Genesis).FormatWithCode(total))
+	}
+	return o.DescribePayout(record), err
 }
 
 // listRowOutcomes returns the state of each row of list. An unpaid row has a Reason if it cannot be paid now.

@@ -2,40 +2,168 @@ package office
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
-// ReviewAction compares action with the ledger before an approver signs it. It refuses a new payout whose name is
-// another spelling of an existing one's, which would pay everyone again. notice, if not empty, names the accounts that
-// do not exist; the ledger decides about those when the action executes.
-func (o *Office) ReviewAction(ctx context.Context, action Action) (notice string, err error) {
-	if len(action.Outputs) == 0 {
-		return "", nil
+const (
+	// redemptionRepeatWindow is how long an equal redemption counts as a mistake. It is shorter than a weekly cycle.
+	redemptionRepeatWindow = 6 * 24 * time.Hour
+	// maxDescribedPayouts bounds the repeated payouts that a review downloads.
+	maxDescribedPayouts = 3
+)
+
+// NewSupplyAction returns an issue or a redemption that is rejected if an equal one executes after now. Unless
+// isRepeat is set, a redemption is also rejected after an equal one of the last days.
+func NewSupplyAction(genesis *chain.Genesis, kind ledger.Kind, output ledger.Output, now time.Time, isRepeat bool) Action {
+	if kind == ledger.KindRedeem && !isRepeat {
+		now = now.Add(-redemptionRepeatWindow)
+	}
+	return Action{Kind: kind, Outputs: []ledger.Output{output}, RepeatSlot: genesis.GetSlot(now) + 1}
+}
+
+// ReviewAction compares action with the ledger before an approver signs it. It returns what the approver should know,
+// and an error if the ledger would reject the action as a repetition.
+func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []string, err error) {
+	if len(action.Outputs) == 0 && action.PayoutName == "" {
+		return nil, nil
 	}
 	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
-	if err != nil {
-		return "", err
+	switch {
+	case err != nil:
+		return nil, err
+	case action.RepeatSlot != 0:
+		notes, err = o.reviewSupplyChange(ctx, action)
+	case action.IsPayoutApproval() && record.IsApproved():
+		notes = o.reviewCorrection(action, record)
+	case action.Kind == ledger.KindFundPayout:
+		notes, err = o.reviewRepeats(ctx, action)
+	case action.Kind == ledger.KindClosePayout && record.IsApproved() && !record.Closed:
+		notes = []string{o.DescribePayout(record) + " Closing returns that to the account that funded it."}
+	case action.Kind == ledger.KindClosePayout:
+		notes = []string{fmt.Sprintf("the ledger has no open payout %q in %v", action.PayoutName, record.Block)}
 	}
-	if action.IsPayoutApproval() && record.Payout == nil {
-		if similar, found := payout.FindSimilarName(action.PayoutName, record.AllIDs); found {
-			return "", fmt.Errorf("the ledger has a payout %q, and %q would be a second one that pays everyone again; use that name to correct it, or a clearly different one", similar, action.PayoutName)
+	return append(notes, listUnknownAccounts(action, record)...), err
+}
+
+func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]string, error) {
+	record, err := o.Client.FindEqualRecord(ctx, action.Kind, action.Outputs[0])
+	if err != nil || record == nil {
+		return nil, err
+	}
+	note := fmt.Sprintf("an equal %v executed in block %d (%s)", action.Kind, record.Height, formatSlot(o.Client.Genesis, record.Slot))
+	if record.Slot >= action.RepeatSlot {
+		return nil, fmt.Errorf("%s; %s", note, getRepeatRemedy(action.Kind))
+	}
+	return []string{note}, nil
+}
+
+func getRepeatRemedy(kind ledger.Kind) string {
+	switch kind {
+	case ledger.KindFundPayout:
+		return "to pay these accounts again, make a new proposal with --repeats and that payout's name"
+	case ledger.KindRedeem:
+		return "to redeem the amount again, make a new proposal with --repeat"
+	default:
+		return "to issue the amount again, make a new proposal"
+	}
+}
+
+// sumPaidRows returns the number and the total of the outputs whose recipients have record's money.
+func sumPaidRows(record api.Payout, outputs []ledger.Output) (rowCount int, total uint64) {
+	for _, output := range outputs {
+		if row := record.GetRow(output.Recipient); row.Paid && !row.Reversed {
+			rowCount, total = rowCount+1, total+row.Amount
 		}
 	}
+	return rowCount, total
+}
+
+// sumPayableRows returns the number and the total of the rows that are unpaid once outputs replace those of record.
+func sumPayableRows(record api.Payout, outputs []ledger.Output) (rowCount int, total uint64) {
+	for _, output := range outputs {
+		var row system.PayoutRow
+		if record.Payout != nil {
+			row = record.GetRow(output.Recipient)
+		}
+		if output.Recipient < record.AccountCount && (!row.Paid || row.Reversed && row.Amount != output.Amount) {
+			rowCount, total = rowCount+1, total+output.Amount
+		}
+	}
+	return rowCount, total
+}
+
+func (o *Office) reviewCorrection(action Action, record api.Payout) []string {
+	format := amount.GetCurrency(o.Client.Genesis).FormatWithCode
+	paidCount, paidTotal := sumPaidRows(record, action.Outputs)
+	payableCount, payableTotal := sumPayableRows(record, action.Outputs)
+	notes := []string{fmt.Sprintf("%d of these rows, %s, are already paid%s; this approval pays only %d rows, %s",
+		paidCount, format(paidTotal), o.formatLastPayment(record), payableCount, format(payableTotal))}
+	if !record.IsFunded() {
+		notes = append(notes, "the payout began before format 3: its payers pay from their balances, and no account funds it")
+	}
+	return notes
+}
+
+// reviewRepeats describes the payouts that a new one repeats, and fails unless action.Repeats covers them.
+func (o *Office) reviewRepeats(ctx context.Context, action Action) (notes []string, err error) {
+	var known api.Payout
+	if action.Repeats != "" {
+		known, err = o.Client.GetPayout(ctx, payout.DeriveID(action.Repeats))
+		if err != nil || !known.IsApproved() {
+			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", action.Repeats), err)
+		}
+	}
+	candidate := system.NewCandidate(action.PayoutName, action.Outputs)
+	ids, err := o.Client.FindRepeatedPayouts(ctx, candidate)
+	isCovered := true
+	for _, id := range ids[:min(len(ids), maxDescribedPayouts)] {
+		record, err := o.Client.GetPayout(ctx, id)
+		if err != nil || !record.IsApproved() {
+			return nil, errors.Join(fmt.Errorf("the repeated payout with id %x was not found", id), err)
+		}
+		label := fmt.Sprintf("with id %x, approved before format 3", id)
+		if record.IsFunded() {
+			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
+		}
+		paidCount, payableCount := record.CountEqualRows(candidate)
+		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
+			label, paidCount, len(action.Outputs), o.formatLastPayment(record), payableCount))
+		isCovered = isCovered && record.IsCoveredBy(known.Payout)
+	}
+	if !isCovered {
+		return nil, fmt.Errorf("%q repeats the rows or the name of an earlier payout: %s\n"+
+			"To correct that payout use its name; %s", action.PayoutName, notes[0], getRepeatRemedy(action.Kind))
+	}
+	return notes, err
+}
+
+// listUnknownAccounts returns a note on the accounts that do not exist. The ledger decides when the action executes.
+func listUnknownAccounts(action Action, record api.Payout) []string {
 	accounts := slices.Clone(action.Payers)
+	if action.Kind == ledger.KindFundPayout && !slices.Contains(accounts, action.Account) {
+		accounts = append(accounts, action.Account)
+	}
 	for _, output := range action.Outputs {
 		accounts = append(accounts, output.Recipient)
 	}
-	if accounts = slices.DeleteFunc(accounts, func(account uint32) bool { return account < record.AccountCount }); len(accounts) == 0 {
-		return "", nil
+	accounts = slices.DeleteFunc(accounts, func(account uint32) bool { return account < record.AccountCount })
+	if len(accounts) == 0 {
+		return nil
 	}
 	var names []string
 	for _, account := range accounts[:min(len(accounts), maxListedRows)] {
 		names = append(names, ledger.FormatAccount(account))
 	}
-	return fmt.Sprintf("%d of the accounts do not exist in %v: %s", len(accounts), record.Block, strings.Join(names, ", ")), nil
+	return []string{fmt.Sprintf("%d of the accounts do not exist in %v: %s", len(accounts), record.Block, strings.Join(names, ", "))}
 }

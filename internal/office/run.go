@@ -61,8 +61,11 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 			return nil, fmt.Errorf("the proposal is not an approval of the payout %q", run.Name)
 		}
 		// planRun reports single rows whose approval the ledger rejected.
-		result, err := o.SubmitProposal(ctx, proposal)
-		if err = errors.Join(err, result.findWholeRejection()); err != nil {
+		result, err := o.submitProposal(ctx, proposal, run.PayerKey)
+		if err == nil && !result.IsPartial {
+			err = errors.Join(result.Rejections...)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -127,7 +130,7 @@ func (r *payoutRunner) planRun(ctx context.Context) (err error) {
 		return fmt.Errorf("account %s is not among the approved payers of %q", payer, r.Name)
 	case r.statement.Frozen && len(r.queue) > 0:
 		return fmt.Errorf("the payer account %s is frozen", payer)
-	case len(mismatches.Problems) == 0 && remainder > r.statement.Balance:
+	case !record.IsFunded() && len(mismatches.Problems) == 0 && remainder > r.statement.Balance:
 		return fmt.Errorf("the unpaid rows need %s, but the payer account %s holds %s", currency.FormatWithCode(remainder), payer, currency.FormatWithCode(r.statement.Balance))
 	}
 	return mismatches.Validate()

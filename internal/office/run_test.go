@@ -33,7 +33,7 @@ func buildList(first, count uint32) *payout.List {
 
 func startPayout(t *testing.T, list *payout.List) (*apitest.Network, PayoutRun) {
 	network := apitest.Start(t, 2+rowCount)
-	proposal := approveAction(t, network.Genesis, NewPayoutAction("week 2", []uint32{1, 0}, list))
+	proposal := approveAction(t, network.Genesis, NewPayoutAction("week 2", []uint32{0, 1}, list))
 	_, err := connectOffice(network, "approver-1").SubmitProposal(t.Context(), proposal)
 	requireNoError(t, err)
 	return network, PayoutRun{Name: "Week-2", List: list, PayerKey: apitest.DeriveKey(0), Proposal: proposal, RowsPerBlock: 30}
@@ -57,7 +57,6 @@ func requirePaidOnce(t *testing.T, network *apitest.Network) {
 	}
 }
 
-// The payer holds exactly the total, so the second run also shows that only the remainder is checked.
 func TestInterruptedRunResumesInAnotherOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, run := startPayout(t, buildList(2, rowCount))
@@ -124,11 +123,10 @@ func TestUnknownAndFrozenRecipientsAreRejectedWithTheReason(t *testing.T) {
 func TestRunIsRefusedBeforeAnyPayment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		list := buildList(2, rowCount)
-		list.Rows[0].Amount++
+		list.Rows[0].Amount--
 		network, approved := startPayout(t, list)
 		for expected, modify := range map[string]func(*PayoutRun){
-			"the unpaid rows need 10000.01 XTS":        func(*PayoutRun) {},
-			"row 2: the approved amount is 100.01":     func(run *PayoutRun) { run.List = buildList(2, 5) },
+			"row 2: the approved amount is 99.99":      func(run *PayoutRun) { run.List = buildList(2, 5) },
 			"row 2: the account is not in the approve": func(run *PayoutRun) { run.List = buildList(1, 1) },
 			"not among the approved payers":            func(run *PayoutRun) { run.PayerKey = apitest.DeriveKey(2) },
 			"has no account":                           func(run *PayoutRun) { run.PayerKey = apitest.DeriveKey("other") },
@@ -141,7 +139,7 @@ func TestRunIsRefusedBeforeAnyPayment(t *testing.T) {
 			requireError(t, err, expected)
 		}
 		network.AdvanceBlocks(1)
-		requireBalance(t, network, 0, 0)
+		requireBalance(t, network, 2, 0)
 	})
 }
 
@@ -184,8 +182,11 @@ func TestRunsWithOnePayerTakeTurnsAndRepeatNoRow(t *testing.T) {
 			list.Rows[index].Amount = 1
 		}
 		network, count := apitest.Start(t, 1+len(list.Rows)), len(list.Rows)
+		var previous string
 		for _, name := range []string{"a", "b", "c"} {
-			requireNoError(t, submitAction(t, connectOffice(network, "payer"), NewPayoutAction(name, []uint32{0}, list)))
+			action := NewPayoutAction(name, []uint32{0}, list)
+			action.Repeats, previous = previous, name
+			requireNoError(t, submitAction(t, connectOffice(network, "payer"), action))
 		}
 		run := PayoutRun{List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: count}
 		outcomes, _ := runConcurrently(t, network, run, "a", "a")

@@ -47,23 +47,6 @@ func TestEndToEndOfficeMistakes(t *testing.T) {
 		requireText(t, m.runRefusedCommand("wallet pay-list first.csv --payout corrected --wallet removed"), ledger.OutcomeNotPayer.String())
 		m.runCommand("wallet pay-list second.csv --payout corrected --wallet kept")
 	})
-	runCase("forgotten payout name", func(t *testing.T, m *machine) {
-		first, second := m.createFundedWallet("first", 2), m.createFundedWallet("second", 3)
-		m.startWallet("first")
-		m.startWallet("second")
-		m.writeFile("rows.csv", fmt.Sprintf("account,amount\n%s,10\n%s,20\n", account(6), account(7)))
-		m.approvePayout("rows.csv", "forgotten", first, second)
-		m.runCommand("office submit forgotten.proposal --key @payer")
-		m.runCommand("wallet pay-list rows.csv --payout forgotten --wallet first")
-		requireText(t, m.runRefusedCommand("wallet pay-list rows.csv --wallet second"), "approved payout")
-		m.executeProposal("close-payout forgotten")
-		requireText(t, m.runRefusedCommand("wallet pay-list rows.csv --wallet second"), "approved payout")
-		requireText(t, m.runCommand("office account %s --key @auditor", account(6)), "Balance: 1010.00")
-		m.approvePayout("rows.csv", "next-week", first, second)
-		m.runCommand("office submit next-week.proposal --key @payer")
-		m.runCommand("wallet pay-list rows.csv --payout next-week --wallet second")
-		requireText(t, m.runCommand("office account %s --key @auditor", account(6)), "Balance: 1020.00")
-	})
 	runCase("retired key", func(t *testing.T, m *machine) {
 		requests := startPeriod(m, "lost", "new")
 		enrol := "registrar enrol " + requests[0] + " --period period.key --key @registrar"
@@ -89,7 +72,7 @@ func TestEndToEndOfficeMistakes(t *testing.T) {
 		m.writeFile("rows.csv", fmt.Sprintf("account,amount\n%s,77\n%s,1\n", account(5), account(9000)))
 		m.approvePayout("rows.csv", "2027-w02", account(5))
 		requireText(t, m.runRefusedCommand("office submit 2027-w02.proposal --key @payer"), "took effect", account(9000)+": unknown account")
-		for name, expected := range map[string]string{"2027-w2": `has a payout "2027-w02"`, "": "payout name is"} {
+		for name, expected := range map[string]string{"2027-w2": `the payout "2027-w02"`, "": "payout name is"} {
 			requireText(t, m.runRefusedCommand("payout approve rows.csv --name=%s --payer %s --proposal again --key @approver-1 --yes", name, account(5)), expected)
 		}
 	})
@@ -99,7 +82,7 @@ func TestEndToEndOfficeMistakes(t *testing.T) {
 		requireText(t, m.runRefusedCommand("office submit close.proposal --key @payer"), "no payout with this name")
 	})
 	runCase("registrar's report", func(t *testing.T, m *machine) {
-		m.writeFile("rows.csv", fmt.Sprintf("account,amount\n%s,77\n", account(5)))
+		m.writeFile("rows.csv", fmt.Sprintf("account,amount\n%s,78\n", account(5)))
 		m.approvePayout("rows.csv", "private", account(4))
 		m.runCommand("office submit private.proposal --key @registrar")
 		requireText(t, m.runRefusedCommand("payout report rows.csv --name private --key @registrar"), "does not permit")

@@ -205,9 +205,17 @@ func (m *machine) executeProposal(format string, arguments ...any) {
 
 func (m *machine) approvePayout(file, name string, payers ...string) {
 	m.t.Helper()
+	m.approvePayoutWith("", file, name, payers...)
+}
+
+// approvePayoutWith writes NAME.proposal with both approvals, and returns what the second approver read.
+func (m *machine) approvePayoutWith(flags, file, name string, payers ...string) (description string) {
+	m.t.Helper()
 	for _, approver := range []string{"approver-1", "approver-2"} {
-		m.runCommand("payout approve %s --name %s --payer %s --proposal %[2]s.proposal --key @%[4]s --yes", file, name, strings.Join(payers, ","), approver)
+		description = m.runCommand("payout approve %s --name %s --payer %s --proposal %[2]s.proposal --key @%[4]s --yes %s",
+			file, name, strings.Join(payers, ","), approver, flags)
 	}
+	return description
 }
 
 // parseReport returns the records of a CSV report without its header.

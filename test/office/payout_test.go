@@ -60,10 +60,8 @@ func TestEndToEndPayoutPaysExactlyOnce(t *testing.T) {
 		total += getRowAmount(account)
 	}
 	payer := office.runCommand("registrar enrol-key %s --key @registrar", office.runCommand("key show @payer"))
-	// The payer holds exactly two totals, so the resumed run can be covered only for its remainder.
 	office.executeProposal("issue %s %d.%02d", payer, 2*total/100, 2*total%100)
 	office.approvePayout("rows.csv", "undisturbed", payer)
-	office.approvePayout("rows.csv", "disturbed", payer)
 
 	start := time.Now()
 	requireText(t, office.runCommand("payout run rows.csv --name undisturbed --proposal undisturbed.proposal --key @payer"), "60000 rows")
@@ -72,6 +70,7 @@ func TestEndToEndPayoutPaysExactlyOnce(t *testing.T) {
 		t.Errorf("the payout took more than %v", payoutTarget)
 	}
 
+	office.approvePayoutWith("--repeats undisturbed", "rows.csv", "disturbed", payer)
 	// The process dies with a third of the rows proven and a third pending in a validator's pool.
 	interrupted, _ := office.startUntilLine("payout run rows.csv --name disturbed --proposal disturbed.proposal --rows-per-block 20000 --key @payer", "Paying: 20000 of")
 	office.waitForPendingTransactions()

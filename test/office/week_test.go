@@ -50,7 +50,6 @@ func TestEndToEndWeek(t *testing.T) {
 
 	t.Log("two field workers pay overlapping lists")
 	m.executeProposal("issue %s 500", north)
-	m.executeProposal("issue %s 500", south)
 	m.writeFile("all.csv", fmt.Sprintf("account,amount,reference\n%s,100,=A1\n%s,20,b\n%s,30,c\n", amal, shop, other))
 	m.writeFile("north.csv", fmt.Sprintf("account,amount\n%s,100\n%s,20\n", amal, shop))
 	m.writeFile("south.csv", fmt.Sprintf("account;amount\n%s;30,00\n%s;100,00\n", other, amal))
@@ -106,10 +105,10 @@ func TestEndToEndWeek(t *testing.T) {
 	m.runCommand("wallet pay %s 10 --wallet new", shop)
 
 	t.Log("reconciliation")
-	m.executeProposal("redeem %s 380", north)
+	m.executeProposal("redeem %s 350", north)
 	requireText(t, m.runRefusedCommand("export chain chain.export --key @registrar"), "does not permit")
 	m.runCommand("export chain chain.export --key @auditor")
-	requireText(t, m.runCommand("export supply --chain chain.export"), ",XTS,3000.00,1000.00,380.00,3620.00")
+	requireText(t, m.runCommand("export supply --chain chain.export"), ",XTS,3000.00,500.00,350.00,3150.00")
 	requireText(t, m.runCommand("export payout all.csv --name week-2 --chain chain.export"), amal+",100.00,'=A1,paid,", other+",30.00,c,paid,")
 	history := m.runCommand("export account %s --chain chain.export", amal)
 	expectedBalance := "70.00 XTS"

@@ -84,19 +84,7 @@ func (e *executor) executePayment() {
 		if upcoming := contents.Outputs[row:]; len(upcoming) > prefetch.Distance && upcoming[prefetch.Distance].Recipient < e.summary.AccountCount {
 			prefetch.RequestValue(e.peekAccount(upcoming[prefetch.Distance].Recipient))
 		}
-		var outcome ledger.Outcome
-		if contents.Kind == ledger.KindPayout {
-			outcome = e.editor.CheckPayoutRow(contents.Payout, contents.Account, output)
-		} else {
-			outcome = e.editor.CheckPlainRow(contents.Account, output, len(contents.Outputs))
-		}
-		if outcome == ledger.OutcomeConfirmed {
-			outcome = e.transferAmount(output)
-		}
-		if outcome == ledger.OutcomeConfirmed && contents.Kind == ledger.KindPayout {
-			e.editor.MarkPaid(contents.Payout, output)
-		}
-		e.outcomes = append(e.outcomes, outcome)
+		e.outcomes = append(e.outcomes, e.executeRow(output))
 	}
 }
 

@@ -30,6 +30,7 @@ func newOfficeExecutor(run *executor, items []*candidate) officeExecutor {
 func (e officeExecutor) executeTransaction(item *candidate) {
 	e.decodeTransaction(item)
 	contents := &e.contents
+	var transfer system.Transfer
 	switch {
 	case e.editor.IsExpired(contents):
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeExpired)
@@ -39,9 +40,13 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 			e.results.AddEnrolled(e.keyOwners[key])
 		}
 	case contents.Kind == ledger.KindIssue:
-		e.executeRows(e.issueAmount)
+		transfer = e.changeSupply(e.issueAmount)
 	case contents.Kind == ledger.KindRedeem:
-		e.executeRows(e.redeemAmount)
+		transfer = e.changeSupply(e.redeemAmount)
+	case contents.Kind == ledger.KindFundPayout:
+		transfer = e.fundPayout()
+	case contents.Kind == ledger.KindClosePayout:
+		transfer = e.closePayout()
 	case contents.Kind == ledger.KindApprovePayout:
 		e.outcomes = e.editor.ApprovePayout(contents, e.summary.AccountCount)
 	case contents.Kind == ledger.KindRevisePayout:
@@ -51,7 +56,13 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 	}
 	summary := ledger.SummarizeOutcomes(e.outcomes)
 	e.results.AddTransaction(summary)
-	record := system.Record{ID: item.id, Height: e.summary.Height, Kind: contents.Kind, Account: contents.Account, Payout: contents.Payout, Outcomes: summary}
+	record := system.Record{
+		ID: item.id, Height: e.summary.Height, Kind: contents.Kind,
+		Account: contents.Account, Payout: contents.Payout, Outcomes: summary,
+	}
+	if transfer.Change != 0 {
+		record.Account, record.Change = transfer.Account, transfer.Change
+	}
 	e.officeLog = append(e.officeLog, e.editor.AddRecord(record))
 }
 
@@ -61,8 +72,6 @@ func (e officeExecutor) executeSingleRow(item *candidate) ledger.Outcome {
 		return e.setFrozen(contents.Account, contents.Kind == ledger.KindFreeze, item.transaction.ListSigners()[0])
 	case ledger.KindReplaceKey:
 		return e.replaceKey(contents.Account, contents.Keys[0], contents.Keys[1])
-	case ledger.KindClosePayout:
-		return e.editor.ClosePayout(contents.Payout)
 	case ledger.KindReversePayout:
 		return e.reversePayoutRow(contents.Payout, contents.Account, contents.Outputs[0])
 	case ledger.KindChangeRoles:
@@ -71,10 +80,23 @@ func (e officeExecutor) executeSingleRow(item *candidate) ledger.Outcome {
 	panic("ledger: no execution rule for " + e.contents.Kind.String())
 }
 
-func (e officeExecutor) executeRows(executeRow func(ledger.Output) ledger.Outcome) {
-	for _, output := range e.contents.Outputs {
+// changeSupply executes an issue or a redemption, and returns the transfer that its record holds.
+func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outcome) system.Transfer {
+	contents := &e.contents
+	transfer := system.NewSupplyTransfer(contents.Kind, contents.Outputs[0])
+	for _, log := range [][]system.Record{e.state.officeLog, e.officeLog} {
+		if contents.RepeatSlot != 0 && system.FindEqualRecord(log, contents.Kind, transfer, contents.RepeatSlot) != nil {
+			e.outcomes = contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
+			return system.Transfer{}
+		}
+	}
+	for _, output := range contents.Outputs {
 		e.outcomes = append(e.outcomes, executeRow(output))
 	}
+	if e.summary.Format < chain.Format3 || len(e.outcomes) > 1 || e.outcomes[0] != ledger.OutcomeConfirmed {
+		return system.Transfer{}
+	}
+	return transfer
 }
 
 // checkNewKey rejects a key that has or had an account, is not a curve point, or
@@ -130,7 +152,11 @@ func (e officeExecutor) setFrozen(number uint32, frozen bool, signer chain.Key) 
 	if number >= e.summary.AccountCount {
 		return ledger.OutcomeUnknownAccount
 	}
-	outcome := e.editor.ChangeFreeze(number, e.peekAccount(number).Key, frozen, e.state.system.Roles.FindRoles(signer))
+	roles := e.state.system.Roles.FindRoles(signer)
+	if e.summary.Format >= chain.Format3 && !e.contents.BindsSigner {
+		roles = ledger.RoleRegistrar // Any registrar could have executed this ID.
+	}
+	outcome := e.editor.ChangeFreeze(number, e.peekAccount(number).Key, frozen, roles)
 	if outcome == ledger.OutcomeConfirmed {
 		e.editAccount(number).Frozen = frozen
 	}
@@ -166,23 +192,6 @@ func (e officeExecutor) redeemAmount(output ledger.Output) ledger.Outcome {
 	outcome := e.debitAccount(output.Recipient, output.Amount)
 	if outcome == ledger.OutcomeConfirmed {
 		e.summary.Supply.Redeemed += output.Amount
-	}
-	return outcome
-}
-
-// reversePayoutRow moves what the payout with id paid to recipient into the account of refund.
-func (e officeExecutor) reversePayoutRow(id ledger.PayoutID, recipient uint32, refund ledger.Output) ledger.Outcome {
-	row := ledger.Output{Recipient: recipient, Amount: refund.Amount}
-	outcome := e.editor.CheckReversal(id, row)
-	if outcome == ledger.OutcomeConfirmed {
-		outcome = e.checkRecipient(refund.Recipient)
-	}
-	if outcome == ledger.OutcomeConfirmed {
-		outcome = e.debitAccount(recipient, refund.Amount)
-	}
-	if outcome == ledger.OutcomeConfirmed {
-		e.creditAccount(refund)
-		e.editor.MarkReversed(id, row)
 	}
 	return outcome
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"testing"
@@ -52,7 +53,7 @@ func (f *fixture) reloadSnapshot() {
 
 // setParent sets the slot of the last block, and the protocol of the next.
 func (f *fixture) setParent(slot uint64, protocol chain.Protocol) {
-	protocol.Format, protocol.Parameters = chain.CurrentFormat, new(chain.GetDefaultParameters(""))
+	protocol.Format, protocol.Parameters = cmp.Or(protocol.Format, chain.CurrentFormat), new(chain.GetDefaultParameters(""))
 	f.state.SetParent(chain.Header{Slot: slot}, &chain.Roster{Protocol: protocol})
 }
 
@@ -126,7 +127,7 @@ func TestPayoutClosedInFormat1CannotBePaidAgainAsAList(t *testing.T) {
 	f := newFormatFixture(t, chain.Format1, 3, 100)
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: buildRows(1, 5, 2, 6)}), f.signPayoutRows(0, 1, 5, 2, 6))
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout}))
-	f.setParent(1000, chain.Protocol{})
+	f.setParent(1000, chain.Protocol{Format: chain.Format2})
 	f.requireOutcomes(f.signPayment(0, buildRows(1, 5, 2, 6)...), ledger.OutcomeListNeedsPayout, ledger.OutcomeListNeedsPayout)
 	f.requireOutcomes(f.signPayment(0, buildRows(1, 1)...), ledger.OutcomeConfirmed)
 	f.requireBalances(88, 106, 106)
@@ -178,7 +179,9 @@ func (f *fixture) signRoleChanges(changes ...ledger.RoleChange) ledger.Transacti
 }
 
 func (f *fixture) signFreeze(kind ledger.Kind, account uint32, key ed25519.PrivateKey) ledger.Transaction {
-	return f.signUnsigned(ledger.UnsignedTransaction{Kind: kind, Account: account}, key)
+	return f.signUnsigned(ledger.UnsignedTransaction{
+		Kind: kind, Account: account, BindsSigner: f.state.next.protocol.Format >= chain.Format3,
+	}, key)
 }
 
 func TestRegistrarCannotOverrideAnApproverOrFreezeTheOffice(t *testing.T) {
@@ -200,6 +203,30 @@ func TestRegistrarCannotOverrideAnApproverOrFreezeTheOffice(t *testing.T) {
 		}
 		f.reloadSnapshot()
 	}
+}
+
+// The validator that receives an approver's freeze passes its unsigned bytes to a registrar, which signs them too.
+func TestRegistrarCannotTakeTheIDOfAnApproversFreeze(t *testing.T) {
+	f := newFixture(t, 2, 100)
+	byApprover := f.signFreeze(ledger.KindFreeze, 0, approverKeys[0])
+	contents, err := byApprover.Decode()
+	requireNoError(t, err)
+	byRegistrar, err := contents.Sign(f.genesis.ID(), registrarKey)
+	requireNoError(t, err)
+	f.requireOutcomes(byRegistrar, ledger.OutcomeConfirmed)
+	f.commitBlock(byApprover)
+
+	index, isExecuted := f.state.FindRecord(byApprover.ComputeID())
+	if !isExecuted || len(f.state.GetSystem().Records[index].Outcomes) > 0 {
+		t.Fatal("expected a confirmed record for the approver's transaction ID")
+	}
+	f.requireOutcomes(f.signFreeze(ledger.KindUnfreeze, 0, registrarKey), ledger.OutcomeApproverNeeded)
+	if executed := f.commitBlock(byApprover, byRegistrar); len(executed) > 0 {
+		t.Errorf("%d transactions executed twice", len(executed))
+	}
+	// An ID that any registrar could take has no more than a registrar's authority.
+	unbound := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze}, approverKeys[0])
+	f.requireOutcomes(unbound, ledger.OutcomeApproverNeeded)
 }
 
 func TestRoleChangesApplyFromTheNextBlock(t *testing.T) {

@@ -33,6 +33,14 @@ func (s *State) NewEditor(protocol *chain.Protocol, parentSlot uint64) *Editor {
 
 func (e *Editor) isFormat1() bool { return e.protocol.Format == chain.Format1 }
 
+// getSlot returns the slot after the parent's, or 0 before format 3, which stored no slots.
+func (e *Editor) getSlot() uint64 {
+	if e.protocol.Format < chain.Format3 {
+		return 0
+	}
+	return e.next.recentSlots[0] + 1
+}
+
 // ConvertFormat1 must come first in the first block of format 2. Format 1 does not
 // record who froze an account, so every existing freeze counts as an approver's.
 func (e *Editor) ConvertFormat1(accounts []ledger.Account, log []Record) {
@@ -63,9 +71,11 @@ func (e *Editor) IsExpired(contents *ledger.UnsignedTransaction) bool {
 
 // AddRecord appends to the office log and returns what this format keeps of record.
 func (e *Editor) AddRecord(record Record) Record {
-	if e.next.extendOfficeDigest(&record); e.isFormat1() {
+	e.next.extendOfficeDigest(&record)
+	if e.isFormat1() {
 		return Record{ID: record.ID, Height: record.Height}
 	}
+	record.Slot = e.getSlot()
 	e.next.OfficeLog.appendItem(record.ComputeDigest())
 	return record
 }

@@ -49,6 +49,7 @@ type payoutPage struct {
 // Payout holds the approved rows of one payout ID. It is immutable once digest is set.
 type Payout struct {
 	PayoutSummary
+	Funding
 	pages []*payoutPage // ascending by index
 	// revisionDigest is Revision.Digest of the latest revision, or zero.
 	revisionDigest chain.Hash
@@ -76,8 +77,8 @@ func (p *Payout) clone() *Payout {
 		return new(Payout)
 	}
 	return &Payout{
-		PayoutSummary: p.PayoutSummary, pages: slices.Clone(p.pages), revisionDigest: p.revisionDigest, drafts: slices.Clone(p.drafts),
-		removedPayers: p.removedPayers, closeNumber: p.closeNumber,
+		PayoutSummary: p.PayoutSummary, Funding: p.Funding, pages: slices.Clone(p.pages), drafts: slices.Clone(p.drafts),
+		revisionDigest: p.revisionDigest, removedPayers: p.removedPayers, closeNumber: p.closeNumber,
 	}
 }
 
@@ -137,17 +138,6 @@ func (p *Payout) setRow(recipient uint32, row PayoutRow) {
 	p.pages[position].rows[recipient%payoutPageSize] = value
 }
 
-// addPayers reports false, and adds none, if the result would exceed MaxPayers.
-func (p *Payout) addPayers(payers []uint32) bool {
-	merged := slices.Concat(p.Payers, payers)
-	slices.Sort(merged)
-	if merged = slices.Compact(merged); len(merged) > ledger.MaxPayers {
-		return false
-	}
-	p.Payers, p.approvalDigest = merged, chain.Hash{}
-	return true
-}
-
 func (p *Payout) approveRow(output ledger.Output) ledger.Outcome {
 	switch row := p.GetRow(output.Recipient); {
 	case row.Amount == output.Amount:
@@ -175,7 +165,7 @@ func (p *Payout) computeDigest() {
 		buffer = append(buffer, page.digest[:]...)
 	}
 	// A payout that uses nothing of format 2 keeps its format 1 digest.
-	if p.isRevised() || p.ReversedCount > 0 || len(p.drafts) > 0 {
+	if p.isRevised() || p.ReversedCount > 0 || p.ReversedTotal > 0 || len(p.drafts) > 0 {
 		buffer = p.appendExtension(buffer, func(buffer []byte, rows *Payout) []byte {
 			if rows.digest == (chain.Hash{}) {
 				rows.computeDigest()
@@ -184,6 +174,10 @@ func (p *Payout) computeDigest() {
 		})
 	}
 	p.digest = sha256.Sum256(buffer)
+	// Likewise, one that uses nothing of format 3 keeps its format 2 digest.
+	if p.Funding != (Funding{}) {
+		p.digest = chain.ComputeHash("funded payout", p.Funding.appendTo(p.digest[:]))
+	}
 }
 
 func (p *payoutPage) appendTo(buffer []byte) []byte {
@@ -225,7 +219,13 @@ func (p *Payout) appendTo(buffer []byte, format chain.Format) []byte {
 	if format == chain.Format1 {
 		return buffer
 	}
-	return p.appendExtension(buffer, func(buffer []byte, rows *Payout) []byte { return rows.appendTo(buffer, chain.Format1) })
+	buffer = p.appendExtension(buffer, func(buffer []byte, rows *Payout) []byte {
+		return rows.appendTo(buffer, chain.Format1)
+	})
+	if format == chain.Format2 {
+		return buffer
+	}
+	return p.Funding.appendTo(buffer)
 }
 
 func readPayout(reader *wire.Reader, format chain.Format) *Payout {
@@ -244,8 +244,8 @@ func readPayout(reader *wire.Reader, format chain.Format) *Payout {
 		for index := range page.rows {
 			page.rows[index] = reader.Uvarint()
 		}
-		if position > 0 && page.index <= record.pages[position-1].index {
-			reader.Fail("payout pages are not in ascending order")
+		if page.index >= ledger.MaxAccounts/payoutPageSize || position > 0 && page.index <= record.pages[position-1].index {
+			reader.Fail("payout page index %d is too large or not in ascending order", page.index)
 		}
 		record.pages[position] = page
 	}
@@ -254,6 +254,9 @@ func readPayout(reader *wire.Reader, format chain.Format) *Payout {
 		record.drafts = wire.ReadList(reader, reader.Len(), func(reader *wire.Reader) draft {
 			return draft{chain.ReadHash(reader), reader.Uvarint(), readPayout(reader, chain.Format1)}
 		})
+	}
+	if format >= chain.Format3 {
+		record.Funding = readFunding(reader)
 	}
 	record.computeDigest()
 	return record

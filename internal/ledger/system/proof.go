@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -22,17 +21,9 @@ type PayoutProof struct {
 func (s *State) BuildPayoutProof(id ledger.PayoutID) PayoutProof {
 	proof := PayoutProof{Blinding: s.blinding, Digests: s.appendPayoutDigests(nil)}
 	if payout := s.Payouts[id]; payout != nil {
-		proof.Payout = payout.appendTo(nil, chain.CurrentFormat)
+		proof.Payout = payout.Encode()
 	}
 	return proof
-}
-
-// ListIDs returns the ID of every payout. It requires a successful Verify.
-func (p PayoutProof) ListIDs() (ids []ledger.PayoutID) {
-	for entry := range slices.Chunk(p.Digests, digestEntrySize) {
-		ids = append(ids, ledger.PayoutID(entry))
-	}
-	return ids
 }
 
 // Verify returns the payout with id in the state with commitment, or nil if it has none.
@@ -44,7 +35,7 @@ func (p PayoutProof) Verify(commitment ledger.SystemCommitment, id ledger.Payout
 		if ledger.PayoutID(entry) != id {
 			continue
 		}
-		payout, err := wire.Decode(p.Payout, func(reader *wire.Reader) *Payout { return readPayout(reader, chain.CurrentFormat) })
+		payout, err := DecodePayout(p.Payout)
 		if err != nil || payout.digest != chain.Hash(entry[len(id):]) {
 			return nil, errors.Join(errors.New("payout does not match the certified state"), err)
 		}

@@ -17,6 +17,10 @@ type Record struct {
 	Account  uint32                `json:"account"`
 	Payout   ledger.PayoutID       `json:"payout"`
 	Outcomes ledger.OutcomeSummary `json:"outcomes"`
+	// Slot and Change are set from format 3. Change is the effect on the balance of Account of an issue or a redemption
+	// of one row, or of a payout's approval or closure.
+	Slot   uint64 `json:"slot,omitempty"`
+	Change int64  `json:"change,omitempty"`
 }
 
 // HasOutcomes reports whether the transaction executed in format 2 or later.
@@ -29,7 +33,11 @@ func (r *Record) AppendTo(buffer []byte, format chain.Format) []byte {
 		return buffer
 	}
 	buffer = binary.AppendUvarint(append(buffer, byte(r.Kind)), uint64(r.Account))
-	return wire.AppendSized(append(buffer, r.Payout[:]...), r.Outcomes)
+	buffer = wire.AppendSized(append(buffer, r.Payout[:]...), r.Outcomes)
+	if format == chain.Format2 {
+		return buffer
+	}
+	return appendUvarints(buffer, r.Slot, uint64(r.Change))
 }
 
 // ReadRecord inverts Record.AppendTo.
@@ -40,10 +48,17 @@ func ReadRecord(reader *wire.Reader, format chain.Format) Record {
 		reader.Fill(record.Payout[:])
 		record.Outcomes = append(record.Outcomes, reader.Sized(reader.Len())...)
 	}
+	if format >= chain.Format3 {
+		record.Slot, record.Change = reader.Uvarint(), int64(reader.Uvarint())
+	}
 	return record
 }
 
 // ComputeDigest returns the record's item in State.OfficeLog.
 func (r *Record) ComputeDigest() chain.Hash {
-	return chain.ComputeHash("office record", r.AppendTo(nil, chain.Format2))
+	format := chain.Format3
+	if r.Slot == 0 && r.Change == 0 {
+		format = chain.Format2
+	}
+	return chain.ComputeHash("office record", r.AppendTo(nil, format))
 }

@@ -35,16 +35,16 @@ func (p *Payout) ListApproved() []ledger.Output {
 
 func (p *Payout) isRevised() bool { return p.revisionDigest != chain.Hash{} }
 
-// acceptsRevision reports whether the approvers of revision saw its true difference from p: it changes nothing, or
-// its base is the latest revision as approved, or the rows as they now stand.
-func (p *Payout) acceptsRevision(revision *ledger.Revision) bool {
-	if !p.IsApproved() || p.isRevised() && (revision.Base == p.revisionDigest || revision.Digest == p.revisionDigest) {
+// acceptsBase reports whether approvers who signed base saw the true difference from p: base is the latest revision
+// as approved, or the rows as they now stand.
+func (p *Payout) acceptsBase(base chain.Hash) bool {
+	if !p.IsApproved() || p.isRevised() && base == p.revisionDigest {
 		return true
 	}
 	if p.approvalDigest == (chain.Hash{}) {
 		p.approvalDigest = ComputeApprovalDigest(p.Payers, p.ListApproved())
 	}
-	return revision.Base == p.approvalDigest || revision.Digest == p.approvalDigest
+	return base == p.approvalDigest
 }
 
 // takeDraft removes the draft of the revision in contents from p and returns it, editable. It may be new.
@@ -60,9 +60,43 @@ func (p *Payout) takeDraft(contents *ledger.UnsignedTransaction) draft {
 	return taken
 }
 
-// replaceApproval adopts the payers of contents and rows, which it overwrites. A paid row stays as it is. So does a
-// reversed one unless its amount changes, or any later correction of the same file would pay it again.
-func (p *Payout) replaceApproval(rows *Payout, contents *ledger.UnsignedTransaction) {
+// collectRevision adds contents to its draft and returns one outcome per row. After the revision's last transaction it
+// also returns the rows that the payout is to have.
+func (p *Payout) collectRevision(contents *ledger.UnsignedTransaction, accountCount uint32) ([]ledger.Outcome, *Payout) {
+	pending, revision := p.takeDraft(contents), contents.Revision
+	if !p.acceptsBase(revision.Base) && !p.isRepeatedInFormat2(contents) {
+		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), nil
+	}
+	outcomes := pending.rows.approveRows(contents.Outputs, accountCount)
+	for index, output := range contents.Outputs {
+		if row := p.GetRow(output.Recipient); row.Paid && !row.Reversed && row.Amount != output.Amount {
+			outcomes[index] = ledger.OutcomeAlreadyPaid
+		}
+	}
+	pending.executedCount++
+	if pending.executedCount < uint64(revision.TransactionCount) {
+		p.drafts = append(p.drafts, pending)
+		return outcomes, nil
+	}
+	p.copyPaidRows(pending.rows)
+	return outcomes, pending.rows
+}
+
+// approveRows adds outputs to p and returns one outcome per row.
+func (p *Payout) approveRows(outputs []ledger.Output, accountCount uint32) []ledger.Outcome {
+	outcomes := make([]ledger.Outcome, len(outputs))
+	for index, output := range outputs {
+		outcomes[index] = ledger.OutcomeUnknownAccount
+		if output.Recipient < accountCount {
+			outcomes[index] = p.approveRow(output)
+		}
+	}
+	return outcomes
+}
+
+// copyPaidRows overwrites rows with those of p that no revision changes: the paid ones, and each reversed one unless
+// its amount changes, or any later correction of the same file would pay it again.
+func (p *Payout) copyPaidRows(rows *Payout) {
 	for recipient, row := range p.ListRows() {
 		amount := rows.GetRow(recipient).Amount
 		if !row.Paid || row.Reversed && amount != 0 && amount != row.Amount {
@@ -74,6 +108,10 @@ func (p *Payout) replaceApproval(rows *Payout, contents *ledger.UnsignedTransact
 		rows.ApprovedTotal += row.Amount - amount
 		rows.setRow(recipient, row)
 	}
+}
+
+// replaceApproval adopts the payers of contents, and rows.
+func (p *Payout) replaceApproval(rows *Payout, contents *ledger.UnsignedTransaction) {
 	p.pages, p.ApprovedCount, p.ApprovedTotal = rows.pages, rows.ApprovedCount, rows.ApprovedTotal
 	earlierPayers := slices.Sorted(slices.Values(slices.Concat(p.removedPayers, p.Payers)))
 	p.Payers = slices.Compact(slices.Sorted(slices.Values(contents.Payers)))

@@ -1,8 +1,20 @@
 package system
 
-import "github.com/bilvana/mixledger/internal/ledger"
+import (
+	"cmp"
+	"slices"
 
-// This file holds the execution rules of payouts.
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// This file holds the rules by which an approved payout is paid, reversed and closed.
+
+// Limits on the closed payouts that keep their rows. The first bounds the time of FindRepeated, and the second the
+// memory to 38 MB, which holds two payouts to every account.
+const (
+	maxRetainedPayouts = 256
+	maxRetainedPages   = 2 * ledger.MaxAccounts / payoutPageSize
+)
 
 // CheckPayoutRow returns OutcomeConfirmed if payer may pay output under the payout with id now.
 func (e *Editor) CheckPayoutRow(id ledger.PayoutID, payer uint32, output ledger.Output) ledger.Outcome {
@@ -35,81 +47,53 @@ func (e *Editor) MarkPaid(id ledger.PayoutID, output ledger.Output) {
 	payout.setRow(output.Recipient, PayoutRow{Amount: output.Amount, Paid: true})
 	payout.PaidCount++
 	payout.PaidTotal += output.Amount
+	payout.PaymentSlot = e.getSlot()
+	if payout.IsFunded() {
+		payout.Balance -= output.Amount
+	}
 }
 
-// appendRowOutcomes approves each of outputs in payout.
-func appendRowOutcomes(outcomes []ledger.Outcome, payout *Payout, outputs []ledger.Output, accountCount uint32) []ledger.Outcome {
-	for _, output := range outputs {
-		outcome := ledger.OutcomeUnknownAccount
-		if output.Recipient < accountCount {
-			outcome = payout.approveRow(output)
-		}
-		outcomes = append(outcomes, outcome)
-	}
-	return outcomes
-}
-
-// ApprovePayout executes KindApprovePayout and returns one outcome per row.
-func (e *Editor) ApprovePayout(contents *ledger.UnsignedTransaction, accountCount uint32) []ledger.Outcome {
-	payout := e.editPayout(contents.Payout)
-	e.next.payoutsByPayer = nil
-	switch {
-	case payout.Closed:
-		return contents.RepeatOutcome(ledger.OutcomePayoutClosed)
-	case payout.isRevised():
-		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged) // It would restore withdrawn rows and payers.
-	case !payout.addPayers(contents.Payers):
-		return contents.RepeatOutcome(ledger.OutcomeLimitExceeded)
-	}
-	return appendRowOutcomes(nil, payout, contents.Outputs, accountCount)
-}
-
-// RevisePayout executes one transaction of a revision and returns one outcome per row. The last one replaces the
-// payers and the unpaid rows.
-func (e *Editor) RevisePayout(contents *ledger.UnsignedTransaction, accountCount uint32) []ledger.Outcome {
-	if payout := e.next.Payouts[contents.Payout]; payout != nil && payout.Closed {
-		return contents.RepeatOutcome(ledger.OutcomePayoutClosed)
-	}
-	payout, revision := e.editPayout(contents.Payout), contents.Revision
-	if !payout.acceptsRevision(revision) {
-		payout.takeDraft(contents)
-		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged)
-	}
-	pending := payout.takeDraft(contents)
-	outcomes := appendRowOutcomes(nil, pending.rows, contents.Outputs, accountCount)
-	for index, output := range contents.Outputs {
-		if row := payout.GetRow(output.Recipient); row.Paid && !row.Reversed && row.Amount != output.Amount {
-			outcomes[index] = ledger.OutcomeAlreadyPaid
-		}
-	}
-	if pending.executedCount++; pending.executedCount < uint64(revision.TransactionCount) {
-		payout.drafts = append(payout.drafts, pending)
-	} else {
-		payout.replaceApproval(pending.rows, contents)
-		e.next.payoutsByPayer = nil
-	}
-	return outcomes
-}
-
-// ClosePayout executes KindClosePayout. Format 1 also closes a payout that does not exist.
-func (e *Editor) ClosePayout(id ledger.PayoutID) ledger.Outcome {
+// ClosePayout executes KindClosePayout, and returns the payout's balance to its source. Format 1 also closes a payout
+// that does not exist.
+func (e *Editor) ClosePayout(id ledger.PayoutID) (ledger.Outcome, Transfer) {
 	switch payout := e.next.Payouts[id]; {
 	case e.isFormat1():
 	case payout == nil:
-		return ledger.OutcomeUnknownPayout
+		return ledger.OutcomeUnknownPayout, Transfer{}
 	case payout.Closed:
-		return ledger.OutcomePayoutClosed
+		return ledger.OutcomePayoutClosed, Transfer{}
 	}
 	payout := e.editPayout(id)
-	payout.Closed, payout.drafts, e.next.payoutsByPayer = true, nil, nil
+	refund := Transfer{payout.Source, int64(payout.Balance)}
+	payout.Closed, payout.CloseSlot, payout.Balance, payout.drafts = true, e.getSlot(), 0, nil
+	e.next.payoutsByPayer = nil
 	if e.isFormat1() {
 		payout.deleteRows()
 	} else if len(payout.pages) > 0 {
 		payout.closeNumber = uint64(e.next.OfficeLog.count) + 1
 		e.evictClosedRows()
 	}
-	return ledger.OutcomeConfirmed
+	return ledger.OutcomeConfirmed, refund
 }
+
+// evictClosedRows deletes the rows of the payouts that were closed first, until the others are within the limits.
+func (e *Editor) evictClosedRows() {
+	var ids []ledger.PayoutID
+	payouts, pageCount := e.next.Payouts, 0
+	for id, payout := range payouts {
+		if payout.closeNumber != 0 {
+			ids, pageCount = append(ids, id), pageCount+len(payout.pages)
+		}
+	}
+	slices.SortFunc(ids, func(a, b ledger.PayoutID) int { return cmp.Compare(payouts[a].closeNumber, payouts[b].closeNumber) })
+	for ; len(ids) > maxRetainedPayouts || pageCount > maxRetainedPages; ids = ids[1:] {
+		oldest := e.editPayout(ids[0])
+		pageCount -= len(oldest.pages)
+		oldest.deleteRows()
+	}
+}
+
+func (p *Payout) deleteRows() { p.pages, p.removedPayers, p.closeNumber = nil, nil, 0 }
 
 // CheckReversal returns OutcomeConfirmed if the payout with id has paid exactly row, and has not reversed it.
 func (e *Editor) CheckReversal(id ledger.PayoutID, row ledger.Output) ledger.Outcome {

@@ -18,7 +18,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
-// Supply holds the money totals. The balances sum to Opening + Issued - Redeemed.
+// Supply holds the money totals. The balances of the accounts and the payouts sum to Opening + Issued - Redeemed.
 type Supply struct{ Opening, Issued, Redeemed uint64 }
 
 // AppendTo appends the encoding to buffer.
@@ -135,10 +135,14 @@ func NewState(roles *chain.Roles) *State {
 
 // ReadFrom inverts AppendTo on a result of NewState. Restore completes the state.
 func (s *State) ReadFrom(reader *wire.Reader, format chain.Format) {
+	var previous []byte
 	for range codec.ReadCount(reader, math.MaxInt, 15) {
 		var id ledger.PayoutID
 		reader.Fill(id[:])
-		s.Payouts[id] = readPayout(reader, format)
+		if slices.Compare(id[:], previous) <= 0 {
+			reader.Fail("payout ID %x is not in ascending order", id)
+		}
+		s.Payouts[id], previous = readPayout(reader, format), id[:]
 	}
 	if format == chain.Format1 {
 		return

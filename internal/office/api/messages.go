@@ -8,7 +8,7 @@ import (
 
 // Limits of one call. The Client splits longer lists.
 const (
-	maxRequestSize  = 8 << 20
+	maxRequestSize  = 16 << 20
 	maxResponseSize = 256 << 20
 	maxListLength   = 50_000
 	maxOfficeIDs    = 256
@@ -40,6 +40,9 @@ var (
 	accountMethod = method[uint32, provenResponse[accountOpening]]{"/v2/account", officers}
 	// A registrar knows who holds each account, and so must not learn amounts.
 	payoutMethod = method[ledger.PayoutID, provenResponse[payoutOpening]]{"/v2/payout", ledger.RoleApprover | ledger.RoleAuditor | ledger.RolePayer}
+
+	repeatedPayoutsMethod = method[[]byte, []ledger.PayoutID]{"/v3/repeated-payouts", payoutMethod.roles}
+	equalRecordMethod     = method[equalRecordRequest, []chain.Hash]{"/v3/equal-record", ledger.RoleApprover}
 )
 
 type proofRequest struct {

@@ -220,8 +220,6 @@ type Payout struct {
 	*system.Payout // nil if the ledger has none
 	Registry
 	Block CertifiedBlock
-	// AllIDs lists the ledger's payouts, open or closed.
-	AllIDs []ledger.PayoutID
 }
 
 // GetPayout returns the whole payout with id.
@@ -232,7 +230,7 @@ func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID) (payout Payo
 		if err := errors.Join(payoutError, registryError); err != nil {
 			return err
 		}
-		payout = Payout{record, registry, block, opening.Payout.ListIDs()}
+		payout = Payout{record, registry, block}
 		return nil
 	})
 	return payout, err

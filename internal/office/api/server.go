@@ -98,6 +98,8 @@ func newHandler(config Config) http.Handler {
 	registerMethod(h, findMethod, proveResult(call.openKeys))
 	registerMethod(h, accountMethod, proveResult(call.openAccount))
 	registerMethod(h, payoutMethod, proveResult(call.openPayout))
+	registerMethod(h, repeatedPayoutsMethod, call.findRepeatedPayouts)
+	registerMethod(h, equalRecordMethod, call.findEqualRecord)
 	registerMethod(h, blocksMethod, call.readBlocks)
 	registerMethod(h, allocationMethod, call.readAllocation)
 	return http.MaxBytesHandler(h, maxRequestSize)

@@ -113,8 +113,9 @@ func (l *Ledger) applyBlock(block api.Block, isCertified bool) error {
 // GetTime returns the start of the slot that Header names.
 func (l *Ledger) GetTime() time.Time { return l.Genesis.GetSlotStart(l.Header.Slot).UTC() }
 
-// sumBalances adds up every account, independently of the ledger's supply counters.
-func (l *Ledger) sumBalances() (total uint64) {
+// sumBalances adds up every account and payout, independently of the ledger's supply counters.
+func (l *Ledger) sumBalances() uint64 {
+	total := l.State.GetSystem().SumPayoutBalances()
 	for number := range l.State.GetSummary().AccountCount {
 		account, _ := l.State.GetAccount(number)
 		total += account.Balance
@@ -122,7 +123,8 @@ func (l *Ledger) sumBalances() (total uint64) {
 	return total
 }
 
-// Supply holds the terms of opening + issued - redeemed = closing. Opening and Closing are sums of all balances.
+// Supply holds the terms of opening + issued - redeemed = closing. Opening and Closing are sums of the balances
+// of all accounts and payouts.
 type Supply struct {
 	FirstHeight, LastHeight            uint64
 	Opening, Issued, Redeemed, Closing uint64

@@ -42,7 +42,7 @@ func (r *payoutReplay) applyApproval(executed *transaction) {
 	if executed.Kind == ledger.KindApprovePayout {
 		r.editor.ApprovePayout(&contents, math.MaxUint32)
 	} else {
-		r.editor.RevisePayout(&contents, math.MaxUint32)
+		r.editor.RevisePayout(&contents, math.MaxUint32) // A KindFundPayout that was accepted gives the same rows.
 	}
 }
 
@@ -86,8 +86,11 @@ func (a *Archive) replayPayout(id ledger.PayoutID, history *payoutHistory, lastH
 			chains[ledger.GetSentKey(payer)] = true
 		}
 	}
+	// Only the payers of a payout that is not funded hold its money, and so can pay a row outside it.
+	isFunded := a.isFunded(id)
 	payments, err := a.findTransactions(search{firstHeight: history.approvals[0].height, chains: chains, accept: func(contents *ledger.UnsignedTransaction) bool {
-		return (contents.Kind == ledger.KindPayment || contents.Kind == ledger.KindPayout && contents.Payout == id) && chains[ledger.GetSentKey(contents.Account)]
+		isRow := contents.Kind == ledger.KindPayout && contents.Payout == id
+		return (isRow || contents.Kind == ledger.KindPayment && !isFunded) && chains[ledger.GetSentKey(contents.Account)]
 	}})
 	// Within a block, office transactions come first.
 	transactions := slices.Concat(history.transactions, payments)

@@ -24,7 +24,7 @@ func formatKeys(keys []chain.Key) string {
 }
 
 func concernsPayout(kind ledger.Kind) bool {
-	return kind == ledger.KindApprovePayout || kind == ledger.KindRevisePayout || kind == ledger.KindReversePayout
+	return kind.IsPayoutApproval() || kind == ledger.KindReversePayout
 }
 
 // approval is the point at which an approval took effect.
@@ -43,12 +43,18 @@ type payoutHistory struct {
 	executedCounts map[[8]byte]uint16
 }
 
+// wholeRejections holds the outcomes with which a transaction leaves a payout's rows as they were.
+var wholeRejections = []ledger.Outcome{
+	ledger.OutcomeExpired, ledger.OutcomePayoutClosed, ledger.OutcomeApprovalChanged,
+	ledger.OutcomeInsufficientFunds, ledger.OutcomeRepeatsEarlier,
+}
+
 func (h *payoutHistory) addTransaction(executed transaction) {
-	if outcome := executed.Outcomes[0]; outcome == ledger.OutcomeExpired || outcome == ledger.OutcomePayoutClosed {
+	if slices.Contains(wholeRejections, executed.Outcomes[0]) {
 		return
 	}
 	h.transactions = append(h.transactions, executed)
-	if executed.Kind == ledger.KindReversePayout || executed.Outcomes[0] == ledger.OutcomeApprovalChanged {
+	if executed.Kind == ledger.KindReversePayout {
 		return
 	}
 	if revision := executed.Revision; revision != nil {
@@ -117,6 +123,10 @@ func (a *Archive) BuildPayoutTable(period Period) (Table, error) {
 		if record.Closed {
 			status = "closed"
 		}
+		var source string
+		if record.IsFunded() {
+			source = ledger.FormatAccount(record.Source)
+		}
 		var payers []string
 		for _, payer := range record.Payers {
 			payers = append(payers, ledger.FormatAccount(payer))
@@ -125,9 +135,11 @@ func (a *Archive) BuildPayoutTable(period Period) (Table, error) {
 			history.name, fmt.Sprintf("%x", id), status, formatNumber(history.approvals[0].height), history.approvals[0].time.Format(time.RFC3339),
 			formatNumber(record.ApprovedCount), a.Currency.Format(record.ApprovedTotal), formatNumber(record.PaidCount), a.Currency.Format(record.PaidTotal),
 			formatNumber(record.ReversedCount), a.Currency.Format(record.ReversedTotal), strings.Join(payers, " "), history.findApprovers(a.Last.Header.Height),
+			source, a.Currency.Format(record.Balance),
 		})
 	}
 	return Table{[]string{
 		"payout", "id", "status", "height", "time", "approved_rows", "approved_total", "paid_rows", "paid_total", "reversed_rows", "reversed_total", "payers", "approvers",
+		"funded_by", "balance",
 	}, slices.Values(rows)}, err
 }

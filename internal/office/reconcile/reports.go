@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/sheet"
@@ -33,41 +34,75 @@ func (t Table) Write(output io.Writer) error {
 
 func formatNumber(number uint64) string { return strconv.FormatUint(number, 10) }
 
-// noAccount is the other side of an issue or a redemption.
-const noAccount = ledger.IssuerAccount
+// The sides of a transfer that are not accounts.
+const (
+	noAccount     = ledger.IssuerAccount // of an issue or a redemption
+	payoutAccount = noAccount - 1        // the payout of the transaction
+)
 
 func formatAccount(account uint32) string {
-	if account == noAccount {
+	switch account {
+	case noAccount:
 		return ""
+	case payoutAccount:
+		return "payout"
 	}
 	return ledger.FormatAccount(account)
 }
 
-// transfer is one row that moves money if it is confirmed.
+// transfer is one movement of money, which happened if outcome is confirmed.
 type transfer struct {
 	from, to uint32
 	amount   uint64
+	outcome  ledger.Outcome
 }
 
-func movesMoney(kind ledger.Kind) bool { return kind.CreditsOutputs() || kind == ledger.KindRedeem }
+// movesRows reports whether each confirmed row of kind moves its amount.
+func movesRows(kind ledger.Kind) bool { return kind.CreditsOutputs() || kind == ledger.KindRedeem }
 
-// listTransfers yields each row of contents with its index, if its kind moves money.
-func listTransfers(contents *ledger.UnsignedTransaction) iter.Seq2[int, transfer] {
-	return func(yield func(int, transfer) bool) {
-		for index := 0; movesMoney(contents.Kind) && index < len(contents.Outputs); index++ {
-			row := transfer{contents.Account, contents.Outputs[index].Recipient, contents.Outputs[index].Amount}
-			switch contents.Kind {
-			case ledger.KindIssue:
-				row.from = noAccount
-			case ledger.KindRedeem:
-				row.from, row.to = row.to, noAccount
-			default:
-			}
-			if !yield(index, row) {
-				return
-			}
+// movesFunding reports whether kind can move money between a payout and its source.
+func movesFunding(kind ledger.Kind) bool {
+	return kind == ledger.KindFundPayout || kind == ledger.KindClosePayout
+}
+
+func (a *Archive) isFunded(id ledger.PayoutID) bool {
+	record := a.Last.State.GetSystem().Payouts[id]
+	return record != nil && record.IsFunded()
+}
+
+// findFunding returns the movement between a payout and its source. The office log has it, and the transaction does not.
+func (a *Archive) findFunding(id chain.Hash) []transfer {
+	index, _ := a.Last.State.FindRecord(id)
+	switch record := a.Last.State.GetSystem().Records[index]; {
+	case record.Change < 0:
+		return []transfer{{from: record.Account, to: payoutAccount, amount: uint64(-record.Change)}}
+	case record.Change > 0:
+		return []transfer{{from: payoutAccount, to: record.Account, amount: uint64(record.Change)}}
+	}
+	return nil
+}
+
+// listTransfers returns the movements of money that executed made or attempted.
+func (a *Archive) listTransfers(executed *transaction) []transfer {
+	if movesFunding(executed.Kind) {
+		return a.findFunding(executed.ID)
+	}
+	if !movesRows(executed.Kind) {
+		return nil
+	}
+	transfers, sender := make([]transfer, len(executed.Outputs)), executed.Account
+	if executed.Kind == ledger.KindIssue {
+		sender = noAccount
+	} else if executed.Kind == ledger.KindPayout && a.isFunded(executed.Payout) {
+		sender = payoutAccount
+	}
+	for index, output := range executed.Outputs {
+		transfers[index] = transfer{sender, output.Recipient, output.Amount, executed.Outcomes[index]}
+		if executed.Kind == ledger.KindRedeem {
+			transfers[index].from, transfers[index].to = output.Recipient, noAccount
 		}
 	}
+	return transfers
 }
 
 // ComputeSupply returns the supply over period. It derives Opening from genesis and Closing from the sum of the last
@@ -84,13 +119,13 @@ func (a *Archive) ComputeSupply(period Period) (Supply, error) {
 	whole := a.Last.GetSupply()
 	supply := Supply{FirstHeight: period.FirstHeight, LastHeight: period.LastHeight, Opening: whole.Opening, Closing: whole.Closing}
 	for _, executed := range transactions {
-		for index, row := range listTransfers(&executed.UnsignedTransaction) {
+		for _, row := range a.listTransfers(&executed) {
 			change, total := row.amount, &supply.Issued
 			if executed.Kind == ledger.KindRedeem {
 				change, total = -row.amount, &supply.Redeemed
 			}
 			switch {
-			case executed.Outcomes[index] != ledger.OutcomeConfirmed:
+			case row.outcome != ledger.OutcomeConfirmed:
 			case executed.height < period.FirstHeight:
 				supply.Opening += change
 			case executed.height > period.LastHeight:
@@ -113,12 +148,21 @@ func (a *Archive) BuildSupplyTable(period Period) (Table, error) {
 	}, err
 }
 
+// balanceSheet holds all money at one height.
+type balanceSheet struct {
+	accounts []uint64
+	payouts  map[ledger.PayoutID]uint64
+}
+
 // computeBalances returns every balance after the block at height, by undoing the later blocks.
-func (a *Archive) computeBalances(height uint64) ([]uint64, error) {
-	balances := make([]uint64, a.Last.State.GetSummary().AccountCount)
-	for number := range balances {
+func (a *Archive) computeBalances(height uint64) (*balanceSheet, error) {
+	balances := &balanceSheet{make([]uint64, a.Last.State.GetSummary().AccountCount), map[ledger.PayoutID]uint64{}}
+	for number := range balances.accounts {
 		account, _ := a.Last.State.GetAccount(uint32(number))
-		balances[number] = account.Balance
+		balances.accounts[number] = account.Balance
+	}
+	for id, record := range a.Last.State.GetSystem().Payouts {
+		balances.payouts[id] = record.Balance
 	}
 	for undone := a.Last.Header.Height; undone > height; undone-- {
 		current, err := a.readBlock(undone)
@@ -126,48 +170,60 @@ func (a *Archive) computeBalances(height uint64) ([]uint64, error) {
 			return nil, err
 		}
 		transactions, err := current.selectTransactions(func(contents *ledger.UnsignedTransaction) bool {
-			return movesMoney(contents.Kind) || contents.Kind == ledger.KindEnrol
+			return movesRows(contents.Kind) || movesFunding(contents.Kind) || contents.Kind == ledger.KindEnrol
 		})
 		if err != nil {
 			return nil, err
 		}
 		for index := range transactions {
-			balances = undoTransaction(balances, &transactions[index])
+			balances.undoTransaction(&transactions[index], a.listTransfers(&transactions[index]))
 		}
 	}
 	return balances, nil
 }
 
-func undoTransaction(balances []uint64, executed *transaction) []uint64 {
+func (b *balanceSheet) undoTransaction(executed *transaction, transfers []transfer) {
 	for _, outcome := range executed.Outcomes {
 		if executed.Kind == ledger.KindEnrol && outcome == ledger.OutcomeConfirmed {
-			balances = balances[:len(balances)-1]
+			b.accounts = b.accounts[:len(b.accounts)-1]
 		}
 	}
-	for index, row := range listTransfers(&executed.UnsignedTransaction) {
-		if executed.Outcomes[index] != ledger.OutcomeConfirmed {
-			continue
-		}
-		if row.from != noAccount {
-			balances[row.from] += row.amount
-		}
-		if row.to != noAccount {
-			balances[row.to] -= row.amount
+	addAmount := func(account uint32, change uint64) {
+		if account == payoutAccount {
+			b.payouts[executed.Payout] += change
+		} else if account != noAccount {
+			b.accounts[account] += change
 		}
 	}
-	return balances
+	for _, row := range transfers {
+		if row.outcome == ledger.OutcomeConfirmed {
+			addAmount(row.from, row.amount)
+			addAmount(row.to, -row.amount)
+		}
+	}
 }
 
-// BuildBalanceTable lists every account's balance at the end of period.
+// BuildBalanceTable lists the balance of every account at the end of period, and then of each payout that holds money.
 func (a *Archive) BuildBalanceTable(period Period) (Table, error) {
 	balances, err := a.computeBalances(period.LastHeight)
+	if err != nil {
+		return Table{}, err
+	}
+	var payoutRows [][]string
+	for id, record := range a.Last.State.GetSystem().Payouts {
+		if balance := balances.payouts[id]; balance != 0 {
+			payoutRows = append(payoutRows, []string{"payout " + record.Name, a.Currency.Format(balance), a.Currency.Code})
+		}
+	}
+	slices.SortFunc(payoutRows, slices.Compare)
 	return Table{[]string{"account", "balance", "currency"}, func(yield func([]string) bool) {
-		for number, balance := range balances {
+		for number, balance := range balances.accounts {
 			if !yield([]string{ledger.FormatAccount(uint32(number)), a.Currency.Format(balance), a.Currency.Code}) {
 				return
 			}
 		}
-	}}, err
+		slices.Values(payoutRows)(yield)
+	}}, nil
 }
 
 // concernsAccount reports whether a transaction of kind without transfers belongs in the history of its Account.
@@ -175,19 +231,18 @@ func concernsAccount(kind ledger.Kind) bool {
 	return kind == ledger.KindCancel || kind == ledger.KindFreeze || kind == ledger.KindUnfreeze || kind == ledger.KindReplaceKey
 }
 
+// findAccountTransactions returns the transactions that concern account, and some that do not.
 func (a *Archive) findAccountTransactions(account uint32, firstHeight uint64) ([]transaction, error) {
 	return a.findTransactions(search{
-		firstHeight: firstHeight, chains: map[ledger.ChainKey]bool{ledger.GetSentKey(account): true, ledger.GetReceivedKey(account): true},
+		firstHeight: firstHeight,
+		chains:      map[ledger.ChainKey]bool{ledger.GetSentKey(account): true, ledger.GetReceivedKey(account): true},
 		acceptRecord: func(record *system.Record) bool {
-			return movesMoney(record.Kind) || concernsAccount(record.Kind) && record.Account == account
+			return movesRows(record.Kind) || (concernsAccount(record.Kind) || record.Change != 0) && record.Account == account
 		},
 		accept: func(contents *ledger.UnsignedTransaction) bool {
-			for _, row := range listTransfers(contents) {
-				if row.from == account || row.to == account {
-					return true
-				}
-			}
-			return concernsAccount(contents.Kind) && contents.Account == account
+			isRecipient := func(output ledger.Output) bool { return output.Recipient == account }
+			return contents.Account == account || contents.Kind == ledger.KindClosePayout ||
+				movesRows(contents.Kind) && slices.ContainsFunc(contents.Outputs, isRecipient)
 		},
 	})
 }
@@ -196,19 +251,18 @@ func (a *Archive) findAccountTransactions(account uint32, firstHeight uint64) ([
 type accountRow struct {
 	*transaction
 	transfer
-	outcome ledger.Outcome
-	change  uint64
+	change uint64
 }
 
-func listAccountRows(transactions []transaction, account uint32) (rows []accountRow) {
+func (a *Archive) listAccountRows(transactions []transaction, account uint32) (rows []accountRow) {
 	for index := range transactions {
 		executed := &transactions[index]
 		if concernsAccount(executed.Kind) {
-			rows = append(rows, accountRow{executed, transfer{noAccount, noAccount, 0}, executed.Outcomes[0], 0})
+			rows = append(rows, accountRow{executed, transfer{noAccount, noAccount, 0, executed.Outcomes[0]}, 0})
 		}
-		for rowIndex, moved := range listTransfers(&executed.UnsignedTransaction) {
-			row := accountRow{transaction: executed, transfer: moved, outcome: executed.Outcomes[rowIndex]}
-			isConfirmed := row.outcome == ledger.OutcomeConfirmed
+		isSigner := executed.Kind.GetClass() == ledger.ClassAccount && executed.Account == account
+		for _, moved := range a.listTransfers(executed) {
+			row, isConfirmed := accountRow{transaction: executed, transfer: moved}, moved.outcome == ledger.OutcomeConfirmed
 			if isConfirmed && moved.from == account {
 				row.change -= moved.amount
 			}
@@ -216,7 +270,8 @@ func listAccountRows(transactions []transaction, account uint32) (rows []account
 				row.change += moved.amount
 			}
 			// Another account's rejected payment is in that account's history only.
-			if moved.from == account || moved.to == account && (isConfirmed || executed.Kind.GetClass() == ledger.ClassOffice) {
+			isRecipient := moved.to == account && (isConfirmed || executed.Kind.GetClass() == ledger.ClassOffice)
+			if isSigner || isRecipient || moved.from == account {
 				rows = append(rows, row)
 			}
 		}
@@ -234,14 +289,15 @@ func (a *Archive) BuildAccountTable(account uint32, period Period) (Table, error
 	if err != nil {
 		return Table{}, err
 	}
-	rows, openingBalance, ids := listAccountRows(transactions, account), last.Balance, map[ledger.PayoutID]bool{}
+	rows, openingBalance, ids := a.listAccountRows(transactions, account), last.Balance, map[ledger.PayoutID]bool{}
 	for _, row := range rows {
-		if openingBalance -= row.change; row.hasPayout() && row.height <= period.LastHeight {
+		openingBalance -= row.change
+		if row.hasPayout() && row.height <= period.LastHeight {
 			ids[row.Payout] = true
 		}
 	}
 	histories, err := a.readPayoutHistories(func(id ledger.PayoutID) bool { return ids[id] })
-	header := []string{"height", "time", "kind", "from", "to", "amount", "status", "reason", "transaction", "balance", "payout", "approvers"}
+	header := []string{"height", "time", "kind", "from", "to", "amount", "status", "reason", "transaction", "balance", "payout", "approvers", "payer"}
 	return Table{header, func(yield func([]string) bool) {
 		balance := openingBalance
 		for _, row := range rows {
@@ -253,7 +309,7 @@ func (a *Archive) BuildAccountTable(account uint32, period Period) (Table, error
 }
 
 func (t *transaction) hasPayout() bool {
-	return t.Kind == ledger.KindPayout || t.Kind == ledger.KindReversePayout
+	return t.Kind == ledger.KindPayout || t.Kind == ledger.KindReversePayout || movesFunding(t.Kind)
 }
 
 func (a *Archive) formatAccountRow(row accountRow, balance uint64, history *payoutHistory) []string {
@@ -270,8 +326,12 @@ func (a *Archive) formatAccountRow(row accountRow, balance uint64, history *payo
 	if row.Kind == ledger.KindPayout && row.outcome == ledger.OutcomeConfirmed {
 		approvers = history.findApprovers(row.height)
 	}
+	var payer string
+	if row.Kind == ledger.KindPayout {
+		payer = ledger.FormatAccount(row.Account)
+	}
 	return []string{
 		formatNumber(row.height), row.time.Format(time.RFC3339), row.Kind.String(), formatAccount(row.from), formatAccount(row.to),
-		value, status, reason, row.ID.String(), a.Currency.Format(balance), name, approvers,
+		value, status, reason, row.ID.String(), a.Currency.Format(balance), name, approvers, payer,
 	}
 }

@@ -86,9 +86,9 @@ func TestDatesSelectBlocks(t *testing.T) {
 		network, path, _ := buildChain(t)
 		getStart := network.Genesis.GetSlotStart
 		text, _ := writeReports(t, network.Genesis, path, Bounds{Start: getStart(2).Add(-time.Second), End: getStart(4)}, sampleList)
-		requireOnce(t, text, "\n2,3,XTS,60050.00,0.00,0.00,60050.00\n", "\n#0,10050.00,XTS\n#1,10000.00,XTS\n", "\n2,#1,1.00,'=A1,unpaid,", "approvers\n\ufeffaccount,balance")
+		requireOnce(t, text, "\n2,3,XTS,60050.00,0.00,0.00,60050.00\n", "\n#0,10050.00,XTS\n#1,10000.00,XTS\n", "\n2,#1,1.00,'=A1,unpaid,", "payer\n\ufeffaccount,balance")
 		text, _ = writeReports(t, network.Genesis, path, Bounds{Start: getStart(5)}, sampleList)
-		if requireOnce(t, text, "approvers\n6,*,redeem,#1,,0.70,confirmed,,*,10000.30,"); strings.Contains(text, ",open,") {
+		if requireOnce(t, text, "payer\n6,*,redeem,#1,,0.70,confirmed,,*,10000.30,"); strings.Contains(text, ",open,") {
 			t.Errorf("a payout from before the period is listed:\n%s", text)
 		}
 		for _, bounds := range []Bounds{{LastHeight: 7}, {Start: getStart(7)}, {Start: getStart(3), End: getStart(2)}, {FirstHeight: 3, LastHeight: 2}} {
@@ -132,12 +132,55 @@ func TestReportsFollowCorrectionsReversalsAndPaymentsOutsideThePayout(t *testing
 		text, _ := writeReports(t, network.Genesis, path, Bounds{}, &payout.List{Rows: []payout.Row{{Number: 2, Output: rows[0]}}})
 		requireOnce(t, text,
 			"\n2,#1,0.10,,paid,,9,#5,*,Week,", "\n,#3,3.00,,paid,", "\n,#1,1.00,,reversed,", "\n,#1,0.10,,paid outside,",
-			",reverse-payout,#1,#0,1.00,confirmed,,*,9999.30,Week,"+approvers, ",payment,#5,#1,0.10,confirmed,,*,9999.50,,\n",
+			",reverse-payout,#1,#0,1.00,confirmed,,*,9999.30,Week,"+approvers, ",payment,#5,#1,0.10,confirmed,,*,9999.50,,,\n",
 			"\nWeek,*,closed,2,*,2,3.10,2,3.10,1,1.00,#5,",
 		)
 		if strings.Contains(text, ",unpaid,") {
 			t.Errorf("a withdrawn row is listed:\n%s", text)
 		}
+	})
+}
+
+func TestReportsAccountForTheMoneyInAPayout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, id := apitest.Start(t, 6), payout.DeriveID("week")
+		approve := func(base chain.Hash, rows ...ledger.Output) chain.Hash {
+			revision := &ledger.Revision{Name: "week", Base: base, TransactionCount: 1}
+			revision.Digest = system.ComputeApprovalDigest([]uint32{5}, rows)
+			executeBlock(t, network, ledger.UnsignedTransaction{
+				Kind: ledger.KindFundPayout, ExpirySlot: 1000, Account: 1, Payout: id, Payers: []uint32{5}, Outputs: rows, Revision: revision,
+			}, "approver-1", "approver-2")
+			return revision.Digest
+		}
+		paid := ledger.Output{Recipient: 2, Amount: 200}
+		first := approve(chain.Hash{}, paid, ledger.Output{Recipient: 3, Amount: 999})
+		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: 5, Payout: id, Outputs: []ledger.Output{paid}}, 5)
+		approve(first, ledger.Output{Recipient: 4, Amount: 2 * apitest.OpeningBalance}) // rejected
+		approve(first, ledger.Output{Recipient: 3, Amount: 300})
+		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: 1, Outputs: []ledger.Output{paid}}, 5)
+		path := filepath.Join(t.TempDir(), "chain")
+		exportChain(t, network, path)
+		text, _ := writeReports(t, network.Genesis, path, Bounds{}, sampleList)
+		requireOnce(t, text, "\n1,5,XTS,60000.00,0.00,0.00,60000.00\n", "\npayout week,3.00,XTS\n", approvers+",#1,3.00\n")
+
+		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: id}, "approver-1", "approver-2")
+		exportChain(t, network, path)
+		text, _ = writeReports(t, network.Genesis, path, Bounds{}, sampleList)
+		requireOnce(t, text,
+			",approve-payout,#1,payout,11.99,confirmed,,*,9988.01,week,", ",approve-payout,payout,#1,6.99,confirmed,,*,9995.00,week,",
+			",close-payout,payout,#1,3.00,confirmed,,*,9998.00,week,", "\n3,#2,2.00,,paid,,2,#5,", "\n,#3,3.00,,unpaid,",
+		)
+		if strings.Contains(text, "paid outside") || strings.Contains(text, "payout week,") {
+			t.Errorf("expected no payment outside the payout, and no balance in it:\n%s", text)
+		}
+		text, _ = writeReports(t, network.Genesis, path, Bounds{LastHeight: 1}, sampleList)
+		requireOnce(t, text, "\n#1,9988.01,XTS\n#2,10000.00,XTS\n", "\n#5,10000.00,XTS\npayout week,11.99,XTS\n")
+		var payer bytes.Buffer
+		requireNoError(t, UseArchive(t.Context(), network.Genesis, path, func(a *Archive) error {
+			table, err := a.BuildAccountTable(5, Period{FirstHeight: 1, LastHeight: 6})
+			return errors.Join(err, table.Write(&payer))
+		}))
+		requireOnce(t, payer.String(), ",payout,payout,#2,2.00,confirmed,,*,10000.00,week,"+approvers+",#5\n")
 	})
 }
 

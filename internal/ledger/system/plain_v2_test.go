@@ -8,7 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-var currentProtocol = &chain.Protocol{Format: chain.CurrentFormat}
+var format2Protocol = &chain.Protocol{Format: chain.Format2}
 
 // closePaidPayout returns the state after payer has paid amount 1 to one account of each of pageCount pages, in a payout that is then closed.
 func closePaidPayout(parent *State, payer uint32, pageCount int) *State {
@@ -17,7 +17,7 @@ func closePaidPayout(parent *State, payer uint32, pageCount int) *State {
 	for index := range pageCount {
 		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: uint32(index * payoutPageSize), Amount: 1})
 	}
-	editor := parent.NewEditor(currentProtocol, 0)
+	editor := parent.NewEditor(format2Protocol, 0)
 	editor.ApprovePayout(contents, ledger.MaxAccounts)
 	editor.MarkPaid(contents.Payout, contents.Outputs[0])
 	editor.ClosePayout(contents.Payout)
@@ -36,16 +36,16 @@ func TestRowsOfClosedPayoutsAreBoundedAndNoListIsPaidAgain(t *testing.T) {
 			for payer := range payoutCount - 1 {
 				state = closePaidPayout(state, payer, test.pageCount)
 			}
-			restored, reader := NewState(&chain.Roles{}), wire.NewReader(state.AppendTo(nil, chain.CurrentFormat))
-			if restored.ReadFrom(reader, chain.CurrentFormat); reader.Finish() != nil {
+			restored, reader := NewState(&chain.Roles{}), wire.NewReader(state.AppendTo(nil, chain.Format2))
+			if restored.ReadFrom(reader, chain.Format2); reader.Finish() != nil {
 				t.Fatal(reader.Err())
 			}
-			restored.Restore(chain.CurrentFormat, Supply{}, nil, make([]Record, payoutCount-1))
+			restored.Restore(chain.Format2, Supply{}, nil, make([]Record, payoutCount-1))
 			state = closePaidPayout(state, payoutCount-1, test.pageCount)
 			if closePaidPayout(restored, payoutCount-1, test.pageCount).Root != state.Root {
 				t.Error("a state from a snapshot evicts other rows")
 			}
-			editor, pageCount := state.NewEditor(currentProtocol, 0), 0
+			editor, pageCount := state.NewEditor(format2Protocol, 0), 0
 			for _, payout := range state.Payouts {
 				pageCount += len(payout.pages)
 			}

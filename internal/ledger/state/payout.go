@@ -1,0 +1,84 @@
+package state
+
+import (
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+)
+
+// This file moves money between accounts and payouts. Package system decides which rows may be paid.
+
+// executeRow executes one output of the current account transaction.
+func (e *executor) executeRow(output ledger.Output) ledger.Outcome {
+	contents := &e.contents
+	if contents.Kind == ledger.KindPayout {
+		return e.payPayoutRow(output)
+	}
+	outcome := e.editor.CheckPlainRow(contents.Account, output, len(contents.Outputs))
+	if outcome != ledger.OutcomeConfirmed {
+		return outcome
+	}
+	return e.transferAmount(output)
+}
+
+func (e *executor) payPayoutRow(output ledger.Output) ledger.Outcome {
+	id, payer := e.contents.Payout, e.contents.Account
+	outcome := e.editor.CheckPayoutRow(id, payer, output)
+	switch {
+	case outcome != ledger.OutcomeConfirmed:
+	case !e.editor.GetPayout(id).IsFunded():
+		outcome = e.transferAmount(output)
+	case e.peekAccount(payer).Frozen:
+		outcome = ledger.OutcomeSenderFrozen
+	default:
+		outcome = e.checkRecipient(output.Recipient)
+		if outcome == ledger.OutcomeConfirmed {
+			e.creditAccount(output)
+		}
+	}
+	if outcome == ledger.OutcomeConfirmed {
+		e.editor.MarkPaid(id, output)
+	}
+	return outcome
+}
+
+func (e officeExecutor) fundPayout() (transfer system.Transfer) {
+	contents := &e.contents
+	if contents.Account >= e.summary.AccountCount {
+		e.outcomes = contents.RepeatOutcome(ledger.OutcomeInsufficientFunds)
+		return transfer
+	}
+	e.outcomes, transfer = e.editor.FundPayout(contents, e.summary.AccountCount, e.peekAccount(contents.Account).Balance)
+	e.applyTransfer(transfer)
+	return transfer
+}
+
+func (e officeExecutor) closePayout() system.Transfer {
+	outcome, refund := e.editor.ClosePayout(e.contents.Payout)
+	e.outcomes = append(e.outcomes, outcome)
+	e.applyTransfer(refund)
+	return refund
+}
+
+// applyTransfer also applies to a frozen account, so that a closure cannot fail.
+func (e officeExecutor) applyTransfer(transfer system.Transfer) {
+	if transfer.Change != 0 {
+		e.editAccount(transfer.Account).Balance += uint64(transfer.Change)
+	}
+}
+
+// reversePayoutRow moves what the payout with id paid to recipient into the account of refund.
+func (e officeExecutor) reversePayoutRow(id ledger.PayoutID, recipient uint32, refund ledger.Output) ledger.Outcome {
+	row := ledger.Output{Recipient: recipient, Amount: refund.Amount}
+	outcome := e.editor.CheckReversal(id, row)
+	if outcome == ledger.OutcomeConfirmed {
+		outcome = e.checkRecipient(refund.Recipient)
+	}
+	if outcome == ledger.OutcomeConfirmed {
+		outcome = e.debitAccount(recipient, refund.Amount)
+	}
+	if outcome == ledger.OutcomeConfirmed {
+		e.creditAccount(refund)
+		e.editor.MarkReversed(id, row)
+	}
+	return outcome
+}

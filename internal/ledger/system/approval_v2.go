@@ -1,0 +1,59 @@
+package system
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// The approvals of formats 1 and 2 move no money. They also execute in format 3, for proposals signed before it.
+
+// ApprovePayout executes KindApprovePayout and returns one outcome per row.
+func (e *Editor) ApprovePayout(contents *ledger.UnsignedTransaction, accountCount uint32) []ledger.Outcome {
+	payout := e.editPayout(contents.Payout)
+	e.next.payoutsByPayer = nil
+	switch {
+	case payout.Closed:
+		return contents.RepeatOutcome(ledger.OutcomePayoutClosed)
+	case payout.isRevised() || payout.IsFunded():
+		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged) // It would restore withdrawn rows and payers.
+	case !payout.addPayers(contents.Payers):
+		return contents.RepeatOutcome(ledger.OutcomeLimitExceeded)
+	}
+	return payout.approveRows(contents.Outputs, accountCount)
+}
+
+// addPayers reports false, and adds none, if the result would exceed MaxPayers.
+func (p *Payout) addPayers(payers []uint32) bool {
+	merged := slices.Concat(p.Payers, payers)
+	slices.Sort(merged)
+	if merged = slices.Compact(merged); len(merged) > ledger.MaxPayers {
+		return false
+	}
+	p.Payers, p.approvalDigest = merged, chain.Hash{}
+	return true
+}
+
+// RevisePayout executes KindRevisePayout and returns one outcome per row.
+func (e *Editor) RevisePayout(contents *ledger.UnsignedTransaction, accountCount uint32) []ledger.Outcome {
+	payout := e.editPayout(contents.Payout)
+	switch {
+	case payout.Closed:
+		return contents.RepeatOutcome(ledger.OutcomePayoutClosed)
+	case payout.IsFunded():
+		payout.takeDraft(contents)
+		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged)
+	}
+	outcomes, rows := payout.collectRevision(contents, accountCount)
+	if rows != nil {
+		payout.replaceApproval(rows, contents)
+		e.next.payoutsByPayer = nil
+	}
+	return outcomes
+}
+
+// isRepeatedInFormat2 reports whether contents is a KindRevisePayout that changes nothing, and so needs no base.
+func (p *Payout) isRepeatedInFormat2(contents *ledger.UnsignedTransaction) bool {
+	return contents.Kind == ledger.KindRevisePayout && p.acceptsBase(contents.Revision.Digest)
+}

@@ -1,0 +1,95 @@
+package system
+
+import (
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
+)
+
+// Funding holds the fields that format 3 adds to a payout. The Balance of an open, funded payout equals the total of
+// its unpaid rows, and no other payout has a balance. So a row's money can reach its recipient only through that row.
+type Funding struct {
+	Name string
+	// Source is the account that supplies Balance and gets back what remains.
+	Source  uint32
+	Balance uint64
+	// ApprovalNumber is 1 + the index of the first approval in the office log, or 0 unless the payout is funded.
+	ApprovalNumber uint64
+	// The slots of the first approval, the latest payment and the closure, or 0.
+	ApprovalSlot, PaymentSlot, CloseSlot uint64
+}
+
+// IsFunded reports whether the payout holds its own money. One that began before format 3 debits its payers instead.
+func (f Funding) IsFunded() bool { return f.ApprovalNumber != 0 }
+
+func (f Funding) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendSized(buffer, []byte(f.Name))
+	return appendUvarints(buffer, uint64(f.Source), f.Balance, f.ApprovalNumber, f.ApprovalSlot, f.PaymentSlot, f.CloseSlot)
+}
+
+func readFunding(reader *wire.Reader) Funding {
+	return Funding{
+		Name: string(reader.Sized(ledger.MaxPayoutNameSize)), Source: codec.ReadAccountNumber(reader),
+		Balance: reader.Uvarint(), ApprovalNumber: reader.Uvarint(),
+		ApprovalSlot: reader.Uvarint(), PaymentSlot: reader.Uvarint(), CloseSlot: reader.Uvarint(),
+	}
+}
+
+// Transfer is an office transaction's effect on the balance of one account.
+type Transfer struct {
+	Account uint32
+	Change  int64
+}
+
+// SumUnpaid returns the number and the total of the rows that were never paid.
+func (p *Payout) SumUnpaid() (rowCount, total uint64) {
+	for _, row := range p.ListRows() {
+		if !row.Paid {
+			rowCount, total = rowCount+1, total+row.Amount
+		}
+	}
+	return rowCount, total
+}
+
+// SumPayoutBalances returns the money that lies in payouts and thus in no account.
+func (s *State) SumPayoutBalances() (total uint64) {
+	for _, payout := range s.Payouts {
+		total += payout.Balance
+	}
+	return total
+}
+
+// FundPayout executes KindFundPayout, whose Account exists and has sourceBalance, and returns one outcome per row. The
+// caller applies the transfer. If the last transaction of a revision is rejected whole, the payout stays as it was.
+func (e *Editor) FundPayout(
+	contents *ledger.UnsignedTransaction, accountCount uint32, sourceBalance uint64,
+) ([]ledger.Outcome, Transfer) {
+	payout, transfer := e.editPayout(contents.Payout), Transfer{Account: contents.Account}
+	if payout.Closed {
+		return contents.RepeatOutcome(ledger.OutcomePayoutClosed), transfer
+	}
+	outcomes, rows := payout.collectRevision(contents, accountCount)
+	if rows == nil {
+		return outcomes, transfer
+	}
+	rows.Name = contents.Revision.Name
+	isNew := !payout.IsApproved()
+	if isNew && len(e.next.FindRepeated(rows, e.GetPayout(contents.Revision.Repeats))) > 0 {
+		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer
+	}
+	if isNew || payout.IsFunded() {
+		_, required := rows.SumUnpaid()
+		if required > payout.Balance+sourceBalance {
+			return contents.RepeatOutcome(ledger.OutcomeInsufficientFunds), transfer
+		}
+		transfer.Change = int64(payout.Balance) - int64(required)
+		payout.Source, payout.Balance = contents.Account, required
+	}
+	if isNew {
+		payout.ApprovalNumber, payout.ApprovalSlot = uint64(e.next.OfficeLog.count)+1, e.getSlot()
+	}
+	payout.Name = rows.Name
+	payout.replaceApproval(rows, contents)
+	e.next.payoutsByPayer = nil
+	return outcomes, transfer
+}

@@ -1,0 +1,60 @@
+package system
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// The payers of a payout that is not funded hold its money. This file keeps them from paying its rows with a plain
+// payment, which the payout would not record. See journal/payout-corrections.md.
+
+// payerEntry describes the payouts that an account pays, or did pay.
+type payerEntry struct {
+	ids            []ledger.PayoutID // of those that have their rows
+	hasDeletedRows bool              // another one has paid rows that are deleted
+}
+
+func (s *State) indexPayers() {
+	s.payoutsByPayer = map[uint32]payerEntry{}
+	for id, payout := range s.Payouts {
+		if payout.IsFunded() {
+			continue
+		}
+		for _, payer := range slices.Concat(payout.Payers, payout.removedPayers) {
+			entry := s.payoutsByPayer[payer]
+			if len(payout.pages) > 0 {
+				entry.ids = append(entry.ids, id)
+			} else if payout.PaidCount > 0 {
+				entry.hasDeletedRows = true
+			}
+			s.payoutsByPayer[payer] = entry
+		}
+	}
+}
+
+// CheckPlainRow rejects output, one of rowCount rows, if it equals a row of a payout that is not funded and has or had
+// payer. Format 2 also rejects every list once such a payout's rows are deleted. Format 3 ignores the payouts that
+// were closed before it.
+func (e *Editor) CheckPlainRow(payer uint32, output ledger.Output, rowCount int) ledger.Outcome {
+	if e.isFormat1() {
+		return ledger.OutcomeConfirmed
+	}
+	if e.next.payoutsByPayer == nil {
+		e.next.indexPayers()
+	}
+	entry := e.next.payoutsByPayer[payer]
+	isFormat2 := e.protocol.Format == chain.Format2
+	if isFormat2 && entry.hasDeletedRows && rowCount > 1 {
+		return ledger.OutcomeListNeedsPayout
+	}
+	for _, id := range entry.ids {
+		payout := e.next.Payouts[id]
+		isProtected := isFormat2 || !payout.Closed || payout.CloseSlot != 0
+		if isProtected && payout.GetRow(output.Recipient).Amount == output.Amount {
+			return ledger.OutcomeNeedsPayout
+		}
+	}
+	return ledger.OutcomeConfirmed
+}

@@ -1,0 +1,17 @@
+package system
+
+import "testing"
+
+func TestSimilarNames(t *testing.T) {
+	for names, expected := range map[[2]string]bool{
+		{"2027-w02", "2027-w2"}: true, {"2027-w2", "2027 W 002"}: true, {"2027-w02", "2027–W02"}: true,
+		{"2027/1/8", "2027-01-08"}: true, {"Nord 2027.01", "nord2027-1"}: true, {"أسبوع ٢", "أسبوع 02"}: true,
+		{"week 0", "week0"}: true, {"2027-w02", "2027-w03"}: false, {"2027-w02", "2027-w20"}: false,
+		{"2027-1-12", "2027-11-2"}: false, {"w12", "w1-2"}: false, {"week 2", "week 2 b"}: false,
+		{"север 1", "юг 1"}: false, {"w10", "w1"}: false,
+	} {
+		if actual := buildNameKey(names[0]) == buildNameKey(names[1]); actual != expected {
+			t.Errorf("%q gave %t, expected %t", names, actual, expected)
+		}
+	}
+}

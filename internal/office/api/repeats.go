@@ -1,0 +1,49 @@
+package api
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+)
+
+// These methods tell approvers what a proposal repeats. An omission is not proven, and harmless: the ledger rejects a
+// proposal that repeats something which its approvers did not acknowledge.
+
+type equalRecordRequest struct {
+	Kind   ledger.Kind   `json:"kind"`
+	Output ledger.Output `json:"output"`
+}
+
+func (c call) findRepeatedPayouts(encoded []byte) ([]ledger.PayoutID, error) {
+	candidate, err := system.DecodePayout(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	return c.state.GetSystem().FindRepeated(candidate, nil), nil
+}
+
+func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) {
+	transfer := system.NewSupplyTransfer(request.Kind, request.Output)
+	if record := system.FindEqualRecord(c.state.GetSystem().Records, request.Kind, transfer, 1); record != nil {
+		return []chain.Hash{record.ID}, nil
+	}
+	return nil, nil
+}
+
+// FindRepeatedPayouts returns the IDs of the payouts that candidate repeats, latest first. GetPayout proves each.
+func (c *Client) FindRepeatedPayouts(ctx context.Context, candidate *system.Payout) ([]ledger.PayoutID, error) {
+	return callMethod(ctx, c, repeatedPayoutsMethod, candidate.Encode(), nil)
+}
+
+// FindEqualRecord returns the proven record of the latest issue or redemption of output, or nil.
+func (c *Client) FindEqualRecord(ctx context.Context, kind ledger.Kind, output ledger.Output) (*system.Record, error) {
+	ids, err := callMethod(ctx, c, equalRecordMethod, equalRecordRequest{kind, output}, nil)
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	records, err := c.GetRecords(ctx, ids[:1])
+	return system.FindEqualRecord([]system.Record{records[ids[0]]}, kind, system.NewSupplyTransfer(kind, output), 1), err
+}

@@ -1,0 +1,50 @@
+package office
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+// findBalance returns the balance of account, or nil unless accountKey holds it or the office's key is an auditor's.
+func (o *Office) findBalance(ctx context.Context, account uint32, accountKey ed25519.PrivateKey) *uint64 {
+	info, err := o.Client.GetAccount(ctx, account)
+	if err == nil && info.Key != GetPublicKey(accountKey) {
+		return info.Balance
+	}
+	if statement, err := o.Client.GetStatement(ctx, accountKey, &account); err == nil {
+		return &statement.Balance
+	}
+	return nil
+}
+
+// checkFunds refuses to submit a payout's approval that its source cannot fund, because the ledger's rejection would
+// be final and both approvers would have to sign again. If the balance cannot be read, the ledger decides.
+func (o *Office) checkFunds(ctx context.Context, action Action, id chain.Hash, accountKey ed25519.PrivateKey) error {
+	// In this order, an execution by another machine between the reads cannot cause a refusal.
+	balance := o.findBalance(ctx, action.Account, accountKey)
+	if balance == nil {
+		return nil
+	}
+	record, payoutError := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
+	available := *balance
+	if record.IsApproved() {
+		available += record.Balance
+	}
+	_, required := sumPayableRows(record, action.Outputs)
+	if payoutError != nil || required <= available || record.IsApproved() && (record.Closed || !record.IsFunded()) {
+		return nil //nolint:nilerr // The check is optional.
+	}
+	records, err := o.Client.GetRecords(ctx, []chain.Hash{id})
+	if err != nil || len(records) > 0 {
+		return err
+	}
+	currency := amount.GetCurrency(o.Client.Genesis)
+	return fmt.Errorf("the unpaid rows need %s, but account %s lacks %s of that; fund it and repeat this command",
+		currency.FormatWithCode(required), ledger.FormatAccount(action.Account), currency.FormatWithCode(required-available))
+}

@@ -1,0 +1,129 @@
+//go:build e2e
+
+package office_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+func (m *machine) requireBalance(account, expected string) {
+	m.t.Helper()
+	requireText(m.t, m.runCommand("office account %s --key @auditor", account), "Balance: "+expected+" ")
+}
+
+// writeRows writes a payout file from alternating accounts and amounts.
+func (m *machine) writeRows(name string, cells ...any) {
+	m.writeFile(name, fmt.Sprintf("account,amount\n"+strings.Repeat("%v,%v\n", len(cells)/2), cells...))
+}
+
+// startEmptyWallet runs the wallet of an opening account whose balance is redeemed, like a field worker's.
+func (m *machine) startEmptyWallet(name string, number uint32) string {
+	account := m.createFundedWallet(name, number)
+	m.executeProposal("redeem %s 1000", account)
+	m.startWallet(name)
+	return account
+}
+
+// TestEndToEndNothingIsPaidTwice plays mistakes that could pay twice or too little. Each case has its own accounts.
+func TestEndToEndNothingIsPaidTwice(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, 6, 20, getFastParameters())
+	account := ledger.FormatAccount
+	office := network.runCommand("registrar enrol-key %s --key @registrar", network.runCommand("key show @payer"))
+	network.executeProposal("issue %s 5000", office)
+	runCase := func(name string, test func(*testing.T, *machine)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, &machine{t: t, cluster: network.cluster, directory: t.TempDir()})
+		})
+	}
+	runPayout := func(m *machine, file, name string) {
+		m.runCommand("payout run %s --name %s --proposal %[2]s.proposal --key @payer", file, name)
+	}
+	const approve = "payout approve %s --name %s --payer %s --proposal %s --key @approver-1 --yes"
+
+	runCase("list without its name", func(t *testing.T, m *machine) {
+		worker := m.startEmptyWallet("worker", 0)
+		m.writeRows("week.csv", account(1), "75.50", account(2), 11)
+		m.approvePayout("week.csv", "forgotten", office, worker)
+		m.runRefusedCommand("wallet pay-list week.csv --wallet worker") // before the submission
+		m.runCommand("office submit forgotten.proposal --key @payer")
+		m.writeRows("corrected.csv", account(1), "57.50", account(2), 11)
+		m.runCommand(approve, "corrected.csv", "forgotten", worker+","+office, "corrected.proposal")
+		requireText(t, m.runCommand("office approve corrected.proposal --key @approver-2 --yes"), "Funded by:   "+office)
+		m.runCommand("office submit corrected.proposal --key @payer")
+		m.runCommand("wallet pay-list corrected.csv --payout forgotten --wallet worker")
+		m.runRefusedCommand("wallet pay-list week.csv --wallet worker") // superseded
+		m.requireBalance(account(1), "1057.50")
+		m.requireBalance(account(2), "1011.00")
+		m.requireBalance(worker, "0.00")
+	})
+	runCase("payer buys at a row's amount", func(t *testing.T, m *machine) {
+		worker := m.createFundedWallet("worker", 3)
+		m.startWallet("worker")
+		m.writeRows("week.csv", account(4), 20)
+		m.approvePayout("week.csv", "shop", office, worker)
+		runPayout(m, "week.csv", "shop")
+		m.runCommand("wallet pay %s 20 --wallet worker", account(4))
+		m.requireBalance(worker, "980.00")
+	})
+	runCase("same file under a new name", func(t *testing.T, m *machine) {
+		m.writeRows("week.csv", account(5), 50)
+		m.approvePayout("week.csv", "2027-w01", office)
+		runPayout(m, "week.csv", "2027-w01")
+		const paid = "has paid 1 of these 1 rows, last on 20"
+		requireText(t, m.runRefusedCommand(approve, "week.csv", "2027-w01-final", office, "final.proposal"), `"2027-w01"`, paid)
+		requireText(t, m.approvePayoutWith("--api=", "week.csv", "2027-w1", office), "offline")
+		requireText(t, m.runRefusedCommand("payout run week.csv --name 2027-w1 --proposal 2027-w1.proposal --key @payer"), `"2027-w01"`, paid)
+		m.requireBalance(account(5), "1050.00")
+
+		m.runCommand(approve+" --repeats 2027-w01", "week.csv", "2027-w02", office, "2027-w02.proposal")
+		requireText(t, m.runCommand("office approve 2027-w02.proposal --key @approver-2 --yes --api="), paid)
+		runPayout(m, "week.csv", "2027-w02")
+		m.requireBalance(account(5), "1100.00")
+	})
+	runCase("new file under an old name", func(t *testing.T, m *machine) {
+		m.writeRows("first.csv", account(6), 30)
+		m.writeRows("second.csv", account(6), 30, account(7), 30)
+		m.approvePayout("first.csv", "stale", office)
+		runPayout(m, "first.csv", "stale")
+		requireText(t, m.runRefusedCommand(approve, "second.csv", "stale", office, "second.proposal"), "already paid 1 of these")
+		m.runCommand(approve+" --api=", "first.csv", "stale", office, "offline.proposal")
+		m.runCommand("office approve offline.proposal --key @approver-2 --yes --api=")
+		requireText(t, m.runRefusedCommand("payout run first.csv --name stale --proposal offline.proposal --key @payer"), "choose a new name")
+		requireText(t, m.runCommand(approve+" --correct", "second.csv", "stale", office, "second.proposal"), "pays only 1 rows, 30.00")
+	})
+	runCase("truncated file", func(t *testing.T, m *machine) {
+		m.writeRows("week.csv", account(8), 7, account(9), 7, account(10), 7)
+		m.writeRows("truncated.csv", account(8), 7)
+		m.approvePayout("week.csv", "cut", office)
+		requireText(t, m.runRefusedCommand("payout run truncated.csv --name cut --proposal cut.proposal --key @payer"), "2 approved rows, 14.00")
+		runPayout(m, "week.csv", "cut")
+	})
+	runCase("equal redemptions", func(t *testing.T, m *machine) {
+		const redeem = "office redeem %s 40 --proposal %s --key @approver-1 --yes"
+		for _, clerk := range []string{"first", "second"} {
+			m.runCommand(redeem, account(11), clerk)
+			m.runCommand("office approve %s --key @approver-2 --yes", clerk)
+		}
+		m.runCommand("office submit first --key @payer")
+		requireText(t, m.runRefusedCommand("office submit second --key @payer"), "--repeat")
+		requireText(t, m.runRefusedCommand(redeem, account(11), "third"), "an equal redeem executed in block")
+		m.requireBalance(account(11), "960.00")
+		m.executeProposal("redeem %s 40 --repeat", account(11))
+	})
+	runCase("notes of check", func(t *testing.T, m *machine) {
+		m.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,5\n%s,6\nTotal,11\n", account(12), account(13)))
+		_, note, found := strings.Cut(m.runCommand("payout check week.csv"), "Note: ")
+		if !found {
+			t.Fatal("check printed no note on the total row")
+		}
+		note, _, _ = strings.Cut(note, "\n")
+		m.runCommand(approve, "week.csv", "notes", office, "notes.proposal")
+		requireText(t, m.runCommand("office approve notes.proposal --key @approver-2 --yes"), note)
+	})
+}
