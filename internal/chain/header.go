@@ -11,7 +11,7 @@ import (
 // so RosterHash names the roster that signs the next height. Its hash is the block's ID.
 type Header struct {
 	Height          uint64
-	Slot            uint64 // the proposer's slot; never a validity rule
+	Slot            uint64 // in which the block was built; from format 3 on, its prevoters vouch for it
 	AccountRoot     Hash
 	RosterEpoch     uint32
 	RosterHash      Hash

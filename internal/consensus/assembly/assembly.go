@@ -43,7 +43,7 @@ func (p Parent) Assemble(
 	return b, nil
 }
 
-// MatchHeader reports whether header is the block's, and then adopts its slot, which is no validity rule.
+// MatchHeader reports whether header is the block's, and then adopts its slot, which only prevoters check.
 func (b *Block) MatchHeader(header chain.Header) bool {
 	expected := b.Header
 	if expected.Slot = header.Slot; expected != header {

@@ -26,7 +26,7 @@ func listExamples() []Message {
 		&Handoff{position, 1, 2, data},
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}},
 		&Actions{position, actions},
-		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1}, []*Vote{vote}, []*Certificate{certificate}},
+		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1}, []*Vote{vote}, []*Certificate{certificate}, 1 << 40},
 		&ProbeReply{9, 299, 301, DiskTrusted, certificate, []SignerKey{{ID: 300}}},
 		&Chunk{request, 3, chain.BlockProof{Header: chain.Header{Height: 300}}, data},
 	}

@@ -103,6 +103,8 @@ type Status struct {
 	Snapshot     SnapshotOffer
 	Votes        []*Vote // the sender's own in Round
 	Certificates []*Certificate
+	// UnixMilliseconds is the sender's network time, or 0.
+	UnixMilliseconds int64
 }
 
 // GetKind implements Message.
@@ -113,7 +115,8 @@ func (s *Status) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBool(wire.AppendBool(buffer, s.Voting), s.Reply)
 	buffer = appendInteger(binary.AppendUvarint(buffer, s.Snapshot.Height), s.Snapshot.Size)
 	buffer = binary.BigEndian.AppendUint32(buffer, s.Snapshot.RosterEpoch)
-	return wire.AppendList(wire.AppendList(buffer, s.Votes), s.Certificates)
+	buffer = wire.AppendList(wire.AppendList(buffer, s.Votes), s.Certificates)
+	return binary.BigEndian.AppendUint64(buffer, uint64(s.UnixMilliseconds))
 }
 
 func (s *Status) readFrom(reader *wire.Reader) {
@@ -124,4 +127,5 @@ func (s *Status) readFrom(reader *wire.Reader) {
 		Votes:        wire.ReadList(reader, maxStatusVotes, readVote),
 		Certificates: wire.ReadList(reader, maxStatusCertificates, readCertificate),
 	}
+	s.UnixMilliseconds = int64(reader.Uint64())
 }

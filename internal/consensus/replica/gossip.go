@@ -64,6 +64,7 @@ func (g *gossip) buildStatus(round *roundState) *protocol.Status {
 	if latest := cmp.Or(g.certificates.decision, g.certificates.latest); latest != nil && latest != valid {
 		status.Certificates = append(status.Certificates, latest)
 	}
+	status.UnixMilliseconds = g.clock.getNetworkTime().UnixMilli()
 	return status
 }
 

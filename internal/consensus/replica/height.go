@@ -107,6 +107,7 @@ func (h *heightState) handleStatus(from chain.ValidatorID, status *protocol.Stat
 		}
 	}
 	if status.Height == h.height && status.Voting {
+		h.schedule.recordPeerTime(from, status.UnixMilliseconds)
 		h.recordProgress(from, status.Round, status.Step)
 	}
 	h.gossip.answerStatus(from, status, h.round)
@@ -312,8 +313,12 @@ func (h *heightState) evaluateProposal(round *roundState) {
 		if proposal.Certificate != nil {
 			validRound = tendermint.Round(proposal.Certificate.Vote.Round)
 		}
+		isValid := proposal.Certificate != nil || h.schedule.isSlotTimely(proposal.Header.Slot)
+		if !isValid {
+			h.countDrop("untimely slot")
+		}
 		round.markEvaluated()
-		h.applyOutputs(h.machine.HandleProposal(round.number, proposal.Header.Hash(), validRound, true))
+		h.applyOutputs(h.machine.HandleProposal(round.number, proposal.Header.Hash(), validRound, isValid))
 	}
 }
 

@@ -45,6 +45,8 @@ type schedule struct {
 	enteredAt time.Time
 	// isOverdue means that others have voted long before the slot by this validator's clock.
 	isOverdue bool
+	// peerClockOffsets holds the network time that each peer last claimed at this height, minus the local time.
+	peerClockOffsets map[chain.ValidatorID]time.Duration
 
 	round tendermint.Round
 	// startedAt is zero until the round's times apply.
@@ -102,7 +104,7 @@ func (s *schedule) hasProposeTimedOut(round *roundInfo, receivedBytes int, isNil
 		s.clock.isDue(handoffTime.Add(s.extendTimeout(proposeTimeout+uploadAllowance)))
 }
 
-// getSlot returns the slot of the height. The previous header's slot is the proposer's claim, so it
+// getSlot returns the slot of the height. The previous header's slot may be ahead of this clock, so it
 // cannot postpone the height past the next boundary.
 func (s *schedule) getSlot() uint64 {
 	if s.height == 1 {
@@ -121,12 +123,6 @@ func (s *schedule) getSlotStart() time.Time {
 		delay %= s.parameters.BlockInterval // The clock has jumped to before genesis.
 	}
 	return s.enteredAt.Add(delay)
-}
-
-// getProposalSlot returns Header.Slot of a block proposed now: the latest slot whose hand-off is over.
-func (s *schedule) getProposalSlot() uint64 {
-	genesis, now := s.config.Genesis, s.clock.getNetworkTime()
-	return max(genesis.GetSlot(now.Add(-s.parameters.HandoffOffset)), min(s.getSlot(), genesis.GetSlot(now)))
 }
 
 // getHandoffTime returns the earliest time of the exits' hand-offs in the current round.

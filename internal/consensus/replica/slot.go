@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// A validator prevotes a new block only if its own clock, or the clocks of a third of the stake, agree with
+// Header.Slot. Every quorum includes an honest validator, and so does every third, so a certified slot lies within
+// slotTolerance of the honest validators' network times during its height. A block that has a prevote quorum is not
+// checked again, so no clock affects locks or safety.
+//
+// Honest validators hold over two-thirds of the stake. So a third of the stake is at or before their median time, and
+// a third at or after it, and all of them accept that time once they have exchanged Status messages.
+
+// slotTolerance covers the error of network time, and the delay of a Status.
+const slotTolerance = 5 * time.Second
+
+// recordPeerTime notes the time in a member's Status of this height.
+func (s *schedule) recordPeerTime(id chain.ValidatorID, unixMilliseconds int64) {
+	if unixMilliseconds == 0 {
+		return
+	}
+	if s.peerClockOffsets == nil {
+		s.peerClockOffsets = make(map[chain.ValidatorID]time.Duration)
+	}
+	s.peerClockOffsets[id] = time.UnixMilli(unixMilliseconds).Sub(s.clock.now)
+}
+
+// findSupportedOffsets returns the lowest clock offset that a third of the stake does not exceed, and the highest that
+// a third reaches. Both are this validator's own until that much stake has claimed one.
+func (s *schedule) findSupportedOffsets() (lowest, highest time.Duration) {
+	offsets := make(map[chain.ValidatorID]time.Duration)
+	maps.Copy(offsets, s.peerClockOffsets)
+	if s.self != noValidator {
+		offsets[s.self] = s.clock.offset
+	}
+	ascending := slices.SortedFunc(maps.Keys(offsets), func(a, b chain.ValidatorID) int {
+		return cmp.Compare(offsets[a], offsets[b])
+	})
+	findThird := func(ids iter.Seq2[int, chain.ValidatorID]) time.Duration {
+		var stake uint64
+		for _, id := range ids {
+			stake += s.roster.Members[id].Stake
+			if s.roster.IncludesHonest(stake) {
+				return offsets[id]
+			}
+		}
+		return s.clock.offset
+	}
+	return findThird(slices.All(ascending)), findThird(slices.Backward(ascending))
+}
+
+// isSlotTimely reports whether this validator vouches for slot, in a block that is new in the current round.
+func (s *schedule) isSlotTimely(slot uint64) bool {
+	lowest, highest := s.findSupportedOffsets()
+	roundStart := cmp.Or(s.startedAt, s.clock.now)
+	earliest := roundStart.Add(min(lowest, s.clock.offset)).Add(-s.parameters.HandoffOffset - slotTolerance)
+	latest := s.clock.now.Add(max(highest, s.clock.offset)).Add(slotTolerance)
+	return s.config.Genesis.GetSlot(earliest) <= slot && slot <= s.config.Genesis.GetSlot(latest)
+}
+
+// getProposalSlot returns Header.Slot of a block proposed now: the latest slot whose hand-off is over. A proposer
+// whose clock has no support takes the nearest time that has.
+func (s *schedule) getProposalSlot() uint64 {
+	genesis, offset := s.config.Genesis, s.clock.offset
+	lowest, highest := s.findSupportedOffsets()
+	if lowest <= highest {
+		offset = min(max(offset, lowest-slotTolerance/2), highest+slotTolerance/2)
+	}
+	now := s.clock.now.Add(offset)
+	return max(genesis.GetSlot(now.Add(-s.parameters.HandoffOffset)), min(s.getSlot(), genesis.GetSlot(now)))
+}

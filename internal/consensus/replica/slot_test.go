@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// runCheckingSlots commits count blocks, and requires the slot of each to start between earliest and latest, which
+// count from the true time of its commit.
+func (n *testNetwork) runCheckingSlots(count int, timeout, earliest, latest time.Duration) {
+	n.t.Helper()
+	for range count {
+		n.runToHeight(n.getHeight()+1, timeout)
+		header := n.listRunning()[0].store.proof.Header
+		if offset := n.genesis.GetSlotStart(header.Slot).Sub(n.now); offset < earliest || offset > latest {
+			n.t.Fatalf("slot of block %d starts %v after its commit, expected %v to %v", header.Height, offset, earliest, latest)
+		}
+	}
+}
+
+// A seller's page shows an incoming payment if the slot of its block is after the sale's creation.
+func TestOldIncomingPaymentIsNotDatedAfterALaterSale(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, clockError := range []time.Duration{year, 200 * year, 2 * slotLength, -3 * slotLength, -year} {
+		t.Run(fmt.Sprint(clockError), func(t *testing.T) {
+			n := startNetwork(t, 4)
+			n.runBlocks(5)
+			n.getProposer().SetClockOffset(clockError)
+			n.runCheckingSlots(8, 2*slotLength, -2*slotLength, slotTolerance)
+		})
+	}
+}
+
+// Two of seven validators propose a false slot and claim that time in their Status messages.
+func TestLessThanAThirdOfTheStakeCannotSupportASlot(t *testing.T) {
+	for _, claim := range []int64{1, math.MaxInt64, math.MinInt64, time.Unix(1_900_000_000, 0).UnixMilli()} {
+		n := startNetwork(t, 7)
+		n.runBlocks(3)
+		faulty := []chain.ValidatorID{0, 1}
+		for _, id := range faulty {
+			n.nodes[id].SetClockOffset(min(max(time.UnixMilli(claim).Sub(n.now), -1000*time.Hour), 1000*time.Hour))
+		}
+		for range 10 {
+			for _, from := range faulty {
+				for _, node := range n.nodes[len(faulty):] {
+					position := protocol.Position{Height: n.getHeight() + 1}
+					n.sendForged(from, node.id, &protocol.Status{Position: position, Voting: true, Reply: true, UnixMilliseconds: claim})
+				}
+			}
+			n.runCheckingSlots(1, 3*slotLength, -2*slotLength, slotTolerance)
+		}
+		if n.countEvents("untimely slot") == 0 {
+			t.Fatal("setup: no faulty validator has proposed")
+		}
+	}
+}
+
+func TestBlocksContinueWhenNoTwoClocksAgree(t *testing.T) {
+	for _, count := range []int{4, 30} {
+		n := startNetwork(t, count)
+		n.runBlocks(1)
+		for index, node := range n.nodes {
+			node.SetClockOffset(time.Duration(index) * time.Hour)
+		}
+		n.nodes[count-1].stop()
+		n.runCheckingSlots(6, 3*slotLength, -3*slotLength, time.Duration(count)*time.Hour)
+	}
+}
+
+// Validators lock on a block, and its precommits are lost for two minutes.
+func TestLockedBlockIsNotRefusedForItsAge(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(1)
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		switch message := message.(type) {
+		case *protocol.Vote:
+			return message.Vote.Type == chain.Prevote
+		case *protocol.Status:
+			message.Votes = nil
+		}
+		return true
+	}
+	n.runFor(2 * time.Minute)
+	locked := n.nodes[0].current.machine.GetState().LockedValue
+	n.filter = nil
+	n.runToHeight(2, time.Minute)
+	if n.hashes[2] != locked || n.nodes[0].store.proof.Certificate.Round == 0 {
+		t.Fatalf("block 2 is %s, expected the locked block %x in a later round", n.hashes[2], locked)
+	}
+}
