@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
@@ -123,7 +122,7 @@ func (g *Genesis) decodeParameters(data []byte) (err error) {
 
 // LoadGenesis reads the genesis file at path.
 func LoadGenesis(path string) (*Genesis, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path, textfile.MaxSettingsSize)
 	if err != nil {
 		return nil, err
 	}

@@ -11,9 +11,13 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
+
+// maxReportSize exceeds the report of the largest payout.
+const maxReportSize = 1_000_000_000
 
 var reportHeader = regexp.MustCompile("^(row,account,amount,reference,status|first_height,last_height|height,time,kind|account,amount_before|account,balance|payout,id),")
 
@@ -21,7 +25,7 @@ func isReportHeader(cells []string) bool { return reportHeader.MatchString(strin
 
 // CheckReportPath returns an error if WriteReport would refuse path.
 func CheckReportPath(path string) error {
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path, maxReportSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Stat(filepath.Dir(path))
 		return err

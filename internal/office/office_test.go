@@ -182,6 +182,18 @@ func TestEnrolmentIsIdempotentAndRenewalOpensNoAccount(t *testing.T) {
 	})
 }
 
+func TestRegistrarRefusesAPeriodThatHasEndedByCertifiedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		office := connectOffice(network, "registrar")
+		issuer, err := token.NewIssuer(apitest.DeriveKey("token-authority"), time.Now().Add(25*time.Second))
+		requireNoError(t, err)
+		requireNoError(t, office.GrantRequests(t.Context(), issuer, nil, true))
+		network.AdvanceBlocks(3)
+		requireError(t, office.GrantRequests(t.Context(), issuer, nil, true), "tokens expired")
+	})
+}
+
 func TestWriteReportReplacesOnlyReports(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file.csv")
 	for existing, isReplaced := range map[string]bool{"account,amount\n": false, "\ufeffrow,account,amount,reference,status,reason\n": true} {

@@ -7,6 +7,9 @@ import (
 	"os"
 )
 
+// MaxSettingsSize bounds a genesis, roster change, configuration or scenario file.
+const MaxSettingsSize = 16_000_000
+
 // ReadFile is os.ReadFile for a file of at most maxSize bytes. It refuses a larger regular file without reading it,
 // and reads no more than that from a pipe or a device.
 func ReadFile(path string, maxSize int64) ([]byte, error) {

@@ -19,7 +19,7 @@ func ReadJSON[T any](path string) (value T, err error) {
 
 // ReadJSONInto is ReadJSON for a target whose fields keep their values if the file omits them.
 func ReadJSONInto(path string, target any) error {
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path, textfile.MaxSettingsSize)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -50,7 +51,8 @@ type Client struct {
 	transport, publicTransport *http.Transport
 }
 
-// Connect returns a client that has followed the roster from genesis. dial may be nil.
+// Connect returns a client that has followed the roster from genesis. Without dial it connects
+// by TCP, through HTTPS_PROXY if that is set.
 func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey, addresses []string, dial DialFunc) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no API address is given")
@@ -65,13 +67,16 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 	if err != nil {
 		return nil, err
 	}
+	var proxy func(*http.Request) (*url.URL, error)
 	if dial == nil {
+		proxy = http.ProxyFromEnvironment
 		dial = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
 	}
 	client := &Client{Genesis: genesis, scheme: new(bls.Scheme), addresses: addresses}
 	client.rosters.Store(new(chain.NewRosterChain(genesis)))
 	client.publicTransport = &http.Transport{
-		DialContext: dial, TLSHandshakeTimeout: handshakeTimeout, ResponseHeaderTimeout: responseHeaderTimeout,
+		Proxy: proxy, DialContext: dial,
+		TLSHandshakeTimeout: handshakeTimeout, ResponseHeaderTimeout: responseHeaderTimeout,
 		// Certificate authorities and host names play no part; VerifyConnection below replaces them.
 		TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true},
 	}

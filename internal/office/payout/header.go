@@ -69,6 +69,33 @@ func findColumns(names []string, selector string) (indexes []int) {
 	return indexes
 }
 
+// accountHeader matches the usual extensions of the default account column's name.
+var accountHeader = regexp.MustCompile(`^account ?(number|no\.?|#)$`)
+
+// isAmountHeader reports whether name is the default amount column's with a currency, as in "Amount (USD)".
+func isAmountHeader(name string) bool {
+	unit := strings.ToLower(findUnit(name))
+	words := strings.FieldsFunc(normalizeName(name), func(character rune) bool {
+		return strings.ContainsRune(" ()[],/", character)
+	})
+	words = slices.DeleteFunc(words, func(word string) bool { return word == unit || word == "in" })
+	return unit != "" && slices.Equal(words, []string{"amount"})
+}
+
+// findMappedColumns is findColumns, except that a default name that no column has also selects its extensions.
+func findMappedColumns(names []string, selector string) []int {
+	indexes := findColumns(names, selector)
+	if len(indexes) > 0 {
+		return indexes
+	}
+	for index, name := range names {
+		if selector == "amount" && isAmountHeader(name) || selector == "account" && accountHeader.MatchString(normalizeName(name)) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 // listSelectors returns a value for the column options that selects each named column.
 func listSelectors(names []string) (selectors []string) {
 	names = names[:min(len(names), maxListedColumns)]
@@ -135,7 +162,7 @@ func findHeader(table sheet.Table, options Options) (_ *layout, likelyHeader []s
 			break
 		}
 		names := listNames(row)
-		if len(findColumns(names, accountName)) > 0 && len(findColumns(names, amountName)) > 0 {
+		if len(findMappedColumns(names, accountName)) > 0 && len(findMappedColumns(names, amountName)) > 0 {
 			found, err := newLayout(table, row, options)
 			return found, nil, err
 		}
@@ -161,7 +188,7 @@ func newLayout(table sheet.Table, header sheet.Row, options Options) (*layout, e
 		{amountName, options.AmountColumn != "", &found.amount, &found.source.Amount},
 		{referenceName, options.ReferenceColumn != "", &found.reference, &found.source.Reference},
 	} {
-		indexes := findColumns(found.names, column.selector)
+		indexes := findMappedColumns(found.names, column.selector)
 		switch {
 		case len(indexes) == 0 && column.isChosen:
 			return nil, fmt.Errorf("row %d: the header has no column %q", header.Number, column.selector)

@@ -3,18 +3,16 @@
 package payout
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strings"
 
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 )
@@ -80,23 +78,11 @@ type List struct {
 
 // ReadFile is ReadList on the file at path. It refuses an oversized file without reading it.
 func ReadFile(path string, options Options) (*List, error) {
-	file, err := os.Open(path)
+	data, err := textfile.ReadFile(path, MaxFileSize)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if info.Size() > MaxFileSize {
-		return nil, fmt.Errorf("%s: %w", path, errFileTooLarge)
-	}
-	data := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
-	if _, err := data.ReadFrom(io.LimitReader(file, MaxFileSize+1)); err != nil {
-		return nil, err
-	}
-	list, err := ReadList(data.Bytes(), options)
+	list, err := ReadList(data, options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

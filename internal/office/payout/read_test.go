@@ -239,3 +239,29 @@ func BenchmarkReadList(b *testing.B) {
 		})
 	}
 }
+
+func TestAmountHeaderMayNameItsCurrency(t *testing.T) {
+	options := Options{Currency: amount.Currency{Code: "USD", Decimals: 2}}
+	readWithHeader := func(header string) error {
+		list, err := ReadList([]byte(fillAccounts(header+"\n$A,12.50,3.00\n")), options)
+		if err != nil {
+			return err
+		}
+		if len(list.Problems) == 0 && list.Total != 1250 {
+			t.Errorf("%q gave the total %d, expected 1250", header, list.Total)
+		}
+		return list.Validate()
+	}
+	for header, expected := range map[string]string{
+		"Account,Amount (USD),x": "", "Account No.,amount in usd,x": "", "Account number,USD Amount,x": "",
+		"Account,Amount [$],x": "", "Account,Amount,Amount (EUR)": "",
+		"Account,Amount (EUR),x":            `the currency is "EUR"`,
+		"Account,Amount (USD),Amount (EUR)": "appears twice",
+		"Account,Amount (thousands USD),x":  "--amount-column",
+		"Account,Amount (paid),x":           "--amount-column",
+	} {
+		if err := readWithHeader(header); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q gave %v, expected %q", header, err, expected)
+		}
+	}
+}
