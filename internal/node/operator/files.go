@@ -5,7 +5,6 @@ package operator
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
