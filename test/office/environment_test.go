@@ -51,9 +51,9 @@ func TestEndToEndOversizedFilesAreRefused(t *testing.T) {
 	t.Parallel()
 	m := startNetwork(t, 3, 1, getFastParameters())
 	requireNoError(t, os.Truncate(m.writeFile("large", ""), 300_000_000))
-	m.runCommand("init node --name node --address 127.0.0.1:7400 --stake 1")
 	for _, commandLine := range []string{
-		"payout check large", "payout diff large", "payout diff large --genesis large", "roster approve node large",
+		"payout check large", "payout diff large", "payout diff large --genesis large",
+		"roster approve " + m.cluster.Validators[0].Directory + " large",
 	} {
 		requireText(t, m.runRefusedCommand("%s", commandLine), "larger than the limit")
 	}
