@@ -44,7 +44,7 @@ func (w *Wallet) GetCarried(id string) (string, error) {
 
 // DiscardCarried stops carrying a code. One that has left can still execute.
 func (w *Wallet) DiscardCarried(id string) error {
-	_, err := callSession(w, false, func(s *wallet.Session) (any, error) { return nil, s.Client.DiscardCarried(id) })
+	_, err := callSession(w, false, func(s *wallet.Session) (any, error) { return nil, s.DiscardCarried(id) })
 	return exportError(err)
 }
 

@@ -35,18 +35,18 @@ type paymentFlags struct {
 func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command, expected client.Status) error {
 	label := ""
 	reply, err := wallet.FollowPayment(ctx, f.Directory, command, f.Wait, func(reply *wallet.Reply) {
-		if summary := reply.Summarize(reply.Payment); summary.Label != label && !f.JSON {
+		if summary := reply.SummarizePayment(); summary.Label != label && !f.JSON {
 			if label == "" {
 				fmt.Printf("Payment %s: %s to %s\n", wallet.QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients)
 			}
-			fmt.Printf("%s. %s\n", summary.Label, summary.Detail)
+			fmt.Println(wallet.FormatNotice(summary.Notice))
 			label = summary.Label
 		}
 	})
 	if reply == nil {
 		return err
 	}
-	summary := reply.Summarize(reply.Payment)
+	summary := reply.SummarizePayment()
 	if f.JSON {
 		err = errors.Join(err, printJSON(summary.Payment))
 	} else if len(summary.Rows) > 1 && summary.Status.IsFinal() {
@@ -72,7 +72,7 @@ func newHeldError(key string) error {
 }
 
 type paymentIDFlag struct {
-	ID string `name:"id" help:"Idempotency key, such as an invoice number: repeating the command with it never pays twice. Default: random."`
+	ID string `name:"id" help:"Idempotency key, such as an invoice number: repeating the command with it never pays twice. Default: random, and a payment that equals one of the last hour needs --repeat."`
 }
 
 func (f *paymentIDFlag) getKey() string {
@@ -87,6 +87,7 @@ type walletPayCommand struct {
 	Amount    string `arg:"" optional:"" help:"Amount, such as 12.50."`
 	Carry     bool   `xor:"method" help:"Print a code for another wallet to carry, and send nothing. Default for the request of a sale."`
 	Direct    bool   `xor:"method" help:"Send the payment of a sale from this wallet."`
+	repeatFlag
 	paymentIDFlag
 	codeFlags
 	waitFlag
@@ -111,13 +112,15 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	if order.SaleID != "" && c.ID != "" {
 		return errors.New("the request names a sale, which is its id and is paid once; omit --id")
 	}
-	if order.Key, order.IsCarried = c.getKey(), c.Carry || order.IsCarried && !c.Direct; !order.IsCarried {
+	order.Key, order.HasRandomKey, order.IsRepeat = c.getKey(), c.ID == "" && order.SaleID == "", c.Repeat
+	order.IsCarried = c.Carry || order.IsCarried && !c.Direct
+	if !order.IsCarried {
 		return (&paymentFlags{c.controlFlags, c.waitFlag}).payOrder(ctx, order)
 	}
 	if reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPay, Order: order}); err != nil {
-		return err
+		return addRemedy(err)
 	}
-	summary := reply.Summarize(reply.Payment)
+	summary := reply.SummarizePayment()
 	fmt.Fprint(os.Stderr, wallet.FormatPayment(summary))
 	if summary.Status == client.StatusHeld {
 		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("%w; after pay, repeat this command for the code", newHeldError(summary.Key)))
@@ -129,20 +132,33 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 }
 
 func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
-	err := f.followPayment(ctx, wallet.Command{Action: wallet.ActionPay, Key: order.GetKey(), Order: order}, client.StatusConfirmed)
-	if wallet.GetErrorKind(err) == wallet.KindRepeatedList {
-		err = fmt.Errorf("%w; see mixledger wallet status, and pass --repeat to pay everyone again", err)
+	command := wallet.Command{Action: wallet.ActionPay, Key: order.GetKey(), Order: order}
+	return addRemedy(f.followPayment(ctx, command, client.StatusConfirmed))
+}
+
+// remedies names the flag or command that answers an error.
+var remedies = map[wallet.ErrorKind]string{
+	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass --repeat to pay a second time",
+	wallet.KindRepeatedList:    "pass --missing to pay-list to pay only what each row lacks, or --repeat to pay everyone again",
+	wallet.KindSaleClosed:      "pass it to mixledger wallet collect --further-buyer to take it",
+	wallet.KindWrongSale:       "mixledger wallet scan sends it if need be, and prints its status and receipt",
+}
+
+func addRemedy(err error) error {
+	if remedy := remedies[wallet.GetErrorKind(err)]; remedy != "" {
+		return fmt.Errorf("%w; %s", err, remedy)
 	}
 	return err
 }
 
 type repeatFlag struct {
-	Repeat bool `help:"Pay although this wallet has paid a list with the same rows."`
+	Repeat bool `xor:"repeat" help:"Pay although this wallet has paid the same rows."`
 }
 
 type walletPayListCommand struct {
 	listFlags
-	Payout string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
+	Payout  string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
+	Missing bool   `xor:"repeat" help:"For a corrected file: pay only what each row still lacks."`
 	repeatFlag
 	paymentIDFlag
 	paymentFlags
@@ -160,7 +176,18 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err := wallet.CheckListSize(len(list.Rows)); err != nil {
 		return err
 	}
-	return c.payOrder(ctx, wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat})
+	order := wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
+	if c.Missing {
+		reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPrepareCorrection, Order: order})
+		if err != nil {
+			return err
+		}
+		for _, row := range reply.Changed {
+			fmt.Fprintln(os.Stderr, reply.DescribeChangedRow(row))
+		}
+		order = reply.Order
+	}
+	return c.payOrder(ctx, order)
 }
 
 // paymentArguments belong to the commands that change one payment.
@@ -263,8 +290,8 @@ func (c *walletStatusCommand) Run(ctx context.Context) error {
 	case c.ID == "":
 		fmt.Print(reply.Text)
 	default:
-		summary := reply.Summarize(reply.Payment)
-		fmt.Printf("%s. %s\n%s", summary.Label, summary.Detail, reply.FormatRows(summary.Rows))
+		summary := reply.SummarizePayment()
+		fmt.Printf("%s\n%s", wallet.FormatNotice(summary.Notice), reply.FormatRows(summary.Rows))
 		if summary.ShowsCode {
 			fmt.Println(summary.Code)
 		}

@@ -129,7 +129,10 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 		return carried == nil || carried.Status.IsFinal() || reply.IsOffline
 	})
 	if reply == nil {
-		return err
+		return addRemedy(err)
+	}
+	if sale := reply.Scan.Sale; sale != nil && sale.Carried == nil {
+		return printSale(reply, f.JSON)
 	}
 	if carried := getCarried(reply.Scan); carried != nil {
 		return errors.Join(err, f.reportCarried(reply, carried))
@@ -178,11 +181,37 @@ func (f *scanFlags) reportCarried(reply *wallet.Reply, carried *client.Carried) 
 
 type walletCollectCommand struct {
 	scanFlags
-	Sale string `placeholder:"ID" help:"The sale, as in mixledger wallet status. Default: the newest."`
+	Sale         string `placeholder:"ID" help:"The sale, as in mixledger wallet status. Default: the newest."`
+	FurtherBuyer bool   `help:"Take the code as a sale of its own, although another buyer has answered its request."`
 }
 
 func (c *walletCollectCommand) Run(ctx context.Context) error {
+	if c.FurtherBuyer {
+		return c.submitCode(ctx, wallet.Command{Action: wallet.ActionCollectFurther})
+	}
 	return c.submitCode(ctx, wallet.Command{Action: wallet.ActionCollect, Key: c.Sale})
+}
+
+type walletCloseSaleCommand struct {
+	Sale   string `arg:"" optional:"" help:"The sale, as in mixledger wallet status. Default: the newest."`
+	PaidBy string `placeholder:"ACCOUNT" help:"Accept this account's direct payment, which mixledger wallet balance has found, as the sale's."`
+	controlFlags
+}
+
+func (c *walletCloseSaleCommand) Run(ctx context.Context) error {
+	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionCloseSale, Key: c.Sale, Text: c.PaidBy})
+	if err != nil {
+		return err
+	}
+	return printSale(reply, c.JSON)
+}
+
+func printSale(reply *wallet.Reply, isJSON bool) error {
+	if isJSON {
+		return printJSON(reply.Scan.Sale)
+	}
+	fmt.Fprint(os.Stderr, reply.FormatSale(*reply.Scan.Sale))
+	return nil
 }
 
 type walletScanCommand struct{ scanFlags }

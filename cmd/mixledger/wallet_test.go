@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -189,7 +190,8 @@ func TestWalletExchangesCodesAsTextAndPictures(t *testing.T) {
 
 	shell.requireSuccess("pay "+ledger.FormatAccount(2)+" 1 --carry --id favour", client.PaymentCodePrefix)
 	shell.requireSuccess("status favour", client.PaymentCodePrefix)
-	shell.requireSuccess("send favour --wait 0", "Waiting for proof")
+	shell.requireRefusal("send favour --wait 0", "no signal")
+	shell.requireSuccess("status favour", client.PaymentCodePrefix)
 	shell.writeFile("stdin", "My code: "+shell.requireSuccess("balance --carry"))
 	shell.requireSuccess("scan - --wait 0 --wallet shop", "Balance query", "Carrying")
 }
@@ -201,6 +203,56 @@ func TestWalletPaysAListOfOneRowOnce(t *testing.T) {
 	shell.requireSuccess("pay-list list.csv --wait 0", "Queued")
 	shell.requireRefusal("pay-list list.csv --wait 0", "same rows", "--repeat")
 	shell.requireSuccess("pay-list list.csv --repeat --wait 0", "Queued")
+}
+
+func TestWalletRecognisesARepeatedCommand(t *testing.T) {
+	shell := newWalletShell(t)
+	shell.startOfflineWallet("wallet", 0)
+	command := "pay " + ledger.FormatAccount(1) + " 12.50 --wait 0"
+	shell.requireSuccess(command, "Queued")
+	shell.requireRefusal(command, "the same payment", "--repeat")
+	shell.requireRefusal(command+" --carry", "the same payment")
+	shell.requireSuccess(command+" --repeat", "Queued")
+	shell.requireSuccess(command+" --id invoice-7", "Queued")
+}
+
+// formatList returns a file of 30 rows of 5.00, except for changedRows, which maps an index to its row.
+func formatList(changedRows map[int]string) string {
+	text := "account,amount\n"
+	for index := range 30 {
+		text += cmp.Or(changedRows[index], ledger.FormatAccount(uint32(index+1))+",5") + "\n"
+	}
+	return text
+}
+
+func TestWalletPaysOnlyTheCorrectedRows(t *testing.T) {
+	shell := newWalletShell(t)
+	shell.startOfflineWallet("wallet", 0)
+	shell.writeFile("list.csv", formatList(nil))
+	shell.requireSuccess("pay-list list.csv --wait 0", "150.00 XTS to 30 accounts")
+
+	changedRows := map[int]string{7: ledger.FormatAccount(77) + ",5"}
+	shell.writeFile("list.csv", formatList(changedRows))
+	shell.requireRefusal("pay-list list.csv --wait 0", "29 of the 30 rows are already paid", "--missing")
+	shell.requireSuccess("pay-list list.csv --missing --wait 0", "5.00 XTS to "+ledger.FormatAccount(77))
+	shell.requireRefusal("pay-list list.csv --missing --wait 0", "every row is already paid")
+
+	changedRows[0], changedRows[1] = ledger.FormatAccount(1)+",50", ledger.FormatAccount(2)+",4"
+	shell.writeFile("list.csv", formatList(changedRows))
+	shell.requireSuccess("pay-list list.csv --missing --wait 0", "45.00 XTS to "+ledger.FormatAccount(1), "1.00 XTS too much")
+	shell.requireRefusal("pay-list list.csv --missing --wait 0", "every row is already paid")
+}
+
+func TestWalletRepairsOrRefusesAWrappedRequest(t *testing.T) {
+	shell := newWalletShell(t)
+	shell.startOfflineWallet("wallet", 0)
+	shell.startOfflineWallet("shop", 1)
+	request := shell.requireSuccess("sell 125.50 --wallet shop")
+	head, tail, _ := strings.Cut(request, "5.50")
+	shell.writeFile("truncated.txt", head)
+	shell.requireRefusal("pay truncated.txt --wait 0", "damaged")
+	shell.writeFile("mail.txt", "> Please pay "+head+"\r\n> 5.50"+tail+"\r\nThanks")
+	shell.requireSuccess("pay mail.txt --wait 0", "125.50 XTS", "Signed")
 }
 
 func TestWalletEnrolsFromPictures(t *testing.T) {

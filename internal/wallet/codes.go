@@ -40,8 +40,8 @@ var (
 	}
 	partPattern = regexp.MustCompile(`^PART1:([0-9A-F]{8}):(\d{1,3})/(\d{1,3}):(\S+)$`)
 
-	errNoCode       = WithKind(KindInvalidCode, errors.New("this is not a payment request, a payment code or a receipt code"))
-	errSeveralCodes = WithKind(KindInvalidCode, errors.New("the text holds several codes; copy only one"))
+	errNoCode       = NewError(KindInvalidCode, "error.no_code")
+	errSeveralCodes = NewError(KindInvalidCode, "error.several_codes")
 )
 
 // FindCode returns the first code in text, which may have words around it and line breaks inside it. For a request it

@@ -11,25 +11,28 @@ type Action string
 
 // The actions. Each names the fields of Command that it reads.
 const (
-	ActionGetOverview     Action = ""
-	ActionGetSnapshot     Action = "get_snapshot"
-	ActionFormatStatus    Action = "format_status" // returns text, which is far smaller than the rows of a long history
-	ActionGetIncoming     Action = "get_incoming"
-	ActionRefresh         Action = "refresh"
-	ActionSignBalanceCode Action = "sign_balance_code"
-	ActionPay             Action = "pay"             // Order
-	ActionGetPayment      Action = "get_payment"     // Key
-	ActionCancel          Action = "cancel"          // Key
-	ActionSend            Action = "send"            // Key
-	ActionPayAgain        Action = "pay_again"       // Key of a held payment
-	ActionDismiss         Action = "dismiss"         // Key of a held payment
-	ActionPrepareRetry    Action = "prepare_retry"   // Key, and the payout name in Text
-	ActionExportReceipts  Action = "export_receipts" // Key
-	ActionCreateSale      Action = "create_sale"     // Amount
-	ActionGetSale         Action = "get_sale"        // Key
-	ActionCollect         Action = "collect"         // Key of the sale, and the code in Text
-	ActionScan            Action = "scan"            // Text
-	ActionGetCarried      Action = "get_carried"     // Key
+	ActionGetOverview       Action = ""
+	ActionGetSnapshot       Action = "get_snapshot"
+	ActionFormatStatus      Action = "format_status" // returns text, which is far smaller than the rows of a long history
+	ActionGetIncoming       Action = "get_incoming"
+	ActionRefresh           Action = "refresh"
+	ActionSignBalanceCode   Action = "sign_balance_code"
+	ActionPay               Action = "pay"                // Order
+	ActionGetPayment        Action = "get_payment"        // Key
+	ActionCancel            Action = "cancel"             // Key
+	ActionSend              Action = "send"               // Key
+	ActionPayAgain          Action = "pay_again"          // Key of a held payment
+	ActionDismiss           Action = "dismiss"            // Key of a held payment
+	ActionPrepareRetry      Action = "prepare_retry"      // Key, and the payout name in Text
+	ActionPrepareCorrection Action = "prepare_correction" // Order
+	ActionExportReceipts    Action = "export_receipts"    // Key
+	ActionCreateSale        Action = "create_sale"        // Amount
+	ActionGetSale           Action = "get_sale"           // Key
+	ActionCollect           Action = "collect"            // Key of the sale, and the code in Text
+	ActionCollectFurther    Action = "collect_further"    // the code in Text
+	ActionCloseSale         Action = "close_sale"         // Key, and the payer's account, if any, in Text
+	ActionScan              Action = "scan"               // Text
+	ActionGetCarried        Action = "get_carried"        // Key
 )
 
 // Command is one request on the control socket.
@@ -46,12 +49,23 @@ type Command struct {
 // Reply answers a Command. Its Snapshot has lists only where the action asks for them.
 type Reply struct {
 	Snapshot
-	Payment  client.Payment `json:"payment,omitzero"`
-	Order    Order          `json:"order,omitzero"`
-	Scan     ScanResult     `json:"scan,omitzero"` // also holds the sale or the carried code of other actions
-	Text     string         `json:"text,omitempty"`
-	Code     string         `json:"code,omitempty"`
-	Receipts [][]byte       `json:"receipts,omitempty"`
+	Payment client.Payment `json:"payment,omitzero"`
+	Order   Order          `json:"order,omitzero"`
+	Scan    ScanResult     `json:"scan,omitzero"` // also holds the sale or the carried code of other actions
+	// IsRepeated marks the reply to ActionPay for a sale that was final before it.
+	IsRepeated bool          `json:"repeated,omitempty"`
+	Changed    []RepeatedRow `json:"changed,omitempty"` // of a correction
+	Text       string        `json:"text,omitempty"`
+	Code       string        `json:"code,omitempty"`
+	Receipts   [][]byte      `json:"receipts,omitempty"`
+}
+
+// SummarizePayment describes the reply's payment.
+func (r *Reply) SummarizePayment() Summary {
+	if r.IsRepeated {
+		return r.SummarizeRepeat(r.Payment)
+	}
+	return r.Summarize(r.Payment)
 }
 
 // buildPoll returns the command that reads the subject of r again.
@@ -84,6 +98,7 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Code, err = s.Client.SignBalanceCode()
 	case ActionPay:
 		reply.Payment, err = s.Pay(command.Order)
+		reply.IsRepeated = reply.Payment.Status.IsFinal() && command.Order.SaleID != ""
 	case ActionGetPayment:
 		reply.Payment, err = s.Client.GetPayment(command.Key)
 	case ActionCancel:
@@ -94,6 +109,8 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Payment, err = s.Client.ResolveHeld(command.Key, command.Action == ActionPayAgain)
 	case ActionPrepareRetry:
 		reply.Order, err = s.PrepareRetry(command.Key, command.Text)
+	case ActionPrepareCorrection:
+		reply.Order, reply.Changed, err = s.PrepareCorrection(command.Order)
 	case ActionExportReceipts:
 		reply.Receipts, err = s.Client.ExportReceipts(command.Key)
 	case ActionCreateSale:
@@ -102,6 +119,10 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Scan.Sale, err = getPointer(s.GetSale(command.Key))
 	case ActionCollect:
 		reply.Scan.Sale, err = getPointer(s.Collect(command.Key, command.Text))
+	case ActionCollectFurther:
+		reply.Scan.Sale, err = getPointer(s.CollectFromFurtherBuyer(command.Text))
+	case ActionCloseSale:
+		reply.Scan.Sale, err = getPointer(s.CloseSale(command.Key, command.Text))
 	case ActionScan:
 		reply.Scan, err = s.Scan(command.Text)
 	case ActionGetCarried:
@@ -109,7 +130,8 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 	default:
 		err = fmt.Errorf("the running wallet does not know the action %q; restart it", command.Action)
 	}
-	if reply.Snapshot = s.GetOverview(); command.Action == ActionGetIncoming || command.Action == ActionRefresh {
+	reply.Snapshot = s.GetOverview()
+	if command.Action == ActionGetIncoming || command.Action == ActionRefresh {
 		reply.Incoming = s.Client.ListIncoming()
 	}
 	return reply, err

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
 // ErrorKind is a stable name for the cause of an error.
@@ -21,6 +22,12 @@ const (
 	KindInvalidArgument ErrorKind = "invalid_argument"
 	KindOwnAccount      ErrorKind = "own_account"
 	KindRepeatedList    ErrorKind = "repeated_list"
+	KindRepeatedPayment ErrorKind = "repeated_payment"
+	KindNotConnected    ErrorKind = "not_connected"
+	KindWrongSale       ErrorKind = "wrong_sale"
+	KindTooManySales    ErrorKind = "too_many_sales"
+	KindSaleFinished    ErrorKind = "sale_finished"
+	KindNoArrival       ErrorKind = "no_arrival"
 	KindUnknownSale     ErrorKind = "unknown_sale"
 	KindSaleClosed      ErrorKind = "sale_closed"
 	KindNothingToRetry  ErrorKind = "nothing_to_retry"
@@ -49,32 +56,45 @@ func WithKind(kind ErrorKind, err error) error {
 	return kindError{err, kind}
 }
 
-// clientErrors gives the library's errors a kind and, where the user can act, plain words.
+// messageError is an error whose text is in the catalogues.
+type messageError struct {
+	key       string
+	arguments []any
+}
+
+func (e *messageError) Error() string { return locale.English.Format(e.key, e.arguments...) }
+
+// NewError returns an error of the given kind, with the catalogues' message for key.
+func NewError(kind ErrorKind, key string, arguments ...any) error {
+	return WithKind(kind, &messageError{key, arguments})
+}
+
+// clientErrors gives the library's errors a kind. Where the user can act, the message "error." and the kind replaces
+// their text.
 var clientErrors = []struct {
 	sentinel error
 	kind     ErrorKind
-	message  string
 }{
-	{client.ErrWrongPassphrase, "wrong_passphrase", ""},
-	{client.ErrStoreInUse, "wallet_in_use", ""},
-	{client.ErrStoreExists, KindWalletExists, ""},
-	{client.ErrStoreCorrupt, KindWalletCorrupt, ""},
-	{client.ErrStorage, "storage_failed", ""},
-	{client.ErrClosed, "wallet_closed", ""},
-	{client.ErrInvalidPhrase, "invalid_phrase", ""},
-	{client.ErrInvalidPayment, "invalid_payment", ""},
-	{client.ErrQueueFull, "queue_full", ""},
-	{client.ErrKeyReused, "key_reused", "this ID or sale already belongs to a different payment, so nothing was paid now"},
-	{client.ErrAlreadyFinal, "already_final", "this payment was made before and has left the history; it is not paid again"},
-	{client.ErrUnknownPayment, "unknown_payment", "this wallet has no such payment"},
-	{client.ErrNoReceipt, KindNoReceipt, ""},
-	{client.ErrNotHeld, "not_held", ""},
-	{client.ErrWrongNetwork, "wrong_network", "this code belongs to another network"},
-	{client.ErrWrongSale, "wrong_sale", "this code is not for this sale; ask the buyer to scan your request again"},
-	{client.ErrInvalidProof, KindInvalidProof, "this receipt proves nothing: its proof does not verify"},
-	{client.ErrInvalidCode, KindInvalidCode, "this code is damaged or incomplete; scan or copy it again"},
-	{client.ErrNotSynchronized, "not_synchronized", "this wallet must connect and check its balance once before it can pay without signal"},
-	{fs.ErrNotExist, KindNoWallet, ""},
+	{client.ErrWrongPassphrase, "wrong_passphrase"},
+	{client.ErrStoreInUse, "wallet_in_use"},
+	{client.ErrStoreExists, KindWalletExists},
+	{client.ErrStoreCorrupt, KindWalletCorrupt},
+	{client.ErrStorage, "storage_failed"},
+	{client.ErrClosed, "wallet_closed"},
+	{client.ErrInvalidPhrase, "invalid_phrase"},
+	{client.ErrInvalidPayment, "invalid_payment"},
+	{client.ErrQueueFull, "queue_full"},
+	{client.ErrKeyReused, "key_reused"},
+	{client.ErrAlreadyFinal, "already_final"},
+	{client.ErrUnknownPayment, "unknown_payment"},
+	{client.ErrNoReceipt, KindNoReceipt},
+	{client.ErrNotHeld, "not_held"},
+	{client.ErrWrongNetwork, "wrong_network"},
+	{client.ErrWrongSale, KindWrongSale},
+	{client.ErrInvalidProof, KindInvalidProof},
+	{client.ErrInvalidCode, KindInvalidCode},
+	{client.ErrNotSynchronized, "not_synchronized"},
+	{fs.ErrNotExist, KindNoWallet},
 }
 
 // GetErrorKind returns the kind of err.
@@ -90,12 +110,35 @@ func GetErrorKind(err error) ErrorKind {
 	return KindOther
 }
 
-// FormatError returns err's message for a user.
-func FormatError(err error) string {
+// translateError returns the message of err, and whether the catalogues have one.
+func translateError(catalogue *locale.Catalogue, err error) (message string, found bool) {
+	if translatable, ok := errors.AsType[*messageError](err); ok {
+		return catalogue.Format(translatable.key, translatable.arguments...), true
+	}
 	for _, entry := range clientErrors {
-		if entry.message != "" && errors.Is(err, entry.sentinel) {
-			return entry.message
+		if key := "error." + string(entry.kind); errors.Is(err, entry.sentinel) && catalogue.Has(key) {
+			return catalogue.Format(key), true
 		}
 	}
-	return strings.TrimPrefix(err.Error(), "client: ")
+	return strings.TrimPrefix(err.Error(), "client: "), false
+}
+
+// FormatError returns err's message for a user, in English.
+func FormatError(err error) string {
+	message, _ := translateError(locale.English, err)
+	return message
+}
+
+// DescribeError returns err's message for the page. An error of a parser or of the system has a message for its kind,
+// and its own lines in English as details.
+func DescribeError(catalogue *locale.Catalogue, err error) (message string, details []string) {
+	message, found := translateError(catalogue, err)
+	if found {
+		return message, nil
+	}
+	key := "hint." + string(GetErrorKind(err))
+	if !catalogue.Has(key) {
+		key = "hint.other"
+	}
+	return catalogue.Format(key), strings.Split(message, "\n")
 }

@@ -1,35 +1,68 @@
 package wallet
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
-// The page and the commands share this wording. A payment without a proven outcome is never called failed: a user who
-// read that would pay again in cash.
+// The page and the commands share the wording of package locale. A payment without a proven outcome is never called
+// failed: a user who read that would pay again in cash.
 
-// FormatDuration rounds duration to the unit that a person would use.
-func FormatDuration(duration time.Duration) string {
-	switch {
-	case duration < 2*time.Minute:
-		return fmt.Sprintf("%d s", max(duration, 0).Round(time.Second)/time.Second)
-	case duration < 2*time.Hour:
-		return fmt.Sprintf("%d min", duration.Round(time.Minute)/time.Minute)
-	case duration < 48*time.Hour:
-		return fmt.Sprintf("%d h", duration.Round(time.Hour)/time.Hour)
-	}
-	return fmt.Sprintf("%d days", duration/(24*time.Hour))
+func (s Snapshot) getCatalogue() *locale.Catalogue { return cmp.Or(s.Catalogue, locale.English) }
+
+func (s Snapshot) translate(key string, arguments ...any) string {
+	return s.getCatalogue().Format(key, arguments...)
 }
 
-// FormatTime writes a time in the device's time zone, and names the zone.
-func FormatTime(instant time.Time) string { return instant.Local().Format("2 Jan 2006 15:04 MST") }
+// joinSentences skips empty sentences.
+func joinSentences(sentences ...string) (text string) {
+	for _, sentence := range sentences {
+		text = strings.TrimSpace(text + " " + sentence)
+	}
+	return text
+}
+
+// FormatAmount writes minor units with the currency's code. Digits are grouped on the page, and not for scripts.
+func (s Snapshot) FormatAmount(minorUnits uint64) string { return s.formatSignedAmount("", minorUnits) }
+
+func (s Snapshot) formatSignedAmount(sign string, minorUnits uint64) string {
+	text := s.Currency.FormatWithCode(minorUnits)
+	if s.Catalogue == nil {
+		return sign + text
+	}
+	return s.Catalogue.Isolate(sign + locale.GroupDigits(text))
+}
+
+// FormatCredit is FormatAmount with a plus sign.
+func (s Snapshot) FormatCredit(minorUnits uint64) string {
+	return s.formatSignedAmount("+", minorUnits)
+}
+
+// formatDuration rounds duration to the unit that a person would use.
+func (s Snapshot) formatDuration(duration time.Duration) string {
+	switch {
+	case duration < 2*time.Minute:
+		return s.translate("duration.seconds", int(max(duration, 0).Round(time.Second)/time.Second))
+	case duration < 2*time.Hour:
+		return s.translate("duration.minutes", int(duration.Round(time.Minute)/time.Minute))
+	case duration < 48*time.Hour:
+		return s.translate("duration.hours", int(duration.Round(time.Hour)/time.Hour))
+	}
+	return s.translate("duration.days", int(duration/(24*time.Hour)))
+}
+
+// FormatTime writes a time in the device's time zone, and names the zone. It has no word that needs translating.
+func FormatTime(instant time.Time) string { return instant.Local().Format("2006-01-02 15:04 MST") }
 
 // FormatSender names the sender of an incoming payment.
-func FormatSender(sender uint32) string {
+func (s Snapshot) FormatSender(sender uint32) string {
 	if sender == ledger.IssuerAccount {
-		return "the issuer"
+		return s.translate("issuer")
 	}
 	return ledger.FormatAccount(sender)
 }
@@ -37,11 +70,11 @@ func FormatSender(sender uint32) string {
 func (s Snapshot) describeProofAge(provenAt time.Time) string {
 	switch {
 	case provenAt.IsZero():
-		return "Not checked yet"
+		return s.translate("age.unchecked")
 	case s.Health.NetworkTime.IsZero():
-		return "Verified on " + FormatTime(provenAt)
+		return s.translate("age.on", FormatTime(provenAt))
 	}
-	return "Verified " + FormatDuration(s.Health.NetworkTime.Sub(provenAt)) + " ago"
+	return s.translate("age.ago", s.formatDuration(s.Health.NetworkTime.Sub(provenAt)))
 }
 
 // DescribeBalanceAge says when the balance was proven, by network time.
@@ -53,21 +86,22 @@ func (s Snapshot) DescribeIncomingAge() string { return s.describeProofAge(s.Bal
 
 // DescribeConnection summarises the connection and the path health.
 func (s Snapshot) DescribeConnection() string {
+	percentage := fmt.Sprintf("%.0f%%", 100*s.Health.PathHealth)
 	switch health := s.Health; {
 	case s.IsOffline:
-		return "Offline; nothing is sent"
+		return s.translate("connection.offline")
 	case health.Problem != "" && health.Ready:
-		return "Connected, with a problem: " + health.Problem
+		return s.translate("connection.degraded", health.Problem)
 	case health.Problem != "":
-		return "Not connected: " + health.Problem
+		return s.translate("connection.problem", health.Problem)
 	case !health.Ready:
-		return "Connecting"
+		return s.translate("connection.connecting")
 	case health.Usage.RepliesReceived == 0:
-		return "Connected; waiting for the first reply"
+		return s.translate("connection.first_reply")
 	case health.UsesFallback:
-		return fmt.Sprintf("Connected over TCP, since UDP is blocked; %.0f%% of recent packets answered", 100*health.PathHealth)
+		return s.translate("connection.fallback", percentage)
 	default:
-		return fmt.Sprintf("Connected; %.0f%% of recent packets answered", 100*health.PathHealth)
+		return s.translate("connection.healthy", percentage)
 	}
 }
 
@@ -77,22 +111,22 @@ func (s Snapshot) DescribeTokenExpiry() string {
 	if s.Health.NetworkTime.IsZero() || s.TokenExpiry.Sub(s.Health.NetworkTime) > reminderPeriod {
 		return ""
 	}
-	return "This wallet's device token expires on " + s.TokenExpiry.UTC().Format(time.DateOnly) + ". Ask a registrar to renew it."
+	return s.translate("token_expiry", s.TokenExpiry.UTC().Format(time.DateOnly))
 }
 
 // DescribeDataUsed returns the traffic since the wallet started, in both directions.
 func (s Snapshot) DescribeDataUsed() string {
 	byteCount := s.Health.Usage.BytesSent + s.Health.Usage.BytesReceived
 	if byteCount < 1_000_000 {
-		return fmt.Sprintf("%d kB since start", (byteCount+999)/1000)
+		return s.translate("data.kilobytes", (byteCount+999)/1000)
 	}
-	return fmt.Sprintf("%.1f MB since start", float64(byteCount)/1e6)
+	return s.translate("data.megabytes", fmt.Sprintf("%.1f", float64(byteCount)/1e6))
 }
 
 // DescribeEstimate returns the expected wait for an outcome, or says that there is no basis for one.
 func (s Snapshot) DescribeEstimate() string {
 	if s.Health.Estimate <= 0 {
-		return "No time estimate until the network answers."
+		return s.translate("estimate.none")
 	}
-	return "Expected in about " + FormatDuration(s.Health.Estimate) + "."
+	return s.translate("estimate.about", s.formatDuration(s.Health.Estimate))
 }

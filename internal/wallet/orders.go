@@ -3,7 +3,6 @@ package wallet
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -13,10 +12,13 @@ import (
 )
 
 const (
-	saleKeyPrefix  = "sale-"
-	retryKeyPrefix = "retry-"
-	maxPayoutNames = 20
+	saleKeyPrefix       = "sale-"
+	retryKeyPrefix      = "retry-"
+	correctionKeyPrefix = "correction-"
+	maxPayoutNames      = 20
 )
+
+var errNotConnected = NewError(KindNotConnected, "error.not_connected")
 
 // Order is a payment to make.
 type Order struct {
@@ -31,9 +33,15 @@ type Order struct {
 	PayoutID []byte `json:"payout_id,omitempty"`
 	// IsList marks the rows of a file, so that a repeat is recognised even if there is only one.
 	IsList bool `json:"list,omitempty"`
-	// IsRepeat pays although an earlier list, or a payment of another copy of the wallet, has the same rows.
+	// HasRandomKey marks a key that the user did not choose. A single payment is then checked for a repeat too.
+	HasRandomKey bool `json:"random_key,omitempty"`
+	// IsRepeat pays although an earlier payment has the same rows.
 	IsRepeat bool `json:"repeat,omitempty"`
+	// CheckedUntil is the key of the newest payment that the rows take into account. Only later ones can be repeated.
+	CheckedUntil string `json:"checked_until,omitempty"`
 }
+
+func (o Order) isList() bool { return o.IsList || len(o.Outputs) != 1 }
 
 // GetKey returns the key under which the order is paid.
 func (o Order) GetKey() string {
@@ -58,7 +66,7 @@ func (o Order) convert() client.Order {
 // CheckListSize returns an error if a list of rowCount rows can never fit the wallet's queue.
 func CheckListSize(rowCount int) error {
 	if rowCount > client.DefaultMaxQueuedRows {
-		return WithKind(KindInvalidList, fmt.Errorf("the list has %d rows; a wallet takes at most %d", rowCount, client.DefaultMaxQueuedRows))
+		return NewError(KindInvalidList, "error.list_too_long", rowCount, client.DefaultMaxQueuedRows)
 	}
 	return nil
 }
@@ -66,7 +74,7 @@ func CheckListSize(rowCount int) error {
 // CheckRecipients returns an error if order pays this wallet's own account.
 func (s *Session) CheckRecipients(order Order) error {
 	if slices.ContainsFunc(order.Outputs, func(output ledger.Output) bool { return output.Recipient == s.Account }) {
-		return WithKind(KindOwnAccount, fmt.Errorf("account %s is this wallet's own", ledger.FormatAccount(s.Account)))
+		return NewError(KindOwnAccount, "error.own_account", ledger.FormatAccount(s.Account))
 	}
 	return nil
 }
@@ -81,31 +89,10 @@ func MayHavePaid(payment client.Payment) bool {
 	return slices.ContainsFunc(payment.Rows, func(row client.Row) bool { return !IsUnpaid(row) })
 }
 
-// FindEarlierList returns an earlier list with the rows of order that may have been paid. Under a payout there is
-// none, because the ledger skips paid rows.
-func (s *Session) FindEarlierList(order Order) (client.ListMatch, bool) {
-	converted := order.convert()
-	if _, err := s.Client.GetPayment(converted.Key); err == nil || len(order.Outputs) < 2 && !order.IsList {
-		return client.ListMatch{}, false
-	}
-	if match, found := s.Client.FindMatchingList(converted.Outputs); len(order.Outputs) > 1 && (!found || match.Key == "") {
-		return match, found && len(converted.PayoutID) == 0
-	}
-	// The match is one of possibly several lists with these rows. A single row is recognised only while it is in the history.
-	sorted := payout.SortOutputs(slices.Clone(order.Outputs))
-	for _, earlier := range slices.Backward(s.Client.ListPayments()) {
-		isSkippedByLedger := len(converted.PayoutID) > 0 && len(earlier.PayoutID) > 0
-		if len(earlier.Rows) == len(sorted) && !isSkippedByLedger && MayHavePaid(earlier) && slices.Equal(sorted, payout.SortOutputs(listOutputs(earlier.Rows))) {
-			return client.ListMatch{Key: earlier.Key, CreatedAt: earlier.CreatedAt}, true
-		}
-	}
-	return client.ListMatch{}, false
-}
-
 func listOutputs(rows []client.Row) []ledger.Output {
 	outputs := make([]ledger.Output, len(rows))
 	for index, row := range rows {
-		outputs[index] = ledger.Output(row.Output)
+		outputs[index] = convertOutput(row.Output)
 	}
 	return outputs
 }
@@ -117,17 +104,14 @@ func (s *Session) Pay(order Order) (client.Payment, error) {
 	}
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
-	if order.IsCarried || order.SaleID != "" {
-		payment, err := s.Client.SignCode(order.convert(), order.SaleID)
-		if err != nil || order.IsCarried {
-			return payment, err
-		}
-		return s.SendDirectly(payment.Key)
+	if err := s.checkRepeat(order); err != nil {
+		return client.Payment{}, err
 	}
-	if !order.IsRepeat {
-		if match, found := s.FindEarlierList(order); found {
-			return client.Payment{}, WithKind(KindRepeatedList, fmt.Errorf("this wallet was given a list with the same rows on %s, so nothing was paid now", FormatTime(match.CreatedAt)))
-		}
+	if order.IsCarried {
+		return s.Client.SignCode(order.convert(), order.SaleID)
+	}
+	if order.SaleID != "" {
+		return s.paySaleDirectly(order)
 	}
 	if order.Payout != "" && !slices.Contains(s.getState().PayoutNames, order.Payout) {
 		if err := s.updateState(func(state *localState) {
@@ -137,6 +121,17 @@ func (s *Session) Pay(order Order) (client.Payment, error) {
 		}
 	}
 	return s.Client.Pay(order.convert())
+}
+
+func (s *Session) paySaleDirectly(order Order) (client.Payment, error) {
+	if _, err := s.Client.GetPayment(order.GetKey()); err != nil && !s.Client.GetHealth().Ready {
+		return client.Payment{}, errNotConnected
+	}
+	payment, err := s.Client.SignCode(order.convert(), order.SaleID)
+	if err != nil {
+		return payment, err
+	}
+	return s.SendDirectly(payment.Key)
 }
 
 // GetPayoutName returns the name under which payment was made, or nothing.
@@ -150,8 +145,10 @@ func (s Snapshot) GetPayoutName(payment client.Payment) string {
 }
 
 // GetRetryKey returns the key of the payment that retries the unpaid rows of the one with key.
-func GetRetryKey(key string) string {
-	return retryKeyPrefix + strings.ToLower(computeCodeDigest(key)[:16])
+func GetRetryKey(key string) string { return deriveKey(retryKeyPrefix, key) }
+
+func deriveKey(prefix, source string) string {
+	return prefix + strings.ToLower(computeCodeDigest(source)[:16])
 }
 
 // PrepareRetry returns the order for the unpaid rows of a final payment. Its key follows from key, so they are
@@ -163,14 +160,17 @@ func (s *Session) PrepareRetry(key, payoutName string) (Order, error) {
 	}
 	unpaid := slices.DeleteFunc(slices.Clone(payment.Rows), func(row client.Row) bool { return !IsUnpaid(row) })
 	if !payment.Status.IsFinal() || len(unpaid) == 0 {
-		return Order{}, WithKind(KindNothingToRetry, errors.New("the payment is still open, or has no rejected or cancelled row"))
+		return Order{}, NewError(KindNothingToRetry, "error.nothing_to_retry")
 	}
 	if payoutName == "" {
 		payoutName = s.GetOverview().GetPayoutName(payment)
 	}
-	order := Order{Key: GetRetryKey(key), Outputs: listOutputs(unpaid), Payout: payoutName, PayoutID: payment.PayoutID}
+	order := Order{
+		Key: GetRetryKey(key), Outputs: listOutputs(unpaid), IsList: true, CheckedUntil: key,
+		Payout: payoutName, PayoutID: payment.PayoutID,
+	}
 	if earlier, err := s.Client.GetPayment(order.Key); err == nil && !bytes.Equal(earlier.PayoutID, order.convert().PayoutID) {
-		return Order{}, WithKind(KindNothingToRetry, fmt.Errorf("the payment was already retried under another payout name; retry %s instead", order.Key))
+		return Order{}, NewError(KindNothingToRetry, "error.already_retried", order.Key)
 	}
 	return order, nil
 }
@@ -181,7 +181,11 @@ func (s *Session) Cancel(key string) (client.Payment, error) {
 }
 
 // SendDirectly sends a payment's code from this phone. If its outcome has arrived first, it returns it unchanged.
+// Without a connection it fails, since the payment would leave at a time that the user cannot know.
 func (s *Session) SendDirectly(key string) (client.Payment, error) {
+	if payment, err := s.Client.GetPayment(key); err == nil && !payment.Status.IsFinal() && !s.Client.GetHealth().Ready {
+		return client.Payment{}, errNotConnected
+	}
 	return s.changeOpenPayment(key, s.Client.SendDirectly)
 }
 

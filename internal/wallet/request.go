@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -25,8 +24,8 @@ var (
 	// parameterPattern restores the equals sign that mailDecoder removes where a line ends after a parameter's name.
 	parameterPattern = regexp.MustCompile(`([?&](?:amount|sale|check))=?`)
 
-	errDamagedRequest  = WithKind(KindInvalidRequest, errors.New("this payment request is damaged, incomplete or from an older wallet; ask the seller to show it again"))
-	errSeveralRequests = WithKind(KindInvalidRequest, errors.New("the text holds several payment requests; copy only one"))
+	errDamagedRequest  = NewError(KindInvalidRequest, "error.damaged_request")
+	errSeveralRequests = NewError(KindInvalidRequest, "error.several_requests")
 )
 
 // Request asks for a payment.
@@ -127,7 +126,7 @@ func ParseOrder(currency amount.Currency, recipientText, amountText string) (Ord
 		}
 	}
 	if request.Amount != 0 && value != request.Amount {
-		return Order{}, WithKind(KindInvalidAmount, fmt.Errorf("amount differs from the request's %s; leave it empty, or enter the account number alone", currency.FormatWithCode(request.Amount)))
+		return Order{}, NewError(KindInvalidAmount, "error.amount_differs", currency.FormatWithCode(request.Amount))
 	}
 	return Order{Outputs: []ledger.Output{{Recipient: request.Recipient, Amount: value}}, SaleID: request.SaleID, IsCarried: request.SaleID != ""}, nil
 }

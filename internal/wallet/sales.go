@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,65 +9,160 @@ import (
 )
 
 const (
-	maxSales = 50
+	maxFinishedSales = 50
+	maxOpenSales     = 1000
 	// saleWatchDuration is how long an open sale on the screen keeps asking for incoming payments.
 	saleWatchDuration = 10 * time.Minute
 )
 
-var (
-	errUnknownSale = WithKind(KindUnknownSale, errors.New("this wallet has no such sale; start a new one"))
-	errSaleClosed  = WithKind(KindSaleClosed, errors.New("this sale already has another payment code; start a new sale"))
-)
+var errUnknownSale = NewError(KindUnknownSale, "error.unknown_sale")
 
 type saleRecord struct {
-	ID         string    `json:"id"`
-	Amount     uint64    `json:"amount"`
-	CreatedAt  time.Time `json:"created_at"`
-	CodeDigest string    `json:"code_digest,omitempty"` // of the one code that the sale has taken
+	ID        string    `json:"id"`
+	Amount    uint64    `json:"amount"`
+	CreatedAt time.Time `json:"created_at"`
+	// CodeDigest is set once the sale has taken a code. The sale then leaves the history with that code.
+	CodeDigest string                  `json:"code_digest,omitempty"`
+	IsClosed   bool                    `json:"closed,omitempty"`
+	Accepted   *client.IncomingPayment `json:"accepted,omitempty"`
 }
 
 // Sale is a request of this wallet and the payment that answers it.
 type Sale struct {
+	// ID is that of the request. For a further buyer of the same request it is that of the buyer's transaction.
 	ID        string    `json:"id"`
 	Amount    uint64    `json:"amount"`  // zero leaves it to the buyer
 	Request   string    `json:"request"` // the text to show to the buyer
 	CreatedAt time.Time `json:"created_at"`
-	// IsPaid is set only with a proof for a payment that names this sale.
+	// IsPaid is set with a proof for a payment that names this sale, or with Accepted.
 	IsPaid  bool            `json:"paid"`
 	Carried *client.Carried `json:"carried,omitempty"` // set once the buyer's code is scanned
+	// Arrivals are the proven payments that came after the sale began and that no sale has taken. Nothing ties them to
+	// this sale, so only the seller can make one of them Accepted.
+	Arrivals []client.IncomingPayment `json:"arrivals,omitempty"`
+	Accepted *client.IncomingPayment  `json:"accepted,omitempty"`
+	IsClosed bool                     `json:"closed,omitempty"` // by the seller, without a payment
+	// IsRescanned marks the result of Collect for a code that this wallet already knew to be paid.
+	IsRescanned bool `json:"rescanned,omitempty"`
+
+	requestID string
+}
+
+// IsWaitingForBuyer reports whether the sale has no payment, and is not closed.
+func (s Sale) IsWaitingForBuyer() bool { return s.Carried == nil && s.Accepted == nil && !s.IsClosed }
+
+// IsOpen reports whether the sale has no outcome yet.
+func (s Sale) IsOpen() bool {
+	return s.IsWaitingForBuyer() || s.Carried != nil && !s.Carried.Status.IsFinal()
+}
+
+// CanAccept reports whether arrival has the sale's amount.
+func (s Sale) CanAccept(arrival client.IncomingPayment) bool {
+	return s.Amount == 0 || s.Amount == arrival.Amount
 }
 
 // CreateSale stores a new sale. It needs no connection.
 func (s *Session) CreateSale(value uint64) (Sale, error) {
+	s.orderMutex.Lock()
+	defer s.orderMutex.Unlock()
+	isOpen := make(map[string]bool)
+	for _, sale := range s.ListSales() {
+		if sale.IsOpen() {
+			isOpen[sale.requestID] = true
+		}
+	}
+	if len(isOpen) >= maxOpenSales {
+		return Sale{}, NewError(KindTooManySales, "error.too_many_sales", maxOpenSales)
+	}
 	created, err := s.Client.NewSale(value)
 	if err != nil {
 		return Sale{}, err
 	}
-	record := saleRecord{ID: created.ID, Amount: value, CreatedAt: cmp.Or(s.Client.GetHealth().NetworkTime, time.Now()).UTC()}
-	return s.buildSale(record, nil), s.updateState(func(state *localState) { state.Sales = appendBounded(state.Sales, record, maxSales) })
+	now := cmp.Or(s.Client.GetHealth().NetworkTime, time.Now())
+	record := saleRecord{ID: created.ID, Amount: value, CreatedAt: now.UTC()}
+	return s.buildSale(record), s.updateState(func(state *localState) {
+		excessCount := len(state.Sales) - len(isOpen) - maxFinishedSales
+		var kept []saleRecord
+		for _, earlier := range state.Sales {
+			if excessCount > 0 && !isOpen[earlier.ID] {
+				excessCount--
+			} else {
+				kept = append(kept, earlier)
+			}
+		}
+		state.Sales = append(kept, record)
+	})
 }
 
-func (s *Session) buildSale(record saleRecord, carried []client.Carried) Sale {
-	sale := Sale{
-		ID: record.ID, Amount: record.Amount, CreatedAt: record.CreatedAt,
+func (s *Session) buildSale(record saleRecord) Sale {
+	return Sale{
+		ID: record.ID, requestID: record.ID, Amount: record.Amount, CreatedAt: record.CreatedAt,
 		Request: Request{Recipient: s.Account, Amount: record.Amount, SaleID: record.ID}.Format(s.Currency),
 	}
-	if index := slices.IndexFunc(carried, func(entry client.Carried) bool { return entry.SaleID == record.ID }); index >= 0 {
-		sale.Carried, sale.IsPaid = &carried[index], carried[index].Status == client.StatusConfirmed
-	}
-	return sale
 }
 
 // ListSales returns the sales, oldest first, without those whose payment has left the history.
 func (s *Session) ListSales() []Sale {
-	records := s.getState().Sales
-	carried, sales := s.Client.ListCarried(), []Sale{}
+	records, carried := s.getState().Sales, s.Client.ListCarried()
+	codesBySale := make(map[string][]client.Carried)
+	for _, code := range carried {
+		codesBySale[code.SaleID] = append(codesBySale[code.SaleID], code)
+	}
+	untaken := s.listUntakenIncoming(records, carried)
+	sales := []Sale{}
 	for _, record := range records {
-		if sale := s.buildSale(record, carried); sale.Carried != nil || record.CodeDigest == "" {
+		sale, codes := s.buildSale(record), codesBySale[record.ID]
+		sale.Accepted, sale.IsPaid = record.Accepted, record.Accepted != nil
+		if len(codes) > 0 && record.Accepted == nil {
+			sale.setCarried(codes[0])
+			codes = codes[1:]
+		}
+		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
+		if sale.IsWaitingForBuyer() {
+			isEarlier := func(incoming client.IncomingPayment) bool { return !incoming.EarliestTime.After(sale.CreatedAt) }
+			sale.Arrivals = slices.DeleteFunc(slices.Clone(untaken), isEarlier)
+		}
+		if sale.Carried != nil || sale.Accepted != nil || record.CodeDigest == "" {
 			sales = append(sales, sale)
+		}
+		for _, code := range codes {
+			further := s.buildSale(record)
+			further.ID = code.ID
+			further.setCarried(code)
+			sales = append(sales, further)
 		}
 	}
 	return sales
+}
+
+func (s *Sale) setCarried(code client.Carried) {
+	s.Carried, s.IsPaid = &code, code.Status == client.StatusConfirmed
+}
+
+// listUntakenIncoming returns the incoming payments that this wallet did not carry and that no sale has accepted.
+func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Carried) (untaken []client.IncomingPayment) {
+	isAccepted := make(map[uint64]bool)
+	for _, record := range records {
+		if record.Accepted != nil {
+			isAccepted[record.Accepted.Index] = true
+		}
+	}
+	carried = slices.Clone(carried)
+	for _, incoming := range s.Client.ListIncoming() {
+		if isAccepted[incoming.Index] || incoming.Issued {
+			continue
+		}
+		index := slices.IndexFunc(carried, func(code client.Carried) bool {
+			isEqual := code.Sender == incoming.Sender && convertOutput(code.Output).Recipient == s.Account && code.Amount == incoming.Amount
+			return isEqual && (!code.Status.IsFinal() || code.Status == client.StatusConfirmed && !code.Time.Before(incoming.EarliestTime))
+		})
+		if index >= 0 {
+			carried = slices.Delete(carried, index, index+1)
+		} else {
+			untaken = append(untaken, incoming)
+		}
+	}
+	return untaken
 }
 
 // GetSale returns the sale with id. An empty id selects the newest.
@@ -76,115 +170,98 @@ func (s *Session) GetSale(id string) (Sale, error) {
 	if records := s.getState().Sales; id == "" && len(records) > 0 {
 		id = records[len(records)-1].ID
 	}
-	for _, sale := range s.ListSales() {
-		if sale.ID == id {
-			return sale, nil
-		}
+	return s.findSale(func(sale Sale) bool { return sale.ID == id })
+}
+
+func (s *Session) findSale(matches func(Sale) bool) (Sale, error) {
+	sales := s.ListSales()
+	if index := slices.IndexFunc(sales, matches); index >= 0 {
+		return sales[index], nil
 	}
 	return Sale{}, errUnknownSale
 }
 
-// Collect carries the payment code in text if it answers the sale with id, and fails otherwise. A sale takes one code.
-func (s *Session) Collect(id, text string) (Sale, error) {
-	kind, code, err := FindCode(text)
-	if err == nil && kind != CodePayment {
-		err = WithKind(KindInvalidCode, errors.New("this is not a buyer's payment code; the buyer scans your request, confirms, and then shows one"))
-	}
-	if err != nil {
-		return Sale{}, err
-	}
+func (s *Session) updateSale(requestID string, update func(*saleRecord)) error {
+	return s.updateState(func(state *localState) {
+		if index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == requestID }); index >= 0 {
+			state.Sales = slices.Clone(state.Sales)
+			update(&state.Sales[index])
+		}
+	})
+}
+
+// CloseSale ends a sale that waits for its buyer. With a payer, it accepts that account's arrival as the sale's
+// payment. A sale that is closed without one still takes a late code.
+func (s *Session) CloseSale(id, payerText string) (Sale, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
 	sale, err := s.GetSale(id)
 	if err != nil {
 		return Sale{}, err
 	}
-	digest, isThisSale := computeCodeDigest(code), func(record saleRecord) bool { return record.ID == sale.ID }
-	if slices.ContainsFunc(s.getState().Sales, func(record saleRecord) bool { return isThisSale(record) && cmp.Or(record.CodeDigest, digest) != digest }) {
-		return Sale{}, errSaleClosed
+	if !sale.IsWaitingForBuyer() {
+		return Sale{}, NewError(KindSaleFinished, "error.sale_finished")
 	}
-	if _, err := s.Client.CarryForSale(client.Sale{ID: sale.ID, Recipient: s.Account, Amount: sale.Amount}, code); err != nil {
-		return Sale{}, err
-	}
-	err = s.updateState(func(state *localState) {
-		if index := slices.IndexFunc(state.Sales, isThisSale); index >= 0 {
-			state.Sales = slices.Clone(state.Sales)
-			state.Sales[index].CodeDigest = digest
+	var accepted *client.IncomingPayment
+	if payerText != "" {
+		payer, err := ParseRequest(s.Currency, payerText)
+		if err != nil {
+			return Sale{}, err
 		}
-	})
+		index := slices.IndexFunc(sale.Arrivals, func(arrival client.IncomingPayment) bool {
+			return getSender(arrival) == payer.Recipient && sale.CanAccept(arrival)
+		})
+		if index < 0 {
+			return Sale{}, NewError(KindNoArrival, "error.no_arrival")
+		}
+		accepted = &sale.Arrivals[index]
+	}
+	err = s.updateSale(sale.ID, func(record *saleRecord) { record.IsClosed, record.Accepted = true, accepted })
 	if err != nil {
 		return Sale{}, err
 	}
 	return s.GetSale(sale.ID)
 }
 
+// DiscardCarried stops carrying a code. Its sale, if any, waits for a buyer again.
+func (s *Session) DiscardCarried(id string) error {
+	s.orderMutex.Lock()
+	defer s.orderMutex.Unlock()
+	carried, err := s.Client.GetCarried(id)
+	if err == nil && carried.SaleID != "" && !carried.Status.IsFinal() {
+		err = s.updateSale(carried.SaleID, func(record *saleRecord) { record.CodeDigest = "" })
+	}
+	if err != nil {
+		return err
+	}
+	return s.Client.DiscardCarried(id)
+}
+
 // WatchSale asks for the incoming payments while sale is new and has no code, since its buyer may pay directly. It
 // reports whether it still does.
 func (s *Session) WatchSale(sale Sale) (bool, error) {
-	if health := s.Client.GetHealth(); sale.Carried != nil || !health.Ready || health.NetworkTime.Sub(sale.CreatedAt) > saleWatchDuration {
+	health := s.Client.GetHealth()
+	if !sale.IsWaitingForBuyer() || !health.Ready || health.NetworkTime.Sub(sale.CreatedAt) > saleWatchDuration {
 		return false, nil
 	}
 	return true, s.Client.RequestIncoming()
 }
 
-// ListArrivals returns the payments that certainly arrived after sale was made and that this wallet did not carry.
-// They are proven, but nothing ties them to the sale.
-func (s *Session) ListArrivals(sale Sale) (arrivals []client.IncomingPayment) {
-	carried := s.Client.ListCarried()
-	for _, incoming := range s.Client.ListIncoming() {
-		index := slices.IndexFunc(carried, func(entry client.Carried) bool {
-			return entry.Sender == incoming.Sender && entry.Output == client.Output{Recipient: s.Account, Amount: incoming.Amount} &&
-				(!entry.Status.IsFinal() || !entry.Time.Before(incoming.EarliestTime))
-		})
-		if index >= 0 {
-			carried = slices.Delete(carried, index, index+1)
-		} else if incoming.EarliestTime.After(sale.CreatedAt) {
-			arrivals = append(arrivals, incoming)
-		}
-	}
-	return arrivals
-}
-
-// ScanResult is what Scan did with a code. A balance answer sets only Kind.
-type ScanResult struct {
-	Kind    CodeKind        `json:"kind"`
-	Request *Request        `json:"request,omitempty"` // parsed, and not paid
-	Payment *client.Payment `json:"payment,omitempty"` // this wallet's own, which the receipt settled
-	Sale    *Sale           `json:"sale,omitempty"`    // the open sale that the payment code answers
-	Carried *client.Carried `json:"carried,omitempty"` // any other code, which is no payment for a new sale
-}
-
-// Scan acts on the code in text: it parses a request, verifies a receipt, or carries a payment or a balance query.
-func (s *Session) Scan(text string) (ScanResult, error) {
-	kind, code, err := FindCode(text)
-	if err != nil {
-		return ScanResult{}, err
-	}
-	result := ScanResult{Kind: kind}
-	switch kind {
-	case CodeRequest:
-		request, err := ParseRequest(s.Currency, code)
-		result.Request = &request
-		return result, err
-	case CodeReceipt:
-		payment, err := s.Client.AcceptReceiptCode(code)
-		if payment.Key != "" {
-			result.Payment = &payment
-		}
-		return result, err
-	case CodePayment:
-		for _, open := range slices.Backward(s.ListSales()) {
-			if open.Carried != nil {
-				continue
-			}
-			if sale, err := s.Collect(open.ID, code); !errors.Is(err, client.ErrWrongSale) {
-				result.Sale = &sale
-				return result, err
+// RefreshAfterSales returns the total of the paid sales that are newer than the balance, and asks for a balance that
+// includes them.
+func (s *Session) RefreshAfterSales(sales []Sale) (total uint64, err error) {
+	balance := s.Client.GetBalance()
+	isStale := false
+	for _, sale := range sales {
+		if sale.IsPaid && sale.Carried != nil && sale.Carried.Time.After(balance.IncomingTime) {
+			isStale = true
+			if sale.Carried.Time.After(balance.Time) && !wasSpentBeforeScan(*sale.Carried) {
+				total += sale.Carried.Amount
 			}
 		}
-	case CodeQuery:
 	}
-	carried, err := s.Client.Carry(code)
-	result.Carried = &carried
-	return result, err
+	if isStale && !balance.QueryPending && s.Client.GetHealth().Ready {
+		err = s.Client.RequestIncoming()
+	}
+	return total, err
 }

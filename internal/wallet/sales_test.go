@@ -61,9 +61,9 @@ func TestSaleIsPaidOnlyByItsOwnCode(t *testing.T) {
 
 		next := must(seller.CreateSale(250))
 		_, err = seller.Collect("", payment.Code)
-		requireKind(t, err, "wrong_sale")
+		requireKind(t, err, KindWrongSale)
 		result := must(seller.Scan(payment.Code))
-		if text := seller.GetOverview().FormatCarried(*result.Carried); result.Sale != nil || strings.Contains(strings.ToLower(text), "paid") || must(seller.GetSale(next.ID)).IsPaid {
+		if text := seller.GetOverview().FormatCarried(*result.Carried); result.Sale != nil || !strings.Contains(text, "Already paid, by "+FormatTime(result.Carried.Time)) || must(seller.GetSale(next.ID)).IsPaid {
 			t.Errorf("an old code gave %+v: %s", result, text)
 		}
 		if balance := n.QueryBalance(seller.Client.(*client.Client)); balance != inprocess.OpeningBalance+250 {
@@ -82,7 +82,7 @@ func TestArrivalsAreNewDirectPayments(t *testing.T) {
 		}
 		n.ConfirmPayment(buyer, "today", 1, 5)
 		n.WaitUntil("three incoming payments", func() bool { return must(seller.WatchSale(sale)) && len(seller.Client.ListIncoming()) == 3 })
-		if arrivals := seller.ListArrivals(sale); len(arrivals) != 1 || arrivals[0].Sender != 0 || arrivals[0].Index == 0 || must(seller.GetSale(sale.ID)).IsPaid {
+		if arrivals := must(seller.GetSale(sale.ID)).Arrivals; len(arrivals) != 1 || arrivals[0].Sender != 0 || arrivals[0].Index == 0 || must(seller.GetSale(sale.ID)).IsPaid {
 			t.Errorf("arrivals = %+v; expected only today's direct payment", arrivals)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
 // stateRecord is the key of localState in the wallet's encrypted store.
@@ -35,6 +36,7 @@ type Client interface {
 	AcceptReceiptCode(code string) (client.Payment, error)
 
 	NewSale(amount uint64) (client.Sale, error)
+	InspectCode(code string) (client.Carried, error)
 	Carry(code string) (client.Carried, error)
 	CarryForSale(sale client.Sale, code string) (client.Carried, error)
 	GetCarried(id string) (client.Carried, error)
@@ -68,6 +70,7 @@ type localState struct {
 	Sales       []saleRecord `json:"sales,omitempty"`        // oldest first
 	PayoutNames []string     `json:"payout_names,omitempty"` // as typed; the ledger knows only their hashes
 	Page        PageAddress  `json:"page,omitzero"`
+	Language    string       `json:"language,omitempty"` // of the page; empty follows the browser
 }
 
 // PageAddress is where the wallet page is served. It is stored so that a bookmark survives a restart.
@@ -135,8 +138,19 @@ func (s *Session) SavePageAddress(address PageAddress) error {
 	return s.updateState(func(state *localState) { state.Page = address })
 }
 
+// GetLanguage returns the tag of the language that the user chose for the page, or nothing.
+func (s *Session) GetLanguage() string { return s.getState().Language }
+
+// SaveLanguage stores the result of GetLanguage.
+func (s *Session) SaveLanguage(tag string) error {
+	return s.updateState(func(state *localState) { state.Language = tag })
+}
+
 // Snapshot is everything that a wallet shows. Reading it sends nothing.
 type Snapshot struct {
+	// Catalogue is the language of the page. It is nil for commands, which print English.
+	Catalogue *locale.Catalogue `json:"-"`
+
 	Account     string                   `json:"account"`
 	Currency    amount.Currency          `json:"currency"`
 	TokenExpiry time.Time                `json:"token_expiry"`

@@ -1,8 +1,8 @@
 package wallet
 
 import (
-	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -19,28 +19,47 @@ const (
 	ToneUnpaid  Tone = "unpaid" // proven to have moved no money
 )
 
-const (
-	alreadyPaidLabel = "Already paid"
-	doNotPayAgain    = "do not pay again or in cash."
-)
-
 // Notice is a status in words.
 type Notice struct {
-	Label    string // the status as commands print it
+	Label    string // the status as commands print it, in English
 	Headline string // the status in everyday words, for the page
 	Tone     Tone
 	Detail   string // what happened to the money, and what to do
+	// PaidAt is set with "Already paid". The money moved no later.
+	PaidAt time.Time
 }
 
-var statusNotices = map[client.Status]Notice{
-	client.StatusQueued:      {"Queued", "Waiting", ToneWaiting, "Saved on this phone, and about to be sent."},
-	client.StatusSent:        {"Sent", "Waiting", ToneWaiting, "Waiting for proof from the network."},
-	client.StatusUnconfirmed: {"Unconfirmed", "No answer yet", ToneWarning, "No proof yet. The money may already have moved, so " + doNotPayAgain + " The wallet keeps resending."},
-	client.StatusConfirmed:   {"Confirmed", "Paid", ToneSuccess, "Paid, and verified by proof."},
-	client.StatusRejected:    {"Rejected", "Not paid", ToneUnpaid, "This payment moved no money."},
-	client.StatusCancelled:   {"Cancelled", "Cancelled", ToneUnpaid, "This payment moved no money, and never will."},
-	client.StatusHeld:        {"Held", "May be paid", ToneWarning, "This may have been paid by another copy of this wallet. Ask the recipient, and until then " + doNotPayAgain},
-	client.StatusDismissed:   {"Dismissed", "May be paid", ToneWarning, "You chose not to send this again. Another copy of this wallet may have paid it."},
+// noticeKind is a Notice before translation.
+type noticeKind struct {
+	label, headlineKey string
+	tone               Tone
+}
+
+var (
+	noticeAlreadyPaid = noticeKind{"Already paid", "status.already_paid", ToneWarning}
+	noticeUnconfirmed = noticeKind{"Unconfirmed", "status.no_answer", ToneWarning}
+
+	// statusNotices has the detail "detail." followed by the status.
+	statusNotices = map[client.Status]noticeKind{
+		client.StatusQueued:      {"Queued", "status.waiting", ToneWaiting},
+		client.StatusSent:        {"Sent", "status.waiting", ToneWaiting},
+		client.StatusUnconfirmed: noticeUnconfirmed,
+		client.StatusConfirmed:   {"Confirmed", "status.paid", ToneSuccess},
+		client.StatusRejected:    {"Rejected", "status.not_paid", ToneUnpaid},
+		client.StatusCancelled:   {"Cancelled", "status.cancelled", ToneUnpaid},
+		client.StatusHeld:        {"Held", "status.may_be_paid", ToneWarning},
+		client.StatusDismissed:   {"Dismissed", "status.may_be_paid", ToneWarning},
+	}
+)
+
+func (s Snapshot) buildNotice(kind noticeKind, sentences ...string) Notice {
+	return Notice{Label: kind.label, Headline: s.translate(kind.headlineKey), Tone: kind.tone, Detail: joinSentences(sentences...)}
+}
+
+func (s Snapshot) buildAlreadyPaidNotice(paidAt time.Time, detailKey string) Notice {
+	notice := s.buildNotice(noticeAlreadyPaid, s.translate(detailKey))
+	notice.PaidAt = paidAt
+	return notice
 }
 
 // Summary is a payment in words.
@@ -53,12 +72,12 @@ type Summary struct {
 	Requested   string // what was asked for, if it is not Total
 	PayoutName  string
 	UnpaidCount int  // rows that can be retried
-	IsSettled   bool // every recipient has the money, from this payment or an earlier one of the same payout
-	NeedsPayout bool // a row was rejected because it belongs to an approved payout
+	IsSettled   bool // every recipient has the money, from this payment or an earlier one
+	NeedsPayout bool // a payout's name may be what the rejected rows lack
 	ShowsCode   bool // the payment waits for another phone to carry its code
 }
 
-// FormatTotal returns Total, and what was asked for if that differs.
+// FormatTotal returns Total, and what was asked for if that differs, for a terminal.
 func (s Summary) FormatTotal() string {
 	if s.Requested != "" {
 		return s.Total + " of " + s.Requested
@@ -66,131 +85,196 @@ func (s Summary) FormatTotal() string {
 	return s.Total
 }
 
-var needsPayoutReasons = []string{ledger.OutcomeNeedsPayout.String(), ledger.OutcomeListNeedsPayout.String(), ledger.OutcomePayoutClosed.String()}
+// rowTally counts the outcomes of a payment's rows.
+type rowTally struct {
+	total, paidTotal                         uint64
+	paidCount, alreadyPaidCount, unpaidCount int
+	reasons                                  []reason // distinct
+}
 
-// Summarize describes payment under the snapshot's network conditions.
-func (s Snapshot) Summarize(payment client.Payment) Summary {
-	summary := Summary{
-		Payment: payment, Notice: statusNotices[payment.Status], Recipients: fmt.Sprintf("%d accounts", len(payment.Rows)),
-		PayoutName: s.GetPayoutName(payment),
-	}
-	var total, paidTotal uint64
-	var paidCount, alreadyPaidCount int
-	reason := ""
-	for _, row := range payment.Rows {
-		total += row.Amount
+func tallyRows(rows []client.Row) (tally rowTally) {
+	for _, row := range rows {
+		tally.total += row.Amount
 		switch {
 		case row.Status == client.StatusConfirmed:
-			paidCount, paidTotal = paidCount+1, paidTotal+row.Amount
+			tally.paidCount++
+			tally.paidTotal += row.Amount
 		case IsAlreadyPaid(row):
-			alreadyPaidCount++
+			tally.alreadyPaidCount++
 		case IsUnpaid(row):
-			summary.NeedsPayout = summary.NeedsPayout || slices.Contains(needsPayoutReasons, row.Reason)
-			if summary.UnpaidCount++; reason == "" {
-				reason = row.Reason
-			} else if row.Reason != "" && row.Reason != reason {
-				reason = "see each row"
+			tally.unpaidCount++
+			if reason := convertReason(row.Reason); reason != "" && !slices.Contains(tally.reasons, reason) {
+				tally.reasons = append(tally.reasons, reason)
 			}
 		}
 	}
-	summary.Total, summary.IsSettled = s.Currency.FormatWithCode(total), paidCount+alreadyPaidCount == len(payment.Rows)
+	return tally
+}
+
+// Summarize describes payment under the snapshot's network conditions.
+func (s Snapshot) Summarize(payment client.Payment) Summary {
+	tally := tallyRows(payment.Rows)
+	summary := Summary{
+		Payment: payment, Recipients: s.translate("accounts", len(payment.Rows)), PayoutName: s.GetPayoutName(payment),
+		Total: s.FormatAmount(tally.total), UnpaidCount: tally.unpaidCount,
+		IsSettled: tally.paidCount+tally.alreadyPaidCount == len(payment.Rows),
+		ShowsCode: payment.Code != "" && !payment.Status.IsFinal() && !payment.CancelRequested && payment.Status != client.StatusHeld,
+	}
 	if len(payment.Rows) == 1 {
-		summary.Recipients = ledger.FormatAccount(payment.Rows[0].Recipient)
+		summary.Recipients = ledger.FormatAccount(convertOutput(payment.Rows[0].Output).Recipient)
 	}
 	if !payment.Status.IsFinal() {
-		s.describeOpenPayment(&summary, paidCount)
+		summary.Notice = s.describeOpenPayment(summary, tally)
 		return summary
 	}
-	if paidTotal != total && payment.Status != client.StatusDismissed {
-		summary.Total, summary.Requested = s.Currency.FormatWithCode(paidTotal), summary.Total
+	if tally.paidTotal != tally.total && payment.Status != client.StatusDismissed {
+		summary.Total, summary.Requested = s.FormatAmount(tally.paidTotal), summary.Total
 	}
-	if paidCount < len(payment.Rows) && paidCount+alreadyPaidCount > 0 {
-		summary.describeMixedOutcome(paidCount, alreadyPaidCount, s.Currency.FormatWithCode(paidTotal))
-	} else if payment.Status == client.StatusRejected {
-		summary.Detail += " Reason: " + reason + "."
-	}
-	if reason == ledger.OutcomeUnknownPayout.String() {
-		summary.Detail += fmt.Sprintf(" Check the spelling of the payout name %q, and try again.", summary.PayoutName)
-	}
-	if summary.NeedsPayout {
-		summary.Detail += " Rows of an approved payout may have been paid by someone else: pay no cash, and try again with an open payout's name."
-	}
-	if payment.CancelRequested && payment.Status == client.StatusConfirmed {
-		summary.Detail += " The cancellation came too late for what was paid."
+	summary.NeedsPayout = len(payment.PayoutID) == 0 && payment.SaleID == "" && len(payment.Rows) > 1 && tally.paidCount == 0 &&
+		slices.Contains(tally.reasons, reasonInsufficientFunds)
+	summary.Notice = s.describeFinalPayment(summary, tally)
+	return summary
+}
+
+// SummarizeRepeat is Summarize for a payment that the user has tried to make again. It never shows a fresh "Paid".
+func (s Snapshot) SummarizeRepeat(payment client.Payment) Summary {
+	summary := s.Summarize(payment)
+	if summary.IsSettled {
+		summary.Notice = s.buildAlreadyPaidNotice(getOutcomeTime(payment), "detail.already_paid")
 	}
 	return summary
 }
 
-func (s Snapshot) describeOpenPayment(summary *Summary, paidCount int) {
+func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
+	kind, detail := statusNotices[summary.Status], s.translate("detail."+string(summary.Status))
 	switch {
 	case summary.Status == client.StatusHeld:
-		return
+		return s.buildNotice(kind, detail)
+	case summary.ShowsCode:
+		return s.buildNotice(noticeKind{"Signed", "status.needs_receipt", ToneWaiting}, s.translate("detail.signed"))
 	case summary.CancelRequested:
-		summary.Notice = Notice{"Cancelling", "Cancelling", ToneWarning, "Not cancelled yet: the payment can still go through until the network proves otherwise, so " + doNotPayAgain}
-	case summary.Code != "":
-		summary.ShowsCode = true
-		summary.Notice = Notice{"Signed", "Needs receipt", ToneWaiting, "Once the seller has scanned the code the money can move, so " + doNotPayAgain + " Scan the seller's receipt code to be sure."}
-		return
-	case paidCount > 0:
-		summary.Detail = fmt.Sprintf("%d of %d rows paid so far. %s", paidCount, len(summary.Rows), summary.Detail)
+		kind, detail = noticeKind{"Cancelling", "status.cancelling", ToneWarning}, s.translate("detail.cancelling")
+	case tally.paidCount > 0:
+		detail = joinSentences(s.translate("detail.progress", tally.paidCount, len(summary.Rows)), detail)
 	}
-	summary.Detail += " " + s.DescribeEstimate()
+	return s.buildNotice(kind, detail, s.DescribeEstimate())
 }
 
-func (s *Summary) describeMixedOutcome(paidCount, alreadyPaidCount int, paidTotal string) {
-	s.Detail = fmt.Sprintf("%d of %d rows paid (%s), verified by proof.", paidCount, len(s.Rows), paidTotal)
-	if alreadyPaidCount > 0 {
-		s.Detail += fmt.Sprintf(" %d already paid under this payout; do not pay those again.", alreadyPaidCount)
+func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
+	kind, sentences := statusNotices[summary.Status], []string{s.translate("detail." + string(summary.Status))}
+	addSentence := func(key string, arguments ...any) { sentences = append(sentences, s.translate(key, arguments...)) }
+	switch {
+	case tally.paidCount < len(summary.Rows) && tally.paidCount+tally.alreadyPaidCount > 0:
+		sentences = nil
+		addSentence("detail.rows_paid", tally.paidCount, len(summary.Rows), s.FormatAmount(tally.paidTotal))
+		if tally.alreadyPaidCount > 0 {
+			addSentence("detail.rows_already_paid", tally.alreadyPaidCount)
+		}
+		if !summary.IsSettled {
+			kind = noticeKind{"Partly paid", "status.partly_paid", ToneWarning}
+			addSentence("detail.see_rows")
+		} else if tally.paidCount == 0 {
+			kind = noticeAlreadyPaid
+		}
+	case len(tally.reasons) == 1:
+		sentences = append(sentences, s.describeReason(tally.reasons[0]))
+	case len(tally.reasons) > 1:
+		addSentence("detail.see_rows")
 	}
-	if !s.IsSettled {
-		s.Notice = Notice{"Partly paid", "Partly paid", ToneWarning, s.Detail + " See each row for the rest."}
-	} else if paidCount == 0 {
-		s.Notice = Notice{alreadyPaidLabel, alreadyPaidLabel, ToneSuccess, s.Detail}
+	if slices.Contains(tally.reasons, reasonUnknownPayout) {
+		addSentence("detail.check_payout_name", summary.PayoutName)
 	}
+	if slices.Contains(tally.reasons, reasonPayoutClosed) {
+		addSentence("detail.payout_closed")
+	}
+	if summary.NeedsPayout {
+		addSentence("detail.needs_payout")
+	}
+	if len(summary.PayoutID) > 0 && tally.paidCount > 0 {
+		addSentence("detail.from_payout")
+	}
+	if summary.CancelRequested && summary.Status == client.StatusConfirmed {
+		addSentence("detail.cancelled_late")
+	}
+	return s.buildNotice(kind, sentences...)
+}
+
+func (s Snapshot) describeReason(cause reason) string {
+	if cause == "" {
+		return ""
+	}
+	return s.translate("detail.reason", s.formatReason(cause))
+}
+
+// formatReason falls back on the identifier of a reason that only a newer ledger knows.
+func (s Snapshot) formatReason(cause reason) string {
+	if key := "reason." + string(cause); s.getCatalogue().Has(key) {
+		return s.translate(key)
+	}
+	return string(cause)
 }
 
 // IsAlreadyPaid reports whether the ledger skipped row because its payout had paid the recipient. Such a row is never
 // shown as rejected, since a field worker would then pay it in cash.
-func IsAlreadyPaid(row client.Row) bool { return row.Reason == ledger.OutcomeAlreadyPaid.String() }
+func IsAlreadyPaid(row client.Row) bool { return convertReason(row.Reason) == reasonAlreadyPaid }
 
 // DescribeRow returns the status of one row. Its Detail is the reason for a rejection.
-func DescribeRow(row client.Row) Notice {
+func (s Snapshot) DescribeRow(row client.Row) Notice {
 	if IsAlreadyPaid(row) {
-		return Notice{alreadyPaidLabel, alreadyPaidLabel, ToneSuccess, ""}
+		return s.buildNotice(noticeAlreadyPaid)
 	}
-	notice := statusNotices[row.Status]
-	notice.Detail = row.Reason
-	return notice
+	return s.buildNotice(statusNotices[row.Status], s.formatReason(convertReason(row.Reason)))
 }
 
-// DescribeSale returns the status of a sale. It says "Paid" only with a proof for this sale.
+// DescribeChangedRow says what a correction does for an account that was paid another amount.
+func (s Snapshot) DescribeChangedRow(row RepeatedRow) string {
+	account, paid := ledger.FormatAccount(row.Recipient), s.FormatAmount(row.PaidAmount)
+	if row.PaidAmount > row.Amount {
+		return s.translate("correction.overpaid", account, paid, s.FormatAmount(row.PaidAmount-row.Amount))
+	}
+	return s.translate("correction.underpaid", account, paid, s.FormatAmount(row.Amount-row.PaidAmount))
+}
+
+// DescribeSale returns the status of a sale. It says "Paid" only for new money for this sale.
 func (s Snapshot) DescribeSale(sale Sale) Notice {
-	const keepGoods = "Keep the goods until this says that the money is yours."
+	paid, keepGoods := noticeKind{"Paid", "status.paid", ToneSuccess}, s.translate("sale.keep_goods")
 	switch carried := sale.Carried; {
+	case sale.Accepted != nil && sale.IsRescanned:
+		return s.buildAlreadyPaidNotice(sale.Accepted.Time, "sale.already_paid")
+	case sale.Accepted != nil:
+		return s.buildNotice(paid, s.translate("sale.accepted"))
+	case sale.IsClosed:
+		return s.buildNotice(noticeKind{"Closed", "status.closed", ToneUnpaid}, s.translate("sale.closed"))
+	case carried == nil && slices.ContainsFunc(sale.Arrivals, sale.CanAccept):
+		return s.buildNotice(noticeKind{"Arrived", "status.arrived", ToneWarning}, s.translate("sale.arrived"))
 	case carried == nil:
-		return Notice{"Open", "Not paid yet", ToneWaiting, "No payment code is scanned for this sale."}
+		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))
+	case sale.IsPaid && (sale.IsRescanned || wasSpentBeforeScan(*carried)):
+		return s.buildAlreadyPaidNotice(carried.Time, "sale.already_paid")
 	case sale.IsPaid:
-		return Notice{"Paid", "Paid", ToneSuccess, "The money is yours, verified by proof."}
+		return s.buildNotice(paid, s.translate("sale.paid"))
 	case carried.Status.IsFinal():
-		return Notice{"Not paid", "Not paid", ToneUnpaid, "No money moved. Keep the goods. Reason: " + carried.Reason + "."}
+		kind := noticeKind{"Not paid", "status.not_paid", ToneUnpaid}
+		return s.buildNotice(kind, s.translate("sale.not_paid"), s.describeReason(convertReason(carried.Reason)))
 	case !s.Health.Ready:
-		return Notice{"Waiting", "No signal", ToneWarning, "This phone sends the payment when it has signal. " + keepGoods}
+		return s.buildNotice(noticeKind{"Waiting", "status.no_signal", ToneWarning}, s.translate("sale.no_signal"), keepGoods)
 	case carried.Status == client.StatusUnconfirmed:
-		return Notice{"Unconfirmed", "No answer yet", ToneWarning, "The money may still move, so take no cash for it. " + keepGoods}
+		return s.buildNotice(noticeUnconfirmed, s.translate("sale.unconfirmed"), keepGoods)
 	}
-	return Notice{"Waiting", "Wait", ToneWaiting, keepGoods + " " + s.DescribeEstimate()}
+	return s.buildNotice(noticeKind{"Waiting", "status.wait", ToneWaiting}, keepGoods, s.DescribeEstimate())
 }
 
-// DescribeCarried returns the status of a code that was scanned outside a sale. It never says "Paid", because the
+// DescribeCarried returns the status of a code that was scanned outside its sale. It never says "Paid", because the
 // code may be an old one.
 func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 	switch {
 	case !carried.Status.IsFinal():
-		return Notice{"Carrying", "Sending it for them", ToneWaiting, "This is not a payment for a new sale. " + s.DescribeEstimate()}
+		kind := noticeKind{"Carrying", "status.carrying", ToneWaiting}
+		return s.buildNotice(kind, s.translate("carried.open"), s.DescribeEstimate())
 	case carried.IsQuery:
-		return Notice{"Answered", "Answer is here", ToneWaiting, "Only its owner can read the answer."}
+		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.answered"))
 	case carried.Status == client.StatusConfirmed:
-		return Notice{"Carried", "Not a new sale", ToneWarning, "This code moved its money, once. It may be an old code: before you give goods, check your money and look at the time of the payment."}
+		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
 	}
-	return Notice{"Rejected", "No money moved", ToneUnpaid, "Reason: " + carried.Reason + "."}
+	return s.buildNotice(noticeKind{"Rejected", "status.no_money", ToneUnpaid}, s.describeReason(convertReason(carried.Reason)))
 }

@@ -28,7 +28,7 @@ func (s Snapshot) FormatIncoming() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Incoming:  %s\n", s.DescribeIncomingAge())
 	for _, incoming := range s.Incoming {
-		fmt.Fprintf(&text, "Received:  %s from %s in block %d", s.Currency.FormatWithCode(incoming.Amount), FormatSender(incoming.Sender), incoming.Height)
+		fmt.Fprintf(&text, "Received:  %s from %s in block %d", s.Currency.FormatWithCode(incoming.Amount), s.FormatSender(incoming.Sender), incoming.Height)
 		if !incoming.Time.IsZero() {
 			text.WriteString(", ")
 			if earliest := FormatTime(incoming.EarliestTime); !incoming.EarliestTime.IsZero() && earliest != FormatTime(incoming.Time) {
@@ -72,9 +72,17 @@ func QuoteText(text string) string {
 	return text
 }
 
+// FormatNotice returns the label and the detail of a status.
+func FormatNotice(notice Notice) string {
+	if notice.PaidAt.IsZero() {
+		return notice.Label + ". " + notice.Detail
+	}
+	return notice.Label + ", by " + FormatTime(notice.PaidAt) + ". " + notice.Detail
+}
+
 // FormatPayment returns one line with the status of a payment.
 func FormatPayment(summary Summary) string {
-	return fmt.Sprintf("Payment %s: %s to %s. %s. %s\n", QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients, summary.Label, summary.Detail)
+	return fmt.Sprintf("Payment %s: %s to %s. %s\n", QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients, FormatNotice(summary.Notice))
 }
 
 // FormatSale returns one line with the status of a sale.
@@ -82,10 +90,18 @@ func (s Snapshot) FormatSale(sale Sale) string {
 	notice, subject := s.DescribeSale(sale), "any amount"
 	if sale.Carried != nil {
 		subject = s.Currency.FormatWithCode(sale.Carried.Amount) + " from " + ledger.FormatAccount(sale.Carried.Sender)
+	} else if sale.Accepted != nil {
+		subject = s.FormatAmount(sale.Accepted.Amount) + " from " + s.FormatSender(sale.Accepted.Sender)
 	} else if sale.Amount > 0 {
 		subject = s.Currency.FormatWithCode(sale.Amount)
 	}
-	return fmt.Sprintf("Sale %s of %s: %s. %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, notice.Label, notice.Detail)
+	text := fmt.Sprintf("Sale %s of %s: %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, FormatNotice(notice))
+	for _, arrival := range sale.Arrivals {
+		if sale.CanAccept(arrival) {
+			text += fmt.Sprintf("  %s from %s, %s\n", s.FormatAmount(arrival.Amount), s.FormatSender(arrival.Sender), FormatTime(arrival.Time))
+		}
+	}
+	return text
 }
 
 // FormatCarried returns one line with the status of a code that was scanned outside a sale.
@@ -94,14 +110,14 @@ func (s Snapshot) FormatCarried(carried client.Carried) string {
 	if !carried.IsQuery {
 		subject = fmt.Sprintf("%s from %s to %s", s.Currency.FormatWithCode(carried.Amount), ledger.FormatAccount(carried.Sender), ledger.FormatAccount(carried.Recipient))
 	}
-	return fmt.Sprintf("%s, first scanned on %s. %s. %s\n", subject, FormatTime(carried.CreatedAt), notice.Label, notice.Detail)
+	return fmt.Sprintf("%s, first scanned on %s. %s\n", subject, FormatTime(carried.CreatedAt), FormatNotice(notice))
 }
 
 // FormatRows returns one line per row.
 func (s Snapshot) FormatRows(rows []client.Row) string {
 	var text strings.Builder
 	for _, row := range rows {
-		notice := DescribeRow(row)
+		notice := s.DescribeRow(row)
 		status := strings.TrimSuffix(notice.Label+": "+notice.Detail, ": ")
 		fmt.Fprintf(&text, "%9s %14s  %s\n", ledger.FormatAccount(row.Recipient), s.Currency.Format(row.Amount), status)
 	}

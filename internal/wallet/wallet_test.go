@@ -105,7 +105,7 @@ func TestOnlyProofIsWordedAsFinal(t *testing.T) {
 func TestAlreadyPaidRowsAreNotCalledRejected(t *testing.T) {
 	row := client.Row{Status: client.StatusRejected, Reason: ledger.OutcomeAlreadyPaid.String()}
 	summary := Snapshot{}.Summarize(client.Payment{Status: client.StatusRejected, Rows: []client.Row{row}})
-	if summary.Label != "Already paid" || !summary.IsSettled || DescribeRow(row).Label != "Already paid" || !strings.Contains(summary.Detail, "do not pay those again") {
+	if summary.Label != "Already paid" || !summary.IsSettled || (Snapshot{}).DescribeRow(row).Label != "Already paid" || !strings.Contains(summary.Detail, "do not pay those again") {
 		t.Errorf("summary = %+v", summary)
 	}
 }

@@ -3,7 +3,6 @@ package walletweb
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -20,13 +19,15 @@ const maxDrafts = 16
 // draft carries a post's input and result to the page that it redirects to. It never changes once stored, so a
 // confirmation pays exactly what its review showed.
 type draft struct {
-	ID     string
-	Form   url.Values
-	Errors []string
+	ID   string
+	Form url.Values
+	Err  error
 
 	Order  wallet.Order
 	Source string   // the cells that a list was read from
 	Notes  []string // from reading a list
+	// Changed holds the rows of a correction whose account was paid another amount.
+	Changed []wallet.RepeatedRow
 
 	File                upload
 	Worksheets, Columns []string // to choose from
@@ -68,7 +69,7 @@ func (c *draftCache) find(request *http.Request) draft {
 // readUpload parses a multipart form, and returns its file, if it has one.
 func readUpload(request *http.Request) (upload, error) {
 	if err := request.ParseMultipartForm(maxRequestSize); err != nil && !errors.Is(err, http.ErrNotMultipart) {
-		return upload{}, fmt.Errorf("the file is unreadable or larger than %d MB", maxRequestSize>>20)
+		return upload{}, newPageError("error.unreadable_file", maxRequestSize>>20)
 	}
 	file, header, err := request.FormFile("file")
 	if errors.Is(err, http.ErrMissingFile) || errors.Is(err, http.ErrNotMultipart) {
@@ -87,19 +88,21 @@ func readUpload(request *http.Request) (upload, error) {
 func redirect(writer http.ResponseWriter, name string, parameters ...string) {
 	query := url.Values{}
 	for pair := range slices.Chunk(parameters, 2) {
-		query.Set(pair[0], pair[1])
+		if pair[1] != "" {
+			query.Set(pair[0], pair[1])
+		}
 	}
 	writer.Header().Set("Location", strings.TrimSuffix("./"+name+"?"+query.Encode(), "?"))
 	writer.WriteHeader(http.StatusSeeOther)
 }
 
-func formatErrorLines(err error) []string { return strings.Split(wallet.FormatError(err), "\n") }
+func newPageError(key string, arguments ...any) error {
+	return wallet.NewError(wallet.KindInvalidArgument, key, arguments...)
+}
 
 // redirectToDraft shows stored on the named page, with err above it if that is not nil.
 func (s *Server) redirectToDraft(writer http.ResponseWriter, name string, stored draft, err error) {
-	if err != nil {
-		stored.Errors = formatErrorLines(err)
-	}
+	stored.Err = err
 	redirect(writer, name, "draft", s.drafts.add(stored))
 }
 

@@ -30,6 +30,7 @@ type testPage struct {
 	*Server
 	t          testing.TB
 	wipeCount  int
+	language   string // the browser's Accept-Language
 	path, body string // of the current page
 }
 
@@ -66,6 +67,7 @@ func (p *testPage) buildPost(path string, values url.Values, file []byte) *http.
 
 func (p *testPage) serveRequest(request *http.Request) *httptest.ResponseRecorder {
 	response := httptest.NewRecorder()
+	request.Header.Set("Accept-Language", p.language)
 	p.ServeHTTP(response, request)
 	return response
 }

@@ -1,13 +1,12 @@
 package walletweb
 
 import (
-	"errors"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/wallet"
+	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
 // homeRowCount is the length of each list on the home page.
@@ -15,47 +14,105 @@ const homeRowCount = 3
 
 // historyView holds the lists, newest first.
 type historyView struct {
-	Open      []wallet.Summary // payments without an outcome
-	OpenTotal uint64           // of their open rows, which the balance may not reflect
-	Payments  []wallet.Summary
-	Incoming  []client.IncomingPayment
-	Sales     []wallet.Sale // with a scanned code
-	Others    []client.OtherPayment
+	// These have no outcome yet.
+	OpenPayments []wallet.Summary
+	OpenSales    []saleRow
+	OpenCarried  []client.Carried
+	HiddenCount  int    // of open items beyond the limit
+	OpenTotal    uint64 // of the open rows, which the balance may not reflect
+	SoldTotal    uint64 // of the paid sales that are newer than the balance
+
+	Payments []wallet.Summary
+	Incoming []client.IncomingPayment
+	Sales    []saleRow
+	Others   []client.OtherPayment
 }
 
-func (s *Server) buildHistory(limit int) historyView {
-	snapshot := s.session.GetSnapshot()
-	view := historyView{Incoming: snapshot.Incoming[:min(len(snapshot.Incoming), limit)], Others: snapshot.OtherPayments[:min(len(snapshot.OtherPayments), limit)]}
+type saleRow struct {
+	wallet.Sale
+	wallet.Notice
+	Payer, Total string
+}
+
+func buildSaleRow(snapshot wallet.Snapshot, sale wallet.Sale) saleRow {
+	row := saleRow{Sale: sale, Notice: snapshot.DescribeSale(sale), Total: snapshot.FormatAmount(sale.Amount)}
+	switch {
+	case sale.Carried != nil:
+		row.Payer, row.Total = snapshot.FormatSender(sale.Carried.Sender), snapshot.FormatAmount(sale.Carried.Amount)
+	case sale.Accepted != nil:
+		row.Payer, row.Total = snapshot.FormatSender(sale.Accepted.Sender), snapshot.FormatAmount(sale.Accepted.Amount)
+	case sale.Amount == 0:
+		row.Total = snapshot.Catalogue.Format("sale.any_amount")
+	}
+	return row
+}
+
+// appendLimited appends value unless values has limit elements, and then adds 1 to hiddenCount.
+func appendLimited[T any](values []T, value T, limit int, hiddenCount *int) []T {
+	if len(values) == limit {
+		*hiddenCount++
+		return values
+	}
+	return append(values, value)
+}
+
+func (s *Server) buildHistory(snapshot wallet.Snapshot, limit int) historyView {
+	view := historyView{
+		Incoming: snapshot.Incoming[:min(len(snapshot.Incoming), limit)],
+		Others:   snapshot.OtherPayments[:min(len(snapshot.OtherPayments), limit)],
+	}
 	for _, payment := range slices.Backward(snapshot.Payments) {
-		switch {
-		case !payment.Status.IsFinal():
-			if len(view.Open) < limit {
-				view.Open = append(view.Open, snapshot.Summarize(payment))
-			}
-			for _, row := range payment.Rows {
-				if !row.Status.IsFinal() {
-					view.OpenTotal += row.Amount
-				}
-			}
-		case len(view.Payments) < limit:
+		if !payment.Status.IsFinal() {
+			view.OpenPayments = appendLimited(view.OpenPayments, snapshot.Summarize(payment), limit, &view.HiddenCount)
+			view.OpenTotal += sumOpenRows(payment)
+		} else if len(view.Payments) < limit {
 			view.Payments = append(view.Payments, snapshot.Summarize(payment))
 		}
 	}
 	for _, sale := range slices.Backward(snapshot.Sales) {
-		if sale.Carried != nil && len(view.Sales) < limit {
-			view.Sales = append(view.Sales, sale)
+		if sale.IsOpen() {
+			view.OpenSales = appendLimited(view.OpenSales, buildSaleRow(snapshot, sale), limit, &view.HiddenCount)
+		} else if !sale.IsClosed && len(view.Sales) < limit {
+			view.Sales = append(view.Sales, buildSaleRow(snapshot, sale))
+		}
+	}
+	for _, carried := range slices.Backward(s.session.Client.ListCarried()) {
+		if carried.SaleID == "" && !carried.Status.IsFinal() {
+			view.OpenCarried = appendLimited(view.OpenCarried, carried, limit, &view.HiddenCount)
 		}
 	}
 	return view
 }
 
-// Viewing reads local state only. Only an open sale's page causes a query.
-func (s *Server) showHome(writer http.ResponseWriter, request *http.Request) {
-	s.renderPage(writer, request, "home", s.buildHistory(homeRowCount))
+// sumOpenRows returns how much of this account's own money payment may still move.
+func sumOpenRows(payment client.Payment) (total uint64) {
+	for _, row := range payment.Rows {
+		if !row.Status.IsFinal() && len(payment.PayoutID) == 0 {
+			total += row.Amount
+		}
+	}
+	return total
 }
 
-func (s *Server) showHistory(writer http.ResponseWriter, request *http.Request) {
-	s.renderPage(writer, request, "history", s.buildHistory(client.DefaultMaxQueuedRows))
+// showHistory returns the handler of a page with lists of up to limit rows. Viewing reads local state, and causes a
+// query only after a paid sale.
+func (s *Server) showHistory(name string, limit int) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		snapshot := s.session.GetSnapshot()
+		snapshot.Catalogue = s.selectCatalogue(request)
+		view := s.buildHistory(snapshot, limit)
+		var err error
+		view.SoldTotal, err = s.session.RefreshAfterSales(snapshot.Sales)
+		if err != nil {
+			s.renderError(writer, request, err)
+			return
+		}
+		s.renderPage(writer, request, name, view)
+	}
+}
+
+func (s *Server) setLanguage(writer http.ResponseWriter, request *http.Request) {
+	s.redirectOrFail(writer, s.session.SaveLanguage(locale.Select(request.FormValue("language")).Tag), "")
 }
 
 func (s *Server) requestRefresh(writer http.ResponseWriter, _ *http.Request) {
@@ -69,20 +126,22 @@ func (s *Server) signBalanceCode(writer http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) showBalanceCode(writer http.ResponseWriter, request *http.Request) {
 	if s.drafts.find(request).ID == "" {
-		s.renderError(writer, errExpiredDraft)
+		s.renderError(writer, request, errExpiredDraft)
 		return
 	}
 	s.renderPage(writer, request, "balance-code", nil)
 }
 
 func (s *Server) wipeWallet(writer http.ResponseWriter, request *http.Request) {
-	if !strings.EqualFold(strings.TrimSpace(request.FormValue("confirmation")), "erase") {
-		s.redirectToDraft(writer, "wipe", draft{}, errors.New("type the word erase to confirm"))
+	typed, err := wallet.ParseRequest(s.session.Currency, request.FormValue("confirmation"))
+	if err != nil || typed.Recipient != s.session.Account {
+		s.redirectToDraft(writer, "wipe", draft{}, newPageError("error.wipe_unconfirmed"))
 		return
 	}
+	catalogue := s.selectCatalogue(request)
 	if err := s.wipe(); err != nil {
-		http.Error(writer, "The wallet has stopped, but it was not erased: "+err.Error(), http.StatusInternalServerError)
+		http.Error(writer, catalogue.Format("wipe.incomplete", err), http.StatusInternalServerError)
 		return
 	}
-	writePage(writer, "wiped", page{})
+	writePage(writer, "wiped", page{Snapshot: wallet.Snapshot{Catalogue: catalogue}})
 }

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -16,10 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
-// repeatWindow is how long a finished payment makes an equal one suspect.
-const repeatWindow = 10 * time.Minute
-
-var errExpiredDraft = errors.New("this page has expired; look at your payments before you pay again")
+var errExpiredDraft = newPageError("error.expired_draft")
 
 // selectKey returns the key that was drawn with the empty form, so that a form that is sent twice pays once. A form
 // that is sent again with other rows gets a new key.
@@ -77,7 +73,7 @@ func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
 		stored.Order = wallet.Order{Outputs: list.ListOutputs(), IsList: true, Payout: strings.TrimSpace(request.FormValue("payout"))}
 		stored.Order.Key = s.selectKey(request, stored.Order.Outputs)
 	}
-	s.redirectToReview(writer, "list", stored, err)
+	s.redirectToReview(writer, "list", stored, wallet.WithKind(wallet.KindInvalidList, err))
 }
 
 // readList returns the list also if its rows have problems.
@@ -85,11 +81,11 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 	data, pasted := stored.File.data, stored.Form.Get("rows")
 	switch hasPasted := strings.TrimSpace(pasted) != ""; {
 	case data != nil && hasPasted:
-		return nil, errors.New("both a file and pasted rows are given; delete the pasted rows to use the file")
+		return nil, newPageError("error.file_and_rows")
 	case hasPasted:
 		data = []byte(pasted)
 	case data == nil:
-		return nil, errors.New("choose a file, or paste the rows")
+		return nil, newPageError("error.no_rows")
 	}
 	list, err := payout.ReadList(data, payout.Options{
 		Currency: s.session.Currency, Separator: amount.ParseSeparator(stored.Form.Get("separator")), IsForm: true,
@@ -102,40 +98,18 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 	return list, cmp.Or(wallet.CheckListSize(len(list.Rows)), list.Validate())
 }
 
-// findRepeat returns the earlier payment that order seems to repeat. One from another copy of the wallet has no
-// key and no time.
-func (s *Server) findRepeat(order wallet.Order) *client.ListMatch {
-	if match, found := s.session.FindEarlierList(order); found {
-		return &match
-	}
-	if len(order.Outputs) > 1 {
-		return nil
-	}
-	for _, earlier := range slices.Backward(s.session.Client.ListPayments()) {
-		isRecent := !earlier.Status.IsFinal() || time.Since(earlier.CreatedAt) < repeatWindow
-		if isRecent && earlier.Key != order.GetKey() && hasOutputs(earlier, order.Outputs) && wallet.MayHavePaid(earlier) {
-			return &client.ListMatch{Key: earlier.Key, CreatedAt: earlier.CreatedAt}
-		}
-	}
-	for _, other := range s.session.Client.ListOtherPayments() {
-		if other.Row != nil && other.Row.Output == client.Output(order.Outputs[0]) && !wallet.IsUnpaid(*other.Row) {
-			return new(client.ListMatch)
-		}
-	}
-	return nil
-}
-
 type reviewView struct {
-	Total     uint64
-	Rows      rowPage[ledger.Output]
-	Repeat    *client.ListMatch
-	CanBeCode bool
+	Total      uint64
+	Rows       rowPage[ledger.Output]
+	Repeat     *wallet.Repeat
+	UsesPayout bool // the money is the payout's, and not this account's
+	CanBeCode  bool
 }
 
 func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 	order := s.drafts.find(request).Order
 	if len(order.Outputs) == 0 {
-		s.renderError(writer, errExpiredDraft)
+		s.renderError(writer, request, errExpiredDraft)
 		return
 	}
 	// Back after paying, and a request that is scanned again, both end here.
@@ -144,13 +118,25 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	view := reviewView{
-		Rows: selectRowPage(request, order.Outputs), Repeat: s.findRepeat(order),
-		CanBeCode: len(order.Outputs) == 1 && order.Payout == "" && len(order.PayoutID) == 0,
+		Rows: selectRowPage(request, order.Outputs), Repeat: s.session.FindRepeat(order),
+		UsesPayout: order.Payout != "" || len(order.PayoutID) > 0,
 	}
+	view.CanBeCode = len(order.Outputs) == 1 && !view.UsesPayout
 	for _, output := range order.Outputs {
 		view.Total += output.Amount
 	}
 	s.renderPage(writer, request, "review", view)
+}
+
+// correctList replaces a reviewed list by what its rows still lack, and shows that for review.
+func (s *Server) correctList(writer http.ResponseWriter, request *http.Request) {
+	order := s.drafts.find(request).Order
+	if len(order.Outputs) == 0 {
+		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
+		return
+	}
+	correction, changed, err := s.session.PrepareCorrection(order)
+	s.redirectToReview(writer, "error", draft{Order: correction, Changed: changed}, err)
 }
 
 func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Request) {
@@ -163,11 +149,15 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 	var err error
 	if _, lookupError := s.session.Client.GetPayment(order.GetKey()); lookupError != nil {
 		order.IsCarried, order.IsRepeat = request.FormValue("method") == "code", request.FormValue("repeat") != ""
-		if !order.IsRepeat && s.findRepeat(order) != nil {
-			s.redirectToDraft(writer, "review", stored, errors.New("nothing was paid; to pay a second time, tick the box first"))
+		if !order.IsRepeat && s.session.FindRepeat(order) != nil {
+			s.redirectToDraft(writer, "review", stored, newPageError("error.tick_repeat"))
 			return
 		}
 		_, err = s.session.Pay(order)
+	}
+	if wallet.GetErrorKind(err) == wallet.KindNotConnected {
+		s.redirectToDraft(writer, "review", stored, err)
+		return
 	}
 	s.redirectOrFail(writer, err, "payment", "key", order.GetKey())
 }

@@ -24,14 +24,18 @@ type paymentView struct {
 func (s *Server) showPayment(writer http.ResponseWriter, request *http.Request) {
 	payment, err := s.session.Client.GetPayment(request.FormValue("key"))
 	if err != nil {
-		s.renderError(writer, err)
+		s.renderError(writer, request, err)
 		return
 	}
-	s.renderPayment(writer, request, payment, false)
+	s.renderPayment(writer, request, payment, request.URL.Query().Has("again"))
 }
 
 func (s *Server) renderPayment(writer http.ResponseWriter, request *http.Request, payment client.Payment, isRevisited bool) {
-	view := paymentView{Summary: s.session.GetOverview().Summarize(payment), IsRevisited: isRevisited}
+	summarize := s.getOverview(request).Summarize
+	if isRevisited {
+		summarize = s.getOverview(request).SummarizeRepeat
+	}
+	view := paymentView{Summary: summarize(payment), IsRevisited: isRevisited}
 	var unpaid, others []client.Row
 	for _, row := range payment.Rows {
 		if wallet.IsUnpaid(row) {
@@ -65,7 +69,11 @@ func (s *Server) changePayment(writer http.ResponseWriter, request *http.Request
 	default:
 		err = fmt.Errorf("change %q is unknown", action)
 	}
-	s.redirectOrFail(writer, err, "payment", "key", key)
+	if err != nil {
+		redirect(writer, "payment", "key", key, "draft", s.drafts.add(draft{Err: err}))
+		return
+	}
+	redirect(writer, "payment", "key", key)
 }
 
 func (s *Server) retryPayment(writer http.ResponseWriter, request *http.Request) {
@@ -99,7 +107,7 @@ func (s *Server) showReceipt(writer http.ResponseWriter, request *http.Request) 
 		view.Receipt, err = s.session.Network.VerifyReceipt(data)
 	}
 	if err != nil {
-		s.renderError(writer, err)
+		s.renderError(writer, request, err)
 		return
 	}
 	s.renderPage(writer, request, "receipt", view)
@@ -123,7 +131,7 @@ func (s *Server) verifyReceipt(writer http.ResponseWriter, request *http.Request
 		receipt, err = s.session.Network.VerifyReceipt(file.data)
 	}
 	if err != nil {
-		s.redirectToDraft(writer, "verify", draft{}, fmt.Errorf("this file is not a valid receipt, and proves nothing (%w)", err))
+		s.redirectToDraft(writer, "verify", draft{}, newPageError("error.invalid_receipt"))
 		return
 	}
 	s.redirectToDraft(writer, "receipt", draft{Receipt: &receipt}, nil)

@@ -11,19 +11,50 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet"
+	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
 const rowsPerPage = 100
 
-var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"formatAccount": ledger.FormatAccount,
-	"formatSender":  wallet.FormatSender,
-	"formatTime":    wallet.FormatTime,
-	"formatRFC3339": func(instant time.Time) string { return instant.UTC().Format(time.RFC3339) },
-	"describeRow":   wallet.DescribeRow,
-	"splitCode":     wallet.SplitCode,
-	"generateKey":   rand.Text,
-}).ParseFS(assets, "templates/*.html"))
+// templates holds the pages in each language. The function T returns a message of that language.
+var templates = func() map[*locale.Catalogue]*template.Template {
+	parsed := make(map[*locale.Catalogue]*template.Template)
+	for _, catalogue := range locale.Catalogues {
+		parsed[catalogue] = template.Must(template.New("").Funcs(template.FuncMap{
+			"T":              catalogue.Format,
+			"describeError":  func(err error) errorView { return describeError(catalogue, err) },
+			"listCatalogues": func() []*locale.Catalogue { return locale.Catalogues },
+			"formatAccount":  ledger.FormatAccount,
+			"formatTime":     wallet.FormatTime,
+			"formatRFC3339":  func(instant time.Time) string { return instant.UTC().Format(time.RFC3339) },
+			"isUnpaid":       wallet.IsUnpaid,
+			"splitCode":      wallet.SplitCode,
+			"generateKey":    rand.Text,
+		}).ParseFS(assets, "templates/*.html"))
+	}
+	return parsed
+}()
+
+type errorView struct {
+	Message string
+	Details []string // in English
+}
+
+func describeError(catalogue *locale.Catalogue, err error) (view errorView) {
+	view.Message, view.Details = wallet.DescribeError(catalogue, err)
+	return view
+}
+
+// getOverview returns the wallet's state in the language that the user chose, or else in the browser's.
+func (s *Server) getOverview(request *http.Request) wallet.Snapshot {
+	overview := s.session.GetOverview()
+	overview.Catalogue = s.selectCatalogue(request)
+	return overview
+}
+
+func (s *Server) selectCatalogue(request *http.Request) *locale.Catalogue {
+	return locale.Select(s.session.GetLanguage(), request.Header.Get("Accept-Language"))
+}
 
 // page is the data of every template.
 type page struct {
@@ -37,25 +68,25 @@ type page struct {
 // renderPage shows the named template with the request's draft. A form's fields start as the draft's, or else as the
 // request's parameters.
 func (s *Server) renderPage(writer http.ResponseWriter, request *http.Request, name string, view any) {
-	data := page{Snapshot: s.session.GetOverview(), draft: s.drafts.find(request), PollSecret: s.pollSecret, Query: request.URL.Query(), View: view}
+	data := page{Snapshot: s.getOverview(request), draft: s.drafts.find(request), PollSecret: s.pollSecret, Query: request.URL.Query(), View: view}
 	if data.Form == nil {
 		data.Form = data.Query
 	}
 	writePage(writer, name, data)
 }
 
-func (s *Server) renderError(writer http.ResponseWriter, err error) {
-	writePage(writer, "error", page{Snapshot: s.session.GetOverview(), draft: draft{Errors: formatErrorLines(err)}, PollSecret: s.pollSecret})
+func (s *Server) renderError(writer http.ResponseWriter, request *http.Request, err error) {
+	writePage(writer, "error", page{Snapshot: s.getOverview(request), draft: draft{Err: err}, PollSecret: s.pollSecret})
 }
 
 func writePage(writer http.ResponseWriter, name string, data page) {
 	var output bytes.Buffer
-	if err := templates.ExecuteTemplate(&output, name+".html", data); err != nil {
+	if err := templates[data.Catalogue].ExecuteTemplate(&output, name+".html", data); err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	if len(data.Errors) > 0 {
+	if data.Err != nil {
 		writer.WriteHeader(http.StatusUnprocessableEntity)
 	}
 	_, _ = output.WriteTo(writer) // An error means that the browser has disconnected.

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
@@ -25,33 +24,54 @@ func (s *Server) createSale(writer http.ResponseWriter, request *http.Request) {
 type saleView struct {
 	wallet.Sale
 	wallet.Notice
-	Arrivals   []client.IncomingPayment
 	IsWatching bool
 }
 
 func (s *Server) showSale(writer http.ResponseWriter, request *http.Request) {
 	sale, err := s.session.GetSale(request.FormValue("id"))
-	view := saleView{Sale: sale, Notice: s.session.GetOverview().DescribeSale(sale)}
-	if err == nil && sale.Carried == nil {
-		view.Arrivals = s.session.ListArrivals(sale)
+	overview := s.getOverview(request)
+	sale.IsRescanned = request.URL.Query().Has("again")
+	view := saleView{Sale: sale, Notice: overview.DescribeSale(sale)}
+	// The seller expects money for the sale that they came from, and must not take this one's "Paid" for that.
+	if request.FormValue("from") != "" && view.Tone == wallet.ToneSuccess {
+		view.Tone, view.Headline = wallet.ToneWarning, overview.Catalogue.Format("status.other_sale")
+	}
+	if err == nil {
 		view.IsWatching, err = s.session.WatchSale(sale)
 	}
+	if err == nil {
+		_, err = s.session.RefreshAfterSales([]wallet.Sale{sale})
+	}
 	if err != nil {
-		s.renderError(writer, err)
+		s.renderError(writer, request, err)
 		return
 	}
 	s.renderPage(writer, request, "sale", view)
 }
 
+func (s *Server) closeSale(writer http.ResponseWriter, request *http.Request) {
+	sale, err := s.session.CloseSale(request.FormValue("id"), request.FormValue("payer"))
+	if sale.IsClosed {
+		redirect(writer, "")
+		return
+	}
+	s.redirectOrFail(writer, err, "sale", "id", sale.ID)
+}
+
+func (s *Server) collectFromFurtherBuyer(writer http.ResponseWriter, request *http.Request) {
+	sale, err := s.session.CollectFromFurtherBuyer(request.FormValue("code"))
+	s.redirectOrFail(writer, err, "sale", "id", sale.ID, "from", request.FormValue("from"))
+}
+
 func (s *Server) showCarried(writer http.ResponseWriter, request *http.Request) {
 	carried, err := s.session.Client.GetCarried(request.FormValue("id"))
 	if err != nil {
-		s.renderError(writer, err)
+		s.renderError(writer, request, err)
 		return
 	}
 	s.renderPage(writer, request, "carried", carried)
 }
 
 func (s *Server) discardCarried(writer http.ResponseWriter, request *http.Request) {
-	s.redirectOrFail(writer, s.session.Client.DiscardCarried(request.FormValue("id")), "")
+	s.redirectOrFail(writer, s.session.DiscardCarried(request.FormValue("id")), "")
 }

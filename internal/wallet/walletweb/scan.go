@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 
@@ -46,31 +45,61 @@ func (s *Server) readFrame(writer http.ResponseWriter, request *http.Request) {
 
 func (s *Server) handleScan(writer http.ResponseWriter, request *http.Request) {
 	progress, err := s.readPart(request, qr.Decode)
-	if err == nil && progress.ReadCount < progress.PartCount {
-		err = fmt.Errorf("read %d of %d pictures of this code; take the next one", progress.ReadCount, progress.PartCount)
-	}
-	if saleID := request.FormValue("sale"); err == nil && saleID != "" {
-		if _, err = s.session.Collect(saleID, progress.Code); err == nil {
-			redirect(writer, "sale", "id", saleID)
-		}
-	} else if err == nil {
+	switch {
+	case errors.Is(err, qr.ErrNotImage):
+		err = newPageError("error.not_picture")
+	case errors.Is(err, qr.ErrNotFound):
+		err = newPageError("error.no_qr_code")
+	case err != nil:
+	case progress.ReadCount < progress.PartCount:
+		err = newPageError("error.more_parts", progress.ReadCount, progress.PartCount)
+	case request.FormValue("sale") != "":
+		err = s.redirectBySale(writer, request, progress.Code)
+	default:
 		err = s.redirectByCode(writer, request, progress.Code)
 	}
-	if err != nil {
-		request.Form.Del("code")
-		s.redirectToDraft(writer, "scan", draft{Form: request.Form}, err)
+	if err == nil {
+		return
 	}
+	request.Form.Del("code")
+	name, stored := "scan", draft{Form: request.Form}
+	if kind := wallet.GetErrorKind(err); kind == wallet.KindWrongSale {
+		stored.Code = progress.Code
+	} else if kind == wallet.KindSaleClosed {
+		name, stored.Code, err = "further-buyer", progress.Code, nil
+	}
+	s.redirectToDraft(writer, name, stored, err)
 }
 
-// redirectByCode acts on a code that was scanned outside a sale. It writes no response if it fails.
+// redirectBySale acts on a code that was scanned in a sale. It writes no response if it fails.
+func (s *Server) redirectBySale(writer http.ResponseWriter, request *http.Request, text string) error {
+	sale, err := s.session.Collect(request.FormValue("sale"), text)
+	_, isKnown := errors.AsType[wallet.KnownCodeError](err)
+	switch {
+	case isKnown:
+		request.Form.Set("from", request.FormValue("sale"))
+		return s.redirectByCode(writer, request, text)
+	case err != nil:
+		return err
+	case sale.IsRescanned:
+		redirect(writer, "sale", "id", sale.ID, "again", "1")
+	default:
+		redirect(writer, "sale", "id", sale.ID)
+	}
+	return nil
+}
+
+// redirectByCode acts on a code that does not answer the sale on the screen, if there is one. The field "from" names
+// that sale. It writes no response if it fails.
 func (s *Server) redirectByCode(writer http.ResponseWriter, request *http.Request, text string) error {
 	kind, _, err := wallet.FindCode(text)
 	if _, accountError := wallet.ParseRequest(s.session.Currency, text); err != nil && accountError == nil {
 		redirect(writer, "pay", "recipient", text)
 		return nil
 	}
-	if err == nil && request.FormValue("expect") == "receipt" && kind != wallet.CodeReceipt {
-		return errors.New("this is not a receipt yet; wait until the other phone shows one, and scan again")
+	expectsReceipt := request.FormValue("expect") == "receipt"
+	if err == nil && expectsReceipt && kind != wallet.CodeReceipt {
+		return newPageError("error.not_receipt")
 	}
 	result, err := s.session.Scan(text)
 	answeredKey := "" // for the answer to a balance code
@@ -80,16 +109,18 @@ func (s *Server) redirectByCode(writer http.ResponseWriter, request *http.Reques
 	switch {
 	case err != nil:
 		return err
-	case request.FormValue("expect") == "receipt" && answeredKey != request.FormValue("key"):
-		return errors.New("this receipt is for something else that you did earlier; ask for the new one")
+	case expectsReceipt && answeredKey != request.FormValue("key"):
+		return newPageError("error.other_receipt")
 	case result.Request != nil:
 		return s.redirectToRequest(writer, *result.Request)
-	case result.Payment != nil:
+	case result.Payment != nil && expectsReceipt:
 		redirect(writer, "payment", "key", result.Payment.Key)
+	case result.Payment != nil:
+		redirect(writer, "payment", "key", result.Payment.Key, "again", "1")
 	case result.Sale != nil:
-		redirect(writer, "sale", "id", result.Sale.ID)
+		redirect(writer, "sale", "id", result.Sale.ID, "from", request.FormValue("from"))
 	case result.Carried != nil:
-		redirect(writer, "carried", "id", result.Carried.ID)
+		redirect(writer, "carried", "id", result.Carried.ID, "from", request.FormValue("from"))
 	default:
 		redirect(writer, "")
 	}

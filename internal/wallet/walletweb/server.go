@@ -16,7 +16,9 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/wallet"
+	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
 const (
@@ -48,13 +50,14 @@ func NewServer(session *wallet.Session, address wallet.PageAddress, wipe func() 
 	server := &Server{session: session, address: address, pollSecret: rand.Text(), wipe: wipe}
 	routes := http.NewServeMux()
 	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /{$}":           server.showHome,
-		"GET /history":       server.showHistory,
+		"GET /{$}":           server.showHistory("home", homeRowCount),
+		"GET /history":       server.showHistory("history", client.DefaultMaxQueuedRows),
 		"POST /refresh":      server.requestRefresh,
 		"GET /balance-code":  server.showBalanceCode,
 		"POST /balance-code": server.signBalanceCode,
 		"GET /more":          server.showForm("more"),
 		"GET /error":         server.showForm("error"),
+		"POST /language":     server.setLanguage,
 		"GET /wipe":          server.showForm("wipe"),
 		"POST /wipe":         server.wipeWallet,
 
@@ -68,16 +71,20 @@ func NewServer(session *wallet.Session, address wallet.PageAddress, wipe func() 
 		"GET /list":     server.showForm("list"),
 		"POST /list":    server.submitList,
 		"GET /review":   server.showReview,
+		"POST /correct": server.correctList,
 		"POST /confirm": server.confirmPayment,
 		"GET /payment":  server.showPayment,
 		"POST /payment": server.changePayment,
 		"POST /retry":   server.retryPayment,
 
-		"GET /request":  server.showForm("request"),
-		"POST /request": server.createSale,
-		"GET /sale":     server.showSale,
-		"GET /carried":  server.showCarried,
-		"POST /discard": server.discardCarried,
+		"GET /request":        server.showForm("request"),
+		"POST /request":       server.createSale,
+		"GET /sale":           server.showSale,
+		"POST /sale":          server.closeSale,
+		"GET /further-buyer":  server.showForm("further-buyer"),
+		"POST /further-buyer": server.collectFromFurtherBuyer,
+		"GET /carried":        server.showCarried,
+		"POST /discard":       server.discardCarried,
 
 		"GET /receipt":      server.showReceipt,
 		"GET /receipt-file": server.downloadReceipt,
@@ -107,7 +114,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	isSecret := func(expected string) bool { return subtle.ConstantTimeCompare([]byte(secret), []byte(expected)) == 1 }
 	isPoll := isSecret(s.pollSecret) && (request.Method == http.MethodGet || path == "frame")
 	if request.Host != s.address.Host || !hasSlash || !isSecret(s.address.Secret) && !isPoll {
-		http.Error(writer, "Open the address that the wallet printed when it started.", http.StatusForbidden)
+		http.Error(writer, locale.Select(request.Header.Get("Accept-Language")).Format("wrong_address"), http.StatusForbidden)
 		return
 	}
 	http.StripPrefix("/"+secret, s.routes).ServeHTTP(writer, request)

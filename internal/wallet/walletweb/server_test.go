@@ -102,7 +102,7 @@ func TestListErrorKeepsTheFileAndOffersItsColumns(t *testing.T) {
 	file := fmt.Appendf(nil, "No;<i>Sum\n%s;1,250\n%s;2\n", ledger.FormatAccount(1), ledger.FormatAccount(2))
 	choices := map[string]string{"account_column": "No", "amount_column": "<i>Sum", "payout": "<i>"}
 	page.openPath("list")
-	for index, expected := range []string{"choose the columns", "ambiguous", "1252.00 XTS"} {
+	for index, expected := range []string{"choose the columns", "ambiguous", "1\u202f252.00 XTS"} {
 		page.submitForm("list", choices, file, expected)
 		if strings.Contains(page.body, " --") || strings.Contains(page.body, "<i>") || strings.Contains(page.body, "<b>upload") {
 			t.Fatalf("the page names a flag, or has unescaped input:\n%s", page.body)
@@ -127,10 +127,10 @@ func TestViewingNeverQueriesTheNetwork(t *testing.T) {
 	}
 }
 
-func TestWipeNeedsTheTypedWord(t *testing.T) {
+func TestWipeNeedsTheTypedAccountNumber(t *testing.T) {
 	page := openPage(t, buildOfflineConfig())
-	page.submitForm("wipe", map[string]string{"confirmation": "no"}, nil, "type the word")
-	if page.serveRequest(page.buildPost("wipe", url.Values{"confirmation": {"Erase "}}, nil)); page.wipeCount != 1 {
+	page.submitForm("wipe", map[string]string{"confirmation": "no"}, nil, "type your account number")
+	if page.serveRequest(page.buildPost("wipe", url.Values{"confirmation": {"١٠٠٠٠٨ "}}, nil)); page.wipeCount != 1 {
 		t.Errorf("wiped %d times, expected 1", page.wipeCount)
 	}
 }
@@ -178,8 +178,8 @@ func TestSaleWithAnOfflineBuyer(t *testing.T) {
 		buyer.openPath(buyer.path, "Paid, and verified by proof", "2.50 XTS")
 
 		seller.submitForm("request", map[string]string{"amount": "2.50"}, nil)
-		seller.pasteCode(strings.Replace(seller.path, "sale?id=", "scan?sale=", 1), code, "not for this sale")
-		if seller.pasteCode("scan", code, "Not a new sale"); seller.hasText("Paid") {
+		seller.pasteCode(strings.Replace(seller.path, "sale?id=", "scan?sale=", 1), code, "Already paid")
+		if seller.pasteCode("scan", code, "Already paid"); seller.hasText("Paid") {
 			t.Errorf("an old code reads as paid:\n%s", seller.body)
 		}
 

@@ -16,10 +16,14 @@ export function fetchFromWallet(path, options) {
 
 /** @param {Document} page */
 function localizeTimes(page) {
+  const { lang, dataset } = document.documentElement;
+  // Keep the browser's region if it has the page's language. Digits are those of amounts and account numbers.
+  const locale = navigator.language.startsWith(lang) ? navigator.language : lang;
   for (const element of page.querySelectorAll("time")) {
     const time = new Date(element.dateTime);
-    const day = time.toDateString() === new Date().toDateString() ? "Today" : time.toLocaleDateString([], { dateStyle: "medium" });
-    element.textContent = `${day} ${time.toLocaleTimeString([], { timeStyle: "short" })}`;
+    const isToday = time.toDateString() === new Date().toDateString();
+    const day = isToday ? dataset.today : time.toLocaleDateString(locale, { day: "numeric", month: "short", year: "numeric", numberingSystem: "latn" });
+    element.textContent = `${day} ${time.toLocaleTimeString(locale, { timeStyle: "short", numberingSystem: "latn" })}`;
   }
 }
 
@@ -84,7 +88,8 @@ addEventListener("click", async (event) => {
   const source = button instanceof HTMLElement && document.getElementById(button.dataset.copy ?? "");
   if (button instanceof HTMLElement && source instanceof HTMLTextAreaElement) {
     source.select();
-    button.textContent = await navigator.clipboard.writeText(source.value).then(() => "Copied", () => "Hold the text, then choose Copy");
+    const { copied = "", refused = "" } = button.dataset;
+    button.textContent = await navigator.clipboard.writeText(source.value).then(() => copied, () => refused);
   }
 });
 

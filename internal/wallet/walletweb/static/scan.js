@@ -19,6 +19,7 @@ const startButton = /** @type {HTMLButtonElement} */ (document.getElementById("s
 const pasteSection = /** @type {HTMLDetailsElement} */ (document.getElementById("paste"));
 const codeField = /** @type {HTMLTextAreaElement} */ (form.elements.namedItem("code"));
 const fileField = /** @type {HTMLInputElement} */ (form.elements.namedItem("file"));
+const messages = /** @type {Record<"allow" | "off" | "point" | "hold", string>} */ (statusLine.dataset);
 const canvas = document.createElement("canvas");
 
 /** @returns {Detector | null} */
@@ -70,16 +71,16 @@ function pauseCamera() {
 }
 
 async function startCamera() {
-  [startButton.hidden, video.hidden, statusLine.textContent] = [true, false, "Allow the camera."];
+  [startButton.hidden, video.hidden, statusLine.textContent] = [true, false, messages.allow];
   try {
     video.srcObject = await navigator.mediaDevices.getUserMedia({ video: { facingMode: "environment", width: { ideal: MAX_FRAME_SIZE_PX } } });
     await video.play();
   } catch {
     pauseCamera();
-    [pasteSection.open, statusLine.textContent] = [true, "The camera is off. Allow it in the browser, use a photo, or paste the code."];
+    [pasteSection.open, statusLine.textContent] = [true, messages.off];
     return;
   }
-  statusLine.textContent = "Point the camera at the code.";
+  statusLine.textContent = messages.point;
   const detector = createDetector();
   for (let frameIndex = 1; video.srcObject; frameIndex++) {
     const progress = await readFrame(detector, frameIndex).catch(() => null);
@@ -89,7 +90,7 @@ async function startCamera() {
       form.requestSubmit();
     } else if (progress?.part_count) {
       [partBar.hidden, partBar.max, partBar.value] = [false, progress.part_count, progress.read_count];
-      statusLine.textContent = `Hold still: ${progress.read_count} of ${progress.part_count}.`;
+      statusLine.textContent = messages.hold;
     }
     await new Promise((resolve) => setTimeout(resolve, FRAME_INTERVAL_MS));
   }

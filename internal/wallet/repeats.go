@@ -1,0 +1,204 @@
+package wallet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// The ledger pays one idempotency key once. This file recognises the same rows under a new key, which is what a user
+// produces by repeating a command or by loading a corrected file. Only the user can say whether that is intended.
+
+// repeatWindow is how long a finished payment makes an equal single payment a suspected repeat.
+const repeatWindow = time.Hour
+
+// Repeat describes the earlier payments that have paid, or may still pay, rows of an order.
+type Repeat struct {
+	// Key and CreatedAt are those of the newest one. Key is empty if it has left the history or another copy made it.
+	Key       string
+	CreatedAt time.Time
+	// Rows are the order's rows. They are nil if the earlier rows are no longer known; all rows are then repeated.
+	Rows []RepeatedRow
+}
+
+// RepeatedRow is a row of an order, with the part of it that is paid or on its way.
+type RepeatedRow struct {
+	ledger.Output
+	PaidAmount uint64 // can exceed Amount
+}
+
+// ListMissing returns what each row lacks, without the rows that lack nothing.
+func (r *Repeat) ListMissing() (outputs []ledger.Output) {
+	for _, row := range r.Rows {
+		if row.Amount > row.PaidAmount {
+			outputs = append(outputs, ledger.Output{Recipient: row.Recipient, Amount: row.Amount - row.PaidAmount})
+		}
+	}
+	return outputs
+}
+
+// ListChanged returns the rows whose account was paid another amount.
+func (r *Repeat) ListChanged() []RepeatedRow {
+	isUnchanged := func(row RepeatedRow) bool { return row.PaidAmount == 0 || row.PaidAmount == row.Amount }
+	return slices.DeleteFunc(slices.Clone(r.Rows), isUnchanged)
+}
+
+// CountPaid returns the number of rows that lack nothing.
+func (r *Repeat) CountPaid() int { return len(r.Rows) - len(r.ListMissing()) }
+
+// FindRepeat returns what order repeats, or nil. An order whose key is in use repeats nothing: it is that payment.
+func (s *Session) FindRepeat(order Order) *Repeat {
+	converted := order.convert()
+	if _, err := s.Client.GetPayment(converted.Key); err == nil {
+		return nil
+	}
+	payments := s.Client.ListPayments()
+	checkedIndex := slices.IndexFunc(payments, func(payment client.Payment) bool { return payment.Key == order.CheckedUntil })
+	// The ledger skips the rows that a payout has paid.
+	payments = slices.DeleteFunc(payments[checkedIndex+1:], func(payment client.Payment) bool {
+		return len(converted.PayoutID) > 0 && len(payment.PayoutID) > 0
+	})
+	if !order.isList() {
+		return s.findRepeatedPayment(order.Outputs[0], payments)
+	}
+	if repeat := findRepeatedRows(order.Outputs, payments); repeat != nil {
+		return repeat
+	}
+	match, found := s.Client.FindMatchingList(converted.Outputs)
+	if found && match.Key == "" && len(converted.PayoutID) == 0 && order.CheckedUntil == "" {
+		return &Repeat{CreatedAt: match.CreatedAt}
+	}
+	return nil
+}
+
+func (s *Session) findRepeatedPayment(output ledger.Output, payments []client.Payment) *Repeat {
+	for _, earlier := range slices.Backward(payments) {
+		isRecent := !earlier.Status.IsFinal() || time.Since(getOutcomeTime(earlier)) < repeatWindow
+		if isRecent && slices.Contains(listPaidOutputs(earlier), output) {
+			return &Repeat{Key: earlier.Key, CreatedAt: earlier.CreatedAt}
+		}
+	}
+	for _, other := range s.Client.ListOtherPayments() {
+		if other.Row != nil && convertOutput(other.Row.Output) == output && !IsUnpaid(*other.Row) {
+			return new(Repeat)
+		}
+	}
+	return nil
+}
+
+func listPaidOutputs(payment client.Payment) []ledger.Output {
+	return listOutputs(slices.DeleteFunc(slices.Clone(payment.Rows), IsUnpaid))
+}
+
+// findRepeatedRows adds up what the recipients of a list have got, going from the newest payment to the oldest.
+//
+// An earlier list counts if it has one of the rows, paid or not. Single payments, retries and corrections count with
+// the list before them. The search ends at a list of which most recipients were already seen in a newer one: that is
+// an earlier round to the same people, such as last week's.
+func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repeat {
+	isRow, isRecipient := make(map[ledger.Output]bool), make(map[uint32]bool)
+	for _, output := range outputs {
+		isRow[output], isRecipient[output.Recipient] = true, true
+	}
+	var counted, pending []client.Payment
+	isListed := make(map[uint32]bool)
+	for _, earlier := range slices.Backward(payments) {
+		shared := slices.DeleteFunc(listOutputs(earlier.Rows), func(output ledger.Output) bool { return !isRecipient[output.Recipient] })
+		hasRow := slices.ContainsFunc(shared, func(output ledger.Output) bool { return isRow[output] })
+		isAmendment := strings.HasPrefix(earlier.Key, retryKeyPrefix) || strings.HasPrefix(earlier.Key, correctionKeyPrefix)
+		if isAmendment || hasRow && len(earlier.Rows) == 1 {
+			pending = append(pending, earlier)
+			continue
+		}
+		if !hasRow {
+			continue
+		}
+		unlisted := slices.DeleteFunc(slices.Clone(shared), func(output ledger.Output) bool { return isListed[output.Recipient] })
+		if 2*len(unlisted) <= len(shared) {
+			break
+		}
+		counted, pending = slices.Concat(counted, pending, []client.Payment{earlier}), nil
+		// A list that paid nothing, such as a cancelled repeat, does not hide the one before it.
+		if MayHavePaid(earlier) {
+			for _, output := range shared {
+				isListed[output.Recipient] = true
+			}
+		}
+	}
+	if len(isListed) == 0 {
+		counted = append(counted, pending...)
+	}
+	return buildRepeat(outputs, isRow, counted)
+}
+
+// buildRepeat credits outputs with what payments, newest first, have paid. It returns nil if they paid none of the rows.
+func buildRepeat(outputs []ledger.Output, isRow map[ledger.Output]bool, payments []client.Payment) (repeat *Repeat) {
+	paidAmounts := make(map[uint32]uint64)
+	for _, payment := range payments {
+		for _, output := range listPaidOutputs(payment) {
+			paidAmounts[output.Recipient] += output.Amount
+			if repeat == nil && isRow[output] {
+				repeat = &Repeat{Key: payment.Key, CreatedAt: payment.CreatedAt}
+			}
+		}
+	}
+	if repeat == nil {
+		return nil
+	}
+	lastIndexes := make(map[uint32]int)
+	for index, output := range outputs {
+		credit := min(output.Amount, paidAmounts[output.Recipient])
+		paidAmounts[output.Recipient] -= credit
+		lastIndexes[output.Recipient] = index
+		repeat.Rows = append(repeat.Rows, RepeatedRow{output, credit})
+	}
+	for recipient, index := range lastIndexes {
+		repeat.Rows[index].PaidAmount += paidAmounts[recipient]
+	}
+	return repeat
+}
+
+// checkRepeat returns an error if order needs the user's confirmation that it is a new payment.
+func (s *Session) checkRepeat(order Order) error {
+	if order.IsRepeat || !order.isList() && !order.HasRandomKey {
+		return nil
+	}
+	repeat := s.FindRepeat(order)
+	switch {
+	case repeat == nil:
+		return nil
+	case repeat.CreatedAt.IsZero():
+		return NewError(KindRepeatedPayment, "error.repeated_by_copy")
+	case !order.isList():
+		return NewError(KindRepeatedPayment, "error.repeated_payment", FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
+	case len(repeat.ListMissing()) == 0:
+		return NewError(KindRepeatedList, "error.repeated_list", FormatTime(repeat.CreatedAt))
+	}
+	return NewError(KindRepeatedList, "error.repeated_rows", FormatTime(repeat.CreatedAt), repeat.CountPaid(), len(repeat.Rows))
+}
+
+// PrepareCorrection returns the order for what the rows of a list still lack, and the rows whose account was paid
+// another amount. Two corrections that are prepared from the same history have one key.
+func (s *Session) PrepareCorrection(order Order) (Order, []RepeatedRow, error) {
+	s.orderMutex.Lock()
+	defer s.orderMutex.Unlock()
+	key := order.Key
+	order.Key, order.IsList = "", true
+	repeat := s.FindRepeat(order)
+	if repeat == nil {
+		order.Key = key
+		return order, nil, nil
+	}
+	order.Outputs = repeat.ListMissing()
+	if len(order.Outputs) == 0 {
+		return Order{}, nil, NewError(KindNothingToRetry, "error.nothing_missing")
+	}
+	payments := s.Client.ListPayments()
+	order.CheckedUntil = payments[len(payments)-1].Key
+	order.Key = deriveKey(correctionKeyPrefix, fmt.Sprint(order.CheckedUntil, order.Payout, order.Outputs))
+	return order, repeat.ListChanged(), nil
+}
