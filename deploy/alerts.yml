@@ -56,7 +56,7 @@ groups:
         expr: mixledger_disk_free_bytes < 10 * 2^30
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "Less than 10 GiB is left. Archive old segments."}
+        annotations: {summary: "Less than 10 GiB is left. Free space or move to a larger disk."}
       - alert: MixledgerEquivocation
         expr: mixledger_equivocations > 0
         for: 0m

@@ -72,7 +72,7 @@ func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Re
 		err = errNotReady
 	}
 	if err == nil {
-		_, err = n.chainState.Load().Directory.CheckChange(&n.scheme, n.genesis.ID(), change)
+		err = n.checkRosterChange(change)
 	}
 	if err == nil {
 		err = n.callReplica(request.Context(), func(now time.Time) { n.replica.SubmitActions(now, chain.Actions{Change: &change}) })

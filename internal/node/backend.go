@@ -9,7 +9,6 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 var errNotReady = errors.New("validator is starting or catching up")
@@ -39,11 +38,6 @@ func (n *Node) Submit(ctx context.Context, transactions [][]byte) error {
 		return errNotReady
 	}
 	return n.callReplica(ctx, func(now time.Time) { n.replica.Submit(now, transactions) })
-}
-
-// ReadRecord implements api.Backend.
-func (n *Node) ReadRecord(height uint64) (store.Record, error) {
-	return n.replica.ReadRecord(height)
 }
 
 // ReadTransition implements api.Backend.

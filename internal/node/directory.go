@@ -26,6 +26,8 @@ const (
 	AllocationFile = "allocation.bin"
 	KeysDirectory  = "keys"
 	DataDirectory  = "data"
+	// HistoryDirectory is inside DataDirectory.
+	HistoryDirectory = "history"
 )
 
 // unusedMarkerFile is in KeysDirectory from the creation of the keys until their first installation or start. Keys from

@@ -40,20 +40,22 @@ func (n *Node) answerFromCommitted(requests [][]byte) [][]byte {
 	if !n.serving.Load() {
 		return make([][]byte, len(requests))
 	}
-	return n.ledgerState.Load().AnswerBatch(decodeRequests(requests), n.replica, message.AnswerSize)
+	return n.ledgerState.Load().AnswerBatch(decodeRequests(requests), n.getCachedBlocks(), message.AnswerSize)
 }
 
 // onExecute lets the mix answer before the votes.
 func (n *Node) onExecute(executed replica.Executed) {
 	n.mixer.SetExecution(executed.Header, func(requests [][]byte) [][]byte {
-		return executed.View.AnswerBatch(decodeRequests(requests), n.replica, message.AnswerSize)
+		return executed.View.AnswerBatch(decodeRequests(requests), n.getCachedBlocks(), message.AnswerSize)
 	})
 }
 
 // submitRequests gives the replica the transactions whose delay has ended, and the time at which the mix drains.
 func (n *Node) submitRequests() {
 	var transactions [][]byte
-	for _, request := range decodeRequests(n.mixer.TakeRequests(time.Now())) {
+	requests := decodeRequests(n.mixer.TakeRequests(time.Now()))
+	n.queuePageRequests(requests)
+	for _, request := range requests {
 		if len(request.Transactions) > 0 {
 			transactions = append(transactions, request.Transactions)
 		}

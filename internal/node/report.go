@@ -104,7 +104,8 @@ func (s *Status) ListReportRows() []ReportRow {
 		{"Connections", fmt.Sprintf("%d validators, %d phones", s.ConnectedPeers, s.PhoneCount), false},
 		s.PhoneAccess.buildReportRow(s.Layer),
 		{"Clock offset", s.ClockOffset.Round(time.Millisecond).String(), s.ClockOffset.Abs() > maxClockOffset},
-		{"Disk left", fmt.Sprintf("%.1f GB", float64(s.DiskFreeBytes)/1e9), s.DiskFreeBytes < minDiskFree},
+		s.buildDiskRow(),
+		s.buildHistoryRow(),
 		{"Equivocations", fmt.Sprint(s.Replica.EvidenceCount), s.Replica.EvidenceCount > 0},
 	}...)
 	for _, reason := range slices.Sorted(maps.Keys(s.Drops)) {

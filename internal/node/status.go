@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/storage/history"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -43,6 +44,7 @@ type Status struct {
 	// ClockOffset is network time minus the local wall clock.
 	ClockOffset    time.Duration  `json:"clock_offset_ns"`
 	DiskFreeBytes  uint64         `json:"disk_free_bytes"`
+	History        history.Status `json:"history"`
 	ConnectedPeers int            `json:"connected_peers"`
 	PhoneCount     int            `json:"phone_count"`
 	PhoneAccess    PhoneAccess    `json:"phone_access"`
@@ -110,6 +112,7 @@ func (n *Node) GetStatus() Status {
 	}
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))
+	status.History = n.history.GetStatus(status.DiskFreeBytes)
 	status.assessHealth()
 	components := map[string]map[string]uint64{
 		"mesh": meshTotals.Drops, "egress": egressTotals.Drops, "phonelink": phoneTotals.Drops,

@@ -8,6 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/storage/history"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/mesh"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
@@ -111,6 +112,8 @@ func (t *transport) listPhones() (phones []mix.Phone) {
 // handlePeerMessage routes a message by class. In the mix's classes, anything that is not for the mixer is a heartbeat.
 func (n *Node) handlePeerMessage(from uint16, class egress.Class, data []byte) {
 	switch id := chain.ValidatorID(from); {
+	case class == egress.ClassSync && history.IsMessage(data):
+		n.history.HandleMessage(id, data)
 	case class != egress.ClassMix && class != egress.ClassReply:
 		n.inbox.push(id, data)
 	case message.IsPeerMessage(data):

@@ -11,10 +11,7 @@ import (
 const (
 	// maxPendingRequests keeps about 2 MB in flight, which fills a home downlink without overflowing its queue.
 	maxPendingRequests = 32
-	// maxBackfillRequests leaves most of the downlink to the current block and the mix.
-	maxBackfillRequests = 4
-	catchUpWindow       = 16 // blocks
-	backfillWindow      = 4  // blocks
+	catchUpWindow      = 16 // blocks
 	// maxDownloadedBytes bounds the blocks that wait for an earlier one.
 	maxDownloadedBytes = 32 << 20
 	// maxSnapshotFailures is how often a snapshot download fails before blocks are fetched beside it.
@@ -41,31 +38,17 @@ type Client struct {
 
 	downloads []*download // most urgent first
 	fallback  fallback
-	// missing holds the heights to backfill, and backfillFrom is where the search for more continues, or 0.
-	missing      []uint64
-	backfillFrom uint64
+	backfill
 }
 
 // NewClient returns a client that first searches the whole block log for gaps. Call SetTip before Poll.
 func NewClient(config Config, host Host) *Client {
-	return &Client{config: config, host: host, backfillFrom: 1}
+	return &Client{config: config, host: host, backfill: backfill{backfillFrom: 1}}
 }
 
 // SetTip reports the height of a new last block, the roster after it, and this validator's ID in that roster.
 func (c *Client) SetTip(height uint64, roster *chain.Roster, self chain.ValidatorID) {
 	c.height, c.roster, c.self, c.summary, c.overtakenAt, c.fallback = height, roster, self, nil, time.Time{}, fallback{}
-}
-
-// IsBackfilling reports whether blocks below the last one may be missing from the disk.
-func (c *Client) IsBackfilling() bool { return len(c.missing) > 0 || c.backfillFrom > 0 }
-
-// ReportCorruptBlock has the stored block of height fetched again, and reports whether that was not yet planned.
-func (c *Client) ReportCorruptBlock(height uint64) bool {
-	isNew := height <= c.height && len(c.missing) < 2*backfillWindow && !slices.Contains(c.missing, height)
-	if isNew {
-		c.missing = append(c.missing, height)
-	}
-	return isNew
 }
 
 // Poll sends the requests that are due and installs at most one object, so that the caller can handle messages
@@ -89,6 +72,7 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 	}
 	for _, d := range c.downloads {
 		if d.isComplete() && (d.id.Kind != protocol.ObjectBlock || d.id.Number <= c.height+1) && c.config.IsDue(c.config.GetTime()) {
+			c.recordBackfillSources(d)
 			return true, c.consumeDownload(d)
 		}
 	}
@@ -137,27 +121,6 @@ func (c *Client) isNextBlock(id protocol.ObjectID) bool {
 	return (id.Kind == protocol.ObjectBlock || id.Kind == protocol.ObjectCandidate) && id.Number == c.height+1
 }
 
-// findMissingBlocks refills the backfill queue from the block log's gaps.
-func (c *Client) findMissingBlocks() error {
-	if c.backfillFrom == 0 || len(c.missing) >= backfillWindow {
-		return nil
-	}
-	limit := backfillWindow - len(c.missing)
-	found, err := c.config.Blocks.FindMissing(c.backfillFrom, c.height, limit)
-	if err != nil {
-		return err
-	}
-	if c.backfillFrom = 0; len(found) == limit {
-		c.backfillFrom = found[limit-1] + 1
-	}
-	for _, height := range found {
-		if !slices.Contains(c.missing, height) {
-			c.missing = append(c.missing, height)
-		}
-	}
-	return nil
-}
-
 func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
 	offer := c.updateFallback()
 	common := c.getSummary().offer
@@ -180,9 +143,7 @@ func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
 		needed = append(needed, c.getBlockDownload(id))
 	}
 	if mayBackfill {
-		for _, height := range c.missing {
-			needed = append(needed, c.getBlockDownload(protocol.ObjectID{Kind: protocol.ObjectBlock, Number: height}))
-		}
+		needed = append(needed, c.listBackfillDownloads()...)
 	}
 	return needed
 }

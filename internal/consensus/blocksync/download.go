@@ -32,6 +32,8 @@ type download struct {
 	// failureCount counts failed attempts, and retryAt delays the next one.
 	failureCount int
 	retryAt      time.Time
+	// exhaustedCount counts the attempts that ended because no peer was left to ask.
+	exhaustedCount int
 	// singleSourceTimeout is non-zero if attempts use one peer, and bounds each of them.
 	singleSourceTimeout time.Duration
 	rejected            chain.Bitmap // peers not to ask until all have been tried
@@ -112,6 +114,7 @@ func (c *Client) requestChunks(d *download, limit int) {
 	if len(d.requests) == 0 && limit > 0 {
 		// Every holder has failed. The chunks so far are dropped too, since the first source may have lied about the size.
 		d.restartAttempt()
+		d.exhaustedCount++
 		d.rejected, d.retryAt = chain.Bitmap{}, c.config.GetTime().Add(min(time.Duration(d.failureCount)*retryDelay, maxRetryDelay))
 		c.config.WakeAt(d.retryAt)
 	}

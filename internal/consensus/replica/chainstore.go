@@ -24,6 +24,8 @@ type chainStore struct {
 	latestRecord atomic.Pointer[store.Record]
 	// corruptHeight passes a damaged record from readRecord's caller to backfill.
 	corruptHeight atomic.Uint64
+	// backfillHeight passes the lowest argument of RequestBackfill.
+	backfillHeight atomic.Uint64
 }
 
 // loadState loads the newest usable snapshot, or else genesis.

@@ -17,7 +17,27 @@ const (
 	stalledStreamDelay = 1200 * time.Millisecond
 )
 
+// SetBackfillFilter restricts the fetching of old blocks to the block log segments that needsSegment accepts.
+func (r *Replica) SetBackfillFilter(needsSegment func(start uint64) bool) {
+	r.sync.SetBackfillFilter(needsSegment)
+}
+
+// RequestBackfill has the block of height fetched if it is corrupt, and the missing blocks from height on. It is safe
+// for concurrent use.
+func (r *Replica) RequestBackfill(height uint64) {
+	_, _ = r.store.readRecord(height) // It reports corruption.
+	for {
+		pending := r.store.backfillHeight.Load()
+		if pending > 0 && pending <= height || r.store.backfillHeight.CompareAndSwap(pending, height) {
+			return
+		}
+	}
+}
+
 func (r *Replica) downloadBlocks() {
+	if height := r.store.backfillHeight.Swap(0); height > 0 {
+		r.sync.RepeatBackfill(height)
+	}
 	if height := r.store.corruptHeight.Swap(0); height > 0 && r.sync.ReportCorruptBlock(height) {
 		r.logger.Warn("stored block is corrupt; fetching it from peers", "height", height)
 		if height > r.store.snapshots.GetOffer().Height {

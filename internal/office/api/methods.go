@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -70,13 +71,20 @@ func (c call) answerQuery(data []byte) ([]byte, error) {
 func (c call) readBlocks(firstHeight uint64) ([]Block, error) {
 	var blocks []Block
 	lastHeight, size := c.state.GetSummary().Height, 0
+	// Old blocks come from other validators, which may be slow.
+	deadline := time.Now().Add(responseHeaderTimeout / 10)
 	for height := max(firstHeight, 1); height <= lastHeight && size < blockBatchSize && len(blocks) < maxBlockCount; height++ {
 		record, err := c.backend.ReadRecord(height)
-		if err != nil {
+		if err != nil && len(blocks) == 0 {
 			return nil, err
+		} else if err != nil {
+			break
 		}
 		blocks = append(blocks, Block{Proof: record.Proof, Extension: record.Extension, Actions: record.Actions, Body: record.Body})
 		size += len(record.Actions) + len(record.Body)
+		if time.Now().After(deadline) {
+			break
+		}
 	}
 	return blocks, nil
 }

@@ -41,7 +41,7 @@ func OpenBlockLog(fs vfs.FS) (*BlockLog, error) {
 	}
 	log.writeErr = nil
 	if last := log.GetLastHeight(); last > 0 {
-		if _, err := log.getWriter(getSegmentStart(last)); err != nil {
+		if _, err := log.getWriter(GetSegmentStart(last)); err != nil {
 			return nil, fmt.Errorf("recover block log: %w", err)
 		}
 	}
@@ -89,9 +89,9 @@ func (l *BlockLog) Append(records ...Record) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	for len(records) > 0 && l.writeErr == nil {
-		start := getSegmentStart(records[0].Height)
+		start := GetSegmentStart(records[0].Height)
 		count := 1
-		for count < len(records) && getSegmentStart(records[count].Height) == start {
+		for count < len(records) && GetSegmentStart(records[count].Height) == start {
 			count++
 		}
 		if err := l.appendToSegment(start, records[:count]); err != nil {
@@ -170,7 +170,7 @@ func (l *BlockLog) readFromSegment(height uint64) (Record, error) {
 		}
 	}
 	// The entry may be damaged, not yet rewritten after a crash, or being written now.
-	index, err := loadSegmentIndex(file, getSegmentStart(height))
+	index, err := loadSegmentIndex(file, GetSegmentStart(height))
 	if err != nil {
 		return Record{}, err
 	}
@@ -179,18 +179,11 @@ func (l *BlockLog) readFromSegment(height uint64) (Record, error) {
 
 // FindMissing returns, in ascending order, at most limit heights from first to
 // last inclusive that have no record. It reads only indexes, so it does not
-// detect corrupt records, and it skips archived segments.
+// detect corrupt records.
 func (l *BlockLog) FindMissing(first, last uint64, limit int) ([]uint64, error) {
-	archived, err := listHeightNames(l.fs, segmentPrefix, archivedSuffix)
-	if err != nil {
-		return nil, err
-	}
 	var missing []uint64
 	for number := first / HeightsPerSegment; number <= last/HeightsPerSegment && len(missing) < limit; number++ {
 		start := number * HeightsPerSegment
-		if _, isArchived := slices.BinarySearch(archived, start); isArchived {
-			continue
-		}
 		index, err := l.loadIndex(start)
 		if err != nil {
 			return nil, err
@@ -202,6 +195,24 @@ func (l *BlockLog) FindMissing(first, last uint64, limit int) ([]uint64, error) 
 		}
 	}
 	return missing, nil
+}
+
+// MeasureRecords returns the total size and the number of the records in the segments that cover first to last. It
+// skips a segment whose index cannot be read.
+func (l *BlockLog) MeasureRecords(first, last uint64) (size int64, count int) {
+	for start := GetSegmentStart(first); start <= last; start += HeightsPerSegment {
+		index, err := l.loadIndex(start)
+		if err != nil {
+			continue
+		}
+		for _, entry := range &index.entries {
+			if entry.size > 0 {
+				size += entry.size
+				count++
+			}
+		}
+	}
+	return size, count
 }
 
 // loadIndex returns an empty index for a segment that has no file.

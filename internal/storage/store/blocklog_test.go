@@ -227,36 +227,31 @@ func TestReadsRunDuringAppends(t *testing.T) {
 	group.Wait()
 }
 
-func TestArchiveSegment(t *testing.T) {
-	source, destination := vfs.NewMemory(), vfs.NewMemory()
-	heights := listHeights(2, HeightsPerSegment+1)
-	log := openLogWithHeights(t, source, heights...)
-	requireRefusal := func(reason string, target vfs.FS) {
-		if err := ArchiveSegment(source, target, 0); err == nil {
-			t.Fatalf("ArchiveSegment succeeded although %s", reason)
-		}
-	}
-	requireRefusal("there is no snapshot", destination)
-	requireNoError(t, WriteSnapshot(source, HeightsPerSegment, nil))
-	requireRefusal("height 1 is missing", destination)
-	requireNoError(t, log.Append(makeRecord(1)))
-	requireRefusal("the destination is the source", source)
-	if count, err := ArchiveSegments(t.Context(), source, destination, HeightsPerSegment+1); err != nil || count != 1 {
-		t.Fatalf("ArchiveSegments = %d, %v; expected 1", count, err)
-	}
+func TestVerifySegmentsReportsCorruption(t *testing.T) {
+	fs := vfs.NewMemory()
+	openLogWithHeights(t, fs, listHeights(1, 5)...)
+	requireNoError(t, VerifySegments(t.Context(), fs, func(SegmentReport) {}))
+	fs.FlipBit(formatSegmentName(0), 8*recordsOffset)
+	requireErrorIs(t, VerifySegments(t.Context(), fs, func(SegmentReport) {}), ErrCorrupt)
+}
 
-	source.Crash(nil)
-	destination.Crash(nil)
-	requireRecords(t, openLogWithHeights(t, destination), listHeights(1, HeightsPerSegment-1)...)
-	requireNoError(t, VerifySegments(t.Context(), destination, func(SegmentReport) {}))
-	destination.FlipBit(formatSegmentName(0), 8*recordsOffset)
-	requireErrorIs(t, VerifySegments(t.Context(), destination, func(SegmentReport) {}), ErrCorrupt)
-	log = openLogWithHeights(t, source)
+func TestRemoveSegmentKeepsWhatARestartReplays(t *testing.T) {
+	fs := vfs.NewMemory()
+	log := openLogWithHeights(t, fs, 1, 2, HeightsPerSegment)
+	requireErrorIs(t, log.RemoveSegment(0), ErrNeededForRestart)
+	requireNoError(t, WriteSnapshot(fs, 2, nil))
+	requireNoError(t, WriteSnapshot(fs, HeightsPerSegment, nil))
+	requireErrorIs(t, log.RemoveSegment(0), ErrNeededForRestart)
+	requireNoError(t, WriteSnapshot(fs, HeightsPerSegment+1, nil))
+	requireErrorIs(t, log.RemoveSegment(HeightsPerSegment), ErrNeededForRestart)
+	requireNoError(t, log.RemoveSegment(0))
 	_, err := log.Read(1)
 	requireErrorIs(t, err, ErrNotFound)
-	if missing, err := log.FindMissing(1, HeightsPerSegment+1, 10); err != nil || len(missing) > 0 {
-		t.Fatalf("FindMissing = %v, %v; expected none", missing, err)
-	}
+
+	// The segment's writer was open, and a later record must not go to the deleted file.
+	requireNoError(t, log.Append(makeRecord(2)))
+	fs.Crash(nil)
+	requireRecords(t, openLogWithHeights(t, fs), 2, HeightsPerSegment)
 }
 
 // FuzzSegment overwrites the start of the index and the record area with arbitrary bytes.

@@ -19,23 +19,20 @@ import (
 // last indexed record is a torn tail. The next append's fsync makes the entry
 // durable; until then loadSegmentIndex recovers it from the record.
 
-// HeightsPerSegment is the number of consecutive heights in one segment file.
-const HeightsPerSegment = 1024
-
 const (
 	// An index entry is the record's offset (8), its size (4) and their checksum (4).
 	indexEntrySize = 16
 	recordsOffset  = frameHeaderSize + HeightsPerSegment*indexEntrySize
 
-	segmentPrefix  = "blocks-"
-	segmentSuffix  = ".log"
-	archivedSuffix = ".archived"
+	segmentPrefix = "blocks-"
+	segmentSuffix = ".log"
 )
 
-func getSegmentStart(height uint64) uint64 { return height - height%HeightsPerSegment }
+// GetSegmentStart returns the first height of the segment that covers height.
+func GetSegmentStart(height uint64) uint64 { return height - height%HeightsPerSegment }
 
 func formatSegmentName(height uint64) string {
-	return formatHeightName(segmentPrefix, getSegmentStart(height), segmentSuffix)
+	return formatHeightName(segmentPrefix, GetSegmentStart(height), segmentSuffix)
 }
 
 // indexEntry locates a record frame. The zero value means that there is none.
@@ -109,7 +106,7 @@ func loadSegmentIndex(file vfs.File, start uint64) (*segmentIndex, error) {
 func (s *segmentIndex) scanRecords(file vfs.File, limit int64) error {
 	for s.end < limit {
 		record, err := readFrame(file, kindBlock, s.end, limit)
-		if errors.Is(err, ErrCorrupt) || (err == nil && getSegmentStart(record.key) != s.start) {
+		if errors.Is(err, ErrCorrupt) || (err == nil && GetSegmentStart(record.key) != s.start) {
 			return nil
 		}
 		if err != nil {

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/storage/history"
+	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+)
+
+// minDaysUntilFull is the least time that the status leaves an operator to get a larger disk.
+const minDaysUntilFull = 30
+
+// openHistory connects the history service to the replica, which has not started.
+func (n *Node) openHistory() error {
+	fs, err := vfs.NewOS(filepath.Join(n.directory, DataDirectory, HistoryDirectory))
+	if err != nil {
+		return err
+	}
+	// The replica's own roster history belongs to its goroutine.
+	rosters, err := blocksync.OpenRosterHistory(vfs.NewMemory(), n.genesis.Directory().Roster)
+	if err != nil {
+		return err
+	}
+	n.history, err = history.Open(history.Config{
+		FS: fs, Blocks: n.replica.Blocks(), RequestBackfill: n.replica.RequestBackfill,
+		Send: func(to chain.ValidatorID, message []byte) {
+			n.transport.mesh.Send(uint16(to), egress.ClassSync, true, message)
+		},
+		VerifyProof: func(proof chain.BlockProof, signingEpoch uint32) error {
+			return n.verifyOldProof(rosters, proof, signingEpoch)
+		},
+		GetReachable: n.watcher.GetReachable, GetSlotOffset: n.getSlotOffset,
+		UplinkBitsPerSecond: n.getUplinkRate(), KeepsFullCopy: n.config.FullHistory, Logger: n.logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open history: %w", err)
+	}
+	n.pageRequests = make(chan []ledger.Request, 1)
+	n.updateHistoryTip()
+	n.replica.SetBackfillFilter(n.history.NeedsBackfill)
+	return nil
+}
+
+// updateHistoryTip does nothing while the replica opens.
+func (n *Node) updateHistoryTip() {
+	if state := n.chainState.Load(); n.history != nil {
+		n.history.SetTip(state.Proof.Header.Height, state.Directory.Roster, n.signer.PublicKey())
+	}
+}
+
+func (n *Node) getSlotOffset() time.Duration {
+	now := n.clock.ToNetwork(time.Now())
+	return max(0, now.Sub(n.genesis.GetSlotStart(n.genesis.GetSlot(now))))
+}
+
+func (n *Node) verifyOldProof(rosters *blocksync.RosterHistory, proof chain.BlockProof, signingEpoch uint32) error {
+	for rosters.GetEpoch() < signingEpoch {
+		encoded, err := n.replica.ReadTransition(rosters.GetEpoch())
+		if err != nil {
+			return err
+		}
+		transition, err := wire.Decode(encoded, chain.ReadTransition)
+		if err == nil {
+			err = rosters.AddTransition(transition)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	roster, err := rosters.GetRoster(signingEpoch)
+	if err != nil {
+		return err
+	}
+	return proof.Verify(&n.scheme, n.genesis.ID(), roster)
+}
+
+// readRecord reads the block log, and calls readCoded for a block that is not intact there.
+func (n *Node) readRecord(height uint64, readCoded func() (store.Record, error)) (store.Record, error) {
+	record, logError := n.replica.ReadRecord(height)
+	if logError == nil {
+		return record, nil
+	}
+	record, err := readCoded()
+	if errors.Is(err, store.ErrNotFound) {
+		return record, logError
+	}
+	return record, err
+}
+
+// ReadRecord implements api.Backend. An old block takes a request to other validators.
+func (n *Node) ReadRecord(height uint64) (store.Record, error) {
+	return n.readRecord(height, func() (store.Record, error) { return n.history.ReadRecord(context.Background(), height) })
+}
+
+// checkRosterChange refuses a change that is invalid, or that removes the last holders of old blocks.
+func (n *Node) checkRosterChange(change chain.CertifiedChange) error {
+	next, err := n.chainState.Load().Directory.CheckChange(&n.scheme, n.genesis.ID(), change)
+	if err != nil {
+		return err
+	}
+	return n.history.CheckRoster(next)
+}
+
+func (s *Status) buildDiskRow() ReportRow {
+	days := s.History.DaysUntilFull
+	value := fmt.Sprintf("%.1f GB, full in %d days", float64(s.DiskFreeBytes)/1e9, days)
+	if days >= history.MaxDaysUntilFull {
+		value = fmt.Sprintf("%.1f GB", float64(s.DiskFreeBytes)/1e9)
+	}
+	return ReportRow{"Disk left", value, s.DiskFreeBytes < minDiskFree || days < minDaysUntilFull}
+}
+
+func (s *Status) buildHistoryRow() ReportRow {
+	h := s.History
+	value := fmt.Sprintf("%.1f copies in the network; holds its share of %d of %d segments",
+		h.Redundancy, h.HeldCount, h.SegmentCount)
+	if h.AtRiskCount > 0 {
+		value += fmt.Sprintf("; %d at risk", h.AtRiskCount)
+	}
+	return ReportRow{"History", value, h.AtRiskCount > 0}
+}

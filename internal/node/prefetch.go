@@ -1,0 +1,131 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/storage/store"
+)
+
+// An exit's replies never wait for other validators. It answers each request for a page once in advance, which
+// fetches the old blocks, and the real answer then reads them from memory.
+const (
+	// maxFetchesPerPage gives a page of at least ledger.AccumulatorInterval entries.
+	maxFetchesPerPage   = 2 * ledger.AccumulatorInterval
+	maxConcurrentPages  = 16
+	maxPrefetchedBytes  = 16 << 20 // for each batch of requests
+	maxPrefetchRequests = 64
+)
+
+var errPrefetchLimit = errors.New("prefetch limit is reached")
+
+// blockSourceFunc implements ledgerstate.BlockSource.
+type blockSourceFunc func(height uint64) (store.Record, error)
+
+func (f blockSourceFunc) ReadBlock(height uint64) (body, results []byte, err error) {
+	record, err := f(height)
+	return record.Body, record.Results, err
+}
+
+// getCachedBlocks returns the blocks that this validator reads without the network.
+func (n *Node) getCachedBlocks() ledgerstate.BlockSource {
+	return blockSourceFunc(func(height uint64) (store.Record, error) {
+		return n.readRecord(height, func() (store.Record, error) { return n.history.ReadCachedRecord(height) })
+	})
+}
+
+// getPageHeight returns the height at which the page for request ends, or 0 if it asks for none.
+func getPageHeight(state *ledgerstate.State, request *ledger.Request) uint64 {
+	query := request.Query
+	switch {
+	case query == nil:
+		return request.Submission.End.Height
+	case query.Kind != ledger.QuerySent && query.Kind != ledger.QueryReceived:
+		return 0
+	case query.End.Count > 0:
+		return query.End.Height
+	}
+	account, _ := state.GetAccount(query.Account)
+	if query.Kind == ledger.QuerySent {
+		return account.Sent.Height
+	}
+	return account.Received.Height
+}
+
+// queuePageRequests passes requests to prefetchPages, or drops them if it is behind.
+func (n *Node) queuePageRequests(requests []ledger.Request) {
+	if len(requests) == 0 || !n.history.HasOldBlocks() {
+		return
+	}
+	select {
+	case n.pageRequests <- requests:
+	default:
+	}
+}
+
+// prefetchPages fetches the blocks for the queued requests. Requests are taken from the mix at the hand-off and once
+// before it, at fixed times, so that a fetch does not show when a packet arrived.
+func (n *Node) prefetchPages(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentPages)
+	defer func() { _ = group.Wait() }() // No task returns an error.
+	for {
+		parameters := n.chainState.Load().Directory.Roster.Parameters
+		delay := (parameters.HandoffOffset/2 - n.getSlotOffset() + parameters.BlockInterval) % parameters.BlockInterval
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(gridtimer.ClampDelay(delay + time.Millisecond)):
+			if n.history.HasOldBlocks() {
+				_ = n.callReplica(ctx, func(time.Time) { n.submitRequests() }) // It fails only when ctx ends.
+			}
+		case requests := <-n.pageRequests:
+			n.startPrefetches(ctx, &group, requests)
+		}
+	}
+}
+
+// startPrefetches starts with the oldest pages, since recent ones may need no fetch.
+func (n *Node) startPrefetches(ctx context.Context, group *errgroup.Group, requests []ledger.Request) {
+	type page struct {
+		request ledger.Request
+		height  uint64
+	}
+	state := n.ledgerState.Load()
+	var pages []page
+	for index := range requests {
+		if height := getPageHeight(state, &requests[index]); height > 0 {
+			pages = append(pages, page{requests[index], height})
+		}
+	}
+	slices.SortFunc(pages, func(a, b page) int { return cmp.Compare(a.height, b.height) })
+	var readBytes atomic.Int64
+	for _, next := range pages[:min(len(pages), maxPrefetchRequests)] {
+		fetchCount := 0
+		source := blockSourceFunc(func(height uint64) (store.Record, error) {
+			if fetchCount == maxFetchesPerPage || readBytes.Load() > maxPrefetchedBytes {
+				return store.Record{}, errPrefetchLimit
+			}
+			record, err := n.readRecord(height, func() (store.Record, error) {
+				fetchCount++
+				return n.history.ReadRecordPrivately(ctx, height)
+			})
+			readBytes.Add(int64(len(record.Body) + len(record.Results)))
+			return record, err
+		})
+		group.Go(func() error {
+			state.AnswerBatch([]ledger.Request{next.request}, source, message.AnswerSize)
+			return nil
+		})
+	}
+}

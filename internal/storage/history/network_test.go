@@ -1,0 +1,563 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+const (
+	slotLength       = 10 * time.Second
+	testPieceSize    = 4 << 10
+	testRecentBlocks = 256
+	// The home link profile.
+	linkDelay       = 50 * time.Millisecond
+	uplinkBitRate   = 20_000_000
+	downlinkBitRate = 100_000_000
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newMember(serial int, stake uint64) chain.Member {
+	name := fmt.Sprint("v", serial)
+	key := chain.Key(chain.ComputeHash("test member", []byte(name)))
+	member := chain.Member{Name: name, Address: name + ".test:7400", Stake: stake, LinkKey: key, MixKey: key}
+	copy(member.VoteKey[:], key[:])
+	return member
+}
+
+// newRoster assigns the layers of members, which it copies.
+func newRoster(t testing.TB, epoch uint32, members []chain.Member) *chain.Roster {
+	t.Helper()
+	members = append([]chain.Member(nil), members...)
+	count := 0
+	for index := range members {
+		if members[index].Stake > 0 {
+			members[index].Layer = uint8(count%chain.LayerCount + 1)
+			count++
+		}
+	}
+	parameters := chain.GetDefaultParameters("")
+	roster, err := chain.NewRoster(epoch, members, chain.Protocol{Format: chain.CurrentFormat, Parameters: &parameters})
+	requireNoError(t, err)
+	return roster
+}
+
+func newRosterWithStakes(t testing.TB, stakes []uint64) *chain.Roster {
+	var members []chain.Member
+	for serial, stake := range stakes {
+		members = append(members, newMember(serial, stake))
+	}
+	return newRoster(t, 0, members)
+}
+
+func listEqualStakes(count int) (stakes []uint64) {
+	for range count {
+		stakes = append(stakes, 10)
+	}
+	return stakes
+}
+
+// signHeader stands for a certificate. Validators hold different rounds, as they hold different signer sets.
+func signHeader(header chain.Header, round, signingEpoch uint32) chain.Certificate {
+	certificate := chain.Certificate{Round: round}
+	fields := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(header.Append(nil), round), signingEpoch)
+	digest := chain.ComputeHash("test certificate", fields)
+	copy(certificate.Signature[:], digest[:])
+	return certificate
+}
+
+func verifyTestProof(proof chain.BlockProof, signingEpoch uint32) error {
+	if proof.Certificate != signHeader(proof.Header, proof.Certificate.Round, signingEpoch) {
+		return errors.New("invalid certificate")
+	}
+	return nil
+}
+
+// testBlock is a block with an opaque body.
+type testBlock struct {
+	header       chain.Header
+	signingEpoch uint32
+	record       store.Record // without its proof
+}
+
+// newTestBlock returns a block that changes the roster if rosterEpoch exceeds signingEpoch.
+func newTestBlock(height uint64, body []byte, signingEpoch, rosterEpoch uint32) testBlock {
+	var actions chain.Actions
+	if rosterEpoch > signingEpoch {
+		actions.Change = &chain.CertifiedChange{Change: chain.RosterChange{Epoch: signingEpoch}}
+	}
+	results := body[:len(body)/8]
+	extension := chain.HeaderExtension{
+		BodyHash: chain.HashBody(body), ResultsHash: chain.HashResults(results), ActionsHash: actions.Hash(),
+	}
+	return testBlock{
+		chain.Header{Height: height, RosterEpoch: rosterEpoch, ExtensionHash: extension.Hash()}, signingEpoch,
+		store.Record{Height: height, Extension: extension.Append(nil), Actions: actions.Append(nil), Body: body, Results: results},
+	}
+}
+
+func (b testBlock) buildRecord(round uint32) store.Record {
+	record := b.record
+	record.Proof = chain.BlockProof{Header: b.header, Certificate: signHeader(b.header, round, b.signingEpoch)}.Append(nil)
+	return record
+}
+
+// behavior is how a validator answers.
+type behavior uint8
+
+const (
+	answersTruthfully behavior = iota
+	// claimsWithoutHolding confirms every column and supplies none.
+	claimsWithoutHolding
+	// corruptsResponses confirms every column and flips a bit in each other response.
+	corruptsResponses
+	// claimsOtherManifest claims a manifest with another row root, and supplies it.
+	claimsOtherManifest
+	neverAnswers
+	behaviorCount
+)
+
+// testValidator is a Service with its disks.
+type testValidator struct {
+	id             chain.ValidatorID
+	member         chain.Member
+	data, shareFS  *vfs.Memory
+	keepsFullCopy  bool
+	blocks         *store.BlockLog
+	stop           func()
+	backfillHeight chan uint64
+
+	// The network's mutex guards the fields below.
+	service                      *Service // nil while stopped
+	behavior                     behavior
+	uplinkFreeAt, downlinkFreeAt time.Time
+	sentBytes, receivedBytes     int
+}
+
+// testNetwork runs Services in a synctest bubble, on emulated home links.
+type testNetwork struct {
+	t         testing.TB
+	random    *rand.Rand
+	startedAt time.Time
+	chain     []testBlock // by height
+	// onRemove is called before a validator deletes a segment.
+	onRemove func(v *testValidator, start uint64)
+	// adjustConfig, if set, is applied to each validator's configuration.
+	adjustConfig func(*testValidator, *Config)
+	memberCount  int
+
+	mutex      sync.Mutex
+	roster     *chain.Roster
+	validators []*testValidator // by ID; nil if vacant
+	lossRate   float64
+	// requests holds the request of each call, for the validators that lie.
+	requests  map[uint64]request
+	onRequest func(from, to chain.ValidatorID, r request)
+}
+
+func newTestNetwork(t testing.TB, seed uint64, stakes []uint64) *testNetwork {
+	n := &testNetwork{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), startedAt: time.Now(), chain: make([]testBlock, 1),
+		roster: newRosterWithStakes(t, stakes), requests: make(map[uint64]request), memberCount: len(stakes),
+	}
+	for id, member := range n.roster.Members {
+		n.validators = append(n.validators, newTestValidator(chain.ValidatorID(id), member))
+	}
+	t.Cleanup(func() {
+		for _, v := range n.listValidators() {
+			n.stopValidator(v)
+		}
+		time.Sleep(time.Hour) // Messages in flight end.
+	})
+	return n
+}
+
+func newTestValidator(id chain.ValidatorID, member chain.Member) *testValidator {
+	return &testValidator{id: id, member: member, data: vfs.NewMemory(), shareFS: vfs.NewMemory()}
+}
+
+func (n *testNetwork) getHeight() uint64 { return uint64(len(n.chain) - 1) }
+
+func (n *testNetwork) listValidators() (validators []*testValidator) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, v := range n.validators {
+		if v != nil {
+			validators = append(validators, v)
+		}
+	}
+	return validators
+}
+
+func (n *testNetwork) update(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+}
+
+func (n *testNetwork) startAll() {
+	for _, v := range n.listValidators() {
+		n.startValidator(v)
+	}
+}
+
+// removalObserver reports the first step of store.BlockLog.RemoveSegment.
+type removalObserver struct {
+	vfs.FS
+	onRemove func(start uint64)
+}
+
+func (o removalObserver) Rename(oldName, newName string) error {
+	var start uint64
+	if _, err := fmt.Sscanf(oldName, "blocks-%d.log", &start); err == nil {
+		o.onRemove(start)
+	}
+	return o.FS.Rename(oldName, newName)
+}
+
+func (n *testNetwork) startValidator(v *testValidator) {
+	if v.stop != nil {
+		return
+	}
+	var err error
+	v.blocks, err = store.OpenBlockLog(removalObserver{v.data, func(start uint64) {
+		if n.onRemove != nil {
+			n.onRemove(v, start)
+		}
+	}})
+	requireNoError(n.t, err)
+	backfillHeight := make(chan uint64, 1)
+	config := Config{
+		FS: v.shareFS, Blocks: v.blocks, VerifyProof: verifyTestProof, GetReachable: n.getReachable,
+		Send: func(to chain.ValidatorID, message []byte) { n.sendMessage(v, to, message) },
+		RequestBackfill: func(height uint64) {
+			select {
+			case backfillHeight <- height:
+			default:
+			}
+		},
+		GetSlotOffset:       func() time.Duration { return time.Since(n.startedAt) % slotLength },
+		UplinkBitsPerSecond: uplinkBitRate, RecentBlockCount: testRecentBlocks, KeepsFullCopy: v.keepsFullCopy,
+		Logger: slog.New(slog.DiscardHandler), pieceSize: testPieceSize,
+	}
+	if n.adjustConfig != nil {
+		n.adjustConfig(v, &config)
+	}
+	service, err := Open(config)
+	requireNoError(n.t, err)
+	service.SetTip(n.getHeight(), n.roster, v.member.VoteKey)
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { _ = service.Run(ctx) })
+	v.backfillHeight = backfillHeight
+	v.stop = func() {
+		cancel()
+		group.Wait()
+	}
+	n.update(func() { v.service = service })
+}
+
+// stopValidator cuts the power.
+func (n *testNetwork) stopValidator(v *testValidator) {
+	if v.stop == nil {
+		return
+	}
+	n.update(func() { v.service = nil })
+	v.data.HaltAfter(0)
+	v.shareFS.HaltAfter(0)
+	v.stop()
+	v.stop = nil
+	for _, disk := range [...]*vfs.Memory{v.data, v.shareFS} {
+		disk.Crash(n.random)
+		disk.ClearFaults()
+	}
+}
+
+func (n *testNetwork) wipeValidator(v *testValidator) {
+	n.stopValidator(v)
+	n.update(func() { v.data, v.shareFS = vfs.NewMemory(), vfs.NewMemory() })
+	n.startValidator(v)
+}
+
+func (n *testNetwork) getReachable() (reachable chain.Bitmap) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, v := range n.validators {
+		if v != nil && v.service != nil {
+			reachable.Set(v.id)
+		}
+	}
+	return reachable
+}
+
+func (n *testNetwork) sendMessage(from *testValidator, to chain.ValidatorID, message []byte) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if int(to) >= len(n.validators) || n.validators[to] == nil || n.validators[from.id] != from || from.service == nil {
+		return
+	}
+	callID := binary.BigEndian.Uint64(message[1:])
+	if kind := messageKind(message[0]); kind != kindResponse {
+		r, _ := decodeRequest(kind, message[messageHeaderSize:])
+		n.requests[callID] = r
+		if n.onRequest != nil {
+			n.onRequest(from.id, to, r)
+		}
+	} else {
+		message = falsifyResponse(from, n.requests[callID], message)
+		delete(n.requests, callID)
+	}
+	if message == nil || rand.Float64() < n.lossRate {
+		return
+	}
+	recipient, bitCount := n.validators[to], time.Duration(8*len(message))
+	from.sentBytes += len(message)
+	recipient.receivedBytes += len(message)
+	from.uplinkFreeAt = time.Now().Add(max(0, time.Until(from.uplinkFreeAt)) + bitCount*time.Second/uplinkBitRate)
+	time.AfterFunc(time.Until(from.uplinkFreeAt)+linkDelay, func() {
+		var delay time.Duration
+		n.update(func() {
+			delay = max(0, time.Until(recipient.downlinkFreeAt)) + bitCount*time.Second/downlinkBitRate
+			recipient.downlinkFreeAt = time.Now().Add(delay)
+		})
+		time.Sleep(delay)
+		var service *Service
+		n.update(func() { service = recipient.service })
+		if service != nil {
+			service.HandleMessage(from.id, message)
+		}
+	})
+}
+
+// falsifyResponse returns what v sends in place of message, or nil.
+func falsifyResponse(v *testValidator, r request, message []byte) []byte {
+	header, body := bytes.Clone(message[:messageHeaderSize]), message[messageHeaderSize:]
+	loadOtherManifest := func(start uint64) []byte {
+		m, err := v.service.share.loadManifest(start)
+		if err != nil {
+			return nil
+		}
+		m.rowRoots[len(m.rowRoots)-1][0]++
+		return m.encode()
+	}
+	switch {
+	case v.behavior == answersTruthfully:
+		return message
+	case v.behavior == neverAnswers:
+		return nil
+	case r.kind == kindSurvey || r.kind == kindConfirm:
+		list := readHoldingList(wire.NewReader(body))
+		for index := range list.holdings {
+			claimed := &list.holdings[index]
+			claimed.isWhole = true
+			claimed.columns = columnSet(bytes.Repeat([]byte{0xff}, len(claimed.columns)))
+			if v.behavior == claimsOtherManifest {
+				claimed.manifestID = computeManifestID(loadOtherManifest(r.start + uint64(index)*store.HeightsPerSegment))
+			}
+		}
+		return append(header, list.encode()...)
+	case v.behavior == claimsOtherManifest && r.kind == kindManifest:
+		return append(header, loadOtherManifest(r.start)...)
+	case v.behavior == claimsOtherManifest && r.kind == kindProofs:
+		return message
+	case v.behavior == corruptsResponses && len(body) > 0:
+		message = bytes.Clone(message)
+		message[len(message)-1-rand.IntN(min(len(body), 40))] ^= 1
+		return message
+	}
+	return header
+}
+
+// extendChain commits count blocks. The first one changes the roster, unless next is nil.
+func (n *testNetwork) extendChain(count int, next *chain.Roster) {
+	first := n.getHeight() + 1
+	for range count {
+		signingEpoch := n.roster.Epoch
+		if next != nil {
+			n.update(func() { n.roster = next })
+		}
+		// Most blocks are small, and a few span many pieces.
+		body := make([]byte, n.random.IntN(64))
+		if n.random.IntN(400) == 0 {
+			body = make([]byte, n.random.IntN(40*testPieceSize))
+		}
+		fillRandomly(n.random, body)
+		block := newTestBlock(n.getHeight()+1, body, signingEpoch, n.roster.Epoch)
+		n.update(func() { n.chain = append(n.chain, block) })
+	}
+	for _, v := range n.listValidators() {
+		if v.stop == nil {
+			continue
+		}
+		var records []store.Record
+		for _, block := range n.chain[first:] {
+			records = append(records, block.buildRecord(uint32(v.id)))
+		}
+		// A halted disk fails these writes, and the validator later has a gap.
+		if v.blocks.Append(records...) == nil {
+			_ = store.WriteSnapshot(v.data, n.getHeight())
+		}
+		v.service.SetTip(n.getHeight(), n.roster, v.member.VoteKey)
+	}
+}
+
+func fillRandomly(random *rand.Rand, data []byte) {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], random.Uint64())
+	_, _ = rand.NewChaCha8(seed).Read(data)
+}
+
+// backfillBlocks stands for package blocksync: it copies the needed blocks from the truthful peers' block logs.
+func (n *testNetwork) backfillBlocks(v *testValidator, heights ...uint64) {
+	select {
+	case height := <-v.backfillHeight:
+		if _, err := v.blocks.Read(height); errors.Is(err, store.ErrCorrupt) {
+			heights = append(heights, height)
+		}
+	default:
+	}
+	for start := uint64(0); start <= n.getHeight(); start += store.HeightsPerSegment {
+		if v.service.NeedsBackfill(start) {
+			missing, _ := v.blocks.FindMissing(getFirstHeight(start), min(getLastHeight(start), n.getHeight()), store.HeightsPerSegment)
+			heights = append(heights, missing...)
+		}
+	}
+	var records []store.Record
+	peers := n.listValidators()
+	for _, height := range heights {
+		for index, peer := range peers {
+			if peer.stop == nil || peer.behavior != answersTruthfully {
+				continue
+			}
+			if record, err := peer.blocks.Read(height); err == nil {
+				records = append(records, record)
+				peers[0], peers[index] = peer, peers[0]
+				break
+			}
+		}
+	}
+	_ = v.blocks.Append(records...) // It fails on a halted disk.
+}
+
+// runSlots lets time pass, with a backfill and a snapshot on each validator.
+func (n *testNetwork) runSlots(count int) {
+	time.Sleep(time.Duration(count) * slotLength)
+	for _, v := range n.listValidators() {
+		if v.stop != nil {
+			n.backfillBlocks(v)
+		}
+	}
+}
+
+// runUntil fails the test if findProblem still returns an error after maxSlots.
+func (n *testNetwork) runUntil(maxSlots int, findProblem func() error) {
+	n.t.Helper()
+	for slot := 0; findProblem() != nil; slot += surveyIntervalSlots {
+		if slot > maxSlots {
+			n.t.Fatalf("after %d slots: %v", slot, findProblem())
+		}
+		n.runSlots(surveyIntervalSlots)
+	}
+}
+
+// changeRoster sets the members with the given IDs, and starts the new ones. The zero member vacates an ID.
+func (n *testNetwork) changeRoster(changes map[chain.ValidatorID]chain.Member) {
+	members := append([]chain.Member(nil), n.roster.Members...)
+	var added []*testValidator
+	for id, member := range changes {
+		for int(id) >= len(members) {
+			members = append(members, chain.Member{})
+			n.update(func() { n.validators = append(n.validators, nil) })
+		}
+		members[id] = member
+		previous := n.validators[id]
+		if previous != nil && previous.member.VoteKey == member.VoteKey {
+			continue
+		}
+		var next *testValidator
+		if member.Stake > 0 {
+			next = newTestValidator(id, member)
+			added = append(added, next)
+		}
+		if previous != nil {
+			n.stopValidator(previous)
+		}
+		n.update(func() { n.validators[id] = next })
+	}
+	n.extendChain(1, newRoster(n.t, n.roster.Epoch+1, members))
+	for _, v := range added {
+		n.startValidator(v)
+	}
+}
+
+func (n *testNetwork) createMember(stake uint64) chain.Member {
+	n.memberCount++
+	return newMember(n.memberCount, stake)
+}
+
+// findIncompleteShare describes a running, truthful validator that lacks its share or has an old segment to delete.
+func (n *testNetwork) findIncompleteShare() error {
+	for _, v := range n.listValidators() {
+		if v.stop == nil || v.behavior != answersTruthfully {
+			continue
+		}
+		t, status := v.service.tip.Load(), v.service.GetStatus(0)
+		if status.HeldCount < status.SegmentCount {
+			return fmt.Errorf("%s has status %+v", v.member.Name, status)
+		}
+		starts, err := v.blocks.ListSegments()
+		requireNoError(n.t, err)
+		if !v.service.keepsAllBlocks(t) && len(starts) > 0 && !v.service.isRecent(t, starts[0]) {
+			return fmt.Errorf("%s has segment %d whole, with status %+v", v.member.Name, starts[0], status)
+		}
+	}
+	return nil
+}
+
+// requireAllBlocks reads every block through v, as an export does, and verifies it.
+func (n *testNetwork) requireAllBlocks(v *testValidator) {
+	n.t.Helper()
+	for height := uint64(1); height <= n.getHeight(); height++ {
+		record, logError := v.blocks.Read(height)
+		err := logError
+		if err != nil {
+			record, err = v.service.ReadRecord(context.Background(), height)
+		}
+		if errors.Is(logError, store.ErrCorrupt) && errors.Is(err, store.ErrNotFound) {
+			// The segment is not coded, and the replica fetches a block that a read finds corrupt.
+			n.backfillBlocks(v, height)
+			record, err = v.blocks.Read(height)
+		}
+		requireNoError(n.t, err)
+		n.requireBlock(height, record)
+	}
+}
+
+func (n *testNetwork) requireBlock(height uint64, actual store.Record) {
+	n.t.Helper()
+	block, proof := n.chain[height], chain.ReadBlockProof(wire.NewReader(actual.Proof))
+	expected := block.record
+	if proof.Header != block.header || verifyTestProof(proof, block.signingEpoch) != nil || actual.Height != height ||
+		!bytes.Equal(actual.Body, expected.Body) || !bytes.Equal(actual.Results, expected.Results) ||
+		!bytes.Equal(actual.Extension, expected.Extension) || !bytes.Equal(actual.Actions, expected.Actions) {
+		n.t.Fatalf("block %d differs from the saved one", height)
+	}
+}
