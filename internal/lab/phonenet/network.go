@@ -73,6 +73,32 @@ type Validator struct {
 	// A dead validator exchanges nothing; a partitioned one reaches only its phones; a
 	// censoring one acknowledges its phones' frames and discards them.
 	IsDead, IsPartitioned, IsCensoring bool
+	// PhoneClockSkew is added to the network time that the validator tells phones.
+	PhoneClockSkew time.Duration
+	// The filters, if set, run with the network's mutex held. AcceptMessage and AcceptFrame select what reaches
+	// the Mixer. RewriteFrame replaces each frame to a phone, and drops it by returning nil.
+	AcceptMessage func(from chain.ValidatorID, data []byte) bool
+	AcceptFrame   func(session *phonelink.Session, frame []byte) bool
+	RewriteFrame  func(session *phonelink.Session, frame []byte) []byte
+}
+
+// filteredSession applies Validator.RewriteFrame.
+type filteredSession struct {
+	*phonelink.Session
+	n         *Network
+	validator *Validator
+}
+
+func (s filteredSession) Send(frame []byte, lifetime time.Duration) error {
+	s.n.Update(func() {
+		if rewrite := s.validator.RewriteFrame; rewrite != nil {
+			frame = rewrite(s.Session, frame)
+		}
+	})
+	if frame == nil {
+		return nil
+	}
+	return s.Session.Send(frame, lifetime)
 }
 
 type block struct{ body, results []byte }
@@ -107,6 +133,12 @@ type Network struct {
 // Run calls test with a network of entryCount entries, one middle and one exit.
 func Run(t *testing.T, entryCount int, adjust func(*chain.Parameters), test func(t *testing.T, n *Network)) {
 	t.Helper()
+	RunLayers(t, [chain.LayerCount]int{entryCount, 1, 1}, adjust, test)
+}
+
+// RunLayers is Run with any size of each layer. Validators are numbered layer by layer.
+func RunLayers(t *testing.T, sizes [chain.LayerCount]int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
+	t.Helper()
 	t.Parallel()
 	GetIssuer()
 	synctest.Test(t, func(t *testing.T) {
@@ -115,7 +147,7 @@ func Run(t *testing.T, entryCount int, adjust func(*chain.Parameters), test func
 		if adjust != nil {
 			adjust(&parameters)
 		}
-		n := newNetwork(t, entryCount, parameters)
+		n := newNetwork(t, sizes, parameters)
 		defer n.stop()
 		test(t, n)
 	})
@@ -136,9 +168,13 @@ func DisableLoops(parameters *chain.Parameters) { parameters.PhoneLoopInterval =
 
 func formatValidatorAddress(id int) string { return fmt.Sprintf("10.0.0.%d:7400", id+1) }
 
-func newNetwork(t *testing.T, entryCount int, parameters chain.Parameters) *Network {
+func newNetwork(t *testing.T, sizes [chain.LayerCount]int, parameters chain.Parameters) *Network {
+	var layers []uint8
+	for index, size := range sizes {
+		layers = append(layers, slices.Repeat([]uint8{uint8(index + 1)}, size)...)
+	}
 	n := &Network{
-		t: t, Chain: chaintest.NewNetwork(t, entryCount+2, parameters), sockets: make(map[netip.AddrPort]*Socket),
+		t: t, Chain: chaintest.NewNetwork(t, len(layers), parameters), sockets: make(map[netip.AddrPort]*Socket),
 	}
 	genesis := &chain.Genesis{
 		Format: chain.GenesisFormat, Time: n.Chain.Genesis.Time, Parameters: parameters, AccountRoot: GetAllocation().ComputeRoot(),
@@ -147,7 +183,7 @@ func newNetwork(t *testing.T, entryCount int, parameters chain.Parameters) *Netw
 	for id := range genesis.Members {
 		member := &genesis.Members[id]
 		member.Address, member.LinkKey = formatValidatorAddress(id), phonelink.DerivePublicKey(chain.ComputeHash("link", []byte(member.Name)))
-		member.Layer = uint8(max(chain.LayerEntry, id-entryCount+chain.LayerMiddle))
+		member.Layer = layers[id]
 	}
 	var err error
 	n.GenesisFile, err = genesis.Encode()
@@ -186,7 +222,12 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 	clock.SetOffset(0)
 	sendAt := func(departure time.Time, to chain.ValidatorID, data []byte) {
 		time.AfterFunc(time.Until(departure)+meshDelay, func() {
-			if n.isConnected(id) && n.isConnected(to) {
+			isAccepted := n.isConnected(id) && n.isConnected(to)
+			n.Update(func() {
+				accept := n.Validators[to].AcceptMessage
+				isAccepted = isAccepted && (accept == nil || accept(id, slices.Clone(data)))
+			})
+			if isAccepted {
 				n.Validators[to].Mixer.HandleMessage(id, slices.Clone(data))
 			}
 		})
@@ -197,7 +238,7 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []mix.Phone) {
 			for _, session := range n.GetServer(id).ListSessions() {
-				phones = append(phones, session)
+				phones = append(phones, filteredSession{session, n, validator})
 			}
 			return phones
 		},
@@ -217,7 +258,11 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 	address := netip.MustParseAddrPort(formatValidatorAddress(int(id)))
 	server := phonelink.NewServer(phonelink.Config{
 		PrivateKey: chain.ComputeHash("link", []byte(genesis.Members[id].Name)), NetworkID: genesis.ID(),
-		TokenAuthority: genesis.Roles.TokenAuthority, Now: time.Now,
+		TokenAuthority: genesis.Roles.TokenAuthority,
+		Now: func() (now time.Time) {
+			n.Update(func() { now = time.Now().Add(validator.PhoneClockSkew) })
+			return now
+		},
 		// The server's lock is held here, and the network's is taken before it elsewhere.
 		Send: func(datagram udp.Datagram) { go n.sendDownlink(validator, address, datagram.Address, datagram.Data) },
 		ReadTransition: func(epoch uint32) (transition []byte) {
@@ -241,9 +286,12 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 			return handshakeFrame
 		},
 		OnFrame: func(session *phonelink.Session, frame []byte) {
-			var IsCensoring bool
-			if n.Update(func() { IsCensoring = validator.IsCensoring }); !IsCensoring {
-				validator.Mixer.HandleFrame(session, frame)
+			var isAccepted bool
+			n.Update(func() {
+				isAccepted = !validator.IsCensoring && (validator.AcceptFrame == nil || validator.AcceptFrame(session, frame))
+			})
+			if isAccepted {
+				validator.Mixer.HandleFrame(filteredSession{session, n, validator}, frame)
 			}
 		},
 	})

@@ -31,7 +31,9 @@ type Socket struct {
 	// up and down hold the two links in the order in which a datagram crosses them.
 	up, down  [2]netem.Link
 	IsOffline bool
-	Sent      []Datagram
+	// Impair, if set, returns a datagram's added delay, or that it is lost.
+	Impair func(isUplink bool, size int) (delay time.Duration, isLost bool)
+	Sent   []Datagram
 }
 
 // OpenSocket returns a socket at an unused address. link is Lossless, Lossless2G or a profile of netem.
@@ -70,6 +72,13 @@ func (s *Socket) transmit(links *[2]netem.Link, data []byte, deliver func()) {
 		if at, outcome = links[i].Transmit(at, udp.Datagram{Address: s.address, Data: data}.WireSize()); outcome != netem.Delivered || s.IsOffline {
 			return
 		}
+	}
+	if s.Impair != nil {
+		delay, isLost := s.Impair(links == &s.up, len(data))
+		if isLost {
+			return
+		}
+		at += delay
 	}
 	time.AfterFunc(time.Until(gridtimer.Latest(origin.Add(at), s.n.StalledUntil)), deliver)
 }

@@ -49,13 +49,17 @@ func (m *Mixer) sendSlotFrames(now time.Time, circuits []*circuit) {
 			byPhone[upstream.phone] = append(byPhone[upstream.phone], upstream)
 		}
 	}
-	view := message.ComputeViewDigest(m.state.Proof.Header)
+	view, height := message.ComputeViewDigest(m.state.Proof.Header), m.state.Proof.Header.Height
 	for _, state := range m.listPhoneStates() {
 		request := state.request
 		downlink := message.Downlink{
 			Proof: &m.state.Proof, IsCompact: state.view == view,
 			Chunk: chain.SliceObject(request.Object, m.loadObject(request.Object), int(request.Offset), message.BeaconChunkSize),
 		}
+		if height > 0 && state.beaconHeight == height && state.height == uint8(height) {
+			downlink.Proof, downlink.HasNoNewProof = nil, true
+		}
+		state.beaconHeight = height
 		if !HoldsReplies(m.config.Genesis) {
 			m.queuePacedFrame(state.phone, downlink)
 			continue

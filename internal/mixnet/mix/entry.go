@@ -12,9 +12,12 @@ import (
 // phoneState is what an entry keeps about one phone.
 type phoneState struct {
 	phone Phone
-	// request and view are those of the phone's last frame.
+	// request, view and height are those of the phone's last frame.
 	request chain.DirectoryRequest
 	view    uint32
+	height  uint8
+	// beaconHeight is that of the last proof in a slot frame to the phone.
+	beaconHeight uint64
 	// payload and immediate count the packets of the two kinds of frame.
 	payload, immediate slotCounter
 }
@@ -54,7 +57,7 @@ func (m *Mixer) getPhoneState(phone Phone) *phoneState {
 // removed the entry's layer and any replay.
 func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) dropReason {
 	state, slot := m.getPhoneState(phone), uint64(uplink.Slot)
-	state.request, state.view = uplink.Request, uplink.View
+	state.request, state.view, state.height = uplink.Request, uplink.View, uplink.Height
 	m.serveUrgentRequest(state)
 	if uplink.Kind == message.UplinkDirectory {
 		return ""

@@ -224,6 +224,9 @@ func (l *Link) SendWithinLead(frame []byte, deadline time.Time) error {
 	return l.channel.enqueue(frame, deadline, l.isCoded())
 }
 
+// GetSerializationTime bounds the time for which a frame of SendWithinLead delays the next one.
+func (l *Link) GetSerializationTime() time.Duration { return l.RTT() / 3 }
+
 func (l *Link) isCoded() bool { return l.RTT() > codedLinkRTT && !l.channel.isStream }
 
 // UseStream says that the datagrams travel over TCP, which repairs losses itself and delivers in order.

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
@@ -48,7 +50,11 @@ func NewClient(dialer net.Dialer, receive func(from netip.AddrPort, data []byte)
 }
 
 // Send queues a copy of data for the TCP address to. It does not block.
-func (c *Client) Send(to netip.AddrPort, data []byte) {
+func (c *Client) Send(to netip.AddrPort, data []byte) { c.SendToHost(to.Addr().String(), to, data) }
+
+// SendToHost is Send for an address that was resolved from host. A new connection gives host as its TLS server name
+// and HTTP host, by which firewalls and reverse proxies select.
+func (c *Client) SendToHost(host string, to netip.AddrPort, data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, connection := time.Now(), c.connections[to]
@@ -64,7 +70,7 @@ func (c *Client) Send(to netip.AddrPort, data []byte) {
 		ctx, cancel := context.WithCancel(context.Background())
 		connection = &clientConnection{stream: make(stream, queueLength), cancel: cancel, stalledAt: now.Add(setupTimeout)}
 		c.connections[to] = connection
-		go c.runConnection(ctx, to, connection)
+		go c.runConnection(ctx, host, to, connection)
 	}
 	connection.send(bytes.Clone(data))
 	// A datagram just after an incoming one is an acknowledgement, which gets no answer.
@@ -73,12 +79,14 @@ func (c *Client) Send(to netip.AddrPort, data []byte) {
 	}
 }
 
-func (c *Client) runConnection(ctx context.Context, to netip.AddrPort, connection *clientConnection) {
+func (c *Client) runConnection(ctx context.Context, host string, to netip.AddrPort, connection *clientConnection) {
 	defer connection.cancel()
 	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	transport := &http.Transport{
-		DialContext: c.dial,
+		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return c.dial(ctx, network, to.String())
+		},
 		// The certificate identifies nobody; see the package comment.
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true, CurvePreferences: keyExchanges}, //nolint:gosec
 	}
@@ -87,8 +95,9 @@ func (c *Client) runConnection(ctx context.Context, to netip.AddrPort, connectio
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+	target := url.URL{Scheme: "wss", Host: net.JoinHostPort(host, strconv.Itoa(int(to.Port()))), Path: urlPath}
 	//nolint:bodyclose // Dial closes the body.
-	if conn, _, err := websocket.Dial(setupContext, "wss://"+to.String()+urlPath, &websocket.DialOptions{HTTPClient: httpClient}); err == nil {
+	if conn, _, err := websocket.Dial(setupContext, target.String(), &websocket.DialOptions{HTTPClient: httpClient}); err == nil {
 		connection.run(ctx, conn, func(data []byte) {
 			c.mutex.Lock()
 			connection.stalledAt, connection.heardAt = time.Time{}, time.Now()

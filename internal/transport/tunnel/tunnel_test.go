@@ -3,6 +3,7 @@ package tunnel
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -121,4 +122,30 @@ func TestConnectionWithoutASessionIsEvictedFirst(t *testing.T) {
 			t.Errorf("evicted connections are %v, expected [1]", evicted)
 		}
 	})
+}
+
+func TestClientDialsTheAddressAndNamesTheHost(t *testing.T) {
+	for host, expected := range map[string]string{"entry.test": "entry.test", entryAddress.Addr().String(): ""} {
+		synctest.Test(t, func(t *testing.T) {
+			clientEnd, serverEnd := net.Pipe()
+			defer serverEnd.Close()
+			client := NewClient(net.Dialer{}, nil)
+			defer client.Close()
+			client.dial = func(_ context.Context, _, address string) (net.Conn, error) {
+				if address != entryAddress.String() {
+					t.Errorf("the client dialled %s, expected %v", address, entryAddress)
+				}
+				return clientEnd, nil
+			}
+			client.SendToHost(host, entryAddress, []byte{1})
+			serverName := "no ClientHello"
+			_ = tls.Server(serverEnd, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+				serverName = hello.ServerName
+				return nil, net.ErrClosed
+			}}).Handshake()
+			if serverName != expected {
+				t.Errorf("the server name is %q, expected %q", serverName, expected)
+			}
+		})
+	}
 }

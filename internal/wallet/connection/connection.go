@@ -4,8 +4,8 @@
 //	timer ──── failover.go: which entry ── schedule.go: when to send ──> phonelink ──> socket
 //	socket ──> phonelink ──> headers to the light client; answers to the Wallet
 //
-// Invariant: when it sends, how much and to whom depends only on the link and on public headers. It never
-// waits for the Wallet while it holds its mutex, so the Wallet may call it with a lock held.
+// Invariant: when it sends, how much and to whom depends only on the link, on public headers and on probes.
+// It never waits for the Wallet while it holds its mutex, so the Wallet may call it with a lock held.
 package connection
 
 import (
@@ -71,13 +71,7 @@ type session struct {
 	send     func([]byte)
 	// unansweredSince is the time of the first frame or ping since the entry was last heard, or zero.
 	unansweredSince time.Time
-	// height is that of the newest verified header from this entry, which it sent at heightAt.
-	height   uint64
-	heightAt time.Time
-	// proofAt is when the entry last sent a proof, new or not, as it does once per slot.
-	proofAt time.Time
-	// awaitsObjectSince is when the phone began to wait for an urgent directory object, or zero.
-	awaitsObjectSince time.Time
+	deliveryState
 	// latestProof is set while the entry's last proof awaits the download of roster changes.
 	latestProof *chain.BlockProof
 }
@@ -100,6 +94,7 @@ func New(config Config, wallet Wallet) (*Connection, error) {
 		}
 	}
 	c.initializeEntries()
+	c.schedule.probeCountdown = 1 + c.entries.random.IntN(route.MinProbeInterval)
 	c.schedule.minLead = drawMinLead(c.entries.random, c.genesis.Parameters.BlockInterval)
 	return c, nil
 }
@@ -213,7 +208,10 @@ func (c *Connection) processDatagram(receivedAt time.Time, from netip.AddrPort, 
 		return
 	}
 	c.usage.BytesReceived += uint64(udp.Datagram{Address: from, Data: data}.WireSize())
-	if !c.handleResponse(receivedAt, data) && !c.handleLookupResponse(receivedAt, data) && !c.handleTransport(receivedAt, data) {
+	isExpected := c.handleResponse(receivedAt, data) || c.handleChallenge(receivedAt, data) ||
+		c.handleStatusResponse(receivedAt, data) || c.handleLookupResponse(receivedAt, data) ||
+		c.handleTransport(receivedAt, data)
+	if !isExpected {
 		c.usage.Drops++
 		return
 	}
@@ -235,7 +233,8 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 		return false
 	}
 	source.unansweredSince = time.Time{}
-	if event.Acknowledged != nil {
+	if len(event.Acknowledged) == message.UplinkSize {
+		source.unacknowledgedCount = 0
 		c.recordArrival(event.Acknowledged, event.ArrivedAt)
 	}
 	if event.Frame != nil && c.handleFrame(now, source, event.Frame) != nil {
@@ -249,14 +248,18 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 	if err != nil {
 		return err
 	}
+	isBeacon := downlink.Proof != nil || downlink.HasNoNewProof
+	if isBeacon {
+		source.beaconAt = now
+	}
 	if downlink.Proof != nil {
 		err = c.handleProof(now, source, *downlink.Proof)
 	}
 	if downlink.Reply != nil {
-		c.handleReply(downlink.Tag, downlink.Reply)
+		c.handleReply(now, downlink.Tag, downlink.Reply)
 	}
-	if downlink.Reply != nil && downlink.Proof != nil {
-		c.checkForMissedSlot(now, source, downlink.Tag)
+	if downlink.Reply != nil && isBeacon {
+		c.recordSlotFrame(now, source, downlink.Tag)
 	}
 	if downlink.Suspicion != nil {
 		err = errors.Join(err, c.handleSuspicion(downlink.Suspicion))
@@ -273,13 +276,13 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 			_ = c.handleProof(now, source, *source.latestProof) // Counted when it arrived.
 		}
 	}
-	c.rankEntries()
+	c.rankEntries(now)
 	return errors.Join(err, chunkErr)
 }
 
 func (c *Connection) handleProof(now time.Time, source *session, proof chain.BlockProof) error {
 	previousHeight, height := c.lightClient.Header().Height, proof.Header.Height
-	source.latestProof, source.proofAt = nil, now
+	source.latestProof = nil
 	if source != c.entries.current && proof.Header.RosterEpoch > c.lightClient.Header().RosterEpoch {
 		source.latestProof = &proof // Not verifiable yet, and only the entry may start a download.
 		return nil
@@ -290,9 +293,7 @@ func (c *Connection) handleProof(now time.Time, source *session, proof chain.Blo
 	} else if err != nil {
 		return err
 	}
-	if height > source.height {
-		source.height, source.heightAt = height, now
-	}
+	c.recordHeader(now, source, proof.Header)
 	if height > previousHeight || c.heightAdvancedAt.IsZero() {
 		c.heightAdvancedAt = now
 	}

@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -20,7 +21,18 @@ const (
 type endpoint struct {
 	address    netip.AddrPort
 	isFallback bool
+	// host is the name or literal that address was resolved from.
+	host string
 }
+
+// socketSet selects the sockets of Config.Listen and Config.ListenFallback.
+type socketSet uint8
+
+const (
+	primarySocket socketSet = 1 << iota
+	fallbackSocket
+	bothSockets = primarySocket | fallbackSocket
+)
 
 // fallbackState is the part of entrySelector that chooses among addresses and sockets.
 type fallbackState struct {
@@ -36,16 +48,20 @@ type fallbackState struct {
 
 func (c *Connection) sendDatagram(to endpoint, data []byte) {
 	c.usage.BytesSent += uint64(udp.Datagram{Address: to.address, Data: data}.WireSize())
+	socket := c.socket
 	if to.isFallback {
-		c.fallback.Send(to.address, data)
+		socket = c.fallback
+	}
+	if named, ok := socket.(hostSocket); ok {
+		named.SendToHost(to.host, to.address, data)
 	} else {
-		c.socket.Send(to.address, data)
+		socket.Send(to.address, data)
 	}
 }
 
 // listEndpoints returns where to send a probe for hostPort. The first goes to the likeliest address.
 // After a failure the name is resolved again, and every address gets its turn.
-func (c *Connection) listEndpoints(hostPort string, hasFailed, usesFallback bool) (endpoints []endpoint) {
+func (c *Connection) listEndpoints(hostPort string, hasFailed bool, sockets socketSet) (endpoints []endpoint) {
 	addresses, reached := slices.Clone(c.config.Network.Resolver.Get(hostPort, hasFailed)), c.entries.reachedAddress
 	if len(addresses) > 1 && hasFailed {
 		c.entries.random.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
@@ -54,35 +70,43 @@ func (c *Connection) listEndpoints(hostPort string, hasFailed, usesFallback bool
 		index := slices.IndexFunc(addresses, func(address netip.AddrPort) bool { return address.Addr().Is6() == reached.Is6() })
 		addresses = addresses[max(index, 0):][:1]
 	}
+	host, _, _ := net.SplitHostPort(hostPort) // It is valid if it has addresses.
 	for _, address := range addresses {
-		if endpoints = append(endpoints, endpoint{address, false}); usesFallback {
-			endpoints = append(endpoints, endpoint{address, true})
+		if sockets&primarySocket != 0 {
+			endpoints = append(endpoints, endpoint{address, false, host})
+		}
+		if sockets&fallbackSocket != 0 {
+			endpoints = append(endpoints, endpoint{address, true, host})
 		}
 	}
 	return endpoints
 }
 
 func (c *Connection) recordReachable(now time.Time, reached endpoint) {
-	if c.entries.reachedAddress = reached.address.Addr(); !reached.isFallback {
+	c.entries.reachedAddress = reached.address.Addr()
+	if !reached.isFallback {
 		c.entries.lastUDPReceiveTime = now
 	}
 }
 
-// selectFallback reports whether this round of probes also uses the fallback for the assigned entry and for
+// selectSockets returns the sockets that this round of probes uses for the assigned entry and for
 // other validators. A stalled entry must not get a TLS handshake from each of its phones, so a phone that
 // was using UDP first waits for a slot in which no validator has answered.
-func (c *Connection) selectFallback(now time.Time) (forTarget, forOthers bool) {
+func (c *Connection) selectSockets(now time.Time) (forTarget, forOthers socketSet) {
 	state, delay := &c.entries, c.genesis.Parameters.BlockInterval
 	if state.current == nil {
 		delay = promptRoundCount * initialTimeout
 	} else if state.current.endpoint.isFallback {
-		return true, true
+		return bothSockets, bothSockets
 	}
 	if c.fallback == nil || state.mode != probeBackups || now.Sub(state.lastUDPReceiveTime) < delay {
-		return false, false
+		return primarySocket, primarySocket
 	}
 	state.fallbackRound++
-	return true, state.fallbackRound > 1
+	if state.fallbackRound == 1 {
+		return bothSockets, primarySocket
+	}
+	return bothSockets, bothSockets
 }
 
 // scheduleUDPProbe is called before adopted becomes the current session. UDP that worked only briefly keeps the backoff.
@@ -101,16 +125,19 @@ func (c *Connection) scheduleUDPProbe(now time.Time, adopted *session) {
 func (c *Connection) probeUDP(now time.Time) {
 	state := &c.entries
 	current := state.current
-	if !current.endpoint.isFallback || !current.proofAt.After(state.udpProbeAt) || !c.isCurrentEntry(current.entry) {
+	if !current.endpoint.isFallback || !current.beaconAt.After(state.udpProbeAt) || !c.isCurrentEntry(current.entry) {
 		return
 	}
 	state.udpProbeSlots = min(2*state.udpProbeSlots, maxUDPProbeSlots)
 	state.udpProbeAt = now.Add(time.Duration(state.udpProbeSlots) * c.genesis.Parameters.BlockInterval)
-	c.startHandshake(now, current.entry, false)
+	c.queryEntry(current.entry, queryPath, primarySocket)
 }
 
-// restoresUDP reports whether candidate reaches the current entry without the fallback that the phone is using.
-func (c *Connection) restoresUDP(candidate *session) bool {
+// changesSocket reports whether candidate reaches the current entry over the other socket, and that is preferable.
+func (c *Connection) changesSocket(candidate *session) bool {
 	current := c.entries.current
-	return current != nil && current.endpoint.isFallback && !candidate.endpoint.isFallback && candidate.linkKey == current.linkKey
+	if current == nil || candidate.linkKey != current.linkKey || candidate.endpoint.isFallback == current.endpoint.isFallback {
+		return false
+	}
+	return current.endpoint.isFallback || c.entries.mode == probeFallback
 }

@@ -9,16 +9,15 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
-// A phone leaves its entry for one of five reasons, each of which the entry's other phones see too:
+// A phone looks for another session for these reasons, none of which depends on its payments:
 //
-//	the directory assigns another entry   probeTarget   connect first, then move
-//	the entry is silent                   probeBackups  move at the next payload packet
-//	it reports that it is cut off         probeIsolated move at the next payload packet
-//	its headers stop while others' go on  probeHeights  avoid the entry
-//	replies or the directory never come   (no probe)    avoid the entry
+//	the entry is silent                       probeBackups   move at the next payload packet
+//	only small datagrams pass                 probeFallback  try the same entry over the fallback
+//	the entry reports that it is cut off      probeIsolated  move at the next payload packet
+//	it is not live, or avoided (delivery.go)  probeTarget    connect first, then move
+//	its headers stop                          probeHeights   avoid it if another entry's go on
 //
 // docs/protocol/phone-link.md gives the timeouts and journal/entry-failover.md the reasons.
 type probeMode uint8
@@ -26,16 +25,13 @@ type probeMode uint8
 const (
 	probeNone probeMode = iota
 	probeBackups
+	probeFallback
 	probeIsolated
 	probeTarget
 	probeHeights
 )
 
-const (
-	// directoryTimeoutSlots bounds the wait for one object without which the phone cannot route or verify.
-	directoryTimeoutSlots = 6
-	avoidanceSlots        = 60
-)
+const avoidanceSlots = 60
 
 // viewKey identifies the parts of a header that routing depends on.
 type viewKey struct {
@@ -75,6 +71,9 @@ type entrySelector struct {
 	silenceState
 	fallbackState
 	lookupState
+	statusQueries []statusQuery
+	// unavailable holds the entries that have said so in this probe mode.
+	unavailable chain.Bitmap
 }
 
 // deriveDeviceSeed selects the home entry. It does not depend on the account.
@@ -87,12 +86,21 @@ func (c *Connection) initializeEntries() {
 	c.entries.deviceSeed = deriveDeviceSeed(c.config.DeviceKey)
 	c.entries.random = rand.New(rand.NewChaCha8(c.config.TimingSeed))
 	c.entries.probeSpread = time.Duration(c.entries.random.Int64N(int64(c.genesis.Parameters.BlockInterval * probeSpreadPercent / 100)))
-	c.rankEntries()
+	c.rankEntries(time.Now())
+}
+
+// getCertifiedView returns the latest view, without the members that a current certificate suspects.
+func (c *Connection) getCertifiedView(now time.Time) chain.View {
+	view := c.lightClient.GetView()
+	if current := c.entries.current; current != nil {
+		view.Live = view.Live.Subtract(c.getEnvelopeInputs(c.genesis.GetSlot(current.ToNetworkTime(now))).suspects)
+	}
+	return view
 }
 
 // rankEntries updates the ranking if the directory has changed or the ranking was cleared.
-func (c *Connection) rankEntries() {
-	state, view := &c.entries, c.lightClient.GetView()
+func (c *Connection) rankEntries(now time.Time) {
+	state, view := &c.entries, c.getCertifiedView(now)
 	key := viewKey{view.Live, view.Roster.Epoch, view.Keys.Epoch}
 	if key == state.view && state.ranking != nil {
 		return
@@ -126,47 +134,12 @@ func (c *Connection) rankEntries() {
 
 func (c *Connection) avoidCurrentEntry(now time.Time) {
 	state := &c.entries
-	if !slices.Contains(state.avoided, state.current.entry) {
-		state.avoided = append(state.avoided, state.current.entry)
+	if slices.Contains(state.avoided, state.current.entry) {
+		return
 	}
+	state.avoided = append(state.avoided, state.current.entry)
 	state.avoidedUntil, state.ranking = now.Add(avoidanceSlots*c.genesis.Parameters.BlockInterval), nil
-	c.replies.consecutiveLosses = 0
-	c.rankEntries()
-}
-
-// isStale reports that an event that is due once per slot last happened over two and a half slots ago.
-func (c *Connection) isStale(now, lastTime time.Time) bool {
-	return now.Sub(lastTime) > c.genesis.Parameters.BlockInterval*5/2
-}
-
-// sendsOldHeaders reports that the current entry answers but its height has stopped: it is cut off, or the chain is halted.
-func (c *Connection) sendsOldHeaders(now time.Time) bool {
-	current := c.entries.current
-	return current != nil && c.isStale(now, current.heightAt) && now.Sub(current.LastHeard()) < c.genesis.Parameters.BlockInterval
-}
-
-// assessDelivery reports whether the current entry answers but withholds replies or the directory.
-func (c *Connection) assessDelivery(now time.Time) (isWithholding bool) {
-	current := c.entries.current
-	// The phone itself may be offline, which must not count against the entry once it answers again.
-	isSilent := c.entries.mode == probeBackups
-	if isSilent {
-		current.heightAt = now
-	}
-	switch {
-	case isSilent || !c.lightClient.GetRequest().Urgent:
-		current.awaitsObjectSince = time.Time{}
-	case current.awaitsObjectSince.IsZero():
-		current.awaitsObjectSince = now
-	case now.Sub(current.awaitsObjectSince) > directoryTimeoutSlots*c.genesis.Parameters.BlockInterval:
-		current.awaitsObjectSince = now
-		return true
-	}
-	// While the chain is halted the directory cannot route around dead mixes, so losses say nothing about the entry.
-	if isSilent || c.isStale(now, current.heightAt) {
-		c.replies.consecutiveLosses = 0
-	}
-	return c.replies.consecutiveLosses >= route.MaxConsecutiveLosses
+	c.rankEntries(now)
 }
 
 // advanceEntries pings, probes and moves as needed, and returns the next deadline.
@@ -177,10 +150,10 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 	}
 	if state.avoided != nil && now.After(state.avoidedUntil) {
 		state.avoided, state.ranking = nil, nil
-		c.rankEntries()
 	}
-	if state.current != nil && c.assessDelivery(now) {
-		c.avoidCurrentEntry(now)
+	c.rankEntries(now)
+	if state.current != nil {
+		c.assessDelivery(now)
 	}
 	if mode := c.selectProbeMode(now); mode != state.mode {
 		c.enterProbeMode(now, mode)
@@ -208,6 +181,8 @@ func (c *Connection) selectProbeMode(now time.Time) probeMode {
 	switch threshold := c.getSilenceThreshold(now); {
 	case !threshold.IsZero() && !now.Before(threshold):
 		return probeBackups
+	case now.Before(state.current.fallbackUntil):
+		return probeFallback
 	case state.current.IsIsolated():
 		return probeIsolated
 	case !c.isCurrentEntry(state.ranking[0]):
@@ -226,7 +201,7 @@ func (c *Connection) isCurrentEntry(id chain.ValidatorID) bool {
 func (c *Connection) enterProbeMode(now time.Time, mode probeMode) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
 	state.mode, state.probeRound, state.probeAt, state.decideAt, state.standby = mode, 0, now, now, nil
-	state.lastUDPReceiveTime, state.fallbackRound = now, 0
+	state.lastUDPReceiveTime, state.fallbackRound, state.unavailable = now, 0, chain.Bitmap{}
 	if state.current != nil && c.isSlotted() {
 		state.decideAt = c.getDecisionTime(now)
 	}
@@ -234,11 +209,15 @@ func (c *Connection) enterProbeMode(now time.Time, mode probeMode) {
 	case probeNone:
 		state.attempts = nil
 	case probeTarget, probeHeights:
-		// Many phones reach these modes at the same instant, and neither is urgent.
-		state.probeAt = now.Add(c.drawJitter(interval / 4))
+		// Many phones reach these modes at the same instant, so they spread as far as the next packet allows.
+		delay := c.drawJitter(interval / 4)
+		if mode == probeTarget && c.isSlotted() && !state.view.live.Has(state.current.entry) {
+			delay = min(delay, max(state.decideAt.Sub(now)-2*c.getProbeTimeout(), 0))
+		}
+		state.probeAt = now.Add(delay)
 	case probeIsolated:
 		state.probeAt = now.Add(max(min(state.probeSpread, state.decideAt.Sub(now)-2*c.getProbeTimeout()), 0))
-	case probeBackups:
+	case probeBackups, probeFallback:
 	}
 }
 
@@ -254,19 +233,19 @@ func (c *Connection) rankSession(candidate *session) int {
 // evaluateCandidateSession adopts candidate, keeps it as the standby, or discards it.
 func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session) {
 	state := &c.entries
-	// One block of difference can be a beacon in flight.
-	if c.sendsOldHeaders(now) && candidate.height >= state.current.height+2 {
+	if state.mode != probeFallback && c.isAhead(now, candidate.height) {
 		c.avoidCurrentEntry(now)
 	}
 	rank := c.rankSession(candidate)
 	switch {
-	case rank == 0 && (state.mode == probeBackups || !c.isCurrentEntry(candidate.entry)), c.restoresUDP(candidate):
+	case rank == 0 && (state.mode == probeBackups || !c.isCurrentEntry(candidate.entry)), c.changesSocket(candidate):
 		c.adoptSession(now, candidate)
 	case rank < 0 || state.mode != probeBackups && (state.mode != probeIsolated || candidate.IsIsolated()):
 	case state.standby == nil || rank <= c.rankSession(state.standby):
 		if state.standby == nil {
 			// Until decideAt the entry may recover. After it, a better response may be just behind.
-			if state.standbyAt = state.decideAt; now.After(state.decideAt) {
+			state.standbyAt = state.decideAt
+			if now.After(state.decideAt) {
 				state.standbyAt = now.Add(max(candidate.RTT()/2, minProbeTimeout/2))
 			}
 		}
@@ -296,12 +275,13 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	}
 	c.scheduleUDPProbe(now, adopted)
 	state.current, state.standby, state.attempts, state.refusal = adopted, nil, nil, nil
-	state.mode, state.pingedAt, c.replies.consecutiveLosses = probeNone, now, 0
+	state.mode, state.pingedAt = probeNone, now
 	c.lightClient.DiscardUnverified()
 	if adopted.latestProof != nil && c.handleProof(now, adopted, *adopted.latestProof) != nil {
 		c.usage.Drops++
 	}
-	if c.rankEntries(); adopted.entry != state.ranking[0] {
+	c.rankEntries(now)
+	if adopted.entry != state.ranking[0] {
 		// The target has just failed to answer, so its prompt rounds are skipped.
 		state.mode, state.probeRound, state.probeAt = probeTarget, promptRoundCount, now.Add(c.genesis.Parameters.BlockInterval)
 	}

@@ -170,3 +170,14 @@ func (p *testPhone) waitForAnswer(timeout time.Duration) time.Duration {
 	p.n.t.Helper()
 	return p.n.WaitUntil("the request is answered", timeout, p.isAnswered)
 }
+
+// newPhoneOfEntry is newPhone with a device key whose home is entry.
+func (n *testNetwork) newPhoneOfEntry(account uint32, link string, entry chain.ValidatorID) *testPhone {
+	view := n.Chain.Genesis.Directory().GetView()
+	for {
+		phone := n.newPhone(account, link)
+		if view.GetHomeEntry(deriveDeviceSeed(phone.settings.DeviceKey)) == entry {
+			return phone
+		}
+	}
+}

@@ -1,16 +1,86 @@
 package connection
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+)
+
+// Under the slotted schedule the phone's own monotonic clock sets the rate, and the entry's clock only the phase:
+//
+//	nominal times ──|─────────|─────────|──   one per block interval, drawn slowly towards the send times
+//	send times    ────|─────────|─────────|   one lead before the boundary that is nearest
+//
+// So whatever time an entry reports, and whatever the RTT, the rate stays within maxSlewPercent.
+
+const maxSlewPercent = 2
+
+// drawMinLead returns the phone's floor on the lead. Slower links set the latency tail, so a
+// fast link can afford to tolerate a short stall of either host, and the spread keeps an
+// entry's phones from arriving at once. See journal/phone-lead-time.md.
+func drawMinLead(random *rand.Rand, interval time.Duration) time.Duration {
+	return interval*62/1000 + time.Duration(random.Int64N(int64(interval*12/1000)))
+}
+
+// getMaxLead is within the half slot before the boundary from which an entry accepts a packet.
+func (c *Connection) getMaxLead() time.Duration { return c.genesis.Parameters.BlockInterval * 45 / 100 }
+
+// getLead returns how long before the slot boundary the payload packet is sent.
+func (c *Connection) getLead() time.Duration {
+	lead := c.entries.current.ComputeLead()
+	if c.schedule.extension.IsActive(c.schedule.lastSlot) {
+		lead += c.entries.current.Timeout()
+	}
+	return min(max(lead, c.schedule.minLead), c.getMaxLead())
+}
+
+// getReachableSlot returns the first boundary that a frame sent at sendTime can precede.
+func (c *Connection) getReachableSlot(sendTime time.Time) uint64 {
+	current := c.entries.current
+	return c.genesis.GetSlot(current.ToNetworkTime(sendTime).Add(current.RTT()*2/3)) + 1
+}
+
+// findBoundary returns the local time of slot's boundary. An entry's time outside the chain's slots has no boundary
+// within an interval of expected, which is then the result.
+func (c *Connection) findBoundary(slot uint64, expected time.Time) time.Time {
+	boundary := c.entries.current.ToLocalTime(c.genesis.GetSlotStart(slot))
+	if boundary.Sub(expected).Abs() > c.genesis.Parameters.BlockInterval {
+		return expected
+	}
+	return boundary
+}
+
+// alignWithSlot sets the slot and the times of packet.
+func (c *Connection) alignWithSlot(now time.Time, packet *payloadPacket) {
+	state, interval, lead := &c.schedule, c.genesis.Parameters.BlockInterval, c.getLead()
+	if state.nominalAt.IsZero() {
+		state.nominalAt = c.findBoundary(c.getReachableSlot(now), now.Add(interval/2)).Add(-lead)
+	}
+	// A phone that wakes a little late still sends the planned packet. After a longer pause it skips to the next one.
+	if now.Sub(gridtimer.Latest(state.nominalAt, packet.sendAt)) > interval/4 {
+		state.nominalAt = state.nominalAt.Add(now.Sub(state.nominalAt).Truncate(interval) + interval)
+	}
+	expected := state.nominalAt.Add(lead)
+	packet.slot = c.genesis.GetSlot(c.entries.current.ToNetworkTime(expected).Add(interval / 2))
+	packet.boundaryAt = c.findBoundary(packet.slot, expected)
+	packet.slew = max(min(packet.boundaryAt.Sub(expected), interval*maxSlewPercent/100), -interval*maxSlewPercent/100)
+	if packet.hasProbe { // Either packet may queue behind the other.
+		lead = min(lead+c.entries.current.GetSerializationTime(), c.getMaxLead())
+	}
+	packet.sendAt = gridtimer.Latest(packet.boundaryAt.Add(-lead), gridtimer.Latest(now, state.lastSendTime.Add(interval/2)))
+}
 
 // checkForMissedSlot reads the tag of a slot's frame, which is 0 if the entry forwarded no packet of this phone.
 // The frame of a slot whose packet has not been sent, or has only just been sent, says nothing about it.
 func (c *Connection) checkForMissedSlot(now time.Time, source *session, tag uint8) {
-	state, genesis := &c.schedule, c.genesis
-	sinceBoundary := source.ToNetworkTime(now).Sub(genesis.GetSlotStart(state.lastSlot))
-	if state.lastSession != source || sinceBoundary < genesis.Parameters.BlockInterval*lateProofPercent/100 {
+	state := &c.schedule
+	sinceBoundary := now.Sub(state.lastBoundaryAt)
+	if state.lastSession != source || sinceBoundary < c.genesis.Parameters.BlockInterval*lateProofPercent/100 {
 		return
 	}
-	if state.lastSession = nil; tag == 0 {
+	state.lastSession = nil
+	if tag == 0 {
 		state.extension.RecordMiss(state.lastSlot)
 	}
 }

@@ -34,14 +34,31 @@ type lookupState struct {
 	lookupsPausedUntil time.Time
 }
 
-// sendLookups repeats the downloads that make progress, and starts some at other validators.
-func (c *Connection) sendLookups(now time.Time, usesFallback bool) {
-	state, roster := &c.entries, c.lightClient.GetView().Roster
-	state.lookups = slices.DeleteFunc(state.lookups, func(pending *lookup) bool { return !pending.hasProgress || pending.epoch != roster.Epoch })
+// repeatLookups repeats the downloads that make progress, and forgets the others.
+func (c *Connection) repeatLookups() {
+	state, epoch := &c.entries, c.lightClient.GetView().Roster.Epoch
+	state.lookups = slices.DeleteFunc(state.lookups, func(pending *lookup) bool {
+		return !pending.hasProgress || pending.epoch != epoch
+	})
 	for _, pending := range state.lookups {
 		pending.hasProgress = false
 		c.sendDatagram(pending.to, pending.BuildRequest())
 	}
+}
+
+func (c *Connection) startLookup(to endpoint) {
+	state, epoch := &c.entries, c.lightClient.GetView().Roster.Epoch
+	if len(state.lookups) < maxLookups {
+		pending := &lookup{Lookup: phonelink.NewLookup(epoch), to: to, epoch: epoch}
+		state.lookups = append(state.lookups, pending)
+		c.sendDatagram(to, pending.BuildRequest())
+	}
+}
+
+// sendLookups repeats the downloads that make progress, and starts some at other validators.
+func (c *Connection) sendLookups(now time.Time, sockets socketSet) {
+	state, roster := &c.entries, c.lightClient.GetView().Roster
+	c.repeatLookups()
 	if now.Before(state.lookupsPausedUntil) {
 		return
 	}
@@ -60,12 +77,8 @@ func (c *Connection) sendLookups(now time.Time, usesFallback bool) {
 		selected = slices.Insert(selected, 0, hints[state.probeRound%len(hints)])
 	}
 	for _, hostPort := range selected {
-		for _, to := range c.listEndpoints(hostPort, true, usesFallback) {
-			if len(state.lookups) < maxLookups {
-				pending := &lookup{Lookup: phonelink.NewLookup(roster.Epoch), to: to, epoch: roster.Epoch}
-				state.lookups = append(state.lookups, pending)
-				c.sendDatagram(to, pending.BuildRequest())
-			}
+		for _, to := range c.listEndpoints(hostPort, true, sockets) {
+			c.startLookup(to)
 		}
 	}
 }
@@ -104,7 +117,7 @@ func (c *Connection) adoptTransition(now time.Time, transition []byte) bool {
 		return false
 	}
 	go c.wallet.SaveDirectory(c.lightClient.Append(nil))
-	c.rankEntries()
+	c.rankEntries(now)
 	// The delay lets the next transition arrive first.
 	state.unasked, state.standby, state.probeRound, state.probeAt = nil, nil, 0, now.Add(c.getProbeTimeout())
 	return true

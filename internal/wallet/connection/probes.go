@@ -43,47 +43,51 @@ func (c *Connection) getProbeTimeout() time.Duration {
 	return max(c.entries.current.Timeout(), minProbeTimeout)
 }
 
-// sendProbes sends one round of handshakes and lookups, and returns the time until the next round.
+// sendProbes sends one round of handshakes, status requests and lookups, and returns the time until the next round.
 func (c *Connection) sendProbes(now time.Time) time.Duration {
 	state, interval, timeout := &c.entries, c.genesis.Parameters.BlockInterval, c.getProbeTimeout()
-	round, backups := state.probeRound, state.ranking[1:]
+	round := state.probeRound
 	computeBackoff := func(base, limit time.Duration) time.Duration {
 		if round < promptRoundCount {
 			return timeout
 		}
 		return c.drawJitter(min(base<<min(round-1, maxBackoffDoublings), limit))
 	}
-	targetFallback, backupFallback := c.selectFallback(now)
-	// The entry may be cut off, and the roster may have changed since.
-	probeElsewhere := func() {
-		if len(backups) > 0 {
-			c.startHandshake(now, backups[c.entries.random.IntN(len(backups))], backupFallback)
-		}
-		c.sendLookups(now, backupFallback)
-	}
-	if state.mode == probeHeights {
-		probeElsewhere()
+	targetSockets, backupSockets := c.selectSockets(now)
+	switch state.mode {
+	case probeFallback:
+		c.startHandshake(now, state.current.entry, fallbackSocket)
+		return 2 * timeout
+	case probeHeights:
+		c.queryHeights(backupSockets)
 		return c.drawJitter(interval / 2 << min(round, maxBackoffDoublings))
-	}
-	if state.mode == probeBackups || !c.isCurrentEntry(state.ranking[0]) {
-		c.startHandshake(now, state.ranking[0], targetFallback)
-	}
-	if state.mode == probeTarget {
-		if round >= promptRoundCount && c.sendsOldHeaders(now) {
-			probeElsewhere()
+	case probeBackups:
+		c.startHandshake(now, state.ranking[0], targetSockets)
+		for _, backup := range c.selectBackups(now) {
+			c.startHandshake(now, backup, backupSockets)
 		}
-		return computeBackoff(interval, 6*interval)
+		if round > promptRoundCount && state.standby == nil {
+			c.sendLookups(now, backupSockets)
+		}
+		return computeBackoff(timeout, max(interval, timeout))
+	default:
 	}
-	for _, backup := range c.selectBackups(now) {
-		c.startHandshake(now, backup, backupFallback)
-	}
-	if round > promptRoundCount && state.standby == nil {
-		c.sendLookups(now, backupFallback)
-	}
+	// In a halt the target may stay dead and every entry isolated, so a status request precedes those handshakes.
+	candidates := []chain.ValidatorID{state.ranking[0]}
 	if state.mode == probeIsolated {
-		return computeBackoff(timeout, max(6*interval, timeout))
+		candidates = append(candidates, c.selectBackups(now)...)
 	}
-	return computeBackoff(timeout, max(interval, timeout))
+	for _, candidate := range slices.DeleteFunc(candidates, c.isCurrentEntry) {
+		if state.mode == probeTarget && round < promptRoundCount {
+			c.startHandshake(now, candidate, targetSockets)
+		} else if !state.unavailable.Has(candidate) || round > promptRoundCount {
+			c.queryEntry(candidate, queryAvailability, targetSockets)
+		}
+	}
+	if round >= promptRoundCount && c.sendsOldHeaders(now) {
+		c.queryHeights(backupSockets)
+	}
+	return computeBackoff(interval, 6*interval)
 }
 
 // selectBackups returns the backups of this round. One usually suffices. The next two rounds try the
@@ -108,10 +112,10 @@ func (c *Connection) selectBackups(now time.Time) (selected []chain.ValidatorID)
 }
 
 // startHandshake repeats the pending attempt for entry, or starts one.
-func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, usesFallback bool) {
+func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sockets socketSet) {
 	state, member := &c.entries, &c.lightClient.GetView().Roster.Members[entry]
 	index := slices.IndexFunc(state.attempts, func(pending *attempt) bool { return pending.linkKey == member.LinkKey })
-	endpoints := c.listEndpoints(member.Address, index >= 0, usesFallback)
+	endpoints := c.listEndpoints(member.Address, index >= 0, sockets)
 	if len(endpoints) == 0 {
 		return
 	}
@@ -135,6 +139,21 @@ func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, uses
 	}
 }
 
+// handleChallenge reports whether data was a congested entry's cookie, and repeats the initiation with it.
+func (c *Connection) handleChallenge(now time.Time, data []byte) bool {
+	for _, pending := range c.entries.attempts {
+		if !pending.AcceptChallenge(data) {
+			continue
+		}
+		if to := pending.endpoints[phonelink.GetRepeatNumber(data)]; len(pending.endpoints) < phonelink.MaxRepeats {
+			pending.endpoints = append(pending.endpoints, to)
+			c.sendDatagram(to, pending.BuildInitiation(now))
+		}
+		return true
+	}
+	return false
+}
+
 // handleResponse reports whether data was an authentic handshake response.
 func (c *Connection) handleResponse(now time.Time, data []byte) bool {
 	state := &c.entries
@@ -154,15 +173,17 @@ func (c *Connection) handleResponse(now time.Time, data []byte) bool {
 	state.attempts = slices.Delete(state.attempts, index, index+1)
 	to := answered.endpoints[phonelink.GetRepeatNumber(data)]
 	c.recordReachable(now, to)
-	if state.refusal = err; err != nil {
+	state.refusal = err
+	if err != nil {
 		return true
 	}
 	if to.isFallback {
 		link.UseStream()
 	}
 	candidate := &session{
-		Link: link, entry: answered.entry, linkKey: answered.linkKey, endpoint: to, heightAt: now,
-		send: func(data []byte) { c.sendDatagram(to, data) },
+		Link: link, entry: answered.entry, linkKey: answered.linkKey, endpoint: to,
+		deliveryState: deliveryState{heightAt: now},
+		send:          func(data []byte) { c.sendDatagram(to, data) },
 	}
 	if c.handleFrame(now, candidate, handshakeFrame) != nil {
 		c.usage.Drops++

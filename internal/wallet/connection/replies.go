@@ -12,15 +12,17 @@ import (
 // healthWindow is the number of packets that Health.PathHealth covers.
 const healthWindow = 32
 
-// awaitedReply is a sent packet that has neither been answered nor timed out.
+// awaitedReply is a packet that was sent less than replyTimeoutSlots ago.
 type awaitedReply struct {
 	tag    uint8
+	kind   message.UplinkKind
 	keys   onion.ReplyKeys
-	expiry time.Time
+	sentAt time.Time
 	// session carried the packet.
 	session *session
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
-	requestNumber uint64
+	requestNumber       uint64
+	isProbe, isAnswered bool
 }
 
 // replyTracker matches replies to packets and measures their loss, for real and cover alike.
@@ -29,8 +31,6 @@ type replyTracker struct {
 	lastTag uint8
 	// Bit i of losses is set if the i-th most recent packet got no reply.
 	losses uint32
-	// consecutiveLosses counts the losses since the last reply or change of entry.
-	consecutiveLosses int
 }
 
 // allocateTag never returns 0, which marks a dummy.
@@ -46,15 +46,22 @@ func (t *replyTracker) recordOutcome(isLost bool) {
 	}
 }
 
-func (t *replyTracker) expireReplies(now time.Time, current *session) {
-	t.awaited = slices.DeleteFunc(t.awaited, func(awaited awaitedReply) bool {
-		isExpired := now.After(awaited.expiry)
-		if isExpired {
-			if t.recordOutcome(true); awaited.session == current {
-				t.consecutiveLosses++
-			}
+func (c *Connection) getReplyTimeout() time.Duration {
+	return replyTimeoutSlots * c.genesis.Parameters.BlockInterval
+}
+
+func (c *Connection) expireReplies(now time.Time) {
+	c.replies.awaited = slices.DeleteFunc(c.replies.awaited, func(awaited awaitedReply) bool {
+		if now.Sub(awaited.sentAt) <= c.getReplyTimeout() {
+			return false
 		}
-		return isExpired
+		if !awaited.isAnswered {
+			c.replies.recordOutcome(true)
+		}
+		if awaited.isProbe {
+			c.recordProbeOutcome(now, awaited)
+		}
+		return true
 	})
 }
 
@@ -64,18 +71,21 @@ func (t *replyTracker) computeHealth() float64 {
 }
 
 // handleReply ignores a reply that does not open: a mix replaces a missing reply with such a dummy.
-func (c *Connection) handleReply(tag uint8, reply []byte) {
+func (c *Connection) handleReply(now time.Time, tag uint8, reply []byte) {
 	for index, awaited := range c.replies.awaited {
-		if awaited.tag != tag {
+		if awaited.tag != tag || awaited.isAnswered {
 			continue
 		}
 		answer, isAuthentic := message.OpenAnswer(&awaited.keys, reply)
 		if !isAuthentic {
 			continue
 		}
-		c.replies.awaited = slices.Delete(c.replies.awaited, index, index+1)
+		c.replies.awaited[index].isAnswered = true
 		c.replies.recordOutcome(false)
-		c.replies.consecutiveLosses = 0
+		// A reply is useless without its header, so one from an entry that skips headers does not count.
+		if awaited.kind == message.UplinkPayload && !awaited.isProbe && now.Sub(awaited.session.gapAt) > c.getReplyTimeout() {
+			c.schedule.exits.RecordAnswer()
+		}
 		c.usage.RepliesReceived++
 		if answer != nil && awaited.requestNumber != 0 {
 			go func() { c.countWalletError(c.wallet.HandleAnswer(awaited.requestNumber, answer)) }()

@@ -1,7 +1,7 @@
 package connection
 
 import (
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -27,11 +27,16 @@ const (
 type schedule struct {
 	minLead   time.Duration
 	extension route.LeadExtension
+	// nominalAt is when the next payload packet of the slotted schedule is due by the local clock alone.
+	nominalAt time.Time
 	next      *payloadPacket
+	exits     route.ExitPool
+	// probeCountdown is the number of payload packets before the next one with a probe.
+	probeCountdown int
 	// last is the latest payload packet of the slotted schedule, until the entry acknowledges it.
-	last         *payloadPacket
-	lastSlot     uint64
-	lastSendTime time.Time
+	last                         *payloadPacket
+	lastSlot                     uint64
+	lastSendTime, lastBoundaryAt time.Time
 	// lastSession carried the latest payload packet, until its slot's frame arrives.
 	lastSession *session
 
@@ -45,8 +50,13 @@ type schedule struct {
 
 type payloadPacket struct {
 	// slot is the boundary that the packet precedes. It is unused under the Poisson schedule.
-	slot   uint64
-	sendAt time.Time
+	slot               uint64
+	sendAt, boundaryAt time.Time
+	// slew moves schedule.nominalAt towards sendAt.
+	slew     time.Duration
+	hasProbe bool
+	// hasOverduePing is set once the phone has pinged for the frame of the slot before.
+	hasOverduePing bool
 	// buildLead is how long before sendAt the envelope is built. It is random, which
 	// spreads the public-key work of clients that share a machine.
 	buildLead   time.Duration
@@ -56,14 +66,16 @@ type payloadPacket struct {
 	isPreparing   bool
 	requestNumber uint64
 	request       []byte
-	// frame is that of the first path.
+	// frame is that of the last path.
 	frame []byte
 }
 
 // envelope is a packet without its body, and the inputs that would invalidate it by changing.
 type envelope struct {
 	// paths holds one onion per independent route.
-	paths  []*onion.Envelope
+	paths []*onion.Envelope
+	// probe is nil or one of paths, which then carries cover.
+	probe  *onion.Envelope
 	inputs envelopeInputs
 }
 
@@ -81,29 +93,6 @@ func (c *Connection) getParameters() *chain.Parameters {
 
 func (c *Connection) isSlotted() bool { return c.genesis.Parameters.Schedule == chain.ScheduleSlotted }
 
-// drawMinLead returns the phone's floor on the lead. Slower links set the latency tail, so a
-// fast link can afford to tolerate a short stall of either host, and the spread keeps an
-// entry's phones from arriving at once. See journal/phone-lead-time.md.
-func drawMinLead(random *rand.Rand, interval time.Duration) time.Duration {
-	return interval*62/1000 + time.Duration(random.Int64N(int64(interval*12/1000)))
-}
-
-// getLead returns how long before the slot boundary the payload packet is sent. An entry
-// accepts it from half a slot before the boundary.
-func (c *Connection) getLead() time.Duration {
-	lead := c.entries.current.ComputeLead()
-	if c.schedule.extension.IsActive(c.schedule.lastSlot) {
-		lead += c.entries.current.Timeout()
-	}
-	return min(max(lead, c.schedule.minLead), c.genesis.Parameters.BlockInterval*45/100)
-}
-
-// getReachableSlot returns the first boundary that a frame sent at sendTime can precede.
-func (c *Connection) getReachableSlot(sendTime time.Time) uint64 {
-	current := c.entries.current
-	return c.genesis.GetSlot(current.ToNetworkTime(sendTime).Add(current.RTT()*2/3)) + 1
-}
-
 // drawBuildLead leaves Wallet.StageRequest a tenth of a slot or more.
 func (c *Connection) drawBuildLead() time.Duration {
 	interval := c.genesis.Parameters.BlockInterval
@@ -112,27 +101,17 @@ func (c *Connection) drawBuildLead() time.Duration {
 
 // planPayload returns the next payload packet with its time brought up to date. There is a current session.
 func (c *Connection) planPayload(now time.Time) *payloadPacket {
-	state, interval := &c.schedule, c.genesis.Parameters.BlockInterval
+	state := &c.schedule
 	if state.next == nil {
-		state.next = &payloadPacket{buildLead: c.drawBuildLead()}
+		state.next = &payloadPacket{buildLead: c.drawBuildLead(), hasProbe: c.takeProbeTurn(now)}
 		if !c.isSlotted() {
-			state.next.sendAt = now.Add(c.random.DrawExponential(interval))
+			state.next.sendAt = now.Add(c.random.DrawExponential(c.genesis.Parameters.BlockInterval))
 		}
 	}
-	packet := state.next
-	if packet.isPreparing || !c.isSlotted() {
-		return packet
+	if !state.next.isPreparing && c.isSlotted() {
+		c.alignWithSlot(now, state.next)
 	}
-	// The floor holds the rate when the entry's clock jumps.
-	floor := state.lastSendTime.Add(interval / 2)
-	// A phone that wakes late still sends the planned slot's packet, which keeps its rate constant.
-	if packet.slot == 0 || packet.slot != c.getReachableSlot(now.Add(-interval/4)) {
-		if packet.slot = c.getReachableSlot(gridtimer.Latest(now, floor)); packet.slot == state.lastSlot {
-			packet.slot++
-		}
-	}
-	packet.sendAt = gridtimer.Latest(c.entries.current.ToLocalTime(c.genesis.GetSlotStart(packet.slot)).Add(-c.getLead()), floor)
-	return packet
+	return state.next
 }
 
 // beginAnnouncement reports whether Wallet.StageRequest is now due for the next payload packet.
@@ -178,21 +157,26 @@ func (c *Connection) prepareRequest(packet *payloadPacket) {
 // advanceSchedule sends what is due and returns the next deadline. There is a current session.
 func (c *Connection) advanceSchedule(now time.Time) time.Time {
 	state, parameters := &c.schedule, c.getParameters()
-	c.replies.expireReplies(now, c.entries.current)
+	c.expireReplies(now)
 	packet := c.planPayload(now)
 	if packet.isPreparing && !now.Before(packet.sendAt) {
 		if state.last != nil {
 			c.usage.LateFrames++
 		}
 		state.next, state.last, state.lastSlot, state.lastSendTime = nil, nil, packet.slot, now
+		state.lastBoundaryAt = packet.boundaryAt
+		state.nominalAt = state.nominalAt.Add(c.genesis.Parameters.BlockInterval + packet.slew)
 		c.sendPayload(now, packet)
 		packet = c.planPayload(now)
 	}
 	next := packet.sendAt
 	if buildAt := packet.sendAt.Add(-packet.buildLead); now.Before(buildAt) || !packet.isAnnounced {
 		next = buildAt
-	} else if c.refreshEnvelope(packet); !packet.isPreparing {
-		next = packet.sendAt.Add(-c.config.PrepareTime)
+	} else {
+		c.refreshEnvelope(packet)
+		if !packet.isPreparing {
+			next = packet.sendAt.Add(-c.config.PrepareTime)
+		}
 	}
 	next = gridtimer.Earliest(next, c.advanceStream(now, &state.loopAt, parameters.PhoneLoopInterval, message.BodyLoop))
 	next = gridtimer.Earliest(next, c.advanceStream(now, &state.dropAt, parameters.PhoneDropInterval, message.BodyDrop))
@@ -206,7 +190,7 @@ func (c *Connection) refreshEnvelope(packet *payloadPacket) {
 		slot = c.genesis.GetSlot(c.entries.current.ToNetworkTime(packet.sendAt))
 	}
 	if inputs := c.getEnvelopeInputs(slot); packet.envelope == nil || packet.envelope.inputs != inputs {
-		packet.envelope = c.buildEnvelope(inputs, c.isSlotted(), 1+c.getParameters().RedundantPaths)
+		packet.envelope = c.buildPayloadEnvelope(inputs, packet.hasProbe)
 	}
 }
 
@@ -230,40 +214,67 @@ func (c *Connection) handleSuspicion(certificate *suspicion.Certificate) error {
 	return err
 }
 
-// buildEnvelope returns nil if no route can be built.
-func (c *Connection) buildEnvelope(inputs envelopeInputs, isBatched bool, pathCount int) *envelope {
-	view, built := c.lightClient.GetView(), &envelope{inputs: inputs}
+// buildPath returns nil if no route can be built.
+func (c *Connection) buildPath(inputs envelopeInputs, isBatched bool, exits *route.ExitPool) *onion.Envelope {
+	view, label := c.lightClient.GetView(), onion.Label{Slot: uint32(inputs.slot), IsBatched: isBatched}
 	view.Live = view.Live.Subtract(inputs.suspects)
-	for range maxRouteDraws * pathCount {
-		drawn := c.random.DrawRoute(&view, onion.Label{Slot: uint32(inputs.slot), IsBatched: isBatched})
-		if path, err := onion.NewEnvelope(drawn, c.random); err == nil {
-			built.paths = append(built.paths, path)
+	for range maxRouteDraws {
+		middle, exit := view.DrawMix(chain.LayerMiddle, c.random.Rand), exits.SelectExit(&view, c.random.Rand)
+		if path, err := onion.NewEnvelope(c.random.DrawDelays(&view, label, middle, exit), c.random); err == nil {
+			return path
 		}
-		if len(built.paths) == pathCount {
-			return built
-		}
+		exits = new(route.ExitPool)
 	}
 	c.usage.Drops++
 	return nil
 }
 
+// buildPayloadEnvelope returns nil if no route can be built.
+func (c *Connection) buildPayloadEnvelope(inputs envelopeInputs, hasProbe bool) *envelope {
+	built := &envelope{inputs: inputs}
+	for range 1 + c.getParameters().RedundantPaths {
+		built.paths = append(built.paths, c.buildPath(inputs, c.isSlotted(), &c.schedule.exits))
+	}
+	if hasProbe {
+		built.probe = c.buildPath(inputs, c.isSlotted(), new(route.ExitPool))
+		built.paths = slices.Insert(built.paths, c.random.IntN(len(built.paths)+1), built.probe)
+	}
+	if slices.Contains(built.paths, nil) {
+		return nil
+	}
+	return built
+}
+
 func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
-	if c.refreshEnvelope(packet); packet.envelope == nil {
+	c.refreshEnvelope(packet)
+	built := packet.envelope
+	if built == nil {
 		return
 	}
-	kind, deadline := message.BodyCover, now.Add(c.genesis.Parameters.BlockInterval/2)
-	if packet.request != nil {
-		kind = message.BodyRequest
+	cover, deadline := message.EncodeBody(message.BodyCover, nil), now.Add(c.genesis.Parameters.BlockInterval/2)
+	body := message.EncodeBody(message.BodyRequest, packet.request)
+	if packet.request == nil {
+		body = cover
 	}
 	if c.isSlotted() {
-		c.schedule.lastSession = c.entries.current
-		c.schedule.last, deadline = packet, c.entries.current.ToLocalTime(c.genesis.GetSlotStart(packet.slot))
+		c.schedule.lastSession, c.schedule.last = c.entries.current, packet
 		// The entry accepts the packet until its first delay has passed. The phone uses the
 		// mean, because a deadline that followed the drawn delay would reveal it.
-		deadline = gridtimer.Latest(deadline.Add(c.getParameters().MeanHopDelay), now)
+		boundary := c.findBoundary(packet.slot, packet.boundaryAt)
+		deadline = gridtimer.Latest(boundary.Add(c.getParameters().MeanHopDelay), now)
 	}
-	packet.frame = c.sendOnions(now, message.UplinkPayload, packet.envelope, message.EncodeBody(kind, packet.request), packet.requestNumber, deadline)
+	var exit chain.ValidatorID
+	for _, path := range built.paths {
+		sent := outgoingOnion{path: path, kind: message.UplinkPayload, body: cover, isProbe: path == built.probe}
+		if !sent.isProbe {
+			sent.body, sent.requestNumber, exit = body, packet.requestNumber, chain.ValidatorID(path.Route.Exit.Node)
+		}
+		packet.frame = c.sendOnion(now, sent, deadline)
+	}
 	packet.envelope = nil
+	c.schedule.exits.RecordSend(exit)
+	c.entries.current.recordPayload(now)
+	c.usage.PacketsSent++
 }
 
 // resendPayload repeats the last payload packet through a new entry, if the old one never
@@ -274,33 +285,40 @@ func (c *Connection) resendPayload(now time.Time) {
 	}
 }
 
-// sendOnions sends body on each path of sent, awaits the replies, and returns the first frame.
-func (c *Connection) sendOnions(now time.Time, kind message.UplinkKind, sent *envelope, body []byte, requestNumber uint64, deadline time.Time) (firstFrame []byte) {
-	for _, path := range sent.paths {
-		uplink := c.newUplink(kind)
-		uplink.Slot, uplink.Instruction, uplink.Packet = path.Route.Slot, path.Route.GetEntryInstruction(), path.Seal(body)
-		if uplink.Tag = c.replies.allocateTag(); message.BodyKind(body[0]) != message.BodyDrop {
-			c.replies.awaited = append(c.replies.awaited, awaitedReply{
-				tag: uplink.Tag, keys: path.GetReplyKeys(), session: sent.inputs.session, requestNumber: requestNumber,
-				expiry: now.Add(replyTimeoutSlots * c.genesis.Parameters.BlockInterval),
-			})
-		}
-		frame := uplink.Encode()
-		if !path.Route.IsBatched {
-			c.sendFrame(now, frame, deadline)
-		} else {
-			c.recordSend(now, c.entries.current.SendWithinLead(frame, deadline))
-		}
-		if firstFrame == nil {
-			firstFrame = frame
-		}
+type outgoingOnion struct {
+	path *onion.Envelope
+	kind message.UplinkKind
+	body []byte
+	// requestNumber is the wallet's number of the packet, or 0 for cover.
+	requestNumber uint64
+	isProbe       bool
+}
+
+// sendOnion sends one onion on the current session, awaits its reply, and returns its frame.
+func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.Time) (frame []byte) {
+	uplink, drawn := c.newUplink(sent.kind), sent.path.Route
+	uplink.Tag, uplink.Slot, uplink.Instruction = c.replies.allocateTag(), drawn.Slot, drawn.GetEntryInstruction()
+	uplink.Packet = sent.path.Seal(sent.body)
+	if message.BodyKind(sent.body[0]) != message.BodyDrop {
+		c.replies.awaited = append(c.replies.awaited, awaitedReply{
+			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now,
+			requestNumber: sent.requestNumber, kind: sent.kind, isProbe: sent.isProbe,
+		})
 	}
-	c.usage.PacketsSent++
-	return firstFrame
+	frame = uplink.Encode()
+	if drawn.IsBatched {
+		c.recordSend(now, c.entries.current.SendWithinLead(frame, deadline))
+	} else {
+		c.sendFrame(now, frame, deadline)
+	}
+	return frame
 }
 
 func (c *Connection) newUplink(kind message.UplinkKind) message.Uplink {
-	return message.Uplink{Kind: kind, Request: c.lightClient.GetRequest(), View: message.ComputeViewDigest(c.lightClient.Header())}
+	header := c.lightClient.Header()
+	return message.Uplink{
+		Kind: kind, Request: c.lightClient.GetRequest(), View: message.ComputeViewDigest(header), Height: uint8(header.Height),
+	}
 }
 
 // recordArrival notes that the entry received frame at network time arrivedAt.
@@ -319,8 +337,11 @@ func (c *Connection) advanceStream(now time.Time, sendAt *time.Time, meanInterva
 		return *sendAt
 	}
 	if current := c.entries.current; !sendAt.IsZero() {
-		if built := c.buildEnvelope(c.getEnvelopeInputs(c.genesis.GetSlot(current.ToNetworkTime(now))), false, 1); built != nil {
-			c.sendOnions(now, message.UplinkImmediate, built, message.EncodeBody(kind, nil), 0, now.Add(c.genesis.Parameters.BlockInterval/2))
+		inputs := c.getEnvelopeInputs(c.genesis.GetSlot(current.ToNetworkTime(now)))
+		if path := c.buildPath(inputs, false, new(route.ExitPool)); path != nil {
+			sent := outgoingOnion{path: path, kind: message.UplinkImmediate, body: message.EncodeBody(kind, nil)}
+			c.sendOnion(now, sent, now.Add(c.genesis.Parameters.BlockInterval/2))
+			c.usage.PacketsSent++
 		}
 	}
 	*sendAt = now.Add(c.random.DrawExponential(meanInterval))

@@ -27,9 +27,8 @@ const (
 type silenceState struct {
 	probeSpread time.Duration // drawn once
 	pingedAt    time.Time
-	// overduePingAt is when the phone pinged because the frame of the slot before overdueSlot was overdue.
+	// overduePingAt is when the phone pinged because a slot's frame was overdue.
 	overduePingAt time.Time
-	overdueSlot   uint64
 }
 
 // getDecisionTime returns the last time at which the phone can move and send its next payload packet on time.
@@ -83,20 +82,23 @@ func (c *Connection) excludeLocalPause(stall time.Duration) {
 // an entry that died after acknowledging the payload packet, and sends nothing while frames are on time.
 func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
-	if !c.isSlotted() || state.mode == probeBackups {
+	if !c.isSlotted() || state.mode == probeBackups || state.mode == probeIsolated {
 		return time.Time{}
 	}
-	current, slot, timeout := state.current, c.planPayload(now).slot, c.getProbeTimeout()
-	boundary := current.ToLocalTime(c.genesis.GetSlotStart(slot)).Add(-interval)
-	if state.overdueSlot == slot || current.proofAt.After(boundary.Add(interval*lateProofPercent/100)) {
+	current, packet, timeout := state.current, c.planPayload(now), c.getProbeTimeout()
+	boundary := packet.boundaryAt.Add(-interval)
+	// After a slot without a block the chain is probably halted, and the frame will come at the answer deadline.
+	isHalted := current.beaconAt.Sub(current.heightAt) > interval/2
+	if packet.hasOverduePing || isHalted || current.beaconAt.After(boundary.Add(interval*lateProofPercent/100)) {
 		return time.Time{}
 	}
 	handshakeAt := c.getHandshakeTime(now)
 	if pingAt := gridtimer.Latest(handshakeAt.Add(-2*timeout), boundary.Add(interval*overduePercent/100+current.RTT()/2)); now.Before(pingAt) {
 		return pingAt
 	}
-	state.overdueSlot, state.overduePingAt = slot, now
-	if c.sendPing(now); handshakeAt.Sub(now) < timeout*3/2 {
+	packet.hasOverduePing, state.overduePingAt = true, now
+	c.sendPing(now)
+	if handshakeAt.Sub(now) < timeout*3/2 {
 		c.sendPing(now) // A retransmission would come too late to prevent the handshakes.
 	}
 	return time.Time{}

@@ -15,6 +15,11 @@ type Socket interface {
 	Close() error
 }
 
+// hostSocket is a Socket that can tell the destination under which host name it was reached.
+type hostSocket interface {
+	SendToHost(host string, to netip.AddrPort, data []byte)
+}
+
 // ListenFunc opens a Socket that passes each datagram to receive. data need only be valid during the call.
 type ListenFunc func(receive func(from netip.AddrPort, data []byte)) (Socket, error)
 

@@ -4,10 +4,39 @@ import (
 	"flag"
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 var linkSlotCount = flag.Int("link-slots", 60, "slots that TestLinkBudget simulates")
 var linkLossBurst = flag.Duration("link-burst", 0, "mean length of the loss episodes on phone links")
+
+// recordAcceptedFrames returns the count of the slots in which a phone's payload frames reached its entry, less
+// the frames that came after the entry's delay had ended. The network's mutex guards it.
+func (n *testNetwork) recordAcceptedFrames() *int {
+	count, lastSlots := new(int), map[*phonelink.Session]uint32{}
+	n.Update(func() {
+		for _, validator := range n.Validators {
+			validator.AcceptFrame = func(session *phonelink.Session, frame []byte) bool {
+				uplink, _ := message.DecodeUplink(frame)
+				if uplink.Kind != message.UplinkPayload {
+					return true
+				}
+				if lastSlots[session] != uplink.Slot {
+					*count++
+				}
+				lastSlots[session] = uplink.Slot
+				if _, inTime := mix.GetEntryDeparture(n.Chain.Genesis, uint64(uplink.Slot), time.Now(), uplink.Instruction.Delay); !inTime {
+					*count--
+				}
+				return true
+			}
+		}
+	})
+	return count
+}
 
 // Run with -v -link-slots=3600 for the figures in docs/protocol/phone-link.md.
 func TestLinkBudget(t *testing.T) {
@@ -19,6 +48,7 @@ func TestLinkBudget(t *testing.T) {
 		t.Run(link, func(t *testing.T) {
 			runNetwork(t, 2, nil, func(n *testNetwork) {
 				n.LossBurst = *linkLossBurst
+				accepted := n.recordAcceptedFrames()
 				var phones []*testPhone
 				for account := range uint32(phoneCount) {
 					phones = append(phones, n.newPhone(account, link).start())
@@ -29,10 +59,7 @@ func TestLinkBudget(t *testing.T) {
 						usage := phone.GetStatus().Usage
 						sent, received = sent+usage.BytesSent, received+usage.BytesReceived
 					}
-					for _, validator := range n.Validators {
-						statistics := validator.Mixer.GetStatistics()
-						acceptedCount += statistics.PayloadFrames - statistics.Drops["late_frame"]
-					}
+					n.Update(func() { acceptedCount = uint64(*accepted) })
 					return sent, received, acceptedCount
 				}
 				time.Sleep(3*slotLength + slotLength/2)

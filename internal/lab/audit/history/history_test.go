@@ -10,7 +10,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
 const phonesPerEntry = 100
@@ -92,7 +91,7 @@ func TestAttacksThatIdentifyThePhone(t *testing.T) {
 		"entry colludes":     {Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}},
 		"phones go offline":  newThreatExperiment("", Threat{OfflineShare: 0.1}),
 		"replies not substituted": {
-			Condition: Condition{OmitsMissingReplies: true}, Threat: Threat{ReplyDropShare: 0.1, LossLimit: route.MaxConsecutiveLosses},
+			Condition: Condition{OmitsMissingReplies: true}, Threat: Threat{ReplyDropShare: 0.1, LossLimit: 30},
 			Adversaries: []Adversary{newMixOperator(0.1, "")},
 		},
 		"low limit on lost reply": newReplyDropExperiment(0.5, 6, ""),
@@ -107,7 +106,7 @@ func TestDefencesKeepAnonymitySets(t *testing.T) {
 	for name, experiment := range map[string]Experiment{
 		"second entry": newThreatExperiment("", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
 		"cohorts":      newThreatExperiment("", Threat{OfflineShare: 0.4, CohortSize: 100, CohortAbsence: 0.001}),
-		"loss limit":   newReplyDropExperiment(0.3, route.MaxConsecutiveLosses, ""),
+		"loss limit":   newReplyDropExperiment(0.3, 30, ""),
 	} {
 		if point := runExperiment(t, experiment)[0]; point.SetSize < 50 {
 			t.Errorf("%s: %+v, expected a set of at least 50", name, point)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
 var (
@@ -63,8 +62,8 @@ func ListExperiments() (experiments []Experiment) {
 		} {
 			add(schedule, condition,
 				Experiment{Adversaries: passive},
-				newReplyDropExperiment(0.1, route.MaxConsecutiveLosses, ""),
-				newReplyDropExperiment(0.3, route.MaxConsecutiveLosses, ""),
+				newReplyDropExperiment(0.1, 30, ""),
+				newReplyDropExperiment(0.3, 30, ""),
 				newThreatExperiment("own entry, dropping 50%", Threat{MaliciousEntry: true, FrameDropShare: 0.5}),
 				newThreatExperiment("own entry, dropping 5%", Threat{MaliciousEntry: true, FrameDropShare: 0.05}),
 				Experiment{Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}},
@@ -81,7 +80,7 @@ func ListExperiments() (experiments []Experiment) {
 	} {
 		add(chain.ScheduleSlotted, condition, Experiment{Adversaries: []Adversary{anyValidator, anyProposer, newMixOperator(0.3, "")}})
 	}
-	add(chain.ScheduleSlotted, Condition{Name: "missing replies not substituted", OmitsMissingReplies: true}, newReplyDropExperiment(0.1, route.MaxConsecutiveLosses, ""))
+	add(chain.ScheduleSlotted, Condition{Name: "missing replies not substituted", OmitsMissingReplies: true}, newReplyDropExperiment(0.1, 30, ""))
 	for _, condition := range []Condition{
 		{Name: "10 outages of 1 entry in 80", OutagePeriod: 100, DeadEntryShare: 1.0 / 80},
 		{Name: "1 outage of 20 entries in 80", OutagePeriod: 1000, DeadEntryShare: 0.25},

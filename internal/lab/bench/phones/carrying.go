@@ -80,7 +80,11 @@ func (w *worker) handOverCode(payer *phone, index int) error {
 	payer.openCodes = append(payer.openCodes, openCode{index, payer.orderCount})
 	payer.orderCount++
 	carrier.carriedCount++
-	if _, err := carrier.client.Carry(signed.Code); err != nil {
+	err = carrier.useClient(func(c *client.Client) error {
+		_, err := c.Carry(signed.Code)
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("phone %d refused to carry a code: %w", carrier.config.Credentials.Account, err)
 	}
 	return nil

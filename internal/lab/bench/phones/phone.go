@@ -12,6 +12,9 @@ import (
 type phone struct {
 	config client.Config
 	link   string
+	store  slowStore
+	// orders holds the calls of Pay that wait for a slow store.
+	orders orderQueue
 	// isOffline is set during an offline period, and crashCount is the number of crashes in effect.
 	isOffline  bool
 	crashCount int
@@ -77,10 +80,11 @@ func (p *phone) open() error {
 }
 
 func (p *phone) close() error {
+	err := p.orders.wait()
 	if running := p.replaceClient(nil); running != nil {
-		return running.Close()
+		return errors.Join(err, running.Close())
 	}
-	return nil
+	return err
 }
 
 func (p *phone) offer(order client.Order) error {
@@ -89,9 +93,17 @@ func (p *phone) offer(order client.Order) error {
 		return nil
 	}
 	p.orderCount++
-	if _, err := p.client.Pay(order); err != nil {
-		return fmt.Errorf("phone %d refused a payment of %d rows: %w", p.config.Credentials.Account, len(order.Outputs), err)
+	running := p.client
+	pay := func() error {
+		if _, err := running.Pay(order); err != nil {
+			return fmt.Errorf("phone %d refused a payment of %d rows: %w", p.config.Credentials.Account, len(order.Outputs), err)
+		}
+		return nil
 	}
+	if p.store.commitTime == 0 {
+		return pay()
+	}
+	p.orders.add(pay)
 	return nil
 }
 
@@ -99,6 +111,8 @@ func (p *phone) shouldRun() bool { return p.crashCount == 0 && (!p.isOffline || 
 
 // useClient calls use with the running client, or with one that is opened without a network for this call.
 func (p *phone) useClient(use func(*client.Client) error) error {
+	p.store.isPrompt.Store(true)
+	defer p.store.isPrompt.Store(false)
 	if p.client != nil {
 		return use(p.client)
 	}

@@ -59,6 +59,8 @@ type Phones struct {
 	ClockSkew      Seconds            `toml:"clock_skew_s"`
 	// LossBurstMs is the mean length of a link's loss episodes, or 0 for independent losses.
 	LossBurstMs float64 `toml:"loss_burst_ms"`
+	// StoreCommitMs is the time that each commit of a phone's store takes.
+	StoreCommitMs float64 `toml:"store_commit_ms"`
 }
 
 // HasChurn reports whether phones go offline during the run.

@@ -53,6 +53,7 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 		{"count = 7", "count = 7\nlinks = { home = 0.5 }", "validators.links shares sum to 0.5"},
 		{"count = 7", "count = 7\nlink = 'home'\nlinks = { slow = 1 }", "both set"},
 		{"count = 10", "count = 10\nloss_burst_ms = -1", "phones.loss_burst_ms"},
+		{"count = 10", "count = 10\nstore_commit_ms = -1", "phones.store_commit_ms"},
 		{"count = 10", "count = -1", "phones.count"},
 		{"2g = 0.5", "5g = 0.5", "5g"},
 		{"2g = 0.5", "2g = 0.2", "sum to 0.7"},

@@ -79,6 +79,7 @@ func (v *validation) checkPhones(phones Phones) {
 	v.requireRange("phones.mean_offline_s", float64(phones.MeanOffline), 0, maxSeconds)
 	v.requireRange("phones.clock_skew_s", float64(phones.ClockSkew), 0, 100*maxSeconds)
 	v.requireRange("phones.loss_burst_ms", phones.LossBurstMs, 0, 3600_000)
+	v.requireRange("phones.store_commit_ms", phones.StoreCommitMs, 0, 60_000)
 	v.checkShares("phones.links", phones.Links)
 }
 

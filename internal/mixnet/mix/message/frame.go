@@ -20,7 +20,7 @@ const (
 )
 
 // UplinkSize is the size of a frame with a packet.
-const UplinkSize = 1 + chain.DirectoryRequestSize + 4 + 1 + 4 + 4 + OuterPacketSize
+const UplinkSize = 1 + chain.DirectoryRequestSize + 4 + 1 + 1 + 4 + 4 + OuterPacketSize
 
 // Uplink is a frame from a phone.
 type Uplink struct {
@@ -28,6 +28,8 @@ type Uplink struct {
 	Request chain.DirectoryRequest
 	// View is the ComputeViewDigest of the phone's header.
 	View uint32
+	// Height is the low byte of that header's height.
+	Height uint8
 
 	// The fields below are absent from UplinkDirectory.
 	Tag         uint8 // returns with the reply
@@ -39,6 +41,7 @@ type Uplink struct {
 // Encode returns the frame.
 func (u Uplink) Encode() []byte {
 	frame := binary.BigEndian.AppendUint32(u.Request.Append(append(make([]byte, 0, UplinkSize), byte(u.Kind))), u.View)
+	frame = append(frame, u.Height)
 	if u.Kind == UplinkDirectory {
 		return frame
 	}
@@ -49,6 +52,7 @@ func (u Uplink) Encode() []byte {
 func DecodeUplink(frame []byte) (Uplink, error) {
 	reader := wire.NewReader(frame)
 	uplink := Uplink{Kind: UplinkKind(reader.Uint8()), Request: chain.ReadDirectoryRequest(reader), View: reader.Uint32()}
+	uplink.Height = reader.Uint8()
 	switch uplink.Kind {
 	case UplinkPayload, UplinkImmediate:
 		var instruction [4]byte
@@ -78,6 +82,7 @@ const (
 	hasReply
 	hasSuspicion
 	hasChunk
+	hasNoNewProof
 	sectionLimit
 )
 
@@ -87,6 +92,8 @@ type Downlink struct {
 	Proof *chain.BlockProof
 	// IsCompact omits the header fields that ComputeViewDigest covers, which the phone already has.
 	IsCompact bool
+	// HasNoNewProof stands for the beacon of a slot without a block, if the phone has the last one.
+	HasNoNewProof bool
 	// Reply is nil or has ReplySize bytes. Tag is that of the Uplink that it answers.
 	Reply     []byte
 	Tag       uint8
@@ -113,6 +120,9 @@ func (d Downlink) Encode() []byte {
 		frame[0] |= hasProof
 		frame = d.Proof.Append(frame)
 	}
+	if d.HasNoNewProof {
+		frame[0] |= hasNoNewProof
+	}
 	if d.Reply != nil {
 		frame[0] |= hasReply
 		frame = append(append(frame, d.Tag), d.Reply...)
@@ -132,7 +142,7 @@ func (d Downlink) Encode() []byte {
 func DecodeDownlink(frame []byte, known chain.Header) (Downlink, error) {
 	reader := wire.NewReader(frame)
 	sections := reader.Uint8()
-	downlink := Downlink{IsCompact: sections&hasCompactProof != 0}
+	downlink := Downlink{IsCompact: sections&hasCompactProof != 0, HasNoNewProof: sections&hasNoNewProof != 0}
 	switch {
 	case sections >= sectionLimit || downlink.IsCompact && sections&hasProof != 0:
 		reader.Fail("invalid downlink sections %#x", sections)

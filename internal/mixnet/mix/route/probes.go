@@ -1,0 +1,13 @@
+package route
+
+// An exit can drop the packets of one account, so the fate of a packet that may be real must never move a phone.
+// A phone judges its entry by probes instead: payload packets that are always cover, sent beside the slot's packet in
+// random order. The entry cannot tell which of the two is the probe. See journal/reply-dropping.md.
+const (
+	// MinProbeInterval and MaxProbeInterval bound the payload packets from one probe to the next. After a lost
+	// probe, every packet has one.
+	MinProbeInterval, MaxProbeInterval = 20, 26
+	// MaxLostProbes in a row make a phone leave. If malicious mixes lose half of all packets, one probe in a
+	// thousand starts such a series.
+	MaxLostProbes = 10
+)

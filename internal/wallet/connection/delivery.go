@@ -1,0 +1,167 @@
+package connection
+
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+)
+
+// Invariant: an entry is judged only by what no exit can tie to an account: acknowledgements, headers, the entry's own
+// word on what it forwarded, and probes, which are always cover. The replies to other packets never count.
+
+const (
+	// directoryTimeoutSlots bounds the wait for one object without which the phone cannot route or verify.
+	directoryTimeoutSlots = 6
+	// maxRefusedSlots in a row, in which the entry says that it forwarded nothing of the phone, make the phone leave.
+	maxRefusedSlots = 3
+	// A link that loses only large datagrams is tried over the fallback for fallbackTrialSlots, at most once in
+	// fallbackRetrySlots.
+	fallbackTrialSlots, fallbackRetrySlots = 2, 10
+)
+
+// deliveryState is what the phone knows of how one session's entry delivers.
+type deliveryState struct {
+	// height and slot are those of the newest verified header from this entry, which it sent at heightAt.
+	height, slot uint64
+	heightAt     time.Time
+	// beaconAt is when the entry last sent a beacon, new or not, as it does once per slot.
+	beaconAt time.Time
+	// gapAt is when the entry last skipped a height.
+	gapAt time.Time
+	// claimedHeight is the latest that another validator has claimed, unverified.
+	claimedHeight uint64
+	// awaitsObjectSince is when the phone began to wait for an urgent directory object, or zero.
+	awaitsObjectSince time.Time
+
+	// unacknowledgedCount payload packets in a row have no acknowledgement. The second left at secondUnacknowledgedAt.
+	unacknowledgedCount    int
+	secondUnacknowledgedAt time.Time
+	refusedCount           int
+	lostProbeCount         int
+	// fallbackUntil ends the last trial of the fallback.
+	fallbackUntil time.Time
+}
+
+func (d *deliveryState) recordPayload(now time.Time) {
+	d.unacknowledgedCount++
+	if d.unacknowledgedCount == 2 {
+		d.secondUnacknowledgedAt = now
+	}
+}
+
+// recordHeader notes a verified header from source.
+func (c *Connection) recordHeader(now time.Time, source *session, header chain.Header) {
+	if header.Height <= source.height {
+		return
+	}
+	if source.height > 0 && header.Height > source.height+1 {
+		source.gapAt, c.schedule.probeCountdown = now, 0
+	}
+	source.height, source.slot, source.heightAt = header.Height, header.Slot, now
+}
+
+// recordSlotFrame reads the tag of a slot's frame, which is 0 if the entry forwarded no packet of this phone.
+func (c *Connection) recordSlotFrame(now time.Time, source *session, tag uint8) {
+	if tag != 0 {
+		source.refusedCount = 0
+	} else if c.schedule.lastSession == source && c.schedule.last == nil && source.heightAt.Equal(now) {
+		// The entry has acknowledged the packet, and the chain works.
+		source.refusedCount++
+	}
+	c.checkForMissedSlot(now, source, tag)
+}
+
+// takeProbeTurn reports whether the next payload packet has a probe.
+func (c *Connection) takeProbeTurn(now time.Time) bool {
+	state, current := &c.schedule, c.entries.current
+	if c.isStale(now, current.heightAt) {
+		return false
+	}
+	if state.probeCountdown > 0 && current.lostProbeCount == 0 {
+		state.probeCountdown--
+		return false
+	}
+	state.probeCountdown = route.MinProbeInterval - 1 + c.entries.random.IntN(route.MaxProbeInterval-route.MinProbeInterval+1)
+	return true
+}
+
+// recordProbeOutcome counts a probe as lost if it got no reply, or if a header that could have proved one was skipped.
+func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
+	source := probe.session
+	switch {
+	case probe.isAnswered && source.gapAt.Before(probe.sentAt):
+		source.lostProbeCount = 0
+	case !c.isStale(now, source.heightAt) && source.LastHeard().After(probe.sentAt):
+		// Otherwise the phone may be offline, or the chain halted and unable to route around dead mixes.
+		source.lostProbeCount++
+	}
+}
+
+// isStale reports that an event that is due once per slot last happened over two and a half slots ago.
+func (c *Connection) isStale(now, lastTime time.Time) bool {
+	return now.Sub(lastTime) > c.genesis.Parameters.BlockInterval*5/2
+}
+
+// sendsOldHeaders reports that the current entry answers, but its headers have stopped or are three slots old.
+// Either it is behind, or the chain is halted.
+func (c *Connection) sendsOldHeaders(now time.Time) bool {
+	current := c.entries.current
+	if current == nil || now.Sub(current.LastHeard()) >= c.genesis.Parameters.BlockInterval {
+		return false
+	}
+	return c.isStale(now, current.heightAt) || c.genesis.GetSlot(current.ToNetworkTime(now)) >= current.slot+3
+}
+
+// isAhead reports whether height shows that the current entry is behind. One block can be a beacon in flight.
+func (c *Connection) isAhead(now time.Time, height uint64) bool {
+	return c.sendsOldHeaders(now) && height >= c.entries.current.height+2
+}
+
+// losesFrames reports that the current entry's small datagrams arrive, while frames to it or from it do not.
+func (c *Connection) losesFrames(now time.Time) bool {
+	current, interval := c.entries.current, c.genesis.Parameters.BlockInterval
+	if current.unacknowledgedCount >= 2 && current.LastHeard().Sub(current.secondUnacknowledgedAt) > interval/4 {
+		return true
+	}
+	return c.isAhead(now, current.claimedHeight) && c.isStale(now, current.beaconAt)
+}
+
+// checkDirectoryTimeout reports, once per timeout, that an object which the phone needs has not arrived.
+func (c *Connection) checkDirectoryTimeout(now time.Time) bool {
+	current := c.entries.current
+	switch {
+	case !c.lightClient.GetRequest().Urgent:
+		current.awaitsObjectSince = time.Time{}
+	case current.awaitsObjectSince.IsZero():
+		current.awaitsObjectSince = now
+	case now.Sub(current.awaitsObjectSince) > directoryTimeoutSlots*c.genesis.Parameters.BlockInterval:
+		current.awaitsObjectSince = now
+		return true
+	}
+	return false
+}
+
+// assessDelivery avoids a current entry that answers but does not deliver. If the fault may be the path's, it first
+// starts a trial of the fallback.
+func (c *Connection) assessDelivery(now time.Time) {
+	current, interval := c.entries.current, c.genesis.Parameters.BlockInterval
+	if c.entries.mode == probeBackups {
+		// The phone itself may be offline, which must not count against the entry once it answers again.
+		current.heightAt, current.awaitsObjectSince, current.unacknowledgedCount = now, time.Time{}, 0
+		return
+	}
+	if current.lostProbeCount >= route.MaxLostProbes || current.refusedCount >= maxRefusedSlots {
+		current.lostProbeCount, current.refusedCount = 0, 0
+		c.avoidCurrentEntry(now)
+	}
+	if !c.checkDirectoryTimeout(now) && !c.losesFrames(now) {
+		return
+	}
+	canUseFallback := c.fallback != nil && !current.endpoint.isFallback
+	if canUseFallback && now.Sub(current.fallbackUntil) > fallbackRetrySlots*interval {
+		current.fallbackUntil = now.Add(fallbackTrialSlots * interval)
+	} else if now.After(current.fallbackUntil) {
+		c.avoidCurrentEntry(now)
+	}
+}

@@ -1,0 +1,112 @@
+package connection
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
+)
+
+// A status request and its response cost a twelfth of a handshake. The answer is not authenticated, so it
+// only decides whether a handshake or a lookup follows.
+
+const maxStatusQueries = 16
+
+type queryPurpose uint8
+
+const (
+	// queryAvailability precedes a handshake with an entry that may be down or isolated.
+	queryAvailability queryPurpose = iota
+	// queryHeight asks whether the chain has left the current entry behind.
+	queryHeight
+	// queryPath checks that the largest datagrams pass over UDP, in both directions.
+	queryPath
+)
+
+type statusQuery struct {
+	request phonelink.StatusRequest
+	purpose queryPurpose
+	to      endpoint
+	// linkKey is that of the entry, and zero for another validator.
+	linkKey chain.Key
+}
+
+func (c *Connection) sendStatusQuery(hostPort string, query statusQuery, sockets socketSet) {
+	state := &c.entries
+	for _, to := range c.listEndpoints(hostPort, true, sockets) {
+		query.to, query.request = to, phonelink.NewStatusRequest(query.purpose == queryPath)
+		state.statusQueries = append(state.statusQueries, query)
+		c.sendDatagram(to, query.request)
+	}
+	state.statusQueries = slices.Delete(state.statusQueries, 0, max(len(state.statusQueries)-maxStatusQueries, 0))
+}
+
+func (c *Connection) queryEntry(entry chain.ValidatorID, purpose queryPurpose, sockets socketSet) {
+	member := &c.lightClient.GetView().Roster.Members[entry]
+	c.sendStatusQuery(member.Address, statusQuery{purpose: purpose, linkKey: member.LinkKey}, sockets)
+}
+
+// queryHeights asks another entry for its height. In case the roster has changed, it later also asks any
+// member or an address of the grant.
+func (c *Connection) queryHeights(sockets socketSet) {
+	state, roster := &c.entries, c.lightClient.GetView().Roster
+	c.repeatLookups()
+	others := slices.DeleteFunc(slices.Clone(state.ranking), func(id chain.ValidatorID) bool {
+		return c.isCurrentEntry(id) || !state.view.live.Has(id)
+	})
+	if len(others) > 0 {
+		c.queryEntry(others[state.random.IntN(len(others))], queryHeight, sockets)
+	}
+	if state.probeRound < promptRoundCount && len(others) > 0 {
+		return
+	}
+	addresses := c.config.ValidatorAddresses
+	if len(addresses) == 0 || state.probeRound%2 == 0 {
+		addresses = nil
+		for id := range roster.Occupied().All() {
+			addresses = append(addresses, roster.Members[id].Address)
+		}
+	}
+	c.sendStatusQuery(addresses[state.random.IntN(len(addresses))], statusQuery{purpose: queryHeight}, sockets)
+}
+
+// handleStatusResponse reports whether data answered a status request.
+func (c *Connection) handleStatusResponse(now time.Time, data []byte) bool {
+	state := &c.entries
+	for index, query := range state.statusQueries {
+		if status, matches := query.request.ReadResponse(data); matches {
+			state.statusQueries = slices.Delete(state.statusQueries, index, index+1)
+			c.handleStatus(now, query, status)
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Connection) handleStatus(now time.Time, query statusQuery, status phonelink.PeerStatus) {
+	state, roster := &c.entries, c.lightClient.GetView().Roster
+	if query.purpose == queryHeight {
+		if !c.isAhead(now, status.Height) {
+			return
+		}
+		state.current.claimedHeight = status.Height
+		c.startLookup(query.to)
+		if c.losesFrames(now) {
+			return // Another entry would be no better if the fault is in the path.
+		}
+	}
+	index := slices.IndexFunc(state.ranking, func(id chain.ValidatorID) bool { return roster.Members[id].LinkKey == query.linkKey })
+	if index < 0 {
+		return
+	}
+	if !status.IsAvailable {
+		state.unavailable.Set(state.ranking[index])
+		return
+	}
+	sockets := primarySocket
+	if query.to.isFallback {
+		sockets = fallbackSocket
+	}
+	c.startHandshake(now, state.ranking[index], sockets)
+}
