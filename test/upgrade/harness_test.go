@@ -17,26 +17,55 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/lab/process"
 	"github.com/bilvana/mixledger/internal/node"
 )
 
 const (
-	// releasedCommit is the last release that wrote format 1. The clone must hold it.
-	releasedCommit = "8338c1c"
-	stepTimeout    = 3 * time.Minute
-	pollInterval   = 200 * time.Millisecond
+	stepTimeout  = 3 * time.Minute
+	pollInterval = 200 * time.Millisecond
 )
 
 var (
-	validatorNames        = []string{"a", "b", "c", "d"}
-	buildDirectory        string
-	getCurrentExecutable  = sync.OnceValues(func() (string, error) { return buildExecutable("current", "true") })
-	getReleasedExecutable = sync.OnceValues(func() (string, error) {
-		return buildExecutable("released", `mkdir "$0.src" && git archive `+releasedCommit+` | tar -x -C "$0.src" && cd "$0.src"`)
-	})
+	validatorNames       = []string{"a", "b", "c", "d"}
+	buildDirectory       string
+	getCurrentExecutable = sync.OnceValues(func() (string, error) { return buildExecutable("current", "true") })
 )
+
+// release is an earlier version. The clone must hold its commit.
+type release struct {
+	commit string
+	format chain.Format
+	// parameters puts snapshots and mix key rotations into a short chain.
+	parameters    string
+	getExecutable func() (string, error)
+}
+
+func newRelease(commit string, format chain.Format, handoffParameter string) release {
+	parameters := `{"block_interval_ns": 2000000000, "mean_hop_delay_ns": 15000000, "answer_deadline_ns": 1200000000,
+		"reply_drain_ns": 300000000, "snapshot_blocks": 8, "mix_key_epoch_blocks": 8, ` + handoffParameter + "}"
+	return release{commit, format, parameters, sync.OnceValues(func() (string, error) {
+		return buildExecutable(commit, `mkdir "$0.src" && git archive `+commit+` | tar -x -C "$0.src" && cd "$0.src"`)
+	})}
+}
+
+var releases = []release{
+	newRelease("8338c1c", chain.Format1, `"handoff_offsets_ns": [150000000, 300000000]`),
+	newRelease("f4269c2", chain.Format2, `"handoff_offset_ns": 300000000`),
+}
+
+// runForEachRelease runs test in parallel, each time on a new site that has one of the releases installed.
+func runForEachRelease(t *testing.T, test func(t *testing.T, s *site, old release)) {
+	t.Parallel()
+	for _, old := range releases {
+		t.Run(old.commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, newSite(t, old.getExecutable), old)
+		})
+	}
+}
 
 func buildExecutable(name, preparation string) (string, error) {
 	path := filepath.Join(buildDirectory, name)
@@ -208,6 +237,8 @@ func (s *site) waitForStatus(description string, condition func(node.Status) boo
 	return status
 }
 
+func isUpgraded(status node.Status) bool { return status.Ready && status.Format == chain.CurrentFormat }
+
 func isReady(status node.Status) bool { return status.Ready && status.Height > 0 }
 
 // startNetwork follows the operator guide for four validators of equal stake.
@@ -251,17 +282,26 @@ func (s *site) enrolWallets(names ...string) map[string]string {
 	s.writeFile("invitation.txt", s.runCommand("registrar invite --period period.key"))
 	accounts := make(map[string]string)
 	for _, name := range names {
-		s.runCommand("wallet create --wallet %s", name)
-		s.writeFile("request.txt", s.runCommand("wallet request invitation.txt --wallet %s", name))
-		grant := s.runCommand("registrar enrol request.txt --period period.key --key registrar.key")
-		s.writeFile("grant.txt", grant)
-		s.runCommand("wallet accept grant.txt --wallet %s", name)
-		accounts[name] = strings.Fields(grant)[0]
+		accounts[name] = s.enrolWallet(name)
 		s.startWallets(name)
-		s.runCommand("office issue %s 1000 --proposal %s.proposal --key first.key --yes", accounts[name], name)
-		s.executeProposal(name + ".proposal")
+		s.issueMoney(name, accounts[name])
 	}
 	return accounts
+}
+
+// enrolWallet requires the period and the invitation of enrolWallets.
+func (s *site) enrolWallet(name string) (account string) {
+	s.runCommand("wallet create --wallet %s", name)
+	s.writeFile("request.txt", s.runCommand("wallet request invitation.txt --wallet %s", name))
+	grant := s.runCommand("registrar enrol request.txt --period period.key --key registrar.key")
+	s.writeFile("grant.txt", grant)
+	s.runCommand("wallet accept grant.txt --wallet %s", name)
+	return strings.Fields(grant)[0]
+}
+
+func (s *site) issueMoney(name, account string) {
+	s.runCommand("office issue %s 1000 --proposal %s.proposal --key first.key --yes", account, name)
+	s.executeProposal(name + ".proposal")
 }
 
 // requireBalance checks the balance that a running wallet verifies, in minor units.

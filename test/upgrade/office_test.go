@@ -6,15 +6,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/node"
 )
 
 func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, getReleasedExecutable)
-	s.startNetwork(shortSlotsV1)
+	s := newSite(t, releases[0].getExecutable)
+	s.startNetwork(releases[0].parameters)
 	accounts := s.enrolWallets("ada", "lost") // request.txt now holds the request of "lost"
 	ada, lost := accounts["ada"], accounts["lost"]
 	s.runCommand("wallet create --wallet new")
@@ -31,7 +28,7 @@ func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testi
 	s.installRelease(getCurrentExecutable)
 	s.startProcesses("node %s", validatorNames...)
 	s.approveRestart(validatorNames...)
-	s.waitForStatus("the current format", func(status node.Status) bool { return status.Ready && status.Format == chain.CurrentFormat }, validatorNames...)
+	s.waitForStatus("the current format", isUpgraded, validatorNames...)
 
 	s.requireRefusal("was replaced", "registrar enrol request.txt --period period.key --key registrar.key")
 	s.requireRefusal("only an approver", "office unfreeze %s --key registrar.key", lost)

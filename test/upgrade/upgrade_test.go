@@ -22,10 +22,6 @@ import (
 	"github.com/bilvana/mixledger/internal/node"
 )
 
-// shortSlotsV1 puts snapshots and mix key rotations into a short format 1 chain.
-const shortSlotsV1 = `{"block_interval_ns": 2000000000, "mean_hop_delay_ns": 15000000, "handoff_offsets_ns": [150000000, 300000000],
-	"answer_deadline_ns": 1200000000, "reply_drain_ns": 300000000, "snapshot_blocks": 8, "mix_key_epoch_blocks": 8}`
-
 // longListRowCount fills a format 1 transaction beyond the size of a format 2 request.
 const longListRowCount = 200
 
@@ -149,10 +145,10 @@ func (s *site) failNextBlockWrite() {
 	s.killProcesses(validatorNames...)
 }
 
-func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, getReleasedExecutable)
-	s.startNetwork(shortSlotsV1)
+func TestEndToEndUpgradeUnderLoad(t *testing.T) { runForEachRelease(t, upgradeUnderLoad) }
+
+func upgradeUnderLoad(t *testing.T, s *site, old release) {
+	s.startNetwork(old.parameters)
 	wallets := []string{"ada", "ben", "cem", "dia"}
 	p := &payments{site: s, accounts: s.enrolWallets(wallets...), unknownAccount: 1000, ids: make(map[string][]string), balances: make(map[string]uint64)}
 	for _, wallet := range wallets {
@@ -191,7 +187,8 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 		p.queueLongList("dia", "ben", fmt.Sprint("list-", number))
 	}
 	last := p.readPayment("dia", "list-3").Status
-	if t.Logf("payments before the upgrade: %v", before); before[client.StatusConfirmed] < 6 || before[client.StatusSent] < 2 || last != client.StatusQueued {
+	t.Logf("payments before the upgrade: %v", before)
+	if before[client.StatusConfirmed] < 6 || before[client.StatusSent] < 2 || last != client.StatusQueued {
 		t.Fatalf("expected confirmed and sent payments, and a queued list, which is %q", last)
 	}
 	s.killProcesses(wallets...)
@@ -205,13 +202,13 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 	s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
 	s.approveRestart("a", "c")
 	s.killProcesses("c")
-	s.installRelease(getReleasedExecutable)
+	s.installRelease(old.getExecutable)
 	s.requireRefusal("signing state has format", "node c")
 	s.installRelease(getCurrentExecutable)
 	s.startProcesses("node %s", "c")
 	s.approveRestart("b")
 	s.startProcesses("node %s", "d")
-	s.waitForStatus("the current format", func(status node.Status) bool { return status.Ready && status.Format == chain.CurrentFormat }, validatorNames...)
+	s.waitForStatus("the current format", isUpgraded, validatorNames...)
 	var savedHeight uint64
 	_, _ = fmt.Sscanf(description, "last saved block: %d", &savedHeight)
 	// The block that was certified and not saved precedes the restart block.
@@ -259,11 +256,13 @@ func TestEndToEndUpgradeFromFormat1UnderLoad(t *testing.T) {
 	s.runCommand("storage verify d/data")
 }
 
-func TestEndToEndLocalNetworkOfFormat1Continues(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, getReleasedExecutable)
+func TestEndToEndLocalNetworkOfAReleaseContinues(t *testing.T) {
+	runForEachRelease(t, continueLocalNetwork)
+}
+
+func continueLocalNetwork(_ *testing.T, s *site, old release) {
 	s.environment = []string{"MIXLEDGER_PASSPHRASE=localnet", "MIXLEDGER_WALLET=local/wallet-1"}
-	for index, getExecutable := range []func() (string, error){getReleasedExecutable, getCurrentExecutable} {
+	for index, getExecutable := range []func() (string, error){old.getExecutable, getCurrentExecutable} {
 		s.installRelease(getExecutable)
 		s.startProcesses("localnet --validators 4 --wallets 2 --directory %s", "local")
 		s.waitUntil("the local network", func() error {
