@@ -67,12 +67,8 @@ type genesisEncoding struct {
 
 func (g *Genesis) buildEncoding() (genesisEncoding, error) {
 	var parameters any = g.Parameters
-	if g.parametersV1 != nil {
-		parameters = g.parametersV1
-	} else if g.Format == Format1 {
-		if parameters = new(parametersV1); copyFields(g.Parameters, parameters) != nil {
-			return genesisEncoding{}, errors.New("parameters have no format 1 encoding")
-		}
+	if g.Format == Format1 {
+		parameters = g.getParametersV1()
 	}
 	encoded, err := json.Marshal(parameters)
 	return genesisEncoding{Hash{}, g.Format, g.Name, g.Time, g.Currency, encoded, g.Roles, g.AccountRoot, g.Members}, err
@@ -107,17 +103,14 @@ func DecodeGenesis(data []byte) (*Genesis, error) {
 	return g, nil
 }
 
-func (g *Genesis) decodeParameters(data []byte) (err error) {
-	switch g.Format {
-	case Format1:
-		g.parametersV1 = new(parametersV1)
-		if err = decodeStrictJSON(data, g.parametersV1); err == nil {
-			g.Parameters, err = g.parametersV1.convert()
-		}
-	case Format2, Format3:
-		err = decodeStrictJSON(data, &g.Parameters)
+func (g *Genesis) decodeParameters(data []byte) error {
+	switch {
+	case g.Format == Format1:
+		return g.decodeParametersV1(data)
+	case g.Format > CurrentFormat:
+		return nil // Validate names the format.
 	}
-	return err
+	return decodeStrictJSON(data, &g.Parameters)
 }
 
 // LoadGenesis reads the genesis file at path.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
@@ -90,43 +89,23 @@ func (c *Checkpoint) ReadFrom(reader *wire.Reader) {
 	reader.Fill(c.Accumulator[:])
 }
 
-// AppendTo appends the account's form in a snapshot of the given format. That of format 1 is also the leaf.
+// AppendTo appends the account's form in a snapshot of the given format.
 func (a *Account) AppendTo(buffer []byte, format chain.Format) []byte {
-	if buffer = append(buffer, a.Key[:]...); format != chain.Format1 {
-		return a.appendHalves(append(buffer, a.ViewKey[:]...))
+	if format == chain.Format1 {
+		return a.appendV1(buffer)
 	}
-	buffer = wire.AppendBool(binary.AppendUvarint(buffer, a.Balance), a.Frozen)
-	return a.Received.AppendTo(a.Sent.AppendTo(binary.AppendUvarint(buffer, a.RejectionEnd)))
+	return a.appendHalves(append(append(buffer, a.Key[:]...), a.ViewKey[:]...))
 }
 
 // ReadFrom inverts AppendTo.
 func (a *Account) ReadFrom(reader *wire.Reader, format chain.Format) {
-	if reader.Fill(a.Key[:]); format != chain.Format1 {
-		reader.Fill(a.ViewKey[:])
-		a.readHalves(reader)
+	reader.Fill(a.Key[:])
+	if format == chain.Format1 {
+		a.readFieldsV1(reader)
 		return
 	}
-	a.readFormat1Fields(reader)
-}
-
-func (a *Account) readFormat1Fields(reader *wire.Reader) {
-	a.Balance, a.Frozen, a.RejectionEnd = reader.Uvarint(), reader.Bool(), reader.Uvarint()
-	a.Sent.ReadFrom(reader)
-	a.Received.ReadFrom(reader)
-	a.Sequences = SequenceWindow{End: a.Sent.Count}
-}
-
-// QueueLeaf queues the computation of the account's Merkle leaf in format 1.
-func (a *Account) QueueLeaf(queue *sha256batch.Queue, leaf *chain.Hash) {
-	var buffer [160]byte
-	queue.Add((*[32]byte)(leaf), a.AppendTo(buffer[:0], chain.Format1))
-}
-
-// BuildTree returns the account tree of format 1.
-func BuildTree(accounts []Account) merkle.Tree {
-	return merkle.Build(len(accounts), func(queue *sha256batch.Queue, index uint32, leaf *chain.Hash) {
-		accounts[index].QueueLeaf(queue, leaf)
-	})
+	reader.Fill(a.ViewKey[:])
+	a.readHalves(reader)
 }
 
 // OpeningAccount is one account at genesis.

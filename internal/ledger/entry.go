@@ -197,10 +197,6 @@ func readSentEntry(reader *wire.Reader, index uint64, known []Transaction) SentE
 	return entry
 }
 
-func readFormat1Entry(reader *wire.Reader, index uint64) SentEntry {
-	return SentEntry{Sequence: index, ID: chain.ReadHash(reader), Outcomes: readSummary(reader), IsFormat1: true}
-}
-
 // readIDPreimage returns an account kind with zeros for the missing bytes of its signature.
 func readIDPreimage(reader *wire.Reader) Transaction {
 	var contents UnsignedTransaction

@@ -43,21 +43,6 @@ func (s TreeSeed) Advance(digests []byte) TreeSeed {
 	return TreeSeed(hash.Sum(nil))
 }
 
-// ConvertAccounts converts all accounts of a ledger to format 2, and returns the seed of their view keys.
-func ConvertAccounts(accounts []Account) TreeSeed {
-	hash, buffer := sha256.New(), []byte("mxl-seed")
-	hash.Write(buffer)
-	for index := range accounts {
-		buffer = accounts[index].AppendTo(buffer[:0], chain.Format1)
-		hash.Write(buffer)
-	}
-	seed := TreeSeed(hash.Sum(nil))
-	for index := range accounts {
-		accounts[index].ViewKey, accounts[index].RejectionEnd = seed.DeriveViewKey(uint32(index), accounts[index].Key), 0
-	}
-	return seed
-}
-
 // appendPrivate encodes the private half without the two keys, which the owner has.
 func (a *Account) appendPrivate(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(wire.AppendBool(binary.AppendUvarint(buffer, a.Balance), a.Frozen), a.Sent.Height)

@@ -25,7 +25,7 @@ func readStatementV1(reader *wire.Reader) *statementV1 {
 	reader.Fill(statement.account.Key[:])
 	reader.Uvarint() // The height, which the block proof has too.
 	statement.number, statement.accountCount = codec.ReadAccountNumber(reader), uint32(reader.Bounded(MaxAccounts))
-	statement.account.readFormat1Fields(reader)
+	statement.account.readFieldsV1(reader)
 	for range merkle.ComputeDepth(statement.accountCount) {
 		statement.path = append(statement.path, chain.ReadHash(reader))
 	}
@@ -55,7 +55,7 @@ func readReceiptV1(reader *wire.Reader, file []byte) *Receipt {
 }
 
 func (s *statementV1) verify(accountRoot chain.Hash, page *Page) bool {
-	node := chain.Hash(sha256.Sum256(s.account.AppendTo(nil, chain.Format1)))
+	node := chain.Hash(sha256.Sum256(s.account.appendV1(nil)))
 	for level := range s.path {
 		left, right := &node, &s.path[level]
 		if s.number>>level&1 == 1 {

@@ -1,7 +1,9 @@
+// Package merkle implements the Merkle tree over accounts.
 package merkle
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
@@ -9,6 +11,14 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 )
+
+// MinParallelHashes is the number of hashes that justifies one more goroutine.
+const MinParallelHashes = 8192
+
+// ComputeDepth returns the path length of a tree with leafCount leaves.
+func ComputeDepth(leafCount uint32) int {
+	return bits.Len32(max(leafCount, 1) - 1)
+}
 
 // The salted tree has 16-byte nodes. Each is hashed with the tree's salt and its own position, as in
 // SPHINCS+, so a forged path needs a second preimage of one given node: 2^128 work. That holds only if

@@ -3,14 +3,10 @@ package system
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
-
-// format1ProposalLifetime is how long after the change to format 2 a proposal without an expiry stays valid.
-const format1ProposalLifetime = 90 * 24 * time.Hour
 
 // Editor applies one block to a State, which it does not change.
 type Editor struct {
@@ -31,35 +27,8 @@ func (s *State) NewEditor(protocol *chain.Protocol, parentSlot uint64) *Editor {
 	return e
 }
 
-func (e *Editor) isFormat1() bool { return e.protocol.Format == chain.Format1 }
-
-// getSlot returns the slot after the parent's, or 0 before format 3, which stored no slots.
-func (e *Editor) getSlot() uint64 {
-	if e.protocol.Format < chain.Format3 {
-		return 0
-	}
-	return e.next.recentSlots[0] + 1
-}
-
-// ConvertFormat1 must come first in the first block of format 2. Format 1 does not
-// record who froze an account, so every existing freeze counts as an approver's.
-func (e *Editor) ConvertFormat1(accounts []ledger.Account, log []Record) {
-	next := &e.next
-	for index := range next.recentSlots {
-		next.recentSlots[index] = next.recentSlots[0]
-	}
-	next.defaultExpirySlot = next.recentSlots[0] + uint64(format1ProposalLifetime/e.protocol.Parameters.BlockInterval)
-	next.buildLists(accounts, log)
-	next.payoutsByPayer = nil
-	for number := range accounts {
-		if accounts[number].Frozen {
-			e.setFrozen(uint32(number), ledger.RoleApprover)
-		}
-	}
-}
-
-// IsExpired reports whether contents is a proposal past its expiry. A slot is only a
-// proposer's claim, so the time is the median of the last five, which two faulty proposers cannot move out of the honest range.
+// IsExpired reports whether contents is a proposal past its expiry. The time is the median of the last five slots,
+// because before format 3 a slot was one proposer's claim.
 func (e *Editor) IsExpired(contents *ledger.UnsignedTransaction) bool {
 	expirySlot, slots := contents.ExpirySlot, e.next.recentSlots
 	if expirySlot == 0 && contents.Kind.CountSigners() == ledger.ApproverQuorum {

@@ -75,3 +75,22 @@ func copyFields(source, destination any) error {
 	}
 	return json.Unmarshal(encoded, destination)
 }
+
+func (g *Genesis) decodeParametersV1(data []byte) error {
+	g.parametersV1 = new(parametersV1)
+	err := decodeStrictJSON(data, g.parametersV1)
+	if err == nil {
+		g.Parameters, err = g.parametersV1.convert()
+	}
+	return err
+}
+
+// getParametersV1 returns the parameters as they were read, or else the fields of Parameters that format 1 has.
+func (g *Genesis) getParametersV1() *parametersV1 {
+	if g.parametersV1 != nil {
+		return g.parametersV1
+	}
+	converted := new(parametersV1)
+	_ = copyFields(g.Parameters, converted) // Fields of equal names have equal types.
+	return converted
+}

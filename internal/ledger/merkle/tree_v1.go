@@ -1,10 +1,8 @@
-// Package merkle implements the Merkle trees over accounts: SaltedTree, and Tree to replay blocks of format 1.
 package merkle
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
@@ -13,10 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 )
 
-// MinParallelHashes is the number of hashes that justifies one more goroutine.
-const MinParallelHashes = 8192
-
-// Tree is a binary Merkle tree whose leaf index is the account number. Level 0
+// Tree is the binary Merkle tree of format 1, whose leaf index is the account number. Level 0
 // holds the leaves and the last level the top node. A missing node is all zero.
 type Tree [][]chain.Hash
 
@@ -24,11 +19,6 @@ type Tree [][]chain.Hash
 type LevelUpdate struct {
 	Indexes []uint32
 	Nodes   []chain.Hash
-}
-
-// ComputeDepth returns the path length of a tree with leafCount leaves.
-func ComputeDepth(leafCount uint32) int {
-	return bits.Len32(max(leafCount, 1) - 1)
 }
 
 // JoinPair returns the bytes that hash to the parent of left and right.

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"sync"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+)
+
+// format1Replacements indexes the key replacements of format 1 blocks by the replaced key. The state of that format
+// did not keep retired keys, so only the blocks have them.
+type format1Replacements struct {
+	mutex        sync.Mutex
+	transactions map[chain.Key]ledger.Transaction // immutable once isComplete
+	isComplete   bool
+}
+
+// load skips a block that this validator lacks, and tries it again in the next call.
+func (r *format1Replacements) load(source ledgerstate.BlockSource, log []system.Record) map[chain.Key]ledger.Transaction {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isComplete {
+		return r.transactions
+	}
+	r.transactions, r.isComplete = make(map[chain.Key]ledger.Transaction), true
+	for index := 0; index < len(log) && !log[index].HasOutcomes(); index++ {
+		if index == 0 || log[index].Height != log[index-1].Height {
+			r.isComplete = r.addBlock(source, log[index].Height) == nil && r.isComplete
+		}
+	}
+	return r.transactions
+}
+
+func (r *format1Replacements) addBlock(source ledgerstate.BlockSource, height uint64) error {
+	body, results, err := source.ReadBlock(height)
+	if err != nil {
+		return err
+	}
+	sections, err := ledger.SplitResults(results)
+	if err != nil {
+		return err
+	}
+	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction, rejection ledger.OutcomeSummary) {
+		if contents.Kind == ledger.KindReplaceKey && len(rejection) == 0 {
+			r.transactions[contents.Keys[0]] = append(ledger.Transaction(nil), transaction...)
+		}
+	})
+}
