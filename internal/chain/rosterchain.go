@@ -30,7 +30,8 @@ func (c RosterChain) Extend(scheme Scheme, chainID Hash, transition Transition) 
 //
 // A header names the roster after its block. So a header that names c.Roster is either that of the last transition,
 // which the previous roster certified, or one of a later height, which only a quorum of c.Roster certifies. Under any
-// other roster, the precommits of a minority for a block that was never saved can look like a quorum.
+// other roster, the precommits of a minority for a block that was never saved can look like a quorum. For the last
+// transition's header, proof.Certificate is not checked.
 func (c RosterChain) VerifyHeader(scheme Scheme, chainID Hash, proof BlockProof) error {
 	header := proof.Header
 	if header.RosterEpoch != c.Roster.Epoch || header.RosterHash != c.Roster.hash {

@@ -46,8 +46,12 @@ func (c *Client) consumeDownload(d *download) error {
 	return nil
 }
 
+// isSnapshotCertified checks the certificate of a transition's header too, because the validator stores and serves it.
 func (c *Client) isSnapshotCertified(proof chain.BlockProof) bool {
-	return c.config.Rosters.VerifyHeader(c.config.Scheme, c.config.ChainID, proof) == nil
+	scheme, chainID := c.config.Scheme, c.config.ChainID
+	roster, err := c.config.Rosters.FindSigningRoster(proof.Header)
+	return err == nil && proof.Verify(scheme, chainID, roster) == nil &&
+		c.config.Rosters.VerifyHeader(scheme, chainID, proof) == nil
 }
 
 func (c *Client) installTransition(proof chain.BlockProof, content []byte) error {
