@@ -159,9 +159,8 @@ func (s *chainStore) adoptSnapshot(proof chain.BlockProof, content []byte) error
 	if err != nil {
 		return err
 	}
-	summary := state.GetSummary()
-	if summary.Height != proof.Header.Height || summary.AccountRoot != proof.Header.AccountRoot || summary.SystemRoot != extension.SystemRoot {
-		return fmt.Errorf("snapshot's ledger does not match the header of height %d", proof.Header.Height)
+	if err := state.GetSummary().Verify(proof.Header, extension, directory.Roster); err != nil {
+		return err
 	}
 	// If the transitions are damaged, the signer waits for the next block to learn a signing roster.
 	signingRoster, _ := s.rosters.FindSigningRoster(proof.Header)

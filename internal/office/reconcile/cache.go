@@ -163,7 +163,7 @@ func (a *Archive) loadCheckpoint() error {
 		return err
 	}
 	header := last.Proof.Header
-	if summary.AccountRoot != header.AccountRoot || summary.SystemRoot != last.Extension.SystemRoot ||
+	if summary.Verify(header, last.Extension, directory.Roster) != nil ||
 		directory.Hash() != last.Extension.DirectoryHash || a.rosters[len(a.rosters)-1].Hash() != header.RosterHash {
 		return errCacheMismatch
 	}
