@@ -58,17 +58,20 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 		return false, err
 	}
 	c.downloads = c.listNeededDownloads(mayBackfill)
-	available, downloadedBytes := maxPendingRequests, 0
+	available, blockBytes := maxPendingRequests, 0
 	for _, d := range c.downloads {
 		limit := available
 		if c.isBackfill(d.id) {
 			limit = min(limit, maxBackfillRequests/2)
 		}
-		if downloadedBytes > maxDownloadedBytes {
+		if blockBytes > maxDownloadedBytes {
 			limit = 0
 		}
 		c.requestChunks(d, limit)
-		available, downloadedBytes = available-len(d.requests), downloadedBytes+d.receivedCount*protocol.ChunkSize
+		available -= len(d.requests)
+		if d.id.Kind == protocol.ObjectBlock {
+			blockBytes += d.receivedCount * protocol.ChunkSize
+		}
 	}
 	for _, d := range c.downloads {
 		if d.isComplete() && (d.id.Kind != protocol.ObjectBlock || d.id.Number <= c.height+1) && c.config.IsDue(c.config.GetTime()) {

@@ -9,7 +9,7 @@ import (
 )
 
 // A download takes chunks from several peers, and only the whole object can be verified. If it is false and more
-// than one peer contributed, the next attempt uses a single peer, which can then be blamed.
+// than one peer contributed, the next attempt uses a single peer, which can then be penalized.
 const (
 	// maxSourceCount bounds the peers that must read a block from disk. maxSnapshotSourceCount is larger because a
 	// snapshot is read by range.
@@ -17,7 +17,7 @@ const (
 	maxSnapshotSourceCount = 16
 	maxRequestsPerSource   = 6
 	chunkTimeout           = 2 * time.Second
-	// maxDisagreements is the number of peers that must report another size before the first source is abandoned.
+	// The first source is abandoned once maxDisagreements peers, or a third of the stake, report another size.
 	maxDisagreements = 3
 
 	silentSourceDelay = 10 * time.Second
@@ -46,6 +46,9 @@ type attempt struct {
 	sources      []chain.ValidatorID
 	requests     []pendingRequest
 	contributors chain.Bitmap
+	// silent holds the peers that were rejected for a timeout. Each chunk readmits them, since a faulty source could
+	// otherwise keep the attempt to itself by sending a huge object slowly.
+	silent chain.Bitmap
 
 	// The fields below are set by chunk 0, which primary sent.
 	primary       chain.ValidatorID
@@ -53,7 +56,7 @@ type attempt struct {
 	size          int
 	chunks        [][]byte
 	receivedCount int
-	disagreements int
+	disagreeing   chain.Bitmap
 }
 
 type pendingRequest struct {
@@ -87,6 +90,7 @@ func (c *Client) requestChunks(d *download, limit int) {
 		if c.config.IsDue(request.expiry) {
 			c.config.CountEvent("chunk timeout")
 			c.peers.Get(request.source).avoidedUntil = c.config.GetTime().Add(silentSourceDelay)
+			d.silent.Set(request.source)
 			d.rejectSource(request.source)
 		}
 	}
@@ -183,16 +187,17 @@ func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 		d.rejectSource(from)
 	case d.size > 0 && chunk.Size != d.size:
 		d.rejectSource(from)
-		if d.disagreements++; d.disagreements == maxDisagreements {
+		d.disagreeing.Set(from)
+		if d.disagreeing.Count() == maxDisagreements || c.roster.IncludesHonest(c.roster.SumStake(d.disagreeing)) {
 			d.rejected = chain.Bitmap{}
 			d.rejected.Set(d.primary)
 			d.restartAttempt()
 		}
 	case chunk.Size > d.sizeLimit || len(chunk.Data) != min(protocol.ChunkSize, chunk.Size-chunk.Index*protocol.ChunkSize):
-		c.blameSource(d, from)
+		c.penalizePeer(d, from)
 	case d.size == 0 && d.id.Kind == protocol.ObjectSnapshot && (chunk.Proof.Header.Height != d.id.Number || !c.isSnapshotCertified(chunk.Proof)):
 		// A snapshot is too large to download before its proof is checked.
-		c.blameSource(d, from)
+		c.penalizePeer(d, from)
 	default:
 		if d.size == 0 {
 			d.primary, d.proof, d.size = from, chunk.Proof, chunk.Size
@@ -201,10 +206,11 @@ func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 		d.chunks[chunk.Index] = chunk.Data
 		d.receivedCount++
 		d.contributors.Set(from)
+		d.rejected, d.silent = d.rejected.Subtract(d.silent), chain.Bitmap{}
 	}
 }
 
-func (c *Client) blameSource(d *download, id chain.ValidatorID) {
+func (c *Client) penalizePeer(d *download, id chain.ValidatorID) {
 	c.config.CountDrop("false sync data")
 	c.peers.Get(id).avoidedUntil = c.config.GetTime().Add(falseSourceDelay)
 	d.rejectSource(id)
@@ -212,14 +218,14 @@ func (c *Client) blameSource(d *download, id chain.ValidatorID) {
 
 // rejectProof restarts a download whose proof is false.
 func (c *Client) rejectProof(d *download) {
-	c.blameSource(d, d.primary)
+	c.penalizePeer(d, d.primary)
 	d.restartAttempt()
 }
 
 // rejectContent restarts a download whose content does not match its valid proof.
 func (c *Client) rejectContent(d *download) {
 	if d.contributors.Count() == 1 {
-		c.blameSource(d, d.primary)
+		c.penalizePeer(d, d.primary)
 	} else {
 		c.config.CountDrop("false sync data")
 		d.singleSourceTimeout = 2*chunkTimeout + maxSnapshotSourceCount*c.config.GetTime().Sub(d.startedAt)

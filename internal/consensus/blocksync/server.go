@@ -108,9 +108,10 @@ func (s *Server) serveChunk(to chain.ValidatorID, request *protocol.ChunkRequest
 	chunk, offset := &protocol.Chunk{ChunkRequest: *request}, request.Index*protocol.ChunkSize
 	if request.Object.Kind == protocol.ObjectSnapshot {
 		s.config.Snapshots.fillChunk(chunk, offset)
-	} else if object := s.getServedObject(to, request.Object); object != nil && offset < len(object.content) {
+	} else if object := s.getServedObject(to, request.Object); object != nil {
+		// A request past the end gets the size too, which contradicts the source that claimed a larger one.
 		chunk.Size, chunk.Proof = len(object.content), object.proof
-		chunk.Data = object.content[offset:min(offset+protocol.ChunkSize, len(object.content))]
+		chunk.Data = object.content[min(offset, len(object.content)):min(offset+protocol.ChunkSize, len(object.content))]
 	}
 	s.Charge(to, max(minRequestCost, len(chunk.Data)))
 	s.config.Send(to, chunk)
