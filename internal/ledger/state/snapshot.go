@@ -40,17 +40,9 @@ func (s *State) EncodeSnapshot() []byte {
 	return codec.AppendChecksum(buffer)
 }
 
-// Verify returns an error unless s describes the state after the block with header and extension. header names roster.
-func (s Summary) Verify(header chain.Header, extension chain.HeaderExtension, roster *chain.Roster) error {
-	if s.Height != header.Height || s.Format != roster.GetFormat(header.Height) ||
-		s.AccountRoot != header.AccountRoot || s.SystemRoot != extension.SystemRoot {
-		return fmt.Errorf("ledger: snapshot does not match the header of height %d", header.Height)
-	}
-	return nil
-}
-
-// DecodeSnapshot inverts EncodeSnapshot and recomputes both roots. The state is unverified until Summary.Verify
-// accepts it, which covers every byte of data.
+// DecodeSnapshot inverts EncodeSnapshot and recomputes both roots. Before it
+// uses a peer's snapshot, the caller must compare the height and roots of
+// GetSummary with a certified header.
 func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 	format := chain.CurrentFormat
 	if len(data) > len(snapshotMagic) && data[len(snapshotMagic)] > 0 {
