@@ -10,10 +10,12 @@ import (
 // submitRosterChange offers the next planned change, approved by every member, to a random node.
 func (sim *simulation) submitRosterChange() {
 	roster, target := sim.checker.getRoster(), sim.pickNode()
-	if int(roster.Epoch) == len(sim.scenario.changes) || sim.healedAt == 0 && !sim.isChangeDue(roster.Epoch) {
+	changeCount := sim.checker.getLatestBlock().changeCount
+	if changeCount == len(sim.scenario.changes) || sim.healedAt == 0 && !sim.isChangeDue(roster.Epoch) {
 		return
 	}
-	change := &chain.CertifiedChange{Change: sim.scenario.changes[roster.Epoch], Signers: roster.Occupied()}
+	change := &chain.CertifiedChange{Change: sim.scenario.changes[changeCount], Signers: roster.Occupied()}
+	change.Change.Epoch = roster.Epoch // Each restart takes an epoch too.
 	var signatures []chain.Signature
 	for id := range change.Signers.All() {
 		signatures = append(signatures, chaintest.DecodeSigner(roster.Members[id].VoteKey).Sign(change.Change.SignBytes(sim.genesis.ID())))

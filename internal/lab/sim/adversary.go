@@ -27,11 +27,15 @@ const (
 	behaviorFlood                               // adds altered copies and votes of distant rounds
 	behaviorEcho                                // agrees with every peer, and hides witnesses
 	behaviorIgnoreLocks                         // ignores prevotes for blocks, and so proposes new blocks in later rounds
+	behaviorStop                                // stops for good when another disk is replaced, or when the faults end
 )
+
+// truthfulBehaviors only withhold messages.
+const truthfulBehaviors = behaviorSilent | behaviorHideLock | behaviorStop
 
 var behaviorNames = [...]string{
 	"twin", "silent", "equivocate", "vote for all", "invalid block", "inconsistent coding", "withhold shards", "censor",
-	"false collector", "hide lock", "false sync", "false suspicion", "flood", "echo", "ignore locks",
+	"false collector", "hide lock", "false sync", "false suspicion", "flood", "echo", "ignore locks", "stop",
 }
 
 func (b behavior) listNames() (names []string) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
@@ -22,6 +23,10 @@ type checker struct {
 	histories   map[*validator]*voteHistory
 	// suspectedByHonest holds the IDs that an honest node has ever failed to reach.
 	suspectedByHonest chain.Bitmap
+	// precommitters holds the honest signers of each precommit for a block, and certifiedBlocks those with a quorum.
+	precommitters   map[chain.Vote][]*validator
+	certifiedBlocks map[uint64]chain.Hash
+	lastBlockTime   time.Duration
 }
 
 type committedBlock struct {
@@ -31,6 +36,8 @@ type committedBlock struct {
 	content   []byte // as block sync serves it
 	directory *chain.Directory
 	accounts  []modelAccount
+	// changeCount is the number of the scenario's roster changes up to the block.
+	changeCount int
 }
 
 // modelAccount is the reference model of an account.
@@ -42,8 +49,9 @@ func newChecker(sim *simulation) *checker {
 		first.accounts[account].balance = openingBalance
 	}
 	c := &checker{simulation: sim, blocks: []committedBlock{first}, executedIDs: make(map[chain.Hash]bool), histories: make(map[*validator]*voteHistory)}
+	c.precommitters, c.certifiedBlocks = make(map[chain.Vote][]*validator), make(map[uint64]chain.Hash)
 	for _, v := range sim.scenario.validators {
-		c.histories[v] = &voteHistory{votes: make(map[voteKey]chain.Hash)}
+		c.histories[v] = &voteHistory{votes: make(map[voteKey]chain.Hash), rounds: make(map[uint64][]uint32)}
 	}
 	return c
 }
@@ -117,7 +125,17 @@ func (c *checker) appendBlock(n *node, commit replica.Commit) {
 			sim.reportViolation(ViolationDirectory, "height %d removes %s, which no honest validator suspects", header.Height, previous.Name)
 		}
 	}
-	c.blocks = append(c.blocks, block)
+	block.changeCount = c.getLatestBlock().changeCount
+	if !slices.Equal(commit.Directory.Roster.Members, c.getRoster().Members) {
+		block.changeCount++
+	}
+	if commit.Directory.Roster.RestartHeight == header.Height {
+		sim.countEvent("restart: blocks")
+	} else if commit.Proof.Certificate.Round >= chain.RestartRound {
+		sim.countEvent("restart: pending blocks")
+	}
+	c.blocks, c.lastBlockTime = append(c.blocks, block), sim.now
+	c.recordCertifiedBlock(header.Height, header.Hash())
 	sim.result.Counters["transactions"] += uint64(len(transactions))
 	if sim.recordNewBlock(); sim.scenario.hasOverload {
 		sim.scheduleAfter(0, func() { sim.workload.checkBacklog(len(body)) })

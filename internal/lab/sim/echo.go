@@ -24,7 +24,7 @@ func (a *adversary) echoMessage(sender *node, message protocol.Message) {
 		}
 		answer = status
 	case *protocol.Probe:
-		answer = &protocol.ProbeReply{Nonce: message.Nonce, Disk: protocol.DiskTrusted}
+		answer = &protocol.ProbeReply{Nonce: message.Nonce, Horizon: 1, Disk: protocol.DiskTrusted}
 	case *protocol.ChunkRequest:
 		if message.Object.Kind != protocol.ObjectBlock || message.Object.Number > sim.revealedHeight {
 			return

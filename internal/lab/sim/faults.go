@@ -61,6 +61,9 @@ func (sim *simulation) scheduleFaults() {
 			sim.network.addFilter(sim.scenario.faultDuration, func(from, to *node, _ protocol.Message) bool { return from.index%3 != to.index%3 })
 		})
 	}
+	if sim.scenario.hasStalls {
+		sim.scheduleAfter(sim.drawScaledDuration(maxEpisodeDuration), sim.startEpisode)
+	}
 	if sim.scenario.hasQuorumShifts {
 		sim.scheduleAfter(sim.drawScaledDuration(shiftTimeout), sim.shiftQuorum)
 		sim.scheduleEvery(time.Second, sim.revealBlock)

@@ -34,6 +34,10 @@ func (sim *simulation) startLivenessPhase() {
 		sim.result.HasLastingFault = sim.result.HasLastingFault || n.clockError != sim.nodes[0].clockError
 		n.start()
 	}
+	sim.stopAdversaries(1)
+	if sim.scenario.hasStalls {
+		sim.scheduleEvery(operatorInterval, sim.recoverHaltedChain)
+	}
 	timeout := livenessTimeout
 	if sim.scenario.hasOverload {
 		timeout += sim.healedAt // The backlog can take as long to drain as it took to build.
@@ -43,7 +47,7 @@ func (sim *simulation) startLivenessPhase() {
 		case pending == nil:
 			sim.checkBlockLogs()
 			sim.isFinished = true
-		case sim.mayHalt && sim.now-sim.healedAt > haltObservationTime:
+		case sim.mayHalt && sim.now-sim.healedAt > haltObservationTime && !sim.isRecoverable():
 			sim.countEvent("runs halted by a third of stale stake")
 			sim.isFinished = true
 		case sim.now-sim.healedAt > timeout:
@@ -84,7 +88,7 @@ func (sim *simulation) findPendingGoal() error {
 		return errors.New("no new block")
 	case !sim.workload.isDrained():
 		return errors.New("a payment has not executed")
-	case int(sim.checker.getRoster().Epoch) < len(sim.scenario.changes):
+	case sim.checker.getLatestBlock().changeCount < len(sim.scenario.changes):
 		return errors.New("a roster change has not executed")
 	case sim.scenario.hasOverload && sim.now < sim.healedAt+loadAfterHealing:
 		return errors.New("payments are still arriving")

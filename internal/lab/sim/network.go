@@ -17,6 +17,8 @@ type outgoingMessage struct {
 	to      chain.ValidatorID
 	data    []byte
 	message protocol.Message // nil if data is malformed
+	// witnessedVotes holds, for an honest probe reply, the recipient's votes that the sender had received.
+	witnessedVotes []chain.Vote
 }
 
 // linkFilter reports whether a fault drops message, which is nil for the heartbeats that decide suspicion.

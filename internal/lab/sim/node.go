@@ -30,8 +30,12 @@ type node struct {
 
 	disk *vfs.Memory
 	// backups holds earlier copies of disk.
-	backups        []backup
-	hasDamagedDisk bool
+	backups []backup
+	// recentBackups holds a copy from after each of the last votes, up to latestVote.
+	recentBackups    []backup
+	latestVote       chain.Vote
+	hasDamagedDisk   bool
+	isStoppedForGood bool
 	// durableHeight is the height that an intact disk must recover.
 	durableHeight uint64
 	// recoveryHeight is non-zero while the node may not vote because its disk was replaced.
@@ -53,6 +57,8 @@ type node struct {
 	wakeTime     time.Duration // of the earliest scheduled Advance; 0 if there is none
 	lastAdvance  time.Duration
 	advanceCount int
+	// receivedVotes holds the votes that each honest validator has sent to the process.
+	receivedVotes map[*validator][]chain.Vote
 	// heightBeforeCall is the height at which the latest call of the replica began.
 	heightBeforeCall uint64
 
@@ -84,12 +90,15 @@ func (n *node) isMember() bool {
 // start launches the replica unless it is running.
 func (n *node) start() {
 	sim := n.simulation
-	if n.replica != nil || n.validator.behaviors&behaviorSilent != 0 {
+	if n.replica != nil || n.isStoppedForGood || n.validator.behaviors&behaviorSilent != 0 {
 		return
 	}
 	sim.writeTrace("%s starts", n.name)
 	n.clockSkew, n.pausedUntil, n.suspects, n.wakeTime = sim.drawDuration(time.Hour), 0, nil, 0
-	n.resumeTime = time.Time{}
+	n.resumeTime, n.receivedVotes = time.Time{}, make(map[*validator][]chain.Vote)
+	if sim.scenario.hasStalls {
+		n.pausedUntil = sim.now + sim.drawDuration(sim.scenario.maxLatency) // Messages then precede the first Advance.
+	}
 	var opened replica.Commit
 	started, err := replica.Open(replica.Config{
 		Genesis: sim.genesis, LoadAllocation: func() (ledger.Allocation, error) { return sim.scenario.allocation, nil },
@@ -241,6 +250,9 @@ func (n *node) Send(to chain.ValidatorID, _ replica.Priority, _ bool, data []byt
 		n.adversary.outbox = append(n.adversary.outbox, sent)
 	default:
 		n.simulation.checker.checkMessage(n, sent.message)
+		if sent.message.GetKind() == protocol.KindProbeReply {
+			sent.witnessedVotes = n.listReceivedVotes(to)
+		}
 		n.simulation.network.transmit(n, sent)
 	}
 }
@@ -253,8 +265,9 @@ func (n *node) receiveMessage(sender *node, sent outgoingMessage) {
 			return nil
 		}
 		if reply, isReply := sent.message.(*protocol.ProbeReply); isReply {
-			n.recordProbeReply(sender, reply)
+			n.recordProbeReply(sender, reply, sent.witnessedVotes)
 		}
+		n.recordReceivedVotes(sender, sent.message)
 		return n.replica.HandleMessage(now, from, sent.data)
 	})
 }

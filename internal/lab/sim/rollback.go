@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"math"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -12,8 +15,7 @@ import (
 // afterwards, so a run ends without a verdict if that takes the faulty stake of some height to a third.
 
 type backup struct {
-	disk   *vfs.Memory
-	height uint64
+	disk *vfs.Memory
 	// voteCount is the number of votes that the validator had sent, or -1 if disk already lacked some of them.
 	voteCount       int
 	forbiddenHeight uint64
@@ -21,20 +23,21 @@ type backup struct {
 
 // rollback is a restored backup that its validator has neither trusted nor found stale.
 type rollback struct {
-	backupHeight uint64
+	// restored is the signing state in the backup.
+	restored signer.Record
 	// forgottenHeight is the highest height at which the validator had voted.
 	forgottenHeight uint64
 	// nonce is that of the running process's probe.
 	nonce uint64
-	// isWitnessed means that an honest peer has shown the running process a vote of a later height than the backup's.
+	// isWitnessed means that an honest peer that holds a lost vote has answered the running process.
 	isWitnessed bool
 }
 
 func (n *node) takeBackup() backup {
 	history := n.simulation.checker.histories[n.validator]
-	taken := backup{n.disk.Clone(), n.durableHeight, len(history.votes), history.forbiddenHeight}
+	taken := backup{n.disk.Clone(), len(history.votes), history.forbiddenHeight}
 	if n.rollback != nil {
-		taken.height, taken.voteCount = max(taken.height, n.rollback.backupHeight), -1
+		taken.voteCount = -1
 	}
 	return taken
 }
@@ -48,23 +51,26 @@ func (sim *simulation) takeBackups() {
 }
 
 // replaceDisk swaps in disk. If validators with stale disks would then hold a third of stake, together with the
-// Byzantine ones, the chain may rightly halt for good. Only a quorum-shift run goes that far.
+// Byzantine ones, the chain may rightly halt for good. Only quorum shifts and stalls go that far.
 func (sim *simulation) replaceDisk(target *node, disk *vfs.Memory) bool {
-	wasRecovering := target.isRecovering()
+	wasRecovering, history := target.isRecovering(), sim.checker.histories[target.validator]
 	isStale := func(v *validator) bool {
 		return v == target.validator || slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.validator == v && n.isRecovering() })
 	}
 	if !sim.scenario.isWithinFaultBudget(isStale) {
-		if !sim.scenario.hasQuorumShifts {
+		if !sim.scenario.hasQuorumShifts && !sim.scenario.hasStalls {
 			return false
 		}
 		sim.mayHalt = true
 	}
-	if target.stop(true); !wasRecovering {
+	history.forgottenHeight = history.highestHeight
+	target.stop(true)
+	if !wasRecovering {
 		target.replacedDisk = target.takeBackup()
 	}
 	target.disk, target.durableHeight, target.recoveryHeight, target.rollback = disk, 0, sim.checker.getHeight()+2, nil
 	target.scheduleRestart()
+	sim.stopAdversaries(2)
 	return true
 }
 
@@ -101,17 +107,53 @@ func (sim *simulation) installBackup(target *node, restored backup) bool {
 	}
 	history := sim.checker.histories[target.validator]
 	if history.forbiddenHeight = restored.forbiddenHeight; target.adversary == nil && restored.voteCount != len(history.votes) {
-		target.rollback = &rollback{backupHeight: restored.height, forgottenHeight: history.highestHeight}
+		target.rollback = &rollback{restored: target.readSigningState(), forgottenHeight: history.highestHeight}
 		history.forbiddenHeight = 0
 	}
 	return true
 }
 
-// recordProbeReply notes a witness that the node must act on.
-func (n *node) recordProbeReply(sender *node, reply *protocol.ProbeReply) {
-	if r := n.rollback; r != nil && sender.adversary == nil && reply.Nonce == r.nonce && !n.hasDamagedDisk {
-		r.isWitnessed = r.isWitnessed || reply.Witness != nil && reply.Witness.Vote.Height > r.backupHeight+1
+// readSigningState returns the record on the disk, or one that covers everything if there is none to read.
+func (n *node) readSigningState() signer.Record {
+	opened, err := signer.Open(signer.Config{ChainID: n.simulation.genesis.ID(), Key: n.validator.signer, FS: n.disk.Clone()})
+	if err != nil {
+		return signer.Record{Height: math.MaxUint64}
 	}
+	return opened.GetRecord()
+}
+
+func (n *node) recordReceivedVotes(sender *node, message protocol.Message) {
+	var votes []*protocol.Vote
+	switch message := message.(type) {
+	case *protocol.Vote:
+		votes = []*protocol.Vote{message}
+	case *protocol.Status:
+		votes = message.Votes
+	}
+	for _, vote := range votes {
+		if received := n.receivedVotes[sender.validator]; !slices.Contains(received[max(0, len(received)-2):], vote.Vote) {
+			n.receivedVotes[sender.validator] = append(received, vote.Vote)
+		}
+	}
+}
+
+// listReceivedVotes returns the votes of member id that the process must have kept a witness of.
+func (n *node) listReceivedVotes(id chain.ValidatorID) []chain.Vote {
+	roster := n.commit.Directory.Roster
+	if !roster.Has(id) || n.replica.GetStatus().Drops["ignored sender"] > 0 {
+		return nil
+	}
+	return n.receivedVotes[n.simulation.scenario.getValidator(roster.Members[id].VoteKey)]
+}
+
+// recordProbeReply notes a reply that the node must act on. It does not rely on the peer to include its witness.
+func (n *node) recordProbeReply(sender *node, reply *protocol.ProbeReply, witnessedVotes []chain.Vote) {
+	r := n.rollback
+	if r == nil || sender.adversary != nil || reply.Nonce != r.nonce || n.hasDamagedDisk {
+		return
+	}
+	isLost := func(vote chain.Vote) bool { return !r.restored.Covers(vote) }
+	r.isWitnessed = r.isWitnessed || reply.Witness != nil && isLost(reply.Witness.Vote) || slices.ContainsFunc(witnessedVotes, isLost)
 }
 
 // classifyRollback ends the node's rollback if its replica has decided about the disk. isDurable is false after a disk error.
@@ -125,14 +167,35 @@ func (n *node) classifyRollback(isDurable bool) {
 		}
 		sim.countEvent("rollback: detected")
 		n.rollback, history.forbiddenHeight = nil, r.forgottenHeight
-	case status.Disk == protocol.DiskTrusted.String():
+	case status.Disk == protocol.DiskTrusted.String() || sim.scenario.hasStalls && status.Disk == protocol.DiskIntact.String():
 		sim.countEvent("rollback: undetected")
 		n.rollback, history.faultyHeight = nil, max(history.faultyHeight, r.forgottenHeight)
-		for height := n.heightBeforeCall + 1; height <= r.forgottenHeight; height++ {
-			roster := sim.checker.getSigningRoster(height)
-			isFaulty := func(v *validator) bool { return v.behaviors != 0 || height <= sim.checker.histories[v].faultyHeight }
+		history.liedHeight = max(history.liedHeight, r.forgottenHeight)
+		sim.checkFaultyStake(n.heightBeforeCall + 1)
+	}
+}
+
+// checkFaultyStake counts stale approvers as faulty if any validator lies at firstHeight or above, and ends the run if
+// a third of stake is then faulty at one of those heights.
+func (sim *simulation) checkFaultyStake(firstHeight uint64) {
+	histories := sim.checker.histories
+	hasLiar := sim.scenario.hasLiars() ||
+		slices.ContainsFunc(sim.scenario.validators, func(v *validator) bool { return histories[v].liedHeight >= firstHeight })
+	if !hasLiar {
+		return
+	}
+	for _, history := range histories {
+		history.faultyHeight = max(history.faultyHeight, history.staleApprovalHeight)
+	}
+	for height := firstHeight; height <= sim.checker.getHeight()+approvedHeightCount; height++ {
+		rosters := sim.scenario.rosters[sim.checker.getLatestBlock().changeCount:]
+		if height <= sim.checker.getHeight()+1 {
+			rosters = []*chain.Roster{sim.checker.getSigningRoster(height)}
+		}
+		isFaulty := func(v *validator) bool { return v.behaviors != 0 || height <= histories[v].faultyHeight }
+		for _, roster := range rosters {
 			if 3*sim.scenario.sumStake(roster, isFaulty) >= roster.TotalStake() {
-				sim.writeTrace("%s trusts an old disk, and a third of stake is faulty at height %d", n.name, height)
+				sim.writeTrace("a third of stake is faulty at height %d", height)
 				sim.countEvent("runs ended by a third of faulty stake")
 				// A fork in the call that led here is outside the assumptions too.
 				sim.result.Violation, sim.isFinished = nil, true

@@ -36,6 +36,8 @@ type scenario struct {
 	// stateLosses, if there are any.
 	hasQuorumShifts bool
 	stateLosses     []faultKind
+	// hasStalls selects the faults of stall.go, and operators who end a halt. Eager ones also approve at random times.
+	hasStalls, hasEagerOperators bool
 	// changeTime is when roster changes are first submitted.
 	changeTime      time.Duration
 	maxRestartDelay time.Duration
@@ -78,12 +80,15 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 		s.hasLongHalt, s.faultDuration = true, 10*time.Minute
 	case choice == 6 && random.IntN(2) == 0:
 		s.enableOverload(random)
-	case choice < 46:
+	case choice >= 70:
+		validatorCount = pickElement(random, 4, 4, 4, 4, 4, 5, 7)
+		s.enableStalls(random)
+	case choice < 40:
 		validatorCount = pickElement(random, 4, 4, 4, 4, 4, 4, 5, 7)
 		s.enableQuorumShifts(random)
 	}
 	maxStake := pickElement(random, 1, 1, 3, 20)
-	if s.hasQuorumShifts && random.IntN(3) > 0 {
+	if (s.hasQuorumShifts || s.hasStalls) && random.IntN(3) > 0 {
 		maxStake = 1
 	}
 	for range validatorCount {
@@ -127,6 +132,14 @@ func (s *scenario) enableQuorumShifts(random *rand.Rand) {
 	s.faultCount, s.maxRowCount, s.maxRestartDelay = pickElement(random, 0, 0, 1, 4), 4, 10*time.Second
 	s.stateLosses = pickElement(random, nil, []faultKind{faultCrash}, []faultKind{faultCrash, faultRestoreBackup},
 		[]faultKind{faultWipeDisk, faultRestoreBackup}, []faultKind{faultCrash, faultWipeDisk, faultRestoreBackup})
+}
+
+func (s *scenario) enableStalls(random *rand.Rand) {
+	s.hasStalls, s.hasEagerOperators = true, random.IntN(2) == 0
+	s.faultDuration, s.faultCount, s.maxRowCount = time.Duration(30+random.IntN(150))*time.Second, pickElement(random, 0, 0, 0, 2), 4
+	s.maxRestartDelay = pickElement(random, 100*time.Millisecond, 5*time.Second)
+	s.stateLosses = pickElement(random, []faultKind{faultCrash}, []faultKind{faultRestoreRecentBackup}, []faultKind{faultWipeDisk},
+		[]faultKind{faultCrash, faultWipeDisk, faultRestoreBackup, faultRestoreRecentBackup, faultReturnDisk})
 }
 
 func (s *scenario) addValidator(stake int) *validator {
@@ -176,8 +189,8 @@ func (s *scenario) addRosterChange(random *rand.Rand, maxStake int) error {
 		return isMember && original.Name != existing.Name
 	})
 	switch choice := random.IntN(6); {
-	case choice == 0 || isLastOriginal:
-		existing.Stake += uint64(1 + random.IntN(maxStake))
+	case choice == 0 || isLastOriginal || s.hasStalls && choice == 5:
+		existing.Stake += uint64(pickElement(random, 1, 3) * (1 + random.IntN(maxStake)))
 		change.Upsert = []chain.Member{existing}
 	case choice == 1 && roster.Occupied().Count() > 4:
 		change.Remove = []string{existing.Name}
@@ -204,6 +217,10 @@ func (s *scenario) assignBehaviors(random *rand.Rand) {
 		if s.isWithinFaultBudget(func(v *validator) bool { return v == candidate }) && s.hasOtherPermanentMember(candidate) {
 			if s.hasQuorumShifts && random.IntN(6) > 0 {
 				candidate.behaviors = behaviorEcho | pickElement(random, 0, 0, behaviorIgnoreLocks)
+				continue
+			}
+			if s.hasStalls && random.IntN(3) > 0 {
+				candidate.behaviors = pickElement(random, behaviorStop, behaviorStop|behaviorHideLock, behaviorEcho|behaviorIgnoreLocks)
 				continue
 			}
 			for range 1 + random.IntN(3) {
@@ -255,6 +272,9 @@ func (s *scenario) String() string {
 	parameters := &s.genesis.Parameters
 	if s.hasQuorumShifts {
 		fmt.Fprintf(&text, "quorum shifts with %d kinds of loss, ", len(s.stateLosses))
+	}
+	if s.hasStalls {
+		fmt.Fprintf(&text, "stalls with %d kinds of loss, eager operators %v, ", len(s.stateLosses), s.hasEagerOperators)
 	}
 	if s.hasOverload {
 		fmt.Fprintf(&text, "overload with up to %d rows, ", s.maxRowCount)

@@ -85,7 +85,8 @@ type simulation struct {
 	// healedAt is zero during the fault phase.
 	healedAt   time.Duration
 	isFinished bool
-	// mayHalt means that stale and Byzantine validators have together held a third of stake, so liveness is not required.
+	// mayHalt means that stale and Byzantine validators have together held a third of stake, or that a restart has
+	// been approved. Liveness then needs operators.
 	mayHalt bool
 	// shiftHeight is the height of the chain at the last quorum shift.
 	shiftHeight uint64

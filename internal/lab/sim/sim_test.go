@@ -16,6 +16,7 @@ func TestSeedsKeepEveryProperty(t *testing.T) {
 	// The seeds must reach every fault, behaviour and recovery path, or passing means little.
 	expected := []string{"replica event: snapshot installed", "replica event: block backfilled", "replica event: stale disk", "validators with evidence on chain",
 		"rollback: detected", "rollback: undetected", "replica drop: forged witness", "fault: quorum shift", "fault: " + faultReturnDisk.name,
+		"fault: stall", "fault: " + faultRestoreRecentBackup.name, "restart: blocks", "restart: pending blocks",
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, "fault: "+kind.name)

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// A restart with stale validators is safe if no validator lies, or if the stale approvers and the faulty validators
+// together hold less than a third. Operators approve within those assumptions. If an undetected rollback breaks them
+// later, the run ends without a verdict.
+
+const (
+	// operatorInterval is how often operators look at a halted chain in the liveness phase.
+	operatorInterval = 20 * time.Second
+	// approvedHeightCount is the number of heights for which an approval holds.
+	approvedHeightCount = 3
+)
+
+// scheduleApprovals has a random share of the operators approve, whether or not the chain needs it.
+func (sim *simulation) scheduleApprovals(duration time.Duration) {
+	share := pickElement(sim.random, 0, 0, 0.3, 0.7, 1)
+	for _, n := range sim.nodes {
+		if sim.random.Float64() < share {
+			sim.scheduleAfter(sim.drawScaledDuration(duration), func() { sim.approveRestart(n) })
+		}
+	}
+}
+
+// recoverHaltedChain follows the operator guide: all approve if the validators that say they can vote are no quorum.
+func (sim *simulation) recoverHaltedChain() {
+	members, roster := sim.listHonestMembers(), sim.checker.getRoster()
+	votingStake := sim.scenario.sumStake(roster, func(v *validator) bool {
+		return slices.ContainsFunc(members, func(n *node) bool {
+			return n.validator == v && n.replica != nil && !n.replica.GetStatus().Abstaining
+		})
+	})
+	if sim.now-sim.checker.lastBlockTime >= operatorInterval && 3*votingStake <= 2*roster.TotalStake() {
+		sim.mayHalt = true
+		sim.approveEverywhere(members)
+	}
+}
+
+func (n *node) isStale() bool {
+	return n.replica != nil && n.replica.GetStatus().Disk == protocol.DiskStale.String()
+}
+
+func (s *scenario) hasLiars() bool {
+	return slices.ContainsFunc(s.validators, func(v *validator) bool { return v.behaviors&^truthfulBehaviors != 0 })
+}
+
+// admitApproval reports whether the operator of n may approve, and records a stale approver.
+func (sim *simulation) admitApproval(n *node) bool {
+	sim.mayHalt = true
+	if !n.isStale() || n.adversary != nil {
+		return true
+	}
+	isApprover := func(v *validator) bool {
+		return v == n.validator || sim.checker.histories[v].staleApprovalHeight > sim.checker.getHeight()
+	}
+	if sim.scenario.hasLiars() && !sim.scenario.isWithinFaultBudget(isApprover) {
+		return false
+	}
+	history := sim.checker.histories[n.validator]
+	history.staleApprovalHeight = max(history.staleApprovalHeight, history.highestHeight, n.getHeight()+approvedHeightCount)
+	sim.checkFaultyStake(n.getHeight() + 1)
+	return !sim.isFinished
+}
+
+// isRecoverable reports whether operators can end any halt: honest intact disks hold a third of each roster, and the
+// stale validators may approve.
+func (sim *simulation) isRecoverable() bool {
+	isStale := func(v *validator) bool {
+		return slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.validator == v && n.isRecovering() })
+	}
+	if !sim.scenario.hasStalls || sim.scenario.hasLiars() && !sim.scenario.isWithinFaultBudget(isStale) {
+		return false
+	}
+	for _, roster := range sim.scenario.rosters {
+		if 3*sim.scenario.sumStake(roster, func(v *validator) bool { return v.behaviors == 0 && !isStale(v) }) < roster.TotalStake() {
+			return false
+		}
+	}
+	return true
+}

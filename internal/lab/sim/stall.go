@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
+)
+
+// A height normally ends within a second of its first vote, so independent faults seldom meet a lock or a restart in
+// progress. A stalled run keeps heights open: it is a series of episodes, in each of which random links lose certain
+// steps of the algorithm, disks are lost or rolled back right after a vote, and operators approve restarts.
+
+const (
+	maxEpisodeDuration = 20 * time.Second
+	// recentBackupCount bounds how many calls with a vote faultRestoreRecentBackup undoes.
+	recentBackupCount = 3
+)
+
+var faultRestoreRecentBackup = faultKind{"restore a backup of a recent vote", (*simulation).restoreRecentBackup}
+
+// classifyStep returns the message classes of partition.go, but separates locks from other votes.
+func classifyStep(message protocol.Message) (class messageClasses, hasLock bool) {
+	switch message := message.(type) {
+	case *protocol.Vote:
+		hasLock = signer.IsLock(message.Vote)
+	case *protocol.Certificate:
+		hasLock = signer.IsLock(message.Vote)
+	case *protocol.Status:
+		hasLock = slices.ContainsFunc(message.Votes, func(vote *protocol.Vote) bool { return signer.IsLock(vote.Vote) }) ||
+			slices.ContainsFunc(message.Certificates, func(c *protocol.Certificate) bool { return signer.IsLock(c.Vote) })
+	}
+	return classifyMessage(message), hasLock
+}
+
+// createStallFilter draws a loss rate for each class and for locks, and then the links that lose them all.
+func (sim *simulation) createStallFilter() linkFilter {
+	salt, lockLoss := sim.random.Uint64(), pickElement[uint64](sim.random, 0, 2, 3, 4)
+	var sides uint64
+	if sim.random.IntN(3) == 0 {
+		sides = sim.random.Uint64()
+	}
+	losses := make(map[messageClasses]uint64) // in quarters of the links
+	for _, class := range []messageClasses{classProbe, classSync, classStatus, classVote, classBlock} {
+		losses[class] = pickElement[uint64](sim.random, 0, 0, 0, 1, 1, 2, 4)
+	}
+	return func(from, to *node, message protocol.Message) bool {
+		class, hasLock := classifyStep(message)
+		link, variant := uint64(from.index<<8|to.index), uint64(class)
+		if chunk, isChunk := message.(*protocol.Chunk); isChunk {
+			link, variant = uint64(to.index), variant|chunk.Object.Number<<8
+		}
+		return sides>>from.index&1 != sides>>to.index&1 || mixIntegers(salt, link, variant)%4 < losses[class] ||
+			hasLock && mixIntegers(salt, link)%4 < lockLoss
+	}
+}
+
+// startEpisode draws one episode and schedules the next.
+func (sim *simulation) startEpisode() {
+	if sim.healedAt != 0 {
+		return
+	}
+	sim.countEvent("fault: stall")
+	duration := time.Second + sim.drawDuration(maxEpisodeDuration)
+	if sim.random.IntN(4) > 0 {
+		sim.network.addFilter(duration, sim.createStallFilter())
+	}
+	for range pickElement(sim.random, 0, 0, 1, 1, 2) {
+		kind, target := pickElement(sim.random, sim.scenario.stateLosses...), sim.pickNode()
+		inject := func() {
+			sim.injectFault(kind, target)
+			if sim.random.IntN(4) == 0 {
+				sim.scheduleAfter(sim.drawScaledDuration(4*time.Second), func() { sim.injectFault(faultCrash, target) })
+			}
+		}
+		if sim.random.IntN(3) == 0 {
+			sim.scheduleAfter(sim.drawDuration(duration), inject)
+		} else {
+			target.afterVote = inject
+		}
+	}
+	if sim.scenario.hasEagerOperators {
+		sim.scheduleApprovals(duration)
+	}
+	sim.scheduleAfter(duration, sim.startEpisode)
+}
+
+// recordOwnVote keeps a copy of the disk after the current call, if vote is new.
+func (n *node) recordOwnVote(vote chain.Vote) {
+	sim := n.simulation
+	if !sim.scenario.hasStalls || sim.healedAt != 0 || vote == n.latestVote {
+		return
+	}
+	n.latestVote = vote
+	sim.scheduleAfter(0, func() {
+		n.recentBackups = append(n.recentBackups[max(0, len(n.recentBackups)-recentBackupCount):], n.takeBackup())
+	})
+}
+
+func (sim *simulation) restoreRecentBackup(target *node) bool {
+	// The last copy holds the latest vote.
+	count := len(target.recentBackups) - 1
+	return count > 0 && sim.installBackup(target, target.recentBackups[max(sim.random.IntN(count), sim.random.IntN(count))])
+}
+
+// stopAdversaries ends each node with behaviorStop for good, with a probability of one in period.
+func (sim *simulation) stopAdversaries(period int) {
+	for _, n := range sim.nodes {
+		if n.adversary != nil && n.adversary.shouldAct(behaviorStop, period) {
+			n.stop(true)
+			n.isStoppedForGood = true
+		}
+	}
+}
