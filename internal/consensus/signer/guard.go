@@ -20,8 +20,8 @@ var ErrForgedWitness = errors.New("forged witness")
 type peer struct {
 	// reply answers this process's probe. It is replaced while the peer's disk state changes, until that is trusted.
 	reply *protocol.ProbeReply
-	// intactHorizon is the horizon of the first reply from a disk that was intact or trusted, or 0.
-	intactHorizon uint64
+	// intactReply is the first reply from a disk that was intact or trusted, or nil.
+	intactReply *protocol.ProbeReply
 	// hasForged bounds the signature checks that the peer can waste to those of one witness.
 	hasForged bool
 	// witness proves the peer's latest vote.
@@ -85,8 +85,8 @@ func (s *Signer) HandleReply(from chain.VoteKey, reply *protocol.ProbeReply) err
 	if previous := sender.reply; previous == nil || previous.Disk != protocol.DiskTrusted && previous.Disk != reply.Disk {
 		sender.reply = &protocol.ProbeReply{Height: reply.Height, Horizon: reply.Horizon, Disk: reply.Disk}
 	}
-	if sender.intactHorizon == 0 && reply.Disk >= protocol.DiskIntact {
-		sender.intactHorizon = reply.Horizon
+	if sender.intactReply == nil && sender.reply.Disk >= protocol.DiskIntact {
+		sender.intactReply = sender.reply
 	}
 	return s.HandleWitness(from, reply)
 }
@@ -170,12 +170,12 @@ func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	}
 	s.isInGrace = reached != roster.Occupied() && !hasReached(s.quorumAt.Add(probeGrace))
 	if !s.isInGrace {
-		s.isSynchronized, s.isChecked = true, roster.IsQuorum(roster.SumStake(reached.Subtract(s.ListStalePeers())))
+		s.isSynchronized, s.isChecked = true, roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
 	}
 }
 
-// ListStalePeers returns the members whose latest reply says that they have lost signing state.
-func (s *Signer) ListStalePeers() chain.Bitmap {
+// listStalePeers returns the members whose latest reply says that they have lost signing state.
+func (s *Signer) listStalePeers() chain.Bitmap {
 	return s.selectPeers(s.tip.Roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskStale })
 }
 
@@ -194,6 +194,6 @@ func (s *Signer) hasPassedHorizons() bool {
 	if roster.IsQuorum(roster.SumStake(trusted)) {
 		return true
 	}
-	intact := s.selectPeers(roster, func(p *peer) bool { return p.isIntact() && p.intactHorizon <= height })
+	intact := s.selectPeers(roster, func(p *peer) bool { return s.isIntact(p) && p.intactReply.Horizon <= height })
 	return s.tip.Roster.RestartHeight == height && s.isApprovedAt(height) && roster.IncludesHonest(roster.SumStake(intact))
 }

@@ -38,8 +38,11 @@ func (s *Signer) MayRestart() bool {
 // IsSupportSufficient reports whether the validator may sign a vote that supporters have signed.
 func (s *Signer) IsSupportSufficient(supporters chain.Bitmap) bool {
 	roster := s.tip.Roster
-	return !s.IsStale() || roster.IncludesHonest(roster.SumStake(supporters.Intersect(s.selectPeers(roster, (*peer).isIntact))))
+	return !s.IsStale() || roster.IncludesHonest(roster.SumStake(supporters.Intersect(s.selectPeers(roster, s.isIntact))))
 }
 
-// isIntact reports whether the peer has had all its signing state at some moment since this process started.
-func (p *peer) isIntact() bool { return p.intactHorizon > 0 && p.reply.Disk != protocol.DiskStale }
+// isIntact reports whether p has known all its votes above the tip at some moment since this process started. A peer
+// that is past the tip may have lost such votes and been released since.
+func (s *Signer) isIntact(p *peer) bool {
+	return p.intactReply != nil && p.intactReply.Height <= s.tip.Height && p.reply.Disk != protocol.DiskStale
+}

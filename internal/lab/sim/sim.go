@@ -53,6 +53,8 @@ type Options struct {
 	// before a faulty vote can lead to a fork. It measures what those checks gain
 	// (journal/simulator.md).
 	ForksOnly bool
+	// StallsOnly skips the seeds whose run has no stalls, and so no restarts.
+	StallsOnly bool
 }
 
 // Result summarises one run.
@@ -94,6 +96,8 @@ type simulation struct {
 	revealedHeight uint64
 	// afterNewBlock is a fault that waits for the first commit of a height.
 	afterNewBlock func()
+	// afterLock is a fault for the next honest node that precommits a block.
+	afterLock func(*node)
 }
 
 const (
@@ -133,6 +137,11 @@ func Run(seed uint64, options Options) (result Result) {
 func (sim *simulation) initialize() (err error) {
 	if sim.scenario, err = generateScenario(sim.random); err != nil {
 		return err
+	}
+	if sim.options.StallsOnly && !sim.scenario.hasStalls {
+		sim.countEvent("runs skipped")
+		sim.isFinished = true
+		return nil
 	}
 	sim.genesis = sim.scenario.genesis
 	sim.network.simulation, sim.workload.simulation, sim.checker = sim, sim, newChecker(sim)

@@ -57,6 +57,23 @@ func (sim *simulation) createStallFilter() linkFilter {
 	}
 }
 
+// createFrontierFilter keeps news of the blocks above the present or the next height from random nodes.
+func (sim *simulation) createFrontierFilter() linkFilter {
+	frontier, uninformed := sim.checker.getHeight()+pickElement[uint64](sim.random, 0, 0, 1), sim.random.Uint64()|sim.random.Uint64()
+	return func(_, to *node, message protocol.Message) bool {
+		var height uint64
+		switch message := message.(type) {
+		case *protocol.Chunk:
+			height = message.Proof.Header.Height
+		case *protocol.ProbeReply:
+			height = message.Height
+		case protocol.RoundMessage:
+			height = max(1, message.GetPosition().Height) - 1
+		}
+		return uninformed>>to.index&1 == 1 && height > frontier
+	}
+}
+
 // startEpisode draws one episode and schedules the next.
 func (sim *simulation) startEpisode() {
 	if sim.healedAt != 0 {
@@ -67,18 +84,24 @@ func (sim *simulation) startEpisode() {
 	if sim.random.IntN(4) > 0 {
 		sim.network.addFilter(duration, sim.createStallFilter())
 	}
-	for range pickElement(sim.random, 0, 0, 1, 1, 2) {
+	if sim.scenario.hasEagerOperators && sim.random.IntN(4) == 0 {
+		sim.network.addFilter(duration+sim.drawDuration(3*maxEpisodeDuration), sim.createFrontierFilter())
+	}
+	for range pickElement(sim.random, 0, 1, 1, 1, 2) {
 		kind, target := pickElement(sim.random, sim.scenario.stateLosses...), sim.pickNode()
-		inject := func() {
+		injectAt := func(target *node) {
 			sim.injectFault(kind, target)
 			if sim.random.IntN(4) == 0 {
 				sim.scheduleAfter(sim.drawScaledDuration(4*time.Second), func() { sim.injectFault(faultCrash, target) })
 			}
 		}
-		if sim.random.IntN(3) == 0 {
-			sim.scheduleAfter(sim.drawDuration(duration), inject)
-		} else {
-			target.afterVote = inject
+		switch sim.random.IntN(4) {
+		case 0:
+			sim.scheduleAfter(sim.drawDuration(duration), func() { injectAt(target) })
+		case 1:
+			target.afterVote = func() { injectAt(target) }
+		default:
+			sim.afterLock = injectAt
 		}
 	}
 	if sim.scenario.hasEagerOperators {
@@ -87,7 +110,8 @@ func (sim *simulation) startEpisode() {
 	sim.scheduleAfter(duration, sim.startEpisode)
 }
 
-// recordOwnVote keeps a copy of the disk after the current call, if vote is new.
+// recordOwnVote keeps a copy of the disk after the current call if vote is new, and triggers a fault that waits for a
+// lock. A proposal counts as a vote of type 0.
 func (n *node) recordOwnVote(vote chain.Vote) {
 	sim := n.simulation
 	if !sim.scenario.hasStalls || sim.healedAt != 0 || vote == n.latestVote {
@@ -97,12 +121,16 @@ func (n *node) recordOwnVote(vote chain.Vote) {
 	sim.scheduleAfter(0, func() {
 		n.recentBackups = append(n.recentBackups[max(0, len(n.recentBackups)-recentBackupCount):], n.takeBackup())
 	})
+	if inject := sim.afterLock; inject != nil && signer.IsLock(vote) {
+		sim.afterLock = nil
+		sim.scheduleAfter(sim.drawScaledDuration(2*time.Second), func() { inject(n) })
+	}
 }
 
 func (sim *simulation) restoreRecentBackup(target *node) bool {
 	// The last copy holds the latest vote.
 	count := len(target.recentBackups) - 1
-	return count > 0 && sim.installBackup(target, target.recentBackups[max(sim.random.IntN(count), sim.random.IntN(count))])
+	return count > 0 && sim.installBackup(target, target.recentBackups[max(sim.random.IntN(count), count-1-sim.random.IntN(2))])
 }
 
 // stopAdversaries ends each node with behaviorStop for good, with a probability of one in period.

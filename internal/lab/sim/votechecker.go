@@ -42,6 +42,8 @@ func (c *checker) checkMessage(sender *node, message protocol.Message) {
 		c.simulation.triggerFault(&sender.afterVote)
 	case *protocol.Certificate:
 		c.checkCertificate(message)
+	case *protocol.Proposal:
+		sender.recordOwnVote(chain.Vote{Height: message.Height, Round: uint32(message.Round)})
 	case *protocol.Probe:
 		if sender.rollback != nil {
 			sender.rollback.nonce = message.Nonce

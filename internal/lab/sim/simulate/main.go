@@ -18,15 +18,17 @@ import (
 const garbageCollectionPercent = 1600
 
 type seedRange struct {
-	First     uint64 `default:"0" help:"First seed."`
-	Count     uint64 `default:"1000" help:"Number of seeds."`
-	ForksOnly bool   `help:"Disable the checks of single votes and certificates."`
+	First      uint64 `default:"0" help:"First seed."`
+	Count      uint64 `default:"1000" help:"Number of seeds."`
+	ForksOnly  bool   `help:"Disable the checks of single votes and certificates."`
+	StallsOnly bool   `help:"Skip the seeds without stalled heights and restarts."`
 }
 
 type runCommand struct{ seedRange }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	summary := sim.RunSeeds(ctx, c.First, c.Count, runtime.GOMAXPROCS(0), sim.Options{ForksOnly: c.ForksOnly})
+	options := sim.Options{ForksOnly: c.ForksOnly, StallsOnly: c.StallsOnly}
+	summary := sim.RunSeeds(ctx, c.First, c.Count, runtime.GOMAXPROCS(0), options)
 	if err := summary.WriteReport(os.Stdout); err != nil {
 		return err
 	}
