@@ -1,0 +1,33 @@
+package reconcile
+
+import (
+	"bufio"
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// The receipt of the payout precedes the fixture's roster change, and the other one follows it.
+func TestReleasedReceiptsAndExportsVerify(t *testing.T) {
+	for _, release := range []string{"8338c1c", "f4269c2"} {
+		fixture := filepath.Join("../../../test/fixtures", release)
+		genesis, err := chain.LoadGenesis(filepath.Join(fixture, "validator/genesis.json"))
+		requireNoError(t, err)
+		for name, expected := range map[string]string{
+			"receipts/week.receipt":      "To account 100008: 100.00 XTS, paid",
+			"receipts/confirmed.receipt": "To account 100105: 12.50 XTS, paid",
+			"office/chain.export":        "closing 500.00 XTS",
+		} {
+			data, err := os.ReadFile(filepath.Join(fixture, name))
+			requireNoError(t, err)
+			description, err := Verify(t.Context(), genesis, bufio.NewReader(bytes.NewReader(data)))
+			if err != nil || !strings.Contains(description, expected) {
+				t.Errorf("%s of %s gives %q and error %v, expected %q", name, release, description, err, expected)
+			}
+		}
+	}
+}
