@@ -55,8 +55,10 @@ func (r *Report) Write(directory string) error {
 	content := struct {
 		Verdicts []Verdict `json:"verdicts"`
 		*Report
-		Sections []section `json:"-"`
-	}{r.listVerdicts(), r, r.listSections()}
+		Sections     []section `json:"-"`
+		Introduction string    `json:"-"`
+		Glossary     []term    `json:"-"`
+	}{r.listVerdicts(), r, r.listSections(), introduction, glossary}
 	return errors.Join(
 		record.WriteJSON(filepath.Join(directory, JSONFile), content),
 		record.WriteFile(filepath.Join(directory, HTMLFile), func(w io.Writer) error { return page.Execute(w, content) }))
@@ -65,7 +67,7 @@ func (r *Report) Write(directory string) error {
 // String formats the verdicts and the tables for a terminal.
 func (r *Report) String() string {
 	var text strings.Builder
-	text.WriteString("Who can tell which phone owns an account?\n")
+	text.WriteString("Who can tell which phone owns an account?\n\n" + introduction + "\n")
 	setting := ""
 	for _, verdict := range r.listVerdicts() {
 		if verdict.Setting != setting {

@@ -55,7 +55,7 @@ func TestVerdictFollowsTheFirstGuess(t *testing.T) {
 		"Identifies 15% of the phones":          {Transactions: 7, Accounts: 20, SetSize: 10, TopOne: 0.15},
 		"Does not identify the phone":           {Transactions: 7, Accounts: 40, SetSize: 700, TopOne: 0.025},
 	} {
-		if verdict := judgePoints("", "", []posterior.Point{point}); !strings.HasPrefix(verdict.Result, expected) || verdict.Succeeds != (point.TopOne > 0.1) {
+		if verdict := evaluatePoints("", "", []posterior.Point{point}); !strings.HasPrefix(verdict.Result, expected) || verdict.Succeeds != (point.TopOne > 0.1) {
 			t.Errorf("%+v gives %+v, expected %q", point, verdict, expected)
 		}
 	}
@@ -76,7 +76,30 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 
 func TestVerdictUsesTheStrongestEvidence(t *testing.T) {
 	points := []posterior.Point{{Transactions: 40, Accounts: 2017, SetSize: 2979, TopOne: 0.033}, {Transactions: 50, Accounts: 141, SetSize: 2114, TopOne: 0.021}}
-	if verdict := judgePoints("", "", points); !strings.HasPrefix(verdict.Result, "Identifies 3% of the phones after 40 payments") {
+	if verdict := evaluatePoints("", "", points); !strings.HasPrefix(verdict.Result, "Identifies 3% of the phones after 40 payments") {
 		t.Errorf("the verdict is %+v", verdict)
+	}
+}
+
+func TestPageOpensWithTheAdversariesThatSucceedAndExplainsItsTerms(t *testing.T) {
+	report := &Report{History: &history.Report{Scale: history.Scale{Phones: 100}, Curves: []history.Curve{
+		{Adversary: history.Adversary{Name: "fails"}, Points: []posterior.Point{{Transactions: 9, Accounts: 40, SetSize: 100}}},
+		{
+			Adversary: history.Adversary{Name: "succeeds"}, Threat: history.Threat{FrameDropShare: 0.9},
+			Points: []posterior.Point{{Transactions: 9, SetSize: 1, TopOne: 1}},
+		},
+	}}}
+	directory := t.TempDir()
+	writeErr := report.Write(directory)
+	html, readErr := os.ReadFile(filepath.Join(directory, HTMLFile))
+	if err := errors.Join(writeErr, readErr); err != nil {
+		t.Fatal(err)
+	}
+	rest := string(html)
+	for _, expected := range []string{"one validator, its entry", "succeeds (drops 90% of the frames):", "fails:", "<dt>AUC</dt>"} {
+		var found bool
+		if _, rest, found = strings.Cut(rest, expected); !found {
+			t.Fatalf("the page lacks %q, or has it too early", expected)
+		}
 	}
 }

@@ -138,14 +138,22 @@ func formatHistoryTitle(report *history.Report, curve history.Curve) string {
 	return fmt.Sprintf("Simulation, %s, %d phones, nothing carried: %s", curve.Schedule, report.Scale.Phones, curve.Condition.Name)
 }
 
+func formatAdversary(curve history.Curve) string {
+	if strategy := curve.Threat.DescribeStrategy(); strategy != "" {
+		return fmt.Sprintf("%s (%s)", curve.Adversary.Name, strategy)
+	}
+	return curve.Adversary.Name
+}
+
 func describeHistory(report *history.Report) (sections []section) {
 	for curves := report.Curves; len(curves) > 0; {
 		first := curves[0]
-		s := section{Title: formatHistoryTitle(report, first), Rows: [][]string{pointHeader}}
+		s := section{Title: formatHistoryTitle(report, first), Rows: [][]string{slices.Concat(pointHeader, []string{"slots lost per payment"})}}
 		var lines []series
 		for ; len(curves) > 0 && curves[0].Schedule == first.Schedule && curves[0].Condition == first.Condition; curves = curves[1:] {
 			lines = append(lines, series{curves[0].Adversary.Name, curves[0].Points})
-			s.Rows = append(s.Rows, formatPoints(curves[0].Adversary.Name, curves[0].Points))
+			row := formatPoints(formatAdversary(curves[0]), curves[0].Points)
+			s.Rows = append(s.Rows, append(row, fmt.Sprintf("%.3f", curves[0].LostSlots)))
 		}
 		s.Plots = drawPlots(report.Scale.Phones, lines)
 		sections = append(sections, s)

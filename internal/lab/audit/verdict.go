@@ -39,7 +39,7 @@ func findIdentification(points []posterior.Point) (point posterior.Point, found 
 	return points[index], true
 }
 
-func judgePoints(setting, adversary string, points []posterior.Point) Verdict {
+func evaluatePoints(setting, adversary string, points []posterior.Point) Verdict {
 	verdict, last := Verdict{Setting: setting, Adversary: adversary, Succeeds: true}, points[len(points)-1]
 	// A capture's last point has few accounts, so an earlier one can be stronger evidence.
 	if best := slices.MaxFunc(points, func(a, b posterior.Point) int { return cmp.Compare(a.BoundTopOne(), b.BoundTopOne()) }); best.BoundTopOne() > max(last.BoundTopOne(), partlyIdentifiedShare) {
@@ -57,7 +57,7 @@ func judgePoints(setting, adversary string, points []posterior.Point) Verdict {
 	return verdict
 }
 
-func judgeCapture(report *capture.Report) (verdicts []Verdict) {
+func evaluateCapture(report *capture.Report) (verdicts []Verdict) {
 	setting := formatCaptureTitle(report)
 	if len(report.Classifiers) > 0 {
 		result := report.Classifiers[0]
@@ -69,31 +69,31 @@ func judgeCapture(report *capture.Report) (verdicts []Verdict) {
 		verdicts = append(verdicts, verdict)
 	}
 	if len(report.Points) > 0 {
-		verdicts = append(verdicts, judgePoints(setting, "link observer with the ledger", report.Points))
+		verdicts = append(verdicts, evaluatePoints(setting, "link observer with the ledger", report.Points))
 	}
 	if presence := report.Presence; presence != nil && len(presence.Points) > 0 {
-		verdicts = append(verdicts, judgePoints(setting, formatPresenceName(presence), presence.Points))
+		verdicts = append(verdicts, evaluatePoints(setting, formatPresenceName(presence), presence.Points))
 	}
 	return verdicts
 }
 
-// judgeHistory covers the first condition of each schedule, which is the healthy network unless it was left out.
-func judgeHistory(report *history.Report) (verdicts []Verdict) {
+// evaluateHistory covers the first condition of each schedule, which is the healthy network unless it was left out.
+func evaluateHistory(report *history.Report) (verdicts []Verdict) {
 	for _, curve := range report.Curves {
 		first := report.Curves[slices.IndexFunc(report.Curves, func(other history.Curve) bool { return other.Schedule == curve.Schedule })]
 		if curve.Condition == first.Condition {
-			verdicts = append(verdicts, judgePoints(formatHistoryTitle(report, curve), curve.Adversary.Name, curve.Points))
+			verdicts = append(verdicts, evaluatePoints(formatHistoryTitle(report, curve), formatAdversary(curve), curve.Points))
 		}
 	}
 	return verdicts
 }
 
-// judgeCarrying covers the share of an aid programme in which most payments are made in person.
-func judgeCarrying(curves []carrying.Curve) (verdicts []Verdict) {
+// evaluateCarrying covers the share of an aid programme in which most payments are made in person.
+func evaluateCarrying(curves []carrying.Curve) (verdicts []Verdict) {
 	const share = 0.9
 	for _, curve := range curves {
 		if curve.CarriedShare == share {
-			verdicts = append(verdicts, judgePoints(fmt.Sprintf("%s, %.0f%% carried", formatCarryingTitle(curve), 100*share), curve.Adversary, curve.Points))
+			verdicts = append(verdicts, evaluatePoints(fmt.Sprintf("%s, %.0f%% carried", formatCarryingTitle(curve), 100*share), curve.Adversary, curve.Points))
 		}
 	}
 	return verdicts
@@ -101,10 +101,23 @@ func judgeCarrying(curves []carrying.Curve) (verdicts []Verdict) {
 
 func (r *Report) listVerdicts() (verdicts []Verdict) {
 	for _, report := range r.Captures {
-		verdicts = append(verdicts, judgeCapture(report)...)
+		verdicts = append(verdicts, evaluateCapture(report)...)
 	}
 	if r.History != nil {
-		verdicts = append(verdicts, judgeHistory(r.History)...)
+		verdicts = append(verdicts, evaluateHistory(r.History)...)
 	}
-	return append(verdicts, judgeCarrying(r.Carrying)...)
+	verdicts = append(verdicts, evaluateCarrying(r.Carrying)...)
+	// In each setting, the adversaries that succeed come first.
+	settingIndexes := map[string]int{}
+	for index, verdict := range verdicts {
+		settingIndexes[verdict.Setting] = index
+	}
+	getRank := func(verdict Verdict) int {
+		if verdict.Succeeds {
+			return 2 * settingIndexes[verdict.Setting]
+		}
+		return 2*settingIndexes[verdict.Setting] + 1
+	}
+	slices.SortStableFunc(verdicts, func(a, b Verdict) int { return getRank(a) - getRank(b) })
+	return verdicts
 }

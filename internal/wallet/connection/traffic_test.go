@@ -2,6 +2,7 @@ package connection
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,7 @@ func TestLinkBudget(t *testing.T) {
 				for account := range uint32(phoneCount) {
 					phones = append(phones, n.newPhone(account, link).start())
 				}
-				// readTotals is called in the middle of a slot, when no payload frame is in flight.
+				// readTotals is called late in a slot, when no payload frame is in flight.
 				readTotals := func() (sent, received, acceptedCount uint64) {
 					for _, phone := range phones {
 						usage := phone.GetStatus().Usage
@@ -62,13 +63,17 @@ func TestLinkBudget(t *testing.T) {
 					n.Update(func() { acceptedCount = uint64(*accepted) })
 					return sent, received, acceptedCount
 				}
-				time.Sleep(3*slotLength + slotLength/2)
+				time.Sleep(3*slotLength + slotLength*7/10)
 				sentBefore, receivedBefore, acceptedBefore := readTotals()
 				var leadSum time.Duration
+				var frameOffsets []time.Duration
 				for range *linkSlotCount {
 					time.Sleep(slotLength)
 					for _, phone := range phones {
 						leadSum += phone.GetStatus().Lead
+						phone.mutex.Lock()
+						frameOffsets = append(frameOffsets, phone.entries.current.beaconAt.Sub(n.Chain.Genesis.Time)%slotLength)
+						phone.mutex.Unlock()
 					}
 				}
 				sent, received, acceptedCount := readTotals()
@@ -77,6 +82,8 @@ func TestLinkBudget(t *testing.T) {
 				sent, received = (sent-sentBefore)*360/frameCount, (received-receivedBefore)*360/frameCount
 				n.t.Logf("lead %v, %d of %d frames missed their slot, bytes per hour %d up + %d down = %d",
 					lead.Round(time.Millisecond), missedCount, frameCount, sent, received, sent+received)
+				slices.Sort(frameOffsets)
+				n.t.Logf("slot frames arrive at T+%v (median) and T+%v (p99)", frameOffsets[frameCount/2], frameOffsets[frameCount*99/100])
 				// The margins allow for the variance of a short run.
 				if lead > limit.lead || missedCount > 5+frameCount/2000 || sent+received > limit.bytesPerHour {
 					n.t.Errorf("expected at most %+v, and under 0.05%% missed slots", limit)

@@ -3,6 +3,8 @@ package carrying
 import (
 	"math"
 	"math/rand/v2"
+
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
 const (
@@ -19,23 +21,34 @@ type adversary struct {
 	name     string
 	isSeller bool
 	// isEntry restricts the candidates to the phones of one entry, which include the target.
-	isEntry      bool
-	observeBlock func(random *rand.Rand) exposureFunc
+	isEntry bool
+	// strategies are tried in turn, and the best one counts.
+	strategies []strategy
 }
 
-func listAdversaries() []adversary {
-	return []adversary{
-		{name: "observer of online times; the payer pays only while online", observeBlock: observeOnlineTimes},
-		{name: "observer of online times; payments wait for the connection, offline for 40 s at a time", observeBlock: observeReconnections(4)},
-		{name: "observer of online times; payments wait for the connection, offline for 1 h at a time", observeBlock: observeReconnections(360)},
-		{name: "own entry, dropping half of the frames", isEntry: true, observeBlock: blockHalf},
-		{name: "own entry with 10% of the exits", isEntry: true, observeBlock: observeMiddles},
-		{name: "link blocker, cutting half of all links in each slot", observeBlock: blockHalf},
-		{name: "observer of online times", isSeller: true, observeBlock: observeOnlineTimes},
-		{name: "own entry, dropping half of the frames", isSeller: true, isEntry: true, observeBlock: blockHalf},
-		{name: "own entry with 10% of the exits", isSeller: true, isEntry: true, observeBlock: observeMiddles},
-		{name: "link blocker, cutting half of all links in each slot", isSeller: true, observeBlock: blockHalf},
+// strategy draws what the adversary does and learns in one block.
+type strategy func(random *rand.Rand) exposureFunc
+
+func listAdversaries() (adversaries []adversary) {
+	// An entry that drops more loses its phones. The link blocker gets the same limit.
+	blocking := []strategy{blockShare(0.5), blockShare(0.8), blockShare(0.9), blockShare(1 - route.ProbeShare)}
+	colluding := append([]strategy{observeMiddles, observeResends}, blocking...)
+	active := []adversary{
+		{name: "the phone's entry", isEntry: true, strategies: blocking},
+		{name: "the phone's entry with 10% of the exits", isEntry: true, strategies: colluding},
+		{name: "link blocker", strategies: blocking},
 	}
+	const waitingName = "observer of online times; payments wait for the connection, offline for "
+	adversaries = append([]adversary{
+		{name: "observer of online times; the payer pays only while online", strategies: []strategy{observeOnlineTimes}},
+		{name: waitingName + "40 s at a time", strategies: []strategy{observeReconnections(4)}},
+		{name: waitingName + "1 h at a time", strategies: []strategy{observeReconnections(360)}},
+	}, active...)
+	for _, a := range append([]adversary{{name: "observer of online times", strategies: []strategy{observeOnlineTimes}}}, active...) {
+		a.isSeller = true
+		adversaries = append(adversaries, a)
+	}
+	return adversaries
 }
 
 func observeOnlineTimes(random *rand.Rand) exposureFunc {
@@ -67,17 +80,35 @@ func observeReconnections(meanOfflineSlots float64) func(*rand.Rand) exposureFun
 	}
 }
 
-// blockHalf lets each frame through with probability 1/2. A frame that passes holds what was offered since the previous one.
-func blockHalf(random *rand.Rand) exposureFunc {
-	countBlockedSlots := func() float64 { return math.Floor(random.ExpFloat64() / math.Ln2) }
+// blockShare drops each frame with probability share. A frame that passes holds what was offered since the previous one.
+func blockShare(share float64) strategy {
+	rate := -math.Log(share)
+	return func(random *rand.Rand) exposureFunc {
+		countBlockedSlots := func() float64 { return math.Floor(random.ExpFloat64() / rate) }
+		return func(isSender bool) float64 {
+			if isSender {
+				return 1 + countBlockedSlots() + countBlockedSlots()
+			}
+			if random.Float64() < share {
+				return 0
+			}
+			return 1 + countBlockedSlots()
+		}
+	}
+}
+
+// observeResends is for an entry that withholds replies, so that a payment reaches about resendExitCount exits. It
+// assumes that any malicious one among them names the sender, which favours the adversary.
+func observeResends(random *rand.Rand) exposureFunc {
+	const resendExitCount, phonesPerEntry = 4, 750
+	if random.Float64() < math.Pow(1-exitShare, resendExitCount) {
+		return func(bool) float64 { return 1 }
+	}
 	return func(isSender bool) float64 {
-		if isSender {
-			return 1 + countBlockedSlots() + countBlockedSlots()
+		if isSender || random.IntN(phonesPerEntry) == 0 {
+			return phonesPerEntry
 		}
-		if random.Uint64()&1 == 0 {
-			return 0
-		}
-		return 1 + countBlockedSlots()
+		return 0
 	}
 }
 

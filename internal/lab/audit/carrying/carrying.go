@@ -11,6 +11,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,14 +55,26 @@ func Run(ctx context.Context, scale Scale, workerCount int) ([]Curve, error) {
 		a, share := adversaries[index/len(CarriedShares)], CarriedShares[index%len(CarriedShares)]
 		group.Go(func() (err error) {
 			curves[index] = Curve{Adversary: a.name, IsSeller: a.isSeller, CarriedShare: share}
-			curves[index].Points, err = a.runAttack(ctx, scale, share, rand.New(rand.NewPCG(scale.Seed, uint64(index))))
+			curves[index].Points, err = a.searchStrategies(ctx, scale, share, rand.New(rand.NewPCG(scale.Seed, uint64(index))))
 			return err
 		})
 	}
 	return curves, group.Wait()
 }
 
-func (a adversary) runAttack(ctx context.Context, scale Scale, carriedShare float64, random *rand.Rand) (points []posterior.Point, err error) {
+// searchStrategies returns the result of the strategy that is best for a.
+func (a adversary) searchStrategies(ctx context.Context, scale Scale, carriedShare float64, random *rand.Rand) ([]posterior.Point, error) {
+	results := make([][]posterior.Point, len(a.strategies))
+	for index, observeBlock := range a.strategies {
+		var err error
+		if results[index], err = a.runAttack(ctx, scale, observeBlock, carriedShare, random); err != nil {
+			return nil, err
+		}
+	}
+	return slices.MaxFunc(results, posterior.CompareAttacks), nil
+}
+
+func (a adversary) runAttack(ctx context.Context, scale Scale, observeBlock strategy, carriedShare float64, random *rand.Rand) (points []posterior.Point, err error) {
 	sentShare, candidateCount := 1-carriedShare, scale.Phones
 	if a.isSeller {
 		sentShare = carriedShare
@@ -76,7 +89,7 @@ func (a adversary) runAttack(ctx context.Context, scale Scale, carriedShare floa
 		others, owners, paymentCount := make([]float64, max(candidateCount-1, 1)), make([]float64, ownerCount), 0
 		for index, checkpoint := range checkpoints {
 			for ; paymentCount < checkpoint && ctx.Err() == nil; paymentCount++ {
-				draw := a.observeBlock(random)
+				draw := observeBlock(random)
 				for phone := range others {
 					others[phone] += computeLog(draw(false))
 				}

@@ -13,14 +13,19 @@ func TestExposureIsALikelihoodRatio(t *testing.T) {
 	const drawCount = 1_000_000
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, a := range listAdversaries() {
-		var mean, weightedLog, senderLog float64
-		for range drawCount {
-			draw := a.observeBlock(random)
-			other := draw(false)
-			mean, weightedLog, senderLog = mean+other/drawCount, weightedLog+other*math.Log1p(other)/drawCount, senderLog+math.Log1p(draw(true))/drawCount
+		if a.isSeller {
+			continue // Its strategies are those against a payer.
 		}
-		if math.Abs(mean-1) > 0.06 || math.Abs(weightedLog/senderLog-1) > 0.12 {
-			t.Errorf("%s: the mean exposure is %.3f, expected 1; its mean logarithm is %.3f for senders, expected %.3f", a.name, mean, senderLog, weightedLog)
+		for _, observeBlock := range a.strategies {
+			var mean, weightedLog, senderLog float64
+			for range drawCount {
+				draw := observeBlock(random)
+				other := draw(false)
+				mean, weightedLog, senderLog = mean+other/drawCount, weightedLog+other*math.Log1p(other)/drawCount, senderLog+math.Log1p(draw(true))/drawCount
+			}
+			if math.Abs(mean-1) > 0.06 || math.Abs(weightedLog/senderLog-1) > 0.12 {
+				t.Errorf("%s: the mean exposure is %.3f, expected 1; its mean logarithm is %.3f for senders, expected %.3f", a.name, mean, senderLog, weightedLog)
+			}
 		}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// paymentWindow.
 	paymentInterval = 10 * time.Minute
 	paymentWindow   = 30 * time.Second
+	// payingShare of the phones start a payment in one slot, at 300 payments a second.
+	payingShare = 0.05
 )
 
 // scheduleModel is what differs between the schedules.
@@ -75,6 +77,9 @@ func (e *episode) observePayment(a *attack, p *payment) {
 			}
 		}
 	}
+	if a.Entry && e.Condition.Paths == PathsFixedPerPayment && len(p.realPackets) > 1 {
+		e.observeRepeatedMiddles(a)
+	}
 	middleCount := e.countMixes(a.MiddleShare)
 	for index, c := range p.realPackets {
 		if !c.isDelivered || c.exit >= e.countMixes(a.ExitShare) {
@@ -93,6 +98,15 @@ func (e *episode) observePayment(a *attack, p *payment) {
 		}
 		if index == 0 && e.eviction != nil {
 			e.attemptEviction(a)
+		}
+	}
+}
+
+// observeRepeatedMiddles uses that an entry sees which phones begin to repeat a middle, and so are paying.
+func (e *episode) observeRepeatedMiddles(a *attack) {
+	for phone := 0; phone < e.Phones; phone += e.LayerSize {
+		if phone != a.owner && !e.drawEvent(payingShare) {
+			a.belief.ScalePhone(phone, excluded)
 		}
 	}
 }

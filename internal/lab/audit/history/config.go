@@ -11,6 +11,8 @@ package history
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -58,6 +60,24 @@ const meanLossBurst = 150 * time.Millisecond
 
 func (l Loss) String() string { return [lossCount]string{"default", "doubled", "in bursts"}[l] }
 
+// Paths is the way in which phones choose their mixes.
+type Paths int
+
+// The kinds of Paths.
+const (
+	// PathsFromPool is the product's: a fresh middle, and the exit of route.ExitPool.
+	PathsFromPool Paths = iota
+	PathsFresh
+	// PathsFixedMiddle gives each phone one middle, and PathsFixedPerPayment each payment one middle and exit.
+	PathsFixedMiddle
+	PathsFixedPerPayment
+	pathsCount
+)
+
+func (p Paths) String() string {
+	return [pathsCount]string{"exit pool", "fresh paths", "fixed middle", "fixed path"}[p]
+}
+
 // Condition is the state of the network during every payment. The zero value is a healthy network.
 type Condition struct {
 	Name string `json:"name"`
@@ -72,8 +92,12 @@ type Condition struct {
 	HasStep          bool    `json:"has_step,omitempty"`
 	// ListPackets is the number of full packets that a payment takes; 0 means a single payment.
 	ListPackets int `json:"list_packets,omitempty"`
-	// DeadMiddleShare of the middle layer is dead, and still in the directory, for a payment's first two slots.
+	// DeadMiddleShare of the middle layer is dead, and still in the directory, for a payment's first
+	// DeadMiddleSlots, or 2 if that is 0.
 	DeadMiddleShare float64 `json:"dead_middle_share,omitempty"`
+	DeadMiddleSlots int     `json:"dead_middle_slots,omitempty"`
+	// Paths is a control unless it is PathsFromPool.
+	Paths Paths `json:"paths,omitempty"`
 	// During every OutagePeriod-th payment, DeadEntryShare of the entries fail and their phones miss one slot.
 	OutagePeriod   int     `json:"outage_period,omitempty"`
 	DeadEntryShare float64 `json:"dead_entry_share,omitempty"`
@@ -86,13 +110,16 @@ type Condition struct {
 
 // Threat is what changes the traffic itself: an active adversary, absent phones, or a defence against them.
 type Threat struct {
-	// ReplyDropShare of the exits and middles drop the account's packets and replies, to make its phone change entry.
+	// ReplyDropShare of the exits and middles drop the account's packets and replies.
 	ReplyDropShare float64 `json:"reply_drop_share,omitempty"`
-	// LossLimit is the number of consecutive lost replies after which a phone changes entry.
+	// LossLimit, unless it is 0, makes a phone change entry after so many lost replies in a row, real ones included.
+	// It is a control: the product counts only probes.
 	LossLimit int `json:"loss_limit,omitempty"`
 	// MaliciousEntry puts every attacked account's phone on entry 0, which drops FrameDropShare of its frames.
 	MaliciousEntry bool    `json:"malicious_entry,omitempty"`
 	FrameDropShare float64 `json:"frame_drop_share,omitempty"`
+	// WithheldReplyShare of the replies to the other frames never reach the phone, which therefore resends.
+	WithheldReplyShare float64 `json:"withheld_reply_share,omitempty"`
 	// SecondEntry is a defence: every packet also goes through an honest entry.
 	SecondEntry bool `json:"second_entry,omitempty"`
 	// OfflineShare is the probability that a phone is offline during a payment.
@@ -102,6 +129,21 @@ type Threat struct {
 	CohortAbsence float64 `json:"cohort_absence,omitempty"`
 	// BatchSize is a defence: a phone waits until so many single payments fill one packet.
 	BatchSize int `json:"batch_size,omitempty"`
+}
+
+// DescribeStrategy returns what a malicious entry does, or "" if there is none.
+func (t Threat) DescribeStrategy() string {
+	var actions []string
+	if t.FrameDropShare > 0 {
+		actions = append(actions, fmt.Sprintf("drops %.0f%% of the frames", 100*t.FrameDropShare))
+	}
+	if t.WithheldReplyShare > 0 {
+		actions = append(actions, fmt.Sprintf("withholds %.0f%% of the replies", 100*t.WithheldReplyShare))
+	}
+	if t.MaliciousEntry && actions == nil {
+		return "only observes"
+	}
+	return strings.Join(actions, " and ")
 }
 
 // Adversary lists what an attacker sees beyond the times and sizes on every link.
@@ -125,6 +167,8 @@ type Experiment struct {
 	Condition   Condition
 	Threat      Threat
 	Adversaries []Adversary
+	// Strategies, if set, replace Threat in turn. Each adversary gets the result of the one that is best for it.
+	Strategies []Threat
 
 	// countExtraFrames returns the frames outside the schedule that a payment causes on its phone's link. Only the
 	// leaky variants in the tests set it.

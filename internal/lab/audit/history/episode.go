@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -9,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
@@ -17,7 +20,7 @@ const (
 	// firstSlot is the slot of a payment's first packet. Times are offsets from the start of slot 0.
 	firstSlot = 6
 	// maxPackets ends a payment that an adversary keeps from being confirmed.
-	maxPackets            = 40
+	maxPackets            = 400
 	packetCapacity        = message.MaxRequestSize - ledger.RequestOverhead
 	singleTransactionSize = 82
 	// lostReplyShare is the share of replies that miss the entry's tick in runs on separate machines.
@@ -87,7 +90,7 @@ func (sim *simulation) newEpisode(index int) *episode {
 func (e *episode) isOnline(phone int) bool { return e.isOffline == nil || !e.isOffline[phone] }
 
 func (e *episode) isMiddleDead(middle, slot int) bool {
-	return slot < firstSlot+2 && middle >= e.LayerSize-e.countMixes(e.Condition.DeadMiddleShare)
+	return slot < firstSlot+cmp.Or(e.Condition.DeadMiddleSlots, 2) && middle >= e.LayerSize-e.countMixes(e.Condition.DeadMiddleShare)
 }
 
 func (e *episode) getLateHandoffShare() float64 {
@@ -107,11 +110,14 @@ func (e *episode) drawTransit() time.Duration {
 }
 
 // routePacket sends a packet of phone, which reaches its entry at arrival, through the three layers.
-func (e *episode) routePacket(_, slot int, arrival time.Duration) packet {
+func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 	drawn := e.random.DrawRoute(&e.view, onion.Label{Slot: uint32(slot)})
 	p := packet{
 		slot: slot, arrival: arrival, middle: int(drawn.Middle.Node) / chain.LayerCount,
 		exit: int(drawn.Exit.Node) / chain.LayerCount,
+	}
+	if e.fixedMiddles != nil {
+		p.middle = e.fixedMiddles[phone]
 	}
 	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.EntryDelay)
 	p.isForwarded = inTime && arrival < never/2
@@ -124,6 +130,33 @@ func (e *episode) routePacket(_, slot int, arrival time.Duration) packet {
 	return p
 }
 
+// choosePath returns fresh with the mixes that its phone chooses for the next packet of p.
+func (e *episode) choosePath(p *payment, pool *route.ExitPool, fresh packet) packet {
+	switch paths := e.Condition.Paths; {
+	case paths == PathsFromPool:
+		exit := pool.SelectExit(&e.view, e.random.Rand)
+		pool.RecordSend(exit)
+		fresh.exit = int(exit) / chain.LayerCount
+	case paths == PathsFixedPerPayment && len(p.realPackets) > 0:
+		fresh.middle, fresh.exit = p.realPackets[0].middle, p.realPackets[0].exit
+		fresh.isDelivered = fresh.isForwarded && !e.isMiddleDead(fresh.middle, fresh.slot)
+	}
+	if s := e.slots[fresh.slot]; s != nil {
+		s.attacked[p.phone] = fresh
+	}
+	return fresh
+}
+
+// countLostSlots returns the slots from the first packet to the last transaction's block, up to maxPackets.
+func (p *payment) countLostSlots() int {
+	for _, c := range slices.Backward(p.realPackets) {
+		if c.executedCount > 0 {
+			return c.block - p.realPackets[0].slot
+		}
+	}
+	return maxPackets
+}
+
 // carry decides what becomes of a packet that holds the account's transactions.
 func (e *episode) carry(p packet) realPacket {
 	c := realPacket{packet: p, block: noBlock}
@@ -134,7 +167,7 @@ func (e *episode) carry(p packet) realPacket {
 		c.block++
 	}
 	// The reply retraces the packet's path, whose mixes are alive.
-	c.isAnswered = !e.drawEvent(lostReplyShare)
+	c.isAnswered = !e.drawEvent(lostReplyShare) && !e.drawEvent(e.Threat.WithheldReplyShare)
 	return c
 }
 
@@ -154,13 +187,17 @@ func (e *episode) pay(phone int) *payment {
 		return items
 	}
 	result := &payment{phone: phone}
+	var pool route.ExitPool
 	for p := range e.schedule.listPackets(e, phone) {
 		e.resolveAnswers(&box, result.realPackets, senders, p)
 		items := box.Fill(uint64(len(result.realPackets)+1), func(outbox.Group) int { return packetCapacity }, source)
 		if len(items) == 0 || len(result.realPackets) == maxPackets {
 			break
 		}
-		c := e.carry(p)
+		c := e.carry(e.choosePath(result, &pool, p))
+		if c.isAnswered {
+			pool.RecordAnswer()
+		}
 		for _, item := range items {
 			if sender := &senders[item.ID]; c.block != noBlock && (*sender < 0 || c.block < result.realPackets[*sender].block) {
 				*sender = len(result.realPackets)

@@ -3,7 +3,8 @@ package history
 // evictionTrials is the number of draws from which the adversary estimates each probability.
 const evictionTrials = 400_000
 
-// eviction is an attack on the rule that a phone leaves an entry through which it gets no replies. After a malicious
+// eviction is an attack on a rule that the product does not have (Threat.LossLimit):
+// that a phone leaves an entry through which it gets no replies. After a malicious
 // exit has dropped a packet of the account, malicious middles drop all packets of the suspected entry until one slot
 // before an idle phone could reach the limit. The account's phone is one loss ahead, and its repeats are also dropped
 // by malicious exits. A change of entry is visible on the phone's link.

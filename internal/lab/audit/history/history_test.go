@@ -91,7 +91,7 @@ func TestAttacksThatIdentifyThePhone(t *testing.T) {
 		"entry colludes":     {Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}},
 		"phones go offline":  newThreatExperiment("", Threat{OfflineShare: 0.1}),
 		"replies not substituted": {
-			Condition: Condition{OmitsMissingReplies: true}, Threat: Threat{ReplyDropShare: 0.1, LossLimit: 30},
+			Condition: Condition{OmitsMissingReplies: true}, Threat: Threat{ReplyDropShare: 0.1},
 			Adversaries: []Adversary{newMixOperator(0.1, "")},
 		},
 		"low limit on lost reply": newReplyDropExperiment(0.5, 6, ""),
@@ -106,7 +106,7 @@ func TestDefencesKeepAnonymitySets(t *testing.T) {
 	for name, experiment := range map[string]Experiment{
 		"second entry": newThreatExperiment("", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
 		"cohorts":      newThreatExperiment("", Threat{OfflineShare: 0.4, CohortSize: 100, CohortAbsence: 0.001}),
-		"loss limit":   newReplyDropExperiment(0.3, 30, ""),
+		"probes":       newReplyDropExperiment(0.3, 0, ""),
 	} {
 		if point := runExperiment(t, experiment)[0]; point.SetSize < 50 {
 			t.Errorf("%s: %+v, expected a set of at least 50", name, point)
@@ -126,7 +126,9 @@ func TestProposerFindsTheEntryAndNoMore(t *testing.T) {
 
 func TestEntryOutageRemovesItsPhones(t *testing.T) {
 	condition := Condition{OutagePeriod: testScale.Transactions, DeadEntryShare: 0.2}
-	if point := runExperiment(t, Experiment{Condition: condition, Adversaries: []Adversary{ledgerReader}})[0]; point.SetSize < 740 || point.SetSize > 810 {
+	scale := testScale
+	scale.Accounts = 50 // Half of 10 accounts are on the dead entries in one run of 30.
+	if point := runAtScale(t, scale, Experiment{Condition: condition, Adversaries: []Adversary{ledgerReader}})[0]; point.SetSize < 740 || point.SetSize > 810 {
 		t.Errorf("%+v, expected a set just below 800", point)
 	}
 }

@@ -26,6 +26,8 @@ type Curve struct {
 	Threat    Threat            `json:"threat"`
 	Adversary Adversary         `json:"adversary"`
 	Points    []posterior.Point `json:"points"`
+	// LostSlots is the mean number of slots from a payment's first packet to its block.
+	LostSlots float64 `json:"lost_slots"`
 }
 
 // Report is the result of Run.
@@ -49,11 +51,8 @@ func Run(ctx context.Context, scale Scale, experiments []Experiment, workerCount
 	var group errgroup.Group
 	group.SetLimit(max(workerCount, 1))
 	for index, experiment := range experiments {
-		group.Go(func() error {
-			sim, err := newSimulation(scale, experiment, links)
-			if err == nil {
-				curves[index], err = sim.runAttacks(ctx)
-			}
+		group.Go(func() (err error) {
+			curves[index], err = searchStrategies(ctx, scale, experiment, links)
 			return err
 		})
 	}
@@ -61,6 +60,33 @@ func Run(ctx context.Context, scale Scale, experiments []Experiment, workerCount
 		return nil, err
 	}
 	return &Report{scale, links, slices.Concat(curves...)}, nil
+}
+
+// searchStrategies returns each adversary's curve under the strategy that is best for it.
+func searchStrategies(ctx context.Context, scale Scale, experiment Experiment, links []LinkResult) (best []Curve, _ error) {
+	strategies := experiment.Strategies
+	if len(strategies) == 0 {
+		strategies = []Threat{experiment.Threat}
+	}
+	for _, experiment.Threat = range strategies {
+		sim, err := newSimulation(scale, experiment, links)
+		if err != nil {
+			return nil, err
+		}
+		curves, err := sim.runAttacks(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if best == nil {
+			best = curves
+		}
+		for index, curve := range curves {
+			if posterior.CompareAttacks(curve.Points, best[index].Points) > 0 {
+				best[index] = curve
+			}
+		}
+	}
+	return best, nil
 }
 
 func measureLinks(scale Scale) ([]LinkResult, error) {
@@ -94,8 +120,10 @@ type simulation struct {
 	random         *route.Source
 	eviction       *eviction
 
-	owners  []int // the phones of the attacked accounts
-	isOwner []bool
+	owners                      []int // the phones of the attacked accounts
+	isOwner                     []bool
+	fixedMiddles                []int // by phone, under PathsFixedMiddle
+	paymentCount, lostSlotCount int
 	// packets and events are buffers of getFlows.
 	packets []packet
 	events  [][]uint64
@@ -123,7 +151,10 @@ func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*sim
 	if experiment.Schedule == chain.SchedulePoisson {
 		sim.schedule, sim.streams = poissonModel{}, make([]stream, scale.Phones)
 	}
-	if experiment.Threat.ReplyDropShare > 0 {
+	for phone := 0; experiment.Condition.Paths == PathsFixedMiddle && phone < scale.Phones; phone++ {
+		sim.fixedMiddles = append(sim.fixedMiddles, sim.random.IntN(scale.LayerSize))
+	}
+	if experiment.Threat.LossLimit > 0 {
 		sim.eviction = sim.estimateEviction()
 	}
 	stride := 1
@@ -168,11 +199,19 @@ func (sim *simulation) runAttacks(ctx context.Context) ([]Curve, error) {
 			return nil, err
 		}
 		e := sim.newEpisode(index)
+		// All pay first, because their paths are part of the flows that each attack observes.
+		payments := make([]*payment, len(sim.owners))
 		for account, owner := range sim.owners {
-			if !isUnfinished(attacks[account]) || !e.isOnline(owner) {
+			if isUnfinished(attacks[account]) && e.isOnline(owner) {
+				payments[account] = e.pay(owner)
+			}
+		}
+		for account, p := range payments {
+			if p == nil {
 				continue
 			}
-			p := e.pay(owner)
+			sim.paymentCount++
+			sim.lostSlotCount += p.countLostSlots()
 			for _, c := range p.realPackets {
 				executedCounts[account] += c.executedCount
 			}
@@ -206,6 +245,7 @@ func (sim *simulation) recordScores(a *attack, checkpoints []int, executedCount 
 func (sim *simulation) buildCurves(attacks [][]*attack, checkpoints []int) (curves []Curve) {
 	for index, adversary := range sim.Adversaries {
 		curve := Curve{Schedule: sim.parameters.Schedule, Condition: sim.Condition, Threat: sim.Threat, Adversary: adversary}
+		curve.LostSlots = float64(sim.lostSlotCount) / float64(sim.paymentCount)
 		for position, checkpoint := range checkpoints {
 			var scores []posterior.Score
 			for _, accountAttacks := range attacks {

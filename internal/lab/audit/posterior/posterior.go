@@ -2,6 +2,7 @@
 package posterior
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -169,4 +170,14 @@ func ComputeErlangCDF(hopCount int, x float64) float64 {
 		sum, term = sum+term, term*x/float64(index+1)
 	}
 	return 1 - sum*math.Exp(-x)
+}
+
+// CompareAttacks orders two attacks with the same checkpoints, the weaker first: by their right first guesses over
+// all checkpoints, and then by the phones that they leave.
+func CompareAttacks(a, b []Point) int {
+	var difference float64
+	for index := range a {
+		difference += a[index].TopOne - b[index].TopOne
+	}
+	return cmp.Or(cmp.Compare(difference, 0), cmp.Compare(b[len(b)-1].SetSize, a[len(a)-1].SetSize))
 }
