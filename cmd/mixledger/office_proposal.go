@@ -18,9 +18,6 @@ import (
 // optionalConnectTimeout bounds the wait of a command that also works offline.
 const optionalConnectTimeout = 15 * time.Second
 
-// maxClockDifference is the difference from the certified time above which a command prints a note.
-const maxClockDifference = time.Hour
-
 // optionalAPIFlags belong to a command that also works offline.
 type optionalAPIFlags struct {
 	roleFlags
@@ -67,7 +64,7 @@ func (f *optionalAPIFlags) useLedger(ctx context.Context, needsValidator bool, o
 		if f.now, err = f.session.GetTime(ctx); err != nil {
 			return err
 		}
-		if time.Since(f.now).Abs() > maxClockDifference {
+		if time.Since(f.now).Abs() > office.MaxClockDifference {
 			fmt.Fprintf(os.Stderr, "Note: the latest block is of %s. This machine's clock is wrong, or the chain has halted.\n",
 				f.now.Format(time.RFC3339))
 		}

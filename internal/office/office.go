@@ -177,6 +177,8 @@ func (o *Office) submitProposal(ctx context.Context, proposal *Proposal, account
 	transactions, err := proposal.assembleTransactions()
 	if err == nil && proposal.Kind == ledger.KindFundPayout {
 		err = o.checkFunds(ctx, proposal.Action, transactions[len(transactions)-1].ComputeID(), accountKey)
+	} else if err == nil && proposal.RepeatSlot != 0 {
+		err = o.checkRepeatSlot(ctx, proposal.Action)
 	}
 	if err != nil {
 		return Result{}, err

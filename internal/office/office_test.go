@@ -133,6 +133,20 @@ func TestRejectedProposalNamesTheReason(t *testing.T) {
 	})
 }
 
+func TestRedemptionFromAFastClockIsNotSubmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, output := apitest.Start(t, 2), ledger.Output{Recipient: 1, Amount: 5}
+		office := connectOffice(network, "registrar")
+		redeem := func(now time.Time) error {
+			return submitAction(t, office, NewSupplyAction(network.Genesis, ledger.KindRedeem, output, now, false))
+		}
+		requireNoError(t, redeem(time.Now()))
+		requireError(t, redeem(time.Now()), "--repeat")
+		requireError(t, redeem(time.Now().AddDate(0, 1, 0)), "clock is wrong")
+		requireBalance(t, network, 1, -5)
+	})
+}
+
 // censor accepts transactions and discards them.
 type censor struct{ *apitest.Network }
 

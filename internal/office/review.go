@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// MaxClockDifference is the largest difference from the certified time that does not count as a wrong clock.
+	MaxClockDifference = time.Hour
 	// redemptionRepeatWindow is how long an equal redemption counts as a mistake. It is shorter than a weekly cycle.
 	redemptionRepeatWindow = 6 * 24 * time.Hour
 	// maxDescribedPayouts bounds the repeated payouts that a review downloads.
@@ -30,6 +32,16 @@ func NewSupplyAction(genesis *chain.Genesis, kind ledger.Kind, output ledger.Out
 		now = now.Add(-redemptionRepeatWindow)
 	}
 	return Action{Kind: kind, Outputs: []ledger.Output{output}, RepeatSlot: genesis.GetSlot(now) + 1}
+}
+
+// checkRepeatSlot refuses an issue or a redemption from a clock that was fast: no equal one would count as earlier.
+func (o *Office) checkRepeatSlot(ctx context.Context, action Action) error {
+	now, err := o.GetTime(ctx)
+	if err == nil && o.Client.Genesis.GetSlotStart(action.RepeatSlot).Sub(now) > MaxClockDifference {
+		err = fmt.Errorf("the proposal is dated %s, but the latest block %s: the chain has halted, or the first approver's "+
+			"clock is wrong", formatSlot(o.Client.Genesis, action.RepeatSlot), now.Format(time.RFC3339))
+	}
+	return err
 }
 
 // ReviewAction compares action with the ledger before an approver signs it. It returns what the approver should know,

@@ -54,13 +54,14 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		m.runCommand("office submit forgotten.proposal --key @payer")
 		m.writeRows("corrected.csv", account(1), "57.50", account(2), 11)
 		m.runCommand(approve, "corrected.csv", "forgotten", worker+","+office, "corrected.proposal")
-		requireText(t, m.runCommand("office approve corrected.proposal --key @approver-2 --yes"), "Funded by:   "+office)
+		description := m.runCommand("office approve corrected.proposal --key @approver-2 --yes")
 		m.runCommand("office submit corrected.proposal --key @payer")
 		m.runCommand("wallet pay-list corrected.csv --payout forgotten --wallet worker")
 		m.runRefusedCommand("wallet pay-list week.csv --wallet worker") // superseded
 		m.requireBalance(account(1), "1057.50")
 		m.requireBalance(account(2), "1011.00")
 		m.requireBalance(worker, "0.00")
+		requireText(t, description, "Funded by:   "+office)
 	})
 	runCase("payer buys at a row's amount", func(t *testing.T, m *machine) {
 		worker := m.createFundedWallet("worker", 3)
