@@ -10,6 +10,7 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/base/console"
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet"
@@ -93,7 +94,7 @@ func (c *walletCreateCommand) Run(ctx context.Context) error {
 }
 
 func (c *walletCreateCommand) createWallet(ctx context.Context, credentials client.Credentials) error {
-	genesisData, err := os.ReadFile(c.GenesisPath)
+	genesisData, err := textfile.ReadFile(c.GenesisPath, textfile.MaxSettingsSize)
 	if err != nil {
 		return err
 	}

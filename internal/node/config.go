@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -40,7 +39,7 @@ func GetDefaultConfig(address string) Config {
 // LoadConfig reads the configuration in a node directory.
 func LoadConfig(directory string) (Config, error) {
 	path := filepath.Join(directory, ConfigFile)
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path, textfile.MaxSettingsSize)
 	if err != nil {
 		return Config{}, fmt.Errorf("%s is not a node directory (create one with `mixledger init`): %w", directory, err)
 	}

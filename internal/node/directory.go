@@ -12,6 +12,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -67,14 +68,17 @@ func InitDirectory(directory string, options InitOptions) (chain.Member, error) 
 	return member, nil
 }
 
+// maxAllocationSize exceeds an allocation of ledger.MaxAccounts accounts.
+const maxAllocationSize = 100_000_000
+
 // InstallGenesis copies a network's genesis and opening allocation into a node directory that has none, and
 // marks its data directory as one whose keys have never signed. It refuses keys that may have.
 func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if _, err := os.Stat(filepath.Join(directory, GenesisFile)); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s already belongs to a network: %s exists", directory, GenesisFile)
 	}
-	genesisData, genesisErr := os.ReadFile(genesisPath)
-	allocationData, allocationErr := os.ReadFile(allocationPath)
+	genesisData, genesisErr := textfile.ReadFile(genesisPath, textfile.MaxSettingsSize)
+	allocationData, allocationErr := textfile.ReadFile(allocationPath, maxAllocationSize)
 	if err := errors.Join(genesisErr, allocationErr); err != nil {
 		return err
 	}

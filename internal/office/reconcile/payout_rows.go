@@ -136,15 +136,16 @@ func (a *Archive) BuildPayoutReport(name string, list *payout.List, lastHeight u
 		}
 		return payout.Outcome{Status: payout.StatusMismatch, Reason: payout.DescribeMismatch(a.Currency, row.Amount)}
 	}
-	listed := make(map[ledger.Output]bool, len(list.Rows))
-	for _, row := range list.Rows {
-		report.Outcomes, listed[row.Output] = append(report.Outcomes, getOutcome(row.Output)), true
+	listed := system.NewCandidate(name, list.ListOutputs())
+	report.Outcomes = make([]payout.Outcome, len(list.Rows))
+	for index, row := range list.Rows {
+		report.Outcomes[index] = getOutcome(row.Output)
 	}
 	addRow := func(event rowEvent) {
 		report.Rows, report.Outcomes = append(report.Rows, payout.Row{Output: event.output}), append(report.Outcomes, event.outcome)
 	}
 	for _, output := range record.ListApproved() {
-		if !listed[output] {
+		if listed.GetRow(output.Recipient).Amount != output.Amount {
 			outcome := getOutcome(output)
 			outcome.Reason = "approved, but not in this file. " + outcome.Reason
 			addRow(rowEvent{output, outcome})

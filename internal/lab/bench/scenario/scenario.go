@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -158,7 +157,7 @@ func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * fl
 
 // Load reads the scenario file at path, and resolves Trace against the file's directory.
 func Load(path string) (*Scenario, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path, textfile.MaxSettingsSize)
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
