@@ -11,7 +11,7 @@ groups:
         expr: mixledger_ready == 0
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "The validator is cut off, catching up or abstaining, or the chain is halted. /readyz says which."}
+        annotations: {summary: "The validator is cut off, degraded, catching up or abstaining, or blocks or payments have stopped. /readyz says which."}
       - alert: MixledgerBlocksStopped
         expr: mixledger_halted == 1
         for: 0m
@@ -33,10 +33,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Less than 80% of layer {{ $labels.layer }} is live."}
       - alert: MixledgerLoopsFailing
-        expr: mixledger_loop_failure_ratio > 0.1 or mixledger_loop_suspects > 0
+        expr: mixledger_loop_failure_ratio > 0.1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A mix or a link drops or delays packets, which can be an attack on senders."}
+      - alert: MixledgerMemberDegraded
+        expr: mixledger_degraded_members > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A validator answers but loses, delays or drops traffic. The status page names it."}
       - alert: MixledgerMixLate
         expr: mixledger_mix_lateness_p99_seconds > 0.2
         for: 5m

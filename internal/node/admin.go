@@ -29,7 +29,8 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	routes.HandleFunc("GET /{$}", func(response http.ResponseWriter, _ *http.Request) {
 		status := n.GetStatus()
 		response.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'")
-		_ = statusPage.Execute(response, status.ListReportRows()) // It fails only if the caller has disconnected.
+		page := map[string]any{"Title": status.formatTitle(), "Rows": status.ListReportRows()}
+		_ = statusPage.Execute(response, page) // It fails only if the caller has disconnected.
 	})
 	routes.HandleFunc("GET /status.js", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "text/javascript")

@@ -54,11 +54,10 @@ func (n *Node) getSteadyTime() time.Time { return n.clock.ToSteady(time.Now()) }
 // stepReplica delivers all input before any timeout, so that a slow process does not time out on
 // messages that have already arrived.
 func (n *Node) stepReplica() error {
-	if n.peersChanged.Swap(false) {
+	if verdict := n.newVerdict.Swap(nil); verdict != nil {
 		n.replica.SetClockOffset(n.clock.GetOffset())
-		suspects := n.watcher.GetSuspects()
-		n.replica.SetSuspects(n.getSteadyTime(), suspects)
-		n.mixer.SetSuspects(suspects)
+		n.replica.SetSuspects(n.getSteadyTime(), verdict.Unavailable)
+		n.replica.SetDegraded(n.getSteadyTime(), verdict.Degraded)
 	}
 	for _, message := range n.inbox.takeAll() {
 		if err := n.replica.HandleMessage(n.getSteadyTime(), message.from, message.data); err != nil {

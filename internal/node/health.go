@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
 // haltHalfSlots is the number of half slots without a block after which the chain counts as halted.
@@ -18,6 +19,7 @@ type MemberState string
 // The member states.
 const (
 	MemberVoting      MemberState = "voting"
+	MemberDegraded    MemberState = "degraded"   // it may vote, but late or not in every round
 	MemberAbstaining  MemberState = "abstaining" // it runs, but is catching up or has lost its signing state
 	MemberUnreachable MemberState = "unreachable"
 )
@@ -27,8 +29,11 @@ type MemberStatus struct {
 	ID    chain.ValidatorID `json:"id"`
 	Name  string            `json:"name"`
 	Stake uint64            `json:"stake"`
+	Layer uint8             `json:"layer"`
 	State MemberState       `json:"state"`
-	Live  bool              `json:"live"` // in the certified directory
+	// Condition says why this validator suspects the member, or is empty.
+	Condition string `json:"condition,omitempty"`
+	Live      bool   `json:"live"` // in the certified directory
 }
 
 // listNames returns the names of the members in state.
@@ -45,13 +50,14 @@ func (s *Status) isQuorum(stake uint64) bool { return 3*stake > 2*s.TotalStake }
 
 // ComputeQuorumMargin returns the share of all stake that may still stop voting before blocks stop.
 func (s *Status) ComputeQuorumMargin() float64 {
-	return float64(s.VotingStake)/float64(s.TotalStake) - 2.0/3
+	return float64(s.ReliableStake)/float64(s.TotalStake) - 2.0/3
 }
 
-// CountToleratedFailures returns how many more validators may fail, whichever they are, or -1 without a quorum.
+// CountToleratedFailures returns how many more validators may fail, whichever they are, or -1 if those that vote
+// reliably are no quorum.
 func (s *Status) CountToleratedFailures() int {
 	members := slices.SortedFunc(slices.Values(s.Members), func(a, b MemberStatus) int { return cmp.Compare(b.Stake, a.Stake) })
-	count, stake := -1, s.VotingStake
+	count, stake := -1, s.ReliableStake
 	for _, member := range members {
 		if member.State == MemberVoting && s.isQuorum(stake) {
 			count, stake = count+1, stake-member.Stake
@@ -60,28 +66,56 @@ func (s *Status) CountToleratedFailures() int {
 	return count
 }
 
-// MayStop reports whether the other validators hold a quorum without this one.
-func (s *Status) MayStop() bool {
-	stake := s.VotingStake
+// MayStop reports whether blocks and payments continue without this validator.
+func (s *Status) MayStop() bool { return s.findStopObstacle() == "" }
+
+// findStopObstacle returns what would end with this validator, or "".
+func (s *Status) findStopObstacle() string {
+	var otherStake uint64
+	hasOtherMix := false
 	for _, member := range s.Members {
-		if member.Name == s.Name && member.State == MemberVoting {
-			stake -= member.Stake
+		if member.Name == s.Name {
+			continue
 		}
+		if member.State == MemberVoting {
+			otherStake += member.Stake
+		}
+		hasOtherMix = hasOtherMix || member.Layer == s.Layer && member.isMixing()
 	}
-	return s.isQuorum(stake)
+	switch {
+	case s.Name == "":
+		return ""
+	case !s.isQuorum(otherStake):
+		return "the others lack a quorum"
+	case !hasOtherMix:
+		return fmt.Sprintf("it is the last mix of layer %d, so payments would stop", s.Layer)
+	}
+	return ""
 }
 
-// IsHalted reports whether the last block is older than four and a half slots.
-func (s *Status) IsHalted() bool { return s.BlockAge > s.BlockInterval*haltHalfSlots/2 }
+func (m *MemberStatus) isMixing() bool {
+	return m.Live && m.State != MemberUnreachable && m.Condition == ""
+}
 
-// assessHealth derives the stake totals, Ready and Problem from the other fields.
+// IsHalted reports whether the last block is older than four and a half slots. Only a member gets blocks.
+func (s *Status) IsHalted() bool { return s.Name != "" && s.BlockAge > s.BlockInterval*haltHalfSlots/2 }
+
+// assessHealth derives the totals, Ready and Problem from the other fields.
 func (s *Status) assessHealth() {
 	for _, member := range s.Members {
 		if member.State != MemberUnreachable {
 			s.ReachableStake += member.Stake
 		}
-		if member.State == MemberVoting {
+		if member.State == MemberVoting || member.State == MemberDegraded {
 			s.VotingStake += member.Stake
+		}
+		if member.State == MemberVoting {
+			s.ReliableStake += member.Stake
+		}
+		layer := &s.Layers[member.Layer-1]
+		layer.Members++
+		if member.isMixing() {
+			layer.Live++
 		}
 	}
 	s.Problem = s.findProblem()
@@ -92,11 +126,15 @@ func (s *Status) assessHealth() {
 func (s *Status) findProblem() string {
 	switch {
 	case s.Name == "":
-		return "not a member of the roster at this height"
+		return "waiting to join: not a member of the roster at this height"
 	case len(s.listNames(MemberUnreachable)) == len(s.Members)-1 && !s.isQuorum(s.ReachableStake):
 		return "cut off: it reaches no other validator"
+	case 3*s.ReachableStake < s.TotalStake:
+		return fmt.Sprintf("cut off or halted, no quorum: it reaches only stake %d of %d", s.ReachableStake, s.TotalStake)
 	case !s.isQuorum(s.ReachableStake):
-		return fmt.Sprintf("no quorum: it reaches only stake %d of %d", s.ReachableStake, s.TotalStake)
+		return fmt.Sprintf("halted, no quorum: it reaches only stake %d of %d", s.ReachableStake, s.TotalStake)
+	case s.Condition == peerwatch.Delayed.String():
+		return "cut off: no other validator answers in time"
 	case !s.Replica.CaughtUp:
 		return "catching up"
 	case s.Format < chain.CurrentFormat:
@@ -106,28 +144,46 @@ func (s *Status) findProblem() string {
 	case s.Replica.Abstaining:
 		return "abstaining until it cannot contradict an earlier vote"
 	case !s.isQuorum(s.VotingStake):
-		return fmt.Sprintf("no quorum: only stake %d of %d can vote", s.VotingStake, s.TotalStake)
+		return fmt.Sprintf("halted, no quorum: only stake %d of %d can vote", s.VotingStake, s.TotalStake)
+	case s.Condition == peerwatch.Lagging.String():
+		return "degraded: it saves blocks late; check its disk and CPU"
 	case s.IsHalted():
 		return fmt.Sprintf("halted: no block for %v", s.BlockAge.Round(time.Second))
 	case !s.Serving:
 		return "not mixing: it lacks network time or its published mix key"
+	case s.Condition != "":
+		return "degraded: it " + s.Condition + "; check its link and CPU"
+	}
+	if index := slices.IndexFunc(s.Layers[:], func(layer LayerStatus) bool { return layer.Live == 0 }); index >= 0 {
+		return fmt.Sprintf("payments have stopped: layer %d has no working mix", index+1)
 	}
 	return ""
 }
 
-// listMembers returns the state of each member of the roster after the last block.
-func (n *Node) listMembers(directory *chain.Directory, self chain.ValidatorID, voters chain.Bitmap) (members []MemberStatus) {
-	reachable := n.watcher.GetReachable()
-	for id := range directory.Roster.Occupied().All() {
-		member, state := &directory.Roster.Members[id], MemberUnreachable
-		if id == self || reachable.Has(id) {
-			if state = MemberAbstaining; voters.Has(id) {
-				state = MemberVoting
-			}
-		}
-		members = append(members, MemberStatus{id, member.Name, member.Stake, state, directory.Live.Has(id)})
+// listMembers returns the state of each member of the roster after the last block, and this validator's own condition.
+// A validator that is not a member has no links, so it knows nothing of the others.
+func (n *Node) listMembers(directory *chain.Directory, self chain.ValidatorID, voters chain.Bitmap) (members []MemberStatus, condition string) {
+	if !directory.Roster.Has(self) {
+		return nil, ""
 	}
-	return members
+	reachable, verdict := n.watcher.GetReachable(), n.watcher.GetVerdict()
+	reachable.Set(self)
+	for id := range directory.Roster.Occupied().All() {
+		member, state := &directory.Roster.Members[id], MemberVoting
+		switch condition := verdict.Conditions[id]; {
+		case !reachable.Has(id) || condition == peerwatch.Deaf:
+			state = MemberUnreachable
+		case !voters.Has(id):
+			state = MemberAbstaining
+		case condition != peerwatch.Healthy && condition != peerwatch.Dropping:
+			state = MemberDegraded
+		}
+		members = append(members, MemberStatus{
+			ID: id, Name: member.Name, Stake: member.Stake, Layer: member.Layer,
+			State: state, Condition: verdict.Conditions[id].String(), Live: directory.Live.Has(id),
+		})
+	}
+	return members, verdict.Conditions[self].String()
 }
 
 // getCommitTime returns when the last block was saved. For a block that was read from the disk or from a peer, that

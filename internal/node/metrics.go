@@ -43,16 +43,18 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("build_info", "The running release and the format of the next block.", 1, prometheus.Labels{"version": status.Version, "format": fmt.Sprint(status.Format)})
 	emit("ready", "1 if the validator votes, reaches a quorum that votes and has a recent block.", convertBool(status.Ready), nil)
 	emit("halted", "1 if the last block is older than four and a half slots.", convertBool(status.IsHalted()), nil)
-	emit("tolerated_failures", "How many more validators may fail, whichever they are; -1 without a quorum.", float64(status.CountToleratedFailures()), nil)
+	if status.Name != "" {
+		emit("quorum_margin_ratio", "Share of stake that votes reliably, minus two-thirds.", status.ComputeQuorumMargin(), nil)
+		emit("tolerated_failures", "How many more validators may fail, whichever they are; -1 without a quorum.", float64(status.CountToleratedFailures()), nil)
+	}
 	for _, member := range status.Members {
 		if member.State != MemberVoting {
-			emit("member_down", "1 for each member that does not vote.", 1, prometheus.Labels{"member": member.Name, "state": string(member.State)})
+			emit("member_down", "1 for each member that does not vote reliably.", 1, prometheus.Labels{"member": member.Name, "state": string(member.State)})
 		}
 	}
 	emit("height", "Height of the last saved block.", float64(status.Height), nil)
 	emit("block_age_seconds", "Time since the last block was saved.", status.BlockAge.Seconds(), nil)
 	emit("round", "Consensus round of the next height.", float64(status.Replica.Round), nil)
-	emit("quorum_margin_ratio", "Voting share of stake minus two-thirds.", status.ComputeQuorumMargin(), nil)
 	emit("equivocations", "Double signatures of which this validator keeps evidence.", float64(status.Replica.EvidenceCount), nil)
 	emit("clock_offset_seconds", "Network time minus the local wall clock.", status.ClockOffset.Seconds(), nil)
 	emit("disk_free_bytes", "Space left for the data directory.", float64(status.DiskFreeBytes), nil)
@@ -63,9 +65,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("phones", "Connected phones.", float64(status.PhoneCount), nil)
 	emit("phone_port_closed", "1 if this entry admits no datagram from a host that it has not sent to.", convertBool(status.PhoneAccess.PortClosed), nil)
 	emit("mix_queue_depth", "Packets held at the start of the slot.", float64(status.Mix.QueueDepth), nil)
-	emit("mix_lateness_p99_seconds", "99th percentile of mix departure lateness over the last one to two minutes.", status.RecentLatenessP99.Seconds(), nil)
-	emit("loop_failure_ratio", "Moving average of the share of own loops that were late or lost.", status.Mix.Loops.FailureRatio, nil)
-	emit("loop_suspects", "Live mixes through which most recent loops failed.", float64(len(status.Mix.Loops.Suspects)), nil)
+	emit("mix_lateness_p99_seconds", "99th percentile of mix departure lateness over the last 30 to 60 s.", status.RecentLatenessP99.Seconds(), nil)
+	emit("loop_failure_ratio", "Share of the last six slots' loops and probes that failed without a suspect on their path.", status.Mix.Loops.FailureRatio, nil)
+	emit("degraded_members", "Members that answer and deliver badly.", float64(len(status.listSuspects())), nil)
 	for outcome, count := range map[string]uint64{"sent": status.Mix.Loops.Sent, "late": status.Mix.Loops.Late, "lost": status.Mix.Loops.Lost} {
 		emit("loops_total", "Own loop packets.", float64(count), prometheus.Labels{"outcome": outcome})
 	}

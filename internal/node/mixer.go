@@ -22,6 +22,7 @@ func (n *Node) createMixer() *mix.Mixer {
 		SendBundle: func(to chain.ValidatorID, data []byte) {
 			n.transport.mesh.SendWithParity(uint16(to), egress.ClassReply, data)
 		},
+		OnDroppers:      n.watcher.SetDroppers,
 		GetPhoneBacklog: func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
 		ListPhones:      n.transport.listPhones, Answer: n.answerFromCommitted, ReadTransition: n.ReadTransition,
 	})

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -57,7 +58,7 @@ func TestStatusTellsTheTruthUnderFaults(t *testing.T) {
 		n.StopValidators(1)
 		halted := n.WaitForStatus(0, "a long halt", func(status node.Status) bool { return status.BlockAge > 3*time.Minute })
 		requireResponse(t, n, 0, "/readyz", "503", "no quorum")
-		requireResponse(t, n, 0, "/", "validator-001, validator-003", "Suspected mixes<td>none", "Layer 2<td>0 of 1 live")
+		requireResponse(t, n, 0, "/", "validator-001, validator-003", "Degraded<td>none", "<title>validator-000: halted</title>", "Layer 2<td>0 of 1 live")
 		requireResponse(t, n, 0, "/metrics", "mixledger_halted 1", "mixledger_ready 0")
 		alerts, err := os.ReadFile("../../deploy/alerts.yml")
 		n.RequireNoError(err)
@@ -73,6 +74,13 @@ func TestStatusTellsTheTruthUnderFaults(t *testing.T) {
 		n.SetIsolated(3, false)
 		n.StartValidators(1)
 		n.WaitForStatus(0, "recovery", func(status node.Status) bool { return status.Ready && status.CountToleratedFailures() == 1 })
+		time.Sleep(70 * time.Second)
+		recovered := n.GetStatus(0)
+		for _, row := range recovered.ListReportRows() {
+			if row.Warning && row.Label != "Disk left" {
+				t.Errorf("%+v outlasts the recovery", row)
+			}
+		}
 	})
 }
 
@@ -91,4 +99,33 @@ func TestWipedValidatorIsNotReadyAndNotInTheMarginWhileItAbstains(t *testing.T) 
 		height := n.GetStatus(1).Height
 		n.WaitForStatus(1, "blocks without validator 0", func(status node.Status) bool { return status.Height > height+1 })
 	})
+}
+
+func TestStatusPageBeforeTheStartAndBeforeJoining(t *testing.T) {
+	members := []node.MemberStatus{{Name: "a", Stake: 1, Layer: 1, State: node.MemberVoting, Live: true}}
+	for name, test := range map[string]struct {
+		status             node.Status
+		expected, excluded []string
+	}{
+		"before the start": {
+			node.Status{Name: "a", Ready: true, StartsIn: time.Hour, Members: members, TotalStake: 1},
+			[]string{"the network starts in 1h", "no block yet"}, []string{"saved"},
+		},
+		"not a member": {
+			node.Status{BlockAge: time.Hour, BlockInterval: 10 * time.Second, TotalStake: 4},
+			[]string{"Safe to stop yes"}, []string{"Quorum margin", "Unreachable", "Layer 1", "no block yet true"},
+		},
+	} {
+		text := fmt.Sprint(test.status.ListReportRows())
+		for _, expected := range test.expected {
+			if !strings.Contains(text, expected) {
+				t.Errorf("%s: the rows lack %q: %s", name, expected, text)
+			}
+		}
+		for _, excluded := range test.excluded {
+			if strings.Contains(text, excluded) {
+				t.Errorf("%s: the rows hold %q: %s", name, excluded, text)
+			}
+		}
+	}
 }

@@ -51,7 +51,10 @@ func (n *Node) createMonitor() *reachability.Monitor {
 			state := n.chainState.Load()
 			return state.Directory.Roster, state.Self
 		},
-		OnIsolationChange: n.transport.phones.SetIsolated,
+		OnIsolationChange: func(isIsolated bool) {
+			n.isIsolated.Store(isIsolated)
+			n.signalVerdictChange()
+		},
 		OnPortChange: func(isClosed bool) {
 			if isClosed {
 				n.logger.Warn(portClosedAdvice, "listen", n.config.Listen)

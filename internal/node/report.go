@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
 // Thresholds of a warning. deploy/alerts.yml uses the same values.
@@ -41,6 +43,8 @@ func (s *Status) describeState() string {
 	switch {
 	case !s.Ready:
 		return s.Problem
+	case s.StartsIn > 0:
+		return fmt.Sprintf("ready; the network starts in %v", s.StartsIn.Round(time.Second))
 	case s.Replica.Backfilling:
 		return "ready; fetching old blocks"
 	}
@@ -48,7 +52,7 @@ func (s *Status) describeState() string {
 }
 
 func (s *Status) describeMargin() string {
-	votingText := fmt.Sprintf("stake %d of %d votes", s.VotingStake, s.TotalStake)
+	votingText := fmt.Sprintf("stake %d of %d votes reliably", s.ReliableStake, s.TotalStake)
 	switch count := s.CountToleratedFailures(); count {
 	case -1:
 		return "none, blocks need more than two-thirds; " + votingText
@@ -61,44 +65,69 @@ func (s *Status) describeMargin() string {
 	}
 }
 
-func (s *Status) describeSuspects() string {
-	var names []string
+// listSuspects returns the members that answer and still deliver badly, each with the reason.
+func (s *Status) listSuspects() (descriptions []string) {
 	for _, member := range s.Members {
-		if slices.Contains(s.Mix.Loops.Suspects, member.ID) {
-			names = append(names, member.Name)
+		if condition := member.Condition; condition != "" && condition != peerwatch.Silent.String() && member.State != MemberAbstaining {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", member.Name, condition))
 		}
 	}
-	return formatNames(names)
+	return descriptions
 }
 
-// ListReportRows returns the status as an operator reads it.
-func (s *Status) ListReportRows() []ReportRow {
-	loops, unreachable, abstaining := s.Mix.Loops, s.listNames(MemberUnreachable), s.listNames(MemberAbstaining)
-	stopText := "no, the others lack a quorum"
-	if s.MayStop() {
-		stopText = "yes, the others hold a quorum"
+func (s *Status) describeHeight() string {
+	if s.Height == 0 {
+		return "no block yet"
+	}
+	return fmt.Sprintf("%d, saved %v ago", s.Height, s.BlockAge.Round(time.Second))
+}
+
+// formatTitle returns the name and the state without its details, for the title of the page.
+func (s *Status) formatTitle() string {
+	state := s.describeState()
+	if index := strings.IndexAny(state, ":;,"); index >= 0 {
+		state = state[:index]
+	}
+	return cmp.Or(s.Name, "mixledger validator") + ": " + state
+}
+
+// listNetworkRows returns what only a member knows.
+func (s *Status) listNetworkRows() []ReportRow {
+	unreachable, abstaining, suspects := s.listNames(MemberUnreachable), s.listNames(MemberAbstaining), s.listSuspects()
+	stopText := "yes, the others hold a quorum and mix in its layer"
+	if obstacle := s.findStopObstacle(); obstacle != "" {
+		stopText = "no, " + obstacle
 	}
 	rows := []ReportRow{
-		{"Validator", fmt.Sprintf("%s (layer %d)", s.Name, s.Layer), false},
-		{"State", s.describeState(), !s.Ready},
-		{"Version", fmt.Sprintf("%s, chain format %d", s.Version, s.Format), false},
-		{"Height", fmt.Sprintf("%d, saved %v ago", s.Height, s.BlockAge.Round(time.Second)), s.IsHalted()},
 		{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 || s.ComputeQuorumMargin() < minQuorumMargin},
 		{"Safe to stop", stopText, false},
 		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
 		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
-	}
-	if s.Name == "" {
-		rows = rows[1:]
+		{"Degraded", formatNames(suspects), len(suspects) > 0},
 	}
 	for index, layer := range s.Layers {
-		rows = append(rows, ReportRow{
-			fmt.Sprintf("Layer %d", index+1), fmt.Sprintf("%d of %d live", layer.Live, layer.Members), 100*layer.Live < minLivePercent*layer.Members,
-		})
+		text := fmt.Sprintf("%d of %d live", layer.Live, layer.Members)
+		rows = append(rows, ReportRow{fmt.Sprintf("Layer %d", index+1), text, 100*layer.Live < minLivePercent*layer.Members})
 	}
+	return rows
+}
+
+// ListReportRows returns the status as an operator reads it.
+func (s *Status) ListReportRows() []ReportRow {
+	rows := []ReportRow{
+		{"State", s.describeState(), !s.Ready},
+		{"Version", fmt.Sprintf("%s, chain format %d", s.Version, s.Format), false},
+		{"Height", s.describeHeight(), s.IsHalted()},
+	}
+	if s.Name == "" {
+		rows = append(rows, ReportRow{"Safe to stop", "yes, it is not a member", false})
+	} else {
+		identity := ReportRow{"Validator", fmt.Sprintf("%s (layer %d)", s.Name, s.Layer), false}
+		rows = slices.Concat([]ReportRow{identity}, rows, s.listNetworkRows())
+	}
+	lossRatio := s.Mix.Loops.FailureRatio
 	rows = append(rows, []ReportRow{
-		{"Loop loss", fmt.Sprintf("%.1f%% recently (%d lost and %d late of %d)", 100*loops.FailureRatio, loops.Lost, loops.Late, loops.Sent), loops.FailureRatio > maxLoopFailures},
-		{"Suspected mixes", s.describeSuspects(), len(loops.Suspects) > 0},
+		{"Loop loss", fmt.Sprintf("%.1f%% in the last six slots, on paths without a suspect", 100*lossRatio), lossRatio > maxLoopFailures},
 		{"Mix lateness", fmt.Sprintf("p99 at most %v", s.RecentLatenessP99), s.RecentLatenessP99 > maxLateness},
 		{"Queue depth", fmt.Sprintf("%d packets, %d transactions", s.Mix.QueueDepth, s.Replica.PoolSize), false},
 		{"Connections", fmt.Sprintf("%d validators, %d phones", s.ConnectedPeers, s.PhoneCount), false},

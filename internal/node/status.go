@@ -25,8 +25,12 @@ type Status struct {
 	// answers, also while the chain is halted.
 	Serving bool `json:"serving"`
 	// Ready reports that it also votes, reaches a quorum that votes, and has a recent block. Otherwise Problem says why not.
-	Ready         bool                          `json:"ready"`
-	Problem       string                        `json:"problem,omitempty"`
+	Ready   bool   `json:"ready"`
+	Problem string `json:"problem,omitempty"`
+	// Condition is what the validator has measured of its own link and disk, or empty.
+	Condition string `json:"condition,omitempty"`
+	// StartsIn is the time until the start time of genesis, or 0.
+	StartsIn      time.Duration                 `json:"starts_in_ns,omitempty"`
 	BlockAge      time.Duration                 `json:"block_age_ns"`
 	BlockInterval time.Duration                 `json:"block_interval_ns"`
 	Height        uint64                        `json:"height"`
@@ -38,8 +42,10 @@ type Status struct {
 	Layers        [chain.LayerCount]LayerStatus `json:"layers"`
 	Members       []MemberStatus                `json:"members"`
 	// ReachableStake is the stake of the members that answer, and VotingStake of those that may also sign votes.
+	// ReliableStake leaves out the degraded ones.
 	ReachableStake uint64 `json:"reachable_stake"`
 	VotingStake    uint64 `json:"voting_stake"`
+	ReliableStake  uint64 `json:"reliable_stake"`
 	TotalStake     uint64 `json:"total_stake"`
 	// ClockOffset is network time minus the local wall clock.
 	ClockOffset    time.Duration  `json:"clock_offset_ns"`
@@ -52,7 +58,7 @@ type Status struct {
 	Mix            mix.Statistics `json:"mix"`
 	// MixLateness is the time from a mix packet's scheduled departure to its transmission.
 	MixLateness       egress.Histogram `json:"mix_lateness"`
-	RecentLatenessP99 time.Duration    `json:"recent_lateness_p99_ns"` // over the last one to two minutes
+	RecentLatenessP99 time.Duration    `json:"recent_lateness_p99_ns"` // over the last 30 to 60 s
 	// IngressBytes counts validator links, and EgressBytes phone links too, both by egress.Class.
 	IngressBytes    [egress.ClassCount]uint64 `json:"ingress_bytes"`
 	EgressBytes     [egress.ClassCount]uint64 `json:"egress_bytes"`
@@ -64,22 +70,30 @@ type Status struct {
 // LayerStatus counts the members of one mix layer.
 type LayerStatus struct {
 	Members int `json:"members"`
-	Live    int `json:"live"` // in the certified directory and reachable; the directory does not change during a halt
+	Live    int `json:"live"` // in the certified directory and not suspected; the directory does not change during a halt
 }
 
-// latenessWindow keeps two earlier copies of the lateness histogram, a minute or more apart.
+// latenessWindow keeps two earlier copies of the lateness histogram, latenessPeriod apart.
 type latenessWindow struct {
 	mutex        sync.Mutex
 	older, newer egress.Histogram
 	rotatedAt    time.Time
 }
 
-func (w *latenessWindow) getRecent(now time.Time, total egress.Histogram) egress.Histogram {
+const latenessPeriod = 30 * time.Second
+
+// rotate is called once per slot, whether or not anybody reads the status.
+func (w *latenessWindow) rotate(now time.Time, total egress.Histogram) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if now.Sub(w.rotatedAt) >= time.Minute {
+	if now.Sub(w.rotatedAt) >= latenessPeriod-time.Second {
 		w.older, w.newer, w.rotatedAt = w.newer, total, now
 	}
+}
+
+func (w *latenessWindow) getRecent(total egress.Histogram) egress.Histogram {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	return total.Subtract(w.older)
 }
 
@@ -92,24 +106,18 @@ func (n *Node) GetStatus() Status {
 		ChainID: n.genesis.ID(), Serving: n.serving.Load(), Height: header.Height, Slot: header.Slot,
 		Version: n.environment.Version, Format: roster.Format, BlockInterval: n.genesis.Parameters.BlockInterval, AccountRoot: header.AccountRoot,
 		RosterEpoch: header.RosterEpoch, MixKeyEpoch: header.MixKeyEpoch,
-		Members: n.listMembers(state.Directory, state.Self, replicaStatus.Voters), DiskFreeBytes: readFreeBytes(filepath.Join(n.directory, DataDirectory)),
+		StartsIn: max(0, n.genesis.Time.Sub(n.clock.ToNetwork(now))), DiskFreeBytes: readFreeBytes(filepath.Join(n.directory, DataDirectory)),
 		ClockOffset:    n.clock.ToNetwork(now).Sub(now.Round(0)),
 		ConnectedPeers: min(meshTotals.ConnectedPeers, n.watcher.GetReachable().Count()), PhoneCount: phoneTotals.SessionCount,
 		Replica: *replicaStatus, Mix: n.mixer.GetStatistics(), MixLateness: egressTotals.MixLateness,
 		IngressBytes: meshTotals.IngressBytes, EgressBytes: egressTotals.Bytes, Retransmissions: meshTotals.Retransmissions,
-		RecentLatenessP99: n.lateness.getRecent(now, egressTotals.MixLateness).Quantile(0.99),
+		RecentLatenessP99: n.lateness.getRecent(egressTotals.MixLateness).Quantile(0.99),
 		TotalStake:        roster.TotalStake(), Drops: make(map[string]uint64),
 	}
 	if roster.Has(state.Self) {
 		status.Name, status.Layer = roster.Members[state.Self].Name, roster.Members[state.Self].Layer
 	}
-	for _, member := range status.Members {
-		layer := &status.Layers[roster.Members[member.ID].Layer-1]
-		layer.Members++
-		if member.Live && member.State != MemberUnreachable {
-			layer.Live++
-		}
-	}
+	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus.Voters)
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))
 	status.History = n.history.GetStatus(status.DiskFreeBytes)

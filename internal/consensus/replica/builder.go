@@ -110,19 +110,24 @@ func (b *builder) getDelayLimit() time.Duration {
 	return b.collector.GetDelayLimit(b.listExpectedExits())
 }
 
-// listExpectedExits returns the exits that have started the round, and until that is known the live ones too.
+// listExpectedExits returns the exits that have started the round, and until that is known the live ones too,
+// without the degraded ones.
 func (b *builder) listExpectedExits() chain.Bitmap {
 	started := b.started
 	if roster := b.roster; !b.clock.hasReached(b.schedule.startedAt.Add(capacityTimeout)) || !roster.IsQuorum(roster.SumStake(started)) {
 		started = started.Union(b.peers.removeSuspects(b.directory.Live))
 	}
-	return started.Intersect(b.peers.exits)
+	exits := started.Intersect(b.peers.exits)
+	return cmp.Or(exits.Subtract(b.peers.degraded), exits)
 }
 
 // listRelayCandidates returns the first of several sets, from the most to the least likely to be running, that is a quorum.
 func (b *builder) listRelayCandidates() (candidates chain.Bitmap) {
 	roster := b.roster
-	for _, candidates = range [...]chain.Bitmap{b.started, b.peers.removeSuspects(b.directory.Live), b.peers.removeSuspects(roster.Occupied()), roster.Occupied()} {
+	for _, candidates = range [...]chain.Bitmap{
+		b.peers.selectDelivering(b.started.Intersect(b.directory.Live)), b.started,
+		b.peers.selectDelivering(b.directory.Live), b.peers.removeSuspects(roster.Occupied()), roster.Occupied(),
+	} {
 		if candidates = candidates.Intersect(roster.Occupied()); roster.IsQuorum(roster.SumStake(candidates)) && candidates.Count() > 1 {
 			break
 		}

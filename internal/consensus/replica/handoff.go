@@ -75,15 +75,18 @@ func (s *handoffSender) startHandoff() bool {
 	return true
 }
 
-// sendReport tells the proposer whom this validator suspects, if that differs from the live set or from its last report.
+// sendReport tells the proposer whom this validator suspects, unless it has already done so. Nothing is sent
+// while all are live and none is suspected. A validator that agrees with an exclusion must say so, or those that disagree
+// would end it.
 func (s *handoffSender) sendReport() {
 	if s.peers.suspects == nil {
 		return
 	}
 	occupied := s.roster.Occupied()
-	suspects := s.peers.suspects.Intersect(occupied)
+	suspects := s.peers.suspects.Union(s.peers.degraded).Intersect(occupied)
 	suspects.Clear(s.self)
-	if suspects == *cmp.Or(s.sentReport, new(occupied.Subtract(s.directory.Live))) {
+	isIdle := s.sentReport == nil && suspects.Union(occupied.Subtract(s.directory.Live)) == chain.Bitmap{}
+	if isIdle || s.sentReport != nil && suspects == *s.sentReport {
 		return
 	}
 	s.sentReport = &suspects

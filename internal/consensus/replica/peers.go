@@ -41,6 +41,7 @@ type peerTable struct {
 	exits    chain.Bitmap
 	byID     chain.ValidatorTable[peer]
 	suspects *chain.Bitmap // nil before SetSuspects
+	degraded chain.Bitmap
 }
 
 // setRoster forgets and returns the peers whose ID belongs to another key in next. If isRunning, it ignores such an ID
@@ -130,4 +131,18 @@ func (t *peerTable) removeSuspects(set chain.Bitmap) chain.Bitmap {
 		}
 	}
 	return set
+}
+
+// SetDegraded sets the validators that run but deliver badly. They are reported as suspects are, and the proposer
+// neither awaits them nor makes them relays. They still get every shard, so that they can vote and recover.
+func (r *Replica) SetDegraded(now time.Time, degraded chain.Bitmap) {
+	r.setTime(now)
+	r.peers.degraded = degraded
+	r.emit(suspectsChanged)
+	r.clock.wakeAt(now)
+}
+
+// selectDelivering returns the members of set that are neither suspected nor degraded.
+func (t *peerTable) selectDelivering(set chain.Bitmap) chain.Bitmap {
+	return t.removeSuspects(set).Subtract(t.degraded)
 }

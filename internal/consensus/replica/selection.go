@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -28,35 +29,51 @@ func selectEligible(directory *chain.Directory) chain.Bitmap {
 }
 
 // SelectProposer returns the proposer of round at height. directory is the one after the previous block.
+//
+// Each draw is over all members, and is repeated only if its member is not eligible. So a change of one member's liveness
+// never moves a turn away from a live member, and faulty members gain nothing by choosing which of them are live.
 func SelectProposer(directory *chain.Directory, height uint64, round tendermint.Round) chain.ValidatorID {
 	roster := directory.Roster
 	eligible := selectEligible(directory)
 	if round%unrestrictedRoundPeriod == unrestrictedRoundPeriod-1 {
 		eligible = roster.Occupied()
 	}
-	point, _ := bits.Mul64((height+uint64(round))*goldenRatio, roster.SumStake(eligible))
-	var proposer chain.ValidatorID
-	for proposer = range eligible.All() {
-		stake := roster.Members[proposer].Stake
+	turn := height + uint64(round)
+	proposer := findStakeOwner(roster, turn*goldenRatio)
+	for redraws := rand.NewPCG(turn, goldenRatio); !eligible.Has(proposer); {
+		proposer = findStakeOwner(roster, redraws.Uint64())
+	}
+	return proposer
+}
+
+// findStakeOwner returns the member that holds the stake at fraction / 2^64 of the total.
+func findStakeOwner(roster *chain.Roster, fraction uint64) (owner chain.ValidatorID) {
+	point, _ := bits.Mul64(fraction, roster.TotalStake())
+	for owner = range roster.Occupied().All() {
+		stake := roster.Members[owner].Stake
 		if point < stake {
 			break
 		}
 		point -= stake
 	}
-	return proposer
+	return owner
 }
 
 // SelectCollectors returns up to count live validators that aggregate the votes of round at height. They are
 // evenly spaced, since adjacent IDs tend to fail together, and exclude the proposer, whose uplink is busy.
-// An empty result means that votes go to all.
+// The positions do not depend on the live set, as in SelectProposer. An empty result means that votes go to all.
 func SelectCollectors(directory *chain.Directory, height uint64, round tendermint.Round, count int) (collectors chain.Bitmap) {
 	eligible := selectEligible(directory)
 	eligible.Clear(SelectProposer(directory, height, round))
-	ids := slices.Collect(eligible.All())
-	count = min(count, len(ids))
+	ids := slices.Collect(directory.Roster.Occupied().All())
+	count = min(count, eligible.Count())
 	first, _ := bits.Mul64((height+uint64(round))*silverRatio, uint64(len(ids)))
 	for index := range count {
-		collectors.Set(ids[(int(first)+index*len(ids)/count)%len(ids)])
+		position := int(first) + index*len(ids)/count
+		for !eligible.Has(ids[position%len(ids)]) || collectors.Has(ids[position%len(ids)]) {
+			position++
+		}
+		collectors.Set(ids[position%len(ids)])
 	}
 	return collectors
 }

@@ -20,20 +20,38 @@ import (
 type replyBatch struct {
 	circuits      []*circuit
 	messageCounts map[chain.ValidatorID]uint8
-	// complete holds the mixes of the next layer whose bundles have arrived.
-	complete chain.Bitmap
-	// halfCompleteAt is when half of the expected bundles had arrived, or zero.
-	halfCompleteAt time.Time
-	isReleased     bool
+	// expected holds the live mixes of the next layer at the start of the slot, and complete those whose bundles have arrived.
+	expected, complete chain.Bitmap
+	hasStarted         bool
+	// timeoutAt is zero until half of the bundles have arrived.
+	timeoutAt time.Time
+	// stragglers holds the few bundles that were still missing at stragglersSince.
+	stragglers      chain.Bitmap
+	stragglersSince time.Time
+	isReleased      bool
 }
 
-func (b *replyBatch) recordMessage(from chain.ValidatorID, messageCount uint8) {
-	if b.messageCounts == nil {
-		b.messageCounts = make(map[chain.ValidatorID]uint8)
+// recordBundleMessage counts one of the messageCount messages of a bundle, also after the release.
+func (m *Mixer) recordBundleMessage(at time.Time, batch *replyBatch, from chain.ValidatorID, messageCount uint8) {
+	if batch.messageCounts == nil {
+		batch.messageCounts = make(map[chain.ValidatorID]uint8)
 	}
-	if b.messageCounts[from]++; b.messageCounts[from] >= messageCount {
-		b.complete.Set(from)
+	batch.messageCounts[from]++
+	if batch.messageCounts[from] < messageCount || batch.complete.Has(from) {
+		return
 	}
+	batch.complete.Set(from)
+	if !batch.isReleased {
+		m.chargeWait(at, batch, from)
+	}
+	if !batch.isReleased || at.Before(batch.timeoutAt) {
+		m.bundleRecords.Get(from).hasMissed = false
+	}
+}
+
+// listPending returns the mixes that the batch still waits for.
+func (m *Mixer) listPending(batch *replyBatch) chain.Bitmap {
+	return batch.expected.Intersect(m.state.Directory.Live).Subtract(m.suspects).Subtract(batch.complete)
 }
 
 // advanceBatches releases the batches that are due and returns the next deadline. A late batch may still
@@ -54,12 +72,16 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 		}
 		if offset := now.Sub(m.getSlotStart(slot)); layer == chain.LayerEntry {
 			m.statistics.ReleaseTimes = ReleaseTimes{Entry: offset}
-			m.sendSlotFrames(now, state.batch.circuits)
+			m.sendSlotFrames(now, m.releaseProbes(now, state.batch.circuits))
 		} else {
 			m.statistics.ReleaseTimes = ReleaseTimes{Middle: offset}
 			m.releaseMiddleBatch(slot, state.batch.circuits)
 		}
-		state.batch = replyBatch{isReleased: true}
+		for id := range m.listPending(&state.batch).All() {
+			m.bundleRecords.Get(id).hasMissed = !state.batch.timeoutAt.IsZero()
+			m.chargeWait(now, &state.batch, id)
+		}
+		state.batch.circuits, state.batch.isReleased = nil, true
 		maps.DeleteFunc(state.circuits, func(_ circuitKey, upstream *circuit) bool { return upstream.label.IsBatched })
 	}
 	return deadline
@@ -69,27 +91,29 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 // of them have answered, so it holds at any load. An entry's is longer, since it includes a middle's.
 func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, layer int) time.Time {
 	parameters, start := m.getParameters(), m.getSlotStart(slot)
-	var expectedCount, completeCount int
-	for _, id := range m.getRoster().Layer(layer + 1) {
-		if batch.complete.Has(id) {
-			completeCount++
+	// A mix that a block of this slot makes live got no bundles, so it would only time out.
+	if !batch.hasStarted {
+		batch.hasStarted = true
+		for _, id := range m.getRoster().Layer(layer + 1) {
+			batch.expected.Set(id)
 		}
-		if batch.complete.Has(id) || m.state.Directory.Live.Has(id) && !m.suspects.Has(id) {
-			expectedCount++
-		}
+		batch.expected = batch.expected.Intersect(m.state.Directory.Live)
 	}
 	timeout := parameters.ReplyDrain
 	if layer == chain.LayerEntry {
 		timeout += timeout / 2
 	}
-	if batch.halfCompleteAt.IsZero() && completeCount > 0 && 2*completeCount >= expectedCount {
-		batch.halfCompleteAt = now
+	pending, completeCount := m.listPending(batch), batch.complete.Intersect(batch.expected).Count()
+	if batch.timeoutAt.IsZero() && completeCount > 0 && completeCount >= pending.Count() {
+		batch.timeoutAt = now.Add(timeout)
 	}
 	releaseAt := start.Add(parameters.AnswerDeadline + timeout)
-	if completeCount > 0 && completeCount == expectedCount {
+	switch {
+	case batch.timeoutAt.IsZero():
+	case pending == chain.Bitmap{}:
 		releaseAt = now
-	} else if !batch.halfCompleteAt.IsZero() {
-		releaseAt = batch.halfCompleteAt.Add(timeout)
+	default:
+		releaseAt = gridtimer.Earliest(batch.timeoutAt, m.getStragglerDeadline(now, batch, pending, timeout))
 	}
 	earliest := start.Add(parameters.HandoffOffset)
 	if layer == chain.LayerEntry && m.state.Proof.Header.Slot < slot {

@@ -14,15 +14,16 @@ type circuitKey struct {
 	id   uint32
 }
 
-// circuit is the way back for one packet's reply: to a phone, to this node's loop monitor, or else to the
-// previous mix.
+// circuit is the way back for one packet's reply: to a phone, to this node's loop monitor or prober, or else
+// to the previous mix.
 type circuit struct {
 	label onion.Label
 
 	phone *phoneState
 	tag   uint8
 
-	loop *pendingLoop
+	loop  *pendingLoop
+	probe *probe
 
 	previous   chain.ValidatorID
 	previousID uint32
@@ -70,6 +71,9 @@ func (m *Mixer) handleReplies(at time.Time, from chain.ValidatorID, replies mess
 		for range replies.Items {
 			m.countDrop(dropLateReply)
 		}
+		if state != nil {
+			m.recordBundleMessage(at, &state.batch, from, replies.MessageCount)
+		}
 		return
 	}
 	for _, item := range replies.Items {
@@ -85,7 +89,7 @@ func (m *Mixer) handleReplies(at time.Time, from chain.ValidatorID, replies mess
 		}
 	}
 	if replies.Label.IsBatched {
-		state.batch.recordMessage(from, replies.MessageCount)
+		m.recordBundleMessage(at, &state.batch, from, replies.MessageCount)
 	}
 }
 
@@ -94,6 +98,8 @@ func (m *Mixer) returnReply(at time.Time, upstream *circuit, reply []byte) {
 	switch {
 	case upstream.loop != nil:
 		m.finishLoop(at, upstream.loop, reply)
+	case upstream.probe != nil:
+		upstream.probe.finish(reply)
 	case upstream.phone != nil:
 		m.queueDelayedFrame(m.drawDeparture(at), upstream.phone.phone, message.Downlink{Reply: reply, Tag: upstream.tag}.Encode())
 	default:

@@ -43,11 +43,7 @@ type queuedFrame struct {
 func (m *Mixer) sendSlotFrames(now time.Time, circuits []*circuit) {
 	byPhone := make(map[*phoneState][]*circuit, len(circuits))
 	for _, upstream := range circuits {
-		if upstream.loop != nil {
-			m.finishLoop(now, upstream.loop, upstream.reply)
-		} else {
-			byPhone[upstream.phone] = append(byPhone[upstream.phone], upstream)
-		}
+		byPhone[upstream.phone] = append(byPhone[upstream.phone], upstream)
 	}
 	view, height := message.ComputeViewDigest(m.state.Proof.Header), m.state.Proof.Header.Height
 	for _, state := range m.listPhoneStates() {

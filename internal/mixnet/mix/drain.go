@@ -1,25 +1,27 @@
 package mix
 
 import (
+	"slices"
 	"time"
-
-	"github.com/bilvana/mixledger/internal/chain"
 )
 
-// drainFenceFactor times the distance from the first quartile to the median, beyond the median, is later than
-// drainPercentile both for three exponential delays (4.9 times) and for a queue that drains evenly (1.9 times).
-const drainFenceFactor = 6
+const (
+	// transitWindow is the number of own probes whose transit times an exit keeps.
+	transitWindow = 48
+	// Three exponential delays end within delayBoundHalves/2 mean delays in drainPercentile of all cases.
+	delayBoundHalves = 15
+	// transitSlackHops mean delays cover the links that are slower than those of three-quarters of the probes.
+	transitSlackHops = 3
+)
 
 // estimateDrainSample returns the drainPercentile of the ascending offsets at which a slot's packets ended their
-// delays. Senders choose the delays, and one token can send this exit a few packets through every entry. So the
-// result is bounded by quantiles that those packets hardly move, or by a constant if they could be over a quarter.
+// delays. Senders choose the delays, and a faulty entry can send this exit more packets than all phones do. So the result
+// is bounded by what honest delays and the transit time of this exit's own probes explain.
 func (m *Mixer) estimateDrainSample(offsets []time.Duration) time.Duration {
-	parameters := m.getParameters()
-	getPercentile := func(percent int) time.Duration { return offsets[(len(offsets)-1)*percent/100] }
-	tokenLimit := len(m.getRoster().Layer(chain.LayerEntry)) * (maxPayloadPackets + parameters.RedundantPaths)
-	bound := parameters.HandoffOffset + 2*parameters.MeanHopDelay
-	if len(offsets) >= 4*tokenLimit {
-		bound = getPercentile(50) + drainFenceFactor*(getPercentile(50)-getPercentile(25))
+	meanDelay := m.getParameters().MeanHopDelay
+	bound := meanDelay*delayBoundHalves/2 + transitSlackHops*meanDelay
+	if transits := slices.Sorted(slices.Values(m.exit.transits)); len(transits) > 0 {
+		bound += transits[(len(transits)-1)*3/4] * 5 / 4
 	}
-	return min(getPercentile(drainPercentile), bound)
+	return min(offsets[(len(offsets)-1)*drainPercentile/100], bound)
 }

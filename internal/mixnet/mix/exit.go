@@ -38,6 +38,8 @@ type exit struct {
 	settledSlot uint64
 	// drainTime is a moving average of the drainPercentile, from the slot boundary.
 	drainTime time.Duration
+	// transits holds what links and queues added to the delays of this exit's last probes.
+	transits []time.Duration
 }
 
 // TakeRequests removes and returns the zero-padded requests whose delay has ended at now.
@@ -83,6 +85,8 @@ func (m *Mixer) deliver(ready time.Time, upstream *circuit, body []byte) dropRea
 	var reason dropReason
 	if kind == message.BodyRequest {
 		item.request, reason = request, m.holdRequest(ready, request)
+	} else {
+		m.recordTransit(ready, request)
 	}
 	if isBatched && slot <= m.exit.settledSlot {
 		return dropLatePacket // Its request still reaches the next block.

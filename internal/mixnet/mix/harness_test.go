@@ -80,6 +80,11 @@ type testNetwork struct {
 	phoneBacklog int
 	// isBlocked, if not nil, selects the messages that are lost.
 	isBlocked func(sentMessage) bool
+	// getExtraDelay, if not nil, delays messages, and rewrite may change their data.
+	getExtraDelay func(sentMessage) time.Duration
+	rewrite       func(sentMessage) []byte
+	// droppers holds each validator's latest verdict. Probes are sent if it is not nil.
+	droppers []chain.Bitmap
 }
 
 // startNetwork returns a network without node loops, unless adjust sets their interval.
@@ -145,13 +150,26 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 		}
 		n.update(func() {
 			sent := sentMessage{departure.Sub(n.Genesis.Time), id, to, bytes.Clone(data), content}
-			if n.sent = append(n.sent, sent); n.isBlocked == nil || !n.isBlocked(sent) {
-				time.AfterFunc(time.Until(departure)+linkDelay, func() { n.getMixer(to).HandleMessage(id, bytes.Clone(data)) })
+			n.sent = append(n.sent, sent)
+			delay := linkDelay
+			if n.getExtraDelay != nil {
+				delay += n.getExtraDelay(sent)
+			}
+			if n.rewrite != nil {
+				data = n.rewrite(sent)
+			}
+			if n.isBlocked == nil || !n.isBlocked(sent) {
+				time.AfterFunc(time.Until(departure)+delay, func() { n.getMixer(to).HandleMessage(id, bytes.Clone(data)) })
 			}
 		})
 	}
+	var onDroppers func(chain.Bitmap)
+	if n.droppers != nil {
+		onDroppers = func(droppers chain.Bitmap) { n.update(func() { n.droppers[id] = droppers }) }
+	}
 	mixer := New(Config{
-		Genesis: n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
+		OnDroppers: onDroppers,
+		Genesis:    n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
 		UplinkBitsPerSecond: n.uplink, Answer: answerAll,
 		GetPhoneBacklog: func() (size int) {
 			n.update(func() { size = n.phoneBacklog })

@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -13,10 +14,8 @@ const (
 	loopTransitAllowance = 1500 * time.Millisecond
 	// loopReplyHops mean delays cover the two delays that the mixes draw for a reply, but for 1 in 10,000.
 	loopReplyHops = 12
-	// lossWeight is the weight of one loop in the moving averages of failures.
-	lossWeight = 0.1
-	// suspectLoss is the moving average from which a mix is listed. Eight failures in a row reach it.
-	suspectLoss = 0.55
+	// The failure ratio covers lossWindowSlots, and counts fewer packets as minLossSamples.
+	lossWindowSlots, minLossSamples = 6, 20
 )
 
 // LoopStatistics describes the node's own loop packets. A mix that drops or delays packets, as an n-1
@@ -25,23 +24,53 @@ type LoopStatistics struct {
 	Sent uint64 `json:"sent"`
 	Late uint64 `json:"late"`
 	Lost uint64 `json:"lost"`
-	// FailureRatio is a moving average of the late and lost share, over about a hundred loops.
+	// FailureRatio is the late and lost share of the loops and probes of the last six slots. It leaves out those
+	// through a suspect, so it shows losses that nothing explains.
 	FailureRatio float64 `json:"failure_ratio"`
-	// Suspects lists the mixes through which most recent loops failed.
-	Suspects []chain.ValidatorID `json:"suspects"`
+}
+
+// outcomeCounts counts the loops and probes that ended in slot.
+type outcomeCounts struct {
+	slot                    uint64
+	totalCount, failedCount int
+}
+
+// recordOutcome counts a loop or probe without a suspect on its path.
+func (m *Mixer) recordOutcome(isAnswered bool) {
+	counts := &m.loops.outcomes[m.currentSlot%lossWindowSlots]
+	if counts.slot != m.currentSlot {
+		*counts = outcomeCounts{slot: m.currentSlot}
+	}
+	counts.totalCount++
+	if !isAnswered {
+		counts.failedCount++
+	}
+	m.updateFailureRatio()
+}
+
+func (m *Mixer) updateFailureRatio() {
+	var totalCount, failedCount int
+	for _, counts := range m.loops.outcomes {
+		if counts.slot+lossWindowSlots > m.currentSlot {
+			totalCount += counts.totalCount
+			failedCount += counts.failedCount
+		}
+	}
+	m.statistics.Loops.FailureRatio = float64(failedCount) / float64(max(totalCount, minLossSamples))
 }
 
 type pendingLoop struct {
 	path      [2]chain.ValidatorID // middle, far end
 	replyKeys onion.ReplyKeys
 	lateAfter time.Time
+	// hadSuspect means that its path held a suspect when it was sent.
+	hadSuspect bool
 }
 
 type loopMonitor struct {
-	pending     map[*pendingLoop]struct{}
-	nextLoop    time.Time
-	payloadSlot uint64 // of the last loop that was sent as a payload packet
-	failures    [chain.MaxValidators]float32
+	pending  map[*pendingLoop]struct{}
+	outcomes [lossWindowSlots]outcomeCounts
+	nextLoop time.Time
 }
 
 // advanceLoops sends the loop that is due, expires lost ones and returns the next deadline.
@@ -51,6 +80,7 @@ func (m *Mixer) advanceLoops(now time.Time) time.Time {
 		return loops.nextLoop
 	}
 	loops.nextLoop = now.Add(m.random.DrawExponential(parameters.NodeLoopInterval))
+	m.updateFailureRatio()
 	for loop := range loops.pending {
 		if now.Sub(loop.lateAfter) > parameters.BlockInterval {
 			m.finishLoop(now, loop, nil)
@@ -59,13 +89,7 @@ func (m *Mixer) advanceLoops(now time.Time) time.Time {
 	if len(m.state.Keys) == 0 || m.currentSlot <= m.getNewestSlot(m.startedAt) {
 		return loops.nextLoop
 	}
-	m.sendLoop(now, onion.Label{Slot: uint32(m.currentSlot)}, message.BodyLoop)
-	// Slotted payload packets travel in bursts, in which a mix could drop selectively. So an entry also
-	// sends one loop per slot that is a payload packet in every respect.
-	if slot := m.currentSlot + 1; HoldsReplies(m.config.Genesis) && m.getLayer(m.state.Self) == chain.LayerEntry && loops.payloadSlot != slot {
-		loops.payloadSlot = slot
-		m.sendLoop(m.getSlotStart(slot), onion.Label{Slot: uint32(slot), IsBatched: true}, message.BodyCover)
-	}
+	m.sendLoop(now)
 	return loops.nextLoop
 }
 
@@ -80,7 +104,8 @@ func (m *Mixer) drawLoopPath(view *chain.View) [2]chain.ValidatorID {
 }
 
 // sendLoop injects a loop as if it had arrived from a phone at start.
-func (m *Mixer) sendLoop(start time.Time, label onion.Label, kind message.BodyKind) {
+func (m *Mixer) sendLoop(start time.Time) {
+	label := onion.Label{Slot: uint32(m.currentSlot)}
 	parameters, view := m.getParameters(), m.state.Directory.GetView()
 	path := m.drawLoopPath(&view)
 	drawn := m.random.DrawDelays(&view, label, path[0], path[1])
@@ -90,44 +115,31 @@ func (m *Mixer) sendLoop(start time.Time, label onion.Label, kind message.BodyKi
 		return
 	}
 	duration := drawn.EntryDelay + drawn.Middle.Delay + drawn.Exit.Delay + loopReplyHops*parameters.MeanHopDelay
-	if label.IsBatched {
-		duration = parameters.AnswerDeadline + 2*parameters.ReplyDrain
-	}
-	loop := &pendingLoop{path, envelope.GetReplyKeys(), start.Add(duration + loopTransitAllowance)}
-	reason := m.forward(start.Add(drawn.EntryDelay), path[0], &circuit{label: label, loop: loop}, envelope.Seal(message.EncodeBody(kind, nil)))
-	if m.countDrop(reason); reason == "" {
+	loop := &pendingLoop{path, envelope.GetReplyKeys(), start.Add(duration + loopTransitAllowance), slices.ContainsFunc(path[:], m.suspects.Has)}
+	packet := envelope.Seal(message.EncodeBody(message.BodyLoop, nil))
+	reason := m.forward(start.Add(drawn.EntryDelay), path[0], &circuit{label: label, loop: loop}, packet)
+	m.countDrop(reason)
+	if reason == "" {
 		m.loops.pending[loop] = struct{}{}
 		m.statistics.Loops.Sent++
 	}
 }
 
-// finishLoop ends a pending loop, whose reply may be nil, and charges its outcome to every other mix on its path.
+// finishLoop ends a pending loop, whose reply may be nil.
 func (m *Mixer) finishLoop(at time.Time, loop *pendingLoop, reply []byte) {
 	if _, isPending := m.loops.pending[loop]; !isPending {
 		return
 	}
 	delete(m.loops.pending, loop)
-	statistics, outcome := &m.statistics.Loops, float32(1)
-	switch _, isAuthentic := loop.replyKeys.Open(reply); {
-	case !isAuthentic:
+	statistics := &m.statistics.Loops
+	_, isAuthentic := loop.replyKeys.Open(reply)
+	isLate := at.After(loop.lateAfter)
+	if !isAuthentic {
 		statistics.Lost++
-	case at.After(loop.lateAfter):
+	} else if isLate {
 		statistics.Late++
-	default:
-		outcome = 0
 	}
-	statistics.FailureRatio += (float64(outcome) - statistics.FailureRatio) * lossWeight / 10
-	// A member that is known to be down explains the failure, which then says nothing about the other one.
-	isExplained := m.suspects.Has(loop.path[0]) || m.suspects.Has(loop.path[1])
-	for _, id := range loop.path {
-		if id != m.state.Self && !isExplained {
-			m.loops.failures[id] += (outcome - m.loops.failures[id]) * lossWeight
-		}
-	}
-	statistics.Suspects = nil
-	for id := range m.state.Directory.Live.All() {
-		if m.loops.failures[id] >= suspectLoss {
-			statistics.Suspects = append(statistics.Suspects, id)
-		}
+	if !loop.hadSuspect && !slices.ContainsFunc(loop.path[:], m.suspects.Has) {
+		m.recordOutcome(isAuthentic && !isLate)
 	}
 }

@@ -6,6 +6,7 @@
 //	                          └─ inner ───── exit.go: hold until the slot's block is executed, then answer
 //	reply ──────── circuit.go ─┬─ batched ── batch.go: wait for the whole layer, then pass all on at once
 //	                           └─ single ─── pass on after an exponential delay
+//	probe ──────── probe.go: a validator's own payload packet; droppers.go: which mixes lose them
 //
 // One goroutine does all of this. A delay counts from the packet's arrival, so time in the inbox is not
 // added to it, and no packet leaves early. Requests and answers are opaque bytes.
@@ -58,6 +59,8 @@ type Config struct {
 	Answer AnswerFunc
 	// ReadTransition returns the encoded chain.Transition that leaves a roster epoch.
 	ReadTransition func(epoch uint32) ([]byte, error)
+	// OnDroppers gets, once per slot, the mixes that fail this validator's probes. If it is nil, no probe is sent.
+	OnDroppers func(droppers chain.Bitmap)
 	// UplinkBitsPerSecond paces the frames to phones and bounds the packets per slot.
 	UplinkBitsPerSecond int64
 }
@@ -85,7 +88,7 @@ type arrival struct {
 	at      time.Time // local; in the future for a hop from this node to itself
 	from    chain.ValidatorID
 	phone   Phone // nil for a message from a validator
-	content any   // message.Uplink, message.Packet, message.Replies or a complete suspicion.Certificate
+	content any   // message.Uplink, message.Packet, message.Replies, message.Probe or a complete suspicion.Certificate
 }
 
 // Mixer processes one validator's packets. Its exported methods are safe for concurrent use.
@@ -95,8 +98,7 @@ type Mixer struct {
 	startedAt time.Time // local
 	drainTime atomic.Int64
 
-	collectorMutex sync.Mutex
-	collector      suspicion.Collector
+	certifier certifier
 
 	mutex      sync.Mutex
 	inbox      []arrival
@@ -109,22 +111,23 @@ type Mixer struct {
 
 	// The fields below belong to the goroutine of Run.
 	inputs
-	limits      *quotas
-	random      *route.Source
-	slots       map[uint64]*slotState
-	currentSlot uint64
-	statistics  Statistics
-	entry       entry
-	exit        exit
-	loops       loopMonitor
+	limits        *quotas
+	random        *route.Source
+	slots         map[uint64]*slotState
+	currentSlot   uint64
+	statistics    Statistics
+	entry         entry
+	exit          exit
+	loops         loopMonitor
+	prober        prober
+	bundleRecords chain.ValidatorTable[bundleRecord]
 }
 
 // New returns a Mixer. Call SetChainState, then Run.
 func New(config Config) *Mixer {
 	return &Mixer{
 		config: config, timer: gridtimer.New(), startedAt: time.Now(), drops: make(map[string]uint64),
-		collector: suspicion.Collector{ChainID: config.Genesis.ID(), Scheme: config.Scheme},
-		random:    route.NewSource(), slots: make(map[uint64]*slotState),
+		random: route.NewSource(), slots: make(map[uint64]*slotState),
 		entry: entry{phones: make(map[Phone]*phoneState)},
 		loops: loopMonitor{pending: make(map[*pendingLoop]struct{})},
 	}
@@ -156,7 +159,7 @@ func (m *Mixer) SetExecution(header chain.Header, answer AnswerFunc) {
 	m.updateInputs(func(latest *inputs) { latest.executed, latest.answerExecuted = header, answer })
 }
 
-// SetSuspects names the members whose bundles are not waited for.
+// SetSuspects names the members that are neither waited for nor probed.
 func (m *Mixer) SetSuspects(suspects chain.Bitmap) {
 	m.updateInputs(func(latest *inputs) { latest.suspects = suspects })
 }
@@ -173,9 +176,14 @@ func (m *Mixer) HandleMessage(from chain.ValidatorID, data []byte) {
 	content, err := message.DecodePeerMessage(data)
 	if err != nil {
 		m.countDrop(dropMalformed)
-	} else if statement, isStatement := content.(suspicion.Certificate); isStatement {
-		go m.collectStatement(from, statement) // Pairings must delay neither the socket nor a departure.
-	} else {
+		return
+	}
+	switch content := content.(type) {
+	case suspicion.Certificate:
+		go m.collectStatement(from, content)
+	case suspicion.Request:
+		go m.sendStatement(from, content)
+	default:
 		m.enqueue(arrival{at: time.Now(), from: from, content: content})
 	}
 }
@@ -215,7 +223,9 @@ func (m *Mixer) advance(now time.Time) time.Time {
 
 	deadline := m.startSlot(now)
 	m.dispatchArrivals(now, arrivals)
-	for _, step := range [...]func(time.Time) time.Time{m.advanceExit, m.advanceBatches, m.advanceDownlink, m.advanceLoops} {
+	for _, step := range [...]func(time.Time) time.Time{
+		m.advanceExit, m.advanceBatches, m.advanceDownlink, m.advanceLoops, m.advanceProbes,
+	} {
 		deadline = gridtimer.Earliest(deadline, step(now))
 	}
 
@@ -235,6 +245,8 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 			packets = append(packets, &arrivedPacket{item.at, item.from, onion.Layer{Label: content.Label, Packet: content.Data}})
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
+		case message.Probe:
+			m.countDrop(m.relayProbe(item.at, item.from, content))
 		case suspicion.Certificate:
 			m.announceSuspicion(&content)
 		}

@@ -151,7 +151,7 @@ func TestRestartedMixesCarryTheNextSlot(t *testing.T) {
 	})
 }
 
-func TestLoopsFindTheMixThatDropsPackets(t *testing.T) {
+func TestLoopsMeasureTheLossOfPackets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const droppingMix = 4
 		network := startNetwork(t, 15, chain.ScheduleSlotted, func(parameters *chain.Parameters) { parameters.NodeLoopInterval = time.Second })
@@ -173,10 +173,10 @@ func TestLoopsFindTheMixThatDropsPackets(t *testing.T) {
 			return getLoops()
 		}
 		startedAt, sentBefore := time.Now(), getLoops().Sent
-		// Each loss adds 0.01 to the ratio, and each later loop removes at most 1% of it.
+		// The ratio covers the last minute, which holds about 12 losses.
 		loops := waitForLosses(8)
-		if minRatio := 0.08 * math.Pow(0.99, float64(loops.Sent)); !slices.Contains(loops.Suspects, droppingMix) || loops.FailureRatio < minRatio {
-			t.Fatalf("loop statistics are %+v, expected suspect %d and a failure ratio of at least %.3f", loops, droppingMix, minRatio)
+		if minRatio := 0.08 * math.Pow(0.99, float64(loops.Sent)); loops.FailureRatio < minRatio {
+			t.Fatalf("loop statistics are %+v, expected a failure ratio of at least %.3f", loops, minRatio)
 		}
 		if loops := waitForLosses(40); loops.FailureRatio < 0.05 {
 			t.Fatalf("loop statistics are %+v, expected a failure ratio of at least 0.05", loops)
@@ -186,24 +186,8 @@ func TestLoopsFindTheMixThatDropsPackets(t *testing.T) {
 		time.Sleep(time.Minute)
 		lostCount := getLoops().Lost
 		time.Sleep(2 * time.Minute)
-		if loops, elapsed := getLoops(), time.Since(startedAt); loops.Lost != lostCount || float64(loops.Sent-sentBefore) < 0.7*elapsed.Seconds() {
+		if loops, elapsed := getLoops(), time.Since(startedAt); loops.Lost != lostCount || loops.FailureRatio > 0 || float64(loops.Sent-sentBefore) < 0.7*elapsed.Seconds() {
 			t.Fatalf("loop statistics are %+v, expected %d losses as a minute after the fault, and a loop per second for %v", loops, lostCount, elapsed)
 		}
 	})
-}
-
-func TestDrainTimeFollowsTheArrivalsUpToItsLimit(t *testing.T) {
-	for lateness, expected := range map[time.Duration]time.Duration{0: 1200 * millisecond, time.Second: 2200 * millisecond, 2500 * millisecond: 3500 * millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			network := startNetwork(t, 3, chain.ScheduleSlotted, func(parameters *chain.Parameters) { parameters.MeanHopDelay = 100 * millisecond })
-			network.advanceTo(19 * time.Second)
-			for range 4 * maxPayloadPackets { // Fewer could be mostly those of one token.
-				envelope := network.buildEnvelope(2, middleID, exitID)
-				envelope.Route.EntryDelay += lateness
-				network.connectPhone(entryID).sendEnvelope(message.UplinkPayload, envelope, coverBody)
-			}
-			network.advanceTo(29 * time.Second)
-			expectNear(t, "drain time", network.getMixer(exitID).GetDrainTime(), expected)
-		})
-	}
 }

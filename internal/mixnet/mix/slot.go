@@ -15,17 +15,18 @@ const pastSlotCount = 2
 // a restart it refuses every slot that the previous process could have accepted, and therefore stores
 // nothing on disk. See journal/replay-filter.md.
 type slotState struct {
-	replayTags  map[[16]byte]struct{}
-	circuits    map[circuitKey]*circuit
-	pairBudgets map[[2]chain.ValidatorID]int // packets still admitted, by previous and next hop
-	batch       replyBatch
+	replayTags    map[[16]byte]struct{}
+	circuits      map[circuitKey]*circuit
+	pairBudgets   map[[2]chain.ValidatorID]int              // packets still admitted, by previous and next hop
+	probedMiddles map[chain.ValidatorID][]chain.ValidatorID // of the probes that an entry has relayed, by sender
+	batch         replyBatch
 }
 
 func (m *Mixer) getSlotState(slot uint64) *slotState {
 	if m.slots[slot] == nil {
 		m.slots[slot] = &slotState{
 			replayTags: make(map[[16]byte]struct{}), circuits: make(map[circuitKey]*circuit),
-			pairBudgets: make(map[[2]chain.ValidatorID]int),
+			pairBudgets: make(map[[2]chain.ValidatorID]int), probedMiddles: make(map[chain.ValidatorID][]chain.ValidatorID),
 		}
 	}
 	return m.slots[slot]

@@ -2,8 +2,9 @@ package mix
 
 import (
 	"maps"
-	"slices"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
 )
 
 type dropReason string
@@ -43,10 +44,13 @@ type Statistics struct {
 	// DrainTime is the result of Mixer.GetDrainTime.
 	DrainTime time.Duration `json:"drain_time_ns"`
 	// ReleaseTimes holds when the last batch of replies left, from its slot boundary.
-	ReleaseTimes          ReleaseTimes      `json:"release_times"`
-	SuspicionCertificates uint64            `json:"suspicion_certificates"`
-	Loops                 LoopStatistics    `json:"loops"`
-	Drops                 map[string]uint64 `json:"drops"`
+	ReleaseTimes          ReleaseTimes `json:"release_times"`
+	SuspicionCertificates uint64       `json:"suspicion_certificates"`
+	// CertifiedSuspects lists those of this entry's latest certificate.
+	CertifiedSuspects []chain.ValidatorID `json:"certified_suspects,omitempty"`
+	Loops             LoopStatistics      `json:"loops"`
+	ProbesSent        uint64              `json:"probes_sent"`
+	Drops             map[string]uint64   `json:"drops"`
 }
 
 // ReleaseTimes is zero for the layers that the validator is not in.
@@ -61,7 +65,7 @@ func (m *Mixer) GetStatistics() Statistics {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	statistics := m.published
-	statistics.Drops, statistics.Loops.Suspects = maps.Clone(m.drops), slices.Clone(statistics.Loops.Suspects)
+	statistics.Drops = maps.Clone(m.drops)
 	return statistics
 }
 

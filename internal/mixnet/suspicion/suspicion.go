@@ -1,7 +1,7 @@
 // Package suspicion certifies, within one slot and without a block, that mixes have failed.
 //
 // Late in a slot, each validator that suspects a live member signs its suspects and sends them to the
-// entries. An entry aggregates equal statements of a third of the stake and passes the certificate to its
+// entries. An entry aggregates a third of the stake's signatures of one set and passes the certificate to its
 // phones, which leave those mixes out of their next route. As with a block's liveness reports, less than a
 // third of the stake cannot remove an honest mix. See journal/suspicion-certificates.md.
 package suspicion
@@ -15,7 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
-// Certificate states that its signers could not reach its suspects in Slot.
+// Certificate states that its signers suspected all of its suspects in Slot.
 type Certificate struct {
 	Slot uint64
 	chain.LivenessReport
@@ -45,6 +45,22 @@ func Sign(signer chain.Signer, chainID chain.Hash, roster *chain.Roster, self ch
 	statement.Signers.Set(self)
 	statement.Signature = signer.Sign(statement.buildSignBytes(chainID, roster))
 	return statement
+}
+
+// Request asks a validator to sign Suspects, which are among those of its statement.
+type Request struct {
+	Slot     uint64
+	Suspects chain.Bitmap
+}
+
+// Append appends the binary form.
+func (r Request) Append(buffer []byte) []byte {
+	return r.Suspects.Append(binary.AppendUvarint(buffer, r.Slot))
+}
+
+// ReadRequest reads a Request.
+func ReadRequest(reader *wire.Reader) Request {
+	return Request{reader.Uvarint(), chain.ReadBitmap(reader)}
 }
 
 // ErrInvalid reports a certificate that less than a third of the stake has validly signed.

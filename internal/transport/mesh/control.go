@@ -58,9 +58,34 @@ func getAckDelay(isDeferred bool) time.Duration {
 	return ackDelay
 }
 
+// pingState matches acknowledgements with the last few pings.
+type pingState struct {
+	sentPings [4]sentPing // newest first
+	// pingRequestedAt is the time of the last call of Ping, and answeredPingAt that of the last acknowledged one.
+	pingRequestedAt, answeredPingAt time.Time
+}
+
+type sentPing struct {
+	counter     uint64
+	requestedAt time.Time
+}
+
+func (s *pingState) recordPing(counter uint64) {
+	copy(s.sentPings[1:], s.sentPings[:])
+	s.sentPings[0] = sentPing{counter, s.pingRequestedAt}
+}
+
+func (s *pingState) matchPings(ack *ackFrame) {
+	for _, ping := range s.sentPings {
+		if ping.requestedAt.After(s.answeredPingAt) && ack.contains(ping.counter) {
+			s.answeredPingAt = ping.requestedAt
+		}
+	}
+}
+
 type controlQueue = deadlineheap.Heap[instant, *peer]
 
-// Ping asks a peer for an acknowledgement, ahead of all queued messages. Any answer updates PeerState.LastHeard.
+// Ping asks a peer for an acknowledgement, ahead of all queued messages. The answer updates PeerState.AnsweredPingAt.
 func (m *Mesh) Ping(to uint16) { m.sendSignals(to, signalPing) }
 
 // RequestPortProbe asks a peer to send a datagram from a port that this node has never sent to,
@@ -71,6 +96,9 @@ func (m *Mesh) sendSignals(to uint16, added signals) {
 	now := time.Now()
 	m.mutex.Lock()
 	if p := m.peersByID[to]; p != nil && p.current != nil {
+		if added&signalPing != 0 {
+			p.pingRequestedAt = now
+		}
 		m.queueSignals(now.Sub(m.origin), p, added)
 	}
 	m.mutex.Unlock()
@@ -143,6 +171,9 @@ func (p *peer) appendControl(buffer []byte) []byte {
 	}
 	if len(extended)+tagSize > p.datagramSize {
 		return buffer
+	}
+	if p.signals&signalPing != 0 {
+		p.recordPing(p.nextCounter)
 	}
 	p.controlState = controlState{}
 	return extended

@@ -27,6 +27,7 @@ type peer struct {
 	portProbeSentAt, portProbeArrivedAt time.Time
 
 	addressState
+	pingState
 	pathState
 	handshakeState
 	streams [egress.ClassCount]stream

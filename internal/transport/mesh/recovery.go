@@ -140,6 +140,7 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 	if slices.ContainsFunc(p.sent, sentFragment.isNeeded) {
 		p.unansweredSince = now
 	}
+	p.matchPings(ack)
 	m.judgeProbe(now, p, ack)
 	p.adjustWindow(ack.highest, acknowledgedBytes, lossCount)
 	m.resumeStreams(p)

@@ -7,25 +7,39 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 )
 
-// heartbeat carries one NTP-style exchange. Times are steady times in Unix nanoseconds.
+// heartbeat carries one NTP-style exchange, and what the sender has measured of itself. Times are steady times in
+// Unix nanoseconds.
 type heartbeat struct {
 	ready   bool // the sender is caught up and mixes
 	request bool // the recipient should answer at once
-	sentAt  int64
-	echo    int64         // sentAt of the last heartbeat from the recipient, or 0
-	held    time.Duration // from that heartbeat's arrival to sentAt
+	// linkCondition is the result of the sender's linkTest.
+	linkCondition Condition
+	sentAt        int64
+	echo          int64         // sentAt of the last heartbeat from the recipient, or 0
+	held          time.Duration // from that heartbeat's arrival to sentAt
+	// height is that of the sender's last block, which it saved blockAge before sentAt.
+	height   uint64
+	blockAge time.Duration
 }
 
 func (h heartbeat) encode() []byte {
-	message := wire.AppendBool(wire.AppendBool(nil, h.ready), h.request)
-	for _, field := range []int64{h.sentAt, h.echo, int64(h.held)} {
+	message := append(wire.AppendBool(wire.AppendBool(nil, h.ready), h.request), byte(h.linkCondition))
+	for _, field := range []int64{h.sentAt, h.echo, int64(h.held), int64(h.blockAge)} {
 		message = binary.BigEndian.AppendUint64(message, uint64(field))
 	}
-	return message
+	return binary.AppendUvarint(message, h.height)
 }
 
 func readHeartbeat(reader *wire.Reader) heartbeat {
-	return heartbeat{reader.Bool(), reader.Bool(), int64(reader.Uint64()), int64(reader.Uint64()), time.Duration(reader.Uint64())}
+	h := heartbeat{
+		ready: reader.Bool(), request: reader.Bool(), linkCondition: Condition(reader.Uint8()),
+		sentAt: int64(reader.Uint64()), echo: int64(reader.Uint64()), held: time.Duration(reader.Uint64()),
+		blockAge: time.Duration(reader.Uint64()), height: reader.Uvarint(),
+	}
+	if h.linkCondition >= conditionCount || h.blockAge < 0 {
+		reader.Fail("heartbeat has condition %d and block age %v", h.linkCondition, h.blockAge)
+	}
+	return h
 }
 
 // measureOffset returns the sender's steady time minus the recipient's. It fails if the exchange was

@@ -1,13 +1,14 @@
-// Package peerwatch is a validator's failure detector and network clock.
+// Package peerwatch is a validator's failure detector and network clock. Its Verdict is the only source of suspects.
 //
-// In the middle of every slot, when the links are idle, each validator sends every other one a heartbeat. It
-// then probes the peers that it has not heard, and suspects those that stay silent or are not ready.
-// The same messages measure the offsets between clocks. Both results affect only speed and routing.
+//	watcher.go   one heartbeat per slot to every peer: does it answer in time, and does it receive? ─┐
+//	linktest.go  pings: does this validator's own link lose, delay or stall?                         ├─ verdict.go
+//	mix/probe.go payload packets through every mix: does it forward them and return the replies?    ─┘
+//
+// What a peer says of itself can exclude it, and never outweighs a failed measurement. The heartbeats also measure the
+// offsets between clocks (offset.go). All results affect only speed and routing. See journal/liveness.md.
 package peerwatch
 
 import (
-	"cmp"
-	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -19,10 +20,11 @@ import (
 
 const (
 	maxRoundTrip = time.Second
-	// offsetDeadband keeps measurement noise from moving the slot boundary.
-	offsetDeadband = 4 * time.Millisecond
 	// minAnswerInterval bounds the answers that one peer can request.
 	minAnswerInterval = 200 * time.Millisecond
+	// The heartbeats leave at heartbeatPercent of the slot. The replies have passed by then, and a certificate of the
+	// suspects still reaches a 2G phone before it routes its next packet. The other two values are durations.
+	heartbeatPercent, requestPercent, evaluationPercent = 55, 4, 11
 	// minStageDuration keeps short block intervals from suspecting a peer within one round trip.
 	minStageDuration = 250 * time.Millisecond
 )
@@ -33,30 +35,50 @@ type Config struct {
 	Clock   *Clock
 	VoteKey chain.VoteKey
 	Send    func(to chain.ValidatorID, reliable bool, message []byte)
-	IsReady func() bool
-	// OnChange is called after the suspects or the clock's offset change.
+	// Ping asks for an acknowledgement ahead of all queued messages, and GetAnsweredPingTime returns when the latest
+	// acknowledged ping was sent.
+	Ping                func(to chain.ValidatorID)
+	GetAnsweredPingTime func(id chain.ValidatorID) time.Time
+	IsReady             func() bool
+	// GetLastBlock returns the height of the last saved block, and the local time at which it was saved.
+	GetLastBlock func() (height uint64, savedAt time.Time)
+	// OnChange is called after the Verdict or the clock's offset changes.
 	OnChange func()
-	// OnEvaluate, if not nil, gets the suspects once per slot, on a goroutine of its own.
-	OnEvaluate func(suspects chain.Bitmap)
+	// OnEvaluate, if not nil, gets the Verdict once per slot, on a goroutine of its own.
+	OnEvaluate func(verdict *Verdict)
 }
 
 type stage uint8
 
 const (
 	stageHeartbeat stage = iota
-	stageProbe
+	stageRequest
 	stageEvaluate
 )
 
+// peer holds local times unless noted.
 type peer struct {
 	linkKey    chain.Key
-	heardAt    time.Time // local
-	answeredAt time.Time // local
-	sentAt     int64     // of its last heartbeat
-	ready      bool
-	isSilent   bool // in the last evaluated cycle and since
-	offset     time.Duration
-	hasOffset  bool
+	heardAt    time.Time
+	answeredAt time.Time
+	// ownTimestamps holds sentAt of the last heartbeats to the peer, which only a peer that receives them can echo.
+	// echoedAt is when the latest one that it has echoed was sent.
+	ownTimestamps    [4]int64
+	echoedAt         time.Time
+	hasSlowRoundTrip bool
+	offset           time.Duration
+	measuredAt       time.Time
+
+	// These are from its last heartbeat.
+	sentAt        int64 // by its steady clock
+	ready         bool
+	linkCondition Condition
+	height        uint64
+	savedAt       time.Time
+
+	// These hold from an evaluation until a heartbeat disproves them.
+	isSilent, isDeaf, isDelayed bool
+	history
 }
 
 // Watcher tracks the peers of one validator. It is safe for concurrent use.
@@ -68,21 +90,30 @@ type Watcher struct {
 	roster     *chain.Roster
 	self       chain.ValidatorID
 	peers      []peer
-	suspects   chain.Bitmap
-	stage      stage
-	stageAt    time.Time // local
-	cycleStart time.Time // local; a peer heard since then is alive
+	conditions [chain.MaxValidators]Condition
+	droppers   chain.Bitmap
+	link       linkTest
+
+	stage   stage
+	stageAt time.Time
+	// A peer should have been heard since cycleStart, and have echoed a heartbeat since previousCycleStart.
+	cycleStart, previousCycleStart time.Time
+	evaluatedHeight                uint64
 }
 
 // New returns a Watcher. Call SetRoster, then Run.
 func New(config Config) *Watcher {
-	return &Watcher{config: config, timer: gridtimer.New(), stage: stageProbe, cycleStart: time.Now()}
+	return &Watcher{config: config, timer: gridtimer.New(), stage: stageRequest, cycleStart: time.Now()}
 }
 
-// Run sends heartbeats until Stop is called.
+// Run sends heartbeats and pings until Stop is called.
 func (w *Watcher) Run() {
 	w.timer.Schedule(time.Now(), time.Now())
-	w.timer.Run(w.advance)
+	w.timer.Run(func(now time.Time) time.Time {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		return gridtimer.Earliest(w.advanceLinkTest(now), w.advanceCycle(now))
+	})
 }
 
 // Stop makes Run return.
@@ -103,14 +134,15 @@ func (w *Watcher) SetRoster(roster *chain.Roster) {
 	w.self, _ = roster.FindVoteKey(w.config.VoteKey)
 }
 
-// GetSuspects returns the members that are silent or not ready.
-func (w *Watcher) GetSuspects() chain.Bitmap {
+// SetDroppers names the mixes that fail this validator's payload probes.
+func (w *Watcher) SetDroppers(droppers chain.Bitmap) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.suspects
+	w.droppers = droppers
+	w.updateConditions(time.Now())
 }
 
-// GetReachable returns the other members that answer heartbeats, whether or not they are ready.
+// GetReachable returns the other members that answer heartbeats, whatever their condition.
 func (w *Watcher) GetReachable() (reachable chain.Bitmap) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -142,77 +174,108 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 		return err
 	}
 	sender := &w.peers[from]
-	sender.heardAt, sender.sentAt, sender.ready = now, received.sentAt, received.ready
-	sender.isSilent = false
-	if offset, ok := received.measureOffset(w.config.Clock.ToSteady(now).UnixNano()); ok {
-		sender.offset, sender.hasOffset = offset, true
-		if !w.config.Clock.IsSynchronized() {
-			w.updateOffset()
-		}
+	sender.heardAt, sender.sentAt, sender.isSilent = now, received.sentAt, false
+	sender.ready, sender.linkCondition = received.ready, received.linkCondition
+	sender.height, sender.savedAt = received.height, now.Add(-received.blockAge)
+	if received.echo != 0 && slices.Contains(sender.ownTimestamps[:], received.echo) {
+		w.recordEcho(now, sender, received)
 	}
 	if received.request && now.Sub(sender.answeredAt) >= minAnswerInterval {
 		sender.answeredAt = now
 		w.sendHeartbeat(now, from, false, true)
 	}
-	if received.ready && w.suspects.Has(from) {
-		w.suspects.Clear(from)
+	if w.updateCondition(now, from) {
 		w.config.OnChange()
 	}
 	return nil
 }
 
+func (w *Watcher) recordEcho(now time.Time, sender *peer, received heartbeat) {
+	arrivedAt := w.config.Clock.ToSteady(now).UnixNano()
+	sender.echoedAt = gridtimer.Latest(sender.echoedAt, now.Add(time.Duration(received.echo-arrivedAt)))
+	sender.isDeaf = sender.isDeaf && !w.hasRecentEcho(sender)
+	offset, isPrompt := received.measureOffset(arrivedAt)
+	sender.hasSlowRoundTrip = !isPrompt
+	if !isPrompt {
+		return
+	}
+	sender.offset, sender.measuredAt, sender.isDelayed = offset, now, false
+	if !w.config.Clock.IsSynchronized() {
+		w.updateOffset(now)
+	}
+}
+
+func (w *Watcher) hasRecentEcho(state *peer) bool {
+	return !state.echoedAt.Before(w.previousCycleStart)
+}
+
 func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, reliable bool) {
 	recipient := &w.peers[to]
-	message := heartbeat{ready: w.config.IsReady(), request: request, sentAt: w.config.Clock.ToSteady(now).UnixNano()}
+	height, savedAt := w.config.GetLastBlock()
+	message := heartbeat{
+		ready: w.config.IsReady(), request: request, linkCondition: w.link.condition,
+		sentAt: w.config.Clock.ToSteady(now).UnixNano(), height: height, blockAge: max(now.Sub(savedAt), 0),
+	}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)
 	}
+	copy(recipient.ownTimestamps[1:], recipient.ownTimestamps[:])
+	recipient.ownTimestamps[0] = message.sentAt
 	w.config.Send(to, reliable, message.encode())
 }
 
-// advance runs the stage that is due. Each stage is timed from the previous one, so a paused process
+// advanceCycle runs the stage that is due. Each stage is timed from the previous one, so a paused process
 // gives its peers the full time to answer.
-func (w *Watcher) advance(now time.Time) time.Time {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	interval := w.config.Genesis.Parameters.BlockInterval
+func (w *Watcher) advanceCycle(now time.Time) time.Time {
 	if now.Before(w.stageAt) {
 		return w.stageAt
 	}
+	interval := w.getInterval()
 	switch w.stage {
 	case stageHeartbeat:
-		w.cycleStart = now.Add(-interval / 20)
+		w.previousCycleStart, w.cycleStart = w.cycleStart, now.Add(-interval/20)
 		for id := range w.listPeers().All() {
 			w.sendHeartbeat(now, id, false, false)
 		}
-		w.stage, w.stageAt = stageProbe, now.Add(max(interval*7/100, minStageDuration))
-	case stageProbe:
+		w.stage, w.stageAt = stageRequest, now.Add(max(interval*requestPercent/100, minStageDuration))
+	case stageRequest:
 		for id := range w.listPeers().All() {
-			if state := &w.peers[id]; state.heardAt.Before(w.cycleStart) || !state.ready || !state.hasOffset {
+			if !w.hasPassed(now, &w.peers[id]) {
 				w.sendHeartbeat(now, id, true, true)
 			}
 		}
-		w.stage, w.stageAt = stageEvaluate, now.Add(max(interval*13/100, minStageDuration))
+		w.stage, w.stageAt = stageEvaluate, now.Add(max(interval*evaluationPercent/100, minStageDuration))
 	case stageEvaluate:
-		w.updateSuspects()
-		w.updateOffset()
-		if w.config.OnEvaluate != nil && w.config.Clock.IsSynchronized() {
-			go w.config.OnEvaluate(w.suspects)
-		}
-		w.stage, w.stageAt = stageHeartbeat, w.findNextHeartbeat(now)
+		w.evaluateExchanges(now)
+		w.evaluateProgress(now)
+		w.updateConditions(now)
+		w.updateOffset(now)
+		w.config.OnChange() // The own condition is not among those of the peers.
 		if !w.config.Clock.IsSynchronized() {
-			w.stage, w.stageAt = stageProbe, now
+			w.stage, w.stageAt = stageRequest, now
+			break
 		}
+		if w.config.OnEvaluate != nil {
+			go w.config.OnEvaluate(w.buildVerdict())
+		}
+		sinceHeartbeat := w.getSlotOffset(now.Add(-interval * heartbeatPercent / 100))
+		w.stage, w.stageAt = stageHeartbeat, now.Add(interval-sinceHeartbeat)
 	}
 	return w.stageAt
 }
 
-// findNextHeartbeat returns the next time that lies in the middle of a slot. The replies have passed by then, and a
-// certificate of the suspects still reaches the phones before they route their next packets.
-func (w *Watcher) findNextHeartbeat(now time.Time) time.Time {
-	interval := w.config.Genesis.Parameters.BlockInterval
-	phase := (w.config.Clock.ToNetwork(now).Sub(w.config.Genesis.Time) + interval/2) % interval
-	return now.Add(interval - (phase+interval)%interval)
+// hasPassed reports whether this cycle needs no further exchange with a peer.
+func (w *Watcher) hasPassed(now time.Time, state *peer) bool {
+	return !state.heardAt.Before(w.cycleStart) && state.ready && w.hasRecentEcho(state) && !state.hasSlowRoundTrip &&
+		w.hasRecentOffset(now, state)
+}
+
+func (w *Watcher) getInterval() time.Duration { return w.config.Genesis.Parameters.BlockInterval }
+
+// getSlotOffset returns the time from the last slot boundary to a local time.
+func (w *Watcher) getSlotOffset(local time.Time) time.Duration {
+	interval := w.getInterval()
+	return (w.config.Clock.ToNetwork(local).Sub(w.config.Genesis.Time)%interval + interval) % interval
 }
 
 func (w *Watcher) listPeers() chain.Bitmap {
@@ -221,53 +284,4 @@ func (w *Watcher) listPeers() chain.Bitmap {
 		peers.Clear(w.self)
 	}
 	return peers
-}
-
-func (w *Watcher) updateSuspects() {
-	var suspects chain.Bitmap
-	for id := range w.listPeers().All() {
-		state := &w.peers[id]
-		if state.isSilent = state.heardAt.Before(w.cycleStart); state.isSilent || !state.ready {
-			suspects.Set(id)
-		}
-	}
-	if suspects != w.suspects {
-		w.suspects = suspects
-		w.config.OnChange()
-	}
-}
-
-// updateOffset sets the clock to the stake-weighted median, once members with more than half of the stake are measured.
-func (w *Watcher) updateOffset() {
-	var measured chain.Bitmap
-	for id := range w.roster.Occupied().All() {
-		if id == w.self || w.peers[id].hasOffset {
-			measured.Set(id)
-		}
-	}
-	measuredStake := w.roster.SumStake(measured)
-	if 2*measuredStake <= w.roster.TotalStake() {
-		return
-	}
-	byOffset := slices.SortedFunc(measured.All(), func(a, b chain.ValidatorID) int {
-		return cmp.Compare(w.peers[a].offset, w.peers[b].offset)
-	})
-	findOffset := func(order iter.Seq2[int, chain.ValidatorID], isEnough func(stake uint64) bool) (offset time.Duration) {
-		var stake uint64
-		for _, id := range order {
-			if offset, stake = w.peers[id].offset, stake+w.roster.Members[id].Stake; isEnough(stake) {
-				break
-			}
-		}
-		return offset
-	}
-	median := findOffset(slices.All(byOffset), func(stake uint64) bool { return 2*stake >= measuredStake })
-	// While at most two-thirds of the stake is measured, the median may be a faulty validator's. So the
-	// offset goes only as far from the local clock as a third of all stake supports.
-	lowest, highest := findOffset(slices.All(byOffset), w.roster.IncludesHonest), findOffset(slices.Backward(byOffset), w.roster.IncludesHonest)
-	offset := min(max(median, min(lowest, 0)), max(highest, 0))
-	if clock := w.config.Clock; !clock.IsSynchronized() || (offset-clock.GetOffset()).Abs() > offsetDeadband {
-		clock.SetOffset(offset)
-		w.config.OnChange()
-	}
 }

@@ -1,6 +1,8 @@
 package peerwatch
 
 import (
+	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,7 +19,37 @@ type testNode struct {
 	*Watcher
 	clock                     *Clock
 	down, notReady, lossyLink atomic.Bool
+	// isDeaf drops what the node receives, and isLying makes it pass its own link test.
+	isDeaf, isLying atomic.Bool
+	// lossPercent applies to what the node sends, and so do extraDelay and blockLag to its heartbeats and blocks.
+	lossPercent, extraDelay, blockLag atomic.Int64
+	answeredPings                     sync.Map
 }
+
+func (n *testNode) isDelivered(recipient *testNode) bool {
+	return !n.down.Load() && !recipient.isDeaf.Load() && rand.Int64N(100) >= n.lossPercent.Load()
+}
+
+func (n *testNode) sendPing(recipient *testNode, to chain.ValidatorID) {
+	if n.isLying.Load() || n.isDelivered(recipient) && recipient.isDelivered(n) {
+		n.answeredPings.Store(to, time.Now())
+	}
+}
+
+func (n *testNode) getAnsweredPingTime(id chain.ValidatorID) time.Time {
+	value, _ := n.answeredPings.Load(id)
+	sentAt, _ := value.(time.Time)
+	return sentAt
+}
+
+// getLastBlock saves each slot's block 2 s and blockLag after its boundary.
+func (n *testNode) getLastBlock(genesis *chain.Genesis) (uint64, time.Time) {
+	offset := 2*time.Second + time.Duration(n.blockLag.Load())
+	slot := genesis.GetSlot(time.Now().Add(-offset))
+	return slot, genesis.GetSlotStart(slot).Add(offset)
+}
+
+func (n *testNode) listSuspects() chain.Bitmap { return n.GetVerdict().GetSuspects() }
 
 // startNodes starts one watcher for each clock error.
 func startNodes(t *testing.T, clockErrors ...time.Duration) []*testNode {
@@ -27,10 +59,12 @@ func startNodes(t *testing.T, clockErrors ...time.Duration) []*testNode {
 		node := &testNode{clock: NewClock(time.Now().Add(clockError))}
 		node.Watcher = New(Config{
 			Genesis: network.Genesis, Clock: node.clock, VoteKey: network.Genesis.Members[index].VoteKey,
-			IsReady: func() bool { return !node.notReady.Load() }, OnChange: func() {},
+			Ping: func(to chain.ValidatorID) { node.sendPing(nodes[to], to) }, GetAnsweredPingTime: node.getAnsweredPingTime,
+			GetLastBlock: func() (uint64, time.Time) { return node.getLastBlock(network.Genesis) },
+			IsReady:      func() bool { return !node.notReady.Load() }, OnChange: func() {},
 			Send: func(to chain.ValidatorID, reliable bool, message []byte) {
-				if !node.down.Load() && (reliable || !node.lossyLink.Load()) {
-					time.AfterFunc(linkDelay, func() { _ = nodes[to].HandleMessage(chain.ValidatorID(index), message) })
+				if node.isDelivered(nodes[to]) && (reliable || !node.lossyLink.Load()) {
+					time.AfterFunc(linkDelay+time.Duration(node.extraDelay.Load()), func() { _ = nodes[to].HandleMessage(chain.ValidatorID(index), message) })
 				}
 			},
 		})
@@ -85,16 +119,114 @@ func TestSilentAndUnreadyPeersAreSuspectedBeforePhonesRoute(t *testing.T) {
 		nodes[2].notReady.Store(true)
 		nodes[3].lossyLink.Store(true) // A probe reaches it.
 		time.Sleep(3100 * time.Millisecond)
-		if suspects := nodes[0].GetSuspects(); suspects != chaintest.NewBitmap(1, 2) {
+		if suspects := nodes[0].listSuspects(); suspects != chaintest.NewBitmap(1, 2) {
 			t.Fatalf("suspects are %08b, expected validators 1 and 2", suspects[0])
 		}
 		nodes[1].down.Store(false)
 		nodes[2].notReady.Store(false)
 		time.Sleep(10 * time.Second)
-		if suspects := nodes[0].GetSuspects(); suspects.Count() > 0 {
+		if suspects := nodes[0].listSuspects(); suspects.Count() > 0 {
 			t.Fatalf("suspects are %08b after recovery", suspects[0])
 		}
 	})
+}
+
+func TestSickPeerIsSuspectedWithinThreeSlotsAndReturns(t *testing.T) {
+	const sickID = 5
+	for name, test := range map[string]struct {
+		setFault func(node *testNode, isSick bool)
+		expected Condition
+	}{
+		"deaf, and says that it is healthy": {func(n *testNode, isSick bool) {
+			n.isDeaf.Store(isSick)
+			n.isLying.Store(true)
+		}, Deaf},
+		"delayed, and says that it is healthy": {func(n *testNode, isSick bool) {
+			n.extraDelay.Store(selectIf(isSick, int64(time.Second)))
+		}, Delayed},
+		"40% loss":  {func(n *testNode, isSick bool) { n.lossPercent.Store(selectIf(isSick, 40)) }, Lossy},
+		"slow disk": {func(n *testNode, isSick bool) { n.blockLag.Store(selectIf(isSick, int64(2*time.Second))) }, Lagging},
+		"hung disk": {func(n *testNode, isSick bool) { n.blockLag.Store(selectIf(isSick, int64(30*time.Second))) }, Lagging},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				nodes := startNodes(t, make([]time.Duration, 24)...)
+				time.Sleep(40 * time.Second)
+				test.setFault(nodes[sickID], true)
+				time.Sleep(30 * time.Second)
+				matchCount := 0
+				for _, node := range nodes {
+					verdict := node.GetVerdict()
+					if verdict.Conditions[sickID] == test.expected && verdict.GetSuspects() == chaintest.NewBitmap(sickID) {
+						matchCount++
+					}
+				}
+				if matchCount < len(nodes)/3 {
+					t.Fatalf("%d of %d validators find that it %v, expected a third", matchCount, len(nodes), test.expected)
+				}
+				test.setFault(nodes[sickID], false)
+				time.Sleep(80 * time.Second)
+				for index, node := range nodes {
+					if suspects := node.listSuspects(); suspects.Count() > 0 {
+						t.Fatalf("validator %d suspects %d peers after the recovery", index, suspects.Count())
+					}
+				}
+			})
+		})
+	}
+}
+
+func selectIf(condition bool, value int64) int64 {
+	if condition {
+		return value
+	}
+	return 0
+}
+
+func TestPeerThatFailsRepeatedlyStaysSuspectedBetweenItsFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := startNodes(t, make([]time.Duration, 6)...)
+		nodes[1].isLying.Store(true)
+		time.Sleep(20 * time.Second)
+		for failureCount := 1; failureCount <= 3; failureCount++ {
+			nodes[1].down.Store(true)
+			time.Sleep(10 * time.Second)
+			nodes[1].down.Store(false)
+			time.Sleep(20 * time.Second)
+			if suspects := nodes[0].listSuspects(); suspects.Has(1) != (failureCount > 1) {
+				t.Fatalf("suspected is %v two slots after failure %d", suspects.Has(1), failureCount)
+			}
+		}
+		time.Sleep(time.Minute)
+		if suspects := nodes[0].listSuspects(); suspects.Has(1) {
+			t.Fatal("the peer has not returned after eight slots")
+		}
+	})
+}
+
+// The faulty validators answer half of the pings, which spoils most samples, and claim blocks far ahead or behind.
+func TestLessThanAThirdCannotMakeAnHonestValidatorSuspect(t *testing.T) {
+	const faultyCount = 7
+	for _, blockLag := range []time.Duration{-time.Hour, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := startNodes(t, make([]time.Duration, 3*faultyCount+1)...)
+			time.Sleep(20 * time.Second)
+			for _, node := range nodes[:faultyCount] {
+				node.lossPercent.Store(50)
+				node.blockLag.Store(int64(blockLag))
+			}
+			for range 60 {
+				time.Sleep(5 * time.Second)
+				for index, node := range nodes[faultyCount:] {
+					for id := range node.listSuspects().All() {
+						if id >= faultyCount {
+							t.Fatalf("validator %d finds that %d %v", faultyCount+index, id, node.GetVerdict().Conditions[id])
+						}
+					}
+				}
+			}
+		})
+	}
 }
 
 func FuzzHeartbeat(f *testing.F) {

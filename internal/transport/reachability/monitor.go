@@ -75,10 +75,10 @@ func (m *Monitor) startCheck() *check {
 
 func (c *check) getSample() []chain.ValidatorID { return c.peers[:min(sampleSize, len(c.peers))] }
 
-// selectSince returns the peers whose event, as getTime reads it, is later than the start.
+// selectSince returns the peers whose event, as getTime reads it, is not before the start.
 func (c *check) selectSince(peers []chain.ValidatorID, getTime func(mesh.PeerState) time.Time) (selected chain.Bitmap) {
 	for _, id := range peers {
-		if getTime(c.links.GetPeerState(uint16(id))).After(c.startedAt) {
+		if !getTime(c.links.GetPeerState(uint16(id))).Before(c.startedAt) {
 			selected.Set(id)
 		}
 	}
@@ -116,16 +116,17 @@ func (m *Monitor) WatchIsolation(ctx context.Context) error {
 }
 
 func (c *check) measureIsolation(ctx context.Context, wasIsolated bool) bool {
-	getLastHeard := func(state mesh.PeerState) time.Time { return state.LastHeard }
+	getPingTime := func(state mesh.PeerState) time.Time { return state.AnsweredPingAt }
 	// A sample can lie within a small partition, so it never ends an isolation.
 	if sample := c.getSample(); !wasIsolated &&
-		(!sendAndWait(ctx, sample, c.links.Ping, pingInterval) || 2*c.selectSince(sample, getLastHeard).Count() > len(sample)) {
+		(!sendAndWait(ctx, sample, c.links.Ping, pingInterval) || 2*c.selectSince(sample, getPingTime).Count() > len(sample)) {
 		return false
 	}
 	for range isolationRoundCount {
 		isActive := sendAndWait(ctx, c.peers, c.links.Ping, pingInterval)
-		heard := c.selectSince(c.peers, getLastHeard)
-		if heard.Set(c.self); !isActive || c.roster.IncludesHonest(c.roster.SumStake(heard)) {
+		heard := c.selectSince(c.peers, getPingTime)
+		heard.Set(c.self)
+		if !isActive || c.roster.IncludesHonest(c.roster.SumStake(heard)) {
 			return false
 		}
 	}

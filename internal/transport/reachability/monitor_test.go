@@ -40,7 +40,8 @@ func (l *fakeLinks) answer(to uint16, change func(*mesh.PeerState)) {
 }
 
 func (l *fakeLinks) Ping(to uint16) {
-	l.answer(to, func(state *mesh.PeerState) { state.LastHeard = time.Now() })
+	sentAt := time.Now()
+	l.answer(to, func(state *mesh.PeerState) { state.AnsweredPingAt = sentAt })
 }
 
 func (l *fakeLinks) RequestPortProbe(to uint16) {

@@ -26,10 +26,13 @@ func TestRouteAvoidsCertifiedSuspectsForOneSlot(t *testing.T) {
 		}
 		return false
 	}
-	roster, collector := network.Directory.Roster, suspicion.Collector{ChainID: network.Genesis.ID(), Scheme: network.Scheme}
+	roster := network.Directory.Roster
+	collector := suspicion.NewCollector(network.Genesis.ID(), network.Scheme, roster, slot)
 	for id := range chain.ValidatorID(3) {
 		signer := network.GetValidator(roster.Members[id].Name).VoteKey
-		certificate, isComplete := collector.Add(roster, slot, id, suspicion.Sign(signer, network.Genesis.ID(), roster, id, slot, chaintest.NewBitmap(suspect)))
+		collector.Add(id, suspicion.Sign(signer, network.Genesis.ID(), roster, id, slot, chaintest.NewBitmap(suspect)))
+		collector.SelectSuspects()
+		certificate, isComplete := collector.TakeCertificate()
 		if err := c.handleSuspicion(&certificate); (err == nil) != isComplete || usesSuspect(slot+1) == isComplete {
 			t.Fatalf("with %d of 9 signers: error %v; expected the suspect to be avoided from 3 on", id+1, err)
 		}

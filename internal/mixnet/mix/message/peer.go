@@ -15,6 +15,8 @@ const (
 	kindReply
 	kindBundle
 	kindSuspicion
+	kindSuspicionRequest
+	kindProbe
 )
 
 const (
@@ -75,7 +77,24 @@ func EncodeSuspicion(statement suspicion.Certificate) []byte {
 	return statement.Append([]byte{kindSuspicion})
 }
 
-// DecodePeerMessage returns a Packet, Replies or suspicion.Certificate that aliases data.
+// EncodeSuspicionRequest returns the message for an entry's request to a validator.
+func EncodeSuspicionRequest(request suspicion.Request) []byte {
+	return request.Append([]byte{kindSuspicionRequest})
+}
+
+// Probe is a validator's payload packet, which an entry forwards as it does a phone's. It is answered with a single reply.
+type Probe struct {
+	Slot        uint32
+	Instruction onion.Instruction
+	Packet      []byte
+}
+
+// Encode returns the message.
+func (p Probe) Encode() []byte {
+	return append(p.Instruction.Append(binary.BigEndian.AppendUint32([]byte{kindProbe}, p.Slot)), p.Packet...)
+}
+
+// DecodePeerMessage returns a Packet, Replies, Probe, suspicion.Certificate or suspicion.Request that aliases data.
 func DecodePeerMessage(data []byte) (decoded any, err error) {
 	reader := wire.NewReader(data)
 	switch kind := reader.Uint8(); kind {
@@ -93,6 +112,13 @@ func DecodePeerMessage(data []byte) (decoded any, err error) {
 		decoded = replies
 	case kindSuspicion:
 		decoded = suspicion.ReadCertificate(reader)
+	case kindSuspicionRequest:
+		decoded = suspicion.ReadRequest(reader)
+	case kindProbe:
+		var instruction [4]byte
+		slot := reader.Uint32()
+		reader.Fill(instruction[:])
+		decoded = Probe{slot, onion.DecodeInstruction(instruction), reader.Bytes(OuterPacketSize)}
 	default:
 		reader.Fail("unknown mix message kind %#x", kind)
 	}

@@ -1,0 +1,207 @@
+package mix
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
+)
+
+const slotLength = 10 * time.Second
+
+// startProbingNetwork returns a network that has sent probes for two slots.
+func startProbingNetwork(t *testing.T, validatorCount int) *testNetwork {
+	network := startNetwork(t, validatorCount, chain.ScheduleSlotted, nil)
+	network.droppers = make([]chain.Bitmap, validatorCount)
+	for id := range chain.ValidatorID(validatorCount) {
+		network.startMixer(id)
+	}
+	network.runSlots(3)
+	return network
+}
+
+// runSlots commits a block 5 s into each of the next slots, and returns after the probes of the following one have left.
+func (n *testNetwork) runSlots(count int) {
+	for range count {
+		start := (time.Since(n.Genesis.Time) + slotLength/2).Truncate(slotLength)
+		n.advanceTo(start + 5*time.Second)
+		n.commitBlock()
+		n.advanceTo(start + 9500*millisecond)
+	}
+}
+
+// listCertifiableDroppers returns the mixes that a third of the validators outside faulty name as droppers.
+func (n *testNetwork) listCertifiableDroppers(faulty chain.Bitmap) (certifiable, accused chain.Bitmap) {
+	counts := make(map[chain.ValidatorID]int)
+	n.update(func() {
+		for observer, droppers := range n.droppers {
+			if faulty.Has(chain.ValidatorID(observer)) {
+				continue
+			}
+			accused = accused.Union(droppers)
+			for id := range droppers.All() {
+				counts[id]++
+				if 3*counts[id] >= len(n.droppers) {
+					certifiable.Set(id)
+				}
+			}
+		}
+	})
+	return certifiable, accused
+}
+
+func isBatchedPacket(sent sentMessage) bool {
+	packet, isPacket := sent.content.(message.Packet)
+	return isPacket && packet.Label.IsBatched
+}
+
+// zeroReplies keeps the sizes and times of replies, and replaces their contents.
+func zeroReplies(sent sentMessage) []byte {
+	replies, isReplies := sent.content.(message.Replies)
+	if !isReplies || !replies.Label.IsBatched {
+		return sent.data
+	}
+	replies.Items = slices.Clone(replies.Items)
+	for index := range replies.Items {
+		replies.Items[index].Data = refusedReply
+	}
+	return replies.Encode()
+}
+
+func TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn(t *testing.T) {
+	faulty := chaintest.NewBitmap(3, 4, 5)
+	for name, setFault := range map[string]func(*testNetwork){
+		"packets": func(n *testNetwork) {
+			n.isBlocked = func(sent sentMessage) bool {
+				return isBatchedPacket(sent) && (faulty.Has(sent.from) || sent.to == 5)
+			}
+		},
+		"replies": func(n *testNetwork) {
+			n.rewrite = func(sent sentMessage) []byte {
+				if faulty.Has(sent.from) || sent.to == 3 {
+					return zeroReplies(sent)
+				}
+				return sent.data
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startProbingNetwork(t, 30)
+				network.update(func() { setFault(network) })
+				network.runSlots(8)
+				if certifiable, accused := network.listCertifiableDroppers(faulty); certifiable != faulty || accused != faulty {
+					t.Fatalf("a third names %v and some name %v, expected 3, 4 and 5",
+						slices.Collect(certifiable.All()), slices.Collect(accused.All()))
+				}
+				network.update(func() { network.isBlocked, network.rewrite = nil, nil })
+				network.runSlots(minDropperSlots + 2)
+				if _, accused := network.listCertifiableDroppers(faulty); accused.Count() > 0 {
+					t.Fatalf("%v are still named after they healed", slices.Collect(accused.All()))
+				}
+			})
+		})
+	}
+}
+
+// Three of each layer's ten drop everything that they exchange with one honest middle.
+func TestLessThanAThirdCannotFrameAMix(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(3, 4, 5, 6, 7, 8, 9, 10, 11)
+		network.blockMessages(func(sent sentMessage) bool {
+			return isBatchedPacket(sent) && (faulty.Has(sent.from) && sent.to == middleID || sent.from == middleID && faulty.Has(sent.to))
+		})
+		for range 20 {
+			network.runSlots(1)
+			if _, accused := network.listCertifiableDroppers(faulty); accused.Has(middleID) {
+				t.Fatal("an honest validator names the honest middle")
+			}
+		}
+	})
+}
+
+func TestEntryRelaysOneProbePerExitAndMiddle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
+		network.advanceTo(19 * time.Second)
+		for _, sender := range []chain.ValidatorID{exitID, exitID, 3, 4} {
+			envelope := network.buildEnvelope(2, middleID, exitID)
+			relayed := message.Probe{Slot: 2, Instruction: envelope.Route.GetEntryInstruction(), Packet: envelope.Seal(coverBody)}
+			network.getMixer(entryID).HandleMessage(sender, relayed.Encode())
+		}
+		network.advanceTo(21 * time.Second)
+		network.expectDrops(entryID, dropPeerQuota, 1)
+		network.expectDrops(entryID, dropRoute, 2)
+		refusals := slices.DeleteFunc(listSent[message.Replies](network, entryID), func(sent sentMessage) bool {
+			return !bytes.Equal(sent.content.(message.Replies).Items[0].Data, refusedReply)
+		})
+		if packets := listSent[message.Packet](network, entryID); len(packets) != 1 || len(refusals) != 3 {
+			t.Fatalf("the entry forwarded %d probes and refused %d, expected 1 and 3", len(packets), len(refusals))
+		}
+	})
+}
+
+func TestDrainTimeFollowsTheArrivalsUpToItsLimit(t *testing.T) {
+	for lateness, expected := range map[time.Duration]time.Duration{
+		0: 1200 * millisecond, time.Second: 2200 * millisecond, 2500 * millisecond: 3500 * millisecond,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := startProbingNetwork(t, 3)
+			network.update(func() {
+				network.getExtraDelay = func(sent sentMessage) time.Duration {
+					if isBatchedPacket(sent) && sent.from == entryID {
+						return lateness
+					}
+					return 0
+				}
+			})
+			phones := make([]*testPhone, 600) // The probes' own delays are then above the percentile.
+			for index := range phones {
+				phones[index] = network.connectPhone(entryID)
+			}
+			for slot := range uint32(24) {
+				if slot >= 8 {
+					for _, phone := range phones {
+						phone.sendPayload(3+slot, coverBody)
+					}
+				}
+				network.runSlots(1)
+			}
+			if actual := network.getMixer(exitID).GetDrainTime(); (actual - expected).Abs() > 25*millisecond {
+				t.Errorf("the drain time is %v with a lateness of %v, expected %v", actual, lateness, expected)
+			}
+		})
+	}
+}
+
+func TestFloodOfOneEntryRaisesTheDrainTimeByLessThanHalfASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, source := startProbingNetwork(t, 24), route.NewSource()
+		view := network.Directory.GetView()
+		for slot := range uint32(8) {
+			for index := range 8 * minPairQuota {
+				label, middle := onion.Label{Slot: 3 + slot, IsBatched: true}, chain.ValidatorID(middleID+3*(index%8))
+				drawn := source.DrawDelays(&view, label, middle, exitID)
+				drawn.Exit.Delay = 3 * time.Second
+				envelope, err := onion.NewEnvelope(drawn, source)
+				if err != nil {
+					t.Fatal(err)
+				}
+				network.getMixer(middle).HandleMessage(entryID, message.Packet{Label: label, Data: envelope.Seal(coverBody)}.Encode())
+			}
+			network.runSlots(1)
+		}
+		handoffOffset, statistics := network.Genesis.Parameters.HandoffOffset, network.getMixer(exitID).GetStatistics()
+		if statistics.Delivered < 8*8*minPairQuota || statistics.DrainTime > handoffOffset+500*millisecond {
+			t.Fatalf("the drain time is %v after %d packets, expected the flood and at most 0.5 s beyond %v",
+				statistics.DrainTime, statistics.Delivered, handoffOffset)
+		}
+	})
+}

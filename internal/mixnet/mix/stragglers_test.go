@@ -1,0 +1,68 @@
+package mix
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+)
+
+// measureBundleDelay delays the bundles of validator late by getDelay of the slot. It returns the mean delay that this
+// adds to a phone's frames from the fourth slot on, and the number of slots in which a payment through late was answered.
+func measureBundleDelay(t *testing.T, late chain.ValidatorID, getDelay func(slot uint32) time.Duration) (added time.Duration, answerCount int) {
+	const firstSlot, warmUpSlots, slotCount = 2, 3, 12
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 12, chain.ScheduleSlotted, nil)
+		network.getExtraDelay = func(sent sentMessage) time.Duration {
+			if replies, isReplies := sent.content.(message.Replies); isReplies && sent.from == late {
+				return getDelay(replies.Label.Slot)
+			}
+			return 0
+		}
+		phone := network.connectPhone(entryID)
+		for slot := uint32(firstSlot); slot < firstSlot+warmUpSlots+slotCount; slot++ {
+			start := time.Duration(slot) * 10 * time.Second
+			network.advanceTo(start - time.Second)
+			phone.takeFrames()
+			keys := phone.sendPayload(slot, requestBody)
+			network.advanceTo(start + 3*time.Second)
+			network.commitBlock()
+			network.advanceTo(start + 8*time.Second)
+			if frames := phone.takeFrames(); slot >= firstSlot+warmUpSlots {
+				added += (frames[0].at - start - 3*time.Second - 2*linkDelay) / slotCount
+				if hasAnswer(frames, keys) {
+					answerCount++
+				}
+			}
+		}
+	})
+	return added, answerCount
+}
+
+func TestOneMixThatWithholdsBundlesAddsLessThanHalfASecond(t *testing.T) {
+	for name, test := range map[string]struct {
+		late     chain.ValidatorID
+		getDelay func(slot uint32) time.Duration
+	}{
+		"exit withholds":      {exitID, func(uint32) time.Duration { return time.Hour }},
+		"middle withholds":    {middleID, func(uint32) time.Duration { return time.Hour }},
+		"exit just in time":   {exitID, func(uint32) time.Duration { return 1450 * millisecond }},
+		"exit every 2nd slot": {exitID, func(slot uint32) time.Duration { return time.Duration(slot%2) * time.Hour }},
+	} {
+		if added, _ := measureBundleDelay(t, test.late, test.getDelay); added > 500*millisecond {
+			t.Errorf("%s: %v is added to each slot, expected at most 0.5 s", name, added)
+		}
+	}
+}
+
+// At 5 Mbit/s the bundles of 750 packets take 0.6 s longer than at 20, in random order.
+func TestRepliesOfOneSlowMixAreNotLost(t *testing.T) {
+	for _, slow := range []chain.ValidatorID{middleID, exitID} {
+		getDelay := func(slot uint32) time.Duration { return 70*millisecond + time.Duration(slot*3%7)*100*millisecond }
+		if _, answerCount := measureBundleDelay(t, slow, getDelay); answerCount != 12 {
+			t.Errorf("%d of 12 payments through validator %d were answered", answerCount, slow)
+		}
+	}
+}

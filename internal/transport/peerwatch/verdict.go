@@ -1,0 +1,225 @@
+package peerwatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// Condition is why a validator is suspected, or Healthy.
+type Condition uint8
+
+// The conditions. The first that holds is reported.
+const (
+	Healthy Condition = iota
+	Silent
+	NotReady
+	Deaf
+	Delayed
+	Lossy
+	Intermittent
+	Lagging
+	Dropping
+	conditionCount
+)
+
+// String returns the text of the status page, which is empty for Healthy.
+func (c Condition) String() string {
+	return [...]string{
+		Silent: "silent", NotReady: "not ready", Deaf: "does not receive", Delayed: "answers late", Lossy: "loses datagrams",
+		Intermittent: "stalls or disconnects repeatedly", Lagging: "saves blocks late", Dropping: "drops mix packets",
+	}[c]
+}
+
+// Verdict is this validator's assessment of every member. The two sets are disjoint and never hold this validator.
+type Verdict struct {
+	// Unavailable members are silent or not ready.
+	Unavailable chain.Bitmap
+	// Degraded members run and may vote, so they still get blocks, but nothing should depend on their speed.
+	Degraded chain.Bitmap
+	// Conditions is indexed by ID. It includes this validator, and conditions that are too common to exclude for.
+	Conditions [chain.MaxValidators]Condition
+	// HasFaultyLink means that this validator's own link fails its test. Degraded is then empty.
+	HasFaultyLink bool
+}
+
+// GetSuspects returns the members that should be left out of the live set.
+func (v *Verdict) GetSuspects() chain.Bitmap { return v.Unavailable.Union(v.Degraded) }
+
+const (
+	// A peer that fails again within relapseSlots is suspected for minHoldSlots after that failure, and twice as
+	// long after each further one.
+	relapseSlots, minHoldSlots, maxHoldSlots = 6, 3, 24
+	// A peer is lagging from lagStrikeThreshold late blocks on, until as many blocks in time have cancelled them.
+	lagStrikeThreshold, maxLagStrikes = 2, 3
+	// A block is late if it is saved minLag, and a third of the time that the block took, after the median member.
+	minLag = time.Second
+)
+
+// history is the hysteresis of one member.
+type history struct {
+	isFailing bool
+	failedAt  time.Time // the last evaluation that failed
+	holdSlots int
+	heldUntil time.Time
+
+	lagStrikes int
+	isLagging  bool
+}
+
+func (h *history) recordExchange(now time.Time, hasFailed bool, interval time.Duration) {
+	if hasFailed && !h.isFailing {
+		isRelapse := !h.failedAt.IsZero() && now.Sub(h.failedAt) <= time.Duration(relapseSlots+h.holdSlots)*interval
+		if isRelapse {
+			h.holdSlots = min(max(2*h.holdSlots, minHoldSlots), maxHoldSlots)
+		} else {
+			h.holdSlots = 0
+		}
+	}
+	h.isFailing = hasFailed
+	if hasFailed {
+		h.failedAt, h.heldUntil = now, now.Add(time.Duration(h.holdSlots)*interval)
+	}
+}
+
+func (h *history) recordBlock(isLate bool) {
+	if isLate {
+		h.lagStrikes = min(h.lagStrikes+1, maxLagStrikes)
+	} else {
+		h.lagStrikes = max(h.lagStrikes-1, 0)
+	}
+	h.isLagging = h.lagStrikes >= lagStrikeThreshold || h.isLagging && h.lagStrikes > 0
+}
+
+// getCondition returns the condition of a peer, from the last evaluation and the heartbeats since.
+func (w *Watcher) getCondition(now time.Time, id chain.ValidatorID) Condition {
+	switch state := &w.peers[id]; {
+	case state.isSilent:
+		return Silent
+	case !state.ready && !state.heardAt.IsZero():
+		return NotReady
+	case state.isDeaf:
+		return Deaf
+	case state.isDelayed:
+		return Delayed
+	case state.linkCondition != Healthy:
+		return state.linkCondition
+	case now.Before(state.heldUntil):
+		return Intermittent
+	case state.isLagging:
+		return Lagging
+	case w.droppers.Has(id):
+		return Dropping
+	}
+	return Healthy
+}
+
+// updateCondition reports whether the condition of a peer has changed.
+func (w *Watcher) updateCondition(now time.Time, id chain.ValidatorID) bool {
+	previous := w.conditions[id]
+	w.conditions[id] = w.getCondition(now, id)
+	return w.conditions[id] != previous
+}
+
+func (w *Watcher) updateConditions(now time.Time) {
+	hasChanged := false
+	for id := range w.listPeers().All() {
+		hasChanged = w.updateCondition(now, id) || hasChanged
+	}
+	if hasChanged {
+		w.config.OnChange()
+	}
+}
+
+// GetVerdict returns the current assessment.
+func (w *Watcher) GetVerdict() *Verdict {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.buildVerdict()
+}
+
+func (w *Watcher) buildVerdict() *Verdict {
+	verdict := &Verdict{HasFaultyLink: w.link.condition != Healthy}
+	for id := range w.listPeers().All() {
+		verdict.Conditions[id] = w.conditions[id]
+		switch w.conditions[id] {
+		case Healthy:
+		case Silent, NotReady:
+			verdict.Unavailable.Set(id)
+		default:
+			verdict.Degraded.Set(id)
+		}
+	}
+	if w.roster.Has(w.self) {
+		verdict.Conditions[w.self] = w.link.condition
+		if w.link.condition == Healthy && w.peers[w.self].isLagging {
+			verdict.Conditions[w.self] = Lagging
+		}
+	}
+	// If most members are degraded, the cause is common to all, and excluding them would only overload the rest.
+	if verdict.HasFaultyLink || 2*w.roster.SumStake(verdict.Degraded) > w.roster.TotalStake() {
+		verdict.Degraded = chain.Bitmap{}
+	}
+	return verdict
+}
+
+// evaluateExchanges ends a cycle of heartbeats.
+func (w *Watcher) evaluateExchanges(now time.Time) {
+	var failed chain.Bitmap
+	for id := range w.listPeers().All() {
+		state := &w.peers[id]
+		state.isSilent = state.heardAt.Before(w.cycleStart)
+		state.isDeaf = !state.isSilent && !w.hasRecentEcho(state)
+		state.isDelayed = !state.isSilent && state.hasSlowRoundTrip
+		if state.isSilent || state.isDeaf || state.isDelayed {
+			failed.Set(id)
+		}
+	}
+	// A partition, or a fault of the own link, says nothing about a single peer.
+	isAttributable := w.link.condition == Healthy && !w.roster.IncludesHonest(w.roster.SumStake(failed))
+	for id := range w.listPeers().All() {
+		if state := &w.peers[id]; isAttributable && !state.echoedAt.IsZero() {
+			state.recordExchange(now, failed.Has(id), w.getInterval())
+		}
+	}
+}
+
+// evaluateProgress compares each member's last block with that of the median member, which less than a third of the
+// stake cannot move outside the range of the honest ones.
+func (w *Watcher) evaluateProgress(now time.Time) {
+	var members []chain.ValidatorID
+	if w.roster.Has(w.self) {
+		own := &w.peers[w.self]
+		own.heardAt, own.ready = now, w.config.IsReady()
+		own.height, own.savedAt = w.config.GetLastBlock()
+	}
+	for id := range w.roster.Occupied().All() {
+		if state := &w.peers[id]; state.ready && !state.heardAt.Before(w.cycleStart) {
+			members = append(members, id)
+		}
+	}
+	slices.SortFunc(members, func(a, b chain.ValidatorID) int {
+		first, second := &w.peers[a], &w.peers[b]
+		return cmp.Or(cmp.Compare(second.height, first.height), first.savedAt.Compare(second.savedAt))
+	})
+	var stake uint64
+	index := slices.IndexFunc(members, func(id chain.ValidatorID) bool {
+		stake += w.roster.Members[id].Stake
+		return 2*stake > w.roster.TotalStake()
+	})
+	if index < 0 {
+		return
+	}
+	median := w.peers[members[index]]
+	tolerance := minLag + w.getSlotOffset(median.savedAt)/3
+	for _, id := range members {
+		state := &w.peers[id]
+		isBehind := state.height < median.height && state.heardAt.Sub(median.savedAt) > tolerance
+		// During a halt, the last block counts once.
+		isNewBlock := state.height == median.height && median.height != w.evaluatedHeight
+		state.recordBlock(isBehind || isNewBlock && state.savedAt.Sub(median.savedAt) > tolerance)
+	}
+	w.evaluatedHeight = median.height
+}
