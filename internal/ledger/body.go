@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
@@ -13,11 +14,11 @@ import (
 // A block body is a concatenation of signed transactions and, from format 2 on, sections. A section holds account
 // transactions with one half-aggregated signature, and needs no state to be read. docs/protocol/ledger.md has its layout.
 const (
-	// sectionTag starts a section. No transaction starts with it.
+	// sectionTag starts a section. No transaction starts with it. Its columns hold the single payments of tagSingle,
+	// whose unsigned bytes are that byte and one varint for each column after columnSize.
 	sectionTag = 0xa0
-	// columnarTag starts the transactions that a section stores in columns: single payments, whose unsigned
-	// bytes are this tag and one varint for each column after columnSize.
-	columnarTag = 4
+	// orderSectionTag starts a section whose columns hold those of tagOrderSingle. Their OrderTag is stored verbatim.
+	orderSectionTag = 0xa1
 
 	commitmentSize = ed25519.SignatureSize / 2
 )
@@ -38,15 +39,24 @@ type Section struct {
 	Response     [32]byte
 }
 
+// getColumnarForm returns the first byte and the verbatim size of the transactions in the columns of a section.
+func getColumnarForm(firstByte byte) (columnarTag byte, verbatimSize int) {
+	if firstByte == orderSectionTag {
+		return tagOrderSingle, len(OrderTag{})
+	}
+	return tagSingle, 0
+}
+
 // splitColumns returns the values of a single payment's columns, or else only the size of unsigned.
-func splitColumns(unsigned []byte, previousAccount uint64) (values [columnCount]uint64) {
+func splitColumns(unsigned []byte, previousAccount uint64, firstByte byte) (values [columnCount]uint64) {
+	columnarTag, verbatimSize := getColumnarForm(firstByte)
 	reader := wire.NewReader(unsigned)
 	isColumnar := reader.Uint8() == columnarTag
 	for column := columnAccount; isColumnar && column < columnCount; column++ {
 		values[column] = reader.Uvarint()
 		isColumnar = values[column] < 1<<codec.GolombBits
 	}
-	if !isColumnar || reader.Finish() != nil || values[columnAccount] < previousAccount {
+	if !isColumnar || reader.Err() != nil || reader.Len() != verbatimSize || values[columnAccount] < previousAccount {
 		return [columnCount]uint64{columnSize: uint64(len(unsigned))}
 	}
 	values[columnAccount] -= previousAccount
@@ -59,18 +69,24 @@ func AppendSection(buffer []byte, transactions []Transaction) []byte {
 	var columns [columnCount][]uint64
 	var verbatim []byte
 	var account uint64
+	firstByte := byte(sectionTag)
+	if slices.ContainsFunc(transactions, Transaction.HasParts) {
+		firstByte = orderSectionTag
+	}
+	_, tagSize := getColumnarForm(firstByte)
 	for _, transaction := range transactions {
 		unsigned, _ := transaction.SplitSignatures()
-		values := splitColumns(unsigned, account)
+		values := splitColumns(unsigned, account, firstByte)
 		if account += values[columnAccount]; values[columnSize] > 0 {
 			columns[columnSize], verbatim = append(columns[columnSize], values[columnSize]), append(verbatim, unsigned...)
 			continue
 		}
+		verbatim = append(verbatim, unsigned[len(unsigned)-tagSize:]...)
 		for column, value := range values {
 			columns[column] = append(columns[column], value)
 		}
 	}
-	buffer = binary.AppendUvarint(append(buffer, sectionTag), uint64(len(transactions)))
+	buffer = binary.AppendUvarint(append(buffer, firstByte), uint64(len(transactions)))
 	var orders [columnCount]uint8
 	for column := range orders {
 		orders[column] = codec.FindGolombOrder(columns[column])
@@ -111,19 +127,21 @@ func (p *BodyParser) visitSection(data []byte, contents *UnsignedTransaction, vi
 		expanded = make([]byte, 0, size)
 	}
 	var account uint64
+	columnarTag, tagSize := getColumnarForm(data[0])
 	for index := range section.Count {
-		start := len(expanded)
-		if verbatimSize := values.ReadValue(orders[columnSize]); verbatimSize > uint64(len(verbatim)) {
-			return section, 0, fmt.Errorf("transaction %d has %d bytes, but only %d remain", index, verbatimSize, len(verbatim))
-		} else if verbatimSize > 0 {
-			expanded, verbatim = append(expanded, verbatim[:verbatimSize]...), verbatim[verbatimSize:]
-		} else {
+		start, verbatimSize := len(expanded), values.ReadValue(orders[columnSize])
+		if verbatimSize == 0 {
+			verbatimSize = uint64(tagSize)
 			account += values.ReadValue(orders[columnAccount])
 			expanded = binary.AppendUvarint(append(expanded, columnarTag), account)
 			for _, order := range orders[columnSequence:] {
 				expanded = binary.AppendUvarint(expanded, values.ReadValue(order))
 			}
 		}
+		if verbatimSize > uint64(len(verbatim)) {
+			return section, 0, fmt.Errorf("transaction %d has %d bytes, but only %d remain", index, verbatimSize, len(verbatim))
+		}
+		expanded, verbatim = append(expanded, verbatim[:verbatimSize]...), verbatim[verbatimSize:]
 		expanded = append(append(expanded, commitments[index*commitmentSize:][:commitmentSize]...), make([]byte, commitmentSize)...)
 		transaction, err := ReadTransaction(expanded[start:], contents)
 		if err != nil {
@@ -152,7 +170,7 @@ func (p *BodyParser) VisitBody(body []byte, visit func(Transaction, *UnsignedTra
 	p.expanded = p.expanded[:0]
 	var contents UnsignedTransaction
 	for offset, count := 0, 0; offset < len(body); {
-		if body[offset] == sectionTag {
+		if body[offset] == sectionTag || body[offset] == orderSectionTag {
 			section, size, err := p.visitSection(body[offset:], &contents, visit)
 			if err != nil {
 				return nil, fmt.Errorf("ledger: section at offset %d: %w", offset, err)

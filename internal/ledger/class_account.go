@@ -14,26 +14,35 @@ const (
 	// KindPayout pays Outputs under Payout. Each row must equal an approved row,
 	// and Account must be one of the payout's payers.
 	KindPayout Kind = 2
-	// KindCancel only uses up Sequence. Within one block it takes precedence
-	// over a payment with the same Sequence.
+	// KindCancel only uses up Sequence. Within one block it takes precedence over a payment without Parts.
 	KindCancel Kind = 3
 )
 
-// The first bytes of the account kinds when UnsignedTransaction.Packed is set. The cancel is
-// the greatest, which gives it precedence.
+// The first bytes of the account kinds when UnsignedTransaction.Packed is set. Of two transactions with one sequence
+// number the greater has precedence, so each cancellation follows what it cancels.
 const (
 	tagSingle = 4 + iota
 	tagList
 	tagPayout
 	tagCancel
+	// These have UnsignedTransaction.Parts.
+	tagOrderSingle
+	tagOrderList
+	tagOrderPayout
 )
 
 var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout", KindCancel: "cancel"}
 
-var packedKinds = [256]Kind{tagSingle: KindPayment, tagList: KindPayment, tagPayout: KindPayout, tagCancel: KindCancel}
+var packedKinds = [256]Kind{
+	tagSingle: KindPayment, tagList: KindPayment, tagPayout: KindPayout, tagCancel: KindCancel,
+	tagOrderSingle: KindPayment, tagOrderList: KindPayment, tagOrderPayout: KindPayout,
+}
 
-// IsPacked reports whether t has an encoding of format 2.
+// IsPacked reports whether t has an encoding of format 2 or later.
 func (t Transaction) IsPacked() bool { return len(t) > 0 && packedKinds[t[0]] != 0 }
+
+// HasParts reports whether t is an account transaction of format 3.
+func (t Transaction) HasParts() bool { return t.IsPacked() && t[0] >= tagOrderSingle }
 
 func (c *UnsignedTransaction) countAccountRows() int {
 	if c.Kind == KindCancel {
@@ -48,6 +57,12 @@ func (c *UnsignedTransaction) getAccountTag() byte {
 		return byte(c.Kind)
 	case c.Kind == KindCancel:
 		return tagCancel
+	case c.isTaggedSingle():
+		return tagOrderSingle
+	case len(c.Parts) > 0 && c.Kind == KindPayout:
+		return tagOrderPayout
+	case len(c.Parts) > 0:
+		return tagOrderList
 	case c.Kind == KindPayout:
 		return tagPayout
 	case len(c.Outputs) == 1:
@@ -73,8 +88,10 @@ func (c *UnsignedTransaction) appendAccountFields(buffer []byte) []byte {
 		return c.appendOutputs(buffer)
 	case tag == tagSingle:
 		return c.Outputs[0].appendTo(buffer)
+	case tag == tagOrderSingle:
+		return append(c.Outputs[0].appendTo(buffer), c.Parts[0].Tag[:]...)
 	}
-	return appendPackedRows(buffer, c.Outputs)
+	return c.appendParts(appendPackedRows(buffer, c.Outputs))
 }
 
 // readAccountFields reads what follows tag, the first byte.
@@ -92,6 +109,12 @@ func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
 		c.readOutputs(reader)
 	case tag == tagSingle:
 		c.Outputs = append(c.Outputs, readOutput(reader))
+	case tag == tagOrderSingle:
+		c.Outputs, c.Parts = append(c.Outputs, readOutput(reader)), append(c.Parts, Part{RowCount: 1})
+		reader.Fill(c.Parts[0].Tag[:])
+	case tag > tagOrderSingle:
+		c.Outputs = readPackedRows(reader, c.Outputs)
+		c.readParts(reader)
 	default:
 		c.Outputs = readPackedRows(reader, c.Outputs)
 	}

@@ -45,8 +45,21 @@ const (
 	OutcomeRepeatsEarlier
 )
 
+// Outcomes of a Part. No row with one of them moves money.
+const (
+	// OutcomeCancelled means that this transaction or an earlier one cancelled the part.
+	OutcomeCancelled Outcome = 40 + iota
+	// OutcomePaidBefore means that an earlier transaction paid this row of the part.
+	OutcomePaidBefore
+	// OutcomeRejectedBefore means that an earlier transaction had this row of the part rejected.
+	OutcomeRejectedBefore
+)
+
 var outcomeReasons = [...]string{
 	OutcomeConfirmed:         "confirmed",
+	OutcomeCancelled:         "cancelled by the payer",
+	OutcomePaidBefore:        "this order was already paid",
+	OutcomeRejectedBefore:    "this order was already rejected",
 	OutcomeInsufficientFunds: "insufficient funds",
 	OutcomeUnknownAccount:    "unknown account",
 	OutcomeRecipientFrozen:   "recipient's account is frozen",
@@ -76,7 +89,7 @@ var outcomeReasons = [...]string{
 
 // String returns the reason in English.
 func (o Outcome) String() string {
-	if int(o) >= len(outcomeReasons) || o == outcomeEscape {
+	if int(o) >= len(outcomeReasons) || outcomeReasons[o] == "" {
 		return fmt.Sprintf("outcome %d", uint8(o))
 	}
 	return outcomeReasons[o]
@@ -90,7 +103,7 @@ const (
 	// digestMarker starts a summary that was replaced by its hash.
 	digestMarker = 1<<outcomeBits - 1
 	// outcomeEscape, in a run that stores its full length, means that the outcome follows in one byte.
-	// An account transaction has such an outcome only for all its rows at once.
+	// An account transaction has such an outcome only for all its rows at once, or for at most MaxTaggedRows.
 	outcomeEscape = 1<<outcomeBits - 1
 )
 

@@ -9,10 +9,17 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
-// IssuerAccount is the Sender of money that the office issued or took back from a payout row.
-const IssuerAccount = ^uint32(0)
+// Values of ReceivedEntry.Sender that are not accounts. The last two, from format 3 on, mark money that left the account.
+const (
+	// IssuerAccount marks money that the office issued or took back from a payout row.
+	IssuerAccount = ^uint32(0) - iota
+	// RedemptionAccount marks money that the office redeemed.
+	RedemptionAccount
+	// ReversalAccount marks a payout row that the office took back.
+	ReversalAccount
+)
 
-// ReceivedEntry is one confirmed row that paid an account.
+// ReceivedEntry is one confirmed row that paid an account, or by which the office debited it.
 type ReceivedEntry struct {
 	Index    uint64 // position in the received chain
 	Height   uint64
@@ -28,6 +35,20 @@ func BuildReceivedEntry(height uint64, contents *UnsignedTransaction, amount uin
 		entry.Sender = IssuerAccount
 	}
 	return entry
+}
+
+// BuildDebitEntry returns the entry, without its Index, that a confirmed row gives the account that it debits.
+// It reports false unless the transaction is a redemption or a reversal.
+func BuildDebitEntry(height uint64, contents *UnsignedTransaction, row Output) (account uint32, _ ReceivedEntry, _ bool) {
+	entry := ReceivedEntry{Height: height, Sender: RedemptionAccount, Amount: row.Amount}
+	switch contents.Kind {
+	case KindRedeem:
+		return row.Recipient, entry, true
+	case KindReversePayout:
+		entry.Sender = ReversalAccount
+		return contents.Account, entry, true
+	}
+	return 0, ReceivedEntry{}, false
 }
 
 // AppendTo appends the encoding to buffer.

@@ -100,6 +100,7 @@ type UnsignedTransaction struct {
 	Salt     [8]byte // random, so that two equal payments have different IDs
 	Payout   PayoutID
 	Outputs  []Output
+	Parts    []Part // cover Outputs, or are empty
 	Payers   []uint32
 	Keys     [][32]byte
 
@@ -136,7 +137,7 @@ func (c *UnsignedTransaction) validate() error {
 	if c.Kind.GetClass() == ClassOffice {
 		return c.validateOffice()
 	}
-	return nil
+	return c.validateParts()
 }
 
 // AppendTo is Encode without validation.
@@ -154,7 +155,7 @@ func (c *UnsignedTransaction) AppendTo(buffer []byte) []byte {
 // a switch because an interface call would move every transaction's reader to the heap.
 func (c *UnsignedTransaction) ReadFrom(reader *wire.Reader) {
 	tag := reader.Uint8()
-	*c = UnsignedTransaction{Kind: Kind(tag), Outputs: c.Outputs[:0]}
+	*c = UnsignedTransaction{Kind: Kind(tag), Outputs: c.Outputs[:0], Parts: c.Parts[:0]}
 	if kind := packedKinds[tag]; kind != 0 {
 		c.Kind, c.Packed = kind, true
 	}

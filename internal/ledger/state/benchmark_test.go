@@ -34,6 +34,7 @@ func buildPeakBlock(b *testing.B, accountCount int) (*fixture, []byte) {
 		var data []byte
 		for range accountCount / 2 {
 			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
+			contents.Parts = []ledger.Part{{Tag: ledger.OrderTag{byte(height), byte(len(data)), byte(len(data) >> 8)}, RowCount: 1}}
 			if height > warmUpCount {
 				data = append(data, f.signNext(contents)...)
 				continue

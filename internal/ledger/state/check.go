@@ -24,13 +24,14 @@ type candidate struct {
 	transaction ledger.Transaction
 	id          chain.Hash
 	sequence    uint64
-	// amount and recipient are set for a KindPayment of one row, which then
+	// amount, recipient and any tag are set for a KindPayment that pays one row, which then
 	// executes without being decoded again.
 	amount    uint64
 	recipient uint32
 	account   uint32
 	rowCount  uint16
 	kind      ledger.Kind
+	tag       ledger.OrderTag
 }
 
 // Batch holds transactions whose signatures are verified. It is immutable and
@@ -95,7 +96,12 @@ func (s *State) parseBatch(data []byte, parser *ledger.BodyParser, buffer []cand
 	sections, err := parser.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
 		item := candidate{transaction: transaction, sequence: contents.Sequence, account: contents.Account, kind: contents.Kind}
 		item.rowCount = uint16(len(contents.Outputs))
-		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 {
+		var part ledger.Part
+		if len(contents.Parts) > 0 {
+			part = contents.Parts[0]
+		}
+		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 && !part.IsCancelled {
+			item.tag = part.Tag
 			item.recipient, item.amount = contents.Outputs[0].Recipient, contents.Outputs[0].Amount
 		}
 		batch.candidates = append(batch.candidates, item)

@@ -47,6 +47,7 @@ func (accountClass) executeTransactions(run *executor, items []*candidate) []*ca
 		run.preloadAccounts(items[start:end])
 		for _, item := range items[start:end] {
 			run.decodeTransaction(item)
+			run.rotateOrders(run.peekAccount(item.account).Sequences)
 			run.executePayment()
 			run.recordSent(item)
 		}
@@ -80,6 +81,10 @@ func (e *executor) recordSent(item *candidate) {
 // executePayment runs an account kind. KindCancel has no outputs and no effect here.
 func (e *executor) executePayment() {
 	contents := &e.contents
+	if len(contents.Parts) > 0 {
+		e.executeParts()
+		return
+	}
 	for row, output := range contents.Outputs {
 		if upcoming := contents.Outputs[row:]; len(upcoming) > prefetch.Distance && upcoming[prefetch.Distance].Recipient < e.summary.AccountCount {
 			prefetch.RequestValue(e.peekAccount(upcoming[prefetch.Distance].Recipient))
@@ -117,7 +122,18 @@ func (e *executor) checkRecipient(number uint32) ledger.Outcome {
 func (e *executor) creditAccount(output ledger.Output) {
 	recipient := e.getAccountAt(e.loadAccount(output.Recipient))
 	recipient.Balance += output.Amount
-	recipient.Received.Count, recipient.Received.Height = recipient.Received.Count+1, e.summary.Height
-	entry := ledger.BuildReceivedEntry(e.summary.Height, &e.contents, output.Amount)
-	e.chains.addReceived(recipient, &entry)
+	e.recordReceived(recipient, ledger.BuildReceivedEntry(e.summary.Height, &e.contents, output.Amount))
+}
+
+// recordDebit adds a redemption or reversal of amount to the received chain of account, from format 3 on.
+func (e *executor) recordDebit(account uint32, amount uint64) {
+	_, entry, isDebit := ledger.BuildDebitEntry(e.summary.Height, &e.contents, ledger.Output{Recipient: account, Amount: amount})
+	if isDebit && e.summary.Format >= chain.Format3 {
+		e.recordReceived(e.getAccountAt(e.loadAccount(account)), entry)
+	}
+}
+
+func (e *executor) recordReceived(account *overlayAccount, entry ledger.ReceivedEntry) {
+	account.Received.Count, account.Received.Height = account.Received.Count+1, e.summary.Height
+	e.chains.addReceived(account, &entry)
 }

@@ -30,6 +30,7 @@ type changeSet struct {
 	parent, summary Summary
 	tree            treeChange
 	sentLog         *sentLog
+	orders          orderChange
 	newKeys         [][32]byte
 	newKeyOwners    []uint32 // parallel to newKeys
 	officeLog       []system.Record
@@ -90,6 +91,8 @@ func (s *State) newExecutor(height uint64) *executor {
 	if spare := s.spareChanges; spare != nil {
 		changes.overlay, changes.tree = spare.overlay, spare.tree
 		changes.removeAccounts()
+		changes.orders = spare.orders
+		changes.orders.edits.length, changes.orders.added = 0, spare.orders.added[:0]
 		changes.chains, changes.sentLog, s.spareChanges = spare.chains, spare.sentLog, nil
 	}
 	run := &executor{changeSet: changes, state: s, editor: s.newSystemEditor()}
@@ -101,6 +104,10 @@ func (e *executor) decodeTransaction(item *candidate) {
 	if contents := &e.contents; item.amount != 0 {
 		contents.Kind, contents.Account, contents.Sequence = item.kind, item.account, item.sequence
 		contents.Outputs = append(contents.Outputs[:0], ledger.Output{Recipient: item.recipient, Amount: item.amount})
+		contents.Payout, contents.Parts = ledger.PayoutID{}, contents.Parts[:0]
+		if item.transaction.HasParts() {
+			contents.Parts = append(contents.Parts, ledger.Part{Tag: item.tag, RowCount: 1})
+		}
 	} else if _, err := ledger.ReadTransaction(item.transaction, contents); err != nil {
 		panic("ledger: data of a checked batch was modified: " + err.Error())
 	}

@@ -29,7 +29,10 @@ func commitSampleBlocks(f *fixture) *fixture {
 		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(5)}}),
 		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}),
 		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 1, Amount: 5}}}),
-		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 1}))
+		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 1}),
+		// Only format 3 executes these. They leave an order record in each generation.
+		f.signPart(2, 0, ledger.Part{}, ledger.Output{Recipient: 1, Amount: 1}),
+		f.signPart(2, ledger.OrderGeneration, ledger.Part{Tag: ledger.OrderTag{1}}, ledger.Output{Recipient: 1, Amount: 1}))
 	return f
 }
 

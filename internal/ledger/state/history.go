@@ -156,9 +156,7 @@ func (r *historyReader) readSegments(height uint64, segments map[ledger.ChainKey
 		if target := segments[ledger.GetSentKey(contents.Account)]; target != nil && contents.Kind.GetClass() == ledger.ClassAccount {
 			target.sent = append(target.sent, rebuildSentEntry(r.protocol.GetFormat(height), transaction, contents, summary))
 		}
-		if contents.Kind.CreditsOutputs() {
-			collectReceived(height, contents, summary, segments)
-		}
+		collectReceived(r.protocol.GetFormat(height), height, contents, summary, segments)
 	})
 }
 
@@ -175,23 +173,27 @@ func rebuildSentEntry(format chain.Format, transaction ledger.Transaction, conte
 	return entry
 }
 
-func collectReceived(height uint64, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary, segments map[ledger.ChainKey]*segment) {
+func collectReceived(format chain.Format, height uint64, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary, segments map[ledger.ChainKey]*segment) {
 	var outcomes []ledger.Outcome
-	for row, output := range contents.Outputs {
-		target := segments[ledger.GetReceivedKey(output.Recipient)]
+	addEntry := func(rowIndex int, account uint32, entry ledger.ReceivedEntry) {
+		target := segments[ledger.GetReceivedKey(account)]
 		if target == nil {
-			continue
+			return
 		}
 		if outcomes == nil {
-			var err error
-			if outcomes, err = summary.Expand(len(contents.Outputs)); err != nil {
-				return // the page lacks entries and fails Verify
-			}
+			outcomes, _ = summary.Expand(len(contents.Outputs)) // After an error the page lacks entries and fails Verify.
 		}
-		if outcomes[row] == ledger.OutcomeConfirmed {
-			entry := ledger.BuildReceivedEntry(height, contents, output.Amount)
+		if outcomes != nil && outcomes[rowIndex] == ledger.OutcomeConfirmed {
 			entry.Index = target.start.Count + target.countEntries()
 			target.received = append(target.received, entry)
+		}
+	}
+	for rowIndex, row := range contents.Outputs {
+		if account, entry, isDebit := ledger.BuildDebitEntry(height, contents, row); isDebit && format >= chain.Format3 {
+			addEntry(rowIndex, account, entry)
+		}
+		if contents.Kind.CreditsOutputs() {
+			addEntry(rowIndex, row.Recipient, ledger.BuildReceivedEntry(height, contents, row.Amount))
 		}
 	}
 }

@@ -125,7 +125,7 @@ func (e officeExecutor) enrolKey(key [32]byte) ledger.Outcome {
 	if outcome := e.checkNewKey(key); outcome != ledger.OutcomeConfirmed {
 		return outcome
 	}
-	if e.summary.AccountCount == ledger.MaxAccounts {
+	if e.summary.AccountCount >= ledger.MaxAccounts-1 { // The order records need one leaf.
 		return ledger.OutcomeLimitExceeded
 	}
 	e.summary.AccountCount++
@@ -185,6 +185,7 @@ func (e officeExecutor) debitAccount(number uint32, amount uint64) ledger.Outcom
 		return ledger.OutcomeInsufficientFunds
 	}
 	e.editAccount(number).Balance -= amount
+	e.recordDebit(number, amount)
 	return ledger.OutcomeConfirmed
 }
 

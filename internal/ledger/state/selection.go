@@ -119,10 +119,11 @@ func (s *State) isExecutable(item *candidate, minSequence uint64) bool {
 	if s.next.protocol.Format == chain.Format1 {
 		return item.sequence == max(minSequence, window.End) && !item.transaction.IsPacked()
 	}
-	return item.sequence >= minSequence && window.IsOpen(item.sequence)
+	isInFormat := s.next.protocol.Format >= chain.Format3 || !item.transaction.HasParts()
+	return isInFormat && item.sequence >= minSequence && window.IsOpen(item.sequence)
 }
 
-// compareWithinAccount breaks ties by descending bytes, which puts KindCancel first.
+// compareWithinAccount breaks ties by descending bytes, which puts a cancellation first.
 func compareWithinAccount(a, b *candidate) int {
 	if a.sequence != b.sequence {
 		return cmp.Compare(a.sequence, b.sequence)

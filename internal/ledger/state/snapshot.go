@@ -32,6 +32,9 @@ func (s *State) EncodeSnapshot() []byte {
 	for index := range s.accounts {
 		buffer = s.accounts[index].AppendTo(buffer, s.summary.Format)
 	}
+	if s.summary.Format >= chain.Format3 {
+		buffer = s.orders.appendTo(buffer, len(s.accounts))
+	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.officeLog)))
 	for index := range s.officeLog {
 		buffer = s.officeLog[index].AppendTo(buffer, s.summary.Format)
@@ -66,6 +69,9 @@ func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 	state.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts-len(state.recent), 32+ledger.MinAccountSize))
 	for index := range state.accounts {
 		state.accounts[index].ReadFrom(reader, format)
+	}
+	if format >= chain.Format3 {
+		state.orders = readOrderTable(reader, len(state.accounts))
 	}
 	state.officeLog = make([]system.Record, codec.ReadCount(reader, math.MaxInt, 33))
 	for index := range state.officeLog {

@@ -47,7 +47,8 @@ type State struct {
 	tree     ledger.AccountTree
 	treeV1   merkle.Tree          // in place of tree while summary.Format is 1
 	recent   []ledger.RecentEntry // by account and index
-	sentLogs []*sentLog           // of the latest blocks, oldest first
+	orders   orderTable
+	sentLogs []*sentLog // of the latest blocks, oldest first
 	// A key in keyPages is never overwritten, so Check uses it after unlocking.
 	keyPages []*keyPage
 	// keyVersion counts the commits that added or replaced a key, or changed the roles.
@@ -120,6 +121,7 @@ func (s *State) Commit(execution *Execution) {
 		s.accounts[number] = changes.getAccountAt(uint32(index)).Account
 	}
 	s.commitTree(changes)
+	s.orders.commit(&changes.orders)
 	if len(changes.newKeys) > 0 {
 		s.keyPages = keyPages
 		s.keyVersion++

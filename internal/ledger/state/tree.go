@@ -44,6 +44,7 @@ func (s *State) buildTree() {
 	}
 	var extra merkle.DigestUpdate
 	appendRecentLeaves(&extra, uint32(len(s.accounts)), s.recent)
+	appendOrdersLeaf(&extra, uint32(len(s.accounts)+len(s.recent)), computeOrdersLeaf(s.orders.appendPageDigests(nil)))
 	s.tree = ledger.BuildAccountTree(s.tree.Seed, s.accounts, extra)
 	s.summary.AccountRoot = s.tree.Nodes.ComputeRoot()
 }
@@ -141,12 +142,27 @@ func (e *executor) finishAccounts() {
 
 func (e *executor) rebuildTree() {
 	change, parent := &e.tree, e.state.tree.Digests
-	if change.isRebuilt() {
-		change.recent = listRecentEntries(change.recent, e.state.recent, e.sentLog, ledger.MaxAccounts-int(e.summary.AccountCount))
-		appendRecentLeaves(&change.update, e.summary.AccountCount, change.recent)
-		change.seed = change.seed.Advance(change.update.Digests)
-		change.nodes.Build(change.seed.DeriveSalt(), merkle.Shape{AccountCount: e.summary.AccountCount, ExtraCount: uint32(len(change.recent))}, parent, change.update)
-		e.summary.AccountRoot = change.nodes.ComputeRoot()
+	if !change.isRebuilt() {
+		return
+	}
+	accountCount, changedCount := e.summary.AccountCount, len(change.update.Indexes)
+	ordersLeaf, freeLeafCount := e.orders.finish(e.state.orders), ledger.MaxAccounts-int(accountCount)
+	if ordersLeaf != (chain.Hash{}) {
+		freeLeafCount = max(freeLeafCount-1, 0)
+	}
+	change.recent = listRecentEntries(change.recent, e.state.recent, e.sentLog, freeLeafCount)
+	appendRecentLeaves(&change.update, accountCount, change.recent)
+	appendOrdersLeaf(&change.update, accountCount+uint32(len(change.recent)), ordersLeaf)
+	change.seed = change.seed.Advance(change.update.Digests)
+	shape := merkle.Shape{AccountCount: accountCount, ExtraCount: uint32(len(change.update.Indexes) - changedCount)}
+	change.nodes.Build(change.seed.DeriveSalt(), shape, parent, change.update)
+	e.summary.AccountRoot = change.nodes.ComputeRoot()
+}
+
+// appendOrdersLeaf adds the last leaf of the tree, unless no account has an order record.
+func appendOrdersLeaf(update *merkle.DigestUpdate, index uint32, leaf chain.Hash) {
+	if leaf != (chain.Hash{}) {
+		update.Indexes, update.Digests = append(update.Indexes, index), append(update.Digests, leaf[:]...)
 	}
 }
 
