@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
@@ -26,11 +27,13 @@ type ReceivedEntry struct {
 	Sender   uint32 // IssuerAccount for issued money
 	Sequence uint64 // of the sender's transaction
 	Amount   uint64
+	IsPayout bool // from format 3 on; encoded by adding MaxAccounts to Sender
 }
 
 // BuildReceivedEntry returns the entry of a confirmed row, without its Index.
-func BuildReceivedEntry(height uint64, contents *UnsignedTransaction, amount uint64) ReceivedEntry {
+func BuildReceivedEntry(format chain.Format, height uint64, contents *UnsignedTransaction, amount uint64) ReceivedEntry {
 	entry := ReceivedEntry{Height: height, Sender: contents.Account, Sequence: contents.Sequence, Amount: amount}
+	entry.IsPayout = contents.Kind == KindPayout && format >= chain.Format3
 	if contents.Kind.GetClass() == ClassOffice {
 		entry.Sender = IssuerAccount
 	}
@@ -53,7 +56,11 @@ func BuildDebitEntry(height uint64, contents *UnsignedTransaction, row Output) (
 
 // AppendTo appends the encoding to buffer.
 func (e *ReceivedEntry) AppendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), uint64(e.Sender))
+	sender := uint64(e.Sender)
+	if e.IsPayout {
+		sender += MaxAccounts
+	}
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), sender)
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, e.Sequence), e.Amount)
 }
 
@@ -132,9 +139,13 @@ func (p *Page) ReadFrom(reader *wire.Reader, known []Transaction) {
 		p.Sent = append(p.Sent, readSentEntry(reader, p.Start.Count+uint64(index), known))
 	}
 	for index := range codec.ReadCount(reader, math.MaxInt, 4) {
-		p.Received = append(p.Received, ReceivedEntry{
+		entry := ReceivedEntry{
 			Index: p.Start.Count + uint64(index), Height: reader.Uvarint(),
 			Sender: codec.ReadAccountNumber(reader), Sequence: reader.Uvarint(), Amount: reader.Uvarint(),
-		})
+		}
+		if entry.Sender/MaxAccounts == 1 {
+			entry.Sender, entry.IsPayout = entry.Sender-MaxAccounts, true
+		}
+		p.Received = append(p.Received, entry)
 	}
 }

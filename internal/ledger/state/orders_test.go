@@ -120,3 +120,14 @@ func TestOrderRecordsSurviveSectionsSnapshotsAndAbandonedExecutions(t *testing.T
 		t.Error("a snapshot with a changed order record has the certified roots")
 	}
 }
+
+func TestReceivedChainListsReversalsAndMarksPayoutRows(t *testing.T) {
+	f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{row}}))
+	f.commitBlock(f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Outputs: []ledger.Output{row}}))
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReversePayout, ExpirySlot: 9, Account: 1, Outputs: []ledger.Output{{Amount: 5}}}))
+	expected := []ledger.ReceivedEntry{{Height: 2, Amount: 5, IsPayout: true}, {Index: 1, Height: 3, Sender: ledger.ReversalAccount, Amount: 5}}
+	if actual := f.fetchHistory(deriveKey(1), ledger.Query{Kind: ledger.QueryReceived, Account: 1}).Received; !slices.Equal(actual, expected) {
+		t.Errorf("received entries are %+v, expected %+v", actual, expected)
+	}
+}

@@ -31,6 +31,9 @@ func drawTransaction(t *rapid.T, f *fixture) ledger.Transaction {
 		return f.signUnsigned(contents)
 	}
 	contents.Packed = rapid.Bool().Draw(t, "packed")
+	if contents.Packed && contents.Kind != ledger.KindCancel && rapid.Bool().Draw(t, "hasParts") {
+		contents.Parts = []ledger.Part{{RowCount: len(contents.Outputs), IsCancelled: rapid.IntRange(0, 4).Draw(t, "cancel") == 0}}
+	}
 	return f.signUnsigned(contents, deriveKey(findKeyIndex(account.Key)))
 }
 
@@ -77,6 +80,7 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 			continue
 		case executed.Kind == ledger.KindRedeem:
 			debitAccount(output.Recipient, output.Amount)
+			m.addReceived(output.Recipient, ledger.ReceivedEntry{Height: height, Sender: ledger.RedemptionAccount, Amount: output.Amount})
 			continue
 		case executed.Kind == ledger.KindIssue:
 			sender = ledger.IssuerAccount
@@ -87,9 +91,15 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 			m.requireFirstUse(t, [2]any{executed.Payout, output.Recipient})
 		}
 		m.balances[output.Recipient] += output.Amount
-		history := m.received[output.Recipient]
-		m.received[output.Recipient] = append(history, ledger.ReceivedEntry{Index: uint64(len(history)), Height: height, Sender: sender, Sequence: executed.Sequence, Amount: output.Amount})
+		m.addReceived(output.Recipient, ledger.ReceivedEntry{
+			Height: height, Sender: sender, Sequence: executed.Sequence, Amount: output.Amount, IsPayout: executed.Kind == ledger.KindPayout,
+		})
 	}
+}
+
+func (m *model) addReceived(account uint32, entry ledger.ReceivedEntry) {
+	entry.Index = uint64(len(m.received[account]))
+	m.received[account] = append(m.received[account], entry)
 }
 
 func (m *model) compareAccounts(t *rapid.T, f *fixture) {
