@@ -136,9 +136,13 @@ func DescribeError(catalogue *locale.Catalogue, err error) (message string, deta
 	if found {
 		return message, nil
 	}
-	key := "hint." + string(GetErrorKind(err))
+	kind := GetErrorKind(err)
+	key := "hint." + string(kind)
 	if !catalogue.Has(key) {
 		key = "hint.other"
+	}
+	if catalogue != locale.English && (kind == KindInvalidAccount || kind == KindInvalidAmount) {
+		return catalogue.Format(key), nil // The message says all that a buyer can act on.
 	}
 	return catalogue.Format(key), strings.Split(message, "\n")
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,6 +80,8 @@ type machine struct {
 	t         *testing.T
 	cluster   *devnet.Cluster
 	directory string
+	// walletProgram, if set, replaces the executable in wallet commands: an emulator and its arguments.
+	walletProgram []string
 }
 
 func startNetwork(t *testing.T, validatorCount, accountCount int, parameters *chain.Parameters) *machine {
@@ -109,7 +112,12 @@ func (m *machine) buildCommand(commandLine string) *exec.Cmd {
 	for _, validator := range m.cluster.Validators[:3] {
 		addresses = append(addresses, validator.APIAddress)
 	}
-	command := exec.CommandContext(m.t.Context(), executable, arguments...)
+	program := []string{executable}
+	if arguments[0] == "wallet" && m.walletProgram != nil {
+		program = m.walletProgram
+	}
+	arguments = slices.Concat(program, arguments)
+	command := exec.CommandContext(m.t.Context(), arguments[0], arguments[1:]...)
 	command.Dir = m.directory
 	command.Env = []string{"MIXLEDGER_GENESIS=" + m.cluster.GenesisPath, "MIXLEDGER_API=" + strings.Join(addresses, ","), "MIXLEDGER_PASSPHRASE=" + passphrase}
 	return command

@@ -83,7 +83,7 @@ func startOperators(t *testing.T, names ...string) *operators {
 	requireNoError(t, err)
 	directory := t.TempDir()
 	cluster := &devnet.Cluster{GenesisPath: filepath.Join(directory, "network", node.GenesisFile), Validators: []*devnet.Validator{{}, {}, {}}}
-	o := &operators{&machine{t, cluster, directory}, firstPort, map[string]node.Config{}, map[string]*exec.Cmd{}}
+	o := &operators{&machine{t: t, cluster: cluster, directory: directory}, firstPort, map[string]node.Config{}, map[string]*exec.Cmd{}}
 	for _, name := range names {
 		o.initValidator(name)
 	}

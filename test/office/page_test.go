@@ -58,7 +58,7 @@ func TestEndToEndSaleBetweenTwoCameras(t *testing.T) {
 	buyer.waitForText("buyer-code", "Show this to the seller")
 	shop.pointCameraAt(buyer)
 	shop.tapTwice("#scan-payment")
-	shop.waitForText("sale-waiting", "From "+buyerAccount)
+	shop.waitForText("sale-waiting", "From "+buyerAccount, "Next customer")
 	shop.waitForText("sale-paid", "Show this receipt", "Paid", "12.50 XTS")
 	buyer.tapTwice("#scan-receipt")
 	buyer.waitForText("buyer-scan-too-early", "not a receipt yet")
@@ -69,8 +69,8 @@ func TestEndToEndSaleBetweenTwoCameras(t *testing.T) {
 	// The shop's camera still shows the first code.
 	shop.startSale("12.50")
 	shop.tapTwice("#scan-payment")
-	shop.waitForText("sale-old-code", "not for this sale")
-	shop.tapTwice("a[href^=sale]")
+	shop.waitForText("sale-old-code", "Already paid", "Today", "no new goods")
+	shop.tapTwice("#back-to-sale")
 	request := shop.waitForValue(`document.querySelector("#code")?.value`)
 
 	// Chromium on Linux has no BarcodeDetector, so a mock stands in for it. The camera is dark.
@@ -96,7 +96,7 @@ func TestEndToEndSaleBetweenTwoCameras(t *testing.T) {
 	buyer.waitForText("buyer-wrong-answer", "not a receipt yet")
 	buyer.tapTwice("#paste summary")
 	buyer.typeText("code", "Your answer: "+answer+" Bye!")
-	buyer.waitForText("buyer-paste", "Continue")
+	buyer.waitForText("buyer-paste", "Next")
 	buyer.tapTwice("#continue")
 	buyer.waitForText("buyer-home-balance", "987.50 XTS")
 	requireText(t, m.runCommand("wallet status --wallet buyer"), "Data used: 0 kB")
@@ -110,11 +110,13 @@ func TestEndToEndSaleBetweenTwoCameras(t *testing.T) {
 	buyer.waitForText("buyer-restarted", "Check my money")
 
 	m.runCommand("wallet pay %s --direct --wallet buyer", request)
-	if text := shop.waitForText("sale-arrival", "arrived from "+buyerAccount, "Today", "Not paid yet"); strings.Count(text, "arrived") != 1 {
+	if text := shop.waitForText("sale-arrival", "Money arrived", "From "+buyerAccount, "Today"); strings.Count(text, "From ") != 1 {
 		t.Errorf("the sale lists an old payment:\n%s", text)
 	}
+	shop.tapTwice(".accept")
+	shop.waitForText("sale-accepted", "You accepted it", "Paid")
 	shop.tapTwice("#home")
-	shop.waitForText("shop-home", "1025.00 XTS")
+	shop.waitForText("shop-home", "1\u00a0025.00 XTS")
 	shop.tapTwice("#history")
 	shop.waitForText("shop-history", "+12.50 XTS")
 }
@@ -152,7 +154,7 @@ func TestEndToEndWalletPage(t *testing.T) {
 	p := startPhone(t, url)
 	p.waitForText("home-new", "Check my money", "Not checked yet", payer)
 	p.tapTwice("#refresh")
-	p.waitForText("home-balance", "1000.00 XTS", "Verified")
+	p.waitForText("home-balance", "1\u00a0000.00 XTS", "Verified")
 
 	p.enterPayment("2"+shop[1:], "12,50")
 	p.waitForText("pay-mistyped", "mistyped")
@@ -189,6 +191,13 @@ func TestEndToEndWalletPage(t *testing.T) {
 	p.waitForText("list-review", "24.50 XTS", `sheet "Week 2"`)
 	p.tapTwice("#confirm")
 	p.waitForText("list-outcome", "Partly paid", "21.50 XTS", "2 of 3 rows paid", ledger.OutcomeUnknownAccount.String())
+	p.tapTwice(".correct")
+	p.typeText("recipient", ledger.FormatAccount(4))
+	p.tapTwice("#next")
+	p.waitForText("list-correction", "Do you want to pay this?", "3.00 XTS")
+	p.goBack()
+	p.findCentre("[name=recipient]")
+	p.goBack()
 	p.tapTwice("#retry")
 	p.waitForText("list-retry", "Do you want to pay this?", "3.00 XTS")
 
@@ -220,8 +229,8 @@ func TestEndToEndWalletPage(t *testing.T) {
 
 	p.tapTwice("#more")
 	p.tapTwice("a[href=wipe]")
-	p.typeText("confirmation", "erase")
-	p.waitForText("wipe", "Type the word erase")
+	p.typeText("confirmation", payer)
+	p.waitForText("wipe", "To erase it, type")
 	p.tapTwice("form button")
 	p.waitForText("wiped", "Erased")
 	requireNoError(t, payerProcess.Wait())

@@ -83,13 +83,13 @@ func (c *Catalogue) Isolate(value string) string {
 	return isolateStart + value + isolateEnd
 }
 
-// GroupDigits separates the thousands in the digits that start number with narrow no-break spaces. Amounts have one
+// GroupDigits separates the thousands in the digits that start number with no-break spaces. Amounts have one
 // notation in every language, because a buyer and a seller compare screens, and a space is nobody's decimal separator.
 func GroupDigits(number string) string {
 	digitCount := len(number) - len(strings.TrimLeft(number, "0123456789"))
 	characters := []rune(number)
 	for index := digitCount - 3; index > 0; index -= 3 {
-		characters = slices.Insert(characters, index, '\u202f')
+		characters = slices.Insert(characters, index, '\u00a0')
 	}
 	return string(characters)
 }

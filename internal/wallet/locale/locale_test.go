@@ -47,7 +47,7 @@ func TestArgumentsAreIsolatedAndNotExpanded(t *testing.T) {
 
 func TestGroupDigits(t *testing.T) {
 	for number, expected := range map[string]string{
-		"0.00": "0.00", "999.9999 XTS": "999.9999 XTS", "1000": "1\u202f000", "123456789.50 XTS": "123\u202f456\u202f789.50 XTS",
+		"0.00": "0.00", "999.9999 XTS": "999.9999 XTS", "1000": "1\u00a0000", "123456789.50 XTS": "123\u00a0456\u00a0789.50 XTS",
 	} {
 		if actual := GroupDigits(number); actual != expected {
 			t.Errorf("GroupDigits(%q) = %q, expected %q", number, actual, expected)

@@ -62,5 +62,5 @@ func TestLanguageFollowsTheBrowserUntilTheUserChooses(t *testing.T) {
 
 	page = openPage(t, config)
 	page.reviewPayment("١٠٠١٠٦", "١", locale.Select("ar").Format("hint.invalid_account"))
-	page.reviewPayment("١٠٠١٠٥", "١٬٢٥٠٫٥٠", "\u20681\u202f250.50 XTS\u2069", ledger.FormatAccount(1))
+	page.reviewPayment("١٠٠١٠٥", "١٬٢٥٠٫٥٠", "\u20681\u00a0250.50 XTS\u2069", ledger.FormatAccount(1))
 }

@@ -102,7 +102,7 @@ func TestListErrorKeepsTheFileAndOffersItsColumns(t *testing.T) {
 	file := fmt.Appendf(nil, "No;<i>Sum\n%s;1,250\n%s;2\n", ledger.FormatAccount(1), ledger.FormatAccount(2))
 	choices := map[string]string{"account_column": "No", "amount_column": "<i>Sum", "payout": "<i>"}
 	page.openPath("list")
-	for index, expected := range []string{"choose the columns", "ambiguous", "1\u202f252.00 XTS"} {
+	for index, expected := range []string{"choose the columns", "ambiguous", "1\u00a0252.00 XTS"} {
 		page.submitForm("list", choices, file, expected)
 		if strings.Contains(page.body, " --") || strings.Contains(page.body, "<i>") || strings.Contains(page.body, "<b>upload") {
 			t.Fatalf("the page names a flag, or has unescaped input:\n%s", page.body)
