@@ -65,7 +65,7 @@ func (f *optionalAPIFlags) useLedger(ctx context.Context, needsValidator bool, o
 			return err
 		}
 		if time.Since(f.now).Abs() > office.MaxClockDifference {
-			fmt.Fprintf(os.Stderr, "Note: the latest block is of %s. This machine's clock is wrong, or the chain has halted.\n",
+			fmt.Fprintf(os.Stderr, "Note: the latest block is of %s. This clock is wrong, or the chain has halted.\n",
 				f.now.Format(time.RFC3339))
 		}
 	case needsValidator || errors.Is(err, api.ErrNoRole) || ctx.Err() != nil:

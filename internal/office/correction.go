@@ -79,7 +79,7 @@ func (o *Office) PrepareCorrection(ctx context.Context, action *Action, isCorrec
 	case record.Payout != nil && record.Closed:
 		return fmt.Errorf("the payout %q is closed, and its name cannot be used again", action.PayoutName)
 	case !record.IsApproved() && isCorrection:
-		return fmt.Errorf("the ledger has no payout %q to correct in %v; check the name", action.PayoutName, record.Block)
+		return fmt.Errorf("the ledger has no payout %q to correct in %v", action.PayoutName, record.Block)
 	case !record.IsApproved():
 		return nil
 	}

@@ -105,7 +105,8 @@ func (d *description) addPayout(action Action) {
 	if replaced == nil {
 		return
 	}
-	d.addLine("Replaces", "the approval of %d rows and %s; paid rows are not paid again", len(replaced.Outputs), d.formatTotal(replaced.Outputs))
+	d.addLine("Replaces", "the approval of %d rows and %s; paid rows are not paid again",
+		len(replaced.Outputs), d.formatTotal(replaced.Outputs))
 	for _, payer := range subtractAccounts(action.Payers, replaced.Payers) {
 		d.addLine("Added", "payer %s", ledger.FormatAccount(payer))
 	}

@@ -44,7 +44,7 @@ func (o *Office) checkFunds(ctx context.Context, action Action, id chain.Hash, a
 	if err != nil || len(records) > 0 {
 		return err
 	}
-	currency := amount.GetCurrency(o.Client.Genesis)
+	format := amount.GetCurrency(o.Client.Genesis).FormatWithCode
 	return fmt.Errorf("the unpaid rows need %s, but account %s lacks %s of that; fund it and repeat this command",
-		currency.FormatWithCode(required), ledger.FormatAccount(action.Account), currency.FormatWithCode(required-available))
+		format(required), ledger.FormatAccount(action.Account), format(required-available))
 }

@@ -173,7 +173,9 @@ func (o *Office) SubmitProposal(ctx context.Context, proposal *Proposal) (Result
 }
 
 // submitProposal reads the balance of a payout's source with accountKey, if that holds it.
-func (o *Office) submitProposal(ctx context.Context, proposal *Proposal, accountKey ed25519.PrivateKey) (Result, error) {
+func (o *Office) submitProposal(
+	ctx context.Context, proposal *Proposal, accountKey ed25519.PrivateKey,
+) (Result, error) {
 	transactions, err := proposal.assembleTransactions()
 	if err == nil && proposal.Kind == ledger.KindFundPayout {
 		err = o.checkFunds(ctx, proposal.Action, transactions[len(transactions)-1].ComputeID(), accountKey)
@@ -257,7 +259,9 @@ func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Re
 	if _, err := o.requireRole(ctx, ledger.RoleRegistrar|ledger.RoleApprover); err != nil {
 		return Result{}, err
 	}
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt(), BindsSigner: true}
+	contents := ledger.UnsignedTransaction{
+		Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt(), BindsSigner: true,
+	}
 	if frozen {
 		contents.Kind = ledger.KindFreeze
 	}

@@ -18,7 +18,8 @@ func (o *Office) getOpenPayout(ctx context.Context, name string) (api.Payout, er
 	case record.Payout != nil && record.Closed:
 		err = fmt.Errorf("the payout %q is closed; mixledger export payout lists its rows", name)
 	case !record.IsApproved():
-		err = fmt.Errorf("the ledger has no payout %q in %v; check the name, or submit its approved proposal", name, record.Block)
+		err = fmt.Errorf("the ledger has no payout %q in %v; check the name, or submit its approved proposal",
+			name, record.Block)
 	}
 	return record, err
 }
@@ -46,7 +47,7 @@ func (o *Office) CheckComplete(ctx context.Context, name string) (string, error)
 		return "", errors.Join(ErrUnconfirmed, err)
 	}
 	if rowCount, total := record.SumUnpaid(); rowCount > 0 {
-		err = fmt.Errorf("the payout is not complete: %d approved rows, %s, are unpaid, because they were rejected or are not in this file",
+		err = fmt.Errorf("the payout is not complete: %d approved rows, %s, are unpaid: rejected, or not in this file",
 			rowCount, amount.GetCurrency(o.Client.Genesis).FormatWithCode(total))
 	}
 	return o.DescribePayout(record), err

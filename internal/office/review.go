@@ -27,7 +27,9 @@ const (
 
 // NewSupplyAction returns an issue or a redemption that is rejected if an equal one executes after now. Unless
 // isRepeat is set, a redemption is also rejected after an equal one of the last days.
-func NewSupplyAction(genesis *chain.Genesis, kind ledger.Kind, output ledger.Output, now time.Time, isRepeat bool) Action {
+func NewSupplyAction(
+	genesis *chain.Genesis, kind ledger.Kind, output ledger.Output, now time.Time, isRepeat bool,
+) Action {
 	if kind == ledger.KindRedeem && !isRepeat {
 		now = now.Add(-redemptionRepeatWindow)
 	}
@@ -38,8 +40,8 @@ func NewSupplyAction(genesis *chain.Genesis, kind ledger.Kind, output ledger.Out
 func (o *Office) checkRepeatSlot(ctx context.Context, action Action) error {
 	now, err := o.GetTime(ctx)
 	if err == nil && o.Client.Genesis.GetSlotStart(action.RepeatSlot).Sub(now) > MaxClockDifference {
-		err = fmt.Errorf("the proposal is dated %s, but the latest block %s: the chain has halted, or the first approver's "+
-			"clock is wrong", formatSlot(o.Client.Genesis, action.RepeatSlot), now.Format(time.RFC3339))
+		err = fmt.Errorf("the proposal is dated %s, but the latest block %s: the chain has halted, or the first "+
+			"approver's clock is wrong", formatSlot(o.Client.Genesis, action.RepeatSlot), now.Format(time.RFC3339))
 	}
 	return err
 }
@@ -73,7 +75,8 @@ func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]strin
 	if err != nil || record == nil {
 		return nil, err
 	}
-	note := fmt.Sprintf("an equal %v executed in block %d (%s)", action.Kind, record.Height, formatSlot(o.Client.Genesis, record.Slot))
+	note := fmt.Sprintf("an equal %v executed in block %d (%s)",
+		action.Kind, record.Height, formatSlot(o.Client.Genesis, record.Slot))
 	if record.Slot >= action.RepeatSlot {
 		return nil, fmt.Errorf("%s; %s", note, getRepeatRemedy(action.Kind))
 	}
@@ -122,7 +125,7 @@ func (o *Office) reviewCorrection(action Action, record api.Payout) []string {
 	notes := []string{fmt.Sprintf("%d of these rows, %s, are already paid%s; this approval pays only %d rows, %s",
 		paidCount, format(paidTotal), o.formatLastPayment(record), payableCount, format(payableTotal))}
 	if !record.IsFunded() {
-		notes = append(notes, "the payout began before format 3: its payers pay from their balances, and no account funds it")
+		notes = append(notes, "the payout began before format 3: its payers pay from their own balances")
 	}
 	return notes
 }
@@ -177,5 +180,6 @@ func listUnknownAccounts(action Action, record api.Payout) []string {
 	for _, account := range accounts[:min(len(accounts), maxListedRows)] {
 		names = append(names, ledger.FormatAccount(account))
 	}
-	return []string{fmt.Sprintf("%d of the accounts do not exist in %v: %s", len(accounts), record.Block, strings.Join(names, ", "))}
+	list := strings.Join(names, ", ")
+	return []string{fmt.Sprintf("%d of the accounts do not exist in %v: %s", len(accounts), record.Block, list)}
 }

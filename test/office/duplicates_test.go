@@ -63,7 +63,7 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		m.requireBalance(worker, "0.00")
 		requireText(t, description, "Funded by:   "+office)
 	})
-	runCase("payer buys at a row's amount", func(t *testing.T, m *machine) {
+	runCase("payer buys at a row's amount", func(_ *testing.T, m *machine) {
 		worker := m.createFundedWallet("worker", 3)
 		m.startWallet("worker")
 		m.writeRows("week.csv", account(4), 20)

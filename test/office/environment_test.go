@@ -53,7 +53,8 @@ func TestEndToEndOversizedFilesAreRefused(t *testing.T) {
 	requireNoError(t, os.Truncate(m.writeFile("large", ""), 300_000_000))
 	for _, commandLine := range []string{
 		"payout check large", "payout diff large", "payout diff large --genesis large",
-		"bench large", "wallet create --wallet new --genesis large", "roster approve " + m.cluster.Validators[0].Directory + " large",
+		"bench large --out results", "wallet create --wallet new --genesis large",
+		"roster approve " + m.cluster.Validators[0].Directory + " large",
 	} {
 		requireText(t, m.runRefusedCommand("%s", commandLine), "larger than the limit")
 	}

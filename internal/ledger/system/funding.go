@@ -24,7 +24,8 @@ func (f Funding) IsFunded() bool { return f.ApprovalNumber != 0 }
 
 func (f Funding) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendSized(buffer, []byte(f.Name))
-	return appendUvarints(buffer, uint64(f.Source), f.Balance, f.ApprovalNumber, f.ApprovalSlot, f.PaymentSlot, f.CloseSlot)
+	buffer = appendUvarints(buffer, uint64(f.Source), f.Balance, f.ApprovalNumber)
+	return appendUvarints(buffer, f.ApprovalSlot, f.PaymentSlot, f.CloseSlot)
 }
 
 func readFunding(reader *wire.Reader) Funding {

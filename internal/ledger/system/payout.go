@@ -244,7 +244,8 @@ func readPayout(reader *wire.Reader, format chain.Format) *Payout {
 		for index := range page.rows {
 			page.rows[index] = reader.Uvarint()
 		}
-		if page.index >= ledger.MaxAccounts/payoutPageSize || position > 0 && page.index <= record.pages[position-1].index {
+		isAscending := position == 0 || page.index > record.pages[position-1].index
+		if !isAscending || page.index >= ledger.MaxAccounts/payoutPageSize {
 			reader.Fail("payout page index %d is too large or not in ascending order", page.index)
 		}
 		record.pages[position] = page

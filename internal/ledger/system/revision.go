@@ -62,7 +62,9 @@ func (p *Payout) takeDraft(contents *ledger.UnsignedTransaction) draft {
 
 // collectRevision adds contents to its draft and returns one outcome per row. After the revision's last transaction it
 // also returns the rows that the payout is to have.
-func (p *Payout) collectRevision(contents *ledger.UnsignedTransaction, accountCount uint32) ([]ledger.Outcome, *Payout) {
+func (p *Payout) collectRevision(
+	contents *ledger.UnsignedTransaction, accountCount uint32,
+) ([]ledger.Outcome, *Payout) {
 	pending, revision := p.takeDraft(contents), contents.Revision
 	if !p.acceptsBase(revision.Base) && !p.isRepeatedInFormat2(contents) {
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), nil

@@ -85,7 +85,9 @@ func (e *Editor) evictClosedRows() {
 			ids, pageCount = append(ids, id), pageCount+len(payout.pages)
 		}
 	}
-	slices.SortFunc(ids, func(a, b ledger.PayoutID) int { return cmp.Compare(payouts[a].closeNumber, payouts[b].closeNumber) })
+	slices.SortFunc(ids, func(a, b ledger.PayoutID) int {
+		return cmp.Compare(payouts[a].closeNumber, payouts[b].closeNumber)
+	})
 	for ; len(ids) > maxRetainedPayouts || pageCount > maxRetainedPages; ids = ids[1:] {
 		oldest := e.editPayout(ids[0])
 		pageCount -= len(oldest.pages)

@@ -89,7 +89,8 @@ func findMappedColumns(names []string, selector string) []int {
 		return indexes
 	}
 	for index, name := range names {
-		if selector == "amount" && isAmountHeader(name) || selector == "account" && accountHeader.MatchString(normalizeName(name)) {
+		isAccount := selector == "account" && accountHeader.MatchString(normalizeName(name))
+		if isAccount || selector == "amount" && isAmountHeader(name) {
 			indexes = append(indexes, index)
 		}
 	}

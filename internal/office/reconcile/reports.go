@@ -70,7 +70,7 @@ func (a *Archive) isFunded(id ledger.PayoutID) bool {
 	return record != nil && record.IsFunded()
 }
 
-// findFunding returns the movement between a payout and its source. The office log has it, and the transaction does not.
+// findFunding returns the movement between a payout and its source. Only the office log has its amount.
 func (a *Archive) findFunding(id chain.Hash) []transfer {
 	index, _ := a.Last.State.FindRecord(id)
 	switch record := a.Last.State.GetSystem().Records[index]; {
@@ -212,7 +212,8 @@ func (a *Archive) BuildBalanceTable(period Period) (Table, error) {
 	var payoutRows [][]string
 	for id, record := range a.Last.State.GetSystem().Payouts {
 		if balance := balances.payouts[id]; balance != 0 {
-			payoutRows = append(payoutRows, []string{"payout " + record.Name, a.Currency.Format(balance), a.Currency.Code})
+			row := []string{"payout " + record.Name, a.Currency.Format(balance), a.Currency.Code}
+			payoutRows = append(payoutRows, row)
 		}
 	}
 	slices.SortFunc(payoutRows, slices.Compare)
@@ -237,7 +238,8 @@ func (a *Archive) findAccountTransactions(account uint32, firstHeight uint64) ([
 		firstHeight: firstHeight,
 		chains:      map[ledger.ChainKey]bool{ledger.GetSentKey(account): true, ledger.GetReceivedKey(account): true},
 		acceptRecord: func(record *system.Record) bool {
-			return movesRows(record.Kind) || (concernsAccount(record.Kind) || record.Change != 0) && record.Account == account
+			namesAccount := concernsAccount(record.Kind) || record.Change != 0
+			return movesRows(record.Kind) || namesAccount && record.Account == account
 		},
 		accept: func(contents *ledger.UnsignedTransaction) bool {
 			isRecipient := func(output ledger.Output) bool { return output.Recipient == account }
@@ -262,7 +264,8 @@ func (a *Archive) listAccountRows(transactions []transaction, account uint32) (r
 		}
 		isSigner := executed.Kind.GetClass() == ledger.ClassAccount && executed.Account == account
 		for _, moved := range a.listTransfers(executed) {
-			row, isConfirmed := accountRow{transaction: executed, transfer: moved}, moved.outcome == ledger.OutcomeConfirmed
+			row := accountRow{transaction: executed, transfer: moved}
+			isConfirmed := moved.outcome == ledger.OutcomeConfirmed
 			if isConfirmed && moved.from == account {
 				row.change -= moved.amount
 			}
@@ -297,7 +300,10 @@ func (a *Archive) BuildAccountTable(account uint32, period Period) (Table, error
 		}
 	}
 	histories, err := a.readPayoutHistories(func(id ledger.PayoutID) bool { return ids[id] })
-	header := []string{"height", "time", "kind", "from", "to", "amount", "status", "reason", "transaction", "balance", "payout", "approvers", "payer"}
+	header := []string{
+		"height", "time", "kind", "from", "to", "amount", "status", "reason", "transaction", "balance",
+		"payout", "approvers", "payer",
+	}
 	return Table{header, func(yield func([]string) bool) {
 		balance := openingBalance
 		for _, row := range rows {
