@@ -43,9 +43,8 @@ func (s *State) EncodeSnapshot() []byte {
 	return codec.AppendChecksum(buffer)
 }
 
-// DecodeSnapshot inverts EncodeSnapshot and recomputes both roots. Before it
-// uses a peer's snapshot, the caller must compare the height and roots of
-// GetSummary with a certified header.
+// DecodeSnapshot inverts EncodeSnapshot and recomputes both roots. The state is unverified until Summary.Verify
+// accepts it.
 func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 	format := chain.CurrentFormat
 	if len(data) > len(snapshotMagic) && data[len(snapshotMagic)] > 0 {
@@ -56,7 +55,8 @@ func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 		return nil, fmt.Errorf("ledger: decode snapshot: %w", err)
 	}
 	var chainID chain.Hash
-	if reader.Fill(chainID[:]); chainID != genesis.ID() {
+	reader.Fill(chainID[:])
+	if chainID != genesis.ID() {
 		reader.Fail("chain ID differs from the genesis ID")
 	}
 	state := &State{system: system.NewState(&genesis.Roles)}

@@ -24,7 +24,7 @@ func (f *fixture) commitOptionalState() {
 	}
 	var payments []ledger.Transaction
 	for range 4 {
-		payments = append(payments, f.signPayment(2, buildRows(1, 1)...))
+		payments = append(payments, f.signPayment(0, buildRows(1, 1)...))
 	}
 	f.commitBlock(payments...)
 	if len(f.state.recent) == 0 {

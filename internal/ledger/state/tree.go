@@ -1,12 +1,8 @@
 package state
 
 import (
-	"slices"
-
-	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
@@ -26,7 +22,7 @@ type treeChange struct {
 	// nodes and recent are valid if isRebuilt.
 	nodes  merkle.SaltedTree
 	recent []ledger.RecentEntry
-	// isConversion marks the first block of format 2.
+	// isConversion marks the first block after format 1.
 	isConversion bool
 
 	levelsV1 []merkle.LevelUpdate
@@ -38,8 +34,7 @@ func (t *treeChange) isRebuilt() bool { return len(t.update.Indexes) > 0 || t.is
 // buildTree derives the tree and the account root from the accounts, the recent entries and tree.Seed.
 func (s *State) buildTree() {
 	if s.summary.Format == chain.Format1 {
-		s.treeV1 = ledger.BuildTree(s.accounts)
-		s.summary.AccountRoot = s.treeV1.ComputeRoot()
+		s.buildTreeV1()
 		return
 	}
 	var extra merkle.DigestUpdate
@@ -49,17 +44,11 @@ func (s *State) buildTree() {
 	s.summary.AccountRoot = s.tree.Nodes.ComputeRoot()
 }
 
-// startTreeChange runs before the block's transactions. The first block of format 2 changes every account.
+// startTreeChange runs before the block's transactions.
 func (e *executor) startTreeChange() {
 	e.tree.seed, e.tree.encodedLinks = e.state.tree.Seed, e.tree.encodedLinks[:0]
 	e.sentLog = newSentLog(e.summary.Height, e.sentLog)
-	if e.tree.isConversion = e.parent.Format == chain.Format1 && e.summary.Format != chain.Format1; e.tree.isConversion {
-		converted := slices.Clone(e.state.accounts)
-		e.tree.seed = ledger.ConvertAccounts(converted)
-		for number := range converted {
-			*e.editAccount(uint32(number)) = converted[number]
-		}
-	}
+	e.convertAccountsV1()
 	if e.summary.Format != chain.Format1 && e.summary.Height >= ledger.ViewKeyLifetime {
 		e.rotateViewKeys()
 	}
@@ -133,7 +122,6 @@ func (e *executor) finishAccounts() {
 	}
 	change.loaded, change.links, change.update = numbers, e.results.GetLinkBuffer(), merkle.DigestUpdate{Indexes: indexes, Digests: digests}
 	if e.summary.Format == chain.Format1 {
-		change.update.Indexes = indexes[:0]
 		e.updateTreeV1()
 	} else {
 		e.rebuildTree()
@@ -164,20 +152,6 @@ func appendOrdersLeaf(update *merkle.DigestUpdate, index uint32, leaf chain.Hash
 	if leaf != (chain.Hash{}) {
 		update.Indexes, update.Digests = append(update.Indexes, index), append(update.Digests, leaf[:]...)
 	}
-}
-
-func (e *executor) updateTreeV1() {
-	leaves := merkle.LevelUpdate{Indexes: e.tree.loaded, Nodes: make([]chain.Hash, len(e.tree.loaded))}
-	parallel.RunRanges(len(leaves.Nodes), merkle.MinParallelHashes, func(start, end int) {
-		var queue sha256batch.Queue
-		for offset := start; offset < end; offset++ {
-			e.peekAccount(e.tree.loaded[offset]).QueueLeaf(&queue, &leaves.Nodes[offset])
-		}
-		queue.Flush()
-	})
-	e.tree.levelsV1 = make([]merkle.LevelUpdate, merkle.ComputeDepth(e.summary.AccountCount)+1)
-	e.tree.levelsV1[0] = leaves
-	e.summary.AccountRoot = e.state.treeV1.ComputeUpdate(e.tree.levelsV1, e.summary.AccountCount)
 }
 
 // commitTree requires the mutex and the new summary. It leaves the old nodes and an expired log in changes, for reuse.
