@@ -137,10 +137,12 @@ const (
 
 // testValidator is a Service with its disks.
 type testValidator struct {
-	id             chain.ValidatorID
-	member         chain.Member
-	data, shareFS  *vfs.Memory
-	keepsFullCopy  bool
+	id            chain.ValidatorID
+	member        chain.Member
+	data, shareFS *vfs.Memory
+	keepsFullCopy bool
+	// isPassive saves time in a large network: the validator answers requests and maintains nothing.
+	isPassive      bool
 	blocks         *store.BlockLog
 	stop           func()
 	backfillHeight chan uint64
@@ -163,6 +165,8 @@ type testNetwork struct {
 	// adjustConfig, if set, is applied to each validator's configuration.
 	adjustConfig func(*testValidator, *Config)
 	memberCount  int
+	// rebuildTime is the CPU time of a rebuilt piece.
+	rebuildTime time.Duration
 
 	mutex      sync.Mutex
 	roster     *chain.Roster
@@ -266,7 +270,11 @@ func (n *testNetwork) startValidator(v *testValidator) {
 	service.SetTip(n.getHeight(), n.roster, v.member.VoteKey)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	group.Go(func() { _ = service.Run(ctx) })
+	if v.isPassive {
+		group.Go(func() { service.servePeers(ctx) })
+	} else {
+		group.Go(func() { _ = service.Run(ctx) })
+	}
 	v.backfillHeight = backfillHeight
 	v.stop = func() {
 		cancel()
@@ -314,6 +322,7 @@ func (n *testNetwork) sendMessage(from *testValidator, to chain.ValidatorID, mes
 	if int(to) >= len(n.validators) || n.validators[to] == nil || n.validators[from.id] != from || from.service == nil {
 		return
 	}
+	var computationTime time.Duration
 	callID := binary.BigEndian.Uint64(message[1:])
 	if kind := messageKind(message[0]); kind != kindResponse {
 		r, _ := decodeRequest(kind, message[messageHeaderSize:])
@@ -322,6 +331,9 @@ func (n *testNetwork) sendMessage(from *testValidator, to chain.ValidatorID, mes
 			n.onRequest(from.id, to, r)
 		}
 	} else {
+		if n.requests[callID].kind == kindRebuild {
+			computationTime = n.rebuildTime
+		}
 		message = falsifyResponse(from, n.requests[callID], message)
 		delete(n.requests, callID)
 	}
@@ -332,7 +344,7 @@ func (n *testNetwork) sendMessage(from *testValidator, to chain.ValidatorID, mes
 	from.sentBytes += len(message)
 	recipient.receivedBytes += len(message)
 	from.uplinkFreeAt = time.Now().Add(max(0, time.Until(from.uplinkFreeAt)) + bitCount*time.Second/uplinkBitRate)
-	time.AfterFunc(time.Until(from.uplinkFreeAt)+linkDelay, func() {
+	time.AfterFunc(time.Until(from.uplinkFreeAt)+computationTime+linkDelay, func() {
 		var delay time.Duration
 		n.update(func() {
 			delay = max(0, time.Until(recipient.downlinkFreeAt)) + bitCount*time.Second/downlinkBitRate
@@ -368,7 +380,7 @@ func falsifyResponse(v *testValidator, r request, message []byte) []byte {
 		for index := range list.holdings {
 			claimed := &list.holdings[index]
 			claimed.isWhole = true
-			claimed.columns = columnSet(bytes.Repeat([]byte{0xff}, len(claimed.columns)))
+			claimed.columns = listAllColumns()
 			if v.behavior == claimsOtherManifest {
 				claimed.manifestID = computeManifestID(loadOtherManifest(r.start + uint64(index)*store.HeightsPerSegment))
 			}
@@ -412,7 +424,8 @@ func (n *testNetwork) extendChain(count int, next *chain.Roster) {
 			records = append(records, block.buildRecord(uint32(v.id)))
 		}
 		// A halted disk fails these writes, and the validator later has a gap.
-		if v.blocks.Append(records...) == nil {
+		// The second append makes the first one's index entries durable, without which every read scans the segment.
+		if !v.isPassive && v.blocks.Append(records[1:]...) == nil && v.blocks.Append(records[0]) == nil {
 			_ = store.WriteSnapshot(v.data, n.getHeight())
 		}
 		v.service.SetTip(n.getHeight(), n.roster, v.member.VoteKey)
@@ -461,7 +474,7 @@ func (n *testNetwork) backfillBlocks(v *testValidator, heights ...uint64) {
 func (n *testNetwork) runSlots(count int) {
 	time.Sleep(time.Duration(count) * slotLength)
 	for _, v := range n.listValidators() {
-		if v.stop != nil {
+		if v.stop != nil && !v.isPassive {
 			n.backfillBlocks(v)
 		}
 	}
@@ -513,10 +526,24 @@ func (n *testNetwork) createMember(stake uint64) chain.Member {
 	return newMember(n.memberCount, stake)
 }
 
+// copyShare copies the files of the first segment that the validator id needs from a share with all columns.
+func (n *testNetwork) copyShare(source vfs.FS, id chain.ValidatorID, destination vfs.FS) {
+	names := []string{formatFileName(0, manifestExtension), formatFileName(0, proofsExtension)}
+	for column := range newPlan(n.roster).getColumns(id).all() {
+		names = append(names, formatColumnName(0, column))
+	}
+	for _, name := range names {
+		data, err := vfs.ReadFile(source, name)
+		requireNoError(n.t, errors.Join(err, vfs.WriteFileAtomic(destination, name, data)))
+	}
+}
+
+func listAllColumns() columnSet { return columnSet(bytes.Repeat([]byte{0xff}, columnCount/8)) }
+
 // findIncompleteShare describes a running, truthful validator that lacks its share or has an old segment to delete.
 func (n *testNetwork) findIncompleteShare() error {
 	for _, v := range n.listValidators() {
-		if v.stop == nil || v.behavior != answersTruthfully {
+		if v.stop == nil || v.isPassive || v.behavior != answersTruthfully {
 			continue
 		}
 		t, status := v.service.tip.Load(), v.service.GetStatus(0)

@@ -91,6 +91,14 @@ func (s *Service) queueRequest(r queuedRequest) {
 	}
 }
 
+func (s *Service) servePeers(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, queue := range [...]*requestQueue{s.readQueue, s.confirmQueue, s.rebuildQueue} {
+		group.Go(func() { s.serveRequests(ctx, queue) })
+	}
+	group.Wait()
+}
+
 // serveRequests answers no faster than the uplink sends, which also bounds the CPU time that peers can use.
 func (s *Service) serveRequests(ctx context.Context, queue *requestQueue) {
 	for ctx.Err() == nil {

@@ -118,9 +118,7 @@ func (s *Service) SetTip(height uint64, roster *chain.Roster, key chain.VoteKey)
 // Run serves peers and maintains the share until ctx ends. Failures are logged and retried.
 func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
-	for _, queue := range [...]*requestQueue{s.readQueue, s.confirmQueue, s.rebuildQueue} {
-		group.Go(func() { s.serveRequests(ctx, queue) })
-	}
+	group.Go(func() { s.servePeers(ctx) })
 	s.maintainSegments(ctx)
 	group.Wait()
 	return ctx.Err()

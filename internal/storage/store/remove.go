@@ -32,7 +32,7 @@ func (l *BlockLog) RemoveSegment(start uint64) error {
 	if err := l.detachSegment(start); err != nil {
 		return fmt.Errorf("remove %s: %w", formatSegmentName(start), err)
 	}
-	return l.fs.Remove(removedSegmentName)
+	return errors.Join(l.fs.Remove(removedSegmentName), l.fs.SyncDirectory())
 }
 
 func (l *BlockLog) detachSegment(start uint64) error {
