@@ -36,7 +36,7 @@ type commands struct {
 	Key       keyCommand       `cmd:"" help:"Create or show a role key."`
 	Bench     benchCommand     `cmd:"" help:"Run a load test and check its record."`
 	Audit     auditCommand     `cmd:"" help:"Measure anonymity with attacks on captures and simulations."`
-	Storage   storageCommands  `cmd:"" help:"Verify a validator's block log."`
+	Storage   storageCommands  `cmd:"" help:"Verify a validator's stored blocks."`
 }
 
 // getVersion returns the release, or for any other build the commit that it was built from.

@@ -2,14 +2,18 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 
+	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/storage/history"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 type storageCommands struct {
-	Verify storageVerifyCommand `cmd:"" help:"Check the checksums of a block log."`
+	Verify storageVerifyCommand `cmd:"" help:"Check the checksums of the block log and of the share of old blocks."`
 }
 
 type storageVerifyCommand struct {
@@ -21,5 +25,9 @@ func (c *storageVerifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return store.VerifySegments(ctx, fs, func(report store.SegmentReport) { fmt.Println(report) })
+	err = store.VerifySegments(ctx, fs, func(report store.SegmentReport) { fmt.Println(report) })
+	if shareFS, openError := vfs.OpenOS(filepath.Join(c.Directory, node.HistoryDirectory)); openError == nil {
+		err = errors.Join(err, history.VerifyShare(ctx, shareFS, func(line string) { fmt.Println(line) }))
+	}
+	return err
 }

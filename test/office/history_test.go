@@ -214,9 +214,13 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 	earlyHeight := h.fetchStatus(h.members[0]).Height
 
 	t.Log("during the conversion, a validator is killed, a block log is damaged and a disk is wiped")
-	h.waitForStatus("first segment", h.members[:1], func(status node.Status) bool { return status.Height >= 16 })
+	h.waitForStatus("first segment", h.members[1:3], func(status node.Status) bool { return status.Height >= 16 })
 	h.damageFiles(h.members[1].getDataPath(firstSegment))
 	h.members[2].process.Kill()
+	// Version 0.2.0 moved a segment to an archive and left a marker. The upgrade step links the segment back.
+	logged, archived := h.members[2].getDataPath(firstSegment), filepath.Join(t.TempDir(), firstSegment)
+	marker := strings.TrimSuffix(logged, ".log") + ".archived"
+	requireNoError(t, errors.Join(os.Rename(logged, archived), os.WriteFile(marker, nil, 0o600), os.Symlink(archived, logged)))
 	h.startMember(h.members[2])
 	wipeMember := func(m *historyMember) {
 		m.process.Kill()
@@ -229,7 +233,7 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 		return holdsShare(status) && status.History.SegmentCount-status.History.WholeCount > int(earlyHeight/16)
 	})
 	for _, m := range h.members {
-		if _, err := os.Stat(m.getDataPath(firstSegment)); !errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Lstat(m.getDataPath(firstSegment)); !errors.Is(err, os.ErrNotExist) {
 			t.Fatalf("%s has the first segment whole; error %v", m.name, err)
 		}
 	}
@@ -250,6 +254,7 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 		}
 		return holdsShare(status) && status.History.AtRiskCount == 0
 	})
+	requireText(t, h.runCommand("storage verify %s", h.members[5].getDataPath()), "blocks 1 to 15: 16 columns intact")
 	requireText(t, h.runCommand("status %s", h.members[5].directory), "copies in the network", "Disk left")
 
 	t.Log("a phone that has been offline throughout lists its incoming payments")
@@ -269,5 +274,8 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 	if count := strings.Count(report, ",0.01,confirmed"); count != paymentCount {
 		t.Fatalf("the export has %d payments, expected %d:\n%s", count, paymentCount, report)
 	}
-	t.Logf("%d payments in %d blocks", paymentCount, h.fetchStatus(h.members[7]).Height)
+	h.members[7].process.Kill()
+	h.damageFiles(h.members[7].getDataPath(node.HistoryDirectory, "00000000000000000000.column-224"))
+	requireText(t, h.runRefusedCommand("storage verify %s", h.members[7].getDataPath()), "15 columns intact, 1 damaged")
+	t.Logf("%d payments in %d blocks", paymentCount, h.fetchStatus(h.members[6]).Height)
 }

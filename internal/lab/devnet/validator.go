@@ -54,6 +54,15 @@ func (v *Validator) WipeData() error {
 	return errors.Join(os.RemoveAll(v.GetDataDirectory()), os.Mkdir(v.GetDataDirectory(), 0o700))
 }
 
+// EraseHistory deletes the validator's share of the old blocks. The validator may be running.
+func (v *Validator) EraseHistory() error {
+	paths, err := filepath.Glob(filepath.Join(v.GetDataDirectory(), node.HistoryDirectory, "*"))
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
 // Start starts the process unless it is running.
 func (v *Validator) Start() (err error) {
 	v.mutex.Lock()

@@ -8,8 +8,9 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
-// maxPendingPieces keeps about 2 MB in flight, which fills a home downlink without overflowing its queue.
-const maxPendingPieces = 24
+// maxPendingPieces, for all reads together, is about what a home downlink carries in a round trip. More would queue
+// ahead of mix packets and shards.
+const maxPendingPieces = 16
 
 // ErrUnavailable means that too few peers supplied their parts of a block. A later attempt may succeed.
 var ErrUnavailable = errors.New("too few validators supplied their parts of the history")
@@ -22,6 +23,12 @@ type source struct {
 
 // fetchPiece returns a verified proven piece, or nil. kind is kindPiece or kindRebuild.
 func (s *Service) fetchPiece(ctx context.Context, m *manifest, kind messageKind, row int, from source) []byte {
+	if kind == kindPiece {
+		if s.pendingPieces.Acquire(ctx, 1) != nil {
+			return nil
+		}
+		defer s.pendingPieces.Release(1)
+	}
 	provenPiece := s.callPeer(ctx, from.peer, request{kind, rowID{m.start, row}, from.column})
 	if len(provenPiece) == 0 {
 		return nil
@@ -30,6 +37,7 @@ func (s *Service) fetchPiece(ctx context.Context, m *manifest, kind messageKind,
 		s.penalizePeer(from.peer)
 		return nil
 	}
+	s.creditPeer(from.peer)
 	return provenPiece
 }
 

@@ -52,7 +52,12 @@ func (s *Service) maintainSegments(ctx context.Context) {
 		if groupCount > 0 && t.roster.Has(t.self) && s.getReachablePeers(t).Count() > 0 {
 			groupCount--
 			scrubCursor = s.scrubSegments(ctx, t, scrubCursor)
-			hasProgressed = s.maintainGroup(ctx, t, groupCount*surveySegmentCount)
+			// The first survey of a group counts as progress, so that the status is complete soon after a start.
+			isSurveyed := func() bool {
+				return s.getSegmentState(groupCount*surveySegmentCount*store.HeightsPerSegment).surveyedRoster != nil
+			}
+			wasSurveyed := isSurveyed()
+			hasProgressed = s.maintainGroup(ctx, t, groupCount*surveySegmentCount) || isSurveyed() && !wasSurveyed
 		}
 		if !hasProgressed {
 			_ = sleep(ctx, surveyIntervalSlots*t.getSlotLength()) // The loop's condition checks ctx.

@@ -18,8 +18,10 @@ const (
 	callTimeout = 5 * time.Second
 	// backgroundCallSlots is added to it for a request that the peer answers in the idle part of a slot.
 	backgroundCallSlots = 3
-	// A peer that timed out or sent false data is asked last for penaltySlots.
-	penaltySlots = 30
+	// A peer that timed out or sent false data is asked last for penaltySlots, doubled for each earlier failure that
+	// a verified piece has not made up for.
+	penaltySlots        = 30
+	maxPenaltyDoublings = 8
 )
 
 // peerTable holds the calls that await a response, and the peers that have recently failed.
@@ -27,6 +29,7 @@ type peerTable struct {
 	mutex          sync.Mutex
 	calls          map[callKey]chan []byte
 	penalizedUntil [chain.MaxValidators]time.Time
+	failureCounts  [chain.MaxValidators]int
 }
 
 type callKey struct {
@@ -90,7 +93,18 @@ func (s *Service) callPeer(ctx context.Context, peer chain.ValidatorID, r reques
 func (s *Service) penalizePeer(peer chain.ValidatorID) {
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
-	s.peers.penalizedUntil[peer] = time.Now().Add(penaltySlots * s.tip.Load().getSlotLength())
+	if time.Now().Before(s.peers.penalizedUntil[peer]) {
+		return
+	}
+	failureCount := &s.peers.failureCounts[peer]
+	s.peers.penalizedUntil[peer] = time.Now().Add(penaltySlots * s.tip.Load().getSlotLength() << *failureCount)
+	*failureCount = min(*failureCount+1, maxPenaltyDoublings)
+}
+
+func (s *Service) creditPeer(peer chain.ValidatorID) {
+	s.peers.mutex.Lock()
+	defer s.peers.mutex.Unlock()
+	s.peers.failureCounts[peer] = max(s.peers.failureCounts[peer]-1, 0)
 }
 
 func (s *Service) isPenalized(peer chain.ValidatorID) bool {

@@ -16,8 +16,8 @@ const (
 	// maxDelegatedColumns is the most columns that peers are asked to rebuild. Each costs the network a whole
 	// segment, and a validator that rebuilds its columns itself downloads the segment once.
 	maxDelegatedColumns = 4
-	// maxPendingRebuilds covers the rows of a segment at the normal load.
-	maxPendingRebuilds = 64
+	// maxPendingRebuilds responses fit the queue of a home downlink if they arrive at once.
+	maxPendingRebuilds = 32
 	maxRebuildAttempts = 8
 	// maxCandidateManifests bounds the manifests that one attempt verifies by decoding.
 	maxCandidateManifests = 3
@@ -43,16 +43,18 @@ func (s *Service) repairShare(ctx context.Context, t *tip, start uint64, columns
 		}
 		return err
 	}
+	// The proofs take CPU time, and the columns take round trips.
+	var group errgroup.Group
 	if !s.share.getFiles(start).hasProofs {
-		proofs, err := s.fetchProofs(ctx, m, claimed.selectPeers(hasManifest))
-		if err == nil {
-			err = s.share.saveProofs(start, proofs)
-		}
-		if err != nil {
-			return err
-		}
+		group.Go(func() error {
+			proofs, err := s.fetchProofs(ctx, m, claimed.selectPeers(hasManifest))
+			if err != nil {
+				return err
+			}
+			return s.share.saveProofs(start, proofs)
+		})
 	}
-	return s.rebuildColumns(ctx, m, columns)
+	return errors.Join(s.rebuildColumns(ctx, m, columns), group.Wait())
 }
 
 // convertRemoteSegment verifies a manifest by decoding its segment, whose blocks must match their certified headers.
@@ -180,7 +182,7 @@ func (s *Service) rebuildColumns(ctx context.Context, m *manifest, columns colum
 	}
 	return s.share.saveColumns(m.start, columns, func(writeRow columnWriter) error {
 		missing := make([]columnSet, len(m.rowRoots))
-		helpers := s.shufflePeers(s.getReachablePeers(s.tip.Load()))
+		helpers := slices.DeleteFunc(s.shufflePeers(s.getReachablePeers(s.tip.Load())), s.isPenalized)
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(min(maxPendingRebuilds, max(1, len(helpers))))
 		for row := range missing {

@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -59,11 +61,12 @@ type Config struct {
 
 // Service is one validator's part in keeping the history. Its methods are safe for concurrent use.
 type Service struct {
-	config Config
-	share  *share
-	tip    atomic.Pointer[tip]
-	peers  peerTable
-	cache  pieceCache
+	config        Config
+	share         *share
+	tip           atomic.Pointer[tip]
+	peers         peerTable
+	cache         pieceCache
+	pendingPieces *semaphore.Weighted
 	// Requests wait in three queues, so that a slow kind does not delay a read.
 	readQueue, confirmQueue, rebuildQueue *requestQueue
 	// lastReadHeight detects sequential reads.
@@ -97,7 +100,8 @@ func Open(config Config) (*Service, error) {
 	}
 	return &Service{
 		config: config, share: share, segments: make(map[uint64]segmentState),
-		readQueue: newRequestQueue(), confirmQueue: newRequestQueue(), rebuildQueue: newRequestQueue(),
+		pendingPieces: semaphore.NewWeighted(maxPendingPieces),
+		readQueue:     newRequestQueue(), confirmQueue: newRequestQueue(), rebuildQueue: newRequestQueue(),
 	}, nil
 }
 

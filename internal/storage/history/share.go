@@ -25,7 +25,8 @@ const (
 // share is this validator's part of the coded segments: for each a manifest, the block proofs and some columns.
 //
 // Invariant: a file is listed only once it is durable, and no file is ever deleted. A damaged one is unlisted and
-// later replaced, and its intact pieces are served until then. The methods are safe for concurrent use, with one writer.
+// later replaced, and its intact pieces are served until then. The methods are safe for concurrent use, with one
+// writer for each file.
 type share struct {
 	fs        vfs.FS
 	pieceSize int64
@@ -54,18 +55,24 @@ func formatColumnName(start uint64, column int) string {
 	return formatFileName(start, fmt.Sprintf(columnExtension, column))
 }
 
-func openShare(fs vfs.FS, pieceSize int64) (*share, error) {
+// listShare changes nothing in fs, so another process may be writing to it.
+func listShare(fs vfs.FS, pieceSize int64) (s *share, temporaryNames []string, err error) {
 	names, err := fs.ListFiles()
-	if err != nil {
-		return nil, err
-	}
-	s := &share{fs: fs, pieceSize: pieceSize, segments: make(map[uint64]segmentFiles)}
+	s = &share{fs: fs, pieceSize: pieceSize, segments: make(map[uint64]segmentFiles)}
 	for _, name := range names {
 		if strings.HasSuffix(name, vfs.TemporarySuffix) {
-			err = errors.Join(err, fs.Remove(name))
+			temporaryNames = append(temporaryNames, name)
 		} else {
 			s.listFile(name)
 		}
+	}
+	return s, temporaryNames, err
+}
+
+func openShare(fs vfs.FS, pieceSize int64) (*share, error) {
+	s, temporaryNames, err := listShare(fs, pieceSize)
+	for _, name := range temporaryNames {
+		err = errors.Join(err, fs.Remove(name))
 	}
 	// A killed process may have renamed a file without making the name durable.
 	return s, errors.Join(err, fs.SyncDirectory())

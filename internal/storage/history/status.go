@@ -24,7 +24,7 @@ type Status struct {
 	SegmentCount int  `json:"segments"`
 	// HeldCount is the number of segments of which this validator holds all that it should.
 	HeldCount int `json:"held_segments"`
-	// WholeCount is the number of segments that it has not deleted from its block log.
+	// WholeCount is the number of surveyed segments that it has not deleted from its block log.
 	WholeCount int `json:"whole_segments"`
 	// Redundancy is the size of what reachable members hold of a segment, in copies, for the surveyed segment with
 	// the least. A segment cannot be read below 1.
@@ -70,6 +70,14 @@ func (a availability) computeRedundancy(p *plan) float64 {
 	return float64(a.wholeHolders.Count()) + float64(columns.count())/dataColumnCount
 }
 
+func (s *Service) getAvailableMembers(t *tip) chain.Bitmap {
+	members := s.getReachablePeers(t)
+	if t.roster.Has(t.self) {
+		members.Set(t.self)
+	}
+	return members
+}
+
 func (s *Service) copySegmentStates() (segments map[uint64]segmentState, bytesPerBlock float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -80,14 +88,10 @@ func (s *Service) copySegmentStates() (segments map[uint64]segmentState, bytesPe
 func (s *Service) GetStatus(freeBytes uint64) Status {
 	t := s.tip.Load()
 	segments, bytesPerBlock := s.copySegmentStates()
-	members := s.getReachablePeers(t)
-	if t.roster.Has(t.self) {
-		members.Set(t.self)
-	}
+	members := s.getAvailableMembers(t)
 	status := Status{IsSpread: t.isSpread, SegmentCount: int(t.countSegments()), Redundancy: math.Inf(1)}
-	counts, overdueCount := make(map[availability]int), 0
-	for start, available := range listAvailability(segments, t.roster, members) {
-		counts[available]++
+	overdueCount := 0
+	for start := uint64(0); getLastHeight(start) <= t.height; start += store.HeightsPerSegment {
 		state, files := segments[start], s.share.getFiles(start)
 		hasShare := !t.isSpread || files.hasIndex() && t.getColumns(t.self).subtract(files.columns).isEmpty()
 		if hasShare && (state.isWhole || !s.keepsAllBlocks(t)) {
@@ -95,10 +99,14 @@ func (s *Service) GetStatus(freeBytes uint64) Status {
 		}
 		if state.isLogged {
 			status.WholeCount++
-			if !s.isRecent(t, start) {
-				overdueCount++
-			}
 		}
+		if state.isLogged && !s.isRecent(t, start) {
+			overdueCount++
+		}
+	}
+	counts := make(map[availability]int)
+	for _, available := range listAvailability(segments, t.roster, members) {
+		counts[available]++
 	}
 	for available, count := range counts {
 		status.Redundancy = min(status.Redundancy, available.computeRedundancy(t.plan))
@@ -146,17 +154,14 @@ func (s *Service) CheckRoster(next *chain.Roster) error {
 	const minRedundancy = 2
 	t := s.tip.Load()
 	segments, _ := s.copySegmentStates()
-	members := s.getReachablePeers(t)
-	if t.roster.Has(t.self) {
-		members.Set(t.self)
-	}
+	members := s.getAvailableMembers(t)
 	before := listAvailability(segments, t.roster, members)
 	for start, after := range listAvailability(segments, next, members) {
 		redundancy := after.computeRedundancy(t.plan)
 		if redundancy < minRedundancy && redundancy < before[start].computeRedundancy(t.plan) {
 			return fmt.Errorf("the remaining validators hold %.2f copies of blocks %d to %d, expected at least %d; "+
 				"remove fewer at once, and wait until new ones hold their share of the history",
-				redundancy, getFirstHeight(start), start+store.HeightsPerSegment-1, minRedundancy)
+				redundancy, getFirstHeight(start), getLastHeight(start), minRedundancy)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -75,7 +77,7 @@ func TestMeasureYear(t *testing.T) {
 		year.addScaled(costs, weights[index])
 		weekBytes += costs.logBytes * weights[index] * (blocksPerWeek + store.HeightsPerSegment) / blocksPerYear
 	}
-	t.Logf("certificate: %v", verificationTime)
+	t.Logf("certificate: %v; start with a year's files: %v", verificationTime, measureStart(t))
 	t.Logf("year: whole %.0f GB; share %.1f GB + recent %.1f GB = %.1f GB", year.logBytes/1e9, year.shareBytes/1e9,
 		weekBytes/1e9, (year.shareBytes+weekBytes)/1e9)
 	t.Logf("repair: %.1f h, %.1f GB downloaded, %.1f GB uploaded by the mean peer; conversion: %.1f h of CPU",
@@ -85,6 +87,8 @@ func TestMeasureYear(t *testing.T) {
 type segmentCosts struct {
 	logBytes, shareBytes, downloadedBytes, peerUploadBytes float64
 	conversionSeconds, repairSeconds                       float64
+	// pageSeconds is the mean time of the four dependent reads that a phone's page needs.
+	pageSeconds float64
 }
 
 func (c *segmentCosts) addScaled(other segmentCosts, weight float64) {
@@ -159,16 +163,57 @@ func measureSegment(t *testing.T, peakCount int, verificationTime time.Duration)
 			v.isPassive = true
 		}
 		n.startAll()
+		costs.pageSeconds = measurePage(n, peakCount).Seconds()
 		costs.repairSeconds = measureRepairs(n, wiped, target, &costs).Seconds()
 	})
 	costs.shareBytes = float64(sumAllocatedBytes(t, filepath.Join(target, "*")))
 	return costs
 }
 
+// measurePage reads blocks of the peak if there are any.
+func measurePage(n *testNetwork, peakCount int) time.Duration {
+	const pageCount = 20
+	start := time.Now()
+	for _, exit := range n.validators[:pageCount] {
+		for range ledger.AccumulatorInterval {
+			height := 1 + n.random.IntN(cmp.Or(peakCount, store.HeightsPerSegment-1))
+			_, err := exit.service.ReadRecordPrivately(n.t.Context(), uint64(height))
+			requireNoError(n.t, err)
+		}
+	}
+	return time.Since(start) / pageCount
+}
+
+// measureStart returns what a year of history adds to a validator's start: listing the share, and passing the old
+// segments in the search for missing blocks.
+func measureStart(t *testing.T) time.Duration {
+	directory := t.TempDir()
+	for start := uint64(0); start < blocksPerYear; start += store.HeightsPerSegment {
+		for _, extension := range [...]string{manifestExtension, proofsExtension, "column-000"} {
+			requireNoError(t, os.WriteFile(filepath.Join(directory, formatFileName(start, extension)), nil, 0o600))
+		}
+	}
+	fs, err := vfs.OpenOS(directory)
+	requireNoError(t, err)
+	roster, startedAt := newRosterWithStakes(t, listEqualStakes(240)), time.Now()
+	s, err := Open(Config{FS: fs})
+	requireNoError(t, err)
+	s.SetTip(blocksPerYear, roster, roster.Members[0].VoteKey)
+	for start := uint64(0); start < blocksPerYear; start += store.HeightsPerSegment {
+		s.NeedsBackfill(start)
+	}
+	return time.Since(startedAt)
+}
+
 // measureRepairs repairs the segment repeatedly without a break, as consecutive segments are, and returns the mean time.
 func measureRepairs(n *testNetwork, wiped *testValidator, directory string, costs *segmentCosts) time.Duration {
-	const repairCount = 8
+	const repairCount = 6
 	config := wiped.service.config
+	n.update(func() {
+		for _, v := range n.validators {
+			v.sentBytes, v.receivedBytes = 0, 0
+		}
+	})
 	var start time.Time
 	var claimed claims
 	for repair := range repairCount {

@@ -74,6 +74,8 @@ func (r *run) runFault(ctx context.Context, index int, fault scenario.Fault) {
 			group.Go(func() { r.runPartition(ctx, t, index, selected) })
 		case rank >= 0 && fault.Action == scenario.ActionDegrade:
 			group.Go(func() { r.runDegradation(ctx, t, index, rank) })
+		case rank >= 0 && fault.Action == scenario.ActionEraseHistory:
+			group.Go(func() { r.runInterval(ctx, fault, rank, t.EraseHistory, func() error { return nil }) })
 		case rank >= 0:
 			group.Go(func() {
 				r.runInterval(ctx, fault, rank, func() error { return t.applyFault(fault.Action) }, func() error { return t.undoFault(fault.Action) })

@@ -122,6 +122,7 @@ func (r *run) install() error {
 		Configure: func(index int, config *node.Config, hooks *labnode.Hooks) {
 			profile, _ := netem.LookupProfile(links[index]) // The scenario is validated.
 			config.UplinkMbit = float64(profile.UpBitsPerSecond) / 1e6
+			config.FullHistory = r.host.ExportsLedger && index == r.host.Validators[0] // saveLedger reads its disk.
 			hooks.DisableScheduler = !s.Validators.EgressScheduler
 			if s.Emulator {
 				hooks.LinkProfile, hooks.LinkSeed = profile.Name, workload.DrawLinkSeed(s, "validator", index)

@@ -89,6 +89,7 @@ const (
 	ActionPartition      Action = "partition"
 	ActionWipeDisk       Action = "wipe_disk"
 	ActionRestoreOldDisk Action = "restore_old_disk"
+	ActionEraseHistory   Action = "erase_history"
 	ActionCrashPhones    Action = "crash_phones"
 	ActionDegrade        Action = "degrade"
 )

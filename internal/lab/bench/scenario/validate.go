@@ -115,7 +115,7 @@ func (v *validation) checkFault(prefix string, fault Fault, s *Scenario) {
 		candidateCount = (s.Validators.Count + LayerCount - fault.Layer) / LayerCount
 	}
 	switch fault.Action {
-	case ActionKill, ActionPause, ActionWipeDisk, ActionRestoreOldDisk:
+	case ActionKill, ActionPause, ActionWipeDisk, ActionRestoreOldDisk, ActionEraseHistory:
 	case ActionDegrade:
 		v.checkDegradation(prefix, fault.Degradation)
 	case ActionPartition:
@@ -124,8 +124,8 @@ func (v *validation) checkFault(prefix string, fault Fault, s *Scenario) {
 		candidateCount = s.Phones.Count
 		v.require(fault.Layer == 0 && !fault.Proposer, "%slayer and proposer do not apply to %s", prefix, fault.Action)
 	default:
-		v.require(false, "%saction is %q, expected kill, pause, partition, wipe_disk, restore_old_disk, degrade or crash_phones",
-			prefix, fault.Action)
+		v.require(false, "%saction is %q, expected kill, pause, partition, wipe_disk, restore_old_disk, erase_history, "+
+			"degrade or crash_phones", prefix, fault.Action)
 	}
 	v.require(fault.Action == ActionDegrade || fault.Degradation == Degradation{},
 		"%s%vapplies only to degrade, not to %s", prefix, fault.Degradation, fault.Action)
