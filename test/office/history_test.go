@@ -102,6 +102,15 @@ func (h *historyNetwork) damageFiles(pattern string) map[string][]byte {
 	return originals
 }
 
+func (h *historyNetwork) verifyStorage(m *historyMember, isIntact bool) string {
+	h.t.Helper()
+	output, err := exec.Command(h.executable, "storage", "verify", m.getDataPath()).CombinedOutput()
+	if isIntact != (err == nil) {
+		h.t.Fatalf("storage verify of %s has error %v:\n%s", m.name, err, output)
+	}
+	return string(output)
+}
+
 // replaceMember kills the member at index for good, and has the operators approve a new one.
 func (h *historyNetwork) replaceMember(index int, name string) *historyMember {
 	removed := h.members[index]
@@ -178,7 +187,7 @@ func (h *historyNetwork) startLoad(recipient string) (stop func() int) {
 		h.startWallet(name)
 		group.Go(func() {
 			for ; ctx.Err() == nil; counts[index]++ {
-				output, err := h.buildCommand("wallet pay " + recipient + " 0.01 --wallet " + name).CombinedOutput()
+				output, err := h.buildCommand("wallet pay " + recipient + " 0.01 --repeat --wallet " + name).CombinedOutput()
 				if err != nil && h.t.Context().Err() == nil {
 					h.t.Errorf("%s: %v\n%s", name, err, output)
 					return
@@ -254,7 +263,7 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 		}
 		return holdsShare(status) && status.History.AtRiskCount == 0
 	})
-	requireText(t, h.runCommand("storage verify %s", h.members[5].getDataPath()), "blocks 1 to 15: 16 columns intact")
+	requireText(t, h.verifyStorage(h.members[5], true), "blocks 1 to 15: 16 columns intact")
 	requireText(t, h.runCommand("status %s", h.members[5].directory), "copies in the network", "Disk left")
 
 	t.Log("a phone that has been offline throughout lists its incoming payments")
@@ -276,6 +285,6 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 	}
 	h.members[7].process.Kill()
 	h.damageFiles(h.members[7].getDataPath(node.HistoryDirectory, "00000000000000000000.column-224"))
-	requireText(t, h.runRefusedCommand("storage verify %s", h.members[7].getDataPath()), "15 columns intact, 1 damaged")
+	requireText(t, h.verifyStorage(h.members[7], false), "15 columns intact, 1 damaged")
 	t.Logf("%d payments in %d blocks", paymentCount, h.fetchStatus(h.members[6]).Height)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -36,6 +37,11 @@ func VerifySegments(ctx context.Context, fs vfs.FS, handleReport func(SegmentRep
 	corruptCount := 0
 	for _, start := range starts {
 		report, err := log.VerifySegment(start)
+		if err != nil {
+			if current, listError := log.ListSegments(); listError == nil && !slices.Contains(current, start) {
+				continue // A running validator has deleted it.
+			}
+		}
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
