@@ -30,8 +30,8 @@ import (
 // passes its check, since that validator is then faulty.
 
 var (
-	searchDiskLosses = flag.Int("search.losses", 1, "number of lost disks in the exhaustive search of restarts")
-	searchBackups    = flag.Int("search.backups", 1, "how many of the first lost disks may be replaced by an old copy")
+	searchDiskLosses = flag.Int("search.losses", 2, "number of lost disks in the exhaustive search of restarts")
+	searchBackups    = flag.Int("search.backups", 0, "how many of the first lost disks may be replaced by an old copy")
 )
 
 const (
@@ -51,7 +51,7 @@ var searchVotes = [...]chain.Vote{
 // restartStep is an input of one process. The kinds are those of search_test.go.
 type restartStep struct {
 	kind stepKind
-	// argument is an index of searchVotes, a peer's process, or 1 for an old copy. signers belongs to a vote or commit.
+	// argument is an index of searchVotes, of replies, or 1 for an old copy. signers belongs to a vote or commit.
 	argument uint32
 	signers  uint8
 }
@@ -64,6 +64,10 @@ type restartSearch struct {
 	indexes   map[string]uint32
 	// successors holds the result of each step of each process, which is 0 if the step ends the branch.
 	successors []map[restartStep]uint32
+	// replies holds each distinct reply once, and answers the index of each process's reply to each validator.
+	replies      []sentReply
+	replyIndexes map[string]uint32
+	answers      map[[2]uint32]uint32
 }
 
 type restartState struct {
@@ -110,8 +114,8 @@ func (s *restartSearch) applyStep(number uint32, step restartStep) uint32 {
 		certificate := createCertificate(s.rosters[0], searchVotes[restartVoteIndex], chain.Bitmap{step.signers})
 		p.SetTip(Tip{Height: 1, Certificate: certificate, SigningRoster: s.rosters[0], Roster: s.rosters[1]})
 	case stepReply:
-		peer := s.processes[step.argument].clone()
-		requireNoError(s.t, p.HandleReply(peer.state.key, peer.AnswerProbe(p.state.key, p.probe)))
+		sent := s.replies[step.argument]
+		requireNoError(s.t, p.HandleReply(createKey(sent.from).PublicKey(), sent.reply))
 	default:
 		s.startProcess(p, step.argument == 1)
 	}
@@ -121,6 +125,7 @@ func (s *restartSearch) applyStep(number uint32, step restartStep) uint32 {
 func (s *restartSearch) internProcess(p *process) uint32 {
 	requireNoError(s.t, p.Update(time.Unix(1, 0), func(time.Time) bool { return true }))
 	p.ApproveRestart(1)
+	p.isSynchronized = p.isSynchronized || p.IsStale()
 	p.isDisproved = p.isDisproved || p.IsStale()
 	disk := p.GetDiskState()
 	if disk >= protocol.DiskIntact && p.forgotten != 0 && !p.isDisproved {
@@ -146,6 +151,21 @@ func (s *restartSearch) internProcess(p *process) uint32 {
 	return s.indexes[text.String()]
 }
 
+// findAnswer returns an index of replies. A validator's probes are all equal, since its disks start without a vote.
+func (s *restartSearch) findAnswer(prober *process, peer uint32) uint32 {
+	key := [2]uint32{uint32(prober.index), peer}
+	if s.answers[key] == 0 {
+		to := s.processes[peer].clone()
+		reply := to.AnswerProbe(prober.state.key, prober.probe)
+		content := fmt.Sprint(to.index, string(protocol.Encode(reply)))
+		if s.replyIndexes[content] == 0 {
+			s.replyIndexes[content], s.replies = uint32(len(s.replies)), append(s.replies, sentReply{to.index, reply})
+		}
+		s.answers[key] = s.replyIndexes[content]
+	}
+	return s.answers[key]
+}
+
 // listSigners returns the validators that have ever signed each of searchVotes.
 func (s *restartSearch) listSigners(state restartState) (signers [len(searchVotes)]uint8) {
 	for index, number := range state.processes {
@@ -161,7 +181,10 @@ func isQuorum(signers uint8) bool { return 3*bits.OnesCount8(signers) > 2*valida
 func (s *restartSearch) listSteps(steps []restartStep, state restartState, index int) []restartStep {
 	p, signers := s.processes[state.processes[index]], s.listSigners(state)
 	for voteIndex := range searchVotes {
-		steps = append(steps, restartStep{stepVote, uint32(voteIndex), signers[voteIndex]})
+		// A vote above the restart matters only if it can still be forgotten.
+		if voteIndex != laterVoteIndex || int(state.lossCount) < *searchDiskLosses && index < *searchDiskLosses {
+			steps = append(steps, restartStep{stepVote, uint32(voteIndex), signers[voteIndex]})
+		}
 	}
 	if p.tip.Height == 0 && state.certifiers != 0 {
 		steps = append(steps, restartStep{kind: stepCommit, signers: state.certifiers})
@@ -169,8 +192,9 @@ func (s *restartSearch) listSteps(steps []restartStep, state restartState, index
 		steps = append(steps, restartStep{kind: stepCommit, signers: signers[restartVoteIndex]})
 	}
 	for other, number := range state.processes {
-		if other != index && p.GetDiskState() != protocol.DiskTrusted {
-			steps = append(steps, restartStep{kind: stepReply, argument: number})
+		// Replies of stale peers are left out. They only delay or end a check, and a stale validator skips its check here.
+		if other != index && p.GetDiskState() != protocol.DiskTrusted && !s.processes[number].IsStale() {
+			steps = append(steps, restartStep{kind: stepReply, argument: s.findAnswer(p, number)})
 		}
 	}
 	// The validators are symmetric, so the nth loss can be of one of the first n.
@@ -187,6 +211,7 @@ func TestNoInterleavingOfARestartCertifiesTwoBlocks(t *testing.T) {
 	s := &restartSearch{
 		t: t, rosters: [2]*chain.Roster{createRoster(t, 0, 0, 1, 2, 3), createRoster(t, 1, 0, 1, 2, 3)},
 		processes: []*process{nil}, indexes: make(map[string]uint32), successors: []map[restartStep]uint32{nil},
+		replies: make([]sentReply, 1), replyIndexes: make(map[string]uint32), answers: make(map[[2]uint32]uint32),
 	}
 	s.rosters[1].RestartHeight = 1
 	var first restartState

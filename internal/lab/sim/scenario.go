@@ -107,7 +107,7 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 			return nil, err
 		}
 	}
-	if !s.hasOverload && random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 {
+	if !s.hasOverload && random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 || s.hasStalls && random.IntN(3) == 0 {
 		s.assignBehaviors(random)
 	}
 	for len(s.faults) == 0 {
@@ -139,6 +139,7 @@ func (s *scenario) enableStalls(random *rand.Rand) {
 	s.faultDuration, s.faultCount, s.maxRowCount = time.Duration(30+random.IntN(150))*time.Second, pickElement(random, 0, 0, 0, 2), 4
 	s.maxRestartDelay = pickElement(random, 100*time.Millisecond, 5*time.Second)
 	s.stateLosses = pickElement(random, []faultKind{faultCrash}, []faultKind{faultRestoreRecentBackup}, []faultKind{faultWipeDisk},
+		[]faultKind{faultCrash, faultRestoreRecentBackup},
 		[]faultKind{faultCrash, faultWipeDisk, faultRestoreBackup, faultRestoreRecentBackup, faultReturnDisk})
 }
 
@@ -163,6 +164,9 @@ func (s *scenario) createGenesis(random *rand.Rand) error {
 	parameters.CollectorCount = pickElement(random, 0, 1, 2, 3, 3)
 	parameters.SnapshotBlocks = pickElement[uint64](random, 2, 3, 5, 60)
 	parameters.MixKeyEpochBlocks = 4
+	if s.hasStalls && random.IntN(2) == 0 {
+		parameters.CollectorCount = 0 // Each link then decides by itself who sees a quorum.
+	}
 	if s.hasOverload {
 		parameters.MaxBlockBytes = overloadBlockBytes
 	}
@@ -220,7 +224,7 @@ func (s *scenario) assignBehaviors(random *rand.Rand) {
 				continue
 			}
 			if s.hasStalls && random.IntN(3) > 0 {
-				candidate.behaviors = pickElement(random, behaviorStop, behaviorStop|behaviorHideLock, behaviorEcho|behaviorIgnoreLocks)
+				candidate.behaviors = pickElement(random, behaviorStop|behaviorHideLock, behaviorEcho|behaviorIgnoreLocks)
 				continue
 			}
 			for range 1 + random.IntN(3) {

@@ -46,6 +46,10 @@ func (sim *simulation) createStallFilter() linkFilter {
 	for _, class := range []messageClasses{classProbe, classSync, classStatus, classVote, classBlock} {
 		losses[class] = pickElement[uint64](sim.random, 0, 0, 0, 1, 1, 2, 4)
 	}
+	if sim.random.IntN(4) == 0 {
+		// Only some proposals are lost, so that the adversary's prevote decides who locks.
+		losses, lockLoss, sides = map[messageClasses]uint64{classBlock: 1}, 0, 0
+	}
 	return func(from, to *node, message protocol.Message) bool {
 		class, hasLock := classifyStep(message)
 		link, variant := uint64(from.index<<8|to.index), uint64(class)

@@ -44,6 +44,18 @@ var mutations = []mutation{
 	{"horizon of an unchecked disk counts", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/guard.go", "p.reply.Disk == protocol.DiskTrusted && p.reply.Horizon", "p.reply.Disk != protocol.DiskStale && p.reply.Horizon"},
 	}},
+	{"rollback within a height is ignored", sim.ViolationFork, []sourceEdit{
+		{"internal/consensus/signer/guard.go", "&& !isKnownStale", "&& !isKnownStale && vote.Height != s.state.record.Height"},
+	}},
+	{"restart ignores locks", sim.ViolationFork, []sourceEdit{
+		{"internal/consensus/tendermint/rules.go", "received.valid && lockPermits", "received.valid && (lockPermits || m.state.Round > 1<<30)"},
+	}},
+	{"stale validator needs no intact third", sim.ViolationFork, []sourceEdit{
+		{"internal/consensus/signer/restart.go", "return !s.IsStale() ||", "return true ||"},
+	}},
+	{"restart releases without horizons", sim.ViolationFork, []sourceEdit{
+		{"internal/consensus/signer/guard.go", " && p.intactReply.Horizon <= height", ""},
+	}},
 	{"witness of an unknown roster is dropped", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/guard.go", "s.verifyWitness(reply.Witness, reply.Keys)", "s.verifyWitness(reply.Witness, nil)"},
 	}},
