@@ -132,7 +132,8 @@ func (g *guard) announceVoting(position protocol.Position, offer protocol.Snapsh
 	}
 	g.announcedAt, g.wasVoting = g.clock.now, isVoting
 	g.clock.wakeAt(g.clock.now.Add(statusInterval))
-	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, hasChanged, &protocol.Status{Position: position, Voting: isVoting, Reply: true, Snapshot: offer})
+	status := &protocol.Status{Position: position, Voting: g.maySignIn(position.Round), Reply: true, Snapshot: offer}
+	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, hasChanged, status)
 }
 
 // listVoters returns the members that this validator reaches and that can vote, by their latest claim.

@@ -109,6 +109,8 @@ func (h *heightState) handleStatus(from chain.ValidatorID, status *protocol.Stat
 	if status.Height == h.height && status.Voting {
 		h.schedule.recordPeerTime(from, status.UnixMilliseconds)
 		h.recordProgress(from, status.Round, status.Step)
+	} else if status.Height == h.height {
+		h.forgetApproval(from)
 	}
 	h.gossip.answerStatus(from, status, h.round)
 }

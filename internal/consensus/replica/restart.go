@@ -42,7 +42,11 @@ func (r *Replica) ApproveRestart(now time.Time, height uint64) error {
 
 // advanceRestart enters the restart rounds once they are permitted, and takes the place of their proposer.
 func (h *heightState) advanceRestart() {
-	if !h.guard.mayRestart() || h.certificates.decision != nil {
+	if !h.guard.mayRestart() {
+		h.forgetApproval(h.self)
+		return
+	}
+	if h.certificates.decision != nil {
 		return
 	}
 	if h.round.number <= chain.RestartRound {
@@ -68,6 +72,13 @@ func (h *heightState) advanceRestart() {
 		}
 	}
 	h.sendVotes()
+}
+
+// forgetApproval keeps Status.RestartApprovers true when the approval of a stale validator has ended with its process.
+func (h *heightState) forgetApproval(id chain.ValidatorID) {
+	if signer.IsRestartRound(h.claimedRounds[id]) {
+		delete(h.claimedRounds, id)
+	}
 }
 
 func (h *heightState) proposeForRestart() {

@@ -188,6 +188,22 @@ func TestApprovalSurvivesPowerLossAndStopsVotes(t *testing.T) {
 	n.requireRefusal(n.nodes[3].ApproveRestart(n.now, 3), "restart is complete")
 }
 
+func TestApprovalOfAStaleValidatorEndsWithItsProcess(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runLoadedBlocks(2)
+	n.haltByWiping(n.nodes[2:]...)
+	n.approveRestart(n.nodes[0], n.nodes[3])
+	for _, expected := range []chain.Bitmap{{0b1001}, {0b0001}} {
+		n.runFor(slotLength)
+		for _, node := range n.nodes {
+			if approvers := node.GetStatus().RestartApprovers; approvers != expected {
+				t.Fatalf("validator %d lists the approvers %04b, expected %04b", node.id, approvers[0], expected[0])
+			}
+		}
+		n.nodes[3].restartWith(n.nodes[3].fs)
+	}
+}
+
 func TestApprovalOfAMinorityExpires(t *testing.T) {
 	n := startNetwork(t, 4)
 	n.runLoadedBlocks(2)
