@@ -8,6 +8,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/transport/latency"
 	"github.com/bilvana/mixledger/internal/transport/replaywindow"
 )
@@ -18,6 +19,8 @@ const (
 	// maxFramesInFlight bounds a burst to a fraction of a 2G link's queue.
 	maxFramesInFlight = 6
 	maxQueuedFrames   = 128
+	// burstDatagramCount is a frame and both copies of its first retransmission.
+	burstDatagramCount = 3
 	// maxTransmissions bounds the datagrams of one frame.
 	maxTransmissions = 16
 	// ackGracePeriod is how long after its deadline a frame still yields an RTT sample.
@@ -35,10 +38,14 @@ type transmission struct {
 }
 
 type outgoingFrame struct {
-	data          []byte
-	isCoded       bool // the first transmission is in shards
-	deadline      time.Time
-	retransmitAt  time.Time
+	data         []byte
+	isCoded      bool // the first transmission is in shards
+	deadline     time.Time
+	retransmitAt time.Time
+	// revealsBurst adds its first burstDatagramCount counters to channel.earlyCounters.
+	revealsBurst bool
+	// extraCopyAt, unless it is zero, is when one copy leaves apart from the timeouts.
+	extraCopyAt   time.Time
 	timeoutCount  int
 	transmissions []transmission
 }
@@ -60,6 +67,9 @@ type channel struct {
 	nextCounter uint32
 	queue       []outgoingFrame
 	rtt         latency.Estimator
+
+	// earlyCounters is emptied by an acknowledgement of any of them; see Link.HasSeenBurst.
+	earlyCounters []uint16
 
 	counters, frameIDs replaywindow.Short
 	assembly           shardAssembly
@@ -136,17 +146,17 @@ func (c *channel) getStreamTimeout() time.Duration {
 // isExhausted reports that the session must end because its counter is nearly used up.
 func (c *channel) isExhausted() bool { return c.nextCounter >= maxCounter }
 
-// enqueue adds a frame for the next flush. It retains frame and does not modify it.
-func (c *channel) enqueue(frame []byte, deadline time.Time, isCoded bool) error {
+// enqueue adds a frame for the next flush. It retains its data and does not modify it.
+func (c *channel) enqueue(frame outgoingFrame) error {
 	switch {
-	case len(frame) > MaxFrameSize:
+	case len(frame.data) > MaxFrameSize:
 		return ErrFrameSize
 	case c.isExhausted():
 		return ErrSessionClosed
 	case len(c.queue) >= maxQueuedFrames:
 		return ErrQueueFull
 	}
-	c.queue = append(c.queue, outgoingFrame{data: frame, deadline: deadline, isCoded: isCoded})
+	c.queue = append(c.queue, frame)
 	return nil
 }
 
@@ -165,14 +175,34 @@ func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 		if !now.Before(frame.retransmitAt) {
 			c.transmit(now, frame, send)
 		}
-		if next.IsZero() || frame.retransmitAt.Before(next) {
-			next = frame.retransmitAt
+		if !frame.extraCopyAt.IsZero() && !now.Before(frame.extraCopyAt) {
+			frame.extraCopyAt = time.Time{}
+			c.sendCopy(now, frame, typeFrame, frame.data, false, send)
 		}
-		if inFlightCount++; inFlightCount == maxFramesInFlight {
+		next = gridtimer.Earliest(next, gridtimer.Earliest(frame.retransmitAt, frame.extraCopyAt))
+		inFlightCount++
+		if inFlightCount == maxFramesInFlight {
 			break
 		}
 	}
 	return next
+}
+
+// sendCopy sends one datagram of frame, or ends a frame that has had too many.
+func (c *channel) sendCopy(now time.Time, frame *outgoingFrame, kind byte, data []byte, isCopy bool, send func([]byte)) {
+	var distance uint32
+	if len(frame.transmissions) > 0 {
+		distance = c.nextCounter - frame.transmissions[0].counter
+	}
+	if distance > math.MaxUint8 || len(frame.transmissions) == maxTransmissions {
+		frame.deadline = now.Add(-time.Nanosecond)
+		return
+	}
+	if frame.revealsBurst && len(frame.transmissions) < burstDatagramCount {
+		c.earlyCounters = append(c.earlyCounters, uint16(c.nextCounter))
+	}
+	frame.transmissions = append(frame.transmissions, transmission{counter: c.nextCounter, isCopy: isCopy, sentAt: now})
+	send(c.seal(kind, []byte{byte(distance)}, data))
 }
 
 func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte)) {
@@ -188,20 +218,11 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 		}
 	}
 	for copyIndex := range copyCount {
-		var distance uint32
-		if len(frame.transmissions) > 0 {
-			distance = c.nextCounter - frame.transmissions[0].counter
-		}
-		if distance > math.MaxUint8 || len(frame.transmissions) == maxTransmissions {
-			frame.deadline = now.Add(-time.Nanosecond)
-			break
-		}
 		data, isCopy := frame.data, copyIndex > 0
 		if shards != nil {
 			data, isCopy = shards[copyIndex], copyIndex >= dataShardCount
 		}
-		frame.transmissions = append(frame.transmissions, transmission{counter: c.nextCounter, isCopy: isCopy, sentAt: now})
-		send(c.seal(kind, []byte{byte(distance)}, data))
+		c.sendCopy(now, frame, kind, data, isCopy, send)
 	}
 	// Loss on a radio link is rarely congestion, so the first two timeouts are equal. After
 	// them a stalled peer is the likelier cause, and more copies would prolong its stall.
@@ -236,11 +257,15 @@ func (c *channel) sendAck(counter uint32, suffix []byte, send func([]byte)) {
 // acceptAck removes the frame that an acknowledgement names and records its round trip.
 func (c *channel) acceptAck(now time.Time, payload []byte) (frame []byte, roundTrip latency.RoundTrip, found bool) {
 	counter := binary.BigEndian.Uint16(payload)
+	if slices.Contains(c.earlyCounters, counter) {
+		c.earlyCounters = nil
+	}
 	for i, candidate := range c.queue {
 		for _, sent := range candidate.transmissions {
 			if uint16(sent.counter) == counter {
 				c.queue = slices.Delete(c.queue, i, i+1)
-				roundTrip = latency.RoundTrip{SentAt: sent.sentAt, AnsweredAt: now, IsTypical: len(candidate.data) > 0 && !sent.isCopy}
+				isTypical := len(candidate.data) > 0 && !sent.isCopy
+				roundTrip = latency.RoundTrip{SentAt: sent.sentAt, AnsweredAt: now, IsTypical: isTypical}
 				c.rtt.AddRTT(roundTrip)
 				return candidate.data, roundTrip, true
 			}

@@ -198,12 +198,16 @@ func (l *Link) ToLocalTime(network time.Time) time.Time {
 	return l.clock.localOrigin.Add(network.Sub(l.clock.networkOrigin) - l.clock.transit.Mean + l.RTT()/2)
 }
 
+// getTransitBound allows for a datagram that queues behind another. On the slowest links, serializing a frame takes
+// about an eighth of the RTT.
+func (l *Link) getTransitBound() time.Duration {
+	return l.RTT()/2 + l.RTT()/8 + 2*l.clock.transit.Deviation
+}
+
 // ComputeLead returns how long before a deadline at the entry a frame must be sent so that all of its
 // shards, or both copies of its first retransmission, arrive in time. It depends only on the link.
 func (l *Link) ComputeLead() time.Duration {
-	// The last datagram queues behind the others. On the slowest links, serializing a
-	// frame takes about an eighth of the RTT.
-	transit := l.RTT()/2 + l.RTT()/8 + 2*l.clock.transit.Deviation
+	transit := l.getTransitBound()
 	if l.isCoded() {
 		return transit + codedLeadMargin
 	}
@@ -216,16 +220,32 @@ func (l *Link) ComputeLead() time.Duration {
 // Send queues frame for the next Flush, which retransmits it until deadline. It retains
 // frame. An empty frame is a ping: the entry acknowledges it and delivers nothing.
 func (l *Link) Send(frame []byte, deadline time.Time) error {
-	return l.channel.enqueue(frame, deadline, false)
+	return l.channel.enqueue(outgoingFrame{data: frame, deadline: deadline})
 }
 
-// SendWithinLead is Send for a frame that should arrive within ComputeLead.
-func (l *Link) SendWithinLead(frame []byte, deadline time.Time) error {
-	return l.channel.enqueue(frame, deadline, l.isCoded())
+// SendWithinLead is Send, at now, for a frame that should arrive by dueAt, which is at least ComputeLead ahead.
+// Against bursts of loss, its datagrams span as much of that time as they can.
+func (l *Link) SendWithinLead(now time.Time, frame []byte, dueAt, deadline time.Time) error {
+	queued, lastCopyAt := outgoingFrame{data: frame, deadline: deadline}, dueAt.Add(-l.getTransitBound())
+	queued.revealsBurst, l.channel.earlyCounters = !l.isCoded() && !l.channel.isStream, nil
+	switch spare := lastCopyAt.Sub(now) - l.Timeout(); {
+	case l.channel.isStream:
+	case l.isCoded() && spare < 0:
+		queued.isCoded = true
+	case l.isCoded(): // A retransmission fits, and two copies far apart cost less than the shards.
+		queued.extraCopyAt = now.Add(l.Timeout() / 2)
+	case spare > minTimeoutSlack:
+		queued.extraCopyAt = lastCopyAt
+	}
+	return l.channel.enqueue(queued)
 }
 
 // GetSerializationTime bounds the time for which a frame of SendWithinLead delays the next one.
 func (l *Link) GetSerializationTime() time.Duration { return l.RTT() / 3 }
+
+// HasSeenBurst reports that none of the first three datagrams of the last SendWithinLead has been acknowledged. That
+// is rare under independent loss, and after a stall their acknowledgements arrive. It is false on a coded link.
+func (l *Link) HasSeenBurst() bool { return len(l.channel.earlyCounters) > 0 }
 
 func (l *Link) isCoded() bool { return l.RTT() > codedLinkRTT && !l.channel.isStream }
 

@@ -217,7 +217,7 @@ func (s *Server) SetIsolated(isIsolated bool) {
 	now := time.Now()
 	for _, session := range s.byIndex {
 		session.active.isIsolated = isIsolated
-		_ = session.active.enqueue(nil, now.Add(maxTimeout), false) // The frames of a full queue carry the flag too.
+		_ = session.active.enqueue(outgoingFrame{deadline: now.Add(maxTimeout)}) // The frames of a full queue carry the flag too.
 		s.advanceSession(now, session)
 	}
 }

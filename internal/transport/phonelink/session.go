@@ -50,7 +50,7 @@ func (s *Session) Send(frame []byte, lifetime time.Duration) error {
 		return ErrSessionClosed
 	}
 	now := time.Now()
-	if err := s.active.enqueue(frame, now.Add(lifetime), false); err != nil {
+	if err := s.active.enqueue(outgoingFrame{data: frame, deadline: now.Add(lifetime)}); err != nil {
 		s.server.drops["send_refused"]++
 		return err
 	}

@@ -235,7 +235,7 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 	source.unansweredSince = time.Time{}
 	if len(event.Acknowledged) == message.UplinkSize {
 		source.unacknowledgedCount = 0
-		c.recordArrival(event.Acknowledged, event.ArrivedAt)
+		c.recordArrival(event)
 	}
 	if event.Frame != nil && c.handleFrame(now, source, event.Frame) != nil {
 		c.usage.Drops++

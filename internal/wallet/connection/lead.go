@@ -28,11 +28,11 @@ func (c *Connection) getMaxLead() time.Duration { return c.genesis.Parameters.Bl
 
 // getLead returns how long before the slot boundary the payload packet is sent.
 func (c *Connection) getLead() time.Duration {
-	lead := c.entries.current.ComputeLead()
+	lead := max(c.entries.current.ComputeLead(), c.schedule.minLead)
 	if c.schedule.extension.IsActive(c.schedule.lastSlot) {
 		lead += c.entries.current.Timeout()
 	}
-	return min(max(lead, c.schedule.minLead), c.getMaxLead())
+	return min(lead, c.getMaxLead())
 }
 
 // getReachableSlot returns the first boundary that a frame sent at sendTime can precede.
@@ -80,7 +80,9 @@ func (c *Connection) checkForMissedSlot(now time.Time, source *session, tag uint
 		return
 	}
 	state.lastSession = nil
-	if tag == 0 {
+	if source.HasSeenBurst() {
+		state.extension.RecordBurst(state.lastSlot)
+	} else if tag == 0 {
 		state.extension.RecordMiss(state.lastSlot)
 	}
 }

@@ -65,3 +65,33 @@ func TestLeadIsExtendedFromTheSecondMissedSlot(t *testing.T) {
 		expectExtended(false)
 	})
 }
+
+// Each outage starts with the payload packet and outlasts the attempts that the short lead has room for.
+func TestPhoneThatHasSeenLossBurstsMissesNoSlotInTheNext(t *testing.T) {
+	for link, outage := range map[string]time.Duration{lossless: 700 * time.Millisecond, lossless2G: time.Second} {
+		t.Run(link, func(t *testing.T) {
+			runNetwork(t, 1, disableLoops, func(n *testNetwork) {
+				const slotCount = 10
+				phone := n.connectPhone(0, link)
+				time.Sleep(3*slotLength + slotLength/2)
+				var outageAt time.Time
+				n.Update(func() {
+					phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+						if isUplink && size > 100 && time.Since(outageAt) > slotLength/2 {
+							outageAt = time.Now()
+						}
+						return 0, time.Since(outageAt) < outage
+					}
+				})
+				time.Sleep(3 * slotLength)
+				accepted := n.recordAcceptedFrames()
+				time.Sleep(slotCount * slotLength)
+				n.Update(func() {
+					if missCount := slotCount - *accepted; missCount != 0 {
+						n.t.Errorf("%d of %d packets missed their slot, expected none", missCount, slotCount)
+					}
+				})
+			})
+		})
+	}
+}

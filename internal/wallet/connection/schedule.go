@@ -10,6 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 const (
@@ -307,7 +308,7 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 	}
 	frame = uplink.Encode()
 	if drawn.IsBatched {
-		c.recordSend(now, c.entries.current.SendWithinLead(frame, deadline))
+		c.recordSend(now, c.entries.current.SendWithinLead(now, frame, deadline.Add(-c.getParameters().MeanHopDelay), deadline))
 	} else {
 		c.sendFrame(now, frame, deadline)
 	}
@@ -321,11 +322,11 @@ func (c *Connection) newUplink(kind message.UplinkKind) message.Uplink {
 	}
 }
 
-// recordArrival notes that the entry received frame at network time arrivedAt.
-func (c *Connection) recordArrival(frame []byte, arrivedAt time.Time) {
-	if last := c.schedule.last; last != nil && &last.frame[0] == &frame[0] {
+// recordArrival notes that the entry has acknowledged a frame.
+func (c *Connection) recordArrival(event phonelink.Event) {
+	if last := c.schedule.last; last != nil && &last.frame[0] == &event.Acknowledged[0] {
 		c.schedule.last = nil
-		if arrivedAt.After(c.genesis.GetSlotStart(last.slot)) {
+		if event.ArrivedAt.After(c.genesis.GetSlotStart(last.slot)) {
 			c.usage.LateFrames++
 		}
 	}

@@ -93,21 +93,22 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 	var extension route.LeadExtension
 	for index := -warmupFrames; index < frameCount; index++ {
 		boundary := time.Duration(index+warmupFrames+1) * parameters.BlockInterval
-		slot, lead := uint64(index+warmupFrames+1), s.link.ComputeLead()
+		// The floor is the lowest that a client draws.
+		slot, lead := uint64(index+warmupFrames+1), max(s.link.ComputeLead(), parameters.BlockInterval*62/1000)
 		if slot%restartSlots == 0 {
 			extension = route.LeadExtension{}
 		}
 		if extension.IsActive(slot - 1) {
 			lead += s.link.Timeout()
 		}
-		// The floor is the lowest that a client draws.
-		lead = max(lead, parameters.BlockInterval*62/1000)
 		s.now = s.link.ToLocalTime(timeOrigin.Add(boundary)).Add(-lead).Sub(timeOrigin)
-		if err := s.sendFrame(frame, s.now+lead+parameters.MeanHopDelay); err != nil {
+		if err := s.sendFrame(frame, s.now+lead, s.now+lead+parameters.MeanHopDelay); err != nil {
 			return result, err
 		}
 		// The entry forwards a late frame until its delay has passed, which is about the mean.
-		if s.arrival > boundary+parameters.MeanHopDelay {
+		if s.link.HasSeenBurst() {
+			extension.RecordBurst(slot)
+		} else if s.arrival > boundary+parameters.MeanHopDelay {
 			extension.RecordMiss(slot)
 		}
 		if index < 0 {
@@ -167,9 +168,9 @@ func (s *linkSimulation) connect(credentials linkCredentials, oneWayDelay time.D
 }
 
 // sendFrame runs the link until frame is acknowledged or past its deadline, and no datagram is in transit.
-func (s *linkSimulation) sendFrame(frame []byte, deadline time.Duration) error {
+func (s *linkSimulation) sendFrame(frame []byte, dueAt, deadline time.Duration) error {
 	s.arrival, s.datagramCount = never, 0
-	if err := s.link.SendWithinLead(frame, timeOrigin.Add(deadline)); err != nil {
+	if err := s.link.SendWithinLead(timeOrigin.Add(s.now), frame, timeOrigin.Add(dueAt), timeOrigin.Add(deadline)); err != nil {
 		return err
 	}
 	sendUp := func(data []byte) {
@@ -186,7 +187,8 @@ func (s *linkSimulation) sendFrame(frame []byte, deadline time.Duration) error {
 			continue
 		}
 		var datagram transitDatagram
-		if s.now, datagram = s.inTransit.Pop(); datagram.isUplink {
+		s.now, datagram = s.inTransit.Pop()
+		if datagram.isUplink {
 			s.server.HandleDatagram(udp.Datagram{Address: phoneAddress, Data: datagram.data})
 		} else if _, err := s.link.HandleDatagram(timeOrigin.Add(s.now), datagram.data, sendUp); err != nil {
 			return err
