@@ -34,6 +34,8 @@ together with its signatures, and the rest still verified. Such files stay valid
 
 ## The forgotten name
 
+Format 3 keeps this rule only for payouts that were open at the upgrade: see [payout-funding.md](payout-funding.md).
+
 | option | why not |
 |---|---|
 | The wallet warns of a list that it has sent before | A second worker's wallet has not seen it. The wallet does this as well |
