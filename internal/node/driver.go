@@ -54,6 +54,8 @@ func (n *Node) getSteadyTime() time.Time { return n.clock.ToSteady(time.Now()) }
 // stepReplica delivers all input before any timeout, so that a slow process does not time out on
 // messages that have already arrived.
 func (n *Node) stepReplica() error {
+	n.stepStartedAt.Store(new(time.Now()))
+	defer n.stepStartedAt.Store(nil)
 	if verdict := n.newVerdict.Swap(nil); verdict != nil {
 		n.replica.SetClockOffset(n.clock.GetOffset())
 		n.replica.SetSuspects(n.getSteadyTime(), verdict.Unavailable)

@@ -2,14 +2,37 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/mesh"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
 // This file connects the failure detector with the components that use its verdict.
+
+// maxStepDuration exceeds the longest step of a replica with a working disk.
+const maxStepDuration = 2 * time.Second
+
+// watchedLinks implements peerwatch.Links.
+type watchedLinks struct{ mesh *mesh.Mesh }
+
+func (l watchedLinks) Ping(to chain.ValidatorID) { l.mesh.Ping(uint16(to)) }
+
+func (l watchedLinks) IsPingAnswered(id chain.ValidatorID, since time.Time) bool {
+	return l.mesh.IsPingAnswered(uint16(id), since)
+}
+
+func (l watchedLinks) GetLastHeard(id chain.ValidatorID) time.Time {
+	return l.mesh.GetPeerState(uint16(id)).LastHeard
+}
+
+func (n *Node) isReplicaBlocked() bool {
+	startedAt := n.stepStartedAt.Load()
+	return startedAt != nil && time.Since(*startedAt) > maxStepDuration
+}
 
 func (n *Node) createWatcher() *peerwatch.Watcher {
 	links := n.transport.mesh
@@ -18,18 +41,41 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 		Send: func(to chain.ValidatorID, reliable bool, message []byte) {
 			links.Send(uint16(to), egress.ClassMix, reliable, message)
 		},
-		Ping:                func(to chain.ValidatorID) { links.Ping(uint16(to)) },
-		GetAnsweredPingTime: func(id chain.ValidatorID) time.Time { return links.GetPeerState(uint16(id)).AnsweredPingAt },
-		GetLastBlock:        func() (uint64, time.Time) { return n.chainState.Load().Proof.Header.Height, *n.committedAt.Load() },
-		OnChange:            n.signalVerdictChange,
+		Links: watchedLinks{links}, IsBlocked: n.isReplicaBlocked,
+		GetLastBlock: func() (uint64, time.Time) { return n.chainState.Load().Proof.Header.Height, *n.committedAt.Load() },
+		OnChange:     n.signalVerdictChange,
 		OnEvaluate: func(verdict *peerwatch.Verdict) {
 			n.lateness.rotate(time.Now(), n.transport.scheduler.GetStatistics().MixLateness)
-			// Behind a faulty link everybody seems silent, and such a statement would support any set.
-			if !verdict.HasFaultyLink {
-				n.mixer.ReportSuspects(verdict.GetSuspects())
-			}
+			n.mixer.ReportSuspects(verdict.GetSuspects())
+			n.checkMiddleCoverage(verdict.GetSuspects())
 		},
 	})
+}
+
+// lowCoverageThreshold evaluations in a row leave time for a certificate or a block to name middles that have really failed.
+const lowCoverageThreshold = 2
+
+// checkMiddleCoverage counts the evaluations in which this validator suspects most of the middles that phones route
+// through. Those middles are less than a third of the stake and cannot exclude it, so an entry tells its phones itself.
+func (n *Node) checkMiddleCoverage(suspects chain.Bitmap) {
+	directory, statistics := n.chainState.Load().Directory, n.mixer.GetStatistics()
+	isCertificateRecent := statistics.CertifiedSlot+1 >= n.genesis.GetSlot(n.clock.ToNetwork(time.Now()))
+	var routedCount, suspectedCount int
+	for _, id := range directory.Roster.Layer(chain.LayerMiddle) {
+		if !directory.Live.Has(id) || isCertificateRecent && slices.Contains(statistics.CertifiedSuspects, id) {
+			continue
+		}
+		routedCount++
+		if suspects.Has(id) {
+			suspectedCount++
+		}
+	}
+	if 2*suspectedCount > routedCount {
+		n.lowCoverageCount.Add(1)
+	} else {
+		n.lowCoverageCount.Store(0)
+	}
+	n.signalVerdictChange()
 }
 
 func (n *Node) signalVerdictChange() {
@@ -51,7 +97,7 @@ func (n *Node) distributeVerdicts(ctx context.Context) error {
 		n.mixer.SetSuspects(verdict.GetSuspects())
 		// The headers of an entry that lags cannot tell its phones that it is excluded.
 		isLagging := self < chain.MaxValidators && verdict.Conditions[self] == peerwatch.Lagging
-		n.transport.phones.SetIsolated(n.isIsolated.Load() || isLagging)
+		n.transport.phones.SetIsolated(n.isIsolated.Load() || isLagging || n.lowCoverageCount.Load() >= lowCoverageThreshold)
 		n.newVerdict.Store(verdict)
 		n.inbox.wake()
 	}

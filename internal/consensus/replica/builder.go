@@ -111,14 +111,14 @@ func (b *builder) getDelayLimit() time.Duration {
 }
 
 // listExpectedExits returns the exits that have started the round, and until that is known the live ones too,
-// without the degraded ones.
+// without the excluded and the degraded ones.
 func (b *builder) listExpectedExits() chain.Bitmap {
 	started := b.started
 	if roster := b.roster; !b.clock.hasReached(b.schedule.startedAt.Add(capacityTimeout)) || !roster.IsQuorum(roster.SumStake(started)) {
 		started = started.Union(b.peers.removeSuspects(b.directory.Live))
 	}
 	exits := started.Intersect(b.peers.exits)
-	return cmp.Or(exits.Subtract(b.peers.degraded), exits)
+	return cmp.Or(exits.Intersect(b.directory.Live).Subtract(b.peers.degraded), exits)
 }
 
 // listRelayCandidates returns the first of several sets, from the most to the least likely to be running, that is a quorum.

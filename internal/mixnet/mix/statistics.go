@@ -46,7 +46,8 @@ type Statistics struct {
 	// ReleaseTimes holds when the last batch of replies left, from its slot boundary.
 	ReleaseTimes          ReleaseTimes `json:"release_times"`
 	SuspicionCertificates uint64       `json:"suspicion_certificates"`
-	// CertifiedSuspects lists those of this entry's latest certificate.
+	// CertifiedSuspects lists those of this entry's latest certificate, of CertifiedSlot.
+	CertifiedSlot     uint64              `json:"certified_slot,omitempty"`
 	CertifiedSuspects []chain.ValidatorID `json:"certified_suspects,omitempty"`
 	Loops             LoopStatistics      `json:"loops"`
 	ProbesSent        uint64              `json:"probes_sent"`

@@ -139,6 +139,7 @@ func (m *Mixer) publishCertificate(collector *suspicion.Collector) bool {
 // announceSuspicion sends every phone the certificate in a frame of its own.
 func (m *Mixer) announceSuspicion(certificate *suspicion.Certificate) {
 	m.statistics.SuspicionCertificates++
+	m.statistics.CertifiedSlot = certificate.Slot
 	m.statistics.CertifiedSuspects = slices.Collect(certificate.Suspects.All())
 	for _, state := range m.listPhoneStates() {
 		m.queuePacedFrame(state.phone, message.Downlink{Suspicion: certificate})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/deadlineheap"
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -60,7 +61,7 @@ func getAckDelay(isDeferred bool) time.Duration {
 
 // pingState matches acknowledgements with the last few pings.
 type pingState struct {
-	sentPings [4]sentPing // newest first
+	sentPings [8]sentPing // newest first
 	// pingRequestedAt is the time of the last call of Ping, and answeredPingAt that of the last acknowledged one.
 	pingRequestedAt, answeredPingAt time.Time
 }
@@ -68,19 +69,35 @@ type pingState struct {
 type sentPing struct {
 	counter     uint64
 	requestedAt time.Time
+	isAnswered  bool
 }
 
 func (s *pingState) recordPing(counter uint64) {
 	copy(s.sentPings[1:], s.sentPings[:])
-	s.sentPings[0] = sentPing{counter, s.pingRequestedAt}
+	s.sentPings[0] = sentPing{counter: counter, requestedAt: s.pingRequestedAt}
 }
 
 func (s *pingState) matchPings(ack *ackFrame) {
-	for _, ping := range s.sentPings {
-		if ping.requestedAt.After(s.answeredPingAt) && ack.contains(ping.counter) {
-			s.answeredPingAt = ping.requestedAt
+	for index := range s.sentPings {
+		if ping := &s.sentPings[index]; !ping.isAnswered && ack.contains(ping.counter) {
+			ping.isAnswered = true
+			s.answeredPingAt = gridtimer.Latest(s.answeredPingAt, ping.requestedAt)
 		}
 	}
+}
+
+// IsPingAnswered reports whether a peer has acknowledged the first ping that was requested at or after since.
+func (m *Mesh) IsPingAnswered(id uint16, since time.Time) (isAnswered bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if p := m.peersByID[id]; p != nil {
+		for _, ping := range p.sentPings {
+			if !ping.requestedAt.Before(since) {
+				isAnswered = ping.isAnswered
+			}
+		}
+	}
+	return isAnswered
 }
 
 type controlQueue = deadlineheap.Heap[instant, *peer]

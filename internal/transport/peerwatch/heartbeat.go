@@ -10,8 +10,9 @@ import (
 // heartbeat carries one NTP-style exchange, and what the sender has measured of itself. Times are steady times in
 // Unix nanoseconds.
 type heartbeat struct {
-	ready   bool // the sender is caught up and mixes
-	request bool // the recipient should answer at once
+	ready     bool // the sender is caught up and mixes
+	request   bool // the recipient should answer at once
+	isBlocked bool // see Config.IsBlocked
 	// linkCondition is the result of the sender's linkTest.
 	linkCondition Condition
 	sentAt        int64
@@ -23,7 +24,8 @@ type heartbeat struct {
 }
 
 func (h heartbeat) encode() []byte {
-	message := append(wire.AppendBool(wire.AppendBool(nil, h.ready), h.request), byte(h.linkCondition))
+	message := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, h.ready), h.request), h.isBlocked)
+	message = append(message, byte(h.linkCondition))
 	for _, field := range []int64{h.sentAt, h.echo, int64(h.held), int64(h.blockAge)} {
 		message = binary.BigEndian.AppendUint64(message, uint64(field))
 	}
@@ -32,7 +34,7 @@ func (h heartbeat) encode() []byte {
 
 func readHeartbeat(reader *wire.Reader) heartbeat {
 	h := heartbeat{
-		ready: reader.Bool(), request: reader.Bool(), linkCondition: Condition(reader.Uint8()),
+		ready: reader.Bool(), request: reader.Bool(), isBlocked: reader.Bool(), linkCondition: Condition(reader.Uint8()),
 		sentAt: int64(reader.Uint64()), echo: int64(reader.Uint64()), held: time.Duration(reader.Uint64()),
 		blockAge: time.Duration(reader.Uint64()), height: reader.Uvarint(),
 	}

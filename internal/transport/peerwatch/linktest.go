@@ -1,8 +1,8 @@
 package peerwatch
 
 import (
-	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -13,7 +13,7 @@ import (
 //
 // Peers are drawn by stake. Less than a third of it cannot silence all lanes at once, or spoil most of the samples.
 const (
-	// pingInterval is also the timeout. It exceeds the round trip between two slow links, and pings precede all
+	// A ping times out after two intervals, which covers two slow links and a full queue on a downlink. Pings precede all
 	// queued messages, so a busy uplink does not delay them.
 	pingInterval = 500 * time.Millisecond
 	laneCount    = 12
@@ -25,26 +25,33 @@ const (
 	// ownStallThreshold is the lateness of the timer that shows a pause of the process.
 	ownStallThreshold = 400 * time.Millisecond
 	// An outage of sustainedOutage excludes the validator while it lasts. A shorter one does so only if it repeats.
-	sustainedOutage = 2 * time.Second
+	sustainedOutage = 2500 * time.Millisecond
 	// An outage repeats the previous one if the gap is below minOutageGap, or outageGapFactor times that one's length.
 	minOutageGap, maxOutageGap, outageGapFactor = 30 * time.Second, 2 * time.Minute, 10
 )
 
-// lane pings one peer until its sample is complete.
-type lane struct {
-	peer                   chain.ValidatorID
-	sentCount, answerCount int
+// pingRound is the pings of one interval, one for each lane. A lane keeps its peer until its sample is complete.
+type pingRound struct {
+	number int // from 1; 0 before the first round
+	sentAt time.Time
+	peers  [laneCount]chain.ValidatorID
 }
+
+// startsSample staggers the lanes, so that each round draws some new peers.
+func (r *pingRound) startsSample(lane int) bool {
+	return r.number == 1 || (r.number+lane)%pingsPerSample == 0
+}
+
+type sample struct{ sentCount, answerCount int }
 
 // linkTest measures this validator's own link and process.
 type linkTest struct {
-	lanes     [laneCount]lane
-	tickCount int
-	pingedAt  time.Time // zero before the first ping
-	// lossySamples holds one bit for each of the last samples.
-	lossySamples [sampleWindow / 32]uint32
-	sampleCount  int
-	isLossy      bool
+	latest, previous pingRound
+	openSamples      [laneCount]sample
+	// lossySamples is a ring of the last finished samples.
+	lossySamples            [sampleWindow]bool
+	sampleCount, lossyCount int
+	isLossy                 bool
 
 	hasConnected bool
 	// The latest outage lasted from outageStart to outageEnd.
@@ -58,7 +65,7 @@ type linkTest struct {
 // advanceLinkTest evaluates the pings that are due, sends the next ones and returns the next deadline.
 func (w *Watcher) advanceLinkTest(now time.Time) time.Time {
 	test, peers := &w.link, w.listPeers()
-	dueAt := test.pingedAt.Add(pingInterval)
+	dueAt := test.latest.sentAt.Add(pingInterval)
 	if now.Before(dueAt) {
 		return dueAt
 	}
@@ -66,34 +73,62 @@ func (w *Watcher) advanceLinkTest(now time.Time) time.Time {
 		*test = linkTest{}
 		return now.Add(pingInterval)
 	}
-	if !test.pingedAt.IsZero() {
-		var answered chain.Bitmap
-		for _, lane := range test.lanes {
-			if !w.config.GetAnsweredPingTime(lane.peer).Before(test.pingedAt) {
-				answered.Set(lane.peer)
-			}
-		}
-		previous := test.condition
-		test.recordTick(now, answered, now.Sub(dueAt) > ownStallThreshold)
-		if test.condition != previous {
-			w.config.OnChange()
-		}
+	if test.previous.number > 0 {
+		w.evaluatePings(now, now.Sub(dueAt) > ownStallThreshold)
 	}
-	test.pingedAt = now
+	test.previous = test.latest
+	test.latest.number++
+	test.latest.sentAt = now
 	var pinged chain.Bitmap
-	for index := range test.lanes {
-		current := &test.lanes[index]
-		if test.tickCount == 0 || (test.tickCount+index)%pingsPerSample == 0 {
-			test.recordSample(*current)
-			*current = lane{peer: w.drawPeer(peers)}
+	for lane := range laneCount {
+		if test.latest.startsSample(lane) {
+			test.latest.peers[lane] = w.drawPeer(peers)
 		}
-		pinged.Set(current.peer)
+		pinged.Set(test.latest.peers[lane])
 	}
-	test.tickCount++
 	for id := range pinged.All() {
-		w.config.Ping(id)
+		w.config.Links.Ping(id)
 	}
 	return now.Add(pingInterval)
+}
+
+// evaluatePings finds an outage if the process has stalled, if nothing has come from the peers of the latest round, or if
+// every ping of the previous round has timed out.
+func (w *Watcher) evaluatePings(now time.Time, hasStalled bool) {
+	test, links := &w.link, w.config.Links
+	var isAnswered [laneCount]bool
+	for lane, id := range test.previous.peers {
+		isAnswered[lane] = links.IsPingAnswered(id, test.previous.sentAt)
+	}
+	isHeard := slices.ContainsFunc(test.latest.peers[:], func(id chain.ValidatorID) bool {
+		return !links.GetLastHeard(id).Before(test.latest.sentAt)
+	})
+	isOutage := hasStalled || !isHeard || isAnswered == [laneCount]bool{}
+	if isOutage {
+		test.recordOutage(now)
+	} else {
+		if test.isInOutage { // The peers that seemed silent probably were not.
+			w.requestHeartbeats(now)
+		}
+		test.hasConnected, test.isInOutage = true, false
+	}
+	for lane := range laneCount {
+		open := &test.openSamples[lane]
+		if test.previous.startsSample(lane) {
+			test.recordSample(*open)
+			*open = sample{}
+		}
+		if !isOutage {
+			open.sentCount++
+		}
+		if !isOutage && isAnswered[lane] {
+			open.answerCount++
+		}
+	}
+	if condition := test.getCondition(now); condition != test.condition {
+		test.condition = condition
+		w.config.OnChange()
+	}
 }
 
 // drawPeer returns one of peers, which is not empty, with a probability in proportion to its stake.
@@ -109,63 +144,48 @@ func (w *Watcher) drawPeer(peers chain.Bitmap) (drawn chain.ValidatorID) {
 	return drawn
 }
 
-func (t *linkTest) recordTick(now time.Time, answered chain.Bitmap, hasStalled bool) {
-	if hasStalled || answered == (chain.Bitmap{}) {
-		t.recordOutage(now)
-	} else {
-		t.hasConnected, t.isInOutage = true, false
-		for index := range t.lanes {
-			current := &t.lanes[index]
-			current.sentCount++
-			if answered.Has(current.peer) {
-				current.answerCount++
-			}
-		}
-	}
+func (t *linkTest) getCondition(now time.Time) Condition {
 	switch {
 	case t.isInOutage && t.outageEnd.Sub(t.outageStart) >= sustainedOutage:
-		t.condition = Delayed
+		return Delayed
 	case t.isLossy:
-		t.condition = Lossy
+		return Lossy
 	case now.Before(t.heldUntil):
-		t.condition = Intermittent
-	default:
-		t.condition = Healthy
+		return Intermittent
 	}
+	return Healthy
 }
 
-// recordOutage notes that the pings of pingedAt had no answer in time. After a repeated outage the validator stays
-// excluded until the next one is overdue.
+// recordOutage extends the outage to now, or starts one. After a repeated outage the validator stays excluded until the
+// next one is overdue.
 func (t *linkTest) recordOutage(now time.Time) {
 	if !t.hasConnected {
 		return
 	}
-	if !t.isInOutage {
-		gap := t.pingedAt.Sub(t.outageEnd)
+	if gap := t.latest.sentAt.Sub(t.outageEnd); gap > 2*pingInterval {
 		maxGap := min(max(outageGapFactor*t.outageEnd.Sub(t.outageStart), minOutageGap), maxOutageGap)
-		if !t.outageEnd.IsZero() && gap <= maxGap {
+		if gap <= maxGap {
 			t.heldUntil = now.Add(max(gap*3/2, minOutageGap))
 		}
-		t.outageStart, t.isInOutage = t.pingedAt, true
+		t.outageStart = t.latest.sentAt
 	} else if t.heldUntil.After(t.outageEnd) {
 		t.heldUntil = t.heldUntil.Add(now.Sub(t.outageEnd))
 	}
-	t.outageEnd = now
+	t.outageEnd, t.isInOutage = now, true
 }
 
-func (t *linkTest) recordSample(finished lane) {
+func (t *linkTest) recordSample(finished sample) {
 	if finished.sentCount == 0 {
 		return
 	}
-	index := t.sampleCount % sampleWindow
+	isLossy := &t.lossySamples[t.sampleCount%sampleWindow]
 	t.sampleCount++
-	t.lossySamples[index/32] &^= 1 << (index % 32)
-	if finished.answerCount > 0 && finished.answerCount < finished.sentCount {
-		t.lossySamples[index/32] |= 1 << (index % 32)
+	if *isLossy {
+		t.lossyCount--
 	}
-	lossyCount := 0
-	for _, word := range t.lossySamples {
-		lossyCount += bits.OnesCount32(word)
+	*isLossy = finished.answerCount > 0 && finished.answerCount < finished.sentCount
+	if *isLossy {
+		t.lossyCount++
 	}
-	t.isLossy = lossyCount >= lossyThreshold || t.isLossy && lossyCount >= recoveryThreshold
+	t.isLossy = t.lossyCount >= lossyThreshold || t.isLossy && t.lossyCount >= recoveryThreshold
 }

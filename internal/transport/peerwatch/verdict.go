@@ -41,7 +41,8 @@ type Verdict struct {
 	Degraded chain.Bitmap
 	// Conditions is indexed by ID. It includes this validator, and conditions that are too common to exclude for.
 	Conditions [chain.MaxValidators]Condition
-	// HasFaultyLink means that this validator's own link fails its test. Degraded is then empty.
+	// HasFaultyLink means that this validator's own link fails its test. Both sets are then empty, since any peer could
+	// seem to fail, and such a report would support whatever faulty validators claim.
 	HasFaultyLink bool
 }
 
@@ -162,6 +163,9 @@ func (w *Watcher) buildVerdict() *Verdict {
 	if verdict.HasFaultyLink || 2*w.roster.SumStake(verdict.Degraded) > w.roster.TotalStake() {
 		verdict.Degraded = chain.Bitmap{}
 	}
+	if verdict.HasFaultyLink {
+		verdict.Unavailable = chain.Bitmap{}
+	}
 	return verdict
 }
 
@@ -192,7 +196,7 @@ func (w *Watcher) evaluateProgress(now time.Time) {
 	var members []chain.ValidatorID
 	if w.roster.Has(w.self) {
 		own := &w.peers[w.self]
-		own.heardAt, own.ready = now, w.config.IsReady()
+		own.heardAt, own.ready, own.isBlocked = now, w.config.IsReady(), w.config.IsBlocked()
 		own.height, own.savedAt = w.config.GetLastBlock()
 	}
 	for id := range w.roster.Occupied().All() {
@@ -220,6 +224,9 @@ func (w *Watcher) evaluateProgress(now time.Time) {
 		// During a halt, the last block counts once.
 		isNewBlock := state.height == median.height && median.height != w.evaluatedHeight
 		state.recordBlock(isBehind || isNewBlock && state.savedAt.Sub(median.savedAt) > tolerance)
+		if isBehind && state.isBlocked { // A hung disk counts twice, which saves its phones a slot.
+			state.recordBlock(true)
+		}
 	}
 	w.evaluatedHeight = median.height
 }

@@ -29,17 +29,26 @@ const (
 	minStageDuration = 250 * time.Millisecond
 )
 
+// Links is what the link test needs of the transport.
+type Links interface {
+	// Ping asks for an acknowledgement, ahead of all queued messages.
+	Ping(to chain.ValidatorID)
+	// IsPingAnswered reports whether the first ping at or after since was acknowledged.
+	IsPingAnswered(id chain.ValidatorID, since time.Time) bool
+	// GetLastHeard returns the time of the last datagram from id.
+	GetLastHeard(id chain.ValidatorID) time.Time
+}
+
 // Config holds the dependencies of a Watcher. The callbacks must not block or call the Watcher.
 type Config struct {
 	Genesis *chain.Genesis
 	Clock   *Clock
 	VoteKey chain.VoteKey
 	Send    func(to chain.ValidatorID, reliable bool, message []byte)
-	// Ping asks for an acknowledgement ahead of all queued messages, and GetAnsweredPingTime returns when the latest
-	// acknowledged ping was sent.
-	Ping                func(to chain.ValidatorID)
-	GetAnsweredPingTime func(id chain.ValidatorID) time.Time
-	IsReady             func() bool
+	Links   Links
+	IsReady func() bool
+	// IsBlocked reports that one step of consensus, such as a write, has been running for seconds.
+	IsBlocked func() bool
 	// GetLastBlock returns the height of the last saved block, and the local time at which it was saved.
 	GetLastBlock func() (height uint64, savedAt time.Time)
 	// OnChange is called after the Verdict or the clock's offset changes.
@@ -70,11 +79,11 @@ type peer struct {
 	measuredAt       time.Time
 
 	// These are from its last heartbeat.
-	sentAt        int64 // by its steady clock
-	ready         bool
-	linkCondition Condition
-	height        uint64
-	savedAt       time.Time
+	sentAt           int64 // by its steady clock
+	ready, isBlocked bool
+	linkCondition    Condition
+	height           uint64
+	savedAt          time.Time
 
 	// These hold from an evaluation until a heartbeat disproves them.
 	isSilent, isDeaf, isDelayed bool
@@ -175,7 +184,7 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	}
 	sender := &w.peers[from]
 	sender.heardAt, sender.sentAt, sender.isSilent = now, received.sentAt, false
-	sender.ready, sender.linkCondition = received.ready, received.linkCondition
+	sender.ready, sender.isBlocked, sender.linkCondition = received.ready, received.isBlocked, received.linkCondition
 	sender.height, sender.savedAt = received.height, now.Add(-received.blockAge)
 	if received.echo != 0 && slices.Contains(sender.ownTimestamps[:], received.echo) {
 		w.recordEcho(now, sender, received)
@@ -213,7 +222,7 @@ func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, re
 	recipient := &w.peers[to]
 	height, savedAt := w.config.GetLastBlock()
 	message := heartbeat{
-		ready: w.config.IsReady(), request: request, linkCondition: w.link.condition,
+		ready: w.config.IsReady(), isBlocked: w.config.IsBlocked(), request: request, linkCondition: w.link.condition,
 		sentAt: w.config.Clock.ToSteady(now).UnixNano(), height: height, blockAge: max(now.Sub(savedAt), 0),
 	}
 	if !recipient.heardAt.IsZero() {
@@ -239,11 +248,7 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 		}
 		w.stage, w.stageAt = stageRequest, now.Add(max(interval*requestPercent/100, minStageDuration))
 	case stageRequest:
-		for id := range w.listPeers().All() {
-			if !w.hasPassed(now, &w.peers[id]) {
-				w.sendHeartbeat(now, id, true, true)
-			}
-		}
+		w.requestHeartbeats(now)
 		w.stage, w.stageAt = stageEvaluate, now.Add(max(interval*evaluationPercent/100, minStageDuration))
 	case stageEvaluate:
 		w.evaluateExchanges(now)
@@ -262,6 +267,14 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 		w.stage, w.stageAt = stageHeartbeat, now.Add(interval-sinceHeartbeat)
 	}
 	return w.stageAt
+}
+
+func (w *Watcher) requestHeartbeats(now time.Time) {
+	for id := range w.listPeers().All() {
+		if !w.hasPassed(now, &w.peers[id]) {
+			w.sendHeartbeat(now, id, true, true)
+		}
+	}
 }
 
 // hasPassed reports whether this cycle needs no further exchange with a peer.

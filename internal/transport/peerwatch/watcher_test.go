@@ -23,23 +23,35 @@ type testNode struct {
 	isDeaf, isLying atomic.Bool
 	// lossPercent applies to what the node sends, and so do extraDelay and blockLag to its heartbeats and blocks.
 	lossPercent, extraDelay, blockLag atomic.Int64
-	answeredPings                     sync.Map
+	answeredPings, heardTimes         sync.Map
+	nodes                             []*testNode
 }
 
 func (n *testNode) isDelivered(recipient *testNode) bool {
 	return !n.down.Load() && !recipient.isDeaf.Load() && rand.Int64N(100) >= n.lossPercent.Load()
 }
 
-func (n *testNode) sendPing(recipient *testNode, to chain.ValidatorID) {
-	if n.isLying.Load() || n.isDelivered(recipient) && recipient.isDelivered(n) {
-		n.answeredPings.Store(to, time.Now())
+type pingKey struct {
+	to     chain.ValidatorID
+	sentAt int64
+}
+
+func (n *testNode) Ping(to chain.ValidatorID) {
+	if recipient := n.nodes[to]; n.isLying.Load() || n.isDelivered(recipient) && recipient.isDelivered(n) {
+		n.answeredPings.Store(pingKey{to, time.Now().UnixNano()}, true)
+		n.heardTimes.Store(to, time.Now())
 	}
 }
 
-func (n *testNode) getAnsweredPingTime(id chain.ValidatorID) time.Time {
-	value, _ := n.answeredPings.Load(id)
-	sentAt, _ := value.(time.Time)
-	return sentAt
+func (n *testNode) IsPingAnswered(id chain.ValidatorID, since time.Time) bool {
+	_, isAnswered := n.answeredPings.Load(pingKey{id, since.UnixNano()})
+	return isAnswered
+}
+
+func (n *testNode) GetLastHeard(id chain.ValidatorID) time.Time {
+	value, _ := n.heardTimes.Load(id)
+	heardAt, _ := value.(time.Time)
+	return heardAt
 }
 
 // getLastBlock saves each slot's block 2 s and blockLag after its boundary.
@@ -56,10 +68,10 @@ func startNodes(t *testing.T, clockErrors ...time.Duration) []*testNode {
 	network := chaintest.NewNetwork(t, len(clockErrors), chain.GetDefaultParameters(""))
 	nodes := make([]*testNode, len(clockErrors))
 	for index, clockError := range clockErrors {
-		node := &testNode{clock: NewClock(time.Now().Add(clockError))}
+		node := &testNode{nodes: nodes, clock: NewClock(time.Now().Add(clockError))}
 		node.Watcher = New(Config{
 			Genesis: network.Genesis, Clock: node.clock, VoteKey: network.Genesis.Members[index].VoteKey,
-			Ping: func(to chain.ValidatorID) { node.sendPing(nodes[to], to) }, GetAnsweredPingTime: node.getAnsweredPingTime,
+			Links: node, IsBlocked: func() bool { return false },
 			GetLastBlock: func() (uint64, time.Time) { return node.getLastBlock(network.Genesis) },
 			IsReady:      func() bool { return !node.notReady.Load() }, OnChange: func() {},
 			Send: func(to chain.ValidatorID, reliable bool, message []byte) {
@@ -227,6 +239,44 @@ func TestLessThanAThirdCannotMakeAnHonestValidatorSuspect(t *testing.T) {
 			}
 		})
 	}
+}
+
+// answeringLinks counts pings, all of which are answered.
+type answeringLinks struct{ pingCount atomic.Int64 }
+
+func (l *answeringLinks) Ping(chain.ValidatorID)                           { l.pingCount.Add(1) }
+func (l *answeringLinks) IsPingAnswered(chain.ValidatorID, time.Time) bool { return true }
+func (l *answeringLinks) GetLastHeard(chain.ValidatorID) time.Time         { return time.Now() }
+
+func TestTrafficAt960ValidatorsIsOneHeartbeatPerPeerAndAConstantNumberOfPings(t *testing.T) {
+	const validatorCount, slotCount = 960, 100
+	synctest.Test(t, func(t *testing.T) {
+		network, links := chaintest.NewNetwork(t, validatorCount, chain.GetDefaultParameters("")), new(answeringLinks)
+		var watcher *Watcher
+		var heartbeatCount atomic.Int64
+		watcher = New(Config{
+			Genesis: network.Genesis, Clock: NewClock(time.Now()), VoteKey: network.Genesis.Members[0].VoteKey, Links: links,
+			IsReady: func() bool { return true }, IsBlocked: func() bool { return false }, OnChange: func() {},
+			GetLastBlock: func() (uint64, time.Time) { return 0, time.Now() },
+			Send: func(to chain.ValidatorID, _ bool, message []byte) {
+				heartbeatCount.Add(1)
+				sent, _ := wire.Decode(message, readHeartbeat)
+				answer := heartbeat{ready: true, sentAt: sent.sentAt + int64(linkDelay), echo: sent.sentAt}
+				time.AfterFunc(2*linkDelay, func() { _ = watcher.HandleMessage(to, answer.encode()) })
+			},
+		})
+		watcher.SetRoster(network.Directory.Roster)
+		go watcher.Run()
+		defer watcher.Stop()
+		time.Sleep(20 * time.Second)
+		heartbeatCount.Store(0)
+		links.pingCount.Store(0)
+		time.Sleep(slotCount * 10 * time.Second)
+		heartbeats, pings := heartbeatCount.Load()/slotCount, links.pingCount.Load()/slotCount
+		if suspects := watcher.GetVerdict().GetSuspects(); heartbeats != validatorCount-1 || pings > 240 || suspects.Count() > 0 {
+			t.Fatalf("%d heartbeats and %d pings per slot, with %d suspects", heartbeats, pings, suspects.Count())
+		}
+	})
 }
 
 func FuzzHeartbeat(f *testing.F) {

@@ -40,7 +40,8 @@ type FaultWindow struct {
 	Proposer bool    `json:"proposer,omitempty"`
 	Backlog  Backlog `json:"backlog"`
 	scenario.Degradation
-	// Onset holds the payments offered in the fault's first three slots, and Sustained those from then until it is undone.
+	// Onset holds the payments offered in the fault's first three slots and in the slot before, which are still on
+	// their way. Sustained holds those from then until the fault is undone.
 	Onset     Window `json:"first_three_slots"`
 	Sustained Window `json:"from_fourth_slot"`
 }
@@ -96,7 +97,7 @@ func (input *Input) summarizeFaults() []FaultWindow {
 		onsetEndMs := min(atMs+onsetSlotCount*input.SlotMs, endMs)
 		windows = append(windows, FaultWindow{
 			Degradation: fault.Degradation,
-			Onset:       input.summarizeWindow(atMs, onsetEndMs), Sustained: input.summarizeWindow(onsetEndMs, endMs),
+			Onset:       input.summarizeWindow(atMs-input.SlotMs, onsetEndMs), Sustained: input.summarizeWindow(onsetEndMs, endMs),
 			Action: fault.Action, Window: input.summarizeWindow(atMs-beforeFaultMs, atMs+afterFaultMs),
 			AtMs: atMs, Count: fault.Count, Layer: fault.Layer, Proposer: fault.Proposer,
 			Backlog: curve.measureBacklog(atMs, healedMs, nextMs, slotCount),
