@@ -102,16 +102,16 @@ func TestPhoneFollowsADriftingClockAlsoAfterAnOfflinePeriod(t *testing.T) {
 
 func TestInflatedRoundTripsChangeNoPhonesRate(t *testing.T) {
 	const slotCount = 30
-	for _, delays := range [][2]time.Duration{{2500, 0}, {0, 2500}, {3000, 3000}, {9000, 0}, {0, 9000}} {
-		t.Run(fmt.Sprint(delays), func(t *testing.T) {
+	for _, delaysMs := range [][2]int{{2500, 0}, {0, 2500}, {3000, 3000}, {9000, 0}, {0, 9000}} {
+		t.Run(fmt.Sprint(delaysMs), func(t *testing.T) {
 			runNetwork(t, 1, disableLoops, func(n *testNetwork) {
 				phone := n.connectPhone(0, lossless)
 				n.Update(func() {
 					phone.socket.Impair = func(isUplink bool, _ int) (time.Duration, bool) {
 						if isUplink {
-							return delays[0] * time.Millisecond, false
+							return time.Duration(delaysMs[0]) * time.Millisecond, false
 						}
-						return delays[1] * time.Millisecond, false
+						return time.Duration(delaysMs[1]) * time.Millisecond, false
 					}
 				})
 				if count := phone.countPayloads(slotCount); count < slotCount-1 || count > slotCount+1 {

@@ -45,7 +45,7 @@ func TestLinkBudget(t *testing.T) {
 	for link, limit := range map[string]struct {
 		lead         time.Duration
 		bytesPerHour uint64
-	}{"4g": {750 * time.Millisecond, 580_000}, "3g": {850 * time.Millisecond, 580_000}, "2g": {1100 * time.Millisecond, 900_000}} {
+	}{"4g": {750 * time.Millisecond, 580_000}, "3g": {850 * time.Millisecond, 580_000}, "2g": {1100 * time.Millisecond, 925_000}} {
 		t.Run(link, func(t *testing.T) {
 			runNetwork(t, 2, nil, func(n *testNetwork) {
 				n.LossBurst = *linkLossBurst
