@@ -62,6 +62,16 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Less than 10 GiB is left. Free space or move to a larger disk."}
+      - alert: MixledgerDiskFillsSoon
+        expr: mixledger_disk_days_until_full < 30
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The disk will be full within 30 days."}
+      - alert: MixledgerHistoryAtRisk
+        expr: mixledger_history_at_risk_segments > 0
+        for: 2h
+        labels: {severity: critical}
+        annotations: {summary: "Too few validators hold some old blocks. Restart or replace the unreachable ones."}
       - alert: MixledgerEquivocation
         expr: mixledger_equivocations > 0
         for: 0m

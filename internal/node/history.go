@@ -10,7 +10,6 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/storage/history"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -45,7 +44,6 @@ func (n *Node) openHistory() error {
 	if err != nil {
 		return fmt.Errorf("open history: %w", err)
 	}
-	n.pageRequests = make(chan []ledger.Request, 1)
 	n.updateHistoryTip()
 	n.replica.SetBackfillFilter(n.history.NeedsBackfill)
 	return nil

@@ -24,7 +24,8 @@ func (n *Node) createMixer() *mix.Mixer {
 		},
 		OnDroppers:      n.watcher.SetDroppers,
 		GetPhoneBacklog: func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
-		ListPhones:      n.transport.listPhones, Answer: n.answerFromCommitted, ReadTransition: n.ReadTransition,
+		ListPhones:      n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,
+		ReadTransition: n.ReadTransition,
 	})
 }
 

@@ -17,17 +17,26 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
-// An exit's replies never wait for other validators. It answers each request for a page once in advance, which
-// fetches the old blocks, and the real answer then reads them from memory.
+// The mixer's goroutine never waits for other validators. An exit answers each request for a page once in advance,
+// which fetches the old blocks, and the real answer then reads them from memory.
 const (
 	// maxFetchesPerPage gives a page of at least ledger.AccumulatorInterval entries.
 	maxFetchesPerPage   = 2 * ledger.AccumulatorInterval
 	maxConcurrentPages  = 16
-	maxPrefetchedBytes  = 16 << 20 // for each batch of requests
+	maxPrefetchedBytes  = 16 << 20 // twice a slot
 	maxPrefetchRequests = 64
 )
 
 var errPrefetchLimit = errors.New("prefetch limit is reached")
+
+type pagePrefetch struct {
+	// requests belongs to the replica's goroutine.
+	requests []ledger.Request
+	// runningCount is the number of requests that are being answered in advance.
+	runningCount atomic.Int32
+}
+
+func (p *pagePrefetch) isFetching() bool { return p.runningCount.Load() > 0 }
 
 // blockSourceFunc implements ledgerstate.BlockSource.
 type blockSourceFunc func(height uint64) (store.Record, error)
@@ -62,36 +71,49 @@ func getPageHeight(state *ledgerstate.State, request *ledger.Request) uint64 {
 	return account.Received.Height
 }
 
-// queuePageRequests passes requests to prefetchPages, or drops them if it is behind.
+// queuePageRequests keeps for prefetchPages the requests that may need old blocks.
 func (n *Node) queuePageRequests(requests []ledger.Request) {
-	if len(requests) == 0 || !n.history.HasOldBlocks() {
+	if !n.history.HasOldBlocks() {
 		return
 	}
-	select {
-	case n.pageRequests <- requests:
-	default:
+	for _, request := range requests {
+		if request.Query != nil || request.Submission.End.Count > 0 {
+			n.pages.requests = append(n.pages.requests, request)
+		}
 	}
 }
 
-// prefetchPages fetches the blocks for the queued requests. Requests are taken from the mix at the hand-off and once
-// before it, at fixed times, so that a fetch does not show when a packet arrived.
+// prefetchPages starts fetches at two fixed times of each slot, so that a fetch does not show when a packet arrived.
 func (n *Node) prefetchPages(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentPages)
 	defer func() { _ = group.Wait() }() // No task returns an error.
+	taken := make(chan []ledger.Request, 1)
 	for {
-		parameters := n.chainState.Load().Directory.Roster.Parameters
-		delay := (parameters.HandoffOffset/2 - n.getSlotOffset() + parameters.BlockInterval) % parameters.BlockInterval
+		parameters, offset := n.chainState.Load().Directory.Roster.Parameters, n.getSlotOffset()
+		delay := parameters.BlockInterval + parameters.HandoffOffset/2 - offset
+		if offset < parameters.HandoffOffset/2 {
+			delay = parameters.HandoffOffset/2 - offset
+		} else if offset < parameters.HandoffOffset {
+			delay = parameters.HandoffOffset - offset
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(gridtimer.ClampDelay(delay + time.Millisecond)):
-			if n.history.HasOldBlocks() {
-				_ = n.callReplica(ctx, func(time.Time) { n.submitRequests() }) // It fails only when ctx ends.
-			}
-		case requests := <-n.pageRequests:
-			n.startPrefetches(ctx, &group, requests)
+		case <-time.After(gridtimer.ClampDelay(delay)):
 		}
+		if !n.history.HasOldBlocks() {
+			continue
+		}
+		err := n.callReplica(ctx, func(time.Time) {
+			n.submitRequests()
+			taken <- n.pages.requests
+			n.pages.requests = nil
+		})
+		if err != nil {
+			return err
+		}
+		n.startPrefetches(ctx, &group, <-taken)
 	}
 }
 
@@ -123,7 +145,9 @@ func (n *Node) startPrefetches(ctx context.Context, group *errgroup.Group, reque
 			readBytes.Add(int64(len(record.Body) + len(record.Results)))
 			return record, err
 		})
+		n.pages.runningCount.Add(1)
 		group.Go(func() error {
+			defer n.pages.runningCount.Add(-1)
 			state.AnswerBatch([]ledger.Request{next.request}, source, message.AnswerSize)
 			return nil
 		})

@@ -16,6 +16,10 @@ const (
 	drainPercentile, drainMarginHops = 98, 2
 	// maxHandoffPercent of the block interval bounds what late packets of a faulty entry can add to a slot.
 	maxHandoffPercent = 35
+	// An exit that is fetching old blocks settles at most maxFetchPercent of the reply drain after the hand-off. The
+	// middles still wait for it then, and a block at the peak load is executed no earlier.
+	maxFetchPercent   = 80
+	fetchPollInterval = 20 * time.Millisecond
 )
 
 // delivery is a payload packet, real or cover, that waits for its slot to settle.
@@ -106,7 +110,7 @@ func (m *Mixer) holdRequest(ready time.Time, request []byte) dropReason {
 }
 
 // advanceExit settles the current slot if that is due, answers the packets of settled slots, and returns when
-// to check again. Both causes of settling are public, so the replies that they release reveal nothing.
+// to check again. Both causes of settling are public, and a fetch delays all replies alike, so they reveal no packet.
 func (m *Mixer) advanceExit(now time.Time) time.Time {
 	parameters, slot, committed := m.getParameters(), m.currentSlot, &m.state.Proof.Header
 	if m.exit.settledSlot >= slot {
@@ -124,6 +128,10 @@ func (m *Mixer) advanceExit(now time.Time) time.Time {
 	}
 	if now.Before(deadline) {
 		return deadline
+	}
+	fetchDeadline := m.getSlotStart(slot).Add(parameters.HandoffOffset + parameters.ReplyDrain*maxFetchPercent/100)
+	if now.Before(fetchDeadline) && m.config.IsFetching != nil && m.config.IsFetching() {
+		return now.Add(min(fetchPollInterval, fetchDeadline.Sub(now)))
 	}
 	m.exit.settledSlot = slot
 	m.measureDrainTime()

@@ -78,6 +78,7 @@ type testNetwork struct {
 	mixers       []*Mixer
 	sent         []sentMessage
 	phoneBacklog int
+	isFetching   bool
 	// isBlocked, if not nil, selects the messages that are lost.
 	isBlocked func(sentMessage) bool
 	// getExtraDelay, if not nil, delays messages, and rewrite may change their data.
@@ -171,6 +172,10 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 		OnDroppers: onDroppers,
 		Genesis:    n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
 		UplinkBitsPerSecond: n.uplink, Answer: answerAll,
+		IsFetching: func() (isFetching bool) {
+			n.update(func() { isFetching = n.isFetching && id == exitID })
+			return isFetching
+		},
 		GetPhoneBacklog: func() (size int) {
 			n.update(func() { size = n.phoneBacklog })
 			return size

@@ -57,6 +57,8 @@ type Config struct {
 	GetPhoneBacklog func() int
 	// Answer uses the latest committed state.
 	Answer AnswerFunc
+	// IsFetching, if not nil, reports whether old blocks for some answer are on their way from other validators.
+	IsFetching func() bool
 	// ReadTransition returns the encoded chain.Transition that leaves a roster epoch.
 	ReadTransition func(epoch uint32) ([]byte, error)
 	// OnDroppers gets, once per slot, the mixes that fail this validator's probes. If it is nil, no probe is sent.
