@@ -163,7 +163,7 @@ func TestOldApprovalsDoNotReleaseLostDisks(t *testing.T) {
 	lagging, wiped := n.nodes[:laggingCount], n.nodes[laggingCount:]
 	n.approveRestart(n.nodes...)
 	// The lagging validators, a third of the stake, precommit the restart block. Only the others save it and vote above it.
-	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+	n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
 		positioned, isPositioned := message.(protocol.RoundMessage)
 		return to >= laggingCount || isPositioned && positioned.GetPosition().Height == 3 && dropPrecommits(message)
 	}

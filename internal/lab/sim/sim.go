@@ -96,8 +96,9 @@ type simulation struct {
 	revealedHeight uint64
 	// afterNewBlock is a fault that waits for the first commit of a height.
 	afterNewBlock func()
-	// afterLock is a fault for the next honest node that precommits a block.
-	afterLock func(*node)
+	// afterLock is a fault for the next honest node that precommits a block, and afterRestart for the next one that
+	// votes just above a restart block.
+	afterLock, afterRestart func(*node)
 }
 
 const (

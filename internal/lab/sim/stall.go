@@ -63,7 +63,8 @@ func (sim *simulation) createStallFilter() linkFilter {
 
 // createFrontierFilter keeps news of the blocks above the present or the next height from random nodes.
 func (sim *simulation) createFrontierFilter() linkFilter {
-	frontier, uninformed := sim.checker.getHeight()+pickElement[uint64](sim.random, 0, 0, 1), sim.random.Uint64()|sim.random.Uint64()
+	frontier, uninformed := sim.checker.getHeight()+pickElement[uint64](sim.random, 0, 0, 1), sim.random.Uint64()|sim.random.Uint64()&sim.random.Uint64()
+	losesLocks := sim.random.IntN(2) == 0
 	return func(_, to *node, message protocol.Message) bool {
 		var height uint64
 		switch message := message.(type) {
@@ -74,7 +75,8 @@ func (sim *simulation) createFrontierFilter() linkFilter {
 		case protocol.RoundMessage:
 			height = max(1, message.GetPosition().Height) - 1
 		}
-		return uninformed>>to.index&1 == 1 && height > frontier
+		_, hasLock := classifyStep(message)
+		return uninformed>>to.index&1 == 1 && (height > frontier || height == frontier && hasLock && losesLocks)
 	}
 }
 
@@ -95,15 +97,20 @@ func (sim *simulation) startEpisode() {
 		kind, target := pickElement(sim.random, sim.scenario.stateLosses...), sim.pickNode()
 		injectAt := func(target *node) {
 			sim.injectFault(kind, target)
+			if sim.scenario.hasEagerOperators && sim.random.IntN(2) == 0 {
+				sim.scheduleAfter(sim.drawDuration(maxEpisodeDuration/2), func() { sim.approveRestart(target) })
+			}
 			if sim.random.IntN(4) == 0 {
 				sim.scheduleAfter(sim.drawScaledDuration(4*time.Second), func() { sim.injectFault(faultCrash, target) })
 			}
 		}
-		switch sim.random.IntN(4) {
+		switch sim.random.IntN(5) {
 		case 0:
 			sim.scheduleAfter(sim.drawDuration(duration), func() { injectAt(target) })
 		case 1:
 			target.afterVote = func() { injectAt(target) }
+		case 2:
+			sim.afterRestart = injectAt
 		default:
 			sim.afterLock = injectAt
 		}
@@ -114,8 +121,8 @@ func (sim *simulation) startEpisode() {
 	sim.scheduleAfter(duration, sim.startEpisode)
 }
 
-// recordOwnVote keeps a copy of the disk after the current call if vote is new, and triggers a fault that waits for a
-// lock. A proposal counts as a vote of type 0.
+// recordOwnVote keeps a copy of the disk after the current call if vote is new, and triggers a fault that waits for
+// it. A proposal counts as a vote of type 0.
 func (n *node) recordOwnVote(vote chain.Vote) {
 	sim := n.simulation
 	if !sim.scenario.hasStalls || sim.healedAt != 0 || vote == n.latestVote {
@@ -125,8 +132,12 @@ func (n *node) recordOwnVote(vote chain.Vote) {
 	sim.scheduleAfter(0, func() {
 		n.recentBackups = append(n.recentBackups[max(0, len(n.recentBackups)-recentBackupCount):], n.takeBackup())
 	})
-	if inject := sim.afterLock; inject != nil && signer.IsLock(vote) {
-		sim.afterLock = nil
+	trigger, isTriggered := &sim.afterLock, signer.IsLock(vote)
+	if restartHeight := n.commit.Directory.Roster.RestartHeight; restartHeight > 0 && restartHeight == n.getHeight() && !isTriggered {
+		trigger, isTriggered = &sim.afterRestart, true
+	}
+	if inject := *trigger; inject != nil && isTriggered {
+		*trigger = nil
 		sim.scheduleAfter(sim.drawScaledDuration(2*time.Second), func() { inject(n) })
 	}
 }

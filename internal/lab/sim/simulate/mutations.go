@@ -49,6 +49,7 @@ var mutations = []mutation{
 	}},
 	{"restart ignores locks", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/tendermint/rules.go", "received.valid && lockPermits", "received.valid && (lockPermits || m.state.Round > 1<<30)"},
+		{"internal/consensus/replica/restart.go", "if held != nil {", "if false {"},
 	}},
 	{"stale validator needs no intact third", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/restart.go", "return !s.IsStale() ||", "return true ||"},
