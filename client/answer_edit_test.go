@@ -38,7 +38,7 @@ func TestCarrierLearnsNoBalanceFromEditedReplies(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		const spent, offset = 123_457, 1 + 1 + 1 + 32 // plaintext flags, account, sent count, sent accumulator
 		owner, carrier := n.openOfflinePhone(0), n.connectPhone(1, lossless)
-		owner.acceptReceipt(carrier.carry(owner.signCode("p", Output{7, spent}, ""), StatusConfirmed, settleTimeout))
+		owner.acceptReceipt(carrier.carry(owner.signCode("p", newOutput(7, spent), ""), StatusConfirmed, settleTimeout))
 		query, err := owner.SignBalanceCode()
 		n.Require(err)
 		oracle := &balanceOracle{owner: owner, genuine: carrier.carry(query, StatusConfirmed, settleTimeout).ReceiptCode}
@@ -95,15 +95,15 @@ func TestSellerLearnsNoMagnitudeFromAnEditedReceiptCode(t *testing.T) {
 		flags := map[uint64]bool{}
 		for account, remaining := range []uint64{10_000, 20_000} { // 2 and 3 bytes as a varint
 			buyer := n.openOfflinePhone(uint32(account))
-			buyer.acceptReceipt(seller.carry(buyer.signCode("first", Output{7, openingBalance - remaining - 1}, ""), StatusConfirmed, settleTimeout))
-			carried := seller.carry(buyer.signCode("second", Output{9, 1}, ""), StatusConfirmed, settleTimeout)
+			buyer.acceptReceipt(seller.carry(buyer.signCode("first", newOutput(7, openingBalance-remaining-1), ""), StatusConfirmed, settleTimeout))
+			carried := seller.carry(buyer.signCode("second", newOutput(9, 1), ""), StatusConfirmed, settleTimeout)
 			payload, err := textcode.Decode(ReceiptCodePrefix, carried.ReceiptCode, 0)
 			n.Require(err)
 			const privateSize, sizeWithoutBalance = 80, 1 + 1 + 2 + 34 // frozen, height, window, received checkpoint
 			payload[len(payload)-privateSize+sizeWithoutBalance+2] ^= 1
 			carried.ReceiptCode = textcode.Encode(ReceiptCodePrefix, payload)
 			buyer.acceptReceipt(carried)
-			next, err := n.network.decodeRequestCode(buyer.signCode("third", Output{9, 1}, ""))
+			next, err := n.network.decodeRequestCode(buyer.signCode("third", newOutput(9, 1), ""))
 			n.Require(err)
 			flags[remaining] = next.HasViewKey
 		}

@@ -33,20 +33,23 @@ type provenPage struct {
 	header certifiedHeader
 	proof  *ledger.AccountProof
 	page   ledger.Page
+	// window is nil unless the wallet has the account's statement at proof.
+	window *ledger.SequenceWindow
 }
 
 // handleAnswer processes the answer to a packet. An error means that it was forged, damaged or for a block that was not saved.
 func (w *wallet) handleAnswer(packet uint64, data []byte) error {
 	w.mutex.Lock()
 	defer w.unlock()
-	index := slices.IndexFunc(w.sentRequests, func(sent *sentRequest) bool { return sent.packet == packet })
+	index := slices.IndexFunc(w.packets.sent, func(sent *sentRequest) bool { return sent.packet == packet })
 	if index < 0 || w.failure != nil {
 		return nil
 	}
-	sent := w.sentRequests[index]
+	sent := w.packets.sent[index]
 	handle := w.handleCarriedAnswer
 	if sent.group == outbox.OwnGroup {
-		if handle = w.handleConfirmation; len(sent.transactions) == 0 {
+		handle = w.handleConfirmation
+		if len(sent.transactions) == 0 {
 			handle = w.handleQueryAnswer
 		}
 	}
@@ -59,11 +62,8 @@ func (w *wallet) applyAndCommit(packet uint64, apply func() error) error {
 		return w.failure
 	}
 	w.freezeQuery(packet)
-	before, wasBlocked := w.getBalance(), w.isSigningBlocked()
+	before := w.getBalance()
 	err := apply()
-	if wasBlocked && packet != 0 {
-		w.signAfterReply(packet)
-	}
 	if commitErr := w.commit(); commitErr != nil {
 		return commitErr
 	}
@@ -92,11 +92,11 @@ func (w *wallet) processWaiting() (err error) {
 	// The flag is set before the lookup, so a header that arrives in between causes a retry.
 	w.awaitsHeader.Store(true)
 	w.waiting = slices.DeleteFunc(w.waiting, func(answer waitingAnswer) bool {
-		header, found := w.findHeader(answer.height)
+		proof, transitions, found := w.link.FindHeader(answer.height)
 		if found && w.failure == nil {
-			err = errors.Join(err, w.applyAndCommit(answer.packet, func() error { return answer.apply(header) }))
+			err = errors.Join(err, w.applyAndCommit(answer.packet, func() error { return answer.apply(certifiedHeader{proof, transitions}) }))
 		}
-		return found || answer.packet+requestLifetimePackets < w.lastPacket
+		return found || answer.packet+requestLifetimePackets < w.packets.last
 	})
 	if len(w.waiting) == 0 {
 		w.waiting = nil
@@ -106,7 +106,7 @@ func (w *wallet) processWaiting() (err error) {
 }
 
 func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
-	confirmation, err := ledger.DecodeConfirmation(data, w.account.Number, sent.transactions)
+	confirmation, err := ledger.DecodeConfirmation(data, w.book.Number, sent.transactions)
 	if err != nil {
 		return err
 	}
@@ -114,9 +114,10 @@ func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
 		return errors.New("confirmation has no proof")
 	}
 	w.awaitHeader(sent.packet, confirmation.Proof.Height, func(header certifiedHeader) error {
-		isComplete, err := w.applyConfirmation(sent.packet, header, confirmation)
-		if err == nil && !isComplete {
-			w.scanIfUnresolved(sent, provenPage{header, confirmation.Proof, confirmation.Page}, confirmation)
+		proven, isComplete, err := w.applyConfirmation(sent.packet, header, confirmation)
+		if err == nil && !isComplete && w.hasUnresolved(sent, confirmation) {
+			proven.page = ledger.Page{Start: proven.proof.Sent} // The owner's pages disclose what a confirmation leaves opaque.
+			w.startScan(proven)
 		}
 		return err
 	})
@@ -124,21 +125,23 @@ func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
 }
 
 // applyConfirmation verifies a confirmation for the wallet's account and applies it like applySentPage.
-func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confirmation *ledger.Confirmation) (isComplete bool, err error) {
+func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confirmation *ledger.Confirmation) (_ provenPage, isComplete bool, _ error) {
 	if !confirmation.Verify(header.proof.Header.AccountRoot) {
-		return false, errWrongRoot
+		return provenPage{}, false, errWrongRoot
 	}
 	if confirmation.SealedKey != nil && w.account.ViewKey == nil {
 		w.setViewKey(confirmation.SealedKey.Open(w.key), packet)
 	}
+	proven := provenPage{header: header, proof: confirmation.Proof, page: confirmation.Page}
 	if confirmation.Proof.RecentLeaf == 0 {
 		if statement := confirmation.OpenStatement(ledger.GetPublicKey(w.key), w.viewKey); statement != nil {
 			w.applyStatement(packet, header, statement)
+			proven.proof, proven.window = statement.GetProof(), &statement.Sequences
 		} else if confirmation.SealedKey == nil && (w.account.ViewKey == nil || confirmation.HasWholePrivate()) {
 			w.requestViewKey(packet)
 		}
 	}
-	return w.applySentPage(packet, provenPage{header, confirmation.Proof, confirmation.Page}), nil
+	return proven, w.applySentPage(packet, proven, packet != 0), nil
 }
 
 func (w *wallet) setViewKey(viewKey ledger.ViewKey, packet uint64) {
@@ -178,31 +181,33 @@ func (w *wallet) handleQueryAnswer(sent *sentRequest, data []byte) error {
 	case answer.Statement != nil:
 		w.awaitHeader(sent.packet, answer.Height, func(header certifiedHeader) error { return w.applyQueryAnswer(sent.packet, header, answer) })
 	case answer.Page != nil:
-		w.applyReceivedPage(sent.packet, answer.Page)
-		w.advanceScan(sent.packet, answer.Page)
-		w.applyRestoredPage(answer.Page)
+		w.applyPage(sent.packet, answer.Page)
 	}
 	return err
+}
+
+// applyPage gives a page without a statement to whichever reading it continues. Any other is a repeat or a forgery.
+func (w *wallet) applyPage(packet uint64, page *ledger.Page) {
+	w.applyReceivedPage(packet, page)
+	w.advanceScan(packet, page)
+	w.applyUnreadPage(page)
 }
 
 // applyQueryAnswer verifies an answer that has a statement and applies it. packet is 0 for a code.
 func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer *ledger.Answer) error {
 	statement := answer.Statement
-	isNumberKnown := w.account.Synchronized || w.config.Credentials.Enrolled
-	if !statement.Verify(header.proof.Header.AccountRoot) || isNumberKnown && statement.Number != w.account.Number {
+	if !statement.Verify(header.proof.Header.AccountRoot) || w.isNumberKnown() && statement.Number != w.book.Number {
 		return errWrongRoot
 	}
 	w.applyStatement(packet, header, statement)
-	w.queries.hasStatement = w.queries.hasStatement || packet != 0
-	proven := provenPage{header, statement.GetProof(), ledger.Page{Start: statement.Sent}}
+	proven := provenPage{header, statement.GetProof(), ledger.Page{Start: statement.Sent}, &statement.Sequences}
 	if page := answer.Page; page != nil && len(page.Sent) > 0 && page.Verify(statement.Sent) {
 		proven.page = *page
 	} else if page != nil {
 		w.applyReceivedPage(packet, page)
 	}
-	if !w.applySentPage(packet, proven) && packet != 0 {
-		w.checkByCount(statement)
-		w.startScan(proven, nil)
+	if !w.applySentPage(packet, proven, true) {
+		w.startScan(proven)
 	}
 	return nil
 }
@@ -210,30 +215,25 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 // applyStatement adopts a verified statement, unless the wallet knows a later state.
 func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement *ledger.Statement) {
 	account := &w.account
-	if w.stageAccount(); account.ViewKey == nil {
+	w.stageAccount()
+	if account.ViewKey == nil {
 		account.ViewKey = slices.Concat(statement.Key[:], statement.ViewKey[:])
 		w.setViewKey(statement.ViewKey, packet)
 	}
-	if statement.Sent.Count < account.ProvenCount || statement.Height < account.Balance.Height {
+	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.Balance.Height {
 		return
 	}
 	slot := header.proof.Header.Slot
 	w.clock.addAnchor(clockAnchor{statement.Height, slot})
 	account.Balance = Balance{
-		Known: true, Account: statement.Number, AccountCount: statement.AccountCount,
+		Known: true, AccountCount: statement.AccountCount,
 		Amount: statement.Balance, Frozen: statement.Frozen, Height: statement.Height,
 		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
 	}
 	account.BalanceSentCount = statement.Sent.Count
-	w.adoptSequenceEnd(statement.Sequences.End, statement.Sent.Count)
-	if packet != 0 {
-		w.advanceQueries(packet, statement, account.Balance.Time)
-	}
-	// Without open payments there is nothing to learn from a long history.
-	isUnrelated := len(w.open) == 0 && account.Fence == nil && statement.Sent.Count > account.Base.Count+maxForeignEntries
-	if !account.Synchronized || isUnrelated {
-		account.NeedsFence = statement.Sent.Count > 0 || w.config.Credentials.IsFromPhrase
-		account.Number, account.Synchronized, account.RestoredAt, w.queries.scan = statement.Number, true, statement.Sent, nil
-		account.Base, account.BaseSequenceEnd, account.Settled = statement.Sent, statement.Sequences.End, nil
+	w.advanceQueries(packet, statement, account.Balance.Time)
+	if !w.book.Synchronized {
+		w.book.Synchronize(packet, statement)
+		w.markUnread(0, statement.Sent)
 	}
 }

@@ -7,15 +7,16 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // SignCode signs order, which has one output, and returns it with Payment.Code for another phone to carry.
 // It needs no network, and this phone does not send the payment. saleID is Sale.ID, or empty if there is no
-// sale. Repeating an order returns the existing payment, so use the sale's ID as the key. An order in
-// StatusHeld gets its code from ResolveHeld.
+// sale. Repeating an order returns the existing payment, with a new code if it had NeedsCode, so use the sale's ID as
+// the key.
 //
-// Whoever has the code can make it execute, once, until its status is final. Cancel makes it void, and so
-// does the execution of a payment that was signed ledger.WindowSize (64) transactions later.
+// Whoever has a code can make its order execute, once, until the status is final. A code becomes void when another
+// transaction takes its sequence number, or one executes that was signed ledger.WindowSize (64) transactions later.
 func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	w, saleID := c.wallet, strings.ToLower(saleID)
 	if decoded, err := hex.DecodeString(saleID); err != nil || len(decoded) != 0 && len(decoded) != saleIDSize {
@@ -24,88 +25,100 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	if len(order.Outputs) != 1 {
 		return Payment{}, fmt.Errorf("%w: a code has 1 output, and the order has %d", ErrInvalidPayment, len(order.Outputs))
 	}
-	if _, err := w.getAccountNumber(); err != nil {
+	if saleID != "" && len(order.PayoutID) > 0 {
+		return Payment{}, fmt.Errorf("%w: a row of a payout cannot pay a sale", ErrInvalidPayment)
+	}
+	if err := order.validate(); err != nil {
 		return Payment{}, err
 	}
-	signed, err := w.addOrder(order, saleID, func(added *payment) {
-		if added.NeedsCode = added.hasRow(StatusHeld); !added.NeedsCode {
-			w.signCode(added)
-		}
-	})
-	if err == nil && signed.SaleID != saleID && !signed.Status.IsFinal() {
-		return Payment{}, ErrKeyReused
-	}
-	return signed, err
-}
-
-func (w *wallet) signCode(source *payment) {
-	planned := w.newDraft(source, w.account.NextSequence)
-	planned.addRow(source, 0)
-	w.addTransaction(planned, true)
-}
-
-// getAccountNumber fails unless the wallet knows its account and sequence number.
-func (w *wallet) getAccountNumber() (uint32, error) {
 	w.mutex.Lock()
 	defer w.unlock()
-	if w.failure == nil && !w.account.Synchronized {
-		return 0, ErrNotSynchronized
+	existing, err := w.findOrder(order)
+	switch {
+	case err != nil:
+		return Payment{}, err
+	case existing == nil && !w.book.Synchronized:
+		return Payment{}, ErrNotSynchronized
+	case existing == nil:
+		added := w.addOrder(order)
+		added.IsCarried, added.SaleID = true, saleID
+		w.book.SignCode(added)
+		return w.commitOrder(added)
+	case existing.SaleID != saleID && !existing.IsFinal():
+		return Payment{}, ErrKeyReused
 	}
-	return w.account.Number, w.failure
+	if err := w.renewCode(existing); err != nil {
+		return Payment{}, err
+	}
+	if existing.NeedsCode() {
+		return Payment{}, ErrNotSynchronized
+	}
+	return w.takeSnapshot(existing), nil
 }
 
-// SendDirectly makes this phone send the transaction of a code too, and clears Payment.Code. It still executes once.
-// If another copy may have paid the order, the phone cancels the code instead and queues the order once that is proven.
-func (c *Client) SendDirectly(key string) (Payment, error) {
+// renewCode signs and stores a new code if the order's last one is void, unless a proof must come first.
+func (w *wallet) renewCode(order *orderbook.Order) error {
+	if order.NeedsCode() {
+		w.book.SignCode(order)
+	}
+	return w.commit()
+}
+
+// SignCancelCode is Cancel for a payment of one row on a phone without a connection. It returns a code for another
+// phone to carry, whose receipt code makes the payment final.
+func (c *Client) SignCancelCode(key string) (code string, err error) {
 	w := c.wallet
-	return w.changePayment(key, func(target *payment) error {
-		if target.Status.IsFinal() {
+	_, err = w.changePayment(key, func(target *orderbook.Order) error {
+		if len(target.Rows) > 1 {
+			return fmt.Errorf("%w: a code has 1 output, and the payment has %d", ErrInvalidPayment, len(target.Rows))
+		}
+		if target.IsFinal() {
 			return ErrAlreadyFinal
 		}
-		if target.NeedsCode {
-			w.markChanged(target)
-			target.NeedsCode = false
-		}
-		for _, transaction := range w.transactions {
-			if target.Code != "" && transaction.Spans[0].Payment == target.Number {
-				w.markChanged(target)
-				target.Code = ""
-				if transaction.Cancel == nil && (w.isHistoryUnread() || w.account.NeedsFence || transaction.IsUnchecked && w.mayRepeatForeign(target)) {
-					transaction.Cancel = w.signCancel(transaction.Sequence)
-					w.stageTransaction(transaction)
-				}
-				w.sendTransaction(transaction)
-			}
-		}
+		_ = w.cancelOrder(target) // Fails only for a final order.
+		w.book.SignCode(target)
+		code = w.book.EncodeCancelCode(target)
 		return nil
 	})
+	if err != nil {
+		return "", err
+	} else if code == "" {
+		return "", fmt.Errorf("%w: the payment is held, shares a transaction or waits for a proof", ErrNotSynchronized)
+	}
+	return code, nil
 }
 
 // SignBalanceCode returns a balance query for another phone to carry. Only this account's key reads the reply.
 func (c *Client) SignBalanceCode() (string, error) {
-	w := c.wallet
+	return c.wallet.signQueryCode(c.wallet.newBalanceQuery)
+}
+
+// SignHistoryCode is SignBalanceCode for the next page that the wallet lacks: of old outcomes, of the incoming
+// payments after RequestIncoming, or of other copies' payments. It returns nothing if there is none.
+func (c *Client) SignHistoryCode() (string, error) {
+	return c.wallet.signQueryCode(func() *ledger.Query { return c.wallet.planQuery().query })
+}
+
+func (w *wallet) signQueryCode(getQuery func() *ledger.Query) (string, error) {
 	w.mutex.Lock()
 	defer w.unlock()
-	switch {
-	case w.failure != nil:
+	query := getQuery()
+	if w.failure != nil || query == nil {
 		return "", w.failure
-	case !w.account.Synchronized && !w.config.Credentials.Enrolled:
-		return "", ErrNotSynchronized
 	}
-	query := ledger.Query{Kind: ledger.QueryBalance, Account: w.account.Number, HasViewKey: w.isViewKeyCurrent}
 	return w.encodeRequestCode(BalanceCodePrefix, query.Sign(w.config.Network.genesis.ID(), w.key)), nil
 }
 
 // AcceptReceiptCode verifies Carried.ReceiptCode against genesis, without the network, and applies it. It
-// returns the payment, which is then final. For the reply to a balance code it returns the zero Payment, and
-// GetBalance has the result.
+// returns the payment. That is final, unless the code was void: it then has a new Code, NeedsCode or StatusHeld.
+// For the reply to a query it returns the zero Payment, and GetBalance has the result.
 func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	w := c.wallet
 	reader, isBalance, err := w.config.Network.decodeCode(code, ReceiptCodePrefix, BalanceReplyPrefix)
 	if err != nil {
 		return Payment{}, err
 	}
-	_, known := w.readLightClient()
+	_, known := w.link.GetLatestHeader()
 	header, err := w.config.Network.readReplyHeader(reader, known)
 	if err != nil {
 		return Payment{}, err
@@ -115,33 +128,42 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	if isBalance {
 		return Payment{}, w.applyAndCommit(0, func() error { return w.applyBalanceReply(header, reader.Rest()) })
 	}
-	transaction := ledger.Transaction(reader.Sized(transactionCapacity))
-	target := w.findCodePayment(transaction.ComputeID().String())
+	transaction := ledger.Transaction(reader.Sized(orderbook.PacketCapacity))
+	target := w.findCodePayment(transaction)
 	if target == nil {
 		return Payment{}, ErrUnknownPayment
 	}
-	confirmation, err := ledger.DecodeConfirmation(reader.Rest(), w.account.Number, []ledger.Transaction{transaction})
+	confirmation, err := ledger.DecodeConfirmation(reader.Rest(), w.book.Number, []ledger.Transaction{transaction})
 	if err != nil || confirmation.Proof == nil {
 		return Payment{}, fmt.Errorf("%w: receipt code has no confirmation", ErrInvalidCode)
 	}
 	confirmation.Proof.Height = header.proof.Header.Height
 	err = w.applyAndCommit(0, func() error {
-		_, err := w.applyConfirmation(0, header, confirmation)
+		_, _, err := w.applyConfirmation(0, header, confirmation)
 		return err
 	})
 	if err != nil {
 		return Payment{}, err
 	}
-	if !target.Status.IsFinal() && target.Code != "" {
+	if contents, _ := transaction.Decode(); w.book.IsUnsettled(contents.Sequence) {
 		return Payment{}, fmt.Errorf("%w: receipt code does not prove the payment's outcome", ErrInvalidProof)
 	}
-	return target.takeSnapshot(), nil
+	if err := w.renewCode(target); err != nil {
+		return Payment{}, err
+	}
+	return w.takeSnapshot(target), nil
 }
 
-func (w *wallet) findCodePayment(transactionID string) *payment {
-	for _, entry := range slices.Concat(w.open, w.history) {
-		if entry.CodeID == transactionID {
-			return entry
+// findCodePayment returns the order of which transaction is a code, or nil.
+func (w *wallet) findCodePayment(transaction ledger.Transaction) *orderbook.Order {
+	id := transaction.ComputeID().String()
+	var fingerprints []ledger.Fingerprint
+	if contents, err := transaction.Decode(); err == nil && len(contents.Parts) == 1 && contents.Account == w.book.Number {
+		fingerprints = append(fingerprints, ledger.ComputeFingerprint(contents.Parts[0].Tag, contents.Payout, contents.Outputs))
+	}
+	for _, order := range w.listOrders() {
+		if order.CodeID == id || len(order.Rows) == 1 && fingerprints != nil && slices.Equal(order.ListFingerprints(), fingerprints) {
+			return order
 		}
 	}
 	return nil
@@ -152,6 +174,9 @@ func (w *wallet) applyBalanceReply(header certifiedHeader, sealed []byte) error 
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w; if it answers this wallet's code, have a new balance code carried", ErrInvalidProof, err)
+	case answer.Statement == nil && answer.Page != nil:
+		w.applyPage(0, answer.Page)
+		return nil
 	case answer.Statement == nil:
 		return fmt.Errorf("%w: the reply had room only for the view key; have a new balance code carried", ErrInvalidProof)
 	}

@@ -18,8 +18,8 @@ const maxOpenCarried = 256
 // Sale is a seller's request for one payment. The client does not store it.
 type Sale struct {
 	// ID is random. A code for the sale commits to it, and the ledger never sees it.
-	ID        string `json:"id"`
-	Recipient uint32 `json:"recipient"`
+	ID        string  `json:"id"`
+	Recipient Account `json:"recipient"`
 	// Amount is 0 if the buyer chooses it.
 	Amount uint64 `json:"amount"`
 }
@@ -29,15 +29,22 @@ type Carried struct {
 	// ID is the transaction's ID, or a hash of the query.
 	ID      string `json:"id"`
 	IsQuery bool   `json:"is_query,omitempty"`
-	// SaleID is set by CarryForSale only. That sale is paid if Status is StatusConfirmed.
-	SaleID string `json:"sale_id,omitempty"`
-	Sender uint32 `json:"sender"`
+	// IsCancel marks a result of SignCancelCode, and IsPayout a row of a payout. Neither can pay a sale.
+	IsCancel bool `json:"is_cancel,omitempty"`
+	IsPayout bool `json:"is_payout,omitempty"`
+	// SaleID is set by CarryForSale and InspectCode only. That sale is paid if Status is StatusConfirmed.
+	SaleID string  `json:"sale_id,omitempty"`
+	Sender Account `json:"sender"`
 	Output
-	// Status is StatusCancelled if another transaction took the sequence number. A forged or void code stays
-	// StatusUnconfirmed. A query is StatusConfirmed once it has a reply, which only its owner can verify.
+	// Status is StatusCancelled if the payer cancelled, or another transaction took the sequence number. A forged code,
+	// or one that left the ledger's window unused, stays StatusUnconfirmed. A query is StatusConfirmed once it has a
+	// reply, which only its owner can verify.
 	Status Status `json:"status"`
-	Reason string `json:"reason,omitempty"`
-	// CreatedAt is the phone's wall clock at Carry. Time is the network time of the proof; the payment is no later.
+	Reason Reason `json:"reason,omitempty"`
+	// AlreadyPaid means that this scan brought no new money. The wallet knows that from an earlier scan of the code,
+	// which only the result of Carry or CarryForSale shows; from ReasonAlreadyPaid; or from ListIncoming.
+	AlreadyPaid bool `json:"already_paid,omitempty"`
+	// CreatedAt is the phone's wall clock at Carry. Time is a network time at which the outcome was proven to exist.
 	CreatedAt time.Time `json:"created_at"`
 	Time      time.Time `json:"time,omitzero"`
 	// ReceiptCode is for the payer's AcceptReceiptCode. It is set once Status is final.
@@ -49,13 +56,29 @@ func (c *Client) NewSale(amount uint64) (Sale, error) {
 	if amount > ledger.MaxAmount {
 		return Sale{}, fmt.Errorf("%w: amount is %d, expected at most %d", ErrInvalidPayment, amount, uint64(ledger.MaxAmount))
 	}
-	recipient, err := c.wallet.getAccountNumber()
-	if err != nil {
-		return Sale{}, err
+	w := c.wallet
+	w.mutex.Lock()
+	defer w.unlock()
+	if w.failure != nil {
+		return Sale{}, w.failure
+	}
+	if !w.book.Synchronized {
+		return Sale{}, ErrNotSynchronized
 	}
 	var id [saleIDSize]byte
 	_, _ = rand.Read(id[:]) // Documented never to return an error.
-	return Sale{ID: hex.EncodeToString(id[:]), Recipient: recipient, Amount: amount}, nil
+	return Sale{ID: hex.EncodeToString(id[:]), Recipient: AccountFromIndex(w.book.Number), Amount: amount}, nil
+}
+
+// InspectCode returns what a payment or balance code claims, and changes nothing.
+func (c *Client) InspectCode(code string) (Carried, error) {
+	decoded, err := c.wallet.config.Network.decodeRequestCode(code)
+	if err != nil {
+		return Carried{}, err
+	}
+	described, _ := decoded.describe()
+	described.SaleID = decoded.saleID
+	return described, nil
 }
 
 // Carry durably queues a payment or balance code, which leaves in a packet that was due anyway. Repeating a
@@ -78,8 +101,10 @@ func (c *Client) CarryForSale(sale Sale, code string) (Carried, error) {
 	switch described, _ := decoded.describe(); {
 	case sale.ID == "" || decoded.saleID != strings.ToLower(sale.ID):
 		return Carried{}, fmt.Errorf("%w: it was signed for another request", ErrWrongSale)
+	case described.IsCancel || described.IsPayout:
+		return Carried{}, fmt.Errorf("%w: it is a cancellation or a row of a payout", ErrWrongSale)
 	case described.Recipient != sale.Recipient:
-		return Carried{}, fmt.Errorf("%w: it pays account %s", ErrWrongSale, ledger.FormatAccount(described.Recipient))
+		return Carried{}, fmt.Errorf("%w: it pays account %s", ErrWrongSale, described.Recipient)
 	case sale.Amount != 0 && described.Amount != sale.Amount:
 		return Carried{}, fmt.Errorf("%w: its amount is %d, expected %d", ErrWrongSale, described.Amount, sale.Amount)
 	}
@@ -98,12 +123,16 @@ func (w *wallet) addCarried(code requestCode, saleID string) (Carried, error) {
 		w.removeCarried(target) // Equal queries have equal codes, and the owner expects a new reply.
 		target = nil
 	}
+	wasPaid := target != nil && target.Status == StatusConfirmed
 	if target == nil {
 		if w.carrier.countOpen() >= maxOpenCarried {
 			return Carried{}, fmt.Errorf("%w: %d carried codes are open", ErrQueueFull, maxOpenCarried)
 		}
 		described.Status, described.CreatedAt = StatusSent, readWallClock(w.config)
-		target = &carriedCode{carriedRecord: carriedRecord{Carried: described, Number: w.carrier.nextNumber, Code: code}}
+		header, _ := w.link.GetLatestHeader()
+		record := carriedRecord{Carried: described, Number: w.carrier.nextNumber, Code: code}
+		record.ScanHeight = max(header.Height, w.account.Balance.Height)
+		target = &carriedCode{carriedRecord: record}
 		w.indexCarried(target, 0)
 		w.markCarried(target)
 	}
@@ -121,7 +150,9 @@ func (w *wallet) addCarried(code requestCode, saleID string) (Carried, error) {
 		return Carried{}, err
 	}
 	w.armDeadline()
-	return target.takeSnapshot(), nil
+	snapshot := target.takeSnapshot()
+	snapshot.AlreadyPaid = snapshot.AlreadyPaid || wasPaid
+	return snapshot, nil
 }
 
 // GetCarried returns the carried code with id, or ErrUnknownPayment.

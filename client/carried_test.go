@@ -65,7 +65,7 @@ func TestSellerCarriesTheSaleOfAnOfflineBuyer(t *testing.T) {
 		_, err = seller.CarryForSale(sale, strings.ToLower(code))
 		n.Require(err)
 		carried := seller.carry(code, StatusConfirmed, slotLength+6*time.Second)
-		if carried.SaleID != sale.ID || carried.Sender != 0 || len(seller.start().ListCarried()) != 1 || seller.GetBalance().Known {
+		if carried.SaleID != sale.ID || carried.Sender.GetIndex() != 0 || len(seller.start().ListCarried()) != 1 || seller.GetBalance().Known {
 			n.t.Errorf("carried code is %+v and the seller's balance %+v", carried, seller.GetBalance())
 		}
 		buyer.acceptReceipt(carried)
@@ -87,15 +87,15 @@ func TestExitSeesTheSameRequestsForCarriedAndDirectPayments(t *testing.T) {
 		buyer, carrier, direct := n.openOfflinePhone(0), n.connectPhone(1, lossless), n.connectPhone(2, lossless)
 		for round := range 2 {
 			n.AdvanceToOffset(time.Second)
-			direct.pay(fmt.Sprint(round), Output{9, 5})
-			buyer.acceptReceipt(carrier.carry(buyer.signCode(fmt.Sprint(round), Output{9, 5}, strings.Repeat("ab", saleIDSize)), StatusConfirmed, settleTimeout))
+			direct.pay(fmt.Sprint(round), newOutput(9, 5))
+			buyer.acceptReceipt(carrier.carry(buyer.signCode(fmt.Sprint(round), newOutput(9, 5), strings.Repeat("ab", saleIDSize)), StatusConfirmed, settleTimeout))
 			time.Sleep(3 * slotLength)
 		}
 		observed := map[uint32][]string{}
 		n.Update(func() {
 			for _, request := range n.Requests {
 				unsigned, _ := ledger.Transaction(request.Transactions).SplitSignatures()
-				observed[request.Account] = append(observed[request.Account], fmt.Sprintf("%x %x %x %d", request.Submission.Encode()[0], unsigned[0], unsigned[2:], len(request.Transactions)))
+				observed[request.Account] = append(observed[request.Account], fmt.Sprintf("%x %x %x %d", request.Submission.Encode()[0], unsigned[0], unsigned[2:len(unsigned)-len(ledger.OrderTag{})], len(request.Transactions)))
 			}
 		})
 		if len(observed) != 2 || len(observed[0]) != 4 || !slices.Equal(observed[0], observed[2]) {
@@ -109,14 +109,14 @@ func TestCodePaysOnceAndOnlyForItsSale(t *testing.T) {
 		buyer, seller, other := n.openOfflinePhone(0), n.connectPhone(1, lossless), n.connectPhone(2, lossless)
 		oldSale, _ := seller.NewSale(10)
 		newSale, _ := seller.NewSale(10)
-		oldCode := buyer.signCode("old", Output{1, 10}, oldSale.ID)
+		oldCode := buyer.signCode("old", newOutput(1, 10), oldSale.ID)
 		seller.carry(oldCode, StatusConfirmed, settleTimeout)
-		if carried := other.carry(oldCode, StatusConfirmed, settleTimeout); carried.Recipient != 1 || carried.SaleID != "" {
+		if carried := other.carry(oldCode, StatusConfirmed, settleTimeout); carried.Recipient.GetIndex() != 1 || carried.SaleID != "" {
 			n.t.Errorf("the second seller's record is %+v", carried)
 		}
 		for name, code := range map[string]string{
-			"old sale": oldCode, "no sale": buyer.signCode("a", Output{1, 10}, ""),
-			"amount": buyer.signCode("b", Output{1, 9}, newSale.ID), "recipient": buyer.signCode("c", Output{2, 10}, newSale.ID),
+			"old sale": oldCode, "no sale": buyer.signCode("a", newOutput(1, 10), ""),
+			"amount": buyer.signCode("b", newOutput(1, 9), newSale.ID), "recipient": buyer.signCode("c", newOutput(2, 10), newSale.ID),
 		} {
 			if _, err := seller.CarryForSale(newSale, code); !errors.Is(err, ErrWrongSale) {
 				n.t.Errorf("%s: error is %v, expected ErrWrongSale", name, err)
@@ -128,7 +128,7 @@ func TestCodePaysOnceAndOnlyForItsSale(t *testing.T) {
 		_, _ = fmt.Sscanf(oldSale.ID+" "+newSale.ID, "%x %x", &oldID, &newID)
 		edited, err := seller.CarryForSale(newSale, textcode.Encode(PaymentCodePrefix, bytes.Replace(payload, oldID, newID, 1)))
 		n.Require(err)
-		seller.pay("own", Output{9, 1})
+		seller.pay("own", newOutput(9, 1))
 		seller.waitForStatus("own", StatusConfirmed, settleTimeout)
 		time.Sleep(10 * slotLength)
 		if edited, _ = seller.GetCarried(edited.ID); edited.Status != StatusUnconfirmed {
@@ -145,12 +145,12 @@ func TestCodePaysOnceAndOnlyForItsSale(t *testing.T) {
 func TestCodesExecuteInAnyOrderAndAnUnsubmittedOneBlocksNothing(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		buyer, seller := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
-		codes := []string{buyer.signCode("never", Output{1, 1}, ""), buyer.signCode("second", Output{1, 2}, ""), buyer.signCode("rejected", Output{1, openingBalance + 1}, "")}
-		buyer.pay("direct", Output{1, 4})
+		codes := []string{buyer.signCode("never", newOutput(1, 1), ""), buyer.signCode("second", newOutput(1, 2), ""), buyer.signCode("rejected", newOutput(1, openingBalance+1), "")}
+		buyer.pay("direct", newOutput(1, 4))
 		buyer.waitForStatus("direct", StatusConfirmed, settleTimeout)
 		rejected := seller.carry(codes[2], StatusRejected, settleTimeout)
 		buyer.acceptReceipt(seller.carry(codes[1], StatusConfirmed, settleTimeout))
-		if payment := buyer.acceptReceipt(rejected); payment.Rows[0].Reason != ledger.OutcomeInsufficientFunds.String() || rejected.Reason != payment.Rows[0].Reason {
+		if payment := buyer.acceptReceipt(rejected); payment.Rows[0].Reason != ReasonInsufficientFunds || rejected.Reason != payment.Rows[0].Reason {
 			n.t.Errorf("reasons are %q and %q", payment.Rows[0].Reason, rejected.Reason)
 		}
 		if payment, err := buyer.Cancel("never"); err != nil || payment.Status.IsFinal() {
@@ -169,10 +169,12 @@ func TestCodeIsVoidOnlyOnceItHasLeftTheWindow(t *testing.T) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		var codes []string
 		for number := range ledger.WindowSize + 1 {
-			codes = append(codes, buyer.signCode(fmt.Sprint(number), Output{1, 1}, ""))
+			codes = append(codes, buyer.signCode(fmt.Sprint(number), newOutput(1, 1), ""))
 		}
 		buyer.acceptReceipt(seller.carry(codes[ledger.WindowSize], StatusConfirmed, settleTimeout))
-		buyer.waitForStatus("0", StatusCancelled, 0)
+		if void, _ := buyer.GetPayment("0"); !void.NeedsCode || void.Code != "" || !buyer.hasStatus("1", StatusSent) {
+			n.t.Errorf("the oldest code is %+v, expected only that one to be void", void)
+		}
 		_, err := seller.Carry(codes[0])
 		n.Require(err)
 		buyer.acceptReceipt(seller.carry(codes[1], StatusConfirmed, settleTimeout))
@@ -187,7 +189,7 @@ func TestSellerCarriesSeveralBuyersBesideItsOwnPayments(t *testing.T) {
 		for account := range uint32(3) {
 			buyer := n.openOfflinePhone(account)
 			for number := range 2 {
-				code := buyer.signCode(fmt.Sprint(number), Output{9, 3}, "")
+				code := buyer.signCode(fmt.Sprint(number), newOutput(9, 3), "")
 				_, err := seller.Carry(code)
 				n.Require(err)
 				codes[code] = buyer
@@ -206,16 +208,16 @@ func TestCodeAndTheSellersOwnPaymentLeaveInTheOrderOfTheirArrival(t *testing.T) 
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(7 * time.Second)
-		code := buyer.signCode("earlier", Output{1, 5}, "")
+		code := buyer.signCode("earlier", newOutput(1, 5), "")
 		_, err := seller.Carry(code)
 		n.Require(err)
-		seller.pay("later", Output{2, 1})
+		seller.pay("later", newOutput(2, 1))
 		seller.carry(code, StatusConfirmed, slotLength)
 
 		time.Sleep(3 * slotLength)
 		n.AdvanceToOffset(7 * time.Second)
-		seller.pay("earlier", Output{2, 1})
-		_, err = seller.Carry(buyer.signCode("later", Output{1, 5}, ""))
+		seller.pay("earlier", newOutput(2, 1))
+		_, err = seller.Carry(buyer.signCode("later", newOutput(1, 5), ""))
 		n.Require(err)
 		seller.waitForStatus("earlier", StatusConfirmed, slotLength)
 	})
@@ -224,7 +226,7 @@ func TestCodeAndTheSellersOwnPaymentLeaveInTheOrderOfTheirArrival(t *testing.T) 
 func TestLateCarrierGetsTheOutcomeDespiteManyLaterTransactions(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, first := n.openOfflinePhone(0), n.connectPhone(1, lossless)
-		code := buyer.signCode("p", Output{1, 5}, "")
+		code := buyer.signCode("p", newOutput(1, 5), "")
 		first.carry(code, StatusConfirmed, settleTimeout)
 		n.executeCancels(0, 1, 40)
 		buyer.acceptReceipt(n.connectPhone(2, lossless).carry(code, StatusConfirmed, recoveryTimeout))
@@ -242,13 +244,13 @@ func TestCodesAndDirectPaymentsOfABusyPayerConfirmInOneSlot(t *testing.T) {
 			n.AdvanceToOffset(7 * time.Second)
 			for index, carrier := range carriers[round*carrierCount:][:carrierCount] {
 				// Every other code is never carried, which defeats the payer's guess of the order.
-				if code := payer.signCode(fmt.Sprint(round, index), Output{1, 1}, ""); index%2 == 0 || round > 0 {
+				if code := payer.signCode(fmt.Sprint(round, index), newOutput(1, 1), ""); index%2 == 0 || round > 0 {
 					_, err := carrier.Carry(code)
 					n.Require(err)
 					codes[code] = carrier
 				}
 			}
-			payer.pay(fmt.Sprint(round), Output{1, 1})
+			payer.pay(fmt.Sprint(round), newOutput(1, 1))
 			payer.waitForStatus(fmt.Sprint(round), StatusConfirmed, 9*time.Second)
 		}
 		time.Sleep(2 * time.Second)
@@ -269,7 +271,7 @@ func TestBuyerVerifiesAReceiptCodeAfterValidatorChanges(t *testing.T) {
 			})
 			time.Sleep(3 * slotLength)
 		}
-		carried := seller.carry(buyer.signCode("p", Output{1, 5}, ""), StatusConfirmed, settleTimeout)
+		carried := seller.carry(buyer.signCode("p", newOutput(1, 5), ""), StatusConfirmed, settleTimeout)
 		payload, _ := textcode.Decode(ReceiptCodePrefix, carried.ReceiptCode, 0)
 		// The last bytes are the encrypted balance and its key, without which the outcome is still proven.
 		for offset := 0; offset < len(payload)-140; offset += 9 {
@@ -288,7 +290,7 @@ func TestCarriedBalanceQueryIsReadableOnlyByItsOwner(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		owner, carrier := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		// The owner never sees this payment's receipt code.
-		carrier.carry(owner.signCode("p", Output{1, 5}, ""), StatusConfirmed, settleTimeout)
+		carrier.carry(owner.signCode("p", newOutput(1, 5), ""), StatusConfirmed, settleTimeout)
 		for _, expected := range []uint64{openingBalance - 5, openingBalance + 95, openingBalance + 195} {
 			code, err := owner.SignBalanceCode()
 			n.Require(err)
@@ -299,7 +301,7 @@ func TestCarriedBalanceQueryIsReadableOnlyByItsOwner(t *testing.T) {
 			if owner.acceptReceipt(carried); owner.GetBalance().Amount != expected {
 				n.t.Errorf("balance is %+v, expected %d", owner.GetBalance(), expected)
 			}
-			carrier.pay(fmt.Sprint(expected), Output{0, 100})
+			carrier.pay(fmt.Sprint(expected), newOutput(0, 100))
 			carrier.waitForStatus(fmt.Sprint(expected), StatusConfirmed, settleTimeout)
 		}
 		owner.waitForStatus("p", StatusConfirmed, 0)
@@ -309,7 +311,7 @@ func TestCarriedBalanceQueryIsReadableOnlyByItsOwner(t *testing.T) {
 func TestCodeThatIsAlsoSentDirectlyPaysOnce(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		buyer, seller := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
-		code := buyer.signCode("p", Output{1, 5}, "")
+		code := buyer.signCode("p", newOutput(1, 5), "")
 		time.Sleep(3 * slotLength)
 		n.ExpectSpent(0, 0)
 		_, err := buyer.SendDirectly("p")
@@ -324,7 +326,7 @@ func TestCodeErrorsHaveDistinctKinds(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		buyer, restored := n.openOfflinePhone(0), n.newPhone(1, lossless)
 		restored.config.Offline, restored.config.Credentials.Restored = true, true
-		code, order := buyer.signCode("p", Output{1, 5}, ""), Order{Key: "p", Outputs: []Output{{1, 5}}}
+		code, order := buyer.signCode("p", newOutput(1, 5), ""), Order{Key: "p", Outputs: []Output{newOutput(1, 5)}}
 		getError := func(_ any, err error) error { return err }
 		for index, pair := range [][2]error{
 			{getError(buyer.Carry(code[:len(code)-1])), ErrInvalidCode},
@@ -346,7 +348,7 @@ func TestCodeErrorsHaveDistinctKinds(t *testing.T) {
 
 func FuzzCodes(f *testing.F) {
 	wallet := openOfflineClient(f, newOfflineNetwork(f), new(MemoryStore))
-	payment, err := wallet.SignCode(Order{Key: "p", Outputs: []Output{{1, 5}}}, "")
+	payment, err := wallet.SignCode(Order{Key: "p", Outputs: []Output{newOutput(1, 5)}}, "")
 	requireNoError(f, err)
 	payload, _ := textcode.Decode(PaymentCodePrefix, payment.Code, 0)
 	f.Add(payload[networkTagSize:])

@@ -23,6 +23,8 @@ type carriedRecord struct {
 	Carried
 	Number uint64      `json:"number"`
 	Code   requestCode `json:"code"`
+	// ScanHeight is that of the latest header at Carry.
+	ScanHeight uint64 `json:"scan_height,omitempty"`
 }
 
 // carriedCode is a carriedRecord with its volatile state.
@@ -44,6 +46,8 @@ type carrierState struct {
 // carriedScan pages back from a confirmation to a transaction that it had no room or no memory for.
 type carriedScan struct {
 	historyScan
+	// sequences lists the transactions that the scan looks for.
+	sequences []uint64
 	// sealedKey and private are the confirmation's fields for the payer.
 	sealedKey  *ledger.SealedViewKey
 	private    []byte
@@ -65,7 +69,7 @@ func (c *carriedCode) getGroup() outbox.Group {
 	if c.IsQuery {
 		return queryGroupFlag | outbox.Group(c.Number)
 	}
-	return paymentGroupFlag | outbox.Group(c.Sender)
+	return paymentGroupFlag | outbox.Group(c.Sender.GetIndex())
 }
 
 func (c *carriedCode) buildItem() outbox.Item {
@@ -107,12 +111,14 @@ func (w *wallet) loadCarried(key string, data []byte) error {
 
 // indexCarried adds a code that was scanned age ago.
 func (w *wallet) indexCarried(added *carriedCode, age time.Duration) {
-	if w.carrier.codes, w.carrier.nextNumber = append(w.carrier.codes, added), added.Number+1; !added.isOpen() {
+	w.carrier.codes, w.carrier.nextNumber = append(w.carrier.codes, added), added.Number+1
+	if !added.isOpen() {
 		return
 	}
 	w.outbox.Put(added.buildItem())
 	w.addDeadline(age, func() {
-		if added.isOverdue = true; added.committed.Status == StatusSent && slices.Contains(w.carrier.codes, added) {
+		added.isOverdue = true
+		if added.committed.Status == StatusSent && slices.Contains(w.carrier.codes, added) {
 			queueCallback(w, w.config.OnCarriedUpdate, added.takeSnapshot())
 		}
 	})
@@ -148,6 +154,22 @@ func (w *wallet) finishCarried(packet uint64, header certifiedHeader, code *carr
 	code.Status, code.Time = status, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
 	w.outbox.Resolve(code.getGroup(), code.Number, packet)
 	w.markCarried(code)
+	w.dateCarried(code)
+}
+
+// dateCarried sets AlreadyPaid if the wallet's incoming payments prove that code had executed before it was scanned.
+func (w *wallet) dateCarried(code *carriedCode) {
+	if code.IsQuery || code.AlreadyPaid || code.Status != StatusConfirmed || code.Recipient.GetIndex() != w.book.Number {
+		return
+	}
+	contents, _ := ledger.Transaction(code.Code.Data).Decode()
+	for _, incoming := range w.incoming {
+		isSame := incoming.Sender == code.Sender && incoming.Sequence != nil && *incoming.Sequence == contents.Sequence
+		if isSame && incoming.Height <= code.ScanHeight {
+			code.AlreadyPaid, code.Time = true, incoming.Time
+			w.markCarried(code)
+		}
+	}
 }
 
 // setScan makes the packets of group ask for the page before that of scan, which the reply to packet extended.
@@ -190,8 +212,9 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 		if !confirmation.Verify(header.proof.Header.AccountRoot) {
 			return errWrongRoot
 		}
-		scan := historyScan{provenPage: provenPage{header, confirmation.Proof, confirmation.Page}, sequences: confirmation.ListOmitted(sent.transactions)}
-		w.applyCarriedPage(sent, &carriedScan{historyScan: scan, sealedKey: confirmation.SealedKey, private: confirmation.Private})
+		scan := &carriedScan{sequences: confirmation.ListOmitted(sent.transactions), sealedKey: confirmation.SealedKey, private: confirmation.Private}
+		scan.provenPage = provenPage{header: header, proof: confirmation.Proof, page: confirmation.Page}
+		w.applyCarriedPage(sent, scan)
 		return nil
 	})
 	return nil
@@ -224,11 +247,14 @@ func (w *wallet) settleCarried(packet uint64, code *carriedCode, scan *carriedSc
 	switch outcomes, verdict := scan.page.Sent[offset].Match(transaction); verdict {
 	case ledger.VerdictSame:
 		status, code.Reason = convertOutcome(outcomes[0])
+		code.AlreadyPaid = code.Reason == ReasonAlreadyPaid
 		confirmation.Page.Sent[0].Transaction, confirmation.Page.Sent[0].Outcomes = transaction, ledger.SummarizeOutcomes(outcomes)
 	case ledger.VerdictDifferent:
-		code.Reason = "the payer cancelled the code, or used its sequence number for another payment"
 	default:
 		return
+	}
+	if status == StatusCancelled && !code.IsCancel {
+		code.Reason = ReasonCodeVoid
 	}
 	fields := confirmation.AppendTo(wire.AppendSized(nil, transaction), []ledger.Transaction{transaction})
 	code.ReceiptCode = w.config.Network.encodeReplyCode(ReceiptCodePrefix, scan.header, code.Code.RosterEpoch, fields)

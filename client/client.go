@@ -6,7 +6,8 @@
 //	credentials, err := client.LoadCredentials(store)
 //	wallet, err := client.Open(client.Config{Network: network, Store: store, Credentials: credentials,
 //		OnUpdate: func(payment client.Payment) { fmt.Println(payment.Key, payment.Status) }})
-//	payment, err := wallet.Pay(client.Order{Key: "invoice-17", Outputs: []client.Output{{Recipient: 42, Amount: 1500}}})
+//	recipient, err := client.ParseAccount("104279")
+//	payment, err := wallet.Pay(client.Order{Key: "invoice-17", Outputs: []client.Output{{Recipient: recipient, Amount: 1500}}})
 //
 // Keep the Client open: one that runs only while paying reveals when its user pays.
 // docs/client.md is the guide.
@@ -36,18 +37,25 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client: load store: %w", err)
 	}
-	wallet, err := loadWallet(&config, records)
+	w := &wallet{config: &config}
+	opened, err := newConnection(&config, w, records[directoryKey])
 	if err != nil {
 		return nil, err
 	}
-	opened, err := openConnection(&config, wallet, records[directoryKey])
-	if err != nil {
+	w.link = walletLink{opened}
+	w.mutex.Lock()
+	defer w.unlock()
+	if err := w.load(records); err != nil {
 		return nil, err
 	}
-	wallet.mutex.Lock()
-	defer wallet.unlock()
-	wallet.armDeadline()
-	return &Client{wallet: wallet, connection: opened}, nil
+	w.notifications = nil // The caller has no Client yet.
+	if !config.Offline {
+		if err := opened.Start(); err != nil {
+			return nil, fmt.Errorf("client: %w", err)
+		}
+	}
+	w.armDeadline()
+	return &Client{wallet: w, connection: opened}, nil
 }
 
 // Close stops all traffic and all writes to the Store, which it does not close. It saves and

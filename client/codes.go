@@ -15,9 +15,9 @@ import (
 
 // A code is one of these prefixes, and unpadded base32 with a checksum. Letter case and white space are ignored.
 const (
-	// PaymentCodePrefix starts the result of SignCode.
+	// PaymentCodePrefix starts the result of SignCode and SignCancelCode.
 	PaymentCodePrefix = "PAY2:"
-	// BalanceCodePrefix starts the result of SignBalanceCode.
+	// BalanceCodePrefix starts the result of SignBalanceCode and SignHistoryCode.
 	BalanceCodePrefix = "ASK2:"
 	// ReceiptCodePrefix starts Carried.ReceiptCode of a payment.
 	ReceiptCodePrefix = "PAID2:"
@@ -67,7 +67,7 @@ func (n *Network) decodeCode(code, firstPrefix, secondPrefix string) (reader *wi
 }
 
 func (w *wallet) encodeRequestCode(prefix string, fields ...[]byte) string {
-	_, transitions := w.readLightClient()
+	_, transitions := w.link.GetLatestHeader()
 	header := wire.AppendBool(binary.AppendUvarint(nil, uint64(len(transitions))), w.isViewKeyCurrent)
 	return w.config.Network.encodeCode(prefix, header, slices.Concat(fields...))
 }
@@ -107,17 +107,21 @@ func (n *Network) decodeRequestCode(code string) (requestCode, error) {
 func (c *requestCode) describe() (Carried, error) {
 	if c.isQuery {
 		request, err := ledger.DecodeRequest(c.Data)
-		if err != nil || request.Query == nil || request.Query.Kind != ledger.QueryBalance || len(c.Data) > getCapacity(queryGroupFlag) {
-			return Carried{}, fmt.Errorf("%d bytes are not a balance query", len(c.Data))
+		if err != nil || request.Query == nil || request.Account >= ledger.MaxAccounts || len(c.Data) > getCapacity(queryGroupFlag) {
+			return Carried{}, fmt.Errorf("%d bytes are not a query", len(c.Data))
 		}
-		return Carried{ID: chain.ComputeHash("carried query", c.Data).String(), IsQuery: true, Sender: request.Account}, nil
+		return Carried{ID: chain.ComputeHash("carried query", c.Data).String(), IsQuery: true, Sender: AccountFromIndex(request.Account)}, nil
 	}
 	transaction := ledger.Transaction(c.Data)
 	contents, err := transaction.Decode()
-	if err != nil || !contents.Packed || len(contents.Outputs) != 1 {
+	if err != nil || !contents.Packed || len(contents.Outputs) != 1 ||
+		max(contents.Account, contents.Outputs[0].Recipient) >= ledger.MaxAccounts {
 		return Carried{}, fmt.Errorf("%d bytes are not a single payment", len(c.Data))
 	}
-	return Carried{ID: transaction.ComputeID().String(), Sender: contents.Account, Output: Output(contents.Outputs[0])}, nil
+	return Carried{
+		ID: transaction.ComputeID().String(), Sender: AccountFromIndex(contents.Account), Output: convertOutput(contents.Outputs[0]),
+		IsCancel: len(contents.Parts) > 0 && contents.Parts[0].IsCancelled, IsPayout: contents.Kind == ledger.KindPayout,
+	}, nil
 }
 
 // encodeReplyCode returns a code with header, the roster changes after knownEpoch, and fields.

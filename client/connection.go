@@ -11,14 +11,10 @@ import (
 // connectedWallet implements connection.Wallet.
 type connectedWallet struct{ *wallet }
 
-func (w connectedWallet) StageRequest() {}
+func (w connectedWallet) StageRequest() { w.stageRequest() }
 
 func (w connectedWallet) BuildRequest(_ time.Time, submit func(number uint64, request []byte)) {
-	w.mutex.Lock()
-	defer w.unlock()
-	if number, request := w.buildRequest(); request != nil {
-		submit(number, request)
-	}
+	w.submitRequest(submit)
 }
 
 func (w connectedWallet) HandleAnswer(number uint64, answer []byte) error {
@@ -31,8 +27,13 @@ func (w connectedWallet) HandleHeader() error { return w.retryAnswers() }
 
 func (w connectedWallet) SaveDirectory(state []byte) { w.saveDirectory(state) }
 
-// openConnection connects w and a new connection to each other, and starts that unless config.Offline is set.
-func openConnection(config *Config, w *wallet, directoryRecord []byte) (*connection.Connection, error) {
+// walletLink implements link.
+type walletLink struct{ *connection.Connection }
+
+func (l walletLink) IsConnected() bool { return l.GetStatus().Connected }
+
+// newConnection returns the connection of w, which is not started.
+func newConnection(config *Config, w *wallet, directoryRecord []byte) (*connection.Connection, error) {
 	var directory []byte
 	if directoryRecord != nil {
 		if err := decodeRecord(directoryKey, directoryRecord, &directory); err != nil {
@@ -48,18 +49,6 @@ func openConnection(config *Config, w *wallet, directoryRecord []byte) (*connect
 	if errors.Is(err, connection.ErrInvalidDirectory) {
 		return nil, fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	} else if err != nil {
-		return nil, fmt.Errorf("client: %w", err)
-	}
-	w.findHeader = func(height uint64) (certifiedHeader, bool) {
-		proof, transitions, found := opened.FindHeader(height)
-		return certifiedHeader{proof, transitions}, found
-	}
-	w.readLightClient = opened.GetLatestHeader
-	w.readUnconfirmedTimeout = func() time.Duration { return opened.GetParameters().UnconfirmedAfter }
-	if config.Offline {
-		return opened, nil
-	}
-	if err := opened.Start(); err != nil {
 		return nil, fmt.Errorf("client: %w", err)
 	}
 	return opened, nil

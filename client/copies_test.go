@@ -3,49 +3,13 @@ package client
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
-
-// createCheapFileStore returns the directory of a new, closed FileStore with the passphrase "p".
-func createCheapFileStore(t *testing.T) string {
-	directory := t.TempDir()
-	store, err := openLocked(directory, func(files vfs.FS) (*FileStore, error) { return createStore(files, "p", cheapKeyDerivation) })
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(store.Commit(nil), store.Close()))
-	return directory
-}
-
-func copyDirectory(t *testing.T, source string) string {
-	destination := t.TempDir()
-	requireNoError(t, os.CopyFS(destination, os.DirFS(source)))
-	return destination
-}
-
-func (p *testPhone) startOnDirectory(directory string) *testPhone {
-	store, err := OpenFileStore(directory, "p")
-	p.n.Require(err)
-	p.n.t.Cleanup(func() { _ = store.Close() })
-	return p.restore(store)
-}
-
-// runWithOlderCopy calls useLaterCopy on a new wallet, and then test on a copy of its files from before that.
-func runWithOlderCopy(t *testing.T, useLaterCopy, test func(phone *testPhone)) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		directory := createCheapFileStore(n.t)
-		backup, phone := copyDirectory(n.t, directory), n.newPhone(0, lossless).startOnDirectory(directory)
-		// This code leaves sequence number 0 unused.
-		phone.signCode("uncarried", Output{1, 9}, "")
-		useLaterCopy(phone)
-		test(phone.startOnDirectory(backup))
-	})
-}
 
 func (p *testPhone) payAndConfirm(key string, outputs ...Output) {
 	p.n.t.Helper()
@@ -53,189 +17,388 @@ func (p *testPhone) payAndConfirm(key string, outputs ...Output) {
 	p.waitForStatus(key, StatusConfirmed, recoveryTimeout)
 }
 
-func (p *testPhone) payAndExpectHeld(key string, outputs ...Output) {
+func (p *testPhone) requestCancel(key string) {
 	p.n.t.Helper()
-	p.pay(key, outputs...)
-	p.waitForStatus(key, StatusHeld, 3*recoveryTimeout)
+	_, err := p.Cancel(key)
+	p.n.Require(err)
 }
 
-func (p *testPhone) resolveAndConfirm(key string) {
+func (p *testPhone) sendDirectly(key string) {
 	p.n.t.Helper()
-	_, err := p.ResolveHeld(key, true)
+	_, err := p.SendDirectly(key)
 	p.n.Require(err)
-	p.start().waitForStatus(key, StatusConfirmed, recoveryTimeout)
+}
+
+// checkBalance returns once the wallet has a new statement.
+func (p *testPhone) checkBalance() *testPhone {
+	p.n.t.Helper()
+	p.n.Require(p.RequestBalance())
+	p.n.WaitUntil("the balance is proven", recoveryTimeout, func() bool { return !p.GetBalance().QueryPending })
+	return p
+}
+
+// restoreOnline starts the phone, connected, on a copy of backup.
+func (p *testPhone) restoreOnline(backup Store) *testPhone {
+	p.config.Store, p.config.Offline = backup, false
+	return p.restore(p.copyStore())
 }
 
 func (n *testNetwork) restoreFromPhrase(account uint32) *testPhone {
 	restored := n.newPhone(account, lossless)
-	restored.config.Credentials.Restored = true
+	credentials, err := RestoreCredentials(restored.config.Credentials.GetRecoveryPhrase())
+	n.Require(err)
+	credentials.DeviceKey, credentials.Token = restored.config.Credentials.DeviceKey, restored.config.Credentials.Token
+	restored.config.Credentials = credentials
 	return restored.start()
 }
 
+// runWithOlderCopy calls useLaterCopy on a new wallet, and then test on a copy from before that.
+func runWithOlderCopy(t *testing.T, useLaterCopy, test func(phone *testPhone)) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		backup := phone.copyStore()
+		// This code leaves sequence number 0 unused.
+		phone.signCode("uncarried", newOutput(1, 9), "")
+		useLaterCopy(phone)
+		test(phone.restore(backup))
+	})
+}
+
+// runWithUncarriedCode calls test with a second wallet of an account whose first wallet has signed, but nobody has
+// carried, the payment "rent" of 100 to account 2. Its sequence number is not the next one.
+func runWithUncarriedCode(t *testing.T, test func(second *testPhone, uncarried ledger.Transaction)) {
+	for name, openSecond := range map[string]func(n *testNetwork) *testPhone{
+		"copy":   func(n *testNetwork) *testPhone { return n.newPhone(0, lossless).start() },
+		"phrase": func(n *testNetwork) *testPhone { return n.restoreFromPhrase(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				first := n.openOfflinePhone(0)
+				for number := range 3 {
+					first.signCode(fmt.Sprint(number), newOutput(1, 9), "")
+				}
+				first.signCode("rent", newOutput(2, 100), "")
+				time.Sleep(2 * slotLength)
+				test(openSecond(n), first.listSigned()[3])
+			})
+		})
+	}
+}
+
 func TestOlderCopyDoesNotRepeatAnOrderWithTheSequenceNumberOfAnUncarriedCode(t *testing.T) {
-	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("first", Output{2, 100}) }, func(phone *testPhone) {
-		phone.payAndConfirm("first", Output{2, 100})
-		phone.n.ExpectSpent(0, 100)
-		phone.payAndConfirm("new", Output{2, 100})
+	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("first", newOutput(2, 100)) }, func(phone *testPhone) {
+		phone.pay("first", newOutput(2, 100))
+		payment, _ := phone.waitForStatus("first", StatusConfirmed, 2*slotLength)
+		if _, err := phone.ExportReceipts("first"); payment.Rows[0].Reason != ReasonAlreadyPaid || !errors.Is(err, ErrNoReceipt) {
+			phone.n.t.Errorf("the repeat is %+v and its receipt gives %v, expected ReasonAlreadyPaid and ErrNoReceipt", payment, err)
+		}
+		phone.expectBalance(openingBalance - 100)
+		phone.payAndConfirm("new", newOutput(2, 100))
 		phone.n.ExpectSpent(0, 200)
 	})
 }
 
-func TestOlderCopySignsACodeWithoutASaleOnlyAfterTheAccountCheck(t *testing.T) {
-	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("first", Output{2, 100}) }, func(phone *testPhone) {
-		order := Order{Key: "first", Outputs: []Output{{2, 100}}}
-		if _, err := phone.SignCode(order, ""); !errors.Is(err, ErrNotSynchronized) {
-			phone.n.t.Fatalf("SignCode gave %v, expected ErrNotSynchronized", err)
+func TestOlderCopyGetsTheResultOfEachRowOfARepeatedList(t *testing.T) {
+	list := buildList(250, 10)
+	for index := 3; index < len(list); index += 9 {
+		list[index].Amount += openingBalance
+	}
+	var original Payment
+	runWithOlderCopy(t, func(phone *testPhone) {
+		phone.pay("list", list...)
+		original, _ = phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
+	}, func(phone *testPhone) {
+		phone.pay("list", list...)
+		repeated, _ := phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
+		if !slices.EqualFunc(repeated.Rows, original.Rows, func(a, b Row) bool { return a.Status == b.Status }) {
+			phone.n.t.Errorf("the repeat has rows %+v, expected the statuses of %+v", repeated.Rows, original.Rows)
 		}
-		phone.n.Require(phone.RequestBalance())
-		phone.n.WaitUntil("the history is read", recoveryTimeout, func() bool { return len(phone.ListOtherPayments()) > 0 })
-		if payment, err := phone.start().SignCode(order, ""); err != nil || payment.Status != StatusConfirmed {
-			phone.n.t.Errorf("SignCode gave %s and error %v, expected the earlier outcome", payment.Status, err)
-		}
+		phone.n.ExpectSpent(0, 222*10)
 	})
 }
 
-func TestOlderCopyHoldsAListWithAnotherKey(t *testing.T) {
-	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("random-1", buildList(3, 10)...) }, func(phone *testPhone) {
-		phone.payAndExpectHeld("random-2", buildList(3, 10)...)
-		time.Sleep(recoveryTimeout)
-		phone.n.ExpectSpent(0, 30)
-		phone.resolveAndConfirm("random-2")
-		phone.payAndExpectHeld("random-3", buildList(3, 10)...)
-		phone.n.ExpectSpent(0, 60)
-	})
-}
-
-func TestOlderCopyHoldsASinglePaymentThatMayHaveBeenMerged(t *testing.T) {
+func TestOlderCopyRecognisesAPaymentThatWasMerged(t *testing.T) {
 	runWithOlderCopy(t, func(phone *testPhone) {
 		for number := range 10 {
-			phone.pay(fmt.Sprint(number), Output{2, 1})
+			phone.pay(fmt.Sprint(number), newOutput(2, 1))
 		}
 		phone.waitForStatus("9", StatusConfirmed, recoveryTimeout)
 	}, func(phone *testPhone) {
-		phone.payAndExpectHeld("3", Output{2, 1})
+		phone.payAndConfirm("3", newOutput(2, 1))
 		phone.n.ExpectSpent(0, 10)
-		phone.payAndExpectHeld("new", Output{3, 5})
-		phone.resolveAndConfirm("new")
-		phone.payAndConfirm("next", Output{3, 6})
+		phone.payAndConfirm("new", newOutput(2, 1))
+		phone.n.ExpectSpent(0, 11)
 	})
 }
 
 func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 	paidSaleID := strings.Repeat("ab", saleIDSize)
 	sendSale := func(phone *testPhone, saleID string, amount uint64) {
-		if phone.signCode(saleID, Output{1, amount}, saleID) != "" {
-			_, err := phone.SendDirectly(saleID)
-			phone.n.Require(err)
-		}
+		phone.signCode(saleID, newOutput(1, amount), saleID)
+		phone.sendDirectly(saleID)
 		phone.waitForStatus(saleID, StatusConfirmed, recoveryTimeout)
 	}
-	for name, testCase := range map[string]struct {
-		saleID                string
-		amount, expectedSpent uint64
-	}{"paid": {paidSaleID, 5, 5}, "new": {strings.Repeat("cd", saleIDSize), 7, 12}} {
-		t.Run(name, func(t *testing.T) {
-			runWithOlderCopy(t, func(phone *testPhone) { sendSale(phone, paidSaleID, 5) }, func(phone *testPhone) {
-				order := Order{Key: testCase.saleID, Outputs: []Output{{1, testCase.amount}}}
-				if _, err := phone.SignCode(order, testCase.saleID); !errors.Is(err, ErrNotSynchronized) {
-					phone.n.t.Fatalf("SignCode gave %v, expected ErrNotSynchronized", err)
-				}
-				sendSale(phone.checkBalance(), testCase.saleID, testCase.amount)
-				phone.n.ExpectSpent(0, testCase.expectedSpent)
-			})
-		})
-	}
-}
-
-func TestWalletRestoredFromItsPhraseHoldsWhatTheLostPhoneMayHavePaid(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		lost := n.connectPhone(0, lossless)
-		lost.payAndConfirm("rent", Output{2, 100})
-		// The first payment is several pages before the end of the history.
-		for number := range 20 {
-			lost.payAndConfirm(fmt.Sprint(number), Output{3, 1})
-		}
-		restored := n.restoreFromPhrase(0)
-		restored.payAndExpectHeld("rent", Output{2, 100})
-		restored.payAndConfirm("different", Output{2, 7})
-		restored.payAndConfirm("list", buildList(2, 1)...)
-		n.ExpectSpent(0, 129)
-
-		if code := restored.signCode("code", Output{2, 100}, ""); code != "" {
-			n.t.Error("the wallet signed a code for a payment that the lost phone may have made")
-		}
-		if payment, err := restored.start().ResolveHeld("code", true); err != nil || payment.Code == "" {
-			n.t.Errorf("ResolveHeld gave %+v and error %v, expected a code", payment, err)
-		}
-		_, err := restored.Pay(Order{Key: "next-rent", Outputs: []Output{{2, 100}}, IsRepeat: true})
-		n.Require(err)
-		restored.waitForStatus("next-rent", StatusConfirmed, recoveryTimeout)
-		n.ExpectSpent(0, 229)
+	runWithOlderCopy(t, func(phone *testPhone) { sendSale(phone, paidSaleID, 5) }, func(phone *testPhone) {
+		sendSale(phone, paidSaleID, 5)
+		sendSale(phone, strings.Repeat("cd", saleIDSize), 7)
+		phone.n.ExpectSpent(0, 12)
 	})
 }
 
-func TestWalletRestoredFromItsPhraseHoldsPaymentsIfTheHistoryIsUnavailable(t *testing.T) {
+func TestWalletRestoredFromItsPhrasePaysWithinFourSlots(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		n.connectPhone(0, lossless).payAndConfirm("rent", Output{2, 100})
-		n.Update(func() {
-			n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
-				if request.Query != nil && request.Query.End.Count > 0 {
-					return nil
-				}
-				return answer
-			}
-		})
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("rent", newOutput(2, 100))
+		for number := range 60 {
+			lost.pay(fmt.Sprint(number), newOutput(3, 1))
+			time.Sleep(slotLength / 4)
+		}
+		lost.waitForStatus("59", StatusConfirmed, recoveryTimeout)
+		n.AdvanceToOffset(0)
 		restored := n.restoreFromPhrase(0)
-		restored.pay("rent", Output{2, 100})
-		for range 10 {
-			time.Sleep(3 * slotLength)
-			restored.start()
-		}
-		restored.waitForStatus("rent", StatusHeld, 0)
-		if code := restored.signCode("sale", Output{2, 100}, strings.Repeat("ab", saleIDSize)); code != "" {
-			n.t.Error("the wallet signed a code for a sale that the unread history may have paid")
-		}
+		restored.pay("rent", newOutput(2, 100))
+		restored.pay("next-rent", newOutput(2, 100))
+		restored.waitForStatus("next-rent", StatusConfirmed, 4*slotLength)
+		restored.waitForStatus("rent", StatusConfirmed, 0)
+		n.ExpectSpent(0, 260)
+	})
+}
+
+func TestWalletRestoredFromItsPhraseNeedsNoHistory(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("rent", newOutput(2, 100))
+		n.dropPageAnswers()
+		restored := n.restoreFromPhrase(0)
+		restored.pay("rent", newOutput(2, 100))
+		restored.restartUntil("the order is confirmed", 2, func() bool { return restored.hasStatus("rent", StatusConfirmed) })
 		n.ExpectSpent(0, 100)
 	})
 }
 
-func TestMarkCopiedPersistsTheCopyRecord(t *testing.T) {
-	t.Parallel()
-	directory := createCheapFileStore(t)
-	for _, expected := range []bool{false, true} {
-		store, err := OpenFileStore(directory, "p")
-		requireNoError(t, err)
-		records, err := store.Load()
-		requireNoError(t, errors.Join(err, MarkCopied(store), store.Close()))
-		if actual := records[copiedKey] != nil; actual != expected {
-			t.Errorf("the store is marked as a copy: %v, expected %v", actual, expected)
-		}
-	}
+func TestCodeOfAnotherCopyIsVoidOnceTheOrderIsPaid(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.payAndConfirm("rent", newOutput(2, 100))
+		second.n.execute(uncarried)
+		second.n.ExpectSpent(0, 100)
+	})
 }
 
-func TestFileStoreDetectsThatItsFilesWereCopied(t *testing.T) {
-	t.Parallel()
-	// isMarkedCopied opens directory, and commits changes.
-	isMarkedCopied := func(directory string, changes map[string][]byte) bool {
-		store, err := OpenFileStore(directory, "p")
-		requireNoError(t, err)
-		records, err := store.Load()
-		requireNoError(t, errors.Join(err, store.Commit(changes), store.Close()))
-		return records[copiedKey] != nil
-	}
-	directory := createCheapFileStore(t)
-	backup := copyDirectory(t, directory)
-	oldData, err := os.ReadFile(filepath.Join(backup, dataFileName))
-	requireNoError(t, err)
-	renamed := filepath.Join(t.TempDir(), "renamed")
-	if isMarkedCopied(directory, nil) || os.Rename(directory, renamed) != nil || isMarkedCopied(renamed, nil) {
-		t.Error("the original is marked as a copy")
-	}
-	if !isMarkedCopied(backup, nil) || !isMarkedCopied(backup, map[string][]byte{copiedKey: nil}) || isMarkedCopied(backup, nil) {
-		t.Error("expected the copy to be marked until the record is deleted")
-	}
-	requireNoError(t, os.WriteFile(filepath.Join(renamed, dataFileName), oldData, 0o600))
-	if !isMarkedCopied(renamed, nil) {
-		t.Errorf("overwriting %s in place was not detected", dataFileName)
-	}
+func TestCodeOfAnotherCopyIsVoidOnceItsSaleIsSentDirectly(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.checkBalance().signCode("rent", newOutput(2, 100), strings.Repeat("ab", saleIDSize))
+		second.sendDirectly("rent")
+		second.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
+		second.n.execute(uncarried)
+		second.n.ExpectSpent(0, 100)
+	})
+}
+
+func TestCodeThatExecutesAfterTheBalanceCheckIsNotPaidAgain(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.checkBalance().n.execute(uncarried)
+		second.n.ExpectSpent(0, 100)
+		second.payAndConfirm("rent", newOutput(2, 100))
+		second.n.ExpectSpent(0, 100)
+	})
+}
+
+func TestCopyPaysAndCancelsInSessionsOfOnePacket(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.pay("rent", newOutput(2, 100))
+		second.start().requestCancel("rent")
+		second.restartUntil("the order is cancelled", 2, func() bool { return second.hasStatus("rent", StatusCancelled) })
+		second.n.execute(uncarried)
+		second.n.ExpectSpent(0, 0)
+	})
+}
+
+func TestOriginalPaysNothingAgainAfterACopyHasPaid(t *testing.T) {
+	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("rent", newOutput(2, 100)) }, func(phone *testPhone) {
+		phone.signCode("rent", newOutput(2, 100), "")
+		phone.n.execute(phone.listSigned()...)
+		phone.sendDirectly("rent")
+		phone.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
+		phone.payAndConfirm("new", newOutput(2, 7))
+		phone.n.ExpectSpent(0, 107)
+	})
+}
+
+func TestCopyPaysItsSentAndQueuedPaymentsOnceInShortSessions(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		for number := range 12 {
+			phone.pay(fmt.Sprint(number), newOutput(2, uint64(1+number)))
+			phone.wallet.submitRequest(func(uint64, []byte) {})
+			phone.start()
+		}
+		phone.pay("queued", newOutput(1, 100))
+		sent := phone.listSigned()
+		n.execute(sent[1])
+		phone.restore(phone.copyStore()).restartUntil("every payment is confirmed", 20, func() bool {
+			return !slices.ContainsFunc(phone.ListPayments(), func(payment Payment) bool { return payment.Status != StatusConfirmed })
+		})
+		n.execute(sent...)
+		n.ExpectSpent(0, 178)
+	})
+}
+
+func TestBackupDoesNotPayAnOrderWhoseCancellationIsProven(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		n.Update(func() { n.Validators[0].IsCensoring = true })
+		phone.pay("rent", newOutput(2, 100))
+		phone.waitForStatus("rent", StatusSent, settleTimeout)
+		backup := phone.copyStore()
+		phone.requestCancel("rent")
+		time.Sleep(slotLength)
+		n.Update(func() { n.Validators[0].IsCensoring = false })
+		phone.waitForStatus("rent", StatusCancelled, recoveryTimeout)
+
+		phone.restoreOnline(backup).waitForStatus("rent", StatusCancelled, recoveryTimeout)
+		n.ExpectSpent(0, 0)
+	})
+}
+
+func TestBackupDoesNotShowCancelledForACodeThatWasSentDirectly(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		phone.signCode("rent", newOutput(2, 100), "")
+		backup := phone.copyStore()
+		phone.restoreOnline(backup).sendDirectly("rent")
+		phone.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
+
+		phone.restoreOnline(backup).checkBalance().waitForStatus("rent", StatusConfirmed, 0)
+		n.ExpectSpent(0, 100)
+	})
+}
+
+func TestCopyCancelsACodeOnlyAfterTheFence(t *testing.T) {
+	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
+		second.checkBalance().signCode("rent", newOutput(2, 100), "")
+		second.requestCancel("rent")
+		second.waitForStatus("rent", StatusCancelled, recoveryTimeout)
+		second.n.execute(uncarried)
+		second.n.ExpectSpent(0, 0)
+	})
+}
+
+func TestCopyDoesNotShowCancelledForAnOrderThatItWouldHold(t *testing.T) {
+	runWithOlderCopy(t, func(phone *testPhone) {
+		phone.n.AdvanceToOffset(time.Second)
+		for number := range 8 {
+			phone.pay(fmt.Sprint(number), newOutput(2, 1))
+		}
+		phone.waitForStatus("7", StatusConfirmed, recoveryTimeout)
+	}, func(phone *testPhone) {
+		phone.pay("6", newOutput(2, 1))
+		phone.requestCancel("6")
+		phone.waitForStatus("6", StatusConfirmed, recoveryTimeout)
+		phone.n.ExpectSpent(0, 8)
+	})
+}
+
+func TestPhraseRestoreDoesNotShowCancelledBeforeItsFirstProof(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("rent", newOutput(2, 100))
+		restored := n.restoreFromPhrase(0)
+		restored.pay("rent", newOutput(2, 100))
+		restored.requestCancel("rent")
+		restored.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
+		n.ExpectSpent(0, 100)
+	})
+}
+
+func TestSnapshotDoesNotRepeatAnOrderAfterItsFirstProof(t *testing.T) {
+	var earlierCode ledger.Transaction
+	runWithOlderCopy(t, func(phone *testPhone) {
+		phone.signCode("rent", newOutput(2, 100), "")
+		earlierCode = phone.listSigned()[1]
+	}, func(phone *testPhone) {
+		phone.checkBalance().payAndConfirm("rent", newOutput(2, 100))
+		phone.n.execute(earlierCode)
+		phone.n.ExpectSpent(0, 100)
+	})
+}
+
+// A copy's transaction is censored, a second copy signs codes, and a third wallet pays one of their orders.
+func TestFenceVoidsTheCodesOfACopyThatDroppedAnUnsentFence(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		backup := phone.copyStore()
+		phone.signCode("first", newOutput(1, 5), "")
+		firstCode := phone.listSigned()[0]
+
+		phone.restoreOnline(backup).checkBalance()
+		n.Update(func() { n.Validators[0].IsCensoring = true })
+		phone.pay("first", newOutput(1, 5))
+		phone.waitForStatus("first", StatusSent, recoveryTimeout)
+		n.Require(phone.Close())
+		n.execute(firstCode)
+		n.Update(func() { n.Validators[0].IsCensoring = false })
+
+		phone.restoreOnline(phone.copyStore()).waitForStatus("first", StatusConfirmed, recoveryTimeout)
+		phone.signCode("uncarried-1", newOutput(1, 8), "")
+		phone.signCode("uncarried-2", newOutput(1, 9), "")
+		phone.signCode("rent", newOutput(2, 100), "")
+		rentCode := phone.listSigned()[2]
+		n.Require(phone.Close())
+
+		n.restoreFromPhrase(0).payAndConfirm("rent", newOutput(2, 100))
+		n.execute(rentCode)
+		n.ExpectSpent(0, 105)
+	})
+}
+
+func TestBackupDoesNotPayAnOrderThatWasCancelledBeforeSigning(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		phone.pay("rent", newOutput(2, 100))
+		backup := phone.copyStore()
+		phone.requestCancel("rent")
+		if !phone.hasStatus("rent", StatusQueued) {
+			n.t.Error("the order changed its status before the ledger had the cancellation")
+		}
+		phone.restoreOnline(phone.config.Store).waitForStatus("rent", StatusCancelled, recoveryTimeout)
+
+		phone.restoreOnline(backup).waitForStatus("rent", StatusCancelled, recoveryTimeout)
+		n.ExpectSpent(0, 0)
+	})
+}
+
+func TestOrderIsHeldOnceTheLedgerMayHaveDroppedItsRecord(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		phone.pay("paid", newOutput(2, 100))
+		phone.pay("dismissed", newOutput(2, 7))
+		backup := phone.copyStore()
+		phone.signCode("uncarried", newOutput(1, 9), "")
+		phone.restoreOnline(phone.config.Store).waitForStatus("dismissed", StatusConfirmed, recoveryTimeout)
+		n.executeCancels(0, ledger.OrderGeneration, 1)
+		n.executeCancels(0, 2*ledger.OrderGeneration, 1)
+
+		phone.restoreOnline(backup).waitForStatus("paid", StatusHeld, recoveryTimeout)
+		phone.start().requestCancel("dismissed")
+		time.Sleep(settleTimeout)
+		n.ExpectSpent(0, 107)
+		if payment, err := phone.ResolveHeld("dismissed", false); err != nil || payment.Status != StatusDismissed {
+			n.t.Errorf("ResolveHeld gave %s and error %v, expected a dismissed payment", payment.Status, err)
+		}
+		if _, err := phone.ResolveHeld("dismissed", true); !errors.Is(err, ErrNotHeld) {
+			n.t.Errorf("a second ResolveHeld gave %v, expected ErrNotHeld", err)
+		}
+		_, err := phone.ResolveHeld("paid", true)
+		n.Require(err)
+		phone.start().waitForStatus("paid", StatusConfirmed, settleTimeout)
+		n.ExpectSpent(0, 207)
+	})
+}
+
+func TestListOfMorePartsThanItsFirstLimitIsNeverHeld(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone, list := n.connectPhone(0, lossless), slices.Repeat(buildList(250, 3), 39)
+		phone.signCode("uncarried", newOutput(1, 9), "")
+		phone.pay("list", list...)
+		phone.waitForStatus("list", StatusConfirmed, 90*slotLength)
+		n.ExpectSpent(0, 3*uint64(len(list)))
+	})
 }

@@ -24,15 +24,14 @@ var (
 // Credentials are a wallet's secrets. The account key signs transactions and the device
 // key connects to entries; the two are independent, and no party sees both.
 type Credentials struct {
-	// Account is the account number that the registrar assigned, and Enrolled says that it is set.
+	// Account is the account's index in the ledger, not the number that people see; use GetAccount. FinishEnrolment
+	// sets it and Enrolled.
 	Account  uint32 `json:"account"`
 	Enrolled bool   `json:"enrolled"`
 	// Restored marks an account that may have sent transactions from another device. The
 	// client then queries its sequence number before it signs, and its account number
 	// too unless Enrolled is set; see Balance.Account.
 	Restored bool `json:"restored"`
-	// IsFromPhrase is set by RestoreCredentials. Another device may have signed with this key, even if nothing has executed.
-	IsFromPhrase bool `json:"from_phrase,omitempty"`
 	// AccountSeed is an Ed25519 seed.
 	AccountSeed [32]byte `json:"account_seed"`
 	// DeviceKey is an X25519 private key, and Token admits it to entries.
@@ -69,7 +68,7 @@ func RestoreCredentials(phrase string) (Credentials, error) {
 	if err != nil {
 		return Credentials{}, err
 	}
-	return Credentials{AccountSeed: seed, DeviceKey: generateSecret(), Restored: true, IsFromPhrase: true}, nil
+	return Credentials{AccountSeed: seed, DeviceKey: generateSecret(), Restored: true}, nil
 }
 
 // GetRecoveryPhrase returns the 18 words that RestoreCredentials accepts.

@@ -13,28 +13,36 @@ type deadline struct {
 	expire    func()
 }
 
-// addDeadline registers an item that was created age ago. Only loadWallet passes an age, and it sorts afterwards.
+type deadlineQueue struct {
+	pending []deadline  // oldest first
+	timer   *time.Timer // nil while no deadline is pending
+}
+
+// addDeadline registers an item that was created age ago. Only load passes an age, and it sorts afterwards.
 func (w *wallet) addDeadline(age time.Duration, expire func()) {
-	w.deadlines = append(w.deadlines, deadline{time.Now().Add(-max(age, 0)), expire})
+	w.deadlines.pending = append(w.deadlines.pending, deadline{time.Now().Add(-max(age, 0)), expire})
 }
 
 // armDeadline starts the timer for the earliest deadline, unless it is running.
 func (w *wallet) armDeadline() {
-	if w.deadlineTimer == nil && len(w.deadlines) > 0 {
-		delay := time.Until(w.deadlines[0].startedAt.Add(w.readUnconfirmedTimeout()))
-		w.deadlineTimer = time.AfterFunc(gridtimer.ClampDelay(delay), w.reportOverdue)
+	if queue := &w.deadlines; queue.timer == nil && len(queue.pending) > 0 {
+		delay := time.Until(queue.pending[0].startedAt.Add(w.link.GetParameters().UnconfirmedAfter))
+		queue.timer = time.AfterFunc(gridtimer.ClampDelay(delay), w.reportOverdue)
 	}
 }
 
 func (w *wallet) reportOverdue() {
 	w.mutex.Lock()
 	defer w.unlock()
-	if w.deadlineTimer = nil; errors.Is(w.failure, ErrClosed) {
+	queue, timeout := &w.deadlines, w.link.GetParameters().UnconfirmedAfter
+	queue.timer = nil
+	if errors.Is(w.failure, ErrClosed) {
 		return
 	}
-	for timeout := w.readUnconfirmedTimeout(); len(w.deadlines) > 0 && time.Since(w.deadlines[0].startedAt) >= timeout; w.deadlines = w.deadlines[1:] {
-		w.deadlines[0].expire()
-		w.deadlines[0] = deadline{}
+	for len(queue.pending) > 0 && time.Since(queue.pending[0].startedAt) >= timeout {
+		queue.pending[0].expire()
+		queue.pending[0] = deadline{}
+		queue.pending = queue.pending[1:]
 	}
 	w.armDeadline()
 }

@@ -43,7 +43,7 @@ func (s *failingStore) Commit(changes map[string][]byte) error {
 func TestCrashAroundEveryCommitPaysExactlyOnce(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		const commitCount = 6 // two orders, then two packets and their two answers
-		orders := []Order{{Key: "single", Outputs: []Output{{299, 7}}}, {Key: "list", Outputs: buildList(200, 1000)}}
+		orders := []Order{{Key: "single", Outputs: []Output{newOutput(299, 7)}}, {Key: "list", Outputs: buildList(200, 1000)}}
 		var phones []*testPhone
 		for account := range uint32(2 * commitCount) {
 			phone := n.newPhone(account+280, lossless)
@@ -79,7 +79,7 @@ func TestFailedCommitSendsOnlyCoverAndHidesTheCancellation(t *testing.T) {
 		signer, canceller := n.newPhone(0, lossless), n.newPhone(1, lossless)
 		for _, phone := range []*testPhone{signer, canceller} {
 			phone.config.Store = &failingStore{failAt: 2}
-			phone.start().pay("p", Output{9, 1})
+			phone.start().pay("p", newOutput(9, 1))
 		}
 		if _, err := canceller.Cancel("p"); !errors.Is(err, errInjected) {
 			n.t.Fatalf("Cancel returned %v, expected the storage error", err)
@@ -104,7 +104,7 @@ func TestWallClockWrongByDaysChangesNothing(t *testing.T) {
 		for account, skew := range []time.Duration{-9 * 24 * time.Hour, 9 * 24 * time.Hour} {
 			phone := n.newPhone(uint32(account), lossless)
 			phone.config.WallClock = func() time.Time { return time.Now().Add(skew) }
-			phone.start().pay("p", Output{9, 1})
+			phone.start().pay("p", newOutput(9, 1))
 			phone.waitForStatus("p", StatusConfirmed, 18*time.Second)
 			if offset := time.Since(phone.GetHealth().NetworkTime); offset.Abs() > 50*time.Millisecond {
 				n.t.Errorf("network time is off by %v", offset)
@@ -118,7 +118,7 @@ func TestLongOfflinePeriodKeepsTheOriginalOutcome(t *testing.T) {
 	adjust := func(parameters *chain.Parameters) { parameters.MixKeyEpochBlocks = 4 }
 	runNetwork(t, 1, adjust, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		phone.pay("before", Output{1, 5}, Output{2, openingBalance})
+		phone.pay("before", newOutput(1, 5), newOutput(2, openingBalance))
 		n.WaitUntil("the payment executes", settleTimeout, func() bool { return len(n.ListExecuted(0)) == 1 })
 		n.Require(phone.Close())
 		for block := range 24 {
@@ -137,7 +137,7 @@ func TestLongOfflinePeriodKeepsTheOriginalOutcome(t *testing.T) {
 			time.Sleep(slotLength + time.Millisecond)
 		}
 		phone.config.WallClock = func() time.Time { return time.Now().AddDate(0, 0, 21) }
-		phone.start().pay("after", Output{1, 100})
+		phone.start().pay("after", newOutput(1, 100))
 		phone.waitForStatus("before", StatusUnconfirmed, time.Second)
 		payment, _ := phone.waitForStatus("before", StatusConfirmed, 3*time.Minute)
 		phone.waitForStatus("after", StatusConfirmed, 3*time.Minute)
@@ -149,7 +149,7 @@ func TestLongOfflinePeriodKeepsTheOriginalOutcome(t *testing.T) {
 		n.Require(err)
 		_, err = n.network.VerifyReceipt(receipts[0])
 		n.Require(err)
-		if header, _ := phone.start().wallet.readLightClient(); header.RosterEpoch != 8 {
+		if header, _ := phone.start().connection.GetLatestHeader(); header.RosterEpoch != 8 {
 			n.t.Error("the downloaded roster did not survive a restart")
 		}
 	})
@@ -158,7 +158,7 @@ func TestLongOfflinePeriodKeepsTheOriginalOutcome(t *testing.T) {
 func TestChangedAddressKeepsTheSession(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		phone.pay("p", Output{1, 1})
+		phone.pay("p", newOutput(1, 1))
 		phone.waitForStatus("p", StatusSent, slotLength)
 		n.AdvanceToOffset(time.Second)
 		n.Update(phone.socket.AssignAddress)
@@ -171,22 +171,22 @@ func TestChangedAddressKeepsTheSession(t *testing.T) {
 
 func TestTwoPhonesOfOneWalletEachPayOnce(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
-		phones := []*testPhone{n.newPhone(0, lossless), n.newPhone(0, lossless)}
-		for _, phone := range phones {
-			phone.config.Credentials.Restored = true
-			phone.start().pay("same", Output{1, 50})
+		phones := []*testPhone{n.restoreFromPhrase(0), n.restoreFromPhrase(0)}
+		for index, phone := range phones {
+			phone.pay(fmt.Sprint("own-", index), newOutput(1, 50))
+			phone.pay("shared", newOutput(1, 7))
 		}
-		first, _ := phones[0].waitForStatus("same", StatusConfirmed, 5*time.Minute)
-		second, _ := phones[1].waitForStatus("same", StatusConfirmed, 5*time.Minute)
-		var executedIDs []string
-		for _, executed := range n.ListExecuted(0) {
-			executedIDs = append(executedIDs, executed.ID.String())
+		for index, phone := range phones {
+			own, _ := phone.waitForStatus(fmt.Sprint("own-", index), StatusConfirmed, 5*time.Minute)
+			phone.waitForStatus("shared", StatusConfirmed, 5*time.Minute)
+			isReported := func(executed ledger.ExecutedTransaction) bool {
+				return executed.ID.String() == own.Rows[0].TransactionID
+			}
+			if !slices.ContainsFunc(n.ListExecuted(0), isReported) {
+				n.t.Errorf("phone %d reports %+v, which the ledger lacks", index, own)
+			}
 		}
-		reportedIDs := []string{first.Rows[0].TransactionID, second.Rows[0].TransactionID}
-		if !slices.Equal(slices.Sorted(slices.Values(executedIDs)), slices.Sorted(slices.Values(reportedIDs))) {
-			n.t.Errorf("ledger executed %v, the phones report %v", executedIDs, reportedIDs)
-		}
-		n.ExpectSpent(0, 100)
+		n.ExpectSpent(0, 107)
 	})
 }
 
@@ -195,27 +195,19 @@ func TestPhoneCatchesUpWithAnotherPhonesHistory(t *testing.T) {
 		const batchCount, batchSize = 8, 7
 		original := n.connectPhone(4, lossless)
 		for i := range batchCount * batchSize {
-			if original.pay(fmt.Sprint(i), Output{1, 1}); i%batchSize == batchSize-1 {
+			if original.pay(fmt.Sprint(i), newOutput(1, 1)); i%batchSize == batchSize-1 {
 				original.waitForStatus(fmt.Sprint(i), StatusConfirmed, settleTimeout)
 			}
 		}
 		// This phone signs sequence number 0, and must page back to it before it signs again.
 		stale := n.connectPhone(4, lossless)
-		stale.pay("stale", Output{1, 1000})
-		stale.waitForStatus("stale", StatusHeld, 10*time.Minute)
-		stale.resolveAndConfirm("stale")
+		stale.pay("stale", newOutput(1, 1000))
+		stale.waitForStatus("stale", StatusConfirmed, 10*time.Minute)
 
-		restored := n.newPhone(4, lossless)
-		credentials := &restored.config.Credentials
-		fromPhrase, err := RestoreCredentials(credentials.GetRecoveryPhrase())
-		n.Require(err)
-		fromPhrase.DeviceKey, fromPhrase.Token = credentials.DeviceKey, credentials.Token
-		*credentials = fromPhrase
-		// The merged transactions hide their rows, so without IsRepeat this order would be held.
-		_, err = restored.start().Pay(Order{Key: "restored", Outputs: []Output{{1, 20000}}, IsRepeat: true})
-		n.Require(err)
+		restored := n.restoreFromPhrase(4)
+		restored.pay("restored", newOutput(1, 20000))
 		restored.waitForStatus("restored", StatusConfirmed, 2*settleTimeout)
-		if statuses := restored.listStatuses("restored"); restored.start().GetBalance().Account != 4 || slices.Contains(statuses[1:], StatusQueued) {
+		if statuses := restored.listStatuses("restored"); restored.start().GetBalance().Account.GetIndex() != 4 || slices.Contains(statuses[1:], StatusQueued) {
 			n.t.Errorf("balance is %+v after statuses %v, expected account 4 and one signature", restored.GetBalance(), statuses)
 		}
 		n.ExpectSpent(4, batchCount*batchSize+1000+20000)
@@ -226,7 +218,7 @@ func TestHaltedChainGivesUnconfirmedAndThenTheBacklogDrains(t *testing.T) {
 	runNetwork(t, 2, nil, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		n.Update(func() { n.IsHalted = true })
-		phone.pay("p", Output{1, 1})
+		phone.pay("p", newOutput(1, 1))
 		if _, elapsed := phone.waitForStatus("p", StatusUnconfirmed, time.Minute); elapsed != time.Minute {
 			n.t.Errorf("unconfirmed after %v, expected 1m0s", elapsed)
 		}
@@ -258,7 +250,7 @@ func TestForgedAnswersAreDroppedAndDoNotMoveThePhone(t *testing.T) {
 			}
 		})
 		phone := n.connectPhone(0, lossless)
-		phone.pay("p", Output{1, 1})
+		phone.pay("p", newOutput(1, 1))
 		time.Sleep(10 * slotLength)
 		phone.waitForStatus("p", StatusUnconfirmed, 0)
 		if usage := phone.GetHealth().Usage; usage.Drops < 8 || usage.EntryChanges != 0 || phone.GetBalance().Known {
@@ -281,7 +273,7 @@ func signForeignPayment(n *testNetwork, state *ledgerstate.State) ledger.Transac
 func TestOpenRefusesTheStoreOfAnotherAccount(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		phone, other := n.connectPhone(0, lossless), n.newPhone(1, lossless)
-		phone.pay("p", Output{2, 1})
+		phone.pay("p", newOutput(2, 1))
 		other.config.Store = phone.config.Store
 		if _, err := Open(other.config); err == nil || !strings.Contains(err.Error(), "belongs to account 0") {
 			n.t.Errorf("Open returned %v", err)

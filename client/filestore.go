@@ -65,7 +65,6 @@ var defaultKeyDerivation = keyDerivation{memoryKiB: 64 << 10, passes: 3}
 type FileStore struct {
 	mutex             sync.Mutex
 	files             vfs.FS
-	directory         string // empty unless files is the operating system's
 	lock              io.Closer
 	aead              cipher.AEAD // nil once closed
 	records           map[string][]byte
@@ -82,13 +81,9 @@ func CreateFileStore(directory, passphrase string) (*FileStore, error) {
 	if _, err := vfs.NewOS(directory); err != nil {
 		return nil, fmt.Errorf("client: create wallet directory: %w", err)
 	}
-	store, err := openLocked(directory, func(files vfs.FS) (*FileStore, error) {
+	return openLocked(directory, func(files vfs.FS) (*FileStore, error) {
 		return createStore(files, passphrase, defaultKeyDerivation)
 	})
-	if err == nil {
-		_ = store.writeStamp() // Without a stamp the next opening checks the account.
-	}
-	return store, err
 }
 
 // OpenFileStore opens the wallet in directory. If there is none, the error matches fs.ErrNotExist.
@@ -96,11 +91,7 @@ func OpenFileStore(directory, passphrase string) (*FileStore, error) {
 	if _, err := os.Stat(filepath.Join(directory, keyFileName)); err != nil {
 		return nil, fmt.Errorf("client: no wallet in %s: %w", directory, err)
 	}
-	store, err := openLocked(directory, func(files vfs.FS) (*FileStore, error) { return openStore(files, passphrase) })
-	if err == nil {
-		store.detectCopy()
-	}
-	return store, err
+	return openLocked(directory, func(files vfs.FS) (*FileStore, error) { return openStore(files, passphrase) })
 }
 
 func openLocked(directory string, open func(vfs.FS) (*FileStore, error)) (*FileStore, error) {
@@ -118,7 +109,7 @@ func openLocked(directory string, open func(vfs.FS) (*FileStore, error)) (*FileS
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	store.lock, store.directory = lock, directory
+	store.lock = lock
 	return store, nil
 }
 
@@ -255,7 +246,6 @@ func (s *FileStore) Commit(changes map[string][]byte) error {
 		return err
 	}
 	applyChanges(s.records, changes)
-	_ = s.writeStamp() // With an outdated stamp the next opening checks the account.
 	return nil
 }
 
@@ -298,7 +288,7 @@ func wipeFiles(files vfs.FS) error {
 	}
 	_, err = keyFile.WriteAt(make([]byte, keyFileSize), 0)
 	err = errors.Join(err, keyFile.Sync(), keyFile.Close(), removeSegments(files, 0))
-	for _, name := range []string{stampFileName, keyFileName + vfs.TemporarySuffix, keyFileName} {
+	for _, name := range []string{stampFileNameV1, keyFileName + vfs.TemporarySuffix, keyFileName} {
 		if removeErr := files.Remove(name); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}

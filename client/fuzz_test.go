@@ -59,26 +59,26 @@ func FuzzReceiptProof(f *testing.F) {
 
 // FuzzRecords loads a store that an application's own Store has damaged, and builds a packet from it.
 func FuzzRecords(f *testing.F) {
-	config := Config{Network: newOfflineNetwork(f), Store: new(MemoryStore)}
-	requireNoError(f, config.applyDefaults())
-	original, err := loadWallet(&config, nil)
+	network, store := newOfflineNetwork(f), new(MemoryStore)
+	original := openOfflineClient(f, network, store)
+	_, err := original.Pay(Order{Key: "k", Outputs: buildList(200, 1000)})
 	requireNoError(f, err)
-	_, err = (&Client{wallet: original}).Pay(Order{Key: "k", Outputs: buildList(200, 1000)})
-	requireNoError(f, err)
-	original.buildRequest()
-	original.close()
-	records, _ := config.Store.Load()
+	original.wallet.submitRequest(func(uint64, []byte) {})
+	records, _ := store.Load()
 	paymentKey, transactionKey := formatRecordKey(paymentPrefix, 0), formatRecordKey(transactionPrefix, 0)
 	f.Add(records[accountKey], records[paymentKey], records[transactionKey])
 	f.Fuzz(func(t *testing.T, account, payment, transaction []byte) {
-		loaded, err := loadWallet(&config, map[string][]byte{accountKey: account, paymentKey: payment, transactionKey: transaction})
+		config := *original.wallet.config
+		config.Store = &MemoryStore{records: map[string][]byte{accountKey: account, paymentKey: payment, transactionKey: transaction}}
+		loaded, err := Open(config)
 		if err != nil {
 			return
 		}
-		if _, request := loaded.buildRequest(); request != nil {
+		defer loaded.Close()
+		loaded.wallet.submitRequest(func(_ uint64, request []byte) {
 			if _, err := ledger.DecodeRequest(request); err != nil || len(request) > message.MaxRequestSize {
 				t.Fatalf("request has %d bytes; error %v", len(request), err)
 			}
-		}
+		})
 	})
 }

@@ -95,9 +95,13 @@ func (p *testPhone) listStatuses(key string) (statuses []Status) {
 	return statuses
 }
 
+func newOutput(recipientIndex uint32, amount uint64) Output {
+	return Output{AccountFromIndex(recipientIndex), amount}
+}
+
 func buildList(rowCount int, amount uint64) (outputs []Output) {
 	for i := range rowCount {
-		outputs = append(outputs, Output{Recipient: uint32(10 + i), Amount: amount})
+		outputs = append(outputs, newOutput(uint32(10+i), amount))
 	}
 	return outputs
 }
@@ -112,7 +116,7 @@ func readWallet[T any](phone *testPhone, read func(*wallet) T) T {
 // listSigned returns the transactions that the wallet has stored, by sequence number.
 func (p *testPhone) listSigned() []ledger.Transaction {
 	return readWallet(p, func(w *wallet) (signed []ledger.Transaction) {
-		for _, transaction := range w.transactions {
+		for _, transaction := range w.book.Transactions {
 			signed = append(signed, transaction.Signed)
 		}
 		return signed

@@ -12,10 +12,10 @@ const rowsPerPacket = 80
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {
 	c.wallet.mutex.Lock()
-	queuedRowCount, failure := c.wallet.queuedRowCount, c.wallet.failure
+	queuedRowCount, failure := c.wallet.countOpenRows(), c.wallet.failure
 	unsentRowCount := queuedRowCount
-	for _, transaction := range c.wallet.transactions {
-		unsentRowCount -= transaction.countRows()
+	for _, transaction := range c.wallet.book.Transactions {
+		unsentRowCount -= transaction.CountRows()
 	}
 	c.wallet.unlock()
 	status := c.connection.GetStatus()

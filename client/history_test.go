@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 func openOfflineClient(t testing.TB, network *Network, store Store) *Client {
@@ -27,13 +28,18 @@ func TestIdempotencyKeyIsRememberedAfterMoreThan10000LaterPayments(t *testing.T)
 	network, store := newOfflineNetwork(t), new(MemoryStore)
 	wallet := openOfflineClient(t, network, store)
 	for number := range 10_100 {
-		_, err := wallet.Pay(Order{Key: fmt.Sprint(number), Outputs: []Output{{1, 1}}})
+		key := fmt.Sprint(number)
+		_, err := wallet.Pay(Order{Key: key, Outputs: []Output{newOutput(1, 1)}})
 		requireNoError(t, err)
-		_, err = wallet.Cancel(fmt.Sprint(number))
+		_, err = wallet.wallet.changePayment(key, func(order *orderbook.Order) error {
+			wallet.wallet.book.MarkChanged(order)
+			order.Rows[0].Status = orderbook.StatusConfirmed
+			return nil
+		})
 		requireNoError(t, err)
 	}
 	for _, wallet := range []*Client{wallet, openOfflineClient(t, network, store)} {
-		if _, err := wallet.Pay(Order{Key: "0", Outputs: []Output{{1, 1}}}); !errors.Is(err, ErrAlreadyFinal) {
+		if _, err := wallet.Pay(Order{Key: "0", Outputs: []Output{newOutput(1, 1)}}); !errors.Is(err, ErrAlreadyFinal) {
 			t.Errorf("the first key gave %v, expected ErrAlreadyFinal", err)
 		}
 	}
@@ -46,18 +52,19 @@ func TestEarlierListIsRecognisedInAnyOrderAfterItLeavesTheHistory(t *testing.T) 
 		phone.start().pay("cancelled", cancelled...)
 		_, err := phone.Cancel("cancelled")
 		n.Require(err)
+		phone.waitForStatus("cancelled", StatusCancelled, settleTimeout)
 		phone.pay("list", list...)
 		slices.Reverse(list)
 		if match, found := phone.FindMatchingList(list); !found || match.Key != "list" {
 			n.t.Errorf("the open list gave %+v", match)
 		}
 		paid, _ := phone.waitForStatus("list", StatusConfirmed, settleTimeout)
-		phone.pay("later", Output{1, 1})
+		phone.pay("later", newOutput(1, 1))
 		phone.waitForStatus("later", StatusConfirmed, settleTimeout)
 		if match, found := phone.start().FindMatchingList(list); !found || match.Key != "" || !match.CreatedAt.Equal(paid.CreatedAt) {
 			n.t.Errorf("the pruned list gave %+v", match)
 		}
-		for _, other := range [][]Output{cancelled, list[:2], {{1, 1}}} {
+		for _, other := range [][]Output{cancelled, list[:2], {newOutput(1, 1)}} {
 			if _, found := phone.FindMatchingList(other); found {
 				n.t.Errorf("%v matches", other)
 			}
@@ -69,7 +76,7 @@ func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, outputs := n.connectPhone(0, lossless), buildList(250, 1000)
 		for index := 0; index < len(outputs); index += 50 {
-			outputs[index].Recipient = 1<<20 - 1
+			outputs[index].Recipient = AccountFromIndex(1<<20 - 1)
 		}
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
@@ -82,7 +89,7 @@ func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) {
 func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		payer, online := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
-		payer.pay("p", Output{1, 5}, Output{2, 5})
+		payer.pay("p", newOutput(1, 5), newOutput(2, 5))
 		payer.waitForStatus("p", StatusConfirmed, settleTimeout)
 		paidAt := payer.GetBalance().Time
 		for _, isHalted := range []bool{false, true, false} {

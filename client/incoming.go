@@ -54,7 +54,7 @@ func (c blockClock) findSlots(height uint64) (earliest, latest uint64) {
 	return before.Slot + height - before.Height, after.Slot - (after.Height - height)
 }
 
-// ListIncoming returns the proven incoming payments, newest first. It needs no network.
+// ListIncoming returns the proven incoming payments and the office's debits, newest first. It needs no network.
 func (c *Client) ListIncoming() []IncomingPayment {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
@@ -75,7 +75,8 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor) {
 			knownEnd++
 		}
 	}
-	if state.incomingCursor = &cursor; knownEnd >= cursor.end.Count {
+	state.incomingCursor = &cursor
+	if knownEnd >= cursor.end.Count {
 		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = 0, nil, state.incomingTime
 		w.stageAccount()
 		w.stage(clockKey, encodeRecord(w.clock))
@@ -88,8 +89,10 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 		return
 	}
 	for _, entry := range page.Received {
-		incoming := IncomingPayment{
-			Index: entry.Index, Sender: entry.Sender, Issued: entry.Sender == ledger.IssuerAccount, Amount: entry.Amount, Height: entry.Height,
+		incoming := IncomingPayment{Index: entry.Index, Amount: entry.Amount, Height: entry.Height}
+		incoming.Kind, incoming.Sender = classifyReceived(entry)
+		if !incoming.Sender.IsZero() {
+			incoming.Sequence = &entry.Sequence
 		}
 		w.setIncomingTime(&incoming)
 		w.incoming = append(w.incoming, incoming)
@@ -98,5 +101,22 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	w.incoming = slices.CompactFunc(w.incoming, func(a, b IncomingPayment) bool { return a.Index == b.Index })
 	w.incoming = w.incoming[:min(len(w.incoming), w.config.HistoryLimit)]
 	w.stage(incomingKey, encodeRecord(w.incoming))
-	w.moveIncomingCursor(pageCursor{end: page.Start, packet: packet})
+	w.moveIncomingCursor(pageCursor{end: page.Start, packet: cmp.Or(packet, w.packets.last)})
+	for _, code := range w.carrier.codes {
+		w.dateCarried(code)
+	}
+}
+
+func classifyReceived(entry ledger.ReceivedEntry) (kind IncomingKind, sender Account) {
+	switch {
+	case entry.Sender == ledger.IssuerAccount:
+		return IncomingIssue, Account{}
+	case entry.Sender == ledger.RedemptionAccount:
+		return IncomingRedemption, Account{}
+	case entry.Sender == ledger.ReversalAccount:
+		return IncomingReversal, Account{}
+	case entry.IsPayout:
+		return IncomingPayout, AccountFromIndex(entry.Sender)
+	}
+	return IncomingTransfer, AccountFromIndex(entry.Sender)
 }

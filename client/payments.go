@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 const maxKeySize = 128
@@ -17,59 +18,69 @@ const maxKeySize = 128
 // packets that have room. It works while disconnected. Repeating an order returns the
 // existing payment. After a storage error the order may or may not be queued: reopen
 // the wallet and repeat it with the same key.
-func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.addOrder(order, "", nil) }
-
-// addOrder stores a new order. If the order is still unpaid, prepare may change it within the same commit.
-// An order for prepare is refused unless canSignCode, because it cannot wait for a reply.
-func (w *wallet) addOrder(order Order, saleID string, prepare func(added *payment)) (Payment, error) {
+func (c *Client) Pay(order Order) (Payment, error) {
 	if err := order.validate(); err != nil {
 		return Payment{}, err
 	}
+	w := c.wallet
 	w.mutex.Lock()
 	defer w.unlock()
-	if w.failure != nil {
-		return Payment{}, w.failure
+	existing, err := w.findOrder(order)
+	if err != nil {
+		return Payment{}, err
+	} else if existing != nil {
+		return w.takeSnapshot(existing), nil
 	}
-	if existing := w.byKey[order.Key]; existing != nil {
-		isSameOutput := func(row Row, output Output) bool { return row.Output == output }
-		if !bytes.Equal(existing.PayoutID, order.PayoutID) || !slices.EqualFunc(existing.Rows, order.Outputs, isSameOutput) {
-			return Payment{}, ErrKeyReused
-		}
-		return existing.takeSnapshot(), nil
+	added := w.addOrder(order)
+	w.outbox.NoteUnsigned()
+	if w.packets.isStaging {
+		w.signAhead()
 	}
-	if w.isUsedKey(order.Key) {
-		return Payment{}, ErrAlreadyFinal
+	return w.commitOrder(added)
+}
+
+// findOrder returns the payment with the key of order, or nil if order can be added.
+func (w *wallet) findOrder(order Order) (*orderbook.Order, error) {
+	existing := w.history.byKey[order.Key]
+	isSameOutput := func(row orderbook.Row, output Output) bool { return getOutput(row) == output }
+	switch {
+	case w.failure != nil:
+		return nil, w.failure
+	case existing == nil && w.isUsedKey(order.Key):
+		return nil, ErrAlreadyFinal
+	case existing == nil && w.countOpenRows()+len(order.Outputs) > w.config.MaxQueuedRows:
+		return nil, fmt.Errorf("%w: %d rows are queued, the order has %d, and the limit is %d",
+			ErrQueueFull, w.countOpenRows(), len(order.Outputs), w.config.MaxQueuedRows)
+	case existing == nil:
+		return nil, nil
+	case !bytes.Equal(existing.PayoutID, order.PayoutID) || !slices.EqualFunc(existing.Rows, order.Outputs, isSameOutput):
+		return nil, ErrKeyReused
 	}
-	if prepare != nil && !w.canSignCode() {
-		return Payment{}, ErrNotSynchronized
+	return existing, nil
+}
+
+func (w *wallet) addOrder(order Order) *orderbook.Order {
+	added := &orderbook.Order{
+		Number: w.history.nextNumber, Key: order.Key, Status: orderbook.StatusQueued, Rows: make([]orderbook.Row, len(order.Outputs)),
+		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
 	}
-	if w.queuedRowCount+len(order.Outputs) > w.config.MaxQueuedRows {
-		return Payment{}, fmt.Errorf("%w: %d rows are queued, the order has %d, and the limit is %d",
-			ErrQueueFull, w.queuedRowCount, len(order.Outputs), w.config.MaxQueuedRows)
+	for index, output := range order.Outputs {
+		added.Rows[index] = orderbook.Row{Recipient: output.Recipient.GetIndex(), Amount: output.Amount, Status: orderbook.StatusQueued}
 	}
-	added := &payment{paymentRecord: paymentRecord{Number: w.nextNumber, IsRepeat: order.IsRepeat, Payment: Payment{
-		Key: order.Key, Status: StatusQueued, Rows: make([]Row, len(order.Outputs)),
-		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID), SaleID: saleID,
-	}}}
-	for i, output := range order.Outputs {
-		added.Rows[i] = Row{Output: output, Status: StatusQueued}
-	}
-	if added.Number == 0 {
-		w.stageAccount()
-	}
-	w.addPayment(added, 0)
-	w.markChanged(added)
-	if w.screenPayment(added); prepare != nil && countOpenRows(added.Rows) > 0 {
-		prepare(added)
-	}
+	w.book.AddOrder(added)
+	w.stageAccount()
+	return added
+}
+
+// commitOrder stores a result of addOrder. If that fails, the wallet does not show it.
+func (w *wallet) commitOrder(added *orderbook.Order) (Payment, error) {
 	if err := w.commit(); err != nil {
-		w.removePayment(added)
+		w.book.Orders = slices.DeleteFunc(w.book.Orders, func(other *orderbook.Order) bool { return other == added })
 		return Payment{}, err
 	}
-	if w.armDeadline(); added.hasRow(StatusQueued) {
-		w.outbox.NoteUnsigned()
-	}
-	return added.takeSnapshot(), nil
+	w.indexOrder(added, 0)
+	w.armDeadline()
+	return w.takeSnapshot(added), nil
 }
 
 // readWallClock returns the wall clock, limited to the years that JSON can encode.
@@ -89,19 +100,22 @@ func (o *Order) validate() error {
 	case len(o.PayoutID) != 0 && len(o.PayoutID) != len(ledger.PayoutID{}):
 		return fmt.Errorf("%w: PayoutID has %d bytes, expected %d", ErrInvalidPayment, len(o.PayoutID), len(ledger.PayoutID{}))
 	}
-	for i, output := range o.Outputs {
+	for index, output := range o.Outputs {
+		if output.Recipient.GetIndex() >= ledger.MaxAccounts {
+			return fmt.Errorf("%w: row %d has no valid recipient", ErrInvalidPayment, index+1)
+		}
 		if !isValidAmount(output.Amount) {
-			return fmt.Errorf("%w: row %d has amount %d, expected 1 to %d", ErrInvalidPayment, i+1, output.Amount, uint64(ledger.MaxAmount))
+			return fmt.Errorf("%w: row %d has amount %d, expected 1 to %d", ErrInvalidPayment, index+1, output.Amount, uint64(ledger.MaxAmount))
 		}
 	}
 	return nil
 }
 
 // changePayment calls change on the payment with key and commits the result, unless change fails.
-func (w *wallet) changePayment(key string, change func(target *payment) error) (Payment, error) {
+func (w *wallet) changePayment(key string, change func(target *orderbook.Order) error) (Payment, error) {
 	w.mutex.Lock()
 	defer w.unlock()
-	target := w.byKey[key]
+	target := w.history.byKey[key]
 	switch {
 	case w.failure != nil:
 		return Payment{}, w.failure
@@ -109,70 +123,65 @@ func (w *wallet) changePayment(key string, change func(target *payment) error) (
 		return Payment{}, ErrUnknownPayment
 	}
 	if err := change(target); err != nil {
-		return target.takeSnapshot(), err
+		return w.takeSnapshot(target), err
 	}
 	if err := w.commit(); err != nil {
 		return Payment{}, err
 	}
-	return target.takeSnapshot(), nil
+	return w.takeSnapshot(target), nil
 }
 
-// Cancel tries to stop a payment. For signed rows, also those of a code, the client sends a cancellation
-// that competes for their sequence number, and they stay open until a proof shows which of the two executed.
-// Unsigned rows are cancelled at once, unless they were queued before Open or the Store is a copy: a later copy of the wallet may
-// have paid those, so they stay open until the client has seen the account.
+// Cancel asks the ledger to record the open rows of a payment as cancelled, so that no copy of the wallet and no
+// carrier can pay them. They stay open until a proof shows whether the cancellation or the payment executed first.
 func (c *Client) Cancel(key string) (Payment, error) {
-	w := c.wallet
-	return w.changePayment(key, func(target *payment) error {
-		switch {
-		case target.CancelRequested:
-			return nil
-		case target.Status.IsFinal():
+	return c.wallet.changePayment(key, c.wallet.cancelOrder)
+}
+
+func (w *wallet) cancelOrder(target *orderbook.Order) error {
+	switch {
+	case target.CancelRequested:
+	case target.IsFinal():
+		return ErrAlreadyFinal
+	default:
+		w.book.Cancel(target)
+	}
+	return nil
+}
+
+// SendDirectly makes this phone send a payment in its next packets: one that waits for Payment.LeavesAt, or one of
+// SignCode. The code stays valid, and the payment still executes once.
+func (c *Client) SendDirectly(key string) (Payment, error) {
+	return c.wallet.changePayment(key, func(target *orderbook.Order) error {
+		if target.IsFinal() {
 			return ErrAlreadyFinal
 		}
-		w.markChanged(target)
-		if target.CancelRequested = true; !w.mayBePaid(target) {
-			w.changeRows(target, StatusQueued, StatusCancelled)
-		}
-		for _, transaction := range w.transactions {
-			isTarget := func(span rowSpan) bool { return span.Payment == target.Number }
-			if transaction.Cancel == nil && slices.ContainsFunc(transaction.Spans, isTarget) {
-				transaction.Cancel = w.signCancel(transaction.Sequence)
-				w.stageTransaction(transaction)
-				w.sendTransaction(transaction)
-			}
-		}
+		c.wallet.book.SendDirectly(target)
 		return nil
 	})
 }
 
-// changeRows gives the status to to the rows of target that have the open status from.
-func (w *wallet) changeRows(target *payment, from, to Status) {
-	for i := range target.Rows {
-		if row := &target.Rows[i]; row.Status == from {
-			w.markChanged(target)
-			w.setRowStatus(row, to)
+// ResolveHeld ends StatusHeld, once the user has checked the balance or asked the recipients. With payAgain
+// the held rows are queued, or signed if the order came from SignCode, and otherwise they become StatusDismissed.
+func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
+	book := c.wallet.book
+	return c.wallet.changePayment(key, func(target *orderbook.Order) error {
+		if !target.HasRow(orderbook.StatusHeld) {
+			return ErrNotHeld
 		}
-	}
-}
-
-func (p *payment) hasRow(status Status) bool {
-	return slices.ContainsFunc(p.Rows, func(row Row) bool { return row.Status == status })
-}
-
-// setRowStatus requires a row that is not final.
-func (w *wallet) setRowStatus(row *Row, status Status) {
-	if row.Status = status; status.IsFinal() {
-		w.queuedRowCount--
-	}
+		book.ResolveHeld(target, payAgain)
+		if target.NeedsCode() {
+			book.SignCode(target)
+		}
+		return nil
+	})
 }
 
 // GetPayment returns the payment with the idempotency key, or ErrUnknownPayment.
 func (c *Client) GetPayment(key string) (Payment, error) {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
-	if found := c.wallet.byKey[key]; found != nil {
-		return found.takeSnapshot(), nil
+	if found := c.wallet.history.byKey[key]; found != nil {
+		return c.wallet.takeSnapshot(found), nil
 	}
 	return Payment{}, ErrUnknownPayment
 }
@@ -181,29 +190,49 @@ func (c *Client) GetPayment(key string) (Payment, error) {
 func (c *Client) ListPayments() []Payment {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
-	all := slices.Concat(c.wallet.history, c.wallet.open)
-	slices.SortFunc(all, func(a, b *payment) int { return cmp.Compare(a.Number, b.Number) })
-	payments := make([]Payment, len(all))
-	for i, entry := range all {
-		payments[i] = entry.takeSnapshot()
+	orders := c.wallet.listOrders()
+	payments := make([]Payment, len(orders))
+	for index, order := range orders {
+		payments[index] = c.wallet.takeSnapshot(order)
 	}
 	return payments
 }
 
-// takeSnapshot returns the durable state of the payment. A change that the Store may lack is never shown.
-func (p *payment) takeSnapshot() Payment {
-	snapshot := p.Payment
-	if p.committed != nil {
-		snapshot = *p.committed
+// listOrders returns the open and the final orders by number.
+func (w *wallet) listOrders() []*orderbook.Order {
+	orders := slices.Concat(w.history.final, w.book.Orders)
+	slices.SortFunc(orders, func(a, b *orderbook.Order) int { return cmp.Compare(a.Number, b.Number) })
+	return orders
+}
+
+func (w *wallet) notifyPayment(changed *orderbook.Order) {
+	if w.config.OnUpdate != nil {
+		queueCallback(w, w.config.OnUpdate, w.takeSnapshot(changed))
 	}
-	snapshot.Rows, snapshot.PayoutID = slices.Clone(snapshot.Rows), slices.Clone(snapshot.PayoutID)
-	if p.isOverdue {
-		snapshot.Status = snapshot.Status.markOverdue()
-		for i := range snapshot.Rows {
-			snapshot.Rows[i].Status = snapshot.Rows[i].Status.markOverdue()
+}
+
+func getOutput(row orderbook.Row) Output { return Output{AccountFromIndex(row.Recipient), row.Amount} }
+
+// takeSnapshot returns the durable state of a payment. A change that the Store may lack is never shown.
+func (w *wallet) takeSnapshot(order *orderbook.Order) Payment {
+	stored := order.GetStored()
+	convertStatus := func(status orderbook.Status) Status {
+		if order.IsOverdue {
+			return Status(status).markOverdue()
 		}
+		return Status(status)
 	}
-	return snapshot
+	payment := Payment{
+		Key: stored.Key, Status: convertStatus(stored.Status), Rows: make([]Row, len(stored.Rows)),
+		CreatedAt: stored.CreatedAt, FinalAt: stored.FinalAt, LeavesAt: w.estimateDeparture(stored),
+		CancelRequested: stored.CancelRequested, PayoutID: slices.Clone(stored.PayoutID), Code: stored.Code,
+		SaleID: stored.SaleID, NeedsCode: stored.NeedsCode(), IsSentDirectly: stored.IsCarried && stored.IsSentDirectly,
+	}
+	for index, row := range stored.Rows {
+		_, reason := convertOutcome(row.Outcome)
+		payment.Rows[index] = Row{getOutput(row), convertStatus(row.Status), reason, row.TransactionID}
+	}
+	return payment
 }
 
 func (s Status) markOverdue() Status {
@@ -213,14 +242,13 @@ func (s Status) markOverdue() Status {
 	return s
 }
 
-func (p *payment) summarizeRows() Status {
-	if p.hasRow(StatusQueued) && (p.hasRow(StatusConfirmed) || p.hasRow(StatusRejected)) {
-		return StatusSent
-	}
-	for _, status := range []Status{StatusSent, StatusQueued, StatusHeld, StatusConfirmed, StatusDismissed, StatusRejected} {
-		if p.hasRow(status) {
-			return status
+func (w *wallet) countOpenRows() (count int) {
+	for _, order := range w.book.Orders {
+		for index := range order.Rows {
+			if !order.Rows[index].Status.IsFinal() {
+				count++
+			}
 		}
 	}
-	return StatusCancelled
+	return count
 }

@@ -21,7 +21,7 @@ func TestPaymentIsConfirmedWithinOneSlotAndThePipeline(t *testing.T) {
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
-		phone.pay("rent", Output{1, 250})
+		phone.pay("rent", newOutput(1, 250))
 		queuedEstimate := time.Now().Add(phone.GetHealth().Estimate)
 		phone.waitForStatus("rent", StatusSent, slotLength)
 		time.Sleep(time.Second)
@@ -49,7 +49,7 @@ func TestPaymentsAreConfirmedOnEveryLinkUnderBothSchedules(t *testing.T) {
 				var phones []*testPhone
 				for account, link := range []string{"4g", "3g", "2g"} {
 					phones = append(phones, n.connectPhone(uint32(account), link))
-					phones[account].pay("p", Output{9, 7})
+					phones[account].pay("p", newOutput(9, 7))
 				}
 				for account, phone := range phones {
 					phone.waitForStatus("p", StatusConfirmed, 10*time.Minute)
@@ -70,7 +70,7 @@ func TestRedundantPathsPayOnceAndEitherReplyConfirms(t *testing.T) {
 		phone := n.connectPhone(0, lossless)
 		for i := range paymentCount {
 			n.AdvanceToOffset(8 * time.Second)
-			phone.pay(fmt.Sprint(i), Output{1, 1})
+			phone.pay(fmt.Sprint(i), newOutput(1, 1))
 			phone.waitForStatus(fmt.Sprint(i), StatusConfirmed, 9*time.Second)
 		}
 		n.ExpectSpent(0, paymentCount)
@@ -94,10 +94,10 @@ func TestListOf250RowsIsConfirmedWithinAMinute(t *testing.T) {
 func TestRowsHaveTheirOwnOutcomesAndReasons(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		phone.pay("mixed", Output{1, 5}, Output{2, openingBalance}, Output{accountCount, 5}, Output{3, 6})
-		phone.pay("rejected", Output{1, openingBalance})
+		phone.pay("mixed", newOutput(1, 5), newOutput(2, openingBalance), newOutput(accountCount, 5), newOutput(3, 6))
+		phone.pay("rejected", newOutput(1, openingBalance))
 		payment, _ := phone.waitForStatus("mixed", StatusConfirmed, settleTimeout)
-		expectedReasons := []string{"", ledger.OutcomeInsufficientFunds.String(), ledger.OutcomeUnknownAccount.String(), ""}
+		expectedReasons := []Reason{"", ReasonInsufficientFunds, ReasonUnknownAccount, ""}
 		for i, row := range payment.Rows {
 			if row.Reason != expectedReasons[i] || (row.Status == StatusRejected) != (row.Reason != "") {
 				n.t.Errorf("row %d is %+v, expected reason %q", i, row, expectedReasons[i])
@@ -114,7 +114,7 @@ func TestSinglePaymentsMergeOnlyWhenTheyDoNotFitThePacket(t *testing.T) {
 			phone := n.connectPhone(uint32(account), lossless)
 			n.AdvanceToOffset(time.Second)
 			for i := range testCase.paymentCount {
-				phone.pay(fmt.Sprint(i), Output{9, 1})
+				phone.pay(fmt.Sprint(i), newOutput(9, 1))
 			}
 			phone.waitForStatus(fmt.Sprint(testCase.paymentCount-1), StatusConfirmed, settleTimeout)
 			n.ExpectSpent(uint32(account), uint64(testCase.paymentCount))
@@ -130,15 +130,15 @@ func TestIdempotencyKeyPaysOnceEvenAfterItLeavesTheHistory(t *testing.T) {
 		phone := n.newPhone(0, lossless)
 		phone.config.HistoryLimit = 1
 		phone.start()
-		phone.pay("a", Output{1, 10})
-		phone.pay("a", Output{1, 10})
-		if _, err := phone.Pay(Order{Key: "a", Outputs: []Output{{1, 11}}}); !errors.Is(err, ErrKeyReused) {
+		phone.pay("a", newOutput(1, 10))
+		phone.pay("a", newOutput(1, 10))
+		if _, err := phone.Pay(Order{Key: "a", Outputs: []Output{newOutput(1, 11)}}); !errors.Is(err, ErrKeyReused) {
 			n.t.Errorf("different contents gave %v, expected ErrKeyReused", err)
 		}
-		phone.pay("b", Output{1, 1})
+		phone.pay("b", newOutput(1, 1))
 		phone.waitForStatus("b", StatusConfirmed, settleTimeout)
 		phone.start()
-		if _, err := phone.Pay(Order{Key: "a", Outputs: []Output{{1, 10}}}); !errors.Is(err, ErrAlreadyFinal) {
+		if _, err := phone.Pay(Order{Key: "a", Outputs: []Output{newOutput(1, 10)}}); !errors.Is(err, ErrAlreadyFinal) {
 			n.t.Errorf("pruned key gave %v, expected ErrAlreadyFinal", err)
 		}
 		records, _ := phone.config.Store.Load()
@@ -158,13 +158,14 @@ func TestPayRefusesInvalidOrdersAndAFullQueue(t *testing.T) {
 			order    Order
 			expected error
 		}{
-			"no key":      {Order{Outputs: buildList(1, 1)}, ErrInvalidPayment},
-			"binary key":  {Order{Key: "\xff", Outputs: buildList(1, 1)}, ErrInvalidPayment},
-			"no rows":     {Order{Key: "k"}, ErrInvalidPayment},
-			"zero amount": {Order{Key: "k", Outputs: buildList(1, 0)}, ErrInvalidPayment},
-			"overflow":    {Order{Key: "k", Outputs: buildList(1, ledger.MaxAmount+1)}, ErrInvalidPayment},
-			"payout id":   {Order{Key: "k", Outputs: buildList(1, 1), PayoutID: []byte{1}}, ErrInvalidPayment},
-			"full queue":  {Order{Key: "k", Outputs: buildList(2, 1)}, ErrQueueFull},
+			"no key":       {Order{Outputs: buildList(1, 1)}, ErrInvalidPayment},
+			"binary key":   {Order{Key: "\xff", Outputs: buildList(1, 1)}, ErrInvalidPayment},
+			"no recipient": {Order{Key: "k", Outputs: []Output{{Amount: 1}}}, ErrInvalidPayment},
+			"no rows":      {Order{Key: "k"}, ErrInvalidPayment},
+			"zero amount":  {Order{Key: "k", Outputs: buildList(1, 0)}, ErrInvalidPayment},
+			"overflow":     {Order{Key: "k", Outputs: buildList(1, ledger.MaxAmount+1)}, ErrInvalidPayment},
+			"payout id":    {Order{Key: "k", Outputs: buildList(1, 1), PayoutID: []byte{1}}, ErrInvalidPayment},
+			"full queue":   {Order{Key: "k", Outputs: buildList(2, 1)}, ErrQueueFull},
 		} {
 			if _, err := phone.Pay(testCase.order); !errors.Is(err, testCase.expected) {
 				n.t.Errorf("%s: error is %v, expected %v", name, err, testCase.expected)
@@ -178,17 +179,17 @@ func TestPayRefusesInvalidOrdersAndAFullQueue(t *testing.T) {
 func TestPayoutRowsAreNotMergedWithOrdinaryPayments(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		phone, payoutID := n.connectPhone(0, lossless), ledger.DerivePayoutID("week 1")
-		phone.pay("ordinary", Output{1, 5})
+		phone.pay("ordinary", newOutput(1, 5))
 		_, err := phone.Pay(Order{Key: "payout", Outputs: buildList(200, 1000), PayoutID: payoutID[:]})
 		n.Require(err)
-		if payment, _ := phone.waitForStatus("payout", StatusRejected, 2*settleTimeout); payment.Rows[0].Reason != ledger.OutcomeUnknownPayout.String() {
+		if payment, _ := phone.waitForStatus("payout", StatusRejected, 2*settleTimeout); payment.Rows[0].Reason != ReasonUnknownPayout {
 			n.t.Errorf("reason is %q", payment.Rows[0].Reason)
 		}
 		n.ExpectSpent(0, 5)
 	})
 }
 
-func TestCancelIsFinalOnlyWhenUnsignedOrProven(t *testing.T) {
+func TestCancelIsFinalOnlyWhenProven(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		cancel := func(key string, expected Status) {
@@ -197,10 +198,11 @@ func TestCancelIsFinalOnlyWhenUnsignedOrProven(t *testing.T) {
 				n.t.Fatalf("Cancel(%q) gave %s and %v, expected %s", key, payment.Status, err, expected)
 			}
 		}
-		phone.pay("unsigned", Output{1, 1})
-		cancel("unsigned", StatusCancelled)
+		phone.pay("unsigned", newOutput(1, 1))
+		cancel("unsigned", StatusQueued)
+		phone.waitForStatus("unsigned", StatusCancelled, settleTimeout)
 
-		phone.pay("executed", Output{1, 2})
+		phone.pay("executed", newOutput(1, 2))
 		phone.waitForStatus("executed", StatusSent, slotLength)
 		cancel("executed", StatusSent)
 		phone.waitForStatus("executed", StatusConfirmed, settleTimeout)
@@ -208,7 +210,7 @@ func TestCancelIsFinalOnlyWhenUnsignedOrProven(t *testing.T) {
 		// Twenty payments share one transaction, which is lost. Cancelling one must not cancel the others.
 		n.Update(func() { n.Validators[0].IsCensoring = true })
 		for i := range 20 {
-			phone.pay(fmt.Sprint(i), Output{1, 100})
+			phone.pay(fmt.Sprint(i), newOutput(1, 100))
 		}
 		phone.waitForStatus("3", StatusSent, slotLength)
 		time.Sleep(2 * time.Second)
@@ -228,7 +230,7 @@ func TestRecipientVerifiesIncomingPaymentsAcrossPages(t *testing.T) {
 		recipient.start()
 		var outputs []Output
 		for i := range uint64(paymentCount) {
-			outputs = append(outputs, Output{1, i + 1})
+			outputs = append(outputs, newOutput(1, i+1))
 		}
 		payer.pay("many", outputs...)
 		payer.waitForStatus("many", StatusConfirmed, 2*settleTimeout)
@@ -244,7 +246,7 @@ func TestRecipientVerifiesIncomingPaymentsAcrossPages(t *testing.T) {
 			n.t.Fatalf("%d incoming payments, balance %+v", len(incoming), recipient.GetBalance())
 		}
 		for i, entry := range incoming {
-			if expected := uint64(paymentCount - i); entry.Amount != expected || entry.Index != expected-1 || entry.Sender != 0 {
+			if expected := uint64(paymentCount - i); entry.Amount != expected || entry.Index != expected-1 || entry.Sender != AccountFromIndex(0) {
 				n.t.Fatalf("entry %d is %+v, expected amount %d", i, entry, expected)
 			}
 		}
@@ -254,7 +256,7 @@ func TestRecipientVerifiesIncomingPaymentsAcrossPages(t *testing.T) {
 func TestReceiptVerifiesOfflineAndAForgedOneFails(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
-		phone.pay("p", Output{1, 5}, Output{2, openingBalance})
+		phone.pay("p", newOutput(1, 5), newOutput(2, openingBalance))
 		if _, err := phone.ExportReceipts("p"); !errors.Is(err, ErrNoReceipt) {
 			n.t.Errorf("open payment gave %v, expected ErrNoReceipt", err)
 		}

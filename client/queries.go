@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -26,10 +27,7 @@ type queryState struct {
 	incomingCount  uint64
 	incomingTime   time.Time
 	scan           *historyScan
-	// hasStatement is set once a query of this session has been answered with a statement.
-	hasStatement bool
-	// The answer to firstProofPacket, or 0, was the session's first proof of the sent history, which had firstProofCount entries.
-	firstProofPacket, firstProofCount uint64
+	scanKeys       []string // of the scans that the Store has
 	// lastPacket carried a query, or had none waiting.
 	lastPacket uint64
 
@@ -48,10 +46,8 @@ type pageCursor struct {
 // historyScan pages a sent history backwards from a proven end.
 type historyScan struct {
 	provenPage
-	// sequences lists the transactions that the scan looks for. The wallet's own scan has none if it must reach the base.
-	sequences []uint64
-	// isStaged is set while the stored record is current, and isResumed if an earlier session started the scan.
-	isStaged, isResumed bool
+	// isStaged is set while the stored record is current.
+	isStaged bool
 	// requestCount counts the requests, of any session, since the page was last extended.
 	requestCount int
 }
@@ -72,10 +68,8 @@ func (s *historyScan) prependPage(page *ledger.Page) bool {
 
 type plannedQuery struct {
 	query *ledger.Query
-	// check takes turns with query, a page of a resumed scan, so that queued rows need not wait for the whole scan.
-	check *ledger.Query
-	// isSigningBlocked is the result of wallet.isSigningBlocked when the query was planned.
-	isSigningBlocked bool
+	// isUrgent gives the query every other packet, since payments wait for its answer.
+	isUrgent bool
 }
 
 // RequestBalance asks for a proof of the account in the next payload packets. It returns at
@@ -94,10 +88,14 @@ func (c *Client) GetBalance() Balance {
 
 func (w *wallet) getBalance() Balance {
 	balance := w.account.Balance
-	balance.Account = w.account.Number
-	balance.QueryPending = w.queries.balanceFrom != 0 || w.queries.incomingFrom != 0 || !w.account.Synchronized
+	if w.isNumberKnown() {
+		balance.Account = AccountFromIndex(w.book.Number)
+	}
+	balance.QueryPending = w.queries.balanceFrom != 0 || w.queries.incomingFrom != 0 || !w.book.Synchronized
 	return balance
 }
+
+func (w *wallet) isNumberKnown() bool { return w.book.Synchronized || w.config.Credentials.Enrolled }
 
 func (w *wallet) requestQuery(includeIncoming bool) error {
 	w.mutex.Lock()
@@ -106,9 +104,9 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 		return w.failure
 	}
 	// A pending request is not restarted, or frequent calls would keep it from completing.
-	w.queries.balanceFrom = cmp.Or(w.queries.balanceFrom, w.lastPacket+1)
+	w.queries.balanceFrom = cmp.Or(w.queries.balanceFrom, w.packets.last+1)
 	if includeIncoming {
-		w.queries.incomingFrom = cmp.Or(w.queries.incomingFrom, w.lastPacket+1)
+		w.queries.incomingFrom = cmp.Or(w.queries.incomingFrom, w.packets.last+1)
 	}
 	if w.queries.frozen.query == nil {
 		w.queries.frozen.query = w.planQuery().query
@@ -117,45 +115,46 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 }
 
 func (w *wallet) newQuery(kind ledger.QueryKind, end ledger.Checkpoint) *ledger.Query {
-	return &ledger.Query{Kind: kind, Account: w.account.Number, End: end, HasViewKey: w.isViewKeyCurrent}
+	return &ledger.Query{Kind: kind, Account: w.book.Number, End: end, HasViewKey: w.isViewKeyCurrent}
+}
+
+// newBalanceQuery returns the query for a statement.
+func (w *wallet) newBalanceQuery() *ledger.Query {
+	if !w.isNumberKnown() {
+		return w.newQuery(ledger.QueryFind, ledger.Checkpoint{})
+	}
+	return w.newQuery(ledger.QueryBalance, ledger.Checkpoint{})
 }
 
 // planQuery returns the most urgent query, given every answer so far.
 func (w *wallet) planQuery() plannedQuery {
-	state, planned := &w.queries, plannedQuery{isSigningBlocked: w.isSigningBlocked()}
-	switch {
-	case !w.account.Synchronized && !w.config.Credentials.Enrolled:
-		planned.query = w.newQuery(ledger.QueryFind, ledger.Checkpoint{})
-	case !w.account.Synchronized:
-		planned.query = w.newQuery(ledger.QueryBalance, ledger.Checkpoint{})
+	switch state := &w.queries; {
+	case !w.book.Synchronized:
+		return plannedQuery{w.newBalanceQuery(), true}
 	case state.scan != nil:
-		if planned.query = w.newQuery(ledger.QuerySent, state.scan.page.Start); state.scan.isResumed && !state.hasStatement && w.isCheckPending() {
-			planned.check = w.newQuery(ledger.QuerySent, ledger.Checkpoint{})
-		}
-	case w.account.NeedsScan || w.hasUnknownEntries() || w.isCheckPending():
-		planned.query = w.newQuery(ledger.QuerySent, ledger.Checkpoint{})
-	case w.account.RestoredAt.Count > 0 && w.hasQueuedRows():
-		planned.query = w.newQuery(ledger.QuerySent, w.account.RestoredAt)
+		return plannedQuery{w.newQuery(ledger.QuerySent, state.scan.page.Start), true}
+	case w.account.NeedsScan || w.book.NeedsHistory():
+		return plannedQuery{w.newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
 	case state.incomingCursor != nil:
-		planned.query = w.newQuery(ledger.QueryReceived, state.incomingCursor.end)
+		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
 	case state.incomingFrom != 0:
-		planned.query = w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})
+		return plannedQuery{query: w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
 	case state.balanceFrom != 0:
-		planned.query = w.newQuery(ledger.QueryBalance, ledger.Checkpoint{})
-	case w.account.RestoredAt.Count > 0:
-		planned.query = w.newQuery(ledger.QuerySent, w.account.RestoredAt)
+		return plannedQuery{query: w.newBalanceQuery()}
+	case w.account.Unread.End.Count > 0:
+		return plannedQuery{query: w.newQuery(ledger.QuerySent, w.account.Unread.End)}
 	}
-	return planned
+	return plannedQuery{}
 }
 
 // freezeQuery keeps the answer to packet from changing the query of the packet after it.
 func (w *wallet) freezeQuery(packet uint64) {
-	if until := packet + outbox.ReplyLag; until > max(w.queries.frozenUntil, w.lastPacket+1) {
+	if until := packet + outbox.ReplyLag; until > max(w.queries.frozenUntil, w.packets.last+1) {
 		w.queries.frozen, w.queries.frozenUntil = w.planQuery(), until
 	}
 }
 
-// selectQuery returns the plan for packet w.lastPacket, and whether its query takes precedence over the outbox.
+// selectQuery returns the plan for packet w.packets.last, and whether its query takes precedence over the outbox.
 func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
 	state := &w.queries
 	if state.scan != nil && state.scan.isTimedOut() {
@@ -163,52 +162,54 @@ func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
 		state.scan, w.account.NeedsScan = nil, false
 		w.stageAccount()
 	}
-	if state.incomingCursor != nil && w.lastPacket > state.incomingCursor.packet+pageTimeoutPackets*incomingQueryPeriod {
+	if state.incomingCursor != nil && w.packets.last > state.incomingCursor.packet+pageTimeoutPackets*incomingQueryPeriod {
 		state.incomingCursor = nil
 	}
-	if w.account.RestoreQueryCount >= pageTimeoutPackets {
-		w.abandonRestoredHistory()
+	if w.account.Unread.RequestCount >= pageTimeoutPackets {
+		w.account.Unread = unreadRange{}
+		w.stageAccount()
 	}
-	if planned = state.frozen; w.lastPacket >= state.frozenUntil {
+	planned = state.frozen
+	if w.packets.last >= state.frozenUntil {
 		planned = w.planQuery()
 	}
 	switch {
 	case planned.query == nil:
-		state.lastPacket = w.lastPacket
+		state.lastPacket = w.packets.last
 		return planned, false
 	case planned.query.Kind == ledger.QueryReceived:
-		return planned, w.lastPacket >= state.lastPacket+incomingQueryPeriod
+		return planned, w.packets.last >= state.lastPacket+incomingQueryPeriod
 	}
 	// An answer changes the query two packets later, so leaving every other packet to the outbox loses no time.
-	return planned, !w.turn.WasQuery && (planned.isSigningBlocked || planned.query.Kind == ledger.QuerySent)
+	return planned, planned.isUrgent && !w.packets.turn.WasQuery
 }
 
-// encodeQuery returns the request for the planned query whose turn it is, and counts it.
-func (w *wallet) encodeQuery(planned plannedQuery, isHalted bool) []byte {
-	query, scan := planned.query, w.queries.scan
-	if planned.check != nil && w.turn.IsCheckNext {
-		query = planned.check
-	}
+// encodeQuery returns the request for query, and counts it.
+func (w *wallet) encodeQuery(query *ledger.Query, isHalted bool) []byte {
+	scan := w.queries.scan
 	switch {
 	case isHalted || query.End.Count == 0:
 	case scan != nil && query.End == scan.page.Start:
 		scan.countRequest()
-	case query.End == w.account.RestoredAt:
-		w.account.RestoreQueryCount++
+	case query.End == w.account.Unread.End:
+		w.account.Unread.RequestCount++
 		w.stageAccount()
 	}
-	w.queries.lastPacket, w.sentRequests = w.lastPacket, append(w.sentRequests, &sentRequest{packet: w.lastPacket})
+	w.queries.lastPacket, w.packets.sent = w.packets.last, append(w.packets.sent, &sentRequest{packet: w.packets.last})
 	return query.Sign(w.config.Network.genesis.ID(), w.key)
 }
 
 // advanceQueries completes or continues the requests that a proven statement from networkTime answers.
 func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, networkTime time.Time) {
 	state := &w.queries
+	if packet == 0 {
+		packet = math.MaxUint64 // The user has just had the code carried.
+	}
 	if packet >= state.balanceFrom {
 		state.balanceFrom = 0
 	}
 	if state.incomingFrom != 0 && packet >= state.incomingFrom && state.incomingCursor == nil {
 		state.incomingCount, state.incomingTime = statement.Received.Count, networkTime
-		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: packet})
+		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: min(packet, w.packets.last)})
 	}
 }

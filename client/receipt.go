@@ -2,20 +2,22 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 const maxReceiptTransitions = 1 << 16
 
 // Receipt is what a receipt file proves.
 type Receipt struct {
-	TransactionID string `json:"transaction_id"`
-	Sender        uint32 `json:"sender"`
-	Sequence      uint64 `json:"sequence"`
+	TransactionID string  `json:"transaction_id"`
+	Sender        Account `json:"sender"`
+	Sequence      uint64  `json:"sequence"`
 	// The transaction executed at or before Height, whose slot started at Time.
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
@@ -24,7 +26,7 @@ type Receipt struct {
 
 // stageReceipt stores the receipt for transaction, which had outcomes and is proven.page.Sent[offset].
 func (w *wallet) stageReceipt(proven *provenPage, offset int, transaction ledger.Transaction, outcomes []ledger.Outcome) {
-	if !w.config.DiscardReceipts {
+	if !w.config.DiscardReceipts && slices.ContainsFunc(outcomes, isFirstExecution) {
 		proof := wire.AppendList(proven.header.proof.Append(nil), proven.header.transitions)
 		receipt := ledger.NewReceipt(proof, proven.proof, &proven.page, offset, transaction, outcomes)
 		w.stage(receiptPrefix+transaction.ComputeID().String(), encodeRecord(receipt.Encode()))
@@ -33,12 +35,13 @@ func (w *wallet) stageReceipt(proven *provenPage, offset int, transaction ledger
 
 // ExportReceipts returns one receipt file for each executed transaction of a payment. A receipt discloses
 // that payment's rows, and neither the balance nor another payment in the same transaction. A receipt that
-// version 0.1 stored discloses the balance, and is not exported if it holds another payment.
+// version 0.1 stored discloses the balance, and is not exported if it holds another payment. Rows with
+// ReasonAlreadyPaid have none: the copy that paid them has it.
 func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	w := c.wallet
 	w.mutex.Lock()
 	defer w.unlock()
-	found := w.byKey[key]
+	found := w.history.byKey[key]
 	if found == nil {
 		return nil, ErrUnknownPayment
 	}
@@ -48,8 +51,9 @@ func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	}
 	var receipts [][]byte
 	for _, id := range listTransactionIDs(found) {
-		if record := records[receiptPrefix+id]; record != nil {
-			receipt, err := found.restrictReceipt(id, record)
+		isExecutedBy := func(row orderbook.Row) bool { return row.TransactionID == id && isFirstExecution(row.Outcome) }
+		if record := records[receiptPrefix+id]; record != nil && slices.ContainsFunc(found.Rows, isExecutedBy) {
+			receipt, err := restrictReceipt(found, id, record)
 			if err != nil {
 				return nil, err
 			}
@@ -63,7 +67,7 @@ func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 }
 
 // restrictReceipt returns the file of a stored receipt, with the rows of other payments hidden.
-func (p *payment) restrictReceipt(id string, record []byte) ([]byte, error) {
+func restrictReceipt(order *orderbook.Order, id string, record []byte) ([]byte, error) {
 	var file []byte
 	if err := decodeRecord(receiptPrefix+id, record, &file); err != nil {
 		return nil, err
@@ -72,8 +76,8 @@ func (p *payment) restrictReceipt(id string, record []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
-	rowCount, firstOutput := 0, p.FirstOutputs[id]
-	for _, row := range p.Rows {
+	rowCount, firstOutput := 0, order.FirstOutputs[id]
+	for _, row := range order.Rows {
 		if row.TransactionID == id {
 			rowCount++
 		}
@@ -99,11 +103,11 @@ func (n *Network) VerifyReceipt(data []byte) (Receipt, error) {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
 	receipt := Receipt{
-		TransactionID: executed.ID.String(), Sender: executed.Account, Sequence: executed.Sequence,
+		TransactionID: executed.ID.String(), Sender: AccountFromIndex(executed.Account), Sequence: executed.Sequence,
 		Height: header.Height, Time: n.genesis.GetSlotStart(header.Slot),
 	}
 	for i, output := range executed.Outputs {
-		row := Row{Output: Output(output), TransactionID: receipt.TransactionID}
+		row := Row{Output: convertOutput(output), TransactionID: receipt.TransactionID}
 		row.Status, row.Reason = convertOutcome(executed.Outcomes[i])
 		receipt.Rows = append(receipt.Rows, row)
 	}
@@ -121,11 +125,4 @@ func (n *Network) verifyReceiptProof(encoded []byte) (chain.Header, error) {
 
 func (n *Network) verifyHeader(header certifiedHeader) error {
 	return n.genesis.VerifyHeader(n.scheme, header.proof, header.transitions)
-}
-
-func convertOutcome(outcome ledger.Outcome) (status Status, reason string) {
-	if outcome == ledger.OutcomeConfirmed {
-		return StatusConfirmed, ""
-	}
-	return StatusRejected, outcome.String()
 }

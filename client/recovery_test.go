@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -43,6 +42,18 @@ func (n *testNetwork) signAs(account uint32, contents ledger.UnsignedTransaction
 	return transaction
 }
 
+// dropPageAnswers makes the exits answer no query for an older page.
+func (n *testNetwork) dropPageAnswers() {
+	n.Update(func() {
+		n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
+			if request.Query != nil && request.Query.End.Count > 0 {
+				return nil
+			}
+			return answer
+		}
+	})
+}
+
 func TestOlderCopyRecognisesWhatALaterOnePaid(t *testing.T) {
 	for name, testCase := range map[string]struct{ paymentCount, rowCount int }{"single": {1, 1}, "singles": {4, 1}, "merged": {30, 1}, "lists": {2, 200}} {
 		t.Run(name, func(t *testing.T) {
@@ -54,7 +65,7 @@ func TestOlderCopyRecognisesWhatALaterOnePaid(t *testing.T) {
 				}
 				backup := phone.copyStore()
 				phone.waitForStatus(lastKey, StatusConfirmed, recoveryTimeout)
-				phone.pay("later", Output{1, 1000})
+				phone.pay("later", newOutput(1, 1000))
 				phone.waitForStatus("later", StatusConfirmed, recoveryTimeout)
 
 				if payment, err := phone.restore(backup).Cancel("0"); err != nil || payment.Status.IsFinal() {
@@ -63,67 +74,31 @@ func TestOlderCopyRecognisesWhatALaterOnePaid(t *testing.T) {
 				phone.waitForStatus("0", StatusConfirmed, recoveryTimeout)
 				phone.waitForStatus(lastKey, StatusConfirmed, recoveryTimeout)
 				// The copy has never seen this key.
-				phone.start().pay("later", Output{1, 1000})
-				phone.pay("new", Output{1, 1000})
+				phone.start().pay("later", newOutput(1, 1000))
+				phone.pay("new", newOutput(1, 1000))
 				phone.waitForStatus("later", StatusConfirmed, recoveryTimeout)
 				phone.waitForStatus("new", StatusConfirmed, recoveryTimeout)
 				n.ExpectSpent(0, uint64(2000+7*testCase.paymentCount*testCase.rowCount))
-				_, err := phone.ExportReceipts(lastKey)
-				n.Require(err)
 			})
 		})
 	}
-}
-
-func TestOlderCopyHoldsWhatItCannotRuleOut(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		phone := n.connectPhone(0, lossless)
-		n.AdvanceToOffset(time.Second)
-		phone.pay("paid", Output{1, 5})
-		phone.pay("dropped", Output{2, 50})
-		backup := phone.copyStore()
-		_, err := phone.Cancel("dropped")
-		n.Require(err)
-		// These share a transaction with the first payment, and the copy does not know them.
-		for number := range 10 {
-			phone.pay(fmt.Sprint(number), Output{3, 1})
-		}
-		phone.waitForStatus("paid", StatusConfirmed, settleTimeout)
-
-		phone.restore(backup).waitForStatus("paid", StatusHeld, recoveryTimeout)
-		if payment, err := phone.start().Cancel("paid"); err != nil || payment.Status != StatusHeld {
-			n.t.Fatalf("Cancel gave %s and error %v, expected a held payment", payment.Status, err)
-		}
-		time.Sleep(recoveryTimeout)
-		n.ExpectSpent(0, 15)
-		if payment, err := phone.ResolveHeld("paid", false); err != nil || payment.Status != StatusDismissed {
-			n.t.Errorf("ResolveHeld gave %s and error %v", payment.Status, err)
-		}
-		if _, err := phone.ResolveHeld("paid", true); !errors.Is(err, ErrNotHeld) {
-			n.t.Errorf("a second ResolveHeld gave %v, expected ErrNotHeld", err)
-		}
-		_, err = phone.ResolveHeld("dropped", true)
-		n.Require(err)
-		phone.waitForStatus("dropped", StatusConfirmed, settleTimeout)
-		n.ExpectSpent(0, 65)
-	})
 }
 
 func TestReopenedWalletPaysOrCancelsDespiteAnotherPhonesSinglePayments(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
 		phone.config.Offline = true
-		phone.start().pay("different", Output{1, 5})
-		phone.pay("equal", Output{1, 100})
-		phone.pay("cancelled", Output{1, 7})
+		phone.start().pay("different", newOutput(1, 5))
+		phone.pay("equal", newOutput(1, 100))
+		phone.pay("cancelled", newOutput(1, 7))
 		n.execute(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 100}}}))
 		phone.config.Offline = false
 		_, err := phone.start().Cancel("cancelled")
 		n.Require(err)
 		phone.waitForStatus("different", StatusConfirmed, recoveryTimeout)
-		phone.waitForStatus("equal", StatusHeld, 0)
+		phone.waitForStatus("equal", StatusConfirmed, 0)
 		phone.waitForStatus("cancelled", StatusCancelled, 0)
-		n.ExpectSpent(0, 105)
+		n.ExpectSpent(0, 205)
 	})
 }
 
@@ -132,12 +107,13 @@ func TestReopenedWalletSignsWithoutWaitingForAScanOfItsOwnTransactions(t *testin
 		phone := n.openOfflinePhone(0)
 		for number := range 60 {
 			// The wallet cannot guess this outcome.
-			phone.signCode(fmt.Sprint(number), Output{accountCount, 1}, "")
+			phone.signCode(fmt.Sprint(number), newOutput(accountCount, 1), "")
 		}
-		phone.pay("queued", Output{1, 5})
+		phone.pay("queued", newOutput(1, 5))
 		n.execute(phone.listSigned()...)
 		phone.config.Offline = false
-		phone.start().waitForStatus("queued", StatusConfirmed, 5*slotLength)
+		phone.start().waitForStatus("queued", StatusConfirmed, 2*slotLength)
+		n.Require(phone.RequestBalance())
 		phone.waitForStatus("0", StatusRejected, recoveryTimeout)
 	})
 }
@@ -150,10 +126,14 @@ func TestCodeOfAnOlderCopyDoesNotMaskWhatALaterOnePaid(t *testing.T) {
 		backup := phone.copyStore()
 		phone.waitForStatus("list", StatusConfirmed, settleTimeout)
 		phone.config.Offline = true
-		phone.restore(backup).signCode("code", Output{1, 5}, "")
+		phone.restore(backup).signCode("code", newOutput(1, 5), "")
 		phone.config.Offline = false
-		phone.start().waitForStatus("code", StatusCancelled, recoveryTimeout)
-		phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
+		phone.start().waitForStatus("list", StatusConfirmed, recoveryTimeout)
+		n.Require(phone.RequestBalance())
+		n.WaitUntil("the code is void", recoveryTimeout, func() bool {
+			code, _ := phone.GetPayment("code")
+			return code.NeedsCode && code.Code == ""
+		})
 		n.ExpectSpent(0, 80*1000)
 	})
 }
@@ -166,7 +146,7 @@ func TestOlderCopyThatRepeatsOrdersInTurnPaysNoneAgain(t *testing.T) {
 				phone := n.connectPhone(0, lossless)
 				payInTurn := func(keys ...string) {
 					for _, key := range keys {
-						phone.pay(key, Output{1, 100})
+						phone.pay(key, newOutput(1, 100))
 						if phone.waitForStatus(key, StatusConfirmed, recoveryTimeout); isReopened {
 							phone.start()
 						}
@@ -188,15 +168,15 @@ func TestOlderCopyRecognisesASaleThatALaterOnePaid(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				phone, seller, saleID := n.connectPhone(0, lossless), n.connectPhone(1, lossless), strings.Repeat("ab", saleIDSize)
 				backup := phone.copyStore()
-				phone.pay("first", Output{2, 100})
+				phone.pay("first", newOutput(2, 100))
 				phone.waitForStatus("first", StatusConfirmed, settleTimeout)
-				seller.carry(phone.signCode("sale", Output{1, 5}, saleID), StatusConfirmed, settleTimeout)
+				seller.carry(phone.signCode("sale", newOutput(1, 5), saleID), StatusConfirmed, settleTimeout)
 
 				if phone.restore(backup); isChecked {
 					n.Require(phone.RequestBalance())
 					n.WaitUntil("both payments are known", recoveryTimeout, func() bool { return len(phone.ListOtherPayments()) == 2 })
 				}
-				if phone.signCode("sale", Output{1, 5}, saleID) != "" {
+				if phone.signCode("sale", newOutput(1, 5), saleID) != "" {
 					_, err := phone.SendDirectly("sale")
 					n.Require(err)
 				}
@@ -211,7 +191,7 @@ func TestWalletRestoredFromItsPhraseShowsWhatTheLostPhonePaid(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		lost, restored := n.connectPhone(0, lossless), n.newPhone(0, lossless)
 		lost.pay("list", buildList(2, 1)...)
-		lost.pay("single", Output{1, 5})
+		lost.pay("single", newOutput(1, 5))
 		expected, _ := lost.waitForStatus("single", StatusConfirmed, settleTimeout)
 		restored.config.Credentials.Restored, restored.config.Credentials.Enrolled = true, false
 		restored.start()
@@ -222,43 +202,11 @@ func TestWalletRestoredFromItsPhraseShowsWhatTheLostPhonePaid(t *testing.T) {
 	})
 }
 
-// The records are those of version 0.1: salted transactions, of which two exceed the present packet.
-func TestPendingTransactionsOfVersion1PayExactlyOnce(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		records := map[string][]byte{accountKey: fmt.Appendf([]byte{1}, `{"network":%q,"number":0,"synchronized":true}`, n.network.ID())}
-		var executed []ledger.Transaction
-		var total uint64
-		for number, rowCount := range []int{150, 150, 1, 1, 2} {
-			stored := paymentRecord{Number: uint64(number), Payment: Payment{Key: fmt.Sprint(number), Status: StatusSent}}
-			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Sequence: uint64(number), Salt: [8]byte{1}}
-			if number == 4 {
-				stored.Status = StatusQueued
-			}
-			for _, output := range buildList(rowCount, uint64(1000+number)) {
-				stored.Rows, contents.Outputs, total = append(stored.Rows, Row{Output: output, Status: stored.Status}), append(contents.Outputs, ledger.Output(output)), total+output.Amount
-			}
-			if records[formatRecordKey(paymentPrefix, stored.Number)] = encodeRecord(stored); number == 4 {
-				break
-			}
-			transaction := transactionRecord{Sequence: stored.Number, Signed: n.signAs(0, contents), Spans: []rowSpan{{Payment: stored.Number, RowCount: rowCount}}}
-			if records[formatRecordKey(transactionPrefix, stored.Number)] = encodeRecord(transaction); number%2 == 0 {
-				executed = append(executed, transaction.Signed)
-			}
-		}
-		n.execute(executed...)
-		phone := n.newPhone(0, lossless).restore(&MemoryStore{records: records})
-		for number := range 5 {
-			phone.waitForStatus(fmt.Sprint(number), StatusConfirmed, recoveryTimeout)
-		}
-		n.ExpectSpent(0, total)
-	})
-}
-
 func TestResendLongAfterExecutionGetsTheOriginalOutcomes(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		for account, amount := range []uint64{5, openingBalance + 1} {
 			phone := n.connectPhone(uint32(account), lossless)
-			phone.pay("p", Output{9, amount})
+			phone.pay("p", newOutput(9, amount))
 			n.WaitUntil("the payment executes", settleTimeout, func() bool { return len(n.ListExecuted(uint32(account))) == 1 })
 			n.Require(phone.Close())
 			time.Sleep(40 * slotLength)
@@ -274,7 +222,7 @@ func TestHaltStopsResendsAndTheQueueDrainsInOnePacket(t *testing.T) {
 		time.Sleep(2 * slotLength)
 		n.Update(func() { n.IsHalted = true })
 		for number := range paymentCount {
-			phone.pay(fmt.Sprint(number), Output{1, 1})
+			phone.pay(fmt.Sprint(number), newOutput(1, 1))
 			time.Sleep(slotLength)
 		}
 		n.Update(func() {

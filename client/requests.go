@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
@@ -41,56 +43,118 @@ func (d *haltDetector) update(height uint64, blockInterval time.Duration) (wasHa
 	return wasHalted
 }
 
-// buildRequest returns the number and the ledger request of the next payload packet. The
-// request is nil for cover. Every transaction in it is durable.
-// The caller holds w.mutex.
-func (w *wallet) buildRequest() (packet uint64, request []byte) {
-	w.lastPacket++
-	w.sentRequests = slices.DeleteFunc(w.sentRequests, func(sent *sentRequest) bool { return sent.packet+requestLifetimePackets < w.lastPacket })
-	if w.failure != nil {
-		return w.lastPacket, nil
+// packetState is what the wallet knows about its payload packets.
+type packetState struct {
+	last             uint64
+	sent             []*sentRequest // oldest first
+	halt             haltDetector
+	turn, storedTurn turnRecord
+	// commitTime is a decaying maximum of the Store's commits, and is valid if hasCommitted.
+	commitTime   time.Duration
+	hasCommitted bool
+	// isStaging is set from stageRequest until submitRequest, if the Store may be slow.
+	isStaging bool
+}
+
+func (p *packetState) recordCommitTime(duration time.Duration) {
+	p.commitTime, p.hasCommitted = max(duration, p.commitTime*3/4), true
+}
+
+// isStoreSlow reports whether a commit might not fit between the start of submitRequest and the packet's fixed time.
+func (w *wallet) isStoreSlow() bool {
+	return w.packets.commitTime > cmp.Or(w.config.PrepareTime, DefaultPrepareTime)/2
+}
+
+// stageRequest runs a second or two before each packet. With a slow Store, rows are signed from now on, in the commit
+// that adds them, so that submitRequest need not wait for one.
+func (w *wallet) stageRequest() {
+	w.mutex.Lock()
+	defer w.unlock()
+	w.packets.isStaging = w.failure == nil && (w.isStoreSlow() || !w.packets.hasCommitted)
+	if w.packets.isStaging {
+		w.signAhead()
+		_ = w.commit() // Recorded in w.failure.
 	}
-	header, _ := w.readLightClient()
+}
+
+func (w *wallet) signAhead() {
+	packet := w.packets.last + 1
+	if !w.packets.halt.isHalted && !w.isInOutage() && w.book.HasUnsigned(packet) {
+		for _, item := range w.book.SignQueued(packet, orderbook.PacketCapacity-w.outbox.CountUnsentBytes()) {
+			w.outbox.Put(item)
+		}
+	}
+}
+
+// submitRequest gives submit the request of the next payload packet, unless that is cover. Every transaction in it is durable.
+func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
+	w.mutex.Lock()
+	defer w.unlock()
+	packets := &w.packets
+	packets.last, packets.isStaging = packets.last+1, false
+	packets.sent = slices.DeleteFunc(packets.sent, func(sent *sentRequest) bool { return sent.packet+requestLifetimePackets < packets.last })
+	if w.failure != nil {
+		return
+	}
+	request := w.buildRequest()
+	if slices.ContainsFunc(w.book.Orders, (*orderbook.Order).IsUnstarted) {
+		w.stageAccount() // for OnlineAt
+	}
+	if w.book.HasUnstoredTransactions() && w.commit() != nil {
+		return
+	}
+	if request != nil {
+		submit(packets.last, request)
+	}
+	_ = w.commit() // Recorded in w.failure.
+}
+
+func (w *wallet) buildRequest() (request []byte) {
+	packet := w.packets.last
+	header, _ := w.link.GetLatestHeader()
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
-	isHalted := w.halt.update(header.Height, w.config.Network.genesis.Parameters.BlockInterval)
+	if w.link.IsConnected() {
+		w.advanceOnlineTime()
+	}
+	isHalted := w.packets.halt.update(header.Height, w.config.Network.genesis.Parameters.BlockInterval)
 	planned, isUrgent := w.selectQuery()
 	var items []outbox.Item
 	if !isUrgent && !isHalted {
-		w.screenQueuedRows()
-		hasUnsigned := func() bool { return !planned.isSigningBlocked && w.hasUnsigned() }
-		items = w.outbox.Fill(w.lastPacket, getCapacity, outbox.Source{HasUnsigned: hasUnsigned, SignItems: w.signQueuedRows})
+		items = w.outbox.Fill(packet, getCapacity, outbox.Source{
+			HasUnsigned: func() bool { return !w.isStoreSlow() && !w.isInOutage() && w.book.HasUnsigned(packet) },
+			SignItems:   func(freeBytes int) []outbox.Item { return w.book.SignQueued(packet, freeBytes) },
+		})
 	}
 	isQuery := len(items) == 0 && planned.query != nil
 	if isQuery {
-		request = w.encodeQuery(planned, isHalted)
+		request = w.encodeQuery(planned.query, isHalted)
 	} else if len(items) > 0 {
 		request = w.encodeItems(items)
 	}
-	if w.advanceTurn(planned, isQuery); w.commit() != nil {
-		return w.lastPacket, nil
-	}
-	return w.lastPacket, request
+	w.advanceTurn(planned, isQuery)
+	return request
 }
 
 func getCapacity(group outbox.Group) int {
 	if group == outbox.OwnGroup {
-		return transactionCapacity
+		return orderbook.PacketCapacity
 	}
-	return transactionCapacity - ledger.CursorSize
+	return orderbook.PacketCapacity - ledger.CursorSize
 }
 
 // encodeItems returns the request for the items of one group. Its form does not depend on whose they are.
 func (w *wallet) encodeItems(items []outbox.Item) []byte {
-	sent := &sentRequest{packet: w.lastPacket, group: items[0].Group}
-	if w.sentRequests = append(w.sentRequests, sent); sent.group&queryGroupFlag != 0 {
+	sent := &sentRequest{packet: w.packets.last, group: items[0].Group}
+	w.packets.sent = append(w.packets.sent, sent)
+	if sent.group&queryGroupFlag != 0 {
 		return items[0].Data
 	}
 	for _, item := range items {
 		sent.transactions = append(sent.transactions, item.Data)
 	}
-	submission := ledger.Submission{Transactions: sent.transactions, HasViewKey: w.hasViewKey.Get(w.lastPacket)}
+	submission := ledger.Submission{Transactions: sent.transactions, HasViewKey: w.hasViewKey.Get(w.packets.last)}
 	if sent.group != outbox.OwnGroup {
-		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, w.carrier.takeCursor(sent.group, w.lastPacket)
+		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, w.carrier.takeCursor(sent.group, w.packets.last)
 	}
 	return submission.Encode()
 }

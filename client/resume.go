@@ -10,8 +10,7 @@ import (
 )
 
 // Invariant: a session may end after any reply, so what a reply has achieved is stored, and the next session
-// starts with the request whose turn it is. A resumed scan proves outcomes, but its proof is old and never counts
-// as the account check.
+// starts with the request whose turn it is.
 
 // turnRecord decides between requests that compete for a packet.
 type turnRecord struct {
@@ -19,28 +18,28 @@ type turnRecord struct {
 	NextGroup outbox.Group `json:"next_group,omitempty"`
 	// WasQuery is set if the previous request was the wallet's own query.
 	WasQuery bool `json:"was_query,omitempty"`
-	// IsCheckNext alternates the account check with the pages of a resumed scan.
-	IsCheckNext bool `json:"check_next,omitempty"`
 }
 
 // advanceTurn records the request of the current packet. It causes a write only if requests compete.
 func (w *wallet) advanceTurn(planned plannedQuery, isQuery bool) {
-	w.turn = turnRecord{w.outbox.NextGroup, isQuery, w.turn.IsCheckNext != (isQuery && planned.check != nil)}
-	groupCount := w.outbox.CountGroups()
-	if isContended := groupCount > 1 || planned.query != nil && (groupCount == 1 || planned.isSigningBlocked); isContended && w.turn != w.storedTurn {
-		w.storedTurn = w.turn
-		w.stage(turnKey, encodeRecord(w.turn))
+	packets, groupCount := &w.packets, w.outbox.CountGroups()
+	packets.turn = turnRecord{w.outbox.NextGroup, isQuery}
+	isContended := groupCount > 1 || planned.query != nil && (groupCount == 1 || planned.isUrgent)
+	if isContended && packets.turn != packets.storedTurn {
+		packets.storedTurn = packets.turn
+		w.stage(turnKey, encodeRecord(packets.turn))
 	}
 }
 
 // scanRecord is the stored form of a historyScan.
 type scanRecord struct {
 	// Encoded holds the block proof, the roster changes and the page.
-	Encoded      []byte              `json:"encoded"`
-	Proof        ledger.AccountProof `json:"proof"`
-	Sequences    []uint64            `json:"sequences,omitempty"`
-	RequestCount int                 `json:"request_count,omitempty"`
-	// SealedKey and Private are those of a carriedScan.
+	Encoded      []byte                 `json:"encoded"`
+	Proof        ledger.AccountProof    `json:"proof"`
+	Window       *ledger.SequenceWindow `json:"window,omitempty"`
+	RequestCount int                    `json:"request_count,omitempty"`
+	// These are the fields of a carriedScan.
+	Sequences []uint64              `json:"sequences,omitempty"`
 	SealedKey *ledger.SealedViewKey `json:"sealed_key,omitempty"`
 	Private   []byte                `json:"private,omitempty"`
 }
@@ -49,9 +48,10 @@ type scanRecord struct {
 func (w *wallet) stageScans() {
 	var keys []string
 	stageScan := func(key string, scan *historyScan, record scanRecord) {
-		if keys = append(keys, key); !scan.isStaged {
+		keys = append(keys, key)
+		if !scan.isStaged {
 			record.Encoded = scan.page.AppendTo(wire.AppendList(scan.header.proof.Append(nil), scan.header.transitions), nil)
-			record.Proof, record.Sequences, record.RequestCount, scan.isStaged = *scan.proof, scan.sequences, scan.requestCount, true
+			record.Proof, record.Window, record.RequestCount, scan.isStaged = *scan.proof, scan.window, scan.requestCount, true
 			w.stage(key, encodeRecord(record))
 		}
 	}
@@ -60,38 +60,35 @@ func (w *wallet) stageScans() {
 	}
 	for group, scan := range w.carrier.scans {
 		if !scan.isFinished && len(w.carrier.listOpen(group)) > 0 {
-			stageScan(formatRecordKey(carriedScanPrefix, uint64(group)), &scan.historyScan, scanRecord{SealedKey: scan.sealedKey, Private: scan.private})
+			record := scanRecord{Sequences: scan.sequences, SealedKey: scan.sealedKey, Private: scan.private}
+			stageScan(formatRecordKey(carriedScanPrefix, uint64(group)), &scan.historyScan, record)
 		}
 	}
-	for _, key := range w.scanKeys {
+	for _, key := range w.queries.scanKeys {
 		if !slices.Contains(keys, key) {
 			w.stage(key, nil)
 		}
 	}
-	w.scanKeys = keys
+	w.queries.scanKeys = keys
 }
 
 // loadScan discards a record that it cannot resume. The wallet then starts a new scan when it needs one.
 func (w *wallet) loadScan(key string, data []byte) {
-	w.scanKeys = append(w.scanKeys, key)
+	w.queries.scanKeys = append(w.queries.scanKeys, key)
 	var record scanRecord
 	if decodeRecord(key, data, &record) != nil {
 		return
 	}
-	scan, reader := historyScan{sequences: record.Sequences, isStaged: true, isResumed: true, requestCount: record.RequestCount}, wire.NewReader(record.Encoded)
-	scan.proof, scan.header.proof = &record.Proof, chain.ReadBlockProof(reader)
+	scan, reader := historyScan{isStaged: true, requestCount: record.RequestCount}, wire.NewReader(record.Encoded)
+	scan.proof, scan.window, scan.header.proof = &record.Proof, record.Window, chain.ReadBlockProof(reader)
 	scan.header.transitions = wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
-	switch scan.page.ReadFrom(reader, nil); {
+	scan.page.ReadFrom(reader, nil)
+	switch {
 	case reader.Err() != nil || !scan.page.Verify(record.Proof.Sent):
 	case key == scanKey:
 		w.queries.scan = &scan
 	default:
-		w.carrier.setScan(paymentGroupFlag|outbox.Group(record.Proof.Number), &carriedScan{historyScan: scan, sealedKey: record.SealedKey, private: record.Private}, 0)
+		carried := &carriedScan{historyScan: scan, sequences: record.Sequences, sealedKey: record.SealedKey, private: record.Private}
+		w.carrier.setScan(paymentGroupFlag|outbox.Group(record.Proof.Number), carried, 0)
 	}
-}
-
-// isResumedProof reports whether proven comes from an earlier session.
-func (w *wallet) isResumedProof(proven *provenPage) bool {
-	scan := w.queries.scan
-	return scan != nil && scan.isResumed && scan.proof == proven.proof
 }

@@ -12,7 +12,7 @@ import (
 // executeUninferableCodes signs and executes codeCount rejected codes, whose outcomes only a history scan proves.
 func (p *testPhone) executeUninferableCodes(codeCount int) {
 	for number := range codeCount {
-		p.signCode(fmt.Sprint(number), Output{accountCount, 1}, "")
+		p.signCode(fmt.Sprint(number), newOutput(accountCount, 1), "")
 	}
 	p.n.execute(p.listSigned()...)
 	p.config.Offline = false
@@ -26,9 +26,8 @@ func TestHistoryScanResumesAcrossSessionsOf30Seconds(t *testing.T) {
 		phone.executeUninferableCodes(codeCount)
 		n.Require(phone.start().RequestBalance())
 		for session := range maxSessionCount {
-			// The next session loads this payment, and must check the account before it signs.
 			time.Sleep(3 * slotLength)
-			phone.pay(fmt.Sprint("session-", session), Output{1, 1})
+			phone.pay(fmt.Sprint("session-", session), newOutput(1, 1))
 			phone.start()
 		}
 		phone.waitForStatus("0", StatusRejected, 0)
@@ -44,7 +43,7 @@ func TestHistoryScanResumesAcrossSessionsOf30Seconds(t *testing.T) {
 	})
 }
 
-func TestResumedScanDoesNotReplaceTheAccountCheck(t *testing.T) {
+func TestBackupThatResumesAScanPaysNothingAgain(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
 		phone.executeUninferableCodes(12)
@@ -52,10 +51,10 @@ func TestResumedScanDoesNotReplaceTheAccountCheck(t *testing.T) {
 		n.WaitUntil("the scan has started", recoveryTimeout, func() bool {
 			return readWallet(phone, func(w *wallet) bool { return w.queries.scan != nil })
 		})
-		phone.signCode("uncarried", Output{1, 5}, "")
-		phone.pay("queued", Output{2, 100})
+		phone.signCode("uncarried", newOutput(1, 5), "")
+		phone.pay("queued", newOutput(2, 100))
 		backup := phone.copyStore()
-		phone.signCode("gap", Output{1, 6}, "")
+		phone.signCode("gap", newOutput(1, 6), "")
 		phone.waitForStatus("queued", StatusConfirmed, recoveryTimeout)
 		phone.restore(backup).waitForStatus("queued", StatusConfirmed, recoveryTimeout)
 		n.ExpectSpent(0, 100)
@@ -94,16 +93,15 @@ func (n *testNetwork) executeCancels(account uint32, firstSequence, count uint64
 	}
 }
 
-func TestQueuedPaymentConfirmsInTwoSessionsOfOnePacket(t *testing.T) {
+func TestQueuedPaymentConfirmsInOneSessionOfOnePacket(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
 		time.Sleep(2 * slotLength)
-		phone.pay("first", Output{1, 5})
+		phone.pay("first", newOutput(1, 5))
 		orderCount := 0
-		phone.restartUntil("the payment is confirmed", 2, func() bool {
-			// Each session loads a queued row, which makes the account check due again.
+		phone.restartUntil("the payment is confirmed", 1, func() bool {
 			orderCount++
-			phone.pay(fmt.Sprint(orderCount), Output{1, 1})
+			phone.pay(fmt.Sprint(orderCount), newOutput(1, 1))
 			return phone.hasStatus("first", StatusConfirmed)
 		})
 	})
@@ -111,11 +109,10 @@ func TestQueuedPaymentConfirmsInTwoSessionsOfOnePacket(t *testing.T) {
 
 func TestRowsThatAReplyUnblocksLeaveTwoPacketsAfterTheQuery(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		phone := n.openOfflinePhone(0)
 		time.Sleep(2 * slotLength)
-		phone.pay("queued", Output{1, 5})
-		phone.config.Offline = false
-		phone.start().waitForStatus("queued", StatusConfirmed, settleTimeout)
+		phone := n.restoreFromPhrase(0)
+		phone.pay("queued", newOutput(1, 5))
+		phone.waitForStatus("queued", StatusConfirmed, settleTimeout)
 		n.Update(func() {
 			if len(n.Requests) != 3 || n.Requests[0].Query == nil || n.Requests[1].Query == nil || n.Requests[2].Query != nil {
 				n.t.Errorf("requests are %+v, expected two queries and a submission", n.Requests)
@@ -127,10 +124,10 @@ func TestRowsThatAReplyUnblocksLeaveTwoPacketsAfterTheQuery(t *testing.T) {
 func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
-		phone.signCode("rejected", Output{accountCount, 1}, "")
+		phone.signCode("rejected", newOutput(accountCount, 1), "")
 		_, err := phone.SendDirectly("rejected")
 		n.Require(err)
-		phone.signCode("later", Output{accountCount, 1}, "")
+		phone.signCode("later", newOutput(accountCount, 1), "")
 		for _, transaction := range phone.listSigned() {
 			n.execute(transaction)
 		}
@@ -143,14 +140,7 @@ func TestIdleWalletStopsAScanThatNoExitAnswers(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
 		phone.executeUninferableCodes(12)
-		n.Update(func() {
-			n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
-				if request.Query != nil && request.Query.End.Count > 0 {
-					return nil
-				}
-				return answer
-			}
-		})
+		n.dropPageAnswers()
 		n.Require(phone.start().RequestBalance())
 		time.Sleep(recoveryTimeout)
 		n.Update(func() { n.Requests = nil })
@@ -167,12 +157,12 @@ func TestIdleWalletStopsAScanThatNoExitAnswers(t *testing.T) {
 func TestCarrierPagesBackInSessionsOfOnePacket(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, carrier := n.openOfflinePhone(0), n.openOfflinePhone(1)
-		carried, err := carrier.Carry(buyer.signCode("p", Output{1, 5}, ""))
+		carried, err := carrier.Carry(buyer.signCode("p", newOutput(1, 5), ""))
 		n.Require(err)
 		n.execute(buyer.listSigned()...)
 		n.executeCancels(0, 1, 40)
 		carrier.restartUntil("the code is confirmed", 6, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
-		buyer.acceptReceipt(carrier.carry(buyer.signCode("p", Output{1, 5}, ""), StatusConfirmed, 0))
+		buyer.acceptReceipt(carrier.carry(buyer.signCode("p", newOutput(1, 5), ""), StatusConfirmed, 0))
 		records, _ := carrier.config.Store.Load()
 		for key := range records {
 			if strings.HasPrefix(key, "carried-scan/") {
@@ -190,20 +180,20 @@ func TestVoidCodeDoesNotTakeEverySessionOfOnePacket(t *testing.T) {
 		var carried Carried
 		for account := range uint32(2) {
 			var err error
-			carried, err = carrier.Carry(n.openOfflinePhone(account).signCode("p", Output{9, 5}, ""))
+			carried, err = carrier.Carry(n.openOfflinePhone(account).signCode("p", newOutput(9, 5), ""))
 			n.Require(err)
 		}
 		carrier.restartUntil("the second code is confirmed", 2, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
 	})
 }
 
-func TestCodeWaitsOnePacketForTheCarriersOwnAccountCheck(t *testing.T) {
+func TestCodeWaitsOnePacketForTheCarriersOwnPayment(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		seller := n.openOfflinePhone(1)
 		time.Sleep(2 * slotLength)
-		seller.pay("own", Output{2, 1})
+		seller.pay("own", newOutput(2, 1))
 		seller.config.Offline = false
 		n.AdvanceToOffset(6 * time.Second)
-		seller.start().carry(n.openOfflinePhone(0).signCode("p", Output{1, 5}, ""), StatusConfirmed, 2*slotLength)
+		seller.start().carry(n.openOfflinePhone(0).signCode("p", newOutput(1, 5), ""), StatusConfirmed, 2*slotLength)
 	})
 }

@@ -33,7 +33,7 @@ func TestQueuingWritesAboutOnePaddingUnitPerPayment(t *testing.T) {
 	requireNoError(t, err)
 	wallet := openOfflineClient(t, network, store)
 	for number := range DefaultMaxQueuedRows {
-		_, err := wallet.Pay(Order{Key: fmt.Sprint(number), Outputs: []Output{{1, 1}}})
+		_, err := wallet.Pay(Order{Key: fmt.Sprint(number), Outputs: []Output{newOutput(1, 1)}})
 		requireNoError(t, err)
 	}
 	if mean := files.writtenBytes / DefaultMaxQueuedRows; mean > 2*dataPadding {

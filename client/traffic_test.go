@@ -29,7 +29,7 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 			phone.config.timingSeed = [32]byte{1}
 			phone.start()
 		}
-		slow.pay("p", Output{9, 1})
+		slow.pay("p", newOutput(9, 1))
 		for slot := range 20 {
 			n.Update(func() { n.IsHalted = slot >= 8 && slot < 16 })
 			paying.pay(fmt.Sprint(slot), buildList(1+slot*slot/2, 1)...)
@@ -51,8 +51,8 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 				n.t.Errorf("phone %d sent %v, the idle phone %v", i, capture, captures[0])
 			}
 		}
-		if count := slow.GetHealth().Usage.LateRequests; count != 1 {
-			n.t.Errorf("the slow store caused %d late requests, expected 1", count)
+		if count := slow.GetHealth().Usage.LateRequests; count != 0 {
+			n.t.Errorf("the slow store caused %d late requests, expected none", count)
 		}
 		slow.waitForStatus("p", StatusConfirmed, 0)
 	})

@@ -11,7 +11,7 @@ var (
 	ErrClosed = errors.New("client: closed")
 	// ErrQueueFull reports that a payment would exceed Config.MaxQueuedRows. Nothing was queued.
 	ErrQueueFull = errors.New("client: payment queue is full")
-	// ErrInvalidPayment reports an empty key, an empty list or an amount out of range.
+	// ErrInvalidPayment reports an empty key, an empty list, a zero Account or an amount out of range.
 	ErrInvalidPayment = errors.New("client: invalid payment")
 	// ErrKeyReused reports an idempotency key that was used for a payment with different contents.
 	ErrKeyReused = errors.New("client: idempotency key was used for a different payment")
@@ -26,8 +26,10 @@ var (
 	ErrStorage = errors.New("client: storage failed, reopen the wallet")
 	// ErrNotHeld reports ResolveHeld on a payment without a row in StatusHeld.
 	ErrNotHeld = errors.New("client: payment is not held")
-	// ErrNotSynchronized reports a restored or copied wallet that has not yet read its account, or whose fence is unproven.
-	ErrNotSynchronized = errors.New("client: the restored or copied wallet must connect and check its balance once")
+	// ErrNotSynchronized reports a call that needs a proof of the account first, as in a newly enrolled or restored wallet.
+	ErrNotSynchronized = errors.New("client: the wallet must check its balance once, by its own signal or by a balance code")
+	// ErrInvalidAccount reports text that is not an account number, or is mistyped.
+	ErrInvalidAccount = errors.New("client: invalid account")
 	// ErrInvalidCode reports a code that is damaged, incomplete or of another kind.
 	ErrInvalidCode = errors.New("client: invalid code")
 	// ErrWrongNetwork reports a code for another genesis.
@@ -43,9 +45,9 @@ type Status string
 
 // The values of Status. Confirmed, rejected, cancelled and dismissed are final.
 const (
-	// StatusQueued means durable on the phone and not yet sent.
+	// StatusQueued means durable on the phone and not signed, or to be signed again.
 	StatusQueued Status = "queued"
-	// StatusSent means sent at least once, with no verified outcome yet.
+	// StatusSent means signed, for this phone or a carrier to send, with no verified outcome yet.
 	StatusSent Status = "sent"
 	// StatusUnconfirmed means no verified outcome within the network's timeout (60 s by default).
 	// The client keeps resending, and the payment may already have executed.
@@ -54,10 +56,10 @@ const (
 	StatusConfirmed Status = "confirmed"
 	// StatusRejected means proven to have executed without moving money; see Row.Reason.
 	StatusRejected Status = "rejected"
-	// StatusCancelled means proven never to move money: unsigned, or signed for a sequence number that is closed.
+	// StatusCancelled means proven never to move money.
 	StatusCancelled Status = "cancelled"
-	// StatusHeld means that the row may have been paid: the wallet may be an older copy, and the account has a
-	// transaction that it can neither recognise nor rule out. Nothing is sent until Client.ResolveHeld.
+	// StatusHeld means that the row may have been paid: another copy of the wallet has made so many transactions since
+	// the order that the ledger may have dropped its record of it. Nothing is sent until Client.ResolveHeld.
 	StatusHeld Status = "held"
 	// StatusDismissed means held, and then not paid again. The money may have moved.
 	StatusDismissed Status = "dismissed"
@@ -70,31 +72,29 @@ func (s Status) IsFinal() bool {
 
 // Output is one recipient and an amount in minor units.
 type Output struct {
-	Recipient uint32 `json:"recipient"`
-	Amount    uint64 `json:"amount"`
+	Recipient Account `json:"recipient"`
+	Amount    uint64  `json:"amount"`
 }
 
 // Order is the argument of Client.Pay.
 type Order struct {
-	// Key is the idempotency key, 1 to 128 bytes. It never leaves the phone.
+	// Key is the idempotency key, 1 to 128 bytes. It never leaves the phone. With the same outputs, it is one
+	// payment on every phone and copy of the wallet.
 	Key string
 	// Outputs holds one recipient or a list. Each has its own outcome. They execute in order, unless
 	// a list takes several packets and an earlier one is lost.
 	Outputs []Output
-	// PayoutID is the 8-byte id of an approved payout, whose recipients the ledger pays at most once.
+	// PayoutID is DerivePayoutID of an approved payout, whose recipients the ledger pays at most once.
 	// It is empty for an ordinary payment.
 	PayoutID []byte
-	// IsRepeat says that the user has confirmed the order as a new payment, although an earlier one may have the
-	// same rows. It is then not held for resembling a transaction of another copy.
-	IsRepeat bool
 }
 
 // Row is one output of a payment with its outcome.
 type Row struct {
 	Output
 	Status Status `json:"status"`
-	// Reason is the ledger's reason for StatusRejected.
-	Reason string `json:"reason,omitempty"`
+	// Reason is set for StatusRejected, and is ReasonAlreadyPaid for a confirmed row that another transaction paid.
+	Reason Reason `json:"reason,omitempty"`
 	// TransactionID is the hexadecimal id of the transaction that holds the row, or empty if none is signed.
 	TransactionID string `json:"transaction_id,omitempty"`
 }
@@ -106,21 +106,30 @@ type Payment struct {
 	Status Status `json:"status"`
 	Rows   []Row  `json:"rows"`
 	// CreatedAt is the phone's wall clock at Pay, for display.
-	CreatedAt       time.Time `json:"created_at"`
+	CreatedAt time.Time `json:"created_at"`
+	// FinalAt is the network time of the proof of the latest outcome, which is no later than that.
+	FinalAt time.Time `json:"final_at,omitzero"`
+	// LeavesAt is set while the payment is delayed after an outage, so that its time does not identify the phone. It
+	// is the wall clock at which the payment leaves if the phone stays online. SendDirectly ends the delay.
+	LeavesAt        time.Time `json:"leaves_at,omitzero"`
 	CancelRequested bool      `json:"cancel_requested,omitempty"`
 	PayoutID        []byte    `json:"payout,omitempty"`
-	// Code is the payment code of SignCode, until SendDirectly. SaleID is the sale that it was signed for.
+	// Code is the payment code of SignCode. SaleID is the sale that it was signed for.
 	Code   string `json:"code,omitempty"`
 	SaleID string `json:"sale_id,omitempty"`
+	// NeedsCode means that the code is void. Repeat SignCode for a new one, or call SendDirectly or Cancel.
+	NeedsCode bool `json:"needs_code,omitempty"`
+	// IsSentDirectly means that this phone also sends a payment of SignCode.
+	IsSentDirectly bool `json:"sent_directly,omitempty"`
 }
 
 // Balance is the account's state as last proven against a certified header, less the payments proven since.
 type Balance struct {
 	// Known is false until the first proof.
 	Known bool `json:"known"`
-	// Account is the account number. A restored wallet learns it with the first proof.
-	Account uint32 `json:"account"`
-	// AccountCount is the number of accounts at Height. A recipient at or above it was unknown then.
+	// Account is zero until a wallet that is restored without a grant has its first proof.
+	Account Account `json:"account"`
+	// AccountCount is the number of accounts at Height. A recipient whose index is not below it was unknown then.
 	AccountCount uint32 `json:"account_count"`
 	Amount       uint64 `json:"amount"`
 	Frozen       bool   `json:"frozen"`
@@ -133,15 +142,35 @@ type Balance struct {
 	QueryPending bool `json:"query_pending"`
 }
 
-// IncomingPayment is a received amount, proven against a certified header.
+// IncomingKind classifies an IncomingPayment.
+type IncomingKind string
+
+// The values of IncomingKind. Blocks before format 3 list a payout row as a transfer, and list no debit.
+const (
+	IncomingTransfer IncomingKind = "payment"
+	IncomingPayout   IncomingKind = "payout"
+	// IncomingIssue is new money, or the refund of a reversed payout row.
+	IncomingIssue IncomingKind = "issue"
+	// IncomingRedemption and IncomingReversal are debits by the office.
+	IncomingRedemption IncomingKind = "redemption"
+	IncomingReversal   IncomingKind = "reversal"
+)
+
+// IsDebit reports whether the amount left the account.
+func (p IncomingPayment) IsDebit() bool {
+	return p.Kind == IncomingRedemption || p.Kind == IncomingReversal
+}
+
+// IncomingPayment is a change of the balance that the wallet did not make, proven against a certified header.
 type IncomingPayment struct {
-	// Index counts the account's received payments from 0.
-	Index uint64 `json:"index"`
-	// Sender is the paying account, unless Issued marks newly issued money.
-	Sender uint32 `json:"sender"`
-	Issued bool   `json:"issued,omitempty"`
-	Amount uint64 `json:"amount"`
-	Height uint64 `json:"height"`
+	// Index counts the account's incoming payments from 0.
+	Index uint64       `json:"index"`
+	Kind  IncomingKind `json:"kind"`
+	// Sender is zero for the office. Sequence is that of the sender's transaction, or nil if it is not known.
+	Sender   Account `json:"sender"`
+	Sequence *uint64 `json:"sequence,omitempty"`
+	Amount   uint64  `json:"amount"`
+	Height   uint64  `json:"height"`
 	// The block's slot started between EarliestTime and Time. They differ if the chain skipped slots while the phone was offline.
 	EarliestTime time.Time `json:"earliest_time"`
 	Time         time.Time `json:"time"`

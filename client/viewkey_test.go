@@ -27,13 +27,13 @@ func TestConnectedWalletFetchesARotatedViewKey(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		owner, other := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
 		owner.outdateViewKey()
-		other.payAndConfirm("first", Output{0, 100})
+		other.payAndConfirm("first", newOutput(0, 100))
 		owner.checkBalance().expectBalance(openingBalance + 100)
 
 		owner.outdateViewKey()
-		other.payAndConfirm("second", Output{0, 100})
-		owner.payAndConfirm("with the old key", Output{1, 1})
-		owner.start().payAndConfirm("with the new key", Output{1, 1})
+		other.payAndConfirm("second", newOutput(0, 100))
+		owner.payAndConfirm("with the old key", newOutput(1, 1))
+		owner.start().payAndConfirm("with the new key", newOutput(1, 1))
 		owner.expectBalance(openingBalance + 198)
 	})
 }
@@ -53,7 +53,7 @@ func TestOfflineWalletFetchesARotatedViewKey(t *testing.T) {
 		}
 		acceptReply(fetchReply(), nil)
 		owner.outdateViewKey()
-		carrier.payAndConfirm("gift", Output{0, 100})
+		carrier.payAndConfirm("gift", newOutput(0, 100))
 		acceptReply(fetchReply(), ErrInvalidProof)
 		acceptReply(fetchReply(), nil)
 		owner.expectBalance(openingBalance + 100)

@@ -101,7 +101,7 @@ func TestWalletLifecycle(t *testing.T) {
 	must(0, wallet.Start(nil))
 	var payments []client.Payment
 	must(0, json.Unmarshal([]byte(must(wallet.ListPayments())), &payments))
-	if len(payments) != 1 || payments[0].Rows[0].Output != (client.Output{Recipient: 8, Amount: 5}) {
+	if len(payments) != 1 || payments[0].Rows[0].Output != (client.Output{Recipient: client.AccountFromIndex(8), Amount: 5}) {
 		t.Errorf("payments are %+v after a restart", payments)
 	}
 	if cancelled := must(wallet.Cancel("rent")); !strings.Contains(cancelled, `"cancel_requested":true`) || must(wallet.CountReceipts("rent")) != 0 {

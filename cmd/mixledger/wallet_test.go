@@ -161,9 +161,9 @@ func TestWalletPaysAnIDAndAListOnce(t *testing.T) {
 	shell.requireSuccess("pay-list list.csv --id market --wait 0", `header in row 2, accounts from column A "Account"`, "12.50 XTS to 2 accounts")
 	shell.requireRefusal("pay-list list.csv --wait 0", "same rows", "--repeat")
 	shell.requireSuccess("pay-list list.csv --repeat --id second --wait 0")
-	shell.requireSuccess("cancel second", "Cancelled")
-	shell.requireSuccess("status second", "7.50  Cancelled")
-	shell.requireSuccess("status", "Offline", "Payment second: 0.00 XTS of 12.50 XTS")
+	shell.requireSuccess("cancel second --wait 0", "Not cancelled yet")
+	shell.requireSuccess("status second", "Cancelling")
+	shell.requireSuccess("status", "Offline", "Payment second: 12.50 XTS")
 	var snapshot wallet.Snapshot
 	shell.requireNoError(json.Unmarshal([]byte(shell.requireSuccess("status --json")), &snapshot))
 	if len(snapshot.Payments) != 3 || snapshot.Health.Usage.BytesSent != 0 {

@@ -33,7 +33,7 @@ func measureLatencies(n *inprocess.Network, phones []*client.Client, offset time
 		for index, phone := range phones {
 			if elapsed < duration && (elapsed+time.Duration(index)*step)%period == 0 {
 				open = append(open, offer{phone, elapsed.String(), time.Now()})
-				_, err := phone.Pay(client.Order{Key: elapsed.String(), Outputs: []client.Output{{Recipient: uint32((index + 1) % len(phones)), Amount: 1}}})
+				_, err := phone.Pay(client.Order{Key: elapsed.String(), Outputs: []client.Output{{Recipient: client.AccountFromIndex(uint32((index + 1) % len(phones))), Amount: 1}}})
 				n.RequireNoError(err)
 			}
 		}

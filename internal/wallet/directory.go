@@ -3,7 +3,6 @@
 package wallet
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,9 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 // Entries of a wallet directory.
@@ -138,42 +135,19 @@ func Wipe(directory string) error {
 // BeginEnrolment returns the request code that answers a registrar's invitation. It serves the first enrolment, a
 // token renewal and a key replacement alike.
 func (w *Wallet) BeginEnrolment(invitation string) (string, error) {
-	certificate, err := enrolment.DecodeInvitation(invitation)
+	request, err := w.Credentials.BeginEnrolment(w.network, invitation)
 	if err != nil {
-		return "", WithKind(KindInvalidCode, fmt.Errorf("invitation: %w", err))
+		return "", err
 	}
-	blinded, err := w.Credentials.BeginTokenRequest(w.network, certificate)
-	if err != nil {
-		return "", WithKind(KindInvalidCode, fmt.Errorf("invitation: %w", err))
-	}
-	request := enrolment.EncodeRequest(ed25519.NewKeyFromSeed(w.Credentials.AccountSeed[:]), enrolment.ComputePeriodID(certificate), blinded)
 	return request, client.SaveCredentials(w.store, w.Credentials)
 }
 
 // FinishEnrolment stores the account number and the token from a registrar's grant.
 func (w *Wallet) FinishEnrolment(code string) error {
-	grant, err := enrolment.DecodeGrant(code)
-	if err != nil {
-		return WithKind(KindInvalidCode, fmt.Errorf("grant: %w", err))
+	if err := w.Credentials.FinishEnrolment(w.network, code); err != nil {
+		return err
 	}
-	credentials := w.Credentials
-	if credentials.Enrolled && credentials.Account != grant.Account {
-		return WithKind(KindInvalidCode, fmt.Errorf("grant is for account %s, but this wallet holds %s", ledger.FormatAccount(grant.Account), ledger.FormatAccount(credentials.Account)))
-	}
-	if err := credentials.FinishTokenRequest(w.network, grant.BlindSignature); credentials.Enrolled && errors.Is(err, client.ErrNoTokenRequest) {
-		return WithKind(KindInvalidCode, fmt.Errorf("this wallet has already accepted a grant for account %s; to renew, make a request first: %w", ledger.FormatAccount(grant.Account), err))
-	} else if err != nil {
-		return WithKind(KindInvalidCode, fmt.Errorf("grant does not answer this wallet's latest request: %w", err))
-	}
-	if !credentials.Enrolled {
-		// After a key replacement the account already has a sequence number, which the client must query.
-		credentials.Account, credentials.Enrolled, credentials.Restored = grant.Account, true, true
-	}
-	if len(grant.ValidatorAddresses) > 0 {
-		credentials.ValidatorAddresses = grant.ValidatorAddresses
-	}
-	w.Credentials = credentials
-	return client.SaveCredentials(w.store, credentials)
+	return client.SaveCredentials(w.store, w.Credentials)
 }
 
 // Connect opens a session with config, which is GetClientConfig's with the caller's callbacks. Unless config is

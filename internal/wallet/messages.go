@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
@@ -60,11 +60,11 @@ func (s Snapshot) formatDuration(duration time.Duration) string {
 func FormatTime(instant time.Time) string { return instant.Local().Format("2006-01-02 15:04 MST") }
 
 // FormatSender names the sender of an incoming payment.
-func (s Snapshot) FormatSender(sender uint32) string {
-	if sender == ledger.IssuerAccount {
+func (s Snapshot) FormatSender(sender client.Account) string {
+	if sender.IsZero() {
 		return s.translate("issuer")
 	}
-	return ledger.FormatAccount(sender)
+	return sender.String()
 }
 
 func (s Snapshot) describeProofAge(provenAt time.Time) string {

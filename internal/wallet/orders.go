@@ -52,13 +52,12 @@ func (o Order) GetKey() string {
 }
 
 func (o Order) convert() client.Order {
-	order := client.Order{Key: o.GetKey(), Outputs: make([]client.Output, len(o.Outputs)), PayoutID: o.PayoutID, IsRepeat: o.IsRepeat}
+	order := client.Order{Key: o.GetKey(), Outputs: make([]client.Output, len(o.Outputs)), PayoutID: o.PayoutID}
 	for index, output := range o.Outputs {
-		order.Outputs[index] = client.Output(output)
+		order.Outputs[index] = client.Output{Recipient: client.AccountFromIndex(output.Recipient), Amount: output.Amount}
 	}
 	if strings.TrimSpace(o.Payout) != "" {
-		id := payout.DeriveID(o.Payout)
-		order.PayoutID = id[:]
+		order.PayoutID = client.DerivePayoutID(o.Payout)
 	}
 	return order
 }

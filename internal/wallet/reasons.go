@@ -8,39 +8,26 @@ import (
 )
 
 // reason identifies why a row moved no money. Its message has the key "reason." followed by it.
-type reason string
+type reason = client.Reason
 
 const (
-	reasonInsufficientFunds reason = "insufficient_funds"
-	reasonAlreadyPaid       reason = "already_paid"
-	reasonUnknownPayout     reason = "unknown_payout"
-	reasonPayoutClosed      reason = "payout_closed"
+	reasonInsufficientFunds = client.ReasonInsufficientFunds
+	reasonAlreadyPaid       = client.ReasonAlreadyPaidInPayout
+	reasonUnknownPayout     = client.ReasonUnknownPayout
+	reasonPayoutClosed      = client.ReasonPayoutClosed
 )
 
-var reasonsByText = map[string]reason{
-	ledger.OutcomeInsufficientFunds.String(): reasonInsufficientFunds,
-	ledger.OutcomeAlreadyPaid.String():       reasonAlreadyPaid,
-	ledger.OutcomeUnknownPayout.String():     reasonUnknownPayout,
-	ledger.OutcomePayoutClosed.String():      reasonPayoutClosed,
-	ledger.OutcomeUnknownAccount.String():    "unknown_account",
-	ledger.OutcomeRecipientFrozen.String():   "recipient_frozen",
-	ledger.OutcomeSenderFrozen.String():      "sender_frozen",
-	ledger.OutcomeNotApproved.String():       "not_approved",
-	ledger.OutcomeNotPayer.String():          "not_payer",
-	ledger.OutcomeLimitExceeded.String():     "limit_exceeded",
+func convertOutput(output client.Output) ledger.Output {
+	return ledger.Output{Recipient: output.Recipient.GetIndex(), Amount: output.Amount}
 }
 
-func convertReason(text string) reason {
-	if known, found := reasonsByText[text]; found {
-		return known
+func getSender(incoming client.IncomingPayment) uint32 { return incoming.Sender.GetIndex() }
+
+func getOutcomeTime(payment client.Payment) time.Time {
+	if payment.FinalAt.IsZero() {
+		return payment.CreatedAt
 	}
-	return reason(text)
+	return payment.FinalAt
 }
 
-func convertOutput(output client.Output) ledger.Output { return ledger.Output(output) }
-
-func getSender(incoming client.IncomingPayment) uint32 { return incoming.Sender }
-
-func getOutcomeTime(payment client.Payment) time.Time { return payment.CreatedAt }
-
-func wasSpentBeforeScan(client.Carried) bool { return false }
+func wasSpentBeforeScan(carried client.Carried) bool { return carried.AlreadyPaid }

@@ -15,7 +15,7 @@ func parseRows(text string) (rows []client.Row) {
 		row := client.Row{Status: client.StatusConfirmed}
 		var letter rune
 		must(fmt.Sscanf(field, "%c%d", &letter, &row.Amount))
-		row.Recipient = uint32(letter)
+		row.Recipient = client.AccountFromIndex(uint32(letter))
 		if strings.HasSuffix(field, "!") {
 			row.Status = client.StatusRejected
 		}

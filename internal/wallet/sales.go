@@ -149,7 +149,7 @@ func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Car
 	}
 	carried = slices.Clone(carried)
 	for _, incoming := range s.Client.ListIncoming() {
-		if isAccepted[incoming.Index] || incoming.Issued {
+		if isAccepted[incoming.Index] || incoming.Kind != client.IncomingTransfer {
 			continue
 		}
 		index := slices.IndexFunc(carried, func(code client.Carried) bool {

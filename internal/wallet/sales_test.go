@@ -82,7 +82,7 @@ func TestArrivalsAreNewDirectPayments(t *testing.T) {
 		}
 		n.ConfirmPayment(buyer, "today", 1, 5)
 		n.WaitUntil("three incoming payments", func() bool { return must(seller.WatchSale(sale)) && len(seller.Client.ListIncoming()) == 3 })
-		if arrivals := must(seller.GetSale(sale.ID)).Arrivals; len(arrivals) != 1 || arrivals[0].Sender != 0 || arrivals[0].Index == 0 || must(seller.GetSale(sale.ID)).IsPaid {
+		if arrivals := must(seller.GetSale(sale.ID)).Arrivals; len(arrivals) != 1 || arrivals[0].Sender.GetIndex() != 0 || arrivals[0].Index == 0 || must(seller.GetSale(sale.ID)).IsPaid {
 			t.Errorf("arrivals = %+v; expected only today's direct payment", arrivals)
 		}
 	})

@@ -54,7 +54,7 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	if (sale.Carried != nil || sale.Accepted != nil) && known.SaleID == "" && !allowsFurtherBuyer {
 		return Sale{}, NewError(KindSaleClosed, "error.sale_closed")
 	}
-	carried, err := s.Client.CarryForSale(client.Sale{ID: sale.requestID, Recipient: s.Account, Amount: sale.Amount}, code)
+	carried, err := s.Client.CarryForSale(client.Sale{ID: sale.requestID, Recipient: client.AccountFromIndex(s.Account), Amount: sale.Amount}, code)
 	if err != nil {
 		return Sale{}, err
 	}

@@ -103,7 +103,7 @@ func tallyRows(rows []client.Row) (tally rowTally) {
 			tally.alreadyPaidCount++
 		case IsUnpaid(row):
 			tally.unpaidCount++
-			if reason := convertReason(row.Reason); reason != "" && !slices.Contains(tally.reasons, reason) {
+			if reason := row.Reason; reason != "" && !slices.Contains(tally.reasons, reason) {
 				tally.reasons = append(tally.reasons, reason)
 			}
 		}
@@ -216,14 +216,14 @@ func (s Snapshot) formatReason(cause reason) string {
 
 // IsAlreadyPaid reports whether the ledger skipped row because its payout had paid the recipient. Such a row is never
 // shown as rejected, since a field worker would then pay it in cash.
-func IsAlreadyPaid(row client.Row) bool { return convertReason(row.Reason) == reasonAlreadyPaid }
+func IsAlreadyPaid(row client.Row) bool { return row.Reason == reasonAlreadyPaid }
 
 // DescribeRow returns the status of one row. Its Detail is the reason for a rejection.
 func (s Snapshot) DescribeRow(row client.Row) Notice {
 	if IsAlreadyPaid(row) {
 		return s.buildNotice(noticeAlreadyPaid)
 	}
-	return s.buildNotice(statusNotices[row.Status], s.formatReason(convertReason(row.Reason)))
+	return s.buildNotice(statusNotices[row.Status], s.formatReason(row.Reason))
 }
 
 // DescribeChangedRow says what a correction does for an account that was paid another amount.
@@ -255,7 +255,7 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(paid, s.translate("sale.paid"))
 	case carried.Status.IsFinal():
 		kind := noticeKind{"Not paid", "status.not_paid", ToneUnpaid}
-		return s.buildNotice(kind, s.translate("sale.not_paid"), s.describeReason(convertReason(carried.Reason)))
+		return s.buildNotice(kind, s.translate("sale.not_paid"), s.describeReason(carried.Reason))
 	case !s.Health.Ready:
 		return s.buildNotice(noticeKind{"Waiting", "status.no_signal", ToneWarning}, s.translate("sale.no_signal"), keepGoods)
 	case carried.Status == client.StatusUnconfirmed:
@@ -276,5 +276,5 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 	case carried.Status == client.StatusConfirmed:
 		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
 	}
-	return s.buildNotice(noticeKind{"Rejected", "status.no_money", ToneUnpaid}, s.describeReason(convertReason(carried.Reason)))
+	return s.buildNotice(noticeKind{"Rejected", "status.no_money", ToneUnpaid}, s.describeReason(carried.Reason))
 }

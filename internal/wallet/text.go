@@ -7,7 +7,6 @@ import (
 	"unicode"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // FormatBalance returns the account, its balance and the balance's age, for a terminal.
@@ -89,7 +88,7 @@ func FormatPayment(summary Summary) string {
 func (s Snapshot) FormatSale(sale Sale) string {
 	notice, subject := s.DescribeSale(sale), "any amount"
 	if sale.Carried != nil {
-		subject = s.Currency.FormatWithCode(sale.Carried.Amount) + " from " + ledger.FormatAccount(sale.Carried.Sender)
+		subject = s.Currency.FormatWithCode(sale.Carried.Amount) + " from " + sale.Carried.Sender.String()
 	} else if sale.Accepted != nil {
 		subject = s.FormatAmount(sale.Accepted.Amount) + " from " + s.FormatSender(sale.Accepted.Sender)
 	} else if sale.Amount > 0 {
@@ -108,7 +107,7 @@ func (s Snapshot) FormatSale(sale Sale) string {
 func (s Snapshot) FormatCarried(carried client.Carried) string {
 	notice, subject := s.DescribeCarried(carried), "Balance query"
 	if !carried.IsQuery {
-		subject = fmt.Sprintf("%s from %s to %s", s.Currency.FormatWithCode(carried.Amount), ledger.FormatAccount(carried.Sender), ledger.FormatAccount(carried.Recipient))
+		subject = fmt.Sprintf("%s from %s to %s", s.Currency.FormatWithCode(carried.Amount), carried.Sender.String(), carried.Recipient.String())
 	}
 	return fmt.Sprintf("%s, first scanned on %s. %s\n", subject, FormatTime(carried.CreatedAt), FormatNotice(notice))
 }
@@ -119,7 +118,7 @@ func (s Snapshot) FormatRows(rows []client.Row) string {
 	for _, row := range rows {
 		notice := s.DescribeRow(row)
 		status := strings.TrimSuffix(notice.Label+": "+notice.Detail, ": ")
-		fmt.Fprintf(&text, "%9s %14s  %s\n", ledger.FormatAccount(row.Recipient), s.Currency.Format(row.Amount), status)
+		fmt.Fprintf(&text, "%9s %14s  %s\n", row.Recipient.String(), s.Currency.Format(row.Amount), status)
 	}
 	return text.String()
 }

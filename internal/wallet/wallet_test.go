@@ -11,7 +11,6 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/crypto/token"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
@@ -103,7 +102,7 @@ func TestOnlyProofIsWordedAsFinal(t *testing.T) {
 }
 
 func TestAlreadyPaidRowsAreNotCalledRejected(t *testing.T) {
-	row := client.Row{Status: client.StatusRejected, Reason: ledger.OutcomeAlreadyPaid.String()}
+	row := client.Row{Status: client.StatusRejected, Reason: client.ReasonAlreadyPaidInPayout}
 	summary := Snapshot{}.Summarize(client.Payment{Status: client.StatusRejected, Rows: []client.Row{row}})
 	if summary.Label != "Already paid" || !summary.IsSettled || (Snapshot{}).DescribeRow(row).Label != "Already paid" || !strings.Contains(summary.Detail, "do not pay those again") {
 		t.Errorf("summary = %+v", summary)

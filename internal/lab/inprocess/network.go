@@ -218,7 +218,7 @@ func (n *Network) WaitForConfirmation(phone *client.Client, key string) {
 // ConfirmPayment pays amount to recipient under key and waits for the confirmation.
 func (n *Network) ConfirmPayment(phone *client.Client, key string, recipient uint32, amount uint64) {
 	n.t.Helper()
-	_, err := phone.Pay(client.Order{Key: key, Outputs: []client.Output{{Recipient: recipient, Amount: amount}}})
+	_, err := phone.Pay(client.Order{Key: key, Outputs: []client.Output{{Recipient: client.AccountFromIndex(recipient), Amount: amount}}})
 	n.RequireNoError(err)
 	n.WaitForConfirmation(phone, key)
 }

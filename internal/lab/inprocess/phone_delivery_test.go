@@ -18,7 +18,7 @@ func (n *Network) countLostSlots(phones []*client.Client, slotCount int) []int {
 	time.Sleep((interval*8/10 - n.getSlotOffset() + interval) % interval)
 	for slot := range slotCount {
 		for _, phone := range phones {
-			_, err := phone.Pay(client.Order{Key: fmt.Sprint(slot), Outputs: []client.Output{{Recipient: 0, Amount: uint64(slot + 1)}}})
+			_, err := phone.Pay(client.Order{Key: fmt.Sprint(slot), Outputs: []client.Output{{Recipient: client.AccountFromIndex(0), Amount: uint64(slot + 1)}}})
 			n.RequireNoError(err)
 		}
 		time.Sleep(interval)

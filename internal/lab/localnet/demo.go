@@ -128,13 +128,13 @@ func (d *demo) closePhones() {
 func (d *demo) makePayment(ctx context.Context) error {
 	const key = "demo"
 	for account := firstBackgroundPayer; account < demoPhoneCount; account++ {
-		order := client.Order{Key: key, Outputs: []client.Output{{Recipient: uint32(account - 1), Amount: uint64(account)}}}
+		order := client.Order{Key: key, Outputs: []client.Output{{Recipient: client.AccountFromIndex(uint32(account - 1)), Amount: uint64(account)}}}
 		if _, err := d.phones[account].Pay(order); err != nil {
 			return err
 		}
 	}
 	payer, offered := d.phones[payerAccount], time.Now()
-	payment, err := payer.Pay(client.Order{Key: key, Outputs: []client.Output{{Recipient: recipientAccount, Amount: demoAmount}}})
+	payment, err := payer.Pay(client.Order{Key: key, Outputs: []client.Output{{Recipient: client.AccountFromIndex(recipientAccount), Amount: demoAmount}}})
 	if err != nil {
 		return err
 	}
@@ -170,11 +170,11 @@ func (d *demo) verifyReceipt(ctx context.Context) error {
 		return err
 	}
 	incoming := recipient.ListIncoming()[0]
-	if incoming.Sender != payerAccount || incoming.Amount != demoAmount {
+	if incoming.Sender.GetIndex() != payerAccount || incoming.Amount != demoAmount {
 		return fmt.Errorf("the recipient verified %+v, expected %d from account %d", incoming, demoAmount, payerAccount)
 	}
 	d.printStep("The recipient verified %s from account %s in block %d. Its balance is %s.", d.currency.Format(incoming.Amount),
-		ledger.FormatAccount(incoming.Sender), incoming.Height, d.currency.Format(recipient.GetBalance().Amount))
+		incoming.Sender, incoming.Height, d.currency.Format(recipient.GetBalance().Amount))
 	return nil
 }
 

@@ -188,7 +188,7 @@ func (l *load) offerPayments(interval time.Duration) error {
 		key := strconv.Itoa(len(l.payments))
 		l.indexes[key], l.payments = len(l.payments), append(l.payments, record.Payment{Sender: uint32(phone), OfferedMs: at.Milliseconds()})
 		l.mutex.Unlock()
-		output := client.Output{Recipient: uint32((phone + 1) % len(l.phones)), Amount: 1 + rand.Uint64N(1000)}
+		output := client.Output{Recipient: client.AccountFromIndex(uint32((phone + 1) % len(l.phones))), Amount: 1 + rand.Uint64N(1000)}
 		if _, err := l.phones[phone].Pay(client.Order{Key: key, Outputs: []client.Output{output}}); err != nil {
 			return err
 		}

@@ -86,7 +86,7 @@ func TestRunningValidatorsAndPhonesApplyAParameterChange(t *testing.T) {
 		}
 
 		n.StopValidators(1, 2, 3)
-		_, err = phone.Pay(client.Order{Key: "halted", Outputs: []client.Output{{Recipient: 1, Amount: 10}}})
+		_, err = phone.Pay(client.Order{Key: "halted", Outputs: []client.Output{{Recipient: client.AccountFromIndex(1), Amount: 10}}})
 		n.RequireNoError(err)
 		<-time.After(3 * roster.Parameters.UnconfirmedAfter)
 		if payment, _ := phone.GetPayment("halted"); payment.Status == client.StatusUnconfirmed {
@@ -117,7 +117,7 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 		phone := n.OpenPhone(0)
 		n.ConfirmPayment(phone, "before", 1, 10)
 		wipeValidators(n, 2, 3)
-		_, err := phone.Pay(client.Order{Key: "halted", Outputs: []client.Output{{Recipient: 1, Amount: 20}}})
+		_, err := phone.Pay(client.Order{Key: "halted", Outputs: []client.Output{{Recipient: client.AccountFromIndex(1), Amount: 20}}})
 		n.RequireNoError(err)
 		if problem := n.GetStatus(2).Problem; !strings.Contains(problem, "mixledger restart") {
 			t.Fatalf("problem of a wiped validator is %q", problem)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 )
 
@@ -55,13 +54,13 @@ func verifyReceipt(genesis *chain.Genesis, input io.Reader) (string, error) {
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "Valid receipt of transaction %s\nFrom account %s, executed no later than block %d (%s)\n",
-		receipt.TransactionID, ledger.FormatAccount(receipt.Sender), receipt.Height, receipt.Time.UTC().Format(time.RFC3339))
+		receipt.TransactionID, receipt.Sender, receipt.Height, receipt.Time.UTC().Format(time.RFC3339))
 	for _, row := range receipt.Rows {
 		outcome := "paid"
 		if row.Status != client.StatusConfirmed {
-			outcome = "NOT PAID by this transaction: " + row.Reason
+			outcome = "NOT PAID by this transaction: " + row.Reason.Describe()
 		}
-		fmt.Fprintf(&text, "To account %s: %s, %s\n", ledger.FormatAccount(row.Recipient), amount.GetCurrency(genesis).FormatWithCode(row.Amount), outcome)
+		fmt.Fprintf(&text, "To account %s: %s, %s\n", row.Recipient, amount.GetCurrency(genesis).FormatWithCode(row.Amount), outcome)
 	}
 	return text.String(), nil
 }

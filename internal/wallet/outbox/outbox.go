@@ -41,8 +41,6 @@ type entry struct {
 	Item
 	// duePacket is the first packet in which the item is new or overdue.
 	duePacket uint64
-	// firstPacket is the first one that may carry the item.
-	firstPacket uint64
 	// lastPacket carried the item, and expiryPacket is the first that must not. Zero means none.
 	lastPacket, expiryPacket uint64
 	sendCount                int
@@ -81,13 +79,8 @@ func (o *Outbox) findEntry(group Group, id uint64) (index int, found bool) {
 }
 
 // Put adds an item, or replaces the one with its group and ID.
-func (o *Outbox) Put(item Item) { o.putFrom(item, 0) }
-
-// PutAfterReply is Put for an item that the reply to packet caused.
-func (o *Outbox) PutAfterReply(item Item, packet uint64) { o.putFrom(item, packet+ReplyLag) }
-
-func (o *Outbox) putFrom(item Item, firstPacket uint64) {
-	added := entry{Item: item, duePacket: max(o.lastPacket+1, firstPacket), firstPacket: firstPacket}
+func (o *Outbox) Put(item Item) {
+	added := entry{Item: item, duePacket: o.lastPacket + 1}
 	if item.Group != OwnGroup {
 		added.arrival = o.allocateArrival()
 	}
@@ -130,6 +123,16 @@ func (o *Outbox) GetOldestOwnID() (id uint64, found bool) {
 		return 0, false
 	}
 	return o.entries[0].ID, true
+}
+
+// CountUnsentBytes returns the size of the items of OwnGroup that no packet has carried yet.
+func (o *Outbox) CountUnsentBytes() (size int) {
+	for _, e := range o.entries {
+		if e.Group == OwnGroup && e.sendCount == 0 {
+			size += len(e.Data)
+		}
+	}
+	return size
 }
 
 // CountGroups returns the number of groups that had items at the last Fill, or have got some since.
@@ -176,7 +179,7 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 	takeEntries := func(matches func(e *entry) bool) bool {
 		for i := range o.entries {
 			e := &o.entries[i]
-			if e.Group != group || e.lastPacket == packet || e.firstPacket > packet || !matches(e) {
+			if e.Group != group || e.lastPacket == packet || !matches(e) {
 				continue
 			}
 			if len(e.Data) > capacity {

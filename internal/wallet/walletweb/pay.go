@@ -29,7 +29,9 @@ func (s *Server) selectKey(request *http.Request, outputs []ledger.Output) strin
 }
 
 func hasOutputs(payment client.Payment, outputs []ledger.Output) bool {
-	return slices.EqualFunc(payment.Rows, outputs, func(row client.Row, output ledger.Output) bool { return row.Output == client.Output(output) })
+	return slices.EqualFunc(payment.Rows, outputs, func(row client.Row, output ledger.Output) bool {
+		return row.Output == client.Output{Recipient: client.AccountFromIndex(output.Recipient), Amount: output.Amount}
+	})
 }
 
 // redirectToReview shows the review of stored.Order, or else the form with the error.

@@ -215,11 +215,11 @@ func (c *holdingClient) GetPayment(key string) (client.Payment, error) {
 	if key != "rent" {
 		return c.Client.GetPayment(key)
 	}
-	return client.Payment{Key: key, Status: c.status, Rows: []client.Row{{Output: client.Output{Recipient: 1, Amount: 5}, Status: c.status}}}, nil
+	return client.Payment{Key: key, Status: c.status, Rows: []client.Row{{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 5}, Status: c.status}}}, nil
 }
 
 func (c *holdingClient) ListOtherPayments() []client.OtherPayment {
-	return []client.OtherPayment{{Row: &client.Row{Output: client.Output{Recipient: 2, Amount: 700}, Status: client.StatusConfirmed}}, {}}
+	return []client.OtherPayment{{Row: &client.Row{Output: client.Output{Recipient: client.AccountFromIndex(2), Amount: 700}, Status: client.StatusConfirmed}}, {}}
 }
 
 func (c *holdingClient) ResolveHeld(key string, payAgain bool) (client.Payment, error) {

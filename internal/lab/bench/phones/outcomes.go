@@ -42,7 +42,7 @@ func newOutcomeTable(payments []workload.Payment) *outcomeTable {
 func (t *outcomeTable) buildOrder(firstIndex int) client.Order {
 	order := client.Order{Key: strconv.Itoa(firstIndex), Outputs: make([]client.Output, t.payments[firstIndex].RowCount)}
 	for i := range order.Outputs {
-		order.Outputs[i] = client.Output{Recipient: t.payments[firstIndex+i].Recipient, Amount: t.payments[firstIndex+i].Amount}
+		order.Outputs[i] = client.Output{Recipient: client.AccountFromIndex(t.payments[firstIndex+i].Recipient), Amount: t.payments[firstIndex+i].Amount}
 	}
 	return order
 }
@@ -106,7 +106,7 @@ func (t *outcomeTable) recordCarriedUpdate(update client.Carried) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	index, found := t.carriedIndexes[update.ID]
-	if !found || update.Output != t.buildOrder(index).Outputs[0] || update.Sender != t.payments[index].Sender {
+	if !found || update.Output != t.buildOrder(index).Outputs[0] || update.Sender.GetIndex() != t.payments[index].Sender {
 		t.contradictions = append(t.contradictions, fmt.Sprintf("a carrier reports %+v, which was never offered", update))
 		return
 	}

@@ -48,7 +48,7 @@ func TestCarriedPaymentTakesTheCarriersOutcomeAndIsComparedWithThePayers(t *test
 		if table.getProgress().FinalCount != 0 || !table.isFinalForPayer(0) {
 			t.Fatal("the payer's report counts as the carrier's")
 		}
-		table.recordCarriedUpdate(client.Carried{ID: "id", Sender: 1, Output: client.Output{Recipient: 2, Amount: 5}, Status: client.StatusConfirmed})
+		table.recordCarriedUpdate(client.Carried{ID: "id", Sender: client.AccountFromIndex(1), Output: client.Output{Recipient: client.AccountFromIndex(2), Amount: 5}, Status: client.StatusConfirmed})
 		result := table.buildResult(false)
 		payment := result.Outcomes[0].Describe(table.payments[0], "")
 		if payment.Status != "confirmed" || payment.GetSendingPhone() != 7 || len(result.Contradictions) != expectedContradictions || len(table.takeFinalCarried()) != 1 {

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
+)
+
+// A payment that leaves when its phone reconnects lets a reader of the ledger match the account with the phone. So
+// those that an outage has kept back are spread over the online time after it (journal/carried-privacy.md).
+const (
+	// maxBriefOutage delays nothing. It exceeds any likely gap between two packets of the Poisson schedule.
+	maxBriefOutage = 2 * time.Minute
+	maxSpread      = time.Hour
+)
+
+// isInOutage reports whether the next connected packet will delay the unstarted orders.
+func (w *wallet) isInOutage() bool {
+	return readWallClock(w.config).Sub(w.account.OnlineAt) > maxBriefOutage
+}
+
+// advanceOnlineTime runs for each packet that is built while the phone is connected.
+func (w *wallet) advanceOnlineTime() {
+	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
+	wasInOutage, spreadCount := w.isInOutage(), min(now.Sub(w.account.OnlineAt), maxSpread)/interval
+	w.account.OnlineAt = now
+	book.OnlineCount++
+	for _, order := range book.Orders {
+		if wasInOutage && order.IsUnstarted() && !order.IsSentDirectly && order.LeavesAt < book.OnlineCount {
+			book.MarkChanged(order)
+			order.LeavesAt = book.OnlineCount + rand.Uint64N(max(uint64(spreadCount), 1))
+			w.stageAccount()
+		}
+	}
+}
+
+// estimateDeparture returns Payment.LeavesAt.
+func (w *wallet) estimateDeparture(order *orderbook.Order) time.Time {
+	if order.LeavesAt <= w.book.OnlineCount {
+		return time.Time{}
+	}
+	delay := time.Duration(order.LeavesAt-w.book.OnlineCount) * w.config.Network.genesis.Parameters.BlockInterval
+	if now := readWallClock(w.config); now.Sub(w.account.OnlineAt) > maxBriefOutage {
+		return now.Add(delay)
+	}
+	return w.account.OnlineAt.Add(delay)
+}

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestPaymentsOfAnOutageAreSpreadOverAsMuchOnlineTime(t *testing.T) {
+	for _, outage := range []time.Duration{10 * time.Minute, 5 * time.Hour} {
+		t.Run(outage.String(), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				const paymentCount = 40
+				phone, spread := n.openOfflinePhone(0), min(outage, maxSpread)
+				for number := range paymentCount {
+					phone.pay(fmt.Sprint(number), newOutput(1, 1))
+				}
+				phone.config.Offline, phone.config.WallClock = false, func() time.Time { return time.Now().Add(outage) }
+				phone.start()
+				time.Sleep(slotLength)
+				announced := phone.ListPayments()
+				time.Sleep(spread / 2)
+				// A restart keeps the remaining delays.
+				phone.start()
+				time.Sleep(spread/2 + 3*slotLength)
+				var countByHalf [2]int
+				for index, payment := range phone.ListPayments() {
+					leavesAt := announced[index].LeavesAt.Add(-outage)
+					if payment.Status != StatusConfirmed || !announced[index].LeavesAt.IsZero() && payment.FinalAt.Sub(leavesAt).Abs() > 2*slotLength {
+						n.t.Errorf("payment is %+v, expected it to be confirmed at about %v", payment, leavesAt)
+					}
+					countByHalf[min(payment.FinalAt.Sub(n.Chain.Genesis.Time)/(spread/2), 1)]++
+				}
+				if slices.Min(countByHalf[:]) < 5 {
+					n.t.Errorf("the two halves of %v have %v payments, expected about equally many", spread, countByHalf)
+				}
+			})
+		})
+	}
+}
+
+func TestUserCanSendADelayedPaymentNowAndNewPaymentsAreNotDelayed(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		n.Update(func() { phone.socket.IsOffline = true })
+		time.Sleep(20 * time.Minute)
+		for number := range 5 {
+			phone.pay(fmt.Sprint(number), newOutput(1, 1))
+		}
+		time.Sleep(time.Minute)
+		n.Update(func() { phone.socket.IsOffline = false })
+		var delayed Payment
+		n.WaitUntil("a payment is delayed", 2*time.Minute, func() bool {
+			delayed = slices.MaxFunc(phone.ListPayments(), func(a, b Payment) int { return a.LeavesAt.Compare(b.LeavesAt) })
+			return !delayed.LeavesAt.IsZero()
+		})
+		time.Sleep(2 * slotLength)
+		phone.sendDirectly(delayed.Key)
+		phone.pay("new", newOutput(1, 1))
+		phone.waitForStatus("new", StatusConfirmed, 2*slotLength)
+		phone.waitForStatus(delayed.Key, StatusConfirmed, 0)
+	})
+}
+
+func TestPaymentThatWasQueuedBeforeABriefRestartTakesOneSlot(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(10 * time.Minute)
+		n.AdvanceToOffset(time.Second)
+		phone.pay("queued", newOutput(1, 5))
+		n.Require(phone.Close())
+		time.Sleep(3 * slotLength)
+		phone.start().waitForStatus("queued", StatusConfirmed, slotLength+5*time.Second)
+	})
+}
+
+func TestStoreWithCommitsOf160MillisecondsLosesNoSlot(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		phone.config.Store = &slowStore{commitTime: 160 * time.Millisecond}
+		phone.start()
+		time.Sleep(2 * slotLength)
+		// Each slot has a payment early and one just before the packet, while the previous ones are repeated.
+		for slot := range 12 {
+			for _, offset := range []time.Duration{6 * time.Second, 8700 * time.Millisecond} {
+				n.AdvanceToOffset(offset)
+				if slot > 0 && !phone.hasStatus(fmt.Sprint(slot-1, offset), StatusConfirmed) {
+					n.t.Fatalf("the payment at %v into slot %d lost a slot; usage is %+v", offset, slot-1, phone.GetHealth().Usage)
+				}
+				phone.pay(fmt.Sprint(slot, offset), newOutput(1, 1))
+			}
+		}
+	})
+}

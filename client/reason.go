@@ -1,0 +1,91 @@
+package client
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// Reason says why a transaction moved no money for a row. The values are stable identifiers.
+type Reason string
+
+// The values of Reason. The empty Reason means none.
+const (
+	ReasonInsufficientFunds Reason = "insufficient_funds"
+	ReasonUnknownAccount    Reason = "unknown_account"
+	ReasonRecipientFrozen   Reason = "recipient_frozen"
+	ReasonSenderFrozen      Reason = "sender_frozen"
+
+	ReasonUnknownPayout       Reason = "unknown_payout"
+	ReasonPayoutClosed        Reason = "payout_closed"
+	ReasonNotPayer            Reason = "not_payer"
+	ReasonNotApproved         Reason = "not_approved"
+	ReasonAlreadyPaidInPayout Reason = "already_paid_in_payout"
+	// ReasonNeedsPayout means that the row belongs to a payout that was approved before format 3.
+	ReasonNeedsPayout Reason = "needs_payout"
+
+	// ReasonAlreadyPaid means that an earlier transaction paid the same order. The payer's row is StatusConfirmed.
+	// For a carrier or a receipt it is StatusRejected, because no new money arrived.
+	ReasonAlreadyPaid Reason = "already_paid"
+	// ReasonAlreadyRejected means that an earlier transaction for the same order was rejected.
+	ReasonAlreadyRejected Reason = "already_rejected"
+	// ReasonCodeVoid means that the payer cancelled a carried code, or used its sequence number for another payment.
+	ReasonCodeVoid Reason = "code_void"
+	// ReasonOther stands for a reason that this version does not know.
+	ReasonOther Reason = "other"
+)
+
+var outcomesByReason = map[Reason]ledger.Outcome{
+	ReasonInsufficientFunds:   ledger.OutcomeInsufficientFunds,
+	ReasonUnknownAccount:      ledger.OutcomeUnknownAccount,
+	ReasonRecipientFrozen:     ledger.OutcomeRecipientFrozen,
+	ReasonSenderFrozen:        ledger.OutcomeSenderFrozen,
+	ReasonUnknownPayout:       ledger.OutcomeUnknownPayout,
+	ReasonPayoutClosed:        ledger.OutcomePayoutClosed,
+	ReasonNotPayer:            ledger.OutcomeNotPayer,
+	ReasonNotApproved:         ledger.OutcomeNotApproved,
+	ReasonAlreadyPaidInPayout: ledger.OutcomeAlreadyPaid,
+	ReasonNeedsPayout:         ledger.OutcomeNeedsPayout,
+	ReasonAlreadyPaid:         ledger.OutcomePaidBefore,
+	ReasonAlreadyRejected:     ledger.OutcomeRejectedBefore,
+}
+
+// ListReasons returns every Reason, sorted.
+func ListReasons() []Reason {
+	reasons := append(slices.Collect(maps.Keys(outcomesByReason)), ReasonCodeVoid, ReasonOther)
+	slices.Sort(reasons)
+	return reasons
+}
+
+// Describe returns the reason in English.
+func (r Reason) Describe() string {
+	if outcome, found := outcomesByReason[r]; found {
+		return outcome.String()
+	}
+	switch r {
+	case "":
+		return ""
+	case ReasonCodeVoid:
+		return "the payer cancelled the code, or used its sequence number for another payment"
+	}
+	return "the ledger rejected it"
+}
+
+// convertOutcome returns what outcome says about its own transaction.
+func convertOutcome(outcome ledger.Outcome) (Status, Reason) {
+	switch outcome {
+	case ledger.OutcomeConfirmed:
+		return StatusConfirmed, ""
+	case ledger.OutcomeCancelled:
+		return StatusCancelled, ""
+	case ledger.OutcomeListNeedsPayout:
+		return StatusRejected, ReasonNeedsPayout
+	}
+	for reason, candidate := range outcomesByReason {
+		if candidate == outcome {
+			return StatusRejected, reason
+		}
+	}
+	return StatusRejected, ReasonOther
+}

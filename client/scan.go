@@ -1,0 +1,86 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
+)
+
+// maxSettledEntries is the number of own entries after the book's base from which the wallet reads the history in between.
+const maxSettledEntries = 256
+
+// applySentPage gives the book the proven end of the sent history, and reports whether earlier entries would tell
+// nothing more. packet is 0 if it came in a code. isNew is orderbook.Proof.IsNew.
+func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (isComplete bool) {
+	baseCount, end, page := w.book.Base.Count, proven.proof.Sent, proven.page
+	result := w.book.ApplyProof(orderbook.Proof{
+		Packet: packet, Time: w.config.Network.genesis.GetSlotStart(proven.header.proof.Header.Slot),
+		Page: page, End: end, Window: proven.window, IsPartial: proven.proof.RecentLeaf != 0, IsNew: isNew,
+	})
+	w.stageAccount()
+	proven.page = result.Page
+	for _, execution := range result.Executions {
+		w.subtractPaid(result.Page.Start.Count+uint64(execution.Offset), execution)
+		w.stageReceipt(&proven, execution.Offset, execution.Transaction, execution.Outcomes)
+	}
+	if result.HasForeign {
+		w.markUnread(baseCount, end)
+	}
+	w.applyUnreadPage(&page)
+	if scan := w.queries.scan; scan != nil && scan.proof.Sent.Count <= w.book.Base.Count && result.IsComplete {
+		w.queries.scan = nil
+	}
+	if result.IsComplete && w.book.Base.Count >= w.book.ProvenCount {
+		w.account.NeedsScan = false
+	}
+	return result.IsComplete
+}
+
+// subtractPaid corrects a balance that was proven before the sent entry at index. If the payment exceeds that
+// balance, unknown payments have come in. A payout's rows are not paid from the balance.
+func (w *wallet) subtractPaid(index uint64, execution orderbook.Execution) {
+	contents, _ := execution.Transaction.Decode()
+	if index < w.account.BalanceSentCount || contents.Kind == ledger.KindPayout {
+		return
+	}
+	balance := &w.account.Balance
+	for rowIndex, output := range contents.Outputs {
+		if execution.Outcomes[rowIndex] == ledger.OutcomeConfirmed {
+			balance.Known = balance.Known && output.Amount <= balance.Amount
+			balance.Amount -= min(output.Amount, balance.Amount)
+		}
+	}
+}
+
+// hasUnresolved reports whether a confirmation, which left entries unexplained, calls for reading them.
+func (w *wallet) hasUnresolved(sent *sentRequest, confirmation *ledger.Confirmation) bool {
+	closed := confirmation.ListOmitted(sent.transactions)
+	for _, entry := range confirmation.Page.Sent {
+		closed = append(closed, entry.Sequence)
+	}
+	return len(w.book.Settled) > maxSettledEntries || slices.ContainsFunc(closed, w.book.IsSending)
+}
+
+// startScan pages back from the start of proven, until the book has what it needs.
+func (w *wallet) startScan(proven provenPage) {
+	switch {
+	case w.queries.scan != nil:
+	case proven.window == nil || proven.page.Start.Height == 0:
+		w.account.NeedsScan = true
+	default:
+		w.queries.scan = &historyScan{provenPage: proven}
+	}
+}
+
+// advanceScan consumes a page that continues the scan.
+func (w *wallet) advanceScan(packet uint64, page *ledger.Page) {
+	scan := w.queries.scan
+	if slices.ContainsFunc(page.Sent, isOpaque) || !scan.prependPage(page) {
+		return
+	}
+	if !w.applySentPage(packet, scan.provenPage, true) && scan.page.Start.Count <= w.book.Base.Count {
+		// A scan that reaches the base and is not complete has had a false outcome summary.
+		w.queries.scan, w.account.NeedsScan = nil, true
+	}
+}

@@ -1,0 +1,216 @@
+// Package orderbook is the wallet's state machine. It turns orders into signed transactions, and proofs into outcomes.
+// It has no I/O, lock, clock or goroutine.
+//
+//	AddOrder ──> queued ──SignQueued, SignCode──> sent ──ApplyProof──> confirmed, rejected or cancelled
+//	               ^  └──> held ──ResolveHeld──┐    │
+//	               └───────────────────────────┴────┘ another transaction took the sequence number
+//
+// A Book never asks whether it is a copy. These rules make every copy safe (journal/order-tags.md):
+//
+//  1. Each part of an order has a tag that every copy derives alike, and the ledger executes it at most once.
+//  2. A row becomes final only by the ledger's outcome for its part. A cancellation is such an outcome.
+//  3. An order is signed, any number of times, only with sequence numbers up to its limit. The ledger then still has
+//     the record of any earlier execution (ledger.OrderSpan).
+//  4. The limit rises only while every entry of the sent history since the order is the Book's own. Otherwise an
+//     order that reaches its limit is held.
+//
+// The caller stores TakeChanges before it sends or shows anything that they hold.
+package orderbook
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
+)
+
+// Config holds what a Book needs of its wallet.
+type Config struct {
+	ChainID chain.Hash
+	Key     ed25519.PrivateKey
+	// Outbox receives the transactions that this phone sends, in outbox.OwnGroup.
+	Outbox *outbox.Outbox
+	// EncodeCode returns the text form of a transaction that another phone is to send.
+	EncodeCode func(signed ledger.Transaction, opening ledger.NonceOpening, saleID string) string
+}
+
+// Account is the stored view of the account's sent history.
+type Account struct {
+	Number uint32 `json:"number"`
+	// Synchronized is false until a restored wallet has learned Number and Base.
+	Synchronized bool `json:"synchronized"`
+	// Base is the position up to which every entry is known to be the Book's own, or to be foreign.
+	Base ledger.Checkpoint `json:"base"`
+	// BaseSequenceEnd is at most 1 + the highest sequence number before Base.
+	BaseSequenceEnd uint64 `json:"base_sequence_end,omitempty"`
+	// Settled holds the Book's own entries after Base.
+	Settled []SettledEntry `json:"settled,omitempty"`
+	// ProvenCount is the greatest length of the sent history in any proof.
+	ProvenCount  uint64 `json:"proven_count,omitempty"`
+	NextSequence uint64 `json:"next_sequence,omitempty"`
+	// NeedsCheck keeps orders with IsUntagged from being signed until a new proof has accounted for every entry.
+	NeedsCheck bool `json:"needs_check,omitempty"`
+	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
+	OnlineCount uint64 `json:"online_count,omitempty"`
+}
+
+// SettledEntry is an opaque entry of the sent history, at Index.
+type SettledEntry struct {
+	Index    uint64     `json:"index"`
+	Sequence uint64     `json:"sequence"`
+	Digest   chain.Hash `json:"digest"`
+}
+
+// Changes is what a Book has changed since the last TakeChanges.
+type Changes struct {
+	Orders []*Order
+	// Transactions is keyed by sequence number. A nil value means that the transaction is finished.
+	Transactions map[uint64]*Transaction
+}
+
+// Book holds one account's open orders. The caller may read its fields, and stores Account after ApplyProof.
+type Book struct {
+	Account
+	Orders       []*Order       // open, by number
+	Transactions []*Transaction // by sequence number
+
+	config  Config
+	changes Changes
+	// fingerprints holds those of every order that the wallet has had.
+	fingerprints map[ledger.Fingerprint]struct{}
+}
+
+// Load returns the Book with the stored open orders and transactions, and resumes sending those.
+func Load(config Config, account Account, orders []*Order, transactions []*Transaction) (*Book, error) {
+	book := &Book{Account: account, Orders: orders, Transactions: transactions, config: config}
+	for index, transaction := range transactions {
+		err := book.checkTransaction(transaction)
+		if index > 0 && transaction.Sequence <= transactions[index-1].Sequence {
+			err = errors.New("its sequence number is out of order")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("transaction %d: %w", transaction.Sequence, err)
+		}
+		book.NextSequence = max(book.NextSequence, transaction.Sequence+1)
+	}
+	for _, order := range orders {
+		if len(order.Seed) == 0 {
+			book.MarkChanged(order)
+			book.assignSeed(order)
+		}
+		book.AddFingerprints(order.ListFingerprints())
+	}
+	for _, transaction := range transactions {
+		book.resumeTransaction(transaction)
+	}
+	book.holdExpired()
+	return book, nil
+}
+
+// AddFingerprints registers those of a final order, so that no new order gets one of them.
+func (b *Book) AddFingerprints(fingerprints []ledger.Fingerprint) {
+	if b.fingerprints == nil {
+		b.fingerprints = make(map[ledger.Fingerprint]struct{})
+	}
+	for _, fingerprint := range fingerprints {
+		b.fingerprints[fingerprint] = struct{}{}
+	}
+}
+
+// AddOrder queues the rows of order, whose Number must exceed every earlier one.
+func (b *Book) AddOrder(order *Order) {
+	b.assignSeed(order)
+	b.AddFingerprints(order.ListFingerprints())
+	b.resetLimit(order)
+	b.Orders = append(b.Orders, order)
+	b.MarkChanged(order)
+}
+
+// Cancel makes the ledger record the open rows of order as cancelled, unless it executes them first.
+func (b *Book) Cancel(order *Order) {
+	b.MarkChanged(order)
+	order.CancelRequested = true
+	for _, transaction := range b.ListTransactions(order) {
+		b.replaceTransaction(transaction)
+		b.sendTransaction(transaction)
+	}
+}
+
+// SendDirectly makes this phone send order, without a delay.
+func (b *Book) SendDirectly(order *Order) {
+	wasSent := order.IsSentByPhone()
+	b.MarkChanged(order)
+	order.IsSentDirectly, order.LeavesAt = true, 0
+	if !wasSent {
+		for _, transaction := range b.ListTransactions(order) {
+			b.sendTransaction(transaction)
+		}
+	}
+}
+
+// ResolveHeld dismisses the held rows of order, or queues them as if the order were new.
+func (b *Book) ResolveHeld(order *Order, payAgain bool) {
+	if !payAgain {
+		b.changeRows(order, StatusHeld, StatusDismissed)
+		return
+	}
+	b.changeRows(order, StatusHeld, StatusQueued)
+	order.CancelRequested, order.IsUntagged = false, false
+	b.resetLimit(order)
+}
+
+func (b *Book) changeRows(order *Order, from, to Status) {
+	for index := range order.Rows {
+		if row := &order.Rows[index]; row.Status == from {
+			b.MarkChanged(order)
+			row.Status = to
+		}
+	}
+}
+
+// MarkChanged adds order to the Changes. It must precede the change.
+func (b *Book) MarkChanged(order *Order) {
+	if order.stored == nil {
+		stored := *order
+		stored.Rows = slices.Clone(order.Rows)
+		order.stored, b.changes.Orders = &stored, append(b.changes.Orders, order)
+	}
+}
+
+func (b *Book) markTransaction(sequence uint64, transaction *Transaction) {
+	if b.changes.Transactions == nil {
+		b.changes.Transactions = make(map[uint64]*Transaction)
+	}
+	b.changes.Transactions[sequence] = transaction
+}
+
+// HasUnstoredTransactions reports whether the outbox may hold a transaction that is not stored.
+func (b *Book) HasUnstoredTransactions() bool { return len(b.changes.Transactions) > 0 }
+
+// TakeChanges removes the final orders from the Book. Once the changes are stored, call MarkStored on each order.
+func (b *Book) TakeChanges() Changes {
+	changes := b.changes
+	b.changes = Changes{}
+	for _, order := range changes.Orders {
+		order.Status = order.summarizeRows()
+	}
+	if slices.ContainsFunc(changes.Orders, (*Order).IsFinal) {
+		b.Orders = slices.DeleteFunc(b.Orders, (*Order).IsFinal)
+	}
+	return changes
+}
+
+func (b *Book) findOrder(number uint64) *Order {
+	index, found := slices.BinarySearchFunc(b.Orders, number, func(order *Order, number uint64) int {
+		return cmp.Compare(order.Number, number)
+	})
+	if !found {
+		return nil
+	}
+	return b.Orders[index]
+}

@@ -1,0 +1,100 @@
+package orderbook
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// maxInferenceHashes bounds the search of extendPage.
+const maxInferenceHashes = 4096
+
+// entrySearch looks for the order and the outcomes of own transactions that give a proven accumulator.
+type entrySearch struct {
+	book            *Book
+	end             ledger.Checkpoint
+	entries         []ledger.SentEntry
+	transactions    []*Transaction // nil while in entries
+	candidates      [][]ledger.SentEntry
+	remainingHashes int
+}
+
+// extendPage prepends the entries from Base on, if they are all the Book's own. It tries the likely outcomes in the
+// likely order first, and so needs no history to prove any number of confirmed transactions of any age.
+func (b *Book) extendPage(page ledger.Page, window *ledger.SequenceWindow) ledger.Page {
+	if page.Start.Count <= b.Base.Count {
+		return page
+	}
+	transactions := slices.DeleteFunc(slices.Clone(b.Transactions), func(transaction *Transaction) bool {
+		return transaction.isInPage(&page) || !transaction.mayBeClosed(window)
+	})
+	count := page.Start.Count - b.Base.Count
+	if count > uint64(len(transactions)+len(b.Settled)) {
+		return page
+	}
+	search := entrySearch{
+		book: b, end: page.Start, entries: make([]ledger.SentEntry, count), transactions: transactions,
+		candidates: make([][]ledger.SentEntry, len(transactions)), remainingHashes: maxInferenceHashes + int(count),
+	}
+	if !search.continueFrom(b.Base) {
+		return page
+	}
+	return ledger.Page{Start: b.Base, Sent: slices.Concat(search.entries, page.Sent)}
+}
+
+func (s *entrySearch) tryEntry(position ledger.Checkpoint, entry ledger.SentEntry) bool {
+	s.entries[position.Count-s.book.Base.Count] = entry
+	position.AppendSent(&entry, 0)
+	s.remainingHashes--
+	return s.continueFrom(position)
+}
+
+func (s *entrySearch) continueFrom(position ledger.Checkpoint) bool {
+	if position.Count == s.end.Count {
+		return position.Accumulator == s.end.Accumulator
+	}
+	if index, found := s.book.findSettled(position.Count); found {
+		settled := s.book.Settled[index]
+		return s.tryEntry(position, ledger.SentEntry{Sequence: settled.Sequence, Digest: settled.Digest})
+	}
+	for index, transaction := range s.transactions {
+		if transaction == nil || s.remainingHashes <= 0 {
+			continue
+		}
+		if s.candidates[index] == nil {
+			s.candidates[index] = transaction.listLikelyEntries()
+		}
+		s.transactions[index] = nil
+		if slices.ContainsFunc(s.candidates[index], func(entry ledger.SentEntry) bool { return s.tryEntry(position, entry) }) {
+			return true
+		}
+		s.transactions[index] = transaction
+	}
+	return false
+}
+
+// listLikelyEntries returns the entries that the transaction's versions have if every row is confirmed or cancelled
+// as signed, and that of a single payment that exceeds the balance.
+func (t *Transaction) listLikelyEntries() (entries []ledger.SentEntry) {
+	for _, version := range t.listVersions() {
+		contents, _ := version.Decode() // checkTransaction has decoded every version.
+		var outcomes []ledger.Outcome
+		for _, part := range contents.Parts {
+			outcome := ledger.OutcomeConfirmed
+			if part.IsCancelled {
+				outcome = ledger.OutcomeCancelled
+			}
+			outcomes = append(outcomes, slices.Repeat([]ledger.Outcome{outcome}, part.RowCount)...)
+		}
+		entry, _ := ledger.NewSentEntry(version, ledger.SummarizeOutcomes(outcomes))
+		entries = append(entries, entry)
+		if !version.IsPacked() {
+			entries = append(entries, ledger.SentEntry{Sequence: t.Sequence, ID: entry.ID, IsFormat1: true})
+		}
+	}
+	if t.CountRows() == 1 {
+		rejected, _ := ledger.NewSentEntry(t.Signed, ledger.SummarizeOutcomes([]ledger.Outcome{ledger.OutcomeInsufficientFunds}))
+		entries = append(entries, rejected)
+	}
+	return entries
+}

@@ -1,0 +1,62 @@
+package orderbook
+
+import "github.com/bilvana/mixledger/internal/ledger"
+
+// An order that had not executed at a proof can afterwards execute only with a sequence number that was open then:
+// from end - ledger.WindowSize on. Any number up to end + limitDistance is within ledger.OrderSpan of that.
+const limitDistance = ledger.OrderSpan - ledger.WindowSize
+
+// resetLimit counts from NextSequence, so that a wallet can sign codes for ever without a proof.
+func (b *Book) resetLimit(order *Order) {
+	order.Limit, order.IsLimitFixed = b.NextSequence+limitDistance, false
+}
+
+func (b *Book) getLimit(order *Order) uint64 {
+	if order.IsLimitFixed {
+		return order.Limit
+	}
+	return max(order.Limit, b.BaseSequenceEnd+limitDistance)
+}
+
+// isBlocked reports whether order cannot be signed with sequence before a further proof.
+func (b *Book) isBlocked(order *Order, sequence uint64) bool {
+	return !b.Synchronized || order.IsUntagged && b.NeedsCheck || sequence > b.getLimit(order)
+}
+
+// fixLimit must precede the move of Base over a foreign entry, which may have executed order.
+func (b *Book) fixLimit(order *Order) {
+	if order.IsLimitFixed {
+		return
+	}
+	b.MarkChanged(order)
+	order.Limit, order.IsLimitFixed = b.getLimit(order), true
+	if order.IsUntagged {
+		order.Limit = 0
+	}
+}
+
+func (b *Book) fixLimits() {
+	for _, order := range b.Orders {
+		b.fixLimit(order)
+	}
+}
+
+// holdExpired holds the queued rows that no proof can unblock.
+func (b *Book) holdExpired() {
+	for _, order := range b.Orders {
+		if order.IsLimitFixed && b.NextSequence > order.Limit {
+			b.changeRows(order, StatusQueued, StatusHeld)
+		}
+	}
+}
+
+// NeedsHistory reports whether rows that the phone is to send wait for Base to reach the end of the sent history.
+func (b *Book) NeedsHistory() bool {
+	for _, order := range b.Orders {
+		if order.IsSentByPhone() && b.OnlineCount >= order.LeavesAt && b.isBlocked(order, b.NextSequence) &&
+			order.HasRow(StatusQueued) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,226 @@
+package orderbook
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// Status is the state of a row. Package client documents the values.
+type Status string
+
+// The values of Status.
+const (
+	StatusQueued    Status = "queued"
+	StatusSent      Status = "sent"
+	StatusHeld      Status = "held"
+	StatusConfirmed Status = "confirmed"
+	StatusRejected  Status = "rejected"
+	StatusCancelled Status = "cancelled"
+	StatusDismissed Status = "dismissed"
+)
+
+// IsFinal reports whether the status can no longer change.
+func (s Status) IsFinal() bool { return s != StatusQueued && s != StatusSent && s != StatusHeld }
+
+// maxPartSize is the size of a transaction with one full part. Like assignSeed and getTag, it determines the
+// fingerprints, so wallets with different values would not recognise each other's orders.
+const maxPartSize = 399
+
+// Row is one output of an order.
+type Row struct {
+	Recipient uint32 `json:"recipient"`
+	Amount    uint64 `json:"amount"`
+	Status    Status `json:"status"`
+	// Outcome is the ledger's, once Status is final.
+	Outcome ledger.Outcome `json:"outcome,omitempty"`
+	// TransactionID is that of the last transaction that was signed for the row, or of the one that executed.
+	TransactionID string `json:"transaction_id,omitempty"`
+}
+
+// Order is the stored form of a payment.
+type Order struct {
+	Number    uint64    `json:"number"`
+	Key       string    `json:"key"`
+	Status    Status    `json:"status"` // set by TakeChanges
+	Rows      []Row     `json:"rows"`
+	PayoutID  []byte    `json:"payout,omitempty"`
+	CreatedAt time.Time `json:"created_at"`
+	// FinalAt is Proof.Time of the latest outcome.
+	FinalAt time.Time `json:"final_at,omitzero"`
+	// FirstOutputs holds, by transaction ID, the index of the order's first output, unless that is 0.
+	FirstOutputs    map[string]int `json:"first_outputs,omitempty"`
+	CancelRequested bool           `json:"cancel_requested,omitempty"`
+
+	// IsCarried marks an order that is signed only by SignCode, until IsSentDirectly or CancelRequested is set.
+	IsCarried      bool   `json:"carried,omitempty"`
+	IsSentDirectly bool   `json:"sent_directly,omitempty"`
+	SaleID         string `json:"sale_id,omitempty"`
+	// Code is empty while the order has no open transaction of SignCode. CodeID is the ID in the latest one.
+	Code   string `json:"code,omitempty"`
+	CodeID string `json:"code_id,omitempty"`
+
+	// Seed determines the tags. It is stored so that it outlasts a replacement of the account's key.
+	Seed []byte `json:"seed,omitempty"`
+	// Limit is the highest sequence number for the order. Unless IsLimitFixed, it rises with Account.Base.
+	Limit        uint64 `json:"limit,omitempty"`
+	IsLimitFixed bool   `json:"limit_fixed,omitempty"`
+	// IsUntagged marks an order that a release before format 3 may have signed, so that the ledger has no record of it.
+	IsUntagged bool `json:"untagged,omitempty"`
+	// LeavesAt is the Account.OnlineCount from which the order may be signed.
+	LeavesAt uint64 `json:"leaves_at,omitempty"`
+
+	// IsOverdue belongs to the caller.
+	IsOverdue bool `json:"-"`
+	// firstPacket is the first one that may hold a new transaction for the order.
+	firstPacket uint64
+	// stored is the order before its changes, from MarkChanged until MarkStored.
+	stored *Order
+	// parts caches listParts.
+	parts []Span
+}
+
+// Span names consecutive rows of one order.
+type Span struct {
+	Order    uint64 `json:"payment"`
+	FirstRow int    `json:"first"`
+	RowCount int    `json:"count"`
+}
+
+// GetStored returns the order without the changes that may not be durable.
+func (o *Order) GetStored() *Order {
+	if o.stored != nil {
+		return o.stored
+	}
+	return o
+}
+
+// MarkStored reports that the order's changes are durable.
+func (o *Order) MarkStored() { o.stored = nil }
+
+// IsFinal reports whether every row was final at the last TakeChanges.
+func (o *Order) IsFinal() bool { return o.Status.IsFinal() }
+
+// HasRow reports whether any row has status.
+func (o *Order) HasRow(status Status) bool {
+	return slices.ContainsFunc(o.Rows, func(row Row) bool { return row.Status == status })
+}
+
+// IsSentByPhone reports whether this phone signs and sends the order by itself.
+func (o *Order) IsSentByPhone() bool { return !o.IsCarried || o.IsSentDirectly || o.CancelRequested }
+
+// NeedsCode reports whether the order waits for SignCode.
+func (o *Order) NeedsCode() bool { return !o.IsSentByPhone() && o.HasRow(StatusQueued) }
+
+// IsUnstarted reports whether the phone is to send the order, and every row is queued.
+func (o *Order) IsUnstarted() bool {
+	return o.IsSentByPhone() && !slices.ContainsFunc(o.Rows, func(row Row) bool { return row.Status != StatusQueued })
+}
+
+func (o *Order) summarizeRows() Status {
+	if o.HasRow(StatusQueued) && (o.HasRow(StatusConfirmed) || o.HasRow(StatusRejected)) {
+		return StatusSent
+	}
+	for _, status := range []Status{StatusSent, StatusQueued, StatusHeld, StatusConfirmed, StatusDismissed, StatusRejected} {
+		if o.HasRow(status) {
+			return status
+		}
+	}
+	return StatusCancelled
+}
+
+// ListOutputs returns rowCount rows from firstRow on.
+func (o *Order) ListOutputs(firstRow, rowCount int) []ledger.Output {
+	outputs := make([]ledger.Output, rowCount)
+	for index, row := range o.Rows[firstRow:][:rowCount] {
+		outputs[index] = ledger.Output{Recipient: row.Recipient, Amount: row.Amount}
+	}
+	return outputs
+}
+
+// newContents returns a transaction for the order, without rows.
+func (o *Order) newContents(account uint32, sequence uint64) ledger.UnsignedTransaction {
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: account, Sequence: sequence}
+	if len(o.PayoutID) > 0 {
+		contents.Kind, contents.Payout = ledger.KindPayout, ledger.PayoutID(o.PayoutID)
+	}
+	return contents
+}
+
+// listParts divides the rows into the longest runs that fit maxPartSize. The result depends on the rows alone.
+func (o *Order) listParts() []Span {
+	if o.parts != nil {
+		return o.parts
+	}
+	const longestSequence = 1<<35 - 1
+	for firstRow := 0; firstRow < len(o.Rows); {
+		outputs := o.ListOutputs(firstRow, min(len(o.Rows)-firstRow, ledger.MaxTaggedRows))
+		rowCount := 1 + sort.Search(len(outputs)-1, func(index int) bool {
+			contents := o.newContents(ledger.MaxAccounts-1, longestSequence)
+			contents.Outputs, contents.Parts = outputs[:index+2], []ledger.Part{{RowCount: index + 2}}
+			return contents.ComputeSize() > maxPartSize
+		})
+		o.parts, firstRow = append(o.parts, Span{o.Number, firstRow, rowCount}), firstRow+rowCount
+	}
+	return o.parts
+}
+
+// listQueuedSpans returns the queued parts. Only an order with IsUntagged can have a part that is partly queued.
+func (o *Order) listQueuedSpans() (spans []Span) {
+	for _, part := range o.listParts() {
+		isInSpan := false
+		for index, row := range o.Rows[part.FirstRow:][:part.RowCount] {
+			if row.Status == StatusQueued && isInSpan {
+				spans[len(spans)-1].RowCount++
+			} else if row.Status == StatusQueued {
+				spans = append(spans, Span{o.Number, part.FirstRow + index, 1})
+			}
+			isInSpan = row.Status == StatusQueued
+		}
+	}
+	return spans
+}
+
+func (o *Order) getTag(span Span) ledger.OrderTag {
+	digest := sha256.Sum256(binary.AppendUvarint(slices.Clip(o.Seed), uint64(span.FirstRow)))
+	return ledger.OrderTag(digest[:])
+}
+
+// ListFingerprints returns one fingerprint per part, or none for a final order of a release without tags.
+func (o *Order) ListFingerprints() (fingerprints []ledger.Fingerprint) {
+	if len(o.Seed) == 0 {
+		return nil
+	}
+	payout := o.newContents(0, 0).Payout
+	for _, part := range o.listParts() {
+		outputs := o.ListOutputs(part.FirstRow, part.RowCount)
+		fingerprints = append(fingerprints, ledger.ComputeFingerprint(o.getTag(part), payout, outputs))
+	}
+	return fingerprints
+}
+
+// assignSeed derives the seed from the account's secret and the idempotency key. Two orders with equal rows have
+// equal tags once in 2^24 times, and the ledger would take the second for a repeat, so that one takes the next seed.
+func (b *Book) assignSeed(order *Order) {
+	const seedSize = 16
+	for attempt := uint64(0); ; attempt++ {
+		hash := hmac.New(sha256.New, b.config.Key.Seed())
+		hash.Write(binary.AppendUvarint([]byte("mxl-order-tag"), attempt))
+		hash.Write([]byte(order.Key))
+		order.Seed = hash.Sum(nil)[:seedSize]
+		fingerprints := order.ListFingerprints()
+		isKnown := func(fingerprint ledger.Fingerprint) bool {
+			_, found := b.fingerprints[fingerprint]
+			return found
+		}
+		slices.Sort(fingerprints)
+		if !slices.ContainsFunc(fingerprints, isKnown) && len(slices.Compact(fingerprints)) == len(order.parts) {
+			return
+		}
+	}
+}

@@ -1,0 +1,255 @@
+package orderbook
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
+)
+
+// maxScanDistance is the number of foreign entries beyond which the Book does not look for its own among them.
+const maxScanDistance = 256
+
+// Proof is a verified view of the sent history.
+type Proof struct {
+	// Packet is the one that the proof answers, or 0 if it came in a code.
+	Packet uint64
+	Time   time.Time
+	// Page ends at End.
+	Page ledger.Page
+	End  ledger.Checkpoint
+	// Window is the account's at End, or nil if the proof does not disclose it.
+	Window *ledger.SequenceWindow
+	// IsPartial marks the proof of a ledger.RecentEntry, whose End is not that of the history.
+	IsPartial bool
+	// IsNew is set if the proof answers a request of this release.
+	IsNew bool
+}
+
+// Execution is a transaction of the Book that is Result.Page.Sent[Offset].
+type Execution struct {
+	Offset      int
+	Transaction ledger.Transaction
+	Outcomes    []ledger.Outcome
+}
+
+// Result is the effect of a Proof.
+type Result struct {
+	// Page is that of the proof, extended by the entries that the Book has inferred.
+	Page       ledger.Page
+	Executions []Execution
+	// IsComplete reports that earlier entries would tell nothing more.
+	IsComplete bool
+	// HasForeign reports that the history has entries of another copy between Account.Base before and after the call.
+	HasForeign bool
+}
+
+// Synchronize starts a restored wallet at the end of its account's history.
+func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
+	b.Number, b.Synchronized = statement.Number, true
+	b.Base, b.BaseSequenceEnd = statement.Sent, statement.Sequences.End
+	b.NextSequence = max(b.NextSequence, statement.Sequences.End)
+	for _, order := range b.Orders {
+		order.delayAfter(packet)
+		if order.IsUntagged && statement.Sent.Count > 0 {
+			b.fixLimit(order)
+		}
+	}
+}
+
+// ApplyProof gives the outcomes to the transactions that executed, and queues the rows of those that never will.
+func (b *Book) ApplyProof(proof Proof) Result {
+	blocked := slices.DeleteFunc(slices.Clone(b.Orders), func(order *Order) bool { return !b.isBlocked(order, b.NextSequence) })
+	b.ProvenCount = max(b.ProvenCount, proof.End.Count)
+	if proof.Window != nil {
+		b.NextSequence = max(b.NextSequence, proof.Window.End)
+	}
+	if !proof.IsPartial {
+		proof.Page = b.extendPage(proof.Page, proof.Window)
+	}
+	result := Result{Page: proof.Page}
+	for offset := range proof.Page.Sent {
+		b.settleEntry(&proof, offset, &result)
+	}
+	b.foldSettled()
+	if !proof.IsPartial {
+		b.advanceBase(&proof, &result)
+	}
+	if result.IsComplete && proof.IsNew && b.Base.Count >= b.ProvenCount {
+		b.finishCheck()
+	}
+	for _, order := range blocked {
+		order.delayAfter(proof.Packet)
+	}
+	b.holdExpired()
+	return result
+}
+
+// delayAfter keeps the reply to packet from changing the packet after it.
+func (o *Order) delayAfter(packet uint64) {
+	if packet != 0 {
+		o.firstPacket = max(o.firstPacket, packet+outbox.ReplyLag)
+	}
+}
+
+// finishCheck follows a proof that leaves no entry unexplained. An order that is still past its limit then has more
+// than limitDistance unused codes before it, and unless a transaction is on its way, no proof would change that.
+func (b *Book) finishCheck() {
+	b.NeedsCheck = false
+	if slices.ContainsFunc(b.Transactions, b.isSentByPhone) {
+		return
+	}
+	for _, order := range b.Orders {
+		if order.IsSentByPhone() && b.NextSequence > b.getLimit(order) {
+			b.fixLimit(order)
+		}
+	}
+}
+
+// IsUnsettled reports whether the Book still has a transaction with sequence.
+func (b *Book) IsUnsettled(sequence uint64) bool { return b.findTransaction(sequence) != nil }
+
+func (b *Book) findSettled(index uint64) (int, bool) {
+	return slices.BinarySearchFunc(b.Settled, index, func(entry SettledEntry, index uint64) int {
+		return cmp.Compare(entry.Index, index)
+	})
+}
+
+// matchEntry returns the version of the transaction that entry is, if any.
+func (t *Transaction) matchEntry(entry *ledger.SentEntry) (ledger.Transaction, []ledger.Outcome, ledger.Verdict) {
+	result := ledger.VerdictDifferent
+	for _, version := range t.listVersions() {
+		switch outcomes, verdict := entry.Match(version); verdict {
+		case ledger.VerdictSame:
+			return version, outcomes, verdict
+		case ledger.VerdictUnknown:
+			result = verdict
+		}
+	}
+	return nil, nil, result
+}
+
+// settleEntry applies proof.Page.Sent[offset] to the transaction with the same sequence number.
+func (b *Book) settleEntry(proof *Proof, offset int, result *Result) {
+	entry, index := &proof.Page.Sent[offset], proof.Page.Start.Count+uint64(offset)
+	b.NextSequence = max(b.NextSequence, entry.Sequence+1)
+	transaction := b.findTransaction(entry.Sequence)
+	if transaction == nil {
+		return
+	}
+	version, outcomes, verdict := transaction.matchEntry(entry)
+	if position, found := b.findSettled(index); verdict == ledger.VerdictSame && !found && index >= b.Base.Count {
+		b.Settled = slices.Insert(b.Settled, position, SettledEntry{index, entry.Sequence, entry.Digest})
+	}
+	contents, _ := version.Decode()
+	switch {
+	case verdict == ledger.VerdictUnknown:
+	case len(contents.Outputs) == 0:
+		b.releaseRows(proof.Packet, transaction)
+	default:
+		b.applyOutcomes(transaction, version, outcomes, proof.Time)
+		b.removeTransaction(proof.Packet, transaction)
+		result.Executions = append(result.Executions, Execution{offset, version, outcomes})
+	}
+}
+
+func (b *Book) applyOutcomes(transaction *Transaction, version ledger.Transaction, outcomes []ledger.Outcome, at time.Time) {
+	id := version.ComputeID().String()
+	var previous *Order
+	b.updateRows(transaction, func(order *Order, row *Row, outputIndex int) {
+		if order != previous && outputIndex > 0 {
+			if order.FirstOutputs == nil {
+				order.FirstOutputs = make(map[string]int)
+			}
+			order.FirstOutputs[id] = outputIndex
+		}
+		previous, order.FinalAt = order, at
+		row.TransactionID, row.Outcome = id, outcomes[outputIndex]
+		switch row.Outcome {
+		case ledger.OutcomeConfirmed, ledger.OutcomePaidBefore:
+			row.Status = StatusConfirmed
+		case ledger.OutcomeCancelled:
+			row.Status = StatusCancelled
+		default:
+			row.Status = StatusRejected
+		}
+	})
+}
+
+func (b *Book) removeTransaction(packet uint64, transaction *Transaction) {
+	b.Transactions = slices.DeleteFunc(b.Transactions, func(other *Transaction) bool { return other == transaction })
+	b.markTransaction(transaction.Sequence, nil)
+	b.config.Outbox.Resolve(outbox.OwnGroup, transaction.Sequence, packet)
+}
+
+// releaseRows queues the rows of a transaction whose sequence number is closed. Another copy may have paid them.
+func (b *Book) releaseRows(packet uint64, transaction *Transaction) {
+	b.updateRows(transaction, func(order *Order, row *Row, _ int) {
+		row.Status, row.TransactionID, order.Code = StatusQueued, "", ""
+		order.delayAfter(packet)
+		b.NeedsCheck = b.NeedsCheck || order.IsUntagged
+	})
+	b.removeTransaction(packet, transaction)
+}
+
+// foldSettled moves Base over the own entries that follow it.
+func (b *Book) foldSettled() {
+	for len(b.Settled) > 0 && b.Settled[0].Index == b.Base.Count && b.Settled[0].Digest != [32]byte{} {
+		next := b.Settled[0]
+		b.Base.AppendSent(&ledger.SentEntry{Sequence: next.Sequence, Digest: next.Digest}, 0)
+		b.BaseSequenceEnd, b.Settled = max(b.BaseSequenceEnd, next.Sequence+1), b.Settled[1:]
+	}
+}
+
+// advanceBase moves Base to the end of the proof, unless an entry before that may be an unsettled one of the Book.
+func (b *Book) advanceBase(proof *Proof, result *Result) {
+	if proof.End.Count < b.Base.Count {
+		result.IsComplete = true
+		return
+	}
+	sequenceEnd := b.BaseSequenceEnd
+	for _, entry := range proof.Page.Sent {
+		sequenceEnd = max(sequenceEnd, entry.Sequence+1)
+	}
+	if proof.Window != nil {
+		sequenceEnd = proof.Window.End
+	}
+	ownCount, _ := b.findSettled(proof.End.Count)
+	unexplainedCount := int(proof.End.Count-b.Base.Count) - ownCount
+	hasUnread := unexplainedCount > 0 && proof.Page.Start.Count > b.Base.Count
+	isFarBehind := proof.Window != nil && unexplainedCount > len(b.Transactions)+maxScanDistance
+	var closed []*Transaction
+	for _, transaction := range b.Transactions {
+		mayBeClosed := transaction.mayBeClosed(proof.Window)
+		if !isFarBehind && (transaction.isInPage(&proof.Page) || hasUnread && mayBeClosed) {
+			return
+		}
+		if proof.Window != nil && mayBeClosed || transaction.Sequence+ledger.WindowSize < sequenceEnd {
+			closed = append(closed, transaction)
+		}
+	}
+	result.IsComplete, result.HasForeign = true, unexplainedCount > 0
+	if result.HasForeign {
+		b.fixLimits()
+	}
+	for _, transaction := range closed {
+		b.releaseRows(proof.Packet, transaction)
+	}
+	b.Base, b.BaseSequenceEnd, b.Settled = proof.End, sequenceEnd, b.Settled[ownCount:]
+}
+
+func (t *Transaction) mayBeClosed(window *ledger.SequenceWindow) bool {
+	return window == nil || t.Sequence < window.End && !window.IsOpen(t.Sequence)
+}
+
+func (t *Transaction) isInPage(page *ledger.Page) bool {
+	return slices.ContainsFunc(page.Sent, func(entry ledger.SentEntry) bool { return entry.Sequence == t.Sequence })
+}
+
+// IsSending reports whether this phone still sends a transaction with sequence.
+func (b *Book) IsSending(sequence uint64) bool {
+	transaction := b.findTransaction(sequence)
+	return transaction != nil && b.isSentByPhone(transaction)
+}

@@ -1,0 +1,272 @@
+package orderbook
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
+)
+
+// PacketCapacity is the space for transactions in one packet. It is at least maxPartSize.
+const PacketCapacity = message.MaxRequestSize - ledger.RequestOverhead
+
+// maxSequenceSpan keeps a packet of new transactions from moving the ledger's window past an open one.
+const maxSequenceSpan = ledger.WindowSize - 12
+
+// Transaction is the stored form of a sequence number without a proven outcome.
+type Transaction struct {
+	Sequence uint64             `json:"sequence"`
+	Signed   ledger.Transaction `json:"signed"`
+	// Superseded holds the earlier values of Signed, from before a cancellation or a replacement of the account's key.
+	Superseded []ledger.Transaction `json:"superseded,omitempty"`
+	// Spans lists the rows that are the outputs, in order.
+	Spans []Span `json:"spans"`
+}
+
+// CountRows returns the number of outputs.
+func (t *Transaction) CountRows() (count int) {
+	for _, span := range t.Spans {
+		count += span.RowCount
+	}
+	return count
+}
+
+// listVersions returns everything that the wallet has signed for Sequence.
+func (t *Transaction) listVersions() []ledger.Transaction {
+	return append([]ledger.Transaction{t.Signed}, t.Superseded...)
+}
+
+func (b *Book) findTransaction(sequence uint64) *Transaction {
+	index, found := slices.BinarySearchFunc(b.Transactions, sequence, func(t *Transaction, sequence uint64) int {
+		return cmp.Compare(t.Sequence, sequence)
+	})
+	if !found {
+		return nil
+	}
+	return b.Transactions[index]
+}
+
+// ListTransactions returns the transactions that hold rows of order.
+func (b *Book) ListTransactions(order *Order) (transactions []*Transaction) {
+	for _, transaction := range b.Transactions {
+		if slices.ContainsFunc(transaction.Spans, func(span Span) bool { return span.Order == order.Number }) {
+			transactions = append(transactions, transaction)
+		}
+	}
+	return transactions
+}
+
+func (b *Book) isSentByPhone(transaction *Transaction) bool {
+	return b.findOrder(transaction.Spans[0].Order).IsSentByPhone()
+}
+
+func (b *Book) canSign(order *Order, packet, sequence uint64) bool {
+	isDue := order.firstPacket <= packet && order.LeavesAt <= b.OnlineCount
+	return isDue && order.IsSentByPhone() && !b.isBlocked(order, sequence) && order.HasRow(StatusQueued)
+}
+
+// HasUnsigned reports whether SignQueued would return an item for an empty packet.
+func (b *Book) HasUnsigned(packet uint64) bool {
+	if oldest, found := b.config.Outbox.GetOldestOwnID(); found && b.NextSequence > oldest+maxSequenceSpan {
+		return false
+	}
+	return slices.ContainsFunc(b.Orders, func(order *Order) bool { return b.canSign(order, packet, b.NextSequence) })
+}
+
+// SignQueued signs the oldest queued parts that fit freeBytes of packet. Each part gets its own transaction, unless
+// the queue then does not fit: merging saves a signature per part.
+func (b *Book) SignQueued(packet uint64, freeBytes int) (items []outbox.Item) {
+	planned, isComplete := b.planTransactions(packet, freeBytes, false)
+	if !isComplete {
+		planned, _ = b.planTransactions(packet, freeBytes, true)
+	}
+	for _, transaction := range planned {
+		b.addTransaction(transaction)
+		items = append(items, outbox.Item{ID: transaction.Sequence, Data: transaction.Signed})
+	}
+	b.holdExpired()
+	return items
+}
+
+// planTransactions packs queued parts into freeBytes and reports whether all of them fit.
+func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (planned []*Transaction, isComplete bool) {
+	var last ledger.UnsignedTransaction
+	lastSize := 0
+	for _, order := range b.Orders {
+		if !b.canSign(order, packet, b.NextSequence) {
+			continue
+		}
+		for _, span := range order.listQueuedSpans() {
+			isMerged := mayMerge && len(planned) > 0 && canMerge(&last, order, span)
+			if !isMerged {
+				last, freeBytes, lastSize = order.newContents(b.Number, b.NextSequence+uint64(len(planned))), freeBytes-lastSize, 0
+			}
+			if b.isBlocked(order, last.Sequence) {
+				return planned, false
+			}
+			addPart(&last, order, span)
+			if lastSize = last.ComputeSize(); lastSize > freeBytes {
+				return planned, false
+			}
+			if !isMerged {
+				planned = append(planned, &Transaction{Sequence: last.Sequence})
+			}
+			transaction := planned[len(planned)-1]
+			transaction.Spans = append(transaction.Spans, span)
+		}
+	}
+	return planned, true
+}
+
+func canMerge(contents *ledger.UnsignedTransaction, order *Order, span Span) bool {
+	other := order.newContents(0, 0)
+	hasRoom := len(contents.Parts) < ledger.MaxParts && len(contents.Outputs)+span.RowCount <= ledger.MaxTaggedRows
+	return hasRoom && contents.Kind == other.Kind && contents.Payout == other.Payout
+}
+
+func addPart(contents *ledger.UnsignedTransaction, order *Order, span Span) {
+	part := ledger.Part{Tag: order.getTag(span), RowCount: span.RowCount, IsCancelled: order.CancelRequested}
+	contents.Outputs = append(contents.Outputs, order.ListOutputs(span.FirstRow, span.RowCount)...)
+	contents.Parts = append(contents.Parts, part)
+}
+
+func (b *Book) buildContents(transaction *Transaction) *ledger.UnsignedTransaction {
+	contents := b.findOrder(transaction.Spans[0].Order).newContents(b.Number, transaction.Sequence)
+	for _, span := range transaction.Spans {
+		addPart(&contents, b.findOrder(span.Order), span)
+	}
+	return &contents
+}
+
+// SignCode signs the only row of order, if it is queued and no proof is needed first.
+func (b *Book) SignCode(order *Order) {
+	if !order.HasRow(StatusQueued) || b.isBlocked(order, b.NextSequence) {
+		return
+	}
+	transaction := &Transaction{Sequence: b.NextSequence, Spans: order.listParts()}
+	b.addTransaction(transaction)
+	if order.IsSentByPhone() {
+		b.sendTransaction(transaction)
+	}
+	b.holdExpired()
+}
+
+// EncodeCancelCode returns the code of the signed cancellation of order, or nothing if it has no transaction of its own.
+func (b *Book) EncodeCancelCode(order *Order) string {
+	transactions := b.ListTransactions(order)
+	if len(transactions) != 1 || transactions[0].CountRows() != 1 {
+		return ""
+	}
+	contents, _ := transactions[0].Signed.Decode() // checkTransaction has decoded it.
+	signed, opening := b.signContents(&contents, nil)
+	if !bytes.Equal(signed, transactions[0].Signed) || len(contents.Parts) == 0 {
+		return ""
+	}
+	return b.config.EncodeCode(signed, opening, "")
+}
+
+// addTransaction signs a transaction that has the next sequence number.
+func (b *Book) addTransaction(transaction *Transaction) {
+	b.Transactions, b.NextSequence = append(b.Transactions, transaction), transaction.Sequence+1
+	b.signTransaction(transaction, b.buildContents(transaction))
+}
+
+// replaceTransaction signs the present state of the orders with the same sequence number. Either version may execute.
+func (b *Book) replaceTransaction(transaction *Transaction) {
+	contents := b.buildContents(transaction)
+	if _, err := contents.Encode(); err != nil || contents.ComputeSize() > PacketCapacity {
+		// An earlier release has filled the packet. The rows are signed again once a proof shows that this one won.
+		contents = &ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: b.Number, Sequence: transaction.Sequence}
+	}
+	b.signTransaction(transaction, contents)
+}
+
+// signTransaction makes contents the version of transaction that is sent.
+func (b *Book) signTransaction(transaction *Transaction, contents *ledger.UnsignedTransaction) {
+	first := b.findOrder(transaction.Spans[0].Order)
+	isCode := first.IsCarried && !first.CancelRequested && transaction.CountRows() == 1 && contents.Kind != ledger.KindCancel
+	var commitment []byte
+	if isCode {
+		commitment, _ = hex.DecodeString(first.SaleID) // The caller of AddOrder validates it.
+	}
+	signed, opening := b.signContents(contents, commitment)
+	if transaction.Signed != nil && !bytes.Equal(transaction.Signed, signed) {
+		transaction.Superseded = append(transaction.Superseded, transaction.Signed)
+	}
+	transaction.Signed = signed
+	id := signed.ComputeID().String()
+	b.updateRows(transaction, func(order *Order, row *Row, _ int) {
+		row.Status, row.TransactionID = StatusSent, id
+		if isCode {
+			order.Code, order.CodeID = b.config.EncodeCode(signed, opening, order.SaleID), id
+		}
+	})
+	b.markTransaction(transaction.Sequence, transaction)
+}
+
+// signContents is deterministic, so a copy that signs an order with the same sequence number gets the same outcome.
+func (b *Book) signContents(contents *ledger.UnsignedTransaction, commitment []byte) (ledger.Transaction, ledger.NonceOpening) {
+	signed, opening, err := contents.SignHedged(b.config.ChainID, b.config.Key, nil, commitment)
+	if err != nil {
+		panic(err) // The caller validates every row, and planTransactions observes the limits of parts.
+	}
+	return signed, opening
+}
+
+func (b *Book) sendTransaction(transaction *Transaction) {
+	b.config.Outbox.Put(outbox.Item{ID: transaction.Sequence, Data: transaction.Signed})
+}
+
+// updateRows calls update for each output of transaction and adds the orders to the Changes.
+func (b *Book) updateRows(transaction *Transaction, update func(order *Order, row *Row, outputIndex int)) {
+	outputIndex := 0
+	for _, span := range transaction.Spans {
+		order := b.findOrder(span.Order)
+		b.MarkChanged(order)
+		for offset := range span.RowCount {
+			update(order, &order.Rows[span.FirstRow+offset], outputIndex)
+			outputIndex++
+		}
+	}
+}
+
+func (b *Book) checkTransaction(transaction *Transaction) error {
+	for _, span := range transaction.Spans {
+		order := b.findOrder(span.Order)
+		if order == nil || span.FirstRow < 0 || span.RowCount < 1 || span.RowCount > len(order.Rows)-span.FirstRow {
+			return errors.New("its rows are not in an open payment")
+		}
+		if slices.ContainsFunc(order.Rows[span.FirstRow:][:span.RowCount], func(row Row) bool { return row.Status != StatusSent }) {
+			return errors.New("a row of it does not have the status sent")
+		}
+	}
+	for _, version := range transaction.listVersions() {
+		contents, err := version.Decode()
+		if err != nil {
+			return err
+		}
+		hasRows := len(transaction.Spans) > 0 && (contents.Kind == ledger.KindCancel || len(contents.Outputs) == transaction.CountRows())
+		if contents.Kind.GetClass() != ledger.ClassAccount || contents.Sequence != transaction.Sequence || !hasRows {
+			return errors.New("its contents do not match its rows")
+		}
+	}
+	return nil
+}
+
+// resumeTransaction signs a stored transaction again if the account's key was replaced, or if it no longer fits a packet.
+func (b *Book) resumeTransaction(transaction *Transaction) {
+	if len(transaction.Signed) > PacketCapacity {
+		b.replaceTransaction(transaction)
+	} else if !transaction.Signed.VerifySignature(b.config.ChainID, ledger.GetPublicKey(b.config.Key)) {
+		contents, _ := transaction.Signed.Decode() // checkTransaction has decoded it.
+		b.signTransaction(transaction, &contents)
+	}
+	if b.isSentByPhone(transaction) {
+		b.sendTransaction(transaction)
+	}
+}
