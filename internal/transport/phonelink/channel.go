@@ -44,8 +44,10 @@ type outgoingFrame struct {
 	retransmitAt time.Time
 	// revealsBurst adds its first burstDatagramCount counters to channel.earlyCounters.
 	revealsBurst bool
-	// extraCopyAt, unless it is zero, is when one copy leaves apart from the timeouts.
+	// extraCopyAt, unless it is zero, is when one more copy leaves apart from the timeouts. For a coded frame that
+	// is heldShards, its second half.
 	extraCopyAt   time.Time
+	heldShards    [][]byte
 	timeoutCount  int
 	transmissions []transmission
 }
@@ -72,7 +74,7 @@ type channel struct {
 	earlyCounters []uint16
 
 	counters, frameIDs replaywindow.Short
-	assembly           shardAssembly
+	assemblies         shardAssemblies
 	lastHeard          time.Time
 }
 
@@ -176,8 +178,7 @@ func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 			c.transmit(now, frame, send)
 		}
 		if !frame.extraCopyAt.IsZero() && !now.Before(frame.extraCopyAt) {
-			frame.extraCopyAt = time.Time{}
-			c.sendCopy(now, frame, typeFrame, frame.data, false, send)
+			c.sendExtraCopy(now, frame, send)
 		}
 		next = gridtimer.Earliest(next, gridtimer.Earliest(frame.retransmitAt, frame.extraCopyAt))
 		inFlightCount++
@@ -205,6 +206,17 @@ func (c *channel) sendCopy(now time.Time, frame *outgoingFrame, kind byte, data 
 	send(c.seal(kind, []byte{byte(distance)}, data))
 }
 
+func (c *channel) sendExtraCopy(now time.Time, frame *outgoingFrame, send func([]byte)) {
+	if !frame.isCoded {
+		c.sendCopy(now, frame, typeFrame, frame.data, false, send)
+	}
+	for index, datagram := range frame.heldShards {
+		frame.transmissions[dataShardCount+index].sentAt = now
+		send(datagram)
+	}
+	frame.extraCopyAt, frame.heldShards = time.Time{}, nil
+}
+
 func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte)) {
 	kind, copyCount, shards := typeFrame, 1, [][]byte(nil)
 	if len(frame.transmissions) == 0 && frame.isCoded {
@@ -222,6 +234,10 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 		if shards != nil {
 			data, isCopy = shards[copyIndex], copyIndex >= dataShardCount
 		}
+		// A held shard is sealed now, because the counters of a frame's shards are consecutive.
+		if shards != nil && isCopy && !frame.extraCopyAt.IsZero() {
+			send = func(datagram []byte) { frame.heldShards = append(frame.heldShards, datagram) }
+		}
 		c.sendCopy(now, frame, kind, data, isCopy, send)
 	}
 	// Loss on a radio link is rarely congestion, so the first two timeouts are equal. After
@@ -237,7 +253,7 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 func (c *channel) acceptFrame(received packet) (frame []byte, shouldAcknowledge bool) {
 	distance := uint32(received.payload[0])
 	if frame = received.payload[1:]; received.kind == typeShard {
-		if frame, shouldAcknowledge = c.assembly.add(received); frame == nil {
+		if frame, shouldAcknowledge = c.assemblies.add(received); frame == nil {
 			return nil, shouldAcknowledge
 		}
 	}

@@ -232,8 +232,8 @@ func (l *Link) SendWithinLead(now time.Time, frame []byte, dueAt, deadline time.
 	case l.channel.isStream:
 	case l.isCoded() && spare < 0:
 		queued.isCoded = true
-	case l.isCoded(): // A retransmission fits, and two copies far apart cost less than the shards.
-		queued.extraCopyAt = now.Add(l.Timeout() / 2)
+	case l.isCoded(): // A retransmission fits, so the halves of the shards can be far apart.
+		queued.isCoded, queued.extraCopyAt = true, now.Add(l.Timeout()/2)
 	case spare > minTimeoutSlack:
 		queued.extraCopyAt = lastCopyAt
 	}

@@ -41,7 +41,19 @@ func encodeShards(frame []byte) [][]byte {
 	return shards
 }
 
-// shardAssembly holds the shards of the newest coded frame. Those of one frame are sent together.
+// shardAssemblies holds the two newest coded frames, whose shards can interleave.
+type shardAssemblies [2]shardAssembly
+
+// add passes received to the assembly of its frame, or else to the older one.
+func (a *shardAssemblies) add(received packet) (frame []byte, shouldAcknowledge bool) {
+	id, selected := received.counter-uint32(received.payload[0]), &a[0]
+	if a[0].frameID != id && (a[1].frameID == id || a[1].frameID < a[0].frameID) {
+		selected = &a[1]
+	}
+	return selected.add(received)
+}
+
+// shardAssembly holds the shards of one coded frame.
 type shardAssembly struct {
 	frameID uint32
 	count   int

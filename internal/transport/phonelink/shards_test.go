@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/rand"
 	"math/bits"
+	"slices"
 	"testing"
+	"time"
 )
 
 func TestAnyThreeShardsRestoreAFrameOnce(t *testing.T) {
@@ -48,6 +50,29 @@ func FuzzShardAssembly(f *testing.F) {
 			if frame, _ := assembly.add(packet{typeShard, uint32(payload[0]), payload}); frame != nil && count+1 < dataShardCount {
 				t.Fatalf("%d shards restored %x", count+1, frame)
 			}
+		}
+	})
+}
+
+func TestSecondHalvesOfTwoInterleavedFramesRestoreBoth(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		link, _ := f.connect()
+		link.channel.rtt.Reset(time.Second, time.Second)
+		dueAt := time.Now().Add(link.ComputeLead() + link.Timeout())
+		frames := [][]byte{bytes.Repeat([]byte{1}, 500), bytes.Repeat([]byte{2}, 500)}
+		for _, frame := range frames {
+			must(0, link.SendWithinLead(time.Now(), frame, dueAt, dueAt))
+		}
+		time.Sleep(time.Until(link.Flush(time.Now(), f.sendUp)))
+		first := f.takeUp()
+		link.Flush(time.Now(), f.sendUp)
+		second := f.takeUp()
+		if len(first) != shardCount || len(second) != shardCount {
+			f.t.Fatalf("%d and then %d shards left, expected %d each time", len(first), len(second), shardCount)
+		}
+		f.exchange(phoneAddress, first[0], first[4], second[0], second[2], second[3], second[5])
+		if !slices.EqualFunc(f.frames, frames, bytes.Equal) {
+			f.t.Errorf("%d frames were restored, expected both", len(f.frames))
 		}
 	})
 }

@@ -16,6 +16,8 @@ type slot struct {
 	// attacked holds the packets of the attacked accounts' phones.
 	attacked map[int]packet
 	flows    *flows
+	// firstEntry holds the packets of entry 0, once an adversary that runs it has asked for them.
+	firstEntry []packet
 }
 
 func (e *episode) getSlot(number int) *slot {
@@ -51,6 +53,17 @@ func (e *episode) getSlot(number int) *slot {
 	return s
 }
 
+func (e *episode) getFirstEntry(s *slot) []packet {
+	for phone := len(s.firstEntry) * e.LayerSize; phone < e.Phones; phone += e.LayerSize {
+		p, isAttacked := s.attacked[phone]
+		if !isAttacked {
+			p = e.routePacket(phone, s.number, e.getSlotStart(s.number)+s.lateness[phone])
+		}
+		s.firstEntry = append(s.firstEntry, p)
+	}
+	return s.firstEntry
+}
+
 // isFrameDropped draws whether the malicious entry keeps one frame of phone from the mixnet.
 func (e *episode) isFrameDropped(phone int) bool {
 	return phone%e.LayerSize == 0 && !e.Threat.SecondEntry && e.drawEvent(e.Threat.FrameDropShare)
@@ -65,8 +78,6 @@ type flows struct {
 	byHandoff [][][]float64
 	// byPhone is the probability of each entry for the packet of an attacked phone, as it leaves its middle.
 	byPhone map[int][]float64
-	// firstEntry holds the packets of entry 0.
-	firstEntry []packet
 }
 
 // An event is a time in microseconds, a departure flag and a phone, packed so that integer order is time order.
@@ -103,9 +114,6 @@ func (e *episode) getFlows(s *slot) *flows {
 			*p = s.attacked[phone]
 		} else {
 			*p = e.routePacket(phone, s.number, arrival)
-		}
-		if phone%e.LayerSize == 0 {
-			f.firstEntry = append(f.firstEntry, *p)
 		}
 		if p.isForwarded {
 			f.sentCounts[phone%e.LayerSize]++

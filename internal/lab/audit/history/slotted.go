@@ -83,23 +83,28 @@ func (slottedModel) observeExit(e *episode, a *attack, c realPacket, knowsDepart
 		}
 		a.belief.ScalePhone(phone, likelihood+excluded)
 	}
-	if a.knowsEntry() && !a.Entry {
-		return
+	if a.Entry {
+		e.observeMiddle(a, e.getFirstEntry(s), c)
+	} else if !a.knowsEntry() {
+		f := e.getFlows(s)
+		observeFlow(a, f, f.byPhone[a.owner])
 	}
-	f := e.getFlows(s)
-	observeFlow(a, f, f.byPhone[a.owner])
-	if !a.Entry {
-		return
-	}
-	// The entry knows which of its phones sent a packet to this middle, and when.
-	weights, total := make([]float64, len(f.firstEntry)), 0.0
-	for index, p := range f.firstEntry {
-		if p.isForwarded && p.middle == c.middle && p.middleArrival <= c.middleDeparture {
+}
+
+// observeMiddle uses that an entry knows which of its packets it sent to c's middle, and when.
+func (e *episode) observeMiddle(a *attack, packets []packet, c realPacket) {
+	weights, total, sentCount := make([]float64, len(packets)), 0.0, 0.0
+	for index, p := range packets {
+		if !p.isForwarded {
+			continue
+		}
+		sentCount++
+		if p.middle == c.middle && p.middleArrival <= c.middleDeparture {
 			weights[index] = math.Exp(-e.toHopDelays(c.middleDeparture - p.middleArrival))
 			total += weights[index]
 		}
 	}
 	for index, weight := range weights {
-		a.belief.ScalePhone(index*e.LayerSize, weight/total*f.sentCounts[0]+excluded)
+		a.belief.ScalePhone(index*e.LayerSize, weight/total*sentCount+excluded)
 	}
 }
