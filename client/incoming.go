@@ -20,7 +20,9 @@ type clockAnchor struct {
 // first and the last of each run of blocks in consecutive slots.
 type blockClock []clockAnchor
 
+// addAnchor forgets an earlier block with a later slot. Before format 3, one proposer could claim such a slot.
 func (c *blockClock) addAnchor(anchor clockAnchor) {
+	*c = slices.DeleteFunc(*c, func(old clockAnchor) bool { return old.Height < anchor.Height && old.Slot > anchor.Slot })
 	last := len(*c) - 1
 	isInRun := func(index int) bool {
 		return index >= 0 && (*c)[index].Slot-(*c)[index].Height == anchor.Slot-anchor.Height

@@ -47,5 +47,6 @@ Simulated time.
 
 - Slots need not increase, and a faulty proposer can repeat its parent's. Interpolating between two headers assumes one block per slot, so
   the wallet should decide "new" by height.
-- Old headers keep their unchecked slots. The office refuses state of formats 1 and 2 for that reason.
+- Old headers keep their unchecked slots. So the office refuses state of formats 1 and 2, and a wallet forgets a header once a later
+  one has an earlier slot.
 - Expiry keeps its median of five, which replaying format 2 needs anyway. It lags by three blocks, also after a halt.

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,16 +122,20 @@ type discardSocket struct{}
 func (discardSocket) Send(netip.AddrPort, []byte) {}
 func (discardSocket) Close() error                { return nil }
 
-func checkWalletFixture(t *testing.T, source string) {
+func openFixtureWallet(t *testing.T, source string) (*client.Client, client.Config) {
 	unlocked, err := wallet.Unlock(copyFixture(t, source), fixturePassphrase)
 	requireFixtureStep(t, "unlock wallet", err)
-	defer unlocked.Close()
+	t.Cleanup(func() { _ = unlocked.Close() })
 	config := unlocked.GetClientConfig()
 	config.Listen = func(func(netip.AddrPort, []byte)) (client.Socket, error) { return discardSocket{}, nil }
 	phone, err := client.Open(config)
 	requireFixtureStep(t, "open client", err)
-	defer phone.Close()
+	t.Cleanup(func() { _ = phone.Close() })
+	return phone, config
+}
 
+func checkWalletFixture(t *testing.T, source string) {
+	phone, config := openFixtureWallet(t, source)
 	if balance := phone.GetBalance(); balance.Amount != fixturePayoutValue-fixturePaidValue {
 		t.Errorf("balance = %+v", balance)
 	}
@@ -139,7 +145,7 @@ func checkWalletFixture(t *testing.T, source string) {
 	if pending, err := phone.GetPayment("pending"); err != nil || pending.Status.IsFinal() || pending.Rows[0].TransactionID == "" {
 		t.Errorf("pending payment = %+v, %v; expected a signed one without an outcome", pending, err)
 	}
-	if expiry := unlocked.Credentials.GetTokenExpiry(); !expiry.After(time.Unix(0, 0)) {
+	if expiry := config.Credentials.GetTokenExpiry(); !expiry.After(time.Unix(0, 0)) {
 		t.Errorf("token expiry = %v", expiry)
 	}
 	receipts, err := phone.ExportReceipts("confirmed")
@@ -148,4 +154,37 @@ func checkWalletFixture(t *testing.T, source string) {
 	}
 	_, err = config.Network.VerifyReceipt(receipts[0])
 	requireFixtureStep(t, "verify receipt", err)
+}
+
+// test/fixtures/README.md has the values.
+func TestPayersWalletOfAReleaseKeepsItsPayouts(t *testing.T) {
+	for _, release := range []string{"8338c1c", "f4269c2"} {
+		phone, _ := openFixtureWallet(t, filepath.Join("../../test/fixtures", release, "payer"))
+		half, err := phone.GetPayment("half")
+		if balance := phone.GetBalance().Amount; err != nil || half.Status != client.StatusConfirmed || balance != 362_50 {
+			t.Errorf("%s: balance is %d and the payment is %+v, %v; expected 36250 and a confirmed one", release, balance, half, err)
+		}
+	}
+}
+
+func TestOfflineWalletOfAReleaseKeepsItsCodes(t *testing.T) {
+	const fixture = "../../test/fixtures/f4269c2"
+	readCode := func(name string) string {
+		data, err := os.ReadFile(filepath.Join(fixture, "codes", name+".txt"))
+		requireFixtureStep(t, "read code", err)
+		return strings.TrimSpace(string(data))
+	}
+	phone, _ := openFixtureWallet(t, filepath.Join(fixture, "offline"))
+	collected, err := phone.AcceptReceiptCode(readCode("collected-receipt"))
+	if balance := phone.GetBalance().Amount; err != nil || collected.Status != client.StatusConfirmed || balance != 47_00 {
+		t.Fatalf("balance is %d and the payment is %+v, %v; expected 4700 and a confirmed one", balance, collected, err)
+	}
+	payments := slices.DeleteFunc(phone.ListPayments(), func(payment client.Payment) bool { return payment.Status.IsFinal() })
+	if len(payments) != 1 || payments[0].Code != readCode("uncollected") {
+		t.Errorf("open payments are %+v, expected the uncollected code", payments)
+	}
+	added, err := phone.SignCode(client.Order{Key: "new", Outputs: []client.Output{collected.Rows[0].Output}}, "")
+	if err != nil || added.Code == "" {
+		t.Errorf("a new payment is %+v, %v; expected a code", added, err)
+	}
 }

@@ -29,7 +29,7 @@ import (
 // Constants of every Network.
 const (
 	SlotLength     = 10 * time.Second
-	commitOffset   = 3500 * time.Millisecond
+	CommitOffset   = 3500 * time.Millisecond
 	meshDelay      = 60 * time.Millisecond
 	AccountCount   = 300
 	OpeningBalance = 1_000_000
@@ -103,7 +103,7 @@ func (s filteredSession) Send(frame []byte, lifetime time.Duration) error {
 
 type block struct{ body, results []byte }
 
-// Network commits one block at commitOffset into each slot, in the role of consensus. Change its fields,
+// Network commits one block at CommitOffset into each slot, in the role of consensus. Change its fields,
 // and those of its validators and sockets, inside Update.
 type Network struct {
 	t           *testing.T
@@ -122,6 +122,8 @@ type Network struct {
 	LossBurst time.Duration
 	IsHalted  bool
 	isStopped bool
+	// SlotError is added to Header.Slot of each block.
+	SlotError uint64
 	// Datagrams between phones and entries are held until StalledUntil.
 	StalledUntil time.Time
 	Actions      chain.Actions
@@ -197,7 +199,7 @@ func newNetwork(t *testing.T, sizes [chain.LayerCount]int, parameters chain.Para
 	for id := range n.Validators {
 		n.startValidator(chain.ValidatorID(id))
 	}
-	time.AfterFunc(SlotLength+commitOffset, n.commitBlock)
+	time.AfterFunc(SlotLength+CommitOffset, n.commitBlock)
 	return n
 }
 
@@ -377,7 +379,8 @@ func (n *Network) commitBlock() {
 	n.Pool.Prune(n.State, 3)
 	n.Blocks = append(n.Blocks, block{execution.Body, execution.Results})
 
-	header := chain.Header{Height: execution.Height, Slot: genesis.GetSlot(time.Now()), AccountRoot: execution.AccountRoot}
+	header := chain.Header{Height: execution.Height, AccountRoot: execution.AccountRoot}
+	header.Slot = genesis.GetSlot(time.Now()) + n.SlotError
 	next, applyErr := directory.Apply(n.Chain.Scheme, genesis, header.Height, 0, n.Actions)
 	if err := errors.Join(err, applyErr); err != nil {
 		n.t.Error(err)
