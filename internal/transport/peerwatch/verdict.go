@@ -50,9 +50,9 @@ type Verdict struct {
 func (v *Verdict) GetSuspects() chain.Bitmap { return v.Unavailable.Union(v.Degraded) }
 
 const (
-	// A peer that fails again within relapseSlots is suspected for minHoldSlots after that failure, and twice as
-	// long after each further one.
-	relapseSlots, minHoldSlots, maxHoldSlots = 6, 3, 24
+	// A peer that fails again within relapseSlots stays suspected until a third failure is overdue, and for at least
+	// minHoldSlots.
+	relapseSlots, minHoldSlots = 6, 3
 	// A peer is lagging from lagStrikeThreshold late blocks on, until as many blocks in time have cancelled them.
 	lagStrikeThreshold, maxLagStrikes = 2, 3
 	// A block is late if it is saved minLag, and a third of the time that the block took, after the median member.
@@ -61,10 +61,10 @@ const (
 
 // history is the hysteresis of one member.
 type history struct {
-	isFailing bool
-	failedAt  time.Time // the last evaluation that failed
-	holdSlots int
-	heldUntil time.Time
+	isFailing    bool
+	failedAt     time.Time // the last evaluation that failed
+	holdDuration time.Duration
+	heldUntil    time.Time
 
 	lagStrikes int
 	isLagging  bool
@@ -72,16 +72,14 @@ type history struct {
 
 func (h *history) recordExchange(now time.Time, hasFailed bool, interval time.Duration) {
 	if hasFailed && !h.isFailing {
-		isRelapse := !h.failedAt.IsZero() && now.Sub(h.failedAt) <= time.Duration(relapseSlots+h.holdSlots)*interval
-		if isRelapse {
-			h.holdSlots = min(max(2*h.holdSlots, minHoldSlots), maxHoldSlots)
-		} else {
-			h.holdSlots = 0
+		h.holdDuration = 0
+		if gap := now.Sub(h.failedAt); gap < relapseSlots*interval+interval/2 {
+			h.holdDuration = max(gap+interval/2, minHoldSlots*interval)
 		}
 	}
 	h.isFailing = hasFailed
 	if hasFailed {
-		h.failedAt, h.heldUntil = now, now.Add(time.Duration(h.holdSlots)*interval)
+		h.failedAt, h.heldUntil = now, now.Add(h.holdDuration)
 	}
 }
 
