@@ -155,7 +155,7 @@ func (s *Status) findProblem() string {
 		return "degraded: it " + s.Condition + "; check its link and CPU"
 	}
 	if index := slices.IndexFunc(s.Layers[:], func(layer LayerStatus) bool { return layer.Live == 0 }); index >= 0 {
-		return fmt.Sprintf("payments have stopped: layer %d has no working mix", index+1)
+		return fmt.Sprintf("payments stall: layer %d has no healthy mix", index+1)
 	}
 	return ""
 }

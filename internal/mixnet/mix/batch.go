@@ -22,7 +22,6 @@ type replyBatch struct {
 	messageCounts map[chain.ValidatorID]uint8
 	// expected holds the live mixes of the next layer at the start of the slot, and complete those whose bundles have arrived.
 	expected, complete chain.Bitmap
-	hasStarted         bool
 	// timeoutAt is zero until half of the bundles have arrived.
 	timeoutAt time.Time
 	// stragglers holds the few bundles that were still missing at stragglersSince.
@@ -49,9 +48,19 @@ func (m *Mixer) recordBundleMessage(at time.Time, batch *replyBatch, from chain.
 	}
 }
 
+// selectRouted returns the members of layer that are in usable, or all if none is, as phones then route through all.
+func (m *Mixer) selectRouted(layer int, usable chain.Bitmap) chain.Bitmap {
+	var members chain.Bitmap
+	for _, id := range m.getRoster().Layer(layer) {
+		members.Set(id)
+	}
+	return cmp.Or(members.Intersect(usable), members)
+}
+
 // listPending returns the mixes that the batch still waits for.
 func (m *Mixer) listPending(batch *replyBatch) chain.Bitmap {
-	return batch.expected.Intersect(m.state.Directory.Live).Subtract(m.suspects).Subtract(batch.complete)
+	awaited := batch.expected.Intersect(m.state.Directory.Live).Subtract(m.suspects)
+	return cmp.Or(awaited, batch.expected).Subtract(batch.complete)
 }
 
 // advanceBatches releases the batches that are due and returns the next deadline. A late batch may still
@@ -72,7 +81,7 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 		}
 		if offset := now.Sub(m.getSlotStart(slot)); layer == chain.LayerEntry {
 			m.statistics.ReleaseTimes = ReleaseTimes{Entry: offset}
-			m.sendSlotFrames(now, m.releaseProbes(now, state.batch.circuits))
+			m.sendSlotFrames(m.releaseProbes(now, state.batch.circuits))
 		} else {
 			m.statistics.ReleaseTimes = ReleaseTimes{Middle: offset}
 			m.releaseMiddleBatch(slot, state.batch.circuits)
@@ -92,12 +101,8 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, layer int) time.Time {
 	parameters, start := m.getParameters(), m.getSlotStart(slot)
 	// A mix that a block of this slot makes live got no bundles, so it would only time out.
-	if !batch.hasStarted {
-		batch.hasStarted = true
-		for _, id := range m.getRoster().Layer(layer + 1) {
-			batch.expected.Set(id)
-		}
-		batch.expected = batch.expected.Intersect(m.state.Directory.Live)
+	if batch.expected == (chain.Bitmap{}) {
+		batch.expected = m.selectRouted(layer+1, m.state.Directory.Live)
 	}
 	timeout := parameters.ReplyDrain
 	if layer == chain.LayerEntry {
@@ -138,10 +143,8 @@ func (m *Mixer) releaseMiddleBatch(slot uint64, circuits []*circuit) {
 // previous layer, so that none has to wait for a timeout.
 func (m *Mixer) sendBundles(slot uint64, circuits []*circuit) {
 	bundles := make(map[chain.ValidatorID][]message.Reply)
-	for _, id := range m.getRoster().Layer(m.getLayer(m.state.Self) - 1) {
-		if m.state.Directory.Live.Has(id) {
-			bundles[id] = nil
-		}
+	for id := range m.selectRouted(m.getLayer(m.state.Self)-1, m.state.Directory.Live).All() {
+		bundles[id] = nil
 	}
 	for _, upstream := range circuits {
 		bundles[upstream.previous] = append(bundles[upstream.previous], message.Reply{CircuitID: upstream.previousID, Data: upstream.reply})

@@ -40,7 +40,7 @@ type queuedFrame struct {
 
 // sendSlotFrames gives every connected phone the slot's frame: the beacon and, under the slotted schedule,
 // the reply of its circuit or a dummy. Each further packet of the phone has a further frame.
-func (m *Mixer) sendSlotFrames(now time.Time, circuits []*circuit) {
+func (m *Mixer) sendSlotFrames(circuits []*circuit) {
 	byPhone := make(map[*phoneState][]*circuit, len(circuits))
 	for _, upstream := range circuits {
 		byPhone[upstream.phone] = append(byPhone[upstream.phone], upstream)

@@ -137,7 +137,7 @@ func (m *Mixer) advanceExit(now time.Time) time.Time {
 	m.measureDrainTime()
 	batch := m.answerDeliveries(answer)
 	if !HoldsReplies(m.config.Genesis) {
-		m.sendSlotFrames(now, nil)
+		m.sendSlotFrames(nil)
 	} else if m.getLayer(m.state.Self) == chain.LayerExit {
 		m.statistics.ReleaseTimes = ReleaseTimes{Exit: time.Since(m.getSlotStart(slot))}
 		m.sendBundles(slot, batch)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
@@ -17,7 +16,7 @@ import (
 const (
 	// Probes leave a probeLeadDivisor-th of a slot before the boundary.
 	probeLeadDivisor = 10
-	// maxRelayedProbes bounds the probes of one sender that an entry forwards in a slot.
+	// maxRelayedProbes bounds the probes of one sender that an entry forwards in a slot, and those that it refuses explicitly.
 	maxRelayedProbes = followUpCount + 3
 	probeMarkerSize  = 16
 )
@@ -144,7 +143,8 @@ func (m *Mixer) relayProbe(at time.Time, from chain.ValidatorID, received messag
 	default:
 		reason = m.forward(departure, middle, upstream, received.Packet)
 	}
-	if reason != "" {
+	if refusalCounts := m.getSlotState(m.currentSlot).probeRefusalCounts; reason != "" && refusalCounts[from] < maxRelayedProbes {
+		refusalCounts[from]++
 		m.sendProbeReply(at, upstream, refusedReply)
 	}
 	return reason
@@ -201,7 +201,7 @@ func (p *probe) finish(reply []byte) {
 func (m *Mixer) recordTransit(ready time.Time, body []byte) {
 	if p := m.prober.byMarker[[probeMarkerSize]byte(body)]; p != nil {
 		start := m.getSlotStart(p.slot).Add(p.totalDelay)
-		transits := append(m.exit.transits, gridtimer.Latest(ready, start).Sub(start))
-		m.exit.transits = transits[max(0, len(transits)-transitWindow):]
+		m.exit.transits = append(m.exit.transits, max(ready.Sub(start), 0))
+		m.exit.transits = m.exit.transits[max(0, len(m.exit.transits)-transitWindow):]
 	}
 }

@@ -15,11 +15,12 @@ const pastSlotCount = 2
 // a restart it refuses every slot that the previous process could have accepted, and therefore stores
 // nothing on disk. See journal/replay-filter.md.
 type slotState struct {
-	replayTags    map[[16]byte]struct{}
-	circuits      map[circuitKey]*circuit
-	pairBudgets   map[[2]chain.ValidatorID]int              // packets still admitted, by previous and next hop
-	probedMiddles map[chain.ValidatorID][]chain.ValidatorID // of the probes that an entry has relayed, by sender
-	batch         replyBatch
+	replayTags         map[[16]byte]struct{}
+	circuits           map[circuitKey]*circuit
+	pairBudgets        map[[2]chain.ValidatorID]int              // packets still admitted, by previous and next hop
+	probedMiddles      map[chain.ValidatorID][]chain.ValidatorID // of the probes that an entry has relayed, by sender
+	probeRefusalCounts map[chain.ValidatorID]int
+	batch              replyBatch
 }
 
 func (m *Mixer) getSlotState(slot uint64) *slotState {
@@ -27,6 +28,7 @@ func (m *Mixer) getSlotState(slot uint64) *slotState {
 		m.slots[slot] = &slotState{
 			replayTags: make(map[[16]byte]struct{}), circuits: make(map[circuitKey]*circuit),
 			pairBudgets: make(map[[2]chain.ValidatorID]int), probedMiddles: make(map[chain.ValidatorID][]chain.ValidatorID),
+			probeRefusalCounts: make(map[chain.ValidatorID]int),
 		}
 	}
 	return m.slots[slot]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
@@ -65,4 +66,30 @@ func TestRepliesOfOneSlowMixAreNotLost(t *testing.T) {
 			t.Errorf("%d of 12 payments through validator %d were answered", answerCount, slow)
 		}
 	}
+}
+
+func TestLayerWithoutALiveMixStillReturnsItsRepliesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
+		directory := *network.Directory
+		directory.Live = chaintest.NewBitmap(entryID, exitID, otherExitID)
+		network.Directory = &directory
+		network.advanceTo(13 * time.Second)
+		publishState := func() {
+			network.Commit(t, chain.Actions{})
+			for id := range chain.ValidatorID(6) {
+				network.getMixer(id).SetChainState(network.buildChainState(id))
+			}
+		}
+		publishState()
+		network.advanceTo(19 * time.Second)
+		phone := network.connectPhone(entryID)
+		keys := phone.sendPayload(2, requestBody)
+		network.advanceTo(23 * time.Second)
+		publishState()
+		network.advanceTo(23200 * millisecond)
+		if !hasAnswer(phone.takeFrames(), keys) {
+			t.Fatal("the phone has no answer 0.2 s after the block")
+		}
+	})
 }

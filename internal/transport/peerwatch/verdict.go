@@ -172,6 +172,7 @@ func (w *Watcher) evaluateExchanges(now time.Time) {
 	var failed chain.Bitmap
 	for id := range w.listPeers().All() {
 		state := &w.peers[id]
+		state.changeCount = 0
 		state.isSilent = state.heardAt.Before(w.cycleStart)
 		state.isDeaf = !state.isSilent && !w.hasRecentEcho(state)
 		state.isDelayed = !state.isSilent && state.hasSlowRoundTrip

@@ -22,6 +22,8 @@ const (
 	maxRoundTrip = time.Second
 	// minAnswerInterval bounds the answers that one peer can request.
 	minAnswerInterval = 200 * time.Millisecond
+	// maxChangesPerCycle bounds the reports that one peer can make this validator sign by changing what it says.
+	maxChangesPerCycle = 4
 	// The heartbeats leave at heartbeatPercent of the slot. The replies have passed by then, and a certificate of the
 	// suspects still reaches a 2G phone before it routes its next packet. The other two values are durations.
 	heartbeatPercent, requestPercent, evaluationPercent = 55, 4, 11
@@ -87,6 +89,7 @@ type peer struct {
 
 	// These hold from an evaluation until a heartbeat disproves them.
 	isSilent, isDeaf, isDelayed bool
+	changeCount                 int // of its condition, since the last evaluation
 	history
 }
 
@@ -193,7 +196,8 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 		sender.answeredAt = now
 		w.sendHeartbeat(now, from, false, true)
 	}
-	if w.updateCondition(now, from) {
+	if sender.changeCount < maxChangesPerCycle && w.updateCondition(now, from) {
+		sender.changeCount++
 		w.config.OnChange()
 	}
 	return nil

@@ -241,6 +241,25 @@ func TestLessThanAThirdCannotMakeAnHonestValidatorSuspect(t *testing.T) {
 	}
 }
 
+func TestPeerThatKeepsChangingItsClaimCausesFewChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := startNodes(t, 0, 0, 0, 0)
+		time.Sleep(18 * time.Second)
+		changeCount, previous := 0, nodes[0].listSuspects()
+		for index := range 100 {
+			if err := nodes[0].HandleMessage(1, heartbeat{ready: index%2 == 1}.encode()); err != nil {
+				t.Fatal(err)
+			}
+			if suspects := nodes[0].listSuspects(); suspects != previous {
+				changeCount, previous = changeCount+1, suspects
+			}
+		}
+		if changeCount == 0 || changeCount > maxChangesPerCycle {
+			t.Fatalf("the suspects changed %d times, expected 1 to %d", changeCount, maxChangesPerCycle)
+		}
+	})
+}
+
 // answeringLinks counts pings, all of which are answered.
 type answeringLinks struct{ pingCount atomic.Int64 }
 
