@@ -94,8 +94,18 @@ func (p *faultyPhone) sendFrames(entry int, link *phonelink.Link, closesSession 
 	}
 }
 
-func (p *faultyPhone) buildFrame(kind message.UplinkKind, slot uint64, middle, exit chain.ValidatorID, exitDelay time.Duration) []byte {
-	drawn := p.random.DrawDelays(&p.view, onion.Label{Slot: uint32(slot), IsBatched: kind == message.UplinkPayload}, middle, exit)
+func (p *faultyPhone) buildFrame(
+	kind message.UplinkKind,
+	slot uint64,
+	middle, exit chain.ValidatorID,
+	exitDelay time.Duration,
+) []byte {
+	drawn := p.random.DrawDelays(
+		&p.view,
+		onion.Label{Slot: uint32(slot), IsBatched: kind == message.UplinkPayload},
+		middle,
+		exit,
+	)
 	drawn.EntryDelay, drawn.Middle.Delay, drawn.Exit.Delay = 0, exitDelay/10, exitDelay
 	envelope, err := onion.NewEnvelope(drawn, p.random)
 	p.n.RequireNoError(err)
@@ -103,14 +113,26 @@ func (p *faultyPhone) buildFrame(kind message.UplinkKind, slot uint64, middle, e
 	if kind == message.UplinkImmediate {
 		body = message.BodyLoop
 	}
-	return message.Uplink{Kind: kind, Tag: 1, Slot: uint32(slot), Instruction: drawn.GetEntryInstruction(), Packet: envelope.Seal(message.EncodeBody(body, nil))}.Encode()
+	return message.Uplink{
+		Kind:        kind,
+		Tag:         1,
+		Slot:        uint32(slot),
+		Instruction: drawn.GetEntryInstruction(),
+		Packet:      envelope.Seal(message.EncodeBody(body, nil)),
+	}.Encode()
 }
 
 // buildRandomFrame returns a payload frame whose packet is random bytes.
 func (p *faultyPhone) buildRandomFrame(slot uint64) []byte {
 	packet := make([]byte, message.OuterPacketSize)
 	_, _ = rand.Read(packet)
-	return message.Uplink{Kind: message.UplinkPayload, Tag: 1, Slot: uint32(slot), Instruction: onion.Instruction{Next: middleIndex}, Packet: packet}.Encode()
+	return message.Uplink{
+		Kind:        message.UplinkPayload,
+		Tag:         1,
+		Slot:        uint32(slot),
+		Instruction: onion.Instruction{Next: middleIndex},
+		Packet:      packet,
+	}.Encode()
 }
 
 // runEachSlot calls step with each following slot, and returns the function that stops that.
@@ -147,14 +169,29 @@ func TestOneTokenCannotDelayEveryHandoff(t *testing.T) {
 		phones, faulty := n.openPhones(AccountCount-1), n.openFaultyPhone()
 		defer n.runEachSlot(-4*time.Second, func(slot uint64) {
 			for _, link := range faulty.connect(entryIndex, packetCount) {
-				middle, exit := faulty.view.DrawMix(chain.LayerMiddle, faulty.random.Rand), faulty.view.DrawMix(chain.LayerExit, faulty.random.Rand)
-				faulty.sendFrames(entryIndex, link, true, faulty.buildFrame(message.UplinkPayload, slot, middle, exit, 3*time.Second))
+				middle, exit := faulty.view.DrawMix(
+					chain.LayerMiddle,
+					faulty.random.Rand,
+				), faulty.view.DrawMix(
+					chain.LayerExit,
+					faulty.random.Rand,
+				)
+				faulty.sendFrames(
+					entryIndex,
+					link,
+					true,
+					faulty.buildFrame(message.UplinkPayload, slot, middle, exit, 3*time.Second),
+				)
 				time.Sleep(time.Millisecond)
 			}
 		})()
 		n.sleepUntilSlot(8)
 		result := n.measurePayments(phones, 6)
-		t.Logf("drain time %v; entry's drops %v", n.GetStatus(exitIndex).Mix.DrainTime, n.GetStatus(entryIndex).Mix.Drops)
+		t.Logf(
+			"drain time %v; entry's drops %v",
+			n.GetStatus(exitIndex).Mix.DrainTime,
+			n.GetStatus(entryIndex).Mix.Drops,
+		)
 		requireUnaffected(t, result)
 	})
 }
@@ -188,7 +225,10 @@ func TestOneTokenCannotUseAnEntrysCapacity(t *testing.T) {
 			default:
 			}
 		})
-		stopConnecting := n.runEachSlot(-4*time.Second, func(uint64) { prepared <- faulty.connect(entryIndex, packetCount) })
+		stopConnecting := n.runEachSlot(
+			-4*time.Second,
+			func(uint64) { prepared <- faulty.connect(entryIndex, packetCount) },
+		)
 		n.sleepUntilSlot(2)
 		result := n.measurePayments(phones, 2)
 		stopConnecting()
@@ -221,7 +261,13 @@ func TestLoopsOfOneTokenCannotDisplaceABundle(t *testing.T) {
 						for range 4 {
 							middle, exit := chain.ValidatorID(middleIndex), chain.ValidatorID(exitIndex)
 							if !usesOnePath {
-								middle, exit = faulty.view.DrawMix(chain.LayerMiddle, faulty.random.Rand), faulty.view.DrawMix(chain.LayerExit, faulty.random.Rand)
+								middle, exit = faulty.view.DrawMix(
+									chain.LayerMiddle,
+									faulty.random.Rand,
+								), faulty.view.DrawMix(
+									chain.LayerExit,
+									faulty.random.Rand,
+								)
 							}
 							frames = append(frames, faulty.buildFrame(message.UplinkImmediate, slot, middle, exit, 0))
 						}
@@ -230,7 +276,11 @@ func TestLoopsOfOneTokenCannotDisplaceABundle(t *testing.T) {
 				})()
 				n.sleepUntilSlot(1)
 				result := n.measurePayments(phones, 4)
-				t.Logf("middle's drops %v; entry's drops %v", n.GetStatus(middleIndex).Mix.Drops, n.GetStatus(entryIndex).Mix.Drops)
+				t.Logf(
+					"middle's drops %v; entry's drops %v",
+					n.GetStatus(middleIndex).Mix.Drops,
+					n.GetStatus(entryIndex).Mix.Drops,
+				)
 				requireUnaffected(t, result)
 			})
 		})

@@ -18,7 +18,12 @@ func (n *Network) countLostSlots(phones []*client.Client, slotCount int) []int {
 	time.Sleep((interval*8/10 - n.getSlotOffset() + interval) % interval)
 	for slot := range slotCount {
 		for _, phone := range phones {
-			_, err := phone.Pay(client.Order{Key: fmt.Sprint(slot), Outputs: []client.Output{{Recipient: client.AccountFromIndex(0), Amount: uint64(slot + 1)}}})
+			_, err := phone.Pay(
+				client.Order{
+					Key:     fmt.Sprint(slot),
+					Outputs: []client.Output{{Recipient: client.AccountFromIndex(0), Amount: uint64(slot + 1)}},
+				},
+			)
 			n.RequireNoError(err)
 		}
 		time.Sleep(interval)
@@ -105,7 +110,11 @@ func TestHaltOfWholeValidatorsAddsAtMostATenthToPhoneData(t *testing.T) {
 				control := measureBytes()
 				halt(n)
 				ratio := measureBytes() / control
-				t.Logf("%.0f B per phone and slot, and %.3f times that in the halt", control/float64(slotCount*len(phones)), ratio)
+				t.Logf(
+					"%.0f B per phone and slot, and %.3f times that in the halt",
+					control/float64(slotCount*len(phones)),
+					ratio,
+				)
 				if ratio > 1.1 {
 					t.Error("expected at most 1.1 times")
 				}

@@ -48,7 +48,10 @@ func (n *Network) OpenSocket(link string, receive func(netip.AddrPort, []byte)) 
 
 // SetLink replaces the socket's link. The caller holds the network's mutex.
 func (s *Socket) SetLink(name string) {
-	profiles := [2]*netem.Profile{{Delay: 120 * time.Millisecond, UpBitsPerSecond: 400e3, DownBitsPerSecond: 1500e3}, {UpBitsPerSecond: 1e9, DownBitsPerSecond: 1e9}}
+	profiles := [2]*netem.Profile{
+		{Delay: 120 * time.Millisecond, UpBitsPerSecond: 400e3, DownBitsPerSecond: 1500e3},
+		{UpBitsPerSecond: 1e9, DownBitsPerSecond: 1e9},
+	}
 	if name == Lossless2G {
 		profiles[0] = &netem.Profile{Delay: 480 * time.Millisecond, UpBitsPerSecond: 40e3, DownBitsPerSecond: 100e3}
 	} else if name != Lossless {
@@ -69,7 +72,8 @@ func (s *Socket) transmit(links *[2]netem.Link, data []byte, deliver func()) {
 	at := time.Since(origin)
 	for i := range links {
 		var outcome netem.Outcome
-		if at, outcome = links[i].Transmit(at, udp.Datagram{Address: s.address, Data: data}.WireSize()); outcome != netem.Delivered || s.IsOffline {
+		if at, outcome = links[i].Transmit(at, udp.Datagram{Address: s.address, Data: data}.WireSize()); outcome != netem.Delivered ||
+			s.IsOffline {
 			return
 		}
 	}
@@ -102,7 +106,8 @@ func (s *Socket) Close() error {
 
 // isRoutable reports whether address is on the validators' subnet, where the last byte selects one.
 func (n *Network) isRoutable(address netip.AddrPort) bool {
-	return netip.MustParsePrefix("10.0.0.0/16").Contains(address.Addr()) && !slices.Contains(n.Unroutable, address.String())
+	return netip.MustParsePrefix("10.0.0.0/16").Contains(address.Addr()) &&
+		!slices.Contains(n.Unroutable, address.String())
 }
 
 // AssignAddress moves the socket to an unused address. The caller holds the network's mutex.

@@ -13,7 +13,11 @@ import (
 
 const floodValidatorCount = 240
 
-func (n *testNetwork) buildEnvelopeWithDelay(label onion.Label, middle, exit chain.ValidatorID, middleDelay time.Duration) *onion.Envelope {
+func (n *testNetwork) buildEnvelopeWithDelay(
+	label onion.Label,
+	middle, exit chain.ValidatorID,
+	middleDelay time.Duration,
+) *onion.Envelope {
 	source, view := route.NewSource(), n.Directory.GetView()
 	drawn := source.DrawDelays(&view, label, middle, exit)
 	drawn.EntryDelay, drawn.Middle.Delay, drawn.Exit.Delay = 0, middleDelay, 0
@@ -39,9 +43,19 @@ func TestLoopsOfOneTokenDoNotDelayOtherPhones(t *testing.T) {
 					for range maxImmediatePackets {
 						middle, exit := chain.ValidatorID(middleID), chain.ValidatorID(exitID)
 						if !usesOnePath {
-							middle, exit = view.DrawMix(chain.LayerMiddle, source.Rand), view.DrawMix(chain.LayerExit, source.Rand)
+							middle, exit = view.DrawMix(
+								chain.LayerMiddle,
+								source.Rand,
+							), view.DrawMix(
+								chain.LayerExit,
+								source.Rand,
+							)
 						}
-						faulty.sendEnvelope(message.UplinkImmediate, network.buildEnvelopeWithDelay(onion.Label{Slot: 2}, middle, exit, 0), message.EncodeBody(message.BodyLoop, nil))
+						faulty.sendEnvelope(
+							message.UplinkImmediate,
+							network.buildEnvelopeWithDelay(onion.Label{Slot: 2}, middle, exit, 0),
+							message.EncodeBody(message.BodyLoop, nil),
+						)
 					}
 				}
 				for _, phone := range honest {
@@ -58,7 +72,13 @@ func TestLoopsOfOneTokenDoNotDelayOtherPhones(t *testing.T) {
 						lateCount++
 					}
 				}
-				t.Logf("slot frames at T+%v, late at %d of %d entries; the middle's drops are %v", frameAt, lateCount, len(honest), network.getMixer(middleID).GetStatistics().Drops)
+				t.Logf(
+					"slot frames at T+%v, late at %d of %d entries; the middle's drops are %v",
+					frameAt,
+					lateCount,
+					len(honest),
+					network.getMixer(middleID).GetStatistics().Drops,
+				)
 				if lateCount > 0 {
 					t.Errorf("%d entries sent their frames over 0.5 s after the commit", lateCount)
 				}
@@ -79,19 +99,35 @@ func TestFaultyValidatorsCannotSpendAnHonestEntrysQuota(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := startNetwork(t, floodValidatorCount, chain.ScheduleSlotted, nil)
 				view, source := network.Directory.GetView(), route.NewSource()
-				middles, limits := view.Roster.Layer(chain.LayerMiddle), computeQuotas(network.Directory, network.uplink)
+				middles, limits := view.Roster.Layer(
+					chain.LayerMiddle,
+				), computeQuotas(
+					network.Directory,
+					network.uplink,
+				)
 				network.advanceTo(38 * time.Second)
 				for _, faulty := range middles[len(middles)-variant.faultyCount:] {
 					for index := range int(limits.byPeer[faulty]) {
-						label, target := onion.Label{Slot: uint32(2 + index/variant.targetCount%2)}, middles[index%variant.targetCount]
-						envelope := network.buildEnvelopeWithDelay(label, entryID, target, 2*time.Second-linkDelay+5*millisecond)
-						network.getMixer(entryID).HandleMessage(faulty, message.Packet{Label: label, Data: envelope.Seal(message.EncodeBody(message.BodyDrop, nil))}.Encode())
+						label, target := onion.Label{
+							Slot: uint32(2 + index/variant.targetCount%2),
+						}, middles[index%variant.targetCount]
+						envelope := network.buildEnvelopeWithDelay(
+							label,
+							entryID,
+							target,
+							2*time.Second-linkDelay+5*millisecond,
+						)
+						network.getMixer(entryID).
+							HandleMessage(faulty, message.Packet{Label: label, Data: envelope.Seal(message.EncodeBody(message.BodyDrop, nil))}.Encode())
 					}
 				}
 				network.advanceTo(39300 * millisecond)
 				phones := make(map[*testPhone]*onion.ReplyKeys)
 				for range phoneCount {
-					envelope, err := onion.NewEnvelope(source.DrawRoute(&view, onion.Label{Slot: 4, IsBatched: true}), source)
+					envelope, err := onion.NewEnvelope(
+						source.DrawRoute(&view, onion.Label{Slot: 4, IsBatched: true}),
+						source,
+					)
 					if err != nil {
 						t.Fatal(err)
 					}
@@ -107,7 +143,13 @@ func TestFaultyValidatorsCannotSpendAnHonestEntrysQuota(t *testing.T) {
 						lostCount++
 					}
 				}
-				t.Logf("%d of %d packets got no answer (%.1f%%); the entry's drops are %v", lostCount, phoneCount, 100*float64(lostCount)/phoneCount, network.getMixer(entryID).GetStatistics().Drops)
+				t.Logf(
+					"%d of %d packets got no answer (%.1f%%); the entry's drops are %v",
+					lostCount,
+					phoneCount,
+					100*float64(lostCount)/phoneCount,
+					network.getMixer(entryID).GetStatistics().Drops,
+				)
 				if lostCount > 2 {
 					t.Errorf("%d packets were lost, although no mix drops any on purpose", lostCount)
 				}
@@ -158,7 +200,8 @@ func TestDelaysOfOneTokenAddUnderHalfASecondToTheHandoff(t *testing.T) {
 					if err != nil {
 						t.Fatal(err)
 					}
-					network.connectPhone(entries[index%layerSize]).sendEnvelope(message.UplinkPayload, envelope, coverBody)
+					network.connectPhone(entries[index%layerSize]).
+						sendEnvelope(message.UplinkPayload, envelope, coverBody)
 				}
 				network.advanceTo(boundary + 4*time.Second)
 				network.commitBlock()

@@ -190,7 +190,14 @@ func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 }
 
 // sendCopy sends one datagram of frame, or ends a frame that has had too many.
-func (c *channel) sendCopy(now time.Time, frame *outgoingFrame, kind byte, data []byte, isCopy bool, send func([]byte)) {
+func (c *channel) sendCopy(
+	now time.Time,
+	frame *outgoingFrame,
+	kind byte,
+	data []byte,
+	isCopy bool,
+	send func([]byte),
+) {
 	var distance uint32
 	if len(frame.transmissions) > 0 {
 		distance = c.nextCounter - frame.transmissions[0].counter
@@ -257,7 +264,8 @@ func (c *channel) acceptFrame(received packet) (frame []byte, shouldAcknowledge 
 			return nil, shouldAcknowledge
 		}
 	}
-	if distance > received.counter || !c.frameIDs.Add(uint64(received.counter-distance)) || len(frame) == 0 || len(frame) > MaxFrameSize {
+	if distance > received.counter || !c.frameIDs.Add(uint64(received.counter-distance)) || len(frame) == 0 ||
+		len(frame) > MaxFrameSize {
 		return nil, true
 	}
 	return frame, true

@@ -72,7 +72,8 @@ func (h *Handshake) BuildInitiation(now time.Time) []byte {
 // AcceptChallenge reports whether datagram is a congested entry's cookie for this attempt. The next
 // BuildInitiation returns it. A cookie that the attempt already has is ignored.
 func (h *Handshake) AcceptChallenge(datagram []byte) bool {
-	if len(datagram) != handshakeHeaderSize+cookieSize || datagram[0] != typeSourceChallenge || !h.hasAttemptID(datagram) {
+	if len(datagram) != handshakeHeaderSize+cookieSize || datagram[0] != typeSourceChallenge ||
+		!h.hasAttemptID(datagram) {
 		return false
 	}
 	cookie := datagram[handshakeHeaderSize:]
@@ -108,7 +109,8 @@ func GetRepeatNumber(response []byte) int { return int(response[indexSize]) }
 // The link starts from the RTT of previous, if it is not nil: the access link is the same,
 // and one sample may have been delayed. Network time comes only from the new entry.
 func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Link, []byte, error) {
-	if !h.MatchesResponse(datagram) || len(datagram) < handshakeHeaderSize+keySize+tagSize || len(datagram) > initiationSize {
+	if !h.MatchesResponse(datagram) || len(datagram) < handshakeHeaderSize+keySize+tagSize ||
+		len(datagram) > initiationSize {
 		return nil, nil, ErrMalformed
 	}
 	// Noise restores its state after a failed decryption, but not after a failed key agreement.
@@ -145,8 +147,13 @@ func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Lin
 		holdTime = 0
 	}
 	sentAt := h.sendTimes[repeatNumber]
-	link.channel.rtt.AddRTT(latency.RoundTrip{SentAt: sentAt, AnsweredAt: sentAt.Add(max(now.Sub(sentAt)-holdTime, 0)), IsTypical: true})
-	link.clock = arrivalClock{localOrigin: h.sendTimes[min(timedNumber, len(h.sendTimes)-1)], networkOrigin: decodeTime(timeFields)}
+	link.channel.rtt.AddRTT(
+		latency.RoundTrip{SentAt: sentAt, AnsweredAt: sentAt.Add(max(now.Sub(sentAt)-holdTime, 0)), IsTypical: true},
+	)
+	link.clock = arrivalClock{
+		localOrigin:   h.sendTimes[min(timedNumber, len(h.sendTimes)-1)],
+		networkOrigin: decodeTime(timeFields),
+	}
 	link.clock.transit.Reset(0, link.RTT())
 	return link, payload[responseFieldsSize:], nil
 }

@@ -92,7 +92,11 @@ func TestPhoneFollowsADriftingClockAlsoAfterAnOfflinePeriod(t *testing.T) {
 					}
 					offset := time.Until(phone.GetStatus().NetworkTime) - skew
 					if !period.isOffline && offset.Abs() > 200*time.Millisecond {
-						n.t.Errorf("after %d slots online, the phone's network time is off by %v", period.slotCount, offset)
+						n.t.Errorf(
+							"after %d slots online, the phone's network time is off by %v",
+							period.slotCount,
+							offset,
+						)
 					}
 				}
 			})
@@ -115,7 +119,12 @@ func TestInflatedRoundTripsChangeNoPhonesRate(t *testing.T) {
 					}
 				})
 				if count := phone.countPayloads(slotCount); count < slotCount-1 || count > slotCount+1 {
-					n.t.Errorf("the phone sent %d packets in %d slots, with an RTT of %v", count, slotCount, phone.GetStatus().RTT)
+					n.t.Errorf(
+						"the phone sent %d packets in %d slots, with an RTT of %v",
+						count,
+						slotCount,
+						phone.GetStatus().RTT,
+					)
 				}
 				n.Update(func() { phone.socket.Impair = nil })
 				phone.sendRequest()

@@ -178,7 +178,7 @@ func (c *Connection) advance(now time.Time) {
 		next = gridtimer.Earliest(next, c.advanceSchedule(now))
 		next = gridtimer.Earliest(next, current.Flush(now, current.send))
 		// A frame that was just sent may have started a silence.
-		next = gridtimer.Earliest(next, c.getProbeTime(now))
+		next = gridtimer.Earliest(next, c.getSearchTime(now))
 	}
 	if !next.Equal(c.wakeAt) {
 		c.wakeAt = next
@@ -297,7 +297,10 @@ func (c *Connection) handleProof(now time.Time, source *session, proof chain.Blo
 	if height > previousHeight || c.heightAdvancedAt.IsZero() {
 		c.heightAdvancedAt = now
 	}
-	index := slices.IndexFunc(c.headers, func(known certifiedHeader) bool { return known.proof.Header.Height >= height })
+	index := slices.IndexFunc(
+		c.headers,
+		func(known certifiedHeader) bool { return known.proof.Header.Height >= height },
+	)
 	if index < 0 {
 		index = len(c.headers)
 	} else if c.headers[index].proof.Header.Height == height {

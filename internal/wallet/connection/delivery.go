@@ -82,7 +82,8 @@ func (c *Connection) takeProbeTurn(now time.Time) bool {
 		state.probeCountdown--
 		return false
 	}
-	state.probeCountdown = route.MinProbeInterval - 1 + c.entries.random.IntN(route.MaxProbeInterval-route.MinProbeInterval+1)
+	spread := c.entries.random.IntN(route.MaxProbeInterval - route.MinProbeInterval + 1)
+	state.probeCountdown = route.MinProbeInterval - 1 + spread
 	return true
 }
 
@@ -146,7 +147,7 @@ func (c *Connection) checkDirectoryTimeout(now time.Time) bool {
 // starts a trial of the fallback.
 func (c *Connection) assessDelivery(now time.Time) {
 	current, interval := c.entries.current, c.genesis.Parameters.BlockInterval
-	if c.entries.mode == probeBackups {
+	if c.entries.mode == searchBackups {
 		// The phone itself may be offline, which must not count against the entry once it answers again.
 		current.heightAt, current.awaitsObjectSince, current.unacknowledgedCount = now, time.Time{}, 0
 		return

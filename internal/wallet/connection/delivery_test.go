@@ -38,14 +38,14 @@ func TestPhoneLeavesAPathThatStartsToDropLargeDatagrams(t *testing.T) {
 						timeout *= 6
 					}
 					phone.waitForFallback(true, timeout)
-					for range 2 * maxUDPProbeSlots {
+					for range 2 * maxUDPRetrySlots {
 						time.Sleep(slotLength)
 						phone.waitForFallback(true, 0)
 					}
 					phone.sendRequest()
 					phone.waitForAnswer(timeout)
 					n.Update(func() { phone.socket.Impair = nil })
-					phone.waitForFallback(false, (maxUDPProbeSlots+2)*slotLength)
+					phone.waitForFallback(false, (maxUDPRetrySlots+2)*slotLength)
 					if count := phone.GetStatus().Usage.EntryChanges; count != 0 {
 						n.t.Errorf("the phone changed its entry %d times, expected none", count)
 					}

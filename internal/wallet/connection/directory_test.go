@@ -25,7 +25,11 @@ func TestFalseChunkDoesNotOutliveItsEntry(t *testing.T) {
 				})
 				time.Sleep(3 * slotLength)
 				if isChunkSent {
-					chunk := chain.DirectoryChunk{Object: chain.ObjectID{Kind: chain.ObjectTransition}, Total: 2048, Data: make([]byte, 1024)}
+					chunk := chain.DirectoryChunk{
+						Object: chain.ObjectID{Kind: chain.ObjectTransition},
+						Total:  2048,
+						Data:   make([]byte, 1024),
+					}
 					for _, session := range n.GetServer(chain.ValidatorID(home)).ListSessions() {
 						n.Require(session.Send(message.Downlink{Chunk: chunk}.Encode(), slotLength))
 					}
@@ -48,7 +52,12 @@ func TestFalseRosterEpochDoesNotOutliveItsEntry(t *testing.T) {
 		var forged chain.BlockProof
 		n.Update(func() { forged, n.IsHalted = n.Chain.Proof, true })
 		forged.Header.RosterEpoch++
-		n.Require(n.GetServer(chain.ValidatorID(home)).ListSessions()[0].Send(message.Downlink{Proof: &forged}.Encode(), slotLength))
+		n.Require(
+			n.GetServer(chain.ValidatorID(home)).ListSessions()[0].Send(
+				message.Downlink{Proof: &forged}.Encode(),
+				slotLength,
+			),
+		)
 		n.WaitUntil("the phone awaits the transition", slotLength, func() bool { return !phone.GetStatus().Ready })
 		n.Update(func() { n.Validators[home].IsDead = true })
 		phone.waitForEntry((home+1)%3, 3*slotLength)
@@ -63,7 +72,10 @@ func (n *testNetwork) moveMembers(ids ...int) {
 			member := roster.Members[id]
 			n.Unroutable = append(n.Unroutable, member.Address)
 			member.Address = fmt.Sprintf("10.0.1.%d:7400", id+1)
-			n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Epoch: roster.Epoch, Upsert: []chain.Member{member}})
+			n.Actions.Change = n.Chain.Approve(
+				n.t,
+				chain.RosterChange{Epoch: roster.Epoch, Upsert: []chain.Member{member}},
+			)
 		})
 		time.Sleep(2 * slotLength)
 	}

@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// maxAddressesPerRound bounds the addresses of one host that one round of probes tries.
+	// maxAddressesPerRound bounds the addresses of one host that one round of a search tries.
 	maxAddressesPerRound = 3
-	// A phone on the fallback tries UDP after firstUDPProbeSlots, and then at intervals that double up to maxUDPProbeSlots.
-	firstUDPProbeSlots = 2
-	maxUDPProbeSlots   = 32
+	// A phone on the fallback tries UDP after firstUDPRetrySlots, and then at
+	// intervals that double up to maxUDPRetrySlots.
+	firstUDPRetrySlots = 2
+	maxUDPRetrySlots   = 32
 )
 
 // endpoint is one way to reach a validator.
@@ -38,12 +39,12 @@ const (
 type fallbackState struct {
 	// reachedAddress is where the last response came from. Its family is tried first.
 	reachedAddress netip.Addr
-	// lastUDPReceiveTime is the later of the start of the probe mode and the last response over UDP.
+	// lastUDPReceiveTime is the later of the start of the search mode and the last response over UDP.
 	lastUDPReceiveTime time.Time
 	fallbackRound      int
 
-	udpProbeAt    time.Time
-	udpProbeSlots int
+	udpRetryAt    time.Time
+	udpRetrySlots int
 }
 
 func (c *Connection) sendDatagram(to endpoint, data []byte) {
@@ -59,12 +60,15 @@ func (c *Connection) sendDatagram(to endpoint, data []byte) {
 	}
 }
 
-// listEndpoints returns where to send a probe for hostPort. The first goes to the likeliest address.
+// listEndpoints returns where to send a request for hostPort. The first goes to the likeliest address.
 // After a failure the name is resolved again, and every address gets its turn.
 func (c *Connection) listEndpoints(hostPort string, hasFailed bool, sockets socketSet) (endpoints []endpoint) {
 	addresses, reached := slices.Clone(c.config.Network.Resolver.Get(hostPort, hasFailed)), c.entries.reachedAddress
 	if len(addresses) > 1 && hasFailed {
-		c.entries.random.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+		c.entries.random.Shuffle(
+			len(addresses),
+			func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] },
+		)
 		addresses = addresses[:min(len(addresses), maxAddressesPerRound)]
 	} else if len(addresses) > 1 {
 		index := slices.IndexFunc(addresses, func(address netip.AddrPort) bool { return address.Addr().Is6() == reached.Is6() })
@@ -89,7 +93,7 @@ func (c *Connection) recordReachable(now time.Time, reached endpoint) {
 	}
 }
 
-// selectSockets returns the sockets that this round of probes uses for the assigned entry and for
+// selectSockets returns the sockets that this round of a search uses for the assigned entry and for
 // other validators. A stalled entry must not get a TLS handshake from each of its phones, so a phone that
 // was using UDP first waits for a slot in which no validator has answered.
 func (c *Connection) selectSockets(now time.Time) (forTarget, forOthers socketSet) {
@@ -99,7 +103,7 @@ func (c *Connection) selectSockets(now time.Time) (forTarget, forOthers socketSe
 	} else if state.current.endpoint.isFallback {
 		return bothSockets, bothSockets
 	}
-	if c.fallback == nil || state.mode != probeBackups || now.Sub(state.lastUDPReceiveTime) < delay {
+	if c.fallback == nil || state.mode != searchBackups || now.Sub(state.lastUDPReceiveTime) < delay {
 		return primarySocket, primarySocket
 	}
 	state.fallbackRound++
@@ -109,35 +113,37 @@ func (c *Connection) selectSockets(now time.Time) (forTarget, forOthers socketSe
 	return bothSockets, bothSockets
 }
 
-// scheduleUDPProbe is called before adopted becomes the current session. UDP that worked only briefly keeps the backoff.
-func (c *Connection) scheduleUDPProbe(now time.Time, adopted *session) {
+// scheduleUDPRetry is called before adopted becomes the current session.
+// UDP that worked only briefly keeps the backoff.
+func (c *Connection) scheduleUDPRetry(now time.Time, adopted *session) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
 	if !adopted.endpoint.isFallback {
 		return
 	}
-	if now.Sub(state.udpProbeAt) > maxUDPProbeSlots*interval {
-		state.udpProbeSlots = firstUDPProbeSlots
+	if now.Sub(state.udpRetryAt) > maxUDPRetrySlots*interval {
+		state.udpRetrySlots = firstUDPRetrySlots
 	}
-	state.udpProbeAt = now.Add(time.Duration(state.udpProbeSlots) * interval)
+	state.udpRetryAt = now.Add(time.Duration(state.udpRetrySlots) * interval)
 }
 
-// probeUDP tries UDP again just after a slot's frame, when a new session loses no packet in flight.
-func (c *Connection) probeUDP(now time.Time) {
+// retryUDP tries UDP again just after a slot's frame, when a new session loses no packet in flight.
+func (c *Connection) retryUDP(now time.Time) {
 	state := &c.entries
 	current := state.current
-	if !current.endpoint.isFallback || !current.beaconAt.After(state.udpProbeAt) || !c.isCurrentEntry(current.entry) {
+	if !current.endpoint.isFallback || !current.beaconAt.After(state.udpRetryAt) || !c.isCurrentEntry(current.entry) {
 		return
 	}
-	state.udpProbeSlots = min(2*state.udpProbeSlots, maxUDPProbeSlots)
-	state.udpProbeAt = now.Add(time.Duration(state.udpProbeSlots) * c.genesis.Parameters.BlockInterval)
+	state.udpRetrySlots = min(2*state.udpRetrySlots, maxUDPRetrySlots)
+	state.udpRetryAt = now.Add(time.Duration(state.udpRetrySlots) * c.genesis.Parameters.BlockInterval)
 	c.queryEntry(current.entry, queryPath, primarySocket)
 }
 
 // changesSocket reports whether candidate reaches the current entry over the other socket, and that is preferable.
 func (c *Connection) changesSocket(candidate *session) bool {
 	current := c.entries.current
-	if current == nil || candidate.linkKey != current.linkKey || candidate.endpoint.isFallback == current.endpoint.isFallback {
+	if current == nil || candidate.linkKey != current.linkKey ||
+		candidate.endpoint.isFallback == current.endpoint.isFallback {
 		return false
 	}
-	return current.endpoint.isFallback || c.entries.mode == probeFallback
+	return current.endpoint.isFallback || c.entries.mode == searchFallback
 }

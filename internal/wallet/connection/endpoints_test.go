@@ -58,11 +58,12 @@ func checkFallbackAndReturn(t *testing.T, adjustParameters func(*chain.Parameter
 			n.t.Errorf("path health is %v on the fallback, expected 1", health)
 		}
 		n.Update(func() { phone.socket.IsOffline = false })
-		phone.waitForFallback(false, (maxUDPProbeSlots+2)*slotLength)
+		phone.waitForFallback(false, (maxUDPRetrySlots+2)*slotLength)
 		time.Sleep(3 * slotLength)
 		after := phone.GetStatus()
 		if sentCount := after.Usage.PacketsSent - before.PacketsSent; sentCount < slotCount || after.Usage.LateFrames != before.LateFrames ||
-			after.Usage.EntryChanges != 0 || after.PathHealth < 1-maxLostCount/healthWindow {
+			after.Usage.EntryChanges != 0 ||
+			after.PathHealth < 1-maxLostCount/healthWindow {
 			n.t.Errorf("usage was %+v on the fallback, and health is %+v after the return", before, after)
 		}
 	})

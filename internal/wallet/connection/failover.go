@@ -13,22 +13,22 @@ import (
 
 // A phone looks for another session for these reasons, none of which depends on its payments:
 //
-//	the entry is silent                       probeBackups   move at the next payload packet
-//	only small datagrams pass                 probeFallback  try the same entry over the fallback
-//	the entry reports that it is cut off      probeIsolated  move at the next payload packet
-//	it is not live, or avoided (delivery.go)  probeTarget    connect first, then move
-//	its headers stop                          probeHeights   avoid it if another entry's go on
+//	the entry is silent                       searchBackups   move at the next payload packet
+//	only small datagrams pass                 searchFallback  try the same entry over the fallback
+//	the entry reports that it is cut off      searchIsolated  move at the next payload packet
+//	it is not live, or avoided (delivery.go)  searchTarget    connect first, then move
+//	its headers stop                          searchHeights   avoid it if another entry's go on
 //
 // docs/protocol/phone-link.md gives the timeouts and journal/entry-failover.md the reasons.
-type probeMode uint8
+type searchMode uint8
 
 const (
-	probeNone probeMode = iota
-	probeBackups
-	probeFallback
-	probeIsolated
-	probeTarget
-	probeHeights
+	searchNone searchMode = iota
+	searchBackups
+	searchFallback
+	searchIsolated
+	searchTarget
+	searchHeights
 )
 
 const avoidanceSlots = 60
@@ -60,10 +60,10 @@ type entrySelector struct {
 	standby   *session
 	standbyAt time.Time
 
-	mode       probeMode
-	attempts   []*attempt
-	probeRound int
-	probeAt    time.Time
+	mode        searchMode
+	attempts    []*attempt
+	searchRound int
+	searchAt    time.Time
 	// decideAt is when the phone moves to the standby: just before the next payload packet.
 	decideAt time.Time
 	refusal  error
@@ -72,7 +72,7 @@ type entrySelector struct {
 	fallbackState
 	lookupState
 	statusQueries []statusQuery
-	// unavailable holds the entries that have said so in this probe mode.
+	// unavailable holds the entries that have said so in this search mode.
 	unavailable chain.Bitmap
 }
 
@@ -85,7 +85,8 @@ func deriveDeviceSeed(deviceKey [32]byte) uint64 {
 func (c *Connection) initializeEntries() {
 	c.entries.deviceSeed = deriveDeviceSeed(c.config.DeviceKey)
 	c.entries.random = rand.New(rand.NewChaCha8(c.config.TimingSeed))
-	c.entries.probeSpread = time.Duration(c.entries.random.Int64N(int64(c.genesis.Parameters.BlockInterval * probeSpreadPercent / 100)))
+	maxSpread := c.genesis.Parameters.BlockInterval * searchSpreadPercent / 100
+	c.entries.searchSpread = time.Duration(c.entries.random.Int64N(int64(maxSpread)))
 	c.rankEntries(time.Now())
 }
 
@@ -126,8 +127,8 @@ func (c *Connection) rankEntries(now time.Time) {
 	}
 	ranking := view.ListProbeOrder(home)
 	slices.SortStableFunc(ranking, func(a, b chain.ValidatorID) int { return getPenalty(a) - getPenalty(b) })
-	if state.mode == probeTarget && (state.ranking == nil || state.ranking[0] != ranking[0]) {
-		state.mode = probeNone // Restarts the backoff.
+	if state.mode == searchTarget && (state.ranking == nil || state.ranking[0] != ranking[0]) {
+		state.mode = searchNone // Restarts the backoff.
 	}
 	state.ranking = ranking
 }
@@ -142,7 +143,7 @@ func (c *Connection) avoidCurrentEntry(now time.Time) {
 	c.rankEntries(now)
 }
 
-// advanceEntries pings, probes and moves as needed, and returns the next deadline.
+// advanceEntries pings, searches and moves as needed, and returns the next deadline.
 func (c *Connection) advanceEntries(now time.Time) time.Time {
 	state := &c.entries
 	if state.previous != nil && !now.Before(state.previousUntil) {
@@ -155,42 +156,42 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 	if state.current != nil {
 		c.assessDelivery(now)
 	}
-	if mode := c.selectProbeMode(now); mode != state.mode {
-		c.enterProbeMode(now, mode)
+	if mode := c.selectSearchMode(now); mode != state.mode {
+		c.enterSearchMode(now, mode)
 	}
 	next := c.advanceStandby(now)
-	if state.mode != probeNone {
-		if !now.Before(state.probeAt) {
-			state.probeAt = now.Add(c.sendProbes(now))
-			state.probeRound++
+	if state.mode != searchNone {
+		if !now.Before(state.searchAt) {
+			state.searchAt = now.Add(c.sendSearchRound(now))
+			state.searchRound++
 		}
-		next = gridtimer.Earliest(next, state.probeAt)
+		next = gridtimer.Earliest(next, state.searchAt)
 	}
 	if state.current != nil {
-		c.probeUDP(now)
+		c.retryUDP(now)
 		next = gridtimer.Earliest(next, gridtimer.Earliest(c.advanceOverduePing(now), c.advancePings(now)))
 	}
 	return next
 }
 
-func (c *Connection) selectProbeMode(now time.Time) probeMode {
+func (c *Connection) selectSearchMode(now time.Time) searchMode {
 	state := &c.entries
 	if state.current == nil {
-		return probeBackups
+		return searchBackups
 	}
 	switch threshold := c.getSilenceThreshold(now); {
 	case !threshold.IsZero() && !now.Before(threshold):
-		return probeBackups
+		return searchBackups
 	case now.Before(state.current.fallbackUntil):
-		return probeFallback
+		return searchFallback
 	case state.current.IsIsolated():
-		return probeIsolated
+		return searchIsolated
 	case !c.isCurrentEntry(state.ranking[0]):
-		return probeTarget
+		return searchTarget
 	case c.sendsOldHeaders(now):
-		return probeHeights
+		return searchHeights
 	}
-	return probeNone
+	return searchNone
 }
 
 // isCurrentEntry compares link keys, because a roster change can give an ID to another validator.
@@ -198,26 +199,26 @@ func (c *Connection) isCurrentEntry(id chain.ValidatorID) bool {
 	return c.entries.current != nil && c.entries.current.linkKey == c.lightClient.GetView().Roster.Members[id].LinkKey
 }
 
-func (c *Connection) enterProbeMode(now time.Time, mode probeMode) {
+func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
-	state.mode, state.probeRound, state.probeAt, state.decideAt, state.standby = mode, 0, now, now, nil
+	state.mode, state.searchRound, state.searchAt, state.decideAt, state.standby = mode, 0, now, now, nil
 	state.lastUDPReceiveTime, state.fallbackRound, state.unavailable = now, 0, chain.Bitmap{}
 	if state.current != nil && c.isSlotted() {
 		state.decideAt = c.getDecisionTime(now)
 	}
 	switch mode {
-	case probeNone:
+	case searchNone:
 		state.attempts = nil
-	case probeTarget, probeHeights:
+	case searchTarget, searchHeights:
 		// Many phones reach these modes at the same instant, so they spread as far as the next packet allows.
 		delay := c.drawJitter(interval / 4)
-		if mode == probeTarget && c.isSlotted() && !state.view.live.Has(state.current.entry) {
-			delay = min(delay, max(state.decideAt.Sub(now)-2*c.getProbeTimeout(), 0))
+		if mode == searchTarget && c.isSlotted() && !state.view.live.Has(state.current.entry) {
+			delay = min(delay, max(state.decideAt.Sub(now)-2*c.getResponseTimeout(), 0))
 		}
-		state.probeAt = now.Add(delay)
-	case probeIsolated:
-		state.probeAt = now.Add(max(min(state.probeSpread, state.decideAt.Sub(now)-2*c.getProbeTimeout()), 0))
-	case probeBackups, probeFallback:
+		state.searchAt = now.Add(delay)
+	case searchIsolated:
+		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
+	case searchBackups, searchFallback:
 	}
 }
 
@@ -233,20 +234,20 @@ func (c *Connection) rankSession(candidate *session) int {
 // evaluateCandidateSession adopts candidate, keeps it as the standby, or discards it.
 func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session) {
 	state := &c.entries
-	if state.mode != probeFallback && c.isAhead(now, candidate.height) {
+	if state.mode != searchFallback && c.isAhead(now, candidate.height) {
 		c.avoidCurrentEntry(now)
 	}
 	rank := c.rankSession(candidate)
 	switch {
-	case rank == 0 && (state.mode == probeBackups || !c.isCurrentEntry(candidate.entry)), c.changesSocket(candidate):
+	case rank == 0 && (state.mode == searchBackups || !c.isCurrentEntry(candidate.entry)), c.changesSocket(candidate):
 		c.adoptSession(now, candidate)
-	case rank < 0 || state.mode != probeBackups && (state.mode != probeIsolated || candidate.IsIsolated()):
+	case rank < 0 || state.mode != searchBackups && (state.mode != searchIsolated || candidate.IsIsolated()):
 	case state.standby == nil || rank <= c.rankSession(state.standby):
 		if state.standby == nil {
 			// Until decideAt the entry may recover. After it, a better response may be just behind.
 			state.standbyAt = state.decideAt
 			if now.After(state.decideAt) {
-				state.standbyAt = now.Add(max(candidate.RTT()/2, minProbeTimeout/2))
+				state.standbyAt = now.Add(max(candidate.RTT()/2, minResponseTimeout/2))
 			}
 		}
 		state.standby = candidate
@@ -273,9 +274,9 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 		state.previous, state.previousUntil = old, now.Add(c.genesis.Parameters.BlockInterval)
 		c.usage.EntryChanges++
 	}
-	c.scheduleUDPProbe(now, adopted)
+	c.scheduleUDPRetry(now, adopted)
 	state.current, state.standby, state.attempts, state.refusal = adopted, nil, nil, nil
-	state.mode, state.pingedAt = probeNone, now
+	state.mode, state.pingedAt = searchNone, now
 	c.lightClient.DiscardUnverified()
 	if adopted.latestProof != nil && c.handleProof(now, adopted, *adopted.latestProof) != nil {
 		c.usage.Drops++
@@ -283,7 +284,8 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	c.rankEntries(now)
 	if adopted.entry != state.ranking[0] {
 		// The target has just failed to answer, so its prompt rounds are skipped.
-		state.mode, state.probeRound, state.probeAt = probeTarget, promptRoundCount, now.Add(c.genesis.Parameters.BlockInterval)
+		state.mode, state.searchRound = searchTarget, promptRoundCount
+		state.searchAt = now.Add(c.genesis.Parameters.BlockInterval)
 	}
 	// The ping completes the handshake at the entry.
 	c.sendFrame(now, nil, now.Add(c.genesis.Parameters.BlockInterval))

@@ -108,7 +108,8 @@ func TestStalledEntryCostsOneSlotAndNoHandshake(t *testing.T) {
 					before := phone.GetStatus()
 					n.Update(func() { n.StalledUntil = time.Now().Add(4 * time.Second) })
 					time.Sleep(3 * slotLength)
-					if after := phone.GetStatus(); after.Usage.LateFrames > before.Usage.LateFrames+1 || after.Lead > before.Lead+300*time.Millisecond {
+					if after := phone.GetStatus(); after.Usage.LateFrames > before.Usage.LateFrames+1 ||
+						after.Lead > before.Lead+300*time.Millisecond {
 						n.t.Errorf("stall at %v: health was %+v and is %+v", offset, before, after)
 					}
 				}

@@ -68,7 +68,8 @@ func (c *Connection) alignWithSlot(now time.Time, packet *payloadPacket) {
 	if packet.hasProbe { // Either packet may queue behind the other.
 		lead = min(lead+c.entries.current.GetSerializationTime(), c.getMaxLead())
 	}
-	packet.sendAt = gridtimer.Latest(packet.boundaryAt.Add(-lead), gridtimer.Latest(now, state.lastSendTime.Add(interval/2)))
+	earliest := gridtimer.Latest(now, state.lastSendTime.Add(interval/2))
+	packet.sendAt = gridtimer.Latest(packet.boundaryAt.Add(-lead), earliest)
 }
 
 // checkForMissedSlot reads the tag of a slot's frame, which is 0 if the entry forwarded no packet of this phone.

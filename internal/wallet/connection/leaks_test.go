@@ -77,7 +77,11 @@ func TestOneDroppedPaymentDoesNotChangeWhenItsPhoneFailsOver(t *testing.T) {
 					isSame := func(a, b phonenet.Datagram) bool {
 						return a.Size == b.Size && a.At.Sub(b.At).Abs() < 5*time.Millisecond
 					}
-					if idle, payer := phones[0].socket.Sent, phones[payerAccount].socket.Sent; !slices.EqualFunc(idle, payer, isSame) {
+					if idle, payer := phones[0].socket.Sent, phones[payerAccount].socket.Sent; !slices.EqualFunc(
+						idle,
+						payer,
+						isSame,
+					) {
 						n.t.Errorf("the payer sent %v, the idle phone %v", payer, idle)
 					}
 					if droppedCount != markedSlotCount {
@@ -131,14 +135,22 @@ func TestEntryAndOneExitInTenDoNotLinkAPhoneAfterOnePayment(t *testing.T) {
 				n.Update(func() {
 					n.Validators[0].AcceptFrame = func(session *phonelink.Session, frame []byte) bool {
 						if uplink, _ := message.DecodeUplink(frame); uplink.Kind == message.UplinkPayload {
-							entryHops[session] = append(entryHops[session], hop{uplink.Slot, chain.ValidatorID(uplink.Instruction.Next)})
+							entryHops[session] = append(
+								entryHops[session],
+								hop{uplink.Slot, chain.ValidatorID(uplink.Instruction.Next)},
+							)
 						}
 						return true
 					}
 					n.Validators[0].RewriteFrame = func(session *phonelink.Session, frame []byte) []byte {
 						hops := entryHops[session]
 						hasProbe := len(hops) > 1 && hops[len(hops)-1].slot == hops[len(hops)-2].slot
-						return n.rewriteDownlink(func(downlink *message.Downlink) { withhold(downlink, hasProbe) })(session, frame)
+						return n.rewriteDownlink(
+							func(downlink *message.Downlink) { withhold(downlink, hasProbe) },
+						)(
+							session,
+							frame,
+						)
 					}
 				})
 				for _, phone := range phones {
@@ -150,16 +162,27 @@ func TestEntryAndOneExitInTenDoNotLinkAPhoneAfterOnePayment(t *testing.T) {
 					phone.waitForAnswer(0)
 					n.Update(func() {
 						hops := exitHops[uint32(account)]
-						candidates := slices.DeleteFunc(slices.Collect(maps.Keys(owners)), func(session *phonelink.Session) bool {
-							return slices.ContainsFunc(hops, func(seen hop) bool { return !slices.Contains(entryHops[session], seen) })
-						})
+						candidates := slices.DeleteFunc(
+							slices.Collect(maps.Keys(owners)),
+							func(session *phonelink.Session) bool {
+								return slices.ContainsFunc(
+									hops,
+									func(seen hop) bool { return !slices.Contains(entryHops[session], seen) },
+								)
+							},
+						)
 						if len(candidates) == 1 && owners[candidates[0]] == uint32(account) {
 							linkedCount++
 						}
 						sightingCount += len(hops)
 					})
 				}
-				t.Logf("%d of %d accounts are linked to their phone, by %d sightings at the exit", linkedCount, phoneCount, sightingCount)
+				t.Logf(
+					"%d of %d accounts are linked to their phone, by %d sightings at the exit",
+					linkedCount,
+					phoneCount,
+					sightingCount,
+				)
 				if 2*linkedCount >= phoneCount {
 					t.Error("expected fewer than half")
 				}

@@ -11,7 +11,7 @@ import (
 // download has its own buffer and counts only once it is verified, so a false one delays nothing.
 
 const (
-	// lookupsPerRound members are asked in each round of probes, and one address of the grant.
+	// lookupsPerRound members are asked in each round of a search, and one address of the grant.
 	lookupsPerRound = 2
 	maxLookups      = 16
 	// lookupPauseSlots is the pause after a validator has said that the phone's roster is current.
@@ -64,7 +64,11 @@ func (c *Connection) sendLookups(now time.Time, sockets socketSet) {
 	}
 	if len(state.unasked) == 0 {
 		for id := range roster.Occupied().All() {
-			state.unasked = slices.Insert(state.unasked, c.entries.random.IntN(len(state.unasked)+1), roster.Members[id].Address)
+			state.unasked = slices.Insert(
+				state.unasked,
+				c.entries.random.IntN(len(state.unasked)+1),
+				roster.Members[id].Address,
+			)
 		}
 	}
 	count := min(lookupsPerRound, len(state.unasked))
@@ -74,7 +78,7 @@ func (c *Connection) sendLookups(now time.Time, sockets socketSet) {
 		c.config.Network.Resolver.Get(hostPort, false) // Resolves the next round's names.
 	}
 	if hints := c.config.ValidatorAddresses; len(hints) > 0 {
-		selected = slices.Insert(selected, 0, hints[state.probeRound%len(hints)])
+		selected = slices.Insert(selected, 0, hints[state.searchRound%len(hints)])
 	}
 	for _, hostPort := range selected {
 		for _, to := range c.listEndpoints(hostPort, true, sockets) {
@@ -105,7 +109,7 @@ func (c *Connection) handleLookupResponse(now time.Time, data []byte) bool {
 	return true
 }
 
-// adoptTransition reports whether transition was valid, and then restarts the probes with the new roster.
+// adoptTransition reports whether transition was valid, and then restarts the search with the new roster.
 func (c *Connection) adoptTransition(now time.Time, transition []byte) bool {
 	state := &c.entries
 	if len(transition) == 0 {
@@ -119,6 +123,6 @@ func (c *Connection) adoptTransition(now time.Time, transition []byte) bool {
 	go c.wallet.SaveDirectory(c.lightClient.Append(nil))
 	c.rankEntries(now)
 	// The delay lets the next transition arrive first.
-	state.unasked, state.standby, state.probeRound, state.probeAt = nil, nil, 0, now.Add(c.getProbeTimeout())
+	state.unasked, state.standby, state.searchRound, state.searchAt = nil, nil, 0, now.Add(c.getResponseTimeout())
 	return true
 }

@@ -58,11 +58,11 @@ func (c *Connection) queryHeights(sockets socketSet) {
 	if len(others) > 0 {
 		c.queryEntry(others[state.random.IntN(len(others))], queryHeight, sockets)
 	}
-	if state.probeRound < promptRoundCount && len(others) > 0 {
+	if state.searchRound < promptRoundCount && len(others) > 0 {
 		return
 	}
 	addresses := c.config.ValidatorAddresses
-	if len(addresses) == 0 || state.probeRound%2 == 0 {
+	if len(addresses) == 0 || state.searchRound%2 == 0 {
 		addresses = nil
 		for id := range roster.Occupied().All() {
 			addresses = append(addresses, roster.Members[id].Address)
@@ -96,7 +96,10 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 			return // Another entry would be no better if the fault is in the path.
 		}
 	}
-	index := slices.IndexFunc(state.ranking, func(id chain.ValidatorID) bool { return roster.Members[id].LinkKey == query.linkKey })
+	index := slices.IndexFunc(
+		state.ranking,
+		func(id chain.ValidatorID) bool { return roster.Members[id].LinkKey == query.linkKey },
+	)
 	if index < 0 {
 		return
 	}

@@ -1,7 +1,6 @@
 package connection
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -14,8 +13,6 @@ import (
 )
 
 const (
-	// maxRouteDraws bounds the retries after drawing a mix whose published key is unusable.
-	maxRouteDraws = 8
 	// maxPromptDirectoryRequests keeps a long download within the entry's rate limit.
 	maxPromptDirectoryRequests = 6
 	// replyTimeoutSlots covers the slowest reply under either schedule.
@@ -69,22 +66,6 @@ type payloadPacket struct {
 	request       []byte
 	// frame is that of the last path.
 	frame []byte
-}
-
-// envelope is a packet without its body, and the inputs that would invalidate it by changing.
-type envelope struct {
-	// paths holds one onion per independent route.
-	paths []*onion.Envelope
-	// probe is nil or one of paths, which then carries cover.
-	probe  *onion.Envelope
-	inputs envelopeInputs
-}
-
-type envelopeInputs struct {
-	session     *session
-	slot        uint64
-	viewVersion uint32
-	suspects    chain.Bitmap
 }
 
 // getParameters returns the parameters of the latest verified roster.
@@ -184,68 +165,6 @@ func (c *Connection) advanceSchedule(now time.Time) time.Time {
 	return gridtimer.Earliest(next, c.advanceDirectory(now))
 }
 
-// refreshEnvelope builds the packet's envelope, or rebuilds it for a new entry, slot or directory.
-func (c *Connection) refreshEnvelope(packet *payloadPacket) {
-	slot := packet.slot
-	if !c.isSlotted() {
-		slot = c.genesis.GetSlot(c.entries.current.ToNetworkTime(packet.sendAt))
-	}
-	if inputs := c.getEnvelopeInputs(slot); packet.envelope == nil || packet.envelope.inputs != inputs {
-		packet.envelope = c.buildPayloadEnvelope(inputs, packet.hasProbe)
-	}
-}
-
-func (c *Connection) getEnvelopeInputs(slot uint64) envelopeInputs {
-	inputs := envelopeInputs{session: c.entries.current, slot: slot, viewVersion: c.entries.viewVersion}
-	if certificate := c.schedule.suspicion; certificate != nil && certificate.AppliesTo(slot) {
-		inputs.suspects = certificate.Suspects
-	}
-	return inputs
-}
-
-// handleSuspicion adopts the first valid certificate of a slot.
-func (c *Connection) handleSuspicion(certificate *suspicion.Certificate) error {
-	if known := c.schedule.suspicion; known != nil && known.Slot == certificate.Slot {
-		return nil
-	}
-	err := c.config.Network.suspicions.Verify(c.lightClient.GetView().Roster, *certificate)
-	if err == nil {
-		c.schedule.suspicion = certificate
-	}
-	return err
-}
-
-// buildPath returns nil if no route can be built.
-func (c *Connection) buildPath(inputs envelopeInputs, isBatched bool, exits *route.ExitPool) *onion.Envelope {
-	view, label := c.lightClient.GetView(), onion.Label{Slot: uint32(inputs.slot), IsBatched: isBatched}
-	view.Live = view.Live.Subtract(inputs.suspects)
-	for range maxRouteDraws {
-		middle, exit := view.DrawMix(chain.LayerMiddle, c.random.Rand), exits.SelectExit(&view, c.random.Rand)
-		if path, err := onion.NewEnvelope(c.random.DrawDelays(&view, label, middle, exit), c.random); err == nil {
-			return path
-		}
-		exits = new(route.ExitPool)
-	}
-	c.usage.Drops++
-	return nil
-}
-
-// buildPayloadEnvelope returns nil if no route can be built.
-func (c *Connection) buildPayloadEnvelope(inputs envelopeInputs, hasProbe bool) *envelope {
-	built := &envelope{inputs: inputs}
-	for range 1 + c.getParameters().RedundantPaths {
-		built.paths = append(built.paths, c.buildPath(inputs, c.isSlotted(), &c.schedule.exits))
-	}
-	if hasProbe {
-		built.probe = c.buildPath(inputs, c.isSlotted(), new(route.ExitPool))
-		built.paths = slices.Insert(built.paths, c.random.IntN(len(built.paths)+1), built.probe)
-	}
-	if slices.Contains(built.paths, nil) {
-		return nil
-	}
-	return built
-}
-
 func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 	c.refreshEnvelope(packet)
 	built := packet.envelope
@@ -308,7 +227,8 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 	}
 	frame = uplink.Encode()
 	if drawn.IsBatched {
-		c.recordSend(now, c.entries.current.SendWithinLead(now, frame, deadline.Add(-c.getParameters().MeanHopDelay), deadline))
+		boundary := deadline.Add(-c.getParameters().MeanHopDelay)
+		c.recordSend(now, c.entries.current.SendWithinLead(now, frame, boundary, deadline))
 	} else {
 		c.sendFrame(now, frame, deadline)
 	}
@@ -333,7 +253,12 @@ func (c *Connection) recordArrival(event phonelink.Event) {
 }
 
 // advanceStream runs a Poisson stream of loop or drop packets. It is off if meanInterval is 0.
-func (c *Connection) advanceStream(now time.Time, sendAt *time.Time, meanInterval time.Duration, kind message.BodyKind) time.Time {
+func (c *Connection) advanceStream(
+	now time.Time,
+	sendAt *time.Time,
+	meanInterval time.Duration,
+	kind message.BodyKind,
+) time.Time {
 	if meanInterval == 0 || now.Before(*sendAt) {
 		return *sendAt
 	}

@@ -18,15 +18,15 @@ const (
 	overduePercent = 45
 	// A proof within lateProofPercent of a slot after the boundary belongs to the slot before.
 	lateProofPercent = 15
-	// probeSpreadPercent of a slot is the time over which one entry's phones start their handshakes.
-	probeSpreadPercent = 15
-	maxPingRound       = 3
+	// searchSpreadPercent of a slot is the time over which one entry's phones start their handshakes.
+	searchSpreadPercent = 15
+	maxPingRound        = 3
 )
 
 // silenceState is the part of entrySelector that times pings and the first handshake.
 type silenceState struct {
-	probeSpread time.Duration // drawn once
-	pingedAt    time.Time
+	searchSpread time.Duration // drawn once
+	pingedAt     time.Time
 	// overduePingAt is when the phone pinged because a slot's frame was overdue.
 	overduePingAt time.Time
 }
@@ -36,16 +36,16 @@ func (c *Connection) getDecisionTime(now time.Time) time.Time {
 	return c.planPayload(now).sendAt.Add(-c.config.PrepareTime - c.genesis.Parameters.BlockInterval/100)
 }
 
-// getHandshakeTime returns when to probe backups so that three rounds precede the decision.
+// getHandshakeTime returns when to try backups so that three rounds precede the decision.
 func (c *Connection) getHandshakeTime(now time.Time) time.Time {
-	return c.getDecisionTime(now).Add(-3*c.getProbeTimeout() - c.entries.probeSpread)
+	return c.getDecisionTime(now).Add(-3*c.getResponseTimeout() - c.entries.searchSpread)
 }
 
 // getSilenceThreshold returns when an unanswered session counts as silent, or the zero time.
 func (c *Connection) getSilenceThreshold(now time.Time) time.Time {
-	state, timeout := &c.entries, c.getProbeTimeout()
+	state, timeout := &c.entries, c.getResponseTimeout()
 	since := state.current.unansweredSince
-	if since.IsZero() || state.mode == probeBackups {
+	if since.IsZero() || state.mode == searchBackups {
 		return since
 	}
 	threshold := since.Add(max(3*timeout, c.genesis.Parameters.BlockInterval/2))
@@ -59,8 +59,8 @@ func (c *Connection) getSilenceThreshold(now time.Time) time.Time {
 	return gridtimer.Latest(threshold, c.getHandshakeTime(now))
 }
 
-// getProbeTime returns the silence threshold if it is ahead.
-func (c *Connection) getProbeTime(now time.Time) time.Time {
+// getSearchTime returns the silence threshold if it is ahead.
+func (c *Connection) getSearchTime(now time.Time) time.Time {
 	if threshold := c.getSilenceThreshold(now); threshold.After(now) {
 		return threshold
 	}
@@ -70,10 +70,11 @@ func (c *Connection) getProbeTime(now time.Time) time.Time {
 // excludeLocalPause keeps time in which this process did not run from counting as the entry's silence.
 func (c *Connection) excludeLocalPause(stall time.Duration) {
 	state := &c.entries
-	if current := state.current; current != nil && stall > minProbeTimeout/2 {
+	if current := state.current; current != nil && stall > minResponseTimeout/2 {
 		current.heightAt = current.heightAt.Add(stall)
-		if !current.unansweredSince.IsZero() && state.mode != probeBackups {
-			current.unansweredSince, state.overduePingAt = current.unansweredSince.Add(stall), state.overduePingAt.Add(stall)
+		if !current.unansweredSince.IsZero() && state.mode != searchBackups {
+			current.unansweredSince = current.unansweredSince.Add(stall)
+			state.overduePingAt = state.overduePingAt.Add(stall)
 		}
 	}
 }
@@ -82,10 +83,10 @@ func (c *Connection) excludeLocalPause(stall time.Duration) {
 // an entry that died after acknowledging the payload packet, and sends nothing while frames are on time.
 func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
-	if !c.isSlotted() || state.mode == probeBackups || state.mode == probeIsolated {
+	if !c.isSlotted() || state.mode == searchBackups || state.mode == searchIsolated {
 		return time.Time{}
 	}
-	current, packet, timeout := state.current, c.planPayload(now), c.getProbeTimeout()
+	current, packet, timeout := state.current, c.planPayload(now), c.getResponseTimeout()
 	boundary := packet.boundaryAt.Add(-interval)
 	// After a slot without a block the chain is probably halted, and the frame will come at the answer deadline.
 	isHalted := current.beaconAt.Sub(current.heightAt) > interval/2
@@ -93,7 +94,8 @@ func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 		return time.Time{}
 	}
 	handshakeAt := c.getHandshakeTime(now)
-	if pingAt := gridtimer.Latest(handshakeAt.Add(-2*timeout), boundary.Add(interval*overduePercent/100+current.RTT()/2)); now.Before(pingAt) {
+	overdueAt := boundary.Add(interval*overduePercent/100 + current.RTT()/2)
+	if pingAt := gridtimer.Latest(handshakeAt.Add(-2*timeout), overdueAt); now.Before(pingAt) {
 		return pingAt
 	}
 	packet.hasOverduePing, state.overduePingAt = true, now
@@ -116,10 +118,13 @@ func (c *Connection) sendPing(now time.Time) time.Time {
 func (c *Connection) advancePings(now time.Time) time.Time {
 	state := &c.entries
 	// After a few rounds of handshakes the phone is probably offline, and pings would only cost wake-ups.
-	if state.current.unansweredSince.IsZero() || (state.mode == probeBackups && state.probeRound > maxPingRound) {
+	if state.current.unansweredSince.IsZero() || (state.mode == searchBackups && state.searchRound > maxPingRound) {
 		return time.Time{}
 	}
-	pingAt := gridtimer.Latest(state.current.unansweredSince.Add(2*c.getProbeTimeout()), state.pingedAt.Add(c.genesis.Parameters.BlockInterval/4))
+	pingAt := gridtimer.Latest(
+		state.current.unansweredSince.Add(2*c.getResponseTimeout()),
+		state.pingedAt.Add(c.genesis.Parameters.BlockInterval/4),
+	)
 	if now.Before(pingAt) {
 		return pingAt
 	}

@@ -16,7 +16,7 @@ var failoverPhoneCount = flag.Int("failover-phones", 0, "phones for each link in
 func TestEntryThatDiesAfterAcknowledgingCostsOneSlot(t *testing.T) {
 	const entryCount = 6
 	for _, link := range []string{lossless, lossless2G} {
-		for _, deadCount := range []int{1, backupProbeCount} {
+		for _, deadCount := range []int{1, backupsPerRound} {
 			t.Run(fmt.Sprint(link, "/", deadCount), func(t *testing.T) {
 				runNetwork(t, entryCount, nil, func(n *testNetwork) {
 					phone := n.connectPhone(0, link)
@@ -80,7 +80,10 @@ func measureFailover(n *testNetwork, offset time.Duration) {
 	}
 	time.Sleep(20 * slotLength)
 	n.AdvanceToOffset(slotLength / 2)
-	affected := slices.DeleteFunc(slices.Clone(phones), func(phone *testPhone) bool { return phone.GetStatus().Entry > 1 })
+	affected := slices.DeleteFunc(
+		slices.Clone(phones),
+		func(phone *testPhone) bool { return phone.GetStatus().Entry > 1 },
+	)
 	var homes []int
 	for _, phone := range affected {
 		homes = append(homes, phone.GetStatus().Entry)
@@ -102,5 +105,11 @@ func measureFailover(n *testNetwork, offset time.Duration) {
 			lateCounts[links[int(phone.account)%len(links)]]++
 		}
 	}
-	n.t.Logf("%d phones, %d handshakes, groups by entry %v; over one slot late: %v", len(affected), handshakeCount, groupSizes, lateCounts)
+	n.t.Logf(
+		"%d phones, %d handshakes, groups by entry %v; over one slot late: %v",
+		len(affected),
+		handshakeCount,
+		groupSizes,
+		lateCounts,
+	)
 }

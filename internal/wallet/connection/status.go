@@ -60,7 +60,7 @@ func (c *Connection) GetStatus() Status {
 	now, state := time.Now(), &c.entries
 	status := Status{Height: c.lightClient.Header().Height, PathHealth: c.replies.computeHealth(), Usage: c.usage}
 	if current := state.current; current != nil {
-		status.Connected, status.Entry = c.socket != nil && state.mode != probeBackups, int(current.entry)
+		status.Connected, status.Entry = c.socket != nil && state.mode != searchBackups, int(current.entry)
 		status.NetworkTime, status.RTT = current.ToNetworkTime(now), current.RTT()
 		status.UsesFallback = current.endpoint.isFallback
 		if c.isSlotted() {
@@ -94,7 +94,10 @@ func (c *Connection) computeForecast(now time.Time) *Forecast {
 		sendToAnswer += parameters.BlockInterval / 2
 	}
 	next := c.planPayload(now)
-	forecast := &Forecast{NextAnswer: max(next.sendAt.Sub(now), 0) + sendToAnswer, PacketInterval: parameters.BlockInterval}
+	forecast := &Forecast{
+		NextAnswer:     max(next.sendAt.Sub(now), 0) + sendToAnswer,
+		PacketInterval: parameters.BlockInterval,
+	}
 	if !next.isPreparing {
 		forecast.LastAnswer = c.schedule.lastSendTime.Add(sendToAnswer).Sub(now)
 	}

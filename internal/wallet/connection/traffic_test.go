@@ -72,7 +72,10 @@ func TestLinkBudget(t *testing.T) {
 					for _, phone := range phones {
 						leadSum += phone.GetStatus().Lead
 						phone.mutex.Lock()
-						frameOffsets = append(frameOffsets, phone.entries.current.beaconAt.Sub(n.Chain.Genesis.Time)%slotLength)
+						frameOffsets = append(
+							frameOffsets,
+							phone.entries.current.beaconAt.Sub(n.Chain.Genesis.Time)%slotLength,
+						)
 						phone.mutex.Unlock()
 					}
 				}
@@ -83,7 +86,11 @@ func TestLinkBudget(t *testing.T) {
 				n.t.Logf("lead %v, %d of %d frames missed their slot, bytes per hour %d up + %d down = %d",
 					lead.Round(time.Millisecond), missedCount, frameCount, sent, received, sent+received)
 				slices.Sort(frameOffsets)
-				n.t.Logf("slot frames arrive at T+%v (median) and T+%v (p99)", frameOffsets[frameCount/2], frameOffsets[frameCount*99/100])
+				n.t.Logf(
+					"slot frames arrive at T+%v (median) and T+%v (p99)",
+					frameOffsets[frameCount/2],
+					frameOffsets[frameCount*99/100],
+				)
 				// The margins allow for the variance of a short run.
 				if lead > limit.lead || missedCount > 5+frameCount/2000 || sent+received > limit.bytesPerHour {
 					n.t.Errorf("expected at most %+v, and under 0.05%% missed slots", limit)
@@ -105,8 +112,15 @@ func TestIdlePhoneWakesAFewTimesPerSlot(t *testing.T) {
 			n.Update(func() { phone.socket.IsOffline = state.isOffline })
 			before := phone.GetStatus().Usage.TimerWakeUps
 			time.Sleep(slotCount * slotLength)
-			if count := phone.GetStatus().Usage.TimerWakeUps - before; count < 3*(slotCount-1) || count > state.maxWakeUpsPerSlot*slotCount {
-				n.t.Errorf("offline %t: %d wake-ups in %d slots, expected 3 to %d per slot", state.isOffline, count, slotCount, state.maxWakeUpsPerSlot)
+			if count := phone.GetStatus().Usage.TimerWakeUps - before; count < 3*(slotCount-1) ||
+				count > state.maxWakeUpsPerSlot*slotCount {
+				n.t.Errorf(
+					"offline %t: %d wake-ups in %d slots, expected 3 to %d per slot",
+					state.isOffline,
+					count,
+					slotCount,
+					state.maxWakeUpsPerSlot,
+				)
 			}
 		}
 	})

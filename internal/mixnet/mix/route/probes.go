@@ -6,7 +6,8 @@ package route
 const (
 	// MinProbeInterval and MaxProbeInterval bound the payload packets from one probe to the next. After a lost
 	// probe, every packet has one.
-	MinProbeInterval, MaxProbeInterval = 20, 26
+	MinProbeInterval = 20
+	MaxProbeInterval = 26
 	// ProbeShare is the mean share of slots with a probe. An entry that delivers in fewer loses the phone.
 	ProbeShare = 2.0 / (MinProbeInterval + MaxProbeInterval)
 	// MaxLostProbes in a row make a phone leave. If malicious mixes lose half of all packets, one probe in a

@@ -11,14 +11,15 @@ import (
 
 const (
 	// initialTimeout is the handshake timeout before any RTT is known. It covers 2G.
-	initialTimeout  = 1500 * time.Millisecond
-	minProbeTimeout = 500 * time.Millisecond
-	// promptRoundCount rounds of probes cover packet loss. The backoff starts after them.
+	initialTimeout     = 1500 * time.Millisecond
+	minResponseTimeout = 500 * time.Millisecond
+	// promptRoundCount rounds of a search cover packet loss. The backoff starts after them.
 	promptRoundCount    = 2
 	maxBackoffDoublings = 6
-	// backupProbeCount is the number of backups probed at once. With a quarter of the entries dead, all three are in 1.3% of cases.
-	backupProbeCount = 3
-	maxAttempts      = 2 * (1 + backupProbeCount)
+	// backupsPerRound is the number of backups tried at once.
+	// With a quarter of the entries dead, all three are in 1.3% of cases.
+	backupsPerRound = 3
+	maxAttempts     = 2 * (1 + backupsPerRound)
 )
 
 // attempt is a handshake that awaits its response. Each entry has at most one, which is repeated.
@@ -35,18 +36,18 @@ func (c *Connection) drawJitter(limit time.Duration) time.Duration {
 	return limit - time.Duration(c.entries.random.Int64N(int64(limit/2)))
 }
 
-// getProbeTimeout returns the time after which a ping or handshake counts as lost.
-func (c *Connection) getProbeTimeout() time.Duration {
+// getResponseTimeout returns the time after which a ping or handshake counts as lost.
+func (c *Connection) getResponseTimeout() time.Duration {
 	if c.entries.current == nil {
 		return initialTimeout
 	}
-	return max(c.entries.current.Timeout(), minProbeTimeout)
+	return max(c.entries.current.Timeout(), minResponseTimeout)
 }
 
-// sendProbes sends one round of handshakes, status requests and lookups, and returns the time until the next round.
-func (c *Connection) sendProbes(now time.Time) time.Duration {
-	state, interval, timeout := &c.entries, c.genesis.Parameters.BlockInterval, c.getProbeTimeout()
-	round := state.probeRound
+// sendSearchRound sends one round of handshakes, status requests and lookups, and returns the time until the next round.
+func (c *Connection) sendSearchRound(now time.Time) time.Duration {
+	state, interval, timeout := &c.entries, c.genesis.Parameters.BlockInterval, c.getResponseTimeout()
+	round := state.searchRound
 	computeBackoff := func(base, limit time.Duration) time.Duration {
 		if round < promptRoundCount {
 			return timeout
@@ -55,13 +56,13 @@ func (c *Connection) sendProbes(now time.Time) time.Duration {
 	}
 	targetSockets, backupSockets := c.selectSockets(now)
 	switch state.mode {
-	case probeFallback:
+	case searchFallback:
 		c.startHandshake(now, state.current.entry, fallbackSocket)
 		return 2 * timeout
-	case probeHeights:
+	case searchHeights:
 		c.queryHeights(backupSockets)
 		return c.drawJitter(interval / 2 << min(round, maxBackoffDoublings))
-	case probeBackups:
+	case searchBackups:
 		c.startHandshake(now, state.ranking[0], targetSockets)
 		for _, backup := range c.selectBackups(now) {
 			c.startHandshake(now, backup, backupSockets)
@@ -74,11 +75,11 @@ func (c *Connection) sendProbes(now time.Time) time.Duration {
 	}
 	// In a halt the target may stay dead and every entry isolated, so a status request precedes those handshakes.
 	candidates := []chain.ValidatorID{state.ranking[0]}
-	if state.mode == probeIsolated {
+	if state.mode == searchIsolated {
 		candidates = append(candidates, c.selectBackups(now)...)
 	}
 	for _, candidate := range slices.DeleteFunc(candidates, c.isCurrentEntry) {
-		if state.mode == probeTarget && round < promptRoundCount {
+		if state.mode == searchTarget && round < promptRoundCount {
 			c.startHandshake(now, candidate, targetSockets)
 		} else if !state.unavailable.Has(candidate) || round > promptRoundCount {
 			c.queryEntry(candidate, queryAvailability, targetSockets)
@@ -94,17 +95,18 @@ func (c *Connection) sendProbes(now time.Time) time.Duration {
 // same ones, so that a lost datagram does not split the group.
 func (c *Connection) selectBackups(now time.Time) (selected []chain.ValidatorID) {
 	state := &c.entries
-	round, backups, count := state.probeRound, state.ranking[1:], backupProbeCount
+	round, backups, count := state.searchRound, state.ranking[1:], backupsPerRound
 	if state.current == nil {
 		count = min(round/promptRoundCount, 1) // The assigned entry gets the prompt rounds alone.
-	} else if round == 0 && (!c.isSlotted() || state.decideAt.Sub(now) >= 2*c.getProbeTimeout()) {
+	} else if round == 0 && (!c.isSlotted() || state.decideAt.Sub(now) >= 2*c.getResponseTimeout()) {
 		count = 1
 	}
 	if state.standby != nil {
 		backups = backups[:min(max(c.rankSession(state.standby)-1, 0), len(backups))]
 	}
 	for i := range min(count, len(backups)) {
-		if backup := backups[(max(round-promptRoundCount, 0)*count+i)%len(backups)]; state.mode == probeBackups || !c.isCurrentEntry(backup) {
+		backup := backups[(max(round-promptRoundCount, 0)*count+i)%len(backups)]
+		if state.mode == searchBackups || !c.isCurrentEntry(backup) {
 			selected = append(selected, backup)
 		}
 	}
@@ -129,7 +131,8 @@ func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sock
 			return
 		}
 		state.attempts = slices.Delete(state.attempts, 0, max(len(state.attempts)+1-maxAttempts, 0))
-		index, state.attempts = len(state.attempts), append(state.attempts, &attempt{Handshake: handshake, entry: entry, linkKey: member.LinkKey})
+		index = len(state.attempts)
+		state.attempts = append(state.attempts, &attempt{Handshake: handshake, entry: entry, linkKey: member.LinkKey})
 		now = time.Now() // The public-key work must not count as RTT.
 	}
 	pending := state.attempts[index]

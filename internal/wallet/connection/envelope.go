@@ -1,0 +1,91 @@
+package connection
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
+)
+
+// maxRouteDraws bounds the retries after drawing a mix whose published key is unusable.
+const maxRouteDraws = 8
+
+// envelope is a packet without its body, and the inputs that would invalidate it by changing.
+type envelope struct {
+	// paths holds one onion per independent route.
+	paths []*onion.Envelope
+	// probe is nil or one of paths, which then carries cover.
+	probe  *onion.Envelope
+	inputs envelopeInputs
+}
+
+type envelopeInputs struct {
+	session     *session
+	slot        uint64
+	viewVersion uint32
+	suspects    chain.Bitmap
+}
+
+// refreshEnvelope builds the packet's envelope, or rebuilds it for a new entry, slot or directory.
+func (c *Connection) refreshEnvelope(packet *payloadPacket) {
+	slot := packet.slot
+	if !c.isSlotted() {
+		slot = c.genesis.GetSlot(c.entries.current.ToNetworkTime(packet.sendAt))
+	}
+	if inputs := c.getEnvelopeInputs(slot); packet.envelope == nil || packet.envelope.inputs != inputs {
+		packet.envelope = c.buildPayloadEnvelope(inputs, packet.hasProbe)
+	}
+}
+
+func (c *Connection) getEnvelopeInputs(slot uint64) envelopeInputs {
+	inputs := envelopeInputs{session: c.entries.current, slot: slot, viewVersion: c.entries.viewVersion}
+	if certificate := c.schedule.suspicion; certificate != nil && certificate.AppliesTo(slot) {
+		inputs.suspects = certificate.Suspects
+	}
+	return inputs
+}
+
+// handleSuspicion adopts the first valid certificate of a slot.
+func (c *Connection) handleSuspicion(certificate *suspicion.Certificate) error {
+	if known := c.schedule.suspicion; known != nil && known.Slot == certificate.Slot {
+		return nil
+	}
+	err := c.config.Network.suspicions.Verify(c.lightClient.GetView().Roster, *certificate)
+	if err == nil {
+		c.schedule.suspicion = certificate
+	}
+	return err
+}
+
+// buildPath returns nil if no route can be built.
+func (c *Connection) buildPath(inputs envelopeInputs, isBatched bool, exits *route.ExitPool) *onion.Envelope {
+	view, label := c.lightClient.GetView(), onion.Label{Slot: uint32(inputs.slot), IsBatched: isBatched}
+	view.Live = view.Live.Subtract(inputs.suspects)
+	for range maxRouteDraws {
+		middle, exit := view.DrawMix(chain.LayerMiddle, c.random.Rand), exits.SelectExit(&view, c.random.Rand)
+		if path, err := onion.NewEnvelope(c.random.DrawDelays(&view, label, middle, exit), c.random); err == nil {
+			return path
+		}
+		exits = new(route.ExitPool)
+	}
+	c.usage.Drops++
+	return nil
+}
+
+// buildPayloadEnvelope returns nil if no route can be built.
+func (c *Connection) buildPayloadEnvelope(inputs envelopeInputs, hasProbe bool) *envelope {
+	built := &envelope{inputs: inputs}
+	for range 1 + c.getParameters().RedundantPaths {
+		built.paths = append(built.paths, c.buildPath(inputs, c.isSlotted(), &c.schedule.exits))
+	}
+	if hasProbe {
+		built.probe = c.buildPath(inputs, c.isSlotted(), new(route.ExitPool))
+		built.paths = slices.Insert(built.paths, c.random.IntN(len(built.paths)+1), built.probe)
+	}
+	if slices.Contains(built.paths, nil) {
+		return nil
+	}
+	return built
+}
