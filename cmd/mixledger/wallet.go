@@ -32,7 +32,7 @@ type walletCommand struct {
 	Collect   walletCollectCommand   `cmd:"" help:"Carry the buyer's code for a sale, and print the receipt code."`
 	CloseSale walletCloseSaleCommand `cmd:"" help:"End a sale that got no code: unpaid, or paid with the buyer's own signal."`
 	Scan      walletScanCommand      `cmd:"" help:"Verify a receipt code or a balance answer, or carry someone's code."`
-	Send      walletSendCommand      `cmd:"" help:"Send a signed code from this wallet after all."`
+	Send      walletSendCommand      `cmd:"" help:"Send a signed code or a delayed payment from this wallet now."`
 	Retry     walletRetryCommand     `cmd:"" help:"Pay the rejected and cancelled rows of a payment, once."`
 	Resolve   walletResolveCommand   `cmd:"" help:"Decide about a held payment, which may have been paid."`
 	Balance   walletBalanceCommand   `cmd:"" help:"Ask the network privately for the balance and incoming payments."`

@@ -59,6 +59,8 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 	switch {
 	case summary.Status == client.StatusHeld:
 		return errors.Join(newHeldError(summary.Key), err)
+	case !summary.Status.IsFinal() && f.Wait > 0 && !summary.LeavesAt.IsZero():
+		return errors.Join(fmt.Errorf("the payment leaves later; do not pay again or in cash. Send it now with mixledger wallet send %s", wallet.QuoteText(summary.Key)), err)
 	case !summary.Status.IsFinal() && (f.Wait > 0 || err != nil):
 		return errors.Join(fmt.Errorf("no proof yet, and the payment may still go through; do not pay again or in cash. Follow it with mixledger wallet status %s", wallet.QuoteText(summary.Key)), err)
 	case summary.Status.IsFinal() && !isExpected:
@@ -196,10 +198,23 @@ type paymentArguments struct {
 	paymentFlags
 }
 
-type walletCancelCommand struct{ paymentArguments }
+type walletCancelCommand struct {
+	ID    string `arg:"" help:"Payment id."`
+	Carry bool   `help:"Print a code for another wallet to carry. Pass its answer to mixledger wallet scan."`
+	codeFlags
+	waitFlag
+}
 
 func (c *walletCancelCommand) Run(ctx context.Context) error {
-	return c.followPayment(ctx, wallet.Command{Action: wallet.ActionCancel, Key: c.ID}, client.StatusCancelled)
+	if !c.Carry {
+		flags := paymentFlags{c.controlFlags, c.waitFlag}
+		return flags.followPayment(ctx, wallet.Command{Action: wallet.ActionCancel, Key: c.ID}, client.StatusCancelled)
+	}
+	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionSignCancelCode, Key: c.ID})
+	if err != nil {
+		return err
+	}
+	return c.printCode(reply.Code, map[string]string{"code": reply.Code})
 }
 
 type walletSendCommand struct{ paymentArguments }

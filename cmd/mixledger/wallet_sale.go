@@ -146,7 +146,11 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 		if !f.JSON {
 			fmt.Print(wallet.FormatPayment(summary))
 		}
-		if !summary.IsSettled {
+		if summary.ShowsCode && !f.JSON {
+			fmt.Printf("The old code is void. Show this one:\n%s\n", summary.Code)
+		}
+		isCancelled := summary.CancelRequested && summary.Status == client.StatusCancelled
+		if !summary.IsSettled && !isCancelled {
 			err = errors.Join(err, fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)))
 		}
 	case f.JSON:
@@ -154,6 +158,9 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 		fmt.Printf("This is a request, and nothing is paid. Pay it with:\nmixledger wallet pay '%s'\n", result.Request.Format(reply.Currency))
 	default:
 		fmt.Print(reply.FormatBalance())
+		if result.NextQuery != "" {
+			fmt.Println("The history is incomplete. Repeat mixledger wallet balance --carry for the next part.")
+		}
 	}
 	return err
 }
@@ -173,7 +180,7 @@ func (f *scanFlags) reportCarried(reply *wallet.Reply, carried *client.Carried) 
 	switch {
 	case !carried.Status.IsFinal() && f.Wait > 0:
 		return errors.Join(err, errors.New("no proof yet; the wallet keeps sending the code while it is connected, so repeat this command"))
-	case carried.Status.IsFinal() && !carried.IsQuery && carried.Status != client.StatusConfirmed:
+	case carried.Status.IsFinal() && !carried.IsQuery && !carried.IsCancel && carried.Status != client.StatusConfirmed:
 		return errors.Join(err, errors.New("the code moved no money"))
 	}
 	return err

@@ -20,6 +20,7 @@ const (
 	ActionPay               Action = "pay"                // Order
 	ActionGetPayment        Action = "get_payment"        // Key
 	ActionCancel            Action = "cancel"             // Key
+	ActionSignCancelCode    Action = "sign_cancel_code"   // Key
 	ActionSend              Action = "send"               // Key
 	ActionPayAgain          Action = "pay_again"          // Key of a held payment
 	ActionDismiss           Action = "dismiss"            // Key of a held payment
@@ -81,7 +82,8 @@ func (r *Reply) buildPoll() Command {
 
 // isInProgress reports whether payment can change without the user.
 func isInProgress(payment client.Payment) bool {
-	return !payment.Status.IsFinal() && payment.Status != client.StatusHeld && (payment.Code == "" || payment.CancelRequested)
+	waitsForCarrier := (payment.Code != "" || payment.NeedsCode) && !payment.IsSentDirectly && !payment.CancelRequested
+	return !payment.Status.IsFinal() && payment.Status != client.StatusHeld && !waitsForCarrier
 }
 
 func (s *Session) executeCommand(command Command) (reply Reply, err error) {
@@ -95,7 +97,7 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 	case ActionRefresh:
 		err = s.Client.RequestIncoming()
 	case ActionSignBalanceCode:
-		reply.Code, err = s.Client.SignBalanceCode()
+		reply.Code, err = s.SignQueryCode()
 	case ActionPay:
 		reply.Payment, err = s.Pay(command.Order)
 		reply.IsRepeated = reply.Payment.Status.IsFinal() && command.Order.SaleID != ""
@@ -103,6 +105,8 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Payment, err = s.Client.GetPayment(command.Key)
 	case ActionCancel:
 		reply.Payment, err = s.Cancel(command.Key)
+	case ActionSignCancelCode:
+		reply.Code, err = s.Client.SignCancelCode(command.Key)
 	case ActionSend:
 		reply.Payment, err = s.SendDirectly(command.Key)
 	case ActionPayAgain, ActionDismiss:

@@ -132,7 +132,7 @@ func FollowPayment(ctx context.Context, directory string, command Command, timeo
 	}
 	err = readReply()
 	defer time.AfterFunc(timeout, cancel).Stop()
-	for err == nil && timeout > 0 && isInProgress(latest.Payment) {
+	for err == nil && timeout > 0 && !latest.IsOffline && isInProgress(latest.Payment) {
 		if err = readReply(); err != nil && streamContext.Err() != nil {
 			return latest, context.Cause(ctx) // nil after the timeout
 		}

@@ -2,9 +2,11 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -86,6 +88,15 @@ func IsUnpaid(row client.Row) bool {
 // MayHavePaid reports whether any row of payment has reached its recipient, or still can.
 func MayHavePaid(payment client.Payment) bool {
 	return slices.ContainsFunc(payment.Rows, func(row client.Row) bool { return !IsUnpaid(row) })
+}
+
+func convertOutput(output client.Output) ledger.Output {
+	return ledger.Output{Recipient: output.Recipient.GetIndex(), Amount: output.Amount}
+}
+
+// getOutcomeTime falls back on the creation time for a payment that an earlier version finished.
+func getOutcomeTime(payment client.Payment) time.Time {
+	return cmp.Or(payment.FinalAt, payment.CreatedAt)
 }
 
 func listOutputs(rows []client.Row) []ledger.Output {
@@ -179,13 +190,23 @@ func (s *Session) Cancel(key string) (client.Payment, error) {
 	return s.changeOpenPayment(key, s.Client.Cancel)
 }
 
-// SendDirectly sends a payment's code from this phone. If its outcome has arrived first, it returns it unchanged.
+// SendDirectly sends a code or a delayed payment now. If its outcome has arrived first, it returns it unchanged.
 // Without a connection it fails, since the payment would leave at a time that the user cannot know.
 func (s *Session) SendDirectly(key string) (client.Payment, error) {
 	if payment, err := s.Client.GetPayment(key); err == nil && !payment.Status.IsFinal() && !s.Client.GetHealth().Ready {
 		return client.Payment{}, errNotConnected
 	}
 	return s.changeOpenPayment(key, s.Client.SendDirectly)
+}
+
+// RenewCode signs a new code for a payment whose code is void.
+func (s *Session) RenewCode(key string) (client.Payment, error) {
+	payment, err := s.Client.GetPayment(key)
+	if err != nil || !payment.NeedsCode {
+		return payment, err
+	}
+	order := client.Order{Key: key, Outputs: []client.Output{payment.Rows[0].Output}, PayoutID: payment.PayoutID}
+	return s.Client.SignCode(order, payment.SaleID)
 }
 
 func (s *Session) changeOpenPayment(key string, change func(key string) (client.Payment, error)) (client.Payment, error) {

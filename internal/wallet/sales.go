@@ -21,6 +21,8 @@ type saleRecord struct {
 	ID        string    `json:"id"`
 	Amount    uint64    `json:"amount"`
 	CreatedAt time.Time `json:"created_at"`
+	// Height is that of the newest block that the wallet knew at CreatedAt.
+	Height uint64 `json:"height,omitempty"`
 	// CodeDigest is set once the sale has taken a code. The sale then leaves the history with that code.
 	CodeDigest string                  `json:"code_digest,omitempty"`
 	IsClosed   bool                    `json:"closed,omitempty"`
@@ -29,7 +31,7 @@ type saleRecord struct {
 
 // Sale is a request of this wallet and the payment that answers it.
 type Sale struct {
-	// ID is that of the request. For a further buyer of the same request it is that of the buyer's transaction.
+	// ID is that of the request. For a further buyer of the same request that buyer's account follows it.
 	ID        string    `json:"id"`
 	Amount    uint64    `json:"amount"`  // zero leaves it to the buyer
 	Request   string    `json:"request"` // the text to show to the buyer
@@ -56,6 +58,17 @@ func (s Sale) IsOpen() bool {
 	return s.IsWaitingForBuyer() || s.Carried != nil && !s.Carried.Status.IsFinal()
 }
 
+// GetPayer returns the account that pays the sale, or the zero Account.
+func (s Sale) GetPayer() (payer client.Account) {
+	if s.Carried != nil {
+		return s.Carried.Sender
+	}
+	if s.Accepted != nil {
+		return s.Accepted.Sender
+	}
+	return payer
+}
+
 // CanAccept reports whether arrival has the sale's amount.
 func (s Sale) CanAccept(arrival client.IncomingPayment) bool {
 	return s.Amount == 0 || s.Amount == arrival.Amount
@@ -78,8 +91,8 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 	if err != nil {
 		return Sale{}, err
 	}
-	now := cmp.Or(s.Client.GetHealth().NetworkTime, time.Now())
-	record := saleRecord{ID: created.ID, Amount: value, CreatedAt: now.UTC()}
+	health := s.Client.GetHealth()
+	record := saleRecord{ID: created.ID, Amount: value, CreatedAt: cmp.Or(health.NetworkTime, time.Now()).UTC(), Height: health.Height}
 	return s.buildSale(record), s.updateState(func(state *localState) {
 		excessCount := len(state.Sales) - len(isOpen) - maxFinishedSales
 		var kept []saleRecord
@@ -106,7 +119,14 @@ func (s *Session) ListSales() []Sale {
 	records, carried := s.getState().Sales, s.Client.ListCarried()
 	codesBySale := make(map[string][]client.Carried)
 	for _, code := range carried {
-		codesBySale[code.SaleID] = append(codesBySale[code.SaleID], code)
+		// A buyer's new code replaces their void one, and never their paid one.
+		codes := codesBySale[code.SaleID]
+		index := slices.IndexFunc(codes, func(earlier client.Carried) bool { return earlier.Sender == code.Sender })
+		if index < 0 {
+			codesBySale[code.SaleID] = append(codes, code)
+		} else if codes[index].Status != client.StatusConfirmed {
+			codes[index] = code
+		}
 	}
 	untaken := s.listUntakenIncoming(records, carried)
 	sales := []Sale{}
@@ -119,7 +139,9 @@ func (s *Session) ListSales() []Sale {
 		}
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
 		if sale.IsWaitingForBuyer() {
-			isEarlier := func(incoming client.IncomingPayment) bool { return !incoming.EarliestTime.After(sale.CreatedAt) }
+			isEarlier := func(incoming client.IncomingPayment) bool {
+				return incoming.Height <= record.Height || !incoming.EarliestTime.After(sale.CreatedAt)
+			}
 			sale.Arrivals = slices.DeleteFunc(slices.Clone(untaken), isEarlier)
 		}
 		if sale.Carried != nil || sale.Accepted != nil || record.CodeDigest == "" {
@@ -127,7 +149,7 @@ func (s *Session) ListSales() []Sale {
 		}
 		for _, code := range codes {
 			further := s.buildSale(record)
-			further.ID = code.ID
+			further.ID += "-" + code.Sender.String()
 			further.setCarried(code)
 			sales = append(sales, further)
 		}
@@ -153,7 +175,7 @@ func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Car
 			continue
 		}
 		index := slices.IndexFunc(carried, func(code client.Carried) bool {
-			isEqual := code.Sender == incoming.Sender && convertOutput(code.Output).Recipient == s.Account && code.Amount == incoming.Amount
+			isEqual := code.Sender == incoming.Sender && code.Recipient.GetIndex() == s.Account && code.Amount == incoming.Amount
 			return isEqual && (!code.Status.IsFinal() || code.Status == client.StatusConfirmed && !code.Time.Before(incoming.EarliestTime))
 		})
 		if index >= 0 {
@@ -209,7 +231,7 @@ func (s *Session) CloseSale(id, payerText string) (Sale, error) {
 			return Sale{}, err
 		}
 		index := slices.IndexFunc(sale.Arrivals, func(arrival client.IncomingPayment) bool {
-			return getSender(arrival) == payer.Recipient && sale.CanAccept(arrival)
+			return arrival.Sender.GetIndex() == payer.Recipient && sale.CanAccept(arrival)
 		})
 		if index < 0 {
 			return Sale{}, NewError(KindNoArrival, "error.no_arrival")
@@ -255,7 +277,7 @@ func (s *Session) RefreshAfterSales(sales []Sale) (total uint64, err error) {
 	for _, sale := range sales {
 		if sale.IsPaid && sale.Carried != nil && sale.Carried.Time.After(balance.IncomingTime) {
 			isStale = true
-			if sale.Carried.Time.After(balance.Time) && !wasSpentBeforeScan(*sale.Carried) {
+			if sale.Carried.Time.After(balance.Time) && !sale.Carried.AlreadyPaid {
 				total += sale.Carried.Amount
 			}
 		}

@@ -47,22 +47,30 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	if inspected.SaleID != sale.requestID {
 		return Sale{}, s.explainWrongSale(inspected.SaleID, known)
 	}
-	if sale.Accepted != nil && sale.Accepted.Sender == inspected.Sender {
-		sale.IsRescanned = true
-		return sale, nil
+	isBuyersSale := func(other Sale) bool {
+		return other.requestID == sale.requestID && other.GetPayer() == inspected.Sender
 	}
-	if (sale.Carried != nil || sale.Accepted != nil) && known.SaleID == "" && !allowsFurtherBuyer {
+	isTaken := false
+	for _, other := range s.ListSales() {
+		if isBuyersSale(other) && other.IsPaid {
+			other.IsRescanned = true
+			return other, nil
+		}
+		mayBePaid := other.IsPaid || other.IsOpen() && other.Carried != nil
+		isTaken = isTaken || other.requestID == sale.requestID && !isBuyersSale(other) && mayBePaid
+	}
+	if isTaken && known.SaleID == "" && !allowsFurtherBuyer {
 		return Sale{}, NewError(KindSaleClosed, "error.sale_closed")
 	}
-	carried, err := s.Client.CarryForSale(client.Sale{ID: sale.requestID, Recipient: client.AccountFromIndex(s.Account), Amount: sale.Amount}, code)
-	if err != nil {
+	request := client.Sale{ID: sale.requestID, Recipient: client.AccountFromIndex(s.Account), Amount: sale.Amount}
+	if _, err := s.Client.CarryForSale(request, code); err != nil {
 		return Sale{}, err
 	}
 	err = s.updateSale(sale.requestID, func(record *saleRecord) { record.CodeDigest = computeCodeDigest(code) })
 	if err != nil {
 		return Sale{}, err
 	}
-	sale, err = s.findSale(func(sale Sale) bool { return sale.Carried != nil && sale.Carried.ID == carried.ID })
+	sale, err = s.findSale(isBuyersSale)
 	sale.IsRescanned = known.Status == client.StatusConfirmed
 	return sale, err
 }
@@ -78,13 +86,15 @@ func (s *Session) explainWrongSale(saleID string, known client.Carried) error {
 	return client.ErrWrongSale
 }
 
-// ScanResult is what Scan did with a code. A balance answer sets only Kind.
+// ScanResult is what Scan did with a code. A balance answer sets only Kind and NextQuery.
 type ScanResult struct {
 	Kind    CodeKind        `json:"kind"`
 	Request *Request        `json:"request,omitempty"` // parsed, and not paid
 	Payment *client.Payment `json:"payment,omitempty"` // this wallet's own, which the receipt settled
 	Sale    *Sale           `json:"sale,omitempty"`    // the sale that the payment code answers, unless it was paid before
 	Carried *client.Carried `json:"carried,omitempty"` // any other code, which is no payment for a new sale
+	// NextQuery follows an answer if the history needs another one. It is a code for the same phone to carry.
+	NextQuery string `json:"next_query,omitempty"`
 }
 
 // Scan acts on the code in text: it parses a request, verifies a receipt, or carries a payment or a balance query.
@@ -103,6 +113,8 @@ func (s *Session) Scan(text string) (ScanResult, error) {
 		payment, err := s.Client.AcceptReceiptCode(code)
 		if payment.Key != "" {
 			result.Payment = &payment
+		} else if err == nil && !s.Client.GetHealth().Ready {
+			result.NextQuery, err = s.Client.SignHistoryCode()
 		}
 		return result, err
 	case CodePayment:

@@ -32,6 +32,8 @@ type Client interface {
 
 	SignCode(order client.Order, saleID string) (client.Payment, error)
 	SignBalanceCode() (string, error)
+	SignCancelCode(key string) (string, error)
+	SignHistoryCode() (string, error)
 	SendDirectly(key string) (client.Payment, error)
 	AcceptReceiptCode(code string) (client.Payment, error)
 

@@ -89,22 +89,22 @@ func (s Summary) FormatTotal() string {
 type rowTally struct {
 	total, paidTotal                         uint64
 	paidCount, alreadyPaidCount, unpaidCount int
-	reasons                                  []reason // distinct
+	reasons                                  []client.Reason // distinct
 }
 
 func tallyRows(rows []client.Row) (tally rowTally) {
 	for _, row := range rows {
 		tally.total += row.Amount
 		switch {
+		case IsAlreadyPaid(row):
+			tally.alreadyPaidCount++
 		case row.Status == client.StatusConfirmed:
 			tally.paidCount++
 			tally.paidTotal += row.Amount
-		case IsAlreadyPaid(row):
-			tally.alreadyPaidCount++
 		case IsUnpaid(row):
 			tally.unpaidCount++
-			if reason := row.Reason; reason != "" && !slices.Contains(tally.reasons, reason) {
-				tally.reasons = append(tally.reasons, reason)
+			if row.Reason != "" && !slices.Contains(tally.reasons, row.Reason) {
+				tally.reasons = append(tally.reasons, row.Reason)
 			}
 		}
 	}
@@ -118,10 +118,10 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 		Payment: payment, Recipients: s.translate("accounts", len(payment.Rows)), PayoutName: s.GetPayoutName(payment),
 		Total: s.FormatAmount(tally.total), UnpaidCount: tally.unpaidCount,
 		IsSettled: tally.paidCount+tally.alreadyPaidCount == len(payment.Rows),
-		ShowsCode: payment.Code != "" && !payment.Status.IsFinal() && !payment.CancelRequested && payment.Status != client.StatusHeld,
+		ShowsCode: payment.Code != "" && !payment.Status.IsFinal() && !isInProgress(payment) && payment.Status != client.StatusHeld,
 	}
 	if len(payment.Rows) == 1 {
-		summary.Recipients = ledger.FormatAccount(convertOutput(payment.Rows[0].Output).Recipient)
+		summary.Recipients = payment.Rows[0].Recipient.String()
 	}
 	if !payment.Status.IsFinal() {
 		summary.Notice = s.describeOpenPayment(summary, tally)
@@ -131,8 +131,11 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 		summary.Total, summary.Requested = s.FormatAmount(tally.paidTotal), summary.Total
 	}
 	summary.NeedsPayout = len(payment.PayoutID) == 0 && payment.SaleID == "" && len(payment.Rows) > 1 && tally.paidCount == 0 &&
-		slices.Contains(tally.reasons, reasonInsufficientFunds)
+		slices.Contains(tally.reasons, client.ReasonInsufficientFunds) || slices.Contains(tally.reasons, client.ReasonNeedsPayout)
 	summary.Notice = s.describeFinalPayment(summary, tally)
+	if tally.alreadyPaidCount == len(payment.Rows) {
+		summary.PaidAt = getOutcomeTime(payment)
+	}
 	return summary
 }
 
@@ -154,6 +157,15 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 		return s.buildNotice(noticeKind{"Signed", "status.needs_receipt", ToneWaiting}, s.translate("detail.signed"))
 	case summary.CancelRequested:
 		kind, detail = noticeKind{"Cancelling", "status.cancelling", ToneWarning}, s.translate("detail.cancelling")
+	case summary.NeedsCode:
+		return s.buildNotice(noticeKind{"Needs code", "status.needs_code", ToneWarning}, s.translate("detail.needs_code"))
+	case !summary.LeavesAt.IsZero() && s.Health.Ready:
+		delay := s.formatDuration(time.Until(summary.LeavesAt))
+		return s.buildNotice(noticeKind{"Delayed", "status.delayed", ToneWaiting}, s.translate("detail.delayed", delay))
+	case summary.Status == client.StatusQueued && !s.Health.Ready:
+		detail = s.translate("detail.queued_offline")
+	case summary.Status == client.StatusQueued && !s.Balance.Known && s.Balance.QueryPending:
+		return s.buildNotice(kind, s.translate("detail.reading_account"))
 	case tally.paidCount > 0:
 		detail = joinSentences(s.translate("detail.progress", tally.paidCount, len(summary.Rows)), detail)
 	}
@@ -181,10 +193,10 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	case len(tally.reasons) > 1:
 		addSentence("detail.see_rows")
 	}
-	if slices.Contains(tally.reasons, reasonUnknownPayout) {
+	if slices.Contains(tally.reasons, client.ReasonUnknownPayout) {
 		addSentence("detail.check_payout_name", summary.PayoutName)
 	}
-	if slices.Contains(tally.reasons, reasonPayoutClosed) {
+	if slices.Contains(tally.reasons, client.ReasonPayoutClosed) {
 		addSentence("detail.payout_closed")
 	}
 	if summary.NeedsPayout {
@@ -199,24 +211,25 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	return s.buildNotice(kind, sentences...)
 }
 
-func (s Snapshot) describeReason(cause reason) string {
-	if cause == "" {
+func (s Snapshot) describeReason(reason client.Reason) string {
+	if reason == "" {
 		return ""
 	}
-	return s.translate("detail.reason", s.formatReason(cause))
+	return s.translate("detail.reason", s.formatReason(reason))
 }
 
-// formatReason falls back on the identifier of a reason that only a newer ledger knows.
-func (s Snapshot) formatReason(cause reason) string {
-	if key := "reason." + string(cause); s.getCatalogue().Has(key) {
-		return s.translate(key)
+func (s Snapshot) formatReason(reason client.Reason) string {
+	if reason == "" {
+		return ""
 	}
-	return string(cause)
+	return s.translate("reason." + string(reason))
 }
 
-// IsAlreadyPaid reports whether the ledger skipped row because its payout had paid the recipient. Such a row is never
-// shown as rejected, since a field worker would then pay it in cash.
-func IsAlreadyPaid(row client.Row) bool { return row.Reason == reasonAlreadyPaid }
+// IsAlreadyPaid reports whether the ledger skipped row because its payout or another copy of the wallet had paid it.
+// Such a row is never shown as rejected, since the user would then pay it in cash.
+func IsAlreadyPaid(row client.Row) bool {
+	return row.Reason == client.ReasonAlreadyPaidInPayout || row.Reason == client.ReasonAlreadyPaid
+}
 
 // DescribeRow returns the status of one row. Its Detail is the reason for a rejection.
 func (s Snapshot) DescribeRow(row client.Row) Notice {
@@ -249,7 +262,7 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(noticeKind{"Arrived", "status.arrived", ToneWarning}, s.translate("sale.arrived"))
 	case carried == nil:
 		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))
-	case sale.IsPaid && (sale.IsRescanned || wasSpentBeforeScan(*carried)):
+	case sale.IsRescanned || carried.AlreadyPaid:
 		return s.buildAlreadyPaidNotice(carried.Time, "sale.already_paid")
 	case sale.IsPaid:
 		return s.buildNotice(paid, s.translate("sale.paid"))
@@ -273,7 +286,9 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 		return s.buildNotice(kind, s.translate("carried.open"), s.DescribeEstimate())
 	case carried.IsQuery:
 		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.answered"))
-	case carried.Status == client.StatusConfirmed:
+	case carried.IsCancel:
+		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.cancel"))
+	case carried.Status == client.StatusConfirmed || carried.AlreadyPaid:
 		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
 	}
 	return s.buildNotice(noticeKind{"Rejected", "status.no_money", ToneUnpaid}, s.describeReason(carried.Reason))

@@ -22,12 +22,20 @@ func (s Snapshot) FormatBalance() string {
 	return text
 }
 
-// FormatIncoming returns one line per verified incoming payment.
+// FormatIncoming returns one line per verified incoming payment or debit by the office.
 func (s Snapshot) FormatIncoming() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Incoming:  %s\n", s.DescribeIncomingAge())
 	for _, incoming := range s.Incoming {
-		fmt.Fprintf(&text, "Received:  %s from %s in block %d", s.Currency.FormatWithCode(incoming.Amount), s.FormatSender(incoming.Sender), incoming.Height)
+		switch amount := s.FormatAmount(incoming.Amount); incoming.Kind {
+		case client.IncomingRedemption:
+			fmt.Fprintf(&text, "Redeemed:  %s by the office", amount)
+		case client.IncomingReversal:
+			fmt.Fprintf(&text, "Reversed:  %s by the office", amount)
+		default:
+			fmt.Fprintf(&text, "Received:  %s from %s", amount, s.FormatSender(incoming.Sender))
+		}
+		fmt.Fprintf(&text, " in block %d", incoming.Height)
 		if !incoming.Time.IsZero() {
 			text.WriteString(", ")
 			if earliest := FormatTime(incoming.EarliestTime); !incoming.EarliestTime.IsZero() && earliest != FormatTime(incoming.Time) {
@@ -40,7 +48,7 @@ func (s Snapshot) FormatIncoming() string {
 	return text.String()
 }
 
-// FormatActivity returns the connection, the data used and one line per payment.
+// FormatActivity returns the connection, the data used, and lines that add up to the balance.
 func (s Snapshot) FormatActivity() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Network:   %s\nData used: %s\n", s.DescribeConnection(), s.DescribeDataUsed())
@@ -56,6 +64,10 @@ func (s Snapshot) FormatActivity() string {
 		} else {
 			fmt.Fprintf(&text, "From another copy of this wallet: %s", s.FormatRows([]client.Row{*other.Row}))
 		}
+	}
+	text.WriteString(s.FormatIncoming())
+	if unlisted := s.FormatUnlisted(); unlisted != "" {
+		fmt.Fprintf(&text, "Not listed: %s, earlier or not checked yet\n", unlisted)
 	}
 	for _, sale := range s.Sales {
 		text.WriteString(s.FormatSale(sale))

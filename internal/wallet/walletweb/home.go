@@ -24,6 +24,8 @@ type historyView struct {
 
 	Payments []wallet.Summary
 	Incoming []client.IncomingPayment
+	Debits   []client.IncomingPayment // by the office
+	Unlisted string                   // what makes complete lists add up to the balance
 	Sales    []saleRow
 	Others   []client.OtherPayment
 }
@@ -58,8 +60,17 @@ func appendLimited[T any](values []T, value T, limit int, hiddenCount *int) []T 
 
 func (s *Server) buildHistory(snapshot wallet.Snapshot, limit int) historyView {
 	view := historyView{
-		Incoming: snapshot.Incoming[:min(len(snapshot.Incoming), limit)],
-		Others:   snapshot.OtherPayments[:min(len(snapshot.OtherPayments), limit)],
+		Others: snapshot.OtherPayments[:min(len(snapshot.OtherPayments), limit)],
+	}
+	if limit > homeRowCount {
+		view.Unlisted = snapshot.FormatUnlisted()
+	}
+	for _, incoming := range snapshot.Incoming {
+		if incoming.IsDebit() && len(view.Debits) < limit {
+			view.Debits = append(view.Debits, incoming)
+		} else if !incoming.IsDebit() && len(view.Incoming) < limit {
+			view.Incoming = append(view.Incoming, incoming)
+		}
 	}
 	for _, payment := range slices.Backward(snapshot.Payments) {
 		if !payment.Status.IsFinal() {
@@ -120,7 +131,7 @@ func (s *Server) requestRefresh(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) signBalanceCode(writer http.ResponseWriter, _ *http.Request) {
-	code, err := s.session.Client.SignBalanceCode()
+	code, err := s.session.SignQueryCode()
 	s.redirectToDraft(writer, "balance-code", draft{Code: code}, err)
 }
 

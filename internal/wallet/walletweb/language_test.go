@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
@@ -31,8 +32,13 @@ func TestCatalogueHasExactlyTheKeysInUse(t *testing.T) {
 			t.Errorf("the catalogue lacks %s", key)
 		}
 	}
+	for _, reason := range client.ListReasons() {
+		if !locale.English.Has("reason." + string(reason)) {
+			t.Errorf("the catalogue lacks the reason %s", reason)
+		}
+	}
 	// The code appends a status, a reason or an error's kind to these prefixes.
-	computedPattern := regexp.MustCompile(`^(detail|reason|error|hint)\.`)
+	computedPattern := regexp.MustCompile(`^(detail|reason|error|hint|incoming)\.`)
 	for key := range locale.English.Messages {
 		if !strings.Contains(source, `"`+key+`"`) && !computedPattern.MatchString(key) {
 			t.Errorf("nothing uses %s", key)

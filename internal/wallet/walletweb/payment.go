@@ -64,6 +64,15 @@ func (s *Server) changePayment(writer http.ResponseWriter, request *http.Request
 		_, err = s.session.Cancel(key)
 	case "send":
 		_, err = s.session.SendDirectly(key)
+	case "renew":
+		_, err = s.session.RenewCode(key)
+	case "cancel-code":
+		var code string
+		code, err = s.session.Client.SignCancelCode(key)
+		if err == nil {
+			redirect(writer, "balance-code", "key", key, "draft", s.drafts.add(draft{Code: code}))
+			return
+		}
 	case "pay-again", "dismiss":
 		_, err = s.session.Client.ResolveHeld(key, action == "pay-again")
 	default:

@@ -121,6 +121,8 @@ func (s *Server) redirectByCode(writer http.ResponseWriter, request *http.Reques
 		redirect(writer, "sale", "id", result.Sale.ID, "from", request.FormValue("from"))
 	case result.Carried != nil:
 		redirect(writer, "carried", "id", result.Carried.ID, "from", request.FormValue("from"))
+	case result.NextQuery != "":
+		redirect(writer, "balance-code", "more", "1", "draft", s.drafts.add(draft{Code: result.NextQuery}))
 	default:
 		redirect(writer, "")
 	}

@@ -228,7 +228,7 @@ func (c *holdingClient) ResolveHeld(key string, payAgain bool) (client.Payment, 
 }
 
 func TestHeldPaymentIsNeverCalledUnpaid(t *testing.T) {
-	for change, expected := range map[string]string{"dismiss": "may have paid it", "pay-again": "about to be sent"} {
+	for change, expected := range map[string]string{"dismiss": "may have paid it", "pay-again": "when there is signal"} {
 		page := openPage(t, buildOfflineConfig())
 		page.session.Client = &holdingClient{Client: page.session.Client, status: client.StatusHeld}
 		page.openPath("", "From your other phone", "7.00 XTS")

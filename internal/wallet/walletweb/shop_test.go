@@ -43,6 +43,7 @@ func (p *testPage) requireAlreadyPaid() {
 }
 
 func TestSpentCodeIsAlreadyPaidForBoth(t *testing.T) {
+	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		buyer, seller := openOfflinePage(t, n, 0), openPage(t, n.GetPhoneConfig(1))
 		request, _, scanPath := seller.startSale("2")
@@ -63,6 +64,7 @@ func TestSpentCodeIsAlreadyPaidForBoth(t *testing.T) {
 }
 
 func TestCodeOfAnotherOpenSaleIsNotThisSalesPaid(t *testing.T) {
+	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		buyer, seller := openOfflinePage(t, n, 0), openPage(t, n.GetPhoneConfig(1))
 		request, _, _ := seller.startSale("1")
@@ -77,6 +79,7 @@ func TestCodeOfAnotherOpenSaleIsNotThisSalesPaid(t *testing.T) {
 }
 
 func TestSecondBuyerOfOneRequestCanPay(t *testing.T) {
+	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		seller := openPage(t, n.GetPhoneConfig(1))
 		request, salePath, scanPath := seller.startSale("2")
@@ -92,6 +95,7 @@ func TestSecondBuyerOfOneRequestCanPay(t *testing.T) {
 }
 
 func TestHomeShowsAPaidSaleWithoutATap(t *testing.T) {
+	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		seller := openPage(t, n.GetPhoneConfig(1))
 		request, _, scanPath := seller.startSale("2")
@@ -106,6 +110,7 @@ func TestHomeShowsAPaidSaleWithoutATap(t *testing.T) {
 }
 
 func TestDirectPaymentPaysOneSale(t *testing.T) {
+	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		buyer, seller := openPage(t, n.GetPhoneConfig(0)), openPage(t, n.GetPhoneConfig(1))
 		buyer.openPath("")
@@ -124,6 +129,7 @@ func TestDirectPaymentPaysOneSale(t *testing.T) {
 }
 
 func TestOwnSignalWithoutSignalKeepsTheCode(t *testing.T) {
+	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		buyer := openOfflinePage(t, n, 0)
 		request, _, _ := openOfflinePage(t, n, 1).startSale("2")

@@ -1,0 +1,62 @@
+package wallet
+
+import "github.com/bilvana/mixledger/client"
+
+// computeUnlisted returns the part of the balance that the snapshot's lists do not account for: entries that have left
+// the history or are not read yet, and the lists of other copies.
+func (s Snapshot) computeUnlisted() int64 {
+	unlisted := int64(s.Balance.Amount)
+	for _, incoming := range s.Incoming {
+		if incoming.IsDebit() {
+			unlisted += int64(incoming.Amount)
+		} else {
+			unlisted -= int64(incoming.Amount)
+		}
+	}
+	for _, payment := range s.Payments {
+		if len(payment.PayoutID) == 0 {
+			unlisted += int64(tallyRows(payment.Rows).paidTotal)
+		}
+	}
+	for _, other := range s.OtherPayments {
+		if other.Row != nil {
+			unlisted += int64(tallyRows([]client.Row{*other.Row}).paidTotal)
+		}
+	}
+	return unlisted
+}
+
+// FormatUnlisted returns the signed amount that makes the lists of a full snapshot add up to its balance, or nothing
+// if they do.
+func (s Snapshot) FormatUnlisted() string {
+	switch unlisted := s.computeUnlisted(); {
+	case !s.Balance.Known || unlisted == 0:
+		return ""
+	case unlisted < 0:
+		return s.formatSignedAmount("-", uint64(-unlisted))
+	default:
+		return s.FormatCredit(uint64(unlisted))
+	}
+}
+
+// DescribeIncoming names the origin of an entry of Incoming.
+func (s Snapshot) DescribeIncoming(incoming client.IncomingPayment) string {
+	return s.translate("incoming."+string(incoming.Kind), s.FormatSender(incoming.Sender))
+}
+
+// SignQueryCode returns the next query for another phone to carry: for a page of history that the wallet lacks, or
+// else for the balance.
+func (s *Session) SignQueryCode() (string, error) {
+	code, err := s.Client.SignHistoryCode()
+	if code != "" || err != nil {
+		return code, err
+	}
+	// A wallet that may connect must have no query pending: it would leave at the reconnection, and identify the phone.
+	if !s.IsOffline {
+		return s.Client.SignBalanceCode()
+	}
+	if err := s.Client.RequestIncoming(); err != nil {
+		return "", err
+	}
+	return s.Client.SignHistoryCode()
+}
