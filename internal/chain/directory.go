@@ -178,14 +178,15 @@ func (d *Directory) CheckAnnouncement(scheme Scheme, chainID Hash, announcement 
 	return nil
 }
 
-// CheckEvidence returns an error unless the next block may hold evidence.
+// CheckEvidence returns an error unless the next block may hold evidence. A restart round gives none, since an honest
+// validator that has lost its disk may vote twice in it.
 func (d *Directory) CheckEvidence(scheme Scheme, chainID Hash, evidence Evidence) error {
 	id, first, second := evidence.Validator, evidence.Votes[0], evidence.Votes[1]
 	if d.Equivocators.Has(id) {
 		return fmt.Errorf("evidence against validator %d is already recorded", id)
 	}
 	if first.Type != second.Type || first.Height != second.Height || first.Round != second.Round || first.Block == second.Block ||
-		first.Round == RestartRound || first.Round > RestartRound && d.Roster.Format >= Format3 { // Stale validators vote there.
+		first.Round == RestartRound || first.Round > RestartRound && d.Roster.Format >= Format3 {
 		return fmt.Errorf("votes of validator %d do not conflict", id)
 	}
 	for index, vote := range evidence.Votes {

@@ -12,7 +12,8 @@ func (p *Parameters) FitToBlockInterval() *Parameters {
 	scale := func(duration time.Duration) time.Duration {
 		return duration * (p.BlockInterval / time.Millisecond) / (defaults.BlockInterval / time.Millisecond)
 	}
-	fitted.MeanHopDelay, fitted.HandoffOffset = min(scale(defaults.MeanHopDelay), defaults.MeanHopDelay), scale(defaults.HandoffOffset)
+	fitted.MeanHopDelay = min(scale(defaults.MeanHopDelay), defaults.MeanHopDelay)
+	fitted.HandoffOffset = scale(defaults.HandoffOffset)
 	fitted.AnswerDeadline, fitted.ReplyDrain = scale(defaults.AnswerDeadline), scale(defaults.ReplyDrain)
 	return &fitted
 }

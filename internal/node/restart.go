@@ -38,7 +38,9 @@ func (n *Node) approveRestart(request *http.Request) error {
 		return errors.New("request is not signed with this validator's vote key")
 	}
 	done := make(chan error, 1)
-	err := n.callReplica(request.Context(), func(now time.Time) { done <- n.replica.ApproveRestart(now, arguments.Height) })
+	err := n.callReplica(request.Context(), func(now time.Time) {
+		done <- n.replica.ApproveRestart(now, arguments.Height)
+	})
 	if err != nil {
 		return err
 	}

@@ -319,7 +319,8 @@ func (s *site) approveRestart(names ...string) {
 	s.t.Helper()
 	var savedHeight, height uint64
 	s.waitForStatus("the end of the catch-up", func(status node.Status) bool { return status.Replica.CaughtUp }, names...)
-	_, err := fmt.Sscanf(s.runCommand("restart show %s", names[0]), "last saved block: %d\nrestart height: %d", &savedHeight, &height)
+	_, err := fmt.Sscanf(s.runCommand("restart show %s", names[0]), "last saved block: %d\nrestart height: %d",
+		&savedHeight, &height)
 	s.requireNoError(err)
 	for _, name := range names {
 		// A validator refuses while it is behind, and once the others have completed the restart.

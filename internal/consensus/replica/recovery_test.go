@@ -204,7 +204,8 @@ func TestRollbackWithinAHeightAbstainsThroughThatHeight(t *testing.T) {
 	n.filter = nil
 	n.runUntil(5*slotLength, "a vote", func() bool { return node.highestVoteHeight > 0 })
 	if node.highestVoteHeight == 1 || n.hashes[1] != locked {
-		t.Fatalf("first vote is of height %d and block 1 is %s, expected a later height and %s", node.highestVoteHeight, n.hashes[1], locked)
+		t.Fatalf("first vote is of height %d and block 1 is %s, expected a later height and %s", node.highestVoteHeight,
+			n.hashes[1], locked)
 	}
 }
 

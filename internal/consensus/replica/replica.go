@@ -130,8 +130,9 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Height: tip.proof.Header.Height, Round: int32(round.number),
 		CaughtUp: r.guard.isCaughtUp(), Abstaining: !r.guard.maySign(), Disk: r.guard.signer.GetDiskState().String(),
-		Voters: voters, VotingStake: tip.roster.SumStake(voters), RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
-		Member: tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,
+		Voters: voters, VotingStake: tip.roster.SumStake(voters),
+		RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
+		Member:           tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,
 		SignedStake: tip.roster.SumStake(tip.proof.Certificate.Signers), TotalStake: tip.roster.TotalStake(),
 		Backfilling: r.sync.IsBackfilling(), PoolSize: r.mempool.Len(), EvidenceCount: r.actions.countEvidence(),
 		Drops: maps.Clone(r.drops), Events: maps.Clone(r.slowPaths), Stages: r.stages,

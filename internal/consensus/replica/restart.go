@@ -120,7 +120,8 @@ func (h *heightState) selectMissingPrevotes() *protocol.Certificate {
 	}
 	var missing []*protocol.Certificate
 	for key, certificate := range h.certificates.byKey {
-		if block := certificate.Vote.Block; key.voteType == chain.Prevote && block != (chain.Hash{}) && h.candidates.get(block) == nil {
+		block := certificate.Vote.Block
+		if key.voteType == chain.Prevote && block != (chain.Hash{}) && h.candidates.get(block) == nil {
 			missing = append(missing, certificate)
 		}
 	}

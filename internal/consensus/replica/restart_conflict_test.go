@@ -1,13 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
 	"maps"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
@@ -22,7 +21,8 @@ func (n *testNetwork) requireOneChain() {
 		vote := slot.vote
 		vote.Block = block
 		counts[vote]++
-		if signer.IsLock(vote) && 3*counts[vote] > 2*len(n.nodes) && vote.Height <= n.getHeight() && n.hashes[vote.Height] != block {
+		if signer.IsLock(vote) && 3*counts[vote] > 2*len(n.nodes) && vote.Height <= n.getHeight() &&
+			n.hashes[vote.Height] != block {
 			n.t.Fatalf("%+v has a quorum, but the chain has block %s", vote, n.hashes[vote.Height])
 		}
 	}
@@ -37,7 +37,9 @@ func dropPrecommits(message protocol.Message) (isDelivered bool) {
 		return !signer.IsLock(message.Vote)
 	case *protocol.Status:
 		message.Votes = slices.DeleteFunc(message.Votes, func(vote *protocol.Vote) bool { return signer.IsLock(vote.Vote) })
-		message.Certificates = slices.DeleteFunc(message.Certificates, func(c *protocol.Certificate) bool { return signer.IsLock(c.Vote) })
+		message.Certificates = slices.DeleteFunc(message.Certificates, func(c *protocol.Certificate) bool {
+			return signer.IsLock(c.Vote)
+		})
 	}
 	return true
 }
@@ -77,50 +79,59 @@ func TestPartialApprovalStillBindsAfterThePendingBlockIsSaved(t *testing.T) {
 			n.filter = nil
 			n.runUntilRecovered(partial)
 			n.requireOneChain()
-			if roster := partial.store.roster; n.hashes[baseHeight+1] != pending || roster.RestartHeight != baseHeight+2 || roster.Epoch != 1 {
-				t.Fatalf("block %d is %s, expected %s and one restart after it; roster is %+v", baseHeight+1, n.hashes[baseHeight+1], pending, roster)
+			roster := partial.store.roster
+			if n.hashes[baseHeight+1] != pending || roster.RestartHeight != baseHeight+2 || roster.Epoch != 1 {
+				t.Fatalf("block %d is %s, expected %s and one restart after it; roster is %+v", baseHeight+1,
+					n.hashes[baseHeight+1], pending, roster)
 			}
 		})
 	}
 }
 
-// TestRepeatedApprovalDoesNotReleaseAboveARestartThatMovesStake has no faulty validator and one wiped disk. The block
-// after the restart leaves validators 0 and 1, which miss both, with less than a third of the stake.
+// TestRepeatedApprovalDoesNotReleaseAboveARestartThatMovesStake has no faulty validator and one wiped disk. Validators
+// 0 and 1 precommit the restart block and miss the result. The restart itself can move no stake, so the change that
+// would leave them less than a third is submitted with it.
 func TestRepeatedApprovalDoesNotReleaseAboveARestartThatMovesStake(t *testing.T) {
-	const wipedID, committerID = 2, 3
+	const wipedID, committerID, restartHeight = 2, 3, 3
 	for name, stake := range map[string]uint64{"control": 1, "stake_moved": 4} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 4)
 			n.runLoadedBlocks(2)
+			wiped, committer, member := n.nodes[wipedID], n.nodes[committerID], createMember(wipedID)
+			member.Stake = stake
 			n.approveRestart(n.nodes...)
-
-			// Validator 0 precommits the restart block and does not learn the result. The others continue.
+			change := n.certifyChange(chain.RosterChange{Upsert: []chain.Member{member}})
+			committer.SubmitActions(n.now, chain.Actions{Change: change})
 			n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
-				return to != 0 || message.GetKind() != protocol.KindChunk && dropPrecommits(message)
+				return to >= wipedID || dropPrecommits(message)
 			}
-			n.runUntil(slotLength, "the restart", func() bool { return n.nodes[committerID].getHeight() == 3 })
-			n.isolateNode(0)
-			member := createMember(wipedID)
-			member.Stake, member.Address = stake, "127.0.0.1:2002"
-			change := n.certifyChange(chain.RosterChange{Epoch: 1, Upsert: []chain.Member{member}})
-			n.nodes[committerID].SubmitActions(n.now, chain.Actions{Change: change})
-			n.runUntil(6*slotLength, "the change", func() bool { return n.nodes[committerID].store.roster.Epoch == 2 })
-			n.filter = func(from, to chain.ValidatorID, _ protocol.Message) bool { return from >= wipedID && to >= wipedID }
-			n.runFor(6 * slotLength)
+			n.runUntil(slotLength, "the restart", func() bool {
+				return min(wiped.getHeight(), committer.getHeight()) == restartHeight
+			})
 
-			// Validator 2 is wiped and reaches only 0 and 1, which have not seen its latest votes. Its operator approves again.
-			wiped, forgottenHeight := n.nodes[wipedID], n.nodes[wipedID].highestVoteHeight
-			n.isolateNode(committerID)
-			wiped.restartWith(vfs.NewMemory())
-			for range 60 {
-				_ = wiped.ApproveRestart(n.now, wiped.getHeight()+1) // It refuses while it has not caught up.
-				n.runFor(time.Second)
+			// Validators 0 and 1 are partitioned while the others vote above the restart block.
+			n.deliveries = nil
+			n.filter = func(from, to chain.ValidatorID, _ protocol.Message) bool { return (from >= wipedID) == (to >= wipedID) }
+			n.runFor(6 * slotLength)
+			if wiped.highestVoteHeight != restartHeight+1 || committer.store.roster.TotalStake() != 4 {
+				t.Fatalf("validator 2 voted at height %d under the roster %+v", wiped.highestVoteHeight, committer.store.roster)
 			}
-			if !wiped.guard.signer.IsStale() && wiped.getHeight() < forgottenHeight {
-				t.Fatalf("wiped validator is trusted at height %d, but had voted at %d", wiped.getHeight(), forgottenHeight)
+
+			// Validator 2 is wiped and reaches only 0 and 1, which still await the restart. Its operator approves again.
+			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+				return from != committerID && to != committerID && dropPrecommits(message)
+			}
+			wiped.restartWith(vfs.NewMemory())
+			n.runFor(slotLength)
+			n.approveRestart(wiped)
+			n.isolateNode(committerID)
+			n.submitPayments(16, 1)
+			n.runFor(6 * slotLength)
+			if wiped.getHeight() != restartHeight || !wiped.guard.signer.IsStale() {
+				t.Fatalf("validator 2 is %s at height %d, expected stale at 3", wiped.GetStatus().Disk, wiped.getHeight())
 			}
 			n.filter = nil
-			n.runFor(time.Minute) // The harness fails on a fork.
+			n.requireResumed()
 		})
 	}
 }
@@ -162,7 +173,7 @@ func TestOldApprovalsDoNotReleaseLostDisks(t *testing.T) {
 	n.runLoadedBlocks(2)
 	lagging, wiped := n.nodes[:laggingCount], n.nodes[laggingCount:]
 	n.approveRestart(n.nodes...)
-	// The lagging validators, a third of the stake, precommit the restart block. Only the others save it and vote above it.
+	// The lagging validators, a third of the stake, precommit the restart block. Only the others save it.
 	n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
 		positioned, isPositioned := message.(protocol.RoundMessage)
 		return to >= laggingCount || isPositioned && positioned.GetPosition().Height == 3 && dropPrecommits(message)
@@ -170,7 +181,9 @@ func TestOldApprovalsDoNotReleaseLostDisks(t *testing.T) {
 	n.runUntil(5*slotLength, "votes after the restart", func() bool {
 		return !slices.ContainsFunc(wiped, func(node *testNode) bool { return node.highestVoteHeight < 4 })
 	})
-	n.filter, n.deliveries = func(_, _ chain.ValidatorID, message protocol.Message) bool { return dropPrecommits(message) }, nil
+	n.filter, n.deliveries = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		return dropPrecommits(message)
+	}, nil
 	for _, node := range wiped {
 		node.restartWith(vfs.NewMemory())
 	}
@@ -178,7 +191,9 @@ func TestOldApprovalsDoNotReleaseLostDisks(t *testing.T) {
 	maps.DeleteFunc(n.votes, func(slot voteSlot, _ chain.Hash) bool { return slot.vote.Height == 3 })
 	n.approveRestart(wiped...)
 	n.filter = nil
-	n.runUntil(2*time.Minute, "the restart", func() bool { return lagging[0].getHeight() == 3 && wiped[0].getHeight() == 3 })
+	n.runUntil(2*time.Minute, "the restart", func() bool {
+		return lagging[0].getHeight() == 3 && wiped[0].getHeight() == 3
+	})
 	n.requireHalted()
 	if slices.ContainsFunc(wiped, func(node *testNode) bool { return !node.guard.signer.IsStale() }) {
 		t.Fatal("a wiped validator was released below a vote that it had forgotten")
@@ -187,24 +202,20 @@ func TestOldApprovalsDoNotReleaseLostDisks(t *testing.T) {
 	n.requireResumed()
 }
 
-// encodeApprovalV2 returns the restart.bin in which release f4269c2 records a restart block after baseHeight.
-func encodeApprovalV2(baseHeight uint64) []byte {
-	block := chain.Hash{7}
-	content := binary.BigEndian.AppendUint64(slices.Concat([]byte{1, 0, 0, 0, 1}, block[:]), baseHeight)
-	content = wire.AppendList(content, []chain.Vote{{Type: chain.Precommit, Height: baseHeight + 1, Round: chain.RestartRound, Block: block}})
-	checksum := chain.ComputeHash("restart approvals", content)
-	return append(content, checksum[:]...)
-}
-
 // A restart that a quorum approved with the previous release may be certified, so no other may replace it.
 func TestApprovalsOfThePreviousReleaseCountAsLostVotes(t *testing.T) {
+	// Release f4269c2 encoded this approval of a restart block at height 3.
+	approval, err := os.ReadFile("testdata/format2-restart.bin")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for approverCount := 1; approverCount <= 3; approverCount++ {
 		n := startNetwork(t, 4)
 		n.runLoadedBlocks(2)
 		for index, node := range n.nodes {
 			if index < approverCount {
 				directory := []*vfs.Memory{node.fs, node.keyFS}[index%2]
-				n.requireNoError(vfs.WriteFileAtomic(directory, approvalFileNameV2, encodeApprovalV2(2)))
+				n.requireNoError(vfs.WriteFileAtomic(directory, approvalFileNameV2, approval))
 			}
 			node.restartWith(node.fs)
 		}

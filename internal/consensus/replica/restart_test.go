@@ -55,7 +55,9 @@ func (n *testNetwork) requireSilentInRestart(nodes ...*testNode) {
 }
 
 func (n *testNetwork) isolateNode(id chain.ValidatorID) {
-	n.deliveries, n.filter = nil, func(from, to chain.ValidatorID, _ protocol.Message) bool { return from != id && to != id }
+	n.deliveries, n.filter = nil, func(from, to chain.ValidatorID, _ protocol.Message) bool {
+		return from != id && to != id
+	}
 }
 
 func (n *testNetwork) requireRefusal(err error, expected string) {
@@ -134,7 +136,8 @@ func TestRestartKeepsABlockThatAQuorumPrecommittedAndNobodySaved(t *testing.T) {
 
 		n.filter = nil
 		n.runToHeight(12, 5*time.Minute)
-		if n.hashes[11] != certified || absent.store.roster.RestartHeight != 12 || changesRoster != (absent.store.roster.Epoch == 2) {
+		if n.hashes[11] != certified || absent.store.roster.RestartHeight != 12 ||
+			changesRoster != (absent.store.roster.Epoch == 2) {
 			t.Fatalf("block 11 is %s, expected %s; roster is %+v", n.hashes[11], certified, absent.store.roster)
 		}
 		n.requireResumed()
@@ -209,7 +212,8 @@ func TestApprovalOfAMinorityExpires(t *testing.T) {
 	n.runLoadedBlocks(2)
 	n.approveRestart(n.nodes[0])
 	n.runUntil(10*slotLength, "a vote of the approver", func() bool { return n.nodes[0].highestVoteHeight > 2 })
-	if height := n.nodes[0].highestVoteHeight; height != 3+signer.ApprovalSpan || n.nodes[0].store.roster.RestartHeight != 0 {
+	height := n.nodes[0].highestVoteHeight
+	if height != 3+signer.ApprovalSpan || n.nodes[0].store.roster.RestartHeight != 0 {
 		t.Fatalf("first vote is of height %d, expected %d without a restart", height, 3+signer.ApprovalSpan)
 	}
 }

@@ -40,8 +40,10 @@ func readApprovalsV2(directories ...vfs.FS) (approvals []approvalV2, err error) 
 			approvals = append(approvals, approvalV2{baseHeight, vote.Height})
 		}
 		checksum := chain.ReadHash(reader)
-		if reader.Finish() != nil || checksum != chain.ComputeHash("restart approvals", content[:len(content)-len(checksum)]) {
-			return nil, fmt.Errorf("%s in data/ or keys/ is corrupt; delete it only if that restart is complete", approvalFileNameV2)
+		body := content[:max(0, len(content)-len(checksum))]
+		if reader.Finish() != nil || checksum != chain.ComputeHash("restart approvals", body) {
+			return nil, fmt.Errorf("%s in data/ or keys/ is corrupt; delete it only if that restart is complete",
+				approvalFileNameV2)
 		}
 	}
 	return approvals, nil

@@ -27,10 +27,14 @@ func TestRepairBeforeTheProbeDoesNotHideTheLock(t *testing.T) {
 			}
 			directory, height := n.nodes[0].store.directory, n.nodes[0].store.height
 			restored, faulty := n.nodes[SelectProposer(directory, height, 0)], n.nodes[SelectProposer(directory, height, 1)]
-			others := slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return node == restored || node == faulty })
+			others := slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool {
+				return node == restored || node == faulty
+			})
 			witness, lagging := others[0], others[1]
 			faultyDisk := faulty.fs.Clone()
-			n.runUntil(slotLength, "signing state of the height", func() bool { return restored.guard.signer.GetRecord().Height == height })
+			n.runUntil(slotLength, "signing state of the height", func() bool {
+				return restored.guard.signer.GetRecord().Height == height
+			})
 			backup := restored.fs.Clone()
 
 			// Round 0: restored, witness and faulty precommit a block. faulty withholds its precommit.
@@ -55,7 +59,8 @@ func TestRepairBeforeTheProbeDoesNotHideTheLock(t *testing.T) {
 			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
 				reply, isReply := message.(*protocol.ProbeReply)
 				if from == witness.id || to == witness.id {
-					return isWitnessReachable && (from == restored.id && message.GetKind() == protocol.KindProbe || to == restored.id && isReply)
+					return isWitnessReachable && (from == restored.id && message.GetKind() == protocol.KindProbe ||
+						to == restored.id && isReply)
 				}
 				if isReply && to == faulty.id {
 					reply.Witness = nil
@@ -63,7 +68,9 @@ func TestRepairBeforeTheProbeDoesNotHideTheLock(t *testing.T) {
 					reply.Witness = prevoteCertificate
 				}
 				if status, isStatus := message.(*protocol.Status); isStatus {
-					status.Certificates = slices.DeleteFunc(status.Certificates, func(c *protocol.Certificate) bool { return c.Vote.Round == 0 })
+					status.Certificates = slices.DeleteFunc(status.Certificates, func(c *protocol.Certificate) bool {
+						return c.Vote.Round == 0
+					})
 				}
 				return true
 			}
@@ -83,7 +90,8 @@ func TestRepairBeforeTheProbeDoesNotHideTheLock(t *testing.T) {
 			n.submitPayments(16, 1)
 			n.runFor(time.Minute)
 			if restored.highestVoteHeight > 0 || !restored.guard.signer.IsStale() {
-				t.Errorf("restored validator voted at height %d; its disk is %s", restored.highestVoteHeight, restored.GetStatus().Disk)
+				t.Errorf("restored validator voted at height %d; its disk is %s", restored.highestVoteHeight,
+					restored.GetStatus().Disk)
 			}
 
 			// The withheld precommit completes the certificate of round 0. The harness fails on a fork.
@@ -108,13 +116,16 @@ func TestRepairedLockDoesNotHaltTheChain(t *testing.T) {
 			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
 				if from == crashed.id {
 					vote, isVote := message.(*protocol.Vote)
-					return message.GetKind() != protocol.KindStatus && (!isVote || vote.Vote.Type == chain.Prevote && to == restored.id)
+					return message.GetKind() != protocol.KindStatus &&
+						(!isVote || vote.Vote.Type == chain.Prevote && to == restored.id)
 				}
 				return to != omitted.id || message.GetKind() != protocol.KindProposal
 			}
 			n.runUntil(2*slotLength, "prevote", func() bool { return restored.highestVoteHeight == height })
 			disk := restored.fs.Clone()
-			n.runUntil(time.Second, "lock", func() bool { return restored.guard.signer.GetRecord().State.LockedRound != tendermint.NoRound })
+			n.runUntil(time.Second, "lock", func() bool {
+				return restored.guard.signer.GetRecord().State.LockedRound != tendermint.NoRound
+			})
 			n.runFor(200 * time.Millisecond)
 			if variant == "control" {
 				disk = restored.fs

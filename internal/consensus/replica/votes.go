@@ -36,7 +36,8 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 		return false
 	}
 	precommit := record.BuildVote(chain.Precommit)
-	if signer.IsLock(precommit) && v.candidates.get(precommit.Block) == nil && !v.guard.signer.GetRecord().Covers(precommit) {
+	if signer.IsLock(precommit) && v.candidates.get(precommit.Block) == nil &&
+		!v.guard.signer.GetRecord().Covers(precommit) {
 		return false // The block must be downloaded first.
 	}
 	if !v.saveState(state) {

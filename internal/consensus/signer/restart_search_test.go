@@ -89,8 +89,10 @@ func (s *restartSearch) startProcess(p *process, hasSigningState bool) {
 func (s *restartSearch) signVote(p *process, step restartStep) (isSigned bool) {
 	vote, record := searchVotes[step.argument], p.GetRecord()
 	round, supporters := tendermint.Round(vote.Round), chain.Bitmap{step.signers}
-	isLocked := record.Height == vote.Height && record.State.LockedValue != vote.Block && record.State.LockedRound != tendermint.NoRound
-	if vote.Height != p.tip.Height+1 || record.Covers(vote) || isLocked || !p.MaySignIn(round) || !p.IsSupportSufficient(supporters) {
+	isLocked := record.Height == vote.Height && record.State.LockedValue != vote.Block &&
+		record.State.LockedRound != tendermint.NoRound
+	if vote.Height != p.tip.Height+1 || record.Covers(vote) || isLocked || !p.MaySignIn(round) ||
+		!p.IsSupportSufficient(supporters) {
 		return false
 	}
 	requireNoError(s.t, p.Save(Record{ProposedRound: tendermint.NoRound, State: tendermint.State{
@@ -132,10 +134,12 @@ func (s *restartSearch) internProcess(p *process) uint32 {
 		return 0
 	}
 	if disk == protocol.DiskTrusted && p.forgotten>>(laterVoteIndex*p.tip.Height) != 0 {
-		s.t.Fatalf("validator %d is trusted at height %d, but has forgotten the votes %04b", p.index, p.tip.Height, p.forgotten)
+		s.t.Fatalf("validator %d is trusted at height %d, but has forgotten the votes %04b", p.index, p.tip.Height,
+			p.forgotten)
 	}
 	var text strings.Builder
-	fmt.Fprint(&text, p.index, p.voted, p.forgotten, p.isDisproved, string(p.state.encode()), p.tip.Height, disk, p.isSynchronized)
+	fmt.Fprint(&text, p.index, p.voted, p.forgotten, p.isDisproved, string(p.state.encode()), p.tip.Height, disk,
+		p.isSynchronized)
 	for _, member := range p.tip.Roster.Members {
 		if peer := p.peers[member.VoteKey]; peer != nil && peer.reply != nil && disk != protocol.DiskTrusted {
 			fmt.Fprint(&text, member.Name, *peer.reply, peer.intactReply)
@@ -231,7 +235,8 @@ func TestNoInterleavingOfARestartCertifiesTwoBlocks(t *testing.T) {
 		if isQuorum(signers[restartVoteIndex]) && (isQuorum(signers[0]) || isQuorum(signers[2])) {
 			t.Fatalf("two blocks have a quorum: the signers of searchVotes are %04b", signers)
 		}
-		if a, b := s.processes[state.processes[0]], s.processes[state.processes[1]]; a.isDisproved && b.isDisproved && a.MaySign() && b.MaySign() {
+		a, b := s.processes[state.processes[0]], s.processes[state.processes[1]]
+		if a.isDisproved && b.isDisproved && a.MaySign() && b.MaySign() {
 			recoveryCount++
 		}
 		for index, number := range state.processes {
@@ -256,7 +261,8 @@ func TestNoInterleavingOfARestartCertifiesTwoBlocks(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("%d states, %d distinct processes, %d states with two recovered disks", len(visited), len(s.processes)-1, recoveryCount)
+	t.Logf("%d states, %d distinct processes, %d states with two recovered disks", len(visited), len(s.processes)-1,
+		recoveryCount)
 	if recoveryCount == 0 && *searchDiskLosses > 1 {
 		t.Fatal("half of the stake never recovered, so the properties held trivially")
 	}

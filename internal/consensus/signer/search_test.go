@@ -135,7 +135,8 @@ func (s *search) buildTip(height uint64, certifiers uint8) Tip {
 // describe returns everything that the future of p depends on.
 func (p *process) describe() string {
 	var text strings.Builder
-	fmt.Fprint(&text, p.index, p.voted, p.forgotten, p.isDisproved, p.backups, p.isFinal, string(p.state.encode()), p.tip.Height, p.GetDiskState())
+	fmt.Fprint(&text, p.index, p.voted, p.forgotten, p.isDisproved, p.backups, p.isFinal, string(p.state.encode()),
+		p.tip.Height, p.GetDiskState())
 	// A trusted Signer gets no more replies, and the branch has ended if a certificate could still make it stale.
 	usesReplies := p.GetDiskState() != protocol.DiskTrusted
 	if usesReplies {

@@ -121,7 +121,8 @@ func TestOnlyASavedVoteOfATrustedDiskIsSigned(t *testing.T) {
 		t.Fatal("a vote was signed before its record was saved")
 	}
 	saveLock(t, s, 1)
-	if vote, err := s.SignVote(chain.Precommit, chain.Bitmap{}); err != nil || vote.Vote != (chain.Vote{Type: chain.Precommit, Height: 1, Round: 1, Block: testBlock}) {
+	vote, err := s.SignVote(chain.Precommit, chain.Bitmap{})
+	if err != nil || vote.Vote != (chain.Vote{Type: chain.Precommit, Height: 1, Round: 1, Block: testBlock}) {
 		t.Fatalf("SignVote returned %+v, %v", vote, err)
 	}
 	unlocked := newRecord(1, nil)
@@ -205,7 +206,8 @@ func TestWitnessWithUnknownKeysNeedsTheirProofsOfPossession(t *testing.T) {
 	} {
 		s := startSigner(t, Config{ChainID: testChainID, Key: own.VoteKey, Scheme: scheme, FS: vfs.NewMemory(), Nonce: testNonce})
 		err := s.HandleReply(createKey(1).PublicKey(), &protocol.ProbeReply{
-			Nonce: testNonce, Witness: &protocol.Certificate{Vote: vote, Signers: chain.Bitmap{0b110000}, Signature: c.signature},
+			Nonce: testNonce, Witness: &protocol.Certificate{Vote: vote, Signers: chain.Bitmap{0b110000},
+				Signature: c.signature},
 			Keys: []protocol.SignerKey{{ID: 4, Key: c.first, Possession: own.Member.Possession}, {ID: 5, Key: c.second, Possession: other.Member.Possession}},
 		})
 		if !errors.Is(err, c.expected) || s.IsStale() != (c.expected == nil) {
@@ -248,7 +250,8 @@ func FuzzFileState(f *testing.F) {
 	f.Add(state.encode())
 	f.Add(encodeWithoutKey(state))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if state, err := wire.Decode(data, readFileState); err == nil && data[0] == fileFormat && !bytes.Equal(state.encode(), data) {
+		state, err := wire.Decode(data, readFileState)
+		if err == nil && data[0] == fileFormat && !bytes.Equal(state.encode(), data) {
 			t.Fatal("signing state has two encodings in one format")
 		}
 	})

@@ -154,7 +154,8 @@ func describeMessage(message protocol.Message) string {
 		}
 		return text
 	case *protocol.ProbeReply:
-		return fmt.Sprintf("probe reply: height %d, horizon %d, disk %v, witness %v", message.Height, message.Horizon, message.Disk, message.Witness != nil)
+		return fmt.Sprintf("probe reply: height %d, horizon %d, disk %v, witness %v", message.Height, message.Horizon,
+			message.Disk, message.Witness != nil)
 	case *protocol.ChunkRequest:
 		return fmt.Sprintf("chunk request: kind %d, number %d", message.Object.Kind, message.Object.Number)
 	case *protocol.Chunk:

@@ -97,7 +97,8 @@ func (n *node) start() {
 	n.clockSkew, n.pausedUntil, n.suspects, n.wakeTime = sim.drawDuration(time.Hour), 0, nil, 0
 	n.resumeTime, n.receivedVotes = time.Time{}, make(map[*validator][]chain.Vote)
 	if sim.scenario.hasStalls {
-		n.pausedUntil = sim.now + sim.drawDuration(pickElement(sim.random, time.Millisecond, 3*time.Second)) // Messages then precede the first Advance.
+		// Messages then precede the first Advance.
+		n.pausedUntil = sim.now + sim.drawDuration(pickElement(sim.random, time.Millisecond, 3*time.Second))
 	}
 	var opened replica.Commit
 	started, err := replica.Open(replica.Config{

@@ -63,7 +63,8 @@ func (sim *simulation) admitApproval(n *node) bool {
 		return false
 	}
 	history := sim.checker.histories[n.validator]
-	history.staleApprovalHeight = max(history.staleApprovalHeight, history.highestHeight, n.getHeight()+approvedHeightCount)
+	history.staleApprovalHeight = max(history.staleApprovalHeight, history.highestHeight,
+		n.getHeight()+approvedHeightCount)
 	sim.checkFaultyStake(n.getHeight() + 1)
 	return !sim.isFinished
 }
@@ -78,7 +79,10 @@ func (sim *simulation) isRecoverable() bool {
 		return false
 	}
 	for _, roster := range sim.scenario.rosters {
-		if 3*sim.scenario.sumStake(roster, func(v *validator) bool { return v.behaviors == 0 && !isStale(v) }) < roster.TotalStake() {
+		if 3*sim.scenario.sumStake(roster, func(v *validator) bool {
+			return v.behaviors == 0 &&
+				!isStale(v)
+		}) < roster.TotalStake() {
 			return false
 		}
 	}

@@ -28,7 +28,8 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 		a.rewriteStatus(to, message)
 	case *protocol.ProbeReply:
 		if a.hasBehavior(behaviorFalseSync) {
-			message.Height, message.Horizon, message.Witness = a.falsifyNumber(message.Height), a.falsifyNumber(message.Horizon), nil
+			message.Height, message.Horizon, message.Witness = a.falsifyNumber(message.Height),
+				a.falsifyNumber(message.Horizon), nil
 		}
 		if a.shouldAct(behaviorFalseSync, 2) {
 			forged := a.signVote(chain.Vote{Type: chain.Precommit, Height: message.Height + 2})

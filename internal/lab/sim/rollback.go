@@ -115,7 +115,8 @@ func (sim *simulation) installBackup(target *node, restored backup) bool {
 
 // readSigningState returns the record on the disk, or one that covers everything if there is none to read.
 func (n *node) readSigningState() signer.Record {
-	opened, err := signer.Open(signer.Config{ChainID: n.simulation.genesis.ID(), Key: n.validator.signer, FS: n.disk.Clone()})
+	opened, err := signer.Open(signer.Config{ChainID: n.simulation.genesis.ID(), Key: n.validator.signer,
+		FS: n.disk.Clone()})
 	if err != nil {
 		return signer.Record{Height: math.MaxUint64}
 	}
@@ -153,7 +154,8 @@ func (n *node) recordProbeReply(sender *node, reply *protocol.ProbeReply, witnes
 		return
 	}
 	isLost := func(vote chain.Vote) bool { return !r.restored.Covers(vote) }
-	r.isWitnessed = r.isWitnessed || reply.Witness != nil && isLost(reply.Witness.Vote) || slices.ContainsFunc(witnessedVotes, isLost)
+	r.isWitnessed = r.isWitnessed || reply.Witness != nil && isLost(reply.Witness.Vote) ||
+		slices.ContainsFunc(witnessedVotes, isLost)
 }
 
 // classifyRollback ends the node's rollback if its replica has decided about the disk. isDurable is false after a disk error.
@@ -167,7 +169,8 @@ func (n *node) classifyRollback(isDurable bool) {
 		}
 		sim.countEvent("rollback: detected")
 		n.rollback, history.forbiddenHeight = nil, r.forgottenHeight
-	case status.Disk == protocol.DiskTrusted.String() || sim.scenario.hasStalls && status.Disk == protocol.DiskIntact.String():
+	case status.Disk == protocol.DiskTrusted.String() || sim.scenario.hasStalls &&
+		status.Disk == protocol.DiskIntact.String():
 		sim.countEvent("rollback: undetected")
 		n.rollback, history.faultyHeight = nil, max(history.faultyHeight, r.forgottenHeight)
 		history.liedHeight = max(history.liedHeight, r.forgottenHeight)
@@ -180,7 +183,9 @@ func (n *node) classifyRollback(isDurable bool) {
 func (sim *simulation) checkFaultyStake(firstHeight uint64) {
 	histories := sim.checker.histories
 	hasLiar := sim.scenario.hasLiars() ||
-		slices.ContainsFunc(sim.scenario.validators, func(v *validator) bool { return histories[v].liedHeight >= firstHeight })
+		slices.ContainsFunc(sim.scenario.validators, func(v *validator) bool {
+			return histories[v].liedHeight >= firstHeight
+		})
 	if !hasLiar {
 		return
 	}

@@ -107,7 +107,8 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 			return nil, err
 		}
 	}
-	if !s.hasOverload && random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 || s.hasStalls && random.IntN(3) == 0 {
+	if !s.hasOverload && random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 ||
+		s.hasStalls && random.IntN(3) == 0 {
 		s.assignBehaviors(random)
 	}
 	for len(s.faults) == 0 {
@@ -136,10 +137,11 @@ func (s *scenario) enableQuorumShifts(random *rand.Rand) {
 
 func (s *scenario) enableStalls(random *rand.Rand) {
 	s.hasStalls, s.hasEagerOperators = true, random.IntN(2) == 0
-	s.faultDuration, s.faultCount, s.maxRowCount = time.Duration(30+random.IntN(150))*time.Second, pickElement(random, 0, 0, 0, 2), 4
+	s.faultDuration = time.Duration(30+random.IntN(150)) * time.Second
+	s.faultCount, s.maxRowCount = pickElement(random, 0, 0, 0, 2), 4
 	s.maxRestartDelay = pickElement(random, 100*time.Millisecond, 5*time.Second)
-	s.stateLosses = pickElement(random, []faultKind{faultCrash}, []faultKind{faultRestoreRecentBackup}, []faultKind{faultWipeDisk},
-		[]faultKind{faultCrash, faultRestoreRecentBackup},
+	s.stateLosses = pickElement(random, []faultKind{faultCrash}, []faultKind{faultRestoreRecentBackup},
+		[]faultKind{faultWipeDisk}, []faultKind{faultCrash, faultRestoreRecentBackup},
 		[]faultKind{faultCrash, faultWipeDisk, faultRestoreBackup, faultRestoreRecentBackup, faultReturnDisk})
 }
 

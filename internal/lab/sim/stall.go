@@ -63,7 +63,8 @@ func (sim *simulation) createStallFilter() linkFilter {
 
 // createFrontierFilter keeps news of the blocks above the present or the next height from random nodes.
 func (sim *simulation) createFrontierFilter() linkFilter {
-	frontier, uninformed := sim.checker.getHeight()+pickElement[uint64](sim.random, 0, 0, 1), sim.random.Uint64()|sim.random.Uint64()&sim.random.Uint64()
+	frontier := sim.checker.getHeight() + pickElement[uint64](sim.random, 0, 0, 1)
+	uninformed := sim.random.Uint64() | sim.random.Uint64()&sim.random.Uint64()
 	losesLocks := sim.random.IntN(2) == 0
 	return func(_, to *node, message protocol.Message) bool {
 		var height uint64
@@ -133,7 +134,8 @@ func (n *node) recordOwnVote(vote chain.Vote) {
 		n.recentBackups = append(n.recentBackups[max(0, len(n.recentBackups)-recentBackupCount):], n.takeBackup())
 	})
 	trigger, isTriggered := &sim.afterLock, signer.IsLock(vote)
-	if restartHeight := n.commit.Directory.Roster.RestartHeight; restartHeight > 0 && restartHeight == n.getHeight() && !isTriggered {
+	restartHeight := n.commit.Directory.Roster.RestartHeight
+	if restartHeight > 0 && restartHeight == n.getHeight() && !isTriggered {
 		trigger, isTriggered = &sim.afterRestart, true
 	}
 	if inject := *trigger; inject != nil && isTriggered {
@@ -145,7 +147,11 @@ func (n *node) recordOwnVote(vote chain.Vote) {
 func (sim *simulation) restoreRecentBackup(target *node) bool {
 	// The last copy holds the latest vote.
 	count := len(target.recentBackups) - 1
-	return count > 0 && sim.installBackup(target, target.recentBackups[max(sim.random.IntN(count), count-1-sim.random.IntN(2))])
+	if count <= 0 {
+		return false
+	}
+	index := max(sim.random.IntN(count), count-1-sim.random.IntN(2))
+	return sim.installBackup(target, target.recentBackups[index])
 }
 
 // stopAdversaries ends each node with behaviorStop for good, with a probability of one in period.

@@ -60,7 +60,8 @@ func (c *checker) checkMessage(sender *node, message protocol.Message) {
 
 func (c *checker) checkOwnVote(sender *node, vote chain.Vote) {
 	history := c.histories[sender.validator]
-	isExcused := vote.Height <= history.staleApprovalHeight && (vote.Round > chain.RestartRound || vote.Height <= history.faultyHeight)
+	isExcused := vote.Height <= history.staleApprovalHeight &&
+		(vote.Round > chain.RestartRound || vote.Height <= history.faultyHeight)
 	if vote.Height <= history.forbiddenHeight && !isExcused && !c.simulation.options.ForksOnly {
 		c.simulation.reportViolation(ViolationStaleVote, "%s sent %s after losing its votes of that height", sender.name, describeVote(vote))
 	}
@@ -106,7 +107,8 @@ func (c *checker) recordPrecommit(v *validator, vote chain.Vote, roster *chain.R
 
 func (c *checker) recordCertifiedBlock(height uint64, block chain.Hash) {
 	if earlier, isKnown := c.certifiedBlocks[height]; isKnown && earlier != block {
-		c.simulation.reportViolation(ViolationFork, "blocks %.6s and %.6s both have a quorum of precommits at height %d", earlier, block, height)
+		c.simulation.reportViolation(ViolationFork, "blocks %.6s and %.6s both have a quorum of precommits at height %d",
+			earlier, block, height)
 	}
 	c.certifiedBlocks[height] = block
 }

@@ -125,7 +125,8 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 		height := n.GetStatus(0).Replica.Height + 1
 		requireError(t, n.GetAdmin(0).ApproveRestart(t.Context(), height+1), "next height is")
 
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+n.Validators[0].AdminAddress+"/restart", strings.NewReader("{}"))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+			"http://"+n.Validators[0].AdminAddress+"/restart", strings.NewReader("{}"))
 		n.RequireNoError(err)
 		response, err := n.HTTPClient.Do(request)
 		n.RequireNoError(err)

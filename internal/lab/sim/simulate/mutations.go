@@ -42,13 +42,16 @@ var mutations = []mutation{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
 	}},
 	{"horizon of an unchecked disk counts", sim.ViolationFork, []sourceEdit{
-		{"internal/consensus/signer/guard.go", "p.reply.Disk == protocol.DiskTrusted && p.reply.Horizon", "p.reply.Disk != protocol.DiskStale && p.reply.Horizon"},
+		{"internal/consensus/signer/guard.go", "p.reply.Disk == protocol.DiskTrusted && p.reply.Horizon",
+			"p.reply.Disk != protocol.DiskStale && p.reply.Horizon"},
 	}},
 	{"rollback within a height is ignored", sim.ViolationFork, []sourceEdit{
-		{"internal/consensus/signer/guard.go", "&& !isKnownStale", "&& !isKnownStale && vote.Height != s.state.record.Height"},
+		{"internal/consensus/signer/guard.go", "&& !isKnownStale",
+			"&& !isKnownStale && vote.Height != s.state.record.Height"},
 	}},
 	{"restart ignores locks", sim.ViolationFork, []sourceEdit{
-		{"internal/consensus/tendermint/rules.go", "received.valid && lockPermits", "received.valid && (lockPermits || m.state.Round > 1<<30)"},
+		{"internal/consensus/tendermint/rules.go", "received.valid && lockPermits",
+			"received.valid && (lockPermits || m.state.Round > 1<<30)"},
 		{"internal/consensus/replica/restart.go", "if held != nil {", "if false {"},
 	}},
 	{"stale validator needs no intact third", sim.ViolationFork, []sourceEdit{
@@ -58,6 +61,7 @@ var mutations = []mutation{
 		{"internal/consensus/signer/guard.go", " && p.intactReply.Horizon <= height", ""},
 	}},
 	{"witness of an unknown roster is dropped", sim.ViolationFork, []sourceEdit{
-		{"internal/consensus/signer/guard.go", "s.verifyWitness(reply.Witness, reply.Keys)", "s.verifyWitness(reply.Witness, nil)"},
+		{"internal/consensus/signer/guard.go", "s.verifyWitness(reply.Witness, reply.Keys)",
+			"s.verifyWitness(reply.Witness, nil)"},
 	}},
 }
