@@ -88,34 +88,6 @@ func TestTenthOfTheValidatorsSickIsExcludedInThreeSlotsAndReturns(t *testing.T) 
 	}
 }
 
-// The p99 of a healthy network is 12 s here, so 42 s is three lost slots.
-func TestSickEntryCostsItsPhonesAtMostThreeSlots(t *testing.T) {
-	for name, create := range map[string]faultFactory{
-		"reaches_one_middle": func(n *Network) linkFault {
-			return func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
-				return 0, n.findLayer(datagram) == chain.LayerMiddle && datagram.Address != n.getAddress(middleIndex)
-			}
-		},
-		"bufferbloat": createUplinkDelay(1500 * time.Millisecond),
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			Run(t, 15, func(t *testing.T, n *Network) {
-				setActive := n.setLinkFaults(map[int]linkFault{entryIndex: create(n)})
-				phones := n.openPhones(AccountCount)
-				time.AfterFunc(17500*time.Millisecond, func() { setActive(true) }) // Just after an evaluation.
-				result := n.measurePayments(phones, 5)
-				t.Log(result)
-				if result.p99 > 42*time.Second {
-					t.Errorf("the p99 is %v, expected at most 42 s", result.p99)
-				}
-				setActive(false)
-				time.Sleep(2 * time.Second) // Delivers the delayed datagrams.
-			})
-		})
-	}
-}
-
 // The faulty mixes lose the datagrams that are large enough for an onion or a reply, on the links to one layer.
 func TestTenthOfTheMixesDroppingPayloadIsExcludedWithinTenSlots(t *testing.T) {
 	const minOnionSize = 450

@@ -57,7 +57,7 @@ func TestPhonesOfASickEntryLoseAtMostThreeSlots(t *testing.T) {
 		"flap_6s_per_17s":     createFlapping(6*time.Second, 17*time.Second),
 	} {
 		for _, onset := range []time.Duration{9 * time.Second, 3 * time.Second, 6 * time.Second} {
-			if !*runsAllFaults && (name != "bufferbloat_3s" || onset != 9*time.Second) {
+			if !*runsAllFaults && (name != "bufferbloat_3s" && name != "few_middles" || onset != 9*time.Second) {
 				continue
 			}
 			t.Run(fmt.Sprint(name, "/", onset), func(t *testing.T) {

@@ -25,9 +25,10 @@ type replyBatch struct {
 	// timeoutAt is zero until half of the bundles have arrived.
 	timeoutAt time.Time
 	// stragglers holds the few bundles that were still missing at stragglersSince.
-	stragglers      chain.Bitmap
-	stragglersSince time.Time
-	isReleased      bool
+	stragglers        chain.Bitmap
+	stragglersSince   time.Time
+	releaseRequesters chain.Bitmap
+	isReleased        bool
 }
 
 // recordBundleMessage counts one of the messageCount messages of a bundle, also after the release.
@@ -96,18 +97,14 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 	return deadline
 }
 
-// getReleaseTime waits for every live, unsuspected mix of the next layer. The timeout counts from when half
-// of them have answered, so it holds at any load. An entry's is longer, since it includes a middle's.
+// getReleaseTime waits for every live, unsuspected mix of the next layer. stragglers.go shortens the wait for the last few.
 func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, layer int) time.Time {
 	parameters, start := m.getParameters(), m.getSlotStart(slot)
 	// A mix that a block of this slot makes live got no bundles, so it would only time out.
 	if batch.expected == (chain.Bitmap{}) {
 		batch.expected = m.selectRouted(layer+1, m.state.Directory.Live)
 	}
-	timeout := parameters.ReplyDrain
-	if layer == chain.LayerEntry {
-		timeout += timeout / 2
-	}
+	timeout := m.getBatchTimeout()
 	pending, completeCount := m.listPending(batch), batch.complete.Intersect(batch.expected).Count()
 	if batch.timeoutAt.IsZero() && completeCount > 0 && completeCount >= pending.Count() {
 		batch.timeoutAt = now.Add(timeout)
@@ -115,10 +112,10 @@ func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, la
 	releaseAt := start.Add(parameters.AnswerDeadline + timeout)
 	switch {
 	case batch.timeoutAt.IsZero():
-	case pending == chain.Bitmap{}:
+	case pending == chain.Bitmap{} || m.isReleaseRequested(batch):
 		releaseAt = now
 	default:
-		releaseAt = gridtimer.Earliest(batch.timeoutAt, m.getStragglerDeadline(now, batch, pending, timeout))
+		releaseAt = gridtimer.Earliest(batch.timeoutAt, m.getStragglerDeadline(now, slot, batch, pending))
 	}
 	earliest := start.Add(parameters.HandoffOffset)
 	if layer == chain.LayerEntry && m.state.Proof.Header.Slot < slot {

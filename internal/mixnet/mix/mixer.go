@@ -90,7 +90,7 @@ type arrival struct {
 	at      time.Time // local; in the future for a hop from this node to itself
 	from    chain.ValidatorID
 	phone   Phone // nil for a message from a validator
-	content any   // message.Uplink, message.Packet, message.Replies, message.Probe or a complete suspicion.Certificate
+	content any   // a decoded frame or message; a suspicion.Certificate is complete
 }
 
 // Mixer processes one validator's packets. Its exported methods are safe for concurrent use.
@@ -247,6 +247,8 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 			packets = append(packets, &arrivedPacket{item.at, item.from, onion.Layer{Label: content.Label, Packet: content.Data}})
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
+		case message.ReleaseRequest:
+			m.handleReleaseRequest(item.from, content)
 		case message.Probe:
 			m.countDrop(m.relayProbe(item.at, item.from, content))
 		case suspicion.Certificate:

@@ -5,15 +5,18 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
 // A batch waits up to a timeout for its last bundles. These rules keep a few mixes from using that timeout in every slot.
 const (
 	// One in stragglerDivisor mixes of a layer, and at least one, count as stragglers once all others have delivered.
 	stragglerDivisor = 16
-	// stragglerAllowance is how long a middle waits for one exit per slot, on average, as a share of ReplyDrain.
-	// An entry applies none: faulty exits can make an honest middle late.
-	stragglerAllowancePercent = 25
+	// A mix waits for one straggler this share of ReplyDrain per slot, on average.
+	stragglerAllowancePercent = 28
+	// Faulty exits can make an honest middle late, and it must not lose its replies for that. So once its debt exceeds
+	// this share, entries ask it to release, and it then stops waiting for those exits.
+	releaseRequestPercent = 20
 	// A mix whose last bundle missed the timeout gets this share until a bundle is in time again.
 	missedAllowancePercent = 12
 )
@@ -31,7 +34,7 @@ func (m *Mixer) isDelivering(id chain.ValidatorID) bool {
 }
 
 // getStragglerDeadline returns when to stop waiting for pending, or zero while too many bundles are missing.
-func (m *Mixer) getStragglerDeadline(now time.Time, batch *replyBatch, pending chain.Bitmap, timeout time.Duration) (deadline time.Time) {
+func (m *Mixer) getStragglerDeadline(now time.Time, slot uint64, batch *replyBatch, pending chain.Bitmap) (deadline time.Time) {
 	if batch.stragglersSince.IsZero() {
 		pendingCount := 0
 		for id := range pending.All() {
@@ -43,10 +46,11 @@ func (m *Mixer) getStragglerDeadline(now time.Time, batch *replyBatch, pending c
 			return time.Time{}
 		}
 		batch.stragglersSince, batch.stragglers = now, pending
+		m.requestReleases(now, slot, pending)
 	}
 	for id := range pending.All() {
 		record := m.bundleRecords.Get(id)
-		wait := timeout - record.debt
+		wait := m.getBatchTimeout() - record.debt
 		if record.hasMissed {
 			wait = m.getParameters().ReplyDrain * missedAllowancePercent / 100
 		}
@@ -55,15 +59,45 @@ func (m *Mixer) getStragglerDeadline(now time.Time, batch *replyBatch, pending c
 	return deadline
 }
 
-// chargeWait ends the wait for the bundle of id at a middle.
-func (m *Mixer) chargeWait(now time.Time, batch *replyBatch, id chain.ValidatorID) {
-	if m.getLayer(m.state.Self) != chain.LayerMiddle {
-		return
+func (m *Mixer) requestReleases(now time.Time, slot uint64, stragglers chain.Bitmap) {
+	for id := range stragglers.All() {
+		isInDebt := m.bundleRecords.Get(id).debt > m.getParameters().ReplyDrain*releaseRequestPercent/100
+		if isInDebt && m.getLayer(id) == chain.LayerMiddle {
+			m.sendAt(now, id, message.ReleaseRequest{Slot: uint32(slot)})
+		}
 	}
-	record, timeout := m.bundleRecords.Get(id), m.getParameters().ReplyDrain
-	allowance := timeout * stragglerAllowancePercent / 100
+}
+
+func (m *Mixer) handleReleaseRequest(from chain.ValidatorID, request message.ReleaseRequest) {
+	if state := m.slots[uint64(request.Slot)]; state != nil && m.getLayer(m.state.Self) == chain.LayerMiddle {
+		state.batch.releaseRequesters.Set(from)
+	}
+}
+
+// isReleaseRequested reports whether most of the entries in use have asked this middle to release.
+func (m *Mixer) isReleaseRequested(batch *replyBatch) bool {
+	if batch.releaseRequesters == (chain.Bitmap{}) {
+		return false
+	}
+	entries := m.selectRouted(chain.LayerEntry, m.state.Directory.Live)
+	return 2*entries.Intersect(batch.releaseRequesters).Count() > entries.Count()
+}
+
+// chargeWait ends the wait for the bundle of id.
+func (m *Mixer) chargeWait(now time.Time, batch *replyBatch, id chain.ValidatorID) {
+	record, allowance := m.bundleRecords.Get(id), m.getParameters().ReplyDrain*stragglerAllowancePercent/100
 	if batch.stragglers.Has(id) {
 		record.debt += now.Sub(batch.stragglersSince)
 	}
-	record.debt = min(max(record.debt-allowance, 0), timeout-allowance)
+	record.debt = min(max(record.debt-allowance, 0), m.getBatchTimeout()-allowance)
+}
+
+// getBatchTimeout counts from when half of the bundles have arrived, so it holds at any load. An entry's is longer, since
+// it includes a middle's.
+func (m *Mixer) getBatchTimeout() time.Duration {
+	timeout := m.getParameters().ReplyDrain
+	if m.getLayer(m.state.Self) == chain.LayerEntry {
+		return timeout + timeout/2
+	}
+	return timeout
 }

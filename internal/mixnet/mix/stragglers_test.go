@@ -50,6 +50,8 @@ func TestOneMixThatWithholdsBundlesAddsLessThanHalfASecond(t *testing.T) {
 		"exit withholds":      {exitID, func(uint32) time.Duration { return time.Hour }},
 		"middle withholds":    {middleID, func(uint32) time.Duration { return time.Hour }},
 		"exit just in time":   {exitID, func(uint32) time.Duration { return 1450 * millisecond }},
+		"middle just in time": {middleID, func(uint32) time.Duration { return 2200 * millisecond }},
+		"middle 1 s late":     {middleID, func(uint32) time.Duration { return time.Second }},
 		"exit every 2nd slot": {exitID, func(slot uint32) time.Duration { return time.Duration(slot%2) * time.Hour }},
 	} {
 		if added, _ := measureBundleDelay(t, test.late, test.getDelay); added > 500*millisecond {
@@ -90,6 +92,38 @@ func TestLayerWithoutALiveMixStillReturnsItsRepliesAtOnce(t *testing.T) {
 		network.advanceTo(23200 * millisecond)
 		if !hasAnswer(phone.takeFrames(), keys) {
 			t.Fatal("the phone has no answer 0.2 s after the block")
+		}
+	})
+}
+
+// Two faulty exits of six are late towards one middle only, so neither is its only straggler.
+func TestFaultyExitsCannotMakeAnHonestMiddleMissItsBatches(t *testing.T) {
+	const slotCount = 16
+	synctest.Test(t, func(t *testing.T) {
+		network, faulty := startNetwork(t, 18, chain.ScheduleSlotted, nil), chaintest.NewBitmap(5, 8)
+		network.getExtraDelay = func(sent sentMessage) time.Duration {
+			if faulty.Has(sent.from) && sent.to == middleID {
+				return 1450 * millisecond
+			}
+			return 0
+		}
+		phone, added := network.connectPhone(entryID), time.Duration(0)
+		for slot := uint32(2); slot < 2+slotCount; slot++ {
+			start := time.Duration(slot) * 10 * time.Second
+			network.advanceTo(start - time.Second)
+			phone.takeFrames()
+			keys := phone.sendPayload(slot, requestBody)
+			network.advanceTo(start + 3*time.Second)
+			network.commitBlock()
+			network.advanceTo(start + 8*time.Second)
+			frames := phone.takeFrames()
+			if !hasAnswer(frames, keys) {
+				t.Fatalf("the payment through the honest middle has no answer in slot %d", slot)
+			}
+			added += (frames[0].at - start - 3*time.Second - 2*linkDelay) / slotCount
+		}
+		if added > 600*millisecond {
+			t.Errorf("%v is added to each slot, expected at most 0.6 s", added)
 		}
 	})
 }

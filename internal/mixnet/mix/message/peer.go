@@ -17,6 +17,7 @@ const (
 	kindSuspicion
 	kindSuspicionRequest
 	kindProbe
+	kindReleaseRequest
 )
 
 const (
@@ -94,7 +95,16 @@ func (p Probe) Encode() []byte {
 	return append(p.Instruction.Append(binary.BigEndian.AppendUint32([]byte{kindProbe}, p.Slot)), p.Packet...)
 }
 
-// DecodePeerMessage returns a Packet, Replies, Probe, suspicion.Certificate or suspicion.Request that aliases data.
+// ReleaseRequest tells a middle that an entry has nearly all other bundles of Slot, and will not wait much longer.
+type ReleaseRequest struct{ Slot uint32 }
+
+// Encode returns the message.
+func (r ReleaseRequest) Encode() []byte {
+	return binary.BigEndian.AppendUint32([]byte{kindReleaseRequest}, r.Slot)
+}
+
+// DecodePeerMessage returns a Packet, Replies, Probe, ReleaseRequest, suspicion.Certificate or suspicion.Request that
+// aliases data.
 func DecodePeerMessage(data []byte) (decoded any, err error) {
 	reader := wire.NewReader(data)
 	switch kind := reader.Uint8(); kind {
@@ -114,6 +124,8 @@ func DecodePeerMessage(data []byte) (decoded any, err error) {
 		decoded = suspicion.ReadCertificate(reader)
 	case kindSuspicionRequest:
 		decoded = suspicion.ReadRequest(reader)
+	case kindReleaseRequest:
+		decoded = ReleaseRequest{reader.Uint32()}
 	case kindProbe:
 		var instruction [4]byte
 		slot := reader.Uint32()
