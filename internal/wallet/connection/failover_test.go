@@ -62,10 +62,10 @@ func TestPhoneReturnsHomeWithoutMissingASlot(t *testing.T) {
 		time.Sleep(3 * slotLength)
 		n.AdvanceToOffset(0)
 		n.Update(func() { n.Validators[home].IsDead = false })
-		before := phone.GetStatus().Usage
-		time.Sleep(4 * slotLength)
-		if after := phone.GetStatus().Usage; after.RepliesReceived-before.RepliesReceived != 4 {
-			n.t.Errorf("usage was %+v and is %+v, expected 4 more replies", before, after)
+		for range 4 {
+			n.AdvanceToOffset(8 * time.Second)
+			phone.sendRequest()
+			phone.waitForAnswer(7 * time.Second)
 		}
 		phone.waitForEntry(home, 0)
 		if count := n.GetServer(chain.ValidatorID((home + 1) % 3)).GetStatistics().SessionCount; count != 0 {
