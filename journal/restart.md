@@ -1,5 +1,7 @@
 # Upgrade and recovery: a block that operators precommit
 
+This design was [replaced](restart-rounds.md). Its last commit is f4269c2.
+
 ## Problem
 
 A running network could change nothing. The parameters were in genesis, whose hash is the chain ID, and the new packet, block and

@@ -1,5 +1,7 @@
 # Old and empty disks: trust the disk unless a peer can disprove it
 
+The repair of a rollback within a height, which this entry mentions, was [deleted](restart-rounds.md#the-repair).
+
 ## Problem
 
 A validator that restarts from an old copy of its disk, or from none, can sign a second vote in a round, or forget a lock.
