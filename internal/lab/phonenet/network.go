@@ -142,6 +142,12 @@ func Run(t *testing.T, entryCount int, adjust func(*chain.Parameters), test func
 func RunLayers(t *testing.T, sizes [chain.LayerCount]int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
 	t.Helper()
 	t.Parallel()
+	RunSerially(t, sizes, adjust, test)
+}
+
+// RunSerially is RunLayers for a test that must not run in parallel with others.
+func RunSerially(t *testing.T, sizes [chain.LayerCount]int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
+	t.Helper()
 	GetIssuer()
 	synctest.Test(t, func(t *testing.T) {
 		parameters := chain.GetDefaultParameters("")
