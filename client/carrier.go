@@ -222,13 +222,17 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 
 // applyCarriedPage finishes the codes whose sequence numbers the scan's page has, and continues the scan if others may precede it.
 func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
-	needsOlderPage := false
+	needsOlderPage, sequenceEnd := false, uint64(0)
+	for _, entry := range scan.page.Sent {
+		sequenceEnd = max(sequenceEnd, entry.Sequence+1)
+	}
 	for _, code := range w.carrier.listOpen(sent.group) {
 		contents, _ := ledger.Transaction(code.Code.Data).Decode()
 		if offset := slices.IndexFunc(scan.page.Sent, func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }); offset >= 0 {
 			w.settleCarried(sent.packet, code, scan, offset)
-		} else if slices.Contains(scan.sequences, contents.Sequence) {
-			needsOlderPage = scan.page.Start.Count > 0 && scan.proof.RecentLeaf == 0
+		} else if slices.Contains(scan.sequences, contents.Sequence) || contents.Sequence+ledger.WindowSize < sequenceEnd {
+			// One scan also serves the closed codes that its first packet had no room for.
+			needsOlderPage = scan.page.Start.Height > 0 && scan.proof.RecentLeaf == 0
 		}
 	}
 	switch current := w.carrier.scans[sent.group]; {

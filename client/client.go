@@ -6,7 +6,7 @@
 //	credentials, err := client.LoadCredentials(store)
 //	wallet, err := client.Open(client.Config{Network: network, Store: store, Credentials: credentials,
 //		OnUpdate: func(payment client.Payment) { fmt.Println(payment.Key, payment.Status) }})
-//	recipient, err := client.ParseAccount("104279")
+//	recipient, err := client.ParseAccount("104276")
 //	payment, err := wallet.Pay(client.Order{Key: "invoice-17", Outputs: []client.Output{{Recipient: recipient, Amount: 1500}}})
 //
 // Keep the Client open: one that runs only while paying reveals when its user pays.

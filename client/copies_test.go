@@ -365,6 +365,26 @@ func TestBackupDoesNotPayAnOrderThatWasCancelledBeforeSigning(t *testing.T) {
 	})
 }
 
+// Copies share the device key, and an entry keeps one session per token. The result depends on the reconnection phases.
+func TestOneOfThreeRunningCopiesConfirmsAPayment(t *testing.T) {
+	for _, startInterval := range []time.Duration{0, 2 * time.Second, 4 * time.Second, 7 * time.Second} {
+		t.Run(startInterval.String(), func(t *testing.T) {
+			runNetwork(t, 1, nil, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				for range 2 {
+					time.Sleep(startInterval)
+					next := n.newPhone(0, lossless)
+					next.config.Credentials = phone.config.Credentials
+					phone = next.restoreOnline(phone.copyStore())
+				}
+				time.Sleep(time.Minute)
+				phone.pay("rent", newOutput(2, 100))
+				phone.waitForStatus("rent", StatusConfirmed, 4*recoveryTimeout)
+			})
+		})
+	}
+}
+
 func TestOrderIsHeldOnceTheLedgerMayHaveDroppedItsRecord(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)

@@ -68,6 +68,7 @@ type entrySelector struct {
 	decideAt time.Time
 	refusal  error
 
+	contentionState
 	silenceState
 	fallbackState
 	lookupState
@@ -218,7 +219,9 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 		state.searchAt = now.Add(delay)
 	case searchIsolated:
 		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
-	case searchBackups, searchFallback:
+	case searchBackups:
+		state.searchAt = now.Add(c.drawContentionDelay(now))
+	case searchFallback:
 	}
 }
 
@@ -270,6 +273,7 @@ func (c *Connection) advanceStandby(now time.Time) time.Time {
 func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	state := &c.entries
 	c.closePrevious()
+	state.countShortSession(now, adopted)
 	if old := state.current; old != nil && old.linkKey != adopted.linkKey {
 		state.previous, state.previousUntil = old, now.Add(c.genesis.Parameters.BlockInterval)
 		c.usage.EntryChanges++

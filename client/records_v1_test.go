@@ -1,0 +1,159 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// storeV1 builds the records of releases 0.1.0 and 0.2.0 for account 0. Package node opens stores that they wrote.
+type storeV1 struct {
+	n           *testNetwork
+	records     map[string][]byte
+	orderCount  uint64
+	signedCount uint64
+}
+
+func (n *testNetwork) newStoreV1(accountFields string) *storeV1 {
+	store := &storeV1{n: n, records: map[string][]byte{}}
+	store.put(accountKey, `{"network":%q,"number":0,"synchronized":true,"balance":{"account":0}%s}`, n.network.ID(), accountFields)
+	return store
+}
+
+func (s *storeV1) put(key, format string, arguments ...any) {
+	s.records[key] = fmt.Appendf([]byte{1}, format, arguments...)
+}
+
+func (s *storeV1) encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	s.n.Require(err)
+	return encoded
+}
+
+func (s *storeV1) addOrder(key string, status Status, fields string, outputs ...Output) {
+	var rows []string
+	for _, output := range outputs {
+		rows = append(rows, fmt.Sprintf(`{"recipient":%d,"amount":%d,"status":%q}`, output.Recipient.GetIndex(), output.Amount, status))
+	}
+	s.put(formatRecordKey(paymentPrefix, s.orderCount), `{"key":%q,"status":%q,"number":%d,"created_at":%s,"rows":[%s]%s}`,
+		key, status, s.orderCount, s.encodeJSON(time.Now()), strings.Join(rows, ","), fields)
+	s.orderCount++
+}
+
+func (s *storeV1) sign(sequence uint64, isPacked bool, outputs ...Output) ledger.Transaction {
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: isPacked, Sequence: sequence}
+	for _, output := range outputs {
+		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: output.Recipient.GetIndex(), Amount: output.Amount})
+	}
+	return s.n.signAs(0, contents)
+}
+
+func (s *storeV1) addSigned(key, fields string, isPacked bool, outputs ...Output) ledger.Transaction {
+	signed := s.sign(s.signedCount, isPacked, outputs...)
+	s.put(formatRecordKey(transactionPrefix, s.signedCount), `{"sequence":%d,"signed":%s,"spans":[{"payment":%d,"count":%d}]}`,
+		s.signedCount, s.encodeJSON(signed), s.orderCount, len(outputs))
+	s.signedCount++
+	s.addOrder(key, StatusSent, fields, outputs...)
+	return signed
+}
+
+func (s *storeV1) open() *testPhone {
+	return s.n.newPhone(0, lossless).restoreOnline(&MemoryStore{records: s.records})
+}
+
+// The transactions of 0.1.0 are salted, and two of them exceed the present packet.
+func TestPendingTransactionsOfVersion1PayExactlyOnce(t *testing.T) {
+	for name, isPacked := range map[string]bool{"0.1.0": false, "0.2.0": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				store, total := n.newStoreV1(""), uint64(2*7)
+				var signed []ledger.Transaction
+				for number, rowCount := range []int{150, 150, 1, 1} {
+					signed = append(signed, store.addSigned(fmt.Sprint(number), "", isPacked, buildList(rowCount, uint64(1000+number))...))
+					total += uint64(rowCount * (1000 + number))
+				}
+				store.addOrder("4", StatusQueued, "", buildList(2, 7)...)
+				n.execute(signed[0], signed[2])
+				phone := store.open().start()
+				for number := range 5 {
+					phone.waitForStatus(fmt.Sprint(number), StatusConfirmed, recoveryTimeout)
+				}
+				n.execute(signed...)
+				n.ExpectSpent(0, total)
+			})
+		})
+	}
+}
+
+func TestOlderCopyOfVersion1HoldsWhatALaterOneMayHavePaidWithoutATag(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		store := n.newStoreV1("")
+		store.addSigned("signed", "", true, newOutput(2, 5))
+		store.addOrder("queued", StatusQueued, "", newOutput(2, 100))
+		n.execute(store.sign(0, true, newOutput(3, 1)), store.sign(2, true, newOutput(2, 5), newOutput(2, 100)))
+		phone := store.open()
+		phone.waitForStatus("queued", StatusHeld, recoveryTimeout)
+		phone.waitForStatus("signed", StatusHeld, recoveryTimeout)
+		phone.payAndConfirm("new", newOutput(2, 1000))
+		n.ExpectSpent(0, 1106)
+	})
+}
+
+func TestHeldOrdersAndCodesOfVersion1KeepTheirMeaning(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		store := n.newStoreV1(`,"needs_fence":true`)
+		store.put(copiedKeyV1, "true")
+		store.addOrder("held", StatusHeld, "", newOutput(2, 1))
+		store.addOrder("held code", StatusHeld, `,"needs_code":true`, newOutput(2, 20))
+		code := store.addSigned("code", `,"code":"PAY2:A"`, true, newOutput(2, 300))
+		cancelled := store.addSigned("cancelled", `,"code":"PAY2:B"`, true, newOutput(2, 4000))
+		phone, carrier := store.open(), n.connectPhone(1, lossless)
+		phone.requestCancel("cancelled")
+		phone.waitForStatus("cancelled", StatusCancelled, recoveryTimeout)
+		n.ExpectSpent(0, 0)
+
+		resolved, err := phone.start().ResolveHeld("held code", true)
+		n.Require(err)
+		phone.acceptReceipt(carrier.carry(resolved.Code, StatusConfirmed, settleTimeout))
+		n.execute(code, cancelled)
+		phone.checkBalance().waitForStatus("code", StatusConfirmed, recoveryTimeout)
+		phone.waitForStatus("held", StatusHeld, 0)
+		n.ExpectSpent(0, 320)
+	})
+}
+
+func TestHistoryAndCarriedCodesOfVersion1AreConverted(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		store := n.newStoreV1("")
+		store.put(formatRecordKey(paymentPrefix, 0), `{"key":"rejected","status":"rejected","number":0,"rows":[`+
+			`{"recipient":7,"amount":5,"status":"rejected","reason":"recipient's account is frozen"}]}`)
+		store.put(incomingKey, `[{"index":1,"sender":4294967295,"issued":true,"amount":9},{"index":0,"sender":0,"amount":8}]`)
+		store.put((&wallet{account: accountState{NetworkID: n.network.ID()}}).formatUsedKey("pruned"), "1")
+		signed := n.signAs(3, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{{Amount: 6}}})
+		id := signed.ComputeID().String()
+		store.put(formatRecordKey(carriedPrefix, 0), `{"id":%q,"sender":3,"recipient":0,"amount":6,"status":"sent","number":0,"code":{"data":%s}}`,
+			id, store.encodeJSON(signed))
+
+		phone := store.open().start()
+		rejected, _ := phone.waitForStatus("rejected", StatusRejected, 0)
+		if expected := (Row{Output: newOutput(7, 5), Status: StatusRejected, Reason: ReasonRecipientFrozen}); rejected.Rows[0] != expected {
+			n.t.Errorf("the row is %+v, expected %+v", rejected.Rows[0], expected)
+		}
+		incoming := phone.ListIncoming()
+		if incoming[0].Kind != IncomingIssue || !incoming[0].Sender.IsZero() || incoming[1].Sender != AccountFromIndex(0) {
+			n.t.Errorf("incoming payments are %+v, expected an issue and a payment of account 0", incoming)
+		}
+		if _, err := phone.Pay(Order{Key: "pruned", Outputs: buildList(1, 1)}); !errors.Is(err, ErrAlreadyFinal) {
+			n.t.Errorf("a pruned key gave %v, expected ErrAlreadyFinal", err)
+		}
+		n.WaitUntil("the carried code is confirmed", settleTimeout, func() bool { return phone.isCarriedConfirmed(id) })
+		if carried, _ := phone.GetCarried(id); carried.Sender != AccountFromIndex(3) || carried.Output != newOutput(0, 6) {
+			n.t.Errorf("the carried code is %+v, expected 6 from account 3 to account 0", carried)
+		}
+	})
+}
