@@ -13,9 +13,6 @@ import (
 
 const receiptMagic = "MXLRCPT\x02"
 
-// ErrNotRestrictable reports a receipt for a transaction of a format 1 block, which can only disclose all rows.
-var ErrNotRestrictable = errors.New("ledger: a receipt of format 1 cannot hide rows")
-
 // Receipt proves the outcomes of rows of one transaction offline. It discloses the sender's account number,
 // those rows, the transaction's row count, and the number of the sender's transactions.
 type Receipt struct {
@@ -117,10 +114,7 @@ func (r *Receipt) listKnown() []Transaction {
 
 // DecodeReceipt reads a receipt file of version 1 or 2. The result aliases data.
 func DecodeReceipt(data []byte) (*Receipt, error) {
-	magic, read := receiptMagic, readReceipt
-	if len(data) >= len(receiptMagicV1) && string(data[:len(receiptMagicV1)]) == receiptMagicV1 {
-		magic, read = receiptMagicV1, func(reader *wire.Reader) *Receipt { return readReceiptV1(reader, data) }
-	}
+	magic, read := selectReceiptReader(data)
 	reader, err := codec.OpenFile(data, magic)
 	if err != nil {
 		return nil, fmt.Errorf("ledger: decode receipt: %w", err)
@@ -162,7 +156,7 @@ func (r *Receipt) matchTransaction() (UnsignedTransaction, []Outcome, error) {
 // header in Proof, which the caller has verified.
 func (r *Receipt) Verify(accountRoot chain.Hash) (ExecutedTransaction, error) {
 	page := &r.Confirmation.Page
-	if isValidV1 := r.statement != nil && r.statement.verify(accountRoot, page); !isValidV1 && !r.Confirmation.Verify(accountRoot) {
+	if !r.statement.verify(accountRoot, page) && !r.Confirmation.Verify(accountRoot) {
 		return ExecutedTransaction{}, errors.New("ledger: receipt does not match the header's account root")
 	}
 	if len(r.Transaction) > 0 {

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"errors"
 	"math"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -11,6 +13,17 @@ import (
 )
 
 const receiptMagicV1 = "MXLRCPT\x01"
+
+// ErrNotRestrictable reports a receipt for a transaction of a format 1 block, which can only disclose all rows.
+var ErrNotRestrictable = errors.New("ledger: a receipt of format 1 cannot hide rows")
+
+// selectReceiptReader returns the magic and the reader of the version that file claims.
+func selectReceiptReader(file []byte) (magic string, read func(*wire.Reader) *Receipt) {
+	if !bytes.HasPrefix(file, []byte(receiptMagicV1)) {
+		return receiptMagic, readReceipt
+	}
+	return receiptMagicV1, func(reader *wire.Reader) *Receipt { return readReceiptV1(reader, file) }
+}
 
 // statementV1 is an account with its path in the tree of format 1.
 type statementV1 struct {
@@ -54,7 +67,11 @@ func readReceiptV1(reader *wire.Reader, file []byte) *Receipt {
 	return receipt
 }
 
+// verify returns false if s is nil.
 func (s *statementV1) verify(accountRoot chain.Hash, page *Page) bool {
+	if s == nil {
+		return false
+	}
 	node := chain.Hash(sha256.Sum256(s.account.appendV1(nil)))
 	for level := range s.path {
 		left, right := &node, &s.path[level]

@@ -257,12 +257,18 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 }
 
 func TestEndToEndLocalNetworkOfAReleaseContinues(t *testing.T) {
-	runForEachRelease(t, continueLocalNetwork)
+	runForEachRelease(t, func(_ *testing.T, s *site, old release) { s.continueLocalNetwork(old.getExecutable) })
 }
 
-func continueLocalNetwork(_ *testing.T, s *site, old release) {
+func TestEndToEndLocalNetworkContinuesThroughEveryRelease(t *testing.T) {
+	t.Parallel()
+	newSite(t, releases[0].getExecutable).continueLocalNetwork(releases[0].getExecutable, releases[1].getExecutable)
+}
+
+// continueLocalNetwork makes one payment with each of the earlier executables, and one with the current one.
+func (s *site) continueLocalNetwork(earlier ...func() (string, error)) {
 	s.environment = []string{"MIXLEDGER_PASSPHRASE=localnet", "MIXLEDGER_WALLET=local/wallet-1"}
-	for index, getExecutable := range []func() (string, error){old.getExecutable, getCurrentExecutable} {
+	for index, getExecutable := range append(earlier, getCurrentExecutable) {
 		s.installRelease(getExecutable)
 		s.startProcesses("localnet --validators 4 --wallets 2 --directory %s", "local")
 		s.waitUntil("the local network", func() error {
@@ -276,8 +282,12 @@ func continueLocalNetwork(_ *testing.T, s *site, old release) {
 			_, err := s.tryCommand("wallet pay %s 1 --id payment-%d", ledger.FormatAccount(1), index)
 			return err
 		})
-		if index == 1 {
-			s.requireBalance("local/wallet-1", 100_000_000-2_00)
+		if index == len(earlier) {
+			s.requireBalance("local/wallet-1", 100_000_000-uint64(index+1)*1_00)
+			for number := range index + 1 {
+				s.runCommand("wallet receipt payment-%d %[1]d.receipt", number)
+				s.runCommand("verify %d.receipt --genesis local/wallet-1/genesis.json", number)
+			}
 			roster := s.runCommand("roster show local/validator-000")
 			defaults, err := json.MarshalIndent(chain.GetDefaultParameters(""), "", "  ")
 			s.requireNoError(err)

@@ -10,7 +10,6 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
-	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -18,7 +17,7 @@ import (
 // leave a certified block, and the locks on it, with no copy of its transactions.
 //
 // A descriptor holds the header, extension, actions and a list of chunks, each inline (key 0) or under its own key. This
-// version writes the body as one inline chunk. Format 1 wrote the proposer's transactions before their selection.
+// version writes the body as one inline chunk.
 const (
 	candidatePrefix = "candidates-"
 	candidateSuffix = ".log"
@@ -148,15 +147,4 @@ func (s *candidateSet) loadBlock(key uint64) (*block, error) {
 	}
 	b.isStored = true
 	return b, nil
-}
-
-func (s *candidateSet) executeStored(data []byte, bodyHash chain.Hash) (*ledgerstate.Execution, error) {
-	if s.roster.Format != chain.Format1 || chain.HashBody(data) == bodyHash {
-		return s.state.ReplayStored(s.height, data)
-	}
-	batch, err := s.state.Check(data)
-	if err != nil {
-		return nil, err
-	}
-	return s.state.Execute(s.height, []*ledgerstate.Batch{batch}, s.parameters.MaxBlockBytes), nil
 }

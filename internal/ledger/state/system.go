@@ -36,9 +36,7 @@ func (s *State) restoreSystem() {
 
 func (s *State) newSystemEditor() *system.Editor {
 	editor := s.system.NewEditor(s.next.protocol, s.next.parentSlot)
-	if s.summary.Format == chain.Format1 && s.next.protocol.Format != chain.Format1 {
-		editor.ConvertFormat1(s.accounts, s.officeLog)
-	}
+	s.convertSystemV1(editor)
 	return editor
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 func (s *State) buildTreeV1() {
@@ -40,5 +41,12 @@ func (e *executor) convertAccountsV1() {
 	e.tree.seed = ledger.ConvertAccounts(converted)
 	for number := range converted {
 		*e.editAccount(uint32(number)) = converted[number]
+	}
+}
+
+// convertSystemV1 converts the system state if the next block is the first after format 1.
+func (s *State) convertSystemV1(editor *system.Editor) {
+	if s.summary.Format == chain.Format1 && s.next.protocol.Format != chain.Format1 {
+		editor.ConvertFormat1(s.accounts, s.officeLog)
 	}
 }
