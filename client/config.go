@@ -21,6 +21,9 @@ type Socket = connection.Socket
 // ListenFunc opens a Socket that passes each datagram to receive. data need only be valid during the call.
 type ListenFunc = connection.ListenFunc
 
+// PacketReport is the argument of Config.OnPacketReport.
+type PacketReport = connection.PacketReport
+
 // ListenWebSocket is the default Config.ListenFallback. It carries datagrams over WebSocket and TLS,
 // to the TCP port with the number of the destination's UDP port.
 func ListenWebSocket(receive func(from netip.AddrPort, data []byte)) (Socket, error) {
@@ -64,6 +67,9 @@ type Config struct {
 	// and committed to Store. Contents that take longer miss the packet, which leaves as cover.
 	// Raise it for slow storage; it adds to latency. Zero selects DefaultPrepareTime.
 	PrepareTime time.Duration
+	// OnPacketReport, if not nil, gets what became of each payload packet, two slots after it has left. It is for
+	// diagnostics, and must neither block nor call the Client.
+	OnPacketReport func(PacketReport)
 
 	// timingSeed is connection.Config.TimingSeed, for tests.
 	timingSeed [32]byte

@@ -45,6 +45,7 @@ func newConnection(config *Config, w *wallet, directoryRecord []byte) (*connecti
 		Network: config.Network.shared, DeviceKey: credentials.DeviceKey, Token: credentials.Token,
 		ValidatorAddresses: credentials.ValidatorAddresses, Directory: directory, Listen: config.Listen,
 		ListenFallback: config.ListenFallback, PrepareTime: config.PrepareTime, TimingSeed: config.timingSeed,
+		OnPacketReport: config.OnPacketReport,
 	}, connectedWallet{w})
 	if errors.Is(err, connection.ErrInvalidDirectory) {
 		return nil, fmt.Errorf("%w: %w", ErrStoreCorrupt, err)

@@ -69,6 +69,9 @@ type Config struct {
 	PrepareTime time.Duration
 	// TimingSeed determines the jitter of leads and probes, and never routes or keys. Zero selects a random one.
 	TimingSeed [32]byte
+	// OnPacketReport, if not nil, gets each slotted payload packet two slots after it has left, or at Close. It must
+	// neither block nor call the Connection.
+	OnPacketReport func(PacketReport)
 }
 
 func (c *Config) applyDefaults() {

@@ -54,6 +54,7 @@ type Connection struct {
 	entries  entrySelector
 	schedule schedule
 	replies  replyTracker
+	traces   []*packetTrace // oldest first
 }
 
 // certifiedHeader is a verified block proof and the roster changes that lead to its signers.
@@ -121,6 +122,7 @@ func (c *Connection) Close() error {
 	c.mutex.Lock()
 	socket := c.socket
 	c.socket = nil
+	c.reportTraces(time.Now())
 	c.mutex.Unlock()
 	if socket == nil {
 		return nil
@@ -264,6 +266,7 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 	if downlink.Suspicion != nil {
 		err = errors.Join(err, c.handleSuspicion(downlink.Suspicion))
 	}
+	c.traceFrame(now, source, downlink.Reply != nil && isBeacon)
 	// Chunks cannot be verified singly, so they count only while their sender is the entry.
 	if source != c.entries.current {
 		downlink.Chunk = chain.DirectoryChunk{}

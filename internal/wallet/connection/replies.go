@@ -23,6 +23,7 @@ type awaitedReply struct {
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
 	requestNumber       uint64
 	isProbe, isAnswered bool
+	trace               *packetTrace
 }
 
 // replyTracker matches replies to packets and measures their loss, for real and cover alike.
@@ -51,6 +52,7 @@ func (c *Connection) getReplyTimeout() time.Duration {
 }
 
 func (c *Connection) expireReplies(now time.Time) {
+	c.reportTraces(now.Add(-c.getReplyTimeout()))
 	c.replies.awaited = slices.DeleteFunc(c.replies.awaited, func(awaited awaitedReply) bool {
 		if now.Sub(awaited.sentAt) <= c.getReplyTimeout() {
 			return false
@@ -76,11 +78,12 @@ func (c *Connection) handleReply(now time.Time, tag uint8, reply []byte) {
 		if awaited.tag != tag || awaited.isAnswered {
 			continue
 		}
+		awaited.trace.isForwarded = true
 		answer, isAuthentic := message.OpenAnswer(&awaited.keys, reply)
 		if !isAuthentic {
 			continue
 		}
-		c.replies.awaited[index].isAnswered = true
+		c.replies.awaited[index].isAnswered, awaited.trace.isAnswered = true, true
 		c.replies.recordOutcome(false)
 		// A reply is useless without its header, so one from an entry that skips headers does not count.
 		if awaited.kind == message.UplinkPayload && !awaited.isProbe &&
@@ -89,8 +92,18 @@ func (c *Connection) handleReply(now time.Time, tag uint8, reply []byte) {
 		}
 		c.usage.RepliesReceived++
 		if answer != nil && awaited.requestNumber != 0 {
-			go func() { c.countWalletError(c.wallet.HandleAnswer(awaited.requestNumber, answer)) }()
+			go c.deliverAnswer(awaited, answer)
 		}
 		return
+	}
+}
+
+// deliverAnswer runs without c.mutex.
+func (c *Connection) deliverAnswer(awaited awaitedReply, answer []byte) {
+	if c.wallet.HandleAnswer(awaited.requestNumber, answer) != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.usage.Drops++
+		awaited.trace.isUnproven = true
 	}
 }

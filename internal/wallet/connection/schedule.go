@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -65,7 +66,9 @@ type payloadPacket struct {
 	requestNumber uint64
 	request       []byte
 	// frame is that of the last path.
-	frame []byte
+	frame      []byte
+	preparedAt time.Time
+	trace      *packetTrace
 }
 
 // getParameters returns the parameters of the latest verified roster.
@@ -120,6 +123,7 @@ func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 	}
 	// A late timer postpones the packet, real or cover, so that the wallet keeps most of its time.
 	packet.sendAt, packet.isPreparing = gridtimer.Latest(packet.sendAt, now.Add(c.config.PrepareTime*3/4)), true
+	packet.preparedAt = now
 	return packet
 }
 
@@ -132,6 +136,9 @@ func (c *Connection) prepareRequest(packet *payloadPacket) {
 		packet.requestNumber, packet.request = number, request
 		if packet != c.schedule.next {
 			c.usage.LateRequests++
+		}
+		if packet.trace != nil {
+			packet.trace.isRequestLate = true
 		}
 	})
 }
@@ -176,7 +183,9 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 	if packet.request == nil {
 		body = cover
 	}
+	trace := new(packetTrace)
 	if c.isSlotted() {
+		trace = c.startTrace(packet)
 		c.schedule.lastSession, c.schedule.last = c.entries.current, packet
 		// The entry accepts the packet until its first delay has passed. The phone uses the
 		// mean, because a deadline that followed the drawn delay would reveal it.
@@ -188,6 +197,9 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		sent := outgoingOnion{path: path, kind: message.UplinkPayload, body: cover, isProbe: path == built.probe}
 		if !sent.isProbe {
 			sent.body, sent.requestNumber, exit = body, packet.requestNumber, chain.ValidatorID(path.Route.Exit.Node)
+			sent.trace = trace
+			trace.mixes.Set(chain.ValidatorID(path.Route.Middle.Node))
+			trace.mixes.Set(exit)
 		}
 		packet.frame = c.sendOnion(now, sent, deadline)
 	}
@@ -212,6 +224,7 @@ type outgoingOnion struct {
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
 	requestNumber uint64
 	isProbe       bool
+	trace         *packetTrace // nil for a probe, loop or drop
 }
 
 // sendOnion sends one onion on the current session, awaits its reply, and returns its frame.
@@ -222,7 +235,7 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 	if message.BodyKind(sent.body[0]) != message.BodyDrop {
 		c.replies.awaited = append(c.replies.awaited, awaitedReply{
 			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now,
-			requestNumber: sent.requestNumber, kind: sent.kind, isProbe: sent.isProbe,
+			requestNumber: sent.requestNumber, kind: sent.kind, isProbe: sent.isProbe, trace: cmp.Or(sent.trace, new(packetTrace)),
 		})
 	}
 	frame = uplink.Encode()

@@ -63,6 +63,9 @@ func (t *outcomeTable) countOffer(firstIndex int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.offeredCount += int(t.payments[firstIndex].RowCount)
+	for index := range int(t.payments[firstIndex].RowCount) {
+		t.outcomes[firstIndex+index].AcceptedMs = time.Since(t.loadStart).Milliseconds() - t.payments[firstIndex].OfferedMs
+	}
 }
 
 // recordUpdate is the clients' OnUpdate callback.
@@ -157,6 +160,9 @@ func (t *outcomeTable) recordRow(index int, row client.Row, elapsedMs int64) {
 		t.finalCount++
 	case row.Status == client.StatusUnconfirmed && outcome.OverdueMs == 0:
 		outcome.OverdueMs = elapsedMs
+	}
+	if row.TransactionID != "" && outcome.TransactionID == "" {
+		outcome.SignedMs = elapsedMs
 	}
 	if row.TransactionID != "" {
 		outcome.TransactionID = row.TransactionID

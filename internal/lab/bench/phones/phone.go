@@ -10,9 +10,10 @@ import (
 
 // phone is one wallet. Only the schedule's goroutine changes it; any goroutine may call getHealth.
 type phone struct {
-	config client.Config
-	link   string
-	store  slowStore
+	config  client.Config
+	link    string
+	store   slowStore
+	packets packetLog
 	// orders holds the calls of Pay that wait for a slow store.
 	orders orderQueue
 	// isOffline is set during an offline period, and crashCount is the number of crashes in effect.

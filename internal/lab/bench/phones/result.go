@@ -53,6 +53,10 @@ type Outcome struct {
 	LatencyMs       int64
 	// OverdueMs is the time from the arrival to the first report of a missed deadline, or 0.
 	OverdueMs int64
+	// AcceptedMs is the time from the arrival until the worker offered the payment, and SignedMs until it was signed.
+	AcceptedMs, SignedMs int64
+	// LostSlots holds the cause of each slot that the payment lost.
+	LostSlots []string
 	// HeldMs is the time for which the payment's code was held back, or 0.
 	HeldMs int64
 	// Carrier is set if IsCarried.
@@ -64,7 +68,7 @@ type Outcome struct {
 func (o Outcome) Describe(offered workload.Payment, link string) record.Payment {
 	payment := record.Payment{
 		Sender: offered.Sender, Link: link, Recipient: offered.Recipient, Amount: offered.Amount,
-		OfferedMs: offered.OfferedMs, Status: record.StatusUnconfirmed,
+		OfferedMs: offered.OfferedMs, Status: record.StatusUnconfirmed, LostSlots: o.LostSlots,
 	}
 	if offered.RowCount > 1 {
 		payment.ListRows = offered.RowCount

@@ -46,6 +46,8 @@ type Payment struct {
 	Carrier *uint32 `json:"carrier,omitempty"`
 	// HandedMs is when a code that the benchmark held back reached a client, and otherwise nil.
 	HandedMs *int64 `json:"handed_ms,omitempty"`
+	// LostSlots holds the cause of each slot that passed without the outcome.
+	LostSlots []string `json:"lost_slots,omitempty"`
 }
 
 // GetTransactionID returns the empty string if the payment was never signed.

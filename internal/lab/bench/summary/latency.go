@@ -1,8 +1,11 @@
 package summary
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 )
@@ -15,6 +18,22 @@ type Group struct {
 	Rejected           int     `json:"rejected"`
 	Unconfirmed        int     `json:"unconfirmed"`
 	Latency            Latency `json:"latency_ms"`
+	// LostSlots counts, by cause, the slots that these payments lost.
+	LostSlots map[string]int `json:"lost_slots,omitempty"`
+}
+
+// formatLostSlots returns a line with the lost slots per 100 payments, largest cause first, or "" if there are none.
+func (g Group) formatLostSlots() string {
+	causes := slices.SortedFunc(maps.Keys(g.LostSlots), func(a, b string) int {
+		return cmp.Or(cmp.Compare(g.LostSlots[b], g.LostSlots[a]), cmp.Compare(a, b))
+	})
+	if len(causes) == 0 {
+		return ""
+	}
+	for index, cause := range causes {
+		causes[index] = fmt.Sprintf("%s %.3f%%", cause, 100*float64(g.LostSlots[cause])/float64(g.Offered))
+	}
+	return "    lost slots: " + strings.Join(causes, ", ") + "\n"
 }
 
 // Latency holds nearest-rank percentiles in milliseconds. A payment without an outcome counts as
@@ -47,6 +66,12 @@ func summarizeGroup(payments []record.Payment, include func(*record.Payment) boo
 			continue
 		}
 		group.Offered++
+		for _, cause := range payment.LostSlots {
+			if group.LostSlots == nil {
+				group.LostSlots = map[string]int{}
+			}
+			group.LostSlots[cause]++
+		}
 		if payment.TransactionID != nil {
 			transactionIDs[*payment.TransactionID] = struct{}{}
 		}

@@ -103,6 +103,7 @@ func (s *Summary) String() string {
 	var text strings.Builder
 	printGroup := func(name string, group Group, notes ...any) {
 		fmt.Fprintf(&text, "%-34s %8d offered %7d unconfirmed  %v%s\n", name, group.Offered, group.Unconfirmed, group.Latency, fmt.Sprint(notes...))
+		text.WriteString(group.formatLostSlots())
 	}
 	printGroup("all payments", s.Group)
 	for i, phase := range s.Phases {
