@@ -70,3 +70,17 @@ func formatOutputs(outputs []ledger.Output) (text string) {
 	}
 	return strings.TrimSpace(text)
 }
+
+func BenchmarkFindRepeatedRows(b *testing.B) {
+	const listCount, rowCount = 50, 10_000
+	payments := make([]client.Payment, listCount)
+	for index := range listCount * rowCount {
+		output := client.Output{Recipient: client.AccountFromIndex(uint32(index % rowCount)), Amount: uint64(index/rowCount + 1)}
+		payment := &payments[index/rowCount]
+		payment.Rows = append(payment.Rows, client.Row{Output: output, Status: client.StatusConfirmed})
+	}
+	oldest := listOutputs(payments[0].Rows)
+	for b.Loop() {
+		findRepeatedRows(oldest, payments)
+	}
+}

@@ -51,7 +51,7 @@ func TestEndToEndDoubleTapDoesWhatOneTapDoes(t *testing.T) {
 	reviewList := func() {
 		listCount++
 		p.submitSteps(chromedp.Navigate(url + "list"))
-		p.chooseFile(m.writeFile("list.csv", fmt.Sprintf("account,amount\n%s,%d\n%s,1\n", shop, listCount, ledger.FormatAccount(2))))
+		p.chooseFile(m.writeFile("list.csv", fmt.Sprintf("account,amount\n%s,%d\n%s,%[2]d\n", shop, listCount, ledger.FormatAccount(2))))
 		p.tapOnce("main form button")
 		p.findCentre("#confirm")
 	}
