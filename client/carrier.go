@@ -55,6 +55,12 @@ type carriedScan struct {
 	isFinished bool
 }
 
+// isLookingFor also covers the closed codes for which the scan's first packet had no room.
+func (s *carriedScan) isLookingFor(sequence uint64) bool {
+	closesSequence := func(entry ledger.SentEntry) bool { return entry.Sequence >= sequence+ledger.WindowSize }
+	return slices.Contains(s.sequences, sequence) || slices.ContainsFunc(s.page.Sent, closesSequence)
+}
+
 func (c *carriedCode) takeSnapshot() Carried {
 	snapshot := c.committed
 	if c.isOverdue {
@@ -181,13 +187,19 @@ func (s *carrierState) setScan(group outbox.Group, scan *carriedScan, packet uin
 	scan.cursor.Set(scan.page.Start, packet)
 }
 
-// takeCursor returns Submission.End for a packet of group, and counts the request.
-func (s *carrierState) takeCursor(group outbox.Group, packet uint64) ledger.Checkpoint {
+// takeCursor returns Submission.End for sent, and counts the request. Codes that the scan does not look for get none,
+// because only a submission without one is answered with a new proof.
+func (s *carrierState) takeCursor(sent *sentRequest) ledger.Checkpoint {
+	group, packet := sent.group, sent.packet
 	maps.DeleteFunc(s.scans, func(other outbox.Group, scan *carriedScan) bool {
 		return scan.isTimedOut() || len(s.listOpen(other)) == 0 && (!scan.isFinished || scan.cursor.Get(packet).Count == 0)
 	})
 	scan := s.scans[group]
-	if scan == nil {
+	needsScan := func(transaction ledger.Transaction) bool {
+		contents, _ := transaction.Decode() // describe has decoded it.
+		return scan.isLookingFor(contents.Sequence)
+	}
+	if scan == nil || !slices.ContainsFunc(sent.transactions, needsScan) {
 		return ledger.Checkpoint{}
 	}
 	scan.countRequest()
@@ -222,16 +234,12 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 
 // applyCarriedPage finishes the codes whose sequence numbers the scan's page has, and continues the scan if others may precede it.
 func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
-	needsOlderPage, sequenceEnd := false, uint64(0)
-	for _, entry := range scan.page.Sent {
-		sequenceEnd = max(sequenceEnd, entry.Sequence+1)
-	}
+	needsOlderPage := false
 	for _, code := range w.carrier.listOpen(sent.group) {
 		contents, _ := ledger.Transaction(code.Code.Data).Decode()
 		if offset := slices.IndexFunc(scan.page.Sent, func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }); offset >= 0 {
 			w.settleCarried(sent.packet, code, scan, offset)
-		} else if slices.Contains(scan.sequences, contents.Sequence) || contents.Sequence+ledger.WindowSize < sequenceEnd {
-			// One scan also serves the closed codes that its first packet had no room for.
+		} else if scan.isLookingFor(contents.Sequence) {
 			needsOlderPage = scan.page.Start.Height > 0 && scan.proof.RecentLeaf == 0
 		}
 	}

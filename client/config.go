@@ -63,9 +63,8 @@ type Config struct {
 	// because ExportReceipts then has nothing to return; turn it on in load generators
 	// (journal/wallet-state.md).
 	DiscardReceipts bool
-	// PrepareTime is how long before its fixed send time a payload packet's contents are signed
-	// and committed to Store. Contents that take longer miss the packet, which leaves as cover.
-	// Raise it for slow storage; it adds to latency. Zero selects DefaultPrepareTime.
+	// PrepareTime is how long before its fixed send time a payload packet's contents are signed and committed to
+	// Store. If commits take more than half of it, the client starts earlier by itself. Zero selects DefaultPrepareTime.
 	PrepareTime time.Duration
 	// OnPacketReport, if not nil, gets what became of each payload packet, two slots after it has left. It is for
 	// diagnostics, and must neither block nor call the Client.

@@ -13,8 +13,8 @@ type connectedWallet struct{ *wallet }
 
 func (w connectedWallet) StageRequest() { w.stageRequest() }
 
-func (w connectedWallet) BuildRequest(_ time.Time, submit func(number uint64, request []byte)) {
-	w.submitRequest(submit)
+func (w connectedWallet) BuildRequest(sendAt time.Time, submit func(number uint64, request []byte)) {
+	w.takeRequest(sendAt, submit)
 }
 
 func (w connectedWallet) HandleAnswer(number uint64, answer []byte) error {

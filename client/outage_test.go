@@ -79,17 +79,22 @@ func TestStoreWithCommitsOf160MillisecondsLosesNoSlot(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
 		phone.config.Store = &slowStore{commitTime: 160 * time.Millisecond}
+		phone.config.HistoryLimit = 1000
 		phone.start()
 		time.Sleep(2 * slotLength)
-		// Each slot has a payment early and one just before the packet, while the previous ones are repeated.
-		for slot := range 12 {
-			for _, offset := range []time.Duration{6 * time.Second, 8700 * time.Millisecond} {
-				n.AdvanceToOffset(offset)
-				if slot > 0 && !phone.hasStatus(fmt.Sprint(slot-1, offset), StatusConfirmed) {
-					n.t.Fatalf("the payment at %v into slot %d lost a slot; usage is %+v", offset, slot-1, phone.GetHealth().Usage)
-				}
-				phone.pay(fmt.Sprint(slot, offset), newOutput(1, 1))
+		n.AdvanceToOffset(0)
+		// Three payments a second keep the store busy for half of the time.
+		const paymentCount = 300
+		for number := range paymentCount {
+			phone.pay(fmt.Sprint(number), newOutput(1, 1))
+			time.Sleep(173 * time.Millisecond)
+			if earlier := number - 48; earlier >= 0 && !phone.hasStatus(fmt.Sprint(earlier), StatusConfirmed) {
+				n.t.Fatalf("payment %d is not confirmed after 48 later ones; usage is %+v", earlier, phone.GetHealth().Usage)
 			}
 		}
+		if count := phone.GetHealth().Usage.LateRequests; count > 0 {
+			n.t.Errorf("%d requests missed their packet", count)
+		}
+		n.Require(phone.Close())
 	})
 }

@@ -33,9 +33,6 @@ func (c *Client) Pay(order Order) (Payment, error) {
 	}
 	added := w.addOrder(order)
 	w.outbox.NoteUnsigned()
-	if w.packets.isStaging {
-		w.signAhead()
-	}
 	return w.commitOrder(added)
 }
 

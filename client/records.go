@@ -46,6 +46,8 @@ type accountState struct {
 	Unread    unreadRange `json:"unread,omitzero"`
 	// OnlineAt is the wall clock at the latest packet of a connected phone. It is stored while an order is unstarted.
 	OnlineAt time.Time `json:"online_at,omitzero"`
+	// CommitTime is a decaying maximum of the durations of the Store's commits.
+	CommitTime time.Duration `json:"commit_ns,omitempty"`
 
 	Balance Balance `json:"balance"`
 	// BalanceSentCount is the length of the sent history in the statement that Balance comes from.

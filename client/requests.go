@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -49,41 +48,6 @@ type packetState struct {
 	sent             []*sentRequest // oldest first
 	halt             haltDetector
 	turn, storedTurn turnRecord
-	// commitTime is a decaying maximum of the Store's commits, and is valid if hasCommitted.
-	commitTime   time.Duration
-	hasCommitted bool
-	// isStaging is set from stageRequest until submitRequest, if the Store may be slow.
-	isStaging bool
-}
-
-func (p *packetState) recordCommitTime(duration time.Duration) {
-	p.commitTime, p.hasCommitted = max(duration, p.commitTime*3/4), true
-}
-
-// isStoreSlow reports whether a commit might not fit between the start of submitRequest and the packet's fixed time.
-func (w *wallet) isStoreSlow() bool {
-	return w.packets.commitTime > cmp.Or(w.config.PrepareTime, DefaultPrepareTime)/2
-}
-
-// stageRequest runs a second or two before each packet. With a slow Store, rows are signed from now on, in the commit
-// that adds them, so that submitRequest need not wait for one.
-func (w *wallet) stageRequest() {
-	w.mutex.Lock()
-	defer w.unlock()
-	w.packets.isStaging = w.failure == nil && (w.isStoreSlow() || !w.packets.hasCommitted)
-	if w.packets.isStaging {
-		w.signAhead()
-		_ = w.commit() // Recorded in w.failure.
-	}
-}
-
-func (w *wallet) signAhead() {
-	packet := w.packets.last + 1
-	if !w.packets.halt.isHalted && !w.isInOutage() && w.book.HasUnsigned(packet) {
-		for _, item := range w.book.SignQueued(packet, orderbook.PacketCapacity-w.outbox.CountUnsentBytes()) {
-			w.outbox.Put(item)
-		}
-	}
 }
 
 // submitRequest gives submit the request of the next payload packet, unless that is cover. Every transaction in it is durable.
@@ -91,7 +55,7 @@ func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
 	w.mutex.Lock()
 	defer w.unlock()
 	packets := &w.packets
-	packets.last, packets.isStaging = packets.last+1, false
+	packets.last++
 	packets.sent = slices.DeleteFunc(packets.sent, func(sent *sentRequest) bool { return sent.packet+requestLifetimePackets < packets.last })
 	if w.failure != nil {
 		return
@@ -121,7 +85,7 @@ func (w *wallet) buildRequest() (request []byte) {
 	var items []outbox.Item
 	if !isUrgent && !isHalted {
 		items = w.outbox.Fill(packet, getCapacity, outbox.Source{
-			HasUnsigned: func() bool { return !w.isStoreSlow() && !w.isInOutage() && w.book.HasUnsigned(packet) },
+			HasUnsigned: func() bool { return !w.isInOutage() && w.book.HasUnsigned(packet) },
 			SignItems:   func(freeBytes int) []outbox.Item { return w.book.SignQueued(packet, freeBytes) },
 		})
 	}
@@ -154,7 +118,7 @@ func (w *wallet) encodeItems(items []outbox.Item) []byte {
 	}
 	submission := ledger.Submission{Transactions: sent.transactions, HasViewKey: w.hasViewKey.Get(w.packets.last)}
 	if sent.group != outbox.OwnGroup {
-		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, w.carrier.takeCursor(sent.group, w.packets.last)
+		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, w.carrier.takeCursor(sent)
 	}
 	return submission.Encode()
 }

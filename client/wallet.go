@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/ed25519"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +27,9 @@ type wallet struct {
 	link   link
 	// awaitsHeader tells the connection to call retryAnswers after the next header.
 	awaitsHeader atomic.Bool
+	staged       stagedRequest
 
-	mutex   sync.Mutex
+	mutex   queueMutex
 	failure error // ErrClosed or ErrStorage
 	book    *orderbook.Book
 	account accountState
@@ -139,7 +139,7 @@ func (w *wallet) commit() error {
 		w.failure = fmt.Errorf("%w: %w", ErrStorage, err)
 		return w.failure
 	}
-	w.packets.recordCommitTime(time.Since(startTime))
+	w.account.CommitTime = max(time.Since(startTime), w.account.CommitTime*3/4)
 	for _, order := range orders {
 		order.MarkStored()
 		w.notifyPayment(order)

@@ -225,7 +225,7 @@ func (w *walk) limitRange(entry *ledger.SentEntry, chainIndex uint64) {
 	case entry.IsFormat1 || entry.Sequence+ledger.WindowSize <= slices.Min(w.submission.Sequences):
 		// No submitted transaction can precede this entry in format 2.
 		w.firstIndex = max(w.firstIndex, chainIndex+1)
-	case slices.Contains(w.submission.Sequences, entry.Sequence):
+	case entry.Sequence == slices.Min(w.submission.Sequences):
 		w.firstIndex = max(w.firstIndex, chainIndex)
 	}
 }

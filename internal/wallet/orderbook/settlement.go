@@ -102,7 +102,7 @@ func (b *Book) finishCheck() {
 		return
 	}
 	for _, order := range b.Orders {
-		if order.IsSentByPhone() && b.NextSequence > b.getLimit(order) {
+		if b.NextSequence > b.getLimit(order) && order.HasRow(StatusQueued) {
 			b.fixLimit(order)
 		}
 	}

@@ -178,9 +178,10 @@ func (b *Book) addTransaction(transaction *Transaction) {
 
 // replaceTransaction signs the present state of the orders with the same sequence number. Either version may execute.
 func (b *Book) replaceTransaction(transaction *Transaction) {
-	contents := b.buildContents(transaction)
-	if _, err := contents.Encode(); err != nil || contents.ComputeSize() > PacketCapacity {
-		// An earlier release has filled the packet. The rows are signed again once a proof shows that this one won.
+	contents, first := b.buildContents(transaction), b.findOrder(transaction.Spans[0].Order)
+	isLoneCode := first.IsCarried && !first.IsLimitFixed && transaction.CountRows() == 1
+	if !transaction.Signed.HasParts() && !isLoneCode {
+		// Tags may not fit, and another copy may have paid the rows without any. They are queued if this version wins.
 		contents = &ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: b.Number, Sequence: transaction.Sequence}
 	}
 	b.signTransaction(transaction, contents)

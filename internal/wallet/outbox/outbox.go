@@ -125,16 +125,6 @@ func (o *Outbox) GetOldestOwnID() (id uint64, found bool) {
 	return o.entries[0].ID, true
 }
 
-// CountUnsentBytes returns the size of the items of OwnGroup that no packet has carried yet.
-func (o *Outbox) CountUnsentBytes() (size int) {
-	for _, e := range o.entries {
-		if e.Group == OwnGroup && e.sendCount == 0 {
-			size += len(e.Data)
-		}
-	}
-	return size
-}
-
 // CountGroups returns the number of groups that had items at the last Fill, or have got some since.
 func (o *Outbox) CountGroups() (count int) {
 	for index, e := range o.entries {
