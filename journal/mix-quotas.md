@@ -32,3 +32,17 @@ exit can now be 2,400 packets and not 800, which adds 0.5 s to that exit's bundl
 
 The flood test then failed at times. In a layer of eight, the drawn quota can exceed an entry's whole peer quota, which equalled
 the middle's own quota at the exit, so the flood displaced the honest packet one hop later. A middle's quota is now double.
+
+# Format 3: four ways around the quotas
+
+| fault | cause | rule now |
+|---|---|---|
+| One token sent 15,000 packets in a slot | A close deleted the session and its limiters. | The state outlives the limiters' refill. |
+| One token's 320 loops displaced a bundle | A peer had one count for all messages. | One count for each type, and loops take a fifth of the capacity at most. |
+| Faulty middles spent an honest entry's quota, and any validator could feed an exit | Unbatched packets could take any path, and nobody checked the sender's layer. | A packet crosses a middle, from one outer layer to the other. |
+| Junk initiations kept phones out | One limiter for all sources. | Requests are served in turn by host and port, with a cookie from 1,024 waiting hosts on. |
+
+A limit for each address would have been shorter, but carriers put thousands of phones behind one. Taking turns limits nobody until there is a queue.
+
+One token's delays raised an exit's hand-off from 1.15 to 3.5 s, with 2 to 300 honest packets beside its 16. A bound from the lower quantiles held it to 1.31 s (6097e8a), but
+a faulty entry can send the majority of an exit's packets, so a bound from the exit's own probes replaced it.

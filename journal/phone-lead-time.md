@@ -132,3 +132,31 @@ The last row moves the cost from the bystanders to the sender. A packet that is 
 The present rule forwards it with probability `exp(-a / mean delay)`, which cancels that factor exactly. So it is the most generous rule under which lateness is never evidence *for* a phone. That had not been noticed when it was chosen.
 
 In the last two rows the audit gave every malicious exit the packet's departure from the entry, which overstates an adversary without the middle. The worst account was too far off to refine that.
+
+# Format 3: learning of bursts before they cost a slot
+
+Bursts of 150 ms left 26,400 candidates. I had assumed that the lead was too short. It was, but the extension was also rarely on:
+
+- A phone extended only after two missed slots within 1,000, which 4G and 3G seldom reach, and each step of the ladder cost another miss.
+- On 4G the extension did nothing: the floor of 0.62 s was applied after it.
+- Under Gilbert's model only the time between the first and the last datagram matters, and the fourth attempt was backed off beyond the boundary.
+
+Now a frame whose first three datagrams are never acknowledged counts as a burst, whether or not it arrived. That also sees bursts on the downlink, and goes on while
+the lead is extended. The extension is added to the floor, grows eightfold from 360 slots, and one copy leaves at the last moment. On 2G the two halves of the shards leave
+0.6 s apart. The changes were measured together, on 500,000 frames per cell in the audit's link model.
+
+| late frames; mean lead | 4G | 3G | 2G | candidates |
+|---|---|---|---|---|
+| bursts, before | 0.034%; 0.62 s | 0.068%; 0.95 s | 0.129%; 2.09 s | 26,400 |
+| **bursts, after** | 0.009%; 0.87 s | 0.014%; 1.18 s | 0.056%; 2.09 s | 48,250 |
+| independent loss, before | 0; 0.62 s | 0.001%; 0.74 s | 0.011%; 0.86 s | 58,570 |
+| independent loss, after | 0; 0.62 s | 0.001%; 0.76 s | 0.011%; 0.87 s | 58,670 |
+
+At doubled independent loss the 3G lead grows from 0.74 to 0.96 s, for nothing.
+
+Two whole copies in place of the spread shards missed as often (0.054%) and saved 0.09 MB an hour. But the link then carries two onions per slot, which
+breaks the promise of one rate on every link. My first test for a burst was the number of the datagram that the acknowledgement named. A stall that reorders
+datagrams then looked like a burst, and `TestStalledEntryCostsOneSlotAndNoHandshake` failed.
+
+None of this helps a run of three minutes, in which a phone sees no burst to learn from. With bursts of 300 ms, the first 300 slots missed 0.2% on 4G, 0.3% on 3G
+and 1.0% on 2G before the change. The slot frame's median arrival moved by 2 ms at most, so the phone link does not explain the slower median of `rough-network.toml`.

@@ -35,3 +35,31 @@ Counting only cover packets was rejected: a phone with an unconfirmed payment se
 stays. Counting only loops was rejected because the entry can tell loops from payload and could pass just those.
 
 The attack is noisy, since the entry's own loops fail through the same middles. That raises a metric and does not stop it.
+
+# Format 3: no limit is safe
+
+## Problem
+
+The limit of 30 made the attack rare, not impossible. Anyone who can make all of an entry's packets fail, as one token could, completes the
+count for every phone, and the payer, whom an exit has put one loss ahead, leaves one slot before the others. Any threshold on packets
+that may be real has such an edge.
+
+## Options
+
+| option | result |
+|---|---|
+| Count in aligned windows, or draw the limit at random | The edge moves or blurs. The payer still leaves first more often. |
+| The middle authenticates what it returns, and the phone counts only that | Free, and fast. But a middle learns from a colluding exit which packet to mark. |
+| Secret slots in which the packet is always cover | Exact. One slot in 23 would cost 4% of the payments 10 s. |
+| Sample the packets that happen to be cover | The sample's slots depend on the payments. |
+| **A second packet that is always cover, in random order** | Exact. 0.02 MB an hour on 4G and 3G, and 0.06 on 2G. |
+
+The entry sees which slots have a probe, but not which packet it is. To keep the phone it must deliver both, so payments pass at least
+that often, about as before. I could not find a design that is exact, free and measures every slot, and I believe that there is none: whoever sees that
+a packet is real can decide its fate.
+
+Most sick entries need no probe. The slot frame already says whether the entry forwarded a packet, and no exit can influence that.
+Three such frames in a row now move the phone, which took 30 slots before.
+
+`TestOneDroppedPaymentDoesNotChangeWhenItsPhoneFailsOver` gives a payer and an idle phone the same jitter, and compares every datagram until both have moved.
+`route.MaxConsecutiveLosses` was last in f4269c2; the audit keeps it as a control.
