@@ -56,7 +56,7 @@ func GetDefaultParameters(schedule Schedule) Parameters {
 	parameters := Parameters{
 		Schedule:          cmp.Or(schedule, ScheduleSlotted),
 		BlockInterval:     10 * time.Second,
-		MeanHopDelay:      100 * time.Millisecond,
+		MeanHopDelay:      75 * time.Millisecond,
 		HandoffOffset:     1150 * time.Millisecond,
 		AnswerDeadline:    8 * time.Second,
 		ReplyDrain:        1500 * time.Millisecond,

@@ -12,8 +12,8 @@ import (
 const (
 	maxDeliveries = 100_000
 	// The hand-off follows the time by which drainPercentile of a slot's packets have ended their delays, plus
-	// drainMarginHops mean delays. With three exponential delays, about 0.3% of the packets are then later.
-	drainPercentile, drainMarginHops = 98, 2
+	// drainMarginHops mean delays. With three exponential delays, about 0.03% of the packets are then later.
+	drainPercentile, drainMarginHops = 98, 5
 	// maxHandoffPercent of the block interval bounds what late packets of a faulty entry can add to a slot.
 	maxHandoffPercent = 35
 	// An exit that is fetching old blocks settles at most maxFetchPercent of the reply drain after the hand-off. The
