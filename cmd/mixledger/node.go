@@ -36,14 +36,16 @@ func (c *nodeCommand) prepareEnvironment() node.Environment {
 }
 
 type initCommand struct {
-	Directory string `arg:"" help:"Node directory to create."`
-	Name      string `required:"" help:"Name of the validator, unique in the network."`
-	Address   string `required:"" placeholder:"HOST:PORT" help:"Public UDP address."`
-	Stake     uint64 `default:"1" help:"Voting weight that the operators agreed on."`
+	Directory  string  `arg:"" help:"Node directory to create."`
+	Name       string  `required:"" help:"Name of the validator, unique in the network."`
+	Address    string  `required:"" placeholder:"HOST:PORT" help:"Public UDP address."`
+	Stake      uint64  `default:"1" help:"Voting weight that the operators agreed on."`
+	UplinkMbit float64 `name:"uplink-mbit-s" default:"20" help:"Upload rate of the link. Below 10, the validator mixes only in reserve."`
 }
 
 func (c *initCommand) Run() error {
-	if _, err := node.InitDirectory(c.Directory, node.InitOptions{Name: c.Name, Address: c.Address, Stake: c.Stake}); err != nil {
+	options := node.InitOptions{Name: c.Name, Address: c.Address, Stake: c.Stake, UplinkMbit: c.UplinkMbit}
+	if _, err := node.InitDirectory(c.Directory, options); err != nil {
 		return err
 	}
 	fmt.Printf("Share %s with the other operators. Keep %s private.\n",

@@ -139,6 +139,7 @@ func (r *Roster) Apply(change RosterChange, height uint64, mixKeyEpoch uint32) (
 			index, members = len(members), append(members, Member{})
 		}
 		member.Layer, member.FirstTableEpoch = members[index].Layer, members[index].FirstTableEpoch
+		member.HasSlowUplink = member.HasSlowUplink && protocol.Format >= Format3
 		if member.MixKey != members[index].MixKey {
 			member.FirstTableEpoch = mixKeyEpoch + AnnouncementLead
 		}

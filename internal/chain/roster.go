@@ -25,6 +25,10 @@ const (
 	MaxStake       = 1 << 48
 	maxNameSize    = 40
 	maxAddressSize = 255
+	// MinMixUplinkMbit is the upload rate below which a member should declare HasSlowUplink.
+	MinMixUplinkMbit = 10
+	// slowUplinkFlag is added to the encoded layer.
+	slowUplinkFlag = 0x80
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
@@ -38,6 +42,8 @@ type Member struct {
 	Possession Signature `json:"possession"` // proof of possession of VoteKey
 	LinkKey    Key       `json:"link_key"`   // Noise static key
 	MixKey     Key       `json:"mix_key"`    // used until a MixKeyTable holds a key for this member
+	// HasSlowUplink keeps the member in reserve as a mix: see Roster.SelectMixes. It is false before format 3.
+	HasSlowUplink bool `json:"slow_uplink,omitempty"`
 
 	// The roster assigns the fields below.
 	Layer uint8 `json:"layer,omitempty"`
@@ -70,7 +76,11 @@ func (m Member) Append(buffer []byte) []byte {
 	buffer = wire.AppendSized(buffer, []byte(m.Address))
 	buffer = binary.AppendUvarint(buffer, m.Stake)
 	buffer = append(append(buffer, m.VoteKey[:]...), m.Possession[:]...)
-	buffer = append(m.MixKey.Append(m.LinkKey.Append(buffer)), m.Layer)
+	layer := m.Layer
+	if m.HasSlowUplink {
+		layer |= slowUplinkFlag
+	}
+	buffer = append(m.MixKey.Append(m.LinkKey.Append(buffer)), layer)
 	return binary.BigEndian.AppendUint32(buffer, m.FirstTableEpoch)
 }
 
@@ -80,7 +90,8 @@ func ReadMember(reader *wire.Reader) (m Member) {
 	m.Stake = reader.Uvarint()
 	reader.Fill(m.VoteKey[:])
 	m.Possession, m.LinkKey, m.MixKey = ReadSignature(reader), ReadKey(reader), ReadKey(reader)
-	m.Layer, m.FirstTableEpoch = reader.Uint8(), reader.Uint32()
+	layer := reader.Uint8()
+	m.Layer, m.HasSlowUplink, m.FirstTableEpoch = layer&^slowUplinkFlag, layer&slowUplinkFlag != 0, reader.Uint32()
 	return m
 }
 
@@ -94,6 +105,8 @@ type Roster struct {
 	totalStake uint64
 	occupied   Bitmap
 	layers     [LayerCount][]ValidatorID
+	// fast and slow hold each layer's members by HasSlowUplink.
+	fast, slow [LayerCount]Bitmap
 }
 
 // NewRoster validates members, which it retains. It does not verify proofs of possession.
@@ -125,6 +138,11 @@ func NewRoster(epoch uint32, members []Member, protocol Protocol) (*Roster, erro
 		roster.totalStake += member.Stake
 		roster.occupied.Set(ValidatorID(index))
 		roster.layers[member.Layer-1] = append(roster.layers[member.Layer-1], ValidatorID(index))
+		if member.HasSlowUplink {
+			roster.slow[member.Layer-1].Set(ValidatorID(index))
+		} else {
+			roster.fast[member.Layer-1].Set(ValidatorID(index))
+		}
 	}
 	for index, layer := range roster.layers {
 		if len(layer) == 0 {
@@ -170,6 +188,18 @@ func (r *Roster) Has(id ValidatorID) bool { return r.occupied.Has(id) }
 
 // Layer returns the members of layer 1, 2 or 3 in ascending order. The caller must not modify the result.
 func (r *Roster) Layer(layer int) []ValidatorID { return r.layers[layer-1] }
+
+// SelectMixes returns the members of live that phones route through. Every batch waits for its slowest mix, so those
+// with a slow uplink are left out while the others in live are more than half of their layer. A member's claim can thus
+// remove only that member. See journal/slow-uplinks.md.
+func (r *Roster) SelectMixes(live Bitmap) Bitmap {
+	for index, slow := range r.slow {
+		if slow != (Bitmap{}) && 2*r.fast[index].Intersect(live).Count() > len(r.layers[index]) {
+			live = live.Subtract(slow)
+		}
+	}
+	return live
+}
 
 // FindVoteKey returns the member whose vote key is key.
 func (r *Roster) FindVoteKey(key VoteKey) (ValidatorID, bool) {

@@ -16,12 +16,15 @@ type View struct {
 // GetMixKey returns the current mix key of member id.
 func (v *View) GetMixKey(id ValidatorID) Key { return v.Keys.GetKey(v.Roster, id) }
 
-// DrawMix returns a uniformly random live member of layer, or any member if none is live.
+// ListMixes returns the live members that carry packets.
+func (v *View) ListMixes() Bitmap { return v.Roster.SelectMixes(v.Live) }
+
+// DrawMix returns a uniformly random member of layer from ListMixes, or any member if there is none.
 func (v *View) DrawMix(layer int, random *rand.Rand) ValidatorID {
-	members := v.Roster.Layer(layer)
-	anyLive := slices.ContainsFunc(members, v.Live.Has)
+	members, mixes := v.Roster.Layer(layer), v.ListMixes()
+	anyLive := slices.ContainsFunc(members, mixes.Has)
 	for {
-		if id := members[random.IntN(len(members))]; !anyLive || v.Live.Has(id) {
+		if id := members[random.IntN(len(members))]; !anyLive || mixes.Has(id) {
 			return id
 		}
 	}
@@ -30,7 +33,11 @@ func (v *View) DrawMix(layer int, random *rand.Rand) ValidatorID {
 // GetHomeEntry returns the entry of the device with the given random seed. Rendezvous hashing keeps
 // the result unless that entry leaves the layer or a new one outranks it.
 func (v *View) GetHomeEntry(deviceSeed uint64) ValidatorID {
+	mixes := v.Roster.SelectMixes(v.Roster.Occupied())
 	score := func(id ValidatorID) uint64 {
+		if !mixes.Has(id) {
+			return 0
+		}
 		return rand.NewPCG(deviceSeed, uint64(id)*0x9e3779b97f4a7c15).Uint64()
 	}
 	return slices.MaxFunc(v.Roster.Layer(LayerEntry), func(a, b ValidatorID) int { return cmp.Compare(score(a), score(b)) })
@@ -46,8 +53,8 @@ func (v *View) ListProbeOrder(home ValidatorID) []ValidatorID {
 // GetAssignedEntry returns the entry that home's phones use: home while it is live, and otherwise a live
 // backup, as early in the probe order as possible. Two groups share a backup only if more entries are down than live.
 func (v *View) GetAssignedEntry(home ValidatorID) ValidatorID {
-	entries := v.Roster.Layer(LayerEntry)
-	if v.Live.Has(home) || !slices.Contains(entries, home) || !slices.ContainsFunc(entries, v.Live.Has) {
+	entries, homes, mixes := v.Roster.Layer(LayerEntry), v.Roster.SelectMixes(v.Roster.Occupied()), v.ListMixes()
+	if v.Live.Has(home) || !homes.Has(home) || !slices.Contains(entries, home) || !slices.ContainsFunc(entries, mixes.Has) {
 		return home
 	}
 	var assigned Bitmap
@@ -56,7 +63,7 @@ func (v *View) GetAssignedEntry(home ValidatorID) ValidatorID {
 		for distance := 1; distance < len(entries); distance++ {
 			for index, entry := range entries {
 				backup := entries[(index+distance)%len(entries)]
-				if v.Live.Has(entry) || assigned.Has(entry) || !v.Live.Has(backup) || taken.Has(backup) {
+				if v.Live.Has(entry) || !homes.Has(entry) || assigned.Has(entry) || !mixes.Has(backup) || taken.Has(backup) {
 					continue
 				}
 				if entry == home {

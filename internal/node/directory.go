@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,13 +41,21 @@ type InitOptions struct {
 	Name    string
 	Address string
 	Stake   uint64
+	// UplinkMbit, unless it is 0, replaces the default upload rate.
+	UplinkMbit float64
 }
 
 // InitDirectory creates new keys, a default configuration and a descriptor in directory.
 func InitDirectory(directory string, options InitOptions) (chain.Member, error) {
 	keys := generateKeys()
 	member := keys.describe(options)
+	config := GetDefaultConfig(options.Address)
+	config.UplinkMbit = cmp.Or(options.UplinkMbit, config.UplinkMbit)
+	member.HasSlowUplink = config.UplinkMbit < chain.MinMixUplinkMbit
 	if err := member.Validate(); err != nil {
+		return chain.Member{}, err
+	}
+	if err := config.Validate(); err != nil {
 		return chain.Member{}, err
 	}
 	descriptor, err := json.MarshalIndent(member, "", "  ")
@@ -58,7 +67,7 @@ func InitDirectory(directory string, options InitOptions) (chain.Member, error) 
 	}
 	if err == nil {
 		err = errors.Join(
-			GetDefaultConfig(options.Address).Save(directory), writeFile(directory, DescriptorFile, descriptor),
+			config.Save(directory), writeFile(directory, DescriptorFile, descriptor),
 			writeFile(filepath.Join(directory, KeysDirectory), unusedMarkerFile, nil),
 		)
 	}

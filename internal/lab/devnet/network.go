@@ -36,7 +36,9 @@ type Spec struct {
 	// admin server the next one.
 	Addresses []string
 	// Stakes holds each validator's stake. If it is nil, each has 1.
-	Stakes         []uint64
+	Stakes []uint64
+	// UplinksMbit holds each validator's upload rate. If it is nil, each has the default.
+	UplinksMbit    []float64
 	AccountCount   int
 	InitialBalance uint64
 	Parameters     chain.Parameters
@@ -153,6 +155,9 @@ func (n *Network) createValidators(spec Spec) error {
 		options := node.InitOptions{Name: FormatName(index), Address: spec.Addresses[index], Stake: 1}
 		if spec.Stakes != nil {
 			options.Stake = spec.Stakes[index]
+		}
+		if spec.UplinksMbit != nil {
+			options.UplinkMbit = spec.UplinksMbit[index]
 		}
 		member, err := node.InitDirectory(n.getKeyDirectory(index), options)
 		member.Layer = uint8(index%chain.LayerCount + 1)

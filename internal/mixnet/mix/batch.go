@@ -102,7 +102,7 @@ func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, la
 	parameters, start := m.getParameters(), m.getSlotStart(slot)
 	// A mix that a block of this slot makes live got no bundles, so it would only time out.
 	if batch.expected == (chain.Bitmap{}) {
-		batch.expected = m.selectRouted(layer+1, m.state.Directory.Live)
+		batch.expected = m.selectRouted(layer+1, m.listMixes())
 	}
 	timeout := m.getBatchTimeout()
 	pending, completeCount := m.listPending(batch), batch.complete.Intersect(batch.expected).Count()

@@ -261,6 +261,12 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 func (m *Mixer) getRoster() *chain.Roster         { return m.state.Directory.Roster }
 func (m *Mixer) getParameters() *chain.Parameters { return m.getRoster().Parameters }
 
+// listMixes returns the live members that phones may route through, also if a certificate names this mix's suspects.
+func (m *Mixer) listMixes() chain.Bitmap {
+	roster, live := m.getRoster(), m.state.Directory.Live
+	return roster.SelectMixes(live).Union(roster.SelectMixes(live.Subtract(m.suspects)))
+}
+
 // getLayer returns the layer of member id, or 0 if there is none.
 func (m *Mixer) getLayer(id chain.ValidatorID) int {
 	if !m.getRoster().Has(id) {

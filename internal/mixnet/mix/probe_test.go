@@ -17,8 +17,12 @@ import (
 const slotLength = 10 * time.Second
 
 // startProbingNetwork returns a network that has sent probes for two slots.
-func startProbingNetwork(t *testing.T, validatorCount int) *testNetwork {
-	network := startNetwork(t, validatorCount, chain.ScheduleSlotted, nil)
+func startProbingNetwork(t *testing.T, validatorCount int, adjustments ...func(*chain.Parameters)) *testNetwork {
+	network := startNetwork(t, validatorCount, chain.ScheduleSlotted, func(parameters *chain.Parameters) {
+		for _, adjust := range adjustments {
+			adjust(parameters)
+		}
+	})
 	network.droppers = make([]chain.Bitmap, validatorCount)
 	for id := range chain.ValidatorID(validatorCount) {
 		network.startMixer(id)
@@ -150,10 +154,10 @@ func TestEntryRelaysOneProbePerExitAndMiddle(t *testing.T) {
 
 func TestDrainTimeFollowsTheArrivalsUpToItsLimit(t *testing.T) {
 	for lateness, expected := range map[time.Duration]time.Duration{
-		0: 1200 * millisecond, time.Second: 2200 * millisecond, 2500 * millisecond: 3500 * millisecond,
+		0: 1500 * millisecond, time.Second: 2500 * millisecond, 2500 * millisecond: 3500 * millisecond,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			network := startProbingNetwork(t, 3)
+			network := startProbingNetwork(t, 3, func(p *chain.Parameters) { p.MeanHopDelay = hopDelay / 3 })
 			network.update(func() {
 				network.getExtraDelay = func(sent sentMessage) time.Duration {
 					if isBatchedPacket(sent) && sent.from == entryID {
@@ -189,7 +193,7 @@ func TestFloodOfOneEntryRaisesTheDrainTimeByLessThanHalfASecond(t *testing.T) {
 			for index := range 8 * minPairQuota {
 				label, middle := onion.Label{Slot: 3 + slot, IsBatched: true}, chain.ValidatorID(middleID+3*(index%8))
 				drawn := source.DrawDelays(&view, label, middle, exitID)
-				drawn.Exit.Delay = 3 * time.Second
+				drawn.Exit.Delay = maxDelayFactor * view.Roster.Parameters.MeanHopDelay
 				envelope, err := onion.NewEnvelope(drawn, source)
 				if err != nil {
 					t.Fatal(err)

@@ -64,7 +64,7 @@ func computeQuotas(directory *chain.Directory, uplinkBitsPerSecond int64) *quota
 	roster := directory.Roster
 	slotBytes := float64(uplinkBitsPerSecond) / 8 * roster.Parameters.BlockInterval.Seconds()
 	limits := &quotas{total: int(slotBytes * forwardingPercent / 100 / roundTripWireSize)}
-	for id := range directory.Live.Intersect(roster.Occupied()).All() {
+	for id := range roster.SelectMixes(directory.Live).Intersect(roster.Occupied()).All() {
 		limits.liveCounts[roster.Members[id].Layer]++
 	}
 	for id := range roster.Occupied().All() {

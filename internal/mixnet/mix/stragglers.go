@@ -79,7 +79,7 @@ func (m *Mixer) isReleaseRequested(batch *replyBatch) bool {
 	if batch.releaseRequesters == (chain.Bitmap{}) {
 		return false
 	}
-	entries := m.selectRouted(chain.LayerEntry, m.state.Directory.Live)
+	entries := m.selectRouted(chain.LayerEntry, m.listMixes())
 	return 2*entries.Intersect(batch.releaseRequesters).Count() > entries.Count()
 }
 

@@ -22,7 +22,8 @@ func DescribeRoster(roster *chain.Roster) string {
 	fmt.Fprintln(table, "ID\tNAME\tLAYER\tSTAKE\tADDRESS\tVOTE KEY")
 	for id := range roster.Occupied().All() {
 		member := roster.Members[id]
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%q\t%x\n", id, member.Name, member.Layer, member.Stake, member.Address, member.VoteKey[:8])
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%q\t%x%s\n",
+			id, member.Name, member.Layer, member.Stake, member.Address, member.VoteKey[:8], describeUplink(member))
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
 	return text.String()
@@ -51,13 +52,21 @@ func DescribeChange(roster *chain.Roster, change chain.RosterChange) (string, er
 		}
 		for index, member := range []chain.Member{before, after} {
 			if member.Stake > 0 {
-				fmt.Fprintf(&text, "%c %s: layer %d, stake %d, address %q, keys %x %x %x\n", "-+"[index],
-					member.Name, member.Layer, member.Stake, member.Address, member.VoteKey[:8], member.LinkKey[:8], member.MixKey[:8])
+				fmt.Fprintf(&text, "%c %s: layer %d, stake %d, address %q, keys %x %x %x%s\n", "-+"[index],
+					member.Name, member.Layer, member.Stake, member.Address,
+					member.VoteKey[:8], member.LinkKey[:8], member.MixKey[:8], describeUplink(member))
 			}
 		}
 	}
 	fmt.Fprintf(&text, "total stake: %d -> %d\n", roster.TotalStake(), next.TotalStake())
 	return text.String() + describeProtocolChange(roster, next), nil
+}
+
+func describeUplink(member chain.Member) string {
+	if member.HasSlowUplink {
+		return ", slow uplink"
+	}
+	return ""
 }
 
 // CertifyChange aggregates approvals, and fails unless they hold more than two-thirds of the stake.

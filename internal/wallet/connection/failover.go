@@ -114,12 +114,14 @@ func (c *Connection) rankEntries(now time.Time) {
 	// Once the directory drops an entry it decides, for the whole group, when to return.
 	state.avoided = slices.DeleteFunc(state.avoided, func(id chain.ValidatorID) bool { return !view.Live.Has(id) })
 	home := view.GetHomeEntry(state.deviceSeed)
-	assigned := view.GetAssignedEntry(home)
+	assigned, mixes := view.GetAssignedEntry(home), view.ListMixes()
 	getPenalty := func(id chain.ValidatorID) int {
 		switch {
 		case !view.Live.Has(id):
-			return 3
+			return 4
 		case slices.Contains(state.avoided, id):
+			return 3
+		case !mixes.Has(id):
 			return 2
 		case id != assigned:
 			return 1

@@ -18,6 +18,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
+	"github.com/bilvana/mixledger/internal/lab/netem"
 )
 
 const (
@@ -77,6 +78,10 @@ func Prepare(directory string, s *scenario.Scenario, options Options) (*Plan, er
 	}
 	p.IdleBlocks = cmp.Or(p.IdleBlocks, slottedIdleBlocks)
 	spec := devnet.Spec{Stakes: workload.DrawStakes(s), AccountCount: s.Phones.Count, InitialBalance: s.Phones.InitialBalance, Parameters: parameters}
+	for _, link := range workload.DrawValidatorLinks(s) {
+		profile, _ := netem.LookupProfile(link) // The scenario is validated.
+		spec.UplinksMbit = append(spec.UplinksMbit, float64(profile.UpBitsPerSecond)/1e6)
+	}
 	if spec.Addresses, p.WorkerCount, err = assignShares(p.Hosts, s); err != nil {
 		return nil, err
 	}

@@ -26,7 +26,8 @@ type ExitPool struct {
 func (p *ExitPool) SelectExit(view *chain.View, random *rand.Rand) chain.ValidatorID {
 	count, reused := p.unansweredCount, p.exits[p.unansweredCount%exitPoolSize]
 	isFresh := count < exitPoolSize || count == firstRenewal || count == 4*firstRenewal || count%renewalInterval == 0
-	if isFresh || !view.Live.Has(reused) || !slices.Contains(view.Roster.Layer(chain.LayerExit), reused) {
+	mixes := view.ListMixes()
+	if isFresh || !mixes.Has(reused) || !slices.Contains(view.Roster.Layer(chain.LayerExit), reused) {
 		return view.DrawMix(chain.LayerExit, random)
 	}
 	return reused

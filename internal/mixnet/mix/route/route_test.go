@@ -11,9 +11,10 @@ import (
 )
 
 func TestRoutesAvoidDeadMixesAndHaveIndependentExponentialDelays(t *testing.T) {
-	const routeCount, mean = 20000, 100 * time.Millisecond
+	const routeCount = 20000
 	view := chaintest.NewNetwork(t, 9, chain.GetDefaultParameters("")).Directory.GetView()
 	view.Live = view.Live.Subtract(chaintest.NewBitmap(1, 2))
+	mean := view.Roster.Parameters.MeanHopDelay
 	source := NewSeededSource([32]byte{})
 	var longCounts [3]float64
 	var bothLongCount float64
