@@ -41,3 +41,5 @@ the heartbeats costs nothing.
 Statements must be equal to aggregate. If mixes die one by one during the 2 s of probing, validators can split into
 groups that each hold less than a third, and phones then wait for the block as before. The view is certified, but an entry
 can withhold it, so its phones lose a slot.
+
+Three of 36 validators could cause that split on purpose. [liveness.md](liveness.md) describes the requests that end it.

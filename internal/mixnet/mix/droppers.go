@@ -92,12 +92,16 @@ func (s *dropScores) planProbes(roster *chain.Roster, usable chain.Bitmap, self 
 		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		return ids
 	}
+	plannedPaths := make(map[probePath]bool)
 	addProbe := func(first, second chain.ValidatorID, targets ...chain.ValidatorID) {
 		p := &probe{targets: targets}
 		for _, id := range [...]chain.ValidatorID{self, first, second} {
 			p.path[roster.Members[id].Layer-1] = id
 		}
-		probes = append(probes, p)
+		if !plannedPaths[p.path] { // An entry would refuse the second one.
+			plannedPaths[p.path] = true
+			probes = append(probes, p)
+		}
 	}
 	ownLayer := int(roster.Members[self].Layer)
 	layers := [2]int{ownLayer%chain.LayerCount + 1, (ownLayer+1)%chain.LayerCount + 1}
