@@ -193,7 +193,8 @@ func (s *Session) Cancel(key string) (client.Payment, error) {
 // SendDirectly sends a code or a delayed payment now. If its outcome has arrived first, it returns it unchanged.
 // Without a connection it fails, since the payment would leave at a time that the user cannot know.
 func (s *Session) SendDirectly(key string) (client.Payment, error) {
-	if payment, err := s.Client.GetPayment(key); err == nil && !payment.Status.IsFinal() && !s.Client.GetHealth().Ready {
+	payment, err := s.Client.GetPayment(key)
+	if err == nil && !payment.Status.IsFinal() && !s.Client.GetHealth().Ready {
 		return client.Payment{}, errNotConnected
 	}
 	return s.changeOpenPayment(key, s.Client.SendDirectly)

@@ -57,7 +57,9 @@ func (s *Session) FindRepeat(order Order) *Repeat {
 		return nil
 	}
 	payments := s.Client.ListPayments()
-	checkedIndex := slices.IndexFunc(payments, func(payment client.Payment) bool { return payment.Key == order.CheckedUntil })
+	checkedIndex := slices.IndexFunc(payments, func(payment client.Payment) bool {
+		return payment.Key == order.CheckedUntil
+	})
 	// The ledger skips the rows that a payout has paid.
 	payments = slices.DeleteFunc(payments[checkedIndex+1:], func(payment client.Payment) bool {
 		return len(converted.PayoutID) > 0 && len(payment.PayoutID) > 0
@@ -107,9 +109,12 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 	var counted, pending []client.Payment
 	isListed := make(map[uint32]bool)
 	for _, earlier := range slices.Backward(payments) {
-		shared := slices.DeleteFunc(listOutputs(earlier.Rows), func(output ledger.Output) bool { return !isRecipient[output.Recipient] })
+		shared := slices.DeleteFunc(listOutputs(earlier.Rows), func(output ledger.Output) bool {
+			return !isRecipient[output.Recipient]
+		})
 		hasRow := slices.ContainsFunc(shared, func(output ledger.Output) bool { return isRow[output] })
-		isAmendment := strings.HasPrefix(earlier.Key, retryKeyPrefix) || strings.HasPrefix(earlier.Key, correctionKeyPrefix)
+		isAmendment := strings.HasPrefix(earlier.Key, retryKeyPrefix) ||
+			strings.HasPrefix(earlier.Key, correctionKeyPrefix)
 		if isAmendment || hasRow && len(earlier.Rows) == 1 {
 			pending = append(pending, earlier)
 			continue
@@ -117,7 +122,9 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 		if !hasRow {
 			continue
 		}
-		unlisted := slices.DeleteFunc(slices.Clone(shared), func(output ledger.Output) bool { return isListed[output.Recipient] })
+		unlisted := slices.DeleteFunc(slices.Clone(shared), func(output ledger.Output) bool {
+			return isListed[output.Recipient]
+		})
 		if 2*len(unlisted) <= len(shared) {
 			break
 		}
@@ -135,7 +142,7 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 	return buildRepeat(outputs, isRow, counted)
 }
 
-// buildRepeat credits outputs with what payments, newest first, have paid. It returns nil if they paid none of the rows.
+// buildRepeat credits outputs with what payments, newest first, have paid. It returns nil if they paid no equal row.
 func buildRepeat(outputs []ledger.Output, isRow map[ledger.Output]bool, payments []client.Payment) (repeat *Repeat) {
 	paidAmounts := make(map[uint32]uint64)
 	for _, payment := range payments {
@@ -174,11 +181,13 @@ func (s *Session) checkRepeat(order Order) error {
 	case repeat.CreatedAt.IsZero():
 		return NewError(KindRepeatedPayment, "error.repeated_by_copy")
 	case !order.isList():
-		return NewError(KindRepeatedPayment, "error.repeated_payment", FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
+		return NewError(KindRepeatedPayment, "error.repeated_payment",
+			FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
 	case len(repeat.ListMissing()) == 0:
 		return NewError(KindRepeatedList, "error.repeated_list", FormatTime(repeat.CreatedAt))
 	}
-	return NewError(KindRepeatedList, "error.repeated_rows", FormatTime(repeat.CreatedAt), repeat.CountPaid(), len(repeat.Rows))
+	return NewError(KindRepeatedList, "error.repeated_rows",
+		FormatTime(repeat.CreatedAt), repeat.CountPaid(), len(repeat.Rows))
 }
 
 // PrepareCorrection returns the order for what the rows of a list still lack, and the rows whose account was paid

@@ -69,6 +69,17 @@ func (s Sale) GetPayer() (payer client.Account) {
 	return payer
 }
 
+// GetAmount returns what the buyer pays, or 0 if they have yet to choose.
+func (s Sale) GetAmount() uint64 {
+	if s.Carried != nil {
+		return s.Carried.Amount
+	}
+	if s.Accepted != nil {
+		return s.Accepted.Amount
+	}
+	return s.Amount
+}
+
 // CanAccept reports whether arrival has the sale's amount.
 func (s Sale) CanAccept(arrival client.IncomingPayment) bool {
 	return s.Amount == 0 || s.Amount == arrival.Amount
@@ -92,7 +103,8 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 		return Sale{}, err
 	}
 	health := s.Client.GetHealth()
-	record := saleRecord{ID: created.ID, Amount: value, CreatedAt: cmp.Or(health.NetworkTime, time.Now()).UTC(), Height: health.Height}
+	now := cmp.Or(health.NetworkTime, time.Now())
+	record := saleRecord{ID: created.ID, Amount: value, CreatedAt: now.UTC(), Height: health.Height}
 	return s.buildSale(record), s.updateState(func(state *localState) {
 		excessCount := len(state.Sales) - len(isOpen) - maxFinishedSales
 		var kept []saleRecord
@@ -103,7 +115,7 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 				kept = append(kept, earlier)
 			}
 		}
-		state.Sales = append(kept, record)
+		state.Sales = slices.Concat(kept, []saleRecord{record})
 	})
 }
 
@@ -162,7 +174,8 @@ func (s *Sale) setCarried(code client.Carried) {
 }
 
 // listUntakenIncoming returns the incoming payments that this wallet did not carry and that no sale has accepted.
-func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Carried) (untaken []client.IncomingPayment) {
+func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Carried) []client.IncomingPayment {
+	var untaken []client.IncomingPayment
 	isAccepted := make(map[uint64]bool)
 	for _, record := range records {
 		if record.Accepted != nil {
@@ -175,8 +188,9 @@ func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Car
 			continue
 		}
 		index := slices.IndexFunc(carried, func(code client.Carried) bool {
-			isEqual := code.Sender == incoming.Sender && code.Recipient.GetIndex() == s.Account && code.Amount == incoming.Amount
-			return isEqual && (!code.Status.IsFinal() || code.Status == client.StatusConfirmed && !code.Time.Before(incoming.EarliestTime))
+			isEqual := code.Sender == incoming.Sender && code.Amount == incoming.Amount
+			isPaid := code.Status == client.StatusConfirmed && !code.Time.Before(incoming.EarliestTime)
+			return isEqual && code.Recipient.GetIndex() == s.Account && (isPaid || !code.Status.IsFinal())
 		})
 		if index >= 0 {
 			carried = slices.Delete(carried, index, index+1)
@@ -205,7 +219,8 @@ func (s *Session) findSale(matches func(Sale) bool) (Sale, error) {
 
 func (s *Session) updateSale(requestID string, update func(*saleRecord)) error {
 	return s.updateState(func(state *localState) {
-		if index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == requestID }); index >= 0 {
+		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == requestID })
+		if index >= 0 {
 			state.Sales = slices.Clone(state.Sales)
 			update(&state.Sales[index])
 		}

@@ -78,7 +78,8 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 // explainWrongSale never advises paying again: the code may be spent.
 func (s *Session) explainWrongSale(saleID string, known client.Carried) error {
 	if known.Status == client.StatusConfirmed {
-		return KnownCodeError{NewError(KindWrongSale, "error.already_paid", s.Currency.FormatWithCode(known.Amount), FormatTime(known.Time))}
+		paidAmount := s.Currency.FormatWithCode(known.Amount)
+		return KnownCodeError{NewError(KindWrongSale, "error.already_paid", paidAmount, FormatTime(known.Time))}
 	}
 	if _, err := s.findSale(func(sale Sale) bool { return sale.ID == saleID }); err == nil {
 		return KnownCodeError{NewError(KindWrongSale, "error.other_sale", saleID)}
@@ -91,7 +92,7 @@ type ScanResult struct {
 	Kind    CodeKind        `json:"kind"`
 	Request *Request        `json:"request,omitempty"` // parsed, and not paid
 	Payment *client.Payment `json:"payment,omitempty"` // this wallet's own, which the receipt settled
-	Sale    *Sale           `json:"sale,omitempty"`    // the sale that the payment code answers, unless it was paid before
+	Sale    *Sale           `json:"sale,omitempty"`    // which the payment code answers, unless it was paid before
 	Carried *client.Carried `json:"carried,omitempty"` // any other code, which is no payment for a new sale
 	// NextQuery follows an answer if the history needs another one. It is a code for the same phone to carry.
 	NextQuery string `json:"next_query,omitempty"`

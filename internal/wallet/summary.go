@@ -53,7 +53,8 @@ var (
 )
 
 func (s Snapshot) buildNotice(kind noticeKind, sentences ...string) Notice {
-	return Notice{Label: kind.label, Headline: s.translate(kind.headlineKey), Tone: kind.tone, Detail: joinSentences(sentences...)}
+	headline, detail := s.translate(kind.headlineKey), joinSentences(sentences...)
+	return Notice{Label: kind.label, Headline: headline, Tone: kind.tone, Detail: detail}
 }
 
 func (s Snapshot) buildAlreadyPaidNotice(paidAt time.Time, detailKey string) Notice {
@@ -118,7 +119,8 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 		Payment: payment, Recipients: s.translate("accounts", len(payment.Rows)), PayoutName: s.GetPayoutName(payment),
 		Total: s.FormatAmount(tally.total), UnpaidCount: tally.unpaidCount,
 		IsSettled: tally.paidCount+tally.alreadyPaidCount == len(payment.Rows),
-		ShowsCode: payment.Code != "" && !payment.Status.IsFinal() && !isInProgress(payment) && payment.Status != client.StatusHeld,
+		ShowsCode: payment.Code != "" && !payment.Status.IsFinal() && !isInProgress(payment) &&
+			payment.Status != client.StatusHeld,
 	}
 	if len(payment.Rows) == 1 {
 		summary.Recipients = payment.Rows[0].Recipient.String()
@@ -130,8 +132,9 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 	if tally.paidTotal != tally.total && payment.Status != client.StatusDismissed {
 		summary.Total, summary.Requested = s.FormatAmount(tally.paidTotal), summary.Total
 	}
-	summary.NeedsPayout = len(payment.PayoutID) == 0 && payment.SaleID == "" && len(payment.Rows) > 1 && tally.paidCount == 0 &&
-		slices.Contains(tally.reasons, client.ReasonInsufficientFunds) || slices.Contains(tally.reasons, client.ReasonNeedsPayout)
+	isOwnList := len(payment.PayoutID) == 0 && len(payment.Rows) > 1
+	lacksFunds := tally.paidCount == 0 && slices.Contains(tally.reasons, client.ReasonInsufficientFunds)
+	summary.NeedsPayout = isOwnList && lacksFunds || slices.Contains(tally.reasons, client.ReasonNeedsPayout)
 	summary.Notice = s.describeFinalPayment(summary, tally)
 	if tally.alreadyPaidCount == len(payment.Rows) {
 		summary.PaidAt = getOutcomeTime(payment)
@@ -158,7 +161,8 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 	case summary.CancelRequested:
 		kind, detail = noticeKind{"Cancelling", "status.cancelling", ToneWarning}, s.translate("detail.cancelling")
 	case summary.NeedsCode:
-		return s.buildNotice(noticeKind{"Needs code", "status.needs_code", ToneWarning}, s.translate("detail.needs_code"))
+		kind = noticeKind{"Needs code", "status.needs_code", ToneWarning}
+		return s.buildNotice(kind, s.translate("detail.needs_code"))
 	case !summary.LeavesAt.IsZero() && s.Health.Ready:
 		delay := s.formatDuration(time.Until(summary.LeavesAt))
 		return s.buildNotice(noticeKind{"Delayed", "status.delayed", ToneWaiting}, s.translate("detail.delayed", delay))
@@ -270,7 +274,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		kind := noticeKind{"Not paid", "status.not_paid", ToneUnpaid}
 		return s.buildNotice(kind, s.translate("sale.not_paid"), s.describeReason(carried.Reason))
 	case !s.Health.Ready:
-		return s.buildNotice(noticeKind{"Waiting", "status.no_signal", ToneWarning}, s.translate("sale.no_signal"), keepGoods)
+		kind := noticeKind{"Waiting", "status.no_signal", ToneWarning}
+		return s.buildNotice(kind, s.translate("sale.no_signal"), keepGoods)
 	case carried.Status == client.StatusUnconfirmed:
 		return s.buildNotice(noticeUnconfirmed, s.translate("sale.unconfirmed"), keepGoods)
 	}

@@ -93,23 +93,24 @@ func FormatNotice(notice Notice) string {
 
 // FormatPayment returns one line with the status of a payment.
 func FormatPayment(summary Summary) string {
-	return fmt.Sprintf("Payment %s: %s to %s. %s\n", QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients, FormatNotice(summary.Notice))
+	return fmt.Sprintf("Payment %s: %s to %s. %s\n", QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients,
+		FormatNotice(summary.Notice))
 }
 
 // FormatSale returns one line with the status of a sale.
 func (s Snapshot) FormatSale(sale Sale) string {
 	notice, subject := s.DescribeSale(sale), "any amount"
-	if sale.Carried != nil {
-		subject = s.Currency.FormatWithCode(sale.Carried.Amount) + " from " + sale.Carried.Sender.String()
-	} else if sale.Accepted != nil {
-		subject = s.FormatAmount(sale.Accepted.Amount) + " from " + s.FormatSender(sale.Accepted.Sender)
-	} else if sale.Amount > 0 {
-		subject = s.Currency.FormatWithCode(sale.Amount)
+	if sale.GetAmount() > 0 {
+		subject = s.FormatAmount(sale.GetAmount())
+	}
+	if payer := sale.GetPayer(); !payer.IsZero() {
+		subject += " from " + payer.String()
 	}
 	text := fmt.Sprintf("Sale %s of %s: %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, FormatNotice(notice))
 	for _, arrival := range sale.Arrivals {
 		if sale.CanAccept(arrival) {
-			text += fmt.Sprintf("  %s from %s, %s\n", s.FormatAmount(arrival.Amount), s.FormatSender(arrival.Sender), FormatTime(arrival.Time))
+			text += fmt.Sprintf("  %s from %s, %s\n", s.FormatAmount(arrival.Amount), arrival.Sender,
+				FormatTime(arrival.Time))
 		}
 	}
 	return text
@@ -119,7 +120,7 @@ func (s Snapshot) FormatSale(sale Sale) string {
 func (s Snapshot) FormatCarried(carried client.Carried) string {
 	notice, subject := s.DescribeCarried(carried), "Balance query"
 	if !carried.IsQuery {
-		subject = fmt.Sprintf("%s from %s to %s", s.Currency.FormatWithCode(carried.Amount), carried.Sender.String(), carried.Recipient.String())
+		subject = fmt.Sprintf("%s from %s to %s", s.FormatAmount(carried.Amount), carried.Sender, carried.Recipient)
 	}
 	return fmt.Sprintf("%s, first scanned on %s. %s\n", subject, FormatTime(carried.CreatedAt), FormatNotice(notice))
 }

@@ -27,8 +27,8 @@ type Match struct {
 
 // FindAll returns the occurrences of prefixes in text, in order. Each prefix ends with a colon.
 //
-// Every byte other than an ASCII letter or digit and the colon is a separator, and is skipped. That undoes line wrapping,
-// quotation marks and direction marks. The code ends at the first separator at which its checksum matches.
+// Every byte other than an ASCII letter or digit and the colon is a separator, and is skipped. That undoes line
+// wrapping, quotation marks and direction marks. The code ends at the first separator where its checksum matches.
 func FindAll(text string, prefixes ...string) (matches []Match) {
 	for index := range len(text) {
 		if text[index] != ':' {
@@ -61,7 +61,8 @@ func Find(text string, prefixes ...string) (Match, error) {
 	if first.Code == "" {
 		return Match{}, ErrDamaged
 	}
-	if slices.ContainsFunc(matches, func(other Match) bool { return other.Prefix == first.Prefix && other.Code != first.Code }) {
+	isConflicting := func(other Match) bool { return other.Prefix == first.Prefix && other.Code != first.Code }
+	if slices.ContainsFunc(matches, isConflicting) {
 		return Match{}, fmt.Errorf("%w that start with %s; copy only one", ErrSeveral, first.Prefix)
 	}
 	return first, nil

@@ -33,17 +33,12 @@ type historyView struct {
 type saleRow struct {
 	wallet.Sale
 	wallet.Notice
-	Payer, Total string
+	Total string
 }
 
 func buildSaleRow(snapshot wallet.Snapshot, sale wallet.Sale) saleRow {
-	row := saleRow{Sale: sale, Notice: snapshot.DescribeSale(sale), Total: snapshot.FormatAmount(sale.Amount)}
-	switch {
-	case sale.Carried != nil:
-		row.Payer, row.Total = snapshot.FormatSender(sale.Carried.Sender), snapshot.FormatAmount(sale.Carried.Amount)
-	case sale.Accepted != nil:
-		row.Payer, row.Total = snapshot.FormatSender(sale.Accepted.Sender), snapshot.FormatAmount(sale.Accepted.Amount)
-	case sale.Amount == 0:
+	row := saleRow{Sale: sale, Notice: snapshot.DescribeSale(sale), Total: snapshot.FormatAmount(sale.GetAmount())}
+	if sale.GetAmount() == 0 {
 		row.Total = snapshot.Catalogue.Format("sale.any_amount")
 	}
 	return row

@@ -68,7 +68,10 @@ type page struct {
 // renderPage shows the named template with the request's draft. A form's fields start as the draft's, or else as the
 // request's parameters.
 func (s *Server) renderPage(writer http.ResponseWriter, request *http.Request, name string, view any) {
-	data := page{Snapshot: s.getOverview(request), draft: s.drafts.find(request), PollSecret: s.pollSecret, Query: request.URL.Query(), View: view}
+	data := page{
+		Snapshot: s.getOverview(request), draft: s.drafts.find(request),
+		PollSecret: s.pollSecret, Query: request.URL.Query(), View: view,
+	}
 	if data.Form == nil {
 		data.Form = data.Query
 	}
