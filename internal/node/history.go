@@ -97,7 +97,10 @@ func (n *Node) readRecord(height uint64, readCoded func() (store.Record, error))
 
 // ReadRecord implements api.Backend. An old block takes a request to other validators.
 func (n *Node) ReadRecord(height uint64) (store.Record, error) {
-	return n.readRecord(height, func() (store.Record, error) { return n.history.ReadRecord(context.Background(), height) })
+	return n.readRecord(
+		height,
+		func() (store.Record, error) { return n.history.ReadRecord(context.Background(), height) },
+	)
 }
 
 // checkRosterChange refuses a change that is invalid, or that removes the last holders of old blocks.

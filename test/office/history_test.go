@@ -41,7 +41,10 @@ func (m *historyMember) getDataPath(elements ...string) string {
 }
 
 func (h *historyNetwork) startMember(m *historyMember) {
-	started, err := process.Start(exec.CommandContext(h.t.Context(), h.executable, "node", m.directory), m.directory+".log")
+	started, err := process.Start(
+		exec.CommandContext(h.t.Context(), h.executable, "node", m.directory),
+		m.directory+".log",
+	)
 	requireNoError(h.t, err)
 	m.process = started
 	h.t.Cleanup(func() {
@@ -128,7 +131,12 @@ func (h *historyNetwork) replaceMember(index int, name string) *historyMember {
 	h.startMember(added)
 
 	approvers := slices.Delete(slices.Clone(h.members), index, index+1)
-	h.runCommand("roster propose %s --remove %s --add %s/descriptor.json --out %[3]s.json", approvers[0].directory, removed.name, name)
+	h.runCommand(
+		"roster propose %s --remove %s --add %s/descriptor.json --out %[3]s.json",
+		approvers[0].directory,
+		removed.name,
+		name,
+	)
 	var approvals []string
 	for _, approver := range approvers {
 		approvals = append(approvals, name+"."+approver.name)
@@ -141,7 +149,15 @@ func (h *historyNetwork) replaceMember(index int, name string) *historyMember {
 
 func startHistoryNetwork(t *testing.T, validatorCount int) *historyNetwork {
 	h := &historyNetwork{executable: filepath.Join(t.TempDir(), "mixledger")}
-	output, err := exec.Command("go", "build", "-tags", "shorthistory", "-o", h.executable, "../../cmd/mixledger").CombinedOutput()
+	output, err := exec.Command(
+		"go",
+		"build",
+		"-tags",
+		"shorthistory",
+		"-o",
+		h.executable,
+		"../../cmd/mixledger",
+	).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
@@ -187,7 +203,9 @@ func (h *historyNetwork) startLoad(recipient string) (stop func() int) {
 		h.startWallet(name)
 		group.Go(func() {
 			for ; ctx.Err() == nil; counts[index]++ {
-				output, err := h.buildCommand("wallet pay " + recipient + " 0.01 --repeat --wallet " + name).CombinedOutput()
+				output, err := h.buildCommand(
+					"wallet pay " + recipient + " 0.01 --repeat --wallet " + name,
+				).CombinedOutput()
 				if err != nil && h.t.Context().Err() == nil {
 					h.t.Errorf("%s: %v\n%s", name, err, output)
 					return
@@ -229,13 +247,20 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 	// Version 0.2.0 moved a segment to an archive and left a marker. The upgrade step links the segment back.
 	logged, archived := h.members[2].getDataPath(firstSegment), filepath.Join(t.TempDir(), firstSegment)
 	marker := strings.TrimSuffix(logged, ".log") + ".archived"
-	requireNoError(t, errors.Join(os.Rename(logged, archived), os.WriteFile(marker, nil, 0o600), os.Symlink(archived, logged)))
+	requireNoError(
+		t,
+		errors.Join(os.Rename(logged, archived), os.WriteFile(marker, nil, 0o600), os.Symlink(archived, logged)),
+	)
 	h.startMember(h.members[2])
 	wipeMember := func(m *historyMember) {
 		m.process.Kill()
 		requireNoError(t, os.RemoveAll(m.getDataPath()))
 		h.startMember(m)
-		h.waitForStatus("wiped validator votes", []*historyMember{m}, func(status node.Status) bool { return status.Ready })
+		h.waitForStatus(
+			"wiped validator votes",
+			[]*historyMember{m},
+			func(status node.Status) bool { return status.Ready },
+		)
 	}
 	wipeMember(h.members[3])
 	h.waitForStatus("early blocks deleted everywhere", h.members, func(status node.Status) bool {

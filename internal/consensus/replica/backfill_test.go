@@ -20,7 +20,8 @@ func TestBackfillPassesBlocksThatNoPeerHolds(t *testing.T) {
 	isUnavailable := true
 	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
 		chunk, isChunk := message.(*protocol.Chunk)
-		if !isUnavailable || !isChunk || chunk.Size == 0 || chunk.Object.Kind != protocol.ObjectBlock || chunk.Object.Number > lastUnavailable {
+		if !isUnavailable || !isChunk || chunk.Size == 0 || chunk.Object.Kind != protocol.ObjectBlock ||
+			chunk.Object.Number > lastUnavailable {
 			return true
 		}
 		n.sendForged(from, to, &protocol.Chunk{ChunkRequest: chunk.ChunkRequest})
@@ -28,7 +29,11 @@ func TestBackfillPassesBlocksThatNoPeerHolds(t *testing.T) {
 	}
 	node := n.nodes[0]
 	node.restartWith(vfs.NewMemory())
-	n.runUntil(60*slotLength, "the blocks that peers hold", func() bool { return node.hasBlocks(lastUnavailable+1, blockCount) })
+	n.runUntil(
+		60*slotLength,
+		"the blocks that peers hold",
+		func() bool { return node.hasBlocks(lastUnavailable+1, blockCount) },
+	)
 	if !node.GetStatus().Backfilling {
 		t.Fatal("the status does not report the missing blocks")
 	}

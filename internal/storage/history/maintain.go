@@ -131,7 +131,8 @@ func (s *Service) maintainSegment(
 	claimed[t.self] = own
 	state.wholeHolders = claimed.selectPeers(func(_ chain.ValidatorID, claimed holding) bool { return claimed.isWhole })
 	state.shareHolders = claimed.listHolders(t.plan, own.manifestID)
-	isSurplus := isLogged && !s.keepsAllBlocks(t) && !s.isRecent(t, start)
+	// Until the network has upgraded, an operator may return to a release that reads only the block log.
+	isSurplus := isLogged && !s.keepsAllBlocks(t) && !s.isRecent(t, start) && t.roster.Format >= chain.Format3
 	if err == nil && isSurplus && t.isDurable(state.shareHolders) {
 		hasChanged, err = true, s.deleteSegment(ctx, t, start)
 		if err == nil {

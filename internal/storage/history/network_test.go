@@ -110,13 +110,24 @@ func newTestBlock(height uint64, body []byte, signingEpoch, rosterEpoch uint32) 
 	}
 	return testBlock{
 		chain.Header{Height: height, RosterEpoch: rosterEpoch, ExtensionHash: extension.Hash()}, signingEpoch,
-		store.Record{Height: height, Extension: extension.Append(nil), Actions: actions.Append(nil), Body: body, Results: results},
+		store.Record{
+			Height:    height,
+			Extension: extension.Append(nil),
+			Actions:   actions.Append(nil),
+			Body:      body,
+			Results:   results,
+		},
 	}
 }
 
 func (b testBlock) buildRecord(round uint32) store.Record {
 	record := b.record
-	record.Proof = chain.BlockProof{Header: b.header, Certificate: signHeader(b.header, round, b.signingEpoch)}.Append(nil)
+	record.Proof = chain.BlockProof{
+		Header:      b.header,
+		Certificate: signHeader(b.header, round, b.signingEpoch),
+	}.Append(
+		nil,
+	)
 	return record
 }
 
@@ -382,7 +393,9 @@ func falsifyResponse(v *testValidator, r request, message []byte) []byte {
 			claimed.isWhole = true
 			claimed.columns = listAllColumns()
 			if v.behavior == claimsOtherManifest {
-				claimed.manifestID = computeManifestID(loadOtherManifest(r.start + uint64(index)*store.HeightsPerSegment))
+				claimed.manifestID = computeManifestID(
+					loadOtherManifest(r.start + uint64(index)*store.HeightsPerSegment),
+				)
 			}
 		}
 		return append(header, list.encode()...)
@@ -449,7 +462,11 @@ func (n *testNetwork) backfillBlocks(v *testValidator, heights ...uint64) {
 	}
 	for start := uint64(0); start <= n.getHeight(); start += store.HeightsPerSegment {
 		if v.service.NeedsBackfill(start) {
-			missing, _ := v.blocks.FindMissing(getFirstHeight(start), min(getLastHeight(start), n.getHeight()), store.HeightsPerSegment)
+			missing, _ := v.blocks.FindMissing(
+				getFirstHeight(start),
+				min(getLastHeight(start), n.getHeight()),
+				store.HeightsPerSegment,
+			)
 			heights = append(heights, missing...)
 		}
 	}

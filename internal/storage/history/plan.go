@@ -175,7 +175,7 @@ func (p *plan) computeStakeCredit(holders chain.Bitmap) (credit uint64) {
 
 // isDurable reports whether a segment can be decoded after any tolerated failure, if holders have all their columns.
 func (p *plan) isDurable(holders chain.Bitmap) bool {
-	return p.computeNodeCredit(holders) >= requiredCredit && p.computeStakeCredit(holders) >= requiredCredit
+	return p.isSpread && min(p.computeNodeCredit(holders), p.computeStakeCredit(holders)) >= requiredCredit
 }
 
 // includesCorrectMember reports whether no tolerated failure covers all of members.

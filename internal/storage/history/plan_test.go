@@ -64,7 +64,8 @@ func TestDurableHoldersSurviveEveryToleratedFailure(t *testing.T) {
 			t.Fatal("the plan is not durable when every member holds its columns")
 		}
 		for mask, holders := range sets {
-			if p.isDurable(holders) && slices.ContainsFunc(toleratedMasks, func(failed int) bool { return !isDecodable[mask&^failed] }) {
+			if p.isDurable(holders) &&
+				slices.ContainsFunc(toleratedMasks, func(failed int) bool { return !isDecodable[mask&^failed] }) {
 				t.Fatalf("holders %b of IDs %v count as durable and are not", mask, ids)
 			}
 		}

@@ -121,7 +121,11 @@ func (s *Service) fetchVerified(ctx context.Context, peers chain.Bitmap, r reque
 	return fmt.Errorf("index of segment %d: %w: %w", r.start, ErrUnavailable, lastError)
 }
 
-func (s *Service) fetchManifest(ctx context.Context, start uint64, candidate candidateManifest) (m *manifest, err error) {
+func (s *Service) fetchManifest(
+	ctx context.Context,
+	start uint64,
+	candidate candidateManifest,
+) (m *manifest, err error) {
 	r := request{kind: kindManifest, rowID: rowID{start: start}}
 	err = s.fetchVerified(ctx, candidate.holders, r, func(response []byte) (err error) {
 		if computeManifestID(response) != candidate.id {
@@ -137,12 +141,14 @@ func (s *Service) fetchManifest(ctx context.Context, start uint64, candidate can
 func (s *Service) fetchProofs(ctx context.Context, m *manifest, peers chain.Bitmap) (proofs [][]byte, err error) {
 	signingEpoch := m.signingEpoch
 	for index, headerHash := range m.headerHashes {
-		err := s.fetchVerified(ctx, peers, request{kind: kindProofs, rowID: rowID{m.start, index}}, func(response []byte) error {
+		r := request{kind: kindProofs, rowID: rowID{m.start, index}}
+		height := getFirstHeight(m.start) + uint64(len(proofs))
+		err := s.fetchVerified(ctx, peers, r, func(response []byte) error {
 			received, err := decodeProofs(response, min(proofsPerMessage, countBlocks(m.start)-len(proofs)))
 			if err != nil || hashHeaders(received) != headerHash {
 				return errors.New("headers do not match the manifest")
 			}
-			nextEpoch, err := s.verifyProofs(ctx, received, getFirstHeight(m.start)+uint64(len(proofs)), signingEpoch)
+			nextEpoch, err := s.verifyProofs(ctx, received, height, signingEpoch)
 			if err == nil {
 				proofs, signingEpoch = append(proofs, received...), nextEpoch
 			}
@@ -156,7 +162,12 @@ func (s *Service) fetchProofs(ctx context.Context, m *manifest, peers chain.Bitm
 }
 
 // verifyProofs verifies the proofs of consecutive heights, and returns the signing epoch of the height after them.
-func (s *Service) verifyProofs(ctx context.Context, proofs [][]byte, height uint64, signingEpoch uint32) (uint32, error) {
+func (s *Service) verifyProofs(
+	ctx context.Context,
+	proofs [][]byte,
+	height uint64,
+	signingEpoch uint32,
+) (uint32, error) {
 	pause := s.newIdlePause(ctx)
 	for _, encoded := range proofs {
 		proof, err := wire.Decode(encoded, chain.ReadBlockProof)

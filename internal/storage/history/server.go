@@ -166,7 +166,8 @@ func (s *Service) getHolding(start uint64) holding {
 	if files := s.share.getFiles(start); files.hasIndex() && files.manifestID == (chain.Hash{}) {
 		_, _ = s.share.loadManifest(start) // It records the ID or the damage.
 	}
-	h := holding{isWhole: s.getSegmentState(start).isWhole}
+	state := s.getSegmentState(start)
+	h := holding{isWhole: state.isWhole || state.surveyedRoster == nil && s.isWhole(start)}
 	if files := s.share.getFiles(start); files.hasIndex() {
 		h.manifestID, h.columns = files.manifestID, files.columns
 	}

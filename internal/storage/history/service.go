@@ -8,7 +8,8 @@
 // after any tolerated failure; a column is never deleted; and every block that is returned matches a certified header.
 //
 // A Service has its own goroutines and never makes the replica wait. It reaches the disk and the network through
-// Config only, so the simulation beside it runs it under testing/synctest. Plans, coding and messages are pure functions.
+// Config only, so the simulation beside it runs it under testing/synctest. Plans, coding and messages are pure
+// functions.
 package history
 
 import (
@@ -105,7 +106,8 @@ func Open(config Config) (*Service, error) {
 	}, nil
 }
 
-// SetTip reports the height of the last block, the roster after it and this validator's vote key. Calls must not overlap.
+// SetTip reports the height of the last block, the roster after it and this validator's vote key. Calls must not
+// overlap.
 func (s *Service) SetTip(height uint64, roster *chain.Roster, key chain.VoteKey) {
 	next := &tip{height: height, self: chain.MaxValidators}
 	if id, isMember := roster.FindVoteKey(key); isMember {

@@ -86,18 +86,45 @@ func TestDamagedColumnsDoNotCountAsConfirmed(t *testing.T) {
 		n.startAll()
 		n.extendChain(store.HeightsPerSegment, nil)
 		n.waitForShares()
-		// The damage is found only by reading, and cannot be repaired.
+		// These validators neither scrub nor repair, so only a confirmation finds the damage.
 		for _, v := range n.validators[5:] {
 			n.stopValidator(v)
 			for column := range newPlan(n.roster).getColumns(v.id).all() {
 				v.shareFS.FlipBit(formatColumnName(0, column), 8*pathSize)
 			}
+			v.isPassive = true
 			n.startValidator(v)
-			v.shareFS.HaltAfter(0)
 		}
 		n.extendChain(testRecentBlocks, nil)
 		n.runSlots(40)
 		n.requireWholeCopies(8)
+	})
+}
+
+func TestNothingIsDeletedBeforeTheUpgrade(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+		protocol := chain.Protocol{Format: chain.Format2, Parameters: n.roster.Parameters}
+		released, err := chain.NewRoster(1, n.roster.Members, protocol)
+		requireNoError(t, err)
+		n.extendChain(1, released)
+		n.runSlots(40)
+		n.requireWholeCopies(8)
+		n.changeRoster(nil)
+		n.waitForShares()
+		n.requireWholeCopies(0)
+	})
+}
+
+func TestNewSegmentIsNotAtRisk(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+		for range 20 {
+			n.runSlots(1)
+			for _, v := range n.validators {
+				if status := v.service.GetStatus(0); status.AtRiskCount > 0 || status.Redundancy < 4 {
+					t.Fatalf("%s has status %+v", v.member.Name, status)
+				}
+			}
+		}
 	})
 }
 
@@ -123,7 +150,7 @@ func TestShrinkingNetworkRestoresWholeCopies(t *testing.T) {
 }
 
 func TestAuditorObtainsAndRepairsAFullCopy(t *testing.T) {
-	runWithOldSegment(t, listEqualStakes(9), func(t *testing.T, n *testNetwork) {
+	runWithOldSegment(t, listEqualStakes(9), func(_ *testing.T, n *testNetwork) {
 		n.waitForShares()
 		auditor := n.validators[8]
 		auditor.keepsFullCopy = true
@@ -159,7 +186,8 @@ func TestConversionSurvivesAPowerLossAtEveryWrite(t *testing.T) {
 			n.runSlots(2)
 			isComplete = v.service.getHolding(0).columns == expected
 			n.stopValidator(v)
-			if contents := inspectDisk(v.data, v.shareFS, 0); !contents.isWhole || isComplete && contents.columns != expected {
+			if contents := inspectDisk(v.data, v.shareFS, 0); !contents.isWhole ||
+				isComplete && contents.columns != expected {
 				t.Fatalf("after %d operations the disk has %+v", operationCount, contents)
 			}
 			n.startValidator(v)
@@ -209,7 +237,7 @@ func TestChangeThatRemovesTheHoldersIsRefused(t *testing.T) {
 }
 
 func TestRepairWhileHalfOfTheMembersLie(t *testing.T) {
-	for lie := answersTruthfully + 1; lie < behaviorCount; lie++ {
+	for lie := claimsWithoutHolding; lie < behaviorCount; lie++ {
 		t.Run(fmt.Sprint("behavior ", lie), func(t *testing.T) {
 			runWithOldSegment(t, listEqualStakes(10), func(_ *testing.T, n *testNetwork) {
 				n.waitForShares()
@@ -235,7 +263,10 @@ func TestLargeNetwork(t *testing.T) {
 		n.startValidator(coder)
 		n.extendChain(store.HeightsPerSegment+testRecentBlocks, nil)
 		n.extendChain(1, nil)
-		requireNoError(t, coder.service.convertSegment(t.Context(), 0, listAllColumns(), coder.service.readLoggedBlock, nil))
+		requireNoError(
+			t,
+			coder.service.convertSegment(t.Context(), 0, listAllColumns(), coder.service.readLoggedBlock, nil),
+		)
 		for _, v := range n.validators[1:] {
 			n.copyShare(coder.shareFS, v.id, v.shareFS)
 			v.isPassive = v.id != 100
@@ -323,7 +354,11 @@ func requirePrivateReads(n *testNetwork) {
 func TestDaysUntilFull(t *testing.T) {
 	const blocksPerDay, blockSize = 8640, 160_000
 	s := &Service{config: Config{RecentBlockCount: 7 * blocksPerDay}}
-	large, small := newPlan(newRosterWithStakes(t, listEqualStakes(240))), newPlan(newRosterWithStakes(t, listEqualStakes(4)))
+	large, small := newPlan(
+		newRosterWithStakes(t, listEqualStakes(240)),
+	), newPlan(
+		newRosterWithStakes(t, listEqualStakes(4)),
+	)
 	for _, test := range []struct {
 		tip        tip
 		isDeleting bool
@@ -358,7 +393,16 @@ func FuzzHandleMessage(f *testing.F) {
 			n.startValidator(v)
 			n.extendChain(store.HeightsPerSegment, nil)
 			if data == nil {
-				requireNoError(t, v.service.convertSegment(t.Context(), 0, v.service.tip.Load().getColumns(0), v.service.readLoggedBlock, nil))
+				requireNoError(
+					t,
+					v.service.convertSegment(
+						t.Context(),
+						0,
+						v.service.tip.Load().getColumns(0),
+						v.service.readLoggedBlock,
+						nil,
+					),
+				)
 				data, shareFS = v.data.Clone(), v.shareFS.Clone()
 			}
 			v.service.HandleMessage(1, message)

@@ -5,7 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -194,6 +196,25 @@ func (s *simulation) changeMember(id chain.ValidatorID, member chain.Member) {
 	}
 }
 
+// fillDisks makes either random members, or those with the most stake, fall behind with their shares. Deletions
+// then happen with few confirmations to spare.
+func (s *simulation) fillDisks() {
+	validators := s.listValidators()
+	slices.SortFunc(validators, func(a, b *testValidator) int {
+		return cmp.Compare(s.roster.Members[b.id].Stake, s.roster.Members[a.id].Stake)
+	})
+	if s.random.IntN(2) == 0 {
+		s.random.Shuffle(len(validators), reflect.Swapper(validators))
+	}
+	fullCount := len(validators)/4 + s.random.IntN(len(validators)/2)
+	for index, v := range validators {
+		v.shareFS.SetCapacity(math.MaxInt64)
+		if index < fullCount {
+			v.shareFS.SetCapacity(1)
+		}
+	}
+}
+
 func (s *simulation) injectFault() {
 	validators := s.listValidators()
 	v := validators[s.random.IntN(len(validators))]
@@ -266,11 +287,17 @@ func drawStakes(random *rand.Rand) []uint64 {
 
 func runSimulation(t *testing.T, seed uint64) {
 	const stepCount, blocksPerStep = 40, 90
-	s := &simulation{testNetwork: newTestNetwork(t, seed, drawStakes(rand.New(rand.NewPCG(seed, 1)))), counts: map[string]int{}}
+	s := &simulation{
+		testNetwork: newTestNetwork(t, seed, drawStakes(rand.New(rand.NewPCG(seed, 1)))),
+		counts:      map[string]int{},
+	}
 	s.onRemove, s.lossRate = s.checkRemoval, 0.01
 	s.validators[1].keepsFullCopy = seed%4 == 0
 	s.startAll()
 	for step := range stepCount {
+		if step%9 == 0 {
+			s.fillDisks()
+		}
 		s.extendChain(blocksPerStep, nil)
 		for range s.random.IntN(4) {
 			s.injectFault()
@@ -293,6 +320,7 @@ func runSimulation(t *testing.T, seed uint64) {
 	for _, v := range s.listValidators() {
 		s.stopValidator(v)
 		s.update(func() { v.behavior, s.lossRate = answersTruthfully, 0 })
+		v.shareFS.SetCapacity(math.MaxInt64)
 		s.startValidator(v)
 	}
 	s.extendChain(1, nil)
@@ -316,7 +344,13 @@ func runSimulation(t *testing.T, seed uint64) {
 	}
 	s.faultMutex.Lock()
 	defer s.faultMutex.Unlock()
-	t.Logf("%d members, %d lying at the end, %d deletions, faults %v", len(order), failed.Count(), s.removalCount, s.counts)
+	t.Logf(
+		"%d members, %d lying at the end, %d deletions, faults %v",
+		len(order),
+		failed.Count(),
+		s.removalCount,
+		s.counts,
+	)
 }
 
 // The seed fixes the roster, the blocks and the faults, but not the interleaving of goroutines or the choice of peers.

@@ -24,11 +24,13 @@ func VerifyShare(ctx context.Context, fs vfs.FS, report func(line string)) error
 			return err
 		}
 		intact := s.getFiles(start)
-		state := fmt.Sprintf("%d columns intact, %d damaged", intact.columns.count(), listed.columns.subtract(intact.columns).count())
+		intactCount := intact.columns.count()
+		state := fmt.Sprintf("%d columns intact, %d damaged", intactCount, listed.columns.count()-intactCount)
 		if !intact.hasIndex() {
 			state = "manifest or proofs missing or damaged"
 		}
-		if intact.columns != listed.columns || intact.hasManifest != listed.hasManifest || intact.hasProofs != listed.hasProofs {
+		if intact.columns != listed.columns || intact.hasManifest != listed.hasManifest ||
+			intact.hasProofs != listed.hasProofs {
 			damagedCount++
 		}
 		report(fmt.Sprintf("share of blocks %d to %d: %s", getFirstHeight(start), getLastHeight(start), state))

@@ -120,7 +120,13 @@ func codeSyntheticSegment(t *testing.T, directory string, peakCount int) time.Du
 		}
 		requireNoError(t, blocks.Append(block.buildRecord(0)))
 	}
-	s, err := Open(Config{FS: fs, Blocks: blocks, GetSlotOffset: func() time.Duration { return slotLength * idleStartPercent / 100 }})
+	s, err := Open(
+		Config{
+			FS:            fs,
+			Blocks:        blocks,
+			GetSlotOffset: func() time.Duration { return slotLength * idleStartPercent / 100 },
+		},
+	)
 	requireNoError(t, err)
 	s.SetTip(store.HeightsPerSegment, newRosterWithStakes(t, listEqualStakes(240)), chain.VoteKey{})
 	start := time.Now()
