@@ -39,7 +39,7 @@ half go free. A lower threshold would let a faulty third frame honest mixes.
 
 With 240 real mixers on a simulated clock and 24 droppers, a third named 15 of them after six slots and all after eight, and nobody named an
 honest mix (one run). A middle sent 16 probes per slot before and up to 108 meanwhile. With 30 whole validators, three droppers left the
-live set after 61 to 82 s (three runs); on f4269c2 not in five minutes.
+live set after 61 to 82 s (five runs); on f4269c2 not in five minutes.
 
 An excluded mix is not waited for, so probes cannot show that it has healed. It returns by time, and a persistent dropper costs a few slots
 at doubling intervals.

@@ -56,7 +56,9 @@ func (s *Status) ComputeQuorumMargin() float64 {
 // CountToleratedFailures returns how many more validators may fail, whichever they are, or -1 if those that vote
 // reliably are no quorum.
 func (s *Status) CountToleratedFailures() int {
-	members := slices.SortedFunc(slices.Values(s.Members), func(a, b MemberStatus) int { return cmp.Compare(b.Stake, a.Stake) })
+	members := slices.SortedFunc(slices.Values(s.Members), func(a, b MemberStatus) int {
+		return cmp.Compare(b.Stake, a.Stake)
+	})
 	count, stake := -1, s.ReliableStake
 	for _, member := range members {
 		if member.State == MemberVoting && s.isQuorum(stake) {
@@ -130,7 +132,8 @@ func (s *Status) findProblem() string {
 	case len(s.listNames(MemberUnreachable)) == len(s.Members)-1 && !s.isQuorum(s.ReachableStake):
 		return "cut off: it reaches no other validator"
 	case 3*s.ReachableStake < s.TotalStake:
-		return fmt.Sprintf("cut off or halted, no quorum: it reaches only stake %d of %d", s.ReachableStake, s.TotalStake)
+		return fmt.Sprintf("cut off or halted, no quorum: it reaches only stake %d of %d", s.ReachableStake,
+			s.TotalStake)
 	case !s.isQuorum(s.ReachableStake):
 		return fmt.Sprintf("halted, no quorum: it reaches only stake %d of %d", s.ReachableStake, s.TotalStake)
 	case s.Condition == peerwatch.Delayed.String():
@@ -162,7 +165,9 @@ func (s *Status) findProblem() string {
 
 // listMembers returns the state of each member of the roster after the last block, and this validator's own condition.
 // A validator that is not a member has no links, so it knows nothing of the others.
-func (n *Node) listMembers(directory *chain.Directory, self chain.ValidatorID, voters chain.Bitmap) (members []MemberStatus, condition string) {
+func (n *Node) listMembers(
+	directory *chain.Directory, self chain.ValidatorID, voters chain.Bitmap,
+) (members []MemberStatus, condition string) {
 	if !directory.Roster.Has(self) {
 		return nil, ""
 	}

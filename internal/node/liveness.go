@@ -42,8 +42,10 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 			links.Send(uint16(to), egress.ClassMix, reliable, message)
 		},
 		Links: watchedLinks{links}, IsBlocked: n.isReplicaBlocked,
-		GetLastBlock: func() (uint64, time.Time) { return n.chainState.Load().Proof.Header.Height, *n.committedAt.Load() },
-		OnChange:     n.signalVerdictChange,
+		GetLastBlock: func() (uint64, time.Time) {
+			return n.chainState.Load().Proof.Header.Height, *n.committedAt.Load()
+		},
+		OnChange: n.signalVerdictChange,
 		OnEvaluate: func(verdict *peerwatch.Verdict) {
 			n.lateness.rotate(time.Now(), n.transport.scheduler.GetStatistics().MixLateness)
 			n.mixer.ReportSuspects(verdict.GetSuspects())
@@ -52,7 +54,8 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 	})
 }
 
-// lowCoverageThreshold evaluations in a row leave time for a certificate or a block to name middles that have really failed.
+// lowCoverageThreshold evaluations in a row leave time for a certificate or a block to name middles that have really
+// failed.
 const lowCoverageThreshold = 2
 
 // checkMiddleCoverage counts the evaluations in which this validator suspects most of the middles that phones route
@@ -97,7 +100,8 @@ func (n *Node) distributeVerdicts(ctx context.Context) error {
 		n.mixer.SetSuspects(verdict.GetSuspects())
 		// The headers of an entry that lags cannot tell its phones that it is excluded.
 		isLagging := self < chain.MaxValidators && verdict.Conditions[self] == peerwatch.Lagging
-		n.transport.phones.SetIsolated(n.isIsolated.Load() || isLagging || n.lowCoverageCount.Load() >= lowCoverageThreshold)
+		n.transport.phones.SetIsolated(n.isIsolated.Load() || isLagging ||
+			n.lowCoverageCount.Load() >= lowCoverageThreshold)
 		n.newVerdict.Store(verdict)
 		n.inbox.wake()
 	}

@@ -68,7 +68,8 @@ func (s *Status) describeMargin() string {
 // listSuspects returns the members that answer and still deliver badly, each with the reason.
 func (s *Status) listSuspects() (descriptions []string) {
 	for _, member := range s.Members {
-		if condition := member.Condition; condition != "" && condition != peerwatch.Silent.String() && member.State != MemberAbstaining {
+		if condition := member.Condition; condition != "" && condition != peerwatch.Silent.String() &&
+			member.State != MemberAbstaining {
 			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", member.Name, condition))
 		}
 	}
@@ -99,7 +100,8 @@ func (s *Status) listNetworkRows() []ReportRow {
 		stopText = "no, " + obstacle
 	}
 	rows := []ReportRow{
-		{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 || s.ComputeQuorumMargin() < minQuorumMargin},
+		{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 ||
+			s.ComputeQuorumMargin() < minQuorumMargin},
 		{"Safe to stop", stopText, false},
 		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
 		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
@@ -107,7 +109,8 @@ func (s *Status) listNetworkRows() []ReportRow {
 	}
 	for index, layer := range s.Layers {
 		text := fmt.Sprintf("%d of %d live", layer.Live, layer.Members)
-		rows = append(rows, ReportRow{fmt.Sprintf("Layer %d", index+1), text, 100*layer.Live < minLivePercent*layer.Members})
+		rows = append(rows, ReportRow{fmt.Sprintf("Layer %d", index+1), text,
+			100*layer.Live < minLivePercent*layer.Members})
 	}
 	return rows
 }
@@ -126,8 +129,9 @@ func (s *Status) ListReportRows() []ReportRow {
 		rows = slices.Concat([]ReportRow{identity}, rows, s.listNetworkRows())
 	}
 	lossRatio := s.Mix.Loops.FailureRatio
+	lossText := fmt.Sprintf("%.1f%% in the last six slots, on paths without a suspect", 100*lossRatio)
 	rows = append(rows, []ReportRow{
-		{"Loop loss", fmt.Sprintf("%.1f%% in the last six slots, on paths without a suspect", 100*lossRatio), lossRatio > maxLoopFailures},
+		{"Loop loss", lossText, lossRatio > maxLoopFailures},
 		{"Mix lateness", fmt.Sprintf("p99 at most %v", s.RecentLatenessP99), s.RecentLatenessP99 > maxLateness},
 		{"Queue depth", fmt.Sprintf("%d packets, %d transactions", s.Mix.QueueDepth, s.Replica.PoolSize), false},
 		{"Connections", fmt.Sprintf("%d validators, %d phones", s.ConnectedPeers, s.PhoneCount), false},

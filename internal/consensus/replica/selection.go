@@ -18,8 +18,8 @@ const (
 	unrestrictedRoundPeriod = 4
 )
 
-// selectEligible returns the live members, unless they are less than a quorum. A partition can leave such a set, and if it
-// held only faulty validators they could propose every block and never include the reports that restore the others.
+// selectEligible returns the live members, unless they are less than a quorum. A partition can leave such a set, and if
+// it held only faulty validators they could propose every block and never include the reports that restore the others.
 func selectEligible(directory *chain.Directory) chain.Bitmap {
 	roster := directory.Roster
 	if live := directory.Live.Intersect(roster.Occupied()); roster.IsQuorum(roster.SumStake(live)) {
@@ -30,8 +30,9 @@ func selectEligible(directory *chain.Directory) chain.Bitmap {
 
 // SelectProposer returns the proposer of round at height. directory is the one after the previous block.
 //
-// Each draw is over all members, and is repeated only if its member is not eligible. So a change of one member's liveness
-// never moves a turn away from a live member, and faulty members gain nothing by choosing which of them are live.
+// Each draw is over all members, and is repeated only if its member is not eligible. So a change of one member's
+// liveness never moves a turn away from a live member, and faulty members gain nothing by choosing which of them are
+// live.
 func SelectProposer(directory *chain.Directory, height uint64, round tendermint.Round) chain.ValidatorID {
 	roster := directory.Roster
 	eligible := selectEligible(directory)
@@ -62,7 +63,9 @@ func findStakeOwner(roster *chain.Roster, fraction uint64) (owner chain.Validato
 // SelectCollectors returns up to count live validators that aggregate the votes of round at height. They are
 // evenly spaced, since adjacent IDs tend to fail together, and exclude the proposer, whose uplink is busy.
 // The positions do not depend on the live set, as in SelectProposer. An empty result means that votes go to all.
-func SelectCollectors(directory *chain.Directory, height uint64, round tendermint.Round, count int) (collectors chain.Bitmap) {
+func SelectCollectors(
+	directory *chain.Directory, height uint64, round tendermint.Round, count int,
+) (collectors chain.Bitmap) {
 	eligible := selectEligible(directory)
 	eligible.Clear(SelectProposer(directory, height, round))
 	ids := slices.Collect(directory.Roster.Occupied().All())

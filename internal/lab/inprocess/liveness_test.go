@@ -65,14 +65,16 @@ func TestTenthOfTheValidatorsSickIsExcludedInThreeSlotsAndReturns(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			Run(t, 30, func(t *testing.T, n *Network) {
-				setActive := n.setLinkFaults(map[int]linkFault{entryIndex: create[0](n), middleIndex: create[1](n), exitIndex: create[2](n)})
+				setActive := n.setLinkFaults(map[int]linkFault{entryIndex: create[0](n), middleIndex: create[1](n),
+					exitIndex: create[2](n)})
 				phones := n.openPhones(AccountCount)
 				time.AfterFunc(n.Genesis.Parameters.BlockInterval, func() { setActive(true) })
 				onset := n.measurePayments(phones, 2)
 				sustained := n.measurePayments(phones, *slotCount)
 				t.Logf("onset: %v; then: %v", onset, sustained)
 				if onset.p99 > 25*time.Second || sustained.p99 > 15*time.Second {
-					t.Errorf("the p99 is %v at the onset and then %v, expected at most 25 and 15 s", onset.p99, sustained.p99)
+					t.Errorf("the p99 is %v at the onset and then %v, expected at most 25 and 15 s", onset.p99,
+						sustained.p99)
 				}
 				if excluded := n.listExcluded(); !slices.Equal(excluded, []int{entryIndex, middleIndex, exitIndex}) {
 					t.Errorf("validators %v are excluded, expected the three sick ones", excluded)
@@ -100,7 +102,8 @@ func TestTenthOfTheMixesDroppingPayloadIsExcludedWithinTenSlots(t *testing.T) {
 			Run(t, 30, func(t *testing.T, n *Network) {
 				createFault := func(layer int, dropsInbound bool) linkFault {
 					return func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
-						return 0, isInbound == dropsInbound && len(datagram.Data) >= minOnionSize && n.findLayer(datagram) == layer
+						return 0, isInbound == dropsInbound && len(datagram.Data) >= minOnionSize &&
+							n.findLayer(datagram) == layer
 					}
 				}
 				setActive := n.setLinkFaults(map[int]linkFault{
@@ -114,7 +117,8 @@ func TestTenthOfTheMixesDroppingPayloadIsExcludedWithinTenSlots(t *testing.T) {
 				n.WaitUntil("the exclusion", func() bool { return len(n.listExcluded()) >= 3 })
 				elapsed, excluded := time.Since(startedAt), n.listExcluded()
 				t.Logf("validators %v are excluded after %v", excluded, elapsed)
-				if elapsed > 10*n.Genesis.Parameters.BlockInterval || !slices.Equal(excluded, []int{entryIndex, middleIndex, exitIndex}) {
+				if elapsed > 10*n.Genesis.Parameters.BlockInterval ||
+					!slices.Equal(excluded, []int{entryIndex, middleIndex, exitIndex}) {
 					t.Fatal("expected the three droppers within ten slots")
 				}
 				requireUnaffected(t, n.measurePayments(phones, 4))
@@ -130,7 +134,8 @@ func TestSlowLinksAreNotExcluded(t *testing.T) {
 	Run(t, 12, func(t *testing.T, n *Network) {
 		slowLink := func(isInbound bool, _ udp.Datagram) (time.Duration, bool) {
 			delay := 60*time.Millisecond + rand.N(20*time.Millisecond)
-			if offset := n.getSlotOffset(); isInbound && offset > 1500*time.Millisecond && offset < 6500*time.Millisecond {
+			if offset := n.getSlotOffset(); isInbound && offset > 1500*time.Millisecond &&
+				offset < 6500*time.Millisecond {
 				delay += 250 * time.Millisecond
 			}
 			return delay, rand.Float64() < 0.01
@@ -140,7 +145,8 @@ func TestSlowLinksAreNotExcluded(t *testing.T) {
 		setActive(true)
 		for range 3 * *slotCount {
 			n.sleepUntilSlot(1)
-			if excluded, count := n.listExcluded(), n.GetStatus(0).Mix.SuspicionCertificates; excluded != nil || count > 0 {
+			if excluded, count := n.listExcluded(), n.GetStatus(0).Mix.SuspicionCertificates; excluded != nil ||
+				count > 0 {
 				t.Fatalf("validators %v are excluded, with %d certificates", excluded, count)
 			}
 		}
@@ -161,7 +167,8 @@ func TestSickMixIsCertifiedDuringAHalt(t *testing.T) {
 		status := n.GetStatus(0)
 		expected := []chain.ValidatorID{middleIndex, 8, 9, 10, 11}
 		if !slices.Equal(status.Mix.CertifiedSuspects, expected) || !strings.HasPrefix(status.Problem, "halted") {
-			t.Fatalf("the certificate names %v with the problem %q, expected %v and a halt", status.Mix.CertifiedSuspects, status.Problem, expected)
+			t.Fatalf("the certificate names %v with the problem %q, expected %v and a halt",
+				status.Mix.CertifiedSuspects, status.Problem, expected)
 		}
 	})
 }
@@ -173,7 +180,8 @@ func TestLastMixOfALayerIsNotSafeToStop(t *testing.T) {
 		n.StopValidators(1)
 		n.sleepUntilSlot(2)
 		if last, other := n.GetStatus(middleIndex), n.GetStatus(0); last.MayStop() || !other.MayStop() {
-			t.Fatalf("MayStop is %v for the last middle and %v for one of three entries", last.MayStop(), other.MayStop())
+			t.Fatalf("MayStop is %v for the last middle and %v for one of three entries", last.MayStop(),
+				other.MayStop())
 		}
 		n.StopValidators(middleIndex)
 		n.sleepUntilSlot(2)
@@ -193,7 +201,8 @@ func TestPeersThatCannotReceiveDoNotMakeAStopSafe(t *testing.T) {
 		setActive(true)
 		n.sleepUntilSlot(2)
 		if status := n.GetStatus(11); status.MayStop() || !status.Ready {
-			t.Fatalf("MayStop is %v with the problem %q, expected a ready validator that the quorum needs", status.MayStop(), status.Problem)
+			t.Fatalf("MayStop is %v with the problem %q, expected a ready validator that the quorum needs",
+				status.MayStop(), status.Problem)
 		}
 	})
 }
@@ -215,8 +224,10 @@ func TestThreeValidatorsCannotPreventSuspicionCertificates(t *testing.T) {
 				phones := n.openPhones(AccountCount)
 				for quarter, fault := range faults {
 					fault.Store(new(linkFault(func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
-						isInQuarter := slices.IndexFunc(n.Genesis.Members, func(member chain.Member) bool { return member.Address == datagram.Address.String() })%4 == quarter
-						return 0, withholdsHeartbeats && !isInbound && isInQuarter && n.getSlotOffset() > 4400*time.Millisecond
+						isInQuarter := slices.IndexFunc(n.Genesis.Members,
+							func(member chain.Member) bool { return member.Address == datagram.Address.String() })%4 == quarter
+						return 0, withholdsHeartbeats && !isInbound && isInQuarter &&
+							n.getSlotOffset() > 4400*time.Millisecond
 					})))
 				}
 				n.sleepUntilSlot(2)

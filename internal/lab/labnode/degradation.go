@@ -74,7 +74,8 @@ func (d *degrader) sumDelays() (added, syncDelay time.Duration) {
 func (d *degrader) removeLost(batch []udp.Datagram, isInbound bool) []udp.Datagram {
 	for _, degradation := range d.listDegradations() {
 		now := time.Now()
-		batch = slices.DeleteFunc(slices.Clone(batch), func(udp.Datagram) bool { return degradation.isLost(now, isInbound) })
+		batch = slices.DeleteFunc(slices.Clone(batch),
+			func(udp.Datagram) bool { return degradation.isLost(now, isInbound) })
 	}
 	return batch
 }

@@ -25,7 +25,8 @@ func TestLossesApplyToTheirDirectionAndCombine(t *testing.T) {
 	d.current.Store(&[]Degradation{{InboundLoss: 0.3}, {InboundLoss: 0.5}})
 	batch := make([]udp.Datagram, 20_000)
 	inboundShare := float64(len(d.removeLost(batch, true))) / float64(len(batch))
-	if outboundCount := len(d.removeLost(batch, false)); math.Abs(inboundShare-0.35) > 0.03 || outboundCount != len(batch) {
+	if outboundCount := len(d.removeLost(batch, false)); math.Abs(inboundShare-0.35) > 0.03 ||
+		outboundCount != len(batch) {
 		t.Fatalf("%.3f of inbound and %d outbound datagrams pass, expected 0.35 and all", inboundShare, outboundCount)
 	}
 }
@@ -46,7 +47,8 @@ func TestOutagesRepeatAndDelaysKeepTheOrder(t *testing.T) {
 			datagram := <-conn.sent
 			expected := time.Duration(second)*time.Second + 20500*time.Millisecond
 			if datagram.Data[0] != second || time.Since(start) != expected {
-				t.Errorf("datagram %d left at %v, expected %d at %v", datagram.Data[0], time.Since(start), second, expected)
+				t.Errorf("datagram %d left at %v, expected %d at %v", datagram.Data[0], time.Since(start), second,
+					expected)
 			}
 		}
 		close(d.delayed)

@@ -15,8 +15,8 @@ const (
 )
 
 // estimateDrainSample returns the drainPercentile of the ascending offsets at which a slot's packets ended their
-// delays. Senders choose the delays, and a faulty entry can send this exit more packets than all phones do. So the result
-// is bounded by what honest delays and the transit time of this exit's own probes explain.
+// delays. Senders choose the delays, and a faulty entry can send this exit more packets than all phones do. So the
+// result is bounded by what honest delays and the transit time of this exit's own probes explain.
 func (m *Mixer) estimateDrainSample(offsets []time.Duration) time.Duration {
 	meanDelay := m.getParameters().MeanHopDelay
 	bound := meanDelay*delayBoundHalves/2 + transitSlackHops*meanDelay

@@ -8,14 +8,17 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
-// A lost probe implicates two mixes. Follow-up probes, each with another second mix, then run a sequential test of each.
+// A lost probe implicates two mixes. Follow-up probes, each with another second mix, then run a sequential test of
+// each.
 const (
-	// Screening passes through every mix of the other layers once in screeningSlots, with at least minScreeningCount per slot.
+	// Screening passes through every mix of the other layers once in screeningSlots, with at least minScreeningCount
+	// per slot.
 	screeningSlots, minScreeningCount = 5, 3
 	// A mix with one loss gets firstFollowUpCount probes, and one with more gets followUpCount per slot.
 	firstFollowUpCount, followUpCount = 2, 5
-	// A loss adds 1 to the score and an answer subtracts answerWeight, so the score rises only above a loss of two-thirds.
-	// If a third of the second mixes are faulty, an honest one reaches dropperScore after 1 of 20,000 first losses.
+	// A loss adds 1 to the score and an answer subtracts answerWeight, so the score rises only above a loss of
+	// two-thirds. If a third of the second mixes are faulty, an honest one reaches dropperScore after 1 of 20,000 first
+	// losses.
 	answerWeight, dropperScore = 2, 10
 	// probationScore is where a former dropper starts.
 	probationScore = 5
@@ -26,7 +29,8 @@ const (
 type dropScore struct {
 	linkKey chain.Key
 	score   int
-	// The mix counts as a dropper before excludedUntil. excludedSlots is the length of that period, or 0 after its probation.
+	// The mix counts as a dropper before excludedUntil. excludedSlots is the length of that period, or 0 after its
+	// probation.
 	excludedUntil, excludedSlots uint64
 }
 
@@ -37,9 +41,11 @@ type dropScores struct {
 	unscreened [chain.LayerCount + 1][]chain.ValidatorID
 }
 
-// update counts the finished probes and returns the droppers as of slot. They are at most a third of a layer, which bounds
-// what the faulty majority of another layer could exclude.
-func (s *dropScores) update(roster *chain.Roster, usable chain.Bitmap, finished []*probe, slot uint64) (droppers chain.Bitmap) {
+// update counts the finished probes and returns the droppers as of slot. They are at most a third of a layer, which
+// bounds what the faulty majority of another layer could exclude.
+func (s *dropScores) update(
+	roster *chain.Roster, usable chain.Bitmap, finished []*probe, slot uint64,
+) (droppers chain.Bitmap) {
 	// If every probe is lost, the cause is this validator or the whole network.
 	if slices.ContainsFunc(finished, func(p *probe) bool { return p.outcome == probeAnswered }) {
 		for _, p := range finished {
@@ -86,9 +92,12 @@ func (s *dropScore) recordOutcome(isAnswered bool) {
 }
 
 // planProbes returns the paths and targets of one slot's probes of member self.
-func (s *dropScores) planProbes(roster *chain.Roster, usable chain.Bitmap, self chain.ValidatorID, random *rand.Rand) (probes []*probe) {
+func (s *dropScores) planProbes(
+	roster *chain.Roster, usable chain.Bitmap, self chain.ValidatorID, random *rand.Rand,
+) (probes []*probe) {
 	listShuffled := func(layer int) []chain.ValidatorID {
-		ids := slices.DeleteFunc(slices.Clone(roster.Layer(layer)), func(id chain.ValidatorID) bool { return !usable.Has(id) })
+		ids := slices.DeleteFunc(slices.Clone(roster.Layer(layer)),
+			func(id chain.ValidatorID) bool { return !usable.Has(id) })
 		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		return ids
 	}
@@ -125,7 +134,8 @@ func (s *dropScores) planProbes(roster *chain.Roster, usable chain.Bitmap, self 
 	}
 	getScore := func(id chain.ValidatorID) int { return s.byID.Get(id).score }
 	for side, candidates := range mixes {
-		partners := slices.DeleteFunc(slices.Clone(mixes[1-side]), func(id chain.ValidatorID) bool { return getScore(id) > 1 })
+		partners := slices.DeleteFunc(slices.Clone(mixes[1-side]),
+			func(id chain.ValidatorID) bool { return getScore(id) > 1 })
 		byScore := slices.SortedStableFunc(slices.Values(candidates), func(a, b chain.ValidatorID) int {
 			return cmp.Compare(getScore(b), getScore(a))
 		})

@@ -98,9 +98,11 @@ func (m *Mixer) advanceLoops(now time.Time) time.Time {
 func (m *Mixer) drawLoopPath(view *chain.View) [2]chain.ValidatorID {
 	random, layer := m.random.Rand, m.getLayer(m.state.Self)
 	if layer == chain.LayerMiddle {
-		return [2]chain.ValidatorID{m.state.Self, view.DrawMix([...]int{chain.LayerEntry, chain.LayerExit}[random.IntN(2)], random)}
+		farLayer := [...]int{chain.LayerEntry, chain.LayerExit}[random.IntN(2)]
+		return [2]chain.ValidatorID{m.state.Self, view.DrawMix(farLayer, random)}
 	}
-	return [2]chain.ValidatorID{view.DrawMix(chain.LayerMiddle, random), view.DrawMix(chain.LayerEntry+chain.LayerExit-layer, random)}
+	farLayer := chain.LayerEntry + chain.LayerExit - layer
+	return [2]chain.ValidatorID{view.DrawMix(chain.LayerMiddle, random), view.DrawMix(farLayer, random)}
 }
 
 // sendLoop injects a loop as if it had arrived from a phone at start.
@@ -115,7 +117,8 @@ func (m *Mixer) sendLoop(start time.Time) {
 		return
 	}
 	duration := drawn.EntryDelay + drawn.Middle.Delay + drawn.Exit.Delay + loopReplyHops*parameters.MeanHopDelay
-	loop := &pendingLoop{path, envelope.GetReplyKeys(), start.Add(duration + loopTransitAllowance), slices.ContainsFunc(path[:], m.suspects.Has)}
+	loop := &pendingLoop{path, envelope.GetReplyKeys(), start.Add(duration + loopTransitAllowance),
+		slices.ContainsFunc(path[:], m.suspects.Has)}
 	packet := envelope.Seal(message.EncodeBody(message.BodyLoop, nil))
 	reason := m.forward(start.Add(drawn.EntryDelay), path[0], &circuit{label: label, loop: loop}, packet)
 	m.countDrop(reason)

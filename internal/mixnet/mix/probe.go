@@ -11,12 +11,14 @@ import (
 )
 
 // A probe is a cover payload packet of a validator, which no middle or exit can tell from a phone's. Its sender is the
-// hop of its own layer, so it tests one mix of each other layer. A middle or an exit gives it to the entry, as a phone does.
+// hop of its own layer, so it tests one mix of each other layer. A middle or an exit gives it to the entry, as a phone
+// does.
 
 const (
 	// Probes leave a probeLeadDivisor-th of a slot before the boundary.
 	probeLeadDivisor = 10
-	// maxRelayedProbes bounds the probes of one sender that an entry forwards in a slot, and those that it refuses explicitly.
+	// maxRelayedProbes bounds the probes of one sender that an entry forwards in a slot, and those that it refuses
+	// explicitly.
 	maxRelayedProbes = followUpCount + 3
 	probeMarkerSize  = 16
 )
@@ -58,7 +60,8 @@ type prober struct {
 	scores   dropScores
 }
 
-// advanceProbes scores the finished probes and sends those of the next slot, when that is due. It returns the next deadline.
+// advanceProbes scores the finished probes and sends those of the next slot, when that is due. It returns the next
+// deadline.
 func (m *Mixer) advanceProbes(now time.Time) time.Time {
 	state, slot := &m.prober, m.currentSlot+1
 	if m.config.OnDroppers == nil || !HoldsReplies(m.config.Genesis) || state.sentSlot == slot {
@@ -106,7 +109,8 @@ func (m *Mixer) sendProbe(now time.Time, slot uint64, p *probe) {
 		return
 	}
 	_, _ = m.random.Read(p.marker[:]) // It cannot fail.
-	p.slot, p.replyKeys, p.totalDelay = slot, envelope.GetReplyKeys(), drawn.EntryDelay+drawn.Middle.Delay+drawn.Exit.Delay
+	p.slot, p.replyKeys = slot, envelope.GetReplyKeys()
+	p.totalDelay = drawn.EntryDelay + drawn.Middle.Delay + drawn.Exit.Delay
 	body := message.EncodeBody(message.BodyCover, nil)
 	if p.path[2] == m.state.Self { // Any other exit would see the marker.
 		body = message.EncodeBody(message.BodyCover, p.marker[:])
@@ -117,9 +121,13 @@ func (m *Mixer) sendProbe(now time.Time, slot uint64, p *probe) {
 		key := circuitKey{entry, onion.GetCircuitID(packet)}
 		m.getSlotState(slot).circuits[key] = &circuit{label: onion.Label{Slot: label.Slot}, probe: p}
 		m.sendAt(now, entry, message.Probe{Slot: label.Slot, Instruction: drawn.GetEntryInstruction(), Packet: packet})
-	} else if reason := m.forward(m.getSlotStart(slot).Add(drawn.EntryDelay), middle, &circuit{label: label, probe: p}, packet); reason != "" {
-		m.countDrop(reason)
-		return
+	} else {
+		departure := m.getSlotStart(slot).Add(drawn.EntryDelay)
+		reason := m.forward(departure, middle, &circuit{label: label, probe: p}, packet)
+		if reason != "" {
+			m.countDrop(reason)
+			return
+		}
 	}
 	m.prober.pending = append(m.prober.pending, p)
 	m.statistics.ProbesSent++
@@ -143,7 +151,8 @@ func (m *Mixer) relayProbe(at time.Time, from chain.ValidatorID, received messag
 	default:
 		reason = m.forward(departure, middle, upstream, received.Packet)
 	}
-	if refusalCounts := m.getSlotState(m.currentSlot).probeRefusalCounts; reason != "" && refusalCounts[from] < maxRelayedProbes {
+	refusalCounts := m.getSlotState(m.currentSlot).probeRefusalCounts
+	if reason != "" && refusalCounts[from] < maxRelayedProbes {
 		refusalCounts[from]++
 		m.sendProbeReply(at, upstream, refusedReply)
 	}

@@ -31,7 +31,8 @@ func startProbingNetwork(t *testing.T, validatorCount int, adjustments ...func(*
 	return network
 }
 
-// runSlots commits a block 5 s into each of the next slots, and returns after the probes of the following one have left.
+// runSlots commits a block 5 s into each of the next slots, and returns after the probes of the following one have
+// left.
 func (n *testNetwork) runSlots(count int) {
 	for range count {
 		start := (time.Since(n.Genesis.Time) + slotLength/2).Truncate(slotLength)
@@ -101,7 +102,8 @@ func TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn(t *testing.T) {
 				network := startProbingNetwork(t, 30)
 				network.update(func() { setFault(network) })
 				network.runSlots(8)
-				if certifiable, accused := network.listCertifiableDroppers(faulty); certifiable != faulty || accused != faulty {
+				if certifiable, accused := network.listCertifiableDroppers(faulty); certifiable != faulty ||
+					accused != faulty {
 					t.Fatalf("a third names %v and some name %v, expected 3, 4 and 5",
 						slices.Collect(certifiable.All()), slices.Collect(accused.All()))
 				}
@@ -120,7 +122,9 @@ func TestLessThanAThirdCannotFrameAMix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(3, 4, 5, 6, 7, 8, 9, 10, 11)
 		network.blockMessages(func(sent sentMessage) bool {
-			return isBatchedPacket(sent) && (faulty.Has(sent.from) && sent.to == middleID || sent.from == middleID && faulty.Has(sent.to))
+			isInbound := faulty.Has(sent.from) && sent.to == middleID
+			isOutbound := sent.from == middleID && faulty.Has(sent.to)
+			return isBatchedPacket(sent) && (isInbound || isOutbound)
 		})
 		for range 20 {
 			network.runSlots(1)
@@ -137,7 +141,8 @@ func TestEntryRelaysOneProbePerExitAndMiddle(t *testing.T) {
 		network.advanceTo(19 * time.Second)
 		for _, sender := range []chain.ValidatorID{exitID, exitID, 3, 4} {
 			envelope := network.buildEnvelope(2, middleID, exitID)
-			relayed := message.Probe{Slot: 2, Instruction: envelope.Route.GetEntryInstruction(), Packet: envelope.Seal(coverBody)}
+			relayed := message.Probe{Slot: 2, Instruction: envelope.Route.GetEntryInstruction(),
+				Packet: envelope.Seal(coverBody)}
 			network.getMixer(entryID).HandleMessage(sender, relayed.Encode())
 		}
 		network.advanceTo(21 * time.Second)
@@ -198,7 +203,8 @@ func TestFloodOfOneEntryRaisesTheDrainTimeByLessThanHalfASecond(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				network.getMixer(middle).HandleMessage(entryID, message.Packet{Label: label, Data: envelope.Seal(coverBody)}.Encode())
+				network.getMixer(middle).HandleMessage(entryID, message.Packet{Label: label,
+					Data: envelope.Seal(coverBody)}.Encode())
 			}
 			network.runSlots(1)
 		}

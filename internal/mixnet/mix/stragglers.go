@@ -8,7 +8,8 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
-// A batch waits up to a timeout for its last bundles. These rules keep a few mixes from using that timeout in every slot.
+// A batch waits up to a timeout for its last bundles. These rules keep a few mixes from using that timeout in every
+// slot.
 const (
 	// One in stragglerDivisor mixes of a layer, and at least one, count as stragglers once all others have delivered.
 	stragglerDivisor = 16
@@ -34,7 +35,9 @@ func (m *Mixer) isDelivering(id chain.ValidatorID) bool {
 }
 
 // getStragglerDeadline returns when to stop waiting for pending, or zero while too many bundles are missing.
-func (m *Mixer) getStragglerDeadline(now time.Time, slot uint64, batch *replyBatch, pending chain.Bitmap) (deadline time.Time) {
+func (m *Mixer) getStragglerDeadline(
+	now time.Time, slot uint64, batch *replyBatch, pending chain.Bitmap,
+) (deadline time.Time) {
 	if batch.stragglersSince.IsZero() {
 		pendingCount := 0
 		for id := range pending.All() {
@@ -92,8 +95,8 @@ func (m *Mixer) chargeWait(now time.Time, batch *replyBatch, id chain.ValidatorI
 	record.debt = min(max(record.debt-allowance, 0), m.getBatchTimeout()-allowance)
 }
 
-// getBatchTimeout counts from when half of the bundles have arrived, so it holds at any load. An entry's is longer, since
-// it includes a middle's.
+// getBatchTimeout counts from when half of the bundles have arrived, so it holds at any load. An entry's is longer,
+// since it includes a middle's.
 func (m *Mixer) getBatchTimeout() time.Duration {
 	timeout := m.getParameters().ReplyDrain
 	if m.getLayer(m.state.Self) == chain.LayerEntry {

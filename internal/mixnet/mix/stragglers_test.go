@@ -11,8 +11,11 @@ import (
 )
 
 // measureBundleDelay delays the bundles of validator late by getDelay of the slot. It returns the mean delay that this
-// adds to a phone's frames from the fourth slot on, and the number of slots in which a payment through late was answered.
-func measureBundleDelay(t *testing.T, late chain.ValidatorID, getDelay func(slot uint32) time.Duration) (added time.Duration, answerCount int) {
+// adds to a phone's frames from the fourth slot on, and the number of slots in which a payment through late was
+// answered.
+func measureBundleDelay(
+	t *testing.T, late chain.ValidatorID, getDelay func(slot uint32) time.Duration,
+) (added time.Duration, answerCount int) {
 	const firstSlot, warmUpSlots, slotCount = 2, 3, 12
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 12, chain.ScheduleSlotted, nil)

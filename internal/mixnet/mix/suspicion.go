@@ -82,7 +82,8 @@ func (m *Mixer) signStatement(state *ChainState, entry chain.ValidatorID, reques
 	}
 	*sentCount++
 	if own.encoded[request.Suspects] == nil {
-		statement := suspicion.Sign(m.config.Signer, m.config.Genesis.ID(), state.Directory.Roster, state.Self, own.slot, request.Suspects)
+		statement := suspicion.Sign(m.config.Signer, m.config.Genesis.ID(), state.Directory.Roster, state.Self,
+			own.slot, request.Suspects)
 		own.encoded[request.Suspects] = message.EncodeSuspicion(statement)
 	}
 	return own.encoded[request.Suspects]
@@ -101,7 +102,8 @@ func (m *Mixer) collectStatement(from chain.ValidatorID, statement suspicion.Cer
 	defer m.certifier.mutex.Unlock()
 	collector, slot := m.certifier.collector, m.readCurrentSlot()
 	if collector == nil || collector.GetSlot() != slot {
-		collector = suspicion.NewCollector(m.config.Genesis.ID(), m.config.Scheme, m.getLatestState().Directory.Roster, slot)
+		collector = suspicion.NewCollector(m.config.Genesis.ID(), m.config.Scheme, m.getLatestState().Directory.Roster,
+			slot)
 		m.certifier.collector = collector
 	}
 	if collector.Add(from, statement) {

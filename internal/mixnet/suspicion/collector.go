@@ -13,7 +13,8 @@ const MaxAttempts = 3
 // Collector builds one slot's certificate at an entry. It is not safe for concurrent use.
 //
 // Only signatures of equal sets aggregate, and a few faulty members can give every validator another set by answering
-// only some of them. So the entry selects a subset that a third of the stake shares, and requests the signatures that it lacks.
+// only some of them. So the entry selects a subset that a third of the stake shares, and requests the signatures that
+// it lacks.
 type Collector struct {
 	chainID chain.Hash
 	scheme  chain.Scheme
@@ -66,8 +67,8 @@ func (c *Collector) includesHonest(members chain.Bitmap) bool {
 	return c.roster.IncludesHonest(c.roster.SumStake(members))
 }
 
-// SelectSuspects starts the next attempt. It returns the request for the members that suspect all of its set but have not
-// signed exactly that. ok is false once the slot has a certificate or no attempt is left.
+// SelectSuspects starts the next attempt. It returns the request for the members that suspect all of its set but have
+// not signed exactly that. ok is false once the slot has a certificate or no attempt is left.
 func (c *Collector) SelectSuspects() (request Request, recipients chain.Bitmap, ok bool) {
 	if c.isCertified || c.attemptCount == MaxAttempts {
 		return request, recipients, false
@@ -98,7 +99,8 @@ func (c *Collector) SelectSuspects() (request Request, recipients chain.Bitmap, 
 	return Request{c.slot, suspects}, c.requested, true
 }
 
-// findCommonSuspects adds suspects, the most suspected first, while the members that suspect all of them have enough stake.
+// findCommonSuspects adds suspects, the most suspected first, while the members that suspect all of them have enough
+// stake.
 func (c *Collector) findCommonSuspects(isEnough func(stake uint64) bool) (suspects, supporters chain.Bitmap) {
 	accusers := make([]chain.Bitmap, len(c.roster.Members))
 	stakes := make([]uint64, len(c.roster.Members))

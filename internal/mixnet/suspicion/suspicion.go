@@ -40,7 +40,9 @@ func (c *Certificate) buildSignBytes(chainID chain.Hash, roster *chain.Roster) [
 }
 
 // Sign returns member self's statement: a Certificate with one signer.
-func Sign(signer chain.Signer, chainID chain.Hash, roster *chain.Roster, self chain.ValidatorID, slot uint64, suspects chain.Bitmap) Certificate {
+func Sign(
+	signer chain.Signer, chainID chain.Hash, roster *chain.Roster, self chain.ValidatorID, slot uint64, suspects chain.Bitmap,
+) Certificate {
 	statement := Certificate{Slot: slot, LivenessReport: chain.LivenessReport{Suspects: suspects}}
 	statement.Signers.Set(self)
 	statement.Signature = signer.Sign(statement.buildSignBytes(chainID, roster))
@@ -85,7 +87,8 @@ func (v *Verifier) Verify(roster *chain.Roster, certificate Certificate) error {
 	}
 	signers := certificate.Signers.Intersect(roster.Occupied())
 	if !roster.IncludesHonest(roster.SumStake(signers)) ||
-		!roster.VerifyAggregate(v.Scheme, certificate.Signers, certificate.buildSignBytes(v.ChainID, roster), certificate.Signature) {
+		!roster.VerifyAggregate(v.Scheme, certificate.Signers, certificate.buildSignBytes(v.ChainID, roster),
+			certificate.Signature) {
 		return ErrInvalid
 	}
 	if v.verified == nil || len(v.verified) >= chain.MaxValidators {

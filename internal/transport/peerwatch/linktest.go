@@ -13,8 +13,8 @@ import (
 //
 // Peers are drawn by stake. Less than a third of it cannot silence all lanes at once, or spoil most of the samples.
 const (
-	// A ping times out after two intervals, which covers two slow links and a full queue on a downlink. Pings precede all
-	// queued messages, so a busy uplink does not delay them.
+	// A ping times out after two intervals, which covers two slow links and a full queue on a downlink. Pings precede
+	// all queued messages, so a busy uplink does not delay them.
 	pingInterval = 500 * time.Millisecond
 	laneCount    = 12
 	// A sample is pingsPerSample consecutive pings of one peer. It is lossy if some, but not all, are answered.
@@ -92,8 +92,8 @@ func (w *Watcher) advanceLinkTest(now time.Time) time.Time {
 	return now.Add(pingInterval)
 }
 
-// evaluatePings finds an outage if the process has stalled, if nothing has come from the peers of the latest round, or if
-// every ping of the previous round has timed out.
+// evaluatePings finds an outage if the process has stalled, if nothing has come from the peers of the latest round, or
+// if every ping of the previous round has timed out.
 func (w *Watcher) evaluatePings(now time.Time, hasStalled bool) {
 	test, links := &w.link, w.config.Links
 	var isAnswered [laneCount]bool

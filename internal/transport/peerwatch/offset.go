@@ -35,7 +35,8 @@ func (w *Watcher) updateOffset(now time.Time) {
 	byOffset := slices.SortedFunc(measured.All(), func(a, b chain.ValidatorID) int {
 		return cmp.Compare(w.peers[a].offset, w.peers[b].offset)
 	})
-	findOffset := func(order iter.Seq2[int, chain.ValidatorID], isEnough func(stake uint64) bool) (offset time.Duration) {
+	findOffset := func(order iter.Seq2[int, chain.ValidatorID],
+		isEnough func(stake uint64) bool) (offset time.Duration) {
 		var stake uint64
 		for _, id := range order {
 			offset, stake = w.peers[id].offset, stake+w.roster.Members[id].Stake

@@ -76,7 +76,8 @@ func startNodes(t *testing.T, clockErrors ...time.Duration) []*testNode {
 			IsReady:      func() bool { return !node.notReady.Load() }, OnChange: func() {},
 			Send: func(to chain.ValidatorID, reliable bool, message []byte) {
 				if node.isDelivered(nodes[to]) && (reliable || !node.lossyLink.Load()) {
-					time.AfterFunc(linkDelay+time.Duration(node.extraDelay.Load()), func() { _ = nodes[to].HandleMessage(chain.ValidatorID(index), message) })
+					time.AfterFunc(linkDelay+time.Duration(node.extraDelay.Load()),
+						func() { _ = nodes[to].HandleMessage(chain.ValidatorID(index), message) })
 				}
 			},
 		})
@@ -95,7 +96,8 @@ func TestNetworkTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {
 		nodes := startNodes(t, 72*time.Hour, 0, -time.Hour, 0, 0)
 		time.Sleep(25 * time.Second)
 		for index, node := range nodes {
-			if offset := time.Until(node.clock.ToNetwork(time.Now())); !node.clock.IsSynchronized() || offset.Abs() > offsetDeadband {
+			if offset := time.Until(node.clock.ToNetwork(time.Now())); !node.clock.IsSynchronized() ||
+				offset.Abs() > offsetDeadband {
 				t.Errorf("node %d: network time is off by %v", index, offset)
 			}
 		}
@@ -156,9 +158,13 @@ func TestSickPeerIsSuspectedWithinThreeSlotsAndReturns(t *testing.T) {
 		"delayed, and says that it is healthy": {func(n *testNode, isSick bool) {
 			n.extraDelay.Store(selectIf(isSick, int64(time.Second)))
 		}, Delayed},
-		"40% loss":  {func(n *testNode, isSick bool) { n.lossPercent.Store(selectIf(isSick, 40)) }, Lossy},
-		"slow disk": {func(n *testNode, isSick bool) { n.blockLag.Store(selectIf(isSick, int64(2*time.Second))) }, Lagging},
-		"hung disk": {func(n *testNode, isSick bool) { n.blockLag.Store(selectIf(isSick, int64(30*time.Second))) }, Lagging},
+		"40% loss": {func(n *testNode, isSick bool) { n.lossPercent.Store(selectIf(isSick, 40)) }, Lossy},
+		"slow disk": {func(n *testNode, isSick bool) {
+			n.blockLag.Store(selectIf(isSick, int64(2*time.Second)))
+		}, Lagging},
+		"hung disk": {func(n *testNode, isSick bool) {
+			n.blockLag.Store(selectIf(isSick, int64(30*time.Second)))
+		}, Lagging},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -169,12 +175,14 @@ func TestSickPeerIsSuspectedWithinThreeSlotsAndReturns(t *testing.T) {
 				matchCount := 0
 				for _, node := range nodes {
 					verdict := node.GetVerdict()
-					if verdict.Conditions[sickID] == test.expected && verdict.GetSuspects() == chaintest.NewBitmap(sickID) {
+					if verdict.Conditions[sickID] == test.expected &&
+						verdict.GetSuspects() == chaintest.NewBitmap(sickID) {
 						matchCount++
 					}
 				}
 				if matchCount < len(nodes)/3 {
-					t.Fatalf("%d of %d validators find that it %v, expected a third", matchCount, len(nodes), test.expected)
+					t.Fatalf("%d of %d validators find that it %v, expected a third", matchCount, len(nodes),
+						test.expected)
 				}
 				test.setFault(nodes[sickID], false)
 				time.Sleep(80 * time.Second)
@@ -232,7 +240,8 @@ func TestLessThanAThirdCannotMakeAnHonestValidatorSuspect(t *testing.T) {
 				for index, node := range nodes[faultyCount:] {
 					for id := range node.listSuspects().All() {
 						if id >= faultyCount {
-							t.Fatalf("validator %d finds that %d %v", faultyCount+index, id, node.GetVerdict().Conditions[id])
+							t.Fatalf("validator %d finds that %d %v", faultyCount+index, id,
+								node.GetVerdict().Conditions[id])
 						}
 					}
 				}
@@ -292,7 +301,8 @@ func TestTrafficAt960ValidatorsIsOneHeartbeatPerPeerAndAConstantNumberOfPings(t 
 		links.pingCount.Store(0)
 		time.Sleep(slotCount * 10 * time.Second)
 		heartbeats, pings := heartbeatCount.Load()/slotCount, links.pingCount.Load()/slotCount
-		if suspects := watcher.GetVerdict().GetSuspects(); heartbeats != validatorCount-1 || pings > 240 || suspects.Count() > 0 {
+		if suspects := watcher.GetVerdict().GetSuspects(); heartbeats != validatorCount-1 || pings > 240 ||
+			suspects.Count() > 0 {
 			t.Fatalf("%d heartbeats and %d pings per slot, with %d suspects", heartbeats, pings, suspects.Count())
 		}
 	})
@@ -302,7 +312,8 @@ func FuzzHeartbeat(f *testing.F) {
 	f.Add(heartbeat{sentAt: 5, echo: 1, held: 2}.encode(), int64(9))
 	f.Fuzz(func(t *testing.T, data []byte, arrivedAt int64) {
 		received, err := wire.Decode(data, readHeartbeat)
-		if _, ok := received.measureOffset(arrivedAt); err == nil && (string(received.encode()) != string(data) || ok && received.echo == 0) {
+		if _, ok := received.measureOffset(arrivedAt); err == nil && (string(received.encode()) != string(data) ||
+			ok && received.echo == 0) {
 			t.Fatalf("%+v is not canonical, or yields an offset without an echo", received)
 		}
 	})
