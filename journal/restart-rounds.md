@@ -55,7 +55,7 @@ With half of the disks wiped, the restart block follows the last approval after 
 ## Wrong guesses
 
 - *A peer that has told this process that it is intact knows all its votes.* The first run of the new exhaustive search refuted this, in code that had passed 2,500 seeds and
-  a written proof. Validator 1 signs block A, is wiped, repeats the restart block, saves it and is released. It is now truthfully trusted. Validator 0 is wiped next, and counts 1's
+  an argument on paper. Validator 1 signs block A, is wiped, repeats the restart block, saves it and is released. It is now truthfully trusted. Validator 0 is wiped next, and counts 1's
   old vote for A towards an intact third. A reply now counts only if its sender was not past the height. The old code had that condition, and the rewrite had dropped it.
 - *Any reply that is not stale shows an intact disk.* An old copy says "unchecked" before its peers expose it. That was the first guard's first fork, so there is now an *intact* state.
 - *The approval needs its own file.* An intact validator's saved round is the approval. A stale validator's must not outlive its process, or a restored backup would reuse it.
@@ -75,8 +75,8 @@ held every lost vote. That copy is not kept. 44,990 seeds were drawn, of which t
 | A3 | seed 676, and five more; seed 42,646 has one wiped disk | `stale-vote`: a repeated approval releases below a forgotten vote. The run ends there, before any fork |
 | A4 | an exhaustive search of the old `Approver`: four validators, three plans, four attempts | Two certified restarts after 57,614 states, with a saved pending block. The simulator's runs were not shown to contain this schedule |
 
-The simulator also certified two blocks in 106 runs with a lying validator, which the old restart assumed away, and in 11 without one. In the one of that kind that was read, `data/` was rolled back
-after a completed restart had erased the approvals. Honest operators at random also left many old restarts unable to finish.
+The simulator also certified two blocks in 106 runs with a lying validator, which the old restart assumed away, and in 11 without one. In one such run, from an earlier version of the generator, `data/` was rolled back
+after a completed restart had erased the approvals. Many other runs never finished a restart; whether the old rules or the random operators were at fault was not examined.
 
 The first version of the stalled runs found none of A1 to A3 in 3,600 runs. What it took:
 
