@@ -96,7 +96,10 @@ func (c *Client) SignBalanceCode() (string, error) {
 // SignHistoryCode is SignBalanceCode for the next page that the wallet lacks: of old outcomes, of the incoming
 // payments after RequestIncoming, or of other copies' payments. It returns nothing if there is none.
 func (c *Client) SignHistoryCode() (string, error) {
-	return c.wallet.signQueryCode(func() *ledger.Query { return c.wallet.planQuery().query })
+	return c.wallet.signQueryCode(func() *ledger.Query {
+		c.wallet.expireQueries()
+		return c.wallet.planQuery().query
+	})
 }
 
 func (w *wallet) signQueryCode(getQuery func() *ledger.Query) (string, error) {
@@ -106,6 +109,7 @@ func (w *wallet) signQueryCode(getQuery func() *ledger.Query) (string, error) {
 	if w.failure != nil || query == nil {
 		return "", w.failure
 	}
+	w.countQuery(query)
 	return w.encodeRequestCode(BalanceCodePrefix, query.Sign(w.config.Network.genesis.ID(), w.key)), nil
 }
 

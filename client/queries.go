@@ -154,8 +154,8 @@ func (w *wallet) freezeQuery(packet uint64) {
 	}
 }
 
-// selectQuery returns the plan for packet w.packets.last, and whether its query takes precedence over the outbox.
-func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
+// expireQueries abandons each reading whose next page no exit has supplied.
+func (w *wallet) expireQueries() {
 	state := &w.queries
 	if state.scan != nil && state.scan.isTimedOut() {
 		// Whatever still needs the scan starts it again. An idle wallet must not query for ever.
@@ -169,6 +169,12 @@ func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
 		w.account.Unread = unreadRange{}
 		w.stageAccount()
 	}
+}
+
+// selectQuery returns the plan for packet w.packets.last, and whether its query takes precedence over the outbox.
+func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
+	w.expireQueries()
+	state := &w.queries
 	planned = state.frozen
 	if w.packets.last >= state.frozenUntil {
 		planned = w.planQuery()
@@ -184,18 +190,25 @@ func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
 	return planned, planned.isUrgent && !w.packets.turn.WasQuery
 }
 
-// encodeQuery returns the request for query, and counts it.
-func (w *wallet) encodeQuery(query *ledger.Query, isHalted bool) []byte {
-	scan := w.queries.scan
-	switch {
-	case isHalted || query.End.Count == 0:
+// countQuery counts a request for a page towards its timeout.
+func (w *wallet) countQuery(query *ledger.Query) {
+	switch scan := w.queries.scan; {
+	case query.End.Count == 0:
 	case scan != nil && query.End == scan.page.Start:
 		scan.countRequest()
 	case query.End == w.account.Unread.End:
 		w.account.Unread.RequestCount++
 		w.stageAccount()
 	}
-	w.queries.lastPacket, w.packets.sent = w.packets.last, append(w.packets.sent, &sentRequest{packet: w.packets.last})
+}
+
+// encodeQuery returns the request of the current packet for query.
+func (w *wallet) encodeQuery(query *ledger.Query, isHalted bool) []byte {
+	if !isHalted {
+		w.countQuery(query)
+	}
+	w.queries.lastPacket = w.packets.last
+	w.packets.sent = append(w.packets.sent, &sentRequest{packet: w.packets.last})
 	return query.Sign(w.config.Network.genesis.ID(), w.key)
 }
 

@@ -1,7 +1,7 @@
 // Package mobile is the wallet library for Android and iOS, in the types that gomobile binds.
 //
 // Accounts are their checksummed text form and amounts are minor units. Structured results
-// are the JSON encodings of package client's types, in which accounts are plain numbers.
+// are the JSON encodings of package client's types, which hold accounts in the same form.
 // docs/mobile.md is the guide.
 package mobile
 
@@ -27,7 +27,19 @@ type CarriedListener interface {
 	OnCarried(carriedJSON string)
 }
 
-// FormatAccount returns the text form of an account number from a JSON result.
+// ParseAccount returns the usual form of an account that a person typed, in any script and with any spacing.
+func ParseAccount(text string) (string, error) {
+	account, err := client.ParseAccount(text)
+	return exportResult(account.String(), wallet.WithKind(wallet.KindInvalidAccount, err))
+}
+
+// ListReasons returns a JSON array of every value that a row's reason can have.
+func ListReasons() (string, error) { return encodeResult(client.ListReasons(), nil) }
+
+// DescribeReason returns a row's reason in English.
+func DescribeReason(reason string) string { return client.Reason(reason).Describe() }
+
+// FormatAccount returns the text form of the recipient of a parsed request, which is an index.
 func FormatAccount(number int64) (string, error) {
 	if number < 0 || number > math.MaxUint32 {
 		return "", newArgumentError(wallet.KindInvalidAccount, "account number %d is out of range", number)

@@ -23,12 +23,12 @@ func (w *Wallet) NewRetryOrder(idempotencyKey string) (*Order, error) {
 	return exportResult(&Order{order}, err)
 }
 
-// Cancel tries to stop a payment and returns its client.Payment as JSON.
+// Cancel asks the ledger to cancel a payment, and returns its client.Payment as JSON.
 func (w *Wallet) Cancel(idempotencyKey string) (string, error) {
 	return encodeResult(callSession(w, true, func(s *wallet.Session) (client.Payment, error) { return s.Client.Cancel(idempotencyKey) }))
 }
 
-// SendDirectly sends a carried payment from this phone after all, and returns its client.Payment as JSON.
+// SendDirectly sends a carried or delayed payment from this phone now, and returns its client.Payment as JSON.
 func (w *Wallet) SendDirectly(idempotencyKey string) (string, error) {
 	return encodeResult(callSession(w, true, func(s *wallet.Session) (client.Payment, error) { return s.SendDirectly(idempotencyKey) }))
 }

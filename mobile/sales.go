@@ -53,6 +53,18 @@ func (w *Wallet) SignBalanceCode() (string, error) {
 	return exportResult(callSession(w, false, func(s *wallet.Session) (string, error) { return s.Client.SignBalanceCode() }))
 }
 
+// SignHistoryCode is SignBalanceCode for the next page of history that the wallet lacks, or returns an empty string.
+func (w *Wallet) SignHistoryCode() (string, error) {
+	return exportResult(callSession(w, false, func(s *wallet.Session) (string, error) { return s.Client.SignHistoryCode() }))
+}
+
+// SignCancelCode cancels a payment of one row through another phone. Pass the receipt of the result to Scan.
+func (w *Wallet) SignCancelCode(idempotencyKey string) (string, error) {
+	return exportResult(callSession(w, false, func(s *wallet.Session) (string, error) {
+		return s.Client.SignCancelCode(idempotencyKey)
+	}))
+}
+
 // SplitCode returns a JSON array with the texts of the QR images that show code in turn. A short code has one.
 func SplitCode(code string) (string, error) { return encodeResult(wallet.SplitCode(code), nil) }
 
