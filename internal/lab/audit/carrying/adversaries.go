@@ -39,10 +39,13 @@ func listAdversaries() (adversaries []adversary) {
 		{name: "link blocker", strategies: blocking},
 	}
 	const waitingName = "observer of online times; payments wait for the connection, offline for "
+	const spreadName = "observer of online times; payments are spread after an outage, offline for "
 	adversaries = append([]adversary{
 		{name: "observer of online times; the payer pays only while online", strategies: []strategy{observeOnlineTimes}},
 		{name: waitingName + "40 s at a time", strategies: []strategy{observeReconnections(4)}},
 		{name: waitingName + "1 h at a time", strategies: []strategy{observeReconnections(360)}},
+		{name: spreadName + "400 s at a time", strategies: []strategy{observeSpreading(40)}},
+		{name: spreadName + "1 h at a time", strategies: []strategy{observeSpreading(360)}},
 	}, active...)
 	for _, a := range append([]adversary{{name: "observer of online times", strategies: []strategy{observeOnlineTimes}}}, active...) {
 		a.isSeller = true
