@@ -1,5 +1,7 @@
 # Copied and restored wallets
 
+These mechanisms were last in commit f4269c2. [Order tags](order-tags.md) replaced them.
+
 ## Problem
 
 After [the first fix](wallet-state.md#an-older-copy-of-the-files) the manual still listed ways to pay twice. Each got a test in

@@ -104,13 +104,15 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 		for _, span := range order.listQueuedSpans() {
 			isMerged := mayMerge && len(planned) > 0 && canMerge(&last, order, span)
 			if !isMerged {
-				last, freeBytes, lastSize = order.newContents(b.Number, b.NextSequence+uint64(len(planned))), freeBytes-lastSize, 0
+				last = order.newContents(b.Number, b.NextSequence+uint64(len(planned)))
+				freeBytes -= lastSize
 			}
 			if b.isBlocked(order, last.Sequence) {
 				return planned, false
 			}
 			addPart(&last, order, span)
-			if lastSize = last.ComputeSize(); lastSize > freeBytes {
+			lastSize = last.ComputeSize()
+			if lastSize > freeBytes {
 				return planned, false
 			}
 			if !isMerged {
