@@ -89,6 +89,8 @@ func (t *transport) Send(to chain.ValidatorID, priority replica.Priority, reliab
 	}
 	classes := [...]egress.Class{
 		replica.PriorityVote: egress.ClassVote, replica.PriorityBulk: egress.ClassBulk, replica.PrioritySync: egress.ClassSync,
+		replica.PriorityExits: egress.ClassExitShard, replica.PriorityQuorum: egress.ClassQuorumShard,
+		replica.PriorityRest: egress.ClassRestShard,
 	}
 	t.mesh.Send(uint16(to), classes[priority], reliable, message)
 }

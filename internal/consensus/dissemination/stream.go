@@ -1,90 +1,241 @@
-// Package dissemination spreads a proposer's block through relays.
-//
-//	records -> Sender -> stripes -> one shard to each relay -> all -> Receiver -> records
-//
-// A round's stream is a sequence of records, cut into stripes wherever they fill one. The
-// proposer signs each stripe's round, index, shard counts and root, and the last record
-// is marked, so nobody else can remove, repeat or reorder a part of the stream. Every
-// validator uploads about as much as the proposer. The package has no clock and does no I/O.
 package dissemination
 
 import (
-	"encoding/binary"
+	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
-// Round identifies one stream.
-type Round struct {
-	ChainID  chain.Hash
-	Position protocol.Position
+// Errors of HandleShard. The text of each is the reason of a counted drop.
+var (
+	// ErrInvalidShard means that the shard does not fit the plan or its stripe. A faulty dealer makes honest relays send one.
+	ErrInvalidShard = erasure.ErrInvalidShard
+	// ErrStreamTooLarge means that the sender has exceeded its share of the largest block.
+	ErrStreamTooLarge = errors.New("stream too large")
+)
+
+// stripeOverhead is about the memory of an empty decoder.
+const stripeOverhead = 8 << 10
+
+// Config describes one validator's view of a round.
+type Config struct {
+	Position       protocol.Position
+	Self, Proposer chain.ValidatorID
+	Plan           *protocol.Plan
+	// GetLaneLimit returns the most bytes in lane.
+	GetLaneLimit func(lane int) int
+	// Random must be secret.
+	Random *rand.Rand
 }
 
-// Record is a run of the block's body or, if IsLast, the block's slot and actions.
-type Record struct {
-	Data   []byte
-	IsLast bool
-}
-
-// appendRecord appends a varint of twice the size, plus one for the last record, and the data.
-func appendRecord(buffer []byte, record Record) []byte {
-	header := 2 * uint64(len(record.Data))
-	if record.IsLast {
-		header++
-	}
-	return append(binary.AppendUvarint(buffer, header), record.Data...)
-}
-
-// stripe is one stripe on its proposer, which has ownShards, or on a receiver, which has assembler.
 type stripe struct {
-	header    protocol.Stripe
-	signature chain.Signature
-	ownShards [][]byte
-	// relayIDs holds the first relay of each of ownShards.
-	relayIDs    []chain.ValidatorID
-	redealCount int
-	assembler   *erasure.Assembler
-	relayed     chain.Bitmap // by shard index
-	firstShard  []byte       // the one whose signature was verified
-	// isCorrupt means that compact shards have failed the hash. assembler then stays empty until one of
-	// sourceAssemblers, each of which holds the shards of one peer that was asked, replaces it.
-	isCorrupt        bool
-	sourceAssemblers map[chain.ValidatorID]*erasure.Assembler
+	shape   laneShape
+	decoder *erasure.Decoder // nil once data is known
+	data    []byte
+	// shards holds the encoding of data once a peer has asked for it.
+	shards [][]byte
+	// repairs holds a decoder for each peer that was asked, so that a faulty one spoils only its own.
+	repairs map[chain.ValidatorID]*erasure.Decoder
+	// needsWholeCopy means that shards from a peer and from the relays have failed together.
+	needsWholeCopy bool
 }
 
-func (s *stripe) getShard(index int) []byte {
-	if s.assembler == nil {
-		return s.ownShards[index]
-	}
-	if s.header.IsCompact && !s.assembler.IsComplete() {
-		return nil // Not verified yet.
-	}
-	return s.assembler.GetShard(index)
+type lane struct {
+	// part names the first stripe that was restored at each index. It is complete when missingCount is 0.
+	part         protocol.Part
+	missingCount int
+	// dealt holds the shards that this validator has relayed, and dealtSize the lane size that the first one had.
+	dealt     map[[2]int]bool
+	dealtSize int
 }
 
-func (s *stripe) buildMessage(shard []byte) *protocol.Shard {
-	return &protocol.Shard{Stripe: s.header, Signature: s.signature, Data: shard}
+// Stream holds the stripes of one round on any validator.
+type Stream struct {
+	config  Config
+	layout  layout
+	stripes map[protocol.Stripe]*stripe
+	lanes   []lane
+	// usedBytes is the memory that each sender has caused, and senderLimit its bound.
+	usedBytes   map[chain.ValidatorID]int
+	senderLimit int
 }
 
-// stripeSet holds the stripes of one round by index.
-type stripeSet map[int]*stripe
-
-// SelectRepairShards returns shards that complete those that request holds, as far as they are known.
-func (s stripeSet) SelectRepairShards(request *protocol.ShardRequest, random *rand.Rand) (shards []*protocol.Shard) {
-	source := s[request.StripeIndex]
-	if source == nil {
-		return nil
+// NewStream returns an empty stream.
+func NewStream(config Config) *Stream {
+	s := &Stream{
+		config: config, layout: newLayout(config.Position, config.Proposer, config.Plan),
+		stripes: make(map[protocol.Stripe]*stripe), lanes: make([]lane, 2*len(config.Plan.Ranges)),
+		usedBytes: make(map[chain.ValidatorID]int),
 	}
-	shardCount, neededCount := source.header.ShardCount, source.header.RequiredCount-request.Held.Count()
-	first := random.IntN(shardCount)
-	for step := 0; step < shardCount && len(shards) < neededCount; step++ {
-		index := (first + step) % shardCount
-		if data := source.getShard(index); data != nil && !request.Held.Has(chain.ValidatorID(index)) {
-			shards = append(shards, source.buildMessage(data))
+	for index := range s.lanes {
+		s.senderLimit += 8*config.GetLaneLimit(index)/s.layout.relayCount + 4*stripeOverhead
+	}
+	return s
+}
+
+// DealLane codes data as the lane at index, which this validator deals, and passes each shard with its relay to send.
+func (s *Stream) DealLane(index int, data []byte, send func(relay chain.ValidatorID, shard *protocol.Shard)) protocol.Part {
+	part, shape := protocol.Part{Lane: index, Size: len(data)}, s.layout.getShape(index, len(data))
+	for stripeIndex := range shape.stripeCount {
+		code := shape.getCode(stripeIndex)
+		stripeData := data[stripeIndex*shape.DataSize:][:code.DataSize]
+		shards, hash := code.Encode(stripeData)
+		part.Hashes = append(part.Hashes, hash)
+		id := part.GetStripe(stripeIndex)
+		s.stripes[id] = &stripe{shape: shape, data: stripeData, shards: shards}
+		for shardIndex, shard := range shards {
+			send(s.layout.getRelay(shape, stripeIndex, shardIndex), s.buildShard(id, shardIndex, shard))
 		}
 	}
-	return shards
+	s.lanes[index].part, s.lanes[index].missingCount = part, 0
+	return part
+}
+
+func (s *Stream) buildShard(id protocol.Stripe, shardIndex int, data []byte) *protocol.Shard {
+	return &protocol.Shard{Position: s.config.Position, Stripe: id, ShardIndex: shardIndex, Data: data}
+}
+
+// GetDealer returns the validator that deals lane, and so needs none of its shards.
+func (s *Stream) GetDealer(lane int) chain.ValidatorID { return s.layout.getDealer(lane) }
+
+// Receipt is the effect of a valid shard.
+type Receipt struct {
+	// IsNew means that the shard's stripe needed it, and IsRestored that it has completed the stripe.
+	IsNew, IsRestored bool
+	// MustRelay means that this validator must send the shard to all.
+	MustRelay bool
+}
+
+// findShape reports whether id is a possible stripe.
+func (s *Stream) findShape(id protocol.Stripe) (laneShape, bool) {
+	if known := s.stripes[id]; known != nil {
+		return known.shape, true
+	}
+	if id.Lane >= len(s.lanes) || id.LaneSize > s.config.GetLaneLimit(id.Lane) {
+		return laneShape{}, false
+	}
+	shape := s.layout.getShape(id.Lane, id.LaneSize)
+	return shape, id.Index < shape.stripeCount && shape.stripeCount <= protocol.MaxStripeCount
+}
+
+func (s *Stream) getStripe(id protocol.Stripe, shape laneShape) *stripe {
+	if s.stripes[id] == nil {
+		s.stripes[id] = &stripe{shape: shape, decoder: shape.getCode(id.Index).NewDecoder(id.Hash, s.config.Random)}
+	}
+	return s.stripes[id]
+}
+
+// HandleShard retains a shard from the validator from.
+func (s *Stream) HandleShard(from chain.ValidatorID, shard *protocol.Shard) (receipt Receipt, err error) {
+	id := shard.Stripe
+	shape, isValid := s.findShape(id)
+	if !isValid || shard.ShardIndex >= shape.ShardCount || len(shard.Data) != shape.getCode(id.Index).GetShardSize() {
+		return receipt, ErrInvalidShard
+	}
+	relay := s.layout.getRelay(shape, id.Index, shard.ShardIndex)
+	if relay == s.config.Self && from == s.layout.getDealer(id.Lane) {
+		receipt.MustRelay = s.lanes[id.Lane].admitDealtShard(shard)
+	}
+	known := s.stripes[id]
+	switch {
+	case known != nil && known.decoder == nil:
+		return receipt, nil
+	case known != nil && known.repairs[from] != nil:
+		repair := known.repairs[from]
+		receipt.IsNew, err = s.addShard(known, repair, shard)
+		known.needsWholeCopy = known.needsWholeCopy || repair.IsCorrupt()
+	case from != relay && !receipt.MustRelay:
+		return receipt, ErrInvalidShard
+	default:
+		s.usedBytes[from] += len(shard.Data)
+		if known == nil {
+			s.usedBytes[from] += stripeOverhead
+		}
+		if s.usedBytes[from] > s.senderLimit {
+			return receipt, ErrStreamTooLarge
+		}
+		known = s.getStripe(id, shape)
+		receipt.IsNew, err = s.addShard(known, known.decoder, shard)
+	}
+	receipt.IsRestored = known.decoder == nil
+	return receipt, err
+}
+
+// admitDealtShard reports whether to relay shard: once for each index of one version of the lane.
+func (l *lane) admitDealtShard(shard *protocol.Shard) bool {
+	if l.dealt == nil {
+		l.dealt, l.dealtSize = make(map[[2]int]bool), shard.Stripe.LaneSize
+	}
+	key := [2]int{shard.Stripe.Index, shard.ShardIndex}
+	if l.dealt[key] || shard.Stripe.LaneSize != l.dealtSize {
+		return false
+	}
+	l.dealt[key] = true
+	return true
+}
+
+func (s *Stream) addShard(target *stripe, decoder *erasure.Decoder, shard *protocol.Shard) (isNew bool, err error) {
+	isNew, err = decoder.Add(shard.ShardIndex, shard.Data)
+	if !decoder.IsRestored() {
+		return isNew, err
+	}
+	*target = stripe{shape: target.shape, data: decoder.GetData()}
+	id, l := shard.Stripe, &s.lanes[shard.Stripe.Lane]
+	if l.part.Hashes == nil {
+		l.missingCount = target.shape.stripeCount
+		l.part = protocol.Part{Lane: id.Lane, Size: id.LaneSize, Hashes: make([]erasure.Hash, l.missingCount)}
+	}
+	if id.LaneSize == l.part.Size && l.part.Hashes[id.Index] == (erasure.Hash{}) {
+		l.part.Hashes[id.Index] = id.Hash
+		l.missingCount--
+	}
+	return isNew, err
+}
+
+// FindRestoredPart returns the first version of the lane at index that has been restored or dealt.
+func (s *Stream) FindRestoredPart(index int) (protocol.Part, bool) {
+	l := &s.lanes[index]
+	return l.part, l.part.Hashes != nil && l.missingCount == 0
+}
+
+// IsValid reports whether part fits the plan.
+func (s *Stream) IsValid(part protocol.Part) bool {
+	shape, isValid := s.findShape(protocol.Stripe{Lane: part.Lane, LaneSize: part.Size})
+	return isValid && (len(part.Hashes) == shape.stripeCount || len(part.Hashes) == 0 && part.Size <= protocol.MaxInlineSize)
+}
+
+// HasData reports whether GetData can return the contents of part.
+func (s *Stream) HasData(part protocol.Part) bool {
+	for index := range part.Hashes {
+		if known := s.stripes[part.GetStripe(index)]; known == nil || known.decoder != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// GetData returns the contents of part, which the caller must not modify.
+func (s *Stream) GetData(part protocol.Part) []byte {
+	pieces := [][]byte{part.Data}
+	for index := range part.Hashes {
+		pieces = append(pieces, s.stripes[part.GetStripe(index)].data)
+	}
+	if len(part.Hashes) == 1 {
+		return pieces[1]
+	}
+	return slices.Concat(pieces...)
+}
+
+// HasCorruptStripe reports whether forged shards keep some stripe from being restored.
+func (s *Stream) HasCorruptStripe() bool {
+	for _, known := range s.stripes {
+		if known.decoder != nil && known.decoder.IsCorrupt() {
+			return true
+		}
+	}
+	return false
 }

@@ -2,7 +2,6 @@ package dissemination
 
 import (
 	"bytes"
-	"crypto/sha512"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -12,127 +11,115 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
-const testRate = 20_000_000
+const testLaneLimit = 1 << 20
 
-// hashSigner is an insecure signer.
-type hashSigner struct{ chain.Signer }
-
-func (hashSigner) Sign(message []byte) chain.Signature { return sha512.Sum384(message) }
-
-func newTestReceiver() *Receiver {
-	return NewReceiver(Round{}, 4<<20, func(message []byte, signature chain.Signature) bool { return signature == hashSigner{}.Sign(message) })
+type dealtShard struct {
+	relay chain.ValidatorID
+	shard *protocol.Shard
 }
 
-func selectTestRelays(count int, capacities Capacities) *Relays {
-	var candidates chain.Bitmap
-	for id := range chain.ValidatorID(count) {
-		candidates.Set(id)
+// newTestStream returns the stream of self in a round that validator 0 proposes, with a second range of validator 1.
+func newTestStream(self chain.ValidatorID, memberCount int) *Stream {
+	plan := &protocol.Plan{Ranges: []protocol.Range{{Builder: 0}, {Builder: 1}}}
+	for id := 1; id < memberCount; id++ {
+		plan.Relays.Set(chain.ValidatorID(id))
 	}
-	return SelectRelays(candidates, capacities, testRate, false, rand.New(rand.NewPCG(1, 2)))
+	return NewStream(Config{Self: self, Plan: plan, GetLaneLimit: func(int) int { return testLaneLimit }, Random: rand.New(rand.NewPCG(1, 2))})
 }
 
-// sendRecords returns the shards of each relay. The last record is the actions.
-func sendRecords(t *testing.T, relays *Relays, records ...[]byte) map[chain.ValidatorID][]*protocol.Shard {
-	t.Helper()
-	shards := make(map[chain.ValidatorID][]*protocol.Shard)
-	sender := NewSender(Round{Position: protocol.Position{Height: 1 << 27, Round: 99}}, hashSigner{}, relays, func(relay chain.ValidatorID, shard *protocol.Shard) {
-		if size := len(protocol.Encode(shard)); size > 1412 {
-			t.Fatalf("a shard message has %d bytes, expected one datagram", size)
-		}
-		shards[relay] = append(shards[relay], shard)
+func dealRandomLane(dealer *Stream, size int) (data []byte, part protocol.Part, shards []dealtShard) {
+	data = make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)
+	part = dealer.DealLane(1, data, func(relay chain.ValidatorID, shard *protocol.Shard) {
+		shards = append(shards, dealtShard{relay, shard})
 	})
-	var err error
-	for _, record := range records[:len(records)-1] {
-		err = errors.Join(err, sender.Write(record))
-	}
-	_, _, closeErr := sender.Close(records[len(records)-1])
-	if err = errors.Join(err, closeErr); err != nil {
-		t.Fatal(err)
-	}
-	return shards
+	return data, part, shards
 }
 
-func TestStreamSurvivesFailedRelays(t *testing.T) {
-	data := make([]byte, 1<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	records := [][]byte{data[:100], data[100:700_000], data[700_000:], {1, 2}}
-	for relayCount, failedCount := range map[int]int{1: 0, 2: 0, 3: 1, 8: 2, 30: 10, 59: 10, 239: 20, 479: 30} {
-		receiver := newTestReceiver()
-		for relay, shards := range sendRecords(t, selectTestRelays(relayCount, nil), records...) {
-			for _, shard := range slices.Backward(shards) {
-				if int(relay) < failedCount {
-					break
+func TestLaneSurvivesTheToleratedRelays(t *testing.T) {
+	for memberCount, failedCount := range map[int]int{3: 0, 4: 1, 24: 7, 60: 12, 240: 12, 960: 12} {
+		for _, size := range []int{0, 1, 5000, 40_000, 305_088, 305_089, testLaneLimit} {
+			data, part, shards := dealRandomLane(newTestStream(1, memberCount), size)
+			receiver := newTestStream(0, memberCount)
+			for _, dealt := range shards {
+				if int(dealt.relay) <= failedCount && size > minPlainSize || int(dealt.relay) == failedCount {
+					continue
 				}
-				if _, err := receiver.HandleShard(shard, false); err != nil {
-					t.Fatal(err)
+				if _, err := receiver.HandleShard(dealt.relay, dealt.shard); err != nil || len(protocol.Encode(dealt.shard)) > 1414 {
+					t.Fatalf("%d members, %d bytes: a message of %d bytes gave %v", memberCount, size, len(protocol.Encode(dealt.shard)), err)
 				}
 			}
-		}
-		for index, expected := range records {
-			if record, found := receiver.PeekRecord(); !found || !bytes.Equal(record.Data, expected) || record.IsLast != (index == len(records)-1) {
-				t.Fatalf("%d of %d relays failed: record %d is missing or differs", failedCount, relayCount, index)
+			restored, isRestored := receiver.FindRestoredPart(1)
+			if !isRestored || !restored.Equal(part) || !receiver.IsValid(part) || !bytes.Equal(receiver.GetData(part), data) {
+				t.Fatalf("%d members, %d bytes: the lane was not restored", memberCount, size)
 			}
-			receiver.SkipRecord()
 		}
 	}
 }
 
-// Two stripes with equal data have equal roots, so only the signed header tells them apart.
-func TestStripeCannotBeMovedOrRelabelled(t *testing.T) {
-	genuine := sendRecords(t, selectTestRelays(1, nil), make([]byte, 1<<20), nil)[0][300]
-	for name, alter := range map[string]func(*protocol.Shard){
-		"index":          func(s *protocol.Shard) { s.Index++ },
-		"round":          func(s *protocol.Shard) { s.Round++ },
-		"height":         func(s *protocol.Shard) { s.Height++ },
-		"shard count":    func(s *protocol.Shard) { s.ShardCount-- },
-		"required count": func(s *protocol.Shard) { s.RequiredCount++ },
-	} {
-		altered := *genuine
-		alter(&altered)
-		if _, err := newTestReceiver().HandleShard(&altered, true); !errors.Is(err, ErrInvalidStripe) {
-			t.Errorf("altered %s: error is %v, expected ErrInvalidStripe", name, err)
+func TestOnlyItsRelaySuppliesAShardAndForwardsItOnce(t *testing.T) {
+	_, _, shards := dealRandomLane(newTestStream(1, 60), 100_000)
+	dealt := shards[slices.IndexFunc(shards, func(dealt dealtShard) bool { return dealt.relay > 2 })]
+	if _, err := newTestStream(0, 60).HandleShard(1, dealt.shard); !errors.Is(err, ErrInvalidShard) {
+		t.Errorf("a shard straight from its dealer gave %v, expected %v", err, ErrInvalidShard)
+	}
+	relay := newTestStream(dealt.relay, 60)
+	for _, step := range []struct {
+		from      chain.ValidatorID
+		mustRelay bool
+	}{{2, false}, {1, true}, {1, false}} {
+		if receipt, _ := relay.HandleShard(step.from, dealt.shard); receipt.MustRelay != step.mustRelay {
+			t.Errorf("%+v: MustRelay is %v", step, receipt.MustRelay)
 		}
 	}
 }
 
-func TestOnlyTheProposerCanHaveAShardRelayedOnce(t *testing.T) {
-	shard, receiver := sendRecords(t, selectTestRelays(1, nil), make([]byte, 5000), nil)[0][0], newTestReceiver()
-	for index, step := range []struct{ isFromProposer, expectsForward bool }{{false, false}, {true, true}, {true, false}} {
-		if receipt, err := receiver.HandleShard(shard, step.isFromProposer); err != nil || (receipt.Forward != nil) != step.expectsForward {
-			t.Fatalf("step %d: receipt is %+v with error %v", index, receipt, err)
-		}
+func TestOneRelayCannotFillTheMemory(t *testing.T) {
+	_, _, shards := dealRandomLane(newTestStream(1, 240), 100_000)
+	receiver, shard := newTestStream(0, 240), *shards[0].shard
+	for count := range 1000 {
+		shard.Stripe.Hash = [16]byte{byte(count), byte(count >> 8)}
+		_, _ = receiver.HandleShard(shards[0].relay, &shard)
+	}
+	if count := len(receiver.stripes); count == 0 || count > 40 {
+		t.Fatalf("the relay created %d stripes, expected 1 to 40", count)
 	}
 }
 
-func TestRelaySharesFollowCapacityUpToTheMedian(t *testing.T) {
-	shards := sendRecords(t, selectTestRelays(9, Capacities{0: testRate / 4, 1: testRate * 6 / 10, 2: 100 * testRate}), make([]byte, 1<<20), nil)
-	usual := len(shards[8])
-	for relay, expected := range map[chain.ValidatorID]int{0: 0, 1: usual * 6 / 10, 2: usual} {
-		if count := len(shards[relay]); count < expected-2 || count > expected+2 {
-			t.Errorf("relay %d has %d shards, expected %d", relay, count, expected)
+func TestRepairSurvivesForgingRelaysAndSources(t *testing.T) {
+	dealer, receiver := newTestStream(1, 60), newTestStream(0, 60)
+	data, part, shards := dealRandomLane(dealer, 100_000)
+	forge := func(shard *protocol.Shard) *protocol.Shard {
+		forged := *shard
+		forged.Data = bytes.Repeat([]byte{byte(shard.ShardIndex)}, len(shard.Data))
+		return &forged
+	}
+	for index, dealt := range shards[:50] {
+		if index%3 == 0 {
+			dealt.shard = forge(dealt.shard)
 		}
+		_, _ = receiver.HandleShard(dealt.relay, dealt.shard)
+	}
+	const faultySource, honestSource = 2, 3
+	for range 2 {
+		request, _ := receiver.RequestRepair(part.GetStripe(0), chain.Bitmap{1<<faultySource | 1<<honestSource})
+		for _, shard := range dealer.SelectRepairShards(request) {
+			_, _ = receiver.HandleShard(faultySource, forge(shard))
+			_, _ = receiver.HandleShard(honestSource, shard)
+		}
+	}
+	if !receiver.HasData(part) || !bytes.Equal(receiver.GetData(part), data) {
+		t.Fatal("two requests did not restore the lane")
 	}
 }
 
-func TestRedealtShardsGoToWorkingRelaysAndCompleteTheStripe(t *testing.T) {
-	const failedCount = 30
-	receiver, random := newTestReceiver(), rand.New(rand.NewPCG(3, 4))
-	lostCount := 0
-	sender := NewSender(Round{}, hashSigner{}, selectTestRelays(100, nil), func(relay chain.ValidatorID, shard *protocol.Shard) {
-		if relay < failedCount {
-			lostCount++
-		} else if _, err := receiver.HandleShard(shard, false); err != nil {
-			t.Fatal(err)
-		}
-	})
-	stripeCount, _, err := sender.Close(make([]byte, 200_000))
-	requests := receiver.ListRepairRequests(stripeCount, 1)
-	if err != nil || len(requests) != 1 {
-		t.Fatalf("%d repair requests with error %v, expected 1", len(requests), err)
+func TestRelaysShareInProportionToTheirUplinks(t *testing.T) {
+	plan, capacities := &protocol.Plan{}, Capacities{1: 1e9, 2: 20e6, 3: 18e6, 4: 20e6, 5: 12e6, 6: 5e6}
+	capacities.SelectRelays(plan, chain.Bitmap{0xfe}, 20e6)
+	if plan.Relays != (chain.Bitmap{0xbe}) || plan.HalfRelays != (chain.Bitmap{1 << 5}) || plan.Paced != (chain.Bitmap{1 << 6}) {
+		t.Fatalf("relays are %08b, half relays %08b and paced %08b", plan.Relays[0], plan.HalfRelays[0], plan.Paced[0])
 	}
-	lostCount = 0
-	sender.RedealShards(requests[0], random)
-	if _, found := receiver.PeekRecord(); !found || lostCount > 0 {
-		t.Fatalf("record is found: %v; %d shards went to failed relays again", found, lostCount)
+	if turns := newLayout(protocol.Position{}, 0, plan).turns; len(turns) != 11 {
+		t.Fatalf("two turns are %v, expected each relay twice and validator 5 once", turns)
 	}
 }

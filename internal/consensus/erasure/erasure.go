@@ -1,104 +1,78 @@
+// Package erasure codes data as shards for dissemination through relays. Any Code.RequiredCount of them restore it.
+//
+// A plain shard is only its payload. The decoder checks the restored data against the stripe's hash, and locates
+// forged shards with the spare ones, at the price of two spare shards for each. A shard with a proof also carries
+// its Merkle path, so any number of forged ones are rejected on arrival. The package does no I/O.
 package erasure
 
-import (
-	"github.com/klauspost/reedsolomon"
-)
-
-// The code is systematic Reed-Solomon. Payload i holds the
-// values at x = i of polynomials over GF(2^8), so both encoding and decoding are
-// one multiplication by a Lagrange interpolation matrix.
-// journal/erasure-coding.md has the measurements.
 const (
-	fieldSize  = 256
-	fieldOrder = fieldSize - 1
-	// fieldPolynomial must equal the one of the reedsolomon package's kernels.
-	fieldPolynomial = 0x11d
-	// minParallelPayloadSize keeps tiny stripes from paying for a goroutine.
-	minParallelPayloadSize = 128
+	// MaxShardCount is the greatest number of shards in a stripe.
+	MaxShardCount = fieldSize
+	// MaxShardSize is the greatest length of a shard. With a message header of up to 64 bytes it fits one datagram.
+	MaxShardSize = 1344
+	// payloadAlignment is the vector width of the coding kernels.
+	payloadAlignment = 64
 )
 
-var exponentTable, logarithmTable = buildFieldTables()
-
-func buildFieldTables() (exponents [fieldOrder]byte, logarithms [fieldSize]int) {
-	element := 1
-	for power := range fieldOrder {
-		exponents[power], logarithms[element] = byte(element), power
-		if element <<= 1; element >= fieldSize {
-			element ^= fieldPolynomial
-		}
-	}
-	return exponents, logarithms
+// Code describes the shards of one stripe. It requires 1 <= RequiredCount <= ShardCount <= MaxShardCount.
+type Code struct {
+	DataSize      int
+	ShardCount    int
+	RequiredCount int
+	HasProofs     bool
 }
 
-// computeParity fills payloads[dataCount:] from payloads[:dataCount].
-func computeParity(payloads [][]byte, dataCount int) error {
-	indexes := make([]int, len(payloads))
-	for index := range indexes {
-		indexes[index] = index
+// GetMaxPayloadSize returns the most data bytes in one shard.
+func GetMaxPayloadSize(hasProofs bool) int {
+	if hasProofs {
+		return MaxShardSize - maxPathLength*HashSize
 	}
-	return interpolatePayloads(payloads, indexes[:dataCount], indexes[dataCount:])
+	return MaxShardSize
 }
 
-// restoreDataPayloads fills the empty elements of payloads[:dataCount] within
-// their capacity. Exactly dataCount elements of payloads must be non-empty.
-func restoreDataPayloads(payloads [][]byte, dataCount int) error {
-	var sources, targets []int
-	for index, payload := range payloads {
-		if len(payload) > 0 {
-			sources = append(sources, index)
-		} else if index < dataCount {
-			payloads[index] = payload[:cap(payload)]
-			targets = append(targets, index)
-		}
+func (c Code) getPathSize() int {
+	if c.HasProofs {
+		return computePathLength(c.ShardCount) * HashSize
 	}
-	return interpolatePayloads(payloads, sources, targets)
+	return 0
 }
 
-// interpolatePayloads computes the payloads at the indexes targets from those at the indexes sources.
-func interpolatePayloads(payloads [][]byte, sources, targets []int) error {
-	if len(targets) == 0 {
-		return nil
-	}
-	// The library uses its GFNI kernels for a large matrix only on its parallel
-	// path. A split size just under the payload size selects that path with one worker.
-	splitSize := max(len(payloads[sources[0]])-1, minParallelPayloadSize)
-	encoder, err := reedsolomon.New(len(sources), len(targets),
-		reedsolomon.WithCustomMatrix(buildLagrangeMatrix(sources, targets)),
-		reedsolomon.WithMaxGoroutines(2), reedsolomon.WithMinSplitSize(splitSize), reedsolomon.WithInversionCache(false))
-	if err != nil {
-		return err
-	}
-	operands := make([][]byte, 0, len(sources)+len(targets))
-	for _, indexes := range [][]int{sources, targets} {
-		for _, index := range indexes {
-			operands = append(operands, payloads[index])
-		}
-	}
-	return encoder.Encode(operands)
+func (c Code) getPayloadSize() int {
+	rowSize := c.RequiredCount * payloadAlignment
+	return max(1, (c.DataSize+rowSize-1)/rowSize) * payloadAlignment
 }
 
-// buildLagrangeMatrix returns one row per target and one column per source. With
-// P(x) the product of (x - s) over all sources s other than x, the entry for
-// (t, s) is P(t) / ((t - s) P(s)). Subtraction in GF(2^8) is XOR.
-func buildLagrangeMatrix(sources, targets []int) [][]byte {
-	computeLogProduct := func(point int) int {
-		sum := 0
-		for _, source := range sources {
-			sum += logarithmTable[point^source] // logarithmTable[0] is 0, which omits source == point.
-		}
-		return sum % fieldOrder
+// GetShardSize returns the length of each shard.
+func (c Code) GetShardSize() int { return c.getPathSize() + c.getPayloadSize() }
+
+// Encode returns the shards of data, which has DataSize bytes, and the hash that a Decoder needs.
+func (c Code) Encode(data []byte) (shards [][]byte, hash Hash) {
+	shardSize, payloadSize := c.GetShardSize(), c.getPayloadSize()
+	buffer := make([]byte, c.ShardCount*shardSize)
+	shards = make([][]byte, c.ShardCount)
+	payloads := make([][]byte, c.ShardCount)
+	for index := range shards {
+		shards[index] = buffer[index*shardSize:][:shardSize:shardSize]
+		payloads[index] = shards[index][c.getPathSize():]
+		copy(payloads[index], data[min(index*payloadSize, len(data)):])
 	}
-	sourceProducts := make([]int, len(sources))
-	for column, source := range sources {
-		sourceProducts[column] = computeLogProduct(source)
+	computeParity(payloads, c.RequiredCount)
+	if !c.HasProofs {
+		return shards, hashData(data)
 	}
-	matrix := make([][]byte, len(targets))
-	for row, target := range targets {
-		matrix[row] = make([]byte, len(sources))
-		numerator := computeLogProduct(target) + 2*fieldOrder
-		for column, source := range sources {
-			matrix[row][column] = exponentTable[(numerator-logarithmTable[target^source]-sourceProducts[column])%fieldOrder]
-		}
+	tree := buildTree(payloads)
+	for index, shard := range shards {
+		tree.writePath(shard, index)
 	}
-	return matrix
+	return shards, tree.getTop()
+}
+
+// isHashOf reports whether Encode gives hash for data. With proofs this also rejects shards that are not one
+// codeword, so all decoders of a hash restore the same data or none.
+func (c Code) isHashOf(hash Hash, data []byte) bool {
+	if !c.HasProofs {
+		return hash == hashData(data)
+	}
+	_, actual := c.Encode(data)
+	return hash == actual
 }

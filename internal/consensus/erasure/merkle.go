@@ -2,64 +2,52 @@ package erasure
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"math/bits"
 )
 
-// Nodes are SHA-256 truncated to 128 bits, which halves the path. A relay needs
-// a second preimage to forge a shard. Only the encoder could use a collision,
-// and it gains nothing over coding the stripe inconsistently.
-const (
-	nodeSize      = 16
-	maxPathLength = 8
-)
+// HashSize halves the paths. A relay needs a second preimage to forge a shard. Only the encoder could use a
+// collision, which would split one round's votes, since they name the block by its own hash.
+const HashSize = 16
 
-type node = [nodeSize]byte
+const maxPathLength = 8
+
+// Hash is truncated SHA-256. It names a stripe's data, or is a node of the Merkle tree over its shards.
+type Hash [HashSize]byte
 
 // Domain separation prefixes.
 const (
 	prefixLeaf byte = iota
 	prefixInner
-	prefixRoot
 	prefixData
 )
 
 func computePathLength(leafCount int) int { return bits.Len(uint(leafCount - 1)) }
 
-func hashLeaf(index int, payload []byte) node {
+func hashLeaf(index int, payload []byte) Hash {
 	return hashPayload([]byte{prefixLeaf, byte(index >> 8), byte(index)}, payload)
 }
 
-// hashData returns the top node of a compact stripe.
-func hashData(data []byte) node { return hashPayload([]byte{prefixData}, data) }
+func hashData(data []byte) Hash { return hashPayload([]byte{prefixData}, data) }
 
-func hashPayload(prefix, payload []byte) node {
+func hashPayload(prefix, payload []byte) Hash {
 	hasher := sha256.New()
 	hasher.Write(prefix)
 	hasher.Write(payload)
 	var digest [sha256.Size]byte
-	return node(hasher.Sum(digest[:0]))
+	return Hash(hasher.Sum(digest[:0]))
 }
 
-func hashInner(left, right node) node {
-	input := [1 + 2*nodeSize]byte{prefixInner}
+func hashInner(left, right Hash) Hash {
+	input := [1 + 2*HashSize]byte{prefixInner}
 	copy(input[1:], left[:])
-	copy(input[1+nodeSize:], right[:])
+	copy(input[1+HashSize:], right[:])
 	digest := sha256.Sum256(input[:])
-	return node(digest[:])
-}
-
-func hashRoot(shardCount, dataSize int, top node) Root {
-	input := [1 + 2 + 4 + nodeSize]byte{prefixRoot}
-	binary.BigEndian.PutUint16(input[1:], uint16(shardCount))
-	binary.BigEndian.PutUint32(input[3:], uint32(dataSize))
-	copy(input[7:], top[:])
-	return sha256.Sum256(input[:])
+	return Hash(digest[:])
 }
 
 // merkleTree is a complete binary tree in heap order: the top has index 1, the
 // leaves fill the second half, and unused leaves are zero.
-type merkleTree []node
+type merkleTree []Hash
 
 func buildTree(payloads [][]byte) merkleTree {
 	leafCount := 1 << computePathLength(len(payloads))
@@ -73,7 +61,7 @@ func buildTree(payloads [][]byte) merkleTree {
 	return tree
 }
 
-func (t merkleTree) getTop() node { return t[1] }
+func (t merkleTree) getTop() Hash { return t[1] }
 
 // writePath writes the siblings of leaf index, lowest first, to the start of path.
 func (t merkleTree) writePath(path []byte, index int) {
@@ -82,13 +70,13 @@ func (t merkleTree) writePath(path []byte, index int) {
 	}
 }
 
-func computeTop(index int, payload, path []byte) node {
+func computeTop(index int, payload, path []byte) Hash {
 	current := hashLeaf(index, payload)
-	for ; len(path) > 0; path, index = path[nodeSize:], index/2 {
+	for ; len(path) > 0; path, index = path[HashSize:], index/2 {
 		if index%2 == 0 {
-			current = hashInner(current, node(path))
+			current = hashInner(current, Hash(path))
 		} else {
-			current = hashInner(node(path), current)
+			current = hashInner(Hash(path), current)
 		}
 	}
 	return current

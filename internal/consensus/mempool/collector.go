@@ -3,233 +3,198 @@ package mempool
 import (
 	"bytes"
 	"cmp"
-	"math"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
 const (
-	// maxMemberShare is reserved for each sender that is not an exit, so that colluding senders cannot exclude an account freeze.
-	maxMemberShare = 4 << 10
-	// minSliceSize makes signature batches efficient, and maxSliceSize bounds one computation. Between them a
-	// block has about sliceCount slices, which a validator with several cores checks in parallel sections.
-	minSliceSize = 150 << 10
-	maxSliceSize = 1 << 20
-	sliceCount   = 32
+	// MaxStragglerDelay is how much later than the median exit one with a slow mix may hand off.
+	MaxStragglerDelay = 350 * time.Millisecond
+	// minGrace covers a straggler or a retransmission, and maxGrace machines that are overloaded together. A faulty
+	// exit cannot be distinguished from a slow one, so it can add the grace period to every slot.
+	minGrace = MaxStragglerDelay + 100*time.Millisecond
+	maxGrace = time.Second
+	// majorityTimeout ends the wait for half of the exits.
+	majorityTimeout = 3 * time.Second
+
+	// A hand-off is oversized above medianFactor times the median exit's, and above minOversize.
+	medianFactor, minOversize = 4, 8 << 10
+	// oversizeShare is what one oversized sender's payments may add to a block, beside an office's transactions.
+	oversizeShare = 1 << 20
+	// An oversized hand-off is checked in slices of sliceSize, and only until maxInvalidCount transactions have failed.
+	// A key replacement can invalidate a few of an honest sender's.
+	sliceSize, maxInvalidCount = 32 << 10, 16
 )
 
-// sortKey orders transactions as a block does: 0 for the office class, otherwise 1 + the account.
-type sortKey uint64
-
-const endKey sortKey = math.MaxUint64
-
 type entry struct {
-	key         sortKey
 	transaction ledger.Transaction
-}
-
-// fragmentEnd describes a received fragment by its last byte and transaction.
-type fragmentEnd struct {
-	offset int
-	key    sortKey
+	account     uint32
+	kind        ledger.Kind
 }
 
 type sender struct {
-	// delay is how long after Schedule.EarliestAt the sender starts, if hasAnnounced.
-	delay        time.Duration
-	hasAnnounced bool
-	// lastArrival is zero before the first fragment.
-	lastArrival time.Time
-	// size is what the sender claims, and receivedSize what has arrived of it.
-	size, receivedSize int
-	fragments          map[int]fragmentEnd // by offset
-	// prefix ends the fragments that have arrived without a gap. Every transaction below its key is among them.
-	prefix                     fragmentEnd
-	reservedBytes, sharedBytes int
+	offsets      map[int]bool
+	entries      []entry
+	receivedSize int
+	isComplete   bool
 }
 
-func (s *sender) isComplete() bool { return s.prefix.key == endKey }
-
-// Collector merges the hand-offs of one round on its proposer.
+// Collector merges the hand-offs of one range on its builder.
 //
-// Invariant: a slice holds every transaction of its key range that any awaited sender hands
-// off, and its range depends only on the merged transactions and their total size.
+// Invariant: no sender can add more than a bounded wait, or more than a bounded multiple of the median exit's work.
 type Collector struct {
-	roster     *chain.Roster
-	limits     Limits
+	plan       *protocol.Plan
+	rangeIndex int
 	countDrops DropCounter
 
-	senders     map[chain.ValidatorID]*sender
-	sharedBytes int // used beyond the reserved shares
-	timing      timing
-
-	// Transactions below watermark are in ready, sorted and distinct. The others are in pending.
-	watermark                sortKey
-	pending, ready           []entry
-	pendingBytes, readyBytes int
-	// mergedBytes and distinctBytes count what has entered ready, before and after the removal of duplicates.
-	mergedBytes, distinctBytes int
+	senders       map[chain.ValidatorID]*sender
+	completeExits chain.Bitmap
+	// incompleteCount counts the senders outside the plan's exits that have started and not finished.
+	incompleteCount int
+	// deadline is zero until half of the exits are complete.
+	deadline    time.Time
+	officeBytes int
 }
 
-// NewCollector returns a collector that awaits nothing yet.
-func NewCollector(roster *chain.Roster, limits Limits, countDrops DropCounter) *Collector {
-	return &Collector{roster: roster, limits: limits, countDrops: countDrops, senders: make(map[chain.ValidatorID]*sender)}
-}
-
-func (c *Collector) getSender(id chain.ValidatorID) *sender {
-	if c.senders[id] == nil {
-		c.senders[id] = &sender{fragments: make(map[int]fragmentEnd)}
-	}
-	return c.senders[id]
+// NewCollector returns an empty collector of the range of plan at rangeIndex.
+func NewCollector(plan *protocol.Plan, rangeIndex int, countDrops DropCounter) *Collector {
+	return &Collector{plan: plan, rangeIndex: rangeIndex, countDrops: countDrops, senders: make(map[chain.ValidatorID]*sender)}
 }
 
 // HandleFragment retains a fragment from a member. It fails only if the fragment is malformed.
-func (c *Collector) HandleFragment(now time.Time, from chain.ValidatorID, fragment *protocol.Handoff) error {
+func (c *Collector) HandleFragment(from chain.ValidatorID, fragment *protocol.Handoff) error {
 	const maxFragmentCount = 2 * maxHandoffSize / protocol.HandoffAlignment
-	s := c.getSender(from)
-	if _, isRepeated := s.fragments[fragment.Offset]; isRepeated || s.isComplete() || len(s.fragments) > maxFragmentCount {
+	s := c.senders[from]
+	if s == nil {
+		s = &sender{offsets: make(map[int]bool)}
+		c.senders[from] = s
+		if !c.plan.Exits.Has(from) {
+			c.incompleteCount++
+		}
+	}
+	if s.isComplete || s.offsets[fragment.Offset] {
 		return nil
 	}
-	var entries []entry
-	err := ledger.VisitTransactions(fragment.Transactions, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
-		entries = append(entries, entry{transaction: transaction})
-		if contents.Kind.GetClass() == ledger.ClassAccount {
-			entries[len(entries)-1].key = 1 + sortKey(contents.Account)
+	if s.receivedSize+len(fragment.Transactions) > maxHandoffSize || len(s.offsets) == maxFragmentCount {
+		return errors.New("hand-off is too large")
+	}
+	s.offsets[fragment.Offset] = true
+	s.receivedSize += len(fragment.Transactions)
+	s.isComplete = s.receivedSize >= fragment.Size
+	if s.isComplete && c.plan.Exits.Has(from) {
+		c.completeExits.Set(from)
+	} else if s.isComplete {
+		c.incompleteCount--
+	}
+	// The copy lets the message go, whose padding the limits do not count.
+	return ledger.VisitTransactions(bytes.Clone(fragment.Transactions), func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
+		if findRangeIndex(c.plan.Ranges, contents) != c.rangeIndex {
+			c.countDrops("transaction of another range", 1)
+			return
 		}
+		s.entries = append(s.entries, entry{transaction, contents.Account, contents.Kind})
 	})
-	if err != nil {
-		return err
-	}
-	end := fragmentEnd{fragment.Offset + len(fragment.Transactions), endKey}
-	if end.offset < fragment.Size && len(entries) > 0 {
-		end.key = entries[len(entries)-1].key
-	}
-	s.fragments[fragment.Offset], s.lastArrival = end, now
-	s.size, s.receivedSize = min(fragment.Size, maxHandoffSize), s.receivedSize+len(fragment.Transactions)
-	for next, found := s.fragments[s.prefix.offset]; found && !s.isComplete(); next, found = s.fragments[s.prefix.offset] {
-		s.prefix = next
-	}
-	for _, item := range entries {
-		switch {
-		case item.key < c.watermark:
-			c.countDrops("late transaction", 1)
-		case !c.admitBytes(from, s, len(item.transaction)):
-			c.countDrops("hand-off too large", 1)
-		default:
-			c.pending, c.pendingBytes = append(c.pending, item), c.pendingBytes+len(item.transaction)
-		}
-	}
-	return nil
 }
 
-// admitBytes bounds the proposer's memory and checks. Each exit has a reserved share. All senders share one more
-// block, of which each gets at most three quarters of what it finds.
-func (c *Collector) admitBytes(from chain.ValidatorID, s *sender, size int) bool {
-	reservedShare, sharedLimit := maxMemberShare, max(c.limits.BlockBytes, protocol.MaxHandoffSize)
-	if c.roster.Members[from].Layer == chain.LayerExit {
-		reservedShare = max(reservedShare, c.limits.getExitShare())
+// GetDeadline returns when to stop waiting for the senders that are missing. dueAt is when the median exit hands off.
+func (c *Collector) GetDeadline(now, dueAt time.Time) time.Time {
+	if 2*c.completeExits.Count() < c.plan.Exits.Count() {
+		return dueAt.Add(majorityTimeout)
 	}
-	switch {
-	case s.reservedBytes+size <= reservedShare:
-		s.reservedBytes += size
-	case c.sharedBytes+size <= sharedLimit && s.sharedBytes <= 3*(sharedLimit-c.sharedBytes):
-		s.sharedBytes += size
-		c.sharedBytes += size
-	default:
-		return false
+	if c.deadline.IsZero() {
+		// If the first half was slow, the cause delays the exits with a quarter of the uplink rate four times as much.
+		c.deadline = gridtimer.Latest(now, dueAt).Add(min(max(3*now.Sub(dueAt), minGrace), maxGrace))
 	}
-	return true
+	return c.deadline
 }
 
-func (c *Collector) raiseWatermark(watermark sortKey) {
-	if watermark <= c.watermark {
-		return
-	}
+// IsComplete reports whether every exit of the plan, and every other sender that has started, has sent everything.
+func (c *Collector) IsComplete() bool {
+	return c.completeExits == c.plan.Exits && c.incompleteCount == 0
+}
+
+// ListCompleteExits returns the exits of the plan that have sent everything.
+func (c *Collector) ListCompleteExits() chain.Bitmap { return c.completeExits }
+
+// CheckTransactions returns the valid transactions that have arrived, and the size of the office's among them.
+func (c *Collector) CheckTransactions(state *ledgerstate.State) (batches []*ledgerstate.Batch, officeBytes int) {
 	var merged []entry
-	c.watermark, c.pending = watermark, slices.DeleteFunc(c.pending, func(item entry) bool {
-		if item.key < watermark {
-			merged = append(merged, item)
+	oversize := max(medianFactor*c.computeMedianSize(), minOversize)
+	for _, id := range slices.Sorted(maps.Keys(c.senders)) {
+		if s := c.senders[id]; s.receivedSize <= oversize {
+			merged = append(merged, s.entries...)
+		} else {
+			batches = c.checkOversized(state, batches, s.entries, max(oversize, oversizeShare/len(c.plan.Ranges)))
 		}
-		return item.key < watermark
-	})
-	mergedBytes := sumSizes(merged)
+	}
 	slices.SortFunc(merged, func(a, b entry) int {
-		if a.key != b.key {
-			return cmp.Compare(a.key, b.key)
+		if a.account != b.account {
+			return cmp.Compare(a.account, b.account)
 		}
 		return bytes.Compare(a.transaction, b.transaction)
 	})
 	merged = slices.CompactFunc(merged, func(a, b entry) bool { return bytes.Equal(a.transaction, b.transaction) })
-	distinctBytes := sumSizes(merged)
-	c.ready, c.readyBytes, c.pendingBytes = append(c.ready, merged...), c.readyBytes+distinctBytes, c.pendingBytes-mergedBytes
-	c.mergedBytes, c.distinctBytes = c.mergedBytes+mergedBytes, c.distinctBytes+distinctBytes
+	return append(batches, c.checkEntries(state, merged)), c.officeBytes
 }
 
-func sumSizes(entries []entry) (size int) {
-	for _, item := range entries {
-		size += len(item.transaction)
+func (c *Collector) computeMedianSize() int {
+	sizes := []int{0}
+	for id := range c.plan.Exits.All() {
+		if s := c.senders[id]; s != nil {
+			sizes = append(sizes, s.receivedSize)
+		}
 	}
-	return size
+	slices.Sort(sizes)
+	return sizes[len(sizes)/2]
 }
 
-// IsClosed reports whether the collector awaits no more transactions.
-func (c *Collector) IsClosed() bool { return c.watermark == endKey }
-
-// IsDrained reports whether the last slice has been taken.
-func (c *Collector) IsDrained() bool { return c.IsClosed() && len(c.ready) == 0 }
-
-// HasSlice reports whether TakeSlice may be called.
-func (c *Collector) HasSlice() bool {
-	if len(c.ready) == 0 {
-		return false
-	}
-	return c.IsClosed() || c.ready[0].key == 0 || c.readyBytes >= minSliceSize && c.readyBytes >= c.getSliceSize()
-}
-
-func (c *Collector) getSliceSize() int {
-	totalSize := 0
-	for _, s := range c.senders {
-		totalSize += s.size
-	}
-	return min(max(totalSize/sliceCount, minSliceSize), maxSliceSize)
-}
-
-// TakeSlice returns the next transactions, unchecked: all of the office class, or all of a range of accounts.
-// quota is their share of the remainingBytes of the block. It limits them only if the block will be full.
-func (c *Collector) TakeSlice(remainingBytes int) (transactions []byte, quota int) {
-	isOffice, sliceSize, count := c.ready[0].key == 0, c.getSliceSize(), 0
-	for ; count < len(c.ready); count++ {
-		if count > 0 && c.ready[count].key != c.ready[count-1].key && (isOffice || len(transactions) >= sliceSize) {
+func (c *Collector) checkOversized(state *ledgerstate.State, batches []*ledgerstate.Batch, entries []entry, paymentBytes int) []*ledgerstate.Batch {
+	var slice []entry
+	size, invalidCount := 0, 0
+	for index, item := range entries {
+		isPayment := item.kind.GetClass() == ledger.ClassAccount && item.kind != ledger.KindPayout
+		if isPayment {
+			paymentBytes -= len(item.transaction)
+		}
+		if isPayment && paymentBytes < 0 {
+			c.countDrops("hand-off too large", 1)
+		} else {
+			slice, size = append(slice, item), size+len(item.transaction)
+		}
+		if size < sliceSize && index < len(entries)-1 {
+			continue
+		}
+		batch := c.checkEntries(state, slice)
+		batches, slice, size = append(batches, batch), nil, 0
+		if invalidCount += batch.InvalidCount; invalidCount > maxInvalidCount {
+			c.countDrops("hand-off with invalid transactions", 1)
 			break
 		}
-		transactions = append(transactions, c.ready[count].transaction...)
 	}
-	c.ready, c.readyBytes = c.ready[count:], c.readyBytes-len(transactions)
-	laterBytes := c.estimateLaterBytes()
-	if isOffice {
-		return transactions, remainingBytes - min(laterBytes, remainingBytes/2)
-	}
-	return transactions, int(int64(remainingBytes) * int64(len(transactions)) / int64(len(transactions)+laterBytes))
+	return batches
 }
 
-// estimateLaterBytes returns the size of the slices to come. It limits each sender's claim to twice the median exit's.
-func (c *Collector) estimateLaterBytes() int {
-	exitSizes := []int{0}
-	for id, s := range c.senders {
-		if c.roster.Members[id].Layer == chain.LayerExit {
-			exitSizes = append(exitSizes, s.size)
+func (c *Collector) checkEntries(state *ledgerstate.State, entries []entry) *ledgerstate.Batch {
+	size := 0
+	for _, item := range entries {
+		size += len(item.transaction)
+		if item.kind.GetClass() == ledger.ClassOffice {
+			c.officeBytes += len(item.transaction)
 		}
 	}
-	slices.Sort(exitSizes)
-	unmergedBytes := c.pendingBytes
-	for _, s := range c.senders {
-		if !c.IsClosed() {
-			unmergedBytes += max(0, min(s.size, 2*exitSizes[len(exitSizes)/2])-s.receivedSize)
-		}
+	data := make([]byte, 0, size)
+	for _, item := range entries {
+		data = append(data, item.transaction...)
 	}
-	return c.readyBytes + int(int64(unmergedBytes)*int64(c.distinctBytes)/int64(c.mergedBytes))
+	batch, _ := state.Check(data) // HandleFragment has parsed them.
+	c.countDrops("invalid transaction", batch.InvalidCount)
+	return batch
 }

@@ -1,152 +1,140 @@
 package mempool
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"math"
 	"math/rand/v2"
-	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
-const testExitCount = 6
+const testExitCount, testAccountCount = 6, 400
 
-var testLimits = Limits{BlockBytes: 4 << 20, UplinkBitsPerSecond: 20e6, ExitCount: testExitCount}
+type collectorHarness struct {
+	*Collector
+	t       *testing.T
+	genesis *chain.Genesis
+	state   *ledgerstate.State
+	key     ed25519.PrivateKey // of every account
+	drops   map[string]int
+}
 
-// buildPayments returns count payments with invalid signatures, in block order.
-func buildPayments(count int) (payments []ledger.Transaction) {
+// newCollectorHarness collects the first of rangeCount ranges, which has all accounts.
+func newCollectorHarness(t *testing.T, rangeCount int) *collectorHarness {
+	t.Helper()
+	h := &collectorHarness{t: t, key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), drops: make(map[string]int)}
+	allocation := slices.Repeat(ledger.Allocation{{Key: [32]byte(h.key[32:]), Balance: 1000}}, testAccountCount)
+	h.genesis = &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: allocation.ComputeRoot()}
+	var err error
+	if h.state, err = ledgerstate.NewState(h.genesis, allocation); err != nil {
+		t.Fatal(err)
+	}
+	plan := &protocol.Plan{Ranges: slices.Repeat([]protocol.Range{{End: testAccountCount}}, rangeCount), Exits: chain.Bitmap{1<<testExitCount - 1}}
+	h.Collector = NewCollector(plan, 0, func(reason string, count int) { h.drops[reason] += count })
+	return h
+}
+
+func (h *collectorHarness) signPayments(count int) (payments []ledger.Transaction) {
 	for index := range count {
 		contents := ledger.UnsignedTransaction{
-			Kind: ledger.KindPayment, Packed: true, Account: uint32(index / 2), Sequence: uint64(index % 2), Outputs: []ledger.Output{{Amount: 1}},
+			Kind: ledger.KindPayment, Packed: true, Account: uint32(index % testAccountCount), Sequence: uint64(index / testAccountCount),
+			Outputs: []ledger.Output{{Amount: 1}},
 		}
-		payments = append(payments, append(contents.AppendTo(nil), make([]byte, 64)...))
+		payment, err := contents.Sign(h.genesis.ID(), h.key)
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		payments = append(payments, payment)
 	}
 	return payments
 }
 
-type collectorHarness struct {
-	*Collector
-	t        *testing.T
-	now      time.Time
-	expected chain.Bitmap
-	slices   [][]byte
-}
-
-func newCollectorHarness(t *testing.T) *collectorHarness {
-	t.Helper()
-	h, roster := &collectorHarness{t: t, now: time.Unix(1000, 0)}, &chain.Roster{}
-	for id := range chain.ValidatorID(testExitCount) {
-		roster.Members = append(roster.Members, chain.Member{Layer: chain.LayerExit})
-		h.expected.Set(id)
-	}
-	h.Collector = NewCollector(roster, testLimits, func(string, int) {})
-	return h
-}
-
-func (h *collectorHarness) advanceBy(duration time.Duration) {
-	h.now = h.now.Add(duration)
-	h.Advance(h.now, Schedule{Expected: h.expected, DueAt: time.Unix(1000, 0), IsDue: func(deadline time.Time) bool { return !deadline.After(h.now) }})
-	for h.HasSlice() {
-		transactions, _ := h.TakeSlice(testLimits.BlockBytes)
-		h.slices = append(h.slices, transactions)
-	}
-}
-
-func (h *collectorHarness) deliverFragment(from int, handoff *Handoff, index int) {
+func (h *collectorHarness) deliverHandoff(from int, transactions []ledger.Transaction) {
 	h.t.Helper()
-	fragment, _ := handoff.GetFragment(index)
-	if err := h.HandleFragment(h.now, chain.ValidatorID(from), fragment); err != nil {
-		h.t.Fatal(err)
-	}
-	h.advanceBy(0)
-}
-
-// dealHandoffs gives each payment to one or two random exits.
-func dealHandoffs(payments []ledger.Transaction, random *rand.Rand) (handoffs []*Handoff) {
-	var held [testExitCount][]ledger.Transaction
-	for _, payment := range payments {
-		for _, exit := range random.Perm(testExitCount)[:1+random.IntN(2)] {
-			held[exit] = append(held[exit], payment)
+	for _, fragment := range slices.Backward(cutFragments(transactions, h.plan.Ranges)[0]) {
+		if err := h.HandleFragment(chain.ValidatorID(from), fragment); err != nil {
+			h.t.Fatal(err)
 		}
 	}
-	for _, transactions := range held {
-		handoffs = append(handoffs, newPacedHandoff(transactions, testLimits))
-	}
-	return handoffs
 }
 
-func TestSlicesShowNeitherExitsNorArrivalOrder(t *testing.T) {
-	payments := buildPayments(9000)
-	var expected [][]byte
-	for seed := range uint64(8) {
-		h, random := newCollectorHarness(t), rand.New(rand.NewPCG(seed, 0))
-		handoffs := dealHandoffs(payments, random)
-		var arrivals [][3]int // rank, exit, fragment
-		for exit, handoff := range handoffs {
-			for index := range handoff.CountFragments() {
-				arrivals = append(arrivals, [3]int{index + random.IntN(1+int(seed)*2), exit, index}, [3]int{index + 3, exit, index})
+func (h *collectorHarness) buildChunk() ledgerstate.Chunk {
+	batches, _ := h.CheckTransactions(h.state)
+	chunk, _ := h.state.NewBodyBuilder(1).BuildChunk(math.MaxInt, batches...)
+	return chunk
+}
+
+func TestChunkDoesNotShowWhichExitHeldATransaction(t *testing.T) {
+	var expected []byte
+	for seed := range uint64(4) {
+		h, random := newCollectorHarness(t, 1), rand.New(rand.NewPCG(seed, 0))
+		var pools [testExitCount][]ledger.Transaction
+		for _, payment := range h.signPayments(1000) {
+			for range 1 + random.IntN(2) {
+				exit := random.IntN(1 + random.IntN(testExitCount))
+				pools[exit] = append(pools[exit], payment)
 			}
 		}
-		slices.SortStableFunc(arrivals, func(a, b [3]int) int { return a[0] - b[0] })
-		for count, arrival := range arrivals {
-			if h.deliverFragment(arrival[1], handoffs[arrival[1]], arrival[2]); count == len(arrivals)*3/4 && len(h.slices) == 0 {
-				t.Errorf("seed %d: no slice was released before the last quarter of the fragments", seed)
-			}
+		for _, exit := range random.Perm(testExitCount) {
+			h.deliverHandoff(exit, pools[exit])
 		}
-		if seed == 0 {
-			expected = h.slices
+		chunk := h.buildChunk()
+		if expected == nil {
+			expected = chunk.GetData()
 		}
-		if !h.IsDrained() || !reflect.DeepEqual(h.slices, expected) || !slices.Equal(slices.Concat(h.slices...), slices.Concat(payments...)) {
-			t.Fatalf("seed %d: the slices differ from those of another assignment to exits, or from the sorted payments", seed)
+		if !h.IsComplete() || chunk.Len() != 1000 || !bytes.Equal(chunk.GetData(), expected) {
+			t.Fatalf("seed %d gives another chunk, of %d transactions", seed, chunk.Len())
 		}
 	}
 }
 
-func TestLateFragmentsNeverFormASliceOfTheirOwn(t *testing.T) {
-	h := newCollectorHarness(t)
-	handoffs := dealHandoffs(buildPayments(9000), rand.New(rand.NewPCG(1, 0)))
-	for exit, handoff := range handoffs[1:] {
-		for index := range handoff.CountFragments() / 2 {
-			h.deliverFragment(exit+1, handoff, index)
+func TestMinorityOfExitsAddsOnlyTheGracePeriod(t *testing.T) {
+	h, dueAt := newCollectorHarness(t, 1), time.Unix(1000, 0)
+	for exit := range testExitCount - 1 {
+		now, expected := dueAt.Add(time.Duration(exit)*20*time.Millisecond), dueAt.Add(majorityTimeout)
+		if exit >= testExitCount/2-1 {
+			expected = dueAt.Add(40*time.Millisecond + minGrace)
 		}
-	}
-	if h.advanceBy(minGrace - time.Millisecond); len(h.slices) > 0 {
-		t.Fatal("a slice was released while exit 0 was awaited")
-	}
-	for exit, handoff := range handoffs[1:] {
-		h.deliverFragment(exit+1, handoff, handoff.CountFragments()/2)
-	}
-	if h.advanceBy(time.Millisecond); len(h.slices) == 0 {
-		t.Fatal("no slice was released after the grace period")
-	}
-	for exit, handoff := range handoffs {
-		for index := range handoff.CountFragments() {
-			h.deliverFragment(exit, handoff, index)
+		h.deliverHandoff(exit, nil)
+		if deadline := h.GetDeadline(now, dueAt); !deadline.Equal(expected) || h.IsComplete() {
+			t.Fatalf("after %d exits the deadline is %v, expected %v", exit+1, deadline.Sub(dueAt), expected.Sub(dueAt))
 		}
-	}
-	transactions, err := ledger.SplitTransactions(slices.Concat(h.slices...))
-	getAccount := func(transaction ledger.Transaction) int {
-		contents, _ := transaction.Decode()
-		return int(contents.Account)
-	}
-	if err != nil || !h.IsDrained() || !slices.IsSortedFunc(transactions, func(a, b ledger.Transaction) int { return getAccount(a) - getAccount(b) }) {
-		t.Fatalf("slices are incomplete or not in ascending order of account; error %v", err)
 	}
 }
 
-func TestSenderThatTricklesFragmentsIsAbandoned(t *testing.T) {
-	h, payments := newCollectorHarness(t), buildPayments(9000)
-	for exit := 1; exit < testExitCount; exit++ {
-		h.deliverFragment(exit, newPacedHandoff(nil, testLimits), 0)
+func TestOneSenderAddsABoundedShareOfValidPayments(t *testing.T) {
+	h := newCollectorHarness(t, protocol.MaxRangeCount)
+	payments := h.signPayments(3000)
+	h.deliverHandoff(0, payments[10:])
+	h.deliverHandoff(1, payments[:10])
+	expected := 10 + oversizeShare/protocol.MaxRangeCount/len(payments[0])
+	if count := h.buildChunk().Len(); count > expected || count < expected*9/10 {
+		t.Fatalf("the chunk has %d payments, expected about %d", count, expected)
 	}
-	start, trickled := h.now, newPacedHandoff(payments, testLimits)
-	for index := 0; !h.IsClosed(); index++ {
-		h.deliverFragment(0, trickled, index)
-		h.advanceBy(100 * time.Millisecond)
+}
+
+func TestRetainedTransactionDoesNotKeepItsMessageAlive(t *testing.T) {
+	h := newCollectorHarness(t, 1)
+	var messages []weak.Pointer[byte]
+	for index, payment := range h.signPayments(50) {
+		message := append(make([]byte, 0, protocol.MaxMessageSize), payment...)
+		messages = append(messages, weak.Make(&message[0]))
+		if err := h.HandleFragment(0, &protocol.Handoff{Offset: index * len(payment), Size: 1 << 20, Transactions: message}); err != nil {
+			t.Fatal(err)
+		}
 	}
-	if elapsed := h.now.Sub(start); elapsed > maxStragglerDelay+minGrace+100*time.Millisecond {
-		t.Fatalf("the collector closed after %v", elapsed)
+	runtime.GC()
+	retained := slices.DeleteFunc(messages, func(message weak.Pointer[byte]) bool { return message.Value() == nil })
+	if count := h.buildChunk().Len(); count != 50 || len(retained) > 0 {
+		t.Errorf("%d transactions retain %d messages, expected 50 and 0", count, len(retained))
 	}
 }

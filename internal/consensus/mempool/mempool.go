@@ -1,15 +1,14 @@
-// Package mempool carries transactions and actions from the validators that
-// received them to a round's proposer.
+// Package mempool carries transactions and actions from the validators that received them to a round's builders.
 //
-//	Submit -> Mempool -> Handoff (sorted, paced) -> Collector -> slices, by ascending account
+//	Submit -> Mempool -> one sorted hand-off for each range of accounts -> Collector -> checked batches
 //
-// No transaction is flooded. A hand-off is sorted, so it does not show the proposer
-// when a transaction arrived. The Collector releases an account's transactions only
-// when every exit has sent them, so the block does not show which exit held one.
+// No transaction is flooded. A hand-off is sorted, so it does not show a builder when a transaction arrived. A range
+// is built only when every exit has sent its part, so the block does not show which exit held a transaction.
 // The package has no clock and does no I/O.
 package mempool
 
 import (
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
@@ -83,25 +82,19 @@ func (m *Mempool) Prune(state *ledgerstate.State) {
 	m.countDrops("transaction expired", m.pool.Prune(state, lifetimeBlocks))
 }
 
-// Limits bounds the hand-offs of one round.
-type Limits struct {
-	// BlockBytes is the largest body that the proposer sends.
-	BlockBytes int
-	// UplinkBitsPerSecond is the proposer's.
-	UplinkBitsPerSecond int64
-	// ExitCount is the number of live exits.
-	ExitCount int
-}
-
 // getExitShare returns twice an exit's share of a block, whose transactions have about half of their signed size.
 // The excess keeps the block full although phones resend, and exits then hand off the same transactions.
-func (l Limits) getExitShare() int { return min(4*l.BlockBytes/max(1, l.ExitCount), maxHandoffSize) }
+func getExitShare(plan *protocol.Plan) int {
+	return min(max(4*plan.BlockBytes/max(1, plan.Exits.Count()), bulkSubmissionSize), maxHandoffSize)
+}
 
-// CreateHandoff selects the transactions for one proposer. They stay in the mempool until a block holds them.
-func (m *Mempool) CreateHandoff(context Context, limits Limits) *Handoff {
+// CreateHandoffs returns the fragments for each range of plan. The transactions stay in the mempool until a block
+// holds them.
+func (m *Mempool) CreateHandoffs(context Context, plan *protocol.Plan) [][]*protocol.Handoff {
 	m.checkSubmissions(context)
+	maxBytes := getExitShare(plan)
 	if m.bulkBlockCount > 0 {
-		return newBulkHandoff(m.pool.Select(min(max(limits.BlockBytes, limits.getExitShare()), maxHandoffSize), context.Seed))
+		maxBytes = min(max(plan.BlockBytes, maxBytes), maxHandoffSize)
 	}
-	return newPacedHandoff(m.pool.Select(max(limits.getExitShare(), bulkSubmissionSize), context.Seed), limits)
+	return cutFragments(m.pool.Select(maxBytes, context.Seed), plan.Ranges)
 }

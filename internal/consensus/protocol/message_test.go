@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/erasure"
 )
 
 func listExamples() []Message {
@@ -18,12 +19,14 @@ func listExamples() []Message {
 		Reports: []chain.LivenessReport{{}}, MixKeys: []chain.MixKeyAnnouncement{{Epoch: 1}},
 		Evidence: []chain.Evidence{{Votes: [2]chain.Vote{vote.Vote, vote.Vote}}},
 	}
+	stripe := Stripe{3, 5000, 1, erasure.Hash{9}}
+	plan := &Plan{[]Range{{1, 10}, {2, 20}}, 1000, chain.Bitmap{1}, chain.Bitmap{6}, chain.Bitmap{2}, 5e6, chain.Bitmap{8}, true, true}
 	return []Message{
-		vote, certificate, &request, &Heartbeat{position, true, 5e6, MaxHandoffDelay}, &Capacity{position, 2e7, true, time.Second}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
-		&Proposal{position, chain.Header{Height: 300}, chain.HeaderExtension{Round: 1}, certificate, 4, data},
-		&Shard{Stripe{position, 3, 240, 200, true}, chain.Signature{1}, true, data, false},
-		&ShardRequest{position, 3, chain.Bitmap{3}},
-		&Handoff{position, 1, 2, data},
+		vote, certificate, &request, &Heartbeat{position, true, MaxHandoffDelay, 6, plan}, &Capacity{position, 2e7, true, true, time.Second}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}},
+		&Proposal{position, certificate, 4, []Part{{0, 3, nil, data}, {1, 5000, []erasure.Hash{{1}}, nil}}},
+		&Shard{position, stripe, 255, data},
+		&ShardRequest{position, stripe, chain.Bitmap{3}},
+		&Handoff{position, 3, 1, 2, data},
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}},
 		&Actions{position, actions},
 		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1}, []*Vote{vote}, []*Certificate{certificate}, 1 << 40},
@@ -56,7 +59,7 @@ func TestDecodeRejectsValuesOutOfRange(t *testing.T) {
 	for _, message := range []Message{
 		&Vote{Vote: chain.Vote{Type: 3}}, &Vote{Vote: chain.Vote{Type: chain.Prevote, Round: MaxRound + 1}},
 		&Heartbeat{Position: Position{Round: -1}}, &Heartbeat{Position: Position{Height: 1 << 63}}, &Status{Step: 3}, &Capacity{HandoffDelay: 2 * MaxHandoffDelay},
-		&Shard{Stripe: Stripe{ShardCount: 257}}, &Shard{Data: make([]byte, MaxMessageSize)},
+		&Shard{Stripe: Stripe{Lane: MaxLaneCount}}, &Heartbeat{Plan: new(Plan)}, &Shard{Data: make([]byte, MaxMessageSize)},
 		&ChunkRequest{Object: ObjectID{Kind: 4}},
 	} {
 		if _, err := Decode(Encode(message)); err == nil {

@@ -65,8 +65,9 @@ func BenchmarkPeakBlock(b *testing.B) {
 		{name: "26_exits_trickle", inject: func(n *testNetwork) { n.trickleHandoffs(n.listOtherExits(26)) }},
 		{name: "silent_proposer", inject: func(n *testNetwork) { n.getProposer().stop() }},
 		{name: "proposer_dies_in_mid_stream", inject: func(n *testNetwork) {
-			n.scheduleEvent(n.genesis.GetSlotStart(1).Add(n.genesis.Parameters.HandoffOffset+600*time.Millisecond), n.getProposer().stop)
+			n.scheduleEvent(n.genesis.GetSlotStart(1).Add(n.genesis.Parameters.HandoffOffset+200*time.Millisecond), n.getProposer().stop)
 		}},
+		{name: "builder_dies", inject: func(n *testNetwork) { n.stopBuilders(1) }},
 		{name: "silent_collectors", inject: func(n *testNetwork) {
 			stopInMidSlot(n, slices.Collect(n.nodes[0].current.round.voter.collectors.All()))
 		}},
@@ -84,7 +85,10 @@ func BenchmarkPeakBlock(b *testing.B) {
 				if getLink == nil {
 					getLink = getHomeLink
 				}
-				n := startNetwork(b, cmp.Or(variant.validatorCount, 240), useLinks(getLink), func(n *testNetwork) { n.addAccounts(min(paymentCount, 30_000)) })
+				n := startNetwork(b, cmp.Or(variant.validatorCount, 240), useLinks(getLink), func(n *testNetwork) {
+					n.addAccounts(min(paymentCount, 30_000))
+					n.accountsPerRange = max(1, len(n.keys)/max(6, paymentCount/5000))
+				})
 				n.runBlocks(1)
 				n.submitToExits(paymentCount)
 				if variant.inject != nil {

@@ -13,11 +13,14 @@ import (
 // Priority is the egress class of a message.
 type Priority uint8
 
-// The priorities. The first three descend.
+// The priorities. All but the last descend.
 const (
-	PriorityVote Priority = iota // votes, certificates, heartbeats, status, hand-offs
-	PriorityBulk                 // shards, their proposal, and an office's hand-offs
-	PrioritySync                 // catch-up data
+	PriorityVote   Priority = iota // votes, certificates, heartbeats, status, hand-offs
+	PriorityBulk                   // shards for their relays, repairs, and large hand-offs
+	PriorityExits                  // relayed shards for the exits, whose replies wait for the block
+	PriorityQuorum                 // relayed shards for the rest of a quorum
+	PriorityRest                   // relayed shards for all others
+	PrioritySync                   // catch-up data
 	// PriorityProtected is PriorityVote for a reliable message that carries redundancy against the loss of one datagram.
 	PriorityProtected
 )
@@ -75,6 +78,8 @@ type Config struct {
 	// UplinkBitsPerSecond limits the size of this validator's proposals to what
 	// it can upload in a few seconds. 0 selects 20 Mbit/s.
 	UplinkBitsPerSecond int64
+	// AccountsPerRange sets how many builders this validator's proposals have at least. 0 selects 10,000.
+	AccountsPerRange int
 }
 
 // StageTimes holds the times of one height's stages relative to the start of

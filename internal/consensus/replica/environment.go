@@ -53,6 +53,26 @@ type envelope struct {
 	message protocol.Message
 }
 
+// messageBuffer holds messages that have arrived early. The zero value is empty.
+type messageBuffer struct {
+	envelopes []envelope
+	sizes     map[chain.ValidatorID]int
+}
+
+// addMessage reports whether there was room. Each peer has more than its share of the shards of a full block.
+func (b *messageBuffer) addMessage(s scope, from chain.ValidatorID, message protocol.Message, size int) bool {
+	const perMessageOverhead = 512
+	if b.sizes == nil {
+		b.sizes = make(map[chain.ValidatorID]int)
+	}
+	b.sizes[from] += size + perMessageOverhead
+	if b.sizes[from] > 1<<20+2*s.parameters.MaxBlockBytes/len(s.roster.Members) {
+		return false
+	}
+	b.envelopes = append(b.envelopes, envelope{from, message})
+	return true
+}
+
 // outbox sends messages, and none after a fatal error.
 type outbox struct {
 	sink    *eventSink
@@ -80,6 +100,13 @@ func (o *outbox) send(to chain.ValidatorID, priority Priority, message protocol.
 		o.queueLocal(envelope{to, message})
 	} else if o.sink.err == nil {
 		o.network.Send(to, priority, true, protocol.Encode(message))
+	}
+}
+
+// sendUnreliably sends message to another validator once.
+func (o *outbox) sendUnreliably(to chain.ValidatorID, priority Priority, message protocol.Message) {
+	if o.sink.err == nil {
+		o.network.Send(to, priority, false, protocol.Encode(message))
 	}
 }
 

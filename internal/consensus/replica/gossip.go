@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
@@ -41,7 +40,7 @@ func (g *gossip) enterRound(number tendermint.Round) {
 // broadcastStatus broadcasts if that is due.
 func (g *gossip) broadcastStatus(round *roundState) {
 	if g.timer.isSet && !g.clock.hasExpired(&g.timer) ||
-		!g.timer.isSet && !g.clock.isDue(gridtimer.Latest(round.schedule.getOwnHandoffTime(), round.lastActivity).Add(commitTimeout+g.clock.getSlowdown())) {
+		!g.timer.isSet && !g.clock.isDue(round.getProgressTime().Add(commitTimeout+g.clock.getSlowdown())) {
 		return
 	}
 	g.countSlowPath("status broadcast")
@@ -73,6 +72,7 @@ func (g *gossip) answerStatus(from chain.ValidatorID, status *protocol.Status, r
 	if !status.Reply && g.isAheadOf(status, round) && g.peers.admitStatus(from) {
 		g.sendReply(from, status.Height, round)
 		if proposal := round.getOwnProposal(); proposal != nil && status.Height == g.height {
+			g.outbox.send(from, PriorityVote, &protocol.Heartbeat{Position: round.position, Plan: round.plan})
 			g.outbox.send(from, PriorityVote, proposal)
 		}
 	}

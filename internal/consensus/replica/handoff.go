@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -9,7 +8,8 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
-// handoffSender sends one round's proposer this validator's capacity, liveness report, actions and transactions.
+// handoffSender sends one round's proposer this validator's capacity, liveness report and actions, and its builders
+// the transactions.
 type handoffSender struct {
 	*roundInfo
 	mempool *mempool.Mempool
@@ -18,61 +18,64 @@ type handoffSender struct {
 	hasSentCapacity bool
 	sentReport      *chain.Bitmap
 	announcedDelay  time.Duration
-	// transactions is nil until startedAt.
-	transactions      *mempool.Handoff
-	startedAt         time.Time
-	sentFragmentCount int
+	// handoffs holds the fragments of each range, and is nil before the hand-off.
+	handoffs [][]*protocol.Handoff
+	// resent holds the ranges that have gone to the proposer.
+	resent protocol.RangeSet
 }
 
 // advance sends what is due.
 func (s *handoffSender) advance() {
 	if !s.hasSentCapacity {
 		s.hasSentCapacity, s.announcedDelay = true, s.schedule.getOwnHandoffDelay()
-		s.outbox.send(s.proposerID, PriorityVote, &protocol.Capacity{
-			Position: s.position, UplinkBitsPerSecond: s.config.UplinkBitsPerSecond, RequiresProofs: s.streams.requestProofs(), HandoffDelay: s.announcedDelay,
+		s.outbox.send(s.proposerID, PriorityProtected, &protocol.Capacity{
+			Position: s.position, UplinkBitsPerSecond: s.config.UplinkBitsPerSecond, HandoffDelay: s.announcedDelay,
+			RequiresProofs: s.streams.requestProofs(), RequiresPacing: s.streams.requiresPacing(),
 		})
 	}
 	s.sendReport()
-	if s.transactions == nil && !s.startHandoff() {
+	// Only Advance hands off, so the caller can submit the latest transactions just before it.
+	if s.plan == nil || s.handoffs == nil && !s.clock.isDue(s.getDueTime()) {
 		return
 	}
-	for ; s.sentFragmentCount < s.transactions.CountFragments(); s.sentFragmentCount++ {
-		fragment, delay := s.transactions.GetFragment(s.sentFragmentCount)
-		if !s.clock.hasReached(s.startedAt.Add(delay)) {
-			return
+	if s.handoffs == nil {
+		if valid, found := s.actions.SelectValid(s.getActionVerifier()); found {
+			s.outbox.send(s.proposerID, PriorityVote, &protocol.Actions{Position: s.position, Actions: valid})
 		}
-		priority := PriorityVote
-		if s.transactions.IsBulk() {
-			priority = PriorityBulk
-		} else if s.sentFragmentCount < mempool.LeadFragmentCount {
-			priority = PriorityProtected
+		s.handoffs = s.mempool.CreateHandoffs(s.getMempoolContext(), s.plan)
+		for index, r := range s.plan.Ranges {
+			s.sendFragments(r.Builder, s.handoffs[index])
 		}
-		fragment.Position = s.position
-		s.outbox.send(s.proposerID, priority, fragment)
 	}
+	for index, fragments := range s.handoffs {
+		if s.takenOver.Has(index) && !s.resent.Has(index) {
+			s.sendFragments(s.proposerID, fragments)
+		}
+	}
+	s.resent = s.takenOver
 }
 
-// startHandoff reports whether the hand-off is due. A validator that is not an exit has no mix to drain, and
-// hands off early, because the proposer does not wait for it to start.
-func (s *handoffSender) startHandoff() bool {
-	isExit := s.roster.Members[s.self].Layer == chain.LayerExit
-	dueAt := s.schedule.getSlotStart().Add(s.parameters.HandoffOffset / 2)
-	if isExit {
-		dueAt = s.schedule.getDelayedHandoffTime(min(s.announcedDelay, s.handoffDelayLimit))
+// getDueTime lets a validator that is not an exit hand off early. It has no mix to drain, and no builder waits for it.
+func (s *handoffSender) getDueTime() time.Time {
+	if !s.peers.exits.Has(s.self) {
+		return s.schedule.getSlotStart().Add(s.parameters.HandoffOffset / 2)
 	}
-	// Only Advance hands off, so the caller can submit the latest transactions just before it.
-	if !s.clock.isDue(dueAt) {
-		return false
+	return s.schedule.getDelayedHandoffTime(min(max(s.announcedDelay, s.handoffDelay), s.handoffDelay+mempool.MaxStragglerDelay))
+}
+
+func (s *handoffSender) sendFragments(builder chain.ValidatorID, fragments []*protocol.Handoff) {
+	// maxProtectedSize leaves a backlog, or an office's large submission, to the congestion window.
+	const maxProtectedSize = 64 << 10
+	priority := PriorityProtected
+	if size := fragments[0].Size; size > maxProtectedSize {
+		priority = PriorityBulk
+	} else if size == 0 && !s.peers.exits.Has(s.self) {
+		return
 	}
-	if valid, found := s.actions.SelectValid(s.getActionVerifier()); found {
-		s.outbox.send(s.proposerID, PriorityVote, &protocol.Actions{Position: s.position, Actions: valid})
+	for _, fragment := range fragments {
+		fragment.Position = s.position
+		s.outbox.send(builder, priority, fragment)
 	}
-	limits := s.streams.getHandoffLimits(s.peers.exits, cmp.Or(s.proposerBitsPerSecond, max(s.config.UplinkBitsPerSecond, defaultUplinkBitsPerSecond)))
-	s.transactions, s.startedAt = s.mempool.CreateHandoff(s.getMempoolContext(), limits), s.clock.now
-	if !isExit && s.transactions.IsEmpty() {
-		s.sentFragmentCount = s.transactions.CountFragments()
-	}
-	return true
 }
 
 // sendReport tells the proposer whom this validator suspects, unless it has already done so. Nothing is sent

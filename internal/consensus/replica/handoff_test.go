@@ -111,11 +111,7 @@ func TestExitsThatFinishEarlyDoNotCutOffTheOthers(t *testing.T) {
 func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
 	n := startNetwork(t, 15)
 	n.runBlocks(1)
-	proposer, exits, earliest := n.getProposer(), n.listOtherExits(1), n.getSlotTime(n.genesis.Parameters.HandoffOffset)
-	n.setHandoffOffsets(exits, 3*time.Second)
-	n.scheduleEvent(n.getSlotTime(0), func() {
-		n.sendForged(proposer.id, exits[0], &protocol.Heartbeat{Position: proposer.current.round.position})
-	})
+	exits, earliest := n.listOtherExits(1), n.getSlotTime(n.genesis.Parameters.HandoffOffset)
 	var sentAt time.Time
 	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
 		if from == exits[0] && message.GetKind() == protocol.KindHandoff && sentAt.IsZero() {
@@ -125,6 +121,6 @@ func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
 	}
 	n.runBlocks(1)
 	if delay := sentAt.Sub(earliest); delay < 0 || delay > 200*time.Millisecond {
-		t.Errorf("with a delay limit of 0 the hand-off came %v after the hand-off offset, expected 0 to 200 ms", delay)
+		t.Errorf("with a plan that precedes the slot the hand-off came %v after the hand-off offset, expected 0 to 200 ms", delay)
 	}
 }

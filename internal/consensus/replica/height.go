@@ -32,8 +32,7 @@ type heightState struct {
 	isJoinedLate bool
 
 	// buffered holds messages of the next height, which their senders reached first.
-	buffered      []envelope
-	bufferedBytes map[chain.ValidatorID]int
+	buffered messageBuffer
 }
 
 // startHeight starts the height after the tip of s, from the signing state if it is of that height.
@@ -49,7 +48,6 @@ func startHeight(s scope, c components, isJoinedLate bool) *heightState {
 		candidates:    &candidateSet{scope: s, blocks: make(map[chain.Hash]*block)},
 		rounds:        make(map[tendermint.Round]*roundState),
 		claimedRounds: make(map[chain.ValidatorID]tendermint.Round),
-		bufferedBytes: make(map[chain.ValidatorID]int),
 	}
 	h.gossip = &gossip{scope: s, guard: c.guard, certificates: h.certificates, getOffer: c.store.snapshots.GetOffer}
 	c.streams.enterHeight(s.tip)
@@ -67,16 +65,6 @@ func startHeight(s scope, c components, isJoinedLate bool) *heightState {
 		h.candidates.restoreBlocks(h.addBlock)
 	}
 	return h
-}
-
-// bufferMessage admits more than one peer's share of the shards of a full block.
-func (h *heightState) bufferMessage(from chain.ValidatorID, message protocol.Message, size int) {
-	const perMessageOverhead = 512
-	if h.bufferedBytes[from] += size + perMessageOverhead; h.bufferedBytes[from] > 1<<20+2*h.parameters.MaxBlockBytes/len(h.roster.Members) {
-		h.countDrop("next-height buffer full")
-		return
-	}
-	h.buffered = append(h.buffered, envelope{from, message})
 }
 
 // handleMessage routes a member's message of this height.
@@ -215,6 +203,7 @@ func (h *heightState) enterRound(number tendermint.Round) {
 	h.gossip.enterRound(number)
 	h.tally.SetCurrentRound(number)
 	h.round = h.getRound(number)
+	h.round.releasePending()
 	maps.DeleteFunc(h.rounds, func(other tendermint.Round, _ *roundState) bool { return other < number-1 })
 	if h.certificates.decision == nil {
 		h.candidates.discardBlocks(number-1, h.machine.GetState().LockedValue, getCertifiedHash(h.certificates.valid))
@@ -272,13 +261,13 @@ func (h *heightState) sendHandoff() {
 
 func (h *heightState) advanceProposer() {
 	if p := h.round.proposer; p != nil && h.isBlockAwaited() {
-		proposal, built := p.advance(h.machine.GetState())
-		if built != nil {
-			h.addBlock(built)
-		}
-		if proposal != nil {
-			p.sendProposal(proposal)
-		}
+		p.advance(h.machine.GetState())
+	}
+}
+
+func (h *heightState) buildRanges() {
+	if h.isBlockAwaited() && h.round.plan != nil && h.round.proposal == nil {
+		h.round.builder.advance()
 	}
 }
 
@@ -296,32 +285,34 @@ func (h *heightState) evaluateProposal(round *roundState) {
 	if round.isEvaluated {
 		return
 	}
-	if round.proposer == nil && (round.proposal == nil || round.proposal.Certificate == nil) {
-		streamed, isFinished := round.stream.advance()
-		if !isFinished {
-			return
-		}
-		if streamed == nil {
-			// The stripes may be at fault and not the block, so the machine is not told that the block is invalid.
+	if proposal := round.proposal; proposal != nil && proposal.Certificate != nil {
+		if vote := proposal.Certificate.Vote; h.candidates.get(vote.Block) != nil {
 			round.markEvaluated()
-			h.countDrop("invalid block")
-			h.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
-			return
+			h.applyOutputs(h.machine.HandleProposal(round.number, vote.Block, tendermint.Round(vote.Round), true))
 		}
-		h.addBlock(streamed)
+		return
 	}
-	if proposal := round.proposal; proposal != nil && h.candidates.get(proposal.Header.Hash()) != nil {
-		validRound := tendermint.NoRound
-		if proposal.Certificate != nil {
-			validRound = tendermint.Round(proposal.Certificate.Vote.Round)
-		}
-		isValid := proposal.Certificate != nil || h.schedule.isSlotTimely(proposal.Header.Slot)
-		if !isValid {
-			h.countDrop("untimely slot")
-		}
-		round.markEvaluated()
-		h.applyOutputs(h.machine.HandleProposal(round.number, proposal.Header.Hash(), validRound, isValid))
+	if round.plan == nil {
+		return
 	}
+	streamed, isFinished := round.stream.advance()
+	if !isFinished {
+		round.relay.requestRepair()
+		return
+	}
+	round.markEvaluated()
+	if streamed == nil {
+		// The proposal may be at fault and not the block, so the machine is not told that a block is invalid.
+		h.countDrop("invalid block")
+		h.applyOutputs(h.machine.HandleTimeout(tendermint.StepPropose, round.number))
+		return
+	}
+	h.addBlock(streamed)
+	isValid := h.schedule.isSlotTimely(streamed.Header.Slot)
+	if !isValid {
+		h.countDrop("untimely slot")
+	}
+	h.applyOutputs(h.machine.HandleProposal(round.number, streamed.Header.Hash(), tendermint.NoRound, isValid))
 }
 
 // expireTimeouts passes expired timeouts to the machine, early if the outcome of the step is already certain.
@@ -344,7 +335,7 @@ func (h *heightState) expireTimeouts() {
 
 func (h *heightState) sendVotes() {
 	if h.round.voter.sendVotes(h.machine.GetState()) {
-		h.gossip.scheduleBroadcast(collectorTimeout + h.clock.getSlowdown()/2)
+		h.gossip.scheduleBroadcast(collectorTimeout + 2*h.round.uploadTime + h.clock.getSlowdown()/2)
 		h.emit(votesSent)
 	}
 }

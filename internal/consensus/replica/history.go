@@ -3,60 +3,99 @@ package replica
 import (
 	"time"
 
-	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/mempool"
+	"github.com/bilvana/mixledger/internal/consensus/dissemination"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
 const (
-	// uploadTime is how long the largest proposal occupies the proposer's uplink, of which payloadPercent is body.
-	uploadTime     = 4 * time.Second
-	payloadPercent = 69
+	// maxUploadTime is how long the largest block occupies the relays' uplinks. The mix needs the rest of the slot.
+	maxUploadTime = 5200 * time.Millisecond
 	// minBlockBudget admits the largest transaction from any sender.
 	minBlockBudget = 4 * protocol.MaxHandoffSize
 	// fullRedundancyBlocks is how long after a repair a proposer lets a third of its relays fail.
 	fullRedundancyBlocks = 18
-	// proofBlocks is how long after a corrupt stripe or a failed stream a validator asks proposers for Merkle paths.
+	// proofBlocks is how long after a corrupt stripe a validator asks proposers for Merkle paths.
 	proofBlocks = 360
+	// A validator that has lost many shards asks for pacing for minPacingBlocks, and for four times as long, up to
+	// maxPacingBlocks, whenever that happens again soon afterwards.
+	minPacingBlocks, maxPacingBlocks = 3, 8640
 )
 
-// streamHistory adapts the size and the redundancy of a stream to how earlier ones have failed.
+// rangeLoad is the size of one range of a block.
+type rangeLoad struct {
+	end  uint32
+	size int
+}
+
+// streamHistory adapts the size, the ranges and the redundancy of a block to earlier ones.
 type streamHistory struct {
 	*tip
-	// failedCount counts the earlier rounds of this height that sent stripes.
+	// failedCount counts the earlier rounds of this height that sent shards.
 	failedCount int
-	// Until these heights, this validator sends the most spare shards as proposer, and asks for Merkle paths.
-	fullRedundancyUntil, proofsUntil uint64
+	// Until these heights, this validator plans the most spare shards, and asks for Merkle paths and for pacing.
+	fullRedundancyUntil, proofsUntil, pacingUntil uint64
+	pacingBlocks                                  uint64
+	// loads describes the latest block that this validator has received as shards.
+	loads []rangeLoad
 }
 
-func (h *streamHistory) enterHeight(t *tip) { h.tip, h.failedCount = t, 0 }
-func (h *streamHistory) recordFailure()     { h.failedCount++ }
-func (h *streamHistory) recordRepair()      { h.fullRedundancyUntil = h.height + fullRedundancyBlocks }
-func (h *streamHistory) recordCorruption()  { h.proofsUntil = h.height + proofBlocks }
+func (h *streamHistory) enterHeight(t *tip)   { h.tip, h.failedCount = t, 0 }
+func (h *streamHistory) recordFailure()       { h.failedCount++ }
+func (h *streamHistory) recordRepair()        { h.fullRedundancyUntil = h.height + fullRedundancyBlocks }
+func (h *streamHistory) recordCorruption()    { h.proofsUntil = h.height + proofBlocks }
+func (h *streamHistory) requestProofs() bool  { return h.height <= h.proofsUntil }
+func (h *streamHistory) requiresPacing() bool { return h.height <= h.pacingUntil }
 
-// requestProofs reports whether to ask the proposer for Merkle paths.
-func (h *streamHistory) requestProofs() bool {
-	if h.failedCount > 0 {
-		h.recordCorruption()
+// recordOverflow notes that the shards may have arrived faster than this validator could take them.
+func (h *streamHistory) recordOverflow() {
+	if h.requiresPacing() {
+		return
 	}
-	return h.height <= h.proofsUntil
+	if h.height > h.pacingUntil+fullRedundancyBlocks {
+		h.pacingBlocks = 0
+	}
+	h.pacingBlocks = min(max(4*h.pacingBlocks, minPacingBlocks), maxPacingBlocks)
+	h.pacingUntil = h.height + h.pacingBlocks
 }
 
-// selectCoding returns how this validator codes its own stream.
-func (h *streamHistory) selectCoding() (hasFullRedundancy, allowsCompactStripes bool) {
-	hasFullRedundancy = h.failedCount > 1 || h.height <= h.fullRedundancyUntil
-	return hasFullRedundancy, !hasFullRedundancy && h.failedCount == 0
+func (h *streamHistory) needsFullRedundancy() bool {
+	return h.failedCount > 1 || h.height <= h.fullRedundancyUntil
 }
 
-// getBlockBudget returns the largest body for an uplink of bitsPerSecond. It halves with every second stream
-// that has failed at this height, in case size is the cause. A late height has the full budget, or a backlog would grow.
-func (h *streamHistory) getBlockBudget(bitsPerSecond int64) int {
-	budget := bitsPerSecond / 8 * int64(uploadTime/time.Second) * payloadPercent / 100
+// getBlockBudget returns the largest body for the relays of plan. It halves with every second stream that has
+// failed at this height, in case size is the cause. A late height has the full budget, or a backlog would grow.
+func (h *streamHistory) getBlockBudget(plan *protocol.Plan) int {
+	budget := int64(dissemination.ComputeThroughput(plan)) * maxUploadTime.Milliseconds() / 1000
 	return int(min(max(budget>>(h.failedCount/2), minBlockBudget), int64(h.parameters.MaxBlockBytes)))
 }
 
-func (h *streamHistory) getHandoffLimits(exits chain.Bitmap, proposerBitsPerSecond int64) mempool.Limits {
-	return mempool.Limits{
-		BlockBytes: h.getBlockBudget(proposerBitsPerSecond), UplinkBitsPerSecond: proposerBitsPerSecond, ExitCount: exits.Intersect(h.directory.Live).Count(),
+func (h *streamHistory) getLastBodySize() (size int) {
+	for _, load := range h.loads {
+		size += load.size
 	}
+	return size
+}
+
+// splitAccounts returns the ends of rangeCount ranges that would have had equal sizes in the latest block, if each
+// account had also sent one byte.
+func (h *streamHistory) splitAccounts(accountCount uint32, rangeCount int) (ends []uint32) {
+	total := int64(h.getLastBodySize()) + int64(accountCount)
+	var start uint32
+	var sizeBefore int64
+	for _, load := range append(h.loads[:len(h.loads):len(h.loads)], rangeLoad{end: accountCount}) {
+		end := min(max(load.end, start), accountCount)
+		size := int64(load.size) + int64(end-start)
+		for size > 0 && len(ends) < rangeCount-1 {
+			offset := total*int64(len(ends)+1)/int64(rangeCount) - sizeBefore
+			if offset > size {
+				break
+			}
+			ends = append(ends, start+uint32(int64(end-start)*offset/size))
+		}
+		start, sizeBefore = end, sizeBefore+size
+	}
+	for len(ends) < rangeCount {
+		ends = append(ends, accountCount)
+	}
+	return ends
 }

@@ -112,6 +112,7 @@ func TestFaultySendersCannotExcludeAnOffice(t *testing.T) {
 
 func testSharedBudget(t *testing.T, faultyCount, rowCount int) {
 	t.Helper()
+	const maxUploadSize = 10 << 20
 	n := startNetwork(t, 31)
 	n.runBlocks(1)
 	proposer := n.getProposer()
@@ -122,7 +123,7 @@ func testSharedBudget(t *testing.T, faultyCount, rowCount int) {
 	unknownAccount := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 1 << 20}
 	template, err := unknownAccount.Sign(n.genesis.ID(), n.keys[0])
 	n.requireNoError(err)
-	for salt := uint64(0); int(salt)*len(template) < proposer.streams.getBlockBudget(defaultUplinkBitsPerSecond); {
+	for salt := uint64(0); int(salt)*len(template) < maxUploadSize; {
 		handoff := &protocol.Handoff{Position: protocol.Position{Height: 2}, Offset: int(salt) * len(template), Size: 1 << 27}
 		for range 1000 {
 			salt++

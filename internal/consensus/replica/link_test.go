@@ -28,11 +28,11 @@ type queuedMessage struct {
 	data       []byte
 }
 
-// link models a node's uplink with two priorities and its downlink with an unbounded queue. A lost datagram of a
+// link models a node's uplink with its priorities and its downlink with an unbounded queue. A lost datagram of a
 // reliable message costs a round trip and a timeout margin.
 type link struct {
 	linkProfile
-	queues         [2][]queuedMessage
+	queues         [PrioritySync + 1][]queuedMessage
 	isSending      bool
 	downlinkFreeAt time.Time
 	sentBytes      int
@@ -49,10 +49,7 @@ func (n *testNetwork) scheduleEvent(at time.Time, run func()) {
 }
 
 func (node *testNode) enqueueMessage(to chain.ValidatorID, priority Priority, isReliable bool, data []byte) {
-	queue := &node.link.queues[0]
-	if priority == PriorityBulk || priority == PrioritySync {
-		queue = &node.link.queues[1]
-	}
+	queue := &node.link.queues[priority%PriorityProtected]
 	if *queue = append(*queue, queuedMessage{to, isReliable, priority == PriorityProtected, data}); !node.link.isSending {
 		node.link.isSending = true
 		node.network.scheduleEvent(node.network.now.Add(node.getComputationTime()), node.transmitNext)
@@ -63,8 +60,8 @@ func (node *testNode) transmitNext() {
 	const datagramPayload, datagramOverhead, pacedPercent = 1414, 66, 95
 	n, l := node.network, node.link
 	queue := &l.queues[0]
-	if len(*queue) == 0 {
-		queue = &l.queues[1]
+	for priority := 1; priority < len(l.queues) && len(*queue) == 0; priority++ {
+		queue = &l.queues[priority]
 	}
 	if l.isSending = len(*queue) > 0; !l.isSending {
 		return

@@ -107,7 +107,8 @@ type testNetwork struct {
 	scheme  chain.Scheme
 	signers []chain.Signer
 	// getLinkProfile is nil if links have no rate limit and no loss.
-	getLinkProfile func(id int) linkProfile
+	getLinkProfile   func(id int) linkProfile
+	accountsPerRange int
 	// chargesComputation adds the real duration of each call to the simulated time, for benchmarks.
 	chargesComputation bool
 
@@ -201,7 +202,7 @@ func (node *testNode) start() {
 	replica, err := Open(Config{
 		Genesis: n.genesis, LoadAllocation: func() (ledger.Allocation, error) { return n.allocation, nil },
 		Signer: node.getSigner(), Scheme: cmp.Or[chain.Scheme](n.scheme, additiveScheme{}), FS: node.fs, KeyFS: node.keyFS, Network: node,
-		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond,
+		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond, AccountsPerRange: n.accountsPerRange,
 		OnExecute:     func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
 		GetResumeTime: func() time.Time { return node.resumedAt },
 	}, n.now)

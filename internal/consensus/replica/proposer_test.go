@@ -107,7 +107,7 @@ func TestSlowProposerDeclinesAndSlowValidatorsRelayNothing(t *testing.T) {
 		return homeLink
 	})
 	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
-		if shard, isShard := message.(*protocol.Shard); isShard && (from == slowID || shard.Relay && to == slowID) {
+		if message.GetKind() == protocol.KindShard && from == slowID {
 			t.Errorf("validator %d sent a shard to %d, expected the slow validator %d to upload none", from, to, slowID)
 		}
 		return true
@@ -195,10 +195,11 @@ func TestBacklogDrainsInFullBlocks(t *testing.T) {
 func TestLateHeightHasTheFullBudget(t *testing.T) {
 	n := startNetwork(t, 6)
 	n.runBlocks(1)
-	expected := n.nodes[0].streams.getBlockBudget(defaultUplinkBitsPerSecond)
+	plan := &protocol.Plan{Relays: n.genesis.Directory().Live, RelayBitsPerSecond: defaultUplinkBitsPerSecond}
+	expected := n.nodes[0].streams.getBlockBudget(plan)
 	n.filter = func(from, to chain.ValidatorID, _ protocol.Message) bool { return (from < 3) == (to < 3) }
-	if n.runFor(150 * time.Second); n.nodes[0].streams.getBlockBudget(defaultUplinkBitsPerSecond) != expected || expected < 150_000*38 {
-		t.Fatalf("budget is %d after a halt and %d before, expected room for 150,000 payments in both", n.nodes[0].streams.getBlockBudget(defaultUplinkBitsPerSecond), expected)
+	if n.runFor(150 * time.Second); n.nodes[0].streams.getBlockBudget(plan) != expected || expected < 150_000*38 {
+		t.Fatalf("budget is %d after a halt and %d before, expected room for 150,000 payments in both", n.nodes[0].streams.getBlockBudget(plan), expected)
 	}
 }
 
@@ -218,16 +219,6 @@ func TestLateProposerDoesNotUploadABlockThatCannotCommit(t *testing.T) {
 	n.runBlocks(1)
 	n.requireExecuted()
 	n.requireLastCommit(1, 8*time.Second)
-}
-
-func TestStreamCommitsWithoutItsProposalMessage(t *testing.T) {
-	n := startLoadedNetwork(t, getHomeLink)
-	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
-		return message.GetKind() != protocol.KindProposal
-	}
-	n.runBlocks(1)
-	n.requireExecuted()
-	n.requireLastCommit(0, n.genesis.Parameters.HandoffOffset+2*time.Second)
 }
 
 func TestSuspectedProposerIsSkippedWhenItsLastMessageStopsCounting(t *testing.T) {

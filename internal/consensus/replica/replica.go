@@ -1,13 +1,13 @@
 // Package replica runs one validator's share of consensus: hand-offs, block
 // dissemination, voting, storage and catch-up.
 //
-//	Submit -> hand-off -> proposer -> stripes -> relays -> execute -> prevote -> precommit -> commit
+//	Submit -> hand-off -> builders -> shards -> relays -> proposal -> execute -> prevote -> precommit -> commit
 //
 // A Replica only routes messages and connects parts, each of which owns its state and deadlines:
 //
 //	process  chainStore, guard, actionPool, streamHistory, peerTable, outbox, clock
 //	height   heightState: schedule, certificateSet, candidateSet, gossip
-//	round    roundState: voter, handoffSender, streamReceiver, proposer and its builder
+//	round    roundState: voter, handoffSender, builder, shardRelay, streamExecutor, proposer and its planner
 //
 // A part never calls its owner. It returns a result, or emits an event that makes the tasks of Replica.listTasks run.
 // A Replica is deterministic. It has no goroutine or clock, and it takes its randomness from Config.Seed.
@@ -56,13 +56,14 @@ func (r *Replica) listTasks() []task {
 		{r.commitDecidedBlock, certificateAdded | blockAdded},
 		{r.updateGuard, roundEntered | peerStateReceived | certificateAdded | approvalsChanged},
 		{func() { r.current.startRound() }, roundChanges | progressClaimed},
-		{func() { r.current.sendHandoff() }, roundChanges | suspectsChanged},
-		{func() { r.current.advanceProposer() }, roundChanges | suspectsChanged | contributionReceived | stepChanged | certificateAdded | blockAdded},
+		{func() { r.current.sendHandoff() }, roundChanges | suspectsChanged | planChanged},
+		{func() { r.current.buildRanges() }, roundChanges | planChanged | contributionReceived},
+		{func() { r.current.advanceProposer() }, roundChanges | suspectsChanged | contributionReceived | proposalProgressed | stepChanged | certificateAdded | blockAdded},
 		{func() { r.current.evaluateProposals() }, roundChanges | proposalProgressed | certificateAdded | blockAdded},
 		{func() { r.current.expireTimeouts() }, roundChanges | suspectsChanged | proposalProgressed | progressClaimed | stepChanged | certificateAdded},
 		{func() { r.current.advanceRestart() }, roundChanges | peerStateReceived | progressClaimed | stepChanged},
 		{func() { r.current.sendVotes() }, roundChanges | stepChanged | blockAdded},
-		{func() { r.current.gossip.broadcastStatus(r.current.round) }, roundChanges | votesSent},
+		{func() { r.current.gossip.broadcastStatus(r.current.round) }, roundChanges | votesSent | planChanged},
 		{r.downloadBlocks, roundChanges | suspectsChanged | messageReceived | certificateAdded | proposalProgressed | blockAdded | downloadConsumed},
 		{r.server.Poll, chunkRequested},
 	}
@@ -190,7 +191,9 @@ func (r *Replica) receiveMessage(from chain.ValidatorID, data []byte) {
 			r.emit(peerStateReceived)
 		}
 		if height == r.current.height+1 {
-			r.current.bufferMessage(from, message, len(data))
+			if !r.current.buffered.addMessage(r.current.scope, from, message, len(data)) {
+				r.countDrop("next-height buffer full")
+			}
 			return
 		}
 	}
@@ -285,7 +288,7 @@ func (r *Replica) distributeTip() {
 func (r *Replica) enterHeight(isJoinedLate bool) {
 	if previous := r.current; previous != nil {
 		r.recordError(previous.candidates.closeLog())
-		r.outbox.queueLocal(previous.buffered...)
+		r.outbox.queueLocal(previous.buffered.envelopes...)
 	}
 	r.current = startHeight(r.store.scope, r.components, isJoinedLate)
 }

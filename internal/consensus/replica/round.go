@@ -3,13 +3,13 @@ package replica
 import (
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/dissemination"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
-	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
 // roundInfo identifies a round and holds what this validator has learnt from its proposer. The round's parts share it.
@@ -21,37 +21,73 @@ type roundInfo struct {
 	position   protocol.Position
 	proposerID chain.ValidatorID
 
-	// lastActivity is when something new last came from the proposer, also through a relay.
+	// lastActivity is when the proposer last sent something new, or a shard of its proposal arrived.
 	lastActivity time.Time
 	// isDeclined means that the proposer has said that it will not propose.
 	isDeclined bool
-	// proposerBitsPerSecond is the proposer's uplink rate, or 0 before its heartbeat.
-	proposerBitsPerSecond int64
-	// handoffDelayLimit is the lowest one of the proposer's heartbeats.
-	handoffDelayLimit time.Duration
-	proposal          *protocol.Proposal
+	// handoffDelay is the median exit's, as the proposer has stated it.
+	handoffDelay time.Duration
+	// plan and shards are nil until the proposer has sent a plan.
+	plan      *protocol.Plan
+	shards    *dissemination.Stream
+	takenOver protocol.RangeSet
+	proposal  *protocol.Proposal
+	// uploadTime is how long the relays need for the proposal's block, and servedAt is when this validator's turn
+	// should be over.
+	uploadTime time.Duration
+	servedAt   time.Time
 }
 
 func (r *roundInfo) recordHeartbeat(heartbeat *protocol.Heartbeat) {
-	r.lastActivity, r.isDeclined, r.proposerBitsPerSecond = r.clock.now, r.isDeclined || heartbeat.Decline, heartbeat.UplinkBitsPerSecond
-	if r.emit(proposalProgressed); heartbeat.HandoffDelayLimit < r.handoffDelayLimit {
-		r.handoffDelayLimit = heartbeat.HandoffDelayLimit
-		r.emit(scheduleChanged)
+	r.lastActivity, r.isDeclined = r.clock.now, r.isDeclined || heartbeat.Decline
+	r.takenOver |= heartbeat.TakenOver &^ 1
+	if r.plan == nil {
+		r.handoffDelay = min(heartbeat.HandoffDelay, r.schedule.getMaxHandoffDelay())
 	}
+	if r.plan == nil && heartbeat.Plan != nil {
+		r.plan = heartbeat.Plan
+		r.shards = dissemination.NewStream(dissemination.Config{
+			Position: r.position, Self: r.self, Proposer: r.proposerID, Plan: r.plan, GetLaneLimit: r.getLaneLimit, Random: r.random,
+		})
+	}
+	r.emit(proposalProgressed | planChanged)
 }
 
-// finishBlock builds the round's new block from an executor that has all its chunks.
-func (r *roundInfo) finishBlock(executor *ledgerstate.BodyExecutor, actions chain.Actions, slot uint64) (*block, error) {
-	execution, err := executor.FinishExecution()
-	if err != nil {
-		return nil, err
+// getHandoffTime returns when the median exit hands off.
+func (r *roundInfo) getHandoffTime() time.Time {
+	return r.schedule.getDelayedHandoffTime(r.handoffDelay)
+}
+
+// getProgressTime returns the latest time at which the round is known, or expected, to make progress.
+func (r *roundInfo) getProgressTime() time.Time {
+	return gridtimer.Latest(gridtimer.Latest(r.lastActivity, r.servedAt), r.getHandoffTime())
+}
+
+func (r *roundInfo) getActionsLane() int { return len(r.plan.Ranges) }
+
+// getLane returns the lane that now carries the range at index.
+func (r *roundInfo) getLane(rangeIndex int) int {
+	if r.takenOver.Has(rangeIndex) {
+		return len(r.plan.Ranges) + rangeIndex
 	}
-	r.clock.setTimer(&r.schedule.executionTimer, 0)
-	b, err := r.buildBlock(execution, actions, r.proposerID, uint32(r.number))
-	if err == nil {
-		b.Header.Slot = slot
+	return rangeIndex
+}
+
+// getRangeLimit returns the most bytes of payments in one range.
+func (r *roundInfo) getRangeLimit() int {
+	return min(r.plan.BlockBytes, r.parameters.MaxBlockBytes) / len(r.plan.Ranges)
+}
+
+// getLaneLimit gives the office's transactions room beside the first range. No block exceeds MaxBlockBytes.
+func (r *roundInfo) getLaneLimit(lane int) int {
+	limit := r.getRangeLimit()
+	switch total := limit * len(r.plan.Ranges); lane {
+	case 0:
+		return limit + min((total-limit)/3, r.parameters.MaxBlockBytes-total)
+	case r.getActionsLane():
+		return blocksync.MaxActionsSize
 	}
-	return b, err
+	return limit
 }
 
 // roundState holds the parts of one round and routes its messages, except votes and certificates.
@@ -59,30 +95,36 @@ type roundState struct {
 	*roundInfo
 	voter    *voter
 	handoff  *handoffSender
-	stream   *streamReceiver
+	builder  *builder
+	relay    *shardRelay
+	stream   *streamExecutor
 	proposer *proposer // nil if another validator proposes
 	server   *blocksync.Server
+	// pending holds the hand-offs and shards that precede the plan or the round.
+	pending messageBuffer
 	// isEvaluated means that the machine has been told the verdict on the proposal.
 	isEvaluated bool
 }
 
 func newRound(s *schedule, c components, certificates *certificateSet, candidates *candidateSet, number tendermint.Round) *roundState {
 	info := &roundInfo{
-		scope: s.scope, schedule: s, streams: c.streams, number: number, handoffDelayLimit: protocol.MaxHandoffDelay,
+		scope: s.scope, schedule: s, streams: c.streams, number: number, handoffDelay: s.getOwnHandoffDelay(),
 		position: protocol.Position{Height: s.height, Round: number}, proposerID: SelectProposer(s.directory, s.height, number),
 	}
 	r := &roundState{
-		roundInfo: info, server: c.server, stream: newStreamReceiver(info),
+		roundInfo: info, server: c.server, relay: &shardRelay{roundInfo: info},
+		stream:  &streamExecutor{roundInfo: info, checked: make(map[int]*checkedPart)},
 		handoff: &handoffSender{roundInfo: info, mempool: c.mempool, actions: &c.actions.pending},
 		voter: &voter{
 			roundInfo: info, guard: c.guard, certificates: certificates, candidates: candidates,
 			collectors: SelectCollectors(s.directory, s.height, number, s.parameters.CollectorCount),
 		},
 	}
+	r.builder = &builder{roundInfo: info, stream: r.stream, jobs: make(map[int]*rangeJob)}
 	if signer.IsRestartRound(number) {
 		r.voter.collectors = chain.Bitmap{} // A stale validator must see each vote.
 	} else if info.proposerID == s.self {
-		r.proposer = &proposer{roundInfo: info, guard: c.guard, certificates: certificates, candidates: candidates, builder: newBuilder(info)}
+		r.proposer = &proposer{roundInfo: info, guard: c.guard, certificates: certificates, candidates: candidates, planner: newPlanner(r)}
 	}
 	return r
 }
@@ -93,49 +135,82 @@ func (r *roundState) handleMessage(from chain.ValidatorID, message protocol.Roun
 	case *protocol.Heartbeat:
 		if from == r.proposerID {
 			r.recordHeartbeat(message)
+			r.releasePending()
 		}
 	case *protocol.Proposal:
-		if from == r.proposerID && r.stream.handleProposal(message) {
+		if from == r.proposerID && r.handleProposal(message) {
 			return message.Certificate
 		}
 	case *protocol.Shard:
-		if r.proposer == nil {
-			r.stream.handleShard(from, message)
+		if r.admitMessage(from, message, len(message.Data)) {
+			r.relay.handleShard(from, message)
+		}
+	case *protocol.Handoff:
+		if r.admitMessage(from, message, len(message.Transactions)) {
+			r.builder.handleFragment(from, message)
 		}
 	case *protocol.ShardRequest:
 		r.handleShardRequest(from, message)
 	default:
 		if r.proposer == nil {
 			r.countDrop("not the proposer")
-		} else {
-			r.proposer.handleContribution(from, message)
+		} else if r.proposer.sentProposal == nil {
+			r.proposer.planner.handleMessage(from, message)
+			r.emit(contributionReceived)
 		}
 	}
 	return nil
 }
 
+// isOpen reports whether hand-offs and shards can be processed. The proposer of a later round must not occupy the
+// uplinks in this one.
+func (r *roundState) isOpen() bool { return r.plan != nil && r.number <= r.schedule.round }
+
+// admitMessage buffers a message unless the round is open.
+func (r *roundState) admitMessage(from chain.ValidatorID, message protocol.Message, size int) bool {
+	if !r.isOpen() && !r.pending.addMessage(r.scope, from, message, size) {
+		r.countDrop("round buffer full")
+	}
+	return r.isOpen()
+}
+
+func (r *roundState) releasePending() {
+	if r.isOpen() && len(r.pending.envelopes) > 0 {
+		r.outbox.queueLocal(r.pending.envelopes...)
+		r.pending = messageBuffer{}
+	}
+}
+
+// handleProposal reports whether it has accepted the proposer's message. The caller verifies its certificate.
+func (r *roundState) handleProposal(proposal *protocol.Proposal) bool {
+	if r.proposal != nil {
+		return false
+	}
+	if certificate := proposal.Certificate; certificate != nil {
+		vote := certificate.Vote
+		if vote.Type != chain.Prevote || vote.Height != proposal.Height || vote.Block == (chain.Hash{}) ||
+			tendermint.Round(vote.Round) >= r.number {
+			r.peers.ignore(r.proposerID, "invalid proposal")
+			return false
+		}
+	}
+	r.proposal, r.lastActivity = proposal, r.clock.now
+	r.emit(proposalProgressed)
+	return true
+}
+
 func (r *roundState) handleShardRequest(from chain.ValidatorID, request *protocol.ShardRequest) {
+	if r.shards == nil {
+		return
+	}
 	if r.clock.now.Before(r.server.GetNextAdmission(from)) {
 		r.countDrop("request rate exceeded")
 		return
 	}
-	selectShards := r.stream.receiver.SelectRepairShards
-	if sender := r.getSender(); sender != nil {
-		sender.RedealShards(request, r.random)
-		selectShards = sender.SelectRepairShards
-	}
-	for _, shard := range selectShards(request, r.random) {
+	for _, shard := range r.shards.SelectRepairShards(request) {
 		r.server.Charge(from, len(shard.Data))
 		r.outbox.send(from, PriorityBulk, shard)
 	}
-}
-
-// getSender returns nil unless this validator has started the round's stream.
-func (r *roundState) getSender() *dissemination.Sender {
-	if r.proposer == nil {
-		return nil
-	}
-	return r.proposer.builder.sender
 }
 
 // getOwnProposal returns nil unless this validator has sent the round's proposal.
@@ -146,7 +221,8 @@ func (r *roundState) getOwnProposal() *protocol.Proposal {
 	return r.proposer.sentProposal
 }
 
-func (r *roundState) hasStream() bool { return r.stream.receiver.HasStarted() || r.getSender() != nil }
+// hasStream reports whether a block of this round has used the relays.
+func (r *roundState) hasStream() bool { return !r.relay.lastShardAt.IsZero() }
 
 func (r *roundState) markEvaluated() {
 	r.isEvaluated = true

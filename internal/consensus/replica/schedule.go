@@ -12,11 +12,11 @@ import (
 // Timeouts affect speed and never safety. extendTimeout lengthens them on a slow network.
 const (
 	// roundLead starts round 0 before the slot, so that a suspected or slow proposer is replaced while the mix drains.
-	roundLead = 400 * time.Millisecond
+	roundLead = 600 * time.Millisecond
 	// silenceTimeout runs from the hand-off to the proposer's first message. Until then, heartbeats may wait behind onions.
 	silenceTimeout = 800 * time.Millisecond
-	// inactivityTimeout runs from the later of the hand-off and the proposer's latest heartbeat or shard.
-	inactivityTimeout = 2 * time.Second
+	// inactivityTimeout runs from the later of the hand-off and the proposer's latest heartbeat.
+	inactivityTimeout = 1200 * time.Millisecond
 	// repairTimeout replaces it after the proposal. The proposer has then sent everything, so the block can be fetched.
 	repairTimeout = 5 * time.Second
 	// proposeTimeout runs from the hand-off, and bounds a proposer that sends slowly on purpose.
@@ -93,15 +93,17 @@ func (s *schedule) hasProposeTimedOut(round *roundInfo, receivedBytes int, isNil
 	if round.proposal == nil && round.isDeclined || isNilCertain {
 		return true
 	}
-	timeout, handoffTime := inactivityTimeout, s.getOwnHandoffTime()
+	timeout := s.extendTimeout(repairTimeout)
+	if round.proposal == nil {
+		// A heartbeat waits for one computation of the proposer, and not for the whole block's.
+		timeout = s.extendTimeout(inactivityTimeout) - s.clock.getSlowdown()*3/4
+	}
 	if round.lastActivity.IsZero() {
-		timeout = silenceTimeout
-	} else if round.proposal != nil {
-		timeout = repairTimeout
+		timeout -= inactivityTimeout - silenceTimeout
 	}
 	uploadAllowance := min(time.Duration(receivedBytes)*time.Second/minStreamRate, proposeTimeout)
-	return s.clock.isDue(gridtimer.Latest(round.lastActivity, handoffTime).Add(s.extendTimeout(timeout))) ||
-		s.clock.isDue(handoffTime.Add(s.extendTimeout(proposeTimeout+uploadAllowance)))
+	return s.clock.isDue(round.getProgressTime().Add(timeout)) ||
+		s.clock.isDue(round.getHandoffTime().Add(s.extendTimeout(proposeTimeout+uploadAllowance)))
 }
 
 // getSlot returns the slot of the height. The previous header's slot may be ahead of this clock, so it
@@ -133,10 +135,6 @@ func (s *schedule) getHandoffTime() time.Time {
 // getDelayedHandoffTime is getHandoffTime for an exit whose mix drains delay after the hand-off offset.
 func (s *schedule) getDelayedHandoffTime(delay time.Duration) time.Time {
 	return gridtimer.Latest(s.getHandoffTime(), s.getSlotStart().Add(s.parameters.HandoffOffset+delay))
-}
-
-func (s *schedule) getOwnHandoffTime() time.Time {
-	return s.getDelayedHandoffTime(s.getOwnHandoffDelay())
 }
 
 func (s *schedule) getOwnHandoffDelay() time.Duration {

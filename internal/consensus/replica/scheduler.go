@@ -18,8 +18,9 @@ const (
 	suspectsChanged                        // also by a message from a suspect
 	peerStateReceived                      // a peer's height, snapshot, disk state or witness
 	progressClaimed                        // by a vote or a Status
-	contributionReceived                   // by the proposer: a hand-off, capacity, report or action
-	proposalProgressed                     // a heartbeat, a shard, the proposal or the verdict on it
+	contributionReceived                   // a hand-off, capacity, report or action
+	planChanged                            // by a heartbeat
+	proposalProgressed                     // a heartbeat, a lane, the proposal or the verdict on it
 	stepChanged                            // any output of the machine
 	votesSent
 	certificateAdded

@@ -85,7 +85,8 @@ func (s syncHost) FindNeededCertificate() (*protocol.Certificate, time.Time) {
 
 func (s syncHost) IsDownloadDue(neededAt time.Time) bool {
 	c, round := s.r.clock, s.r.current.round
-	if round.stream.receiver.HasStarted() && !round.isEvaluated {
+	if round.shards != nil && !round.isEvaluated {
+		neededAt = gridtimer.Latest(neededAt, round.servedAt)
 		delay := stalledStreamDelay + c.getSlowdown()/2
 		return c.isDue(gridtimer.Latest(neededAt, round.lastActivity).Add(delay)) || c.isDue(neededAt.Add(3*delay))
 	}

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -155,28 +157,26 @@ func TestEquivocationIsRecordedOnChain(t *testing.T) {
 
 func TestInvalidProposalCostsOneRound(t *testing.T) {
 	for name, corrupt := range map[string]func(*protocol.Proposal){
-		"account root": func(p *protocol.Proposal) { p.Header.AccountRoot[0]++ },
-		"live set":     func(p *protocol.Proposal) { p.Header.Live.Clear(0) },
-		"tail":         func(p *protocol.Proposal) { p.Tail = []byte{255} },
-		"stripe count": func(p *protocol.Proposal) { p.StripeCount = protocol.MaxStripeCount },
+		"contents": func(p *protocol.Proposal) { p.Parts[0] = protocol.Part{Size: 1, Data: []byte{255}} },
+		"actions":  func(p *protocol.Proposal) { p.Parts[1] = protocol.Part{Lane: 1, Size: 1, Data: []byte{255}} },
+		"lane":     func(p *protocol.Proposal) { p.Parts[0].Lane++ },
+		"size":     func(p *protocol.Proposal) { p.Parts[0].Size, p.Parts[0].Hashes = 1<<28, make([]erasure.Hash, 1) },
+		"no parts": func(p *protocol.Proposal) { p.Parts = nil },
 	} {
-		// The smaller block travels in the proposal. The larger is a stream, which marks its own end and needs neither
-		// the tail nor the stripe count.
+		// The smaller block travels in the proposal.
 		for _, paymentCount := range []int{4, testAccountCount} {
 			t.Run(fmt.Sprint(name, " ", paymentCount), func(t *testing.T) {
-				n, expectedRound := startNetwork(t, 7), int32(1)
-				if paymentCount == testAccountCount && (name == "tail" || name == "stripe count") {
-					expectedRound = 0
-				}
+				n := startNetwork(t, 7)
 				n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
 					if proposal, isProposal := message.(*protocol.Proposal); isProposal && proposal.Round == 0 {
+						proposal.Parts = slices.Clone(proposal.Parts)
 						corrupt(proposal)
 					}
 					return true
 				}
 				n.submitPayments(paymentCount, 1)
 				n.runToHeight(1, 2*slotLength)
-				n.requireLastCommit(expectedRound, slotLength)
+				n.requireLastCommit(1, slotLength)
 				n.requireExecuted()
 			})
 		}
@@ -226,9 +226,9 @@ func TestProposersSendSpareShardsAfterARepair(t *testing.T) {
 	for _, expectsRepair := range []bool{true, false} {
 		requestsBefore := n.sentCounts[protocol.KindShardRequest]
 		// 30 of 99 relays fail: more than the usual spare shards cover, and fewer than the code tolerates.
-		n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
-			shard, isShard := message.(*protocol.Shard)
-			return !isShard || !shard.Relay || to >= 30
+		proposer := n.getProposer().id
+		n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+			return message.GetKind() != protocol.KindShard || from >= 30 || from == proposer
 		}
 		for account := range 10 {
 			n.nodes[0].Submit(n.now, [][]byte{n.signPayment(account, ledger.MaxRows)})

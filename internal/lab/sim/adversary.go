@@ -16,8 +16,8 @@ const (
 	behaviorSilent                              // never starts
 	behaviorEquivocate                          // votes differently to different peers
 	behaviorVoteForAll                          // prevotes and precommits every block that it sees
-	behaviorInvalidBlock                        // proposes a wrong root or altered contents
-	behaviorInconsistent                        // signs stripes whose shards are not one codeword
+	behaviorInvalidBlock                        // proposes altered parts
+	behaviorInconsistent                        // deals and relays forged shards
 	behaviorWithholdShards                      // as proposer and as relay
 	behaviorCensor                              // ignores transactions and actions, and delays hand-offs
 	behaviorFalseCollector                      // withholds and forges certificates
@@ -78,8 +78,6 @@ func (a *adversary) acceptMessage(sent *outgoingMessage) bool {
 	switch message := sent.message.(type) {
 	case *protocol.Handoff, *protocol.Actions, *protocol.Report:
 		return !a.hasBehavior(behaviorCensor)
-	case *protocol.Proposal:
-		a.supportBlock(message.Position, message.Header.Hash())
 	case *protocol.Vote:
 		a.supportBlock(message.GetPosition(), message.Vote.Block)
 		return !isIgnored(message.Vote)
@@ -130,9 +128,6 @@ func (a *adversary) flushMessages() {
 	for index, sent := range outbox {
 		// A private copy, since a broadcast shares its data and its decoded form.
 		messages[index], _ = protocol.Decode(slices.Clone(sent.data))
-	}
-	if a.hasBehavior(behaviorInconsistent) {
-		a.recodeStripes(messages)
 	}
 	for index, message := range messages {
 		if to := outbox[index].to; a.rewriteMessage(to, message) {

@@ -143,7 +143,7 @@ func describeMessage(message protocol.Message) string {
 	case *protocol.Certificate:
 		return "certificate " + describeVote(message.Vote)
 	case *protocol.Proposal:
-		return fmt.Sprintf("proposal %v %.6s, again %v", message.Position, message.Header.Hash(), message.Certificate != nil)
+		return fmt.Sprintf("proposal %v of slot %d, again %v", message.Position, message.Slot, message.Certificate != nil)
 	case *protocol.Status:
 		text := fmt.Sprintf("status %v step %d, voting %v", message.Position, message.Step, message.Voting)
 		for _, vote := range message.Votes {

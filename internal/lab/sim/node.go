@@ -104,7 +104,8 @@ func (n *node) start() {
 	started, err := replica.Open(replica.Config{
 		Genesis: sim.genesis, LoadAllocation: func() (ledger.Allocation, error) { return sim.scenario.allocation, nil },
 		Signer: n.validator.signer, Scheme: chaintest.AdditiveScheme{}, FS: n.disk, Network: n, Seed: sim.random.Uint64(), Logger: n.createLogger(),
-		GetResumeTime: func() time.Time { return n.resumeTime },
+		GetResumeTime:    func() time.Time { return n.resumeTime },
+		AccountsPerRange: len(sim.scenario.allocation) / pickElement(sim.random, 1, 1, 2, 4),
 		OnCommit: func(commit replica.Commit) {
 			if opened = commit; n.replica != nil {
 				n.handleCommit(commit)

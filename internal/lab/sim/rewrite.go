@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -18,12 +17,11 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 	case *protocol.Proposal:
 		a.rewriteProposal(to, message)
 	case *protocol.Shard:
-		if message.IsCompact && !message.Relay && a.shouldAct(behaviorWithholdShards, 2) {
-			a.flipBit(message.Data[len(message.Data)-64:])
-			a.node.simulation.countEvent("forged compact shards")
-			return true
+		if a.shouldAct(behaviorInconsistent, 2) {
+			a.flipBit(message.Data)
+			a.node.simulation.countEvent("forged shards")
 		}
-		return !a.hasBehavior(behaviorWithholdShards) || message.Relay && a.node.simulation.random.IntN(2) == 0
+		return !a.shouldAct(behaviorWithholdShards, 2)
 	case *protocol.Status:
 		a.rewriteStatus(to, message)
 	case *protocol.ProbeReply:
@@ -46,7 +44,10 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 		}
 	case *protocol.Heartbeat:
 		if a.hasBehavior(behaviorCensor) {
-			message.HandoffDelayLimit = 0
+			message.HandoffDelay = 0
+		}
+		if message.Plan != nil && to%2 == 0 && a.shouldAct(behaviorInvalidBlock, 4) {
+			message.Plan.HasProofs = !message.Plan.HasProofs
 		}
 	case *protocol.Actions:
 		if len(message.Actions.MixKeys) > 0 && a.shouldAct(behaviorInvalidBlock, 2) {
@@ -98,25 +99,26 @@ func (a *adversary) rewriteCertificate(to chain.ValidatorID, certificate *protoc
 }
 
 func (a *adversary) rewriteProposal(to chain.ValidatorID, proposal *protocol.Proposal) {
-	if a.hasBehavior(behaviorEquivocate) && to%2 == 0 && proposal.Certificate == nil {
-		proposal.Header.Slot++ // The slot is no validity rule, so both blocks are valid.
+	if proposal.Certificate != nil {
+		return
 	}
-	if a.hasBehavior(behaviorInvalidBlock) {
-		switch mixIntegers(proposal.Height, uint64(proposal.Round)) % 5 {
-		case 0:
-			proposal.Header.AccountRoot[0]++
-		case 1:
-			proposal.Extension.SystemRoot[0]++
-			proposal.Header.ExtensionHash = proposal.Extension.Hash()
-		case 2:
-			proposal.Header.Live = chain.Bitmap{}
-		case 3:
-			proposal.StripeCount++
-		default:
-			a.flipBit(proposal.Tail)
-		}
+	if a.hasBehavior(behaviorEquivocate) && to%2 == 0 {
+		proposal.Parts[0] = protocol.Part{} // Both blocks are valid.
 	}
-	a.supportBlock(proposal.Position, proposal.Header.Hash())
+	if !a.hasBehavior(behaviorInvalidBlock) {
+		return
+	}
+	choice := mixIntegers(proposal.Height, uint64(proposal.Round))
+	switch part := &proposal.Parts[choice/4%uint64(len(proposal.Parts))]; {
+	case choice%4 == 0:
+		part.Lane++
+	case choice%4 == 1:
+		proposal.Parts = proposal.Parts[1:]
+	case len(part.Hashes) > 0:
+		a.flipBit(part.Hashes[0][:])
+	default:
+		a.flipBit(part.Data)
+	}
 }
 
 func (a *adversary) rewriteStatus(to chain.ValidatorID, status *protocol.Status) {
@@ -162,35 +164,5 @@ func (a *adversary) falsifyNumber(number uint64) uint64 {
 func (a *adversary) flipBit(data []byte) {
 	if random := a.node.simulation.random; len(data) > 0 {
 		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
-	}
-}
-
-// recodeStripes alters one shard of each whole stripe in messages and signs the
-// new root. Receivers that use that shard restore other bytes than the rest.
-func (a *adversary) recodeStripes(messages []protocol.Message) {
-	var stripe []*protocol.Shard
-	for _, message := range messages {
-		shard, isShard := message.(*protocol.Shard)
-		if !isShard || !shard.Relay {
-			continue
-		}
-		if stripe = append(stripe, shard); len(stripe) < shard.ShardCount {
-			continue
-		}
-		encoded := make([][]byte, len(stripe))
-		for index := range stripe {
-			encoded[index] = stripe[index].Data
-		}
-		altered := pickElement(a.node.simulation.random, encoded...)
-		a.flipBit(altered[len(altered)-64:]) // Every payload has at least 64 bytes.
-		if !shard.IsCompact {                // The root of a compact stripe does not cover its shards.
-			codec, _ := erasure.NewCodec(len(stripe), shard.RequiredCount)
-			signature := a.node.validator.signer.Sign(shard.BuildSignBytes(a.node.simulation.genesis.ID(), codec.CommitShards(encoded)))
-			for _, member := range stripe {
-				member.Signature = signature
-			}
-		}
-		stripe = nil
-		a.node.simulation.countEvent("inconsistent stripes")
 	}
 }

@@ -112,7 +112,7 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 	runStage("ReceiveChunks", func(b *testing.B) {
 		executor := f.state.NewBodyExecutor(uint64(len(f.blocks) + 1))
 		for _, sent := range aggregated {
-			requireNoError(b, executor.AddData(sent.GetData()))
+			requireNoError(b, addData(executor, sent.GetData()))
 		}
 		execution, err := executor.FinishExecution()
 		requireNoError(b, err)

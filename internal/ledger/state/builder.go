@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
@@ -12,8 +14,7 @@ import (
 // A smaller section costs more per signature, and a larger one is checked by one thread.
 const sectionSize = 2560
 
-// BodyBuilder builds the next block's body chunk by chunk, so that a proposer can
-// send the first chunk before it holds the last transaction. Only the writer uses it.
+// BodyBuilder builds chunks of the next block's body, each of one range of accounts. Only the writer uses it.
 type BodyBuilder struct {
 	state  *State
 	height uint64
@@ -26,23 +27,22 @@ func (s *State) NewBodyBuilder(height uint64) *BodyBuilder {
 	return &BodyBuilder{state: s, height: height, replacedAccounts: map[uint32]bool{}}
 }
 
-// BuildChunk returns what can execute of batch, in at most maxBytes, and the number of
-// transactions that did not fit. ExecuteChunks accepts the chunks if only the first batch has
-// office transactions, and each batch's accounts are above those of the batches before it.
-func (b *BodyBuilder) BuildChunk(batch *Batch, maxBytes int) (chunk Chunk, omittedCount int) {
-	batch = b.state.refreshBatch(batch)
-	selected := b.selectTransactions(batch, len(batch.data))
+// BuildChunk returns what can execute of batches, in at most maxBytes, and the number of transactions that did not
+// fit. A BodyExecutor accepts the chunks if only the first has office transactions, and each one's accounts are
+// above those of the chunks before it.
+func (b *BodyBuilder) BuildChunk(maxBytes int, batches ...*Batch) (chunk Chunk, omittedCount int) {
+	selected := b.selectTransactions(batches, math.MaxInt)
 	executableCount := countSelected(selected)
 	data, sections := encodeSelection(selected)
 	// Limits count signed bytes, and their ratio to encoded bytes is known only after encoding.
 	for len(data) > maxBytes {
 		signedSize := int64(sumSizes(slices.Concat(selected[:]...)))
-		selected = b.selectTransactions(batch, int(signedSize*int64(max(maxBytes, 0))/int64(len(data))))
+		selected = b.selectTransactions(batches, int(signedSize*int64(max(maxBytes, 0))/int64(len(data))))
 		if data, sections = encodeSelection(selected); len(data) == 0 {
 			break
 		}
 	}
-	built := &Batch{data: data, state: b.state, keyVersion: batch.keyVersion, candidates: make([]candidate, 0, countSelected(selected))}
+	built := &Batch{data: data, state: b.state, keyVersion: b.state.keyVersion, candidates: make([]candidate, 0, countSelected(selected))}
 	for _, items := range selected {
 		for _, item := range items {
 			built.candidates = append(built.candidates, *item)
@@ -57,11 +57,31 @@ func (b *BodyBuilder) BuildChunk(batch *Batch, maxBytes int) (chunk Chunk, omitt
 			copy(data[section.endOffset-len(response):], response[:])
 		}
 	})
-	return Chunk{built}, executableCount - built.Len()
+	return Chunk{batch: built}, executableCount - built.Len()
 }
 
-func (b *BodyBuilder) selectTransactions(batch *Batch, maxSignedBytes int) selection {
-	selected := b.state.selectTransactions(b.height, []*Batch{batch}, maxSignedBytes)
+// AdmitChunk fails unless chunk, which another validator has built, holds only transactions of the accounts from
+// first to end - 1, and all of them can execute after the office transactions that b has built.
+func (b *BodyBuilder) AdmitChunk(chunk Chunk, first, end uint32) error {
+	var minSequence uint64
+	for index := range chunk.batch.candidates {
+		item := &chunk.batch.candidates[index]
+		if item.kind.GetClass() != ledger.ClassAccount || item.account < first || item.account >= end {
+			return fmt.Errorf("transaction %s is not of an account from %d to %d", item.id, first, end-1)
+		}
+		if item.account > first {
+			minSequence = 0
+		}
+		if b.replacedAccounts[item.account] || !b.state.isExecutable(item, minSequence) {
+			return newOrderError(item)
+		}
+		first, minSequence = item.account, item.sequence+1
+	}
+	return nil
+}
+
+func (b *BodyBuilder) selectTransactions(batches []*Batch, maxSignedBytes int) selection {
+	selected := b.state.selectTransactions(b.height, batches, maxSignedBytes)
 	for _, item := range selected[ledger.ClassOffice-1] {
 		if item.kind == ledger.KindReplaceKey {
 			b.replacedAccounts[item.account] = true

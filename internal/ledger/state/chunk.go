@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -12,8 +13,11 @@ import (
 )
 
 // Chunk is a verified byte range of the next block's body, which holds whole
-// transactions and sections. It is immutable, and valid until the next Commit.
-type Chunk struct{ batch *Batch }
+// transactions and sections. It is immutable, and valid until the next Commit or Release.
+type Chunk struct {
+	batch   *Batch
+	buffers *chunkBuffers // nil unless the chunk is from CheckChunk
+}
 
 // GetData returns the bytes of the chunk.
 func (c Chunk) GetData() []byte { return c.batch.data }
@@ -27,9 +31,18 @@ type chunkBuffers struct {
 	candidates []candidate
 }
 
-// checkChunk fails unless every transaction of data is usable and has a valid
-// signature. The chunk aliases data and buffers.
-func (s *State) checkChunk(data []byte, buffers *chunkBuffers) (Chunk, error) {
+var chunkBufferPool = sync.Pool{New: func() any { return new(chunkBuffers) }}
+
+// Release lets a later CheckChunk reuse the chunk's memory.
+func (c Chunk) Release() {
+	if c.buffers != nil {
+		chunkBufferPool.Put(c.buffers)
+	}
+}
+
+// CheckChunk fails unless every transaction of data is usable and has a valid signature. The chunk aliases data.
+func (s *State) CheckChunk(data []byte) (Chunk, error) {
+	buffers := chunkBufferPool.Get().(*chunkBuffers)
 	batch, keys, err := s.parseChunk(data, buffers)
 	if err != nil {
 		return Chunk{}, err
@@ -38,7 +51,7 @@ func (s *State) checkChunk(data []byte, buffers *chunkBuffers) (Chunk, error) {
 	if len(batch.sections) > 1+batch.Len()/(sectionSize/2) {
 		return Chunk{}, fmt.Errorf("%d transactions are in %d sections, expected at least %d in each", batch.Len(), len(batch.sections), sectionSize/2)
 	}
-	return Chunk{batch}, s.verifyChunk(batch, keys)
+	return Chunk{batch, buffers}, s.verifyChunk(batch, keys)
 }
 
 func (s *State) verifyChunk(batch *Batch, keys signerKeys) error {
@@ -96,14 +109,14 @@ func (s *State) Replay(height uint64, body []byte) (*Execution, error) {
 	if err == nil {
 		err = s.verifyChunk(batch, keys)
 	}
-	return s.replayChunk(height, Chunk{batch}, err)
+	return s.replayChunk(height, Chunk{batch: batch}, err)
 }
 
 // ReplayStored is Replay without signature checks, for a body that this
 // validator checked before it stored it.
 func (s *State) ReplayStored(height uint64, body []byte) (*Execution, error) {
 	batch, _, err := s.parseChunk(body, new(chunkBuffers))
-	return s.replayChunk(height, Chunk{batch}, err)
+	return s.replayChunk(height, Chunk{batch: batch}, err)
 }
 
 func (s *State) replayChunk(height uint64, chunk Chunk, err error) (*Execution, error) {

@@ -13,7 +13,7 @@ import (
 func (f *fixture) buildChunks(groups ...[]ledger.Transaction) (chunks []Chunk) {
 	builder := f.state.NewBodyBuilder(f.state.summary.Height + 1)
 	for _, transactions := range groups {
-		chunk, _ := builder.BuildChunk(f.checkTransactions(transactions...), math.MaxInt)
+		chunk, _ := builder.BuildChunk(math.MaxInt, f.checkTransactions(transactions...))
 		chunks = append(chunks, chunk)
 	}
 	return chunks
@@ -59,10 +59,10 @@ func TestAlteredChunkNeverExecutesOtherTransactions(t *testing.T) {
 	for bit := range 8 * len(data) {
 		altered := bytes.Clone(data)
 		altered[bit/8] ^= 1 << (bit % 8)
-		if _, err := f.state.checkChunk(altered, new(chunkBuffers)); err == nil {
+		if _, err := f.state.CheckChunk(altered); err == nil {
 			t.Fatalf("a chunk with bit %d flipped was accepted", bit)
 		}
-		if _, err := f.state.checkChunk(data[:bit/8], new(chunkBuffers)); err == nil && bit >= 8 {
+		if _, err := f.state.CheckChunk(data[:bit/8]); err == nil && bit >= 8 {
 			t.Fatalf("a chunk cut to %d bytes was accepted", bit/8)
 		}
 	}
@@ -97,7 +97,7 @@ func TestBuilderFillsItsLimit(t *testing.T) {
 		transactions = append(transactions, f.signPacked(account, ledger.Output{Recipient: account / 2, Amount: 1}))
 	}
 	for _, limit := range []int{0, 40, 2000, 9000} {
-		chunk, omittedCount := f.state.NewBodyBuilder(1).BuildChunk(f.checkTransactions(transactions...), limit)
+		chunk, omittedCount := f.state.NewBodyBuilder(1).BuildChunk(limit, f.checkTransactions(transactions...))
 		if size := len(chunk.GetData()); size > limit || size < limit*9/10-80 || chunk.Len()+omittedCount != 500 {
 			t.Errorf("limit %d: chunk has %d bytes and %d transactions, and %d are omitted", limit, size, chunk.Len(), omittedCount)
 		}
@@ -108,8 +108,26 @@ func FuzzCheckChunk(f *testing.F) {
 	fixture, row := newFixture(f, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
 	f.Add(fixture.buildChunks([]ledger.Transaction{fixture.signPacked(0, row), fixture.signPacked(2, row, row)})[0].GetData())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if chunk, err := fixture.state.checkChunk(data, new(chunkBuffers)); err == nil && !bytes.Equal(chunk.GetData(), data) {
+		if chunk, err := fixture.state.CheckChunk(data); err == nil && !bytes.Equal(chunk.GetData(), data) {
 			t.Fatal("the chunk holds other bytes")
 		}
 	})
+}
+
+func TestProposerAdmitsOnlyChunksThatExecuteInTheirRange(t *testing.T) {
+	f, row := newFixture(t, 6, 100), ledger.Output{Recipient: 1, Amount: 2}
+	first, second := f.signPacked(2, row), f.signPacked(3, row)
+	replacement := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(9)}})
+	proposer := f.state.NewBodyBuilder(1)
+	proposer.BuildChunk(math.MaxInt, f.checkTransactions(replacement))
+	for name, transactions := range map[string][]ledger.Transaction{
+		"valid": {first, second}, "below the range": {f.signPacked(1, row)}, "above the range": {f.signPacked(5, row)},
+		"descending": {second, first}, "repeated": {first, first}, "office": {replacement}, "replaced key": {f.signPacked(4, row)},
+	} {
+		chunk, err := f.state.CheckChunk(slices.Concat(transactions...))
+		requireNoError(t, err)
+		if err := proposer.AdmitChunk(chunk, 2, 5); (err == nil) != (name == "valid") {
+			t.Errorf("%s: AdmitChunk returned %v", name, err)
+		}
+	}
 }

@@ -16,7 +16,7 @@ func (f *fixture) splitBody(body []byte, chunkLength int) (chunks []Chunk) {
 	for group := range slices.Chunk(transactions, chunkLength) {
 		batch, _, err := f.state.parseChunk(slices.Concat(group...), new(chunkBuffers))
 		requireNoError(f.t, err)
-		chunks = append(chunks, Chunk{batch})
+		chunks = append(chunks, Chunk{batch: batch})
 	}
 	return chunks
 }

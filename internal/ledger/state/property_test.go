@@ -153,7 +153,7 @@ func requireValidChunks(t *rapid.T, f *fixture, transactions []ledger.Transactio
 	builder := f.state.NewBodyBuilder(height)
 	var chunks []Chunk
 	for _, key := range slices.Sorted(maps.Keys(groups)) {
-		chunk, _ := builder.BuildChunk(f.checkTransactions(groups[key]...), maxChunkBytes)
+		chunk, _ := builder.BuildChunk(maxChunkBytes, f.checkTransactions(groups[key]...))
 		chunks = append(chunks, chunk)
 	}
 	proposed, err := f.state.ExecuteChunks(height, chunks)
@@ -163,7 +163,7 @@ func requireValidChunks(t *rapid.T, f *fixture, transactions []ledger.Transactio
 	requireEqualExecutions(t, replayed, proposed)
 	executor := f.state.NewBodyExecutor(height)
 	for _, chunk := range chunks {
-		requireNoError(t, executor.AddData(chunk.GetData()))
+		requireNoError(t, addData(executor, chunk.GetData()))
 	}
 	received, err := executor.FinishExecution()
 	requireNoError(t, err)

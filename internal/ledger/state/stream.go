@@ -27,9 +27,7 @@ type BodyExecutor struct {
 	hasPayments bool
 	err         error // once set, every call returns it
 
-	// These buffers are reused for each chunk.
-	buffers  chunkBuffers
-	payments []*candidate
+	payments []*candidate // reused for each chunk
 }
 
 // NewBodyExecutor returns an executor for the block at height. It is valid until the next Commit.
@@ -37,16 +35,7 @@ func (s *State) NewBodyExecutor(height uint64) *BodyExecutor {
 	return &BodyExecutor{run: s.newExecutor(height), bodyHash: chain.NewBodyHash()}
 }
 
-// AddData checks and executes the next chunk of the body. It may retain data, which must not change afterwards.
-func (b *BodyExecutor) AddData(data []byte) error {
-	var chunk Chunk
-	if b.checkParent() == nil {
-		chunk, b.err = b.run.state.checkChunk(data, &b.buffers)
-	}
-	return b.AddChunk(chunk)
-}
-
-// AddChunk executes the next chunk of the body, which a BodyBuilder has built.
+// AddChunk executes the next chunk of the body. It retains only the chunk's data.
 func (b *BodyExecutor) AddChunk(chunk Chunk) error {
 	if b.checkParent() == nil {
 		b.err = b.executeBatch(chunk.batch)

@@ -47,7 +47,7 @@ func TestBodyExecutorAcceptsWhatExecuteKeeps(t *testing.T) {
 				requireEqualExecutions(t, actual, expected)
 			}
 			for _, chunk := range chunks[len(chunks)/2:] {
-				requireNoError(t, executor.AddData(chunk.GetData()))
+				requireNoError(t, addData(executor, chunk.GetData()))
 			}
 			streamed, err := executor.FinishExecution()
 			requireNoError(t, err)
@@ -61,4 +61,13 @@ func TestBodyExecutorAcceptsWhatExecuteKeeps(t *testing.T) {
 			}
 		}
 	})
+}
+
+func addData(executor *BodyExecutor, data []byte) error {
+	chunk, err := executor.run.state.CheckChunk(data)
+	if err != nil {
+		return err
+	}
+	defer chunk.Release()
+	return executor.AddChunk(chunk)
 }

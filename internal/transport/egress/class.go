@@ -7,19 +7,22 @@ type Class uint8
 const (
 	ClassMix  Class = iota // onions, phone frames, acknowledgements and handshakes
 	ClassVote              // votes, certificates and proposals
-	ClassBulk              // hand-offs and shards
-	// ClassReply follows the shards and votes, because a batch of replies is of no use before the block is committed.
+	ClassBulk              // shards for their relays, repairs and large hand-offs
+	// A relay sends a block's shards first to the exits, whose replies then overlap the rest of the upload.
+	ClassExitShard
 	ClassReply
-	ClassSync // catch-up
+	ClassQuorumShard // for the rest of a quorum
+	ClassRestShard   // for the validators that the commit does not wait for
+	ClassSync        // catch-up
 )
 
 // ClassCount is the number of classes.
-const ClassCount = 5
+const ClassCount = 8
 
 // String returns the name of the class in lower case.
 func (c Class) String() string {
 	if c >= ClassCount {
 		return "invalid"
 	}
-	return [ClassCount]string{"mix", "vote", "bulk", "reply", "sync"}[c]
+	return [ClassCount]string{"mix", "vote", "bulk", "exit_shard", "reply", "quorum_shard", "rest_shard", "sync"}[c]
 }

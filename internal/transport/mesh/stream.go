@@ -25,6 +25,8 @@ var lifetimes = [egress.ClassCount]time.Duration{
 	egress.ClassBulk:  10 * time.Second,
 	egress.ClassReply: 6 * time.Second,
 	egress.ClassSync:  20 * time.Second,
+
+	egress.ClassExitShard: 10 * time.Second, egress.ClassQuorumShard: 10 * time.Second, egress.ClassRestShard: 10 * time.Second,
 }
 
 type deliveryMode uint8

@@ -36,7 +36,7 @@ var mutations = []mutation{
 		{"internal/ledger/state/selection.go", "item.sequence >= minSequence && window.IsOpen(item.sequence)", "true"},
 	}},
 	{"hand-offs too small to fill a block", sim.ViolationBacklog, []sourceEdit{
-		{"internal/consensus/mempool/mempool.go", "4*l.BlockBytes/", "l.BlockBytes/2/"},
+		{"internal/consensus/mempool/mempool.go", "4*plan.BlockBytes/", "plan.BlockBytes/2/"},
 	}},
 	{"no stale-disk guard", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},

@@ -1,0 +1,66 @@
+package dissemination
+
+import (
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/erasure"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// maxRepairSources bounds the peers whose copies of one stripe are collected at once.
+const maxRepairSources = 16
+
+// ListMissingStripes returns the stripes of the valid parts that have not been restored.
+func (s *Stream) ListMissingStripes(parts []protocol.Part) (missing []protocol.Stripe) {
+	for _, part := range parts {
+		for index := range part.Hashes {
+			if known := s.stripes[part.GetStripe(index)]; known == nil || known.decoder != nil {
+				missing = append(missing, part.GetStripe(index))
+			}
+		}
+	}
+	return missing
+}
+
+// RequestRepair returns the request to send to sources for a missing stripe, and the number of shards that it asks
+// each of them for. Only those peers can then supply shards that they do not relay.
+func (s *Stream) RequestRepair(id protocol.Stripe, sources chain.Bitmap) (request *protocol.ShardRequest, shardCount int) {
+	shape, _ := s.findShape(id)
+	known := s.getStripe(id, shape)
+	base := known.decoder.Clone()
+	if known.needsWholeCopy {
+		base = shape.getCode(id.Index).NewDecoder(id.Hash, s.config.Random)
+	}
+	if known.repairs == nil || len(known.repairs) >= maxRepairSources {
+		known.repairs = make(map[chain.ValidatorID]*erasure.Decoder)
+	}
+	for source := range sources.All() {
+		if earlier := known.repairs[source]; earlier == nil || earlier.IsCorrupt() || !known.needsWholeCopy && !known.decoder.IsCorrupt() {
+			known.repairs[source] = base.Clone()
+		}
+	}
+	request = &protocol.ShardRequest{Position: s.config.Position, Stripe: id}
+	for index := range shape.ShardCount {
+		if base.HasShard(index) {
+			request.Held.Set(chain.ValidatorID(index))
+		}
+	}
+	return request, shape.RequiredCount - request.Held.Count()
+}
+
+// SelectRepairShards returns shards that complete those that request holds, if the stripe has been restored.
+func (s *Stream) SelectRepairShards(request *protocol.ShardRequest) (shards []*protocol.Shard) {
+	source := s.stripes[request.Stripe]
+	if source == nil || source.decoder != nil {
+		return nil
+	}
+	if source.shards == nil {
+		source.shards, _ = source.shape.getCode(request.Stripe.Index).Encode(source.data)
+	}
+	neededCount := source.shape.RequiredCount - request.Held.Count()
+	for index := 0; index < len(source.shards) && len(shards) < neededCount; index++ {
+		if !request.Held.Has(chain.ValidatorID(index)) {
+			shards = append(shards, s.buildShard(request.Stripe, index, source.shards[index]))
+		}
+	}
+	return shards
+}

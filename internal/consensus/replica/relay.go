@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/dissemination"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+const (
+	// quorumWavePercent of the stake gets the block before the rest. Above a quorum, it covers slow and failed voters.
+	quorumWavePercent = 76
+	// repairDelay is the silence, after the proposal, that makes a validator ask for shards.
+	repairDelay = 300 * time.Millisecond
+	// repairSourceCount peers are asked in each attempt after the first, which shows that few hold the stripe.
+	repairSourceCount = 3
+	// maxRepairShards bounds what one attempt asks each source for, beyond its first stripe.
+	maxRepairShards = 600
+	// proposerRepairFanout is how many validators ask the proposer in each attempt if none can restore a stripe.
+	// The others ask each other, so the repaired stripe spreads exponentially.
+	proposerRepairFanout = 2
+	// overflowShards is the number of missing shards that suggests an overflow of the downlink.
+	overflowShards = 24
+)
+
+// wavePriorities holds the priority of each wave of recipients.
+var wavePriorities = [...]Priority{PriorityExits, PriorityQuorum, PriorityRest}
+
+// shardRelay receives, relays and repairs the shards of one round.
+type shardRelay struct {
+	*roundInfo
+	// waves is nil until it is needed. It divides the members by when they get the block.
+	waves                      *[len(wavePriorities)]chain.Bitmap
+	relayedCount, relayedBytes int
+	lastShardAt                time.Time
+	// nextRepairAt is zero until the relays have fallen silent.
+	nextRepairAt time.Time
+	askedPeers   chain.Bitmap
+}
+
+// getWaves puts the exits first, since phones wait for their execution, and the proposer, since the exits wait for its
+// proposal. The entries follow, which need the commit for their phones, and then as many middles as a quorum needs.
+func (s *shardRelay) getWaves() *[len(wavePriorities)]chain.Bitmap {
+	if s.waves != nil {
+		return s.waves
+	}
+	first, second := s.peers.exits, chain.Bitmap{}
+	first.Set(s.proposerID)
+	second.Set(SelectProposer(s.directory, s.height+1, 0))
+	for _, id := range s.roster.Layer(chain.LayerEntry) {
+		second.Set(id)
+	}
+	voters, middles := s.plan.Relays.Subtract(s.plan.Paced).Intersect(s.roster.Occupied()), s.roster.Layer(chain.LayerMiddle)
+	stake := s.roster.SumStake(first.Union(second).Intersect(voters))
+	for step := 0; step < len(middles) && stake/quorumWavePercent <= s.roster.TotalStake()/100; step++ {
+		if id := middles[(s.height*31+uint64(step))%uint64(len(middles))]; voters.Has(id) && !first.Has(id) && !second.Has(id) {
+			second.Set(id)
+			stake += s.roster.Members[id].Stake
+		}
+	}
+	s.waves = &[...]chain.Bitmap{first, second.Subtract(first), s.roster.Occupied().Subtract(first).Subtract(second)}
+	return s.waves
+}
+
+func (s *shardRelay) handleShard(from chain.ValidatorID, shard *protocol.Shard) {
+	receipt, err := s.shards.HandleShard(from, shard)
+	if err != nil {
+		s.countDrop(err.Error())
+	}
+	if receipt.IsNew {
+		s.lastShardAt = s.clock.now
+		s.schedule.recordStageOnce(&s.schedule.stages.FirstShard)
+	}
+	if receipt.IsNew && s.proposal != nil {
+		s.lastActivity = s.clock.now
+	}
+	if receipt.IsNew && !s.askedPeers.Has(from) && !s.nextRepairAt.IsZero() {
+		s.nextRepairAt = time.Time{} // The relays are still delivering.
+		s.emit(proposalProgressed)
+	}
+	if receipt.IsRestored {
+		s.emit(proposalProgressed)
+	}
+	// A dealer that resumes after a pause must not occupy the uplinks once another has replaced it.
+	lane := shard.Stripe.Lane
+	if receipt.MustRelay && s.number == s.schedule.round && (lane >= len(s.plan.Ranges) || !s.takenOver.Has(lane)) {
+		s.relayShard(shard)
+	}
+}
+
+// relayShard forwards a shard to all but its dealer. An oversized block must not occupy the uplink into the next
+// round, so a round's relaying is bounded.
+func (s *shardRelay) relayShard(shard *protocol.Shard) {
+	s.relayedBytes += len(shard.Data) * len(s.roster.Members)
+	if limit := 2*int(s.config.UplinkBitsPerSecond/8*maxUploadTime.Milliseconds()/1000) + blocksync.MaxActionsSize; s.relayedBytes > max(limit, 4*minBlockBudget) {
+		s.countDrop("relay budget exceeded")
+		return
+	}
+	recipients := s.peers.removeSuspects(s.roster.Occupied())
+	recipients.Clear(s.shards.GetDealer(shard.Stripe.Lane))
+	if recipients.Has(s.proposerID) && s.proposerID != s.self {
+		s.outbox.sendUnreliably(s.proposerID, PriorityExits, shard)
+		recipients.Clear(s.proposerID)
+	}
+	// A wave arrives at about three times the uplink rate, so a paced validator gets its shards in each wave in turn.
+	paced, pacedWave := s.plan.Paced.Intersect(recipients), max(0, s.relayedCount-1)%len(wavePriorities)
+	s.relayedCount++
+	for index, wave := range s.getWaves() {
+		if wave = wave.Intersect(recipients).Subtract(paced); index == pacedWave {
+			wave = wave.Union(paced)
+		}
+		s.outbox.broadcast(wave, wavePriorities[index], false, shard)
+	}
+}
+
+// estimateUpload sets the round's uploadTime and servedAt from its valid proposal.
+func (s *shardRelay) estimateUpload() {
+	size := 0
+	for _, part := range s.proposal.Parts {
+		size += part.Size
+	}
+	s.uploadTime = min(time.Duration(size)*time.Second/time.Duration(dissemination.ComputeThroughput(s.plan)), maxUploadTime)
+	wave := slices.IndexFunc(s.getWaves()[:], func(wave chain.Bitmap) bool { return wave.Has(s.self) })
+	if s.plan.Paced.Has(s.self) {
+		wave = len(wavePriorities) - 1
+	}
+	s.servedAt = s.clock.now.Add(time.Duration(wave) * s.uploadTime)
+}
+
+// requestRepair asks for the shards of the proposal that the relays have not delivered.
+func (s *shardRelay) requestRepair() {
+	if s.proposal == nil {
+		return
+	}
+	if s.servedAt.IsZero() {
+		s.estimateUpload()
+	}
+	now, delay := s.clock.now, repairDelay+s.clock.getSlowdown()/4
+	deadline, sourceCount := s.nextRepairAt, repairSourceCount
+	if deadline.IsZero() {
+		deadline, sourceCount = gridtimer.Latest(s.lastActivity, s.servedAt).Add(delay), 1
+	}
+	missing := s.shards.ListMissingStripes(s.proposal.Parts)
+	if len(missing) == 0 || !s.clock.isDue(deadline) {
+		return
+	}
+	s.nextRepairAt = now.Add(delay + min(now.Sub(s.lastActivity)/4, statusInterval))
+	s.clock.wakeAt(s.nextRepairAt)
+	s.streams.recordRepair()
+	if s.shards.HasCorruptStripe() {
+		s.streams.recordCorruption()
+	}
+	requestedCount := 0
+	for index := 0; index < len(missing) && requestedCount*sourceCount < maxRepairShards; index++ {
+		sources := s.drawSources(sourceCount)
+		request, shardCount := s.shards.RequestRepair(missing[index], sources)
+		s.countSlowPath("shard request")
+		s.askedPeers, requestedCount = s.askedPeers.Union(sources), requestedCount+shardCount
+		s.outbox.broadcast(sources, PriorityVote, true, request)
+	}
+	if requestedCount >= overflowShards {
+		s.streams.recordOverflow()
+	}
+}
+
+// drawSources draws from the waves that should have the block by now.
+func (s *shardRelay) drawSources(count int) (sources chain.Bitmap) {
+	holders := s.roster.Occupied()
+	if waves := s.getWaves(); count == 1 && waves[0].Has(s.self) {
+		holders = waves[0]
+	} else if count == 1 {
+		holders = waves[0].Union(waves[1])
+	}
+	holders = s.peers.removeSuspects(holders)
+	holders.Clear(s.self)
+	others := slices.Collect(holders.All())
+	for ; count > 0 && len(others) > 0; count-- {
+		sources.Set(others[s.random.IntN(len(others))])
+	}
+	if s.random.IntN(len(s.roster.Members)) < proposerRepairFanout {
+		sources.Set(s.proposerID)
+	}
+	return sources
+}
