@@ -121,6 +121,9 @@ func (c *Collector) IsComplete() bool {
 	return c.completeExits == c.plan.Exits && c.incompleteCount == 0
 }
 
+// EstimateChunkSize returns about the size of the chunk, from the median exit's hand-off.
+func (c *Collector) EstimateChunkSize() int { return c.computeMedianSize() * c.plan.Exits.Count() / 2 }
+
 // ListCompleteExits returns the exits of the plan that have sent everything.
 func (c *Collector) ListCompleteExits() chain.Bitmap { return c.completeExits }
 

@@ -59,8 +59,16 @@ func (s scope) getActionVerifier() mempool.Verifier {
 type block struct {
 	*assembly.Block
 
-	isStored     bool
-	addedInRound tendermint.Round
+	isStored, isAnnounced bool
+	addedInRound          tendermint.Round
+}
+
+// announceExecution calls Config.OnExecute once for b.
+func (s scope) announceExecution(b *block) {
+	if !b.isAnnounced && s.config.OnExecute != nil {
+		s.config.OnExecute(Executed{Header: b.Header, Directory: b.Directory, View: s.state.NewView(b.Execution)})
+	}
+	b.isAnnounced = true
 }
 
 // buildBlock returns the block of execution and actions, with Header.Slot left for the caller.

@@ -68,13 +68,24 @@ func (b *builder) advance() {
 		dueAt := gridtimer.Latest(b.getHandoffTime(), job.startedAt)
 		job.deadline = job.collector.GetDeadline(b.clock.now, dueAt)
 		isClosed := job.collector.IsComplete() && b.clock.hasReached(dueAt) || b.clock.isDue(job.deadline)
-		if isClosed && b.clock.startComputation() {
+		if isClosed && b.clock.hasReached(dueAt.Add(b.getStagger(index, job))) && b.clock.startComputation() {
 			b.buildRange(index, job)
 		}
 		if index == 0 && !job.isBuilt() {
 			return
 		}
 	}
+}
+
+// getStagger delays a later range, so that validators receive the ranges in the order in which they execute them, and
+// compute meanwhile. The relays serve the exits at about three times the rate at which one builder deals.
+func (b *builder) getStagger(rangeIndex int, job *rangeJob) time.Duration {
+	const parallelDealerCount = 5
+	if b.self == b.proposerID {
+		return 0
+	}
+	size := min(job.collector.EstimateChunkSize(), b.getRangeLimit())
+	return time.Duration(rangeIndex*size/parallelDealerCount) * time.Second / time.Duration(b.throughput)
 }
 
 func (b *builder) buildRange(rangeIndex int, job *rangeJob) {
@@ -87,7 +98,7 @@ func (b *builder) buildRange(rangeIndex int, job *rangeJob) {
 	b.addDrops("block full", omittedCount)
 	job.exits, job.collector = job.collector.ListCompleteExits(), nil
 	job.part = b.dealLane(lane, chunk.GetData())
-	b.stream.checked[lane] = &checkedPart{part: job.part, chunk: &chunk}
+	b.stream.parsed[lane] = &parsedPart{part: job.part, chunk: chunk, isVerified: true}
 	if lane == 0 {
 		b.schedule.recordStageOnce(&b.schedule.stages.HandoffsIn)
 	}

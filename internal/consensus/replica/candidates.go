@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,9 +40,8 @@ func (s *candidateSet) add(b *block, round tendermint.Round) (hash chain.Hash, i
 		return hash, false
 	}
 	s.blocks[hash], b.addedInRound = b, round
-	if s.emit(blockAdded); s.config.OnExecute != nil {
-		s.config.OnExecute(Executed{Header: b.Header, Directory: b.Directory, View: s.state.NewView(b.Execution)})
-	}
+	s.emit(blockAdded)
+	s.announceExecution(b)
 	return hash, true
 }
 
@@ -88,8 +88,9 @@ func (s *candidateSet) removeOlderLogs() {
 
 func (s *candidateSet) storeBlock(b *block) {
 	if !b.isStored && s.openLog() {
-		descriptor := wire.AppendSized(append(b.Actions.Append(b.Extension.Append(b.Header.Append(nil))), 1, 0), b.Execution.Body)
-		b.isStored = !s.recordError(s.log.Put(s.findUnusedKey(), descriptor))
+		prefix := append(b.Actions.Append(b.Extension.Append(b.Header.Append(nil))), 1, 0)
+		prefix = binary.AppendUvarint(prefix, uint64(len(b.Execution.Body)))
+		b.isStored = !s.recordError(s.log.Put(s.findUnusedKey(), prefix, b.Execution.Body))
 	}
 }
 

@@ -41,7 +41,7 @@ type Commit struct {
 	State     *ledgerstate.State // a different pointer after a snapshot install
 }
 
-// Executed describes a valid block that has not been certified, and may never be.
+// Executed describes a block that has not been certified, and may never be. Its signatures may be unchecked.
 type Executed struct {
 	Header    chain.Header
 	Directory *chain.Directory // after the block; immutable
@@ -66,7 +66,7 @@ type Config struct {
 	// install. By then Replica.ReadBlock returns the block, but Replica.Blocks
 	// may not. It may call only the concurrency-safe methods, and may be nil.
 	OnCommit func(Commit)
-	// OnExecute is called once for each valid block that this validator executes for a vote, before it votes.
+	// OnExecute is called once for each block that this validator executes for a vote, before it votes.
 	// A height has several such blocks if a round fails, and none if its block is downloaded with its
 	// certificate. OnExecute must return quickly, may not call the Replica, and may be nil.
 	OnExecute func(Executed)
@@ -91,6 +91,7 @@ type StageTimes struct {
 	HandoffsIn       time.Duration `json:"handoffs_in_ns"` // proposer only
 	FirstShard       time.Duration `json:"first_shard_ns"` // sent or received
 	LastStripe       time.Duration `json:"last_stripe_ns"`
+	Proposal         time.Duration `json:"proposal_ns"`
 	Executed         time.Duration `json:"executed_ns"`
 	PrevoteQuorum    time.Duration `json:"prevote_quorum_ns"`
 	Commit           time.Duration `json:"commit_ns"`

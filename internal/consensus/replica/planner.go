@@ -193,8 +193,9 @@ func (p *planner) admitPart(rangeIndex int, part protocol.Part) {
 
 // checkLane admits part if it is a valid chunk of the range at index.
 func (p *planner) checkLane(rangeIndex int, part protocol.Part) bool {
-	checked, ranges := p.builder.stream.checkPart(part), p.plan.Ranges
-	if checked.chunk == nil || p.builder.body.AdmitChunk(*checked.chunk, ranges[rangeIndex-1].End, ranges[rangeIndex].End) != nil {
+	parsed, ranges := p.builder.stream.parsePart(part), p.plan.Ranges
+	parsed.verify()
+	if parsed.isInvalid || p.builder.body.AdmitChunk(parsed.chunk, ranges[rangeIndex-1].End, ranges[rangeIndex].End) != nil {
 		return false
 	}
 	p.admitPart(rangeIndex, part)
@@ -210,7 +211,7 @@ func (p *planner) hasLaneTimedOut(first *rangeJob) bool {
 			largestSize = max(largestSize, part.Size)
 		}
 	}
-	uploadTime := time.Duration(largestSize*len(p.plan.Ranges)) * time.Second / time.Duration(dissemination.ComputeThroughput(p.plan))
+	uploadTime := time.Duration(largestSize*len(p.plan.Ranges)) * time.Second / time.Duration(p.throughput)
 	slowdown := p.clock.getSlowdown() / 4
 	earliest := first.deadline.Add(laneTimeout + slowdown)
 	return p.clock.isDue(gridtimer.Latest(earliest, gridtimer.Earliest(p.relay.lastShardAt.Add(shardTimeout+slowdown), earliest.Add(uploadTime))))

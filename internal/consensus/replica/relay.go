@@ -7,7 +7,6 @@ import (
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
-	"github.com/bilvana/mixledger/internal/consensus/dissemination"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -83,6 +82,7 @@ func (s *shardRelay) handleShard(from chain.ValidatorID, shard *protocol.Shard) 
 		s.emit(proposalProgressed)
 	}
 	if receipt.IsRestored {
+		s.schedule.stages.LastStripe = s.schedule.getStageTime()
 		s.emit(proposalProgressed)
 	}
 	// A dealer that resumes after a pause must not occupy the uplinks once another has replaced it.
@@ -123,7 +123,7 @@ func (s *shardRelay) estimateUpload() {
 	for _, part := range s.proposal.Parts {
 		size += part.Size
 	}
-	s.uploadTime = min(time.Duration(size)*time.Second/time.Duration(dissemination.ComputeThroughput(s.plan)), maxUploadTime)
+	s.uploadTime = min(time.Duration(size)*time.Second/time.Duration(s.throughput), maxUploadTime)
 	wave := slices.IndexFunc(s.getWaves()[:], func(wave chain.Bitmap) bool { return wave.Has(s.self) })
 	if s.plan.Paced.Has(s.self) {
 		wave = len(wavePriorities) - 1

@@ -28,10 +28,12 @@ type roundInfo struct {
 	// handoffDelay is the median exit's, as the proposer has stated it.
 	handoffDelay time.Duration
 	// plan and shards are nil until the proposer has sent a plan.
-	plan      *protocol.Plan
-	shards    *dissemination.Stream
-	takenOver protocol.RangeSet
-	proposal  *protocol.Proposal
+	plan   *protocol.Plan
+	shards *dissemination.Stream
+	// throughput is the bytes of a block that the plan's relays deliver in a second.
+	throughput int
+	takenOver  protocol.RangeSet
+	proposal   *protocol.Proposal
 	// uploadTime is how long the relays need for the proposal's block, and servedAt is when this validator's turn
 	// should be over.
 	uploadTime time.Duration
@@ -45,7 +47,7 @@ func (r *roundInfo) recordHeartbeat(heartbeat *protocol.Heartbeat) {
 		r.handoffDelay = min(heartbeat.HandoffDelay, r.schedule.getMaxHandoffDelay())
 	}
 	if r.plan == nil && heartbeat.Plan != nil {
-		r.plan = heartbeat.Plan
+		r.plan, r.throughput = heartbeat.Plan, dissemination.ComputeThroughput(heartbeat.Plan)
 		r.shards = dissemination.NewStream(dissemination.Config{
 			Position: r.position, Self: r.self, Proposer: r.proposerID, Plan: r.plan, GetLaneLimit: r.getLaneLimit, Random: r.random,
 		})
@@ -113,7 +115,7 @@ func newRound(s *schedule, c components, certificates *certificateSet, candidate
 	}
 	r := &roundState{
 		roundInfo: info, server: c.server, relay: &shardRelay{roundInfo: info},
-		stream:  &streamExecutor{roundInfo: info, checked: make(map[int]*checkedPart)},
+		stream:  &streamExecutor{roundInfo: info, parsed: make(map[int]*parsedPart)},
 		handoff: &handoffSender{roundInfo: info, mempool: c.mempool, actions: &c.actions.pending},
 		voter: &voter{
 			roundInfo: info, guard: c.guard, certificates: certificates, candidates: candidates,
@@ -195,6 +197,7 @@ func (r *roundState) handleProposal(proposal *protocol.Proposal) bool {
 		}
 	}
 	r.proposal, r.lastActivity = proposal, r.clock.now
+	r.schedule.stages.Proposal = r.schedule.getStageTime()
 	r.emit(proposalProgressed)
 	return true
 }

@@ -9,26 +9,30 @@ import (
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
-// checkedPart is the result of checking the signatures of a part.
-type checkedPart struct {
+// parsedPart is a part with the state of its checks.
+type parsedPart struct {
 	part  protocol.Part
-	chunk *ledgerstate.Chunk // nil if the part is invalid
+	chunk ledgerstate.Chunk
+	// isInvalid is final. isVerified means that the signatures have been checked.
+	isInvalid, isVerified bool
 }
 
 // streamExecutor checks the lanes of one round as they arrive, and executes them in the order of their ranges. It
 // starts before the proposal, with the parts that the proposal will most likely name.
+//
+// Invariant: advance returns a block only after it has checked every signature. An exit announces the execution
+// before that, since its answers count only with the block's certificate.
 type streamExecutor struct {
 	*roundInfo
 	// admitted holds, on the proposer, the part of each range that it has found valid.
 	admitted [protocol.MaxRangeCount]*protocol.Part
-	// checked holds, by lane, the parts that await their execution.
-	checked map[int]*checkedPart
+	// parsed holds, by lane, the parts that await their execution.
+	parsed map[int]*parsedPart
 
-	executor *ledgerstate.BodyExecutor
-	executed []protocol.Part
-	// hasFailed means that the last one of executed is invalid.
-	hasFailed bool
+	executor  *ledgerstate.BodyExecutor
+	executed  []*parsedPart
 	bodyBytes int
+	block     *block
 }
 
 // selectPart returns the part of the range at index, and whether its contents are known.
@@ -61,94 +65,118 @@ func (s *streamExecutor) advance() (b *block, isFinished bool) {
 		return nil, true
 	}
 	for index, executed := range s.executed {
-		if part, _ := s.selectPart(index); !part.Equal(executed) {
-			s.executor, s.executed, s.hasFailed, s.bodyBytes = nil, nil, false, 0
+		if part, _ := s.selectPart(index); !part.Equal(executed.part) {
+			s.executor, s.executed, s.bodyBytes = nil, nil, 0
 			break
 		}
 	}
-	if s.hasFailed {
+	if slices.ContainsFunc(s.executed, func(p *parsedPart) bool { return p.isInvalid }) {
 		return nil, s.proposal != nil
 	}
-	for index := len(s.executed); index < len(s.plan.Ranges); index++ {
-		part, isKnown := s.selectPart(index)
-		if isNext := index == len(s.executed); !isKnown || !isNext && s.findChecked(part) != nil {
-			continue
-		} else if !s.clock.startComputation() {
-			return nil, false
-		} else if isNext {
-			s.executePart(part)
-		} else {
-			s.checkPart(part)
-		}
+	step := s.selectStep()
+	if step == nil {
+		return s.block, s.block != nil
+	}
+	if s.clock.startComputation() {
+		step()
 		s.emit(proposalProgressed)
-		return nil, false
+		if s.proposal != nil {
+			s.lastActivity = s.clock.now
+		}
 	}
-	if s.proposal == nil || len(s.executed) < len(s.plan.Ranges) {
-		return nil, false
-	}
-	actions := s.proposal.Parts[s.getActionsLane()]
-	if !s.shards.HasData(actions) || !s.clock.startComputation() {
-		return nil, false
-	}
-	return s.finishBlock(s.shards.GetData(actions)), true
+	return nil, false
 }
 
-func (s *streamExecutor) findChecked(part protocol.Part) *checkedPart {
-	if checked := s.checked[part.Lane]; checked != nil && checked.part.Equal(part) {
-		return checked
+// selectStep returns the most urgent computation, or nil.
+func (s *streamExecutor) selectStep() func() {
+	rangeCount := len(s.plan.Ranges)
+	unverified := slices.IndexFunc(s.executed, func(p *parsedPart) bool { return !p.isVerified })
+	verifyExecuted := func() {
+		s.executed[unverified].verify()
+		s.executed[unverified].releaseChunk()
+	}
+	if unverified >= 0 && !s.peers.exits.Has(s.self) {
+		return verifyExecuted
+	}
+	if len(s.executed) < rangeCount {
+		if part, isKnown := s.selectPart(len(s.executed)); isKnown {
+			return func() { s.executePart(s.parsePart(part)) }
+		}
+	} else if s.proposal != nil && s.block == nil && s.shards.HasData(s.proposal.Parts[rangeCount]) {
+		return s.finishBlock
+	}
+	for index := len(s.executed) + 1; index < rangeCount; index++ {
+		if part, isKnown := s.selectPart(index); isKnown && !s.findParsed(part).isChecked() {
+			return func() { s.parsePart(part).verify() }
+		}
+	}
+	if unverified >= 0 {
+		return verifyExecuted
 	}
 	return nil
 }
 
-// checkPart returns the result for part, whose contents are known.
-func (s *streamExecutor) checkPart(part protocol.Part) *checkedPart {
-	if s.findChecked(part) == nil {
-		s.checked[part.Lane] = &checkedPart{part: part}
-		if chunk, err := s.state.CheckChunk(s.shards.GetData(part)); err == nil {
-			s.checked[part.Lane].chunk = &chunk
-		}
+func (p *parsedPart) isChecked() bool { return p != nil && (p.isVerified || p.isInvalid) }
+
+func (p *parsedPart) verify() {
+	if !p.isChecked() {
+		p.isVerified, p.isInvalid = true, p.chunk.Verify() != nil
 	}
-	return s.checked[part.Lane]
 }
 
-func (s *streamExecutor) executePart(part protocol.Part) {
+func (p *parsedPart) releaseChunk() {
+	p.chunk.Release()
+	p.chunk = ledgerstate.Chunk{}
+}
+
+func (s *streamExecutor) findParsed(part protocol.Part) *parsedPart {
+	if parsed := s.parsed[part.Lane]; parsed != nil && parsed.part.Equal(part) {
+		return parsed
+	}
+	return nil
+}
+
+// parsePart returns the state of part, whose contents are known.
+func (s *streamExecutor) parsePart(part protocol.Part) *parsedPart {
+	if s.findParsed(part) == nil {
+		chunk, err := s.state.ParseChunk(s.shards.GetData(part))
+		s.parsed[part.Lane] = &parsedPart{part: part, chunk: chunk, isInvalid: err != nil}
+	}
+	return s.parsed[part.Lane]
+}
+
+func (s *streamExecutor) executePart(parsed *parsedPart) {
 	if s.executor == nil {
 		s.executor = s.state.NewBodyExecutor(s.height)
 	}
-	chunk := s.checkPart(part).chunk
-	delete(s.checked, part.Lane)
-	s.executed, s.bodyBytes = append(s.executed, part), s.bodyBytes+part.Size
-	s.hasFailed = chunk == nil || s.executor.AddChunk(*chunk) != nil
-	if chunk != nil {
-		chunk.Release()
-	}
-	if s.proposal != nil {
-		s.lastActivity = s.clock.now
+	delete(s.parsed, parsed.part.Lane)
+	s.executed, s.bodyBytes = append(s.executed, parsed), s.bodyBytes+parsed.part.Size
+	parsed.isInvalid = parsed.isInvalid || s.executor.AddChunk(parsed.chunk) != nil
+	if parsed.isVerified {
+		parsed.releaseChunk()
 	}
 }
 
-// finishBlock returns nil if the block is invalid.
-func (s *streamExecutor) finishBlock(encodedActions []byte) *block {
-	s.schedule.stages.LastStripe = s.schedule.getStageTime()
-	executor := s.executor
-	s.executor, s.checked = nil, nil
-	actions, err := wire.Decode(slices.Clone(encodedActions), chain.ReadActions)
-	if err != nil {
-		return nil
+// finishBlock sets block, or else marks the last part as invalid.
+func (s *streamExecutor) finishBlock() {
+	actions, err := wire.Decode(slices.Clone(s.shards.GetData(s.proposal.Parts[s.getActionsLane()])), chain.ReadActions)
+	var execution *ledgerstate.Execution
+	if err == nil {
+		execution, err = s.executor.FinishExecution()
 	}
-	execution, err := executor.FinishExecution()
-	if err != nil {
-		return nil
+	if err == nil {
+		s.block, err = s.buildBlock(execution, actions, s.proposerID, uint32(s.number))
 	}
+	s.executor = nil
+	if err != nil {
+		s.executed[len(s.executed)-1].isInvalid = true
+		return
+	}
+	s.block.Header.Slot = s.proposal.Slot
 	s.clock.setTimer(&s.schedule.executionTimer, 0)
-	b, err := s.buildBlock(execution, actions, s.proposerID, uint32(s.number))
-	if err != nil {
-		return nil
-	}
-	b.Header.Slot = s.proposal.Slot
+	s.announceExecution(s.block)
 	s.streams.loads = nil
-	for index, part := range s.executed {
-		s.streams.loads = append(s.streams.loads, rangeLoad{s.plan.Ranges[index].End, part.Size})
+	for index, executed := range s.executed {
+		s.streams.loads = append(s.streams.loads, rangeLoad{s.plan.Ranges[index].End, executed.part.Size})
 	}
-	return b
 }

@@ -12,11 +12,13 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// Chunk is a verified byte range of the next block's body, which holds whole
+// Chunk is a byte range of the next block's body, which holds whole
 // transactions and sections. It is immutable, and valid until the next Commit or Release.
 type Chunk struct {
-	batch   *Batch
-	buffers *chunkBuffers // nil unless the chunk is from CheckChunk
+	batch *Batch
+	// buffers and keys are set by ParseChunk.
+	buffers *chunkBuffers
+	keys    signerKeys
 }
 
 // GetData returns the bytes of the chunk.
@@ -33,15 +35,15 @@ type chunkBuffers struct {
 
 var chunkBufferPool = sync.Pool{New: func() any { return new(chunkBuffers) }}
 
-// Release lets a later CheckChunk reuse the chunk's memory.
+// Release lets a later ParseChunk reuse the chunk's memory.
 func (c Chunk) Release() {
 	if c.buffers != nil {
 		chunkBufferPool.Put(c.buffers)
 	}
 }
 
-// CheckChunk fails unless every transaction of data is usable and has a valid signature. The chunk aliases data.
-func (s *State) CheckChunk(data []byte) (Chunk, error) {
+// ParseChunk fails unless every transaction of data is usable. The chunk aliases data, and Verify checks its signatures.
+func (s *State) ParseChunk(data []byte) (Chunk, error) {
 	buffers := chunkBufferPool.Get().(*chunkBuffers)
 	batch, keys, err := s.parseChunk(data, buffers)
 	if err != nil {
@@ -51,8 +53,11 @@ func (s *State) CheckChunk(data []byte) (Chunk, error) {
 	if len(batch.sections) > 1+batch.Len()/(sectionSize/2) {
 		return Chunk{}, fmt.Errorf("%d transactions are in %d sections, expected at least %d in each", batch.Len(), len(batch.sections), sectionSize/2)
 	}
-	return Chunk{batch, buffers}, s.verifyChunk(batch, keys)
+	return Chunk{batch, buffers, keys}, nil
 }
+
+// Verify checks the signatures of a chunk from ParseChunk.
+func (c Chunk) Verify() error { return c.batch.state.verifyChunk(c.batch, c.keys) }
 
 func (s *State) verifyChunk(batch *Batch, keys signerKeys) error {
 	valid, next := make([]bool, batch.Len()), 0

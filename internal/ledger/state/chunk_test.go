@@ -59,10 +59,10 @@ func TestAlteredChunkNeverExecutesOtherTransactions(t *testing.T) {
 	for bit := range 8 * len(data) {
 		altered := bytes.Clone(data)
 		altered[bit/8] ^= 1 << (bit % 8)
-		if _, err := f.state.CheckChunk(altered); err == nil {
+		if _, err := checkChunk(f.state, altered); err == nil {
 			t.Fatalf("a chunk with bit %d flipped was accepted", bit)
 		}
-		if _, err := f.state.CheckChunk(data[:bit/8]); err == nil && bit >= 8 {
+		if _, err := checkChunk(f.state, data[:bit/8]); err == nil && bit >= 8 {
 			t.Fatalf("a chunk cut to %d bytes was accepted", bit/8)
 		}
 	}
@@ -108,7 +108,7 @@ func FuzzCheckChunk(f *testing.F) {
 	fixture, row := newFixture(f, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
 	f.Add(fixture.buildChunks([]ledger.Transaction{fixture.signPacked(0, row), fixture.signPacked(2, row, row)})[0].GetData())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if chunk, err := fixture.state.CheckChunk(data); err == nil && !bytes.Equal(chunk.GetData(), data) {
+		if chunk, err := checkChunk(fixture.state, data); err == nil && !bytes.Equal(chunk.GetData(), data) {
 			t.Fatal("the chunk holds other bytes")
 		}
 	})
@@ -124,7 +124,7 @@ func TestProposerAdmitsOnlyChunksThatExecuteInTheirRange(t *testing.T) {
 		"valid": {first, second}, "below the range": {f.signPacked(1, row)}, "above the range": {f.signPacked(5, row)},
 		"descending": {second, first}, "repeated": {first, first}, "office": {replacement}, "replaced key": {f.signPacked(4, row)},
 	} {
-		chunk, err := f.state.CheckChunk(slices.Concat(transactions...))
+		chunk, err := checkChunk(f.state, slices.Concat(transactions...))
 		requireNoError(t, err)
 		if err := proposer.AdmitChunk(chunk, 2, 5); (err == nil) != (name == "valid") {
 			t.Errorf("%s: AdmitChunk returned %v", name, err)

@@ -19,7 +19,12 @@ const (
 // listRecentEntries returns, by account and index, those of parent that have not expired and those that log
 // adds. The result is at most maxCount long, loses the highest accounts first, and reuses buffer.
 func listRecentEntries(buffer, parent []ledger.RecentEntry, log *sentLog, maxCount int) []ledger.RecentEntry {
-	entries := resetBuffer(buffer, len(parent))
+	count := len(parent)
+	for _, sender := range log.busySenders {
+		_, first, end := log.getSenderEntries(sender)
+		count += end - first
+	}
+	entries := resetBuffer(buffer, count)
 	keepParent := func(lastAccount uint32) {
 		for ; len(parent) > 0 && parent[0].Account <= lastAccount; parent = parent[1:] {
 			if parent[0].Height+recentBlockCount > log.height {

@@ -64,10 +64,18 @@ func TestBodyExecutorAcceptsWhatExecuteKeeps(t *testing.T) {
 }
 
 func addData(executor *BodyExecutor, data []byte) error {
-	chunk, err := executor.run.state.CheckChunk(data)
+	chunk, err := checkChunk(executor.run.state, data)
 	if err != nil {
 		return err
 	}
 	defer chunk.Release()
 	return executor.AddChunk(chunk)
+}
+
+func checkChunk(state *State, data []byte) (Chunk, error) {
+	chunk, err := state.ParseChunk(data)
+	if err == nil {
+		err = chunk.Verify()
+	}
+	return chunk, err
 }

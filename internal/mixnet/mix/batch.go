@@ -12,6 +12,9 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
+// lateCommitPercent of a slot is how long an entry waits for the commit of a block that has been executed.
+const lateCommitPercent = 140
+
 // replyBatch collects the replies to one slot's batched packets at a middle or an entry.
 //
 // Invariant: a mix releases a batch once, with exactly one reply for each packet that it forwarded, in an
@@ -56,6 +59,11 @@ func (m *Mixer) selectRouted(layer int, usable chain.Bitmap) chain.Bitmap {
 		members.Set(id)
 	}
 	return cmp.Or(members.Intersect(usable), members)
+}
+
+// isHalfComplete reports whether half of the bundles had arrived soon enough to time out before deadline.
+func (b *replyBatch) isHalfComplete(deadline time.Time) bool {
+	return !b.timeoutAt.IsZero() && b.timeoutAt.Before(deadline)
 }
 
 // listPending returns the mixes that the batch still waits for.
@@ -121,6 +129,10 @@ func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, la
 	if layer == chain.LayerEntry && m.state.Proof.Header.Slot < slot {
 		// The replies are useless without their block's certificate.
 		earliest = start.Add(parameters.AnswerDeadline + parameters.ReplyDrain/2)
+		// A large block may commit after the answer deadline. Its replies are then worth more than a punctual beacon.
+		if m.executed.Slot == slot && m.executed.Height > m.state.Proof.Header.Height || batch.isHalfComplete(start.Add(parameters.AnswerDeadline+timeout)) {
+			earliest = start.Add(parameters.BlockInterval * lateCommitPercent / 100)
+		}
 	}
 	return gridtimer.Latest(releaseAt, earliest)
 }

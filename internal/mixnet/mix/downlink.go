@@ -26,8 +26,11 @@ const (
 	maxCatchUp = 12 * time.Millisecond
 	// maxFramesBeforeUrgent bounds how far directory downloads can delay a slot's frames.
 	maxFramesBeforeUrgent = 1000
-	// rttStep groups phones by link speed. Slow links are served first, since they set the latency tail.
-	rttStep = 250 * time.Millisecond
+	// An entry takes the payload packets of unspreadPhoneCount phones at once. Each further phone widens their
+	// arrival by spreadPerPhone, which covers its datagrams on a slow core and on a 100 Mbit/s downlink.
+	unspreadPhoneCount, spreadPerPhone = 1500, 250 * time.Microsecond
+	// maxLeadSpread is in hundredths of a slot.
+	maxLeadSpread = 30
 )
 
 // dummyReply is indistinguishable from a reply once the phone link has encrypted it.
@@ -46,10 +49,13 @@ func (m *Mixer) sendSlotFrames(circuits []*circuit) {
 		byPhone[upstream.phone] = append(byPhone[upstream.phone], upstream)
 	}
 	view, height := message.ComputeViewDigest(m.state.Proof.Header), m.state.Proof.Header.Height
-	for _, state := range m.listPhoneStates() {
+	states := m.listPhoneStates()
+	spread := time.Duration(max(0, len(states)-unspreadPhoneCount)) * spreadPerPhone
+	leadSpread := uint8(min(100*spread/m.config.Genesis.Parameters.BlockInterval, maxLeadSpread))
+	for _, state := range states {
 		request := state.request
 		downlink := message.Downlink{
-			Proof: &m.state.Proof, IsCompact: state.view == view,
+			Proof: &m.state.Proof, IsCompact: state.view == view, LeadSpread: leadSpread,
 			Chunk: chain.SliceObject(request.Object, m.loadObject(request.Object), int(request.Offset), message.BeaconChunkSize),
 		}
 		if height > 0 && state.beaconHeight == height && state.height == uint8(height) {
@@ -76,15 +82,15 @@ func (m *Mixer) sendSlotFrames(circuits []*circuit) {
 	}
 }
 
-// listPhoneStates forgets the phones that have left, and returns the others in an order that depends only
-// on their links.
+// listPhoneStates forgets the phones that have left, and returns the others in an order that depends only on their
+// links and send times. Those whose payments wait longest outside the network come first, since they set the latency tail.
 func (m *Mixer) listPhoneStates() []*phoneState {
 	phones := m.config.ListPhones()
 	states, ranks := make([]*phoneState, len(phones)), make(map[*phoneState]time.Duration, len(phones))
 	connected := make(map[Phone]*phoneState, len(phones))
 	for index, phone := range phones {
 		states[index] = m.getPhoneState(phone)
-		connected[phone], ranks[states[index]] = states[index], phone.RTT()/rttStep
+		connected[phone], ranks[states[index]] = states[index], phone.RTT()+states[index].arrivalLead
 	}
 	// A phone that closes its session and returns keeps the counts of this slot.
 	for phone, state := range m.entry.phones {
@@ -110,7 +116,7 @@ func (m *Mixer) advanceDownlink(now time.Time) (deadline time.Time) {
 	}
 	state.pacedUntil = gridtimer.Latest(state.pacedUntil, now.Add(-maxCatchUp))
 	for ; len(state.paced) > 0; state.paced = state.paced[1:] {
-		if backlog := m.config.GetPhoneBacklog; backlog != nil && m.computeUplinkTime(backlog()) > maxBacklog {
+		if m.isUplinkBusy() {
 			state.pacedUntil = gridtimer.Latest(state.pacedUntil, now.Add(maxBacklog/4))
 		}
 		if state.pacedUntil.After(now) {
@@ -121,6 +127,13 @@ func (m *Mixer) advanceDownlink(now time.Time) (deadline time.Time) {
 	}
 	state.paced = nil
 	return deadline
+}
+
+// isUplinkBusy also makes late frames yield to the next slot's block. Otherwise they would delay that slot's replies,
+// and so its frames by as much again, and the lateness would never end.
+func (m *Mixer) isUplinkBusy() bool {
+	getBacklog, isRelaying := m.config.GetPhoneBacklog, m.config.IsRelayingToExits
+	return getBacklog != nil && m.computeUplinkTime(getBacklog()) > maxBacklog || isRelaying != nil && isRelaying()
 }
 
 func (m *Mixer) computeUplinkTime(size int) time.Duration {

@@ -18,6 +18,8 @@ type phoneState struct {
 	height  uint8
 	// beaconHeight is that of the last proof in a slot frame to the phone.
 	beaconHeight uint64
+	// arrivalLead is how long before its boundary the last batched packet arrived.
+	arrivalLead time.Duration
 	// payload and immediate count the packets of the two kinds of frame.
 	payload, immediate slotCounter
 }
@@ -88,6 +90,9 @@ func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) d
 			return dropExcessPayload
 		}
 		departure = clock.ToLocal(networkDeparture)
+		if label.IsBatched {
+			state.arrivalLead = m.getSlotStart(slot).Sub(at)
+		}
 	}
 	return m.forward(departure, chain.ValidatorID(uplink.Instruction.Next), &circuit{label: label, phone: state, tag: uplink.Tag}, uplink.Packet)
 }

@@ -55,6 +55,8 @@ type Config struct {
 	ListPhones func() []Phone
 	// GetPhoneBacklog, if not nil, returns the bytes for phones that wait for the uplink.
 	GetPhoneBacklog func() int
+	// IsRelayingToExits, if not nil, reports whether the exits wait for shards from this validator.
+	IsRelayingToExits func() bool
 	// Answer uses the latest committed state.
 	Answer AnswerFunc
 	// IsFetching, if not nil, reports whether old blocks for some answer are on their way from other validators.

@@ -21,7 +21,7 @@ type KeyedLog struct {
 	corruptCount int
 
 	valuesMutex sync.RWMutex
-	values      map[uint64][]byte
+	values      map[uint64][][]byte
 
 	writeMutex sync.Mutex
 	file       vfs.File
@@ -32,7 +32,7 @@ type KeyedLog struct {
 // OpenKeyedLog opens or creates the file name in fs. It drops a torn tail and
 // corrupt entries, and keeps every intact entry.
 func OpenKeyedLog(fs vfs.FS, name string) (*KeyedLog, error) {
-	log := &KeyedLog{name: name, values: make(map[uint64][]byte)}
+	log := &KeyedLog{name: name, values: make(map[uint64][][]byte)}
 	if err := log.recoverEntries(fs); err != nil {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
@@ -49,7 +49,7 @@ func (l *KeyedLog) recoverEntries(fs vfs.FS) error {
 	}
 	var compacted []byte
 	for _, key := range l.ListKeys() {
-		compacted = append(compacted, encodeFrame(kindKeyed, key, l.values[key])...)
+		compacted = append(compacted, encodeFrame(kindKeyed, key, slices.Concat(l.values[key]...))...)
 	}
 	// The atomic rewrite drops damage and makes entries that a killed process left unsynced durable.
 	if err := vfs.WriteFileAtomic(fs, l.name, compacted); err != nil {
@@ -84,7 +84,7 @@ func (l *KeyedLog) decodeEntries(data []byte) error {
 			l.corruptCount++
 		}
 		if _, exists := l.values[entry.key]; !exists || !isAfterDamage {
-			l.values[entry.key] = entry.payload
+			l.values[entry.key] = [][]byte{entry.payload}
 		}
 		offset += entry.getSize()
 		previousEnd = offset
@@ -96,15 +96,15 @@ func (l *KeyedLog) decodeEntries(data []byte) error {
 // that OpenKeyedLog dropped. Damage to the last entry counts as a torn tail.
 func (l *KeyedLog) GetCorruptCount() int { return l.corruptCount }
 
-// Put durably stores value under key, replacing any earlier value.
-func (l *KeyedLog) Put(key uint64, value []byte) error {
+// Put durably stores the concatenation of parts under key, replacing any earlier value. It retains parts, which must
+// not change afterwards.
+func (l *KeyedLog) Put(key uint64, parts ...[]byte) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	if l.writeErr != nil {
 		return l.writeErr
 	}
-	encoded := encodeFrame(kindKeyed, key, value)
-	end, err := writeParts(l.file, l.end, encoded)
+	end, err := writeParts(l.file, l.end, append([][]byte{encodeFrameHeader(kindKeyed, key, parts...)}, parts...)...)
 	if err == nil {
 		err = l.file.Sync()
 	}
@@ -115,16 +115,16 @@ func (l *KeyedLog) Put(key uint64, value []byte) error {
 	l.end = end
 	l.valuesMutex.Lock()
 	defer l.valuesMutex.Unlock()
-	l.values[key] = encoded[frameHeaderSize:]
+	l.values[key] = parts
 	return nil
 }
 
-// Get returns the value of key, which the caller must not modify.
+// Get returns the value of key.
 func (l *KeyedLog) Get(key uint64) (value []byte, found bool) {
 	l.valuesMutex.RLock()
 	defer l.valuesMutex.RUnlock()
-	value, found = l.values[key]
-	return value, found
+	parts, found := l.values[key]
+	return slices.Concat(parts...), found
 }
 
 // ListKeys returns all keys in ascending order.

@@ -222,6 +222,13 @@ func (m *Mesh) GetPeerState(id uint16) PeerState {
 	return state
 }
 
+// IsSending reports whether messages of class wait for the uplink.
+func (m *Mesh) IsSending(class egress.Class) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.sendable[class].Len() > 0
+}
+
 func (m *Mesh) readClock() instant { return time.Since(m.origin) }
 
 // source is the egress.Source of a Mesh.

@@ -96,7 +96,7 @@ func New(config Config, wallet Wallet) (*Connection, error) {
 	}
 	c.initializeEntries()
 	c.schedule.probeCountdown = 1 + c.entries.random.IntN(route.MinProbeInterval)
-	c.schedule.minLead = drawMinLead(c.entries.random, c.genesis.Parameters.BlockInterval)
+	c.schedule.leadFraction = c.entries.random.Float64()
 	return c, nil
 }
 
@@ -252,7 +252,7 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 	}
 	isBeacon := downlink.Proof != nil || downlink.HasNoNewProof
 	if isBeacon {
-		source.beaconAt = now
+		source.beaconAt, source.leadSpread = now, downlink.LeadSpread
 	}
 	if downlink.Proof != nil {
 		err = c.handleProof(now, source, *downlink.Proof)

@@ -27,6 +27,8 @@ type deliveryState struct {
 	heightAt     time.Time
 	// beaconAt is when the entry last sent a beacon, new or not, as it does once per slot.
 	beaconAt time.Time
+	// leadSpread is that of the last beacon.
+	leadSpread uint8
 	// gapAt is when the entry last skipped a height.
 	gapAt time.Time
 	// claimedHeight is the latest that another validator has claimed, unverified.

@@ -1,7 +1,6 @@
 package connection
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -16,19 +15,19 @@ import (
 
 const maxSlewPercent = 2
 
-// drawMinLead returns the phone's floor on the lead. Slower links set the latency tail, so a
-// fast link can afford to tolerate a short stall of either host, and the spread keeps an
-// entry's phones from arriving at once. See journal/phone-lead-time.md.
-func drawMinLead(random *rand.Rand, interval time.Duration) time.Duration {
-	return interval*62/1000 + time.Duration(random.Int64N(int64(interval*12/1000)))
-}
+// A phone's lead is at least minLeadPermille of a slot, plus its own fraction of a spread that its entry may widen.
+// Slower links set the latency tail, so a fast link can afford to tolerate a short stall of either host, and the spread
+// keeps an entry's phones from arriving at once. See journal/phone-lead-time.md.
+const minLeadPermille, minLeadSpreadPermille = 62, 12
 
 // getMaxLead is within the half slot before the boundary from which an entry accepts a packet.
 func (c *Connection) getMaxLead() time.Duration { return c.genesis.Parameters.BlockInterval * 45 / 100 }
 
 // getLead returns how long before the slot boundary the payload packet is sent.
 func (c *Connection) getLead() time.Duration {
-	lead := max(c.entries.current.ComputeLead(), c.schedule.minLead)
+	interval := c.genesis.Parameters.BlockInterval
+	spread := interval * time.Duration(minLeadSpreadPermille+10*int(c.entries.current.leadSpread)) / 1000
+	lead := max(c.entries.current.ComputeLead(), interval*minLeadPermille/1000+time.Duration(c.schedule.leadFraction*float64(spread)))
 	if c.schedule.extension.IsActive(c.schedule.lastSlot) {
 		lead += c.entries.current.Timeout()
 	}

@@ -24,8 +24,8 @@ const (
 // times: its envelope is built, the wallet prepares its request, and it is sent with
 // whatever is ready by then.
 type schedule struct {
-	minLead   time.Duration
-	extension route.LeadExtension
+	leadFraction float64 // drawn once
+	extension    route.LeadExtension
 	// nominalAt is when the next payload packet of the slotted schedule is due by the local clock alone.
 	nominalAt time.Time
 	next      *payloadPacket

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/lab/process"
@@ -133,6 +134,11 @@ func (m *monitor) refreshStatus(ctx context.Context) {
 		committed := locateCommit(time.Since(m.genesisTime), status, m.blockInterval)
 		proposed := committed - stages.Commit + cmp.Or(stages.LastStripe, stages.Executed, stages.Commit)
 		metrics := flattenNumbers(body)
+		if metrics["layer"] == chain.LayerExit { // Replies wait for the exits, which get the block first.
+			for _, stage := range []string{"last_stripe_ms", "proposal_ms", "executed_ms"} {
+				metrics["replica.stages.exit_"+stage] = metrics["replica.stages."+stage]
+			}
+		}
 		lateness := status.MixLateness.Subtract(m.lateness)
 		metrics["mix_lateness_p99_ms"], m.lateness = float64(lateness.Quantile(0.99).Microseconds())/1000, status.MixLateness
 		m.observations = append(m.observations, record.Observation{

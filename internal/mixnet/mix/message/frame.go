@@ -83,6 +83,7 @@ const (
 	hasSuspicion
 	hasChunk
 	hasNoNewProof
+	hasLeadSpread
 	sectionLimit
 )
 
@@ -94,6 +95,9 @@ type Downlink struct {
 	IsCompact bool
 	// HasNoNewProof stands for the beacon of a slot without a block, if the phone has the last one.
 	HasNoNewProof bool
+	// LeadSpread is the time over which a busy entry's phones spread their payload packets, in hundredths of a slot.
+	// It comes with the beacon.
+	LeadSpread uint8
 	// Reply is nil or has ReplySize bytes. Tag is that of the Uplink that it answers.
 	Reply     []byte
 	Tag       uint8
@@ -123,6 +127,10 @@ func (d Downlink) Encode() []byte {
 	if d.HasNoNewProof {
 		frame[0] |= hasNoNewProof
 	}
+	if d.LeadSpread > 0 {
+		frame[0] |= hasLeadSpread
+		frame = append(frame, d.LeadSpread)
+	}
 	if d.Reply != nil {
 		frame[0] |= hasReply
 		frame = append(append(frame, d.Tag), d.Reply...)
@@ -151,6 +159,9 @@ func DecodeDownlink(frame []byte, known chain.Header) (Downlink, error) {
 		downlink.Proof = &chain.BlockProof{Header: known, Certificate: chain.ReadCertificate(reader)}
 	case sections&hasProof != 0:
 		downlink.Proof = new(chain.ReadBlockProof(reader))
+	}
+	if sections&hasLeadSpread != 0 {
+		downlink.LeadSpread = reader.Uint8()
 	}
 	if sections&hasReply != 0 {
 		downlink.Tag, downlink.Reply = reader.Uint8(), reader.Bytes(ReplySize)
