@@ -277,6 +277,10 @@ func (n *testNetwork) startValidator(v *testValidator) {
 		n.adjustConfig(v, &config)
 	}
 	service, err := Open(config)
+	if errors.Is(err, vfs.ErrCrashed) { // The injected power loss came during the start.
+		v.shareFS.Crash(n.random)
+		service, err = Open(config)
+	}
 	requireNoError(n.t, err)
 	service.SetTip(n.getHeight(), n.roster, v.member.VoteKey)
 	ctx, cancel := context.WithCancel(context.Background())
