@@ -37,7 +37,8 @@ type provenPage struct {
 	window *ledger.SequenceWindow
 }
 
-// handleAnswer processes the answer to a packet. An error means that it was forged, damaged or for a block that was not saved.
+// handleAnswer processes the answer to a packet. An error means that it was forged, damaged or for a block
+// that was not saved.
 func (w *wallet) handleAnswer(packet uint64, data []byte) error {
 	w.mutex.Lock()
 	defer w.unlock()
@@ -94,7 +95,9 @@ func (w *wallet) processWaiting() (err error) {
 	w.waiting = slices.DeleteFunc(w.waiting, func(answer waitingAnswer) bool {
 		proof, transitions, found := w.link.FindHeader(answer.height)
 		if found && w.failure == nil {
-			err = errors.Join(err, w.applyAndCommit(answer.packet, func() error { return answer.apply(certifiedHeader{proof, transitions}) }))
+			err = errors.Join(err, w.applyAndCommit(answer.packet, func() error {
+				return answer.apply(certifiedHeader{proof, transitions})
+			}))
 		}
 		return found || answer.packet+requestLifetimePackets < w.packets.last
 	})
@@ -116,7 +119,8 @@ func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
 	w.awaitHeader(sent.packet, confirmation.Proof.Height, func(header certifiedHeader) error {
 		proven, isComplete, err := w.applyConfirmation(sent.packet, header, confirmation)
 		if err == nil && !isComplete && w.hasUnresolved(sent, confirmation) {
-			proven.page = ledger.Page{Start: proven.proof.Sent} // The owner's pages disclose what a confirmation leaves opaque.
+			// The owner's pages disclose what a confirmation leaves opaque.
+			proven.page = ledger.Page{Start: proven.proof.Sent}
 			w.startScan(proven)
 		}
 		return err
@@ -125,7 +129,9 @@ func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
 }
 
 // applyConfirmation verifies a confirmation for the wallet's account and applies it like applySentPage.
-func (w *wallet) applyConfirmation(packet uint64, header certifiedHeader, confirmation *ledger.Confirmation) (_ provenPage, isComplete bool, _ error) {
+func (w *wallet) applyConfirmation(
+	packet uint64, header certifiedHeader, confirmation *ledger.Confirmation,
+) (_ provenPage, isComplete bool, _ error) {
 	if !confirmation.Verify(header.proof.Header.AccountRoot) {
 		return provenPage{}, false, errWrongRoot
 	}
@@ -179,7 +185,9 @@ func (w *wallet) handleQueryAnswer(sent *sentRequest, data []byte) error {
 	switch {
 	case err != nil:
 	case answer.Statement != nil:
-		w.awaitHeader(sent.packet, answer.Height, func(header certifiedHeader) error { return w.applyQueryAnswer(sent.packet, header, answer) })
+		w.awaitHeader(sent.packet, answer.Height, func(header certifiedHeader) error {
+			return w.applyQueryAnswer(sent.packet, header, answer)
+		})
 	case answer.Page != nil:
 		w.applyPage(sent.packet, answer.Page)
 	}

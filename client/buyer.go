@@ -20,10 +20,12 @@ import (
 func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	w, saleID := c.wallet, strings.ToLower(saleID)
 	if decoded, err := hex.DecodeString(saleID); err != nil || len(decoded) != 0 && len(decoded) != saleIDSize {
-		return Payment{}, fmt.Errorf("%w: saleID must be empty or %d hexadecimal digits", ErrInvalidPayment, 2*saleIDSize)
+		return Payment{}, fmt.Errorf("%w: saleID must be empty or %d hexadecimal digits",
+			ErrInvalidPayment, 2*saleIDSize)
 	}
 	if len(order.Outputs) != 1 {
-		return Payment{}, fmt.Errorf("%w: a code has 1 output, and the order has %d", ErrInvalidPayment, len(order.Outputs))
+		return Payment{}, fmt.Errorf("%w: a code has 1 output, and the order has %d",
+			ErrInvalidPayment, len(order.Outputs))
 	}
 	if saleID != "" && len(order.PayoutID) > 0 {
 		return Payment{}, fmt.Errorf("%w: a row of a payout cannot pay a sale", ErrInvalidPayment)
@@ -161,12 +163,16 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 // findCodePayment returns the order of which transaction is a code, or nil.
 func (w *wallet) findCodePayment(transaction ledger.Transaction) *orderbook.Order {
 	id := transaction.ComputeID().String()
-	var fingerprints []ledger.Fingerprint
-	if contents, err := transaction.Decode(); err == nil && len(contents.Parts) == 1 && contents.Account == w.book.Number {
-		fingerprints = append(fingerprints, ledger.ComputeFingerprint(contents.Parts[0].Tag, contents.Payout, contents.Outputs))
+	contents, _ := transaction.Decode() // An invalid one matches nothing.
+	hasSamePart := func(order *orderbook.Order) bool {
+		if len(contents.Parts) != 1 || len(order.Rows) != 1 || contents.Account != w.book.Number {
+			return false
+		}
+		fingerprint := ledger.ComputeFingerprint(contents.Parts[0].Tag, contents.Payout, contents.Outputs)
+		return slices.Contains(order.ListFingerprints(), fingerprint)
 	}
 	for _, order := range w.listOrders() {
-		if order.CodeID == id || len(order.Rows) == 1 && fingerprints != nil && slices.Equal(order.ListFingerprints(), fingerprints) {
+		if order.CodeID == id || hasSamePart(order) {
 			return order
 		}
 	}
@@ -177,12 +183,14 @@ func (w *wallet) applyBalanceReply(header certifiedHeader, sealed []byte) error 
 	answer, err := w.openAnswer(0, sealed)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%w: %w; if it answers this wallet's code, have a new balance code carried", ErrInvalidProof, err)
+		return fmt.Errorf("%w: %w; if it answers this wallet's code, have a new balance code carried",
+			ErrInvalidProof, err)
 	case answer.Statement == nil && answer.Page != nil:
 		w.applyPage(0, answer.Page)
 		return nil
 	case answer.Statement == nil:
-		return fmt.Errorf("%w: the reply had room only for the view key; have a new balance code carried", ErrInvalidProof)
+		return fmt.Errorf("%w: the reply had room only for the view key; have a new balance code carried",
+			ErrInvalidProof)
 	}
 	answer.Statement.Height = header.proof.Header.Height
 	return w.applyQueryAnswer(0, header, answer)

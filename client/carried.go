@@ -54,7 +54,8 @@ type Carried struct {
 // NewSale returns a request to pay amount to this wallet. It needs no network.
 func (c *Client) NewSale(amount uint64) (Sale, error) {
 	if amount > ledger.MaxAmount {
-		return Sale{}, fmt.Errorf("%w: amount is %d, expected at most %d", ErrInvalidPayment, amount, uint64(ledger.MaxAmount))
+		return Sale{}, fmt.Errorf("%w: amount is %d, expected at most %d",
+			ErrInvalidPayment, amount, uint64(ledger.MaxAmount))
 	}
 	w := c.wallet
 	w.mutex.Lock()

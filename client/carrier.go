@@ -99,7 +99,9 @@ func (s *carrierState) findByID(id string) *carriedCode {
 }
 
 func (s *carrierState) listOpen(group outbox.Group) []*carriedCode {
-	return slices.DeleteFunc(slices.Clone(s.codes), func(code *carriedCode) bool { return !code.isOpen() || code.getGroup() != group })
+	return slices.DeleteFunc(slices.Clone(s.codes), func(code *carriedCode) bool {
+		return !code.isOpen() || code.getGroup() != group
+	})
 }
 
 func (w *wallet) loadCarried(key string, data []byte) error {
@@ -108,7 +110,8 @@ func (w *wallet) loadCarried(key string, data []byte) error {
 		return err
 	}
 	loaded.committed, loaded.Code.isQuery = loaded.Carried, loaded.IsQuery
-	if described, err := loaded.Code.describe(); err != nil || described.Sender != loaded.Sender || loaded.Number < w.carrier.nextNumber {
+	described, err := loaded.Code.describe()
+	if err != nil || described.Sender != loaded.Sender || loaded.Number < w.carrier.nextNumber {
 		return fmt.Errorf("%w: record %q has an invalid code or number", ErrStoreCorrupt, key)
 	}
 	w.indexCarried(loaded, w.config.WallClock().Sub(loaded.CreatedAt))
@@ -155,7 +158,8 @@ func (w *wallet) removeCarried(removed *carriedCode) {
 // finishCarried records an outcome that the reply to packet proved, and prunes the oldest other final code.
 func (w *wallet) finishCarried(packet uint64, header certifiedHeader, code *carriedCode, status Status) {
 	if len(w.carrier.codes)-w.carrier.countOpen() >= w.config.HistoryLimit {
-		w.removeCarried(w.carrier.codes[slices.IndexFunc(w.carrier.codes, func(code *carriedCode) bool { return !code.isOpen() })])
+		oldest := slices.IndexFunc(w.carrier.codes, func(code *carriedCode) bool { return !code.isOpen() })
+		w.removeCarried(w.carrier.codes[oldest])
 	}
 	code.Status, code.Time = status, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
 	w.outbox.Resolve(code.getGroup(), code.Number, packet)
@@ -165,7 +169,7 @@ func (w *wallet) finishCarried(packet uint64, header certifiedHeader, code *carr
 
 // dateCarried sets AlreadyPaid if the wallet's incoming payments prove that code had executed before it was scanned.
 func (w *wallet) dateCarried(code *carriedCode) {
-	if code.IsQuery || code.AlreadyPaid || code.Status != StatusConfirmed || code.Recipient.GetIndex() != w.book.Number {
+	if code.AlreadyPaid || code.Status != StatusConfirmed || code.Recipient != AccountFromIndex(w.book.Number) {
 		return
 	}
 	contents, _ := ledger.Transaction(code.Code.Data).Decode()
@@ -192,7 +196,10 @@ func (s *carrierState) setScan(group outbox.Group, scan *carriedScan, packet uin
 func (s *carrierState) takeCursor(sent *sentRequest) ledger.Checkpoint {
 	group, packet := sent.group, sent.packet
 	maps.DeleteFunc(s.scans, func(other outbox.Group, scan *carriedScan) bool {
-		return scan.isTimedOut() || len(s.listOpen(other)) == 0 && (!scan.isFinished || scan.cursor.Get(packet).Count == 0)
+		if len(s.listOpen(other)) > 0 {
+			return scan.isTimedOut()
+		}
+		return scan.isTimedOut() || !scan.isFinished || scan.cursor.Get(packet).Count == 0
 	})
 	scan := s.scans[group]
 	needsScan := func(transaction ledger.Transaction) bool {
@@ -224,7 +231,8 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 		if !confirmation.Verify(header.proof.Header.AccountRoot) {
 			return errWrongRoot
 		}
-		scan := &carriedScan{sequences: confirmation.ListOmitted(sent.transactions), sealedKey: confirmation.SealedKey, private: confirmation.Private}
+		scan := &carriedScan{sealedKey: confirmation.SealedKey, private: confirmation.Private}
+		scan.sequences = confirmation.ListOmitted(sent.transactions)
 		scan.provenPage = provenPage{header: header, proof: confirmation.Proof, page: confirmation.Page}
 		w.applyCarriedPage(sent, scan)
 		return nil
@@ -232,12 +240,14 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 	return nil
 }
 
-// applyCarriedPage finishes the codes whose sequence numbers the scan's page has, and continues the scan if others may precede it.
+// applyCarriedPage finishes the codes whose sequence numbers the scan's page has, and continues the scan if
+// others may precede it.
 func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 	needsOlderPage := false
 	for _, code := range w.carrier.listOpen(sent.group) {
 		contents, _ := ledger.Transaction(code.Code.Data).Decode()
-		if offset := slices.IndexFunc(scan.page.Sent, func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }); offset >= 0 {
+		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }
+		if offset := slices.IndexFunc(scan.page.Sent, hasSequence); offset >= 0 {
 			w.settleCarried(sent.packet, code, scan, offset)
 		} else if scan.isLookingFor(contents.Sequence) {
 			needsOlderPage = scan.page.Start.Height > 0 && scan.proof.RecentLeaf == 0
@@ -255,12 +265,15 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 // settleCarried finishes code, whose sequence number is that of scan.page.Sent[offset].
 func (w *wallet) settleCarried(packet uint64, code *carriedCode, scan *carriedScan, offset int) {
 	transaction, status := ledger.Transaction(code.Code.Data), StatusCancelled
-	confirmation := ledger.Confirmation{Proof: scan.proof, Page: scan.page.RedactFrom(offset), SealedKey: scan.sealedKey, Private: scan.private}
+	confirmation := ledger.Confirmation{
+		Proof: scan.proof, Page: scan.page.RedactFrom(offset), SealedKey: scan.sealedKey, Private: scan.private,
+	}
 	switch outcomes, verdict := scan.page.Sent[offset].Match(transaction); verdict {
 	case ledger.VerdictSame:
 		status, code.Reason = convertOutcome(outcomes[0])
 		code.AlreadyPaid = code.Reason == ReasonAlreadyPaid
-		confirmation.Page.Sent[0].Transaction, confirmation.Page.Sent[0].Outcomes = transaction, ledger.SummarizeOutcomes(outcomes)
+		entry := &confirmation.Page.Sent[0]
+		entry.Transaction, entry.Outcomes = transaction, ledger.SummarizeOutcomes(outcomes)
 	case ledger.VerdictDifferent:
 	default:
 		return

@@ -7,7 +7,8 @@
 //	wallet, err := client.Open(client.Config{Network: network, Store: store, Credentials: credentials,
 //		OnUpdate: func(payment client.Payment) { fmt.Println(payment.Key, payment.Status) }})
 //	recipient, err := client.ParseAccount("104276")
-//	payment, err := wallet.Pay(client.Order{Key: "invoice-17", Outputs: []client.Output{{Recipient: recipient, Amount: 1500}}})
+//	outputs := []client.Output{{Recipient: recipient, Amount: 1500}}
+//	payment, err := wallet.Pay(client.Order{Key: "invoice-17", Outputs: outputs})
 //
 // Keep the Client open: one that runs only while paying reveals when its user pays.
 // docs/client.md is the guide.

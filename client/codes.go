@@ -77,7 +77,8 @@ func (w *wallet) encodeRequestCode(prefix string, fields ...[]byte) string {
 func (w *wallet) encodePaymentCode(transaction ledger.Transaction, opening ledger.NonceOpening, saleID string) string {
 	unsigned, signature := transaction.SplitSignatures()
 	commitment, _ := hex.DecodeString(saleID) // SignCode validates it.
-	return w.encodeRequestCode(PaymentCodePrefix, wire.AppendSized(nil, commitment), unsigned, opening[:], signature[len(opening):])
+	return w.encodeRequestCode(PaymentCodePrefix,
+		wire.AppendSized(nil, commitment), unsigned, opening[:], signature[len(opening):])
 }
 
 func (n *Network) decodeRequestCode(code string) (requestCode, error) {
@@ -85,7 +86,8 @@ func (n *Network) decodeRequestCode(code string) (requestCode, error) {
 	if err != nil {
 		return requestCode{}, err
 	}
-	decoded := requestCode{RosterEpoch: uint32(reader.Bounded(maxReceiptTransitions)), HasViewKey: reader.Bool(), isQuery: isQuery}
+	decoded := requestCode{isQuery: isQuery}
+	decoded.RosterEpoch, decoded.HasViewKey = uint32(reader.Bounded(maxReceiptTransitions)), reader.Bool()
 	var commitment []byte
 	if !isQuery {
 		commitment = reader.Sized(saleIDSize)
@@ -107,10 +109,12 @@ func (n *Network) decodeRequestCode(code string) (requestCode, error) {
 func (c *requestCode) describe() (Carried, error) {
 	if c.isQuery {
 		request, err := ledger.DecodeRequest(c.Data)
-		if err != nil || request.Query == nil || request.Account >= ledger.MaxAccounts || len(c.Data) > getCapacity(queryGroupFlag) {
+		fitsPacket := len(c.Data) <= getCapacity(queryGroupFlag)
+		if err != nil || request.Query == nil || request.Account >= ledger.MaxAccounts || !fitsPacket {
 			return Carried{}, fmt.Errorf("%d bytes are not a query", len(c.Data))
 		}
-		return Carried{ID: chain.ComputeHash("carried query", c.Data).String(), IsQuery: true, Sender: AccountFromIndex(request.Account)}, nil
+		id := chain.ComputeHash("carried query", c.Data).String()
+		return Carried{ID: id, IsQuery: true, Sender: AccountFromIndex(request.Account)}, nil
 	}
 	transaction := ledger.Transaction(c.Data)
 	contents, err := transaction.Decode()
@@ -119,8 +123,10 @@ func (c *requestCode) describe() (Carried, error) {
 		return Carried{}, fmt.Errorf("%d bytes are not a single payment", len(c.Data))
 	}
 	return Carried{
-		ID: transaction.ComputeID().String(), Sender: AccountFromIndex(contents.Account), Output: convertOutput(contents.Outputs[0]),
-		IsCancel: len(contents.Parts) > 0 && contents.Parts[0].IsCancelled, IsPayout: contents.Kind == ledger.KindPayout,
+		ID: transaction.ComputeID().String(), Sender: AccountFromIndex(contents.Account),
+		Output:   convertOutput(contents.Outputs[0]),
+		IsCancel: len(contents.Parts) > 0 && contents.Parts[0].IsCancelled,
+		IsPayout: contents.Kind == ledger.KindPayout,
 	}, nil
 }
 
@@ -139,7 +145,8 @@ func (n *Network) encodeReplyCode(prefix string, header certifiedHeader, knownEp
 func (n *Network) readReplyHeader(reader *wire.Reader, known []chain.Transition) (certifiedHeader, error) {
 	header := certifiedHeader{proof: chain.ReadBlockProof(reader)}
 	first := reader.Bounded(uint64(len(known)))
-	header.transitions = slices.Concat(known[:first], wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition))
+	added := wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
+	header.transitions = slices.Concat(known[:first], added)
 	if err := reader.Err(); err != nil {
 		return certifiedHeader{}, fmt.Errorf("%w: %w", ErrInvalidCode, err)
 	}

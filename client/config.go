@@ -64,7 +64,8 @@ type Config struct {
 	// (journal/wallet-state.md).
 	DiscardReceipts bool
 	// PrepareTime is how long before its fixed send time a payload packet's contents are signed and committed to
-	// Store. If commits take more than half of it, the client starts earlier by itself. Zero selects DefaultPrepareTime.
+	// Store. If commits take more than half of it, the client starts earlier by itself. Zero selects
+	// DefaultPrepareTime.
 	PrepareTime time.Duration
 	// OnPacketReport, if not nil, gets what became of each payload packet, two slots after it has left. It is for
 	// diagnostics, and must neither block nor call the Client.

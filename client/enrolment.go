@@ -31,10 +31,12 @@ func (c *Credentials) FinishEnrolment(network *Network, grantCode string) error 
 	}
 	account := AccountFromIndex(grant.Account)
 	if c.Enrolled && c.GetAccount() != account {
-		return fmt.Errorf("%w: grant is for account %s, but this wallet holds %s", ErrInvalidCode, account, c.GetAccount())
+		return fmt.Errorf("%w: grant is for account %s, but this wallet holds %s",
+			ErrInvalidCode, account, c.GetAccount())
 	}
 	if err := c.FinishTokenRequest(network, grant.BlindSignature); c.Enrolled && errors.Is(err, ErrNoTokenRequest) {
-		return fmt.Errorf("%w: this wallet has already accepted a grant for account %s; to renew, make a request first: %w",
+		return fmt.Errorf("%w: this wallet has already accepted a grant for account %s; "+
+			"to renew, make a request first: %w",
 			ErrInvalidCode, account, err)
 	} else if err != nil {
 		return fmt.Errorf("%w: grant does not answer this wallet's latest request: %w", ErrInvalidCode, err)

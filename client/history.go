@@ -55,7 +55,8 @@ func (c *Client) FindMatchingList(outputs []Output) (ListMatch, bool) {
 	}
 	recordKey := w.formatListKey(rows)
 	for _, other := range slices.Backward(w.listOrders()) {
-		if len(other.Rows) == len(rows) && isPaidList(other) && w.formatListKey(other.ListOutputs(0, len(rows))) == recordKey {
+		isCandidate := len(other.Rows) == len(rows) && isPaidList(other)
+		if isCandidate && w.formatListKey(other.ListOutputs(0, len(rows))) == recordKey {
 			return ListMatch{other.Key, other.CreatedAt}, true
 		}
 	}
@@ -67,7 +68,8 @@ func isPaidList(order *orderbook.Order) bool {
 	return len(order.Rows) > 1 && order.Status != orderbook.StatusRejected && order.Status != orderbook.StatusCancelled
 }
 
-// pruneHistory replaces the oldest final payments by keyed hashes of their idempotency keys and lists, which stay for ever.
+// pruneHistory replaces the oldest final payments by keyed hashes of their idempotency keys and lists, which
+// stay for ever.
 func (w *wallet) pruneHistory() {
 	history := &w.history
 	excess := len(history.final) - w.config.HistoryLimit

@@ -22,7 +22,9 @@ type blockClock []clockAnchor
 
 // addAnchor forgets an earlier block with a later slot. Before format 3, one proposer could claim such a slot.
 func (c *blockClock) addAnchor(anchor clockAnchor) {
-	*c = slices.DeleteFunc(*c, func(old clockAnchor) bool { return old.Height < anchor.Height && old.Slot > anchor.Slot })
+	*c = slices.DeleteFunc(*c, func(old clockAnchor) bool {
+		return old.Height < anchor.Height && old.Slot > anchor.Slot
+	})
 	last := len(*c) - 1
 	isInRun := func(index int) bool {
 		return index >= 0 && (*c)[index].Slot-(*c)[index].Height == anchor.Slot-anchor.Height
@@ -38,7 +40,9 @@ func (c *blockClock) addAnchor(anchor clockAnchor) {
 
 // findSlots bounds the slot of a height that is not above the last anchor. A slot has at most one block.
 func (c blockClock) findSlots(height uint64) (earliest, latest uint64) {
-	index, found := slices.BinarySearchFunc(c, height, func(anchor clockAnchor, height uint64) int { return cmp.Compare(anchor.Height, height) })
+	index, found := slices.BinarySearchFunc(c, height, func(anchor clockAnchor, height uint64) int {
+		return cmp.Compare(anchor.Height, height)
+	})
 	if index == len(c) {
 		return 0, 0
 	}
@@ -65,7 +69,8 @@ func (c *Client) ListIncoming() []IncomingPayment {
 
 func (w *wallet) setIncomingTime(incoming *IncomingPayment) {
 	earliest, latest := w.clock.findSlots(incoming.Height)
-	incoming.EarliestTime, incoming.Time = w.config.Network.genesis.GetSlotStart(earliest), w.config.Network.genesis.GetSlotStart(latest)
+	genesis := w.config.Network.genesis
+	incoming.EarliestTime, incoming.Time = genesis.GetSlotStart(earliest), genesis.GetSlotStart(latest)
 }
 
 // moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing.

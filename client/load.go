@@ -26,7 +26,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	credentials, networkID := &w.config.Credentials, w.config.Network.ID()
 	w.key = ed25519.NewKeyFromSeed(credentials.AccountSeed[:])
 	w.history = paymentHistory{
-		byKey: make(map[string]*orderbook.Order), usedKeys: make(map[string]struct{}), prunedLists: make(map[string]time.Time),
+		byKey: map[string]*orderbook.Order{}, usedKeys: map[string]struct{}{}, prunedLists: map[string]time.Time{},
 	}
 	changes, err := convertRecordsV1(records)
 	if err != nil {
@@ -47,11 +47,14 @@ func (w *wallet) load(records map[string][]byte) error {
 		return fmt.Errorf("client: store belongs to network %s, but genesis is %s", l.record.NetworkID, networkID)
 	}
 	if l.record.Number != credentials.Account && (credentials.Enrolled || !credentials.Restored) {
-		return fmt.Errorf("client: store belongs to account %d, but Credentials.Account is %d", l.record.Number, credentials.Account)
+		return fmt.Errorf("client: store belongs to account %d, but Credentials.Account is %d",
+			l.record.Number, credentials.Account)
 	}
 	w.account = l.record.accountState
 	w.deriveVolatileState(l.orders)
-	config := orderbook.Config{ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode}
+	config := orderbook.Config{
+		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,
+	}
 	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
@@ -123,15 +126,19 @@ func (l *loader) loadOrder(key string, data []byte) error {
 	if err := decodeRecord(key, data, order); err != nil {
 		return err
 	}
-	if order.Number < l.history.nextNumber || len(order.PayoutID) != 0 && len(order.PayoutID) != len(ledger.PayoutID{}) {
+	hasInvalidPayout := len(order.PayoutID) != 0 && len(order.PayoutID) != len(ledger.PayoutID{})
+	if order.Number < l.history.nextNumber || hasInvalidPayout {
 		return fmt.Errorf("%w: record %q has an invalid number or payout id", ErrStoreCorrupt, key)
 	}
-	hasInvalidAmount := slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool { return !isValidAmount(row.Amount) })
+	hasInvalidAmount := slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool {
+		return !isValidAmount(row.Amount)
+	})
 	if hasInvalidAmount || len(order.Rows) == 0 || order.IsCarried && len(order.Rows) > 1 {
 		return fmt.Errorf("%w: record %q has invalid rows", ErrStoreCorrupt, key)
 	}
 	if order.IsFinal() {
-		l.history.final, l.fingerprints = append(l.history.final, order), append(l.fingerprints, order.ListFingerprints()...)
+		l.history.final = append(l.history.final, order)
+		l.fingerprints = append(l.fingerprints, order.ListFingerprints()...)
 	} else {
 		l.orders = append(l.orders, order)
 	}

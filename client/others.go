@@ -33,7 +33,8 @@ func (c *Client) ListOtherPayments() (payments []OtherPayment) {
 	for _, entry := range c.wallet.others {
 		other := OtherPayment{TransactionID: entry.ID.String(), Sequence: entry.Sequence}
 		contents, _ := entry.Transaction.Decode()
-		if outcomes, verdict := entry.Match(entry.Transaction); verdict == ledger.VerdictSame && len(contents.Outputs) == 1 {
+		outcomes, verdict := entry.Match(entry.Transaction)
+		if verdict == ledger.VerdictSame && len(contents.Outputs) == 1 {
 			other.Row = &Row{Output: convertOutput(contents.Outputs[0]), TransactionID: other.TransactionID}
 			other.Row.Status, other.Row.Reason = convertOutcome(outcomes[0])
 		}
@@ -95,5 +96,6 @@ func mayMoveMoney(entry ledger.SentEntry) bool {
 }
 
 func isFirstExecution(outcome ledger.Outcome) bool {
-	return outcome != ledger.OutcomeCancelled && outcome != ledger.OutcomePaidBefore && outcome != ledger.OutcomeRejectedBefore
+	return outcome != ledger.OutcomeCancelled &&
+		outcome != ledger.OutcomePaidBefore && outcome != ledger.OutcomeRejectedBefore
 }

@@ -50,7 +50,8 @@ func (w *wallet) findOrder(order Order) (*orderbook.Order, error) {
 			ErrQueueFull, w.countOpenRows(), len(order.Outputs), w.config.MaxQueuedRows)
 	case existing == nil:
 		return nil, nil
-	case !bytes.Equal(existing.PayoutID, order.PayoutID) || !slices.EqualFunc(existing.Rows, order.Outputs, isSameOutput):
+	case !bytes.Equal(existing.PayoutID, order.PayoutID),
+		!slices.EqualFunc(existing.Rows, order.Outputs, isSameOutput):
 		return nil, ErrKeyReused
 	}
 	return existing, nil
@@ -58,11 +59,14 @@ func (w *wallet) findOrder(order Order) (*orderbook.Order, error) {
 
 func (w *wallet) addOrder(order Order) *orderbook.Order {
 	added := &orderbook.Order{
-		Number: w.history.nextNumber, Key: order.Key, Status: orderbook.StatusQueued, Rows: make([]orderbook.Row, len(order.Outputs)),
+		Number: w.history.nextNumber, Key: order.Key, Status: orderbook.StatusQueued,
+		Rows:      make([]orderbook.Row, len(order.Outputs)),
 		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
 	}
 	for index, output := range order.Outputs {
-		added.Rows[index] = orderbook.Row{Recipient: output.Recipient.GetIndex(), Amount: output.Amount, Status: orderbook.StatusQueued}
+		added.Rows[index] = orderbook.Row{
+			Recipient: output.Recipient.GetIndex(), Amount: output.Amount, Status: orderbook.StatusQueued,
+		}
 	}
 	w.book.AddOrder(added)
 	w.stageAccount()
@@ -91,18 +95,21 @@ func isValidAmount(amount uint64) bool { return amount > 0 && amount <= ledger.M
 func (o *Order) validate() error {
 	switch {
 	case len(o.Key) == 0 || len(o.Key) > maxKeySize || !utf8.ValidString(o.Key):
-		return fmt.Errorf("%w: Key must be 1 to %d bytes of UTF-8, and has %d bytes", ErrInvalidPayment, maxKeySize, len(o.Key))
+		return fmt.Errorf("%w: Key must be 1 to %d bytes of UTF-8, and has %d bytes",
+			ErrInvalidPayment, maxKeySize, len(o.Key))
 	case len(o.Outputs) == 0:
 		return fmt.Errorf("%w: Outputs is empty", ErrInvalidPayment)
 	case len(o.PayoutID) != 0 && len(o.PayoutID) != len(ledger.PayoutID{}):
-		return fmt.Errorf("%w: PayoutID has %d bytes, expected %d", ErrInvalidPayment, len(o.PayoutID), len(ledger.PayoutID{}))
+		return fmt.Errorf("%w: PayoutID has %d bytes, expected %d",
+			ErrInvalidPayment, len(o.PayoutID), len(ledger.PayoutID{}))
 	}
 	for index, output := range o.Outputs {
 		if output.Recipient.GetIndex() >= ledger.MaxAccounts {
 			return fmt.Errorf("%w: row %d has no valid recipient", ErrInvalidPayment, index+1)
 		}
 		if !isValidAmount(output.Amount) {
-			return fmt.Errorf("%w: row %d has amount %d, expected 1 to %d", ErrInvalidPayment, index+1, output.Amount, uint64(ledger.MaxAmount))
+			return fmt.Errorf("%w: row %d has amount %d, expected 1 to %d",
+				ErrInvalidPayment, index+1, output.Amount, uint64(ledger.MaxAmount))
 		}
 	}
 	return nil

@@ -79,7 +79,8 @@ func (c *Client) RequestBalance() error { return c.wallet.requestQuery(false) }
 // RequestIncoming is RequestBalance followed by the pages of the latest Config.HistoryLimit incoming payments.
 func (c *Client) RequestIncoming() error { return c.wallet.requestQuery(true) }
 
-// GetBalance returns the last proven state of the account. Every answer to a payment updates it too. It needs no network.
+// GetBalance returns the last proven state of the account. Every answer to a payment updates it too. It needs
+// no network.
 func (c *Client) GetBalance() Balance {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
@@ -162,7 +163,8 @@ func (w *wallet) expireQueries() {
 		state.scan, w.account.NeedsScan = nil, false
 		w.stageAccount()
 	}
-	if state.incomingCursor != nil && w.packets.last > state.incomingCursor.packet+pageTimeoutPackets*incomingQueryPeriod {
+	cursor := state.incomingCursor
+	if cursor != nil && w.packets.last > cursor.packet+pageTimeoutPackets*incomingQueryPeriod {
 		state.incomingCursor = nil
 	}
 	if w.account.Unread.RequestCount >= pageTimeoutPackets {

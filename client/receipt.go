@@ -24,8 +24,9 @@ type Receipt struct {
 	Rows   []Row     `json:"rows"`
 }
 
-// stageReceipt stores the receipt for transaction, which had outcomes and is proven.page.Sent[offset].
-func (w *wallet) stageReceipt(proven *provenPage, offset int, transaction ledger.Transaction, outcomes []ledger.Outcome) {
+// stageReceipt stores the receipt for an execution in proven.page.
+func (w *wallet) stageReceipt(proven *provenPage, execution orderbook.Execution) {
+	offset, transaction, outcomes := execution.Offset, execution.Transaction, execution.Outcomes
 	if !w.config.DiscardReceipts && slices.ContainsFunc(outcomes, isFirstExecution) {
 		proof := wire.AppendList(proven.header.proof.Append(nil), proven.header.transitions)
 		receipt := ledger.NewReceipt(proof, proven.proof, &proven.page, offset, transaction, outcomes)
@@ -82,7 +83,8 @@ func restrictReceipt(order *orderbook.Order, id string, record []byte) ([]byte, 
 			rowCount++
 		}
 	}
-	if err := receipt.Restrict(func(index int) bool { return index >= firstOutput && index < firstOutput+rowCount }); err != nil {
+	isOwnRow := func(index int) bool { return index >= firstOutput && index < firstOutput+rowCount }
+	if err := receipt.Restrict(isOwnRow); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoReceipt, err)
 	}
 	return receipt.Encode(), nil
@@ -116,7 +118,8 @@ func (n *Network) VerifyReceipt(data []byte) (Receipt, error) {
 
 func (n *Network) verifyReceiptProof(encoded []byte) (chain.Header, error) {
 	reader := wire.NewReader(encoded)
-	header := certifiedHeader{chain.ReadBlockProof(reader), wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)}
+	header := certifiedHeader{proof: chain.ReadBlockProof(reader)}
+	header.transitions = wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
 	if err := reader.Finish(); err != nil {
 		return chain.Header{}, err
 	}

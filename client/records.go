@@ -76,7 +76,8 @@ func encodeRecord(record any) []byte {
 
 func decodeRecord(key string, data []byte, record any) error {
 	if len(data) == 0 || data[0] < 1 || data[0] > recordFormatVersion {
-		return fmt.Errorf("%w: record %q does not have format version 1 to %d", ErrStoreCorrupt, key, recordFormatVersion)
+		return fmt.Errorf("%w: record %q does not have format version 1 to %d",
+			ErrStoreCorrupt, key, recordFormatVersion)
 	}
 	if err := json.Unmarshal(data[1:], record); err != nil {
 		return fmt.Errorf("%w: record %q: %w", ErrStoreCorrupt, key, err)

@@ -94,7 +94,8 @@ func (c *converterV1) convertAccount(records map[string][]byte) error {
 	account := old.accountRecord
 	account.Balance, account.Unread, account.NeedsCheck = old.Balance.Balance, unreadRange{End: old.RestoredAt}, true
 	if account.ProvenCount < account.Base.Count { // 0.1.0 lacks these fields.
-		account.ProvenCount, account.BaseSequenceEnd, account.BalanceSentCount = account.Base.Count, account.Base.Count, account.Base.Count
+		count := account.Base.Count
+		account.ProvenCount, account.BaseSequenceEnd, account.BalanceSentCount = count, count, count
 	}
 	account.NextSequence = max(account.NextSequence, account.BaseSequenceEnd)
 	var others []ledger.SentEntry

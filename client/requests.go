@@ -33,12 +33,14 @@ type haltDetector struct {
 	isHalted    bool
 }
 
-// update takes one sample per packet and returns the verdict of the previous one, because a header arrives with a reply.
+// update takes one sample per packet and returns the verdict of the previous one, because a header arrives
+// with a reply.
 func (d *haltDetector) update(height uint64, blockInterval time.Duration) (wasHalted bool) {
 	if d.sampleCount++; height != d.height || d.changedAt.IsZero() {
 		d.height, d.changedAt, d.sampleCount = height, time.Now(), 0
 	}
-	wasHalted, d.isHalted = d.isHalted, d.sampleCount >= haltSlots && time.Since(d.changedAt) > haltSlots*blockInterval-blockInterval/2
+	wasHalted = d.isHalted
+	d.isHalted = d.sampleCount >= haltSlots && time.Since(d.changedAt) > haltSlots*blockInterval-blockInterval/2
 	return wasHalted
 }
 
@@ -50,13 +52,16 @@ type packetState struct {
 	turn, storedTurn turnRecord
 }
 
-// submitRequest gives submit the request of the next payload packet, unless that is cover. Every transaction in it is durable.
+// submitRequest gives submit the request of the next payload packet, unless that is cover. Every transaction
+// in it is durable.
 func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
 	w.mutex.Lock()
 	defer w.unlock()
 	packets := &w.packets
 	packets.last++
-	packets.sent = slices.DeleteFunc(packets.sent, func(sent *sentRequest) bool { return sent.packet+requestLifetimePackets < packets.last })
+	packets.sent = slices.DeleteFunc(packets.sent, func(sent *sentRequest) bool {
+		return sent.packet+requestLifetimePackets < packets.last
+	})
 	if w.failure != nil {
 		return
 	}

@@ -50,8 +50,10 @@ func (w *wallet) stageScans() {
 	stageScan := func(key string, scan *historyScan, record scanRecord) {
 		keys = append(keys, key)
 		if !scan.isStaged {
-			record.Encoded = scan.page.AppendTo(wire.AppendList(scan.header.proof.Append(nil), scan.header.transitions), nil)
-			record.Proof, record.Window, record.RequestCount, scan.isStaged = *scan.proof, scan.window, scan.requestCount, true
+			header := wire.AppendList(scan.header.proof.Append(nil), scan.header.transitions)
+			record.Encoded = scan.page.AppendTo(header, nil)
+			record.Proof, record.Window, record.RequestCount = *scan.proof, scan.window, scan.requestCount
+			scan.isStaged = true
 			w.stage(key, encodeRecord(record))
 		}
 	}
@@ -88,7 +90,9 @@ func (w *wallet) loadScan(key string, data []byte) {
 	case key == scanKey:
 		w.queries.scan = &scan
 	default:
-		carried := &carriedScan{historyScan: scan, sequences: record.Sequences, sealedKey: record.SealedKey, private: record.Private}
+		carried := &carriedScan{
+			historyScan: scan, sequences: record.Sequences, sealedKey: record.SealedKey, private: record.Private,
+		}
 		w.carrier.setScan(paymentGroupFlag|outbox.Group(record.Proof.Number), carried, 0)
 	}
 }

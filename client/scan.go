@@ -7,7 +7,8 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
-// maxSettledEntries is the number of own entries after the book's base from which the wallet reads the history in between.
+// maxSettledEntries is the number of own entries after the book's base from which the wallet reads the history
+// in between.
 const maxSettledEntries = 256
 
 // applySentPage gives the book the proven end of the sent history, and reports whether earlier entries would tell
@@ -22,7 +23,7 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (is
 	proven.page = result.Page
 	for _, execution := range result.Executions {
 		w.subtractPaid(result.Page.Start.Count+uint64(execution.Offset), execution)
-		w.stageReceipt(&proven, execution.Offset, execution.Transaction, execution.Outcomes)
+		w.stageReceipt(&proven, execution)
 	}
 	if result.HasForeign {
 		w.markUnread(baseCount, end)

@@ -26,8 +26,9 @@ var (
 	ErrStorage = errors.New("client: storage failed, reopen the wallet")
 	// ErrNotHeld reports ResolveHeld on a payment without a row in StatusHeld.
 	ErrNotHeld = errors.New("client: payment is not held")
-	// ErrNotSynchronized reports a call that needs a proof of the account first, as in a newly enrolled or restored wallet.
-	ErrNotSynchronized = errors.New("client: the wallet must check its balance once, by its own signal or by a balance code")
+	// ErrNotSynchronized reports a call that needs a proof of the account first, as in a newly enrolled or
+	// restored wallet.
+	ErrNotSynchronized = errors.New("client: the wallet must check its balance once, by signal or by a balance code")
 	// ErrInvalidAccount reports text that is not an account number, or is mistyped.
 	ErrInvalidAccount = errors.New("client: invalid account")
 	// ErrInvalidCode reports a code that is damaged, incomplete or of another kind.
@@ -171,7 +172,8 @@ type IncomingPayment struct {
 	Sequence *uint64 `json:"sequence,omitempty"`
 	Amount   uint64  `json:"amount"`
 	Height   uint64  `json:"height"`
-	// The block's slot started between EarliestTime and Time. They differ if the chain skipped slots while the phone was offline.
+	// The block's slot started between EarliestTime and Time. They differ if the chain skipped slots while the
+	// phone was offline.
 	EarliestTime time.Time `json:"earliest_time"`
 	Time         time.Time `json:"time"`
 }

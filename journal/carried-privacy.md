@@ -27,7 +27,26 @@ phone workers to that stall, and the audit reported the empty record as "does no
 
 **The target holds for short offline periods and not for long ones.** It does not name a period, and real ones are long. The simulation of 60,000 phones gives 0.1% at 40 s and 23% at an hour. Four of 40 payments are direct, and 1.6 of those were made offline. A reconnection every 2.5 hours is a one-in-900 event, so two coincidences single out a phone.
 
-If the same payments left at a random later online time, the simulation gives under 0.1% after 40 payments and 0.1% after 300. That costs hours of latency on a payment that is already late, needs no change outside the client, and is not built. [remote-payments.md](remote-payments.md) compares it with the alternatives.
+If the same payments left at a random later online time, the simulation gives under 0.1% after 40 payments and 0.1% after 300. That costs hours of latency on a payment that is already late, and needs no change outside the client. [remote-payments.md](remote-payments.md) compares it with the alternatives.
+
+## Spreading
+
+The wallet now gives each unsent payment a uniform delay, in online time, of at most the outage and at most an hour. Simulated with 60,000 phones,
+90% carried, and 2,000 accounts per run:
+
+| mean outage | first guess right after 40 payments | after 300 |
+|---|---|---|
+| 1 h, sent at once | 23% | 99% |
+| 1 h, spread | 0.05% | 1.8% (2.2, 1.9, 1.9 and 1.4% with four seeds); the target was 2% |
+| 400 s, spread | 0.05% | 1.6% |
+
+The real-socket run was not repeated. The mean delay is half the outage, at most 30 minutes.
+
+| choice | reason |
+|---|---|
+| Outages of up to two minutes delay nothing | A restart must cost one slot, and a gap of 60 s between packets is ordinary under `poisson` (0.25%). |
+| The outage counts from the last connected packet, or from `Open` if nothing was queued | Storing that time always would write in every slot of an idle phone. An app that is opened to pay is therefore not delayed. |
+| A payment that was signed before the wallet noticed the outage is not delayed | I expected those four slots to explain most of the 1.8%. Without them three seeds give the same mean, 1.7%. What remains is the doubled rate after each outage. |
 
 ## Choices in the benchmark
 

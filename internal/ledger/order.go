@@ -86,10 +86,12 @@ func (c *UnsignedTransaction) validateParts() error {
 		rowCount += part.RowCount
 	}
 	if !c.Packed || c.Kind == KindCancel || rowCount != len(c.Outputs) {
-		return fmt.Errorf("parts cover %d rows, expected all %d of a packed payment or payout", rowCount, len(c.Outputs))
+		return fmt.Errorf("parts cover %d rows, expected all %d of a packed payment or payout",
+			rowCount, len(c.Outputs))
 	}
 	if rowCount > MaxTaggedRows || len(c.Parts) > MaxParts {
-		return fmt.Errorf("%d parts have %d rows, the limits are %d and %d", len(c.Parts), rowCount, MaxParts, MaxTaggedRows)
+		return fmt.Errorf("%d parts have %d rows, the limits are %d and %d",
+			len(c.Parts), rowCount, MaxParts, MaxTaggedRows)
 	}
 	return nil
 }

@@ -18,7 +18,8 @@ type contentionState struct {
 	shortSessionCount int
 }
 
-// drawContentionDelay is called when the current session has fallen silent. It returns the delay of the first handshake.
+// drawContentionDelay is called when the current session has fallen silent. It returns the delay of the first
+// handshake.
 func (c *Connection) drawContentionDelay(now time.Time) time.Duration {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
 	if now.Sub(state.adoptedAt) > shortSessionSlots*interval {

@@ -65,8 +65,10 @@ func (s *entrySearch) continueFrom(position ledger.Checkpoint) bool {
 			s.candidates[index] = transaction.listLikelyEntries()
 		}
 		s.transactions[index] = nil
-		if slices.ContainsFunc(s.candidates[index], func(entry ledger.SentEntry) bool { return s.tryEntry(position, entry) }) {
-			return true
+		for _, entry := range s.candidates[index] {
+			if s.tryEntry(position, entry) {
+				return true
+			}
 		}
 		s.transactions[index] = transaction
 	}
@@ -93,7 +95,8 @@ func (t *Transaction) listLikelyEntries() (entries []ledger.SentEntry) {
 		}
 	}
 	if t.CountRows() == 1 {
-		rejected, _ := ledger.NewSentEntry(t.Signed, ledger.SummarizeOutcomes([]ledger.Outcome{ledger.OutcomeInsufficientFunds}))
+		summary := ledger.SummarizeOutcomes([]ledger.Outcome{ledger.OutcomeInsufficientFunds})
+		rejected, _ := ledger.NewSentEntry(t.Signed, summary)
 		entries = append(entries, rejected)
 	}
 	return entries

@@ -126,7 +126,8 @@ func (o *Order) summarizeRows() Status {
 	if o.HasRow(StatusQueued) && (o.HasRow(StatusConfirmed) || o.HasRow(StatusRejected)) {
 		return StatusSent
 	}
-	for _, status := range []Status{StatusSent, StatusQueued, StatusHeld, StatusConfirmed, StatusDismissed, StatusRejected} {
+	byPriority := []Status{StatusSent, StatusQueued, StatusHeld, StatusConfirmed, StatusDismissed, StatusRejected}
+	for _, status := range byPriority {
 		if o.HasRow(status) {
 			return status
 		}

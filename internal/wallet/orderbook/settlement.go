@@ -61,7 +61,9 @@ func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
 
 // ApplyProof gives the outcomes to the transactions that executed, and queues the rows of those that never will.
 func (b *Book) ApplyProof(proof Proof) Result {
-	blocked := slices.DeleteFunc(slices.Clone(b.Orders), func(order *Order) bool { return !b.isBlocked(order, b.NextSequence) })
+	blocked := slices.DeleteFunc(slices.Clone(b.Orders), func(order *Order) bool {
+		return !b.isBlocked(order, b.NextSequence)
+	})
 	b.ProvenCount = max(b.ProvenCount, proof.End.Count)
 	if proof.Window != nil {
 		b.NextSequence = max(b.NextSequence, proof.Window.End)
@@ -155,7 +157,9 @@ func (b *Book) settleEntry(proof *Proof, offset int, result *Result) {
 	}
 }
 
-func (b *Book) applyOutcomes(transaction *Transaction, version ledger.Transaction, outcomes []ledger.Outcome, at time.Time) {
+func (b *Book) applyOutcomes(
+	transaction *Transaction, version ledger.Transaction, outcomes []ledger.Outcome, at time.Time,
+) {
 	id := version.ComputeID().String()
 	var previous *Order
 	b.updateRows(transaction, func(order *Order, row *Row, outputIndex int) {

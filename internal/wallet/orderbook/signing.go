@@ -158,7 +158,8 @@ func (b *Book) SignCode(order *Order) {
 	b.holdExpired()
 }
 
-// EncodeCancelCode returns the code of the signed cancellation of order, or nothing if it has no transaction of its own.
+// EncodeCancelCode returns the code of the signed cancellation of order, or nothing if it has no transaction
+// of its own.
 func (b *Book) EncodeCancelCode(order *Order) string {
 	transactions := b.ListTransactions(order)
 	if len(transactions) != 1 || transactions[0].CountRows() != 1 {
@@ -184,7 +185,9 @@ func (b *Book) replaceTransaction(transaction *Transaction) {
 	isLoneCode := first.IsCarried && !first.IsLimitFixed && transaction.CountRows() == 1
 	if !transaction.Signed.HasParts() && !isLoneCode {
 		// Tags may not fit, and another copy may have paid the rows without any. They are queued if this version wins.
-		contents = &ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: b.Number, Sequence: transaction.Sequence}
+		contents = &ledger.UnsignedTransaction{
+			Kind: ledger.KindCancel, Packed: true, Account: b.Number, Sequence: transaction.Sequence,
+		}
 	}
 	b.signTransaction(transaction, contents)
 }
@@ -192,7 +195,7 @@ func (b *Book) replaceTransaction(transaction *Transaction) {
 // signTransaction makes contents the version of transaction that is sent.
 func (b *Book) signTransaction(transaction *Transaction, contents *ledger.UnsignedTransaction) {
 	first := b.findOrder(transaction.Spans[0].Order)
-	isCode := first.IsCarried && !first.CancelRequested && transaction.CountRows() == 1 && contents.Kind != ledger.KindCancel
+	isCode := first.IsCarried && !first.CancelRequested && len(contents.Outputs) == 1
 	var commitment []byte
 	if isCode {
 		commitment, _ = hex.DecodeString(first.SaleID) // The caller of AddOrder validates it.
@@ -213,7 +216,9 @@ func (b *Book) signTransaction(transaction *Transaction, contents *ledger.Unsign
 }
 
 // signContents is deterministic, so a copy that signs an order with the same sequence number gets the same outcome.
-func (b *Book) signContents(contents *ledger.UnsignedTransaction, commitment []byte) (ledger.Transaction, ledger.NonceOpening) {
+func (b *Book) signContents(
+	contents *ledger.UnsignedTransaction, commitment []byte,
+) (ledger.Transaction, ledger.NonceOpening) {
 	signed, opening, err := contents.SignHedged(b.config.ChainID, b.config.Key, nil, commitment)
 	if err != nil {
 		panic(err) // The caller validates every row, and planTransactions observes the limits of parts.
@@ -244,7 +249,8 @@ func (b *Book) checkTransaction(transaction *Transaction) error {
 		if order == nil || span.FirstRow < 0 || span.RowCount < 1 || span.RowCount > len(order.Rows)-span.FirstRow {
 			return errors.New("its rows are not in an open payment")
 		}
-		if slices.ContainsFunc(order.Rows[span.FirstRow:][:span.RowCount], func(row Row) bool { return row.Status != StatusSent }) {
+		rows := order.Rows[span.FirstRow:][:span.RowCount]
+		if slices.ContainsFunc(rows, func(row Row) bool { return row.Status != StatusSent }) {
 			return errors.New("a row of it does not have the status sent")
 		}
 	}
@@ -253,7 +259,8 @@ func (b *Book) checkTransaction(transaction *Transaction) error {
 		if err != nil {
 			return err
 		}
-		hasRows := len(transaction.Spans) > 0 && (contents.Kind == ledger.KindCancel || len(contents.Outputs) == transaction.CountRows())
+		rowCount := transaction.CountRows()
+		hasRows := rowCount > 0 && (contents.Kind == ledger.KindCancel || len(contents.Outputs) == rowCount)
 		if contents.Kind.GetClass() != ledger.ClassAccount || contents.Sequence != transaction.Sequence || !hasRows {
 			return errors.New("its contents do not match its rows")
 		}
@@ -261,7 +268,8 @@ func (b *Book) checkTransaction(transaction *Transaction) error {
 	return nil
 }
 
-// resumeTransaction signs a stored transaction again if the account's key was replaced, or if it no longer fits a packet.
+// resumeTransaction signs a stored transaction again if the account's key was replaced, or if it no longer
+// fits a packet.
 func (b *Book) resumeTransaction(transaction *Transaction) {
 	if len(transaction.Signed) > PacketCapacity {
 		b.replaceTransaction(transaction)
