@@ -8,8 +8,8 @@ its phones used that middle in that slot. At f4269c2 an entry that passed the he
 its phones for ever, and `TestEntryAndOneExitInTenDoNotLinkAPhoneAfterOnePayment` fails there.
 
 Leaving such an entry is not enough. A phone may judge its entry only by probes ([reply-dropping.md](reply-dropping.md)), and an entry
-that answers just in their slots keeps it. A payment is then sent 23 times on average. That variant linked 40 of 60 accounts on fresh
-paths, and 14 with the pool.
+that answers just in their slots keeps it. A payment is then sent 23 times on average. That variant of the test links 14 of 60 accounts with the
+pool. At f4269c2, where it amounts to 30 resends on fresh paths, it linked 40.
 
 ## Options
 
