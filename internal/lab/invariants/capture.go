@@ -13,6 +13,8 @@ const (
 	// An uplink datagram holds an onion or a shard of one, unless it has at most maxControlBytes or the size
 	// of a handshake initiation or a lookup request. All sizes include the IPv4 and UDP headers.
 	maxControlBytes, initiationBytes, lookupBytes = 100, 713, 828
+	// cookieInitiationBytes is the size of an initiation to a congested entry.
+	cookieInitiationBytes = initiationBytes + 8
 	// A coded onion is shardsPerOnion datagrams. Each has linkOverheadBytes and one of dataShardCount parts
 	// of the frame and a padding byte.
 	shardsPerOnion, dataShardCount, linkOverheadBytes = 6, 3, 54
@@ -64,7 +66,8 @@ func readCapture(r *evidence) (*capture, error) {
 }
 
 func (c *capture) addPacket(packet record.Packet) {
-	isOnion := packet.Uplink && packet.Bytes > maxControlBytes && packet.Bytes != initiationBytes && packet.Bytes != lookupBytes
+	isRequest := packet.Bytes == initiationBytes || packet.Bytes == cookieInitiationBytes || packet.Bytes == lookupBytes
+	isOnion := packet.Uplink && packet.Bytes > maxControlBytes && !isRequest
 	if isOnion {
 		c.onionSizes[packet.Bytes]++
 	}
