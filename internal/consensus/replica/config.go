@@ -16,10 +16,10 @@ type Priority uint8
 // The priorities. All but the last descend.
 const (
 	PriorityVote   Priority = iota // votes, certificates, heartbeats, status, hand-offs
-	PriorityBulk                   // shards for their relays, repairs, and large hand-offs
+	PriorityBulk                   // shards for their relays, and large hand-offs
 	PriorityExits                  // relayed shards for the exits, whose replies wait for the block
 	PriorityQuorum                 // relayed shards for the rest of a quorum
-	PriorityRest                   // relayed shards for all others
+	PriorityRest                   // relayed shards for all others, and repairs, which any peer can request
 	PrioritySync                   // catch-up data
 	// PriorityProtected is PriorityVote for a reliable message that carries redundancy against the loss of one datagram.
 	PriorityProtected

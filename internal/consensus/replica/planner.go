@@ -106,10 +106,10 @@ func (p *planner) createPlan() *protocol.Plan {
 	if p.isAwaitingCapacities() {
 		return nil
 	}
-	participants := p.listParticipants()
+	participants, exits := p.listParticipants(), p.peers.exits.Intersect(p.roster.SelectMixes(p.directory.Live))
 	plan := &protocol.Plan{
 		Ranges: []protocol.Range{{Builder: p.self}}, Paced: p.paced,
-		Exits:     cmp.Or(participants.Intersect(p.peers.exits), p.started.Intersect(p.peers.exits)),
+		Exits:     cmp.Or(participants.Intersect(exits), p.started.Intersect(exits)),
 		HasProofs: p.requiresProofs || p.streams.failedCount > 0, HasFullRedundancy: p.streams.needsFullRedundancy(),
 	}
 	participants.Clear(p.self)

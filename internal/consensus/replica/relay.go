@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// quorumWavePercent of the stake gets the block before the rest. Above a quorum, it covers slow and failed voters.
-	quorumWavePercent = 76
+	// quorumWaveShare of the stake gets the block before the rest. Above a quorum, it covers slow and failed voters.
+	quorumWaveShare = 0.78
 	// repairDelay is the silence, after the proposal, that makes a validator ask for shards.
 	repairDelay = 300 * time.Millisecond
 	// repairSourceCount peers are asked in each attempt after the first, which shows that few hold the stripe.
@@ -55,7 +55,7 @@ func (s *shardRelay) getWaves() *[len(wavePriorities)]chain.Bitmap {
 	}
 	voters, middles := s.plan.Relays.Subtract(s.plan.Paced).Intersect(s.roster.Occupied()), s.roster.Layer(chain.LayerMiddle)
 	stake := s.roster.SumStake(first.Union(second).Intersect(voters))
-	for step := 0; step < len(middles) && stake/quorumWavePercent <= s.roster.TotalStake()/100; step++ {
+	for step := 0; step < len(middles) && float64(stake) < quorumWaveShare*float64(s.roster.TotalStake()); step++ {
 		if id := middles[(s.height*31+uint64(step))%uint64(len(middles))]; voters.Has(id) && !first.Has(id) && !second.Has(id) {
 			second.Set(id)
 			stake += s.roster.Members[id].Stake

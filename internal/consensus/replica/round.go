@@ -212,7 +212,7 @@ func (r *roundState) handleShardRequest(from chain.ValidatorID, request *protoco
 	}
 	for _, shard := range r.shards.SelectRepairShards(request) {
 		r.server.Charge(from, len(shard.Data))
-		r.outbox.send(from, PriorityBulk, shard)
+		r.outbox.send(from, PriorityRest, shard)
 	}
 }
 

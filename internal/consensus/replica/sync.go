@@ -68,7 +68,7 @@ func (e syncEnvironment) Send(to chain.ValidatorID, message protocol.Message) {
 	priority := PriorityVote
 	if chunk, isChunk := message.(*protocol.Chunk); isChunk {
 		if priority = PrioritySync; chunk.Size == 0 || chunk.Object.Kind == protocol.ObjectCandidate {
-			priority = PriorityBulk
+			priority = PriorityRest
 		}
 	}
 	e.outbox.send(to, priority, message)

@@ -7,13 +7,14 @@ type Class uint8
 const (
 	ClassMix  Class = iota // onions, phone frames, acknowledgements and handshakes
 	ClassVote              // votes, certificates and proposals
-	ClassBulk              // shards for their relays, repairs and large hand-offs
-	// A relay sends a block's shards first to the exits, whose replies then overlap the rest of the upload.
+	ClassBulk              // shards for their relays, and large hand-offs
+	// A relay sends a block's shards first to the exits, which execute it while the rest of a quorum gets it. Replies
+	// follow, since they are of no use before the commit.
 	ClassExitShard
+	ClassQuorumShard
 	ClassReply
-	ClassQuorumShard // for the rest of a quorum
-	ClassRestShard   // for the validators that the commit does not wait for
-	ClassSync        // catch-up
+	ClassRestShard // for the validators that the commit does not wait for, and repairs
+	ClassSync      // catch-up
 )
 
 // ClassCount is the number of classes.
@@ -24,5 +25,5 @@ func (c Class) String() string {
 	if c >= ClassCount {
 		return "invalid"
 	}
-	return [ClassCount]string{"mix", "vote", "bulk", "exit_shard", "reply", "quorum_shard", "rest_shard", "sync"}[c]
+	return [ClassCount]string{"mix", "vote", "bulk", "exit_shard", "quorum_shard", "reply", "rest_shard", "sync"}[c]
 }

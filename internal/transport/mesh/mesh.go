@@ -260,9 +260,6 @@ func (m source) BuildDatagram(at time.Time, class egress.Class, buffer []byte) (
 			return egress.Outgoing{Datagram: datagram}, true
 		}
 	}
-	if class == egress.ClassBulk && m.hasOverdueReply(now) {
-		class = egress.ClassReply
-	}
 	outgoing, ok := m.buildMessages(now, class, buffer)
 	if !ok && class == egress.ClassVote {
 		return m.buildProbe(now, buffer)

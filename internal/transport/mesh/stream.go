@@ -97,7 +97,7 @@ type stream struct {
 
 // isWindowed reports whether the congestion window limits the stream. The other
 // classes are small for each peer, and must not wait for acknowledgements.
-func (s *stream) isWindowed() bool { return s.class == egress.ClassBulk || s.class == egress.ClassSync }
+func (s *stream) isWindowed() bool { return s.class == egress.ClassBulk || s.class > egress.ClassReply }
 
 // findNextFragment returns the fragment that the stream can send now, if any.
 func (s *stream) findNextFragment() (next fragmentReference, ok bool) {

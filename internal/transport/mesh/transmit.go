@@ -1,8 +1,6 @@
 package mesh
 
 import (
-	"time"
-
 	"github.com/bilvana/mixledger/internal/transport/egress"
 )
 
@@ -11,22 +9,6 @@ import (
 
 // minDelayedForDeferral onions waiting for one peer mean that the next leaves well within deferredAckDelay.
 const minDelayedForDeferral = 2
-
-// maxReplyDelay is how long a message of ClassReply waits for ClassBulk, with which one peer's repair requests can fill
-// the uplink. It is half of the default reply_drain_ns, after which the recipient discards the replies.
-const maxReplyDelay = 750 * time.Millisecond
-
-// hasOverdueReply reports whether the oldest sendable message of ClassReply has waited for maxReplyDelay.
-func (m *Mesh) hasOverdueReply(now instant) bool {
-	for heap := &m.sendable[egress.ClassReply]; heap.Len() > 0; heap.Pop() {
-		_, s := heap.Peek()
-		if next, ok := s.findNextFragment(); ok {
-			return now-(next.message.expiry-lifetimes[s.class]) >= maxReplyDelay
-		}
-		s.isListed = false
-	}
-	return false
-}
 
 // buildMessages builds a datagram that starts with the oldest sendable message of class.
 func (m *Mesh) buildMessages(now instant, class egress.Class, buffer []byte) (egress.Outgoing, bool) {

@@ -131,22 +131,17 @@ func TestOneLinkCarriesAllOnionsOfAnEntry(t *testing.T) {
 }
 
 // A faulty peer can fill the uplink with bulk traffic by requesting repairs.
-func TestRepliesFollowBulkOnlyUpToMaxReplyDelay(t *testing.T) {
-	for bulkCount, earliest := range map[int]time.Duration{180: 280 * time.Millisecond, 1000: maxReplyDelay} { // 600 take 1 s
-		runNetwork(t, 3, 0, func(t *testing.T, n *testNetwork) {
-			start := time.Now()
-			for range bulkCount {
-				n.nodes[0].Send(2, egress.ClassBulk, false, makeMessage(0, 4000))
-			}
-			n.nodes[0].SendWithParity(1, egress.ClassReply, makeMessage(1, 5000))
-			advanceClock(3 * time.Second)
-			received := n.nodes[1].getReceived()
-			if len(received) != 1 {
-				t.Fatalf("%d replies arrived after %d bulk messages, expected 1", len(received), bulkCount)
-			}
-			if delay := received[0].time.Sub(start); delay < earliest || delay > earliest+200*time.Millisecond {
-				t.Errorf("the reply arrived after %v behind %d bulk messages, expected %v to 200 ms more", delay, bulkCount, earliest)
-			}
-		})
-	}
+// One peer's repair requests can fill the uplink.
+func TestRepliesPrecedeABacklogOfRepairs(t *testing.T) {
+	runNetwork(t, 3, 0, func(t *testing.T, n *testNetwork) {
+		start := time.Now()
+		for range 1000 {
+			n.nodes[0].Send(2, egress.ClassRestShard, false, makeMessage(0, 4000))
+		}
+		n.nodes[0].SendWithParity(1, egress.ClassReply, makeMessage(1, 5000))
+		advanceClock(3 * time.Second)
+		if received := n.nodes[1].getReceived(); len(received) != 1 || received[0].time.Sub(start) > 200*time.Millisecond {
+			t.Fatalf("%d replies arrived, expected 1 within 200 ms", len(received))
+		}
+	})
 }
