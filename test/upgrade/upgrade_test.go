@@ -268,6 +268,7 @@ func TestEndToEndLocalNetworkContinuesThroughEveryRelease(t *testing.T) {
 // continueLocalNetwork makes one payment with each of the earlier executables, and one with the current one.
 func (s *site) continueLocalNetwork(earlier ...func() (string, error)) {
 	s.environment = []string{"MIXLEDGER_PASSPHRASE=localnet", "MIXLEDGER_WALLET=local/wallet-1"}
+	expected := chain.GetDefaultParameters("")
 	for index, getExecutable := range append(earlier, getCurrentExecutable) {
 		s.installRelease(getExecutable)
 		s.startProcesses("localnet --validators 4 --wallets 2 --directory %s", "local")
@@ -288,10 +289,17 @@ func (s *site) continueLocalNetwork(earlier ...func() (string, error)) {
 				s.runCommand("wallet receipt payment-%d %[1]d.receipt", number)
 				s.runCommand("verify %d.receipt --genesis local/wallet-1/genesis.json", number)
 			}
-			roster := s.runCommand("roster show local/validator-000")
-			defaults, err := json.MarshalIndent(chain.GetDefaultParameters(""), "", "  ")
+		}
+		// Format 1 takes today's defaults at the restart, and format 2 keeps its parameters.
+		roster := s.runCommand("roster show local/validator-000")
+		if _, parameters, found := strings.Cut(roster, "format 2 with the parameters "); found {
+			expected = chain.Parameters{}
+			s.requireNoError(json.NewDecoder(strings.NewReader(parameters)).Decode(&expected))
+		}
+		if index == len(earlier) {
+			encoded, err := json.MarshalIndent(expected, "", "  ")
 			s.requireNoError(err)
-			s.requireText(roster, "format 3 with the parameters "+string(defaults))
+			s.requireText(roster, "format 3 with the parameters "+string(encoded))
 		}
 		s.killProcesses("wallet")
 		s.processes["local"].Stop(stepTimeout)
