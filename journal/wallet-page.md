@@ -84,11 +84,42 @@ A buyer may also pay directly. The ledger does not hold the sale's id, so that p
 sender and time. Arrivals need queries, and I expected them to compete with the carried payment for the seller's one packet
 a block. They do not: over 20 sales on an in-process network, scan to proof took 2 to 11 s with them and 3 to 12 s without.
 
+Played as a queue, that design failed in five ways:
+
+| what happened | change | rejected |
+|---|---|---|
+| A spent code gave "ask the buyer to scan again", or a fresh green Paid through a link | The wallet reads the sale from the code, and shows an amber "Already paid" with its time. Another open sale's outcome is amber too. | A warning beside a green tick: people act on the colour. |
+| Two buyers scanned one request, and the second was refused | The seller chooses, and the second code becomes a sale of its own. | A new request, which leaves the buyer with two open codes. Taking it unasked, since two people may pay one bill. |
+| A direct payment left the sale "Not paid yet" | The seller compares the account number and accepts the arrival, which then serves no other sale. | Matching by amount: in a queue with one price, it gives the goods to the wrong person. |
+| The 51st sale pushed out an open one | Only finished sales are pruned. 1,000 open ones are a stated limit. | |
+| Home showed the old balance after Paid | It shows the sale under the balance, and sends one query. | Adding it to the figure: the proof gives no exact height, so it could count twice. |
+
+Wrong guess: that a sale's code could be "the first that has not failed". If the first buyer's code fails while the
+second's is paid, the page of the first turns green. A sale now belongs to one account.
+
+## Languages
+
+Messages are in one TOML file per language, with numbered arguments. `x/text/message` and go-i18n were not needed: their
+work is plurals, of which Arabic has six, and wording such as "Rows paid: 2 of 3" avoids them.
+
+Amounts have one notation everywhere, `1 250.50`, with Western digits. A buyer and a seller compare screens in different
+languages, and `1,250` means two things. In Arabic every argument is a Unicode isolate, and the browser test checks the
+drawn position of each character of an amount. Erasing asks for the account number, which replaced an English word.
+
+## ARM
+
+I expected 32-bit arithmetic or alignment faults, and found none: the phone's packages passed under qemu-user at the first
+run, as did its dependencies on 32-bit arm. The end-to-end test therefore uses amounts above 2^32 minor units. Emulation
+says nothing about speed, battery or weak memory ordering.
+
 ## What the screenshots and the browser test changed
 
 - A buyer who scanned an older receipt saw a green "Paid" for the older payment. The scan now names the payment it expects.
 - "New sale" was below the receipt and off the screen, and the receipt page led with a transaction hash.
 - On an offline wallet the balance's time was in the server's zone, next to payments in the browser's.
+- The buyer's and the seller's codes had the same layout. They now differ in colour, outline and arrow, as their buttons do.
+- A notice above "Another sale is paid" pushed the receipt off the screen, and the language buttons were below every list.
+- A narrow space between thousands was hardly visible, so it is a full no-break space. An Arabic error had an English line under it.
 - Earlier: a row that the ledger skipped as already paid was red and "Rejected", which invites paying it in cash.
 
 ## Timing
@@ -110,6 +141,19 @@ include about 0.06 s to start the process and the measuring shell.
 | `mobile`: `ListPayments` | 0.3 ms | 230 ms |
 
 `status` was the worst gap. The last three remain: they load, store or encode every row of the history.
+
+After the checks for repeated rows and the new sale records, one run each at a load average of 90, on an offline wallet. Large
+is a list of 9,900 rows, 990 open sales and a message of 220 kB. Starting the process took most of the time.
+
+| | small | large |
+|---|---|---|
+| `pay-list`; refused as a repeat; `--missing` | 0.19; 0.20; 0.16 s | 0.33; 0.20; 0.22 s |
+| `pay` of an account; of a request in a message | 0.15; 0.16 s | 0.17; 0.25 s |
+| `sell`; `collect`; `close-sale` | 0.26; 0.17; 0.21 s | 0.22; 0.21; 0.18 s |
+| `status`; `balance --carry`; `cancel --carry` | 0.17; 0.16; 0.16 s | 0.18; 0.13; 0.07 s |
+| home page; all payments | 10; 4 ms | 7; 47 ms |
+
+Comparing a list with a full history of 50 lists of 10,000 rows takes 85 ms (`BenchmarkFindRepeatedRows`).
 
 ## Enrolment codes
 
