@@ -182,6 +182,29 @@ func TestApproverIsToldOfARepeatedPayoutAndOfUnknownAccounts(t *testing.T) {
 	})
 }
 
+func TestApproverIsToldOfACorrectionWithThePaidFileOfAnotherPayout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office := connectOffice(network, "approver-2")
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requireNoError(t, submitAction(t, office, NewPayoutAction("south", []uint32{0}, buildList(50, 3))))
+		action := NewPayoutAction("south", []uint32{0}, run.List)
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
+		const paid = "has paid 3 of these 3 rows"
+		_, err = office.ReviewAction(t.Context(), action)
+		requireError(t, err, paid)
+		requireError(t, submitAction(t, office, action), paid)
+
+		action.Repeats = run.Name
+		notes, err := office.ReviewAction(t.Context(), action)
+		if err != nil || len(notes) != 2 || !strings.Contains(notes[1], paid) {
+			t.Errorf("the acknowledged correction gave %q, %v; expected %q", notes, err, paid)
+		}
+		requireNoError(t, submitAction(t, office, action))
+	})
+}
+
 func TestUnfundedApprovalIsNotSubmittedAndStaysUsable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, list := apitest.Start(t, 2), buildList(0, 1)

@@ -211,7 +211,9 @@ func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes
 				"with --api or --replaces, so that the approvers see the difference", outcome)
 		case outcome == ledger.OutcomeRepeatsEarlier && action.Kind == ledger.KindFundPayout:
 			_, err := o.reviewRepeats(ctx, action)
-			return errors.Join(errors.New(outcome.String()), err)
+			return errors.Join(fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind)), err)
+		case outcome == ledger.OutcomeRepeatsEarlier && action.IsPayoutApproval():
+			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(ledger.KindFundPayout))
 		case outcome == ledger.OutcomeRepeatsEarlier:
 			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind))
 		case outcome == ledger.OutcomeInsufficientFunds && action.Kind == ledger.KindFundPayout:

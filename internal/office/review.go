@@ -58,10 +58,11 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 		return nil, err
 	case action.RepeatSlot != 0:
 		notes, err = o.reviewSupplyChange(ctx, action)
-	case action.IsPayoutApproval() && record.IsApproved():
-		notes = o.reviewCorrection(action, record)
 	case action.Kind == ledger.KindFundPayout:
 		notes, err = o.reviewRepeats(ctx, action)
+		notes = append(o.reviewCorrection(action, record), notes...)
+	case action.IsPayoutApproval():
+		notes = o.reviewCorrection(action, record)
 	case action.Kind == ledger.KindClosePayout && record.IsApproved() && !record.Closed:
 		notes = []string{o.DescribePayout(record) + " Closing returns that to the account that funded it."}
 	case action.Kind == ledger.KindClosePayout:
@@ -119,6 +120,9 @@ func sumPayableRows(record api.Payout, outputs []ledger.Output) (rowCount int, t
 }
 
 func (o *Office) reviewCorrection(action Action, record api.Payout) []string {
+	if !record.IsApproved() {
+		return nil
+	}
 	format := amount.GetCurrency(o.Client.Genesis).FormatWithCode
 	paidCount, paidTotal := sumPaidRows(record, action.Outputs)
 	payableCount, payableTotal := sumPayableRows(record, action.Outputs)
@@ -130,7 +134,27 @@ func (o *Office) reviewCorrection(action Action, record api.Payout) []string {
 	return notes
 }
 
-// reviewRepeats describes the payouts that a new one repeats, and fails unless action.Repeats covers them.
+// findRepeatedPayouts returns the rows that action adds to the ledger, and the payouts that they repeat, latest first.
+func (o *Office) findRepeatedPayouts(ctx context.Context, action Action) (*system.Payout, []ledger.PayoutID, error) {
+	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
+	if err != nil {
+		return nil, nil, err
+	}
+	if !record.IsApproved() {
+		candidate := system.NewCandidate(action.PayoutName, action.Outputs)
+		ids, err := o.Client.FindRepeatedPayouts(ctx, candidate)
+		return candidate, ids, err
+	}
+	added, current := record.SplitCorrection(action.Outputs)
+	ids, err := o.Client.FindRepeatedPayouts(ctx, added)
+	if err != nil || len(ids) == 0 {
+		return added, nil, err
+	}
+	knownIDs, err := o.Client.FindRepeatedPayouts(ctx, current)
+	return added, slices.DeleteFunc(ids, func(id ledger.PayoutID) bool { return slices.Contains(knownIDs, id) }), err
+}
+
+// reviewRepeats describes the payouts that action repeats, and fails unless action.Repeats covers them.
 func (o *Office) reviewRepeats(ctx context.Context, action Action) (notes []string, err error) {
 	var known api.Payout
 	if action.Repeats != "" {
@@ -139,8 +163,7 @@ func (o *Office) reviewRepeats(ctx context.Context, action Action) (notes []stri
 			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", action.Repeats), err)
 		}
 	}
-	candidate := system.NewCandidate(action.PayoutName, action.Outputs)
-	ids, err := o.Client.FindRepeatedPayouts(ctx, candidate)
+	candidate, ids, err := o.findRepeatedPayouts(ctx, action)
 	isCovered := true
 	for _, id := range ids[:min(len(ids), maxDescribedPayouts)] {
 		record, err := o.Client.GetPayout(ctx, id)
@@ -153,7 +176,7 @@ func (o *Office) reviewRepeats(ctx context.Context, action Action) (notes []stri
 		}
 		paidCount, payableCount := record.CountEqualRows(candidate)
 		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
-			label, paidCount, len(action.Outputs), o.formatLastPayment(record), payableCount))
+			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount))
 		isCovered = isCovered && record.IsCoveredBy(known.Payout)
 	}
 	if !isCovered {

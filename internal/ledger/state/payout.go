@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
@@ -47,7 +49,11 @@ func (e officeExecutor) fundPayout() (transfer system.Transfer) {
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeInsufficientFunds)
 		return transfer
 	}
-	e.outcomes, transfer = e.editor.FundPayout(contents, e.summary.AccountCount, e.peekAccount(contents.Account).Balance)
+	balance, log := e.peekAccount(contents.Account).Balance, e.state.officeLog
+	if len(e.officeLog) > 0 {
+		log = slices.Concat(log, e.officeLog)
+	}
+	e.outcomes, transfer = e.editor.FundPayout(contents, e.summary.AccountCount, balance, log)
 	e.applyTransfer(transfer)
 	return transfer
 }

@@ -18,6 +18,8 @@ func (e *Editor) ApprovePayout(contents *ledger.UnsignedTransaction, accountCoun
 		return contents.RepeatOutcome(ledger.OutcomePayoutClosed)
 	case payout.isRevised() || payout.IsFunded():
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged) // It would restore withdrawn rows and payers.
+	case e.repeatsFundedPayout(payout, "", contents.Outputs):
+		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
 	case !payout.addPayers(contents.Payers):
 		return contents.RepeatOutcome(ledger.OutcomeLimitExceeded)
 	}
@@ -46,11 +48,34 @@ func (e *Editor) RevisePayout(contents *ledger.UnsignedTransaction, accountCount
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged)
 	}
 	outcomes, rows := payout.collectRevision(contents, accountCount)
-	if rows != nil {
-		payout.replaceApproval(rows, contents)
-		e.next.payoutsByPayer = nil
+	if rows == nil {
+		return outcomes
 	}
+	if e.repeatsFundedPayout(payout, contents.Revision.Name, rows.ListApproved()) {
+		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
+	}
+	payout.replaceApproval(rows, contents)
+	e.next.payoutsByPayer = nil
 	return outcomes
+}
+
+// repeatsFundedPayout reports whether name, or the outputs that payout lacks, repeat a payout of format 3, which the
+// signers of an older proposal cannot have seen.
+func (e *Editor) repeatsFundedPayout(payout *Payout, name string, outputs []ledger.Output) bool {
+	var added *Payout
+	for _, other := range e.next.Payouts {
+		if !other.IsFunded() {
+			continue
+		}
+		if added == nil {
+			added, _ = payout.SplitCorrection(outputs)
+			added.Name = name
+		}
+		if other.isRepeatedBy(added) {
+			return true
+		}
+	}
+	return false
 }
 
 // isRepeatedInFormat2 reports whether contents is a KindRevisePayout that changes nothing, and so needs no base.

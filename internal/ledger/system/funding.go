@@ -62,8 +62,9 @@ func (s *State) SumPayoutBalances() (total uint64) {
 
 // FundPayout executes KindFundPayout, whose Account exists and has sourceBalance, and returns one outcome per row. The
 // caller applies the transfer. If the last transaction of a revision is rejected whole, the payout stays as it was.
+// log is the office log up to contents.
 func (e *Editor) FundPayout(
-	contents *ledger.UnsignedTransaction, accountCount uint32, sourceBalance uint64,
+	contents *ledger.UnsignedTransaction, accountCount uint32, sourceBalance uint64, log []Record,
 ) ([]ledger.Outcome, Transfer) {
 	payout, transfer := e.editPayout(contents.Payout), Transfer{Account: contents.Account}
 	if payout.Closed {
@@ -74,10 +75,10 @@ func (e *Editor) FundPayout(
 		return outcomes, transfer
 	}
 	rows.Name = contents.Revision.Name
-	isNew := !payout.IsApproved()
-	if isNew && len(e.next.FindRepeated(rows, e.GetPayout(contents.Revision.Repeats))) > 0 {
+	if e.next.hasUnknownRepeat(payout, rows, contents.Revision.Repeats, log) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer
 	}
+	isNew := !payout.IsApproved()
 	if isNew || payout.IsFunded() {
 		_, required := rows.SumUnpaid()
 		if required > payout.Balance+sourceBalance {

@@ -73,30 +73,64 @@ func (p *Payout) CountEqualRows(candidate *Payout) (paidCount, payableCount uint
 	return paidCount, payableCount
 }
 
-// IsCoveredBy reports whether approvers who know the payout known, which may be nil, could also see p.
+// IsCoveredBy reports whether approvers who know the payout known, which may be nil, could also see p. If neither is
+// funded it reports true, because only the office log orders those.
 func (p *Payout) IsCoveredBy(known *Payout) bool {
 	return known.IsApproved() && p.ApprovalNumber <= known.ApprovalNumber
 }
 
-// FindRepeated returns the payouts that candidate repeats and known does not cover, latest first. It
-// repeats a payout whose name is another spelling of its own, or that pays more than half of the rows of either.
-func (s *State) FindRepeated(candidate *Payout, known *Payout) (ids []ledger.PayoutID) {
+// isRepeatedBy reports whether the name of candidate is another spelling of p's, or p pays more than half of the rows
+// of either.
+func (p *Payout) isRepeatedBy(candidate *Payout) bool {
+	if !p.IsApproved() {
+		return false
+	}
+	paidCount, payableCount := p.CountEqualRows(candidate)
 	nameKey := buildNameKey(candidate.Name)
+	hasEqualName := nameKey != "" && nameKey == buildNameKey(p.Name)
+	return hasEqualName || 2*(paidCount+payableCount) > min(candidate.ApprovedCount, p.ApprovedCount)
+}
+
+// getApprovalNumber orders the approved payouts. Those of format 1 all get 0, since their records name no payout.
+func (s *State) getApprovalNumber(id ledger.PayoutID, log []Record) uint64 {
+	if payout := s.Payouts[id]; payout.IsFunded() {
+		return payout.ApprovalNumber
+	}
+	isApproval := func(record Record) bool { return record.Payout == id && record.Kind.IsPayoutApproval() }
+	return uint64(slices.IndexFunc(log, isApproval) + 1)
+}
+
+// FindRepeated returns the payouts that candidate repeats, latest first. log is the office log.
+func (s *State) FindRepeated(candidate *Payout, log []Record) (ids []ledger.PayoutID) {
+	numbers := make(map[ledger.PayoutID]uint64)
 	for _, id := range sortPayoutIDs(s.Payouts) {
-		payout := s.Payouts[id]
-		if !payout.IsApproved() || payout.IsCoveredBy(known) {
-			continue
-		}
-		paidCount, payableCount := payout.CountEqualRows(candidate)
-		hasEqualName := nameKey != "" && nameKey == buildNameKey(payout.Name)
-		if hasEqualName || 2*(paidCount+payableCount) > min(candidate.ApprovedCount, payout.ApprovedCount) {
-			ids = append(ids, id)
+		if s.Payouts[id].isRepeatedBy(candidate) {
+			ids, numbers[id] = append(ids, id), s.getApprovalNumber(id, log)
 		}
 	}
-	slices.SortStableFunc(ids, func(a, b ledger.PayoutID) int {
-		return cmp.Compare(s.Payouts[b].ApprovalNumber, s.Payouts[a].ApprovalNumber)
-	})
+	slices.SortStableFunc(ids, func(a, b ledger.PayoutID) int { return cmp.Compare(numbers[b], numbers[a]) })
 	return ids
+}
+
+// SplitCorrection returns two candidates: the rows of outputs that p lacks, and the rows of p. A correction repeats
+// the payouts that the first repeats and the second does not.
+func (p *Payout) SplitCorrection(outputs []ledger.Output) (added, current *Payout) {
+	isPresent := func(output ledger.Output) bool { return p.GetRow(output.Recipient).Amount == output.Amount }
+	return NewCandidate("", slices.DeleteFunc(slices.Clone(outputs), isPresent)), NewCandidate("", p.ListApproved())
+}
+
+// hasUnknownRepeat reports whether giving rows to payout repeats one that was approved after the payout knownID.
+func (s *State) hasUnknownRepeat(payout, rows *Payout, knownID ledger.PayoutID, log []Record) bool {
+	current := new(Payout)
+	if payout.IsApproved() {
+		rows, current = payout.SplitCorrection(rows.ListApproved())
+	}
+	for _, id := range s.FindRepeated(rows, log) {
+		if !s.Payouts[id].isRepeatedBy(current) {
+			return !s.Payouts[knownID].IsApproved() || s.getApprovalNumber(id, log) > s.getApprovalNumber(knownID, log)
+		}
+	}
+	return false
 }
 
 // NewSupplyTransfer returns the effect of a confirmed issue or redemption of output.

@@ -22,7 +22,8 @@ func (c call) findRepeatedPayouts(encoded []byte) ([]ledger.PayoutID, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}
-	return c.state.GetSystem().FindRepeated(candidate, nil), nil
+	view := c.state.GetSystem()
+	return view.FindRepeated(candidate, view.Records), nil
 }
 
 func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) {

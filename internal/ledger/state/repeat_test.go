@@ -1,0 +1,72 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// signOldApproval returns an approval of format 1 or 2, which moves no money.
+func (f *fixture) signOldApproval(kind ledger.Kind, name string, rows []ledger.Output) ledger.Transaction {
+	contents := ledger.UnsignedTransaction{
+		Kind: kind, Payout: ledger.DerivePayoutID(name), Payers: []uint32{0}, Outputs: rows,
+	}
+	if kind == ledger.KindRevisePayout {
+		contents.ExpirySlot = distantSlot
+		contents.Revision = &ledger.Revision{Name: name, Digest: chain.Hash{1}, TransactionCount: 1}
+	}
+	return f.signUnsigned(contents)
+}
+
+func TestCorrectionMustAcknowledgeThePayoutThatItStartsToRepeat(t *testing.T) {
+	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeRepeatsEarlier
+	f, north := newFixture(t, 9, 1000), buildRows(1, 5, 2, 5, 3, 5)
+	for _, step := range []struct {
+		name, repeats string
+		rows          []ledger.Output
+		expected      ledger.Outcome
+	}{
+		{"north", "", north, confirmed},
+		{"south", "", buildRows(4, 5, 5, 5, 6, 5, 7, 5), confirmed},
+		{"south", "", north, rejected},
+		{"south", "", buildRows(1, 5, 4, 5, 5, 5, 6, 5, 7, 5), rejected},
+		{"south", "", buildRows(4, 6, 5, 5, 8, 5), confirmed},
+		{"south", "north", north, confirmed},
+		// The approvers of these already know the repetition.
+		{"south", "", buildRows(1, 5, 2, 5, 3, 6), confirmed},
+		{"south", "", north, confirmed},
+	} {
+		next := approval{name: step.name, repeats: step.repeats, payers: []uint32{0}, rows: step.rows}
+		f.requireApproval(next, step.expected)
+	}
+	f.requireBalances(970)
+}
+
+// The proposal was signed before the upgrade, and the office has since approved its file again.
+func TestOldProposalDoesNotRepeatAFundedPayout(t *testing.T) {
+	for _, kind := range []ledger.Kind{ledger.KindApprovePayout, ledger.KindRevisePayout} {
+		f, rows := newFixture(t, 3, 100), buildRows(1, 5)
+		f.requireApproval(approval{name: "week 5 again", payers: []uint32{0}, rows: rows}, ledger.OutcomeConfirmed)
+		f.requireOutcomes(f.signOldApproval(kind, "other", buildRows(2, 5)), ledger.OutcomeConfirmed)
+		f.requireOutcomes(f.signOldApproval(kind, "other, next week", buildRows(2, 5)), ledger.OutcomeConfirmed)
+		f.requireOutcomes(f.signOldApproval(kind, "week 5", rows), ledger.OutcomeRepeatsEarlier)
+		f.reloadSnapshot()
+		f.requireOutcomes(f.signRelease("week 5", 0, 1, 5), ledger.OutcomeUnknownPayout)
+	}
+}
+
+func TestApprovalMustNameTheLatestPayoutFromBeforeTheUpgrade(t *testing.T) {
+	for _, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		f, rows := newFormatFixture(t, chain.Format2, 3, 100), buildRows(1, 5)
+		for _, name := range names {
+			f.commitBlock(f.signOldApproval(ledger.KindRevisePayout, name, rows))
+			f.requireOutcomes(f.signRelease(name, 0, 1, 5), ledger.OutcomeConfirmed)
+		}
+		f.setParent(1000, chain.Protocol{})
+		next := approval{name: "next", repeats: names[0], payers: []uint32{0}, rows: rows}
+		f.requireApproval(next, ledger.OutcomeRepeatsEarlier)
+		next.repeats = names[1]
+		f.requireApproval(next, ledger.OutcomeConfirmed)
+	}
+}
