@@ -422,3 +422,66 @@ func TestListOfMorePartsThanItsFirstLimitIsNeverHeld(t *testing.T) {
 		n.ExpectSpent(0, 3*uint64(len(list)))
 	})
 }
+
+// The store is copied after the order is entered, and before the restored wallet has its first proof.
+func TestCopyOfARestoredWalletWithoutAProofDoesNotPayAgain(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		laterSequences []uint64
+		expected       Status
+	}{
+		"record kept":    {nil, StatusConfirmed},
+		"record dropped": {[]uint64{ledger.OrderGeneration, 2 * ledger.OrderGeneration}, StatusHeld},
+	} {
+		for _, isRestarted := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, restarted %v", name, isRestarted), func(t *testing.T) {
+				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+					n.Update(func() { n.RewriteAnswer = func(ledger.Request, []byte) []byte { return nil } })
+					phone := n.restoreFromPhrase(0)
+					phone.pay("rent", newOutput(2, 100))
+					// This has the bytes that a copy signs.
+					first := n.openOfflinePhone(0)
+					first.signCode("rent", newOutput(2, 100), "")
+					n.execute(first.listSigned()...)
+					for _, sequence := range testCase.laterSequences {
+						n.executeCancels(0, sequence, 1)
+					}
+					if isRestarted {
+						phone.start()
+					} else {
+						time.Sleep(time.Minute)
+					}
+					n.Update(func() { n.RewriteAnswer = nil })
+					phone.waitForStatus("rent", testCase.expected, recoveryTimeout)
+					n.ExpectSpent(0, 100)
+				})
+			})
+		}
+	}
+}
+
+// The order is entered anew one transaction after it was paid, and its code is void by the time that it is sent.
+func TestOrderThatIsEnteredAnewDoesNotOutlastItsRecord(t *testing.T) {
+	for expected, codeCount := range map[Status]int{StatusConfirmed: 10, StatusHeld: 2 * ledger.OrderGeneration} {
+		t.Run(string(expected), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				n.connectPhone(0, lossless).payAndConfirm("rent", newOutput(2, 100))
+				restored := n.restoreFromPhrase(0).checkBalance()
+				restored.signCode("rent", newOutput(2, 100), "")
+				for number := range codeCount {
+					restored.signCode(fmt.Sprint(number), newOutput(1, 1), "")
+					if number%10 == 9 || number == codeCount-1 {
+						n.execute(slices.DeleteFunc(restored.listSigned(), func(signed ledger.Transaction) bool {
+							contents, _ := signed.Decode()
+							return contents.Outputs[0].Amount != 1
+						})...)
+						restored.checkBalance()
+					}
+				}
+				restored.sendDirectly("rent")
+				time.Sleep(recoveryTimeout)
+				n.ExpectSpent(0, uint64(100+codeCount))
+				restored.waitForStatus("rent", expected, 0)
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -61,7 +62,7 @@ func (w *wallet) addOrder(order Order) *orderbook.Order {
 	added := &orderbook.Order{
 		Number: w.history.nextNumber, Key: order.Key, Status: orderbook.StatusQueued,
 		Rows:      make([]orderbook.Row, len(order.Outputs)),
-		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
+		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID), IsUntagged: order.HasRandomKey,
 	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{
@@ -207,6 +208,15 @@ func (w *wallet) listOrders() []*orderbook.Order {
 	orders := slices.Concat(w.history.final, w.book.Orders)
 	slices.SortFunc(orders, func(a, b *orderbook.Order) int { return cmp.Compare(a.Number, b.Number) })
 	return orders
+}
+
+// publishOrder follows a successful commit. It reports no change that a Payment does not show, such as a new limit.
+func (w *wallet) publishOrder(order *orderbook.Order) {
+	isNew, before := w.history.byKey[order.Key] == nil, w.takeSnapshot(order)
+	order.MarkStored()
+	if isNew || !reflect.DeepEqual(before, w.takeSnapshot(order)) {
+		w.notifyPayment(order)
+	}
 }
 
 func (w *wallet) notifyPayment(changed *orderbook.Order) {

@@ -101,6 +101,9 @@ func (c *converterV1) convertAccount(records map[string][]byte) error {
 	var others []ledger.SentEntry
 	_ = decodeRecord(othersKey, records[othersKey], &others) // Loading reports a damaged record.
 	c.account, c.hasForeign = account, len(others) > 0 || old.RestoredAt.Count > 0 || old.IsHistoryIncomplete
+	if c.hasForeign {
+		c.account.ForeignEnd = account.Base.Count
+	}
 	return nil
 }
 

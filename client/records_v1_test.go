@@ -157,3 +157,32 @@ func TestHistoryAndCarriedCodesOfVersion1AreConverted(t *testing.T) {
 		}
 	})
 }
+
+// A backup has the order queued. The original signed it without a tag, and the upgrade came before it executed.
+func TestPendingTransactionOfVersion1DoesNotRepeatWhatAnUpgradedCopyDid(t *testing.T) {
+	for _, backupResult := range []Status{StatusQueued, StatusConfirmed, StatusCancelled} {
+		t.Run(string(backupResult), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				backup, original := n.newStoreV1(""), n.newStoreV1("")
+				backup.addOrder("rent", StatusQueued, "", newOutput(2, 100))
+				original.addSigned("uncarried", `,"code":"PAY2:A"`, true, newOutput(1, 9))
+				original.addSigned("rent", "", true, newOutput(2, 100))
+				expected, expectedSpent := StatusConfirmed, uint64(100)
+				if backupResult != StatusQueued {
+					phone := backup.open()
+					expected = StatusHeld
+					if backupResult == StatusCancelled {
+						phone.requestCancel("rent")
+						expectedSpent = 0
+					}
+					phone.waitForStatus("rent", backupResult, recoveryTimeout)
+					n.Require(phone.Close())
+				}
+				phone := original.open()
+				time.Sleep(recoveryTimeout)
+				n.ExpectSpent(0, expectedSpent)
+				phone.waitForStatus("rent", expected, 0)
+			})
+		})
+	}
+}

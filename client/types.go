@@ -88,6 +88,9 @@ type Order struct {
 	// PayoutID is DerivePayoutID of an approved payout, whose recipients the ledger pays at most once.
 	// It is empty for an ordinary payment.
 	PayoutID []byte
+	// HasRandomKey says that another copy of the wallet may have paid these outputs under another Key. Pay then waits
+	// for a proof of the account, and holds the order if another copy has made one of the last 64 transactions.
+	HasRandomKey bool
 }
 
 // Row is one output of a payment with its outcome.

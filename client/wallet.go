@@ -141,8 +141,7 @@ func (w *wallet) commit() error {
 	}
 	w.account.CommitTime = max(time.Since(startTime), w.account.CommitTime*3/4)
 	for _, order := range orders {
-		order.MarkStored()
-		w.notifyPayment(order)
+		w.publishOrder(order)
 	}
 	w.publishCarried()
 	return nil

@@ -59,7 +59,7 @@ Equal rows in two weeks are normal, so no rule can tell a mistake from next week
 
 The price is one flag each week for a fixed list. "Repeats" is still a threshold, half of the shorter list, but a false
 match costs a flag and never a payment. A file that shares half or less, under a new name, passes without a note. Corrections
-are not compared. The spelling search is deleted (last in f4269c2), since the state now holds names; for older payouts only rows are compared.
+were not compared until the [review](format-3-review-money.md). The spelling search is deleted (last in f4269c2), since the state now holds names; for older payouts only rows are compared.
 
 Issues and redemptions sign a slot instead, which needs no look-up and so works offline. The first plan ordered payouts by slot
 too, and stopped the search of the log at the first older record. Slots need not increase, so both were wrong; payouts are

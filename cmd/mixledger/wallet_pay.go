@@ -179,6 +179,7 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	order := wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
+	order.HasRandomKey = c.ID == ""
 	if c.Missing {
 		reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPrepareCorrection, Order: order})
 		if err != nil {

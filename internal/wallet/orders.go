@@ -35,7 +35,8 @@ type Order struct {
 	PayoutID []byte `json:"payout_id,omitempty"`
 	// IsList marks the rows of a file, so that a repeat is recognised even if there is only one.
 	IsList bool `json:"list,omitempty"`
-	// HasRandomKey marks a key that the user did not choose. A single payment is then checked for a repeat too.
+	// HasRandomKey marks a key that the user did not choose. A single payment is then checked for a repeat too, and a
+	// list is held if another copy of the wallet may have paid it.
 	HasRandomKey bool `json:"random_key,omitempty"`
 	// IsRepeat pays although an earlier payment has the same rows.
 	IsRepeat bool `json:"repeat,omitempty"`
@@ -61,6 +62,8 @@ func (o Order) convert() client.Order {
 	if strings.TrimSpace(o.Payout) != "" {
 		order.PayoutID = client.DerivePayoutID(o.Payout)
 	}
+	// FindRepeat cannot read the rows of another copy's list. A payout pays no row twice.
+	order.HasRandomKey = o.HasRandomKey && o.isList() && !o.IsRepeat && len(order.PayoutID) == 0
 	return order
 }
 

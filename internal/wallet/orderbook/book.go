@@ -11,8 +11,8 @@
 //  2. A row becomes final only by the ledger's outcome for its part. A cancellation is such an outcome.
 //  3. An order is signed, any number of times, only with sequence numbers up to its limit. The ledger then still has
 //     the record of any earlier execution (ledger.OrderSpan).
-//  4. The limit rises only while every entry of the sent history since the order is the Book's own. Otherwise an
-//     order that reaches its limit is held.
+//  4. The limit rises only while every entry of the sent history, from 64 before the order on, is the Book's own.
+//     Otherwise an order that reaches its limit is held.
 //
 // The caller stores TakeChanges before it sends or shows anything that they hold.
 package orderbook
@@ -55,6 +55,8 @@ type Account struct {
 	NextSequence uint64 `json:"next_sequence,omitempty"`
 	// NeedsCheck keeps orders with IsUntagged from being signed until a new proof has accounted for every entry.
 	NeedsCheck bool `json:"needs_check,omitempty"`
+	// ForeignEnd is the length of the sent history when it was last found to have new entries of another copy.
+	ForeignEnd uint64 `json:"foreign_end,omitempty"`
 	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
 	OnlineCount uint64 `json:"online_count,omitempty"`
 }
@@ -99,6 +101,7 @@ func Load(config Config, account Account, orders []*Order, transactions []*Trans
 		book.NextSequence = max(book.NextSequence, transaction.Sequence+1)
 	}
 	for _, order := range orders {
+		order.isLoaded = true
 		if len(order.Seed) == 0 {
 			book.MarkChanged(order)
 			book.assignSeed(order)
@@ -126,9 +129,13 @@ func (b *Book) AddFingerprints(fingerprints []ledger.Fingerprint) {
 func (b *Book) AddOrder(order *Order) {
 	b.assignSeed(order)
 	b.AddFingerprints(order.ListFingerprints())
-	b.resetLimit(order)
 	b.Orders = append(b.Orders, order)
 	b.MarkChanged(order)
+	b.startLimit(order)
+	if order.IsUntagged {
+		b.NeedsCheck = true
+		b.holdExpired()
+	}
 }
 
 // Cancel makes the ledger record the open rows of order as cancelled, unless it executes them first.

@@ -41,6 +41,15 @@ func (b *Book) fixLimits() {
 	}
 }
 
+// startLimit sets the limit of an order that was just entered. It is fixed if one of the last limitDistance entries is
+// foreign, since that may have executed the order.
+func (b *Book) startLimit(order *Order) {
+	b.resetLimit(order)
+	if b.ForeignEnd > 0 && b.Base.Count < b.ForeignEnd+limitDistance {
+		b.fixLimit(order)
+	}
+}
+
 // holdExpired holds the queued rows that no proof can unblock.
 func (b *Book) holdExpired() {
 	for _, order := range b.Orders {

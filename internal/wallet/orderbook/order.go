@@ -70,13 +70,16 @@ type Order struct {
 	// Limit is the highest sequence number for the order. Unless IsLimitFixed, it rises with Account.Base.
 	Limit        uint64 `json:"limit,omitempty"`
 	IsLimitFixed bool   `json:"limit_fixed,omitempty"`
-	// IsUntagged marks an order that a release before format 3 may have signed, so that the ledger has no record of it.
+	// IsUntagged marks an order whose rows another copy may have paid without its tags: in a release before format 3,
+	// or under another random key.
 	IsUntagged bool `json:"untagged,omitempty"`
 	// LeavesAt is the Account.OnlineCount from which the order may be signed.
 	LeavesAt uint64 `json:"leaves_at,omitempty"`
 
-	// IsOverdue belongs to the caller.
+	// IsOverdue is set by the caller once the order has been open for about a minute.
 	IsOverdue bool `json:"-"`
+	// isLoaded marks an order of an earlier session.
+	isLoaded bool
 	// firstPacket is the first one that may hold a new transaction for the order.
 	firstPacket uint64
 	// stored is the order before its changes, from MarkChanged until MarkStored.

@@ -46,15 +46,22 @@ type Result struct {
 	HasForeign bool
 }
 
-// Synchronize starts a restored wallet at the end of its account's history.
+// Synchronize starts a restored wallet at the end of its account's history. An order that was not entered just now may
+// have executed anywhere in that history, so it keeps the limit of an empty one.
 func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
-	b.Number, b.Synchronized = statement.Number, true
+	for _, order := range b.Orders {
+		order.delayAfter(packet)
+		if statement.Sent.Count > 0 && (order.isLoaded || order.IsOverdue) {
+			b.fixLimit(order)
+		}
+	}
+	b.Number, b.Synchronized, b.ForeignEnd = statement.Number, true, statement.Sent.Count
 	b.Base, b.BaseSequenceEnd = statement.Sent, statement.Sequences.End
 	b.NextSequence = max(b.NextSequence, statement.Sequences.End)
 	for _, order := range b.Orders {
-		order.delayAfter(packet)
-		if order.IsUntagged && statement.Sent.Count > 0 {
-			b.fixLimit(order)
+		if !order.IsLimitFixed {
+			b.MarkChanged(order)
+			b.startLimit(order)
 		}
 	}
 }
@@ -99,7 +106,10 @@ func (o *Order) delayAfter(packet uint64) {
 // finishCheck follows a proof that leaves no entry unexplained. An order that is still past its limit then has more
 // than limitDistance unused codes before it, and unless a transaction is on its way, no proof would change that.
 func (b *Book) finishCheck() {
-	b.NeedsCheck = false
+	// A cancelled transaction of an earlier release can still queue rows, which complete a part.
+	b.NeedsCheck = slices.ContainsFunc(b.Transactions, func(transaction *Transaction) bool {
+		return b.isSentByPhone(transaction) && !transaction.Signed.HasParts()
+	})
 	if slices.ContainsFunc(b.Transactions, b.isSentByPhone) {
 		return
 	}
@@ -236,6 +246,7 @@ func (b *Book) advanceBase(proof *Proof, result *Result) {
 	}
 	result.IsComplete, result.HasForeign = true, unexplainedCount > 0
 	if result.HasForeign {
+		b.ForeignEnd = proof.End.Count
 		b.fixLimits()
 	}
 	for _, transaction := range closed {

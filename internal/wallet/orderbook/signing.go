@@ -268,10 +268,11 @@ func (b *Book) checkTransaction(transaction *Transaction) error {
 	return nil
 }
 
-// resumeTransaction signs a stored transaction again if the account's key was replaced, or if it no longer
-// fits a packet.
+// resumeTransaction signs a stored transaction again if the account's key was replaced. It cancels one of an earlier
+// release that the phone is to send: that has no tags, so it would execute after another copy has paid or cancelled
+// its orders.
 func (b *Book) resumeTransaction(transaction *Transaction) {
-	if len(transaction.Signed) > PacketCapacity {
+	if !transaction.Signed.HasParts() && !b.findOrder(transaction.Spans[0].Order).IsCarried {
 		b.replaceTransaction(transaction)
 	} else if !transaction.Signed.VerifySignature(b.config.ChainID, ledger.GetPublicKey(b.config.Key)) {
 		contents, _ := transaction.Signed.Decode() // checkTransaction has decoded it.

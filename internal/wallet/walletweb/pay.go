@@ -73,7 +73,7 @@ func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
 	if list != nil {
 		stored.Source, stored.Notes = list.Source.String(), list.Notices
 		stored.Order = wallet.Order{Outputs: list.ListOutputs(), IsList: true, Payout: strings.TrimSpace(request.FormValue("payout"))}
-		stored.Order.Key = s.selectKey(request, stored.Order.Outputs)
+		stored.Order.Key, stored.Order.HasRandomKey = s.selectKey(request, stored.Order.Outputs), true
 	}
 	s.redirectToReview(writer, "list", stored, wallet.WithKind(wallet.KindInvalidList, err))
 }

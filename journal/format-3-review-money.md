@@ -1,0 +1,45 @@
+# Review of format 3: money
+
+A language model that had not written the code read the order records, the order book, the wallet's sales and lists, and the payout
+rules, and looked for schedules that pay twice. A finding counted only as a failing test with a passing control. It also compared
+the tests that were deleted since f4269c2 with their replacements, which is how it found the first row.
+
+## Findings
+
+| defect | fix | test |
+|---|---|---|
+| The page draws a key for each list, so a backup or a restored wallet paid the same file again. f4269c2 held it, and its test was deleted | Such a list counts as untagged: it waits for a proof, and recent foreign entries hold it | `TestOlderCopyHoldsAListWithAnotherKey` |
+| A restored wallet's first proof raised the limit of a waiting order past the whole history, in which a copy had paid it | Only an order of this session, less than a minute old, counts as entered anew | `TestCopyOfARestoredWalletWithoutAProofDoesNotPayAgain` |
+| An order that was entered anew one transaction after its payment got a rising limit, and so outlasted its record | Foreign entries among the last 64 fix the limit | `TestOrderThatIsEnteredAnewDoesNotOutlastItsRecord` |
+| An upgraded wallet resent its untagged transaction after an upgraded backup had paid or cancelled the order | It cancels that sequence number, and signs again with tags after a proof | `TestPendingTransactionOfVersion1DoesNotRepeatWhatAnUpgradedCopyDid` |
+| A paid file under the name of another open payout was a correction, which needed no flag and got no note | The rows that a correction adds are compared | `TestCorrectionMustAcknowledgeThePayoutThatItStartsToRepeat` |
+| A proposal of an earlier format created a second payout for a file that was approved again after the upgrade | It is rejected if it repeats a funded payout | `TestOldProposalDoesNotRepeatAFundedPayout` |
+| All payouts of format 2 had the approval number 0, so `--repeats` of any one covered them all | The office log orders them | `TestApprovalMustNameTheLatestPayoutFromBeforeTheUpgrade` |
+
+The second and third have one cause: the limit rose over history that the wallet had not made, provided that it came before the
+order's first proof. The randomized tests missed it because their restored wallets never move 192 numbers on.
+
+Deriving a list's tags from its rows was the other option for the first. A restored wallet would then be told that next week's
+equal list is paid, which loses a payment. Holding costs a query before each list outside a payout, and a question after a restore.
+The third fix also holds the rest of a list of more than 65 parts, about 5,500 rows, just after a restore.
+
+## Left as it is
+
+| hole | why |
+|---|---|
+| The payer of a payout that was open at the upgrade can send a superseded amount without its name | The money is in the payer's account. Rejecting every amount to those recipients would reject the payer's purchases |
+| A file that shares at most half of its rows with each earlier payout | Any two weeks of 60,000 rows share some, so a lower threshold makes the flag a habit |
+| An underfunded approval must be signed again if the submitter cannot read the balance | Nothing moves, and the error says so |
+| A code of an earlier release, on a carrier, has no tag | Only its sequence number can void it |
+| Payouts of format 1 have no order among themselves. For those of format 2 the review accepts an older `--repeats`, and the ledger then rejects it | The records name no payout; the proof of a payout has no log |
+| A seller can accept an arrival for one sale, and then scan its code for another. The page says "Already paid", but both have `paid` | The first is the seller's own judgement |
+| Two equal issues that are signed and executed within one slot, or during a halt, both execute | A record's slot is its parent's plus 1. An issue can be redeemed |
+
+The last two rows come from reading, and have no test.
+
+## Suspicions that did not hold
+
+By reading: a jump over several generations drops only one, so records last at least as long as stated. Uncarried codes raise the
+limit, but every copy with the order signs above them too. A rejected last transaction of an approval leaves no draft that a later
+one completes. A reversed row becomes payable only at another amount. A correction whose original never executed is a first
+approval, and the original is then rejected.
