@@ -24,8 +24,12 @@ func (b *Bitmap) Has(id ValidatorID) bool { return id < MaxValidators && b[id/8]
 // Set adds id, which must be less than MaxValidators.
 func (b *Bitmap) Set(id ValidatorID) { b[id/8] |= 1 << (id % 8) }
 
-// Clear removes id, which must be less than MaxValidators.
-func (b *Bitmap) Clear(id ValidatorID) { b[id/8] &^= 1 << (id % 8) }
+// Clear removes id if it is in the set.
+func (b *Bitmap) Clear(id ValidatorID) {
+	if b.Has(id) {
+		b[id/8] &^= 1 << (id % 8)
+	}
+}
 
 // Count returns the size of the set.
 func (b Bitmap) Count() (count int) {

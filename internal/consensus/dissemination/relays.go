@@ -18,7 +18,8 @@ const (
 // Capacities holds the uplink rates, in bit/s, that members have claimed in one round.
 type Capacities map[chain.ValidatorID]int64
 
-// IsSlow reports whether most of the stake claims an uplink much faster than rate.
+// IsSlow reports whether a quorum claims an uplink much faster than rate. Whatever faulty members claim, it thus holds
+// for less than a third of the stake.
 func (c Capacities) IsSlow(roster *chain.Roster, rate int64) bool {
 	var fasterStake uint64
 	for id, claimed := range c {
@@ -26,7 +27,7 @@ func (c Capacities) IsSlow(roster *chain.Roster, rate int64) bool {
 			fasterStake += roster.Members[id].Stake
 		}
 	}
-	return 2*fasterStake > roster.TotalStake()
+	return roster.IsQuorum(fasterStake)
 }
 
 // SelectRelays sets the relays of plan from candidates, which must not be empty. A candidate without a claim counts

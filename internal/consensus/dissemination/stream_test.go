@@ -37,7 +37,7 @@ func dealRandomLane(dealer *Stream, size int) (data []byte, part protocol.Part, 
 }
 
 func TestLaneSurvivesTheToleratedRelays(t *testing.T) {
-	for memberCount, failedCount := range map[int]int{3: 0, 4: 1, 24: 7, 60: 12, 240: 12, 960: 12} {
+	for memberCount, failedCount := range map[int]int{3: 0, 4: 1, 24: 7, 60: 12, 240: 20, 480: 30, 960: 12} {
 		for _, size := range []int{0, 1, 5000, 40_000, 305_088, 305_089, testLaneLimit} {
 			data, part, shards := dealRandomLane(newTestStream(1, memberCount), size)
 			receiver := newTestStream(0, memberCount)

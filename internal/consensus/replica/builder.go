@@ -53,9 +53,8 @@ func (b *builder) handleFragment(from chain.ValidatorID, fragment *protocol.Hand
 		b.countDrop("late hand-off")
 	case job.collector.HandleFragment(from, fragment) != nil:
 		b.peers.ignore(from, "invalid hand-off")
-	default:
-		b.emit(contributionReceived)
 	}
+	b.emit(contributionReceived) // An invalid fragment can also end the wait for its sender.
 }
 
 // advance builds at most one range. The first range precedes the others, since its office transactions affect them.
@@ -67,8 +66,8 @@ func (b *builder) advance() {
 		}
 		dueAt := gridtimer.Latest(b.getHandoffTime(), job.startedAt)
 		job.deadline = job.collector.GetDeadline(b.clock.now, dueAt)
-		isClosed := job.collector.IsComplete() && b.clock.hasReached(dueAt) || b.clock.isDue(job.deadline)
-		if isClosed && b.clock.hasReached(dueAt.Add(b.getStagger(index, job))) && b.clock.startComputation() {
+		isDue := b.clock.hasReached(dueAt.Add(b.getStagger(index, job)))
+		if isDue && (job.collector.IsComplete() || b.clock.isDue(job.deadline)) && b.clock.startComputation() {
 			b.buildRange(index, job)
 		}
 		if index == 0 && !job.isBuilt() {

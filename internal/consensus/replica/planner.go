@@ -31,7 +31,7 @@ type planner struct {
 	capacities     dissemination.Capacities
 	started, paced chain.Bitmap // the members in capacities, and those that have asked for pacing
 	exitDelays     []time.Duration
-	isSlow         bool // most of the stake has a much faster uplink
+	isSlow         bool // a quorum has a much faster uplink
 	requiresProofs bool // some member has asked for Merkle paths
 }
 
@@ -119,7 +119,7 @@ func (p *planner) createPlan() *protocol.Plan {
 	accountCount := p.state.GetSummary().AccountCount
 	rangeCount := max(int(accountCount)/cmp.Or(p.config.AccountsPerRange, defaultAccountsPerRange), p.streams.getLastBodySize()/bytesPerRange)
 	rangeCount = max(1, min(rangeCount, protocol.MaxRangeCount, plan.BlockBytes/(2*protocol.MaxHandoffSize)))
-	for _, builder := range p.drawBuilders(plan, rangeCount-1) {
+	for _, builder := range p.drawBuilders(p.listBuilderCandidates(plan, participants), rangeCount-1) {
 		plan.Ranges = append(plan.Ranges, protocol.Range{Builder: builder})
 	}
 	for index, end := range p.streams.splitAccounts(accountCount, len(plan.Ranges)) {
@@ -128,19 +128,36 @@ func (p *planner) createPlan() *protocol.Plan {
 	return plan
 }
 
-// drawBuilders draws by stake, as proposers are, since a builder learns which exit held each transaction of its range.
-// A validator gets a second range only when all have one.
-func (p *planner) drawBuilders(plan *protocol.Plan, count int) (builders []chain.ValidatorID) {
-	candidates := cmp.Or(plan.Relays.Subtract(plan.HalfRelays).Subtract(plan.Paced), plan.Relays)
-	order, keys := slices.Collect(candidates.All()), make(map[chain.ValidatorID]float64)
-	for _, id := range order {
-		keys[id] = p.random.ExpFloat64() / float64(p.roster.Members[id].Stake)
+// listBuilderCandidates prefers the validators with fast links, but only while they hold two-thirds of the
+// participants' stake. Faulty validators can make honest ones ask for pacing, and could then censor every range.
+func (p *planner) listBuilderCandidates(plan *protocol.Plan, participants chain.Bitmap) chain.Bitmap {
+	totalStake := p.roster.SumStake(participants)
+	fastRelays := plan.Relays.Subtract(plan.HalfRelays).Subtract(plan.Paced)
+	for _, preferred := range [...]chain.Bitmap{fastRelays, plan.Relays} {
+		if p.roster.SumStake(preferred) >= totalStake-totalStake/3 {
+			return preferred
+		}
 	}
-	slices.SortStableFunc(order, func(a, b chain.ValidatorID) int { return cmp.Compare(keys[a], keys[b]) })
-	for index := range count {
-		builders = append(builders, order[index%len(order)])
+	return participants
+}
+
+// drawBuilders gives each range to a candidate with the probability of its share of their stake, since a builder can
+// omit the transactions of its range and learns which exit held each. The draws are evenly spaced over the stake, so a
+// candidate gets two ranges only if it holds more than one range's share.
+func (p *planner) drawBuilders(candidates chain.Bitmap, count int) (builders []chain.ValidatorID) {
+	shuffle := func(ids []chain.ValidatorID) []chain.ValidatorID {
+		p.random.Shuffle(len(ids), func(a, b int) { ids[a], ids[b] = ids[b], ids[a] })
+		return ids
 	}
-	return builders
+	totalStake, offset := float64(p.roster.SumStake(candidates)), p.random.Float64()
+	var stake uint64
+	for _, id := range shuffle(slices.Collect(candidates.All())) {
+		stake += p.roster.Members[id].Stake
+		for len(builders) < count && float64(len(builders))+offset <= float64(stake)/totalStake*float64(count) {
+			builders = append(builders, id)
+		}
+	}
+	return shuffle(builders)
 }
 
 // advance performs at most one long computation. It returns the proposal once every range has a valid part, and

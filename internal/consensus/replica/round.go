@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -148,6 +149,9 @@ func (r *roundState) handleMessage(from chain.ValidatorID, message protocol.Roun
 			r.relay.handleShard(from, message)
 		}
 	case *protocol.Handoff:
+		if !r.isOpen() {
+			message.Transactions = bytes.Clone(message.Transactions) // The buffer's limit does not count the padding.
+		}
 		if r.admitMessage(from, message, len(message.Transactions)) {
 			r.builder.handleFragment(from, message)
 		}

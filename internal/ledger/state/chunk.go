@@ -43,6 +43,8 @@ func (c Chunk) Release() {
 }
 
 // ParseChunk fails unless every transaction of data is usable. The chunk aliases data, and Verify checks its signatures.
+// Those of the office's transactions are checked at once, since a chunk may be executed before Verify, and their cost
+// is not linear in their size.
 func (s *State) ParseChunk(data []byte) (Chunk, error) {
 	buffers := chunkBufferPool.Get().(*chunkBuffers)
 	batch, keys, err := s.parseChunk(data, buffers)
@@ -53,7 +55,19 @@ func (s *State) ParseChunk(data []byte) (Chunk, error) {
 	if len(batch.sections) > 1+batch.Len()/(sectionSize/2) {
 		return Chunk{}, fmt.Errorf("%d transactions are in %d sections, expected at least %d in each", batch.Len(), len(batch.sections), sectionSize/2)
 	}
+	if err := s.verifyOfficePrefix(batch, keys); err != nil {
+		return Chunk{}, err
+	}
 	return Chunk{batch, buffers, keys}, nil
+}
+
+// verifyOfficePrefix checks the office transactions that precede all others. A BodyExecutor refuses any later one.
+func (s *State) verifyOfficePrefix(batch *Batch, keys signerKeys) error {
+	count := 0
+	for count < batch.Len() && batch.candidates[count].kind.GetClass() == ledger.ClassOffice {
+		count++
+	}
+	return s.verifyChunk(&Batch{candidates: batch.candidates[:count]}, keys)
 }
 
 // Verify checks the signatures of a chunk from ParseChunk.

@@ -71,6 +71,19 @@ func TestAlteredChunkNeverExecutesOtherTransactions(t *testing.T) {
 	}
 }
 
+// Each issue with a RepeatSlot scans the block's earlier ones, so only approvers may choose how many are executed.
+func TestUnsignedOfficeTransactionIsRefusedBeforeItsExecution(t *testing.T) {
+	f := newFixture(t, 4, 100)
+	issue := ledger.UnsignedTransaction{
+		Kind: ledger.KindIssue, ExpirySlot: 100, RepeatSlot: 1, Outputs: []ledger.Output{{Amount: 1}},
+	}
+	_, err := f.state.ParseChunk(f.signUnsigned(issue))
+	requireNoError(t, err)
+	if _, err := f.state.ParseChunk(f.signUnsigned(issue, deriveKey(0), deriveKey(1))); err == nil {
+		t.Fatal("ParseChunk returned an executable chunk with an issue that no approver has signed")
+	}
+}
+
 func TestChunksMustBeInBlockOrder(t *testing.T) {
 	f, row := newFixture(t, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
 	chunks := f.buildChunks([]ledger.Transaction{f.signPacked(0, row)}, []ledger.Transaction{f.signPacked(2, row)})
