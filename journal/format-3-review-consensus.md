@@ -25,6 +25,9 @@ went to blocks from several builders. The guard, the restart rounds and the slot
   get those turns as well, so up to twice their share. They cannot make a third of the stake decline, or choose which part.
 - Nobody checks the ends of a plan's ranges, and the next proposer splits the accounts by them. From the code, a faulty
   proposer can thus limit the next block to one range's size.
+- From the proof: with faulty validators, rule 4 of a restart can release a stale approver that has lost a later vote, since the
+  intact third and the certificate may share only faulty members. Safety holds because such approvers count as faulty, and the
+  claim in `chain.md` now says so.
 
 ## Suspicions that did not hold
 
