@@ -40,7 +40,8 @@ The wallet now gives each unsent payment a uniform delay, in online time, of at 
 | 1 h, spread | 0.05% | 1.8% (2.2, 1.9, 1.9 and 1.4% with four seeds); the target was 2% |
 | 400 s, spread | 0.05% | 1.6% |
 
-The real-socket run was not repeated. The mean delay is half the outage, at most 30 minutes.
+The real-socket run was not repeated. The mean delay is half the outage, at most 30 minutes. In one run of `carried-churn.toml`, 2 of 3,762
+payments were still unsigned at the end; their phone had returned from an outage of 153 s.
 
 | choice | reason |
 |---|---|

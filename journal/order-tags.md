@@ -45,8 +45,9 @@ An account that has made 400 payments thus holds 2.9 KB, against the 512 B of th
 
 ## Checks
 
-`client.TestRandomOperations` runs the whole wallet over the mixnet; its results are below. Its copies seldom drift 128 numbers apart, so
-`orderbook.TestCopiesThatDriftApartExecuteEachOrderOnce` runs three books against the ledger with bursts of codes. With a limit of 768 it
+`client.TestRandomOperations` runs the whole wallet over the mixnet. It passed seeds 0 to 19,999, and none needed an exception. Without the
+ledger's lookup, 29 of 60 seeds pay twice. Its copies seldom drift 128 numbers apart, so
+`orderbook.TestCopiesThatDriftApartExecuteEachOrderOnce` runs three books against the ledger with bursts of codes. It passed 500 seeds. With a limit of 768 it
 fails 6 of 12 seeds, and with a limit that rises past foreign entries 7 of 12.
 
 The randomized test found one defect that predates the tags (seed 1059). A carrier with dozens of old codes of one payer paged the history
@@ -63,10 +64,15 @@ With 160 ms commits the p99 was 99 s, since every packet with a new transaction 
 | attempt | result |
 |---|---|
 | Sign in the second before the packet, in the commit of `Pay` | p99 22.7 s on real sockets, and 115 s for a sender of 3 payments a second: a commit still held the mutex when the packet was due. |
-| Build the whole request three commit times early, and hand it over without the wallet's mutex (chosen) | No late request in 300 payments at 3 a second, in simulated time. The cut-off for a slot is 0.5 s earlier. |
+| Build the whole request three commit times early, and hand it over without the wallet's mutex (chosen) | p99 13.1 s on real sockets (one run, 369 payments), and no late request at 3 payments a second in simulated time. The cut-off for a slot is 0.5 s earlier. |
+
+## Size
+
+The wallet did not shrink, as the design had estimated. Its half of `client` had 4,885 lines, and `client` and `orderbook` now have 5,795; the
+ledger's records add 380. Fences, stamps and screening went. Parts, limits, the conversion of old records (178), cancel and history codes, and the new
+API, spreading and staging (332) came, and the history scan stayed, because only it gives an old transaction's reason and receipt.
 
 ## What remains
 
 No ledger with bounded memory recognises an order that is entered anew long after it executed. A replaced key changes the tags; tags
 without a secret would let validators test guesses of idempotency keys. A code of an earlier release that another copy still holds has no tag.
-
