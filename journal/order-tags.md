@@ -76,3 +76,5 @@ API, spreading and staging (332) came, and the history scan stayed, because only
 
 No ledger with bounded memory recognises an order that is entered anew long after it executed. A replaced key changes the tags; tags
 without a secret would let validators test guesses of idempotency keys. A code of an earlier release that another copy still holds has no tag.
+
+The [review](format-3-review-money.md) tightened the limit.

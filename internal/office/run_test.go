@@ -223,3 +223,18 @@ func TestRunEndsWhenItsKeyIsRevoked(t *testing.T) {
 		requirePaidOnce(t, network)
 	})
 }
+
+func TestRunOfAnUnfundedPayoutNeedsThePayersBalance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, list := apitest.Start(t, 4), buildList(2, 2)
+		list.Rows[0].Amount = apitest.OpeningBalance
+		action := NewPayoutAction("week", []uint32{0}, list)
+		action.Kind = ledger.KindRevisePayout
+		run := PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: 2}
+		run.Proposal = approveAction(t, network.Genesis, action)
+		_, err := connectOffice(network, "payer").RunPayout(t.Context(), run)
+		requireError(t, err, "but the payer account 100008 holds")
+		network.AdvanceBlocks(1)
+		requireBalance(t, network, 0, 0)
+	})
+}
