@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/base/pipelistener"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -25,6 +24,17 @@ type fabric struct {
 	sockets                       map[netip.AddrPort]*socket
 	listeners                     map[string]*pipelistener.Listener
 	isolated, partitioned, closed map[netip.AddrPort]bool
+	cost                          DatagramCost
+	traffic                       Traffic
+}
+
+// Traffic counts what all sockets have sent.
+type Traffic struct{ DatagramCount, ByteCount, OverflowCount int }
+
+func (f *fabric) getCost() DatagramCost {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.cost
 }
 
 type arrival struct {
@@ -36,7 +46,9 @@ type socket struct {
 	fabric   *fabric
 	address  netip.AddrPort
 	arrivals chan arrival
+	ctx      context.Context
 	cancel   context.CancelFunc
+	cpu      cpu
 }
 
 func (f *fabric) listenUDP(address string, receive func([]udp.Datagram)) (udp.Conn, error) {
@@ -45,7 +57,7 @@ func (f *fabric) listenUDP(address string, receive func([]udp.Datagram)) (udp.Co
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &socket{f, parsed, make(chan arrival, socketQueueSize), cancel}
+	s := &socket{fabric: f, address: parsed, arrivals: make(chan arrival, socketQueueSize), ctx: ctx, cancel: cancel}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.sockets[parsed] = s
@@ -59,24 +71,38 @@ func (s *socket) deliverArrivals(ctx context.Context, receive func([]udp.Datagra
 		case <-ctx.Done():
 			return
 		case next := <-s.arrivals:
-			select {
-			case <-ctx.Done():
-			case <-time.After(gridtimer.ClampDelay(time.Until(next.at))):
-				receive([]udp.Datagram{next.Datagram})
+			batch := []udp.Datagram{next.Datagram}
+			sleepUntil(ctx, next.at)
+			sleepUntil(ctx, s.cpu.addBatch(s.fabric.getCost(), batch))
+			if ctx.Err() == nil {
+				receive(batch)
 			}
+		}
+	}
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) {
+	if delay := time.Until(deadline); delay > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
 		}
 	}
 }
 
 func (s *socket) Send(batch []udp.Datagram) {
 	f := s.fabric
+	sleepUntil(s.ctx, s.cpu.addBatch(f.getCost(), batch))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, datagram := range batch {
+		f.traffic.DatagramCount++
+		f.traffic.ByteCount += len(datagram.Data)
 		if recipient := f.sockets[datagram.Address]; recipient != nil && f.isOpen(s.address, datagram.Address) {
 			select {
 			case recipient.arrivals <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: s.address, Data: slices.Clone(datagram.Data)}}:
 			default:
+				f.traffic.OverflowCount++
 			}
 		}
 	}
@@ -91,7 +117,7 @@ func (f *fabric) isOpen(from, to netip.AddrPort) bool {
 }
 
 func (f *fabric) sendFromOtherPort(datagram udp.Datagram) {
-	(&socket{fabric: f}).Send([]udp.Datagram{datagram})
+	(&socket{fabric: f, ctx: context.Background()}).Send([]udp.Datagram{datagram})
 }
 
 func (s *socket) Close() error {

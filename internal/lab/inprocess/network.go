@@ -52,6 +52,19 @@ func Run(t *testing.T, validatorCount int, test func(*testing.T, *Network)) {
 
 // RunWithParameters is Run with other parameters than the defaults.
 func RunWithParameters(t *testing.T, validatorCount int, parameters chain.Parameters, test func(*testing.T, *Network)) {
+	RunStopped(t, validatorCount, parameters, func(t *testing.T, n *Network) {
+		for index := range validatorCount {
+			n.StartValidators(index)
+		}
+		for index := range validatorCount {
+			n.WaitForStatus(index, "the first block", func(status node.Status) bool { return status.Ready && status.Height > 0 })
+		}
+		test(t, n)
+	})
+}
+
+// RunStopped calls test in a bubble, a second before the genesis time and with no validator running.
+func RunStopped(t *testing.T, validatorCount int, parameters chain.Parameters, test func(*testing.T, *Network)) {
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		n := &Network{t: t, stops: make([]func(), validatorCount), fabric: fabric{
@@ -71,10 +84,6 @@ func RunWithParameters(t *testing.T, validatorCount int, parameters chain.Parame
 		n.Cluster, err = created.Install(options)
 		n.RequireNoError(err)
 		t.Cleanup(func() { n.StopValidators(options.Indexes...) })
-		n.StartValidators(options.Indexes...)
-		for _, index := range options.Indexes {
-			n.WaitForStatus(index, "the first block", func(status node.Status) bool { return status.Ready && status.Height > 0 })
-		}
 		test(t, n)
 	})
 }
@@ -136,6 +145,22 @@ func (n *Network) SetPortClosed(index int, isClosed bool) {
 	n.fabric.mutex.Lock()
 	defer n.fabric.mutex.Unlock()
 	n.fabric.closed[netip.MustParseAddrPort(n.Genesis.Members[index].Address)] = isClosed
+}
+
+// SetDatagramCost sets the CPU time that every socket spends on a datagram.
+func (n *Network) SetDatagramCost(cost DatagramCost) {
+	n.fabric.mutex.Lock()
+	defer n.fabric.mutex.Unlock()
+	n.fabric.cost = cost
+}
+
+// TakeTraffic returns what has been sent since the last call.
+func (n *Network) TakeTraffic() Traffic {
+	n.fabric.mutex.Lock()
+	defer n.fabric.mutex.Unlock()
+	traffic := n.fabric.traffic
+	n.fabric.traffic = Traffic{}
+	return traffic
 }
 
 // GetAdmin returns what the operator of a validator calls.
