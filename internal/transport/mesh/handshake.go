@@ -63,8 +63,9 @@ type handshakeState struct {
 	previous    *session // only receives
 	unconfirmed *session // we responded, and the initiator has not used it yet
 
-	initiation        *initiation
-	handshakeDeadline instant // when to initiate, or to repeat the initiation
+	initiation           *initiation
+	handshakeDeadline    instant // when to initiate, or to repeat the initiation
+	nextReconnectionTime instant // the earliest time at which silence starts a handshake
 
 	answeredInitiation []byte // the initiation of unconfirmed, and its response
 	response           []byte
@@ -121,7 +122,7 @@ func (m *Mesh) newNoiseState(p *peer, isInitiator bool) (*noise.HandshakeState, 
 // getHandshakeDeadline also covers a session on which acknowledgements have stopped.
 func (p *peer) getHandshakeDeadline() instant {
 	if p.initiation == nil && p.unansweredSince != never {
-		return min(p.handshakeDeadline, p.unansweredSince+disconnectTimeout)
+		return min(p.handshakeDeadline, max(p.unansweredSince+disconnectTimeout, p.nextReconnectionTime))
 	}
 	return p.handshakeDeadline
 }
@@ -131,6 +132,18 @@ func (m *Mesh) advanceHandshake(now instant, p *peer) {
 	if now < p.getHandshakeDeadline() {
 		return
 	}
+	if isReconnection := now < p.handshakeDeadline; isReconnection && !m.takeBudget(now, &m.budgets.reconnections) {
+		p.nextReconnectionTime = drawRetryTime(now)
+		return
+	}
+	if !m.takeBudget(now, &m.budgets.initiations) {
+		p.handshakeDeadline = drawRetryTime(now)
+		return
+	}
+	m.sendInitiation(now, p)
+}
+
+func (m *Mesh) sendInitiation(now instant, p *peer) {
 	if p.initiation == nil && m.createInitiation(p) != nil {
 		p.handshakeDeadline = now + maxHandshakeTimeout
 		return
@@ -274,8 +287,8 @@ func (m *Mesh) handleChallenge(now instant, datagram udp.Datagram) {
 	}
 	updated := slices.Concat(old[:challengeOffset], datagram.Data[4:end], old[challengeOffset+8:initiationSize-tagSize])
 	p.initiation.datagram, p.addressState = slices.Concat(updated, p.computeMAC(updated)), p.getReturnPath(datagram)
-	p.initiation.isSent, p.initiation.timeout, p.handshakeDeadline = false, firstHandshakeTimeout, now
-	m.advanceHandshake(now, p)
+	p.initiation.isSent, p.initiation.timeout = false, firstHandshakeTimeout
+	m.sendInitiation(now, p)
 	m.updateDeadline(p)
 }
 

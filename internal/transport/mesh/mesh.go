@@ -98,6 +98,7 @@ type Mesh struct {
 	handshakes []udp.Datagram // waiting for the scheduler
 
 	recentInitiations initiationFilter
+	budgets           budgets
 
 	nonce      [12]byte
 	plaintext  []byte
@@ -125,6 +126,7 @@ func New(config Config) (*Mesh, error) {
 		staticKey: noise.DHKey{Private: config.PrivateKey[:], Public: publicKey[0][:]},
 		origin:    time.Now(),
 		sessions:  map[uint32]*session{},
+		budgets:   newBudgets(),
 	}
 	config.Scheduler.SetSource(source{m})
 	return m, nil

@@ -190,7 +190,10 @@ func (m *Mesh) retransmitOverdue(now instant, p *peer) {
 			probe = fragment
 		}
 	}
-	if probe != nil && now >= p.nextRetransmissionTime {
+	isDue := probe != nil && now >= p.nextRetransmissionTime
+	if isDue && p.getSilence(now) > maxTimeout && !m.takeBudget(now, &m.budgets.retransmissions) {
+		p.nextRetransmissionTime = drawRetryTime(now)
+	} else if isDue {
 		p.nextRetransmissionTime = now + min(max(p.getTimeout(), p.getSilence(now)), maxTimeout)
 		m.recordDelivery(now, p, probe.datagramSize, false)
 		s := probe.message.stream

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
 )
 
 // Anybody can send a request, from any source address. Requests are served in turn by host, and within a host by
@@ -164,7 +166,7 @@ func (s *Server) takeRequest() (next request, found bool) {
 }
 
 func (s *Server) answerRequests() {
-	var limiter rateLimiter
+	var limiter ratelimit.Limiter
 	for {
 		select {
 		case <-s.requestSignal:
@@ -175,7 +177,7 @@ func (s *Server) answerRequests() {
 			if dropReason := s.answerRequest(received); dropReason != "" {
 				s.countDrop(dropReason)
 			}
-			for !limiter.allow(time.Now(), requestInterval, requestBurst) {
+			for !limiter.Allow(time.Now(), requestInterval, requestBurst) {
 				select {
 				case <-time.After(requestInterval):
 				case <-s.closed:

@@ -182,7 +182,7 @@ func (s *Server) handleTransport(from path, data []byte) (session *Session, fram
 		s.drops["replay"]++
 	case err != nil:
 		s.drops["malformed"]++
-	case frame != nil && !session.frameLimiter.allow(now, s.config.FrameInterval, s.config.FrameBurst):
+	case frame != nil && !session.frameLimiter.Allow(now, s.config.FrameInterval, s.config.FrameBurst):
 		s.drops["frame_rate"]++
 		frame = nil
 	}

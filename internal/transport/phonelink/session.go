@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
 	"github.com/bilvana/mixledger/internal/transport/latency"
 )
 
@@ -25,7 +26,7 @@ type Session struct {
 	path                     path      // validated: the phone has shown that it receives there
 	active                   *channel  // nil once the session has ended
 	tokenExpiry              time.Time // local time
-	frameLimiter, ackLimiter rateLimiter
+	frameLimiter, ackLimiter ratelimit.Limiter
 	deadline                 time.Time
 	heapIndex                int
 }
@@ -73,7 +74,7 @@ func (s *Session) receive(now, networkTime time.Time, from path, received packet
 	// An acknowledgement is about as small as its cause, so it may go to an address that is not validated.
 	sendToSource := func(data []byte) { s.server.sendDatagram(from, data) }
 	allowAnswer := func() bool {
-		return s.ackLimiter.allow(now, min(ackInterval, s.server.config.FrameInterval/8), ackBurst)
+		return s.ackLimiter.Allow(now, min(ackInterval, s.server.config.FrameInterval/8), ackBurst)
 	}
 	if from != s.path && link.isNewest(received.counter) && !link.isExhausted() && allowAnswer() {
 		defer func() { sendToSource(link.seal(typePathChallenge, nil, s.computePathCookie(from))) }()
@@ -111,7 +112,8 @@ func (s *Session) advance(now time.Time) time.Time {
 	}
 	s.dropActive()
 	// The receiver of frames counts them by Session, so that outlives its full limiters by one idle timeout.
-	if forgetAt := gridtimer.Latest(s.frameLimiter.fullAt, s.ackLimiter.fullAt).Add(idleTimeout); forgetAt.After(now) {
+	forgetAt := gridtimer.Latest(s.frameLimiter.GetFullTime(), s.ackLimiter.GetFullTime()).Add(idleTimeout)
+	if forgetAt.After(now) {
 		return forgetAt
 	}
 	return time.Time{}

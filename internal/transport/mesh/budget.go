@@ -1,0 +1,45 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
+)
+
+// Invariant: what a node sends to peers that do not answer has a total rate that does not grow with their number.
+// Peers that are only slow look the same, and repetitions to all of them would keep them slow.
+
+// budget is the rate of one kind of datagram, summed over all peers.
+type budget struct {
+	interval time.Duration
+	burst    int
+	limiter  ratelimit.Limiter
+}
+
+type budgets struct {
+	// initiations counts first and repeated ones. Its burst lets a node connect to 256 peers at once.
+	initiations budget
+	// reconnections counts the handshakes that replace a silent session. A peer that has restarted initiates itself.
+	reconnections budget
+	// retransmissions counts those to peers that have been silent for maxTimeout.
+	retransmissions budget
+}
+
+// maxBudgetDelay bounds the time after which a peer that was refused tries again.
+const maxBudgetDelay = time.Second
+
+func newBudgets() budgets {
+	return budgets{
+		initiations:     budget{interval: 10 * time.Millisecond, burst: 256},
+		reconnections:   budget{interval: 200 * time.Millisecond, burst: 32},
+		retransmissions: budget{interval: 10 * time.Millisecond, burst: 100},
+	}
+}
+
+func (m *Mesh) takeBudget(now instant, b *budget) bool {
+	return b.limiter.Allow(m.origin.Add(now), b.interval, b.burst)
+}
+
+// drawRetryTime is random, so that every peer gets the same share of a budget.
+func drawRetryTime(now instant) instant { return now + 1 + rand.N(maxBudgetDelay) }
