@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
@@ -18,6 +19,9 @@ const (
 	commitTimeout = 4 * time.Second
 	// statusInterval separates further broadcasts. It does not grow, so a halt of any length ends equally fast.
 	statusInterval = 2500 * time.Millisecond
+	// A validator answers replyBurst broadcasts in a statusInterval, and a random sample of further ones. Each sender
+	// then still gets about replyBurst replies if all are ahead of it, and no sender can use up another's.
+	replyBurst = 32
 )
 
 // gossip sends the Status messages of one height. Each round parameter is the current round.
@@ -27,6 +31,7 @@ type gossip struct {
 	certificates *certificateSet
 	getOffer     func() protocol.SnapshotOffer
 	timer        timer
+	replyLimiter ratelimit.Limiter
 }
 
 func (g *gossip) scheduleBroadcast(delay time.Duration) { g.clock.setTimer(&g.timer, delay) }
@@ -45,7 +50,7 @@ func (g *gossip) broadcastStatus(round *roundState) {
 	}
 	g.countSlowPath("status broadcast")
 	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, false, g.buildStatus(round))
-	g.scheduleBroadcast(statusInterval)
+	g.scheduleBroadcast(g.peers.scaleInterval(statusInterval) + g.clock.getSlowdown()/2)
 }
 
 func (g *gossip) buildStatus(round *roundState) *protocol.Status {
@@ -69,13 +74,21 @@ func (g *gossip) buildStatus(round *roundState) *protocol.Status {
 
 // answerStatus replies to a member that is behind.
 func (g *gossip) answerStatus(from chain.ValidatorID, status *protocol.Status, round *roundState) {
-	if !status.Reply && g.isAheadOf(status, round) && g.peers.admitStatus(from) {
-		g.sendReply(from, status.Height, round)
-		if proposal := round.getOwnProposal(); proposal != nil && status.Height == g.height {
-			g.outbox.send(from, PriorityVote, &protocol.Heartbeat{Position: round.position, Plan: round.plan})
-			g.outbox.send(from, PriorityVote, proposal)
-		}
+	if status.Reply || !g.isAheadOf(status, round) || !g.peers.admitStatus(from) {
+		return
 	}
+	if proposal := round.getOwnProposal(); proposal != nil && status.Height == g.height {
+		g.sendReply(from, status.Height, round)
+		g.outbox.send(from, PriorityVote, &protocol.Heartbeat{Position: round.position, Plan: round.plan})
+		g.outbox.send(from, PriorityVote, proposal)
+	} else if g.admitReply() {
+		g.sendReply(from, status.Height, round)
+	}
+}
+
+func (g *gossip) admitReply() bool {
+	return g.replyLimiter.Allow(g.clock.now, statusInterval/replyBurst, replyBurst) ||
+		len(g.roster.Members) <= replyBurst || g.random.IntN(len(g.roster.Members)) < replyBurst
 }
 
 // isAheadOf reports whether a reply would let the sender of status make progress.

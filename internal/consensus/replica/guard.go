@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	probeInterval = time.Second
+	// Probes are repeated after probeInterval, or after probeSpacing for each recipient if that is longer.
+	probeInterval, probeSpacing = time.Second, 10 * time.Millisecond
 	// votingRefreshInterval repairs a lost announcement that this validator can vote.
 	votingRefreshInterval = 30 * time.Second
 )
@@ -110,9 +111,9 @@ func (g *guard) sendProbe() {
 	if g.signer.GetDiskState() != protocol.DiskTrusted && g.clock.isDue(g.nextProbe) {
 		// Reliable repetitions would queue up for a peer that is down and reach it all at once.
 		isFirst := g.nextProbe.IsZero()
-		g.nextProbe = g.clock.now.Add(probeInterval)
-		g.clock.wakeAt(g.nextProbe)
 		probe, recipients := g.signer.BuildProbe()
+		g.nextProbe = g.clock.now.Add(max(probeInterval, time.Duration(recipients.Count())*probeSpacing))
+		g.clock.wakeAt(g.nextProbe)
 		g.outbox.broadcast(recipients, PriorityVote, isFirst, probe)
 	}
 }
@@ -120,7 +121,7 @@ func (g *guard) sendProbe() {
 // announceVoting keeps every peer's Status.VotingStake true. It repeats an abstention often, since a peer that has
 // missed it would let its operator stop a validator that the quorum needs.
 func (g *guard) announceVoting(position protocol.Position, offer protocol.SnapshotOffer) {
-	isVoting, interval := g.maySign(), statusInterval
+	isVoting, interval := g.maySign(), g.peers.scaleInterval(statusInterval)
 	hasChanged := isVoting != g.wasVoting
 	if hasChanged {
 		interval = replyInterval
@@ -131,7 +132,7 @@ func (g *guard) announceVoting(position protocol.Position, offer protocol.Snapsh
 		return
 	}
 	g.announcedAt, g.wasVoting = g.clock.now, isVoting
-	g.clock.wakeAt(g.clock.now.Add(statusInterval))
+	g.clock.wakeAt(g.clock.now.Add(g.peers.scaleInterval(statusInterval)))
 	status := &protocol.Status{Position: position, Voting: g.maySignIn(position.Round), Reply: true, Snapshot: offer}
 	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, hasChanged, status)
 }

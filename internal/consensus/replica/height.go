@@ -335,7 +335,7 @@ func (h *heightState) expireTimeouts() {
 
 func (h *heightState) sendVotes() {
 	if h.round.voter.sendVotes(h.machine.GetState()) {
-		h.gossip.scheduleBroadcast(collectorTimeout + 2*h.round.uploadTime + h.clock.getSlowdown()/2)
+		h.gossip.scheduleBroadcast(h.peers.scaleInterval(collectorTimeout) + 2*h.round.uploadTime + h.clock.getSlowdown()/2)
 		h.emit(votesSent)
 	}
 }

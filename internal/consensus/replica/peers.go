@@ -15,6 +15,8 @@ const (
 	recentContact = 2 * time.Second
 	// replyInterval limits the replies of each kind to one peer.
 	replyInterval = 500 * time.Millisecond
+	// broadcastRosterSize is the number of members up to which the intervals between broadcasts are constant.
+	broadcastRosterSize = 240
 )
 
 // peer holds what is known of one validator across heights.
@@ -93,6 +95,12 @@ func (t *peerTable) admitReply(nextTime *time.Time) bool {
 		*nextTime = t.clock.now.Add(replyInterval)
 	}
 	return isAdmitted
+}
+
+// scaleInterval lengthens the time before a broadcast in proportion to the roster, so that the rate of messages does
+// not grow with it.
+func (t *peerTable) scaleInterval(interval time.Duration) time.Duration {
+	return interval * time.Duration(max(len(t.roster.Members), broadcastRosterSize)) / broadcastRosterSize
 }
 
 func (t *peerTable) listVoters() chain.Bitmap {
