@@ -107,8 +107,8 @@ func (w *Watcher) evaluatePings(now time.Time, hasStalled bool) {
 	if isOutage {
 		test.recordOutage(now)
 	} else {
-		if test.isInOutage { // The peers that seemed silent probably were not.
-			w.requestHeartbeats(now)
+		if test.isInOutage {
+			w.repeatRequests(now)
 		}
 		test.hasConnected, test.isInOutage = true, false
 	}

@@ -105,6 +105,7 @@ type Watcher struct {
 	conditions [chain.MaxValidators]Condition
 	droppers   chain.Bitmap
 	link       linkTest
+	requests   requestQueue
 
 	stage   stage
 	stageAt time.Time
@@ -124,7 +125,8 @@ func (w *Watcher) Run() {
 	w.timer.Run(func(now time.Time) time.Time {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		return gridtimer.Earliest(w.advanceLinkTest(now), w.advanceCycle(now))
+		deadline := gridtimer.Earliest(w.advanceLinkTest(now), w.advanceCycle(now))
+		return gridtimer.Earliest(deadline, w.sendRequests(now))
 	})
 }
 
@@ -250,18 +252,21 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 		for id := range w.listPeers().All() {
 			w.sendHeartbeat(now, id, false, false)
 		}
-		w.stage, w.stageAt = stageRequest, now.Add(max(interval*requestPercent/100, minStageDuration))
+		delay := max(interval*requestPercent/100, minStageDuration, time.Duration(len(w.peers))*heartbeatSpacing)
+		w.stage, w.stageAt = stageRequest, now.Add(delay)
 	case stageRequest:
-		w.requestHeartbeats(now)
-		w.stage, w.stageAt = stageEvaluate, now.Add(max(interval*evaluationPercent/100, minStageDuration))
+		requestedAt := w.queueRequests(now)
+		w.requests.nextCycleAt = now.Add(time.Duration(w.requests.pending.Count()) * requestSpacing)
+		w.stage, w.stageAt = stageEvaluate, requestedAt.Add(max(interval*evaluationPercent/100, minStageDuration))
 	case stageEvaluate:
+		w.requests.isRepeated = false
 		w.evaluateExchanges(now)
 		w.evaluateProgress(now)
 		w.updateConditions(now)
 		w.updateOffset(now)
 		w.config.OnChange() // The own condition is not among those of the peers.
 		if !w.config.Clock.IsSynchronized() {
-			w.stage, w.stageAt = stageRequest, now
+			w.stage, w.stageAt = stageRequest, gridtimer.Latest(now, w.requests.nextCycleAt)
 			break
 		}
 		if w.config.OnEvaluate != nil {
@@ -271,20 +276,6 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 		w.stage, w.stageAt = stageHeartbeat, now.Add(interval-sinceHeartbeat)
 	}
 	return w.stageAt
-}
-
-func (w *Watcher) requestHeartbeats(now time.Time) {
-	for id := range w.listPeers().All() {
-		if !w.hasPassed(now, &w.peers[id]) {
-			w.sendHeartbeat(now, id, true, true)
-		}
-	}
-}
-
-// hasPassed reports whether this cycle needs no further exchange with a peer.
-func (w *Watcher) hasPassed(now time.Time, state *peer) bool {
-	return !state.heardAt.Before(w.cycleStart) && state.ready && w.hasRecentEcho(state) && !state.hasSlowRoundTrip &&
-		w.hasRecentOffset(now, state)
 }
 
 func (w *Watcher) getInterval() time.Duration { return w.config.Genesis.Parameters.BlockInterval }

@@ -318,3 +318,42 @@ func FuzzHeartbeat(f *testing.F) {
 		}
 	})
 }
+
+func TestRequestsTo960SlowPeersHaveABoundedRate(t *testing.T) {
+	const validatorCount, duration = 960, 100 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t, validatorCount, chain.GetDefaultParameters(""))
+		var watcher *Watcher
+		var requestCount, roundTrip atomic.Int64
+		roundTrip.Store(int64(2 * maxRoundTrip))
+		clock := NewClock(time.Now())
+		watcher = New(Config{
+			Genesis: network.Genesis, Clock: clock, VoteKey: network.Genesis.Members[0].VoteKey, Links: new(answeringLinks),
+			IsReady: func() bool { return false }, IsBlocked: func() bool { return false }, OnChange: func() {},
+			GetLastBlock: func() (uint64, time.Time) { return 0, time.Now() },
+			Send: func(to chain.ValidatorID, _ bool, message []byte) {
+				if sent, _ := wire.Decode(message, readHeartbeat); sent.request {
+					requestCount.Add(1)
+					answer := heartbeat{sentAt: sent.sentAt + int64(linkDelay), echo: sent.sentAt}
+					time.AfterFunc(time.Duration(roundTrip.Load()), func() { _ = watcher.HandleMessage(to, answer.encode()) })
+				}
+			},
+		})
+		watcher.SetRoster(network.Directory.Roster)
+		go watcher.Run()
+		defer watcher.Stop()
+		time.Sleep(requestBatchInterval / 2)
+		if count := requestCount.Load(); count != requestBatchSize {
+			t.Errorf("%d requests at once, expected %d", count, requestBatchSize)
+		}
+		time.Sleep(duration)
+		if rate := requestCount.Load() / int64(duration.Seconds()); rate > 110 || clock.IsSynchronized() {
+			t.Errorf("%d requests a second, expected at most 110; synchronized is %v", rate, clock.IsSynchronized())
+		}
+		roundTrip.Store(int64(2 * linkDelay))
+		time.Sleep(12 * time.Second)
+		if !clock.IsSynchronized() {
+			t.Error("no network time 12 s after the round trips became short")
+		}
+	})
+}
