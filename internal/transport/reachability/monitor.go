@@ -17,10 +17,10 @@ import (
 const (
 	// pingInterval exceeds the RTT between two slow links.
 	pingInterval = 400 * time.Millisecond
-	// sampleSize peers are asked first. All are asked only if that fails.
+	// sampleSize peers are asked first. More are asked only if that fails.
 	sampleSize = 3
-	// isolationRoundCount unanswered rounds to all peers show a partition.
-	isolationRoundCount = 4
+	// isolationRoundCount unanswered rounds show a partition. Each pings the next pingsPerRound peers, in a cycle.
+	isolationRoundCount, pingsPerRound = 4, 64
 
 	portProbeTimeout = 2 * time.Second
 	// portProbeRoundCount rounds in which no probe arrives show a closed port.
@@ -122,11 +122,20 @@ func (c *check) measureIsolation(ctx context.Context, wasIsolated bool) bool {
 		(!sendAndWait(ctx, sample, c.links.Ping, pingInterval) || 2*c.selectSince(sample, getPingTime).Count() > len(sample)) {
 		return false
 	}
-	for range isolationRoundCount {
-		isActive := sendAndWait(ctx, c.peers, c.links.Ping, pingInterval)
-		heard := c.selectSince(c.peers, getPingTime)
+	asked := c.peers[:min(len(c.peers), isolationRoundCount*pingsPerRound)]
+	askedStake := c.roster.Members[c.self].Stake
+	for _, id := range asked {
+		askedStake += c.roster.Members[id].Stake
+	}
+	batches := slices.Collect(slices.Chunk(asked, pingsPerRound))
+	if len(batches) == 0 {
+		batches = append(batches, nil)
+	}
+	for round := range isolationRoundCount {
+		isActive := sendAndWait(ctx, batches[round%len(batches)], c.links.Ping, pingInterval)
+		heard := c.selectSince(asked, getPingTime)
 		heard.Set(c.self)
-		if !isActive || c.roster.IncludesHonest(c.roster.SumStake(heard)) {
+		if !isActive || 3*c.roster.SumStake(heard) >= askedStake {
 			return false
 		}
 	}
@@ -163,7 +172,8 @@ func (c *check) measurePort(ctx context.Context) (isClosed, isKnown bool) {
 			return false, true
 		}
 		senders := c.selectSince(peers, func(state mesh.PeerState) time.Time { return state.PortProbeSentAt })
-		if round > 0 && !c.roster.IncludesHonest(c.roster.SumStake(senders)) {
+		// If the sample says nothing, the links are down or slow, and asking all would only add load.
+		if senders.Count() == 0 || round > 0 && !c.roster.IncludesHonest(c.roster.SumStake(senders)) {
 			return false, false
 		}
 		peers = c.peers

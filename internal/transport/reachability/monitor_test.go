@@ -17,10 +17,11 @@ const memberCount = 24
 // fakeLinks answers for the peers below reachableCount after one round trip.
 type fakeLinks struct {
 	mutex          sync.Mutex
-	states         [memberCount]mesh.PeerState
+	states         [chain.MaxValidators]mesh.PeerState
 	reachableCount uint16
 	isPortClosed   bool
 	isIsolated     bool
+	sentCount      int
 }
 
 func (l *fakeLinks) update(change func()) {
@@ -30,6 +31,7 @@ func (l *fakeLinks) update(change func()) {
 }
 
 func (l *fakeLinks) answer(to uint16, change func(*mesh.PeerState)) {
+	l.update(func() { l.sentCount++ })
 	time.AfterFunc(150*time.Millisecond, func() {
 		l.update(func() {
 			if to < l.reachableCount {
@@ -90,6 +92,34 @@ func TestMonitorFollowsPartitionsAndTheFirewall(t *testing.T) {
 			links.update(func() {
 				if links.isIsolated != step.expectsIsolated || monitor.IsPortClosed() != step.expectsClosed {
 					t.Errorf("step %d: isolated is %v and port closed is %v", index, links.isIsolated, monitor.IsPortClosed())
+				}
+			})
+		}
+	})
+}
+
+func TestChecksOf960ValidatorsHaveABoundedRate(t *testing.T) {
+	const validatorCount, duration = 960, time.Minute
+	roster := chaintest.NewNetwork(t, validatorCount, chain.GetDefaultParameters("")).Directory.Roster
+	self := roster.Layer(chain.LayerEntry)[0]
+	synctest.Test(t, func(t *testing.T) {
+		links := new(fakeLinks)
+		monitor := &Monitor{
+			Links: links, GetRoster: func() (*chain.Roster, chain.ValidatorID) { return roster, self },
+			OnIsolationChange: func(isIsolated bool) { links.update(func() { links.isIsolated = isIsolated }) },
+			OnPortChange:      func(bool) {},
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { _ = monitor.WatchIsolation(ctx) }()
+		go func() { _ = monitor.WatchPort(ctx) }()
+		for _, reachableCount := range []uint16{0, validatorCount * 2 / 3} {
+			links.update(func() { links.reachableCount, links.sentCount = reachableCount, 0 })
+			time.Sleep(duration)
+			links.update(func() {
+				rate := links.sentCount / int(duration.Seconds())
+				if rate > 170 || links.isIsolated != (reachableCount == 0) {
+					t.Errorf("%d reachable: %d datagrams a second, isolated is %v", reachableCount, rate, links.isIsolated)
 				}
 			})
 		}
