@@ -68,11 +68,12 @@ func Join(ctx context.Context, s *scenario.Scenario, options JoinOptions) (*summ
 		}
 		err = runShare(ctx, client, workDirectory, options.Host)
 		server.WaitForResults(ctx)
+		closeErr := server.Close()
 		result, mergeErr := Merge(p, []string{resultDirectory}, outputDirectory)
 		if result != nil && err != nil {
 			result.Violations.Addf(check.KindIncomplete, "the run ended early")
 		}
-		return result, errors.Join(err, server.Close(), mergeErr)
+		return result, errors.Join(err, closeErr, mergeErr)
 	})
 }
 
@@ -94,7 +95,7 @@ func startBarrier(ctx context.Context, p *plan.Plan, address, token, resultDirec
 	if _, port, _ := net.SplitHostPort(address); !devnet.IsLoopback(address) {
 		address = ":" + port
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	listener, err := barrier.Listen(ctx, address)
 	if err != nil {
 		return nil, err
 	}

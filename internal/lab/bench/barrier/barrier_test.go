@@ -112,3 +112,39 @@ func TestPlanAndResultCrossTheServerOnlyWithTheToken(t *testing.T) {
 		t.Errorf("the uploaded file holds %q (%v)", data, err)
 	}
 }
+
+func TestHostsOfTheNextRunWaitForThePreviousCoordinator(t *testing.T) {
+	for _, nextToken := range []string{"previous", "next"} {
+		serve := func(address, token, plan string) (*Server, string, error) {
+			config := Config{Token: token, HostNames: []string{"a"}, BlockInterval: time.Second, PlanDirectory: t.TempDir()}
+			listener, err := Listen(t.Context(), address)
+			err = errors.Join(err, os.WriteFile(filepath.Join(config.PlanDirectory, "file"), []byte(plan), 0o600))
+			if err != nil {
+				return nil, "", err
+			}
+			server, err := Serve(listener, config)
+			return server, listener.Addr().String(), err
+		}
+		previous, address, err := serve("127.0.0.1:0", "previous", "previous plan")
+		if err != nil {
+			t.Fatal(err)
+		}
+		previous.mutex.Lock()
+		previous.state.applyReport(Report{Name: "a", Prepared: true}, time.Now())
+		previous.mutex.Unlock()
+		time.AfterFunc(reportInterval/2, func() { _ = previous.Close() })
+
+		directory, fetched := t.TempDir(), make(chan error, 1)
+		go func() { fetched <- NewClient(address, nextToken, "a").FetchPlan(t.Context(), directory) }()
+		next, _, err := serve(address, nextToken, "next plan")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(<-fetched, next.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if data, err := os.ReadFile(filepath.Join(directory, "file")); string(data) != "next plan" {
+			t.Errorf("token %q: the plan holds %q (%v)", nextToken, data, err)
+		}
+	}
+}

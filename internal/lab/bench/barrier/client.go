@@ -130,8 +130,11 @@ func (c *Client) sendRequest(ctx context.Context, method, resource string, body 
 	}
 	defer func() { _ = response.Body.Close() }()
 	answer, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%w: %s", errRefused, bytes.TrimSpace(answer))
+	switch {
+	case err != nil || response.StatusCode == http.StatusOK:
+		return answer, err
+	case response.StatusCode == http.StatusServiceUnavailable:
+		return nil, errors.New(string(bytes.TrimSpace(answer)))
 	}
-	return answer, err
+	return nil, fmt.Errorf("%w: %s", errRefused, bytes.TrimSpace(answer))
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/subtle"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/process"
@@ -41,6 +43,17 @@ type Server struct {
 	state *state
 }
 
+// Listen waits for the coordinator of an earlier run to release address.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	for deadline := time.Now().Add(prepareTimeout); ; {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		isWaiting := errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline)
+		if !isWaiting || !process.SleepUntil(ctx, time.Now().Add(reportInterval)) {
+			return listener, err
+		}
+	}
+}
+
 // Serve serves on listener until Close.
 func Serve(listener net.Listener, config Config) (*Server, error) {
 	archive, err := packDirectory(config.PlanDirectory)
@@ -49,7 +62,7 @@ func Serve(listener net.Listener, config Config) (*Server, error) {
 	}
 	s := &Server{config: config, planArchive: archive, state: newState(config, time.Now())}
 	routes := http.NewServeMux()
-	routes.HandleFunc("GET /plan/{host}", s.authorize(s.handlePlan))
+	routes.HandleFunc("GET /plan/{host}", s.deferToNextRun(s.authorize(s.handlePlan)))
 	routes.HandleFunc("PUT /report/{host}", s.authorize(s.handleReport))
 	routes.HandleFunc("PUT /result/{host}", s.authorize(s.handleResult))
 	s.server = &http.Server{Handler: routes, ReadHeaderTimeout: headerTimeout}
@@ -73,6 +86,21 @@ func (s *Server) authorize(handle func(w http.ResponseWriter, body io.Reader, ho
 		} else if err := handle(w, request.Body, hostName); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		}
+	}
+}
+
+// deferToNextRun answers a host that joins after the genesis decision, whatever its token. Every host of this run
+// has the plan by then, so that one is of the next run, and must wait for its own coordinator.
+func (s *Server) deferToNextRun(handle http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		s.mutex.Lock()
+		decision := s.state.decision
+		s.mutex.Unlock()
+		if decision.Stop || !decision.Genesis.IsZero() {
+			http.Error(w, "the coordinator is still in an earlier run", http.StatusServiceUnavailable)
+			return
+		}
+		handle(w, request)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/lab/bench/check"
 	"github.com/bilvana/mixledger/internal/lab/bench/plan"
@@ -23,7 +24,7 @@ import (
 // diskReader reads the block logs of stopped validators.
 type diskReader struct {
 	cluster *devnet.Cluster
-	roster  *chain.Roster // a benchmark never changes it
+	roster  *chain.Roster // of genesis
 	scheme  chain.Scheme
 	// signedStakes maps an encoded proof to a func() uint64, so that each is verified once.
 	signedStakes sync.Map
@@ -33,8 +34,30 @@ func newDiskReader(cluster *devnet.Cluster) *diskReader {
 	return &diskReader{cluster: cluster, roster: cluster.Genesis.Directory().Roster, scheme: &bls.Scheme{}}
 }
 
+// storedBlock is a block with the roster that signed it and the one that follows it.
+type storedBlock struct {
+	store.Record
+	proof                     chain.BlockProof
+	signingRoster, nextRoster *chain.Roster
+}
+
+func readBlock(stored store.Record, rosters *blocksync.RosterHistory) (block storedBlock, err error) {
+	block.Record = stored
+	if block.proof, err = wire.Decode(stored.Proof, chain.ReadBlockProof); err != nil {
+		return block, err
+	}
+	if block.signingRoster, err = rosters.FindSigningRoster(block.proof.Header); err != nil {
+		return block, err
+	}
+	block.nextRoster, err = rosters.GetRoster(block.proof.Header.RosterEpoch)
+	if err == nil && block.nextRoster.Hash() != block.proof.Header.RosterHash {
+		err = fmt.Errorf("stored roster of epoch %d is not the one that the header names", block.nextRoster.Epoch)
+	}
+	return block, err
+}
+
 // visitBlocks calls visit for each block on the validator's disk, in order of height, skipping gaps.
-func visitBlocks(validator *devnet.Validator, visit func(store.Record, chain.BlockProof) error) error {
+func (r *diskReader) visitBlocks(validator *devnet.Validator, visit func(storedBlock) error) error {
 	directory, err := vfs.OpenOS(validator.GetDataDirectory())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -46,17 +69,22 @@ func visitBlocks(validator *devnet.Validator, visit func(store.Record, chain.Blo
 		return err
 	}
 	defer func() { _ = blocks.Close() }()
+	rosters, err := blocksync.OpenRosterHistory(directory, r.roster)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = rosters.Close() }()
 	for height := uint64(1); height <= blocks.GetLastHeight(); height++ {
-		block, err := blocks.Read(height)
+		stored, err := blocks.Read(height)
 		if errors.Is(err, store.ErrNotFound) {
 			continue
 		}
-		var proof chain.BlockProof
+		var block storedBlock
 		if err == nil {
-			proof, err = wire.Decode(block.Proof, chain.ReadBlockProof)
+			block, err = readBlock(stored, rosters)
 		}
 		if err == nil {
-			err = visit(block, proof)
+			err = visit(block)
 		}
 		if err != nil {
 			return fmt.Errorf("%s, height %d: %w", devnet.FormatName(validator.Index), height, err)
@@ -66,11 +94,13 @@ func visitBlocks(validator *devnet.Validator, visit func(store.Record, chain.Blo
 }
 
 func (r *diskReader) readCommits(validator *devnet.Validator) (commits []record.Commit, err error) {
-	err = visitBlocks(validator, func(block store.Record, proof chain.BlockProof) error {
-		verify, _ := r.signedStakes.LoadOrStore(string(block.Proof), sync.OnceValue(func() uint64 { return r.computeSignedStake(proof) }))
+	err = r.visitBlocks(validator, func(block storedBlock) error {
+		proof := block.proof
+		computeStake := sync.OnceValue(func() uint64 { return r.computeSignedStake(block.signingRoster, proof) })
+		verify, _ := r.signedStakes.LoadOrStore(string(block.Proof), computeStake)
 		commits = append(commits, record.Commit{
 			Validator: validator.Index, Height: block.Height, Hash: proof.Header.Hash().String(),
-			SignedStake: verify.(func() uint64)(), TotalStake: r.roster.TotalStake(),
+			SignedStake: verify.(func() uint64)(), TotalStake: block.signingRoster.TotalStake(),
 		})
 		return nil
 	})
@@ -78,13 +108,13 @@ func (r *diskReader) readCommits(validator *devnet.Validator) (commits []record.
 }
 
 // computeSignedStake leaves the quorum rule to the checker. It returns 0 for an invalid signature.
-func (r *diskReader) computeSignedStake(proof chain.BlockProof) uint64 {
+func (r *diskReader) computeSignedStake(roster *chain.Roster, proof chain.BlockProof) uint64 {
 	certificate := proof.Certificate
 	vote := chain.Vote{Type: chain.Precommit, Height: proof.Header.Height, Round: certificate.Round, Block: proof.Header.Hash()}
-	if !r.roster.VerifyAggregate(r.scheme, certificate.Signers, vote.SignBytes(r.cluster.Genesis.ID()), certificate.Signature) {
+	if !roster.VerifyAggregate(r.scheme, certificate.Signers, vote.SignBytes(r.cluster.Genesis.ID()), certificate.Signature) {
 		return 0
 	}
-	return r.roster.SumStake(certificate.Signers)
+	return roster.SumStake(certificate.Signers)
 }
 
 // readLedger lists the stored outcomes of every block on the validator's disk. The balances come
@@ -97,7 +127,8 @@ func (r *diskReader) readLedger(validator *devnet.Validator, loadStart time.Time
 		return nil, err
 	}
 	result := &Ledger{}
-	err = visitBlocks(validator, func(block store.Record, proof chain.BlockProof) error {
+	err = r.visitBlocks(validator, func(block storedBlock) error {
+		proof := block.proof
 		if result.Height++; block.Height != result.Height {
 			return fmt.Errorf("height %d is missing", result.Height)
 		}
@@ -109,9 +140,9 @@ func (r *diskReader) readLedger(validator *devnet.Validator, loadStart time.Time
 			return fmt.Errorf("replay gives account root %v, expected %v", execution.AccountRoot, proof.Header.AccountRoot)
 		}
 		state.Commit(execution)
-		state.SetParent(proof.Header, genesis.Directory().Roster)
+		state.SetParent(proof.Header, block.nextRoster)
 		proposed := genesis.GetSlotStart(proof.Header.Slot).Add(genesis.Parameters.HandoffOffset)
-		return result.appendBlock(block, proposed.Sub(loadStart).Milliseconds())
+		return result.appendBlock(block.Record, proposed.Sub(loadStart).Milliseconds())
 	})
 	for number := range allocation {
 		account, _ := state.GetAccount(uint32(number))
