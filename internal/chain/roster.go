@@ -106,7 +106,8 @@ type Roster struct {
 	occupied   Bitmap
 	layers     [LayerCount][]ValidatorID
 	// fast and slow hold each layer's members by HasSlowUplink.
-	fast, slow [LayerCount]Bitmap
+	fast, slow   [LayerCount]Bitmap
+	regularMixes [LayerCount][]ValidatorID
 }
 
 // NewRoster validates members, which it retains. It does not verify proofs of possession.
@@ -144,7 +145,9 @@ func NewRoster(epoch uint32, members []Member, protocol Protocol) (*Roster, erro
 			roster.fast[member.Layer-1].Set(ValidatorID(index))
 		}
 	}
+	mixes := roster.SelectMixes(roster.occupied)
 	for index, layer := range roster.layers {
+		roster.regularMixes[index] = slices.DeleteFunc(slices.Clone(layer), func(id ValidatorID) bool { return !mixes.Has(id) })
 		if len(layer) == 0 {
 			return nil, fmt.Errorf("layer %d has no validator; a network needs at least %d validators", index+1, LayerCount)
 		}
@@ -200,6 +203,9 @@ func (r *Roster) SelectMixes(live Bitmap) Bitmap {
 	}
 	return live
 }
+
+// ListRegularMixes is Layer without the members that are in reserve while all are live.
+func (r *Roster) ListRegularMixes(layer int) []ValidatorID { return r.regularMixes[layer-1] }
 
 // FindVoteKey returns the member whose vote key is key.
 func (r *Roster) FindVoteKey(key VoteKey) (ValidatorID, bool) {

@@ -33,14 +33,12 @@ func (v *View) DrawMix(layer int, random *rand.Rand) ValidatorID {
 // GetHomeEntry returns the entry of the device with the given random seed. Rendezvous hashing keeps
 // the result unless that entry leaves the layer or a new one outranks it.
 func (v *View) GetHomeEntry(deviceSeed uint64) ValidatorID {
-	mixes := v.Roster.SelectMixes(v.Roster.Occupied())
 	score := func(id ValidatorID) uint64 {
-		if !mixes.Has(id) {
-			return 0
-		}
 		return rand.NewPCG(deviceSeed, uint64(id)*0x9e3779b97f4a7c15).Uint64()
 	}
-	return slices.MaxFunc(v.Roster.Layer(LayerEntry), func(a, b ValidatorID) int { return cmp.Compare(score(a), score(b)) })
+	return slices.MaxFunc(v.Roster.ListRegularMixes(LayerEntry), func(a, b ValidatorID) int {
+		return cmp.Compare(score(a), score(b))
+	})
 }
 
 // ListProbeOrder returns every entry, starting at home, in the order in which home's phones try them.

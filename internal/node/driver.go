@@ -61,6 +61,7 @@ func (n *Node) stepReplica() error {
 		n.replica.SetSuspects(n.getSteadyTime(), verdict.Unavailable)
 		n.replica.SetDegraded(n.getSteadyTime(), verdict.Degraded)
 	}
+	n.replica.SetMixState(n.getSteadyTime(), replica.MixState(n.mixer.GetHandoffState()))
 	for _, message := range n.inbox.takeAll() {
 		if err := n.replica.HandleMessage(n.getSteadyTime(), message.from, message.data); err != nil {
 			return err

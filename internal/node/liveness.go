@@ -16,7 +16,7 @@ import (
 // maxStepDuration exceeds the longest step of a replica with a working disk.
 const maxStepDuration = 2 * time.Second
 
-// watchedLinks implements peerwatch.Links.
+// watchedLinks implements peerwatch.Links and mix.Links.
 type watchedLinks struct{ mesh *mesh.Mesh }
 
 func (l watchedLinks) Ping(to chain.ValidatorID) { l.mesh.Ping(uint16(to)) }
@@ -27,6 +27,10 @@ func (l watchedLinks) IsPingAnswered(id chain.ValidatorID, since time.Time) bool
 
 func (l watchedLinks) GetLastHeard(id chain.ValidatorID) time.Time {
 	return l.mesh.GetPeerState(uint16(id)).LastHeard
+}
+
+func (l watchedLinks) GetRTT(id chain.ValidatorID) time.Duration {
+	return l.mesh.GetPeerState(uint16(id)).RTT
 }
 
 func (n *Node) isReplicaBlocked() bool {
@@ -100,8 +104,8 @@ func (n *Node) distributeVerdicts(ctx context.Context) error {
 		n.mixer.SetSuspects(verdict.GetSuspects())
 		// The headers of an entry that lags cannot tell its phones that it is excluded.
 		isLagging := self < chain.MaxValidators && verdict.Conditions[self] == peerwatch.Lagging
-		n.transport.phones.SetIsolated(n.isIsolated.Load() || isLagging ||
-			n.lowCoverageCount.Load() >= lowCoverageThreshold)
+		isIsolated := n.isIsolated.Load() || n.mixer.GetEntryState().IsCutOff
+		n.transport.phones.SetIsolated(isIsolated || isLagging || n.lowCoverageCount.Load() >= lowCoverageThreshold)
 		n.newVerdict.Store(verdict)
 		n.inbox.wake()
 	}

@@ -38,10 +38,11 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 	})
 	t.phones = phonelink.NewServer(phonelink.Config{
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), ListTokenAuthorities: n.listTokenAuthorities,
-		Now:                 func() time.Time { return n.clock.ToNetwork(time.Now()) },
-		Send:                t.sendToPhone,
-		BuildHandshakeFrame: n.buildHandshakeFrame,
-		GetHeight:           n.getHeight,
+		Now:                     func() time.Time { return n.clock.ToNetwork(time.Now()) },
+		Send:                    t.sendToPhone,
+		BuildHandshakeFrame:     n.buildHandshakeFrame,
+		GetHeight:               n.getHeight,
+		CountSilentPredecessors: func() int { return n.mixer.GetEntryState().SilentPredecessorCount },
 		ReadTransition: func(epoch uint32) []byte {
 			transition, _ := n.ReadTransition(epoch) // After an error the phone asks another validator.
 			return transition

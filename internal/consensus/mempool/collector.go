@@ -22,6 +22,8 @@ const (
 	// exit cannot be distinguished from a slow one, so it can add the grace period to every slot.
 	minGrace = MaxStragglerDelay + 100*time.Millisecond
 	maxGrace = time.Second
+	// If more than one in failedExitDivisor exits is missing, no single faulty one is the cause.
+	failedExitDivisor = 16
 	// majorityTimeout ends the wait for half of the exits.
 	majorityTimeout = 3 * time.Second
 
@@ -41,10 +43,11 @@ type entry struct {
 }
 
 type sender struct {
-	offsets      map[int]bool
-	entries      []entry
-	receivedSize int
-	isComplete   bool
+	offsets map[int]bool
+	entries []entry
+	// supplementSize is part of receivedSize.
+	receivedSize, supplementSize int
+	isComplete                   bool
 }
 
 // Collector merges the hand-offs of one range on its builder.
@@ -80,19 +83,20 @@ func (c *Collector) HandleFragment(from chain.ValidatorID, fragment *protocol.Ha
 			c.incompleteCount++
 		}
 	}
-	if s.isComplete || s.offsets[fragment.Offset] {
+	if !fragment.IsSupplement && (s.isComplete || s.offsets[fragment.Offset]) {
 		return nil
 	}
 	if s.receivedSize+len(fragment.Transactions) > maxHandoffSize || len(s.offsets) == maxFragmentCount {
+		if fragment.IsSupplement || s.supplementSize > 0 { // The hand-off alone may have the full size.
+			return nil
+		}
 		return errors.New("hand-off is too large")
 	}
-	s.offsets[fragment.Offset] = true
 	s.receivedSize += len(fragment.Transactions)
-	s.isComplete = s.receivedSize >= fragment.Size
-	if s.isComplete && c.plan.Exits.Has(from) {
-		c.completeExits.Set(from)
-	} else if s.isComplete {
-		c.incompleteCount--
+	if fragment.IsSupplement {
+		s.supplementSize += len(fragment.Transactions)
+	} else {
+		c.recordFragment(from, s, fragment)
 	}
 	// The copy lets the message go, whose padding the limits do not count.
 	return ledger.VisitTransactions(bytes.Clone(fragment.Transactions), func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
@@ -104,6 +108,16 @@ func (c *Collector) HandleFragment(from chain.ValidatorID, fragment *protocol.Ha
 	})
 }
 
+func (c *Collector) recordFragment(from chain.ValidatorID, s *sender, fragment *protocol.Handoff) {
+	s.offsets[fragment.Offset] = true
+	s.isComplete = s.receivedSize-s.supplementSize >= fragment.Size
+	if s.isComplete && c.plan.Exits.Has(from) {
+		c.completeExits.Set(from)
+	} else if s.isComplete {
+		c.incompleteCount--
+	}
+}
+
 // GetDeadline returns when to stop waiting for the senders that are missing. dueAt is when the median exit hands off.
 func (c *Collector) GetDeadline(now, dueAt time.Time) time.Time {
 	if 2*c.completeExits.Count() < c.plan.Exits.Count() {
@@ -112,6 +126,10 @@ func (c *Collector) GetDeadline(now, dueAt time.Time) time.Time {
 	if c.deadline.IsZero() {
 		// If the first half was slow, the cause delays the exits with a quarter of the uplink rate four times as much.
 		c.deadline = gridtimer.Latest(now, dueAt).Add(min(max(3*now.Sub(dueAt), minGrace), maxGrace))
+	}
+	// The alternatives of exits that have just failed need this long to send their supplements.
+	if exitCount := c.plan.Exits.Count(); exitCount-c.completeExits.Count() > max(1, exitCount/failedExitDivisor) {
+		return gridtimer.Latest(c.deadline, dueAt.Add(maxGrace))
 	}
 	return c.deadline
 }

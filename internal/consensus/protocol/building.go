@@ -34,6 +34,8 @@ type Handoff struct {
 	Offset       int // of Transactions in the whole hand-off
 	Size         int // of the whole hand-off
 	Transactions []byte
+	// IsSupplement marks transactions that a failed mix delayed until after the hand-off. No builder waits for them.
+	IsSupplement bool
 }
 
 // GetKind implements Message.
@@ -43,6 +45,7 @@ func (h *Handoff) appendTo(buffer []byte) []byte {
 	buffer = slices.Grow(buffer, len(h.Transactions)+HandoffAlignment+HandoffHeaderSize)
 	buffer = appendInteger(h.appendPosition(buffer), h.RangeIndex)
 	buffer = wire.AppendSized(appendInteger(appendInteger(buffer, h.Offset), h.Size), h.Transactions)
+	buffer = wire.AppendBool(buffer, h.IsSupplement)
 	return append(buffer, make([]byte, -len(buffer)&(HandoffAlignment-1))...)
 }
 
@@ -50,6 +53,7 @@ func (h *Handoff) readFrom(reader *wire.Reader) {
 	*h = Handoff{
 		Position: readPosition(reader), RangeIndex: readInteger(reader, MaxRangeCount-1),
 		Offset: readInteger(reader, maxSize), Size: readInteger(reader, maxSize), Transactions: reader.Sized(MaxHandoffSize),
+		IsSupplement: reader.Bool(),
 	}
 	reader.Rest() // Padding.
 }

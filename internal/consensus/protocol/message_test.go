@@ -26,7 +26,7 @@ func listExamples() []Message {
 		&Proposal{position, certificate, 4, []Part{{0, 3, nil, data}, {1, 5000, []erasure.Hash{{1}}, nil}}},
 		&Shard{position, stripe, 255, data},
 		&ShardRequest{position, stripe, chain.Bitmap{3}},
-		&Handoff{position, 3, 1, 2, data},
+		&Handoff{position, 3, 1, 2, data, true},
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}},
 		&Actions{position, actions},
 		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1}, []*Vote{vote}, []*Certificate{certificate}, 1 << 40},

@@ -32,6 +32,20 @@ type replyBatch struct {
 	stragglersSince   time.Time
 	releaseRequesters chain.Bitmap
 	isReleased        bool
+	phoneCount        int // of circuits
+
+	// failed holds the hops that fell silent, transfers their packets, and unresent every hop's other packets.
+	failed    chain.Bitmap
+	transfers []*transfer
+	unresent  map[chain.ValidatorID][]*circuit
+}
+
+func (b *replyBatch) addCircuit(upstream *circuit) {
+	b.circuits = append(b.circuits, upstream)
+	b.unresent[upstream.next] = append(b.unresent[upstream.next], upstream)
+	if upstream.phone != nil {
+		b.phoneCount++
+	}
 }
 
 // recordBundleMessage counts one of the messageCount messages of a bundle, also after the release.
@@ -68,8 +82,12 @@ func (b *replyBatch) isHalfComplete(deadline time.Time) bool {
 
 // listPending returns the mixes that the batch still waits for.
 func (m *Mixer) listPending(batch *replyBatch) chain.Bitmap {
+	// A mix that a block of this slot makes live got no bundles, so it would only time out.
+	if batch.expected == (chain.Bitmap{}) {
+		batch.expected = m.selectRouted(m.getLayer(m.state.Self)+1, m.listMixes())
+	}
 	awaited := batch.expected.Intersect(m.state.Directory.Live).Subtract(m.suspects)
-	return cmp.Or(awaited, batch.expected).Subtract(batch.complete)
+	return cmp.Or(awaited, batch.expected).Subtract(batch.complete).Subtract(batch.listReplaced())
 }
 
 // advanceBatches releases the batches that are due and returns the next deadline. A late batch may still
@@ -93,13 +111,15 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 			m.sendSlotFrames(m.releaseProbes(now, state.batch.circuits))
 		} else {
 			m.statistics.ReleaseTimes = ReleaseTimes{Middle: offset}
-			m.releaseMiddleBatch(slot, state.batch.circuits)
+			m.maskReplies(state.batch.circuits)
+			m.sendBundles(slot, state.batch.circuits)
 		}
 		for id := range m.listPending(&state.batch).All() {
 			m.bundleRecords.Get(id).hasMissed = !state.batch.timeoutAt.IsZero()
 			m.chargeWait(now, &state.batch, id)
 		}
-		state.batch.circuits, state.batch.isReleased = nil, true
+		state.batch.circuits, state.batch.transfers, state.batch.isReleased = nil, nil, true
+		clear(state.batch.unresent)
 		maps.DeleteFunc(state.circuits, func(_ circuitKey, upstream *circuit) bool { return upstream.label.IsBatched })
 	}
 	return deadline
@@ -108,12 +128,9 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 // getReleaseTime waits for every live, unsuspected mix of the next layer. stragglers.go shortens the wait for the last few.
 func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, layer int) time.Time {
 	parameters, start := m.getParameters(), m.getSlotStart(slot)
-	// A mix that a block of this slot makes live got no bundles, so it would only time out.
-	if batch.expected == (chain.Bitmap{}) {
-		batch.expected = m.selectRouted(layer+1, m.listMixes())
-	}
 	timeout := m.getBatchTimeout()
-	pending, completeCount := m.listPending(batch), batch.complete.Intersect(batch.expected).Count()
+	pending := m.listPending(batch)
+	completeCount := batch.complete.Intersect(batch.expected).Count()
 	if batch.timeoutAt.IsZero() && completeCount > 0 && completeCount >= pending.Count() {
 		batch.timeoutAt = now.Add(timeout)
 	}
@@ -137,15 +154,18 @@ func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, la
 	return gridtimer.Latest(releaseAt, earliest)
 }
 
-func (m *Mixer) releaseMiddleBatch(slot uint64, circuits []*circuit) {
+// maskReplies adds a middle's layer to the reply of each circuit that is not nil, or to a dummy.
+func (m *Mixer) maskReplies(circuits []*circuit) {
 	for _, upstream := range circuits {
+		if upstream == nil {
+			continue
+		}
 		if upstream.reply == nil {
 			m.statistics.DummyReplies++
 			upstream.reply = make([]byte, message.ReplySize)
 		}
 		upstream.key.Mask(upstream.reply)
 	}
-	m.sendBundles(slot, circuits)
 }
 
 // sendBundles sends each circuit's reply to its previous hop, and a bundle to every live mix of the

@@ -29,16 +29,28 @@ type circuit struct {
 	previousID uint32
 	key        onion.ReplyKey
 
+	// next and parcel are those of a batched packet, which may have to be resent.
+	next   chain.ValidatorID
+	parcel onion.Parcel
+	// isResent means that the packet came in a message.Resend. original is set if the exit had the packet before.
+	isResent bool
+	original *circuit
+
 	// reply waits here for its batch.
 	reply []byte
 }
 
-// forward sends packet to next at departure, and remembers upstream for the reply.
-func (m *Mixer) forward(departure time.Time, next chain.ValidatorID, upstream *circuit, packet []byte) dropReason {
+// forward sends the packet of parcel to next at departure, and remembers upstream for the reply.
+func (m *Mixer) forward(departure time.Time, next chain.ValidatorID, upstream *circuit, parcel onion.Parcel) dropReason {
+	packet := parcel.GetPacket()
 	state, key := m.getSlotState(uint64(upstream.label.Slot)), circuitKey{next, onion.GetCircuitID(packet)}
 	switch isBatched := upstream.label.IsBatched; {
 	case !m.getRoster().Has(next) || isBatched && m.getLayer(next) != m.getLayer(m.state.Self)+1:
 		return dropRoute
+	case upstream.isResent && m.hasCapacity(state, isBatched): // It leaves with its wave.
+		upstream.next, upstream.parcel = next, parcel
+		state.wavePacketCount++
+		return ""
 	case isBatched && state.batch.isReleased:
 		return dropLatePacket
 	case state.circuits[key] != nil:
@@ -46,7 +58,8 @@ func (m *Mixer) forward(departure time.Time, next chain.ValidatorID, upstream *c
 	case !m.hasCapacity(state, isBatched):
 		return dropUplinkQuota
 	case isBatched:
-		state.batch.circuits = append(state.batch.circuits, upstream)
+		upstream.next, upstream.parcel = next, parcel
+		state.batch.addCircuit(upstream)
 	}
 	state.circuits[key] = upstream
 	m.statistics.Forwarded++

@@ -67,7 +67,7 @@ func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) d
 	genesis, clock, delay := m.config.Genesis, m.config.Clock, uplink.Instruction.Delay
 	isPayload := uplink.Kind == message.UplinkPayload
 	label, departure := onion.Label{Slot: uplink.Slot, IsBatched: isPayload && HoldsReplies(genesis)}, at.Add(delay)
-	windowTime := at
+	upstream, windowTime := &circuit{label: label, phone: state, tag: uplink.Tag}, at
 	if label.IsBatched { // A phone on a slow link sends up to half a slot before the boundary.
 		windowTime = at.Add(genesis.Parameters.BlockInterval * 45 / 100)
 	}
@@ -83,18 +83,18 @@ func (m *Mixer) handleUplink(at time.Time, phone Phone, uplink message.Uplink) d
 	case isPayload:
 		m.statistics.PayloadFrames++
 		networkDeparture, inTime := GetEntryDeparture(genesis, slot, clock.ToNetwork(at), delay)
-		if !inTime {
-			return dropLateFrame
-		}
 		if label.IsBatched && state.payload.increment(slot) > maxPayloadPackets+m.getParameters().RedundantPaths {
 			return dropExcessPayload
+		}
+		if !inTime {
+			return m.holdLatePacket(at, upstream, uplink)
 		}
 		departure = clock.ToLocal(networkDeparture)
 		if label.IsBatched {
 			state.arrivalLead = m.getSlotStart(slot).Sub(at)
 		}
 	}
-	return m.forward(departure, chain.ValidatorID(uplink.Instruction.Next), &circuit{label: label, phone: state, tag: uplink.Tag}, uplink.Packet)
+	return m.forward(departure, chain.ValidatorID(uplink.Instruction.Next), upstream, uplink.Packet)
 }
 
 // serveUrgentRequest sends a directory object to a phone that cannot route, from whatever uplink capacity the

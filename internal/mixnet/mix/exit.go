@@ -44,6 +44,10 @@ type exit struct {
 	drainTime time.Duration
 	// transits holds what links and queues added to the delays of this exit's last probes.
 	transits []time.Duration
+	// resends wait for the slot to settle, or for nextResendAnswer. resendCount counts all that have arrived.
+	resends          []*receivedResend
+	nextResendAnswer time.Time
+	resendCount      uint64
 }
 
 // TakeRequests removes and returns the zero-padded requests whose delay has ended at now.
@@ -65,8 +69,8 @@ func (m *Mixer) TakeRequests(now time.Time) (requests [][]byte) {
 // which packets are real.
 func (m *Mixer) GetDrainTime() time.Duration { return time.Duration(m.drainTime.Load()) }
 
-func (m *Mixer) deliver(ready time.Time, upstream *circuit, body []byte) dropReason {
-	kind, request := message.DecodeBody(body)
+func (m *Mixer) deliver(ready time.Time, upstream *circuit, packet *arrivedPacket) dropReason {
+	kind, request := message.DecodeBody(packet.Content)
 	slot, isBatched := uint64(upstream.label.Slot), upstream.label.IsBatched
 	switch {
 	case kind == message.BodyDrop && !isBatched:
@@ -82,6 +86,10 @@ func (m *Mixer) deliver(ready time.Time, upstream *circuit, body []byte) dropRea
 	}
 	handoffOffset := m.getParameters().HandoffOffset
 	item := delivery{upstream, GetAnswerSlot(m.config.Genesis, handoffOffset, slot, m.config.Clock.ToNetwork(ready)), ready, nil}
+	if upstream.original != nil {
+		m.exit.deliveries = append(m.exit.deliveries, item)
+		return ""
+	}
 	m.statistics.Delivered++
 	if ready.Sub(m.getSlotStart(item.answerSlot)) > max(handoffOffset, m.GetDrainTime()) {
 		m.statistics.DeliveredLate++
@@ -92,8 +100,11 @@ func (m *Mixer) deliver(ready time.Time, upstream *circuit, body []byte) dropRea
 	} else {
 		m.recordTransit(ready, request)
 	}
-	if isBatched && slot <= m.exit.settledSlot {
+	if isBatched && slot <= m.exit.settledSlot && !upstream.isResent {
 		return dropLatePacket // Its request still reaches the next block.
+	}
+	if isBatched {
+		m.getSlotState(slot).delivered[packet.GetReplayTag()] = upstream
 	}
 	m.exit.deliveries = append(m.exit.deliveries, item)
 	return reason
@@ -113,15 +124,14 @@ func (m *Mixer) holdRequest(ready time.Time, request []byte) dropReason {
 // to check again. Both causes of settling are public, and a fetch delays all replies alike, so they reveal no packet.
 func (m *Mixer) advanceExit(now time.Time) time.Time {
 	parameters, slot, committed := m.getParameters(), m.currentSlot, &m.state.Proof.Header
-	if m.exit.settledSlot >= slot {
-		m.answerDeliveries(m.config.Answer)
-		return time.Time{}
-	}
 	answer, deadline := m.config.Answer, m.getSlotStart(slot).Add(parameters.AnswerDeadline)
 	// Only an exit settles before the commit: the beacon of an entry must have the header that proves the answers.
 	isExecuted := m.getLayer(m.state.Self) == chain.LayerExit && m.executed.Slot == slot && m.executed.Height > committed.Height
 	if isExecuted {
 		answer = m.answerExecuted
+	}
+	if m.exit.settledSlot >= slot {
+		return m.answerResends(now, answer)
 	}
 	if isExecuted || committed.Slot == slot {
 		deadline = m.getSlotStart(slot).Add(parameters.HandoffOffset)
@@ -142,7 +152,7 @@ func (m *Mixer) advanceExit(now time.Time) time.Time {
 		m.statistics.ReleaseTimes = ReleaseTimes{Exit: time.Since(m.getSlotStart(slot))}
 		m.sendBundles(slot, batch)
 	}
-	return time.Time{}
+	return m.answerResends(now, answer)
 }
 
 // answerDeliveries answers the packets of settled slots, and returns the circuits of the current slot's batch.
@@ -170,7 +180,16 @@ func (m *Mixer) answerDeliveries(answer AnswerFunc) (batch []*circuit) {
 		if item.request != nil {
 			body, answers = answers[0], answers[1:]
 		}
-		switch reply := message.SealAnswer(&item.upstream.key, body); {
+		var reply []byte
+		if original := item.upstream.original; original != nil { // A key must not seal two answers.
+			reply = original.reply
+		} else {
+			reply = message.SealAnswer(&item.upstream.key, body)
+		}
+		switch {
+		case reply == nil:
+		case item.upstream.isResent:
+			item.upstream.reply = reply
 		case !item.upstream.label.IsBatched:
 			m.sendSingleReply(gridtimer.Latest(item.ready, computedAt), item.upstream, reply)
 		case item.answerSlot == m.currentSlot:
@@ -185,7 +204,7 @@ func (m *Mixer) answerDeliveries(answer AnswerFunc) (batch []*circuit) {
 func (m *Mixer) measureDrainTime() {
 	var offsets []time.Duration
 	for _, item := range m.exit.deliveries {
-		if item.upstream.label.IsBatched && item.answerSlot == m.currentSlot {
+		if item.upstream.label.IsBatched && !item.upstream.isResent && item.answerSlot == m.currentSlot {
 			offsets = append(offsets, item.ready.Sub(m.getSlotStart(m.currentSlot)))
 		}
 	}

@@ -86,6 +86,8 @@ type testNetwork struct {
 	rewrite       func(sentMessage) []byte
 	// droppers holds each validator's latest verdict. Probes are sent if it is not nil.
 	droppers []chain.Bitmap
+	// silentSince holds when each mix last answers a ping. Mixes detect silence if it is not nil.
+	silentSince map[chain.ValidatorID]time.Time
 }
 
 // startNetwork returns a network without node loops, unless adjust sets their interval.
@@ -169,8 +171,8 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 		onDroppers = func(droppers chain.Bitmap) { n.update(func() { n.droppers[id] = droppers }) }
 	}
 	mixer := New(Config{
-		OnDroppers: onDroppers,
-		Genesis:    n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
+		OnDroppers: onDroppers, Links: n.createLinks(id),
+		Genesis: n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
 		UplinkBitsPerSecond: n.uplink, Answer: answerAll,
 		IsFetching: func() (isFetching bool) {
 			n.update(func() { isFetching = n.isFetching && id == exitID })

@@ -6,6 +6,7 @@
 //	                          └─ inner ───── exit.go: hold until the slot's block is executed, then answer
 //	reply ──────── circuit.go ─┬─ batched ── batch.go: wait for the whole layer, then pass all on at once
 //	                           └─ single ─── pass on after an exponential delay
+//	silence.go ─── resend.go: a silent hop's packets go to its alternative ── wave.go, handoff.go
 //	probe ──────── probe.go: a validator's own payload packet; droppers.go: which mixes lose them
 //
 // One goroutine does all of this. A delay counts from the packet's arrival, so time in the inbox is not
@@ -51,6 +52,10 @@ type Config struct {
 	SendAt func(departure time.Time, to chain.ValidatorID, message []byte)
 	// SendBundle sends a message for which the recipient waits, so that one lost datagram should cost no time.
 	SendBundle func(to chain.ValidatorID, message []byte)
+	// Links finds silent mixes. If it is nil, no packet is resent.
+	Links Links
+	// OnHandoffChange and OnEntryChange, if not nil, follow a change of GetHandoffState and of GetEntryState.
+	OnHandoffChange, OnEntryChange func()
 	// ListPhones returns the connected phones in an order that does not depend on their traffic.
 	ListPhones func() []Phone
 	// GetPhoneBacklog, if not nil, returns the bytes for phones that wait for the uplink.
@@ -112,6 +117,8 @@ type Mixer struct {
 	requests   []heldRequest
 	drops      map[string]uint64
 	published  Statistics
+	handoff    HandoffState
+	entryState EntryState
 
 	// The fields below belong to the goroutine of Run.
 	inputs
@@ -124,6 +131,8 @@ type Mixer struct {
 	exit          exit
 	loops         loopMonitor
 	prober        prober
+	detector      silenceDetector
+	entryWatch    entryWatch
 	bundleRecords chain.ValidatorTable[bundleRecord]
 }
 
@@ -228,7 +237,7 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	deadline := m.startSlot(now)
 	m.dispatchArrivals(now, arrivals)
 	for _, step := range [...]func(time.Time) time.Time{
-		m.advanceExit, m.advanceBatches, m.advanceDownlink, m.advanceLoops, m.advanceProbes,
+		m.advanceExit, m.advanceFailover, m.advanceBatches, m.advanceDownlink, m.advanceLoops, m.advanceProbes,
 	} {
 		deadline = gridtimer.Earliest(deadline, step(now))
 	}
@@ -246,7 +255,16 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 		case message.Uplink:
 			m.countDrop(m.handleUplink(item.at, item.phone, content))
 		case message.Packet:
-			packets = append(packets, &arrivedPacket{item.at, item.from, onion.Layer{Label: content.Label, Packet: content.Data}})
+			layer := onion.Layer{Label: content.Label, Packet: content.Data}
+			packets = append(packets, &arrivedPacket{at: item.at, from: item.from, Layer: layer})
+		case message.Resend:
+			resent, reason := m.acceptResend(item.at, item.from, content)
+			packets = append(packets, resent...)
+			m.countDrop(reason)
+		case message.ResendReplies:
+			m.countDrop(m.handleResendReplies(item.from, content))
+		case message.LateBatchNotice:
+			m.handleLateBatchNotice(item.from, content)
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
 		case message.ReleaseRequest:

@@ -203,8 +203,8 @@ func TestFloodOfOneEntryRaisesTheDrainTimeByLessThanHalfASecond(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				network.getMixer(middle).HandleMessage(entryID, message.Packet{Label: label,
-					Data: envelope.Seal(coverBody)}.Encode())
+				packet := message.Packet{Label: label, Data: envelope.Seal(coverBody).GetPacket()}
+				network.getMixer(middle).HandleMessage(entryID, packet.Encode())
 			}
 			network.runSlots(1)
 		}

@@ -36,7 +36,7 @@ type quotas struct {
 
 // messageCounts counts one peer's messages by type. Phones and other validators can make an honest peer send loops
 // and their replies, which therefore must not use the quota of its batched packets or its bundle.
-type messageCounts [8]uint32
+type messageCounts [16]uint32
 
 // admit counts data and reports whether it is within quota. The low bits of the first byte are the type.
 func (c *messageCounts) admit(data []byte, quota uint32) bool {
@@ -53,7 +53,7 @@ func (c *messageCounts) admit(data []byte, quota uint32) bool {
 
 // hasCapacity reports whether the mix may forward another packet in the slot of state.
 func (m *Mixer) hasCapacity(state *slotState, isBatched bool) bool {
-	if len(state.circuits) >= m.limits.total {
+	if len(state.circuits)+state.wavePacketCount >= m.limits.total {
 		return false
 	}
 	unbatchedCount := len(state.circuits) - len(state.batch.circuits)

@@ -21,6 +21,17 @@ type slotState struct {
 	probedMiddles      map[chain.ValidatorID][]chain.ValidatorID // of the probes that an entry has relayed, by sender
 	probeRefusalCounts map[chain.ValidatorID]int
 	batch              replyBatch
+
+	// sentResends is indexed by message.Resend.ID.
+	sentResends     []sentResend
+	resentCounts    chain.ValidatorTable[int]       // packets, by sender
+	takeovers       map[chain.ValidatorID]*takeover // by failed middle
+	waves           []*wave
+	wavePacketCount int
+	// delivered holds an exit's batched packets by replay tag, for the copies that come through another middle.
+	delivered map[[16]byte]*circuit
+	hold      handoffHold
+	late      lateBatch
 }
 
 func (m *Mixer) getSlotState(slot uint64) *slotState {
@@ -28,7 +39,8 @@ func (m *Mixer) getSlotState(slot uint64) *slotState {
 		m.slots[slot] = &slotState{
 			replayTags: make(map[[16]byte]struct{}), circuits: make(map[circuitKey]*circuit),
 			pairBudgets: make(map[[2]chain.ValidatorID]int), probedMiddles: make(map[chain.ValidatorID][]chain.ValidatorID),
-			probeRefusalCounts: make(map[chain.ValidatorID]int),
+			probeRefusalCounts: make(map[chain.ValidatorID]int), takeovers: make(map[chain.ValidatorID]*takeover),
+			delivered: make(map[[16]byte]*circuit), batch: replyBatch{unresent: make(map[chain.ValidatorID][]*circuit)},
 		}
 	}
 	return m.slots[slot]
@@ -68,10 +80,16 @@ func (m *Mixer) startSlot(now time.Time) time.Time {
 		if slot != m.currentSlot+1 || m.exit.settledSlot > slot { // Start-up, a pause or a step of network time.
 			m.exit.settledSlot = max(slot, 1) - 1
 		}
-		m.currentSlot = slot
+		m.currentSlot, m.exit.resends = slot, nil
 		m.getSlotState(slot)
 		// One slot beyond the window is kept, so that a small correction of the clock admits no replay.
-		for known := range m.slots {
+		for known, state := range m.slots {
+			if known < slot {
+				clear(state.delivered)
+				clear(state.takeovers)
+				clear(state.batch.unresent)
+				state.sentResends, state.waves = nil, nil
+			}
 			if known+pastSlotCount+1 < slot || known > slot+2 {
 				delete(m.slots, known)
 			}

@@ -41,6 +41,12 @@ type Statistics struct {
 	ReplyFrames   uint64 `json:"reply_frames"`  // slotted reply frames, dummies included
 	DummyReplies  uint64 `json:"dummy_replies"` // for a forwarded packet whose reply missed the batch
 	QueueDepth    int    `json:"queue_depth"`   // packets held at the start of the slot
+	// ResentPackets went to an alternative or left in one of Waves, and AbandonedPackets had no alternative left.
+	ResentPackets    uint64 `json:"resent_packets"`
+	AbandonedPackets uint64 `json:"abandoned_packets"`
+	Waves            uint64 `json:"waves"`
+	// LateBatchPackets left this entry at the second boundary.
+	LateBatchPackets uint64 `json:"late_batch_packets"`
 	// DrainTime is the result of Mixer.GetDrainTime.
 	DrainTime time.Duration `json:"drain_time_ns"`
 	// ReleaseTimes holds when the last batch of replies left, from its slot boundary.

@@ -57,6 +57,9 @@ func (m *Mixer) getStragglerDeadline(
 		if record.hasMissed {
 			wait = m.getParameters().ReplyDrain * missedAllowancePercent / 100
 		}
+		if batch.failed.Has(id) && m.detector.silent.Has(id) && m.isFew(batch.failed.Count(), m.getLayer(id)) {
+			wait = min(wait, m.getBriefWait())
+		}
 		deadline = gridtimer.Latest(deadline, batch.stragglersSince.Add(wait))
 	}
 	return deadline

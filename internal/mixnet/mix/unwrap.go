@@ -16,6 +16,8 @@ type arrivedPacket struct {
 	at   time.Time
 	from chain.ValidatorID
 	onion.Layer
+	// resentCircuit, if the packet came in a message.Resend, receives its circuit.
+	resentCircuit **circuit
 }
 
 // unwrapPackets tries each key on the packets that the earlier keys did not authenticate.
@@ -42,18 +44,39 @@ func (m *Mixer) unwrapPackets(now time.Time, packets []*arrivedPacket) {
 // dispatchPacket acts on an authentic packet, or returns the reason to drop it.
 func (m *Mixer) dispatchPacket(now time.Time, packet *arrivedPacket) dropReason {
 	slot, isOuter := uint64(packet.Label.Slot), len(packet.Packet) == message.OuterPacketSize
-	if reason := m.admitOnce(now, slot, packet.GetReplayTag()); reason != "" {
+	reason, original := m.admitOnce(now, slot, packet.GetReplayTag()), (*circuit)(nil)
+	if reason == dropReplay && !isOuter {
+		original = m.getSlotState(slot).delivered[packet.GetReplayTag()]
+	}
+	// After a failover, an exit may get a packet along two paths. Both get the same reply.
+	isResent := packet.resentCircuit != nil
+	if reason != "" && (original == nil || original.previous == packet.from && original.isResent == isResent) {
 		return reason
 	}
 	if !m.isValidDelay(packet.Instruction.Delay) || !m.followsLayers(packet, isOuter) {
 		return dropRoute
 	}
-	ready := packet.at.Add(packet.Instruction.Delay)
-	upstream := &circuit{label: packet.Label, previous: packet.from, previousID: onion.GetCircuitID(packet.Packet), key: packet.ReplyKey}
-	if !isOuter {
-		return m.deliver(ready, upstream, packet.Content)
+	upstream := &circuit{
+		label: packet.Label, previous: packet.from, previousID: onion.GetCircuitID(packet.Packet), key: packet.ReplyKey,
+		isResent: isResent, original: original,
 	}
-	next, budgets := chain.ValidatorID(packet.Instruction.Next), m.getSlotState(slot).pairBudgets
+	ready := packet.at
+	if !isResent {
+		ready = ready.Add(packet.Instruction.Delay)
+	}
+	if isOuter {
+		reason = m.forwardWithinPairQuota(ready, upstream, packet)
+	} else {
+		reason = m.deliver(ready, upstream, packet)
+	}
+	if isResent && reason == "" {
+		*packet.resentCircuit = upstream
+	}
+	return reason
+}
+
+func (m *Mixer) forwardWithinPairQuota(ready time.Time, upstream *circuit, packet *arrivedPacket) dropReason {
+	next, budgets := chain.ValidatorID(packet.Instruction.Next), m.getSlotState(uint64(packet.Label.Slot)).pairBudgets
 	pair := [2]chain.ValidatorID{packet.from, next}
 	if _, isDrawn := budgets[pair]; !isDrawn {
 		budgets[pair] = m.limits.drawPairQuota(m.random.Rand, packet.from, m.getLayer(next))

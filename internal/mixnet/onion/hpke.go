@@ -2,14 +2,13 @@ package onion
 
 import (
 	"crypto/cipher"
-	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
-// This file is the base mode of RFC 9180 with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and ChaCha20-Poly1305,
+// This file is the secret export in the base mode of RFC 9180 with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and ChaCha20-Poly1305,
 // from the Diffie-Hellman result on. crypto/hpke does its own scalar multiplications one at a time, which is
 // five times slower than the batched kernels; the tests check this code against it in both directions.
 const (
@@ -17,44 +16,70 @@ const (
 	hpkeSuite = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x03"
 
 	// applicationInfo is the format version.
-	applicationInfo = "mixledger/onion/2"
+	applicationInfo = "mixledger/onion/3"
+	padExportName   = "wrap"
 	replyExportName = "reply"
 )
 
-var keyScheduleContext = slices.Concat([]byte{0},
-	extractLabeled(hpkeSuite, nil, "psk_id_hash", nil), extractLabeled(hpkeSuite, nil, "info_hash", []byte(applicationInfo)))
+// maxInputSize exceeds every input of computeHMAC, so that none leaves the stack.
+const maxInputSize = 128
 
-func computeHMAC(key, data []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(data)
-	return mac.Sum(nil)
+var keyScheduleContext = buildKeyScheduleContext(applicationInfo)
+
+func buildKeyScheduleContext(info string) []byte {
+	pskIDHash, infoHash := extractLabeled(hpkeSuite, nil, "psk_id_hash", nil), extractLabeled(hpkeSuite, nil, "info_hash", []byte(info))
+	return slices.Concat([]byte{0}, pskIDHash[:], infoHash[:])
 }
 
-func extractLabeled(suite string, salt []byte, label string, keyMaterial []byte) []byte {
-	return computeHMAC(salt, slices.Concat([]byte(suite), []byte(label), keyMaterial))
+// computeHMAC is HMAC-SHA256 for a key of at most one block. crypto/hmac allocates five objects per call, which was most of
+// a mix's garbage.
+func computeHMAC(key, data []byte) [sha256.Size]byte {
+	const innerPad, outerPad = 0x36, 0x5c
+	var buffer [sha256.BlockSize + maxInputSize]byte
+	block := buffer[:sha256.BlockSize]
+	copy(block, key)
+	for index := range block {
+		block[index] ^= innerPad
+	}
+	inner := sha256.Sum256(append(block, data...))
+	for index := range block {
+		block[index] ^= innerPad ^ outerPad
+	}
+	return sha256.Sum256(append(block, inner[:]...))
 }
 
-// expandLabeled requires size <= sha256.Size, for which HKDF-Expand is one HMAC.
-func expandLabeled(suite string, key []byte, label string, info []byte, size byte) []byte {
-	return computeHMAC(key, slices.Concat([]byte{0, size}, []byte(suite), []byte(label), info, []byte{1}))[:size]
+func extractLabeled(suite string, salt []byte, label string, keyMaterial []byte) [sha256.Size]byte {
+	input := append(append(make([]byte, 0, maxInputSize), suite...), label...)
+	return computeHMAC(salt, append(input, keyMaterial...))
 }
 
-// layerKeys is the HPKE context of one layer, which protects one message.
-type layerKeys struct {
-	key   [chacha20poly1305.KeySize]byte
-	nonce [chacha20poly1305.NonceSize]byte
+// expandLabeled requires size <= sha256.Size, for which HKDF-Expand is one HMAC. The first size bytes are the result.
+func expandLabeled(suite string, key [sha256.Size]byte, label string, info []byte, size byte) [sha256.Size]byte {
+	input := append(append(append(make([]byte, 0, maxInputSize), 0, size), suite...), label...)
+	return computeHMAC(key[:], append(append(input, info...), 1))
+}
+
+// recipientKeys is what one recipient's HPKE context exports.
+type recipientKeys struct {
+	pad   Wrap
 	reply ReplyKey
 }
 
-func deriveLayerKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte) (keys layerKeys) {
+func deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte) recipientKeys {
 	extracted := extractLabeled(kemSuite, nil, "eae_prk", diffieHellman[:])
-	shared := expandLabeled(kemSuite, extracted, "shared_secret", slices.Concat(ephemeralKey[:], recipientKey[:]), keySize)
-	secret := extractLabeled(hpkeSuite, shared, "secret", nil)
-	copy(keys.key[:], expandLabeled(hpkeSuite, secret, "key", keyScheduleContext, chacha20poly1305.KeySize))
-	copy(keys.nonce[:], expandLabeled(hpkeSuite, secret, "base_nonce", keyScheduleContext, chacha20poly1305.NonceSize))
+	kemContext := append(append(make([]byte, 0, 2*keySize), ephemeralKey[:]...), recipientKey[:]...)
+	shared := expandLabeled(kemSuite, extracted, "shared_secret", kemContext, keySize)
+	secret := extractLabeled(hpkeSuite, shared[:], "secret", nil)
 	exporter := expandLabeled(hpkeSuite, secret, "exp", keyScheduleContext, sha256.Size)
-	copy(keys.reply[:], expandLabeled(hpkeSuite, exporter, "sec", []byte(replyExportName), keySize))
-	return keys
+	pad := expandLabeled(hpkeSuite, exporter, "sec", []byte(padExportName), WrapSize)
+	return recipientKeys{Wrap(pad[:]), expandLabeled(hpkeSuite, exporter, "sec", []byte(replyExportName), keySize)}
+}
+
+// newLayerAEAD returns the cipher of one layer, which protects one message. The key is HKDF-Extract of seed, salted with the
+// ephemeral key, so that a search for a seed covers only one packet.
+func newLayerAEAD(seed Wrap, ephemeralKey *[keySize]byte) cipher.AEAD {
+	key := computeHMAC(ephemeralKey[:], seed[:])
+	return newAEAD(&key)
 }
 
 func newAEAD(key *[chacha20poly1305.KeySize]byte) cipher.AEAD {

@@ -3,8 +3,8 @@
 //	phone ──Noise──> entry ──outer packet──> middle ──inner packet──> exit
 //	phone <──Noise── entry <──reply⊕stream── middle <──sealed reply── exit
 //
-// The entry's layer is the phone's link session. The other two are nested HPKE ciphertexts (RFC 9180), so
-// the first honest mix drops an altered packet. The reply retraces the path under keys that the two HPKE
+// The entry's layer is the phone's link session. The other two are nested AEAD ciphertexts under keys from HPKE
+// (RFC 9180), so the first honest mix drops an altered packet. The reply retraces the path under keys that the HPKE
 // contexts export, as in Vuvuzela, and needs no header. docs/protocol/onion.md specifies the format.
 package onion
 

@@ -3,13 +3,17 @@ package onion
 import (
 	"bytes"
 	"crypto/ecdh"
+	"crypto/hkdf"
 	"crypto/hpke"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
@@ -31,12 +35,17 @@ var (
 	testBody           = bytes.Repeat([]byte("body"), 100)
 	testRoute          = Route{
 		Label:  Label{Slot: 77, IsBatched: true},
-		Middle: Hop{4, middleKey.Public, 120 * time.Millisecond}, Exit: Hop{500, exitKey.Public, 2 * MaxDelay},
+		Middle: Hop{Node: 4, PublicKey: middleKey.Public, Delay: 120 * time.Millisecond},
+		Exit:   Hop{Node: 500, PublicKey: exitKey.Public, Delay: 2 * MaxDelay},
 	}
 )
 
-func unwrapLayer(key *KeyPair, label Label, packet []byte) *Layer {
-	layer := &Layer{Label: label, Packet: packet}
+func unwrapLayer(key *KeyPair, label Label, parcel Parcel) *Layer {
+	return unwrapAs(0, key, label, parcel)
+}
+
+func unwrapAs(rank int, key *KeyPair, label Label, parcel Parcel) *Layer {
+	layer := &Layer{Label: label, Packet: parcel.GetPacket(), Wrap: parcel.GetWrap(rank)}
 	UnwrapBatch(key, []*Layer{layer})
 	return layer
 }
@@ -46,7 +55,7 @@ func TestRoundTrip(t *testing.T) {
 	packet := envelope.Seal(testBody)
 	outer := unwrapLayer(middleKey, testRoute.Label, packet)
 	inner := unwrapLayer(exitKey, testRoute.Label, outer.Content)
-	if len(packet) != len(testBody)+2*LayerOverhead || outer.Instruction != (Instruction{500, 120 * time.Millisecond}) ||
+	if len(packet) != len(testBody)+2*(LayerOverhead+WrapsSize) || outer.Instruction != (Instruction{500, 120 * time.Millisecond}) ||
 		inner.Instruction != (Instruction{0, MaxDelay}) || !bytes.Equal(inner.Content, testBody) {
 		t.Fatalf("the layers are %+v and %+v", outer, inner)
 	}
@@ -89,7 +98,8 @@ func TestNoByteIsConstantOnAnyLink(t *testing.T) {
 }
 
 func TestFirstMixDropsEveryAlteration(t *testing.T) {
-	packet := must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)
+	parcel := must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)
+	packet := parcel.GetPacket()
 	layers := []*Layer{{Label: Label{78, true}, Packet: packet}, {Label: Label{77, false}, Packet: packet}}
 	for index := range packet {
 		altered := slices.Clone(packet)
@@ -100,7 +110,7 @@ func TestFirstMixDropsEveryAlteration(t *testing.T) {
 	if index := slices.IndexFunc(layers, func(layer *Layer) bool { return layer.IsAuthentic }); index >= 0 {
 		t.Fatalf("alteration %d is authentic", index)
 	}
-	if unwrapLayer(exitKey, testRoute.Label, packet).IsAuthentic || !unwrapLayer(middleKey, testRoute.Label, packet).IsAuthentic {
+	if unwrapLayer(exitKey, testRoute.Label, parcel).IsAuthentic || !unwrapLayer(middleKey, testRoute.Label, parcel).IsAuthentic {
 		t.Fatal("expected only the middle's key to open the packet, also after another key was tried")
 	}
 }
@@ -115,24 +125,58 @@ func TestLowOrderMixKeyIsRefused(t *testing.T) {
 
 // The standard library's HPKE passes the vectors of RFC 9180.
 func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
-	privateKey := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(middleKey.Private[:]))))
-	associatedData := []byte{0, 0, 0, 77, 1}
+	keys, route := [recipientCount]*KeyPair{middleKey, generateKeyPair(), generateKeyPair()}, testRoute
+	route.Middle.AlternativeKeys = [AlternativeCount][32]byte{keys[1].Public, keys[2].Public}
+	envelope := must(NewEnvelope(route, rand.Reader))
+	parcel := envelope.Seal(testBody)
+	for rank, key := range keys {
+		privateKey := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(key.Private[:]))))
+		ephemeralKey, info := parcel[:keySize], []byte("mixledger/onion/3")
+		recipient := must(hpke.NewRecipient(ephemeralKey, privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info))
+		seed := parcel.GetWrap(rank).xor(Wrap(must(recipient.Export("wrap", WrapSize))))
+		aead := must(chacha20poly1305.New(must(hkdf.Extract(sha256.New, seed[:], ephemeralKey))))
+		plaintext := must(aead.Open(nil, make([]byte, aead.NonceSize()), parcel.GetPacket()[keySize:], []byte{0, 0, 0, 77, 1}))
+		replyKey := ReplyKey(must(recipient.Export("reply", keySize)))
+		if !bytes.HasPrefix(plaintext, []byte{1, 244, 0, 120}) || replyKey != envelope.GetReplyKeys().middle[rank] {
+			t.Fatalf("rank %d: crypto/hpke opened %x, or exports another reply key", rank, plaintext)
+		}
+	}
+}
 
+func TestAnyAlternativesCarryARoundTripUnderKeysOfTheirOwn(t *testing.T) {
+	middles := [recipientCount]*KeyPair{middleKey, generateKeyPair(), generateKeyPair()}
+	exits := [recipientCount]*KeyPair{exitKey, generateKeyPair(), generateKeyPair()}
+	route := testRoute
+	route.Middle.AlternativeKeys = [AlternativeCount][32]byte{middles[1].Public, middles[2].Public}
+	route.Exit.AlternativeKeys = [AlternativeCount][32]byte{exits[1].Public, exits[2].Public}
+	envelope := must(NewEnvelope(route, rand.Reader))
+	parcel, keys, replyKeys := envelope.Seal(testBody), envelope.GetReplyKeys(), map[ReplyKey]bool{}
+	for middleRank, middle := range middles {
+		outer := unwrapAs(middleRank, middle, route.Label, parcel)
+		for exitRank, exit := range exits {
+			inner := unwrapAs(exitRank, exit, route.Label, outer.Content)
+			reply := inner.ReplyKey.Seal(inner.Content)
+			outer.ReplyKey.Mask(reply)
+			if body, _ := keys.Open(reply); !bytes.Equal(body, testBody) {
+				t.Fatalf("ranks %d and %d return %q", middleRank, exitRank, body)
+			}
+			replyKeys[outer.ReplyKey], replyKeys[inner.ReplyKey] = true, true
+		}
+		if unwrapAs((middleRank+1)%recipientCount, middle, route.Label, parcel).IsAuthentic {
+			t.Fatalf("rank %d opens the packet with another's wrap", middleRank)
+		}
+	}
+	if len(replyKeys) != 2*recipientCount {
+		t.Fatalf("%d reply keys are in use, expected one for each of %d mixes", len(replyKeys), 2*recipientCount)
+	}
+}
+
+// X25519 with a zero key gives zero, from which anybody could derive the pad.
+func TestWrapOfAMissingAlternativeRevealsNoSeed(t *testing.T) {
 	envelope := must(NewEnvelope(testRoute, rand.Reader))
-	packet := envelope.Seal(testBody)
-	recipient := must(hpke.NewRecipient(packet[:keySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte("mixledger/onion/2")))
-	plaintext, keys := must(recipient.Open(associatedData, packet[keySize:])), envelope.GetReplyKeys()
-	if !bytes.HasPrefix(plaintext, []byte{1, 244, 0, 120}) || !bytes.Equal(must(recipient.Export("reply", keySize)), keys.middle[:]) {
-		t.Fatalf("crypto/hpke opened %x, or exports another reply key", plaintext)
-	}
-
-	ephemeralKey, sender, err := hpke.NewSender(privateKey.PublicKey(), hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte("mixledger/onion/2"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	layer := unwrapLayer(middleKey, testRoute.Label, append(ephemeralKey, must(sender.Seal(associatedData, plaintext))...))
-	if !bytes.Equal(layer.Content, plaintext[instructionSize:]) || !bytes.Equal(must(sender.Export("reply", keySize)), layer.ReplyKey[:]) {
-		t.Fatalf("a layer of crypto/hpke unwrapped to %+v", layer)
+	layer, zero := &envelope.layers[0], new([keySize]byte)
+	if layer.wraps[0].xor(deriveRecipientKeys(zero, &layer.ephemeralKey, zero).pad) == layer.seed {
+		t.Fatal("the wrap is under a public pad")
 	}
 }
 
@@ -141,7 +185,7 @@ func BenchmarkUnwrap(b *testing.B) {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			layers := make([]*Layer, size)
 			for index := range layers {
-				layers[index] = &Layer{Label: testRoute.Label, Packet: must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)}
+				layers[index] = &Layer{Label: testRoute.Label, Packet: must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody).GetPacket()}
 			}
 			for b.Loop() {
 				UnwrapBatch(middleKey, layers)

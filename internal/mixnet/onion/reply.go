@@ -6,7 +6,7 @@ import (
 	"golang.org/x/crypto/chacha20"
 )
 
-// ReplyKey is one mix's key for the reply to one packet. It is used once, so the nonce is zero.
+// ReplyKey is one mix's key for the reply to one packet. It is used once, so the nonce is zero. Each alternative has its own.
 type ReplyKey [keySize]byte
 
 var zeroNonce [chacha20.NonceSize]byte
@@ -27,13 +27,19 @@ func (k *ReplyKey) Mask(reply []byte) {
 }
 
 // ReplyKeys is what a sender keeps until the reply arrives.
-type ReplyKeys struct{ middle, exit ReplyKey }
+type ReplyKeys struct{ middle, exit [recipientCount]ReplyKey }
 
 // Open returns the body of reply, or false if reply was altered or belongs to another envelope.
 // It does not modify reply.
 func (k *ReplyKeys) Open(reply []byte) (body []byte, ok bool) {
-	sealed := bytes.Clone(reply)
-	k.middle.Mask(sealed)
-	body, err := newAEAD((*[keySize]byte)(&k.exit)).Open(sealed[:0], zeroNonce[:], sealed, nil)
-	return body, err == nil
+	for _, middle := range k.middle {
+		sealed := bytes.Clone(reply)
+		middle.Mask(sealed)
+		for _, exit := range k.exit {
+			if body, err := newAEAD((*[keySize]byte)(&exit)).Open(nil, zeroNonce[:], sealed, nil); err == nil {
+				return body, true
+			}
+		}
+	}
+	return nil, false
 }

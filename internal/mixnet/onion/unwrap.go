@@ -5,15 +5,16 @@ import "github.com/bilvana/mixledger/internal/crypto/curve"
 // KeyPair is a mix key.
 type KeyPair struct{ Private, Public [32]byte }
 
-// Layer is one packet at one mix. The caller sets Label and Packet, and UnwrapBatch sets the rest.
+// Layer is one packet at one mix. The caller sets Label, Packet and Wrap, and UnwrapBatch sets the rest.
 type Layer struct {
 	Label  Label
 	Packet []byte
+	Wrap   Wrap
 
 	// IsAuthentic is false for a packet that was altered, is too short or was built for another key.
 	IsAuthentic bool
 	Instruction Instruction
-	// Content is the inner packet at a middle, and the body at an exit.
+	// Content is the inner Parcel at a middle, and the body at an exit.
 	Content  []byte
 	ReplyKey ReplyKey
 }
@@ -48,8 +49,9 @@ func (l *Layer) open(diffieHellman, recipientKey *[keySize]byte) {
 	if l.IsAuthentic = false; len(l.Packet) < LayerOverhead || curve.IsZero(diffieHellman) {
 		return
 	}
-	keys := deriveLayerKeys(diffieHellman, (*[keySize]byte)(l.Packet), recipientKey)
-	plaintext, err := newAEAD(&keys.key).Open(nil, keys.nonce[:], l.Packet[keySize:], l.Label.encode())
+	ephemeralKey := (*[keySize]byte)(l.Packet)
+	keys := deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey)
+	plaintext, err := newLayerAEAD(l.Wrap.xor(keys.pad), ephemeralKey).Open(nil, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
 	if err == nil {
 		l.IsAuthentic, l.ReplyKey = true, keys.reply
 		l.Instruction, l.Content = DecodeInstruction([instructionSize]byte(plaintext)), plaintext[instructionSize:]

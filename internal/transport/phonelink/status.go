@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 )
 
-// statusSize is the size of a status request and its response: type, random ID (4), flag (1) and height (8).
+// statusSize is the size of a status request and its response: type, random ID (4), flags (1) and height (8).
 const (
 	statusHeaderSize = 1 + 4
 	statusSize       = statusHeaderSize + 1 + 8
@@ -17,6 +17,8 @@ type PeerStatus struct {
 	Height uint64
 	// IsAvailable is set by an entry that accepts phones and is not isolated.
 	IsAvailable bool
+	// SilentPredecessorCount entries in a row before this one have just fallen silent.
+	SilentPredecessorCount uint8
 }
 
 // StatusRequest is the datagram that asks a validator of any layer for its PeerStatus.
@@ -41,7 +43,9 @@ func (r StatusRequest) ReadResponse(datagram []byte) (status PeerStatus, matches
 		return PeerStatus{}, false
 	}
 	fields := datagram[statusHeaderSize:]
-	return PeerStatus{IsAvailable: fields[0] == 1, Height: binary.BigEndian.Uint64(fields[1:])}, true
+	return PeerStatus{
+		IsAvailable: fields[0]&1 != 0, SilentPredecessorCount: fields[0] >> 1, Height: binary.BigEndian.Uint64(fields[1:]),
+	}, true
 }
 
 func (s *Server) answerStatus(received request) {
@@ -53,6 +57,9 @@ func (s *Server) answerStatus(received request) {
 	s.mutex.Unlock()
 	if !isIsolated && s.config.BuildHandshakeFrame() != nil {
 		response[statusHeaderSize] = 1
+	}
+	if s.config.CountSilentPredecessors != nil {
+		response[statusHeaderSize] |= byte(s.config.CountSilentPredecessors()) << 1
 	}
 	if s.config.GetHeight != nil {
 		binary.BigEndian.PutUint64(response[statusHeaderSize+1:], s.config.GetHeight())

@@ -66,7 +66,9 @@ type entrySelector struct {
 	searchAt    time.Time
 	// decideAt is when the phone moves to the standby: just before the next payload packet.
 	decideAt time.Time
-	refusal  error
+	// isolatedAt is when the entry last began to report its isolation.
+	isolatedAt time.Time
+	refusal    error
 
 	contentionState
 	silenceState
@@ -220,6 +222,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 		}
 		state.searchAt = now.Add(delay)
 	case searchIsolated:
+		state.isolatedAt = now
 		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
 	case searchBackups:
 		state.searchAt = now.Add(c.drawContentionDelay(now))
@@ -244,6 +247,11 @@ func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session)
 	}
 	rank := c.rankSession(candidate)
 	switch {
+	case candidate.linkKey == c.schedule.rescue.targetKey && c.needsRescue():
+		packet := c.schedule.rescue.packet
+		c.schedule.last, c.schedule.rescue = nil, rescueState{}
+		c.adoptSession(now, candidate)
+		c.rescuePayload(now, packet)
 	case rank == 0 && (state.mode == searchBackups || !c.isCurrentEntry(candidate.entry)), c.changesSocket(candidate):
 		c.adoptSession(now, candidate)
 	case rank < 0 || state.mode != searchBackups && (state.mode != searchIsolated || candidate.IsIsolated()):

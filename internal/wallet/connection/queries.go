@@ -22,6 +22,8 @@ const (
 	queryHeight
 	// queryPath checks that the largest datagrams pass over UDP, in both directions.
 	queryPath
+	// queryRescue asks whether the current entry has failed.
+	queryRescue
 )
 
 type statusQuery struct {
@@ -106,6 +108,12 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 	if !status.IsAvailable {
 		state.unavailable.Set(state.ranking[index])
 		return
+	}
+	if query.purpose == queryRescue {
+		if !c.isRescuer(state.ranking[index], status) {
+			return
+		}
+		c.schedule.rescue.targetKey = query.linkKey
 	}
 	sockets := primarySocket
 	if query.to.isFallback {

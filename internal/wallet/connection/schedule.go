@@ -38,6 +38,7 @@ type schedule struct {
 	lastSendTime, lastBoundaryAt time.Time
 	// lastSession carried the latest payload packet, until its slot's frame arrives.
 	lastSession *session
+	rescue      rescueState
 
 	loopAt, dropAt time.Time
 	// suspicion is the latest verified certificate of failed mixes, or nil.
@@ -65,6 +66,8 @@ type payloadPacket struct {
 	isPreparing   bool
 	requestNumber uint64
 	request       []byte
+	// isRescued means that it is sent again, for the second boundary.
+	isRescued bool
 	// frame is that of the last path.
 	frame      []byte
 	preparedAt time.Time
@@ -190,6 +193,11 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		// The entry accepts the packet until its first delay has passed. The phone uses the
 		// mean, because a deadline that followed the drawn delay would reveal it.
 		boundary := c.findBoundary(packet.slot, packet.boundaryAt)
+		if packet.isRescued {
+			boundary = c.getLateBoundary(packet)
+		} else {
+			c.schedule.rescue = rescueState{packet: packet, session: c.entries.current}
+		}
 		deadline = gridtimer.Latest(boundary.Add(c.getParameters().MeanHopDelay), now)
 	}
 	var exit chain.ValidatorID

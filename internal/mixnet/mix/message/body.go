@@ -17,7 +17,9 @@ const (
 
 	// InnerPacketSize is the size of a packet from a middle, and OuterPacketSize that of one to a middle.
 	InnerPacketSize = 1 + MaxRequestSize + onion.LayerOverhead
-	OuterPacketSize = InnerPacketSize + onion.LayerOverhead
+	OuterPacketSize = InnerPacketSize + onion.WrapsSize + onion.LayerOverhead
+	// ParcelSize is the size of what a sender gives the entry.
+	ParcelSize = OuterPacketSize + onion.WrapsSize
 	// ReplySize is the size of a reply on every link.
 	ReplySize = AnswerSize + onion.ReplyOverhead
 )

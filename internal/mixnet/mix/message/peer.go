@@ -18,6 +18,9 @@ const (
 	kindSuspicionRequest
 	kindProbe
 	kindReleaseRequest
+	kindResend
+	kindResendReplies
+	kindLateBatchNotice
 )
 
 const (
@@ -43,6 +46,12 @@ func (p Packet) Encode() []byte {
 		data[0] = kindBatchedPacket
 	}
 	return append(binary.BigEndian.AppendUint32(data, p.Label.Slot), p.Data...)
+}
+
+func checkPacketSize(reader *wire.Reader, packet []byte) {
+	if size := len(packet); size != OuterPacketSize && size != InnerPacketSize {
+		reader.Fail("packet has %d bytes, expected %d or %d", size, OuterPacketSize, InnerPacketSize)
+	}
 }
 
 // Reply answers the packet with CircuitID that the recipient sent.
@@ -87,7 +96,7 @@ func EncodeSuspicionRequest(request suspicion.Request) []byte {
 type Probe struct {
 	Slot        uint32
 	Instruction onion.Instruction
-	Packet      []byte
+	Packet      onion.Parcel
 }
 
 // Encode returns the message.
@@ -103,16 +112,14 @@ func (r ReleaseRequest) Encode() []byte {
 	return binary.BigEndian.AppendUint32([]byte{kindReleaseRequest}, r.Slot)
 }
 
-// DecodePeerMessage returns a Packet, Replies, Probe, ReleaseRequest, suspicion.Certificate or suspicion.Request that
-// aliases data.
+// DecodePeerMessage returns one of this package's messages between mixes, a suspicion.Certificate or a suspicion.Request.
+// The result aliases data.
 func DecodePeerMessage(data []byte) (decoded any, err error) {
 	reader := wire.NewReader(data)
 	switch kind := reader.Uint8(); kind {
 	case kindPacket, kindBatchedPacket:
 		packet := Packet{onion.Label{Slot: reader.Uint32(), IsBatched: kind == kindBatchedPacket}, reader.Rest()}
-		if size := len(packet.Data); size != OuterPacketSize && size != InnerPacketSize {
-			reader.Fail("packet has %d bytes, expected %d or %d", size, OuterPacketSize, InnerPacketSize)
-		}
+		checkPacketSize(reader, packet.Data)
 		decoded = packet
 	case kindReply, kindBundle:
 		replies := Replies{Label: onion.Label{Slot: reader.Uint32(), IsBatched: kind == kindBundle}, MessageCount: reader.Uint8()}
@@ -130,7 +137,13 @@ func DecodePeerMessage(data []byte) (decoded any, err error) {
 		var instruction [4]byte
 		slot := reader.Uint32()
 		reader.Fill(instruction[:])
-		decoded = Probe{slot, onion.DecodeInstruction(instruction), reader.Bytes(OuterPacketSize)}
+		decoded = Probe{slot, onion.DecodeInstruction(instruction), reader.Bytes(ParcelSize)}
+	case kindResend:
+		decoded = readResend(reader)
+	case kindResendReplies:
+		decoded = readResendReplies(reader)
+	case kindLateBatchNotice:
+		decoded = LateBatchNotice{reader.Uint32()}
 	default:
 		reader.Fail("unknown mix message kind %#x", kind)
 	}

@@ -50,7 +50,13 @@ func (s *Source) DrawDelays(view *chain.View, label onion.Label, middle, exit ch
 		return s.DrawExponential(view.Roster.Parameters.MeanHopDelay).Round(time.Millisecond)
 	}
 	drawHop := func(id chain.ValidatorID) onion.Hop {
-		return onion.Hop{Node: uint16(id), PublicKey: view.GetMixKey(id), Delay: drawDelay()}
+		hop := onion.Hop{Node: uint16(id), PublicKey: view.GetMixKey(id), Delay: drawDelay()}
+		if label.IsBatched {
+			for rank, alternative := range ListAlternatives(view.Roster, id, uint64(label.Slot)) {
+				hop.AlternativeKeys[rank] = view.GetMixKey(alternative)
+			}
+		}
+		return hop
 	}
 	return onion.Route{Label: label, EntryDelay: drawDelay(), Middle: drawHop(middle), Exit: drawHop(exit)}
 }

@@ -1,0 +1,122 @@
+package mix
+
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+)
+
+const (
+	// holdLead before the earliest hand-off, an exit lists the middles that it has not heard for missedRounds of their pings.
+	holdLead     = 50 * time.Millisecond
+	missedRounds = 2
+	// resendAnswerInterval bounds the calls of Config.Answer that resends can cause after the slot has settled.
+	resendAnswerInterval = 40 * time.Millisecond
+)
+
+// HandoffState is what failures in the current slot mean for an exit's hand-off. It does not depend on which packets are real.
+type HandoffState struct {
+	// IsHeld means that packets of a failed mix are on their way. It ends within a tenth of a slot of the hand-off time.
+	IsHeld bool
+	// ResendCount rises when resent packets have arrived, whose requests an earlier hand-off lacks.
+	ResendCount uint64
+}
+
+// handoffHold is an exit's evidence of failures in one slot.
+type handoffHold struct {
+	// awaited holds the silent middles, once isListed, and passed those whose final wave has arrived.
+	awaited, passed chain.Bitmap
+	isListed        bool
+	// lateEntries have announced a late batch.
+	lateEntries chain.Bitmap
+}
+
+// GetHandoffState returns the state as of the last call of Config.OnHandoffChange.
+func (m *Mixer) GetHandoffState() HandoffState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.handoff
+}
+
+func (m *Mixer) queueAtExit(resend message.Resend, received *receivedResend) {
+	if resend.IsFinal {
+		m.getSlotState(m.currentSlot).hold.passed.Set(resend.Failed)
+	}
+	if len(resend.Items) > 0 {
+		m.exit.resends = append(m.exit.resends, received)
+		m.exit.resendCount++
+	}
+}
+
+func (m *Mixer) handleLateBatchNotice(from chain.ValidatorID, notice message.LateBatchNotice) {
+	if uint64(notice.Slot) == m.currentSlot && m.getLayer(from) == chain.LayerEntry {
+		m.getSlotState(m.currentSlot).hold.lateEntries.Set(from)
+	}
+}
+
+// answerResends answers the packets that have arrived since the slot settled. It returns when to call it again, or zero.
+func (m *Mixer) answerResends(now time.Time, answer AnswerFunc) time.Time {
+	if len(m.exit.resends) > 0 && now.Before(m.exit.nextResendAnswer) {
+		return m.exit.nextResendAnswer
+	}
+	m.answerDeliveries(answer)
+	for _, received := range m.exit.resends {
+		m.answerResend(received)
+		m.exit.nextResendAnswer = now.Add(resendAnswerInterval)
+	}
+	m.exit.resends = nil
+	return time.Time{}
+}
+
+// advanceHandoffHold publishes the HandoffState and returns the next deadline.
+func (m *Mixer) advanceHandoffHold(now time.Time) time.Time {
+	isHeld, deadline := m.evaluateHold(now, &m.getSlotState(m.currentSlot).hold)
+	next := HandoffState{isHeld, m.exit.resendCount}
+	m.mutex.Lock()
+	previous := m.handoff
+	m.handoff = next
+	m.mutex.Unlock()
+	if next != previous && m.config.OnHandoffChange != nil {
+		m.config.OnHandoffChange()
+	}
+	return deadline
+}
+
+func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, deadline time.Time) {
+	start, offset, mixes := m.getSlotStart(m.currentSlot), m.getParameters().HandoffOffset, m.listMixes()
+	if listAt := start.Add(offset - holdLead); now.Before(listAt) {
+		return false, listAt
+	}
+	if !hold.isListed && mixes.Has(m.state.Self) {
+		hold.awaited = m.selectRouted(chain.LayerMiddle, mixes).Subtract(m.suspects)
+	}
+	hold.isListed = true
+	for id := range hold.awaited.All() {
+		if now.Sub(m.config.Links.GetLastHeard(id)) < missedRounds*fastRoundTicks*watchTick {
+			hold.awaited.Clear(id)
+		}
+	}
+	// The exits of a network without alternatives would wait in vain.
+	hasAlternatives := len(m.getRoster().ListRegularMixes(chain.LayerMiddle)) > 1
+	var wait time.Duration
+	if hold.awaited.Subtract(hold.passed) != (chain.Bitmap{}) && hasAlternatives {
+		wait = m.getHoldDuration(hold.awaited.Count(), chain.LayerMiddle)
+	}
+	if lateCount := hold.lateEntries.Count(); lateCount > 0 {
+		wait = max(wait, m.getHoldDuration(lateCount, chain.LayerEntry))
+	}
+	endAt := start.Add(max(offset, m.GetDrainTime()) + wait)
+	if wait == 0 || !now.Before(endAt) {
+		return false, time.Time{}
+	}
+	return true, gridtimer.Earliest(endAt, now.Add(watchTick))
+}
+
+func (m *Mixer) getHoldDuration(failureCount, layer int) time.Duration {
+	if m.isFew(failureCount, layer) {
+		return m.getBriefWait()
+	}
+	return 2 * m.getBriefWait()
+}
