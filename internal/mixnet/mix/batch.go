@@ -12,7 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
-// lateCommitPercent of a slot is how long an entry waits for the commit of a block that has been executed.
+// lateCommitPercent of a slot is how long an entry waits for a commit under heavy load, unless the chain is halted.
 const lateCommitPercent = 140
 
 // replyBatch collects the replies to one slot's batched packets at a middle or an entry.
@@ -75,11 +75,6 @@ func (m *Mixer) selectRouted(layer int, usable chain.Bitmap) chain.Bitmap {
 	return cmp.Or(members.Intersect(usable), members)
 }
 
-// isHalfComplete reports whether half of the bundles had arrived soon enough to time out before deadline.
-func (b *replyBatch) isHalfComplete(deadline time.Time) bool {
-	return !b.timeoutAt.IsZero() && b.timeoutAt.Before(deadline)
-}
-
 // listPending returns the mixes that the batch still waits for.
 func (m *Mixer) listPending(batch *replyBatch) chain.Bitmap {
 	// A mix that a block of this slot makes live got no bundles, so it would only time out.
@@ -118,6 +113,7 @@ func (m *Mixer) advanceBatches(now time.Time) (deadline time.Time) {
 			m.bundleRecords.Get(id).hasMissed = !state.batch.timeoutAt.IsZero()
 			m.chargeWait(now, &state.batch, id)
 		}
+		m.lastBatchSize = len(state.batch.circuits)
 		state.batch.circuits, state.batch.transfers, state.batch.isReleased = nil, nil, true
 		clear(state.batch.unresent)
 		maps.DeleteFunc(state.circuits, func(_ circuitKey, upstream *circuit) bool { return upstream.label.IsBatched })
@@ -147,7 +143,7 @@ func (m *Mixer) getReleaseTime(now time.Time, slot uint64, batch *replyBatch, la
 		// The replies are useless without their block's certificate.
 		earliest = start.Add(parameters.AnswerDeadline + parameters.ReplyDrain/2)
 		// A large block may commit after the answer deadline. Its replies are then worth more than a punctual beacon.
-		if m.executed.Slot == slot && m.executed.Height > m.state.Proof.Header.Height || batch.isHalfComplete(start.Add(parameters.AnswerDeadline+timeout)) {
+		if m.state.Proof.Header.Height > 0 && m.state.Proof.Header.Slot+1 == slot && m.getReplyDrain() > parameters.ReplyDrain {
 			earliest = start.Add(parameters.BlockInterval * lateCommitPercent / 100)
 		}
 	}

@@ -122,9 +122,11 @@ type Mixer struct {
 
 	// The fields below belong to the goroutine of Run.
 	inputs
-	limits        *quotas
-	random        *route.Source
-	slots         map[uint64]*slotState
+	limits *quotas
+	random *route.Source
+	slots  map[uint64]*slotState
+	// lastBatchSize is the number of replies in the last released batch.
+	lastBatchSize int
 	currentSlot   uint64
 	statistics    Statistics
 	entry         entry

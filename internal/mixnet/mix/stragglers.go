@@ -13,7 +13,7 @@ import (
 const (
 	// One in stragglerDivisor mixes of a layer, and at least one, count as stragglers once all others have delivered.
 	stragglerDivisor = 16
-	// A mix waits for one straggler this share of ReplyDrain per slot, on average.
+	// A mix waits for one straggler this share of the reply drain per slot, on average.
 	stragglerAllowancePercent = 28
 	// Faulty exits can make an honest middle late, and it must not lose its replies for that. So once its debt exceeds
 	// this share, entries ask it to release, and it then stops waiting for those exits.
@@ -55,7 +55,7 @@ func (m *Mixer) getStragglerDeadline(
 		record := m.bundleRecords.Get(id)
 		wait := m.getBatchTimeout() - record.debt
 		if record.hasMissed {
-			wait = m.getParameters().ReplyDrain * missedAllowancePercent / 100
+			wait = m.getReplyDrain() * missedAllowancePercent / 100
 		}
 		if batch.failed.Has(id) && m.detector.silent.Has(id) && m.isFew(batch.failed.Count(), m.getLayer(id)) {
 			wait = min(wait, m.getBriefWait())
@@ -67,7 +67,7 @@ func (m *Mixer) getStragglerDeadline(
 
 func (m *Mixer) requestReleases(now time.Time, slot uint64, stragglers chain.Bitmap) {
 	for id := range stragglers.All() {
-		isInDebt := m.bundleRecords.Get(id).debt > m.getParameters().ReplyDrain*releaseRequestPercent/100
+		isInDebt := m.bundleRecords.Get(id).debt > m.getReplyDrain()*releaseRequestPercent/100
 		if isInDebt && m.getLayer(id) == chain.LayerMiddle {
 			m.sendAt(now, id, message.ReleaseRequest{Slot: uint32(slot)})
 		}
@@ -91,7 +91,7 @@ func (m *Mixer) isReleaseRequested(batch *replyBatch) bool {
 
 // chargeWait ends the wait for the bundle of id.
 func (m *Mixer) chargeWait(now time.Time, batch *replyBatch, id chain.ValidatorID) {
-	record, allowance := m.bundleRecords.Get(id), m.getParameters().ReplyDrain*stragglerAllowancePercent/100
+	record, allowance := m.bundleRecords.Get(id), m.getReplyDrain()*stragglerAllowancePercent/100
 	if batch.stragglers.Has(id) {
 		record.debt += now.Sub(batch.stragglersSince)
 	}
@@ -101,9 +101,16 @@ func (m *Mixer) chargeWait(now time.Time, batch *replyBatch, id chain.ValidatorI
 // getBatchTimeout counts from when half of the bundles have arrived, so it holds at any load. An entry's is longer,
 // since it includes a middle's.
 func (m *Mixer) getBatchTimeout() time.Duration {
-	timeout := m.getParameters().ReplyDrain
+	timeout := m.getReplyDrain()
 	if m.getLayer(m.state.Self) == chain.LayerEntry {
 		return timeout + timeout/2
 	}
 	return timeout
+}
+
+// getReplyDrain lengthens ReplyDrain once a batch takes a noticeable time to upload. The blocks are then large too, and
+// honest exits differ by a second in when they have executed one.
+func (m *Mixer) getReplyDrain() time.Duration {
+	drain := m.getParameters().ReplyDrain
+	return drain + 2*max(0, m.computeUplinkTime(m.lastBatchSize*message.ReplySize)-drain/6)
 }
