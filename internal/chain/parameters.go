@@ -60,7 +60,7 @@ func GetDefaultParameters(schedule Schedule) Parameters {
 		HandoffOffset:     1150 * time.Millisecond,
 		AnswerDeadline:    8 * time.Second,
 		ReplyDrain:        1500 * time.Millisecond,
-		PhoneLoopInterval: 5 * time.Minute,
+		PhoneLoopInterval: 20 * time.Minute,
 		NodeLoopInterval:  2 * time.Second,
 		UnconfirmedAfter:  time.Minute,
 		CollectorCount:    3,

@@ -22,8 +22,9 @@ const (
 	// exit cannot be distinguished from a slow one, so it can add the grace period to every slot.
 	minGrace = MaxStragglerDelay + 100*time.Millisecond
 	maxGrace = time.Second
-	// If more than one in failedExitDivisor exits is missing, no single faulty one is the cause.
-	failedExitDivisor = 16
+	// If more than one in failedExitDivisor exits has started and not finished, no single faulty one is the cause. The
+	// wait then lasts failoverGrace, in which their alternatives send supplements.
+	failedExitDivisor, failoverGrace = 16, 800 * time.Millisecond
 	// majorityTimeout ends the wait for half of the exits.
 	majorityTimeout = 3 * time.Second
 
@@ -58,8 +59,8 @@ type Collector struct {
 	rangeIndex int
 	countDrops DropCounter
 
-	senders       map[chain.ValidatorID]*sender
-	completeExits chain.Bitmap
+	senders                     map[chain.ValidatorID]*sender
+	startedExits, completeExits chain.Bitmap
 	// incompleteCount counts the senders outside the plan's exits that have started and not finished.
 	incompleteCount int
 	// deadline is zero until half of the exits are complete.
@@ -79,7 +80,9 @@ func (c *Collector) HandleFragment(from chain.ValidatorID, fragment *protocol.Ha
 	if s == nil {
 		s = &sender{offsets: make(map[int]bool)}
 		c.senders[from] = s
-		if !c.plan.Exits.Has(from) {
+		if c.plan.Exits.Has(from) {
+			c.startedExits.Set(from)
+		} else {
 			c.incompleteCount++
 		}
 	}
@@ -127,9 +130,8 @@ func (c *Collector) GetDeadline(now, dueAt time.Time) time.Time {
 		// If the first half was slow, the cause delays the exits with a quarter of the uplink rate four times as much.
 		c.deadline = gridtimer.Latest(now, dueAt).Add(min(max(3*now.Sub(dueAt), minGrace), maxGrace))
 	}
-	// The alternatives of exits that have just failed need this long to send their supplements.
-	if exitCount := c.plan.Exits.Count(); exitCount-c.completeExits.Count() > max(1, exitCount/failedExitDivisor) {
-		return gridtimer.Latest(c.deadline, dueAt.Add(maxGrace))
+	if c.startedExits.Subtract(c.completeExits).Count() > max(1, c.plan.Exits.Count()/failedExitDivisor) {
+		return gridtimer.Latest(c.deadline, dueAt.Add(failoverGrace))
 	}
 	return c.deadline
 }

@@ -34,7 +34,8 @@ type Handoff struct {
 	Offset       int // of Transactions in the whole hand-off
 	Size         int // of the whole hand-off
 	Transactions []byte
-	// IsSupplement marks transactions that a failed mix delayed until after the hand-off. No builder waits for them.
+	// IsSupplement marks transactions that a failed mix delayed until after the hand-off. An empty supplement
+	// announces the hand-off, and is not padded.
 	IsSupplement bool
 }
 
@@ -46,6 +47,9 @@ func (h *Handoff) appendTo(buffer []byte) []byte {
 	buffer = appendInteger(h.appendPosition(buffer), h.RangeIndex)
 	buffer = wire.AppendSized(appendInteger(appendInteger(buffer, h.Offset), h.Size), h.Transactions)
 	buffer = wire.AppendBool(buffer, h.IsSupplement)
+	if h.IsSupplement && len(h.Transactions) == 0 {
+		return buffer
+	}
 	return append(buffer, make([]byte, -len(buffer)&(HandoffAlignment-1))...)
 }
 

@@ -15,9 +15,9 @@ type handoffSender struct {
 	mempool *mempool.Mempool
 	actions *mempool.PendingActions
 
-	hasSentCapacity bool
-	sentReport      *chain.Bitmap
-	announcedDelay  time.Duration
+	hasSentCapacity, hasAnnounced bool
+	sentReport                    *chain.Bitmap
+	announcedDelay                time.Duration
 	// handoffs holds the fragments of each range, and is nil before the hand-off.
 	handoffs [][]*protocol.Handoff
 	// resent holds the ranges that have gone to the proposer.
@@ -37,6 +37,7 @@ func (s *handoffSender) advance() {
 		})
 	}
 	s.sendReport()
+	s.announceHandoff()
 	// Only Advance hands off, so the caller can submit the latest transactions just before it.
 	if s.plan == nil || s.handoffs == nil && (s.clock.mix.IsHeld || !s.clock.isDue(s.getDueTime())) {
 		return
@@ -57,6 +58,22 @@ func (s *handoffSender) advance() {
 	}
 	s.resent = s.takenOver
 	s.sendSupplements()
+}
+
+// announceHandoff tells the builders that this exit still runs. If it fails from now on, its packets reach its alternatives
+// too late for the usual grace period.
+func (s *handoffSender) announceHandoff() {
+	const announcementLead = 350 * time.Millisecond
+	if s.hasAnnounced || s.plan == nil || !s.plan.Exits.Has(s.self) || !s.clock.hasReached(s.getDueTime().Add(-announcementLead)) {
+		return
+	}
+	s.hasAnnounced = true
+	if !s.clock.now.Before(s.getDueTime()) { // The hand-off itself follows at once.
+		return
+	}
+	for index, r := range s.plan.Ranges {
+		s.outbox.send(r.Builder, PriorityVote, &protocol.Handoff{Position: s.position, RangeIndex: index, IsSupplement: true})
+	}
 }
 
 // sendSupplements follows the hand-off with the transactions that have been resent to this exit since.

@@ -114,7 +114,9 @@ func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
 	exits, earliest := n.listOtherExits(1), n.getSlotTime(n.genesis.Parameters.HandoffOffset)
 	var sentAt time.Time
 	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
-		if from == exits[0] && message.GetKind() == protocol.KindHandoff && sentAt.IsZero() {
+		fragment, isHandoff := message.(*protocol.Handoff)
+		isAnnouncement := isHandoff && fragment.IsSupplement && len(fragment.Transactions) == 0
+		if from == exits[0] && isHandoff && !isAnnouncement && sentAt.IsZero() {
 			sentAt = n.now
 		}
 		return true
@@ -122,5 +124,29 @@ func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
 	n.runBlocks(1)
 	if delay := sentAt.Sub(earliest); delay < 0 || delay > 200*time.Millisecond {
 		t.Errorf("with a plan that precedes the slot the hand-off came %v after the hand-off offset, expected 0 to 200 ms", delay)
+	}
+}
+
+func TestHeldHandoffsAndSupplementsReachTheirBlock(t *testing.T) {
+	n := startNetwork(t, 30)
+	n.runBlocks(1)
+	exits, offset := n.listOtherExits(4), n.genesis.Parameters.HandoffOffset
+	held, alternative := n.nodes[exits[0]], n.nodes[exits[1]]
+	n.scheduleEvent(n.getSlotTime(offset-10*time.Millisecond), func() {
+		n.nodes[exits[2]].stop()
+		n.nodes[exits[3]].stop()
+	})
+	n.scheduleEvent(n.getSlotTime(offset-50*time.Millisecond), func() { held.SetMixState(n.now, MixState{IsHeld: true}) })
+	n.scheduleEvent(n.getSlotTime(offset+500*time.Millisecond), func() {
+		held.Submit(n.now, [][]byte{n.signPayment(0, 1)})
+		held.SetMixState(n.now, MixState{})
+	})
+	n.scheduleEvent(n.getSlotTime(offset+600*time.Millisecond), func() {
+		alternative.Submit(n.now, [][]byte{n.signPayment(1, 1)})
+		alternative.SetMixState(n.now, MixState{ResendCount: 1})
+	})
+	n.runBlocks(1)
+	if stages := n.nodes[0].GetStatus().Stages; stages.TransactionCount != 2 {
+		t.Fatalf("stages are %+v, expected 2 transactions", stages)
 	}
 }

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// holdLead before the earliest hand-off, an exit lists the middles that it has not heard for missedRounds of their pings.
-	holdLead     = 50 * time.Millisecond
-	missedRounds = 2
+	// holdLead before the earliest hand-off, an exit lists the middles that it has not heard for maxPingGap,
+	// which exceeds a round of pings and one repeat.
+	holdLead   = 50 * time.Millisecond
+	maxPingGap = (fastRoundTicks+repeatTicks)*watchTick + holdLead
 	// resendAnswerInterval bounds the calls of Config.Answer that resends can cause after the slot has settled.
 	resendAnswerInterval = 40 * time.Millisecond
 )
@@ -94,7 +95,7 @@ func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, dea
 	}
 	hold.isListed = true
 	for id := range hold.awaited.All() {
-		if now.Sub(m.config.Links.GetLastHeard(id)) < missedRounds*fastRoundTicks*watchTick {
+		if now.Sub(m.config.Links.GetLastHeard(id)) < maxPingGap {
 			hold.awaited.Clear(id)
 		}
 	}

@@ -53,8 +53,11 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 	// After a pause of this process, the answers may still be in its socket.
 	hasPaused := !detector.nextTick.IsZero() && now.Sub(detector.nextTick) > 2*watchTick
 	detector.nextTick = tickAt.Add(watchTick)
-	isRoundStart := tick%slowRoundTicks == 0 ||
-		tick%fastRoundTicks == 0 && (tickAt.Sub(start) <= m.getParameters().HandoffOffset || m.isLateInSlot(now))
+	// One round reaches the exits as they hand off, and finds all that have failed to.
+	sinceHandoff := tick - int((m.getParameters().HandoffOffset-watchTick/2)/watchTick)
+	isRoundStart := sinceHandoff%slowRoundTicks == 0 ||
+		sinceHandoff%fastRoundTicks == 0 && (sinceHandoff < 0 || m.isLateInSlot(now))
+	stragglers := m.getSlotState(m.currentSlot).batch.stragglers
 	for id := range watched.Union(detector.silent).All() {
 		pingedAt := detector.pingedAt.Get(id)
 		if hasPaused || !links.GetLastHeard(id).Before(*pingedAt) {
@@ -63,7 +66,7 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 		}
 		switch elapsed := tickAt.Sub(*pingedAt) + watchTick/2; {
 		case !watched.Has(id):
-		case pingedAt.IsZero() && isRoundStart:
+		case pingedAt.IsZero() && (isRoundStart || stragglers.Has(id)):
 			*pingedAt = now
 			links.Ping(id)
 		case pingedAt.IsZero() || elapsed < repeatTicks*watchTick:

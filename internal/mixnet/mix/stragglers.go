@@ -57,12 +57,18 @@ func (m *Mixer) getStragglerDeadline(
 		if record.hasMissed {
 			wait = m.getReplyDrain() * missedAllowancePercent / 100
 		}
-		if batch.failed.Has(id) && m.detector.silent.Has(id) && m.isFew(batch.failed.Count(), m.getLayer(id)) {
-			wait = min(wait, m.getBriefWait())
+		if m.isLoneAndUnheard(batch, id) {
+			wait = min(wait, m.getBriefWait()+m.getReplyDrain()-m.getParameters().ReplyDrain)
 		}
 		deadline = gridtimer.Latest(deadline, batch.stragglersSince.Add(wait))
 	}
 	return deadline
+}
+
+// isLoneAndUnheard reports whether straggler id has answered no ping, and may be the only operator to have failed.
+func (m *Mixer) isLoneAndUnheard(batch *replyBatch, id chain.ValidatorID) bool {
+	return m.config.Links != nil && m.isFew(batch.failed.Union(batch.stragglers).Count(), m.getLayer(id)) &&
+		m.config.Links.GetLastHeard(id).Before(batch.stragglersSince)
 }
 
 func (m *Mixer) requestReleases(now time.Time, slot uint64, stragglers chain.Bitmap) {

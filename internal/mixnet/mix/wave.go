@@ -155,7 +155,7 @@ func (m *Mixer) hasReturned(now time.Time, sent *wave) bool {
 		}
 	}
 	if sent.timeoutAt.IsZero() && 2*openCount <= len(sent.transfers) {
-		sent.timeoutAt = now.Add(m.getParameters().ReplyDrain * waveTimeoutPercent / 100)
+		sent.timeoutAt = now.Add(m.getReplyDrain() * waveTimeoutPercent / 100)
 	}
 	return openCount == 0 || !sent.timeoutAt.IsZero() && !now.Before(sent.timeoutAt)
 }

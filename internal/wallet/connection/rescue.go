@@ -80,7 +80,9 @@ func (c *Connection) advanceRescue(now time.Time) time.Time {
 	if !now.Before(rescue.nextAt) {
 		sockets, _ := c.selectSockets(now)
 		for _, id := range c.listRescuers() {
-			c.queryEntry(id, queryRescue, sockets)
+			if !current.IsIsolated() || !c.entries.unavailable.Has(id) {
+				c.queryEntry(id, queryRescue, sockets)
+			}
 		}
 		rescue.roundCount++
 		rescue.nextAt = now.Add(max(current.Timeout(), minRescueInterval))
