@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -18,6 +19,7 @@ type handoffSender struct {
 	hasSentCapacity, hasAnnounced bool
 	sentReport                    *chain.Bitmap
 	announcedDelay                time.Duration
+	plannedAt                     time.Time // when the plan arrived
 	// handoffs holds the fragments of each range, and is nil before the hand-off.
 	handoffs [][]*protocol.Handoff
 	// resent holds the ranges that have gone to the proposer.
@@ -37,6 +39,9 @@ func (s *handoffSender) advance() {
 		})
 	}
 	s.sendReport()
+	if s.plan != nil && s.plannedAt.IsZero() {
+		s.plannedAt = s.clock.now
+	}
 	s.announceHandoff()
 	// Only Advance hands off, so the caller can submit the latest transactions just before it.
 	if s.plan == nil || s.handoffs == nil && (s.clock.mix.IsHeld || !s.clock.isDue(s.getDueTime())) {
@@ -68,9 +73,6 @@ func (s *handoffSender) announceHandoff() {
 		return
 	}
 	s.hasAnnounced = true
-	if !s.clock.now.Before(s.getDueTime()) { // The hand-off itself follows at once.
-		return
-	}
 	for index, r := range s.plan.Ranges {
 		s.outbox.send(r.Builder, PriorityVote, &protocol.Handoff{Position: s.position, RangeIndex: index, IsSupplement: true})
 	}
@@ -108,7 +110,10 @@ func (s *handoffSender) getDueTime() time.Time {
 	if !s.peers.exits.Has(s.self) {
 		return s.schedule.getSlotStart().Add(s.parameters.HandoffOffset / 2)
 	}
-	return s.schedule.getDelayedHandoffTime(min(max(s.announcedDelay, s.handoffDelay), s.handoffDelay+mempool.MaxStragglerDelay))
+	// headStart keeps that order when the plan arrives after both times.
+	const headStart = 40 * time.Millisecond
+	delay := min(max(s.announcedDelay, s.handoffDelay), s.handoffDelay+mempool.MaxStragglerDelay)
+	return gridtimer.Latest(s.schedule.getDelayedHandoffTime(delay), s.plannedAt.Add(headStart))
 }
 
 func (s *handoffSender) sendFragments(builder chain.ValidatorID, fragments []*protocol.Handoff) {
