@@ -77,8 +77,9 @@ func (c call) readBlocks(firstHeight uint64) ([]Block, error) {
 		record, err := c.backend.ReadRecord(height)
 		if err != nil && len(blocks) == 0 {
 			return nil, err
-		} else if err != nil {
-			break
+		}
+		if err != nil {
+			return blocks, nil //nolint:nilerr // The caller's next request starts at height, and gets the error.
 		}
 		blocks = append(blocks, Block{Proof: record.Proof, Extension: record.Extension, Actions: record.Actions, Body: record.Body})
 		size += len(record.Actions) + len(record.Body)
