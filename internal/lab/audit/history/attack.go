@@ -3,8 +3,10 @@ package history
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
 )
 
@@ -80,19 +82,22 @@ func (e *episode) observePayment(a *attack, p *payment) {
 	if a.Entry && e.Condition.Paths == PathsFixedPerPayment && len(p.realPackets) > 1 {
 		e.observeRepeatedMiddles(a)
 	}
-	middleCount := e.countMixes(a.MiddleShare)
 	for index, c := range p.realPackets {
-		if !c.isDelivered || c.exit >= e.countMixes(a.ExitShare) {
+		opensOuter, opensInner := e.findOpenedLayers(a, c.packet)
+		if !c.isDelivered || !opensInner {
 			if c.executedCount > 0 {
 				e.schedule.observeBlock(e, a, c)
 			}
 			continue
 		}
 		// A malicious middle links the exit's packet to its entry. The reply crosses the same middle, so it adds no second chance.
-		if c.middle < middleCount {
+		if opensOuter {
 			a.belief.ScaleGroup(a.owner%e.LayerSize, 1/excluded)
 		}
-		e.schedule.observeExit(e, a, c, c.middle < middleCount)
+		if opensOuter && a.Entry {
+			a.belief.ScalePhone(a.owner, 1/excluded)
+		}
+		e.schedule.observeExit(e, a, c, opensOuter)
 		if e.Condition.OmitsMissingReplies && e.Threat.ReplyDropShare > 0 {
 			e.observeMissingReplies(a)
 		}
@@ -100,6 +105,19 @@ func (e *episode) observePayment(a *attack, p *payment) {
 			e.attemptEviction(a)
 		}
 	}
+}
+
+// findOpenedLayers returns which layers of p the adversary can remove. Whoever holds a packet can show it to any of its
+// alternatives, without a trace. That is all that a mix could gain by choosing among them or by faking a failure.
+func (e *episode) findOpenedLayers(a *attack, p packet) (opensOuter, opensInner bool) {
+	runsRecipient := func(layer, number int, share float64, holdsPacket bool) bool {
+		if holdsPacket || a.SilencesMixes {
+			number = slices.Min(e.listRecipients(layer, number, p.slot))
+		}
+		return number < e.countMixes(share)
+	}
+	opensOuter = runsRecipient(chain.LayerMiddle, p.middle, a.MiddleShare, a.Entry)
+	return opensOuter, runsRecipient(chain.LayerExit, p.exit, a.ExitShare, opensOuter)
 }
 
 // observeRepeatedMiddles uses that an entry sees which phones begin to repeat a middle, and so are paying.

@@ -30,6 +30,8 @@ const (
 	// meshTransit is the mean time on the links from the entry to the exit.
 	meshTransit = 120 * time.Millisecond
 	noBlock     = math.MaxInt
+	// Entries find a middle that was dead at the boundary resendOffset after it, and its wave leaves waveTime later.
+	resendOffset, waveTime = 700 * time.Millisecond, 160 * time.Millisecond
 )
 
 var homeProfile, _ = netem.LookupProfile("home") // The profile is built in.
@@ -121,12 +123,44 @@ func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 	}
 	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.EntryDelay)
 	p.isForwarded = inTime && arrival < never/2
-	p.isDelivered = p.isForwarded && !e.isMiddleDead(p.middle, slot)
 	p.entryDeparture = departure.Sub(timeOrigin)
 	p.middleArrival = p.entryDeparture + e.drawTransit()
 	p.middleDeparture = p.middleArrival + drawn.Middle.Delay
 	p.exitArrival = p.middleDeparture + e.drawTransit()
 	p.ready = p.exitArrival + drawn.Exit.Delay
+	return e.failOver(p)
+}
+
+// listRecipients returns the mix of layer with the given number, followed by its alternatives.
+func (e *episode) listRecipients(layer, number, slot int) []int {
+	recipients := []int{number}
+	if e.Condition.HasNoAlternatives || e.Schedule != chain.ScheduleSlotted {
+		return recipients
+	}
+	id := chain.ValidatorID(number*chain.LayerCount + layer - 1)
+	for _, alternative := range route.ListAlternatives(e.view.Roster, id, uint64(e.index*maxPackets+slot)) {
+		recipients = append(recipients, int(alternative)/chain.LayerCount)
+	}
+	return recipients
+}
+
+// failOver decides whether p is delivered. A packet for a dead middle leaves its first live alternative in a wave.
+func (e *episode) failOver(p packet) packet {
+	p.isDelivered = p.isForwarded && !e.isMiddleDead(p.middle, p.slot)
+	if !p.isForwarded || p.isDelivered || e.Condition.AreMiddlesDropping {
+		return p
+	}
+	for _, middle := range e.listRecipients(chain.LayerMiddle, p.middle, p.slot) {
+		if !e.isMiddleDead(middle, p.slot) {
+			resentAt := e.getSlotStart(p.slot) + resendOffset
+			p.middle, p.isDelivered = middle, true
+			p.middleArrival, p.middleDeparture = resentAt+e.drawTransit(), resentAt+waveTime
+			p.middleArrival = min(p.middleArrival, p.middleDeparture-time.Millisecond)
+			p.exitArrival = p.middleDeparture + e.drawTransit()
+			p.ready = p.exitArrival
+			break
+		}
+	}
 	return p
 }
 
@@ -139,7 +173,7 @@ func (e *episode) choosePath(p *payment, pool *route.ExitPool, fresh packet) pac
 		fresh.exit = int(exit) / chain.LayerCount
 	case paths == PathsFixedPerPayment && len(p.realPackets) > 0:
 		fresh.middle, fresh.exit = p.realPackets[0].middle, p.realPackets[0].exit
-		fresh.isDelivered = fresh.isForwarded && !e.isMiddleDead(fresh.middle, fresh.slot)
+		fresh = e.failOver(fresh)
 	}
 	if s := e.slots[fresh.slot]; s != nil {
 		s.attacked[p.phone] = fresh

@@ -104,6 +104,7 @@ func ListExperiments() (experiments []Experiment) {
 	} {
 		add(chain.ScheduleSlotted, condition, Experiment{Adversaries: []Adversary{ledgerReader, newMixOperator(0.3, "")}})
 	}
+	experiments = append(experiments, listFailoverExperiments()...)
 	for paths := range pathsCount {
 		name := "paths: " + paths.String()
 		withholdingColluder := passiveColluder
@@ -112,7 +113,7 @@ func ListExperiments() (experiments []Experiment) {
 			Experiment{Threat: Threat{ReplyDropShare: 0.1}, Adversaries: []Adversary{{Name: "10% of the exits drop payments"}}})
 		add(chain.ScheduleSlotted, Condition{Name: name + ", layer loss", Paths: paths, DeadMiddleShare: 0.25},
 			Experiment{Adversaries: []Adversary{linkObserver}})
-		add(chain.ScheduleSlotted, Condition{Name: name + ", dropping middles", Paths: paths, DeadMiddleShare: 0.1, DeadMiddleSlots: 10},
+		add(chain.ScheduleSlotted, Condition{Name: name + ", dropping middles", Paths: paths, DeadMiddleShare: 0.1, DeadMiddleSlots: 10, AreMiddlesDropping: true},
 			Experiment{Adversaries: []Adversary{linkObserver}})
 	}
 	add(chain.ScheduleSlotted, Condition{Name: "alternatives"},
@@ -125,5 +126,26 @@ func ListExperiments() (experiments []Experiment) {
 		newThreatExperiment("observer of phones that are online 60%, batches of 7", Threat{OfflineShare: 0.4, BatchSize: 7}),
 		newThreatExperiment("observer of phones that are online 60%, cohorts of 1,000, 1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.01}),
 		newThreatExperiment("observer of phones that are online 60%, cohorts of 1,000, 0.1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.001}))
+	return experiments
+}
+
+// listFailoverExperiments compares onions with and without alternative mixes.
+func listFailoverExperiments() (experiments []Experiment) {
+	silencer := newMixOperator(0.3, ", silencing honest ones")
+	silencer.SilencesMixes = true
+	colluder := Adversary{
+		Name: "the phone's entry with 10% of the mixes", Ledger: true, Entry: true, ExitShare: 0.1, MiddleShare: 0.1,
+	}
+	for _, condition := range []Condition{{Name: "alternative mixes"}, {Name: "no alternative mixes", HasNoAlternatives: true}} {
+		experiments = append(experiments,
+			Experiment{
+				Schedule: chain.ScheduleSlotted, Condition: condition,
+				Adversaries: []Adversary{newMixOperator(0.1, ""), newMixOperator(0.3, ""), silencer},
+			},
+			Experiment{
+				Schedule: chain.ScheduleSlotted, Condition: condition,
+				Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{colluder},
+			})
+	}
 	return experiments
 }
