@@ -26,7 +26,7 @@ func (n *Node) createMixer() *mix.Mixer {
 		IsRelayingToExits: func() bool { return n.transport.mesh.IsSending(egress.ClassExitShard) },
 		GetPhoneBacklog:   func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
 		ListPhones:        n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,
-		ReadTransition: n.ReadTransition,
+		ReadTransition: n.ReadTransition, Links: watchedLinks{n.transport.mesh},
 		OnHandoffChange: n.inbox.wake, OnEntryChange: n.signalVerdictChange,
 	})
 }

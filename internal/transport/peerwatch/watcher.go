@@ -26,7 +26,7 @@ const (
 	maxChangesPerCycle = 4
 	// The heartbeats leave at heartbeatPercent of the slot. The replies have passed by then, and a certificate of the
 	// suspects still reaches a 2G phone before it routes its next packet. The other two values are durations.
-	heartbeatPercent, requestPercent, evaluationPercent = 72, 3, 7
+	heartbeatPercent, requestPercent, evaluationPercent = 55, 4, 11
 	// minStageDuration keeps short block intervals from suspecting a peer within one round trip.
 	minStageDuration = 250 * time.Millisecond
 )
