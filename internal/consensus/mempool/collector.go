@@ -63,9 +63,9 @@ type Collector struct {
 	startedExits, completeExits chain.Bitmap
 	// incompleteCount counts the senders outside the plan's exits that have started and not finished.
 	incompleteCount int
-	// deadline is zero until half of the exits are complete.
-	deadline    time.Time
-	officeBytes int
+	// halfAt and deadline are zero until half of the exits are complete.
+	halfAt, deadline time.Time
+	officeBytes      int
 }
 
 // NewCollector returns an empty collector of the range of plan at rangeIndex.
@@ -127,14 +127,18 @@ func (c *Collector) GetDeadline(now, dueAt time.Time) time.Time {
 		return dueAt.Add(majorityTimeout)
 	}
 	if c.deadline.IsZero() {
+		c.halfAt = gridtimer.Latest(now, dueAt)
 		// If the first half was slow, the cause delays the exits with a quarter of the uplink rate four times as much.
-		c.deadline = gridtimer.Latest(now, dueAt).Add(min(max(3*now.Sub(dueAt), minGrace), maxGrace))
+		c.deadline = c.halfAt.Add(min(max(3*now.Sub(dueAt), minGrace), maxGrace))
 	}
 	if c.startedExits.Subtract(c.completeExits).Count() > max(1, c.plan.Exits.Count()/failedExitDivisor) {
 		return gridtimer.Latest(c.deadline, dueAt.Add(failoverGrace))
 	}
 	return c.deadline
 }
+
+// GetHalfTime returns when GetDeadline first found half of the exits complete, or zero.
+func (c *Collector) GetHalfTime() time.Time { return c.halfAt }
 
 // IsComplete reports whether every exit of the plan, and every other sender that has started, has sent everything.
 func (c *Collector) IsComplete() bool {

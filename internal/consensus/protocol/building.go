@@ -200,6 +200,8 @@ type Heartbeat struct {
 	TakenOver RangeSet
 	// Plan is nil except in one heartbeat of the round.
 	Plan *Plan
+	// EndsHold tells an exit that most others have handed off, so the builders will not wait for its failed mixes.
+	EndsHold bool
 }
 
 // GetKind implements Message.
@@ -207,7 +209,8 @@ func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
 
 func (h *Heartbeat) appendTo(buffer []byte) []byte {
 	buffer = appendDelay(wire.AppendBool(h.appendPosition(buffer), h.Decline), h.HandoffDelay)
-	buffer = wire.AppendBool(binary.BigEndian.AppendUint16(buffer, uint16(h.TakenOver)), h.Plan != nil)
+	buffer = wire.AppendBool(binary.BigEndian.AppendUint16(buffer, uint16(h.TakenOver)), h.EndsHold)
+	buffer = wire.AppendBool(buffer, h.Plan != nil)
 	if h.Plan != nil {
 		buffer = h.Plan.appendTo(buffer)
 	}
@@ -215,7 +218,7 @@ func (h *Heartbeat) appendTo(buffer []byte) []byte {
 }
 
 func (h *Heartbeat) readFrom(reader *wire.Reader) {
-	*h = Heartbeat{readPosition(reader), reader.Bool(), readDelay(reader), RangeSet(reader.Uint16()), nil}
+	*h = Heartbeat{readPosition(reader), reader.Bool(), readDelay(reader), RangeSet(reader.Uint16()), nil, reader.Bool()}
 	if reader.Bool() {
 		h.Plan = readPlan(reader)
 	}

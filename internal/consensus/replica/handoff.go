@@ -44,7 +44,7 @@ func (s *handoffSender) advance() {
 	}
 	s.announceHandoff()
 	// Only Advance hands off, so the caller can submit the latest transactions just before it.
-	if s.plan == nil || s.handoffs == nil && (s.clock.mix.IsHeld || !s.clock.isDue(s.getDueTime())) {
+	if s.plan == nil || s.handoffs == nil && (s.clock.mix.IsHeld && !s.isHoldEnded || !s.clock.isDue(s.getDueTime())) {
 		return
 	}
 	if s.handoffs == nil {

@@ -127,26 +127,53 @@ func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
 	}
 }
 
-func TestHeldHandoffsAndSupplementsReachTheirBlock(t *testing.T) {
+func (n *testNetwork) requireTransactionCount(expected int) {
+	n.t.Helper()
+	if stages := n.nodes[0].GetStatus().Stages; stages.TransactionCount != expected {
+		n.t.Fatalf("stages are %+v, expected %d transactions", stages, expected)
+	}
+}
+
+func TestBlockWaitsForExitsThatAllHoldTheirHandoffs(t *testing.T) {
 	n := startNetwork(t, 30)
 	n.runBlocks(1)
-	exits, offset := n.listOtherExits(4), n.genesis.Parameters.HandoffOffset
-	held, alternative := n.nodes[exits[0]], n.nodes[exits[1]]
-	n.scheduleEvent(n.getSlotTime(offset-10*time.Millisecond), func() {
-		n.nodes[exits[2]].stop()
-		n.nodes[exits[3]].stop()
-	})
-	n.scheduleEvent(n.getSlotTime(offset-50*time.Millisecond), func() { held.SetMixState(n.now, MixState{IsHeld: true}) })
-	n.scheduleEvent(n.getSlotTime(offset+500*time.Millisecond), func() {
-		held.Submit(n.now, [][]byte{n.signPayment(0, 1)})
-		held.SetMixState(n.now, MixState{})
-	})
-	n.scheduleEvent(n.getSlotTime(offset+600*time.Millisecond), func() {
-		alternative.Submit(n.now, [][]byte{n.signPayment(1, 1)})
-		alternative.SetMixState(n.now, MixState{ResendCount: 1})
+	offset, exit := n.genesis.Parameters.HandoffOffset, n.nodes[n.listOtherExits(1)[0]]
+	setHold := func(isHeld bool) {
+		for id := range exit.peers.exits.All() {
+			n.nodes[id].SetMixState(n.now, MixState{IsHeld: isHeld})
+		}
+	}
+	n.scheduleEvent(n.getSlotTime(offset-50*time.Millisecond), func() { setHold(true) })
+	n.scheduleEvent(n.getSlotTime(offset+time.Second), func() {
+		exit.Submit(n.now, [][]byte{n.signPayment(0, 1)})
+		setHold(false)
 	})
 	n.runBlocks(1)
-	if stages := n.nodes[0].GetStatus().Stages; stages.TransactionCount != 2 {
-		t.Fatalf("stages are %+v, expected 2 transactions", stages)
-	}
+	n.requireTransactionCount(1)
+}
+
+func TestHoldOfOneExitDoesNotKeepItsTransactionsFromTheBlock(t *testing.T) {
+	n := startNetwork(t, 30)
+	n.runBlocks(1)
+	exit := n.nodes[n.listOtherExits(1)[0]]
+	exit.Submit(n.now, [][]byte{n.signPayment(0, 1)})
+	exit.SetMixState(n.now, MixState{IsHeld: true})
+	n.runBlocks(1)
+	n.requireTransactionCount(1)
+}
+
+func TestSupplementReachesTheBlockOfExitsThatFailedAtTheirHandoff(t *testing.T) {
+	n := startNetwork(t, 30)
+	n.runBlocks(1)
+	exits, offset := n.listOtherExits(3), n.genesis.Parameters.HandoffOffset
+	n.scheduleEvent(n.getSlotTime(offset-10*time.Millisecond), func() {
+		n.nodes[exits[1]].stop()
+		n.nodes[exits[2]].stop()
+	})
+	n.scheduleEvent(n.getSlotTime(offset+600*time.Millisecond), func() {
+		n.nodes[exits[0]].Submit(n.now, [][]byte{n.signPayment(0, 1)})
+		n.nodes[exits[0]].SetMixState(n.now, MixState{ResendCount: 1})
+	})
+	n.runBlocks(1)
+	n.requireTransactionCount(1)
 }

@@ -42,7 +42,7 @@ func (m *Mixer) GetHandoffState() HandoffState {
 }
 
 func (m *Mixer) queueAtExit(resend message.Resend, received *receivedResend) {
-	if resend.IsFinal {
+	if resend.IsFinal && m.isAlternative(received.from, resend.Failed) {
 		m.getSlotState(m.currentSlot).hold.passed.Set(resend.Failed)
 	}
 	if len(resend.Items) > 0 {

@@ -53,7 +53,7 @@ func (m *Mixer) acceptResend(at time.Time, from chain.ValidatorID, resend messag
 		return nil, dropSlotOutsideWindow
 	case !HoldsReplies(m.config.Genesis) || layer <= chain.LayerEntry || m.getLayer(from) != layer-1:
 		return nil, dropRoute
-	case layer == chain.LayerMiddle && !m.isAlternative(resend.Failed, slot):
+	case layer == chain.LayerMiddle && !m.isAlternative(m.state.Self, resend.Failed):
 		return nil, dropRoute
 	}
 	state := m.getSlotState(slot)
@@ -76,9 +76,10 @@ func (m *Mixer) acceptResend(at time.Time, from chain.ValidatorID, resend messag
 	return packets, ""
 }
 
-func (m *Mixer) isAlternative(middle chain.ValidatorID, slot uint64) bool {
+// isAlternative reports whether id stands in for middle in the current slot.
+func (m *Mixer) isAlternative(id, middle chain.ValidatorID) bool {
 	return m.getLayer(middle) == chain.LayerMiddle &&
-		slices.Contains(route.ListAlternatives(m.getRoster(), middle, slot), m.state.Self)
+		slices.Contains(route.ListAlternatives(m.getRoster(), middle, m.currentSlot), id)
 }
 
 func (s *slotState) queueForWave(failed chain.ValidatorID, received *receivedResend) {

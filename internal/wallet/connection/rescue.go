@@ -80,7 +80,9 @@ func (c *Connection) advanceRescue(now time.Time) time.Time {
 	if !now.Before(rescue.nextAt) {
 		sockets, _ := c.selectSockets(now)
 		for _, id := range c.listRescuers() {
-			if !current.IsIsolated() || !c.entries.unavailable.Has(id) {
+			isTarget := rescue.targetKey == c.lightClient.GetView().Roster.Members[id].LinkKey
+			isUnavailable := current.IsIsolated() && c.entries.unavailable.Has(id)
+			if isTarget || rescue.targetKey == (chain.Key{}) && !isUnavailable {
 				c.queryEntry(id, queryRescue, sockets)
 			}
 		}
