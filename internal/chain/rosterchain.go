@@ -41,14 +41,15 @@ func (c RosterChain) VerifyHeader(scheme Scheme, chainID Hash, proof BlockProof)
 	if len(c.Transitions) == 0 {
 		return proof.Verify(scheme, chainID, c.Roster)
 	}
-	switch origin := c.Transitions[len(c.Transitions)-1].Proof; {
+	last := c.Transitions[len(c.Transitions)-1]
+	switch origin := last.Proof; {
 	case header.Height > origin.Header.Height:
 		return proof.Verify(scheme, chainID, c.Roster)
 	case header != origin.Header:
 		return fmt.Errorf("height %d names roster epoch %d, which began with another block at height %d",
 			header.Height, header.RosterEpoch, origin.Header.Height)
 	case c.Roster.Format == Format1:
-		return verifyTransitionHeaderV1(scheme, chainID, origin, c.Roster)
+		return verifyTransitionHeaderV1(scheme, chainID, last, c.Roster)
 	}
 	return nil
 }

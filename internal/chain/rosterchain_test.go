@@ -89,3 +89,43 @@ func TestEverySavedHeaderVerifiesWithAllTransitions(t *testing.T) {
 		}
 	})
 }
+
+// Validator 0 signs the block that removes it or replaces its key. The other signers are a quorum of both rosters.
+func TestHeaderThatRetiresOneOfItsSignersVerifies(t *testing.T) {
+	runInEachFormat(t, func(t *testing.T, format chain.Format) {
+		successor, rekeyed := chaintest.NewValidator("successor").Member, chaintest.NewValidator("rekeyed").Member
+		rekeyed.Name = "v0"
+		for name, change := range map[string]chain.RosterChange{
+			"removal":     {Remove: []string{"v0"}},
+			"replacement": {Remove: []string{"v0"}, Upsert: []chain.Member{successor}},
+			"new key":     {Upsert: []chain.Member{rekeyed}},
+		} {
+			network := newFormatNetwork(t, format, 7)
+			network.Commit(t, chain.Actions{Change: network.Approve(t, change)})
+			if err := network.Genesis.VerifyHeader(network.Scheme, network.Proof, network.Transitions); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	})
+}
+
+// Validators 0 to 2 keep their IDs and a quorum of the stake, but have new keys after the change.
+func TestRetiredKeysCertifyNoLaterHeader(t *testing.T) {
+	runInEachFormat(t, func(t *testing.T, format chain.Format) {
+		network := newFormatNetwork(t, format, 4)
+		var change chain.RosterChange
+		for index := range 3 {
+			member := chaintest.NewValidator(fmt.Sprint("rekeyed", index)).Member
+			member.Name = fmt.Sprint("v", index)
+			change.Upsert = append(change.Upsert, member)
+		}
+		network.Commit(t, chain.Actions{Change: network.Approve(t, change)})
+		header := chain.Header{Height: 2}
+		network.Directory.FillHeader(&header)
+		unsaved := network.Certify(t, header, chaintest.NewBitmap(0, 1, 2))
+		transitions := []chain.Transition{{Proof: unsaved, Change: change}}
+		if network.Genesis.VerifyHeader(network.Scheme, unsaved, transitions) == nil {
+			t.Error("the precommits of retired keys verify, expected an error")
+		}
+	})
+}
