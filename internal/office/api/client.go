@@ -19,18 +19,19 @@ func (c *Client) Submit(ctx context.Context, transactions []ledger.Transaction) 
 	return err
 }
 
-func (c *Client) queryAccount(ctx context.Context, key ed25519.PrivateKey, query ledger.Query, check func(*ledger.Answer) error) error {
-	_, err := callMethod(ctx, c, queryMethod, query.Sign(c.Genesis.ID(), key), func(sealed []byte) error {
-		if len(sealed) == 0 {
-			return ErrNoAccount
-		}
-		answer, err := ledger.OpenAnswer(key, sealed)
-		if err != nil {
-			return err
-		}
-		return check(answer)
-	})
-	return err
+// queryAccount returns the unverified answer of the validator at address.
+func (c *Client) queryAccount(
+	ctx context.Context, address string, key ed25519.PrivateKey, query ledger.Query,
+) (*ledger.Answer, error) {
+	var sealed []byte
+	err := postRequest(ctx, c.transport, "https://"+address+queryMethod.path, query.Sign(c.Genesis.ID(), key), &sealed)
+	if err != nil {
+		return nil, err
+	}
+	if len(sealed) == 0 {
+		return nil, ErrNoAccount
+	}
+	return ledger.OpenAnswer(key, sealed)
 }
 
 // GetStatement returns the state of the account that has key, proven against a certified header. account is its
@@ -40,11 +41,18 @@ func (c *Client) GetStatement(ctx context.Context, key ed25519.PrivateKey, accou
 	if account != nil {
 		query = ledger.Query{Kind: ledger.QueryBalance, Account: *account}
 	}
-	err = c.queryAccount(ctx, key, query, func(answer *ledger.Answer) (err error) {
+	err = c.tryValidators(ctx, func(address string) error {
+		answer, err := c.queryAccount(ctx, address, key, query)
+		if err != nil {
+			return err
+		}
 		if statement = answer.Statement; statement == nil || statement.Key != [32]byte(key.Public().(ed25519.PublicKey)) || account != nil && statement.Number != *account {
 			return errors.New("answer has no statement of this account")
 		}
-		proof, err := c.fetchProof(ctx, c.addresses[c.addressIndex], statement.Height)
+		if err := c.checkHeight(statement.Height); err != nil {
+			return err
+		}
+		proof, err := c.fetchProof(ctx, address, statement.Height)
 		if err == nil && !statement.Verify(proof.Header.AccountRoot) {
 			err = fmt.Errorf("statement does not match the certified account root of height %d", statement.Height)
 		}
@@ -57,8 +65,14 @@ func (c *Client) GetStatement(ctx context.Context, key ed25519.PrivateKey, accou
 // proven against statement. SentEntry.Match proves their outcomes.
 func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement *ledger.Statement, firstIndex uint64) (map[uint64]ledger.SentEntry, error) {
 	entries := make(map[uint64]ledger.SentEntry)
-	for end := statement.Sent; end.Count > firstIndex; {
-		err := c.queryAccount(ctx, key, ledger.Query{Kind: ledger.QuerySent, Account: statement.Number, End: end}, func(answer *ledger.Answer) error {
+	// One validator serves all pages, since the request for a page repeats an unverified height from the one before.
+	err := c.tryValidators(ctx, func(address string) error {
+		for end := statement.Sent; end.Count > firstIndex; {
+			query := ledger.Query{Kind: ledger.QuerySent, Account: statement.Number, End: end}
+			answer, err := c.queryAccount(ctx, address, key, query)
+			if err != nil {
+				return err
+			}
 			if answer.Page == nil || len(answer.Page.Sent) == 0 || !answer.Page.Verify(end) {
 				return fmt.Errorf("answer has no valid history page that ends at index %d", end.Count)
 			}
@@ -66,26 +80,27 @@ func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement
 				entries[entry.Sequence] = entry
 			}
 			end = answer.Page.Start
-			return nil
-		})
-		if err != nil {
-			return nil, err
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return entries, nil
 }
 
-// GetBlocks returns some consecutive blocks from firstHeight on, at least one. The caller verifies them.
-func (c *Client) GetBlocks(ctx context.Context, firstHeight uint64) ([]Block, error) {
+// GetBlocks returns some consecutive blocks from firstHeight on, from the first validator whose first block verifyFirst
+// accepts. The caller verifies the others.
+func (c *Client) GetBlocks(ctx context.Context, firstHeight uint64, verifyFirst func(Block) error) ([]Block, error) {
 	return callMethod(ctx, c, blocksMethod, firstHeight, func(blocks []Block) error {
 		if len(blocks) == 0 {
 			return fmt.Errorf("validator has no block at height %d", firstHeight)
 		}
-		return nil
+		return verifyFirst(blocks[0])
 	})
 }
 
-// GetAllocation returns the encoded opening accounts. The caller verifies them.
-func (c *Client) GetAllocation(ctx context.Context) ([]byte, error) {
-	return callMethod(ctx, c, allocationMethod, struct{}{}, nil)
+// GetAllocation returns the first encoding of the opening accounts that verify accepts.
+func (c *Client) GetAllocation(ctx context.Context, verify func([]byte) error) ([]byte, error) {
+	return callMethod(ctx, c, allocationMethod, struct{}{}, verify)
 }

@@ -28,7 +28,12 @@ var ErrUnavailable = errors.New("no validator answered")
 // ErrNoRole reports that no validator served the key, and at least one does not know it.
 var ErrNoRole = errors.New("the key has no role: it was revoked, or never added; use another role key")
 
-const responseHeaderTimeout = 20 * time.Second
+const (
+	responseHeaderTimeout = 20 * time.Second
+	// maxRecentAge is the age, in block intervals, of the oldest block that Connect takes for the latest on one
+	// validator's word.
+	maxRecentAge = 3
+)
 
 // DialFunc opens a connection to address.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -43,9 +48,8 @@ type Client struct {
 	addressIndex int
 	// rosters leads to the latest verified roster. Handshakes read it on other goroutines.
 	rosters atomic.Pointer[chain.RosterChain]
-	// highestHeight and live come from the highest verified header.
-	highestHeight uint64
-	live          chain.Bitmap
+	// highest is the highest verified header.
+	highest chain.Header
 	// publicTransport skips the membership check. It carries only proofs, which are public and verified, and is how
 	// the client learns of a validator that joined after genesis.
 	transport, publicTransport *http.Transport
@@ -90,7 +94,33 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 		}
 		return nil, fmt.Errorf("check the API address and the genesis file: %w", err)
 	}
+	client.findLatestBlock(ctx)
 	return client, nil
+}
+
+// findLatestBlock asks the other validators until one has a recent block, and selects the one with the highest. Later
+// calls refuse a lower height, so no validator can answer from an old block while an honest one is reachable.
+func (c *Client) findLatestBlock(ctx context.Context) {
+	firstIndex := c.addressIndex
+	for offset := 1; offset < len(c.addresses); offset++ {
+		age := time.Since(c.Genesis.GetSlotStart(c.highest.Slot))
+		if age.Abs() <= maxRecentAge*c.Genesis.Parameters.BlockInterval {
+			return
+		}
+		index, previousHeight := (firstIndex+offset)%len(c.addresses), c.highest.Height
+		proof, err := c.fetchProof(ctx, c.addresses[index], 0)
+		if err == nil && proof.Header.Height > previousHeight {
+			c.addressIndex = index
+		}
+	}
+}
+
+// checkHeight refuses a block older than one that the client has verified before.
+func (c *Client) checkHeight(height uint64) error {
+	if height < c.highest.Height {
+		return fmt.Errorf("validator is at height %d, behind height %d", height, c.highest.Height)
+	}
+	return nil
 }
 
 // waitForFirstBlock waits a few block intervals on a network that is just starting, since genesis proves nothing
@@ -121,20 +151,29 @@ func (c *Client) Close() {
 // SwitchValidator directs the next call to the next address.
 func (c *Client) SwitchValidator() { c.addressIndex = (c.addressIndex + 1) % len(c.addresses) }
 
-// tryValidators runs attempt against each address in turn, until one succeeds or calls the request invalid.
+// tryValidators runs attempt against each address in turn, until one succeeds. A refusal is final only if
+// every validator gives one.
 func (c *Client) tryValidators(ctx context.Context, attempt func(address string) error) error {
 	var failures []error
+	var refusal refusalError
+	refusalCount := 0
 	for range c.addresses {
 		address := c.addresses[c.addressIndex]
 		err := attempt(address)
-		if err == nil || errors.As(err, new(refusalError)) {
-			return err
+		if err == nil {
+			return nil
+		}
+		if errors.As(err, &refusal) {
+			refusalCount++
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", address, err))
 		c.SwitchValidator()
+	}
+	if refusalCount == len(c.addresses) {
+		return refusal
 	}
 	if errors.Is(errors.Join(failures...), ErrNoRole) {
 		return ErrNoRole
@@ -197,6 +236,9 @@ func (c *Client) GetHeader(ctx context.Context, height uint64) (header chain.Hea
 	err = c.tryValidators(ctx, func(address string) error {
 		proof, err := c.fetchProof(ctx, address, height)
 		header = proof.Header
+		if err == nil && height == 0 {
+			return c.checkHeight(header.Height)
+		}
 		return err
 	})
 	return header, err
@@ -227,8 +269,8 @@ func (c *Client) fetchProof(ctx context.Context, address string, height uint64) 
 	default:
 		err = c.rosters.Load().VerifyHeader(c.scheme, c.Genesis.ID(), proof)
 	}
-	if err == nil && proof.Header.Height >= c.highestHeight {
-		c.highestHeight, c.live = proof.Header.Height, proof.Header.Live
+	if err == nil && proof.Header.Height >= c.highest.Height {
+		c.highest = proof.Header
 	}
 	return proof, err
 }

@@ -34,10 +34,12 @@ func (b CertifiedBlock) String() string {
 	return fmt.Sprintf("block %d (%s)", b.Height, b.Time.Format(time.RFC3339))
 }
 
-// verifyAnchor refuses a block older than one that the client has verified before.
 func (c *Client) verifyAnchor(ctx context.Context, anchor stateAnchor) (block CertifiedBlock, err error) {
-	if anchor.Height < max(c.highestHeight, 1) {
-		return block, fmt.Errorf("validator is at height %d, behind height %d", anchor.Height, c.highestHeight)
+	if anchor.Height == 0 {
+		return block, errors.New("validator has no block")
+	}
+	if err := c.checkHeight(anchor.Height); err != nil {
+		return block, err
 	}
 	var proofError, extensionError, commitmentError error
 	block.proof, proofError = c.fetchProof(ctx, c.addresses[c.addressIndex], anchor.Height)
@@ -239,7 +241,7 @@ func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID) (payout Payo
 // ListLiveAddresses returns the addresses of at most count random validators that the latest verified block lists as live.
 func (c *Client) ListLiveAddresses(count int) (addresses []string) {
 	roster := c.rosters.Load().Roster
-	for id := range c.live.All() {
+	for id := range c.highest.Live.All() {
 		if roster.Has(id) {
 			addresses = append(addresses, roster.Members[id].Address)
 		}

@@ -45,14 +45,15 @@ func (a *Archive) downloadBlocks(client *api.Client, lastHeight uint64) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+	applyBlock := func(block api.Block) error { return a.Last.applyBlock(block, false) }
 	for a.Last.Header.Height < lastHeight {
-		blocks, err := client.GetBlocks(a.ctx, a.Last.Header.Height+1)
+		blocks, err := client.GetBlocks(a.ctx, a.Last.Header.Height+1, applyBlock)
 		if err != nil {
-			return err
+			return fmt.Errorf("block %d: %w", a.Last.Header.Height+1, err)
 		}
-		for _, block := range blocks {
-			if err := a.Last.applyBlock(block, false); err != nil {
-				return fmt.Errorf("block %d from the validator: %w", a.Last.Header.Height+1, err)
+		for index, block := range blocks {
+			if index > 0 && applyBlock(block) != nil {
+				break // It is the first block of the next request, which tries every validator.
 			}
 			payload := encodeBlock(block)
 			if _, err := file.Write(encodeFrame(payload)); err != nil {
@@ -67,12 +68,12 @@ func (a *Archive) downloadBlocks(client *api.Client, lastHeight uint64) (err err
 }
 
 func createChainFile(ctx context.Context, client *api.Client, path string) error {
-	allocation, err := client.GetAllocation(ctx)
-	if err != nil {
+	allocation, err := client.GetAllocation(ctx, func(allocation []byte) error {
+		_, err := newLedger(client.Genesis, allocation)
 		return err
-	}
-	if _, err := newLedger(client.Genesis, allocation); err != nil {
-		return fmt.Errorf("opening allocation from the validator: %w", err)
+	})
+	if err != nil {
+		return fmt.Errorf("opening allocation: %w", err)
 	}
 	return vfs.ReplaceFileData(path, append(encodeFileHeader(client.Genesis), encodeFrame(allocation)...))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -143,6 +144,44 @@ func FuzzVerify(f *testing.F) {
 		for _, file := range [][]byte{data, slices.Concat(prefix, encodeFrame(data)), slices.Concat(prefix, data, []byte{0})} {
 			if description, err := Verify(t.Context(), genesis, bufio.NewReader(bytes.NewReader(file))); err == nil {
 				t.Fatalf("accepted a file that no validator signed: %s", description)
+			}
+		}
+	})
+}
+
+// falseHistory serves a false allocation, or a false body in block 3.
+type falseHistory struct {
+	*apitest.Network
+	hasFalseAllocation bool
+}
+
+func (f falseHistory) LoadAllocation() (ledger.Allocation, error) {
+	allocation, err := f.Network.LoadAllocation()
+	if f.hasFalseAllocation {
+		allocation = allocation[1:]
+	}
+	return allocation, err
+}
+
+func (f falseHistory) ReadRecord(height uint64) (store.Record, error) {
+	record, err := f.Network.ReadRecord(height)
+	if height == 3 {
+		record.Body = nil
+	}
+	return record, err
+}
+
+func TestExportContinuesWithTheNextValidatorAfterFalseData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _, expected := buildChain(t)
+		network.Serve("allocation:1", network.Signers[1], falseHistory{network, true})
+		network.Serve("block:1", network.Signers[1], falseHistory{network, false})
+		for _, address := range []string{"honest:1", "allocation:1", "block:1"} {
+			path := filepath.Join(t.TempDir(), "chain")
+			client := network.Connect("auditor", address, "honest:1")
+			_, err := ExportChain(t.Context(), client, path, func(uint64, uint64) {})
+			if data, _ := os.ReadFile(path); err != nil || !bytes.Equal(data, expected) {
+				t.Errorf("%s: got %d bytes and the error %v, expected %d bytes", address, len(data), err, len(expected))
 			}
 		}
 	})
