@@ -35,6 +35,8 @@ type Carried struct {
 	// SaleID is set by CarryForSale and InspectCode only. That sale is paid if Status is StatusConfirmed.
 	SaleID string  `json:"sale_id,omitempty"`
 	Sender Account `json:"sender"`
+	// Sequence is that of the transaction, and equals IncomingPayment.Sequence once it has paid.
+	Sequence uint64 `json:"sequence"`
 	Output
 	// Status is StatusCancelled if the payer cancelled, or another transaction took the sequence number. A forged code,
 	// or one that left the ledger's window unused, stays StatusUnconfirmed. A query is StatusConfirmed once it has a
@@ -49,6 +51,12 @@ type Carried struct {
 	Time      time.Time `json:"time,omitzero"`
 	// ReceiptCode is for the payer's AcceptReceiptCode. It is set once Status is final.
 	ReceiptCode string `json:"receipt_code,omitempty"`
+}
+
+// Matches reports whether incoming has the sender, the sequence number and the amount of this payment code.
+func (c Carried) Matches(incoming IncomingPayment) bool {
+	hasSequence := incoming.Sequence != nil && *incoming.Sequence == c.Sequence
+	return hasSequence && incoming.Sender == c.Sender && incoming.Amount == c.Amount
 }
 
 // NewSale returns a request to pay amount to this wallet. It needs no network.

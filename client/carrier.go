@@ -109,11 +109,13 @@ func (w *wallet) loadCarried(key string, data []byte) error {
 	if err := decodeRecord(key, data, &loaded.carriedRecord); err != nil {
 		return err
 	}
-	loaded.committed, loaded.Code.isQuery = loaded.Carried, loaded.IsQuery
+	loaded.Code.isQuery = loaded.IsQuery
 	described, err := loaded.Code.describe()
 	if err != nil || described.Sender != loaded.Sender || loaded.Number < w.carrier.nextNumber {
 		return fmt.Errorf("%w: record %q has an invalid code or number", ErrStoreCorrupt, key)
 	}
+	loaded.Sequence = described.Sequence // Version 0.2.0 did not store it.
+	loaded.committed = loaded.Carried
 	w.indexCarried(loaded, w.config.WallClock().Sub(loaded.CreatedAt))
 	return nil
 }
@@ -172,10 +174,8 @@ func (w *wallet) dateCarried(code *carriedCode) {
 	if code.AlreadyPaid || code.Status != StatusConfirmed || code.Recipient != AccountFromIndex(w.book.Number) {
 		return
 	}
-	contents, _ := ledger.Transaction(code.Code.Data).Decode()
 	for _, incoming := range w.incoming {
-		isSame := incoming.Sender == code.Sender && incoming.Sequence != nil && *incoming.Sequence == contents.Sequence
-		if isSame && incoming.Height <= code.ScanHeight {
+		if code.Matches(incoming) && incoming.Height <= code.ScanHeight {
 			code.AlreadyPaid, code.Time = true, incoming.Time
 			w.markCarried(code)
 		}

@@ -124,6 +124,7 @@ func (c *requestCode) describe() (Carried, error) {
 	}
 	return Carried{
 		ID: transaction.ComputeID().String(), Sender: AccountFromIndex(contents.Account),
+		Sequence: contents.Sequence,
 		Output:   convertOutput(contents.Outputs[0]),
 		IsCancel: len(contents.Parts) > 0 && contents.Parts[0].IsCancelled,
 		IsPayout: contents.Kind == ledger.KindPayout,

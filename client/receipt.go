@@ -22,6 +22,9 @@ type Receipt struct {
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
 	Rows   []Row     `json:"rows"`
+	// IsPayout marks rows of a payout, which the office approved. A receipt that hides rows does not prove whether its
+	// transaction is one, and leaves IsPayout false.
+	IsPayout bool `json:"is_payout,omitempty"`
 }
 
 // stageReceipt stores the receipt for an execution in proven.page.
@@ -107,6 +110,7 @@ func (n *Network) VerifyReceipt(data []byte) (Receipt, error) {
 	receipt := Receipt{
 		TransactionID: executed.ID.String(), Sender: AccountFromIndex(executed.Account), Sequence: executed.Sequence,
 		Height: header.Height, Time: n.genesis.GetSlotStart(header.Slot),
+		IsPayout: executed.Kind == ledger.KindPayout,
 	}
 	for i, output := range executed.Outputs {
 		row := Row{Output: convertOutput(output), TransactionID: receipt.TransactionID}

@@ -21,12 +21,23 @@ type saleRecord struct {
 	ID        string    `json:"id"`
 	Amount    uint64    `json:"amount"`
 	CreatedAt time.Time `json:"created_at"`
+	// PhoneTime is the phone's wall clock at CreatedAt.
+	PhoneTime time.Time `json:"phone_time,omitzero"`
 	// Height is that of the newest block that the wallet knew at CreatedAt.
 	Height uint64 `json:"height,omitempty"`
 	// CodeDigest is set once the sale has taken a code. The sale then leaves the history with that code.
 	CodeDigest string                  `json:"code_digest,omitempty"`
 	IsClosed   bool                    `json:"closed,omitempty"`
 	Accepted   *client.IncomingPayment `json:"accepted,omitempty"`
+}
+
+// estimateStart returns the network time at which the sale began, given the present one. CreatedAt is one entry's
+// claim, or the phone's clock, and one in the past would make old payments look new. The sale's age depends on neither.
+func (r saleRecord) estimateStart(networkTime time.Time) time.Time {
+	if start := networkTime.Add(-time.Since(r.PhoneTime)); !r.PhoneTime.IsZero() && start.After(r.CreatedAt) {
+		return start
+	}
+	return r.CreatedAt
 }
 
 // Sale is a request of this wallet and the payment that answers it.
@@ -104,7 +115,10 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 	}
 	health := s.Client.GetHealth()
 	now := cmp.Or(health.NetworkTime, time.Now())
-	record := saleRecord{ID: created.ID, Amount: value, CreatedAt: now.UTC(), Height: health.Height}
+	record := saleRecord{
+		ID: created.ID, Amount: value, CreatedAt: now.UTC(), PhoneTime: time.Now().UTC(),
+		Height: max(health.Height, s.Client.GetBalance().Height),
+	}
 	return s.buildSale(record), s.updateState(func(state *localState) {
 		excessCount := len(state.Sales) - len(isOpen) - maxFinishedSales
 		var kept []saleRecord
@@ -141,6 +155,8 @@ func (s *Session) ListSales() []Sale {
 		}
 	}
 	untaken := s.listUntakenIncoming(records, carried)
+	knownTimes := []time.Time{s.Client.GetHealth().NetworkTime, s.Client.GetBalance().Time}
+	networkTime := slices.MaxFunc(knownTimes, time.Time.Compare)
 	sales := []Sale{}
 	for _, record := range records {
 		sale, codes := s.buildSale(record), codesBySale[record.ID]
@@ -151,8 +167,9 @@ func (s *Session) ListSales() []Sale {
 		}
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
 		if sale.IsWaitingForBuyer() {
+			start := record.estimateStart(networkTime)
 			isEarlier := func(incoming client.IncomingPayment) bool {
-				return incoming.Height <= record.Height || !incoming.EarliestTime.After(sale.CreatedAt)
+				return incoming.Height <= record.Height || !incoming.EarliestTime.After(start)
 			}
 			sale.Arrivals = slices.DeleteFunc(slices.Clone(untaken), isEarlier)
 		}
@@ -182,19 +199,15 @@ func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Car
 			isAccepted[record.Accepted.Index] = true
 		}
 	}
-	carried = slices.Clone(carried)
 	for _, incoming := range s.Client.ListIncoming() {
 		if isAccepted[incoming.Index] || incoming.Kind != client.IncomingTransfer {
 			continue
 		}
-		index := slices.IndexFunc(carried, func(code client.Carried) bool {
-			isEqual := code.Sender == incoming.Sender && code.Amount == incoming.Amount
-			isPaid := code.Status == client.StatusConfirmed && !code.Time.Before(incoming.EarliestTime)
-			return isEqual && code.Recipient.GetIndex() == s.Account && (isPaid || !code.Status.IsFinal())
+		isCarried := slices.ContainsFunc(carried, func(code client.Carried) bool {
+			mayBePaid := code.Status == client.StatusConfirmed || !code.Status.IsFinal()
+			return mayBePaid && code.Recipient.GetIndex() == s.Account && code.Matches(incoming)
 		})
-		if index >= 0 {
-			carried = slices.Delete(carried, index, index+1)
-		} else {
+		if !isCarried {
 			untaken = append(untaken, incoming)
 		}
 	}

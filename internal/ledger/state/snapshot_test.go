@@ -21,6 +21,13 @@ func (f *fixture) commitOptionalState() {
 		f.requireApproval(funded, ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signRelease("funded", 1, 0, 5), ledger.OutcomeConfirmed)
 		f.commitBlock(f.signApproval(approval{name: "draft", source: 3, payers: []uint32{1}, rows: buildRows(0, 1, 2, 2)})[0])
+		for index, sequence := range []uint64{100, ledger.OrderGeneration, ledger.OrderGeneration + 1} {
+			part := ledger.Part{Tag: ledger.OrderTag{byte(index)}, IsCancelled: index == 2}
+			f.commitBlock(f.signPart(2, sequence, part, buildRows(1, 1)...))
+		}
+		if log := f.state.orders.getLog(2); log.olderCount != 1 || len(log.records) != 3 {
+			f.t.Fatalf("setup: the order log is %+v, expected records of both generations", log)
+		}
 	}
 	var payments []ledger.Transaction
 	for range 4 {

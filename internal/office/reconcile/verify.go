@@ -55,6 +55,9 @@ func verifyReceipt(genesis *chain.Genesis, input io.Reader) (string, error) {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Valid receipt of transaction %s\nFrom account %s, executed no later than block %d (%s)\n",
 		receipt.TransactionID, receipt.Sender, receipt.Height, receipt.Time.UTC().Format(time.RFC3339))
+	if receipt.IsPayout {
+		text.WriteString("These are rows of a payout, which the office approved.\n")
+	}
 	for _, row := range receipt.Rows {
 		outcome := "paid"
 		if row.Status != client.StatusConfirmed {

@@ -1,0 +1,112 @@
+package wallet
+
+import (
+	"crypto/ed25519"
+	"math"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+func buildPhoneConfig(n *phonenet.Network, account uint32) client.Config {
+	credentials := client.NewCredentials()
+	credentials.Account, credentials.Enrolled, credentials.AccountSeed = account, true, phonenet.GetAccountSeed(account)
+	credentials.Token = must(phonenet.GetIssuer().IssueUnblinded(credentials.GetDevicePublicKey()))
+	return client.Config{
+		Network: must(client.NewNetwork(n.GenesisFile)), Credentials: credentials, Store: new(client.MemoryStore),
+		Listen: func(receive func(netip.AddrPort, []byte)) (client.Socket, error) {
+			return n.OpenSocket(phonenet.Lossless, receive), nil
+		},
+	}
+}
+
+func waitForIncoming(n *phonenet.Network, session *Session, expectedCount int) {
+	height := session.Client.GetBalance().Height
+	n.Require(session.Client.RequestIncoming())
+	n.WaitUntil("the incoming payments are read", 5*time.Minute, func() bool {
+		balance := session.Client.GetBalance()
+		return balance.Height > height && !balance.QueryPending && len(session.Client.ListIncoming()) == expectedCount
+	})
+}
+
+func payDirectly(n *phonenet.Network, buyer *Session, key string, output ledger.Output) {
+	must(buyer.Pay(Order{Key: key, Outputs: []ledger.Output{output}}))
+	n.WaitUntil("the payment is confirmed", 5*time.Minute, func() bool {
+		return must(buyer.Client.GetPayment(key)).Status == client.StatusConfirmed
+	})
+}
+
+// Validators accept a block that repeats the slot of its parent. The seller's restart loses that header.
+func TestCarriedPaymentIsNoArrivalOfAnotherSale(t *testing.T) {
+	for name, slotError := range map[string]uint64{"control": 0, "repeated slot": math.MaxUint64} {
+		t.Run(name, func(t *testing.T) {
+			phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
+				config := buildPhoneConfig(n, 1)
+				buyer, seller := openSession(t, buildPhoneConfig(n, 0), true), openSession(t, config, false)
+				time.Sleep(2 * phonenet.SlotLength)
+				waitForIncoming(n, seller, 0)
+				paid, unpaid := must(seller.CreateSale(5)), must(seller.CreateSale(5))
+				time.Sleep(2 * phonenet.SlotLength)
+				n.Update(func() { n.SlotError = slotError })
+				must(seller.Collect(paid.ID, must(buyer.Pay(must(ParseOrder(testCurrency, paid.Request, "")))).Code))
+				n.WaitUntil("the sale is paid", time.Minute, func() bool {
+					return must(seller.GetSale(paid.ID)).IsPaid
+				})
+				n.Require(seller.Client.Close())
+				n.Update(func() { n.SlotError = 0 })
+				time.Sleep(3 * phonenet.SlotLength)
+				seller = openSession(t, config, false)
+				waitForIncoming(n, seller, 1)
+				if arrivals := must(seller.GetSale(unpaid.ID)).Arrivals; len(arrivals) > 0 {
+					t.Errorf("the second sale has the arrivals %+v, expected none", arrivals)
+				}
+			})
+		})
+	}
+}
+
+// The seller's entry has no recent header, and gives the time of its last one.
+func TestOldPaymentIsNoArrivalWhateverTimeTheEntryGives(t *testing.T) {
+	const offlineDuration = 5 * time.Minute
+	for name, skew := range map[string]time.Duration{"control": 0, "past time": -offlineDuration} {
+		t.Run(name, func(t *testing.T) {
+			phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
+				config, output := buildPhoneConfig(n, 1), ledger.Output{Recipient: 1, Amount: 5}
+				seller := openSession(t, config, false)
+				waitForIncoming(n, seller, 0)
+				n.Require(seller.Client.Close())
+				entry := n.Validators[0]
+				n.Update(func() { entry.IsPartitioned = true })
+				time.Sleep(4 * phonenet.SlotLength)
+				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: 2}
+				contents.Outputs = []ledger.Output{output}
+				seed := phonenet.GetAccountSeed(2)
+				signed := must(contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:])))
+				n.Update(func() { n.Pool.Add(must(n.State.Check(signed))) })
+				time.Sleep(offlineDuration - 4*phonenet.SlotLength)
+
+				n.Update(func() { entry.PhoneClockSkew = skew })
+				seller = openSession(t, config, false)
+				n.WaitUntil("the seller is connected", time.Minute, func() bool {
+					return seller.Client.GetHealth().Connected
+				})
+				sale := must(seller.CreateSale(5))
+
+				n.Require(seller.Client.Close())
+				n.Update(func() { entry.PhoneClockSkew, entry.IsPartitioned = 0, false })
+				time.Sleep(2 * phonenet.SlotLength)
+				seller = openSession(t, config, false)
+				waitForIncoming(n, seller, 1)
+				payDirectly(n, openSession(t, buildPhoneConfig(n, 0), false), "new", output)
+				waitForIncoming(n, seller, 2)
+				if arrivals := must(seller.GetSale(sale.ID)).Arrivals; len(arrivals) != 1 || arrivals[0].Index != 1 {
+					t.Errorf("the sale has the arrivals %+v, expected only the payment with index 1", arrivals)
+				}
+			})
+		})
+	}
+}
