@@ -31,7 +31,8 @@ func (n *Node) openHistory() error {
 		return err
 	}
 	n.history, err = history.Open(history.Config{
-		FS: fs, Blocks: n.replica.Blocks(), RequestBackfill: n.replica.RequestBackfill,
+		FS: fs, Blocks: n.replica.Blocks(), RequestBackfill: n.replica.RequestBackfill, ChainID: n.genesis.ID(),
+		GetFreeBytes: func() uint64 { return readFreeBytes(filepath.Join(n.directory, DataDirectory)) },
 		Send: func(to chain.ValidatorID, message []byte) {
 			n.transport.mesh.Send(uint16(to), egress.ClassSync, true, message)
 		},

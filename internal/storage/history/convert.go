@@ -28,7 +28,7 @@ func (s *Service) readLoggedBlock(_ context.Context, height uint64) (*blocksync.
 func (s *Service) convertSegment(
 	ctx context.Context, start uint64, columns columnSet, read blockSource, expected *manifest,
 ) error {
-	return s.share.saveColumns(start, columns, func(writeRow columnWriter) error {
+	return s.saveColumns(start, columns, func(writeRow columnWriter) error {
 		m, proofs, err := s.encodeSegment(ctx, start, columns, read, writeRow)
 		if err != nil {
 			return err
@@ -100,6 +100,9 @@ func (s *Service) restoreSegment(ctx context.Context, start uint64) error {
 		}
 		if _, err := s.config.Blocks.Read(height); err == nil {
 			continue
+		}
+		if err := s.checkDiskSpace(start); err != nil {
+			return err
 		}
 		block, err := reader.readBlock(ctx, height)
 		if err == nil {

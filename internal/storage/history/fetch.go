@@ -8,9 +8,9 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
-// maxPendingPieces, for all reads together, is about what a home downlink carries in a round trip. More would queue
-// ahead of mix packets and shards.
-const maxPendingPieces = 16
+// maxPendingPieces, for all reads together, covers a block of the peak and is about what a home downlink carries in a
+// round trip. More would queue ahead of mix packets and shards.
+const maxPendingPieces = 20
 
 // ErrUnavailable means that too few peers supplied their parts of a block. A later attempt may succeed.
 var ErrUnavailable = errors.New("too few validators supplied their parts of the history")

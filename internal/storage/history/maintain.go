@@ -22,9 +22,9 @@ type segmentState struct {
 	isWhole, isLogged bool
 	// isRepairFailing reports that this validator lacks something that the peers' shares did not supply.
 	isRepairFailing bool
-	// wholeHolders and shareHolders are the members of surveyedRoster that claimed the segment, or their columns.
-	wholeHolders, shareHolders chain.Bitmap
-	surveyedRoster             *chain.Roster
+	// surveyed is what the members of surveyedRoster claimed.
+	surveyed       availability
+	surveyedRoster *chain.Roster
 }
 
 func (s *Service) getSegmentState(start uint64) segmentState {
@@ -47,6 +47,7 @@ func (s *Service) maintainSegments(ctx context.Context) {
 		t, hasProgressed := s.tip.Load(), false
 		if groupCount == 0 {
 			groupCount = (t.countSegments() + surveySegmentCount - 1) / surveySegmentCount
+			s.isSpaceExhausted.Store(false)
 		}
 		s.measureBlockSize(t)
 		if groupCount > 0 && t.roster.Has(t.self) && s.getReachablePeers(t).Count() > 0 {
@@ -72,14 +73,33 @@ func (s *Service) scrubSegments(ctx context.Context, t *tip, number uint64) uint
 		number %= t.countSegments()
 		start := number * store.HeightsPerSegment
 		size, err := s.share.scrubSegment(start, s.newIdlePause(ctx))
-		if err == nil && s.keepsAllBlocks(t) && s.getSegmentState(start).isWhole && s.share.getFiles(start).hasIndex() {
-			size, err = size*dataColumnCount, s.restoreSegment(ctx, start)
+		if err == nil && s.keepsAllBlocks(t) && s.getSegmentState(start).isWhole {
+			loggedSize, _ := s.config.Blocks.MeasureRecords(start, start)
+			size, err = size+loggedSize, s.scrubWholeCopy(ctx, start)
 		}
 		s.logFailure(ctx, start, err)
 		totalSize += size
 		number++
 	}
 	return number
+}
+
+// scrubWholeCopy has the damaged blocks of a segment replaced, from the peers' shares or else from their block logs.
+func (s *Service) scrubWholeCopy(ctx context.Context, start uint64) error {
+	if s.share.getFiles(start).hasIndex() && s.restoreSegment(ctx, start) == nil {
+		return nil
+	}
+	pause := s.newIdlePause(ctx)
+	for height := getFirstHeight(start); height <= getLastHeight(start); height++ {
+		if err := pause(); err != nil {
+			return err
+		}
+		if _, err := s.config.Blocks.Read(height); err != nil {
+			s.config.RequestBackfill(height)
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Service) logFailure(ctx context.Context, start uint64, err error) {
@@ -124,27 +144,32 @@ func (s *Service) maintainSegment(
 		hasChanged, err = true, s.restoreSegment(ctx, start)
 		state.isLogged, state.isWhole = true, err == nil
 	}
-	state.isRepairFailing = err != nil
+	state.isRepairFailing = err != nil && !errors.Is(err, errLowDiskSpace) // A backfill would need more space.
 
 	own := s.getHolding(start)
 	own.isWhole = state.isWhole
 	claimed[t.self] = own
-	state.wholeHolders = claimed.selectPeers(func(_ chain.ValidatorID, claimed holding) bool { return claimed.isWhole })
-	state.shareHolders = claimed.listHolders(t.plan, own.manifestID)
+	manifestID := own.manifestID
+	if manifestID == (chain.Hash{}) {
+		if candidates := s.listCandidateManifests(t, claimed); len(candidates) > 0 {
+			manifestID = candidates[0].id
+		}
+	}
+	state.surveyed = newAvailability(t.roster, claimed, manifestID)
 	// Until the network has upgraded, an operator may return to a release that reads only the block log.
 	isSurplus := isLogged && !s.keepsAllBlocks(t) && !s.isRecent(t, start) && t.roster.Format >= chain.Format3
-	if err == nil && isSurplus && t.isDurable(state.shareHolders) {
+	if err == nil && isSurplus && t.isDurable(claimed.listHolders(t.plan, own.manifestID)) {
 		hasChanged, err = true, s.deleteSegment(ctx, t, start)
 		if err == nil {
 			state.isLogged, state.isWhole = false, false
-			state.wholeHolders.Clear(t.self)
+			state.surveyed.wholeHolders.Clear(t.self)
 		}
 	}
 	s.setSegmentState(start, state)
 	if state.isRepairFailing && !state.isWhole {
 		s.config.RequestBackfill(getFirstHeight(start))
 	}
-	if errors.Is(err, errUnconfirmed) || errors.Is(err, store.ErrNeededForRestart) {
+	if errors.Is(err, errLowDiskSpace) || errors.Is(err, errUnconfirmed) || errors.Is(err, store.ErrNeededForRestart) {
 		return false, nil
 	}
 	return hasChanged, err
@@ -164,9 +189,13 @@ func (s *Service) completeShare(
 		return false, nil // A small network needs a share only to restore what a larger roster has spread.
 	case !isWhole && !isCoded && s.isRecent(t, start):
 		return false, nil // The backfill is under way.
-	case isWhole:
+	}
+	if err := s.checkDiskSpace(start); err != nil {
+		return false, err
+	}
+	if isWhole {
 		err = s.convertSegment(ctx, start, missing, s.readLoggedBlock, nil)
-		if err == nil || !isCoded {
+		if err == nil || !isCoded || errors.Is(err, errLowDiskSpace) {
 			return true, err
 		}
 	}

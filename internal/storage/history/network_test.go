@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -170,6 +171,7 @@ type testNetwork struct {
 	t         testing.TB
 	random    *rand.Rand
 	startedAt time.Time
+	chainID   chain.Hash
 	chain     []testBlock // by height
 	// onRemove is called before a validator deletes a segment.
 	onRemove func(v *testValidator, start uint64)
@@ -192,6 +194,7 @@ func newTestNetwork(t testing.TB, seed uint64, stakes []uint64) *testNetwork {
 	n := &testNetwork{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), startedAt: time.Now(), chain: make([]testBlock, 1),
 		roster: newRosterWithStakes(t, stakes), requests: make(map[uint64]request), memberCount: len(stakes),
+		chainID: chain.ComputeHash("test chain", binary.BigEndian.AppendUint64(nil, seed)),
 	}
 	for id, member := range n.roster.Members {
 		n.validators = append(n.validators, newTestValidator(chain.ValidatorID(id), member))
@@ -204,6 +207,8 @@ func newTestNetwork(t testing.TB, seed uint64, stakes []uint64) *testNetwork {
 	})
 	return n
 }
+
+func getUnlimitedFreeBytes() uint64 { return math.MaxUint64 }
 
 func newTestValidator(id chain.ValidatorID, member chain.Member) *testValidator {
 	return &testValidator{id: id, member: member, data: vfs.NewMemory(), shareFS: vfs.NewMemory()}
@@ -272,6 +277,7 @@ func (n *testNetwork) startValidator(v *testValidator) {
 		GetSlotOffset:       func() time.Duration { return time.Since(n.startedAt) % slotLength },
 		UplinkBitsPerSecond: uplinkBitRate, RecentBlockCount: testRecentBlocks, KeepsFullCopy: v.keepsFullCopy,
 		Logger: slog.New(slog.DiscardHandler), pieceSize: testPieceSize,
+		ChainID: n.chainID, GetFreeBytes: getUnlimitedFreeBytes,
 	}
 	if n.adjustConfig != nil {
 		n.adjustConfig(v, &config)

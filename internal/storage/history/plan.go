@@ -99,7 +99,7 @@ func assignColumns(roster *chain.Roster, minColumns int, stakeColumns uint64) []
 		member.stake = roster.Members[id].Stake
 		count := min(max(minColumns, int(member.stake*stakeColumns/roster.TotalStake())), dataColumnCount)
 		for offset := range count {
-			column := (reverseBits(int(id)) + offset) % columnCount
+			column := getAssignedColumn(id, offset)
 			member.columns.add(column)
 			if count < dataColumnCount {
 				holders[column] = append(holders[column], member)
@@ -120,6 +120,10 @@ func assignColumns(roster *chain.Roster, minColumns int, stakeColumns uint64) []
 		}
 	}
 	return assignments
+}
+
+func getAssignedColumn(id chain.ValidatorID, offset int) int {
+	return (reverseBits(int(id)) + offset) % columnCount
 }
 
 // getColumns returns the columns of id, which need not be a member.

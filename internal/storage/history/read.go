@@ -14,8 +14,12 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
-// cachedPieceCount is 29 MB.
-const cachedPieceCount = 10 * dataColumnCount
+const (
+	// cachedPieceCount is 29 MB.
+	cachedPieceCount = 10 * dataColumnCount
+	// maxPendingRows saves a round trip for a block that ends in the next row.
+	maxPendingRows = 2
+)
 
 // pieceID names a data piece.
 type pieceID struct {
@@ -118,23 +122,39 @@ func (s *Service) readRecord(ctx context.Context, height uint64, mode readMode) 
 func (r *segmentReader) readBlock(ctx context.Context, height uint64) (*blocksync.Block, error) {
 	m := r.manifest
 	position := height - getFirstHeight(m.start)
-	var content []byte
-	for offset, end := m.offsets[position], m.offsets[position+1]; offset < end; {
-		row := int(offset / m.getRowSize())
-		rowStart, pieceSize := int64(row)*m.getRowSize(), m.getPieceSize(row)
-		rangeStart, rangeEnd := offset-rowStart, min(end-rowStart, m.getRowSize())
-		pieces, err := r.readPieces(ctx, row, int(rangeStart/pieceSize), int(divideRoundingUp(rangeEnd, pieceSize)))
-		if err != nil {
-			return nil, fmt.Errorf("read block %d: %w", height, err)
-		}
-		content = append(content, slices.Concat(pieces...)[rangeStart%pieceSize:][:rangeEnd-rangeStart]...)
-		offset = rowStart + rangeEnd
+	blockStart, blockEnd := m.offsets[position], m.offsets[position+1]
+	firstRow := blockStart / m.getRowSize()
+	parts := make([][]byte, divideRoundingUp(blockEnd, m.getRowSize())-firstRow)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPendingRows)
+	for index := range parts {
+		group.Go(func() (err error) {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			parts[index], err = r.readRange(ctx, int(firstRow)+index, blockStart, blockEnd)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("read block %d: %w", height, err)
 	}
 	proof, err := wire.Decode(r.proofs[position], chain.ReadBlockProof)
 	if err != nil {
 		return nil, err
 	}
-	return blocksync.ParseContent(proof, content)
+	return blocksync.ParseContent(proof, slices.Concat(parts...))
+}
+
+// readRange returns the part in row of the segment's bytes from start to before end.
+func (r *segmentReader) readRange(ctx context.Context, row int, start, end int64) ([]byte, error) {
+	rowSize, pieceSize := r.manifest.getRowSize(), r.manifest.getPieceSize(row)
+	start, end = max(start-int64(row)*rowSize, 0), min(end-int64(row)*rowSize, rowSize)
+	pieces, err := r.readPieces(ctx, row, int(start/pieceSize), int(divideRoundingUp(end, pieceSize)))
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(pieces...)[start%pieceSize:][:end-start], nil
 }
 
 // readPieces returns the data pieces of row from first to before end.

@@ -37,7 +37,7 @@ func (s *Service) repairShare(ctx context.Context, t *tip, start uint64, columns
 		// No manifest is known to be correct.
 		for _, candidate := range candidates[:min(len(candidates), maxCandidateManifests)] {
 			err = s.convertRemoteSegment(ctx, start, columns, candidate)
-			if err == nil {
+			if err == nil || errors.Is(err, errLowDiskSpace) {
 				break
 			}
 		}
@@ -191,7 +191,7 @@ func (s *Service) rebuildColumns(ctx context.Context, m *manifest, columns colum
 	if columns.isEmpty() {
 		return nil
 	}
-	return s.share.saveColumns(m.start, columns, func(writeRow columnWriter) error {
+	return s.saveColumns(m.start, columns, func(writeRow columnWriter) error {
 		missing := make([]columnSet, len(m.rowRoots))
 		helpers := slices.DeleteFunc(s.shufflePeers(s.getReachablePeers(s.tip.Load())), s.isPenalized)
 		group, groupContext := errgroup.WithContext(ctx)

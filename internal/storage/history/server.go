@@ -40,12 +40,20 @@ type requestQueue struct {
 
 func newRequestQueue() *requestQueue { return &requestQueue{wakeUp: make(chan struct{}, 1)} }
 
-// push reports whether the queue had room.
-func (q *requestQueue) push(r queuedRequest, maxCount int) bool {
+// push returns the request that is refused, if any. A full queue refuses that of the peer that has been served most.
+func (q *requestQueue) push(r queuedRequest, maxCount int) (refused queuedRequest, isRefused bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.requests) >= maxCount || q.queuedCounts[r.caller.peer] >= maxQueuedPerPeer {
-		return false
+	if q.queuedCounts[r.caller.peer] >= maxQueuedPerPeer {
+		return r, true
+	}
+	isRefused = len(q.requests) >= maxCount
+	if isRefused {
+		refused = slices.MaxFunc(q.requests, q.compareRequests)
+		if q.compareRequests(refused, r) <= 0 {
+			return r, true
+		}
+		q.removeRequest(refused)
 	}
 	q.requests = append(q.requests, r)
 	q.queuedCounts[r.caller.peer]++
@@ -53,7 +61,7 @@ func (q *requestQueue) push(r queuedRequest, maxCount int) bool {
 	case q.wakeUp <- struct{}{}:
 	default:
 	}
-	return true
+	return refused, isRefused
 }
 
 func (q *requestQueue) pop() (r queuedRequest, found bool) {
@@ -62,13 +70,19 @@ func (q *requestQueue) pop() (r queuedRequest, found bool) {
 	if len(q.requests) == 0 {
 		return r, false
 	}
-	r = slices.MinFunc(q.requests, func(a, b queuedRequest) int {
-		return q.virtualTimes[a.caller.peer].Compare(q.virtualTimes[b.caller.peer])
-	})
+	r = slices.MinFunc(q.requests, q.compareRequests)
+	q.removeRequest(r)
+	return r, true
+}
+
+func (q *requestQueue) compareRequests(a, b queuedRequest) int {
+	return q.virtualTimes[a.caller.peer].Compare(q.virtualTimes[b.caller.peer])
+}
+
+func (q *requestQueue) removeRequest(r queuedRequest) {
 	index := slices.Index(q.requests, r)
 	q.requests = slices.Delete(q.requests, index, index+1)
 	q.queuedCounts[r.caller.peer]--
-	return r, true
 }
 
 func (q *requestQueue) chargePeer(peer chain.ValidatorID, cost time.Duration) {
@@ -86,8 +100,9 @@ func (s *Service) queueRequest(r queuedRequest) {
 		queue, maxCount = s.rebuildQueue, maxQueuedRebuilds
 	default:
 	}
-	if !queue.push(r, maxCount) {
-		s.config.Send(r.caller.peer, encodeMessage(kindResponse, r.caller.id, nil))
+	refused, isRefused := queue.push(r, maxCount)
+	if isRefused {
+		s.config.Send(refused.caller.peer, encodeMessage(kindResponse, refused.caller.id, nil))
 	}
 }
 

@@ -40,6 +40,10 @@ type Config struct {
 	// FS holds the share, and nothing else.
 	FS     vfs.FS
 	Blocks *store.BlockLog
+	// ChainID tells this chain's files in FS from those that an earlier chain has left there.
+	ChainID chain.Hash
+	// GetFreeBytes returns the space that is left on the disk of FS and Blocks.
+	GetFreeBytes func() uint64
 	// Send queues a message behind all other traffic. It may be lost.
 	Send         func(to chain.ValidatorID, message []byte)
 	GetReachable func() chain.Bitmap
@@ -58,6 +62,8 @@ type Config struct {
 
 	// pieceSize is part of the format. Only tests set it.
 	pieceSize int64
+	// reservedBytes is defaultReservedBytes, except in tests.
+	reservedBytes uint64
 }
 
 // Service is one validator's part in keeping the history. Its methods are safe for concurrent use.
@@ -72,6 +78,8 @@ type Service struct {
 	readQueue, confirmQueue, rebuildQueue *requestQueue
 	// lastReadHeight detects sequential reads.
 	lastReadHeight atomic.Uint64
+	// isSpaceExhausted lasts until the next pass over the segments.
+	isSpaceExhausted atomic.Bool
 
 	mutex    sync.Mutex
 	segments map[uint64]segmentState
@@ -95,7 +103,8 @@ func (t *tip) countSegments() uint64 { return (t.height + 1) / store.HeightsPerS
 func Open(config Config) (*Service, error) {
 	config.pieceSize = cmp.Or(config.pieceSize, defaultPieceSize)
 	config.RecentBlockCount = cmp.Or(config.RecentBlockCount, store.RecentBlockCount)
-	share, err := openShare(config.FS, config.pieceSize)
+	config.reservedBytes = cmp.Or(config.reservedBytes, defaultReservedBytes)
+	share, err := openShare(config.FS, config.pieceSize, config.ChainID)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ const (
 type share struct {
 	fs        vfs.FS
 	pieceSize int64
+	// chainID is zero if the files of any chain are accepted.
+	chainID chain.Hash
 
 	mutex    sync.Mutex
 	segments map[uint64]segmentFiles
@@ -69,8 +72,9 @@ func listShare(fs vfs.FS, pieceSize int64) (s *share, temporaryNames []string, e
 	return s, temporaryNames, err
 }
 
-func openShare(fs vfs.FS, pieceSize int64) (*share, error) {
+func openShare(fs vfs.FS, pieceSize int64, chainID chain.Hash) (*share, error) {
 	s, temporaryNames, err := listShare(fs, pieceSize)
+	s.chainID = chainID
 	for _, name := range temporaryNames {
 		err = errors.Join(err, fs.Remove(name))
 	}
@@ -110,7 +114,7 @@ func (s *share) updateFiles(start uint64, update func(*segmentFiles)) {
 	s.segments[start] = files
 }
 
-// A manifest or proofs file is the SHA-256 hash of its name and contents, followed by the contents.
+// A manifest or proofs file is the SHA-256 hash of its name and of the remainder, the chain ID, and the contents.
 func computeFileChecksum(name string, contents []byte) []byte {
 	checksum := sha256.New()
 	checksum.Write([]byte(name))
@@ -119,6 +123,7 @@ func computeFileChecksum(name string, contents []byte) []byte {
 }
 
 func (s *share) writeChecksummed(name string, contents []byte) error {
+	contents = slices.Concat(s.chainID[:], contents)
 	err := vfs.WriteFileAtomic(s.fs, name, computeFileChecksum(name, contents), contents)
 	if err == nil {
 		s.listFile(name)
@@ -134,7 +139,11 @@ func (s *share) readChecksummed(name string) ([]byte, error) {
 	if len(data) < sha256.Size || !bytes.Equal(data[:sha256.Size], computeFileChecksum(name, data[sha256.Size:])) {
 		return nil, fmt.Errorf("%s: %w", name, store.ErrCorrupt)
 	}
-	return data[sha256.Size:], nil
+	reader := wire.NewReader(data[sha256.Size:])
+	if chainID := chain.ReadHash(reader); chainID != s.chainID && s.chainID != (chain.Hash{}) {
+		return nil, fmt.Errorf("%s belongs to chain %s: %w", name, chainID, store.ErrCorrupt)
+	}
+	return reader.Rest(), reader.Err()
 }
 
 func (s *share) saveManifest(m *manifest) error {

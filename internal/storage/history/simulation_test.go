@@ -37,7 +37,7 @@ func inspectDisk(data, shareFS *vfs.Memory, start uint64) (contents diskContents
 		report, err := log.VerifySegment(start)
 		contents.isWhole = err == nil && report.IntactCount == countBlocks(start)
 	}
-	if durable, err := openShare(shareFS, testPieceSize); err == nil {
+	if durable, err := openShare(shareFS, testPieceSize, chain.Hash{}); err == nil {
 		_, _ = durable.scrubSegment(start, func() error { return nil })
 		files := durable.getFiles(start)
 		if files.hasIndex() {

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"time"
@@ -34,40 +33,6 @@ type Status struct {
 	AtRiskCount int `json:"at_risk_segments"`
 	// DaysUntilFull assumes that blocks keep the mean size of the recent ones.
 	DaysUntilFull int `json:"days_until_full"`
-}
-
-// availability is what a set of members holds of a segment.
-type availability struct{ wholeHolders, shareHolders chain.Bitmap }
-
-// listAvailability returns, for each surveyed segment, what the members of roster that are in members still hold.
-func listAvailability(
-	segments map[uint64]segmentState, roster *chain.Roster, members chain.Bitmap,
-) map[uint64]availability {
-	unchanged := make(map[*chain.Roster]chain.Bitmap)
-	available := make(map[uint64]availability, len(segments))
-	for start, state := range segments {
-		ids, found := unchanged[state.surveyedRoster]
-		if !found {
-			for id := range members.Intersect(roster.Occupied()).Intersect(state.surveyedRoster.Occupied()).All() {
-				if roster.Members[id].VoteKey == state.surveyedRoster.Members[id].VoteKey {
-					ids.Set(id)
-				}
-			}
-			unchanged[state.surveyedRoster] = ids
-		}
-		available[start] = availability{state.wholeHolders.Intersect(ids), state.shareHolders.Intersect(ids)}
-	}
-	return available
-}
-
-func (a availability) computeRedundancy(p *plan) float64 {
-	var columns columnSet
-	for id := range a.shareHolders.All() {
-		for column := range p.getColumns(id).all() {
-			columns.add(column)
-		}
-	}
-	return float64(a.wholeHolders.Count()) + float64(columns.count())/dataColumnCount
 }
 
 func (s *Service) getAvailableMembers(t *tip) chain.Bitmap {
@@ -109,8 +74,8 @@ func (s *Service) GetStatus(freeBytes uint64) Status {
 		counts[available]++
 	}
 	for available, count := range counts {
-		status.Redundancy = min(status.Redundancy, available.computeRedundancy(t.plan))
-		if !t.isDurable(available.shareHolders) && !t.includesCorrectMember(available.wholeHolders) {
+		status.Redundancy = min(status.Redundancy, available.computeRedundancy())
+		if !t.isDurable(available.listShareHolders(t.plan)) && !t.includesCorrectMember(available.wholeHolders) {
 			status.AtRiskCount += count
 		}
 	}
@@ -146,23 +111,4 @@ func (s *Service) measureBlockSize(t *tip) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.bytesPerBlock = float64(size) / float64(max(count, 1))
-}
-
-// CheckRoster returns an error if a change to the roster next would remove so many holders of a segment that the
-// remaining ones could not repair it with a margin. Members that are unreachable already do not count.
-func (s *Service) CheckRoster(next *chain.Roster) error {
-	const minRedundancy = 2
-	t := s.tip.Load()
-	segments, _ := s.copySegmentStates()
-	members := s.getAvailableMembers(t)
-	before := listAvailability(segments, t.roster, members)
-	for start, after := range listAvailability(segments, next, members) {
-		redundancy := after.computeRedundancy(t.plan)
-		if redundancy < minRedundancy && redundancy < before[start].computeRedundancy(t.plan) {
-			return fmt.Errorf("the remaining validators hold %.2f copies of blocks %d to %d, expected at least %d; "+
-				"remove fewer at once, and wait until new ones hold their share of the history",
-				redundancy, getFirstHeight(start), getLastHeight(start), minRedundancy)
-		}
-	}
-	return nil
 }

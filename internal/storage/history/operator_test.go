@@ -1,0 +1,150 @@
+package history
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// The tests in this file play operators' actions and mistakes.
+
+// checkRemainder asks v about the change that replaces all members but the first remainingCount.
+func (n *testNetwork) checkRemainder(v *testValidator, remainingCount int) error {
+	members := slices.Clone(n.roster.Members)
+	for id := range n.roster.Occupied().All() {
+		if int(id) >= remainingCount {
+			members[id] = n.createMember(10)
+		}
+	}
+	return v.service.CheckRoster(newRoster(n.t, n.roster.Epoch+1, members))
+}
+
+func TestChangeAfterAShrinkIsCheckedAgainstTheHeldColumns(t *testing.T) {
+	// Both rosters assign more than the members hold: 16 columns, or every block.
+	for name, memberCount := range map[string]int{"spread": 10, "small": 7} {
+		t.Run(name, func(t *testing.T) {
+			runWithOldSegment(t, listEqualStakes(16), func(t *testing.T, n *testNetwork) {
+				n.waitForShares()
+				vacated := make(map[chain.ValidatorID]chain.Member)
+				for _, v := range n.validators[memberCount:] {
+					vacated[v.id] = chain.Member{}
+				}
+				n.changeRoster(vacated)
+				// Full disks stand for the hours that the repair of a long history takes.
+				for _, v := range n.listValidators() {
+					v.shareFS.SetCapacity(1)
+					v.data.SetCapacity(1)
+				}
+				for _, stage := range [...]string{"before", "after"} {
+					for remainingCount := 1; remainingCount <= memberCount; remainingCount++ {
+						err := n.checkRemainder(n.validators[0], remainingCount)
+						if isSafe := remainingCount >= min(8, memberCount); isSafe != (err == nil) {
+							t.Errorf("%s the next survey, %d holders of 8 columns give error %v", stage, remainingCount, err)
+						}
+					}
+					n.runSlots(3 * surveyIntervalSlots)
+				}
+			})
+		})
+	}
+}
+
+func TestRemovalOfUnsurveyedMembersIsRefused(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+		n.waitForShares()
+		v := n.validators[0]
+		for _, other := range n.validators {
+			n.stopValidator(other)
+		}
+		n.startValidator(v)
+		if err := n.checkRemainder(v, 7); err != nil {
+			t.Errorf("the replacement of an unreachable member gives error %v", err)
+		}
+		n.startAll()
+		if n.checkRemainder(v, 1) == nil {
+			t.Error("before the first survey, the replacement of 7 members is accepted")
+		}
+
+		for _, other := range n.validators[2:] {
+			n.stopValidator(other)
+		}
+		n.runSlots(3 * surveyIntervalSlots)
+		n.startAll()
+		if n.checkRemainder(v, 2) == nil {
+			t.Error("the replacement of the 6 members that missed the survey is accepted")
+		}
+		n.waitForShares()
+		requireNoError(t, n.checkRemainder(v, 4))
+	})
+}
+
+func (v *testValidator) getUsedBytes() int64 {
+	return v.data.GetUsedBytes() + v.shareFS.GetUsedBytes()
+}
+
+func TestConversionLeavesSpaceForNewBlocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// The shares of all segments do not fit beside the block log, and a validator stops if its disk is full.
+		const segmentCount, reservedBytes, freeBytes = 6, 600 << 10, 1200 << 10
+		n := newTestNetwork(t, 1, listEqualStakes(8))
+		var diskSize atomic.Int64
+		n.adjustConfig = func(v *testValidator, config *Config) {
+			config.RecentBlockCount = 3 * store.HeightsPerSegment
+			config.reservedBytes = reservedBytes
+			config.GetFreeBytes = func() uint64 { return uint64(max(0, diskSize.Load()-v.getUsedBytes())) }
+		}
+		n.onRemove = func(v *testValidator, _ uint64) {
+			if usedBytes := v.getUsedBytes(); usedBytes >= diskSize.Load() {
+				t.Errorf("%s uses %d of %d bytes before a deletion", v.member.Name, usedBytes, diskSize.Load())
+			}
+		}
+		n.startAll()
+		for range segmentCount {
+			n.extendChain(store.HeightsPerSegment, nil)
+		}
+		n.extendChain(1, nil)
+		diskSize.Store(n.validators[0].getUsedBytes() + freeBytes)
+		n.runSlots(20 * surveyIntervalSlots)
+		for _, v := range n.validators {
+			starts, err := v.blocks.ListSegments()
+			if err != nil || !v.service.isRecent(v.service.tip.Load(), starts[0]) {
+				t.Fatalf("%s has segments %v, with error %v", v.member.Name, starts, err)
+			}
+		}
+		n.requireAllBlocks(n.validators[0])
+	})
+}
+
+func TestShareOfAnotherChainIsReplaced(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, trial *testNetwork) {
+		trial.waitForShares()
+		// The operators start anew after `rm data/*`, which leaves the directory data/history.
+		n := newTestNetwork(t, 2, listEqualStakes(8))
+		for id, v := range trial.validators {
+			trial.stopValidator(v)
+			n.validators[id].shareFS, v.shareFS = v.shareFS, vfs.NewMemory()
+		}
+		n.startAll()
+		n.extendChain(store.HeightsPerSegment+testRecentBlocks, nil)
+		n.extendChain(1, nil)
+		n.waitForShares()
+		n.requireWholeCopies(0)
+		n.requireAllBlocks(n.validators[0])
+	})
+}
+
+func TestSmallNetworkFindsADamagedBlockWithoutAReader(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(4), func(_ *testing.T, n *testNetwork) {
+		n.waitForShares()
+		n.validators[0].data.FlipBit("blocks-00000000000000000000.log", 8*100_000)
+		n.requireWholeCopies(3)
+		n.waitForShares()
+		n.requireWholeCopies(4)
+	})
+}
