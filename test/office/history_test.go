@@ -234,7 +234,16 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 	early, _ := h.startWallet("early")
 	stopLoad := h.startLoad(merchant)
 	earlyAmounts := []string{"1.01", "1.02", "1.03", "1.04", "1.05"}
-	for _, amount := range earlyAmounts {
+	// The wallet "resender" has signed the first payment, and has not seen its outcome.
+	firstPayment := fmt.Sprintf("wallet pay %s %s --id first", offline, earlyAmounts[0])
+	h.runCommand("%s --wait 0 --wallet early", firstPayment)
+	h.waitUntilSigned("early", "first")
+	h.killCommand(early)
+	requireNoError(t, os.Remove(filepath.Join(h.directory, "early", "control"))) // A socket cannot be copied.
+	requireNoError(t, os.CopyFS(filepath.Join(h.directory, "resender"), os.DirFS(filepath.Join(h.directory, "early"))))
+	early, _ = h.startWallet("early")
+	requireText(t, h.runCommand("%s --wallet early", firstPayment), "Confirmed")
+	for _, amount := range earlyAmounts[1:] {
 		requireText(t, h.runCommand("wallet pay %s %s --wallet early", offline, amount), "Confirmed")
 	}
 	h.killCommand(early)
@@ -290,6 +299,13 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 	})
 	requireText(t, h.verifyStorage(h.members[5], true), "blocks 1 to 15: 16 columns intact")
 	requireText(t, h.runCommand("status %s", h.members[5].directory), "copies in the network", "Disk left")
+
+	t.Log("a phone resends a payment whose block is coded, and is older than the 30 blocks that exits index")
+	h.waitForStatus("early blocks not indexed", h.members, func(status node.Status) bool {
+		return status.Height > earlyHeight+30
+	})
+	h.startWallet("resender")
+	requireText(t, h.runCommand("%s --wallet resender", firstPayment), "Confirmed")
 
 	t.Log("a phone that has been offline throughout lists its incoming payments")
 	h.startWallet("offline")
