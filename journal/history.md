@@ -96,7 +96,7 @@ The data pieces first rotated over all 256 columns, of which 16 have no holder a
 
 The wrong guess was that the fetch always fits between a request's arrival and the block's execution. Four reads take 0.67 s at the normal load, but 1.52 s for blocks of the peak, which
 is where payouts are, and a small block is executed about 0.9 s after the fetch starts. The phone's retry goes to another exit with a cold cache, so it would succeed only on a repeated exit, after about 11 tries. The exit
-now holds its replies until at most 2.35 s into the slot, which is when a block of the peak is executed anyway. It costs all phones up to 0.9 s in such a slot at the normal load.
+now holds its replies until at most 2.35 s into the slot, which is when a block of the peak is executed anyway. It costs all phones up to 0.9 s in such a slot at the normal load. The [review](format-3-review-storage.md) cut that to 0.45 s.
 
 ## Structure
 

@@ -51,21 +51,22 @@ func TestRepliesStartAtExecutionAndWaitForTheCertificate(t *testing.T) {
 }
 
 func TestExitWaitsForOldBlocksOnlyWhileTheMiddlesWait(t *testing.T) {
-	for fetchEnd, expected := range map[time.Duration]time.Duration{
-		21800 * millisecond: 21800 * millisecond,
-		24 * time.Second:    22350 * millisecond,
+	for _, test := range []struct{ executedAt, fetchEnd, expected time.Duration }{
+		{21400 * millisecond, 21800 * millisecond, 21800 * millisecond},
+		{21400 * millisecond, 24 * time.Second, 21850 * millisecond}, // One phone adds less than 0.5 s.
+		{22200 * millisecond, 24 * time.Second, 22350 * millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
 			network.advanceTo(19 * time.Second)
 			network.connectPhone(entryID).sendPayload(2, requestBody)
-			network.advanceTo(21400 * millisecond)
+			network.advanceTo(test.executedAt)
 			network.update(func() { network.isFetching = true })
 			network.getMixer(exitID).SetExecution(chain.Header{Height: 1, Slot: 2}, answerAll)
-			network.advanceTo(fetchEnd - millisecond)
+			network.advanceTo(test.fetchEnd - millisecond)
 			network.update(func() { network.isFetching = false })
 			network.advanceTo(25 * time.Second)
-			expectNear(t, "bundle of the exit", listBundles(network, exitID, middleID, 2)[0].departure, expected)
+			expectNear(t, "bundle of the exit", listBundles(network, exitID, middleID, 2)[0].departure, test.expected)
 		})
 	}
 }

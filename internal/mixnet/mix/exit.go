@@ -18,7 +18,9 @@ const (
 	maxHandoffPercent = 35
 	// An exit that is fetching old blocks settles at most maxFetchPercent of the reply drain after the hand-off. The
 	// middles still wait for it then, and a block at the peak load is executed no earlier.
-	maxFetchPercent   = 80
+	maxFetchPercent = 80
+	// maxFetchDelay bounds what a phone that asks for old pages adds to every reply of a slot.
+	maxFetchDelay     = 450 * time.Millisecond
 	fetchPollInterval = 20 * time.Millisecond
 )
 
@@ -40,6 +42,9 @@ type heldRequest struct {
 type exit struct {
 	deliveries  []delivery
 	settledSlot uint64
+	// dueSlot is the latest slot that was due to settle. It waits for old blocks until fetchDeadline.
+	dueSlot       uint64
+	fetchDeadline time.Time
 	// drainTime is a moving average of the drainPercentile, from the slot boundary.
 	drainTime time.Duration
 	// transits holds what links and queues added to the delays of this exit's last probes.
@@ -139,9 +144,12 @@ func (m *Mixer) advanceExit(now time.Time) time.Time {
 	if now.Before(deadline) {
 		return deadline
 	}
-	fetchDeadline := m.getSlotStart(slot).Add(parameters.HandoffOffset + parameters.ReplyDrain*maxFetchPercent/100)
-	if now.Before(fetchDeadline) && m.config.IsFetching != nil && m.config.IsFetching() {
-		return now.Add(min(fetchPollInterval, fetchDeadline.Sub(now)))
+	if m.exit.dueSlot != slot {
+		latest := m.getSlotStart(slot).Add(parameters.HandoffOffset + parameters.ReplyDrain*maxFetchPercent/100)
+		m.exit.dueSlot, m.exit.fetchDeadline = slot, now.Add(min(maxFetchDelay, latest.Sub(now)))
+	}
+	if now.Before(m.exit.fetchDeadline) && m.config.IsFetching != nil && m.config.IsFetching() {
+		return now.Add(min(fetchPollInterval, m.exit.fetchDeadline.Sub(now)))
 	}
 	m.exit.settledSlot = slot
 	m.measureDrainTime()

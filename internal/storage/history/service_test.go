@@ -58,6 +58,9 @@ func TestSegmentIsKeptUntilEnoughMembersConfirm(t *testing.T) {
 		n.validators[7].shareFS.SetCapacity(1 << 30)
 		n.runSlots(40)
 		n.requireWholeCopies(4)
+		if n.validators[0].service.NeedsBackfill(0) {
+			n.t.Fatal("the deleted segment would be fetched again")
+		}
 	})
 }
 

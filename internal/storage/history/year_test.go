@@ -146,7 +146,7 @@ func measureSegment(t *testing.T, peakCount int, verificationTime time.Duration)
 	synctest.Test(t, func(t *testing.T) {
 		n := newTestNetwork(t, 1, listZipfStakes(240, 0.2))
 		n.chain = make([]testBlock, store.HeightsPerSegment+testRecentBlocks+1)
-		n.chainID = chain.Hash{} // as in codeSyntheticSegment
+		n.chainID = chain.Hash{}    // as in codeSyntheticSegment
 		n.rebuildTime = 2 * rowTime // decoding and encoding
 		wiped := n.validators[100]
 		coded, err := vfs.OpenOS(source)

@@ -247,6 +247,10 @@ func TestRemoveSegmentKeepsWhatARestartReplays(t *testing.T) {
 	requireNoError(t, log.RemoveSegment(0))
 	_, err := log.Read(1)
 	requireErrorIs(t, err, ErrNotFound)
+	crashed := fs.Clone()
+	crashed.Crash(nil)
+	_, err = openLogWithHeights(t, crashed).Read(1)
+	requireErrorIs(t, err, ErrNotFound)
 
 	// The segment's writer was open, and a later record must not go to the deleted file.
 	requireNoError(t, log.Append(makeRecord(2)))
