@@ -10,6 +10,10 @@ import (
 const (
 	// maxUploadTime is how long the largest block occupies the relays' uplinks. The mix needs the rest of the slot.
 	maxUploadTime = 5200 * time.Millisecond
+	// A block should have its prevote quorum by quorumDeadlinePercent of its slot, so that the next one starts on time.
+	quorumDeadlinePercent = 80
+	// minMeasuredSize is the smallest body whose time depends mainly on its size.
+	minMeasuredSize = 2 << 20
 	// minBlockBudget admits the largest transaction from any sender.
 	minBlockBudget = 4 * protocol.MaxHandoffSize
 	// fullRedundancyBlocks is how long after a repair a proposer lets a third of its relays fail.
@@ -37,6 +41,8 @@ type streamHistory struct {
 	pacingBlocks                                  uint64
 	// loads describes the latest block that this validator has received as shards.
 	loads []rangeLoad
+	// sustainableSizes holds, for the last two blocks, the size that would just have met the deadline, or 0 if unknown.
+	sustainableSizes [2]int64
 }
 
 func (h *streamHistory) enterHeight(t *tip)   { h.tip, h.failedCount = t, 0 }
@@ -66,7 +72,21 @@ func (h *streamHistory) needsFullRedundancy() bool {
 // failed at this height, in case size is the cause. A late height has the full budget, or a backlog would grow.
 func (h *streamHistory) getBlockBudget(plan *protocol.Plan) int {
 	budget := int64(dissemination.ComputeThroughput(plan)) * maxUploadTime.Milliseconds() / 1000
+	// One faulty proposer can delay only one of the two blocks.
+	if sizes := h.sustainableSizes; min(sizes[0], sizes[1]) > 0 {
+		budget = min(budget, max(sizes[0], sizes[1], budget/4))
+	}
 	return int(min(max(budget>>(h.failedCount/2), minBlockBudget), int64(h.parameters.MaxBlockBytes)))
+}
+
+// recordBlock notes that a body of size bytes took from handoffAt to quorumAt, which count from its slot's start.
+// earliestHandoffAt is when its hand-off would have been on time. Cores, and not uplinks, may be what limits a block.
+func (h *streamHistory) recordBlock(size int, earliestHandoffAt, handoffAt, quorumAt time.Duration) {
+	h.sustainableSizes = [2]int64{0, h.sustainableSizes[0]}
+	available := h.parameters.BlockInterval*quorumDeadlinePercent/100 - earliestHandoffAt
+	if size >= minMeasuredSize && quorumAt > handoffAt {
+		h.sustainableSizes[0] = max(1, int64(float64(size)*float64(available)/float64(quorumAt-handoffAt)))
+	}
 }
 
 func (h *streamHistory) getLastBodySize() (size int) {

@@ -230,6 +230,6 @@ func (p *planner) hasLaneTimedOut(first *rangeJob) bool {
 	}
 	uploadTime := time.Duration(largestSize*len(p.plan.Ranges)) * time.Second / time.Duration(p.throughput)
 	slowdown := p.clock.getSlowdown() / 4
-	earliest := first.deadline.Add(laneTimeout + slowdown)
+	earliest := first.deadline.Add(max(laneTimeout, uploadTime/3) + slowdown)
 	return p.clock.isDue(gridtimer.Latest(earliest, gridtimer.Earliest(p.relay.lastShardAt.Add(shardTimeout+slowdown), earliest.Add(uploadTime))))
 }

@@ -35,6 +35,7 @@ type shardRelay struct {
 	// waves is nil until it is needed. It divides the members by when they get the block.
 	waves                      *[len(wavePriorities)]chain.Bitmap
 	relayedCount, relayedBytes int
+	isServedLast               bool
 	lastShardAt                time.Time
 	// nextRepairAt is zero until the relays have fallen silent.
 	nextRepairAt time.Time
@@ -124,11 +125,17 @@ func (s *shardRelay) estimateUpload() {
 		size += part.Size
 	}
 	s.uploadTime = min(time.Duration(size)*time.Second/time.Duration(s.throughput), maxUploadTime)
-	wave := slices.IndexFunc(s.getWaves()[:], func(wave chain.Bitmap) bool { return wave.Has(s.self) })
-	if s.plan.Paced.Has(s.self) {
-		wave = len(wavePriorities) - 1
+	waves := s.getWaves()
+	s.isServedLast = waves[len(waves)-1].Has(s.self) || s.plan.Paced.Has(s.self)
+	switch {
+	case s.isServedLast:
+		// Its shards also wait for the replies of two layers, each of which takes about as long as the mix to drain.
+		s.servedAt = s.clock.now.Add(2*s.uploadTime + 2*s.handoffDelay + repairDelay)
+	case waves[0].Has(s.self):
+		s.servedAt = s.clock.now
+	default:
+		s.servedAt = s.clock.now.Add(s.uploadTime)
 	}
-	s.servedAt = s.clock.now.Add(time.Duration(wave) * s.uploadTime)
 }
 
 // requestRepair asks for the shards of the proposal that the relays have not delivered.
@@ -150,7 +157,9 @@ func (s *shardRelay) requestRepair() {
 	}
 	s.nextRepairAt = now.Add(delay + min(now.Sub(s.lastActivity)/4, statusInterval))
 	s.clock.wakeAt(s.nextRepairAt)
-	s.streams.recordRepair()
+	if !s.isServedLast {
+		s.streams.recordRepair()
+	}
 	if s.shards.HasCorruptStripe() {
 		s.streams.recordCorruption()
 	}
@@ -162,7 +171,7 @@ func (s *shardRelay) requestRepair() {
 		s.askedPeers, requestedCount = s.askedPeers.Union(sources), requestedCount+shardCount
 		s.outbox.broadcast(sources, PriorityVote, true, request)
 	}
-	if requestedCount >= overflowShards {
+	if requestedCount >= overflowShards && !s.isServedLast {
 		s.streams.recordOverflow()
 	}
 }
