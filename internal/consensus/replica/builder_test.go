@@ -248,3 +248,29 @@ func TestRangesFollowTheLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestBudgetFollowsTheFasterOfTwoLargeBlocks(t *testing.T) {
+	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
+	plan := &protocol.Plan{RelayBitsPerSecond: 20e6}
+	for id := range chain.ValidatorID(240) {
+		plan.Relays.Set(id)
+	}
+	history := streamHistory{tip: &tip{parameters: &parameters}}
+	full := history.getBlockBudget(plan)
+	for _, step := range []struct {
+		name           string
+		size, expected int
+		duration       time.Duration
+	}{
+		{"one slow block", 8 << 20, full, 12 * time.Second},
+		{"two slow blocks", 8 << 20, 6 << 20, 8 * time.Second},
+		{"one stalled block", 8 << 20, 6 << 20, time.Hour},
+		{"two stalled blocks", 8 << 20, full / 4, time.Hour},
+		{"a small block", 1 << 20, full, time.Hour},
+	} {
+		history.recordBlock(step.size, 2*time.Second, 2*time.Second, 2*time.Second+step.duration)
+		if budget := history.getBlockBudget(plan); budget != step.expected {
+			t.Errorf("budget after %s is %d, expected %d", step.name, budget, step.expected)
+		}
+	}
+}

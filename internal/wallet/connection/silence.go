@@ -90,7 +90,9 @@ func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 	boundary := packet.boundaryAt.Add(-interval)
 	// After a slot without a block the chain is probably halted, and the frame will come at the answer deadline.
 	isHalted := current.beaconAt.Sub(current.heightAt) > interval/2
-	if packet.hasOverduePing || isHalted || current.beaconAt.After(boundary.Add(interval*lateProofPercent/100)) {
+	// A busy entry's frames come late in every slot, and its pongs would wait behind them.
+	isBusy := current.leadSpread > 0
+	if packet.hasOverduePing || isHalted || isBusy || current.beaconAt.After(boundary.Add(interval*lateProofPercent/100)) {
 		return time.Time{}
 	}
 	handshakeAt := c.getHandshakeTime(now)
