@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -16,8 +17,9 @@ import (
 
 const rowsPerPage = 100
 
-// templates holds the pages in each language. The function T returns a message of that language.
-var templates = func() map[*locale.Catalogue]*template.Template {
+// getTemplates returns the pages in each language. The function T returns a message of that language. They are parsed
+// at the first call, because most commands show no page.
+var getTemplates = sync.OnceValue(func() map[*locale.Catalogue]*template.Template {
 	parsed := make(map[*locale.Catalogue]*template.Template)
 	for _, catalogue := range locale.Catalogues {
 		parsed[catalogue] = template.Must(template.New("").Funcs(template.FuncMap{
@@ -33,7 +35,7 @@ var templates = func() map[*locale.Catalogue]*template.Template {
 		}).ParseFS(assets, "templates/*.html"))
 	}
 	return parsed
-}()
+})
 
 type errorView struct {
 	Message string
@@ -84,7 +86,7 @@ func (s *Server) renderError(writer http.ResponseWriter, request *http.Request, 
 
 func writePage(writer http.ResponseWriter, name string, data page) {
 	var output bytes.Buffer
-	if err := templates[data.Catalogue].ExecuteTemplate(&output, name+".html", data); err != nil {
+	if err := getTemplates()[data.Catalogue].ExecuteTemplate(&output, name+".html", data); err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
