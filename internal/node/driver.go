@@ -63,7 +63,8 @@ func (n *Node) stepReplica() error {
 	}
 	n.replica.SetMixState(n.getSteadyTime(), replica.MixState(n.mixer.GetHandoffState()))
 	for _, message := range n.inbox.takeAll() {
-		if err := n.replica.HandleMessage(n.getSteadyTime(), message.from, message.data); err != nil {
+		err := n.replica.HandleLinkMessage(n.getSteadyTime(), message.from, message.linkKey, message.data)
+		if err != nil {
 			return err
 		}
 	}

@@ -15,8 +15,9 @@ const (
 )
 
 type peerMessage struct {
-	from chain.ValidatorID
-	data []byte
+	from    chain.ValidatorID
+	linkKey chain.Key
+	data    []byte
 }
 
 // inbox queues peers' messages for the replica's goroutine.
@@ -30,13 +31,13 @@ type inbox struct {
 	dropCount  uint64
 }
 
-func (i *inbox) push(from chain.ValidatorID, data []byte) {
+func (i *inbox) push(from chain.ValidatorID, linkKey chain.Key, data []byte) {
 	cost := len(data) + messageCost
 	i.mutex.Lock()
 	if i.peerBytes[from] > maxPeerBytes || i.totalBytes > maxTotalBytes {
 		i.dropCount++
 	} else {
-		i.messages = append(i.messages, peerMessage{from, data})
+		i.messages = append(i.messages, peerMessage{from, linkKey, data})
 		i.peerBytes[from] += int32(cost)
 		i.totalBytes += cost
 	}

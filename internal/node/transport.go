@@ -113,12 +113,12 @@ func (t *transport) listPhones() (phones []mix.Phone) {
 }
 
 // handlePeerMessage routes a message by class. In the mix's classes, anything that is not for the mixer is a heartbeat.
-func (n *Node) handlePeerMessage(from uint16, class egress.Class, data []byte) {
+func (n *Node) handlePeerMessage(from uint16, linkKey [32]byte, class egress.Class, data []byte) {
 	switch id := chain.ValidatorID(from); {
 	case class == egress.ClassSync && history.IsMessage(data):
 		n.history.HandleMessage(id, data)
 	case class != egress.ClassMix && class != egress.ClassReply:
-		n.inbox.push(id, data)
+		n.inbox.push(id, linkKey, data)
 	case message.IsPeerMessage(data):
 		n.mixer.HandleMessage(id, data)
 	case n.watcher.HandleMessage(id, data) != nil:

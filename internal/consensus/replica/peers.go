@@ -9,7 +9,7 @@ import (
 const (
 	// ignoreDuration bounds the pairings that a peer can waste with invalid signatures.
 	ignoreDuration = 30 * time.Second
-	// rekeyDelay exceeds the time that the transport needs to apply a roster.
+	// rekeyDelay covers the messages that the replica has buffered. HandleLinkMessage covers those of the transport.
 	rekeyDelay = 2 * time.Second
 	// recentContact is how long a message overrides a suspicion.
 	recentContact = 2 * time.Second
@@ -153,4 +153,18 @@ func (r *Replica) SetDegraded(now time.Time, degraded chain.Bitmap) {
 // selectDelivering returns the members of set that are neither suspected nor degraded.
 func (t *peerTable) selectDelivering(set chain.Bitmap) chain.Bitmap {
 	return t.removeSuspects(set).Subtract(t.degraded)
+}
+
+// HandleLinkMessage is HandleMessage for a transport that has authenticated the sender as the holder of linkKey. The
+// transport and its queues can lag behind the roster for any time, and the guard would take a removed validator's
+// horizon for that of its successor. So only a witness, which proves itself, is used unless member from has linkKey.
+func (r *Replica) HandleLinkMessage(now time.Time, from chain.ValidatorID, linkKey chain.Key, message []byte) error {
+	roster := r.store.roster
+	if r.err != nil || roster.Has(from) && roster.Members[from].LinkKey == linkKey {
+		return r.HandleMessage(now, from, message)
+	}
+	r.setTime(now)
+	r.countDrop("removed sender")
+	r.guard.extractWitness(from, message)
+	return r.scheduler.runTasks(false)
 }

@@ -48,7 +48,7 @@ func TestMessageIDsWrapAround(t *testing.T) {
 }
 
 // newConnectedPair returns two meshes with a session, driven without a scheduler or clock.
-func newConnectedPair(tb testing.TB, handler func(uint16, egress.Class, []byte)) (pair [2]*Mesh) {
+func newConnectedPair(tb testing.TB, handler func(uint16, [32]byte, egress.Class, []byte)) (pair [2]*Mesh) {
 	for id := range pair {
 		var err error
 		if pair[id], err = New(Config{PrivateKey: makePrivateKey(id), Scheduler: egress.New(egress.Config{}), Handler: handler}); err != nil {
@@ -79,7 +79,7 @@ func transferDatagrams(from, to *Mesh, buffer []byte) {
 }
 
 func FuzzUnauthenticatedDatagram(f *testing.F) {
-	pair := newConnectedPair(f, func(uint16, egress.Class, []byte) { panic("a forged datagram was delivered") })
+	pair := newConnectedPair(f, func(uint16, [32]byte, egress.Class, []byte) { panic("a forged datagram was delivered") })
 	receiver, linkKey := pair[1], makePeer(0).LinkKey
 	f.Add(append(pair[0].peers[0].appendTransportHeader(nil), make([]byte, 40)...))
 	f.Add(append(append(appendPrefix(nil, typeInitiation, 1), linkKey[:]...), make([]byte, initiationSize-36)...))
@@ -108,7 +108,7 @@ func FuzzAuthenticatedFrames(f *testing.F) {
 		f.Add(first.append(appendAck(nil, class, new(replaywindow.Long), 0)), second.append(nil))
 	}
 	f.Fuzz(func(t *testing.T, firstFrame, secondFrame []byte) {
-		pair := newConnectedPair(t, func(_ uint16, class egress.Class, message []byte) {
+		pair := newConnectedPair(t, func(_ uint16, _ [32]byte, class egress.Class, message []byte) {
 			if class >= egress.ClassCount || len(message) == 0 || len(message) > MaxMessageSize {
 				t.Fatalf("delivered %d bytes in class %d", len(message), class)
 			}
@@ -143,7 +143,7 @@ func BenchmarkMessage(b *testing.B) {
 		reliable bool
 	}{{"onion", 520, true}, {"shard", 1410, false}} {
 		b.Run(test.name, func(b *testing.B) {
-			pair := newConnectedPair(b, func(uint16, egress.Class, []byte) {})
+			pair := newConnectedPair(b, func(uint16, [32]byte, egress.Class, []byte) {})
 			message, buffer := make([]byte, test.size), make([]byte, 0, udp.MaxDatagramSize)
 			b.ReportAllocs()
 			for b.Loop() {

@@ -33,8 +33,8 @@ type Config struct {
 	NetworkID  [32]byte // handshakes succeed only between equal values
 	Scheduler  *egress.Scheduler
 	// Handler is called inside HandleDatagrams. It owns message, may call the
-	// Mesh's methods, and must not block.
-	Handler func(from uint16, class egress.Class, message []byte)
+	// Mesh's methods, and must not block. linkKey has authenticated message.
+	Handler func(from uint16, linkKey [32]byte, class egress.Class, message []byte)
 	// SendFromOtherPort, if not nil, answers RequestPortProbe. It must not block or call the Mesh.
 	SendFromOtherPort func(datagram udp.Datagram)
 	// MaxDatagramSize is the largest UDP payload that path MTU discovery tries, from 1,200
@@ -199,7 +199,7 @@ func (m *Mesh) HandleDatagrams(batch []udp.Datagram) {
 		deliveries := m.handleDatagram(now.Sub(m.origin), datagram, buffer[:0])
 		m.mutex.Unlock()
 		for _, delivery := range deliveries {
-			m.config.Handler(delivery.from, delivery.class, delivery.message)
+			m.config.Handler(delivery.from, delivery.linkKey, delivery.class, delivery.message)
 		}
 	}
 	m.config.Scheduler.Schedule(now, source{m}.GetDeadline())

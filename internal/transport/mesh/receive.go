@@ -46,6 +46,7 @@ type partialMessage struct {
 // delivery is a complete message for the Handler.
 type delivery struct {
 	from    uint16
+	linkKey [32]byte
 	class   egress.Class
 	message []byte
 }
@@ -97,7 +98,7 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram, deliveries []
 			}
 			message, isStored := m.handleFragment(now, p, &frame)
 			if isAccepted = isAccepted && isStored; len(message) > 0 {
-				deliveries = append(deliveries, delivery{p.ID, frame.class, message})
+				deliveries = append(deliveries, delivery{p.ID, p.LinkKey, frame.class, message})
 			}
 			if frame.reliable && isStored {
 				m.requestAck(p, counter, frame.class, now+getAckDelay(frame.defersAck && !followsGap))

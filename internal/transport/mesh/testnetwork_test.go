@@ -173,7 +173,7 @@ func (node *testNode) runActions(queue chan timedAction) {
 	}
 }
 
-func (node *testNode) recordMessage(from uint16, class egress.Class, message []byte) {
+func (node *testNode) recordMessage(from uint16, _ [32]byte, class egress.Class, message []byte) {
 	node.network.mutex.Lock()
 	defer node.network.mutex.Unlock()
 	node.received = append(node.received, receivedMessage{from, class, message, time.Now()})
