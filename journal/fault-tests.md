@@ -175,3 +175,89 @@ and a first block 17.4 s after 110 validators restarted. That shows that a lack 
 `sweeps/kill.toml` at 0987fd6 gave 23.8 and 29.7 s for a proposer that was killed 1.5 and 2.0 s after the boundary; separate machines had given 18.2 s at most. The second round's hand-offs were in at 6.3 and 6.8 s, and the
 median validator executed at 8.1 and 8.7 s, past the answer deadline. Slow checks delay the timeout twice: executing a chunk counts as the proposer's activity, and its duration also enters the slowdown.
 Counting it once would save about 0.8 s on paper. It was not tried, because the same time also starts repairs, which a validator that is merely behind should not request.
+
+## Results before format 3
+
+| run | faults | result |
+|---|---|---|
+| `test/faults/*.toml`: 9 to 24 validators, 800 to 1,500 phones | Every action; all validators killed at once; half going down one by one; halts of up to 110 s; a quarter of each layer; churn and clocks wrong by days | All ten runs pass both checkers. The first block came at most 7.0 s after healing. Every payment has an outcome. |
+| `test/faults/combined/`: 6 to 15 validators, 500 to 900 phones, carried payments, lists and small balances | Disks lost during halts and just before all validators restart; a whole layer down; carriers that crash during a halt; churn | All eight runs pass both checkers. The first block came at most 7.3 s after healing. With churn under `poisson`, 8 of 3,762 payments were still `unconfirmed` 200 s after the load. |
+| `scenarios/promise-check.toml`: the design point on 23 machines, `slotted` | Every action, with halts, at 3,000 payments per second | All 991,424 payments have an outcome, and the first block came at most 8.9 s after healing. **`missed_deadline` failed:** 3 of 185,738 `unconfirmed` reports came after 61.4 to 61.8 s, while the phone machines were up to 2.5 s behind schedule. The other rules pass. |
+| The same on one 32-core machine | | The phones were up to 4.5 s behind schedule. **Three rules about time failed:** `missed_deadline`, `send_rate` for 2G, and `slow_recovery` with 17.4 s. The other rules pass. |
+
+Each of the first two rows' scenarios ran once under each schedule, on one shared 32-core machine. No promise bounds the block interval while a quorum exists.
+
+## Faults of version 0.1.0
+
+The scripts are in `test/network/testdata`, and `network.TestRealNetworksEndToEnd` runs them.
+
+| | fault | test |
+|---|---|---|
+| A1 | A restored backup releases a wiped validator | `replica.TestUncheckedBackupDoesNotReleaseAWipedValidator`, `replica.TestPowerLossOnAllValidatorsAtEveryStage` |
+| A2 | A witness from a later roster is dropped | `replica.TestWitnessOfALaterRosterDetectsARollback`, `replica.TestForgedClaimsDoNotStopARestartedValidator` |
+| A3 | A transition with a later block's proof | `replica.TestTransitionWithALaterProofIsRefused` |
+| A4 | A false directory chunk stops a phone | `connection.TestFalseChunkDoesNotOutliveItsEntry`, `connection.TestFalseRosterEpochDoesNotOutliveItsEntry` |
+| A5 | Replayed initiations | `mesh.TestRepeatedOldInitiationDoesNotPreventReconnection`, `phonelink.TestReplayedInitiationsEvictNeitherASessionNorAHandshake` |
+| A6 | Throughput collapses after a halt | `replica.TestBacklogDrainsInFullBlocks`, `sim.TestBacklogDrainsAfterABurstAndAfterEachHalt` |
+| A7 | An abstaining validator counts as ready | `node.TestWipedValidatorIsNotReadyAndNotInTheMarginWhileItAbstains` |
+| A8 | Another validator's `data/` is accepted | `replica.TestDataDirectoryOfAnotherValidatorIsRefused` |
+| A9 | A snapshot needs a third of the stake | `replica.TestOneCertifiedSnapshotResumesTheChain` |
+| A10 | Phones lose a replaced entry | `connection.TestPhonesFindTheMovedEntryThroughAnotherLayer`, `connection.TestAddressesOfTheGrantFindANetworkThatHasMovedEntirely` |
+| A11 | One validator uses up the mixes' quota | `mix.TestFloodDisplacesOnlyItsSendersPackets`, `mix.TestEntryDropsLateAndSurplusPackets` |
+| A12 | Idle connections block or stop a validator | `api.TestIdleConnectionsDelayNoCall`, `office.TestEndToEndIdleAdminConnectionsAreEvicted` |
+| A | A faulty exit replaces a reply; a stripe is removed or moved | `mix.TestFaultyExitCannotReplaceAnotherPathsReply`, `dissemination.TestOnlyItsRelaySuppliesAShardAndForwardsItOnce` |
+| B1 | An older copy of a wallet pays again | `client.TestOlderCopyRecognisesWhatALaterOnePaid`, `client.TestOrderIsHeldOnceTheLedgerMayHaveDroppedItsRecord` |
+| B2 | `--id` is forgotten after 10,000 payments | `client.TestIdempotencyKeyIsRememberedAfterMoreThan10000LaterPayments` |
+| B3 | A corrected payout withdraws nothing | `state.TestRevisionReplacesUnpaidRowsAndPayersAtomically`, `office.TestCorrectionShowsItsDifferenceAndReplacesTheUnpaidRows` |
+| B4 | Forgetting `--payout` pays twice | `state.TestPayoutMoneyMovesOnlyThroughItsPayout`, `state.TestOpenPayoutSurvivesTheUpgradeAndPaysNoRowTwice`, `client.TestEarlierListIsRecognisedInAnyOrderAfterItLeavesTheHistory` |
+| B5 | A retired key gets an account | `state.TestRetiredKeyNeverGetsAnAccount`, `office.TestEndToEndOfficeMistakes` |
+| B6 | A blank line shifts the enrolment output | `office.TestEachOutputLineAnswersItsInputLine` |
+| B7 | The office prints one validator's word | `api.TestEveryForgedResultIsRefused`, `office.TestEndToEndOfficeMistakes` |
+| B8 | A phrase, another payment or an amount is disclosed | `mobile.TestWalletLifecycle`, `mixledger.TestWalletRestoresFromAPhraseOnSeveralLines`, `client.TestReceiptDisclosesNoOtherPaymentOfItsTransaction`, `api.TestRegistrarCannotReadAmounts` |
+| B9 | A double tap; a wrong or stale figure | `office.TestEndToEndDoubleTapDoesWhatOneTapDoes`, `office.TestEndToEndWalletPage`, `walletweb.TestPartlyPaidListAndItsReceipt`, `wallet.TestIncomingPaymentsHaveTheirOwnAge` |
+| C1 | A date is paid as an amount | `payout.TestNumberFormatOfAnAmount`, `sheet.TestNumberFormats` |
+| C2 | The wrong sheet or column is read | `payout.TestUserChoosesAmongWorksheets`, `payout.TestUserChoosesBesideAHiddenColumn` |
+| C3 | Ambiguous separators; mixed currencies | `payout.TestTextFiles` |
+| C4 | A small workbook exhausts memory or time | `sheet.TestExpandingWorkbookIsRefused`, `sheet.TestGigabyteOfTextIsRefusedInLittleMemory` |
+| C5 | Ordinary files are refused | `payout.TestTextFiles`, `payout.TestWindows1252ReferenceIsDecoded`, `chain.TestGenesisWithAByteOrderMark`, `textfile.TestDecode` |
+| C6 | A passphrase in another normal form | `client.TestPassphraseOpensInEveryNormalForm`, `keyfile.TestEncryptedKeyOpensInEveryNormalFormAndAfterAByteOrderMark` |
+| D1 | A path drops large packets silently | `mesh.TestPathLimitIsFoundWithoutICMP`, `mtu-black-hole.sh` |
+| D2 | IPv6 only; a changed DNS address | `connection.TestEveryAddressOfANameIsTriedAndAChangeIsFollowed`, `ipv6-only.sh`, `entry-dns-change.sh` |
+| D3 | An entry replies from the wrong address | `two-addresses.sh` |
+| D4 | An entry has no port forward | `node.TestEntryBehindAClosedPortWarnsAndLeavesTheDirectory`, `missing-port-forward.sh` |
+| D5 | UDP is blocked | `connection.TestPhoneWithoutUDPStartsAndFailsOverOnTheFallback`, `udp-blocked.sh` |
+| E | The wallet page | `office.TestEndToEndWalletPage`, `office.TestEndToEndSaleBetweenTwoCameras`, `walletweb.TestListErrorKeepsTheFileAndOffersItsColumns`, `wallet.TestListIsPaidOnceAndItsRejectedRowsRetriedOnce` |
+| E | The status page | `node.TestStatusTellsTheTruthUnderFaults`, `office.TestEndToEndStatusPageUnderFaults` |
+| E | The audit page | `audit.TestVerdictFollowsTheFirstGuess`, `audit.TestEndToEndPageFitsAPhoneScreen`, `audit.TestUnusableDirectoryIsRefused` |
+
+## Faults reported against similar systems
+
+| fault | what holds here | test |
+|---|---|---|
+| A restart corrupts the log, and the repair fails too | A torn tail is recovered, also if the recovery is interrupted | `store.TestAcknowledgedRecordsSurviveRepeatedCrashes`, `store.TestTornTailIsNotCorruption` |
+| Key and signing state are restored from different moments | No conflicting signature | `replica.TestStaleDiskAbstainsWhereItMayHaveSigned` |
+| A full cache lets a duplicate through | Sequence numbers are ledger state | `state.TestTransactionExecutesAtMostOnce` |
+| A lagging node never returns to block sync | Catch-up is always on | `replica.TestValidatorOmittedByTheProposerDownloadsTheBlock`; the pause and the partition in `test/faults/every-action.toml` |
+| One peer lies about its height | Only certificates are trusted | `replica.TestForgedClaimsDoNotStopARestartedValidator` |
+| A clock jump halts the chain | Blocks continue | `replica.TestBlocksContinueAfterClockJumps`, `peerwatch.TestNetworkTimeIgnoresAMinorityOfWrongClocks` |
+| A wrong local timeout costs proposals | Parameters are in the certified chain state, and the configuration refuses unknown keys | `chain.TestModifiedGenesisIsRefused`, `node.TestWrongConfigIsRefusedWithItsKey` |
+| A query holds the consensus lock | Reads see committed state during an execution | `state.TestReadersSeeOnlyCommittedHeights` |
+| Pruning frees no disk | Old segments are deleted once enough validators hold their coded parts | `history.TestNoSavedBlockBecomesUnreadable`, `history.TestSegmentIsKeptUntilEnoughMembersConfirm`, `office.TestEndToEndHistorySurvivesLossesReplacementsAndDamage` |
+| A stalled peer fills shared egress | Queues are bounded per peer | `mesh.TestDeadPeerCostsLittleAndBlocksNobody` |
+| Overload turns a mix into a FIFO | Load is shed and delays are kept | `mix.TestFloodDisplacesOnlyItsSendersPackets` |
+| Follow-ups to a reply leak timing | Only the schedule sends | `client.TestUplinkIsIdenticalForPayingAndIdlePhones` |
+| A missed epoch strands clients | Mixing survives a halt | `mix.TestRepliesAndBeaconsContinueWhileTheChainIsHalted`; `test/faults/halts.toml` |
+| An unbounded client queue distorts timing | A full queue refuses the payment | `client.TestPayRefusesInvalidOrdersAndAFullQueue` |
+| Idle cover uses a whole core | Phone CPU is reported as `phone_cpu_cores` | `connection.TestIdlePhoneWakesAFewTimesPerSlot` bounds wake-ups, and `connection.TestLinkBudget` bytes. |
+| A crash loses replay protection | Replays are dropped after a restart | `mix.TestReplayIsDroppedAlsoAfterARestart` |
+| Zero padding reveals a hop's position | Padding is random | `onion.TestNoByteIsConstantOnAnyLink` |
+| A BOM, spaces or semicolons break a payout file | Same result as a clean file | `payout.TestSavedVariantsEqualTheCleanFile` |
+| Excess decimals are rounded | Refused, with the row number | `payout.TestProblemsNameTheRow` |
+| A decimal comma is read differently by preview and run | One parser | `amount.TestSeparatorResolvesAmbiguity`, `payout.TestCommaThatCanSplitAnAmountIsRefused` |
+| A duplicate recipient gives an obscure error | Both rows are named | `payout.TestProblemsNameTheRow` |
+| A resumed payout counts money already paid | The approval has funded every row | `office.TestInterruptedRunResumesInAnotherOrder` |
+| A corrected list or a repeated command pays twice | The wallet compares the rows with its history | `wallet.TestMissingAmountsOfAList`, `main.TestWalletPaysOnlyTheCorrectedRows`, `main.TestWalletRecognisesARepeatedCommand` |
+| A damaged request or a spent code misleads | A checksum; Paid only for new money | `wallet.TestDamagedRequestIsNeverReadAsAnother`, `walletweb.TestSpentCodeIsAlreadyPaidForBoth` |
+| A double click pays twice | Callers pass an idempotency key | `walletweb.TestRepeatedFormPaysOnceAndARepeatNeedsATick` |
+| A resent request gets no answer | It gets the original outcome | `client.TestLongOfflinePeriodKeepsTheOriginalOutcome`, `state.TestCarrierPagesBackToAnOldTransactionAndNoFurther` |
+| Totals overflow | 15-digit totals work, and overflow is refused | `state.TestIssueAndRedeemKeepSupplyWithinLimit`, `payout.TestProblemsNameTheRow` |

@@ -160,3 +160,32 @@ but stored prevoted blocks only in rounds 0 and 1, which bounds their memory. Th
 | **After a vote, store the block of the highest prevote certificate** | At most one block for each certificate, as for locks. The seed and a new test pass |
 
 What remains needs the same two faults before the others have heard of the certificate and voted again. It halts the chain only if the locked validator is needed for a quorum, and never forks it.
+
+## Results of the first sweep of format 3
+
+Seeds 0 to 21,682 show no violation at commit c23dccd. They take 28 CPU-minutes on a shared AMD EPYC VM, and cover 853 simulated hours, 11,878 snapshot installs,
+25,881 detected rollbacks and 5,244 restart blocks. Of these runs, 2,143 end early with a third of faulty stake, and 3,666 halt with a third of stale stake.
+
+| First block after healing, without a restart | Runs | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| No lasting fault | 4,484 | 2.2 s | 9.5 s | 10.0 s |
+| Adversary or disagreeing clocks | 7,129 | 2.2 s | 9.4 s | 14.0 s |
+
+A mutation is a source edit that `go build -overlay` applies. `--forks-only` turns the checks of single votes and certificates off, so that only the consequence counts.
+The seeds are those of commit 1c1925a.
+
+| Mutation | First detection |
+|---|---|
+| No lock | `lock`, seed 7 |
+| Quorum of more than half | `quorum`, seed 1 |
+| Quorum of exactly two-thirds | `quorum`, seed 2 |
+| No fsync before a vote | `lock`, seed 13 |
+| No stale-disk guard | `stale-vote`, seed 34 |
+| The horizon of an unchecked disk counts | `stale-vote`, seed 3,648 |
+| A witness of an unknown roster is dropped | `stale-vote`, seed 320 |
+| A rollback within a height is ignored | `stale-vote`, seed 23 |
+| A restart ignores locks | `lock`, seed 32 |
+| A stale validator needs no intact third | `fork`, seed 2,959 |
+| A restart releases without horizons | `stale-vote`, seed 4,658 |
+| No sequence check | `ledger`, seed 0 |
+| Hand-offs too small to fill a block | `backlog`, seed 25 |
