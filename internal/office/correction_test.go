@@ -226,3 +226,26 @@ func TestUnfundedApprovalIsNotSubmittedAndStaysUsable(t *testing.T) {
 		requireBalance(t, network, 1, -apitest.OpeningBalance)
 	})
 }
+
+// Such payouts hold no approval number, so only the office log orders them.
+func TestReviewRefusesAnOlderRepeatFromBeforeTheUpgrade(t *testing.T) {
+	for _, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		synctest.Test(t, func(t *testing.T) {
+			network, list := apitest.Start(t, 5), buildList(2, 3)
+			office := connectOffice(network, "approver-2")
+			for _, name := range names {
+				action := NewPayoutAction(name, []uint32{0}, list)
+				action.Kind = ledger.KindRevisePayout
+				requireNoError(t, submitAction(t, office, action))
+			}
+			next := NewPayoutAction("next", []uint32{0}, list)
+			next.Repeats = names[0]
+			_, err := office.ReviewAction(t.Context(), next)
+			requireError(t, err, "repeats the rows or the name")
+			next.Repeats = names[1]
+			_, err = office.ReviewAction(t.Context(), next)
+			requireNoError(t, err)
+			requireNoError(t, submitAction(t, office, next))
+		})
+	}
+}

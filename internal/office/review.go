@@ -78,7 +78,11 @@ func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]strin
 	}
 	note := fmt.Sprintf("an equal %v executed in block %d (%s)",
 		action.Kind, record.Height, formatSlot(o.Client.Genesis, record.Slot))
-	if record.Slot >= action.RepeatSlot {
+	latest, err := o.Client.GetHeader(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	if record.MayFollow(action.RepeatSlot, max(latest.Height, record.Height), latest.Slot) {
 		return nil, fmt.Errorf("%s; %s", note, getRepeatRemedy(action.Kind))
 	}
 	return []string{note}, nil
@@ -156,15 +160,23 @@ func (o *Office) findRepeatedPayouts(ctx context.Context, action Action) (*syste
 
 // reviewRepeats describes the payouts that action repeats, and fails unless action.Repeats covers them.
 func (o *Office) reviewRepeats(ctx context.Context, action Action) (notes []string, err error) {
-	var known api.Payout
 	if action.Repeats != "" {
-		known, err = o.Client.GetPayout(ctx, payout.DeriveID(action.Repeats))
+		known, err := o.Client.GetPayout(ctx, payout.DeriveID(action.Repeats))
 		if err != nil || !known.IsApproved() {
 			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", action.Repeats), err)
 		}
 	}
 	candidate, ids, err := o.findRepeatedPayouts(ctx, action)
-	isCovered := true
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	isCovered := action.Repeats != ""
+	if isCovered {
+		isCovered, err = o.Client.IsPayoutCovered(ctx, ids[0], payout.DeriveID(action.Repeats))
+		if err != nil {
+			return nil, err
+		}
+	}
 	for _, id := range ids[:min(len(ids), maxDescribedPayouts)] {
 		record, err := o.Client.GetPayout(ctx, id)
 		if err != nil || !record.IsApproved() {
@@ -177,13 +189,12 @@ func (o *Office) reviewRepeats(ctx context.Context, action Action) (notes []stri
 		paidCount, payableCount := record.CountEqualRows(candidate)
 		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
 			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount))
-		isCovered = isCovered && record.IsCoveredBy(known.Payout)
 	}
 	if !isCovered {
 		return nil, fmt.Errorf("%q repeats the rows or the name of an earlier payout: %s\n"+
 			"To correct that payout use its name; %s", action.PayoutName, notes[0], getRepeatRemedy(action.Kind))
 	}
-	return notes, err
+	return notes, nil
 }
 
 // listUnknownAccounts returns a note on the accounts that do not exist. The ledger decides when the action executes.

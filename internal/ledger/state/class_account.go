@@ -89,7 +89,7 @@ func (e *executor) executePayment() {
 		if upcoming := contents.Outputs[row:]; len(upcoming) > prefetch.Distance && upcoming[prefetch.Distance].Recipient < e.summary.AccountCount {
 			prefetch.RequestValue(e.peekAccount(upcoming[prefetch.Distance].Recipient))
 		}
-		e.outcomes = append(e.outcomes, e.executeRow(output))
+		e.outcomes = append(e.outcomes, e.executeRow(output, len(contents.Outputs)))
 	}
 }
 

@@ -84,11 +84,9 @@ func (e officeExecutor) executeSingleRow(item *candidate) ledger.Outcome {
 func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outcome) system.Transfer {
 	contents := &e.contents
 	transfer := system.NewSupplyTransfer(contents.Kind, contents.Outputs[0])
-	for _, log := range [][]system.Record{e.state.officeLog, e.officeLog} {
-		if contents.RepeatSlot != 0 && system.FindEqualRecord(log, contents.Kind, transfer, contents.RepeatSlot) != nil {
-			e.outcomes = contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
-			return system.Transfer{}
-		}
+	if contents.RepeatSlot != 0 && e.isRepeatedTransfer(transfer) {
+		e.outcomes = contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
+		return system.Transfer{}
 	}
 	for _, output := range contents.Outputs {
 		e.outcomes = append(e.outcomes, executeRow(output))
@@ -97,6 +95,17 @@ func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outco
 		return system.Transfer{}
 	}
 	return transfer
+}
+
+// isRepeatedTransfer reports whether an equal issue or redemption may have executed since the current one's RepeatSlot.
+func (e officeExecutor) isRepeatedTransfer(transfer system.Transfer) bool {
+	for _, log := range [][]system.Record{e.state.officeLog, e.officeLog} {
+		record := system.FindEqualRecord(log, e.contents.Kind, transfer)
+		if record != nil && record.MayFollow(e.contents.RepeatSlot, e.summary.Height-1, e.editor.GetParentSlot()) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkNewKey rejects a key that has or had an account, is not a curve point, or

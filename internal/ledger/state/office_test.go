@@ -98,7 +98,8 @@ func TestApprovedRowCannotBePaidWithoutItsPayout(t *testing.T) {
 	f.requireOutcomes(f.signPayoutRows(0, 2, 10), ledger.OutcomeConfirmed)
 	f.reloadSnapshot()
 	f.requireOutcomes(f.signPayment(0, buildRows(2, 10, 3, 20, 3, 1, 4, 10)...),
-		ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout, ledger.OutcomeConfirmed, ledger.OutcomeConfirmed)
+		ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signPayment(0, buildRows(3, 1)...), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signPayment(1, buildRows(2, 10)...), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}), ledger.OutcomeUnknownPayout)
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout}), ledger.OutcomeConfirmed)
@@ -118,7 +119,8 @@ func TestRemovedPayerCannotPayARowWithoutItsPayout(t *testing.T) {
 		digest, transactions := f.signRevision(base, payers, buildRows(3, 10))
 		f.requireOutcomes(transactions[0], ledger.OutcomeConfirmed)
 		f.reloadSnapshot()
-		f.requireOutcomes(f.signPayment(1, buildRows(3, 10, 3, 1)...), ledger.OutcomeNeedsPayout, ledger.OutcomeConfirmed)
+		f.requireOutcomes(f.signPayment(1, buildRows(3, 10)...), ledger.OutcomeNeedsPayout)
+		f.requireOutcomes(f.signPayment(1, buildRows(3, 1)...), ledger.OutcomeConfirmed)
 		base = digest
 	}
 }

@@ -16,7 +16,8 @@ import (
 //	record ──chain──> orderLog.digest ──64 accounts──> orderPage.digest ──> leaf
 
 // orderRecord is the result of up to recordRowCount rows of a part. Its high 56 bits are the part's fingerprint plus
-// the index of the record within the part. Bit i of the low byte is set if row i was paid.
+// the index of the record within the part. Bit i of the low byte is set if row i was paid, by the part or
+// earlier under its payout.
 type orderRecord uint64
 
 const (
@@ -137,7 +138,7 @@ func (e *executor) executeParts() {
 			if record, found := e.findRecord(edit, key); found {
 				e.repeatRecord(record, len(group))
 			} else {
-				record = key | e.executeGroup(group, part.IsCancelled)
+				record = key | e.executeGroup(group, part)
 				e.orders.added = append(e.orders.added, record)
 				edit.extendDigest(record)
 			}
@@ -147,15 +148,15 @@ func (e *executor) executeParts() {
 	}
 }
 
-// executeGroup returns the low byte of the rows' record.
-func (e *executor) executeGroup(rows []ledger.Output, isCancelled bool) (result orderRecord) {
-	if isCancelled {
+// executeGroup returns the low byte of the record of rows, which belong to part.
+func (e *executor) executeGroup(rows []ledger.Output, part ledger.Part) (result orderRecord) {
+	if part.IsCancelled {
 		e.repeatRecord(recordCancelled, len(rows))
 		return recordCancelled
 	}
 	for index, row := range rows {
-		outcome := e.executeRow(row)
-		if outcome == ledger.OutcomeConfirmed {
+		outcome := e.executeRow(row, part.RowCount)
+		if outcome == ledger.OutcomeConfirmed || outcome == ledger.OutcomeAlreadyPaid {
 			result |= 1 << index
 		}
 		e.outcomes = append(e.outcomes, outcome)

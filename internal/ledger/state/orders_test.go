@@ -131,3 +131,18 @@ func TestReceivedChainListsReversalsAndMarksPayoutRows(t *testing.T) {
 		t.Errorf("received entries are %+v, expected %+v", actual, expected)
 	}
 }
+
+// A copy that showed the row as rejected would have its user pay it in cash.
+func TestRepeatedRowThatAnotherPayerPaidIsNotCalledRejected(t *testing.T) {
+	f, rows := newFixture(t, 5, 100), buildRows(2, 5, 3, 5, 4, 5)
+	f.requireApproval(approval{name: "week", payers: []uint32{0, 1}, rows: rows[:2]}, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signRelease("week", 1, 2, 5), ledger.OutcomeConfirmed)
+	signList := func(sequence uint64) ledger.Transaction {
+		return f.signUnsigned(ledger.UnsignedTransaction{
+			Kind: ledger.KindPayout, Packed: true, Sequence: sequence, Payout: ledger.DerivePayoutID("week"),
+			Outputs: rows, Parts: []ledger.Part{{RowCount: len(rows)}},
+		})
+	}
+	f.expectRowOutcomes(signList(0), ledger.OutcomeAlreadyPaid, ledger.OutcomeConfirmed, ledger.OutcomeNotApproved)
+	f.expectRowOutcomes(signList(1), ledger.OutcomePaidBefore, ledger.OutcomePaidBefore, ledger.OutcomeRejectedBefore)
+}

@@ -9,13 +9,13 @@ import (
 
 // This file moves money between accounts and payouts. Package system decides which rows may be paid.
 
-// executeRow executes one output of the current account transaction.
-func (e *executor) executeRow(output ledger.Output) ledger.Outcome {
+// executeRow executes one output of the current account transaction. Its list or part has rowCount rows.
+func (e *executor) executeRow(output ledger.Output, rowCount int) ledger.Outcome {
 	contents := &e.contents
 	if contents.Kind == ledger.KindPayout {
 		return e.payPayoutRow(output)
 	}
-	outcome := e.editor.CheckPlainRow(contents.Account, output, len(contents.Outputs))
+	outcome := e.editor.CheckPlainRow(contents.Account, output, rowCount)
 	if outcome != ledger.OutcomeConfirmed {
 		return outcome
 	}

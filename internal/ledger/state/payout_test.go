@@ -188,7 +188,9 @@ func TestOpenPayoutSurvivesTheUpgradeAndPaysNoRowTwice(t *testing.T) {
 		f.requireBalances(89, 100, 111, 100, 100)
 
 		f.requireOutcomes(f.signRelease("open", 1, 2, 10, 3, 20), ledger.OutcomeAlreadyPaid, confirmed)
-		f.requireOutcomes(f.signPayment(1, buildRows(2, 10, 4, 30, 2, 1)...), ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout, confirmed)
+		f.requireOutcomes(f.signPayment(1, buildRows(2, 10, 4, 30)...), ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout)
+		f.requireOutcomes(f.signPayment(1, buildRows(2, 10)...), ledger.OutcomeNeedsPayout)
+		f.requireOutcomes(f.signPayment(1, buildRows(2, 1)...), confirmed)
 		f.requireApproval(approval{name: "again", payers: []uint32{0}, rows: buildRows(2, 10, 3, 20)}, ledger.OutcomeRepeatsEarlier)
 		f.requireApproval(approval{name: "open", payers: []uint32{1}, rows: buildRows(4, 3)}, confirmed)
 		f.requireOutcomes(f.signRelease("open", 1, 4, 3), confirmed)

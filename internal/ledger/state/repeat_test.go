@@ -70,3 +70,45 @@ func TestApprovalMustNameTheLatestPayoutFromBeforeTheUpgrade(t *testing.T) {
 		f.requireApproval(next, ledger.OutcomeConfirmed)
 	}
 }
+
+// Two clerks sign offline during a halt. A record of the first block after it has the slot in which the halt began.
+func TestEqualIssuesOfAHaltDoNotBothExecute(t *testing.T) {
+	for blockCount := range 9 {
+		f := newFixture(t, 1, 0)
+		signIssue := func(repeatSlot uint64) ledger.Transaction {
+			return f.signUnsigned(ledger.UnsignedTransaction{
+				Kind: ledger.KindIssue, ExpirySlot: distantSlot, RepeatSlot: repeatSlot, Outputs: buildRows(0, 30),
+			})
+		}
+		f.setParent(20, chain.Protocol{})
+		pending := []ledger.Transaction{signIssue(50), signIssue(60)}
+		for block := range blockCount {
+			f.commitBlock(pending[:len(pending)-1]...)
+			pending = pending[len(pending)-1:]
+			f.setParent(100+uint64(block), chain.Protocol{})
+		}
+		f.commitBlock(pending...)
+		f.requireBalances(30)
+		f.setParent(110, chain.Protocol{})
+		f.requireOutcomes(signIssue(111), ledger.OutcomeConfirmed)
+	}
+}
+
+// The payer holds the money of a payout from before the upgrade, and sends its first file without the name.
+func TestSupersededListOfAnOldPayoutPaysNoRow(t *testing.T) {
+	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeNeedsPayout
+	f := newFormatFixture(t, chain.Format2, 4, 100)
+	f.commitBlock(f.signOldApproval(ledger.KindRevisePayout, "week", buildRows(1, 5, 2, 6)))
+	f.setParent(1000, chain.Protocol{})
+	f.requireOutcomes(f.signRelease("week", 0, 1, 5, 2, 6), confirmed, confirmed)
+	superseded := buildRows(1, 5, 2, 60, 3, 1)
+	f.requireOutcomes(f.signPayment(0, superseded...), rejected, rejected, confirmed)
+	f.requireOutcomes(f.signPart(0, 2, ledger.Part{}, superseded...), rejected, rejected, confirmed)
+	// These are two purchases that the wallet has merged.
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{
+		Kind: ledger.KindPayment, Packed: true, Sequence: 3, Outputs: buildRows(1, 2, 2, 3),
+		Parts: []ledger.Part{{RowCount: 1}, {RowCount: 1}},
+	}), confirmed, confirmed)
+	f.requireOutcomes(f.signClosure("week"), confirmed)
+	f.requireOutcomes(f.signPart(0, 4, ledger.Part{}, buildRows(1, 1, 2, 1)...), confirmed, confirmed)
+}

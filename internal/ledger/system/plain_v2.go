@@ -36,7 +36,7 @@ func (s *State) indexPayers() {
 
 // CheckPlainRow rejects output, one of rowCount rows, if it equals a row of a payout that is not funded and has or had
 // payer. Format 2 also rejects every list once such a payout's rows are deleted. Format 3 ignores the payouts that
-// were closed before it.
+// were closed before it, and rejects any amount in a list to a recipient of an open one: it may be a superseded amount.
 func (e *Editor) CheckPlainRow(payer uint32, output ledger.Output, rowCount int) ledger.Outcome {
 	if e.isFormat1() {
 		return ledger.OutcomeConfirmed
@@ -52,7 +52,9 @@ func (e *Editor) CheckPlainRow(payer uint32, output ledger.Output, rowCount int)
 	for _, id := range entry.ids {
 		payout := e.next.Payouts[id]
 		isProtected := isFormat2 || !payout.Closed || payout.CloseSlot != 0
-		if isProtected && payout.GetRow(output.Recipient).Amount == output.Amount {
+		approvedAmount := payout.GetRow(output.Recipient).Amount
+		mayBeSuperseded := !isFormat2 && !payout.Closed && rowCount > 1 && approvedAmount != 0
+		if isProtected && approvedAmount == output.Amount || mayBeSuperseded {
 			return ledger.OutcomeNeedsPayout
 		}
 	}

@@ -73,12 +73,6 @@ func (p *Payout) CountEqualRows(candidate *Payout) (paidCount, payableCount uint
 	return paidCount, payableCount
 }
 
-// IsCoveredBy reports whether approvers who know the payout known, which may be nil, could also see p. If neither is
-// funded it reports true, because only the office log orders those.
-func (p *Payout) IsCoveredBy(known *Payout) bool {
-	return known.IsApproved() && p.ApprovalNumber <= known.ApprovalNumber
-}
-
 // isRepeatedBy reports whether the name of candidate is another spelling of p's, or p pays more than half of the rows
 // of either.
 func (p *Payout) isRepeatedBy(candidate *Payout) bool {
@@ -98,6 +92,12 @@ func (s *State) getApprovalNumber(id ledger.PayoutID, log []Record) uint64 {
 	}
 	isApproval := func(record Record) bool { return record.Payout == id && record.Kind.IsPayoutApproval() }
 	return uint64(slices.IndexFunc(log, isApproval) + 1)
+}
+
+// IsCoveredBy reports whether approvers who know the payout knownID could also see the payout id.
+func (s *State) IsCoveredBy(id, knownID ledger.PayoutID, log []Record) bool {
+	areApproved := s.Payouts[id].IsApproved() && s.Payouts[knownID].IsApproved()
+	return areApproved && s.getApprovalNumber(id, log) <= s.getApprovalNumber(knownID, log)
 }
 
 // FindRepeated returns the payouts that candidate repeats, latest first. log is the office log.
@@ -127,7 +127,7 @@ func (s *State) hasUnknownRepeat(payout, rows *Payout, knownID ledger.PayoutID, 
 	}
 	for _, id := range s.FindRepeated(rows, log) {
 		if !s.Payouts[id].isRepeatedBy(current) {
-			return !s.Payouts[knownID].IsApproved() || s.getApprovalNumber(id, log) > s.getApprovalNumber(knownID, log)
+			return !s.IsCoveredBy(id, knownID, log)
 		}
 	}
 	return false
@@ -141,13 +141,25 @@ func NewSupplyTransfer(kind ledger.Kind, output ledger.Output) Transfer {
 	return Transfer{output.Recipient, int64(output.Amount)}
 }
 
-// FindEqualRecord returns the latest record of log, from firstSlot on, that has kind and transfer, or nil.
-func FindEqualRecord(log []Record, kind ledger.Kind, transfer Transfer, firstSlot uint64) *Record {
+// FindEqualRecord returns the latest record of log that has kind and transfer, or nil.
+func FindEqualRecord(log []Record, kind ledger.Kind, transfer Transfer) *Record {
 	for index := range slices.Backward(log) {
 		record := &log[index]
-		if record.Slot >= firstSlot && record.Kind == kind && (Transfer{record.Account, record.Change}) == transfer {
+		if record.Kind == kind && (Transfer{record.Account, record.Change}) == transfer {
 			return record
 		}
 	}
 	return nil
 }
+
+// MayFollow reports whether the block of r may have slot or a later one, given the latest saved block. r.Slot is only
+// a lower bound, which a halt makes far too low. The upper bound counts one slot for each later block.
+func (r *Record) MayFollow(slot, latestHeight, latestSlot uint64) bool {
+	if r.Height > latestHeight || r.Slot >= slot {
+		return true
+	}
+	return latestSlot >= slot && latestSlot-slot >= latestHeight-r.Height
+}
+
+// GetParentSlot returns the slot of the previous block.
+func (e *Editor) GetParentSlot() uint64 { return e.next.recentSlots[0] }

@@ -42,6 +42,7 @@ var (
 	payoutMethod = method[ledger.PayoutID, provenResponse[payoutOpening]]{"/v2/payout", ledger.RoleApprover | ledger.RoleAuditor | ledger.RolePayer}
 
 	repeatedPayoutsMethod = method[[]byte, []ledger.PayoutID]{"/v3/repeated-payouts", payoutMethod.roles}
+	payoutCoveredMethod   = method[coverageRequest, bool]{"/v3/payout-covered", payoutMethod.roles}
 	equalRecordMethod     = method[equalRecordRequest, []chain.Hash]{"/v3/equal-record", ledger.RoleApprover}
 )
 

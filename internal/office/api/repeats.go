@@ -17,6 +17,16 @@ type equalRecordRequest struct {
 	Output ledger.Output `json:"output"`
 }
 
+type coverageRequest struct {
+	Repeated ledger.PayoutID `json:"repeated"`
+	Known    ledger.PayoutID `json:"known"`
+}
+
+func (c call) isPayoutCovered(request coverageRequest) (bool, error) {
+	view := c.state.GetSystem()
+	return view.IsCoveredBy(request.Repeated, request.Known, view.Records), nil
+}
+
 func (c call) findRepeatedPayouts(encoded []byte) ([]ledger.PayoutID, error) {
 	candidate, err := system.DecodePayout(encoded)
 	if err != nil {
@@ -28,7 +38,7 @@ func (c call) findRepeatedPayouts(encoded []byte) ([]ledger.PayoutID, error) {
 
 func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) {
 	transfer := system.NewSupplyTransfer(request.Kind, request.Output)
-	if record := system.FindEqualRecord(c.state.GetSystem().Records, request.Kind, transfer, 1); record != nil {
+	if record := system.FindEqualRecord(c.state.GetSystem().Records, request.Kind, transfer); record != nil {
 		return []chain.Hash{record.ID}, nil
 	}
 	return nil, nil
@@ -39,6 +49,11 @@ func (c *Client) FindRepeatedPayouts(ctx context.Context, candidate *system.Payo
 	return callMethod(ctx, c, repeatedPayoutsMethod, candidate.Encode(), nil)
 }
 
+// IsPayoutCovered reports whether an approval that names the payout knownID may repeat the payout id.
+func (c *Client) IsPayoutCovered(ctx context.Context, id, knownID ledger.PayoutID) (bool, error) {
+	return callMethod(ctx, c, payoutCoveredMethod, coverageRequest{id, knownID}, nil)
+}
+
 // FindEqualRecord returns the proven record of the latest issue or redemption of output, or nil.
 func (c *Client) FindEqualRecord(ctx context.Context, kind ledger.Kind, output ledger.Output) (*system.Record, error) {
 	ids, err := callMethod(ctx, c, equalRecordMethod, equalRecordRequest{kind, output}, nil)
@@ -46,5 +61,5 @@ func (c *Client) FindEqualRecord(ctx context.Context, kind ledger.Kind, output l
 		return nil, err
 	}
 	records, err := c.GetRecords(ctx, ids[:1])
-	return system.FindEqualRecord([]system.Record{records[ids[0]]}, kind, system.NewSupplyTransfer(kind, output), 1), err
+	return system.FindEqualRecord([]system.Record{records[ids[0]]}, kind, system.NewSupplyTransfer(kind, output)), err
 }

@@ -99,6 +99,7 @@ func newHandler(config Config) http.Handler {
 	registerMethod(h, accountMethod, proveResult(call.openAccount))
 	registerMethod(h, payoutMethod, proveResult(call.openPayout))
 	registerMethod(h, repeatedPayoutsMethod, call.findRepeatedPayouts)
+	registerMethod(h, payoutCoveredMethod, call.isPayoutCovered)
 	registerMethod(h, equalRecordMethod, call.findEqualRecord)
 	registerMethod(h, blocksMethod, call.readBlocks)
 	registerMethod(h, allocationMethod, call.readAllocation)
