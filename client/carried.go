@@ -184,6 +184,14 @@ func (c *Client) ListCarried() (snapshots []Carried) {
 	return slices.DeleteFunc(snapshots, func(snapshot Carried) bool { return snapshot.ID == "" })
 }
 
+// GetRemovedSaleHeight returns the height up to which an incoming payment may be that of a sale's code that ListCarried
+// no longer has.
+func (c *Client) GetRemovedSaleHeight() uint64 {
+	c.wallet.mutex.Lock()
+	defer c.wallet.unlock()
+	return c.wallet.account.RemovedSaleHeight
+}
+
 // DiscardCarried forgets a carried code and stops sending it. A payment that was sent may still execute.
 func (c *Client) DiscardCarried(id string) error {
 	w := c.wallet

@@ -25,6 +25,8 @@ type carriedRecord struct {
 	Code   requestCode `json:"code"`
 	// ScanHeight is that of the latest header at Carry.
 	ScanHeight uint64 `json:"scan_height,omitempty"`
+	// ProofHeight is that of the header that proved the outcome.
+	ProofHeight uint64 `json:"proof_height,omitempty"`
 }
 
 // carriedCode is a carriedRecord with its volatile state.
@@ -155,6 +157,10 @@ func (w *wallet) publishCarried() {
 func (w *wallet) removeCarried(removed *carriedCode) {
 	w.carrier.codes = slices.DeleteFunc(w.carrier.codes, func(code *carriedCode) bool { return code == removed })
 	w.stage(formatRecordKey(carriedPrefix, removed.Number), nil)
+	if removed.SaleID != "" && removed.Status == StatusConfirmed {
+		w.stageAccount()
+		w.account.RemovedSaleHeight = max(w.account.RemovedSaleHeight, removed.ProofHeight)
+	}
 }
 
 // finishCarried records an outcome that the reply to packet proved, and prunes the oldest other final code.
@@ -164,6 +170,7 @@ func (w *wallet) finishCarried(packet uint64, header certifiedHeader, code *carr
 		w.removeCarried(w.carrier.codes[oldest])
 	}
 	code.Status, code.Time = status, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
+	code.ProofHeight = header.proof.Header.Height
 	w.outbox.Resolve(code.getGroup(), code.Number, packet)
 	w.markCarried(code)
 	w.dateCarried(code)

@@ -54,6 +54,8 @@ type accountState struct {
 	BalanceSentCount uint64 `json:"balance_sent_count,omitempty"`
 	// ViewKey is the account key followed by its verified view key, or empty.
 	ViewKey []byte `json:"view_key,omitempty"`
+	// RemovedSaleHeight is the result of GetRemovedSaleHeight.
+	RemovedSaleHeight uint64 `json:"removed_sale_height,omitempty"`
 }
 
 // usedKeyRecord is what remains of a payment that has left the history.

@@ -35,7 +35,7 @@ The third fix also holds the rest of a list of more than 65 parts, about 5,500 r
 | A seller can accept an arrival for one sale, and then scan its code for another. The page says "Already paid", but both have `paid` | The first is the seller's own judgement |
 | Two equal issues that are signed and executed within one slot, or during a halt, both execute | A record's slot is its parent's plus 1. An issue can be redeemed |
 
-The last two rows come from reading, and have no test.
+The last two rows come from reading. The [second pass](#second-pass) proved both, and closed most of them and of the first and fifth.
 
 ## Suspicions that did not hold
 
@@ -43,3 +43,35 @@ By reading: a jump over several generations drops only one, so records last at l
 limit, but every copy with the order signs above them too. A rejected last transaction of an approval leaves no draft that a later
 one completes. A reversed row becomes payable only at another amount. A correction whose original never executed is a first
 approval, and the original is then rejected.
+
+## Second pass
+
+Another language model read the same code and the fixes above, and concentrated on the shop and the list commands. It asked of each
+record what happens once it is pruned, and of each derived key whether another copy derives it too. Each row failed before its fix.
+
+| defect | fix | test |
+|---|---|---|
+| An arrival that was accepted for one sale also paid the sale of its code | The acceptance stands, and the other sale is not `paid` | `TestAcceptedArrivalDoesNotAlsoPayTheSaleOfItsCode` |
+| Sales, codes and incoming payments are pruned separately, so a sale's payment returned as an arrival for another | An accepting sale outlasts its payment. A removed code leaves its height, below which nothing is offered | `TestPaymentOfASaleThatLeftTheHistoryPaysNoOther` |
+| A code that repeated another sale's order told the seller to give the goods once | It says to give none | `TestRepeatedOrderDoesNotPayAnotherSale` |
+| `--missing` paid every row in full if the list had left the history, or if every amount had changed | It refuses | `TestCorrectionDoesNotPayAListThatLeftTheHistory`, `TestCorrectionOfEveryAmountDoesNotPayTheRowsInFull` |
+| After the rejected half of a list was paid as a list, the first counted as last week's, and `--missing` paid it again | Rounds are told apart by their paid rows | `TestMissingAmountsOfAList` |
+| A backup repeated a correction, also with `--id`, or retried the corrected rows | Both are held like a list with a random key | `TestOlderCopyDoesNotRepeatACorrection` |
+| A copy was told that a row which another payer had paid was rejected | The order record counts it as paid | `TestRepeatedRowThatAnotherPayerPaidIsNotCalledRejected` |
+| Two equal issues that were signed offline during a halt both executed | A record also counts by an upper bound of its slot, from the number of later blocks | `TestEqualIssuesOfAHaltDoNotBothExecute` |
+| The payer of a payout that was open at the upgrade sent its superseded list | While it is open, a list pays its recipients no amount. Single purchases pass | `TestSupersededListOfAnOldPayoutPaysNoRow` |
+| The review accepted an older `--repeats` of format 2 | The validator compares the two, by the ledger's own function | `TestReviewRefusesAnOlderRepeatFromBeforeTheUpgrade` |
+
+For the issues, rounding the repeat slot down to one of the five recent slots was the first idea; it fails from the sixth block after
+the halt. Looking an hour back would need a flag for a routine second issue. The bound rejects an intended issue only if the chain skipped
+more slots while it was open than there were blocks between the equal one and its signing.
+
+For pruned codes, a list of the claimed senders and sequence numbers would be exact, but keeps more buyers on a phone that can be seized.
+
+Still open: a superseded amount as a single payment, which nothing tells from a purchase; an equal issue from an offline clock that is
+less than an hour fast; and a corrected file without `--missing` once its list has left the history. By reading only: a correction keeps its
+payout's position in the order of approvals, so `--repeats` of a payout that was first approved later covers it. The online review shows both.
+
+Did not hold, by reading: a repeated order never sets `paid`, since a carrier sees it as rejected. A cancelled transaction of an earlier
+release has equal bytes at each restart. A draft that loses one transaction never completes. A row that is paid between two transactions
+of a correction keeps its amount.

@@ -3,7 +3,7 @@ package mobile
 import "github.com/bilvana/mixledger/internal/wallet"
 
 // NewCorrectionOrder returns the order for what the rows of a list still lack, after Pay has refused the list with
-// repeated_list. It fails with nothing_to_retry if they lack nothing.
+// repeated_list. It fails with nothing_to_retry if they lack nothing, or if the earlier list has left the history.
 func (w *Wallet) NewCorrectionOrder(list *Order) (*Order, error) {
 	if list == nil {
 		return nil, newArgumentError(wallet.KindInvalidArgument, "list is nil")

@@ -182,6 +182,8 @@ func (f *scanFlags) reportCarried(reply *wallet.Reply, carried *client.Carried) 
 		return errors.Join(err, errors.New("no proof yet; the wallet keeps sending the code while it is connected, so repeat this command"))
 	case carried.Status.IsFinal() && !carried.IsQuery && !carried.IsCancel && carried.Status != client.StatusConfirmed:
 		return errors.Join(err, errors.New("the code moved no money"))
+	case carried.Status.IsFinal() && reply.Scan.Sale != nil && !reply.Scan.Sale.IsPaid:
+		return errors.Join(err, errors.New("the code's payment was accepted for another sale"))
 	}
 	return err
 }

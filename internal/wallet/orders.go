@@ -36,7 +36,7 @@ type Order struct {
 	// IsList marks the rows of a file, so that a repeat is recognised even if there is only one.
 	IsList bool `json:"list,omitempty"`
 	// HasRandomKey marks a key that the user did not choose. A single payment is then checked for a repeat too, and a
-	// list is held if another copy of the wallet may have paid it.
+	// list is held if another copy of the wallet may have paid it. Retries and corrections have it too.
 	HasRandomKey bool `json:"random_key,omitempty"`
 	// IsRepeat pays although an earlier payment has the same rows.
 	IsRepeat bool `json:"repeat,omitempty"`
@@ -181,6 +181,7 @@ func (s *Session) PrepareRetry(key, payoutName string) (Order, error) {
 	order := Order{
 		Key: GetRetryKey(key), Outputs: listOutputs(unpaid), IsList: true, CheckedUntil: key,
 		Payout: payoutName, PayoutID: payment.PayoutID,
+		HasRandomKey: true, // Another copy of the wallet may have paid the rows as a correction.
 	}
 	if earlier, err := s.Client.GetPayment(order.Key); err == nil && !bytes.Equal(earlier.PayoutID, order.convert().PayoutID) {
 		return Order{}, NewError(KindNothingToRetry, "error.already_retried", order.Key)

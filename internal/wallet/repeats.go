@@ -16,6 +16,8 @@ import (
 // repeatWindow is how long a finished payment makes an equal single payment a suspected repeat.
 const repeatWindow = time.Hour
 
+var errNoListToCorrect = NewError(KindNothingToRetry, "error.no_list_to_correct")
+
 // Repeat describes the earlier payments that have paid, or may still pay, rows of an order.
 type Repeat struct {
 	// Key and CreatedAt are those of the newest one. Key is empty if it has left the history or another copy made it.
@@ -23,6 +25,9 @@ type Repeat struct {
 	CreatedAt time.Time
 	// Rows are the order's rows. They are nil if the earlier rows are no longer known; all rows are then repeated.
 	Rows []RepeatedRow
+
+	// isMostlyListed is set if the earlier lists in the history have more than half of the order's recipients.
+	isMostlyListed bool
 }
 
 // RepeatedRow is a row of an order, with the part of it that is paid or on its way.
@@ -99,19 +104,18 @@ func listPaidOutputs(payment client.Payment) []ledger.Output {
 // findRepeatedRows adds up what the recipients of a list have got, going from the newest payment to the oldest.
 //
 // An earlier list counts if it has one of the rows, paid or not. Single payments, retries and corrections count with
-// the list before them. The search ends at a list of which most recipients were already seen in a newer one: that is
-// an earlier round to the same people, such as last week's.
+// the list before them. The search ends at a list of which at least half of the paid recipients were already seen in a
+// newer one: that is an earlier round to the same people, such as last week's.
 func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repeat {
 	isRow, isRecipient := make(map[ledger.Output]bool), make(map[uint32]bool)
 	for _, output := range outputs {
 		isRow[output], isRecipient[output.Recipient] = true, true
 	}
 	var counted, pending []client.Payment
-	isListed := make(map[uint32]bool)
+	isListed, isCounted := make(map[uint32]bool), make(map[uint32]bool)
+	isOtherRecipient := func(output ledger.Output) bool { return !isRecipient[output.Recipient] }
 	for _, earlier := range slices.Backward(payments) {
-		shared := slices.DeleteFunc(listOutputs(earlier.Rows), func(output ledger.Output) bool {
-			return !isRecipient[output.Recipient]
-		})
+		shared := slices.DeleteFunc(listOutputs(earlier.Rows), isOtherRecipient)
 		hasRow := slices.ContainsFunc(shared, func(output ledger.Output) bool { return isRow[output] })
 		isAmendment := strings.HasPrefix(earlier.Key, retryKeyPrefix) ||
 			strings.HasPrefix(earlier.Key, correctionKeyPrefix)
@@ -122,11 +126,18 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 		if !hasRow {
 			continue
 		}
-		unlisted := slices.DeleteFunc(slices.Clone(shared), func(output ledger.Output) bool {
+		compared := slices.DeleteFunc(listPaidOutputs(earlier), isOtherRecipient)
+		if len(compared) == 0 {
+			compared = shared
+		}
+		unlisted := slices.DeleteFunc(slices.Clone(compared), func(output ledger.Output) bool {
 			return isListed[output.Recipient]
 		})
-		if 2*len(unlisted) <= len(shared) {
+		if 2*len(unlisted) <= len(compared) {
 			break
+		}
+		for _, output := range shared {
+			isCounted[output.Recipient] = true
 		}
 		counted, pending = slices.Concat(counted, pending, []client.Payment{earlier}), nil
 		// A list that paid nothing, such as a cancelled repeat, does not hide the one before it.
@@ -139,7 +150,11 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 	if len(isListed) == 0 {
 		counted = append(counted, pending...)
 	}
-	return buildRepeat(outputs, isRow, counted)
+	repeat := buildRepeat(outputs, isRow, counted)
+	if repeat != nil {
+		repeat.isMostlyListed = 2*len(isCounted) > len(isRecipient)
+	}
+	return repeat
 }
 
 // buildRepeat credits outputs with what payments, newest first, have paid. It returns nil if they paid no equal row.
@@ -191,22 +206,30 @@ func (s *Session) checkRepeat(order Order) error {
 }
 
 // PrepareCorrection returns the order for what the rows of a list still lack, and the rows whose account was paid
-// another amount. Two corrections that are prepared from the same history have one key.
+// another amount. Two corrections that are prepared from the same history have one key. It fails if it cannot
+// tell what the rows have got, since they would then be paid in full.
 func (s *Session) PrepareCorrection(order Order) (Order, []RepeatedRow, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
 	key := order.Key
-	order.Key, order.IsList = "", true
+	// Another copy of the wallet has another history, and so derives another key.
+	order.Key, order.IsList, order.HasRandomKey = "", true, true
 	repeat := s.FindRepeat(order)
-	if repeat == nil {
+	if repeat == nil && len(order.convert().PayoutID) > 0 { // The ledger skips the rows that are paid.
 		order.Key = key
 		return order, nil, nil
+	}
+	if repeat == nil {
+		return Order{}, nil, errNoListToCorrect
 	}
 	order.Outputs = repeat.ListMissing()
 	if len(order.Outputs) == 0 {
 		return Order{}, nil, NewError(KindNothingToRetry, "error.nothing_missing")
 	}
 	payments := s.Client.ListPayments()
+	if !repeat.isMostlyListed && len(payments) >= s.historyLimit {
+		return Order{}, nil, errNoListToCorrect
+	}
 	order.CheckedUntil = payments[len(payments)-1].Key
 	order.Key = deriveKey(correctionKeyPrefix, fmt.Sprint(order.CheckedUntil, order.Payout, order.Outputs))
 	return order, repeat.ListChanged(), nil

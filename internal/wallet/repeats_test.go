@@ -43,6 +43,8 @@ func TestMissingAmountsOfAList(t *testing.T) {
 		{"merged lists", []string{"A5 B5", "+B1", "C5 D5"}, "A5 B6 C5 D5 E5", "E5"},
 		{"cancelled repeat", []string{"A5 B5", "A5! B5!"}, "A5 B5 C5", "C5"},
 		{"repeat that ran out of money", []string{"A5 B5 C5", "A5 B5! C5!"}, "A5 B5 C5", "B5 C5"},
+		{"rest paid as a list", []string{"A5 B5 C5! D5!", "C5 D5"}, "A5 B5 C5 D5 E5", "E5"},
+		{"rest paid as a list, after last week's", []string{"A5 B5 C5 D5", "A5 B5! C5! D5!", "B5 C5"}, "A5 B5 C5 D5", "D5"},
 		{"one account twice", []string{"A5 B5"}, "A5 A5 B5", "A5"},
 	} {
 		var payments []client.Payment

@@ -31,6 +31,19 @@ type saleRecord struct {
 	Accepted   *client.IncomingPayment `json:"accepted,omitempty"`
 }
 
+// hasAccepted reports whether the seller accepted the payment of code as an arrival of this sale.
+func (r saleRecord) hasAccepted(code client.Carried) bool {
+	return r.Accepted != nil && code.Matches(*r.Accepted)
+}
+
+// isPaymentListed reports whether the accepted payment is in incoming or carried. Without r it could pay another sale.
+func (r saleRecord) isPaymentListed(incoming []client.IncomingPayment, carried []client.Carried) bool {
+	isAccepted := func(payment client.IncomingPayment) bool {
+		return r.Accepted != nil && payment.Index == r.Accepted.Index
+	}
+	return slices.ContainsFunc(incoming, isAccepted) || slices.ContainsFunc(carried, r.hasAccepted)
+}
+
 // estimateStart returns the network time at which the sale began, given the present one. CreatedAt is one entry's
 // claim, or the phone's clock, and one in the past would make old payments look new. The sale's age depends on neither.
 func (r saleRecord) estimateStart(networkTime time.Time) time.Time {
@@ -47,7 +60,7 @@ type Sale struct {
 	Amount    uint64    `json:"amount"`  // zero leaves it to the buyer
 	Request   string    `json:"request"` // the text to show to the buyer
 	CreatedAt time.Time `json:"created_at"`
-	// IsPaid is set with a proof for a payment that names this sale, or with Accepted.
+	// IsPaid is set with a proof for a payment that names this sale, or with Accepted. One payment sets it on one sale.
 	IsPaid  bool            `json:"paid"`
 	Carried *client.Carried `json:"carried,omitempty"` // set once the buyer's code is scanned
 	// Arrivals are the proven payments that came after the sale began and that no sale has taken. Nothing ties them to
@@ -119,11 +132,12 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 		ID: created.ID, Amount: value, CreatedAt: now.UTC(), PhoneTime: time.Now().UTC(),
 		Height: max(health.Height, s.Client.GetBalance().Height),
 	}
+	incoming, carried := s.Client.ListIncoming(), s.Client.ListCarried()
 	return s.buildSale(record), s.updateState(func(state *localState) {
 		excessCount := len(state.Sales) - len(isOpen) - maxFinishedSales
 		var kept []saleRecord
 		for _, earlier := range state.Sales {
-			if excessCount > 0 && !isOpen[earlier.ID] {
+			if excessCount > 0 && !isOpen[earlier.ID] && !earlier.isPaymentListed(incoming, carried) {
 				excessCount--
 			} else {
 				kept = append(kept, earlier)
@@ -162,7 +176,7 @@ func (s *Session) ListSales() []Sale {
 		sale, codes := s.buildSale(record), codesBySale[record.ID]
 		sale.Accepted, sale.IsPaid = record.Accepted, record.Accepted != nil
 		if len(codes) > 0 && record.Accepted == nil {
-			sale.setCarried(codes[0])
+			sale.setCarried(codes[0], records)
 			codes = codes[1:]
 		}
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
@@ -179,15 +193,19 @@ func (s *Session) ListSales() []Sale {
 		for _, code := range codes {
 			further := s.buildSale(record)
 			further.ID += "-" + code.Sender.String()
-			further.setCarried(code)
+			further.setCarried(code, records)
 			sales = append(sales, further)
 		}
 	}
 	return sales
 }
 
-func (s *Sale) setCarried(code client.Carried) {
+// setCarried leaves the sale unpaid if one of records has accepted the payment of code.
+func (s *Sale) setCarried(code client.Carried, records []saleRecord) {
 	s.Carried, s.IsPaid = &code, code.Status == client.StatusConfirmed
+	if s.IsPaid && slices.ContainsFunc(records, func(record saleRecord) bool { return record.hasAccepted(code) }) {
+		s.IsPaid, s.Carried.AlreadyPaid = false, true
+	}
 }
 
 // listUntakenIncoming returns the incoming payments that this wallet did not carry and that no sale has accepted.
@@ -199,8 +217,9 @@ func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Car
 			isAccepted[record.Accepted.Index] = true
 		}
 	}
+	removedHeight := s.Client.GetRemovedSaleHeight()
 	for _, incoming := range s.Client.ListIncoming() {
-		if isAccepted[incoming.Index] || incoming.Kind != client.IncomingTransfer {
+		if isAccepted[incoming.Index] || incoming.Kind != client.IncomingTransfer || incoming.Height <= removedHeight {
 			continue
 		}
 		isCarried := slices.ContainsFunc(carried, func(code client.Carried) bool {

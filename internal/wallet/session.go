@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"sync"
@@ -43,6 +44,7 @@ type Client interface {
 	CarryForSale(sale client.Sale, code string) (client.Carried, error)
 	GetCarried(id string) (client.Carried, error)
 	ListCarried() []client.Carried
+	GetRemovedSaleHeight() uint64
 	DiscardCarried(id string) error
 
 	Close() error
@@ -58,6 +60,9 @@ type Session struct {
 	TokenExpiry time.Time
 	// IsOffline is set if the client sends nothing.
 	IsOffline bool
+
+	// historyLimit is the number of final payments that the client keeps.
+	historyLimit int
 
 	// orderMutex makes the check for a repeated list and its payment one step, and likewise a sale and its one code.
 	orderMutex sync.Mutex
@@ -86,6 +91,7 @@ func OpenSession(config client.Config, currency amount.Currency) (*Session, erro
 	session := &Session{
 		Network: config.Network, Account: config.Credentials.Account, Currency: currency,
 		TokenExpiry: config.Credentials.GetTokenExpiry(), IsOffline: config.Offline, store: config.Store,
+		historyLimit: cmp.Or(config.HistoryLimit, client.DefaultHistoryLimit),
 	}
 	records, err := config.Store.Load()
 	if err != nil {

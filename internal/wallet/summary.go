@@ -266,6 +266,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(noticeKind{"Arrived", "status.arrived", ToneWarning}, s.translate("sale.arrived"))
 	case carried == nil:
 		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))
+	case carried.AlreadyPaid && !sale.IsPaid: // The money may have paid another sale.
+		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
 	case sale.IsRescanned || carried.AlreadyPaid:
 		return s.buildAlreadyPaidNotice(carried.Time, "sale.already_paid")
 	case sale.IsPaid:

@@ -1,0 +1,115 @@
+package wallet
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+const unknownAccount = 500_000
+
+// buildListOrder pays 10 to each recipient.
+func buildListOrder(key string, recipients ...uint32) Order {
+	order := Order{Key: key, IsList: true}
+	for _, recipient := range recipients {
+		order.Outputs = append(order.Outputs, ledger.Output{Recipient: recipient, Amount: 10})
+	}
+	return order
+}
+
+func payUntilFinalOrHeld(n *inprocess.Network, session *Session, order Order) {
+	key := must(session.Pay(order)).Key
+	n.WaitUntil("the outcome of "+key, func() bool {
+		status := must(session.Client.GetPayment(key)).Status
+		return status.IsFinal() || status == client.StatusHeld
+	})
+}
+
+// payMissing does what pay-list --missing does, unless the wallet refuses.
+func payMissing(n *inprocess.Network, session *Session, order Order) {
+	if correction, _, err := session.PrepareCorrection(order); err == nil {
+		payUntilFinalOrHeld(n, session, correction)
+	}
+}
+
+func payUnrelated(n *inprocess.Network, session *Session, count int) {
+	for index := range count {
+		payUntilFinalOrHeld(n, session, buildListOrder(fmt.Sprint("unrelated-", index), unknownAccount+1))
+	}
+}
+
+func requireSpent(t *testing.T, n *inprocess.Network, session *Session, expected uint64) {
+	t.Helper()
+	if spent := inprocess.OpeningBalance - n.QueryBalance(session.Client.(*client.Client)); spent != expected {
+		t.Errorf("the account has spent %d, expected %d", spent, expected)
+	}
+}
+
+// With a history of 3 payments, 2 unrelated ones prune the list, and 3 also prune its correction.
+func TestCorrectionDoesNotPayAListThatLeftTheHistory(t *testing.T) {
+	for _, unrelatedCount := range []int{0, 2, 3} {
+		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config := n.GetPhoneConfig(0)
+				config.HistoryLimit = 3
+				payer := openSession(t, config, false)
+				payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2, unknownAccount))
+				payMissing(n, payer, buildListOrder("fix", 1, 2, 3))
+				payUnrelated(n, payer, unrelatedCount)
+				payMissing(n, payer, buildListOrder("fix", 1, 2, 3))
+				payMissing(n, payer, buildListOrder("again", 1, 2, unknownAccount))
+				requireSpent(t, n, payer, 30)
+			})
+		})
+	}
+}
+
+func TestCorrectionOfEveryAmountDoesNotPayTheRowsInFull(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		payer, corrected := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("fix", 1, 2)
+		payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2))
+		corrected.Outputs[0].Amount, corrected.Outputs[1].Amount = 11, 11
+		_, _, err := payer.PrepareCorrection(corrected)
+		requireKind(t, err, KindNothingToRetry)
+	})
+}
+
+// The key of a correction follows from the history, which differs between copies, and a retry has another key.
+func TestOlderCopyDoesNotRepeatACorrection(t *testing.T) {
+	for _, method := range []string{"equal history", "other history", "retry"} {
+		t.Run(method, func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config, list := n.GetPhoneConfig(0), buildListOrder("list", 1, 2)
+				list.Outputs[1].Amount = inprocess.OpeningBalance
+				original := openSession(t, config, false)
+				payUntilFinalOrHeld(n, original, list)
+				records := must(config.Store.Load())
+				for _, funder := range []uint32{2, 3} {
+					n.ConfirmPayment(n.OpenPhone(funder), "funds", 0, inprocess.OpeningBalance)
+				}
+				if method == "other history" {
+					payUnrelated(n, original, 1)
+				}
+				list.Key = "fix"
+				payMissing(n, original, list)
+				requireNoError(t, original.Client.Close())
+
+				config.Store = new(client.MemoryStore)
+				requireNoError(t, config.Store.Commit(records))
+				backup := openSession(t, config, false)
+				if method == "retry" {
+					payUntilFinalOrHeld(n, backup, must(backup.PrepareRetry("list", "")))
+				} else {
+					payMissing(n, backup, list)
+				}
+				const expected = 2*inprocess.OpeningBalance - 10
+				if balance := n.QueryBalance(backup.Client.(*client.Client)); balance != expected {
+					t.Errorf("the balance is %d, expected %d", balance, expected)
+				}
+			})
+		})
+	}
+}

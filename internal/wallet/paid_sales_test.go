@@ -1,0 +1,145 @@
+package wallet
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+func signSaleCode(buyer *Session, sale Sale) client.Payment {
+	return must(buyer.Pay(must(ParseOrder(testCurrency, sale.Request, ""))))
+}
+
+func collectAndWait(n *inprocess.Network, seller *Session, sale Sale, code string) Sale {
+	must(seller.Collect(sale.ID, code))
+	n.WaitUntil("the outcome of the sale", func() bool { return !must(seller.GetSale(sale.ID)).IsOpen() })
+	return must(seller.GetSale(sale.ID))
+}
+
+func waitForIncomingCount(n *inprocess.Network, seller *Session, expectedCount int) {
+	n.WaitUntil("the incoming payments", func() bool {
+		n.RequireNoError(seller.Client.RequestIncoming())
+		return len(seller.Client.ListIncoming()) == expectedCount
+	})
+}
+
+// openSeller returns account 1 with the network's time, and a later block than any sale that it creates first.
+func openSeller(t *testing.T, n *inprocess.Network, historyLimit int) *Session {
+	config := n.GetPhoneConfig(1)
+	config.HistoryLimit = historyLimit
+	seller := openSession(t, config, false)
+	n.QueryBalance(seller.Client.(*client.Client))
+	return seller
+}
+
+func requireNoGoodsAreDue(t *testing.T, seller *Session, sale Sale) {
+	t.Helper()
+	notice := seller.GetOverview().DescribeSale(sale)
+	if sale.IsPaid || notice.Label != "Already paid" || strings.Contains(notice.Detail, "Give its goods") {
+		t.Errorf("IsPaid is %t and the notice %+v, expected a sale without new money", sale.IsPaid, notice)
+	}
+}
+
+// The buyer sends the code of one sale with their own signal, and the seller accepts that arrival for another.
+func TestAcceptedArrivalDoesNotAlsoPayTheSaleOfItsCode(t *testing.T) {
+	for _, isSamePayment := range []bool{false, true} {
+		t.Run(fmt.Sprint("same payment ", isSamePayment), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, 0)
+				first, second := must(seller.CreateSale(5)), must(seller.CreateSale(5))
+				n.QueryBalance(buyer.Client.(*client.Client))
+				payment := signSaleCode(buyer, second)
+				if isSamePayment {
+					waitForOutcome(n, buyer, must(buyer.SendDirectly(payment.Key)).Key)
+				} else {
+					n.ConfirmPayment(buyer.Client.(*client.Client), "direct", 1, 5)
+				}
+				waitForIncomingCount(n, seller, 1)
+				must(seller.CloseSale(first.ID, ledger.FormatAccount(0)))
+				if second = collectAndWait(n, seller, second, payment.Code); isSamePayment {
+					requireNoGoodsAreDue(t, seller, second)
+				} else if !second.IsPaid {
+					t.Errorf("the sale is %+v, expected it paid by its own code", second)
+				}
+			})
+		})
+	}
+}
+
+// A copy of the buyer's wallet signs an order that is paid again, for a new sale.
+func TestRepeatedOrderDoesNotPayAnotherSale(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		order := client.Order{Key: "bread", Outputs: []client.Output{{Recipient: client.AccountFromIndex(1), Amount: 5}}}
+		n.ConfirmPayment(n.OpenPhone(0), order.Key, 1, 5)
+		config := n.GetPhoneConfig(0)
+		config.Store = new(client.MemoryStore)
+		backup, seller := openSession(t, config, true), openSeller(t, n, 0)
+		signSaleCode(backup, must(seller.CreateSale(1))) // This takes the used sequence number.
+		sale := must(seller.CreateSale(5))
+		code := must(backup.Client.SignCode(order, sale.ID)).Code
+		requireNoGoodsAreDue(t, seller, collectAndWait(n, seller, sale, code))
+	})
+}
+
+func TestPaymentOfASaleThatLeftTheHistoryPaysNoOther(t *testing.T) {
+	type shop struct {
+		*inprocess.Network
+		buyer, seller *Session
+	}
+	acceptArrival := func(s shop, sale Sale) {
+		s.ConfirmPayment(s.buyer.Client.(*client.Client), "direct", 1, 5)
+		waitForIncomingCount(s.Network, s.seller, 1)
+		must(s.seller.CloseSale(sale.ID, ledger.FormatAccount(0)))
+	}
+	collectCode := func(s shop, sale Sale) Sale {
+		return collectAndWait(s.Network, s.seller, sale, signSaleCode(s.buyer, sale).Code)
+	}
+	const historyLimit = 2
+	for name, payAndForget := range map[string]func(shop, Sale){
+		"accepted": acceptArrival,
+		"accepted and pruned": func(s shop, sale Sale) {
+			acceptArrival(s, sale)
+			for range maxFinishedSales + 2 {
+				must(s.seller.CloseSale(must(s.seller.CreateSale(1)).ID, ""))
+			}
+		},
+		"carried": func(s shop, sale Sale) { collectCode(s, sale) },
+		"carried and discarded": func(s shop, sale Sale) {
+			s.RequireNoError(s.seller.DiscardCarried(collectCode(s, sale).Carried.ID))
+		},
+		"carried and pruned": func(s shop, sale Sale) {
+			collectCode(s, sale)
+			for range historyLimit {
+				other := must(s.buyer.Pay(Order{
+					Key: fmt.Sprint(len(s.buyer.Client.ListPayments())), IsCarried: true,
+					Outputs: []ledger.Output{{Recipient: 2, Amount: 1}},
+				}))
+				id := must(s.seller.Scan(other.Code)).Carried.ID
+				s.WaitUntil("the other code", func() bool { return must(s.seller.Client.GetCarried(id)).Status.IsFinal() })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, historyLimit)
+				open, paid := must(seller.CreateSale(5)), must(seller.CreateSale(5))
+				n.QueryBalance(buyer.Client.(*client.Client))
+				payAndForget(shop{n, buyer, seller}, paid)
+				waitForIncomingCount(n, seller, 1)
+				_, err := seller.CloseSale(open.ID, ledger.FormatAccount(0))
+				requireKind(t, err, KindNoArrival)
+
+				n.ConfirmPayment(buyer.Client.(*client.Client), "later", 1, 5)
+				waitForIncomingCount(n, seller, 2)
+				if sale, err := seller.CloseSale(open.ID, ledger.FormatAccount(0)); !sale.IsPaid || sale.Accepted.Index != 1 {
+					t.Error(errors.Join(fmt.Errorf("the sale is %+v, expected it paid by the later payment", sale), err))
+				}
+			})
+		})
+	}
+}
