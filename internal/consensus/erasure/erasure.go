@@ -60,11 +60,20 @@ func (c Code) Encode(data []byte) (shards [][]byte, hash Hash) {
 	if !c.HasProofs {
 		return shards, hashData(data)
 	}
+	return shards, CommitShards(shards)
+}
+
+// CommitShards writes the Merkle paths of all the shards of a stripe with proofs, and returns the stripe's hash.
+func CommitShards(shards [][]byte) Hash {
+	payloads := make([][]byte, len(shards))
+	for index, shard := range shards {
+		payloads[index] = shard[computePathLength(len(shards))*HashSize:]
+	}
 	tree := buildTree(payloads)
 	for index, shard := range shards {
 		tree.writePath(shard, index)
 	}
-	return shards, tree.getTop()
+	return tree.getTop()
 }
 
 // isHashOf reports whether Encode gives hash for data. With proofs this also rejects shards that are not one

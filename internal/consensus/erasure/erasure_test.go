@@ -82,18 +82,41 @@ func TestShardsThatAreNotOneCodewordRestoreNothing(t *testing.T) {
 	random, code := rand.New(rand.NewPCG(7, 8)), Code{DataSize: 5000, ShardCount: 30, RequiredCount: 20, HasProofs: true}
 	shards, _ := code.Encode(drawData(random, code.DataSize))
 	shards[29] = forgeShard(random, shards[29])
-	var payloads [][]byte
-	for _, shard := range shards {
-		payloads = append(payloads, shard[code.getPathSize():])
-	}
-	tree := buildTree(payloads)
-	decoder := code.NewDecoder(tree.getTop(), random)
+	decoder := code.NewDecoder(CommitShards(shards), random)
 	for index, shard := range shards {
-		tree.writePath(shard, index)
 		if _, err := decoder.Add(index, shard); err != nil || decoder.IsRestored() {
 			t.Fatalf("shard %d gave %v, and IsRestored is %v", index, err, decoder.IsRestored())
 		}
 	}
+}
+
+// FuzzAddShard adds one arbitrary shard before the true ones. A proof must reject it unless it is true, and a plain
+// one must cost no more than the spare shards.
+func FuzzAddShard(f *testing.F) {
+	data := drawData(rand.New(rand.NewPCG(9, 10)), 300)
+	for _, hasProofs := range []bool{false, true} {
+		shards, _ := Code{DataSize: len(data), ShardCount: 7, RequiredCount: 4, HasProofs: hasProofs}.Encode(data)
+		f.Add(hasProofs, 0, shards[0])
+		f.Add(hasProofs, 5, shards[1])
+		f.Add(hasProofs, -1, []byte{255})
+	}
+	f.Fuzz(func(t *testing.T, hasProofs bool, index int, shard []byte) {
+		code := Code{DataSize: len(data), ShardCount: 7, RequiredCount: 4, HasProofs: hasProofs}
+		shards, hash := code.Encode(data)
+		decoder := code.NewDecoder(hash, rand.New(rand.NewPCG(1, 2)))
+		_, err := decoder.Add(index, shard)
+		if err == nil && hasProofs && !bytes.Equal(shard, shards[index]) {
+			t.Fatalf("accepted a forged shard at index %d", index)
+		}
+		for trueIndex, trueShard := range shards {
+			if _, err := decoder.Add(trueIndex, trueShard); err != nil {
+				t.Fatalf("true shard %d gave %v", trueIndex, err)
+			}
+		}
+		if !bytes.Equal(decoder.GetData(), data) {
+			t.Fatalf("a shard at index %d kept the data from being restored", index)
+		}
+	})
 }
 
 func BenchmarkRestoreFullStripe(b *testing.B) {

@@ -17,7 +17,7 @@ const (
 	behaviorEquivocate                          // votes differently to different peers
 	behaviorVoteForAll                          // prevotes and precommits every block that it sees
 	behaviorInvalidBlock                        // proposes altered parts
-	behaviorInconsistent                        // deals and relays forged shards
+	behaviorInconsistent                        // deals stripes that are not one codeword, and forges shards
 	behaviorWithholdShards                      // as proposer and as relay
 	behaviorCensor                              // ignores transactions and actions, and delays hand-offs
 	behaviorFalseCollector                      // withholds and forges certificates
@@ -54,6 +54,7 @@ type adversary struct {
 	outbox []outgoingMessage
 	// supported holds the votes that behaviorVoteForAll has sent.
 	supported map[chain.Vote]bool
+	proposalState
 }
 
 func newAdversary(n *node) *adversary {
@@ -78,6 +79,8 @@ func (a *adversary) acceptMessage(sent *outgoingMessage) bool {
 	switch message := sent.message.(type) {
 	case *protocol.Handoff, *protocol.Actions, *protocol.Report:
 		return !a.hasBehavior(behaviorCensor)
+	case *protocol.Proposal:
+		a.recordProposal(message)
 	case *protocol.Vote:
 		a.supportBlock(message.GetPosition(), message.Vote.Block)
 		return !isIgnored(message.Vote)
@@ -129,6 +132,9 @@ func (a *adversary) flushMessages() {
 		// A private copy, since a broadcast shares its data and its decoded form.
 		messages[index], _ = protocol.Decode(slices.Clone(sent.data))
 	}
+	if a.hasBehavior(behaviorInconsistent) {
+		a.recodeStripes(messages)
+	}
 	for index, message := range messages {
 		if to := outbox[index].to; a.rewriteMessage(to, message) {
 			a.sendMessage(to, message)
@@ -137,6 +143,7 @@ func (a *adversary) flushMessages() {
 			}
 		}
 	}
+	a.supportExecutedBlocks()
 }
 
 func (a *adversary) floodPeer(to chain.ValidatorID, message protocol.Message) {

@@ -106,6 +106,11 @@ func (n *node) start() {
 		Signer: n.validator.signer, Scheme: chaintest.AdditiveScheme{}, FS: n.disk, Network: n, Seed: sim.random.Uint64(), Logger: n.createLogger(),
 		GetResumeTime:    func() time.Time { return n.resumeTime },
 		AccountsPerRange: len(sim.scenario.allocation) / pickElement(sim.random, 1, 1, 2, 4),
+		OnExecute: func(executed replica.Executed) {
+			if n.adversary != nil {
+				n.adversary.executed = append(n.adversary.executed, executed.Header)
+			}
+		},
 		OnCommit: func(commit replica.Commit) {
 			if opened = commit; n.replica != nil {
 				n.handleCommit(commit)

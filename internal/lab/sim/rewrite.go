@@ -17,11 +17,7 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 	case *protocol.Proposal:
 		a.rewriteProposal(to, message)
 	case *protocol.Shard:
-		if a.shouldAct(behaviorInconsistent, 2) {
-			a.flipBit(message.Data)
-			a.node.simulation.countEvent("forged shards")
-		}
-		return !a.shouldAct(behaviorWithholdShards, 2)
+		return a.rewriteShard(message)
 	case *protocol.Status:
 		a.rewriteStatus(to, message)
 	case *protocol.ProbeReply:
@@ -96,29 +92,6 @@ func (a *adversary) rewriteCertificate(to chain.ValidatorID, certificate *protoc
 		return false
 	}
 	return true
-}
-
-func (a *adversary) rewriteProposal(to chain.ValidatorID, proposal *protocol.Proposal) {
-	if proposal.Certificate != nil {
-		return
-	}
-	if a.hasBehavior(behaviorEquivocate) && to%2 == 0 {
-		proposal.Parts[0] = protocol.Part{} // Both blocks are valid.
-	}
-	if !a.hasBehavior(behaviorInvalidBlock) {
-		return
-	}
-	choice := mixIntegers(proposal.Height, uint64(proposal.Round))
-	switch part := &proposal.Parts[choice/4%uint64(len(proposal.Parts))]; {
-	case choice%4 == 0:
-		part.Lane++
-	case choice%4 == 1:
-		proposal.Parts = proposal.Parts[1:]
-	case len(part.Hashes) > 0:
-		a.flipBit(part.Hashes[0][:])
-	default:
-		a.flipBit(part.Data)
-	}
 }
 
 func (a *adversary) rewriteStatus(to chain.ValidatorID, status *protocol.Status) {
