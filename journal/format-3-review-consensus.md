@@ -21,10 +21,6 @@ went to blocks from several builders. The guard, the restart rounds and the slot
   three builders among them, and a body of 1.45 MB at 5 Mbit/s, the first validator committed 8.4 s into the slot and the
   last after 12.8 s, against about 4.4 s. No round was lost (simulated time).
 - Faulty proposers can still keep honest validators paced for up to a day.
-- Round `r + 1` is always 0.618 of the stake after round `r`. Validators whose IDs lie that far behind slow or silent ones
-  get those turns as well, so up to twice their share. They cannot make a third of the stake decline, or choose which part.
-- Nobody checks the ends of a plan's ranges, and the next proposer splits the accounts by them. From the code, a faulty
-  proposer can thus limit the next block to one range's size.
 - From the proof: with faulty validators, rule 4 of a restart can release a stale approver that has lost a later vote, since the
   intact third and the certificate may share only faulty members. Safety holds because such approvers count as faulty, and the
   claim in `chain.md` now says so.
@@ -37,3 +33,37 @@ went to blocks from several builders. The guard, the restart rounds and the slot
 - A certificate's round wraps to "no round" and avoids the slot check: decoding bounds it.
 - A lane that the proposer admits fails in the block: both apply the same order and key rules.
 - A dealer makes honest relays exceed their memory share: at worst they use about three quarters of it.
+
+## Second pass
+
+Another language model read the guard, the restart rounds, the slot check and the builders' path, and followed a message from
+the mesh to the signer. Both blocking findings lie where a proof takes something for granted: who sent a message, and that a
+median is honest.
+
+| finding | test | fix |
+|---|---|---|
+| **Fork.** The mesh names a sender by ID, and the replica ignored an ID for 2 s after it changed owner. The mesh lags for up to 5 s during an address lookup, and a queue for as long as a pause. An honest removed validator's horizon then counted for its successor and released a wiped validator, with 1 of 4 faulty. `second-reading.md` had dismissed this, but a removed validator need not know that it was removed. | `TestRemovedValidatorDoesNotAnswerForItsSuccessor` | Each message carries the link key that authenticated it, and the replica compares that with its roster. Signed probe replies would also do, at a pairing for each peer at every start. |
+| **Stall.** The relay rate was a median by count, and the proposer's wait for a lane was a size divided by it. 7 of 12 members with 0.1% of the stake claimed 1 bit/s, and no block followed in an hour (98 rounds, simulated time). | `TestFalseUplinkRatesOfLittleStakeDoNotStallTheBuilders` | Every time that follows from the rate is at most the longest upload, which alone ends the stall. The median is at least a rate that a third of the stake does not exceed, which keeps the block budget. |
+| One faulty proposer's range ends put 159,985 of 160,000 accounts in one range of the next block. From the code, full ranges then keep that split almost unchanged. | `TestEarlierBlockCannotPutAllAccountsInOneRange` | A sixth of the weight is spread evenly over the accounts. Checking the ends would not help, since valid payments from a few accounts do the same. |
+
+**The share of proposals.** Round 0 alone gives each live member its share, so faulty members get at most their own plus that of
+the live members that are silent or decline. The bound is not twice their share, as the first pass thought, because turns pass along
+a run of silent members: one member of 240 got 5.6 times its share beside 8 chosen ones, and 40 times beside 79
+(`TestSilentProposersGiveAwayOnlyTheirOwnTurns`). The rule stays. Faulty members cannot choose who is slow, and whoever can silence
+chosen members can do so under any public order. Independent draws would let a dead proposer have consecutive rounds.
+
+**Upgrades.** `TestRandomUpgradesKeepEveryCertifiedBlock` certifies blocks and roster changes in format 2, and upgrades at a random
+vote with lost messages, power losses, empty and old disks, and further changes. It has no Byzantine validator, and today's code
+stands in for the previous release.
+
+**The simulator's adversaries** again vote for the block of every proposal that they can execute, deal stripes that verify and are not one
+codeword, propose two slots when the first range is empty, and withhold all shards of a round. `FuzzAddShard`
+replaces `FuzzVerifyShard`.
+
+Suspicions that did not hold, from the code alone:
+
+- A body that executes chunk by chunk fails or differs when replayed whole: every rule is per transaction, or stricter per chunk.
+- A successor that keeps its predecessor's link key answers for it at a lagging peer. That would break the release, but
+  `init` creates both keys together, so it takes a key file that was edited by hand.
+- Faulty members move a certified slot, or stop honest ones from accepting any: each bound needs a third of the stake.
+- An offered action makes an honest proposer's block invalid: each is checked alone, and the change again with the rest.

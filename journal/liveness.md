@@ -75,7 +75,8 @@ the drain time to 3.1 s before; the test now bounds it at 1.65 s.
 
 The proposer was a point in the *live* stake, so faulty members moved every turn by choosing which of them were live: 24 of 240 could take
 57% of the heights, and 7 of 22 took 312 of 360 blocks. The point is now in all stake, and is drawn again only if it hits an excluded member.
-Their share is then their share of the live stake, at most 1.5 times their own.
+Their share is then their share of the live stake, at most 1.5 times their own, if every live member proposes
+([otherwise](format-3-review-consensus.md#second-pass)).
 
 ## Certificates
 

@@ -33,14 +33,12 @@ func (c Capacities) IsSlow(roster *chain.Roster, rate int64) bool {
 // SelectRelays sets the relays of plan from candidates, which must not be empty. A candidate without a claim counts
 // with the proposer's ownRate. A claim above the median earns nothing. A slow candidate is paced and relays nothing:
 // one shard for all takes it as long as the others need for several stripes.
-func (c Capacities) SelectRelays(plan *protocol.Plan, candidates chain.Bitmap, ownRate int64) {
+func (c Capacities) SelectRelays(plan *protocol.Plan, roster *chain.Roster, candidates chain.Bitmap, ownRate int64) {
 	getRate := func(id chain.ValidatorID) int64 { return min(cmp.Or(c[id], ownRate), ownRate) }
-	var rates []int64
-	for id := range candidates.All() {
-		rates = append(rates, getRate(id))
-	}
-	slices.Sort(rates)
-	median, totalRate := rates[len(rates)/2], int64(0)
+	ascending := slices.SortedFunc(candidates.All(), func(a, b chain.ValidatorID) int {
+		return cmp.Compare(getRate(a), getRate(b))
+	})
+	median, totalRate := getRate(ascending[findMedianIndex(roster, ascending)]), int64(0)
 	for id := range candidates.All() {
 		switch rate := getRate(id); {
 		case slowFactor*rate < median:
@@ -54,5 +52,18 @@ func (c Capacities) SelectRelays(plan *protocol.Plan, candidates chain.Bitmap, o
 			totalRate += median
 		}
 	}
-	plan.RelayBitsPerSecond = max(1, totalRate/int64(len(rates)))
+	plan.RelayBitsPerSecond = max(1, totalRate/int64(len(ascending)))
+}
+
+// findMedianIndex returns the middle index of ascending, or else the first one up to which the members hold a third of
+// the stake. Faulty members can be most of the members, and must not choose the rate from which timeouts follow.
+func findMedianIndex(roster *chain.Roster, ascending []chain.ValidatorID) int {
+	var stake uint64
+	for index, id := range ascending {
+		stake += roster.Members[id].Stake
+		if index >= len(ascending)/2 && roster.IncludesHonest(stake) {
+			return index
+		}
+	}
+	return len(ascending) / 2
 }

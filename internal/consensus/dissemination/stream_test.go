@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -115,7 +116,8 @@ func TestRepairSurvivesForgingRelaysAndSources(t *testing.T) {
 
 func TestRelaysShareInProportionToTheirUplinks(t *testing.T) {
 	plan, capacities := &protocol.Plan{}, Capacities{1: 1e9, 2: 20e6, 3: 18e6, 4: 20e6, 5: 12e6, 6: 5e6}
-	capacities.SelectRelays(plan, chain.Bitmap{0xfe}, 20e6)
+	roster := chaintest.NewNetwork(t, 8, chain.GetDefaultParameters("")).Directory.Roster
+	capacities.SelectRelays(plan, roster, chain.Bitmap{0xfe}, 20e6)
 	if plan.Relays != (chain.Bitmap{0xbe}) || plan.HalfRelays != (chain.Bitmap{1 << 5}) || plan.Paced != (chain.Bitmap{1 << 6}) {
 		t.Fatalf("relays are %08b, half relays %08b and paced %08b", plan.Relays[0], plan.HalfRelays[0], plan.Paced[0])
 	}

@@ -84,7 +84,7 @@ func (b *builder) getStagger(rangeIndex int, job *rangeJob) time.Duration {
 		return 0
 	}
 	size := min(job.collector.EstimateChunkSize(), b.getRangeLimit())
-	return time.Duration(rangeIndex*size/parallelDealerCount) * time.Second / time.Duration(b.throughput)
+	return b.computeUploadTime(rangeIndex*size) / parallelDealerCount
 }
 
 func (b *builder) buildRange(rangeIndex int, job *rangeJob) {

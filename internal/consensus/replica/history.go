@@ -97,14 +97,18 @@ func (h *streamHistory) getLastBodySize() (size int) {
 }
 
 // splitAccounts returns the ends of rangeCount ranges that would have had equal sizes in the latest block, if each
-// account had also sent one byte.
+// account had also sent an equal part of a fifth of that block. Whatever a faulty proposer has made of its ranges, none
+// thus holds more than six times its share of the accounts.
 func (h *streamHistory) splitAccounts(accountCount uint32, rangeCount int) (ends []uint32) {
-	total := int64(h.getLastBodySize()) + int64(accountCount)
+	const evenPartDivisor = 5
+	bodySize := int64(h.getLastBodySize())
+	bytesPerAccount := 1 + bodySize/max(1, evenPartDivisor*int64(accountCount))
+	total := bodySize + bytesPerAccount*int64(accountCount)
 	var start uint32
 	var sizeBefore int64
 	for _, load := range append(h.loads[:len(h.loads):len(h.loads)], rangeLoad{end: accountCount}) {
 		end := min(max(load.end, start), accountCount)
-		size := int64(load.size) + int64(end-start)
+		size := int64(load.size) + bytesPerAccount*int64(end-start)
 		for size > 0 && len(ends) < rangeCount-1 {
 			offset := total*int64(len(ends)+1)/int64(rangeCount) - sizeBefore
 			if offset > size {

@@ -113,7 +113,7 @@ func (p *planner) createPlan() *protocol.Plan {
 		HasProofs: p.requiresProofs || p.streams.failedCount > 0, HasFullRedundancy: p.streams.needsFullRedundancy(),
 	}
 	participants.Clear(p.self)
-	p.capacities.SelectRelays(plan, participants, p.config.UplinkBitsPerSecond)
+	p.capacities.SelectRelays(plan, p.roster, participants, p.config.UplinkBitsPerSecond)
 	plan.BlockBytes = p.streams.getBlockBudget(plan)
 
 	accountCount := p.state.GetSummary().AccountCount
@@ -228,7 +228,7 @@ func (p *planner) hasLaneTimedOut(first *rangeJob) bool {
 			largestSize = max(largestSize, part.Size)
 		}
 	}
-	uploadTime := time.Duration(largestSize*len(p.plan.Ranges)) * time.Second / time.Duration(p.throughput)
+	uploadTime := p.computeUploadTime(largestSize * len(p.plan.Ranges))
 	slowdown := p.clock.getSlowdown() / 4
 	earliest := first.deadline.Add(max(laneTimeout, uploadTime/3) + slowdown)
 	return p.clock.isDue(gridtimer.Latest(earliest, gridtimer.Earliest(p.relay.lastShardAt.Add(shardTimeout+slowdown), earliest.Add(uploadTime))))

@@ -124,7 +124,7 @@ func (s *shardRelay) estimateUpload() {
 	for _, part := range s.proposal.Parts {
 		size += part.Size
 	}
-	s.uploadTime = min(time.Duration(size)*time.Second/time.Duration(s.throughput), maxUploadTime)
+	s.uploadTime = s.computeUploadTime(size)
 	waves := s.getWaves()
 	s.isServedLast = waves[len(waves)-1].Has(s.self) || s.plan.Paced.Has(s.self)
 	switch {

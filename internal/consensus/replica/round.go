@@ -69,6 +69,11 @@ func (r *roundInfo) getProgressTime() time.Time {
 	return gridtimer.Latest(gridtimer.Latest(r.lastActivity, r.servedAt), r.getHandoffTime())
 }
 
+// computeUploadTime returns how long the relays need for size bytes. It is bounded, since their rate is only a claim.
+func (r *roundInfo) computeUploadTime(size int) time.Duration {
+	return min(time.Duration(size)*time.Second/time.Duration(r.throughput), maxUploadTime)
+}
+
 func (r *roundInfo) getActionsLane() int { return len(r.plan.Ranges) }
 
 // getLane returns the lane that now carries the range at index.
