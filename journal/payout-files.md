@@ -128,3 +128,21 @@ Three small files were rewritten in 153 ways that people and spreadsheets save t
 was misread, none crashed, and 41 were refused with a message. Two messages missed the cause, and those forms are now
 read: a total row that also sums the account column, and a closing code fence. Scientific notation in CSV stays refused,
 because a spreadsheet writes it after dropping digits.
+
+## Writing XLSX
+
+`export payout` of 600,000 rows took 21 CPU-seconds as XLSX and 6.6 as CSV; on a quieter machine, 14.5 and 6.2. In a profile of
+`BenchmarkWorkbook` (60,000 rows of 11 columns), excelize's `SetRow` took 50% and deflate 29%, with 83 allocations a row.
+
+| writer | `BenchmarkWorkbook`, three runs | whole command at 600,000 rows, one run |
+|---|---|---|
+| excelize's stream writer | 1.22 to 1.30 s | 14.5 s |
+| the same at `flate.BestSpeed` | 0.80 to 1.07 s | not run |
+| **rows appended to `archive/zip`, at `flate.BestSpeed`** | 0.22 to 0.26 s | 8.6 s, against 5.7 for CSV |
+
+I expected compression to dominate, and the library's hook for it to suffice. It gained about a quarter. The direct writer costs 150 lines
+that a library would maintain. It was chosen because it also streams, where excelize builds the archive in memory, and because the binary
+then no longer links excelize: 39 MB in place of 45, and 20 ms less initialisation in every command. The same trace showed 40 ms for
+parsing the wallet's templates, which now happens at the first page.
+
+The tests read the result with excelize and with the project's own reader. It has not been opened in Excel or LibreOffice.

@@ -84,4 +84,4 @@ the export, gave these CPU seconds in three alternating runs on a shared 32-core
 | `payout check` | 4.3, 4.2, 3.9 | 2.5, 2.3, 2.3 |
 | `export payout` | 9.2, 8.9, 9.2 | 6.6, 8.0, 7.3 |
 
-The slowest command is now the XLSX export, at 21 s against 6.6 s for CSV. It was not profiled.
+The slowest command is now the XLSX export, at 21 s against 6.6 s for CSV. See [Writing XLSX](payout-files.md#writing-xlsx).
