@@ -40,6 +40,7 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), ListTokenAuthorities: n.listTokenAuthorities,
 		Now:                     func() time.Time { return n.clock.ToNetwork(time.Now()) },
 		Send:                    t.sendToPhone,
+		GetSendDelay:            func() time.Duration { return t.scheduler.GetQueueDelay(egress.ClassMix) },
 		BuildHandshakeFrame:     n.buildHandshakeFrame,
 		GetHeight:               n.getHeight,
 		CountSilentPredecessors: func() int { return n.mixer.GetEntryState().SilentPredecessorCount },

@@ -150,6 +150,16 @@ func (s *Scheduler) GetQueuedBytes(class Class) int {
 	return s.queues[class].byteCount
 }
 
+// GetQueueDelay returns how long the oldest datagram of class that SendDatagram has queued has waited, or 0.
+func (s *Scheduler) GetQueueDelay(class Class) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queued := s.queues[class].datagrams; len(queued) > 0 {
+		return maxDirectQueueDelay - time.Until(queued[0].expiry)
+	}
+	return 0
+}
+
 // GetStatistics returns a copy of the counters.
 func (s *Scheduler) GetStatistics() Statistics {
 	s.mutex.Lock()

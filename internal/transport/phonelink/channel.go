@@ -189,6 +189,15 @@ func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 	return next
 }
 
+// postponeRetransmissions restarts the timeouts that have expired.
+func (c *channel) postponeRetransmissions(now time.Time) {
+	for i := range c.queue {
+		if frame := &c.queue[i]; len(frame.transmissions) > 0 && !now.Before(frame.retransmitAt) {
+			frame.retransmitAt = now.Add(c.getTimeout())
+		}
+	}
+}
+
 // sendCopy sends one datagram of frame, or ends a frame that has had too many.
 func (c *channel) sendCopy(
 	now time.Time,

@@ -21,9 +21,10 @@ const (
 	maxUnverifiedHosts = 1024
 	// After maxRequestAge the phone has repeated its request or given up.
 	maxRequestAge = 1500 * time.Millisecond
-	// requestInterval limits requests, valid or not, to about half a core.
-	requestInterval = 500 * time.Microsecond
-	requestBurst    = 4096
+	// A request, valid or not, costs twice the time that it took, within these bounds. Requests therefore leave the
+	// sessions half of a core of any speed, after a burst that costs requestBurstTime.
+	minRequestCost, maxRequestCost = 500 * time.Microsecond, 20 * time.Millisecond
+	requestBurstTime               = 4096 * minRequestCost
 	// hostPrefixBits is the shortest IPv6 prefix that one subscriber usually gets.
 	hostPrefixBits = 48
 )
@@ -173,17 +174,31 @@ func (s *Server) answerRequests() {
 		case <-s.closed:
 			return
 		}
-		for received, found := s.takeRequest(); found; received, found = s.takeRequest() {
+		for s.waitUntil(timerGranularity, func() bool { return !s.isBacklogged() }) {
+			received, found := s.takeRequest()
+			if !found {
+				break
+			}
+			startedAt := time.Now()
 			if dropReason := s.answerRequest(received); dropReason != "" {
 				s.countDrop(dropReason)
 			}
-			for !limiter.Allow(time.Now(), requestInterval, requestBurst) {
-				select {
-				case <-time.After(requestInterval):
-				case <-s.closed:
-					return
-				}
+			cost := min(max(2*time.Since(startedAt), minRequestCost), maxRequestCost)
+			if !s.waitUntil(cost, func() bool { return limiter.Allow(time.Now(), cost, int(requestBurstTime/cost)) }) {
+				return
 			}
 		}
 	}
+}
+
+// waitUntil calls condition once per interval until it holds, and reports false if the Server is closed first.
+func (s *Server) waitUntil(interval time.Duration, condition func() bool) bool {
+	for !condition() {
+		select {
+		case <-time.After(interval):
+		case <-s.closed:
+			return false
+		}
+	}
+	return true
 }

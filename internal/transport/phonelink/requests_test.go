@@ -2,6 +2,8 @@ package phonelink
 
 import (
 	"net/netip"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,6 +95,43 @@ func TestStatusResponseHasTheSizeOfItsRequest(t *testing.T) {
 			if _, matches = NewStatusRequest(isSet).ReadResponse(response); matches {
 				f.t.Error("the response matches another request")
 			}
+		}
+	})
+}
+
+func TestRequestsLeaveHalfOfASlowCore(t *testing.T) {
+	const requestTime, step, duration = 2 * time.Millisecond, time.Millisecond, 20 * time.Second
+	runFixture(t, func(f *fixture) {
+		f.server.config.GetHeight = func() uint64 {
+			time.Sleep(requestTime)
+			return 0
+		}
+		for range duration / step {
+			f.server.HandleDatagram(udp.Datagram{Address: otherAddress, Data: NewStatusRequest(false)})
+			time.Sleep(step)
+		}
+		if busyTime := time.Duration(len(f.takeDown())) * requestTime; (busyTime - duration/2).Abs() > requestBurstTime {
+			f.t.Errorf("requests took %v of %v, expected half", busyTime, duration)
+		}
+	})
+}
+
+func TestBackloggedServerNeitherAnswersRequestsNorRetransmits(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var sendDelay atomic.Int64
+		f.server.config.GetSendDelay = func() time.Duration { return time.Duration(sendDelay.Load()) }
+		_, session := f.connect()
+		sendDelay.Store(int64(2 * maxSendDelay))
+		must(0, session.Send([]byte{1}, time.Minute))
+		time.Sleep(10 * time.Second)
+		if down := f.exchange(otherAddress, NewStatusRequest(false)); len(down) != 1 {
+			f.t.Fatalf("%d datagrams during the backlog, expected only the frame's first", len(down))
+		}
+		sendDelay.Store(0)
+		time.Sleep(time.Second)
+		down := f.takeDown()
+		if !slices.ContainsFunc(down, IsSessionDatagram) || !slices.ContainsFunc(down, IsPublicResponse) {
+			f.t.Errorf("the %d datagrams after the backlog lack the frame or the response", len(down))
 		}
 	})
 }

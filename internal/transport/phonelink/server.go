@@ -25,8 +25,13 @@ const (
 	DefaultFrameBurst    = 12
 )
 
-// timerGranularity coalesces the retransmissions of all sessions into few wake-ups.
-const timerGranularity = 20 * time.Millisecond
+const (
+	// timerGranularity coalesces the retransmissions of all sessions into few wake-ups.
+	timerGranularity = 20 * time.Millisecond
+	// Above maxSendDelay, the server starts no handshake and repeats no frame. Both would delay the acknowledgements
+	// further, until the connected phones send handshakes too.
+	maxSendDelay = 100 * time.Millisecond
+)
 
 // Config holds the arguments of NewServer. The callbacks may run on any goroutine.
 type Config struct {
@@ -40,6 +45,9 @@ type Config struct {
 	Now func() time.Time
 	// Send transmits a datagram and owns its Data. It must not block or call the Server.
 	Send func(datagram udp.Datagram)
+	// GetSendDelay returns how long the oldest unsent datagram has waited since Send. It must not block or call the
+	// Server, and is optional.
+	GetSendDelay func() time.Duration
 	// BuildHandshakeFrame returns the frame, at most MaxHandshakeFrameSize bytes, that accompanies
 	// a handshake response. A nil result means not ready: the initiation is dropped.
 	BuildHandshakeFrame func() []byte
@@ -222,6 +230,10 @@ func (s *Server) SetIsolated(isIsolated bool) {
 		_ = session.active.enqueue(outgoingFrame{deadline: now.Add(maxTimeout)}) // The frames of a full queue carry the flag too.
 		s.advanceSession(now, session)
 	}
+}
+
+func (s *Server) isBacklogged() bool {
+	return s.config.GetSendDelay != nil && s.config.GetSendDelay() > maxSendDelay
 }
 
 func (s *Server) countDrop(reason string) {

@@ -108,6 +108,9 @@ func newProvisionalRTT(confirmationDelay time.Duration) latency.Estimator {
 func (s *Session) advance(now time.Time) time.Time {
 	idleTimeout := s.server.config.IdleTimeout
 	if s.active != nil && now.Sub(s.active.lastHeard) < idleTimeout && now.Before(s.tokenExpiry) {
+		if s.server.isBacklogged() {
+			s.active.postponeRetransmissions(now)
+		}
 		return gridtimer.Earliest(s.active.flush(now, s.sendDatagram), s.active.lastHeard.Add(idleTimeout))
 	}
 	s.dropActive()
