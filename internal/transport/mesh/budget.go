@@ -22,8 +22,9 @@ type budgets struct {
 	initiations budget
 	// reconnections counts the handshakes that replace a silent session. A peer that has restarted initiates itself.
 	reconnections budget
-	// retransmissions counts those to peers that have been silent for maxTimeout.
-	retransmissions budget
+	// Retransmissions after a timeout have two budgets, so that dead peers do not delay the repair of a loss.
+	// silentPeers counts those to peers that have been silent for maxTimeout, and timeouts the others.
+	silentPeers, timeouts budget
 }
 
 // maxBudgetDelay bounds the time after which a peer that was refused tries again.
@@ -31,14 +32,22 @@ const maxBudgetDelay = time.Second
 
 func newBudgets() budgets {
 	return budgets{
-		initiations:     budget{interval: 10 * time.Millisecond, burst: 256},
-		reconnections:   budget{interval: 200 * time.Millisecond, burst: 32},
-		retransmissions: budget{interval: 10 * time.Millisecond, burst: 100},
+		initiations:   budget{interval: 10 * time.Millisecond, burst: 256},
+		reconnections: budget{interval: 200 * time.Millisecond, burst: 32},
+		silentPeers:   budget{interval: 20 * time.Millisecond, burst: 100},
+		timeouts:      budget{interval: 10 * time.Millisecond, burst: 512},
 	}
 }
 
 func (m *Mesh) takeBudget(now instant, b *budget) bool {
 	return b.limiter.Allow(m.origin.Add(now), b.interval, b.burst)
+}
+
+func (m *Mesh) admitRetransmission(now instant, p *peer) bool {
+	if p.getSilence(now) > maxTimeout {
+		return m.takeBudget(now, &m.budgets.silentPeers)
+	}
+	return m.takeBudget(now, &m.budgets.timeouts)
 }
 
 // drawRetryTime is random, so that every peer gets the same share of a budget.

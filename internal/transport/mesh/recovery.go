@@ -191,7 +191,7 @@ func (m *Mesh) retransmitOverdue(now instant, p *peer) {
 		}
 	}
 	isDue := probe != nil && now >= p.nextRetransmissionTime
-	if isDue && p.getSilence(now) > maxTimeout && !m.takeBudget(now, &m.budgets.retransmissions) {
+	if isDue && !m.admitRetransmission(now, p) {
 		p.nextRetransmissionTime = drawRetryTime(now)
 	} else if isDue {
 		p.nextRetransmissionTime = now + min(max(p.getTimeout(), p.getSilence(now)), maxTimeout)
