@@ -49,7 +49,7 @@ func (m *trafficMeter) waitForBlock(name string, timeout time.Duration) {
 // The figures of docs/performance.md use -traffic.validators 240 and 960.
 func TestTrafficStaysBoundedOnSlowHosts(t *testing.T) {
 	count, factor := *trafficValidatorCount, time.Duration(*trafficCostFactor)
-	RunStopped(t, count, chain.GetDefaultParameters(""), func(t *testing.T, n *Network) {
+	RunStopped(t, count, chain.GetDefaultParameters(""), func(_ *testing.T, n *Network) {
 		n.SetDatagramCost(DatagramCost{factor * 20 * time.Microsecond, factor * 50 * time.Nanosecond})
 		meter := &trafficMeter{n, time.Now()}
 		const groupCount = 8
