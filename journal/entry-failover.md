@@ -105,3 +105,32 @@ headers now count only against an entry that was heard within the last slot.
 
 A phone that moved left its old entry retransmitting beacons and dummies at it for 35 s, by my estimate 30 KB. The link
 gained a close datagram.
+
+## No slot lost between slots
+
+The target fell again, to 17 s at six of ten instants. An entry that died after its frames had left was found only by the next payload packet, too late for it.
+
+| option | covers deaths until | data per hour |
+|---|---|---|
+| A ping in every slot, as late as a handshake allows | about 8.2 s on 3G | 0.04 MB, past the budget |
+| A standby session as well | about 8.7 s; a quarter of the standbys are dead too | 0.05 MB |
+| **The payload packet is the test, and the backup accepts it late** | the packet's arrival, 9.3 s | three status requests after a timeout: about 0.005 MB |
+
+The first two are estimates. Handshakes after one timeout would bring the storms back, so the phone first asks the next three entries, which ping their predecessors.
+Exactly one of them is the first live successor, so the group stays whole and makes one handshake each.
+
+A late packet alone could be followed from the phone's link to its exit. So late frames wait for a second boundary, and leave only if there are many. A malicious
+exit still learns from the time that the phone is among them, if the account pays in the slot in which its own entry fails. The audit does not model that.
+
+With whole validators on a simulated clock, entries that die or are cut off at 2 to 9 s cost at most 0.8% of the payments a slot, and at 0 or 1 s up to 6.7%. With 24 processes and
+6,000 phones (one run, shared machine):
+
+| two of eight entries | p99 | payments that lost a slot to the failover |
+|---|---|---|
+| killed at 9.0 s | 14.2 s | 0.6%; 2G has no time for the second boundary |
+| cut off at 9.0 s | 14.4 s | 0.6% |
+| paused at 0.2 s | 21.2 s | 5.1% |
+
+An entry that fails between the packets and the frames takes the replies with it, and that slot is the floor. Middles could send those replies to the successor; not built.
+
+When all 6,000 phones restart at once, the p99 is 23.0 s at 9.0 s, 22.8 s at 0.5 s and 13.2 s at 5 s. Nothing here was changed for that.

@@ -80,7 +80,7 @@ and an exit recognise a packet by destroying it. The shortened reply block, our 
 
 ## Header kinds
 
-Microseconds on one core at a load average of 15 to 18, median of three. The blinded header is in `blinded_test.go`.
+Microseconds on one core at a load average of 15 to 18, median of three. The blinded header is in `blinded_test.go` of commit 1a29275.
 
 | header | packet | unwrap in eights: kernels / libraries | all mixes of a round trip | phone: kernels / libraries |
 |---|---|---|---|---|

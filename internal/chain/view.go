@@ -52,7 +52,8 @@ func (v *View) ListProbeOrder(home ValidatorID) []ValidatorID {
 // backup, as early in the probe order as possible. Two groups share a backup only if more entries are down than live.
 func (v *View) GetAssignedEntry(home ValidatorID) ValidatorID {
 	entries, homes, mixes := v.Roster.Layer(LayerEntry), v.Roster.SelectMixes(v.Roster.Occupied()), v.ListMixes()
-	if v.Live.Has(home) || !homes.Has(home) || !slices.Contains(entries, home) || !slices.ContainsFunc(entries, mixes.Has) {
+	if v.Live.Has(home) || !homes.Has(home) || !slices.Contains(entries, home) ||
+		!slices.ContainsFunc(entries, mixes.Has) {
 		return home
 	}
 	var assigned Bitmap
@@ -61,7 +62,8 @@ func (v *View) GetAssignedEntry(home ValidatorID) ValidatorID {
 		for distance := 1; distance < len(entries); distance++ {
 			for index, entry := range entries {
 				backup := entries[(index+distance)%len(entries)]
-				if v.Live.Has(entry) || !homes.Has(entry) || assigned.Has(entry) || !mixes.Has(backup) || taken.Has(backup) {
+				if v.Live.Has(entry) || !homes.Has(entry) || assigned.Has(entry) || !mixes.Has(backup) ||
+					taken.Has(backup) {
 					continue
 				}
 				if entry == home {

@@ -24,7 +24,8 @@ type handoffSender struct {
 	handoffs [][]*protocol.Handoff
 	// resent holds the ranges that have gone to the proposer.
 	resent protocol.RangeSet
-	// resendCount is MixState.ResendCount as of the last hand-off or supplement. supplementAt is zero unless one is due.
+	// resendCount is MixState.ResendCount as of the last hand-off or supplement. supplementAt is zero unless one is
+	// due.
 	resendCount  uint64
 	supplementAt time.Time
 }
@@ -65,16 +66,21 @@ func (s *handoffSender) advance() {
 	s.sendSupplements()
 }
 
-// announceHandoff tells the builders that this exit still runs. If it fails from now on, its packets reach its alternatives
-// too late for the usual grace period.
+// announceHandoff tells the builders that this exit still runs. If it fails from now on, its packets reach its
+// alternatives too late for the usual grace period.
 func (s *handoffSender) announceHandoff() {
 	const announcementLead = 350 * time.Millisecond
-	if s.hasAnnounced || s.plan == nil || !s.plan.Exits.Has(s.self) || !s.clock.hasReached(s.getDueTime().Add(-announcementLead)) {
+	if s.hasAnnounced || s.plan == nil || !s.plan.Exits.Has(s.self) ||
+		!s.clock.hasReached(s.getDueTime().Add(-announcementLead)) {
 		return
 	}
 	s.hasAnnounced = true
 	for index, r := range s.plan.Ranges {
-		s.outbox.send(r.Builder, PriorityVote, &protocol.Handoff{Position: s.position, RangeIndex: index, IsSupplement: true})
+		s.outbox.send(
+			r.Builder,
+			PriorityVote,
+			&protocol.Handoff{Position: s.position, RangeIndex: index, IsSupplement: true},
+		)
 	}
 }
 
@@ -132,8 +138,8 @@ func (s *handoffSender) sendFragments(builder chain.ValidatorID, fragments []*pr
 }
 
 // sendReport tells the proposer whom this validator suspects, unless it has already done so. Nothing is sent
-// while all are live and none is suspected. A validator that agrees with an exclusion must say so, or those that disagree
-// would end it.
+// while all are live and none is suspected. A validator that agrees with an exclusion must say so, or those that
+// disagree would end it.
 func (s *handoffSender) sendReport() {
 	if s.peers.suspects == nil {
 		return
@@ -147,5 +153,9 @@ func (s *handoffSender) sendReport() {
 	}
 	s.sentReport = &suspects
 	signature := s.config.Signer.Sign(chain.BuildReportSignBytes(s.chainID, s.height, uint32(s.number), suspects))
-	s.outbox.send(s.proposerID, PriorityVote, &protocol.Report{Position: s.position, Suspects: suspects, Signature: signature})
+	s.outbox.send(
+		s.proposerID,
+		PriorityVote,
+		&protocol.Report{Position: s.position, Suspects: suspects, Signature: signature},
+	)
 }

@@ -58,7 +58,8 @@ func TestQuarterOfALayerFailsWithoutALostSlot(t *testing.T) {
 				t.Log(result)
 				// An entry that fails between its phones' packets and their frames takes the replies with it.
 				isRecoverable := test.layer != chain.LayerEntry || offset >= 2*time.Second && offset <= 9*time.Second
-				if result.p99 > 24*time.Second || isRecoverable && (result.lostSlotShare > 0.01 || result.p99 > 17*time.Second) {
+				if result.p99 > 24*time.Second ||
+					isRecoverable && (result.lostSlotShare > 0.01 || result.p99 > 17*time.Second) {
 					t.Error("expected a p99 of at most 24 s, and where recoverable 17 s and no lost slot")
 				}
 			})

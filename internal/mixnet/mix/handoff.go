@@ -17,9 +17,11 @@ const (
 	resendAnswerInterval = 40 * time.Millisecond
 )
 
-// HandoffState is what failures in the current slot mean for an exit's hand-off. It does not depend on which packets are real.
+// HandoffState is what failures in the current slot mean for an exit's hand-off. It does not depend on which packets
+// are real.
 type HandoffState struct {
-	// IsHeld means that packets of a failed mix are on their way. It ends within a tenth of a slot of the hand-off time.
+	// IsHeld means that packets of a failed mix are on their way. It ends within a tenth of a slot of the hand-off
+	// time.
 	IsHeld bool
 	// ResendCount rises when resent packets have arrived, whose requests an earlier hand-off lacks.
 	ResendCount uint64
@@ -57,7 +59,8 @@ func (m *Mixer) handleLateBatchNotice(from chain.ValidatorID, notice message.Lat
 	}
 }
 
-// answerResends answers the packets that have arrived since the slot settled. It returns when to call it again, or zero.
+// answerResends answers the packets that have arrived since the slot settled. It returns when to call it again, or
+// zero.
 func (m *Mixer) answerResends(now time.Time, answer AnswerFunc) time.Time {
 	if len(m.exit.resends) > 0 && now.Before(m.exit.nextResendAnswer) {
 		return m.exit.nextResendAnswer

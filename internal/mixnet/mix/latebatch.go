@@ -9,13 +9,14 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
-// Around each boundary an entry watches its predecessors, whose phones would come to it. While the nearest is silent, it
-// keeps late frames for a second boundary, from which their delays count. A late packet alone could be followed through
-// the mixes, so they leave only if there are many. See journal/entry-failover.md.
+// Around each boundary an entry watches its predecessors, whose phones would come to it. While the nearest is silent,
+// it keeps late frames for a second boundary, from which their delays count. A late packet alone could be followed
+// through the mixes, so they leave only if there are many. See journal/entry-failover.md.
 const (
 	// The watch lasts from watchStartPercent of a slot until the second boundary of the next.
 	watchStartPercent = 70
-	// An entry also watches witnessCount middles. If three-quarters of them and the predecessors are silent, it is cut off.
+	// An entry also watches witnessCount middles. If three-quarters of them and the predecessors are silent, it is cut
+	// off.
 	witnessCount = 9
 	// A late batch has at least one packet for every lateBatchDivisor that were in time.
 	lateBatchDivisor = 4
@@ -93,7 +94,8 @@ func (m *Mixer) updateEntryWatch(now time.Time) time.Time {
 func (m *Mixer) publishEntryState() {
 	watch, silent := &m.entryWatch, m.detector.silent
 	// Among a few mixes, a failure of the others is as likely as this one's.
-	next := EntryState{IsCutOff: watch.all.Count() > witnessCount/2 && 4*watch.all.Intersect(silent).Count() >= 3*watch.all.Count()}
+	watchedCount, silentCount := watch.all.Count(), watch.all.Intersect(silent).Count()
+	next := EntryState{IsCutOff: watchedCount > witnessCount/2 && 4*silentCount >= 3*watchedCount}
 	for _, id := range watch.predecessors {
 		if !silent.Has(id) {
 			break
@@ -120,8 +122,8 @@ func (m *Mixer) holdLatePacket(at time.Time, upstream *circuit, uplink message.U
 	return ""
 }
 
-// advanceLateBatch tells the exits of a late batch as soon as it is large enough, and forwards it at the second boundary,
-// which it returns until then.
+// advanceLateBatch tells the exits of a late batch as soon as it is large enough, and forwards it at the second
+// boundary, which it returns until then.
 func (m *Mixer) advanceLateBatch(now time.Time, state *slotState) time.Time {
 	late, boundary := &state.late, m.getLateBoundary(m.currentSlot)
 	if len(late.packets) == 0 {
@@ -140,7 +142,8 @@ func (m *Mixer) advanceLateBatch(now time.Time, state *slotState) time.Time {
 		reason, instruction := dropLateFrame, packet.uplink.Instruction
 		if late.isAnnounced {
 			m.statistics.LateBatchPackets++
-			reason = m.forward(boundary.Add(instruction.Delay), chain.ValidatorID(instruction.Next), packet.upstream, packet.uplink.Packet)
+			middle := chain.ValidatorID(instruction.Next)
+			reason = m.forward(boundary.Add(instruction.Delay), middle, packet.upstream, packet.uplink.Packet)
 		}
 		m.countDrop(reason)
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
-// A mix keeps each batched packet until its reply has arrived. If the next hop falls silent before that, it sends all of
-// that link's packets to the hop's alternative, which answers them in the same order (wave.go).
+// A mix keeps each batched packet until its reply has arrived. If the next hop falls silent before that, it sends all
+// of that link's packets to the hop's alternative, which answers them in the same order (wave.go).
 //
 // Invariant: only silence causes a resend, and it covers the whole link. The fate of a single packet changes nothing.
 // See journal/alternative-mixes.md.
@@ -40,7 +40,12 @@ type sentResend struct {
 func (t *transfer) isOpen() bool { return t.unansweredCount > 0 }
 
 // startTransfer sends circuits to the first of hop and its alternatives that seems to work, from firstRank on.
-func (m *Mixer) startTransfer(header message.Resend, hop chain.ValidatorID, firstRank int, circuits []*circuit) *transfer {
+func (m *Mixer) startTransfer(
+	header message.Resend,
+	hop chain.ValidatorID,
+	firstRank int,
+	circuits []*circuit,
+) *transfer {
 	slices.SortFunc(circuits, func(a, b *circuit) int { return bytes.Compare(a.parcel, b.parcel) })
 	alternatives := route.ListAlternatives(m.getRoster(), hop, uint64(header.Slot))
 	started := &transfer{header: header, circuits: circuits, recipients: slices.Insert(alternatives, 0, hop)}
@@ -85,7 +90,8 @@ func (m *Mixer) handleResendReplies(from chain.ValidatorID, replies message.Rese
 		return dropUnknownCircuit
 	}
 	sent := &state.sentResends[replies.ID]
-	if sent.transfer.recipients[sent.rank] != from || len(replies.Items) != len(sent.circuits) || len(sent.circuits) == 0 {
+	if sent.transfer.recipients[sent.rank] != from || len(replies.Items) != len(sent.circuits) ||
+		len(sent.circuits) == 0 {
 		return dropUnknownCircuit
 	}
 	for index, upstream := range sent.circuits {
@@ -100,8 +106,8 @@ func (m *Mixer) handleResendReplies(from chain.ValidatorID, replies message.Rese
 	return ""
 }
 
-// advanceFailover finds the silent mixes among those that the current slot waits for, resends their packets, and returns
-// the next deadline.
+// advanceFailover finds the silent mixes among those that the current slot waits for, resends their packets, and
+// returns the next deadline.
 func (m *Mixer) advanceFailover(now time.Time) time.Time {
 	if m.config.Links == nil || !HoldsReplies(m.config.Genesis) {
 		return time.Time{}
@@ -163,7 +169,8 @@ func (b *replyBatch) listReplaced() chain.Bitmap {
 		return chain.Bitmap{}
 	}
 	for _, t := range b.transfers {
-		if t.isOpen() || len(b.unresent[t.header.Failed]) > 0 || t.rank == len(t.recipients) && t.rank <= onion.AlternativeCount {
+		lacksAlternatives := t.rank == len(t.recipients) && t.rank <= onion.AlternativeCount
+		if t.isOpen() || len(b.unresent[t.header.Failed]) > 0 || lacksAlternatives {
 			replaced.Clear(t.header.Failed)
 		}
 	}

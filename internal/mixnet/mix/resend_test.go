@@ -65,7 +65,10 @@ func startFailoverTest(t *testing.T) *failoverTest {
 	test.advanceTo(failoverStart - 700*millisecond)
 	source, view := route.NewSeededSource([32]byte{1}), test.Directory.GetView()
 	for index := range 160 {
-		envelope, err := onion.NewEnvelope(source.DrawRoute(&view, onion.Label{Slot: failoverSlot, IsBatched: true}), source)
+		envelope, err := onion.NewEnvelope(
+			source.DrawRoute(&view, onion.Label{Slot: failoverSlot, IsBatched: true}),
+			source,
+		)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -131,11 +134,17 @@ func TestAlternativesAnswerForFailedMixesAtEveryInstant(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					test := startFailoverTest(t)
 					listPair := func(id chain.ValidatorID) []chain.ValidatorID {
-						return []chain.ValidatorID{id, route.ListAlternatives(test.Directory.Roster, id, failoverSlot)[0]}
+						return []chain.ValidatorID{
+							id,
+							route.ListAlternatives(test.Directory.Roster, id, failoverSlot)[0],
+						}
 					}
 					ids := slices.Concat(listPair(middleID), listPair(exitID))
-					test.silence(offset*millisecond, map[byte][]chain.ValidatorID{'m': ids[:2], 'e': ids[2:], 'b': ids}[failed[0]]...)
-					if unansweredCount, lastOffset := test.finish(); unansweredCount > 0 || lastOffset > 4700*millisecond {
+					test.silence(
+						offset*millisecond,
+						map[byte][]chain.ValidatorID{'m': ids[:2], 'e': ids[2:], 'b': ids}[failed[0]]...)
+					if unansweredCount, lastOffset := test.finish(); unansweredCount > 0 ||
+						lastOffset > 4700*millisecond {
 						t.Fatalf("%d phones have no answer, and the last frame left at %v", unansweredCount, lastOffset)
 					}
 				})
@@ -144,7 +153,8 @@ func TestAlternativesAnswerForFailedMixesAtEveryInstant(t *testing.T) {
 	}
 }
 
-// The stalled middle's packets reach the exits twice. A second ciphertext under one reply key would disclose both answers.
+// The stalled middle's packets reach the exits twice. A second ciphertext under one reply key would disclose both
+// answers.
 func TestStalledMiddleAndItsAlternativeGetTheSameReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		test := startFailoverTest(t)
@@ -177,8 +187,15 @@ func TestStalledMiddleAndItsAlternativeGetTheSameReply(t *testing.T) {
 		}
 		slices.Sort(bundled)
 		slices.Sort(resent)
-		if unansweredCount > 0 || requestCount != len(test.phones) || len(resent) == 0 || !slices.Equal(bundled, resent) {
-			t.Fatalf("%d unanswered, %d requests, %d and %d replies", unansweredCount, requestCount, len(bundled), len(resent))
+		if unansweredCount > 0 || requestCount != len(test.phones) || len(resent) == 0 ||
+			!slices.Equal(bundled, resent) {
+			t.Fatalf(
+				"%d unanswered, %d requests, %d and %d replies",
+				unansweredCount,
+				requestCount,
+				len(bundled),
+				len(resent),
+			)
 		}
 	})
 }
@@ -191,7 +208,8 @@ func TestMinorityOfEntriesCannotStartAWave(t *testing.T) {
 		sendResend := func(entry chain.ValidatorID) (waveCount uint64) {
 			parcel := test.buildEnvelope(failoverSlot, middleID, exitID).Seal(requestBody)
 			items := []message.WrappedPacket{{Wrap: parcel.GetWrap(1), Packet: parcel.GetPacket()}}
-			test.getMixer(alternative).HandleMessage(entry, message.Resend{Slot: failoverSlot, Failed: middleID, Items: items}.Encode())
+			test.getMixer(alternative).
+				HandleMessage(entry, message.Resend{Slot: failoverSlot, Failed: middleID, Items: items}.Encode())
 			time.Sleep(2 * waveWindow)
 			return test.getMixer(alternative).GetStatistics().Waves
 		}
@@ -243,7 +261,10 @@ func TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry(t *testing.T) {
 					count++
 				}
 			}
-			if isHeld := test.getMixer(exitID).GetHandoffState().IsHeld; count != row.expectedCount || isHeld != (count > 0) {
+			if isHeld := test.getMixer(exitID).
+				GetHandoffState().
+				IsHeld; count != row.expectedCount ||
+				isHeld != (count > 0) {
 				t.Errorf("%+v: %d packets left at the second boundary; hand-off held: %t", row, count, isHeld)
 			}
 		})

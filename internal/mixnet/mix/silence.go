@@ -82,8 +82,8 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 	return detector.nextTick
 }
 
-// isFew reports whether count mixes of layer are so few that one faulty operator could account for them. A slot waits at
-// most getBriefWait for their packets.
+// isFew reports whether count mixes of layer are so few that one faulty operator could account for them. A slot waits
+// at most getBriefWait for their packets.
 func (m *Mixer) isFew(count, layer int) bool {
 	return count <= max(1, len(m.getRoster().Layer(layer))/stragglerDivisor)
 }

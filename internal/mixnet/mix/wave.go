@@ -12,8 +12,8 @@ import (
 )
 
 // A middle that stands in for a failed one passes the resent packets on as a wave: all at once, in the place of their
-// delays, and only when most entries have resent. So a wave mixes as many entries as the failed middle would have, and an
-// entry that fakes a failure gets no packet through. The replies return all at once too.
+// delays, and only when most entries have resent. So a wave mixes as many entries as the failed middle would have, and
+// an entry that fakes a failure gets no packet through. The replies return all at once too.
 const (
 	// waveWindow is how long a wave waits for the remaining entries.
 	waveWindow = 100 * time.Millisecond
@@ -46,7 +46,11 @@ type wave struct {
 }
 
 // acceptResend returns the packets of resend for unwrapping, or the reason to drop it.
-func (m *Mixer) acceptResend(at time.Time, from chain.ValidatorID, resend message.Resend) ([]*arrivedPacket, dropReason) {
+func (m *Mixer) acceptResend(
+	at time.Time,
+	from chain.ValidatorID,
+	resend message.Resend,
+) ([]*arrivedPacket, dropReason) {
 	slot, layer := uint64(resend.Slot), m.getLayer(m.state.Self)
 	switch {
 	case slot != m.currentSlot:
@@ -70,7 +74,11 @@ func (m *Mixer) acceptResend(at time.Time, from chain.ValidatorID, resend messag
 	}
 	packets := make([]*arrivedPacket, len(resend.Items))
 	for index, item := range resend.Items {
-		wrapped := onion.Layer{Label: onion.Label{Slot: resend.Slot, IsBatched: true}, Packet: item.Packet, Wrap: item.Wrap}
+		wrapped := onion.Layer{
+			Label:  onion.Label{Slot: resend.Slot, IsBatched: true},
+			Packet: item.Packet,
+			Wrap:   item.Wrap,
+		}
 		packets[index] = &arrivedPacket{at: at, from: from, Layer: wrapped, resentCircuit: &received.circuits[index]}
 	}
 	return packets, ""

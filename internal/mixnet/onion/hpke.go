@@ -8,9 +8,9 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
-// This file is the secret export in the base mode of RFC 9180 with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and ChaCha20-Poly1305,
-// from the Diffie-Hellman result on. crypto/hpke does its own scalar multiplications one at a time, which is
-// five times slower than the batched kernels; the tests check this code against it in both directions.
+// This file is the secret export in the base mode of RFC 9180 with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and
+// ChaCha20-Poly1305, from the Diffie-Hellman result on. crypto/hpke does its own scalar multiplications one at a time,
+// which is five times slower than the batched kernels; the tests check this code against it in both directions.
 const (
 	kemSuite  = "HPKE-v1KEM\x00\x20"
 	hpkeSuite = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x03"
@@ -27,12 +27,22 @@ const maxInputSize = 128
 var keyScheduleContext = buildKeyScheduleContext(applicationInfo)
 
 func buildKeyScheduleContext(info string) []byte {
-	pskIDHash, infoHash := extractLabeled(hpkeSuite, nil, "psk_id_hash", nil), extractLabeled(hpkeSuite, nil, "info_hash", []byte(info))
+	pskIDHash, infoHash := extractLabeled(
+		hpkeSuite,
+		nil,
+		"psk_id_hash",
+		nil,
+	), extractLabeled(
+		hpkeSuite,
+		nil,
+		"info_hash",
+		[]byte(info),
+	)
 	return slices.Concat([]byte{0}, pskIDHash[:], infoHash[:])
 }
 
-// computeHMAC is HMAC-SHA256 for a key of at most one block. crypto/hmac allocates five objects per call, which was most of
-// a mix's garbage.
+// computeHMAC is HMAC-SHA256 for a key of at most one block. crypto/hmac allocates five objects per call, which was
+// most of a mix's garbage.
 func computeHMAC(key, data []byte) [sha256.Size]byte {
 	const innerPad, outerPad = 0x36, 0x5c
 	var buffer [sha256.BlockSize + maxInputSize]byte
@@ -75,8 +85,8 @@ func deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byt
 	return recipientKeys{Wrap(pad[:]), expandLabeled(hpkeSuite, exporter, "sec", []byte(replyExportName), keySize)}
 }
 
-// newLayerAEAD returns the cipher of one layer, which protects one message. The key is HKDF-Extract of seed, salted with the
-// ephemeral key, so that a search for a seed covers only one packet.
+// newLayerAEAD returns the cipher of one layer, which protects one message. The key is HKDF-Extract of seed, salted
+// with the ephemeral key, so that a search for a seed covers only one packet.
 func newLayerAEAD(seed Wrap, ephemeralKey *[keySize]byte) cipher.AEAD {
 	key := computeHMAC(ephemeralKey[:], seed[:])
 	return newAEAD(&key)

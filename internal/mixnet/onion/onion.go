@@ -56,7 +56,10 @@ func (i Instruction) Append(buffer []byte) []byte {
 
 // DecodeInstruction parses the first four bytes of data.
 func DecodeInstruction(data [instructionSize]byte) Instruction {
-	return Instruction{binary.BigEndian.Uint16(data[:]), time.Duration(binary.BigEndian.Uint16(data[2:])) * time.Millisecond}
+	return Instruction{
+		binary.BigEndian.Uint16(data[:]),
+		time.Duration(binary.BigEndian.Uint16(data[2:])) * time.Millisecond,
+	}
 }
 
 // GetCircuitID returns the name of packet on one link, by which its reply is matched. It is a prefix of the

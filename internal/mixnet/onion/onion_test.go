@@ -56,7 +56,8 @@ func TestRoundTrip(t *testing.T) {
 	outer := unwrapLayer(middleKey, testRoute.Label, packet)
 	inner := unwrapLayer(exitKey, testRoute.Label, outer.Content)
 	if len(packet) != len(testBody)+2*(LayerOverhead+WrapsSize) || outer.Instruction != (Instruction{500, 120 * time.Millisecond}) ||
-		inner.Instruction != (Instruction{0, MaxDelay}) || !bytes.Equal(inner.Content, testBody) {
+		inner.Instruction != (Instruction{0, MaxDelay}) ||
+		!bytes.Equal(inner.Content, testBody) {
 		t.Fatalf("the layers are %+v and %+v", outer, inner)
 	}
 	reply, keys := inner.ReplyKey.Seal([]byte("answer")), envelope.GetReplyKeys()
@@ -83,14 +84,23 @@ func TestNoByteIsConstantOnAnyLink(t *testing.T) {
 	for index := range samples {
 		packet := must(NewEnvelope(testRoute, rand.Reader)).Seal(make([]byte, len(testBody)))
 		outer := unwrapLayer(middleKey, testRoute.Label, slices.Clone(packet))
-		reply := unwrapLayer(exitKey, testRoute.Label, slices.Clone(outer.Content)).ReplyKey.Seal(make([]byte, len(testBody)))
+		reply := unwrapLayer(
+			exitKey,
+			testRoute.Label,
+			slices.Clone(outer.Content),
+		).ReplyKey.Seal(
+			make([]byte, len(testBody)),
+		)
 		masked := slices.Clone(reply)
 		outer.ReplyKey.Mask(masked)
 		samples[index] = [...][]byte{packet, outer.Content, reply, masked}
 	}
 	for link, first := range samples[0] {
 		for offset := range first {
-			if !slices.ContainsFunc(samples[1:], func(sample [4][]byte) bool { return sample[link][offset] != first[offset] }) {
+			if !slices.ContainsFunc(
+				samples[1:],
+				func(sample [4][]byte) bool { return sample[link][offset] != first[offset] },
+			) {
 				t.Fatalf("link %d: byte %d is constant", link, offset)
 			}
 		}
@@ -104,13 +114,18 @@ func TestFirstMixDropsEveryAlteration(t *testing.T) {
 	for index := range packet {
 		altered := slices.Clone(packet)
 		altered[index] ^= 0x80 // In byte 31, X25519 ignores this bit.
-		layers = append(layers, &Layer{Label: testRoute.Label, Packet: altered}, &Layer{Label: testRoute.Label, Packet: packet[:index]})
+		layers = append(
+			layers,
+			&Layer{Label: testRoute.Label, Packet: altered},
+			&Layer{Label: testRoute.Label, Packet: packet[:index]},
+		)
 	}
 	UnwrapBatch(middleKey, append(layers, &Layer{Label: testRoute.Label, Packet: packet}))
 	if index := slices.IndexFunc(layers, func(layer *Layer) bool { return layer.IsAuthentic }); index >= 0 {
 		t.Fatalf("alteration %d is authentic", index)
 	}
-	if unwrapLayer(exitKey, testRoute.Label, parcel).IsAuthentic || !unwrapLayer(middleKey, testRoute.Label, parcel).IsAuthentic {
+	if unwrapLayer(exitKey, testRoute.Label, parcel).IsAuthentic ||
+		!unwrapLayer(middleKey, testRoute.Label, parcel).IsAuthentic {
 		t.Fatal("expected only the middle's key to open the packet, also after another key was tried")
 	}
 }
@@ -135,7 +150,9 @@ func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
 		recipient := must(hpke.NewRecipient(ephemeralKey, privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info))
 		seed := parcel.GetWrap(rank).xor(Wrap(must(recipient.Export("wrap", WrapSize))))
 		aead := must(chacha20poly1305.New(must(hkdf.Extract(sha256.New, seed[:], ephemeralKey))))
-		plaintext := must(aead.Open(nil, make([]byte, aead.NonceSize()), parcel.GetPacket()[keySize:], []byte{0, 0, 0, 77, 1}))
+		plaintext := must(
+			aead.Open(nil, make([]byte, aead.NonceSize()), parcel.GetPacket()[keySize:], []byte{0, 0, 0, 77, 1}),
+		)
 		replyKey := ReplyKey(must(recipient.Export("reply", keySize)))
 		if !bytes.HasPrefix(plaintext, []byte{1, 244, 0, 120}) || replyKey != envelope.GetReplyKeys().middle[rank] {
 			t.Fatalf("rank %d: crypto/hpke opened %x, or exports another reply key", rank, plaintext)
@@ -185,7 +202,10 @@ func BenchmarkUnwrap(b *testing.B) {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			layers := make([]*Layer, size)
 			for index := range layers {
-				layers[index] = &Layer{Label: testRoute.Label, Packet: must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody).GetPacket()}
+				layers[index] = &Layer{
+					Label:  testRoute.Label,
+					Packet: must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody).GetPacket(),
+				}
 			}
 			for b.Loop() {
 				UnwrapBatch(middleKey, layers)

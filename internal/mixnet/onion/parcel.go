@@ -2,8 +2,9 @@ package onion
 
 import "crypto/subtle"
 
-// A layer is encrypted once, under a seed that each of its recipients can recover. All share one ephemeral key, and each
-// gets the seed XORed with a pad from its own key agreement, as in the multi-recipient KEM of Signal's Sealed Sender v2.
+// A layer is encrypted once, under a seed that each of its recipients can recover. All share one ephemeral key, and
+// each gets the seed XORed with a pad from its own key agreement, as in the multi-recipient KEM of Signal's Sealed
+// Sender v2.
 const (
 	// AlternativeCount is the number of mixes that can remove a layer in the place of its hop.
 	AlternativeCount = 2

@@ -6,7 +6,8 @@ import (
 	"golang.org/x/crypto/chacha20"
 )
 
-// ReplyKey is one mix's key for the reply to one packet. It is used once, so the nonce is zero. Each alternative has its own.
+// ReplyKey is one mix's key for the reply to one packet. It is used once, so the nonce is zero. Each alternative has
+// its own.
 type ReplyKey [keySize]byte
 
 var zeroNonce [chacha20.NonceSize]byte

@@ -51,7 +51,10 @@ func (l *Layer) open(diffieHellman, recipientKey *[keySize]byte) {
 	}
 	ephemeralKey := (*[keySize]byte)(l.Packet)
 	keys := deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey)
-	plaintext, err := newLayerAEAD(l.Wrap.xor(keys.pad), ephemeralKey).Open(nil, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
+	plaintext, err := newLayerAEAD(
+		l.Wrap.xor(keys.pad),
+		ephemeralKey,
+	).Open(nil, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
 	if err == nil {
 		l.IsAuthentic, l.ReplyKey = true, keys.reply
 		l.Instruction, l.Content = DecodeInstruction([instructionSize]byte(plaintext)), plaintext[instructionSize:]

@@ -10,8 +10,8 @@ import (
 )
 
 // An entry that fails shortly before a boundary shows it by not acknowledging the payload packet, or by reporting its
-// isolation. The phone then asks the next entries whether they find it silent too, and sends the packet again through the
-// first of them that is alive, in time for that entry's late batch:
+// isolation. The phone then asks the next entries whether they find it silent too, and sends the packet again through
+// the first of them that is alive, in time for that entry's late batch:
 //
 //	payload ── timeout ── status requests ── handshake ── payload ── second boundary
 //

@@ -46,7 +46,11 @@ func (c *Connection) startTrace(packet *payloadPacket) *packetTrace {
 		packet.trace = new(packetTrace)
 		c.traces = append(c.traces, packet.trace)
 	}
-	report := PacketReport{PreparedAt: packet.preparedAt, BoundaryAt: packet.boundaryAt, HasRequest: packet.request != nil}
+	report := PacketReport{
+		PreparedAt: packet.preparedAt,
+		BoundaryAt: packet.boundaryAt,
+		HasRequest: packet.request != nil,
+	}
 	*packet.trace = packetTrace{PacketReport: report, slot: packet.slot, session: c.entries.current}
 	return packet.trace
 }

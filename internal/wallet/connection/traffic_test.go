@@ -46,7 +46,7 @@ func TestLinkBudget(t *testing.T) {
 		lead         time.Duration
 		bytesPerHour uint64
 	}{ // With 40%, 50% and 10% of the phones, the limits add up to 0.63 MB, and 240 validators' bitmaps add 0.02.
-		"4g": {750 * time.Millisecond, 580_000}, "3g": {850 * time.Millisecond, 600_000}, "2g": {1100 * time.Millisecond, 980_000},
+		"4g": {750 * time.Millisecond, 580_000}, "3g": {850 * time.Millisecond, 600_000}, "2g": {1100 * time.Millisecond, 960_000},
 	} {
 		t.Run(link, func(t *testing.T) {
 			runNetwork(t, 2, nil, func(n *testNetwork) {

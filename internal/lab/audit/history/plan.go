@@ -16,7 +16,12 @@ var (
 	anyProposer    = Adversary{Name: "every proposer", Ledger: true, Stripes: true, ProposerShare: 1}
 	entryOperator  = Adversary{Name: "the phone's entry, which is a validator", Ledger: true, Entry: true}
 	// entryColluder runs no middle, so it must cross that layer by timing.
-	entryColluder = Adversary{Name: "the phone's entry with 10% of the exits", Ledger: true, Entry: true, ExitShare: 0.1}
+	entryColluder = Adversary{
+		Name:      "the phone's entry with 10% of the exits",
+		Ledger:    true,
+		Entry:     true,
+		ExitShare: 0.1,
+	}
 )
 
 func newMixOperator(share float64, suffix string) Adversary {
@@ -28,7 +33,10 @@ func newMixOperator(share float64, suffix string) Adversary {
 
 // newThreatExperiment returns an experiment with a ledger reader, under a name that describes threat.
 func newThreatExperiment(name string, threat Threat) Experiment {
-	return Experiment{Threat: threat, Adversaries: []Adversary{{Name: name, Ledger: true, Entry: threat.MaliciousEntry}}}
+	return Experiment{
+		Threat:      threat,
+		Adversaries: []Adversary{{Name: name, Ledger: true, Entry: threat.MaliciousEntry}},
+	}
 }
 
 func newReplyDropExperiment(share float64, lossLimit int, suffix string) Experiment {
@@ -76,56 +84,112 @@ func ListExperiments() (experiments []Experiment) {
 			{Name: "layer loss", DeadMiddleShare: 0.25},
 			{Name: "busy proposer", LateHandoffShare: 0.2},
 		} {
-			add(schedule, condition,
+			add(
+				schedule,
+				condition,
 				Experiment{Adversaries: passive},
 				newReplyDropExperiment(0.1, 0, ""),
 				newReplyDropExperiment(0.3, 0, ""),
 				Experiment{Strategies: listEntryStrategies(), Adversaries: []Adversary{entryOperator, entryColluder}},
-				newThreatExperiment("the phone's entry, if it drops only 5%", Threat{MaliciousEntry: true, FrameDropShare: 0.05}),
+				newThreatExperiment(
+					"the phone's entry, if it drops only 5%",
+					Threat{MaliciousEntry: true, FrameDropShare: 0.05},
+				),
 				passiveColluder,
 				newThreatExperiment("observer of phones that are online 90%", Threat{OfflineShare: 0.1}),
 				newThreatExperiment("observer of phones that are online 60%", Threat{OfflineShare: 0.4}),
-				newThreatExperiment("observer of phones that are online 30%", Threat{OfflineShare: 0.7}))
+				newThreatExperiment("observer of phones that are online 30%", Threat{OfflineShare: 0.7}),
+			)
 		}
 	}
-	add(chain.ScheduleSlotted, Condition{Name: "three hand-offs", Streaming: true}, Experiment{Adversaries: []Adversary{otherValidator, anyProposer}})
+	add(
+		chain.ScheduleSlotted,
+		Condition{Name: "three hand-offs", Streaming: true},
+		Experiment{Adversaries: []Adversary{otherValidator, anyProposer}},
+	)
 	for _, condition := range []Condition{
 		{Name: "200 ms hops", MeanHopDelay: 200 * time.Millisecond},
 		{Name: "0.01% stalled frames", StallShare: 0.0001},
 		{Name: "0.05% stalled frames", StallShare: 0.0005},
 	} {
-		add(chain.ScheduleSlotted, condition, Experiment{Adversaries: []Adversary{otherValidator, anyProposer, newMixOperator(0.3, "")}})
+		add(
+			chain.ScheduleSlotted,
+			condition,
+			Experiment{Adversaries: []Adversary{otherValidator, anyProposer, newMixOperator(0.3, "")}},
+		)
 	}
-	add(chain.ScheduleSlotted, Condition{Name: "missing replies not substituted", OmitsMissingReplies: true}, newReplyDropExperiment(0.1, 0, ""))
+	add(
+		chain.ScheduleSlotted,
+		Condition{Name: "missing replies not substituted", OmitsMissingReplies: true},
+		newReplyDropExperiment(0.1, 0, ""),
+	)
 	for _, condition := range []Condition{
 		{Name: "10 outages of 1 entry in 80", OutagePeriod: 100, DeadEntryShare: 1.0 / 80},
 		{Name: "1 outage of 20 entries in 80", OutagePeriod: 1000, DeadEntryShare: 0.25},
 		{Name: "10 outages of 20 entries in 80", OutagePeriod: 100, DeadEntryShare: 0.25},
 	} {
-		add(chain.ScheduleSlotted, condition, Experiment{Adversaries: []Adversary{ledgerReader, newMixOperator(0.3, "")}})
+		add(
+			chain.ScheduleSlotted,
+			condition,
+			Experiment{Adversaries: []Adversary{ledgerReader, newMixOperator(0.3, "")}},
+		)
 	}
 	experiments = append(experiments, listFailoverExperiments()...)
 	for paths := range pathsCount {
 		name := "paths: " + paths.String()
 		withholdingColluder := passiveColluder
-		withholdingColluder.Threat.WithheldReplyShare, withholdingColluder.Adversaries = 1-route.ProbeShare, []Adversary{entryColluder}
-		add(chain.ScheduleSlotted, Condition{Name: name, Paths: paths}, passiveColluder, withholdingColluder,
-			Experiment{Threat: Threat{ReplyDropShare: 0.1}, Adversaries: []Adversary{{Name: "10% of the exits drop payments"}}})
+		withholdingColluder.Threat.WithheldReplyShare, withholdingColluder.Adversaries = 1-route.ProbeShare, []Adversary{
+			entryColluder,
+		}
+		add(
+			chain.ScheduleSlotted,
+			Condition{Name: name, Paths: paths},
+			passiveColluder,
+			withholdingColluder,
+			Experiment{
+				Threat:      Threat{ReplyDropShare: 0.1},
+				Adversaries: []Adversary{{Name: "10% of the exits drop payments"}},
+			},
+		)
 		add(chain.ScheduleSlotted, Condition{Name: name + ", layer loss", Paths: paths, DeadMiddleShare: 0.25},
 			Experiment{Adversaries: []Adversary{linkObserver}})
-		add(chain.ScheduleSlotted, Condition{Name: name + ", dropping middles", Paths: paths, DeadMiddleShare: 0.1, DeadMiddleSlots: 10, AreMiddlesDropping: true},
-			Experiment{Adversaries: []Adversary{linkObserver}})
+		add(
+			chain.ScheduleSlotted,
+			Condition{
+				Name:               name + ", dropping middles",
+				Paths:              paths,
+				DeadMiddleShare:    0.1,
+				DeadMiddleSlots:    10,
+				AreMiddlesDropping: true,
+			},
+			Experiment{Adversaries: []Adversary{linkObserver}},
+		)
 	}
-	add(chain.ScheduleSlotted, Condition{Name: "alternatives"},
+	add(
+		chain.ScheduleSlotted,
+		Condition{Name: "alternatives"},
 		newReplyDropExperiment(0.1, 6, ", loss limit 6"),
 		newReplyDropExperiment(0.3, 6, ", loss limit 6"),
 		newReplyDropExperiment(0.3, 12, ", loss limit 12"),
 		newReplyDropExperiment(0.3, 18, ", loss limit 18"),
 		newReplyDropExperiment(0.3, 30, ", loss limit 30"),
-		newThreatExperiment("the phone's entry, dropping 50%, second entry", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
-		newThreatExperiment("observer of phones that are online 60%, batches of 7", Threat{OfflineShare: 0.4, BatchSize: 7}),
-		newThreatExperiment("observer of phones that are online 60%, cohorts of 1,000, 1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.01}),
-		newThreatExperiment("observer of phones that are online 60%, cohorts of 1,000, 0.1% absent", Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.001}))
+		newThreatExperiment(
+			"the phone's entry, dropping 50%, second entry",
+			Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true},
+		),
+		newThreatExperiment(
+			"observer of phones that are online 60%, batches of 7",
+			Threat{OfflineShare: 0.4, BatchSize: 7},
+		),
+		newThreatExperiment(
+			"observer of phones that are online 60%, cohorts of 1,000, 1% absent",
+			Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.01},
+		),
+		newThreatExperiment(
+			"observer of phones that are online 60%, cohorts of 1,000, 0.1% absent",
+			Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.001},
+		),
+	)
 	return experiments
 }
 

@@ -35,7 +35,12 @@ func (r Resend) Encode() []byte {
 }
 
 func readResend(reader *wire.Reader) Resend {
-	resend := Resend{Slot: reader.Uint32(), ID: reader.Uint32(), Failed: chain.ValidatorID(reader.Uint16()), IsFinal: reader.Bool()}
+	resend := Resend{
+		Slot:    reader.Uint32(),
+		ID:      reader.Uint32(),
+		Failed:  chain.ValidatorID(reader.Uint16()),
+		IsFinal: reader.Bool(),
+	}
 	if resend.Failed >= chain.MaxValidators {
 		reader.Fail("validator ID %d is not below %d", resend.Failed, chain.MaxValidators)
 	}
