@@ -15,15 +15,19 @@ const (
 	maxSpread      = time.Hour
 )
 
-// isInOutage reports whether the next connected packet will delay the unstarted orders.
-func (w *wallet) isInOutage() bool {
-	return readWallClock(w.config).Sub(w.account.OnlineAt) > maxBriefOutage
+// measureOutage returns the time since the last connected packet. A wall clock that has stepped back, as after an
+// empty battery, hides that time, so the size of the step stands in for it.
+func (w *wallet) measureOutage() time.Duration {
+	return readWallClock(w.config).Sub(w.account.OnlineAt).Abs()
 }
+
+// isInOutage reports whether the next connected packet will delay the unstarted orders.
+func (w *wallet) isInOutage() bool { return w.measureOutage() > maxBriefOutage }
 
 // advanceOnlineTime runs for each packet that is built while the phone is connected.
 func (w *wallet) advanceOnlineTime() {
 	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
-	wasInOutage, spreadCount := w.isInOutage(), min(now.Sub(w.account.OnlineAt), maxSpread)/interval
+	wasInOutage, spreadCount := w.isInOutage(), min(w.measureOutage(), maxSpread)/interval
 	w.account.OnlineAt = now
 	book.OnlineCount++
 	for _, order := range book.Orders {
@@ -41,8 +45,8 @@ func (w *wallet) estimateDeparture(order *orderbook.Order) time.Time {
 		return time.Time{}
 	}
 	delay := time.Duration(order.LeavesAt-w.book.OnlineCount) * w.config.Network.genesis.Parameters.BlockInterval
-	if now := readWallClock(w.config); now.Sub(w.account.OnlineAt) > maxBriefOutage {
-		return now.Add(delay)
+	if w.isInOutage() {
+		return readWallClock(w.config).Add(delay)
 	}
 	return w.account.OnlineAt.Add(delay)
 }

@@ -8,11 +8,11 @@ import (
 )
 
 func TestPaymentsOfAnOutageAreSpreadOverAsMuchOnlineTime(t *testing.T) {
-	for _, outage := range []time.Duration{10 * time.Minute, 5 * time.Hour} {
+	for _, outage := range []time.Duration{10 * time.Minute, 5 * time.Hour, -5 * time.Hour} {
 		t.Run(outage.String(), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				const paymentCount = 40
-				phone, spread := n.openOfflinePhone(0), min(outage, maxSpread)
+				phone, spread := n.openOfflinePhone(0), min(outage.Abs(), maxSpread)
 				for number := range paymentCount {
 					phone.pay(fmt.Sprint(number), newOutput(1, 1))
 				}
