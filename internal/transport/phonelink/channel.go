@@ -42,6 +42,8 @@ type outgoingFrame struct {
 	isCoded      bool // the first transmission is in shards
 	deadline     time.Time
 	retransmitAt time.Time
+	// isSecond marks a frame that leaves right behind another, so its delay includes that one's serialization.
+	isSecond bool
 	// revealsBurst adds its first burstDatagramCount counters to channel.earlyCounters.
 	revealsBurst bool
 	// extraCopyAt, unless it is zero, is when one more copy leaves apart from the timeouts. For a coded frame that
@@ -297,7 +299,7 @@ func (c *channel) acceptAck(now time.Time, payload []byte) (frame []byte, roundT
 		for _, sent := range candidate.transmissions {
 			if uint16(sent.counter) == counter {
 				c.queue = slices.Delete(c.queue, i, i+1)
-				isTypical := len(candidate.data) > 0 && !sent.isCopy
+				isTypical := len(candidate.data) > 0 && !sent.isCopy && !candidate.isSecond
 				roundTrip = latency.RoundTrip{SentAt: sent.sentAt, AnsweredAt: now, IsTypical: isTypical}
 				c.rtt.AddRTT(roundTrip)
 				return candidate.data, roundTrip, true

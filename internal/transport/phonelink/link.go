@@ -235,6 +235,9 @@ func (l *Link) Send(frame []byte, deadline time.Time) error {
 func (l *Link) SendWithinLead(now time.Time, frame []byte, dueAt, deadline time.Time) error {
 	queued, lastCopyAt := outgoingFrame{data: frame, deadline: deadline}, dueAt.Add(-l.getTransitBound())
 	queued.revealsBurst, l.channel.earlyCounters = !l.isCoded() && !l.channel.isStream, nil
+	queued.isSecond = slices.ContainsFunc(l.channel.queue, func(other outgoingFrame) bool {
+		return len(other.data) > 0 && len(other.transmissions) == 0 && other.deadline.Equal(deadline)
+	})
 	switch spare := lastCopyAt.Sub(now) - l.Timeout(); {
 	case l.channel.isStream:
 	case l.isCoded() && spare < 0:

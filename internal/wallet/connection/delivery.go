@@ -20,8 +20,17 @@ const (
 	fallbackTrialSlots, fallbackRetrySlots = 2, 10
 )
 
+// entryRecord is the evidence against one entry. It outlives sessions, since the entry can end one at any time.
+type entryRecord struct {
+	// gapAt is when the entry last skipped a height.
+	gapAt          time.Time
+	refusedCount   int
+	lostProbeCount int
+}
+
 // deliveryState is what the phone knows of how one session's entry delivers.
 type deliveryState struct {
+	*entryRecord
 	// height and slot are those of the newest verified header from this entry, which it sent at heightAt.
 	height, slot uint64
 	heightAt     time.Time
@@ -29,8 +38,6 @@ type deliveryState struct {
 	beaconAt time.Time
 	// leadSpread is that of the last beacon.
 	leadSpread uint8
-	// gapAt is when the entry last skipped a height.
-	gapAt time.Time
 	// claimedHeight is the latest that another validator has claimed, unverified.
 	claimedHeight uint64
 	// awaitsObjectSince is when the phone began to wait for an urgent directory object, or zero.
@@ -39,10 +46,23 @@ type deliveryState struct {
 	// unacknowledgedCount payload packets in a row have no acknowledgement. The second left at secondUnacknowledgedAt.
 	unacknowledgedCount    int
 	secondUnacknowledgedAt time.Time
-	refusedCount           int
-	lostProbeCount         int
 	// fallbackUntil ends the last trial of the fallback.
 	fallbackUntil time.Time
+}
+
+// newDeliveryState returns the state of a new session with the entry that has linkKey.
+func (c *Connection) newDeliveryState(now time.Time, linkKey chain.Key) deliveryState {
+	records := c.entries.records
+	if records[linkKey] == nil {
+		records[linkKey] = new(entryRecord)
+	}
+	state := deliveryState{entryRecord: records[linkKey], heightAt: now}
+	// A new session does not hide a skipped header, but the heights of a longer outage are not the entry's fault.
+	current := c.entries.current
+	if current != nil && current.linkKey == linkKey && !c.isStale(now, current.beaconAt) {
+		state.height, state.slot = current.height, current.slot
+	}
+	return state
 }
 
 func (d *deliveryState) recordPayload(now time.Time) {
@@ -92,6 +112,9 @@ func (c *Connection) takeProbeTurn(now time.Time) bool {
 // recordProbeOutcome counts a probe as lost if it got no reply, or if a header that could have proved one was skipped.
 func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 	source := probe.session
+	if current := c.entries.current; current.linkKey == source.linkKey {
+		source = current
+	}
 	switch {
 	case probe.isAnswered && source.gapAt.Before(probe.sentAt):
 		source.lostProbeCount = 0

@@ -51,6 +51,8 @@ type entrySelector struct {
 	ranking      []chain.ValidatorID
 	avoided      []chain.ValidatorID
 	avoidedUntil time.Time
+	// records is indexed by link key.
+	records map[chain.Key]*entryRecord
 
 	current *session
 	// previous receives the replies that were in flight at a move, until previousUntil.
@@ -87,6 +89,7 @@ func deriveDeviceSeed(deviceKey [32]byte) uint64 {
 
 func (c *Connection) initializeEntries() {
 	c.entries.deviceSeed = deriveDeviceSeed(c.config.DeviceKey)
+	c.entries.records = make(map[chain.Key]*entryRecord)
 	c.entries.random = rand.New(rand.NewChaCha8(c.config.TimingSeed))
 	maxSpread := c.genesis.Parameters.BlockInterval * searchSpreadPercent / 100
 	c.entries.searchSpread = time.Duration(c.entries.random.Int64N(int64(maxSpread)))

@@ -185,7 +185,7 @@ func (c *Connection) handleResponse(now time.Time, data []byte) bool {
 	}
 	candidate := &session{
 		Link: link, entry: answered.entry, linkKey: answered.linkKey, endpoint: to,
-		deliveryState: deliveryState{heightAt: now},
+		deliveryState: c.newDeliveryState(now, answered.linkKey),
 		send:          func(data []byte) { c.sendDatagram(to, data) },
 	}
 	if c.handleFrame(now, candidate, handshakeFrame) != nil {
