@@ -46,8 +46,9 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 			links.Send(uint16(to), egress.ClassMix, reliable, message)
 		},
 		Links: watchedLinks{links}, IsBlocked: n.isReplicaBlocked,
-		GetLastBlock: func() (uint64, time.Time) {
-			return n.chainState.Load().Proof.Header.Height, *n.committedAt.Load()
+		GetLastBlock: func() peerwatch.SavedBlock {
+			header := &n.chainState.Load().Proof.Header
+			return peerwatch.SavedBlock{Height: header.Height, Slot: header.Slot, SavedAt: *n.committedAt.Load()}
 		},
 		OnChange: n.signalVerdictChange,
 		OnEvaluate: func(verdict *peerwatch.Verdict) {

@@ -15,7 +15,7 @@ const (
 	// per slot.
 	screeningSlots, minScreeningCount = 5, 3
 	// A mix with one loss gets firstFollowUpCount probes, and one with more gets followUpCount per slot.
-	firstFollowUpCount, followUpCount = 2, 5
+	firstFollowUpCount, followUpCount = 4, 5
 	// A loss adds 1 to the score and an answer subtracts answerWeight, so the score rises only above a loss of
 	// two-thirds. If a third of the second mixes are faulty, an honest one reaches dropperScore after 1 of 20,000 first
 	// losses.
@@ -41,8 +41,8 @@ type dropScores struct {
 	unscreened [chain.LayerCount + 1][]chain.ValidatorID
 }
 
-// update counts the finished probes and returns the droppers as of slot. They are at most a third of a layer, which
-// bounds what the faulty majority of another layer could exclude.
+// update counts the finished probes and returns the droppers as of slot. They are at most a third of a layer, since
+// no more can be excluded.
 func (s *dropScores) update(
 	roster *chain.Roster, usable chain.Bitmap, finished []*probe, slot uint64,
 ) (droppers chain.Bitmap) {

@@ -73,7 +73,9 @@ func (m *Mixer) advanceProbes(now time.Time) time.Time {
 	state.sentSlot = slot
 	// An excluded mix is not waited for, so a probe through it would show nothing.
 	usable := m.listMixes().Intersect(m.getRoster().Occupied()).Subtract(m.suspects)
-	m.config.OnDroppers(state.scores.update(m.getRoster(), usable, m.takeFinishedProbes(usable), slot))
+	droppers := state.scores.update(m.getRoster(), usable, m.takeFinishedProbes(usable), slot)
+	m.config.OnDroppers(droppers)
+	usable = usable.Subtract(droppers)
 	state.byMarker = make(map[[probeMarkerSize]byte]*probe)
 	if len(m.state.Keys) > 0 && usable.Has(m.state.Self) && m.config.Clock.IsSynchronized() {
 		for _, planned := range state.scores.planProbes(m.getRoster(), usable, m.state.Self, m.random.Rand) {

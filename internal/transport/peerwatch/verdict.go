@@ -123,6 +123,7 @@ func (w *Watcher) updateCondition(now time.Time, id chain.ValidatorID) bool {
 }
 
 func (w *Watcher) updateConditions(now time.Time) {
+	w.updateDroppers()
 	hasChanged := false
 	for id := range w.listPeers().All() {
 		hasChanged = w.updateCondition(now, id) || hasChanged
@@ -193,10 +194,11 @@ func (w *Watcher) evaluateExchanges(now time.Time) {
 // stake cannot move outside the range of the honest ones.
 func (w *Watcher) evaluateProgress(now time.Time) {
 	var members []chain.ValidatorID
+	ownBlock := w.config.GetLastBlock()
 	if w.roster.Has(w.self) {
 		own := &w.peers[w.self]
 		own.heardAt, own.ready, own.isBlocked = now, w.config.IsReady(), w.config.IsBlocked()
-		own.height, own.savedAt = w.config.GetLastBlock()
+		own.height, own.savedAt = ownBlock.Height, ownBlock.SavedAt
 	}
 	for id := range w.roster.Occupied().All() {
 		if state := &w.peers[id]; state.ready && !state.heardAt.Before(w.cycleStart) {
@@ -216,7 +218,12 @@ func (w *Watcher) evaluateProgress(now time.Time) {
 		return
 	}
 	median := w.peers[members[index]]
-	tolerance := minLag + w.getSlotOffset(median.savedAt)/3
+	blockDuration := w.getSlotOffset(median.savedAt)
+	if ownBlock.Height == median.height { // Under load, a block is saved after its slot has ended.
+		slotStart := w.config.Clock.ToLocal(w.config.Genesis.GetSlotStart(ownBlock.Slot))
+		blockDuration = max(blockDuration, median.savedAt.Sub(slotStart))
+	}
+	tolerance := minLag + blockDuration/3
 	for _, id := range members {
 		state := &w.peers[id]
 		isBehind := state.height < median.height && state.heardAt.Sub(median.savedAt) > tolerance

@@ -2,7 +2,7 @@
 //
 //	watcher.go   one heartbeat per slot to every peer: does it answer in time, and does it receive? ─┐
 //	linktest.go  pings: does this validator's own link lose, delay or stall?                         ├─ verdict.go
-//	mix/probe.go payload packets through every mix: does it forward them and return the replies?    ─┘
+//	droppers.go  all validators' payload probes: does it forward them and return the replies?       ─┘
 //
 // What a peer says of itself can exclude it, and never outweighs a failed measurement. The heartbeats also measure the
 // offsets between clocks (offset.go). All results affect only speed and routing. See journal/liveness.md.
@@ -41,6 +41,12 @@ type Links interface {
 	GetLastHeard(id chain.ValidatorID) time.Time
 }
 
+// SavedBlock describes a validator's last block. SavedAt is a local time.
+type SavedBlock struct {
+	Height, Slot uint64
+	SavedAt      time.Time
+}
+
 // Config holds the dependencies of a Watcher. The callbacks must not block or call the Watcher.
 type Config struct {
 	Genesis *chain.Genesis
@@ -50,9 +56,8 @@ type Config struct {
 	Links   Links
 	IsReady func() bool
 	// IsBlocked reports that one step of consensus, such as a write, has been running for seconds.
-	IsBlocked func() bool
-	// GetLastBlock returns the height of the last saved block, and the local time at which it was saved.
-	GetLastBlock func() (height uint64, savedAt time.Time)
+	IsBlocked    func() bool
+	GetLastBlock func() SavedBlock
 	// OnChange is called after the Verdict or the clock's offset changes.
 	OnChange func()
 	// OnEvaluate, if not nil, gets the Verdict once per slot, on a goroutine of its own.
@@ -86,10 +91,11 @@ type peer struct {
 	linkCondition    Condition
 	height           uint64
 	savedAt          time.Time
+	droppers         chain.Bitmap
 
 	// These hold from an evaluation until a heartbeat disproves them.
 	isSilent, isDeaf, isDelayed bool
-	changeCount                 int // of its condition, since the last evaluation
+	changeCount                 int // of its condition or its droppers, since the last evaluation
 	history
 }
 
@@ -103,9 +109,10 @@ type Watcher struct {
 	self       chain.ValidatorID
 	peers      []peer
 	conditions [chain.MaxValidators]Condition
-	droppers   chain.Bitmap
-	link       linkTest
-	requests   requestQueue
+	// ownDroppers is this validator's list, and droppers the result of SelectDroppers.
+	ownDroppers, droppers chain.Bitmap
+	link                  linkTest
+	requests              requestQueue
 
 	stage   stage
 	stageAt time.Time
@@ -148,14 +155,6 @@ func (w *Watcher) SetRoster(roster *chain.Roster) {
 	w.self, _ = roster.FindVoteKey(w.config.VoteKey)
 }
 
-// SetDroppers names the mixes that fail this validator's payload probes.
-func (w *Watcher) SetDroppers(droppers chain.Bitmap) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.droppers = droppers
-	w.updateConditions(time.Now())
-}
-
 // GetReachable returns the other members that answer heartbeats, whatever their condition.
 func (w *Watcher) GetReachable() (reachable chain.Bitmap) {
 	w.mutex.Lock()
@@ -173,8 +172,12 @@ func (w *Watcher) GetReachable() (reachable chain.Bitmap) {
 func (w *Watcher) AnnounceReadiness() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.broadcastHeartbeats(time.Now())
+}
+
+func (w *Watcher) broadcastHeartbeats(now time.Time) {
 	for id := range w.listPeers().All() {
-		w.sendHeartbeat(time.Now(), id, false, false)
+		w.sendHeartbeat(now, id, false, false)
 	}
 }
 
@@ -202,6 +205,11 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 		sender.changeCount++
 		w.config.OnChange()
 	}
+	if sender.changeCount < maxChangesPerCycle && sender.droppers != received.droppers {
+		sender.changeCount++
+		sender.droppers = received.droppers
+		w.updateDroppingConditions(now)
+	}
 	return nil
 }
 
@@ -226,10 +234,11 @@ func (w *Watcher) hasRecentEcho(state *peer) bool {
 
 func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, reliable bool) {
 	recipient := &w.peers[to]
-	height, savedAt := w.config.GetLastBlock()
+	block := w.config.GetLastBlock()
 	message := heartbeat{
 		ready: w.config.IsReady(), isBlocked: w.config.IsBlocked(), request: request, linkCondition: w.link.condition,
-		sentAt: w.config.Clock.ToSteady(now).UnixNano(), height: height, blockAge: max(now.Sub(savedAt), 0),
+		sentAt: w.config.Clock.ToSteady(now).UnixNano(), height: block.Height, blockAge: max(now.Sub(block.SavedAt), 0),
+		droppers: w.listOwnDroppers(),
 	}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)
@@ -249,9 +258,7 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 	switch w.stage {
 	case stageHeartbeat:
 		w.previousCycleStart, w.cycleStart = w.cycleStart, now.Add(-interval/20)
-		for id := range w.listPeers().All() {
-			w.sendHeartbeat(now, id, false, false)
-		}
+		w.broadcastHeartbeats(now)
 		delay := max(interval*requestPercent/100, minStageDuration, time.Duration(len(w.peers))*heartbeatSpacing)
 		w.stage, w.stageAt = stageRequest, now.Add(delay)
 	case stageRequest:

@@ -55,10 +55,10 @@ func (n *testNode) GetLastHeard(id chain.ValidatorID) time.Time {
 }
 
 // getLastBlock saves each slot's block 2 s and blockLag after its boundary.
-func (n *testNode) getLastBlock(genesis *chain.Genesis) (uint64, time.Time) {
+func (n *testNode) getLastBlock(genesis *chain.Genesis) SavedBlock {
 	offset := 2*time.Second + time.Duration(n.blockLag.Load())
 	slot := genesis.GetSlot(time.Now().Add(-offset))
-	return slot, genesis.GetSlotStart(slot).Add(offset)
+	return SavedBlock{Height: slot, Slot: slot, SavedAt: genesis.GetSlotStart(slot).Add(offset)}
 }
 
 func (n *testNode) listSuspects() chain.Bitmap { return n.GetVerdict().GetSuspects() }
@@ -72,7 +72,7 @@ func startNodes(t *testing.T, clockErrors ...time.Duration) []*testNode {
 		node.Watcher = New(Config{
 			Genesis: network.Genesis, Clock: node.clock, VoteKey: network.Genesis.Members[index].VoteKey,
 			Links: node, IsBlocked: func() bool { return false },
-			GetLastBlock: func() (uint64, time.Time) { return node.getLastBlock(network.Genesis) },
+			GetLastBlock: func() SavedBlock { return node.getLastBlock(network.Genesis) },
 			IsReady:      func() bool { return !node.notReady.Load() }, OnChange: func() {},
 			Send: func(to chain.ValidatorID, reliable bool, message []byte) {
 				if node.isDelivered(nodes[to]) && (reliable || !node.lossyLink.Load()) {
@@ -285,7 +285,7 @@ func TestTrafficAt960ValidatorsIsOneHeartbeatPerPeerAndAConstantNumberOfPings(t 
 		watcher = New(Config{
 			Genesis: network.Genesis, Clock: NewClock(time.Now()), VoteKey: network.Genesis.Members[0].VoteKey, Links: links,
 			IsReady: func() bool { return true }, IsBlocked: func() bool { return false }, OnChange: func() {},
-			GetLastBlock: func() (uint64, time.Time) { return 0, time.Now() },
+			GetLastBlock: func() SavedBlock { return SavedBlock{SavedAt: time.Now()} },
 			Send: func(to chain.ValidatorID, _ bool, message []byte) {
 				heartbeatCount.Add(1)
 				sent, _ := wire.Decode(message, readHeartbeat)
@@ -330,7 +330,7 @@ func TestRequestsTo960SlowPeersHaveABoundedRate(t *testing.T) {
 		watcher = New(Config{
 			Genesis: network.Genesis, Clock: clock, VoteKey: network.Genesis.Members[0].VoteKey, Links: new(answeringLinks),
 			IsReady: func() bool { return false }, IsBlocked: func() bool { return false }, OnChange: func() {},
-			GetLastBlock: func() (uint64, time.Time) { return 0, time.Now() },
+			GetLastBlock: func() SavedBlock { return SavedBlock{SavedAt: time.Now()} },
 			Send: func(to chain.ValidatorID, _ bool, message []byte) {
 				if sent, _ := wire.Decode(message, readHeartbeat); sent.request {
 					requestCount.Add(1)

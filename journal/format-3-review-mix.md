@@ -1,0 +1,71 @@
+# Review of the mix, the transport and the phone's connection
+
+## Method
+
+A language model read the failure detector, the probes, batches and quotas, the directory, the phone link's server, the phone's connection and the
+spreading of payments, and wrote a schedule for each suspicion. A finding is a failing in-process test with a passing control. The mesh's handshake
+and recovery, the egress scheduler and the tunnel were not read, and alternative mixes only in part.
+
+## Findings
+
+| finding | test | state |
+|---|---|---|
+| 9 faulty middles of 30 validators removed **all ten** entries, where the documented bound was three. | `TestFaultyLayerRemovesAtMostAThirdOfAnother` | At most a third of a layer |
+| 3 faulty entries of 30 validators remove an honest exit in five or six slots, by a flood within their quotas. | Not in the suite, since it fails | **Open**, within the same bound |
+| An entry that ended a session every 8 slots kept its phone for good without delivering, because each session had new counts. So did one that ignored the slots with probes. | `TestEntryCannotKeepAPhoneBy...` | The counts belong to the entry |
+| After a wall clock stepped back, all 40 offline payments left at the reconnection. | `TestPaymentsOfAnOutageAreSpread...` | A step counts as an outage |
+| The tolerance for a late block grew with the time since the *last* boundary. A block saved at *T* + 10.5 s got 1.2 s and not 4.5 s, so load excluded healthy validators. | `TestToleranceGrowsWithABlock...` | It counts from the block's slot |
+
+The last one is a cause of suspicion certificates on a loaded network. Whether it explains all 40 of the run that showed them is not known; that run was not repeated.
+
+Keeping the counts made several probes in a row likely after a reconnection, and a 2G phone's clock was then 0.22 to 0.3 s ahead: the second frame of a
+slot gave delay samples that included the first one's serialization. They no longer count as typical.
+
+## Bounding what probes can remove
+
+Each validator named at most a third of a layer. But the faulty stake and one honest validator make a third, and faulty middles see which exit sends a
+probe, so they gave each exit another third to name.
+
+No rule on probes meets the invariant fully. If a middle drops everything, the entries and the exits name it. If all but one of the exits are faulty and drop that
+middle's packets, the same validators but one can name it. So the choice is between a bound and no exclusion of droppers.
+
+| option, on paper unless chosen | result |
+|---|---|
+| Withdraw accusations once a third of a layer is excluded | All accusations can take effect in one block, and the phones have then moved. |
+| Only a rotating third may be accused in a slot | Adds up to two slots, and two thirds can still go. |
+| Exchange the lists, and name nobody if too many are named | Four real droppers of ten would all stay. |
+| Exchange the lists, and require half of the stake | 16 of 18 possible observers; about a slot slower than four ninths. |
+| **Exchange the lists, require four ninths, and take the first third by ID of those with over a ninth** | Chosen |
+
+Four ninths include over a ninth of honest stake, which every validator sees. So a suspect is among the first third of the mixes that *honest* validators name
+that often, whatever the faulty ones tell whom. A tenth of the stake cannot displace a real dropper from that third; over a ninth can.
+
+| three droppers among 30 whole validators, simulated time | excluded after |
+|---|---|
+| Before, a third of the stake | 61 to 82 s (five earlier runs) |
+| Four ninths | 71 to 91 s (six runs) |
+| The same with four first follow-ups in place of two | 71 to 81 s (eight runs) |
+
+## The flood
+
+A middle admits a mean of three times the pair quota from each entry to one exit, and the exit admits only twice an equal share from that middle. Three entries of ten
+therefore fill every middle's quota at one exit, which then drops the later, honest packets. By the same arithmetic 13 of 80 entries suffice.
+
+| option, on paper | why not |
+|---|---|
+| A larger quota for middles | The test would pass, but the exit's replies would take over 6 s, and the probes would be lost as late. |
+| An equal share of the link for each entry | About two packets, so an entry's count of its admitted packets would show a phone's exit. |
+| Block a pair that floods | Faulty exits can flood any pair with probes through honest entries. |
+| Do not count losses on a flooded link | Faulty middles can flood an exit directly, unseen by honest ones. |
+
+A flooded mix does lose packets, so routing around it is right, but the flood can then move on. The design that would restore the invariant is not built: never certify a
+dropper, and let each upstream mix send that link's batch to the dropper's alternative.
+
+## Suspicions that did not hold
+
+- Five of 16 validators that withhold everything, or all large datagrams, from a sixth do not make it late or excluded.
+- Bundles that are spread over a second, with commits at *T* + 9.9 s, make no validator name a dropper.
+- An entry that toggles its isolated flag restarts the phone's search delay, but not in the 1.3 s before a send, and the phone left.
+- By reading: no decision of the contention backoff, the rescue or the failover uses a packet's contents. The exit pool does use the fate of real packets, but only middles see its choice.
+
+Not tested: faulty validators that hold most of the middles can make every honest entry report its isolation, and so send its phones to a faulty one.
