@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// holdLead before the earliest hand-off, an exit lists the middles that it has not heard for maxPingGap,
-	// which exceeds a round of pings and one repeat.
-	holdLead   = 50 * time.Millisecond
-	maxPingGap = (fastRoundTicks+repeatTicks)*watchTick + holdLead
+	// holdLead before the earliest hand-off, an exit lists the middles that it has not heard lately.
+	holdLead = 50 * time.Millisecond
 	// resendAnswerInterval bounds the calls of Config.Answer that resends can cause after the slot has settled.
 	resendAnswerInterval = 40 * time.Millisecond
 )
@@ -97,6 +95,7 @@ func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, dea
 		hold.awaited = m.selectRouted(chain.LayerMiddle, mixes).Subtract(m.suspects)
 	}
 	hold.isListed = true
+	maxPingGap := time.Duration(m.getRoundScale()*fastRoundTicks+repeatTicks)*watchTick + holdLead
 	for id := range hold.awaited.All() {
 		if now.Sub(m.config.Links.GetLastHeard(id)) < maxPingGap {
 			hold.awaited.Clear(id)

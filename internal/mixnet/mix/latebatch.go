@@ -18,6 +18,9 @@ const (
 	// An entry also watches witnessCount middles. If three-quarters of them and the predecessors are silent, it is cut
 	// off.
 	witnessCount = 9
+	// The handshakes of a larger group would not fit before the second boundary, and would stall the successor in turn.
+	// Entries have groups of about equal size, so one with more phones does not watch.
+	maxRescuedPhones = 2000
 	// A late batch has at least one packet for every lateBatchDivisor that were in time.
 	lateBatchDivisor = 4
 )
@@ -66,7 +69,7 @@ func (m *Mixer) getLateBoundary(slot uint64) time.Time {
 // updateEntryWatch starts or ends the watch, and returns when it starts next, or zero.
 func (m *Mixer) updateEntryWatch(now time.Time) time.Time {
 	watch, view := &m.entryWatch, m.state.Directory.GetView()
-	if m.getLayer(m.state.Self) != chain.LayerEntry {
+	if m.getLayer(m.state.Self) != chain.LayerEntry || m.lastBatchSize > maxRescuedPhones {
 		*watch = entryWatch{}
 		return time.Time{}
 	}

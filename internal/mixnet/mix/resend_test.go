@@ -3,6 +3,7 @@ package mix
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -269,4 +270,33 @@ func TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry(t *testing.T) {
 			}
 		})
 	}
+}
+
+// countingLinks hears nobody.
+type countingLinks struct{ pingCount atomic.Int64 }
+
+func (l *countingLinks) Ping(chain.ValidatorID)                 { l.pingCount.Add(1) }
+func (*countingLinks) GetRTT(chain.ValidatorID) time.Duration   { return 0 }
+func (*countingLinks) GetLastHeard(chain.ValidatorID) time.Time { return time.Time{} }
+
+func TestMixThatHearsNoHopNeitherRepeatsPingsNorResends(t *testing.T) {
+	const layerSize = 20
+	synctest.Test(t, func(t *testing.T) {
+		network, links := startNetwork(t, chain.LayerCount*layerSize, chain.ScheduleSlotted, nil), new(countingLinks)
+		network.advanceTo(slotLength)
+		config := network.getMixer(middleID).config
+		config.Links = links
+		mixer := New(config)
+		mixer.SetChainState(network.buildChainState(middleID))
+		go mixer.Run()
+		defer mixer.Stop()
+		network.advanceTo(slotLength + 3*time.Second)
+		if count, resends := links.pingCount.Load(), listSent[message.Resend](
+			network,
+			middleID,
+		); count != layerSize ||
+			len(resends) > 0 {
+			t.Fatalf("it sent %d pings and %d resends, expected %d and 0", count, len(resends), layerSize)
+		}
+	})
 }

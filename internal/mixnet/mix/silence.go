@@ -13,6 +13,10 @@ const (
 	// A round starts every fastRoundTicks while a failure could still cost packets their block, and then every
 	// slowRoundTicks.
 	fastRoundTicks, slowRoundTicks = 3, 6
+	// Rounds are that far apart for every hopsPerRoundScale members of a layer, which bounds the rate of pings.
+	hopsPerRoundScale = 100
+	// If most of a layer of at least minCommonDelayLayerSize is late, the cause is this mix's own or common to all.
+	minCommonDelayLayerSize = 16
 	// An unanswered ping is repeated on every tick from repeatTicks on. The peer is silent after minSilence, or after
 	// its round trip and silenceMargin if that is longer.
 	repeatTicks               = 2
@@ -53,24 +57,31 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 	// After a pause of this process, the answers may still be in its socket.
 	hasPaused := !detector.nextTick.IsZero() && now.Sub(detector.nextTick) > 2*watchTick
 	detector.nextTick = tickAt.Add(watchTick)
-	// One round reaches the exits as they hand off, and finds all that have failed to.
-	sinceHandoff := tick - int((m.getParameters().HandoffOffset-watchTick/2)/watchTick)
-	isRoundStart := sinceHandoff%slowRoundTicks == 0 ||
-		sinceHandoff%fastRoundTicks == 0 && (sinceHandoff < 0 || m.isLateInSlot(now))
-	stragglers := m.getSlotState(m.currentSlot).batch.stragglers
+	getElapsed := func(id chain.ValidatorID) time.Duration { return tickAt.Sub(*detector.pingedAt.Get(id)) + watchTick/2 }
+	var overdue chain.Bitmap
 	for id := range watched.Union(detector.silent).All() {
 		pingedAt := detector.pingedAt.Get(id)
 		if hasPaused || !links.GetLastHeard(id).Before(*pingedAt) {
 			*pingedAt = time.Time{}
 			detector.silent.Clear(id)
+		} else if watched.Has(id) && getElapsed(id) >= repeatTicks*watchTick {
+			overdue.Set(id)
 		}
-		switch elapsed := tickAt.Sub(*pingedAt) + watchTick/2; {
-		case !watched.Has(id):
-		case pingedAt.IsZero() && (isRoundStart || stragglers.Has(id)):
+	}
+	isRoundStart, batch := m.isRoundStart(now, tick), &m.getSlotState(m.currentSlot).batch
+	isCommonDelay := 2*overdue.Count() > max(batch.expected.Count(), minCommonDelayLayerSize)
+	for id := range watched.All() {
+		switch pingedAt := detector.pingedAt.Get(id); {
+		case isCommonDelay && !m.entryWatch.all.Has(id):
+			// More pings or resends would add to an overload. The wait starts again when it ends.
+			if overdue.Has(id) {
+				*pingedAt = now.Add(-repeatTicks * watchTick)
+			}
+		case pingedAt.IsZero() && (isRoundStart || batch.stragglers.Has(id)):
 			*pingedAt = now
 			links.Ping(id)
-		case pingedAt.IsZero() || elapsed < repeatTicks*watchTick:
-		case elapsed < max(minSilence, links.GetRTT(id)+silenceMargin):
+		case !overdue.Has(id):
+		case getElapsed(id) < max(minSilence, links.GetRTT(id)+silenceMargin):
 			links.Ping(id)
 		default:
 			detector.silent.Set(id)
@@ -80,6 +91,20 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 		}
 	}
 	return detector.nextTick
+}
+
+// isRoundStart times one round to reach the exits as they hand off, so that it finds all that have failed to.
+func (m *Mixer) isRoundStart(now time.Time, tick int) bool {
+	sinceHandoff, scale := tick-int((m.getParameters().HandoffOffset-watchTick/2)/watchTick), m.getRoundScale()
+	if tick < fastRoundTicks || m.isLateInSlot(now) && m.getSlotState(m.currentSlot).batch.isReleased {
+		scale = 1 // Exits expect a ping before their hand-off, and an entry's watch is small.
+	}
+	return sinceHandoff%(scale*slowRoundTicks) == 0 ||
+		sinceHandoff%(scale*fastRoundTicks) == 0 && (sinceHandoff < 0 || m.isLateInSlot(now))
+}
+
+func (m *Mixer) getRoundScale() int {
+	return (len(m.getRoster().Layer(chain.LayerMiddle)) + hopsPerRoundScale - 1) / hopsPerRoundScale
 }
 
 // isFew reports whether count mixes of layer are so few that one faulty operator could account for them. A slot waits
