@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
@@ -42,5 +43,37 @@ func TestValidatorAnswersASampleOfManyThatAreBehind(t *testing.T) {
 	n.runFor(200 * time.Millisecond)
 	if replyCount := n.sentCounts[protocol.KindStatus] - startCount; replyCount <= replyBurst || replyCount > 3*replyBurst {
 		t.Errorf("%d replies, expected %d to %d", replyCount, replyBurst+1, 3*replyBurst)
+	}
+}
+
+func TestValidatorDoesNotDownloadABlockWhoseShardsKeepArriving(t *testing.T) {
+	n := startNetwork(t, 15, useLinks(func(int) linkProfile {
+		profile := homeLink
+		profile.uplinkBitsPerSecond /= 20
+		return profile
+	}), func(n *testNetwork) { n.addAccounts(1000) })
+	n.runBlocks(1)
+	// An entry has no other part in the block, so the rest commit without it.
+	entries := n.nodes[0].store.roster.Layer(chain.LayerEntry)
+	busy := n.nodes[entries[0]]
+	if busy == n.getProposer() {
+		busy = n.nodes[entries[1]]
+	}
+	// Its shards pass a queue of 8 kB/s, and the votes do not.
+	var queueFreeAt time.Time
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		if to != busy.id || message.GetKind() != protocol.KindShard {
+			return true
+		}
+		data := protocol.Encode(message)
+		queueFreeAt = gridtimer.Latest(queueFreeAt, n.now).Add(time.Duration(len(data)) * time.Second / 8_000)
+		n.scheduleDelivery(queueFreeAt, from, to, data)
+		return false
+	}
+	n.submitToExits(1000)
+	n.runToHeight(2, 3*slotLength)
+	n.requireExecuted()
+	if count := n.sentCounts[protocol.KindChunkRequest]; count > 0 {
+		t.Errorf("%d chunk requests, expected none", count)
 	}
 }

@@ -15,6 +15,9 @@ const (
 	downloadDelay = 200 * time.Millisecond
 	// stalledStreamDelay replaces it while stripes may still give the block.
 	stalledStreamDelay = 1200 * time.Millisecond
+	// Shards that keep arriving may take slowStreamFactor times the upload time more. The links or the cores are then
+	// overloaded, and a download would add the whole block to their load.
+	slowStreamFactor = 10
 )
 
 // SetBackfillFilter restricts the fetching of old blocks to the block log segments that needsSegment accepts.
@@ -88,7 +91,8 @@ func (s syncHost) IsDownloadDue(neededAt time.Time) bool {
 	if round.shards != nil && !round.isEvaluated {
 		neededAt = gridtimer.Latest(neededAt, round.servedAt)
 		delay := stalledStreamDelay + c.getSlowdown()/2
-		return c.isDue(gridtimer.Latest(neededAt, round.lastActivity).Add(delay)) || c.isDue(neededAt.Add(3*delay))
+		limit := 3*delay + min(slowStreamFactor*round.uploadTime, proposeTimeout)
+		return c.isDue(gridtimer.Latest(neededAt, round.lastActivity).Add(delay)) || c.isDue(neededAt.Add(limit))
 	}
 	return c.isDue(neededAt.Add(downloadDelay))
 }

@@ -13,20 +13,23 @@ var (
 	trafficCostFactor     = flag.Int("traffic.cost", 8, "multiplies the cost of a datagram, 20 µs and 50 ns a byte")
 )
 
+// maxHaltRate bounds the datagrams that a validator sends in a second of a halt, at any size.
+const maxHaltRate = 600
+
 // trafficMeter reports the mean traffic of a validator in consecutive phases.
 type trafficMeter struct {
 	*Network
 	startedAt time.Time
 }
 
-// finishPhase returns the datagrams that a validator has sent to each peer in a slot.
+// finishPhase returns the datagrams that a validator has sent in a second.
 func (m *trafficMeter) finishPhase(name string) float64 {
 	traffic, count, duration := m.TakeTraffic(), len(m.Validators), time.Since(m.startedAt)
 	m.startedAt = time.Now()
 	perPeer := float64(traffic.DatagramCount) / float64(count*(count-1))
 	m.t.Logf("%s: %v, %d datagrams (%.1f to each peer), %d kB and %d overflows for each validator", name,
 		duration, traffic.DatagramCount/count, perPeer, traffic.ByteCount/count/1000, traffic.OverflowCount/count)
-	return perPeer * 10 / duration.Seconds()
+	return float64(traffic.DatagramCount/count) / duration.Seconds()
 }
 
 // waitForBlock fails unless the last validator saves a block within timeout.
@@ -46,7 +49,7 @@ func (m *trafficMeter) waitForBlock(name string, timeout time.Duration) {
 }
 
 // TestTrafficStaysBoundedOnSlowHosts counts the datagrams of whole validators whose hosts spend CPU time on each.
-// The figures of docs/performance.md use -traffic.validators 240 and 960.
+// journal/many-validators.md has results for larger values of the flags.
 func TestTrafficStaysBoundedOnSlowHosts(t *testing.T) {
 	count, factor := *trafficValidatorCount, time.Duration(*trafficCostFactor)
 	RunStopped(t, count, chain.GetDefaultParameters(""), func(_ *testing.T, n *Network) {
@@ -76,7 +79,9 @@ func TestTrafficStaysBoundedOnSlowHosts(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		meter.finishPhase("start of a halt")
 		time.Sleep(20 * time.Second)
-		meter.finishPhase("halt")
+		if rate := meter.finishPhase("halt"); rate > maxHaltRate {
+			t.Errorf("%.0f datagrams a second in a halt, expected at most %d", rate, maxHaltRate)
+		}
 		for index := range count {
 			n.SetIsolated(index, false)
 		}
