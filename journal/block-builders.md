@@ -29,7 +29,7 @@ others still receive it.
 
 | option | verdict |
 |---|---|
-| Execution data first, signatures later (the model's second row) | Rejected. A transaction's ID hashes `R`, which is 32 of its 40 B, so exits cannot answer from 12 B. Changing the ID would unbind a sale from its signature. Serving exits first gives the same overlap with no format change. |
+| Execution data first, signatures later (the model's second row) | Rejected. A transaction's ID hashes `R`, which is 32 of its 40 B, so exits cannot answer from the rest. Changing the ID would unbind a sale from its signature. Serving exits first gives the same overlap with no format change. |
 | Every exit deals its own transactions | Rejected. It shows every validator which exit held each transaction, and duplicates of resent transactions would travel. |
 | Mergers that check a range and hand it to the proposer | Rejected on paper: the proposer's uplink still carries the whole block before any relay does. |
 | Builders that deal a range each as a lane; the proposer names the lanes by hash | Built. A builder learns the exits of a sixteenth to a sixth of the transactions, where the proposer learned all. |
