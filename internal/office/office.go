@@ -74,10 +74,12 @@ func (o *Office) submitUntilExecuted(ctx context.Context, listPending func() ([]
 			lastProgress, pendingCount, resubmitTime = time.Now(), len(pending), time.Time{}
 		}
 		if err == nil && !time.Now().Before(resubmitTime) {
+			submit := o.Client.Submit
 			if !resubmitTime.IsZero() {
-				o.Client.SwitchValidator()
+				submit = o.Client.Resubmit
 			}
-			if err = o.Client.Submit(ctx, limitSize(pending)); err == nil {
+			err = submit(ctx, limitSize(pending))
+			if err == nil {
 				resubmitTime = time.Now().Add(resubmitBlocks * interval)
 			}
 		}
@@ -138,7 +140,11 @@ func (o *Office) executeTransactions(ctx context.Context, stage string, transact
 		if time.Since(signersCheckedAt) >= o.Client.Genesis.Parameters.BlockInterval {
 			signersError, signersCheckedAt = o.checkSigners(ctx, transactions[0]), time.Now()
 		}
-		latest, err := o.Client.GetRecords(ctx, slices.DeleteFunc(slices.Clone(ids), isExecuted))
+		getRecords := o.Client.PollRecords
+		if signersError != nil {
+			getRecords = o.Client.GetRecords
+		}
+		latest, err := getRecords(ctx, slices.DeleteFunc(slices.Clone(ids), isExecuted))
 		if err != nil {
 			return nil, err
 		}
@@ -210,8 +216,8 @@ func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes
 			return fmt.Errorf("%v; for a new payout choose a new name, and for a correction make a new proposal "+
 				"with --api or --replaces, so that the approvers see the difference", outcome)
 		case outcome == ledger.OutcomeRepeatsEarlier && action.Kind == ledger.KindFundPayout:
-			_, err := o.reviewRepeats(ctx, action)
-			return errors.Join(fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind)), err)
+			_, objections, _ := o.collectRepeatReviews(ctx, action)
+			return errors.Join(fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind)), errors.Join(objections...))
 		case outcome == ledger.OutcomeRepeatsEarlier && action.IsPayoutApproval():
 			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(ledger.KindFundPayout))
 		case outcome == ledger.OutcomeRepeatsEarlier:

@@ -72,7 +72,7 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 		if outcome := result.Outcomes[index]; outcome != ledger.OutcomeConfirmed && outcome != ledger.OutcomeDuplicateKey {
 			entry = Enrolment{Refusal: errors.New(outcome.String())}
 		} else if !isKnown {
-			return nil, ErrUnconfirmed // The validator omitted the key.
+			return nil, ErrUnconfirmed // Every reachable validator omitted the key.
 		}
 		enrolments[key] = entry
 	}

@@ -158,8 +158,38 @@ func (o *Office) findRepeatedPayouts(ctx context.Context, action Action) (*syste
 	return added, slices.DeleteFunc(ids, func(id ledger.PayoutID) bool { return slices.Contains(knownIDs, id) }), err
 }
 
-// reviewRepeats describes the payouts that action repeats, and fails unless action.Repeats covers them.
-func (o *Office) reviewRepeats(ctx context.Context, action Action) (notes []string, err error) {
+// reviewRepeats describes the payouts that action repeats, and fails unless action.Repeats covers them. If the
+// validators disagree, their objections become notes, and the ledger decides.
+func (o *Office) reviewRepeats(ctx context.Context, action Action) ([]string, error) {
+	notes, objections, isAccepted := o.collectRepeatReviews(ctx, action)
+	if !isAccepted {
+		return nil, errors.Join(objections...)
+	}
+	for _, objection := range objections {
+		notes = append(notes, fmt.Sprintf("the validators disagree, and one of them reports: %v", objection))
+	}
+	return notes, nil
+}
+
+// collectRepeatReviews returns the distinct results of all validators, and whether any has no objection.
+func (o *Office) collectRepeatReviews(
+	ctx context.Context, action Action,
+) (notes []string, objections []error, isAccepted bool) {
+	for range o.Client.SelectEachValidator {
+		found, err := o.queryRepeats(ctx, action)
+		found = slices.DeleteFunc(found, func(note string) bool { return slices.Contains(notes, note) })
+		notes = append(notes, found...)
+		if err == nil {
+			isAccepted = true
+		} else if !slices.ContainsFunc(objections, func(other error) bool { return other.Error() == err.Error() }) {
+			objections = append(objections, err)
+		}
+	}
+	return notes, objections, isAccepted
+}
+
+// queryRepeats is reviewRepeats on one validator's word.
+func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []string, err error) {
 	if action.Repeats != "" {
 		known, err := o.Client.GetPayout(ctx, payout.DeriveID(action.Repeats))
 		if err != nil || !known.IsApproved() {

@@ -31,7 +31,7 @@ func TestOnlyAuditorsReadBlocksAndBalances(t *testing.T) {
 		for role, isAuditor := range map[string]bool{"auditor": true, "registrar": false, "approver-1": false} {
 			client := network.Connect(role)
 			_, blocksError := client.GetBlocks(t.Context(), 1, func(api.Block) error { return nil })
-			_, allocationError := client.GetAllocation(t.Context(), nil)
+			_, allocationError := client.GetAllocation(t.Context(), func([]byte) error { return nil })
 			info, err := client.GetAccount(t.Context(), 1)
 			if err != nil || (blocksError == nil) != isAuditor || (allocationError == nil) != isAuditor || (info.Balance != nil) != isAuditor {
 				t.Errorf("%s: blocks: %v; allocation: %v; account: %+v, %v", role, blocksError, allocationError, info, err)

@@ -16,7 +16,17 @@ var ErrNoAccount = errors.New("no account has this key")
 // Submit offers transactions to the ledger. Success does not mean that they will execute; resubmitting is safe.
 func (c *Client) Submit(ctx context.Context, transactions []ledger.Transaction) error {
 	_, err := callMethod(ctx, c, submitMethod, []byte(slices.Concat(transactions...)), nil)
+	if err == nil {
+		c.lastSubmitIndex = c.lastSuccessIndex
+	}
 	return err
+}
+
+// Resubmit is Submit to the validator after the one that accepted the last submission, which may have dropped it.
+func (c *Client) Resubmit(ctx context.Context, transactions []ledger.Transaction) error {
+	c.addressIndex = c.lastSubmitIndex
+	c.SwitchValidator()
+	return c.Submit(ctx, transactions)
 }
 
 // queryAccount returns the unverified answer of the validator at address.
@@ -41,7 +51,7 @@ func (c *Client) GetStatement(ctx context.Context, key ed25519.PrivateKey, accou
 	if account != nil {
 		query = ledger.Query{Kind: ledger.QueryBalance, Account: *account}
 	}
-	err = c.tryValidators(ctx, func(address string) error {
+	err = c.tryValidators(ctx, func(ctx context.Context, address string) error {
 		answer, err := c.queryAccount(ctx, address, key, query)
 		if err != nil {
 			return err
@@ -66,7 +76,7 @@ func (c *Client) GetStatement(ctx context.Context, key ed25519.PrivateKey, accou
 func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement *ledger.Statement, firstIndex uint64) (map[uint64]ledger.SentEntry, error) {
 	entries := make(map[uint64]ledger.SentEntry)
 	// One validator serves all pages, since the request for a page repeats an unverified height from the one before.
-	err := c.tryValidators(ctx, func(address string) error {
+	err := c.tryValidators(ctx, func(ctx context.Context, address string) error {
 		for end := statement.Sent; end.Count > firstIndex; {
 			query := ledger.Query{Kind: ledger.QuerySent, Account: statement.Number, End: end}
 			answer, err := c.queryAccount(ctx, address, key, query)
@@ -90,9 +100,13 @@ func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement
 }
 
 // GetBlocks returns some consecutive blocks from firstHeight on, from the first validator whose first block verifyFirst
-// accepts. The caller verifies the others.
+// accepts. The caller verifies the others. Validators take turns, since one could serve a single block per call.
 func (c *Client) GetBlocks(ctx context.Context, firstHeight uint64, verifyFirst func(Block) error) ([]Block, error) {
-	return callMethod(ctx, c, blocksMethod, firstHeight, func(blocks []Block) error {
+	defer func() {
+		c.addressIndex = c.lastSuccessIndex
+		c.rotateValidator()
+	}()
+	return callMethod(ctx, c, blocksMethod, firstHeight, func(_ context.Context, blocks []Block) error {
 		if len(blocks) == 0 {
 			return fmt.Errorf("validator has no block at height %d", firstHeight)
 		}
@@ -102,5 +116,7 @@ func (c *Client) GetBlocks(ctx context.Context, firstHeight uint64, verifyFirst 
 
 // GetAllocation returns the first encoding of the opening accounts that verify accepts.
 func (c *Client) GetAllocation(ctx context.Context, verify func([]byte) error) ([]byte, error) {
-	return callMethod(ctx, c, allocationMethod, struct{}{}, verify)
+	return callMethod(ctx, c, allocationMethod, struct{}{}, func(_ context.Context, allocation []byte) error {
+		return verify(allocation)
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,14 +26,15 @@ import (
 // ErrUnavailable marks an error after which the same call may succeed later.
 var ErrUnavailable = errors.New("no validator answered")
 
-// ErrNoRole reports that no validator served the key, and at least one does not know it.
+// ErrNoRole reports that no listed validator knows the key.
 var ErrNoRole = errors.New("the key has no role: it was revoked, or never added; use another role key")
 
 const (
 	responseHeaderTimeout = 20 * time.Second
-	// maxRecentAge is the age, in block intervals, of the oldest block that Connect takes for the latest on one
-	// validator's word.
-	maxRecentAge = 3
+	// If the first validator's block is at most maxRecentAge block intervals old, Connect waits only
+	// recentProbeTimeout for the heights of the others.
+	maxRecentAge       = 3
+	recentProbeTimeout = 2 * time.Second
 )
 
 // DialFunc opens a connection to address.
@@ -46,6 +48,15 @@ type Client struct {
 	scheme       chain.Scheme
 	addresses    []string
 	addressIndex int
+	// failureTimes holds the time of each address's last failed attempt.
+	failureTimes []time.Time
+	// lastCallDuration and lastSuccessIndex describe the last successful attempt.
+	lastCallDuration time.Duration
+	lastSuccessIndex int
+	// lastSubmitIndex is that of the address that accepted the last submission.
+	lastSubmitIndex int
+	// isPinned is set during SelectEachValidator.
+	isPinned bool
 	// rosters leads to the latest verified roster. Handshakes read it on other goroutines.
 	rosters atomic.Pointer[chain.RosterChain]
 	// highest is the highest verified header.
@@ -77,6 +88,7 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 		dial = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
 	}
 	client := &Client{Genesis: genesis, scheme: new(bls.Scheme), addresses: addresses}
+	client.failureTimes = make([]time.Time, len(addresses))
 	client.rosters.Store(new(chain.NewRosterChain(genesis)))
 	client.publicTransport = &http.Transport{
 		Proxy: proxy, DialContext: dial,
@@ -98,21 +110,46 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 	return client, nil
 }
 
-// findLatestBlock asks the other validators until one has a recent block, and selects the one with the highest. Later
-// calls refuse a lower height, so no validator can answer from an old block while an honest one is reachable.
+// findLatestBlock selects the validator with the highest block. Later calls refuse a lower height, so no validator can
+// answer from an old block while an honest one is reachable.
 func (c *Client) findLatestBlock(ctx context.Context) {
-	firstIndex := c.addressIndex
-	for offset := 1; offset < len(c.addresses); offset++ {
-		age := time.Since(c.Genesis.GetSlotStart(c.highest.Slot))
-		if age.Abs() <= maxRecentAge*c.Genesis.Parameters.BlockInterval {
-			return
+	for index, claimedHeight := range c.probeHeights(ctx) {
+		previousHeight := c.highest.Height
+		if claimedHeight <= previousHeight {
+			continue
 		}
-		index, previousHeight := (firstIndex+offset)%len(c.addresses), c.highest.Height
-		proof, err := c.fetchProof(ctx, c.addresses[index], 0)
+		attemptContext, cancel := context.WithTimeout(ctx, minAttemptTimeout)
+		proof, err := c.fetchProof(attemptContext, c.addresses[index], 0)
+		cancel()
 		if err == nil && proof.Header.Height > previousHeight {
 			c.addressIndex = index
 		}
 	}
+}
+
+// probeHeights returns the unverified height of each validator that Connect has not tried yet, and 0 for the others.
+func (c *Client) probeHeights(ctx context.Context) []uint64 {
+	timeout, age := minAttemptTimeout, time.Since(c.Genesis.GetSlotStart(c.highest.Slot))
+	if age.Abs() <= maxRecentAge*c.Genesis.Parameters.BlockInterval {
+		timeout = recentProbeTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	heights, request := make([]uint64, len(c.addresses)), proofRequest{RosterEpoch: c.rosters.Load().Roster.Epoch}
+	var group sync.WaitGroup
+	for index, address := range c.addresses {
+		if index == c.lastSuccessIndex || c.hasFailedRecently(index) {
+			continue
+		}
+		group.Go(func() {
+			var response proofResponse
+			if postRequest(ctx, c.publicTransport, "https://"+address+proofMethod.path, request, &response) == nil {
+				heights[index] = chain.ReadHeader(wire.NewReader(response.Proof)).Height
+			}
+		})
+	}
+	group.Wait()
+	return heights
 }
 
 // checkHeight refuses a block older than one that the client has verified before.
@@ -148,39 +185,6 @@ func (c *Client) Close() {
 	c.publicTransport.CloseIdleConnections()
 }
 
-// SwitchValidator directs the next call to the next address.
-func (c *Client) SwitchValidator() { c.addressIndex = (c.addressIndex + 1) % len(c.addresses) }
-
-// tryValidators runs attempt against each address in turn, until one succeeds. A refusal is final only if
-// every validator gives one.
-func (c *Client) tryValidators(ctx context.Context, attempt func(address string) error) error {
-	var failures []error
-	var refusal refusalError
-	refusalCount := 0
-	for range c.addresses {
-		address := c.addresses[c.addressIndex]
-		err := attempt(address)
-		if err == nil {
-			return nil
-		}
-		if errors.As(err, &refusal) {
-			refusalCount++
-		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		failures = append(failures, fmt.Errorf("%s: %w", address, err))
-		c.SwitchValidator()
-	}
-	if refusalCount == len(c.addresses) {
-		return refusal
-	}
-	if errors.Is(errors.Join(failures...), ErrNoRole) {
-		return ErrNoRole
-	}
-	return fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
-}
-
 // refusalError is the message of a 4xx response from an authenticated validator.
 type refusalError string
 
@@ -191,8 +195,6 @@ func postRequest(ctx context.Context, transport *http.Transport, url string, arg
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -220,20 +222,24 @@ func postRequest(ctx context.Context, transport *http.Transport, url string, arg
 }
 
 // callMethod returns the first response that check accepts. check may be nil.
-func callMethod[Request, Response any](ctx context.Context, c *Client, m method[Request, Response], arguments Request, check func(Response) error) (response Response, err error) {
-	err = c.tryValidators(ctx, func(address string) error {
+func callMethod[Request, Response any](
+	ctx context.Context, c *Client, m method[Request, Response], arguments Request,
+	check func(context.Context, Response) error,
+) (response Response, err error) {
+	err = c.tryValidators(ctx, func(ctx context.Context, address string) error {
 		response = *new(Response)
-		if err := postRequest(ctx, c.transport, "https://"+address+m.path, arguments, &response); err != nil || check == nil {
+		err := postRequest(ctx, c.transport, "https://"+address+m.path, arguments, &response)
+		if err != nil || check == nil {
 			return err
 		}
-		return check(response)
+		return check(ctx, response)
 	})
 	return response, err
 }
 
 // GetHeader returns the certified header at height, which must be in the current roster epoch; 0 selects the latest.
 func (c *Client) GetHeader(ctx context.Context, height uint64) (header chain.Header, err error) {
-	err = c.tryValidators(ctx, func(address string) error {
+	err = c.tryValidators(ctx, func(ctx context.Context, address string) error {
 		proof, err := c.fetchProof(ctx, address, height)
 		header = proof.Header
 		if err == nil && height == 0 {

@@ -3,25 +3,22 @@ package api_test
 import (
 	"bytes"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
-// runInBothOrders calls test with the honest validator first, as the control, and then with the faulty one first.
-func runInBothOrders(t *testing.T, test func(t *testing.T, addresses []string)) {
-	for _, addresses := range [][]string{{"honest:1", "faulty:1"}, {"faulty:1", "honest:1"}} {
-		t.Run(addresses[0], func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, addresses) }) })
-	}
-}
-
 func TestRefusalOfOneValidatorIsNotFinal(t *testing.T) {
-	runInBothOrders(t, func(t *testing.T, addresses []string) {
+	apitest.RunInBothOrders(t, func(t *testing.T, addresses []string) {
 		network := apitest.Start(t, 2)
 		network.AdvanceBlocks(1)
 		forged := copyState(t, network)
@@ -39,7 +36,7 @@ func TestRefusalOfOneValidatorIsNotFinal(t *testing.T) {
 }
 
 func TestOldBlockOfOneValidatorIsNotShown(t *testing.T) {
-	runInBothOrders(t, func(t *testing.T, addresses []string) {
+	apitest.RunInBothOrders(t, func(t *testing.T, addresses []string) {
 		network := apitest.Start(t, 2)
 		network.AdvanceBlocks(1)
 		network.Serve("faulty:1", network.Signers[1], forgedState{network, copyState(t, network)})
@@ -84,7 +81,7 @@ func (f falseLink) ReadRecord(height uint64) (store.Record, error) {
 
 // No hash covers the height in the start of a page, which the request for the next page repeats.
 func TestFalseHeightInAPageDoesNotHideTheHistory(t *testing.T) {
-	runInBothOrders(t, func(t *testing.T, addresses []string) {
+	apitest.RunInBothOrders(t, func(t *testing.T, addresses []string) {
 		const entryCount = ledger.AccumulatorInterval + 1
 		network, key := apitest.Start(t, 1), apitest.DeriveKey(0)
 		for sequence := range uint64(entryCount) {
@@ -100,6 +97,90 @@ func TestFalseHeightInAPageDoesNotHideTheHistory(t *testing.T) {
 		requireNoError(t, err)
 		if entries, err := client.ListSent(t.Context(), key, statement, 0); len(entries) != entryCount {
 			t.Errorf("ListSent returned %d entries and the error %v, expected %d", len(entries), err, entryCount)
+		}
+	})
+}
+
+// respondSlowly sends the header of each response at once, and its body after delay.
+func respondSlowly(delay time.Duration) apitest.Interceptor {
+	return func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+		recorder := httptest.NewRecorder()
+		honest.ServeHTTP(recorder, request)
+		_ = http.NewResponseController(writer).Flush()
+		select {
+		case <-time.After(delay):
+			_, _ = recorder.Body.WriteTo(writer)
+		case <-request.Context().Done():
+		}
+	}
+}
+
+func TestSlowValidatorDelaysOneCallByOneTimeout(t *testing.T) {
+	for _, delay := range []time.Duration{9 * time.Second, 9 * time.Minute} {
+		apitest.RunInBothOrders(t, func(t *testing.T, addresses []string) {
+			network := apitest.Start(t, 2)
+			network.AdvanceBlocks(1)
+			network.SetHalted(delay > time.Minute)
+			network.ServeFaulty(respondSlowly(delay))
+			start := time.Now()
+			client := network.Connect("auditor", addresses...)
+			for range 10 {
+				_, err := client.GetAccount(t.Context(), 1)
+				requireNoError(t, err)
+			}
+			if duration := time.Since(start); duration > time.Minute {
+				t.Errorf("10 calls took %v beside a delay of %v, expected at most 1m", duration, delay)
+			}
+		})
+	}
+}
+
+func TestSlowLinkToTheOnlyValidatorStillWorks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		network.AdvanceBlocks(1)
+		network.ServeFaulty(respondSlowly(4 * time.Minute))
+		_, err := network.Connect("auditor", "faulty:1").GetAccount(t.Context(), 1)
+		requireNoError(t, err)
+	})
+}
+
+func TestOneValidatorCannotDeclareAKeyRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		network.AdvanceBlocks(1)
+		network.ServeFaulty(func(_ http.Handler, writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusUnauthorized)
+		})
+		for _, addresses := range [][]string{{"faulty:1"}, {"faulty:1", "down:1"}} {
+			_, err := api.Connect(t.Context(), network.Genesis, apitest.DeriveKey("payer"), addresses, network.Dial)
+			isUnanimous := len(addresses) == 1
+			if errors.Is(err, api.ErrNoRole) != isUnanimous || errors.Is(err, api.ErrUnavailable) == isUnanimous {
+				t.Errorf("addresses %v gave the error %v, expected ErrNoRole only from all of them", addresses, err)
+			}
+		}
+	})
+}
+
+// oldState serves an old state with the edited headers.
+type oldState struct {
+	editedHeaders
+	state *ledgerstate.State
+}
+
+func (o oldState) GetState() (*ledgerstate.State, error) { return o.state, nil }
+
+// Slots that are ahead by 10 stand for an office whose clock is behind by as much.
+func TestOldBlockIsNotShownToAnOfficeWithASlowClock(t *testing.T) {
+	apitest.RunInBothOrders(t, func(t *testing.T, addresses []string) {
+		network := apitest.Start(t, 2)
+		network.AdvanceBlocks(1)
+		shifted := editedHeaders{network, func(header *chain.Header) { header.Slot += 10 }}
+		network.Serve("honest:1", network.Signers[0], shifted)
+		network.Serve("faulty:1", network.Signers[1], oldState{shifted, copyState(t, network)})
+		network.AdvanceBlocks(10)
+		if header, err := network.Connect("auditor", addresses...).GetHeader(t.Context(), 0); header.Height != 11 {
+			t.Errorf("GetHeader returned height %d and the error %v, expected height 11", header.Height, err)
 		}
 	})
 }

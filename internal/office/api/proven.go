@@ -61,12 +61,13 @@ func (c *Client) verifyAnchor(ctx context.Context, anchor stateAnchor) (block Ce
 func callProven[Request, Opening any](
 	ctx context.Context, c *Client, m method[Request, provenResponse[Opening]], request Request, verify func(CertifiedBlock, Opening) error,
 ) (block CertifiedBlock, err error) {
-	_, err = callMethod(ctx, c, m, request, func(response provenResponse[Opening]) (err error) {
+	check := func(ctx context.Context, response provenResponse[Opening]) (err error) {
 		if block, err = c.verifyAnchor(ctx, response.Anchor); err != nil {
 			return err
 		}
 		return verify(block, response.Opening)
-	})
+	}
+	_, err = callMethod(ctx, c, m, request, check)
 	return block, err
 }
 
@@ -88,20 +89,36 @@ func (c *Client) GetRoles(ctx context.Context) (*ledger.RoleProof, error) {
 	}, nil
 }
 
-// GetRecords returns the record of each office transaction in ids that has executed. An omission is not proven.
+// GetRecords returns the record of each office transaction in ids that has executed. An omission has no proof, so it
+// asks every validator for the missing ones.
 func (c *Client) GetRecords(ctx context.Context, ids []chain.Hash) (map[chain.Hash]system.Record, error) {
+	records, missing := make(map[chain.Hash]system.Record), slices.Clone(ids)
+	for range c.SelectEachValidator {
+		found, err := c.PollRecords(ctx, missing)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(records, found)
+		missing = slices.DeleteFunc(missing, func(id chain.Hash) bool { return records[id].Height > 0 })
+	}
+	return records, nil
+}
+
+// PollRecords is GetRecords from one validator, which may omit any record.
+func (c *Client) PollRecords(ctx context.Context, ids []chain.Hash) (map[chain.Hash]system.Record, error) {
+	verify := func(ctx context.Context, response provenResponse[recordsOpening]) error {
+		if len(response.Opening.Records) == 0 {
+			return nil
+		}
+		block, err := c.verifyAnchor(ctx, response.Anchor)
+		if err != nil {
+			return err
+		}
+		return response.Opening.verify(block)
+	}
 	records := make(map[chain.Hash]system.Record)
 	for chunk := range slices.Chunk(ids, maxOfficeIDs) {
-		response, err := callMethod(ctx, c, resultsMethod, chunk, func(response provenResponse[recordsOpening]) error {
-			if len(response.Opening.Records) == 0 {
-				return nil
-			}
-			block, err := c.verifyAnchor(ctx, response.Anchor)
-			if err != nil {
-				return err
-			}
-			return response.Opening.verify(block)
-		})
+		response, err := callMethod(ctx, c, resultsMethod, chunk, verify)
 		if err != nil {
 			return nil, err
 		}
@@ -123,15 +140,31 @@ func (o recordsOpening) verify(block CertifiedBlock) error {
 
 // KeyOwners is the result of FindAccounts.
 type KeyOwners struct {
-	// Accounts holds the account of each key that has one. An omission is not proven.
+	// Accounts holds the account of each key that has one.
 	Accounts map[chain.Key]uint32
 	// Replaced holds the keys that were replaced in format 1, which the ledger's own list of retired keys lacks.
 	Replaced map[chain.Key]bool
 }
 
-// FindAccounts looks up keys in a recent block.
+// FindAccounts looks up keys in a recent block. An omission has no proof, so it asks every validator for the keys
+// that have no account yet.
 func (c *Client) FindAccounts(ctx context.Context, keys []chain.Key) (KeyOwners, error) {
 	owners := KeyOwners{make(map[chain.Key]uint32), make(map[chain.Key]bool)}
+	missing := slices.Clone(keys)
+	for range c.SelectEachValidator {
+		if err := c.addOwners(ctx, missing, owners); err != nil {
+			return KeyOwners{}, err
+		}
+		missing = slices.DeleteFunc(missing, func(key chain.Key) bool {
+			_, hasAccount := owners.Accounts[key]
+			return hasAccount
+		})
+	}
+	return owners, nil
+}
+
+// addOwners adds to owners what one validator proves about keys.
+func (c *Client) addOwners(ctx context.Context, keys []chain.Key, owners KeyOwners) error {
 	for chunk := range slices.Chunk(keys, maxListLength) {
 		_, err := callProven(ctx, c, findMethod, chunk, func(block CertifiedBlock, opening keysOpening) error {
 			if age := time.Since(block.Time); age.Abs() > max(time.Minute, maxKeyProofAge*c.Genesis.Parameters.BlockInterval) {
@@ -145,10 +178,10 @@ func (c *Client) FindAccounts(ctx context.Context, keys []chain.Key) (KeyOwners,
 			return err
 		})
 		if err != nil {
-			return KeyOwners{}, err
+			return err
 		}
 	}
-	return owners, nil
+	return nil
 }
 
 func (o keysOpening) verify(block CertifiedBlock) (replaced map[chain.Key]bool, err error) {

@@ -1,16 +1,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
-// These methods tell approvers what a proposal repeats. An omission is not proven, and harmless: the ledger rejects a
-// proposal that repeats something which its approvers did not acknowledge.
+// These methods tell approvers what a proposal repeats. Their results are one validator's word, so callers ask each
+// validator. The ledger rejects a proposal that repeats something which its approvers did not acknowledge.
 
 type equalRecordRequest struct {
 	Kind   ledger.Kind   `json:"kind"`
@@ -56,10 +59,16 @@ func (c *Client) IsPayoutCovered(ctx context.Context, id, knownID ledger.PayoutI
 
 // FindEqualRecord returns the proven record of the latest issue or redemption of output, or nil.
 func (c *Client) FindEqualRecord(ctx context.Context, kind ledger.Kind, output ledger.Output) (*system.Record, error) {
-	ids, err := callMethod(ctx, c, equalRecordMethod, equalRecordRequest{kind, output}, nil)
-	if err != nil || len(ids) == 0 {
-		return nil, err
+	var ids []chain.Hash
+	for range c.SelectEachValidator {
+		claimed, err := callMethod(ctx, c, equalRecordMethod, equalRecordRequest{kind, output}, nil)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, claimed[:min(len(claimed), 1)]...)
 	}
-	records, err := c.GetRecords(ctx, ids[:1])
-	return system.FindEqualRecord([]system.Record{records[ids[0]]}, kind, system.NewSupplyTransfer(kind, output)), err
+	records, err := c.GetRecords(ctx, ids)
+	compareHeights := func(a, b system.Record) int { return cmp.Compare(a.Height, b.Height) }
+	log := slices.SortedFunc(maps.Values(records), compareHeights)
+	return system.FindEqualRecord(log, kind, system.NewSupplyTransfer(kind, output)), err
 }

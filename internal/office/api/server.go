@@ -30,6 +30,8 @@ type Config struct {
 	Signer  chain.Signer
 	Backend Backend
 	Logger  *slog.Logger
+	// Middleware, if set, wraps the handler of all methods.
+	Middleware func(http.Handler) http.Handler
 }
 
 // findRoles returns the current roles of the peer of a complete handshake, or an error while the validator is not ready.
@@ -53,8 +55,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	handler := newHandler(config)
+	if config.Middleware != nil {
+		handler = config.Middleware(handler)
+	}
 	server := &http.Server{
-		Handler: newHandler(config), ConnState: newConnectionHook(config.hasRole), MaxHeaderBytes: maxHeaderSize,
+		Handler: handler, ConnState: newConnectionHook(config.hasRole), MaxHeaderBytes: maxHeaderSize,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelDebug),
 	}

@@ -4,11 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -183,6 +187,32 @@ func TestExportContinuesWithTheNextValidatorAfterFalseData(t *testing.T) {
 			if data, _ := os.ReadFile(path); err != nil || !bytes.Equal(data, expected) {
 				t.Errorf("%s: got %d bytes and the error %v, expected %d bytes", address, len(data), err, len(expected))
 			}
+		}
+	})
+}
+
+func TestValidatorThatServesSingleBlocksDoesNotPaceAnExport(t *testing.T) {
+	apitest.RunInBothOrders(t, func(t *testing.T, addresses []string) {
+		network, _, expected := buildChain(t)
+		var callCount atomic.Int32
+		network.ServeFaulty(func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/v1/blocks" {
+				honest.ServeHTTP(writer, request)
+				return
+			}
+			callCount.Add(1)
+			recorder := httptest.NewRecorder()
+			honest.ServeHTTP(recorder, request)
+			var blocks []json.RawMessage
+			if json.Unmarshal(recorder.Body.Bytes(), &blocks) == nil {
+				_ = json.NewEncoder(writer).Encode(blocks[:1])
+			}
+		})
+		path := filepath.Join(t.TempDir(), "chain")
+		_, err := ExportChain(t.Context(), network.Connect("auditor", addresses...), path, func(uint64, uint64) {})
+		if data, _ := os.ReadFile(path); err != nil || !bytes.Equal(data, expected) || callCount.Load() > 1 {
+			t.Errorf("got %d bytes and the error %v after %d calls of the faulty validator, expected %d bytes after 1",
+				len(data), err, callCount.Load(), len(expected))
 		}
 	})
 }

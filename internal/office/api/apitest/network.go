@@ -9,9 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/pipelistener"
@@ -130,12 +132,36 @@ func (n *Network) runUntilCleanup(run func() error) {
 
 // Serve runs the API of backend at address, under signer's identity.
 func (n *Network) Serve(address string, signer chain.Signer, backend api.Backend) {
+	n.serveConfig(address, api.Config{Genesis: n.Genesis, Signer: signer, Backend: backend})
+}
+
+// Interceptor handles a request in place of honest, which it may call.
+type Interceptor func(honest http.Handler, writer http.ResponseWriter, request *http.Request)
+
+// ServeFaulty runs a validator at the address "faulty:1" that passes every request to intercept.
+func (n *Network) ServeFaulty(intercept Interceptor) {
+	middleware := func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			intercept(honest, writer, request)
+		})
+	}
+	n.serveConfig("faulty:1", api.Config{Genesis: n.Genesis, Signer: n.Signers[1], Backend: n, Middleware: middleware})
+}
+
+// RunInBothOrders calls test in a bubble with the honest validator first, and then with the faulty one first.
+func RunInBothOrders(t *testing.T, test func(t *testing.T, addresses []string)) {
+	for _, addresses := range [][]string{{"honest:1", "faulty:1"}, {"faulty:1", "honest:1"}} {
+		t.Run(addresses[0], func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, addresses) }) })
+	}
+}
+
+func (n *Network) serveConfig(address string, config api.Config) {
 	listener := pipelistener.New()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.listeners[address] = listener
 	n.runUntilCleanup(func() error {
-		return api.Serve(n.t.Context(), listener, api.Config{Genesis: n.Genesis, Signer: signer, Backend: backend})
+		return api.Serve(n.t.Context(), listener, config)
 	})
 }
 
