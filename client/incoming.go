@@ -102,6 +102,8 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 			incoming.Sequence = &entry.Sequence
 		}
 		w.setIncomingTime(&incoming)
+		age := max(w.queries.incomingTime.Sub(incoming.EarliestTime), 0)
+		incoming.EarliestPhoneTime = w.queries.incomingPhoneTime.Add(-age)
 		w.incoming = append(w.incoming, incoming)
 	}
 	slices.SortStableFunc(w.incoming, func(a, b IncomingPayment) int { return cmp.Compare(b.Index, a.Index) })

@@ -22,9 +22,10 @@ type Receipt struct {
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
 	Rows   []Row     `json:"rows"`
-	// IsPayout marks rows of a payout, which the office approved. A receipt that hides rows does not prove whether its
-	// transaction is one, and leaves IsPayout false.
+	// IsPayout marks rows of a payout, which the office approved.
 	IsPayout bool `json:"is_payout,omitempty"`
+	// IsKindUnproven marks a receipt that hides its transaction. Its rows may be a payout's although IsPayout is false.
+	IsKindUnproven bool `json:"kind_unproven,omitempty"`
 }
 
 // stageReceipt stores the receipt for an execution in proven.page.
@@ -110,7 +111,7 @@ func (n *Network) VerifyReceipt(data []byte) (Receipt, error) {
 	receipt := Receipt{
 		TransactionID: executed.ID.String(), Sender: AccountFromIndex(executed.Account), Sequence: executed.Sequence,
 		Height: header.Height, Time: n.genesis.GetSlotStart(header.Slot),
-		IsPayout: executed.Kind == ledger.KindPayout,
+		IsPayout: executed.Kind == ledger.KindPayout, IsKindUnproven: len(decoded.Transaction) == 0,
 	}
 	for i, output := range executed.Outputs {
 		row := Row{Output: convertOutput(output), TransactionID: receipt.TransactionID}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -23,7 +24,7 @@ func (n *testNetwork) buildReceipt(contents ledger.UnsignedTransaction, outcome 
 	n.Require(err)
 	proof := n.Chain.Certify(n.t, header, n.Chain.Directory.Roster.Occupied())
 	encoded := wire.AppendList(proof.Append(nil), []chain.Transition(nil))
-	outcomes := []ledger.Outcome{outcome}
+	outcomes := slices.Repeat([]ledger.Outcome{outcome}, len(contents.Outputs))
 	return ledger.NewReceipt(encoded, confirmation.Proof, &confirmation.Page, 0, transaction, outcomes).Encode()
 }
 
@@ -52,6 +53,25 @@ func TestReceiptPresentsNoRepeatOrPayoutRowAsAPayment(t *testing.T) {
 		contents.Kind, contents.Payout = ledger.KindPayout, ledger.DerivePayoutID("march")
 		if receipt, err = verifyNext(ledger.OutcomeUnknownPayout); err != nil || !receipt.IsPayout {
 			n.t.Errorf("a payout's row has the receipt %+v and the error %v, expected IsPayout", receipt, err)
+		}
+	})
+}
+
+func TestReceiptThatHidesItsTransactionDoesNotPassForAnOrdinaryPayment(t *testing.T) {
+	runNetwork(t, 1, nil, func(n *testNetwork) {
+		n.Update(func() { n.IsHalted = true })
+		whole := n.buildReceipt(ledger.UnsignedTransaction{
+			Kind: ledger.KindPayout, Packed: true, Payout: ledger.DerivePayoutID("march"),
+			Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 5}},
+		}, ledger.OutcomeUnknownPayout)
+		restricted, err := ledger.DecodeReceipt(whole)
+		n.Require(err)
+		n.Require(restricted.Restrict(func(rowIndex int) bool { return rowIndex == 0 }))
+		for index, file := range [][]byte{whole, restricted.Encode()} {
+			receipt, err := n.network.VerifyReceipt(file)
+			if isWhole := index == 0; err != nil || receipt.IsPayout != isWhole || receipt.IsKindUnproven == isWhole {
+				n.t.Errorf("file %d has the receipt %+v and the error %v", index, receipt, err)
+			}
 		}
 	})
 }

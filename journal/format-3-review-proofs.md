@@ -34,5 +34,36 @@ The repeated slot did nothing at first, since a running wallet remembers each he
 | A receipt that hides rows does not prove the transaction's kind | The row commitments of format 2 lack it. The recipient's own history marks a payout's rows |
 | A format 1 header whose signers are no quorum after its change is refused | It equals the forgery by a minority of a grown roster |
 | Expiry lags three blocks | The parent's slot would still let the first block after a halt through |
-| A validator that sends a response slowly holds an office call for up to 10 minutes | One timeout serves small calls and block downloads |
-| While the wallet is offline, the estimate of a sale's start falls back towards the entry's claim | It is not stored |
+
+## Second pass
+
+Another language model read the fixes above, the office's callers, the snapshot download and the path of an exit's early answer,
+but not the snapshot's decoder. The faulty validator of the tests now edits HTTP requests and responses, since a backend cannot omit or delay.
+The control is mostly the same test with the honest validator first. No forged proof verified. The first pass had made the office move
+on after an *error*, and the new defects are all responses that are no error.
+
+| defect | fix | test |
+|---|---|---|
+| Omitted keys left every enrolment unconfirmed, however often it was repeated | Every validator is asked for what is missing | `TestOmittedKeysDoNotStopAnEnrolment` |
+| An omitted record showed an executed proposal as void once a signer was revoked | The same, before any refusal | `TestOmittedRecordDoesNotMakeAnExecutedProposalVoid` |
+| A validator that dropped a submission and failed the next poll got every resubmission: "next" counted from the poll | It counts from the last submission | `TestValidatorThatDropsASubmissionDoesNotGetEveryResubmission` |
+| One validator could invent a repeated payout, which refused the approval, or hide one or an equal issue | All are asked, and a disagreement is a note | `TestOneValidatorNeitherInventsNorHidesARepeatedPayout`, `TestOneValidatorDoesNotHideAnEqualIssue` |
+| Ten calls took 3 h 9 min of simulated time with responses after 9 min, and 3 min 9 s with 9 s | 30 s per attempt, growing only if all fail; a slow call moves on. Both take at most 1 min | `TestSlowValidatorDelaysOneCallByOneTimeout` |
+| One block per response set the pace of an export | Validators take turns | `TestValidatorThatServesSingleBlocksDoesNotPaceAnExport` |
+| An office with a slow clock took an old block for recent, and asked nobody else | All heights are always probed, in parallel | `TestOldBlockIsNotShownToAnOfficeWithASlowClock` |
+| One status 401, beside a validator that was down, read as a revoked key | A claim needs all validators | `TestOneValidatorCannotDeclareAKeyRevoked` |
+| Offline, an old payment became an arrival again | Each incoming payment stores its time on the phone's clock | `TestOldPaymentIsNoArrivalWhateverTimeTheEntryGives` |
+| A payout's receipt with hidden rows read as an ordinary payment | The verifier says that the kind is unproven | `TestReceiptThatHidesItsTransactionDoesNotPassForAnOrdinaryPayment` |
+
+A minimum transfer rate was considered in place of the growing timeout, but a validator can pad a response to 256 MiB. Putting the kind
+in the row commitments would prove it, but a wallet extends its own sent chain without knowing each transaction's format.
+
+An exit's early answer changes a wallet only after its path leads to the account root of the certified header at that height. Another
+block with the same root has the same leaves. Before that, it can only set the view key in memory or make the wallet ask for one.
+
+| left | why |
+|---|---|
+| A validator can omit an auditor's balance in `account`, or make a repeated command look like the first | Neither shows a false figure |
+| A carrier can finish a balance code with an answer from an unsaved block | It cannot decrypt the answer. The owner refuses it and asks again |
+| A false entry time, a halt and an offline wallet together still make an old payment an arrival | No trusted time is left |
+| A listed validator that does not respond costs 2 s per command, and up to 30 s per question to all | It may be the only honest one |

@@ -103,9 +103,17 @@ func TestOldPaymentIsNoArrivalWhateverTimeTheEntryGives(t *testing.T) {
 				waitForIncoming(n, seller, 1)
 				payDirectly(n, openSession(t, buildPhoneConfig(n, 0), false), "new", output)
 				waitForIncoming(n, seller, 2)
-				if arrivals := must(seller.GetSale(sale.ID)).Arrivals; len(arrivals) != 1 || arrivals[0].Index != 1 {
-					t.Errorf("the sale has the arrivals %+v, expected only the payment with index 1", arrivals)
+				checkArrivals := func(state string) {
+					arrivals := must(seller.GetSale(sale.ID)).Arrivals
+					if len(arrivals) != 1 || arrivals[0].Index != 1 {
+						t.Errorf("%s, the sale has the arrivals %+v, expected only that with index 1", state, arrivals)
+					}
 				}
+				checkArrivals("online")
+				n.Require(seller.Client.Close())
+				time.Sleep(2 * offlineDuration)
+				seller = openSession(t, config, true)
+				checkArrivals("offline")
 			})
 		})
 	}

@@ -44,13 +44,15 @@ func (r saleRecord) isPaymentListed(incoming []client.IncomingPayment, carried [
 	return slices.ContainsFunc(incoming, isAccepted) || slices.ContainsFunc(carried, r.hasAccepted)
 }
 
-// estimateStart returns the network time at which the sale began, given the present one. CreatedAt is one entry's
-// claim, or the phone's clock, and one in the past would make old payments look new. The sale's age depends on neither.
-func (r saleRecord) estimateStart(networkTime time.Time) time.Time {
-	if start := networkTime.Add(-time.Since(r.PhoneTime)); !r.PhoneTime.IsZero() && start.After(r.CreatedAt) {
-		return start
+// isOlderThan reports whether the sale began before incoming executed. Height and CreatedAt come from one entry, which
+// could make an old payment look new. So the phone's clock must agree: by the proof that the payment came with, which
+// holds offline, and by the present networkTime, if that is not zero, which holds in a halt.
+func (r saleRecord) isOlderThan(incoming client.IncomingPayment, networkTime time.Time) bool {
+	if incoming.Height <= r.Height || !incoming.EarliestTime.After(r.CreatedAt) {
+		return false
 	}
-	return r.CreatedAt
+	start := networkTime.Add(-time.Since(r.PhoneTime))
+	return r.PhoneTime.IsZero() || incoming.EarliestPhoneTime.After(r.PhoneTime) && incoming.EarliestTime.After(start)
 }
 
 // Sale is a request of this wallet and the payment that answers it.
@@ -169,8 +171,7 @@ func (s *Session) ListSales() []Sale {
 		}
 	}
 	untaken := s.listUntakenIncoming(records, carried)
-	knownTimes := []time.Time{s.Client.GetHealth().NetworkTime, s.Client.GetBalance().Time}
-	networkTime := slices.MaxFunc(knownTimes, time.Time.Compare)
+	networkTime := s.Client.GetHealth().NetworkTime
 	sales := []Sale{}
 	for _, record := range records {
 		sale, codes := s.buildSale(record), codesBySale[record.ID]
@@ -181,9 +182,8 @@ func (s *Session) ListSales() []Sale {
 		}
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
 		if sale.IsWaitingForBuyer() {
-			start := record.estimateStart(networkTime)
 			isEarlier := func(incoming client.IncomingPayment) bool {
-				return incoming.Height <= record.Height || !incoming.EarliestTime.After(start)
+				return !record.isOlderThan(incoming, networkTime)
 			}
 			sale.Arrivals = slices.DeleteFunc(slices.Clone(untaken), isEarlier)
 		}

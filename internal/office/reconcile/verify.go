@@ -58,6 +58,9 @@ func verifyReceipt(genesis *chain.Genesis, input io.Reader) (string, error) {
 	if receipt.IsPayout {
 		text.WriteString("These are rows of a payout, which the office approved.\n")
 	}
+	if receipt.IsKindUnproven {
+		text.WriteString("It hides other rows, so it does not prove whether these are the sender's own or a payout's.\n")
+	}
 	for _, row := range receipt.Rows {
 		outcome := "paid"
 		if row.Status != client.StatusConfirmed {
