@@ -45,6 +45,8 @@ func (n *Node) openHistory() error {
 	if err != nil {
 		return fmt.Errorf("open history: %w", err)
 	}
+	n.pages.readLogged, n.pages.fetchCoded = n.replica.ReadRecord, n.history.ReadRecordPrivately
+	n.pages.maxBytes = maxPrefetchedBytes
 	n.updateHistoryTip()
 	n.replica.SetBackfillFilter(n.history.NeedsBackfill)
 	return nil
@@ -83,25 +85,17 @@ func (n *Node) verifyOldProof(rosters *blocksync.RosterHistory, proof chain.Bloc
 	return proof.Verify(&n.scheme, n.genesis.ID(), roster)
 }
 
-// readRecord reads the block log, and calls readCoded for a block that is not intact there.
-func (n *Node) readRecord(height uint64, readCoded func() (store.Record, error)) (store.Record, error) {
+// ReadRecord implements api.Backend. A block that is not intact in the block log takes a request to other validators.
+func (n *Node) ReadRecord(height uint64) (store.Record, error) {
 	record, logError := n.replica.ReadRecord(height)
 	if logError == nil {
 		return record, nil
 	}
-	record, err := readCoded()
+	record, err := n.history.ReadRecord(context.Background(), height)
 	if errors.Is(err, store.ErrNotFound) {
 		return record, logError
 	}
 	return record, err
-}
-
-// ReadRecord implements api.Backend. An old block takes a request to other validators.
-func (n *Node) ReadRecord(height uint64) (store.Record, error) {
-	return n.readRecord(
-		height,
-		func() (store.Record, error) { return n.history.ReadRecord(context.Background(), height) },
-	)
 }
 
 // checkRosterChange refuses a change that is invalid, or that removes the last holders of old blocks.

@@ -44,13 +44,13 @@ func (n *Node) answerFromCommitted(requests [][]byte) [][]byte {
 	if !n.serving.Load() {
 		return make([][]byte, len(requests))
 	}
-	return n.ledgerState.Load().AnswerBatch(decodeRequests(requests), n.getCachedBlocks(), message.AnswerSize)
+	return n.ledgerState.Load().AnswerBatch(decodeRequests(requests), n.pages.getLocalBlocks(), message.AnswerSize)
 }
 
 // onExecute lets the mix answer before the votes.
 func (n *Node) onExecute(executed replica.Executed) {
 	n.mixer.SetExecution(executed.Header, func(requests [][]byte) [][]byte {
-		return executed.View.AnswerBatch(decodeRequests(requests), n.getCachedBlocks(), message.AnswerSize)
+		return executed.View.AnswerBatch(decodeRequests(requests), n.pages.getLocalBlocks(), message.AnswerSize)
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 // The mixer's goroutine never waits for other validators. An exit answers each request for a page once in advance,
-// which fetches the old blocks, and the real answer then reads them from memory.
+// which fetches the old blocks, and the real answer then finds their entries in memory.
 const (
 	// maxFetchesPerPage gives a page of at least ledger.AccumulatorInterval entries.
 	maxFetchesPerPage   = 2 * ledger.AccumulatorInterval
@@ -30,6 +30,11 @@ const (
 var errPrefetchLimit = errors.New("prefetch limit is reached")
 
 type pagePrefetch struct {
+	readLogged func(height uint64) (store.Record, error)
+	fetchCoded func(ctx context.Context, height uint64) (store.Record, error)
+	// maxBytes is maxPrefetchedBytes, except in tests.
+	maxBytes int64
+	entries  ledgerstate.EntryCache
 	// requests belongs to the replica's goroutine.
 	requests []ledger.Request
 	// runningCount is the number of requests that are being answered in advance.
@@ -46,11 +51,9 @@ func (f blockSourceFunc) ReadBlock(height uint64) (body, results []byte, err err
 	return record.Body, record.Results, err
 }
 
-// getCachedBlocks returns the blocks that this validator reads without the network.
-func (n *Node) getCachedBlocks() ledgerstate.BlockSource {
-	return blockSourceFunc(func(height uint64) (store.Record, error) {
-		return n.readRecord(height, func() (store.Record, error) { return n.history.ReadCachedRecord(height) })
-	})
+// getLocalBlocks returns the source of the real answers, which does not use the network.
+func (p *pagePrefetch) getLocalBlocks() ledgerstate.BlockSource {
+	return p.entries.NewReadingSource(blockSourceFunc(p.readLogged))
 }
 
 // getPageHeight returns the height at which the page for request ends, or 0 if it asks for none.
@@ -113,17 +116,18 @@ func (n *Node) prefetchPages(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		n.startPrefetches(ctx, &group, <-taken)
+		n.pages.startPrefetches(ctx, &group, n.ledgerState.Load(), <-taken)
 	}
 }
 
 // startPrefetches starts with the oldest pages, since recent ones may need no fetch.
-func (n *Node) startPrefetches(ctx context.Context, group *errgroup.Group, requests []ledger.Request) {
+func (p *pagePrefetch) startPrefetches(
+	ctx context.Context, group *errgroup.Group, state *ledgerstate.State, requests []ledger.Request,
+) {
 	type page struct {
 		request ledger.Request
 		height  uint64
 	}
-	state := n.ledgerState.Load()
 	var pages []page
 	for index := range requests {
 		if height := getPageHeight(state, &requests[index]); height > 0 {
@@ -132,23 +136,27 @@ func (n *Node) startPrefetches(ctx context.Context, group *errgroup.Group, reque
 	}
 	slices.SortFunc(pages, func(a, b page) int { return cmp.Compare(a.height, b.height) })
 	var readBytes atomic.Int64
-	for _, next := range pages[:min(len(pages), maxPrefetchRequests)] {
-		fetchCount := 0
+	for index, next := range pages[:min(len(pages), maxPrefetchRequests)] {
+		var readCount, fetchCount int
 		source := blockSourceFunc(func(height uint64) (store.Record, error) {
-			if fetchCount == maxFetchesPerPage || readBytes.Load() > maxPrefetchedBytes {
+			// The oldest page gets the blocks that any page may need, whatever their size.
+			isExempt := index == 0 && readCount < ledger.AccumulatorInterval
+			if fetchCount == maxFetchesPerPage || readBytes.Load() > p.maxBytes && !isExempt {
 				return store.Record{}, errPrefetchLimit
 			}
-			record, err := n.readRecord(height, func() (store.Record, error) {
+			readCount++
+			record, err := p.readLogged(height)
+			if err != nil {
 				fetchCount++
-				return n.history.ReadRecordPrivately(ctx, height)
-			})
+				record, err = p.fetchCoded(ctx, height)
+			}
 			readBytes.Add(int64(len(record.Body) + len(record.Results)))
 			return record, err
 		})
-		n.pages.runningCount.Add(1)
+		p.runningCount.Add(1)
 		group.Go(func() error {
-			defer n.pages.runningCount.Add(-1)
-			state.AnswerBatch([]ledger.Request{next.request}, source, message.AnswerSize)
+			defer p.runningCount.Add(-1)
+			state.AnswerBatch([]ledger.Request{next.request}, p.entries.NewFillingSource(source), message.AnswerSize)
 			return nil
 		})
 	}

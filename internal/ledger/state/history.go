@@ -108,15 +108,33 @@ func (r *historyReader) advanceWalks(height uint64) {
 	delete(r.waiting, height)
 	segments := make(map[ledger.ChainKey]*segment, len(walks))
 	for _, current := range walks {
-		segments[current.key] = &segment{height: height}
+		segments[current.key] = nil
 	}
-	if r.readSegments(height, segments) != nil {
-		return
-	}
+	r.loadSegments(height, segments)
 	for _, current := range walks {
-		if current.consumeSegment(*segments[current.key]) && current.position.Height < height {
+		loaded := segments[current.key]
+		if loaded != nil && current.consumeSegment(*loaded) && current.position.Height < height {
 			r.waiting[current.position.Height] = append(r.waiting[current.position.Height], current)
 		}
+	}
+}
+
+// loadSegments sets each value of segments from the source's cache or else from the block, or to nil.
+func (r *historyReader) loadSegments(height uint64, segments map[ledger.ChainKey]*segment) {
+	cached, _ := r.source.(cachedSource)
+	missing := make(map[ledger.ChainKey]*segment, len(segments))
+	for key := range segments {
+		segments[key] = cached.getSegment(height, key)
+		if segments[key] == nil {
+			missing[key] = &segment{height: height}
+		}
+	}
+	if len(missing) == 0 || r.readSegments(height, missing) != nil {
+		return
+	}
+	for key, read := range missing {
+		segments[key] = read
+		cached.addSegment(key, read)
 	}
 }
 

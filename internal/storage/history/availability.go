@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -85,8 +86,37 @@ func (a availability) computeRedundancy() float64 {
 	return float64(a.wholeHolders.Count()) + float64(columns.count())/dataColumnCount
 }
 
+// removeLargestClaims returns a without the count respondents that claim the most.
+func (a availability) removeLargestClaims(count int) availability {
+	countColumns := func(id chain.ValidatorID) int {
+		if a.wholeHolders.Has(id) {
+			return columnCount
+		}
+		return int(a.columnCounts[id])
+	}
+	ids := slices.SortedStableFunc(a.respondents.All(), func(first, second chain.ValidatorID) int {
+		return cmp.Compare(countColumns(second), countColumns(first))
+	})
+	for _, id := range ids[:min(count, len(ids))] {
+		a.respondents.Clear(id)
+		a.wholeHolders.Clear(id)
+	}
+	return a
+}
+
+// hasHolder reports whether one of members claims any part of the segment.
+func (a availability) hasHolder(members chain.Bitmap) bool {
+	for id := range a.respondents.Intersect(members).All() {
+		if a.wholeHolders.Has(id) || a.columnCounts[id] > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // CheckRoster returns an error if a change to the roster next removes reachable members that may hold a part of a
-// segment, and the remaining ones are not known to hold minRedundancy copies of it.
+// segment, and the remaining ones are not known to hold minRedundancy copies of it, and one copy if a third of the
+// members lie.
 func (s *Service) CheckRoster(next *chain.Roster) error {
 	logged, err := s.config.Blocks.ListSegments()
 	if err != nil {
@@ -96,26 +126,30 @@ func (s *Service) CheckRoster(next *chain.Roster) error {
 	segments, _ := s.copySegmentStates()
 	members := s.getAvailableMembers(t)
 	removed := members.Subtract(listCommonMembers(t.roster, next))
+	liarCount := t.roster.Occupied().Count() / 3
 	before, after := listAvailability(segments, t.roster, members), listAvailability(segments, next, members)
 	for start := uint64(0); getLastHeight(start) <= t.height; start += store.HeightsPerSegment {
-		// A conversion takes hours to reach a segment, which is whole until then.
+		// A conversion takes hours to reach a segment, which is whole here until then.
 		_, isSurveyed := segments[start]
 		_, isLogged := slices.BinarySearch(logged, start)
-		if !isSurveyed && (isLogged || s.isRecent(t, start)) {
+		awaitsConversion := isLogged && !s.share.getFiles(start).hasIndex() && !removed.Has(t.self)
+		if !isSurveyed && (awaitsConversion || s.isRecent(t, start)) {
 			continue
 		}
 		redundancy := after[start].computeRedundancy()
-		if redundancy >= minRedundancy {
+		worstRedundancy := after[start].removeLargestClaims(liarCount).computeRedundancy()
+		if redundancy >= minRedundancy && worstRedundancy >= 1 {
 			continue
 		}
 		if removed.Subtract(before[start].respondents).Count() > 0 {
 			return fmt.Errorf("this validator has not yet learned who holds blocks %d to %d; "+
 				"try again later, or submit the change to another validator", getFirstHeight(start), getLastHeight(start))
 		}
-		if redundancy < before[start].computeRedundancy() {
-			return fmt.Errorf("the remaining validators hold %.2f copies of blocks %d to %d, expected at least %d; "+
-				"remove fewer at once, and wait until new ones hold their share of the history",
-				redundancy, getFirstHeight(start), getLastHeight(start), minRedundancy)
+		if before[start].hasHolder(removed) {
+			return fmt.Errorf("the remaining validators hold %.2f copies of blocks %d to %d, and %.2f if %d of them "+
+				"lie, expected at least %d and 1; remove fewer at once, and wait until new ones hold their share "+
+				"of the history",
+				redundancy, getFirstHeight(start), getLastHeight(start), worstRedundancy, liarCount, minRedundancy)
 		}
 	}
 	return nil

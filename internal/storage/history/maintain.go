@@ -166,7 +166,7 @@ func (s *Service) maintainSegment(
 		}
 	}
 	s.setSegmentState(start, state)
-	if state.isRepairFailing && !state.isWhole {
+	if !state.isWhole && s.NeedsBackfill(start) {
 		s.config.RequestBackfill(getFirstHeight(start))
 	}
 	if errors.Is(err, errLowDiskSpace) || errors.Is(err, errUnconfirmed) || errors.Is(err, store.ErrNeededForRestart) {

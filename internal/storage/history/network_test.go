@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -470,16 +471,20 @@ func (n *testNetwork) backfillBlocks(v *testValidator, heights ...uint64) {
 		}
 	default:
 	}
+	n.copyBlocks(v, heights)
 	for start := uint64(0); start <= n.getHeight(); start += store.HeightsPerSegment {
-		if v.service.NeedsBackfill(start) {
-			missing, _ := v.blocks.FindMissing(
-				getFirstHeight(start),
-				min(getLastHeight(start), n.getHeight()),
-				store.HeightsPerSegment,
-			)
-			heights = append(heights, missing...)
+		last := min(getLastHeight(start), n.getHeight())
+		missing, _ := v.blocks.FindMissing(getFirstHeight(start), last, store.HeightsPerSegment)
+		// Package blocksync asks before each block.
+		for batch := range slices.Chunk(missing, 256) {
+			if v.service.NeedsBackfill(start) {
+				n.copyBlocks(v, batch)
+			}
 		}
 	}
+}
+
+func (n *testNetwork) copyBlocks(v *testValidator, heights []uint64) {
 	var records []store.Record
 	peers := n.listValidators()
 	for _, height := range heights {

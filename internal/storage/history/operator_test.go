@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -146,5 +147,101 @@ func TestSmallNetworkFindsADamagedBlockWithoutAReader(t *testing.T) {
 		n.requireWholeCopies(3)
 		n.waitForShares()
 		n.requireWholeCopies(4)
+	})
+}
+
+func TestOneLiarDoesNotHideTheRemovalOfTheHolders(t *testing.T) {
+	for name, lie := range map[string]behavior{"control": answersTruthfully, "liar": claimsWithoutHolding} {
+		t.Run(name, func(t *testing.T) {
+			runWithOldSegment(t, listEqualStakes(16), func(t *testing.T, n *testNetwork) {
+				n.waitForShares()
+				n.update(func() { n.validators[0].behavior = lie })
+				n.waitForShares()
+				// Members 1 to 3 hold 24 of the 32 needed columns.
+				if n.checkRemainder(n.validators[1], 4) == nil {
+					t.Error("the replacement of 12 members is accepted")
+				}
+				requireNoError(t, n.checkRemainder(n.validators[1], 15))
+			})
+		})
+	}
+}
+
+func TestAuditorThatHasJustStartedRefusesTheRemovalOfTheHolders(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+		auditor := n.validators[7]
+		n.stopValidator(auditor)
+		auditor.keepsFullCopy = true
+		n.startValidator(auditor)
+		n.waitForShares()
+		n.requireWholeCopies(1)
+		if n.checkRemainder(auditor, 1) == nil {
+			t.Error("after a survey, the replacement of 7 members is accepted")
+		}
+		n.stopValidator(auditor)
+		n.startValidator(auditor)
+		if n.checkRemainder(auditor, 1) == nil {
+			t.Error("before the first survey, the replacement of 7 members is accepted")
+		}
+	})
+}
+
+func TestArchiveOfOneOperatorDoesNotFillTheOtherDisks(t *testing.T) {
+	for name, diskSize := range map[string]int64{"large disks": 1 << 30, "small disks": 3 << 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { requireArchiveIsSpread(t, diskSize) })
+		})
+	}
+}
+
+// requireArchiveIsSpread plays an upgrade after all operators but one have deleted their archived segments.
+func requireArchiveIsSpread(t *testing.T, diskSize int64) {
+	const segmentCount = 6
+	n := newTestNetwork(t, 1, listEqualStakes(16))
+	n.adjustConfig = func(v *testValidator, config *Config) {
+		config.reservedBytes = 160 << 10
+		if v.id > 0 {
+			config.GetFreeBytes = func() uint64 { return uint64(max(0, diskSize-v.getUsedBytes())) }
+		}
+	}
+	n.startAll()
+	for range segmentCount {
+		n.extendChain(store.HeightsPerSegment, nil)
+	}
+	n.extendChain(testRecentBlocks, nil)
+	for _, v := range n.validators[1:] {
+		for number := range uint64(segmentCount) {
+			requireNoError(t, v.blocks.RemoveSegment(number*store.HeightsPerSegment))
+		}
+	}
+	n.runUntil(600, func() error {
+		for _, v := range n.validators[1:] {
+			if usedBytes := v.getUsedBytes(); usedBytes >= diskSize {
+				t.Fatalf("%s uses %d of %d bytes", v.member.Name, usedBytes, diskSize)
+			}
+		}
+		return n.findIncompleteShare()
+	})
+	n.stopValidator(n.validators[0])
+	n.requireAllBlocks(n.validators[1])
+}
+
+func TestBackfillResumesOnceDiskSpaceIsFreed(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(4), func(t *testing.T, n *testNetwork) {
+		var freeBytes atomic.Uint64
+		n.adjustConfig = func(_ *testValidator, config *Config) { config.GetFreeBytes = freeBytes.Load }
+		v := n.validators[0]
+		n.wipeValidator(v)
+		for _, hasSpace := range [...]bool{false, true} {
+			if hasSpace {
+				freeBytes.Store(defaultReservedBytes)
+			}
+			time.Sleep(2 * surveyIntervalSlots * slotLength)
+			isNeeded, isRequested := v.service.NeedsBackfill(0), len(v.backfillHeight) > 0
+			if isNeeded != hasSpace || isRequested != hasSpace {
+				t.Errorf("with %d free bytes: needed %t, requested %t", freeBytes.Load(), isNeeded, isRequested)
+			}
+		}
 	})
 }

@@ -58,9 +58,8 @@ func (c *pieceCache) usePiece(id pieceID, fetched []byte) []byte {
 type readMode uint8
 
 const (
-	readLocally readMode = iota
 	// readPrivately asks only the holder of each data piece, and decodes the row if that fails.
-	readPrivately
+	readPrivately readMode = iota
 	// readRows decodes whole rows.
 	readRows
 )
@@ -90,11 +89,6 @@ func (s *Service) ReadRecord(ctx context.Context, height uint64) (store.Record, 
 // ReadRecordPrivately is ReadRecord without the exception for consecutive heights.
 func (s *Service) ReadRecordPrivately(ctx context.Context, height uint64) (store.Record, error) {
 	return s.readRecord(ctx, height, readPrivately)
-}
-
-// ReadCachedRecord is ReadRecord without the network. It returns ErrUnavailable unless a recent read fetched the block.
-func (s *Service) ReadCachedRecord(height uint64) (store.Record, error) {
-	return s.readRecord(context.Background(), height, readLocally)
 }
 
 func (s *Service) readRecord(ctx context.Context, height uint64, mode readMode) (store.Record, error) {
@@ -171,8 +165,8 @@ func (r *segmentReader) readPieces(ctx context.Context, row, first, end int) ([]
 			return nil
 		})
 	}
-	if err := group.Wait(); err == nil || r.mode == readLocally {
-		return pieces, err
+	if group.Wait() == nil {
+		return pieces, nil
 	}
 	pieces, err := r.service.fetchRow(ctx, r.manifest, row, r.pause)
 	if err != nil {

@@ -145,13 +145,15 @@ func (s *Service) isRecent(t *tip, start uint64) bool {
 	return getLastHeight(start)+s.config.RecentBlockCount > t.height
 }
 
-// NeedsBackfill reports whether the missing blocks of the segment start are to be fetched from the peers' block logs.
+// NeedsBackfill reports whether the missing blocks of the segment start are to be fetched from the peers' block logs
+// now. It is false while the disk is nearly full, and Config.RequestBackfill follows once it is not.
 func (s *Service) NeedsBackfill(start uint64) bool {
 	t := s.tip.Load()
-	if !t.isSpread || s.isRecent(t, start) || s.getSegmentState(start).isRepairFailing {
-		return true
+	if !t.isSpread || s.isRecent(t, start) {
+		return s.config.GetFreeBytes() >= s.config.reservedBytes
 	}
-	return s.config.KeepsFullCopy && !s.share.getFiles(start).hasIndex()
+	isNeeded := s.getSegmentState(start).isRepairFailing || s.config.KeepsFullCopy && !s.share.getFiles(start).hasIndex()
+	return isNeeded && s.config.GetFreeBytes() >= conversionReserveFactor*s.config.reservedBytes
 }
 
 // pauseFunc is called between steps of a long task. It may block, and the task stops at its first error.

@@ -330,13 +330,8 @@ func requirePrivateReads(n *testNetwork) {
 			}
 		}
 	})
-	if _, err := exit.service.ReadCachedRecord(1); !errors.Is(err, ErrUnavailable) {
-		n.t.Fatalf("a read without the network gives error %v", err)
-	}
 	for height := uint64(1); height < store.HeightsPerSegment; height++ {
-		_, err := exit.service.ReadRecordPrivately(n.t.Context(), height)
-		requireNoError(n.t, err)
-		record, err := exit.service.ReadCachedRecord(height)
+		record, err := exit.service.ReadRecordPrivately(n.t.Context(), height)
 		requireNoError(n.t, err)
 		n.requireBlock(height, record)
 	}

@@ -5,8 +5,9 @@ import "errors"
 const (
 	// defaultReservedBytes stay free for new blocks and snapshots, since a validator stops if it cannot write those.
 	defaultReservedBytes = 256 << 20
-	// recentReserveFactor keeps space for the shares of old segments, which alone lead to a deletion.
-	recentReserveFactor = 4
+	// conversionReserveFactor keeps space for the shares of old segments, which alone lead to a deletion. Shares
+	// of recent segments and the backfill of old ones leave it free.
+	conversionReserveFactor = 4
 )
 
 var errLowDiskSpace = errors.New("too little free disk space")
@@ -20,7 +21,7 @@ func (s *Service) checkDiskSpace(start uint64) error {
 	if !isRecent && freeBytes < s.config.reservedBytes && !s.isSpaceExhausted.Swap(true) {
 		s.config.Logger.Warn("history maintenance waits for disk space", "segment", start, "free_bytes", freeBytes)
 	}
-	if s.isSpaceExhausted.Load() || isRecent && freeBytes < recentReserveFactor*s.config.reservedBytes {
+	if s.isSpaceExhausted.Load() || isRecent && freeBytes < conversionReserveFactor*s.config.reservedBytes {
 		return errLowDiskSpace
 	}
 	return nil
