@@ -33,9 +33,30 @@ time; the two changes were measured only together). Starting fetches at more tim
 - A liar's manifest is saved only after the segment has been decoded and encoded again, and its block sizes are bounded.
 - A dead member's columns need no rebuild before its removal: with 240 equal stakes, blocks stop at 80 dead members and a segment is at risk from 89. With 16 members it is at risk from 5 and blocks stop at 6; the status says so.
 
+## Second pass
+
+Another run of a language model read the same code with the fixes above, and played what the first pass had only read. Each test failed before its fix and has a passing control.
+
+| class | finding | test | fix |
+|---|---|---|---|
+| blocking | The backfill ignored the disk reserve. If operators had archived because their disks were full, and one linked its archive back, all others fetched the whole of it, and would stop together. A validator that joins during a conversion takes the same path. | `TestArchiveOfOneOperatorDoesNotFillTheOtherDisks`, and `TestBackfillResumesOnceDiskSpaceIsFreed` for the fix | The backfill of old segments pauses at 1 GiB, and any other at 256 MiB. The validators then code, delete and continue. |
+| blocking | A page whose blocks exceeded the exit's 16 MB was never answered, since each attempt counted the same blocks again. | `node.TestOldPageIsAnsweredWhateverTheSizeOfItsBlocks`, with a scaled limit; it fails without the exemption | The oldest page is exempt for four blocks. |
+| minor | The real answer read the blocks from the 29 MB cache of pieces, which a decoded row fills faster. With 79 of 240 members down, 5 of 20 pages of eight peak blocks had evicted their own first block after three attempts; with 24 down, none. A page above 29 MB could never be answered. | A temporary test, since the mechanism is gone; `node.TestRepeatedRequestForAnOldPageFetchesNothing` | The exit keeps the page's entries, and the read from cached pieces (last in c4e1c17) is deleted. |
+| blocking | One liar counted as two copies in the check of a roster change: a whole one, and 32 columns. The replacement of 12 of 16 members passed and left 24 honest columns. | `TestOneLiarDoesNotHideTheRemovalOfTheHolders` | One copy must remain without the third of the members that claim the most. |
+| blocking | An auditor that had just started passed any change, because a segment in its block log counted as not yet converted. | `TestAuditorThatHasJustStartedRefusesTheRemovalOfTheHolders` | That holds only for a segment without a share, and only if this validator stays. |
+
+Raising the two byte limits was rejected: blocks may have 48 MB, so a page could hold 192 MB. The roster check counts liars by members. By stake, a member with most of the stake
+could never be removed, since all others together are then a tolerated failure. The simulation uses the check as a filter, and applies as many changes as before: 276 against 269 in 16 seeds.
+
+Suspicions that did not hold:
+
+- An operators' restart needs no check of the holders: its block changes the format and no member.
+- The first pass did not weaken `mix.TestExitWaitsForOldBlocksOnlyWhileTheMiddlesWait`. It fails for each of five mutations: a later or an earlier cap, a longer delay, always waiting and never waiting.
+- A liar's manifest with empty blocks reads no row out of range (from reading).
+
 ## Left open
 
 - A tenth of the validators identify the account of a page with probability 32%. Reading whole rows would show them nearly every row of the page. Only private information retrieval would help.
-- From reading the code, not from a test: while a tenth of the holders are down, most peak blocks need a decoded row, so such a page succeeds only at an exit that was asked before.
-- From reading the code: an exit prefetches 16 MB at a time, so a page of four blocks above about 5 MB each is not answered.
-- The check of a roster change trusts the peers' claims, and an operators' restart does not pass through it.
+- Four peak blocks take 1.07 s with all 240 holders, 2.40 s with 24 down and 2.64 s with 79 down (simulated time, means of 20 pages). The last two miss the slot's replies, so the page succeeds
+  at the first exit that is asked twice: by arithmetic, after 12 requests with 80 exits. Six decoded rows alone occupy a home downlink for 1.4 s. Asking the same exit again would make a real route differ from cover.
+- More than a third of the members, lying together, can hide that a change removes the last holders.
