@@ -35,14 +35,16 @@ type pageFixture struct {
 func newPageFixture(t *testing.T, blockCount int, maxBytes int64) *pageFixture {
 	f := &pageFixture{t: t, key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	allocation := ledger.Allocation{{Key: [32]byte{1}}, {Key: ledger.GetPublicKey(f.key), Balance: 1000}}
-	genesis := &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: allocation.ComputeRootInFormat(chain.CurrentFormat)}
+	accountRoot := allocation.ComputeRootInFormat(chain.CurrentFormat)
+	genesis := &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: accountRoot}
 	state, err := ledgerstate.NewState(genesis, allocation)
 	requireNoError(t, err)
 	f.state, f.chainID = state, genesis.ID()
 	var records []store.Record
 	for sequence := range uint64(blockCount) {
 		contents := ledger.UnsignedTransaction{
-			Kind: ledger.KindPayment, Packed: true, Account: 1, Sequence: sequence, Outputs: []ledger.Output{{Amount: 1}},
+			Kind: ledger.KindPayment, Packed: true, Account: 1, Sequence: sequence,
+			Outputs: []ledger.Output{{Amount: 1}},
 		}
 		transaction, _, err := contents.SignHedged(f.chainID, f.key, []byte{1}, nil)
 		requireNoError(t, err)
