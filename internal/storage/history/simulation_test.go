@@ -345,8 +345,9 @@ func runSimulation(t *testing.T, seed uint64) {
 	s.faultMutex.Lock()
 	defer s.faultMutex.Unlock()
 	t.Logf(
-		"%d members, %d lying at the end, %d deletions, faults %v",
+		"%d members, %d roster changes, %d lying at the end, %d deletions, faults %v",
 		len(order),
+		s.roster.Epoch,
 		failed.Count(),
 		s.removalCount,
 		s.counts,
