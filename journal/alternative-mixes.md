@@ -38,7 +38,8 @@ ran only the alternatives on realistic traffic: 24 validator processes, 6,000 ph
 | exits paused at 1.1 s | 13.8 / 14.7 s | 0.013% |
 | middles cut off at 2.0 s | 13.3 / 20.8 s | 0; a stall of the phones' process caused the tail |
 
-Two of eight never kill all three recipients. At 20 of 80 that happens to 1.4% of a slot, which is the floor.
+Two of eight never kill all three recipients. At 20 of 80 that happens to 1.4% of a slot, which is the floor. With 120 validators and ten of forty, the same faults gave
+13.3, 13.7 and 18.8 s. In the last, dead mixes cost 0.58% of the window a slot, and a stall of the phones' process at a load average of 90 cost 1.4%.
 
 ## Format
 
@@ -70,7 +71,9 @@ The experiment with a blinded header depended on the old key schedule; its last 
 - **A hold could censor.** A middle that is silent for one exit alone made that exit miss the grace period in every slot. The proposer now ends the holds.
 - **The detector forgot.** Once every hop had been replaced it had nothing to watch, and took the same hops for live alternatives.
 - **A mix that went silent holding replies** delayed the frames by 0.8 s, since the next round of pings was up to 0.6 s away. Stragglers are now pinged at once.
-- **A standby for entries** is in [entry-failover.md](entry-failover.md).
+- **Pings grew with the layer, and tripled under a CPU shortage,** which then caused thousands of resends. Rounds now lengthen with the layer, and stop while most hops are late.
+
+Entries are in [entry-failover.md](entry-failover.md).
 
 ## Privacy
 
