@@ -64,7 +64,7 @@ func (b *builder) advance() {
 		if job == nil || job.isBuilt() || b.shards.GetDealer(b.getLane(index)) != b.self {
 			continue
 		}
-		dueAt := gridtimer.Latest(b.getHandoffTime(), job.startedAt)
+		dueAt := b.getDueTime(job)
 		job.deadline = job.collector.GetDeadline(b.clock.now, dueAt)
 		isDue := b.clock.hasReached(dueAt.Add(b.getStagger(index, job)))
 		if isDue && (job.collector.IsComplete() || b.clock.isDue(job.deadline)) && b.clock.startComputation() {
@@ -74,6 +74,16 @@ func (b *builder) advance() {
 			return
 		}
 	}
+}
+
+// getDueTime returns when the hand-offs of job should start to arrive. Those of other validators precede the exits'. If
+// the plan awaits no exit, they still need time to follow it, or every late round would give an empty block.
+func (b *builder) getDueTime(job *rangeJob) time.Time {
+	const roundTripTime = 350 * time.Millisecond
+	if b.plan.Exits == (chain.Bitmap{}) {
+		return gridtimer.Latest(b.getHandoffTime(), job.startedAt.Add(roundTripTime))
+	}
+	return gridtimer.Latest(b.getHandoffTime(), job.startedAt)
 }
 
 // getStagger delays a later range, so that validators receive the ranges in the order in which they execute them, and

@@ -134,3 +134,26 @@ func TestFalseUplinkRatesOfLittleStakeDoNotStallTheBuilders(t *testing.T) {
 		})
 	}
 }
+
+// The only exit is down, and every round starts after its hand-off time, as it does between wrong clocks.
+func TestLateRoundWithoutAnExitIncludesPayments(t *testing.T) {
+	for name, isExitDown := range map[string]bool{"control": false, "exit down": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 3, func(n *testNetwork) { n.genesis.Members[0].Stake = 2 })
+			n.runBlocks(1)
+			for id := range n.nodes[0].peers.exits.All() {
+				if isExitDown {
+					n.nodes[id].stop()
+				}
+			}
+			n.runBlocks(1)
+			payment := n.signPayment(0, 1)
+			for _, node := range n.listRunning() {
+				node.Submit(n.now, [][]byte{payment})
+				node.pause(2 * slotLength)
+			}
+			n.runToHeight(3, 4*slotLength)
+			n.requireExecuted()
+		})
+	}
+}
