@@ -30,6 +30,10 @@ const (
 	// congestionLossCount losses in one round trip halve the window. Fewer are
 	// taken for the random loss of an access link.
 	congestionLossCount = 3
+
+	// A faulty peer can report losses and restarts without end, and the repetitions would precede all votes. So after
+	// maxLossesPerFragment on average, only timeouts repeat a message, and after maxRestarts it is dropped.
+	maxLossesPerFragment, maxRestarts = 4, 3
 )
 
 // sentFragment is an unacknowledged reliable fragment. Those of one datagram share its counter.
@@ -102,19 +106,30 @@ func (d *sentFragment) removeFromFlight() bool {
 	return true
 }
 
+// awaitsTimeout reports whether the fragment is in flight, and its message has used up its reported losses.
+func (d *sentFragment) awaitsTimeout() bool {
+	return d.deadline != never && d.isNeeded() && d.message.lossCount >= maxLossesPerFragment*d.message.fragmentCount
+}
+
 func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 	if ack.highest >= p.nextCounter {
 		m.drops[dropMalformed]++
 		return
 	}
 	p.unansweredSince, p.nextRetransmissionTime = never, 0
-	settledCount, acknowledgedBytes, lossCount := 0, 0, 0
+	settledCount, keptCount, acknowledgedBytes, lossCount := 0, 0, 0, 0
 	var newest sentFragment
 	lostCounter := uint64(math.MaxUint64)
 	for ; settledCount < len(p.sent) && p.sent[settledCount].counter <= ack.highest; settledCount++ {
 		fragment := &p.sent[settledCount]
+		isAcknowledged := ack.contains(fragment.counter)
+		if !isAcknowledged && fragment.awaitsTimeout() {
+			p.sent[keptCount] = *fragment
+			keptCount++
+			continue
+		}
 		message, wasInFlight := fragment.message, fragment.removeFromFlight()
-		if ack.contains(fragment.counter) {
+		if isAcknowledged {
 			acknowledgedBytes += fragment.size
 			newest = *fragment
 			m.recordDelivery(now, p, fragment.datagramSize, true)
@@ -127,10 +142,11 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 				lossCount, lostCounter = lossCount+1, fragment.counter
 				m.recordDelivery(now, p, fragment.datagramSize, false)
 			}
+			message.lossCount++
 			message.stream.lost = append(message.stream.lost, fragment.fragmentReference)
 		}
 	}
-	p.sent = slices.Delete(p.sent, 0, settledCount)
+	p.sent = slices.Delete(p.sent, keptCount, settledCount)
 	if acknowledgedBytes > 0 {
 		if !newest.defersAck {
 			p.rtt.AddRTT(latency.RoundTrip{SentAt: m.origin.Add(newest.time), AnsweredAt: m.origin.Add(now), IsTypical: true})
@@ -210,12 +226,19 @@ func (m *Mesh) retransmitOverdue(now instant, p *peer) {
 
 // restartTransmission sends every unfinished message again from its first
 // fragment, for a peer that has lost its reassembly buffers or a path that has shrunk.
-func (p *peer) restartTransmission() {
+func (m *Mesh) restartTransmission(p *peer) {
 	p.sent, p.nextRetransmissionTime, p.windowBytes = nil, 0, initialWindowBytes
 	for class := range p.streams {
 		s := &p.streams[class]
 		s.lost, s.inFlightBytes, s.startedCount = nil, 0, 0
-		for _, message := range s.messages {
+		for _, message := range slices.Clone(s.messages) {
+			if message.nextFragment > 0 {
+				message.restartCount++
+			}
+			if message.restartCount > maxRestarts && !message.finished {
+				m.drops[dropExpired]++
+				s.finishMessage(message)
+			}
 			message.nextFragment, message.fragmentCount, message.acknowledged = 0, 0, fragmentSet{}
 		}
 	}
