@@ -59,18 +59,23 @@ record what happens once it is pruned, and of each derived key whether another c
 | A backup repeated a correction, also with `--id`, or retried the corrected rows | Both are held like a list with a random key | `TestOlderCopyDoesNotRepeatACorrection` |
 | A copy was told that a row which another payer had paid was rejected | The order record counts it as paid | `TestRepeatedRowThatAnotherPayerPaidIsNotCalledRejected` |
 | Two equal issues that were signed offline during a halt both executed | A record also counts by an upper bound of its slot, from the number of later blocks | `TestEqualIssuesOfAHaltDoNotBothExecute` |
-| The payer of a payout that was open at the upgrade sent its superseded list | While it is open, a list pays its recipients no amount. Single purchases pass | `TestSupersededListOfAnOldPayoutPaysNoRow` |
+| The payer of a payout that was open at the upgrade sent its superseded list | While it is open, a list with one of its rows pays its recipients no amount | `TestSupersededListOfAnOldPayoutPaysNoRow` |
 | The review accepted an older `--repeats` of format 2 | The validator compares the two, by the ledger's own function | `TestReviewRefusesAnOlderRepeatFromBeforeTheUpgrade` |
 
 For the issues, rounding the repeat slot down to one of the five recent slots was the first idea; it fails from the sixth block after
 the halt. Looking an hour back would need a flag for a routine second issue. The bound rejects an intended issue only if the chain skipped
 more slots while it was open than there were blocks between the equal one and its signing.
 
+The first rule against a superseded list rejected every list to a recipient of the payout. The upgrade test under load failed with it:
+the payer had queued lists of its own to such a recipient.
+
 For pruned codes, a list of the claimed senders and sequence numbers would be exact, but keeps more buyers on a phone that can be seized.
 
-Still open: a superseded amount as a single payment, which nothing tells from a purchase; an equal issue from an offline clock that is
+Still open: a superseded amount as a single payment or in a part without an unchanged row, which nothing tells from a purchase; an equal issue from an offline clock that is
 less than an hour fast; and a corrected file without `--missing` once its list has left the history. By reading only: a correction keeps its
 payout's position in the order of approvals, so `--repeats` of a payout that was first approved later covers it. The online review shows both.
+
+The randomized wallet test then passed 2,000 seeds from 500,000 on, in 574 CPU seconds, without using a documented exception.
 
 Did not hold, by reading: a repeated order never sets `paid`, since a carrier sees it as rejected. A cancelled transaction of an earlier
 release has equal bytes at each restart. A draft that loses one transaction never completes. A row that is paid between two transactions

@@ -85,11 +85,12 @@ func (e *executor) executePayment() {
 		e.executeParts()
 		return
 	}
+	listedPayouts := e.editor.FindListedPayouts(contents.Account, contents.Outputs)
 	for row, output := range contents.Outputs {
 		if upcoming := contents.Outputs[row:]; len(upcoming) > prefetch.Distance && upcoming[prefetch.Distance].Recipient < e.summary.AccountCount {
 			prefetch.RequestValue(e.peekAccount(upcoming[prefetch.Distance].Recipient))
 		}
-		e.outcomes = append(e.outcomes, e.executeRow(output, len(contents.Outputs)))
+		e.outcomes = append(e.outcomes, e.executeRow(output, listedPayouts))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // The order records of all accounts are under one leaf of the account tree, so they add no byte to an answer:
@@ -134,11 +135,12 @@ func (e *executor) executeParts() {
 	edit, rows := e.editOrders(), e.contents.Outputs
 	for _, part := range e.contents.Parts {
 		key := orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows[:part.RowCount]))
+		listedPayouts := e.editor.FindListedPayouts(e.contents.Account, rows[:part.RowCount])
 		for group := range slices.Chunk(rows[:part.RowCount], recordRowCount) {
 			if record, found := e.findRecord(edit, key); found {
 				e.repeatRecord(record, len(group))
 			} else {
-				record = key | e.executeGroup(group, part)
+				record = key | e.executeGroup(group, part.IsCancelled, listedPayouts)
 				e.orders.added = append(e.orders.added, record)
 				edit.extendDigest(record)
 			}
@@ -148,14 +150,16 @@ func (e *executor) executeParts() {
 	}
 }
 
-// executeGroup returns the low byte of the record of rows, which belong to part.
-func (e *executor) executeGroup(rows []ledger.Output, part ledger.Part) (result orderRecord) {
-	if part.IsCancelled {
+// executeGroup returns the low byte of the rows' record.
+func (e *executor) executeGroup(
+	rows []ledger.Output, isCancelled bool, listedPayouts []*system.Payout,
+) (result orderRecord) {
+	if isCancelled {
 		e.repeatRecord(recordCancelled, len(rows))
 		return recordCancelled
 	}
 	for index, row := range rows {
-		outcome := e.executeRow(row, part.RowCount)
+		outcome := e.executeRow(row, listedPayouts)
 		if outcome == ledger.OutcomeConfirmed || outcome == ledger.OutcomeAlreadyPaid {
 			result |= 1 << index
 		}

@@ -9,13 +9,19 @@ import (
 
 // This file moves money between accounts and payouts. Package system decides which rows may be paid.
 
-// executeRow executes one output of the current account transaction. Its list or part has rowCount rows.
-func (e *executor) executeRow(output ledger.Output, rowCount int) ledger.Outcome {
+// executeRow executes one output of the current account transaction. listedPayouts is the result of
+// FindListedPayouts for its list or part.
+func (e *executor) executeRow(output ledger.Output, listedPayouts []*system.Payout) ledger.Outcome {
 	contents := &e.contents
 	if contents.Kind == ledger.KindPayout {
 		return e.payPayoutRow(output)
 	}
-	outcome := e.editor.CheckPlainRow(contents.Account, output, rowCount)
+	for _, payout := range listedPayouts {
+		if payout.GetRow(output.Recipient).Amount != 0 {
+			return ledger.OutcomeNeedsPayout
+		}
+	}
+	outcome := e.editor.CheckPlainRow(contents.Account, output, len(contents.Outputs))
 	if outcome != ledger.OutcomeConfirmed {
 		return outcome
 	}

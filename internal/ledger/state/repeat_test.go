@@ -104,11 +104,11 @@ func TestSupersededListOfAnOldPayoutPaysNoRow(t *testing.T) {
 	superseded := buildRows(1, 5, 2, 60, 3, 1)
 	f.requireOutcomes(f.signPayment(0, superseded...), rejected, rejected, confirmed)
 	f.requireOutcomes(f.signPart(0, 2, ledger.Part{}, superseded...), rejected, rejected, confirmed)
-	// These are two purchases that the wallet has merged.
+	// These are two payments that the wallet has merged.
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: true, Sequence: 3, Outputs: buildRows(1, 2, 2, 3),
+		Kind: ledger.KindPayment, Packed: true, Sequence: 3, Outputs: buildRows(1, 5, 2, 3),
 		Parts: []ledger.Part{{RowCount: 1}, {RowCount: 1}},
-	}), confirmed, confirmed)
-	f.requireOutcomes(f.signClosure("week"), confirmed)
+	}), rejected, confirmed)
+	// This list has no row of the payout.
 	f.requireOutcomes(f.signPart(0, 4, ledger.Part{}, buildRows(1, 1, 2, 1)...), confirmed, confirmed)
 }

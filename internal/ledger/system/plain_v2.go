@@ -34,17 +34,37 @@ func (s *State) indexPayers() {
 	}
 }
 
+func (s *State) getPayerEntry(payer uint32) payerEntry {
+	if s.payoutsByPayer == nil {
+		s.indexPayers()
+	}
+	return s.payoutsByPayer[payer]
+}
+
+// FindListedPayouts returns, from format 3 on, the open payouts of payer that are not funded and have one of rows.
+// rows may then be a superseded file of theirs, whose other amounts must not reach their recipients either.
+func (e *Editor) FindListedPayouts(payer uint32, rows []ledger.Output) (payouts []*Payout) {
+	if e.protocol.Format < chain.Format3 || len(rows) < 2 {
+		return nil
+	}
+	for _, id := range e.next.getPayerEntry(payer).ids {
+		payout := e.next.Payouts[id]
+		isApproved := func(row ledger.Output) bool { return payout.GetRow(row.Recipient).Amount == row.Amount }
+		if !payout.Closed && slices.ContainsFunc(rows, isApproved) {
+			payouts = append(payouts, payout)
+		}
+	}
+	return payouts
+}
+
 // CheckPlainRow rejects output, one of rowCount rows, if it equals a row of a payout that is not funded and has or had
 // payer. Format 2 also rejects every list once such a payout's rows are deleted. Format 3 ignores the payouts that
-// were closed before it, and rejects any amount in a list to a recipient of an open one: it may be a superseded amount.
+// were closed before it.
 func (e *Editor) CheckPlainRow(payer uint32, output ledger.Output, rowCount int) ledger.Outcome {
 	if e.isFormat1() {
 		return ledger.OutcomeConfirmed
 	}
-	if e.next.payoutsByPayer == nil {
-		e.next.indexPayers()
-	}
-	entry := e.next.payoutsByPayer[payer]
+	entry := e.next.getPayerEntry(payer)
 	isFormat2 := e.protocol.Format == chain.Format2
 	if isFormat2 && entry.hasDeletedRows && rowCount > 1 {
 		return ledger.OutcomeListNeedsPayout
@@ -52,9 +72,7 @@ func (e *Editor) CheckPlainRow(payer uint32, output ledger.Output, rowCount int)
 	for _, id := range entry.ids {
 		payout := e.next.Payouts[id]
 		isProtected := isFormat2 || !payout.Closed || payout.CloseSlot != 0
-		approvedAmount := payout.GetRow(output.Recipient).Amount
-		mayBeSuperseded := !isFormat2 && !payout.Closed && rowCount > 1 && approvedAmount != 0
-		if isProtected && approvedAmount == output.Amount || mayBeSuperseded {
+		if isProtected && payout.GetRow(output.Recipient).Amount == output.Amount {
 			return ledger.OutcomeNeedsPayout
 		}
 	}
