@@ -37,13 +37,14 @@ went to blocks from several builders. The guard, the restart rounds and the slot
 ## Second pass
 
 Another language model read the guard, the restart rounds, the slot check and the builders' path, and followed a message from
-the mesh to the signer. Both blocking findings lie where a proof takes something for granted: who sent a message, and that a
+the mesh to the signer. The first two findings lie where a proof takes something for granted: who sent a message, and that a
 median is honest.
 
 | finding | test | fix |
 |---|---|---|
 | **Fork.** The mesh names a sender by ID, and the replica ignored an ID for 2 s after it changed owner. The mesh lags for up to 5 s during an address lookup, and a queue for as long as a pause. An honest removed validator's horizon then counted for its successor and released a wiped validator, with 1 of 4 faulty. `second-reading.md` had dismissed this, but a removed validator need not know that it was removed. | `TestRemovedValidatorDoesNotAnswerForItsSuccessor` | Each message carries the link key that authenticated it, and the replica compares that with its roster. Signed probe replies would also do, at a pairing for each peer at every start. |
 | **Stall.** The relay rate was a median by count, and the proposer's wait for a lane was a size divided by it. 7 of 12 members with 0.1% of the stake claimed 1 bit/s, and no block followed in an hour (98 rounds, simulated time). | `TestFalseUplinkRatesOfLittleStakeDoNotStallTheBuilders` | Every time that follows from the rate is at most the longest upload, which alone ends the stall. The median is at least a rate that a third of the stake does not exceed, which keeps the block budget. |
+| **No payment executes.** A builder whose plan awaits no exit built at once in a late round, before even its own hand-off. With the only exit excluded and three different clocks, every round was late: a payment missed ten minutes of blocks (simulator seed 5449). | `TestLateRoundWithoutAnExitIncludesPayments` | Such a builder waits 0.35 s from the plan. |
 | One faulty proposer's range ends put 159,985 of 160,000 accounts in one range of the next block. From the code, full ranges then keep that split almost unchanged. | `TestEarlierBlockCannotPutAllAccountsInOneRange` | A sixth of the weight is spread evenly over the accounts. Checking the ends would not help, since valid payments from a few accounts do the same. |
 
 **The share of proposals.** Round 0 alone gives each live member its share, so faulty members get at most their own plus that of
@@ -54,10 +55,12 @@ chosen members can do so under any public order. Independent draws would let a d
 
 **Upgrades.** `TestRandomUpgradesKeepEveryCertifiedBlock` certifies blocks and roster changes in format 2, and upgrades at a random
 vote with lost messages, power losses, empty and old disks, and further changes. It has no Byzantine validator, and today's code
-stands in for the previous release.
+stands in for the previous release. 4,000 seeds pass: 2,756 changed the roster in format 2, and 1,505 decided a block of
+it that nobody had committed.
 
 **The simulator's adversaries** again vote for the block of every proposal that they can execute, deal stripes that verify and are not one
-codeword, propose two slots when the first range is empty, and withhold all shards of a round. `FuzzAddShard`
+codeword, propose two slots when the first range is empty, and withhold all shards of a round. One of 12,000 seeds then failed, for the
+reason in the table, and 10,000 pass since. `FuzzAddShard`
 replaces `FuzzVerifyShard`.
 
 Suspicions that did not hold, from the code alone:
