@@ -158,14 +158,30 @@ func (w *Watcher) buildVerdict() *Verdict {
 			verdict.Conditions[w.self] = Lagging
 		}
 	}
-	// If most members are degraded, the cause is common to all, and excluding them would only overload the rest.
-	if verdict.HasFaultyLink || 2*w.roster.SumStake(verdict.Degraded) > w.roster.TotalStake() {
-		verdict.Degraded = chain.Bitmap{}
-	}
+	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded)
 	if verdict.HasFaultyLink {
-		verdict.Unavailable = chain.Bitmap{}
+		verdict.Unavailable, verdict.Degraded = chain.Bitmap{}, chain.Bitmap{}
 	}
 	return verdict
+}
+
+// removeCommonFaults returns degraded without the members whose fault most of the stake, or over a third of their
+// layer, shares. Its cause is then probably the load, and excluding them would overload the rest.
+func removeCommonFaults(roster *chain.Roster, degraded chain.Bitmap) chain.Bitmap {
+	const minCommonCount = 5 // Fewer faults can coincide.
+	if 2*roster.SumStake(degraded) > roster.TotalStake() {
+		return chain.Bitmap{}
+	}
+	for layer := chain.LayerEntry; layer <= chain.LayerExit; layer++ {
+		var members chain.Bitmap
+		for _, id := range roster.Layer(layer) {
+			members.Set(id)
+		}
+		if count := degraded.Intersect(members).Count(); count >= minCommonCount && 3*count > members.Count() {
+			degraded = degraded.Subtract(members)
+		}
+	}
+	return degraded
 }
 
 // evaluateExchanges ends a cycle of heartbeats.
