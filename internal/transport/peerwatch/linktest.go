@@ -77,19 +77,34 @@ func (w *Watcher) advanceLinkTest(now time.Time) time.Time {
 		w.evaluatePings(now, now.Sub(dueAt) > ownStallThreshold)
 	}
 	test.previous = test.latest
-	test.latest.number++
-	test.latest.sentAt = now
+	test.latest = w.planRound(now, &test.previous, peers)
 	var pinged chain.Bitmap
-	for lane := range laneCount {
-		if test.latest.startsSample(lane) {
-			test.latest.peers[lane] = w.drawPeer(peers)
-		}
-		pinged.Set(test.latest.peers[lane])
+	for _, id := range test.latest.peers {
+		pinged.Set(id)
 	}
 	for id := range pinged.All() {
 		w.config.Links.Ping(id)
 	}
 	return now.Add(pingInterval)
+}
+
+// planRound returns the round after last. It keeps one peer that has answered last, so that drawing only dead peers
+// does not count as an outage.
+func (w *Watcher) planRound(now time.Time, last *pingRound, peers chain.Bitmap) pingRound {
+	next := pingRound{number: last.number + 1, sentAt: now, peers: last.peers}
+	for lane := range laneCount {
+		if next.startsSample(lane) {
+			next.peers[lane] = w.drawPeer(peers)
+		}
+	}
+	hasAnswered := func(id chain.ValidatorID) bool {
+		return last.number > 0 && peers.Has(id) && w.config.Links.IsPingAnswered(id, last.sentAt)
+	}
+	lane := slices.IndexFunc(last.peers[:], hasAnswered)
+	if lane >= 0 && !slices.ContainsFunc(next.peers[:], hasAnswered) {
+		next.peers[lane] = last.peers[lane]
+	}
+	return next
 }
 
 // evaluatePings finds an outage if the process has stalled, if nothing has come from the peers of the latest round, or
