@@ -274,3 +274,12 @@ func TestBudgetFollowsTheFasterOfTwoLargeBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestOneBusyAccountGetsAThirdOfTheBlock(t *testing.T) {
+	for expected, sizes := range map[int][3]int{3: {1000, 600 << 10, 1000}, 16: {3 << 20, 3 << 20, 3 << 20}} {
+		history := streamHistory{loads: []rangeLoad{{1, sizes[0]}, {2, sizes[1]}, {3, sizes[2]}}}
+		if count := history.chooseRangeCount(60, 10<<20); count != expected {
+			t.Errorf("ranges of %v bytes are followed by %d ranges, expected %d", sizes, count, expected)
+		}
+	}
+}

@@ -96,6 +96,21 @@ func (h *streamHistory) getLastBodySize() (size int) {
 	return size
 }
 
+// chooseRangeCount returns the number of ranges of a block of up to blockBytes. accountRangeCount is what the number of
+// accounts calls for.
+func (h *streamHistory) chooseRangeCount(accountRangeCount, blockBytes int) int {
+	const concentratedRangeCount = 3
+	bodySize := h.getLastBodySize()
+	limit := min(protocol.MaxRangeCount, blockBytes/(2*protocol.MaxHandoffSize))
+	for _, load := range h.loads {
+		// Ranges have equal limits, and one account, such as a payout's payer, cannot be divided among them.
+		if load.size > max(bodySize/2, bytesPerRange) {
+			limit = min(limit, concentratedRangeCount)
+		}
+	}
+	return max(1, min(max(accountRangeCount, bodySize/bytesPerRange), limit))
+}
+
 // splitAccounts returns the ends of rangeCount ranges that would have had equal sizes in the latest block, if each
 // account had also sent an equal part of a fifth of that block. Whatever a faulty proposer has made of its ranges, none
 // thus holds more than six times its share of the accounts.

@@ -117,8 +117,8 @@ func (p *planner) createPlan() *protocol.Plan {
 	plan.BlockBytes = p.streams.getBlockBudget(plan)
 
 	accountCount := p.state.GetSummary().AccountCount
-	rangeCount := max(int(accountCount)/cmp.Or(p.config.AccountsPerRange, defaultAccountsPerRange), p.streams.getLastBodySize()/bytesPerRange)
-	rangeCount = max(1, min(rangeCount, protocol.MaxRangeCount, plan.BlockBytes/(2*protocol.MaxHandoffSize)))
+	accountsPerRange := cmp.Or(p.config.AccountsPerRange, defaultAccountsPerRange)
+	rangeCount := p.streams.chooseRangeCount(int(accountCount)/accountsPerRange, plan.BlockBytes)
 	for _, builder := range p.drawBuilders(p.listBuilderCandidates(plan, participants), rangeCount-1) {
 		plan.Ranges = append(plan.Ranges, protocol.Range{Builder: builder})
 	}
