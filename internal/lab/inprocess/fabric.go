@@ -91,16 +91,19 @@ func sleepUntil(ctx context.Context, deadline time.Time) {
 }
 
 func (s *socket) Send(batch []udp.Datagram) {
-	f := s.fabric
-	sleepUntil(s.ctx, s.cpu.addBatch(f.getCost(), batch))
+	sleepUntil(s.ctx, s.cpu.addBatch(s.fabric.getCost(), batch))
+	s.fabric.deliver(s.address, batch)
+}
+
+func (f *fabric) deliver(from netip.AddrPort, batch []udp.Datagram) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, datagram := range batch {
 		f.traffic.DatagramCount++
 		f.traffic.ByteCount += len(datagram.Data)
-		if recipient := f.sockets[datagram.Address]; recipient != nil && f.isOpen(s.address, datagram.Address) {
+		if recipient := f.sockets[datagram.Address]; recipient != nil && f.isOpen(from, datagram.Address) {
 			select {
-			case recipient.arrivals <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: s.address, Data: slices.Clone(datagram.Data)}}:
+			case recipient.arrivals <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: from, Data: slices.Clone(datagram.Data)}}:
 			default:
 				f.traffic.OverflowCount++
 			}
@@ -117,7 +120,7 @@ func (f *fabric) isOpen(from, to netip.AddrPort) bool {
 }
 
 func (f *fabric) sendFromOtherPort(datagram udp.Datagram) {
-	(&socket{fabric: f, ctx: context.Background()}).Send([]udp.Datagram{datagram})
+	f.deliver(netip.AddrPort{}, []udp.Datagram{datagram})
 }
 
 func (s *socket) Close() error {
