@@ -276,7 +276,8 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 			w.stage, w.stageAt = stageRequest, gridtimer.Latest(now, w.requests.nextCycleAt)
 			break
 		}
-		if w.config.OnEvaluate != nil {
+		// Before the first heartbeat stage, peers that started at the same time may still be connecting.
+		if w.config.OnEvaluate != nil && !w.previousCycleStart.IsZero() {
 			go w.config.OnEvaluate(w.buildVerdict())
 		}
 		sinceHeartbeat := w.getSlotOffset(now.Add(-interval * heartbeatPercent / 100))
