@@ -76,7 +76,7 @@ func NewEnvelope(route Route, random io.Reader) (*Envelope, error) {
 					return nil, fmt.Errorf("onion: read filler: %w", err)
 				}
 			}
-			layer.addRecipient(rank, deriveRecipientKeys(secret, &layer.ephemeralKey, publicKey))
+			layer.addRecipient(rank, deriveRecipientKeys(secret, &layer.ephemeralKey, publicKey, route.Label))
 		}
 	}
 	return envelope, nil

@@ -75,14 +75,17 @@ type recipientKeys struct {
 	reply ReplyKey
 }
 
-func deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte) recipientKeys {
+// deriveRecipientKeys binds the reply key to label. Another recipient can seal the layer again for another slot, whose
+// replay filter would admit it.
+func deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte, label Label) recipientKeys {
 	extracted := extractLabeled(kemSuite, nil, "eae_prk", diffieHellman[:])
 	kemContext := append(append(make([]byte, 0, 2*keySize), ephemeralKey[:]...), recipientKey[:]...)
 	shared := expandLabeled(kemSuite, extracted, "shared_secret", kemContext, keySize)
 	secret := extractLabeled(hpkeSuite, shared[:], "secret", nil)
 	exporter := expandLabeled(hpkeSuite, secret, "exp", keyScheduleContext, sha256.Size)
 	pad := expandLabeled(hpkeSuite, exporter, "sec", []byte(padExportName), WrapSize)
-	return recipientKeys{Wrap(pad[:]), expandLabeled(hpkeSuite, exporter, "sec", []byte(replyExportName), keySize)}
+	replyContext := append(append(make([]byte, 0, maxInputSize), replyExportName...), label.encode()...)
+	return recipientKeys{Wrap(pad[:]), expandLabeled(hpkeSuite, exporter, "sec", replyContext, keySize)}
 }
 
 // newLayerAEAD returns the cipher of one layer, which protects one message. The key is HKDF-Extract of seed, salted

@@ -20,7 +20,7 @@ func TestKeyScheduleMatchesVectorOfRFC9180(t *testing.T) {
 	var publicKeys, secrets [1][32]byte
 	curve.X25519BaseBatch(publicKeys[:], [][32]byte{privateKey})
 	curve.X25519Batch(secrets[:], [][32]byte{privateKey}, [][32]byte{ephemeralKey})
-	keys := deriveRecipientKeys(&secrets[0], &ephemeralKey, &publicKeys[0])
+	keys := deriveRecipientKeys(&secrets[0], &ephemeralKey, &publicKeys[0], Label{Slot: 7})
 	export := func(context string) [keySize]byte {
 		return expandLabeled(hpkeSuite, [keySize]byte(exporterSecret), "sec", []byte(context), keySize)
 	}
@@ -28,14 +28,14 @@ func TestKeyScheduleMatchesVectorOfRFC9180(t *testing.T) {
 	if actual := export("TestContext"); !bytes.Equal(actual[:], expected) {
 		t.Errorf("exported %x, expected %x", actual, expected)
 	}
-	if keys.reply != export(replyExportName) {
-		t.Errorf("reply key is %x, expected the export %x", keys.reply, export(replyExportName))
+	if replyKey := export("reply\x00\x00\x00\x07\x00"); keys.reply != replyKey {
+		t.Errorf("reply key is %x, expected the export %x", keys.reply, replyKey)
 	}
 }
 
 func TestKeyDerivationDoesNotAllocate(t *testing.T) {
 	var key [keySize]byte
-	if count := testing.AllocsPerRun(10, func() { deriveRecipientKeys(&key, &key, &key) }); count > 0 {
+	if count := testing.AllocsPerRun(10, func() { deriveRecipientKeys(&key, &key, &key, Label{}) }); count > 0 {
 		t.Errorf("deriveRecipientKeys allocates %v times, expected 0", count)
 	}
 }

@@ -153,7 +153,7 @@ func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
 		plaintext := must(
 			aead.Open(nil, make([]byte, aead.NonceSize()), parcel.GetPacket()[keySize:], []byte{0, 0, 0, 77, 1}),
 		)
-		replyKey := ReplyKey(must(recipient.Export("reply", keySize)))
+		replyKey := ReplyKey(must(recipient.Export("reply\x00\x00\x00\x4d\x01", keySize)))
 		if !bytes.HasPrefix(plaintext, []byte{1, 244, 0, 120}) || replyKey != envelope.GetReplyKeys().middle[rank] {
 			t.Fatalf("rank %d: crypto/hpke opened %x, or exports another reply key", rank, plaintext)
 		}
@@ -192,7 +192,7 @@ func TestAnyAlternativesCarryARoundTripUnderKeysOfTheirOwn(t *testing.T) {
 func TestWrapOfAMissingAlternativeRevealsNoSeed(t *testing.T) {
 	envelope := must(NewEnvelope(testRoute, rand.Reader))
 	layer, zero := &envelope.layers[0], new([keySize]byte)
-	if layer.wraps[0].xor(deriveRecipientKeys(zero, &layer.ephemeralKey, zero).pad) == layer.seed {
+	if layer.wraps[0].xor(deriveRecipientKeys(zero, &layer.ephemeralKey, zero, testRoute.Label).pad) == layer.seed {
 		t.Fatal("the wrap is under a public pad")
 	}
 }
@@ -218,5 +218,23 @@ func BenchmarkUnwrap(b *testing.B) {
 func BenchmarkNewEnvelope(b *testing.B) {
 	for b.Loop() {
 		must(NewEnvelope(testRoute, rand.Reader))
+	}
+}
+
+// An alternative knows the seed, so it can seal the layer again under another label, which passes the replay filter.
+func TestLayerRewrittenForAnotherLabelHasAnotherReplyKey(t *testing.T) {
+	alternativeKey, route := generateKeyPair(), testRoute
+	route.Exit.AlternativeKeys[0] = alternativeKey.Public
+	envelope := must(NewEnvelope(route, rand.Reader))
+	inner := unwrapLayer(middleKey, route.Label, envelope.Seal(testBody)).Content
+	original, opened := unwrapLayer(exitKey, route.Label, inner), unwrapAs(1, alternativeKey, route.Label, inner)
+	for _, label := range []Label{route.Label, {Slot: route.Slot + 1, IsBatched: true}, {Slot: route.Slot}} {
+		rewritten := unwrapLayer(exitKey, label, envelope.layers[1].seal(label, opened.Instruction, opened.Content))
+		if !rewritten.IsAuthentic {
+			t.Fatalf("the layer with label %+v is not authentic", label)
+		}
+		if isEqual := rewritten.ReplyKey == original.ReplyKey; isEqual != (label == route.Label) {
+			t.Errorf("label %+v: equality with the reply key of label %+v is %t", label, route.Label, isEqual)
+		}
 	}
 }

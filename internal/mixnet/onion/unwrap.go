@@ -50,7 +50,7 @@ func (l *Layer) open(diffieHellman, recipientKey *[keySize]byte) {
 		return
 	}
 	ephemeralKey := (*[keySize]byte)(l.Packet)
-	keys := deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey)
+	keys := deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey, l.Label)
 	plaintext, err := newLayerAEAD(
 		l.Wrap.xor(keys.pad),
 		ephemeralKey,
