@@ -30,6 +30,9 @@ type budgets struct {
 // maxBudgetDelay bounds the time after which a peer that was refused tries again.
 const maxBudgetDelay = time.Second
 
+// timeoutShareBurst is the burst of one peer's share of budgets.timeouts.
+const timeoutShareBurst = 8
+
 func newBudgets() budgets {
 	return budgets{
 		initiations:   budget{interval: 10 * time.Millisecond, burst: 256},
@@ -47,7 +50,13 @@ func (m *Mesh) admitRetransmission(now instant, p *peer) bool {
 	if p.getSilence(now) > maxTimeout {
 		return m.takeBudget(now, &m.budgets.silentPeers)
 	}
-	return m.takeBudget(now, &m.budgets.timeouts)
+	// A faulty peer can cause a timeout with each acknowledgement. So half of the burst is reserved for the peers that
+	// are within their equal share of the rate.
+	timeouts, at := &m.budgets.timeouts, m.origin.Add(now)
+	if p.timeoutShare.Allow(at, timeouts.interval*time.Duration(len(m.peers)), timeoutShareBurst) {
+		return m.takeBudget(now, timeouts)
+	}
+	return timeouts.limiter.Allow(at, timeouts.interval, timeouts.burst/2)
 }
 
 // drawRetryTime is random, so that every peer gets the same share of a budget.

@@ -51,3 +51,46 @@ func TestDatagramsTo958SilentPeersHaveABoundedRate(t *testing.T) {
 		})
 	}
 }
+
+// Node 1 acknowledges something on every tick, but never a message, so node 0 has a timeout for it on every tick.
+func TestFaultyPeerCannotDelayRetransmissionsToOthers(t *testing.T) {
+	const step, stepsPerMessage, messageCount = 4 * time.Millisecond, 250, 30
+	for name, isFaulty := range map[string]bool{"control": false, "faulty": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 3, 0, func(t *testing.T, n *testNetwork) {
+				sender, dropsNext := n.nodes[0], false
+				n.setFilter(func(from, to int, data []byte) bool {
+					if from == 0 && to == 2 && len(data) > 500 && dropsNext {
+						dropsNext = false
+						return false
+					}
+					return to != 1 || !isFaulty
+				})
+				for index := range messageCount {
+					sentAt := time.Now()
+					n.mutex.Lock()
+					dropsNext = true
+					n.mutex.Unlock()
+					sender.Send(2, egress.ClassMix, true, makeMessage(index, 510))
+					for stepIndex := range stepsPerMessage {
+						if stepIndex%25 == 0 {
+							sender.Send(1, egress.ClassMix, true, makeMessage(stepIndex, 15_000))
+						}
+						if isFaulty {
+							sender.mutex.Lock()
+							sender.handleAck(sender.readClock(), sender.peersByID[1], &ackFrame{})
+							sender.mutex.Unlock()
+							sender.scheduler.Schedule(time.Now(), time.Now())
+						}
+						advanceClock(step)
+					}
+					received := n.nodes[2].getReceived()
+					if len(received) != index+1 || received[index].time.Sub(sentAt) > 500*time.Millisecond {
+						t.Fatalf("message %d lost one datagram and did not arrive within 500ms", index)
+					}
+				}
+				n.setFilter(nil)
+			})
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
 	"github.com/bilvana/mixledger/internal/transport/latency"
 )
 
@@ -56,6 +57,7 @@ type recoveryState struct {
 	rtt                    latency.Estimator
 	unansweredSince        instant // the first reliable datagram since the last acknowledgement, or never
 	nextRetransmissionTime instant
+	timeoutShare           ratelimit.Limiter
 
 	windowBytes    int
 	roundEnd       uint64 // a round trip ends when this counter is acknowledged
