@@ -39,7 +39,8 @@ func (n *Node) createTransport(linkKey chain.Key) (err error) {
 	t.phones = phonelink.NewServer(phonelink.Config{
 		PrivateKey: linkKey, NetworkID: n.genesis.ID(), ListTokenAuthorities: n.listTokenAuthorities,
 		Now:                     func() time.Time { return n.clock.ToNetwork(time.Now()) },
-		Send:                    t.sendToPhone,
+		Send:                    func(datagram udp.Datagram) { t.scheduler.SendDatagram(egress.ClassMix, datagram) },
+		SendLowPriority:         func(datagram udp.Datagram) { t.scheduler.SendDatagram(egress.ClassSync, datagram) },
 		GetSendDelay:            func() time.Duration { return t.scheduler.GetQueueDelay(egress.ClassMix) },
 		BuildHandshakeFrame:     n.buildHandshakeFrame,
 		GetHeight:               n.getHeight,
@@ -95,15 +96,6 @@ func (t *transport) Send(to chain.ValidatorID, priority replica.Priority, reliab
 		replica.PriorityRest: egress.ClassRestShard,
 	}
 	t.mesh.Send(uint16(to), classes[priority], reliable, message)
-}
-
-// sendToPhone gives the lowest priority to the responses that anybody can request.
-func (t *transport) sendToPhone(datagram udp.Datagram) {
-	class := egress.ClassMix
-	if phonelink.IsPublicResponse(datagram.Data) {
-		class = egress.ClassSync
-	}
-	t.scheduler.SendDatagram(class, datagram)
 }
 
 func (t *transport) listPhones() (phones []mix.Phone) {

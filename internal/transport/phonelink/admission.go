@@ -24,9 +24,14 @@ func (s *Server) answerRequest(received request) (dropReason string) {
 	if response == nil {
 		response, dropReason = s.answerInitiation(id, received)
 	}
-	if response != nil {
-		s.sendDatagram(received.from, slices.Concat([]byte{typeResponse}, received.data[1:handshakeHeaderSize], response))
+	if response == nil {
+		return dropReason
 	}
+	send := s.sendLowPriority
+	if s.takeResponseQuota(id) {
+		send = s.sendDatagram
+	}
+	send(received.from, slices.Concat([]byte{typeResponse}, received.data[1:handshakeHeaderSize], response))
 	return dropReason
 }
 

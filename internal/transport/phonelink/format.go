@@ -130,13 +130,13 @@ func decodeTime(data []byte) time.Time {
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(encoded[:])))
 }
 
-// IsPublicResponse reports whether a datagram that a Server sends is one that anybody can cause, without a token.
-func IsPublicResponse(data []byte) bool {
+// isPublicResponse reports whether a datagram that a Server sends is one that anybody can cause, without a token.
+func isPublicResponse(data []byte) bool {
 	return IsDatagram(data) &&
 		(data[0] == typeLookupResponse || data[0] == typeStatusResponse || data[0] == typeSourceChallenge)
 }
 
 // IsSessionDatagram reports whether a datagram that a Server sends belongs to a confirmed session.
 func IsSessionDatagram(data []byte) bool {
-	return IsDatagram(data) && data[0] != typeResponse && !IsPublicResponse(data)
+	return IsDatagram(data) && data[0] != typeResponse && !isPublicResponse(data)
 }

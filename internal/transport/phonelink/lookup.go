@@ -65,6 +65,6 @@ func (s *Server) answerLookup(lookup request) (dropReason string) {
 	}
 	chunk := transition[min(int(binary.BigEndian.Uint16(lookup.data[1+8+4:])), len(transition)):]
 	header := binary.BigEndian.AppendUint16(slices.Concat([]byte{typeLookupResponse}, lookup.data[1:lookupHeaderSize]), uint16(len(transition)))
-	s.sendDatagram(lookup.from, append(header, chunk[:min(len(chunk), lookupChunkSize)]...))
+	s.sendLowPriority(lookup.from, append(header, chunk[:min(len(chunk), lookupChunkSize)]...))
 	return ""
 }

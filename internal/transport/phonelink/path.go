@@ -29,6 +29,14 @@ func (s *Server) sendDatagram(to path, data []byte) {
 	s.config.Send(udp.Datagram{Address: to.remote, Local: to.local, Data: data})
 }
 
+func (s *Server) sendLowPriority(to path, data []byte) {
+	if s.config.SendLowPriority == nil {
+		s.sendDatagram(to, data)
+		return
+	}
+	s.config.SendLowPriority(udp.Datagram{Address: to.remote, Local: to.local, Data: data})
+}
+
 // computeCookie returns a secret for an address, so that validation needs no state.
 func (s *Server) computeCookie(kind byte, remote netip.AddrPort, context uint32) []byte {
 	address := remote.Addr().As16()
@@ -54,7 +62,7 @@ func (s *Server) checkSourceCookie(received request) bool {
 		return true
 	}
 	attemptID := received.data[1:handshakeHeaderSize]
-	s.sendDatagram(received.from, slices.Concat([]byte{typeSourceChallenge}, attemptID, cookie))
+	s.sendLowPriority(received.from, slices.Concat([]byte{typeSourceChallenge}, attemptID, cookie))
 	return false
 }
 

@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"math/rand/v2"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
 )
 
 // Invariant: an initiation may be a replay, so it changes no session and evicts no other handshake.
@@ -15,6 +17,9 @@ const (
 	PendingTimeout = 30 * time.Second
 	// responseReuseTime is how long a repeated initiation gets a copy of the response.
 	responseReuseTime = PendingTimeout / 3
+	// A token gets responseBurst responses at once and one per responseInterval at the normal priority. Further ones
+	// are not dropped, because replays would then keep the token's owner from connecting.
+	responseBurst, responseInterval = 16, 500 * time.Millisecond
 )
 
 // initiationID includes the path, so that whoever holds a response's keys has received it there.
@@ -36,10 +41,15 @@ type pendingTable struct {
 	queue        []*pendingHandshake // oldest first
 	byIndex      map[uint32]*pendingHandshake
 	byInitiation map[initiationID]*pendingHandshake
+	// responseLimiters is indexed by device key.
+	responseLimiters map[[32]byte]ratelimit.Limiter
 }
 
 func newPendingTable() pendingTable {
-	return pendingTable{byIndex: make(map[uint32]*pendingHandshake), byInitiation: make(map[initiationID]*pendingHandshake)}
+	return pendingTable{
+		byIndex: make(map[uint32]*pendingHandshake), byInitiation: make(map[initiationID]*pendingHandshake),
+		responseLimiters: make(map[[32]byte]ratelimit.Limiter),
+	}
 }
 
 func (t *pendingTable) add(handshake *pendingHandshake) {
@@ -55,6 +65,10 @@ func (t *pendingTable) find(now time.Time, index uint32) *pendingHandshake {
 
 func (t *pendingTable) removeExpired(now time.Time) {
 	for len(t.queue) > 0 && now.Sub(t.queue[0].respondedAt) >= PendingTimeout {
+		deviceKey := t.queue[0].deviceKey
+		if limiter := t.responseLimiters[deviceKey]; limiter.GetFullTime().Before(now) {
+			delete(t.responseLimiters, deviceKey)
+		}
 		t.remove(t.queue[0])
 		t.queue[0], t.queue = nil, t.queue[1:]
 	}
@@ -78,6 +92,20 @@ func (s *Server) findResponse(id initiationID) []byte {
 		return handshake.response
 	}
 	return nil
+}
+
+// takeResponseQuota reports whether the initiation id was accepted, and its token is within the rate of responses.
+func (s *Server) takeResponseQuota(id initiationID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	handshake := s.pending.byInitiation[id]
+	if handshake == nil {
+		return false
+	}
+	limiter := s.pending.responseLimiters[handshake.deviceKey]
+	isAllowed := limiter.Allow(time.Now(), responseInterval, responseBurst)
+	s.pending.responseLimiters[handshake.deviceKey] = limiter
+	return isAllowed
 }
 
 // confirmHandshake makes handshake, on which first has arrived, the channel of its device's session.

@@ -130,8 +130,46 @@ func TestBackloggedServerNeitherAnswersRequestsNorRetransmits(t *testing.T) {
 		sendDelay.Store(0)
 		time.Sleep(time.Second)
 		down := f.takeDown()
-		if !slices.ContainsFunc(down, IsSessionDatagram) || !slices.ContainsFunc(down, IsPublicResponse) {
+		if !slices.ContainsFunc(down, IsSessionDatagram) || !slices.ContainsFunc(down, isPublicResponse) {
 			f.t.Errorf("the %d datagrams after the backlog lack the frame or the response", len(down))
 		}
 	})
+}
+
+// Responses precede votes and shards in the uplink, unless they have low priority.
+func TestOneTokenCannotFillTheUplinkWithHandshakeResponses(t *testing.T) {
+	const duration, maxBitsPerSecond = 5 * time.Second, 100_000
+	for name, test := range map[string]struct {
+		interval  time.Duration
+		portCount int
+	}{
+		"control":    {time.Second, 1},
+		"one socket": {500 * time.Microsecond, 1},
+		"many ports": {5 * time.Millisecond, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				var lowPriorityCount atomic.Int64
+				f.server.config.SendLowPriority = func(udp.Datagram) { lowPriorityCount.Add(1) }
+				_, initiation := f.startHandshake()
+				requestCount := int(duration / test.interval)
+				for index := range requestCount {
+					from := netip.AddrPortFrom(otherAddress.Addr(), uint16(1+index%test.portCount))
+					f.server.HandleDatagram(udp.Datagram{Address: from, Data: initiation})
+					time.Sleep(test.interval)
+				}
+				responses := f.takeDown()
+				if rate := 8 * len(slices.Concat(responses...)) / int(duration.Seconds()); rate > maxBitsPerSecond {
+					t.Errorf("responses took %d bit/s, expected at most %d", rate, maxBitsPerSecond)
+				}
+				// The initiations may be replays, so the token's owner must still get an answer.
+				if count := len(responses) + int(lowPriorityCount.Load()); count != requestCount {
+					t.Errorf("%d of %d initiations were answered", count, requestCount)
+				}
+				if name == "control" && len(responses) != requestCount {
+					t.Errorf("%d of %d responses had the normal priority", len(responses), requestCount)
+				}
+			})
+		})
+	}
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Now func() time.Time
 	// Send transmits a datagram and owns its Data. It must not block or call the Server.
 	Send func(datagram udp.Datagram)
+	// SendLowPriority is Send for the responses that need no token or exceed a token's rate. If nil, Send is used.
+	SendLowPriority func(datagram udp.Datagram)
 	// GetSendDelay returns how long the oldest unsent datagram has waited since Send. It must not block or call the
 	// Server, and is optional.
 	GetSendDelay func() time.Duration

@@ -64,5 +64,5 @@ func (s *Server) answerStatus(received request) {
 	if s.config.GetHeight != nil {
 		binary.BigEndian.PutUint64(response[statusHeaderSize+1:], s.config.GetHeight())
 	}
-	s.sendDatagram(received.from, response)
+	s.sendLowPriority(received.from, response)
 }
