@@ -8,6 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
@@ -41,7 +42,7 @@ func (o *Office) checkFunds(ctx context.Context, action Action, id chain.Hash, a
 		return nil //nolint:nilerr // The check is optional.
 	}
 	records, err := o.Client.GetRecords(ctx, []chain.Hash{id})
-	if err != nil || len(records) > 0 {
+	if err := api.IgnoreIncomplete(err); err != nil || len(records) > 0 {
 		return err
 	}
 	format := amount.GetCurrency(o.Client.Genesis).FormatWithCode

@@ -65,8 +65,10 @@ func (o *Office) submitUntilExecuted(ctx context.Context, listPending func() ([]
 	defer ticker.Stop()
 	lastProgress, pendingCount := time.Now(), -1
 	var resubmitTime time.Time
+	var hasSubmitted, isOverdue bool
 	for {
-		pending, err := listPending()
+		pending, err := o.pollPending(ctx, listPending, isOverdue)
+		isOverdue = false
 		if err == nil && len(pending) == 0 {
 			return nil
 		}
@@ -74,13 +76,15 @@ func (o *Office) submitUntilExecuted(ctx context.Context, listPending func() ([]
 			lastProgress, pendingCount, resubmitTime = time.Now(), len(pending), time.Time{}
 		}
 		if err == nil && !time.Now().Before(resubmitTime) {
+			// A validator that forwards only a part must not get the rest again.
 			submit := o.Client.Submit
-			if !resubmitTime.IsZero() {
+			if hasSubmitted {
 				submit = o.Client.Resubmit
 			}
+			isOverdue = !resubmitTime.IsZero()
 			err = submit(ctx, limitSize(pending))
 			if err == nil {
-				resubmitTime = time.Now().Add(resubmitBlocks * interval)
+				hasSubmitted, resubmitTime = true, time.Now().Add(resubmitBlocks*interval)
 			}
 		}
 		if errors.As(err, new(signerError)) {
@@ -95,6 +99,23 @@ func (o *Office) submitUntilExecuted(ctx context.Context, listPending func() ([]
 			return errors.Join(ErrUnconfirmed, context.Cause(ctx))
 		}
 	}
+}
+
+// pollPending returns the result of listPending from one validator, or if isOverdue from each.
+func (o *Office) pollPending(
+	ctx context.Context, listPending func() ([]ledger.Transaction, error), isOverdue bool,
+) (pending []ledger.Transaction, _ error) {
+	if !isOverdue {
+		return listPending()
+	}
+	err := o.Client.AskEachValidator(ctx, func() (bool, error) {
+		latest, err := listPending()
+		if err == nil {
+			pending = latest
+		}
+		return len(pending) == 0, err
+	})
+	return pending, api.IgnoreIncomplete(err)
 }
 
 // limitSize returns the shortest prefix of transactions that reaches maxPendingBytes, or all of them.
@@ -133,18 +154,26 @@ func (o *Office) executeTransactions(ctx context.Context, stage string, transact
 	}
 	records, result := make(map[chain.Hash]system.Record), Result{WasExecuted: true}
 	isExecuted := func(id chain.Hash) bool { return records[id].Height > 0 }
+	startHeight := o.Client.GetVerifiedHeight()
 	var signersCheckedAt time.Time
+	var signersError error
 	err := o.submitUntilExecuted(ctx, func() (pending []ledger.Transaction, err error) {
 		// The signers are checked first: once they are revoked, what has not executed never will.
-		var signersError error
 		if time.Since(signersCheckedAt) >= o.Client.Genesis.Parameters.BlockInterval {
-			signersError, signersCheckedAt = o.checkSigners(ctx, transactions[0]), time.Now()
+			signersError = o.checkSigners(ctx, transactions[0])
+			if signersError != nil && !errors.As(signersError, new(signerError)) {
+				return nil, signersError
+			}
+			signersCheckedAt = time.Now()
 		}
 		getRecords := o.Client.PollRecords
 		if signersError != nil {
 			getRecords = o.Client.GetRecords
 		}
 		latest, err := getRecords(ctx, slices.DeleteFunc(slices.Clone(ids), isExecuted))
+		if errors.Is(err, api.ErrIncomplete) {
+			return nil, fmt.Errorf("%s, but it may have executed before: %s", signersError.Error(), err.Error())
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -167,6 +196,8 @@ func (o *Office) executeTransactions(ctx context.Context, stage string, transact
 		outcomes, err = record.Outcomes.Expand(rowCounts[index])
 		result.Height, result.Outcomes, hasOutcomes = max(result.Height, record.Height), append(result.Outcomes, outcomes...), hasOutcomes && record.HasOutcomes()
 	}
+	// A validator may have omitted the records in the first poll.
+	result.WasExecuted = err == nil && (result.WasExecuted || result.Height <= startHeight)
 	if !hasOutcomes {
 		result.Outcomes = nil
 	}
@@ -216,7 +247,7 @@ func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes
 			return fmt.Errorf("%v; for a new payout choose a new name, and for a correction make a new proposal "+
 				"with --api or --replaces, so that the approvers see the difference", outcome)
 		case outcome == ledger.OutcomeRepeatsEarlier && action.Kind == ledger.KindFundPayout:
-			_, objections, _ := o.collectRepeatReviews(ctx, action)
+			_, objections, _, _ := o.collectRepeatReviews(ctx, action)
 			return errors.Join(fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind)), errors.Join(objections...))
 		case outcome == ledger.OutcomeRepeatsEarlier && action.IsPayoutApproval():
 			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(ledger.KindFundPayout))
@@ -256,6 +287,7 @@ func (o *Office) PrepareKeyReplacement(ctx context.Context, account uint32, newK
 		return Action{}, err
 	}
 	enrolments, err := o.findEnrolments(ctx, []chain.Key{newKey})
+	err = api.IgnoreIncomplete(err)
 	if entry, isUsed := enrolments[newKey]; isUsed {
 		err = cmp.Or(entry.Refusal, fmt.Errorf("the request's key already belongs to account %s", ledger.FormatAccount(entry.Account)))
 	}

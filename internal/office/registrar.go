@@ -13,6 +13,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
@@ -22,7 +23,8 @@ type Enrolment struct {
 	Refusal error
 }
 
-// findEnrolments returns an entry for each key that has an account, or that was replaced in format 1.
+// findEnrolments returns an entry for each key that has an account, or that was replaced in format 1. It may return
+// entries with api.ErrIncomplete.
 func (o *Office) findEnrolments(ctx context.Context, keys []chain.Key) (map[chain.Key]Enrolment, error) {
 	owners, err := o.Client.FindAccounts(ctx, keys)
 	enrolments := make(map[chain.Key]Enrolment, len(keys))
@@ -31,7 +33,7 @@ func (o *Office) findEnrolments(ctx context.Context, keys []chain.Key) (map[chai
 	}
 	for key := range owners.Replaced {
 		if _, hasAccount := owners.Accounts[key]; !hasAccount {
-			enrolments[key] = Enrolment{Refusal: errors.New(ledger.OutcomeRetiredKey.String())}
+			enrolments[key] = Enrolment{Refusal: errors.Join(errors.New(ledger.OutcomeRetiredKey.String()), err)}
 		}
 	}
 	return enrolments, err
@@ -43,6 +45,7 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 		return nil, err
 	}
 	enrolments, err := o.findEnrolments(ctx, keys)
+	err = api.IgnoreIncomplete(err)
 	newKeys := slices.DeleteFunc(slices.Clone(keys), func(key chain.Key) bool { _, isKnown := enrolments[key]; return isKnown })
 	if err != nil || len(newKeys) == 0 {
 		return enrolments, err
@@ -64,7 +67,7 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 		return nil, err
 	}
 	opened, err := o.findEnrolments(ctx, newKeys)
-	if err != nil {
+	if api.IgnoreIncomplete(err) != nil {
 		return nil, errors.Join(ErrUnconfirmed, err)
 	}
 	for index, key := range newKeys {
@@ -72,7 +75,7 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 		if outcome := result.Outcomes[index]; outcome != ledger.OutcomeConfirmed && outcome != ledger.OutcomeDuplicateKey {
 			entry = Enrolment{Refusal: errors.New(outcome.String())}
 		} else if !isKnown {
-			return nil, ErrUnconfirmed // Every reachable validator omitted the key.
+			return nil, errors.Join(ErrUnconfirmed, err) // Every reachable validator omitted the key.
 		}
 		enrolments[key] = entry
 	}
@@ -113,7 +116,7 @@ func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applic
 		findEnrolments = o.EnrolKeys
 	}
 	enrolments, err := findEnrolments(ctx, keys)
-	if err != nil {
+	if api.IgnoreIncomplete(err) != nil {
 		return err
 	}
 	addresses := o.Client.ListLiveAddresses(enrolment.MaxAddressCount)
@@ -123,7 +126,7 @@ func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applic
 		applicant := &applicants[index]
 		entry, isKnown := enrolments[applicant.AccountKey]
 		if !isKnown {
-			entry.Refusal = errNoAccount
+			entry.Refusal = errors.Join(errNoAccount, err)
 		}
 		if applicant.Grant, applicant.Refusal = (enrolment.Grant{}), entry.Refusal; entry.Refusal != nil {
 			continue

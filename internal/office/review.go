@@ -68,13 +68,16 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	case action.Kind == ledger.KindClosePayout:
 		notes = []string{fmt.Sprintf("the ledger has no open payout %q in %v", action.PayoutName, record.Block)}
 	}
+	if errors.Is(err, api.ErrIncomplete) {
+		notes, err = append(notes, "the check for repetitions is incomplete: "+err.Error()), nil
+	}
 	return append(notes, listUnknownAccounts(action, record)...), err
 }
 
 func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]string, error) {
-	record, err := o.Client.FindEqualRecord(ctx, action.Kind, action.Outputs[0])
-	if err != nil || record == nil {
-		return nil, err
+	record, searchError := o.Client.FindEqualRecord(ctx, action.Kind, action.Outputs[0])
+	if api.IgnoreIncomplete(searchError) != nil || record == nil {
+		return nil, searchError
 	}
 	note := fmt.Sprintf("an equal %v executed in block %d (%s)",
 		action.Kind, record.Height, formatSlot(o.Client.Genesis, record.Slot))
@@ -85,7 +88,7 @@ func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]strin
 	if record.MayFollow(action.RepeatSlot, max(latest.Height, record.Height), latest.Slot) {
 		return nil, fmt.Errorf("%s; %s", note, getRepeatRemedy(action.Kind))
 	}
-	return []string{note}, nil
+	return []string{note}, searchError
 }
 
 func getRepeatRemedy(kind ledger.Kind) string {
@@ -161,22 +164,31 @@ func (o *Office) findRepeatedPayouts(ctx context.Context, action Action) (*syste
 // reviewRepeats describes the payouts that action repeats, and fails unless action.Repeats covers them. If the
 // validators disagree, their objections become notes, and the ledger decides.
 func (o *Office) reviewRepeats(ctx context.Context, action Action) ([]string, error) {
-	notes, objections, isAccepted := o.collectRepeatReviews(ctx, action)
+	notes, objections, isAccepted, err := o.collectRepeatReviews(ctx, action)
+	if api.IgnoreIncomplete(err) != nil {
+		return nil, err
+	}
 	if !isAccepted {
+		if err != nil {
+			objections = append(objections, errors.New(err.Error())) // ErrIncomplete would make the refusal a note.
+		}
 		return nil, errors.Join(objections...)
 	}
 	for _, objection := range objections {
 		notes = append(notes, fmt.Sprintf("the validators disagree, and one of them reports: %v", objection))
 	}
-	return notes, nil
+	return notes, err
 }
 
 // collectRepeatReviews returns the distinct results of all validators, and whether any has no objection.
 func (o *Office) collectRepeatReviews(
 	ctx context.Context, action Action,
-) (notes []string, objections []error, isAccepted bool) {
-	for range o.Client.SelectEachValidator {
+) (notes []string, objections []error, isAccepted bool, _ error) {
+	err := o.Client.AskEachValidator(ctx, func() (bool, error) {
 		found, err := o.queryRepeats(ctx, action)
+		if errors.Is(err, api.ErrUnavailable) {
+			return false, err
+		}
 		found = slices.DeleteFunc(found, func(note string) bool { return slices.Contains(notes, note) })
 		notes = append(notes, found...)
 		if err == nil {
@@ -184,8 +196,9 @@ func (o *Office) collectRepeatReviews(
 		} else if !slices.ContainsFunc(objections, func(other error) bool { return other.Error() == err.Error() }) {
 			objections = append(objections, err)
 		}
-	}
-	return notes, objections, isAccepted
+		return false, nil
+	})
+	return notes, objections, isAccepted, err
 }
 
 // queryRepeats is reviewRepeats on one validator's word.

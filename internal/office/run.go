@@ -183,7 +183,11 @@ func (r *payoutRunner) collectOutcomes(ctx context.Context, pending []signedRows
 	if err != nil || statement.Sent.Count <= r.statement.Sent.Count {
 		return pending, err
 	}
-	entries, err := r.Client.ListSent(ctx, r.PayerKey, statement, r.statement.Sent.Count)
+	transactions := make(map[uint64]ledger.Transaction)
+	for _, signed := range pending {
+		transactions[signed.sequence] = signed.transaction
+	}
+	entries, err := r.Client.ListSent(ctx, r.PayerKey, statement, r.statement.Sent.Count, transactions)
 	if err != nil {
 		return pending, err
 	}
@@ -197,8 +201,7 @@ func (r *payoutRunner) collectOutcomes(ctx context.Context, pending []signedRows
 		entry := entries[signed.sequence]
 		outcomes, verdict := entry.Match(signed.transaction)
 		if verdict != ledger.VerdictSame {
-			// Another run with the same payer closed the sequence number, or the validator withheld the
-			// outcomes. Sending a payout's rows again pays none of them twice.
+			// Another run with the same payer closed the sequence number. Sending the rows again pays none twice.
 			r.queue, r.hasRequeued = append(r.queue, signed.rows...), true
 			continue
 		}

@@ -118,3 +118,44 @@ func TestOldPaymentIsNoArrivalWhateverTimeTheEntryGives(t *testing.T) {
 		})
 	}
 }
+
+// The chain halts soon after an old payment, so its proof looks recent when the seller reads it.
+func TestOldPaymentIsNoArrivalInAHalt(t *testing.T) {
+	const offlineDuration = 5 * time.Minute
+	for name, skew := range map[string]time.Duration{"control": 0, "past time": -offlineDuration} {
+		t.Run(name, func(t *testing.T) {
+			phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
+				config, entry := buildPhoneConfig(n, 1), n.Validators[0]
+				seller := openSession(t, config, false)
+				waitForIncoming(n, seller, 0)
+				n.Require(seller.Client.Close())
+				n.Update(func() { entry.IsPartitioned = true })
+				time.Sleep(4 * phonenet.SlotLength)
+				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: 2}
+				contents.Outputs = []ledger.Output{{Recipient: 1, Amount: 5}}
+				seed := phonenet.GetAccountSeed(2)
+				signed := must(contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:])))
+				n.Update(func() { n.Pool.Add(must(n.State.Check(signed))) })
+				time.Sleep(2 * phonenet.SlotLength)
+				n.Update(func() { n.IsHalted = true })
+				time.Sleep(offlineDuration - 6*phonenet.SlotLength)
+
+				n.Update(func() { entry.PhoneClockSkew = skew })
+				seller = openSession(t, config, false)
+				n.WaitUntil("the seller is connected", time.Minute, func() bool {
+					return seller.Client.GetHealth().Connected
+				})
+				sale := must(seller.CreateSale(5))
+				n.Require(seller.Client.Close())
+				n.Update(func() { entry.PhoneClockSkew, entry.IsPartitioned = 0, false })
+				time.Sleep(2 * phonenet.SlotLength)
+				seller = openSession(t, config, false)
+				waitForIncoming(n, seller, 1)
+				n.Require(seller.Client.Close())
+				if arrivals := must(openSession(t, config, true).GetSale(sale.ID)).Arrivals; len(arrivals) > 0 {
+					t.Errorf("the sale has the arrivals %+v, expected none", arrivals)
+				}
+			})
+		})
+	}
+}

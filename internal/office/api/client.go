@@ -72,8 +72,11 @@ func (c *Client) GetStatement(ctx context.Context, key ed25519.PrivateKey, accou
 }
 
 // ListSent returns the account's executed transactions from index firstIndex of its history on, by sequence number,
-// proven against statement. SentEntry.Match proves their outcomes.
-func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement *ledger.Statement, firstIndex uint64) (map[uint64]ledger.SentEntry, error) {
+// proven against statement. It accepts only entries that prove their outcomes if they are one of transactions.
+func (c *Client) ListSent(
+	ctx context.Context, key ed25519.PrivateKey, statement *ledger.Statement, firstIndex uint64,
+	transactions map[uint64]ledger.Transaction,
+) (map[uint64]ledger.SentEntry, error) {
 	entries := make(map[uint64]ledger.SentEntry)
 	// One validator serves all pages, since the request for a page repeats an unverified height from the one before.
 	err := c.tryValidators(ctx, func(ctx context.Context, address string) error {
@@ -87,6 +90,11 @@ func (c *Client) ListSent(ctx context.Context, key ed25519.PrivateKey, statement
 				return fmt.Errorf("answer has no valid history page that ends at index %d", end.Count)
 			}
 			for _, entry := range answer.Page.Sent {
+				if transaction := transactions[entry.Sequence]; transaction != nil {
+					if _, verdict := entry.Match(transaction); verdict == ledger.VerdictUnknown {
+						return fmt.Errorf("answer withholds the outcomes of sequence number %d", entry.Sequence)
+					}
+				}
 				entries[entry.Sequence] = entry
 			}
 			end = answer.Page.Start

@@ -29,6 +29,8 @@ var ErrUnavailable = errors.New("no validator answered")
 // ErrNoRole reports that no listed validator knows the key.
 var ErrNoRole = errors.New("the key has no role: it was revoked, or never added; use another role key")
 
+var errBehind = errors.New("validator is behind")
+
 const (
 	responseHeaderTimeout = 20 * time.Second
 	// If the first validator's block is at most maxRecentAge block intervals old, Connect waits only
@@ -45,6 +47,7 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 type Client struct {
 	Genesis *chain.Genesis
 
+	callerKey    chain.Key
 	scheme       chain.Scheme
 	addresses    []string
 	addressIndex int
@@ -55,7 +58,7 @@ type Client struct {
 	lastSuccessIndex int
 	// lastSubmitIndex is that of the address that accepted the last submission.
 	lastSubmitIndex int
-	// isPinned is set during SelectEachValidator.
+	// isPinned is set during AskEachValidator.
 	isPinned bool
 	// rosters leads to the latest verified roster. Handshakes read it on other goroutines.
 	rosters atomic.Pointer[chain.RosterChain]
@@ -88,6 +91,7 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 		dial = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
 	}
 	client := &Client{Genesis: genesis, scheme: new(bls.Scheme), addresses: addresses}
+	client.callerKey = chain.Key(key.Public().(ed25519.PublicKey))
 	client.failureTimes = make([]time.Time, len(addresses))
 	client.rosters.Store(new(chain.NewRosterChain(genesis)))
 	client.publicTransport = &http.Transport{
@@ -118,7 +122,7 @@ func (c *Client) findLatestBlock(ctx context.Context) {
 		if claimedHeight <= previousHeight {
 			continue
 		}
-		attemptContext, cancel := context.WithTimeout(ctx, minAttemptTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, minAttemptTimeout))
 		proof, err := c.fetchProof(attemptContext, c.addresses[index], 0)
 		cancel()
 		if err == nil && proof.Header.Height > previousHeight {
@@ -133,7 +137,7 @@ func (c *Client) probeHeights(ctx context.Context) []uint64 {
 	if age.Abs() <= maxRecentAge*c.Genesis.Parameters.BlockInterval {
 		timeout = recentProbeTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, timeout))
 	defer cancel()
 	heights, request := make([]uint64, len(c.addresses)), proofRequest{RosterEpoch: c.rosters.Load().Roster.Epoch}
 	var group sync.WaitGroup
@@ -152,10 +156,13 @@ func (c *Client) probeHeights(ctx context.Context) []uint64 {
 	return heights
 }
 
+// GetVerifiedHeight returns the height of the highest block that the client has verified.
+func (c *Client) GetVerifiedHeight() uint64 { return c.highest.Height }
+
 // checkHeight refuses a block older than one that the client has verified before.
 func (c *Client) checkHeight(height uint64) error {
 	if height < c.highest.Height {
-		return fmt.Errorf("validator is at height %d, behind height %d", height, c.highest.Height)
+		return fmt.Errorf("%w: at height %d, expected at least %d", errBehind, height, c.highest.Height)
 	}
 	return nil
 }

@@ -41,21 +41,28 @@ func (c *Client) rotateValidator() {
 	}
 }
 
-// SelectEachValidator is an iterator for results whose completeness has no proof. The calls of each iteration start
-// at another address, and move on from there only if that validator fails.
-func (c *Client) SelectEachValidator(yield func() bool) {
-	firstIndex, wasPinned := c.addressIndex, c.isPinned
-	defer func() { c.addressIndex, c.isPinned = firstIndex, wasPinned }()
-	c.isPinned = true
-	for offset := range c.addresses {
-		c.addressIndex = (firstIndex + offset) % len(c.addresses)
-		if !yield() {
-			return
-		}
+// limitTimeout leaves half of the time before the deadline of ctx to the other validators.
+func (c *Client) limitTimeout(ctx context.Context, timeout time.Duration) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && len(c.addresses) > 1 {
+		return min(timeout, time.Until(deadline)/2)
 	}
+	return timeout
 }
 
-// tryValidators runs attempt against each address in turn, until one succeeds.
+// runAttempt runs attempt against the selected address.
+func (c *Client) runAttempt(ctx context.Context, timeout time.Duration, attempt attemptFunc) (isLate bool, _ error) {
+	attemptContext, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, timeout))
+	defer cancel()
+	address := c.addresses[c.addressIndex]
+	if err := attempt(attemptContext, address); err != nil {
+		c.failureTimes[c.addressIndex] = time.Now()
+		return attemptContext.Err() != nil, fmt.Errorf("%s: %w", address, err)
+	}
+	c.lastSuccessIndex = c.addressIndex
+	return false, nil
+}
+
+// tryValidators runs attempt against each address in turn, until one succeeds. Within AskEachValidator it has one.
 func (c *Client) tryValidators(ctx context.Context, attempt attemptFunc) error {
 	// On a slow link, every call of an export takes about as long as the last one.
 	timeout := min(max(minAttemptTimeout, 2*c.lastCallDuration), transferTimeout)
@@ -63,20 +70,18 @@ func (c *Client) tryValidators(ctx context.Context, attempt attemptFunc) error {
 		var failures []error
 		hasTimedOut := false
 		for range c.addresses {
-			address, start := c.addresses[c.addressIndex], time.Now()
-			attemptContext, cancel := context.WithTimeout(ctx, timeout)
-			err := attempt(attemptContext, address)
-			hasTimedOut = hasTimedOut || attemptContext.Err() != nil
-			cancel()
-			if err == nil {
-				c.recordSuccess(time.Since(start))
+			start := time.Now()
+			isLate, err := c.runAttempt(ctx, timeout, attempt)
+			switch {
+			case err == nil:
+				c.recordDuration(time.Since(start))
 				return nil
-			}
-			if ctx.Err() != nil {
+			case ctx.Err() != nil:
 				return context.Cause(ctx)
+			case c.isPinned:
+				return fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}
-			failures = append(failures, fmt.Errorf("%s: %w", address, err))
-			c.failureTimes[c.addressIndex] = time.Now()
+			failures, hasTimedOut = append(failures, err), hasTimedOut || isLate
 			c.SwitchValidator()
 		}
 		if !hasTimedOut || timeout == transferTimeout {
@@ -86,9 +91,13 @@ func (c *Client) tryValidators(ctx context.Context, attempt attemptFunc) error {
 	}
 }
 
-func (c *Client) recordSuccess(duration time.Duration) {
-	c.lastCallDuration, c.lastSuccessIndex = duration, c.addressIndex
-	if duration >= slowCallDuration && !c.isPinned {
+// recordDuration ignores a call without failover, or its validator could double the timeout with each response.
+func (c *Client) recordDuration(duration time.Duration) {
+	if c.isPinned {
+		return
+	}
+	c.lastCallDuration = duration
+	if duration >= slowCallDuration {
 		c.rotateValidator()
 	}
 }

@@ -95,7 +95,7 @@ func TestFalseHeightInAPageDoesNotHideTheHistory(t *testing.T) {
 		client := network.Connect("payer", addresses...)
 		statement, err := client.GetStatement(t.Context(), key, nil)
 		requireNoError(t, err)
-		if entries, err := client.ListSent(t.Context(), key, statement, 0); len(entries) != entryCount {
+		if entries, err := client.ListSent(t.Context(), key, statement, 0, nil); len(entries) != entryCount {
 			t.Errorf("ListSent returned %d entries and the error %v, expected %d", len(entries), err, entryCount)
 		}
 	})

@@ -89,6 +89,7 @@ type registryOpening struct {
 
 type accountOpening struct {
 	Registry  registryOpening `json:"registry"`
+	Roles     []byte          `json:"roles"`
 	Statement []byte          `json:"statement,omitempty"` // for auditors only
 }
 

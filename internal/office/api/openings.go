@@ -85,6 +85,7 @@ func (c call) openKeys(view ledgerstate.SystemView, keys []chain.Key) (keysOpeni
 
 func (c call) openAccount(view ledgerstate.SystemView, account uint32) (accountOpening, error) {
 	opening := accountOpening{Registry: registryOpening{view.AccountKeys.BuildProof(int(account)), view.Frozen}}
+	opening.Roles = view.Roles.Append(nil)
 	if statement, exists := c.state.GetStatement(account); exists && c.roles&ledger.RoleAuditor != 0 {
 		opening.Statement = statement.Encode()
 	}

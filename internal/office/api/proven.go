@@ -71,13 +71,19 @@ func callProven[Request, Opening any](
 	return block, err
 }
 
+func verifyRoles(block CertifiedBlock, encoded []byte) (ledger.RoleTable, error) {
+	roles, err := wire.Decode(encoded, ledger.ReadRoleTable)
+	if err == nil && roles.ComputeDigest() != block.commitment.Roles {
+		err = errors.New("role keys do not match the certified state")
+	}
+	return roles, err
+}
+
 // GetRoles returns the current role keys, with their proof from genesis.
 func (c *Client) GetRoles(ctx context.Context) (*ledger.RoleProof, error) {
 	var roles ledger.RoleTable
 	block, err := callProven(ctx, c, rolesMethod, struct{}{}, func(block CertifiedBlock, encoded []byte) (err error) {
-		if roles, err = wire.Decode(encoded, ledger.ReadRoleTable); err == nil && roles.ComputeDigest() != block.commitment.Roles {
-			err = errors.New("role keys do not match the certified state")
-		}
+		roles, err = verifyRoles(block, encoded)
 		return err
 	})
 	if err != nil {
@@ -89,26 +95,24 @@ func (c *Client) GetRoles(ctx context.Context) (*ledger.RoleProof, error) {
 	}, nil
 }
 
-// GetRecords returns the record of each office transaction in ids that has executed. An omission has no proof, so it
-// asks every validator for the missing ones.
+// GetRecords returns the record of each office transaction in ids that has executed. It asks each validator for the
+// missing ones, so it may return records with ErrIncomplete.
 func (c *Client) GetRecords(ctx context.Context, ids []chain.Hash) (map[chain.Hash]system.Record, error) {
 	records, missing := make(map[chain.Hash]system.Record), slices.Clone(ids)
-	for range c.SelectEachValidator {
+	err := c.AskEachValidator(ctx, func() (bool, error) {
 		found, err := c.PollRecords(ctx, missing)
-		if err != nil {
-			return nil, err
-		}
 		maps.Copy(records, found)
 		missing = slices.DeleteFunc(missing, func(id chain.Hash) bool { return records[id].Height > 0 })
-	}
-	return records, nil
+		return len(missing) == 0, err
+	})
+	return records, err
 }
 
 // PollRecords is GetRecords from one validator, which may omit any record.
 func (c *Client) PollRecords(ctx context.Context, ids []chain.Hash) (map[chain.Hash]system.Record, error) {
 	verify := func(ctx context.Context, response provenResponse[recordsOpening]) error {
 		if len(response.Opening.Records) == 0 {
-			return nil
+			return c.checkHeight(response.Anchor.Height)
 		}
 		block, err := c.verifyAnchor(ctx, response.Anchor)
 		if err != nil {
@@ -123,7 +127,9 @@ func (c *Client) PollRecords(ctx context.Context, ids []chain.Hash) (map[chain.H
 			return nil, err
 		}
 		for _, record := range response.Opening.Records {
-			records[record.ID] = record
+			if slices.Contains(chunk, record.ID) {
+				records[record.ID] = record
+			}
 		}
 	}
 	return records, nil
@@ -146,21 +152,20 @@ type KeyOwners struct {
 	Replaced map[chain.Key]bool
 }
 
-// FindAccounts looks up keys in a recent block. An omission has no proof, so it asks every validator for the keys
-// that have no account yet.
+// FindAccounts looks up keys in a recent block. It asks each validator for the keys that have no account yet, so it may
+// return owners with ErrIncomplete.
 func (c *Client) FindAccounts(ctx context.Context, keys []chain.Key) (KeyOwners, error) {
 	owners := KeyOwners{make(map[chain.Key]uint32), make(map[chain.Key]bool)}
 	missing := slices.Clone(keys)
-	for range c.SelectEachValidator {
-		if err := c.addOwners(ctx, missing, owners); err != nil {
-			return KeyOwners{}, err
-		}
+	err := c.AskEachValidator(ctx, func() (bool, error) {
+		err := c.addOwners(ctx, missing, owners)
 		missing = slices.DeleteFunc(missing, func(key chain.Key) bool {
 			_, hasAccount := owners.Accounts[key]
 			return hasAccount
 		})
-	}
-	return owners, nil
+		return len(missing) == 0, err
+	})
+	return owners, err
 }
 
 // addOwners adds to owners what one validator proves about keys.
@@ -234,8 +239,9 @@ func (c *Client) GetAccount(ctx context.Context, account uint32) (info AccountIn
 			return errors.New("response lacks the account's key")
 		}
 		info = AccountInfo{Block: block, Key: chain.Key(key), FrozenBy: registry.Frozen.FindRole(account)}
-		if len(opening.Statement) == 0 {
-			return nil
+		roles, err := verifyRoles(block, opening.Roles)
+		if err != nil || roles.FindRoles(c.callerKey)&ledger.RoleAuditor == 0 {
+			return err
 		}
 		statement, err := ledger.DecodeStatement(opening.Statement)
 		if err != nil || statement.Number != account || !statement.Verify(block.proof.Header.AccountRoot) {

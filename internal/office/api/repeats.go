@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,17 +58,20 @@ func (c *Client) IsPayoutCovered(ctx context.Context, id, knownID ledger.PayoutI
 	return callMethod(ctx, c, payoutCoveredMethod, coverageRequest{id, knownID}, nil)
 }
 
-// FindEqualRecord returns the proven record of the latest issue or redemption of output, or nil.
+// FindEqualRecord returns the proven record of the latest issue or redemption of output, or nil. It may return
+// either with ErrIncomplete.
 func (c *Client) FindEqualRecord(ctx context.Context, kind ledger.Kind, output ledger.Output) (*system.Record, error) {
-	var ids []chain.Hash
-	for range c.SelectEachValidator {
-		claimed, err := callMethod(ctx, c, equalRecordMethod, equalRecordRequest{kind, output}, nil)
-		if err != nil {
-			return nil, err
+	records := make(map[chain.Hash]system.Record)
+	err := c.AskEachValidator(ctx, func() (bool, error) {
+		// The hint has no height, so the header shows whether the validator is behind.
+		if _, err := c.GetHeader(ctx, 0); err != nil {
+			return false, err
 		}
-		ids = append(ids, claimed[:min(len(claimed), 1)]...)
-	}
-	records, err := c.GetRecords(ctx, ids)
+		claimed, hintError := callMethod(ctx, c, equalRecordMethod, equalRecordRequest{kind, output}, nil)
+		found, recordError := c.PollRecords(ctx, claimed[:min(len(claimed), 1)])
+		maps.Copy(records, found)
+		return false, errors.Join(hintError, recordError)
+	})
 	compareHeights := func(a, b system.Record) int { return cmp.Compare(a.Height, b.Height) }
 	log := slices.SortedFunc(maps.Values(records), compareHeights)
 	return system.FindEqualRecord(log, kind, system.NewSupplyTransfer(kind, output)), err
