@@ -239,6 +239,7 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
 	}
 	account.BalanceSentCount = statement.Sent.Count
+	w.updateClockOffset(packet)
 	w.advanceQueries(packet, statement, account.Balance.Time)
 	if !w.book.Synchronized {
 		w.book.Synchronize(packet, statement)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -65,6 +66,26 @@ func (c *Client) ListIncoming() []IncomingPayment {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
 	return slices.Clone(c.wallet.incoming)
+}
+
+// GetEarliestNetworkTime returns the time of a proven block plus what Config.WallClock has advanced since its proof,
+// or zero. It rests on no entry's claim, and is not ahead of the network unless that clock has been set forward.
+func (c *Client) GetEarliestNetworkTime() time.Time {
+	w := c.wallet
+	w.mutex.Lock()
+	defer w.unlock()
+	if w.account.ClockOffset == nil {
+		return time.Time{}
+	}
+	return readWallClock(w.config).Add(*w.account.ClockOffset)
+}
+
+// updateClockOffset follows a new Balance. A code, for which packet is 0, can be of any age, and lowers no offset.
+func (w *wallet) updateClockOffset(packet uint64) {
+	offset := w.account.Balance.Time.Sub(readWallClock(w.config))
+	if previous := w.account.ClockOffset; packet != 0 || previous == nil || offset > *previous {
+		w.account.ClockOffset = &offset
+	}
 }
 
 func (w *wallet) setIncomingTime(incoming *IncomingPayment) {

@@ -63,7 +63,49 @@ block with the same root has the same leaves. Before that, it can only set the v
 
 | left | why |
 |---|---|
-| A validator can omit an auditor's balance in `account`, or make a repeated command look like the first | Neither shows a false figure |
 | A carrier can finish a balance code with an answer from an unsaved block | It cannot decrypt the answer. The owner refuses it and asks again |
-| A false entry time, a halt and an offline wallet together still make an old payment an arrival | No trusted time is left |
 | A listed validator that does not respond costs 2 s per command, and up to 30 s per question to all | It may be the only honest one |
+
+## Third pass
+
+A third language model read the second pass's fixes, every office call, and the snapshot's decoder. No forged proof verified.
+
+| call | what covers its result |
+|---|---|
+| `proof`: header, live addresses, time | the roster chain; the height is at least every responsive validator's at the start |
+| `roles`; `account`: key, freeze, count; `payout`: all fields, and absence | the system root |
+| `account`: balance | the account root; the proven roles say whether it must be present |
+| `query`: statement, page, outcomes | the account root and the entry's digest; "no account" needs all validators |
+| `results`: records; `find`: accounts, replacements | the system root. **Absence has no proof** |
+| `repeated-payouts`, `payout-covered`, `equal-record` | each ID is proven. **Completeness has no proof**; the ledger checks again |
+| `blocks`, `allocation` | execution from genesis |
+| `submit` | nothing; only a proven record or entry ends the wait |
+
+The second pass asked "every" validator for the unproven results, but each question still had failover. An honest validator that was
+one second behind failed the height check, and the faulty one answered in its place. `AskEachValidator` replaces that: no failover, one
+interval to catch up, and `ErrIncomplete` if one is silent. A caller has to ignore that error explicitly, and does where the ledger checks
+the next step. Failing every such command would let one validator that is down stop enrolment.
+
+| defect | fix | test |
+|---|---|---|
+| A lagging honest validator let the faulty one hide a repeated payout | the rule | `TestFaultyValidatorDoesNotAnswerForALaggingOne` |
+| An executed proposal read as void beside a validator that was down | the rule | `TestProposalIsNotVoidWhileAValidatorHasNotAnswered` |
+| After each submission of 5 s the polls moved to the omitting validator, so no command was confirmed | An overdue poll follows the rule | `TestValidatorWithSlowSubmissionsIsStillPolled` |
+| Withheld outcomes made a run resend two rejected rows without end | Such a page is an error | `TestWithheldOutcomesNeitherStallARunNorChangeItsReport` |
+| An unrelated true record, or an omitted balance, disabled the check of funds, and the approval was rejected for good | Only requested records count; an auditor's balance is required | `TestOneValidatorDoesNotDisableTheCheckOfFunds` |
+| One silent validator used up an approver's 15 s, who then signed without a review | An attempt gets half of the remaining deadline | `TestSilentValidatorDoesNotUseUpADeadline` |
+| One forwarded transaction per block counted as progress: 12 took 2 min of simulated time, and now at most 30 s | Every resubmission moves on | `TestValidatorThatForwardsOneTransactionDoesNotPaceARun` |
+| A repeated command looked like the first | The record's height is compared with that at the start | `TestOmittedRecordDoesNotMakeARepeatedCommandTheFirst` |
+| A false entry time and a late balance code made an old payment an arrival offline | A sale starts no earlier than the last proof's time plus the phone's time since | `TestOldPaymentIsNoArrivalWithALateProof` |
+
+The suspected schedule with a halt failed its control, because exits do not answer in a halt. The late code gives the same old proof.
+The price of the fix is that a clock which was set forward hides the arrivals of sales that begin before the next direct answer.
+
+Every decoded field of a snapshot reaches a root. Snapshots with no account, or with one leaf more than the maximum, decode without a panic.
+
+| left, from reading | why |
+|---|---|
+| A carrier cannot tell a balance answer of an unsaved block | It cannot tell an exit's random bytes either. The owner verifies the code |
+| A wallet with no proof before the sale still needs an honest entry or a prompt proof to date an arrival | It has no other time |
+| 256 MiB of empty JSON elements may decode to several GiB in the office | The limit has to fit the largest block |
+| While a validator is silent, another can hide that a key was retired in format 1 | Enrolment would otherwise need all of them |

@@ -119,38 +119,51 @@ func TestOldPaymentIsNoArrivalWhateverTimeTheEntryGives(t *testing.T) {
 	}
 }
 
-// The chain halts soon after an old payment, so its proof looks recent when the seller reads it.
-func TestOldPaymentIsNoArrivalInAHalt(t *testing.T) {
-	const offlineDuration = 5 * time.Minute
-	for name, skew := range map[string]time.Duration{"control": 0, "past time": -offlineDuration} {
+// The seller's entry gives an old header and its time, and a carrier returns a balance code minutes late. The old
+// payment is then close to the block that proves it, and the offline wallet has no network time.
+func TestOldPaymentIsNoArrivalWithALateProof(t *testing.T) {
+	for name, hasPastTime := range map[string]bool{"control": false, "past time": true} {
 		t.Run(name, func(t *testing.T) {
-			phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
-				config, entry := buildPhoneConfig(n, 1), n.Validators[0]
+			phonenet.Run(t, 2, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
+				config, faulty, honest := buildPhoneConfig(n, 1), n.Validators[0], n.Validators[1]
 				seller := openSession(t, config, false)
 				waitForIncoming(n, seller, 0)
+				code := must(seller.Client.SignBalanceCode())
 				n.Require(seller.Client.Close())
-				n.Update(func() { entry.IsPartitioned = true })
-				time.Sleep(4 * phonenet.SlotLength)
-				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: 2}
-				contents.Outputs = []ledger.Output{{Recipient: 1, Amount: 5}}
-				seed := phonenet.GetAccountSeed(2)
-				signed := must(contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:])))
-				n.Update(func() { n.Pool.Add(must(n.State.Check(signed))) })
-				time.Sleep(2 * phonenet.SlotLength)
-				n.Update(func() { n.IsHalted = true })
-				time.Sleep(offlineDuration - 6*phonenet.SlotLength)
+				partitionTime := time.Now()
+				n.Update(func() { faulty.IsDead = true })
+				time.Sleep(6 * phonenet.SlotLength)
+				buyer := openSession(t, buildPhoneConfig(n, 0), false)
+				payDirectly(n, buyer, "old", ledger.Output{Recipient: 1, Amount: 5})
+				carried := must(buyer.Client.Carry(code))
+				n.WaitUntil("the balance code has a reply", 5*time.Minute, func() bool {
+					carried = must(buyer.Client.GetCarried(carried.ID))
+					return carried.ReceiptCode != ""
+				})
+				n.Require(buyer.Client.Close())
+				time.Sleep(5 * time.Minute)
 
-				n.Update(func() { entry.PhoneClockSkew = skew })
+				n.Update(func() {
+					faulty.IsDead, faulty.IsPartitioned, honest.IsDead = false, true, true
+					if hasPastTime {
+						faulty.PhoneClockSkew = time.Until(partitionTime)
+					}
+				})
 				seller = openSession(t, config, false)
 				n.WaitUntil("the seller is connected", time.Minute, func() bool {
 					return seller.Client.GetHealth().Connected
 				})
 				sale := must(seller.CreateSale(5))
 				n.Require(seller.Client.Close())
-				n.Update(func() { entry.PhoneClockSkew, entry.IsPartitioned = 0, false })
-				time.Sleep(2 * phonenet.SlotLength)
+				n.Update(func() { faulty.PhoneClockSkew, faulty.IsPartitioned, honest.IsDead = 0, false, false })
+				time.Sleep(10 * phonenet.SlotLength)
+
 				seller = openSession(t, config, false)
-				waitForIncoming(n, seller, 1)
+				n.Require(seller.Client.RequestIncoming())
+				must(seller.Client.AcceptReceiptCode(carried.ReceiptCode))
+				n.WaitUntil("the payment is read", 5*time.Minute, func() bool {
+					return len(seller.Client.ListIncoming()) == 1
+				})
 				n.Require(seller.Client.Close())
 				if arrivals := must(openSession(t, config, true).GetSale(sale.ID)).Arrivals; len(arrivals) > 0 {
 					t.Errorf("the sale has the arrivals %+v, expected none", arrivals)

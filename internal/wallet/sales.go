@@ -23,6 +23,8 @@ type saleRecord struct {
 	CreatedAt time.Time `json:"created_at"`
 	// PhoneTime is the phone's wall clock at CreatedAt.
 	PhoneTime time.Time `json:"phone_time,omitzero"`
+	// EarliestStart is Client.GetEarliestNetworkTime at CreatedAt.
+	EarliestStart time.Time `json:"earliest_start,omitzero"`
 	// Height is that of the newest block that the wallet knew at CreatedAt.
 	Height uint64 `json:"height,omitempty"`
 	// CodeDigest is set once the sale has taken a code. The sale then leaves the history with that code.
@@ -45,10 +47,11 @@ func (r saleRecord) isPaymentListed(incoming []client.IncomingPayment, carried [
 }
 
 // isOlderThan reports whether the sale began before incoming executed. Height and CreatedAt come from one entry, which
-// could make an old payment look new. So the phone's clock must agree: by the proof that the payment came with, which
-// holds offline, and by the present networkTime, if that is not zero, which holds in a halt.
+// could make an old payment look new. So the phone's clock must agree: by the last proof before the sale, by the proof
+// that the payment came with, and by the present networkTime, if that is not zero.
 func (r saleRecord) isOlderThan(incoming client.IncomingPayment, networkTime time.Time) bool {
-	if incoming.Height <= r.Height || !incoming.EarliestTime.After(r.CreatedAt) {
+	isAfterStart := incoming.EarliestTime.After(r.CreatedAt) && incoming.EarliestTime.After(r.EarliestStart)
+	if incoming.Height <= r.Height || !isAfterStart {
 		return false
 	}
 	start := networkTime.Add(-time.Since(r.PhoneTime))
@@ -132,7 +135,7 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 	now := cmp.Or(health.NetworkTime, time.Now())
 	record := saleRecord{
 		ID: created.ID, Amount: value, CreatedAt: now.UTC(), PhoneTime: time.Now().UTC(),
-		Height: max(health.Height, s.Client.GetBalance().Height),
+		Height: max(health.Height, s.Client.GetBalance().Height), EarliestStart: s.Client.GetEarliestNetworkTime(),
 	}
 	incoming, carried := s.Client.ListIncoming(), s.Client.ListCarried()
 	return s.buildSale(record), s.updateState(func(state *localState) {
