@@ -182,7 +182,8 @@ func TestValidatorThatForwardsOneTransactionDoesNotPaceARun(t *testing.T) {
 			}
 			honest.ServeHTTP(writer, request)
 		})
-		start, run := time.Now(), PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: count}
+		run := PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: count}
+		start := time.Now()
 		_, err = connectOffice(network, "payer", addresses...).RunPayout(t.Context(), run)
 		if duration := time.Since(start); err != nil || duration > 3*network.Genesis.Parameters.BlockInterval {
 			t.Errorf("the run took %v and gave the error %v, expected at most 3 block intervals", duration, err)
