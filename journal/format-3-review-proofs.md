@@ -95,6 +95,7 @@ the next step. Failing every such command would let one validator that is down s
 | An unrelated true record, or an omitted balance, disabled the check of funds, and the approval was rejected for good | Only requested records count; an auditor's balance is required | `TestOneValidatorDoesNotDisableTheCheckOfFunds` |
 | One silent validator used up an approver's 15 s, who then signed without a review | An attempt gets half of the remaining deadline | `TestSilentValidatorDoesNotUseUpADeadline` |
 | One forwarded transaction per block counted as progress: 12 took 2 min of simulated time, and now at most 30 s | Every resubmission moves on | `TestValidatorThatForwardsOneTransactionDoesNotPaceARun` |
+| A response of 12.6 MB of empty JSON elements allocated 2.4 GB, and the limit was 256 MiB | At most 3.1 million elements, which still hold 300 MB | `TestResponseOfEmptyElementsDoesNotExhaustMemory` |
 | A repeated command looked like the first | The record's height is compared with that at the start | `TestOmittedRecordDoesNotMakeARepeatedCommandTheFirst` |
 | A false entry time and a late balance code made an old payment an arrival offline | A sale starts no earlier than the last proof's time plus the phone's time since | `TestOldPaymentIsNoArrivalWithALateProof` |
 
@@ -107,5 +108,4 @@ Every decoded field of a snapshot reaches a root. Snapshots with no account, or 
 |---|---|
 | A carrier cannot tell a balance answer of an unsaved block | It cannot tell an exit's random bytes either. The owner verifies the code |
 | A wallet with no proof before the sale still needs an honest entry or a prompt proof to date an arrival | It has no other time |
-| 256 MiB of empty JSON elements may decode to several GiB in the office | The limit has to fit the largest block |
 | While a validator is silent, another can hide that a key was retired in format 1 | Enrolment would otherwise need all of them |

@@ -215,6 +215,9 @@ func postRequest(ctx context.Context, transport *http.Transport, url string, arg
 	if err != nil {
 		return err
 	}
+	if count := bytes.Count(data, []byte(",")); count > maxElementCount {
+		return fmt.Errorf("response has %d elements; the limit is %d", count, maxElementCount)
+	}
 	if response.StatusCode == http.StatusOK {
 		return json.Unmarshal(data, result)
 	}

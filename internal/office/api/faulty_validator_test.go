@@ -5,10 +5,13 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
@@ -181,6 +184,34 @@ func TestOldBlockIsNotShownToAnOfficeWithASlowClock(t *testing.T) {
 		network.AdvanceBlocks(10)
 		if header, err := network.Connect("auditor", addresses...).GetHeader(t.Context(), 0); header.Height != 11 {
 			t.Errorf("GetHeader returned height %d and the error %v, expected height 11", header.Height, err)
+		}
+	})
+}
+
+// An empty element takes 3 B in a response, and 96 B as a Block.
+func TestResponseOfEmptyElementsDoesNotExhaustMemory(t *testing.T) {
+	body := []byte("[" + strings.Repeat("{},", 4<<20) + "{}]")
+	apitest.RunInBothOrders(t, func(t *testing.T, addresses []string) {
+		network := apitest.Start(t, 2)
+		network.AdvanceBlocks(1)
+		network.ServeFaulty(func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/blocks" {
+				_, _ = writer.Write(body)
+				return
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		client := network.Connect("auditor", addresses...)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := client.GetBlocks(t.Context(), 1, func(block api.Block) error {
+			_, err := wire.Decode(block.Proof, chain.ReadBlockProof)
+			return err
+		})
+		requireNoError(t, err)
+		runtime.ReadMemStats(&after)
+		if size := after.TotalAlloc - before.TotalAlloc; size > 10*uint64(len(body)) {
+			t.Errorf("a response of %d B allocated %d B, expected at most 10 times as much", len(body), size)
 		}
 	})
 }

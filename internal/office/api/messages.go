@@ -18,6 +18,9 @@ const (
 	answerSize      = 64 << 10
 )
 
+// maxElementCount bounds the JSON values of a response, and so its decoded size. Every account may be frozen.
+const maxElementCount = ledger.MaxAccounts + 1<<20
+
 // method ties a path to its request and response types, for the server and the client alike.
 type method[Request, Response any] struct {
 	path  string
