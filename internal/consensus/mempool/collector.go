@@ -28,7 +28,8 @@ const (
 	// majorityTimeout ends the wait for half of the exits.
 	majorityTimeout = 3 * time.Second
 
-	// A hand-off is oversized above medianFactor times the median exit's, and above minOversize.
+	// A hand-off is oversized above medianFactor times the median exit's or, since most exits can be faulty, above an
+	// honest exit's limit. It is never oversized up to minOversize.
 	medianFactor, minOversize = 4, 8 << 10
 	// oversizeShare is what one oversized sender's payments may add to a block, beside an office's transactions.
 	oversizeShare = 1 << 20
@@ -154,7 +155,7 @@ func (c *Collector) ListCompleteExits() chain.Bitmap { return c.completeExits }
 // CheckTransactions returns the valid transactions that have arrived, and the size of the office's among them.
 func (c *Collector) CheckTransactions(state *ledgerstate.State) (batches []*ledgerstate.Batch, officeBytes int) {
 	var merged []entry
-	oversize := max(medianFactor*c.computeMedianSize(), minOversize)
+	oversize := max(min(medianFactor*c.computeMedianSize(), getExitShare(c.plan)), minOversize)
 	for _, id := range slices.Sorted(maps.Keys(c.senders)) {
 		if s := c.senders[id]; s.receivedSize <= oversize {
 			merged = append(merged, s.entries...)

@@ -39,6 +39,7 @@ func newCollectorHarness(t *testing.T, rangeCount int) *collectorHarness {
 		t.Fatal(err)
 	}
 	plan := &protocol.Plan{Ranges: slices.Repeat([]protocol.Range{{End: testAccountCount}}, rangeCount), Exits: chain.Bitmap{1<<testExitCount - 1}}
+	plan.BlockBytes = 10 << 20
 	h.Collector = NewCollector(plan, 0, func(reason string, count int) { h.drops[reason] += count })
 	return h
 }
@@ -136,5 +137,27 @@ func TestRetainedTransactionDoesNotKeepItsMessageAlive(t *testing.T) {
 	retained := slices.DeleteFunc(messages, func(message weak.Pointer[byte]) bool { return message.Value() == nil })
 	if count := h.buildChunk().Len(); count != 50 || len(retained) > 0 {
 		t.Errorf("%d transactions retain %d messages, expected 50 and 0", count, len(retained))
+	}
+}
+
+// Exits are counted, so most of them can be faulty and make the median hand-off as large as they like.
+func TestFaultyMajorityOfExitsCannotRaiseTheBuildersWork(t *testing.T) {
+	const faultyCount = testExitCount - 2
+	h := newCollectorHarness(t, 1)
+	h.plan.BlockBytes = 64 << 10
+	payments := h.signPayments(3000)
+	for exit := range faultyCount {
+		var forged []ledger.Transaction
+		for _, payment := range payments {
+			payment = bytes.Clone(payment)
+			payment[len(payment)-20] ^= 1 << exit
+			forged = append(forged, payment)
+		}
+		h.deliverHandoff(exit, forged)
+	}
+	h.deliverHandoff(faultyCount, payments[:10])
+	count, limit := h.buildChunk().Len(), faultyCount*(1+sliceSize/len(payments[0]))
+	if invalidCount := h.drops["invalid transaction"]; count != 10 || invalidCount > limit {
+		t.Fatalf("chunk has %d payments after %d invalid ones, expected 10 after at most %d", count, invalidCount, limit)
 	}
 }

@@ -113,6 +113,19 @@ func readPart(reader *wire.Reader) Part {
 	return p
 }
 
+// Lane tells the proposer what a builder has dealt. Shards do not show that, since their relays can forge them.
+type Lane struct {
+	Position
+	Part Part
+}
+
+// GetKind implements Message.
+func (*Lane) GetKind() Kind { return KindLane }
+
+func (l *Lane) appendTo(buffer []byte) []byte { return l.Part.Append(l.appendPosition(buffer)) }
+
+func (l *Lane) readFrom(reader *wire.Reader) { *l = Lane{readPosition(reader), readPart(reader)} }
+
 // Proposal names a round's block. Only the proposer sends it.
 type Proposal struct {
 	Position

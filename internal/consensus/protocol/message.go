@@ -40,6 +40,7 @@ const (
 	KindChunkRequest
 	KindChunk
 	KindCapacity
+	KindLane
 )
 
 // Message is a pointer to one of this package's message types.
@@ -65,6 +66,7 @@ var constructors = map[Kind]func() Message{
 	KindProbeReply:   func() Message { return new(ProbeReply) },
 	KindChunkRequest: func() Message { return new(ChunkRequest) },
 	KindCapacity:     func() Message { return new(Capacity) },
+	KindLane:         func() Message { return new(Lane) },
 	KindChunk:        func() Message { return new(Chunk) },
 }
 

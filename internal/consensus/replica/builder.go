@@ -107,6 +107,9 @@ func (b *builder) buildRange(rangeIndex int, job *rangeJob) {
 	b.addDrops("block full", omittedCount)
 	job.exits, job.collector = job.collector.ListCompleteExits(), nil
 	job.part = b.dealLane(lane, chunk.GetData())
+	if b.self != b.proposerID {
+		b.outbox.send(b.proposerID, PriorityProtected, &protocol.Lane{Position: b.position, Part: job.part})
+	}
 	b.stream.parsed[lane] = &parsedPart{part: job.part, chunk: chunk, isVerified: true}
 	if lane == 0 {
 		b.schedule.recordStageOnce(&b.schedule.stages.HandoffsIn)

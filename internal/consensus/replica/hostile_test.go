@@ -126,6 +126,10 @@ func alterMessage(random *rand.Rand, message protocol.Message) {
 			func() { m.Stripe.Lane = draw(protocol.MaxLaneCount - 1) }, func() { m.Stripe.LaneSize = draw(1 << 28) },
 			func() { m.Stripe.Index = draw(protocol.MaxStripeCount - 1) }, func() { m.Stripe.Hash[0]++ },
 			func() { m.ShardIndex = draw(255) }, func() { m.Data = make([]byte, draw(len(m.Data))) })
+	case *protocol.Lane:
+		changes = append(changes,
+			func() { m.Part.Lane = draw(protocol.MaxLaneCount - 1) }, func() { m.Part.Size = draw(1 << 28) },
+			func() { m.Part.Hashes = make([]erasure.Hash, 1+draw(3)) })
 	case *protocol.ShardRequest:
 		changes = append(changes,
 			func() { m.Held = drawIDs() }, func() { m.Stripe.Lane = draw(protocol.MaxLaneCount - 1) })

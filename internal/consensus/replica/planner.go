@@ -175,7 +175,7 @@ func (p *planner) advance() (proposal *protocol.Proposal, takenOver protocol.Ran
 		}
 		if job := p.builder.jobs[index]; job.isBuilt() {
 			p.admitPart(index, job.part)
-		} else if part, isRestored := p.shards.FindRestoredPart(index); takenOver.Has(index) {
+		} else if part, isRestored := stream.findDeclaredPart(index); takenOver.Has(index) {
 			continue
 		} else if !isRestored {
 			missing |= 1 << index

@@ -39,7 +39,9 @@ type shardRelay struct {
 	lastShardAt                time.Time
 	// nextRepairAt is zero until the relays have fallen silent.
 	nextRepairAt time.Time
-	askedPeers   chain.Bitmap
+	// repairLimit is the latest time to which new shards postpone a repair, since faulty relays can always send more.
+	repairLimit time.Time
+	askedPeers  chain.Bitmap
 }
 
 // getWaves puts the exits first, since phones wait for their execution, and the proposer, since the exits wait for its
@@ -78,7 +80,7 @@ func (s *shardRelay) handleShard(from chain.ValidatorID, shard *protocol.Shard) 
 	if receipt.IsNew && s.proposal != nil {
 		s.lastActivity = s.clock.now
 	}
-	if receipt.IsNew && !s.askedPeers.Has(from) && !s.nextRepairAt.IsZero() {
+	if receipt.IsNew && !s.askedPeers.Has(from) && !s.nextRepairAt.IsZero() && s.clock.now.Before(s.repairLimit) {
 		s.nextRepairAt = time.Time{} // The relays are still delivering.
 		s.emit(proposalProgressed)
 	}
@@ -143,13 +145,15 @@ func (s *shardRelay) requestRepair() {
 	if s.proposal == nil {
 		return
 	}
+	now, delay := s.clock.now, repairDelay+s.clock.getSlowdown()/4
 	if s.servedAt.IsZero() {
 		s.estimateUpload()
+		s.repairLimit = s.servedAt.Add(3*delay + min(slowStreamFactor*s.uploadTime, repairTimeout))
 	}
-	now, delay := s.clock.now, repairDelay+s.clock.getSlowdown()/4
 	deadline, sourceCount := s.nextRepairAt, repairSourceCount
 	if deadline.IsZero() {
-		deadline, sourceCount = gridtimer.Latest(s.lastActivity, s.servedAt).Add(delay), 1
+		deadline = gridtimer.Earliest(gridtimer.Latest(s.lastActivity, s.servedAt).Add(delay), s.repairLimit)
+		sourceCount = 1
 	}
 	missing := s.shards.ListMissingStripes(s.proposal.Parts)
 	if len(missing) == 0 || !s.clock.isDue(deadline) {
@@ -176,7 +180,8 @@ func (s *shardRelay) requestRepair() {
 	}
 }
 
-// drawSources draws from the waves that should have the block by now.
+// drawSources draws one source from the waves that should have the block by now. It draws several from all members
+// by stake, since most members can be faulty.
 func (s *shardRelay) drawSources(count int) (sources chain.Bitmap) {
 	holders := s.roster.Occupied()
 	if waves := s.getWaves(); count == 1 && waves[0].Has(s.self) {
@@ -187,8 +192,12 @@ func (s *shardRelay) drawSources(count int) (sources chain.Bitmap) {
 	holders = s.peers.removeSuspects(holders)
 	holders.Clear(s.self)
 	others := slices.Collect(holders.All())
-	for ; count > 0 && len(others) > 0; count-- {
-		sources.Set(others[s.random.IntN(len(others))])
+	for index := 0; index < count && len(others) > 0; index++ {
+		if count == 1 {
+			sources.Set(others[s.random.IntN(len(others))])
+		} else {
+			sources.Set(findStakeOwner(s.roster, holders, s.random.Uint64()))
+		}
 	}
 	if s.random.IntN(len(s.roster.Members)) < proposerRepairFanout {
 		sources.Set(s.proposerID)

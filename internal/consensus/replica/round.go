@@ -163,6 +163,9 @@ func (r *roundState) handleMessage(from chain.ValidatorID, message protocol.Roun
 		if r.admitMessage(from, message, len(message.Transactions)) {
 			r.builder.handleFragment(from, message)
 		}
+	case *protocol.Lane:
+		r.stream.handleLane(from, message.Part)
+		r.emit(contributionReceived)
 	case *protocol.ShardRequest:
 		r.handleShardRequest(from, message)
 	default:

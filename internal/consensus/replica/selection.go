@@ -40,17 +40,17 @@ func SelectProposer(directory *chain.Directory, height uint64, round tendermint.
 		eligible = roster.Occupied()
 	}
 	turn := height + uint64(round)
-	proposer := findStakeOwner(roster, turn*goldenRatio)
+	proposer := findStakeOwner(roster, roster.Occupied(), turn*goldenRatio)
 	for redraws := rand.NewPCG(turn, goldenRatio); !eligible.Has(proposer); {
-		proposer = findStakeOwner(roster, redraws.Uint64())
+		proposer = findStakeOwner(roster, roster.Occupied(), redraws.Uint64())
 	}
 	return proposer
 }
 
-// findStakeOwner returns the member that holds the stake at fraction / 2^64 of the total.
-func findStakeOwner(roster *chain.Roster, fraction uint64) (owner chain.ValidatorID) {
-	point, _ := bits.Mul64(fraction, roster.TotalStake())
-	for owner = range roster.Occupied().All() {
+// findStakeOwner returns the one of members that holds the stake at fraction / 2^64 of their total.
+func findStakeOwner(roster *chain.Roster, members chain.Bitmap, fraction uint64) (owner chain.ValidatorID) {
+	point, _ := bits.Mul64(fraction, roster.SumStake(members))
+	for owner = range members.All() {
 		stake := roster.Members[owner].Stake
 		if point < stake {
 			break

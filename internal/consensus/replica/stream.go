@@ -26,6 +26,8 @@ type streamExecutor struct {
 	*roundInfo
 	// admitted holds, on the proposer, the part of each range that it has found valid.
 	admitted [protocol.MaxRangeCount]*protocol.Part
+	// declared holds, on the proposer, the part that the builder of each range has named.
+	declared [protocol.MaxRangeCount]*protocol.Part
 	// parsed holds, by lane, the parts that await their execution.
 	parsed map[int]*parsedPart
 
@@ -44,6 +46,25 @@ func (s *streamExecutor) selectPart(rangeIndex int) (protocol.Part, bool) {
 		return s.shards.FindRestoredPart(s.getLane(rangeIndex))
 	case s.admitted[rangeIndex] != nil:
 		return *s.admitted[rangeIndex], true
+	}
+	return protocol.Part{}, false
+}
+
+// handleLane records the first valid part that the builder of a range names.
+func (s *streamExecutor) handleLane(from chain.ValidatorID, part protocol.Part) {
+	if s.plan == nil || part.Lane >= len(s.plan.Ranges) || s.shards.GetDealer(part.Lane) != from ||
+		len(part.Hashes) == 0 || !s.shards.IsValid(part) {
+		s.countDrop("invalid lane")
+	} else if s.declared[part.Lane] == nil {
+		s.declared[part.Lane] = &part
+	}
+}
+
+// findDeclaredPart returns the part that the builder of the range at index has named, and whether the relays have
+// delivered it. Any other version of the lane may be the relays' own, and omit transactions.
+func (s *streamExecutor) findDeclaredPart(rangeIndex int) (protocol.Part, bool) {
+	if part := s.declared[rangeIndex]; part != nil {
+		return *part, s.shards.HasData(*part)
 	}
 	return protocol.Part{}, false
 }

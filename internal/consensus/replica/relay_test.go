@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/dissemination"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// startWithFaultyMajority starts a network whose members from honestCount on are faulty, and have 1 unit of stake
+// where the others have 10,000.
+func startWithFaultyMajority(t *testing.T, honestCount, count, rangeCount int) (n *testNetwork, faulty chain.Bitmap) {
+	n = startNetwork(t, count, func(n *testNetwork) {
+		n.accountsPerRange = testAccountCount / rangeCount
+		for index := range honestCount {
+			n.genesis.Members[index].Stake = 10_000
+		}
+	})
+	for id := honestCount; id < count; id++ {
+		faulty.Set(chain.ValidatorID(id))
+	}
+	return n, faulty
+}
+
+// forgeLane codes data as lane of round, and passes each shard of a relay in faulty to send.
+func forgeLane(
+	round *roundState, lane int, data []byte, faulty chain.Bitmap, send func(chain.ValidatorID, *protocol.Shard),
+) {
+	stream := dissemination.NewStream(dissemination.Config{
+		Position: round.position, Proposer: round.proposerID, Plan: round.plan, GetLaneLimit: round.getLaneLimit,
+	})
+	stream.DealLane(lane, data, func(relay chain.ValidatorID, shard *protocol.Shard) {
+		if faulty.Has(relay) {
+			send(relay, shard)
+		}
+	})
+}
+
+// trickleShards makes one relay in faulty send each other validator a shard of a new stripe every 200 ms.
+func (n *testNetwork) trickleShards(faulty chain.Bitmap) {
+	for _, node := range n.nodes {
+		round := node.current.round
+		if faulty.Has(node.id) || round.proposal == nil || round.plan == nil {
+			continue
+		}
+		var senders []chain.ValidatorID
+		var shards []*protocol.Shard
+		data := binary.BigEndian.AppendUint64(make([]byte, 500), n.random.Uint64())
+		forgeLane(round, 0, data, faulty, func(relay chain.ValidatorID, shard *protocol.Shard) {
+			senders, shards = append(senders, relay), append(shards, shard)
+		})
+		index := n.random.IntN(len(shards))
+		n.sendForged(senders[index], node.id, shards[index])
+	}
+	n.scheduleEvent(n.now.Add(200*time.Millisecond), func() { n.trickleShards(faulty) })
+}
+
+// The faulty members hold under 0.1% of the stake and relay nothing, so every block needs repairs.
+func TestTrickledShardsDoNotPostponeRepairsForever(t *testing.T) {
+	for name, test := range map[string]struct {
+		count       int
+		isTrickling bool
+	}{"control": {12, false}, "trickled shards": {12, true}, "4 honest members of 60": {60, true}} {
+		t.Run(name, func(t *testing.T) {
+			n, faulty := startWithFaultyMajority(t, 4, test.count, 1)
+			n.runBlocks(1)
+			n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+				return message.GetKind() != protocol.KindShard || !faulty.Has(from)
+			}
+			if test.isTrickling {
+				n.trickleShards(faulty)
+			}
+			for range 3 {
+				for account := range testAccountCount {
+					payment := n.signPayment(account, 1)
+					n.nodes[account%4].Submit(n.now, [][]byte{payment})
+				}
+				n.runToHeight(n.getHeight()+1, 2*time.Minute)
+			}
+			n.requireExecuted()
+		})
+	}
+}
+
+// The faulty members hold under 0.1% of the stake, and are enough relays to restore a stripe. They give each proposer
+// an empty lane in the name of every builder, before the hand-off.
+func TestRelaysCannotReplaceTheLaneOfAnHonestBuilder(t *testing.T) {
+	for name, isForging := range map[string]bool{"control": false, "forged lanes": true} {
+		t.Run(name, func(t *testing.T) {
+			n, faulty := startWithFaultyMajority(t, 4, 12, 4)
+			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+				heartbeat, isHeartbeat := message.(*protocol.Heartbeat)
+				if !isForging || !isHeartbeat || heartbeat.Plan == nil || to != 11 {
+					return true
+				}
+				n.scheduleEvent(n.now.Add(2*linkDelay), func() {
+					round := n.nodes[from].current.round
+					for lane := 1; round.plan != nil && lane < len(round.plan.Ranges); lane++ {
+						chunk, _ := round.state.NewBodyBuilder(round.height).BuildChunk(round.getRangeLimit())
+						forgeLane(round, lane, chunk.GetData(), faulty, func(relay chain.ValidatorID, shard *protocol.Shard) {
+							n.sendForged(relay, from, shard)
+						})
+					}
+				})
+				return true
+			}
+			n.requireLastAccountCanPay(faulty)
+		})
+	}
+}
