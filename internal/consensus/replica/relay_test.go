@@ -52,8 +52,10 @@ func (n *testNetwork) trickleShards(faulty chain.Bitmap) {
 		forgeLane(round, 0, data, faulty, func(relay chain.ValidatorID, shard *protocol.Shard) {
 			senders, shards = append(senders, relay), append(shards, shard)
 		})
-		index := n.random.IntN(len(shards))
-		n.sendForged(senders[index], node.id, shards[index])
+		if len(shards) > 0 {
+			index := n.random.IntN(len(shards))
+			n.sendForged(senders[index], node.id, shards[index])
+		}
 	}
 	n.scheduleEvent(n.now.Add(200*time.Millisecond), func() { n.trickleShards(faulty) })
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-var upgradeSeedCount = flag.Uint64("upgrade-seeds", 15, "number of seeds of TestRandomUpgradesKeepEveryCertifiedBlock")
+var upgradeSeedCount = flag.Uint64("upgrade-seeds", 15, "number of seeds of each test of random upgrades")
 
 // upgradeRun is a network that starts in format 2.
 type upgradeRun struct {
@@ -38,6 +38,25 @@ func (u *upgradeRun) filterMessage(from, _ chain.ValidatorID, message protocol.M
 		u.precommits[vote.Vote] = signers
 	}
 	return u.random.IntN(100) >= u.lossPercent
+}
+
+// makeByzantine has validator id sign every vote of any other, send it to random peers, and claim the lowest horizon
+// of a trusted disk without a witness.
+func (u *upgradeRun) makeByzantine(id chain.ValidatorID) {
+	u.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		switch message := message.(type) {
+		case *protocol.Vote:
+			forged := u.signVote(id, message.Vote)
+			if from != id && to != id && u.filterMessage(id, to, forged) && u.random.IntN(2) == 0 {
+				u.sendForged(id, to, forged)
+			}
+		case *protocol.ProbeReply:
+			if from == id {
+				message.Horizon, message.Disk, message.Witness, message.Keys = 1, protocol.DiskTrusted, nil, nil
+			}
+		}
+		return u.filterMessage(from, to, message)
+	}
 }
 
 // permitFormat2Votes shows each guard a roster of the current format.
@@ -130,9 +149,19 @@ func (u *upgradeRun) requireCertifiedBlocks() {
 // Each seed upgrades a format 2 network at a random step of consensus, beside roster changes, lost messages and power
 // losses. In even seeds less than a third of the stake gets empty or old disks. In odd ones, up to two-thirds get
 // empty ones.
-func TestRandomUpgradesKeepEveryCertifiedBlock(t *testing.T) {
+func TestRandomUpgradesKeepEveryCertifiedBlock(t *testing.T) { runRandomUpgrades(t, false) }
+
+// The seeds are even, and one of the validators that lose their disks is also Byzantine.
+func TestRandomUpgradesWithAByzantineValidatorKeepEveryCertifiedBlock(t *testing.T) {
+	runRandomUpgrades(t, true)
+}
+
+func runRandomUpgrades(t *testing.T, hasByzantineValidator bool) {
 	changedCount, pendingCount := 0, 0
 	for seed := range *upgradeSeedCount {
+		if hasByzantineValidator {
+			seed *= 2
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			count := 4 + random.IntN(4)
@@ -150,6 +179,9 @@ func TestRandomUpgradesKeepEveryCertifiedBlock(t *testing.T) {
 				u.hasLostDisk.Set(chain.ValidatorID(id))
 			}
 			u.filter = u.filterMessage
+			if hasByzantineValidator {
+				u.makeByzantine(slices.Collect(u.hasLostDisk.All())[0])
+			}
 			for range 1 + random.IntN(6) {
 				u.submitPayments(4, 2)
 				if random.IntN(2) == 0 {
