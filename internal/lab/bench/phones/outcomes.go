@@ -151,8 +151,11 @@ func (t *outcomeTable) recordRow(index int, row client.Row, elapsedMs int64) {
 	final, rejected := row.Status == client.StatusConfirmed || row.Status == client.StatusRejected, row.Status == client.StatusRejected
 	switch {
 	case outcome.Final:
-		if final && (rejected != outcome.Rejected || row.TransactionID != outcome.TransactionID) {
+		if !final || rejected != outcome.Rejected || row.TransactionID != outcome.TransactionID {
 			t.contradictions = append(t.contradictions, fmt.Sprintf("payment %+v was final as %+v and is now %+v", t.payments[index], *outcome, row))
+		}
+		if row.Status == client.StatusUnconfirmed {
+			outcome.OverdueMs = elapsedMs
 		}
 		return
 	case final:

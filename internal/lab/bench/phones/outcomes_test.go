@@ -56,3 +56,26 @@ func TestCarriedPaymentTakesTheCarriersOutcomeAndIsComparedWithThePayers(t *test
 		}
 	}
 }
+
+func TestFinalOutcomeThatAClientWithdrawsIsRecorded(t *testing.T) {
+	for _, status := range []client.Status{client.StatusSent, client.StatusUnconfirmed} {
+		synctest.Test(t, func(t *testing.T) {
+			row := workload.Payment{Amount: 5, Sender: 1, Recipient: 2, RowCount: 1}
+			table := newOutcomeTable([]workload.Payment{row})
+			table.setLoadStart(time.Now())
+			for _, reported := range []client.Status{client.StatusConfirmed, status} {
+				time.Sleep(10 * time.Second)
+				table.recordUpdate(client.Payment{Key: "0", Rows: []client.Row{{Status: reported, TransactionID: "aa"}}})
+			}
+			result := table.buildResult(false)
+			if len(result.Contradictions) != 1 {
+				t.Errorf("%s after confirmed gives the contradictions %q, expected one", status, result.Contradictions)
+			}
+			payment := result.Outcomes[0].Describe(row, "4g")
+			isReportedLater := payment.UnconfirmedMs != nil && *payment.UnconfirmedMs > *payment.FinalMs
+			if isReportedLater != (status == client.StatusUnconfirmed) {
+				t.Errorf("%s after confirmed gives the outcome %+v", status, result.Outcomes[0])
+			}
+		})
+	}
+}

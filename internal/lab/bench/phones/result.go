@@ -51,7 +51,8 @@ type Outcome struct {
 	// Final is set once the phone has verified the outcome, LatencyMs after the scheduled arrival.
 	Final, Rejected bool
 	LatencyMs       int64
-	// OverdueMs is the time from the arrival to the first report of a missed deadline, or 0.
+	// OverdueMs is the time from the arrival to the first report of a missed deadline, or 0. A report
+	// that follows the final outcome replaces it.
 	OverdueMs int64
 	// AcceptedMs is the time from the arrival until the worker offered the payment, and SignedMs until it was signed.
 	AcceptedMs, SignedMs int64
