@@ -73,6 +73,10 @@ func checkBacklog(r *evidence, report *Report) {
 			}
 		}
 	}
+	if windowCount == 0 {
+		report.addNotef("backlog: NOT CHECKED, since no %d consecutive blocks were free of faults", backlogWindowBlocks)
+		return
+	}
 	report.addNotef("backlog: of %d runs of %d blocks, phones waited in %d (at least %.0f%% full) and a backlog had to shrink in %d",
 		windowCount, backlogWindowBlocks, waitingCount, 100*lowestFullness, drainingCount)
 }
