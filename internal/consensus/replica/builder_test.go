@@ -162,8 +162,12 @@ func TestForgedShardsOfManyRelaysDelayOnlyOneBlock(t *testing.T) {
 			}
 			for blockIndex := range 4 {
 				proposer, requestsBefore := n.getProposer().id, n.sentCounts[protocol.KindShardRequest]
+				// A proposer that forges the shards that it deals has no block, so another relay replaces it.
+				forgers := slices.DeleteFunc([]chain.ValidatorID{0, 1, 2, 3, 4, 5}, func(id chain.ValidatorID) bool {
+					return id == proposer
+				})[:5]
 				n.forgeShards(func(from, to chain.ValidatorID) bool {
-					return from < 5 && from != proposer && (to == victim || !hasOneVictim)
+					return slices.Contains(forgers, from) && (to == victim || !hasOneVictim)
 				})
 				for account := range 10 {
 					n.nodes[account%validatorCount].Submit(n.now, [][]byte{n.signPayment(account, ledger.MaxRows)})

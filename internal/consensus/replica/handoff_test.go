@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/mempool"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -108,22 +109,36 @@ func TestExitsThatFinishEarlyDoNotCutOffTheOthers(t *testing.T) {
 	n.requireExecuted()
 }
 
+// Every heartbeat to one exit states a delay of 0, ends its hold and takes over all ranges.
 func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
-	n := startNetwork(t, 15)
-	n.runBlocks(1)
-	exits, earliest := n.listOtherExits(1), n.getSlotTime(n.genesis.Parameters.HandoffOffset)
-	var sentAt time.Time
-	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
-		fragment, isHandoff := message.(*protocol.Handoff)
-		isAnnouncement := isHandoff && fragment.IsSupplement && len(fragment.Transactions) == 0
-		if from == exits[0] && isHandoff && !isAnnouncement && sentAt.IsZero() {
-			sentAt = n.now
+	for drainTime, minDelay := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: mempool.MaxStragglerDelay} {
+		n := startNetwork(t, 15)
+		n.runBlocks(1)
+		exits, earliest := n.listOtherExits(1), n.getSlotTime(n.genesis.Parameters.HandoffOffset+minDelay)
+		n.setHandoffOffsets(exits, drainTime)
+		var sentAt time.Time
+		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+			switch message := message.(type) {
+			case *protocol.Heartbeat:
+				if to == exits[0] {
+					forged := *message
+					forged.HandoffDelay, forged.EndsHold, forged.TakenOver = 0, true, ^protocol.RangeSet(0)
+					n.sendForged(from, to, &forged)
+					return false
+				}
+			case *protocol.Handoff:
+				isAnnouncement := message.IsSupplement && len(message.Transactions) == 0
+				if from == exits[0] && !isAnnouncement && sentAt.IsZero() {
+					sentAt = n.now
+				}
+			}
+			return true
 		}
-		return true
-	}
-	n.runBlocks(1)
-	if delay := sentAt.Sub(earliest); delay < 0 || delay > 200*time.Millisecond {
-		t.Errorf("with a plan that precedes the slot the hand-off came %v after the hand-off offset, expected 0 to 200 ms", delay)
+		n.runBlocks(1)
+		if delay := sentAt.Sub(earliest); delay < 0 || delay > 200*time.Millisecond {
+			t.Errorf("drain time %v: the hand-off came %v after the offset plus %v, expected 0 to 200 ms",
+				drainTime, delay, minDelay)
+		}
 	}
 }
 

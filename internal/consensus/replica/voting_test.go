@@ -161,6 +161,7 @@ func TestInvalidProposalCostsOneRound(t *testing.T) {
 		"actions":  func(p *protocol.Proposal) { p.Parts[1] = protocol.Part{Lane: 1, Size: 1, Data: []byte{255}} },
 		"lane":     func(p *protocol.Proposal) { p.Parts[0].Lane++ },
 		"size":     func(p *protocol.Proposal) { p.Parts[0].Size, p.Parts[0].Hashes = 1<<28, make([]erasure.Hash, 1) },
+		"slot":     func(p *protocol.Proposal) { p.Slot += 1000 },
 		"no parts": func(p *protocol.Proposal) { p.Parts = nil },
 	} {
 		// The smaller block travels in the proposal.

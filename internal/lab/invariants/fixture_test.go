@@ -97,6 +97,14 @@ func buildFixture() *fixture {
 	return f
 }
 
+// lowerLastTotalStake changes the last block's certificate to 3 of 4 on every disk.
+func (f *fixture) lowerLastTotalStake(rosterEpoch uint32) {
+	for index := len(f.commits) - 6; index < len(f.commits); index++ {
+		commit := &f.commits[index]
+		commit.SignedStake, commit.TotalStake, commit.RosterEpoch = 3, 4, rosterEpoch
+	}
+}
+
 func (f *fixture) addBlock(committedMs int64, payments []record.Payment) {
 	height := uint64(len(f.blocks) + 1)
 	f.blocks = append(f.blocks, blockTime{height, committedMs})

@@ -65,6 +65,8 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 		}, []Rule{RuleFork}},
 		{"exactly two-thirds", func(f *fixture) { f.commits[3].SignedStake = 4 }, []Rule{RuleNoQuorum}},
 		{"understated total stake", func(f *fixture) { f.commits[3].SignedStake, f.commits[3].TotalStake = 3, 4 }, []Rule{RuleNoQuorum}},
+		{"total stake understated on every disk", func(f *fixture) { f.lowerLastTotalStake(0) }, []Rule{RuleNoQuorum}},
+		{"total stake of a new roster", func(f *fixture) { f.lowerLastTotalStake(1) }, nil},
 		{"block on no disk", func(f *fixture) { f.commits = f.commits[:len(f.commits)-6] }, []Rule{RuleUnsavedBlock}},
 		{"outcome lost from the ledger", func(f *fixture) { f.ledger = slices.Delete(f.ledger, f.findRejected(), f.findRejected()+1) }, []Rule{RuleLostOutcome}},
 		{"rejection shown as confirmed", func(f *fixture) { f.payments[f.findRejected()].Status = record.StatusConfirmed }, []Rule{RuleDuplicate, RuleFalseOutcome}},

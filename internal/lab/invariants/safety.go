@@ -13,16 +13,20 @@ const clockToleranceMs = 1000
 // checkCommits checks promise 1. A reverted block appears as a fork, since commits also lists earlier disks.
 func checkCommits(r *evidence, report *Report) {
 	firstCommits, validators := map[uint64]record.Commit{}, map[int]bool{}
+	totalStakes := map[uint32]uint64{} // by roster epoch
 	var lastHeight uint64
 	for _, c := range r.Commits {
 		first, found := firstCommits[c.Height]
 		if !found {
 			first, firstCommits[c.Height] = c, c
 		}
-		// A roster change may alter the total between two heights.
-		if c.TotalStake != first.TotalStake || !isQuorum(c.SignedStake, c.TotalStake) {
+		totalStake, found := totalStakes[first.RosterEpoch]
+		if !found {
+			totalStake, totalStakes[first.RosterEpoch] = c.TotalStake, c.TotalStake
+		}
+		if c.TotalStake != totalStake || !isQuorum(c.SignedStake, c.TotalStake) {
 			report.addViolationf(RuleNoQuorum, "validator %d stores height %d with stake %d of %d, expected over two-thirds of %d",
-				c.Validator, c.Height, c.SignedStake, c.TotalStake, first.TotalStake)
+				c.Validator, c.Height, c.SignedStake, c.TotalStake, totalStake)
 		}
 		if first.Hash != c.Hash {
 			report.addViolationf(RuleFork, "height %d is %s on validator %d and %s on validator %d", c.Height, first.Hash, first.Validator, c.Hash, c.Validator)

@@ -190,6 +190,24 @@ func TestDrainTimeFollowsTheArrivalsUpToItsLimit(t *testing.T) {
 	}
 }
 
+// Without probes, a sample is at most 10.5 mean delays, whatever delay the sender chooses.
+func TestFirstSlotSetsTheDrainTime(t *testing.T) {
+	for lateness, expected := range map[time.Duration]time.Duration{
+		-200 * millisecond: 1300 * millisecond, 0: 1500 * millisecond, time.Second: 1550 * millisecond,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			setDelay := func(parameters *chain.Parameters) { parameters.MeanHopDelay = 100 * millisecond }
+			network := startNetwork(t, 3, chain.ScheduleSlotted, setDelay)
+			network.advanceTo(19 * time.Second)
+			envelope := network.buildEnvelope(2, middleID, exitID)
+			envelope.Route.EntryDelay += lateness
+			network.connectPhone(entryID).sendEnvelope(message.UplinkPayload, envelope, coverBody)
+			network.advanceTo(29 * time.Second)
+			expectNear(t, "drain time", network.getMixer(exitID).GetDrainTime(), expected)
+		})
+	}
+}
+
 func TestFloodOfOneEntryRaisesTheDrainTimeByLessThanHalfASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, source := startProbingNetwork(t, 24), route.NewSource()

@@ -160,6 +160,25 @@ func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
 	}
 }
 
+func TestLayerOfAStandardHPKESenderOpens(t *testing.T) {
+	publicKey := must(hpke.NewDHKEMPublicKey(must(ecdh.X25519().NewPublicKey(middleKey.Public[:]))))
+	info := []byte("mixledger/onion/3")
+	ephemeralKey, sender, err := hpke.NewSender(publicKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info)
+	if err != nil {
+		t.Fatal(err)
+	}
+	seed := must(sender.Export("wrap", WrapSize)) // The first recipient's wrap is zero.
+	aead := must(chacha20poly1305.New(must(hkdf.Extract(sha256.New, seed, ephemeralKey))))
+	plaintext := slices.Concat([]byte{1, 244, 0, 120}, testBody)
+	packet := aead.Seal(ephemeralKey, make([]byte, aead.NonceSize()), plaintext, []byte{0, 0, 0, 77, 1})
+	layer := &Layer{Label: testRoute.Label, Packet: packet}
+	UnwrapBatch(middleKey, []*Layer{layer})
+	replyKey := ReplyKey(must(sender.Export("reply\x00\x00\x00\x4d\x01", keySize)))
+	if !bytes.Equal(layer.Content, testBody) || layer.ReplyKey != replyKey {
+		t.Fatalf("a layer of crypto/hpke unwrapped to %+v", layer)
+	}
+}
+
 func TestAnyAlternativesCarryARoundTripUnderKeysOfTheirOwn(t *testing.T) {
 	middles := [recipientCount]*KeyPair{middleKey, generateKeyPair(), generateKeyPair()}
 	exits := [recipientCount]*KeyPair{exitKey, generateKeyPair(), generateKeyPair()}

@@ -130,18 +130,33 @@ func TestOneLinkCarriesAllOnionsOfAnEntry(t *testing.T) {
 	})
 }
 
-// A faulty peer can fill the uplink with bulk traffic by requesting repairs.
-// One peer's repair requests can fill the uplink.
-func TestRepliesPrecedeABacklogOfRepairs(t *testing.T) {
+// requireReplyDelay queues shardCount shards of class, of which 600 take 1 s, and then one reply. The reply must arrive
+// within 200 ms after minDelay.
+func requireReplyDelay(t *testing.T, class egress.Class, shardCount int, minDelay time.Duration) {
 	runNetwork(t, 3, 0, func(t *testing.T, n *testNetwork) {
 		start := time.Now()
-		for range 1000 {
-			n.nodes[0].Send(2, egress.ClassRestShard, false, makeMessage(0, 4000))
+		for range shardCount {
+			n.nodes[0].Send(2, class, false, makeMessage(0, 4000))
 		}
 		n.nodes[0].SendWithParity(1, egress.ClassReply, makeMessage(1, 5000))
 		advanceClock(3 * time.Second)
-		if received := n.nodes[1].getReceived(); len(received) != 1 || received[0].time.Sub(start) > 200*time.Millisecond {
-			t.Fatalf("%d replies arrived, expected 1 within 200 ms", len(received))
+		received := n.nodes[1].getReceived()
+		if len(received) != 1 {
+			t.Fatalf("class %d: %d replies arrived, expected 1", class, len(received))
+		}
+		if delay := received[0].time.Sub(start); delay < minDelay || delay > minDelay+200*time.Millisecond {
+			t.Errorf("class %d: the reply arrived after %v, expected %v to 200 ms more", class, delay, minDelay)
 		}
 	})
+}
+
+// A faulty peer can fill the uplink by requesting repairs.
+func TestRepliesPrecedeABacklogOfRepairs(t *testing.T) {
+	requireReplyDelay(t, egress.ClassRestShard, 1000, 0)
+}
+
+func TestRepliesFollowTheShardsOfAQuorum(t *testing.T) {
+	for _, class := range []egress.Class{egress.ClassBulk, egress.ClassExitShard, egress.ClassQuorumShard} {
+		requireReplyDelay(t, class, 180, 280*time.Millisecond)
+	}
 }

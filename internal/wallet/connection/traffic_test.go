@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
@@ -100,6 +102,30 @@ func TestLinkBudget(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEachSlotHasOneFramePerPathAndProbe(t *testing.T) {
+	adjust := func(parameters *chain.Parameters) {
+		useShortDelays(parameters)
+		parameters.RedundantPaths = 1
+	}
+	runNetwork(t, 1, adjust, func(n *testNetwork) {
+		phone, mixer := n.connectPhone(0, lossless), n.Validators[0].Mixer
+		n.AdvanceToOffset(8 * time.Second)
+		for slot := range route.MaxProbeInterval {
+			phone.sendRequest()
+			expectedCount := mixer.GetStatistics().PayloadFrames + 2
+			phone.mutex.Lock()
+			if phone.schedule.next.hasProbe {
+				expectedCount++
+			}
+			phone.mutex.Unlock()
+			time.Sleep(slotLength)
+			if count := mixer.GetStatistics().PayloadFrames; count != expectedCount {
+				n.t.Fatalf("slot %d: the entry has received %d payload frames, expected %d", slot, count, expectedCount)
+			}
+		}
+	})
 }
 
 // A slot needs three wake-ups: to build the envelope, to prepare the contents and to send. Loops add a sixth of one.

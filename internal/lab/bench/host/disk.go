@@ -101,6 +101,7 @@ func (r *diskReader) readCommits(validator *devnet.Validator) (commits []record.
 		commits = append(commits, record.Commit{
 			Validator: validator.Index, Height: block.Height, Hash: proof.Header.Hash().String(),
 			SignedStake: verify.(func() uint64)(), TotalStake: block.signingRoster.TotalStake(),
+			RosterEpoch: block.signingRoster.Epoch,
 		})
 		return nil
 	})

@@ -114,6 +114,8 @@ type Commit struct {
 	// SignedStake is 0 if the certificate's signature is invalid.
 	SignedStake uint64 `json:"signed_stake"`
 	TotalStake  uint64 `json:"total_stake"`
+	// RosterEpoch identifies the roster that signed the block.
+	RosterEpoch uint32 `json:"roster_epoch,omitempty"`
 }
 
 // Sample is one reading of a validator's resource use. Counters are cumulative over restarts.

@@ -15,7 +15,7 @@ func TestLinesHaveTheDocumentedForm(t *testing.T) {
 			Sender: 4, Link: "3g", Recipient: 9, Amount: 250, OfferedMs: 1200, Status: StatusUnconfirmed,
 		},
 		`{"height":12,"proposed_ms":9400,"tx":"ab","sender":4,"outputs":[[9,250,"confirmed"]]}`: Transaction{12, 9400, "ab", 4, []Output{{9, 250, StatusConfirmed}}},
-		`{"validator":3,"height":12,"hash":"cd","signed_stake":171,"total_stake":240}`:          Commit{3, 12, "cd", 171, 240},
+		`{"validator":3,"height":12,"hash":"cd","signed_stake":171,"total_stake":240}`:          Commit{3, 12, "cd", 171, 240, 0},
 	} {
 		if line, err := json.Marshal(value); err != nil || string(line) != expected {
 			t.Errorf("line is %s, %v; expected %s", line, err, expected)
@@ -25,7 +25,7 @@ func TestLinesHaveTheDocumentedForm(t *testing.T) {
 
 func encodePartial(t testing.TB) []byte {
 	path := filepath.Join(t.TempDir(), "partial")
-	if err := WritePartial(path, []Commit{{3, 12, "cd", 171, 240}}); err != nil {
+	if err := WritePartial(path, []Commit{{3, 12, "cd", 171, 240, 0}}); err != nil {
 		t.Fatal(err)
 	}
 	data, err := os.ReadFile(path)
