@@ -1,0 +1,194 @@
+package client
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// checkLiveness ends the faults and runs one device at a time, because copies share a device key and so a session.
+func (m *walletModel) checkLiveness() {
+	m.offlineUntil, m.losePacketsUntil, m.haltUntil = time.Time{}, time.Time{}, time.Time{}
+	m.n.Update(func() { m.loseRepliesUntil = time.Time{} })
+	for _, device := range m.devices {
+		if m.runLocked(func() { device.store.failCountdown = 0 }); device != m.current {
+			m.closeDevice(device)
+		}
+	}
+	m.waitForFinalStatuses(m.current)
+	for _, device := range m.devices {
+		if !device.isRetired && device != m.current {
+			m.waitForFinalStatuses(device)
+		}
+	}
+}
+
+// waitForFinalStatuses gives each open code, delayed payment and held row of device a user action, and closes device afterwards.
+func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
+	m.ensureOpen(device)
+	defer m.closeDevice(device)
+	for start := time.Now(); ; m.advanceTime(slotLength) {
+		var open []string
+		for index, payment := range device.ListPayments() {
+			if payment.Status.IsFinal() {
+				continue
+			}
+			open = append(open, fmt.Sprintf("device %d: %s is %s, cancel requested %v", device.id, payment.Key, payment.Status, payment.CancelRequested))
+			switch {
+			case hasHeldRow(payment):
+				_, _ = device.ResolveHeld(payment.Key, false)
+			case payment.LeavesAt.IsZero() && (payment.Code == "" && !payment.NeedsCode || payment.IsSentDirectly || payment.CancelRequested):
+			case index%2 == 0 || !payment.LeavesAt.IsZero():
+				m.runLocked(func() { m.logf("  device %d SendDirectly %s", device.id, payment.Key) })
+				_, _ = device.SendDirectly(payment.Key)
+			default:
+				m.runLocked(func() { m.logf("  device %d Cancel %s", device.id, payment.Key) })
+				_, _ = device.Cancel(payment.Key)
+			}
+		}
+		executed := m.n.ListExecuted(0)
+		for _, carried := range m.seller.ListCarried() {
+			// A void code stays unconfirmed, as documented.
+			if !carried.Status.IsFinal() && slices.ContainsFunc(executed, func(t ledger.ExecutedTransaction) bool { return t.ID.String() == carried.ID }) {
+				open = append(open, fmt.Sprintf("seller: executed code %s is %s", carried.ID, carried.Status))
+			}
+		}
+		if len(open) == 0 {
+			return
+		}
+		if time.Since(start) > livenessTimeout {
+			m.runLocked(func() {
+				m.findings["liveness/"+strings.Trim(strings.Fields(open[0])[0], ":")] = strings.Join(open, "; ")
+			})
+			return
+		}
+	}
+}
+
+func (m *walletModel) findOrder(key string) *modelOrder {
+	return m.orders[slices.IndexFunc(m.orders, func(order *modelOrder) bool { return order.Key == key })]
+}
+
+// ensureOpen reopens a device that is closed or whose store has failed.
+func (m *walletModel) ensureOpen(device *modelDevice) {
+	if !device.isOpen || readWallet(device.testPhone, func(w *wallet) bool { return w.failure != nil }) {
+		m.openDevice(device)
+	}
+}
+
+// rowExecution is a row's outcome in one transaction.
+type rowExecution struct {
+	sequence uint64
+	outcome  ledger.Outcome
+}
+
+// classifyViolation returns class, unless the user asked for the row again where no bounded ledger can recognise it:
+// by resolving a held order, or by entering an order anew more than ledger.OrderSpan sequence numbers after it executed.
+func classifyViolation(class string, order *modelOrder, executions []rowExecution) string {
+	first := executions[0]
+	isUnrecognised := func(later rowExecution) bool {
+		return later.outcome != ledger.OutcomePaidBefore && later.outcome != ledger.OutcomeRejectedBefore &&
+			(later.outcome != ledger.OutcomeCancelled || first.outcome != ledger.OutcomeCancelled)
+	}
+	index := slices.IndexFunc(executions[1:], isUnrecognised)
+	switch {
+	case index < 0 || executions[1+index].sequence <= first.sequence+ledger.OrderSpan:
+		return class
+	case order.repeatCount > 0:
+		return "documented/user-paid-held-order"
+	case order.entryCount > 1:
+		return "documented/entered-again-after-order-span"
+	}
+	return class
+}
+
+// isPaidTooOften reports what no documented exception allows: two payments within ledger.OrderSpan, or more payments
+// than the user asked for. classifyViolation examines only the first repetition.
+func isPaidTooOften(order *modelOrder, executions []rowExecution) bool {
+	var sequences []uint64
+	for _, execution := range executions {
+		if execution.outcome == ledger.OutcomeConfirmed {
+			sequences = append(sequences, execution.sequence)
+		}
+	}
+	slices.Sort(sequences)
+	for index := 1; index < len(sequences); index++ {
+		if sequences[index]-sequences[index-1] <= ledger.OrderSpan {
+			return true
+		}
+	}
+	return len(sequences) > order.entryCount+order.repeatCount
+}
+
+// checkSafety delivers every transaction that any device has stored, and then compares all reports with the ledger.
+func (m *walletModel) checkSafety() {
+	for _, device := range m.devices {
+		m.closeDevice(device)
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.signings)) {
+		if batch, err := m.n.State.Check(m.signings[id].signed); err == nil {
+			m.n.Update(func() { m.n.Pool.Add(batch) })
+		}
+	}
+	m.logf("every stored transaction is delivered")
+	m.advanceTime(2 * slotLength)
+	executions, outcomes := map[rowID][]rowExecution{}, map[string]ledger.Outcome{}
+	for _, transaction := range m.n.ListExecuted(0) {
+		signing := m.signings[transaction.ID.String()]
+		if signing == nil {
+			m.findings["unstored-transaction"] = fmt.Sprint("sequence ", transaction.Sequence)
+			continue
+		}
+		m.logf("ledger: sequence %d, %d rows from %v, device %d", transaction.Sequence, len(signing.rows), signing.rows[0], signing.device.id)
+		for offset, id := range signing.rows {
+			outcomes[fmt.Sprint(transaction.ID, " ", id)] = transaction.Outcomes[offset]
+			executions[id] = append(executions[id], rowExecution{transaction.Sequence, transaction.Outcomes[offset]})
+		}
+	}
+	paidCounts := map[rowID]int{}
+	for id, rowExecutions := range executions {
+		for _, execution := range rowExecutions {
+			if execution.outcome == ledger.OutcomeConfirmed {
+				paidCounts[id]++
+			}
+		}
+		if isPaidTooOften(m.findOrder(id.key), rowExecutions) {
+			m.findings["double-payment"] = fmt.Sprintf("row %v executed as %v", id, rowExecutions)
+		} else if paidCounts[id] > 1 {
+			m.findings[classifyViolation("double-payment", m.findOrder(id.key), rowExecutions)] = fmt.Sprintf("row %v executed as %v", id, rowExecutions)
+		}
+	}
+	for _, final := range m.finals {
+		description := fmt.Sprintf("device %d reported row %v as %s, and it executed as %v", final.device.id, final.id, final.row.Status, executions[final.id])
+		outcome, hasExecuted := outcomes[fmt.Sprint(final.row.TransactionID, " ", final.id)]
+		switch _, reason := convertOutcome(outcome); {
+		case final.row.Status == StatusDismissed:
+		case !hasExecuted || reason != final.row.Reason:
+			m.findings["false-outcome"] = description
+		case (final.row.Status == StatusConfirmed) != (paidCounts[final.id] > 0):
+			m.findings[classifyViolation("false-"+string(final.row.Status), m.findOrder(final.id.key), executions[final.id])] = description
+		}
+	}
+	m.checkSeller(outcomes)
+}
+
+// checkSeller takes the outcomes by transaction ID and row.
+func (m *walletModel) checkSeller(outcomes map[string]ledger.Outcome) {
+	for _, carried := range m.seller.ListCarried() {
+		if carried.IsQuery || !carried.Status.IsFinal() {
+			continue
+		}
+		id, expected := m.signings[carried.ID].rows[0], StatusCancelled
+		if outcome, found := outcomes[fmt.Sprint(carried.ID, " ", id)]; found {
+			expected, _ = convertOutcome(outcome)
+		}
+		order := m.findOrder(id.key)
+		if expected != carried.Status || carried.Output != order.Outputs[0] || carried.SaleID != "" && carried.SaleID != order.sale.ID {
+			m.findings["false-seller-status"] = fmt.Sprintf("the seller shows %s for %v, and the ledger has %s", carried.Status, id, expected)
+		}
+	}
+}
