@@ -79,3 +79,30 @@ Not tested: one faulty peer can use up the mesh's shared budget of timeouts, and
 | `TestDrainTimeFollows...` | The same limit and 25 ms tolerance, but after 16 slots of 600 phones and not after one packet. It no longer checks the first slot. |
 | Links and disks | The same limits over 6 slots and not 30, and by default 2 of 56 cases. All 56 passed with `-all-faults -slots 30`, before the fixes above. |
 | `TestLinkBudget` | Looser: 3G from 580 to 600 kB and 2G from 900 to 980 kB. One run used 557, 570 and 923 kB on 4G, 3G and 2G. |
+
+## Second pass
+
+A language model read the onion, resends, waves, late batches and the phone's rescue, the entry's request queue, the mesh's budgets, path MTU
+discovery, the tunnel's client and the first pass's fixes. Each test below failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| An alternative knows a layer's seed, and could seal it again under another label. The replay filter is per slot, so the honest hop used its reply key and the zero nonce twice. No gain was found for an attacker who can already open that layer. | `TestLayerRewrittenForAnotherLabelHasAnotherReplyKey` | The export's context includes the label. |
+| A peer that acknowledged on every tick, but never a message, used up the shared budget of timeouts in 4 s. One lost datagram to another peer then took over 0.5 s. | `TestFaultyPeerCannotDelayRetransmissionsToOthers` | Half of the burst is reserved for peers within an equal share. A fixed limit per peer would either slow a lossy link or not hold against ten peers. |
+| One phone that repeated its initiation got 11 Mbit/s of responses, ahead of votes and shards. | `TestOneTokenCannotFillTheUplinkWithHandshakeResponses` | Responses above a token's rate have the lowest priority. Dropping them would let a replay lock out the owner. |
+| Once a middle had failed, each empty resend of one entry caused a wave to all exits: 111 in a second. | `TestOneEntryCannotMultiplyTheWavesOfAFailedMiddle` | Waves after the complete one are 0.1 s apart. |
+| With two of three peers dead, 0.8% of the link test's rounds drew only dead ones. Two such rounds made a healthy validator report that it stalls. | `TestDeadPeersAreNoOutageOfTheOwnLink` | A round keeps one peer that has just answered. Stratified draws would fix only small networks. |
+| 6 of 25 cold starts certified healthy suspects in slot 0, from the evaluation 1.1 s after the start. This, and not the slow links, failed `TestSlowLinksAreNotExcluded` in 2 of 20 runs. | That test | No statement before the first heartbeat stage: 0 of 30. |
+
+Suspicions that did not hold, by reading:
+
+- A rescued or resent payload packet always has a new envelope, and an exit seals one answer for the copies of one label.
+- A faulty peer's size probes are bounded by its handshakes and the limit on reported losses.
+- The tunnel client's 12 connections cannot stay occupied, since an idle one closes after 45 s.
+
+Not tested:
+
+- An entry's resends may take twice its quota of a middle's capacity without any wave. With three entries, one could thus fill it, if it uploads 8 MB
+  before the honest packets arrive.
+- A faulty successor can claim that an entry is silent, and so carry the packet of a phone whose first datagrams were lost.
+- Faulty members of a layer can claim to be degraded until the fault counts as common, which keeps that layer's sick members in use.

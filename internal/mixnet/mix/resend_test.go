@@ -300,3 +300,29 @@ func TestMixThatHearsNoHopNeitherRepeatsPingsNorResends(t *testing.T) {
 		}
 	})
 }
+
+// Every wave is a message to each exit, which precedes the alternative's own bundles.
+func TestOneEntryCannotMultiplyTheWavesOfAFailedMiddle(t *testing.T) {
+	const step, duration = 5 * millisecond, time.Second
+	for name, isFaulty := range map[string]bool{"control": false, "faulty": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				test := startFailoverTest(t)
+				test.silence(-500*millisecond, middleID)
+				test.advanceTo(failoverStart + 1200*millisecond)
+				alternative := test.getMixer(route.ListAlternatives(test.Directory.Roster, middleID, failoverSlot)[0])
+				for range duration / step {
+					if isFaulty {
+						alternative.HandleMessage(entryID, message.Resend{Slot: failoverSlot, Failed: middleID}.Encode())
+					}
+					time.Sleep(step)
+				}
+				unansweredCount, _ := test.finish()
+				waveCount, maxCount := alternative.GetStatistics().Waves, uint64(duration/waveWindow+2)
+				if unansweredCount > 0 || waveCount == 0 || waveCount > maxCount {
+					t.Errorf("%d unanswered and %d waves, expected 0 and 1 to %d", unansweredCount, waveCount, maxCount)
+				}
+			})
+		})
+	}
+}

@@ -36,6 +36,8 @@ type takeover struct {
 	queued  []*receivedResend
 	// dueAt is zero until most entries have resent and something is queued.
 	dueAt time.Time
+	// hasFinalWave means that a wave has held all entries. Each later one waits for dueAt, which bounds their rate.
+	hasFinalWave bool
 }
 
 type wave struct {
@@ -109,13 +111,14 @@ func (m *Mixer) advanceWaves(now time.Time, state *slotState) (deadline time.Tim
 		if collected.dueAt.IsZero() {
 			collected.dueAt = now.Add(waveWindow)
 		}
-		if missingCount > 0 && now.Before(collected.dueAt) {
+		if (missingCount > 0 || collected.hasFinalWave) && now.Before(collected.dueAt) {
 			deadline = gridtimer.Earliest(deadline, collected.dueAt)
 			continue
 		}
 		header := message.Resend{Slot: uint32(m.currentSlot), Failed: failed, IsFinal: missingCount == 0}
 		state.waves = append(state.waves, m.sendWave(header, collected.queued))
 		collected.queued, collected.dueAt = nil, time.Time{}
+		collected.hasFinalWave = collected.hasFinalWave || header.IsFinal
 		deadline = gridtimer.Earliest(deadline, now.Add(watchTick))
 	}
 	state.waves = slices.DeleteFunc(state.waves, func(sent *wave) bool {
