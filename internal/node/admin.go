@@ -73,7 +73,7 @@ func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Re
 		err = errNotReady
 	}
 	if err == nil {
-		err = n.checkRosterChange(change)
+		err = n.checkRosterChange(request.Context(), change)
 	}
 	if err == nil {
 		err = n.callReplica(request.Context(), func(now time.Time) { n.replica.SubmitActions(now, chain.Actions{Change: &change}) })

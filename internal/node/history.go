@@ -99,12 +99,12 @@ func (n *Node) ReadRecord(height uint64) (store.Record, error) {
 }
 
 // checkRosterChange refuses a change that is invalid, or that removes the last holders of old blocks.
-func (n *Node) checkRosterChange(change chain.CertifiedChange) error {
+func (n *Node) checkRosterChange(ctx context.Context, change chain.CertifiedChange) error {
 	next, err := n.chainState.Load().Directory.CheckChange(&n.scheme, n.genesis.ID(), change)
 	if err != nil {
 		return err
 	}
-	return n.history.CheckRoster(next)
+	return n.history.CheckRoster(ctx, next)
 }
 
 func (s *Status) buildDiskRow() ReportRow {

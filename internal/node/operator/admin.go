@@ -22,6 +22,8 @@ const (
 	pollInterval    = 500 * time.Millisecond
 	// changeTimeout is how long SubmitChange waits for a block to hold the change.
 	changeTimeout = 2 * time.Minute
+	// submitTimeout allows the validator to ask its peers what they hold of many years of blocks.
+	submitTimeout = 10 * time.Minute
 )
 
 // Admin calls the admin server of the operator's own validator.
@@ -37,11 +39,17 @@ func NewAdmin(nodeDirectory string) (Admin, error) {
 }
 
 func (a Admin) call(ctx context.Context, method, path string, argument, result any) error {
+	return a.callWithTimeout(ctx, requestTimeout, method, path, argument, result)
+}
+
+func (a Admin) callWithTimeout(
+	ctx context.Context, timeout time.Duration, method, path string, argument, result any,
+) error {
 	body, err := json.Marshal(argument)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+a.address+path, bytes.NewReader(body))
 	if err != nil {
@@ -93,7 +101,7 @@ func (a Admin) SubmitChange(ctx context.Context, change chain.RosterChange, appr
 	}
 	certified, err := CertifyChange(status.ChainID, roster, change, approvals)
 	if err == nil {
-		err = a.call(ctx, http.MethodPut, "/roster", certified, new(string))
+		err = a.callWithTimeout(ctx, submitTimeout, http.MethodPut, "/roster", certified, new(string))
 	}
 	deadline, next := time.After(changeTimeout), roster
 	for err == nil && next.Epoch == change.Epoch {

@@ -2,15 +2,10 @@ package history
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/storage/store"
 )
-
-// minRedundancy is the number of copies of each segment that a roster change must leave.
-const minRedundancy = 2
 
 // availability is what a set of members holds of a segment. It does not depend on a plan, since after a roster change
 // the members hold fewer columns than they are assigned.
@@ -20,9 +15,15 @@ type availability struct {
 	columnCounts string
 }
 
-// newAvailability counts the columns of the manifest id.
-func newAvailability(roster *chain.Roster, claimed claims, id chain.Hash) (a availability) {
-	counts := make([]byte, len(roster.Members))
+// computeAvailability counts the columns of this validator's manifest, or else of the one with the most stake.
+func (s *Service) computeAvailability(t *tip, claimed claims) (a availability) {
+	id := claimed[t.self].manifestID
+	if id == (chain.Hash{}) {
+		if candidates := s.listCandidateManifests(t, claimed); len(candidates) > 0 {
+			id = candidates[0].id
+		}
+	}
+	counts := make([]byte, len(t.roster.Members))
 	for peer, held := range claimed {
 		a.respondents.Set(peer)
 		if held.isWhole {
@@ -50,10 +51,22 @@ func listAvailability(
 			ids = listCommonMembers(roster, state.surveyedRoster).Intersect(members)
 			unchanged[state.surveyedRoster] = ids
 		}
-		a := state.surveyed
-		available[start] = availability{a.respondents.Intersect(ids), a.wholeHolders.Intersect(ids), a.columnCounts}
+		available[start] = state.surveyed.selectMembers(ids)
 	}
 	return available
+}
+
+func (a availability) selectMembers(ids chain.Bitmap) availability {
+	return availability{a.respondents.Intersect(ids), a.wholeHolders.Intersect(ids), a.columnCounts}
+}
+
+// replaceWholeCopies returns a after each whole copy is coded and deleted, which leaves the columns that p assigns.
+func (a availability) replaceWholeCopies(p *plan) availability {
+	counts := []byte(a.columnCounts)
+	for id := range a.wholeHolders.All() {
+		counts[id] = max(counts[id], byte(p.getColumns(id).count()))
+	}
+	return availability{respondents: a.respondents, columnCounts: string(counts)}
 }
 
 // listCommonMembers returns the IDs that have the same validator in both rosters.
@@ -102,55 +115,4 @@ func (a availability) removeLargestClaims(count int) availability {
 		a.wholeHolders.Clear(id)
 	}
 	return a
-}
-
-// hasHolder reports whether one of members claims any part of the segment.
-func (a availability) hasHolder(members chain.Bitmap) bool {
-	for id := range a.respondents.Intersect(members).All() {
-		if a.wholeHolders.Has(id) || a.columnCounts[id] > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// CheckRoster returns an error if a change to the roster next removes reachable members that may hold a part of a
-// segment, and the remaining ones are not known to hold minRedundancy copies of it, and one copy if a third of the
-// members lie.
-func (s *Service) CheckRoster(next *chain.Roster) error {
-	logged, err := s.config.Blocks.ListSegments()
-	if err != nil {
-		return err
-	}
-	t := s.tip.Load()
-	segments, _ := s.copySegmentStates()
-	members := s.getAvailableMembers(t)
-	removed := members.Subtract(listCommonMembers(t.roster, next))
-	liarCount := t.roster.Occupied().Count() / 3
-	before, after := listAvailability(segments, t.roster, members), listAvailability(segments, next, members)
-	for start := uint64(0); getLastHeight(start) <= t.height; start += store.HeightsPerSegment {
-		// A conversion takes hours to reach a segment, which is whole here until then.
-		_, isSurveyed := segments[start]
-		_, isLogged := slices.BinarySearch(logged, start)
-		awaitsConversion := isLogged && !s.share.getFiles(start).hasIndex() && !removed.Has(t.self)
-		if !isSurveyed && (awaitsConversion || s.isRecent(t, start)) {
-			continue
-		}
-		redundancy := after[start].computeRedundancy()
-		worstRedundancy := after[start].removeLargestClaims(liarCount).computeRedundancy()
-		if redundancy >= minRedundancy && worstRedundancy >= 1 {
-			continue
-		}
-		if removed.Subtract(before[start].respondents).Count() > 0 {
-			return fmt.Errorf("this validator has not yet learned who holds blocks %d to %d; "+
-				"try again later, or submit the change to another validator", getFirstHeight(start), getLastHeight(start))
-		}
-		if before[start].hasHolder(removed) {
-			return fmt.Errorf("the remaining validators hold %.2f copies of blocks %d to %d, and %.2f if %d of them "+
-				"lie, expected at least %d and 1; remove fewer at once, and wait until new ones hold their share "+
-				"of the history",
-				redundancy, getFirstHeight(start), getLastHeight(start), worstRedundancy, liarCount, minRedundancy)
-		}
-	}
-	return nil
 }

@@ -149,15 +149,8 @@ func (s *Service) maintainSegment(
 	own := s.getHolding(start)
 	own.isWhole = state.isWhole
 	claimed[t.self] = own
-	manifestID := own.manifestID
-	if manifestID == (chain.Hash{}) {
-		if candidates := s.listCandidateManifests(t, claimed); len(candidates) > 0 {
-			manifestID = candidates[0].id
-		}
-	}
-	state.surveyed = newAvailability(t.roster, claimed, manifestID)
-	// Until the network has upgraded, an operator may return to a release that reads only the block log.
-	isSurplus := isLogged && !s.keepsAllBlocks(t) && !s.isRecent(t, start) && t.roster.Format >= chain.Format3
+	state.surveyed = s.computeAvailability(t, claimed)
+	isSurplus := isLogged && !s.config.KeepsFullCopy && s.isDeletable(t, start)
 	if err == nil && isSurplus && t.isDurable(claimed.listHolders(t.plan, own.manifestID)) {
 		hasChanged, err = true, s.deleteSegment(ctx, t, start)
 		if err == nil {
@@ -215,13 +208,13 @@ func (s *Service) deleteSegment(ctx context.Context, t *tip, start uint64) error
 		return err
 	}
 	own := s.getHolding(start)
-	isSufficient := func(claimed claims) bool {
-		claimed[t.self] = own
-		holders := claimed.listHolders(t.plan, own.manifestID)
+	isSufficient := func(confirmed []claims) bool {
+		confirmed[0][t.self] = own
+		holders := confirmed[0].listHolders(t.plan, own.manifestID)
 		return holders.Has(t.self) && t.isDurable(holders)
 	}
-	confirmed := s.collectClaims(ctx, t, kindConfirm, start, isSufficient)[0]
-	if !isSufficient(confirmed) || s.tip.Load().plan != t.plan {
+	confirmed := s.collectClaims(ctx, t, kindConfirm, start, isSufficient)
+	if !isSufficient(confirmed[:]) || s.tip.Load().plan != t.plan {
 		return errUnconfirmed
 	}
 	return s.config.Blocks.RemoveSegment(start)

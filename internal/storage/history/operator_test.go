@@ -1,7 +1,9 @@
 package history
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -22,7 +24,7 @@ func (n *testNetwork) checkRemainder(v *testValidator, remainingCount int) error
 			members[id] = n.createMember(10)
 		}
 	}
-	return v.service.CheckRoster(newRoster(n.t, n.roster.Epoch+1, members))
+	return v.service.CheckRoster(n.t.Context(), newRoster(n.t, n.roster.Epoch+1, members))
 }
 
 func TestChangeAfterAShrinkIsCheckedAgainstTheHeldColumns(t *testing.T) {
@@ -241,6 +243,96 @@ func TestBackfillResumesOnceDiskSpaceIsFreed(t *testing.T) {
 			isNeeded, isRequested := v.service.NeedsBackfill(0), len(v.backfillHeight) > 0
 			if isNeeded != hasSpace || isRequested != hasSpace {
 				t.Errorf("with %d free bytes: needed %t, requested %t", freeBytes.Load(), isNeeded, isRequested)
+			}
+		}
+	})
+}
+
+func TestValidatorWithAnOldDiskRefusesTheRemovalOfTheHolders(t *testing.T) {
+	for name, blockCount := range map[string]int{"no block": 0, "half a segment": 512, "whole segment": 1024} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				n := newTestNetwork(t, 1, listEqualStakes(8))
+				v := n.validators[0]
+				n.startAll()
+				if blockCount > 0 {
+					n.extendChain(blockCount, nil)
+				}
+				n.stopValidator(v)
+				n.extendChain(store.HeightsPerSegment+testRecentBlocks-blockCount, nil)
+				n.extendChain(1, nil)
+				n.waitForShares()
+				n.startValidator(v)
+				if n.checkRemainder(v, 1) == nil {
+					t.Error("the replacement of all 7 holders is accepted")
+				}
+			})
+		})
+	}
+}
+
+func TestWholeCopiesThatAwaitDeletionDoNotHideTheRemovalOfTheHolders(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(16), func(t *testing.T, n *testNetwork) {
+		// Six members keep 48 columns, and 8 if five of them lie.
+		for range 20 * surveyIntervalSlots {
+			if n.checkRemainder(n.validators[0], 6) == nil {
+				t.Fatalf("with %d whole copies, the replacement of 10 members is accepted", n.countWholeCopies())
+			}
+			time.Sleep(slotLength / 2)
+		}
+		n.requireWholeCopies(0)
+		requireNoError(t, n.checkRemainder(n.validators[0], 9))
+	})
+}
+
+func TestMembersWipedSinceTheLastSurveyDoNotCountAsHolders(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(16), func(t *testing.T, n *testNetwork) {
+		n.waitForShares()
+		requireNoError(t, n.checkRemainder(n.validators[0], 9))
+		for _, v := range n.validators[1:8] {
+			n.wipeValidator(v)
+		}
+		if n.checkRemainder(n.validators[0], 9) == nil {
+			t.Error("the change that leaves 16 of the 32 needed columns is accepted")
+		}
+		n.waitForShares()
+		requireNoError(t, n.checkRemainder(n.validators[0], 9))
+	})
+}
+
+func TestRosterCheckCoversEverySegmentAndDoesNotWaitForASilentPeer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const memberCount, segmentCount = 16, 2*surveySegmentCount + 1
+		n := newTestNetwork(t, 1, listEqualStakes(memberCount))
+		setColumns := func(v *testValidator, number uint64, columns columnSet) {
+			v.service.share.updateFiles(number*store.HeightsPerSegment, func(files *segmentFiles) {
+				*files = segmentFiles{hasManifest: true, hasProofs: true, manifestID: chain.Hash{1}, columns: columns}
+			})
+		}
+		for _, v := range n.validators {
+			v.isPassive = true
+			n.startValidator(v)
+			v.service.SetTip(segmentCount*store.HeightsPerSegment, n.roster, v.member.VoteKey)
+			for number := range uint64(segmentCount) {
+				setColumns(v, number, v.service.tip.Load().getColumns(v.id))
+			}
+		}
+		n.update(func() { n.validators[1].behavior = neverAnswers })
+		startedAt := time.Now()
+		requireNoError(t, n.checkRemainder(n.validators[0], memberCount-1))
+		if duration := time.Since(startedAt); duration >= callTimeout {
+			t.Errorf("the check took %v, expected less than %v", duration, callTimeout)
+		}
+		for _, number := range [...]uint64{segmentCount - 1, surveySegmentCount, surveySegmentCount - 1, 0} {
+			for _, v := range n.validators[:memberCount-1] {
+				setColumns(v, number, columnSet{})
+			}
+			err := n.checkRemainder(n.validators[0], memberCount-1)
+			expected := fmt.Sprintf("to %d,", getLastHeight(number*store.HeightsPerSegment))
+			if err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("the removal of the last holder of segment number %d gives error %v", number, err)
 			}
 		}
 	})

@@ -158,9 +158,9 @@ func (c claims) listHolders(p *plan, id chain.Hash) chain.Bitmap {
 
 // collectClaims sends a kindSurvey or kindConfirm request to every reachable peer, and returns the claims for each
 // segment from start. It ignores a peer with another roster, whose ID may since have passed to another validator. It
-// returns early once isSufficient, which may be nil, accepts the claims for the first segment.
+// returns early once isSufficient, which may be nil, accepts the claims so far.
 func (s *Service) collectClaims(
-	ctx context.Context, t *tip, kind messageKind, start uint64, isSufficient func(claims) bool,
+	ctx context.Context, t *tip, kind messageKind, start uint64, isSufficient func([]claims) bool,
 ) (segments [surveySegmentCount]claims) {
 	type reply struct {
 		peer chain.ValidatorID
@@ -185,7 +185,7 @@ func (s *Service) collectClaims(
 		for index, claimed := range list.holdings {
 			segments[index][next.peer] = claimed
 		}
-		if isSufficient != nil && isSufficient(segments[0]) {
+		if isSufficient != nil && isSufficient(segments[:]) {
 			break
 		}
 	}

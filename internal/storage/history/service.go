@@ -145,6 +145,12 @@ func (s *Service) isRecent(t *tip, start uint64) bool {
 	return getLastHeight(start)+s.config.RecentBlockCount > t.height
 }
 
+// isDeletable reports whether members delete their whole copies of the segment start once enough have confirmed it.
+// Until the network has upgraded, an operator may return to a release that reads only the block log.
+func (s *Service) isDeletable(t *tip, start uint64) bool {
+	return t.isSpread && !s.isRecent(t, start) && t.roster.Format >= chain.Format3
+}
+
 // NeedsBackfill reports whether the missing blocks of the segment start are to be fetched from the peers' block logs
 // now. It is false while the disk is nearly full, and Config.RequestBackfill follows once it is not.
 func (s *Service) NeedsBackfill(start uint64) bool {

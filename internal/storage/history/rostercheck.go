@@ -1,0 +1,76 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/storage/store"
+)
+
+// minRedundancy is the number of copies of each segment that a roster change must leave.
+const minRedundancy = 2
+
+// CheckRoster returns an error if a change to the roster next removes reachable members that may hold a part of a
+// segment, and the remaining ones do not claim minRedundancy copies of it, and one copy if a third of the members lie.
+//
+// It surveys the members anew, since the maintenance's survey of a segment may be missing or hours old.
+func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster) error {
+	t := s.tip.Load()
+	remaining := listCommonMembers(t.roster, next)
+	removed := s.getAvailableMembers(t).Subtract(remaining)
+	if removed.Count() == 0 {
+		return nil
+	}
+	// The segment that ends with the last block is left out, since peers may not have that block yet.
+	segmentCount := t.height / store.HeightsPerSegment
+	for first := uint64(0); first < segmentCount; first += surveySegmentCount {
+		checkGroup := func(survey []claims) error {
+			for index, claimed := range survey[:min(surveySegmentCount, segmentCount-first)] {
+				start := (first + uint64(index)) * store.HeightsPerSegment
+				if err := s.checkRemoval(t, start, claimed, remaining, removed); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		isSufficient := func(survey []claims) bool { return checkGroup(survey) == nil }
+		survey := s.collectClaims(ctx, t, kindSurvey, first*store.HeightsPerSegment, isSufficient)
+		if err := cmp.Or(ctx.Err(), checkGroup(survey[:])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRemoval is CheckRoster for the segment start. It adds this validator's holding to claimed.
+func (s *Service) checkRemoval(t *tip, start uint64, claimed claims, remaining, removed chain.Bitmap) error {
+	if _, found := claimed[t.self]; !found && t.roster.Has(t.self) {
+		claimed[t.self] = s.getHolding(start)
+	}
+	before := s.computeAvailability(t, claimed)
+	after := before.selectMembers(remaining)
+	holders := claimed.selectPeers(func(_ chain.ValidatorID, held holding) bool {
+		return held.isWhole || !held.columns.isEmpty()
+	})
+	if s.isDeletable(t, start) {
+		// The present members can confirm a deletion until a block holds the change.
+		after = after.replaceWholeCopies(t.plan)
+	}
+	liarCount := t.roster.Occupied().Count() / 3
+	redundancy, worstRedundancy := after.computeRedundancy(), after.removeLargestClaims(liarCount).computeRedundancy()
+	switch {
+	case redundancy >= minRedundancy && worstRedundancy >= 1:
+		return nil
+	case removed.Intersect(holders).Count() > 0:
+		return fmt.Errorf("the remaining validators keep %.2f copies of blocks %d to %d, and %.2f if %d of them "+
+			"lie, expected at least %d and 1; remove fewer at once, and wait until new ones hold their share "+
+			"of the history",
+			redundancy, getFirstHeight(start), getLastHeight(start), worstRedundancy, liarCount, minRedundancy)
+	case removed.Subtract(before.respondents).Count() > 0:
+		return fmt.Errorf("a validator that the change removes has not reported what it holds of blocks %d to %d; "+
+			"try again later, or submit the change to another validator", getFirstHeight(start), getLastHeight(start))
+	}
+	return nil
+}
