@@ -129,8 +129,13 @@ func (s *Service) maintainGroup(ctx context.Context, t *tip, firstNumber uint64)
 	return hasProgressed
 }
 
+// isWhole ignores the last block of the chain, which may not be written yet, unless it completes the segment start.
 func (s *Service) isWhole(start uint64) bool {
-	missing, err := s.config.Blocks.FindMissing(getFirstHeight(start), getLastHeight(start), 1)
+	lastHeight, tipHeight := getLastHeight(start), s.tip.Load().height
+	if tipHeight < lastHeight {
+		lastHeight = max(tipHeight, 1) - 1
+	}
+	missing, err := s.config.Blocks.FindMissing(getFirstHeight(start), lastHeight, 1)
 	return err == nil && len(missing) == 0
 }
 

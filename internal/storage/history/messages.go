@@ -63,6 +63,7 @@ func decodeRequest(kind messageKind, body []byte) (request, error) {
 
 // holding is what a validator claims to have on its disk of one segment.
 type holding struct {
+	// isWhole covers, in an incomplete segment, the blocks below the validator's last one.
 	isWhole bool
 	// manifestID is zero, and columns is empty, unless it has the manifest and the proofs.
 	manifestID chain.Hash
@@ -89,13 +90,15 @@ func readHolding(reader *wire.Reader) (h holding) {
 // holdingList is the response to kindSurvey and kindConfirm.
 type holdingList struct {
 	rosterEpoch uint32
+	height      uint64    // of the peer's last block
 	holdings    []holding // of consecutive segments
 }
 
 func (l holdingList) encode() []byte {
-	return wire.AppendList(binary.BigEndian.AppendUint32(nil, l.rosterEpoch), l.holdings)
+	data := binary.AppendUvarint(binary.BigEndian.AppendUint32(nil, l.rosterEpoch), l.height)
+	return wire.AppendList(data, l.holdings)
 }
 
 func readHoldingList(reader *wire.Reader) holdingList {
-	return holdingList{reader.Uint32(), wire.ReadList(reader, surveySegmentCount, readHolding)}
+	return holdingList{reader.Uint32(), reader.Bounded(maxHeight), wire.ReadList(reader, surveySegmentCount, readHolding)}
 }

@@ -337,3 +337,28 @@ func TestRosterCheckCoversEverySegmentAndDoesNotWaitForASilentPeer(t *testing.T)
 		}
 	})
 }
+
+func TestRemovalOfTheHoldersOfTheIncompleteSegmentIsRefused(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+		n.waitForShares()
+		// The new members repair their shares, and their backfill has not yet reached the newest blocks.
+		for id := range chain.ValidatorID(4) {
+			n.changeRoster(map[chain.ValidatorID]chain.Member{id: n.createMember(10)})
+		}
+		time.Sleep(10 * surveyIntervalSlots * slotLength)
+		requireNoError(t, n.findIncompleteShare())
+		if n.checkRemainder(n.validators[0], 4) == nil {
+			t.Error("the replacement of the only members with block 1024 is accepted")
+		}
+		n.runSlots(1)
+		requireNoError(t, n.checkRemainder(n.validators[0], 4))
+
+		// These members have every block up to their own last one.
+		for _, v := range n.validators[1:4] {
+			v.service.SetTip(store.HeightsPerSegment, n.roster, v.member.VoteKey)
+		}
+		if n.checkRemainder(n.validators[0], 4) == nil {
+			t.Error("members that are far behind count as holders of the newest blocks")
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	// a verified piece has not made up for.
 	penaltySlots        = 30
 	maxPenaltyDoublings = 8
+	// maxLagBlocks is how far a peer may be behind and still count as a holder of the newest blocks.
+	maxLagBlocks = 2
 )
 
 // peerTable holds the calls that await a response, and the peers that have recently failed.
@@ -183,6 +186,10 @@ func (s *Service) collectClaims(
 			continue
 		}
 		for index, claimed := range list.holdings {
+			lastHeight := getLastHeight(start + uint64(index)*store.HeightsPerSegment)
+			if list.height < lastHeight && list.height+maxLagBlocks < t.height {
+				claimed.isWhole = false
+			}
 			segments[index][next.peer] = claimed
 		}
 		if isSufficient != nil && isSufficient(segments[:]) {

@@ -23,8 +23,8 @@ func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster) error {
 	if removed.Count() == 0 {
 		return nil
 	}
-	// The segment that ends with the last block is left out, since peers may not have that block yet.
-	segmentCount := t.height / store.HeightsPerSegment
+	// The incomplete segment counts too, once the peers have reached it.
+	segmentCount := (t.height-min(t.height, maxLagBlocks))/store.HeightsPerSegment + 1
 	for first := uint64(0); first < segmentCount; first += surveySegmentCount {
 		checkGroup := func(survey []claims) error {
 			for index, claimed := range survey[:min(surveySegmentCount, segmentCount-first)] {

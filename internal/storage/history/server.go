@@ -170,8 +170,8 @@ func (s *Service) buildResponse(ctx context.Context, r request) []byte {
 
 func (s *Service) encodeHoldings(start, maxCount uint64) []byte {
 	t := s.tip.Load()
-	list, first := holdingList{rosterEpoch: t.roster.Epoch}, start/store.HeightsPerSegment
-	for number := first; number < min(first+maxCount, t.countSegments()); number++ {
+	list, first := holdingList{rosterEpoch: t.roster.Epoch, height: t.height}, start/store.HeightsPerSegment
+	for number := first; number < min(first+maxCount, t.height/store.HeightsPerSegment+1); number++ {
 		list.holdings = append(list.holdings, s.getHolding(number*store.HeightsPerSegment))
 	}
 	return list.encode()
