@@ -54,9 +54,35 @@ Suspicions that did not hold:
 - The first pass did not weaken `mix.TestExitWaitsForOldBlocksOnlyWhileTheMiddlesWait`. It fails for each of five mutations: a later or an earlier cap, a longer delay, always waiting and never waiting.
 - A liar's manifest with empty blocks reads no row out of range (from reading).
 
+## Third pass
+
+A third run of a language model read the same code with the second pass's fixes. All four findings are changes that the roster check accepted. Each test failed before its fix and has a passing control.
+
+| class | finding | test |
+|---|---|---|
+| blocking | A validator that had just started with an old disk took a segment's file for a whole copy that awaited conversion. With half of the segment, it accepted the replacement of all 7 holders. | `TestValidatorWithAnOldDiskRefusesTheRemovalOfTheHolders` |
+| blocking | Members wiped since the last survey still counted. By arithmetic a pass over a year takes 49 minutes, or hours during a repair. The change left 16 of the 32 needed columns. | `TestMembersWipedSinceTheLastSurveyDoNotCountAsHolders` |
+| blocking | Whole copies counted although their owners were about to delete them. The replacement of 10 of 16 members leaves 48 columns, and 8 if five members lie. | `TestWholeCopiesThatAwaitDeletionDoNotHideTheRemovalOfTheHolders` |
+| blocking | The incomplete segment was not checked. A new member reports that it holds its share before its backfill, which goes oldest first, has those blocks. | `TestRemovalOfTheHoldersOfTheIncompleteSegmentIsRefused` |
+
+The first two share a cause with findings of both earlier passes: the check read the maintenance's survey, with a special case for each way in which that could be missing. It now surveys anew, and those cases are gone. It stops waiting
+as soon as the replies suffice, so a silent peer does not delay a safe change. A year with 240 members takes 6.8 s (simulated time, one run), so `roster submit` waits longer than its former 10 s. A deletable whole copy
+counts as the columns that its owner keeps, and a survey includes the incomplete segment. The simulation applies 278 changes in 16 seeds, against 301 before (one run each; its message loss is not seeded).
+
+The second pass's two test edits are as strict as before. Six mutations each fail a test: a real answer that uses the network, a prefetch that keeps nothing, a private read of whole rows, no piece cache,
+a backfill without the reserve, and no backfill of old segments.
+
+Suspicions that did not hold, from reading:
+
+- Four blocks always reach an accumulator, and a cached entry aliases no block.
+- A liar cannot give a block a second encoding, and so a second manifest: varints, booleans and bitmaps are canonical.
+- A liar that names an old signing epoch needs retired keys, and free space reads as 0 only on systems that run no validator. The docs exclude both.
+
 ## Left open
 
 - A tenth of the validators identify the account of a page with probability 32%. Reading whole rows would show them nearly every row of the page. Only private information retrieval would help.
 - Four peak blocks take 1.07 s with all 240 holders, 2.40 s with 24 down and 2.64 s with 79 down (simulated time, means of 20 pages). The last two miss the slot's replies, so the page succeeds
   at the first exit that is asked twice: by arithmetic, after 12 requests with 80 exits. Six decoded rows alone occupy a home downlink for 1.4 s. Asking the same exit again would make a real route differ from cover.
 - More than a third of the members, lying together, can hide that a change removes the last holders.
+- The roster check runs when a change is submitted, not when a block takes it.
+- From reading only: while a block of format 1 is unreadable, the office's key lookup omits the replacements in it without an error.
