@@ -52,6 +52,24 @@ func (f *fixture) addPacketsAfterPayments(delayMs int64, direction string, size 
 	}
 }
 
+// resendForPayers has the phones that paid in one window send one more onion in it.
+func (f *fixture) resendForPayers(window int64) {
+	for _, p := range f.payments {
+		if findWindow(p.OfferedMs) == window {
+			f.packets = append(f.packets, packet{p.OfferedMs, p.Sender, "up", fixtureOnionBytes})
+		}
+	}
+}
+
+// carryPayments gives every payment a carrier, which sends onionCount more onions for it.
+func (f *fixture) carryPayments(onionCount int) {
+	for index, p := range f.payments {
+		carrier := uint32(index*7) % fixturePhoneCount
+		f.payments[index].Carrier = &carrier
+		f.packets = append(f.packets, slices.Repeat([]packet{{p.OfferedMs, carrier, "up", fixtureOnionBytes}}, onionCount)...)
+	}
+}
+
 func TestEachForgeryBreaksItsRule(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -113,6 +131,9 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 		{"double rate", func(f *fixture) { f.packets = append(f.packets, f.packets...) }, []Rule{RuleSendRate}},
 		{"extra onion for a payment", func(f *fixture) { f.addPacketsAfterPayments(0, "up", fixtureOnionBytes) }, []Rule{RuleTrafficDependence}},
 		{"extra onion for a resend", func(f *fixture) { f.addPacketsAfterPayments(30_000, "up", fixtureOnionBytes) }, []Rule{RuleTrafficDependence}},
+		{"extra onion for the payments of one slot", func(f *fixture) { f.resendForPayers(12) }, []Rule{RuleTrafficDependence}},
+		{"carriers in a run with a crash", func(f *fixture) { f.carryPayments(0) }, nil},
+		{"extra onion for a carrier in a run with a crash", func(f *fixture) { f.carryPayments(1) }, []Rule{RuleTrafficDependence}},
 		{"small datagram for a confirmation", func(f *fixture) { f.addPacketsAfterPayments(10_000, "down", 60) }, []Rule{RuleTrafficDependence}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

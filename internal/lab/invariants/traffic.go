@@ -19,8 +19,6 @@ const (
 	reconnectMs = 30_000
 	// maxScore is in standard errors. A correct record exceeds it in about 1 of 10,000 runs, over all tests.
 	maxScore = 4.5
-	// maxLagWindows is how many windows after a payment's offer are compared with idle phones' windows.
-	maxLagWindows = 3
 )
 
 // checkTraffic checks promise 3.
@@ -101,75 +99,4 @@ func checkRates(r *evidence, c *capture, phonesByLink map[string][]int, report *
 		report.addNotef("promise 3: %s: %.3f onions per slot, none in %.0f of %.0f (%d of %d slots had all phones connected)",
 			link, rate, silentCount, sampleCount, len(windows), c.windowCount)
 	}
-}
-
-// checkIndependence tests whether a phone's traffic differs after it is offered a payment, in every window,
-// faults included. It conditions on offers and not on pending payments, because a bad link makes a payment
-// stay pending and also causes retransmissions, which would pass for a leak.
-func checkIndependence(r *evidence, c *capture, phonesByLink map[string][]int, report *Report) {
-	var worstScore, onionError float64
-	// A carrier is chosen for being online, so where phones go down its traffic differs without a leak.
-	includesCarriers := !r.scenario.Phones.HasChurn() && len(r.listPhoneCrashes()) == 0
-	for lag := range int64(maxLagWindows + 1) {
-		isPaying := make([]bool, len(c.counters))
-		for _, p := range r.Payments {
-			if window := findWindow(p.OfferedMs) + lag; window >= 0 && window < int64(c.windowCount) {
-				isPaying[int(p.Sender)*c.windowCount+int(window)] = true
-				if includesCarriers {
-					isPaying[int(p.GetSendingPhone())*c.windowCount+int(window)] = true
-				}
-			}
-		}
-		for counter, name := range counterNames {
-			effect, standardError := estimateEffect(c, phonesByLink, isPaying, counter)
-			if standardError == 0 {
-				continue
-			}
-			score := math.Abs(effect) / standardError
-			if worstScore = max(worstScore, score); score > maxScore {
-				report.addViolationf(RuleTrafficDependence, "%d slots after a payment, %s differ from idle phones' by %+.3f (standard error %.3f)", lag, name, effect, standardError)
-			}
-			if counter == counterOnions {
-				onionError = max(onionError, standardError/shardsPerOnion)
-			}
-		}
-	}
-	report.addNotef("promise 3: paying and idle phones differ by at most %.1f standard errors; %.4f more onions per slot would fail", worstScore, maxScore*onionError)
-}
-
-// estimateEffect regresses counter on isPaying within each link and window. The standard error is clustered by
-// phone, because one phone's windows are correlated.
-func estimateEffect(c *capture, phonesByLink map[string][]int, isPaying []bool, counter int) (effect, standardError float64) {
-	getSample := func(phone, window int) (paying, value float64) {
-		index := phone*c.windowCount + window
-		if isPaying[index] {
-			paying = 1
-		}
-		return paying, float64(c.counters[index][counter])
-	}
-	var covariance, variance, squaredTerms float64
-	for _, phones := range phonesByLink {
-		payingSums, valueSums := make([]float64, c.windowCount), make([]float64, c.windowCount)
-		for _, phone := range phones {
-			for window := range c.windowCount {
-				paying, value := getSample(phone, window)
-				payingSums[window] += paying
-				valueSums[window] += value
-			}
-		}
-		for _, phone := range phones {
-			term := 0.0
-			for window := range c.windowCount {
-				paying, value := getSample(phone, window)
-				paying -= payingSums[window] / float64(len(phones))
-				term += paying * (value - valueSums[window]/float64(len(phones)))
-				variance += paying * paying
-			}
-			covariance, squaredTerms = covariance+term, squaredTerms+term*term
-		}
-	}
-	if variance == 0 {
-		return 0, 0
-	}
-	return covariance / variance, math.Sqrt(squaredTerms) / variance
 }
