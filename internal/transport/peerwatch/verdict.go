@@ -158,7 +158,8 @@ func (w *Watcher) buildVerdict() *Verdict {
 			verdict.Conditions[w.self] = Lagging
 		}
 	}
-	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded)
+	// Faulty members can claim a common fault, which must not shield a dropper.
+	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded).Union(verdict.Degraded.Intersect(w.droppers))
 	if verdict.HasFaultyLink {
 		verdict.Unavailable, verdict.Degraded = chain.Bitmap{}, chain.Bitmap{}
 	}
