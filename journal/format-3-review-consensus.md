@@ -70,3 +70,30 @@ Suspicions that did not hold, from the code alone:
   `init` creates both keys together, so it takes a key file that was edited by hand.
 - Faulty members move a certified slot, or stop honest ones from accepting any: each bound needs a third of the stake.
 - An offered action makes an honest proposer's block invalid: each is checked alone, and the change again with the rest.
+
+## Third pass
+
+A third language model read the replica, the signer, the mempool and the streams, and asked of each count what follows if most
+members are faulty and hold almost no stake. Relays and exits are counted by member, and every finding lies there. Times are
+simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Censorship.** The proposer took the first version of a lane that it could restore, and nothing tied a stripe to its builder. 8 of 12 members with 0.02% of the stake gave it an empty lane for every range but the first, before the hand-off. A payment missed 30 of 30 blocks. | `TestRelaysCannotReplaceTheLaneOfAnHonestBuilder` | A builder names its lane to the proposer in `Lane`. That is one hop, beside the shards' two. Relays drawn by stake would also do, but would leave small members' uplinks unused. |
+| **Stall.** Any new shard postponed a repair by 300 ms, also one of a stripe that no proposal named. 8 of 12 members withheld their shards and sent such a one every 200 ms: no block in an hour (98 rounds). With 7 of 12 the honest relays' shards sufficed. | `TestTrickledShardsDoNotPostponeRepairsForever` | The postponement is bounded. Counting only the proposal's stripes would not do, since a large block has enough true shards to trickle. |
+| With that bound, a claimed hand-off delay of 4 s still put a paced validator's repair after the round's timeout. With 12 of 16 such members, one block took 177 s. | `TestFalseHandoffDelaysPostponeRepairsForFewRounds` | After two failed rounds, a validator that is served last waits one upload time. |
+| Repair sources were drawn by count. With 4 honest members of 150, four blocks took 57 s and one lost a round, in a single run. | none of its own | Repeated requests draw by stake: 42 s, and no lost round. |
+| Most exits can be faulty and set the median hand-off, below four times which a builder checks every signature: 12,000 invalid ones from 4 of 6 exits. | `mempool.TestFaultyMajorityOfExitsCannotRaiseTheBuildersWork` | The threshold is at most an honest exit's limit. |
+
+**Upgrades.** One validator that signs every vote of every other, lies about its horizon and runs from old disks changed no
+certified block in 600 seeds of `TestRandomUpgradesWithAByzantineValidatorKeepEveryCertifiedBlock`. It does not time its messages.
+
+Suspicions that did not hold, from the code alone:
+
+- A restart block carries a format 2 proposer's slot into format 3: the office takes the format from the height, and refuses it.
+- A block with an untimely slot returns as a repeated proposal: that needs a prevote quorum for it.
+- A faulty proposer shrinks the budget to nothing: it is at least a quarter of the relays' own, and at least 960 KiB.
+- Holds or supplements keep a builder waiting: its deadline depends on neither beyond 0.8 s.
+
+Left as it is: a successor that keeps its predecessor's link key, while both run, is one key in two processes. Format 1
+parameters were only read, and no schedule of format 1 was run.

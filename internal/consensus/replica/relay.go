@@ -130,6 +130,8 @@ func (s *shardRelay) estimateUpload() {
 	waves := s.getWaves()
 	s.isServedLast = waves[len(waves)-1].Has(s.self) || s.plan.Paced.Has(s.self)
 	switch {
+	case s.isServedLast && s.streams.failedCount > 1:
+		s.servedAt = s.clock.now.Add(s.uploadTime) // The claimed rates and delays may be why the earlier rounds failed.
 	case s.isServedLast:
 		// Its shards also wait for the replies of two layers, each of which takes about as long as the mix to drain.
 		s.servedAt = s.clock.now.Add(2*s.uploadTime + 2*s.handoffDelay + repairDelay)

@@ -113,3 +113,23 @@ func TestRelaysCannotReplaceTheLaneOfAnHonestBuilder(t *testing.T) {
 		})
 	}
 }
+
+// Repairs make the honest validators ask for pacing, and a paced validator's wait grows with the exits' claimed delay.
+func TestFalseHandoffDelaysPostponeRepairsForFewRounds(t *testing.T) {
+	n, faulty := startWithFaultyMajority(t, 4, 16, 1)
+	n.runBlocks(1)
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		if capacity, isCapacity := message.(*protocol.Capacity); isCapacity && faulty.Has(from) {
+			capacity.HandoffDelay = protocol.MaxHandoffDelay
+		}
+		return message.GetKind() != protocol.KindShard || !faulty.Has(from)
+	}
+	n.trickleShards(faulty)
+	for range 4 {
+		for account := range testAccountCount {
+			n.nodes[account%4].Submit(n.now, [][]byte{n.signPayment(account, 3000)})
+		}
+		n.runToHeight(n.getHeight()+1, 90*time.Second)
+	}
+	n.requireExecuted()
+}
