@@ -1,0 +1,38 @@
+# Replaced tests
+
+A test that is replaced must be as strict as before. A language model that had not written the changes compared these with
+their versions at f4269c2. No person has checked the comparison.
+
+| test | finding | outcome |
+|---|---|---|
+| `connection.TestLinkBudget` | Higher limits, but tighter relative to the use; see below. | Unchanged. |
+| `invariants`, total stake | Weaker: a total that every disk understated at one height passed. | Commits record their roster epoch, and the total must be constant within one. |
+| `TestProposerCannotRequestAHandoffBeforeTheOffset` | Weaker: it had lost the forged heartbeat, so the proposer was honest. | Every heartbeat states a delay of 0, ends the hold and takes over all ranges, for a prompt exit and a slow one. |
+| `TestInvalidProposalCostsOneRound` | As strict. A proposal no longer has a header to forge, and no case is exempt now. Its slot was not forged. | Added that case. |
+| `TestForgedShardsOfManyRelaysDelayOnlyOneBlock` | Slightly weaker: four forgers and not five when the proposer was among them. | Always five. |
+| `TestRepliesPrecedeABacklogOfRepairs` | Stricter behind repairs, but nothing checked that replies follow a block's shards. | `TestRepliesFollowTheShardsOfAQuorum` has the old bounds. |
+| HPKE | The vector's key and nonce are rightly gone, since only exports are used. The direction from `crypto/hpke` to a mix was lost. | `TestLayerOfAStandardHPKESenderOpens`. |
+| `blinded_test.go` | It tested an experiment that was defined in the same file. | Nothing to restore. |
+| Routes | As strict: the mean delay is read from the parameters. | Unchanged. |
+| Drain time | The same tolerance. The 0.3 s rise is the margin of 5 mean delays in place of 2. The first slot was no longer checked. | `TestFirstSlotSetsTheDrainTime`. |
+| `TestRedundantPathsPayOnceAndEitherReplyConfirms` | Weaker by one frame: outside the phone, a probe looks like a surplus frame. | `TestEachSlotHasOneFramePerPathAndProbe` counts exactly. |
+| Links and disks | 2 of 56 cases ran by default, and none of the others in CI. | CI runs all 56. They took 158 s on six threads of a loaded machine, over 6 slots each; the originals had 30. |
+
+No restored check found a defect in the product.
+
+## A phone's data
+
+The first guess was that the 64 B by which a packet grew explain the higher limits. They explain between a half and three
+quarters of the rise. Each figure is kB per hour, the mean of 6 or 12 runs of `TestLinkBudget`. Runs differ by up to 12 kB.
+
+| code | 4G | 3G | 2G |
+|---|---|---|---|
+| f4269c2 | 520 | 533 | 832 |
+| now, without probes or rescue, and with a loop every 5 minutes as before | 546 | 560 | 882 |
+| now, without rescue | 555 | 571 | 926 |
+| now | 555 | 575 | 922 |
+| limit over use, at f4269c2 | 1.12 | 1.09 | 1.08 |
+| limit over use, now (580, 600 and 960 kB) | 1.05 | 1.04 | 1.04 |
+
+The longer packet predicts 24 kB, and twice that on 2G, which codes each frame at rate 1/2. The second row matches that. The
+rest is the probes, less the loops that they replace: 9, 11 and 44 kB. Rescue costs less than the runs differ.
