@@ -213,7 +213,7 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []strin
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
-	isCovered := action.Repeats != ""
+	isCovered := action.Repeats != "" && slices.Contains(ids, payout.DeriveID(action.Repeats))
 	if isCovered {
 		isCovered, err = o.Client.IsPayoutCovered(ctx, ids[0], payout.DeriveID(action.Repeats))
 		if err != nil {

@@ -112,3 +112,33 @@ func TestSupersededListOfAnOldPayoutPaysNoRow(t *testing.T) {
 	// This list has no row of the payout.
 	f.requireOutcomes(f.signPart(0, 4, ledger.Part{}, buildRows(1, 1, 2, 1)...), confirmed, confirmed)
 }
+
+// Two clerks repeat one payout: one by a correction of an older payout, and the other under a new name.
+func TestApprovalMustAcknowledgeACorrectionThatRepeatsTheSamePayout(t *testing.T) {
+	const confirmed = ledger.OutcomeConfirmed
+	for _, name := range []string{"new", "older"} {
+		f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5)
+		f.requireApproval(approval{name: "older", payers: payers, rows: buildRows(4, 5)}, confirmed)
+		f.requireApproval(approval{name: "week", payers: payers, rows: rows}, confirmed)
+		f.requireApproval(approval{name: name, repeats: "week", payers: payers, rows: rows}, confirmed)
+		next := approval{name: "next", repeats: "week", payers: payers, rows: rows}
+		f.requireApproval(next, ledger.OutcomeRepeatsEarlier)
+		// An ordinary correction does not change which payout is the latest.
+		f.requireApproval(approval{name: "week", payers: payers, rows: buildRows(1, 5, 2, 5, 3, 6)}, confirmed)
+		next.repeats = name
+		f.requireApproval(next, confirmed)
+	}
+}
+
+// The approvers name a payout that is later than the first approval of the repeated one, but not than its rows.
+func TestApprovalMustNameAPayoutThatItRepeats(t *testing.T) {
+	const confirmed = ledger.OutcomeConfirmed
+	f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5)
+	f.requireApproval(approval{name: "older", payers: payers, rows: buildRows(4, 5)}, confirmed)
+	f.requireApproval(approval{name: "unrelated", payers: payers, rows: buildRows(5, 5)}, confirmed)
+	f.requireApproval(approval{name: "older", payers: payers, rows: rows}, confirmed)
+	next := approval{name: "next", repeats: "unrelated", payers: payers, rows: rows}
+	f.requireApproval(next, ledger.OutcomeRepeatsEarlier)
+	next.repeats = "older"
+	f.requireApproval(next, confirmed)
+}

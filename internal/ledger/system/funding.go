@@ -1,6 +1,8 @@
 package system
 
 import (
+	"slices"
+
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
@@ -13,9 +15,10 @@ type Funding struct {
 	// Source is the account that supplies Balance and gets back what remains.
 	Source  uint32
 	Balance uint64
-	// ApprovalNumber is 1 + the index of the first approval in the office log, or 0 unless the payout is funded.
+	// ApprovalNumber is 1 + the index in the office log of the first approval, or of the latest correction that made
+	// the payout repeat another. It is 0 unless the payout is funded.
 	ApprovalNumber uint64
-	// The slots of the first approval, the latest payment and the closure, or 0.
+	// The slots of that approval, the latest payment and the closure, or 0.
 	ApprovalSlot, PaymentSlot, CloseSlot uint64
 }
 
@@ -75,7 +78,8 @@ func (e *Editor) FundPayout(
 		return outcomes, transfer
 	}
 	rows.Name = contents.Revision.Name
-	if e.next.hasUnknownRepeat(payout, rows, contents.Revision.Repeats, log) {
+	repeatedIDs := e.next.findNewRepeats(payout, rows, log)
+	if !e.next.isAcknowledged(repeatedIDs, contents.Revision.Repeats, log) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer
 	}
 	isNew := !payout.IsApproved()
@@ -87,7 +91,9 @@ func (e *Editor) FundPayout(
 		transfer.Change = int64(payout.Balance) - int64(required)
 		payout.Source, payout.Balance = contents.Account, required
 	}
-	if isNew {
+	// A correction that makes the payout a repetition must be known to the approvers of the next one.
+	isRepeated := func(id ledger.PayoutID) bool { return e.next.Payouts[id].isRepeatedBy(rows) }
+	if isNew || payout.IsFunded() && slices.ContainsFunc(repeatedIDs, isRepeated) {
 		payout.ApprovalNumber, payout.ApprovalSlot = uint64(e.next.OfficeLog.count)+1, e.getSlot()
 	}
 	payout.Name = rows.Name

@@ -119,18 +119,20 @@ func (p *Payout) SplitCorrection(outputs []ledger.Output) (added, current *Payou
 	return NewCandidate("", slices.DeleteFunc(slices.Clone(outputs), isPresent)), NewCandidate("", p.ListApproved())
 }
 
-// hasUnknownRepeat reports whether giving rows to payout repeats one that was approved after the payout knownID.
-func (s *State) hasUnknownRepeat(payout, rows *Payout, knownID ledger.PayoutID, log []Record) bool {
+// findNewRepeats returns the payouts that payout starts to repeat if it gets rows, latest first.
+func (s *State) findNewRepeats(payout, rows *Payout, log []Record) []ledger.PayoutID {
 	current := new(Payout)
 	if payout.IsApproved() {
 		rows, current = payout.SplitCorrection(rows.ListApproved())
 	}
-	for _, id := range s.FindRepeated(rows, log) {
-		if !s.Payouts[id].isRepeatedBy(current) {
-			return !s.IsCoveredBy(id, knownID, log)
-		}
-	}
-	return false
+	isOldRepeat := func(id ledger.PayoutID) bool { return s.Payouts[id].isRepeatedBy(current) }
+	return slices.DeleteFunc(s.FindRepeated(rows, log), isOldRepeat)
+}
+
+// isAcknowledged reports whether knownID is the latest of repeatedIDs, which is a result of findNewRepeats. Any other
+// payout says nothing of what the approvers know, since a correction can have changed the rows of an older one.
+func (s *State) isAcknowledged(repeatedIDs []ledger.PayoutID, knownID ledger.PayoutID, log []Record) bool {
+	return len(repeatedIDs) == 0 || slices.Contains(repeatedIDs, knownID) && s.IsCoveredBy(repeatedIDs[0], knownID, log)
 }
 
 // NewSupplyTransfer returns the effect of a confirmed issue or redemption of output.
