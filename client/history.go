@@ -20,6 +20,8 @@ type paymentHistory struct {
 	usedKeys    map[string]struct{}         // by record key
 	prunedLists map[string]time.Time        // by record key
 	nextNumber  uint64
+	// maxPrunedNumber is the highest number of a payment that has left the history, or 0.
+	maxPrunedNumber uint64
 }
 
 // ListMatch describes an earlier list with the same rows.
@@ -81,6 +83,7 @@ func (w *wallet) pruneHistory() {
 		w.stage(formatRecordKey(paymentPrefix, pruned.Number), nil)
 		w.stage(usedKey, encodeRecord(usedKeyRecord{pruned.Number, pruned.ListFingerprints()}))
 		history.usedKeys[usedKey] = struct{}{}
+		history.maxPrunedNumber = max(history.maxPrunedNumber, pruned.Number)
 		delete(history.byKey, pruned.Key)
 		if isPaidList(pruned) {
 			listKey := w.formatListKey(pruned.ListOutputs(0, len(pruned.Rows)))

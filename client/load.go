@@ -115,6 +115,7 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		var used usedKeyRecord
 		err := decodeRecord(key, data, &used)
 		l.history.usedKeys[key], l.history.nextNumber = struct{}{}, max(l.history.nextNumber, used.Number+1)
+		l.history.maxPrunedNumber = max(l.history.maxPrunedNumber, used.Number)
 		l.fingerprints = append(l.fingerprints, used.Fingerprints...)
 		return err
 	}

@@ -125,6 +125,8 @@ type Payment struct {
 	NeedsCode bool `json:"needs_code,omitempty"`
 	// IsSentDirectly means that this phone also sends a payment of SignCode.
 	IsSentDirectly bool `json:"sent_directly,omitempty"`
+	// HasPrunedSuccessor means that a later payment has left the history, which is pruned in the order of the outcomes.
+	HasPrunedSuccessor bool `json:"pruned_successor,omitempty"`
 }
 
 // Balance is the account's state as last proven against a certified header, less the payments proven since.

@@ -80,3 +80,28 @@ The randomized wallet test then passed 2,000 seeds from 500,000 on, in 574 CPU s
 Did not hold, by reading: a repeated order never sets `paid`, since a carrier sees it as rejected. A cancelled transaction of an earlier
 release has equal bytes at each restart. A draft that loses one transaction never completes. A row that is paid between two transactions
 of a correction keeps its amount.
+
+## Third pass
+
+A third language model read the same code and the fixes of the second pass. It asked of each record whether it lasts as long as
+everything that depends on it, and of each repeat check what a changed amount does to it. Each row failed before its fix.
+
+| defect | fix | test |
+|---|---|---|
+| After a correction had paid a rejected row at another amount, a retry of the list paid it too. So did a correction that was prepared earlier | Retries and corrections are compared with each other by recipient | `TestAmendmentDoesNotPayARowThatACorrectionPaid` |
+| The history is pruned by outcome, so a held list outlasted its correction, and `--missing` paid that again | A list with a pruned successor is neither corrected nor retried | `TestCorrectionDoesNotRepeatOneThatLeftTheHistoryBeforeItsList`, `TestListWithAPrunedSuccessorIsNotRetried` |
+| Once an accepted arrival and its sale were pruned, the late code of that payment paid a second sale | The accepting sale stays while an older sale of that amount does | `TestAcceptedArrivalDoesNotPayTheSaleOfItsCodeMuchLater` |
+| `--repeats` of a later payout covered an older one that was corrected to the same rows afterwards | An approval must name a payout that it repeats, and a correction that makes a payout a repetition counts as a new approval | `TestApprovalMustAcknowledgeACorrectionThatRepeatsTheSamePayout`, `TestApprovalMustNameAPayoutThatItRepeats` |
+
+Counting every correction as a new approval was rejected: one corrected row of week 1 would make it later than week 2, and its name
+would then cover week 2. Signing the length of the office log would be exact, but an offline approver does not know it.
+
+Still open, by reading:
+
+- A payout from before the upgrade keeps its position when a correction makes it a repetition, since it stores no number.
+- A payout that counts as approved anew, and keeps enough of its earlier rows, covers the payouts that repeated those in between.
+- Records of format 2 hold no amount, so a redemption that equals one from just before the upgrade needs no `--repeat`.
+- A paid code that has left the history is `paid` again if its sale still lists the rejected code of a further buyer. The money did arrive for that sale.
+
+Did not hold, by reading: the ID of a format 1 transaction does not cover the sale, but a code must be packed. The payer index is
+built in map order, but no outcome depends on that order. The upper bound of a record's slot cannot reject a new issue after a halt.

@@ -113,3 +113,96 @@ func TestOlderCopyDoesNotRepeatACorrection(t *testing.T) {
 		})
 	}
 }
+
+// A correction pays a rejected row at another amount. An order that was prepared without it must not pay the row too.
+func TestAmendmentDoesNotPayARowThatACorrectionPaid(t *testing.T) {
+	for _, method := range []string{"equal amount", "retry", "prepared correction", "other recipient"} {
+		t.Run(method, func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				const largeAmount = inprocess.OpeningBalance
+				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("list", 1, 2)
+				list.Outputs[1].Amount = largeAmount
+				payUntilFinalOrHeld(n, payer, list)
+				for _, funder := range []uint32{2, 3} {
+					n.ConfirmPayment(n.OpenPhone(funder), "funds", 0, largeAmount)
+				}
+				list.Key = "fix"
+				late := must(payer.PrepareRetry("list", ""))
+				switch method {
+				case "prepared correction":
+					late, _, _ = payer.PrepareCorrection(list)
+					fallthrough
+				case "retry":
+					list.Outputs[1].Amount--
+				case "other recipient":
+					list.Outputs[1] = ledger.Output{Recipient: 3, Amount: 1}
+				}
+				payMissing(n, payer, list)
+				_, err := payer.Pay(late)
+				if method == "other recipient" {
+					requireNoError(t, err)
+				} else {
+					requireKind(t, err, KindRepeatedList)
+				}
+			})
+		})
+	}
+}
+
+// The history is pruned in the order of the outcomes, so a list that stays open outlasts its correction.
+func TestCorrectionDoesNotRepeatOneThatLeftTheHistoryBeforeItsList(t *testing.T) {
+	for _, unrelatedCount := range []int{0, 3} {
+		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config, list := n.GetPhoneConfig(0), buildListOrder("list", 1, 2)
+				list.HasRandomKey = true
+				lost := openSession(t, config, false)
+				payUntilFinalOrHeld(n, lost, list)
+				requireNoError(t, lost.Client.Close())
+
+				config.Store, config.HistoryLimit, list.Key = new(client.MemoryStore), 3, "held"
+				payer := openSession(t, config, false)
+				payUntilFinalOrHeld(n, payer, list)
+				payAddedRow := func() {
+					correction, _, err := payer.PrepareCorrection(buildListOrder("fix", 1, 2, 3))
+					if err == nil { // The user knows that the other copy has not paid this row.
+						payUntilFinalOrHeld(n, payer, correction)
+						waitForOutcome(n, payer, must(payer.Client.ResolveHeld(correction.Key, true)).Key)
+					}
+				}
+				payAddedRow()
+				payUnrelated(n, payer, unrelatedCount)
+				payAddedRow()
+				requireSpent(t, n, payer, 30)
+			})
+		})
+	}
+}
+
+// A payment that has left the history may have been a correction of the list.
+func TestListWithAPrunedSuccessorIsNotRetried(t *testing.T) {
+	for _, unrelatedCount := range []int{0, 4} {
+		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config, list := n.GetPhoneConfig(0), buildListOrder("list", 1, unknownAccount)
+				lost := openSession(t, config, false)
+				payUntilFinalOrHeld(n, lost, buildListOrder("foreign", 2))
+				requireNoError(t, lost.Client.Close())
+
+				config.Store, config.HistoryLimit, list.HasRandomKey = new(client.MemoryStore), 3, true
+				payer := openSession(t, config, false)
+				payUntilFinalOrHeld(n, payer, list)
+				payUnrelated(n, payer, unrelatedCount)
+				waitForOutcome(n, payer, must(payer.Client.ResolveHeld(list.Key, true)).Key)
+				requireNoError(t, payer.Client.Close())
+
+				_, err := openSession(t, config, true).PrepareRetry(list.Key, "")
+				if unrelatedCount == 0 {
+					requireNoError(t, err)
+				} else {
+					requireError(t, err, "left the wallet's history")
+				}
+			})
+		})
+	}
+}

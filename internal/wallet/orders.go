@@ -183,8 +183,13 @@ func (s *Session) PrepareRetry(key, payoutName string) (Order, error) {
 		Payout: payoutName, PayoutID: payment.PayoutID,
 		HasRandomKey: true, // Another copy of the wallet may have paid the rows as a correction.
 	}
-	if earlier, err := s.Client.GetPayment(order.Key); err == nil && !bytes.Equal(earlier.PayoutID, order.convert().PayoutID) {
+	payoutID := order.convert().PayoutID
+	earlier, err := s.Client.GetPayment(order.Key)
+	switch {
+	case err == nil && !bytes.Equal(earlier.PayoutID, payoutID):
 		return Order{}, NewError(KindNothingToRetry, "error.already_retried", order.Key)
+	case err != nil && payment.HasPrunedSuccessor && len(payment.Rows) > 1 && len(payoutID) == 0:
+		return Order{}, errIncompleteHistory // That payment may have been a correction.
 	}
 	return order, nil
 }

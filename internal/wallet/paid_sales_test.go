@@ -143,3 +143,29 @@ func TestPaymentOfASaleThatLeftTheHistoryPaysNoOther(t *testing.T) {
 		})
 	}
 }
+
+// The sale of the code stays open until the accepted payment and the sale that accepted it are both due for pruning.
+func TestAcceptedArrivalDoesNotPayTheSaleOfItsCodeMuchLater(t *testing.T) {
+	for _, laterSaleCount := range []int{0, maxFinishedSales + 2} {
+		t.Run(fmt.Sprint(laterSaleCount), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, 1)
+				first, second := must(seller.CreateSale(5)), must(seller.CreateSale(5))
+				n.QueryBalance(buyer.Client.(*client.Client))
+				payment := signSaleCode(buyer, second)
+				waitForOutcome(n, buyer, must(buyer.SendDirectly(payment.Key)).Key)
+				waitForIncomingCount(n, seller, 1)
+				must(seller.CloseSale(first.ID, ledger.FormatAccount(0)))
+				n.ConfirmPayment(n.OpenPhone(2), "later", 1, 1)
+				n.WaitUntil("the later payment", func() bool {
+					n.RequireNoError(seller.Client.RequestIncoming())
+					return seller.Client.ListIncoming()[0].Index == 1
+				})
+				for range laterSaleCount {
+					must(seller.CloseSale(must(seller.CreateSale(1)).ID, ""))
+				}
+				requireNoGoodsAreDue(t, seller, collectAndWait(n, seller, second, payment.Code))
+			})
+		})
+	}
+}

@@ -16,7 +16,10 @@ import (
 // repeatWindow is how long a finished payment makes an equal single payment a suspected repeat.
 const repeatWindow = time.Hour
 
-var errNoListToCorrect = NewError(KindNothingToRetry, "error.no_list_to_correct")
+var (
+	errNoListToCorrect   = NewError(KindNothingToRetry, "error.no_list_to_correct")
+	errIncompleteHistory = NewError(KindNothingToRetry, "error.incomplete_history")
+)
 
 // Repeat describes the earlier payments that have paid, or may still pay, rows of an order.
 type Repeat struct {
@@ -28,6 +31,8 @@ type Repeat struct {
 
 	// isMostlyListed is set if the earlier lists in the history have more than half of the order's recipients.
 	isMostlyListed bool
+	// hasPrunedSuccessor is set if a payment that followed one of them has left the history.
+	hasPrunedSuccessor bool
 }
 
 // RepeatedRow is a row of an order, with the part of it that is paid or on its way.
@@ -75,8 +80,11 @@ func (s *Session) FindRepeat(order Order) *Repeat {
 	if repeat := findRepeatedRows(order.Outputs, payments); repeat != nil {
 		return repeat
 	}
+	if order.CheckedUntil != "" {
+		return findAmendedRows(order.Outputs, payments)
+	}
 	match, found := s.Client.FindMatchingList(converted.Outputs)
-	if found && match.Key == "" && len(converted.PayoutID) == 0 && order.CheckedUntil == "" {
+	if found && match.Key == "" && len(converted.PayoutID) == 0 {
 		return &Repeat{CreatedAt: match.CreatedAt}
 	}
 	return nil
@@ -101,6 +109,31 @@ func listPaidOutputs(payment client.Payment) []ledger.Output {
 	return listOutputs(slices.DeleteFunc(slices.Clone(payment.Rows), IsUnpaid))
 }
 
+// isAmendment reports whether payment is a retry or a correction.
+func isAmendment(payment client.Payment) bool {
+	return strings.HasPrefix(payment.Key, retryKeyPrefix) || strings.HasPrefix(payment.Key, correctionKeyPrefix)
+}
+
+// findAmendedRows compares a retry or a correction with the others among payments. Those can have paid the same row
+// at another amount, so any payment to one of its recipients counts.
+func findAmendedRows(outputs []ledger.Output, payments []client.Payment) *Repeat {
+	isRecipient, isRow := make(map[uint32]bool), make(map[ledger.Output]bool)
+	for _, output := range outputs {
+		isRecipient[output.Recipient] = true
+	}
+	var amendments []client.Payment
+	for _, payment := range slices.Backward(payments) {
+		if !isAmendment(payment) {
+			continue
+		}
+		amendments = append(amendments, payment)
+		for _, output := range listOutputs(payment.Rows) {
+			isRow[output] = isRecipient[output.Recipient]
+		}
+	}
+	return buildRepeat(outputs, isRow, amendments)
+}
+
 // findRepeatedRows adds up what the recipients of a list have got, going from the newest payment to the oldest.
 //
 // An earlier list counts if it has one of the rows, paid or not. Single payments, retries and corrections count with
@@ -117,9 +150,7 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 	for _, earlier := range slices.Backward(payments) {
 		shared := slices.DeleteFunc(listOutputs(earlier.Rows), isOtherRecipient)
 		hasRow := slices.ContainsFunc(shared, func(output ledger.Output) bool { return isRow[output] })
-		isAmendment := strings.HasPrefix(earlier.Key, retryKeyPrefix) ||
-			strings.HasPrefix(earlier.Key, correctionKeyPrefix)
-		if isAmendment || hasRow && len(earlier.Rows) == 1 {
+		if isAmendment(earlier) || hasRow && len(earlier.Rows) == 1 {
 			pending = append(pending, earlier)
 			continue
 		}
@@ -153,6 +184,9 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 	repeat := buildRepeat(outputs, isRow, counted)
 	if repeat != nil {
 		repeat.isMostlyListed = 2*len(isCounted) > len(isRecipient)
+		repeat.hasPrunedSuccessor = slices.ContainsFunc(counted, func(payment client.Payment) bool {
+			return payment.HasPrunedSuccessor
+		})
 	}
 	return repeat
 }
@@ -198,6 +232,8 @@ func (s *Session) checkRepeat(order Order) error {
 	case !order.isList():
 		return NewError(KindRepeatedPayment, "error.repeated_payment",
 			FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
+	case order.CheckedUntil != "" && len(repeat.ListChanged()) > 0:
+		return NewError(KindRepeatedList, "error.amended_rows", FormatTime(repeat.CreatedAt))
 	case len(repeat.ListMissing()) == 0:
 		return NewError(KindRepeatedList, "error.repeated_list", FormatTime(repeat.CreatedAt))
 	}
@@ -229,6 +265,9 @@ func (s *Session) PrepareCorrection(order Order) (Order, []RepeatedRow, error) {
 	payments := s.Client.ListPayments()
 	if !repeat.isMostlyListed && len(payments) >= s.historyLimit {
 		return Order{}, nil, errNoListToCorrect
+	}
+	if repeat.hasPrunedSuccessor {
+		return Order{}, nil, errIncompleteHistory
 	}
 	order.CheckedUntil = payments[len(payments)-1].Key
 	order.Key = deriveKey(correctionKeyPrefix, fmt.Sprint(order.CheckedUntil, order.Payout, order.Outputs))

@@ -46,6 +46,12 @@ func (r saleRecord) isPaymentListed(incoming []client.IncomingPayment, carried [
 	return slices.ContainsFunc(incoming, isAccepted) || slices.ContainsFunc(carried, r.hasAccepted)
 }
 
+// mayClaimPaymentOf reports whether a code for r could be the payment that other has accepted.
+func (r saleRecord) mayClaimPaymentOf(other saleRecord) bool {
+	accepted := other.Accepted
+	return accepted != nil && r.Height < accepted.Height && (r.Amount == 0 || r.Amount == accepted.Amount)
+}
+
 // isOlderThan reports whether the sale began before incoming executed. Height and CreatedAt come from one entry, which
 // could make an old payment look new. So the phone's clock must agree: by the last proof before the sale, by the proof
 // that the payment came with, and by the present networkTime, if that is not zero.
@@ -139,16 +145,27 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 	}
 	incoming, carried := s.Client.ListIncoming(), s.Client.ListCarried()
 	return s.buildSale(record), s.updateState(func(state *localState) {
-		excessCount := len(state.Sales) - len(isOpen) - maxFinishedSales
-		var kept []saleRecord
-		for _, earlier := range state.Sales {
-			if excessCount > 0 && !isOpen[earlier.ID] && !earlier.isPaymentListed(incoming, carried) {
-				excessCount--
-			} else {
-				kept = append(kept, earlier)
-			}
+		state.Sales = append(pruneSales(state.Sales, isOpen, incoming, carried), record)
+	})
+}
+
+// pruneSales returns a copy of records without the oldest finished sales. A sale that has accepted a payment stays
+// while that is listed, or while the code of another sale could turn out to be that payment.
+func pruneSales(
+	records []saleRecord, isOpen map[string]bool, incoming []client.IncomingPayment, carried []client.Carried,
+) []saleRecord {
+	excessCount, isExcess := len(records)-len(isOpen)-maxFinishedSales, make(map[string]bool)
+	var kept []saleRecord
+	for _, record := range records {
+		if len(isExcess) < excessCount && !isOpen[record.ID] && !record.isPaymentListed(incoming, carried) {
+			isExcess[record.ID] = true
+		} else {
+			kept = append(kept, record)
 		}
-		state.Sales = slices.Concat(kept, []saleRecord{record})
+	}
+	return slices.DeleteFunc(slices.Clone(records), func(record saleRecord) bool {
+		mayClaimPayment := func(other saleRecord) bool { return other.mayClaimPaymentOf(record) }
+		return isExcess[record.ID] && !slices.ContainsFunc(kept, mayClaimPayment)
 	})
 }
 
