@@ -121,6 +121,8 @@ func TestRemovedPayerCannotPayARowWithoutItsPayout(t *testing.T) {
 		f.reloadSnapshot()
 		f.requireOutcomes(f.signPayment(1, buildRows(3, 10)...), ledger.OutcomeNeedsPayout)
 		f.requireOutcomes(f.signPayment(1, buildRows(3, 1)...), ledger.OutcomeConfirmed)
+		list := f.signPayment(1, buildRows(3, 10, 3, 1, 2, 1)...)
+		f.requireOutcomes(list, ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout, ledger.OutcomeConfirmed)
 		base = digest
 	}
 }
