@@ -109,3 +109,28 @@ Every decoded field of a snapshot reaches a root. Snapshots with no account, or 
 | A carrier cannot tell a balance answer of an unsaved block | It cannot tell an exit's random bytes either. The owner verifies the code |
 | A wallet with no proof before the sale still needs an honest entry or a prompt proof to date an arrival | It has no other time |
 | While a validator is silent, another can hide that a key was retired in format 1 | Enrolment would otherwise need all of them |
+
+## Fourth pass
+
+A fourth language model read `AskEachValidator` and its callers, receipts of both versions, the block download, exports, the light
+client and the wallet's handling of answers. It did not read the snapshot's decoder or the sale's start time again. No forged proof
+verified. Times are simulated.
+
+| defect | fix | test |
+|---|---|---|
+| A faulty validator showed the newest block and then refused. An honest one that was 1 s behind failed the height check, and so did the command | The wait for a lagging validator moved from `AskEachValidator` into every attempt | `TestNewestBlockOfAFaultyValidatorDoesNotDisqualifyALaggingOne` |
+| At 128 kbit/s the proof of 5,000 keys took over 30 s. A short response that omitted them kept the timeout from growing, so the enrolment stayed unconfirmed | A lookup gets 1 s more per key, up to 10 min | `TestOmittedKeysDoNotStopAnEnrolmentOverASlowLink` |
+| With full blocks, every resubmission waited for a silent validator: 7 min 10 s against 2 min without it | Resubmissions skip one that failed in the last minute: 3 min | `TestSilentValidatorDoesNotDelayEveryResubmission` |
+
+Lookups of 1,500 keys each were tried first, and passed the test. But a proof holds whole groups of keys: among 60,000 accounts it has 183 kB for
+1,500 consecutive keys and 2.7 MB for 1,500 scattered ones, so a renewal would have downloaded that 40 times. The price of the longer
+timeout is that a validator which sends its response slowly can delay a large lookup by 10 minutes.
+
+One validator that accepts connections and never responds failed no command. Listed second, it added 22 s to a review or a key replacement,
+20 s to an enrolment and 18.5 s to a run of 12 blocks. Listed first, it added 40 s to each, and 20 s to a freeze.
+
+| suspicion that did not hold, from reading | why |
+|---|---|
+| A receipt can relabel an entry, or add or drop hidden rows | The entry's digest covers the ID and the hash of all row commitments |
+| A false size or chunk holds a block download for good | Peers answer a request past the end with the true size, and a failed attempt continues with one source and a timeout |
+| A backfilled block can choose its roster | Its actions, which the header covers, name the signing epoch |

@@ -67,7 +67,7 @@ func (o *Office) submitUntilExecuted(ctx context.Context, listPending func() ([]
 	var resubmitTime time.Time
 	var hasSubmitted, isOverdue bool
 	for {
-		pending, err := o.pollPending(ctx, listPending, isOverdue)
+		pending, err := o.pollPending(listPending, isOverdue)
 		isOverdue = false
 		if err == nil && len(pending) == 0 {
 			return nil
@@ -103,12 +103,12 @@ func (o *Office) submitUntilExecuted(ctx context.Context, listPending func() ([]
 
 // pollPending returns the result of listPending from one validator, or if isOverdue from each.
 func (o *Office) pollPending(
-	ctx context.Context, listPending func() ([]ledger.Transaction, error), isOverdue bool,
+	listPending func() ([]ledger.Transaction, error), isOverdue bool,
 ) (pending []ledger.Transaction, _ error) {
 	if !isOverdue {
 		return listPending()
 	}
-	err := o.Client.AskEachValidator(ctx, func() (bool, error) {
+	err := o.Client.AskEachValidator(func() (bool, error) {
 		latest, err := listPending()
 		if err == nil {
 			pending = latest

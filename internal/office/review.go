@@ -184,7 +184,7 @@ func (o *Office) reviewRepeats(ctx context.Context, action Action) ([]string, er
 func (o *Office) collectRepeatReviews(
 	ctx context.Context, action Action,
 ) (notes []string, objections []error, isAccepted bool, _ error) {
-	err := o.Client.AskEachValidator(ctx, func() (bool, error) {
+	err := o.Client.AskEachValidator(func() (bool, error) {
 		found, err := o.queryRepeats(ctx, action)
 		if errors.Is(err, api.ErrUnavailable) {
 			return false, err

@@ -163,28 +163,36 @@ func TestValidatorWithSlowSubmissionsIsStillPolled(t *testing.T) {
 	}
 }
 
+// forwardOneTransaction passes on only the first transaction of each submission.
+func forwardOneTransaction(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == "/v1/submit" {
+		var data []byte
+		_ = json.NewDecoder(request.Body).Decode(&data)
+		transactions, _ := ledger.SplitTransactions(data)
+		replaceBody(request, []byte(transactions[0]))
+	}
+	honest.ServeHTTP(writer, request)
+}
+
+// startLongPayout returns an approved run of 12 transactions.
+func startLongPayout(t *testing.T) (*apitest.Network, PayoutRun) {
+	const count = 12 * maxProvenRows
+	network, list := apitest.Start(t, 1+count), buildList(1, count)
+	for index := range list.Rows {
+		list.Rows[index].Amount = 1
+	}
+	proposal := approveAction(t, network.Genesis, NewPayoutAction("week", []uint32{0}, list))
+	_, err := connectOffice(network, "payer").SubmitProposal(t.Context(), proposal)
+	requireNoError(t, err)
+	return network, PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: count}
+}
+
 func TestValidatorThatForwardsOneTransactionDoesNotPaceARun(t *testing.T) {
 	apitest.RunInBothOrders(t, func(t *testing.T, addresses []string) {
-		const count = 12 * maxProvenRows
-		network, list := apitest.Start(t, 1+count), buildList(1, count)
-		for index := range list.Rows {
-			list.Rows[index].Amount = 1
-		}
-		proposal := approveAction(t, network.Genesis, NewPayoutAction("week", []uint32{0}, list))
-		_, err := connectOffice(network, "payer").SubmitProposal(t.Context(), proposal)
-		requireNoError(t, err)
-		network.ServeFaulty(func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == "/v1/submit" {
-				var data []byte
-				_ = json.NewDecoder(request.Body).Decode(&data)
-				transactions, _ := ledger.SplitTransactions(data)
-				replaceBody(request, []byte(transactions[0]))
-			}
-			honest.ServeHTTP(writer, request)
-		})
-		run := PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: count}
+		network, run := startLongPayout(t)
+		network.ServeFaulty(forwardOneTransaction)
 		start := time.Now()
-		_, err = connectOffice(network, "payer", addresses...).RunPayout(t.Context(), run)
+		_, err := connectOffice(network, "payer", addresses...).RunPayout(t.Context(), run)
 		if duration := time.Since(start); err != nil || duration > 3*network.Genesis.Parameters.BlockInterval {
 			t.Errorf("the run took %v and gave the error %v, expected at most 3 block intervals", duration, err)
 		}

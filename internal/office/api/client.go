@@ -23,9 +23,10 @@ func (c *Client) Submit(ctx context.Context, transactions []ledger.Transaction) 
 }
 
 // Resubmit is Submit to the validator after the one that accepted the last submission, which may have dropped it.
+// It skips validators that have failed recently.
 func (c *Client) Resubmit(ctx context.Context, transactions []ledger.Transaction) error {
 	c.addressIndex = c.lastSubmitIndex
-	c.SwitchValidator()
+	c.rotateValidator()
 	return c.Submit(ctx, transactions)
 }
 

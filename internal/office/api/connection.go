@@ -51,13 +51,15 @@ type Client struct {
 	scheme       chain.Scheme
 	addresses    []string
 	addressIndex int
-	// failureTimes holds the time of each address's last failed attempt.
+	// failureTimes holds the time of each address's last attempt if that failed, and otherwise zero.
 	failureTimes []time.Time
 	// lastCallDuration and lastSuccessIndex describe the last successful attempt.
 	lastCallDuration time.Duration
 	lastSuccessIndex int
 	// lastSubmitIndex is that of the address that accepted the last submission.
 	lastSubmitIndex int
+	// extraTimeout is added to minAttemptTimeout during a call whose complete response is large.
+	extraTimeout time.Duration
 	// isPinned is set during AskEachValidator.
 	isPinned bool
 	// rosters leads to the latest verified roster. Handshakes read it on other goroutines.

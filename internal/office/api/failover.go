@@ -19,6 +19,8 @@ const (
 	slowCallDuration = 5 * time.Second
 	// failureBackoff is how long rotateValidator skips a validator whose attempt has failed.
 	failureBackoff = time.Minute
+	// lagPollCount is how often per block interval a validator that is behind is asked again.
+	lagPollCount = 10
 )
 
 // attemptFunc makes one call to the validator at address, and verifies the result.
@@ -54,18 +56,35 @@ func (c *Client) runAttempt(ctx context.Context, timeout time.Duration, attempt 
 	attemptContext, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, timeout))
 	defer cancel()
 	address := c.addresses[c.addressIndex]
-	if err := attempt(attemptContext, address); err != nil {
+	if err := c.retryUntilCaughtUp(attemptContext, address, attempt); err != nil {
 		c.failureTimes[c.addressIndex] = time.Now()
 		return attemptContext.Err() != nil, fmt.Errorf("%s: %w", address, err)
 	}
-	c.lastSuccessIndex = c.addressIndex
+	c.lastSuccessIndex, c.failureTimes[c.addressIndex] = c.addressIndex, time.Time{}
 	return false, nil
+}
+
+// retryUntilCaughtUp allows one block interval for a block that another validator has shown first. No other validator
+// is called meanwhile, since it could raise the minimum height again.
+func (c *Client) retryUntilCaughtUp(ctx context.Context, address string, attempt attemptFunc) error {
+	interval := c.Genesis.Parameters.BlockInterval
+	for deadline := time.Now().Add(interval); ; {
+		err := attempt(ctx, address)
+		if !errors.Is(err, errBehind) || !time.Now().Before(deadline) {
+			return err
+		}
+		select {
+		case <-time.After(interval / lagPollCount):
+		case <-ctx.Done():
+			return err
+		}
+	}
 }
 
 // tryValidators runs attempt against each address in turn, until one succeeds. Within AskEachValidator it has one.
 func (c *Client) tryValidators(ctx context.Context, attempt attemptFunc) error {
 	// On a slow link, every call of an export takes about as long as the last one.
-	timeout := min(max(minAttemptTimeout, 2*c.lastCallDuration), transferTimeout)
+	timeout := min(max(minAttemptTimeout+c.extraTimeout, 2*c.lastCallDuration), transferTimeout)
 	for {
 		var failures []error
 		hasTimedOut := false

@@ -19,6 +19,10 @@ import (
 // validator could otherwise prove from an old block that a replaced key still has its account.
 const maxKeyProofAge = 30
 
+// timeoutPerKey lets the proof of a lookup cross a slow link. The timeout does not grow by itself while another
+// validator answers in time, which is easy for one that omits the keys.
+const timeoutPerKey = time.Second
+
 // CertifiedBlock is the block against which a result was verified.
 type CertifiedBlock struct {
 	Height uint64
@@ -99,7 +103,7 @@ func (c *Client) GetRoles(ctx context.Context) (*ledger.RoleProof, error) {
 // missing ones, so it may return records with ErrIncomplete.
 func (c *Client) GetRecords(ctx context.Context, ids []chain.Hash) (map[chain.Hash]system.Record, error) {
 	records, missing := make(map[chain.Hash]system.Record), slices.Clone(ids)
-	err := c.AskEachValidator(ctx, func() (bool, error) {
+	err := c.AskEachValidator(func() (bool, error) {
 		found, err := c.PollRecords(ctx, missing)
 		maps.Copy(records, found)
 		missing = slices.DeleteFunc(missing, func(id chain.Hash) bool { return records[id].Height > 0 })
@@ -157,7 +161,7 @@ type KeyOwners struct {
 func (c *Client) FindAccounts(ctx context.Context, keys []chain.Key) (KeyOwners, error) {
 	owners := KeyOwners{make(map[chain.Key]uint32), make(map[chain.Key]bool)}
 	missing := slices.Clone(keys)
-	err := c.AskEachValidator(ctx, func() (bool, error) {
+	err := c.AskEachValidator(func() (bool, error) {
 		err := c.addOwners(ctx, missing, owners)
 		missing = slices.DeleteFunc(missing, func(key chain.Key) bool {
 			_, hasAccount := owners.Accounts[key]
@@ -170,7 +174,9 @@ func (c *Client) FindAccounts(ctx context.Context, keys []chain.Key) (KeyOwners,
 
 // addOwners adds to owners what one validator proves about keys.
 func (c *Client) addOwners(ctx context.Context, keys []chain.Key, owners KeyOwners) error {
+	defer func() { c.extraTimeout = 0 }()
 	for chunk := range slices.Chunk(keys, maxListLength) {
+		c.extraTimeout = time.Duration(len(chunk)) * timeoutPerKey
 		_, err := callProven(ctx, c, findMethod, chunk, func(block CertifiedBlock, opening keysOpening) error {
 			if age := time.Since(block.Time); age.Abs() > max(time.Minute, maxKeyProofAge*c.Genesis.Parameters.BlockInterval) {
 				return fmt.Errorf("the latest %v is %v old: the chain is halted, the validator is behind or this machine's clock is wrong", block, age.Round(time.Second))

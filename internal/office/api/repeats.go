@@ -62,7 +62,7 @@ func (c *Client) IsPayoutCovered(ctx context.Context, id, knownID ledger.PayoutI
 // either with ErrIncomplete.
 func (c *Client) FindEqualRecord(ctx context.Context, kind ledger.Kind, output ledger.Output) (*system.Record, error) {
 	records := make(map[chain.Hash]system.Record)
-	err := c.AskEachValidator(ctx, func() (bool, error) {
+	err := c.AskEachValidator(func() (bool, error) {
 		// The hint has no height, so the header shows whether the validator is behind.
 		if _, err := c.GetHeader(ctx, 0); err != nil {
 			return false, err

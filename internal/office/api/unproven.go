@@ -1,11 +1,9 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 )
 
 // One rule covers whatever a response cannot prove, such as that a transaction has not executed: it counts only if
@@ -13,9 +11,6 @@ import (
 
 // ErrIncomplete comes with a result that is true as far as it goes, but may lack what a silent validator knows.
 var ErrIncomplete = errors.New("one of the other validators may have omitted something")
-
-// lagPollCount is how often per block interval a validator that is behind is asked again.
-const lagPollCount = 10
 
 // IgnoreIncomplete is for callers whose next step is safe with an incomplete result, because the ledger checks it.
 func IgnoreIncomplete(err error) error {
@@ -27,14 +22,14 @@ func IgnoreIncomplete(err error) error {
 
 // AskEachValidator calls ask once per validator, until it reports isDone. The calls of c within ask go to that
 // validator alone. If one is unavailable and ask never reports isDone, the error is ErrIncomplete.
-func (c *Client) AskEachValidator(ctx context.Context, ask func() (isDone bool, err error)) error {
+func (c *Client) AskEachValidator(ask func() (isDone bool, err error)) error {
 	firstIndex, wasPinned := c.addressIndex, c.isPinned
 	defer func() { c.addressIndex, c.isPinned = firstIndex, wasPinned }()
 	c.isPinned = len(c.addresses) > 1
 	var silent []string
 	for offset := range c.addresses {
 		c.addressIndex = (firstIndex + offset) % len(c.addresses)
-		isDone, err := c.askUntilCaughtUp(ctx, ask)
+		isDone, err := ask()
 		if c.isPinned && errors.Is(err, ErrUnavailable) {
 			silent = append(silent, c.addresses[c.addressIndex])
 		} else if err != nil || isDone {
@@ -52,20 +47,4 @@ func (c *Client) AskEachValidator(ctx context.Context, ask func() (isDone bool, 
 		return fmt.Errorf("%s did not answer, and %w", strings.Join(silent, ", "), ErrIncomplete)
 	}
 	return nil
-}
-
-// askUntilCaughtUp allows one block interval for a block that another validator has committed first.
-func (c *Client) askUntilCaughtUp(ctx context.Context, ask func() (bool, error)) (isDone bool, err error) {
-	interval := c.Genesis.Parameters.BlockInterval
-	for deadline := time.Now().Add(interval); ; {
-		isDone, err = ask()
-		if !errors.Is(err, errBehind) || !time.Now().Before(deadline) {
-			return isDone, err
-		}
-		select {
-		case <-time.After(interval / lagPollCount):
-		case <-ctx.Done():
-			return false, context.Cause(ctx)
-		}
-	}
 }

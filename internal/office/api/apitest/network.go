@@ -139,13 +139,16 @@ func (n *Network) Serve(address string, signer chain.Signer, backend api.Backend
 type Interceptor func(honest http.Handler, writer http.ResponseWriter, request *http.Request)
 
 // ServeFaulty runs a validator at the address "faulty:1" that passes every request to intercept.
-func (n *Network) ServeFaulty(intercept Interceptor) {
+func (n *Network) ServeFaulty(intercept Interceptor) { n.ServeIntercepted("faulty:1", 1, intercept) }
+
+// ServeIntercepted runs validator id at address, and passes every request to intercept.
+func (n *Network) ServeIntercepted(address string, id chain.ValidatorID, intercept Interceptor) {
 	middleware := func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			intercept(honest, writer, request)
 		})
 	}
-	n.serveConfig("faulty:1", api.Config{Genesis: n.Genesis, Signer: n.Signers[1], Backend: n, Middleware: middleware})
+	n.serveConfig(address, api.Config{Genesis: n.Genesis, Signer: n.Signers[id], Backend: n, Middleware: middleware})
 }
 
 // RunInBothOrders calls test in a bubble with the honest validator first, and then with the faulty one first.
