@@ -51,6 +51,14 @@ func (c *messageCounts) admit(data []byte, quota uint32) bool {
 	return true
 }
 
+// takeCapacityShare counts a batched packet at a middle, and reports whether sender is within its quota for the slot
+// that the packet names. Message counts restart at the boundary, and do not cover the packets in a resend.
+func (m *Mixer) takeCapacityShare(state *slotState, sender chain.ValidatorID) bool {
+	count := state.batchedCounts.Get(sender)
+	*count++
+	return *count <= m.limits.byPeer[sender]
+}
+
 // hasCapacity reports whether the mix may forward another packet in the slot of state.
 func (m *Mixer) hasCapacity(state *slotState, isBatched bool) bool {
 	if len(state.circuits)+state.wavePacketCount >= m.limits.total {

@@ -21,6 +21,8 @@ type slotState struct {
 	probedMiddles      map[chain.ValidatorID][]chain.ValidatorID // of the probes that an entry has relayed, by sender
 	probeRefusalCounts map[chain.ValidatorID]int
 	batch              replyBatch
+	// batchedCounts holds the batched packets that a middle has got from each entry, resent or not.
+	batchedCounts chain.ValidatorTable[uint32]
 
 	// sentResends is indexed by message.Resend.ID.
 	sentResends     []sentResend

@@ -76,7 +76,11 @@ func (m *Mixer) dispatchPacket(now time.Time, packet *arrivedPacket) dropReason 
 }
 
 func (m *Mixer) forwardWithinPairQuota(ready time.Time, upstream *circuit, packet *arrivedPacket) dropReason {
-	next, budgets := chain.ValidatorID(packet.Instruction.Next), m.getSlotState(uint64(packet.Label.Slot)).pairBudgets
+	state := m.getSlotState(uint64(packet.Label.Slot))
+	if packet.Label.IsBatched && !m.takeCapacityShare(state, packet.from) {
+		return dropPeerQuota
+	}
+	next, budgets := chain.ValidatorID(packet.Instruction.Next), state.pairBudgets
 	pair := [2]chain.ValidatorID{packet.from, next}
 	if _, isDrawn := budgets[pair]; !isDrawn {
 		budgets[pair] = m.limits.drawPairQuota(m.random.Rand, packet.from, m.getLayer(next))
