@@ -11,6 +11,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -35,6 +36,9 @@ const (
 	// one initiation get one answer in this time.
 	minResponseInterval = 100 * time.Millisecond
 	maxQueuedHandshakes = 4096
+	// One peer's challenges, and its initiations, each cause handshakeBurst datagrams at once and one per
+	// minResponseInterval at the normal priority.
+	handshakeBurst = 4
 )
 
 // cachingDH answers the static-static exchange of one link, a quarter of each
@@ -66,10 +70,12 @@ type handshakeState struct {
 	initiation           *initiation
 	handshakeDeadline    instant // when to initiate, or to repeat the initiation
 	nextReconnectionTime instant // the earliest time at which silence starts a handshake
+	challengeLimiter     ratelimit.Limiter
 
 	answeredInitiation []byte // the initiation of unconfirmed, and its response
 	response           []byte
 	nextResponseTime   instant
+	answerLimiter      ratelimit.Limiter
 }
 
 // initiation is a handshake that waits for its response.
@@ -151,7 +157,7 @@ func (m *Mesh) sendInitiation(now instant, p *peer) {
 	if p.initiation.isSent {
 		p.selectNextAddress()
 	}
-	m.queueHandshake(p.addressState, p.initiation.datagram)
+	m.queueHandshake(&m.handshakes, p.addressState, p.initiation.datagram)
 	p.initiation.isSent = true
 	p.handshakeDeadline = now + p.initiation.timeout
 	p.initiation.timeout = min(2*p.initiation.timeout, maxHandshakeTimeout)
@@ -195,13 +201,13 @@ func (m *Mesh) handleInitiation(now instant, datagram udp.Datagram) {
 	case !m.recentInitiations.add(now, datagram.Data):
 		m.drops[dropHandshakeLimit]++
 	case p.unconfirmed != nil && bytes.Equal(datagram.Data, p.answeredInitiation):
-		m.queueHandshake(returnPath, p.response)
+		m.queueAnswer(now, p, returnPath, p.response)
 	case binary.BigEndian.Uint64(datagram.Data[challengeOffset:]) != p.challenge:
 		challenge := binary.BigEndian.AppendUint64(append([]byte{typeChallenge}, datagram.Data[1:4]...), p.challenge)
-		m.queueHandshake(returnPath, append(challenge, p.computeMAC(challenge, datagram.Data)...))
+		m.queueAnswer(now, p, returnPath, append(challenge, p.computeMAC(challenge, datagram.Data)...))
 	case p.initiation != nil && bytes.Compare(m.staticKey.Public, p.LinkKey[:]) < 0:
 		// Both ends are initiating. Only the handshake of the lower key continues.
-		m.queueHandshake(returnPath, p.initiation.datagram)
+		m.queueAnswer(now, p, returnPath, p.initiation.datagram)
 	case now < p.nextResponseTime:
 		m.drops[dropHandshakeLimit]++
 	default:
@@ -211,7 +217,7 @@ func (m *Mesh) handleInitiation(now instant, datagram udp.Datagram) {
 			return
 		}
 		p.answeredInitiation = bytes.Clone(datagram.Data)
-		m.queueHandshake(returnPath, p.response)
+		m.queueAnswer(now, p, returnPath, p.response)
 	}
 }
 
@@ -285,6 +291,11 @@ func (m *Mesh) handleChallenge(now instant, datagram udp.Datagram) {
 		m.drops[dropUnauthenticated]++
 		return
 	}
+	// An initiation is larger than a challenge and precedes votes. Only the peer can use up its limit.
+	if !p.challengeLimiter.Allow(m.origin.Add(now), minResponseInterval, handshakeBurst) {
+		m.drops[dropHandshakeLimit]++
+		return
+	}
 	updated := slices.Concat(old[:challengeOffset], datagram.Data[4:end], old[challengeOffset+8:initiationSize-tagSize])
 	p.initiation.datagram, p.addressState = slices.Concat(updated, p.computeMAC(updated)), p.getReturnPath(datagram)
 	p.initiation.isSent, p.initiation.timeout = false, firstHandshakeTimeout
@@ -316,21 +327,31 @@ func (m *Mesh) handleResponse(now instant, datagram udp.Datagram) {
 	m.activateSession(now, s)
 }
 
-func (m *Mesh) queueHandshake(to addressState, data []byte) {
-	if len(m.handshakes) >= maxQueuedHandshakes {
+// queueAnswer gives the answers above a peer's rate the lowest priority. Dropping them would let replays of its old
+// initiations keep the peer from connecting.
+func (m *Mesh) queueAnswer(now instant, p *peer, to addressState, data []byte) {
+	queue := &m.excessHandshakes
+	if p.answerLimiter.Allow(m.origin.Add(now), minResponseInterval, handshakeBurst) {
+		queue = &m.handshakes
+	}
+	m.queueHandshake(queue, to, data)
+}
+
+func (m *Mesh) queueHandshake(queue *[]udp.Datagram, to addressState, data []byte) {
+	if len(*queue) >= maxQueuedHandshakes {
 		m.drops[dropHandshakeLimit]++
 		return
 	}
-	m.handshakes = append(m.handshakes, to.buildDatagram(data))
+	*queue = append(*queue, to.buildDatagram(data))
 }
 
-func (m *Mesh) popHandshake(buffer []byte) (udp.Datagram, bool) {
-	if len(m.handshakes) == 0 {
-		return udp.Datagram{}, false
+func (m *Mesh) popHandshake(queue *[]udp.Datagram, buffer []byte) (egress.Outgoing, bool) {
+	if len(*queue) == 0 {
+		return egress.Outgoing{}, false
 	}
-	datagram := m.handshakes[0]
-	m.handshakes = m.handshakes[1:]
+	datagram := (*queue)[0]
+	*queue = (*queue)[1:]
 	datagram.Data = append(buffer, datagram.Data...)
 	m.statistics.EgressBytes[egress.ClassSync] += uint64(datagram.WireSize())
-	return datagram, true
+	return egress.Outgoing{Datagram: datagram}, true
 }
