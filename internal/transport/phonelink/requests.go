@@ -73,7 +73,8 @@ type requestQueue struct {
 	count int
 }
 
-func getHost(address netip.AddrPort) netip.Addr {
+// GetHost returns the address or prefix whose requests share one turn.
+func GetHost(address netip.AddrPort) netip.Addr {
 	host := address.Addr().Unmap()
 	if host.Is6() {
 		return netip.PrefixFrom(host, hostPrefixBits).Masked().Addr()
@@ -91,7 +92,7 @@ func (q *requestQueue) push(added request) bool {
 	if q.count >= 2*maxQueuedRequests {
 		return false
 	}
-	host := q.hosts.getOrAdd(getHost(added.from.remote))
+	host := q.hosts.getOrAdd(GetHost(added.from.remote))
 	if host.count >= maxHostRequests || host.count > 0 && q.count >= maxQueuedRequests {
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"net/http"
@@ -33,15 +34,18 @@ const (
 	acceptInterval = 4 * time.Millisecond
 )
 
-// virtualPrefix holds the addresses that stand for connections. It is the discard prefix of RFC 6666.
-var virtualPrefix = netip.MustParsePrefix("100::/64")
+// virtualPrefix holds the addresses that stand for connections. The IETF reserves it, so no UDP peer has one. It is
+// followed by a keyed hash of the remote host, which therefore has its own /48 and its own turn in the phone link's
+// request queue. The low 64 bits are the connection's number.
+var virtualPrefix = netip.MustParsePrefix("100::/8")
 
 // IsAddress reports whether address stands for a connection of a Server and not for a UDP peer.
 func IsAddress(address netip.AddrPort) bool { return virtualPrefix.Contains(address.Addr()) }
 
 // Server is a validator's side. It is safe for concurrent use.
 type Server struct {
-	receive func(udp.Datagram)
+	receive  func(udp.Datagram)
+	hostSeed maphash.Seed
 
 	mutex          sync.Mutex
 	connections    map[netip.AddrPort]*serverConnection
@@ -59,7 +63,9 @@ type serverConnection struct {
 
 // NewServer returns a Server that passes each datagram to receive, under an address for which IsAddress is true.
 func NewServer(receive func(udp.Datagram)) *Server {
-	return &Server{receive: receive, connections: make(map[netip.AddrPort]*serverConnection)}
+	return &Server{
+		receive: receive, hostSeed: maphash.MakeSeed(), connections: make(map[netip.AddrPort]*serverConnection),
+	}
 }
 
 // Serve accepts connections on listener until ctx ends, and then closes them all.
@@ -110,7 +116,8 @@ func (s *Server) handleConnection(response http.ResponseWriter, request *http.Re
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	connection := &serverConnection{make(stream, queueLength), cancel, time.Now()}
-	address := s.addConnection(connection)
+	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // Connections that are not TCP share the zero host.
+	address := s.addConnection(connection, remote)
 	connection.run(ctx, conn, func(data []byte) { s.receive(udp.Datagram{Address: address, Data: data}) })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -118,7 +125,7 @@ func (s *Server) handleConnection(response http.ResponseWriter, request *http.Re
 }
 
 // addConnection evicts the least recently used connection if there is no room, so idle ones lock nobody out.
-func (s *Server) addConnection(added *serverConnection) netip.AddrPort {
+func (s *Server) addConnection(added *serverConnection, remote netip.AddrPort) netip.AddrPort {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.connections) >= maxConnections {
@@ -134,6 +141,8 @@ func (s *Server) addConnection(added *serverConnection) netip.AddrPort {
 	}
 	s.acceptedCount++
 	host := virtualPrefix.Addr().As16()
+	hostHash := binary.BigEndian.AppendUint64(nil, maphash.Comparable(s.hostSeed, phonelink.GetHost(remote)))
+	copy(host[1:6], hostHash)
 	binary.BigEndian.PutUint64(host[8:], s.acceptedCount)
 	address := netip.AddrPortFrom(netip.AddrFrom16(host), 0)
 	s.connections[address] = added

@@ -111,7 +111,8 @@ func TestConnectionWithoutASessionIsEvictedFirst(t *testing.T) {
 		var evicted []int
 		addConnection := func(index int) netip.AddrPort {
 			time.Sleep(acceptInterval)
-			return server.addConnection(&serverConnection{make(stream, 1), func() { evicted = append(evicted, index) }, time.Now()})
+			added := &serverConnection{make(stream, 1), func() { evicted = append(evicted, index) }, time.Now()}
+			return server.addConnection(added, netip.AddrPort{})
 		}
 		first := addConnection(0)
 		for index := 1; index < maxConnections; index++ {
