@@ -106,3 +106,32 @@ Not tested:
   before the honest packets arrive.
 - A faulty successor can claim that an entry is silent, and so carry the packet of a phone whose first datagrams were lost.
 - Faulty members of a layer can claim to be degraded until the fault counts as common, which keeps that layer's sick members in use.
+
+## Third pass
+
+A language model read the second pass's fixes, the mesh's handshake and control frames, the phone's silence rules, the spreading of payments,
+reachability and the tunnel's server. All four findings are a shared resource that one sender could take whole. Each test failed before its fix,
+with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| An entry had four quotas at a middle: one before the boundary, one after it, and two of resends. One entry of three, or two of eight, filled the capacity, and 9 or 10 of 10 honest packets were dropped. The test delivers the flood at once; at 20 Mbit/s of uplink it is 8 MB for each middle. | `TestFaultyEntriesCannotTakeAMiddlesCapacity` | A middle counts each entry's batched packets by the slot that they name, resent or not. Not counting resends until their wave would break the bound on the uplink. |
+| Each copy of a faulty peer's challenge caused an initiation, outside the budget and ahead of votes: 49,546 in 3 s from 9 Mbit/s, and no vote left. | `TestFaultyPeerCannotFillTheUplinkWithInitiations` | Ten a second for each peer. Only that peer can use them up. |
+| So did each of its initiations while both ends were initiating, from 23 Mbit/s. | `TestAnswersToOnePeersInitiationsDoNotDelayVotes` | Answers above that rate have the lowest priority. Dropping them would let replays block a peer. |
+| All WebSocket connections were one host in the request queue. With 80 of them, one host without a token left another 0 of 20 responses. | `TestRequestFloodOfOneHostDoesNotExcludeOtherHosts` | A connection's address holds a keyed hash of its host. |
+
+The first fix has a cost, on paper: an alternative that stands in for two middles admits three times an entry's usual packets only while that is
+within one quota, which holds up to about six times the design load. Beyond it, the middle's capacity is used up anyway.
+
+Suspicions that did not hold, by reading:
+
+- An entry that is briefly silent in each slot resets the time of its last header, but not that header's slot or the count of lost probes.
+- A faulty successor gets a phone's packet only if the entry stays unheard for two round trips after the first retransmission.
+- Pings cause at most one acknowledgement for each peer and 4 ms tick.
+
+Not tested:
+
+- One host can use up the tunnel's 250 accepts a second. UDP phones and open connections are not affected.
+- One faulty peer can send a port probe from its usual port, and so keep an entry from noticing that its port is closed. Its phones still leave it.
+- A wall clock that steps back by about the length of an outage hides that outage, so its payments are not spread.
+- A phone that alternates the oldest and the newest accepted slot resets its count of payload packets. Its frame rate still bounds them.
