@@ -72,11 +72,13 @@ func (c call) openKeys(view ledgerstate.SystemView, keys []chain.Key) (keysOpeni
 	for key, account := range c.state.FindAccounts(rawKeys) {
 		opening.Accounts[key], accounts = account, append(accounts, int(account))
 	}
-	replacements := c.replacements.load(c, view.Records)
+	replacements, loadError := c.replacements.load(c, view.Records)
 	for _, key := range keys {
 		if transaction := replacements[key]; transaction != nil {
 			index, _ := c.state.FindRecord(transaction.ComputeID())
 			opening.Transactions[index], records = transaction, append(records, index)
+		} else if _, hasAccount := opening.Accounts[key]; !hasAccount && loadError != nil {
+			return keysOpening{}, loadError
 		}
 	}
 	opening.Keys, opening.Replacements = view.AccountKeys.BuildProof(accounts...), buildRecordsOpening(view, records)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"sync"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -17,20 +18,28 @@ type format1Replacements struct {
 	isComplete   bool
 }
 
-// load skips a block that this validator lacks, and tries it again in the next call.
-func (r *format1Replacements) load(source ledgerstate.BlockSource, log []system.Record) map[chain.Key]ledger.Transaction {
+// load returns an error if a block is unreadable, and tries all blocks again in the next call. The result then has the
+// replacements of the earlier blocks.
+func (r *format1Replacements) load(
+	source ledgerstate.BlockSource, log []system.Record,
+) (map[chain.Key]ledger.Transaction, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isComplete {
-		return r.transactions
+		return r.transactions, nil
 	}
-	r.transactions, r.isComplete = make(map[chain.Key]ledger.Transaction), true
+	r.transactions = make(map[chain.Key]ledger.Transaction)
 	for index := 0; index < len(log) && !log[index].HasOutcomes(); index++ {
-		if index == 0 || log[index].Height != log[index-1].Height {
-			r.isComplete = r.addBlock(source, log[index].Height) == nil && r.isComplete
+		height := log[index].Height
+		if index > 0 && height == log[index-1].Height {
+			continue
+		}
+		if err := r.addBlock(source, height); err != nil {
+			return r.transactions, fmt.Errorf("search block %d for replaced keys: %w", height, err)
 		}
 	}
-	return r.transactions
+	r.isComplete = true
+	return r.transactions, nil
 }
 
 func (r *format1Replacements) addBlock(source ledgerstate.BlockSource, height uint64) error {
