@@ -78,11 +78,28 @@ Suspicions that did not hold, from reading:
 - A liar cannot give a block a second encoding, and so a second manifest: varints, booleans and bitmaps are canonical.
 - A liar that names an old signing epoch needs retired keys, and free space reads as 0 only on systems that run no validator. The docs exclude both.
 
+## Fourth pass
+
+A fourth run of a language model read the rewritten roster check first. Both blocking tests failed before their fixes and have passing controls.
+
+| class | finding | test | fix |
+|---|---|---|---|
+| blocking | A validator whose link was down took every member for lost, and accepted the replacement of all 7 other holders. The change stays pending, and a block takes it after the reconnection. | `TestValidatorThatIsCutOffRefusesTheRemovalOfTheHolders` | A removal needs a reachable quorum, without which no block could take it anyway. |
+| blocking | While a block of format 1 was unreadable, the key lookup reported a key that it had replaced as unused, so the registrar would enrol it. | `api.TestUnreadableFormat1BlockDoesNotHideAKeyReplacement` | The lookup fails if a key has neither an account nor a known replacement. Failing every lookup would also stop the grants to enrolled phones. |
+| minor | If no validator had a segment, a member could prevent its own removal by claiming it, or by ignoring surveys. With 4 large and 12 small members, of which 11 were dead, the last small one could not be replaced either. | Two temporary tests; `operator.TestRemovalIsRefusedWithoutAReachableQuorumUnlessTheCheckIsSkipped` for the option | `roster submit --skip-history-check`. A survey cannot tell such a liar from the only operator with an archive, so the default still refuses. |
+
+`TestRemovalOfUnsurveyedMembersIsRefused` expected a validator without any peer to accept the replacement of one, which is the first finding. It now has that one member down and the others up.
+
+Suspicions that did not hold:
+
+- With 4 to 16 equal stakes, a member is removed whichever way it lies, and so are as many dead ones as still let blocks be saved, with or without a live one (`TestDeadOrCompromisedMemberCanBeRemoved`).
+- Two changes that are safe alone cannot both apply, since each names its epoch (from reading).
+
 ## Left open
 
 - A tenth of the validators identify the account of a page with probability 32%. Reading whole rows would show them nearly every row of the page. Only private information retrieval would help.
 - Four peak blocks take 1.07 s with all 240 holders, 2.40 s with 24 down and 2.64 s with 79 down (simulated time, means of 20 pages). The last two miss the slot's replies, so the page succeeds
   at the first exit that is asked twice: by arithmetic, after 12 requests with 80 exits. Six decoded rows alone occupy a home downlink for 1.4 s. Asking the same exit again would make a real route differ from cover.
 - More than a third of the members, lying together, can hide that a change removes the last holders.
-- The roster check runs when a change is submitted, not when a block takes it.
-- From reading only: while a block of format 1 is unreadable, the office's key lookup omits the replacements in it without an error.
+- The roster check runs when a change is submitted, not when a block takes it. A removal waits longer than a few slots only if blocks stop although a quorum was reachable.
+- If no validator has a block of format 1 with an office transaction, no new key can be enrolled until an operator links its archive back.

@@ -95,6 +95,8 @@ type rosterSubmitCommand struct {
 	runningValidator
 	Change    string   `arg:"" type:"existingfile" help:"Change file."`
 	Approvals []string `arg:"" type:"existingfile" help:"Approval files."`
+
+	SkipHistoryCheck bool `help:"Remove validators even if they may hold the last copies of old blocks."`
 }
 
 func (c *rosterSubmitCommand) Run(ctx context.Context) error {
@@ -104,6 +106,7 @@ func (c *rosterSubmitCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(adminErr, changeErr, approvalErr); err != nil {
 		return err
 	}
+	admin.SkipsHistoryCheck = c.SkipHistoryCheck
 	roster, err := admin.SubmitChange(ctx, change, approvals)
 	if err == nil {
 		fmt.Printf("roster epoch %d is in force\n", roster.Epoch)

@@ -65,6 +65,9 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	return err
 }
 
+// SkipHistoryCheckParameter is the query parameter of PUT /roster that skips history.Service.CheckRoster.
+const SkipHistoryCheckParameter = "skip_history_check"
+
 // handleRosterChange offers a change to the proposers. Its signatures are its only authorization.
 func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Request) {
 	var change chain.CertifiedChange
@@ -73,7 +76,7 @@ func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Re
 		err = errNotReady
 	}
 	if err == nil {
-		err = n.checkRosterChange(request.Context(), change)
+		err = n.checkRosterChange(request.Context(), change, request.URL.Query().Has(SkipHistoryCheckParameter))
 	}
 	if err == nil {
 		err = n.callReplica(request.Context(), func(now time.Time) { n.replica.SubmitActions(now, chain.Actions{Change: &change}) })

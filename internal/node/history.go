@@ -98,10 +98,11 @@ func (n *Node) ReadRecord(height uint64) (store.Record, error) {
 	return record, err
 }
 
-// checkRosterChange refuses a change that is invalid, or that removes the last holders of old blocks.
-func (n *Node) checkRosterChange(ctx context.Context, change chain.CertifiedChange) error {
+// checkRosterChange refuses an invalid change. Unless skipsHistoryCheck is set, it also refuses one that removes the
+// last holders of old blocks.
+func (n *Node) checkRosterChange(ctx context.Context, change chain.CertifiedChange, skipsHistoryCheck bool) error {
 	next, err := n.chainState.Load().Directory.CheckChange(&n.scheme, n.genesis.ID(), change)
-	if err != nil {
+	if err != nil || skipsHistoryCheck {
 		return err
 	}
 	return n.history.CheckRoster(ctx, next)

@@ -28,14 +28,17 @@ const (
 
 // Admin calls the admin server of the operator's own validator.
 type Admin struct {
-	Client             *http.Client
+	Client *http.Client
+	// SkipsHistoryCheck lets SubmitChange remove a member that falsely claims to be a last holder of old blocks. It
+	// is off by default, since a true claim would lose those blocks. See journal/format-3-review-storage.md.
+	SkipsHistoryCheck  bool
 	directory, address string
 }
 
 // NewAdmin returns the Admin of the validator that runs from nodeDirectory.
 func NewAdmin(nodeDirectory string) (Admin, error) {
 	config, err := node.LoadConfig(nodeDirectory)
-	return Admin{http.DefaultClient, nodeDirectory, config.AdminAddress}, err
+	return Admin{Client: http.DefaultClient, directory: nodeDirectory, address: config.AdminAddress}, err
 }
 
 func (a Admin) call(ctx context.Context, method, path string, argument, result any) error {
@@ -100,8 +103,12 @@ func (a Admin) SubmitChange(ctx context.Context, change chain.RosterChange, appr
 		return nil, err
 	}
 	certified, err := CertifyChange(status.ChainID, roster, change, approvals)
+	path := "/roster"
+	if a.SkipsHistoryCheck {
+		path += "?" + node.SkipHistoryCheckParameter
+	}
 	if err == nil {
-		err = a.callWithTimeout(ctx, submitTimeout, http.MethodPut, "/roster", certified, new(string))
+		err = a.callWithTimeout(ctx, submitTimeout, http.MethodPut, path, certified, new(string))
 	}
 	deadline, next := time.After(changeTimeout), roster
 	for err == nil && next.Epoch == change.Epoch {

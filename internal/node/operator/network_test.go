@@ -152,3 +152,25 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 		n.WaitForStatus(3, "all votes", func(status node.Status) bool { return status.Ready && status.VotingStake == 4 })
 	})
 }
+
+func TestRemovalIsRefusedWithoutAReachableQuorumUnlessTheCheckIsSkipped(t *testing.T) {
+	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+		phone, admin := n.OpenPhone(0), n.GetAdmin(0)
+		n.ConfirmPayment(phone, "before", 1, 10)
+		roster, err := admin.GetRoster(t.Context())
+		n.RequireNoError(err)
+		change, err := operator.BuildChange(roster, operator.ChangeOptions{Remove: []string{roster.Members[3].Name}})
+		n.RequireNoError(err)
+		approvals := approveChange(n, change, 0, 1, 2)
+		n.StopValidators(2, 3)
+		<-time.After(6 * roster.Parameters.BlockInterval)
+		_, err = admin.SubmitChange(t.Context(), change, approvals)
+		requireError(t, err, "reaches members with 2 of 4 stake")
+
+		admin.SkipsHistoryCheck = true
+		_, err = admin.SubmitChange(t.Context(), change, approvals)
+		requireError(t, err, "stays pending")
+		n.StartValidators(2)
+		n.WaitForStatus(0, "the removal", func(status node.Status) bool { return status.Replica.TotalStake == 3 })
+	})
+}

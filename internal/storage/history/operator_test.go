@@ -64,7 +64,9 @@ func TestRemovalOfUnsurveyedMembersIsRefused(t *testing.T) {
 		for _, other := range n.validators {
 			n.stopValidator(other)
 		}
-		n.startValidator(v)
+		for _, other := range n.validators[:7] {
+			n.startValidator(other)
+		}
 		if err := n.checkRemainder(v, 7); err != nil {
 			t.Errorf("the replacement of an unreachable member gives error %v", err)
 		}
@@ -361,4 +363,51 @@ func TestRemovalOfTheHoldersOfTheIncompleteSegmentIsRefused(t *testing.T) {
 			t.Error("members that are far behind count as holders of the newest blocks")
 		}
 	})
+}
+
+func TestValidatorThatIsCutOffRefusesTheRemovalOfTheHolders(t *testing.T) {
+	// An accepted change stays pending, and a block takes it once the validator has reconnected.
+	for name, reachableCount := range map[string]int{"control": 8, "no peer": 1, "two peers": 3} {
+		t.Run(name, func(t *testing.T) {
+			runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+				n.waitForShares()
+				v := n.validators[0]
+				n.stopValidator(v)
+				var reachable chain.Bitmap
+				for id := range reachableCount {
+					reachable.Set(chain.ValidatorID(id))
+				}
+				n.adjustConfig = func(_ *testValidator, config *Config) {
+					config.GetReachable = func() chain.Bitmap { return reachable }
+				}
+				n.startValidator(v)
+				for _, remainingCount := range [...]int{1, 3} {
+					if n.checkRemainder(v, remainingCount) == nil {
+						t.Errorf("the replacement of %d running members is accepted", 8-remainingCount)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestDeadOrCompromisedMemberCanBeRemoved(t *testing.T) {
+	for _, memberCount := range [...]int{4, 7, 8, 10, 16} {
+		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
+			runWithOldSegment(t, listEqualStakes(memberCount), func(t *testing.T, n *testNetwork) {
+				n.waitForShares()
+				for lie := range behaviorCount {
+					n.update(func() { n.validators[memberCount-1].behavior = lie })
+					requireNoError(t, n.checkRemainder(n.validators[0], memberCount-1))
+				}
+				// As many members are dead as still lets blocks be saved.
+				liveCount := memberCount - (memberCount-1)/3
+				for _, v := range n.validators[liveCount:] {
+					n.stopValidator(v)
+				}
+				requireNoError(t, n.checkRemainder(n.validators[0], liveCount))
+				requireNoError(t, n.checkRemainder(n.validators[0], liveCount-1))
+			})
+		})
+	}
 }

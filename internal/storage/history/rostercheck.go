@@ -15,11 +15,21 @@ const minRedundancy = 2
 // CheckRoster returns an error if a change to the roster next removes reachable members that may hold a part of a
 // segment, and the remaining ones do not claim minRedundancy copies of it, and one copy if a third of the members lie.
 //
-// It surveys the members anew, since the maintenance's survey of a segment may be missing or hours old.
+// It surveys the members anew, since the maintenance's survey of a segment may be missing or hours old. Unreachable
+// members count as lost, so a removal is refused while this validator reaches no quorum: it may itself be cut off, and
+// a block would take the change once it has reconnected.
 func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster) error {
 	t := s.tip.Load()
 	remaining := listCommonMembers(t.roster, next)
-	removed := s.getAvailableMembers(t).Subtract(remaining)
+	if remaining == t.roster.Occupied() {
+		return nil
+	}
+	available := s.getAvailableMembers(t)
+	if stake := t.roster.SumStake(available); !t.roster.IsQuorum(stake) {
+		return fmt.Errorf("this validator reaches members with %d of %d stake, expected more than two-thirds; "+
+			"try again later, or submit the change to another validator", stake, t.roster.TotalStake())
+	}
+	removed := available.Subtract(remaining)
 	if removed.Count() == 0 {
 		return nil
 	}
