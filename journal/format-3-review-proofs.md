@@ -134,3 +134,31 @@ One validator that accepts connections and never responds failed no command. Lis
 | A receipt can relabel an entry, or add or drop hidden rows | The entry's digest covers the ID and the hash of all row commitments |
 | A false size or chunk holds a block download for good | Peers answer a request past the end with the true size, and a failed attempt continues with one source and a timeout |
 | A backfilled block can choose its roster | Its actions, which the header covers, name the signing epoch |
+
+## Fifth pass
+
+A fifth language model read the fourth pass's fixes, every office call, exports, receipts, the light client, the wallet's handling of
+answers and the block download. It did not read the snapshot's decoder or the sale's start time. No forged proof verified.
+
+The fourth pass waited for a lagging validator only if a response had a lower *height*. Three responses show a lag in another way. Each
+test has an honest validator that is 1 s behind, and its control has no lag. Repeating the command after the lag would have succeeded.
+
+| defect | fix | test |
+|---|---|---|
+| A faulty validator showed the newest header and served no block, which failed an export | An empty batch at or below the verified height is a lag | `TestNewestHeaderOfAFaultyValidatorDoesNotFailAnExport` |
+| It sent the newest roster transition without a header, which failed a command | A header of an earlier roster epoch is a lag | `TestTransitionOfAFaultyValidatorDoesNotDisqualifyALaggingOne` |
+| "No account" counted from a validator below the verified height | An empty answer counts only after a current header | `TestFaultyValidatorAndALaggingOneDoNotDenyANewAccount` |
+
+Asking for the header after every failure would need no case per call, but would add a second timeout for each silent validator.
+
+| suspicion that did not hold, from reading | why |
+|---|---|
+| A rejected key replacement passes for a retired key | The office takes its old key from the ledger, so that key has its account or is retired |
+| The 10 minutes of a slow lookup use up `--timeout` | No lookup runs while a submission is awaited |
+| A skipped honest validator never gets a resubmission | The overdue poll asks it, and a success clears its failure |
+| A record has fields that its digest omits | The short encoding is used only if both later fields are zero |
+
+| left, from reading | why |
+|---|---|
+| A validator that lacks the block which gave a key its role answers 401, and is not waited for | It refuses `proof` too, so its height is unknown. Alone it gives the same result |
+| A validator whose vote key changes during a command is refused until another shows the transition | The next command follows the roster again |

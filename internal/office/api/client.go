@@ -35,7 +35,15 @@ func (c *Client) queryAccount(
 	ctx context.Context, address string, key ed25519.PrivateKey, query ledger.Query,
 ) (*ledger.Answer, error) {
 	var sealed []byte
-	err := postRequest(ctx, c.transport, "https://"+address+queryMethod.path, query.Sign(c.Genesis.ID(), key), &sealed)
+	url, request := "https://"+address+queryMethod.path, query.Sign(c.Genesis.ID(), key)
+	err := postRequest(ctx, c.transport, url, request, &sealed)
+	if err == nil && len(sealed) == 0 {
+		// An empty response has no height, so it counts only after a header at or above the verified one.
+		_, err = c.fetchHeader(ctx, address, 0)
+		if err == nil {
+			err = postRequest(ctx, c.transport, url, request, &sealed)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +125,8 @@ func (c *Client) GetBlocks(ctx context.Context, firstHeight uint64, verifyFirst 
 	}()
 	return callMethod(ctx, c, blocksMethod, firstHeight, func(_ context.Context, blocks []Block) error {
 		if len(blocks) == 0 {
-			return fmt.Errorf("validator has no block at height %d", firstHeight)
+			lagError := c.checkHeight(firstHeight - 1)
+			return errors.Join(fmt.Errorf("validator has no block at height %d", firstHeight), lagError)
 		}
 		return verifyFirst(blocks[0])
 	})

@@ -252,14 +252,19 @@ func callMethod[Request, Response any](
 // GetHeader returns the certified header at height, which must be in the current roster epoch; 0 selects the latest.
 func (c *Client) GetHeader(ctx context.Context, height uint64) (header chain.Header, err error) {
 	err = c.tryValidators(ctx, func(ctx context.Context, address string) error {
-		proof, err := c.fetchProof(ctx, address, height)
-		header = proof.Header
-		if err == nil && height == 0 {
-			return c.checkHeight(header.Height)
-		}
+		header, err = c.fetchHeader(ctx, address, height)
 		return err
 	})
 	return header, err
+}
+
+// fetchHeader is GetHeader from the validator at address.
+func (c *Client) fetchHeader(ctx context.Context, address string, height uint64) (chain.Header, error) {
+	proof, err := c.fetchProof(ctx, address, height)
+	if err == nil && height == 0 {
+		err = c.checkHeight(proof.Header.Height)
+	}
+	return proof.Header, err
 }
 
 func (c *Client) fetchProof(ctx context.Context, address string, height uint64) (chain.BlockProof, error) {
@@ -280,8 +285,10 @@ func (c *Client) fetchProof(ctx context.Context, address string, height uint64) 
 		return chain.BlockProof{Header: c.Genesis.Header()}, nil
 	}
 	proof, err := wire.Decode(response.Proof, chain.ReadBlockProof)
-	switch {
+	switch epoch := c.rosters.Load().Roster.Epoch; {
 	case err != nil:
+	case proof.Header.RosterEpoch < epoch:
+		err = fmt.Errorf("%w: at roster epoch %d, expected %d", errBehind, proof.Header.RosterEpoch, epoch)
 	case height != 0 && proof.Header.Height != height:
 		err = fmt.Errorf("proof is for height %d, expected %d", proof.Header.Height, height)
 	default:
