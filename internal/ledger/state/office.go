@@ -84,20 +84,22 @@ func (e officeExecutor) executeSingleRow(item *candidate) ledger.Outcome {
 func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outcome) system.Transfer {
 	contents := &e.contents
 	transfer := system.NewSupplyTransfer(contents.Kind, contents.Outputs[0])
-	if contents.RepeatSlot != 0 && e.isRepeatedTransfer(transfer) {
+	isComparable := e.summary.Format >= chain.Format3 && len(contents.Outputs) == 1
+	if isComparable && e.isRepeatedTransfer(transfer) {
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
 		return system.Transfer{}
 	}
 	for _, output := range contents.Outputs {
 		e.outcomes = append(e.outcomes, executeRow(output))
 	}
-	if e.summary.Format < chain.Format3 || len(e.outcomes) > 1 || e.outcomes[0] != ledger.OutcomeConfirmed {
+	if !isComparable || e.outcomes[0] != ledger.OutcomeConfirmed {
 		return system.Transfer{}
 	}
 	return transfer
 }
 
 // isRepeatedTransfer reports whether an equal issue or redemption may have executed since the current one's RepeatSlot.
+// A proposal of an earlier format has none, and was signed before every record that has a transfer.
 func (e officeExecutor) isRepeatedTransfer(transfer system.Transfer) bool {
 	for _, log := range [][]system.Record{e.state.officeLog, e.officeLog} {
 		record := system.FindEqualRecord(log, e.contents.Kind, transfer)

@@ -278,10 +278,11 @@ func TestProposalsExpireWhateverTwoProposersClaim(t *testing.T) {
 			expected = ledger.OutcomeExpired
 		}
 		f.setParent(slot, chain.Protocol{})
-		f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, ExpirySlot: 100, Outputs: buildRows(0, 1)}), expected)
+		issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, ExpirySlot: 100, Outputs: buildRows(0, 1<<index)}
+		f.requireOutcomes(f.signUnsigned(issue), expected)
 		f.reloadSnapshot()
 	}
-	f.requireBalances(10)
+	f.requireBalances(1<<10 - 1)
 }
 
 func TestFormat1OfficeStateIsConverted(t *testing.T) {

@@ -142,3 +142,22 @@ func TestApprovalMustNameAPayoutThatItRepeats(t *testing.T) {
 	next.repeats = "older"
 	f.requireApproval(next, confirmed)
 }
+
+// The proposal was signed before the upgrade, and the office has since made an equal one.
+func TestOldProposalDoesNotRepeatAnIssueOrRedemption(t *testing.T) {
+	for _, kind := range []ledger.Kind{ledger.KindIssue, ledger.KindRedeem} {
+		for _, expirySlot := range []uint64{0, distantSlot} {
+			f := newFormatFixture(t, chain.Format2, 1, 100)
+			signChange := func(expirySlot, repeatSlot, amount uint64) ledger.Transaction {
+				return f.signUnsigned(ledger.UnsignedTransaction{
+					Kind: kind, ExpirySlot: expirySlot, RepeatSlot: repeatSlot, Outputs: buildRows(0, amount),
+				})
+			}
+			equal, other := signChange(expirySlot, 0, 30), signChange(expirySlot, 0, 20)
+			f.setParent(1000, chain.Protocol{})
+			f.requireOutcomes(signChange(distantSlot, 1000, 30), ledger.OutcomeConfirmed)
+			f.requireOutcomes(other, ledger.OutcomeConfirmed)
+			f.requireOutcomes(equal, ledger.OutcomeRepeatsEarlier)
+		}
+	}
+}
