@@ -105,3 +105,32 @@ Still open, by reading:
 
 Did not hold, by reading: the ID of a format 1 transaction does not cover the sale, but a code must be packed. The payer index is
 built in map order, but no outcome depends on that order. The upper bound of a record's slot cannot reject a new issue after a halt.
+
+## Fourth pass
+
+A fourth language model read the fixes of the third pass, the order book, `mobile`, the reports of `reconcile` and the conversion of
+the wallet's records of version 1. It asked of each field that format 3 added what its zero value means in a converted record. Each row
+failed before its fix.
+
+| defect | fix | test |
+|---|---|---|
+| A rejected row was paid alone or in another list, and its amount was then corrected. `--missing` paid it in full | A later payment also counts if it equals an unpaid row of the list | `TestCorrectionCountsARejectedRowThatWasPaidSeparately` |
+| An incoming payment of version 1 has no sequence number, so it matched no code, and a paid sale's money was offered for an older open sale | A sale of an earlier release has no arrivals | `TestPaymentOfASaleFromBeforeTheUpgradePaysNoOther` |
+| An issue or redemption that was signed before the upgrade executed after an equal one of format 3 | It is compared with every record of format 3 | `TestOldProposalDoesNotRepeatAnIssueOrRedemption` |
+| Discarding a further buyer's code reopened a paid sale once its code was pruned, and the spent code then showed a fresh Paid | A sale reopens only when its last code is discarded | `TestPaidSaleDoesNotReopenAfterAFurtherCodeIsDiscarded` |
+
+For old sales, a removed height at the conversion was the other option. A code of version 1 has only a time, and a height that is
+derived from it is too high after any halt, which would hide new arrivals. An old sale still takes its code.
+
+A redemption that equals one from before the upgrade is now a documented limit. Counting every redemption of format 2 as equal would
+demand `--repeat` for unrelated ones for six days, and the flag would then also cover the equal one.
+
+Still open, by reading:
+
+- If a further buyer's code is discarded only after the paid one was pruned, the sale still reopens. The money did arrive for that sale.
+- A corrected file in which every *paid* amount changed passes for a new list, unless it is sent with `--missing`, which refuses.
+- A correction of another list to the same recipient is credited to this one, so `--missing` pays too little.
+- A list with a random key that is already signed is not held when another copy then pays the file under another key and at other sequence numbers.
+
+Did not hold, by reading: the keys of retries equal those of 0.2.0. A correction of a refused retry in `mobile` pays only the difference.
+The replay of a payout in a report keeps a draft that the ledger dropped, but that draft never completes.

@@ -206,3 +206,31 @@ func TestListWithAPrunedSuccessorIsNotRetried(t *testing.T) {
 		})
 	}
 }
+
+// The rejected row is paid without a retry, and its amount is corrected afterwards.
+func TestCorrectionCountsARejectedRowThatWasPaidSeparately(t *testing.T) {
+	for _, method := range []string{"retry", "single payment", "list"} {
+		t.Run(method, func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				const largeAmount = inprocess.OpeningBalance
+				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("list", 1, 2)
+				list.Outputs[1].Amount = largeAmount
+				payUntilFinalOrHeld(n, payer, list)
+				for _, funder := range []uint32{2, 3} {
+					n.ConfirmPayment(n.OpenPhone(funder), "funds", 0, largeAmount)
+				}
+				rest := Order{Key: "rest", Outputs: list.Outputs[1:], IsList: method == "list"}
+				if method == "retry" {
+					rest = must(payer.PrepareRetry("list", ""))
+				}
+				payUntilFinalOrHeld(n, payer, rest)
+				list.Key, list.Outputs[1].Amount = "fix", largeAmount+1
+				payMissing(n, payer, list)
+				const expected = 2*largeAmount - 11
+				if balance := n.QueryBalance(payer.Client.(*client.Client)); balance != expected {
+					t.Errorf("the balance is %d, expected %d", balance, expected)
+				}
+			})
+		})
+	}
+}

@@ -169,3 +169,58 @@ func TestAcceptedArrivalDoesNotPayTheSaleOfItsCodeMuchLater(t *testing.T) {
 		})
 	}
 }
+
+// Release 0.2.0 stored an incoming payment without the sequence number that ties it to its code.
+func TestPaymentOfASaleFromBeforeTheUpgradePaysNoOther(t *testing.T) {
+	for _, isUpgraded := range []bool{false, true} {
+		t.Run(fmt.Sprint("upgraded ", isUpgraded), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config := n.GetPhoneConfig(1)
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSession(t, config, false)
+				n.QueryBalance(seller.Client.(*client.Client))
+				open, paid := must(seller.CreateSale(5)), must(seller.CreateSale(5))
+				n.QueryBalance(buyer.Client.(*client.Client))
+				collectAndWait(n, seller, paid, signSaleCode(buyer, paid).Code)
+				waitForIncomingCount(n, seller, 1)
+				incoming := seller.Client.ListIncoming()[0]
+				if isUpgraded {
+					requireNoError(t, seller.updateSale(open.ID, func(record *saleRecord) {
+						*record = saleRecord{ID: record.ID, Amount: record.Amount, CreatedAt: record.CreatedAt}
+					}))
+				}
+				requireNoError(t, seller.Client.Close())
+				if isUpgraded {
+					record := fmt.Appendf([]byte{1}, `[{"index":0,"sender":0,"amount":5,"height":%d}]`, incoming.Height)
+					requireNoError(t, config.Store.Commit(map[string][]byte{"incoming": record}))
+				}
+				_, err := openSession(t, config, true).CloseSale(open.ID, ledger.FormatAccount(0))
+				requireKind(t, err, KindNoArrival)
+			})
+		})
+	}
+}
+
+// The seller discards the code of a further buyer, and the first buyer's paid code then leaves the history.
+func TestPaidSaleDoesNotReopenAfterAFurtherCodeIsDiscarded(t *testing.T) {
+	for _, hasFurtherBuyer := range []bool{false, true} {
+		t.Run(fmt.Sprint("further buyer ", hasFurtherBuyer), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, 1)
+				sale := must(seller.CreateSale(5))
+				code := signSaleCode(buyer, sale).Code
+				collectAndWait(n, seller, sale, code)
+				if hasFurtherBuyer {
+					furtherCode := signSaleCode(openSession(t, n.GetPhoneConfig(2), true), sale).Code
+					further := must(seller.CollectFromFurtherBuyer(furtherCode))
+					requireNoError(t, seller.DiscardCarried(further.Carried.ID))
+				}
+				later := must(seller.CreateSale(1))
+				collectAndWait(n, seller, later, signSaleCode(buyer, later).Code)
+				if result := must(seller.Scan(code)); result.Sale != nil {
+					n.WaitUntil("the outcome", func() bool { return !must(seller.GetSale(sale.ID)).IsOpen() })
+					t.Errorf("the spent code gave the sale %+v, expected none", must(seller.GetSale(sale.ID)))
+				}
+			})
+		})
+	}
+}

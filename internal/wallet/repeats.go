@@ -138,13 +138,14 @@ func findAmendedRows(outputs []ledger.Output, payments []client.Payment) *Repeat
 //
 // An earlier list counts if it has one of the rows, paid or not. Single payments, retries and corrections count with
 // the list before them. The search ends at a list of which at least half of the paid recipients were already seen in a
-// newer one: that is an earlier round to the same people, such as last week's.
+// newer one: that is an earlier round to the same people, such as last week's. Of a payment without one of
+// the rows, only those count that repeat an unpaid row of a counted list before it.
 func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repeat {
 	isRow, isRecipient := make(map[ledger.Output]bool), make(map[uint32]bool)
 	for _, output := range outputs {
 		isRow[output], isRecipient[output.Recipient] = true, true
 	}
-	var counted, pending []client.Payment
+	var counted, pending, skipped []client.Payment
 	isListed, isCounted := make(map[uint32]bool), make(map[uint32]bool)
 	isOtherRecipient := func(output ledger.Output) bool { return !isRecipient[output.Recipient] }
 	for _, earlier := range slices.Backward(payments) {
@@ -155,6 +156,7 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 			continue
 		}
 		if !hasRow {
+			skipped = append(skipped, earlier)
 			continue
 		}
 		compared := slices.DeleteFunc(listPaidOutputs(earlier), isOtherRecipient)
@@ -171,6 +173,7 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 			isCounted[output.Recipient] = true
 		}
 		counted, pending = slices.Concat(counted, pending, []client.Payment{earlier}), nil
+		counted = append(counted, takeRepaidRows(earlier, skipped))
 		// A list that paid nothing, such as a cancelled repeat, does not hide the one before it.
 		if MayHavePaid(earlier) {
 			for _, output := range shared {
@@ -189,6 +192,30 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 		})
 	}
 	return repeat
+}
+
+// takeRepaidRows returns a payment with the paid rows of later payments that equal an unpaid row of list. It removes
+// them from later, so that they count once.
+func takeRepaidRows(list client.Payment, later []client.Payment) (repaid client.Payment) {
+	unpaidCounts := make(map[client.Output]int)
+	for _, row := range list.Rows {
+		if IsUnpaid(row) {
+			unpaidCounts[row.Output]++
+		}
+	}
+	for index := 0; index < len(later) && len(unpaidCounts) > 0; index++ {
+		var remaining []client.Row
+		for _, row := range later[index].Rows {
+			if unpaidCounts[row.Output] > 0 && !IsUnpaid(row) {
+				unpaidCounts[row.Output]--
+				repaid.Rows = append(repaid.Rows, row)
+			} else {
+				remaining = append(remaining, row)
+			}
+		}
+		later[index].Rows = remaining
+	}
+	return repaid
 }
 
 // buildRepeat credits outputs with what payments, newest first, have paid. It returns nil if they paid no equal row.

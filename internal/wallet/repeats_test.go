@@ -45,6 +45,10 @@ func TestMissingAmountsOfAList(t *testing.T) {
 		{"repeat that ran out of money", []string{"A5 B5 C5", "A5 B5! C5!"}, "A5 B5 C5", "B5 C5"},
 		{"rest paid as a list", []string{"A5 B5 C5! D5!", "C5 D5"}, "A5 B5 C5 D5 E5", "E5"},
 		{"rest paid as a list, after last week's", []string{"A5 B5 C5 D5", "A5 B5! C5! D5!", "B5 C5"}, "A5 B5 C5 D5", "D5"},
+		{"row paid alone, then corrected", []string{"A5 B5 C5!", "C5"}, "A5 B5 C6", "C1"},
+		{"rest paid as a list, then corrected", []string{"A5 B5 C5! D5!", "C5 D5 E5"}, "A5 B5 C6 D4 E1", "C1 E1"},
+		{"row rejected twice, then paid alone", []string{"A5 B5 C5!", "A5! B5! C5!", "C5"}, "A5 B5 C6", "C1"},
+		{"purchase before the list", []string{"C5", "A5 B5 C5!"}, "A5 B5 C6", "C6"},
 		{"one account twice", []string{"A5 B5"}, "A5 A5 B5", "A5"},
 	} {
 		var payments []client.Payment

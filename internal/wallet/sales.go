@@ -55,13 +55,16 @@ func (r saleRecord) mayClaimPaymentOf(other saleRecord) bool {
 // isOlderThan reports whether the sale began before incoming executed. Height and CreatedAt come from one entry, which
 // could make an old payment look new. So the phone's clock must agree: by the last proof before the sale, by the proof
 // that the payment came with, and by the present networkTime, if that is not zero.
+//
+// A sale of an earlier release has no PhoneTime, and is older than nothing: that release stored too little to tell
+// which payments were those of other sales.
 func (r saleRecord) isOlderThan(incoming client.IncomingPayment, networkTime time.Time) bool {
 	isAfterStart := incoming.EarliestTime.After(r.CreatedAt) && incoming.EarliestTime.After(r.EarliestStart)
-	if incoming.Height <= r.Height || !isAfterStart {
+	if r.PhoneTime.IsZero() || incoming.Height <= r.Height || !isAfterStart {
 		return false
 	}
 	start := networkTime.Add(-time.Since(r.PhoneTime))
-	return r.PhoneTime.IsZero() || incoming.EarliestPhoneTime.After(r.PhoneTime) && incoming.EarliestTime.After(start)
+	return incoming.EarliestPhoneTime.After(r.PhoneTime) && incoming.EarliestTime.After(start)
 }
 
 // Sale is a request of this wallet and the payment that answers it.
@@ -312,12 +315,14 @@ func (s *Session) CloseSale(id, payerText string) (Sale, error) {
 	return s.GetSale(sale.ID)
 }
 
-// DiscardCarried stops carrying a code. Its sale, if any, waits for a buyer again.
+// DiscardCarried stops carrying a code. Its sale, if any, waits for a buyer again unless it has another code.
 func (s *Session) DiscardCarried(id string) error {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
 	carried, err := s.Client.GetCarried(id)
-	if err == nil && carried.SaleID != "" && !carried.Status.IsFinal() {
+	isOtherCode := func(other client.Carried) bool { return other.SaleID == carried.SaleID && other.ID != id }
+	hasOtherCode := slices.ContainsFunc(s.Client.ListCarried(), isOtherCode)
+	if err == nil && carried.SaleID != "" && !carried.Status.IsFinal() && !hasOtherCode {
 		err = s.updateSale(carried.SaleID, func(record *saleRecord) { record.CodeDigest = "" })
 	}
 	if err != nil {
