@@ -70,6 +70,7 @@ func (c *Client) ListIncoming() []IncomingPayment {
 
 // GetEarliestNetworkTime returns the time of a proven block plus what Config.WallClock has advanced since its proof,
 // or zero. It rests on no entry's claim, and is not ahead of the network unless that clock has been set forward.
+// An entry can lower it by 3 block intervals, and further only together with an exit that answers from an old block.
 func (c *Client) GetEarliestNetworkTime() time.Time {
 	w := c.wallet
 	w.mutex.Lock()
@@ -80,10 +81,10 @@ func (c *Client) GetEarliestNetworkTime() time.Time {
 	return readWallClock(w.config).Add(*w.account.ClockOffset)
 }
 
-// updateClockOffset follows a new Balance. A code, for which packet is 0, can be of any age, and lowers no offset.
-func (w *wallet) updateClockOffset(packet uint64) {
+// updateClockOffset follows a new Balance. Only a timely proof lowers the offset, as after a change of the clock.
+func (w *wallet) updateClockOffset(isTimely bool) {
 	offset := w.account.Balance.Time.Sub(readWallClock(w.config))
-	if previous := w.account.ClockOffset; packet != 0 || previous == nil || offset > *previous {
+	if previous := w.account.ClockOffset; isTimely || previous == nil || offset > *previous {
 		w.account.ClockOffset = &offset
 	}
 }

@@ -162,3 +162,27 @@ Asking for the header after every failure would need no case per call, but would
 |---|---|
 | A validator that lacks the block which gave a key its role answers 401, and is not waited for | It refuses `proof` too, so its height is unknown. Alone it gives the same result |
 | A validator whose vote key changes during a command is refused until another shows the transition | The next command follows the roster again |
+
+## Sixth pass
+
+A sixth language model read the fifth pass's fixes, the office's calls, exports, receipts, the light client, the wallet's handling of
+answers, the block download, the snapshot's decoder and the sale's start time. It did not read the account tree's path code, the chain file's
+cache, the replica's installation of a snapshot or the parsing of codes. No forged proof verified.
+
+| defect | fix | test |
+|---|---|---|
+| An entry forwarded a direct answer and withheld its header for over a minute. The wallet took the answer for new and lowered its clock offset, so a false entry time and a late balance code again made an old payment an arrival offline | An answer lowers the offset only if its header follows within a block interval | `TestOldPaymentIsNoArrivalAfterADelayedAnswer` |
+
+The first schedule delayed the reply itself, and failed: the connection drops a reply after two slots. An offset that never falls would
+need no such rule, but a slow clock that is corrected would then hide arrivals for good.
+
+| suspicion that did not hold, from reading | why |
+|---|---|
+| An order log that has become empty changes the root of a decoded snapshot | An empty log, an empty page and a missing page all have the zero digest |
+| A list proof's count and digests can be split differently | The count is a varint, which is prefix-free |
+| Empty batches, which now count as a lag, let a validator pace an export | It gets one block interval, and is then skipped for a minute |
+
+| left, from reading | why |
+|---|---|
+| A faulty exit that answers from an old block, whose header the phone accepts, also lowers the offset | It looks like a clock that was set forward. An old arrival also needs a faulty entry, a late proof and an offline wallet |
+| A validator at height 0 is not waited for in a proven call | It concerns a network's first block, and the command can be repeated |
