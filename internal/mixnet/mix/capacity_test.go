@@ -39,25 +39,36 @@ func (n *testNetwork) sendFullQuota(entries []chain.ValidatorID, hop chain.Valid
 }
 
 // Message quotas restart at the boundary and resends have their own, but all packets of a slot share one capacity.
+// An entry that is not live raises the quota of the others, and must not get that quota too.
 func TestFaultyEntriesCannotTakeAMiddlesCapacity(t *testing.T) {
 	for name, row := range map[string]struct {
-		layerSize, faultyCount int
-		sendsEarly, resends    bool
+		layerSize, faultyCount          int
+		sendsEarly, resends, isExcluded bool
 	}{
-		"control":                {3, 1, false, false},
-		"one of three resends":   {3, 1, false, true},
-		"two of four send early": {4, 2, true, false},
-		"two of eight do both":   {8, 2, true, true},
+		"control":                    {3, 1, false, false, false},
+		"one of three resends":       {3, 1, false, true, false},
+		"two of four send early":     {4, 2, true, false, false},
+		"two of eight do both":       {8, 2, true, true, false},
+		"control with one of two":    {2, 1, false, false, false},
+		"one of two is excluded":     {2, 1, false, false, true},
+		"four of eight are excluded": {8, 4, false, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := startNetwork(t, chain.LayerCount*row.layerSize, chain.ScheduleSlotted, nil)
 				network.uplink = 1e6
-				for id := range network.Directory.Live.All() {
-					network.startMixer(id)
-				}
 				roster := network.Directory.Roster
 				faulty := roster.Layer(chain.LayerEntry)[1 : 1+row.faultyCount]
+				if row.isExcluded {
+					directory := *network.Directory
+					for _, id := range faulty {
+						directory.Live.Clear(id)
+					}
+					network.Directory = &directory
+				}
+				for id := range roster.Occupied().All() {
+					network.startMixer(id)
+				}
 
 				network.advanceTo(capacityStart - time.Second)
 				keys := make(map[*testPhone]*onion.ReplyKeys)
@@ -89,6 +100,29 @@ func TestFaultyEntriesCannotTakeAMiddlesCapacity(t *testing.T) {
 				if unansweredCount > 0 {
 					drops := network.getMixer(middleID).GetStatistics().Drops
 					t.Errorf("%d of %d honest packets got no answer; drops are %v", unansweredCount, len(keys), drops)
+				}
+			})
+		})
+	}
+}
+
+func TestPhoneCannotResetItsPayloadCountWithAnOldSlot(t *testing.T) {
+	const slot = 5
+	for name, sendsOldSlot := range map[string]bool{"control": false, "alternating": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, chain.LayerCount, chain.ScheduleSlotted, nil)
+				phone := network.connectPhone(entryID)
+				network.advanceTo(slot*slotLength - time.Second)
+				for range 3 * maxPayloadPackets {
+					phone.sendPayload(slot, coverBody)
+					if sendsOldSlot {
+						phone.sendPayload(slot-1-pastSlotCount, coverBody)
+					}
+				}
+				network.advanceTo(slot*slotLength + time.Second)
+				if count := len(listSent[message.Packet](network, entryID)); count == 0 || count > maxPayloadPackets {
+					t.Errorf("the entry forwarded %d packets, expected 1 to %d", count, maxPayloadPackets)
 				}
 			})
 		})

@@ -31,7 +31,9 @@ type slotCounter struct {
 }
 
 func (c *slotCounter) increment(slot uint64) int {
-	if slot > c.slot || slot+pastSlotCount < c.slot { // The second condition is a backward step of network time.
+	// The accepted slots reach from pastSlotCount before the current one to the next, so only a backward step of network
+	// time meets the second condition.
+	if slot > c.slot || slot+pastSlotCount+1 < c.slot {
 		*c = slotCounter{slot: slot}
 	}
 	c.count++

@@ -72,12 +72,17 @@ func computeQuotas(directory *chain.Directory, uplinkBitsPerSecond int64) *quota
 	roster := directory.Roster
 	slotBytes := float64(uplinkBitsPerSecond) / 8 * roster.Parameters.BlockInterval.Seconds()
 	limits := &quotas{total: int(slotBytes * forwardingPercent / 100 / roundTripWireSize)}
-	for id := range roster.SelectMixes(directory.Live).Intersect(roster.Occupied()).All() {
+	mixes := roster.SelectMixes(directory.Live).Intersect(roster.Occupied())
+	for id := range mixes.All() {
 		limits.liveCounts[roster.Members[id].Layer]++
 	}
 	for id := range roster.Occupied().All() {
 		layer := roster.Members[id].Layer
-		limits.byPeer[id] = max(uint32(limits.total)/max(limits.liveCounts[layer], 1), minPeerQuota)
+		shareCount := limits.liveCounts[layer]
+		if !mixes.Has(id) { // It may still have phones, but must not gain from its own exclusion.
+			shareCount = uint32(len(roster.Layer(int(layer))))
+		}
+		limits.byPeer[id] = max(uint32(limits.total)/max(shareCount, 1), minPeerQuota)
 		if layer == chain.LayerMiddle { // It may pass on one faulty entry's whole quota beside the honest packets.
 			limits.byPeer[id] *= 2
 		}
