@@ -67,8 +67,9 @@ func (w *wallet) deriveVolatileState(openOrders []*orderbook.Order) {
 	slices.SortStableFunc(w.deadlines.pending, func(a, b deadline) int { return a.startedAt.Compare(b.startedAt) })
 	w.packets.turn, w.outbox.NextGroup = w.packets.storedTurn, w.packets.storedTurn.NextGroup
 	if account.OnlineAt.IsZero() || !slices.ContainsFunc(openOrders, (*orderbook.Order).IsUnstarted) {
-		account.OnlineAt = readWallClock(w.config)
+		account.OnlineAt, account.OnlineHeight = readWallClock(w.config), 0
 	}
+	w.packets.connectedAt = time.Now()
 	viewKey, found := strings.CutPrefix(string(account.ViewKey), string(w.key[ed25519.SeedSize:]))
 	if found && len(viewKey) == len(ledger.ViewKey{}) {
 		w.setViewKey(ledger.ViewKey([]byte(viewKey)), 0)

@@ -16,19 +16,30 @@ const (
 )
 
 // measureOutage returns the time since the last connected packet. A wall clock that has stepped back, as after an
-// empty battery, hides that time, so the size of the step stands in for it.
+// empty battery, hides that time, so the size of the step or the monotonic clock stands in for it.
 func (w *wallet) measureOutage() time.Duration {
-	return readWallClock(w.config).Sub(w.account.OnlineAt).Abs()
+	return max(readWallClock(w.config).Sub(w.account.OnlineAt).Abs(), time.Since(w.packets.connectedAt))
+}
+
+// countMissedBlocks measures an outage that spans a restart, which no local clock may show. It returns 0 after the
+// first connected packet, so that an entry cannot delay payments by sending old headers and then new ones.
+func (w *wallet) countMissedBlocks(height uint64) uint64 {
+	if w.packets.hasConnected || w.account.OnlineHeight == 0 {
+		return 0
+	}
+	return height - min(height, w.account.OnlineHeight)
 }
 
 // isInOutage reports whether the next connected packet will delay the unstarted orders.
 func (w *wallet) isInOutage() bool { return w.measureOutage() > maxBriefOutage }
 
 // advanceOnlineTime runs for each packet that is built while the phone is connected.
-func (w *wallet) advanceOnlineTime() {
+func (w *wallet) advanceOnlineTime(height uint64) {
 	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
-	wasInOutage, spreadCount := w.isInOutage(), min(w.measureOutage(), maxSpread)/interval
-	w.account.OnlineAt = now
+	outage := max(w.measureOutage(), time.Duration(w.countMissedBlocks(height))*interval)
+	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
+	w.account.OnlineAt, w.account.OnlineHeight = now, height
+	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
 	book.OnlineCount++
 	for _, order := range book.Orders {
 		if wasInOutage && order.IsUnstarted() && !order.IsSentDirectly && order.LeavesAt < book.OnlineCount {

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -97,4 +98,43 @@ func TestStoreWithCommitsOf160MillisecondsLosesNoSlot(t *testing.T) {
 		}
 		n.Require(phone.Close())
 	})
+}
+
+// A phone whose battery was empty may start with the time at which it stopped.
+func TestOutageThatTheWallClockHidesIsSpread(t *testing.T) {
+	const outage, paymentCount = 10 * time.Minute, 20
+	for name, row := range map[string]struct {
+		step     time.Duration
+		restarts bool
+	}{"control": {0, true}, "running": {-outage, false}, "restarted": {-outage, true}} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				var step atomic.Int64
+				phone := n.newPhone(0, lossless)
+				phone.config.WallClock = func() time.Time { return time.Now().Add(time.Duration(step.Load())) }
+				phone.start()
+				time.Sleep(4 * slotLength)
+				n.Update(func() { phone.socket.IsOffline = true })
+				time.Sleep(3 * slotLength)
+				for number := range paymentCount {
+					phone.pay(fmt.Sprint(number), newOutput(1, 1))
+				}
+				if row.restarts {
+					n.Require(phone.Close())
+				}
+				time.Sleep(outage)
+				step.Store(int64(row.step))
+				n.Update(func() { phone.socket.IsOffline = false })
+				if row.restarts {
+					phone.start()
+				}
+				n.WaitUntil("the phone is connected", 5*time.Minute, func() bool { return phone.GetHealth().Connected })
+				time.Sleep(2 * slotLength)
+				delayed := slices.DeleteFunc(phone.ListPayments(), func(p Payment) bool { return p.LeavesAt.IsZero() })
+				if len(delayed) < paymentCount/2 {
+					n.t.Errorf("%d of %d payments are delayed, expected most", len(delayed), paymentCount)
+				}
+			})
+		})
+	}
 }

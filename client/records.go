@@ -46,6 +46,8 @@ type accountState struct {
 	Unread    unreadRange `json:"unread,omitzero"`
 	// OnlineAt is the wall clock at the latest packet of a connected phone. It is stored while an order is unstarted.
 	OnlineAt time.Time `json:"online_at,omitzero"`
+	// OnlineHeight is the verified height at OnlineAt, or 0 if it is unknown.
+	OnlineHeight uint64 `json:"online_height,omitempty"`
 	// CommitTime is a decaying maximum of the durations of the Store's commits.
 	CommitTime time.Duration `json:"commit_ns,omitempty"`
 

@@ -50,6 +50,9 @@ type packetState struct {
 	sent             []*sentRequest // oldest first
 	halt             haltDetector
 	turn, storedTurn turnRecord
+	// connectedAt is the monotonic time of the latest connected packet, or of Open until hasConnected.
+	connectedAt  time.Time
+	hasConnected bool
 }
 
 // submitRequest gives submit the request of the next payload packet, unless that is cover. Every transaction
@@ -83,7 +86,7 @@ func (w *wallet) buildRequest() (request []byte) {
 	header, _ := w.link.GetLatestHeader()
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
 	if w.link.IsConnected() {
-		w.advanceOnlineTime()
+		w.advanceOnlineTime(header.Height)
 	}
 	isHalted := w.packets.halt.update(header.Height, w.config.Network.genesis.Parameters.BlockInterval)
 	planned, isUrgent := w.selectQuery()
