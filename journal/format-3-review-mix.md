@@ -135,3 +135,32 @@ Not tested:
 - One faulty peer can send a port probe from its usual port, and so keep an entry from noticing that its port is closed. Its phones still leave it.
 - A wall clock that steps back by about the length of an outage hides that outage, so its payments are not spread.
 - A phone that alternates the oldest and the newest accepted slot resets its count of payload packets. Its frame rate still bounds them.
+
+## Fourth pass
+
+A language model read the third pass's fixes and each queue, quota and response path of the mixer, the phone link's server, the tunnel, the mesh's
+handshake and recovery and the egress scheduler, and the phone's failover. It did not read the mesh's streams, path MTU discovery, the link test or the
+phone's search. Each test failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| Quotas divided the capacity by the live members, but an excluded member got one too. One excluded entry of two, or four of eight, filled a middle, and 9 or 10 of 10 honest packets were dropped. An entry can exclude itself. | `TestFaultyEntriesCannotTakeAMiddlesCapacity` | A member that is not in use gets an equal share of the whole layer. No quota at all would cost its remaining phones their slots. |
+| A wall clock that stood still during an outage, or stepped back by its length, hid it: 0 of 20 payments were delayed. | `TestOutageThatTheWallClockHidesIsSpread` | The monotonic clock counts too, and after a restart the number of missed blocks. |
+| A phone that alternated two slots had 6 payload packets forwarded, where 2 are allowed. | `TestPhoneCannotResetItsPayloadCountWithAnOldSlot` | The test for a step of network time was off by one. |
+
+The entry's network time would measure every outage, but a faulty entry could then delay payments by an hour at will. So could one that sends
+old headers and then new ones, if missed blocks always counted. They count only in the first connected packet, so that needs a restart of the app with an
+unsent payment. A stopped clock still hides an outage across a restart if no height was stored, or the first verified header is not current.
+
+Suspicions that did not hold, by reading:
+
+- An exit's copy of a packet gets the original's bytes, and is refused once the slot has ended, so no reply key seals twice.
+- A replayed challenge fails its MAC before it reaches the limit for that peer.
+- Urgent directory requests of one phone are bounded by its frame rate.
+
+Not tested:
+
+- Excess handshake answers precede status responses, lookups and the office API's responses, so one faulty peer with about 20 Mbit/s may starve those.
+- Four hosts can fill the request queue, which then refuses status requests and lookups. Initiations pass with a cookie.
+- Probe replies share a message quota with loop replies, so faulty exits can make a middle lose its probes. The bound on framing applies.
+- The tunnel's accept rate and the hidden closed port, from the third pass, remain.
