@@ -164,3 +164,7 @@ Not tested:
 - Four hosts can fill the request queue, which then refuses status requests and lookups. Initiations pass with a cookie.
 - Probe replies share a message quota with loop replies, so faulty exits can make a middle lose its probes. The bound on framing applies.
 - The tunnel's accept rate and the hidden closed port, from the third pass, remain.
+
+`client.TestOneOfThreeRunningCopiesConfirmsAPayment` is flaky: 7 of 480 cases failed before these fixes and 8 of 480 after. Three running copies that share a token
+do not stall. With a longer timeout all 240 payments were confirmed, half within 20 s, nine tenths within 640 s and the last after 30 minutes, where the test
+allows 20. A longer backoff was not tried; it would also let an entry that ends sessions keep a phone offline for longer.
