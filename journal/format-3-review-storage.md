@@ -95,8 +95,27 @@ Suspicions that did not hold:
 - With 4 to 16 equal stakes, a member is removed whichever way it lies, and so are as many dead ones as still let blocks be saved, with or without a live one (`TestDeadOrCompromisedMemberCanBeRemoved`).
 - Two changes that are safe alone cannot both apply, since each names its epoch (from reading).
 
+## Fifth pass
+
+A fifth run of a language model read all of `history` and `store`, the backfill, the replica's chain store and sync adapter, the exit's prefetch and the export client. Both tests failed before their fixes and have passing controls.
+
+| class | finding | test | fix |
+|---|---|---|---|
+| blocking | A conversion trusted the block log. If an operator linked a trial chain's archive, the validator coded it under this chain's ID. After the link's removal it kept that manifest forever: it could not read the segment and held no valid column, while its status counted the share as held. | `TestArchiveOfAnotherChainIsNotCoded` | The blocks must form a hash chain, and the last certificate must be valid. Verifying all would add 2.3 h of CPU per year of history, by arithmetic. |
+| minor | A refusal just before the timeout had no penalty. With 32 of 64 members doing that, each of 8 reads of a row took 14 to 37 s (simulated time), and an export's request times out after 20 s. | `TestPeersThatRefuseLateDelayOnlyTheFirstRows` | A refusal after more than 1 s is penalized. Penalizing all would make pages decode whole rows after any honest refusal. |
+
+The fourth pass's edit weakened `TestRemovalOfUnsurveyedMembersIsRefused`: its seven running members have enough copies, so a check that waits for unreachable members passed it and every other test of removals.
+`TestUnreachableMemberCanBeRemovedWhileASegmentHasTooFewCopies` fails for that mutation.
+
+Suspicions that did not hold, from reading:
+
+- The index of format 1's key replacements is never extended, but a validator serves no lookup before it has reached format 3.
+- A block that fails in the middle of an export's batch changes no state.
+
 ## Left open
 
+- A validator that keeps every block does not remove another chain's linked segment. Its readers reject those blocks.
+- Members that supply valid pieces just before the timeout, or refuse within 1 s, slow down reads without a penalty.
 - A tenth of the validators identify the account of a page with probability 32%. Reading whole rows would show them nearly every row of the page. Only private information retrieval would help.
 - Four peak blocks take 1.07 s with all 240 holders, 2.40 s with 24 down and 2.64 s with 79 down (simulated time, means of 20 pages). The last two miss the slot's replies, so the page succeeds
   at the first exit that is asked twice: by arithmetic, after 12 requests with 80 exits. Six decoded rows alone occupy a home downlink for 1.4 s. Asking the same exit again would make a real route differ from cover.

@@ -74,13 +74,15 @@ type testBlock struct {
 }
 
 // newTestBlock returns a block that changes the roster if rosterEpoch exceeds signingEpoch.
-func newTestBlock(height uint64, body []byte, signingEpoch, rosterEpoch uint32) testBlock {
+func newTestBlock(parent chain.Header, body []byte, signingEpoch, rosterEpoch uint32) testBlock {
+	height := parent.Height + 1
 	var actions chain.Actions
 	if rosterEpoch > signingEpoch {
 		actions.Change = &chain.CertifiedChange{Change: chain.RosterChange{Epoch: signingEpoch}}
 	}
 	results := body[:len(body)/8]
 	extension := chain.HeaderExtension{
+		Parent:   parent.Hash(),
 		BodyHash: chain.HashBody(body), ResultsHash: chain.HashResults(results), ActionsHash: actions.Hash(),
 	}
 	return testBlock{

@@ -40,13 +40,17 @@ func (s *Service) convertSegment(
 	})
 }
 
-// encodeSegment passes the pieces of columns to writeRow. It holds one row and one block in memory.
+// encodeSegment passes the pieces of columns to writeRow. It holds one row and two blocks in memory.
+//
+// It fails unless the blocks form a hash chain that ends with a valid certificate, since an operator may have linked
+// another chain's archive into the block log, and an intact manifest is never replaced.
 func (s *Service) encodeSegment(
 	ctx context.Context, start uint64, columns columnSet, read blockSource, writeRow columnWriter,
 ) (m *manifest, proofs [][]byte, err error) {
 	pause := s.newIdlePause(ctx)
 	m = &manifest{start: start, pieceSize: s.config.pieceSize, offsets: []int64{0}}
 	var pending []byte
+	var previous *blocksync.Block
 	for height := getFirstHeight(start); height <= getLastHeight(start); height++ {
 		if err := pause(); err != nil {
 			return nil, nil, err
@@ -55,9 +59,12 @@ func (s *Service) encodeSegment(
 		if err != nil {
 			return nil, nil, err
 		}
-		if len(proofs) == 0 {
+		if previous == nil {
 			m.signingEpoch = block.GetSigningEpoch()
+		} else if block.Extension.Parent != previous.Proof.Header.Hash() {
+			return nil, nil, fmt.Errorf("blocks %d and %d belong to different chains", height-1, height)
 		}
+		previous = block
 		content := blocksync.EncodeContent(&block.Record)
 		pending = append(pending, content...)
 		proofs = append(proofs, bytes.Clone(block.Record.Proof))
@@ -74,6 +81,9 @@ func (s *Service) encodeSegment(
 			m.rowRoots = append(m.rowRoots, root)
 			pending = append(pending[:0], pending[size:]...)
 		}
+	}
+	if err := s.config.VerifyProof(previous.Proof, previous.GetSigningEpoch()); err != nil {
+		return nil, nil, fmt.Errorf("block %d is not certified in this chain: %w", getLastHeight(start), err)
 	}
 	for chunk := range slices.Chunk(proofs, proofsPerMessage) {
 		m.headerHashes = append(m.headerHashes, hashHeaders(chunk))

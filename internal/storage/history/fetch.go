@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 )
@@ -11,6 +12,9 @@ import (
 // maxPendingPieces, for all reads together, covers a block of the peak and is about what a home downlink carries in a
 // round trip. More would queue ahead of mix packets and shards.
 const maxPendingPieces = 20
+
+// maxRefusalDelay is how late a peer may refuse a piece without a penalty. A later refusal costs as a timeout does.
+const maxRefusalDelay = time.Second
 
 // ErrUnavailable means that too few peers supplied their parts of a block. A later attempt may succeed.
 var ErrUnavailable = errors.New("too few validators supplied their parts of the history")
@@ -29,8 +33,12 @@ func (s *Service) fetchPiece(ctx context.Context, m *manifest, kind messageKind,
 		}
 		defer s.pendingPieces.Release(1)
 	}
+	sentAt := time.Now()
 	provenPiece := s.callPeer(ctx, from.peer, request{kind, rowID{m.start, row}, from.column})
 	if len(provenPiece) == 0 {
+		if kind == kindPiece && ctx.Err() == nil && time.Since(sentAt) > maxRefusalDelay {
+			s.penalizePeer(from.peer)
+		}
 		return nil
 	}
 	if !m.verifyPiece(row, from.column, provenPiece) {

@@ -340,7 +340,7 @@ func (n *testNetwork) extendChain(count int, next *chain.Roster) {
 			body = make([]byte, n.random.IntN(40*testPieceSize))
 		}
 		fillRandomly(n.random, body)
-		block := newTestBlock(n.getHeight()+1, body, signingEpoch, n.roster.Epoch)
+		block := newTestBlock(n.chain[n.getHeight()].header, body, signingEpoch, n.roster.Epoch)
 		n.update(func() { n.chain = append(n.chain, block) })
 	}
 	for _, v := range n.listValidators() {

@@ -411,3 +411,48 @@ func TestDeadOrCompromisedMemberCanBeRemoved(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreachableMemberCanBeRemovedWhileASegmentHasTooFewCopies(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+		n.waitForShares()
+		for _, v := range n.validators[:5] {
+			n.wipeValidator(v)
+		}
+		if n.checkRemainder(n.validators[0], 7) == nil {
+			t.Error("the replacement of one of the last 3 holders is accepted")
+		}
+		n.stopValidator(n.validators[7])
+		requireNoError(t, n.checkRemainder(n.validators[0], 7))
+	})
+}
+
+func TestArchiveOfAnotherChainIsNotCoded(t *testing.T) {
+	// The backfill completes a partial segment with this chain's blocks.
+	for name, heights := range map[string]struct{ first, last uint64 }{
+		"control": {1, 0}, "whole segment": {1, 1023}, "first blocks": {1, 500}, "last blocks": {500, 1023},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+				v := n.validators[0]
+				var records []store.Record
+				for parent := (chain.Header{Height: heights.first - 1}); parent.Height < heights.last; {
+					block := newTestBlock(parent, []byte("trial chain"), 0, 0)
+					parent = block.header
+					block.signingEpoch = 1 // Its certificate is invalid in this chain.
+					records = append(records, block.buildRecord(0))
+				}
+				requireNoError(t, v.blocks.Append(records...))
+				n.runSlots(10 * surveyIntervalSlots)
+
+				// The operator removes the link, unless the validator has.
+				if starts, _ := v.blocks.ListSegments(); starts[0] == 0 {
+					requireNoError(t, v.blocks.RemoveSegment(0))
+				}
+				n.stopValidator(v)
+				n.startValidator(v)
+				n.waitForShares()
+				n.requireAllBlocks(v)
+			})
+		})
+	}
+}

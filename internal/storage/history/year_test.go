@@ -107,6 +107,7 @@ func codeSyntheticSegment(t *testing.T, directory string, peakCount int) time.Du
 	blocks, err := store.OpenBlockLog(fs)
 	requireNoError(t, err)
 	random := rand.New(rand.NewPCG(1, 1))
+	var parent chain.Header
 	for height := range uint64(store.HeightsPerSegment - 1) {
 		paymentCount := normalPayments
 		if height < uint64(peakCount) {
@@ -114,15 +115,17 @@ func codeSyntheticSegment(t *testing.T, directory string, peakCount int) time.Du
 		}
 		body := make([]byte, paymentCount**bytesPerPayment*8/9) // The results add an eighth.
 		fillRandomly(random, body)
-		block := newTestBlock(height+1, body, 0, 0)
+		block := newTestBlock(parent, body, 0, 0)
 		for id := range chain.ValidatorID(240) {
 			block.header.Live.Set(id)
 		}
 		requireNoError(t, blocks.Append(block.buildRecord(0)))
+		parent = block.header
 	}
 	s, err := Open(
 		Config{
 			FS:            fs,
+			VerifyProof:   verifyTestProof,
 			Blocks:        blocks,
 			GetFreeBytes:  getUnlimitedFreeBytes,
 			GetSlotOffset: func() time.Duration { return slotLength * idleStartPercent / 100 },
