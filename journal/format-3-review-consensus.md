@@ -97,3 +97,25 @@ Suspicions that did not hold, from the code alone:
 
 Left as it is: a successor that keeps its predecessor's link key, while both run, is one key in two processes. Format 1
 parameters were only read, and no schedule of format 1 was run.
+
+## Fourth pass
+
+A fourth language model read the builders, the collector, the repairs, the error locator, the slot check, the budget and the
+node's inbox, again with most members faulty and almost no stake among them. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Stall.** Every repeated request reset its source's decoder, and trickled shards keep the interval at 300 ms. A repair that took longer never finished. At 31 kB/s for each pair, an 80th of an uplink, a block of about 150 kB did not commit in ten minutes. The test sets that rate, and does not play the competing requests. | `TestSlowRepairsKeepTheirProgress` | Shards with proofs, which every round after a failed one has, go to the stripe's own decoder: the block commits 19 s after its slot starts. A source also sends a peer each such shard once. |
+| In a takeover the proposer waited only for exits, so a slightly more distant holder that was no exit missed the block. Faulty relays can force a takeover of every range. | `TestTakeoverAwaitsAHolderThatIsNotAnExit` | Such a holder sends the proposer its empty first range too, and the proposer awaits those senders. |
+| An oversized hand-off kept its first bytes, which are the lowest accounts'. Shown on the collector alone: in the test network, jitter reorders the fragments, and the payment executed. | `mempool.TestOversizedHandoffSharesItsLimitAmongAccounts` | Accounts get equal bytes. |
+| Twenty peers could fill the inbox, which then dropped every other peer's messages. | `node.TestFloodFromManyPeersLeavesRoomForOthers` | Each peer has a reserve. |
+
+**Open.** At the same 31 kB/s, a body of 1.16 MB still does not commit in ten minutes: its repair outlasts the rounds, whose timeouts
+grow by only 0.5 s each. The cause is that a source gives *each member* its whole uplink for repairs and candidate chunks. Under
+contention it should divide the uplink by stake. From the code: in a late round, a holder that is no exit still has only a head start of 40 ms.
+
+Suspicions that did not hold, from the code alone:
+
+- A faulty proposer makes honest validators ignore each other: no plan makes an honest hand-off, report or action invalid.
+- Less than a third moves a supported clock offset beyond the honest ones: each third includes an honest claim.
+- An exit votes before its signature checks when its parts change: the executed parts are reset, and a block is returned last.

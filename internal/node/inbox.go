@@ -10,6 +10,8 @@ const (
 	// maxPeerBytes bounds one peer's queued messages, so that a flood delays no other peer's.
 	maxPeerBytes  = 8 << 20
 	maxTotalBytes = 160 << 20
+	// reservedPeerBytes are admitted beyond maxTotalBytes, which twenty faulty peers can fill.
+	reservedPeerBytes = 256 << 10
 	// messageCost is charged for each message, so that empty ones are bounded too.
 	messageCost = 2048
 )
@@ -34,7 +36,7 @@ type inbox struct {
 func (i *inbox) push(from chain.ValidatorID, linkKey chain.Key, data []byte) {
 	cost := len(data) + messageCost
 	i.mutex.Lock()
-	if i.peerBytes[from] > maxPeerBytes || i.totalBytes > maxTotalBytes {
+	if i.peerBytes[from] > maxPeerBytes || i.totalBytes > maxTotalBytes && i.peerBytes[from] > reservedPeerBytes {
 		i.dropCount++
 	} else {
 		i.messages = append(i.messages, peerMessage{from, linkKey, data})

@@ -22,10 +22,15 @@ func (s *Stream) ListMissingStripes(parts []protocol.Part) (missing []protocol.S
 }
 
 // RequestRepair returns the request to send to sources for a missing stripe, and the number of shards that it asks
-// each of them for. Only those peers can then supply shards that they do not relay.
+// each of them for. Only those peers can then supply plain shards that they do not relay. Anybody can supply shards with
+// proofs, and no repeated request discards them, so such a repair finishes at any rate.
 func (s *Stream) RequestRepair(id protocol.Stripe, sources chain.Bitmap) (request *protocol.ShardRequest, shardCount int) {
 	shape, _ := s.findShape(id)
 	known := s.getStripe(id, shape)
+	if shape.HasProofs {
+		known.isRequested = true
+		return s.buildRequest(id, shape, known.decoder)
+	}
 	base := known.decoder.Clone()
 	if known.needsWholeCopy {
 		base = shape.getCode(id.Index).NewDecoder(id.Hash, s.config.Random)
@@ -38,6 +43,12 @@ func (s *Stream) RequestRepair(id protocol.Stripe, sources chain.Bitmap) (reques
 			known.repairs[source] = base.Clone()
 		}
 	}
+	return s.buildRequest(id, shape, base)
+}
+
+func (s *Stream) buildRequest(
+	id protocol.Stripe, shape laneShape, base *erasure.Decoder,
+) (request *protocol.ShardRequest, shardCount int) {
 	request = &protocol.ShardRequest{Position: s.config.Position, Stripe: id}
 	for index := range shape.ShardCount {
 		if base.HasShard(index) {
@@ -47,8 +58,9 @@ func (s *Stream) RequestRepair(id protocol.Stripe, sources chain.Bitmap) (reques
 	return request, shape.RequiredCount - request.Held.Count()
 }
 
-// SelectRepairShards returns shards that complete those that request holds, if the stripe has been restored.
-func (s *Stream) SelectRepairShards(request *protocol.ShardRequest) (shards []*protocol.Shard) {
+// SelectRepairShards returns shards that complete those that request holds, if the stripe has been restored. A peer
+// gets each shard with a proof once, so that repeated requests neither fill its queue nor occupy the uplink.
+func (s *Stream) SelectRepairShards(to chain.ValidatorID, request *protocol.ShardRequest) (shards []*protocol.Shard) {
 	source := s.stripes[request.Stripe]
 	if source == nil || source.decoder != nil {
 		return nil
@@ -57,10 +69,19 @@ func (s *Stream) SelectRepairShards(request *protocol.ShardRequest) (shards []*p
 		source.shards, _ = source.shape.getCode(request.Stripe.Index).Encode(source.data)
 	}
 	neededCount := source.shape.RequiredCount - request.Held.Count()
+	omitted := request.Held.Union(source.served[to])
+	var served chain.Bitmap
 	for index := 0; index < len(source.shards) && len(shards) < neededCount; index++ {
-		if !request.Held.Has(chain.ValidatorID(index)) {
+		if !omitted.Has(chain.ValidatorID(index)) {
+			served.Set(chain.ValidatorID(index))
 			shards = append(shards, s.buildShard(request.Stripe, index, source.shards[index]))
 		}
+	}
+	if source.shape.HasProofs {
+		if source.served == nil {
+			source.served = make(map[chain.ValidatorID]chain.Bitmap)
+		}
+		source.served[to] = source.served[to].Union(served)
 	}
 	return shards
 }

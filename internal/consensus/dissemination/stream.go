@@ -42,6 +42,10 @@ type stripe struct {
 	repairs map[chain.ValidatorID]*erasure.Decoder
 	// needsWholeCopy means that shards from a peer and from the relays have failed together.
 	needsWholeCopy bool
+	// served holds, by peer, the indexes of the shards with proofs that it has been sent as repairs.
+	served map[chain.ValidatorID]chain.Bitmap
+	// isRequested means that a repair of a stripe with proofs has begun.
+	isRequested bool
 }
 
 type lane struct {
@@ -144,6 +148,8 @@ func (s *Stream) HandleShard(from chain.ValidatorID, shard *protocol.Shard) (rec
 	switch {
 	case known != nil && known.decoder == nil:
 		return receipt, nil
+	case known != nil && known.isRequested:
+		receipt.IsNew, err = s.addShard(known, known.decoder, shard)
 	case known != nil && known.repairs[from] != nil:
 		repair := known.repairs[from]
 		receipt.IsNew, err = s.addShard(known, repair, shard)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -41,7 +42,10 @@ const (
 type entry struct {
 	transaction ledger.Transaction
 	account     uint32
+	sequence    uint64
 	kind        ledger.Kind
+	// accountBytes is set by interleaveAccounts.
+	accountBytes int
 }
 
 type sender struct {
@@ -72,6 +76,14 @@ type Collector struct {
 // NewCollector returns an empty collector of the range of plan at rangeIndex.
 func NewCollector(plan *protocol.Plan, rangeIndex int, countDrops DropCounter) *Collector {
 	return &Collector{plan: plan, rangeIndex: rangeIndex, countDrops: countDrops, senders: make(map[chain.ValidatorID]*sender)}
+}
+
+// AwaitSenders makes c wait for senders as if they had started their hand-offs. Call it before HandleFragment.
+func (c *Collector) AwaitSenders(senders chain.Bitmap) {
+	for id := range senders.Subtract(c.plan.Exits).All() {
+		c.senders[id] = &sender{offsets: make(map[int]bool)}
+		c.incompleteCount++
+	}
 }
 
 // HandleFragment retains a fragment from a member. It fails only if the fragment is malformed.
@@ -108,7 +120,9 @@ func (c *Collector) HandleFragment(from chain.ValidatorID, fragment *protocol.Ha
 			c.countDrops("transaction of another range", 1)
 			return
 		}
-		s.entries = append(s.entries, entry{transaction, contents.Account, contents.Kind})
+		s.entries = append(s.entries, entry{
+			transaction: transaction, account: contents.Account, sequence: contents.Sequence, kind: contents.Kind,
+		})
 	})
 }
 
@@ -149,6 +163,16 @@ func (c *Collector) IsComplete() bool {
 // EstimateChunkSize returns about the size of the chunk, from the median exit's hand-off.
 func (c *Collector) EstimateChunkSize() int { return c.computeMedianSize() * c.plan.Exits.Count() / 2 }
 
+// ListCompleteSenders returns the members that have sent everything.
+func (c *Collector) ListCompleteSenders() (complete chain.Bitmap) {
+	for id, s := range c.senders {
+		if s.isComplete {
+			complete.Set(id)
+		}
+	}
+	return complete
+}
+
 // ListCompleteExits returns the exits of the plan that have sent everything.
 func (c *Collector) ListCompleteExits() chain.Bitmap { return c.completeExits }
 
@@ -187,6 +211,7 @@ func (c *Collector) computeMedianSize() int {
 func (c *Collector) checkOversized(state *ledgerstate.State, batches []*ledgerstate.Batch, entries []entry, paymentBytes int) []*ledgerstate.Batch {
 	var slice []entry
 	size, invalidCount := 0, 0
+	interleaveAccounts(entries, state.GetSummary().Height)
 	for index, item := range entries {
 		isPayment := item.kind.GetClass() == ledger.ClassAccount && item.kind != ledger.KindPayout
 		if isPayment {
@@ -208,6 +233,21 @@ func (c *Collector) checkOversized(state *ledgerstate.State, batches []*ledgerst
 		}
 	}
 	return batches
+}
+
+// interleaveAccounts orders entries by their account's bytes up to and including them, so that any prefix gives the
+// accounts equal bytes. Ties are broken in an order that changes with height.
+func interleaveAccounts(entries []entry, height uint64) {
+	random := rand.New(rand.NewPCG(height, 0))
+	random.Shuffle(len(entries), func(a, b int) { entries[a], entries[b] = entries[b], entries[a] })
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.sequence, b.sequence) })
+	sizes := make(map[uint32]int)
+	for index := range entries {
+		item := &entries[index]
+		sizes[item.account] += len(item.transaction)
+		item.accountBytes = sizes[item.account]
+	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.accountBytes, b.accountBytes) })
 }
 
 func (c *Collector) checkEntries(state *ledgerstate.State, entries []entry) *ledgerstate.Batch {

@@ -44,17 +44,20 @@ func newCollectorHarness(t *testing.T, rangeCount int) *collectorHarness {
 	return h
 }
 
+func (h *collectorHarness) signPayment(account uint32, sequence uint64) ledger.Transaction {
+	contents := ledger.UnsignedTransaction{
+		Kind: ledger.KindPayment, Packed: true, Account: account, Sequence: sequence, Outputs: []ledger.Output{{Amount: 1}},
+	}
+	payment, err := contents.Sign(h.genesis.ID(), h.key)
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	return payment
+}
+
 func (h *collectorHarness) signPayments(count int) (payments []ledger.Transaction) {
 	for index := range count {
-		contents := ledger.UnsignedTransaction{
-			Kind: ledger.KindPayment, Packed: true, Account: uint32(index % testAccountCount), Sequence: uint64(index / testAccountCount),
-			Outputs: []ledger.Output{{Amount: 1}},
-		}
-		payment, err := contents.Sign(h.genesis.ID(), h.key)
-		if err != nil {
-			h.t.Fatal(err)
-		}
-		payments = append(payments, payment)
+		payments = append(payments, h.signPayment(uint32(index%testAccountCount), uint64(index/testAccountCount)))
 	}
 	return payments
 }
@@ -159,5 +162,28 @@ func TestFaultyMajorityOfExitsCannotRaiseTheBuildersWork(t *testing.T) {
 	count, limit := h.buildChunk().Len(), faultyCount*(1+sliceSize/len(payments[0]))
 	if invalidCount := h.drops["invalid transaction"]; count != 10 || invalidCount > limit {
 		t.Fatalf("chunk has %d payments after %d invalid ones, expected 10 after at most %d", count, invalidCount, limit)
+	}
+}
+
+// A hand-off is in block order, so a limit on its first bytes would let one account displace all later ones.
+func TestOversizedHandoffSharesItsLimitAmongAccounts(t *testing.T) {
+	for name, floodCount := range map[string]uint64{"control": 100, "flood": 2000} {
+		t.Run(name, func(t *testing.T) {
+			h := newCollectorHarness(t, protocol.MaxRangeCount)
+			var payments []ledger.Transaction
+			for sequence := range floodCount {
+				payments = append(payments, h.signPayment(0, sequence))
+			}
+			h.deliverHandoff(1, nil)
+			last := h.signPayment(testAccountCount-1, 0)
+			for _, fragment := range cutFragments(append(payments, last), h.plan.Ranges)[0] {
+				if err := h.HandleFragment(0, fragment); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if h.state.NewBodyBuilder(1).AdmitChunk(h.buildChunk(), 0, testAccountCount-1) == nil {
+				t.Fatalf("the chunk lacks the payment of account %d", testAccountCount-1)
+			}
+		})
 	}
 }

@@ -15,9 +15,9 @@ type rangeJob struct {
 	collector *mempool.Collector // nil once built
 	// startedAt is when the exits could first hand off, and deadline when the wait for them ends at the latest.
 	startedAt, deadline time.Time
-	// exits holds the exits that were in time, and part the result, once built.
-	exits chain.Bitmap
-	part  protocol.Part
+	// senders holds the members whose hand-offs were in time, and part the result, once built.
+	senders chain.Bitmap
+	part    protocol.Part
 }
 
 func (j *rangeJob) isBuilt() bool { return j != nil && j.collector == nil }
@@ -38,10 +38,14 @@ func (b *builder) getJob(rangeIndex int) *rangeJob {
 		return b.jobs[rangeIndex]
 	}
 	plan := *b.plan
+	var senders chain.Bitmap
 	if first := b.jobs[0]; first.isBuilt() {
-		plan.Exits = first.exits // The proposer does not wait twice for an exit.
+		// The proposer does not wait twice for an exit. In a takeover, other senders have no head start.
+		senders, plan.Exits = first.senders, plan.Exits.Intersect(first.senders)
 	}
-	b.jobs[rangeIndex] = &rangeJob{collector: mempool.NewCollector(&plan, rangeIndex, b.addDrops), startedAt: b.clock.now}
+	collector := mempool.NewCollector(&plan, rangeIndex, b.addDrops)
+	collector.AwaitSenders(senders)
+	b.jobs[rangeIndex] = &rangeJob{collector: collector, startedAt: b.clock.now}
 	return b.jobs[rangeIndex]
 }
 
@@ -105,7 +109,7 @@ func (b *builder) buildRange(rangeIndex int, job *rangeJob) {
 	batches, officeBytes := job.collector.CheckTransactions(b.state)
 	chunk, omittedCount := b.body.BuildChunk(min(b.getRangeLimit()+officeBytes, b.getLaneLimit(lane)), batches...)
 	b.addDrops("block full", omittedCount)
-	job.exits, job.collector = job.collector.ListCompleteExits(), nil
+	job.senders, job.collector = job.collector.ListCompleteSenders(), nil
 	job.part = b.dealLane(lane, chunk.GetData())
 	if b.self != b.proposerID {
 		b.outbox.send(b.proposerID, PriorityProtected, &protocol.Lane{Position: b.position, Part: job.part})

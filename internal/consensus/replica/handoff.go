@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -128,13 +129,19 @@ func (s *handoffSender) sendFragments(builder chain.ValidatorID, fragments []*pr
 	priority := PriorityProtected
 	if size := fragments[0].Size; size > maxProtectedSize {
 		priority = PriorityBulk
-	} else if size == 0 && !s.peers.exits.Has(s.self) {
+	} else if size == 0 && !s.peers.exits.Has(s.self) && (builder != s.proposerID || !s.hasTransactions()) {
 		return
 	}
 	for _, fragment := range fragments {
 		fragment.Position = s.position
 		s.outbox.send(builder, priority, fragment)
 	}
+}
+
+// hasTransactions reports whether any range's hand-off is not empty. The proposer then gets empty ones too, so that it
+// waits for this validator in a takeover.
+func (s *handoffSender) hasTransactions() bool {
+	return slices.ContainsFunc(s.handoffs, func(fragments []*protocol.Handoff) bool { return fragments[0].Size > 0 })
 }
 
 // sendReport tells the proposer whom this validator suspects, unless it has already done so. Nothing is sent

@@ -133,3 +133,37 @@ func TestFalseHandoffDelaysPostponeRepairsForFewRounds(t *testing.T) {
 	}
 	n.requireExecuted()
 }
+
+// Faulty members that request repairs themselves leave each honest recipient an equal part of a source's uplink. The
+// rate is that of 80 recipients at 20 Mbit/s. The faulty members also relay nothing, and trickle shards.
+func TestSlowRepairsKeepTheirProgress(t *testing.T) {
+	for name, bytesPerSecond := range map[string]time.Duration{"control": 2_500_000, "shared uplink": 31_000} {
+		t.Run(name, func(t *testing.T) {
+			const maxQueueDelay = 10 * time.Second
+			n, faulty := startWithFaultyMajority(t, 4, 16, 1)
+			n.runBlocks(1)
+			drainedAt := make(map[[2]chain.ValidatorID]time.Time)
+			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+				shard, isShard := message.(*protocol.Shard)
+				if !isShard || faulty.Has(from) || !n.nodes[to].current.round.relay.askedPeers.Has(from) {
+					return !isShard || !faulty.Has(from)
+				}
+				pair := [2]chain.ValidatorID{from, to}
+				if delay := max(0, drainedAt[pair].Sub(n.now)); delay < maxQueueDelay {
+					drainedAt[pair] = n.now.Add(delay + time.Duration(len(shard.Data))*time.Second/bytesPerSecond)
+					n.scheduleDelivery(drainedAt[pair], from, to, protocol.Encode(message))
+				}
+				return false
+			}
+			n.trickleShards(faulty)
+			for account := range 24 {
+				payment := n.signPayment(account, 3000)
+				for _, node := range n.nodes[:4] {
+					node.Submit(n.now, [][]byte{payment})
+				}
+			}
+			height := n.getHeight() + 1
+			n.runUntil(10*time.Minute, "next block", func() bool { return n.getHeight() >= height })
+		})
+	}
+}

@@ -225,7 +225,7 @@ func (r *roundState) handleShardRequest(from chain.ValidatorID, request *protoco
 		r.countDrop("request rate exceeded")
 		return
 	}
-	for _, shard := range r.shards.SelectRepairShards(request) {
+	for _, shard := range r.shards.SelectRepairShards(from, request) {
 		r.server.Charge(from, len(shard.Data))
 		r.outbox.send(from, PriorityRest, shard)
 	}
