@@ -105,14 +105,15 @@ node's inbox, again with most members faulty and almost no stake among them. Tim
 
 | finding | test | fix |
 |---|---|---|
-| **Stall.** Every repeated request reset its source's decoder, and trickled shards keep the interval at 300 ms. A repair that took longer never finished. At 31 kB/s for each pair, an 80th of an uplink, a block of about 150 kB did not commit in ten minutes. The test sets that rate, and does not play the competing requests. | `TestSlowRepairsKeepTheirProgress` | Shards with proofs, which every round after a failed one has, go to the stripe's own decoder: the block commits 19 s after its slot starts. A source also sends a peer each such shard once. |
+| **Stall.** Every repeated request reset its source's decoder, and trickled shards keep the interval at 300 ms. A repair that took longer never finished. At 31 kB/s for each pair, an 80th of an uplink, a block of about 150 kB did not commit in ten minutes. The test sets that rate, and does not play the competing requests. | `TestSlowRepairsKeepTheirProgress` | Shards with proofs, which every round after a failed one has, go to the stripe's own decoder: that alone commits the block 21 s into its slot. A source also sends a peer each such shard once. |
 | In a takeover the proposer waited only for exits, so a slightly more distant holder that was no exit missed the block. Faulty relays can force a takeover of every range. | `TestTakeoverAwaitsAHolderThatIsNotAnExit` | Such a holder sends the proposer its empty first range too, and the proposer awaits those senders. |
 | An oversized hand-off kept its first bytes, which are the lowest accounts'. Shown on the collector alone: in the test network, jitter reorders the fragments, and the payment executed. | `mempool.TestOversizedHandoffSharesItsLimitAmongAccounts` | Accounts get equal bytes. |
 | Twenty peers could fill the inbox, which then dropped every other peer's messages. | `node.TestFloodFromManyPeersLeavesRoomForOthers` | Each peer has a reserve. |
 
-**Open.** At the same 31 kB/s, a body of 1.16 MB still does not commit in ten minutes: its repair outlasts the rounds, whose timeouts
+**Open.** At the same 31 kB/s, a backlog of 1.16 MB still takes 18 minutes to give a block: the repair outlasts the rounds, whose timeouts
 grow by only 0.5 s each. The cause is that a source gives *each member* its whole uplink for repairs and candidate chunks. Under
-contention it should divide the uplink by stake. From the code: in a late round, a holder that is no exit still has only a head start of 40 ms.
+contention it should divide the uplink by stake. With the requests played, by 20 of 24 members at 20 Mbit/s, two blocks took 29 and 21 s.
+From the code: in a late round, a holder that is no exit still has only a head start of 40 ms.
 
 Suspicions that did not hold, from the code alone:
 
