@@ -55,7 +55,9 @@ once for each five of them, one entry per page where they were adjacent, and its
 serve all closed codes left one of five unproven at the timeout; ending pages only at the lowest submitted number, and sending no cursor with newer codes, fixed the rest.
 
 Three running copies still starved each other after the tags, in two or three of four phases. They share a device token, and took its session from each other
-in every slot. A random backoff after three short sessions ends that (`connection/contention.go`).
+in every slot. A random backoff after three short sessions ends that (`connection/contention.go`). At first a copy that had held the session for two slots
+forgot the contention, and took the session straight back from the next one. Over 240 runs a payment took 13 s at the median but 1,809 s at worst, and the test failed in about
+one suite run of 16. A contending copy now waits after its own turn too: 49 s at the median and 249 s at worst.
 
 ## A slow store
 

@@ -22,9 +22,13 @@ type contentionState struct {
 // handshake.
 func (c *Connection) drawContentionDelay(now time.Time) time.Duration {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
-	if now.Sub(state.adoptedAt) > shortSessionSlots*interval {
+	// A copy that has had its turn must wait too, or it would take the session back before the next gets a reply.
+	longestSessionSlots := time.Duration(shortSessionSlots)
+	if state.shortSessionCount >= minContentionCount {
+		longestSessionSlots += maxBackoffSlots * 3 / 2
+	}
+	if now.Sub(state.adoptedAt) > longestSessionSlots*interval {
 		state.shortSessionCount = 0
-		return 0
 	}
 	if state.shortSessionCount < minContentionCount {
 		return 0
