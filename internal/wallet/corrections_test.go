@@ -234,3 +234,26 @@ func TestCorrectionCountsARejectedRowThatWasPaidSeparately(t *testing.T) {
 		})
 	}
 }
+
+// The list is rejected for lack of money. One row is then paid alone, and the others as a second list.
+func TestCorrectionCountsWhatFollowedAListThatPaidNothing(t *testing.T) {
+	for _, isSinglePaymentFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("single payment first ", isSinglePaymentFirst), func(t *testing.T) {
+			inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("list", 1, 2, 3)
+				n.ConfirmPayment(payer.Client.(*client.Client), "everything", 1, inprocess.OpeningBalance)
+				payUntilFinalOrHeld(n, payer, list)
+				n.ConfirmPayment(n.OpenPhone(1), "funds", 0, inprocess.OpeningBalance)
+				first, second := buildListOrder("rest", 1, 2), Order{Key: "single", Outputs: list.Outputs[2:]}
+				if isSinglePaymentFirst {
+					first, second = second, first
+				}
+				payUntilFinalOrHeld(n, payer, first)
+				payUntilFinalOrHeld(n, payer, second)
+				list.Key = "fix"
+				payMissing(n, payer, list)
+				requireSpent(t, n, payer, 30)
+			})
+		})
+	}
+}

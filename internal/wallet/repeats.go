@@ -159,7 +159,13 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 			skipped = append(skipped, earlier)
 			continue
 		}
+		pending = append(pending, takeRepaidRows(earlier, skipped))
 		compared := slices.DeleteFunc(listPaidOutputs(earlier), isOtherRecipient)
+		if len(compared) == 0 { // The payments that count with the list then identify its round.
+			for _, payment := range pending {
+				compared = append(compared, slices.DeleteFunc(listPaidOutputs(payment), isOtherRecipient)...)
+			}
+		}
 		if len(compared) == 0 {
 			compared = shared
 		}
@@ -173,7 +179,6 @@ func findRepeatedRows(outputs []ledger.Output, payments []client.Payment) *Repea
 			isCounted[output.Recipient] = true
 		}
 		counted, pending = slices.Concat(counted, pending, []client.Payment{earlier}), nil
-		counted = append(counted, takeRepaidRows(earlier, skipped))
 		// A list that paid nothing, such as a cancelled repeat, does not hide the one before it.
 		if MayHavePaid(earlier) {
 			for _, output := range shared {

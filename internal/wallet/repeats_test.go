@@ -49,6 +49,10 @@ func TestMissingAmountsOfAList(t *testing.T) {
 		{"rest paid as a list, then corrected", []string{"A5 B5 C5! D5!", "C5 D5 E5"}, "A5 B5 C6 D4 E1", "C1 E1"},
 		{"row rejected twice, then paid alone", []string{"A5 B5 C5!", "A5! B5! C5!", "C5"}, "A5 B5 C6", "C1"},
 		{"purchase before the list", []string{"C5", "A5 B5 C5!"}, "A5 B5 C6", "C6"},
+		{"all rejected, one paid alone, rest as a list", []string{"A5! B5! C5!", "C5", "A5 B5"}, "A5 B5 C5 D5", "D5"},
+		{"all rejected, one paid alone, then corrected", []string{"A5! B5! C5!", "C5", "A5 B5"}, "A5 B5 C6", "C1"},
+		{"all rejected, one retried, rest as a list", []string{"A5! B5! C5!", "+A5! B5! C5", "A5 B5"}, "A5 B5 C5", ""},
+		{"last week's list paid by a retry", []string{"A5! B5! C5!", "+A5 B5 C5", "A5 B5 X5!"}, "A5 B5 C5", "C5"},
 		{"one account twice", []string{"A5 B5"}, "A5 A5 B5", "A5"},
 	} {
 		var payments []client.Payment
