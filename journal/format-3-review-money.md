@@ -134,3 +134,26 @@ Still open, by reading:
 
 Did not hold, by reading: the keys of retries equal those of 0.2.0. A correction of a refused retry in `mobile` pays only the difference.
 The replay of a payout in a report keeps a draft that the ledger dropped, but that draft never completes.
+
+## Fifth pass
+
+A fifth language model read the fixes of the fourth pass, `state/orders.go`, `office/run.go`, the client's codes, carrier and answers,
+and the export and cache of `reconcile`. It did not read the order book, the escrow rules, the conversions or the rest of `mobile`.
+Each row failed before its fix, with a passing control.
+
+| defect | fix | test |
+|---|---|---|
+| A list paid nothing, one row was then paid alone or by a retry, and the rest as a second list. The first passed for last week's, and `--missing` paid that row again | The payments that count with such a list identify its round | `TestCorrectionCountsWhatFollowedAListThatPaidNothing` |
+| Two buyers paid one request. Once the first code was pruned, its buyer could show it as a further buyer's and get a fresh Paid | A sale keeps the IDs of its codes, and takes none twice | `TestPrunedCodeDoesNotPayItsSaleAgain` |
+| A paid sale reopened if a further code was discarded after the paid one was pruned | It reopens only if every code that it took was discarded without an outcome | `TestPaidSaleDoesNotReopenAfterItsCodeIsPruned` |
+
+The IDs tie a kept sale to its buyers' transactions after the codes are pruned. A digest of the code's text would not, but one
+transaction has many texts. A sale that took its code under an earlier release has no IDs, so the last two rows stay open for it.
+
+The three items on lists that the fourth pass left open are now limits in the wallet guide. They come from reading, and have no test.
+
+`TestProposalsExpireWhateverTwoProposersClaim` is as strict as before: its slots and outcomes are unchanged, and with one bit for each
+issue the balance now also says which ones executed.
+
+Did not hold, by reading: a payout run that loses a sequence number sends its rows again, but the payout pays each once. A carrier
+verifies a confirmation before it settles a code. An order log's commit appends only past its parent's length.

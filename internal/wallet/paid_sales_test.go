@@ -3,6 +3,7 @@ package wallet
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -219,6 +220,51 @@ func TestPaidSaleDoesNotReopenAfterAFurtherCodeIsDiscarded(t *testing.T) {
 				if result := must(seller.Scan(code)); result.Sale != nil {
 					n.WaitUntil("the outcome", func() bool { return !must(seller.GetSale(sale.ID)).IsOpen() })
 					t.Errorf("the spent code gave the sale %+v, expected none", must(seller.GetSale(sale.ID)))
+				}
+			})
+		})
+	}
+}
+
+// Two buyers pay one request. The first code leaves the history before the second, and its buyer shows it again.
+func TestPrunedCodeDoesNotPayItsSaleAgain(t *testing.T) {
+	for _, historyLimit := range []int{client.DefaultHistoryLimit, 1} {
+		t.Run(fmt.Sprint("history limit ", historyLimit), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, historyLimit)
+				sale := must(seller.CreateSale(5))
+				code := signSaleCode(buyer, sale).Code
+				collectAndWait(n, seller, sale, code)
+				furtherCode := signSaleCode(openSession(t, n.GetPhoneConfig(2), true), sale).Code
+				must(seller.CollectFromFurtherBuyer(furtherCode))
+				isFinished := func() bool { return !slices.ContainsFunc(seller.ListSales(), Sale.IsOpen) }
+				n.WaitUntil("the further outcome", isFinished)
+				if repeated, err := seller.CollectFromFurtherBuyer(code); err == nil && !repeated.IsRescanned {
+					n.WaitUntil("the repeated outcome", isFinished)
+					t.Errorf("the spent code gave the sales %+v, expected no new one", seller.ListSales())
+				}
+			})
+		})
+	}
+}
+
+// The paid code leaves the history while a further buyer's code is open, and the seller then discards that one.
+func TestPaidSaleDoesNotReopenAfterItsCodeIsPruned(t *testing.T) {
+	for _, isPaid := range []bool{false, true} {
+		t.Run(fmt.Sprint("paid ", isPaid), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, 0)
+				sale := must(seller.CreateSale(5))
+				furtherCode := signSaleCode(openSession(t, n.GetPhoneConfig(2), true), sale).Code
+				if isPaid {
+					paid := collectAndWait(n, seller, sale, signSaleCode(buyer, sale).Code)
+					must(seller.CollectFromFurtherBuyer(furtherCode))
+					requireNoError(t, seller.Client.DiscardCarried(paid.Carried.ID)) // Removes it as pruning does.
+				}
+				further := must(seller.CollectFromFurtherBuyer(furtherCode))
+				requireNoError(t, seller.DiscardCarried(further.Carried.ID))
+				if isOpen := slices.ContainsFunc(seller.ListSales(), Sale.IsOpen); isOpen == isPaid {
+					t.Errorf("the sales are %+v, expected an open one only if none was paid", seller.ListSales())
 				}
 			})
 		})

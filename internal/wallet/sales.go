@@ -31,6 +31,9 @@ type saleRecord struct {
 	CodeDigest string                  `json:"code_digest,omitempty"`
 	IsClosed   bool                    `json:"closed,omitempty"`
 	Accepted   *client.IncomingPayment `json:"accepted,omitempty"`
+	// CodeIDs has the Carried.ID of each code that the sale took, except those discarded without an outcome. It
+	// outlasts the codes, which are pruned one at a time.
+	CodeIDs []string `json:"code_ids,omitempty"`
 }
 
 // hasAccepted reports whether the seller accepted the payment of code as an arrival of this sale.
@@ -322,8 +325,13 @@ func (s *Session) DiscardCarried(id string) error {
 	carried, err := s.Client.GetCarried(id)
 	isOtherCode := func(other client.Carried) bool { return other.SaleID == carried.SaleID && other.ID != id }
 	hasOtherCode := slices.ContainsFunc(s.Client.ListCarried(), isOtherCode)
-	if err == nil && carried.SaleID != "" && !carried.Status.IsFinal() && !hasOtherCode {
-		err = s.updateSale(carried.SaleID, func(record *saleRecord) { record.CodeDigest = "" })
+	if err == nil && carried.SaleID != "" && !carried.Status.IsFinal() {
+		err = s.updateSale(carried.SaleID, func(record *saleRecord) {
+			record.CodeIDs = slices.DeleteFunc(slices.Clone(record.CodeIDs), func(other string) bool { return other == id })
+			if !hasOtherCode && len(record.CodeIDs) == 0 { // A sale of an earlier release has no CodeIDs.
+				record.CodeDigest = ""
+			}
+		})
 	}
 	if err != nil {
 		return err
