@@ -187,6 +187,45 @@ Counting it once would save about 0.8 s on paper. It was not tried, because the 
 
 Each of the first two rows' scenarios ran once under each schedule, on one shared 32-core machine. No promise bounds the block interval while a quorum exists.
 
+## Format 3: the promise check
+
+A language model that had written none of the product made this check. It compared the rules with the promises, forged a real record, and read the runs below.
+
+| promise | evidence in the record | not in the record |
+|---|---|---|
+| 1. Saved blocks are final | Every certificate on every disk, earlier disks included; each phone's outcome against the ledger | Byzantine validators, operators' restarts, loss of unsynced writes |
+| 2. At most once | Payments paired with outputs, and a second execution. A false match of an order tag would be a covered payment that is unpaid, which is `wrong_balance`. | Wallet copies, so no true match of a tag; payouts |
+| 3. One rate | Every datagram at the phone, through a halt and with dead and sick middles and exits. Under entry faults, where packets are rescued, only sizes and independence. | Timing within a slot; busy entries, which need over 1,500 phones each; the WebSocket fallback |
+| 4. Halt, and tell the client | Commit times against the faults; each payment's first status | |
+
+### What the checker missed
+
+A record of `promise-check.toml` at 48 validators and 3,000 phones was forged in 23 ways, at least one for each rule but the two on backlogs. The checker found 21. Reading the recorder showed a third gap, which no forged file can show.
+
+| gap | cause | change |
+|---|---|---|
+| An extra onion for each carried code passed | One `crash_phones` fault turned the test of carriers off for the whole run | Only codes that are handed over within a slot of a crash are left out |
+| An extra onion from payers in the slot of an entry's failure passed | The effect was averaged over 32 slots | Each slot is also tested alone. Half of the payers passed before and fail now. The forged eighth, and a quarter, still pass with 3,000 phones. |
+| "An outcome never turns `unconfirmed`" could not fail | After a final report the recorder ignored all but final ones, so a restarted phone that had lost an outcome was invisible | Any later report without the outcome is a contradiction (`phones.TestFinalOutcomeThatAClientWithdrawsIsRecorded`) |
+| The backlog rules reported "at least 100% full" of no blocks | Every block of this scenario is near a fault | It prints `NOT CHECKED`. `test/faults/backlog/` tests those rules. |
+
+One slot has too few events for the clustered standard error alone: on paper, 100 payers and 100 outliers among 60,000 phones score 7 if they do not overlap, which is the likeliest case. The test takes the larger of that error and the one
+for payers drawn at random. On 19 real records the highest score of one slot was 3.2, against a limit of 5. No rule was loosened.
+
+The manual was wrong in three places. Probes pause in a halt. A phone stops resending from a halt's fourth slot, so in the local run the first block came 3.3 s after healing and the first outcomes 19 s after it.
+And payments that were queued offline are spread on purpose. That explains most of the seven open payments of `phones.toml` below: six were never signed, on two phones that had been without a session for over two minutes.
+
+### Local runs
+
+One run of each under each schedule, on a shared 32-core machine with a load average of 80 to 150. The first row ran before the recorder's change; the stricter traffic test was repeated on its ten records with a capture.
+
+| scenarios | result | slowest first block after healing | payments without an outcome at the end |
+|---|---|---|---|
+| `test/faults/*.toml` | 18 of 18 pass both checkers | 6.9 s | 7 of 7,135, with churn under `poisson` |
+| `test/faults/combined/` | 8 of 8 | 7.2 s | With churn, 3 of 3,762 under `slotted` and 38 under `poisson`, where there were 8 before format 3. Nine were unsigned, seven of them on phones that had sent no onion for over two minutes. The others had executed: 31 rows of one list, and one payment. |
+| `test/faults/backlog/` | 8 of 8, with halts of up to 15 minutes | 3.0 s | 0 |
+| `promise-check.toml` at 48 validators and 3,000 phones, `slotted` only | Passes | 3.8 s | 0 of 50,178 |
+
 ## Faults of version 0.1.0
 
 The scripts are in `test/network/testdata`, and `network.TestRealNetworksEndToEnd` runs them.
