@@ -189,3 +189,16 @@ The seeds are those of commit 1c1925a.
 | A restart releases without horizons | `stale-vote`, seed 4,658 |
 | No sequence check | `ledger`, seed 0 |
 | Hand-offs too small to fill a block | `backlog`, seed 25 |
+
+## Three liveness violations in 100,000 seeds
+
+A sweep at commit e10e315 found no safety violation, and three liveness violations with two causes. All three runs are inside the assumptions.
+
+**Seeds 49,827 and 81,747: a witness above a lost certificate.** A validator commits height `h`, votes at `h + 1`, and is then wiped (49,827) or restored from a backup (81,747).
+No running validator holds the certificate of `h`, and a second one needs that validator's stake. `MayRestart` refused the restart rounds of `h`, because the witness of `h + 1` proved `h` decided, so the chain halted permanently.
+The [proof](../docs/protocol/chain.md#restarts) does not use that condition: a stale validator only repeats a vote of an intact third, and its release still waits for the witnessed height. The condition is removed.
+Test: `replica.TestRestartCertifiesABlockAgainBelowAWitness`.
+
+**Seed 55,987: a snapshot deleted the last copies of its block.** Only the adversary committed block 9. It served the snapshot of height 9 and stopped. The honest signers installed the snapshot, which deleted
+their candidate logs, so the chain continued but nobody could backfill block 9. A validator that holds the snapshot's block as a candidate now commits that block with the snapshot's certificate.
+Test: `replica.TestSnapshotOfAHeldCandidateKeepsTheBlock`.

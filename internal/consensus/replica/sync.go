@@ -126,6 +126,11 @@ func (s syncHost) InstallBlock(downloaded *blocksync.Block) {
 
 func (s syncHost) InstallSnapshot(proof chain.BlockProof, content []byte) error {
 	r := s.r
+	if b := r.current.candidates.get(proof.Header.Hash()); b != nil {
+		// Installing the snapshot would delete the candidate, which may be the last honest copy of the block.
+		r.commitBlock(b, proof.Certificate, true)
+		return nil
+	}
 	if err := r.store.adoptSnapshot(proof, content); err != nil {
 		return err
 	}

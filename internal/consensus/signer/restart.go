@@ -29,10 +29,10 @@ func (s *Signer) isApprovedAt(height uint64) bool {
 	return s.approvedHeight > 0 && s.approvedHeight <= height && height < s.approvedHeight+ApprovalSpan
 }
 
-// MayRestart reports whether the signing state permits the restart rounds of the height after the tip.
+// MayRestart reports whether the signing state permits the restart rounds of the height after the tip. A witness
+// above that height does not forbid them, since the only copy of its certificate may have been on the lost disk.
 func (s *Signer) MayRestart() bool {
-	isKnownDecided := max(s.state.record.Height, s.state.witnessedHeight) > s.tip.Height+1
-	return s.IsRestartApproved() && s.isSynchronized && !s.isDirty && !isKnownDecided
+	return s.IsRestartApproved() && s.isSynchronized && !s.isDirty && s.state.record.Height <= s.tip.Height+1
 }
 
 // IsSupportSufficient reports whether the validator may sign a vote that supporters have signed.
