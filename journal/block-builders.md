@@ -84,3 +84,26 @@ These five went in together, so their gains are not known singly. Run 4 also had
 **Wrong guesses.** I expected the uplink to end the curve, and tuned the order of the egress classes first. The one core did: the machines' tunnels run at a higher
 priority than the validator, about 18% of the time was stolen, and a validator finished its checks 1.3 to 2.5 s after its last shard. A comparison of the two orders at five
 times was spoiled by a mixture of binaries and not repeated, so quorum-first rests on the argument that an entry cannot release replies before the commit anyway.
+
+## Full size
+
+240 one-core machines, one run a row.
+
+| scenario | build | result |
+|---|---|---|
+| design point | builders, 75 ms hops; no failover traffic | p50 8.83, p99 13.79, p99.9 14.47 s; 0.619 MB an hour |
+| design point, twice | with the failover | 8.87, 13.83, 14.55 and 14.86 s; 0.645 and 0.656 MB |
+| rough network | without; with the failover | p99 16.50; 14.95 s. Without it, one silent mix held every batch for 2 s. |
+| five times | without; with | p99 19.37; 19.15 s; 499; 468 MB |
+
+At five times the entries release at 6.95 s and the commit is at 6.0 s, so the replies are the critical path: the exits' uplinks serve the quorum until 4.75 s, and each reply hop takes
+a second. On paper, replies before the quorum's shards gain 0.25 s, and exits as half relays 0.35 s. Neither reaches 18.5 s alone.
+
+**Eight times collapsed three times before any payment, although the small set-up had held.** I had taken the two for equal, since an entry has 6,000 phones in both.
+An entry handled 7,700 datagrams a second, and `top` gave the validator 18% of its core: the rest went to the tunnel, the kernel and stolen time. Entries were then excluded as
+stalling (29 of 80 stayed live), and their phones overloaded the rest. `peerwatch.removeCommonFaults` stops that for degraded members. With it 41 to 64 stayed live and two-thirds of the replies
+arrived, which is still an overload; I did not find which condition excluded the others. The next steps are fewer datagrams per phone and slot (about 6.5 by count, half of them
+acknowledgements), and a run with a second core for each entry's tunnel.
+
+**One payer got one range.** A payout of 600,000 rows took 119 s and not six blocks, since ranges have equal limits and an account cannot be divided. After a block that one range
+dominates there are now three ranges: 59 s.

@@ -134,3 +134,7 @@ With whole validators on a simulated clock, entries that die or are cut off at 2
 An entry that fails between the packets and the frames takes the replies with it, and that slot is the floor. Middles could send those replies to the successor; not built.
 
 When all 6,000 phones restart at once, the p99 is 23.0 s at 9.0 s, 22.8 s at 0.5 s and 13.2 s at 5 s. Nothing here was changed for that.
+
+With 240 validators on separate machines, only one of ten instants met 17 s (docs/performance.md has all ten). At 3.5 to 5.5 s, 1.0 to 1.2% of the payments lost a slot, just over what a p99
+allows, and at 6.5 to 8.5 s 1.8 to 2.4%. 2G phones account for about 0.5%, which is the floor of this design. The rest was not traced. A phone process lagged by 0.6 s in that run, and 15,000 phones
+shake hands at once, where the small runs had 1,500.
