@@ -17,13 +17,6 @@ func (f *fixture) signPart(account uint32, sequence uint64, part ledger.Part, ro
 	})
 }
 
-func (f *fixture) expectRowOutcomes(transaction ledger.Transaction, expected ...ledger.Outcome) {
-	f.t.Helper()
-	if executed := f.commitBlock(transaction); len(executed) != 1 || !slices.Equal(executed[0].Outcomes, expected) {
-		f.t.Fatalf("block holds %+v, expected one transaction with outcomes %v", executed, expected)
-	}
-}
-
 func TestRepeatedPartGetsEachRowsEarlierResult(t *testing.T) {
 	f, part := newFixture(t, 3, 100), ledger.Part{Tag: ledger.OrderTag{1}}
 	var rows []ledger.Output
@@ -35,19 +28,19 @@ func TestRepeatedPartGetsEachRowsEarlierResult(t *testing.T) {
 			rows[index].Amount, first[index], repeated[index] = 1000, ledger.OutcomeInsufficientFunds, ledger.OutcomeRejectedBefore
 		}
 	}
-	f.expectRowOutcomes(f.signPart(0, 0, part, rows...), first...)
-	f.expectRowOutcomes(f.signPart(0, 1, part, rows...), repeated...)
-	f.expectRowOutcomes(f.signPart(0, 2, ledger.Part{Tag: part.Tag, IsCancelled: true}, rows...), repeated...)
+	f.requireOutcomes(f.signPart(0, 0, part, rows...), first...)
+	f.requireOutcomes(f.signPart(0, 1, part, rows...), repeated...)
+	f.requireOutcomes(f.signPart(0, 2, ledger.Part{Tag: part.Tag, IsCancelled: true}, rows...), repeated...)
 	// Another account, tag or row is another order.
-	f.expectRowOutcomes(f.signPart(2, 0, part, rows...), first...)
-	f.expectRowOutcomes(f.signPart(0, 3, ledger.Part{Tag: ledger.OrderTag{2}}, rows...), first...)
-	f.expectRowOutcomes(f.signPart(0, 4, part, rows[:16]...), first[:16]...)
+	f.requireOutcomes(f.signPart(2, 0, part, rows...), first...)
+	f.requireOutcomes(f.signPart(0, 3, ledger.Part{Tag: ledger.OrderTag{2}}, rows...), first...)
+	f.requireOutcomes(f.signPart(0, 4, part, rows[:16]...), first[:16]...)
 }
 
 func TestCancelledPartIsNeverPaidAndHasPrecedenceInItsBlock(t *testing.T) {
 	f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
 	f.commitBlock(f.signPart(0, 0, ledger.Part{}, row), f.signPart(0, 0, ledger.Part{IsCancelled: true}, row))
-	f.expectRowOutcomes(f.signUnsigned(ledger.UnsignedTransaction{
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{
 		Kind: ledger.KindPayment, Packed: true, Sequence: 1, Outputs: []ledger.Output{row, row, row},
 		Parts: []ledger.Part{{RowCount: 1}, {Tag: ledger.OrderTag{1}, RowCount: 1}, {Tag: ledger.OrderTag{1}, RowCount: 1}},
 	}), ledger.OutcomeCancelled, ledger.OutcomeConfirmed, ledger.OutcomePaidBefore)
@@ -143,6 +136,6 @@ func TestRepeatedRowThatAnotherPayerPaidIsNotCalledRejected(t *testing.T) {
 			Outputs: rows, Parts: []ledger.Part{{RowCount: len(rows)}},
 		})
 	}
-	f.expectRowOutcomes(signList(0), ledger.OutcomeAlreadyPaid, ledger.OutcomeConfirmed, ledger.OutcomeNotApproved)
-	f.expectRowOutcomes(signList(1), ledger.OutcomePaidBefore, ledger.OutcomePaidBefore, ledger.OutcomeRejectedBefore)
+	f.requireOutcomes(signList(0), ledger.OutcomeAlreadyPaid, ledger.OutcomeConfirmed, ledger.OutcomeNotApproved)
+	f.requireOutcomes(signList(1), ledger.OutcomePaidBefore, ledger.OutcomePaidBefore, ledger.OutcomeRejectedBefore)
 }
