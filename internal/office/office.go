@@ -249,8 +249,6 @@ func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes
 		case outcome == ledger.OutcomeRepeatsEarlier && action.Kind == ledger.KindFundPayout:
 			_, objections, _, _ := o.collectRepeatReviews(ctx, action)
 			return errors.Join(fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind)), errors.Join(objections...))
-		case outcome == ledger.OutcomeRepeatsEarlier && action.IsPayoutApproval():
-			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(ledger.KindFundPayout))
 		case outcome == ledger.OutcomeRepeatsEarlier:
 			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind))
 		case outcome == ledger.OutcomeInsufficientFunds && action.Kind == ledger.KindFundPayout:

@@ -92,10 +92,10 @@ func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]strin
 }
 
 func getRepeatRemedy(kind ledger.Kind) string {
-	switch kind {
-	case ledger.KindFundPayout:
+	switch {
+	case kind.IsPayoutApproval():
 		return "to pay these accounts again, make a new proposal with --repeats and that payout's name"
-	case ledger.KindRedeem:
+	case kind == ledger.KindRedeem:
 		return "to redeem the amount again, make a new proposal with --repeat"
 	default:
 		return "to issue the amount again, make a new proposal"
