@@ -58,9 +58,6 @@ type PeerState struct {
 	Connected bool
 	LastHeard time.Time     // the last fresh, authenticated datagram; zero if none
 	RTT       time.Duration // smoothed, including the acknowledgement delay; 0 if unknown
-	// Silence is how long reliable datagrams have gone without any acknowledgement, or 0 if none is outstanding.
-	// Beyond a few round trips, the peer is not delivering now.
-	Silence time.Duration
 	// AnsweredPingAt is the time of the latest call of Ping that the peer has acknowledged.
 	AnsweredPingAt time.Time
 	// DatagramSize is the largest UDP payload that is known to reach the peer.
@@ -217,8 +214,7 @@ func (m *Mesh) GetPeerState(id uint16) PeerState {
 	}
 	state := PeerState{
 		Connected: p.isConnected(m.readClock()), RTT: p.rtt.Mean, DatagramSize: p.datagramSize,
-		Silence: p.getSilence(m.readClock()), AnsweredPingAt: p.answeredPingAt,
-		PortProbeSentAt: p.portProbeSentAt, PortProbeArrivedAt: p.portProbeArrivedAt,
+		AnsweredPingAt: p.answeredPingAt, PortProbeSentAt: p.portProbeSentAt, PortProbeArrivedAt: p.portProbeArrivedAt,
 	}
 	if p.lastHeard != never {
 		state.LastHeard = m.origin.Add(p.lastHeard)
