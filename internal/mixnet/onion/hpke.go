@@ -27,17 +27,8 @@ const maxInputSize = 128
 var keyScheduleContext = buildKeyScheduleContext(applicationInfo)
 
 func buildKeyScheduleContext(info string) []byte {
-	pskIDHash, infoHash := extractLabeled(
-		hpkeSuite,
-		nil,
-		"psk_id_hash",
-		nil,
-	), extractLabeled(
-		hpkeSuite,
-		nil,
-		"info_hash",
-		[]byte(info),
-	)
+	pskIDHash := extractLabeled(hpkeSuite, nil, "psk_id_hash", nil)
+	infoHash := extractLabeled(hpkeSuite, nil, "info_hash", []byte(info))
 	return slices.Concat([]byte{0}, pskIDHash[:], infoHash[:])
 }
 

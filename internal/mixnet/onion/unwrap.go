@@ -51,10 +51,8 @@ func (l *Layer) open(diffieHellman, recipientKey *[keySize]byte) {
 	}
 	ephemeralKey := (*[keySize]byte)(l.Packet)
 	keys := deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey, l.Label)
-	plaintext, err := newLayerAEAD(
-		l.Wrap.xor(keys.pad),
-		ephemeralKey,
-	).Open(nil, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
+	aead := newLayerAEAD(l.Wrap.xor(keys.pad), ephemeralKey)
+	plaintext, err := aead.Open(nil, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
 	if err == nil {
 		l.IsAuthentic, l.ReplyKey = true, keys.reply
 		l.Instruction, l.Content = DecodeInstruction([instructionSize]byte(plaintext)), plaintext[instructionSize:]
