@@ -7,6 +7,15 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/egress"
 )
 
+// expectVoteDelivered checks that recipient has received exactly one message, within 200 ms of voteSentAt.
+func expectVoteDelivered(t *testing.T, recipient *testNode, voteSentAt time.Time) {
+	t.Helper()
+	votes := recipient.getReceived()
+	if len(votes) != 1 || votes[0].time.Sub(voteSentAt) > 200*time.Millisecond {
+		t.Errorf("%d votes arrived in %v, expected one within 200ms", len(votes), time.Since(voteSentAt))
+	}
+}
+
 // Node 0 owes a faulty peer as many replies as one entry's quota allows. That peer acknowledges none of them, and
 // either reports them as lost once per round trip, or restarts as often as a handshake is accepted.
 func TestFaultyPeerCannotFillTheUplinkWithRetransmissions(t *testing.T) {
@@ -54,9 +63,7 @@ func TestFaultyPeerCannotFillTheUplinkWithRetransmissions(t *testing.T) {
 				if factor := float64(sentBytes) / (messageCount * messageSize); factor > 8 {
 					t.Errorf("the messages were sent %.1f times, expected at most 8", factor)
 				}
-				if votes := n.nodes[2].getReceived(); len(votes) != 1 || votes[0].time.Sub(voteSentAt) > 200*time.Millisecond {
-					t.Errorf("%d votes arrived in %v, expected one within 200ms", len(votes), time.Since(voteSentAt))
-				}
+				expectVoteDelivered(t, n.nodes[2], voteSentAt)
 			})
 		})
 	}

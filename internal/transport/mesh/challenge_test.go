@@ -50,10 +50,7 @@ func TestFaultyPeerCannotFillTheUplinkWithInitiations(t *testing.T) {
 				if initiationCount > 40 {
 					t.Errorf("the node sent %d initiations in %v, expected at most 40", initiationCount, stepCount*step)
 				}
-				votes := n.nodes[2].getReceived()
-				if len(votes) != 1 || votes[0].time.Sub(voteSentAt) > 200*time.Millisecond {
-					t.Errorf("%d votes arrived in %v, expected one within 200ms", len(votes), time.Since(voteSentAt))
-				}
+				expectVoteDelivered(t, n.nodes[2], voteSentAt)
 			})
 		})
 	}
@@ -92,10 +89,7 @@ func TestAnswersToOnePeersInitiationsDoNotDelayVotes(t *testing.T) {
 					}
 					advanceClock(step)
 				}
-				votes := n.nodes[2].getReceived()
-				if len(votes) != 1 || votes[0].time.Sub(voteSentAt) > 200*time.Millisecond {
-					t.Errorf("%d votes arrived in %v, expected one within 200ms", len(votes), time.Since(voteSentAt))
-				}
+				expectVoteDelivered(t, n.nodes[2], voteSentAt)
 			})
 		})
 	}
