@@ -71,13 +71,8 @@ func WriteFileAtomic(fs FS, name string, chunks ...[]byte) error {
 	for index, chunk := range chunks {
 		readers[index] = bytes.NewReader(chunk)
 	}
-	return CopyFileAtomic(fs, name, readers...)
-}
-
-// CopyFileAtomic is WriteFileAtomic for contents that are read from sources.
-func CopyFileAtomic(fs FS, name string, sources ...io.Reader) error {
 	return replaceFile(fs, name, name+TemporarySuffix, func(file io.Writer) error {
-		_, err := io.Copy(file, io.MultiReader(sources...))
+		_, err := io.Copy(file, io.MultiReader(readers...))
 		return err
 	})
 }
