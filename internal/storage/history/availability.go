@@ -39,21 +39,21 @@ func (s *Service) computeAvailability(t *tip, claimed claims) (a availability) {
 	return a
 }
 
-// listAvailability returns, for each surveyed segment, what the members of roster that are in members still hold.
-func listAvailability(
+// countByAvailability counts the surveyed segments by what the members of roster that are in members still hold.
+func countByAvailability(
 	segments map[uint64]segmentState, roster *chain.Roster, members chain.Bitmap,
-) map[uint64]availability {
+) map[availability]int {
 	unchanged := make(map[*chain.Roster]chain.Bitmap)
-	available := make(map[uint64]availability, len(segments))
-	for start, state := range segments {
+	counts := make(map[availability]int)
+	for _, state := range segments {
 		ids, found := unchanged[state.surveyedRoster]
 		if !found {
 			ids = listCommonMembers(roster, state.surveyedRoster).Intersect(members)
 			unchanged[state.surveyedRoster] = ids
 		}
-		available[start] = state.surveyed.selectMembers(ids)
+		counts[state.surveyed.selectMembers(ids)]++
 	}
-	return available
+	return counts
 }
 
 func (a availability) selectMembers(ids chain.Bitmap) availability {

@@ -69,10 +69,7 @@ func (s *Service) GetStatus(freeBytes uint64) Status {
 			overdueCount++
 		}
 	}
-	counts := make(map[availability]int)
-	for _, available := range listAvailability(segments, t.roster, members) {
-		counts[available]++
-	}
+	counts := countByAvailability(segments, t.roster, members)
 	for available, count := range counts {
 		status.Redundancy = min(status.Redundancy, available.computeRedundancy())
 		if !t.isDurable(available.listShareHolders(t.plan)) && !t.includesCorrectMember(available.wholeHolders) {
