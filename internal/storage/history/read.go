@@ -188,7 +188,7 @@ func (r *segmentReader) readPiece(ctx context.Context, id pieceID) []byte {
 	if files := s.share.getFiles(id.start); files.columns.has(column) {
 		provenPiece = s.share.readVerifiedPiece(r.manifest, id.row, column)
 	}
-	if provenPiece == nil && r.mode == readPrivately {
+	if provenPiece == nil {
 		t := s.tip.Load()
 		for _, peer := range s.shufflePeers(s.getReachablePeers(t)) {
 			if columns := t.getColumns(peer); columns.has(column) && !s.isPenalized(peer) {
