@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
@@ -23,6 +24,18 @@ type certifiedHeader struct {
 	// isTimely reports that the header came within a block interval of a direct answer, whose own delay the
 	// connection bounds. A code or a withheld header can be of any age.
 	isTimely bool
+}
+
+// encode returns the block proof and the roster changes, as receipts and scan records hold them.
+func (h *certifiedHeader) encode() []byte {
+	return wire.AppendList(h.proof.Append(nil), h.transitions)
+}
+
+// readCertifiedHeader reads the result of encode, and does not verify it.
+func readCertifiedHeader(reader *wire.Reader) certifiedHeader {
+	header := certifiedHeader{proof: chain.ReadBlockProof(reader)}
+	header.transitions = wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
+	return header
 }
 
 // waitingAnswer is a decoded, unverified answer. An exit answers before the block is certified, so

@@ -32,8 +32,7 @@ type Receipt struct {
 func (w *wallet) stageReceipt(proven *provenPage, execution orderbook.Execution) {
 	offset, transaction, outcomes := execution.Offset, execution.Transaction, execution.Outcomes
 	if !w.config.DiscardReceipts && slices.ContainsFunc(outcomes, isFirstExecution) {
-		proof := wire.AppendList(proven.header.proof.Append(nil), proven.header.transitions)
-		receipt := ledger.NewReceipt(proof, proven.proof, &proven.page, offset, transaction, outcomes)
+		receipt := ledger.NewReceipt(proven.header.encode(), proven.proof, &proven.page, offset, transaction, outcomes)
 		w.stage(receiptPrefix+transaction.ComputeID().String(), encodeRecord(receipt.Encode()))
 	}
 }
@@ -123,8 +122,7 @@ func (n *Network) VerifyReceipt(data []byte) (Receipt, error) {
 
 func (n *Network) verifyReceiptProof(encoded []byte) (chain.Header, error) {
 	reader := wire.NewReader(encoded)
-	header := certifiedHeader{proof: chain.ReadBlockProof(reader)}
-	header.transitions = wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
+	header := readCertifiedHeader(reader)
 	if err := reader.Finish(); err != nil {
 		return chain.Header{}, err
 	}

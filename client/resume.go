@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
@@ -50,8 +49,7 @@ func (w *wallet) stageScans() {
 	stageScan := func(key string, scan *historyScan, record scanRecord) {
 		keys = append(keys, key)
 		if !scan.isStaged {
-			header := wire.AppendList(scan.header.proof.Append(nil), scan.header.transitions)
-			record.Encoded = scan.page.AppendTo(header, nil)
+			record.Encoded = scan.page.AppendTo(scan.header.encode(), nil)
 			record.Proof, record.Window, record.RequestCount = *scan.proof, scan.window, scan.requestCount
 			scan.isStaged = true
 			w.stage(key, encodeRecord(record))
@@ -82,8 +80,7 @@ func (w *wallet) loadScan(key string, data []byte) {
 		return
 	}
 	scan, reader := historyScan{isStaged: true, requestCount: record.RequestCount}, wire.NewReader(record.Encoded)
-	scan.proof, scan.window, scan.header.proof = &record.Proof, record.Window, chain.ReadBlockProof(reader)
-	scan.header.transitions = wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
+	scan.proof, scan.window, scan.header = &record.Proof, record.Window, readCertifiedHeader(reader)
 	scan.page.ReadFrom(reader, nil)
 	switch {
 	case reader.Err() != nil || !scan.page.Verify(record.Proof.Sent):
