@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/language"
@@ -46,14 +47,19 @@ func loadCatalogue(tag string) *Catalogue {
 	return catalogue
 }
 
-// Select returns the best catalogue for the first of preferences that has a match. Each is a language tag or the value
-// of an Accept-Language header.
-func Select(preferences ...string) *Catalogue {
+// getMatcher returns the matcher whose indexes are those of Catalogues.
+var getMatcher = sync.OnceValue(func() language.Matcher {
 	var tags []language.Tag
 	for _, catalogue := range Catalogues {
 		tags = append(tags, language.Make(catalogue.Tag))
 	}
-	_, index := language.MatchStrings(language.NewMatcher(tags), preferences...)
+	return language.NewMatcher(tags)
+})
+
+// Select returns the best catalogue for the first of preferences that has a match. Each is a language tag or the value
+// of an Accept-Language header.
+func Select(preferences ...string) *Catalogue {
+	_, index := language.MatchStrings(getMatcher(), preferences...)
 	return Catalogues[index]
 }
 
