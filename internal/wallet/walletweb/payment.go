@@ -31,9 +31,10 @@ func (s *Server) showPayment(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *Server) renderPayment(writer http.ResponseWriter, request *http.Request, payment client.Payment, isRevisited bool) {
-	summarize := s.getOverview(request).Summarize
+	overview := s.getOverview(request)
+	summarize := overview.Summarize
 	if isRevisited {
-		summarize = s.getOverview(request).SummarizeRepeat
+		summarize = overview.SummarizeRepeat
 	}
 	view := paymentView{Summary: summarize(payment), IsRevisited: isRevisited}
 	var unpaid, others []client.Row
