@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/pipelistener"
+	"github.com/bilvana/mixledger/internal/lab/process"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -72,26 +73,16 @@ func (s *socket) deliverArrivals(ctx context.Context, receive func([]udp.Datagra
 			return
 		case next := <-s.arrivals:
 			batch := []udp.Datagram{next.Datagram}
-			sleepUntil(ctx, next.at)
-			sleepUntil(ctx, s.cpu.addBatch(s.fabric.getCost(), batch))
-			if ctx.Err() == nil {
+			process.SleepUntil(ctx, next.at)
+			if process.SleepUntil(ctx, s.cpu.addBatch(s.fabric.getCost(), batch)) {
 				receive(batch)
 			}
 		}
 	}
 }
 
-func sleepUntil(ctx context.Context, deadline time.Time) {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
-}
-
 func (s *socket) Send(batch []udp.Datagram) {
-	sleepUntil(s.ctx, s.cpu.addBatch(s.fabric.getCost(), batch))
+	process.SleepUntil(s.ctx, s.cpu.addBatch(s.fabric.getCost(), batch))
 	s.fabric.deliver(s.address, batch)
 }
 
