@@ -100,20 +100,33 @@ func (n *Network) RequireNoError(err error) {
 func (n *Network) StartValidators(indexes ...int) {
 	for _, index := range indexes {
 		logger := slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("validator", index)
-		environment := node.NewEnvironment(logger, Version)
-		environment.Listen, environment.ListenTCP = n.fabric.listenUDP, n.fabric.listenTCP
-		environment.SendFromOtherPort = n.fabric.sendFromOtherPort
-		ctx, cancel := context.WithCancel(context.Background())
-		result := make(chan error, 1)
-		go func() { result <- node.Run(ctx, n.Validators[index].Directory, environment) }()
+		stop := n.launchValidator(index, n.createEnvironment(logger))
 		n.stops[index] = func() {
-			cancel()
-			if err := <-result; err != nil {
+			if err := stop(); err != nil {
 				n.t.Errorf("validator %d: %v", index, err)
 			}
 		}
 	}
 	synctest.Wait()
+}
+
+// createEnvironment returns an environment whose sockets are on the fabric.
+func (n *Network) createEnvironment(logger *slog.Logger) node.Environment {
+	environment := node.NewEnvironment(logger, Version)
+	environment.Listen, environment.ListenTCP = n.fabric.listenUDP, n.fabric.listenTCP
+	environment.SendFromOtherPort = n.fabric.sendFromOtherPort
+	return environment
+}
+
+// launchValidator calls node.Run in a goroutine. stop cancels that call and returns its error.
+func (n *Network) launchValidator(index int, environment node.Environment) (stop func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- node.Run(ctx, n.Validators[index].Directory, environment) }()
+	return func() error {
+		cancel()
+		return <-result
+	}
 }
 
 // StopValidators stops the validators that are running.
