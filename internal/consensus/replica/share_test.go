@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/dissemination"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 )
@@ -86,13 +85,10 @@ func (n *testNetwork) sendUnusedShards(faulty chain.Bitmap) {
 	if round.plan == nil {
 		return
 	}
-	stream := dissemination.NewStream(dissemination.Config{
-		Position: round.position, Proposer: round.proposerID, Plan: round.plan, GetLaneLimit: round.getLaneLimit,
-	})
 	isSent := false
 	data := binary.BigEndian.AppendUint64(nil, n.random.Uint64())
-	stream.DealLane(0, data, func(relay chain.ValidatorID, shard *protocol.Shard) {
-		if faulty.Has(relay) && !isSent {
+	forgeLane(round, 0, data, faulty, func(relay chain.ValidatorID, shard *protocol.Shard) {
+		if !isSent {
 			n.sendForged(relay, round.proposerID, shard)
 			isSent = true
 		}
