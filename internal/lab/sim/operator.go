@@ -72,17 +72,12 @@ func (sim *simulation) admitApproval(n *node) bool {
 // isRecoverable reports whether operators can end any halt: honest intact disks hold a third of each roster, and the
 // stale validators may approve.
 func (sim *simulation) isRecoverable() bool {
-	isStale := func(v *validator) bool {
-		return slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.validator == v && n.isRecovering() })
-	}
-	if !sim.scenario.hasStalls || sim.scenario.hasLiars() && !sim.scenario.isWithinFaultBudget(isStale) {
+	if !sim.scenario.hasStalls || sim.scenario.hasLiars() && !sim.scenario.isWithinFaultBudget(sim.hasRecoveringNode) {
 		return false
 	}
+	isHonestAndIntact := func(v *validator) bool { return v.behaviors == 0 && !sim.hasRecoveringNode(v) }
 	for _, roster := range sim.scenario.rosters {
-		if 3*sim.scenario.sumStake(roster, func(v *validator) bool {
-			return v.behaviors == 0 &&
-				!isStale(v)
-		}) < roster.TotalStake() {
+		if 3*sim.scenario.sumStake(roster, isHonestAndIntact) < roster.TotalStake() {
 			return false
 		}
 	}

@@ -55,7 +55,7 @@ func (sim *simulation) takeBackups() {
 func (sim *simulation) replaceDisk(target *node, disk *vfs.Memory) bool {
 	wasRecovering, history := target.isRecovering(), sim.checker.histories[target.validator]
 	isStale := func(v *validator) bool {
-		return v == target.validator || slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.validator == v && n.isRecovering() })
+		return v == target.validator || sim.hasRecoveringNode(v)
 	}
 	if !sim.scenario.isWithinFaultBudget(isStale) {
 		if !sim.scenario.hasQuorumShifts && !sim.scenario.hasStalls {
@@ -72,6 +72,11 @@ func (sim *simulation) replaceDisk(target *node, disk *vfs.Memory) bool {
 	target.scheduleRestart()
 	sim.stopAdversaries(2)
 	return true
+}
+
+// hasRecoveringNode reports whether isRecovering holds for a node of v.
+func (sim *simulation) hasRecoveringNode(v *validator) bool {
+	return slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.validator == v && n.isRecovering() })
 }
 
 // isRecovering reports whether the node may still be unable to vote because its disk was replaced.
