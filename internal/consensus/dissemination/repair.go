@@ -13,7 +13,7 @@ const maxRepairSources = 16
 func (s *Stream) ListMissingStripes(parts []protocol.Part) (missing []protocol.Stripe) {
 	for _, part := range parts {
 		for index := range part.Hashes {
-			if known := s.stripes[part.GetStripe(index)]; known == nil || known.decoder != nil {
+			if !s.stripes[part.GetStripe(index)].isRestored() {
 				missing = append(missing, part.GetStripe(index))
 			}
 		}
@@ -62,7 +62,7 @@ func (s *Stream) buildRequest(
 // gets each shard with a proof once, so that repeated requests neither fill its queue nor occupy the uplink.
 func (s *Stream) SelectRepairShards(to chain.ValidatorID, request *protocol.ShardRequest) (shards []*protocol.Shard) {
 	source := s.stripes[request.Stripe]
-	if source == nil || source.decoder != nil {
+	if !source.isRestored() {
 		return nil
 	}
 	if source.shards == nil {

@@ -48,6 +48,9 @@ type stripe struct {
 	isRequested bool
 }
 
+// isRestored reports whether data is known. s may be nil.
+func (s *stripe) isRestored() bool { return s != nil && s.decoder == nil }
+
 type lane struct {
 	// part names the first stripe that was restored at each index. It is complete when missingCount is 0.
 	part         protocol.Part
@@ -146,7 +149,7 @@ func (s *Stream) HandleShard(from chain.ValidatorID, shard *protocol.Shard) (rec
 	}
 	known := s.stripes[id]
 	switch {
-	case known != nil && known.decoder == nil:
+	case known.isRestored():
 		return receipt, nil
 	case known != nil && known.isRequested:
 		receipt.IsNew, err = s.addShard(known, known.decoder, shard)
@@ -167,7 +170,7 @@ func (s *Stream) HandleShard(from chain.ValidatorID, shard *protocol.Shard) (rec
 		known = s.getStripe(id, shape)
 		receipt.IsNew, err = s.addShard(known, known.decoder, shard)
 	}
-	receipt.IsRestored = known.decoder == nil
+	receipt.IsRestored = known.isRestored()
 	return receipt, err
 }
 
@@ -217,7 +220,7 @@ func (s *Stream) IsValid(part protocol.Part) bool {
 // HasData reports whether GetData can return the contents of part.
 func (s *Stream) HasData(part protocol.Part) bool {
 	for index := range part.Hashes {
-		if known := s.stripes[part.GetStripe(index)]; known == nil || known.decoder != nil {
+		if !s.stripes[part.GetStripe(index)].isRestored() {
 			return false
 		}
 	}

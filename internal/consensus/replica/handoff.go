@@ -37,7 +37,7 @@ func (s *handoffSender) advance() {
 		s.hasSentCapacity, s.announcedDelay = true, s.schedule.getOwnHandoffDelay()
 		s.outbox.send(s.proposerID, PriorityProtected, &protocol.Capacity{
 			Position: s.position, UplinkBitsPerSecond: s.config.UplinkBitsPerSecond, HandoffDelay: s.announcedDelay,
-			RequiresProofs: s.streams.requestProofs(), RequiresPacing: s.streams.requiresPacing(),
+			RequiresProofs: s.streams.requiresProofs(), RequiresPacing: s.streams.requiresPacing(),
 		})
 	}
 	s.sendReport()

@@ -49,7 +49,7 @@ func (h *streamHistory) enterHeight(t *tip)   { h.tip, h.failedCount = t, 0 }
 func (h *streamHistory) recordFailure()       { h.failedCount++ }
 func (h *streamHistory) recordRepair()        { h.fullRedundancyUntil = h.height + fullRedundancyBlocks }
 func (h *streamHistory) recordCorruption()    { h.proofsUntil = h.height + proofBlocks }
-func (h *streamHistory) requestProofs() bool  { return h.height <= h.proofsUntil }
+func (h *streamHistory) requiresProofs() bool { return h.height <= h.proofsUntil }
 func (h *streamHistory) requiresPacing() bool { return h.height <= h.pacingUntil }
 
 // recordOverflow notes that the shards may have arrived faster than this validator could take them.
