@@ -192,6 +192,9 @@ func (r *Roster) Has(id ValidatorID) bool { return r.occupied.Has(id) }
 // Layer returns the members of layer 1, 2 or 3 in ascending order. The caller must not modify the result.
 func (r *Roster) Layer(layer int) []ValidatorID { return r.layers[layer-1] }
 
+// GetLayerSet returns the members of Layer as a set.
+func (r *Roster) GetLayerSet(layer int) Bitmap { return r.fast[layer-1].Union(r.slow[layer-1]) }
+
 // SelectMixes returns the members of live that phones route through. Every batch waits for its slowest mix, so those
 // with a slow uplink are left out while the others in live are more than half of their layer. A member's claim can thus
 // remove only that member. See journal/slow-uplinks.md.

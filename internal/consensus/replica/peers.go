@@ -50,10 +50,7 @@ type peerTable struct {
 // briefly, because messages of its previous owner may still be queued and would count with the new owner's stake.
 func (t *peerTable) setRoster(next *chain.Roster, self chain.ValidatorID, isRunning bool) (replaced chain.Bitmap) {
 	previous := t.roster
-	t.roster, t.self, t.exits = next, self, chain.Bitmap{}
-	for _, id := range next.Layer(chain.LayerExit) {
-		t.exits.Set(id)
-	}
+	t.roster, t.self, t.exits = next, self, next.GetLayerSet(chain.LayerExit)
 	if !isRunning || previous.Hash() == next.Hash() {
 		return replaced
 	}

@@ -50,12 +50,9 @@ func (s *shardRelay) getWaves() *[len(wavePriorities)]chain.Bitmap {
 	if s.waves != nil {
 		return s.waves
 	}
-	first, second := s.peers.exits, chain.Bitmap{}
+	first, second := s.peers.exits, s.roster.GetLayerSet(chain.LayerEntry)
 	first.Set(s.proposerID)
 	second.Set(SelectProposer(s.directory, s.height+1, 0))
-	for _, id := range s.roster.Layer(chain.LayerEntry) {
-		second.Set(id)
-	}
 	voters, middles := s.plan.Relays.Subtract(s.plan.Paced).Intersect(s.roster.Occupied()), s.roster.Layer(chain.LayerMiddle)
 	stake := s.roster.SumStake(first.Union(second).Intersect(voters))
 	for step := 0; step < len(middles) && float64(stake) < quorumWaveShare*float64(s.roster.TotalStake()); step++ {

@@ -68,10 +68,7 @@ func (m *Mixer) recordBundleMessage(at time.Time, batch *replyBatch, from chain.
 
 // selectRouted returns the members of layer that are in usable, or all if none is, as phones then route through all.
 func (m *Mixer) selectRouted(layer int, usable chain.Bitmap) chain.Bitmap {
-	var members chain.Bitmap
-	for _, id := range m.getRoster().Layer(layer) {
-		members.Set(id)
-	}
+	members := m.getRoster().GetLayerSet(layer)
 	return cmp.Or(members.Intersect(usable), members)
 }
 

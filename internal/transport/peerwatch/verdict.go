@@ -174,10 +174,7 @@ func removeCommonFaults(roster *chain.Roster, degraded chain.Bitmap) chain.Bitma
 		return chain.Bitmap{}
 	}
 	for layer := chain.LayerEntry; layer <= chain.LayerExit; layer++ {
-		var members chain.Bitmap
-		for _, id := range roster.Layer(layer) {
-			members.Set(id)
-		}
+		members := roster.GetLayerSet(layer)
 		if count := degraded.Intersect(members).Count(); count >= minCommonCount && 3*count > members.Count() {
 			degraded = degraded.Subtract(members)
 		}
