@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -21,9 +20,6 @@ var errWrongRoot = fmt.Errorf("%w: answer does not match the certified account r
 type certifiedHeader struct {
 	proof       chain.BlockProof
 	transitions []chain.Transition
-	// isTimely reports that the header came within a block interval of a direct answer, whose own delay the
-	// connection bounds. A code or a withheld header can be of any age.
-	isTimely bool
 }
 
 // encode returns the block proof and the roster changes, as receipts and scan records hold them.
@@ -42,7 +38,6 @@ func readCertifiedHeader(reader *wire.Reader) certifiedHeader {
 // the header at height may come later, or be that of another block.
 type waitingAnswer struct {
 	packet, height uint64
-	receivedAt     time.Time // on Config.WallClock, which also advances while the phone is suspended
 	apply          func(certifiedHeader) error
 }
 
@@ -97,7 +92,7 @@ func (w *wallet) awaitHeader(packet, height uint64, apply func(certifiedHeader) 
 	if len(w.waiting) == maxWaitingAnswers {
 		w.waiting = slices.Delete(w.waiting, 0, 1)
 	}
-	w.waiting = append(w.waiting, waitingAnswer{packet, height, readWallClock(w.config), apply})
+	w.waiting = append(w.waiting, waitingAnswer{packet, height, apply})
 }
 
 // retryAnswers processes the answers that lacked their header.
@@ -113,10 +108,8 @@ func (w *wallet) processWaiting() (err error) {
 	w.waiting = slices.DeleteFunc(w.waiting, func(answer waitingAnswer) bool {
 		proof, transitions, found := w.link.FindHeader(answer.height)
 		if found && w.failure == nil {
-			delay := readWallClock(w.config).Sub(answer.receivedAt)
-			isTimely := delay <= w.config.Network.genesis.Parameters.BlockInterval
 			err = errors.Join(err, w.applyAndCommit(answer.packet, func() error {
-				return answer.apply(certifiedHeader{proof, transitions, isTimely})
+				return answer.apply(certifiedHeader{proof, transitions})
 			}))
 		}
 		return found || answer.packet+requestLifetimePackets < w.packets.last
@@ -259,7 +252,6 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
 	}
 	account.BalanceSentCount = statement.Sent.Count
-	w.updateClockOffset(header.isTimely)
 	w.advanceQueries(packet, statement, account.Balance.Time)
 	if !w.book.Synchronized {
 		w.book.Synchronize(packet, statement)

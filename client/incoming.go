@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -68,27 +67,6 @@ func (c *Client) ListIncoming() []IncomingPayment {
 	return slices.Clone(c.wallet.incoming)
 }
 
-// GetEarliestNetworkTime returns the time of a proven block plus what Config.WallClock has advanced since its proof,
-// or zero. It rests on no entry's claim, and is not ahead of the network unless that clock has been set forward.
-// An entry can lower it by 3 block intervals, and further only together with an exit that answers from an old block.
-func (c *Client) GetEarliestNetworkTime() time.Time {
-	w := c.wallet
-	w.mutex.Lock()
-	defer w.unlock()
-	if w.account.ClockOffset == nil {
-		return time.Time{}
-	}
-	return readWallClock(w.config).Add(*w.account.ClockOffset)
-}
-
-// updateClockOffset follows a new Balance. Only a timely proof lowers the offset, as after a change of the clock.
-func (w *wallet) updateClockOffset(isTimely bool) {
-	offset := w.account.Balance.Time.Sub(readWallClock(w.config))
-	if previous := w.account.ClockOffset; isTimely || previous == nil || offset > *previous {
-		w.account.ClockOffset = &offset
-	}
-}
-
 func (w *wallet) setIncomingTime(incoming *IncomingPayment) {
 	earliest, latest := w.clock.findSlots(incoming.Height)
 	genesis := w.config.Network.genesis
@@ -124,8 +102,6 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 			incoming.Sequence = &entry.Sequence
 		}
 		w.setIncomingTime(&incoming)
-		age := max(w.queries.incomingTime.Sub(incoming.EarliestTime), 0)
-		incoming.EarliestPhoneTime = w.queries.incomingPhoneTime.Add(-age)
 		w.incoming = append(w.incoming, incoming)
 	}
 	slices.SortStableFunc(w.incoming, func(a, b IncomingPayment) int { return cmp.Compare(b.Index, a.Index) })

@@ -26,10 +26,8 @@ type queryState struct {
 	incomingCursor *pageCursor
 	incomingCount  uint64
 	incomingTime   time.Time
-	// incomingPhoneTime is the wall clock when the statement of incomingTime arrived.
-	incomingPhoneTime time.Time
-	scan              *historyScan
-	scanKeys          []string // of the scans that the Store has
+	scan           *historyScan
+	scanKeys       []string // of the scans that the Store has
 	// lastPacket carried a query, or had none waiting.
 	lastPacket uint64
 
@@ -227,7 +225,6 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 	}
 	if state.incomingFrom != 0 && packet >= state.incomingFrom && state.incomingCursor == nil {
 		state.incomingCount, state.incomingTime = statement.Received.Count, networkTime
-		state.incomingPhoneTime = readWallClock(w.config)
 		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: min(packet, w.packets.last)})
 	}
 }

@@ -54,8 +54,6 @@ type accountState struct {
 	Balance Balance `json:"balance"`
 	// BalanceSentCount is the length of the sent history in the statement that Balance comes from.
 	BalanceSentCount uint64 `json:"balance_sent_count,omitempty"`
-	// ClockOffset is the time of a proven block minus Config.WallClock when its proof arrived, or nil.
-	ClockOffset *time.Duration `json:"clock_offset_ns,omitempty"`
 	// ViewKey is the account key followed by its verified view key, or empty.
 	ViewKey []byte `json:"view_key,omitempty"`
 	// RemovedSaleHeight is the result of GetRemovedSaleHeight.

@@ -181,9 +181,6 @@ type IncomingPayment struct {
 	// phone was offline.
 	EarliestTime time.Time `json:"earliest_time"`
 	Time         time.Time `json:"time"`
-	// EarliestPhoneTime is EarliestTime on Config.WallClock, by the block's age when the wallet first read the payment.
-	// It rests on no entry's time, and is late by the age of that proof. It is zero if an earlier version read it.
-	EarliestPhoneTime time.Time `json:"earliest_phone_time,omitzero"`
 }
 
 // Health describes the connection. Nothing in it but QueuedRows and Estimate depends on payments.

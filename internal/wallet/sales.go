@@ -23,8 +23,6 @@ type saleRecord struct {
 	CreatedAt time.Time `json:"created_at"`
 	// PhoneTime is the phone's wall clock at CreatedAt.
 	PhoneTime time.Time `json:"phone_time,omitzero"`
-	// EarliestStart is Client.GetEarliestNetworkTime at CreatedAt.
-	EarliestStart time.Time `json:"earliest_start,omitzero"`
 	// Height is that of the newest block that the wallet knew at CreatedAt.
 	Height uint64 `json:"height,omitempty"`
 	// CodeDigest is set once the sale has taken a code. The sale then leaves the history with that code.
@@ -55,21 +53,6 @@ func (r saleRecord) mayClaimPaymentOf(other saleRecord) bool {
 	return accepted != nil && r.Height < accepted.Height && (r.Amount == 0 || r.Amount == accepted.Amount)
 }
 
-// isOlderThan reports whether the sale began before incoming executed. Height and CreatedAt come from one entry, which
-// could make an old payment look new. So the phone's clock must agree: by the last proof before the sale, by the proof
-// that the payment came with, and by the present networkTime, if that is not zero.
-//
-// A sale of an earlier release has no PhoneTime, and is older than nothing: that release stored too little to tell
-// which payments were those of other sales.
-func (r saleRecord) isOlderThan(incoming client.IncomingPayment, networkTime time.Time) bool {
-	isAfterStart := incoming.EarliestTime.After(r.CreatedAt) && incoming.EarliestTime.After(r.EarliestStart)
-	if r.PhoneTime.IsZero() || incoming.Height <= r.Height || !isAfterStart {
-		return false
-	}
-	start := networkTime.Add(-time.Since(r.PhoneTime))
-	return incoming.EarliestPhoneTime.After(r.PhoneTime) && incoming.EarliestTime.After(start)
-}
-
 // Sale is a request of this wallet and the payment that answers it.
 type Sale struct {
 	// ID is that of the request. For a further buyer of the same request that buyer's account follows it.
@@ -80,11 +63,11 @@ type Sale struct {
 	// IsPaid is set with a proof for a payment that names this sale, or with Accepted. One payment sets it on one sale.
 	IsPaid  bool            `json:"paid"`
 	Carried *client.Carried `json:"carried,omitempty"` // set once the buyer's code is scanned
-	// Arrivals are the proven payments that came after the sale began and that no sale has taken. Nothing ties them to
-	// this sale, so only the seller can make one of them Accepted.
-	Arrivals []client.IncomingPayment `json:"arrivals,omitempty"`
-	Accepted *client.IncomingPayment  `json:"accepted,omitempty"`
-	IsClosed bool                     `json:"closed,omitempty"` // by the seller, without a payment
+	// Arrivals are the payments that no sale has taken and that may have come after this one began, newest first.
+	// Nothing ties them to this sale, so only the seller can make one of them Accepted.
+	Arrivals []Arrival               `json:"arrivals,omitempty"`
+	Accepted *client.IncomingPayment `json:"accepted,omitempty"`
+	IsClosed bool                    `json:"closed,omitempty"` // by the seller, without a payment
 	// IsRescanned marks the result of Collect for a code that this wallet already knew to be paid.
 	IsRescanned bool `json:"rescanned,omitempty"`
 
@@ -122,7 +105,7 @@ func (s Sale) GetAmount() uint64 {
 }
 
 // CanAccept reports whether arrival has the sale's amount.
-func (s Sale) CanAccept(arrival client.IncomingPayment) bool {
+func (s Sale) CanAccept(arrival Arrival) bool {
 	return s.Amount == 0 || s.Amount == arrival.Amount
 }
 
@@ -147,7 +130,7 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 	now := cmp.Or(health.NetworkTime, time.Now())
 	record := saleRecord{
 		ID: created.ID, Amount: value, CreatedAt: now.UTC(), PhoneTime: time.Now().UTC(),
-		Height: max(health.Height, s.Client.GetBalance().Height), EarliestStart: s.Client.GetEarliestNetworkTime(),
+		Height: max(health.Height, s.Client.GetBalance().Height),
 	}
 	incoming, carried := s.Client.ListIncoming(), s.Client.ListCarried()
 	return s.buildSale(record), s.updateState(func(state *localState) {
@@ -197,7 +180,6 @@ func (s *Session) ListSales() []Sale {
 		}
 	}
 	untaken := s.listUntakenIncoming(records, carried)
-	networkTime := s.Client.GetHealth().NetworkTime
 	sales := []Sale{}
 	for _, record := range records {
 		sale, codes := s.buildSale(record), codesBySale[record.ID]
@@ -208,10 +190,7 @@ func (s *Session) ListSales() []Sale {
 		}
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
 		if sale.IsWaitingForBuyer() {
-			isEarlier := func(incoming client.IncomingPayment) bool {
-				return !record.isOlderThan(incoming, networkTime)
-			}
-			sale.Arrivals = slices.DeleteFunc(slices.Clone(untaken), isEarlier)
+			sale.Arrivals = record.listArrivals(untaken)
 		}
 		if sale.Carried != nil || sale.Accepted != nil || record.CodeDigest == "" {
 			sales = append(sales, sale)
@@ -303,13 +282,13 @@ func (s *Session) CloseSale(id, payerText string) (Sale, error) {
 		if err != nil {
 			return Sale{}, err
 		}
-		index := slices.IndexFunc(sale.Arrivals, func(arrival client.IncomingPayment) bool {
+		index := slices.IndexFunc(sale.Arrivals, func(arrival Arrival) bool {
 			return arrival.Sender.GetIndex() == payer.Recipient && sale.CanAccept(arrival)
 		})
 		if index < 0 {
 			return Sale{}, NewError(KindNoArrival, "error.no_arrival")
 		}
-		accepted = &sale.Arrivals[index]
+		accepted = &sale.Arrivals[index].IncomingPayment
 	}
 	err = s.updateSale(sale.ID, func(record *saleRecord) { record.IsClosed, record.Accepted = true, accepted })
 	if err != nil {

@@ -45,7 +45,6 @@ type Client interface {
 	GetCarried(id string) (client.Carried, error)
 	ListCarried() []client.Carried
 	GetRemovedSaleHeight() uint64
-	GetEarliestNetworkTime() time.Time
 	DiscardCarried(id string) error
 
 	Close() error

@@ -263,7 +263,7 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 	case sale.IsClosed:
 		return s.buildNotice(noticeKind{"Closed", "status.closed", ToneUnpaid}, s.translate("sale.closed"))
 	case carried == nil && slices.ContainsFunc(sale.Arrivals, sale.CanAccept):
-		return s.buildNotice(noticeKind{"Arrived", "status.arrived", ToneWarning}, s.translate("sale.arrived"))
+		return s.DescribeArrival(sale.Arrivals[slices.IndexFunc(sale.Arrivals, sale.CanAccept)])
 	case carried == nil:
 		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))
 	case carried.AlreadyPaid && !sale.IsPaid: // The money may have paid another sale.

@@ -37,15 +37,20 @@ func (s Snapshot) FormatIncoming() string {
 		}
 		fmt.Fprintf(&text, " in block %d", incoming.Height)
 		if !incoming.Time.IsZero() {
-			text.WriteString(", ")
-			if earliest := FormatTime(incoming.EarliestTime); !incoming.EarliestTime.IsZero() && earliest != FormatTime(incoming.Time) {
-				text.WriteString(earliest + " to ")
-			}
-			text.WriteString(FormatTime(incoming.Time))
+			text.WriteString(", " + formatIncomingTime(incoming))
 		}
 		text.WriteByte('\n')
 	}
 	return text.String()
+}
+
+// formatIncomingTime returns the certified time of incoming, or the range that contains it.
+func formatIncomingTime(incoming client.IncomingPayment) string {
+	earliest, latest := FormatTime(incoming.EarliestTime), FormatTime(incoming.Time)
+	if incoming.EarliestTime.IsZero() || earliest == latest {
+		return latest
+	}
+	return earliest + " to " + latest
 }
 
 // FormatActivity returns the connection, the data used, and lines that add up to the balance.
@@ -109,8 +114,8 @@ func (s Snapshot) FormatSale(sale Sale) string {
 	text := fmt.Sprintf("Sale %s of %s: %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, FormatNotice(notice))
 	for _, arrival := range sale.Arrivals {
 		if sale.CanAccept(arrival) {
-			text += fmt.Sprintf("  %s from %s, %s\n", s.FormatAmount(arrival.Amount), arrival.Sender,
-				FormatTime(arrival.Time))
+			text += fmt.Sprintf("  %s from %s, %s: %s\n", s.FormatAmount(arrival.Amount), arrival.Sender,
+				formatIncomingTime(arrival.IncomingPayment), s.DescribeArrival(arrival).Label)
 		}
 	}
 	return text
