@@ -232,6 +232,9 @@ func readPayout(reader *wire.Reader, format chain.Format) *Payout {
 	record, flags := new(Payout), reader.Bounded(flagClosed|flagHistory)
 	if flags&flagHistory != 0 {
 		record.removedPayers, record.closeNumber = codec.ReadAccountNumbers(reader, ledger.MaxAccounts), reader.Uvarint()
+		if len(record.removedPayers) == 0 && record.closeNumber == 0 {
+			reader.Fail("payout has flagHistory, but no removed payer and no close number")
+		}
 	}
 	record.PayoutSummary = PayoutSummary{
 		Closed: flags&flagClosed != 0, Payers: codec.ReadAccountNumbers(reader, ledger.MaxPayers),
