@@ -107,7 +107,6 @@ Every decoded field of a snapshot reaches a root. Snapshots with no account, or 
 | left, from reading | why |
 |---|---|
 | A carrier cannot tell a balance answer of an unsaved block | It cannot tell an exit's random bytes either. The owner verifies the code |
-| A wallet with no proof before the sale still needs an honest entry or a prompt proof to date an arrival | It has no other time |
 | While a validator is silent, another can hide that a key was retired in format 1 | Enrolment would otherwise need all of them |
 
 ## Fourth pass
@@ -184,5 +183,42 @@ need no such rule, but a slow clock that is corrected would then hide arrivals f
 
 | left, from reading | why |
 |---|---|
-| A faulty exit that answers from an old block, whose header the phone accepts, also lowers the offset | It looks like a clock that was set forward. An old arrival also needs a faulty entry, a late proof and an offline wallet |
 | A validator at height 0 is not waited for in a proven call | It concerns a network's first block, and the command can be repeated |
+
+## Seventh pass
+
+A seventh language model read every non-test file of `chain`, `ledger`, `merkle`, `office/api`, `reconcile` and `blocksync`, the state's tree,
+snapshot and answers, the replica's installation of a snapshot, and the wallet's handling of answers and codes. No forged proof verified.
+
+| defect | fix | test |
+|---|---|---|
+| With no proof before a sale, a faulty entry made an old payment an arrival. By reading, so did a faulty entry with a faulty exit | No arrival is called new; see below | `TestOldPaymentIsNotCalledNewWithoutAnEarlierProof` |
+| One false slot of format 1 or 2 sent the binary search for a report's dates into the wrong half: blocks 8 to 20 for 8 to 32 | Each probe takes the median of nine blocks | `TestFalseSlotOfOneBlockDoesNotMoveAPeriod` |
+| A payout had a second encoding, 2 B longer. A validator would serve such a snapshot on, and its peers refuse the size | It does not decode | `TestPayoutWithAnEmptyHistoryIsRefused` |
+
+### A sale's start cannot be proven
+
+Four passes tried to bound the network time at which a sale began. A proof bounds the present only from below, and the entry and the exit
+choose how old it is, so every estimate had a schedule that lowered it. The claim was wrong, and not the estimate.
+
+| option | result |
+|---|---|
+| An offset between the phone's clock and the last proof (last in b6cb523) | Three stored times, and still the two schedules above. Deleted |
+| Hide what precedes the sale on the phone's clock | No validator influences it, but a clock that is an hour fast hides every real payment |
+| Use heights alone | With an honest entry, a seller who was offline sees every payment since then |
+| A query after the sale begins | Its answer can be from an old block too |
+| **Chosen:** a clock only counts against a payment | The entry's height and time hide, and the phone's clock adds "May be an old payment". Every arrival says that it is not proven to be new, and shows its certified time |
+
+The price is that a faulty entry can again get an old payment listed, with that warning, where the offset hid it. So the three earlier tests
+(now `TestOldPaymentIsNotCalledNew…`) keep their schedules and require the warning in place of absence. Only a code proves a sale.
+
+| suspicion that did not hold | why |
+|---|---|
+| Reports disagree with the ledger after rejected, partial or corrected approvals | `TestReportsOfRandomChainsMatchTheLedger` passed 200 seeds of 25 blocks. With one rejection removed from the report's rules it fails |
+| A received entry passes for a sent one, or the orders leaf for a recent one (from reading) | Their preimages have different sizes |
+| A repeat of an old order pays a new sale (from reading) | Its outcome is a rejection for the carrier |
+
+| left | why |
+|---|---|
+| With a faulty entry and a slow phone clock, an old payment has only the general warning and its certified time | The phone has no other time |
+| Five false slots among nine blocks of format 1 or 2 still move a report's period, and each row shows its own block's claim | Those formats certified no time. A period of heights is exact |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 )
@@ -45,9 +46,26 @@ func (a *Archive) countBlocksBefore(limit time.Time, defaultCount uint64) (count
 		return defaultCount, nil
 	}
 	count = uint64(sort.Search(int(a.Last.Header.Height), func(index int) bool {
-		probed, readError := a.readBlock(uint64(index) + 1)
+		median, readError := a.readMedianTime(uint64(index) + 1)
 		err = cmp.Or(err, readError)
-		return readError != nil || !probed.time.Before(limit)
+		return readError != nil || !median.Before(limit)
 	}))
 	return count, err
+}
+
+// readMedianTime returns the median time of the blocks around height, which is that block's time if theirs ascend.
+// Before format 3 a slot was one proposer's claim, and a false one would send a binary search into the wrong half.
+func (a *Archive) readMedianTime(height uint64) (time.Time, error) {
+	const maxRadius = 4
+	radius := min(maxRadius, height-1, a.Last.Header.Height-height)
+	var times []time.Time
+	for neighbour := height + radius; neighbour >= height-radius; neighbour-- {
+		current, err := a.readBlock(neighbour)
+		if err != nil {
+			return time.Time{}, err
+		}
+		times = append(times, current.time)
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[radius], nil
 }

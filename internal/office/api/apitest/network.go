@@ -3,6 +3,7 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -69,6 +70,7 @@ type Network struct {
 	pending     []byte
 	change      *chain.RosterChange
 	isHalted    bool
+	falseSlots  map[uint64]uint64 // by height
 }
 
 // NewGenesis returns a network of three validators and accountCount opening accounts.
@@ -200,6 +202,13 @@ func (n *Network) SetHalted(isHalted bool) {
 	n.isHalted = isHalted
 }
 
+// SetFalseSlots gives later blocks the slots in slotsByHeight, as one proposer could before format 3.
+func (n *Network) SetFalseSlots(slotsByHeight map[uint64]uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.falseSlots = slotsByHeight
+}
+
 // ChangeRoster puts change in the next block. added holds the vote keys of the members that it appends.
 func (n *Network) ChangeRoster(change chain.RosterChange, added ...*bls.PrivateKey) {
 	n.mutex.Lock()
@@ -242,7 +251,7 @@ func (n *Network) produceBlock() error {
 	if err != nil {
 		return err
 	}
-	block.Header.Slot = height
+	block.Header.Slot = cmp.Or(n.falseSlots[height], height)
 	proof := chain.BlockProof{Header: block.Header}
 	vote := chain.Vote{Type: chain.Precommit, Height: height, Block: proof.Header.Hash()}
 	proof.Certificate.Signers, proof.Certificate.Signature = n.signAsQuorum(vote.SignBytes(chainID))

@@ -1,0 +1,37 @@
+package reconcile
+
+import (
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+)
+
+// Before format 3 a slot was its proposer's claim. Block 21 is the first that a binary search of 40 blocks reads.
+func TestFalseSlotOfOneBlockDoesNotMoveAPeriod(t *testing.T) {
+	for name, falseSlots := range map[string]map[uint64]uint64{
+		"control":            nil,
+		"future slot":        {21: 1000},
+		"past slot":          {21: 1},
+		"four future slots":  {19: 1000, 20: 1000, 21: 1000, 22: 1000},
+		"future first block": {1: 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, path := apitest.Start(t, 1), filepath.Join(t.TempDir(), "chain")
+				network.SetFalseSlots(falseSlots)
+				network.AdvanceBlocks(40)
+				exportChain(t, network, path)
+				bounds := Bounds{Start: network.Genesis.GetSlotStart(8), End: network.Genesis.GetSlotStart(33)}
+				requireNoError(t, UseArchive(t.Context(), network.Genesis, path, func(a *Archive) error {
+					period, err := a.FindPeriod(bounds)
+					if expected := (Period{8, 32}); period != expected {
+						t.Errorf("the period is %v, expected %v", period, expected)
+					}
+					return err
+				}))
+			})
+		})
+	}
+}
