@@ -112,7 +112,33 @@ Suspicions that did not hold, from reading:
 - The index of format 1's key replacements is never extended, but a validator serves no lookup before it has reached format 3.
 - A block that fails in the middle of an export's batch changes no state.
 
+## Sixth pass
+
+A sixth run of a language model read all of `internal/storage` and `blocksync`, the replica's chain store and sync adapter, the exit's prefetch and the export's reads. Each test failed before its fix and has a passing control.
+The first three findings leave damage unrepaired, which the simulation cannot show: its segments are so small that one scrub reads them all, and it damages only single bits.
+
+| class | finding | test | fix |
+|---|---|---|---|
+| blocking | Each start began the scrub at segment 0. With 16 members it reads one segment a minute, so by arithmetic a validator that restarts daily never read its share after the first half year. | `TestScrubReachesEverySegmentDespiteRegularRestarts` | It begins at a random segment. A stored cursor would be the only state besides the share. The scrub of a whole copy no longer waits for its survey, which would have skipped the oldest segments after a start. |
+| blocking | With up to 7 members, a scrub had one block of a segment replaced, and a scrub of a year takes two days. After a truncated copy, 54 of 58 damaged blocks remained after four scrubs, and the status counted the segment as whole. | `TestOneScrubRepairsEveryDamagedBlockOfASmallNetworksSegment` | The scrub waits for each block and continues. |
+| blocking | A record on an unreadable sector was not `ErrCorrupt`, so no backfill replaced it. If an auditor restored it, loading the index read the old record again and failed, which is fatal in the backfill. | `store.TestRecordOnAnUnreadableSectorIsRepaired` | `EIO` in an indexed record is corruption. Mapping every `EIO` would truncate a saved block after a transient error (`store.TestReadErrorIsNotTruncatedAsATornTail`). |
+| blocking | The roster check counted the whole copies of a segment that became deletable before a block took the change. The replacement of 10 of 16 members left 8 honest columns. This needs the slots in which the chain's first week ends. | `TestSegmentThatAgesWhileAChangeIsPendingStaysReadable` | Every complete segment counts as deleted. |
+
+Suspicions that did not hold, from reading:
+
+- The fifth pass's check uses the backfill's roster for the last certificate, and a segment that fails it is repaired from the peers.
+- Removing the largest claims is the worst case although columns can overlap, unless the IDs are sparse and adjacent in column order.
+- A backfill that restarts at block 1 passes a year of segments that nobody has within hours.
+
 ## Left open
+
+These three are from reading only:
+
+- While no correct manifest is usable, a liar's may announce a block of 2 GiB. The attempt ends with an error, but can take hours and twice that memory. A header does not commit to its block's size.
+- `Disk left` ignores the share, or the whole copies, that a validator has yet to fetch.
+- An unreadable sector in a segment's index stops a validator that needs it, until the operator deletes that file.
+
+From earlier passes:
 
 - A validator that keeps every block does not remove another chain's linked segment. Its readers reject those blocks.
 - Members that supply valid pieces just before the timeout, or refuse within 1 s, slow down reads without a penalty.

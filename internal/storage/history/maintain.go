@@ -3,18 +3,15 @@ package history
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
-const (
-	// surveyIntervalSlots follows each survey that led to no progress.
-	surveyIntervalSlots = 6
-	// scrubBytesPerSurvey reads the share of a year in about a day.
-	scrubBytesPerSurvey = 16 << 20
-)
+// surveyIntervalSlots follows each survey that led to no progress.
+const surveyIntervalSlots = 6
 
 // segmentState is the result of the latest maintenance of a complete segment.
 type segmentState struct {
@@ -42,7 +39,9 @@ func (s *Service) setSegmentState(start uint64, state segmentState) {
 // maintainSegments visits the complete segments in groups, newest first, until ctx ends. Nothing is remembered on the
 // disk but the files themselves, so a restart continues any interrupted work.
 func (s *Service) maintainSegments(ctx context.Context) {
-	var groupCount, scrubCursor uint64
+	var groupCount uint64
+	// A scrub of all segments may take longer than a validator runs, so a fixed start would never reach some.
+	scrubCursor := rand.Uint64()
 	for pause := s.newIdlePause(ctx); pause() == nil; {
 		t, hasProgressed := s.tip.Load(), false
 		if groupCount == 0 {
@@ -64,42 +63,6 @@ func (s *Service) maintainSegments(ctx context.Context) {
 			_ = sleep(ctx, surveyIntervalSlots*t.getSlotLength()) // The loop's condition checks ctx.
 		}
 	}
-}
-
-// scrubSegments reads the files of the segments from number on, and returns the number to continue with.
-func (s *Service) scrubSegments(ctx context.Context, t *tip, number uint64) uint64 {
-	var totalSize int64
-	for count := min(t.countSegments(), surveySegmentCount); count > 0 && totalSize < scrubBytesPerSurvey; count-- {
-		number %= t.countSegments()
-		start := number * store.HeightsPerSegment
-		size, err := s.share.scrubSegment(start, s.newIdlePause(ctx))
-		if err == nil && s.keepsAllBlocks(t) && s.getSegmentState(start).isWhole {
-			loggedSize, _ := s.config.Blocks.MeasureRecords(start, start)
-			size, err = size+loggedSize, s.scrubWholeCopy(ctx, start)
-		}
-		s.logFailure(ctx, start, err)
-		totalSize += size
-		number++
-	}
-	return number
-}
-
-// scrubWholeCopy has the damaged blocks of a segment replaced, from the peers' shares or else from their block logs.
-func (s *Service) scrubWholeCopy(ctx context.Context, start uint64) error {
-	if s.share.getFiles(start).hasIndex() && s.restoreSegment(ctx, start) == nil {
-		return nil
-	}
-	pause := s.newIdlePause(ctx)
-	for height := getFirstHeight(start); height <= getLastHeight(start); height++ {
-		if err := pause(); err != nil {
-			return err
-		}
-		if _, err := s.config.Blocks.Read(height); err != nil {
-			s.config.RequestBackfill(height)
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *Service) logFailure(ctx context.Context, start uint64, err error) {

@@ -456,3 +456,36 @@ func TestArchiveOfAnotherChainIsNotCoded(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentThatAgesWhileAChangeIsPendingStaysReadable(t *testing.T) {
+	// The first segment stops being recent one block after the check, and the block after that takes the change.
+	for name, remainingCount := range map[string]int{"control": 9, "8 honest columns remain": 6} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				n := newTestNetwork(t, 1, listEqualStakes(16))
+				n.startAll()
+				n.extendChain(store.HeightsPerSegment, nil)
+				n.extendChain(testRecentBlocks-2, nil)
+				n.waitForShares()
+				if err := n.checkRemainder(n.validators[0], remainingCount); err != nil {
+					if name == "control" {
+						t.Fatal(err)
+					}
+					return
+				}
+				n.extendChain(1, nil)
+				n.runSlots(surveyIntervalSlots + 1)
+				replacements := make(map[chain.ValidatorID]chain.Member)
+				for _, v := range n.validators[remainingCount:] {
+					replacements[v.id] = n.createMember(10)
+				}
+				n.changeRoster(replacements)
+				for _, v := range n.validators[1:6] {
+					n.update(func() { v.behavior = claimsWithoutHolding })
+				}
+				n.requireAllBlocks(n.validators[0])
+			})
+		})
+	}
+}

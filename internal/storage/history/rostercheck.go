@@ -64,8 +64,8 @@ func (s *Service) checkRemoval(t *tip, start uint64, claimed claims, remaining, 
 	holders := claimed.selectPeers(func(_ chain.ValidatorID, held holding) bool {
 		return held.isWhole || !held.columns.isEmpty()
 	})
-	if s.isDeletable(t, start) {
-		// The present members can confirm a deletion until a block holds the change.
+	if t.isSpread && getLastHeight(start) <= t.height {
+		// Even a recent segment may become deletable, and be deleted, before a block holds the change.
 		after = after.replaceWholeCopies(t.plan)
 	}
 	liarCount := t.roster.Occupied().Count() / 3

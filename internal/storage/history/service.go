@@ -64,6 +64,8 @@ type Config struct {
 	pieceSize int64
 	// reservedBytes is defaultReservedBytes, except in tests.
 	reservedBytes uint64
+	// scrubBytes is defaultScrubBytes, except in tests.
+	scrubBytes int64
 }
 
 // Service is one validator's part in keeping the history. Its methods are safe for concurrent use.
@@ -104,6 +106,7 @@ func Open(config Config) (*Service, error) {
 	config.pieceSize = cmp.Or(config.pieceSize, defaultPieceSize)
 	config.RecentBlockCount = cmp.Or(config.RecentBlockCount, store.RecentBlockCount)
 	config.reservedBytes = cmp.Or(config.reservedBytes, defaultReservedBytes)
+	config.scrubBytes = cmp.Or(config.scrubBytes, defaultScrubBytes)
 	share, err := openShare(config.FS, config.pieceSize, config.ChainID)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -94,7 +95,8 @@ func loadSegmentIndex(file vfs.File, start uint64) (*segmentIndex, error) {
 	}
 	slices.SortFunc(indexed, func(a, b indexEntry) int { return cmp.Compare(a.offset, b.offset) })
 	for _, entry := range indexed {
-		if err := index.scanRecords(file, min(entry.offset, size)); err != nil {
+		// An unreadable record that has been replaced precedes an indexed one, so skipping it truncates nothing.
+		if err := index.scanRecords(file, min(entry.offset, size)); err != nil && !errors.Is(err, syscall.EIO) {
 			return nil, err
 		}
 		index.end = max(index.end, entry.offset+entry.size)
@@ -131,7 +133,7 @@ func (s *segmentIndex) findLastHeight() (uint64, bool) {
 	return 0, false
 }
 
-// readRecord reads the record of height that entry locates.
+// readRecord reads the record of height that entry locates. One on an unreadable sector counts as corrupt.
 func readRecord(file vfs.File, height uint64, entry indexEntry) (Record, error) {
 	if entry.size == 0 {
 		return Record{}, ErrNotFound
@@ -141,6 +143,9 @@ func readRecord(file vfs.File, height uint64, entry indexEntry) (Record, error) 
 		return Record{}, err
 	}
 	source, err := readFrame(file, kindBlock, entry.offset, min(size, entry.offset+entry.size))
+	if errors.Is(err, syscall.EIO) {
+		return Record{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
 	if err != nil {
 		return Record{}, err
 	}

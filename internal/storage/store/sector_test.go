@@ -1,0 +1,94 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	iofs "io/fs"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// badSectorFS fails each read that covers badOffset of a file.
+type badSectorFS struct {
+	vfs.FS
+	badOffset int64
+}
+
+type badSectorFile struct {
+	vfs.File
+	badOffset int64
+}
+
+func (fs badSectorFS) OpenReadOnly(name string) (vfs.File, error) {
+	file, err := fs.FS.OpenReadOnly(name)
+	return badSectorFile{file, fs.badOffset}, err
+}
+
+func (fs badSectorFS) OpenReadWrite(name string) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name)
+	return badSectorFile{file, fs.badOffset}, err
+}
+
+func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset <= f.badOffset && f.badOffset < offset+int64(len(buffer)) {
+		return 0, &iofs.PathError{Op: "read", Err: syscall.EIO}
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+const firstBodyOffset = recordsOffset + 100
+
+func writeFirstRecord(t *testing.T, fs vfs.FS) Record {
+	record := Record{Height: 1, Body: bytes.Repeat([]byte{1}, 1000)}
+	log, err := OpenBlockLog(fs)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(log.Append(record), log.Close()))
+	return record
+}
+
+func TestRecordOnAnUnreadableSectorIsRepaired(t *testing.T) {
+	for name, damage := range map[string]func(*vfs.Memory) vfs.FS{
+		"control": func(memory *vfs.Memory) vfs.FS {
+			memory.FlipBit(formatSegmentName(1), 8*firstBodyOffset)
+			return memory
+		},
+		"read error": func(memory *vfs.Memory) vfs.FS { return badSectorFS{memory, firstBodyOffset} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			memory := vfs.NewMemory()
+			record := writeFirstRecord(t, memory)
+			fs := damage(memory)
+			log, err := OpenBlockLog(fs)
+			requireNoError(t, err)
+			// The replica fetches a block again only after ErrCorrupt.
+			_, err = log.Read(1)
+			requireErrorIs(t, err, ErrCorrupt)
+			requireNoError(t, errors.Join(log.Append(record), log.Close()))
+
+			log, err = OpenBlockLog(fs)
+			requireNoError(t, err)
+			repaired, err := log.Read(1)
+			requireNoError(t, err)
+			missing, err := log.FindMissing(1, 2, 2)
+			requireNoError(t, err)
+			if !bytes.Equal(repaired.Body, record.Body) || !slices.Equal(missing, []uint64{2}) {
+				t.Errorf("block 1 has %d bytes, and heights %v are missing", len(repaired.Body), missing)
+			}
+		})
+	}
+}
+
+func TestReadErrorIsNotTruncatedAsATornTail(t *testing.T) {
+	memory := vfs.NewMemory()
+	writeFirstRecord(t, memory)
+	memory.Crash(nil) // The record is durable, and its index entry is not.
+	_, err := OpenBlockLog(badSectorFS{memory, firstBodyOffset})
+	requireErrorIs(t, err, syscall.EIO)
+	log, err := OpenBlockLog(memory)
+	requireNoError(t, err)
+	_, err = log.Read(1)
+	requireNoError(t, err)
+}
