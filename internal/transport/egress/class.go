@@ -14,7 +14,7 @@ const (
 	ClassQuorumShard
 	ClassReply
 	ClassRestShard // for the validators that the commit does not wait for, and repairs
-	ClassSync      // catch-up
+	ClassSync      // catch-up, and responses that need no credential
 )
 
 // ClassCount is the number of classes.

@@ -15,7 +15,7 @@ const (
 	maxGrantWait = 250 * time.Millisecond
 )
 
-// PaceListener returns listener with the writes of its connections paced in ClassSync, after all datagrams.
+// PaceListener returns listener with the writes of its connections paced in ClassSync.
 func (s *Scheduler) PaceListener(listener net.Listener) net.Listener {
 	if s.grantBytes == 0 {
 		return listener
@@ -68,21 +68,16 @@ func (s *Scheduler) waitForGrant() {
 	}
 }
 
-// grantStreams gives the rest of a tick to the waiting connections, and reports whether any still waits.
-func (s *Scheduler) grantStreams() bool {
-	for waitingCount := s.waitingStreamCount.Load(); waitingCount > 0; waitingCount-- {
-		if s.pacer.isFull() {
-			return true
-		}
-		select {
-		case s.grants <- struct{}{}:
-			s.pacer.addDatagram(s.grantBytes)
-			s.mutex.Lock()
-			s.statistics.Bytes[ClassSync] += uint64(s.grantBytes)
-			s.mutex.Unlock()
-		default:
-			return true // It has not begun to receive yet.
-		}
+// grantStream gives one grant to a connection that waits, and returns its size, or 0.
+func (s *Scheduler) grantStream() int {
+	select {
+	case s.grants <- struct{}{}:
+	default:
+		return 0
 	}
-	return false
+	s.pacer.addDatagram(s.grantBytes)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.statistics.Bytes[ClassSync] += uint64(s.grantBytes)
+	return s.grantBytes
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/transport/fairqueue"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -86,7 +87,8 @@ type Scheduler struct {
 
 	mutex        sync.Mutex
 	source       Source
-	queues       [ClassCount]directQueue
+	queues       [ClassSync]directQueue
+	syncQueue    fairqueue.Queue[directDatagram]
 	statistics   Statistics
 	refusedCount uint64
 	expiredCount uint64
@@ -96,6 +98,8 @@ type Scheduler struct {
 	pacer  pacer
 	batch  []udp.Datagram
 	buffer []byte
+	// syncLeadBytes holds how far each lane of sendSync is ahead of the one that last sent.
+	syncLeadBytes [syncLaneCount]int
 }
 
 // New returns a Scheduler, which queues datagrams until Start is called.
@@ -127,12 +131,14 @@ func (s *Scheduler) Close() { s.timer.Stop() }
 // Schedule tells the scheduler that its Source has work at deadline.
 func (s *Scheduler) Schedule(now, deadline time.Time) { s.timer.Schedule(now, deadline) }
 
-// SendDatagram queues datagram and owns its Data. Within a class it leaves after
-// the Source's datagrams, in the order of the calls.
+// SendDatagram queues datagram and owns its Data. Within a class before ClassSync it leaves after the Source's
+// datagrams, in the order of the calls.
 func (s *Scheduler) SendDatagram(class Class, datagram udp.Datagram) {
 	now := time.Now()
 	s.mutex.Lock()
-	if class >= ClassCount || s.queues[class].byteCount+datagram.WireSize() > maxDirectQueueBytes {
+	if class == ClassSync {
+		s.queueSync(datagram, now.Add(maxDirectQueueDelay))
+	} else if class >= ClassCount || s.queues[class].byteCount+datagram.WireSize() > maxDirectQueueBytes {
 		s.refusedCount++
 	} else {
 		queue := &s.queues[class]
@@ -143,7 +149,7 @@ func (s *Scheduler) SendDatagram(class Class, datagram udp.Datagram) {
 	s.timer.Schedule(now, now)
 }
 
-// GetQueuedBytes returns the size of the datagrams of class that SendDatagram has queued.
+// GetQueuedBytes returns the size of the datagrams of class, which precedes ClassSync, that SendDatagram has queued.
 func (s *Scheduler) GetQueuedBytes(class Class) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -151,6 +157,7 @@ func (s *Scheduler) GetQueuedBytes(class Class) int {
 }
 
 // GetQueueDelay returns how long the oldest datagram of class that SendDatagram has queued has waited, or 0.
+// class precedes ClassSync.
 func (s *Scheduler) GetQueueDelay(class Class) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -178,17 +185,17 @@ func (s *Scheduler) advance(now time.Time) (next time.Time) {
 		source.Advance(now)
 	}
 	s.pacer.startTick(now)
-	for class := ClassMix; class < ClassCount && !s.pacer.isFull(); {
-		if !s.sendNext(now, source, class) {
+	for class := ClassMix; class < ClassSync && !s.pacer.isFull(); {
+		if s.sendFromSource(now, source, class) == 0 && s.sendDirect(now, class) == 0 {
 			class++
 		}
 	}
+	s.sendSync(now, source)
 	s.flushBatch()
-	hasWaitingStream := s.grantStreams()
 	if s.pacer.isFull() {
 		return s.pacer.scheduleTick()
 	}
-	if hasWaitingStream {
+	if s.waitingStreamCount.Load() > 0 {
 		return now
 	}
 	if source != nil {
@@ -197,52 +204,71 @@ func (s *Scheduler) advance(now time.Time) (next time.Time) {
 	return time.Time{}
 }
 
-// sendNext adds the next datagram of class to the batch and reports whether there was one.
-func (s *Scheduler) sendNext(now time.Time, source Source, class Class) bool {
-	var outgoing Outgoing
-	found := false
-	if source != nil {
-		outgoing, found = source.BuildDatagram(now, class, s.buffer[len(s.buffer):])
-		s.buffer = s.buffer[:len(s.buffer)+len(outgoing.Data)]
+// sendFromSource adds the source's next datagram of class to the batch and returns its wire size, or 0.
+func (s *Scheduler) sendFromSource(now time.Time, source Source, class Class) int {
+	if source == nil {
+		return 0
 	}
-	s.mutex.Lock()
+	outgoing, found := source.BuildDatagram(now, class, s.buffer[len(s.buffer):])
 	if !found {
-		outgoing.Datagram, found = s.popDirect(now, class)
+		return 0
 	}
-	if found {
-		s.statistics.Bytes[class] += uint64(outgoing.WireSize())
-		s.statistics.Datagrams[class]++
-		for _, departure := range outgoing.Departures {
-			s.statistics.MixLateness.Add(now.Sub(departure) + s.pacer.getBacklog())
-		}
+	s.buffer = s.buffer[:len(s.buffer)+len(outgoing.Data)]
+	return s.addToBatch(now, class, outgoing)
+}
+
+// sendDirect is sendFromSource for the datagrams of SendDatagram.
+func (s *Scheduler) sendDirect(now time.Time, class Class) int {
+	datagram, found := s.popUnexpired(now, class)
+	if !found {
+		return 0
+	}
+	return s.addToBatch(now, class, Outgoing{Datagram: datagram})
+}
+
+func (s *Scheduler) addToBatch(now time.Time, class Class, outgoing Outgoing) (wireSize int) {
+	wireSize = outgoing.WireSize()
+	s.mutex.Lock()
+	s.statistics.Bytes[class] += uint64(wireSize)
+	s.statistics.Datagrams[class]++
+	for _, departure := range outgoing.Departures {
+		s.statistics.MixLateness.Add(now.Sub(departure) + s.pacer.getBacklog())
 	}
 	s.mutex.Unlock()
-	if !found {
-		return false
-	}
-	s.pacer.addDatagram(outgoing.WireSize())
+	s.pacer.addDatagram(wireSize)
 	s.batch = append(s.batch, outgoing.Datagram)
 	if len(s.batch) >= maxBatchDatagrams || len(s.buffer) >= maxBatchBytes {
 		s.flushBatch()
 	}
-	return true
+	return wireSize
 }
 
-// popDirect removes the oldest unexpired datagram of class. The caller holds the mutex.
-func (s *Scheduler) popDirect(now time.Time, class Class) (udp.Datagram, bool) {
-	queue := &s.queues[class]
-	for len(queue.datagrams) > 0 {
-		oldest := queue.datagrams[0]
-		queue.datagrams[0] = directDatagram{}
-		queue.datagrams = queue.datagrams[1:]
-		queue.byteCount -= oldest.WireSize()
-		if now.Before(oldest.expiry) {
-			s.statistics.DirectBytes += uint64(oldest.WireSize())
-			return oldest.Datagram, true
+func (s *Scheduler) popUnexpired(now time.Time, class Class) (udp.Datagram, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for next, found := s.popDirect(class); found; next, found = s.popDirect(class) {
+		if now.Before(next.expiry) {
+			s.statistics.DirectBytes += uint64(next.WireSize())
+			return next.Datagram, true
 		}
 		s.expiredCount++
 	}
 	return udp.Datagram{}, false
+}
+
+// popDirect is called with the mutex held.
+func (s *Scheduler) popDirect(class Class) (next directDatagram, found bool) {
+	if class == ClassSync {
+		return s.syncQueue.Pop()
+	}
+	queue := &s.queues[class]
+	if len(queue.datagrams) == 0 {
+		return next, false
+	}
+	next, queue.datagrams[0] = queue.datagrams[0], directDatagram{}
+	queue.datagrams = queue.datagrams[1:]
+	queue.byteCount -= next.WireSize()
+	return next, true
 }
 
 func (s *Scheduler) flushBatch() {

@@ -84,10 +84,12 @@ func FuzzUnauthenticatedDatagram(f *testing.F) {
 	f.Add(append(pair[0].peers[0].appendTransportHeader(nil), make([]byte, 40)...))
 	f.Add(append(append(appendPrefix(nil, typeInitiation, 1), linkKey[:]...), make([]byte, initiationSize-36)...))
 	f.Add(append(appendPrefix(nil, typeResponse, 1), make([]byte, responseSize-4)...))
-	queuedCount := len(receiver.handshakes) + len(receiver.excessHandshakes)
+	// An answer of the lowest priority is counted when it is queued.
+	queuedCount, egressBytes := len(receiver.handshakes), receiver.statistics.EgressBytes
 	f.Fuzz(func(t *testing.T, data []byte) {
 		receiver.HandleDatagrams([]udp.Datagram{{Data: data}})
-		if len(receiver.handshakes)+len(receiver.excessHandshakes) != queuedCount || len(receiver.sessions) != 1 {
+		if len(receiver.handshakes) != queuedCount || receiver.statistics.EgressBytes != egressBytes ||
+			len(receiver.sessions) != 1 {
 			t.Fatal("a forged datagram created state")
 		}
 	})

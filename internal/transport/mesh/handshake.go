@@ -157,7 +157,7 @@ func (m *Mesh) sendInitiation(now instant, p *peer) {
 	if p.initiation.isSent {
 		p.selectNextAddress()
 	}
-	m.queueHandshake(&m.handshakes, p.addressState, p.initiation.datagram)
+	m.queueHandshake(p.addressState, p.initiation.datagram)
 	p.initiation.isSent = true
 	p.handshakeDeadline = now + p.initiation.timeout
 	p.initiation.timeout = min(2*p.initiation.timeout, maxHandshakeTimeout)
@@ -330,27 +330,29 @@ func (m *Mesh) handleResponse(now instant, datagram udp.Datagram) {
 // queueAnswer gives the answers above a peer's rate the lowest priority. Dropping them would let replays of its old
 // initiations keep the peer from connecting.
 func (m *Mesh) queueAnswer(now instant, p *peer, to addressState, data []byte) {
-	queue := &m.excessHandshakes
 	if p.answerLimiter.Allow(m.origin.Add(now), minResponseInterval, handshakeBurst) {
-		queue = &m.handshakes
+		m.queueHandshake(to, data)
+		return
 	}
-	m.queueHandshake(queue, to, data)
+	datagram := to.buildDatagram(bytes.Clone(data))
+	m.statistics.EgressBytes[egress.ClassSync] += uint64(datagram.WireSize())
+	m.config.Scheduler.SendDatagram(egress.ClassSync, datagram)
 }
 
-func (m *Mesh) queueHandshake(queue *[]udp.Datagram, to addressState, data []byte) {
-	if len(*queue) >= maxQueuedHandshakes {
+func (m *Mesh) queueHandshake(to addressState, data []byte) {
+	if len(m.handshakes) >= maxQueuedHandshakes {
 		m.drops[dropHandshakeLimit]++
 		return
 	}
-	*queue = append(*queue, to.buildDatagram(data))
+	m.handshakes = append(m.handshakes, to.buildDatagram(data))
 }
 
-func (m *Mesh) popHandshake(queue *[]udp.Datagram, buffer []byte) (egress.Outgoing, bool) {
-	if len(*queue) == 0 {
+func (m *Mesh) popHandshake(buffer []byte) (egress.Outgoing, bool) {
+	if len(m.handshakes) == 0 {
 		return egress.Outgoing{}, false
 	}
-	datagram := (*queue)[0]
-	*queue = (*queue)[1:]
+	datagram := m.handshakes[0]
+	m.handshakes = m.handshakes[1:]
 	datagram.Data = append(buffer, datagram.Data...)
 	m.statistics.EgressBytes[egress.ClassSync] += uint64(datagram.WireSize())
 	return egress.Outgoing{Datagram: datagram}, true

@@ -93,8 +93,6 @@ type Mesh struct {
 	controls   [controlQueueCount]controlQueue
 	sizeProbes []*peer
 	handshakes []udp.Datagram // waiting for the scheduler
-	// excessHandshakes holds the answers above a peer's rate, which leave after all messages.
-	excessHandshakes []udp.Datagram
 
 	recentInitiations initiationFilter
 	budgets           budgets
@@ -264,22 +262,19 @@ func (m source) BuildDatagram(at time.Time, class egress.Class, buffer []byte) (
 	if !ok && class == egress.ClassVote {
 		return m.buildProbe(now, buffer)
 	}
-	if !ok && class == egress.ClassSync {
-		return m.popHandshake(&m.excessHandshakes, buffer)
-	}
 	if ok || class != egress.ClassMix {
 		return outgoing, ok
 	}
 	if datagram, ok := m.buildControl(now, controlAfterMix, buffer); ok {
 		return egress.Outgoing{Datagram: datagram}, true
 	}
-	return m.popHandshake(&m.handshakes, buffer)
+	return m.popHandshake(buffer)
 }
 
 func (m source) GetDeadline() time.Time {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.handshakes) > 0 || len(m.excessHandshakes) > 0 || len(m.sizeProbes) > 0 {
+	if len(m.handshakes) > 0 || len(m.sizeProbes) > 0 {
 		return m.origin
 	}
 	for class := range m.sendable {

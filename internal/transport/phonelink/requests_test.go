@@ -173,3 +173,34 @@ func TestOneTokenCannotFillTheUplinkWithHandshakeResponses(t *testing.T) {
 		})
 	}
 }
+
+// The flood has 20 times the rate that the server answers, from real addresses with many ports.
+func TestFloodOfAFewHostsDoesNotRefuseOtherRequests(t *testing.T) {
+	const step, requestsPerStep, requestCount = 10 * time.Millisecond, 400, 20
+	for name, hostCount := range map[string]int{"control": 1, "four hosts": 4, "forty hosts": 40} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				var responseCount atomic.Int32
+				f.server.config.Send = func(datagram udp.Datagram) {
+					if datagram.Address == phoneAddress {
+						responseCount.Add(1)
+					}
+				}
+				for stepIndex := range 200 {
+					time.Sleep(step)
+					for index := range requestsPerStep {
+						host := netip.AddrFrom4([4]byte{10, 1, 0, byte(index % hostCount)})
+						source := netip.AddrPortFrom(host, uint16(stepIndex*requestsPerStep+index))
+						f.server.HandleDatagram(udp.Datagram{Address: source, Data: NewStatusRequest(false)})
+					}
+					if stepIndex >= 100 && stepIndex < 100+requestCount {
+						f.server.HandleDatagram(udp.Datagram{Address: phoneAddress, Data: NewStatusRequest(false)})
+					}
+				}
+				if count := responseCount.Load(); count != requestCount {
+					t.Errorf("the phone got %d responses, expected %d", count, requestCount)
+				}
+			})
+		})
+	}
+}

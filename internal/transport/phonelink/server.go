@@ -14,6 +14,7 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/transport/fairqueue"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -101,7 +102,7 @@ type Server struct {
 	deadlines      sessionHeap
 	timer          *time.Timer
 	timerDeadline  time.Time
-	requests       requestQueue
+	requests       fairqueue.Queue[request]
 	handshakeCount uint64
 	drops          map[string]uint64
 }

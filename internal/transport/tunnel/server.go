@@ -20,18 +20,16 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/bilvana/mixledger/internal/base/connlimit"
+	"github.com/bilvana/mixledger/internal/transport/fairqueue"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 const (
 	// maxConnections holds an entry's phones at five times the design load.
-	maxConnections      = 4096
-	maxSetupConnections = 1024
-	// acceptInterval limits TLS handshakes to about a fifth of a core. It also keeps new connections
-	// from evicting one whose session is in use.
-	acceptInterval = 4 * time.Millisecond
+	maxConnections = 4096
+	// minSessionlessConnections is the room that connections without a session keep while the limit is reached.
+	minSessionlessConnections = 256
 )
 
 // virtualPrefix holds the addresses that stand for connections. The IETF reserves it, so no UDP peer has one. It is
@@ -47,8 +45,10 @@ type Server struct {
 	receive  func(udp.Datagram)
 	hostSeed maphash.Seed
 
-	mutex          sync.Mutex
-	connections    map[netip.AddrPort]*serverConnection
+	mutex       sync.Mutex
+	connections map[netip.AddrPort]*serverConnection
+	// sessionless holds the connections that have carried no datagram of a session.
+	sessionless    fairqueue.Queue[netip.AddrPort]
 	acceptedCount  uint64
 	evictedCount   uint64
 	queueFullCount uint64
@@ -79,23 +79,19 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	routes.HandleFunc("GET "+urlPath, s.handleConnection)
 	server := &http.Server{
 		Handler: routes, ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096,
-		ConnState: connlimit.NewHook(maxSetupConnections), BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnState: new(connectionSet).trackState, BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // Its messages name phones' addresses.
 	}
+	// HTTP responses and pongs bypass the egress scheduler, so a connection gets one response and no pong.
+	server.SetKeepAlivesEnabled(false)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	// Without session tickets, TLS links no two connections of a phone.
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, CurvePreferences: keyExchanges, SessionTicketsDisabled: true}
-	if err = server.Serve(tls.NewListener(pacedListener{listener}, config)); ctx.Err() != nil {
+	err = server.Serve(tls.NewListener(newPacedListener(listener), config))
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return fmt.Errorf("tunnel: %w", err)
-}
-
-type pacedListener struct{ net.Listener }
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	time.Sleep(acceptInterval)
-	return l.Listener.Accept()
 }
 
 func createCertificate() (tls.Certificate, error) {
@@ -109,43 +105,61 @@ func createCertificate() (tls.Certificate, error) {
 }
 
 func (s *Server) handleConnection(response http.ResponseWriter, request *http.Request) {
-	conn, err := websocket.Accept(response, request, nil)
+	options := &websocket.AcceptOptions{OnPingReceived: func(context.Context, []byte) bool { return false }}
+	conn, err := websocket.Accept(response, request, options)
 	if err != nil {
 		return // Accept has answered.
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	connection := &serverConnection{make(stream, queueLength), cancel, time.Now()}
-	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // Connections that are not TCP share the zero host.
-	address := s.addConnection(connection, remote)
+	address := s.addConnection(connection, parseSource(request.RemoteAddr))
 	connection.run(ctx, conn, func(data []byte) { s.receive(udp.Datagram{Address: address, Data: data}) })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.connections, address)
+	s.removeConnection(address)
 }
 
-// addConnection evicts the least recently used connection if there is no room, so idle ones lock nobody out.
+func (s *Server) removeConnection(address netip.AddrPort) {
+	delete(s.connections, address)
+	s.removeSessionless(address)
+}
+
+func (s *Server) removeSessionless(address netip.AddrPort) {
+	s.sessionless.Remove(address, func(netip.AddrPort) bool { return true })
+}
+
+// selectEviction returns a connection without a session, of the host that has the most. If those are few, it returns the
+// least recently used of all, so that idle ones lock nobody out.
+func (s *Server) selectEviction() (oldest netip.AddrPort) {
+	if s.sessionless.Len() >= minSessionlessConnections {
+		return s.sessionless.Evict()
+	}
+	for address, connection := range s.connections {
+		if !oldest.IsValid() || connection.usedAt.Before(s.connections[oldest].usedAt) {
+			oldest = address
+		}
+	}
+	return oldest
+}
+
 func (s *Server) addConnection(added *serverConnection, remote netip.AddrPort) netip.AddrPort {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.connections) >= maxConnections {
-		var oldest netip.AddrPort
-		for address, connection := range s.connections {
-			if !oldest.IsValid() || connection.usedAt.Before(s.connections[oldest].usedAt) {
-				oldest = address
-			}
-		}
-		s.connections[oldest].cancel()
-		delete(s.connections, oldest)
+		evicted := s.selectEviction()
+		s.connections[evicted].cancel()
+		s.removeConnection(evicted)
 		s.evictedCount++
 	}
 	s.acceptedCount++
 	host := virtualPrefix.Addr().As16()
-	hostHash := binary.BigEndian.AppendUint64(nil, maphash.Comparable(s.hostSeed, phonelink.GetHost(remote)))
+	hostHash := binary.BigEndian.AppendUint64(nil, maphash.Comparable(s.hostSeed, fairqueue.GetHost(remote)))
 	copy(host[1:6], hostHash)
 	binary.BigEndian.PutUint64(host[8:], s.acceptedCount)
 	address := netip.AddrPortFrom(netip.AddrFrom16(host), 0)
 	s.connections[address] = added
+	s.sessionless.Push(address, address, maxConnections)
 	return address
 }
 
@@ -159,6 +173,7 @@ func (s *Server) Send(datagram udp.Datagram) {
 	}
 	if phonelink.IsSessionDatagram(datagram.Data) {
 		connection.usedAt = time.Now()
+		s.removeSessionless(datagram.Address)
 	}
 	if !connection.send(bytes.Clone(datagram.Data)) {
 		s.queueFullCount++
