@@ -161,7 +161,8 @@ func (m *Mesh) requestAck(p *peer, counter uint64, class egress.Class, deadline 
 }
 
 func (m *Mesh) scheduleControl(p *peer, queue int, deadline instant) {
-	if deadline = max(deadline, 1); p.controlDeadlines[queue] == 0 || deadline < p.controlDeadlines[queue] {
+	deadline = max(deadline, p.getControlTime(), 1)
+	if p.controlDeadlines[queue] == 0 || deadline < p.controlDeadlines[queue] {
 		p.controlDeadlines[queue] = deadline
 		m.controls[queue].Push(deadline, p)
 	}
@@ -202,5 +203,7 @@ func (m *Mesh) buildControl(now instant, queue int, buffer []byte) (udp.Datagram
 	}
 	_, p := m.controls[queue].Pop()
 	class := p.ackClass
-	return m.sealDatagram(p, class, p.appendControl(p.appendTransportHeader(buffer))), true
+	datagram := m.sealDatagram(p, class, p.appendControl(p.appendTransportHeader(buffer)))
+	p.chargeControl(now, datagram.WireSize())
+	return datagram, true
 }

@@ -63,6 +63,10 @@ func (m *Mesh) buildProbe(now instant, buffer []byte) (egress.Outgoing, bool) {
 		if p.probeSize == 0 || p.isProbeSent || p.current == nil {
 			continue
 		}
+		if !p.probeLimiter.Allow(m.origin.Add(now), probeInterval, probeBurst) {
+			p.stopProbe() // The size stays at a confirmed value until the next search.
+			continue
+		}
 		m.recordProbe(p, p.probeSize, now+p.getTimeout())
 		buffer = append(p.appendTransportHeader(buffer), kindSignals|byte(signalSizeProbe))
 		buffer = append(buffer, make([]byte, p.probeSize-tagSize-len(buffer))...)

@@ -26,6 +26,7 @@ type peer struct {
 	nextPortProbeTime                   instant
 	portProbeSentAt, portProbeArrivedAt time.Time
 
+	overheadBudget
 	addressState
 	pingState
 	pathState

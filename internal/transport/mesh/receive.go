@@ -37,10 +37,17 @@ type partialMessage struct {
 	id           uint32
 	reliable     bool
 	fragmentSize int
-	data         []byte
-	parity       []byte // nil until it arrives
-	received     fragmentSet
-	lastUpdate   instant
+	messageSize  int
+	// fragments holds copies, in the order of arrival. A buffer for the whole message would let a frame of 13 bytes
+	// cost an allocation of MaxMessageSize.
+	fragments  []storedFragment
+	received   fragmentSet
+	lastUpdate instant
+}
+
+type storedFragment struct {
+	index int
+	data  []byte
 }
 
 // delivery is a complete message for the Handler.
@@ -78,6 +85,8 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram, deliveries []
 	if plaintext[0]&kindMask == kindSignals {
 		class = egress.ClassMix
 	}
+	p.creditControl(datagram.WireSize())
+	hasAck := false
 	for reader := wire.NewReader(plaintext); reader.Len() > 0; {
 		first, isValid := reader.Uint8(), true
 		switch first & kindMask {
@@ -88,7 +97,10 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram, deliveries []
 			m.handleSignals(now, p, counter, signals(first&^kindMask))
 		case kindAck:
 			var ack ackFrame
-			if ack, isValid = readAck(first, reader); isValid {
+			ack, isValid = readAck(first, reader)
+			// Each one scans the fragments in flight, so a datagram may hold only one.
+			isValid, hasAck = isValid && !hasAck, true
+			if isValid {
 				m.handleAck(now, p, &ack)
 			}
 		case kindMessage, kindFragment:
@@ -150,7 +162,7 @@ func (m *Mesh) findPartial(now instant, p *peer, frame *fragmentFrame) *partialM
 	for _, partial := range slices.Backward(p.partials) {
 		// A sender that lowers its datagram size starts the message again, with another fragmentSize.
 		if partial.id == frame.messageID && partial.class == frame.class &&
-			len(partial.data) == frame.messageSize && partial.fragmentSize == frame.fragmentSize {
+			partial.messageSize == frame.messageSize && partial.fragmentSize == frame.fragmentSize {
 			return partial
 		}
 	}
@@ -172,7 +184,7 @@ func (m *Mesh) findPartial(now instant, p *peer, frame *fragmentFrame) *partialM
 	}
 	partial := &partialMessage{
 		class: frame.class, id: frame.messageID, reliable: frame.reliable,
-		fragmentSize: frame.fragmentSize, data: make([]byte, frame.messageSize),
+		fragmentSize: frame.fragmentSize, messageSize: frame.messageSize,
 	}
 	p.partials = append(p.partials, partial)
 	p.partialBytes += frame.messageSize
@@ -181,31 +193,40 @@ func (m *Mesh) findPartial(now instant, p *peer, frame *fragmentFrame) *partialM
 
 // storeFragment returns the message if frame completes it.
 func (r *receiveState) storeFragment(now instant, partial *partialMessage, frame *fragmentFrame) []byte {
-	if frame.isParity() {
-		partial.parity = bytes.Clone(frame.data)
-	} else {
-		copy(partial.data[frame.index*frame.fragmentSize:], frame.data)
+	partial.lastUpdate = now
+	if partial.received.contains(frame.index) {
+		return nil
 	}
 	partial.received.add(frame.index)
-	partial.lastUpdate = now
+	partial.fragments = append(partial.fragments, storedFragment{frame.index, bytes.Clone(frame.data)})
 	if partial.received.count < countFragments(frame.messageSize, frame.fragmentSize) {
 		return nil
 	}
 	r.removePartial(slices.Index(r.partials, partial))
-	if partial.parity != nil {
-		partial.restoreFragment()
-	}
-	return partial.data
+	return partial.assemble()
 }
 
-// restoreFragment computes the one missing fragment, whose bytes are still zero.
-func (m *partialMessage) restoreFragment() {
+// assemble returns the message. If the parity is among its fragments, it computes the one that is missing.
+func (m *partialMessage) assemble() []byte {
+	message := make([]byte, m.messageSize)
+	var parity []byte
+	for _, fragment := range m.fragments {
+		if fragment.index == len(m.fragments) {
+			parity = fragment.data
+		} else {
+			copy(message[fragment.index*m.fragmentSize:], fragment.data)
+		}
+	}
+	if parity == nil {
+		return message
+	}
 	missingIndex := 0
 	for m.received.contains(missingIndex) {
 		missingIndex++
 	}
-	addFragments(m.parity, m.data)
-	copy(m.data[missingIndex*m.fragmentSize:], m.parity)
+	addFragments(parity, message)
+	copy(message[missingIndex*m.fragmentSize:], parity)
+	return message
 }
 
 // addFragments XORs into parity each piece of message of that length.
@@ -216,6 +237,6 @@ func addFragments(parity, message []byte) {
 }
 
 func (r *receiveState) removePartial(index int) {
-	r.partialBytes -= len(r.partials[index].data)
+	r.partialBytes -= r.partials[index].messageSize
 	r.partials = slices.Delete(r.partials, index, index+1)
 }
