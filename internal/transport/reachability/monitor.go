@@ -23,7 +23,7 @@ const (
 	isolationRoundCount, pingsPerRound = 4, 64
 
 	portProbeTimeout = 2 * time.Second
-	// portProbeRoundCount rounds in which no probe arrives show a closed port.
+	// portProbeRoundCount rounds in which too few probes arrive show a closed port.
 	portProbeRoundCount = 3
 	openPortInterval    = time.Minute
 	closedPortInterval  = 10 * time.Second
@@ -148,7 +148,7 @@ func (m *Monitor) WatchPort(ctx context.Context) error {
 		isClosed, isKnown := false, true
 		c := m.startCheck()
 		if c != nil {
-			isClosed, isKnown = c.measurePort(ctx)
+			isClosed, isKnown = c.measurePort(ctx, m.IsPortClosed())
 		}
 		if isKnown && m.isPortClosed.Swap(isClosed) != isClosed {
 			m.OnPortChange(isClosed)
@@ -160,23 +160,34 @@ func (m *Monitor) WatchPort(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// measurePort needs a third of the stake to have sent probes in every round, so faulty peers cannot close a port.
-func (c *check) measurePort(ctx context.Context) (isClosed, isKnown bool) {
-	peers := c.getSample()
-	for round := range 1 + portProbeRoundCount {
+// measurePort needs a third of the stake for either result, because a faulty peer can claim a probe that it has not
+// sent, or send one from its usual port.
+func (c *check) measurePort(ctx context.Context, wasClosed bool) (isClosed, isKnown bool) {
+	getArrivalTime := func(state mesh.PeerState) time.Time { return state.PortProbeArrivedAt }
+	getSendTime := func(state mesh.PeerState) time.Time { return state.PortProbeSentAt }
+	// A sample can be all faulty, so it never opens a closed port.
+	if sample := c.getSample(); !wasClosed {
+		isActive := sendAndWait(ctx, sample, c.links.RequestPortProbe, portProbeTimeout)
+		arrived, senders := c.selectSince(sample, getArrivalTime), c.selectSince(sample, getSendTime)
+		// If the sample says nothing, the links are down or slow, and asking all would only add load.
+		if !isActive || senders.Subtract(arrived).Count() == 0 {
+			return false, arrived.Count() > 0
+		}
+	}
+	var arrived chain.Bitmap
+	for range portProbeRoundCount {
 		c.startedAt = time.Now()
-		if !sendAndWait(ctx, peers, c.links.RequestPortProbe, portProbeTimeout) {
+		if !sendAndWait(ctx, c.peers, c.links.RequestPortProbe, portProbeTimeout) {
 			return false, false
 		}
-		if c.selectSince(peers, func(state mesh.PeerState) time.Time { return state.PortProbeArrivedAt }).Count() > 0 {
+		arrived = arrived.Union(c.selectSince(c.peers, getArrivalTime))
+		if c.roster.IncludesHonest(c.roster.SumStake(arrived)) {
 			return false, true
 		}
-		senders := c.selectSince(peers, func(state mesh.PeerState) time.Time { return state.PortProbeSentAt })
-		// If the sample says nothing, the links are down or slow, and asking all would only add load.
-		if senders.Count() == 0 || round > 0 && !c.roster.IncludesHonest(c.roster.SumStake(senders)) {
+		missing := c.selectSince(c.peers, getSendTime).Subtract(arrived)
+		if !c.roster.IncludesHonest(c.roster.SumStake(missing)) {
 			return false, false
 		}
-		peers = c.peers
 	}
 	return true, true
 }

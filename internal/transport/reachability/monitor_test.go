@@ -3,6 +3,7 @@ package reachability
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,8 +21,11 @@ type fakeLinks struct {
 	states         [chain.MaxValidators]mesh.PeerState
 	reachableCount uint16
 	isPortClosed   bool
-	isIsolated     bool
-	sentCount      int
+	// The peers below faultyCount send their probes from their usual port, or none if withholdsProbes.
+	faultyCount     uint16
+	withholdsProbes bool
+	isIsolated      bool
+	sentCount       int
 }
 
 func (l *fakeLinks) update(change func()) {
@@ -48,7 +52,8 @@ func (l *fakeLinks) Ping(to uint16) {
 
 func (l *fakeLinks) RequestPortProbe(to uint16) {
 	l.answer(to, func(state *mesh.PeerState) {
-		if state.PortProbeSentAt = time.Now(); !l.isPortClosed {
+		state.PortProbeSentAt = time.Now()
+		if to < l.faultyCount && !l.withholdsProbes || to >= l.faultyCount && !l.isPortClosed {
 			state.PortProbeArrivedAt = time.Now()
 		}
 	})
@@ -96,6 +101,39 @@ func TestMonitorFollowsPartitionsAndTheFirewall(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestLessThanAThirdDoesNotDecideWhetherAPortIsClosed(t *testing.T) {
+	roster := chaintest.NewNetwork(t, memberCount, chain.GetDefaultParameters("")).Directory.Roster
+	entries := roster.Layer(chain.LayerEntry)
+	var faulty chain.Bitmap
+	for !roster.IncludesHonest(roster.SumStake(faulty)) {
+		faulty.Set(chain.ValidatorID(faulty.Count()))
+	}
+	for name, links := range map[string]*fakeLinks{
+		"control":                 {isPortClosed: true},
+		"one hides a closed port": {isPortClosed: true, faultyCount: 1},
+		"many hide a closed port": {isPortClosed: true, faultyCount: uint16(faulty.Count() - 1)},
+		"many withhold probes":    {withholdsProbes: true, faultyCount: uint16(faulty.Count() - 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				links.reachableCount = memberCount
+				var changeCount atomic.Int32
+				monitor := &Monitor{
+					Links: links, OnPortChange: func(bool) { changeCount.Add(1) },
+					GetRoster: func() (*chain.Roster, chain.ValidatorID) { return roster, entries[len(entries)-1] },
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+				defer cancel()
+				_ = monitor.WatchPort(ctx)
+				if monitor.IsPortClosed() != links.isPortClosed || changeCount.Load() > 1 {
+					t.Errorf("port closed is %v after %d changes", monitor.IsPortClosed(), changeCount.Load())
+				}
+				time.Sleep(time.Second)
+			})
+		})
+	}
 }
 
 func TestChecksOf960ValidatorsHaveABoundedRate(t *testing.T) {
