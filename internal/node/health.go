@@ -156,6 +156,8 @@ func (s *Status) findProblem() string {
 		return "not mixing: it lacks network time or its published mix key"
 	case s.Condition != "":
 		return "degraded: it " + s.Condition + "; check its link and CPU"
+	case s.Mix.IsLosingProbes:
+		return "degraded: it loses mix packets on every path, so its phones leave; check its link"
 	}
 	if index := slices.IndexFunc(s.Layers[:], func(layer LayerStatus) bool { return layer.Live == 0 }); index >= 0 {
 		return fmt.Sprintf("payments stall: layer %d has no healthy mix", index+1)
@@ -180,7 +182,7 @@ func (n *Node) listMembers(
 			state = MemberUnreachable
 		case !voters.Has(id):
 			state = MemberAbstaining
-		case condition != peerwatch.Healthy && condition != peerwatch.Dropping:
+		case condition != peerwatch.Healthy:
 			state = MemberDegraded
 		}
 		members = append(members, MemberStatus{

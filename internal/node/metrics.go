@@ -68,6 +68,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("mix_lateness_p99_seconds", "99th percentile of mix departure lateness over the last 30 to 60 s.", status.RecentLatenessP99.Seconds(), nil)
 	emit("loop_failure_ratio", "Share of the last six slots' loops and probes that failed without a suspect on their path.", status.Mix.Loops.FailureRatio, nil)
 	emit("degraded_members", "Members that answer and deliver badly.", float64(len(status.listSuspects())), nil)
+	emit("bypassed_mixes", "Mixes of the next layer that lose this validator's probes.",
+		float64(len(status.Mix.BypassedMixes)), nil)
 	for outcome, count := range map[string]uint64{"sent": status.Mix.Loops.Sent, "late": status.Mix.Loops.Late, "lost": status.Mix.Loops.Lost} {
 		emit("loops_total", "Own loop packets.", float64(count), prometheus.Labels{"outcome": outcome})
 	}

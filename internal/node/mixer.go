@@ -22,7 +22,7 @@ func (n *Node) createMixer() *mix.Mixer {
 		SendBundle: func(to chain.ValidatorID, data []byte) {
 			n.transport.mesh.SendWithParity(uint16(to), egress.ClassReply, data)
 		},
-		OnDroppers:        n.watcher.SetDroppers,
+		SendsProbes:       true,
 		IsRelayingToExits: func() bool { return n.transport.mesh.IsSending(egress.ClassExitShard) },
 		GetPhoneBacklog:   func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
 		ListPhones:        n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,

@@ -99,6 +99,12 @@ func (s *Status) listNetworkRows() []ReportRow {
 	if obstacle := s.findStopObstacle(); obstacle != "" {
 		stopText = "no, " + obstacle
 	}
+	var bypassed []string
+	for _, member := range s.Members {
+		if slices.Contains(s.Mix.BypassedMixes, member.ID) {
+			bypassed = append(bypassed, member.Name)
+		}
+	}
 	rows := []ReportRow{
 		{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 ||
 			s.ComputeQuorumMargin() < minQuorumMargin},
@@ -106,6 +112,7 @@ func (s *Status) listNetworkRows() []ReportRow {
 		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
 		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
 		{"Degraded", formatNames(suspects), len(suspects) > 0},
+		{"Bypassed", formatNames(bypassed), len(bypassed) > 0},
 	}
 	for index, layer := range s.Layers {
 		text := fmt.Sprintf("%d of %d live", layer.Live, layer.Members)

@@ -91,7 +91,7 @@ func TestTenthOfTheValidatorsSickIsExcludedInThreeSlotsAndReturns(t *testing.T) 
 }
 
 // The faulty mixes lose the datagrams that are large enough for an onion or a reply, on the links to one layer.
-func TestTenthOfTheMixesDroppingPayloadIsExcludedWithinTenSlots(t *testing.T) {
+func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T) {
 	const minOnionSize = 450
 	for _, dropsReplies := range []bool{false, true} {
 		if dropsReplies && !*runsAllFaults {
@@ -113,15 +113,11 @@ func TestTenthOfTheMixesDroppingPayloadIsExcludedWithinTenSlots(t *testing.T) {
 				})
 				phones := n.openPhones(AccountCount)
 				setActive(true)
-				startedAt := time.Now()
-				n.WaitUntil("the exclusion", func() bool { return len(n.listExcluded()) >= 3 })
-				elapsed, excluded := time.Since(startedAt), n.listExcluded()
-				t.Logf("validators %v are excluded after %v", excluded, elapsed)
-				if elapsed > 10*n.Genesis.Parameters.BlockInterval ||
-					!slices.Equal(excluded, []int{entryIndex, middleIndex, exitIndex}) {
-					t.Fatal("expected the three droppers within ten slots")
-				}
+				n.sleepUntilSlot(8) // The measurement starts a slot later, and its first packets belong to the tenth.
 				requireUnaffected(t, n.measurePayments(phones, 4))
+				if excluded := n.listExcluded(); excluded != nil {
+					t.Errorf("validators %v are excluded, expected none", excluded)
+				}
 			})
 		})
 	}

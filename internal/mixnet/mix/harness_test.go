@@ -84,8 +84,7 @@ type testNetwork struct {
 	// getExtraDelay, if not nil, delays messages, and rewrite may change their data.
 	getExtraDelay func(sentMessage) time.Duration
 	rewrite       func(sentMessage) []byte
-	// droppers holds each validator's latest verdict. Probes are sent if it is not nil.
-	droppers []chain.Bitmap
+	sendsProbes   bool
 	// silentSince holds when each mix last answers a ping. Mixes detect silence if it is not nil.
 	silentSince map[chain.ValidatorID]time.Time
 }
@@ -166,12 +165,8 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 			}
 		})
 	}
-	var onDroppers func(chain.Bitmap)
-	if n.droppers != nil {
-		onDroppers = func(droppers chain.Bitmap) { n.update(func() { n.droppers[id] = droppers }) }
-	}
 	mixer := New(Config{
-		OnDroppers: onDroppers, Links: n.createLinks(id),
+		SendsProbes: n.sendsProbes, Links: n.createLinks(id),
 		Genesis: n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
 		UplinkBitsPerSecond: n.uplink, Answer: answerAll,
 		IsFetching: func() (isFetching bool) {

@@ -99,6 +99,7 @@ func (m *Mixer) publishEntryState() {
 	// Among a few mixes, a failure of the others is as likely as this one's.
 	watchedCount, silentCount := watch.all.Count(), watch.all.Intersect(silent).Count()
 	next := EntryState{IsCutOff: watchedCount > witnessCount/2 && 4*silentCount >= 3*watchedCount}
+	next.IsCutOff = next.IsCutOff || m.statistics.IsLosingProbes
 	for _, id := range watch.predecessors {
 		if !silent.Has(id) {
 			break

@@ -7,7 +7,7 @@
 //	reply ──────── circuit.go ─┬─ batched ── batch.go: wait for the whole layer, then pass all on at once
 //	                           └─ single ─── pass on after an exponential delay
 //	silence.go ─── resend.go: a silent hop's packets go to its alternative ── wave.go, handoff.go
-//	probe ──────── probe.go: a validator's own payload packet; droppers.go: which mixes lose them
+//	probe ──────── probe.go: a validator's own payload packet; droppers.go: bypass the next hops that lose them
 //
 // One goroutine does all of this. A delay counts from the packet's arrival, so time in the inbox is not
 // added to it, and no packet leaves early. Requests and answers are opaque bytes.
@@ -68,8 +68,8 @@ type Config struct {
 	IsFetching func() bool
 	// ReadTransition returns the encoded chain.Transition that leaves a roster epoch.
 	ReadTransition func(epoch uint32) ([]byte, error)
-	// OnDroppers gets, once per slot, the mixes that fail this validator's probes. If it is nil, no probe is sent.
-	OnDroppers func(droppers chain.Bitmap)
+	// SendsProbes is false only in tests that count packets. Without probes, no dropper is bypassed.
+	SendsProbes bool
 	// UplinkBitsPerSecond paces the frames to phones and bounds the packets per slot.
 	UplinkBitsPerSecond int64
 }
@@ -126,16 +126,17 @@ type Mixer struct {
 	random *route.Source
 	slots  map[uint64]*slotState
 	// lastBatchSize is the number of replies in the last released batch.
-	lastBatchSize int
-	currentSlot   uint64
-	statistics    Statistics
-	entry         entry
-	exit          exit
-	loops         loopMonitor
-	prober        prober
-	detector      silenceDetector
-	entryWatch    entryWatch
-	bundleRecords chain.ValidatorTable[bundleRecord]
+	lastBatchSize  int
+	currentSlot    uint64
+	statistics     Statistics
+	entry          entry
+	exit           exit
+	loops          loopMonitor
+	prober         prober
+	detector       silenceDetector
+	entryWatch     entryWatch
+	bundleRecords  chain.ValidatorTable[bundleRecord]
+	concentrations chain.ValidatorTable[concentration]
 }
 
 // New returns a Mixer. Call SetChainState, then Run.
@@ -257,7 +258,7 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 		case message.Uplink:
 			m.countDrop(m.handleUplink(item.at, item.phone, content))
 		case message.Packet:
-			layer := onion.Layer{Label: content.Label, Packet: content.Data}
+			layer := onion.Layer{Label: content.Label, Packet: content.Data, Wrap: content.Wrap}
 			packets = append(packets, &arrivedPacket{at: item.at, from: item.from, Layer: layer})
 		case message.Resend:
 			resent, reason := m.acceptResend(item.at, item.from, content)

@@ -10,17 +10,18 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
-// A probe is a cover payload packet of a validator, which no middle or exit can tell from a phone's. Its sender is the
-// hop of its own layer, so it tests one mix of each other layer. A middle or an exit gives it to the entry, as a phone
-// does.
+// A probe is a cover payload packet of a validator, which no later hop can tell from a phone's. Its sender is the hop
+// of its own layer. Those of an entry or a middle test the next hop (droppers.go). An exit gives its probes to an
+// entry, as a phone does, and they measure the transit time (drain.go).
 
 const (
 	// Probes leave a probeLeadDivisor-th of a slot before the boundary.
 	probeLeadDivisor = 10
-	// maxRelayedProbes bounds the probes of one sender that an entry forwards in a slot, and those that it refuses
-	// explicitly.
-	maxRelayedProbes = followUpCount + 3
 	probeMarkerSize  = 16
+	// An entry that has lost all probes of a slot runs a self-test: one probe through each middle, each with another
+	// exit. The paths are disjoint, so only as many faulty mixes as a layer has can fail it. After maxFailedSelfTests in
+	// a row the entry tells its phones to leave.
+	maxFailedSelfTests = 2
 )
 
 var (
@@ -38,15 +39,14 @@ const (
 	probeRefused
 )
 
-// probePath holds one member of each layer, in order.
+// probePath holds one member of each layer, in order. A middle's probe has no entry, and names the middle twice.
 type probePath [chain.LayerCount]chain.ValidatorID
 
 type probe struct {
-	path probePath
-	// targets are the members of path that the outcome counts for.
-	targets   []chain.ValidatorID
-	slot      uint64
-	replyKeys onion.ReplyKeys
+	path       probePath
+	isSelfTest bool
+	slot       uint64
+	replyKeys  onion.ReplyKeys
 	// marker is in the body, for an exit to recognize its own probe. totalDelay is the sum of its three delays.
 	marker     [probeMarkerSize]byte
 	totalDelay time.Duration
@@ -58,13 +58,16 @@ type prober struct {
 	byMarker map[[probeMarkerSize]byte]*probe
 	sentSlot uint64
 	scores   dropScores
+	// hasLostAll means that no probe of the last evaluation was answered.
+	hasLostAll          bool
+	failedSelfTestCount int
 }
 
 // advanceProbes scores the finished probes and sends those of the next slot, when that is due. It returns the next
 // deadline.
 func (m *Mixer) advanceProbes(now time.Time) time.Time {
 	state, slot := &m.prober, m.currentSlot+1
-	if m.config.OnDroppers == nil || !HoldsReplies(m.config.Genesis) || state.sentSlot == slot {
+	if !m.config.SendsProbes || !HoldsReplies(m.config.Genesis) || state.sentSlot == slot {
 		return time.Time{}
 	}
 	if dueAt := m.getSlotStart(slot).Add(-m.getParameters().BlockInterval / probeLeadDivisor); now.Before(dueAt) {
@@ -73,15 +76,17 @@ func (m *Mixer) advanceProbes(now time.Time) time.Time {
 	state.sentSlot = slot
 	// An excluded mix is not waited for, so a probe through it would show nothing.
 	usable := m.listMixes().Intersect(m.getRoster().Occupied()).Subtract(m.suspects)
-	droppers := state.scores.update(m.getRoster(), usable, m.takeFinishedProbes(usable), slot)
-	m.config.OnDroppers(droppers)
-	usable = usable.Subtract(droppers)
+	m.evaluateProbes(m.takeFinishedProbes(usable), usable, slot)
 	state.byMarker = make(map[[probeMarkerSize]byte]*probe)
 	if len(m.state.Keys) > 0 && usable.Has(m.state.Self) && m.config.Clock.IsSynchronized() {
-		for _, planned := range state.scores.planProbes(m.getRoster(), usable, m.state.Self, m.random.Rand) {
+		for _, planned := range m.planProbes(usable, slot) {
 			m.sendProbe(now, slot, planned)
 		}
+	} else {
+		state.hasLostAll, state.failedSelfTestCount = false, 0
 	}
+	m.statistics.IsLosingProbes = state.failedSelfTestCount >= maxFailedSelfTests
+	m.publishEntryState()
 	return time.Time{}
 }
 
@@ -94,11 +99,71 @@ func (m *Mixer) takeFinishedProbes(usable chain.Bitmap) (finished []*probe) {
 		isExplained := slices.ContainsFunc(p.path[:], func(id chain.ValidatorID) bool { return !usable.Has(id) })
 		if p.outcome != probeRefused && !isExplained {
 			finished = append(finished, p)
-			m.recordOutcome(p.outcome == probeAnswered)
 		}
 		return true
 	})
 	return finished
+}
+
+// evaluateProbes updates the failure ratio, the self-test and the bypasses of slot.
+func (m *Mixer) evaluateProbes(finished []*probe, usable chain.Bitmap, slot uint64) {
+	state, layer := &m.prober, m.getLayer(m.state.Self)
+	hasAnswer := slices.ContainsFunc(finished, func(p *probe) bool { return p.outcome == probeAnswered })
+	switch {
+	case hasAnswer:
+		state.hasLostAll, state.failedSelfTestCount = false, 0
+	case slices.ContainsFunc(finished, func(p *probe) bool { return p.isSelfTest }):
+		state.failedSelfTestCount++
+	case len(finished) > 0:
+		state.hasLostAll = true
+	}
+	hasNextHops := layer == chain.LayerEntry || layer == chain.LayerMiddle
+	for _, p := range finished {
+		if !slices.ContainsFunc(p.path[:], state.scores.bypassed.Has) {
+			m.recordOutcome(p.outcome == probeAnswered)
+		}
+		// If every probe is lost, the cause is this validator or the whole network.
+		if hasNextHops && hasAnswer {
+			state.scores.byID.Get(p.path[layer]).recordOutcome(p.outcome == probeAnswered)
+		}
+	}
+	if hasNextHops {
+		state.scores.updateBypassed(m.getRoster(), layer+1, usable, slot)
+	} else {
+		state.scores = dropScores{}
+	}
+	m.statistics.BypassedMixes = slices.Collect(state.scores.bypassed.All())
+}
+
+// planProbes returns the probes of slot, with their paths.
+func (m *Mixer) planProbes(usable chain.Bitmap, slot uint64) (probes []*probe) {
+	listLayer := func(layer int) []chain.ValidatorID {
+		return listShuffled(m.getRoster().GetLayerSet(layer).Intersect(usable), m.random.Rand)
+	}
+	self, middles, exits := m.state.Self, listLayer(chain.LayerMiddle), listLayer(chain.LayerExit)
+	if len(middles) == 0 || len(exits) == 0 {
+		return nil
+	}
+	switch m.getLayer(self) {
+	case chain.LayerEntry:
+		isSelfTest := m.prober.hasLostAll
+		if !isSelfTest {
+			middles = m.prober.scores.planTargets(middles, slot)
+		}
+		for index, middle := range middles {
+			probes = append(probes, &probe{path: probePath{self, middle, exits[index%len(exits)]}, isSelfTest: isSelfTest})
+		}
+	case chain.LayerMiddle:
+		for _, exit := range m.prober.scores.planTargets(exits, slot) {
+			probes = append(probes, &probe{path: probePath{self, self, exit}})
+		}
+	case chain.LayerExit:
+		entries := listLayer(chain.LayerEntry)
+		for index, entry := range entries[:getScreeningCount(len(entries))] {
+			probes = append(probes, &probe{path: probePath{entry, middles[index%len(middles)], self}})
+		}
+	}
+	return probes
 }
 
 func (m *Mixer) sendProbe(now time.Time, slot uint64, p *probe) {
@@ -118,24 +183,28 @@ func (m *Mixer) sendProbe(now time.Time, slot uint64, p *probe) {
 		body = message.EncodeBody(message.BodyCover, p.marker[:])
 		m.prober.byMarker[p.marker] = p
 	}
-	packet := envelope.Seal(body)
-	if entry != m.state.Self {
+	var reason dropReason
+	departure, own := m.getSlotStart(slot).Add(drawn.EntryDelay), &circuit{label: label, probe: p}
+	switch m.state.Self {
+	case middle:
+		reason = m.forward(departure.Add(drawn.Middle.Delay), p.path[2], own, envelope.SealInner(body))
+	case entry:
+		reason = m.forward(departure, middle, own, envelope.Seal(body))
+	default:
+		packet := envelope.Seal(body)
 		key := circuitKey{entry, onion.GetCircuitID(packet)}
 		m.getSlotState(slot).circuits[key] = &circuit{label: onion.Label{Slot: label.Slot}, probe: p}
 		m.sendAt(now, entry, message.Probe{Slot: label.Slot, Instruction: drawn.GetEntryInstruction(), Packet: packet})
-	} else {
-		departure := m.getSlotStart(slot).Add(drawn.EntryDelay)
-		reason := m.forward(departure, middle, &circuit{label: label, probe: p}, packet)
-		if reason != "" {
-			m.countDrop(reason)
-			return
-		}
+	}
+	if reason != "" {
+		m.countDrop(reason)
+		return
 	}
 	m.prober.pending = append(m.prober.pending, p)
 	m.statistics.ProbesSent++
 }
 
-// relayProbe forwards another validator's probe with the phones' packets, or returns the reason to refuse it.
+// relayProbe forwards one probe of each exit with the phones' packets, or returns the reason to refuse it.
 func (m *Mixer) relayProbe(at time.Time, from chain.ValidatorID, received message.Probe) dropReason {
 	slot, middle := uint64(received.Slot), chain.ValidatorID(received.Instruction.Next)
 	upstream := &circuit{
@@ -143,32 +212,23 @@ func (m *Mixer) relayProbe(at time.Time, from chain.ValidatorID, received messag
 	}
 	reason, departure := dropRoute, m.getSlotStart(slot).Add(received.Instruction.Delay)
 	isValid := HoldsReplies(m.config.Genesis) && m.getLayer(m.state.Self) == chain.LayerEntry &&
-		m.isValidDelay(received.Instruction.Delay) && (from == middle || m.getLayer(from) == chain.LayerExit)
+		m.isValidDelay(received.Instruction.Delay) && m.getLayer(from) == chain.LayerExit
 	switch {
 	case !isValid:
 	case slot != m.currentSlot+1 && slot != m.currentSlot || at.After(departure):
 		reason = dropLatePacket
-	case !m.getSlotState(slot).admitProbe(from, middle):
+	case m.getSlotState(slot).probeSenders.Has(from):
 		reason = dropPeerQuota
 	default:
+		m.getSlotState(slot).probeSenders.Set(from)
 		reason = m.forward(departure, middle, upstream, received.Packet)
 	}
-	refusalCounts := m.getSlotState(m.currentSlot).probeRefusalCounts
-	if reason != "" && refusalCounts[from] < maxRelayedProbes {
-		refusalCounts[from]++
+	refused := &m.getSlotState(m.currentSlot).refusedSenders
+	if reason != "" && !refused.Has(from) {
+		refused.Set(from)
 		m.sendProbeReply(at, upstream, refusedReply)
 	}
 	return reason
-}
-
-// admitProbe lets an exit use each middle once, so that exits cannot spend this entry's quota at one of them.
-func (s *slotState) admitProbe(from, middle chain.ValidatorID) bool {
-	used := s.probedMiddles[from]
-	if len(used) >= maxRelayedProbes || from != middle && slices.Contains(used, middle) {
-		return false
-	}
-	s.probedMiddles[from] = append(used, middle)
-	return true
 }
 
 func (m *Mixer) sendProbeReply(at time.Time, upstream *circuit, reply []byte) {
@@ -178,14 +238,16 @@ func (m *Mixer) sendProbeReply(at time.Time, upstream *circuit, reply []byte) {
 	})
 }
 
-// releaseProbes ends the probes among the circuits of an entry's batch, and returns those of phones.
+// releaseProbes ends the probes among the circuits of a batch, and returns the others.
 func (m *Mixer) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
+	isEntry := m.getLayer(m.state.Self) == chain.LayerEntry
 	return slices.DeleteFunc(circuits, func(upstream *circuit) bool {
-		if upstream.phone != nil {
+		isRelayed := isEntry && upstream.phone == nil
+		if upstream.probe == nil && !isRelayed {
 			return false
 		}
 		reply := upstream.reply
-		if reply == nil || bytes.Equal(reply, refusedReply) { // A middle must not be able to fake a refusal.
+		if reply == nil || bytes.Equal(reply, refusedReply) { // The next hop must not be able to fake a refusal.
 			reply = missingReply
 		}
 		if upstream.probe != nil {
@@ -198,7 +260,11 @@ func (m *Mixer) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
 }
 
 func (p *probe) finish(reply []byte) {
-	switch _, isAuthentic := p.replyKeys.Open(reply); {
+	open := p.replyKeys.Open
+	if p.path[0] == p.path[1] {
+		open = p.replyKeys.OpenInner
+	}
+	switch _, isAuthentic := open(reply); {
 	case isAuthentic:
 		p.outcome = probeAnswered
 	case bytes.Equal(reply, refusedReply):

@@ -23,12 +23,17 @@ func startProbingNetwork(t *testing.T, validatorCount int, adjustments ...func(*
 			adjust(parameters)
 		}
 	})
-	network.droppers = make([]chain.Bitmap, validatorCount)
-	for id := range chain.ValidatorID(validatorCount) {
-		network.startMixer(id)
-	}
-	network.runSlots(3)
+	network.startProbes()
 	return network
+}
+
+// startProbes restarts the mixers with probes, and runs three slots.
+func (n *testNetwork) startProbes() {
+	n.sendsProbes = true
+	for id := range n.Directory.Live.All() {
+		n.startMixer(id)
+	}
+	n.runSlots(3)
 }
 
 // runSlots commits a block 5 s into each of the next slots, and returns after the probes of the following one have
@@ -42,24 +47,38 @@ func (n *testNetwork) runSlots(count int) {
 	}
 }
 
-// listCertifiableDroppers returns the mixes that a third of the validators outside faulty name as droppers.
-func (n *testNetwork) listCertifiableDroppers(faulty chain.Bitmap) (certifiable, accused chain.Bitmap) {
-	counts := make(map[chain.ValidatorID]int)
-	n.update(func() {
-		for observer, droppers := range n.droppers {
-			if faulty.Has(chain.ValidatorID(observer)) {
-				continue
-			}
-			accused = accused.Union(droppers)
-			for id := range droppers.All() {
-				counts[id]++
-				if 3*counts[id] >= len(n.droppers) {
-					certifiable.Set(id)
-				}
-			}
+// connectPhones spreads count phones over the entries outside faulty.
+func (n *testNetwork) connectPhones(count int, faulty chain.Bitmap) (phones []*testPhone) {
+	entries := slices.Collect(n.Directory.Roster.GetLayerSet(chain.LayerEntry).Subtract(faulty).All())
+	for index := range count {
+		phones = append(phones, n.connectPhone(entries[index%len(entries)]))
+	}
+	return phones
+}
+
+func countUnanswered(phones []*testPhone, keys []*onion.ReplyKeys) (count int) {
+	for index, phone := range phones {
+		if !hasAnswer(phone.takeFrames(), keys[index]) {
+			count++
 		}
-	})
-	return certifiable, accused
+	}
+	return count
+}
+
+// runRequestSlot sends a request from each phone on a random route, and returns the number without an answer.
+func (n *testNetwork) runRequestSlot(phones []*testPhone) int {
+	source, view := route.NewSource(), n.Directory.GetView()
+	label := onion.Label{Slot: uint32(n.Genesis.GetSlot(time.Now()) + 1), IsBatched: true}
+	var keys []*onion.ReplyKeys
+	for _, phone := range phones {
+		envelope, err := onion.NewEnvelope(source.DrawRoute(&view, label), source)
+		if err != nil {
+			n.t.Fatal(err)
+		}
+		keys = append(keys, phone.sendEnvelope(message.UplinkPayload, envelope, requestBody))
+	}
+	n.runSlots(1)
+	return countUnanswered(phones, keys)
 }
 
 func isBatchedPacket(sent sentMessage) bool {
@@ -100,42 +119,54 @@ func TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := startProbingNetwork(t, 30)
+				phones := network.connectPhones(200, faulty)
 				network.update(func() { setFault(network) })
-				network.runSlots(8)
-				if certifiable, accused := network.listCertifiableDroppers(faulty); certifiable != faulty ||
-					accused != faulty {
-					t.Fatalf("a third names %v and some name %v, expected 3, 4 and 5",
-						slices.Collect(certifiable.All()), slices.Collect(accused.All()))
+				if network.runRequestSlot(phones) == 0 {
+					t.Fatal("the droppers lose no request")
+				}
+				network.runSlots(7)
+				for _, slotCount := range []int{0, 2 * minBypassSlots} { // Droppers do not return by time alone.
+					network.runSlots(slotCount)
+					if avoided := network.listAvoided(faulty); avoided != faulty {
+						t.Fatalf("%v are avoided, expected 3, 4 and 5", slices.Collect(avoided.All()))
+					}
+					if lostCount := network.runRequestSlot(phones); lostCount > 0 {
+						t.Fatalf("%d of %d requests are lost, %d slots after the eighth", lostCount, len(phones), slotCount)
+					}
 				}
 				network.update(func() { network.isBlocked, network.rewrite = nil, nil })
-				network.runSlots(minDropperSlots + 2)
-				if _, accused := network.listCertifiableDroppers(faulty); accused.Count() > 0 {
-					t.Fatalf("%v are still named after they healed", slices.Collect(accused.All()))
+				network.runSlots(8)
+				if avoided := network.listAvoided(faulty); avoided.Count() > 0 {
+					t.Fatalf("%v are still avoided after they recovered", slices.Collect(avoided.All()))
 				}
 			})
 		})
 	}
 }
 
-// Three of each layer's ten drop everything that they exchange with one honest middle.
-func TestLessThanAThirdCannotFrameAMix(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(3, 4, 5, 6, 7, 8, 9, 10, 11)
-		network.blockMessages(func(sent sentMessage) bool {
-			isInbound := faulty.Has(sent.from) && sent.to == middleID
-			isOutbound := sent.from == middleID && faulty.Has(sent.to)
-			return isBatchedPacket(sent) && (isInbound || isOutbound)
-		})
-		for range 20 {
-			network.runSlots(1)
-			if _, accused := network.listCertifiableDroppers(faulty); accused.Has(middleID) {
-				t.Fatal("an honest validator names the honest middle")
-			}
+// The dropper answers its probes whenever it is bypassed, and nothing otherwise.
+func TestBypassDoublesForAMixThatAnswersOnlyProbes(t *testing.T) {
+	roster := chaintest.NewNetwork(t, 30, chain.GetDefaultParameters("")).Directory.Roster
+	var scores dropScores
+	var lengths []int
+	for slot := uint64(1); len(lengths) < 8; slot++ {
+		wasBypassed := scores.bypassed.Has(exitID)
+		for _, id := range scores.planTargets(slices.Clone(roster.Layer(chain.LayerExit)), slot) {
+			scores.byID.Get(id).recordOutcome(id != exitID || wasBypassed)
 		}
-	})
+		scores.updateBypassed(roster, chain.LayerExit, roster.Occupied(), slot)
+		if wasBypassed {
+			lengths[len(lengths)-1]++
+		} else if scores.bypassed.Has(exitID) {
+			lengths = append(lengths, 0)
+		}
+	}
+	if expected := []int{18, 36, 72, 144, 288, 360, 360, 0}; !slices.Equal(lengths, expected) {
+		t.Fatalf("the bypasses last %v slots, expected %v", lengths, expected)
+	}
 }
 
-func TestEntryRelaysOneProbePerExitAndMiddle(t *testing.T) {
+func TestEntryRelaysOneProbePerExit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
 		network.advanceTo(19 * time.Second)

@@ -55,7 +55,8 @@ func (m *Mixer) startTransfer(
 
 // sendTransfer closes t if no recipient from firstRank on is left.
 func (m *Mixer) sendTransfer(t *transfer, firstRank int) {
-	usable := m.state.Directory.Live.Subtract(m.suspects).Subtract(m.detector.silent)
+	state := m.getSlotState(uint64(t.header.Slot))
+	usable := m.state.Directory.Live.Subtract(m.suspects).Subtract(m.detector.silent).Subtract(state.bypassed)
 	t.rank, t.unansweredCount = firstRank, 0
 	for t.rank < len(t.recipients) && !usable.Has(t.recipients[t.rank]) {
 		t.rank++
@@ -64,7 +65,7 @@ func (m *Mixer) sendTransfer(t *transfer, firstRank int) {
 		m.statistics.AbandonedPackets += uint64(len(t.circuits))
 		return
 	}
-	state, remaining := m.getSlotState(uint64(t.header.Slot)), t.circuits
+	remaining := t.circuits
 	for isLast := false; !isLast; { // An empty message is sent too: the recipient counts the senders.
 		part := remaining[:min(len(remaining), message.MaxBundleReplies)]
 		remaining = remaining[len(part):]

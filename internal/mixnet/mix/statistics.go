@@ -14,6 +14,7 @@ const (
 	dropInboxFull         dropReason = "inbox_full"
 	dropPeerQuota         dropReason = "peer_quota"
 	dropPairQuota         dropReason = "pair_quota"
+	dropCongestedLink     dropReason = "congested_link"
 	dropPhoneQuota        dropReason = "phone_quota"
 	dropUplinkQuota       dropReason = "uplink_quota"
 	dropNotReady          dropReason = "not_ready"
@@ -45,6 +46,11 @@ type Statistics struct {
 	ResentPackets    uint64 `json:"resent_packets"`
 	AbandonedPackets uint64 `json:"abandoned_packets"`
 	Waves            uint64 `json:"waves"`
+	// BypassedMixes lose this mix's probes, and BypassedPackets went to their alternatives.
+	BypassedMixes   []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
+	BypassedPackets uint64              `json:"bypassed_packets"`
+	// IsLosingProbes means that this entry loses its probes on all paths, and tells its phones to leave.
+	IsLosingProbes bool `json:"losing_probes,omitempty"`
 	// LateBatchPackets left this entry at the second boundary.
 	LateBatchPackets uint64 `json:"late_batch_packets"`
 	// DrainTime is the result of Mixer.GetDrainTime.

@@ -29,9 +29,14 @@ type bundleRecord struct {
 	debt time.Duration
 }
 
-// isDelivering is the local answer to whether a packet for id would get through now.
-func (m *Mixer) isDelivering(id chain.ValidatorID) bool {
-	return m.state.Directory.Live.Has(id) && !m.suspects.Has(id) && !m.bundleRecords.Get(id).hasMissed
+// isDelivering is the local answer to whether a packet for id would get through in slot.
+func (m *Mixer) isDelivering(id chain.ValidatorID, slot uint64) bool {
+	return m.state.Directory.Live.Has(id) && !m.suspects.Has(id) && !m.hasShortAllowance(id, slot)
+}
+
+// hasShortAllowance reports whether id missed its last bundle, or is bypassed and so owes replies to probes only.
+func (m *Mixer) hasShortAllowance(id chain.ValidatorID, slot uint64) bool {
+	return m.bundleRecords.Get(id).hasMissed || m.getSlotState(slot).bypassed.Has(id)
 }
 
 // getStragglerDeadline returns when to stop waiting for pending, or zero while too many bundles are missing.
@@ -41,7 +46,7 @@ func (m *Mixer) getStragglerDeadline(
 	if batch.stragglersSince.IsZero() {
 		pendingCount := 0
 		for id := range pending.All() {
-			if m.isDelivering(id) {
+			if m.isDelivering(id, slot) {
 				pendingCount++
 			}
 		}
@@ -54,7 +59,7 @@ func (m *Mixer) getStragglerDeadline(
 	for id := range pending.All() {
 		record := m.bundleRecords.Get(id)
 		wait := m.getBatchTimeout() - record.debt
-		if record.hasMissed {
+		if m.hasShortAllowance(id, slot) {
 			wait = m.getReplyDrain() * missedAllowancePercent / 100
 		}
 		if m.isLoneAndUnheard(batch, id) {

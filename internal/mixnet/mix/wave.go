@@ -13,7 +13,7 @@ import (
 
 // A middle that stands in for a failed one passes the resent packets on as a wave: all at once, in the place of their
 // delays, and only when most entries have resent. So a wave mixes as many entries as the failed middle would have, and
-// an entry that fakes a failure gets no packet through. The replies return all at once too.
+// an entry that fakes a failure starts no wave. The replies return all at once too.
 const (
 	// waveWindow is how long a wave waits for the remaining entries.
 	waveWindow = 100 * time.Millisecond

@@ -94,8 +94,12 @@ func (l *envelopeLayer) addRecipient(rank int, keys recipientKeys) {
 
 // Seal returns the outer Parcel, which is 2*(LayerOverhead+WrapsSize) bytes longer than body.
 func (e *Envelope) Seal(body []byte) Parcel {
-	inner := e.layers[1].seal(e.Route.Label, Instruction{Delay: e.Route.Exit.Delay}, body)
-	return e.layers[0].seal(e.Route.Label, Instruction{e.Route.Exit.Node, e.Route.Middle.Delay}, inner)
+	return e.layers[0].seal(e.Route.Label, Instruction{e.Route.Exit.Node, e.Route.Middle.Delay}, e.SealInner(body))
+}
+
+// SealInner returns the inner Parcel, for a sender that is the middle itself. Call it or Seal, not both.
+func (e *Envelope) SealInner(body []byte) Parcel {
+	return e.layers[1].seal(e.Route.Label, Instruction{Delay: e.Route.Exit.Delay}, body)
 }
 
 func (l *envelopeLayer) seal(label Label, instruction Instruction, content []byte) Parcel {

@@ -36,10 +36,18 @@ func (k *ReplyKeys) Open(reply []byte) (body []byte, ok bool) {
 	for _, middle := range k.middle {
 		sealed := bytes.Clone(reply)
 		middle.Mask(sealed)
-		for _, exit := range k.exit {
-			if body, err := newAEAD((*[keySize]byte)(&exit)).Open(nil, zeroNonce[:], sealed, nil); err == nil {
-				return body, true
-			}
+		if body, ok := k.OpenInner(sealed); ok {
+			return body, true
+		}
+	}
+	return nil, false
+}
+
+// OpenInner is Open for a reply that no middle has masked.
+func (k *ReplyKeys) OpenInner(reply []byte) (body []byte, ok bool) {
+	for _, exit := range k.exit {
+		if body, err := newAEAD((*[keySize]byte)(&exit)).Open(nil, zeroNonce[:], reply, nil); err == nil {
+			return body, true
 		}
 	}
 	return nil, false

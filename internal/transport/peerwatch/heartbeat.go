@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
-	"github.com/bilvana/mixledger/internal/chain"
 )
 
 // heartbeat carries one NTP-style exchange, and what the sender has measured of itself. Times are steady times in
@@ -22,8 +21,6 @@ type heartbeat struct {
 	// height is that of the sender's last block, which it saved blockAge before sentAt.
 	height   uint64
 	blockAge time.Duration
-	// droppers holds the mixes that fail the sender's probes.
-	droppers chain.Bitmap
 }
 
 func (h heartbeat) encode() []byte {
@@ -32,14 +29,14 @@ func (h heartbeat) encode() []byte {
 	for _, field := range []int64{h.sentAt, h.echo, int64(h.held), int64(h.blockAge)} {
 		message = binary.BigEndian.AppendUint64(message, uint64(field))
 	}
-	return h.droppers.Append(binary.AppendUvarint(message, h.height))
+	return binary.AppendUvarint(message, h.height)
 }
 
 func readHeartbeat(reader *wire.Reader) heartbeat {
 	h := heartbeat{
 		ready: reader.Bool(), request: reader.Bool(), isBlocked: reader.Bool(), linkCondition: Condition(reader.Uint8()),
 		sentAt: int64(reader.Uint64()), echo: int64(reader.Uint64()), held: time.Duration(reader.Uint64()),
-		blockAge: time.Duration(reader.Uint64()), height: reader.Uvarint(), droppers: chain.ReadBitmap(reader),
+		blockAge: time.Duration(reader.Uint64()), height: reader.Uvarint(),
 	}
 	if h.linkCondition >= conditionCount || h.blockAge < 0 {
 		reader.Fail("heartbeat has condition %d and block age %v", h.linkCondition, h.blockAge)

@@ -21,7 +21,6 @@ const (
 	Lossy
 	Intermittent
 	Lagging
-	Dropping
 	conditionCount
 )
 
@@ -29,7 +28,7 @@ const (
 func (c Condition) String() string {
 	return [...]string{
 		Silent: "silent", NotReady: "not ready", Deaf: "does not receive", Delayed: "answers late", Lossy: "loses datagrams",
-		Intermittent: "stalls or disconnects repeatedly", Lagging: "saves blocks late", Dropping: "drops mix packets",
+		Intermittent: "stalls or disconnects repeatedly", Lagging: "saves blocks late",
 	}[c]
 }
 
@@ -109,8 +108,6 @@ func (w *Watcher) getCondition(now time.Time, id chain.ValidatorID) Condition {
 		return Intermittent
 	case state.isLagging:
 		return Lagging
-	case w.droppers.Has(id):
-		return Dropping
 	}
 	return Healthy
 }
@@ -123,7 +120,6 @@ func (w *Watcher) updateCondition(now time.Time, id chain.ValidatorID) bool {
 }
 
 func (w *Watcher) updateConditions(now time.Time) {
-	w.updateDroppers()
 	hasChanged := false
 	for id := range w.listPeers().All() {
 		hasChanged = w.updateCondition(now, id) || hasChanged
@@ -158,8 +154,7 @@ func (w *Watcher) buildVerdict() *Verdict {
 			verdict.Conditions[w.self] = Lagging
 		}
 	}
-	// Faulty members can claim a common fault, which must not shield a dropper.
-	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded).Union(verdict.Degraded.Intersect(w.droppers))
+	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded)
 	if verdict.HasFaultyLink {
 		verdict.Unavailable, verdict.Degraded = chain.Bitmap{}, chain.Bitmap{}
 	}

@@ -1,8 +1,7 @@
 // Package peerwatch is a validator's failure detector and network clock. Its Verdict is the only source of suspects.
 //
 //	watcher.go   one heartbeat per slot to every peer: does it answer in time, and does it receive? ─┐
-//	linktest.go  pings: does this validator's own link lose, delay or stall?                         ├─ verdict.go
-//	droppers.go  all validators' payload probes: does it forward them and return the replies?       ─┘
+//	linktest.go  pings: does this validator's own link lose, delay or stall?                        ─┴─ verdict.go
 //
 // What a peer says of itself can exclude it, and never outweighs a failed measurement. The heartbeats also measure the
 // offsets between clocks (offset.go). All results affect only speed and routing. See journal/liveness.md.
@@ -91,11 +90,10 @@ type peer struct {
 	linkCondition    Condition
 	height           uint64
 	savedAt          time.Time
-	droppers         chain.Bitmap
 
 	// These hold from an evaluation until a heartbeat disproves them.
 	isSilent, isDeaf, isDelayed bool
-	changeCount                 int // of its condition or its droppers, since the last evaluation
+	changeCount                 int // of its condition, since the last evaluation
 	history
 }
 
@@ -109,10 +107,8 @@ type Watcher struct {
 	self       chain.ValidatorID
 	peers      []peer
 	conditions [chain.MaxValidators]Condition
-	// ownDroppers is this validator's list, and droppers the result of SelectDroppers.
-	ownDroppers, droppers chain.Bitmap
-	link                  linkTest
-	requests              requestQueue
+	link       linkTest
+	requests   requestQueue
 
 	stage   stage
 	stageAt time.Time
@@ -205,11 +201,6 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 		sender.changeCount++
 		w.config.OnChange()
 	}
-	if sender.changeCount < maxChangesPerCycle && sender.droppers != received.droppers {
-		sender.changeCount++
-		sender.droppers = received.droppers
-		w.updateDroppingConditions(now)
-	}
 	return nil
 }
 
@@ -238,7 +229,6 @@ func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, re
 	message := heartbeat{
 		ready: w.config.IsReady(), isBlocked: w.config.IsBlocked(), request: request, linkCondition: w.link.condition,
 		sentAt: w.config.Clock.ToSteady(now).UnixNano(), height: block.Height, blockAge: max(now.Sub(block.SavedAt), 0),
-		droppers: w.listOwnDroppers(),
 	}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)

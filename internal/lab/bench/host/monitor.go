@@ -57,7 +57,8 @@ func listCounters(status node.Status) map[string]uint64 {
 		"mesh/retransmissions": status.Retransmissions, "mix/payload_frames": status.Mix.PayloadFrames, "mix/delivered": status.Mix.Delivered,
 		"mix/delivered_late": status.Mix.DeliveredLate, "mix/dummy_replies": status.Mix.DummyReplies,
 		"mix/suspicion_certificates": status.Mix.SuspicionCertificates, "mix/probes": status.Mix.ProbesSent,
-		"mix/resent_packets": status.Mix.ResentPackets, "mix/abandoned_packets": status.Mix.AbandonedPackets,
+		"mix/bypassed_packets": status.Mix.BypassedPackets,
+		"mix/resent_packets":   status.Mix.ResentPackets, "mix/abandoned_packets": status.Mix.AbandonedPackets,
 		"mix/waves": status.Mix.Waves, "mix/late_batch_packets": status.Mix.LateBatchPackets,
 	}
 	for class := range egress.Class(egress.ClassCount) {
