@@ -53,7 +53,7 @@ func (m *trafficMeter) waitForBlock(name string, timeout time.Duration) {
 func TestTrafficStaysBoundedOnSlowHosts(t *testing.T) {
 	count, factor := *trafficValidatorCount, time.Duration(*trafficCostFactor)
 	RunStopped(t, count, chain.GetDefaultParameters(""), func(_ *testing.T, n *Network) {
-		n.SetDatagramCost(DatagramCost{factor * 20 * time.Microsecond, factor * 50 * time.Nanosecond})
+		n.SetDatagramCost(DatagramCost{PerDatagram: factor * 20 * time.Microsecond, PerByte: factor * 50 * time.Nanosecond})
 		meter := &trafficMeter{n, time.Now()}
 		const groupCount = 8
 		for index := range count {

@@ -52,8 +52,10 @@ func (m *Mixer) queueAtExit(resend message.Resend, received *receivedResend) {
 }
 
 func (m *Mixer) handleLateBatchNotice(from chain.ValidatorID, notice message.LateBatchNotice) {
-	if uint64(notice.Slot) == m.currentSlot && m.getLayer(from) == chain.LayerEntry {
-		m.getSlotState(m.currentSlot).hold.lateEntries.Set(from)
+	// A notice can leave at the boundary, which this exit's clock may not have reached.
+	slot := uint64(notice.Slot)
+	if (slot == m.currentSlot || slot == m.currentSlot+1) && m.getLayer(from) == chain.LayerEntry {
+		m.getSlotState(slot).hold.lateEntries.Set(from)
 	}
 }
 
@@ -118,8 +120,13 @@ func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, dea
 }
 
 func (m *Mixer) getHoldDuration(failureCount, layer int) time.Duration {
-	if m.isFew(failureCount, layer) {
-		return m.getBriefWait()
+	return GetHoldDuration(m.getParameters(), failureCount, len(m.getRoster().Layer(layer)))
+}
+
+// GetHoldDuration returns how long exits hold their hand-offs for the packets of failureCount mixes of one layer.
+func GetHoldDuration(parameters *chain.Parameters, failureCount, layerSize int) time.Duration {
+	if failureCount <= countFew(layerSize) {
+		return getBriefWait(parameters)
 	}
-	return 2 * m.getBriefWait()
+	return 2 * getBriefWait(parameters)
 }

@@ -9,15 +9,14 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
-// Around each boundary an entry watches its predecessors, whose phones would come to it. While the nearest is silent,
-// it keeps late frames for a second boundary, from which their delays count. A late packet alone could be followed
-// through the mixes, so they leave only if there are many. See journal/entry-failover.md.
+// Around each boundary an entry watches its predecessors, whose phones would come to it. While it rescues a silent
+// one, it keeps the rescued frames for a second boundary, from which their delays count. An exit can tell a late packet
+// by its time, so a late batch must be most of one group: it leaves only if it is large, it includes the rescued frames
+// that were in time, and it excludes the late frames of this entry's own phones. See journal/entry-failover.md.
 const (
-	// The watch lasts from watchStartPercent of a slot until the second boundary of the next.
-	watchStartPercent = 70
-	// An entry also watches witnessCount middles. If three-quarters of them and the predecessors are silent, it is cut
-	// off.
-	witnessCount = 9
+	// An entry's witnesses are that many middles and nearest predecessors. If three-quarters of them are silent, it is
+	// cut off.
+	middleWitnessCount, entryWitnessCount = 9, 3
 	// The handshakes of a larger group would not fit before the second boundary, and would stall the successor in turn.
 	// Entries have groups of about equal size, so one with more phones does not watch.
 	maxRescuedPhones = 2000
@@ -27,12 +26,12 @@ const (
 
 // EntryState is what an entry tells phones about failures around a slot boundary.
 type EntryState struct {
-	// SilentPredecessorCount entries in a row, from the one before this one backwards, are silent.
-	SilentPredecessorCount int
-	IsCutOff               bool
+	// Rescued holds the silent predecessors whose phones this entry takes.
+	Rescued  route.RescueSet
+	IsCutOff bool
 }
 
-// latePacket is a payload packet that missed its departure.
+// latePacket is a payload packet that waits for the second boundary.
 type latePacket struct {
 	upstream *circuit
 	uplink   message.Uplink
@@ -43,10 +42,11 @@ type lateBatch struct {
 	isAnnounced bool
 }
 
-// entryWatch holds the mixes that an entry watches, or none outside the watch.
+// entryWatch holds the mixes that an entry watches, from route.WatchStartPercent of a slot until the second boundary
+// of the next, and otherwise none.
 type entryWatch struct {
-	predecessors []chain.ValidatorID // nearest first
-	all          chain.Bitmap
+	predecessors   []chain.ValidatorID // nearest first
+	witnesses, all chain.Bitmap
 }
 
 // GetEntryState returns the state as of the last call of Config.OnEntryChange.
@@ -59,7 +59,7 @@ func (m *Mixer) GetEntryState() EntryState {
 func (m *Mixer) isLateInSlot(now time.Time) bool { return !now.Before(m.getWatchStart()) }
 
 func (m *Mixer) getWatchStart() time.Time {
-	return m.getSlotStart(m.currentSlot).Add(m.getParameters().BlockInterval * watchStartPercent / 100)
+	return m.getSlotStart(m.currentSlot).Add(m.getParameters().BlockInterval * route.WatchStartPercent / 100)
 }
 
 func (m *Mixer) getLateBoundary(slot uint64) time.Time {
@@ -82,30 +82,29 @@ func (m *Mixer) updateEntryWatch(now time.Time) time.Time {
 	}
 	used := view.ListMixes()
 	for _, id := range slices.Backward(view.ListProbeOrder(m.state.Self)[1:]) {
-		if used.Has(id) && len(watch.predecessors) < route.RescuerCount {
+		if used.Has(id) && len(watch.predecessors) < route.MaxRescueDistance {
 			watch.predecessors = append(watch.predecessors, id)
 			watch.all.Set(id)
 		}
 	}
-	middles := slices.Collect(m.selectRouted(chain.LayerMiddle, used.Subtract(m.suspects)).All())
-	for _, index := range m.random.Perm(len(middles))[:min(witnessCount, len(middles))] {
-		watch.all.Set(middles[index])
+	for _, id := range watch.predecessors[:min(entryWitnessCount, len(watch.predecessors))] {
+		watch.witnesses.Set(id)
 	}
+	middles := slices.Collect(m.selectRouted(chain.LayerMiddle, used.Subtract(m.suspects)).All())
+	for _, index := range m.random.Perm(len(middles))[:min(middleWitnessCount, len(middles))] {
+		watch.witnesses.Set(middles[index])
+	}
+	watch.all = watch.all.Union(watch.witnesses)
 	return time.Time{}
 }
 
 func (m *Mixer) publishEntryState() {
 	watch, silent := &m.entryWatch, m.detector.silent
 	// Among a few mixes, a failure of the others is as likely as this one's.
-	watchedCount, silentCount := watch.all.Count(), watch.all.Intersect(silent).Count()
-	next := EntryState{IsCutOff: watchedCount > witnessCount/2 && 4*silentCount >= 3*watchedCount}
+	witnessCount, silentCount := watch.witnesses.Count(), watch.witnesses.Intersect(silent).Count()
+	next := EntryState{IsCutOff: witnessCount > middleWitnessCount/2 && 4*silentCount >= 3*witnessCount}
 	next.IsCutOff = next.IsCutOff || m.statistics.IsLosingProbes
-	for _, id := range watch.predecessors {
-		if !silent.Has(id) {
-			break
-		}
-		next.SilentPredecessorCount++
-	}
+	next.Rescued = route.SelectRescued(watch.predecessors, silent)
 	m.mutex.Lock()
 	previous := m.entryState
 	m.entryState = next
@@ -115,15 +114,15 @@ func (m *Mixer) publishEntryState() {
 	}
 }
 
-// holdLatePacket keeps a payload packet that missed its departure, or returns the reason to drop it.
-func (m *Mixer) holdLatePacket(at time.Time, upstream *circuit, uplink message.Uplink) dropReason {
+// holdLatePacket reports whether it has kept a rescued packet for the second boundary of its slot.
+func (m *Mixer) holdLatePacket(at time.Time, upstream *circuit, uplink message.Uplink) bool {
 	slot := uint64(uplink.Slot)
-	if m.GetEntryState().SilentPredecessorCount == 0 || slot != m.currentSlot || !at.Before(m.getLateBoundary(slot)) {
-		return dropLateFrame
+	if m.GetEntryState().Rescued == 0 || slot < m.currentSlot || !at.Before(m.getLateBoundary(slot)) {
+		return false
 	}
 	late := &m.getSlotState(slot).late
 	late.packets = append(late.packets, latePacket{upstream, uplink})
-	return ""
+	return true
 }
 
 // advanceLateBatch tells the exits of a late batch as soon as it is large enough, and forwards it at the second

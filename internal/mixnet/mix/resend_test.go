@@ -242,18 +242,28 @@ func TestOneMixThatFakesAFailureAddsAtMostHalfASecond(t *testing.T) {
 
 func TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry(t *testing.T) {
 	const backup, predecessor = entryID + chain.LayerCount, entryID
+	const late, inTime = 800 * millisecond, hopDelay / 2
 	for _, row := range []struct {
 		isSilent                 bool
+		kind                     message.UplinkKind
+		arrival                  time.Duration
 		lateCount, expectedCount int
-	}{{false, 20, 0}, {true, 4, 0}, {true, 5, 5}} {
+	}{
+		{false, message.UplinkRescued, late, 20, 0},
+		{true, message.UplinkRescued, late, 4, 0},
+		{true, message.UplinkRescued, late, 5, 5},
+		{true, message.UplinkRescued, inTime, 5, 5},
+		{true, message.UplinkPayload, late, 20, 0},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			test := startFailoverTest(t)
 			if row.isSilent {
 				test.silence(-700*millisecond, predecessor)
 			}
-			test.advanceTo(failoverStart + 800*millisecond)
+			test.advanceTo(failoverStart + row.arrival)
 			for range row.lateCount {
-				test.connectPhone(backup).sendPayload(failoverSlot, requestBody)
+				envelope := test.buildEnvelope(failoverSlot, middleID, exitID)
+				test.connectPhone(backup).sendEnvelope(row.kind, envelope, requestBody)
 			}
 			test.advanceTo(failoverStart + 1300*millisecond)
 			departure, count := failoverStart+route.GetLateBoundary(&test.Genesis.Parameters)+hopDelay, 0
@@ -262,10 +272,8 @@ func TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry(t *testing.T) {
 					count++
 				}
 			}
-			if isHeld := test.getMixer(exitID).
-				GetHandoffState().
-				IsHeld; count != row.expectedCount ||
-				isHeld != (count > 0) {
+			isHeld := test.getMixer(exitID).GetHandoffState().IsHeld
+			if count != row.expectedCount || isHeld != (count > 0) {
 				t.Errorf("%+v: %d packets left at the second boundary; hand-off held: %t", row, count, isHeld)
 			}
 		})

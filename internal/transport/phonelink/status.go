@@ -17,8 +17,8 @@ type PeerStatus struct {
 	Height uint64
 	// IsAvailable is set by an entry that accepts phones and is not isolated.
 	IsAvailable bool
-	// SilentPredecessorCount entries in a row before this one have just fallen silent.
-	SilentPredecessorCount uint8
+	// RescueSet has seven bits, for the failed entries before this one whose phones it takes.
+	RescueSet uint8
 }
 
 // StatusRequest is the datagram that asks a validator of any layer for its PeerStatus.
@@ -44,7 +44,7 @@ func (r StatusRequest) ReadResponse(datagram []byte) (status PeerStatus, matches
 	}
 	fields := datagram[statusHeaderSize:]
 	return PeerStatus{
-		IsAvailable: fields[0]&1 != 0, SilentPredecessorCount: fields[0] >> 1, Height: binary.BigEndian.Uint64(fields[1:]),
+		IsAvailable: fields[0]&1 != 0, RescueSet: fields[0] >> 1, Height: binary.BigEndian.Uint64(fields[1:]),
 	}, true
 }
 
@@ -58,8 +58,8 @@ func (s *Server) answerStatus(received request) {
 	if !isIsolated && s.config.BuildHandshakeFrame() != nil {
 		response[statusHeaderSize] = 1
 	}
-	if s.config.CountSilentPredecessors != nil {
-		response[statusHeaderSize] |= byte(s.config.CountSilentPredecessors()) << 1
+	if s.config.GetRescueSet != nil {
+		response[statusHeaderSize] |= s.config.GetRescueSet() << 1
 	}
 	if s.config.GetHeight != nil {
 		binary.BigEndian.PutUint64(response[statusHeaderSize+1:], s.config.GetHeight())

@@ -168,7 +168,9 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 		c.enterSearchMode(now, mode)
 	}
 	next := c.advanceStandby(now)
-	if state.mode != searchNone {
+	if state.mode == searchIsolated && c.hasRescuer(now) {
+		next = gridtimer.Earliest(next, c.getLateBoundary(c.schedule.rescue.packet))
+	} else if state.mode != searchNone {
 		if !now.Before(state.searchAt) {
 			state.searchAt = now.Add(c.sendSearchRound(now))
 			state.searchRound++
@@ -227,6 +229,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	case searchIsolated:
 		state.isolatedAt = now
 		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
+		state.searchAt = gridtimer.Latest(state.searchAt, c.startIsolatedRescue(now))
 	case searchBackups:
 		state.searchAt = now.Add(c.drawContentionDelay(now))
 	case searchFallback:
@@ -250,11 +253,8 @@ func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session)
 	}
 	rank := c.rankSession(candidate)
 	switch {
-	case candidate.linkKey == c.schedule.rescue.targetKey && c.needsRescue():
-		packet := c.schedule.rescue.packet
-		c.schedule.last, c.schedule.rescue = nil, rescueState{}
-		c.adoptSession(now, candidate)
-		c.rescuePayload(now, packet)
+	case candidate.linkKey == c.schedule.rescue.targetKey && c.needsRescue(now):
+		c.adoptRescuer(now, candidate)
 	case rank == 0 && (state.mode == searchBackups || !c.isCurrentEntry(candidate.entry)), c.changesSocket(candidate):
 		c.adoptSession(now, candidate)
 	case rank < 0 || state.mode != searchBackups && (state.mode != searchIsolated || candidate.IsIsolated()):
@@ -284,6 +284,17 @@ func (c *Connection) advanceStandby(now time.Time) time.Time {
 }
 
 func (c *Connection) adoptSession(now time.Time, adopted *session) {
+	c.replaceSession(now, adopted)
+	c.confirmSession(now)
+	c.resendPayload(now)
+}
+
+// confirmSession sends a ping, which completes the handshake at the entry.
+func (c *Connection) confirmSession(now time.Time) {
+	c.sendFrame(now, nil, now.Add(c.genesis.Parameters.BlockInterval))
+}
+
+func (c *Connection) replaceSession(now time.Time, adopted *session) {
 	state := &c.entries
 	c.closePrevious()
 	state.countShortSession(now, adopted)
@@ -304,9 +315,6 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 		state.mode, state.searchRound = searchTarget, promptRoundCount
 		state.searchAt = now.Add(c.genesis.Parameters.BlockInterval)
 	}
-	// The ping completes the handshake at the entry.
-	c.sendFrame(now, nil, now.Add(c.genesis.Parameters.BlockInterval))
-	c.resendPayload(now)
 }
 
 func (c *Connection) closePrevious() {

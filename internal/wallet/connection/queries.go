@@ -109,15 +109,13 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 		state.unavailable.Set(state.ranking[index])
 		return
 	}
-	if query.purpose == queryRescue {
-		if !c.isRescuer(state.ranking[index], status) {
-			return
-		}
-		c.schedule.rescue.targetKey = query.linkKey
-	}
 	sockets := primarySocket
 	if query.to.isFallback {
 		sockets = fallbackSocket
 	}
-	c.startHandshake(now, state.ranking[index], sockets)
+	if query.purpose == queryRescue {
+		c.handleRescueStatus(now, state.ranking[index], status, sockets)
+	} else {
+		c.startHandshake(now, state.ranking[index], sockets)
+	}
 }

@@ -66,7 +66,7 @@ type payloadPacket struct {
 	isPreparing   bool
 	requestNumber uint64
 	request       []byte
-	// isRescued means that it is sent again, for the second boundary.
+	// isRescued means that it is sent through a successor of its failed entry, for the second boundary.
 	isRescued bool
 	// frame is that of the last path.
 	frame      []byte
@@ -196,13 +196,16 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		if packet.isRescued {
 			boundary = c.getLateBoundary(packet)
 		} else {
-			c.schedule.rescue = rescueState{packet: packet, session: c.entries.current}
+			c.startRescue(now, packet)
 		}
 		deadline = gridtimer.Latest(boundary.Add(c.getParameters().MeanHopDelay), now)
 	}
 	var exit chain.ValidatorID
 	for _, path := range built.paths {
 		sent := outgoingOnion{path: path, kind: message.UplinkPayload, body: cover, isProbe: path == built.probe}
+		if packet.isRescued {
+			sent.kind = message.UplinkRescued
+		}
 		if !sent.isProbe {
 			sent.body, sent.requestNumber, exit = body, packet.requestNumber, chain.ValidatorID(path.Route.Exit.Node)
 			sent.trace = trace
