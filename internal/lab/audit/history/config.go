@@ -175,6 +175,10 @@ type Experiment struct {
 	Adversaries []Adversary
 	// Strategies, if set, replace Threat in turn. Each adversary gets the result of the one that is best for it.
 	Strategies []Threat
+	// IsOwnEntryDead puts every attacked account's phone on entry 0, which is the one that fails in an outage.
+	IsOwnEntryDead bool
+	// HasLateBatches lets most phones of a dead entry send through its successor in the same slot.
+	HasLateBatches bool
 
 	// countExtraFrames returns the frames outside the schedule that a payment causes on its phone's link. Only the
 	// leaky variants in the tests set it.

@@ -75,6 +75,9 @@ func (sim *simulation) newEpisode(index int) *episode {
 	e := &episode{simulation: sim, index: index, slots: map[int]*slot{}}
 	if period := sim.Condition.OutagePeriod; period > 0 && index%period == period/2 {
 		e.deadEntries = sim.random.Perm(sim.LayerSize)[:sim.countMixes(sim.Condition.DeadEntryShare)]
+		if sim.IsOwnEntryDead {
+			e.deadEntries = []int{0}
+		}
 	}
 	if threat := sim.Threat; threat.OfflineShare > 0 {
 		e.isOffline = make([]bool, sim.Phones)
@@ -90,6 +93,10 @@ func (sim *simulation) newEpisode(index int) *episode {
 }
 
 func (e *episode) isOnline(phone int) bool { return e.isOffline == nil || !e.isOffline[phone] }
+
+func (e *episode) getProfile(phone int) string {
+	return phoneProfiles[phone/e.LayerSize%len(phoneProfiles)]
+}
 
 func (e *episode) isMiddleDead(middle, slot int) bool {
 	return slot < firstSlot+cmp.Or(e.Condition.DeadMiddleSlots, 2) && middle >= e.LayerSize-e.countMixes(e.Condition.DeadMiddleShare)
@@ -123,7 +130,7 @@ func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 	}
 	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.EntryDelay)
 	p.isForwarded = inTime && arrival < never/2
-	p.entryDeparture = departure.Sub(timeOrigin)
+	p.entryDeparture = departure.Sub(timeOrigin) + e.getRescueDelay(phone, slot)
 	p.middleArrival = p.entryDeparture + e.drawTransit()
 	p.middleDeparture = p.middleArrival + drawn.Middle.Delay
 	p.exitArrival = p.middleDeparture + e.drawTransit()
@@ -197,7 +204,8 @@ func (e *episode) carry(p packet) realPacket {
 	if !p.isDelivered || p.exit < e.countMixes(e.Threat.ReplyDropShare) {
 		return c
 	}
-	if c.block = int((p.ready-e.parameters.HandoffOffset)/e.parameters.BlockInterval) + 1; e.drawEvent(e.getLateHandoffShare()) {
+	c.block = int((p.ready-e.parameters.HandoffOffset-e.getHandoffHold(p.slot))/e.parameters.BlockInterval) + 1
+	if e.drawEvent(e.getLateHandoffShare()) {
 		c.block++
 	}
 	// The reply retraces the packet's path, whose mixes are alive.

@@ -123,17 +123,7 @@ func ListExperiments() (experiments []Experiment) {
 		Condition{Name: "missing replies not substituted", OmitsMissingReplies: true},
 		newReplyDropExperiment(0.1, 0, ""),
 	)
-	for _, condition := range []Condition{
-		{Name: "10 outages of 1 entry in 80", OutagePeriod: 100, DeadEntryShare: 1.0 / 80},
-		{Name: "1 outage of 20 entries in 80", OutagePeriod: 1000, DeadEntryShare: 0.25},
-		{Name: "10 outages of 20 entries in 80", OutagePeriod: 100, DeadEntryShare: 0.25},
-	} {
-		add(
-			chain.ScheduleSlotted,
-			condition,
-			Experiment{Adversaries: []Adversary{ledgerReader, newMixOperator(0.3, "")}},
-		)
-	}
+	experiments = append(experiments, listOutageExperiments()...)
 	experiments = append(experiments, listFailoverExperiments()...)
 	for paths := range pathsCount {
 		name := "paths: " + paths.String()

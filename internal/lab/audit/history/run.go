@@ -158,7 +158,7 @@ func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*sim
 		sim.eviction = sim.estimateEviction()
 	}
 	stride := 1
-	if experiment.Threat.MaliciousEntry {
+	if experiment.Threat.MaliciousEntry || experiment.IsOwnEntryDead {
 		stride = scale.LayerSize
 	}
 	for _, position := range sim.random.Perm(scale.Phones / stride)[:scale.Accounts] {

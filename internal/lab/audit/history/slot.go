@@ -27,7 +27,7 @@ func (e *episode) getSlot(number int) *slot {
 	s := &slot{number: number, lateness: map[int]time.Duration{}, attacked: map[int]packet{}}
 	for _, link := range e.links {
 		for phone := range e.drawPhones(link.LateShare) {
-			if phoneProfiles[phone/e.LayerSize%len(phoneProfiles)] == link.Profile {
+			if e.getProfile(phone) == link.Profile {
 				s.lateness[phone] = link.lateArrivals[e.random.IntN(len(link.lateArrivals))]
 			}
 		}
@@ -42,7 +42,9 @@ func (e *episode) getSlot(number int) *slot {
 	}
 	for _, entry := range e.deadEntries {
 		for phone := entry; number == firstSlot && phone < e.Phones; phone += e.LayerSize {
-			s.lateness[phone] = never
+			if e.drawMissedOutage(phone) {
+				s.lateness[phone] = never
+			}
 		}
 	}
 	s.latePhones = slices.Sorted(maps.Keys(s.lateness))
@@ -148,7 +150,8 @@ func (e *episode) traceMiddle(f *flows, events []uint64) {
 		}
 		remaining := 1.0 // the probability that the exit's delay outlasts the earlier hand-offs
 		for index, counts := range f.byHandoff[p.exit] {
-			later := min(1, math.Exp(-e.toHopDelays(e.getSlotStart(p.slot)+e.handoffOffsets[index]-p.exitArrival)))
+			handoffAt := e.getSlotStart(p.slot) + e.handoffOffsets[index] + e.getHandoffHold(p.slot)
+			later := min(1, math.Exp(-e.toHopDelays(handoffAt-p.exitArrival)))
 			if later < remaining {
 				addScaled(counts, pool, (remaining-later)*scale/size)
 			}
