@@ -10,8 +10,8 @@ and recovery, the egress scheduler and the tunnel's server. Path MTU discovery a
 
 | finding | test | state |
 |---|---|---|
-| 9 faulty middles of 30 validators removed **all ten** entries, where the documented bound was three. | `TestFaultyLayerRemovesAtMostAThirdOfAnother` | At most a third of a layer |
-| 3 faulty entries of 30 validators remove an honest exit in five or six slots, by a flood within their quotas. | Not in the suite, since it fails | **Open**, within the same bound |
+| 9 faulty middles of 30 validators removed **all ten** entries, where the documented bound was three. | `TestFaultyMiddlesFrameNoMix` | First bounded to a third of a layer, then [closed](dropper-bypass.md) |
+| 3 faulty entries of 30 validators remove an honest exit in five or six slots, by a flood within their quotas. | `TestFloodWithinTheQuotasCannotFrameAnExit` | [Closed](dropper-bypass.md) |
 | One faulty peer that reported every fragment as lost made a validator send 190 replies 72 times, ahead of its votes: none left in 2.4 s. False restarts gave 31 times. | `TestFaultyPeerCannotFillTheUplinkWithRetransmissions` | Four reported losses per fragment and three restarts, then timeouts only |
 | An entry that ended a session every 8 slots kept its phone for good without delivering, because each session had new counts. So did one that ignored the slots with probes. | `TestEntryCannotKeepAPhoneBy...` | The counts belong to the entry |
 | After a wall clock stepped back, all 40 offline payments left at the reconnection. | `TestPaymentsOfAnOutageAreSpread...` | A step counts as an outage |
@@ -59,8 +59,8 @@ therefore fill every middle's quota at one exit, which then drops the later, hon
 | Block a pair that floods | Faulty exits can flood any pair with probes through honest entries. |
 | Do not count losses on a flooded link | Faulty middles can flood an exit directly, unseen by honest ones. |
 
-A flooded mix does lose packets, so routing around it is right, but the flood can then move on. The design that would restore the invariant is not built: never certify a
-dropper, and let each upstream mix send that link's batch to the dropper's alternative.
+A flooded mix does lose packets, so routing around it is right, but the flood can then move on. The design that restores the invariant came later: never certify a
+dropper, and let each upstream mix send its packets to its alternative ([dropper-bypass.md](dropper-bypass.md)).
 
 ## Suspicions that did not hold
 

@@ -33,6 +33,8 @@ third. The threshold is 60%. A panel of the best peers was rejected on paper, be
 
 ## Droppers
 
+This was the first design. Droppers are now [bypassed and not excluded](dropper-bypass.md), with the same score.
+
 Probes must be payload packets, since a mix can tell loops apart. The sender is the hop of its own layer, so each target has one
 second mix that could frame it, not two: 33% failures at worst and not 56%. The score rises only above two-thirds, which lets a mix that drops
 half go free. A lower threshold would let a faulty third frame honest mixes.

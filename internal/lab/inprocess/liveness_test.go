@@ -118,6 +118,13 @@ func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T)
 				if excluded := n.listExcluded(); excluded != nil {
 					t.Errorf("validators %v are excluded, expected none", excluded)
 				}
+				bypassedRow := node.ReportRow{Label: "Bypassed", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
+				if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), bypassedRow) {
+					t.Errorf("entry 0 reports %v, expected the row %v", status.ListReportRows(), bypassedRow)
+				}
+				if problem := n.GetStatus(entryIndex).Problem; !strings.Contains(problem, "loses mix packets") {
+					t.Errorf("the dropping entry reports the problem %q, expected its loss of packets", problem)
+				}
 			})
 		})
 	}

@@ -78,11 +78,14 @@ func (m *Mixer) advanceProbes(now time.Time) time.Time {
 	usable := m.listMixes().Intersect(m.getRoster().Occupied()).Subtract(m.suspects)
 	m.evaluateProbes(m.takeFinishedProbes(usable), usable, slot)
 	state.byMarker = make(map[[probeMarkerSize]byte]*probe)
+	var planned []*probe
 	if len(m.state.Keys) > 0 && usable.Has(m.state.Self) && m.config.Clock.IsSynchronized() {
-		for _, planned := range m.planProbes(usable, slot) {
-			m.sendProbe(now, slot, planned)
-		}
-	} else {
+		planned = m.planProbes(usable, slot)
+	}
+	for _, p := range planned {
+		m.sendProbe(now, slot, p)
+	}
+	if len(planned) == 0 { // No answer could end a failed self-test.
 		state.hasLostAll, state.failedSelfTestCount = false, 0
 	}
 	m.statistics.IsLosingProbes = state.failedSelfTestCount >= maxFailedSelfTests
