@@ -16,7 +16,8 @@ const (
 	maxSourceCount         = 6
 	maxSnapshotSourceCount = 16
 	maxRequestsPerSource   = 6
-	chunkTimeout           = 2 * time.Second
+	// chunkTimeout grows by retryDelay with each failed attempt, up to maxChunkTimeout.
+	chunkTimeout, maxChunkTimeout = 2 * time.Second, 6 * time.Second
 	// The first source is abandoned once maxDisagreements peers, or a third of the stake, report another size.
 	maxDisagreements = 3
 
@@ -110,7 +111,7 @@ func (c *Client) requestChunks(d *download, limit int) {
 		if d.startedAt.IsZero() {
 			d.startedAt = c.config.GetTime()
 		}
-		expiry := c.config.GetTime().Add(chunkTimeout + time.Duration(min(d.failureCount, 8))*retryDelay)
+		expiry := c.config.GetTime().Add(min(chunkTimeout+time.Duration(d.failureCount)*retryDelay, maxChunkTimeout))
 		d.requests = append(d.requests, pendingRequest{index, source, expiry})
 		c.config.WakeAt(expiry)
 		c.config.Send(source, &protocol.ChunkRequest{Object: d.id, Index: index})

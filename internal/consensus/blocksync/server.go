@@ -17,30 +17,14 @@ const (
 	servedObjectLifetime = 3 * time.Second
 	// diskReadDiscount is how much cheaper a byte read from the disk is than a byte sent.
 	diskReadDiscount = 16
-	// minRequestCost limits requests for objects that are small or absent.
-	minRequestCost = 2 << 10
 )
 
-// Server answers chunk requests, and limits each peer to the rate of the uplink.
+// Server answers chunk requests, and divides the uplink among them and the requests of QueueRequest.
 type Server struct {
-	config         Config
-	bytesPerSecond int64
-	findRecord     func(protocol.ObjectID) (store.Record, bool)
-
-	requesters map[chain.ValidatorID]*requester
+	fairQueue
+	config     Config
+	findRecord func(protocol.ObjectID) (store.Record, bool)
 	objects    []*servedObject // least recently used first
-	requests   []queuedRequest
-}
-
-type requester struct {
-	// drainedAt is when the uplink would have sent everything that the peer has been charged for.
-	drainedAt   time.Time
-	queuedCount int
-}
-
-type queuedRequest struct {
-	from    chain.ValidatorID
-	request *protocol.ChunkRequest
 }
 
 type servedObject struct {
@@ -52,80 +36,46 @@ type servedObject struct {
 
 // NewServer returns a server that takes blocks and candidates from findRecord.
 func NewServer(config Config, uplinkBitsPerSecond int64, findRecord func(protocol.ObjectID) (store.Record, bool)) *Server {
-	return &Server{
-		config: config, bytesPerSecond: max(uplinkBitsPerSecond/8, protocol.ChunkSize), findRecord: findRecord,
-		requesters: make(map[chain.ValidatorID]*requester),
-	}
-}
-
-func (s *Server) getRequester(id chain.ValidatorID) *requester {
-	if s.requesters[id] == nil {
-		s.requesters[id] = new(requester)
-	}
-	return s.requesters[id]
-}
-
-// GetNextAdmission returns when validator to may be served again. A burst of one second is allowed.
-func (s *Server) GetNextAdmission(to chain.ValidatorID) time.Time {
-	return s.getRequester(to).drainedAt.Add(-time.Second)
-}
-
-// Charge counts size bytes against the rate limit of validator to.
-func (s *Server) Charge(to chain.ValidatorID, size int) {
-	r := s.getRequester(to)
-	if now := s.config.GetTime(); now.After(r.drainedAt) {
-		r.drainedAt = now
-	}
-	r.drainedAt = r.drainedAt.Add(time.Duration(int64(size) * int64(time.Second) / s.bytesPerSecond))
+	return &Server{fairQueue: newFairQueue(config.Environment, uplinkBitsPerSecond), config: config, findRecord: findRecord}
 }
 
 // HandleRequest queues the request of a member. Call Poll afterwards.
 func (s *Server) HandleRequest(from chain.ValidatorID, request *protocol.ChunkRequest) {
-	sender := s.getRequester(from)
-	if sender.queuedCount >= maxPendingRequests {
-		s.config.CountDrop("request rate exceeded")
-		return
-	}
-	sender.queuedCount++
-	s.requests = append(s.requests, queuedRequest{from, request})
+	s.QueueRequest(from, *request, func() int { return s.serveChunk(from, request) })
 }
 
-// Poll answers the requests that their senders' rate limits admit.
+// Poll answers the requests that the rate of the uplink admits.
 func (s *Server) Poll() {
 	now := s.config.GetTime()
-	s.objects = slices.DeleteFunc(s.objects, func(object *servedObject) bool { return now.Sub(object.lastUsed) > servedObjectLifetime })
-	s.requests = slices.DeleteFunc(s.requests, func(queued queuedRequest) bool {
-		if !s.config.HasReached(s.GetNextAdmission(queued.from)) {
-			return false
-		}
-		s.getRequester(queued.from).queuedCount--
-		s.serveChunk(queued.from, queued.request)
-		return true
+	s.objects = slices.DeleteFunc(s.objects, func(object *servedObject) bool {
+		return now.Sub(object.lastUsed) > servedObjectLifetime
 	})
+	s.serveRequests()
 }
 
-func (s *Server) serveChunk(to chain.ValidatorID, request *protocol.ChunkRequest) {
+func (s *Server) serveChunk(to chain.ValidatorID, request *protocol.ChunkRequest) (cost int) {
 	chunk, offset := &protocol.Chunk{ChunkRequest: *request}, request.Index*protocol.ChunkSize
 	if request.Object.Kind == protocol.ObjectSnapshot {
 		s.config.Snapshots.fillChunk(chunk, offset)
-	} else if object := s.getServedObject(to, request.Object); object != nil {
+	} else if object, readSize := s.getServedObject(request.Object); object != nil {
+		cost = readSize / diskReadDiscount
 		// A request past the end gets the size too, which contradicts the source that claimed a larger one.
 		chunk.Size, chunk.Proof = len(object.content), object.proof
 		chunk.Data = object.content[min(offset, len(object.content)):min(offset+protocol.ChunkSize, len(object.content))]
 	}
-	s.Charge(to, max(minRequestCost, len(chunk.Data)))
 	s.config.Send(to, chunk)
+	return cost + len(chunk.Data)
 }
 
-func (s *Server) getServedObject(to chain.ValidatorID, id protocol.ObjectID) (object *servedObject) {
+func (s *Server) getServedObject(id protocol.ObjectID) (object *servedObject, readSize int) {
 	objects := s.objects
 	if index := slices.IndexFunc(objects, func(cached *servedObject) bool { return cached.id == id }); index >= 0 {
 		object = objects[index]
 		objects = slices.Delete(objects, index, index+1)
 	} else if object = s.loadObject(id); object != nil {
-		s.Charge(to, len(object.content)/diskReadDiscount)
+		readSize = len(object.content)
 	} else {
-		return nil
+		return nil, 0
 	}
 	size := len(object.content)
 	for _, cached := range objects {
@@ -138,7 +88,7 @@ func (s *Server) getServedObject(to chain.ValidatorID, id protocol.ObjectID) (ob
 	object.lastUsed = s.config.GetTime()
 	objects = append(objects, object)
 	s.objects = objects
-	return object
+	return object, readSize
 }
 
 // loadObject returns nil if this validator does not hold the object intact.

@@ -65,7 +65,7 @@ func (r *Replica) listTasks() []task {
 		{func() { r.current.sendVotes() }, roundChanges | stepChanged | blockAdded},
 		{func() { r.current.gossip.broadcastStatus(r.current.round) }, roundChanges | votesSent | planChanged},
 		{r.downloadBlocks, roundChanges | suspectsChanged | messageReceived | certificateAdded | proposalProgressed | blockAdded | downloadConsumed},
-		{r.server.Poll, chunkRequested},
+		{r.server.Poll, requestQueued},
 	}
 }
 
@@ -248,7 +248,7 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 	case *protocol.ChunkRequest:
 		if isMember {
 			r.server.HandleRequest(from, message)
-			r.emit(chunkRequested)
+			r.emit(requestQueued)
 		} else {
 			r.countDrop("unknown sender")
 		}
@@ -303,6 +303,7 @@ func (r *Replica) distributeTip() {
 		r.sync.ForgetPeer(id)
 	}
 	r.guard.setTip(tip)
+	r.server.SetRoster(tip.roster)
 	r.sync.SetTip(tip.proof.Header.Height, tip.roster, tip.self)
 }
 

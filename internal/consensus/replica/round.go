@@ -221,14 +221,18 @@ func (r *roundState) handleShardRequest(from chain.ValidatorID, request *protoco
 	if r.shards == nil {
 		return
 	}
-	if r.clock.now.Before(r.server.GetNextAdmission(from)) {
-		r.countDrop("request rate exceeded")
-		return
+	type requestKey struct {
+		position protocol.Position
+		stripe   protocol.Stripe
 	}
-	for _, shard := range r.shards.SelectRepairShards(from, request) {
-		r.server.Charge(from, len(shard.Data))
-		r.outbox.send(from, PriorityRest, shard)
-	}
+	r.server.QueueRequest(from, requestKey{r.position, request.Stripe}, func() (cost int) {
+		for _, shard := range r.shards.SelectRepairShards(from, request) {
+			cost += len(shard.Data)
+			r.outbox.send(from, PriorityRest, shard)
+		}
+		return cost
+	})
+	r.emit(requestQueued)
 }
 
 // getOwnProposal returns nil unless this validator has sent the round's proposal.

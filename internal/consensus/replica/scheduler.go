@@ -26,7 +26,7 @@ const (
 	certificateAdded
 	blockAdded
 	downloadConsumed
-	chunkRequested
+	requestQueued // for a chunk or a repair
 )
 
 // eventSink collects what the parts report to the scheduler.

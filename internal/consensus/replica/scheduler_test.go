@@ -45,7 +45,7 @@ func TestTaskRunsOnlyForItsTriggerItsDeadlineOrAdvance(t *testing.T) {
 		expected          []string
 	}{
 		{"advance", 0, time.Second, 0, true, []string{"commit", "stream", "timeout", "commit"}},
-		{"unrelated event", 0, time.Second, chunkRequested, false, nil},
+		{"unrelated event", 0, time.Second, requestQueued, false, nil},
 		{"trigger", 0, time.Second, proposalProgressed, false, []string{"stream", "commit"}},
 		{"deadline", time.Second, maxSleep, 0, false, []string{"timeout"}},
 	} {
