@@ -16,6 +16,8 @@ const (
 	silverRatio = 0x6a09e667f3bcc909
 	// unrestrictedRoundPeriod makes every fourth round ignore the live set, which cannot change without a block.
 	unrestrictedRoundPeriod = 4
+	// roundsPerOrder bounds the rounds, and maxExpectedDraws the draws for each, that SelectProposer evaluates.
+	roundsPerOrder, maxExpectedDraws = 64, 16
 )
 
 // selectEligible returns the live members, unless they are less than a quorum. A partition can leave such a set, and if
@@ -30,19 +32,29 @@ func selectEligible(directory *chain.Directory) chain.Bitmap {
 
 // SelectProposer returns the proposer of round at height. directory is the one after the previous block.
 //
-// Each draw is over all members, and is repeated only if its member is not eligible. So a change of one member's
-// liveness never moves a turn away from a live member, and faulty members gain nothing by choosing which of them are
-// live.
-func SelectProposer(directory *chain.Directory, height uint64, round tendermint.Round) chain.ValidatorID {
-	roster := directory.Roster
-	eligible := selectEligible(directory)
-	if round%unrestrictedRoundPeriod == unrestrictedRoundPeriod-1 {
-		eligible = roster.Occupied()
+// A height has one sequence of draws over all stake, which depends on nothing that a proposer chooses. Each round takes
+// the next draw whose member is eligible and has not had a round. So the first member that proposes is distributed by
+// stake among those that do, whoever is silent, and faulty members gain nothing by choosing who is live.
+func SelectProposer(directory *chain.Directory, height uint64, round tendermint.Round) (proposer chain.ValidatorID) {
+	roster, live := directory.Roster, selectEligible(directory)
+	fraction, draws := height*goldenRatio, rand.NewPCG(height, goldenRatio+uint64(round/roundsPerOrder))
+	if round >= roundsPerOrder {
+		fraction = draws.Uint64()
 	}
-	turn := height + uint64(round)
-	proposer := findStakeOwner(roster, roster.Occupied(), turn*goldenRatio)
-	for redraws := rand.NewPCG(turn, goldenRatio); !eligible.Has(proposer); {
-		proposer = findStakeOwner(roster, roster.Occupied(), redraws.Uint64())
+	var earlierProposers chain.Bitmap
+	for index := range round%roundsPerOrder + 1 {
+		eligible := live
+		if index%unrestrictedRoundPeriod == unrestrictedRoundPeriod-1 {
+			eligible = roster.Occupied()
+		}
+		if maxExpectedDraws*roster.SumStake(eligible.Subtract(earlierProposers)) < roster.TotalStake() {
+			earlierProposers = chain.Bitmap{}
+		}
+		for isFound := false; !isFound; fraction = draws.Uint64() {
+			proposer = findStakeOwner(roster, roster.Occupied(), fraction)
+			isFound = eligible.Has(proposer) && !earlierProposers.Has(proposer)
+		}
+		earlierProposers.Set(proposer)
 	}
 	return proposer
 }

@@ -48,7 +48,7 @@ func countProposals(directory *chain.Directory, silent chain.Bitmap, heightCount
 	return counts
 }
 
-// The silent members are live, and precede a faulty one in the order of the rounds, which is the worst case.
+// The silent members are live, and precede a faulty one in the order of the heights.
 func TestSilentProposersGiveAwayOnlyTheirOwnTurns(t *testing.T) {
 	const memberCount, turnCount, faultyID, tolerance = 240, 100, 0, 3
 	genesis := &chain.Genesis{Format: chain.GenesisFormat, Parameters: chain.GetDefaultParameters("")}
@@ -73,8 +73,13 @@ func TestSilentProposersGiveAwayOnlyTheirOwnTurns(t *testing.T) {
 					counts[id], turnCount-tolerance)
 			}
 		}
-		t.Logf("beside %d silent members, the faulty one has %.1f times its share", silentCount,
-			float64(counts[faultyID])/turnCount)
+		// The margin is three standard deviations of the faulty member's count beside 79 silent members.
+		ratio, limit := float64(counts[faultyID])/turnCount, memberCount/float64(memberCount-silentCount)+0.21
+		if ratio > limit {
+			t.Errorf("beside %d silent members, the faulty one has %.2f times its share, expected at most %.2f",
+				silentCount, ratio, limit)
+		}
+		t.Logf("beside %d silent members, the faulty one has %.2f times its share", silentCount, ratio)
 	}
 }
 
