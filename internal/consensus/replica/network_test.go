@@ -153,7 +153,7 @@ func startNetwork(t testing.TB, count int, options ...func(*testNetwork)) *testN
 		option(n)
 	}
 	chain.AssignLayers(n.genesis.Members)
-	n.genesis.AccountRoot = n.allocation.ComputeRoot()
+	n.genesis.AccountRoot = n.allocation.ComputeRootInFormat(n.genesis.Format)
 	n.requireNoError(n.genesis.Validate())
 	for range count {
 		n.addNode().start()
@@ -380,7 +380,10 @@ func (n *testNetwork) signPayment(account, rowCount int) []byte {
 }
 
 func (n *testNetwork) signOutputs(account int, outputs ...ledger.Output) []byte {
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: uint32(account), Sequence: n.sequences[account], Outputs: outputs}
+	contents := ledger.UnsignedTransaction{
+		Kind: ledger.KindPayment, Packed: n.genesis.Format != chain.Format1, Account: uint32(account),
+		Sequence: n.sequences[account], Outputs: outputs,
+	}
 	n.sequences[account]++
 	transaction, err := contents.Sign(n.genesis.ID(), n.keys[account])
 	n.requireNoError(err)

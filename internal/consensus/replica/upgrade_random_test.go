@@ -18,10 +18,10 @@ import (
 
 var upgradeSeedCount = flag.Uint64("upgrade-seeds", 15, "number of seeds of each test of random upgrades")
 
-// upgradeRun is a network that starts in format 2.
+// upgradeRun is a network that starts in an earlier format.
 type upgradeRun struct {
 	*testNetwork
-	// isUpgraded is false while the validators act as the previous release, and vote in format 2.
+	// isUpgraded is false while the validators act as the previous release, and vote in that format.
 	isUpgraded  bool
 	lossPercent int
 	// precommits holds the signers of each precommit for a block, whoever received it.
@@ -59,8 +59,8 @@ func (u *upgradeRun) makeByzantine(id chain.ValidatorID) {
 	}
 }
 
-// permitFormat2Votes shows each guard a roster of the current format.
-func (u *upgradeRun) permitFormat2Votes() {
+// permitOldFormatVotes shows each guard a roster of the current format.
+func (u *upgradeRun) permitOldFormatVotes() {
 	for _, node := range u.listRunning() {
 		if guard := node.guard; !u.isUpgraded && guard.roster.Format < chain.CurrentFormat {
 			guard.tip = new(*guard.tip)
@@ -76,7 +76,7 @@ func (u *upgradeRun) permitFormat2Votes() {
 func (u *upgradeRun) runVotes(count int, timeout time.Duration) {
 	limit, voteLimit := u.now.Add(timeout), len(u.votes)+count
 	for len(u.votes) < voteLimit && u.runStep(limit) {
-		u.permitFormat2Votes()
+		u.permitOldFormatVotes()
 	}
 }
 
@@ -146,7 +146,7 @@ func (u *upgradeRun) requireCertifiedBlocks() {
 	}
 }
 
-// Each seed upgrades a format 2 network at a random step of consensus, beside roster changes, lost messages and power
+// Each seed upgrades a network of format 1 or 2 at a random step of consensus, beside roster changes, lost messages and power
 // losses. In even seeds less than a third of the stake gets empty or old disks. In odd ones, up to two-thirds get
 // empty ones.
 func TestRandomUpgradesKeepEveryCertifiedBlock(t *testing.T) { runRandomUpgrades(t, false) }
@@ -157,6 +157,12 @@ func TestRandomUpgradesWithAByzantineValidatorKeepEveryCertifiedBlock(t *testing
 }
 
 func runRandomUpgrades(t *testing.T, hasByzantineValidator bool) {
+	for _, format := range []chain.Format{chain.Format1, chain.Format2} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { runUpgradeSeeds(t, format, hasByzantineValidator) })
+	}
+}
+
+func runUpgradeSeeds(t *testing.T, format chain.Format, hasByzantineValidator bool) {
 	changedCount, pendingCount := 0, 0
 	for seed := range *upgradeSeedCount {
 		if hasByzantineValidator {
@@ -167,7 +173,7 @@ func runRandomUpgrades(t *testing.T, hasByzantineValidator bool) {
 			count := 4 + random.IntN(4)
 			u := &upgradeRun{precommits: make(map[chain.Vote]chain.Bitmap), backups: make(map[chain.ValidatorID]*vfs.Memory)}
 			u.testNetwork = startNetwork(t, count, func(n *testNetwork) {
-				n.random, n.genesis.Format, n.genesis.Parameters.CollectorCount = random, chain.Format2, random.IntN(3)
+				n.random, n.genesis.Format, n.genesis.Parameters.CollectorCount = random, format, random.IntN(3)
 				n.genesis.Parameters.SnapshotBlocks = 2 + random.Uint64N(4)
 			})
 			u.addNode().start()
@@ -183,7 +189,9 @@ func runRandomUpgrades(t *testing.T, hasByzantineValidator bool) {
 				u.makeByzantine(slices.Collect(u.hasLostDisk.All())[0])
 			}
 			for range 1 + random.IntN(6) {
-				u.submitPayments(4, 2)
+				if format > chain.Format1 { // A builder of today writes sections, which format 1 does not have.
+					u.submitPayments(4, 2)
+				}
 				if random.IntN(2) == 0 {
 					u.submitChange()
 				}
@@ -228,12 +236,19 @@ func runRandomUpgrades(t *testing.T, hasByzantineValidator bool) {
 			}
 			u.runFor(2 * slotLength)
 			u.requireCertifiedBlocks()
+			if format == chain.Format1 {
+				u.nodes[0].Submit(u.now, [][]byte{u.signPayment(0, 2)})
+				u.runFor(6 * slotLength)
+				if account, _ := u.nodes[0].store.state.GetAccount(0); account.Sent.Count != 1 {
+					t.Fatalf("account 0 has sent %d transactions after the upgrade, expected 1", account.Sent.Count)
+				}
+			}
 			if u.nodes[0].store.roster.FormatHeight > upgradeHeight+2 {
 				pendingCount++
 			}
 		})
 	}
-	t.Logf("%d seeds changed the roster in format 2, and %d decided an unsaved block of it", changedCount, pendingCount)
+	t.Logf("%d seeds changed the roster in the old format, and %d decided an unsaved block of it", changedCount, pendingCount)
 	if min(changedCount, pendingCount) == 0 {
 		t.Error("the seeds miss one of those cases")
 	}
