@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,4 +54,66 @@ func TestSnapshotOfAHeldCandidateKeepsTheBlock(t *testing.T) {
 	n.nodes[committerID].stop()
 	n.filter, n.deliveries = nil, nil
 	n.requireResumed()
+}
+
+// In each seed only validator 0 commits block 2, while random others receive nothing. It votes at height 3 and gets
+// an empty or old disk, and others get empty ones. The restart then runs under changing partitions and power
+// losses, and half of the seeds withhold the certificates of the locks meanwhile.
+func TestRandomRestartsBelowAWitnessKeepTheLostBlock(t *testing.T) {
+	for seed := range *restartSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 2))
+			count := 4 + random.IntN(4)
+			n := startNetwork(t, count, func(n *testNetwork) { n.random, n.genesis.Parameters.CollectorCount = random, 0 })
+			n.runLoadedBlocks(1)
+			committer, disk := n.nodes[0], vfs.NewMemory()
+			if seed%2 == 0 {
+				disk = committer.fs.Clone()
+			}
+			absentIDs := random.Perm(count - 1)[:random.IntN((count-1)/3+1)]
+			n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
+				isOmitted := message.GetKind() == protocol.KindChunk || slices.Contains(absentIDs, int(to)-1)
+				return to == committer.id || !isOmitted && dropPrecommits(message)
+			}
+			n.runUntil(time.Hour, "a vote at height 3", func() bool { return committer.highestVoteHeight == 3 })
+			n.runFor(slotLength)
+			n.deliveries = nil
+			committer.restartWith(disk)
+			n.runFor(time.Second)
+			lostNodes := []*testNode{committer}
+			for _, index := range random.Perm(count - 1)[:random.IntN(count-(count+2)/3)] {
+				lostNodes = append(lostNodes, n.nodes[index+1])
+				n.nodes[index+1].restartWith(vfs.NewMemory())
+			}
+			for step := 0; !committer.guard.maySign(); step++ {
+				if step == 60 {
+					t.Fatalf("validator 0 has not recovered: %+v", committer.GetStatus())
+				}
+				n.filter = nil
+				if step < 12 {
+					isolatedID := chain.ValidatorID(random.IntN(count))
+					n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+						if status, isStatus := message.(*protocol.Status); isStatus && seed%4 < 2 {
+							status.Certificates = nil
+						}
+						return from != isolatedID && to != isolatedID && random.IntN(10) > 0
+					}
+					node := n.nodes[random.IntN(count)]
+					node.restartWith(node.fs)
+				}
+				// A stale approver may contradict its lost votes.
+				maps.DeleteFunc(n.votes, func(slot voteSlot, _ chain.Hash) bool {
+					return slices.Contains(lostNodes, n.nodes[slot.signer])
+				})
+				n.runFor(2 * time.Second)
+				for _, node := range n.nodes {
+					_ = node.ApproveRestart(n.now, node.getHeight()+1) // The operator repeats it after a refusal.
+				}
+				n.runFor(2 * slotLength)
+			}
+			if committer.getHeight() < 3 {
+				t.Fatalf("validator 0 is trusted at height %d, below its lost vote", committer.getHeight())
+			}
+		})
+	}
 }
