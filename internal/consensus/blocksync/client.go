@@ -174,10 +174,12 @@ func (c *Client) listNextBlocks() (needed []protocol.ObjectID) {
 		c.overtakenAt = c.config.GetTime()
 	}
 	id := protocol.ObjectID{Kind: protocol.ObjectBlock, Number: next}
-	switch isRunning, isDecided := c.findDownload(id) != nil, c.host.IsDecided(); {
-	case isRunning && isDecided:
+	running, isDecided := c.findDownload(id), c.host.IsDecided()
+	switch {
+	case running != nil && isDecided && running.failureCount == 0:
+		// After a failure the candidate is fetched too, since the peers that claim the block may all be faulty.
 		return []protocol.ObjectID{id}
-	case isRunning || !isDecided && c.host.IsDownloadDue(c.overtakenAt):
+	case running != nil || !isDecided && c.host.IsDownloadDue(c.overtakenAt):
 		return append(needed, id)
 	}
 	return needed

@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	maxRequestsPerSource   = 6
 	// chunkTimeout grows by retryDelay with each failed attempt, up to maxChunkTimeout.
 	chunkTimeout, maxChunkTimeout = 2 * time.Second, 6 * time.Second
+	// nextBlockTimeout bounds the first attempt at the next block, since its sources can agree on a false size.
+	nextBlockTimeout = 20 * time.Second
 	// The first source is abandoned once maxDisagreements peers, or a third of the stake, report another size.
 	maxDisagreements = 3
 
@@ -35,9 +38,10 @@ type download struct {
 	retryAt      time.Time
 	// exhaustedCount counts the attempts that ended because no peer was left to ask.
 	exhaustedCount int
-	// singleSourceTimeout is non-zero if attempts use one peer, and bounds each of them.
-	singleSourceTimeout time.Duration
-	rejected            chain.Bitmap // peers not to ask until all have been tried
+	isSingleSource bool
+	// attemptTimeout is 0 if there is none. It grows by half whenever it expires.
+	attemptTimeout time.Duration
+	rejected       chain.Bitmap // peers not to ask until all have been tried
 
 	attempt
 }
@@ -72,7 +76,7 @@ func (d *download) rejectSource(id chain.ValidatorID) {
 	d.rejected.Set(id)
 	d.sources = slices.DeleteFunc(d.sources, func(source chain.ValidatorID) bool { return source == id })
 	d.requests = slices.DeleteFunc(d.requests, func(request pendingRequest) bool { return request.source == id })
-	if d.singleSourceTimeout > 0 {
+	if d.isSingleSource {
 		d.attempt = attempt{}
 	}
 }
@@ -95,10 +99,7 @@ func (c *Client) requestChunks(d *download, limit int) {
 			d.rejectSource(request.source)
 		}
 	}
-	if d.singleSourceTimeout > 0 && len(d.sources) > 0 && c.config.IsDue(d.startedAt.Add(d.singleSourceTimeout)) {
-		d.singleSourceTimeout += d.singleSourceTimeout / 2
-		d.rejectSource(d.sources[0])
-	}
+	c.expireAttempt(d)
 	for index := 0; index < max(1, len(d.chunks)) && len(d.requests) < limit; index++ {
 		isRequested := slices.ContainsFunc(d.requests, func(request pendingRequest) bool { return request.index == index })
 		if isRequested || d.size > 0 && d.chunks[index] != nil {
@@ -125,10 +126,27 @@ func (c *Client) requestChunks(d *download, limit int) {
 	}
 }
 
+// expireAttempt abandons the sources of an attempt that has exceeded its timeout.
+func (c *Client) expireAttempt(d *download) {
+	if d.attemptTimeout == 0 && c.isNextBlock(d.id) {
+		d.attemptTimeout, d.startedAt = nextBlockTimeout, c.config.GetTime() // It may have waited for earlier blocks.
+	}
+	if d.attemptTimeout == 0 || len(d.sources) == 0 || !c.config.IsDue(d.startedAt.Add(d.attemptTimeout)) {
+		return
+	}
+	d.attemptTimeout += d.attemptTimeout / 2
+	if d.isSingleSource {
+		d.rejectSource(d.sources[0])
+	} else {
+		d.rejected = chain.Bitmap{} // It holds the peers that have contradicted the size.
+		d.restartAttempt()
+	}
+}
+
 // selectSource returns a new source while d has room for one, and then the source with the fewest pending requests.
 func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool) {
 	sourceLimit := maxSourceCount
-	if d.singleSourceTimeout > 0 {
+	if d.isSingleSource {
 		sourceLimit = 1
 	} else if d.id.Kind == protocol.ObjectSnapshot {
 		sourceLimit = maxSnapshotSourceCount
@@ -162,13 +180,21 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 	return source, found
 }
 
-// drawPeer returns a uniformly random member of candidates other than this validator.
+// drawPeer draws one of candidates other than this validator by stake, since most members can be faulty.
 func (c *Client) drawPeer(candidates chain.Bitmap) (id chain.ValidatorID, found bool) {
-	ids := slices.DeleteFunc(slices.Collect(candidates.All()), func(id chain.ValidatorID) bool { return id == c.self })
-	if len(ids) == 0 {
-		return 0, false
+	candidates.Clear(c.self)
+	var totalWeight uint64
+	for candidate := range candidates.All() {
+		weight := uint64(1) // A peer may be a member of a later roster.
+		if c.roster.Has(candidate) {
+			weight = c.roster.Members[candidate].Stake
+		}
+		totalWeight += weight
+		if c.config.Random.Uint64N(totalWeight) < weight {
+			id = candidate
+		}
 	}
-	return ids[c.config.Random.IntN(len(ids))], true
+	return id, totalWeight > 0
 }
 
 // HandleChunk records a peer's answer to a request. Call Poll afterwards.
@@ -229,7 +255,8 @@ func (c *Client) rejectContent(d *download) {
 		c.penalizePeer(d, d.primary)
 	} else {
 		c.config.CountDrop("false sync data")
-		d.singleSourceTimeout = 2*chunkTimeout + maxSnapshotSourceCount*c.config.GetTime().Sub(d.startedAt)
+		timeout := 2*chunkTimeout + maxSnapshotSourceCount*c.config.GetTime().Sub(d.startedAt)
+		d.isSingleSource, d.attemptTimeout = true, min(timeout, cmp.Or(d.attemptTimeout, timeout))
 	}
 	d.restartAttempt()
 }
