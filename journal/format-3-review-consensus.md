@@ -50,7 +50,7 @@ median is honest.
 **The share of proposals.** Round 0 alone gives each live member its share, so faulty members get at most their own plus that of
 the live members that are silent or decline. The bound is not twice their share, as the first pass thought, because turns pass along
 a run of silent members: one member of 240 got 5.6 times its share beside 8 chosen ones, and 40 times beside 79
-(`TestSilentProposersGiveAwayOnlyTheirOwnTurns`). The rule stays. Faulty members cannot choose who is slow, and whoever can silence
+(`TestSilentProposersGiveAwayOnlyTheirOwnTurns`). The rule stayed until the fifth pass. Faulty members cannot choose who is slow, and whoever can silence
 chosen members can do so under any public order. Independent draws would let a dead proposer have consecutive rounds.
 
 **Upgrades.** `TestRandomUpgradesKeepEveryCertifiedBlock` certifies blocks and roster changes in format 2, and upgrades at a random
@@ -110,13 +110,59 @@ node's inbox, again with most members faulty and almost no stake among them. Tim
 | An oversized hand-off kept its first bytes, which are the lowest accounts'. Shown on the collector alone: in the test network, jitter reorders the fragments, and the payment executed. | `mempool.TestOversizedHandoffSharesItsLimitAmongAccounts` | Accounts get equal bytes. |
 | Twenty peers could fill the inbox, which then dropped every other peer's messages. | `node.TestFloodFromManyPeersLeavesRoomForOthers` | Each peer has a reserve. |
 
-**Open.** At the same 31 kB/s, a backlog of 1.16 MB still takes 18 minutes to give a block: the repair outlasts the rounds, whose timeouts
+**Fixed in the fifth pass.** At the same 31 kB/s, a backlog of 1.16 MB still took 18 minutes to give a block: the repair outlasts the rounds, whose timeouts
 grow by only 0.5 s each. The cause is that a source gives *each member* its whole uplink for repairs and candidate chunks. Under
 contention it should divide the uplink by stake. With the requests played, by 20 of 24 members at 20 Mbit/s, two blocks took 29 and 21 s.
-From the code: in a late round, a holder that is no exit still has only a head start of 40 ms.
 
 Suspicions that did not hold, from the code alone:
 
 - A faulty proposer makes honest validators ignore each other: no plan makes an honest hand-off, report or action invalid.
 - Less than a third moves a supported clock offset beyond the honest ones: each third includes an honest claim.
 - An exit votes before its signature checks when its parts change: the executed parts are reset, and a block is returned last.
+
+## Fifth pass
+
+A fifth language model read every non-test file of both packages at commit b6cb523. It found no fork. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Stall.** A download drew its sources by count, and had no timeout while they agreed. 20 of 24 members with 0.05% of the stake claimed that a block had 100 MiB and sent it slowly, to a validator that the quorum needed. Six seeds took 95 s, 10 minutes twice, and over 20 minutes three times, against 0.4 s. | `TestFalseSizeOfManySourcesDoesNotDelayTheNextBlock`, `TestSourcesThatAgreeOnAFalseSizeAreAbandoned` | Sources are drawn by stake. An attempt at the next block has a timeout, for the case that only faulty sources were drawn. After a failure the candidate is fetched too, since its holders include a third that is honest. |
+| **Stall,** known. With the requests of 80 of 84 members played, through uplinks that serve their peers in turn, a block of 0.6 MB did not commit in 20 minutes (48 rounds). | `TestRequestsOfLittleStakeDoNotTakeTheUplinkFromRepairs` | A fair queue, below. The block commits in round 0, about 7 s into its slot, with or without the flood (four seeds each). |
+| **Proposer share,** known: 5.6 and 40 times. | `TestSilentProposersGiveAwayOnlyTheirOwnTurns` | One sequence of draws for each height, without replacement: 1.06 and 1.45 times, against an expected 1.03 and 1.49. |
+
+**The fair queue.** Repairs and chunks wait in `blocksync`, which sends at 75% of the uplink, so that the mesh's queues stay short.
+
+| option | result |
+|---|---|
+| Self-clocked fair queueing, with one chunk as the estimate of a request | The flood took 16 s, but the control took 32 s and lost a round in all four seeds. The 80 small members fell due together, and their repairs of 290 kB each preceded a large member's next request. |
+| WF2Q+, with the largest response as the estimate | 15.6 s in all eight runs, of which 8.4 s precede the slot. Chosen. |
+| Weights by stake alone | Not run. A faulty member with much stake would starve a small honest one that is catching up, so the weight adds the mean stake. |
+
+**The order of proposers.** Round 0 is unchanged, and no block's validity depends on the order, so old formats replay. A seed from the
+parent's hash could be ground. So could a separate seed for each round: a proposer chooses among the liveness reports, and would get one
+outcome with a silent member live and another with it excluded. One sequence gives the same proposer either way
+(`TestLivenessOfSilentMembersDoesNotSelectTheProposer`). `TestProposerSelectionFollowsStakeAndLiveSet` now expects the fourth round of four
+members to go to the one that has had none.
+
+**Restart rounds below a witness.** Peers can always withhold a witness, so every vote that commit 2563205 permits was possible before it.
+`TestRandomRestartsBelowAWitnessKeepTheLostBlock` passes 600 seeds. In 57 of the first 100 an approver was below its witness. My first
+version also passed without the rule of the intact third, because every validator learnt the lock; the present one forks in 4 of 100 seeds without it.
+
+**Format 1.** Both tests of random upgrades now also start from format 1: 500 seeds of each pass, of which 341 changed the roster in
+format 1 and 183 decided an unsaved block of it. Those blocks hold no payments, since today's builders cannot write that format's bodies.
+`TestUpgradeKeepsAFormat1BlockThatNobodySaved` has payments, in one schedule. 2,000 simulator seeds pass after all changes.
+
+Suspicions that did not hold, from the code alone:
+
+- A snapshot's certificate commits a candidate that was not saved: the header is verified, and its hash selects the candidate.
+- A format 1 transition with a later proof gives the guard a wrong signing roster: its signers must be a quorum of both rosters.
+- Valid format 1 parameters make the restart block invalid: the two releases' rules differ only in the times that it rescales.
+
+## Open
+
+All from the code alone.
+
+- In a late round, a holder that is no exit has a head start of only 40 ms.
+- A download of an old block has no timeout while its sources agree on a false size. That delays only the backfill.
+- A faulty source that is drawn for the next block's single-source attempt delays it by up to 20 s, and by half more each time.
+- The order of proposers is public, so an attacker who silences other members at each height is not bounded.
