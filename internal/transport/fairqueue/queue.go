@@ -27,6 +27,8 @@ type Queue[V any] struct {
 	byHost   map[netip.Addr]*hostQueue
 	bySource map[netip.AddrPort][]V
 	count    int
+	// largestCount is at least the count of every host.
+	largestCount int
 }
 
 type hostQueue struct {
@@ -44,7 +46,8 @@ func (q *Queue[V]) CountHosts() int { return len(q.hosts) }
 // CountValues returns the number of values of source.
 func (q *Queue[V]) CountValues(source netip.AddrPort) int { return len(q.bySource[source]) }
 
-// Push adds value. If the queue then holds more than capacity values, it returns the result of Evict.
+// Push adds value. If the queue then holds more than capacity values, it evicts one of a host that has the most,
+// or one less.
 func (q *Queue[V]) Push(source netip.AddrPort, value V, capacity int) (evicted V, isEvicted bool) {
 	if q.byHost == nil {
 		q.byHost, q.bySource = make(map[netip.Addr]*hostQueue), make(map[netip.AddrPort][]V)
@@ -61,8 +64,13 @@ func (q *Queue[V]) Push(source netip.AddrPort, value V, capacity int) (evicted V
 	q.bySource[source] = append(q.bySource[source], value)
 	queue.count++
 	q.count++
+	q.largestCount = max(q.largestCount, queue.count)
 	if q.count <= capacity {
 		return evicted, false
+	}
+	// This spares a flood the search of Evict, which then runs only to reduce a difference.
+	if queue.count > 1 && queue.count >= q.largestCount-1 {
+		return q.removeNext(queue), true
 	}
 	return q.Evict(), true
 }
@@ -82,7 +90,9 @@ func (q *Queue[V]) Pop() (next V, found bool) {
 
 // Evict removes the next value of the host that has the most. The queue is not empty.
 func (q *Queue[V]) Evict() V {
-	return q.removeNext(slices.MaxFunc(q.hosts, func(a, b *hostQueue) int { return a.count - b.count }))
+	largest := slices.MaxFunc(q.hosts, func(a, b *hostQueue) int { return a.count - b.count })
+	q.largestCount = largest.count
+	return q.removeNext(largest)
 }
 
 // Remove removes the first value of source for which matches is true, if there is one.
