@@ -385,6 +385,37 @@ func TestOneOfThreeRunningCopiesConfirmsAPayment(t *testing.T) {
 	}
 }
 
+// Copies move to different entries. If there are too few, they get turns of 8 slots in the order of their waiting times,
+// which a copy that arrives from another entry can shorten.
+func TestEveryRunningCopyGetsReplies(t *testing.T) {
+	const copyCount, periodSlots = 4, 6 * 8
+	for entryCount, minReplyCount := range map[int]uint64{1: 6, 2: 3, 5: periodSlots / 2} {
+		t.Run(fmt.Sprint(entryCount, " entries"), func(t *testing.T) {
+			runNetwork(t, entryCount, nil, func(n *testNetwork) {
+				phones := []*testPhone{n.connectPhone(0, lossless)}
+				for range copyCount - 1 {
+					next := n.newPhone(0, lossless)
+					next.config.Credentials = phones[0].config.Credentials
+					phones = append(phones, next.restoreOnline(phones[0].copyStore()))
+				}
+				for range 3 {
+					var replyCounts []uint64
+					for _, phone := range phones {
+						replyCounts = append(replyCounts, phone.GetHealth().Usage.RepliesReceived)
+					}
+					time.Sleep(periodSlots * slotLength)
+					for index, phone := range phones {
+						count := phone.GetHealth().Usage.RepliesReceived - replyCounts[index]
+						if count < minReplyCount {
+							n.t.Errorf("copy %d got %d replies in %d slots, expected %d", index, count, periodSlots, minReplyCount)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestOrderIsHeldOnceTheLedgerMayHaveDroppedItsRecord(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)

@@ -1,46 +1,66 @@
 package connection
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Copies of a wallet share a device token, and an entry keeps one session per token. Running copies would take it
-// from each other in every slot, before any gets a reply. So a phone whose sessions with one entry keep ending early
-// waits a random time before its next handshake, as in Ethernet's backoff. No step depends on a packet's contents.
+// from each other in every slot, before any gets a reply. So a phone whose session keeps being replaced avoids that
+// entry. If it has no other, it reconnects only at the start of a turn. Turns follow network time, so the copy that
+// connects last keeps the session for a whole one, and that is the copy that has waited longest. No step depends on a
+// packet's contents. See journal/format-3-review-transport.md.
 const (
-	// shortSessionSlots is less than a session needs to be sure of one reply.
-	shortSessionSlots  = 2
+	turnSlots          = 8
 	minContentionCount = 3
-	maxBackoffSlots    = 8
+	// A session that outlasts uncontendedSlots has passed the start of a turn without being replaced.
+	uncontendedSlots = turnSlots * 3 / 2
+	// The handshakes of a turn take one slot, in handshakeStepCount steps by the number of turns that a copy has missed.
+	handshakeStepCount = 8
 )
 
 type contentionState struct {
 	adoptedAt time.Time
-	// shortSessionCount counts the consecutive sessions with the current entry that fell silent early.
-	shortSessionCount int
+	// replacementCount counts the consecutive sessions that the current entry has dropped while it was reachable.
+	replacementCount int
+	// missedTurnCount counts the consecutive turns of which this copy had less than half.
+	missedTurnCount int
 }
 
-// drawContentionDelay is called when the current session has fallen silent. It returns the delay of the first
-// handshake.
-func (c *Connection) drawContentionDelay(now time.Time) time.Duration {
+// resolveContention is called when the current session has fallen silent. It returns the delay of the first handshake.
+func (c *Connection) resolveContention(now time.Time) time.Duration {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
-	// A copy that has had its turn must wait too, or it would take the session back before the next gets a reply.
-	longestSessionSlots := time.Duration(shortSessionSlots)
-	if state.shortSessionCount >= minContentionCount {
-		longestSessionSlots += maxBackoffSlots * 3 / 2
+	turnDuration, sessionDuration := turnSlots*interval, now.Sub(state.adoptedAt)
+	if sessionDuration > uncontendedSlots*interval {
+		state.replacementCount = 0
 	}
-	if now.Sub(state.adoptedAt) > longestSessionSlots*interval {
-		state.shortSessionCount = 0
-	}
-	if state.shortSessionCount < minContentionCount {
+	if state.replacementCount < minContentionCount {
+		state.missedTurnCount = 0
 		return 0
 	}
-	return c.drawJitter(maxBackoffSlots * interval)
+	if !slices.Contains(state.avoided, state.current.entry) {
+		c.avoidCurrentEntry(now)
+		if !c.isCurrentEntry(state.ranking[0]) {
+			return 0
+		}
+	}
+	state.missedTurnCount++
+	if sessionDuration > turnDuration/2 {
+		state.missedTurnCount = 0
+	}
+	turnOffset := (state.current.ToNetworkTime(now).Sub(c.genesis.Time)%turnDuration + turnDuration) % turnDuration
+	step := interval / handshakeStepCount
+	stepIndex := time.Duration(min(state.missedTurnCount, handshakeStepCount-1))
+	return turnDuration - turnOffset + stepIndex*step + time.Duration(state.random.Int64N(int64(step/2)))
 }
 
-// countShortSession precedes the replacement of the current session by adopted.
-func (s *entrySelector) countShortSession(now time.Time, adopted *session) {
-	s.shortSessionCount++
-	if s.mode != searchBackups || s.current == nil || s.current.linkKey != adopted.linkKey {
-		s.shortSessionCount = 0
+// countReplacement precedes the replacement of the current session by adopted. An entry that ignores a session and
+// answers a handshake at once has dropped that session. After an outage of the link, the answer takes more rounds.
+func (s *entrySelector) countReplacement(now time.Time, adopted *session) {
+	s.replacementCount++
+	isSameEntry := s.current != nil && s.current.linkKey == adopted.linkKey
+	if s.mode != searchBackups || !isSameEntry || s.searchRound > promptRoundCount {
+		s.replacementCount = 0
 	}
 	s.adoptedAt = now
 }

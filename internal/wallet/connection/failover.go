@@ -231,7 +231,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
 		state.searchAt = gridtimer.Latest(state.searchAt, c.startIsolatedRescue(now))
 	case searchBackups:
-		state.searchAt = now.Add(c.drawContentionDelay(now))
+		state.searchAt = now.Add(c.resolveContention(now))
 	case searchFallback:
 	}
 }
@@ -297,7 +297,7 @@ func (c *Connection) confirmSession(now time.Time) {
 func (c *Connection) replaceSession(now time.Time, adopted *session) {
 	state := &c.entries
 	c.closePrevious()
-	state.countShortSession(now, adopted)
+	state.countReplacement(now, adopted)
 	if old := state.current; old != nil && old.linkKey != adopted.linkKey {
 		state.previous, state.previousUntil = old, now.Add(c.genesis.Parameters.BlockInterval)
 		c.usage.EntryChanges++
