@@ -1,0 +1,79 @@
+# Review of the transport
+
+## Method
+
+A language model read every non-test file of `internal/transport`, and listed each shared queue, budget and limiter with the sender that can use
+it. A finding is a failing in-process test with a passing control. Times are simulated. The four earlier passes are in
+[format-3-review-mix.md](format-3-review-mix.md); this one settles the transport's items that they left untested.
+
+## Findings
+
+| finding | class | test | fix |
+|---|---|---|---|
+| A ping of 55 B with an old counter caused an acknowledgement of 300 B, on every tick and ahead of votes. With 40 peers at 110 kbit/s each, no vote left while that lasted. By arithmetic, 79 of 240 validators could do it to over a third of the others. | blocking | `TestFaultyPeersCannotFillTheUplinkWithAcknowledgements` | A byte budget for each peer |
+| A peer that repeated its handshake and reported each size probe as lost got 425 kbit/s of probes, ahead of shards. By arithmetic, 45 such peers fill an uplink. | blocking | `TestFaultyPeerCannotFillTheUplinkWithSizeProbes` | 32 at once and one a second |
+| A fragment of 13 B allocated its whole message, 262 kB, under the mesh's mutex. So 1 Mbit/s from one peer caused 2.4 GB/s of allocation. | blocking | `TestFragmentsCostMemoryInProportionToTheirSize` | A message is assembled when it is complete. |
+| One peer's initiations, any catch-up, or one host's status requests took the lowest class: 0 of 20 responses left, and an API stream got 28 kB/s. | minor | `TestOneSenderCannotTakeTheLowestClass` | Equal shares, and `fairqueue` |
+| One host took the tunnel's accept rate. At 250 connections a second it also evicted every handshake that took over 4 s. Phones without UDP could not connect while that lasted. | blocking | `TestConnectionsOfOneHostDoNotExcludeOtherHosts` | `fairqueue` |
+| One host's new connections evicted 2,155 of 3,751 phones in one slot. | minor | `TestNewConnectionsOfOneHostEvictNoSession` | `fairqueue` |
+| Four hosts filled the request queue: 0 of 20 status requests were answered. | minor | `TestFloodOfAFewHostsDoesNotRefuseOtherRequests` | `fairqueue` |
+| WebSocket pongs bypassed the egress scheduler. | minor | `TestWebSocketPingsAreNotAnswered` | No pongs, and one HTTP response for each connection |
+| One peer hid a closed port for the whole hour of the test. | minor | `TestLessThanAThirdDoesNotDecideWhetherAPortIsClosed` | Both results need a third of the stake. |
+
+The third pass had dismissed acknowledgements, as "at most one for each peer and tick", and the second size probes. Both asked what *one* peer can
+do. The question that found them was what a third of the peers can do, for each bit that they send.
+
+Most earlier fixes gave excess traffic the lowest priority, which only moved the contention there. And a limit for each host leaves a total that a few
+hosts fill. `fairqueue` has no such limit: hosts take turns, and a full queue evicts from the host that holds the most. Its first version searched for that host
+on every push, which a flood from 1,000 forged addresses would have paid for; a host that is about the largest now evicts its own value.
+
+A fixed rate of acknowledgements would slow honest transfers, which need 125 a second. Credit for received bytes allows those, and keeps the total
+under an eighth of the downlink. Assembling a message late costs one more copy of each fragment; that was not measured.
+
+## Shared resources
+
+| resource | who can use it | bound on one sender |
+|---|---|---|
+| Request queue, lowest egress class, the tunnel's three sets of connections | Any host | `fairqueue` |
+| Handshake responses, acknowledgements to phones, frames | A token | Its own rates |
+| Pending handshakes, sessions | A token | 2,000 a second for 30 s; one session |
+| The mesh's handshakes, acknowledgements, size probes and port probes | A peer | Its own rates |
+| Budgets of initiations, reconnections and timeouts | A peer | Its own backoff, random retries, and a reserved share of timeouts |
+| Streams, reassembly, heartbeat answers, condition changes | A peer | Its own limits |
+| Onions that await their departure | A peer or a token | The mixer's quotas |
+
+## Running copies of a wallet
+
+Copies share a token, and an entry keeps one session for each. After three short sessions a copy waited 4 to 8 slots at random. But a copy
+whose sessions lasted over two slots never began to count, so it took the session straight back from each of the others, which waited.
+
+| option | result |
+|---|---|
+| Several sessions for a token, on paper | Any limit can be exceeded, and each session costs the entry a frame in every slot. |
+| A longer backoff, on paper | Still random, and an entry that ends sessions keeps a phone offline for longer. |
+| Fixed turns of 8 slots, and sessions of up to 12 slots count | Bounded, but an entry that ended a session every 3 slots kept its phone beyond the 84 slots of `TestEntryCannotKeepAPhoneByEndingItsSessions` in one of two runs. |
+| **The same, but the phone first avoids that entry** | Chosen. Copies end at different entries, and turns remain for networks with too few. |
+
+| time to confirm a payment, with one entry | runs | p50 | p90 | longest |
+|---|---|---|---|---|
+| 3 copies, before | 120 | 13 s | 149 s | 423 s; 30 minutes in an earlier series |
+| 3 copies, after | 414 | 35 s | 189 s | 189 s |
+| 6 copies, before | 120 | 83 s | 458 s | 1,263 s |
+| 6 copies, after | 412 | 193 s | 423 s | 433 s |
+
+The median rose, probably because the test's payer is the newest copy, which the old rule favoured. A session counts only if the next handshake is answered
+within two rounds, so a phone with poor coverage is not taken for a copy. A copy that moves leaves its entry's group, like a phone whose probes are lost.
+
+## Suspicions that did not hold, by reading
+
+- No frame or shard can index outside its message, and a restart or a new session repeats no nonce.
+- A faulty peer's height, block age or clock cannot move a median outside the honest range.
+- A phone that reports a tiny round trip gets at most 16 copies of a frame, at growing intervals.
+
+## Open, not tested
+
+- While 1,024 hosts, real or forged, have requests waiting, status requests and lookups are refused. Initiations pass with a cookie.
+- The tunnel's TLS handshakes bypass the egress scheduler, at up to about 2 Mbit/s.
+- Within a class the mesh sends the oldest message first, so one peer's 4 MB of catch-up delays another's by up to 1.7 s.
+- A faulty peer that fills the filter of recent initiations, and also replays an honest peer's, can displace the answers to that peer.
+- If all three sampled peers are faulty, a closed port is found one minute later.
