@@ -136,11 +136,12 @@ func (s *Scheduler) Schedule(now, deadline time.Time) { s.timer.Schedule(now, de
 func (s *Scheduler) SendDatagram(class Class, datagram udp.Datagram) {
 	now := time.Now()
 	s.mutex.Lock()
-	if class == ClassSync {
+	switch {
+	case class == ClassSync:
 		s.queueSync(datagram, now.Add(maxDirectQueueDelay))
-	} else if class >= ClassCount || s.queues[class].byteCount+datagram.WireSize() > maxDirectQueueBytes {
+	case class >= ClassCount || s.queues[class].byteCount+datagram.WireSize() > maxDirectQueueBytes:
 		s.refusedCount++
-	} else {
+	default:
 		queue := &s.queues[class]
 		queue.datagrams = append(queue.datagrams, directDatagram{datagram, now.Add(maxDirectQueueDelay)})
 		queue.byteCount += datagram.WireSize()
