@@ -165,9 +165,11 @@ func (w *wallet) removeCarried(removed *carriedCode) {
 
 // finishCarried records an outcome that the reply to packet proved, and prunes the oldest other final code.
 func (w *wallet) finishCarried(packet uint64, header certifiedHeader, code *carriedCode, status Status) {
-	if len(w.carrier.codes)-w.carrier.countOpen() >= w.config.HistoryLimit {
-		oldest := slices.IndexFunc(w.carrier.codes, func(code *carriedCode) bool { return !code.isOpen() })
-		w.removeCarried(w.carrier.codes[oldest])
+	prunable := slices.DeleteFunc(slices.Clone(w.carrier.codes), func(other *carriedCode) bool {
+		return other.isOpen() || w.config.KeepSaleCodes && other.SaleID != ""
+	})
+	if len(prunable) >= w.config.HistoryLimit {
+		w.removeCarried(prunable[0])
 	}
 	code.Status, code.Time = status, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
 	code.ProofHeight = header.proof.Header.Height

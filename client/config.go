@@ -59,6 +59,10 @@ type Config struct {
 	// HistoryLimit bounds the final payments, the incoming payments and the final carried codes kept in Store.
 	// Zero selects DefaultHistoryLimit.
 	HistoryLimit int
+	// KeepSaleCodes exempts the codes of CarryForSale from HistoryLimit, so that a stored sale never loses the record
+	// of its payment. It is off because only DiscardCarried then removes them. Turn it on if the caller stores its sales
+	// and discards the codes with them (journal/format-3-review-money.md).
+	KeepSaleCodes bool
 	// DiscardReceipts saves about 1.5 KB of storage per transaction in the history. It is off
 	// because ExportReceipts then has nothing to return; turn it on in load generators
 	// (journal/wallet-state.md).

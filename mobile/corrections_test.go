@@ -31,10 +31,15 @@ func TestCorrectedListAndFurtherBuyer(t *testing.T) {
 			return order
 		}
 		must(seller.Pay(buildList("first", 5)))
-		requireKind(t, getError(seller.Pay(buildList("second", 8))), "repeated_list")
-		correction := decodeJSON[client.Payment](seller.Pay(must(seller.NewCorrectionOrder(buildList("second", 8)))))
-		if len(correction.Rows) != 1 || correction.Rows[0].Amount != 3 {
-			t.Errorf("the correction has the rows %+v, expected one of 3", correction.Rows)
+		corrected := buildList("second", 8)
+		requireKind(t, getError(seller.Pay(corrected)), "repeated_list")
+		requireKind(t, getError(seller.PrepareCorrection(corrected, "first")), "undecided_rows")
+		must(0, corrected.AddRow(ledger.FormatAccount(3), 3))
+		correction := must(seller.PrepareCorrection(corrected, "first"))
+		rows := decodeJSON[client.Payment](seller.Pay(correction.GetOrder())).Rows
+		undecided := decodeJSON[[]client.Output](correction.ListUndecided())
+		if len(rows) != 1 || rows[0].Amount != 3 || len(undecided) != 1 || undecided[0].Amount != 8 {
+			t.Errorf("the correction has the rows %+v and omits %+v, expected one of 3 and one of 8", rows, undecided)
 		}
 	})
 }

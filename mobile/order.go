@@ -34,7 +34,7 @@ func (o *Order) SetPayout(name string) { o.order.Payout = name }
 // SetCarried selects whether Pay signs a code for another phone to carry, or sends the payment itself.
 func (o *Order) SetCarried(isCarried bool) { o.order.IsCarried = isCarried }
 
-// AllowRepeat lets Pay take a list although an earlier one has the same rows.
+// AllowRepeat lets Pay take a list although an earlier payment has paid some of its accounts.
 func (o *Order) AllowRepeat() { o.order.IsRepeat = true }
 
 // ParseAmount returns the minor units of an amount that a person typed, in any script.

@@ -8,7 +8,7 @@ import (
 )
 
 // Pay durably queues order and returns its client.Payment as JSON. A carried order needs no Start: the result's code
-// is for the seller to scan. A list with the rows of an earlier one fails with repeated_list.
+// is for the seller to scan. A list with an account that is already paid fails with repeated_list.
 func (w *Wallet) Pay(order *Order) (string, error) {
 	if order == nil {
 		return "", newArgumentError(wallet.KindInvalidArgument, "order is nil")

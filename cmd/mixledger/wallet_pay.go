@@ -141,9 +141,10 @@ func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
 // remedies names the flag or command that answers an error.
 var remedies = map[wallet.ErrorKind]string{
 	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass --repeat to pay a second time",
-	wallet.KindRepeatedList:    "pass --missing to pay-list to pay only what each row lacks, or --repeat to pay everyone again",
-	wallet.KindSaleClosed:      "pass it to mixledger wallet collect --further-buyer to take it",
-	wallet.KindWrongSale:       "mixledger wallet scan sends it if need be, and prints its status and receipt",
+	wallet.KindRepeatedList: "pass pay-list --corrects ID, with the payment that first paid this file, to pay only the other " +
+		"accounts, or --repeat to pay everyone again",
+	wallet.KindSaleClosed: "pass it to mixledger wallet collect --further-buyer to take it",
+	wallet.KindWrongSale:  "mixledger wallet scan sends it if need be, and prints its status and receipt",
 }
 
 func addRemedy(err error) error {
@@ -154,13 +155,13 @@ func addRemedy(err error) error {
 }
 
 type repeatFlag struct {
-	Repeat bool `xor:"repeat" help:"Pay although this wallet has paid the same rows."`
+	Repeat bool `xor:"repeat" help:"Pay although this wallet has paid the same accounts."`
 }
 
 type walletPayListCommand struct {
 	listFlags
-	Payout  string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
-	Missing bool   `xor:"repeat" help:"For a corrected file: pay only what each row still lacks."`
+	Payout   string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
+	Corrects string `xor:"repeat" placeholder:"ID" help:"The payment that first paid this file. Pay only the accounts that have got nothing."`
 	repeatFlag
 	paymentIDFlag
 	paymentFlags
@@ -179,18 +180,16 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	order := wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
-	order.HasRandomKey = c.ID == ""
-	if c.Missing {
-		reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPrepareCorrection, Order: order})
-		if err != nil {
-			return err
-		}
-		for _, row := range reply.Changed {
-			fmt.Fprintln(os.Stderr, reply.DescribeChangedRow(row))
-		}
-		order = reply.Order
+	order.HasRandomKey, order.Corrects = c.ID == "", c.Corrects
+	if c.Corrects == "" {
+		return c.payOrder(ctx, order)
 	}
-	return c.payOrder(ctx, order)
+	command := wallet.Command{Action: wallet.ActionPrepareCorrection, Order: order}
+	reply, err = wallet.SendCommand(ctx, c.Directory, command)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.payOrder(ctx, reply.Order), wallet.NewUndecidedError(reply.Undecided))
 }
 
 // paymentArguments belong to the commands that change one payment.

@@ -159,7 +159,7 @@ func TestWalletPaysAnIDAndAListOnce(t *testing.T) {
 
 	shell.writeFile("list.csv", fmt.Sprintf("Title\nAccount;Amount\n%s;5\n%s;7,50\n", shop, ledger.FormatAccount(2)))
 	shell.requireSuccess("pay-list list.csv --id market --wait 0", `header in row 2, accounts from column A "Account"`, "12.50 XTS to 2 accounts")
-	shell.requireRefusal("pay-list list.csv --wait 0", "same rows", "--repeat")
+	shell.requireRefusal("pay-list list.csv --wait 0", "already paid", "--repeat")
 	shell.requireSuccess("pay-list list.csv --repeat --id second --wait 0")
 	shell.requireSuccess("cancel second --wait 0", "Not cancelled yet")
 	shell.requireSuccess("status second", "Cancelling")
@@ -201,7 +201,7 @@ func TestWalletPaysAListOfOneRowOnce(t *testing.T) {
 	shell.startOfflineWallet("wallet", 0)
 	shell.writeFile("list.csv", "account,amount\n"+ledger.FormatAccount(1)+",5\n")
 	shell.requireSuccess("pay-list list.csv --wait 0", "Queued")
-	shell.requireRefusal("pay-list list.csv --wait 0", "same rows", "--repeat")
+	shell.requireRefusal("pay-list list.csv --wait 0", "already paid", "--repeat")
 	shell.requireSuccess("pay-list list.csv --repeat --wait 0", "Queued")
 }
 
@@ -229,18 +229,23 @@ func TestWalletPaysOnlyTheCorrectedRows(t *testing.T) {
 	shell := newWalletShell(t)
 	shell.startOfflineWallet("wallet", 0)
 	shell.writeFile("list.csv", formatList(nil))
-	shell.requireSuccess("pay-list list.csv --wait 0", "150.00 XTS to 30 accounts")
+	shell.requireSuccess("pay-list list.csv --id first --wait 0", "150.00 XTS to 30 accounts")
 
 	changedRows := map[int]string{7: ledger.FormatAccount(77) + ",5"}
 	shell.writeFile("list.csv", formatList(changedRows))
-	shell.requireRefusal("pay-list list.csv --wait 0", "29 of the 30 rows are already paid", "--missing")
-	shell.requireSuccess("pay-list list.csv --missing --wait 0", "5.00 XTS to "+ledger.FormatAccount(77))
-	shell.requireRefusal("pay-list list.csv --missing --wait 0", "every row is already paid")
+	shell.requireRefusal("pay-list list.csv --wait 0", "29 of the 30 accounts are already paid", "last by first", "--corrects")
+	shell.requireSuccess("pay-list list.csv --corrects first --wait 0", "5.00 XTS to "+ledger.FormatAccount(77))
+	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", "every row is already paid")
 
 	changedRows[0], changedRows[1] = ledger.FormatAccount(1)+",50", ledger.FormatAccount(2)+",4"
 	shell.writeFile("list.csv", formatList(changedRows))
-	shell.requireSuccess("pay-list list.csv --missing --wait 0", "45.00 XTS to "+ledger.FormatAccount(1), "1.00 XTS too much")
-	shell.requireRefusal("pay-list list.csv --missing --wait 0", "every row is already paid")
+	undecided := "separately: " + ledger.FormatAccount(1) + ", " + ledger.FormatAccount(2)
+	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", undecided)
+
+	changedRows[2] = ledger.FormatAccount(78) + ",6"
+	shell.writeFile("list.csv", formatList(changedRows))
+	shell.requireRefusal("pay-list list.csv --corrects firts --wait 0", "no first list firts")
+	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", "6.00 XTS to "+ledger.FormatAccount(78), undecided)
 }
 
 func TestWalletRepairsOrRefusesAWrappedRequest(t *testing.T) {

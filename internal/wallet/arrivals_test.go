@@ -232,8 +232,8 @@ func TestOldPaymentIsNotCalledNewWithoutAnEarlierProof(t *testing.T) {
 					return seller.Client.GetHealth().Connected
 				})
 				sale := must(seller.CreateSale(5))
-				n.Require(seller.updateSale(sale.ID, func(record *saleRecord) {
-					record.PhoneTime = record.PhoneTime.Add(c.phoneSkew)
+				n.Require(seller.updateState(func(state *localState) {
+					state.Sales[0].PhoneTime = state.Sales[0].PhoneTime.Add(c.phoneSkew)
 				}))
 				n.Require(seller.Client.Close())
 				n.Update(func() { faulty.PhoneClockSkew, faulty.IsPartitioned, honest.IsDead = 0, false, false })

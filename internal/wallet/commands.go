@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // Action is what a Command does.
@@ -54,11 +55,11 @@ type Reply struct {
 	Order   Order          `json:"order,omitzero"`
 	Scan    ScanResult     `json:"scan,omitzero"` // also holds the sale or the carried code of other actions
 	// IsRepeated marks the reply to ActionPay for a sale that was final before it.
-	IsRepeated bool          `json:"repeated,omitempty"`
-	Changed    []RepeatedRow `json:"changed,omitempty"` // of a correction
-	Text       string        `json:"text,omitempty"`
-	Code       string        `json:"code,omitempty"`
-	Receipts   [][]byte      `json:"receipts,omitempty"`
+	IsRepeated bool            `json:"repeated,omitempty"`
+	Undecided  []ledger.Output `json:"undecided,omitempty"` // of a correction
+	Text       string          `json:"text,omitempty"`
+	Code       string          `json:"code,omitempty"`
+	Receipts   [][]byte        `json:"receipts,omitempty"`
 }
 
 // SummarizePayment describes the reply's payment.
@@ -114,7 +115,7 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 	case ActionPrepareRetry:
 		reply.Order, err = s.PrepareRetry(command.Key, command.Text)
 	case ActionPrepareCorrection:
-		reply.Order, reply.Changed, err = s.PrepareCorrection(command.Order)
+		reply.Order, reply.Undecided, err = s.PrepareCorrection(command.Order)
 	case ActionExportReceipts:
 		reply.Receipts, err = s.Client.ExportReceipts(command.Key)
 	case ActionCreateSale:

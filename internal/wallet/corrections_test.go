@@ -28,9 +28,16 @@ func payUntilFinalOrHeld(n *inprocess.Network, session *Session, order Order) {
 	})
 }
 
-// payMissing does what pay-list --missing does, unless the wallet refuses.
+// prepareCorrection corrects the payment with the key "list".
+func prepareCorrection(session *Session, order Order) (Order, error) {
+	order.Corrects = "list"
+	correction, _, err := session.PrepareCorrection(order)
+	return correction, err
+}
+
+// payMissing does what pay-list --corrects list does, unless the wallet refuses.
 func payMissing(n *inprocess.Network, session *Session, order Order) {
-	if correction, _, err := session.PrepareCorrection(order); err == nil {
+	if correction, err := prepareCorrection(session, order); err == nil {
 		payUntilFinalOrHeld(n, session, correction)
 	}
 }
@@ -72,8 +79,10 @@ func TestCorrectionOfEveryAmountDoesNotPayTheRowsInFull(t *testing.T) {
 		payer, corrected := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("fix", 1, 2)
 		payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2))
 		corrected.Outputs[0].Amount, corrected.Outputs[1].Amount = 11, 11
-		_, _, err := payer.PrepareCorrection(corrected)
-		requireKind(t, err, KindNothingToRetry)
+		_, err := prepareCorrection(payer, corrected)
+		requireKind(t, err, KindUndecidedRows)
+		_, err = payer.Pay(corrected)
+		requireKind(t, err, KindRepeatedList)
 	})
 }
 
@@ -130,7 +139,7 @@ func TestAmendmentDoesNotPayARowThatACorrectionPaid(t *testing.T) {
 				late := must(payer.PrepareRetry("list", ""))
 				switch method {
 				case "prepared correction":
-					late, _, _ = payer.PrepareCorrection(list)
+					late = must(prepareCorrection(payer, list))
 					fallthrough
 				case "retry":
 					list.Outputs[1].Amount--
@@ -154,17 +163,17 @@ func TestCorrectionDoesNotRepeatOneThatLeftTheHistoryBeforeItsList(t *testing.T)
 	for _, unrelatedCount := range []int{0, 3} {
 		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-				config, list := n.GetPhoneConfig(0), buildListOrder("list", 1, 2)
+				config, list := n.GetPhoneConfig(0), buildListOrder("lost", 1, 2)
 				list.HasRandomKey = true
 				lost := openSession(t, config, false)
 				payUntilFinalOrHeld(n, lost, list)
 				requireNoError(t, lost.Client.Close())
 
-				config.Store, config.HistoryLimit, list.Key = new(client.MemoryStore), 3, "held"
+				config.Store, config.HistoryLimit, list.Key = new(client.MemoryStore), 3, "list"
 				payer := openSession(t, config, false)
 				payUntilFinalOrHeld(n, payer, list)
 				payAddedRow := func() {
-					correction, _, err := payer.PrepareCorrection(buildListOrder("fix", 1, 2, 3))
+					correction, err := prepareCorrection(payer, buildListOrder("fix", 1, 2, 3))
 					if err == nil { // The user knows that the other copy has not paid this row.
 						payUntilFinalOrHeld(n, payer, correction)
 						waitForOutcome(n, payer, must(payer.Client.ResolveHeld(correction.Key, true)).Key)
@@ -226,7 +235,7 @@ func TestCorrectionCountsARejectedRowThatWasPaidSeparately(t *testing.T) {
 				payUntilFinalOrHeld(n, payer, rest)
 				list.Key, list.Outputs[1].Amount = "fix", largeAmount+1
 				payMissing(n, payer, list)
-				const expected = 2*largeAmount - 11
+				const expected = 2*largeAmount - 10
 				if balance := n.QueryBalance(payer.Client.(*client.Client)); balance != expected {
 					t.Errorf("the balance is %d, expected %d", balance, expected)
 				}
@@ -253,6 +262,46 @@ func TestCorrectionCountsWhatFollowedAListThatPaidNothing(t *testing.T) {
 				list.Key = "fix"
 				payMissing(n, payer, list)
 				requireSpent(t, n, payer, 30)
+			})
+		})
+	}
+}
+
+// Most of a list is rejected and then paid as a second list, which outlasts the first in the history.
+func TestCorrectionDoesNotTakeTheRestOfAPrunedListForTheList(t *testing.T) {
+	for _, unrelatedCount := range []int{0, 2} {
+		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
+			inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+				config := n.GetPhoneConfig(0)
+				config.HistoryLimit = 3
+				payer := openSession(t, config, false)
+				n.ConfirmPayment(payer.Client.(*client.Client), "almost everything", 4, inprocess.OpeningBalance-10)
+				payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2, 3))
+				n.ConfirmPayment(n.OpenPhone(4), "funds", 0, inprocess.OpeningBalance-10)
+				payUntilFinalOrHeld(n, payer, buildListOrder("rest", 2, 3))
+				payUnrelated(n, payer, unrelatedCount)
+				payMissing(n, payer, buildListOrder("fix", 1, 2, 3))
+				requireSpent(t, n, payer, 30)
+			})
+		})
+	}
+}
+
+// The page keeps a prepared correction while an equal one is paid and leaves the history.
+func TestPreparedCorrectionDoesNotOutlastTheHistory(t *testing.T) {
+	for _, unrelatedCount := range []int{0, 3} {
+		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config := n.GetPhoneConfig(0)
+				config.HistoryLimit = 3
+				payer := openSession(t, config, false)
+				payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2))
+				late := must(prepareCorrection(payer, buildListOrder("fix", 1, 2, 3)))
+				payMissing(n, payer, buildListOrder("fix", 1, 2, 3, unknownAccount))
+				payUnrelated(n, payer, unrelatedCount)
+				if _, err := payer.Pay(late); err == nil {
+					t.Error("the wallet took the earlier correction, expected an error")
+				}
 			})
 		})
 	}

@@ -23,6 +23,7 @@ const (
 	KindOwnAccount      ErrorKind = "own_account"
 	KindRepeatedList    ErrorKind = "repeated_list"
 	KindRepeatedPayment ErrorKind = "repeated_payment"
+	KindUndecidedRows   ErrorKind = "undecided_rows"
 	KindNotConnected    ErrorKind = "not_connected"
 	KindWrongSale       ErrorKind = "wrong_sale"
 	KindTooManySales    ErrorKind = "too_many_sales"

@@ -38,13 +38,15 @@ type Order struct {
 	// HasRandomKey marks a key that the user did not choose. A single payment is then checked for a repeat too, and a
 	// list is held if another copy of the wallet may have paid it. Retries and corrections have it too.
 	HasRandomKey bool `json:"random_key,omitempty"`
-	// IsRepeat pays although an earlier payment has the same rows.
+	// IsRepeat pays although an earlier payment has paid the same accounts.
 	IsRepeat bool `json:"repeat,omitempty"`
-	// CheckedUntil is the key of the newest payment that the rows take into account. Only later ones can be repeated.
-	CheckedUntil string `json:"checked_until,omitempty"`
+	// Corrects is the key of the list that a retry or a correction continues.
+	Corrects string `json:"corrects,omitempty"`
 }
 
 func (o Order) isList() bool { return o.IsList || len(o.Outputs) != 1 }
+
+func (o Order) hasPayout() bool { return len(o.PayoutID) > 0 || strings.TrimSpace(o.Payout) != "" }
 
 // GetKey returns the key under which the order is paid.
 func (o Order) GetKey() string {
@@ -63,7 +65,7 @@ func (o Order) convert() client.Order {
 		order.PayoutID = client.DerivePayoutID(o.Payout)
 	}
 	// FindRepeat cannot read the rows of another copy's list. A payout pays no row twice.
-	order.HasRandomKey = o.HasRandomKey && o.isList() && !o.IsRepeat && len(order.PayoutID) == 0
+	order.HasRandomKey = o.HasRandomKey && o.isList() && !o.IsRepeat && !o.hasPayout()
 	return order
 }
 
@@ -179,19 +181,15 @@ func (s *Session) PrepareRetry(key, payoutName string) (Order, error) {
 		payoutName = s.GetOverview().GetPayoutName(payment)
 	}
 	order := Order{
-		Key: GetRetryKey(key), Outputs: listOutputs(unpaid), IsList: true, CheckedUntil: key,
+		Key: GetRetryKey(key), Outputs: listOutputs(unpaid), IsList: true, Corrects: key,
 		Payout: payoutName, PayoutID: payment.PayoutID,
 		HasRandomKey: true, // Another copy of the wallet may have paid the rows as a correction.
 	}
-	payoutID := order.convert().PayoutID
 	earlier, err := s.Client.GetPayment(order.Key)
-	switch {
-	case err == nil && !bytes.Equal(earlier.PayoutID, payoutID):
+	if err == nil && !bytes.Equal(earlier.PayoutID, order.convert().PayoutID) {
 		return Order{}, NewError(KindNothingToRetry, "error.already_retried", order.Key)
-	case err != nil && payment.HasPrunedSuccessor && len(payment.Rows) > 1 && len(payoutID) == 0:
-		return Order{}, errIncompleteHistory // That payment may have been a correction.
 	}
-	return order, nil
+	return order, s.checkHistory(order)
 }
 
 // Cancel asks to cancel a payment. If its outcome has arrived first, Cancel returns it unchanged.

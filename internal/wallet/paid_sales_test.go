@@ -38,6 +38,13 @@ func openSeller(t *testing.T, n *inprocess.Network, historyLimit int) *Session {
 	return seller
 }
 
+// pruneSales makes every finished sale leave the history.
+func pruneSales(seller *Session) {
+	for range maxFinishedSales + 2 {
+		must(seller.CloseSale(must(seller.CreateSale(1)).ID, ""))
+	}
+}
+
 func requireNoGoodsAreDue(t *testing.T, seller *Session, sale Sale) {
 	t.Helper()
 	notice := seller.GetOverview().DescribeSale(sale)
@@ -105,13 +112,15 @@ func TestPaymentOfASaleThatLeftTheHistoryPaysNoOther(t *testing.T) {
 		"accepted": acceptArrival,
 		"accepted and pruned": func(s shop, sale Sale) {
 			acceptArrival(s, sale)
-			for range maxFinishedSales + 2 {
-				must(s.seller.CloseSale(must(s.seller.CreateSale(1)).ID, ""))
-			}
+			pruneSales(s.seller)
 		},
 		"carried": func(s shop, sale Sale) { collectCode(s, sale) },
 		"carried and discarded": func(s shop, sale Sale) {
 			s.RequireNoError(s.seller.DiscardCarried(collectCode(s, sale).Carried.ID))
+		},
+		"carried and pruned with its sale": func(s shop, sale Sale) {
+			collectCode(s, sale)
+			pruneSales(s.seller)
 		},
 		"carried and pruned": func(s shop, sale Sale) {
 			collectCode(s, sale)
@@ -185,8 +194,8 @@ func TestPaymentOfASaleFromBeforeTheUpgradePaysNoOther(t *testing.T) {
 				waitForIncomingCount(n, seller, 1)
 				incoming := seller.Client.ListIncoming()[0]
 				if isUpgraded {
-					requireNoError(t, seller.updateSale(open.ID, func(record *saleRecord) {
-						*record = saleRecord{ID: record.ID, Amount: record.Amount, CreatedAt: record.CreatedAt}
+					requireNoError(t, seller.updateState(func(state *localState) {
+						state.Sales[0] = saleRecord{ID: open.ID, Amount: open.Amount, CreatedAt: open.CreatedAt}
 					}))
 				}
 				requireNoError(t, seller.Client.Close())
@@ -248,7 +257,7 @@ func TestPrunedCodeDoesNotPayItsSaleAgain(t *testing.T) {
 	}
 }
 
-// The paid code leaves the history while a further buyer's code is open, and the seller then discards that one.
+// The seller discards the paid code while a further buyer's code is open, and then that one.
 func TestPaidSaleDoesNotReopenAfterItsCodeIsPruned(t *testing.T) {
 	for _, isPaid := range []bool{false, true} {
 		t.Run(fmt.Sprint("paid ", isPaid), func(t *testing.T) {
@@ -259,7 +268,7 @@ func TestPaidSaleDoesNotReopenAfterItsCodeIsPruned(t *testing.T) {
 				if isPaid {
 					paid := collectAndWait(n, seller, sale, signSaleCode(buyer, sale).Code)
 					must(seller.CollectFromFurtherBuyer(furtherCode))
-					requireNoError(t, seller.Client.DiscardCarried(paid.Carried.ID)) // Removes it as pruning does.
+					requireNoError(t, seller.DiscardCarried(paid.Carried.ID))
 				}
 				further := must(seller.CollectFromFurtherBuyer(furtherCode))
 				requireNoError(t, seller.DiscardCarried(further.Carried.ID))
@@ -269,4 +278,57 @@ func TestPaidSaleDoesNotReopenAfterItsCodeIsPruned(t *testing.T) {
 			})
 		})
 	}
+}
+
+// limitedStore fails each commit of the wallet's own state while isFailing is set.
+type limitedStore struct {
+	client.Store
+	isFailing bool
+}
+
+func (s *limitedStore) Commit(changes map[string][]byte) error {
+	if changes[stateRecord] != nil && s.isFailing {
+		return errors.New("the disk is full")
+	}
+	return s.Store.Commit(changes)
+}
+
+// The client stores a code, and the commit after that one fails. Later codes then exceed the history's limit.
+func TestFailedCommitDoesNotLetACodePayItsSaleAgain(t *testing.T) {
+	for _, isFailing := range []bool{false, true} {
+		t.Run(fmt.Sprint("failing ", isFailing), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config, store := n.GetPhoneConfig(1), &limitedStore{Store: new(client.MemoryStore)}
+				config.Store, config.HistoryLimit = store, 1
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSession(t, config, false)
+				sale := must(seller.CreateSale(5))
+				code := signSaleCode(buyer, sale).Code
+				store.isFailing = isFailing
+				_, _ = seller.Collect(sale.ID, code) // The code is carried with either result.
+				store.isFailing = false
+				n.WaitUntil("the payment", func() bool { return must(seller.GetSale(sale.ID)).IsPaid })
+				later := must(seller.CreateSale(1))
+				collectAndWait(n, seller, later, signSaleCode(buyer, later).Code)
+				if result := must(seller.Scan(code)); result.Sale != nil {
+					t.Errorf("the spent code gave the sale %+v, expected none", result.Sale)
+				}
+			})
+		})
+	}
+}
+
+func TestSaleOfVersion1StaysOnlyWithItsCode(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		config := n.GetPhoneConfig(1)
+		buyer, seller := openSession(t, n.GetPhoneConfig(0), true), openSession(t, config, true)
+		collected := must(seller.CreateSale(5))
+		must(seller.Collect(collected.ID, signSaleCode(buyer, collected).Code))
+		requireNoError(t, seller.Client.Close())
+		const format = `{"sales":[{"id":"pruned","code_digest":"A"},{"id":%q,"code_digest":"B"},{"id":"open"}]}`
+		requireNoError(t, config.Store.Commit(map[string][]byte{stateRecord: fmt.Appendf(nil, format, collected.ID)}))
+		sales := openSession(t, config, true).ListSales()
+		if len(sales) != 2 || sales[0].Carried == nil || sales[1].ID != "open" {
+			t.Errorf("the sales are %+v, expected the collected and the open one", sales)
+		}
+	})
 }

@@ -25,51 +25,49 @@ func parseRows(text string) (rows []client.Row) {
 }
 
 func TestMissingAmountsOfAList(t *testing.T) {
-	const noRepeat = "no repeat"
 	for _, test := range []struct {
-		name           string
-		history        []string // oldest first; "+" marks a correction
-		list, expected string
+		name                    string
+		history                 []string // oldest first; "*" marks the corrected list, and "+" one of its corrections
+		list, unpaid, undecided string
 	}{
-		{"other people", []string{"A5 B5"}, "C5 D5", noRepeat},
-		{"other amounts", []string{"A5 B5"}, "A6 B6", noRepeat},
-		{"all rejected", []string{"A5! B5!"}, "A5 B5", noRepeat},
-		{"corrected account", []string{"A5 B5 X5!"}, "A5 B5 C5", "C5"},
-		{"corrected amounts", []string{"A5 B5 C5"}, "A5 B50 C4", "B45"},
-		{"second correction", []string{"A5 B5 C5", "+B45"}, "A5 B50 C6", "C1"},
-		{"row paid alone", []string{"A5 B5 X5!", "C5"}, "A5 B5 C5 D5", "D5"},
-		{"last week's row", []string{"A5 B5 C5", "A5 B5 X5!"}, "A5 B5 C5", "C5"},
-		{"last week's correction", []string{"A5 B5 X5!", "+C5", "A5 B5 X5!"}, "A5 B5 C5", "C5"},
-		{"merged lists", []string{"A5 B5", "+B1", "C5 D5"}, "A5 B6 C5 D5 E5", "E5"},
-		{"cancelled repeat", []string{"A5 B5", "A5! B5!"}, "A5 B5 C5", "C5"},
-		{"repeat that ran out of money", []string{"A5 B5 C5", "A5 B5! C5!"}, "A5 B5 C5", "B5 C5"},
-		{"rest paid as a list", []string{"A5 B5 C5! D5!", "C5 D5"}, "A5 B5 C5 D5 E5", "E5"},
-		{"rest paid as a list, after last week's", []string{"A5 B5 C5 D5", "A5 B5! C5! D5!", "B5 C5"}, "A5 B5 C5 D5", "D5"},
-		{"row paid alone, then corrected", []string{"A5 B5 C5!", "C5"}, "A5 B5 C6", "C1"},
-		{"rest paid as a list, then corrected", []string{"A5 B5 C5! D5!", "C5 D5 E5"}, "A5 B5 C6 D4 E1", "C1 E1"},
-		{"row rejected twice, then paid alone", []string{"A5 B5 C5!", "A5! B5! C5!", "C5"}, "A5 B5 C6", "C1"},
-		{"purchase before the list", []string{"C5", "A5 B5 C5!"}, "A5 B5 C6", "C6"},
-		{"all rejected, one paid alone, rest as a list", []string{"A5! B5! C5!", "C5", "A5 B5"}, "A5 B5 C5 D5", "D5"},
-		{"all rejected, one paid alone, then corrected", []string{"A5! B5! C5!", "C5", "A5 B5"}, "A5 B5 C6", "C1"},
-		{"all rejected, one retried, rest as a list", []string{"A5! B5! C5!", "+A5! B5! C5", "A5 B5"}, "A5 B5 C5", ""},
-		{"last week's list paid by a retry", []string{"A5! B5! C5!", "+A5 B5 C5", "A5 B5 X5!"}, "A5 B5 C5", "C5"},
-		{"one account twice", []string{"A5 B5"}, "A5 A5 B5", "A5"},
+		{"other people", []string{"A5 B5"}, "C5 D5", "C5 D5", ""},
+		{"other amounts", []string{"A5 B5"}, "A6 B6", "", "A6 B6"},
+		{"purchases", []string{"A5", "B5", "C5! D5!", "C5"}, "A5 B6 C6", "B6", "A5 C6"},
+		{"all rejected", []string{"A5! B5!"}, "A5 B5", "A5 B5", ""},
+		{"corrected account", []string{"*A5 B5 X5!"}, "A5 B5 C5", "C5", ""},
+		{"corrected amounts", []string{"*A5 B5 C5"}, "A5 B50 C4", "", "B50 C4"},
+		{"second correction", []string{"*A5 B5", "+C5"}, "A5 B5 C5 D5", "D5", ""},
+		{"row paid alone", []string{"*A5 B5 X5!", "C5"}, "A5 B5 C5 D5", "D5", "C5"},
+		{"last week's row", []string{"A5 B5 C5", "*A5 B5 C5!"}, "A5 B5 C5", "C5", ""},
+		{"last week's row, mistyped", []string{"A5 B5 C5", "*A5 B5 X5!"}, "A5 B5 C5", "", "C5"},
+		{"merged lists", []string{"*A5 B5", "C5 D5"}, "A5 B6 C5 D5 E5", "E5", "B6 C5 D5"},
+		{"cancelled repeat", []string{"*A5 B5", "A5! B5!"}, "A5 B5 C5", "C5", ""},
+		{"repeat that ran out of money", []string{"A5 B5 C5", "*A5 B5! C5!"}, "A5 B5 C5", "B5 C5", ""},
+		{"rest paid as a list", []string{"*A5 B5 C5! D5!", "C5 D5"}, "A5 B5 C6 D5 E5", "E5", "C6 D5"},
+		{"rest named as the list", []string{"A5 B5 C5! D5!", "*C5 D5"}, "A5 B5 C5 D5 E5", "E5", "A5 B5"},
+		{"row rejected twice, then paid alone", []string{"*A5 B5 C5!", "A5! B5! C5!", "C5"}, "A5 B5 C6", "", "C6"},
+		{"purchase before the list", []string{"C5", "*A5 B5 C5!"}, "A5 B5 C6", "C6", ""},
+		{"purchase after the list", []string{"*A5 B5 C5!", "C1"}, "A5 B5 C5", "", "C5"},
+		{"all rejected, then paid in parts", []string{"*A5! B5! C5!", "C5", "A5 B5"}, "A5 B5 C6 D5", "D5", "A5 B5 C6"},
+		{"one account twice", []string{"*A5 B5"}, "A5 A5 B5", "", "A5"},
 	} {
 		var payments []client.Payment
-		for _, text := range test.history {
-			rows, isCorrection := strings.CutPrefix(text, "+")
-			payment := client.Payment{Rows: parseRows(rows)}
-			if isCorrection {
-				payment.Key = correctionKeyPrefix
+		order := Order{Outputs: listOutputs(parseRows(test.list))}
+		for index, text := range test.history {
+			payment := client.Payment{Key: fmt.Sprint(index), Rows: parseRows(strings.TrimLeft(text, "*+"))}
+			switch text[0] {
+			case '*':
+				order.Corrects = payment.Key
+			case '+':
+				payment.Key = deriveKey(correctionKeyPrefix, order.Corrects) + payment.Key
 			}
 			payments = append(payments, payment)
 		}
-		actual := noRepeat
-		if repeat := findRepeatedRows(listOutputs(parseRows(test.list)), payments); repeat != nil {
-			actual = formatOutputs(repeat.ListMissing())
-		}
-		if actual != test.expected {
-			t.Errorf("%s: missing rows are %q, expected %q", test.name, actual, test.expected)
+		rows := classifyRows(order, payments)
+		unpaid, undecided := formatOutputs(rows.unpaid), formatOutputs(rows.undecided)
+		if unpaid != test.unpaid || undecided != test.undecided {
+			t.Errorf("%s: unpaid rows are %q and undecided ones %q, expected %q and %q",
+				test.name, unpaid, undecided, test.unpaid, test.undecided)
 		}
 	}
 }
@@ -81,7 +79,7 @@ func formatOutputs(outputs []ledger.Output) (text string) {
 	return strings.TrimSpace(text)
 }
 
-func BenchmarkFindRepeatedRows(b *testing.B) {
+func BenchmarkClassifyRows(b *testing.B) {
 	const listCount, rowCount = 50, 10_000
 	payments := make([]client.Payment, listCount)
 	for index := range listCount * rowCount {
@@ -91,6 +89,6 @@ func BenchmarkFindRepeatedRows(b *testing.B) {
 	}
 	oldest := listOutputs(payments[0].Rows)
 	for b.Loop() {
-		findRepeatedRows(oldest, payments)
+		classifyRows(Order{Outputs: oldest, Corrects: "absent"}, payments)
 	}
 }

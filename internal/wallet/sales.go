@@ -8,6 +8,12 @@ import (
 	"github.com/bilvana/mixledger/client"
 )
 
+// A payment makes at most one sale paid, once. It can do so in two ways, and each record outlasts what depends on it:
+//
+//   - By its code, which names one sale. The client keeps that code until addSale has removed the sale. Until then
+//     the code hides its payment from the arrivals, and afterwards Client.GetRemovedSaleHeight does.
+//   - As an accepted arrival. localState.Accepted has it while any sale may take it, and no later sale may.
+
 const (
 	maxFinishedSales = 50
 	maxOpenSales     = 1000
@@ -24,33 +30,16 @@ type saleRecord struct {
 	// PhoneTime is the phone's wall clock at CreatedAt.
 	PhoneTime time.Time `json:"phone_time,omitzero"`
 	// Height is that of the newest block that the wallet knew at CreatedAt.
-	Height uint64 `json:"height,omitempty"`
-	// CodeDigest is set once the sale has taken a code. The sale then leaves the history with that code.
-	CodeDigest string                  `json:"code_digest,omitempty"`
-	IsClosed   bool                    `json:"closed,omitempty"`
-	Accepted   *client.IncomingPayment `json:"accepted,omitempty"`
-	// CodeIDs has the Carried.ID of each code that the sale took, except those discarded without an outcome. It
-	// outlasts the codes, which are pruned one at a time.
-	CodeIDs []string `json:"code_ids,omitempty"`
+	Height   uint64                  `json:"height,omitempty"`
+	IsClosed bool                    `json:"closed,omitempty"`
+	Accepted *client.IncomingPayment `json:"accepted,omitempty"`
+	// CodeDigestV1 is for convertSalesV1.
+	CodeDigestV1 string `json:"code_digest,omitempty"`
 }
 
-// hasAccepted reports whether the seller accepted the payment of code as an arrival of this sale.
-func (r saleRecord) hasAccepted(code client.Carried) bool {
-	return r.Accepted != nil && code.Matches(*r.Accepted)
-}
-
-// isPaymentListed reports whether the accepted payment is in incoming or carried. Without r it could pay another sale.
-func (r saleRecord) isPaymentListed(incoming []client.IncomingPayment, carried []client.Carried) bool {
-	isAccepted := func(payment client.IncomingPayment) bool {
-		return r.Accepted != nil && payment.Index == r.Accepted.Index
-	}
-	return slices.ContainsFunc(incoming, isAccepted) || slices.ContainsFunc(carried, r.hasAccepted)
-}
-
-// mayClaimPaymentOf reports whether a code for r could be the payment that other has accepted.
-func (r saleRecord) mayClaimPaymentOf(other saleRecord) bool {
-	accepted := other.Accepted
-	return accepted != nil && r.Height < accepted.Height && (r.Amount == 0 || r.Amount == accepted.Amount)
+// mayTake reports whether payment can be an arrival of r, or the payment of one of its codes.
+func (r saleRecord) mayTake(payment client.IncomingPayment) bool {
+	return r.Height < payment.Height && (r.Amount == 0 || r.Amount == payment.Amount)
 }
 
 // Sale is a request of this wallet and the payment that answers it.
@@ -132,30 +121,42 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 		ID: created.ID, Amount: value, CreatedAt: now.UTC(), PhoneTime: time.Now().UTC(),
 		Height: max(health.Height, s.Client.GetBalance().Height),
 	}
-	incoming, carried := s.Client.ListIncoming(), s.Client.ListCarried()
-	return s.buildSale(record), s.updateState(func(state *localState) {
-		state.Sales = append(pruneSales(state.Sales, isOpen, incoming, carried), record)
-	})
+	if err := s.updateState(func(state *localState) { state.addSale(record, isOpen) }); err != nil {
+		return Sale{}, err
+	}
+	return s.buildSale(record), s.discardOrphanedCodes()
 }
 
-// pruneSales returns a copy of records without the oldest finished sales. A sale that has accepted a payment stays
-// while that is listed, or while the code of another sale could turn out to be that payment.
-func pruneSales(
-	records []saleRecord, isOpen map[string]bool, incoming []client.IncomingPayment, carried []client.Carried,
-) []saleRecord {
-	excessCount, isExcess := len(records)-len(isOpen)-maxFinishedSales, make(map[string]bool)
+// addSale also removes the oldest finished sales, and the accepted payments that no remaining sale may take.
+func (l *localState) addSale(added saleRecord, isOpen map[string]bool) {
+	excessCount := len(l.Sales) - len(isOpen) - maxFinishedSales
 	var kept []saleRecord
-	for _, record := range records {
-		if len(isExcess) < excessCount && !isOpen[record.ID] && !record.isPaymentListed(incoming, carried) {
-			isExcess[record.ID] = true
+	for _, record := range l.Sales {
+		if excessCount > 0 && !isOpen[record.ID] {
+			excessCount--
 		} else {
 			kept = append(kept, record)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(records), func(record saleRecord) bool {
-		mayClaimPayment := func(other saleRecord) bool { return other.mayClaimPaymentOf(record) }
-		return isExcess[record.ID] && !slices.ContainsFunc(kept, mayClaimPayment)
+	l.Sales = append(kept, added)
+	l.Accepted = slices.DeleteFunc(slices.Clone(l.Accepted), func(payment client.IncomingPayment) bool {
+		return !slices.ContainsFunc(l.Sales, func(record saleRecord) bool { return record.mayTake(payment) })
 	})
+}
+
+// discardOrphanedCodes discards the final codes of the sales that have left the history.
+func (s *Session) discardOrphanedCodes() error {
+	records := s.getState().Sales
+	for _, code := range s.Client.ListCarried() {
+		isSaleOfCode := func(record saleRecord) bool { return record.ID == code.SaleID }
+		if code.SaleID == "" || !code.Status.IsFinal() || slices.ContainsFunc(records, isSaleOfCode) {
+			continue
+		}
+		if err := s.Client.DiscardCarried(code.ID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Session) buildSale(record saleRecord) Sale {
@@ -165,9 +166,9 @@ func (s *Session) buildSale(record saleRecord) Sale {
 	}
 }
 
-// ListSales returns the sales, oldest first, without those whose payment has left the history.
+// ListSales returns the sales, oldest first.
 func (s *Session) ListSales() []Sale {
-	records, carried := s.getState().Sales, s.Client.ListCarried()
+	state, carried := s.getState(), s.Client.ListCarried()
 	codesBySale := make(map[string][]client.Carried)
 	for _, code := range carried {
 		// A buyer's new code replaces their void one, and never their paid one.
@@ -179,48 +180,45 @@ func (s *Session) ListSales() []Sale {
 			codes[index] = code
 		}
 	}
-	untaken := s.listUntakenIncoming(records, carried)
+	untaken := s.listUntakenIncoming(state.Accepted, carried)
 	sales := []Sale{}
-	for _, record := range records {
+	for _, record := range state.Sales {
 		sale, codes := s.buildSale(record), codesBySale[record.ID]
 		sale.Accepted, sale.IsPaid = record.Accepted, record.Accepted != nil
 		if len(codes) > 0 && record.Accepted == nil {
-			sale.setCarried(codes[0], records)
+			sale.setCarried(codes[0], state.Accepted)
 			codes = codes[1:]
 		}
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
 		if sale.IsWaitingForBuyer() {
 			sale.Arrivals = record.listArrivals(untaken)
 		}
-		if sale.Carried != nil || sale.Accepted != nil || record.CodeDigest == "" {
-			sales = append(sales, sale)
-		}
+		sales = append(sales, sale)
 		for _, code := range codes {
 			further := s.buildSale(record)
 			further.ID += "-" + code.Sender.String()
-			further.setCarried(code, records)
+			further.setCarried(code, state.Accepted)
 			sales = append(sales, further)
 		}
 	}
 	return sales
 }
 
-// setCarried leaves the sale unpaid if one of records has accepted the payment of code.
-func (s *Sale) setCarried(code client.Carried, records []saleRecord) {
+// setCarried leaves the sale unpaid if the payment of code is among accepted.
+func (s *Sale) setCarried(code client.Carried, accepted []client.IncomingPayment) {
 	s.Carried, s.IsPaid = &code, code.Status == client.StatusConfirmed
-	if s.IsPaid && slices.ContainsFunc(records, func(record saleRecord) bool { return record.hasAccepted(code) }) {
+	if s.IsPaid && slices.ContainsFunc(accepted, code.Matches) {
 		s.IsPaid, s.Carried.AlreadyPaid = false, true
 	}
 }
 
 // listUntakenIncoming returns the incoming payments that this wallet did not carry and that no sale has accepted.
-func (s *Session) listUntakenIncoming(records []saleRecord, carried []client.Carried) []client.IncomingPayment {
-	var untaken []client.IncomingPayment
+func (s *Session) listUntakenIncoming(
+	accepted []client.IncomingPayment, carried []client.Carried,
+) (untaken []client.IncomingPayment) {
 	isAccepted := make(map[uint64]bool)
-	for _, record := range records {
-		if record.Accepted != nil {
-			isAccepted[record.Accepted.Index] = true
-		}
+	for _, payment := range accepted {
+		isAccepted[payment.Index] = true
 	}
 	removedHeight := s.Client.GetRemovedSaleHeight()
 	for _, incoming := range s.Client.ListIncoming() {
@@ -254,16 +252,6 @@ func (s *Session) findSale(matches func(Sale) bool) (Sale, error) {
 	return Sale{}, errUnknownSale
 }
 
-func (s *Session) updateSale(requestID string, update func(*saleRecord)) error {
-	return s.updateState(func(state *localState) {
-		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == requestID })
-		if index >= 0 {
-			state.Sales = slices.Clone(state.Sales)
-			update(&state.Sales[index])
-		}
-	})
-}
-
 // CloseSale ends a sale that waits for its buyer. With a payer, it accepts that account's arrival as the sale's
 // payment. A sale that is closed without one still takes a late code.
 func (s *Session) CloseSale(id, payerText string) (Sale, error) {
@@ -290,29 +278,27 @@ func (s *Session) CloseSale(id, payerText string) (Sale, error) {
 		}
 		accepted = &sale.Arrivals[index].IncomingPayment
 	}
-	err = s.updateSale(sale.ID, func(record *saleRecord) { record.IsClosed, record.Accepted = true, accepted })
+	err = s.updateState(func(state *localState) {
+		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == sale.ID })
+		state.Sales = slices.Clone(state.Sales)
+		state.Sales[index].IsClosed, state.Sales[index].Accepted = true, accepted
+		if accepted != nil {
+			state.Accepted = append(slices.Clip(state.Accepted), *accepted)
+		}
+	})
 	if err != nil {
 		return Sale{}, err
 	}
 	return s.GetSale(sale.ID)
 }
 
-// DiscardCarried stops carrying a code. Its sale, if any, waits for a buyer again unless it has another code.
+// DiscardCarried stops carrying a code. Its sale, if any, waits for a buyer again unless it has another code. A sale's
+// code that has an outcome stays with the sale.
 func (s *Session) DiscardCarried(id string) error {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
 	carried, err := s.Client.GetCarried(id)
-	isOtherCode := func(other client.Carried) bool { return other.SaleID == carried.SaleID && other.ID != id }
-	hasOtherCode := slices.ContainsFunc(s.Client.ListCarried(), isOtherCode)
-	if err == nil && carried.SaleID != "" && !carried.Status.IsFinal() {
-		err = s.updateSale(carried.SaleID, func(record *saleRecord) {
-			record.CodeIDs = slices.DeleteFunc(slices.Clone(record.CodeIDs), func(other string) bool { return other == id })
-			if !hasOtherCode && len(record.CodeIDs) == 0 { // A sale of an earlier release has no CodeIDs.
-				record.CodeDigest = ""
-			}
-		})
-	}
-	if err != nil {
+	if err != nil || carried.SaleID != "" && carried.Status.IsFinal() {
 		return err
 	}
 	return s.Client.DiscardCarried(id)

@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/bilvana/mixledger/client"
 )
@@ -48,11 +47,6 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	if inspected.SaleID != sale.requestID {
 		return Sale{}, s.explainWrongSale(inspected.SaleID, known)
 	}
-	hasTakenCode := func(record saleRecord) bool { return slices.Contains(record.CodeIDs, inspected.ID) }
-	wasTaken := slices.ContainsFunc(s.getState().Sales, hasTakenCode)
-	if wasTaken && known.SaleID == "" { // The code had an outcome, and its sale has left the history with it.
-		return Sale{}, errUnknownSale
-	}
 	isBuyersSale := func(other Sale) bool {
 		return other.requestID == sale.requestID && other.GetPayer() == inspected.Sender
 	}
@@ -70,15 +64,6 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	}
 	request := client.Sale{ID: sale.requestID, Recipient: client.AccountFromIndex(s.Account), Amount: sale.Amount}
 	if _, err := s.Client.CarryForSale(request, code); err != nil {
-		return Sale{}, err
-	}
-	err = s.updateSale(sale.requestID, func(record *saleRecord) {
-		record.CodeDigest = computeCodeDigest(code)
-		if !wasTaken {
-			record.CodeIDs = append(slices.Clip(record.CodeIDs), inspected.ID)
-		}
-	})
-	if err != nil {
 		return Sale{}, err
 	}
 	sale, err = s.findSale(isBuyersSale)

@@ -1,8 +1,8 @@
 package wallet
 
 import (
-	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -61,9 +61,6 @@ type Session struct {
 	// IsOffline is set if the client sends nothing.
 	IsOffline bool
 
-	// historyLimit is the number of final payments that the client keeps.
-	historyLimit int
-
 	// orderMutex makes the check for a repeated list and its payment one step, and likewise a sale and its one code.
 	orderMutex sync.Mutex
 
@@ -78,6 +75,8 @@ type localState struct {
 	PayoutNames []string     `json:"payout_names,omitempty"` // as typed; the ledger knows only their hashes
 	Page        PageAddress  `json:"page,omitzero"`
 	Language    string       `json:"language,omitempty"` // of the page; empty follows the browser
+	// Accepted holds the arrivals that sales have accepted. It can outlast those sales.
+	Accepted []client.IncomingPayment `json:"accepted,omitempty"`
 }
 
 // PageAddress is where the wallet page is served. It is stored so that a bookmark survives a restart.
@@ -91,7 +90,6 @@ func OpenSession(config client.Config, currency amount.Currency) (*Session, erro
 	session := &Session{
 		Network: config.Network, Account: config.Credentials.Account, Currency: currency,
 		TokenExpiry: config.Credentials.GetTokenExpiry(), IsOffline: config.Offline, store: config.Store,
-		historyLimit: cmp.Or(config.HistoryLimit, client.DefaultHistoryLimit),
 	}
 	records, err := config.Store.Load()
 	if err != nil {
@@ -102,8 +100,12 @@ func OpenSession(config client.Config, currency amount.Currency) (*Session, erro
 			return nil, fmt.Errorf("%w: record %s: %w", client.ErrStoreCorrupt, stateRecord, err)
 		}
 	}
+	config.KeepSaleCodes = true
 	if session.Client, err = client.Open(config); err != nil {
 		return nil, err
+	}
+	if err := session.convertSalesV1(); err != nil {
+		return nil, errors.Join(err, session.Client.Close())
 	}
 	return session, nil
 }

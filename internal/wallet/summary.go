@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // Tone selects the colour and the icon of a status.
@@ -241,15 +240,6 @@ func (s Snapshot) DescribeRow(row client.Row) Notice {
 		return s.buildNotice(noticeAlreadyPaid)
 	}
 	return s.buildNotice(statusNotices[row.Status], s.formatReason(row.Reason))
-}
-
-// DescribeChangedRow says what a correction does for an account that was paid another amount.
-func (s Snapshot) DescribeChangedRow(row RepeatedRow) string {
-	account, paid := ledger.FormatAccount(row.Recipient), s.FormatAmount(row.PaidAmount)
-	if row.PaidAmount > row.Amount {
-		return s.translate("correction.overpaid", account, paid, s.FormatAmount(row.PaidAmount-row.Amount))
-	}
-	return s.translate("correction.underpaid", account, paid, s.FormatAmount(row.Amount-row.PaidAmount))
 }
 
 // DescribeSale returns the status of a sale. It says "Paid" only for new money for this sale.

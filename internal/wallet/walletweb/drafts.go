@@ -26,8 +26,6 @@ type draft struct {
 	Order  wallet.Order
 	Source string   // the cells that a list was read from
 	Notes  []string // from reading a list
-	// Changed holds the rows of a correction whose account was paid another amount.
-	Changed []wallet.RepeatedRow
 
 	File                upload
 	Worksheets, Columns []string // to choose from

@@ -130,15 +130,20 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 	s.renderPage(writer, request, "review", view)
 }
 
-// correctList replaces a reviewed list by what its rows still lack, and shows that for review.
+// correctList replaces a reviewed list by the rows whose account has got nothing, and shows that for review.
 func (s *Server) correctList(writer http.ResponseWriter, request *http.Request) {
 	order := s.drafts.find(request).Order
 	if len(order.Outputs) == 0 {
 		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
 		return
 	}
-	correction, changed, err := s.session.PrepareCorrection(order)
-	s.redirectToReview(writer, "error", draft{Order: correction, Changed: changed}, err)
+	order.Corrects = request.FormValue("list")
+	correction, undecided, err := s.session.PrepareCorrection(order)
+	if err != nil {
+		s.redirectToDraft(writer, "error", draft{}, err)
+		return
+	}
+	s.redirectToDraft(writer, "review", draft{Order: correction}, wallet.NewUndecidedError(undecided))
 }
 
 func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Request) {

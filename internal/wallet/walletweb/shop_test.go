@@ -163,7 +163,7 @@ func TestCorrectedListPaysOnlyTheCorrectedRow(t *testing.T) {
 	}
 	submitList(3)
 	page.submitForm("confirm", nil, nil)
-	submitList(4, "already sent 2 of these 3 rows")
+	submitList(4, "already paid 2 of these 3 accounts")
 	page.submitForm("confirm", nil, nil, "nothing was paid")
 	review := page.body
 	var corrections []string
