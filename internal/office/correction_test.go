@@ -197,9 +197,14 @@ func TestApproverIsToldOfACorrectionWithThePaidFileOfAnotherPayout(t *testing.T)
 		requireError(t, submitAction(t, office, action), paid)
 
 		action.Repeats = run.Name
+		_, err = office.ReviewAction(t.Context(), action)
+		requireError(t, err, "under a new name")
+		requireError(t, submitAction(t, office, action), "under a new name")
+
+		action.Outputs = append(action.Outputs[:1:1], action.Replaces.Outputs...)
 		notes, err := office.ReviewAction(t.Context(), action)
-		if err != nil || len(notes) != 2 || !strings.Contains(notes[1], paid) {
-			t.Errorf("the acknowledged correction gave %q, %v; expected %q", notes, err, paid)
+		if err != nil || len(notes) != 2 || !strings.Contains(notes[1], "has paid 1 of these 1 rows") {
+			t.Errorf("the acknowledged correction gave %q, %v; expected a note on its added row", notes, err)
 		}
 		requireNoError(t, submitAction(t, office, action))
 	})

@@ -232,6 +232,10 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []strin
 		paidCount, payableCount := record.CountEqualRows(candidate)
 		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
 			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount))
+		if action.Replaces != nil && record.IsRepeatedBy(system.NewCandidate("", action.Outputs)) {
+			return nil, fmt.Errorf("a correction cannot make %q repeat another payout: %s\nTo pay the added rows "+
+				"again, approve them under a new name with --repeats", action.PayoutName, notes[len(notes)-1])
+		}
 	}
 	if !isCovered {
 		return nil, fmt.Errorf("%q repeats the rows or the name of an earlier payout: %s\n"+

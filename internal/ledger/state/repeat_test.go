@@ -32,15 +32,17 @@ func TestCorrectionMustAcknowledgeThePayoutThatItStartsToRepeat(t *testing.T) {
 		{"south", "", north, rejected},
 		{"south", "", buildRows(1, 5, 4, 5, 5, 5, 6, 5, 7, 5), rejected},
 		{"south", "", buildRows(4, 6, 5, 5, 8, 5), confirmed},
-		{"south", "north", north, confirmed},
+		{"south", "north", north, rejected},
+		{"south", "north", buildRows(1, 5, 4, 6, 5, 5, 8, 5), confirmed},
+		{"next", "north", north, confirmed},
 		// The approvers of these already know the repetition.
-		{"south", "", buildRows(1, 5, 2, 5, 3, 6), confirmed},
-		{"south", "", north, confirmed},
+		{"next", "", buildRows(1, 5, 2, 5, 3, 6), confirmed},
+		{"next", "", north, confirmed},
 	} {
 		next := approval{name: step.name, repeats: step.repeats, payers: []uint32{0}, rows: step.rows}
 		f.requireApproval(next, step.expected)
 	}
-	f.requireBalances(970)
+	f.requireBalances(949)
 }
 
 // The proposal was signed before the upgrade, and the office has since approved its file again.
@@ -115,18 +117,42 @@ func TestSupersededListOfAnOldPayoutPaysNoRow(t *testing.T) {
 
 // Two clerks repeat one payout: one by a correction of an older payout, and the other under a new name.
 func TestApprovalMustAcknowledgeACorrectionThatRepeatsTheSamePayout(t *testing.T) {
-	const confirmed = ledger.OutcomeConfirmed
-	for _, name := range []string{"new", "older"} {
-		f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5)
-		f.requireApproval(approval{name: "older", payers: payers, rows: buildRows(4, 5)}, confirmed)
+	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeRepeatsEarlier
+	for _, format := range []chain.Format{chain.Format2, chain.Format3} {
+		f, payers, rows := newFormatFixture(t, format, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5)
+		older := approval{name: "older", payers: payers, rows: buildRows(4, 5)}
+		if format == chain.Format2 {
+			f.commitBlock(f.signOldApproval(ledger.KindRevisePayout, older.name, older.rows))
+			f.setParent(1000, chain.Protocol{})
+		} else {
+			f.requireApproval(older, confirmed)
+		}
 		f.requireApproval(approval{name: "week", payers: payers, rows: rows}, confirmed)
-		f.requireApproval(approval{name: name, repeats: "week", payers: payers, rows: rows}, confirmed)
+		f.requireApproval(approval{name: "older", repeats: "week", payers: payers, rows: rows}, rejected)
+		f.requireApproval(approval{name: "new", repeats: "week", payers: payers, rows: rows}, confirmed)
 		next := approval{name: "next", repeats: "week", payers: payers, rows: rows}
-		f.requireApproval(next, ledger.OutcomeRepeatsEarlier)
+		f.requireApproval(next, rejected)
 		// An ordinary correction does not change which payout is the latest.
 		f.requireApproval(approval{name: "week", payers: payers, rows: buildRows(1, 5, 2, 5, 3, 6)}, confirmed)
-		next.repeats = name
+		next.repeats = "new"
 		f.requireApproval(next, confirmed)
+	}
+}
+
+// Two clerks repeat the first week. Between their approvals, a correction adds the row of another payout to that week.
+func TestCorrectionDoesNotMakeAPayoutCoverItsRepetition(t *testing.T) {
+	const confirmed = ledger.OutcomeConfirmed
+	for _, isCorrected := range []bool{false, true} {
+		f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5)
+		f.requireApproval(approval{name: "other", payers: payers, rows: buildRows(4, 5)}, confirmed)
+		f.requireApproval(approval{name: "week", payers: payers, rows: rows}, confirmed)
+		f.requireApproval(approval{name: "next", repeats: "week", payers: payers, rows: rows}, confirmed)
+		if isCorrected {
+			added := approval{name: "week", repeats: "other", payers: payers, rows: buildRows(1, 5, 2, 5, 3, 5, 4, 5)}
+			f.commitBlock(f.signApproval(added)...)
+		}
+		again := approval{name: "next again", repeats: "week", payers: payers, rows: rows}
+		f.requireApproval(again, ledger.OutcomeRepeatsEarlier)
 	}
 }
 

@@ -71,7 +71,7 @@ func (e *Editor) repeatsFundedPayout(payout *Payout, name string, outputs []ledg
 			added, _ = payout.SplitCorrection(outputs)
 			added.Name = name
 		}
-		if other.isRepeatedBy(added) {
+		if other.IsRepeatedBy(added) {
 			return true
 		}
 	}

@@ -1,8 +1,6 @@
 package system
 
 import (
-	"slices"
-
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
@@ -15,8 +13,7 @@ type Funding struct {
 	// Source is the account that supplies Balance and gets back what remains.
 	Source  uint32
 	Balance uint64
-	// ApprovalNumber is 1 + the index in the office log of the first approval, or of the latest correction that made
-	// the payout repeat another. It is 0 unless the payout is funded.
+	// ApprovalNumber is 1 + the index in the office log of the first approval, or 0 unless the payout is funded.
 	ApprovalNumber uint64
 	// The slots of that approval, the latest payment and the closure, or 0.
 	ApprovalSlot, PaymentSlot, CloseSlot uint64
@@ -79,10 +76,12 @@ func (e *Editor) FundPayout(
 	}
 	rows.Name = contents.Revision.Name
 	repeatedIDs := e.next.findNewRepeats(payout, rows, log)
-	if !e.next.isAcknowledged(repeatedIDs, contents.Revision.Repeats, log) {
+	isNew := !payout.IsApproved()
+	// Repetitions are ordered by their first approval, so a correction must not make the whole payout a new one.
+	becomesRepetition := !isNew && e.next.repeatsAny(rows, repeatedIDs)
+	if becomesRepetition || !e.next.isAcknowledged(repeatedIDs, contents.Revision.Repeats, log) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer
 	}
-	isNew := !payout.IsApproved()
 	if isNew || payout.IsFunded() {
 		_, required := rows.SumUnpaid()
 		if required > payout.Balance+sourceBalance {
@@ -91,9 +90,7 @@ func (e *Editor) FundPayout(
 		transfer.Change = int64(payout.Balance) - int64(required)
 		payout.Source, payout.Balance = contents.Account, required
 	}
-	// A correction that makes the payout a repetition must be known to the approvers of the next one.
-	isRepeated := func(id ledger.PayoutID) bool { return e.next.Payouts[id].isRepeatedBy(rows) }
-	if isNew || payout.IsFunded() && slices.ContainsFunc(repeatedIDs, isRepeated) {
+	if isNew {
 		payout.ApprovalNumber, payout.ApprovalSlot = uint64(e.next.OfficeLog.count)+1, e.getSlot()
 	}
 	payout.Name = rows.Name

@@ -73,9 +73,9 @@ func (p *Payout) CountEqualRows(candidate *Payout) (paidCount, payableCount uint
 	return paidCount, payableCount
 }
 
-// isRepeatedBy reports whether the name of candidate is another spelling of p's, or p pays more than half of the rows
+// IsRepeatedBy reports whether the name of candidate is another spelling of p's, or p pays more than half of the rows
 // of either.
-func (p *Payout) isRepeatedBy(candidate *Payout) bool {
+func (p *Payout) IsRepeatedBy(candidate *Payout) bool {
 	if !p.IsApproved() {
 		return false
 	}
@@ -83,6 +83,12 @@ func (p *Payout) isRepeatedBy(candidate *Payout) bool {
 	nameKey := buildNameKey(candidate.Name)
 	hasEqualName := nameKey != "" && nameKey == buildNameKey(p.Name)
 	return hasEqualName || 2*(paidCount+payableCount) > min(candidate.ApprovedCount, p.ApprovedCount)
+}
+
+// repeatsAny reports whether the rows of payout, whatever its name, repeat one of the payouts ids.
+func (s *State) repeatsAny(payout *Payout, ids []ledger.PayoutID) bool {
+	candidate := NewCandidate("", payout.ListApproved())
+	return slices.ContainsFunc(ids, func(id ledger.PayoutID) bool { return s.Payouts[id].IsRepeatedBy(candidate) })
 }
 
 // getApprovalNumber orders the approved payouts. Those of format 1 all get 0, since their records name no payout.
@@ -104,7 +110,7 @@ func (s *State) IsCoveredBy(id, knownID ledger.PayoutID, log []Record) bool {
 func (s *State) FindRepeated(candidate *Payout, log []Record) (ids []ledger.PayoutID) {
 	numbers := make(map[ledger.PayoutID]uint64)
 	for _, id := range sortPayoutIDs(s.Payouts) {
-		if s.Payouts[id].isRepeatedBy(candidate) {
+		if s.Payouts[id].IsRepeatedBy(candidate) {
 			ids, numbers[id] = append(ids, id), s.getApprovalNumber(id, log)
 		}
 	}
@@ -125,7 +131,7 @@ func (s *State) findNewRepeats(payout, rows *Payout, log []Record) []ledger.Payo
 	if payout.IsApproved() {
 		rows, current = payout.SplitCorrection(rows.ListApproved())
 	}
-	isOldRepeat := func(id ledger.PayoutID) bool { return s.Payouts[id].isRepeatedBy(current) }
+	isOldRepeat := func(id ledger.PayoutID) bool { return s.Payouts[id].IsRepeatedBy(current) }
 	return slices.DeleteFunc(s.FindRepeated(rows, log), isOldRepeat)
 }
 
