@@ -157,3 +157,17 @@ issue the balance now also says which ones executed.
 
 Did not hold, by reading: a payout run that loses a sequence number sends its rows again, but the payout pays each once. A carrier
 verifies a confirmation before it settles a code. An order log's commit appends only past its parent's length.
+
+## Sixth pass
+
+A sixth language model replaced three mechanisms in which the earlier passes kept finding defects. This section was written afterwards
+from its commits and tests; it left no measurements.
+
+| defect | rule | test |
+|---|---|---|
+| `--missing` guessed which payments were this week's, so it took the rest of a pruned list for the list | A list pays no account that the history may have paid. `--corrects` names the first list, and no difference is computed | `TestCorrectionDoesNotTakeTheRestOfAPrunedListForTheList`, `TestRandomLists` |
+| A prepared correction was paid after an equal one had left the history | `Pay` checks the history again | `TestPreparedCorrectionDoesNotOutlastTheHistory` |
+| A sale and its code were stored by two commits and pruned separately | With `KeepSaleCodes`, a code is the only record of its payment, and is removed after its sale | `TestFailedCommitDoesNotLetACodePayItsSaleAgain`, `TestRandomSales` |
+| A correction that counted as a new approval covered the repetitions in between, and a payout from before the upgrade could not count so | Such a correction is rejected | `TestCorrectionDoesNotMakeAPayoutCoverItsRepetition` |
+
+The costs: every later week to the same people needs `--repeat`, and a raised amount needs a separate payment.

@@ -20,6 +20,19 @@ their versions at f4269c2. No person has checked the comparison.
 
 No restored check found a defect in the product.
 
+## Lists, sales and corrections
+
+These changed with the rules of the [sixth review of money](format-3-review-money.md#sixth-pass). Another language model compared them.
+
+| test | finding | outcome |
+|---|---|---|
+| `TestMissingAmountsOfAList` | Each remaining case pays no more than before, and also checks the reported rows. Three cases with an earlier retry or correction were lost. | Added them. |
+| `TestWalletPaysOnlyTheCorrectedRows`, `TestCorrectionCountsARejectedRowThatWasPaidSeparately`, `TestCorrectedListAndFurtherBuyer` | As strict: a changed amount must be reported, where its difference was paid. | Unchanged. |
+| `TestCorrectionOfEveryAmountDoesNotPayTheRowsInFull` | Stricter: the file is also refused as a new list. | Unchanged. |
+| `TestPaidSaleDoesNotReopenAfterItsCodeIsPruned` | It no longer removes the code, since the product cannot. `TestFailedCommitDoesNotLetACodePayItsSaleAgain` exceeds the history's limit. | Unchanged. |
+| The three tests of a correction that repeats a payout | Stricter: a confirmation became a rejection, and an acknowledged single row is the control. | Unchanged. |
+| `TestEndToEndDoubleTapDoesWhatOneTapDoes` | It failed: its three lists paid the same accounts, so the review gained a checkbox. | Each list has its own accounts, which restores the layout. No second model has checked this. |
+
 ## A phone's data
 
 The first guess was that the 64 B by which a packet grew explain the higher limits. They explain between a half and three

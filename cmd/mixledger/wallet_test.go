@@ -244,7 +244,7 @@ func TestWalletPaysOnlyTheCorrectedRows(t *testing.T) {
 
 	changedRows[2] = ledger.FormatAccount(78) + ",6"
 	shell.writeFile("list.csv", formatList(changedRows))
-	shell.requireRefusal("pay-list list.csv --corrects firts --wait 0", "no first list firts")
+	shell.requireRefusal("pay-list list.csv --corrects absent --wait 0", "no first list absent")
 	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", "6.00 XTS to "+ledger.FormatAccount(78), undecided)
 }
 

@@ -49,6 +49,9 @@ func TestMissingAmountsOfAList(t *testing.T) {
 		{"purchase before the list", []string{"C5", "*A5 B5 C5!"}, "A5 B5 C6", "C6", ""},
 		{"purchase after the list", []string{"*A5 B5 C5!", "C1"}, "A5 B5 C5", "", "C5"},
 		{"all rejected, then paid in parts", []string{"*A5! B5! C5!", "C5", "A5 B5"}, "A5 B5 C6 D5", "D5", "A5 B5 C6"},
+		{"all rejected, one retried", []string{"*A5! B5! C5!", "+A5! B5! C5", "A5 B5"}, "A5 B5 C5", "", "A5 B5"},
+		{"last week's correction", []string{"A5 B5 X5!", "+C5", "*A5 B5 X5!"}, "A5 B5 C5", "", "C5"},
+		{"last week's retry", []string{"A5! B5! C5!", "+A5 B5 C5", "*A5 B5 C5!"}, "A5 B5 C5", "C5", ""},
 		{"one account twice", []string{"*A5 B5"}, "A5 A5 B5", "", "A5"},
 	} {
 		var payments []client.Payment

@@ -138,7 +138,7 @@ func (l *localState) addSale(added saleRecord, isOpen map[string]bool) {
 			kept = append(kept, record)
 		}
 	}
-	l.Sales = append(kept, added)
+	l.Sales = append(slices.Clip(kept), added)
 	l.Accepted = slices.DeleteFunc(slices.Clone(l.Accepted), func(payment client.IncomingPayment) bool {
 		return !slices.ContainsFunc(l.Sales, func(record saleRecord) bool { return record.mayTake(payment) })
 	})

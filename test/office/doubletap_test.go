@@ -47,11 +47,12 @@ func TestEndToEndDoubleTapDoesWhatOneTapDoes(t *testing.T) {
 
 	// Without one of its three validators the chain has no quorum, so each list stays open.
 	requireNoError(t, m.cluster.Validators[2].SetPaused(true))
-	listCount := 0
+	var listCount uint32
 	reviewList := func() {
 		listCount++
 		p.submitSteps(chromedp.Navigate(url + "list"))
-		p.chooseFile(m.writeFile("list.csv", fmt.Sprintf("account,amount\n%s,%d\n%s,%[2]d\n", shop, listCount, ledger.FormatAccount(2))))
+		first, second := ledger.FormatAccount(2*listCount-1), ledger.FormatAccount(2*listCount)
+		p.chooseFile(m.writeFile("list.csv", fmt.Sprintf("account,amount\n%s,1\n%s,1\n", first, second)))
 		p.tapOnce("main form button")
 		p.findCentre("#confirm")
 	}
