@@ -130,13 +130,31 @@ Suspicions that did not hold, from reading:
 - Removing the largest claims is the worst case although columns can overlap, unless the IDs are sparse and adjacent in column order.
 - A backfill that restarts at block 1 passes a year of segments that nobody has within hours.
 
+## Seventh pass
+
+A seventh run of a language model read `history`, `store`, the operating system's `vfs`, the backfill, the replica's chain store and sync adapter, the exit's prefetch and the chain file's reader.
+It found nothing blocking: each finding affects one validator and loses no block. Each test fails without its fix and has a passing control.
+
+| class | finding | test | fix |
+|---|---|---|---|
+| minor | An unreadable sector in a segment's index stopped the validator, as documented, until the operator deleted the file. | `store.TestUnreadableIndexIsRebuiltFromTheRecords` | The page's entries are rebuilt from the records. If that scan meets damage, the error stays: otherwise a transient `EIO` would drop intact records (`store.TestUnreadableIndexDoesNotDropTheRecordsAfterADamagedOne`). |
+| minor | Only an append rewrote a damaged index, so in a complete segment each read of one of a page's 256 blocks scanned all of them, forever. | `TestScrubRewritesADamagedIndex` | The scrub of a whole copy rewrites it. Appends wait for that once. |
+| minor | No honest member of a small network has a manifest, so one liar could make a wiped validator download a block of 2 GiB and copy it. | `TestManifestWithAnOversizedBlockIsNotDownloaded`, with a scaled limit | The limit of catch-up applies, and a block is assembled in one buffer. |
+| minor | `Disk left` ignored the share and the whole copies that were not yet fetched. | `TestDaysUntilFullCountsTheDataThatIsNotYetFetched` | They count at the mean size of the recent blocks. |
+
+Suspicions that did not hold, from reading:
+
+- The sixth pass's skip of an unreadable record still finds a replacement whose index entry a power loss dropped.
+- Columns of another chain stay listed after their manifest is replaced, but a confirmation reads them first.
+- Counting every complete segment as deleted still lets 8 members, of which two are dead, remove a third.
+
 ## Left open
 
-These three are from reading only:
+These are from reading only:
 
-- While no correct manifest is usable, a liar's may announce a block of 2 GiB. The attempt ends with an error, but can take hours and twice that memory. A header does not commit to its block's size.
-- `Disk left` ignores the share, or the whole copies, that a validator has yet to fetch.
-- An unreadable sector in a segment's index stops a validator that needs it, until the operator deletes that file.
+- Catch-up's limit is 772 MiB with the default parameters, so a liar's manifest can still take that memory, and hours of one validator's maintenance. A header does not commit to its block's size.
+- An unreadable sector in a state file or keyed log stops the validator at its start. Treating it as damage could turn a transient error into an older signing state.
+- The repair of a block in a linked archive that is read-only or unmounted is a failed write, which stops the validator.
 
 From earlier passes:
 

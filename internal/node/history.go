@@ -39,7 +39,7 @@ func (n *Node) openHistory() error {
 		VerifyProof: func(proof chain.BlockProof, signingEpoch uint32) error {
 			return n.verifyOldProof(rosters, proof, signingEpoch)
 		},
-		GetReachable: n.watcher.GetReachable, GetSlotOffset: n.getSlotOffset,
+		GetContentLimit: rosters.GetContentLimit, GetReachable: n.watcher.GetReachable, GetSlotOffset: n.getSlotOffset,
 		UplinkBitsPerSecond: n.getUplinkRate(), KeepsFullCopy: n.config.FullHistory, Logger: n.logger,
 	})
 	if err != nil {

@@ -72,6 +72,9 @@ func (h *RosterHistory) extendTransitions() {
 // GetEpoch returns the highest epoch whose roster is known.
 func (h *RosterHistory) GetEpoch() uint32 { return uint32(len(h.transitions)) }
 
+// GetContentLimit bounds the content of a block that any known roster has signed.
+func (h *RosterHistory) GetContentLimit() int { return ComputeContentLimit(h.maxBlockBytes) }
+
 // AddTransition durably stores a verified transition. It replaces a stored one that has another header.
 func (h *RosterHistory) AddTransition(transition chain.Transition) error {
 	epoch := transition.Change.Epoch

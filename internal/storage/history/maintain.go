@@ -48,7 +48,7 @@ func (s *Service) maintainSegments(ctx context.Context) {
 			groupCount = (t.countSegments() + surveySegmentCount - 1) / surveySegmentCount
 			s.isSpaceExhausted.Store(false)
 		}
-		s.measureBlockSize(t)
+		s.measureLogUsage(t)
 		if groupCount > 0 && t.roster.Has(t.self) && s.getReachablePeers(t).Count() > 0 {
 			groupCount--
 			scrubCursor = s.scrubSegments(ctx, t, scrubCursor)

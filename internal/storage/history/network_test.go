@@ -24,6 +24,7 @@ const (
 	slotLength       = 10 * time.Second
 	testPieceSize    = 4 << 10
 	testRecentBlocks = 256
+	testContentLimit = 1 << 20
 	// The home link profile.
 	linkDelay       = 50 * time.Millisecond
 	uplinkBitRate   = 20_000_000
@@ -183,6 +184,7 @@ func (n *testNetwork) startValidator(v *testValidator) {
 		UplinkBitsPerSecond: uplinkBitRate, RecentBlockCount: testRecentBlocks, KeepsFullCopy: v.keepsFullCopy,
 		Logger: slog.New(slog.DiscardHandler), pieceSize: testPieceSize,
 		ChainID: n.chainID, GetFreeBytes: getUnlimitedFreeBytes,
+		GetContentLimit: func() int { return testContentLimit },
 	}
 	if n.adjustConfig != nil {
 		n.adjustConfig(v, &config)

@@ -117,16 +117,16 @@ func (r *segmentReader) readBlock(ctx context.Context, height uint64) (*blocksyn
 	m := r.manifest
 	position := height - getFirstHeight(m.start)
 	blockStart, blockEnd := m.offsets[position], m.offsets[position+1]
-	firstRow := blockStart / m.getRowSize()
-	parts := make([][]byte, divideRoundingUp(blockEnd, m.getRowSize())-firstRow)
+	content, rowSize := make([]byte, blockEnd-blockStart), m.getRowSize()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxPendingRows)
-	for index := range parts {
-		group.Go(func() (err error) {
+	for row := blockStart / rowSize; row*rowSize < blockEnd; row++ {
+		group.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			parts[index], err = r.readRange(ctx, int(firstRow)+index, blockStart, blockEnd)
+			part, err := r.readRange(ctx, int(row), blockStart, blockEnd)
+			copy(content[max(row*rowSize-blockStart, 0):], part)
 			return err
 		})
 	}
@@ -137,7 +137,7 @@ func (r *segmentReader) readBlock(ctx context.Context, height uint64) (*blocksyn
 	if err != nil {
 		return nil, err
 	}
-	return blocksync.ParseContent(proof, slices.Concat(parts...))
+	return blocksync.ParseContent(proof, content)
 }
 
 // readRange returns the part in row of the segment's bytes from start to before end.

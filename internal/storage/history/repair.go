@@ -69,6 +69,12 @@ func (s *Service) convertRemoteSegment(
 	if err != nil {
 		return err
 	}
+	limit := int64(s.config.GetContentLimit())
+	for index, end := range m.offsets[1:] {
+		if size := end - m.offsets[index]; size > limit {
+			return fmt.Errorf("manifest %s has a block of %d bytes, limit %d", candidate.id, size, limit)
+		}
+	}
 	return s.convertSegment(ctx, start, columns, s.newRowReader(ctx, m, proofs).readBlock, m)
 }
 

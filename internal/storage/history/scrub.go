@@ -23,6 +23,7 @@ func (s *Service) scrubSegments(ctx context.Context, t *tip, number uint64) uint
 		start := number * store.HeightsPerSegment
 		size, err := s.share.scrubSegment(start, s.newIdlePause(ctx))
 		if err == nil && s.keepsAllBlocks(t) && s.isWhole(start) {
+			s.logFailure(ctx, start, s.config.Blocks.RepairIndex(start))
 			loggedSize, _ := s.config.Blocks.MeasureRecords(start, start)
 			size, err = size+loggedSize, s.scrubWholeCopy(ctx, start)
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -85,6 +86,30 @@ func TestOneScrubRepairsEveryDamagedBlockOfASmallNetworksSegment(t *testing.T) {
 				requireNoError(t, err)
 				if len(before.CorruptHeights) == 0 || len(after.CorruptHeights) > 0 {
 					t.Errorf("%d of %d damaged blocks remain", len(after.CorruptHeights), len(before.CorruptHeights))
+				}
+			})
+		})
+	}
+}
+
+func TestScrubRewritesADamagedIndex(t *testing.T) {
+	// Until then, each read of a block without an entry scans the records of all such blocks.
+	for name, zeroedBytes := range map[string]int{"control": 0, "one page": 4096} {
+		t.Run(name, func(t *testing.T) {
+			runWithSlowScrub(t, 4, func(t *testing.T, n *testNetwork) {
+				const fileName = "blocks-00000000000000000000.log"
+				v := n.validators[0]
+				expected, err := vfs.ReadFile(v.data, fileName)
+				requireNoError(t, err)
+				n.stopValidator(v)
+				err = vfs.WriteFileAtomic(v.data, fileName, make([]byte, zeroedBytes), expected[zeroedBytes:])
+				requireNoError(t, err)
+				n.startValidator(v)
+				time.Sleep(2 * scrubbedSegmentCount * surveyIntervalSlots * slotLength)
+				actual, err := vfs.ReadFile(v.data, fileName)
+				requireNoError(t, err)
+				if !bytes.Equal(actual, expected) {
+					t.Errorf("%s is still damaged after two scrubs", fileName)
 				}
 			})
 		})

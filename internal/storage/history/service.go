@@ -49,6 +49,9 @@ type Config struct {
 	GetReachable func() chain.Bitmap
 	// VerifyProof verifies a certificate of the roster signingEpoch. Calls do not overlap.
 	VerifyProof func(proof chain.BlockProof, signingEpoch uint32) error
+	// GetContentLimit bounds the content of each block whose proof VerifyProof has accepted. Calls do not overlap
+	// those of VerifyProof.
+	GetContentLimit func() int
 	// RequestBackfill has the block of height, and the missing ones above it, fetched from the peers' block logs.
 	RequestBackfill func(height uint64)
 	// GetSlotOffset returns the time since the current slot started.
@@ -85,8 +88,7 @@ type Service struct {
 
 	mutex    sync.Mutex
 	segments map[uint64]segmentState
-	// bytesPerBlock is the mean size of the recent blocks.
-	bytesPerBlock float64
+	logUsage logUsage
 }
 
 // tip is the last block's height and the roster after it.

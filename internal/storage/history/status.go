@@ -3,6 +3,7 @@ package history
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -31,8 +32,16 @@ type Status struct {
 	// AtRiskCount is the number of surveyed segments that the loss of a third of the stake, or of half of the
 	// members, could make unreadable.
 	AtRiskCount int `json:"at_risk_segments"`
-	// DaysUntilFull assumes that blocks keep the mean size of the recent ones.
+	// DaysUntilFull assumes that future and unfetched blocks have the mean size of the recent ones.
 	DaysUntilFull int `json:"days_until_full"`
+}
+
+// logUsage is the latest measurement of the block log.
+type logUsage struct {
+	// bytesPerBlock is the mean size of the recent blocks.
+	bytesPerBlock float64
+	// segmentStarts lists the segments that have a file, in ascending order.
+	segmentStarts []uint64
 }
 
 func (s *Service) getAvailableMembers(t *tip) chain.Bitmap {
@@ -43,24 +52,32 @@ func (s *Service) getAvailableMembers(t *tip) chain.Bitmap {
 	return members
 }
 
-func (s *Service) copySegmentStates() (segments map[uint64]segmentState, bytesPerBlock float64) {
+func (s *Service) copySegmentStates() (segments map[uint64]segmentState, usage logUsage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return maps.Clone(s.segments), s.bytesPerBlock
+	return maps.Clone(s.segments), s.logUsage
 }
 
 // GetStatus returns the status of a validator with freeBytes left on its disk. It reads no file.
 func (s *Service) GetStatus(freeBytes uint64) Status {
 	t := s.tip.Load()
-	segments, bytesPerBlock := s.copySegmentStates()
+	segments, usage := s.copySegmentStates()
 	members := s.getAvailableMembers(t)
 	status := Status{IsSpread: t.isSpread, SegmentCount: int(t.countSegments()), Redundancy: math.Inf(1)}
-	overdueCount := 0
+	overdueCount, unfetchedBytes := 0, 0.0
 	for start := uint64(0); getLastHeight(start) <= t.height; start += store.HeightsPerSegment {
 		state, files := segments[start], s.share.getFiles(start)
 		hasShare := !t.isSpread || files.hasIndex() && t.getColumns(t.self).subtract(files.columns).isEmpty()
 		if hasShare && (state.isWhole || !s.keepsAllBlocks(t)) {
 			status.HeldCount++
+		}
+		// A segment that awaits conversion frees more than its share takes.
+		_, hasFile := slices.BinarySearch(usage.segmentStarts, start)
+		if !hasShare && (!hasFile || s.keepsAllBlocks(t)) {
+			unfetchedBytes += store.HeightsPerSegment * t.computeShareBytes(usage.bytesPerBlock)
+		}
+		if !hasFile && (s.keepsAllBlocks(t) || s.isRecent(t, start)) {
+			unfetchedBytes += store.HeightsPerSegment * usage.bytesPerBlock
 		}
 		if state.isLogged {
 			status.WholeCount++
@@ -81,18 +98,24 @@ func (s *Service) GetStatus(freeBytes uint64) Status {
 	}
 	// One segment is overdue for a moment whenever it stops being recent.
 	isDeleting := !s.keepsAllBlocks(t) && overdueCount <= 1
-	status.DaysUntilFull = s.estimateDaysUntilFull(t, float64(freeBytes), bytesPerBlock, isDeleting)
+	remainingBytes := max(0, float64(freeBytes)-unfetchedBytes)
+	status.DaysUntilFull = s.estimateDaysUntilFull(t, remainingBytes, usage.bytesPerBlock, isDeleting)
 	return status
+}
+
+// computeShareBytes returns the size of this validator's share of a block of blockBytes.
+func (t *tip) computeShareBytes(blockBytes float64) float64 {
+	if !t.isSpread {
+		return 0
+	}
+	return proofSize + blockBytes*float64(t.getColumns(t.self).count())/dataColumnCount
 }
 
 func (s *Service) estimateDaysUntilFull(t *tip, freeBytes, bytesPerBlock float64, isDeleting bool) int {
 	if bytesPerBlock == 0 {
 		return MaxDaysUntilFull
 	}
-	var shareBytes float64
-	if t.isSpread {
-		shareBytes = proofSize + bytesPerBlock*float64(t.getColumns(t.self).count())/dataColumnCount
-	}
+	shareBytes := t.computeShareBytes(bytesPerBlock)
 	blockCount := freeBytes / (bytesPerBlock + shareBytes)
 	// The block log grows until it holds the recent blocks.
 	growingCount := float64(s.config.RecentBlockCount - min(t.height, s.config.RecentBlockCount))
@@ -102,10 +125,14 @@ func (s *Service) estimateDaysUntilFull(t *tip, freeBytes, bytesPerBlock float64
 	return int(min(blockCount*t.getSlotLength().Hours()/(24*time.Hour).Hours(), MaxDaysUntilFull))
 }
 
-// measureBlockSize updates the mean size of the recent blocks that the block log holds.
-func (s *Service) measureBlockSize(t *tip) {
+// measureLogUsage updates s.logUsage, unless the block log cannot be listed.
+func (s *Service) measureLogUsage(t *tip) {
+	starts, err := s.config.Blocks.ListSegments()
+	if err != nil {
+		return
+	}
 	size, count := s.config.Blocks.MeasureRecords(t.height-min(t.height, s.config.RecentBlockCount), t.height)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.bytesPerBlock = float64(size) / float64(max(count, 1))
+	s.logUsage = logUsage{float64(size) / float64(max(count, 1)), starts}
 }

@@ -138,6 +138,28 @@ func (l *BlockLog) getWriter(start uint64) (*segmentWriter, error) {
 	return writer, nil
 }
 
+// RepairIndex rewrites the index of the segment start if entries are damaged or unreadable, so that reads no longer
+// scan the records. It skips a segment that is open for appends.
+func (l *BlockLog) RepairIndex(start uint64) error {
+	index, err := l.loadIndex(start)
+	if err != nil || len(index.recoveredHeights) == 0 && index.tableError == nil {
+		return err
+	}
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.writeErr != nil {
+		return l.writeErr
+	}
+	if slices.ContainsFunc(l.writers, func(writer *segmentWriter) bool { return writer.start == start }) {
+		return nil
+	}
+	writer, err := openSegmentWriter(l.fs, start)
+	if err != nil {
+		return fmt.Errorf("repair index of %s: %w", formatSegmentName(start), err)
+	}
+	return errors.Join(writer.file.Sync(), writer.file.Close())
+}
+
 // Read returns the record of height. The error matches ErrNotFound for a gap
 // and ErrCorrupt for a damaged record; Append repairs both.
 func (l *BlockLog) Read(height uint64) (Record, error) {

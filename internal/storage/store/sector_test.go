@@ -92,3 +92,35 @@ func TestReadErrorIsNotTruncatedAsATornTail(t *testing.T) {
 	_, err = log.Read(1)
 	requireNoError(t, err)
 }
+
+func TestUnreadableIndexIsRebuiltFromTheRecords(t *testing.T) {
+	heights := listHeights(1, HeightsPerSegment-1)
+	original := vfs.NewMemory()
+	requireNoError(t, openLogWithHeights(t, original, heights...).Close())
+	for name, badOffset := range map[string]int64{
+		"control": -1, "header": 0, "middle entry": getIndexEntryOffset(600), "last entry": recordsOffset - 1,
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := openLogWithHeights(t, badSectorFS{original.Clone(), badOffset}, 1)
+			missing, err := log.FindMissing(1, HeightsPerSegment-1, 1)
+			if err != nil || len(missing) > 0 {
+				t.Fatalf("FindMissing = %v, %v, expected no height", missing, err)
+			}
+			requireRecords(t, log, heights...)
+		})
+	}
+}
+
+func TestUnreadableIndexDoesNotDropTheRecordsAfterADamagedOne(t *testing.T) {
+	// The entry of height 600 is in a readable page.
+	for name, heights := range map[string][]uint64{"tail": {1, 2, 3}, "before an indexed record": {1, 2, 600}} {
+		t.Run(name, func(t *testing.T) {
+			memory := vfs.NewMemory()
+			requireNoError(t, openLogWithHeights(t, memory, heights...).Close())
+			memory.FlipBit(formatSegmentName(1), 8*recordsOffset)
+			_, err := OpenBlockLog(badSectorFS{memory, 0})
+			requireErrorIs(t, err, syscall.EIO)
+			requireRecords(t, openLogWithHeights(t, memory), heights[1:]...)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -68,6 +69,30 @@ type segmentIndex struct {
 	end int64
 	// recoveredHeights lists the heights whose entry in the file is missing or outdated.
 	recoveredHeights []uint64
+	// table is the file up to recordsOffset, with zeros for each page that could not be read.
+	table [recordsOffset]byte
+	// tableError is the EIO of such a page.
+	tableError error
+}
+
+// readTable fills s.table from a file of size bytes.
+func (s *segmentIndex) readTable(file vfs.File, size int64) error {
+	end := min(size, recordsOffset)
+	for offset := int64(0); offset < end; offset += pageSize {
+		page := s.table[offset:min(offset+pageSize, end)]
+		err := readFull(file, page, offset)
+		if errors.Is(err, syscall.EIO) {
+			clear(page)
+			s.tableError = err
+		} else if err != nil {
+			return err
+		}
+	}
+	// The header holds only the version and start, so damage to it loses nothing.
+	if _, err := readFrame(bytes.NewReader(s.table[:]), kindSegment, 0, frameHeaderSize); !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return nil
 }
 
 // loadSegmentIndex reads the index of the segment that starts at height start
@@ -78,17 +103,12 @@ func loadSegmentIndex(file vfs.File, start uint64) (*segmentIndex, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The header holds only the version and start, so damage to it loses nothing.
-	if _, err := readFrame(file, kindSegment, 0, min(size, frameHeaderSize)); err != nil && !errors.Is(err, ErrCorrupt) {
-		return nil, err
-	}
-	table := make([]byte, recordsOffset)
-	if err := readFull(file, table[:min(size, recordsOffset)], 0); err != nil {
+	if err := index.readTable(file, size); err != nil {
 		return nil, err
 	}
 	var indexed []indexEntry
 	for position := range uint64(HeightsPerSegment) {
-		if entry := decodeIndexEntry(table[getIndexEntryOffset(position):]); entry.size > 0 {
+		if entry := decodeIndexEntry(index.table[getIndexEntryOffset(position):]); entry.size > 0 {
 			index.entries[position] = entry
 			indexed = append(indexed, entry)
 		}
@@ -96,7 +116,8 @@ func loadSegmentIndex(file vfs.File, start uint64) (*segmentIndex, error) {
 	slices.SortFunc(indexed, func(a, b indexEntry) int { return cmp.Compare(a.offset, b.offset) })
 	for _, entry := range indexed {
 		// An unreadable record that has been replaced precedes an indexed one, so skipping it truncates nothing.
-		if err := index.scanRecords(file, min(entry.offset, size)); err != nil && !errors.Is(err, syscall.EIO) {
+		err := index.scanRecords(file, min(entry.offset, size))
+		if err != nil && (index.tableError != nil || !errors.Is(err, syscall.EIO)) {
 			return nil, err
 		}
 		index.end = max(index.end, entry.offset+entry.size)
@@ -109,7 +130,7 @@ func (s *segmentIndex) scanRecords(file vfs.File, limit int64) error {
 	for s.end < limit {
 		record, err := readFrame(file, kindBlock, s.end, limit)
 		if errors.Is(err, ErrCorrupt) || (err == nil && GetSegmentStart(record.key) != s.start) {
-			return nil
+			return s.tableError // Only an unreadable entry may locate the intact records after this one.
 		}
 		if err != nil {
 			return err
@@ -186,15 +207,13 @@ func (w *segmentWriter) recoverTail() error {
 		return err
 	}
 	w.end = index.end
-	if _, err := w.file.WriteAt(encodeFrame(kindSegment, w.start, nil), 0); err != nil {
-		return err
-	}
 	if err := w.file.Truncate(w.end); err != nil {
 		return err
 	}
 	// Index entries and unindexed records may be readable but not durable. After a failed
 	// fsync, Linux marks their pages clean, so only writing them again lets an fsync cover them.
-	if err := w.rewriteRange(0, recordsOffset); err != nil {
+	copy(index.table[:], encodeFrame(kindSegment, w.start, nil))
+	if _, err := w.file.WriteAt(index.table[:], 0); err != nil {
 		return err
 	}
 	for _, height := range index.recoveredHeights {
