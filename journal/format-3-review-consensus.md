@@ -158,11 +158,45 @@ Suspicions that did not hold, from the code alone:
 - A format 1 transition with a later proof gives the guard a wrong signing roster: its signers must be a quorum of both rosters.
 - Valid format 1 parameters make the restart block invalid: the two releases' rules differ only in the times that it rescales.
 
+## Sixth pass
+
+A sixth language model read every non-test file of `internal/consensus`, its wiring in the node, and the rosters, directory and
+headers of `internal/chain`. It found no fork. All findings are in downloads, whose hostile tests had used blocks of one chunk. The
+new tests use seven, and the quorum needs the validator that downloads. Times are simulated, from one seed each.
+
+| finding | test | before | after |
+|---|---|---|---|
+| **Stall.** Three peers that contradicted a size ended an attempt. With fewer than six honest holders, every attempt drew them. They held 0.01% of the stake. | `TestFaultySourcesCannotContradictEveryAttempt` | over 20 minutes | 3.1 s (control 2.4 s) |
+| **Stall.** With single sources, a partition of 10 s excluded the honest holders until every faulty member had had an attempt, each half as long again as the last. | `TestSlowSourcesDoNotExcludeHonestOnesAfterAPartition` | over 30 minutes | 0.8 s after healing |
+| A flood left a small member a share of the uplink that was too small for the chunk timeout. | `TestDownloadFinishesAtASmallShareOfTheUplink` | 152 s | 18 s (control 3.1 s) |
+| The same, with every chunk delayed by 25 s, for a block and for a single peer's snapshot. | `TestDownloadOutlastsEveryChunkTimeout` | 186 s, 335 s | 71 s, 39 s |
+| The fair queue let a small member's request expire before its turn. | `blocksync.TestEveryRepairRequestOfASmallMemberIsAnswered` | 8 of 20 answered | 20 |
+
+One timeout had two purposes: to leave a faulty source soon, and to let a slow honest one finish. The ordinary download now has
+fixed timeouts, and a persistent one with a growing timeout runs beside it. The count of disagreements is gone.
+
+| option | result |
+|---|---|
+| Abandon the size that less stake supports | Not run. The only holder can have less stake than the faulty members. |
+| A Merkle path in each chunk | Not run. No header commits to the root, so sources could contradict each other as before. |
+| Readmit every source that timed out | From the code, faulty sources that send chunk 0 readmit each other, and a small holder is almost never drawn. Such a source now stays excluded until all have been tried. `TestSourcesThatFallSilentDoNotExcludeTheOnlyHolder` takes 100 s, against 31 s before this pass, since single sources time out one after another. |
+
+A wrong guess: one flooding member with 30% of the stake starves the small ones. WF2Q+ makes it ineligible after each response, so
+the test needed twelve.
+
+The fifth pass's other open items, from the code alone:
+
+- A holder that is no exit has 40 ms of head start in a late round. Phones' payments are at exits, and an office resubmits
+  elsewhere. Promise 4 permits the delay.
+- A download of an old block has no timeout while all its sources agree on a false size. One honest source now ends that, and the
+  size limit and the chunk timeout bound it otherwise. No vote waits for it.
+- An attacker who silences the public proposers disconnects honest validators, which assumption 4 excludes. Safety does not depend on it.
+
 ## Open
 
-All from the code alone.
-
-- In a late round, a holder that is no exit has a head start of only 40 ms.
-- A download of an old block has no timeout while its sources agree on a false size. That delays only the backfill.
-- A faulty source that is drawn for the next block's single-source attempt delays it by up to 20 s, and by half more each time.
-- The order of proposers is public, so an attacker who silences other members at each height is not bounded.
+- Faulty members can postpone the first block after healing beyond the 15 s of `guarantees.md`. The flood above took 18 s. From the
+  code, each faulty single source costs up to 10 s, and each faulty proposer 12 s or more.
+- From the code: if the last honest holder of a snapshot that a third offers fails, faulty ones can send it slowly, and no block is
+  fetched meanwhile. Its true size bounds that.
+- From the code: a single peer's snapshot loses its turn when a transition before it fails once, so that transition never gets a
+  persistent download.

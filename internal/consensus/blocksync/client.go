@@ -57,7 +57,7 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 	if err := c.findMissingBlocks(); err != nil {
 		return false, err
 	}
-	c.downloads = c.listNeededDownloads(mayBackfill)
+	c.downloads = c.addPersistentDownloads(c.listNeededDownloads(mayBackfill))
 	available, blockBytes := maxPendingRequests, 0
 	for _, d := range c.downloads {
 		limit := available
@@ -82,6 +82,7 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 	return false, nil
 }
 
+// findDownload returns the ordinary download of id, which precedes the persistent one, or nil.
 func (c *Client) findDownload(id protocol.ObjectID) *download {
 	if index := slices.IndexFunc(c.downloads, func(d *download) bool { return d.id == id }); index >= 0 {
 		return c.downloads[index]
@@ -89,8 +90,8 @@ func (c *Client) findDownload(id protocol.ObjectID) *download {
 	return nil
 }
 
-func (c *Client) removeDownload(d *download) {
-	c.downloads = slices.DeleteFunc(c.downloads, func(other *download) bool { return other == d })
+func (c *Client) removeDownloads(id protocol.ObjectID) {
+	c.downloads = slices.DeleteFunc(c.downloads, func(d *download) bool { return d.id == id })
 }
 
 // getDownload returns the running download of id, or a new one.
@@ -137,6 +138,7 @@ func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
 		isPreferred, mayBackfill = isPreferred && needed[0].failureCount == 0, false
 	case offer.Height > 0:
 		needed = append(needed, c.getDownload(id, offer.Size))
+		needed[0].persistentTimeout = c.getFallbackTimeout()
 		isPreferred = isPreferred && needed[0].failureCount < maxSnapshotFailures
 	}
 	if isPreferred {

@@ -1,7 +1,6 @@
 package blocksync
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,8 +8,10 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
-// A download takes chunks from several peers, and only the whole object can be verified. If it is false and more
-// than one peer contributed, the next attempt uses a single peer, which can then be penalized.
+// A download takes chunks from several peers, and only the whole object can be verified. So once its sources
+// contradict each other, or take too long, each attempt uses a single peer. Its timeouts are short, and suit only a
+// source that answers promptly. A persistent download (persistent.go) covers the others.
+
 const (
 	// maxSourceCount bounds the peers that must read a block from disk. maxSnapshotSourceCount is larger because a
 	// snapshot is read by range.
@@ -19,10 +20,11 @@ const (
 	maxRequestsPerSource   = 6
 	// chunkTimeout grows by retryDelay with each failed attempt, up to maxChunkTimeout.
 	chunkTimeout, maxChunkTimeout = 2 * time.Second, 6 * time.Second
-	// nextBlockTimeout bounds the first attempt at the next block, since its sources can agree on a false size.
+	// nextBlockTimeout bounds an attempt at the next block, since its sources can agree on a false size.
 	nextBlockTimeout = 20 * time.Second
-	// The first source is abandoned once maxDisagreements peers, or a third of the stake, report another size.
-	maxDisagreements = 3
+	// singleSourceTimeout bounds an attempt with one source. A snapshot adds its time at minSnapshotBytesPerSecond.
+	singleSourceTimeout       = 10 * time.Second
+	minSnapshotBytesPerSecond = 1 << 20
 
 	silentSourceDelay = 10 * time.Second
 	falseSourceDelay  = 5 * time.Minute
@@ -39,9 +41,12 @@ type download struct {
 	// exhaustedCount counts the attempts that ended because no peer was left to ask.
 	exhaustedCount int
 	isSingleSource bool
-	// attemptTimeout is 0 if there is none. It grows by half whenever it expires.
-	attemptTimeout time.Duration
-	rejected       chain.Bitmap // peers not to ask until all have been tried
+	// persistentTimeout bounds the attempt of a persistent download, and is 0 for any other.
+	persistentTimeout time.Duration
+	rejected          chain.Bitmap // peers not to ask until all have been tried
+	// silent holds the peers that were rejected for a timeout. Each chunk readmits them, since faulty sources could
+	// otherwise keep the download to themselves by sending huge objects slowly.
+	silent chain.Bitmap
 
 	attempt
 }
@@ -51,9 +56,6 @@ type attempt struct {
 	sources      []chain.ValidatorID
 	requests     []pendingRequest
 	contributors chain.Bitmap
-	// silent holds the peers that were rejected for a timeout. Each chunk readmits them, since a faulty source could
-	// otherwise keep the attempt to itself by sending a huge object slowly.
-	silent chain.Bitmap
 
 	// The fields below are set by chunk 0, which primary sent.
 	primary       chain.ValidatorID
@@ -61,7 +63,6 @@ type attempt struct {
 	size          int
 	chunks        [][]byte
 	receivedCount int
-	disagreeing   chain.Bitmap
 }
 
 type pendingRequest struct {
@@ -77,7 +78,7 @@ func (d *download) rejectSource(id chain.ValidatorID) {
 	d.sources = slices.DeleteFunc(d.sources, func(source chain.ValidatorID) bool { return source == id })
 	d.requests = slices.DeleteFunc(d.requests, func(request pendingRequest) bool { return request.source == id })
 	if d.isSingleSource {
-		d.attempt = attempt{}
+		d.restartAttempt()
 	}
 }
 
@@ -91,15 +92,12 @@ func (c *Client) requestChunks(d *download, limit int) {
 	if d.isComplete() || !c.config.HasReached(d.retryAt) {
 		return
 	}
-	for _, request := range slices.Clone(d.requests) {
-		if c.config.IsDue(request.expiry) {
-			c.config.CountEvent("chunk timeout")
-			c.peers.Get(request.source).avoidedUntil = c.config.GetTime().Add(silentSourceDelay)
-			d.silent.Set(request.source)
-			d.rejectSource(request.source)
-		}
+	if d.isPersistent() {
+		c.advancePersistentAttempt(d)
+	} else {
+		c.expireRequests(d)
+		c.expireAttempt(d)
 	}
-	c.expireAttempt(d)
 	for index := 0; index < max(1, len(d.chunks)) && len(d.requests) < limit; index++ {
 		isRequested := slices.ContainsFunc(d.requests, func(request pendingRequest) bool { return request.index == index })
 		if isRequested || d.size > 0 && d.chunks[index] != nil {
@@ -112,7 +110,7 @@ func (c *Client) requestChunks(d *download, limit int) {
 		if d.startedAt.IsZero() {
 			d.startedAt = c.config.GetTime()
 		}
-		expiry := c.config.GetTime().Add(min(chunkTimeout+time.Duration(d.failureCount)*retryDelay, maxChunkTimeout))
+		expiry := c.config.GetTime().Add(d.getChunkTimeout())
 		d.requests = append(d.requests, pendingRequest{index, source, expiry})
 		c.config.WakeAt(expiry)
 		c.config.Send(source, &protocol.ChunkRequest{Object: d.id, Index: index})
@@ -126,21 +124,57 @@ func (c *Client) requestChunks(d *download, limit int) {
 	}
 }
 
-// expireAttempt abandons the sources of an attempt that has exceeded its timeout.
-func (c *Client) expireAttempt(d *download) {
-	if d.attemptTimeout == 0 && c.isNextBlock(d.id) {
-		d.attemptTimeout, d.startedAt = nextBlockTimeout, c.config.GetTime() // It may have waited for earlier blocks.
+// expireRequests rejects each source that has not answered a request in time.
+func (c *Client) expireRequests(d *download) {
+	for _, request := range slices.Clone(d.requests) {
+		if slices.Contains(d.sources, request.source) && c.config.IsDue(request.expiry) {
+			c.config.CountEvent("chunk timeout")
+			c.peers.Get(request.source).avoidedUntil = c.config.GetTime().Add(silentSourceDelay)
+			// Single sources that fall silent after a chunk must not readmit each other forever.
+			if !d.isSingleSource || d.size == 0 {
+				d.silent.Set(request.source)
+			}
+			d.rejectSource(request.source)
+		}
 	}
-	if d.attemptTimeout == 0 || len(d.sources) == 0 || !c.config.IsDue(d.startedAt.Add(d.attemptTimeout)) {
+}
+
+// expireAttempt abandons the first source of an attempt that has exceeded its timeout.
+func (c *Client) expireAttempt(d *download) {
+	timeout := nextBlockTimeout
+	switch {
+	case d.isSingleSource:
+		timeout = d.getSingleSourceTimeout()
+	case !c.isNextBlock(d.id):
+		d.startedAt = c.config.GetTime() // The wait for earlier blocks does not count.
 		return
 	}
-	d.attemptTimeout += d.attemptTimeout / 2
-	if d.isSingleSource {
-		d.rejectSource(d.sources[0])
-	} else {
-		d.rejected = chain.Bitmap{} // It holds the peers that have contradicted the size.
-		d.restartAttempt()
+	if len(d.sources) > 0 && c.config.IsDue(d.startedAt.Add(timeout)) {
+		d.abandonPrimary()
 	}
+}
+
+func (d *download) getChunkTimeout() time.Duration {
+	if d.isPersistent() {
+		return chunkTimeout
+	}
+	return min(chunkTimeout+time.Duration(d.failureCount)*retryDelay, maxChunkTimeout)
+}
+
+func (d *download) getSingleSourceTimeout() time.Duration {
+	if d.id.Kind == protocol.ObjectSnapshot {
+		return singleSourceTimeout + time.Duration(d.sizeLimit/minSnapshotBytesPerSecond)*time.Second
+	}
+	return singleSourceTimeout
+}
+
+// abandonPrimary continues with single sources other than that of chunk 0, whose size may be false.
+func (d *download) abandonPrimary() {
+	if d.size > 0 {
+		d.rejected.Set(d.primary)
+	}
+	d.isSingleSource = true
+	d.restartAttempt()
 }
 
 // selectSource returns a new source while d has room for one, and then the source with the fewest pending requests.
@@ -156,8 +190,12 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 		for _, id := range d.sources {
 			candidates.Clear(id)
 		}
-		preferred := c.config.RemoveSuspects(candidates).Subtract(c.peers.SelectIDs(func(p *peer) bool { return c.config.GetTime().Before(p.avoidedUntil) }))
-		if source, found = c.drawPeer(preferred); !found && len(d.sources) == 0 {
+		preferred, now := c.config.RemoveSuspects(candidates), c.config.GetTime()
+		if !d.isPersistent() { // The avoided peers include the honest ones that are merely slow.
+			preferred = preferred.Subtract(c.peers.SelectIDs(func(p *peer) bool { return now.Before(p.avoidedUntil) }))
+		}
+		source, found = c.drawPeer(preferred)
+		if !found && len(d.sources) == 0 {
 			source, found = c.drawPeer(candidates)
 		}
 		if found {
@@ -199,27 +237,25 @@ func (c *Client) drawPeer(candidates chain.Bitmap) (id chain.ValidatorID, found 
 
 // HandleChunk records a peer's answer to a request. Call Poll afterwards.
 func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
-	d := c.findDownload(chunk.Object)
-	if d == nil {
-		return
+	isAnswered := func(request pendingRequest) bool { return request.index == chunk.Index && request.source == from }
+	isRequested := false
+	for _, d := range c.downloads {
+		if d.id == chunk.Object && slices.ContainsFunc(d.requests, isAnswered) {
+			isRequested, d.requests = true, slices.DeleteFunc(d.requests, isAnswered)
+			c.addChunk(d, from, chunk)
+		}
 	}
-	position := slices.IndexFunc(d.requests, func(request pendingRequest) bool { return request.index == chunk.Index && request.source == from })
-	if position < 0 {
+	if !isRequested {
 		c.config.CountDrop("unrequested chunk")
-		return
 	}
-	d.requests = slices.Delete(d.requests, position, position+1)
+}
+
+func (c *Client) addChunk(d *download, from chain.ValidatorID, chunk *protocol.Chunk) {
 	switch {
 	case chunk.Size == 0:
 		d.rejectSource(from)
 	case d.size > 0 && chunk.Size != d.size:
-		d.rejectSource(from)
-		d.disagreeing.Set(from)
-		if d.disagreeing.Count() == maxDisagreements || c.roster.IncludesHonest(c.roster.SumStake(d.disagreeing)) {
-			d.rejected = chain.Bitmap{}
-			d.rejected.Set(d.primary)
-			d.restartAttempt()
-		}
+		d.abandonPrimary()
 	case chunk.Size > d.sizeLimit || len(chunk.Data) != min(protocol.ChunkSize, chunk.Size-chunk.Index*protocol.ChunkSize):
 		c.penalizePeer(d, from)
 	case d.size == 0 && d.id.Kind == protocol.ObjectSnapshot && (chunk.Proof.Header.Height != d.id.Number || !c.isSnapshotCertified(chunk.Proof)):
@@ -255,8 +291,7 @@ func (c *Client) rejectContent(d *download) {
 		c.penalizePeer(d, d.primary)
 	} else {
 		c.config.CountDrop("false sync data")
-		timeout := 2*chunkTimeout + maxSnapshotSourceCount*c.config.GetTime().Sub(d.startedAt)
-		d.isSingleSource, d.attemptTimeout = true, min(timeout, cmp.Or(d.attemptTimeout, timeout))
+		d.isSingleSource = true
 	}
 	d.restartAttempt()
 }

@@ -44,6 +44,7 @@ type requester struct {
 
 type queuedRequest struct {
 	key     any
+	maxCost int
 	expiry  time.Time
 	respond func() (cost int)
 }
@@ -67,8 +68,14 @@ func (q *fairQueue) computeWeight(id chain.ValidatorID) float64 {
 // QueueRequest has a later Poll call respond, which returns the bytes that it has sent to member from. The request
 // replaces a waiting one of that member with an equal key, which must be comparable.
 func (q *fairQueue) QueueRequest(from chain.ValidatorID, key any, respond func() (cost int)) {
+	q.queueBoundedRequest(from, key, maxResponseSize, respond)
+}
+
+// queueBoundedRequest is QueueRequest for a response of at most maxCost bytes. Under contention, a request waits until
+// its sender's share would have covered them.
+func (q *fairQueue) queueBoundedRequest(from chain.ValidatorID, key any, maxCost int, respond func() (cost int)) {
 	sender := q.requesters.Get(from)
-	request := queuedRequest{key, q.environment.GetTime().Add(maxChunkTimeout), respond}
+	request := queuedRequest{key, maxCost, q.environment.GetTime().Add(maxChunkTimeout), respond}
 	index := slices.IndexFunc(sender.requests, func(queued queuedRequest) bool { return queued.key == key })
 	if index >= 0 {
 		sender.requests[index] = request
@@ -85,17 +92,17 @@ func (q *fairQueue) QueueRequest(from chain.ValidatorID, key any, respond func()
 }
 
 // serveRequests answers as many requests as the rate admits, and discards those whose senders have timed out.
+// A member's oldest request is always answered, since its share may be too small for any timeout.
 func (q *fairQueue) serveRequests() {
 	now := q.environment.GetTime()
 	for q.queuedCount > 0 && q.environment.HasReached(q.drainedAt.Add(-burstDuration)) {
 		sender, waitingWeight := q.selectRequester()
 		request := sender.requests[0]
-		sender.requests = slices.Delete(sender.requests, 0, 1)
-		q.queuedCount--
-		if now.After(request.expiry) {
-			q.environment.CountDrop("request rate exceeded")
-			continue
-		}
+		waiting := slices.DeleteFunc(slices.Delete(sender.requests, 0, 1), func(queued queuedRequest) bool {
+			return now.After(queued.expiry)
+		})
+		q.queuedCount -= len(sender.requests) - len(waiting)
+		sender.requests = waiting
 		cost := max(minRequestCost, request.respond())
 		sender.virtualStart += float64(cost) / sender.weight
 		q.advanceVirtualTime(float64(cost) / waitingWeight)
@@ -121,7 +128,8 @@ func (q *fairQueue) selectRequester() (selected *requester, waitingWeight float6
 		if len(candidate.requests) == 0 || candidate.virtualStart > 0 {
 			continue
 		}
-		if finish := candidate.virtualStart + maxResponseSize/candidate.weight; finish < earliestFinish {
+		finish := candidate.virtualStart + float64(candidate.requests[0].maxCost)/candidate.weight
+		if finish < earliestFinish {
 			selected, earliestFinish = candidate, finish
 		}
 	}

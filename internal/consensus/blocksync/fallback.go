@@ -27,6 +27,17 @@ type fallback struct {
 	tried    chain.Bitmap
 }
 
+// getFallbackTimeout returns download.persistentTimeout of the snapshot. While the source of a turn is reachable, only
+// the end of the turn limits its rate.
+func (c *Client) getFallbackTimeout() time.Duration {
+	var source chain.Bitmap
+	source.Set(c.fallback.source)
+	if c.fallback.offer.Height == 0 || c.config.RemoveSuspects(source) != source {
+		return 0
+	}
+	return offerTimeout << maxOfferTimeoutCount
+}
+
 // updateFallback returns the offer whose turn it is, or the zero value.
 func (c *Client) updateFallback() protocol.SnapshotOffer {
 	f := &c.fallback
@@ -38,7 +49,7 @@ func (c *Client) updateFallback() protocol.SnapshotOffer {
 		} else if d == nil || d.failureCount == 0 {
 			return f.offer
 		}
-		c.removeDownload(d)
+		c.removeDownloads(c.getSnapshotObject(f.offer))
 		f.offer, f.deadline = protocol.SnapshotOffer{}, time.Time{}
 	}
 	isStalled := slices.ContainsFunc(c.downloads, func(d *download) bool { return c.isNextBlock(d.id) && d.failureCount >= maxBlockFailures })

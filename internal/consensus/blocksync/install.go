@@ -40,7 +40,7 @@ func (c *Client) consumeDownload(d *download) error {
 	case errors.Is(err, errInvalidContent):
 		c.rejectContent(d)
 	default:
-		c.removeDownload(d)
+		c.removeDownloads(d.id)
 		return err
 	}
 	return nil

@@ -41,7 +41,7 @@ func NewServer(config Config, uplinkBitsPerSecond int64, findRecord func(protoco
 
 // HandleRequest queues the request of a member. Call Poll afterwards.
 func (s *Server) HandleRequest(from chain.ValidatorID, request *protocol.ChunkRequest) {
-	s.QueueRequest(from, *request, func() int { return s.serveChunk(from, request) })
+	s.queueBoundedRequest(from, *request, protocol.ChunkSize, func() int { return s.serveChunk(from, request) })
 }
 
 // Poll answers the requests that the rate of the uplink admits.
