@@ -30,6 +30,8 @@ type Hooks struct {
 	LinkSeed         uint64        `json:"link_seed,omitempty"`
 	ClockSkew        time.Duration `json:"clock_skew_ns,omitempty"`
 	DisableScheduler bool          `json:"disable_scheduler,omitempty"` // see node.Environment
+	// DatagramCPUTime is spent on each datagram that is sent or received, as by a tunnel on the validator's core.
+	DatagramCPUTime time.Duration `json:"datagram_cpu_ns,omitempty"`
 }
 
 // Save stores the hooks in a node directory.
@@ -58,9 +60,10 @@ func (h Hooks) Install(environment *node.Environment) (err error) {
 			return fmt.Errorf("link_profile: %w", err)
 		}
 	}
-	socket := new(filteredSocket)
+	socket := &filteredSocket{datagramCPUTime: h.DatagramCPUTime}
 	environment.Listen = func(address string, receive func([]udp.Datagram)) (_ udp.Conn, err error) {
 		socket.Conn, err = netem.Listen(address, profile, h.LinkSeed, func(batch []udp.Datagram) {
+			socket.consumeCPU(batch)
 			receive(socket.degrader.removeLost(socket.removeBlocked(batch), true))
 		})
 		if err != nil {
@@ -83,11 +86,25 @@ func (h Hooks) Install(environment *node.Environment) (err error) {
 // filteredSocket drops all datagrams to and from the blocked addresses, and degrades the others.
 type filteredSocket struct {
 	udp.Conn
-	blocked  atomic.Pointer[map[netip.AddrPort]bool]
-	degrader degrader
+	blocked         atomic.Pointer[map[netip.AddrPort]bool]
+	degrader        degrader
+	datagramCPUTime time.Duration
+}
+
+// consumeCPU spins once for each datagram of batch, so that a preemption shortens at most one spin.
+func (s *filteredSocket) consumeCPU(batch []udp.Datagram) {
+	if s.datagramCPUTime == 0 {
+		return
+	}
+	for range batch {
+		for startedAt := time.Now(); time.Since(startedAt) < s.datagramCPUTime; {
+			continue
+		}
+	}
 }
 
 func (s *filteredSocket) Send(batch []udp.Datagram) {
+	s.consumeCPU(batch)
 	s.degrader.sendBatch(s.Conn, s.removeBlocked(batch))
 }
 

@@ -124,6 +124,7 @@ func (r *run) install() error {
 			config.UplinkMbit = float64(profile.UpBitsPerSecond) / 1e6
 			config.FullHistory = r.host.ExportsLedger && index == r.host.Validators[0] // saveLedger reads its disk.
 			hooks.DisableScheduler = !s.Validators.EgressScheduler
+			hooks.DatagramCPUTime = s.Validators.DatagramCPUTime.Duration()
 			if s.Emulator {
 				hooks.LinkProfile, hooks.LinkSeed = profile.Name, workload.DrawLinkSeed(s, "validator", index)
 			}

@@ -45,6 +45,8 @@ type Validators struct {
 	Link            string             `toml:"link,omitempty"`
 	Links           map[string]float64 `toml:"links,omitempty"`
 	EgressScheduler bool               `toml:"egress_scheduler"`
+	// DatagramCPUTime is what each datagram, sent or received, adds to a validator's CPU time.
+	DatagramCPUTime Milliseconds `toml:"datagram_cpu_ms,omitempty"`
 }
 
 // Phones describes the phone population. Phone i owns account i.

@@ -34,6 +34,7 @@ func (s *Scenario) Validate() error {
 	v.requireOneOf("schedule", s.Schedule, []string{"", "slotted", "poisson"})
 	v.requireRange("validators.count", float64(s.Validators.Count), LayerCount, maxValidators)
 	v.requireRange("validators.stake_zipf", s.Validators.StakeZipf, 0, maxZipf)
+	v.requireRange("validators.datagram_cpu_ms", float64(s.Validators.DatagramCPUTime), 0, 10)
 	if len(s.Validators.Links) == 0 {
 		v.requireOneOf("validators.link", s.Validators.Link, netem.ListProfileNames())
 	} else {
