@@ -72,11 +72,11 @@ func (s *emulatedSocket) Send(batch []Datagram) {
 func (s *emulatedSocket) readArrivals() {
 	line := &s.network.down
 	for readCount, hasMore := 0, true; hasMore && readCount < maxReadsPerPoll; readCount++ {
-		var arrivals []udp.Arrival
+		var arrivals []Datagram
 		arrivals, hasMore = s.Receive(&s.network.receiver)
 		line.mutex.Lock()
 		for _, arrival := range arrivals {
-			s.transmit(line, Down, arrival.Time, arrival.Datagram)
+			s.transmit(line, Down, arrival.ArrivedAt, arrival)
 		}
 		line.mutex.Unlock()
 	}
@@ -90,8 +90,9 @@ func (s *emulatedSocket) transmit(line *delayLine, direction Direction, at time.
 	if outcome != Delivered {
 		return time.Time{}
 	}
+	datagram.ArrivedAt = s.network.origin.Add(delivery)
 	line.pushCopy(delivery, s, datagram)
-	return s.network.origin.Add(delivery)
+	return datagram.ArrivedAt
 }
 
 func (s *emulatedSocket) observe(now time.Time, direction Direction, batch []Datagram) {

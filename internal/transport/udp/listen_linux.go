@@ -37,11 +37,8 @@ func (s *blockingSocket) receiveUntilClosed(receive func([]Datagram)) {
 	var receiver Receiver
 	var batch []Datagram
 	readBatch := func(descriptor uintptr) bool {
-		arrivals, hasMore := receiver.receiveBatch(int(descriptor))
-		batch = batch[:0]
-		for _, arrival := range arrivals {
-			batch = append(batch, arrival.Datagram)
-		}
+		var hasMore bool
+		batch, hasMore = receiver.receiveBatch(int(descriptor))
 		return len(batch) > 0 || hasMore
 	}
 	for s.raw.Read(readBatch) == nil {

@@ -34,8 +34,6 @@ func OpenPolled(address string) (*PolledSocket, error) {
 	}
 	polled := &PolledSocket{localAddress: getLocalAddress(socket), descriptor: descriptor}
 	polled.configure(descriptor)
-	// Without timestamps, Arrival.Time is the time of the Receive call.
-	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 	return polled, nil
 }
 
@@ -54,7 +52,7 @@ func duplicateDescriptor(socket *net.UDPConn) (descriptor int, err error) {
 
 // Receive returns waiting datagrams without blocking. They are valid until the
 // next use of receiver. hasMore reports that another call may return more.
-func (s *PolledSocket) Receive(receiver *Receiver) (arrivals []Arrival, hasMore bool) {
+func (s *PolledSocket) Receive(receiver *Receiver) (arrivals []Datagram, hasMore bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return receiver.receiveBatch(s.descriptor)

@@ -71,7 +71,7 @@ type PolledSocket struct {
 	blockingSocket
 
 	mutex      sync.Mutex
-	waiting    []Arrival
+	waiting    []Datagram
 	reportData func()
 }
 
@@ -91,14 +91,16 @@ func (s *PolledSocket) storeDatagrams(batch []Datagram) {
 	defer s.mutex.Unlock()
 	for _, datagram := range batch {
 		if len(s.waiting) < maxWaitingDatagrams {
-			s.waiting = append(s.waiting, Arrival{Datagram{Address: datagram.Address, Data: bytes.Clone(datagram.Data)}, time.Now()})
+			s.waiting = append(s.waiting, Datagram{
+				Address: datagram.Address, Data: bytes.Clone(datagram.Data), ArrivedAt: time.Now(),
+			})
 		}
 	}
 	s.reportData()
 }
 
 // Receive returns the waiting datagrams without blocking.
-func (s *PolledSocket) Receive(*Receiver) (arrivals []Arrival, hasMore bool) {
+func (s *PolledSocket) Receive(*Receiver) (arrivals []Datagram, hasMore bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	arrivals, s.waiting = s.waiting, nil

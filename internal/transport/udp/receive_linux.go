@@ -22,11 +22,11 @@ type Receiver struct {
 	addresses [maxReceiveBatch]unix.RawSockaddrInet6
 	controls  [maxReceiveBatch][16]uint64 // a timestamp, a segment size and a local address, aligned
 	buffers   []byte
-	arrivals  []Arrival
+	arrivals  []Datagram
 }
 
 // receiveBatch makes one recvmmsg call. hasMore reports that it filled every buffer.
-func (r *Receiver) receiveBatch(descriptor int) (arrivals []Arrival, hasMore bool) {
+func (r *Receiver) receiveBatch(descriptor int) (arrivals []Datagram, hasMore bool) {
 	if r.buffers == nil {
 		r.buffers = make([]byte, maxReceiveBatch*receiveBufferSize)
 		for i := range r.headers {
@@ -46,7 +46,7 @@ func (r *Receiver) receiveBatch(descriptor int) (arrivals []Arrival, hasMore boo
 		arrivalTime, segmentSize, local := r.parseControl(i, now)
 		for len(data) > 0 {
 			size := min(len(data), segmentSize)
-			r.arrivals = append(r.arrivals, Arrival{Datagram{address, data[:size:size], local}, arrivalTime})
+			r.arrivals = append(r.arrivals, Datagram{address, data[:size:size], local, arrivalTime})
 			data = data[size:]
 		}
 		r.resetHeader(i)

@@ -60,6 +60,8 @@ func (s *sender) configure(descriptor int) {
 	_, err := unix.GetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.segmentationDisabled.Store(err != nil)
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1)
+	// Without timestamps, Datagram.ArrivedAt is the time at which it is read.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 	// A host with several addresses must answer from the one that was used. A dual-stack socket reports both families.
 	if s.isIPv6 {
 		_ = unix.SetsockoptInt(descriptor, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)

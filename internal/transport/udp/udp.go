@@ -32,6 +32,8 @@ type Datagram struct {
 	// Local is the address of this host at which the datagram arrived, or from which it must leave.
 	// It is invalid if unknown, and then the system chooses.
 	Local netip.Addr
+	// ArrivedAt is when a received datagram reached this host, on the monotonic clock, or zero if that is unknown.
+	ArrivedAt time.Time
 }
 
 // WireSize returns the size of the datagram with its IP and UDP headers.
@@ -57,12 +59,6 @@ type Conn interface {
 type DropCounter interface {
 	// GetDrops returns the number of dropped datagrams by reason.
 	GetDrops() map[string]uint64
-}
-
-// Arrival is a received datagram with the time at which the host received it.
-type Arrival struct {
-	Datagram
-	Time time.Time
 }
 
 func resolveAddress(address string) (*net.UDPAddr, error) {

@@ -92,8 +92,8 @@ func TestPollerReportsSocketUntilItIsRead(t *testing.T) {
 		}
 		arrivals, _ := socket.Receive(&receiver)
 		for _, arrival := range arrivals {
-			if !bytes.Equal(arrival.Data, batch[index].Data) || arrival.Time.Before(start.Add(-time.Second)) || arrival.Time.After(time.Now()) {
-				t.Fatalf("arrival %d has %d bytes, %v after the start", index, len(arrival.Data), arrival.Time.Sub(start))
+			if !bytes.Equal(arrival.Data, batch[index].Data) || arrival.ArrivedAt.Before(start.Add(-time.Second)) || arrival.ArrivedAt.After(time.Now()) {
+				t.Fatalf("arrival %d has %d bytes, %v after the start", index, len(arrival.Data), arrival.ArrivedAt.Sub(start))
 			}
 			index++
 		}
