@@ -26,7 +26,8 @@ func (n *Node) createMixer() *mix.Mixer {
 		IsRelayingToExits: func() bool { return n.transport.mesh.IsSending(egress.ClassExitShard) },
 		GetPhoneBacklog:   func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
 		ListPhones:        n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,
-		ReadTransition: n.ReadTransition, Links: watchedLinks{n.transport.mesh},
+		CountDelayedFrames: func() uint64 { return n.transport.phones.GetStatistics().DelayedFrames },
+		ReadTransition:     n.ReadTransition, Links: watchedLinks{n.transport.mesh},
 		OnHandoffChange: n.inbox.wake, OnEntryChange: n.signalVerdictChange,
 	})
 }

@@ -60,6 +60,8 @@ type Config struct {
 	ListPhones func() []Phone
 	// GetPhoneBacklog, if not nil, returns the bytes for phones that wait for the uplink.
 	GetPhoneBacklog func() int
+	// CountDelayedFrames, if not nil, returns the total of the frames from phones that waited in the socket.
+	CountDelayedFrames func() uint64
 	// IsRelayingToExits, if not nil, reports whether the exits wait for shards from this validator.
 	IsRelayingToExits func() bool
 	// Answer uses the latest committed state.
@@ -119,6 +121,7 @@ type Mixer struct {
 	published  Statistics
 	handoff    HandoffState
 	entryState EntryState
+	spread     spreadController
 
 	// The fields below belong to the goroutine of Run.
 	inputs

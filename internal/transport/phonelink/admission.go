@@ -66,7 +66,7 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 		dropReason = "session_limit"
 	default:
 		payload = binary.BigEndian.AppendUint32(payload, index)
-		holdTime := min(time.Since(initiation.receivedAt).Milliseconds(), math.MaxUint16)
+		holdTime := min((time.Since(initiation.receivedAt) + s.getSendDelay()).Milliseconds(), math.MaxUint16)
 		payload = binary.BigEndian.AppendUint16(appendTime(payload, initiation.networkTime), uint16(holdTime))
 		payload = append(append(payload, initiation.data[indexSize]), handshakeFrame...)
 	}

@@ -48,8 +48,10 @@ type outgoingFrame struct {
 	revealsBurst bool
 	// extraCopyAt, unless it is zero, is when one more copy leaves apart from the timeouts. For a coded frame that
 	// is heldShards, its second half.
-	extraCopyAt   time.Time
-	heldShards    [][]byte
+	extraCopyAt time.Time
+	heldShards  [][]byte
+	// extraTimeout is added to each timeout.
+	extraTimeout  time.Duration
 	timeoutCount  int
 	transmissions []transmission
 }
@@ -260,10 +262,11 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 	}
 	// Loss on a radio link is rarely congestion, so the first two timeouts are equal. After
 	// them a stalled peer is the likelier cause, and more copies would prolong its stall.
-	frame.retransmitAt = now.Add(min(c.getTimeout()<<(2*max(frame.timeoutCount-1, 0)), maxTimeout))
+	timeout := c.getTimeout()<<(2*max(frame.timeoutCount-1, 0)) + frame.extraTimeout
 	if c.isStream {
-		frame.retransmitAt = now.Add(min(4*c.getStreamTimeout(), maxTimeout)) // The connection may have been replaced.
+		timeout = 4 * c.getStreamTimeout() // The connection may have been replaced.
 	}
+	frame.retransmitAt = now.Add(min(timeout, maxTimeout))
 }
 
 // acceptFrame returns the frame that a frame or shard packet completes, or nil for a duplicate or a ping, and
@@ -283,14 +286,19 @@ func (c *channel) acceptFrame(received packet) (frame []byte, shouldAcknowledge 
 }
 
 // sendAck acknowledges the datagram with the given counter, with suffix appended.
-func (c *channel) sendAck(counter uint32, suffix []byte, send func([]byte)) {
+func (c *channel) sendAck(kind byte, counter uint32, suffix []byte, send func([]byte)) {
 	if !c.isExhausted() {
-		send(c.seal(typeAck, []byte{byte(counter >> 8), byte(counter)}, suffix))
+		send(c.seal(kind, []byte{byte(counter >> 8), byte(counter)}, suffix))
 	}
 }
 
-// acceptAck removes the frame that an acknowledgement names and records its round trip.
-func (c *channel) acceptAck(now time.Time, payload []byte) (frame []byte, roundTrip latency.RoundTrip, found bool) {
+// acceptAck removes the frame that an acknowledgement names and records its round trip. If isDelayed, that can only
+// replace a much higher estimate.
+func (c *channel) acceptAck(
+	now time.Time,
+	payload []byte,
+	isDelayed bool,
+) (frame []byte, roundTrip latency.RoundTrip, found bool) {
 	counter := binary.BigEndian.Uint16(payload)
 	if slices.Contains(c.earlyCounters, counter) {
 		c.earlyCounters = nil
@@ -299,9 +307,11 @@ func (c *channel) acceptAck(now time.Time, payload []byte) (frame []byte, roundT
 		for _, sent := range candidate.transmissions {
 			if uint16(sent.counter) == counter {
 				c.queue = slices.Delete(c.queue, i, i+1)
-				isTypical := len(candidate.data) > 0 && !sent.isCopy && !candidate.isSecond
+				isTypical := len(candidate.data) > 0 && !sent.isCopy && !candidate.isSecond && !isDelayed
 				roundTrip = latency.RoundTrip{SentAt: sent.sentAt, AnsweredAt: now, IsTypical: isTypical}
-				c.rtt.AddRTT(roundTrip)
+				if !isDelayed || roundTrip.GetRTT() < c.rtt.Mean {
+					c.rtt.AddRTT(roundTrip)
+				}
 				return candidate.data, roundTrip, true
 			}
 		}

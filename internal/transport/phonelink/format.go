@@ -35,6 +35,7 @@ const (
 	typeStatusRequest
 	typeStatusResponse
 	typeSourceChallenge
+	typeDelayedAck // from a backlogged entry; its round trip is not typical
 
 	// flagIsolated is added to the type of an entry's encrypted datagrams while it is cut off from the other validators.
 	flagIsolated byte = 0x40

@@ -161,8 +161,9 @@ func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Lin
 // Link is the phone's side of a session. It is not safe for concurrent use.
 // Parameters named now and deadline are local monotonic times.
 type Link struct {
-	channel channel
-	clock   arrivalClock
+	channel     channel
+	clock       arrivalClock
+	isEntryBusy bool // see SetBusy
 }
 
 // arrivalClock predicts that a frame sent at local time t arrives at network time
@@ -227,7 +228,11 @@ func (l *Link) ComputeLead() time.Duration {
 // Send queues frame for the next Flush, which retransmits it until deadline. It retains
 // frame. An empty frame is a ping: the entry acknowledges it and delivers nothing.
 func (l *Link) Send(frame []byte, deadline time.Time) error {
-	return l.channel.enqueue(outgoingFrame{data: frame, deadline: deadline})
+	queued := outgoingFrame{data: frame, deadline: deadline}
+	if l.isEntryBusy && len(frame) == 0 {
+		queued.extraTimeout = busyPingDelay
+	}
+	return l.channel.enqueue(queued)
 }
 
 // SendWithinLead is Send, at now, for a frame that should arrive by dueAt, which is at least ComputeLead ahead.
@@ -244,6 +249,8 @@ func (l *Link) SendWithinLead(now time.Time, frame []byte, dueAt, deadline time.
 		queued.isCoded = true
 	case l.isCoded(): // A retransmission fits, so the halves of the shards can be far apart.
 		queued.isCoded, queued.extraCopyAt = true, now.Add(l.Timeout()/2)
+	case l.isEntryBusy: // The spare time is shared between the queue of this datagram and that of its copies.
+		queued.extraTimeout = max(spare, 0) / 2
 	case spare > minTimeoutSlack:
 		queued.extraCopyAt = lastCopyAt
 	}
@@ -284,7 +291,7 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 	case err != nil:
 		return Event{}, err
 	case received.kind == typeFrame:
-		l.channel.sendAck(received.counter, nil, send)
+		l.channel.sendAck(typeAck, received.counter, nil, send)
 		frame, _ := l.channel.acceptFrame(received)
 		return Event{Frame: frame}, nil
 	case received.kind == typePathChallenge && len(received.payload) == cookieSize:
@@ -292,11 +299,11 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 			send(l.channel.seal(typePathResponse, nil, received.payload))
 		}
 		return Event{}, nil
-	case received.kind == typeAck && len(received.payload) == 2+timeSize:
-		arrivedAt := decodeTime(received.payload[2:])
-		frame, roundTrip, found := l.channel.acceptAck(now, received.payload)
+	case (received.kind == typeAck || received.kind == typeDelayedAck) && len(received.payload) == 2+timeSize:
+		arrivedAt, isDelayed := decodeTime(received.payload[2:]), received.kind == typeDelayedAck
+		frame, roundTrip, found := l.channel.acceptAck(now, received.payload, isDelayed)
 		if found {
-			l.addArrival(roundTrip, arrivedAt)
+			l.addArrival(roundTrip, arrivedAt, isDelayed)
 		}
 		return Event{Acknowledged: frame, ArrivedAt: arrivedAt}, nil
 	default:
@@ -304,8 +311,9 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 	}
 }
 
-// addArrival records that the datagram of roundTrip arrived at network time arrivedAt.
-func (l *Link) addArrival(roundTrip latency.RoundTrip, arrivedAt time.Time) {
+// addArrival records that the datagram of roundTrip arrived at network time arrivedAt. If isDelayed, it raises the
+// estimate only after a clock has jumped.
+func (l *Link) addArrival(roundTrip latency.RoundTrip, arrivedAt time.Time, isDelayed bool) {
 	clock := &l.clock
 	sample := arrivedAt.Sub(clock.networkOrigin.Add(roundTrip.SentAt.Sub(clock.localOrigin)))
 	// No delay explains an error above the RTT: a clock has jumped, or the phone was suspended.
@@ -315,5 +323,7 @@ func (l *Link) addArrival(roundTrip latency.RoundTrip, arrivedAt time.Time) {
 		clock.transit.Reset(0, l.RTT())
 		return
 	}
-	clock.transit.Add(sample, roundTrip)
+	if !isDelayed || sample < clock.transit.Mean {
+		clock.transit.Add(sample, roundTrip)
+	}
 }

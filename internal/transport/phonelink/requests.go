@@ -45,8 +45,9 @@ func isRequest(data []byte) bool {
 	}
 }
 
-func (s *Server) queueRequest(from path, data []byte) {
-	received := request{from: from, data: data, receivedAt: time.Now(), networkTime: s.config.Now()}
+func (s *Server) queueRequest(from path, data []byte, arrivedAt time.Time) {
+	networkTime := s.config.Now().Add(-time.Since(arrivedAt))
+	received := request{from: from, data: data, receivedAt: arrivedAt, networkTime: networkTime}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requests.CountHosts() >= maxUnverifiedHosts && !s.checkSourceCookie(received) {
@@ -89,7 +90,7 @@ func (s *Server) answerRequests() {
 		case <-s.closed:
 			return
 		}
-		for s.waitUntil(timerGranularity, func() bool { return !s.isBacklogged() }) {
+		for s.waitUntil(timerGranularity, s.canServeRequests) {
 			received, found := s.takeRequest()
 			if !found {
 				break

@@ -121,7 +121,7 @@ func TestBackloggedServerNeitherAnswersRequestsNorRetransmits(t *testing.T) {
 		var sendDelay atomic.Int64
 		f.server.config.GetSendDelay = func() time.Duration { return time.Duration(sendDelay.Load()) }
 		_, session := f.connect()
-		sendDelay.Store(int64(2 * maxSendDelay))
+		sendDelay.Store(int64(2 * maxQueueDelay))
 		must(0, session.Send([]byte{1}, time.Minute))
 		time.Sleep(10 * time.Second)
 		if down := f.exchange(otherAddress, NewStatusRequest(false)); len(down) != 1 {

@@ -26,13 +26,8 @@ const (
 	DefaultFrameBurst    = 12
 )
 
-const (
-	// timerGranularity coalesces the retransmissions of all sessions into few wake-ups.
-	timerGranularity = 20 * time.Millisecond
-	// Above maxSendDelay, the server starts no handshake and repeats no frame. Both would delay the acknowledgements
-	// further, until the connected phones send handshakes too.
-	maxSendDelay = 100 * time.Millisecond
-)
+// timerGranularity coalesces the retransmissions of all sessions into few wake-ups.
+const timerGranularity = 20 * time.Millisecond
 
 // Config holds the arguments of NewServer. The callbacks may run on any goroutine.
 type Config struct {
@@ -76,8 +71,10 @@ type Config struct {
 
 // Statistics holds a Server's totals.
 type Statistics struct {
-	SessionCount int
-	Handshakes   uint64
+	SessionCount, QueuedRequestCount int
+	Handshakes                       uint64
+	// DelayedFrames counts the delivered frames that had waited in the socket for over 100 ms.
+	DelayedFrames uint64
 	// Drops counts discarded datagrams and frames by reason.
 	Drops map[string]uint64
 }
@@ -104,7 +101,10 @@ type Server struct {
 	timerDeadline  time.Time
 	requests       fairqueue.Queue[request]
 	handshakeCount uint64
+	delayedCount   uint64
 	drops          map[string]uint64
+	// lastReceiveDelayAt is when a datagram that had waited in the socket for maxQueueDelay was last processed.
+	lastReceiveDelayAt time.Time
 }
 
 // NewServer starts a Server. Close releases it.
@@ -155,16 +155,17 @@ func (s *Server) Close() {
 // HandleDatagram processes one datagram for which IsDatagram is true. It does not retain its Data.
 func (s *Server) HandleDatagram(datagram udp.Datagram) {
 	from, data := path{datagram.Address, datagram.Local}, datagram.Data
+	arrivedAt := s.recordArrival(time.Now(), datagram)
 	if isRequest(data) {
-		s.queueRequest(from, data)
+		s.queueRequest(from, data, arrivedAt)
 		return
 	}
-	if session, frame := s.handleTransport(from, data); frame != nil {
+	if session, frame := s.handleTransport(from, data, arrivedAt); frame != nil {
 		s.config.OnFrame(session, frame)
 	}
 }
 
-func (s *Server) handleTransport(from path, data []byte) (session *Session, frame []byte) {
+func (s *Server) handleTransport(from path, data []byte, arrivedAt time.Time) (session *Session, frame []byte) {
 	now, networkTime := time.Now(), s.config.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -198,6 +199,8 @@ func (s *Server) handleTransport(from path, data []byte) (session *Session, fram
 	case frame != nil && !session.frameLimiter.Allow(now, s.config.FrameInterval, s.config.FrameBurst):
 		s.drops["frame_rate"]++
 		frame = nil
+	case frame != nil && now.Sub(arrivedAt) > maxQueueDelay:
+		s.delayedCount++
 	}
 	return session, frame
 }
@@ -216,7 +219,10 @@ func (s *Server) ListSessions() []*Session {
 func (s *Server) GetStatistics() Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Statistics{SessionCount: len(s.byIndex), Handshakes: s.handshakeCount, Drops: maps.Clone(s.drops)}
+	return Statistics{
+		SessionCount: len(s.byIndex), Handshakes: s.handshakeCount, DelayedFrames: s.delayedCount,
+		QueuedRequestCount: s.requests.Len(), Drops: maps.Clone(s.drops),
+	}
 }
 
 // SetIsolated sets whether the validator is cut off from the others. The phones learn a change at once.
@@ -233,10 +239,6 @@ func (s *Server) SetIsolated(isIsolated bool) {
 		_ = session.active.enqueue(outgoingFrame{deadline: now.Add(maxTimeout)}) // The frames of a full queue carry the flag too.
 		s.advanceSession(now, session)
 	}
-}
-
-func (s *Server) isBacklogged() bool {
-	return s.config.GetSendDelay != nil && s.config.GetSendDelay() > maxSendDelay
 }
 
 func (s *Server) countDrop(reason string) {

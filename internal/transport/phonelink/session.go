@@ -83,7 +83,7 @@ func (s *Session) receive(now, networkTime time.Time, from path, received packet
 		if len(received.payload) != 2 {
 			return nil, ErrMalformed
 		}
-		link.acceptAck(now, received.payload)
+		link.acceptAck(now, received.payload, s.server.isBacklogged(now))
 		return nil, nil
 	}
 	if !allowAnswer() {
@@ -91,8 +91,14 @@ func (s *Session) receive(now, networkTime time.Time, from path, received packet
 		return nil, nil
 	}
 	frame, shouldAcknowledge := link.acceptFrame(received)
+	kind := typeAck
+	if s.server.isBacklogged(now) {
+		// The first acknowledgement of a repeated frame is probably still on its way.
+		isPing := len(received.payload) == 1
+		kind, shouldAcknowledge = typeDelayedAck, frame != nil || isPing
+	}
 	if shouldAcknowledge {
-		link.sendAck(received.counter, appendTime(make([]byte, 0, timeSize), networkTime), sendToSource)
+		link.sendAck(kind, received.counter, appendTime(make([]byte, 0, timeSize), networkTime), sendToSource)
 	}
 	return frame, nil
 }
@@ -108,7 +114,7 @@ func newProvisionalRTT(confirmationDelay time.Duration) latency.Estimator {
 func (s *Session) advance(now time.Time) time.Time {
 	idleTimeout := s.server.config.IdleTimeout
 	if s.active != nil && now.Sub(s.active.lastHeard) < idleTimeout && now.Before(s.tokenExpiry) {
-		if s.server.isBacklogged() {
+		if s.server.isBacklogged(now) {
 			s.active.postponeRetransmissions(now)
 		}
 		return gridtimer.Earliest(s.active.flush(now, s.sendDatagram), s.active.lastHeard.Add(idleTimeout))

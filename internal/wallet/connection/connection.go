@@ -254,6 +254,7 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 	isBeacon := downlink.Proof != nil || downlink.HasNoNewProof
 	if isBeacon {
 		source.beaconAt, source.leadSpread = now, downlink.LeadSpread
+		source.SetBusy(source.leadSpread > 0)
 	}
 	if downlink.Proof != nil {
 		err = c.handleProof(now, source, *downlink.Proof)

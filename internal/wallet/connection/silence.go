@@ -123,10 +123,11 @@ func (c *Connection) advancePings(now time.Time) time.Time {
 	if state.current.unansweredSince.IsZero() || (state.mode == searchBackups && state.searchRound > maxPingRound) {
 		return time.Time{}
 	}
-	pingAt := gridtimer.Latest(
-		state.current.unansweredSince.Add(2*c.getResponseTimeout()),
-		state.pingedAt.Add(c.genesis.Parameters.BlockInterval/4),
-	)
+	delay, interval := 2*c.getResponseTimeout(), c.genesis.Parameters.BlockInterval/4
+	if state.current.leadSpread > 0 {
+		delay = max(delay, interval) // A busy entry's acknowledgements wait for its mix packets.
+	}
+	pingAt := gridtimer.Latest(state.current.unansweredSince.Add(delay), state.pingedAt.Add(interval))
 	if now.Before(pingAt) {
 		return pingAt
 	}

@@ -2,6 +2,8 @@ package connection
 
 import (
 	"flag"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -41,6 +43,21 @@ func (n *testNetwork) recordAcceptedFrames() *int {
 	return count
 }
 
+// countDatagrams returns the counts of the datagrams that cross the links of phones from now on, by direction and size.
+// The network's mutex guards them.
+func (n *testNetwork) countDatagrams(phones []*testPhone) map[string]int {
+	counts, directions := map[string]int{}, map[bool]string{true: "up", false: "down"}
+	n.Update(func() {
+		for _, phone := range phones {
+			phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+				counts[fmt.Sprintf("%s, %4d B", directions[isUplink], size)]++
+				return 0, false
+			}
+		}
+	})
+	return counts
+}
+
 // Run with -v -link-slots=3600 for the figures in docs/protocol/phone-link.md.
 func TestLinkBudget(t *testing.T) {
 	const phoneCount = 12
@@ -69,6 +86,7 @@ func TestLinkBudget(t *testing.T) {
 				}
 				time.Sleep(3*slotLength + slotLength*7/10)
 				sentBefore, receivedBefore, acceptedBefore := readTotals()
+				datagramCounts := n.countDatagrams(phones)
 				var leadSum time.Duration
 				var frameOffsets []time.Duration
 				for range *linkSlotCount {
@@ -89,6 +107,11 @@ func TestLinkBudget(t *testing.T) {
 				sent, received = (sent-sentBefore)*360/frameCount, (received-receivedBefore)*360/frameCount
 				n.t.Logf("lead %v, %d of %d frames missed their slot, bytes per hour %d up + %d down = %d",
 					lead.Round(time.Millisecond), missedCount, frameCount, sent, received, sent+received)
+				n.Update(func() {
+					for _, kind := range slices.Sorted(maps.Keys(datagramCounts)) {
+						n.t.Logf("%s: %.3f per slot", kind, float64(datagramCounts[kind])/float64(frameCount))
+					}
+				})
 				slices.Sort(frameOffsets)
 				n.t.Logf(
 					"slot frames arrive at T+%v (median) and T+%v (p99)",

@@ -1,0 +1,61 @@
+package mix
+
+import "time"
+
+// A busy entry tells its phones to spread their payload packets, so that they arrive no faster than it acknowledges
+// them. It is too slow if many wait in its socket. See journal/entry-datagrams.md.
+const (
+	// An entry takes the packets of unspreadPhoneCount phones at once. Each further phone widens their arrival by at
+	// least minSpreadPerPhone, which covers its datagrams on a 100 Mbit/s downlink.
+	unspreadPhoneCount, minSpreadPerPhone = 1500, 250 * time.Microsecond
+	// maxLeadSpread is in hundredths of a slot.
+	maxLeadSpread = 30
+	// If the frames of over highDelayedPercent of the phones wait, the spread grows by spreadGrowthPercent a slot.
+	// Below lowDelayedPercent it shrinks by spreadDecayPercent.
+	highDelayedPercent, lowDelayedPercent   = 10, 2
+	spreadGrowthPercent, spreadDecayPercent = 40, 2
+)
+
+// spreadController holds the spread for each phone beyond unspreadPhoneCount. The zero value has the minimum.
+type spreadController struct {
+	perPhone time.Duration
+	// delayedTotal is the argument of the last update.
+	delayedTotal uint64
+}
+
+// update is called once per slot, with the result of Config.CountDelayedFrames.
+func (c *spreadController) update(phoneCount int, delayedTotal uint64, interval time.Duration) {
+	delayedCount := int(delayedTotal - c.delayedTotal)
+	c.delayedTotal, c.perPhone = delayedTotal, max(c.perPhone, minSpreadPerPhone)
+	switch {
+	case phoneCount <= unspreadPhoneCount:
+		c.perPhone = minSpreadPerPhone
+	case 100*delayedCount < lowDelayedPercent*phoneCount:
+		c.perPhone -= c.perPhone * spreadDecayPercent / 100
+	case 100*delayedCount > highDelayedPercent*phoneCount && c.getLeadSpread(phoneCount, interval) < maxLeadSpread:
+		c.perPhone += c.perPhone * spreadGrowthPercent / 100
+	}
+}
+
+// getLeadSpread returns message.Downlink.LeadSpread for phoneCount phones and slots of length interval.
+func (c *spreadController) getLeadSpread(phoneCount int, interval time.Duration) uint8 {
+	spread := time.Duration(max(0, phoneCount-unspreadPhoneCount)) * max(c.perPhone, minSpreadPerPhone)
+	return uint8(min(100*spread/interval, maxLeadSpread))
+}
+
+// GetLeadSpread returns message.Downlink.LeadSpread for phoneCount phones.
+func (m *Mixer) GetLeadSpread(phoneCount int) uint8 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.spread.getLeadSpread(phoneCount, m.config.Genesis.Parameters.BlockInterval)
+}
+
+func (m *Mixer) updateLeadSpread(phoneCount int) {
+	if m.config.CountDelayedFrames == nil {
+		return
+	}
+	delayedTotal := m.config.CountDelayedFrames()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.spread.update(phoneCount, delayedTotal, m.config.Genesis.Parameters.BlockInterval)
+}

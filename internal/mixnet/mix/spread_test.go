@@ -1,0 +1,31 @@
+package mix
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLeadSpreadFollowsTheShareOfDelayedFrames(t *testing.T) {
+	const interval, busyCount, minSpread = 10 * time.Second, 6000, 11
+	var controller spreadController
+	var delayedTotal uint64
+	for _, step := range []struct {
+		phoneCount, delayedCount, slotCount int
+		expectedSpread                      uint8
+	}{
+		{750, 750, 10, 0},
+		{busyCount, 0, 1, minSpread},
+		{busyCount, busyCount, 1, 15},
+		{busyCount, busyCount / 20, 100, 15},
+		{busyCount, busyCount, 1000, maxLeadSpread},
+		{busyCount, 0, 60, minSpread},
+	} {
+		for range step.slotCount {
+			delayedTotal += uint64(step.delayedCount)
+			controller.update(step.phoneCount, delayedTotal, interval)
+		}
+		if spread := controller.getLeadSpread(step.phoneCount, interval); spread != step.expectedSpread {
+			t.Fatalf("the spread is %d after %+v", spread, step)
+		}
+	}
+}

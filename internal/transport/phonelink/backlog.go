@@ -1,0 +1,52 @@
+package phonelink
+
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+// Invariant: a backlog at the entry causes as little further traffic as the deadlines allow. The entry then serves no
+// request, repeats no frame and no acknowledgement, and marks its acknowledgements, so that a phone does not take the
+// backlog for a slow link and code its frames. See journal/entry-datagrams.md.
+const (
+	// maxQueueDelay applies to the socket's receive queue and to the send queue.
+	maxQueueDelay = 100 * time.Millisecond
+	// busyPingDelay is added to the timeout of a ping to a busy entry.
+	busyPingDelay = 2500 * time.Millisecond
+)
+
+// recordArrival returns when datagram reached this host.
+func (s *Server) recordArrival(now time.Time, datagram udp.Datagram) time.Time {
+	if datagram.ArrivedAt.IsZero() {
+		return now
+	}
+	if now.Sub(datagram.ArrivedAt) > maxQueueDelay {
+		s.mutex.Lock()
+		s.lastReceiveDelayAt = now
+		s.mutex.Unlock()
+	}
+	return datagram.ArrivedAt
+}
+
+func (s *Server) getSendDelay() time.Duration {
+	if s.config.GetSendDelay == nil {
+		return 0
+	}
+	return s.config.GetSendDelay()
+}
+
+// isBacklogged is called with s.mutex held.
+func (s *Server) isBacklogged(now time.Time) bool {
+	return now.Sub(s.lastReceiveDelayAt) < maxQueueDelay || s.getSendDelay() > maxQueueDelay
+}
+
+func (s *Server) canServeRequests() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isBacklogged(time.Now())
+}
+
+// SetBusy sets whether the entry has announced so many phones that a late acknowledgement is likelier than a loss.
+// The Link then retransmits as late as a frame's lead allows.
+func (l *Link) SetBusy(isBusy bool) { l.isEntryBusy = isBusy }
