@@ -77,3 +77,20 @@ within two rounds, so a phone with poor coverage is not taken for a copy. A copy
 - Within a class the mesh sends the oldest message first, so one peer's 4 MB of catch-up delays another's by up to 1.7 s.
 - A faulty peer that fills the filter of recent initiations, and also replays an honest peer's, can displace the answers to that peer.
 - If all three sampled peers are faulty, a closed port is found one minute later.
+
+## Sixth pass, partial
+
+A language model read the transport, its wiring and the phone's failover, but tested only one suspicion. The items above remain open.
+
+| finding | class | test | fix |
+|---|---|---|---|
+| The tunnel's redirects and errors quoted the request, outside the egress scheduler: 7.5 kB got up to 75 kB. By arithmetic, one host with 2 Mbit/s and no token fills an uplink of 20. | blocking | `TestResponseToAnInvalidRequestHasABoundedSize` | No redirects, and no body in the handler's responses |
+
+Suspected by reading, not tested:
+
+- Catch-up is served at 75% of the uplink, but a peer that reports losses gets each byte five times. The oldest message leaves first, so a few such peers may
+  starve an honest one. `blocksync` assumes that the mesh divides the class by member. Turns by peer in the two lowest classes should fix it.
+- Each connection of the office API writes one grant after `maxGrantWait`, unpaced, so the total is bounded only by their number.
+- One peer's rates of acknowledgements, handshakes, probes and heartbeat answers add up to about 95 kbit/s. 79 peers would exceed a `slow` uplink of 5 Mbit/s.
+- The tunnel does not limit the rate of one connection's messages, or of its answers to TLS key updates.
+- A phone that is suspended four times in a row, for 35 to 120 s each, looks like a copy of a wallet and avoids its entry.

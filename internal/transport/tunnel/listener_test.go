@@ -3,9 +3,11 @@ package tunnel
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -143,4 +145,35 @@ func TestWebSocketPingsAreNotAnswered(t *testing.T) {
 			t.Error("the server answered a ping")
 		}
 	})
+}
+
+// HTTP responses bypass the egress scheduler, and 250 a second of 10 kB would fill an uplink.
+func TestResponseToAnInvalidRequestHasABoundedSize(t *testing.T) {
+	const maxResponseSize = 400
+	const upgrade = "Connection: Upgrade\r\nUpgrade: websocket\r\n"
+	const key = "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
+	longValue := strings.Repeat("\xff", 7500)
+	for name, test := range map[string]struct{ path, headers string }{
+		"control":    {urlPath, ""},
+		"path":       {"//" + longValue, ""},
+		"connection": {urlPath, "Connection: " + longValue + "\r\n"},
+		"version":    {urlPath, upgrade + "Sec-WebSocket-Version: " + longValue + "\r\n"},
+		"origin":     {urlPath, upgrade + key + "Origin: :" + longValue + "\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBacklogServer(t, func(t *testing.T, listener backlogListener) {
+				config := &tls.Config{InsecureSkipVerify: true} //nolint:gosec
+				conn := tls.Client(listener.dial(netip.AddrPortFrom(floodHost, 1)), config)
+				request := "GET " + test.path + " HTTP/1.1\r\nHost: entry\r\n" + test.headers + "\r\n"
+				if _, err := io.WriteString(conn, request); err != nil {
+					t.Fatal(err)
+				}
+				response, err := io.ReadAll(conn)
+				if err != nil || len(response) == 0 || len(response) > maxResponseSize {
+					t.Errorf("a request of %d B got %d B and error %v, expected 1 to %d B",
+						len(request), len(response), err, maxResponseSize)
+				}
+			})
+		})
+	}
 }

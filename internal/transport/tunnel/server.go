@@ -75,10 +75,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		_ = listener.Close()
 		return fmt.Errorf("tunnel: create TLS certificate: %w", err)
 	}
-	routes := http.NewServeMux()
-	routes.HandleFunc("GET "+urlPath, s.handleConnection)
 	server := &http.Server{
-		Handler: routes, ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096,
+		Handler:     http.HandlerFunc(s.handleConnection), // The redirects of a ServeMux would repeat the path.
+		ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096,
 		ConnState: new(connectionSet).trackState, BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // Its messages name phones' addresses.
 	}
@@ -104,9 +103,20 @@ func createCertificate() (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, err
 }
 
+// headerOnlyResponse discards the body, in which an error would quote the request at several times its size.
+type headerOnlyResponse struct{ http.ResponseWriter }
+
+func (headerOnlyResponse) Write(data []byte) (int, error) { return len(data), nil }
+
+func (r headerOnlyResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
 func (s *Server) handleConnection(response http.ResponseWriter, request *http.Request) {
+	if request.URL.Path != urlPath {
+		response.WriteHeader(http.StatusNotFound)
+		return
+	}
 	options := &websocket.AcceptOptions{OnPingReceived: func(context.Context, []byte) bool { return false }}
-	conn, err := websocket.Accept(response, request, options)
+	conn, err := websocket.Accept(headerOnlyResponse{response}, request, options)
 	if err != nil {
 		return // Accept has answered.
 	}
