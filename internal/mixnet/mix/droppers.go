@@ -44,8 +44,9 @@ type dropScores struct {
 	bypassed chain.Bitmap
 }
 
-// updateBypassed starts and ends the bypasses of the members of layer, as of slot.
-func (s *dropScores) updateBypassed(roster *chain.Roster, layer int, usable chain.Bitmap, slot uint64) {
+// updateBypassed starts and ends the bypasses of the members of layer, as of slot. A score outlasts an exclusion, which
+// a mix can cause itself.
+func (s *dropScores) updateBypassed(roster *chain.Roster, layer int, tested chain.Bitmap, slot uint64) {
 	members := roster.Layer(layer)
 	s.bypassed = s.bypassed.Intersect(roster.GetLayerSet(layer))
 	for _, id := range members {
@@ -56,12 +57,10 @@ func (s *dropScores) updateBypassed(roster *chain.Roster, layer int, usable chai
 		}
 		switch {
 		case s.bypassed.Has(id):
-			if slot >= state.endSlot && (state.score == 0 || !usable.Has(id)) {
+			if slot >= state.endSlot && (state.score == 0 || !tested.Has(id)) {
 				s.bypassed.Clear(id)
 				state.score, state.endSlot = probationScore, slot
 			}
-		case !usable.Has(id):
-			state.score = min(int(state.bypassSlots), probationScore)
 		case state.score >= dropperScore && s.bypassed.Count() < len(members)/bypassShareDivisor:
 			s.bypassed.Set(id)
 			state.bypassSlots = min(max(2*state.bypassSlots, minBypassSlots), maxBypassSlots)

@@ -162,3 +162,39 @@ func TestLateRepliesAndCommitsUnderLoadFrameNobody(t *testing.T) {
 		}
 	})
 }
+
+// Half of one layer sends empty bundles at the boundary, before any honest exit can have a reply.
+func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
+	for name, faulty := range map[string]chain.Bitmap{
+		"control":      chaintest.NewBitmap(5, 8, 11, 14),
+		"exits":        chaintest.NewBitmap(5, 8, 11, 14, 17),
+		"middles":      chaintest.NewBitmap(4, 7, 10, 13, 16),
+		"nine_middles": chaintest.NewBitmap(4, 7, 10, 13, 16, 19, 22, 25, 28),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startProbingNetwork(t, 30)
+				network.blockMessages(func(sent sentMessage) bool { return faulty.Has(sent.from) })
+				phone, lostCount := network.connectPhone(entryID), 0
+				for slot := uint32(3); slot < 15; slot++ {
+					keys := phone.sendPayload(slot, requestBody)
+					network.advanceTo(slotLength*time.Duration(slot) + millisecond)
+					bundle := message.Replies{Label: onion.Label{Slot: slot, IsBatched: true}, MessageCount: 1}
+					for sender := range faulty.All() {
+						for _, id := range network.Directory.Roster.Layer(int(sender % chain.LayerCount)) {
+							network.getMixer(id).HandleMessage(sender, bundle.Encode())
+						}
+					}
+					network.runSlots(1)
+					if !hasAnswer(phone.takeFrames(), keys) {
+						lostCount++
+					}
+				}
+				if framed := network.listAvoided(faulty).Subtract(faulty); lostCount > 0 || framed.Count() > 0 {
+					t.Fatalf("an honest path lost %d of 12 replies, and the honest mixes %v are avoided",
+						lostCount, slices.Collect(framed.All()))
+				}
+			})
+		})
+	}
+}

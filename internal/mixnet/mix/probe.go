@@ -74,13 +74,20 @@ func (m *Mixer) advanceProbes(now time.Time) time.Time {
 		return dueAt
 	}
 	state.sentSlot = slot
-	// An excluded mix is not waited for, so a probe through it would show nothing.
-	usable := m.listMixes().Intersect(m.getRoster().Occupied()).Subtract(m.suspects)
-	m.evaluateProbes(m.takeFinishedProbes(usable), usable, slot)
+	// Phones route through a live mix that only this validator suspects, so it is tested too, unless a halt keeps it
+	// live. It is not waited for, so it is not usable as the other hop of a probe.
+	tested := m.listMixes().Intersect(m.getRoster().Occupied())
+	usable := tested.Subtract(m.suspects)
+	if m.state.Proof.Header.Slot+1 < m.currentSlot {
+		tested = usable
+	}
+	finished := m.takeFinishedProbes()
+	m.evaluateOwnLosses(finished, usable)
+	m.evaluateNextHops(finished, tested, usable, slot)
 	state.byMarker = make(map[[probeMarkerSize]byte]*probe)
 	var planned []*probe
 	if len(m.state.Keys) > 0 && usable.Has(m.state.Self) && m.config.Clock.IsSynchronized() {
-		planned = m.planProbes(usable, slot)
+		planned = m.planProbes(tested, usable, slot)
 	}
 	for _, p := range planned {
 		m.sendProbe(now, slot, p)
@@ -93,14 +100,13 @@ func (m *Mixer) advanceProbes(now time.Time) time.Time {
 	return time.Time{}
 }
 
-// takeFinishedProbes returns the answered and the lost probes whose paths are still usable.
-func (m *Mixer) takeFinishedProbes(usable chain.Bitmap) (finished []*probe) {
+// takeFinishedProbes returns the answered and the lost probes.
+func (m *Mixer) takeFinishedProbes() (finished []*probe) {
 	m.prober.pending = slices.DeleteFunc(m.prober.pending, func(p *probe) bool {
 		if p.outcome == probePending && p.slot == m.currentSlot { // The batches of a late block may still be open.
 			return false
 		}
-		isExplained := slices.ContainsFunc(p.path[:], func(id chain.ValidatorID) bool { return !usable.Has(id) })
-		if p.outcome != probeRefused && !isExplained {
+		if p.outcome != probeRefused {
 			finished = append(finished, p)
 		}
 		return true
@@ -108,38 +114,57 @@ func (m *Mixer) takeFinishedProbes(usable chain.Bitmap) (finished []*probe) {
 	return finished
 }
 
-// evaluateProbes updates the failure ratio, the self-test and the bypasses of slot.
-func (m *Mixer) evaluateProbes(finished []*probe, usable chain.Bitmap, slot uint64) {
-	state, layer := &m.prober, m.getLayer(m.state.Self)
-	hasAnswer := slices.ContainsFunc(finished, func(p *probe) bool { return p.outcome == probeAnswered })
+func (p *probe) isAnswered() bool { return p.outcome == probeAnswered }
+
+func (p *probe) isWithin(members chain.Bitmap) bool {
+	return !slices.ContainsFunc(p.path[:], func(id chain.ValidatorID) bool { return !members.Has(id) })
+}
+
+// evaluateOwnLosses updates the failure ratio and the self-test, from the probes whose paths are still usable.
+func (m *Mixer) evaluateOwnLosses(finished []*probe, usable chain.Bitmap) {
+	state := &m.prober
+	finished = slices.DeleteFunc(slices.Clone(finished), func(p *probe) bool { return !p.isWithin(usable) })
 	switch {
-	case hasAnswer:
+	case slices.ContainsFunc(finished, (*probe).isAnswered):
 		state.hasLostAll, state.failedSelfTestCount = false, 0
 	case slices.ContainsFunc(finished, func(p *probe) bool { return p.isSelfTest }):
 		state.failedSelfTestCount++
 	case len(finished) > 0:
 		state.hasLostAll = true
 	}
-	hasNextHops := layer == chain.LayerEntry || layer == chain.LayerMiddle
 	for _, p := range finished {
 		if !slices.ContainsFunc(p.path[:], state.scores.bypassed.Has) {
-			m.recordOutcome(p.outcome == probeAnswered)
-		}
-		// If every probe is lost, the cause is this validator or the whole network.
-		if hasNextHops && hasAnswer {
-			state.scores.byID.Get(p.path[layer]).recordOutcome(p.outcome == probeAnswered)
+			m.recordOutcome(p.isAnswered())
 		}
 	}
-	if hasNextHops {
-		state.scores.updateBypassed(m.getRoster(), layer+1, usable, slot)
-	} else {
-		state.scores = dropScores{}
+}
+
+// evaluateNextHops updates the scores, and the bypasses of slot.
+func (m *Mixer) evaluateNextHops(finished []*probe, tested, usable chain.Bitmap, slot uint64) {
+	scores, layer := &m.prober.scores, m.getLayer(m.state.Self)
+	if layer != chain.LayerEntry && layer != chain.LayerMiddle {
+		*scores, m.statistics.BypassedMixes = dropScores{}, nil
+		return
 	}
-	m.statistics.BypassedMixes = slices.Collect(state.scores.bypassed.All())
+	// If every probe is lost, the cause is this validator or the whole network.
+	hasAnswer := slices.ContainsFunc(finished, (*probe).isAnswered)
+	// The failure of another hop explains a loss. That of the next hop does not, since it can claim one at any time.
+	accountable := usable.Union(m.getRoster().GetLayerSet(layer + 1))
+	for _, p := range finished {
+		if hasAnswer && p.isWithin(accountable) {
+			scores.byID.Get(p.path[layer]).recordOutcome(p.isAnswered())
+		}
+	}
+	scores.updateBypassed(m.getRoster(), layer+1, tested, slot)
+	m.statistics.BypassedMixes = slices.Collect(scores.bypassed.All())
 }
 
 // planProbes returns the probes of slot, with their paths.
-func (m *Mixer) planProbes(usable chain.Bitmap, slot uint64) (probes []*probe) {
+func (m *Mixer) planProbes(tested, usable chain.Bitmap, slot uint64) (probes []*probe) {
+	planTargets := func(layer int) []chain.ValidatorID {
+		hops := listShuffled(m.getRoster().GetLayerSet(layer).Intersect(tested), m.random.Rand)
+		return m.prober.scores.planTargets(hops, slot)
+	}
 	listLayer := func(layer int) []chain.ValidatorID {
 		return listShuffled(m.getRoster().GetLayerSet(layer).Intersect(usable), m.random.Rand)
 	}
@@ -151,13 +176,13 @@ func (m *Mixer) planProbes(usable chain.Bitmap, slot uint64) (probes []*probe) {
 	case chain.LayerEntry:
 		isSelfTest := m.prober.hasLostAll
 		if !isSelfTest {
-			middles = m.prober.scores.planTargets(middles, slot)
+			middles = planTargets(chain.LayerMiddle)
 		}
 		for index, middle := range middles {
 			probes = append(probes, &probe{path: probePath{self, middle, exits[index%len(exits)]}, isSelfTest: isSelfTest})
 		}
 	case chain.LayerMiddle:
-		for _, exit := range m.prober.scores.planTargets(exits, slot) {
+		for _, exit := range planTargets(chain.LayerExit) {
 			probes = append(probes, &probe{path: probePath{self, self, exit}})
 		}
 	case chain.LayerExit:
@@ -260,6 +285,21 @@ func (m *Mixer) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
 		}
 		return true
 	})
+}
+
+// finishLateProbes reads a bundle that has missed the short wait for a bypassed mix. A recovered mix on a slow link
+// could otherwise never return.
+func (s *slotState) finishLateProbes(at time.Time, from chain.ValidatorID, replies []message.Reply) {
+	if !s.bypassed.Has(from) || !at.Before(s.batch.timeoutAt) {
+		return
+	}
+	for _, reply := range replies {
+		key := circuitKey{from, reply.CircuitID}
+		if upstream := s.circuits[key]; upstream != nil && upstream.probe != nil {
+			upstream.probe.finish(reply.Data)
+			delete(s.circuits, key)
+		}
+	}
 }
 
 func (p *probe) finish(reply []byte) {

@@ -43,7 +43,7 @@ type takeover struct {
 type wave struct {
 	resends   []*receivedResend
 	transfers []*transfer
-	// timeoutAt is zero until half of the transfers with packets are closed.
+	// timeoutAt is zero until half of the transfers with packets are closed, and the rest are due.
 	timeoutAt time.Time
 }
 
@@ -166,7 +166,7 @@ func (m *Mixer) hasReturned(now time.Time, sent *wave) bool {
 			openCount++
 		}
 	}
-	if sent.timeoutAt.IsZero() && 2*openCount <= len(sent.transfers) {
+	if sent.timeoutAt.IsZero() && 2*openCount <= len(sent.transfers) && m.areRepliesDue(m.currentSlot, openCount) {
 		sent.timeoutAt = now.Add(m.getReplyDrain() * waveTimeoutPercent / 100)
 	}
 	return openCount == 0 || !sent.timeoutAt.IsZero() && !now.Before(sent.timeoutAt)
