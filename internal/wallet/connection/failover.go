@@ -211,6 +211,7 @@ func (c *Connection) isCurrentEntry(id chain.ValidatorID) bool {
 
 func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
+	wasSearching, pendingAt := state.mode != searchNone, state.searchAt
 	state.mode, state.searchRound, state.searchAt, state.decideAt, state.standby = mode, 0, now, now, nil
 	state.lastUDPReceiveTime, state.fallbackRound, state.unavailable = now, 0, chain.Bitmap{}
 	if state.current != nil && c.isSlotted() {
@@ -233,6 +234,9 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	case searchBackups:
 		state.searchAt = now.Add(c.resolveContention(now))
 	case searchFallback:
+	}
+	if wasSearching { // The entry can change the mode at any time, so that must not postpone a round.
+		state.searchAt = gridtimer.Earliest(state.searchAt, pendingAt)
 	}
 }
 

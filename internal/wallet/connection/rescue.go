@@ -26,7 +26,7 @@ const (
 // rescueState concerns one payload packet of the slotted schedule: the latest, or the next if the entry is suspected
 // before it leaves.
 type rescueState struct {
-	packet *payloadPacket // nil once it has been rescued
+	packet *payloadPacket // nil once it has been rescued, or if it cannot be
 	// session is suspected unless it is heard after testedAt, and is not isolated.
 	session  *session
 	testedAt time.Time
@@ -44,6 +44,9 @@ func (c *Connection) startRescue(now time.Time, packet *payloadPacket) {
 	rescue, current := &c.schedule.rescue, c.entries.current
 	if rescue.packet == packet && c.needsRescue(now) {
 		return
+	}
+	if !c.isCurrentEntry(c.entries.ranking[0]) { // Faulty rescuers could otherwise pass the phone on for ever.
+		packet = nil
 	}
 	*rescue = rescueState{packet: packet, session: current, testedAt: now, nextAt: now.Add(current.Timeout())}
 }
@@ -142,7 +145,7 @@ func (c *Connection) sendRescueRound(now time.Time) {
 func (c *Connection) handleRescueStatus(
 	now time.Time, id chain.ValidatorID, status phonelink.PeerStatus, sockets socketSet,
 ) {
-	if !c.needsRescue(now) || c.hasRescuer(now) {
+	if !c.needsRescue(now) || c.hasRescuer(now) || slices.Contains(c.entries.avoided, id) {
 		return
 	}
 	distance := 1 + slices.Index(c.listSuccessors(), id)

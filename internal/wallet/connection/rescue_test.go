@@ -41,3 +41,76 @@ func TestFalseRescuerRarelyGetsAPacket(t *testing.T) {
 		}
 	}
 }
+
+// runIsolationReports sets the isolation flags of entries 0 and 1 every 40 ms, until isDone or for slotCount slots.
+func (n *testNetwork) runIsolationReports(slotCount int, getFlags func(step int) [2]bool, isDone func() bool) {
+	const stepLength = 40 * time.Millisecond
+	for step := 0; step < slotCount*int(slotLength/stepLength) && !isDone(); step++ {
+		flags := getFlags(step)
+		n.GetServer(0).SetIsolated(flags[0])
+		n.GetServer(1).SetIsolated(flags[1])
+		time.Sleep(stepLength)
+	}
+}
+
+func TestEntryCannotKeepAPhoneByTogglingItsIsolation(t *testing.T) {
+	for name, togglesFlag := range map[string]bool{"control": false, "toggling": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 4, useShortDelays, func(n *testNetwork) {
+				phone := n.newPhoneOfEntry(0, lossless, 0).start()
+				time.Sleep(6 * slotLength)
+				n.Update(func() { n.Validators[0].IsCensoring = true })
+				phone.sendRequest()
+				getFlags := func(step int) [2]bool { return [2]bool{togglesFlag && step%4 < 2} }
+				n.runIsolationReports(60, getFlags, phone.isAnswered)
+				phone.waitForAnswer(0)
+			})
+		})
+	}
+}
+
+// The home entry reports its isolation before each boundary, and its successor rescues the packet and drops it.
+func TestAvoidedEntryIsNoRescuer(t *testing.T) {
+	for name, claimsRescue := range map[string]bool{"control": false, "false_rescuer": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 4, useShortDelays, func(n *testNetwork) {
+				phone := n.newPhoneOfEntry(0, lossless, 0).start()
+				time.Sleep(6 * slotLength)
+				n.Update(func() { n.Validators[3].IsCensoring, n.Validators[3].ClaimsRescue = true, claimsRescue })
+				phone.sendRequest()
+				getFlags := func(int) [2]bool {
+					return [2]bool{time.Since(n.Chain.Genesis.Time)%slotLength > 7200*time.Millisecond}
+				}
+				n.runIsolationReports(60, getFlags, phone.isAnswered)
+				phone.waitForAnswer(0)
+			})
+		})
+	}
+}
+
+// Entries 0 and 1 rescue each other's phones, and each reports its isolation while it has the phone of entry 3.
+func TestRescuersCannotKeepAPhoneFromItsRecoveredEntry(t *testing.T) {
+	for name, claimsRescue := range map[string]bool{"control": false, "false_rescuers": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 4, useShortDelays, func(n *testNetwork) {
+				phone := n.newPhoneOfEntry(0, lossless, 3).start()
+				time.Sleep(6 * slotLength)
+				n.GetServer(3).SetIsolated(true)
+				phone.waitForEntry(0, 2*slotLength)
+				n.GetServer(3).SetIsolated(false)
+				n.Update(func() { n.Validators[0].ClaimsRescue, n.Validators[1].ClaimsRescue = claimsRescue, claimsRescue })
+				n.AdvanceToOffset(0)
+				var entry int
+				getFlags := func(int) [2]bool {
+					isLate := time.Since(n.Chain.Genesis.Time)%slotLength > 7200*time.Millisecond
+					if !isLate {
+						entry = phone.GetStatus().Entry
+					}
+					return [2]bool{isLate && entry == 0, isLate && entry == 1}
+				}
+				n.runIsolationReports(60, getFlags, func() bool { return phone.GetStatus().Entry == 3 })
+				phone.waitForEntry(3, 0)
+			})
+		})
+	}
+}
