@@ -111,14 +111,11 @@ func (c *Connection) takeProbeTurn(now time.Time) bool {
 
 // recordProbeOutcome counts a probe as lost if it got no reply, or if a header that could have proved one was skipped.
 func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
-	source := probe.session
-	if current := c.entries.current; current.linkKey == source.linkKey {
-		source = current
-	}
+	source, current := probe.session, c.entries.current
 	switch {
 	case probe.isAnswered && source.gapAt.Before(probe.sentAt):
 		source.lostProbeCount = 0
-	case !c.isStale(now, source.heightAt) && source.LastHeard().After(probe.sentAt):
+	case !c.isStale(now, current.heightAt) && current.LastHeard().After(probe.sentAt):
 		// Otherwise the phone may be offline, or the chain halted and unable to route around dead mixes.
 		source.lostProbeCount++
 	}

@@ -235,7 +235,8 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 		state.searchAt = now.Add(c.resolveContention(now))
 	case searchFallback:
 	}
-	if wasSearching { // The entry can change the mode at any time, so that must not postpone a round.
+	// The entry can switch between the other modes at any rate, so that must not postpone a round.
+	if wasSearching && mode != searchBackups {
 		state.searchAt = gridtimer.Earliest(state.searchAt, pendingAt)
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 var falseRescueSlotCount = flag.Int("false-rescue-slots", 40, "slots in TestFalseRescuerRarelyGetsAPacket")
@@ -110,6 +113,52 @@ func TestRescuersCannotKeepAPhoneFromItsRecoveredEntry(t *testing.T) {
 				}
 				n.runIsolationReports(60, getFlags, func() bool { return phone.GetStatus().Entry == 3 })
 				phone.waitForEntry(3, 0)
+			})
+		})
+	}
+}
+
+// Entries 0 and 1 send no slot frames. Each takes the phone for two slots, so its probes expire at the other.
+func TestTwoEntriesCannotKeepAPhoneByTakingTurns(t *testing.T) {
+	for name, takesTurns := range map[string]bool{"control": false, "turns": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 4, useShortDelays, func(n *testNetwork) {
+				phone := n.newPhoneOfEntry(0, lossless, 0).start()
+				time.Sleep(6 * slotLength)
+				n.AdvanceToOffset(1500 * time.Millisecond)
+				dropFrame := func(*phonelink.Session, []byte) []byte { return nil }
+				for _, entry := range n.Validators[:2] { // Their slow clocks hide the age of the headers.
+					n.Update(func() { entry.RewriteFrame, entry.PhoneClockSkew = dropFrame, -2*slotLength })
+				}
+				phone.sendRequest()
+				getFlags := func(int) [2]bool {
+					isFirstTurn := time.Since(n.Chain.Genesis.Time.Add(1500*time.Millisecond))/(2*slotLength)%2 == 1
+					return [2]bool{takesTurns && isFirstTurn, takesTurns && !isFirstTurn}
+				}
+				n.runIsolationReports(200, getFlags, phone.isAnswered)
+				phone.waitForAnswer(0)
+			})
+		})
+	}
+}
+
+// Most of the middles can make every honest entry report its isolation while blocks continue.
+func TestReportsOfIsolationMoveAPhoneOnlyToItsFirstBackups(t *testing.T) {
+	const entryCount = 8
+	for name, test := range map[string]struct {
+		available, expected chain.ValidatorID
+		isPartitioned       bool
+	}{"near": {3, 3, false}, "far": {6, 0, false}, "far_without_headers": {6, 6, true}} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, entryCount, useShortDelays, func(n *testNetwork) {
+				phone := n.newPhoneOfEntry(0, lossless, 0).start()
+				time.Sleep(6 * slotLength)
+				for id := range chain.ValidatorID(entryCount) {
+					n.GetServer(id).SetIsolated(id != test.available)
+					n.Update(func() { n.Validators[id].IsPartitioned = test.isPartitioned && id != test.available })
+				}
+				time.Sleep(12 * slotLength)
+				phone.waitForEntry(int(test.expected), 0)
 			})
 		})
 	}

@@ -47,6 +47,11 @@ func (c *Connection) getResponseTimeout() time.Duration {
 // sendSearchRound sends one round of handshakes, status requests and lookups, and returns the time until the next round.
 func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 	state, interval, timeout := &c.entries, c.genesis.Parameters.BlockInterval, c.getResponseTimeout()
+	// Faulty mixes can make all honest entries report their isolation, and a full search would end at a faulty one. So
+	// while blocks continue, the phone repeats the round of its first backups.
+	if state.mode == searchIsolated && state.searchRound > promptRoundCount && !c.sendsOldHeaders(now) {
+		state.searchRound, state.unavailable = promptRoundCount, chain.Bitmap{}
+	}
 	round := state.searchRound
 	computeBackoff := func(base, limit time.Duration) time.Duration {
 		if round < promptRoundCount {
