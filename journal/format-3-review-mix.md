@@ -168,3 +168,32 @@ Not tested:
 `client.TestOneOfThreeRunningCopiesConfirmsAPayment` is flaky: 7 of 480 cases failed before these fixes and 8 of 480 after. Three running copies that share a token
 do not stall. With a longer timeout all 240 payments were confirmed, half within 20 s, nine tenths within 640 s and the last after 30 minutes, where the test
 allows 20. A longer backoff was not tried; it would also let an entry that ends sessions keep a phone offline for longer.
+
+## Fifth pass
+
+A language model read the mixer, the onion, mix keys, routes, suspicion certificates, the directory, the failure detector, and the phone's schedule,
+search, rescue and failover. Each test failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| Five exits or middles of 30 validators sent empty bundles at the boundary, so every batch timed out before the block. An honest path lost 12 of 12 replies, and all ten honest entries told their phones to leave. | `TestEarlyBundlesCannotEndTheWaitForHonestOnes` | A timeout starts only once the mix has executed the block. Waves got the same rule, without a test of their own. |
+| One entry that toggled its isolated flag kept a phone without an answer for all 60 slots. The delay for a rescue had closed the gap through which the first pass's phone left. | `TestEntryCannotKeepAPhoneByTogglingItsIsolation` | A change of mode postpones no search round. |
+| So did a home entry with a successor that rescued and dropped each packet. | `TestAvoidedEntryIsNoRescuer` | Avoidance covers rescuers. |
+| Two entries that rescued each other kept the phone of an honest, recovered entry. | `TestRescuersCannotKeepAPhoneFromItsRecoveredEntry` | Only the preferred entry's packets are rescued. A rescuer that fails in turn now costs a slot. |
+| Two entries with slow clocks took turns, so each probe expired at the other and did not count: no answer in 200 slots. | `TestTwoEntriesCannotKeepAPhoneByTakingTurns` | The current session shows whether the phone is online. |
+| When all honest entries reported their isolation, a phone searched until it found the faulty one. | `TestReportsOfIsolationMoveAPhoneOnlyToItsFirstBackups` | Three backups while headers continue. If a partition holds those too, the wider search starts only when the last header is 2.5 slots old. My first version skipped that round's backups, and failed the control. |
+| A dropper that claimed a fault to too few validators to be excluded was never bypassed. | `TestDropperCannotAvoidItsBypassByClaimingAFault` | Live suspects are probed, and no claim resets a score. |
+| A recovered exit whose bundles were 0.3 s late stayed bypassed. | `TestRecoveredMixOnASlowLinkReturns` | Its probes count until the full timeout. |
+
+Left open, by reading:
+
+- A middle times its last sixteenth of the bundles without having the block, so fifteen of sixteen exits can still lose every reply. Without the exception,
+  one withheld bundle would make each slot wait for the slowest middle's execution.
+- Mixes that lose nearly all packets make a phone avoid one entry after another, until it reaches one whose packets they pass.
+- An entry that drops packets and lies, or delivers a few, is left only after a phone's own probes, in about 40 slots, and is tried again 60 slots later.
+
+| test that the bypass replaced | judgement |
+|---|---|
+| `TestFloodWithinTheQuotasCannotFrameAnExit`, which failed at 49e6bde | The same flood, and stricter: no honest mix may bypass the exit, and from the fourth slot no honest packet is lost. |
+| `TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn`, `TestLessThanAThirdCannotFrameAMix` | The same faults and limits, and stricter: no request is lost, and no honest mix is avoided. |
+| `TestTenthOfTheMixesDroppingPayloadIsExcludedWithinTenSlots` | The same faults and limit on payments, from the tenth slot on. It no longer requires an exclusion, and its dropping entry runs honest code. |
