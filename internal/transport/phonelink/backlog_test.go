@@ -126,3 +126,19 @@ func TestBusyEntryGetsThreeCopiesOfAFrameInTimeAndOnePing(t *testing.T) {
 		}
 	})
 }
+
+func TestBusyEntryGetsShardsOnlyIfNoRetransmissionFits(t *testing.T) {
+	for lead, expectedCount := range map[time.Duration]int{time.Second: shardCount, 3 * time.Second: 1} {
+		runFixture(t, func(f *fixture) {
+			link, _ := f.connect()
+			link.SetBusy(true)
+			link.channel.rtt = latency.Estimator{Mean: time.Second, Deviation: 100 * time.Millisecond}
+			dueAt := time.Now().Add(lead)
+			must(0, link.SendWithinLead(time.Now(), []byte{1}, dueAt, dueAt))
+			link.Flush(time.Now(), f.sendUp)
+			if count := len(f.takeUp()); count != expectedCount {
+				f.t.Errorf("%d datagrams left at a lead of %v, expected %d", count, lead, expectedCount)
+			}
+		})
+	}
+}

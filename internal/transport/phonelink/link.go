@@ -247,10 +247,10 @@ func (l *Link) SendWithinLead(now time.Time, frame []byte, dueAt, deadline time.
 	case l.channel.isStream:
 	case l.isCoded() && spare < 0:
 		queued.isCoded = true
-	case l.isCoded(): // A retransmission fits, so the halves of the shards can be far apart.
-		queued.isCoded, queued.extraCopyAt = true, now.Add(l.Timeout()/2)
 	case l.isEntryBusy: // The spare time is shared between the queue of this datagram and that of its copies.
 		queued.extraTimeout = max(spare, 0) / 2
+	case l.isCoded(): // A retransmission fits, so the halves of the shards can be far apart.
+		queued.isCoded, queued.extraCopyAt = true, now.Add(l.Timeout()/2)
 	case spare > minTimeoutSlack:
 		queued.extraCopyAt = lastCopyAt
 	}
