@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -106,13 +107,14 @@ func (s *schedule) hasProposeTimedOut(round *roundInfo, receivedBytes int, isNil
 		s.clock.isDue(round.getHandoffTime().Add(s.extendTimeout(proposeTimeout+uploadAllowance)))
 }
 
-// getSlot returns the slot of the height. The previous header's slot may be ahead of this clock, so it
+// getSlot returns the slot of the height. A previous header's slot that is far ahead of this clock
 // cannot postpone the height past the next boundary.
 func (s *schedule) getSlot() uint64 {
 	if s.height == 1 {
 		return 0
 	}
-	return min(s.proof.Header.Slot, s.config.Genesis.GetSlot(s.enteredAt.Add(s.clock.offset))) + 1
+	networkTime := s.enteredAt.Add(s.clock.offset)
+	return cmp.Or(s.getMinSlot(networkTime), s.config.Genesis.GetSlot(networkTime)+1)
 }
 
 // getSlotStart returns the local time of the height's slot boundary.
@@ -121,7 +123,7 @@ func (s *schedule) getSlotStart() time.Time {
 		return s.enteredAt.Add(-s.parameters.HandoffOffset)
 	}
 	delay := s.config.Genesis.GetSlotStart(s.getSlot()).Sub(s.enteredAt.Add(s.clock.offset))
-	if s.height > 1 && delay > s.parameters.BlockInterval {
+	if s.height > 1 && delay > s.parameters.BlockInterval+2*slotTolerance {
 		delay %= s.parameters.BlockInterval // The clock has jumped to before genesis.
 	}
 	return s.enteredAt.Add(delay)

@@ -17,6 +17,9 @@ import (
 //
 // Honest validators hold over two-thirds of the stake. So a third of the stake is at or before their median time, and
 // a third at or after it, and all of them accept that time once they have exchanged Status messages.
+//
+// The slot must also exceed the parent's, because wallets and the ledger date a block by counting heights. That rule is
+// waived while the parent's slot is far ahead of the lowest supported time, so it delays the median time only briefly.
 
 // slotTolerance covers the error of network time, and the delay of a Status.
 const slotTolerance = 5 * time.Second
@@ -56,13 +59,23 @@ func (s *schedule) findSupportedOffsets() (lowest, highest time.Duration) {
 	return findThird(slices.All(ascending)), findThird(slices.Backward(ascending))
 }
 
+// getMinSlot returns the slot after the parent's, or 0 if no correct clock can have vouched for that by networkTime.
+func (s *schedule) getMinSlot(networkTime time.Time) uint64 {
+	genesis, latest := s.config.Genesis, networkTime.Add(2*slotTolerance)
+	if s.height == 1 || latest.Before(genesis.Time) || s.proof.Header.Slot > genesis.GetSlot(latest) {
+		return 0
+	}
+	return s.proof.Header.Slot + 1
+}
+
 // isSlotTimely reports whether this validator vouches for slot, in a block that is new in the current round.
 func (s *schedule) isSlotTimely(slot uint64) bool {
 	lowest, highest := s.findSupportedOffsets()
 	roundStart := cmp.Or(s.startedAt, s.clock.now)
 	earliest := roundStart.Add(min(lowest, s.clock.offset)).Add(-s.parameters.HandoffOffset - slotTolerance)
 	latest := s.clock.now.Add(max(highest, s.clock.offset)).Add(slotTolerance)
-	return s.config.Genesis.GetSlot(earliest) <= slot && slot <= s.config.Genesis.GetSlot(latest)
+	minSlot := s.getMinSlot(s.clock.now.Add(min(lowest, s.clock.offset)))
+	return max(minSlot, s.config.Genesis.GetSlot(earliest)) <= slot && slot <= s.config.Genesis.GetSlot(latest)
 }
 
 // getProposalSlot returns Header.Slot of a block proposed now: the latest slot whose hand-off is over. A proposer
@@ -74,5 +87,6 @@ func (s *schedule) getProposalSlot() uint64 {
 		offset = min(max(offset, lowest-slotTolerance/2), highest+slotTolerance/2)
 	}
 	now := s.clock.now.Add(offset)
-	return max(genesis.GetSlot(now.Add(-s.parameters.HandoffOffset)), min(s.getSlot(), genesis.GetSlot(now)))
+	handoffSlot := genesis.GetSlot(now.Add(-s.parameters.HandoffOffset))
+	return max(handoffSlot, min(s.getSlot(), genesis.GetSlot(now)), s.getMinSlot(now))
 }

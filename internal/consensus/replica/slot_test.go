@@ -93,3 +93,62 @@ func TestLockedBlockIsNotRefusedForItsAge(t *testing.T) {
 		t.Fatalf("block 2 is %s, expected the locked block %x in a later round", n.hashes[2], locked)
 	}
 }
+
+// Wallets and the ledger date a block by counting one slot per height from a known header.
+func TestFaultyProposerCannotRepeatASlot(t *testing.T) {
+	for name, decrement := range map[string]uint64{"control": 0, "slot of the parent": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 7)
+			n.runBlocks(2)
+			faulty, proposalCount := n.getProposer().id, 0
+			n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+				if proposal, isProposal := message.(*protocol.Proposal); isProposal && from == faulty {
+					proposal.Slot = n.genesis.GetSlot(n.now) - decrement
+					proposalCount++
+				}
+				return true
+			}
+			n.runRequiringAscendingSlots(20)
+			if proposalCount == 0 {
+				t.Fatal("setup: the faulty validator has not proposed")
+			}
+		})
+	}
+}
+
+// A proposer that is late by slotTolerance may claim the next slot. The next height must wait for the one after it.
+func TestEarlySlotCostsTheNextHeightNoRound(t *testing.T) {
+	n := startNetwork(t, 7)
+	n.runBlocks(2)
+	claimedSlot, resumeAt := n.nodes[0].store.proof.Header.Slot+2, n.getSlotTime(slotTolerance)
+	for _, node := range n.nodes {
+		node.busyUntil = resumeAt
+	}
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		if proposal, isProposal := message.(*protocol.Proposal); isProposal && proposal.Height == 3 {
+			proposal.Slot = claimedSlot
+		}
+		return true
+	}
+	n.runRequiringAscendingSlots(1)
+	if slot := n.nodes[0].store.proof.Header.Slot; slot != claimedSlot || n.genesis.GetSlot(n.now) >= slot {
+		t.Fatalf("setup: block 3 has slot %d, expected %d before its start", slot, claimedSlot)
+	}
+	n.runRequiringAscendingSlots(1)
+	n.runToHeight(4, slotLength)
+	n.requireLastCommit(0, slotLength)
+}
+
+// runRequiringAscendingSlots commits count blocks, and requires the slot of each to exceed that of its parent.
+func (n *testNetwork) runRequiringAscendingSlots(count int) {
+	n.t.Helper()
+	node := n.nodes[0]
+	for range count {
+		parent := node.store.proof.Header
+		n.runUntil(3*slotLength, "the next block", func() bool { return node.getHeight() > parent.Height })
+		if header := node.store.proof.Header; header.Slot < parent.Slot+header.Height-parent.Height {
+			n.t.Fatalf("block %d has slot %d, and block %d slot %d",
+				parent.Height, parent.Slot, header.Height, header.Slot)
+		}
+	}
+}
