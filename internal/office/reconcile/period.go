@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// maxMedianRadius is the number of blocks on each side of a height that count for its median time.
+const maxMedianRadius = 4
+
 // Bounds limits a report to a period. A zero field sets no limit.
 type Bounds struct {
 	FirstHeight, LastHeight uint64
@@ -50,14 +53,37 @@ func (a *Archive) countBlocksBefore(limit time.Time, defaultCount uint64) (count
 		err = cmp.Or(err, readError)
 		return readError != nil || !median.Before(limit)
 	}))
-	return count, err
+	if err != nil {
+		return 0, err
+	}
+	return a.refineCount(count, limit)
+}
+
+// refineCount returns the count near estimate that leaves the fewest blocks on the wrong side of limit. A false slot
+// shifts the median of each of its neighbours by one block.
+func (a *Archive) refineCount(estimate uint64, limit time.Time) (uint64, error) {
+	count, errorCount, minErrorCount := min(estimate+2*maxMedianRadius, a.Last.Header.Height), 0, 0
+	for height := count; height > estimate-min(estimate, 2*maxMedianRadius); height-- {
+		current, err := a.readBlock(height)
+		if err != nil {
+			return 0, err
+		}
+		if current.time.Before(limit) {
+			errorCount++
+		} else {
+			errorCount--
+		}
+		if errorCount < minErrorCount {
+			count, minErrorCount = height-1, errorCount
+		}
+	}
+	return count, nil
 }
 
 // readMedianTime returns the median time of the blocks around height, which is that block's time if theirs ascend.
 // Before format 3 a slot was one proposer's claim, and a false one would send a binary search into the wrong half.
 func (a *Archive) readMedianTime(height uint64) (time.Time, error) {
-	const maxRadius = 4
-	radius := min(maxRadius, height-1, a.Last.Header.Height-height)
+	radius := min(maxMedianRadius, height-1, a.Last.Header.Height-height)
 	var times []time.Time
 	for neighbour := height + radius; neighbour >= height-radius; neighbour-- {
 		current, err := a.readBlock(neighbour)

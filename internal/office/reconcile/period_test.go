@@ -11,11 +11,13 @@ import (
 // Before format 3 a slot was its proposer's claim. Block 21 is the first that a binary search of 40 blocks reads.
 func TestFalseSlotOfOneBlockDoesNotMoveAPeriod(t *testing.T) {
 	for name, falseSlots := range map[string]map[uint64]uint64{
-		"control":            nil,
-		"future slot":        {21: 1000},
-		"past slot":          {21: 1},
-		"four future slots":  {19: 1000, 20: 1000, 21: 1000, 22: 1000},
-		"future first block": {1: 1000},
+		"control":                    nil,
+		"future slot":                {21: 1000},
+		"past slot":                  {21: 1},
+		"four future slots":          {19: 1000, 20: 1000, 21: 1000, 22: 1000},
+		"future first block":         {1: 1000},
+		"past slots near the ends":   {10: 1, 35: 1},
+		"future slots near the ends": {5: 1000, 30: 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
