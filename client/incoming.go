@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -73,6 +74,15 @@ func (w *wallet) setIncomingTime(incoming *IncomingPayment) {
 	incoming.EarliestTime, incoming.Time = genesis.GetSlotStart(earliest), genesis.GetSlotStart(latest)
 }
 
+// convertToPhoneTime returns an upper bound of Config.WallClock at networkTime. No certified header is from the
+// future, so a validator can raise the bound, by withholding headers, but cannot lower it.
+func (w *wallet) convertToPhoneTime(networkTime time.Time) time.Time {
+	header, _ := w.link.GetLatestHeader()
+	headerTime := w.config.Network.genesis.GetSlotStart(header.Slot)
+	minAge := max(headerTime.Sub(networkTime), w.account.Balance.Time.Sub(networkTime))
+	return readWallClock(w.config).Add(-minAge)
+}
+
 // moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing.
 func (w *wallet) moveIncomingCursor(cursor pageCursor) {
 	state := &w.queries
@@ -102,6 +112,7 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 			incoming.Sequence = &entry.Sequence
 		}
 		w.setIncomingTime(&incoming)
+		incoming.EarliestPhoneTime = w.convertToPhoneTime(incoming.EarliestTime)
 		w.incoming = append(w.incoming, incoming)
 	}
 	slices.SortStableFunc(w.incoming, func(a, b IncomingPayment) int { return cmp.Compare(b.Index, a.Index) })

@@ -181,6 +181,9 @@ type IncomingPayment struct {
 	// phone was offline.
 	EarliestTime time.Time `json:"earliest_time"`
 	Time         time.Time `json:"time"`
+	// EarliestPhoneTime is EarliestTime on Config.WallClock, or zero if an earlier version read the payment. It is
+	// late by the age that the wallet's newest header had when it read the payment, whatever the clock's offset.
+	EarliestPhoneTime time.Time `json:"earliest_phone_time,omitzero"`
 }
 
 // Health describes the connection. Nothing in it but QueuedRows and Estimate depends on payments.

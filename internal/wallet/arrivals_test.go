@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"net/netip"
@@ -41,21 +42,6 @@ func payDirectly(n *phonenet.Network, buyer *Session, key string, output ledger.
 	})
 }
 
-// checkOldPayment fails if sale presents the incoming payment with index 0 as one from after its start.
-func checkOldPayment(t *testing.T, seller *Session, saleID string) {
-	t.Helper()
-	sale := must(seller.GetSale(saleID))
-	for _, arrival := range sale.Arrivals {
-		notice := seller.GetOverview().DescribeArrival(arrival)
-		if arrival.Index == 0 && (!arrival.PredatesSale || notice.Label != "May be old") {
-			t.Errorf("the old payment %+v has the label %q, expected a warning of its age", arrival, notice.Label)
-		}
-	}
-	if sale.IsPaid {
-		t.Error("the sale is paid, expected it to be open")
-	}
-}
-
 // Validators accept a block that repeats the slot of its parent. The seller's restart loses that header.
 func TestCarriedPaymentIsNoArrivalOfAnotherSale(t *testing.T) {
 	for name, slotError := range map[string]uint64{"control": 0, "repeated slot": math.MaxUint64} {
@@ -86,7 +72,7 @@ func TestCarriedPaymentIsNoArrivalOfAnotherSale(t *testing.T) {
 }
 
 // The seller's entry has no recent header, and gives the time of its last one.
-func TestOldPaymentIsNotCalledNewWhateverTimeTheEntryGives(t *testing.T) {
+func TestOldPaymentIsNoArrivalWhateverTimeTheEntryGives(t *testing.T) {
 	const offlineDuration = 5 * time.Minute
 	for name, skew := range map[string]time.Duration{"control": 0, "past time": -offlineDuration} {
 		t.Run(name, func(t *testing.T) {
@@ -120,13 +106,9 @@ func TestOldPaymentIsNotCalledNewWhateverTimeTheEntryGives(t *testing.T) {
 				payDirectly(n, openSession(t, buildPhoneConfig(n, 0), false), "new", output)
 				waitForIncoming(n, seller, 2)
 				checkArrivals := func(state string) {
-					checkOldPayment(t, seller, sale.ID)
 					arrivals := must(seller.GetSale(sale.ID)).Arrivals
-					if len(arrivals) == 0 || arrivals[0].Index != 1 || arrivals[0].PredatesSale {
-						t.Errorf("%s, the sale has the arrivals %+v, expected index 1 to be first", state, arrivals)
-					}
-					if skew == 0 && len(arrivals) != 1 {
-						t.Errorf("%s, the sale has %d arrivals with an honest entry, expected 1", state, len(arrivals))
+					if len(arrivals) != 1 || arrivals[0].Index != 1 {
+						t.Errorf("%s, the sale has the arrivals %+v, expected only that with index 1", state, arrivals)
 					}
 				}
 				checkArrivals("online")
@@ -141,7 +123,7 @@ func TestOldPaymentIsNotCalledNewWhateverTimeTheEntryGives(t *testing.T) {
 
 // The seller's entry gives an old header and its time, and a carrier returns a balance code minutes late. The old
 // payment is then close to the block that proves it, and the offline wallet has no network time.
-func TestOldPaymentIsNotCalledNewWithALateProof(t *testing.T) {
+func TestOldPaymentIsNoArrivalWithALateProof(t *testing.T) {
 	for name, hasPastTime := range map[string]bool{"control": false, "past time": true} {
 		t.Run(name, func(t *testing.T) {
 			phonenet.Run(t, 2, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
@@ -185,28 +167,38 @@ func TestOldPaymentIsNotCalledNewWithALateProof(t *testing.T) {
 					return len(seller.Client.ListIncoming()) == 1
 				})
 				n.Require(seller.Client.Close())
-				checkOldPayment(t, openSession(t, config, true), sale.ID)
+				if arrivals := must(openSession(t, config, true).GetSale(sale.ID)).Arrivals; len(arrivals) > 0 {
+					t.Errorf("the sale has the arrivals %+v, expected none", arrivals)
+				}
 			})
 		})
 	}
 }
 
 // The seller has no proof before the sale, its entry gives an old header, and the old payment comes with a late proof.
+// A wallet that reads it offline has no newer header either.
 func TestOldPaymentIsNotCalledNewWithoutAnEarlierProof(t *testing.T) {
 	for name, c := range map[string]struct {
-		hasPastTime   bool
-		phoneSkew     time.Duration
-		expectedLabel string
+		hasPastTime, readsOffline bool
+		phoneSkew                 time.Duration
+		expectedLabel             string
 	}{
-		"control":                    {false, 0, "Open"},
-		"past time":                  {true, 0, "May be old"},
-		"past time and a slow phone": {true, -time.Hour, "Arrived"},
+		"control":                             {false, false, 0, "Open"},
+		"past time":                           {true, false, 0, "Open"},
+		"past time and a slow phone":          {true, false, -time.Hour, "Open"},
+		"offline control":                     {false, true, 0, "Open"},
+		"offline, past time":                  {true, true, 0, "May be old"},
+		"offline, past time and a slow phone": {true, true, -time.Hour, "Arrived"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			phonenet.Run(t, 2, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
 				config, faulty, honest := buildPhoneConfig(n, 1), n.Validators[0], n.Validators[1]
+				config.WallClock = func() time.Time { return time.Now().Add(c.phoneSkew) }
 				seller := openSession(t, config, true)
-				code := must(seller.Client.SignBalanceCode())
+				if c.readsOffline {
+					n.Require(seller.Client.RequestIncoming())
+				}
+				code := cmp.Or(must(seller.Client.SignHistoryCode()), must(seller.Client.SignBalanceCode()))
 				n.Require(seller.Client.Close())
 				partitionTime := time.Now()
 				n.Update(func() { faulty.IsDead = true })
@@ -239,7 +231,7 @@ func TestOldPaymentIsNotCalledNewWithoutAnEarlierProof(t *testing.T) {
 				n.Update(func() { faulty.PhoneClockSkew, faulty.IsPartitioned, honest.IsDead = 0, false, false })
 				time.Sleep(10 * phonenet.SlotLength)
 
-				seller = openSession(t, config, false)
+				seller = openSession(t, config, c.readsOffline)
 				n.Require(seller.Client.RequestIncoming())
 				must(seller.Client.AcceptReceiptCode(carried.ReceiptCode))
 				n.WaitUntil("the payment is read", 5*time.Minute, func() bool {
@@ -253,7 +245,7 @@ func TestOldPaymentIsNotCalledNewWithoutAnEarlierProof(t *testing.T) {
 				}
 				text, paidAt := seller.GetOverview().FormatSale(sale), seller.Client.ListIncoming()[0].EarliestTime
 				isQualified := strings.Contains(text, "cannot prove") && strings.Contains(text, ", "+FormatTime(paidAt))
-				if c.hasPastTime && !isQualified {
+				if c.expectedLabel != "Open" && !isQualified {
 					t.Errorf("the sale reads %q, expected that the age is unproven and the time %v", text, paidAt)
 				}
 			})
@@ -264,9 +256,10 @@ func TestOldPaymentIsNotCalledNewWithoutAnEarlierProof(t *testing.T) {
 func TestFastPhoneClockHidesNoArrival(t *testing.T) {
 	start := time.Unix(1e9, 0)
 	record := saleRecord{CreatedAt: start, PhoneTime: start.Add(time.Hour), Height: 7}
+	phoneTime := record.PhoneTime.Add(time.Second)
 	arrivals := record.listArrivals([]client.IncomingPayment{
-		{Index: 1, Height: 8, EarliestTime: start.Add(time.Second)},
-		{Index: 0, Height: 7, EarliestTime: start.Add(time.Second)},
+		{Index: 1, Height: 8, EarliestTime: start.Add(time.Second), EarliestPhoneTime: phoneTime},
+		{Index: 0, Height: 7, EarliestTime: start.Add(time.Second), EarliestPhoneTime: phoneTime},
 	})
 	if len(arrivals) != 1 || arrivals[0].Index != 1 || !arrivals[0].PredatesSale {
 		t.Errorf("the arrivals are %+v, expected that with index 1, with PredatesSale", arrivals)

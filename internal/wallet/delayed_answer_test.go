@@ -13,7 +13,7 @@ import (
 
 // The seller's entry delivers the header of a direct answer after a later payment, and then gives the time of that
 // answer. The payment's own proof is a late balance code, and the offline wallet has no network time.
-func TestOldPaymentIsNotCalledNewAfterADelayedAnswer(t *testing.T) {
+func TestOldPaymentIsNoArrivalAfterADelayedAnswer(t *testing.T) {
 	for name, isDelivered := range map[string]bool{"control": false, "delayed answer": true} {
 		t.Run(name, func(t *testing.T) {
 			phonenet.Run(t, 2, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
@@ -89,7 +89,9 @@ func TestOldPaymentIsNotCalledNewAfterADelayedAnswer(t *testing.T) {
 					return len(seller.Client.ListIncoming()) == 1
 				})
 				n.Require(seller.Client.Close())
-				checkOldPayment(t, openSession(t, config, true), sale.ID)
+				if arrivals := must(openSession(t, config, true).GetSale(sale.ID)).Arrivals; len(arrivals) > 0 {
+					t.Errorf("the sale has the arrivals %+v, expected none", arrivals)
+				}
 			})
 		})
 	}
