@@ -222,3 +222,35 @@ The price is that a faulty entry can again get an old payment listed, with that 
 |---|---|
 | With a faulty entry and a slow phone clock, an old payment has only the general warning and its certified time | The phone has no other time |
 | Five false slots among nine blocks of format 1 or 2 still move a report's period, and each row shows its own block's claim | Those formats certified no time. A period of heights is exact |
+
+## Eighth pass
+
+An eighth language model read every non-test file of `chain`, `ledger`, `merkle`, `system`, `client`, `office`, `office/api` and `reconcile`, the
+order book's use of proofs, sales, the snapshot's decoder, the installation of downloads, and the prevoters' check of a slot. No forged proof verified.
+
+| defect | fix | test |
+|---|---|---|
+| A faulty proposer could repeat its parent's slot, and so add a block. See below | A slot must exceed its parent's | `TestFaultyProposerCannotRepeatASlot`, `TestEarlySlotCostsTheNextHeightNoRound` |
+| Since the seventh pass, a seller could accept an old payment after a faulty entry's time, or with a slow clock and only honest validators | A payment is hidden if its age by the newest header, when it is read, exceeds the sale's age on the phone's clock | `TestOldPaymentIsNoArrival…` |
+| One false slot within four blocks of a period's end moved that end past an honest block: 9 to 33 for 8 to 32 | The median only finds the region. The end is where the fewest blocks are on the wrong side | `TestFalseSlotOfOneBlockDoesNotMoveAPeriod` |
+
+### Counting heights needs ascending slots
+
+The wallet's `blockClock` and the ledger's `Record.MayFollow` both assume at most one block per slot. The first pass saw a repeated slot, and
+removed only one of its consequences. Given the slots 100, 100 and 101 after a halt, the ledger confirmed two equal issues. Given two headers with
+30 repetitions and then a halt of 30 slots between them, the wallet dated a block of slot 370 as exactly 400. Both were temporary tests.
+
+| option | result |
+|---|---|
+| Date a block only by the headers around it | Every payment to an offline phone would span the whole outage, and no sale would list it |
+| Schedule the height after a repeated slot one slot later | From reading: validators prevote a proposal that comes before its slot, so a faulty proposer still adds a block |
+| Always require a greater slot | From reading: a false future slot of format 2, or clocks that are set back, would halt the chain |
+| **Chosen:** require it unless the parent's slot starts over 10 s after the lowest supported time | The first version halted when clocks were set to before genesis, whose slot counts as 0. `TestBlocksContinueAfterClockJumps` and the simulator both failed |
+
+| left | why |
+|---|---|
+| A restart block repeats a slot, so a restart that takes less than a slot shifts the bounds by one | Its header must follow from its parent alone |
+| While a third of the stake claims a time over 10 s slow, slots may repeat | That includes an honest clock, and progress must not depend on clocks |
+| An old payment is listed, with the seventh pass's warnings, if the wallet has a false time at the sale and no recent header when it reads the payment | It looks like a new payment on a phone with a fast clock |
+| A phone clock that is set back during a sale can hide its real payment, and one set forward can reveal an old one | The sale's age has no other source. The payment is in the history |
+| A false slot of format 1 or 2 that is one block from a period's end can move it | Either of the two blocks may be the false one |

@@ -33,6 +33,13 @@ These changed with the rules of the [sixth review of money](format-3-review-mone
 | The three tests of a correction that repeats a payout | Stricter: a confirmation became a rejection, and an acknowledged single row is the control. | Unchanged. |
 | `TestEndToEndDoubleTapDoesWhatOneTapDoes` | It failed: its three lists paid the same accounts, so the review gained a checkbox. | Each list has its own accounts, which restores the layout. No second model has checked this. |
 
+## Old payments in a sale
+
+2399e59 replaced three `TestOldPaymentIsNoArrival…` tests by `TestOldPaymentIsNotCalledNew…`. Another language model found them weaker: they
+passed if the old payment was listed with a warning, although `CloseSale` then accepts it, and two of their controls no longer required its absence.
+All three are restored unchanged, and the product hides the payment again. `TestOldPaymentIsNotCalledNewWithoutAnEarlierProof` now requires
+absence in its three schedules, and the warnings in three new ones that read the payment offline. Its slow phone is now slow for the client too.
+
 ## A phone's data
 
 The first guess was that the 64 B by which a packet grew explain the higher limits. They explain between a half and three
