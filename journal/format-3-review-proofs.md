@@ -254,3 +254,4 @@ removed only one of its consequences. Given the slots 100, 100 and 101 after a h
 | An old payment is listed, with the seventh pass's warnings, if the wallet has a false time at the sale and no recent header when it reads the payment | It looks like a new payment on a phone with a fast clock |
 | A phone clock that is set back during a sale can hide its real payment, and one set forward can reveal an old one | The sale's age has no other source. The payment is in the history |
 | A false slot of format 1 or 2 that is one block from a period's end can move it | Either of the two blocks may be the false one |
+| Network time that is set back to less than 10 s before the parent's slot delays the next slot by up to 20 s (from reading) | The chain waits for a greater slot. Seed 1222 took 20.9 s to recover after such a jump, until the rule was waived for all times before genesis |

@@ -62,7 +62,7 @@ func (s *schedule) findSupportedOffsets() (lowest, highest time.Duration) {
 // getMinSlot returns the slot after the parent's, or 0 if no correct clock can have vouched for that by networkTime.
 func (s *schedule) getMinSlot(networkTime time.Time) uint64 {
 	genesis, latest := s.config.Genesis, networkTime.Add(2*slotTolerance)
-	if s.height == 1 || latest.Before(genesis.Time) || s.proof.Header.Slot > genesis.GetSlot(latest) {
+	if s.height == 1 || networkTime.Before(genesis.Time) || s.proof.Header.Slot > genesis.GetSlot(latest) {
 		return 0
 	}
 	return s.proof.Header.Slot + 1
