@@ -14,9 +14,9 @@ import (
 // by its time, so a late batch must be most of one group: it leaves only if it is large, it includes the rescued frames
 // that were in time, and it excludes the late frames of this entry's own phones. See journal/entry-failover.md.
 const (
-	// An entry's witnesses are that many middles and nearest predecessors. If three-quarters of them are silent, it is
-	// cut off.
-	middleWitnessCount, entryWitnessCount = 9, 3
+	// An entry's witnesses are up to maxWitnessCount random middles. It is cut off only if all are silent, since faulty
+	// witnesses can be silent on purpose, to send its phones to a faulty successor.
+	minWitnessCount, maxWitnessCount = 5, 9
 	// The handshakes of a larger group would not fit before the second boundary, and would stall the successor in turn.
 	// Entries have groups of about equal size, so one with more phones does not watch.
 	maxRescuedPhones = 2000
@@ -87,11 +87,8 @@ func (m *Mixer) updateEntryWatch(now time.Time) time.Time {
 			watch.all.Set(id)
 		}
 	}
-	for _, id := range watch.predecessors[:min(entryWitnessCount, len(watch.predecessors))] {
-		watch.witnesses.Set(id)
-	}
 	middles := slices.Collect(m.selectRouted(chain.LayerMiddle, used.Subtract(m.suspects)).All())
-	for _, index := range m.random.Perm(len(middles))[:min(middleWitnessCount, len(middles))] {
+	for _, index := range m.random.Perm(len(middles))[:min(maxWitnessCount, len(middles))] {
 		watch.witnesses.Set(middles[index])
 	}
 	watch.all = watch.all.Union(watch.witnesses)
@@ -102,7 +99,7 @@ func (m *Mixer) publishEntryState() {
 	watch, silent := &m.entryWatch, m.detector.silent
 	// Among a few mixes, a failure of the others is as likely as this one's.
 	witnessCount, silentCount := watch.witnesses.Count(), watch.witnesses.Intersect(silent).Count()
-	next := EntryState{IsCutOff: witnessCount > middleWitnessCount/2 && 4*silentCount >= 3*witnessCount}
+	next := EntryState{IsCutOff: witnessCount >= minWitnessCount && silentCount == witnessCount}
 	next.IsCutOff = next.IsCutOff || m.statistics.IsLosingProbes
 	next.Rescued = route.SelectRescued(watch.predecessors, silent)
 	m.mutex.Lock()

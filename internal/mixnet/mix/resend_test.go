@@ -280,6 +280,29 @@ func TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry(t *testing.T) {
 	}
 }
 
+// An entry that reports its isolation sends its phones to whichever successor claims them.
+func TestEntryThatHearsOneMiddleIsNotCutOff(t *testing.T) {
+	const layerSize = 8
+	for _, silentMiddleCount := range []int{layerSize - 1, layerSize} {
+		synctest.Test(t, func(t *testing.T) {
+			test := startFailoverTest(t)
+			var silent []chain.ValidatorID
+			for number := range chain.ValidatorID(silentMiddleCount) {
+				silent = append(silent, middleID+number*chain.LayerCount)
+			}
+			for number := chain.ValidatorID(1); number < layerSize; number++ {
+				silent = append(silent, entryID+number*chain.LayerCount)
+			}
+			test.silence(-700*millisecond, silent...)
+			test.advanceTo(failoverStart + 800*millisecond)
+			isCutOff := test.getMixer(entryID).GetEntryState().IsCutOff
+			if isCutOff != (silentMiddleCount == layerSize) {
+				t.Errorf("IsCutOff is %t with %d of %d middles silent", isCutOff, silentMiddleCount, layerSize)
+			}
+		})
+	}
+}
+
 // countingLinks hears nobody.
 type countingLinks struct{ pingCount atomic.Int64 }
 

@@ -16,7 +16,7 @@ import (
 //
 //	payload ── timeout ── status requests ── handshake ── payload ── second boundary
 //
-// Radio loss, or a stall of all entries, thus costs four small requests and no handshake.
+// Radio loss, or a stall of all entries, thus costs four small requests, a ping and no handshake.
 const (
 	// An isolated entry and its neighbors find the partition at the same time, so fewer rounds follow its report.
 	maxRescueRounds, maxIsolatedRescueRounds = 4, 2
@@ -127,6 +127,10 @@ func (c *Connection) sendRescueRound(now time.Time) {
 	rescue := &c.schedule.rescue
 	rescue.roundCount++
 	rescue.nextAt = now.Add(max(c.entries.current.Timeout(), minRescueInterval))
+	if !c.entries.current.IsIsolated() {
+		// A successor can lie. The radio conditions that let it answer also let a live entry end the rescue.
+		c.sendFrame(now, nil, rescue.nextAt)
+	}
 	if c.hasRescuer(now) {
 		c.startHandshake(now, rescue.target, rescue.targetSockets)
 		return
