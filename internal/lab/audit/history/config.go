@@ -163,6 +163,8 @@ type Adversary struct {
 	MiddleShare float64 `json:"middle_share,omitempty"`
 	// SilencesMixes means that it can make any honest mix seem dead, and so have packets resent to its own alternatives.
 	SilencesMixes bool `json:"silences_mixes,omitempty"`
+	// FalseRescueShare of every phone's packets pass one of its entries, which claims that the phone's has failed.
+	FalseRescueShare float64 `json:"false_rescue_share,omitempty"`
 	// Entry means that it runs entry 0.
 	Entry bool `json:"entry,omitempty"`
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -67,5 +68,19 @@ func listOutageExperiments() (experiments []Experiment) {
 			experiments = append(experiments, rescued)
 		}
 	}
-	return experiments
+	return append(experiments, newFalseRescueExperiment())
+}
+
+// newFalseRescueExperiment assumes that the adversary runs a successor of every entry. The shares span the results of
+// connection.TestFalseRescuerRarelyGetsAPacket, and what mixes would get if they could fake an entry's isolation.
+func newFalseRescueExperiment() Experiment {
+	experiment := Experiment{Schedule: chain.ScheduleSlotted, Condition: Condition{Name: "false rescues"}}
+	for _, mixShare := range []float64{0.1, 0.3} {
+		for _, packetShare := range []float64{0, 1e-5, 1e-4, 1e-3} {
+			adversary := newMixOperator(mixShare, fmt.Sprintf(", diverting %.3f%% of the packets", 100*packetShare))
+			adversary.FalseRescueShare = packetShare
+			experiment.Adversaries = append(experiment.Adversaries, adversary)
+		}
+	}
+	return experiment
 }
