@@ -16,7 +16,7 @@ import (
 const (
 	// overduePercent of a slot after the boundary is the earliest that the slot's frame counts as overdue.
 	overduePercent = 45
-	// A proof within lateProofPercent of a slot after the boundary belongs to the slot before.
+	// A proof within lateProofPercent of a slot after the boundary may belong to the slot before.
 	lateProofPercent = 15
 	// searchSpreadPercent of a slot is the time over which one entry's phones start their handshakes.
 	searchSpreadPercent = 15
@@ -92,7 +92,9 @@ func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 	isHalted := current.beaconAt.Sub(current.heightAt) > interval/2
 	// A busy entry's frames come late in every slot, and its pongs would wait behind them.
 	isBusy := current.leadSpread > 0
-	if packet.hasOverduePing || isHalted || isBusy || current.beaconAt.After(boundary.Add(interval*lateProofPercent/100)) {
+	// On a fast network, the slot's frame follows the hand-off at once.
+	hasFrame := current.beaconAt.After(boundary.Add(c.getParameters().HandoffOffset))
+	if packet.hasOverduePing || isHalted || isBusy || hasFrame {
 		return time.Time{}
 	}
 	handshakeAt := c.getHandshakeTime(now)
