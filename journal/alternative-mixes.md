@@ -93,3 +93,6 @@ The end state is the same, and it comes two to three times sooner. The entry alo
 are no longer sent again in later slots, another validator is left with 58,032 phones and not 48,368. Bursty loss leaves 48,281.
 
 A threshold of two among three alternatives would cut the extra exposure at 10% from 0.19 to 0.03 per layer. It would lose 4% of a slot and need a further round trip. Not built.
+
+No simple rule restores the 50 payments, by calculation. The entry is exposed when the middle is malicious and so is any exit that can open the packet: 0.1 × 0.27 per payment, and 0.1 × 0.1 without alternatives.
+One alternative exit would give 0.1 × 0.19, but 20 dead exits would then cost 6% of a slot, not 1.4%. Fixed triples of exits change nothing against randomly placed mixes.

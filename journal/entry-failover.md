@@ -138,3 +138,45 @@ When all 6,000 phones restart at once, the p99 is 23.0 s at 9.0 s, 22.8 s at 0.5
 With 240 validators on separate machines, only one of ten instants met 17 s (docs/performance.md has all ten). At 3.5 to 5.5 s, 1.0 to 1.2% of the payments lost a slot, just over what a p99
 allows, and at 6.5 to 8.5 s 1.8 to 2.4%. 2G phones account for about 0.5%, which is the floor of this design. The rest was not traced. A phone process lagged by 0.6 s in that run, and 15,000 phones
 shake hands at once, where the small runs had 1,500.
+
+## A rescuer for each group
+
+With a quarter of the entries dead, 44% of the groups shared their first live successor, whose core has time for the handshakes of one. Commit 18b32f4 pairs each failed entry with a successor of its own.
+
+`go test ./internal/lab/inprocess -run PhonesOfFailedEntries -instant-step 500ms -group-size 100 -failed-entries 2 -v` has 24 whole validators and 800 phones on lossy links, in simulated time. Two
+neighbouring entries fail, and a group's handshakes cost what 750 would. Cells are the percentage of their 4G and 3G phones, about 180, that lost the next slot; one run each.
+
+| dead / cut off at | 3.5 s | 4.5 s | 5.5 s | 6.5 s | 7.5 s | 8.5 s | 9.5 s |
+|---|---|---|---|---|---|---|---|
+| the first live successor | 2.6 / 0 | 1.6 / 0 | 11.6 / 8.2 | 2.2 / 13.9 | 4.5 / 12.6 | 4.0 / 85.4 | 100 / 52 |
+| a rescuer for each group | 1.6 / 0 | 1.5 / 0.6 | 9.9 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 100 / 28 |
+| and the rules against false rescues, below | 1.1 / 0 | 4.3 / 0.6 | 19.1 / 0 | 0 / 0 | 0 / 0.5 | 0 / 0 | |
+| **and no ping for an early frame** | 0.5 / 0 | 0 / 0.6 | 0 / 0 | 0 / 0 | 0.5 / 0.6 | 1.2 / 0.5 | |
+
+The loss at 5.5 s was a bug. A frame within 1.5 s of the boundary counted for the slot before, so on this fast network most phones pinged in every slot. Four fifths found the death by that ping and moved early,
+and the rest were too few for a late batch. Frames come later at full size, so I expect no gain there from that fix. The same split remains for an entry that dies when under a quarter of its frames have left.
+
+With 2G, which is a tenth of the phones, the last row is 4 to 15%. That would be 0.2 to 0.75% of the window's payments, where a p99 allows 1% for all causes. It is an extrapolation, not a run at full size.
+A second boundary late enough for 2G would delay the block for everybody; not built.
+
+## False rescues
+
+A rescuer is an entry: it knows the phone, and can mark a packet by its time for a colluding exit. Mixes had two ways to get that role without a failure.
+
+| way | before | rule | after |
+|---|---|---|---|
+| Be silent to an honest entry, so that it reports its isolation. Computed for 30% of the mixes, per slot | 0.17%, with 9 of 12 witnesses; 2.5% for an entry behind three malicious ones | All of nine random middles must be silent | 0.002% |
+| Always claim the predecessor's phones, and wait for radio loss. Moves in 100,000 slots, 4G / 3G | 3 / 6; with bursts 25 / 16 | A ping to the entry beside each step | 0 / 1; with bursts 0 / 11 |
+
+The second row is `go test ./internal/wallet/connection -run FalseRescuer -false-rescue-slots 10000 -v`. Without the claim, 3G with bursts had no move. I did not trace the remaining 11. A second witness,
+which the phone would ask, might remove most of them; not built. The first rule has a cost, not measured: an entry that is cut off together with some middles mostly needs the slower test of 2 s.
+
+`mixledger audit --only "false rescues" --accounts 400`, one seed, first guess right after 1,000 payments:
+
+| packets diverted | 0 | 0.001% | 0.01% | 0.1% |
+|---|---|---|---|---|
+| 10% of the mixes | 0.3% | 0.5% | 2.3% | 24% |
+| 30% of the mixes | 0.3% | 1.5% | 10% | 65% |
+
+So the old witness rule was a real leak. True outages are in docs/privacy.md. Late batches help against the ledger reader (51,188 phones left after ten large outages, not 7,642), and cost against 30% of the mixes
+(638, not 729), since they divide a group that used to miss the slot as one. For that reason, whoever can fail an account's entry at each of its payments identifies the phone after 200, and without late batches not within 1,000.
