@@ -14,8 +14,8 @@ const (
 	catchUpWindow      = 16 // blocks
 	// maxDownloadedBytes bounds the blocks that wait for an earlier one.
 	maxDownloadedBytes = 32 << 20
-	// maxSnapshotFailures is how often a snapshot download fails before blocks are fetched beside it.
-	maxSnapshotFailures = 4
+	// snapshotHeadStart is how long a snapshot is downloaded before blocks are fetched beside it.
+	snapshotHeadStart = 5 * time.Second
 
 	// MaxActionsSize exceeds the largest valid chain.Actions, which replaces every member.
 	MaxActionsSize = 2 << 20
@@ -35,6 +35,11 @@ type Client struct {
 
 	peers   chain.ValidatorTable[peer]
 	summary *claimSummary // nil after a claim or the roster has changed
+	// commonOffer is the highest snapshot that a third of the stake has ever offered. It never decreases, so a faulty
+	// peer cannot cancel a download by withdrawing its claim.
+	commonOffer protocol.SnapshotOffer
+	// headStartEnd is zero unless commonOffer is being downloaded.
+	headStartEnd time.Time
 
 	downloads []*download // most urgent first
 	fallback  fallback
@@ -48,7 +53,7 @@ func NewClient(config Config, host Host) *Client {
 
 // SetTip reports the height of a new last block, the roster after it, and this validator's ID in that roster.
 func (c *Client) SetTip(height uint64, roster *chain.Roster, self chain.ValidatorID) {
-	c.height, c.roster, c.self, c.summary, c.overtakenAt, c.fallback = height, roster, self, nil, time.Time{}, fallback{}
+	c.height, c.roster, c.self, c.summary, c.overtakenAt = height, roster, self, nil, time.Time{}
 }
 
 // Poll sends the requests that are due and installs at most one object, so that the caller can handle messages
@@ -58,8 +63,10 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 		return false, err
 	}
 	c.downloads = c.addPersistentDownloads(c.listNeededDownloads(mayBackfill))
+	c.updateFallback()
+	downloads := c.listRunningDownloads()
 	available, blockBytes := maxPendingRequests, 0
-	for _, d := range c.downloads {
+	for _, d := range downloads {
 		limit := available
 		if c.isBackfill(d.id) {
 			limit = min(limit, maxBackfillRequests/2)
@@ -67,19 +74,29 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 		if blockBytes > maxDownloadedBytes {
 			limit = 0
 		}
+		if d.id.Kind != protocol.ObjectBlock || c.isNextBlock(d.id) {
+			limit = max(limit, maxRequestsPerSource) // Slow sources of one download must not suspend its alternatives.
+		}
 		c.requestChunks(d, limit)
 		available -= len(d.requests)
 		if d.id.Kind == protocol.ObjectBlock {
 			blockBytes += d.receivedCount * protocol.ChunkSize
 		}
 	}
-	for _, d := range c.downloads {
+	for _, d := range downloads {
 		if d.isComplete() && (d.id.Kind != protocol.ObjectBlock || d.id.Number <= c.height+1) && c.config.IsDue(c.config.GetTime()) {
 			c.recordBackfillSources(d)
 			return true, c.consumeDownload(d)
 		}
 	}
 	return false, nil
+}
+
+func (c *Client) listRunningDownloads() []*download {
+	if c.fallback.download == nil {
+		return c.downloads
+	}
+	return append(slices.Clip(c.downloads), c.fallback.download)
 }
 
 // findDownload returns the ordinary download of id, which precedes the persistent one, or nil.
@@ -109,14 +126,6 @@ func (c *Client) getBlockDownload(id protocol.ObjectID) *download {
 	return c.getDownload(id, ComputeContentLimit(max(c.roster.Parameters.MaxBlockBytes, c.config.Rosters.maxBlockBytes)))
 }
 
-// getSnapshotObject returns the next object on the way to the snapshot of offer.
-func (c *Client) getSnapshotObject(offer protocol.SnapshotOffer) protocol.ObjectID {
-	if known := c.config.Rosters.GetEpoch(); known < max(c.roster.Epoch, offer.RosterEpoch) {
-		return protocol.ObjectID{Kind: protocol.ObjectTransition, Number: uint64(known)}
-	}
-	return protocol.ObjectID{Kind: protocol.ObjectSnapshot, Number: offer.Height}
-}
-
 func (c *Client) isBackfill(id protocol.ObjectID) bool {
 	return id.Kind == protocol.ObjectBlock && id.Number <= c.height
 }
@@ -126,22 +135,25 @@ func (c *Client) isNextBlock(id protocol.ObjectID) bool {
 }
 
 func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
-	offer := c.updateFallback()
-	common := c.getSummary().offer
-	isPreferred := offer.Height == 0 && common.Height > c.height+1+c.roster.Parameters.SnapshotBlocks/4
-	if isPreferred {
-		offer = common
+	if offer := c.getSummary().offer; offer.Height > c.commonOffer.Height {
+		c.commonOffer = offer
 	}
-	switch id := c.getSnapshotObject(offer); {
-	case id.Kind == protocol.ObjectTransition:
-		needed = append(needed, c.getDownload(id, MaxActionsSize))
-		isPreferred, mayBackfill = isPreferred && needed[0].failureCount == 0, false
-	case offer.Height > 0:
+	offer := c.commonOffer
+	if offer.Height <= c.height+1+c.roster.Parameters.SnapshotBlocks/4 {
+		offer, c.headStartEnd = protocol.SnapshotOffer{}, time.Time{}
+	} else if c.headStartEnd.IsZero() {
+		c.headStartEnd = c.config.GetTime().Add(snapshotHeadStart)
+	}
+	knownEpoch := c.config.Rosters.GetEpoch()
+	if knownEpoch < max(c.roster.Epoch, offer.RosterEpoch, c.findFallbackEpoch()) {
+		id := protocol.ObjectID{Kind: protocol.ObjectTransition, Number: uint64(knownEpoch)}
+		needed, mayBackfill = append(needed, c.getDownload(id, MaxActionsSize)), false
+	}
+	if offer.Height > 0 && offer.RosterEpoch <= knownEpoch {
+		id := protocol.ObjectID{Kind: protocol.ObjectSnapshot, Number: offer.Height}
 		needed = append(needed, c.getDownload(id, offer.Size))
-		needed[0].persistentTimeout = c.getFallbackTimeout()
-		isPreferred = isPreferred && needed[0].failureCount < maxSnapshotFailures
 	}
-	if isPreferred {
+	if !c.config.HasReached(c.headStartEnd) {
 		return needed
 	}
 	for _, id := range c.listNextBlocks() {
@@ -191,7 +203,7 @@ func (c *Client) listHolders(d *download) (holders chain.Bitmap) {
 	switch id := d.id; {
 	case id.Kind == protocol.ObjectTransition:
 		return c.peers.SelectIDs(func(p *peer) bool { return p.height > 0 })
-	case id.Kind == protocol.ObjectSnapshot && c.fallback.offer.Height > 0:
+	case d == c.fallback.download:
 		holders.Set(c.fallback.source)
 		return holders
 	case id.Kind == protocol.ObjectSnapshot:

@@ -41,9 +41,10 @@ type download struct {
 	// exhaustedCount counts the attempts that ended because no peer was left to ask.
 	exhaustedCount int
 	isSingleSource bool
-	// persistentTimeout bounds the attempt of a persistent download, and is 0 for any other.
-	persistentTimeout time.Duration
-	rejected          chain.Bitmap // peers not to ask until all have been tried
+	// persistentTimeout bounds the first attempt of a persistent download, and is 0 for any other.
+	persistentTimeout   time.Duration
+	expiredAttemptCount uint
+	rejected            chain.Bitmap // peers not to ask until all have been tried
 	// silent holds the peers that were rejected for a timeout. Each chunk readmits them, since faulty sources could
 	// otherwise keep the download to themselves by sending huge objects slowly.
 	silent chain.Bitmap
@@ -194,9 +195,9 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 		if !d.isPersistent() { // The avoided peers include the honest ones that are merely slow.
 			preferred = preferred.Subtract(c.peers.SelectIDs(func(p *peer) bool { return now.Before(p.avoidedUntil) }))
 		}
-		source, found = c.drawPeer(preferred)
+		source, found = c.drawPeer(d, preferred)
 		if !found && len(d.sources) == 0 {
-			source, found = c.drawPeer(candidates)
+			source, found = c.drawPeer(d, candidates)
 		}
 		if found {
 			d.sources = append(d.sources, source)
@@ -219,13 +220,17 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 }
 
 // drawPeer draws one of candidates other than this validator by stake, since most members can be faulty.
-func (c *Client) drawPeer(candidates chain.Bitmap) (id chain.ValidatorID, found bool) {
+// A persistent download adds the mean stake to each weight, since the only holder may have almost none.
+func (c *Client) drawPeer(d *download, candidates chain.Bitmap) (id chain.ValidatorID, found bool) {
 	candidates.Clear(c.self)
 	var totalWeight uint64
 	for candidate := range candidates.All() {
 		weight := uint64(1) // A peer may be a member of a later roster.
 		if c.roster.Has(candidate) {
 			weight = c.roster.Members[candidate].Stake
+		}
+		if d.isPersistent() {
+			weight += c.roster.TotalStake() / uint64(c.roster.Occupied().Count())
 		}
 		totalWeight += weight
 		if c.config.Random.Uint64N(totalWeight) < weight {
@@ -239,7 +244,7 @@ func (c *Client) drawPeer(candidates chain.Bitmap) (id chain.ValidatorID, found 
 func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 	isAnswered := func(request pendingRequest) bool { return request.index == chunk.Index && request.source == from }
 	isRequested := false
-	for _, d := range c.downloads {
+	for _, d := range c.listRunningDownloads() {
 		if d.id == chunk.Object && slices.ContainsFunc(d.requests, isAnswered) {
 			isRequested, d.requests = true, slices.DeleteFunc(d.requests, isAnswered)
 			c.addChunk(d, from, chunk)

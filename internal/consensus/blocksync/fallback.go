@@ -13,15 +13,15 @@ import (
 const (
 	// maxBlockFailures is how often the next block's download fails before the fallback starts.
 	maxBlockFailures = 2
-	// offerTimeout doubles for a peer each time that it expires.
+	// offerTimeout doubles for a peer each time that it expires after a certified first chunk.
 	offerTimeout         = time.Minute
 	maxOfferTimeoutCount = 8
 )
 
 type fallback struct {
-	// offer is zero between turns.
-	offer  protocol.SnapshotOffer
-	source chain.ValidatorID
+	// download is nil between turns. It runs beside Client.downloads, so that no peer's turn displaces them.
+	download *download
+	source   chain.ValidatorID
 	// deadline ends the turn, or the delay after every peer has had one.
 	deadline time.Time
 	tried    chain.Bitmap
@@ -32,41 +32,64 @@ type fallback struct {
 func (c *Client) getFallbackTimeout() time.Duration {
 	var source chain.Bitmap
 	source.Set(c.fallback.source)
-	if c.fallback.offer.Height == 0 || c.config.RemoveSuspects(source) != source {
+	if c.config.RemoveSuspects(source) != source {
 		return 0
 	}
 	return offerTimeout << maxOfferTimeoutCount
 }
 
-// updateFallback returns the offer whose turn it is, or the zero value.
-func (c *Client) updateFallback() protocol.SnapshotOffer {
+func (c *Client) isStalled() bool {
+	return slices.ContainsFunc(c.downloads, func(d *download) bool {
+		return c.isNextBlock(d.id) && d.failureCount >= maxBlockFailures
+	})
+}
+
+// findFallbackEpoch returns the highest roster epoch of an offer that awaits a turn, or 0.
+func (c *Client) findFallbackEpoch() (epoch uint32) {
+	if !c.isStalled() {
+		return 0
+	}
+	for _, p := range c.peers {
+		if p.offer.Height > c.height {
+			epoch = max(epoch, p.offer.RosterEpoch)
+		}
+	}
+	return epoch
+}
+
+// updateFallback ends and starts turns. An offer gets one only once its roster is known.
+func (c *Client) updateFallback() {
 	f := &c.fallback
-	if f.offer.Height > 0 {
-		d := c.findDownload(c.getSnapshotObject(f.offer))
-		if c.config.IsDue(f.deadline) {
+	if d := f.download; d != nil {
+		isExpired := c.config.IsDue(f.deadline)
+		if !isExpired && d.failureCount == 0 && d.id.Number > c.height {
+			d.persistentTimeout = c.getFallbackTimeout()
+			return
+		}
+		if isExpired && d.size > 0 {
 			source := c.peers.Get(f.source)
 			source.offerTimeoutCount = min(source.offerTimeoutCount+1, maxOfferTimeoutCount)
-		} else if d == nil || d.failureCount == 0 {
-			return f.offer
 		}
-		c.removeDownloads(c.getSnapshotObject(f.offer))
-		f.offer, f.deadline = protocol.SnapshotOffer{}, time.Time{}
+		f.download, f.deadline = nil, time.Time{}
 	}
-	isStalled := slices.ContainsFunc(c.downloads, func(d *download) bool { return c.isNextBlock(d.id) && d.failureCount >= maxBlockFailures })
-	if !isStalled || !c.config.HasReached(f.deadline) {
-		return f.offer
+	if !c.isStalled() || !c.config.HasReached(f.deadline) {
+		return
 	}
-	for id := range c.peers.SelectIDs(func(p *peer) bool { return p.offer.Height > c.height }).Subtract(f.tried).All() {
-		if offer := c.peers[id].offer; f.offer.Height == 0 || offer.Size < f.offer.Size {
-			f.offer, f.source = offer, id
+	var smallest protocol.SnapshotOffer
+	knownEpoch := c.config.Rosters.GetEpoch()
+	isUsable := func(p *peer) bool { return p.offer.Height > c.height && p.offer.RosterEpoch <= knownEpoch }
+	for id := range c.peers.SelectIDs(isUsable).Subtract(f.tried).All() {
+		if offer := c.peers[id].offer; smallest.Height == 0 || offer.Size < smallest.Size {
+			smallest, f.source = offer, id
 		}
 	}
-	if now := c.config.GetTime(); f.offer.Height == 0 {
+	if now := c.config.GetTime(); smallest.Height == 0 {
 		f.tried, f.deadline = chain.Bitmap{}, now.Add(chunkTimeout)
 	} else {
 		f.tried.Set(f.source)
 		f.deadline = now.Add(offerTimeout << c.peers[f.source].offerTimeoutCount)
+		id := protocol.ObjectID{Kind: protocol.ObjectSnapshot, Number: smallest.Height}
+		f.download = &download{id: id, sizeLimit: smallest.Size, persistentTimeout: c.getFallbackTimeout()}
 	}
 	c.config.WakeAt(f.deadline)
-	return f.offer
 }

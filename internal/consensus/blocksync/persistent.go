@@ -1,7 +1,9 @@
 package blocksync
 
 import (
+	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -9,8 +11,10 @@ import (
 
 // Other members' requests can make every honest source slower than any fixed timeout, and a timeout that grows delays
 // the recovery from a partition. So a download that keeps failing retains its short timeouts, and a persistent download
-// of the same object runs beside it. That one draws a single source by stake, with replacement, has no chunk timeout,
-// and gives each attempt half as long again as the last. It thus finishes at any rate, whatever other peers send.
+// of the same object runs beside it. That one draws a single source, with replacement, and has no chunk timeout. The
+// timeouts of its attempts follow the Luby sequence, which spends equal time on each power of two. If one draw in n
+// gives a source that needs time t, the expected total is O(nt log nt), whatever other peers send. With a timeout that
+// only grew, it would be exponential in n.
 
 // maxOrdinaryFailures is how often a download fails before a persistent one starts.
 const maxOrdinaryFailures = 2
@@ -44,8 +48,9 @@ func (c *Client) getPersistentDownload(ordinary *download) *download {
 // advancePersistentAttempt ends an attempt that has exceeded its timeout, and otherwise repeats the expired requests.
 // A repetition keeps the request's position in the source's queue if it arrives within maxChunkTimeout.
 func (c *Client) advancePersistentAttempt(d *download) {
-	if len(d.sources) > 0 && c.config.IsDue(d.startedAt.Add(d.persistentTimeout)) {
-		d.persistentTimeout += d.persistentTimeout / 2
+	timeout := d.persistentTimeout * time.Duration(computeLubyTerm(d.expiredAttemptCount+1))
+	if len(d.sources) > 0 && c.config.IsDue(d.startedAt.Add(timeout)) {
+		d.expiredAttemptCount++
 		d.rejected = chain.Bitmap{}
 		d.restartAttempt()
 	}
@@ -58,4 +63,12 @@ func (c *Client) advancePersistentAttempt(d *download) {
 			c.config.Send(request.source, &protocol.ChunkRequest{Object: d.id, Index: request.index})
 		}
 	}
+}
+
+// computeLubyTerm returns the term at position, counted from 1, of the sequence 1, 1, 2, 1, 1, 2, 4, 1, ...
+func computeLubyTerm(position uint) uint {
+	for position&(position+1) != 0 {
+		position -= 1<<(bits.Len(position)-1) - 1
+	}
+	return (position + 1) / 2
 }
