@@ -192,11 +192,34 @@ The fifth pass's other open items, from the code alone:
   size limit and the chunk timeout bound it otherwise. No vote waits for it.
 - An attacker who silences the public proposers disconnects honest validators, which assumption 4 excludes. Safety does not depend on it.
 
+## Seventh pass
+
+A seventh language model read every non-test file of `internal/consensus` and its wiring in the node. It found no fork, by reading
+and by the simulator; it wrote no new schedule for the signer or for restarts. The findings are again in downloads, and include
+both of the sixth pass's suspicions about snapshots. Times are simulated, from one seed each.
+
+| finding | test | before | after |
+|---|---|---|---|
+| **Stall.** Two honest peers had different snapshots, and 1 faulty member of 4 decided with each `Status` which one a third offered. Each change discarded the download, and no block was fetched meanwhile. | `TestAlternatingOffersDoNotCancelEveryDownload` | over an hour | 2.4 s |
+| **Stall.** The persistent download drew by stake and grew its timeout at each attempt, so a silent member took exponentially long turns before a small, slow holder had one. | `TestSilentSourceDoesNotStarveASlowHolder` | over an hour | 59 s (control 15 s) |
+| One failure of a transition ended the turn of the only snapshot, and discarded the record of who had failed. | `TestFailedTransitionDoesNotCancelTheOnlySnapshot` | 993 s | 2.7 s |
+| Faulty members sent a snapshot slowly after its honest holder had stopped, and no block was fetched. | `TestSlowSnapshotDoesNotExcludeBlocks` | 107 s | 9.2 s |
+
+Three of them have one cause: the ways to catch up excluded each other, and peers' claims selected among them. Blocks, transitions,
+the common snapshot and a single peer's snapshot now run beside each other, each with requests of its own. The common offer never decreases.
+
+| option | result |
+|---|---|
+| A Merkle root of the chunks in the header | Not built. It would make single sources unnecessary for new blocks, which is the second finding's cause. It would not cover the other three, snapshots, transitions or blocks of formats 1 and 2. |
+| Persistent draws without replacement | Not run. Many small faulty members would each get an attempt between two of an honest one. |
+| Luby timeouts, with the mean stake added to every draw | `TestDownloadFinishesAtASmallShareOfTheUplink` drew stopped small members: 16 s to over 60 s in five seeds, against 15 to 20 s. Adding it to every second draw left the second finding at 59 s to over 10 minutes. Every second draw is now uniform. |
+| A turn that survives a new block, and doubles at every expiry | A silent member lengthened its turns while the chain ran: 362 s in `TestSilentOfferDoesNotLengthenItsTurns`. Doubling now needs a certified first chunk: 30 s. |
+| A head start of 10 s for a snapshot | 16 s in the fourth test. It is 5 s. |
+
+`guarantees.md` now states when the first block follows within 15 s of healing.
+
 ## Open
 
-- Faulty members can postpone the first block after healing beyond the 15 s of `guarantees.md`. The flood above took 18 s. From the
-  code, each faulty single source costs up to 10 s, and each faulty proposer 12 s or more.
-- From the code: if the last honest holder of a snapshot that a third offers fails, faulty ones can send it slowly, and no block is
-  fetched meanwhile. Its true size bounds that.
-- From the code: a single peer's snapshot loses its turn when a transition before it fails once, so that transition never gets a
-  persistent download.
+- From the code: each faulty member that offers a smaller snapshot delays a single honest peer's by a minute or more.
+- From the code: if only faulty members hold the next blocks, they can deliver one every 20 s, and no single peer's snapshot is tried meanwhile.
+- The cost of fetching blocks beside a large snapshot is not measured.

@@ -220,17 +220,14 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 }
 
 // drawPeer draws one of candidates other than this validator by stake, since most members can be faulty.
-// A persistent download adds the mean stake to each weight, since the only holder may have almost none.
+// Every second persistent attempt draws uniformly, since the only holder may have almost no stake.
 func (c *Client) drawPeer(d *download, candidates chain.Bitmap) (id chain.ValidatorID, found bool) {
 	candidates.Clear(c.self)
 	var totalWeight uint64
 	for candidate := range candidates.All() {
 		weight := uint64(1) // A peer may be a member of a later roster.
-		if c.roster.Has(candidate) {
+		if c.roster.Has(candidate) && d.expiredAttemptCount%2 == 0 {
 			weight = c.roster.Members[candidate].Stake
-		}
-		if d.isPersistent() {
-			weight += c.roster.TotalStake() / uint64(c.roster.Occupied().Count())
 		}
 		totalWeight += weight
 		if c.config.Random.Uint64N(totalWeight) < weight {
