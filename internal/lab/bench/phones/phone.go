@@ -28,7 +28,7 @@ type phone struct {
 	openCodes []openCode
 	// receipts holds the receipt codes that the phone has not verified yet.
 	receipts []receipt
-	// backlog holds the orders that were offered during an outage.
+	// backlog holds the orders that were offered during a crash.
 	backlog []client.Order
 
 	mutex sync.Mutex
@@ -88,23 +88,25 @@ func (p *phone) close() error {
 	return err
 }
 
+// offer passes order to Pay. An offline phone stores it at once, so that its wallet can measure the outage.
 func (p *phone) offer(order client.Order) error {
-	if p.client == nil {
+	if p.crashCount > 0 {
 		p.backlog = append(p.backlog, order)
 		return nil
 	}
 	p.orderCount++
-	running := p.client
-	pay := func() error {
-		if _, err := running.Pay(order); err != nil {
-			return fmt.Errorf("phone %d refused a payment of %d rows: %w", p.config.Credentials.Account, len(order.Outputs), err)
+	pay := func(c *client.Client) error {
+		if _, err := c.Pay(order); err != nil {
+			account := p.config.Credentials.Account
+			return fmt.Errorf("phone %d refused a payment of %d rows: %w", account, len(order.Outputs), err)
 		}
 		return nil
 	}
-	if p.store.commitTime == 0 {
-		return pay()
+	running := p.client
+	if running == nil || p.store.commitTime == 0 {
+		return p.useClient(pay)
 	}
-	p.orders.add(pay)
+	p.orders.add(func() error { return pay(running) })
 	return nil
 }
 
