@@ -30,12 +30,12 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	if saleID != "" && len(order.PayoutID) > 0 {
 		return Payment{}, fmt.Errorf("%w: a row of a payout cannot pay a sale", ErrInvalidPayment)
 	}
-	order.HasRandomKey = false // A code needs no proof.
 	if err := order.validate(); err != nil {
 		return Payment{}, err
 	}
 	w.mutex.Lock()
 	defer w.unlock()
+	order.HasRandomKey = order.HasRandomKey && w.book.HasRecentForeignEntry() // A code waits for no new proof.
 	existing, err := w.findOrder(order)
 	switch {
 	case err != nil:

@@ -171,3 +171,32 @@ from its commits and tests; it left no measurements.
 | A correction that counted as a new approval covered the repetitions in between, and a payout from before the upgrade could not count so | Such a correction is rejected | `TestCorrectionDoesNotMakeAPayoutCoverItsRepetition` |
 
 The costs: every later week to the same people needs `--repeat`, and a raised amount needs a separate payment.
+
+## Seventh pass
+
+A seventh language model asked of each confirmation what else it switches off. Each row failed before its fix, with a passing control.
+
+| defect | fix | test |
+|---|---|---|
+| `--repeat` also disabled the hold, so a backup paid the second week after its original had. The sixth pass had made that flag weekly | It confirms only the wallet's own history | `TestBackupHoldsARepeatedListThatItsOriginalHasPaid` |
+| A correction or retry of one row could be signed as a code, which was never held | A code is held if a proof has already shown another copy's transaction | `TestBackupSignsNoCodeForACorrectionThatItsOriginalHasPaid` |
+| A payout that repeated one row of another took that payout's whole paid file as a correction, with no flag and no note | The earlier acknowledgement covers at most as many added rows as the payout has | `TestSmallRepetitionDoesNotAcknowledgeTheWholeFile`, `TestApproverIsToldOfAPaidFileUnderTheNameOfItsSmallRepetition` |
+
+`TestRandomLists` missed the first two: its user passes `IsRepeat` only for unpaid accounts, even after a restore, and signs no code.
+
+The third fix also rejects completing a repeated week of which less than half was approved; the rest then needs its own name.
+Accepting that with `--repeats` would let two clerks repeat one week, one by the correction and one under a new name.
+Making a code wait for a new proof was rejected, because an offline wallet must be able to retry.
+
+Of the items that earlier passes left open, the sixth pass's rules close those on the order of corrected payouts, on pruned codes and
+reopened sales, and on changed amounts and other lists' corrections. The others are limits in the office, wallet and client guides.
+Each needs a fact that the ledger lacks: the payer's intent, an offline clock, or a field that an earlier format did not store.
+
+Left, by reading:
+
+- A sale whose code is void shows no arrivals, so it stays "Not paid" if the buyer's wallet then pays the order directly. The buyer has a receipt.
+- Pruning a sale with a late code hides the earlier arrivals of other open sales.
+- A correction that adds as many other rows as repeated ones is not compared further, so a payout can pass one half without `--repeats`.
+- `pay-list --repeat` without `--id` pays each time that it is run.
+
+The randomized wallet test then passed 1,002 seeds from 700,000 on.

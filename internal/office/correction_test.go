@@ -254,3 +254,21 @@ func TestReviewRefusesAnOlderRepeatFromBeforeTheUpgrade(t *testing.T) {
 		})
 	}
 }
+
+func TestApproverIsToldOfAPaidFileUnderTheNameOfItsSmallRepetition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office := connectOffice(network, "approver-2")
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		extra := NewPayoutAction("extra", []uint32{0}, buildList(2, 1))
+		extra.Repeats = run.Name
+		requireNoError(t, submitAction(t, office, extra))
+		action := NewPayoutAction("extra", []uint32{0}, run.List)
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
+		const paid = "has paid 2 of these 2 rows"
+		_, err = office.ReviewAction(t.Context(), action)
+		requireError(t, err, paid)
+		requireError(t, submitAction(t, office, action), paid)
+	})
+}

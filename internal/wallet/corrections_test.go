@@ -306,3 +306,65 @@ func TestPreparedCorrectionDoesNotOutlastTheHistory(t *testing.T) {
 		})
 	}
 }
+
+// The backup knows only the first week, so its user confirms the second as a repeat of that one.
+func TestBackupHoldsARepeatedListThatItsOriginalHasPaid(t *testing.T) {
+	for _, isPaidByOriginal := range []bool{false, true} {
+		t.Run(fmt.Sprint("paid by the original ", isPaidByOriginal), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				paySecondWeek := func(session *Session, key string) {
+					list := buildListOrder(key, 1, 2)
+					list.HasRandomKey, list.IsRepeat = true, true
+					payUntilFinalOrHeld(n, session, list)
+				}
+				config := n.GetPhoneConfig(0)
+				original := openSession(t, config, false)
+				payUntilFinalOrHeld(n, original, buildListOrder("list", 1, 2))
+				records := must(config.Store.Load())
+				if isPaidByOriginal {
+					paySecondWeek(original, "random-1")
+				}
+				requireNoError(t, original.Client.Close())
+
+				config.Store = new(client.MemoryStore)
+				requireNoError(t, config.Store.Commit(records))
+				backup := openSession(t, config, false)
+				paySecondWeek(backup, "random-2")
+				requireSpent(t, n, backup, 40)
+			})
+		})
+	}
+}
+
+// The page offers a code for a correction of one row. The backup has already read the account.
+func TestBackupSignsNoCodeForACorrectionThatItsOriginalHasPaid(t *testing.T) {
+	for _, isPaidByOriginal := range []bool{false, true} {
+		t.Run(fmt.Sprint("paid by the original ", isPaidByOriginal), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config := n.GetPhoneConfig(0)
+				original := openSession(t, config, false)
+				payUntilFinalOrHeld(n, original, buildListOrder("list", 1, 2))
+				records := must(config.Store.Load())
+				if isPaidByOriginal {
+					payMissing(n, original, buildListOrder("fix", 1, 2, 3, unknownAccount))
+				}
+				requireNoError(t, original.Client.Close())
+
+				config.Store = new(client.MemoryStore)
+				requireNoError(t, config.Store.Commit(records))
+				backup := openSession(t, config, false)
+				n.QueryBalance(backup.Client.(*client.Client))
+				correction := must(prepareCorrection(backup, buildListOrder("fix", 1, 2, 3)))
+				correction.IsCarried = true
+				payment := must(backup.Pay(correction))
+				if payment.Code != "" {
+					waitForOutcome(n, backup, must(backup.SendDirectly(payment.Key)).Key)
+				}
+				requireSpent(t, n, backup, 30)
+				if payment.Code == "" && must(backup.Client.ResolveHeld(payment.Key, true)).Code == "" {
+					t.Error("ResolveHeld gave no code, expected one")
+				}
+			})
+		})
+	}
+}

@@ -64,8 +64,8 @@ func (o Order) convert() client.Order {
 	if strings.TrimSpace(o.Payout) != "" {
 		order.PayoutID = client.DerivePayoutID(o.Payout)
 	}
-	// FindRepeat cannot read the rows of another copy's list. A payout pays no row twice.
-	order.HasRandomKey = o.HasRandomKey && o.isList() && !o.IsRepeat && !o.hasPayout()
+	// FindRepeat cannot read another copy's list, so IsRepeat does not confirm one. A payout pays no row twice.
+	order.HasRandomKey = o.HasRandomKey && o.isList() && !o.hasPayout()
 	return order
 }
 

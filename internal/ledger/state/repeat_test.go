@@ -187,3 +187,13 @@ func TestOldProposalDoesNotRepeatAnIssueOrRedemption(t *testing.T) {
 		}
 	}
 }
+
+// One person gets a second payment of the week's amount. The week's file is then approved under that payout's name.
+func TestSmallRepetitionDoesNotAcknowledgeTheWholeFile(t *testing.T) {
+	const confirmed = ledger.OutcomeConfirmed
+	f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5, 4, 5)
+	f.requireApproval(approval{name: "week", payers: payers, rows: rows}, confirmed)
+	f.requireApproval(approval{name: "extra", repeats: "week", payers: payers, rows: buildRows(1, 5)}, confirmed)
+	f.requireApproval(approval{name: "extra", payers: payers, rows: rows}, ledger.OutcomeRepeatsEarlier)
+	f.requireApproval(approval{name: "extra", payers: payers, rows: buildRows(1, 5, 5, 5, 6, 5, 7, 5)}, confirmed)
+}

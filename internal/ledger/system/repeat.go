@@ -119,10 +119,15 @@ func (s *State) FindRepeated(candidate *Payout, log []Record) (ids []ledger.Payo
 }
 
 // SplitCorrection returns two candidates: the rows of outputs that p lacks, and the rows of p. A correction repeats
-// the payouts that the first repeats and the second does not.
+// the payouts that the first repeats and the second does not. The second is empty if the first has more rows: approvers
+// who acknowledged the repetition of a few rows have not acknowledged that of a whole file.
 func (p *Payout) SplitCorrection(outputs []ledger.Output) (added, current *Payout) {
 	isPresent := func(output ledger.Output) bool { return p.GetRow(output.Recipient).Amount == output.Amount }
-	return NewCandidate("", slices.DeleteFunc(slices.Clone(outputs), isPresent)), NewCandidate("", p.ListApproved())
+	added = NewCandidate("", slices.DeleteFunc(slices.Clone(outputs), isPresent))
+	if added.ApprovedCount > p.ApprovedCount {
+		return added, new(Payout)
+	}
+	return added, NewCandidate("", p.ListApproved())
 }
 
 // findNewRepeats returns the payouts that payout starts to repeat if it gets rows, latest first.

@@ -41,11 +41,15 @@ func (b *Book) fixLimits() {
 	}
 }
 
-// startLimit sets the limit of an order that was just entered. It is fixed if one of the last limitDistance entries is
-// foreign, since that may have executed the order.
+// HasRecentForeignEntry reports whether another copy made one of the last limitDistance entries before Base.
+func (b *Book) HasRecentForeignEntry() bool {
+	return b.ForeignEnd > 0 && b.Base.Count < b.ForeignEnd+limitDistance
+}
+
+// startLimit sets the limit of an order that was just entered. It is fixed if a foreign entry may have executed it.
 func (b *Book) startLimit(order *Order) {
 	b.resetLimit(order)
-	if b.ForeignEnd > 0 && b.Base.Count < b.ForeignEnd+limitDistance {
+	if b.HasRecentForeignEntry() {
 		b.fixLimit(order)
 	}
 }
