@@ -180,3 +180,21 @@ which the phone would ask, might remove most of them; not built. The first rule 
 
 So the old witness rule was a real leak. True outages are in docs/privacy.md. Late batches help against the ledger reader (51,188 phones left after ten large outages, not 7,642), and cost against 30% of the mixes
 (638, not 729), since they divide a group that used to miss the slot as one. For that reason, whoever can fail an account's entry at each of its payments identifies the phone after 200, and without late batches not within 1,000.
+
+## Late batches removed
+
+No privacy figure may get materially worse, and three had. Commit 87d035c has the last design of late batches, rescuers and their audit.
+
+| option | false rescues: first guess right, 30% of the mixes | own entry fails at each payment | ten large outages |
+|---|---|---|---|
+| Keep them | 10% | identified after 200 | 638 |
+| The phone asks a second witness (not built) | about 4%, interpolated: the witness is malicious 30% of the time | the same | the same |
+| More witnesses, or a certificate (not built) | probably under 3.2%; needs more pings and answers within 1.2 s | the same | the same |
+| Only the entry's own report (not built) | no false claims, but no help for a dead entry | the same | the same |
+| **Remove them** | 0.3%, the audit's control | 737 left | 729 |
+
+Better evidence repairs only the first column. The others follow from the deadline: each phone's own link decides whether it reaches the second boundary. The second attack is weaker than the link blocker
+(200 payments against 3), but needs only the power to disable one validator. The entry's fast test of isolation went too, since it served the rescue and faulty middles could trigger it.
+
+The price is the 17 s target: a dead entry costs its phones one slot at every instant. The ledger reader is also back at 7,642 phones after ten large outages. Phone data should not change, since rescue cost less
+than runs differ ([replaced-tests.md](replaced-tests.md)).

@@ -56,3 +56,14 @@ quarters of the rise. Each figure is kB per hour, the mean of 6 or 12 runs of `T
 
 The longer packet predicts 24 kB, and twice that on 2G, which codes each frame at rate 1/2. The second row matches that. The
 rest is the probes, less the loops that they replace: 9, 11 and 44 kB. Rescue costs less than the runs differ.
+
+## Late batches removed
+
+[entry-failover.md](entry-failover.md#late-batches-removed) gives the reason.
+
+| test | now |
+|---|---|
+| `TestPhonesOfFailedEntriesKeepTheirSlot` | `TestPhonesOfFailedEntriesLoseAtMostOneSlot`. **Weaker:** the promise of the first slot is withdrawn. The limits for the next slot and for other phones are unchanged. |
+| `TestFalseRescuerRarelyGetsAPacket` | `TestRadioLossRarelyMovesAPhone`, with the same limit. No successor can claim a phone. |
+| `TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry` | `TestLateFramesDoNotLeaveBehindASilentEntry` |
+| `TestAvoidedEntryIsNoRescuer`, `TestRescuersCannotKeepAPhoneFromItsRecoveredEntry`, `TestEntryThatHearsOneMiddleIsNotCutOff`, `TestFalseRescuesIdentifyThePhone`, the tests of rescuer selection | Deleted with their mechanisms |

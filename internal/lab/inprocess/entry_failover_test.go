@@ -16,7 +16,7 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
-// The flags of TestPhonesOfFailedEntriesKeepTheirSlot.
+// The flags of TestPhonesOfFailedEntriesLoseAtMostOneSlot.
 var (
 	groupSize        = flag.Int("group-size", 50, "phones for each entry")
 	failedEntryCount = flag.Int("failed-entries", 3, "neighboring entries that fail")
@@ -116,7 +116,7 @@ func (n *Network) failEntries(
 		phones = append(phones, n.openRadioPhone(index))
 	}
 	n.sleepUntilSlot(4)
-	// A whole group costs its rescuer as much as 750 phones on a slow core.
+	// A whole group costs its backup as much as 750 phones on a slow core.
 	handshakeCost := 440 * time.Microsecond * 750 / time.Duration(*groupSize)
 	n.SetDatagramCost(DatagramCost{PerDatagram: *datagramCost, PerHandshake: handshakeCost})
 	boundary = time.Now().Add(n.Genesis.Parameters.BlockInterval)
@@ -162,8 +162,8 @@ func measureLostShare(t *testing.T, name string, phones []*radioPhone, boundary 
 	return lostCount / fastCount
 }
 
-// The groups of neighboring entries would overload one successor.
-func TestPhonesOfFailedEntriesKeepTheirSlot(t *testing.T) {
+// The groups of neighboring entries would overload one backup.
+func TestPhonesOfFailedEntriesLoseAtMostOneSlot(t *testing.T) {
 	const millisecond, maxLostShare = time.Millisecond, 0.08
 	for _, test := range []struct {
 		name      string
@@ -179,8 +179,8 @@ func TestPhonesOfFailedEntriesKeepTheirSlot(t *testing.T) {
 				Run(t, *validatorCount, func(t *testing.T, n *Network) {
 					affected, others, boundary := n.failEntries(offset, test.setFailed)
 					nextBoundary := boundary.Add(n.Genesis.Parameters.BlockInterval)
+					measureLostShare(t, "their phones", affected, boundary)
 					lostShare := max(
-						measureLostShare(t, "their phones", affected, boundary),
 						measureLostShare(t, "their phones, a slot later", affected, nextBoundary),
 						measureLostShare(t, "other phones", others, boundary),
 					)

@@ -20,7 +20,6 @@ import (
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
@@ -74,8 +73,6 @@ type Validator struct {
 	// A dead validator exchanges nothing; a partitioned one reaches only its phones; a
 	// censoring one acknowledges its phones' frames and discards them.
 	IsDead, IsPartitioned, IsCensoring bool
-	// ClaimsRescue makes it tell phones that it takes those of all its predecessors.
-	ClaimsRescue bool
 	// PhoneClockSkew is added to the network time that the validator tells phones.
 	PhoneClockSkew time.Duration
 	// The filters, if set, run with the network's mutex held. AcceptMessage and AcceptFrame select what reaches
@@ -283,14 +280,6 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 				}
 			})
 			return transition
-		},
-		GetRescueSet: func() (set uint8) {
-			n.Update(func() {
-				if validator.ClaimsRescue {
-					set = 1<<route.MaxRescueDistance - 1
-				}
-			})
-			return set
 		},
 		GetHeight: func() (height uint64) {
 			n.Update(func() { height = validator.height })

@@ -18,7 +18,7 @@ import (
 // leave.
 func (n *testNetwork) listAvoided(faulty chain.Bitmap) (avoided chain.Bitmap) {
 	for id := range n.Directory.Live.All() {
-		if n.getMixer(id).GetEntryState().IsCutOff {
+		if n.getMixer(id).IsLosingProbes() {
 			avoided.Set(id)
 		}
 		if !faulty.Has(id) {

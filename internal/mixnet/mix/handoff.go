@@ -30,8 +30,6 @@ type handoffHold struct {
 	// awaited holds the silent middles, once isListed, and passed those whose final wave has arrived.
 	awaited, passed chain.Bitmap
 	isListed        bool
-	// lateEntries have announced a late batch.
-	lateEntries chain.Bitmap
 }
 
 // GetHandoffState returns the state as of the last call of Config.OnHandoffChange.
@@ -48,14 +46,6 @@ func (m *Mixer) queueAtExit(resend message.Resend, received *receivedResend) {
 	if len(resend.Items) > 0 {
 		m.exit.resends = append(m.exit.resends, received)
 		m.exit.resendCount++
-	}
-}
-
-func (m *Mixer) handleLateBatchNotice(from chain.ValidatorID, notice message.LateBatchNotice) {
-	// A notice can leave at the boundary, which this exit's clock may not have reached.
-	slot := uint64(notice.Slot)
-	if (slot == m.currentSlot || slot == m.currentSlot+1) && m.getLayer(from) == chain.LayerEntry {
-		m.getSlotState(slot).hold.lateEntries.Set(from)
 	}
 }
 
@@ -107,10 +97,7 @@ func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, dea
 	hasAlternatives := len(m.getRoster().ListRegularMixes(chain.LayerMiddle)) > 1
 	var wait time.Duration
 	if hold.awaited.Subtract(hold.passed) != (chain.Bitmap{}) && hasAlternatives {
-		wait = m.getHoldDuration(hold.awaited.Count(), chain.LayerMiddle)
-	}
-	if lateCount := hold.lateEntries.Count(); lateCount > 0 {
-		wait = max(wait, m.getHoldDuration(lateCount, chain.LayerEntry))
+		wait = m.getHoldDuration(hold.awaited.Count())
 	}
 	endAt := start.Add(max(offset, m.GetDrainTime()) + wait)
 	if wait == 0 || !now.Before(endAt) {
@@ -119,14 +106,10 @@ func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, dea
 	return true, gridtimer.Earliest(endAt, now.Add(watchTick))
 }
 
-func (m *Mixer) getHoldDuration(failureCount, layer int) time.Duration {
-	return GetHoldDuration(m.getParameters(), failureCount, len(m.getRoster().Layer(layer)))
-}
-
-// GetHoldDuration returns how long exits hold their hand-offs for the packets of failureCount mixes of one layer.
-func GetHoldDuration(parameters *chain.Parameters, failureCount, layerSize int) time.Duration {
-	if failureCount <= countFew(layerSize) {
-		return getBriefWait(parameters)
+// getHoldDuration returns how long exits hold their hand-offs for the packets of failureCount middles.
+func (m *Mixer) getHoldDuration(failureCount int) time.Duration {
+	if failureCount <= countFew(len(m.getRoster().Layer(chain.LayerMiddle))) {
+		return getBriefWait(m.getParameters())
 	}
-	return 2 * getBriefWait(parameters)
+	return 2 * getBriefWait(m.getParameters())
 }

@@ -54,8 +54,8 @@ type Config struct {
 	SendBundle func(to chain.ValidatorID, message []byte)
 	// Links finds silent mixes. If it is nil, no packet is resent.
 	Links Links
-	// OnHandoffChange and OnEntryChange, if not nil, follow a change of GetHandoffState and of GetEntryState.
-	OnHandoffChange, OnEntryChange func()
+	// OnHandoffChange and OnSelfTestChange, if not nil, follow a change of GetHandoffState and of IsLosingProbes.
+	OnHandoffChange, OnSelfTestChange func()
 	// ListPhones returns the connected phones in an order that does not depend on their traffic.
 	ListPhones func() []Phone
 	// GetPhoneBacklog, if not nil, returns the bytes for phones that wait for the uplink.
@@ -111,17 +111,17 @@ type Mixer struct {
 
 	certifier certifier
 
-	mutex      sync.Mutex
-	inbox      []arrival
-	latest     inputs
-	quotas     *quotas
-	peerCounts [chain.MaxValidators]messageCounts // in this slot
-	requests   []heldRequest
-	drops      map[string]uint64
-	published  Statistics
-	handoff    HandoffState
-	entryState EntryState
-	spread     spreadController
+	mutex          sync.Mutex
+	inbox          []arrival
+	latest         inputs
+	quotas         *quotas
+	peerCounts     [chain.MaxValidators]messageCounts // in this slot
+	requests       []heldRequest
+	drops          map[string]uint64
+	published      Statistics
+	handoff        HandoffState
+	isLosingProbes bool
+	spread         spreadController
 
 	// The fields below belong to the goroutine of Run.
 	inputs
@@ -137,7 +137,6 @@ type Mixer struct {
 	loops          loopMonitor
 	prober         prober
 	detector       silenceDetector
-	entryWatch     entryWatch
 	bundleRecords  chain.ValidatorTable[bundleRecord]
 	concentrations chain.ValidatorTable[concentration]
 }
@@ -269,8 +268,6 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 			m.countDrop(reason)
 		case message.ResendReplies:
 			m.countDrop(m.handleResendReplies(item.from, content))
-		case message.LateBatchNotice:
-			m.handleLateBatchNotice(item.from, content)
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
 		case message.ReleaseRequest:

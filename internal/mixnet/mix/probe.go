@@ -96,7 +96,7 @@ func (m *Mixer) advanceProbes(now time.Time) time.Time {
 		state.hasLostAll, state.failedSelfTestCount = false, 0
 	}
 	m.statistics.IsLosingProbes = state.failedSelfTestCount >= maxFailedSelfTests
-	m.publishEntryState()
+	m.publishSelfTest()
 	return time.Time{}
 }
 
@@ -323,5 +323,22 @@ func (m *Mixer) recordTransit(ready time.Time, body []byte) {
 		start := m.getSlotStart(p.slot).Add(p.totalDelay)
 		m.exit.transits = append(m.exit.transits, max(ready.Sub(start), 0))
 		m.exit.transits = m.exit.transits[max(0, len(m.exit.transits)-transitWindow):]
+	}
+}
+
+// IsLosingProbes returns Statistics.IsLosingProbes as of the last call of Config.OnSelfTestChange.
+func (m *Mixer) IsLosingProbes() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isLosingProbes
+}
+
+func (m *Mixer) publishSelfTest() {
+	m.mutex.Lock()
+	hasChanged := m.isLosingProbes != m.statistics.IsLosingProbes
+	m.isLosingProbes = m.statistics.IsLosingProbes
+	m.mutex.Unlock()
+	if hasChanged && m.config.OnSelfTestChange != nil {
+		m.config.OnSelfTestChange()
 	}
 }

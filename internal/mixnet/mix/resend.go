@@ -121,16 +121,14 @@ func (m *Mixer) advanceFailover(now time.Time) time.Time {
 		return m.advanceHandoffHold(now)
 	}
 	state := m.getSlotState(m.currentSlot)
-	deadline := m.updateEntryWatch(now)
-	watched := m.entryWatch.all
+	var watched chain.Bitmap
 	if m.isAwaitingBundles(&state.batch) {
-		watched = watched.Union(m.listPending(&state.batch)).Union(state.batch.failed.Subtract(state.batch.complete))
+		watched = m.listPending(&state.batch).Union(state.batch.failed.Subtract(state.batch.complete))
 	}
 	for _, open := range state.listOpenTransfers() {
 		watched.Set(open.recipients[open.rank])
 	}
-	deadline = gridtimer.Earliest(deadline, m.detectSilence(now, watched))
-	m.publishEntryState()
+	deadline := m.detectSilence(now, watched)
 	for _, open := range state.listOpenTransfers() {
 		if m.detector.silent.Has(open.recipients[open.rank]) {
 			m.sendTransfer(open, open.rank+1)
@@ -139,7 +137,7 @@ func (m *Mixer) advanceFailover(now time.Time) time.Time {
 	if m.isAwaitingBundles(&state.batch) {
 		m.resendSilentLinks(&state.batch)
 	}
-	return gridtimer.Earliest(deadline, gridtimer.Earliest(m.advanceWaves(now, state), m.advanceLateBatch(now, state)))
+	return gridtimer.Earliest(deadline, m.advanceWaves(now, state))
 }
 
 // isAwaitingBundles is false at a mix that no phone routes through.

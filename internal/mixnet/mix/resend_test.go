@@ -240,64 +240,21 @@ func TestOneMixThatFakesAFailureAddsAtMostHalfASecond(t *testing.T) {
 	}
 }
 
-func TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry(t *testing.T) {
-	const backup, predecessor = entryID + chain.LayerCount, entryID
-	const late, inTime = 800 * millisecond, hopDelay / 2
-	for _, row := range []struct {
-		isSilent                 bool
-		kind                     message.UplinkKind
-		arrival                  time.Duration
-		lateCount, expectedCount int
-	}{
-		{false, message.UplinkRescued, late, 20, 0},
-		{true, message.UplinkRescued, late, 4, 0},
-		{true, message.UplinkRescued, late, 5, 5},
-		{true, message.UplinkRescued, inTime, 5, 5},
-		{true, message.UplinkPayload, late, 20, 0},
-	} {
+// An exit could recognize a late packet by its time.
+func TestLateFramesDoNotLeaveBehindASilentEntry(t *testing.T) {
+	const backup, frameCount = entryID + chain.LayerCount, 20
+	for arrival, expectedCount := range map[time.Duration]uint64{hopDelay / 2: 0, 800 * millisecond: frameCount} {
 		synctest.Test(t, func(t *testing.T) {
 			test := startFailoverTest(t)
-			if row.isSilent {
-				test.silence(-700*millisecond, predecessor)
-			}
-			test.advanceTo(failoverStart + row.arrival)
-			for range row.lateCount {
+			test.silence(-700*millisecond, entryID)
+			test.advanceTo(failoverStart + arrival)
+			for range frameCount {
 				envelope := test.buildEnvelope(failoverSlot, middleID, exitID)
-				test.connectPhone(backup).sendEnvelope(row.kind, envelope, requestBody)
+				test.connectPhone(backup).sendEnvelope(message.UplinkPayload, envelope, requestBody)
 			}
 			test.advanceTo(failoverStart + 1300*millisecond)
-			departure, count := failoverStart+route.GetLateBoundary(&test.Genesis.Parameters)+hopDelay, 0
-			for _, sent := range listSent[message.Packet](test.testNetwork, backup) {
-				if sent.departure == departure {
-					count++
-				}
-			}
-			isHeld := test.getMixer(exitID).GetHandoffState().IsHeld
-			if count != row.expectedCount || isHeld != (count > 0) {
-				t.Errorf("%+v: %d packets left at the second boundary; hand-off held: %t", row, count, isHeld)
-			}
-		})
-	}
-}
-
-// An entry that reports its isolation sends its phones to whichever successor claims them.
-func TestEntryThatHearsOneMiddleIsNotCutOff(t *testing.T) {
-	const layerSize = 8
-	for _, silentMiddleCount := range []int{layerSize - 1, layerSize} {
-		synctest.Test(t, func(t *testing.T) {
-			test := startFailoverTest(t)
-			var silent []chain.ValidatorID
-			for number := range chain.ValidatorID(silentMiddleCount) {
-				silent = append(silent, middleID+number*chain.LayerCount)
-			}
-			for number := chain.ValidatorID(1); number < layerSize; number++ {
-				silent = append(silent, entryID+number*chain.LayerCount)
-			}
-			test.silence(-700*millisecond, silent...)
-			test.advanceTo(failoverStart + 800*millisecond)
-			isCutOff := test.getMixer(entryID).GetEntryState().IsCutOff
-			if isCutOff != (silentMiddleCount == layerSize) {
-				t.Errorf("IsCutOff is %t with %d of %d middles silent", isCutOff, silentMiddleCount, layerSize)
+			if count := test.getMixer(backup).GetStatistics().Drops[dropLateFrame]; count != expectedCount {
+				t.Errorf("%d frames were dropped at %v, expected %d", count, arrival, expectedCount)
 			}
 		})
 	}

@@ -72,7 +72,7 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 	isCommonDelay := 2*overdue.Count() > max(batch.expected.Count(), minCommonDelayLayerSize)
 	for id := range watched.All() {
 		switch pingedAt := detector.pingedAt.Get(id); {
-		case isCommonDelay && !m.entryWatch.all.Has(id):
+		case isCommonDelay:
 			// More pings or resends would add to an overload. The wait starts again when it ends.
 			if overdue.Has(id) {
 				*pingedAt = now.Add(-repeatTicks * watchTick)
@@ -96,11 +96,11 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 // isRoundStart times one round to reach the exits as they hand off, so that it finds all that have failed to.
 func (m *Mixer) isRoundStart(now time.Time, tick int) bool {
 	sinceHandoff, scale := tick-int((m.getParameters().HandoffOffset-watchTick/2)/watchTick), m.getRoundScale()
-	if tick < fastRoundTicks || m.isLateInSlot(now) && m.getSlotState(m.currentSlot).batch.isReleased {
-		scale = 1 // Exits expect a ping before their hand-off, and an entry's watch is small.
+	if tick < fastRoundTicks {
+		scale = 1 // Exits expect a ping before their hand-off.
 	}
 	return sinceHandoff%(scale*slowRoundTicks) == 0 ||
-		sinceHandoff%(scale*fastRoundTicks) == 0 && (sinceHandoff < 0 || m.isLateInSlot(now))
+		sinceHandoff%(scale*fastRoundTicks) == 0 && sinceHandoff < 0
 }
 
 func (m *Mixer) getRoundScale() int {

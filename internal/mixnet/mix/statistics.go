@@ -51,8 +51,6 @@ type Statistics struct {
 	BypassedPackets uint64              `json:"bypassed_packets"`
 	// IsLosingProbes means that this entry loses its probes on all paths, and tells its phones to leave.
 	IsLosingProbes bool `json:"losing_probes,omitempty"`
-	// LateBatchPackets left this entry at the second boundary.
-	LateBatchPackets uint64 `json:"late_batch_packets"`
 	// DrainTime is the result of Mixer.GetDrainTime.
 	DrainTime time.Duration `json:"drain_time_ns"`
 	// ReleaseTimes holds when the last batch of replies left, from its slot boundary.

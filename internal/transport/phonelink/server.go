@@ -54,8 +54,6 @@ type Config struct {
 	ReadTransition func(epoch uint32) []byte
 	// GetHeight returns the height of the latest block. It answers status requests, and is optional.
 	GetHeight func() uint64
-	// GetRescueSet, if not nil, returns PeerStatus.RescueSet.
-	GetRescueSet func() uint8
 	// OnFrame receives each frame once and owns it. It runs inside HandleDatagram with no lock held.
 	OnFrame func(session *Session, frame []byte)
 

@@ -17,8 +17,6 @@ type PeerStatus struct {
 	Height uint64
 	// IsAvailable is set by an entry that accepts phones and is not isolated.
 	IsAvailable bool
-	// RescueSet has seven bits, for the failed entries before this one whose phones it takes.
-	RescueSet uint8
 }
 
 // StatusRequest is the datagram that asks a validator of any layer for its PeerStatus.
@@ -43,9 +41,7 @@ func (r StatusRequest) ReadResponse(datagram []byte) (status PeerStatus, matches
 		return PeerStatus{}, false
 	}
 	fields := datagram[statusHeaderSize:]
-	return PeerStatus{
-		IsAvailable: fields[0]&1 != 0, RescueSet: fields[0] >> 1, Height: binary.BigEndian.Uint64(fields[1:]),
-	}, true
+	return PeerStatus{IsAvailable: fields[0]&1 != 0, Height: binary.BigEndian.Uint64(fields[1:])}, true
 }
 
 func (s *Server) answerStatus(received request) {
@@ -57,9 +53,6 @@ func (s *Server) answerStatus(received request) {
 	s.mutex.Unlock()
 	if !isIsolated && s.config.BuildHandshakeFrame() != nil {
 		response[statusHeaderSize] = 1
-	}
-	if s.config.GetRescueSet != nil {
-		response[statusHeaderSize] |= s.config.GetRescueSet() << 1
 	}
 	if s.config.GetHeight != nil {
 		binary.BigEndian.PutUint64(response[statusHeaderSize+1:], s.config.GetHeight())

@@ -178,7 +178,6 @@ func (c *Connection) advance(now time.Time) {
 	next := c.advanceEntries(now)
 	if current := c.entries.current; current != nil {
 		next = gridtimer.Earliest(next, c.advanceSchedule(now))
-		next = gridtimer.Earliest(next, c.advanceRescue(now))
 		next = gridtimer.Earliest(next, current.Flush(now, current.send))
 		// A frame that was just sent may have started a silence.
 		next = gridtimer.Earliest(next, c.getSearchTime(now))

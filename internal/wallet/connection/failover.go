@@ -68,9 +68,7 @@ type entrySelector struct {
 	searchAt    time.Time
 	// decideAt is when the phone moves to the standby: just before the next payload packet.
 	decideAt time.Time
-	// isolatedAt is when the entry last began to report its isolation.
-	isolatedAt time.Time
-	refusal    error
+	refusal  error
 
 	contentionState
 	silenceState
@@ -168,9 +166,7 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 		c.enterSearchMode(now, mode)
 	}
 	next := c.advanceStandby(now)
-	if state.mode == searchIsolated && c.hasRescuer(now) {
-		next = gridtimer.Earliest(next, c.getLateBoundary(c.schedule.rescue.packet))
-	} else if state.mode != searchNone {
+	if state.mode != searchNone {
 		if !now.Before(state.searchAt) {
 			state.searchAt = now.Add(c.sendSearchRound(now))
 			state.searchRound++
@@ -228,9 +224,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 		}
 		state.searchAt = now.Add(delay)
 	case searchIsolated:
-		state.isolatedAt = now
 		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
-		state.searchAt = gridtimer.Latest(state.searchAt, c.startIsolatedRescue(now))
 	case searchBackups:
 		state.searchAt = now.Add(c.resolveContention(now))
 	case searchFallback:
@@ -258,8 +252,6 @@ func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session)
 	}
 	rank := c.rankSession(candidate)
 	switch {
-	case candidate.linkKey == c.schedule.rescue.targetKey && c.needsRescue(now):
-		c.adoptRescuer(now, candidate)
 	case rank == 0 && (state.mode == searchBackups || !c.isCurrentEntry(candidate.entry)), c.changesSocket(candidate):
 		c.adoptSession(now, candidate)
 	case rank < 0 || state.mode != searchBackups && (state.mode != searchIsolated || candidate.IsIsolated()):
@@ -289,17 +281,6 @@ func (c *Connection) advanceStandby(now time.Time) time.Time {
 }
 
 func (c *Connection) adoptSession(now time.Time, adopted *session) {
-	c.replaceSession(now, adopted)
-	c.confirmSession(now)
-	c.resendPayload(now)
-}
-
-// confirmSession sends a ping, which completes the handshake at the entry.
-func (c *Connection) confirmSession(now time.Time) {
-	c.sendFrame(now, nil, now.Add(c.genesis.Parameters.BlockInterval))
-}
-
-func (c *Connection) replaceSession(now time.Time, adopted *session) {
 	state := &c.entries
 	c.closePrevious()
 	state.countReplacement(now, adopted)
@@ -320,6 +301,8 @@ func (c *Connection) replaceSession(now time.Time, adopted *session) {
 		state.mode, state.searchRound = searchTarget, promptRoundCount
 		state.searchAt = now.Add(c.genesis.Parameters.BlockInterval)
 	}
+	c.sendFrame(now, nil, now.Add(c.genesis.Parameters.BlockInterval)) // A ping completes the handshake at the entry.
+	c.resendPayload(now)
 }
 
 func (c *Connection) closePrevious() {

@@ -22,8 +22,6 @@ const (
 	queryHeight
 	// queryPath checks that the largest datagrams pass over UDP, in both directions.
 	queryPath
-	// queryRescue asks whether the current entry has failed.
-	queryRescue
 )
 
 type statusQuery struct {
@@ -113,9 +111,5 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 	if query.to.isFallback {
 		sockets = fallbackSocket
 	}
-	if query.purpose == queryRescue {
-		c.handleRescueStatus(now, state.ranking[index], status, sockets)
-	} else {
-		c.startHandshake(now, state.ranking[index], sockets)
-	}
+	c.startHandshake(now, state.ranking[index], sockets)
 }

@@ -86,7 +86,7 @@ func (c *Connection) handleReply(now time.Time, tag uint8, reply []byte) {
 		c.replies.awaited[index].isAnswered, awaited.trace.isAnswered = true, true
 		c.replies.recordOutcome(false)
 		// A reply is useless without its header, so one from an entry that skips headers does not count.
-		if awaited.kind.IsPayload() && !awaited.isProbe &&
+		if awaited.kind == message.UplinkPayload && !awaited.isProbe &&
 			now.Sub(awaited.session.gapAt) > c.getReplyTimeout() {
 			c.schedule.exits.RecordAnswer()
 		}

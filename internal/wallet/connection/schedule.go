@@ -38,7 +38,6 @@ type schedule struct {
 	lastSendTime, lastBoundaryAt time.Time
 	// lastSession carried the latest payload packet, until its slot's frame arrives.
 	lastSession *session
-	rescue      rescueState
 
 	loopAt, dropAt time.Time
 	// suspicion is the latest verified certificate of failed mixes, or nil.
@@ -66,8 +65,6 @@ type payloadPacket struct {
 	isPreparing   bool
 	requestNumber uint64
 	request       []byte
-	// isRescued means that it is sent through a successor of its failed entry, for the second boundary.
-	isRescued bool
 	// frame is that of the last path.
 	frame      []byte
 	preparedAt time.Time
@@ -193,19 +190,11 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		// The entry accepts the packet until its first delay has passed. The phone uses the
 		// mean, because a deadline that followed the drawn delay would reveal it.
 		boundary := c.findBoundary(packet.slot, packet.boundaryAt)
-		if packet.isRescued {
-			boundary = c.getLateBoundary(packet)
-		} else {
-			c.startRescue(now, packet)
-		}
 		deadline = gridtimer.Latest(boundary.Add(c.getParameters().MeanHopDelay), now)
 	}
 	var exit chain.ValidatorID
 	for _, path := range built.paths {
 		sent := outgoingOnion{path: path, kind: message.UplinkPayload, body: cover, isProbe: path == built.probe}
-		if packet.isRescued {
-			sent.kind = message.UplinkRescued
-		}
 		if !sent.isProbe {
 			sent.body, sent.requestNumber, exit = body, packet.requestNumber, chain.ValidatorID(path.Route.Exit.Node)
 			sent.trace = trace

@@ -83,8 +83,7 @@ func (e *episode) observePayment(a *attack, p *payment) {
 		e.observeRepeatedMiddles(a)
 	}
 	for index, c := range p.realPackets {
-		isDiverted := e.drawEvent(a.FalseRescueShare)
-		opensOuter, opensInner := e.findOpenedLayers(a, c.packet, a.Entry || isDiverted)
+		opensOuter, opensInner := e.findOpenedLayers(a, c.packet, a.Entry)
 		if !c.isDelivered || !opensInner {
 			if c.executedCount > 0 {
 				e.schedule.observeBlock(e, a, c)
@@ -95,8 +94,7 @@ func (e *episode) observePayment(a *attack, p *payment) {
 		if opensOuter {
 			a.belief.ScaleGroup(a.owner%e.LayerSize, 1/excluded)
 		}
-		// A false rescuer can forward its packet alone, and the exit then recognizes it by its time.
-		if opensOuter && a.Entry || isDiverted {
+		if opensOuter && a.Entry {
 			a.belief.ScalePhone(a.owner, 1/excluded)
 		}
 		e.schedule.observeExit(e, a, c, opensOuter)

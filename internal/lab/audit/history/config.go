@@ -163,8 +163,6 @@ type Adversary struct {
 	MiddleShare float64 `json:"middle_share,omitempty"`
 	// SilencesMixes means that it can make any honest mix seem dead, and so have packets resent to its own alternatives.
 	SilencesMixes bool `json:"silences_mixes,omitempty"`
-	// FalseRescueShare of every phone's packets pass one of its entries, which claims that the phone's has failed.
-	FalseRescueShare float64 `json:"false_rescue_share,omitempty"`
 	// Entry means that it runs entry 0.
 	Entry bool `json:"entry,omitempty"`
 }
@@ -179,8 +177,6 @@ type Experiment struct {
 	Strategies []Threat
 	// IsOwnEntryDead puts every attacked account's phone on entry 0, which is the one that fails in an outage.
 	IsOwnEntryDead bool
-	// HasLateBatches lets most phones of a dead entry send through its successor in the same slot.
-	HasLateBatches bool
 
 	// countExtraFrames returns the frames outside the schedule that a payment causes on its phone's link. Only the
 	// leaky variants in the tests set it.

@@ -130,7 +130,7 @@ func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 	}
 	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.EntryDelay)
 	p.isForwarded = inTime && arrival < never/2
-	p.entryDeparture = departure.Sub(timeOrigin) + e.getRescueDelay(phone, slot)
+	p.entryDeparture = departure.Sub(timeOrigin)
 	p.middleArrival = p.entryDeparture + e.drawTransit()
 	p.middleDeparture = p.middleArrival + drawn.Middle.Delay
 	p.exitArrival = p.middleDeparture + e.drawTransit()
@@ -204,7 +204,7 @@ func (e *episode) carry(p packet) realPacket {
 	if !p.isDelivered || p.exit < e.countMixes(e.Threat.ReplyDropShare) {
 		return c
 	}
-	c.block = int((p.ready-e.parameters.HandoffOffset-e.getHandoffHold(p.slot))/e.parameters.BlockInterval) + 1
+	c.block = int((p.ready-e.parameters.HandoffOffset)/e.parameters.BlockInterval) + 1
 	if e.drawEvent(e.getLateHandoffShare()) {
 		c.block++
 	}

@@ -133,15 +133,6 @@ func TestEntryOutageRemovesItsPhones(t *testing.T) {
 	}
 }
 
-func TestFalseRescuesIdentifyThePhone(t *testing.T) {
-	control, rescuer := newMixOperator(0.3, ""), newMixOperator(0.3, "")
-	rescuer.FalseRescueShare = 0.2
-	points := runExperiment(t, Experiment{Adversaries: []Adversary{control, rescuer}})
-	if points[0].SetSize < 0.9*phonesPerEntry || points[1].SetSize > 2 {
-		t.Errorf("%+v, expected the phones of one entry and one phone", points)
-	}
-}
-
 func TestRunIsReproducibleAndChecksItsInput(t *testing.T) {
 	scale := Scale{Phones: 40, LayerSize: 4, Transactions: 3, Accounts: 2, LinkFrames: 100}
 	experiments := []Experiment{{Adversaries: []Adversary{anyProposer}}, {Schedule: chain.SchedulePoisson, Adversaries: []Adversary{ledgerReader}}}

@@ -42,9 +42,7 @@ func (e *episode) getSlot(number int) *slot {
 	}
 	for _, entry := range e.deadEntries {
 		for phone := entry; number == firstSlot && phone < e.Phones; phone += e.LayerSize {
-			if e.drawMissedOutage(phone) {
-				s.lateness[phone] = never
-			}
+			s.lateness[phone] = never
 		}
 	}
 	s.latePhones = slices.Sorted(maps.Keys(s.lateness))
@@ -150,7 +148,7 @@ func (e *episode) traceMiddle(f *flows, events []uint64) {
 		}
 		remaining := 1.0 // the probability that the exit's delay outlasts the earlier hand-offs
 		for index, counts := range f.byHandoff[p.exit] {
-			handoffAt := e.getSlotStart(p.slot) + e.handoffOffsets[index] + e.getHandoffHold(p.slot)
+			handoffAt := e.getSlotStart(p.slot) + e.handoffOffsets[index]
 			later := min(1, math.Exp(-e.toHopDelays(handoffAt-p.exitArrival)))
 			if later < remaining {
 				addScaled(counts, pool, (remaining-later)*scale/size)

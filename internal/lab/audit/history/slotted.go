@@ -45,7 +45,7 @@ func (slottedModel) observeBlock(e *episode, a *attack, c realPacket) {
 		before := e.getAcceptance(previous, phone)
 		a.belief.ScalePhone(phone, (1-carriedOver)*e.getAcceptance(current, phone)*(2-before)+carriedOver*before+excluded)
 	}
-	readyOffset := c.ready - e.getSlotStart(c.slot) - e.getHandoffHold(c.slot)
+	readyOffset := c.ready - e.getSlotStart(c.slot)
 	index := slices.IndexFunc(e.handoffOffsets, func(offset time.Duration) bool { return readyOffset <= offset })
 	isProposer := e.drawEvent(a.ProposerShare)
 	if c.block != c.slot || a.knowsEntry() || !isProposer && !a.Stripes {

@@ -59,7 +59,7 @@ func listCounters(status node.Status) map[string]uint64 {
 		"mix/suspicion_certificates": status.Mix.SuspicionCertificates, "mix/probes": status.Mix.ProbesSent,
 		"mix/bypassed_packets": status.Mix.BypassedPackets,
 		"mix/resent_packets":   status.Mix.ResentPackets, "mix/abandoned_packets": status.Mix.AbandonedPackets,
-		"mix/waves": status.Mix.Waves, "mix/late_batch_packets": status.Mix.LateBatchPackets,
+		"mix/waves": status.Mix.Waves,
 	}
 	for class := range egress.Class(egress.ClassCount) {
 		counters[egressCounter] += status.EgressBytes[class]

@@ -76,11 +76,3 @@ func readResendReplies(reader *wire.Reader) ResendReplies {
 	}
 	return replies
 }
-
-// LateBatchNotice tells the exits that an entry will forward the packets of a failed entry's phones late in Slot.
-type LateBatchNotice struct{ Slot uint32 }
-
-// Encode returns the message.
-func (n LateBatchNotice) Encode() []byte {
-	return binary.BigEndian.AppendUint32([]byte{kindLateBatchNotice}, n.Slot)
-}

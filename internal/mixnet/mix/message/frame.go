@@ -17,11 +17,7 @@ const (
 	UplinkPayload   UplinkKind = iota + 1 // the payload stream; when slotted, its delay starts at the slot boundary
 	UplinkImmediate                       // a loop or drop packet; its delay starts on arrival
 	UplinkDirectory                       // no packet; only for a phone that cannot route
-	UplinkRescued                         // UplinkPayload from a phone whose entry has just failed, for the late batch
 )
-
-// IsPayload reports whether the frame belongs to the payload stream.
-func (k UplinkKind) IsPayload() bool { return k == UplinkPayload || k == UplinkRescued }
 
 // UplinkSize is the size of a frame with a packet.
 const UplinkSize = 1 + chain.DirectoryRequestSize + 4 + 1 + 1 + 4 + 4 + ParcelSize
@@ -58,7 +54,7 @@ func DecodeUplink(frame []byte) (Uplink, error) {
 	uplink := Uplink{Kind: UplinkKind(reader.Uint8()), Request: chain.ReadDirectoryRequest(reader), View: reader.Uint32()}
 	uplink.Height = reader.Uint8()
 	switch uplink.Kind {
-	case UplinkPayload, UplinkImmediate, UplinkRescued:
+	case UplinkPayload, UplinkImmediate:
 		var instruction [4]byte
 		uplink.Tag, uplink.Slot = reader.Uint8(), reader.Uint32()
 		reader.Fill(instruction[:])

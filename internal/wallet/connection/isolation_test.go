@@ -10,10 +10,10 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
-var falseRescueSlotCount = flag.Int("false-rescue-slots", 40, "slots in TestFalseRescuerRarelyGetsAPacket")
+var radioLossSlotCount = flag.Int("radio-loss-slots", 40, "slots in TestRadioLossRarelyMovesAPhone")
 
-// Every successor claims that the phone's entry has failed, so only the phone's own evidence keeps it there.
-func TestFalseRescuerRarelyGetsAPacket(t *testing.T) {
+// A phone that moves alone leaves its group, and shows its packets to a second entry.
+func TestRadioLossRarelyMovesAPhone(t *testing.T) {
 	const phoneCount, maxMoveShare = 10, 0.005
 	for _, link := range []string{"4g", "3g", "2g"} {
 		for _, burst := range []time.Duration{0, 150 * time.Millisecond} {
@@ -31,11 +31,10 @@ func TestFalseRescuerRarelyGetsAPacket(t *testing.T) {
 						}
 						return count
 					}
-					n.Update(func() { n.Validators[1].ClaimsRescue, n.Validators[3].ClaimsRescue = true, true })
 					initialCount := countMoves()
-					time.Sleep(time.Duration(*falseRescueSlotCount) * slotLength)
-					moveCount, packetCount := (countMoves()-initialCount+1)/2, phoneCount**falseRescueSlotCount
-					n.t.Logf("%d moves to a successor in %d packets", moveCount, packetCount)
+					time.Sleep(time.Duration(*radioLossSlotCount) * slotLength)
+					moveCount, packetCount := (countMoves()-initialCount+1)/2, phoneCount**radioLossSlotCount
+					n.t.Logf("%d moves to a backup in %d packets", moveCount, packetCount)
 					if float64(moveCount) > 1+maxMoveShare*float64(packetCount) {
 						n.t.Errorf("expected at most one and a share of %v", maxMoveShare)
 					}
@@ -67,52 +66,6 @@ func TestEntryCannotKeepAPhoneByTogglingItsIsolation(t *testing.T) {
 				getFlags := func(step int) [2]bool { return [2]bool{togglesFlag && step%4 < 2} }
 				n.runIsolationReports(60, getFlags, phone.isAnswered)
 				phone.waitForAnswer(0)
-			})
-		})
-	}
-}
-
-// The home entry reports its isolation before each boundary, and its successor rescues the packet and drops it.
-func TestAvoidedEntryIsNoRescuer(t *testing.T) {
-	for name, claimsRescue := range map[string]bool{"control": false, "false_rescuer": true} {
-		t.Run(name, func(t *testing.T) {
-			runNetwork(t, 4, useShortDelays, func(n *testNetwork) {
-				phone := n.newPhoneOfEntry(0, lossless, 0).start()
-				time.Sleep(6 * slotLength)
-				n.Update(func() { n.Validators[3].IsCensoring, n.Validators[3].ClaimsRescue = true, claimsRescue })
-				phone.sendRequest()
-				getFlags := func(int) [2]bool {
-					return [2]bool{time.Since(n.Chain.Genesis.Time)%slotLength > 7200*time.Millisecond}
-				}
-				n.runIsolationReports(60, getFlags, phone.isAnswered)
-				phone.waitForAnswer(0)
-			})
-		})
-	}
-}
-
-// Entries 0 and 1 rescue each other's phones, and each reports its isolation while it has the phone of entry 3.
-func TestRescuersCannotKeepAPhoneFromItsRecoveredEntry(t *testing.T) {
-	for name, claimsRescue := range map[string]bool{"control": false, "false_rescuers": true} {
-		t.Run(name, func(t *testing.T) {
-			runNetwork(t, 4, useShortDelays, func(n *testNetwork) {
-				phone := n.newPhoneOfEntry(0, lossless, 3).start()
-				time.Sleep(6 * slotLength)
-				n.GetServer(3).SetIsolated(true)
-				phone.waitForEntry(0, 2*slotLength)
-				n.GetServer(3).SetIsolated(false)
-				n.Update(func() { n.Validators[0].ClaimsRescue, n.Validators[1].ClaimsRescue = claimsRescue, claimsRescue })
-				n.AdvanceToOffset(0)
-				var entry int
-				getFlags := func(int) [2]bool {
-					isLate := time.Since(n.Chain.Genesis.Time)%slotLength > 7200*time.Millisecond
-					if !isLate {
-						entry = phone.GetStatus().Entry
-					}
-					return [2]bool{isLate && entry == 0, isLate && entry == 1}
-				}
-				n.runIsolationReports(60, getFlags, func() bool { return phone.GetStatus().Entry == 3 })
-				phone.waitForEntry(3, 0)
 			})
 		})
 	}
