@@ -198,3 +198,6 @@ Better evidence repairs only the first column. The others follow from the deadli
 
 The price is the 17 s target: a dead entry costs its phones one slot at every instant. The ledger reader is also back at 7,642 phones after ten large outages. Phone data should not change, since rescue cost less
 than runs differ ([replaced-tests.md](replaced-tests.md)).
+
+In `TestPhonesOfFailedEntriesLoseAtMostOneSlot` (one run), all of the failed entries' phones lost the slot at three of four instants, and none of 604 lost a second. A partition at 5.5 s still divides the group:
+107 of 164 kept the slot, among them half of the 3G phones. So the ordinary failover has a deadline too, which the audit does not model. Whether its outcome varies for one phone was not measured.

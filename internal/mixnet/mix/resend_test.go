@@ -253,7 +253,7 @@ func TestLateFramesDoNotLeaveBehindASilentEntry(t *testing.T) {
 				test.connectPhone(backup).sendEnvelope(message.UplinkPayload, envelope, requestBody)
 			}
 			test.advanceTo(failoverStart + 1300*millisecond)
-			if count := test.getMixer(backup).GetStatistics().Drops[dropLateFrame]; count != expectedCount {
+			if count := test.getMixer(backup).GetStatistics().Drops[string(dropLateFrame)]; count != expectedCount {
 				t.Errorf("%d frames were dropped at %v, expected %d", count, arrival, expectedCount)
 			}
 		})
