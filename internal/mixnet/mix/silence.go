@@ -68,7 +68,7 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 			overdue.Set(id)
 		}
 	}
-	isRoundStart, batch := m.isRoundStart(now, tick), &m.getSlotState(m.currentSlot).batch
+	isRoundStart, batch := m.isRoundStart(tick), &m.getSlotState(m.currentSlot).batch
 	isCommonDelay := 2*overdue.Count() > max(batch.expected.Count(), minCommonDelayLayerSize)
 	for id := range watched.All() {
 		switch pingedAt := detector.pingedAt.Get(id); {
@@ -94,7 +94,7 @@ func (m *Mixer) detectSilence(now time.Time, watched chain.Bitmap) time.Time {
 }
 
 // isRoundStart times one round to reach the exits as they hand off, so that it finds all that have failed to.
-func (m *Mixer) isRoundStart(now time.Time, tick int) bool {
+func (m *Mixer) isRoundStart(tick int) bool {
 	sinceHandoff, scale := tick-int((m.getParameters().HandoffOffset-watchTick/2)/watchTick), m.getRoundScale()
 	if tick < fastRoundTicks {
 		scale = 1 // Exits expect a ping before their hand-off.
