@@ -132,6 +132,7 @@ func New(config Config) (*Mesh, error) {
 // Send queues message, of 1 to MaxMessageSize bytes, for a peer. It does not copy
 // message, which must not be modified afterwards. Messages of one class leave in
 // the order of the calls, except that a blocked peer does not block the others.
+// ClassSync is round robin by peer.
 // A message that cannot be queued, or that expires, is a counted drop.
 func (m *Mesh) Send(to uint16, class egress.Class, reliable bool, message []byte) {
 	if reliable {

@@ -88,3 +88,45 @@ func TestOneSenderCannotTakeTheLowestClass(t *testing.T) {
 		})
 	}
 }
+
+// buildLossReport acknowledges only the messages that are near maxLossesPerFragment, which keeps the window open.
+func buildLossReport(p *peer) *ackFrame {
+	ack := &ackFrame{highest: p.nextCounter - 1}
+	words := make([]uint64, ack.highest/64+1)
+	for _, sent := range p.sent {
+		if sent.message.lossCount >= (maxLossesPerFragment-1)*sent.message.fragmentCount {
+			words[ack.highest/64-sent.counter/64] |= 1 << (sent.counter % 64)
+		}
+	}
+	for _, word := range words {
+		ack.words = binary.BigEndian.AppendUint64(ack.words, word)
+	}
+	return ack
+}
+
+// Chunks are queued round robin by peer, at 75% of the uplink.
+func TestReportedLossesDoNotDelayTheCatchUpOfAnotherPeer(t *testing.T) {
+	const peerCount, chunkSize, step, stepCount = 10, 18_750, 10 * time.Millisecond, 500
+	for name, faultyCount := range map[string]int{"control": 0, "faulty": peerCount - 1} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1+peerCount, 0, func(t *testing.T, n *testNetwork) {
+				sender := n.nodes[0]
+				n.setFilter(func(_, to int, _ []byte) bool { return to < 2 || to >= 2+faultyCount })
+				for stepIndex := range stepCount {
+					sender.mutex.Lock()
+					for index := range faultyCount {
+						p := sender.peersByID[uint16(2+index)]
+						sender.handleAck(sender.readClock(), p, buildLossReport(p))
+					}
+					sender.mutex.Unlock()
+					sender.Send(uint16(1+stepIndex%peerCount), egress.ClassSync, true, make([]byte, chunkSize))
+					advanceClock(step)
+				}
+				advanceClock(500 * time.Millisecond)
+				if count := len(n.nodes[1].getReceived()); count != stepCount/peerCount {
+					t.Errorf("the honest peer got %d chunks, expected %d", count, stepCount/peerCount)
+				}
+			})
+		})
+	}
+}

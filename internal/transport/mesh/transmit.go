@@ -10,7 +10,7 @@ import (
 // minDelayedForDeferral onions waiting for one peer mean that the next leaves well within deferredAckDelay.
 const minDelayedForDeferral = 2
 
-// buildMessages builds a datagram that starts with the oldest sendable message of class.
+// buildMessages builds a datagram from the first sendable stream of class.
 func (m *Mesh) buildMessages(now instant, class egress.Class, buffer []byte) (egress.Outgoing, bool) {
 	for m.sendable[class].Len() > 0 {
 		_, s := m.sendable[class].Pop()
