@@ -94,3 +94,17 @@ Suspected by reading, not tested:
 - One peer's rates of acknowledgements, handshakes, probes and heartbeat answers add up to about 95 kbit/s. 79 peers would exceed a `slow` uplink of 5 Mbit/s.
 - The tunnel does not limit the rate of one connection's messages, or of its answers to TLS key updates.
 - A phone that is suspended four times in a row, for 35 to 120 s each, looks like a copy of a wallet and avoids its entry.
+
+## Seventh pass, partial
+
+A language model read most of the transport and tested three suspicions. The race detector and `TestRealNetworksEndToEnd` passed before the fixes.
+
+| finding | class | test | fix |
+|---|---|---|---|
+| Nine of ten peers report losses during 5 s of catch-up. The honest one had 44 of 50 chunks 0.5 s later. A permanent stall was not shown. | minor | `TestReportedLossesDoNotDelayTheCatchUpOfAnotherPeer` | Round robin by peer in class 7 |
+| 64 paced connections wrote 72% of an already full uplink, against 1% for one. | minor | `TestUnpacedWritesOfAllStreamsAreBounded` | The timeout grows with the number of waiting streams. |
+| One host's 12,000 status requests a second keep `QueuedRequestCount` at 16,364. By arithmetic, handshake responses then carry the largest lead spread, 3 s, which holds until the next beacon. | minor | A temporary probe | Open. Counting hosts would undercount phones that share an address, and that cost was not measured. |
+
+The first version of the catch-up test passed without the fix. Its peers acknowledged nothing, which probably blocked their own windows.
+
+Not tested: the sum of the peers' budgets, the tunnel's message rate and key updates, and the suspended phone. Repairs in class 6 still leave oldest first.

@@ -11,7 +11,8 @@ const (
 	// grantDuration of the uplink is granted at a time, so a mix packet waits at most that much longer.
 	grantDuration = gridtimer.Tick * 3 / 4
 	minGrantBytes = 1500
-	// maxGrantWait keeps a stream alive, at one grant in this time, while higher classes fill the uplink.
+	// maxGrantWait keeps the streams alive, at about one grant in this time in total, while higher classes fill
+	// the uplink.
 	maxGrantWait = 250 * time.Millisecond
 )
 
@@ -56,15 +57,15 @@ func (c *pacedConn) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-// waitForGrant returns once the pacer has set aside grantBytes, or after maxGrantWait.
+// waitForGrant returns once the pacer has set aside grantBytes, or after maxGrantWait for each waiting stream.
 func (s *Scheduler) waitForGrant() {
-	s.waitingStreamCount.Add(1)
+	waitingCount := s.waitingStreamCount.Add(1)
 	defer s.waitingStreamCount.Add(-1)
 	now := time.Now()
 	s.timer.Schedule(now, now)
 	select {
 	case <-s.grants:
-	case <-time.After(maxGrantWait):
+	case <-time.After(time.Duration(waitingCount) * maxGrantWait):
 	}
 }
 

@@ -2,6 +2,8 @@ package egress
 
 import (
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -28,5 +30,32 @@ func TestStreamsGetWhatDatagramsLeaveOfTheUplink(t *testing.T) {
 	})
 	if duration := departures[len(departures)-1].time.Sub(start); duration > time.Second+minBacklog {
 		t.Errorf("1 s of datagrams took %v", duration)
+	}
+}
+
+func TestUnpacedWritesOfAllStreamsAreBounded(t *testing.T) {
+	const duration, maxPercent = 2 * time.Second, 5
+	for _, connectionCount := range []int{1, 64} {
+		runScheduler(t, Config{UplinkBitsPerSecond: uplinkBitsPerSecond}, func(s *Scheduler) {
+			sendDatagrams(s, ClassBulk, 3*uplinkBitsPerSecond/8/wireSize)
+			var writtenBytes atomic.Int64
+			var writers sync.WaitGroup
+			start := time.Now()
+			for range connectionCount {
+				writers.Go(func() {
+					conn, _ := s.PaceListener(discardingListener{}).Accept()
+					for time.Since(start) < duration {
+						count, _ := conn.Write(make([]byte, s.grantBytes))
+						writtenBytes.Add(int64(count))
+					}
+				})
+			}
+			time.Sleep(duration)
+			percent := 100 * 8 * float64(writtenBytes.Load()) / duration.Seconds() / uplinkBitsPerSecond
+			if percent == 0 || percent > maxPercent {
+				t.Errorf("%d streams wrote %.1f%% of the uplink, expected (0, %d]", connectionCount, percent, maxPercent)
+			}
+			writers.Wait()
+		})
 	}
 }
