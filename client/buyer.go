@@ -35,7 +35,6 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	}
 	w.mutex.Lock()
 	defer w.unlock()
-	order.HasRandomKey = order.HasRandomKey && w.book.HasRecentForeignEntry() // A code waits for no new proof.
 	existing, err := w.findOrder(order)
 	switch {
 	case err != nil:

@@ -90,7 +90,7 @@ type Order struct {
 	PayoutID []byte
 	// HasRandomKey says that another copy of the wallet may have paid these outputs under another Key. Pay then waits
 	// for a proof of the account, and holds the order if another copy has made one of the last 64 transactions.
-	// SignCode holds it if an earlier proof has shown that.
+	// SignCode does the same, but signs the first code on the earlier proofs, if they account for every transaction.
 	HasRandomKey bool
 }
 

@@ -200,3 +200,26 @@ Left, by reading:
 - `pay-list --repeat` without `--id` pays each time that it is run.
 
 The randomized wallet test then passed 1,002 seeds from 700,000 on.
+
+## Eighth pass
+
+An eighth language model asked what becomes of each check when its order or payout changes afterwards, and tested the four items
+that the seventh pass left. All four were real. Each row failed before its fix, with a passing control.
+
+| defect | fix | test |
+|---|---|---|
+| A backup signed the code of a correction before any proof. The code was void, and the wallet signed it again, or sent it, although it had now seen its original's payment | The order stays untagged. Only its first code needs no new proof | `TestBackupDoesNotRenewTheVoidCodeOfACorrection` |
+| A payout came to repeat another without `--repeats`: by two halves, or by withdrawing its other rows and then taking the whole file | No correction starts a repetition of the whole payout | `TestCorrectionDoesNotBecomeARepetitionInTwoHalves`, `TestWithdrawalOfRowsAcknowledgesNoRepetition`, `TestReviewRefusesACorrectionThatBecomesARepetition` |
+| `pay-list --repeat`, Ctrl-C and the same command paid twice | The flag does not confirm a list that it made itself, while that is open or for an hour after | `TestRepeatedCommandDoesNotConfirmItsOwnList` |
+| A sale with a void code said "No money moved" after its buyer had paid the order directly | It shows that buyer's arrivals | `TestSaleWithAVoidCodeAcceptsTheDirectPayment` |
+| Pruning a sale with a late code hid the earlier arrivals of open sales | The last 50 paid codes stay, like the last 50 incoming payments | `TestPrunedSaleHidesNoEarlierArrival` |
+
+The first fix of the second row rejected only a correction that adds a row of the other payout. The withdrawal got round it. The cost of
+the present rule is that such a withdrawal needs a closure. Storing the acknowledged payout would allow it, but adds a field to the state.
+Demanding `--id` with `--repeat` was rejected, because a list with an ID is not held for another copy's payment.
+
+Left, by reading:
+
+- `pay --repeat` pays one account each time that it is run, and so does each ticked review of a list on the page.
+- A further buyer's void code shows no arrivals.
+- An exact repeat of a file of one row is not recognised once it has left the history.

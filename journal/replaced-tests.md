@@ -31,7 +31,7 @@ These changed with the rules of the [sixth review of money](format-3-review-mone
 | `TestCorrectionOfEveryAmountDoesNotPayTheRowsInFull` | Stricter: the file is also refused as a new list. | Unchanged. |
 | `TestPaidSaleDoesNotReopenAfterItsCodeIsPruned` | It no longer removes the code, since the product cannot. `TestFailedCommitDoesNotLetACodePayItsSaleAgain` exceeds the history's limit. | Unchanged. |
 | The three tests of a correction that repeats a payout | Stricter: a confirmation became a rejection, and an acknowledged single row is the control. | Unchanged. |
-| `TestEndToEndDoubleTapDoesWhatOneTapDoes` | It failed: its three lists paid the same accounts, so the review gained a checkbox. | Each list has its own accounts, which restores the layout. No second model has checked this. |
+| `TestEndToEndDoubleTapDoesWhatOneTapDoes` | It failed: its three lists paid the same accounts, so the review gained a checkbox. | Each list has its own accounts, which restores the layout. A second language model checked it: the assertions are unchanged, and both halves fail without the guard in `taps.js`. |
 
 ## Old payments in a sale
 

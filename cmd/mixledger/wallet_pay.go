@@ -142,7 +142,7 @@ func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
 var remedies = map[wallet.ErrorKind]string{
 	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass --repeat to pay a second time",
 	wallet.KindRepeatedList: "pass pay-list --corrects ID, with the payment that first paid this file, to pay only the other " +
-		"accounts, or --repeat to pay everyone again",
+		"accounts, or --repeat to pay everyone again, with a new --id if it is the second --repeat in an hour",
 	wallet.KindSaleClosed: "pass it to mixledger wallet collect --further-buyer to take it",
 	wallet.KindWrongSale:  "mixledger wallet scan sends it if need be, and prints its status and receipt",
 }
@@ -181,6 +181,9 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	}
 	order := wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
 	order.HasRandomKey, order.Corrects = c.ID == "", c.Corrects
+	if c.Repeat && c.ID == "" {
+		order.Key = wallet.RepeatKeyPrefix + order.Key
+	}
 	if c.Corrects == "" {
 		return c.payOrder(ctx, order)
 	}

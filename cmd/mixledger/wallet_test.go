@@ -203,6 +203,7 @@ func TestWalletPaysAListOfOneRowOnce(t *testing.T) {
 	shell.requireSuccess("pay-list list.csv --wait 0", "Queued")
 	shell.requireRefusal("pay-list list.csv --wait 0", "already paid", "--repeat")
 	shell.requireSuccess("pay-list list.csv --repeat --wait 0", "Queued")
+	shell.requireRefusal("pay-list list.csv --repeat --wait 0", "the same payment", "new --id")
 }
 
 func TestWalletRecognisesARepeatedCommand(t *testing.T) {

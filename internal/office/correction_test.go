@@ -272,3 +272,21 @@ func TestApproverIsToldOfAPaidFileUnderTheNameOfItsSmallRepetition(t *testing.T)
 		requireError(t, submitAction(t, office, action), paid)
 	})
 }
+
+func TestReviewRefusesACorrectionThatBecomesARepetition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _ := startPayout(t, buildList(2, 4))
+		office := connectOffice(network, "approver-2")
+		requireNoError(t, submitAction(t, office, NewPayoutAction("south", []uint32{0}, buildList(4, 4))))
+		action := NewPayoutAction("south", []uint32{0}, buildList(4, 5))
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
+		_, err := office.ReviewAction(t.Context(), action)
+		requireNoError(t, err)
+		for _, list := range []*payout.List{buildList(3, 6), buildList(4, 2)} {
+			action.Outputs = list.ListOutputs()
+			_, err = office.ReviewAction(t.Context(), action)
+			requireError(t, err, "a correction cannot make")
+			requireError(t, submitAction(t, office, action), "a correction cannot make")
+		}
+	})
+}

@@ -142,6 +142,7 @@ func (o *Office) reviewCorrection(action Action, record api.Payout) []string {
 }
 
 // findRepeatedPayouts returns the rows that action adds to the ledger, and the payouts that they repeat, latest first.
+// If a correction repeats a payout only as a whole, it returns all its rows.
 func (o *Office) findRepeatedPayouts(ctx context.Context, action Action) (*system.Payout, []ledger.PayoutID, error) {
 	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
 	if err != nil {
@@ -153,12 +154,32 @@ func (o *Office) findRepeatedPayouts(ctx context.Context, action Action) (*syste
 		return candidate, ids, err
 	}
 	added, current := record.SplitCorrection(action.Outputs)
-	ids, err := o.Client.FindRepeatedPayouts(ctx, added)
-	if err != nil || len(ids) == 0 {
-		return added, nil, err
+	ownID, outputs := payout.DeriveID(action.PayoutName), record.ListApproved()
+	ids, err := o.findNewRepeats(ctx, ownID, current, added)
+	if err != nil {
+		return nil, nil, err
 	}
-	knownIDs, err := o.Client.FindRepeatedPayouts(ctx, current)
-	return added, slices.DeleteFunc(ids, func(id ledger.PayoutID) bool { return slices.Contains(knownIDs, id) }), err
+	isUnpaid := func(output ledger.Output) bool { return !record.GetRow(output.Recipient).Paid }
+	present := system.NewCandidate("", outputs)
+	corrected := system.NewCandidate("", slices.Concat(action.Outputs, slices.DeleteFunc(outputs, isUnpaid)))
+	wholeIDs, err := o.findNewRepeats(ctx, ownID, present, corrected)
+	if len(wholeIDs) > 0 && !slices.Contains(ids, wholeIDs[0]) {
+		return corrected, wholeIDs, err
+	}
+	return added, ids, err
+}
+
+// findNewRepeats returns the payouts other than ownID that after repeats and before does not, latest first.
+func (o *Office) findNewRepeats(
+	ctx context.Context, ownID ledger.PayoutID, before, after *system.Payout,
+) ([]ledger.PayoutID, error) {
+	ids, err := o.Client.FindRepeatedPayouts(ctx, after)
+	ids = slices.DeleteFunc(ids, func(id ledger.PayoutID) bool { return id == ownID })
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	knownIDs, err := o.Client.FindRepeatedPayouts(ctx, before)
+	return slices.DeleteFunc(ids, func(id ledger.PayoutID) bool { return slices.Contains(knownIDs, id) }), err
 }
 
 // reviewRepeats describes the payouts that action repeats, and fails unless action.Repeats covers them. If the
@@ -234,7 +255,8 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []strin
 			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount))
 		if action.Replaces != nil && record.IsRepeatedBy(system.NewCandidate("", action.Outputs)) {
 			return nil, fmt.Errorf("a correction cannot make %q repeat another payout: %s\nTo pay the added rows "+
-				"again, approve them under a new name with --repeats", action.PayoutName, notes[len(notes)-1])
+				"again, approve them under a new name with --repeats; to withdraw rows, close the payout",
+				action.PayoutName, notes[len(notes)-1])
 		}
 	}
 	if !isCovered {

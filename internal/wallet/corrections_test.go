@@ -3,6 +3,7 @@ package wallet
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
@@ -367,4 +368,75 @@ func TestBackupSignsNoCodeForACorrectionThatItsOriginalHasPaid(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The backup signs its code before any proof, at a sequence number that its original has used for that correction.
+func TestBackupDoesNotRenewTheVoidCodeOfACorrection(t *testing.T) {
+	for _, isPaidByOriginal := range []bool{false, true} {
+		for _, isSentDirectly := range []bool{false, true} {
+			t.Run(fmt.Sprint("paid before ", isPaidByOriginal, ", direct ", isSentDirectly), func(t *testing.T) {
+				inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+					config := n.GetPhoneConfig(0)
+					original, carrier := openSession(t, config, false), openSeller(t, n, 0)
+					payUntilFinalOrHeld(n, original, buildListOrder("list", 1, 2))
+					records := must(config.Store.Load())
+					if isPaidByOriginal {
+						payMissing(n, original, buildListOrder("fix", 1, 2, 3, unknownAccount))
+					}
+					requireNoError(t, original.Client.Close())
+
+					config.Store = new(client.MemoryStore)
+					requireNoError(t, config.Store.Commit(records))
+					backup := openSession(t, config, false)
+					correction := must(prepareCorrection(backup, buildListOrder("fix", 1, 2, 3)))
+					correction.IsCarried = true
+					payment := must(backup.Pay(correction))
+					if isSentDirectly {
+						must(backup.Client.SendDirectly(payment.Key))
+						payUntilFinalOrHeld(n, backup, correction)
+					}
+					for !isSentDirectly && payment.Code != "" && !payment.Status.IsFinal() {
+						payment = carryCode(n, carrier, backup, payment.Code)
+					}
+					requireSpent(t, n, backup, 30)
+					status := must(backup.Client.GetPayment(payment.Key)).Status
+					if isHeld := status == client.StatusHeld; isHeld != isPaidByOriginal {
+						t.Errorf("the status is %s, expected held only after the original's payment", status)
+					}
+				})
+			})
+		}
+	}
+}
+
+// carryCode returns the buyer's payment after the receipt of code.
+func carryCode(n *inprocess.Network, carrier, buyer *Session, code string) client.Payment {
+	id := must(carrier.Client.Carry(code)).ID
+	n.WaitUntil("the outcome of the code", func() bool { return must(carrier.Client.GetCarried(id)).Status.IsFinal() })
+	return *must(buyer.Scan(must(carrier.Client.GetCarried(id)).ReceiptCode)).Payment
+}
+
+// The command for the second week is interrupted and run again, so it draws another key.
+func TestRepeatedCommandDoesNotConfirmItsOwnList(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		config := n.GetPhoneConfig(0)
+		payer := openSession(t, config, false)
+		buildRepeat := func(key string) Order {
+			order := buildListOrder(key, 1, 2)
+			order.HasRandomKey, order.IsRepeat = key != "chosen", true
+			return order
+		}
+		payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2))
+		key := must(payer.Pay(buildRepeat(RepeatKeyPrefix + "1"))).Key
+		for range 2 {
+			_, err := payer.Pay(buildRepeat(RepeatKeyPrefix + "2"))
+			requireKind(t, err, KindRepeatedList)
+			payUntilFinalOrHeld(n, payer, buildRepeat(key))
+		}
+		payUntilFinalOrHeld(n, payer, buildRepeat("chosen"))
+		requireSpent(t, n, payer, 60)
+		requireNoError(t, payer.Client.Close())
+		time.Sleep(repeatWindow) // The clock is simulated.
+		must(openSession(t, config, true).Pay(buildRepeat(RepeatKeyPrefix + "2")))
+	})
 }

@@ -332,3 +332,78 @@ func TestSaleOfVersion1StaysOnlyWithItsCode(t *testing.T) {
 		}
 	})
 }
+
+// A backup's code is void, and the buyer then sends the same order directly.
+func TestSaleWithAVoidCodeAcceptsTheDirectPayment(t *testing.T) {
+	for _, isScanned := range []bool{false, true} {
+		t.Run(fmt.Sprint("scanned ", isScanned), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				original, config := n.OpenPhone(0), n.GetPhoneConfig(0)
+				n.ConfirmPayment(original, "earlier", 2, 1)
+				requireNoError(t, original.Close())
+				config.Store = new(client.MemoryStore)
+				backup, seller := openSession(t, config, false), openSeller(t, n, 0)
+				sale := must(seller.CreateSale(5))
+				payment := signSaleCode(backup, sale)
+				if isScanned && collectAndWait(n, seller, sale, payment.Code).Carried.Reason != client.ReasonCodeVoid {
+					t.Fatal("the code is not void")
+				}
+				must(backup.Client.SendDirectly(payment.Key))
+				paidCode := waitForOutcome(n, backup, payment.Key).Code
+				waitForIncomingCount(n, seller, 1)
+				sale = must(seller.GetSale(sale.ID))
+				notice := seller.GetOverview().DescribeSale(sale)
+				if notice.Label != "Arrived" || !must(seller.WatchSale(sale)) {
+					t.Fatalf("the notice is %+v, expected a watched sale with an arrival", notice)
+				}
+				must(seller.CloseSale(sale.ID, ledger.FormatAccount(0)))
+				must(seller.Collect(sale.ID, paidCode))
+				if sales := seller.ListSales(); len(sales) != 1 || !sales[0].IsPaid {
+					t.Errorf("the sales are %+v, expected one paid sale", sales)
+				}
+			})
+		})
+	}
+}
+
+// The oldest sale gets its code after a direct payment for an open one, and then leaves the history.
+func TestPrunedSaleHidesNoEarlierArrival(t *testing.T) {
+	for _, isPruned := range []bool{false, true} {
+		t.Run(fmt.Sprint("pruned ", isPruned), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, 0)
+				oldest, open := must(seller.CreateSale(5)), must(seller.CreateSale(5))
+				n.QueryBalance(buyer.Client.(*client.Client))
+				n.ConfirmPayment(n.OpenPhone(2), "direct", 1, 5)
+				collectAndWait(n, seller, oldest, signSaleCode(buyer, oldest).Code)
+				if isPruned {
+					pruneSales(seller)
+				}
+				waitForIncomingCount(n, seller, 2)
+				if arrivals := must(seller.GetSale(open.ID)).Arrivals; len(arrivals) != 1 || arrivals[0].Index != 0 {
+					t.Errorf("the arrivals are %+v, expected the direct payment", arrivals)
+				}
+			})
+		})
+	}
+}
+
+// The list of incoming payments is out of date, and still has the payment of a code that the wallet has discarded.
+func TestPaymentOfADiscardedCodeIsNoArrival(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, 1)
+		open, first, second := must(seller.CreateSale(5)), must(seller.CreateSale(5)), must(seller.CreateSale(1))
+		n.QueryBalance(buyer.Client.(*client.Client))
+		collectAndWait(n, seller, first, signSaleCode(buyer, first).Code)
+		waitForIncomingCount(n, seller, 1)
+		n.WaitUntil("the end of the query", func() bool { return !seller.Client.GetBalance().QueryPending })
+		collectAndWait(n, seller, second, signSaleCode(buyer, second).Code)
+		pruneSales(seller)
+		codes, incoming := seller.Client.ListCarried(), seller.Client.ListIncoming()
+		if len(codes) != 1 || codes[0].SaleID != second.ID || incoming[0].Index != 0 {
+			t.Fatalf("the wallet has %+v and %+v, expected the second code and the first payment", codes, incoming)
+		}
+		_, err := seller.CloseSale(open.ID, ledger.FormatAccount(0))
+		requireKind(t, err, KindNoArrival)
+	})
+}

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
@@ -13,6 +14,9 @@ import (
 
 // repeatWindow is how long a finished payment makes an equal single payment a suspected repeat.
 const repeatWindow = time.Hour
+
+// RepeatKeyPrefix starts the random key of a list whose IsRepeat is a flag of a command, which can be run twice.
+const RepeatKeyPrefix = "repeat-"
 
 // Repeat describes the earlier payments that have paid, or may still pay, accounts of an order.
 type Repeat struct {
@@ -51,9 +55,8 @@ func (s *Session) FindRepeat(order Order) *Repeat {
 func (s *Session) findRepeatedPayment(order Order, payments []client.Payment) *Repeat {
 	output, hasPayout := order.Outputs[0], order.hasPayout()
 	for _, earlier := range slices.Backward(payments) {
-		isRecent := !earlier.Status.IsFinal() || time.Since(getOutcomeTime(earlier)) < repeatWindow
 		isCheckedByLedger := hasPayout && len(earlier.PayoutID) > 0
-		if isRecent && !isCheckedByLedger && slices.Contains(listPaidOutputs(earlier), output) {
+		if isRecent(earlier) && !isCheckedByLedger && slices.Contains(listPaidOutputs(earlier), output) {
 			return &Repeat{Key: earlier.Key, CreatedAt: earlier.CreatedAt}
 		}
 	}
@@ -69,8 +72,27 @@ func listPaidOutputs(payment client.Payment) []ledger.Output {
 	return listOutputs(slices.DeleteFunc(slices.Clone(payment.Rows), IsUnpaid))
 }
 
+func isRecent(payment client.Payment) bool {
+	return !payment.Status.IsFinal() || time.Since(getOutcomeTime(payment)) < repeatWindow
+}
+
+// checkRerun returns an error if order is new, and a recent list with RepeatKeyPrefix may have paid its accounts.
+func (s *Session) checkRerun(order Order) error {
+	payments := slices.DeleteFunc(s.Client.ListPayments(), func(payment client.Payment) bool {
+		return !strings.HasPrefix(payment.Key, RepeatKeyPrefix) || !isRecent(payment)
+	})
+	earlier := classifyRows(order, payments).newest
+	if _, err := s.Client.GetPayment(order.Key); err == nil || earlier == nil {
+		return nil
+	}
+	return NewError(KindRepeatedList, "error.repeated_payment", FormatTime(earlier.CreatedAt), QuoteText(earlier.Key))
+}
+
 // checkRepeat returns an error if order needs the user's confirmation that it is a new payment.
 func (s *Session) checkRepeat(order Order) error {
+	if order.IsRepeat && order.convert().HasRandomKey && strings.HasPrefix(order.Key, RepeatKeyPrefix) {
+		return s.checkRerun(order)
+	}
 	if order.IsRepeat || !order.isList() && !order.HasRandomKey {
 		return nil
 	}

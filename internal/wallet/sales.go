@@ -66,6 +66,11 @@ type Sale struct {
 // IsWaitingForBuyer reports whether the sale has no payment, and is not closed.
 func (s Sale) IsWaitingForBuyer() bool { return s.Carried == nil && s.Accepted == nil && !s.IsClosed }
 
+// hasFailedCode reports whether the sale's code moved no money. Its buyer may still pay the order directly.
+func (s Sale) hasFailedCode() bool {
+	return s.Carried != nil && s.Carried.Status.IsFinal() && s.Carried.Status != client.StatusConfirmed
+}
+
 // IsOpen reports whether the sale has no outcome yet.
 func (s Sale) IsOpen() bool {
 	return s.IsWaitingForBuyer() || s.Carried != nil && !s.Carried.Status.IsFinal()
@@ -144,10 +149,16 @@ func (l *localState) addSale(added saleRecord, isOpen map[string]bool) {
 	})
 }
 
-// discardOrphanedCodes discards the final codes of the sales that have left the history.
+// discardOrphanedCodes discards the final codes of the sales that have left the history. It keeps as many paid
+// codes as there are incoming payments in the history, because discarding one hides all earlier arrivals.
 func (s *Session) discardOrphanedCodes() error {
-	records := s.getState().Sales
-	for _, code := range s.Client.ListCarried() {
+	records, codes, keptCount := s.getState().Sales, s.Client.ListCarried(), 0
+	slices.SortStableFunc(codes, func(a, b client.Carried) int { return b.Time.Compare(a.Time) })
+	for _, code := range codes {
+		if code.SaleID != "" && code.Status == client.StatusConfirmed && keptCount < s.historyLimit {
+			keptCount++
+			continue
+		}
 		isSaleOfCode := func(record saleRecord) bool { return record.ID == code.SaleID }
 		if code.SaleID == "" || !code.Status.IsFinal() || slices.ContainsFunc(records, isSaleOfCode) {
 			continue
@@ -192,13 +203,18 @@ func (s *Session) ListSales() []Sale {
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
 		if sale.IsWaitingForBuyer() {
 			sale.Arrivals = record.listArrivals(untaken)
+		} else if sale.hasFailedCode() {
+			isFromOther := func(arrival Arrival) bool { return arrival.Sender != sale.GetPayer() }
+			sale.Arrivals = slices.DeleteFunc(record.listArrivals(untaken), isFromOther)
 		}
 		sales = append(sales, sale)
 		for _, code := range codes {
 			further := s.buildSale(record)
 			further.ID += "-" + code.Sender.String()
 			further.setCarried(code, state.Accepted)
-			sales = append(sales, further)
+			if !further.hasFailedCode() || code.Sender != sale.GetPayer() {
+				sales = append(sales, further)
+			}
 		}
 	}
 	return sales
@@ -261,7 +277,7 @@ func (s *Session) CloseSale(id, payerText string) (Sale, error) {
 	if err != nil {
 		return Sale{}, err
 	}
-	if !sale.IsWaitingForBuyer() {
+	if !sale.IsWaitingForBuyer() && (payerText == "" || len(sale.Arrivals) == 0) {
 		return Sale{}, NewError(KindSaleFinished, "error.sale_finished")
 	}
 	var accepted *client.IncomingPayment
@@ -304,11 +320,12 @@ func (s *Session) DiscardCarried(id string) error {
 	return s.Client.DiscardCarried(id)
 }
 
-// WatchSale asks for the incoming payments while sale is new and has no code, since its buyer may pay directly. It
-// reports whether it still does.
+// WatchSale asks for the incoming payments while sale is new and has no usable code, since its buyer may pay directly.
+// It reports whether it still does.
 func (s *Session) WatchSale(sale Sale) (bool, error) {
 	health := s.Client.GetHealth()
-	if !sale.IsWaitingForBuyer() || !health.Ready || health.NetworkTime.Sub(sale.CreatedAt) > saleWatchDuration {
+	isUnpaid := sale.IsWaitingForBuyer() || sale.hasFailedCode()
+	if !isUnpaid || !health.Ready || health.NetworkTime.Sub(sale.CreatedAt) > saleWatchDuration {
 		return false, nil
 	}
 	return true, s.Client.RequestIncoming()

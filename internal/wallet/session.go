@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,6 +62,8 @@ type Session struct {
 	// IsOffline is set if the client sends nothing.
 	IsOffline bool
 
+	historyLimit int // of the client
+
 	// orderMutex makes the check for a repeated list and its payment one step, and likewise a sale and its one code.
 	orderMutex sync.Mutex
 
@@ -90,6 +93,7 @@ func OpenSession(config client.Config, currency amount.Currency) (*Session, erro
 	session := &Session{
 		Network: config.Network, Account: config.Credentials.Account, Currency: currency,
 		TokenExpiry: config.Credentials.GetTokenExpiry(), IsOffline: config.Offline, store: config.Store,
+		historyLimit: cmp.Or(config.HistoryLimit, client.DefaultHistoryLimit),
 	}
 	records, err := config.Store.Load()
 	if err != nil {

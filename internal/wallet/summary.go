@@ -252,7 +252,7 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(paid, s.translate("sale.accepted"))
 	case sale.IsClosed:
 		return s.buildNotice(noticeKind{"Closed", "status.closed", ToneUnpaid}, s.translate("sale.closed"))
-	case carried == nil && slices.ContainsFunc(sale.Arrivals, sale.CanAccept):
+	case slices.ContainsFunc(sale.Arrivals, sale.CanAccept):
 		return s.DescribeArrival(sale.Arrivals[slices.IndexFunc(sale.Arrivals, sale.CanAccept)])
 	case carried == nil:
 		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -196,4 +197,30 @@ func TestSmallRepetitionDoesNotAcknowledgeTheWholeFile(t *testing.T) {
 	f.requireApproval(approval{name: "extra", repeats: "week", payers: payers, rows: buildRows(1, 5)}, confirmed)
 	f.requireApproval(approval{name: "extra", payers: payers, rows: rows}, ledger.OutcomeRepeatsEarlier)
 	f.requireApproval(approval{name: "extra", payers: payers, rows: buildRows(1, 5, 5, 5, 6, 5, 7, 5)}, confirmed)
+}
+
+// Half of the present rows and half of the added ones equal the week's, and together they are most of the file.
+func TestCorrectionDoesNotBecomeARepetitionInTwoHalves(t *testing.T) {
+	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeRepeatsEarlier
+	f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5, 4, 5, 7, 5, 8, 5)
+	f.requireApproval(approval{name: "week", payers: payers, rows: rows[:4]}, confirmed)
+	f.requireApproval(approval{name: "south", payers: payers, rows: rows}, rejected)
+	f.requireApproval(approval{name: "south", payers: payers, rows: buildRows(1, 5, 2, 5, 5, 5, 6, 5)}, confirmed)
+	f.requireApproval(approval{name: "south", payers: payers, rows: rows}, rejected)
+	f.requireApproval(approval{name: "south", payers: payers, rows: buildRows(1, 5, 2, 5, 7, 5, 8, 5)}, confirmed)
+}
+
+// Without its other rows the payout would pass for an acknowledged repetition, and then take the week's file.
+func TestWithdrawalOfRowsAcknowledgesNoRepetition(t *testing.T) {
+	for _, isWithdrawn := range []bool{false, true} {
+		t.Run(fmt.Sprint("withdrawn ", isWithdrawn), func(t *testing.T) {
+			f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5, 4, 5, 5, 5, 6, 5)
+			f.requireApproval(approval{name: "week", payers: payers, rows: rows[:4]}, ledger.OutcomeConfirmed)
+			f.requireApproval(approval{name: "south", payers: payers, rows: rows[2:]}, ledger.OutcomeConfirmed)
+			if isWithdrawn {
+				f.commitBlock(f.signApproval(approval{name: "south", payers: payers, rows: rows[2:4]})...)
+			}
+			f.requireApproval(approval{name: "south", payers: payers, rows: rows[:4]}, ledger.OutcomeRepeatsEarlier)
+		})
+	}
 }

@@ -78,7 +78,7 @@ func (e *Editor) FundPayout(
 	repeatedIDs := e.next.findNewRepeats(payout, rows, log)
 	isNew := !payout.IsApproved()
 	// Repetitions are ordered by their first approval, so a correction must not make the whole payout a new one.
-	becomesRepetition := !isNew && e.next.repeatsAny(rows, repeatedIDs)
+	becomesRepetition := !isNew && e.next.becomesRepetition(payout, rows, repeatedIDs)
 	if becomesRepetition || !e.next.isAcknowledged(repeatedIDs, contents.Revision.Repeats, log) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer
 	}

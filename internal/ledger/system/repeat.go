@@ -85,10 +85,18 @@ func (p *Payout) IsRepeatedBy(candidate *Payout) bool {
 	return hasEqualName || 2*(paidCount+payableCount) > min(candidate.ApprovedCount, p.ApprovedCount)
 }
 
-// repeatsAny reports whether the rows of payout, whatever its name, repeat one of the payouts ids.
-func (s *State) repeatsAny(payout *Payout, ids []ledger.PayoutID) bool {
-	candidate := NewCandidate("", payout.ListApproved())
-	return slices.ContainsFunc(ids, func(id ledger.PayoutID) bool { return s.Payouts[id].IsRepeatedBy(candidate) })
+// becomesRepetition reports whether rows, as the correction of payout, repeat one of repeatedIDs, or another payout
+// that the present rows do not repeat. So the rows of two funded payouts repeat each other only if a first approval
+// has acknowledged that.
+func (s *State) becomesRepetition(payout, rows *Payout, repeatedIDs []ledger.PayoutID) bool {
+	present, corrected := NewCandidate("", payout.ListApproved()), NewCandidate("", rows.ListApproved())
+	for id, other := range s.Payouts {
+		isRepeated := other != payout && other.IsRepeatedBy(corrected)
+		if isRepeated && (slices.Contains(repeatedIDs, id) || !other.IsRepeatedBy(present)) {
+			return true
+		}
+	}
+	return false
 }
 
 // getApprovalNumber orders the approved payouts. Those of format 1 all get 0, since their records name no payout.

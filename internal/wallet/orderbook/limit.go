@@ -20,7 +20,15 @@ func (b *Book) getLimit(order *Order) uint64 {
 
 // isBlocked reports whether order cannot be signed with sequence before a further proof.
 func (b *Book) isBlocked(order *Order, sequence uint64) bool {
-	return !b.Synchronized || order.IsUntagged && b.NeedsCheck || sequence > b.getLimit(order)
+	return !b.Synchronized || b.awaitsCheck(order) || sequence > b.getLimit(order)
+}
+
+// awaitsCheck reports whether an order with IsUntagged needs a proof. Its first code needs no new one, since the phone
+// may be offline, but every entry that is already proven must be explained.
+func (b *Book) awaitsCheck(order *Order) bool {
+	isFirstCode := !order.IsSentByPhone() && order.CodeID == "" && !order.isLoaded
+	hasUnexplained := b.ProvenCount > b.Base.Count+uint64(len(b.Settled))
+	return order.IsUntagged && b.NeedsCheck && (!isFirstCode || hasUnexplained)
 }
 
 // fixLimit must precede the move of Base over a foreign entry, which may have executed order.
@@ -41,15 +49,10 @@ func (b *Book) fixLimits() {
 	}
 }
 
-// HasRecentForeignEntry reports whether another copy made one of the last limitDistance entries before Base.
-func (b *Book) HasRecentForeignEntry() bool {
-	return b.ForeignEnd > 0 && b.Base.Count < b.ForeignEnd+limitDistance
-}
-
 // startLimit sets the limit of an order that was just entered. It is fixed if a foreign entry may have executed it.
 func (b *Book) startLimit(order *Order) {
 	b.resetLimit(order)
-	if b.HasRecentForeignEntry() {
+	if b.ForeignEnd > 0 && b.Base.Count < b.ForeignEnd+limitDistance {
 		b.fixLimit(order)
 	}
 }
