@@ -218,8 +218,27 @@ the common snapshot and a single peer's snapshot now run beside each other, each
 
 `guarantees.md` now states when the first block follows within 15 s of healing.
 
+## Eighth pass
+
+An eighth language model read every non-test file of `internal/consensus` and its wiring in the node. It found no fork. Both findings
+come from 100,000 simulator seeds, of which 27 failed. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Stall.** A validator replayed its log only at its start, up to the first corrupt block. It fetched that one, and then waited forever for the next, of which it held the only honest copy (seed 50793). | `TestIntactBlockAfterACorruptOneResumesTheChain` | Every height looks in the local log. |
+| Ascending slots delayed the first block by up to 24.9 s after clocks were set back. The waiver lapsed while the height waited, and the schedule and the prevote applied it at different times, which cost up to 13 rounds. 25 seeds exceeded 15 s; the 20 that the report lists pass now. | `TestClocksThatAreSetBackDelayTheNextBlockByUnder15Seconds` | The waiver depends on when the height began, and a long wait ends once the next slot is timely. |
+
+The waiver's threshold fell from 10 to 7.5 s, since at 10 s no greater slot is timely for 15 s. Slots thus ascend while honest clocks agree
+within 2.5 s, and no longer 5 s. After a faulty proposer's early slot, a few heights hand off early; that cost is not measured.
+
+`TestRandomFaultySourcesDelayACatchUpByABoundedTime` mixes silence, slowness, refusals, false sizes, data and proofs, and alternating offers.
+It found nothing: the longest of 132 catch-ups took 16.8 s. Its two honest holders are fast and have every block.
+
 ## Open
 
+- Simulator seed 23579 fails. Every member but one is wiped and installs a snapshot, and a pending change removes that one before any
+  backfill. The chain continues, but blocks 1 and 2 are only on the removed validator's disk.
+- From the code: stored candidates are restored only with a signing state of their height.
 - From the code: each faulty member that offers a smaller snapshot delays a single honest peer's by a minute or more.
 - From the code: if only faulty members hold the next blocks, they can deliver one every 20 s, and no single peer's snapshot is tried meanwhile.
 - The cost of fetching blocks beside a large snapshot is not measured.

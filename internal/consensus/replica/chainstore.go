@@ -53,20 +53,25 @@ func (s *chainStore) loadState() error {
 	return err
 }
 
-// replayNextBlock applies the stored block after the tip, and reports whether there is an intact one.
-func (s *chainStore) replayNextBlock() (found bool, err error) {
+// readNextBlock returns the stored block after the tip, or nil if there is no intact one.
+func (s *chainStore) readNextBlock() (*blocksync.Block, error) {
 	record, err := s.blocks.Read(s.height)
 	switch {
 	case errors.Is(err, store.ErrCorrupt):
 		s.logger.Warn("stored block is corrupt; fetching it from peers", "error", err)
-		return false, nil
+		return nil, nil
 	case errors.Is(err, store.ErrNotFound):
-		return false, nil
+		return nil, nil
 	case err != nil:
-		return false, err
+		return nil, err
 	}
-	parsed, err := blocksync.ParseRecord(record)
-	if err != nil {
+	return blocksync.ParseRecord(record)
+}
+
+// replayNextBlock applies the stored block after the tip, and reports whether there is an intact one.
+func (s *chainStore) replayNextBlock() (found bool, err error) {
+	parsed, err := s.readNextBlock()
+	if parsed == nil {
 		return false, err
 	}
 	b, err := s.replayRecord(parsed, s.state.ReplayStored)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -165,4 +166,30 @@ func TestWitnessFromAReplacedIDDetectsARollback(t *testing.T) {
 			t.Errorf("replayed %v: disk is %v, expected stale", isReplayed, node.guard.signer.GetDiskState())
 		}
 	}
+}
+
+// Validator 0 holds the only honest copy of block 3, and its block 2 is corrupt.
+func TestIntactBlockAfterACorruptOneResumesTheChain(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isCorrupt bool) {
+		n := startNetwork(t, 4)
+		n.runBlocks(2)
+		holder := n.nodes[0]
+		const name = "blocks-00000000000000000000.log"
+		logOfTwoBlocks, err := vfs.ReadFile(holder.fs, name)
+		n.requireNoError(err)
+		record, err := holder.ReadRecord(2)
+		n.requireNoError(err)
+		n.nodes[1].stop()
+		n.runToHeight(3, 3*slotLength)
+		n.nodes[3].stop()
+		n.deliveries = nil
+		n.nodes[2].restartWithFiles("signing")
+		holder.stop()
+		if isCorrupt && !holder.fs.FlipBit(name, 8*uint64(bytes.Index(logOfTwoBlocks, record.Extension))) {
+			t.Fatal("setup: block 2 is not in the log")
+		}
+		holder.start()
+		n.nodes[1].start()
+		n.runToHeight(4, 3*slotLength)
+	})
 }

@@ -36,6 +36,8 @@ type Replica struct {
 	current   *heightState
 	scheduler scheduler
 	stages    StageTimes
+	// storedBlock is the block of the current height if the log already holds it, as it can after a corrupt one.
+	storedBlock *blocksync.Block
 }
 
 // components are the parts that outlive a height.
@@ -54,6 +56,7 @@ func (r *Replica) listTasks() []task {
 	return []task{
 		{r.dispatchLocalMessages, messageQueued},
 		{r.commitDecidedBlock, certificateAdded | blockAdded},
+		{r.commitStoredBlock, roundEntered},
 		{r.updateGuard, roundEntered | peerStateReceived | certificateAdded | approvalsChanged},
 		{func() { r.current.startRound() }, roundChanges | progressClaimed},
 		{func() { r.current.sendHandoff() }, roundChanges | suspectsChanged | planChanged},
@@ -282,6 +285,13 @@ func (r *Replica) commitDecidedBlock() {
 	}
 }
 
+// commitStoredBlock uses the local copy of a block, since no peer may have one.
+func (r *Replica) commitStoredBlock() {
+	if r.storedBlock != nil && r.clock.startComputation() {
+		syncHost{r}.InstallBlock(r.storedBlock)
+	}
+}
+
 func (r *Replica) commitBlock(b *block, certificate chain.Certificate, isDownloaded bool) {
 	if r.store.commitBlock(b, certificate); r.err == nil {
 		r.followTip(isDownloaded)
@@ -313,4 +323,7 @@ func (r *Replica) enterHeight(isJoinedLate bool) {
 		r.outbox.queueLocal(previous.buffered.envelopes...)
 	}
 	r.current = startHeight(r.store.scope, r.components, isJoinedLate)
+	var err error
+	r.storedBlock, err = r.store.readNextBlock()
+	r.recordError(err)
 }

@@ -114,7 +114,7 @@ func (s *schedule) getSlot() uint64 {
 		return 0
 	}
 	networkTime := s.enteredAt.Add(s.clock.offset)
-	return cmp.Or(s.getMinSlot(networkTime), s.config.Genesis.GetSlot(networkTime)+1)
+	return cmp.Or(s.getMinSlot(s.clock.offset), s.config.Genesis.GetSlot(networkTime)+1)
 }
 
 // getSlotStart returns the local time of the height's slot boundary.
@@ -123,8 +123,12 @@ func (s *schedule) getSlotStart() time.Time {
 		return s.enteredAt.Add(-s.parameters.HandoffOffset)
 	}
 	delay := s.config.Genesis.GetSlotStart(s.getSlot()).Sub(s.enteredAt.Add(s.clock.offset))
-	if s.height > 1 && delay > s.parameters.BlockInterval+2*slotTolerance {
-		delay %= s.parameters.BlockInterval // The clock has jumped to before genesis.
+	switch interval := s.parameters.BlockInterval; {
+	case s.height == 1:
+	case delay > interval+maxParentLead:
+		delay %= interval // The clock has jumped to before genesis.
+	case delay > interval:
+		delay = max(interval, delay-slotTolerance) // The parent's slot is ahead, and the next is timely by then.
 	}
 	return s.enteredAt.Add(delay)
 }

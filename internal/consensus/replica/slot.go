@@ -19,10 +19,14 @@ import (
 // a third at or after it, and all of them accept that time once they have exchanged Status messages.
 //
 // The slot must also exceed the parent's, because wallets and the ledger date a block by counting heights. That rule is
-// waived while the parent's slot is far ahead of the lowest supported time, so it delays the median time only briefly.
+// waived if the height began long before the parent's slot by the lowest supported time, so it delays no block for long.
 
 // slotTolerance covers the error of network time, and the delay of a Status.
 const slotTolerance = 5 * time.Second
+
+// maxParentLead is how long after its commit a slot can start while clocks are right. A greater slot is timely at most
+// maxParentLead - slotTolerance plus one block interval after that commit, which bounds the recovery from a clock jump.
+const maxParentLead = slotTolerance * 3 / 2
 
 // recordPeerTime notes the time in a member's Status of this height.
 func (s *schedule) recordPeerTime(id chain.ValidatorID, unixMilliseconds int64) {
@@ -59,9 +63,10 @@ func (s *schedule) findSupportedOffsets() (lowest, highest time.Duration) {
 	return findThird(slices.All(ascending)), findThird(slices.Backward(ascending))
 }
 
-// getMinSlot returns the slot after the parent's, or 0 if no correct clock can have vouched for that by networkTime.
-func (s *schedule) getMinSlot(networkTime time.Time) uint64 {
-	genesis, latest := s.config.Genesis, networkTime.Add(2*slotTolerance)
+// getMinSlot returns the slot after the parent's, or 0 if the parent's exceeds maxParentLead by a clock with offset.
+func (s *schedule) getMinSlot(offset time.Duration) uint64 {
+	networkTime := s.enteredAt.Add(offset)
+	genesis, latest := s.config.Genesis, networkTime.Add(maxParentLead)
 	if s.height == 1 || networkTime.Before(genesis.Time) || s.proof.Header.Slot > genesis.GetSlot(latest) {
 		return 0
 	}
@@ -74,7 +79,7 @@ func (s *schedule) isSlotTimely(slot uint64) bool {
 	roundStart := cmp.Or(s.startedAt, s.clock.now)
 	earliest := roundStart.Add(min(lowest, s.clock.offset)).Add(-s.parameters.HandoffOffset - slotTolerance)
 	latest := s.clock.now.Add(max(highest, s.clock.offset)).Add(slotTolerance)
-	minSlot := s.getMinSlot(s.clock.now.Add(min(lowest, s.clock.offset)))
+	minSlot := s.getMinSlot(min(lowest, s.clock.offset))
 	return max(minSlot, s.config.Genesis.GetSlot(earliest)) <= slot && slot <= s.config.Genesis.GetSlot(latest)
 }
 
@@ -88,5 +93,5 @@ func (s *schedule) getProposalSlot() uint64 {
 	}
 	now := s.clock.now.Add(offset)
 	handoffSlot := genesis.GetSlot(now.Add(-s.parameters.HandoffOffset))
-	return max(handoffSlot, min(s.getSlot(), genesis.GetSlot(now)), s.getMinSlot(now))
+	return max(handoffSlot, min(s.getSlot(), genesis.GetSlot(now)), s.getMinSlot(offset))
 }

@@ -152,3 +152,17 @@ func (n *testNetwork) runRequiringAscendingSlots(count int) {
 		}
 	}
 }
+
+func TestClocksThatAreSetBackDelayTheNextBlockByUnder15Seconds(t *testing.T) {
+	for setback := time.Duration(0); setback < 25*time.Second; setback += 700 * time.Millisecond {
+		t.Run(setback.String(), func(t *testing.T) {
+			n := startNetwork(t, 4)
+			n.runBlocks(4)
+			for _, node := range n.nodes {
+				node.SetClockOffset(-setback)
+			}
+			n.runToHeight(5, 15*time.Second)
+			n.requireLastCommit(0, slotLength)
+		})
+	}
+}
