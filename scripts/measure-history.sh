@@ -17,15 +17,18 @@ done
 grep -E '^(all payments|blocks:|validators:|phones:|warning|the record)' "$output_directory/bench.log" |
 	tr -s ' ' | cut -c 1-200
 echo "column files, every 5 s from the start of the process:$column_counts"
+jq -r '"bytes in class sync, which carries repairs from peers: \(.counters["bytes/sync"])"' \
+	"$output_directory/summary.json"
 
 jq -r '"\((.final_ms // 1e9) - .offered_ms | floor) \(.offered_ms / 10000 | floor)"' \
 	"$output_directory/payments.jsonl" | sort -n | awk '
 	function add_latency(group) { latencies[group, ++counts[group]] = $1 }
 	function get_p99(group) { return latencies[group, int((counts[group] * 99 + 99) / 100)] / 1000 }
-	{ add_latency($2); add_latency($2 < 14 ? "before" : "during") }
+	{ add_latency($2); add_latency($2 < 14 ? "before" : $2 < 35 ? "conversion" : "repair") }
 	END {
 		printf "p99 by slot of the load:"
 		for (slot = 0; slot in counts; slot++) printf " %.2f", get_p99(slot)
-		printf "\np99 before 140 s: %.3f\np99 from 140 s: %.3f\n", get_p99("before"), get_p99("during")
+		printf "\np99 before 140 s: %.3f\np99 from 140 s to 350 s: %.3f\n", get_p99("before"), get_p99("conversion")
+		printf "p99 from 350 s: %.3f\n", get_p99("repair")
 	}'
 wait "$bench_pid"
