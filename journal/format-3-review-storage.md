@@ -148,6 +148,9 @@ Suspicions that did not hold, from reading:
 - Columns of another chain stay listed after their manifest is replaced, but a confirmation reads them first.
 - Counting every complete segment as deleted still lets 8 members, of which two are dead, remove a third.
 
+Another run of a language model reviewed only this pass's fixes and proved no fault. A power loss at each step of an index repair loses no record (`store.TestInterruptedIndexRepairLosesNoRecord`).
+From reading: that repair rewrites up to 256 records per page while appends wait, and the single buffer of a block is allocated before a liar has supplied any of it.
+
 ## Left open
 
 These are from reading only:

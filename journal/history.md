@@ -124,4 +124,24 @@ order of two conditions had hidden.
 
 The backfill's first fix skipped a doubling number of blocks after each failure. It counted false data as unavailability, and rarely reached the blocks just after a gap. It now tries each block, and jumps only after 16 failures in a row.
 
-The effect on the p99 at the peak needs separate machines, and has not been measured.
+## Latency at the peak
+
+An earlier version of `scenarios/ablation/history.toml` ran on one 32-core machine: 64 validators, 60,000 phones and 300 s at 3,000 payments per second, with the columns of 32 validators erased from 170 s on.
+Commit 87d035c ran without and with `shorthistory`, alternately. Every record passed its check. No segment is complete before 140 s, so the first p99 is a control within each run.
+
+| run | conversion | p99 before 140 s (s) | p99 from 140 s (s) | wait for the host's CPUs (core-seconds) |
+|---|---|---|---|---|
+| 1 | no | 15.73 | 15.44 | 290 |
+| 2 | yes | 15.76 | 15.58 | 495 |
+| 3 | no | 15.70 | 15.62 | 538 |
+| 4 | yes | 15.45 | 15.38 | 31 |
+| 5 | no | 15.42 | 15.36 | 9 |
+| 6 | yes | 35.24 | 16.58 | 2,764 |
+
+The medians differ by 0.15 s, which is within the baseline's range. The p99 from 140 s rises with the host's wait in all six runs. Runs with a similar wait differ by +0.02 s (4 and 5) and −0.03 s (2 and 3).
+In run 4, no slot from 140 s on has a p99 above 15.45 s. In each run with the tag, the column files rose to at least 124, fell to 70 and returned to at least 122 under load, and every validator held both segments at the end.
+
+The wrong guess was that this measures repair from peers. The erased columns returned within 5 s, whereas peers would have had to upload about 1.3 GB, or 8 s of every uplink. The first segment is deleted only at
+height 31, so each validator converted its whole copy again. The scenario now erases at 330 s, and the script prints the bytes of the class `sync`. At 50 payments per second it repaired all 64 columns with 35 MB in that class.
+That version has not been timed at the peak, nor have 240 validators on one
+core each. A segment of 15 blocks also converts within one slot's idle part, where a real one fills many.

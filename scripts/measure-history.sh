@@ -17,7 +17,7 @@ done
 grep -E '^(all payments|blocks:|validators:|phones:|warning|the record)' "$output_directory/bench.log" |
 	tr -s ' ' | cut -c 1-200
 echo "column files, every 5 s from the start of the process:$column_counts"
-jq -r '"bytes in class sync, which carries repairs from peers: \(.counters["bytes/sync"])"' \
+jq -r '"bytes in class sync, which carries repairs from peers: \(.counters["bytes/ingress_sync"])"' \
 	"$output_directory/summary.json"
 
 jq -r '"\((.final_ms // 1e9) - .offered_ms | floor) \(.offered_ms / 10000 | floor)"' \

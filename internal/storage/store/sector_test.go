@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	iofs "io/fs"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
@@ -122,5 +123,25 @@ func TestUnreadableIndexDoesNotDropTheRecordsAfterADamagedOne(t *testing.T) {
 			requireErrorIs(t, err, syscall.EIO)
 			requireRecords(t, openLogWithHeights(t, memory), heights[1:]...)
 		})
+	}
+}
+
+func TestInterruptedIndexRepairLosesNoRecord(t *testing.T) {
+	// The entries are in several pages and out of order, height 2 is replaced, and the last height closes the segment.
+	heights := []uint64{600, 1, 2, 300, 2, HeightsPerSegment - 1, 3, HeightsPerSegment}
+	original := vfs.NewMemory()
+	requireNoError(t, openLogWithHeights(t, original, heights...).Close())
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		badOffset := getIndexEntryOffset(heights[random.IntN(len(heights))])
+		for operationCount, err := 0, vfs.ErrCrashed; err != nil; operationCount++ {
+			requireErrorIs(t, err, vfs.ErrCrashed)
+			memory := original.Clone()
+			log := openLogWithHeights(t, badSectorFS{memory, badOffset})
+			memory.HaltAfter(operationCount)
+			err = log.RepairIndex(0)
+			memory.Crash(random)
+			requireRecords(t, openLogWithHeights(t, memory, 4), heights...)
+		}
 	}
 }
