@@ -40,7 +40,12 @@ The wallet now gives each unsent payment a uniform delay, in online time, of at 
 | 1 h, spread | 0.05% | 1.8% (2.2, 1.9, 1.9 and 1.4% with four seeds); the target was 2% |
 | 400 s, spread | 0.05% | 1.6% |
 
-The real-socket run was not repeated. The mean delay is half the outage, at most 30 minutes. In one run of `carried-churn.toml`, 2 of 3,762
+On real sockets with outages of 400 s, the first run after this change still gave 2.8%. The benchmark kept an offline phone's payments and called `Pay`
+after the reconnection, so no wallet saw an outage. It now queues each one in the wallet when it is offered. That gives 0.0% of 1,892 accounts after 40
+payments, and 0.1% of 5,273 after 30; the target was 1%. Of 22,576 direct payments, 3,984 had no outcome when the run ended, against 2,220 without
+spreading. The first run remains a true figure for a user who opens a closed app to pay.
+
+The mean delay is half the outage, at most 30 minutes. In one run of `carried-churn.toml`, 2 of 3,762
 payments were still unsigned at the end; their phone had returned from an outage of 153 s.
 
 | choice | reason |

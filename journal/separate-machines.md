@@ -143,3 +143,19 @@ On 120 four-core machines, each with two validators and 5,000 phones, it gave 16
 decoded at 3.2 s, although its 11 MB are about 0.1 s of the link. So per-datagram CPU, in the validator or in the tunnel, is the likely limit. It was not profiled, and larger datagrams were not tried.
 
 The 150,000 phones that committed nothing at 8338c1c had run out of ports: a machine had 16,384 ephemeral ones.
+
+## Two networks on the same machines: a failed economy
+
+117 core-hours were left, and the missing runs needed about 200. A validator uses 5% of its core, nearly all within 4 s of the boundary, so I ran two networks at once
+at commit 488673d. An uncommitted edit of the benchmark's coordinator put their slots 5 s apart. I expected under 0.2 s of interference, and had tried it only with six validators.
+That was wrong. The unchanged f4269c2 went from a p99 of 14.1 to 15.5 s, phone workers lagged by up to 0.9 s, and the other network's start, faults and final check are not
+confined to its half of the slot. A slower set of machines may have added to it. The figures are in `docs/performance.md`.
+
+| observation | what it may mean |
+|---|---|
+| The new code had a p99 of 16.5 s against 15.5 s, and 0.36% late frames against 0.08% | Its run began together with the other network's, and the old one's did not. A regression is not excluded: a one-machine run under other load also lost 1% of its slots to late frames, with a worker 0.9 s behind. |
+| Hung disks: 21.0 s from the fourth slot, against 15.1 to 16.7 s for the other kinds | Not traced. It was about then that the other network started a new run. |
+| 30% loss and flapping: 26.7 and 26.8 s in the first three slots | Above the target of 25 s by about the interference. |
+| The entry sweep was interrupted in its last seconds, to keep the budget | Only the coordinator's phones were saved. An interrupted coordinator does not wait for the other hosts' results. |
+
+The five complete records passed their check, with 4.5 million payments in all.
