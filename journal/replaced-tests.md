@@ -64,6 +64,7 @@ rest is the probes, less the loops that they replace: 9, 11 and 44 kB. Rescue co
 | test | now |
 |---|---|
 | `TestPhonesOfFailedEntriesKeepTheirSlot` | `TestPhonesOfFailedEntriesLoseAtMostOneSlot`. **Weaker:** the promise of the first slot is withdrawn. The limits for the next slot and for other phones are unchanged. |
+| `TestQuarterOfALayerFailsWithoutALostSlot`, entries | **Weaker:** dead entries, and entries partitioned later than 7 s into a slot, may cost a slot; p99 is still at most 24 s. These cases came with late batches (bdf6e2e) and have no earlier form. A new default case, a partition at 5 s, must lose no slot. |
 | `TestFalseRescuerRarelyGetsAPacket` | `TestRadioLossRarelyMovesAPhone`, with the same limit. No successor can claim a phone. |
 | `TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry` | `TestLateFramesDoNotLeaveBehindASilentEntry` |
 | `TestAvoidedEntryIsNoRescuer`, `TestRescuersCannotKeepAPhoneFromItsRecoveredEntry`, `TestEntryThatHearsOneMiddleIsNotCutOff`, `TestFalseRescuesIdentifyThePhone`, the tests of rescuer selection | Deleted with their mechanisms |

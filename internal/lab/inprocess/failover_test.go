@@ -50,14 +50,16 @@ func TestQuarterOfALayerFailsWithoutALostSlot(t *testing.T) {
 		{"middles", chain.LayerMiddle, isolate, listInstants(100*millisecond, 1100*millisecond)},
 		{"exits", chain.LayerExit, isolate, listInstants(1100 * millisecond)},
 		{"entries", chain.LayerEntry, isolate, listInstants(9000 * millisecond)},
-		{"partitioned entries", chain.LayerEntry, partition, listInstants(9000 * millisecond)},
+		{"partitioned entries", chain.LayerEntry, partition, listInstants(5000*millisecond, 9000*millisecond)},
 	} {
 		for _, offset := range test.instants {
 			t.Run(fmt.Sprint(test.name, " at ", offset), func(t *testing.T) {
 				result := measureLayerLoss(t, test.layer, offset, test.fail)
 				t.Log(result)
 				// An entry that fails between its phones' packets and their frames takes the replies with it.
-				isRecoverable := test.layer != chain.LayerEntry || offset >= 2*time.Second && offset <= 9*time.Second
+				// A later failure costs the next slot, unless the entry reports its isolation before the next packets.
+				isReported := test.name == "partitioned entries" && offset >= 2*time.Second && offset <= 7*time.Second
+				isRecoverable := test.layer != chain.LayerEntry || isReported
 				if result.p99 > 24*time.Second ||
 					isRecoverable && (result.lostSlotShare > 0.01 || result.p99 > 17*time.Second) {
 					t.Error("expected a p99 of at most 24 s, and where recoverable 17 s and no lost slot")
