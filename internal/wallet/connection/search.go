@@ -68,7 +68,11 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 		c.queryHeights(backupSockets)
 		return c.drawJitter(interval / 2 << min(round, maxBackoffDoublings))
 	case searchBackups:
-		c.startHandshake(now, state.ranking[0], targetSockets)
+		if c.shouldQueryTarget(now) {
+			c.queryEntry(state.ranking[0], queryAvailability, targetSockets)
+		} else {
+			c.startHandshake(now, state.ranking[0], targetSockets)
+		}
 		for _, backup := range c.selectBackups(now) {
 			c.startHandshake(now, backup, backupSockets)
 		}
@@ -94,6 +98,19 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 		c.queryHeights(backupSockets)
 	}
 	return computeBackoff(interval, 6*interval)
+}
+
+// shouldQueryTarget reports whether a status request precedes this round's handshake with the target, which is probably
+// dead. A restarted target may be isolated, so without a usable standby only an early first round does that.
+func (c *Connection) shouldQueryTarget(now time.Time) bool {
+	state := &c.entries
+	if !c.isCurrentEntry(state.ranking[0]) {
+		return false
+	}
+	if state.standby != nil {
+		return !state.standby.IsIsolated()
+	}
+	return state.searchRound == 0 && state.decideAt.Sub(now) >= 2*c.getResponseTimeout()
 }
 
 // selectBackups returns the backups of this round. One usually suffices. The next two rounds try the
