@@ -308,6 +308,20 @@ func TestPreparedCorrectionDoesNotOutlastTheHistory(t *testing.T) {
 	}
 }
 
+// openBackupOfFirstList pays a list, backs the wallet up, calls useOriginal, and replaces the original by the backup.
+func openBackupOfFirstList(t *testing.T, n *inprocess.Network, useOriginal func(*Session)) *Session {
+	config := n.GetPhoneConfig(0)
+	original := openSession(t, config, false)
+	payUntilFinalOrHeld(n, original, buildListOrder("list", 1, 2))
+	records := must(config.Store.Load())
+	useOriginal(original)
+	requireNoError(t, original.Client.Close())
+
+	config.Store = new(client.MemoryStore)
+	requireNoError(t, config.Store.Commit(records))
+	return openSession(t, config, false)
+}
+
 // The backup knows only the first week, so its user confirms the second as a repeat of that one.
 func TestBackupHoldsARepeatedListThatItsOriginalHasPaid(t *testing.T) {
 	for _, isPaidByOriginal := range []bool{false, true} {
@@ -318,18 +332,11 @@ func TestBackupHoldsARepeatedListThatItsOriginalHasPaid(t *testing.T) {
 					list.HasRandomKey, list.IsRepeat = true, true
 					payUntilFinalOrHeld(n, session, list)
 				}
-				config := n.GetPhoneConfig(0)
-				original := openSession(t, config, false)
-				payUntilFinalOrHeld(n, original, buildListOrder("list", 1, 2))
-				records := must(config.Store.Load())
-				if isPaidByOriginal {
-					paySecondWeek(original, "random-1")
-				}
-				requireNoError(t, original.Client.Close())
-
-				config.Store = new(client.MemoryStore)
-				requireNoError(t, config.Store.Commit(records))
-				backup := openSession(t, config, false)
+				backup := openBackupOfFirstList(t, n, func(original *Session) {
+					if isPaidByOriginal {
+						paySecondWeek(original, "random-1")
+					}
+				})
 				paySecondWeek(backup, "random-2")
 				requireSpent(t, n, backup, 40)
 			})
@@ -342,18 +349,11 @@ func TestBackupSignsNoCodeForACorrectionThatItsOriginalHasPaid(t *testing.T) {
 	for _, isPaidByOriginal := range []bool{false, true} {
 		t.Run(fmt.Sprint("paid by the original ", isPaidByOriginal), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-				config := n.GetPhoneConfig(0)
-				original := openSession(t, config, false)
-				payUntilFinalOrHeld(n, original, buildListOrder("list", 1, 2))
-				records := must(config.Store.Load())
-				if isPaidByOriginal {
-					payMissing(n, original, buildListOrder("fix", 1, 2, 3, unknownAccount))
-				}
-				requireNoError(t, original.Client.Close())
-
-				config.Store = new(client.MemoryStore)
-				requireNoError(t, config.Store.Commit(records))
-				backup := openSession(t, config, false)
+				backup := openBackupOfFirstList(t, n, func(original *Session) {
+					if isPaidByOriginal {
+						payMissing(n, original, buildListOrder("fix", 1, 2, 3, unknownAccount))
+					}
+				})
 				n.QueryBalance(backup.Client.(*client.Client))
 				correction := must(prepareCorrection(backup, buildListOrder("fix", 1, 2, 3)))
 				correction.IsCarried = true
@@ -376,18 +376,12 @@ func TestBackupDoesNotRenewTheVoidCodeOfACorrection(t *testing.T) {
 		for _, isSentDirectly := range []bool{false, true} {
 			t.Run(fmt.Sprint("paid before ", isPaidByOriginal, ", direct ", isSentDirectly), func(t *testing.T) {
 				inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-					config := n.GetPhoneConfig(0)
-					original, carrier := openSession(t, config, false), openSeller(t, n, 0)
-					payUntilFinalOrHeld(n, original, buildListOrder("list", 1, 2))
-					records := must(config.Store.Load())
-					if isPaidByOriginal {
-						payMissing(n, original, buildListOrder("fix", 1, 2, 3, unknownAccount))
-					}
-					requireNoError(t, original.Client.Close())
-
-					config.Store = new(client.MemoryStore)
-					requireNoError(t, config.Store.Commit(records))
-					backup := openSession(t, config, false)
+					carrier := openSeller(t, n, 0)
+					backup := openBackupOfFirstList(t, n, func(original *Session) {
+						if isPaidByOriginal {
+							payMissing(n, original, buildListOrder("fix", 1, 2, 3, unknownAccount))
+						}
+					})
 					correction := must(prepareCorrection(backup, buildListOrder("fix", 1, 2, 3)))
 					correction.IsCarried = true
 					payment := must(backup.Pay(correction))

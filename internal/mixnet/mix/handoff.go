@@ -108,8 +108,8 @@ func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, dea
 
 // getHoldDuration returns how long exits hold their hand-offs for the packets of failureCount middles.
 func (m *Mixer) getHoldDuration(failureCount int) time.Duration {
-	if failureCount <= countFew(len(m.getRoster().Layer(chain.LayerMiddle))) {
-		return getBriefWait(m.getParameters())
+	if m.isFew(failureCount, chain.LayerMiddle) {
+		return m.getBriefWait()
 	}
-	return 2 * getBriefWait(m.getParameters())
+	return 2 * m.getBriefWait()
 }

@@ -110,11 +110,7 @@ func (m *Mixer) getRoundScale() int {
 // isFew reports whether count mixes of layer are so few that one faulty operator could account for them. A slot waits
 // at most getBriefWait for their packets.
 func (m *Mixer) isFew(count, layer int) bool {
-	return count <= countFew(len(m.getRoster().Layer(layer)))
+	return count <= max(1, len(m.getRoster().Layer(layer))/stragglerDivisor)
 }
 
-func countFew(layerSize int) int { return max(1, layerSize/stragglerDivisor) }
-
-func getBriefWait(parameters *chain.Parameters) time.Duration { return parameters.BlockInterval / 20 }
-
-func (m *Mixer) getBriefWait() time.Duration { return getBriefWait(m.getParameters()) }
+func (m *Mixer) getBriefWait() time.Duration { return m.getParameters().BlockInterval / 20 }

@@ -83,7 +83,7 @@ func (e *episode) observePayment(a *attack, p *payment) {
 		e.observeRepeatedMiddles(a)
 	}
 	for index, c := range p.realPackets {
-		opensOuter, opensInner := e.findOpenedLayers(a, c.packet, a.Entry)
+		opensOuter, opensInner := e.findOpenedLayers(a, c.packet)
 		if !c.isDelivered || !opensInner {
 			if c.executedCount > 0 {
 				e.schedule.observeBlock(e, a, c)
@@ -109,14 +109,14 @@ func (e *episode) observePayment(a *attack, p *payment) {
 
 // findOpenedLayers returns which layers of p the adversary can remove. Whoever holds a packet can show it to any of its
 // alternatives, without a trace. That is all that a mix could gain by choosing among them or by faking a failure.
-func (e *episode) findOpenedLayers(a *attack, p packet, runsEntry bool) (opensOuter, opensInner bool) {
+func (e *episode) findOpenedLayers(a *attack, p packet) (opensOuter, opensInner bool) {
 	runsRecipient := func(layer, number int, share float64, holdsPacket bool) bool {
 		if holdsPacket || a.SilencesMixes {
 			number = slices.Min(e.listRecipients(layer, number, p.slot))
 		}
 		return number < e.countMixes(share)
 	}
-	opensOuter = runsRecipient(chain.LayerMiddle, p.middle, a.MiddleShare, runsEntry)
+	opensOuter = runsRecipient(chain.LayerMiddle, p.middle, a.MiddleShare, a.Entry)
 	return opensOuter, runsRecipient(chain.LayerExit, p.exit, a.ExitShare, opensOuter)
 }
 
