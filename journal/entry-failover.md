@@ -201,3 +201,11 @@ than runs differ ([replaced-tests.md](replaced-tests.md)).
 
 In `TestPhonesOfFailedEntriesLoseAtMostOneSlot` (one run), all of the failed entries' phones lost the slot at three of four instants, and none of 604 lost a second. A partition at 5.5 s still divides the group:
 107 of 164 kept the slot, among them half of the 3G phones. So the ordinary failover has a deadline too, which the audit does not model. Whether its outcome varies for one phone was not measured.
+
+## Initiations to a dead entry
+
+Without rescuers, `TestHaltOfWholeValidatorsAddsAtMostATenthToPhoneData/a_third_stops` rose from 1.05–1.07 (4 runs) to
+1.09–1.16 (5 runs); its limit is 1.1. The 35 phones of the dead entry now stay until the next packet. In one trace they
+sent 172 initiations instead of 35, and about 800 more pings and retransmissions. A status request now precedes most
+initiations to a silent entry, which gives 1.058–1.097 (10 runs) and costs one round trip after that entry's restart.
+The margin is small. The pings are unchanged, since they keep a phone from moving alone under radio loss.
