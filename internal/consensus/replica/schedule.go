@@ -45,9 +45,8 @@ type schedule struct {
 	scope
 	enteredAt time.Time
 	// isOverdue means that others have voted long before the slot by this validator's clock.
-	isOverdue bool
-	// peerClockOffsets holds the network time that each peer last claimed at this height, minus the local time.
-	peerClockOffsets map[chain.ValidatorID]time.Duration
+	isOverdue  bool
+	peerClocks map[chain.ValidatorID]peerClock
 
 	round tendermint.Round
 	// startedAt is zero until the round's times apply.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
@@ -28,22 +29,34 @@ const slotTolerance = 5 * time.Second
 // maxParentLead - slotTolerance plus one block interval after that commit, which bounds the recovery from a clock jump.
 const maxParentLead = slotTolerance * 3 / 2
 
+// peerClock holds the network times that a peer has claimed at one height.
+type peerClock struct {
+	// offset is the latest claim minus the local time of its receipt, so the delay of that Status lowers it.
+	offset        time.Duration
+	earliestClaim time.Time
+}
+
 // recordPeerTime notes the time in a member's Status of this height.
 func (s *schedule) recordPeerTime(id chain.ValidatorID, unixMilliseconds int64) {
 	if unixMilliseconds == 0 {
 		return
 	}
-	if s.peerClockOffsets == nil {
-		s.peerClockOffsets = make(map[chain.ValidatorID]time.Duration)
+	if s.peerClocks == nil {
+		s.peerClocks = make(map[chain.ValidatorID]peerClock)
 	}
-	s.peerClockOffsets[id] = time.UnixMilli(unixMilliseconds).Sub(s.clock.now)
+	claim := time.UnixMilli(unixMilliseconds)
+	earliestClaim := gridtimer.Earliest(cmp.Or(s.peerClocks[id].earliestClaim, claim), claim)
+	s.peerClocks[id] = peerClock{claim.Sub(s.clock.now), earliestClaim}
 }
 
 // findSupportedOffsets returns the lowest clock offset that a third of the stake does not exceed, and the highest that
 // a third reaches. Both are this validator's own until that much stake has claimed one.
-func (s *schedule) findSupportedOffsets() (lowest, highest time.Duration) {
+// The offsets apply to instant, and date no peer before its earliest claim, however long its Status was delayed.
+func (s *schedule) findSupportedOffsets(instant time.Time) (lowest, highest time.Duration) {
 	offsets := make(map[chain.ValidatorID]time.Duration)
-	maps.Copy(offsets, s.peerClockOffsets)
+	for id, peer := range s.peerClocks {
+		offsets[id] = max(peer.offset, peer.earliestClaim.Sub(instant))
+	}
 	if s.self != noValidator {
 		offsets[s.self] = s.clock.offset
 	}
@@ -73,13 +86,20 @@ func (s *schedule) getMinSlot(offset time.Duration) uint64 {
 	return s.proof.Header.Slot + 1
 }
 
+// getSupportedMinSlot is getMinSlot by the earlier of this validator's clock and the lowest supported one.
+func (s *schedule) getSupportedMinSlot() uint64 {
+	lowest, _ := s.findSupportedOffsets(s.enteredAt)
+	return s.getMinSlot(min(lowest, s.clock.offset))
+}
+
 // isSlotTimely reports whether this validator vouches for slot, in a block that is new in the current round.
 func (s *schedule) isSlotTimely(slot uint64) bool {
-	lowest, highest := s.findSupportedOffsets()
 	roundStart := cmp.Or(s.startedAt, s.clock.now)
+	lowest, _ := s.findSupportedOffsets(roundStart)
+	_, highest := s.findSupportedOffsets(s.clock.now)
 	earliest := roundStart.Add(min(lowest, s.clock.offset)).Add(-s.parameters.HandoffOffset - slotTolerance)
 	latest := s.clock.now.Add(max(highest, s.clock.offset)).Add(slotTolerance)
-	minSlot := s.getMinSlot(min(lowest, s.clock.offset))
+	minSlot := s.getSupportedMinSlot()
 	return max(minSlot, s.config.Genesis.GetSlot(earliest)) <= slot && slot <= s.config.Genesis.GetSlot(latest)
 }
 
@@ -87,11 +107,11 @@ func (s *schedule) isSlotTimely(slot uint64) bool {
 // whose clock has no support takes the nearest time that has.
 func (s *schedule) getProposalSlot() uint64 {
 	genesis, offset := s.config.Genesis, s.clock.offset
-	lowest, highest := s.findSupportedOffsets()
+	lowest, highest := s.findSupportedOffsets(s.clock.now)
 	if lowest <= highest {
 		offset = min(max(offset, lowest-slotTolerance/2), highest+slotTolerance/2)
 	}
 	now := s.clock.now.Add(offset)
 	handoffSlot := genesis.GetSlot(now.Add(-s.parameters.HandoffOffset))
-	return max(handoffSlot, min(s.getSlot(), genesis.GetSlot(now)), s.getMinSlot(offset))
+	return max(handoffSlot, min(s.getSlot(), genesis.GetSlot(now)), s.getMinSlot(offset), s.getSupportedMinSlot())
 }

@@ -166,3 +166,34 @@ func TestClocksThatAreSetBackDelayTheNextBlockByUnder15Seconds(t *testing.T) {
 		})
 	}
 }
+
+// All clocks are correct. Validators receive each other's Status after a pause, round 0's proposal is lost, and the
+// proposer of round 1 repeats the parent's slot.
+func TestDelayedStatusDoesNotLetAProposerRepeatASlot(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isDelayed bool) {
+		n := startNetwork(t, 4)
+		n.runBlocks(4)
+		parent, faulty := n.nodes[0].store.proof.Header, SelectProposer(n.nodes[0].store.directory, 5, 1)
+		proposalCount := 0
+		n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+			proposal, isProposal := message.(*protocol.Proposal)
+			if isProposal && from == faulty {
+				proposal.Slot = parent.Slot
+				proposalCount++
+			}
+			return !isProposal || proposal.Round > 0
+		}
+		n.runFor(n.genesis.GetSlotStart(parent.Slot + 1).Sub(n.now))
+		for _, node := range n.nodes {
+			node.outbox.broadcast(node.store.roster.Occupied(), PriorityVote, true,
+				node.current.gossip.buildStatus(node.current.round))
+			if isDelayed {
+				node.pause(12 * time.Second)
+			}
+		}
+		n.runRequiringAscendingSlots(1)
+		if proposalCount == 0 {
+			t.Fatal("setup: the faulty validator has not proposed")
+		}
+	})
+}
