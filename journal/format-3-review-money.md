@@ -223,3 +223,22 @@ Left, by reading:
 - `pay --repeat` pays one account each time that it is run, and so does each ticked review of a list on the page.
 - A further buyer's void code shows no arrivals.
 - An exact repeat of a file of one row is not recognised once it has left the history.
+
+## Ninth pass
+
+A ninth language model asked which clock each repeat check reads, and tested the items that the eighth pass left. Each row failed before
+its fix. The test of the first shifts the network's times in a wrapper of the client.
+
+| defect | fix | test |
+|---|---|---|
+| The hour of the repeat check was the phone's time minus the network's, so on a phone that is an hour fast the same command paid twice | The least age on either clock counts | `TestFastClockDoesNotDisableTheRepeatCheck` |
+| `pay --repeat`, Ctrl-C and the same command paid twice | The rule of `pay-list --repeat` covers it | `TestRepeatedCommandDoesNotConfirmItsOwnPayment` |
+| A further buyer's sale with a void code could not accept that buyer's direct payment | Every failed code can be replaced by its buyer's arrival | `TestFurtherBuyerWithAVoidCodeCanPayDirectly` |
+
+Left:
+
+- By a failing test: an exact repeat of a file of one row is accepted once it has left the history. The digests of old lists are keyed
+  with the public network ID, so one of a single row would disclose its recipient on a seized phone by exhaustive search.
+- By reading: a phone that is an hour fast and has no network time misses a repeat if the payment was entered over an hour earlier.
+
+Did not hold, by reading: each review on the page shows the newest equal payment and needs a new tick, so none confirms itself.

@@ -68,3 +68,6 @@ rest is the probes, less the loops that they replace: 9, 11 and 44 kB. Rescue co
 | `TestFalseRescuerRarelyGetsAPacket` | `TestRadioLossRarelyMovesAPhone`, with the same limit. No successor can claim a phone. |
 | `TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry` | `TestLateFramesDoNotLeaveBehindASilentEntry` |
 | `TestAvoidedEntryIsNoRescuer`, `TestRescuersCannotKeepAPhoneFromItsRecoveredEntry`, `TestEntryThatHearsOneMiddleIsNotCutOff`, `TestFalseRescuesIdentifyThePhone`, the tests of rescuer selection | Deleted with their mechanisms |
+
+`startLoad` in `test/office/history_test.go` gives each payment its own `--id` in place of `--repeat`, which no longer confirms a
+payment that it made itself. The payments, their rate and the assertions are unchanged.

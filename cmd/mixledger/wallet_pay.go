@@ -77,11 +77,15 @@ type paymentIDFlag struct {
 	ID string `name:"id" help:"Idempotency key, such as an invoice number: repeating the command with it never pays twice. Default: random, and a payment that equals one of the last hour needs --repeat."`
 }
 
-func (f *paymentIDFlag) getKey() string {
-	if f.ID == "" {
-		return strings.ToLower(rand.Text()[:12])
+func (f *paymentIDFlag) getKey(isRepeat bool) string {
+	if f.ID != "" {
+		return f.ID
 	}
-	return f.ID
+	key := strings.ToLower(rand.Text()[:12])
+	if isRepeat {
+		return wallet.RepeatKeyPrefix + key
+	}
+	return key
 }
 
 type walletPayCommand struct {
@@ -114,7 +118,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	if order.SaleID != "" && c.ID != "" {
 		return errors.New("the request names a sale, which is its id and is paid once; omit --id")
 	}
-	order.Key, order.HasRandomKey, order.IsRepeat = c.getKey(), c.ID == "" && order.SaleID == "", c.Repeat
+	order.Key, order.HasRandomKey, order.IsRepeat = c.getKey(c.Repeat), c.ID == "" && order.SaleID == "", c.Repeat
 	order.IsCarried = c.Carry || order.IsCarried && !c.Direct
 	if !order.IsCarried {
 		return (&paymentFlags{c.controlFlags, c.waitFlag}).payOrder(ctx, order)
@@ -140,7 +144,8 @@ func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
 
 // remedies names the flag or command that answers an error.
 var remedies = map[wallet.ErrorKind]string{
-	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass --repeat to pay a second time",
+	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass --repeat to pay a second time, " +
+		"or a new --id for a further one",
 	wallet.KindRepeatedList: "pass pay-list --corrects ID, with the payment that first paid this file, to pay only the other " +
 		"accounts, or --repeat to pay everyone again, with a new --id if it is the second --repeat in an hour",
 	wallet.KindSaleClosed: "pass it to mixledger wallet collect --further-buyer to take it",
@@ -179,11 +184,8 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err := wallet.CheckListSize(len(list.Rows)); err != nil {
 		return err
 	}
-	order := wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
+	order := wallet.Order{Key: c.getKey(c.Repeat), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
 	order.HasRandomKey, order.Corrects = c.ID == "", c.Corrects
-	if c.Repeat && c.ID == "" {
-		order.Key = wallet.RepeatKeyPrefix + order.Key
-	}
 	if c.Corrects == "" {
 		return c.payOrder(ctx, order)
 	}

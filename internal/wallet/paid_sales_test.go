@@ -407,3 +407,35 @@ func TestPaymentOfADiscardedCodeIsNoArrival(t *testing.T) {
 		requireKind(t, err, KindNoArrival)
 	})
 }
+
+func TestFurtherBuyerWithAVoidCodeCanPayDirectly(t *testing.T) {
+	for _, isFurther := range []bool{false, true} {
+		t.Run(fmt.Sprint("further ", isFurther), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				original, config := n.OpenPhone(0), n.GetPhoneConfig(0)
+				n.ConfirmPayment(original, "earlier", 2, 1)
+				requireNoError(t, original.Close())
+				config.Store = new(client.MemoryStore)
+				backup, seller := openSession(t, config, false), openSeller(t, n, 0)
+				sale, expectedCount := must(seller.CreateSale(5)), 1
+				if isFurther {
+					collectAndWait(n, seller, sale, signSaleCode(openSession(t, n.GetPhoneConfig(2), true), sale).Code)
+					expectedCount++
+				}
+				payment := signSaleCode(backup, sale)
+				id := must(seller.CollectFromFurtherBuyer(payment.Code)).ID
+				n.WaitUntil("the outcome of the code", func() bool { return !must(seller.GetSale(id)).IsOpen() })
+				must(backup.Client.SendDirectly(payment.Key))
+				paidCode := waitForOutcome(n, backup, payment.Key).Code
+				waitForIncomingCount(n, seller, expectedCount)
+				_, err := seller.CloseSale(id, ledger.FormatAccount(0))
+				requireNoError(t, err)
+				isRescanned := must(seller.CollectFromFurtherBuyer(paidCode)).IsRescanned
+				sales := seller.ListSales()
+				if !isRescanned || len(sales) != expectedCount || !sales[0].IsPaid || !sales[len(sales)-1].IsPaid {
+					t.Errorf("the sales are %+v, expected %d paid ones and a rescanned code", sales, expectedCount)
+				}
+			})
+		})
+	}
+}

@@ -15,7 +15,7 @@ import (
 // repeatWindow is how long a finished payment makes an equal single payment a suspected repeat.
 const repeatWindow = time.Hour
 
-// RepeatKeyPrefix starts the random key of a list whose IsRepeat is a flag of a command, which can be run twice.
+// RepeatKeyPrefix starts the random key of an order whose IsRepeat is a flag of a command, which can be run twice.
 const RepeatKeyPrefix = "repeat-"
 
 // Repeat describes the earlier payments that have paid, or may still pay, accounts of an order.
@@ -56,7 +56,7 @@ func (s *Session) findRepeatedPayment(order Order, payments []client.Payment) *R
 	output, hasPayout := order.Outputs[0], order.hasPayout()
 	for _, earlier := range slices.Backward(payments) {
 		isCheckedByLedger := hasPayout && len(earlier.PayoutID) > 0
-		if isRecent(earlier) && !isCheckedByLedger && slices.Contains(listPaidOutputs(earlier), output) {
+		if s.isRecent(earlier) && !isCheckedByLedger && slices.Contains(listPaidOutputs(earlier), output) {
 			return &Repeat{Key: earlier.Key, CreatedAt: earlier.CreatedAt}
 		}
 	}
@@ -72,25 +72,34 @@ func listPaidOutputs(payment client.Payment) []ledger.Output {
 	return listOutputs(slices.DeleteFunc(slices.Clone(payment.Rows), IsUnpaid))
 }
 
-func isRecent(payment client.Payment) bool {
-	return !payment.Status.IsFinal() || time.Since(getOutcomeTime(payment)) < repeatWindow
+// isRecent takes the least age on the phone's and the network's clock, since either may be wrong.
+func (s *Session) isRecent(payment client.Payment) bool {
+	age := min(time.Since(payment.CreatedAt), time.Since(getOutcomeTime(payment)))
+	if networkTime := s.Client.GetHealth().NetworkTime; !networkTime.IsZero() {
+		age = min(age, networkTime.Sub(getOutcomeTime(payment)))
+	}
+	return !payment.Status.IsFinal() || age < repeatWindow
 }
 
-// checkRerun returns an error if order is new, and a recent list with RepeatKeyPrefix may have paid its accounts.
+// checkRerun returns an error if order is new, and a recent payment with RepeatKeyPrefix may have paid its accounts.
 func (s *Session) checkRerun(order Order) error {
 	payments := slices.DeleteFunc(s.Client.ListPayments(), func(payment client.Payment) bool {
-		return !strings.HasPrefix(payment.Key, RepeatKeyPrefix) || !isRecent(payment)
+		return !strings.HasPrefix(payment.Key, RepeatKeyPrefix) || !s.isRecent(payment)
 	})
 	earlier := classifyRows(order, payments).newest
 	if _, err := s.Client.GetPayment(order.Key); err == nil || earlier == nil {
 		return nil
 	}
-	return NewError(KindRepeatedList, "error.repeated_payment", FormatTime(earlier.CreatedAt), QuoteText(earlier.Key))
+	kind := KindRepeatedPayment
+	if order.isList() {
+		kind = KindRepeatedList
+	}
+	return NewError(kind, "error.repeated_payment", FormatTime(earlier.CreatedAt), QuoteText(earlier.Key))
 }
 
 // checkRepeat returns an error if order needs the user's confirmation that it is a new payment.
 func (s *Session) checkRepeat(order Order) error {
-	if order.IsRepeat && order.convert().HasRandomKey && strings.HasPrefix(order.Key, RepeatKeyPrefix) {
+	if order.IsRepeat && order.HasRandomKey && !order.hasPayout() && strings.HasPrefix(order.Key, RepeatKeyPrefix) {
 		return s.checkRerun(order)
 	}
 	if order.IsRepeat || !order.isList() && !order.HasRandomKey {

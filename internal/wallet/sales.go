@@ -33,6 +33,8 @@ type saleRecord struct {
 	Height   uint64                  `json:"height,omitempty"`
 	IsClosed bool                    `json:"closed,omitempty"`
 	Accepted *client.IncomingPayment `json:"accepted,omitempty"`
+	// AcceptedForCodes holds the arrivals that replace failed codes, at most one for each buyer.
+	AcceptedForCodes []client.IncomingPayment `json:"accepted_for_codes,omitempty"`
 	// CodeDigestV1 is for convertSalesV1.
 	CodeDigestV1 string `json:"code_digest,omitempty"`
 }
@@ -203,21 +205,36 @@ func (s *Session) ListSales() []Sale {
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
 		if sale.IsWaitingForBuyer() {
 			sale.Arrivals = record.listArrivals(untaken)
-		} else if sale.hasFailedCode() {
-			isFromOther := func(arrival Arrival) bool { return arrival.Sender != sale.GetPayer() }
-			sale.Arrivals = slices.DeleteFunc(record.listArrivals(untaken), isFromOther)
 		}
+		sale.replaceFailedCode(record, untaken)
 		sales = append(sales, sale)
 		for _, code := range codes {
 			further := s.buildSale(record)
 			further.ID += "-" + code.Sender.String()
 			further.setCarried(code, state.Accepted)
 			if !further.hasFailedCode() || code.Sender != sale.GetPayer() {
+				further.replaceFailedCode(record, untaken)
 				sales = append(sales, further)
 			}
 		}
 	}
 	return sales
+}
+
+// replaceFailedCode gives a sale with a failed code its buyer's accepted payment, or else that buyer's arrivals.
+func (s *Sale) replaceFailedCode(record saleRecord, untaken []client.IncomingPayment) {
+	if !s.hasFailedCode() {
+		return
+	}
+	payer := s.GetPayer()
+	for _, accepted := range record.AcceptedForCodes {
+		if accepted.Sender == payer {
+			s.Carried, s.Accepted, s.IsPaid = nil, &accepted, true
+			return
+		}
+	}
+	isFromOther := func(arrival Arrival) bool { return arrival.Sender != payer }
+	s.Arrivals = slices.DeleteFunc(record.listArrivals(untaken), isFromOther)
 }
 
 // setCarried leaves the sale unpaid if the payment of code is among accepted.
@@ -295,9 +312,13 @@ func (s *Session) CloseSale(id, payerText string) (Sale, error) {
 		accepted = &sale.Arrivals[index].IncomingPayment
 	}
 	err = s.updateState(func(state *localState) {
-		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == sale.ID })
+		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == sale.requestID })
 		state.Sales = slices.Clone(state.Sales)
-		state.Sales[index].IsClosed, state.Sales[index].Accepted = true, accepted
+		if record := &state.Sales[index]; sale.hasFailedCode() {
+			record.AcceptedForCodes = append(slices.Clip(record.AcceptedForCodes), *accepted)
+		} else {
+			record.IsClosed, record.Accepted = true, accepted
+		}
 		if accepted != nil {
 			state.Accepted = append(slices.Clip(state.Accepted), *accepted)
 		}

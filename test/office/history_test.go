@@ -204,7 +204,7 @@ func (h *historyNetwork) startLoad(recipient string) (stop func() int) {
 		group.Go(func() {
 			for ; ctx.Err() == nil; counts[index]++ {
 				output, err := h.buildCommand(
-					"wallet pay " + recipient + " 0.01 --repeat --wallet " + name,
+					fmt.Sprintf("wallet pay %s 0.01 --id load-%d --wallet %s", recipient, counts[index], name),
 				).CombinedOutput()
 				if err != nil && h.t.Context().Err() == nil {
 					h.t.Errorf("%s: %v\n%s", name, err, output)
