@@ -3,6 +3,8 @@ package connection
 import (
 	"slices"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 // Copies of a wallet share a device token, and an entry keeps one session per token. Running copies would take it
@@ -20,7 +22,8 @@ const (
 )
 
 type contentionState struct {
-	adoptedAt time.Time
+	// silentAt is when the phone last found its session silent.
+	adoptedAt, silentAt time.Time
 	// replacementCount counts the consecutive sessions that the current entry has dropped while it was reachable.
 	replacementCount int
 	// missedTurnCount counts the consecutive turns of which this copy had less than half.
@@ -31,6 +34,7 @@ type contentionState struct {
 func (c *Connection) resolveContention(now time.Time) time.Duration {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
 	turnDuration, sessionDuration := turnSlots*interval, now.Sub(state.adoptedAt)
+	state.silentAt = now
 	if sessionDuration > uncontendedSlots*interval {
 		state.replacementCount = 0
 	}
@@ -57,10 +61,18 @@ func (c *Connection) resolveContention(now time.Time) time.Duration {
 // countReplacement precedes the replacement of the current session by adopted. An entry that ignores a session and
 // answers a handshake at once has dropped that session. After an outage of the link, the answer takes more rounds.
 func (s *entrySelector) countReplacement(now time.Time, adopted *session) {
-	s.replacementCount++
 	isSameEntry := s.current != nil && s.current.linkKey == adopted.linkKey
 	if s.mode != searchBackups || !isSameEntry || s.searchRound > promptRoundCount {
 		s.replacementCount = 0
+	} else if !s.hasReachedIdleTimeout(adopted) {
+		s.replacementCount++
 	}
 	s.adoptedAt = now
+}
+
+// hasReachedIdleTimeout reports whether the current session was unused for so long that it ended without a copy. It
+// uses the entry's clock, because that of a suspended phone may stop.
+func (s *entrySelector) hasReachedIdleTimeout(adopted *session) bool {
+	lastReceiveTime := s.current.ToNetworkTime(s.current.LastHeard())
+	return adopted.ToNetworkTime(s.silentAt).Sub(lastReceiveTime) >= phonelink.DefaultIdleTimeout
 }
