@@ -106,7 +106,8 @@ func TestNewConnectionsOfOneHostEvictNoSession(t *testing.T) {
 				server, evictedCount := NewServer(nil), 0
 				addConnection := func(host netip.Addr, cancel func()) netip.AddrPort {
 					time.Sleep(acceptInterval)
-					return server.addConnection(&serverConnection{make(stream, 1), cancel, time.Now()}, netip.AddrPortFrom(host, 1))
+					added := &serverConnection{make(stream, 1), cancel, time.Now(), new(atomic.Int64)}
+					return server.addConnection(added, netip.AddrPortFrom(host, 1))
 				}
 				for range 3750 {
 					server.Send(udp.Datagram{Address: addConnection(phoneHost, func() { evictedCount++ }), Data: []byte{0x82}})

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -58,7 +59,8 @@ type serverConnection struct {
 	stream
 	cancel context.CancelFunc
 	// usedAt is when it was accepted or last carried a datagram of a session, which needs a device token.
-	usedAt time.Time
+	usedAt      time.Time
+	writeCredit *atomic.Int64 // of its limitedConn
 }
 
 // NewServer returns a Server that passes each datagram to receive, under an address for which IsAddress is true.
@@ -77,7 +79,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	server := &http.Server{
 		Handler:     http.HandlerFunc(s.handleConnection), // The redirects of a ServeMux would repeat the path.
-		ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096,
+		ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096, ConnContext: attachWriteCredit,
 		ConnState: new(connectionSet).trackState, BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // Its messages name phones' addresses.
 	}
@@ -86,7 +88,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	// Without session tickets, TLS links no two connections of a phone.
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, CurvePreferences: keyExchanges, SessionTicketsDisabled: true}
-	err = server.Serve(tls.NewListener(newPacedListener(listener), config))
+	err = server.Serve(tls.NewListener(&limitedListener{Listener: newPacedListener(listener)}, config))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -122,7 +124,8 @@ func (s *Server) handleConnection(response http.ResponseWriter, request *http.Re
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	connection := &serverConnection{make(stream, queueLength), cancel, time.Now()}
+	writeCredit, _ := ctx.Value(writeCreditKey{}).(*atomic.Int64)
+	connection := &serverConnection{make(stream, queueLength), cancel, time.Now(), writeCredit}
 	address := s.addConnection(connection, parseSource(request.RemoteAddr))
 	connection.run(ctx, conn, func(data []byte) { s.receive(udp.Datagram{Address: address, Data: data}) })
 	s.mutex.Lock()
@@ -185,7 +188,10 @@ func (s *Server) Send(datagram udp.Datagram) {
 		connection.usedAt = time.Now()
 		s.removeSessionless(datagram.Address)
 	}
+	creditBytes := int64(len(datagram.Data) + messageOverheadBytes)
+	connection.writeCredit.Add(creditBytes)
 	if !connection.send(bytes.Clone(datagram.Data)) {
+		connection.writeCredit.Add(-creditBytes)
 		s.queueFullCount++
 	}
 }

@@ -111,7 +111,8 @@ func TestConnectionWithoutASessionIsEvictedFirst(t *testing.T) {
 		var evicted []int
 		addConnection := func(index int) netip.AddrPort {
 			time.Sleep(acceptInterval)
-			added := &serverConnection{make(stream, 1), func() { evicted = append(evicted, index) }, time.Now()}
+			cancel := func() { evicted = append(evicted, index) }
+			added := &serverConnection{make(stream, 1), cancel, time.Now(), new(atomic.Int64)}
 			return server.addConnection(added, netip.AddrPort{})
 		}
 		first := addConnection(0)

@@ -1,0 +1,92 @@
+package tunnel
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
+)
+
+// Invariant: beyond its setup, a connection writes only in proportion to the datagrams that the egress scheduler has
+// released for it, and is read at a bounded rate. Both limits are below TLS, so they cover every record and frame.
+const (
+	// setupWriteBytes covers the TLS handshake and one HTTP response.
+	setupWriteBytes = 1400
+	// messageOverheadBytes covers a WebSocket header and two TLS records.
+	messageOverheadBytes = 4 + 2*22
+
+	// Each connection is read at 400 B/s, which covers a phone with three paths, after a burst of 6 kB.
+	ownByteInterval, ownBurstTime = 2500 * time.Microsecond, 15 * time.Second
+	// All connections share another 500 kB/s.
+	sharedByteInterval, sharedBurstTime = 2 * time.Microsecond, 150 * time.Millisecond
+	maxReadBytes                        = 1024
+)
+
+// limitedListener returns connections of type limitedConn.
+type limitedListener struct {
+	net.Listener
+
+	mutex       sync.Mutex
+	readLimiter ratelimit.Limiter
+}
+
+type limitedConn struct {
+	net.Conn
+	listener    *limitedListener
+	readLimiter ratelimit.Limiter // TLS allows one reader at a time.
+	writeCredit atomic.Int64      // in bytes
+}
+
+// writeCreditKey is the context key of a connection's writeCredit.
+type writeCreditKey struct{}
+
+// attachWriteCredit is an http.Server.ConnContext.
+func attachWriteCredit(ctx context.Context, conn net.Conn) context.Context {
+	encrypted, _ := conn.(*tls.Conn)
+	limited, _ := encrypted.NetConn().(*limitedConn)
+	return context.WithValue(ctx, writeCreditKey{}, &limited.writeCredit)
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	limited := &limitedConn{Conn: conn, listener: l}
+	limited.writeCredit.Store(setupWriteBytes)
+	return limited, nil
+}
+
+// takeTime charges cost to limiter, unless that would exceed burstTime.
+func takeTime(limiter *ratelimit.Limiter, cost, burstTime time.Duration) bool {
+	return limiter.Allow(time.Now(), cost, int(burstTime/cost))
+}
+
+func (c *limitedConn) admitRead(byteCount int) bool {
+	c.listener.mutex.Lock()
+	defer c.listener.mutex.Unlock()
+	return takeTime(&c.readLimiter, time.Duration(byteCount)*ownByteInterval, ownBurstTime) ||
+		takeTime(&c.listener.readLimiter, time.Duration(byteCount)*sharedByteInterval, sharedBurstTime)
+}
+
+func (c *limitedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer[:min(len(buffer), maxReadBytes)])
+	for count > 0 && !c.admitRead(count) {
+		time.Sleep(time.Duration(count) * ownByteInterval)
+	}
+	return count, err
+}
+
+// Write closes a connection that exceeds its credit.
+func (c *limitedConn) Write(data []byte) (int, error) {
+	remainingBytes := c.writeCredit.Add(-int64(len(data)))
+	if remainingBytes < 0 {
+		_ = c.Close()
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
+}
