@@ -178,11 +178,15 @@ func (m *Mesh) peekControl(queue int) instant {
 	return never
 }
 
-// appendControl appends the peer's pending control frames, unless the sealed datagram would exceed its size.
-func (p *peer) appendControl(buffer []byte) []byte {
+// appendControl appends the peer's pending control frames, unless the sealed datagram would exceed its size or the
+// acknowledgement maxAckSize.
+func (p *peer) appendControl(buffer []byte, maxAckSize int) []byte {
 	extended := buffer
 	if p.needsAck {
 		extended = appendAck(extended, p.ackClass, &p.receivedCounters, p.ackLowest-min(p.ackLowest, ackOverlap))
+	}
+	if len(extended)-len(buffer) > maxAckSize {
+		return buffer
 	}
 	if p.signals != 0 {
 		extended = append(extended, kindSignals|byte(p.signals))
@@ -203,7 +207,7 @@ func (m *Mesh) buildControl(now instant, queue int, buffer []byte) (udp.Datagram
 	}
 	_, p := m.controls[queue].Pop()
 	class := p.ackClass
-	datagram := m.sealDatagram(p, class, p.appendControl(p.appendTransportHeader(buffer)))
+	datagram := m.sealDatagram(p, class, p.appendControl(p.appendTransportHeader(buffer), p.datagramSize))
 	p.chargeControl(now, datagram.WireSize())
 	return datagram, true
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/flynn/noise"
 
-	"github.com/bilvana/mixledger/internal/base/ratelimit"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -36,9 +35,6 @@ const (
 	// one initiation get one answer in this time.
 	minResponseInterval = 100 * time.Millisecond
 	maxQueuedHandshakes = 4096
-	// One peer's challenges, and its initiations, each cause handshakeBurst datagrams at once and one per
-	// minResponseInterval at the normal priority.
-	handshakeBurst = 4
 )
 
 // cachingDH answers the static-static exchange of one link, a quarter of each
@@ -70,12 +66,10 @@ type handshakeState struct {
 	initiation           *initiation
 	handshakeDeadline    instant // when to initiate, or to repeat the initiation
 	nextReconnectionTime instant // the earliest time at which silence starts a handshake
-	challengeLimiter     ratelimit.Limiter
 
 	answeredInitiation []byte // the initiation of unconfirmed, and its response
 	response           []byte
 	nextResponseTime   instant
-	answerLimiter      ratelimit.Limiter
 }
 
 // initiation is a handshake that waits for its response.
@@ -211,6 +205,11 @@ func (m *Mesh) handleInitiation(now instant, datagram udp.Datagram) {
 	case now < p.nextResponseTime:
 		m.drops[dropHandshakeLimit]++
 	default:
+		isAllowed := p.sessionLimiter.Allow(m.origin.Add(now), handshakeInterval, handshakeBurst)
+		if !isAllowed {
+			m.drops[dropHandshakeLimit]++
+			return
+		}
 		p.nextResponseTime, p.challenge = now+minResponseInterval, drawChallenge()
 		if m.createResponse(p, binary.BigEndian.Uint32(datagram.Data)&indexMask, message) != nil {
 			m.drops[dropUnauthenticated]++
@@ -292,7 +291,7 @@ func (m *Mesh) handleChallenge(now instant, datagram udp.Datagram) {
 		return
 	}
 	// An initiation is larger than a challenge and precedes votes. Only the peer can use up its limit.
-	if !p.challengeLimiter.Allow(m.origin.Add(now), minResponseInterval, handshakeBurst) {
+	if !p.challengeLimiter.Allow(m.origin.Add(now), handshakeInterval, handshakeBurst) {
 		m.drops[dropHandshakeLimit]++
 		return
 	}
@@ -330,7 +329,7 @@ func (m *Mesh) handleResponse(now instant, datagram udp.Datagram) {
 // queueAnswer gives the answers above a peer's rate the lowest priority. Dropping them would let replays of its old
 // initiations keep the peer from connecting.
 func (m *Mesh) queueAnswer(now instant, p *peer, to addressState, data []byte) {
-	if p.answerLimiter.Allow(m.origin.Add(now), minResponseInterval, handshakeBurst) {
+	if p.answerLimiter.Allow(m.origin.Add(now), handshakeInterval, handshakeBurst) {
 		m.queueHandshake(to, data)
 		return
 	}

@@ -108,9 +108,13 @@ func (d *sentFragment) removeFromFlight() bool {
 	return true
 }
 
-// awaitsTimeout reports whether the fragment is in flight, and its message has used up its reported losses.
-func (d *sentFragment) awaitsTimeout() bool {
-	return d.deadline != never && d.isNeeded() && d.message.lossCount >= maxLossesPerFragment*d.message.fragmentCount
+// admitLoss reports whether the reported loss of fragment counts. Otherwise it stays in flight until its timeout.
+func (m *Mesh) admitLoss(fragment *sentFragment) bool {
+	message := fragment.message
+	if fragment.deadline == never || !fragment.isNeeded() {
+		return true
+	}
+	return message.lossCount < maxLossesPerFragment*message.fragmentCount && m.admitRepeat(message.stream, fragment.size)
 }
 
 func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
@@ -125,7 +129,8 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 	for ; settledCount < len(p.sent) && p.sent[settledCount].counter <= ack.highest; settledCount++ {
 		fragment := &p.sent[settledCount]
 		isAcknowledged := ack.contains(fragment.counter)
-		if !isAcknowledged && fragment.awaitsTimeout() {
+		isSettled := isAcknowledged || m.admitLoss(fragment)
+		if !isSettled {
 			p.sent[keptCount] = *fragment
 			keptCount++
 			continue
@@ -234,10 +239,12 @@ func (m *Mesh) restartTransmission(p *peer) {
 		s := &p.streams[class]
 		s.lost, s.inFlightBytes, s.startedCount = nil, 0, 0
 		for _, message := range slices.Clone(s.messages) {
-			if message.nextFragment > 0 {
+			isAdmitted := true
+			if message.nextFragment > 0 && !message.finished {
 				message.restartCount++
+				isAdmitted = message.restartCount <= maxRestarts && m.admitRepeat(s, len(message.data))
 			}
-			if message.restartCount > maxRestarts && !message.finished {
+			if !isAdmitted {
 				m.drops[dropExpired]++
 				s.finishMessage(message)
 			}

@@ -44,7 +44,7 @@ func (m *Mesh) fillDatagram(now instant, s *stream, first fragmentReference, buf
 		}
 		next, ok = following, hasFollowing
 	}
-	buffer = p.appendControl(buffer)
+	buffer = p.appendControl(buffer, maxFreeAckSize)
 	for i := firstSentIndex; i < len(p.sent); i++ {
 		p.sent[i].datagramSize = len(buffer) + tagSize
 	}

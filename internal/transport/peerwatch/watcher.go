@@ -13,14 +13,16 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
 const (
 	maxRoundTrip = time.Second
-	// minAnswerInterval bounds the answers that one peer can request.
-	minAnswerInterval = 200 * time.Millisecond
+	// One peer can request an answer every minAnswerInterval, but after answerBurst only answersPerSlot.
+	minAnswerInterval           = 200 * time.Millisecond
+	answerBurst, answersPerSlot = 4, 10
 	// maxChangesPerCycle bounds the reports that one peer can make this validator sign by changing what it says.
 	maxChangesPerCycle = 4
 	// The heartbeats leave at heartbeatPercent of the slot. The replies have passed by then, and a certificate of the
@@ -73,9 +75,10 @@ const (
 
 // peer holds local times unless noted.
 type peer struct {
-	linkKey    chain.Key
-	heardAt    time.Time
-	answeredAt time.Time
+	linkKey       chain.Key
+	heardAt       time.Time
+	answeredAt    time.Time
+	answerLimiter ratelimit.Limiter
 	// ownTimestamps holds sentAt of the last heartbeats to the peer, which only a peer that receives them can echo.
 	// echoedAt is when the latest one that it has echoed was sent.
 	ownTimestamps    [4]int64
@@ -193,7 +196,9 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	if received.echo != 0 && slices.Contains(sender.ownTimestamps[:], received.echo) {
 		w.recordEcho(now, sender, received)
 	}
-	if received.request && now.Sub(sender.answeredAt) >= minAnswerInterval {
+	shouldAnswer := received.request && now.Sub(sender.answeredAt) >= minAnswerInterval &&
+		sender.answerLimiter.Allow(now, w.getInterval()/answersPerSlot, answerBurst)
+	if shouldAnswer {
 		sender.answeredAt = now
 		w.sendHeartbeat(now, from, false, true)
 	}
