@@ -108,3 +108,33 @@ A language model read most of the transport and tested three suspicions. The rac
 The first version of the catch-up test passed without the fix. Its peers acknowledged nothing, which probably blocked their own windows.
 
 Not tested: the sum of the peers' budgets, the tunnel's message rate and key updates, and the suspended phone. Repairs in class 6 still leave oldest first.
+
+## Eighth pass
+
+A language model read every non-test file of the transport, and its wiring. All three untested suspicions held. It found no fault in the two fixes of the
+seventh pass, by reading. The fixes below are not yet reviewed.
+
+| finding | class | test | fix |
+|---|---|---|---|
+| 79 peers request heartbeats, report the answers as lost and ping with old counters. Each repetition carried an uncharged acknowledgement of 264 B. They filled 4.75 Mbit/s, and no vote left in 10 s. | blocking | `TestOverheadOfAThirdOfThePeersFitsASlowUplink` | Long acknowledgements are always charged, and a peer gets ten answers a slot: 1.92 Mbit/s together. |
+| 79 peers get 35% of a 20 Mbit/s uplink in class 0, and report losses or restarts. No vote left in 6 s. That the mix's quotas allow this load under `poisson` is arithmetic. | blocking | `TestRetransmittedOnionsOfAThirdOfThePeersDoNotDelayVotes` | Repetitions get half of a peer's new bytes. |
+| Each TLS key update was answered outside the egress scheduler, 54 kB for 2,000. By arithmetic, a host without a token fills an uplink by sending at its rate. | blocking | `TestAnswersToKeyUpdatesAreBounded` | A write credit below TLS |
+| One connection delivered 400,000 empty frames at once, in about 1 s of real time. | minor | `TestFramesOfAConnectionAreReadAtABoundedRate` | Read rates below TLS |
+| One peer's repeated handshakes caused 17.5 kbit/s. | minor | `TestHandshakesOfAThirdOfThePeersFitASlowUplink` | One session a second and one probe in 4 s: 5.2 kbit/s |
+| A phone left its entry after four suspensions of a minute. | minor | `TestRepeatedlySuspendedPhoneKeepsItsEntry` | A session that reached the idle timeout does not count. |
+
+The sixth pass's sum of 95 kbit/s for a peer was too low, because the budgets multiply: one peer caused 172 kbit/s, and now 43. Likewise, a limit of
+four repetitions for each message bounds a factor and not a share of the uplink.
+
+Rejected on paper:
+
+- The lowest class for excess repetitions: a full uplink would then block the whole stream to an honest lossy peer.
+- A read rate for each host: one phone could stall all others behind its address.
+- TLS 1.2, which has no key updates: it costs a round trip and shows the certificate.
+
+Open, by arithmetic and not tested:
+
+- 4,096 tunnel connections together are read at about 2 MB/s, and new ones add 1.5 MB/s. In empty frames that is about one core.
+- The constant rates for each peer do not shrink with the roster, so a third of 960 peers exceeds 5 Mbit/s. So do 79 that also fill the downlink.
+- Classes 1 to 6 still send a faulty peer's bytes five times. That slows blocks and replies.
+- Requests without a token still raise the lead spread of handshake responses.
