@@ -197,3 +197,30 @@ Left open, by reading:
 | `TestFloodWithinTheQuotasCannotFrameAnExit`, which failed at 49e6bde | The same flood, and stricter: no honest mix may bypass the exit, and from the fourth slot no honest packet is lost. |
 | `TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn`, `TestLessThanAThirdCannotFrameAMix` | The same faults and limits, and stricter: no request is lost, and no honest mix is avoided. |
 | `TestTenthOfTheMixesDroppingPayloadIsExcludedWithinTenSlots` | The same faults and limit on payments, from the tenth slot on. It no longer requires an exclusion, and its dropping entry runs honest code. |
+
+## Sixth pass
+
+A language model read the fifth pass's fixes, the mixer, the onion, routes, mix keys, suspicion certificates, the directory, the failure detector and the
+phone's connection. Each test failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| An exclusion ended an entry's avoidance, and an entry can get a certificate against itself in every slot. One entry that dropped everything kept a phone for all 100 slots. | `TestEntryCannotEndItsAvoidanceByExcludingItself` | Only the first exclusion ends it, so a recovered entry's group still returns together. |
+| An entry without headers gets no probes, and restarted the search by clearing its isolated flag for 40 ms in each 0.4 s. With three backups that reported their isolation, it kept a phone for all 60 slots. | Not committed | **Open.** Asking for heights in every round did not fix it. |
+| Nine of ten exits sent early bundles. The honest exit lost 12 of 12 replies, and all entries told their phones to leave. | `TestEarlyBundlesCannotEndTheWaitForHonestOnes/nine_exits` | The exception for a middle's stragglers is deleted. A withheld bundle's wait now starts at the middle's execution; that cost was not measured at the design point. |
+
+Not fixed:
+
+- **Loss moves phones.** A middle layer that dropped the packets of five entries moved a phone to the sixth in 92 slots; the control stayed. The phone
+  receives the same frames if those five entries drop the packets themselves. So any bound on its moves lets that many faulty entries stall it for good.
+- **Exits that drop only requests,** by reading. An exit sees which packets are cover, so only the fate of a request shows the fault, and only its phone
+  learns that. A report would depend on a payment. Probes from funded accounts would fail once the exits had learned those accounts.
+- **An entry that lies** is left after about 40 slots, by reading, where the target is ten. A probe in every slot would give about twelve and double a
+  phone's packets. Fewer than ten lost probes would let the mixes move phones more easily. This is a cost and not an impossibility.
+
+Not tested:
+
+- An entry that sets its phones' clock back can make an old suspicion certificate apply.
+- Most of the entries can make a middle release as soon as half of its bundles have arrived.
+
+Before these fixes, the race detector passed on the mix and the connection, and so did all 56 link and disk cases with `-all-faults`.

@@ -168,6 +168,7 @@ func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
 	for name, faulty := range map[string]chain.Bitmap{
 		"control":      chaintest.NewBitmap(5, 8, 11, 14),
 		"exits":        chaintest.NewBitmap(5, 8, 11, 14, 17),
+		"nine_exits":   chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29),
 		"middles":      chaintest.NewBitmap(4, 7, 10, 13, 16),
 		"nine_middles": chaintest.NewBitmap(4, 7, 10, 13, 16, 19, 22, 25, 28),
 	} {
@@ -190,7 +191,11 @@ func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
 						lostCount++
 					}
 				}
-				if framed := network.listAvoided(faulty).Subtract(faulty); lostCount > 0 || framed.Count() > 0 {
+				framed := network.listAvoided(faulty).Subtract(faulty)
+				if name == "nine_exits" { // TestFaultyExitsRedirectAtMostAThirdOfAnEntrysPackets bounds these bypasses.
+					framed = framed.Subtract(network.Directory.Roster.GetLayerSet(chain.LayerMiddle))
+				}
+				if lostCount > 0 || framed.Count() > 0 {
 					t.Fatalf("an honest path lost %d of 12 replies, and the honest mixes %v are avoided",
 						lostCount, slices.Collect(framed.All()))
 				}

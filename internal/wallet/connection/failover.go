@@ -51,6 +51,8 @@ type entrySelector struct {
 	ranking      []chain.ValidatorID
 	avoided      []chain.ValidatorID
 	avoidedUntil time.Time
+	// readmitted holds the entries whose avoidance an exclusion has ended, until avoidedUntil.
+	readmitted chain.Bitmap
 	// records is indexed by link key.
 	records map[chain.Key]*entryRecord
 
@@ -114,8 +116,15 @@ func (c *Connection) rankEntries(now time.Time) {
 		state.view = key
 		state.viewVersion++
 	}
-	// Once the directory drops an entry it decides, for the whole group, when to return.
-	state.avoided = slices.DeleteFunc(state.avoided, func(id chain.ValidatorID) bool { return !view.Live.Has(id) })
+	// Once the directory drops an entry it decides, for the whole group, when to return. It does so only once,
+	// because an entry can cause its own exclusion in every slot.
+	state.avoided = slices.DeleteFunc(state.avoided, func(id chain.ValidatorID) bool {
+		if view.Live.Has(id) || state.readmitted.Has(id) {
+			return false
+		}
+		state.readmitted.Set(id)
+		return true
+	})
 	home := view.GetHomeEntry(state.deviceSeed)
 	assigned, mixes := view.GetAssignedEntry(home), view.ListMixes()
 	getPenalty := func(id chain.ValidatorID) int {
@@ -156,7 +165,7 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 		c.closePrevious()
 	}
 	if state.avoided != nil && now.After(state.avoidedUntil) {
-		state.avoided, state.ranking = nil, nil
+		state.avoided, state.readmitted, state.ranking = nil, chain.Bitmap{}, nil
 	}
 	c.rankEntries(now)
 	if state.current != nil {
