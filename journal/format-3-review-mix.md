@@ -224,3 +224,10 @@ Not tested:
 - Most of the entries can make a middle release as soon as half of its bundles have arrived.
 
 Before these fixes, the race detector passed on the mix and the connection, and so did all 56 link and disk cases with `-all-faults`.
+
+### The open finding, closed
+
+The restarted search was only half of the cause. A phone that avoided its entry tried only the best other one, for ever. So one backup that stayed in the directory
+and accepted no phone held it at an entry that dropped everything (`TestBackupsCannotKeepAPhoneAtAnAvoidedEntry`, which failed in every run).
+Now the best entry is avoided too if it has not taken the phone within three slots. The rule counts time, which the entry cannot restart. Heights are also queried
+in every round. `TestEntryCannotHideOldHeadersByRestartingTheSearch` failed in 10 of 30 runs before both changes, and in none of 30 after.

@@ -13,6 +13,4 @@ had passed every check.
 | Proofs | A sale created offline on a clock 5 minutes fast hides its direct payment. | Untested: filter by `CreatedAt` only if that is network time |
 | Transport | The overhead of 79 peers fills 5 Mbit/s, with no vote in 10 s. Their onion retransmissions fill 20 Mbit/s, with none in 6 s. | Bound the sum: 1.92 Mbit/s, and a vote within 200 ms |
 | Transport | Answers to TLS key updates bypass the scheduler. | Write credit for each connection |
-| Mix | An entry ends its own avoidance with suspicion certificates, and kept a phone for all 100 slots. | Only the first exclusion ends it |
 | Mix | Nine of ten exits made an honest path lose 12 of 12 replies. | Delete the exception for stragglers; its latency is unmeasured |
-| Mix | An entry that withholds headers and toggles its isolation, with three backups that report isolation, kept a phone for all 60 slots. | None; querying heights in every round did not help |

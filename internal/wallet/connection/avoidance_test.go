@@ -56,3 +56,47 @@ func TestEntryCannotEndItsAvoidanceByExcludingItself(t *testing.T) {
 		})
 	}
 }
+
+// The entry sends no headers, and its three backups report their isolation. It does so too, except for 40 ms in each
+// 0.4 s, so the phone's search keeps restarting from its first round.
+func TestEntryCannotHideOldHeadersByRestartingTheSearch(t *testing.T) {
+	for name, togglesFlag := range map[string]bool{"control": false, "toggling": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 12, useShortDelays, func(n *testNetwork) {
+				phone := n.newPhoneOfEntry(0, lossless, 0).start()
+				time.Sleep(6 * slotLength)
+				n.Update(func() {
+					n.Validators[0].RewriteFrame = n.rewriteDownlink(func(downlink *message.Downlink) {
+						downlink.Proof = nil
+						clear(downlink.Reply)
+					})
+				})
+				n.GetServer(2).SetIsolated(true)
+				n.GetServer(3).SetIsolated(true)
+				phone.sendRequest()
+				getFlags := func(step int) [2]bool { return [2]bool{!togglesFlag || step%10 > 0, true} }
+				n.runIsolationReports(60, getFlags, phone.isAnswered)
+				phone.waitForAnswer(0)
+			})
+		})
+	}
+}
+
+// The entry drops every packet. Its first backups stay in the directory, but accept no phone.
+func TestBackupsCannotKeepAPhoneAtAnAvoidedEntry(t *testing.T) {
+	for name, faultyBackupCount := range map[string]chain.ValidatorID{"control": 0, "one": 1, "four": 4} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 8, useShortDelays, func(n *testNetwork) {
+				phone := n.newPhoneOfEntry(0, lossless, 0).start()
+				time.Sleep(6 * slotLength)
+				n.Update(func() { n.Validators[0].IsCensoring = true })
+				for backup := range faultyBackupCount {
+					n.GetServer(1 + backup).SetIsolated(true)
+				}
+				phone.sendRequest()
+				phone.waitForAnswer(60 * slotLength)
+				phone.waitForEntry(int(1+faultyBackupCount), 0)
+			})
+		})
+	}
+}

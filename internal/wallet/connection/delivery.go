@@ -174,6 +174,7 @@ func (c *Connection) assessDelivery(now time.Time) {
 		current.heightAt, current.awaitsObjectSince, current.unacknowledgedCount = now, time.Time{}, 0
 		return
 	}
+	c.skipUnavailableTarget(now)
 	if current.lostProbeCount >= route.MaxLostProbes || current.refusedCount >= maxRefusedSlots {
 		current.lostProbeCount, current.refusedCount = 0, 0
 		c.avoidCurrentEntry(now)

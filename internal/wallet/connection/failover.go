@@ -31,7 +31,11 @@ const (
 	searchHeights
 )
 
-const avoidanceSlots = 60
+const (
+	avoidanceSlots = 60
+	// replacementSlots is the time in which the best entry must accept a phone that avoids its current one.
+	replacementSlots = 3
+)
 
 // viewKey identifies the parts of a header that routing depends on.
 type viewKey struct {
@@ -48,10 +52,11 @@ type entrySelector struct {
 	// viewVersion changes with view.
 	viewVersion uint32
 	// ranking lists the entries, most preferred first.
-	ranking      []chain.ValidatorID
-	avoided      []chain.ValidatorID
-	avoidedUntil time.Time
-	// readmitted holds the entries whose avoidance an exclusion has ended, until avoidedUntil.
+	ranking []chain.ValidatorID
+	// avoided last grew at avoidedAt, and is cleared avoidanceSlots later.
+	avoided   []chain.ValidatorID
+	avoidedAt time.Time
+	// readmitted holds the entries whose avoidance an exclusion has ended. It is cleared with avoided.
 	readmitted chain.Bitmap
 	// records is indexed by link key.
 	records map[chain.Key]*entryRecord
@@ -148,14 +153,26 @@ func (c *Connection) rankEntries(now time.Time) {
 	state.ranking = ranking
 }
 
-func (c *Connection) avoidCurrentEntry(now time.Time) {
+func (c *Connection) avoidCurrentEntry(now time.Time) { c.avoidEntry(now, c.entries.current.entry) }
+
+func (c *Connection) avoidEntry(now time.Time, entry chain.ValidatorID) {
 	state := &c.entries
-	if slices.Contains(state.avoided, state.current.entry) {
+	if slices.Contains(state.avoided, entry) {
 		return
 	}
-	state.avoided = append(state.avoided, state.current.entry)
-	state.avoidedUntil, state.ranking = now.Add(avoidanceSlots*c.genesis.Parameters.BlockInterval), nil
+	state.avoided, state.avoidedAt, state.ranking = append(state.avoided, entry), now, nil
 	c.rankEntries(now)
+}
+
+// skipUnavailableTarget avoids the best entry if it has not replaced an avoided one in replacementSlots. It counts time,
+// because the current entry can restart the rounds of a search.
+func (c *Connection) skipUnavailableTarget(now time.Time) {
+	state := &c.entries
+	isOverdue := now.Sub(state.avoidedAt) > replacementSlots*c.genesis.Parameters.BlockInterval
+	if isOverdue && slices.Contains(state.avoided, state.current.entry) && !slices.Contains(state.avoided, state.ranking[0]) {
+		c.avoidEntry(now, state.ranking[0])
+		state.mode = searchNone // Restarts the backoff.
+	}
 }
 
 // advanceEntries pings, searches and moves as needed, and returns the next deadline.
@@ -164,7 +181,7 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 	if state.previous != nil && !now.Before(state.previousUntil) {
 		c.closePrevious()
 	}
-	if state.avoided != nil && now.After(state.avoidedUntil) {
+	if state.avoided != nil && now.Sub(state.avoidedAt) > avoidanceSlots*c.genesis.Parameters.BlockInterval {
 		state.avoided, state.readmitted, state.ranking = nil, chain.Bitmap{}, nil
 	}
 	c.rankEntries(now)

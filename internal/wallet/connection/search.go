@@ -66,7 +66,7 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 		return 2 * timeout
 	case searchHeights:
 		c.queryHeights(backupSockets)
-		return c.drawJitter(interval / 2 << min(round, maxBackoffDoublings))
+		return c.drawJitter(interval / 2 << min(round+1, maxBackoffDoublings))
 	case searchBackups:
 		if c.shouldQueryTarget(now) {
 			c.queryEntry(state.ranking[0], queryAvailability, targetSockets)
@@ -94,7 +94,7 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 			c.queryEntry(candidate, queryAvailability, targetSockets)
 		}
 	}
-	if round >= promptRoundCount && c.sendsOldHeaders(now) {
+	if c.sendsOldHeaders(now) {
 		c.queryHeights(backupSockets)
 	}
 	return computeBackoff(interval, 6*interval)
