@@ -208,4 +208,14 @@ Without rescuers, `TestHaltOfWholeValidatorsAddsAtMostATenthToPhoneData/a_third_
 1.09–1.16 (5 runs); its limit is 1.1. The 35 phones of the dead entry now stay until the next packet. In one trace they
 sent 172 initiations instead of 35, and about 800 more pings and retransmissions. A status request now precedes most
 initiations to a silent entry, which gives 1.058–1.097 (10 runs) and costs one round trip after that entry's restart.
-The margin is small. The pings are unchanged, since they keep a phone from moving alone under radio loss.
+That still failed in 2 of 6 later runs, because the number of phones at the dead entry is random. A count by datagram type
+showed that each of them spent 3.2 KB on copies of its payload frame, 1.4 KB on 25 pings, and 1 KB on the handshake.
+
+| change, cumulative | ratio | cost |
+|---|---|---|
+| Pings start two timeouts before the handshakes, and height queries at a slot's interval, not half of one | 1.036 to 1.090 (24 runs) | A lost height query is repeated 3.75 s later than before. |
+| The last-moment copy replaces the next retransmission, which followed it by 62 ms | 1.014 to 1.079 (24 runs) | With bursts, 0.0090% of 4G frames are late, not 0.0085% (4 million frames each). 3G and 2G are unchanged. |
+
+I had kept the early pings in the belief that they stop radio loss from moving a phone. They do not: nothing is decided before the
+handshakes. `TestRadioLossRarelyMovesAPhone` had 6 moves in 90,000 packets with them and 2 without. The suspicion certificate is a
+tenth of a phone's data in such a halt. It applies to only one packet, so an unchanged one cannot be omitted.

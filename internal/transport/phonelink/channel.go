@@ -46,8 +46,8 @@ type outgoingFrame struct {
 	isSecond bool
 	// revealsBurst adds its first burstDatagramCount counters to channel.earlyCounters.
 	revealsBurst bool
-	// extraCopyAt, unless it is zero, is when one more copy leaves apart from the timeouts. For a coded frame that
-	// is heldShards, its second half.
+	// extraCopyAt, unless it is zero, is when a retransmission leaves without waiting for its timeout. For a coded
+	// frame, heldShards leave then, which are its second half.
 	extraCopyAt time.Time
 	heldShards  [][]byte
 	// extraTimeout is added to each timeout.
@@ -228,7 +228,7 @@ func (c *channel) sendCopy(
 
 func (c *channel) sendExtraCopy(now time.Time, frame *outgoingFrame, send func([]byte)) {
 	if !frame.isCoded {
-		c.sendCopy(now, frame, typeFrame, frame.data, false, send)
+		c.transmit(now, frame, send)
 	}
 	for index, datagram := range frame.heldShards {
 		frame.transmissions[dataShardCount+index].sentAt = now

@@ -130,6 +130,10 @@ func (c *Connection) advancePings(now time.Time) time.Time {
 		delay = max(delay, interval) // A busy entry's acknowledgements wait for its mix packets.
 	}
 	pingAt := gridtimer.Latest(state.current.unansweredSince.Add(delay), state.pingedAt.Add(interval))
+	if c.isSlotted() && state.current.leadSpread == 0 {
+		// Nothing is decided before the handshakes, and the slot's frame may end the silence first.
+		pingAt = gridtimer.Latest(pingAt, c.getHandshakeTime(now).Add(-delay))
+	}
 	if now.Before(pingAt) {
 		return pingAt
 	}
