@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -74,15 +73,6 @@ func (w *wallet) setIncomingTime(incoming *IncomingPayment) {
 	incoming.EarliestTime, incoming.Time = genesis.GetSlotStart(earliest), genesis.GetSlotStart(latest)
 }
 
-// convertToPhoneTime returns an upper bound of Config.WallClock at networkTime. No certified header is from the
-// future, so a validator can raise the bound, by withholding headers, but cannot lower it.
-func (w *wallet) convertToPhoneTime(networkTime time.Time) time.Time {
-	header, _ := w.link.GetLatestHeader()
-	headerTime := w.config.Network.genesis.GetSlotStart(header.Slot)
-	minAge := max(headerTime.Sub(networkTime), w.account.Balance.Time.Sub(networkTime))
-	return readWallClock(w.config).Add(-minAge)
-}
-
 // moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing.
 func (w *wallet) moveIncomingCursor(cursor pageCursor) {
 	state := &w.queries
@@ -105,6 +95,10 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	if cursor := w.queries.incomingCursor; cursor == nil || len(page.Received) == 0 || !page.Verify(cursor.end) {
 		return
 	}
+	readBlockTime := w.account.Balance.Time
+	if header, _ := w.link.GetLatestHeader(); header.Height > w.account.Balance.Height {
+		readBlockTime = w.config.Network.genesis.GetSlotStart(header.Slot)
+	}
 	for _, entry := range page.Received {
 		incoming := IncomingPayment{Index: entry.Index, Amount: entry.Amount, Height: entry.Height}
 		incoming.Kind, incoming.Sender = classifyReceived(entry)
@@ -112,7 +106,7 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 			incoming.Sequence = &entry.Sequence
 		}
 		w.setIncomingTime(&incoming)
-		incoming.EarliestPhoneTime = w.convertToPhoneTime(incoming.EarliestTime)
+		incoming.ReadAt, incoming.ReadBlockTime = readWallClock(w.config), readBlockTime
 		w.incoming = append(w.incoming, incoming)
 	}
 	slices.SortStableFunc(w.incoming, func(a, b IncomingPayment) int { return cmp.Compare(b.Index, a.Index) })

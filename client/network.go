@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/wallet/connection"
@@ -26,6 +28,13 @@ func NewNetwork(genesisFile []byte) (*Network, error) {
 
 // ID returns the hexadecimal hash of genesis.
 func (n *Network) ID() string { return n.genesis.ID().String() }
+
+// GetTimeTolerance returns the error that the time between two blocks can have. A block is built within two intervals
+// of its slot's start, and validators accept a slot that is 5 s early or late.
+func (n *Network) GetTimeTolerance() time.Duration {
+	const slotTolerance = 5 * time.Second
+	return 2 * (n.genesis.Parameters.BlockInterval + slotTolerance)
+}
 
 // Currency returns the currency's code and the number of decimals in one major unit.
 func (n *Network) Currency() (code string, decimals int) {

@@ -182,9 +182,10 @@ type IncomingPayment struct {
 	// phone was offline.
 	EarliestTime time.Time `json:"earliest_time"`
 	Time         time.Time `json:"time"`
-	// EarliestPhoneTime is EarliestTime on Config.WallClock, or zero if an earlier version read the payment. It is
-	// late by the age that the wallet's newest header had when it read the payment, whatever the clock's offset.
-	EarliestPhoneTime time.Time `json:"earliest_phone_time,omitzero"`
+	// ReadAt is Config.WallClock when the wallet read the payment, and ReadBlockTime the time of the newest block that
+	// it knew then. Both are zero if an earlier version read the payment.
+	ReadAt        time.Time `json:"read_at,omitzero"`
+	ReadBlockTime time.Time `json:"read_block_time,omitzero"`
 }
 
 // Health describes the connection. Nothing in it but QueuedRows and Estimate depends on payments.

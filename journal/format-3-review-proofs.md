@@ -255,3 +255,38 @@ removed only one of its consequences. Given the slots 100, 100 and 101 after a h
 | A phone clock that is set back during a sale can hide its real payment, and one set forward can reveal an old one | The sale's age has no other source. The payment is in the history |
 | A false slot of format 1 or 2 that is one block from a period's end can move it | Either of the two blocks may be the false one |
 | Network time that is set back to less than 10 s before the parent's slot delays the next slot by up to 20 s (from reading) | The chain waits for a greater slot. Seed 1222 took 20.9 s to recover after such a jump, until the rule was waived for all times before genesis |
+
+## Ninth pass
+
+A ninth language model read the verifiers of `chain`, `ledger`, `merkle` and `system`, the state's answers, pages and snapshots, the client's
+handling of answers, codes and receipts, sales, `office/api`, `reconcile` and the prevoters' check of a slot. It did not read `blocksync`, the
+replica's installation of a snapshot or the commands of `office` again. No forged proof verified.
+
+The first four defects have one cause: a sale hid a payment if its *earliest* time preceded any *one* estimate of the sale's start. The sale
+then stayed unpaid and could not accept its payment. They are cases of `TestNewPaymentIsAnArrivalWhateverTheClocksShow`.
+
+| defect | fix |
+|---|---|
+| A sale that began offline on a clock 5 minutes fast, or with an entry whose time was 5 minutes ahead, hid its payment | One clock alone hides nothing |
+| After a halt of 5 minutes with the phone off, the payment's range of times began before the sale, which hid it | The end of the range counts |
+| A payment was hidden if its block had the sale's slot, or claimed it within the tolerance | 30 s of tolerance: two intervals, and twice 5 s |
+| A fast clock that was corrected just after the sale began hid the payment | A negative age of the sale proves nothing |
+| A sale that began offline on a slow clock was never watched for payments (`TestSaleIsWatchedByThePhonesClock`) | Its age is from the phone's clock alone |
+| From reading: the false future slot of an old format 2 header could date the reading of a payment | The highest block counts, not the latest time |
+
+The rule is now that upper bounds hide and lower bounds warn. What was hidden without a proof is listed as "May be an old payment"
+(`TestPaymentOfUnknownAgeHasAWarning`). The schedules of the earlier passes still require absence, and pass unchanged.
+
+| option | result |
+|---|---|
+| Filter by `CreatedAt` only if that is the entry's time | From reading: it fixes the fast phone alone |
+| Hide by height alone, and warn otherwise | No clock could hide a payment. But a seller who was offline could accept every payment since then, which the eighth pass removed |
+| Hide by height and by the two ages alone | From reading: a wallet that reads an old payment offline would list it although its own clock and the entry's both exclude it |
+| **Chosen:** also hide what precedes the sale on both clocks | The first two limits below remain |
+
+| left | why |
+|---|---|
+| A new payment is hidden if the phone's clock and the entry's are both fast by over 30 s plus the time until the payment | It looks like an old payment that comes with an old header. It is in the history |
+| So is one that is read after a clock which was set back has passed the sale's time again | It looks like an old payment on a correct clock |
+| An old payment is listed with the warning if a halt or the tolerance leaves its age open | Nothing proves it old |
+| Of two arrivals from one account that fit a sale, accepting either takes the newer (from reading) | `CloseSale` names only the payer. Both are real payments |

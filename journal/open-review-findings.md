@@ -10,7 +10,6 @@ had passed every check.
 | Money | A rerun of `pay --repeat` pays again. | Require a new `--id`, as for lists |
 | Money | A further buyer's sale with a void code cannot accept the direct payment. | List that buyer's arrivals |
 | Money | A one-row list that has left the history is accepted again. | None; its digest would reveal the recipient on a seized phone |
-| Proofs | A sale created offline on a clock 5 minutes fast hides its direct payment. | Untested: filter by `CreatedAt` only if that is network time |
 | Transport | The overhead of 79 peers fills 5 Mbit/s, with no vote in 10 s. Their onion retransmissions fill 20 Mbit/s, with none in 6 s. | Bound the sum: 1.92 Mbit/s, and a vote within 200 ms |
 | Transport | Answers to TLS key updates bypass the scheduler. | Write credit for each connection |
 | Mix | Nine of ten exits made an honest path lose 12 of 12 replies. | Delete the exception for stragglers; its latency is unmeasured |

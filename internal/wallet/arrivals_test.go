@@ -255,12 +255,12 @@ func TestOldPaymentIsNotCalledNewWithoutAnEarlierProof(t *testing.T) {
 
 func TestFastPhoneClockHidesNoArrival(t *testing.T) {
 	start := time.Unix(1e9, 0)
-	record := saleRecord{CreatedAt: start, PhoneTime: start.Add(time.Hour), Height: 7}
-	phoneTime := record.PhoneTime.Add(time.Second)
+	record := saleRecord{CreatedAt: start, HasEntryTime: true, PhoneTime: start.Add(time.Hour), Height: 7}
+	paidAt, readAt := start.Add(time.Second), record.PhoneTime.Add(time.Second)
 	arrivals := record.listArrivals([]client.IncomingPayment{
-		{Index: 1, Height: 8, EarliestTime: start.Add(time.Second), EarliestPhoneTime: phoneTime},
-		{Index: 0, Height: 7, EarliestTime: start.Add(time.Second), EarliestPhoneTime: phoneTime},
-	})
+		{Index: 1, Height: 8, EarliestTime: paidAt, Time: paidAt, ReadAt: readAt, ReadBlockTime: paidAt},
+		{Index: 0, Height: 7, EarliestTime: paidAt, Time: paidAt, ReadAt: readAt, ReadBlockTime: paidAt},
+	}, 0)
 	if len(arrivals) != 1 || arrivals[0].Index != 1 || !arrivals[0].PredatesSale {
 		t.Errorf("the arrivals are %+v, expected that with index 1, with PredatesSale", arrivals)
 	}

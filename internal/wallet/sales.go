@@ -27,6 +27,8 @@ type saleRecord struct {
 	ID        string    `json:"id"`
 	Amount    uint64    `json:"amount"`
 	CreatedAt time.Time `json:"created_at"`
+	// HasEntryTime is set if CreatedAt is from the entry's clock, and not from the phone's.
+	HasEntryTime bool `json:"entry_time,omitempty"`
 	// PhoneTime is the phone's wall clock at CreatedAt.
 	PhoneTime time.Time `json:"phone_time,omitzero"`
 	// Height is that of the newest block that the wallet knew at CreatedAt.
@@ -63,6 +65,7 @@ type Sale struct {
 	IsRescanned bool `json:"rescanned,omitempty"`
 
 	requestID string
+	phoneTime time.Time
 }
 
 // IsWaitingForBuyer reports whether the sale has no payment, and is not closed.
@@ -126,7 +129,7 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 	now := cmp.Or(health.NetworkTime, time.Now())
 	record := saleRecord{
 		ID: created.ID, Amount: value, CreatedAt: now.UTC(), PhoneTime: time.Now().UTC(),
-		Height: max(health.Height, s.Client.GetBalance().Height),
+		HasEntryTime: !health.NetworkTime.IsZero(), Height: max(health.Height, s.Client.GetBalance().Height),
 	}
 	if err := s.updateState(func(state *localState) { state.addSale(record, isOpen) }); err != nil {
 		return Sale{}, err
@@ -175,7 +178,8 @@ func (s *Session) discardOrphanedCodes() error {
 func (s *Session) buildSale(record saleRecord) Sale {
 	return Sale{
 		ID: record.ID, requestID: record.ID, Amount: record.Amount, CreatedAt: record.CreatedAt,
-		Request: Request{Recipient: s.Account, Amount: record.Amount, SaleID: record.ID}.Format(s.Currency),
+		phoneTime: record.PhoneTime,
+		Request:   Request{Recipient: s.Account, Amount: record.Amount, SaleID: record.ID}.Format(s.Currency),
 	}
 }
 
@@ -203,17 +207,18 @@ func (s *Session) ListSales() []Sale {
 			codes = codes[1:]
 		}
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
+		arrivals := record.listArrivals(untaken, s.Network.GetTimeTolerance())
 		if sale.IsWaitingForBuyer() {
-			sale.Arrivals = record.listArrivals(untaken)
+			sale.Arrivals = arrivals
 		}
-		sale.replaceFailedCode(record, untaken)
+		sale.replaceFailedCode(record, arrivals)
 		sales = append(sales, sale)
 		for _, code := range codes {
 			further := s.buildSale(record)
 			further.ID += "-" + code.Sender.String()
 			further.setCarried(code, state.Accepted)
 			if !further.hasFailedCode() || code.Sender != sale.GetPayer() {
-				further.replaceFailedCode(record, untaken)
+				further.replaceFailedCode(record, arrivals)
 				sales = append(sales, further)
 			}
 		}
@@ -222,7 +227,7 @@ func (s *Session) ListSales() []Sale {
 }
 
 // replaceFailedCode gives a sale with a failed code its buyer's accepted payment, or else that buyer's arrivals.
-func (s *Sale) replaceFailedCode(record saleRecord, untaken []client.IncomingPayment) {
+func (s *Sale) replaceFailedCode(record saleRecord, arrivals []Arrival) {
 	if !s.hasFailedCode() {
 		return
 	}
@@ -234,7 +239,7 @@ func (s *Sale) replaceFailedCode(record saleRecord, untaken []client.IncomingPay
 		}
 	}
 	isFromOther := func(arrival Arrival) bool { return arrival.Sender != payer }
-	s.Arrivals = slices.DeleteFunc(record.listArrivals(untaken), isFromOther)
+	s.Arrivals = slices.DeleteFunc(slices.Clone(arrivals), isFromOther)
 }
 
 // setCarried leaves the sale unpaid if the payment of code is among accepted.
@@ -344,9 +349,8 @@ func (s *Session) DiscardCarried(id string) error {
 // WatchSale asks for the incoming payments while sale is new and has no usable code, since its buyer may pay directly.
 // It reports whether it still does.
 func (s *Session) WatchSale(sale Sale) (bool, error) {
-	health := s.Client.GetHealth()
 	isUnpaid := sale.IsWaitingForBuyer() || sale.hasFailedCode()
-	if !isUnpaid || !health.Ready || health.NetworkTime.Sub(sale.CreatedAt) > saleWatchDuration {
+	if !isUnpaid || !s.Client.GetHealth().Ready || time.Since(sale.phoneTime) > saleWatchDuration {
 		return false, nil
 	}
 	return true, s.Client.RequestIncoming()
