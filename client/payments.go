@@ -241,7 +241,7 @@ func (w *wallet) takeSnapshot(order *orderbook.Order) Payment {
 		CreatedAt: stored.CreatedAt, FinalAt: stored.FinalAt, LeavesAt: w.estimateDeparture(stored),
 		CancelRequested: stored.CancelRequested, PayoutID: slices.Clone(stored.PayoutID), Code: stored.Code,
 		SaleID: stored.SaleID, NeedsCode: stored.NeedsCode(), IsSentDirectly: stored.IsCarried && stored.IsSentDirectly,
-		HasPrunedSuccessor: stored.Number < w.history.maxPrunedNumber,
+		FinalPhoneTime: stored.FinalPhoneTime, HasPrunedSuccessor: stored.Number < w.history.maxPrunedNumber,
 	}
 	for index, row := range stored.Rows {
 		_, reason := convertOutcome(row.Outcome)

@@ -114,6 +114,8 @@ type Payment struct {
 	CreatedAt time.Time `json:"created_at"`
 	// FinalAt is the network time of the proof of the latest outcome, which is no later than that.
 	FinalAt time.Time `json:"final_at,omitzero"`
+	// FinalPhoneTime is the phone's wall clock when Status became final, or zero if that was in an earlier version.
+	FinalPhoneTime time.Time `json:"final_phone_time,omitzero"`
 	// LeavesAt is set while the payment is delayed after an outage, so that its time does not identify the phone. It
 	// is the wall clock at which the payment leaves if the phone stays online. SendDirectly ends the delay.
 	LeavesAt        time.Time `json:"leaves_at,omitzero"`

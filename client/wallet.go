@@ -113,10 +113,10 @@ func (w *wallet) stageBook() []*orderbook.Order {
 		w.stage(formatRecordKey(transactionPrefix, sequence), record)
 	}
 	for _, order := range changes.Orders {
-		w.stage(formatRecordKey(paymentPrefix, order.Number), encodeRecord(order))
 		if order.IsFinal() {
-			w.history.final = append(w.history.final, order)
+			order.FinalPhoneTime, w.history.final = readWallClock(w.config), append(w.history.final, order)
 		}
+		w.stage(formatRecordKey(paymentPrefix, order.Number), encodeRecord(order))
 	}
 	return changes.Orders
 }

@@ -242,3 +242,47 @@ Left:
 - By reading: a phone that is an hour fast and has no network time misses a repeat if the payment was entered over an hour earlier.
 
 Did not hold, by reading: each review on the page shows the newest equal payment and needs a new tick, so none confirms itself.
+
+## Tenth pass
+
+A tenth language model reviewed the ninth pass's commit, 007ffae, and read the ledger's execution and payout rules, the order book, the
+outbox, `client`, the conversions, the office's approvals and runs, the page's payments, `mobile` and the commands. It did not read the
+parsers of payout files, `reconcile` or the office's connection. Each row failed before its fix, with a passing control.
+
+| defect | fix | test |
+|---|---|---|
+| A phone that was an hour fast and had no network time missed a repeat of a payment that had waited an hour. So did any phone after it dismissed a payment that had been held for an hour | An order stores the phone's time of its outcome, so each clock is compared with itself | `TestRepeatWindowStartsWhenTheWalletLearnsTheOutcome`, `TestRepeatWindowStartsAtTheDismissal` |
+| `pay-list --repeat` was rejected for lack of funds, `retry` or `--corrects` paid it, and a rerun within the hour paid it again | The flag confirms no retry or correction of the last hour either | `TestRepeatedCommandDoesNotConfirmTheAmendmentOfItsList` |
+
+Treating every payment as recent without network time was the other option for the first. A buyer who never connects would then confirm
+each day's bread. For the second, following the keys from a `--repeat` to its amendments would be exact, but fails once that list is pruned.
+
+The rest of 007ffae held. It called `GetHealth`, which counts the open rows, once for each payment; that is now once for each check.
+Its `startLoad` is as strict as before: each command has a new ID, and a reused one would make the export's count too low. The test
+passed with 150 payments in 56 blocks. The changelog lacked the rule for a second `--repeat`, and an upgrade step for the scripts that it
+breaks: under f4269c2 each `pay` without `--id`, and each `pay-list --repeat`, was a new payment.
+
+These are now limits in the wallet guide. Each is a command without `--id`, which the ledger cannot tell from a second purchase.
+
+| limit | why it stays |
+|---|---|
+| A file of one row is new once it has left the history | A check that recognises the row is also an oracle for a search, over only about 2^23 accounts and amounts. Its `--id` is recognised for ever: `TestPrunedListIsRecognisedByItsRowsOrItsKey` |
+| A clock that is set forward by an hour after the outcome, until the phone connects | Nothing tells that from an hour that has passed: `TestRepeatWindowUsesNetworkTimeAfterAClockChange` |
+| A payment that left the history within the hour, or that another copy made and this one has not read | By reading. The wallet has no record of it |
+
+The guide said that a wallet keeps no older recipients. That was false, and the guide changed, not the code. A test recovered the recipient and
+amount of a pruned payment from its fingerprint and a guessed ID, among 10^6 candidates. An unknown ID would cost a factor of 2^24. The same test read
+that payment from the network with the wallet's key, so the fingerprints add something only after the key is replaced.
+
+| option, none built | cost |
+|---|---|
+| Delete a fingerprint with its payment | An equal new order is lost as "already paid" up to 334 times in 2^24 |
+| Keep the tag and 8 bits of the rows | A false match changes the seed, so a copy pays again: 10^4 times in 2^32 after 10,000 payments |
+| Delete it once the ledger has dropped its record | Still discloses about 400 payments, which is a year for most people |
+
+Left, by reading:
+
+- After a restart the history is pruned in the order of entry. A payment that stayed open during 49 others then leaves with the next one.
+- `--repeat` for a single payment is also refused, with the words "the same payment", after a recent repeated list with another amount for that account.
+
+`TestRandomOperations` then passed 300 seeds from 1,000,000 on, and `TestRandomLists` 60.

@@ -144,10 +144,10 @@ func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
 
 // remedies names the flag or command that answers an error.
 var remedies = map[wallet.ErrorKind]string{
-	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass --repeat to pay a second time, " +
-		"or a new --id for a further one",
+	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass --repeat to pay again, " +
+		"or a new --id if --repeat is refused too",
 	wallet.KindRepeatedList: "pass pay-list --corrects ID, with the payment that first paid this file, to pay only the other " +
-		"accounts, or --repeat to pay everyone again, with a new --id if it is the second --repeat in an hour",
+		"accounts, or --repeat to pay everyone again, with a new --id if --repeat is refused too",
 	wallet.KindSaleClosed: "pass it to mixledger wallet collect --further-buyer to take it",
 	wallet.KindWrongSale:  "mixledger wallet scan sends it if need be, and prints its status and receipt",
 }
@@ -160,7 +160,7 @@ func addRemedy(err error) error {
 }
 
 type repeatFlag struct {
-	Repeat bool `xor:"repeat" help:"Pay although this wallet has paid the same accounts."`
+	Repeat bool `xor:"repeat" help:"Pay although this wallet has paid the same accounts. If --repeat, retry or --corrects has paid one of them in the last hour, pay and pay-list also need a new --id."`
 }
 
 type walletPayListCommand struct {

@@ -214,6 +214,8 @@ func TestWalletRecognisesARepeatedCommand(t *testing.T) {
 	shell.requireRefusal(command, "the same payment", "--repeat")
 	shell.requireRefusal(command+" --carry", "the same payment")
 	shell.requireSuccess(command+" --repeat", "Queued")
+	shell.requireRefusal(command+" --repeat", "the same payment", "new --id")
+	shell.requireSuccess(command+" --repeat --id further", "Queued")
 	shell.requireSuccess(command+" --id invoice-7", "Queued")
 }
 

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -53,10 +54,10 @@ func (s *Session) FindRepeat(order Order) *Repeat {
 }
 
 func (s *Session) findRepeatedPayment(order Order, payments []client.Payment) *Repeat {
-	output, hasPayout := order.Outputs[0], order.hasPayout()
+	output, hasPayout, networkTime := order.Outputs[0], order.hasPayout(), s.Client.GetHealth().NetworkTime
 	for _, earlier := range slices.Backward(payments) {
 		isCheckedByLedger := hasPayout && len(earlier.PayoutID) > 0
-		if s.isRecent(earlier) && !isCheckedByLedger && slices.Contains(listPaidOutputs(earlier), output) {
+		if isRecent(earlier, networkTime) && !isCheckedByLedger && slices.Contains(listPaidOutputs(earlier), output) {
 			return &Repeat{Key: earlier.Key, CreatedAt: earlier.CreatedAt}
 		}
 	}
@@ -72,19 +73,23 @@ func listPaidOutputs(payment client.Payment) []ledger.Output {
 	return listOutputs(slices.DeleteFunc(slices.Clone(payment.Rows), IsUnpaid))
 }
 
-// isRecent takes the least age on the phone's and the network's clock, since either may be wrong.
-func (s *Session) isRecent(payment client.Payment) bool {
-	age := min(time.Since(payment.CreatedAt), time.Since(getOutcomeTime(payment)))
-	if networkTime := s.Client.GetHealth().NetworkTime; !networkTime.IsZero() {
+// isRecent measures the age of the outcome on the phone's clock and on the network's, since either may have been
+// changed, and takes the lesser. networkTime is zero if it is unknown.
+func isRecent(payment client.Payment, networkTime time.Time) bool {
+	age := time.Since(cmp.Or(payment.FinalPhoneTime, getOutcomeTime(payment)))
+	if !networkTime.IsZero() {
 		age = min(age, networkTime.Sub(getOutcomeTime(payment)))
 	}
 	return !payment.Status.IsFinal() || age < repeatWindow
 }
 
-// checkRerun returns an error if order is new, and a recent payment with RepeatKeyPrefix may have paid its accounts.
+// checkRerun returns an error if order is new, and an earlier run of its command may have paid its accounts: by a
+// recent payment with RepeatKeyPrefix, or by a recent retry or correction, whose list may have left the history.
 func (s *Session) checkRerun(order Order) error {
+	networkTime := s.Client.GetHealth().NetworkTime
 	payments := slices.DeleteFunc(s.Client.ListPayments(), func(payment client.Payment) bool {
-		return !strings.HasPrefix(payment.Key, RepeatKeyPrefix) || !s.isRecent(payment)
+		mayBeEarlierRun := strings.HasPrefix(payment.Key, RepeatKeyPrefix) || isAmendment(payment.Key)
+		return !mayBeEarlierRun || !isRecent(payment, networkTime)
 	})
 	earlier := classifyRows(order, payments).newest
 	if _, err := s.Client.GetPayment(order.Key); err == nil || earlier == nil {

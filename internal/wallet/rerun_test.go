@@ -26,7 +26,9 @@ func (c fastClockClient) ListPayments() []client.Payment {
 
 func (c fastClockClient) GetHealth() client.Health {
 	health := c.Client.GetHealth()
-	health.NetworkTime = health.NetworkTime.Add(-c.offset)
+	if !health.NetworkTime.IsZero() {
+		health.NetworkTime = health.NetworkTime.Add(-c.offset)
+	}
 	return health
 }
 
@@ -57,4 +59,121 @@ func TestRepeatedCommandDoesNotConfirmItsOwnPayment(t *testing.T) {
 		requireKind(t, err, KindRepeatedPayment)
 		requireSpent(t, n, payer, 20)
 	})
+}
+
+// The payment is 2 hours older than its outcome. The command is repeated after a restart, without network time.
+func TestRepeatWindowStartsWhenTheWalletLearnsTheOutcome(t *testing.T) {
+	for _, offset := range []time.Duration{0, 2 * time.Hour} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config := n.GetPhoneConfig(0)
+				config.WallClock = func() time.Time { return time.Now().Add(-2 * time.Hour) }
+				payer := openSession(t, config, true)
+				must(payer.Pay(buildSingleOrder("first", false)))
+				requireNoError(t, payer.Client.Close())
+				config.WallClock = time.Now
+				payer = openSession(t, config, false)
+				must(payer.Client.SendDirectly("first"))
+				waitForOutcome(n, payer, "first")
+				requireNoError(t, payer.Client.Close())
+
+				payer = openSession(t, config, true)
+				payer.Client = fastClockClient{payer.Client, offset}
+				_, err := payer.Pay(buildSingleOrder("second", false))
+				requireKind(t, err, KindRepeatedPayment)
+			})
+		})
+	}
+}
+
+// A dismissal has no proof, and thus no network time.
+func TestRepeatWindowStartsAtTheDismissal(t *testing.T) {
+	for _, heldDuration := range []time.Duration{0, 2 * time.Hour} {
+		t.Run(fmt.Sprint(heldDuration), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config, list := n.GetPhoneConfig(0), buildListOrder(RepeatKeyPrefix+"1", 1, 2)
+				list.HasRandomKey, list.IsRepeat = true, true
+				original := openSession(t, config, false)
+				payUntilFinalOrHeld(n, original, list)
+				requireNoError(t, original.Client.Close())
+
+				config.Store, list.Key = new(client.MemoryStore), RepeatKeyPrefix+"2"
+				config.WallClock = func() time.Time { return time.Now().Add(-heldDuration) }
+				backup := openSession(t, config, false)
+				payUntilFinalOrHeld(n, backup, list)
+				requireNoError(t, backup.Client.Close())
+				config.WallClock = time.Now
+				backup = openSession(t, config, true)
+				must(backup.Client.ResolveHeld(list.Key, false))
+				_, err := backup.Pay(buildSingleOrder("row", false))
+				requireKind(t, err, KindRepeatedPayment)
+			})
+		})
+	}
+}
+
+// The phone's clock moves forward by an hour after the outcome, which only the network's time disproves.
+func TestRepeatWindowUsesNetworkTimeAfterAClockChange(t *testing.T) {
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		config := n.GetPhoneConfig(0)
+		config.WallClock = func() time.Time { return time.Now().Add(-repeatWindow) }
+		payer := openSession(t, config, false)
+		payUntilFinalOrHeld(n, payer, buildSingleOrder("first", false))
+		requireKind(t, payer.checkRepeat(buildSingleOrder("second", false)), KindRepeatedPayment)
+		requireNoError(t, payer.Client.Close())
+
+		payer = openSession(t, config, true)
+		requireNoError(t, payer.checkRepeat(buildSingleOrder("second", false)))
+	})
+}
+
+// The list of the command is rejected for lack of funds, and its retry or correction pays the rows.
+func TestRepeatedCommandDoesNotConfirmTheAmendmentOfItsList(t *testing.T) {
+	for _, method := range []string{"control", "retry", "correction"} {
+		t.Run(method, func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				const amount = inprocess.OpeningBalance + 1
+				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder(RepeatKeyPrefix+"1", 1)
+				list.Outputs[0].Amount, list.HasRandomKey, list.IsRepeat = amount, true, true
+				if method != "control" {
+					payUntilFinalOrHeld(n, payer, list)
+				}
+				for _, funder := range []uint32{2, 3} {
+					n.ConfirmPayment(n.OpenPhone(funder), "funds", 0, inprocess.OpeningBalance)
+				}
+				order := list
+				var err error
+				switch method {
+				case "retry":
+					order, err = payer.PrepareRetry(list.Key, "")
+				case "correction":
+					order.Corrects, order.IsRepeat = list.Key, false
+					order, _, err = payer.PrepareCorrection(order)
+				}
+				requireNoError(t, err)
+				payUntilFinalOrHeld(n, payer, order)
+				list.Key = RepeatKeyPrefix + "2"
+				_, err = payer.Pay(list)
+				requireKind(t, err, KindRepeatedList)
+			})
+		})
+	}
+}
+
+// A file of one row leaves no digest, so after pruning only its key identifies it.
+func TestPrunedListIsRecognisedByItsRowsOrItsKey(t *testing.T) {
+	for rowCount, key := range map[int]string{1: "list", 2: "other"} {
+		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config := n.GetPhoneConfig(0)
+				config.HistoryLimit = 1
+				payer, list := openSession(t, config, false), buildListOrder("list", []uint32{1, 2}[:rowCount]...)
+				payUntilFinalOrHeld(n, payer, list)
+				payUnrelated(n, payer, 1)
+				list.Key = key
+				_, err := payer.Pay(list)
+				requireKind(t, err, map[int]ErrorKind{1: GetErrorKind(client.ErrAlreadyFinal), 2: KindRepeatedList}[rowCount])
+			})
+		})
+	}
 }

@@ -53,6 +53,8 @@ type Order struct {
 	CreatedAt time.Time `json:"created_at"`
 	// FinalAt is Proof.Time of the latest outcome.
 	FinalAt time.Time `json:"final_at,omitzero"`
+	// FinalPhoneTime is set by the caller, to its wall clock, when the order becomes final.
+	FinalPhoneTime time.Time `json:"final_phone_time,omitzero"`
 	// FirstOutputs holds, by transaction ID, the index of the order's first output, unless that is 0.
 	FirstOutputs    map[string]int `json:"first_outputs,omitempty"`
 	CancelRequested bool           `json:"cancel_requested,omitempty"`
