@@ -128,6 +128,7 @@ func (c *checker) appendBlock(n *node, commit replica.Commit) {
 	block.changeCount = c.getLatestBlock().changeCount
 	if !slices.Equal(commit.Directory.Roster.Members, c.getRoster().Members) {
 		block.changeCount++
+		sim.scheduleAfter(0, sim.recordLostBlocks)
 	}
 	if commit.Directory.Roster.RestartHeight == header.Height {
 		sim.countEvent("restart: blocks")

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -116,22 +117,30 @@ func (sim *simulation) findUnrecoveredNode(maxLag uint64) error {
 			return fmt.Errorf("%s is at height %d", n.name, n.getHeight())
 		}
 		status := n.replica.GetStatus()
-		if isLive := n.commit.Directory.Live.Has(status.ID); status.Abstaining || status.Backfilling || !status.CaughtUp || !isLive {
+		isLive := n.commit.Directory.Live.Has(status.ID)
+		if status.Abstaining || !status.CaughtUp || !isLive || status.Backfilling && !n.lacksOnlyLostBlocks() {
 			return fmt.Errorf("%s: abstaining %v, backfilling %v, caught up %v, live %v", n.name, status.Abstaining, status.Backfilling, status.CaughtUp, isLive)
 		}
 	}
 	return nil
 }
 
-// checkBlockLogs requires every honest member to hold the whole chain after a final power loss.
+// checkBlockLogs requires every honest member to hold every block that is not lost, after a final power loss.
 func (sim *simulation) checkBlockLogs() {
 	sim.result.Counters["blocks"] += sim.checker.getHeight()
 	sim.result.Counters["validators with evidence on chain"] += uint64(sim.checker.getLatestBlock().directory.Equivocators.Count())
+	lostHeights := sim.listLostHeights()
+	if len(lostHeights) > 0 {
+		sim.countEvent("runs that lost a block beyond the tolerance")
+	}
 	for _, n := range sim.listHonestMembers() {
 		sim.checkTransitions(n)
 		n.stop(true)
 		log, err := store.OpenBlockLogReadOnly(n.disk)
 		for height := uint64(1); err == nil && height <= sim.checker.getHeight(); height++ {
+			if slices.Contains(lostHeights, height) {
+				continue
+			}
 			// A replica finds a damaged record only when it reads it.
 			if err = sim.checkStoredBlock(log, height); errors.Is(err, store.ErrCorrupt) && n.hasDamagedDisk {
 				err = nil

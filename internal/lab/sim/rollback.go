@@ -71,6 +71,7 @@ func (sim *simulation) replaceDisk(target *node, disk *vfs.Memory) bool {
 	target.disk, target.durableHeight, target.recoveryHeight, target.rollback = disk, 0, sim.checker.getHeight()+2, nil
 	target.scheduleRestart()
 	sim.stopAdversaries(2)
+	sim.checkLossTolerance()
 	return true
 }
 

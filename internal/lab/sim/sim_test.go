@@ -44,3 +44,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+// Three of four members are wiped, and a pending change then removes the only holder of the first blocks.
+func TestBlocksLostBeyondTheToleranceAreNoViolation(t *testing.T) {
+	if result := Run(23579, Options{}); result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}
