@@ -147,7 +147,7 @@ func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
 	knownEpoch := c.config.Rosters.GetEpoch()
 	if knownEpoch < max(c.roster.Epoch, offer.RosterEpoch, c.findFallbackEpoch()) {
 		id := protocol.ObjectID{Kind: protocol.ObjectTransition, Number: uint64(knownEpoch)}
-		needed, mayBackfill = append(needed, c.getDownload(id, MaxActionsSize)), false
+		needed = append(needed, c.getDownload(id, MaxActionsSize))
 	}
 	if offer.Height > 0 && offer.RosterEpoch <= knownEpoch {
 		id := protocol.ObjectID{Kind: protocol.ObjectSnapshot, Number: offer.Height}
@@ -159,7 +159,8 @@ func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
 	for _, id := range c.listNextBlocks() {
 		needed = append(needed, c.getBlockDownload(id))
 	}
-	if mayBackfill {
+	// Old blocks need only the rosters up to the current one. Any peer can claim a later epoch.
+	if mayBackfill && knownEpoch >= c.roster.Epoch {
 		needed = append(needed, c.listBackfillDownloads()...)
 	}
 	return needed

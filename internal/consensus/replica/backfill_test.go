@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -56,4 +57,28 @@ func TestBackfillFetchesOnlyNeededSegments(t *testing.T) {
 	node.RequestBackfill(1)
 	n.runFor(7 * slotLength)
 	n.runUntilRecovered(node)
+}
+
+// One member claims a later height and a snapshot of a roster epoch that does not exist. A wiped validator needs a few
+// seconds for an old block.
+func TestFalseRosterEpochDoesNotCancelTheBackfill(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isFaulty bool) {
+		const faultyID = 3
+		n := startNetwork(t, 4)
+		n.runBlocks(9)
+		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+			if status, isStatus := message.(*protocol.Status); isStatus && from == faultyID && isFaulty {
+				status.Height, status.Snapshot = 1000, protocol.SnapshotOffer{Height: 992, Size: 1, RosterEpoch: 1}
+			}
+			chunk, isChunk := message.(*protocol.Chunk)
+			if isChunk && chunk.Object.Kind == protocol.ObjectBlock && chunk.Object.Number == 1 {
+				n.scheduleDelivery(n.now.Add(1500*time.Millisecond), from, to, protocol.Encode(chunk))
+				return false
+			}
+			return true
+		}
+		node := n.nodes[0]
+		node.restartWith(vfs.NewMemory())
+		n.runUntil(60*slotLength, "the backfill of block 1", func() bool { return node.hasBlocks(1, 1) })
+	})
 }

@@ -52,10 +52,14 @@ func (s *candidateSet) discardBlocks(round tendermint.Round, retained ...chain.H
 	})
 }
 
+func (s *candidateSet) getLogName() string {
+	return candidatePrefix + strconv.FormatUint(s.height, 10) + candidateSuffix
+}
+
 // openLog reports whether the log is open, which it is unless the replica has failed.
 func (s *candidateSet) openLog() bool {
 	if s.log == nil && s.err == nil {
-		log, err := store.OpenKeyedLog(s.config.FS, candidatePrefix+strconv.FormatUint(s.height, 10)+candidateSuffix)
+		log, err := store.OpenKeyedLog(s.config.FS, s.getLogName())
 		if !s.recordError(err) {
 			s.log = log
 		}
@@ -103,10 +107,11 @@ func (s *candidateSet) findUnusedKey() uint64 {
 	return key
 }
 
-// restoreBlocks passes each stored block to add. Blocks that this validator only prevoted
-// matter too, because the copy on a locked peer may be damaged.
+// restoreBlocks passes each stored block to add, whatever the signing state holds, because the copy on a locked peer
+// may be damaged.
 func (s *candidateSet) restoreBlocks(add func(*block)) {
-	if !s.openLog() {
+	names, err := s.config.FS.ListFiles()
+	if s.recordError(err) || !slices.Contains(names, s.getLogName()) || !s.openLog() {
 		return
 	}
 	for _, key := range s.log.ListKeys() {

@@ -83,16 +83,21 @@ func (s *chainStore) replayNextBlock() (found bool, err error) {
 
 // commitBlock publishes a certified block before it writes it: the quorum that precommitted holds it durably. The
 // write is complete before the next height starts, so no signing state is ever ahead of a lost block.
-func (s *chainStore) commitBlock(b *block, certificate chain.Certificate) {
+// isInLog means that the block log already holds the block.
+func (s *chainStore) commitBlock(b *block, certificate chain.Certificate, isInLog bool) {
 	record := b.BuildRecord(certificate)
 	s.latestRecord.Store(&record)
 	if s.recordError(s.applyBlock(b, certificate)) {
 		return
 	}
 	s.publishCommit()
-	if err := s.blocks.Append(record); err != nil {
-		s.recordError(fmt.Errorf("append block %d: %w", record.Height, err))
-	} else if record.Height%s.parameters.SnapshotBlocks == 0 {
+	if !isInLog {
+		if err := s.blocks.Append(record); err != nil {
+			s.recordError(fmt.Errorf("append block %d: %w", record.Height, err))
+			return
+		}
+	}
+	if record.Height%s.parameters.SnapshotBlocks == 0 {
 		s.writeSnapshot()
 	}
 }

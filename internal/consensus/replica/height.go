@@ -61,9 +61,7 @@ func startHeight(s scope, c components, isJoinedLate bool) *heightState {
 	if certificate != nil && certificate.Vote.Height == s.height {
 		h.addCertificate(certificate)
 	}
-	if signed.Height == s.height {
-		h.candidates.restoreBlocks(h.addBlock)
-	}
+	h.candidates.restoreBlocks(h.addBlock)
 	return h
 }
 
@@ -84,6 +82,7 @@ func (h *heightState) handleMessage(from chain.ValidatorID, message protocol.Rou
 }
 
 func (h *heightState) handleStatus(from chain.ValidatorID, status *protocol.Status) {
+	h.guard.signer.RecordPeerHeight(h.roster.Members[from].VoteKey, max(status.Height, 1)-1)
 	for _, certificate := range status.Certificates {
 		if certificate.Vote.Height == h.height && !h.peers.isIgnored(from) {
 			h.handleCertificate(from, certificate)

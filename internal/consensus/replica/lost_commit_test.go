@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -115,5 +118,82 @@ func TestRandomRestartsBelowAWitnessKeepTheLostBlock(t *testing.T) {
 				t.Fatalf("validator 0 is trusted at height %d, below its lost vote", committer.getHeight())
 			}
 		})
+	}
+}
+
+// Validator 0 alone commits block 3, and reports that height to validator 1, which has just started. Before it serves
+// the block, it returns to a backup that covers all its votes. Validator 3 is down.
+func TestProbeReplyAboveAPeersRestoredHeightDoesNotHaltTheChain(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isRestored bool) {
+		n := startWithoutCollectors(t, 4)
+		n.runBlocks(2)
+		committer, prober := n.nodes[0], n.nodes[1]
+		n.nodes[3].stop()
+		n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
+			return to == committer.id || message.GetKind() != protocol.KindChunk && dropPrecommits(message)
+		}
+		n.runUntil(3*slotLength, "a lock at height 3", func() bool {
+			record := committer.guard.signer.GetRecord()
+			return record.Height == 3 && record.State.LockedRound != tendermint.NoRound
+		})
+		backup := committer.fs.Clone()
+		n.runUntil(time.Second, "block 3", func() bool { return committer.getHeight() == 3 })
+		prober.restartWith(prober.fs)
+		n.runFor(time.Second)
+		if isRestored {
+			committer.restartWith(backup)
+		}
+		n.filter, n.deliveries = nil, nil
+		n.runToHeight(4, 6*slotLength)
+	})
+}
+
+// A quorum precommits a block that nobody commits. Two signers lose their copies, and the third its signing state.
+func TestCandidateWithoutASigningStateResumesTheChain(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isSigningStateLost bool) {
+		n := startWithoutCollectors(t, 4)
+		n.runBlocks(2)
+		holder := n.getProposer()
+		quorum := holder.store.roster.Occupied()
+		absent := n.nodes[(holder.id+1)%4]
+		quorum.Clear(absent.id)
+		certified := n.certifyWithoutCommit(quorum)
+		for id := range quorum.All() {
+			if id != holder.id {
+				n.nodes[id].restartWithFiles("signing", "blocks")
+			}
+		}
+		absent.start()
+		if isSigningStateLost {
+			holder.restartWithFiles(candidatePrefix, "blocks")
+		} else {
+			holder.start()
+		}
+		n.runToHeight(4, 30*slotLength)
+		if n.hashes[3] != certified {
+			t.Fatalf("block 3 is %s, expected %s", n.hashes[3], certified)
+		}
+	})
+}
+
+func TestReplayAfterACorruptBlockAppendsNoOtherBlock(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(4)
+	node := n.nodes[0]
+	const name = "blocks-00000000000000000000.log"
+	corrupt, corruptErr := node.ReadRecord(2)
+	intact, intactErr := node.ReadRecord(3)
+	content, err := vfs.ReadFile(node.fs, name)
+	n.requireNoError(errors.Join(corruptErr, intactErr, err))
+	node.stop()
+	node.fs.FlipBit(name, 8*uint64(bytes.Index(content, corrupt.Extension)))
+	if node.start(); node.getHeight() != 1 {
+		t.Fatalf("setup: validator 0 has started at height %d, expected 1", node.getHeight())
+	}
+	n.runUntilRecovered(node)
+	content, err = vfs.ReadFile(node.fs, name)
+	n.requireNoError(err)
+	if count := bytes.Count(content, intact.Extension); count != 1 {
+		t.Fatalf("the log holds %d copies of block 3, expected 1", count)
 	}
 }

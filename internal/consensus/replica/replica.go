@@ -293,7 +293,7 @@ func (r *Replica) commitStoredBlock() {
 }
 
 func (r *Replica) commitBlock(b *block, certificate chain.Certificate, isDownloaded bool) {
-	if r.store.commitBlock(b, certificate); r.err == nil {
+	if r.store.commitBlock(b, certificate, r.storedBlock != nil); r.err == nil {
 		r.followTip(isDownloaded)
 	}
 }

@@ -91,6 +91,18 @@ func (s *Signer) HandleReply(from chain.VoteKey, reply *protocol.ProbeReply) err
 	return s.HandleWitness(from, reply)
 }
 
+// RecordPeerHeight reports that the validator with vote key from claims height for its last block. If its replies claim
+// more, and more than the tip, it may have lost the only copy of that block. They are then discarded, which is as safe
+// as their loss in the network, and BuildProbe names the validator again.
+func (s *Signer) RecordPeerHeight(from chain.VoteKey, height uint64) {
+	isUnreachable := func(reply *protocol.ProbeReply) bool {
+		return reply != nil && reply.Height > max(height, s.tip.Height)
+	}
+	if sender := s.peers[from]; sender != nil && (isUnreachable(sender.reply) || isUnreachable(sender.intactReply)) {
+		sender.reply, sender.intactReply = nil, nil
+	}
+}
+
 // HandleWitness is the part of HandleReply that holds whoever sent reply. from is blamed for a forgery.
 func (s *Signer) HandleWitness(from chain.VoteKey, reply *protocol.ProbeReply) error {
 	sender := s.getPeer(from)
