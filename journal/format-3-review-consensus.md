@@ -234,11 +234,40 @@ within 2.5 s, and no longer 5 s. After a faulty proposer's early slot, a few hei
 `TestRandomFaultySourcesDelayACatchUpByABoundedTime` mixes silence, slowness, refusals, false sizes, data and proofs, and alternating offers.
 It found nothing: the longest of 132 catch-ups took 16.8 s. Its two honest holders are fast and have every block.
 
+## Ninth pass
+
+A ninth language model found a regression of commit 488673d. The waiver of ascending slots applied a peer's clock offset to the start of the
+height, and the delay of a `Status` lowers that offset. With right clocks and a delay of 12 s, one faulty proposer of four repeated a slot
+(`TestDelayedStatusDoesNotLetAProposerRepeatASlot`). Commit 5776dbd dates no peer before its earliest claim at that height.
+
+The tenth pass reviewed that fix and found no fault. An honest peer makes a claim of a height only after it has committed the parent, so
+the claim bounds that commit from above, whatever its delay. Every third includes such a peer. A clock that is set back lowers its earliest claim,
+so the waiver still applies to it. A randomized test of delays, pauses and restarts passed 300 seeds, but also did without the fix, and was discarded.
+
+## Tenth pass
+
+A tenth language model read every non-test file of `internal/consensus` and `internal/chain`, the node's loop and its restart requests. It found no
+fork. Each finding is a recovery that never ends although the data exists. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Stall of the backfill.** Any download of a transition cancelled those of old blocks. One faulty member of four caused one at every height, with a false height and a snapshot of a false roster epoch. An old block that took 1.5 s never arrived in ten minutes. | `TestFalseRosterEpochDoesNotCancelTheBackfill` | The backfill waits only for the rosters up to the current one. |
+| **Stall.** A trusted peer's probe reply was final, and counted only once the prober had reached its height. The only validator with that block then returned to a backup that covered its votes. With one of four down, the prober stayed unchecked until its next start. | `TestProbeReplyAboveAPeersRestoredHeightDoesNotHaltTheChain` | A `Status` of a lower height discards such a reply. The proofs use each reply alone, so they are unchanged. Probing until the height is reached would also do, but repeats large witnesses throughout a catch-up. |
+| **Stall,** suspected in the eighth pass. The only intact copy of a certified block was a candidate on a validator without a signing state, which did not load it. | `TestCandidateWithoutASigningStateResumesTheChain` | Every height loads its candidate log if there is one. |
+| **Stall.** Chunks of a snapshot are served without a checksum. The only holder of the chain kept offering one that had become corrupt, although its older snapshot was intact. | `TestCorruptOfferedSnapshotIsReplaced` | A validator checks its newest snapshot after each minute without a block. A check at each request would let any peer cause whole reads. |
+| The blocks that were replayed after a corrupt one were appended again, which cost only disk space. | `TestReplayAfterACorruptBlockAppendsNoOtherBlock` | They are not. |
+
+The third and fourth need damage on three or four disks at once, which assumption 5 admits.
+
+**Seed 23579** is outside the tolerance of old blocks. Block 3, which removes the fourth member, was locked while the others still held
+blocks 1 and 2. All three were then wiped, the last one just after it had committed block 3. No order of catch-up prevents that, and the removed validator's disk
+still has the blocks. The check was wrong: see [replaced-tests.md](replaced-tests.md#blocks-lost-beyond-the-tolerance). Seeds 22,000 to 24,999 pass after all changes.
+
 ## Open
 
-- Simulator seed 23579 fails. Every member but one is wiped and installs a snapshot, and a pending change removes that one before any
-  backfill. The chain continues, but blocks 1 and 2 are only on the removed validator's disk.
-- From the code: stored candidates are restored only with a signing state of their height.
+- From the code: six faulty members that send a false next block slowly can occupy all pending requests. The backfill then advances only
+  just after each commit, and not during a halt. It keeps its chunks.
+- From the code: slot 0 is timely before the genesis time, so a faulty first proposer can start the chain early. Blocks repeat slot 0 until then.
 - From the code: each faulty member that offers a smaller snapshot delays a single honest peer's by a minute or more.
 - From the code: if only faulty members hold the next blocks, they can deliver one every 20 s, and no single peer's snapshot is tried meanwhile.
 - The cost of fetching blocks beside a large snapshot is not measured.

@@ -71,3 +71,15 @@ rest is the probes, less the loops that they replace: 9, 11 and 44 kB. Rescue co
 
 `startLoad` in `test/office/history_test.go` gives each payment its own `--id` in place of `--repeat`, which no longer confirms a
 payment that it made itself. The payments, their rate and the assertions are unchanged.
+
+## Blocks lost beyond the tolerance
+
+The simulator required every honest member to hold every block in the end, however many disks a run had wiped. In seed 23579 it wipes three of four
+members, and a locked roster change removes the fourth ([review](format-3-review-consensus.md#tenth-pass)). **Weaker** in one case: `durability` and `liveness` exempt a block if
+
+- more than half of the members, with more than a third of the stake, were faulty or recovering from a replaced disk at one time;
+- no honest member held the block right after a replaced disk or a roster change, from that time on; and
+- no honest member holds it at the check.
+
+A member must still hold every other block and every transition. The exemption applies to 1 of seeds 22,000 to 24,999 and to none of 200,000 to 203,999.
+With the backfill disabled, 19 of 200 seeds fail and none is exempt.

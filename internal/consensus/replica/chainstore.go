@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -12,6 +13,8 @@ import (
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
+
+const snapshotScrubInterval = time.Minute
 
 // chainStore holds the committed chain: its tip in memory, and its blocks, roster transitions and snapshots on the disk.
 type chainStore struct {
@@ -26,6 +29,8 @@ type chainStore struct {
 	corruptHeight atomic.Uint64
 	// backfillHeight passes the lowest argument of RequestBackfill.
 	backfillHeight atomic.Uint64
+	// snapshotScrubAt is snapshotScrubInterval after the last block or the last scrub.
+	snapshotScrubAt time.Time
 }
 
 // loadState loads the newest usable snapshot, or else genesis.
@@ -147,6 +152,20 @@ func (s *chainStore) scrubBlock() {
 	const scrubPeriod = 4
 	if height := s.proof.Header.Height; s.err == nil && height > 0 && s.random.IntN(scrubPeriod) == 0 {
 		_, _ = s.readRecord(1 + s.random.Uint64N(height))
+	}
+}
+
+// scrubSnapshot replaces the newest snapshot if it is corrupt, which serving its chunks does not detect. It waits for a
+// halt, since a running chain replaces the snapshot anyway.
+func (s *chainStore) scrubSnapshot() {
+	height := s.snapshots.GetOffer().Height
+	if height == 0 || !s.clock.isDue(s.snapshotScrubAt) || !s.clock.startComputation() {
+		return
+	}
+	s.snapshotScrubAt = s.clock.now.Add(snapshotScrubInterval)
+	if _, err := store.ReadSnapshot(s.config.FS, height); errors.Is(err, store.ErrCorrupt) {
+		s.logger.Warn("snapshot is corrupt; writing a new one", "height", height)
+		s.writeSnapshot()
 	}
 }
 

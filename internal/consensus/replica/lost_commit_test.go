@@ -197,3 +197,27 @@ func TestReplayAfterACorruptBlockAppendsNoOtherBlock(t *testing.T) {
 		t.Fatalf("the log holds %d copies of block 3, expected 1", count)
 	}
 }
+
+// Only validator 0 keeps its blocks and snapshots. Its block 1 is corrupt, and its newest snapshot becomes so while it
+// runs. The older snapshot and the blocks after that are intact.
+func TestCorruptOfferedSnapshotIsReplaced(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isCorrupt bool) {
+		n := startNetwork(t, 4)
+		n.runBlocks(17)
+		holder := n.nodes[0]
+		const logName, snapshotName = "blocks-00000000000000000000.log", "snapshot-00000000000000000016.bin"
+		first, readErr := holder.ReadRecord(1)
+		log, logErr := vfs.ReadFile(holder.fs, logName)
+		snapshot, snapshotErr := vfs.ReadFile(holder.fs, snapshotName)
+		n.requireNoError(errors.Join(readErr, logErr, snapshotErr))
+		holder.fs.FlipBit(logName, 8*uint64(bytes.Index(log, first.Extension)))
+		if isCorrupt {
+			holder.fs.FlipBit(snapshotName, 8*uint64(len(snapshot)/2))
+		}
+		n.deliveries = nil
+		for _, node := range n.nodes[1:] {
+			node.restartWithFiles("signing")
+		}
+		n.runToHeight(18, 30*slotLength)
+	})
+}

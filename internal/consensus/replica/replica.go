@@ -69,6 +69,7 @@ func (r *Replica) listTasks() []task {
 		{func() { r.current.gossip.broadcastStatus(r.current.round) }, roundChanges | votesSent | planChanged},
 		{r.downloadBlocks, roundChanges | suspectsChanged | messageReceived | certificateAdded | proposalProgressed | blockAdded | downloadConsumed},
 		{r.server.Poll, requestQueued},
+		{r.store.scrubSnapshot, roundEntered},
 	}
 }
 
@@ -323,6 +324,7 @@ func (r *Replica) enterHeight(isJoinedLate bool) {
 		r.outbox.queueLocal(previous.buffered.envelopes...)
 	}
 	r.current = startHeight(r.store.scope, r.components, isJoinedLate)
+	r.store.snapshotScrubAt = r.clock.now.Add(snapshotScrubInterval)
 	var err error
 	r.storedBlock, err = r.store.readNextBlock()
 	r.recordError(err)
