@@ -24,6 +24,8 @@ const (
 	// All connections share another 500 kB/s.
 	sharedByteInterval, sharedBurstTime = 2 * time.Microsecond, 150 * time.Millisecond
 	maxReadBytes                        = 1024
+	// frameCostBytes is added to the size of each message, ping and pong, since an empty one takes as long to process.
+	frameCostBytes = 32
 )
 
 // limitedListener returns connections of type limitedConn.
@@ -32,6 +34,8 @@ type limitedListener struct {
 
 	mutex       sync.Mutex
 	readLimiter ratelimit.Limiter
+	// waitingCount counts the connections that sleep in waitForReadRate.
+	waitingCount atomic.Int64
 }
 
 type limitedConn struct {
@@ -39,16 +43,17 @@ type limitedConn struct {
 	listener    *limitedListener
 	readLimiter ratelimit.Limiter // TLS allows one reader at a time.
 	writeCredit atomic.Int64      // in bytes
+	closed      chan struct{}
+	closeOnce   sync.Once
 }
 
-// writeCreditKey is the context key of a connection's writeCredit.
-type writeCreditKey struct{}
+// limitedConnKey is the context key of a request's limitedConn.
+type limitedConnKey struct{}
 
-// attachWriteCredit is an http.Server.ConnContext.
-func attachWriteCredit(ctx context.Context, conn net.Conn) context.Context {
+// attachLimitedConn is an http.Server.ConnContext.
+func attachLimitedConn(ctx context.Context, conn net.Conn) context.Context {
 	encrypted, _ := conn.(*tls.Conn)
-	limited, _ := encrypted.NetConn().(*limitedConn)
-	return context.WithValue(ctx, writeCreditKey{}, &limited.writeCredit)
+	return context.WithValue(ctx, limitedConnKey{}, encrypted.NetConn())
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -56,7 +61,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	limited := &limitedConn{Conn: conn, listener: l}
+	limited := &limitedConn{Conn: conn, listener: l, closed: make(chan struct{})}
 	limited.writeCredit.Store(setupWriteBytes)
 	return limited, nil
 }
@@ -73,11 +78,25 @@ func (c *limitedConn) admitRead(byteCount int) bool {
 		takeTime(&c.listener.readLimiter, time.Duration(byteCount)*sharedByteInterval, sharedBurstTime)
 }
 
+// waitForReadRate retries when the own rate, or an equal part of the shared one, has earned maxReadBytes. A wake-up
+// for each frame would cost more than the frame.
+func (c *limitedConn) waitForReadRate(byteCount int) {
+	for byteCount > 0 && !c.admitRead(byteCount) {
+		byteInterval := min(ownByteInterval, time.Duration(c.listener.waitingCount.Add(1))*sharedByteInterval)
+		select {
+		case <-time.After(maxReadBytes * byteInterval):
+		case <-c.closed:
+			byteCount = 0
+		}
+		c.listener.waitingCount.Add(-1)
+	}
+}
+
+func (c *limitedConn) chargeFrame() { c.waitForReadRate(frameCostBytes) }
+
 func (c *limitedConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer[:min(len(buffer), maxReadBytes)])
-	for count > 0 && !c.admitRead(count) {
-		time.Sleep(time.Duration(count) * ownByteInterval)
-	}
+	c.waitForReadRate(count)
 	return count, err
 }
 
@@ -89,4 +108,10 @@ func (c *limitedConn) Write(data []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Write(data)
+}
+
+// Close also ends a wait for the read rate, during which the WebSocket holds its read lock.
+func (c *limitedConn) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	return c.Conn.Close()
 }

@@ -13,7 +13,9 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -121,4 +123,66 @@ func TestFramesOfAConnectionAreReadAtABoundedRate(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startFrameFlood opens connectionCount connections that send frames without pause until the server closes them, and
+// returns the number of frames that it has read.
+func startFrameFlood(t *testing.T, listener backlogListener, connectionCount int, frame []byte) *atomic.Int64 {
+	const framesPerRecord = 160
+	frameCount := new(atomic.Int64)
+	for range connectionCount {
+		writer, _ := openWebSocket(t, listener)
+		go func() {
+			defer writer.conn.Close()
+			for writer.writeRecord(recordData, bytes.Repeat(frame, framesPerRecord)) > 0 {
+				frameCount.Add(framesPerRecord)
+			}
+		}()
+	}
+	return frameCount
+}
+
+// A frame costs up to 3 µs whatever its size, so a limit on bytes alone lets empty frames take a whole core.
+func TestSmallFramesUseUpTheReadRate(t *testing.T) {
+	const connectionCount, duration, maxFramesPerSecond = 20, 3 * time.Second, 20_000
+	for name, frame := range map[string][]byte{
+		"control":  append([]byte{0x82, 0x80 + 100}, make([]byte, 4+100)...),
+		"messages": {0x82, 0x80, 0, 0, 0, 0},
+		"pings":    {0x89, 0x80, 0, 0, 0, 0},
+		"pongs":    {0x8a, 0x80, 0, 0, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBacklogServer(t, func(t *testing.T, listener backlogListener) {
+				frameCount := startFrameFlood(t, listener, connectionCount, frame)
+				initialCount := frameCount.Load()
+				time.Sleep(duration)
+				rate := (frameCount.Load() - initialCount) / int64(duration/time.Second)
+				t.Logf("the server read %d frames a second", rate)
+				if rate == 0 || rate > maxFramesPerSecond {
+					t.Errorf("expected 1 to %d", maxFramesPerSecond)
+				}
+			})
+		})
+	}
+}
+
+// In every slot the phone sends three paths, a probe and six acknowledgements, while the shared rate is used up.
+func TestOwnReadRateCoversAPhoneWithThreePaths(t *testing.T) {
+	const slotCount, slotDuration = 30, 10 * time.Second
+	datagramSizes := []int{618, 618, 618, 618, 27, 27, 27, 27, 27, 27}
+	synctest.Test(t, func(t *testing.T) {
+		conn := &limitedConn{listener: &limitedListener{}}
+		conn.listener.readLimiter.Allow(time.Now(), 2*slotCount*slotDuration, 1)
+		for slot := range slotCount {
+			startedAt := time.Now()
+			for _, size := range datagramSizes {
+				conn.waitForReadRate(size + 8 + 22) // with a WebSocket header and one TLS record
+				conn.chargeFrame()
+			}
+			if delay := time.Since(startedAt); delay > 0 {
+				t.Fatalf("the datagrams of slot %d waited %v, expected 0", slot, delay)
+			}
+			time.Sleep(slotDuration)
+		}
+	})
 }

@@ -79,7 +79,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	server := &http.Server{
 		Handler:     http.HandlerFunc(s.handleConnection), // The redirects of a ServeMux would repeat the path.
-		ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096, ConnContext: attachWriteCredit,
+		ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096, ConnContext: attachLimitedConn,
 		ConnState: new(connectionSet).trackState, BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // Its messages name phones' addresses.
 	}
@@ -117,17 +117,26 @@ func (s *Server) handleConnection(response http.ResponseWriter, request *http.Re
 		response.WriteHeader(http.StatusNotFound)
 		return
 	}
-	options := &websocket.AcceptOptions{OnPingReceived: func(context.Context, []byte) bool { return false }}
+	limited, _ := request.Context().Value(limitedConnKey{}).(*limitedConn)
+	options := &websocket.AcceptOptions{
+		OnPingReceived: func(context.Context, []byte) bool {
+			limited.chargeFrame()
+			return false
+		},
+		OnPongReceived: func(context.Context, []byte) { limited.chargeFrame() },
+	}
 	conn, err := websocket.Accept(headerOnlyResponse{response}, request, options)
 	if err != nil {
 		return // Accept has answered.
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	writeCredit, _ := ctx.Value(writeCreditKey{}).(*atomic.Int64)
-	connection := &serverConnection{make(stream, queueLength), cancel, time.Now(), writeCredit}
+	connection := &serverConnection{make(stream, queueLength), cancel, time.Now(), &limited.writeCredit}
 	address := s.addConnection(connection, parseSource(request.RemoteAddr))
-	connection.run(ctx, conn, func(data []byte) { s.receive(udp.Datagram{Address: address, Data: data}) })
+	connection.run(ctx, conn, func(data []byte) {
+		s.receive(udp.Datagram{Address: address, Data: data})
+		limited.chargeFrame()
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.removeConnection(address)
