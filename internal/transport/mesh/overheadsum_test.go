@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -156,4 +157,26 @@ func TestRetransmittedOnionsOfAThirdOfThePeersDoNotDelayVotes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An entry at five times the design load loses 30% of its datagrams, which the limit on repetitions must cover.
+func TestRepetitionLimitCoversHeavyLossAtFiveTimesTheLoad(t *testing.T) {
+	const layerSize, slotCount, onionsPerSlot, onionSize, lossRate = 4, 5, 3750, 590, 0.3
+	runNetwork(t, 3*layerSize, 0, func(t *testing.T, n *testNetwork) {
+		random := rand.New(rand.NewPCG(1, 2))
+		n.setFilter(func(from, _ int, _ []byte) bool { return from != 0 || random.Float64() >= lossRate })
+		for range slotCount {
+			for index := range onionsPerSlot {
+				n.nodes[0].SendAt(time.Now(), uint16(1+index%layerSize), make([]byte, onionSize))
+			}
+			advanceClock(10 * time.Second)
+		}
+		lostCount := slotCount * onionsPerSlot
+		for _, middle := range n.nodes[1:] {
+			lostCount -= len(middle.getReceived())
+		}
+		if maxLostCount := slotCount * onionsPerSlot / 200; lostCount > maxLostCount {
+			t.Errorf("%d onions were lost, expected at most %d", lostCount, maxLostCount)
+		}
+	})
 }
