@@ -138,3 +138,52 @@ Open, by arithmetic and not tested:
 - The constant rates for each peer do not shrink with the roster, so a third of 960 peers exceeds 5 Mbit/s. So do 79 that also fill the downlink.
 - Classes 1 to 6 still send a faulty peer's bytes five times. That slows blocks and replies.
 - Requests without a token still raise the lead spread of handshake responses.
+
+## Ninth pass
+
+A language model read every non-test file of the transport, and its wiring. It found no blocking fault.
+`TestRealNetworksEndToEnd` passed before the fix below, which is not yet reviewed.
+
+### The eighth pass's limits and honest traffic
+
+One entry on a `home` link sent 8 slots of onions to 80 middles, with a roster of 240. Each cell is one simulated run of the mesh alone: lost
+onions, and the p99 of their delay.
+
+| onions a slot | fault | without the limits | with them |
+|---|---|---|---|
+| 750 | None | 0 of 6,000, 0.13 s | 0, 0.13 s |
+| 750 | 30% loss of what it sends | 0, 0.71 s | 0, 0.75 s |
+| 750 | 30% loss both ways | 0, 1.06 s | 3, 1.15 s |
+| 750 | An outage of 0.9 s at every boundary | 0, 1.42 s | 0, 1.54 s |
+| 750 | The MTU shrinks once | 0, 1.70 s | **73**, 1.62 s |
+| 3,750 | None | 0 of 30,000, 0.79 s | 0, 0.79 s |
+| 3,750 | 30% loss of what it sends | 0, 1.48 s | 0, 1.49 s |
+| 3,750 | 30% loss both ways | 4, 1.62 s | 20, 1.62 s |
+| 3,750 | An outage of 0.9 s at every boundary | 0, 1.91 s | **1,204**, 3.86 s |
+| 3,750 | The MTU shrinks once | 3,637, 0.82 s | 3,714, 0.82 s |
+
+With 4 middles and 3,750 onions, the repeated outage lost 7,815 against 0, and 50% loss on one link 1,596 against 93. A cold start of 100 validators
+did not change: after 4 s, 100%, 99.7% and 94% of the links were up at 0%, 16% and 30% loss. `TestRepetitionLimitCoversHeavyLossAtFiveTimesTheLoad`
+and `TestOwnReadRateCoversAPhoneWithThreePaths` now guard the honest side.
+
+A burst of repetitions that also refills in 10 s removed the losses of the repeated outage. It was rejected, because the vote in
+`TestRetransmittedOnionsOfAThirdOfThePeersDoNotDelayVotes` was then late, and the link test excludes a validator with such outages anyway.
+
+An entry that advances its clock by 40 s with each session avoids the count of replaced sessions. It kept a phone for up to 35 slots against 5,
+which is within the 40 or so of an entry that delivers nothing.
+
+### Finding
+
+| finding | class | test | fix |
+|---|---|---|---|
+| The tunnel's read rates counted only bytes. One host with 4,000 connections and 17 Mbit/s of empty frames used 0.9 to 1.5 cores. | minor | `TestSmallFramesUseUpTheReadRate` | A message, ping or pong counts 32 B more: 0.15 to 0.3 cores. |
+
+Those figures include the senders, and come from one run each on a shared machine. The first version slept after each frame, and its wake-ups left 0.5 to 0.7 cores.
+
+### Open
+
+- Empty continuation frames have no hook in the WebSocket library, and still use 0.4 cores at 16 Mbit/s. New connections add to that. The delay for other phones was not measured.
+- A mesh peer's smallest fragments cost about 0.1 µs a byte, or a quarter of a core at 20 Mbit/s.
+- A shrinking MTU costs a busy entry up to one slot's onions, once.
+- With slots under about 2 s, a phone needs the tunnel's shared read rate, which one host can use up. This is arithmetic.
+- The last three open items of the eighth pass remain.
