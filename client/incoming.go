@@ -71,6 +71,9 @@ func (w *wallet) setIncomingTime(incoming *IncomingPayment) {
 	earliest, latest := w.clock.findSlots(incoming.Height)
 	genesis := w.config.Network.genesis
 	incoming.EarliestTime, incoming.Time = genesis.GetSlotStart(earliest), genesis.GetSlotStart(latest)
+	if _, nextSlot := w.clock.findSlots(incoming.Height + 1); nextSlot > 0 {
+		incoming.NextBlockTime = genesis.GetSlotStart(nextSlot)
+	}
 }
 
 // moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing.

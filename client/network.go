@@ -29,11 +29,12 @@ func NewNetwork(genesisFile []byte) (*Network, error) {
 // ID returns the hexadecimal hash of genesis.
 func (n *Network) ID() string { return n.genesis.ID().String() }
 
-// GetTimeTolerance returns the error that the time between two blocks can have. A block is built within two intervals
-// of its slot's start, and validators accept a slot that is 5 s early or late.
+// GetTimeTolerance returns how long after IncomingPayment.NextBlockTime a payment can have been made, by the time of any
+// other block. The next block's round begins after the payment, and its slot is the one of that moment's hand-off.
+// Validators accept a slot that is 5 s early or late.
 func (n *Network) GetTimeTolerance() time.Duration {
 	const slotTolerance = 5 * time.Second
-	return 2 * (n.genesis.Parameters.BlockInterval + slotTolerance)
+	return n.genesis.Parameters.BlockInterval + 2*slotTolerance
 }
 
 // Currency returns the currency's code and the number of decimals in one major unit.

@@ -184,6 +184,10 @@ type IncomingPayment struct {
 	// phone was offline.
 	EarliestTime time.Time `json:"earliest_time"`
 	Time         time.Time `json:"time"`
+	// NextBlockTime is the latest time that the following block can have, or zero if the wallet knew no such block when
+	// it read the payment. A proposer can backdate its own block, so only this bounds when the payment was made: see
+	// Network.GetTimeTolerance.
+	NextBlockTime time.Time `json:"next_block_time,omitzero"`
 	// ReadAt is Config.WallClock when the wallet read the payment, and ReadBlockTime the time of the newest block that
 	// it knew then. Both are zero if an earlier version read the payment.
 	ReadAt        time.Time `json:"read_at,omitzero"`

@@ -44,10 +44,10 @@ func (w *Wallet) CollectFromFurtherBuyer(code string) (string, error) {
 	}))
 }
 
-// CloseSale ends a sale that got no code, and returns it as JSON. payer is empty, or the sender of one of the sale's
+// CloseSale ends a sale that got no code, and returns it as JSON. arrivalID is empty, or the id of one of the sale's
 // arrivals, which then pays it.
-func (w *Wallet) CloseSale(saleID, payer string) (string, error) {
+func (w *Wallet) CloseSale(saleID, arrivalID string) (string, error) {
 	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Sale, error) {
-		return s.CloseSale(saleID, payer)
+		return s.CloseSale(saleID, arrivalID)
 	}))
 }

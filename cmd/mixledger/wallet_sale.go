@@ -203,7 +203,7 @@ func (c *walletCollectCommand) Run(ctx context.Context) error {
 
 type walletCloseSaleCommand struct {
 	Sale   string `arg:"" optional:"" help:"The sale, as in mixledger wallet status. Default: the newest."`
-	PaidBy string `placeholder:"ACCOUNT" help:"Accept this account's direct payment, which mixledger wallet balance has found, as the sale's."`
+	PaidBy string `placeholder:"ACCOUNT" help:"Accept this account's direct payment, which mixledger wallet balance has found, as the sale's. If it has several, give the one that mixledger wallet status lists, such as arrival-7."`
 	controlFlags
 }
 

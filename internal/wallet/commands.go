@@ -32,7 +32,7 @@ const (
 	ActionGetSale           Action = "get_sale"           // Key
 	ActionCollect           Action = "collect"            // Key of the sale, and the code in Text
 	ActionCollectFurther    Action = "collect_further"    // the code in Text
-	ActionCloseSale         Action = "close_sale"         // Key, and the payer's account, if any, in Text
+	ActionCloseSale         Action = "close_sale"         // Key, and the selector of an arrival, if any, in Text
 	ActionScan              Action = "scan"               // Text
 	ActionGetCarried        Action = "get_carried"        // Key
 )

@@ -127,3 +127,41 @@ func TestSaleIsWatchedByThePhonesClock(t *testing.T) {
 		})
 	}
 }
+
+// Validators compare a slot with the start of its round, so after a few failed rounds a faulty proposer can send its
+// block 40 s after the start of the slot that it claims. The seller is online, and so has that block's header.
+func TestNewPaymentInABackdatedBlockIsAnArrival(t *testing.T) {
+	for name, slotLag := range map[string]uint64{"control": 0, "backdated block": 4} {
+		t.Run(name, func(t *testing.T) {
+			phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
+				seller := openSession(t, buildPhoneConfig(n, 1), false)
+				waitForIncoming(n, seller, 0)
+				n.Update(func() { n.IsHalted = true })
+				time.Sleep(time.Minute)
+				n.AdvanceToOffset(phonenet.CommitOffset + time.Second)
+				sale := must(seller.CreateSale(5))
+				commitPayment(n, slotLag)
+				time.Sleep(2 * phonenet.SlotLength)
+				waitForIncoming(n, seller, 1)
+				if arrivals := must(seller.GetSale(sale.ID)).Arrivals; len(arrivals) != 1 {
+					t.Errorf("the sale has %d arrivals, expected 1", len(arrivals))
+				}
+			})
+		})
+	}
+}
+
+// commitPayment ends any halt with a block in which account 2 pays 5 to account 1. Its slot is early by slotLag.
+func commitPayment(n *phonenet.Network, slotLag uint64) {
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: 2}
+	contents.Sequence = uint64(len(n.ListExecuted(2)))
+	contents.Outputs = []ledger.Output{{Recipient: 1, Amount: 5}}
+	seed := phonenet.GetAccountSeed(2)
+	signed := must(contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:])))
+	n.Update(func() {
+		n.IsHalted, n.SlotError = false, -slotLag
+		n.Pool.Add(must(n.State.Check(signed)))
+	})
+	time.Sleep(phonenet.SlotLength)
+	n.Update(func() { n.SlotError = 0 })
+}

@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	randomFirstSeed = flag.Uint64("random-first-seed", 0, "first seed of TestRandomLists and TestRandomSales")
-	randomSeedCount = flag.Uint64("random-seed-count", 6, "number of seeds of TestRandomLists and TestRandomSales")
+	randomFirstSeed = flag.Uint64("random-first-seed", 0, "first seed of the TestRandom tests")
+	randomSeedCount = flag.Uint64("random-seed-count", 6, "number of seeds of the TestRandom tests")
 )
 
 // randomRun is the part that both models share. Their oracles read the ledger, and no record of the wallet.

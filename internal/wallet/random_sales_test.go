@@ -104,9 +104,9 @@ func (m *saleModel) acceptArrival() {
 	sales := slices.DeleteFunc(m.seller.ListSales(), func(sale Sale) bool { return len(sale.Arrivals) == 0 })
 	if len(sales) > 0 {
 		sale := pickElement(m.randomRun, sales)
-		payer := pickElement(m.randomRun, sale.Arrivals).Sender.String()
-		_, err := m.seller.CloseSale(sale.ID, payer)
-		m.logStep("accept", sale.ID, payer, err)
+		arrival := pickElement(m.randomRun, sale.Arrivals)
+		_, err := m.seller.CloseSale(sale.ID, arrival.ID)
+		m.logStep("accept", sale.ID, arrival.Sender, arrival.ID, err)
 	}
 }
 

@@ -290,31 +290,24 @@ func (s *Session) findSale(matches func(Sale) bool) (Sale, error) {
 	return Sale{}, errUnknownSale
 }
 
-// CloseSale ends a sale that waits for its buyer. With a payer, it accepts that account's arrival as the sale's
-// payment. A sale that is closed without one still takes a late code.
-func (s *Session) CloseSale(id, payerText string) (Sale, error) {
+// CloseSale ends a sale that waits for its buyer. With a selector, it accepts an arrival as the sale's payment: that
+// with this ID, or the only one from this account. A sale that is closed without one still takes a late code.
+func (s *Session) CloseSale(id, selector string) (Sale, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
 	sale, err := s.GetSale(id)
 	if err != nil {
 		return Sale{}, err
 	}
-	if !sale.IsWaitingForBuyer() && (payerText == "" || len(sale.Arrivals) == 0) {
+	if !sale.IsWaitingForBuyer() && (selector == "" || len(sale.Arrivals) == 0) {
 		return Sale{}, NewError(KindSaleFinished, "error.sale_finished")
 	}
 	var accepted *client.IncomingPayment
-	if payerText != "" {
-		payer, err := ParseRequest(s.Currency, payerText)
+	if selector != "" {
+		accepted, err = s.selectArrival(sale, selector)
 		if err != nil {
 			return Sale{}, err
 		}
-		index := slices.IndexFunc(sale.Arrivals, func(arrival Arrival) bool {
-			return arrival.Sender.GetIndex() == payer.Recipient && sale.CanAccept(arrival)
-		})
-		if index < 0 {
-			return Sale{}, NewError(KindNoArrival, "error.no_arrival")
-		}
-		accepted = &sale.Arrivals[index].IncomingPayment
 	}
 	err = s.updateState(func(state *localState) {
 		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == sale.requestID })

@@ -114,7 +114,7 @@ func (s Snapshot) FormatSale(sale Sale) string {
 	text := fmt.Sprintf("Sale %s of %s: %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, FormatNotice(notice))
 	for _, arrival := range sale.Arrivals {
 		if sale.CanAccept(arrival) {
-			text += fmt.Sprintf("  %s from %s, %s: %s\n", s.FormatAmount(arrival.Amount), arrival.Sender,
+			text += fmt.Sprintf("  %s: %s from %s, %s: %s\n", arrival.ID, s.FormatAmount(arrival.Amount), arrival.Sender,
 				formatIncomingTime(arrival.IncomingPayment), s.DescribeArrival(arrival).Label)
 		}
 	}
