@@ -28,7 +28,7 @@ The first runs without 1 and without 2 shared their cores with other runs by mis
 
 With 750 phones for each of three entries and the same cost, p50 / p99 were 8.10 / 13.09 s before and 8.09 / 13.07 s after, at 0.603 MB an hour in both.
 
-## Three entries: a loop remains
+## Three entries: a further loop
 
 All 18,000 phones connect within two slots, and the entries then handle up to 90,000 datagrams a slot.
 
@@ -44,6 +44,25 @@ flood hide a real isolation. It was left out.
 In the collapsed run an entry sent 14,000 to 22,000 frames a slot in place of 7,000, and received up to 28,000 status requests. The likely cause, not confirmed, is that
 overloaded entries report isolation on and off: each change pings every phone, and the phones then query the other entries. The first 1,500 phones also do not know
 that their entry is busy until its first slot frame. Next to try: no notices from a busy entry, only the flag on its regular datagrams.
+
+## Three entries: the loop removed
+
+A count of each entry's datagrams by type confirmed the cause. The answers to its pings waited in its own socket, so it reported isolation and withdrew the report
+twice or three times a slot. That cost it 30,000 to 40,000 notices and acknowledgements a slot, and its phones sent the other entries 20,000 to 38,000 status
+requests. Both kept the sockets full. The payload needs about 30,000.
+
+The rule that was left out above is now in, with the existing threshold of 100 ms: a measurement during which the socket had a backlog cannot start an isolation.
+I had judged it by a run in which the loop did not start. A flood can hide a real isolation, but the phones then leave by their own rules, about two slots later.
+
+| build | slots from the first packets until nearly all are answered | status requests a slot, at most |
+|---|---|---|
+| before | 12; not within 15 | 38,500 |
+| **no isolation during a backlog** | 5; 5; 4 | 9,200 |
+| also a spread that grows by the measured wait, up to threefold a slot (not kept) | 4 | 8,000 |
+
+The machine was shared with other work, and the entries had raised priority. After the start, a pause of one entry for 5 s cost two slots a p99 of 27 to 29 s, and the
+third was normal at 19.7 s. The first slots remain overloaded: 23,000 initiations, and then doubled frames until the spread has grown. The link test still blames that on the
+entry, which is excluded for about four slots. With 80 entries, that would move its phones to a neighbour; this was not run.
 
 ## Memory
 

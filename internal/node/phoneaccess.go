@@ -46,7 +46,7 @@ func (n *Node) getPhoneAccess() (access PhoneAccess, webSocketDrops map[string]u
 
 func (n *Node) createMonitor() *reachability.Monitor {
 	return &reachability.Monitor{
-		Links: n.transport.mesh,
+		Links: n.transport.mesh, HasBacklogSince: n.transport.phones.HasBacklogSince,
 		GetRoster: func() (*chain.Roster, chain.ValidatorID) {
 			state := n.chainState.Load()
 			return state.Directory.Roster, state.Self

@@ -29,6 +29,13 @@ func (s *Server) recordArrival(now time.Time, datagram udp.Datagram) time.Time {
 	return datagram.ArrivedAt
 }
 
+// HasBacklogSince reports whether a datagram that was processed after start had waited in the socket for over 100 ms.
+func (s *Server) HasBacklogSince(start time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastReceiveDelayAt.After(start)
+}
+
 func (s *Server) getSendDelay() time.Duration {
 	if s.config.GetSendDelay == nil {
 		return 0

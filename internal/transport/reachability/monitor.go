@@ -41,6 +41,8 @@ type Monitor struct {
 	Links Links
 	// GetRoster returns the current roster and this validator's ID. Only an entry is checked.
 	GetRoster func() (*chain.Roster, chain.ValidatorID)
+	// HasBacklogSince reports whether datagrams have waited in the socket since the given time.
+	HasBacklogSince func(time.Time) bool
 	// OnIsolationChange reports whether the validator reaches less than a third of the stake, so that
 	// the chain can continue without it.
 	OnIsolationChange func(isIsolated bool)
@@ -105,6 +107,10 @@ func (m *Monitor) WatchIsolation(ctx context.Context) error {
 		isIsolated := c != nil && c.measureIsolation(ctx, wasIsolated)
 		if ctx.Err() != nil {
 			return ctx.Err()
+		}
+		// The answers may be in the socket's queue, and a false report would add the phones' searches to it.
+		if isIsolated && m.HasBacklogSince(c.startedAt) {
+			isIsolated = wasIsolated
 		}
 		if isIsolated != wasIsolated {
 			m.OnIsolationChange(isIsolated)

@@ -72,7 +72,7 @@ func TestMonitorFollowsPartitionsAndTheFirewall(t *testing.T) {
 		monitor := &Monitor{
 			Links: links, GetRoster: func() (*chain.Roster, chain.ValidatorID) { return roster, self },
 			OnIsolationChange: func(isIsolated bool) { links.update(func() { links.isIsolated = isIsolated }) },
-			OnPortChange:      func(bool) {},
+			OnPortChange:      func(bool) {}, HasBacklogSince: func(time.Time) bool { return false },
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -143,7 +143,8 @@ func TestChecksOf960ValidatorsHaveABoundedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		links := new(fakeLinks)
 		monitor := &Monitor{
-			Links: links, GetRoster: func() (*chain.Roster, chain.ValidatorID) { return roster, self },
+			HasBacklogSince: func(time.Time) bool { return false },
+			Links:           links, GetRoster: func() (*chain.Roster, chain.ValidatorID) { return roster, self },
 			OnIsolationChange: func(isIsolated bool) { links.update(func() { links.isIsolated = isIsolated }) },
 			OnPortChange:      func(bool) {},
 		}
@@ -161,5 +162,33 @@ func TestChecksOf960ValidatorsHaveABoundedRate(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+func TestBackloggedSocketNeitherStartsNorEndsAnIsolation(t *testing.T) {
+	roster := chaintest.NewNetwork(t, memberCount, chain.GetDefaultParameters("")).Directory.Roster
+	synctest.Test(t, func(t *testing.T) {
+		links := new(fakeLinks)
+		var hasBacklog, isIsolated atomic.Bool
+		monitor := &Monitor{
+			Links: links, OnIsolationChange: isIsolated.Store,
+			GetRoster:       func() (*chain.Roster, chain.ValidatorID) { return roster, roster.Layer(chain.LayerEntry)[0] },
+			HasBacklogSince: func(time.Time) bool { return hasBacklog.Load() },
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _ = monitor.WatchIsolation(ctx) }()
+		for index, step := range []struct {
+			reachableCount              uint16
+			hasBacklog, expectsIsolated bool
+		}{{0, true, false}, {0, false, true}, {0, true, true}, {memberCount, true, false}} {
+			links.update(func() { links.reachableCount = step.reachableCount })
+			hasBacklog.Store(step.hasBacklog)
+			time.Sleep(3 * isolationRoundCount * pingInterval)
+			if isIsolated.Load() != step.expectsIsolated {
+				t.Errorf("step %d: isolated is %v", index, isIsolated.Load())
+			}
+		}
+		cancel()
+		time.Sleep(time.Second)
 	})
 }
