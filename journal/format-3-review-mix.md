@@ -231,3 +231,43 @@ The restarted search was only half of the cause. A phone that avoided its entry 
 and accepted no phone held it at an entry that dropped everything (`TestBackupsCannotKeepAPhoneAtAnAvoidedEntry`, which failed in every run).
 Now the best entry is avoided too if it has not taken the phone within three slots. The rule counts time, which the entry cannot restart. Heights are also queried
 in every round. `TestEntryCannotHideOldHeadersByRestartingTheSearch` failed in 10 of 30 runs before both changes, and in none of 30 after.
+
+## Seventh pass
+
+A language model read the mixer, its messages, the onion, routes, mix keys, suspicion certificates and the directory. It did not read the failure
+detector or the phone's connection. Each test failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking.** The replies to loops that end at a mix counted against no capacity, and they precede later packets and all votes. Nine of ten middles, within their quotas, made an entry's packets 5.1 s late, where the mesh drops them after 4 s. The test models the uplink. | `TestLoopsOfFaultyMiddlesCannotTakeAnEntrysUplink` | Each middle gets a fifth of an equal share. One shared count would let a flood displace honest loops. |
+| **Blocking,** on a fast uplink. At 1 Gbit/s the quotas of one middle of eight exceed an exit's queue, and the honest packet was dropped. The test sends the 47 MB at once, and unwrapping takes no time in it. | `TestOneMiddleCannotFillAnExitsQueue` | A middle adds packets only while it has added fewer than there are free entries. A fixed share would be below what one faulty entry can send through an honest middle. |
+| Six of ten entries sent release requests at the boundary, so middles released at half of their bundles. An exit that was 0.1 s later than the others lost 5 of 12 replies, and was bypassed. | `TestEarlyReleaseRequestsCannotEndTheWaitForHonestBundles` | A middle still waits 0.3 s after that half. Waiting for its own execution would let a few faulty exits make a slow middle miss its batches. |
+| A middle that a roster change made an entry took its open batch for relayed probes, and returned the exits' replies without its layer. That helps an entry with colluding exits, in one slot. | `TestMiddleThatBecomesAnEntrySendsNoUnmaskedReply` | A relayed probe is marked as one. |
+
+### What the deleted exception for stragglers costs
+
+240 mixers with links of 50 ms replayed each validator's execution and commit times from three runs of `replica.BenchmarkPeakBlock`. Exits execute at
+*T* + 1.71 s, the median middle at 2.09 to 2.15 s, and the commit is at 2.20 to 2.24 s. Each figure is what one mix adds to the median entry's frames, as the mean of 12 slots.
+
+| fault | before c7ba445 | now | with 15% slow links, before | now |
+|---|---|---|---|---|
+| none | 0 | 0 | 0 | 0 |
+| an exit withholds its bundles | 0 | 0.15 to 0.19 s | 0.12 s | 0.12 to 0.13 s |
+| in every second slot | 0.22 to 0.24 s | 0.40 to 0.42 s | 0.39 s | 0.39 s |
+| it sends them 0.9, 1.45 or 1.7 s late; the worst of these | 0.02 to 0.05 s | 0.41 to 0.47 s | 0.36 s | 0.36 to 0.37 s |
+| a middle withholds its bundles | 0 | 0 | 0.14 to 0.16 s | the same |
+| it sends them 2.2 s late | 0.15 to 0.17 s | the same | 0.38 to 0.40 s | the same |
+
+A healthy network loses nothing, because a batch with all its bundles does not wait for the execution. The mean stays below 0.5 s, and
+`TestOneLateExitAddsLessThanHalfASecondAtTheDesignPoint` checks that. The exit that withholds in every second slot delays those slots by 0.85 s.
+
+### Not fixed
+
+- **One exit can add about 0.9 s, where the target is 0.5 s.** Withholding its hand-off moved the commit by 0.5 s (one run), and its late bundles add
+  0.4 s. The sum is on paper. The two waits have separate allowances.
+- Most of the entries can still make middles drop the replies of exits that are 0.3 s later than half of their layer. Those on slow links are 0.5 s later.
+- By reading: quotas follow the uplink and not the CPU. At 1 Gbit/s, one of 80 entries may give a middle 38,000 packets to unwrap in a slot.
+- By reading: a middle's whole capacity and its loops take about 4.5 s of its uplink, and the hand-off follows only up to 3.5 s. So nearly all entries
+  together may be able to make honest packets miss their replies.
+- By reading: the replies to the packets and resends of over half of the middles can fill an exit's uplink. Votes precede them, and honest middles get
+  their turns, but the exit's last wave of shards and its repairs would wait.

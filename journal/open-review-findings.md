@@ -5,4 +5,3 @@ had passed every check.
 
 | subsystem | finding | candidate fix |
 |---|---|---|
-| Mix | Nine of ten exits made an honest path lose 12 of 12 replies. | Delete the exception for stragglers; its latency is unmeasured |

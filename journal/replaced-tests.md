@@ -69,6 +69,24 @@ rest is the probes, less the loops that they replace: 9, 11 and 44 kB. Rescue co
 | `TestLateFramesLeaveOnlyTogetherAndBehindASilentEntry` | `TestLateFramesDoNotLeaveBehindASilentEntry` |
 | `TestAvoidedEntryIsNoRescuer`, `TestRescuersCannotKeepAPhoneFromItsRecoveredEntry`, `TestEntryThatHearsOneMiddleIsNotCutOff`, `TestFalseRescuesIdentifyThePhone`, the tests of rescuer selection | Deleted with their mechanisms |
 
+Another language model judged the first two rows, by failing the entries at every second of a slot. The withdrawn promises cannot be restored: a phone
+learns of a dead entry only from an overdue frame, after its next packet has left. But both tests were looser than the system, and are now tighter.
+
+| test | was not checked | now |
+|---|---|---|
+| `TestQuarterOfALayerFailsWithoutALostSlot`, entries | A p99 of 24 s let two of 240 payments take any time. No default case had an entry die with the packets. | Every payment is confirmed within 12 s of its first boundary, so none loses two slots. An entry that dies at 1 s is a default case. |
+| `TestPhonesOfFailedEntriesLoseAtMostOneSlot` | Nothing before 3 s or after 8.5 s, and never the first slot. | The next slot and other phones at every instant. The first slot too, with the old limit, after a partition up to 4 s (a new default case) or a death up to 1 s. |
+
+A partition at 5 s cost 9% of the 4G and 3G phones the first slot, at 6 s 35%, and from 7 s all.
+
+## Nine exits that send early bundles
+
+c7ba445 added `TestEarlyBundlesCannotEndTheWaitForHonestOnes/nine_exits`, and exempted bypassed middles from its check. Another language model found the
+exemption necessary, since those exits lose nine tenths of the probes through every middle, but unbounded. The test now checks after every slot, allows each
+entry three bypassed middles, and has a case without the exemption, in which the nine exits also send their real bundles. Both cases fail before c7ba445.
+
+## A repeated load payment
+
 `startLoad` in `test/office/history_test.go` gives each payment its own `--id` in place of `--repeat`, which no longer confirms a
 payment that it made itself. The payments, their rate and the assertions are unchanged.
 

@@ -169,9 +169,14 @@ func TestPhonesOfFailedEntriesLoseAtMostOneSlot(t *testing.T) {
 		name      string
 		setFailed func(*Network, int, bool)
 		instants  []time.Duration
+		// The phones move before the next boundary if their entry fails at maxRecoverableOffset or earlier.
+		maxRecoverableOffset time.Duration
 	}{
-		{"dead", (*Network).SetIsolated, listInstants(3500*millisecond, 8500*millisecond)},
-		{"partitioned", (*Network).SetPartitioned, listInstants(5500*millisecond, 8500*millisecond)},
+		{"dead", (*Network).SetIsolated, listInstants(3500*millisecond, 8500*millisecond), time.Second},
+		{
+			"partitioned", (*Network).SetPartitioned,
+			listInstants(3500*millisecond, 5500*millisecond, 8500*millisecond), 4 * time.Second,
+		},
 	} {
 		for _, offset := range test.instants {
 			t.Run(fmt.Sprint(test.name, " at ", offset), func(t *testing.T) {
@@ -179,13 +184,15 @@ func TestPhonesOfFailedEntriesLoseAtMostOneSlot(t *testing.T) {
 				Run(t, *validatorCount, func(t *testing.T, n *Network) {
 					affected, others, boundary := n.failEntries(offset, test.setFailed)
 					nextBoundary := boundary.Add(n.Genesis.Parameters.BlockInterval)
-					measureLostShare(t, "their phones", affected, boundary)
+					firstLostShare := measureLostShare(t, "their phones", affected, boundary)
 					lostShare := max(
 						measureLostShare(t, "their phones, a slot later", affected, nextBoundary),
 						measureLostShare(t, "other phones", others, boundary),
 					)
-					// An entry that fails between its phones' packets and their frames takes the replies with it.
-					if offset >= 3*time.Second && offset <= 8500*millisecond && lostShare > maxLostShare {
+					if offset <= test.maxRecoverableOffset {
+						lostShare = max(lostShare, firstLostShare)
+					}
+					if lostShare > maxLostShare {
 						t.Errorf("lostShare is %.3f, expected at most %v", lostShare, maxLostShare)
 					}
 				})

@@ -49,7 +49,7 @@ func TestQuarterOfALayerFailsWithoutALostSlot(t *testing.T) {
 	}{
 		{"middles", chain.LayerMiddle, isolate, listInstants(100*millisecond, 1100*millisecond)},
 		{"exits", chain.LayerExit, isolate, listInstants(1100 * millisecond)},
-		{"entries", chain.LayerEntry, isolate, listInstants(9000 * millisecond)},
+		{"entries", chain.LayerEntry, isolate, listInstants(1000*millisecond, 9000*millisecond)},
 		{"partitioned entries", chain.LayerEntry, partition, listInstants(5000*millisecond, 9000*millisecond)},
 	} {
 		for _, offset := range test.instants {
@@ -63,6 +63,9 @@ func TestQuarterOfALayerFailsWithoutALostSlot(t *testing.T) {
 				if result.p99 > 24*time.Second ||
 					isRecoverable && (result.lostSlotShare > 0.01 || result.p99 > 17*time.Second) {
 					t.Error("expected a p99 of at most 24 s, and where recoverable 17 s and no lost slot")
+				}
+				if test.layer == chain.LayerEntry && result.maxOffset > 12*time.Second {
+					t.Errorf("maxOffset is %v, expected at most one lost slot and 2s", result.maxOffset)
 				}
 			})
 		}

@@ -166,23 +166,27 @@ func TestLateRepliesAndCommitsUnderLoadFrameNobody(t *testing.T) {
 // Half of one layer sends empty bundles at the boundary, before any honest exit can have a reply.
 func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
 	for name, faulty := range map[string]chain.Bitmap{
-		"control":      chaintest.NewBitmap(5, 8, 11, 14),
-		"exits":        chaintest.NewBitmap(5, 8, 11, 14, 17),
-		"nine_exits":   chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29),
-		"middles":      chaintest.NewBitmap(4, 7, 10, 13, 16),
-		"nine_middles": chaintest.NewBitmap(4, 7, 10, 13, 16, 19, 22, 25, 28),
+		"control":              chaintest.NewBitmap(5, 8, 11, 14),
+		"exits":                chaintest.NewBitmap(5, 8, 11, 14, 17),
+		"nine_exits":           chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29),
+		"nine_answering_exits": chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29),
+		"middles":              chaintest.NewBitmap(4, 7, 10, 13, 16),
+		"nine_middles":         chaintest.NewBitmap(4, 7, 10, 13, 16, 19, 22, 25, 28),
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := startProbingNetwork(t, 30)
-				network.blockMessages(func(sent sentMessage) bool { return faulty.Has(sent.from) })
+				if name != "nine_answering_exits" { // These also send their real bundles, so no probe need be lost.
+					network.blockMessages(func(sent sentMessage) bool { return faulty.Has(sent.from) })
+				}
+				roster, framed := network.Directory.Roster, chain.Bitmap{}
 				phone, lostCount := network.connectPhone(entryID), 0
 				for slot := uint32(3); slot < 15; slot++ {
 					keys := phone.sendPayload(slot, requestBody)
 					network.advanceTo(slotLength*time.Duration(slot) + millisecond)
 					bundle := message.Replies{Label: onion.Label{Slot: slot, IsBatched: true}, MessageCount: 1}
 					for sender := range faulty.All() {
-						for _, id := range network.Directory.Roster.Layer(int(sender % chain.LayerCount)) {
+						for _, id := range roster.Layer(int(sender % chain.LayerCount)) {
 							network.getMixer(id).HandleMessage(sender, bundle.Encode())
 						}
 					}
@@ -190,10 +194,15 @@ func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
 					if !hasAnswer(phone.takeFrames(), keys) {
 						lostCount++
 					}
+					framed = framed.Union(network.listAvoided(faulty).Subtract(faulty))
+					for _, id := range roster.Layer(chain.LayerEntry) {
+						if bypassed := network.getMixer(id).GetStatistics().BypassedMixes; len(bypassed) > 3 {
+							t.Fatalf("entry %d bypasses the middles %v, expected at most 3", id, bypassed)
+						}
+					}
 				}
-				framed := network.listAvoided(faulty).Subtract(faulty)
-				if name == "nine_exits" { // TestFaultyExitsRedirectAtMostAThirdOfAnEntrysPackets bounds these bypasses.
-					framed = framed.Subtract(network.Directory.Roster.GetLayerSet(chain.LayerMiddle))
+				if name == "nine_exits" { // Entries lose nine tenths of their probes through every middle.
+					framed = framed.Subtract(roster.GetLayerSet(chain.LayerMiddle))
 				}
 				if lostCount > 0 || framed.Count() > 0 {
 					t.Fatalf("an honest path lost %d of 12 replies, and the honest mixes %v are avoided",

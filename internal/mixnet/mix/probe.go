@@ -236,7 +236,8 @@ func (m *Mixer) sendProbe(now time.Time, slot uint64, p *probe) {
 func (m *Mixer) relayProbe(at time.Time, from chain.ValidatorID, received message.Probe) dropReason {
 	slot, middle := uint64(received.Slot), chain.ValidatorID(received.Instruction.Next)
 	upstream := &circuit{
-		label: onion.Label{Slot: received.Slot, IsBatched: true}, previous: from, previousID: onion.GetCircuitID(received.Packet),
+		label: onion.Label{Slot: received.Slot, IsBatched: true}, isRelayedProbe: true,
+		previous: from, previousID: onion.GetCircuitID(received.Packet),
 	}
 	reason, departure := dropRoute, m.getSlotStart(slot).Add(received.Instruction.Delay)
 	isValid := HoldsReplies(m.config.Genesis) && m.getLayer(m.state.Self) == chain.LayerEntry &&
@@ -268,10 +269,8 @@ func (m *Mixer) sendProbeReply(at time.Time, upstream *circuit, reply []byte) {
 
 // releaseProbes ends the probes among the circuits of a batch, and returns the others.
 func (m *Mixer) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
-	isEntry := m.getLayer(m.state.Self) == chain.LayerEntry
 	return slices.DeleteFunc(circuits, func(upstream *circuit) bool {
-		isRelayed := isEntry && upstream.phone == nil
-		if upstream.probe == nil && !isRelayed {
+		if upstream.probe == nil && !upstream.isRelayedProbe {
 			return false
 		}
 		reply := upstream.reply

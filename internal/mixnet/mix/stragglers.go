@@ -18,6 +18,9 @@ const (
 	// Faulty exits can make an honest middle late, and it must not lose its replies for that. So once its debt exceeds
 	// this share, entries ask it to release, and it then stops waiting for those exits.
 	releaseRequestPercent = 20
+	// Faulty entries can ask at any time, so a middle still waits this share after half of its bundles. That is less than
+	// its allowance at the entries.
+	requestedWaitPercent = 20
 	// A mix whose last bundle missed the timeout gets this share until a bundle is in time again.
 	missedAllowancePercent = 12
 )
@@ -91,13 +94,18 @@ func (m *Mixer) handleReleaseRequest(from chain.ValidatorID, request message.Rel
 	}
 }
 
-// isReleaseRequested reports whether most of the entries in use have asked this middle to release.
-func (m *Mixer) isReleaseRequested(batch *replyBatch) bool {
-	if batch.releaseRequesters == (chain.Bitmap{}) {
-		return false
+// getRequestedReleaseTime returns zero unless most of the entries in use have asked this middle to release, and half of
+// its bundles have arrived. Most of the entries and half of the exits are a third of the members, so either the
+// requests or that half include an honest one.
+func (m *Mixer) getRequestedReleaseTime(batch *replyBatch) time.Time {
+	if batch.releaseRequesters == (chain.Bitmap{}) || batch.halfCompleteAt.IsZero() {
+		return time.Time{}
 	}
 	entries := m.selectRouted(chain.LayerEntry, m.listMixes())
-	return 2*entries.Intersect(batch.releaseRequesters).Count() > entries.Count()
+	if 2*entries.Intersect(batch.releaseRequesters).Count() <= entries.Count() {
+		return time.Time{}
+	}
+	return batch.halfCompleteAt.Add(m.getReplyDrain() * requestedWaitPercent / 100)
 }
 
 // chargeWait ends the wait for the bundle of id.

@@ -63,6 +63,56 @@ func TestOneMixThatWithholdsBundlesAddsLessThanHalfASecond(t *testing.T) {
 	}
 }
 
+// measureFrameOffset returns the mean time from the boundary to a phone's frame, from the fourth slot on. Validators
+// execute and commit at the offsets of replica.BenchmarkPeakBlock, and the bundles of one exit are delayed by getDelay.
+func measureFrameOffset(t *testing.T, getDelay func(slot uint32) time.Duration) (mean time.Duration) {
+	const validatorCount, firstSlot, warmUpSlots, slotCount = 48, 2, 3, 12
+	executionOffsets := [chain.LayerCount]time.Duration{1975 * millisecond, 2185 * millisecond, 1715 * millisecond}
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, validatorCount, chain.ScheduleSlotted, nil)
+		network.getExtraDelay = func(sent sentMessage) time.Duration {
+			if replies, isReplies := sent.content.(message.Replies); isReplies && sent.from == exitID {
+				return getDelay(replies.Label.Slot)
+			}
+			return 0
+		}
+		phone := network.connectPhone(entryID)
+		for slot := time.Duration(firstSlot); slot < firstSlot+warmUpSlots+slotCount; slot++ {
+			network.advanceTo(slot * slotLength)
+			phone.takeFrames()
+			network.Commit(t, chain.Actions{})
+			for id := range chain.ValidatorID(validatorCount) {
+				mixer, state := network.getMixer(id), network.buildChainState(id)
+				time.AfterFunc(executionOffsets[id%chain.LayerCount], func() {
+					mixer.SetExecution(state.Proof.Header, answerAll)
+				})
+				time.AfterFunc(2240*millisecond, func() { mixer.SetChainState(state) })
+			}
+			network.advanceTo(slot*slotLength + 8*time.Second)
+			if slot >= firstSlot+warmUpSlots {
+				mean += phone.takeFrames()[0].at - slot*slotLength
+			}
+		}
+	})
+	return mean / slotCount
+}
+
+// Middles execute a block after the exits, and their wait for a bundle starts only then.
+func TestOneLateExitAddsLessThanHalfASecondAtTheDesignPoint(t *testing.T) {
+	healthy := measureFrameOffset(t, func(uint32) time.Duration { return 0 })
+	expectNear(t, "the frame of a healthy network", healthy, 2240*millisecond)
+	for name, getDelay := range map[string]func(slot uint32) time.Duration{
+		"withholds":      func(uint32) time.Duration { return time.Hour },
+		"every 2nd slot": func(slot uint32) time.Duration { return time.Duration(slot%2) * time.Hour },
+		"0.9 s late":     func(uint32) time.Duration { return 900 * millisecond },
+		"1.7 s late":     func(uint32) time.Duration { return 1700 * millisecond },
+	} {
+		if added := measureFrameOffset(t, getDelay) - healthy; added > 500*millisecond {
+			t.Errorf("%s: %v is added to each slot, expected at most 0.5 s", name, added)
+		}
+	}
+}
+
 // At 5 Mbit/s the bundles of 750 packets take 0.6 s longer than at 20, in random order.
 func TestRepliesOfOneSlowMixAreNotLost(t *testing.T) {
 	for _, slow := range []chain.ValidatorID{middleID, exitID} {

@@ -1,0 +1,187 @@
+package mix
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
+)
+
+// sealInner returns an inner packet without a delay, which middle has built itself.
+func (n *testNetwork) sealInner(label onion.Label, middle, recipient chain.ValidatorID, body []byte) message.Packet {
+	envelope := n.buildEnvelopeWithDelay(label, middle, recipient, 0)
+	return message.Packet{Label: label, Data: envelope.SealInner(body).GetPacket()}
+}
+
+// computePacketLateness returns how long the last batched packet of id waits for an uplink that sends the messages of
+// id in the order of their departure times, as the mesh does.
+func (n *testNetwork) computePacketLateness(id chain.ValidatorID) (lateness time.Duration) {
+	messages := append(listSent[message.Packet](n, id), listSent[message.Replies](n, id)...)
+	slices.SortStableFunc(messages, func(a, b sentMessage) int { return cmp.Compare(a.departure, b.departure) })
+	var busyUntil time.Duration
+	for _, sent := range messages {
+		busyUntil = max(busyUntil, sent.departure) + n.getMixer(id).computeUplinkTime(len(sent.data))
+		if isBatchedPacket(sent) {
+			lateness = busyUntil - sent.departure
+		}
+	}
+	return lateness
+}
+
+// Faulty middles send an entry their whole quota of loops at the boundary. The replies precede phones' packets and votes.
+func TestLoopsOfFaultyMiddlesCannotTakeAnEntrysUplink(t *testing.T) {
+	for name, faultyCount := range map[string]int{"control": 0, "one_middle": 1, "nine_middles": 9} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 30, chain.ScheduleSlotted, nil)
+				network.uplink = 2e6
+				network.startMixer(entryID)
+				limits, loopBody := computeQuotas(network.Directory, network.uplink), message.EncodeBody(message.BodyLoop, nil)
+				sendLoops := func(middle chain.ValidatorID, count uint32) {
+					for range count {
+						packet := network.sealInner(onion.Label{Slot: 2}, middle, entryID, loopBody)
+						network.getMixer(entryID).HandleMessage(middle, packet.Encode())
+					}
+				}
+				network.advanceTo(2*slotLength - time.Second)
+				network.connectPhone(entryID).sendPayload(2, requestBody)
+				network.advanceTo(2*slotLength + 10*millisecond)
+				for _, middle := range network.Directory.Roster.Layer(chain.LayerMiddle)[1:][:faultyCount] {
+					sendLoops(middle, limits.byPeer[middle])
+				}
+				sendLoops(middleID, 1)
+				network.advanceTo(2*slotLength + 5*time.Second)
+				if lateness := network.computePacketLateness(entryID); lateness > 500*millisecond {
+					t.Errorf("the phone's packet leaves %v late, expected at most 0.5 s", lateness)
+				}
+				isForHonestMiddle := func(sent sentMessage) bool { return sent.to == middleID }
+				if !slices.ContainsFunc(listSent[message.Replies](network, entryID), isForHonestMiddle) {
+					t.Error("the honest middle's loop has no reply")
+				}
+			})
+		})
+	}
+}
+
+// On a fast uplink, the quotas of one middle exceed the length of an exit's queue.
+func TestOneMiddleCannotFillAnExitsQueue(t *testing.T) {
+	for name, packetCount := range map[string]int{"control": message.MaxBundleReplies, "flood": maxDeliveries} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const faultyID = middleID + chain.LayerCount
+				network := startNetwork(t, 24, chain.ScheduleSlotted, nil)
+				network.uplink = 1e9
+				network.startMixer(exitID)
+				network.advanceTo(2*slotLength - time.Second)
+				phone := network.connectPhone(entryID)
+				keys := phone.sendPayload(2, requestBody)
+				network.advanceTo(2*slotLength + 10*millisecond)
+				packet := network.sealInner(onion.Label{Slot: 2, IsBatched: true}, faultyID, exitID, coverBody)
+				network.getMixer(exitID).HandleMessage(faultyID, packet.Encode())
+				copies := slices.Repeat([]message.WrappedPacket{{Packet: packet.Data}}, message.MaxBundleReplies)
+				for count := 0; count < packetCount; count += len(copies) {
+					network.getMixer(exitID).HandleMessage(faultyID, message.Resend{Slot: 2, Items: copies}.Encode())
+				}
+				network.runSlots(1)
+				if !hasAnswer(phone.takeFrames(), keys) {
+					t.Errorf("the honest packet has no answer; drops are %v", network.getMixer(exitID).GetStatistics().Drops)
+				}
+			})
+		})
+	}
+}
+
+// Faulty entries send release requests at the boundary, and faulty exits empty bundles. The bundles of the phone's exit
+// take 0.1 s longer than those of the other honest exits.
+func TestEarlyReleaseRequestsCannotEndTheWaitForHonestBundles(t *testing.T) {
+	for name, faulty := range map[string]chain.Bitmap{
+		"control":                     chaintest.NewBitmap(3, 6, 9, 12, 15),
+		"six_entries":                 chaintest.NewBitmap(3, 6, 9, 12, 15, 18),
+		"six_entries_and_three_exits": chaintest.NewBitmap(3, 6, 9, 12, 15, 18, 5, 8, 11),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startProbingNetwork(t, 30)
+				network.blockMessages(func(sent sentMessage) bool { return faulty.Has(sent.from) })
+				network.update(func() {
+					network.getExtraDelay = func(sent sentMessage) time.Duration {
+						if sent.from == exitID {
+							return 100 * millisecond
+						}
+						return 0
+					}
+				})
+				roster, phone, lostCount := network.Directory.Roster, network.connectPhone(entryID), 0
+				for slot := uint32(3); slot < 15; slot++ {
+					keys := phone.sendPayload(slot, requestBody)
+					network.advanceTo(slotLength*time.Duration(slot) + millisecond)
+					for sender := range faulty.All() {
+						data := message.ReleaseRequest{Slot: slot}.Encode()
+						if roster.Members[sender].Layer == chain.LayerExit {
+							data = message.Replies{Label: onion.Label{Slot: slot, IsBatched: true}, MessageCount: 1}.Encode()
+						}
+						for _, middle := range roster.Layer(chain.LayerMiddle) {
+							network.getMixer(middle).HandleMessage(sender, data)
+						}
+					}
+					network.runSlots(1)
+					if !hasAnswer(phone.takeFrames(), keys) {
+						lostCount++
+					}
+				}
+				if framed := network.listAvoided(faulty).Subtract(faulty); lostCount > 0 || framed.Count() > 0 {
+					t.Fatalf("an honest path lost %d of 12 replies, and the honest mixes %v are avoided",
+						lostCount, slices.Collect(framed.All()))
+				}
+			})
+		})
+	}
+}
+
+// A roster change makes a middle an entry while its batch waits for a bundle.
+func TestMiddleThatBecomesAnEntrySendsNoUnmaskedReply(t *testing.T) {
+	for name, changesLayer := range map[string]bool{"control": false, "layer_change": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
+				network.blockMessages(func(sent sentMessage) bool { return sent.from == otherExitID })
+				network.advanceTo(2*slotLength - time.Second)
+				view, source := network.Directory.GetView(), route.NewSource()
+				drawn := source.DrawDelays(&view, onion.Label{Slot: 2, IsBatched: true}, middleID, exitID)
+				envelope, err := onion.NewEnvelope(drawn, source)
+				if err != nil {
+					t.Fatal(err)
+				}
+				keys := network.connectPhone(entryID).sendEnvelope(message.UplinkPayload, envelope, requestBody)
+				network.advanceTo(2*slotLength + 3*time.Second)
+				network.commitBlock()
+				time.Sleep(2 * linkDelay)
+				if changesLayer {
+					state, directory := network.buildChainState(middleID), *network.Directory
+					members := slices.Clone(directory.Roster.Members)
+					members[middleID].Layer = chain.LayerEntry
+					if directory.Roster, err = chain.NewRoster(1, members, directory.Roster.Protocol); err != nil {
+						t.Fatal(err)
+					}
+					state.Directory = &directory
+					network.getMixer(middleID).SetChainState(state)
+				}
+				network.advanceTo(3*slotLength + 5*time.Second)
+				for _, sent := range listSent[message.Replies](network, middleID) {
+					for _, reply := range sent.content.(message.Replies).Items {
+						if _, isUnmasked := keys.OpenInner(reply.Data); isUnmasked {
+							t.Errorf("validator %d gets the exit's reply without the middle's layer", sent.to)
+						}
+					}
+				}
+			})
+		})
+	}
+}
