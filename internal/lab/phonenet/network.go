@@ -80,6 +80,8 @@ type Validator struct {
 	AcceptMessage func(from chain.ValidatorID, data []byte) bool
 	AcceptFrame   func(session *phonelink.Session, frame []byte) bool
 	RewriteFrame  func(session *phonelink.Session, frame []byte) []byte
+	// HandshakeProof, if not nil, replaces the latest proof in handshake responses.
+	HandshakeProof *chain.BlockProof
 }
 
 // filteredSession applies Validator.RewriteFrame.
@@ -289,6 +291,9 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 			n.Update(func() {
 				if genesis.Members[id].Layer == chain.LayerEntry {
 					handshakeFrame = validator.handshakeFrame
+				}
+				if validator.HandshakeProof != nil {
+					handshakeFrame = message.Downlink{Proof: validator.HandshakeProof}.Encode()
 				}
 			})
 			return handshakeFrame

@@ -25,8 +25,8 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
-// maxRecentHeaders bounds the headers against which an answer can be verified.
-const maxRecentHeaders = 3
+// maxRecentHeaders bounds the headers against which an answer can be verified. It exceeds headerTimeoutSlots.
+const maxRecentHeaders = 8
 
 // Connection is safe for concurrent use, and has no goroutine while idle.
 type Connection struct {

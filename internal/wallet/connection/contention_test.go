@@ -28,3 +28,31 @@ func TestRepeatedlySuspendedPhoneKeepsItsEntry(t *testing.T) {
 		})
 	}
 }
+
+// The phone is never online for long enough to receive all headers that follow a probe.
+func TestPhoneThatIsOnlyBrieflyOnlineKeepsItsEntry(t *testing.T) {
+	for name, isSuspended := range map[string]bool{"offline": false, "suspended": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 3, useShortDelays, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				for index := range 40 {
+					n.Update(func() { phone.socket.IsOffline = true })
+					time.Sleep(time.Second)
+					if isSuspended {
+						phone.timer.Stop()
+					}
+					time.Sleep(6 * slotLength)
+					n.Update(func() { phone.socket.IsOffline = false })
+					phone.handleTimer()
+					time.Sleep(3 * slotLength)
+					phone.mutex.Lock()
+					avoidedCount := len(phone.entries.avoided)
+					phone.mutex.Unlock()
+					if avoidedCount > 0 {
+						n.t.Fatalf("the phone avoids %d entries after %d outages, expected none", avoidedCount, index+1)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -18,6 +19,9 @@ const (
 	// A link that loses only large datagrams is tried over the fallback for fallbackTrialSlots, at most once in
 	// fallbackRetrySlots.
 	fallbackTrialSlots, fallbackRetrySlots = 2, 10
+	// An entry can delay a packet and have it labelled with a past slot, so its answer may need the header of up to
+	// maxAnswerDelaySlots after the label. Those headers are due headerTimeoutSlots after a probe has left.
+	maxAnswerDelaySlots, headerTimeoutSlots = 3, 6
 )
 
 // entryRecord is the evidence against one entry. It outlives sessions, since the entry can end one at any time.
@@ -26,6 +30,17 @@ type entryRecord struct {
 	gapAt          time.Time
 	refusedCount   int
 	lostProbeCount int
+	// probeLostAt is when lostProbeCount last rose for a missing reply.
+	probeLostAt time.Time
+}
+
+// answeredProbe has a reply, and awaits the headers without which an answer in its slot would be useless.
+type answeredProbe struct {
+	record *entryRecord
+	sentAt time.Time
+	slot   uint64
+	// previousLostCount is the lostProbeCount that the reply has reset.
+	previousLostCount int
 }
 
 // deliveryState is what the phone knows of how one session's entry delivers.
@@ -97,7 +112,7 @@ func (c *Connection) recordSlotFrame(now time.Time, source *session, tag uint8) 
 // takeProbeTurn reports whether the next payload packet has a probe.
 func (c *Connection) takeProbeTurn(now time.Time) bool {
 	state, current := &c.schedule, c.entries.current
-	if c.isStale(now, current.heightAt) {
+	if c.isStale(now, current.heightAt) || c.isOffline() {
 		return false
 	}
 	if state.probeCountdown > 0 && current.lostProbeCount == 0 {
@@ -114,11 +129,52 @@ func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 	source, current := probe.session, c.entries.current
 	switch {
 	case probe.isAnswered && source.gapAt.Before(probe.sentAt):
-		source.lostProbeCount = 0
-	case !c.isStale(now, current.heightAt) && current.LastHeard().After(probe.sentAt):
-		// Otherwise the phone may be offline, or the chain halted and unable to route around dead mixes.
-		source.lostProbeCount++
+		answered := answeredProbe{source.entryRecord, probe.sentAt, probe.slot, source.lostProbeCount}
+		c.replies.answeredProbes, source.lostProbeCount = append(c.replies.answeredProbes, answered), 0
+	case current.LastHeard().After(source.probeLostAt):
+		// An outage of the phone's link counts once, and a halt stops the probes. No other loss is exempt, because
+		// the entry knows when a probe expires and can imitate either at that instant.
+		source.lostProbeCount, source.probeLostAt = source.lostProbeCount+1, now
 	}
+}
+
+// expireAnsweredProbes counts a probe as lost after all if the phone lacks one of its headers, unless it was offline
+// or suspended. The clock of a suspended phone may stop, and then the chain is too far ahead.
+func (c *Connection) expireAnsweredProbes(now time.Time) {
+	c.replies.answeredProbes = slices.DeleteFunc(c.replies.answeredProbes, func(probe answeredProbe) bool {
+		if c.isOffline() || c.lightClient.Header().Slot > probe.slot+headerTimeoutSlots+maxAnswerDelaySlots {
+			return true
+		}
+		isExpired := now.Sub(probe.sentAt) > headerTimeoutSlots*c.genesis.Parameters.BlockInterval
+		if isExpired && !c.hasHeaders(probe.slot, probe.slot+maxAnswerDelaySlots) {
+			probe.record.lostProbeCount += probe.previousLostCount + 1
+		}
+		return isExpired
+	})
+}
+
+// hasHeaders reports whether FindHeader has every block that was the latest in a slot from firstSlot to lastSlot.
+func (c *Connection) hasHeaders(firstSlot, lastSlot uint64) bool {
+	var nextHeight uint64
+	for _, known := range c.headers {
+		header := &known.proof.Header
+		if header.Slot > firstSlot && header.Height != nextHeight {
+			return false
+		}
+		if header.Slot >= lastSlot {
+			return true
+		}
+		nextHeight = header.Height + 1
+	}
+	return false
+}
+
+// isOffline reports that a search has had no answer to its lookups. They go to random validators, so faulty entries
+// cannot imitate that.
+func (c *Connection) isOffline() bool {
+	state := &c.entries
+	return state.mode == searchBackups && state.standby == nil && state.searchRound > promptRoundCount+2 &&
+		state.lookupsPausedUntil.IsZero()
 }
 
 // isStale reports that an event that is due once per slot last happened over two and a half slots ago.

@@ -56,6 +56,8 @@ type entrySelector struct {
 	// avoided last grew at avoidedAt, and is cleared avoidanceSlots later.
 	avoided   []chain.ValidatorID
 	avoidedAt time.Time
+	// targetRoundCount counts the rounds of any search that have tried the best entry since avoidedAt.
+	targetRoundCount int
 	// readmitted holds the entries whose avoidance an exclusion has ended. It is cleared with avoided.
 	readmitted chain.Bitmap
 	// records is indexed by link key.
@@ -117,9 +119,15 @@ func (c *Connection) rankEntries(now time.Time) {
 	if key == state.view && state.ranking != nil {
 		return
 	}
+	isSameRoster := key.rosterEpoch == state.view.rosterEpoch
 	if key != state.view {
 		state.view = key
 		state.viewVersion++
+	}
+	// An avoided entry chooses when headers and certificates arrive. They must not change the target, or
+	// skipUnavailableTarget would avoid entries that the phone has not tried.
+	if isSameRoster && state.isReplacingEntry() {
+		return
 	}
 	// Once the directory drops an entry it decides, for the whole group, when to return. It does so only once,
 	// because an entry can cause its own exclusion in every slot.
@@ -134,9 +142,11 @@ func (c *Connection) rankEntries(now time.Time) {
 	assigned, mixes := view.GetAssignedEntry(home), view.ListMixes()
 	getPenalty := func(id chain.ValidatorID) int {
 		switch {
-		case !view.Live.Has(id):
+		case slices.Contains(state.avoided, id) && !view.Live.Has(id):
+			return 5
+		case slices.Contains(state.avoided, id): // The view may be an old one that an avoided entry has chosen.
 			return 4
-		case slices.Contains(state.avoided, id):
+		case !view.Live.Has(id):
 			return 3
 		case !mixes.Has(id):
 			return 2
@@ -153,6 +163,20 @@ func (c *Connection) rankEntries(now time.Time) {
 	state.ranking = ranking
 }
 
+// isReplacingEntry reports whether the phone avoids its current entry, and not the best one.
+func (s *entrySelector) isReplacingEntry() bool {
+	return s.current != nil && s.ranking != nil &&
+		slices.Contains(s.avoided, s.current.entry) && !slices.Contains(s.avoided, s.ranking[0])
+}
+
+// isProbingReplacement reports whether probes may soon add the current entry to the avoided ones. A return to those
+// would restart the search for an honest entry.
+func (c *Connection) isProbingReplacement() bool {
+	current := c.entries.current
+	return current != nil && !slices.Contains(c.entries.avoided, current.entry) &&
+		(current.lostProbeCount > 0 || len(c.replies.answeredProbes) > 0)
+}
+
 func (c *Connection) avoidCurrentEntry(now time.Time) { c.avoidEntry(now, c.entries.current.entry) }
 
 func (c *Connection) avoidEntry(now time.Time, entry chain.ValidatorID) {
@@ -161,6 +185,7 @@ func (c *Connection) avoidEntry(now time.Time, entry chain.ValidatorID) {
 		return
 	}
 	state.avoided, state.avoidedAt, state.ranking = append(state.avoided, entry), now, nil
+	state.targetRoundCount = 0
 	c.rankEntries(now)
 }
 
@@ -169,7 +194,7 @@ func (c *Connection) avoidEntry(now time.Time, entry chain.ValidatorID) {
 func (c *Connection) skipUnavailableTarget(now time.Time) {
 	state := &c.entries
 	isOverdue := now.Sub(state.avoidedAt) > replacementSlots*c.genesis.Parameters.BlockInterval
-	if isOverdue && slices.Contains(state.avoided, state.current.entry) && !slices.Contains(state.avoided, state.ranking[0]) {
+	if isOverdue && state.targetRoundCount >= promptRoundCount && state.isReplacingEntry() {
 		c.avoidEntry(now, state.ranking[0])
 		state.mode = searchNone // Restarts the backoff.
 	}
@@ -181,7 +206,8 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 	if state.previous != nil && !now.Before(state.previousUntil) {
 		c.closePrevious()
 	}
-	if state.avoided != nil && now.Sub(state.avoidedAt) > avoidanceSlots*c.genesis.Parameters.BlockInterval {
+	isExpired := now.Sub(state.avoidedAt) > avoidanceSlots*c.genesis.Parameters.BlockInterval
+	if state.avoided != nil && isExpired && !c.isProbingReplacement() {
 		state.avoided, state.readmitted, state.ranking = nil, chain.Bitmap{}, nil
 	}
 	c.rankEntries(now)
@@ -252,7 +278,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	case searchIsolated:
 		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
 	case searchBackups:
-		state.searchAt = now.Add(c.resolveContention(now))
+		state.searchAt, state.lookupsPausedUntil = now.Add(c.resolveContention(now)), time.Time{}
 	case searchFallback:
 	}
 	// The entry can switch between the other modes at any rate, so that must not postpone a round.
@@ -320,6 +346,9 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	c.lightClient.DiscardUnverified()
 	if adopted.latestProof != nil && c.handleProof(now, adopted, *adopted.latestProof) != nil {
 		c.usage.Drops++
+	}
+	if !slices.Contains(state.avoided, adopted.entry) {
+		state.ranking = nil // It has not followed the view while the phone replaced an avoided entry.
 	}
 	c.rankEntries(now)
 	if adopted.entry != state.ranking[0] {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -51,10 +52,9 @@ type testWallet struct {
 	number      uint64
 	firstNumber uint64 // of the pending query
 	isPending   bool
-	// answerHeight is that of the pending query's answer, once isAnswered.
-	answerHeight uint64
-	isAnswered   bool
-	directory    []byte
+	// answerHeights are those of the pending query's last answers.
+	answerHeights []uint64
+	directory     []byte
 }
 
 func (w *testWallet) StageRequest()       {}
@@ -75,7 +75,7 @@ func (w *testWallet) HandleAnswer(number uint64, answer []byte) error {
 	defer w.mutex.Unlock()
 	height, err := ledger.ReadAnswerHeight(answer)
 	if err == nil && number >= w.firstNumber && !w.hasOutcome() {
-		w.answerHeight, w.isAnswered = height, true
+		w.answerHeights = append(w.answerHeights[max(len(w.answerHeights)-3, 0):], height)
 	}
 	return err
 }
@@ -88,7 +88,7 @@ func (w *testWallet) SaveDirectory(state []byte) {
 
 // hasOutcome is called with the mutex held.
 func (w *testWallet) hasOutcome() bool {
-	if w.isAnswered && w.findHeader(w.answerHeight) {
+	if slices.ContainsFunc(w.answerHeights, w.findHeader) {
 		w.isPending = false
 	}
 	return !w.isPending
@@ -146,7 +146,7 @@ func (n *testNetwork) connectPhone(account uint32, link string) *testPhone {
 func (p *testPhone) sendRequest() {
 	p.wallet.mutex.Lock()
 	defer p.wallet.mutex.Unlock()
-	p.wallet.isPending, p.wallet.isAnswered, p.wallet.firstNumber = true, false, p.wallet.number+1
+	p.wallet.isPending, p.wallet.answerHeights, p.wallet.firstNumber = true, nil, p.wallet.number+1
 }
 
 func (p *testPhone) isAnswered() bool {

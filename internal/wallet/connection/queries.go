@@ -11,7 +11,11 @@ import (
 // A status request and its response cost a twelfth of a handshake. The answer is not authenticated, so it
 // only decides whether a handshake or a lookup follows.
 
-const maxStatusQueries = 16
+const (
+	maxStatusQueries = 16
+	// After viewLifetimeSlots without a new header, an entry that the last one excludes may be the only honest one.
+	viewLifetimeSlots = 6
+)
 
 type queryPurpose uint8
 
@@ -49,11 +53,12 @@ func (c *Connection) queryEntry(entry chain.ValidatorID, purpose queryPurpose, s
 
 // queryHeights asks another entry for its height. In case the roster has changed, it later also asks any
 // member or an address of the grant.
-func (c *Connection) queryHeights(sockets socketSet) {
+func (c *Connection) queryHeights(now time.Time, sockets socketSet) {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
 	c.repeatLookups()
+	isViewCurrent := now.Sub(c.heightAdvancedAt) < viewLifetimeSlots*c.genesis.Parameters.BlockInterval
 	others := slices.DeleteFunc(slices.Clone(state.ranking), func(id chain.ValidatorID) bool {
-		return c.isCurrentEntry(id) || !state.view.live.Has(id)
+		return c.isCurrentEntry(id) || isViewCurrent && !state.view.live.Has(id)
 	})
 	if len(others) > 0 {
 		c.queryEntry(others[state.random.IntN(len(others))], queryHeight, sockets)

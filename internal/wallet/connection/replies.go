@@ -18,6 +18,7 @@ type awaitedReply struct {
 	kind   message.UplinkKind
 	keys   onion.ReplyKeys
 	sentAt time.Time
+	slot   uint64 // of the onion's label
 	// session carried the packet.
 	session *session
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
@@ -28,8 +29,9 @@ type awaitedReply struct {
 
 // replyTracker matches replies to packets and measures their loss, for real and cover alike.
 type replyTracker struct {
-	awaited []awaitedReply
-	lastTag uint8
+	awaited        []awaitedReply
+	answeredProbes []answeredProbe
+	lastTag        uint8
 	// Bit i of losses is set if the i-th most recent packet got no reply.
 	losses uint32
 }
@@ -65,6 +67,7 @@ func (c *Connection) expireReplies(now time.Time) {
 		}
 		return true
 	})
+	c.expireAnsweredProbes(now)
 }
 
 // computeHealth counts packets from before Open as answered, so that one early loss does not raise an alarm.

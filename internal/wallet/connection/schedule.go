@@ -234,7 +234,7 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 	uplink.Packet = sent.path.Seal(sent.body)
 	if message.BodyKind(sent.body[0]) != message.BodyDrop {
 		c.replies.awaited = append(c.replies.awaited, awaitedReply{
-			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now,
+			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now, slot: uint64(drawn.Slot),
 			requestNumber: sent.requestNumber, kind: sent.kind, isProbe: sent.isProbe, trace: cmp.Or(sent.trace, new(packetTrace)),
 		})
 	}

@@ -60,12 +60,15 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 		return c.drawJitter(min(base<<min(round-1, maxBackoffDoublings), limit))
 	}
 	targetSockets, backupSockets := c.selectSockets(now)
+	if state.mode != searchFallback {
+		state.targetRoundCount++
+	}
 	switch state.mode {
 	case searchFallback:
 		c.startHandshake(now, state.current.entry, fallbackSocket)
 		return 2 * timeout
 	case searchHeights:
-		c.queryHeights(backupSockets)
+		c.queryHeights(now, backupSockets)
 		return c.drawJitter(interval / 2 << min(round+1, maxBackoffDoublings))
 	case searchBackups:
 		if c.shouldQueryTarget(now) {
@@ -95,7 +98,7 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 		}
 	}
 	if c.sendsOldHeaders(now) {
-		c.queryHeights(backupSockets)
+		c.queryHeights(now, backupSockets)
 	}
 	return computeBackoff(interval, 6*interval)
 }

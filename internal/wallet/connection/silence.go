@@ -70,6 +70,9 @@ func (c *Connection) getSearchTime(now time.Time) time.Time {
 // excludeLocalPause keeps time in which this process did not run from counting as the entry's silence.
 func (c *Connection) excludeLocalPause(stall time.Duration) {
 	state := &c.entries
+	if stall > c.genesis.Parameters.BlockInterval/2 {
+		c.replies.answeredProbes = nil // The phone may have missed a header.
+	}
 	if current := state.current; current != nil && stall > minResponseTimeout/2 {
 		current.heightAt = current.heightAt.Add(stall)
 		if !current.unansweredSince.IsZero() && state.mode != searchBackups {
