@@ -271,3 +271,45 @@ A healthy network loses nothing, because a batch with all its bundles does not w
   together may be able to make honest packets miss their replies.
 - By reading: the replies to the packets and resends of over half of the middles can fill an exit's uplink. Votes precede them, and honest middles get
   their turns, but the exit's last wave of shards and its repairs would wait.
+
+## Seventh pass: the phone
+
+A language model read the phone's connection and its side of the phone link, and wrote a randomized test,
+`TestRandomFaultyEntriesDelayAnAnswerByABoundedTime`. The first one to four entries of a phone, a third of all, each draw some of 17 faults.
+A fault is permanent, periodic, or follows each probe. Times are simulated.
+
+Each finding is a case of `TestFaultsAtChosenInstantsDoNotKeepAPhone`, and left a phone without an answer for 60 slots per faulty entry,
+where the control took 30. Reading found all four. The first 208 seeds also found the first.
+
+| finding | failed before | fix |
+|---|---|---|
+| A probe that expired while headers were stale did not count. The entry sees the pair of packets, so it withheld two headers just until then. | 2 of 3 runs | The exemption is deleted, since a halt stops probes anyway. An outage of the link counts once. |
+| An entry delivered the replies of a probe's slot, and skipped its header just after the probe had expired. | 3 of 3 | An answered probe is lost after all if four headers have not followed in six slots. |
+| An avoided entry alternated certificates against a faulty backup. That restarted the search, and the sixth pass's rule then avoided honest entries untried. | 1 of 3 | The ranking is fixed during a replacement, and a skip needs two rounds. |
+| An entry stopped its headers at one that excluded all honest entries, and the phone asked only live ones for their height. | 1 of 1 | After six slots it asks all. Avoided entries rank below excluded ones. |
+
+By reading, without a test: a replacement that held a phone for over 60 slots ended the avoidance of earlier entries, and so restarted the search.
+Avoidance now continues while probes are lost or await headers.
+
+| faulty entries | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Seeds, none of which failed after the fixes | 1,038 | 1,019 | 476 | 475 |
+| Longest wait for an answer, in slots | 45 | 91 | 129 | 137 |
+
+| option for the second finding | why not |
+|---|---|
+| Require the header of the probe's slot | The entry can delay the packet, or set the clock back, so that the answer needs a later one. |
+| Put the height in the replies to cover | Exact, and simpler on the phone, but it changes the exit's reply. Not tried. |
+| Require four headers without exception | My first version. A phone that was online for three slots in nine avoided its honest entry after 4 to 8 outages (`TestPhoneThatIsOnlyBrieflyOnlineKeepsItsEntry`). |
+
+So the check is skipped after a suspension, and when lookups at random validators get no answer, which faulty entries cannot arrange.
+The halt of a third of the validators still costs 1.05 to 1.07 times a phone's data (three runs).
+
+Not fixed, by reading:
+
+- An entry that reveals each missing header as late as possible holds a phone for about 100 slots. The random plans do not reach that.
+- A link that misses a header in every four slots, or a chain whose blocks take three slots to commit, makes a phone change its entry.
+- An entry that toggles its isolated flag just before the phone's decision causes a round of status requests for each change.
+- A faulty validator's false height stays in a session, so a later loss of three slot frames avoids an honest entry.
+
+The seed does not fix keys and routes, so a run is not exactly repeatable. The test has no second copy of the wallet and no real roster change.

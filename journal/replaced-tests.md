@@ -101,3 +101,9 @@ members, and a locked roster change removes the fourth ([review](format-3-review
 
 A member must still hold every other block and every transition. The exemption applies to 1 of seeds 22,000 to 24,999 and to none of 200,000 to 203,999.
 With the backfill disabled, 19 of 200 seeds fail and none is exempt.
+
+## The connection's test wallet
+
+The wallet of the tests in `internal/wallet/connection` kept only its last answer while it waited for a header. It now keeps four, as the real wallet
+does (`maxWaitingAnswers`), so that headers which are one slot late do not count as a stall. That is **weaker** only where a header follows a later answer.
+No limit changed, and the package's earlier tests passed with the former wallet before the seventh pass.
