@@ -290,3 +290,41 @@ The rule is now that upper bounds hide and lower bounds warn. What was hidden wi
 | So is one that is read after a clock which was set back has passed the sale's time again | It looks like an old payment on a correct clock |
 | An old payment is listed with the warning if a halt or the tolerance leaves its age open | Nothing proves it old |
 | Of two arrivals from one account that fit a sale, accepting either takes the newer (from reading) | `CloseSale` names only the payer. Both are real payments |
+
+## Tenth pass
+
+A tenth language model read the light client and rosters, the verifiers of `ledger`, `merkle` and `system`, the state's answers, tree and
+snapshots, the client's handling of answers, codes and receipts, sales, `office`, `office/api`, the verification in `reconcile`, `blocksync`
+and the replica's installation of a snapshot. No forged proof verified.
+
+| defect | fix | test |
+|---|---|---|
+| The ninth pass's last limit was a fault. A buyer paid two sales, and the seller selected the first payment for the first sale, which took the second. The second sale then had no arrival, for good. A sale of any amount took 1 where the seller had selected 5 | An arrival has an ID. An account selects one only if it has no other | `TestSaleTakesTheSelectedArrival` |
+| A block that was backdated by 40 s hid its new payment from a seller who was online, with correct clocks | The following block bounds a payment's time | `TestNewPaymentInABackdatedBlockIsAnArrival` |
+| An app for 0.2.0 never closes a sale, so `createSale` would fail for good after 1,000 abandoned ones. The changelog lacked that and `not_connected`, and told apps to drop `formatAccount` for requests too | Upgrade steps | The tests of 0.2.0's `mobile` fail only on documented changes |
+| `docs/client.md` told apps to filter by a field that no longer exists | It states the present rule | |
+
+### A block's slot is no upper bound of its payments
+
+From reading: prevoters compare a slot with the start of its round, which admits one that began 16 s earlier. The proposer then has 24 s to send
+the block, and 0.5 s more per failed round. So after a missed slot a faulty proposer can exceed the 30 s of tolerance. The next height's round
+begins after the commit, so its slot is a bound whatever either proposer does. A wallet that was offline already dated a block by counting back
+from a later header, and so had that bound.
+
+| option | result |
+|---|---|
+| A tolerance that covers the longest round | From reading: about two minutes, during which every old payment would be listed |
+| Accept the oldest arrival of an account | From reading: a sale would take a payment that "may be old" in place of its own |
+| Add the hand-off's 1.15 s to the tolerance | `TestOldPaymentIsNoArrivalAfterADelayedAnswer` failed. A buyer needs longer than that to scan and send |
+| **Chosen:** the next block's latest time plus 20 s | The same 30 s for consecutive blocks. A payment that is read before any later block is known can be hidden only by its height |
+
+### Runs
+
+| run | result |
+|---|---|
+| `TestRandomArrivals`, 3,000 seeds of halts, backdated blocks, restarts and wrong clocks | No new payment is hidden outside the two documented exceptions. The ninth pass's rule fails 22 of 400 seeds |
+| The same with either exception allowed | Both occur. They stay: the wallet's inputs equal those of an old payment, and the payment is in the history |
+| `TestMutatedResponsesChangeNoProvenResult`, 1,500 times for each of seven calls | No result changed. Without the check of the frozen accounts it fails |
+| Fuzzing of headers, answers, snapshots, receipts, codes and chain files, 2.3 million inputs | No failure |
+
+The first version of `TestRandomArrivals` passed with the old rule too, because it restarted the wallet before reading, which drops the headers.
