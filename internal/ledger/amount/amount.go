@@ -56,6 +56,9 @@ func (c Currency) FormatWithCode(minorUnits uint64) string {
 	return strings.TrimSpace(c.Format(minorUnits) + " " + c.Code)
 }
 
+// lineAndTabCharacters is the white space that separates values, and never groups digits.
+const lineAndTabCharacters = "\t\n\v\f\r\u0085\u2028\u2029"
+
 // Parse returns the positive number of minor units that text denotes. It rounds only binary floating-point error.
 func (c Currency) Parse(text string, separator Separator) (uint64, error) {
 	number := c.normalizeNumber(text)
@@ -66,6 +69,8 @@ func (c Currency) Parse(text string, separator Separator) (uint64, error) {
 	switch {
 	case number == "":
 		return 0, errors.New("amount is empty")
+	case strings.Contains(number, " ") && strings.ContainsAny(strings.TrimSpace(text), lineAndTabCharacters):
+		return 0, fmt.Errorf("amount %q has several lines or a tab, so it may be two numbers", text)
 	case !ok && IsDateOrTime(number):
 		return 0, fmt.Errorf("amount %q is a date or time", text)
 	case strings.ContainsAny(number, "-−("):

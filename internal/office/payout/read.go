@@ -252,8 +252,9 @@ func (r *listReader) parseRecord(current record) {
 	case value > ledger.MaxAmount-r.Total:
 		r.addProblem(current.number, "amount %q takes the total past the limit of %s", current.amount.Value, r.options.Currency.Format(ledger.MaxAmount))
 	}
-	if current.account.IsStruck || current.amount.IsStruck {
-		r.addProblem(current.number, "account or amount is struck through; delete the row, or remove that format to pay it")
+	if current.account.HasTextEffect || current.amount.HasTextEffect {
+		r.addProblem(current.number, "account or amount is struck through, or has a superscript or subscript; "+
+			"delete the row, or remove that format to pay it")
 	}
 	if current.reference.Kind == sheet.Invalid {
 		r.addProblem(current.number, "reference is %s; format the column as text", current.reference.Value)

@@ -27,8 +27,8 @@ type Cell struct {
 	Kind  Kind
 	// IsWindows1252 marks CSV text that was not valid UTF-8, and was decoded as Windows-1252.
 	IsWindows1252 bool
-	// IsStruck marks a cell whose font is struck through.
-	IsStruck bool
+	// HasTextEffect marks a cell that is struck through, or has characters that are struck, superscript or subscript.
+	HasTextEffect bool
 	// Label is the literal text that the format of a Number shows beside it, such as a currency symbol.
 	Label string
 }

@@ -88,6 +88,20 @@ func TestWorksheetCells(t *testing.T) {
 	}
 }
 
+func TestInlineStringIsReadAsShown(t *testing.T) {
+	for contents, expected := range map[string]Cell{
+		`<is><r><rPr><strike val="0"/></rPr><t>5</t></r></is>`: {Value: "5"},
+		`<is><r><rPr><strike/></rPr><t>5</t></r></is>`:         {Value: "5", HasTextEffect: true},
+		`<v>150</v><is><t>100</t></is>`:                        {Value: "a cell with two stored values", Kind: Invalid},
+	} {
+		const next = `<c t="inlineStr"><is><t>6</t></is></c>`
+		rows, err := readFirstTable(buildWorkbook(t, `<row><c t="inlineStr">`+contents+`</c>`+next+`</row>`))
+		if err != nil || len(rows) != 1 || !slices.Equal(rows[0].Cells, []Cell{expected, {Value: "6"}}) {
+			t.Errorf("%s gave %+v, %v; expected %+v and 6", contents, rows, err, expected)
+		}
+	}
+}
+
 func TestMalformedWorksheetIsAnError(t *testing.T) {
 	for _, sheetData := range []string{`<sheetData><row><c><v>1</v></c></row>`, `<sheetData><row><c r="ZZZZZZ1"/></row></sheetData>`, `<row><c r="B1"/><c r="A1"/></row>`, `<row r="2"/><row r="1"/>`, `<row/><![`, `<row/><`} {
 		if _, err := readFirstTable(buildWorkbook(t, sheetData)); err == nil {

@@ -37,8 +37,7 @@ func (t *styleTable) startElement(name, attributes []byte) error {
 	case name == "font" && t.section == "fonts":
 		t.struckFonts = append(t.struckFonts, false)
 	case name == "strike" && t.section == "fonts" && len(t.struckFonts) > 0:
-		value := getAttribute(attributes, "val")
-		t.struckFonts[len(t.struckFonts)-1] = value == nil || isTrue(value)
+		t.struckFonts[len(t.struckFonts)-1] = isTextEffect(name, attributes)
 	case name == "numFmt" && t.section == "numFmts":
 		if t.customFormats == nil {
 			t.customFormats = make(map[int]numberFormat)
@@ -52,6 +51,18 @@ func (t *styleTable) startElement(name, attributes []byte) error {
 		return fmt.Errorf("more than %d cell styles", maxStyleCount)
 	}
 	return nil
+}
+
+// isTextEffect reports whether an element of a font makes its characters struck through, superscript or subscript.
+func isTextEffect(name string, attributes []byte) bool {
+	switch name {
+	case "strike":
+		value := getAttribute(attributes, "val")
+		return value == nil || isTrue(value)
+	case "vertAlign":
+		return string(getAttribute(attributes, "val")) != "baseline"
+	}
+	return false
 }
 
 func (t *styleTable) endElement(name, _ []byte) error {

@@ -115,9 +115,15 @@ func (w *workbook) loadRelatedParts() (map[string]string, error) {
 type stringTable struct {
 	text strings.Builder
 	ends []uint32
+	// hasTextEffect is parallel to ends.
+	hasTextEffect     []bool
+	nextHasTextEffect bool
 }
 
-func (*stringTable) startElement(_, _ []byte) error { return nil }
+func (t *stringTable) startElement(name, attributes []byte) error {
+	t.nextHasTextEffect = t.nextHasTextEffect || isTextEffect(string(name), attributes)
+	return nil
+}
 
 func (t *stringTable) endElement(name, text []byte) error {
 	if string(name) != "si" {
@@ -128,16 +134,17 @@ func (t *stringTable) endElement(name, text []byte) error {
 	}
 	t.text.Write(text)
 	t.ends = append(t.ends, uint32(t.text.Len()))
+	t.hasTextEffect, t.nextHasTextEffect = append(t.hasTextEffect, t.nextHasTextEffect), false
 	return nil
 }
 
-func (t *stringTable) getString(index int) (text string, found bool) {
+func (t *stringTable) getCell(index int) (cell Cell, found bool) {
 	if index < 0 || index >= len(t.ends) {
-		return "", false
+		return Cell{}, false
 	}
 	start := uint32(0)
 	if index > 0 {
 		start = t.ends[index-1]
 	}
-	return t.text.String()[start:t.ends[index]], true
+	return Cell{Value: t.text.String()[start:t.ends[index]], HasTextEffect: t.hasTextEffect[index]}, true
 }

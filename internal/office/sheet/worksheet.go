@@ -25,10 +25,12 @@ type rowScanner struct {
 	yield func(Row, error) bool
 	row   Row
 
-	column     int // of the current cell, from 1
-	cellType   []byte
-	styleIndex int
-	hasFormula bool
+	column        int // of the current cell, from 1
+	cellType      []byte
+	styleIndex    int
+	hasFormula    bool
+	hasTextEffect bool
+	valueCount    int // of <v> and <is> elements
 }
 
 func (w *workbook) iterateRows(partName string) iter.Seq2[Row, error] {
@@ -78,7 +80,7 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 		s.row.Number, s.row.Cells, s.row.Hidden, s.column = number, s.row.Cells[:0], isTrue(getAttribute(attributes, "hidden")), 0
 	case "c":
 		s.cellType, s.hasFormula = append(s.cellType[:0], getAttribute(attributes, "t")...), false
-		s.styleIndex = 0
+		s.styleIndex, s.hasTextEffect, s.valueCount = 0, false, 0
 		if style := getAttribute(attributes, "s"); style != nil {
 			s.styleIndex, _ = strconv.Atoi(string(style)) // An unreadable index selects the default style.
 		}
@@ -92,6 +94,10 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 		s.column = column
 	case "f":
 		s.hasFormula = true
+	case "v", "is":
+		s.valueCount++
+	case "strike", "vertAlign":
+		s.hasTextEffect = s.hasTextEffect || isTextEffect(string(name), attributes)
 	}
 	return nil
 }
@@ -103,7 +109,7 @@ func (s *rowScanner) endElement(name, text []byte) error {
 		if cell.Value == "" || gapSize < 0 {
 			return nil
 		}
-		cell.IsStruck = s.book.styles.isStruck(s.styleIndex)
+		cell.HasTextEffect = cell.HasTextEffect || s.hasTextEffect || s.book.styles.isStruck(s.styleIndex)
 		s.row.Cells = append(append(s.row.Cells, make([]Cell, gapSize)...), cell)
 		// Skipped columns and shared strings cost the caller time, and take no room in the XML.
 		return s.book.consumeBudget(gapSize + max(0, len(cell.Value)-len(text)))
@@ -122,13 +128,16 @@ func (s *rowScanner) decodeCell(text []byte) Cell {
 		}
 		return Cell{}
 	}
+	if s.valueCount > 1 { // text is their concatenation.
+		return Cell{Kind: Invalid, Value: "a cell with two stored values"}
+	}
 	switch string(s.cellType) {
 	case "str", "inlineStr":
 		return Cell{Value: string(text)}
 	case "s":
 		index, err := strconv.Atoi(string(text))
-		if shared, found := s.book.sharedStrings.getString(index); err == nil && found {
-			return Cell{Value: shared}
+		if shared, found := s.book.sharedStrings.getCell(index); err == nil && found {
+			return shared
 		}
 		return Cell{Kind: Invalid, Value: "a reference to missing text"}
 	case "b":
