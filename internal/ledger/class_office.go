@@ -31,7 +31,7 @@ const (
 	// KindRedeem destroys money in the accounts of Outputs. Two approvers sign.
 	KindRedeem Kind = 18
 	// KindUnfreeze unfreezes Account. One registrar or approver signs; only an
-	// approver lifts an approver's freeze.
+	// approver lifts an approver's freeze, and nobody one above KnownHeight.
 	KindUnfreeze Kind = 19
 	// KindReplaceKey changes the key of Account from Keys[0] to Keys[1]. It does
 	// not unfreeze the account. Two approvers sign.
@@ -92,6 +92,7 @@ const (
 	fieldRoleChanges
 	fieldExpiry
 	fieldRepeatSlot
+	fieldKnownHeight
 )
 
 type officeRule struct {
@@ -130,6 +131,7 @@ func buildOfficeRules() [256]officeRule {
 	for _, kind := range []Kind{KindFreeze, KindUnfreeze} {
 		rules[kind+format3KindOffset] = rules[kind]
 	}
+	rules[KindUnfreeze+format3KindOffset].fields |= fieldKnownHeight
 	return rules
 }
 
@@ -193,6 +195,8 @@ func (c *UnsignedTransaction) validateOffice() error {
 	switch {
 	case encodedKind.hasField(fieldRepeatSlot) != (c.RepeatSlot != 0) || encodedKind.bindsSigner() != c.BindsSigner:
 		return fmt.Errorf("%v cannot have RepeatSlot %d and BindsSigner %t", c.Kind, c.RepeatSlot, c.BindsSigner)
+	case c.KnownHeight != 0 && !encodedKind.hasField(fieldKnownHeight):
+		return fmt.Errorf("%v with BindsSigner %t cannot have KnownHeight %d", c.Kind, c.BindsSigner, c.KnownHeight)
 	case c.Kind == KindReplaceKey && len(c.Keys) != 2:
 		return fmt.Errorf("%v has %d keys, expected the current and the new key", c.Kind, len(c.Keys))
 	case (c.Kind == KindReversePayout || c.RepeatSlot != 0) && len(c.Outputs) != 1:
@@ -222,6 +226,9 @@ func (c *UnsignedTransaction) appendOfficeFields(buffer []byte) []byte {
 	}
 	if c.RepeatSlot != 0 {
 		buffer = binary.AppendUvarint(buffer, c.RepeatSlot)
+	}
+	if c.getEncodedKind().hasField(fieldKnownHeight) {
+		buffer = binary.AppendUvarint(buffer, c.KnownHeight)
 	}
 	if c.Kind.hasField(fieldAccount) {
 		buffer = binary.AppendUvarint(buffer, uint64(c.Account))
@@ -264,6 +271,9 @@ func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 	}
 	if c.Kind.hasField(fieldRepeatSlot) {
 		c.RepeatSlot = reader.Uvarint()
+	}
+	if c.Kind.hasField(fieldKnownHeight) {
+		c.KnownHeight = reader.Uvarint()
 	}
 	c.BindsSigner = c.Kind.bindsSigner()
 	// validateOffice refuses a kind that keeps its offset.

@@ -13,6 +13,7 @@ func FuzzOfficeEncodingIsCanonical(f *testing.F) {
 		{Kind: KindRevisePayout, Payers: []uint32{1}, Outputs: outputs, ExpirySlot: 1, Revision: &Revision{Name: "week", TransactionCount: 1}},
 		{Kind: KindReversePayout, Outputs: outputs, ExpirySlot: 1}, {Kind: KindChangeRoles, ExpirySlot: 1, RoleChanges: []RoleChange{{Role: RolePayer}}},
 		{Kind: KindRedeem, Outputs: outputs, ExpirySlot: 9, RepeatSlot: 3}, {Kind: KindFreeze, BindsSigner: true},
+		{Kind: KindUnfreeze, BindsSigner: true, KnownHeight: 300},
 		{Kind: KindFundPayout, Account: 4, Payers: []uint32{1}, Outputs: outputs, ExpirySlot: 1, Revision: &Revision{TransactionCount: 1}},
 	} {
 		encoded, err := contents.Encode()

@@ -43,6 +43,7 @@ const (
 	OutcomeTooFewApprovers
 	OutcomeListNeedsPayout
 	OutcomeRepeatsEarlier
+	OutcomeFrozenLater
 )
 
 // Outcomes of a Part. No row with one of them moves money.
@@ -85,6 +86,7 @@ var outcomeReasons = [...]string{
 	OutcomeTooFewApprovers:   "fewer than two approvers would remain",
 	OutcomeListNeedsPayout:   "this account has been the payer of a payout, so it pays a list only under a payout's name",
 	OutcomeRepeatsEarlier:    "it repeats an earlier approval, which its approvers did not acknowledge",
+	OutcomeFrozenLater:       "the account was frozen after this unfreeze was signed",
 }
 
 // String returns the reason in English.

@@ -112,6 +112,8 @@ type UnsignedTransaction struct {
 	RepeatSlot uint64
 	// BindsSigner makes the ID of a freeze or unfreeze cover the signer's key. Only then has it an approver's authority.
 	BindsSigner bool
+	// KnownHeight rejects an unfreeze if a later block has frozen the account. It is 0 without BindsSigner.
+	KnownHeight uint64
 }
 
 // CountRows returns the number of outcomes that executing the transaction produces.

@@ -298,10 +298,10 @@ func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Re
 		return Result{}, err
 	}
 	contents := ledger.UnsignedTransaction{
-		Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt(), BindsSigner: true,
+		Kind: ledger.KindFreeze, Account: account, Salt: drawSalt(), BindsSigner: true,
 	}
-	if frozen {
-		contents.Kind = ledger.KindFreeze
+	if !frozen {
+		contents.Kind, contents.KnownHeight = ledger.KindUnfreeze, o.Client.GetVerifiedHeight()
 	}
 	transaction, err := contents.Sign(o.Client.Genesis.ID(), o.Key)
 	if err != nil {

@@ -229,7 +229,7 @@ func TestFreezeAppliesInItsOwnBlock(t *testing.T) {
 	if executed[1].Outcomes[0] != ledger.OutcomeSenderFrozen || executed[2].Outcomes[0] != ledger.OutcomeRecipientFrozen {
 		t.Fatalf("executed %+v, expected two rejections", executed)
 	}
-	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: 0}), ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signFreeze(ledger.KindUnfreeze, 0, registrarKey), ledger.OutcomeConfirmed)
 	f.commitBlock(freeze, f.signPayment(0, ledger.Output{Recipient: 1, Amount: 5}))
 	f.requireBalances(95, 105)
 }

@@ -167,7 +167,9 @@ func (e officeExecutor) setFrozen(number uint32, frozen bool, signer chain.Key) 
 	if e.summary.Format >= chain.Format3 && !e.contents.BindsSigner {
 		roles = ledger.RoleRegistrar // Any registrar could have executed this ID.
 	}
-	outcome := e.editor.ChangeFreeze(number, e.peekAccount(number).Key, frozen, roles)
+	// The freezes of this block execute after its unfreezes.
+	isFrozenLater := e.state.freezeHeights[number] > e.contents.KnownHeight
+	outcome := e.editor.ChangeFreeze(number, e.peekAccount(number).Key, frozen, isFrozenLater, roles)
 	if outcome == ledger.OutcomeConfirmed {
 		e.editAccount(number).Frozen = frozen
 	}

@@ -183,9 +183,35 @@ func (f *fixture) signRoleChanges(changes ...ledger.RoleChange) ledger.Transacti
 }
 
 func (f *fixture) signFreeze(kind ledger.Kind, account uint32, key ed25519.PrivateKey) ledger.Transaction {
-	return f.signUnsigned(ledger.UnsignedTransaction{
+	contents := ledger.UnsignedTransaction{
 		Kind: kind, Account: account, BindsSigner: f.state.next.protocol.Format >= chain.Format3,
-	}, key)
+	}
+	if contents.BindsSigner && kind == ledger.KindUnfreeze {
+		contents.KnownHeight = f.state.GetSummary().Height
+	}
+	return f.signUnsigned(contents, key)
+}
+
+func TestUnfreezeLiftsOnlyAFreezeThatItsSignerKnew(t *testing.T) {
+	f := newFixture(t, 2, 0)
+	signUnfreeze := func() ledger.Transaction { return f.signFreeze(ledger.KindUnfreeze, 0, approverKeys[0]) }
+	f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey))
+	control, beforeReload, afterReload := signUnfreeze(), signUnfreeze(), signUnfreeze()
+	f.commitBlock(f.signFreeze(ledger.KindFreeze, 1, registrarKey))
+	f.requireOutcomes(control, ledger.OutcomeConfirmed)
+
+	f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey))
+	f.requireOutcomes(beforeReload, ledger.OutcomeFrozenLater)
+	f.reloadSnapshot()
+	f.requireOutcomes(afterReload, ledger.OutcomeFrozenLater)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze}), ledger.OutcomeFrozenLater)
+
+	// Within one block, the freeze prevails.
+	f.commitBlock(signUnfreeze(), f.signFreeze(ledger.KindFreeze, 0, registrarKey))
+	if account, _ := f.state.GetAccount(0); !account.Frozen {
+		t.Fatal("the account is not frozen")
+	}
+	f.requireOutcomes(signUnfreeze(), ledger.OutcomeConfirmed)
 }
 
 func TestRegistrarCannotOverrideAnApproverOrFreezeTheOffice(t *testing.T) {

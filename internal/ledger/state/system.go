@@ -29,8 +29,18 @@ func (s *State) restoreSystem() {
 	s.system.Restore(s.summary.Format, s.summary.Supply, s.accounts, s.officeLog)
 	s.summary.SystemRoot, s.roleKeys = s.system.Root, expandRoleKeys(s.system.Roles)
 	s.officeIndexes = make(map[chain.Hash]int, len(s.officeLog))
+	s.freezeHeights = make(map[uint32]uint64)
 	for index := range s.officeLog {
-		s.officeIndexes[s.officeLog[index].ID] = index
+		s.indexRecord(index)
+	}
+}
+
+func (s *State) indexRecord(index int) {
+	record := &s.officeLog[index]
+	s.officeIndexes[record.ID] = index
+	// Only a record of format 3 has a slot.
+	if record.Kind == ledger.KindFreeze && len(record.Outcomes) == 0 && record.Slot != 0 {
+		s.freezeHeights[record.Account] = record.Height
 	}
 }
 
@@ -48,8 +58,8 @@ func (s *State) commitSystem(changes *changeSet) {
 	}
 	s.system = changes.system
 	for _, record := range changes.officeLog {
-		s.officeIndexes[record.ID] = len(s.officeLog)
 		s.officeLog = append(s.officeLog, record)
+		s.indexRecord(len(s.officeLog) - 1)
 	}
 }
 

@@ -64,8 +64,11 @@ func (e *Editor) RetireKey(key [32]byte) {
 }
 
 // ChangeFreeze freezes or unfreezes account, which has accountKey, for a signer with signerRoles. A
-// registrar can neither lift an approver's freeze nor freeze an account of the office.
-func (e *Editor) ChangeFreeze(account uint32, accountKey chain.Key, freeze bool, signerRoles ledger.RoleSet) ledger.Outcome {
+// registrar can neither lift an approver's freeze nor freeze an account of the office. isFrozenLater reports a freeze
+// above the transaction's KnownHeight.
+func (e *Editor) ChangeFreeze(
+	account uint32, accountKey chain.Key, freeze, isFrozenLater bool, signerRoles ledger.RoleSet,
+) ledger.Outcome {
 	role, current := ledger.RoleRegistrar, e.next.Frozen.FindRole(account)
 	if signerRoles&ledger.RoleApprover != 0 {
 		role = ledger.RoleApprover
@@ -76,6 +79,8 @@ func (e *Editor) ChangeFreeze(account uint32, accountKey chain.Key, freeze bool,
 		return ledger.OutcomeApproverNeeded
 	case freeze:
 		e.setFrozen(account, role)
+	case isFrozenLater:
+		return ledger.OutcomeFrozenLater
 	default:
 		e.setFrozen(account, 0)
 	}

@@ -1,0 +1,53 @@
+package office
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+)
+
+// A validator withholds the transaction of an interrupted unfreeze, and submits it later.
+func TestWithheldUnfreezeDoesNotLiftALaterFreeze(t *testing.T) {
+	for _, isFrozenAgain := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			network, withheld := apitest.Start(t, 2), make(chan []byte, 1)
+			network.ServeFaulty(func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+				var transaction []byte
+				if request.URL.Path != "/v1/submit" || json.NewDecoder(request.Body).Decode(&transaction) != nil {
+					honest.ServeHTTP(writer, request)
+					return
+				}
+				withheld <- transaction
+				_, _ = io.WriteString(writer, "{}")
+			})
+			setFrozen := func(isFrozen bool) {
+				result, err := connectOffice(network, "approver-1").SetFrozen(t.Context(), 1, isFrozen)
+				if err != nil || len(result.Rejections) > 0 {
+					t.Fatalf("SetFrozen(%t) gave %+v and the error %v", isFrozen, result, err)
+				}
+			}
+			setFrozen(true)
+			ctx, cancel := context.WithCancel(t.Context())
+			interrupted := connectOffice(network, "approver-1", "faulty:1")
+			var transaction []byte
+			go func() { transaction = <-withheld; cancel() }()
+			_, err := interrupted.SetFrozen(ctx, 1, false)
+			requireError(t, err, "unconfirmed")
+			if isFrozenAgain {
+				setFrozen(false)
+				setFrozen(true)
+			}
+			requireNoError(t, network.Submit(t.Context(), [][]byte{transaction}))
+			network.AdvanceBlocks(2)
+			if account, _ := network.State.GetAccount(1); account.Frozen != isFrozenAgain {
+				t.Errorf("frozen is %t, expected %t", account.Frozen, isFrozenAgain)
+			}
+			setFrozen(false)
+		})
+	}
+}
