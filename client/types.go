@@ -88,8 +88,9 @@ type Order struct {
 	// PayoutID is DerivePayoutID of an approved payout, whose recipients the ledger pays at most once.
 	// It is empty for an ordinary payment.
 	PayoutID []byte
-	// HasRandomKey says that another copy of the wallet may have paid these outputs under another Key. Pay then waits
-	// for a proof of the account, and holds the order if another copy has made one of the last 64 transactions.
+	// HasRandomKey says that another copy of the wallet may have paid these outputs in another order, such as
+	// one with another Key. Pay then waits for a proof of the account, and holds the order if another copy has made
+	// one of the last 64 transactions.
 	// SignCode does the same, but signs the first code on the earlier proofs, if they account for every transaction.
 	HasRandomKey bool
 }

@@ -286,3 +286,40 @@ Left, by reading:
 - `--repeat` for a single payment is also refused, with the words "the same payment", after a recent repeated list with another amount for that account.
 
 `TestRandomOperations` then passed 300 seeds from 1,000,000 on, and `TestRandomLists` 60.
+
+## Eleventh pass
+
+An eleventh language model reviewed b8db726, and read all of `internal/office`, the ledger's execution and payout rules, the order book,
+the outbox, the payment code of `client` with its conversions, the page's payments and the commands. The seller's sales and arrivals and the
+phone's connection had other reviewers. Each row failed before its fix, with a passing control.
+
+| defect | rule | test |
+|---|---|---|
+| A validator withheld an interrupted `office unfreeze`, and could submit it at any time. It lifted a later freeze, so a stolen phone could spend | An unfreeze signs the height that its signer saw, and lifts no later freeze | `TestWithheldUnfreezeDoesNotLiftALaterFreeze`, `TestUnfreezeLiftsOnlyAFreezeThatItsSignerKnew` |
+| The reader joined a cell's parts: a struck 100 before 150, the two on separate lines, or a cell with both `<v>` and `<is>` paid 100,150 or 150,100. A footnote made 150 into 1,501, and an account that was struck as rich text was paid | Such a cell is refused | `TestTextEffectInAPartOfACellIsRefused`, `TestAmountsOnTwoLinesAreNotJoined`, `TestInlineStringIsReadAsShown` |
+| A backup paid a list again under the same `--id` once the file was sorted or had one more row, although it had seen its original's payment | Every list outside a payout is held after another copy's payment | `TestOlderCopyDoesNotPayAnEditedListWithTheSameKey` |
+| `pay-list --repeat` was rejected, `pay` or another `--id` paid its row, and a rerun paid it again | Without `--id`, `pay` and `pay-list` repeat no payment of the last hour | `TestRandomCommands`, `TestRepeatedCommandDoesNotConfirmTheAmendmentOfItsList` |
+| Two tabs reviewed one repeated payment, and the tick of the second confirmed the payment of the first, which it had not shown | The tick names the payment that it confirms | `TestTickConfirmsOnlyThePaymentThatItsReviewShowed` |
+
+Passes 8 to 10 each added a kind of key to those that `--repeat` does not confirm. The fourth rule reads no key, so `RepeatKeyPrefix` is
+deleted, and so is `pay --repeat`, which was never released. It costs an `--id` for a second list to the same people within an hour. The eighth pass had
+rejected that because a list with an ID was not held, which the third rule changes. That one costs a query before a list with an ID, and a
+`resolve` when a copy repeats it unchanged; the ledger then still recognises it. Sorting the rows before tagging would cover a sorted file but not an
+edited one, and would change which rows a short balance pays.
+
+For the unfreeze, an expiry was the other option. It leaves a window, and a theft can fall into it. Scanning the office log for the latest
+freeze would let a registrar's key cause quadratic work, so the state keeps an index of it. A delayed *freeze* stays valid on purpose: it
+moves no money, and rejecting one that raced an unfreeze would be the unsafe side.
+
+`TestRandomCommands` found the fourth row in one of its first six seeds, and then passed 300. `TestRandomLists` passed 100 from 1,100,000 on.
+The fuzz targets of the worksheet, the list, the amount, the office encoding and the chain file each passed 20 s.
+
+Left:
+
+- By a test: `pay` misses another copy's payment if that was a row of a list, since the wallet reads only single payments of other copies.
+  The guide said "that it has not read yet", and now says which.
+- By reading: `pay-list --corrects` ignores `--id`, and unlike `retry` does not inherit the list's payout.
+- By reading: a strike-through that comes from conditional formatting is not seen, and a row of height 0 is paid without the note on hidden rows.
+
+Did not hold, by reading: a report's replay of a payout skips exactly the transactions that the ledger rejected whole. A cache whose
+checkpoint is ahead of the chain file is rebuilt. A record of format 3 cannot pass for one of format 2, since its summary is sized.

@@ -107,3 +107,13 @@ With the backfill disabled, 19 of 200 seeds fail and none is exempt.
 The wallet of the tests in `internal/wallet/connection` kept only its last answer while it waited for a header. It now keeps four, as the real wallet
 does (`maxWaitingAnswers`), so that headers which are one slot late do not count as a stall. That is **weaker** only where a header follows a later answer.
 No limit changed, and the package's earlier tests passed with the former wallet before the seventh pass.
+
+## Commands without an ID repeat no recent payment
+
+[The eleventh review of money](format-3-review-money.md#eleventh-pass) gives the reasons.
+
+| test | now |
+|---|---|
+| `TestWalletRecognisesARepeatedCommand`, `TestWalletPaysAListOfOneRowOnce`, `TestRepeatedCommandDoesNotConfirmItsOwnPayment`, `TestRepeatedCommandDoesNotConfirmItsOwnList` | Stricter: the first `--repeat` within the hour no longer pays, and the second payment uses a new `--id` or waits an hour. Every earlier refusal is still required. |
+| `payUnrelated` | Its payments are single ones and not lists of one row, which a restored wallet now holds. It adds the same entries to the history. |
+| `TestFreezeAppliesInItsOwnBlock` | Its unfreeze has the encoding of format 3, with a known height. The assertions are unchanged. |

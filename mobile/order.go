@@ -119,6 +119,6 @@ func (l *List) GetSummary() (string, error) {
 
 // NewOrder returns the order that pays every row. It fails if the list has a problem.
 func (l *List) NewOrder(idempotencyKey string) (*Order, error) {
-	order := wallet.Order{Key: idempotencyKey, Outputs: l.outputs, IsList: true, HasRandomKey: true}
+	order := wallet.Order{Key: idempotencyKey, Outputs: l.outputs, IsList: true}
 	return exportResult(&Order{order}, wallet.WithKind(wallet.KindInvalidList, l.err))
 }

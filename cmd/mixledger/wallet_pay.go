@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -74,26 +75,16 @@ func newHeldError(key string) error {
 }
 
 type paymentIDFlag struct {
-	ID string `name:"id" help:"Idempotency key, such as an invoice number: repeating the command with it never pays twice. Default: random, and a payment that equals one of the last hour needs --repeat."`
+	ID string `name:"id" help:"Idempotency key, such as an invoice number: repeating the command with it never pays twice. Default: random, and the command repeats no payment of the last hour."`
 }
 
-func (f *paymentIDFlag) getKey(isRepeat bool) string {
-	if f.ID != "" {
-		return f.ID
-	}
-	key := strings.ToLower(rand.Text()[:12])
-	if isRepeat {
-		return wallet.RepeatKeyPrefix + key
-	}
-	return key
-}
+func (f *paymentIDFlag) getKey() string { return cmp.Or(f.ID, strings.ToLower(rand.Text()[:12])) }
 
 type walletPayCommand struct {
 	Recipient string `arg:"" help:"Account number, or a request as text, a file or a picture."`
 	Amount    string `arg:"" optional:"" help:"Amount, such as 12.50."`
 	Carry     bool   `xor:"method" help:"Print a code for another wallet to carry, and send nothing. Default for the request of a sale."`
 	Direct    bool   `xor:"method" help:"Send the payment of a sale from this wallet."`
-	repeatFlag
 	paymentIDFlag
 	codeFlags
 	waitFlag
@@ -118,7 +109,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	if order.SaleID != "" && c.ID != "" {
 		return errors.New("the request names a sale, which is its id and is paid once; omit --id")
 	}
-	order.Key, order.HasRandomKey, order.IsRepeat = c.getKey(c.Repeat), c.ID == "" && order.SaleID == "", c.Repeat
+	order.Key, order.HasRandomKey = c.getKey(), c.ID == "" && order.SaleID == ""
 	order.IsCarried = c.Carry || order.IsCarried && !c.Direct
 	if !order.IsCarried {
 		return (&paymentFlags{c.controlFlags, c.waitFlag}).payOrder(ctx, order)
@@ -144,10 +135,9 @@ func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
 
 // remedies names the flag or command that answers an error.
 var remedies = map[wallet.ErrorKind]string{
-	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass --repeat to pay again, " +
-		"or a new --id if --repeat is refused too",
+	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass a new --id to pay again",
 	wallet.KindRepeatedList: "pass pay-list --corrects ID, with the payment that first paid this file, to pay only the other " +
-		"accounts, or --repeat to pay everyone again, with a new --id if --repeat is refused too",
+		"accounts, or --repeat to pay everyone again, with a new --id if one was paid in the last hour",
 	wallet.KindSaleClosed: "pass it to mixledger wallet collect --further-buyer to take it",
 	wallet.KindWrongSale:  "mixledger wallet scan sends it if need be, and prints its status and receipt",
 }
@@ -160,7 +150,7 @@ func addRemedy(err error) error {
 }
 
 type repeatFlag struct {
-	Repeat bool `xor:"repeat" help:"Pay although this wallet has paid the same accounts. If --repeat, retry or --corrects has paid one of them in the last hour, pay and pay-list also need a new --id."`
+	Repeat bool `xor:"repeat" help:"Pay although this wallet has paid the same accounts. If it did in the last hour, pay-list also needs a new --id."`
 }
 
 type walletPayListCommand struct {
@@ -184,8 +174,8 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err := wallet.CheckListSize(len(list.Rows)); err != nil {
 		return err
 	}
-	order := wallet.Order{Key: c.getKey(c.Repeat), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
-	order.HasRandomKey, order.Corrects = c.ID == "", c.Corrects
+	order := wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
+	order.MayBeRerun, order.Corrects = c.ID == "", c.Corrects
 	if c.Corrects == "" {
 		return c.payOrder(ctx, order)
 	}

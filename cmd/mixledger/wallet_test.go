@@ -202,8 +202,9 @@ func TestWalletPaysAListOfOneRowOnce(t *testing.T) {
 	shell.writeFile("list.csv", "account,amount\n"+ledger.FormatAccount(1)+",5\n")
 	shell.requireSuccess("pay-list list.csv --wait 0", "Queued")
 	shell.requireRefusal("pay-list list.csv --wait 0", "already paid", "--repeat")
-	shell.requireSuccess("pay-list list.csv --repeat --wait 0", "Queued")
-	shell.requireRefusal("pay-list list.csv --repeat --wait 0", "the same payment", "new --id")
+	shell.requireRefusal("pay-list list.csv --repeat --wait 0", "already paid", "new --id")
+	shell.requireRefusal("pay-list list.csv --id second --wait 0", "already paid", "--repeat")
+	shell.requireSuccess("pay-list list.csv --repeat --id second --wait 0", "Queued")
 }
 
 func TestWalletRecognisesARepeatedCommand(t *testing.T) {
@@ -211,11 +212,10 @@ func TestWalletRecognisesARepeatedCommand(t *testing.T) {
 	shell.startOfflineWallet("wallet", 0)
 	command := "pay " + ledger.FormatAccount(1) + " 12.50 --wait 0"
 	shell.requireSuccess(command, "Queued")
-	shell.requireRefusal(command, "the same payment", "--repeat")
+	shell.requireRefusal(command, "the same payment", "new --id")
 	shell.requireRefusal(command+" --carry", "the same payment")
-	shell.requireSuccess(command+" --repeat", "Queued")
-	shell.requireRefusal(command+" --repeat", "the same payment", "new --id")
-	shell.requireSuccess(command+" --repeat --id further", "Queued")
+	shell.requireSuccess(command+" --id further", "Queued")
+	shell.requireRefusal(command, "the same payment", "new --id")
 	shell.requireSuccess(command+" --id invoice-7", "Queued")
 }
 

@@ -50,3 +50,26 @@ func TestOlderCopyHoldsAListWithAnotherKey(t *testing.T) {
 		})
 	}
 }
+
+// The tags of a list depend on its rows and their order, so its key alone does not identify it to the ledger.
+func TestOlderCopyDoesNotPayAnEditedListWithTheSameKey(t *testing.T) {
+	for name, recipients := range map[string][]uint32{"control": {1, 2}, "sorted": {2, 1}, "extended": {1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				config := n.GetPhoneConfig(0)
+				original := openSession(t, config, false)
+				payUntilFinalOrHeld(n, original, buildListOrder("week", 1, 2))
+				requireNoError(t, original.Client.Close())
+
+				config.Store = new(client.MemoryStore)
+				backup := openSession(t, config, false)
+				payUntilFinalOrHeld(n, backup, buildListOrder("week", recipients...))
+				if name == "control" { // The ledger still recognises the unchanged list.
+					must(backup.Client.ResolveHeld("week", true))
+					waitForOutcome(n, backup, "week")
+				}
+				requireSpent(t, n, backup, 20)
+			})
+		})
+	}
+}

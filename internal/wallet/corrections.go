@@ -148,8 +148,7 @@ func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Ou
 		return Order{}, nil, NewError(KindNothingToRetry, "error.no_list_to_correct", QuoteText(order.Corrects))
 	}
 	rows := classifyRows(order, payments)
-	// Another copy of the wallet has another history, and so derives another key.
-	order.Outputs, order.IsList, order.HasRandomKey = rows.unpaid, true, true
+	order.Outputs, order.IsList = rows.unpaid, true
 	source := fmt.Sprint(payments[len(payments)-1].Key, order.Payout, order.Outputs)
 	order.Key = deriveKey(deriveKey(correctionKeyPrefix, order.Corrects), source)
 	err := s.checkHistory(order)

@@ -45,7 +45,9 @@ func payMissing(n *inprocess.Network, session *Session, order Order) {
 
 func payUnrelated(n *inprocess.Network, session *Session, count int) {
 	for index := range count {
-		payUntilFinalOrHeld(n, session, buildListOrder(fmt.Sprint("unrelated-", index), unknownAccount+1))
+		purchase := buildListOrder(fmt.Sprint("unrelated-", index), unknownAccount+1)
+		purchase.IsList = false
+		payUntilFinalOrHeld(n, session, purchase)
 	}
 }
 
@@ -417,20 +419,25 @@ func TestRepeatedCommandDoesNotConfirmItsOwnList(t *testing.T) {
 		payer := openSession(t, config, false)
 		buildRepeat := func(key string) Order {
 			order := buildListOrder(key, 1, 2)
-			order.HasRandomKey, order.IsRepeat = key != "chosen", true
+			order.MayBeRerun, order.IsRepeat = key != "chosen", true
 			return order
 		}
 		payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2))
-		key := must(payer.Pay(buildRepeat(RepeatKeyPrefix + "1"))).Key
+		_, err := payer.Pay(buildRepeat("random-0"))
+		requireKind(t, err, KindRepeatedList)
+		requireNoError(t, payer.Client.Close())
+		time.Sleep(repeatWindow) // The clock is simulated.
+		payer = openSession(t, config, false)
+		key := must(payer.Pay(buildRepeat("random-1"))).Key
 		for range 2 {
-			_, err := payer.Pay(buildRepeat(RepeatKeyPrefix + "2"))
+			_, err := payer.Pay(buildRepeat("random-2"))
 			requireKind(t, err, KindRepeatedList)
 			payUntilFinalOrHeld(n, payer, buildRepeat(key))
 		}
 		payUntilFinalOrHeld(n, payer, buildRepeat("chosen"))
 		requireSpent(t, n, payer, 60)
 		requireNoError(t, payer.Client.Close())
-		time.Sleep(repeatWindow) // The clock is simulated.
-		must(openSession(t, config, true).Pay(buildRepeat(RepeatKeyPrefix + "2")))
+		time.Sleep(repeatWindow)
+		must(openSession(t, config, true).Pay(buildRepeat("random-2")))
 	})
 }

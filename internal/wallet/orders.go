@@ -35,11 +35,13 @@ type Order struct {
 	PayoutID []byte `json:"payout_id,omitempty"`
 	// IsList marks the rows of a file, so that a repeat is recognised even if there is only one.
 	IsList bool `json:"list,omitempty"`
-	// HasRandomKey marks a key that the user did not choose. A single payment is then checked for a repeat too, and a
-	// list is held if another copy of the wallet may have paid it. Retries and corrections have it too.
+	// HasRandomKey marks a key that the user did not choose. A single payment is then checked for a repeat too.
 	HasRandomKey bool `json:"random_key,omitempty"`
 	// IsRepeat pays although an earlier payment has paid the same accounts.
 	IsRepeat bool `json:"repeat,omitempty"`
+	// MayBeRerun marks a list whose command draws a new key each time that it is run. IsRepeat then confirms no
+	// payment that is open or within repeatWindow.
+	MayBeRerun bool `json:"rerun,omitempty"`
 	// Corrects is the key of the list that a retry or a correction continues.
 	Corrects string `json:"corrects,omitempty"`
 }
@@ -65,7 +67,8 @@ func (o Order) convert() client.Order {
 		order.PayoutID = client.DerivePayoutID(o.Payout)
 	}
 	// FindRepeat cannot read another copy's list, so IsRepeat does not confirm one. A payout pays no row twice.
-	order.HasRandomKey = o.HasRandomKey && o.isList() && !o.hasPayout()
+	// A key of the user's does not exempt a list: its tags change if the file is edited or sorted.
+	order.HasRandomKey = o.isList() && !o.hasPayout()
 	return order
 }
 
@@ -183,7 +186,6 @@ func (s *Session) PrepareRetry(key, payoutName string) (Order, error) {
 	order := Order{
 		Key: GetRetryKey(key), Outputs: listOutputs(unpaid), IsList: true, Corrects: key,
 		Payout: payoutName, PayoutID: payment.PayoutID,
-		HasRandomKey: true, // Another copy of the wallet may have paid the rows as a correction.
 	}
 	earlier, err := s.Client.GetPayment(order.Key)
 	if err == nil && !bytes.Equal(earlier.PayoutID, order.convert().PayoutID) {

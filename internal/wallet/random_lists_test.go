@@ -19,7 +19,7 @@ var (
 	randomSeedCount = flag.Uint64("random-seed-count", 6, "number of seeds of the TestRandom tests")
 )
 
-// randomRun is the part that both models share. Their oracles read the ledger, and no record of the wallet.
+// randomRun is the part that the models share. Their oracles read the ledger, and no record of the wallet.
 type randomRun struct {
 	*testing.T
 	network *phonenet.Network

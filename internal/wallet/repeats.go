@@ -3,7 +3,6 @@ package wallet
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
@@ -13,11 +12,8 @@ import (
 // The ledger pays one idempotency key once. This file recognises the same payment under a new key, which is what a user
 // produces by repeating a command or by loading a corrected file. Only the user can say whether that is intended.
 
-// repeatWindow is how long a finished payment makes an equal single payment a suspected repeat.
+// repeatWindow is how long after its outcome no command without a key of the user's repeats a payment.
 const repeatWindow = time.Hour
-
-// RepeatKeyPrefix starts the random key of an order whose IsRepeat is a flag of a command, which can be run twice.
-const RepeatKeyPrefix = "repeat-"
 
 // Repeat describes the earlier payments that have paid, or may still pay, accounts of an order.
 type Repeat struct {
@@ -83,28 +79,24 @@ func isRecent(payment client.Payment, networkTime time.Time) bool {
 	return !payment.Status.IsFinal() || age < repeatWindow
 }
 
-// checkRerun returns an error if order is new, and an earlier run of its command may have paid its accounts: by a
-// recent payment with RepeatKeyPrefix, or by a recent retry or correction, whose list may have left the history.
+// checkRerun returns an error if order is new, and a recent payment may have paid its accounts. Whatever made that
+// payment, it may have done the work of an earlier run of the same command.
 func (s *Session) checkRerun(order Order) error {
 	networkTime := s.Client.GetHealth().NetworkTime
 	payments := slices.DeleteFunc(s.Client.ListPayments(), func(payment client.Payment) bool {
-		mayBeEarlierRun := strings.HasPrefix(payment.Key, RepeatKeyPrefix) || isAmendment(payment.Key)
-		return !mayBeEarlierRun || !isRecent(payment, networkTime)
+		return !isRecent(payment, networkTime)
 	})
-	earlier := classifyRows(order, payments).newest
-	if _, err := s.Client.GetPayment(order.Key); err == nil || earlier == nil {
+	rows := classifyRows(order, payments)
+	if _, err := s.Client.GetPayment(order.Key); err == nil || rows.newest == nil {
 		return nil
 	}
-	kind := KindRepeatedPayment
-	if order.isList() {
-		kind = KindRepeatedList
-	}
-	return NewError(kind, "error.repeated_payment", FormatTime(earlier.CreatedAt), QuoteText(earlier.Key))
+	return NewError(KindRepeatedList, "error.repeated_rows", FormatTime(rows.newest.CreatedAt),
+		len(order.Outputs)-len(rows.unpaid), len(order.Outputs), QuoteText(rows.newest.Key))
 }
 
 // checkRepeat returns an error if order needs the user's confirmation that it is a new payment.
 func (s *Session) checkRepeat(order Order) error {
-	if order.IsRepeat && order.HasRandomKey && !order.hasPayout() && strings.HasPrefix(order.Key, RepeatKeyPrefix) {
+	if order.IsRepeat && order.MayBeRerun {
 		return s.checkRerun(order)
 	}
 	if order.IsRepeat || !order.isList() && !order.HasRandomKey {

@@ -32,8 +32,8 @@ func (c fastClockClient) GetHealth() client.Health {
 	return health
 }
 
-func buildSingleOrder(key string, isRepeat bool) Order {
-	return Order{Key: key, Outputs: []ledger.Output{{Recipient: 1, Amount: 10}}, HasRandomKey: true, IsRepeat: isRepeat}
+func buildSingleOrder(key string) Order {
+	return Order{Key: key, Outputs: []ledger.Output{{Recipient: 1, Amount: 10}}, HasRandomKey: true}
 }
 
 func TestFastClockDoesNotDisableTheRepeatCheck(t *testing.T) {
@@ -41,9 +41,9 @@ func TestFastClockDoesNotDisableTheRepeatCheck(t *testing.T) {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 				payer := openSession(t, n.GetPhoneConfig(0), false)
-				payUntilFinalOrHeld(n, payer, buildSingleOrder("first", false))
+				payUntilFinalOrHeld(n, payer, buildSingleOrder("first"))
 				payer.Client = fastClockClient{payer.Client, offset}
-				_, err := payer.Pay(buildSingleOrder("second", false))
+				_, err := payer.Pay(buildSingleOrder("second"))
 				requireKind(t, err, KindRepeatedPayment)
 			})
 		})
@@ -52,10 +52,13 @@ func TestFastClockDoesNotDisableTheRepeatCheck(t *testing.T) {
 
 func TestRepeatedCommandDoesNotConfirmItsOwnPayment(t *testing.T) {
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-		payer := openSession(t, n.GetPhoneConfig(0), false)
-		payUntilFinalOrHeld(n, payer, buildSingleOrder("first", false))
-		payUntilFinalOrHeld(n, payer, buildSingleOrder(RepeatKeyPrefix+"1", true))
-		_, err := payer.Pay(buildSingleOrder(RepeatKeyPrefix+"2", true))
+		payer, chosen := openSession(t, n.GetPhoneConfig(0), false), buildSingleOrder("chosen")
+		payUntilFinalOrHeld(n, payer, buildSingleOrder("first"))
+		chosen.HasRandomKey = false
+		for range 2 {
+			payUntilFinalOrHeld(n, payer, chosen)
+		}
+		_, err := payer.Pay(buildSingleOrder("second"))
 		requireKind(t, err, KindRepeatedPayment)
 		requireSpent(t, n, payer, 20)
 	})
@@ -69,7 +72,7 @@ func TestRepeatWindowStartsWhenTheWalletLearnsTheOutcome(t *testing.T) {
 				config := n.GetPhoneConfig(0)
 				config.WallClock = func() time.Time { return time.Now().Add(-2 * time.Hour) }
 				payer := openSession(t, config, true)
-				must(payer.Pay(buildSingleOrder("first", false)))
+				must(payer.Pay(buildSingleOrder("first")))
 				requireNoError(t, payer.Client.Close())
 				config.WallClock = time.Now
 				payer = openSession(t, config, false)
@@ -79,7 +82,7 @@ func TestRepeatWindowStartsWhenTheWalletLearnsTheOutcome(t *testing.T) {
 
 				payer = openSession(t, config, true)
 				payer.Client = fastClockClient{payer.Client, offset}
-				_, err := payer.Pay(buildSingleOrder("second", false))
+				_, err := payer.Pay(buildSingleOrder("second"))
 				requireKind(t, err, KindRepeatedPayment)
 			})
 		})
@@ -91,13 +94,13 @@ func TestRepeatWindowStartsAtTheDismissal(t *testing.T) {
 	for _, heldDuration := range []time.Duration{0, 2 * time.Hour} {
 		t.Run(fmt.Sprint(heldDuration), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-				config, list := n.GetPhoneConfig(0), buildListOrder(RepeatKeyPrefix+"1", 1, 2)
-				list.HasRandomKey, list.IsRepeat = true, true
+				config, list := n.GetPhoneConfig(0), buildListOrder("random-1", 1, 2)
+				list.MayBeRerun, list.IsRepeat = true, true
 				original := openSession(t, config, false)
 				payUntilFinalOrHeld(n, original, list)
 				requireNoError(t, original.Client.Close())
 
-				config.Store, list.Key = new(client.MemoryStore), RepeatKeyPrefix+"2"
+				config.Store, list.Key = new(client.MemoryStore), "random-2"
 				config.WallClock = func() time.Time { return time.Now().Add(-heldDuration) }
 				backup := openSession(t, config, false)
 				payUntilFinalOrHeld(n, backup, list)
@@ -105,7 +108,7 @@ func TestRepeatWindowStartsAtTheDismissal(t *testing.T) {
 				config.WallClock = time.Now
 				backup = openSession(t, config, true)
 				must(backup.Client.ResolveHeld(list.Key, false))
-				_, err := backup.Pay(buildSingleOrder("row", false))
+				_, err := backup.Pay(buildSingleOrder("row"))
 				requireKind(t, err, KindRepeatedPayment)
 			})
 		})
@@ -118,23 +121,23 @@ func TestRepeatWindowUsesNetworkTimeAfterAClockChange(t *testing.T) {
 		config := n.GetPhoneConfig(0)
 		config.WallClock = func() time.Time { return time.Now().Add(-repeatWindow) }
 		payer := openSession(t, config, false)
-		payUntilFinalOrHeld(n, payer, buildSingleOrder("first", false))
-		requireKind(t, payer.checkRepeat(buildSingleOrder("second", false)), KindRepeatedPayment)
+		payUntilFinalOrHeld(n, payer, buildSingleOrder("first"))
+		requireKind(t, payer.checkRepeat(buildSingleOrder("second")), KindRepeatedPayment)
 		requireNoError(t, payer.Client.Close())
 
 		payer = openSession(t, config, true)
-		requireNoError(t, payer.checkRepeat(buildSingleOrder("second", false)))
+		requireNoError(t, payer.checkRepeat(buildSingleOrder("second")))
 	})
 }
 
-// The list of the command is rejected for lack of funds, and its retry or correction pays the rows.
+// The list of the command is rejected for lack of funds, and another command pays the rows.
 func TestRepeatedCommandDoesNotConfirmTheAmendmentOfItsList(t *testing.T) {
-	for _, method := range []string{"control", "retry", "correction"} {
+	for _, method := range []string{"control", "retry", "correction", "single payment", "chosen key"} {
 		t.Run(method, func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 				const amount = inprocess.OpeningBalance + 1
-				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder(RepeatKeyPrefix+"1", 1)
-				list.Outputs[0].Amount, list.HasRandomKey, list.IsRepeat = amount, true, true
+				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("random-1", 1)
+				list.Outputs[0].Amount, list.MayBeRerun, list.IsRepeat = amount, true, true
 				if method != "control" {
 					payUntilFinalOrHeld(n, payer, list)
 				}
@@ -149,10 +152,14 @@ func TestRepeatedCommandDoesNotConfirmTheAmendmentOfItsList(t *testing.T) {
 				case "correction":
 					order.Corrects, order.IsRepeat = list.Key, false
 					order, _, err = payer.PrepareCorrection(order)
+				case "single payment":
+					order = Order{Key: "single", Outputs: list.Outputs, HasRandomKey: true}
+				case "chosen key":
+					order.Key, order.MayBeRerun = "chosen", false
 				}
 				requireNoError(t, err)
 				payUntilFinalOrHeld(n, payer, order)
-				list.Key = RepeatKeyPrefix + "2"
+				list.Key = "random-2"
 				_, err = payer.Pay(list)
 				requireKind(t, err, KindRepeatedList)
 			})

@@ -73,7 +73,7 @@ func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
 	if list != nil {
 		stored.Source, stored.Notes = list.Source.String(), list.Notices
 		stored.Order = wallet.Order{Outputs: list.ListOutputs(), IsList: true, Payout: strings.TrimSpace(request.FormValue("payout"))}
-		stored.Order.Key, stored.Order.HasRandomKey = s.selectKey(request, stored.Order.Outputs), true
+		stored.Order.Key = s.selectKey(request, stored.Order.Outputs)
 	}
 	s.redirectToReview(writer, "list", stored, wallet.WithKind(wallet.KindInvalidList, err))
 }
@@ -156,7 +156,9 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 	var err error
 	if _, lookupError := s.session.Client.GetPayment(order.GetKey()); lookupError != nil {
 		order.IsCarried, order.IsRepeat = request.FormValue("method") == "code", request.FormValue("repeat") != ""
-		if !order.IsRepeat && s.session.FindRepeat(order) != nil {
+		// The tick confirms the payment that its review showed, and not one that another tab has made since.
+		repeat := s.session.FindRepeat(order)
+		if repeat != nil && (!order.IsRepeat || repeat.Key != request.FormValue("repeated_key")) {
 			s.redirectToDraft(writer, "review", stored, newPageError("error.tick_repeat"))
 			return
 		}

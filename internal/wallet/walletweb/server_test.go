@@ -80,6 +80,24 @@ func TestRepeatedFormPaysOnceAndARepeatNeedsATick(t *testing.T) {
 	page.requirePaymentCount(2)
 }
 
+// Two tabs show the review of one repeated payment. The second review does not name the payment of the first.
+func TestTickConfirmsOnlyThePaymentThatItsReviewShowed(t *testing.T) {
+	page, tick := openPage(t, buildOfflineConfig()), map[string]string{"repeat": "on"}
+	page.reviewPayment(ledger.FormatAccount(1), "12.50")
+	page.submitForm("confirm", nil, nil)
+	page.reviewPayment(ledger.FormatAccount(1), "12.50", "the same payment before")
+	staleReview := page.body
+	page.reviewPayment(ledger.FormatAccount(1), "12.50", "the same payment before")
+	page.submitForm("confirm", tick, nil)
+	page.requirePaymentCount(2)
+
+	page.body = staleReview
+	page.submitForm("confirm", tick, nil)
+	page.requirePaymentCount(2)
+	page.submitForm("confirm", tick, nil)
+	page.requirePaymentCount(3)
+}
+
 func TestBadInputIsExplainedAndEscaped(t *testing.T) {
 	page := openPage(t, buildOfflineConfig())
 	if page.reviewPayment("<i>", "1", "not an account number"); strings.Contains(page.body, "<i>") {
