@@ -28,8 +28,28 @@ The shortage ends between 65 and 80 s. The p99, in seconds, is by the time at wh
 
 One run a row, so only the expired datagrams differ by more than the noise. More requests go stale, since they now wait in place of the acknowledgements.
 
+## The slow recovery
+
+I had blamed the imbalance of the entries' phones. It was not the main cause: a run with balanced entries recovered as slowly. The phones' leads stayed long.
+
+4. Each phone took the entry's overload for bursts of radio loss, and extended its lead for an hour or more. Loss now counts only between two consecutive blocks.
+5. The entry's spread grows by 40% a slot and shrank by 2%. It now shrinks by 20% in a slot in which no frame waited. The three entries of `busy-entries.toml` did not
+   oscillate with that: the p99 was 19.0 to 20.2 s in each of 13 slots.
+
+The same set-up, with a quota period of 50 ms and the shortage from 20 to 70 s. One run a row, beside other work.
+
+| build | 100 s | 110 s | 120 s | 130 s | 140 s | 160 s | median lead on 3G (s) |
+|---|---|---|---|---|---|---|---|
+| no shortage | 14.6 | 14.5 | 14.5 | 14.6 | 14.4 | 14.4 | 0.86 |
+| before | 16.7 | 16.5 | 16.0 | 16.0 | 15.7 | 15.8 | 1.31 |
+| before | 16.7 | 24.4 | 22.5 | 17.8 | 17.3 | 16.6 | 1.34 |
+| before | 17.0 | 16.8 | 16.5 | 15.2 | 15.2 | 15.1 | 1.17 |
+| before | 18.2 | 17.2 | 17.0 | 16.4 | 15.6 | 15.1 | 1.31 |
+| 4 | 17.8 | 17.1 | 16.5 | 16.1 | 15.4 | 15.1 | 1.07 |
+| 4, and a spread that always shrinks by 25% | 17.5 | 17.1 | 15.9 | 14.7 | 14.8 | 14.5 | 0.84 |
+| **4 and 5** | 17.1 | 15.5 | 15.4 | 15.3 | 15.1 | 14.9 | 0.90 |
+
 ## What is left
 
-Six slots after the shortage the p99 is still 1 to 2 s above normal. One entry then had 4,000 to 5,300 phones in place of 2,000. Two rules are the
-likely cause, which was not confirmed: an entry that stalled twice excludes itself for 30 s or more, and a phone avoids an entry whose headers
-lagged for 60 slots. Both protect against real faults, and neither was changed.
+Six slots after the shortage the p99 is still up to 0.8 s above normal. The drain time, which delays the hand-off, had risen by 0.3 s and falls by about 30 ms a slot.
+Some phones also avoid their entry for 60 slots, so one entry can keep half as many phones again. Both protect against real faults, and neither was changed.

@@ -11,9 +11,9 @@ const (
 	// maxLeadSpread is in hundredths of a slot.
 	maxLeadSpread = 30
 	// If the frames of over highDelayedPercent of the phones wait, the spread grows by spreadGrowthPercent a slot.
-	// Below lowDelayedPercent it shrinks by spreadDecayPercent.
-	highDelayedPercent, lowDelayedPercent   = 10, 2
-	spreadGrowthPercent, spreadDecayPercent = 40, 2
+	// Below lowDelayedPercent it shrinks by spreadDecayPercent, and if none waits by idleDecayPercent.
+	highDelayedPercent, lowDelayedPercent                     = 10, 2
+	spreadGrowthPercent, spreadDecayPercent, idleDecayPercent = 40, 2, 20
 )
 
 // spreadController holds the spread for each phone beyond unspreadPhoneCount. The zero value has the minimum.
@@ -30,6 +30,8 @@ func (c *spreadController) update(phoneCount int, delayedTotal uint64, interval 
 	switch {
 	case phoneCount <= unspreadPhoneCount:
 		c.perPhone = minSpreadPerPhone
+	case delayedCount == 0:
+		c.perPhone -= c.perPhone * idleDecayPercent / 100
 	case 100*delayedCount < lowDelayedPercent*phoneCount:
 		c.perPhone -= c.perPhone * spreadDecayPercent / 100
 	case 100*delayedCount > highDelayedPercent*phoneCount && c.getLeadSpread(phoneCount, interval) < maxLeadSpread:

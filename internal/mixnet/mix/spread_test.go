@@ -18,7 +18,9 @@ func TestLeadSpreadFollowsTheShareOfDelayedFrames(t *testing.T) {
 		{busyCount, busyCount, 1, 15},
 		{busyCount, busyCount / 20, 100, 15},
 		{busyCount, busyCount, 1000, maxLeadSpread},
-		{busyCount, 0, 60, minSpread},
+		{busyCount, 1, 60, minSpread},
+		{busyCount, busyCount, 1000, maxLeadSpread},
+		{busyCount, 0, 5, minSpread},
 	} {
 		for range step.slotCount {
 			delayedTotal += uint64(step.delayedCount)

@@ -49,6 +49,8 @@ type deliveryState struct {
 	// height and slot are those of the newest verified header from this entry, which it sent at heightAt.
 	height, slot uint64
 	heightAt     time.Time
+	// regularAt is when the entry last sent the header of the slot after that of its previous one.
+	regularAt time.Time
 	// beaconAt is when the entry last sent a beacon, new or not, as it does once per slot.
 	beaconAt time.Time
 	// leadSpread is that of the last beacon.
@@ -94,6 +96,9 @@ func (c *Connection) recordHeader(now time.Time, source *session, header chain.H
 	}
 	if source.height > 0 && header.Height > source.height+1 {
 		source.gapAt, c.schedule.probeCountdown = now, 0
+	}
+	if header.Slot == source.slot+1 {
+		source.regularAt = now
 	}
 	source.height, source.slot, source.heightAt = header.Height, header.Slot, now
 }

@@ -66,6 +66,32 @@ func TestLeadIsExtendedFromTheSecondMissedSlot(t *testing.T) {
 	})
 }
 
+// An overloaded network loses packets and misses blocks together, and a longer lead would not have helped.
+func TestLossDuringAHaltDoesNotExtendTheLead(t *testing.T) {
+	for name, isHalted := range map[string]bool{"control": false, "halted": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, disableLoops, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				time.Sleep(3 * slotLength)
+				shortLead := phone.GetStatus().Lead
+				n.AdvanceToOffset(slotLength / 2)
+				n.Update(func() {
+					n.IsHalted = isHalted
+					phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+						return 0, isUplink && size > 100
+					}
+				})
+				time.Sleep(slotLength)
+				n.Update(func() { n.IsHalted, phone.socket.Impair = false, nil })
+				time.Sleep(3 * slotLength)
+				if lead := phone.GetStatus().Lead; (lead > shortLead+50*time.Millisecond) == isHalted {
+					n.t.Errorf("the lead was %v and is %v", shortLead, lead)
+				}
+			})
+		})
+	}
+}
+
 // Each outage starts with the payload packet and outlasts the attempts that the short lead has room for.
 func TestPhoneThatHasSeenLossBurstsMissesNoSlotInTheNext(t *testing.T) {
 	for link, outage := range map[string]time.Duration{lossless: 700 * time.Millisecond, lossless2G: time.Second} {
