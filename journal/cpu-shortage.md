@@ -30,7 +30,7 @@ One run a row, so only the expired datagrams differ by more than the noise. More
 
 ## The slow recovery
 
-I had blamed the imbalance of the entries' phones. It was not the main cause: a run with balanced entries recovered as slowly. The phones' leads stayed long.
+I had blamed the imbalance of the entries' phones. It was not the only cause: a run with balanced entries was still 0.7 s high after nine slots. The phones' leads stayed long.
 
 4. Each phone took the entry's overload for bursts of radio loss, and extended its lead for an hour or more. Loss now counts only between two consecutive blocks.
 5. The entry's spread grows by 40% a slot and shrank by 2%. It now shrinks by 20% in a slot in which no frame waited. The three entries of `busy-entries.toml` did not

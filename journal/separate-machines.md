@@ -159,3 +159,10 @@ confined to its half of the slot. A slower set of machines may have added to it.
 | The entry sweep was interrupted in its last seconds, to keep the budget | Only the coordinator's phones were saved. An interrupted coordinator does not wait for the other hosts' results. |
 
 The five complete records passed their check, with 4.5 million payments in all.
+
+## Was there a regression?
+
+The runs with two networks on the same machines gave a p99 of 16.5 s against 15.5 s for f4269c2, so a regression was possible. Three alternating runs on one quiet machine
+with AVX2 gave 15.90 to 15.96 s for c7ba445 and 16.30 to 16.62 s for f4269c2. Late frames were alike (453 to 560 against 403 to 475, of 1.2 million), and late replies fell from
+3,400 to 280. That excludes a regression there, but not one that only a one-core machine with a tunnel would show. The block now arrives 1.7 s earlier and the commit does not
+move, since the checks of 240 validators fill the 32 cores either way. Three costs rose: the phones' CPU time by 34%, their memory by 30%, and the mixes' bytes by 30%.
