@@ -313,3 +313,58 @@ Not fixed, by reading:
 - A faulty validator's false height stays in a session, so a later loss of three slot frames avoids an honest entry.
 
 The seed does not fix keys and routes, so a run is not exactly repeatable. The test has no second copy of the wallet and no real roster change.
+
+## Eighth pass: the validators
+
+A language model read the mixer, its messages, the onion, routes, mix keys, suspicion certificates, the directory and the failure detector.
+Each test failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking,** on a fast uplink. The seventh pass's rule for an exit's queue left 1/(*k*+1) of it free only if *k* middles sent at once. In turn, each took half of the rest, so 18 middles of 60 validators filled it and the honest packet was dropped. | `TestMiddlesInTurnCannotFillAnExitsQueue` | The rule is deleted. The capacity is at most 30,000, so the quotas alone bound the queue. |
+| **Blocking.** Most of the entries and half of the exits are a third only if all members are in use and have equal stake. With four slow uplinks in each of those layers, 7 of 30 validators made a middle release before the block, and the honest path had no answer. They can repeat that in every slot. | `TestLessThanAThirdCannotReleaseABatchBeforeTheBlock` | The senders' stake counts, until the middle has executed the block. |
+| A middle panicked if a block removed the exit of a resent packet that waited for its wave. One faulty entry can queue such a packet. | `TestWaveOmitsAnExitThatHasLeftTheRoster` | A removed member has no alternatives. |
+| A mix that suspected its whole next layer panicked if a block removed its last straggler. | `TestBatchDoesNotWaitForAMixThatHasLeftTheRoster` | A batch waits only for members. |
+| An entry that a roster change made a middle sent its phones' replies to validator 0, masked with a key of zeros. By reading, their order was that of the phones' packets. That helps validator 0 with a colluding middle, exit and link observer, in one slot. | `TestEntryThatBecomesAMiddleSendsNoPhonesReplyToAValidator` | They are dropped. |
+
+After the fixes, 1,500 random schedules had no panic and no such reply. They had 4 to 15 mixers, removals and layer changes in mid-slot, silent mixes and
+random suspects. That test is not committed.
+
+The largest scenario has 7,500 phones for each mix, a quarter of the new limit. By arithmetic, the limit also cuts what one of 80 entries can give a middle to
+unwrap from 38,000 packets to 1,500. If all middles are faulty, an exit's queue can now hold 240,000 packets, or up to twice that if most are excluded.
+A reserve for each middle in the old queue would have been smaller than what faulty entries can send through an honest one.
+
+### One exit that delays both its hand-off and its bundles
+
+24 whole validators ran in simulated time, with 480 payments in 8 slots and one run per cell. A temporary hook delayed one exit's messages.
+Each figure is the median confirmation, less the healthy *T* + 1.25 s, in steps of 0.05 s.
+
+| its bundles | hand-off in time | hand-off withheld | hand-off 0.35 s late |
+|---|---|---|---|
+| in time | 0 | 0.50 s | |
+| withheld | 0.20 s | 0.65 s | |
+| 0.9 s late | 0.20 s | 0.65 s | |
+| 0.4 s late (last column: 0.37 s) | 0.40 s | **0.85 s** | 0.75 s |
+
+**The target of 0.5 s is missed, and no rule was changed.** The last cell is what the two allowances exist for: an honest exit with a slow mix and a
+5 Mbit/s uplink, which lost no slot in that run. A faulty exit can behave the same, so any limit of 0.5 s costs the honest one its block or its replies.
+
+| option, on paper | why not |
+|---|---|
+| No second wait for a mix that missed the last slot | Middles already do that, which gives the 0.65 s. The worst exit is late and never misses. Builders change with every block, and remember nothing. |
+| One allowance, with the builders' waits in the block | It changes the block format, a faulty builder could take honest exits' allowances, and the slow exit loses its replies. |
+| Shorten a middle's wait by the lateness of the block | One faulty exit could then make every slow honest exit lose its replies. |
+| Halve both allowances | It fails `TestRepliesOfOneSlowMixAreNotLost`, whose exit needs 0.37 s on average, and more slow exits miss their block. |
+
+### Not fixed
+
+- The link test draws among a validator's peers, of which the faulty third is a larger share if its own stake is large. In a model of the sample window,
+  that third keeps a validator "lossy" for 12% of the time at 30% of the stake, and for 0.2% at 20%. With small stakes it is 0, or 0.8% on a slow link.
+  Counting the own stake as clean samples would hide real loss of 30% at such a validator.
+- By reading: a statement that a faulty validator sends before a roster change fixes the collector's epoch, so that slot has no certificate.
+- By reading: one or two faulty entries can use up an honest middle's share of loops at one exit. That costs only loops.
+
+### Two changes of the transport
+
+No finding, by reading. A backlog can only postpone a report of isolation, never start or end one (e6fffcd). The tunnel's wait for its read rate ends
+with the connection, and a frame is charged after its delivery (2f0e723). Its uncharged continuation frames are [already recorded](format-3-review-transport.md).

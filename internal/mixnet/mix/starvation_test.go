@@ -70,9 +70,9 @@ func TestLoopsOfFaultyMiddlesCannotTakeAnEntrysUplink(t *testing.T) {
 	}
 }
 
-// On a fast uplink, the quotas of one middle exceed the length of an exit's queue.
+// One middle sends 100,000 packets to an exit whose uplink could answer them all.
 func TestOneMiddleCannotFillAnExitsQueue(t *testing.T) {
-	for name, packetCount := range map[string]int{"control": message.MaxBundleReplies, "flood": maxDeliveries} {
+	for name, packetCount := range map[string]int{"control": message.MaxBundleReplies, "flood": 100_000} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const faultyID = middleID + chain.LayerCount
@@ -91,7 +91,81 @@ func TestOneMiddleCannotFillAnExitsQueue(t *testing.T) {
 				}
 				network.runSlots(1)
 				if !hasAnswer(phone.takeFrames(), keys) {
-					t.Errorf("the honest packet has no answer; drops are %v", network.getMixer(exitID).GetStatistics().Drops)
+					drops := network.getMixer(exitID).GetStatistics().Drops
+					t.Errorf("the honest packet has no answer; drops are %v", drops)
+				}
+			})
+		})
+	}
+}
+
+// Faulty middles take turns, and each sends half as many packets as the one before, 100,000 in all.
+func TestMiddlesInTurnCannotFillAnExitsQueue(t *testing.T) {
+	for name, faultyCount := range map[string]int{"control": 1, "eighteen_middles": 18} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 60, chain.ScheduleSlotted, nil)
+				network.uplink = 1e9
+				network.startMixer(exitID)
+				network.advanceTo(2*slotLength - time.Second)
+				phone := network.connectPhone(entryID)
+				keys := phone.sendPayload(2, requestBody)
+				network.advanceTo(2*slotLength + 10*millisecond)
+				faulty := network.Directory.Roster.Layer(chain.LayerMiddle)[1:][:faultyCount]
+				packet := network.sealInner(onion.Label{Slot: 2, IsBatched: true}, faulty[0], exitID, coverBody)
+				network.getMixer(exitID).HandleMessage(faulty[0], packet.Encode())
+				copies := slices.Repeat([]message.WrappedPacket{{Packet: packet.Data}}, message.MaxBundleReplies)
+				for index, middle := range faulty {
+					for count := 0; count <= 50_000>>index; count += len(copies) {
+						network.getMixer(exitID).HandleMessage(middle, message.Resend{Slot: 2, Items: copies}.Encode())
+					}
+				}
+				network.runSlots(1)
+				if !hasAnswer(phone.takeFrames(), keys) {
+					drops := network.getMixer(exitID).GetStatistics().Drops
+					t.Errorf("the honest packet has no answer; drops are %v", drops)
+				}
+			})
+		})
+	}
+}
+
+// Four entries and four exits of ten have slow uplinks and are not in use. So most of the entries and half of the exits
+// in use are only 7 of 30 members. They send release requests and empty bundles at the boundary.
+func TestLessThanAThirdCannotReleaseABatchBeforeTheBlock(t *testing.T) {
+	for name, faulty := range map[string]chain.Bitmap{
+		"control":                      chaintest.NewBitmap(3, 6, 9, 12, 5, 8),
+		"four_entries_and_three_exits": chaintest.NewBitmap(3, 6, 9, 12, 5, 8, 11),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 30, chain.ScheduleSlotted, nil)
+				network.blockMessages(func(sent sentMessage) bool { return faulty.Has(sent.from) })
+				setSlowUplinks := func() {
+					network.setMembers(middleID, func(members []chain.Member) {
+						for id := 18; id < len(members); id++ {
+							members[id].HasSlowUplink = members[id].Layer != chain.LayerMiddle
+						}
+					})
+				}
+				setSlowUplinks()
+				network.advanceTo(2*slotLength - time.Second)
+				phone := network.connectPhone(entryID)
+				keys := phone.sendPayload(2, requestBody)
+				network.advanceTo(2*slotLength + millisecond)
+				for sender := range faulty.All() {
+					data := message.ReleaseRequest{Slot: 2}.Encode()
+					if network.Directory.Roster.Members[sender].Layer == chain.LayerExit {
+						data = message.Replies{Label: onion.Label{Slot: 2, IsBatched: true}, MessageCount: 1}.Encode()
+					}
+					network.getMixer(middleID).HandleMessage(sender, data)
+				}
+				network.advanceTo(2*slotLength + blockOffset)
+				network.commitBlock()
+				setSlowUplinks()
+				network.advanceTo(2*slotLength + 9*time.Second)
+				if !hasAnswer(phone.takeFrames(), keys) {
+					t.Error("the honest path has no answer")
 				}
 			})
 		})

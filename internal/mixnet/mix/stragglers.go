@@ -95,8 +95,8 @@ func (m *Mixer) handleReleaseRequest(from chain.ValidatorID, request message.Rel
 }
 
 // getRequestedReleaseTime returns zero unless most of the entries in use have asked this middle to release, and half of
-// its bundles have arrived. Most of the entries and half of the exits are a third of the members, so either the
-// requests or that half include an honest one.
+// its bundles have arrived. Those senders can all be faulty, so the wait starts only once this mix has the block, or
+// they hold a third of the stake.
 func (m *Mixer) getRequestedReleaseTime(batch *replyBatch) time.Time {
 	if batch.releaseRequesters == (chain.Bitmap{}) || batch.halfCompleteAt.IsZero() {
 		return time.Time{}
@@ -105,7 +105,27 @@ func (m *Mixer) getRequestedReleaseTime(batch *replyBatch) time.Time {
 	if 2*entries.Intersect(batch.releaseRequesters).Count() <= entries.Count() {
 		return time.Time{}
 	}
-	return batch.halfCompleteAt.Add(m.getReplyDrain() * requestedWaitPercent / 100)
+	startAt := batch.dueAt
+	if honestAt := m.findHonestSenderTime(batch); !honestAt.IsZero() {
+		startAt = gridtimer.Earliest(startAt, gridtimer.Latest(honestAt, batch.halfCompleteAt))
+	}
+	if startAt.IsZero() {
+		return time.Time{}
+	}
+	return startAt.Add(m.getReplyDrain() * requestedWaitPercent / 100)
+}
+
+// findHonestSenderTime returns the arrival of the bundle that brings the senders of release requests and bundles to a
+// third of the stake, or zero.
+func (m *Mixer) findHonestSenderTime(batch *replyBatch) time.Time {
+	roster, senders := m.getRoster(), batch.releaseRequesters
+	for _, bundle := range batch.arrivals {
+		senders.Set(bundle.from)
+		if roster.IncludesHonest(roster.SumStake(senders)) {
+			return bundle.at
+		}
+	}
+	return time.Time{}
 }
 
 // chargeWait ends the wait for the bundle of id.

@@ -12,6 +12,9 @@ import (
 // follow from the roster alone, so senders and mixes agree on them and nobody chooses them. Each rank is a rotation of
 // the layer, so one failure doubles one mix's load and no mix gets more than one batch of each rank.
 func ListAlternatives(roster *chain.Roster, id chain.ValidatorID, slot uint64) (alternatives []chain.ValidatorID) {
+	if !roster.Has(id) { // A block can remove the next hop of a packet that a mix holds.
+		return nil
+	}
 	members := roster.ListRegularMixes(int(roster.Members[id].Layer))
 	index, _ := slices.BinarySearch(members, id)
 	// PCG's output is specified, unlike that of the methods of rand.Rand.

@@ -1,0 +1,114 @@
+package mix
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+)
+
+// setMembers gives validator id a roster whose members edit has changed.
+func (n *testNetwork) setMembers(id chain.ValidatorID, edit func(members []chain.Member)) {
+	state, directory := n.buildChainState(id), *n.Directory
+	members := slices.Clone(directory.Roster.Members)
+	edit(members)
+	roster, err := chain.NewRoster(1, members, directory.Roster.Protocol)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	directory.Roster, directory.Live = roster, directory.Live.Intersect(roster.Occupied())
+	state.Directory = &directory
+	n.getMixer(id).SetChainState(state)
+}
+
+// A resent packet waits for its wave while a block removes its exit from the roster.
+func TestWaveOmitsAnExitThatHasLeftTheRoster(t *testing.T) {
+	for name, removesExit := range map[string]bool{"control": false, "removed": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				test := startFailoverTest(t)
+				roster := test.Directory.Roster
+				alternative := route.ListAlternatives(roster, middleID, failoverSlot)[0]
+				test.advanceTo(failoverStart + blockOffset)
+				parcel := test.buildEnvelope(failoverSlot, middleID, exitID).Seal(coverBody)
+				test.getMixer(alternative).HandleMessage(entryID, message.Resend{
+					Slot: failoverSlot, Failed: middleID,
+					Items: []message.WrappedPacket{{Wrap: parcel.GetWrap(1), Packet: parcel.GetPacket()}},
+				}.Encode())
+				time.Sleep(linkDelay)
+				test.commitBlock()
+				if removesExit {
+					test.setMembers(alternative, func(members []chain.Member) { members[exitID] = chain.Member{} })
+				}
+				for _, entry := range roster.Layer(chain.LayerEntry)[1:] {
+					resend := message.Resend{Slot: failoverSlot, Failed: middleID}
+					test.getMixer(alternative).HandleMessage(entry, resend.Encode())
+				}
+				test.advanceTo(failoverStart + 7*time.Second)
+				if replyCount := len(listSent[message.ResendReplies](test.testNetwork, alternative)); replyCount != 1 {
+					t.Errorf("the alternative answered %d resends, expected 1", replyCount)
+				}
+			})
+		})
+	}
+}
+
+// A middle suspects both exits, so it waits for both. One sends its bundle, and a block removes the other.
+func TestBatchDoesNotWaitForAMixThatHasLeftTheRoster(t *testing.T) {
+	for name, removesExit := range map[string]bool{"control": false, "removed": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
+				network.update(func() { network.silentSince = map[chain.ValidatorID]time.Time{} })
+				network.startMixer(middleID)
+				network.blockMessages(func(sent sentMessage) bool { return sent.from == otherExitID })
+				network.advanceTo(2*slotLength - time.Second)
+				network.getMixer(middleID).SetSuspects(chaintest.NewBitmap(exitID, otherExitID))
+				phone := network.connectPhone(entryID)
+				keys := phone.sendPayload(2, requestBody)
+				network.advanceTo(2*slotLength + blockOffset)
+				network.commitBlock()
+				if removesExit {
+					network.setMembers(middleID, func(members []chain.Member) { members[otherExitID] = chain.Member{} })
+				}
+				network.advanceTo(2*slotLength + 7*time.Second)
+				if !hasAnswer(phone.takeFrames(), keys) {
+					t.Error("the phone has no answer")
+				}
+			})
+		})
+	}
+}
+
+// A phone's circuit has no previous hop and no reply key. In a bundle, validator 0 would get the replies in the order
+// in which the phones' packets arrived.
+func TestEntryThatBecomesAMiddleSendsNoPhonesReplyToAValidator(t *testing.T) {
+	const changedID = entryID + chain.LayerCount
+	for name, changesLayer := range map[string]bool{"control": false, "layer_change": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
+				network.advanceTo(2*slotLength - time.Second)
+				network.connectPhone(changedID).sendPayload(2, requestBody)
+				network.advanceTo(2*slotLength + blockOffset)
+				network.commitBlock()
+				if changesLayer {
+					network.setMembers(changedID, func(members []chain.Member) {
+						members[changedID].Layer = chain.LayerMiddle
+					})
+				}
+				network.advanceTo(3*slotLength + 5*time.Second)
+				for _, sent := range listSent[message.Replies](network, changedID) {
+					if replyCount := len(sent.content.(message.Replies).Items); replyCount > 0 {
+						t.Errorf("validator %d gets %d replies, expected 0", sent.to, replyCount)
+					}
+				}
+			})
+		})
+	}
+}
