@@ -102,6 +102,20 @@ members, and a locked roster change removes the fourth ([review](format-3-review
 A member must still hold every other block and every transition. The exemption applies to 1 of seeds 22,000 to 24,999 and to none of 200,000 to 203,999.
 With the backfill disabled, 19 of 200 seeds fail and none is exempt.
 
+**Second reading,** by a language model that had not written commit 2e8d2bf. Its threshold is exactly the complement of the documented tolerance, and seed 23579 exceeds it.
+But the exemption was **wider** than that tolerance in three ways:
+
+- One excess applied to the rest of the run, also to a block that the members had regained.
+- It applied to blocks that were committed after the excess.
+- A block counted as lost although an honest member held it as a candidate.
+
+A block is now exempt only if it preceded an excess, the members without a copy have exceeded the tolerance at every replaced disk and roster change since, and no honest
+member held it even as a candidate. In 401 of seeds 22,000 to 24,999 the old rule marked a block as lost that the new one does not. None of them fails now, so it had hidden no
+fault there. The exemption still applies to 1 of those seeds, and to none of 400,000 to 411,999. With the backfill disabled, 28 of seeds 22,000 to 22,199 fail and none is exempt.
+
+Two differences remain. A roster change can remove the last holder of such a block, which `roster submit` would refuse; the simulator does not run that check. And a member that votes
+again while it still backfills does not count towards a new excess, which is stricter than the tolerance. The narrower rule has had no second reader.
+
 ## The connection's test wallet
 
 The wallet of the tests in `internal/wallet/connection` kept only its last answer while it waited for a header. It now keeps four, as the real wallet

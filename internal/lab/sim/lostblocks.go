@@ -1,40 +1,72 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // Old blocks survive the loss of any third of the stake, or of any half of the members. Stalls and quorum shifts can
-// replace more disks at once. The checks then exempt a block whose last copy on an honest member ends with a replaced
-// disk or with a roster change, for as long as no honest member holds it.
+// replace more disks at once. That exposes the blocks so far, each until the members that lack it are within the
+// tolerance again. The checks exempt an exposed block whose last copy on an honest member ends with a replaced disk or
+// with a roster change, for as long as no honest member holds it.
+
+// exceedsLossTolerance reports whether the faulty members and those that isLost selects are more than old blocks survive.
+func (sim *simulation) exceedsLossTolerance(isLost func(*validator) bool) bool {
+	isFailed := func(v *validator) bool { return v.behaviors != 0 || isLost(v) }
+	roster, failedCount := sim.checker.getRoster(), 0
+	for id := range roster.Occupied().All() {
+		if isFailed(sim.scenario.getValidator(roster.Members[id].VoteKey)) {
+			failedCount++
+		}
+	}
+	return 2*failedCount > roster.Occupied().Count() && 3*sim.scenario.sumStake(roster, isFailed) > roster.TotalStake()
+}
 
 // checkLossTolerance must follow each replacement of a disk.
 func (sim *simulation) checkLossTolerance() {
-	isLost := func(v *validator) bool { return v.behaviors != 0 || sim.hasRecoveringNode(v) }
-	roster, lostCount := sim.checker.getRoster(), 0
-	for id := range roster.Occupied().All() {
-		if isLost(sim.scenario.getValidator(roster.Members[id].VoteKey)) {
-			lostCount++
+	if sim.exceedsLossTolerance(sim.hasRecoveringNode) {
+		sim.exposedHeights = nil
+		for height := range sim.checker.getHeight() {
+			sim.exposedHeights = append(sim.exposedHeights, height+1)
 		}
-	}
-	if 2*lostCount > roster.Occupied().Count() && 3*sim.scenario.sumStake(roster, isLost) > roster.TotalStake() {
-		sim.hasExcessiveLoss = true
 	}
 	sim.recordLostBlocks()
 }
 
 // recordLostBlocks must follow each roster change.
 func (sim *simulation) recordLostBlocks() {
-	if !sim.hasExcessiveLoss {
+	sim.lostHeights = nil
+	if len(sim.exposedHeights) == 0 {
 		return
 	}
-	sim.lostHeights = nil
-	for height := range sim.checker.getHeight() {
-		sim.lostHeights = append(sim.lostHeights, height+1)
+	holders := make(map[uint64][]*validator)
+	for _, n := range sim.listHonestMembers() {
+		disk := n.disk.Clone()
+		log, err := store.OpenBlockLogReadOnly(disk)
+		for _, height := range sim.exposedHeights {
+			if err == nil && sim.checkStoredBlock(log, height) == nil || sim.hasCandidate(disk, height) {
+				holders[height] = append(holders[height], n.validator)
+			}
+		}
 	}
-	sim.lostHeights = sim.listLostHeights()
+	sim.exposedHeights = slices.DeleteFunc(sim.exposedHeights, func(height uint64) bool {
+		return !sim.exceedsLossTolerance(func(v *validator) bool { return !slices.Contains(holders[height], v) })
+	})
+	for _, height := range sim.exposedHeights {
+		if len(holders[height]) == 0 {
+			sim.lostHeights = append(sim.lostHeights, height)
+		}
+	}
+}
+
+// hasCandidate reports whether the candidate log on disk holds the committed block of height.
+func (sim *simulation) hasCandidate(disk vfs.FS, height uint64) bool {
+	log, _ := vfs.ReadFile(disk, fmt.Sprintf("candidates-%d.log", height))
+	return bytes.Contains(log, sim.checker.blocks[height].header.Append(nil))
 }
 
 // listLostHeights returns the elements of lostHeights whose block no honest member holds now.

@@ -90,10 +90,9 @@ type simulation struct {
 	// mayHalt means that stale and Byzantine validators have together held a third of stake, or that a restart has
 	// been approved. Liveness then needs operators.
 	mayHalt bool
-	// hasExcessiveLoss means that more disks were lost at once than old blocks tolerate. lostHeights then holds the
-	// blocks that no honest member held after the latest replaced disk or roster change.
-	hasExcessiveLoss bool
-	lostHeights      []uint64
+	// exposedHeights holds the blocks that have lost more copies than they tolerate, and lostHeights those of them that
+	// no honest member held after the latest replaced disk or roster change.
+	exposedHeights, lostHeights []uint64
 	// shiftHeight is the height of the chain at the last quorum shift.
 	shiftHeight uint64
 	// revealedHeight is the highest block that behaviorEcho serves.
