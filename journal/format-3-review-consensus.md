@@ -263,11 +263,33 @@ The third and fourth need damage on three or four disks at once, which assumptio
 blocks 1 and 2. All three were then wiped, the last one just after it had committed block 3. No order of catch-up prevents that, and the removed validator's disk
 still has the blocks. The check was wrong: see [replaced-tests.md](replaced-tests.md#blocks-lost-beyond-the-tolerance). Seeds 22,000 to 24,999 pass after all changes.
 
+## Eleventh pass
+
+An eleventh language model read every non-test file of `internal/consensus`, `internal/chain` and `internal/node/operator`, the ledger's chunks, and the simulator's
+checks of lost disks. It found no fork. The first two findings block; the others are delays. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **False time,** suspected in the tenth pass. One proposer with a valid or an invalid block started the chain an hour before the genesis time, and 361 blocks had slot 0. That breaks both bounds of `chain.md`, by which wallets date payments. No false payment status was shown. | `TestProposerCannotStartTheChainBeforeTheGenesisTime` | No proposal of block 1 is judged until 5 s before that time, and block 2 must then ascend. From the code, prevoting nil instead would run through rounds until then, and lengthen the timeouts. |
+| **Stall.** The check of the tenth pass replaced only a corrupt snapshot. The only holder of the chain kept offering a deleted one. It needs damage on four disks, and a restart of the holder would end it. | `TestCorruptOfferedSnapshotIsReplaced/deleted` | Any read error counts. |
+| A regression of commit 2221eec. A delayed `Status` discarded a peer's later probe reply together with its first one, whose horizon releases a stale approver. The chain then halted after the restart block; `operator.md` says to approve another restart. | `TestDelayedStatusDoesNotKeepAnApproverStale` | The first reply stays unless it is itself above the peer's height. |
+| The backfill excluded from the next block every source that had been rejected for the last. A faulty member of four had each honest one rejected by contradicting its size, and as the only source sent a false block slowly. 24 blocks did not arrive in five minutes; from the code, one such download can take three hours. | `TestFaultySourceCannotExcludeHonestOnesFromTheBackfill` | Only a peer's own refusal carries over. |
+| Suspected in the tenth pass: a false next block took all pending requests, and a withdrawn claim renewed its 20 s. The backfill ran only between two such downloads. | `TestFalseNextBlockDoesNotSuspendTheBackfill` | The backfill has its own limits of requests and bytes. |
+
+Two new randomized tests found nothing:
+
+- `TestRandomLanesCostNoRound`, 1,000 seeds. Builders named 11,954 lanes with foreign accounts, repeated or distant sequence numbers, mixed sections, flipped bits and
+  truncations, and some dealt two. The proposer refused 4,028. Every block was of round 0, and replayed whole. The lanes hold only plain payments.
+- `TestRandomRestartsWithDelayedDuplicatesKeepEveryCertifiedBlock`, 1,500 seeds, with a pending change of address, candidates without a signing state, process restarts and
+  duplicates up to 30 s late. It has no Byzantine validator, and its operators approve as often as needed.
+
+Simulator seeds 22,000 to 24,999 and 400,000 to 411,999 pass after all changes. The exemption of lost blocks was [too wide](replaced-tests.md#blocks-lost-beyond-the-tolerance).
+
 ## Open
 
-- From the code: six faulty members that send a false next block slowly can occupy all pending requests. The backfill then advances only
-  just after each commit, and not during a halt. It keeps its chunks.
-- From the code: slot 0 is timely before the genesis time, so a faulty first proposer can start the chain early. Blocks repeat slot 0 until then.
+- From the code: a snapshot is of no use to peers without the transitions before it. Assumption 5 now says so. A validator whose `transitions.log` is damaged fetches them
+  from peers, and does not look in its own blocks.
+- From the code: honest peers that once lacked an old block are not asked again while another peer delivers, however slowly.
 - From the code: each faulty member that offers a smaller snapshot delays a single honest peer's by a minute or more.
 - From the code: if only faulty members hold the next blocks, they can deliver one every 20 s, and no single peer's snapshot is tried meanwhile.
 - The cost of fetching blocks beside a large snapshot is not measured.

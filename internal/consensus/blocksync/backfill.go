@@ -36,7 +36,8 @@ type backfill struct {
 	retryAt   time.Time
 	// unavailableCount is the number of consecutive blocks of this search that no peer supplied.
 	unavailableCount int
-	// lackingPeers failed to supply the previous block, so they are asked for the next one only if the others fail.
+	// lackingPeers have said that they lack an earlier block, so they are asked for the next one only if the others
+	// fail. No other failure counts, since a faulty source can cause those of honest ones.
 	lackingPeers chain.Bitmap
 }
 
@@ -126,7 +127,7 @@ func (c *Client) listBackfillDownloads() (needed []*download) {
 		id := protocol.ObjectID{Kind: protocol.ObjectBlock, Number: height}
 		d := c.getBlockDownload(id)
 		if c.findDownload(id) == nil {
-			d.rejected = c.lackingPeers
+			d.rejected, d.lacking = c.lackingPeers, c.lackingPeers
 		}
 		needed = append(needed, d)
 	}
@@ -136,6 +137,6 @@ func (c *Client) listBackfillDownloads() (needed []*download) {
 // recordBackfillSources learns from a complete download which peers hold old blocks.
 func (c *Client) recordBackfillSources(d *download) {
 	if c.isBackfill(d.id) {
-		c.unavailableCount, c.lackingPeers = 0, d.rejected
+		c.unavailableCount, c.lackingPeers = 0, d.lacking.Intersect(d.rejected)
 	}
 }

@@ -65,13 +65,14 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 	c.downloads = c.addPersistentDownloads(c.listNeededDownloads(mayBackfill))
 	c.updateFallback()
 	downloads := c.listRunningDownloads()
-	available, blockBytes := maxPendingRequests, 0
+	// The backfill has limits of its own, since any peer can keep a download of a false next block running.
+	available, newBlockBytes, oldBlockBytes := maxPendingRequests, 0, 0
 	for _, d := range downloads {
-		limit := available
+		limit, blockBytes := available, &newBlockBytes
 		if c.isBackfill(d.id) {
-			limit = min(limit, maxBackfillRequests/2)
+			limit, blockBytes = maxBackfillRequests/2, &oldBlockBytes
 		}
-		if blockBytes > maxDownloadedBytes {
+		if *blockBytes > maxDownloadedBytes {
 			limit = 0
 		}
 		if d.id.Kind != protocol.ObjectBlock || c.isNextBlock(d.id) {
@@ -80,7 +81,7 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 		c.requestChunks(d, limit)
 		available -= len(d.requests)
 		if d.id.Kind == protocol.ObjectBlock {
-			blockBytes += d.receivedCount * protocol.ChunkSize
+			*blockBytes += d.receivedCount * protocol.ChunkSize
 		}
 	}
 	for _, d := range downloads {

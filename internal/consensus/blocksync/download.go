@@ -48,6 +48,8 @@ type download struct {
 	// silent holds the peers that were rejected for a timeout. Each chunk readmits them, since faulty sources could
 	// otherwise keep the download to themselves by sending huge objects slowly.
 	silent chain.Bitmap
+	// lacking holds the peers that have said that they do not hold the object, or an earlier block of the backfill.
+	lacking chain.Bitmap
 
 	attempt
 }
@@ -255,6 +257,7 @@ func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 func (c *Client) addChunk(d *download, from chain.ValidatorID, chunk *protocol.Chunk) {
 	switch {
 	case chunk.Size == 0:
+		d.lacking.Set(from)
 		d.rejectSource(from)
 	case d.size > 0 && chunk.Size != d.size:
 		d.abandonPrimary()

@@ -82,3 +82,81 @@ func TestFalseRosterEpochDoesNotCancelTheBackfill(t *testing.T) {
 		n.runUntil(60*slotLength, "the backfill of block 1", func() bool { return node.hasBlocks(1, 1) })
 	})
 }
+
+// Eight small members claim the next block during a halt, and send a false one slowly. They withdraw the claim for a
+// moment before each timeout, which starts a new download.
+func TestFalseNextBlockDoesNotSuspendTheBackfill(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isFaulty bool) {
+		const blockCount = 41
+		n, faulty := startWithFaultyMajority(t, 4, 12, 1)
+		n.runBlocks(blockCount)
+		node := n.nodes[0]
+		n.nodes[1].stop()
+		node.restartWith(vfs.NewMemory())
+		node.SetBackfillFilter(func(uint64) bool { return false })
+		n.runFor(slotLength)
+		n.serveFalseChunks(faulty)
+		serveFalseChunks := n.filter
+		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+			request, isRequest := message.(*protocol.ChunkRequest)
+			switch {
+			case !isRequest || request.Object.Number <= blockCount:
+				return !faulty.Has(from) || message.GetKind() != protocol.KindStatus
+			case request.Index == 0:
+				n.sendForged(to, from,
+					&protocol.Chunk{ChunkRequest: *request, Size: 100 << 20, Data: make([]byte, protocol.ChunkSize)})
+				return false
+			}
+			return serveFalseChunks(from, to, message)
+		}
+		claimHeight := func(height uint64) {
+			for id := range faulty.All() {
+				n.sendForged(id, node.id, &protocol.Status{Position: protocol.Position{Height: height + 1}, Reply: true})
+			}
+		}
+		for cycle := 0; isFaulty && cycle < 10; cycle++ {
+			at := n.now.Add(time.Duration(cycle) * 19 * time.Second)
+			n.scheduleEvent(at, func() { claimHeight(blockCount) })
+			n.scheduleEvent(at.Add(linkDelay), func() { claimHeight(blockCount + 1) })
+		}
+		node.SetBackfillFilter(nil)
+		node.RequestBackfill(1)
+		n.runUntil(2*time.Minute, "the first old block", func() bool { return node.hasBlocks(1, 1) })
+		n.runUntil(slotLength, "the other old blocks", func() bool { return node.hasBlocks(1, blockCount-1) })
+	})
+}
+
+// The faulty member contradicts the size of each old block that an honest one has begun to send, and serves it if it is
+// then asked for the whole block. If it is the first source of a block, it sends a false one of 100 MiB slowly.
+func TestFaultySourceCannotExcludeHonestOnesFromTheBackfill(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isFaulty bool) {
+		const faultyID, blockCount = 3, 24
+		n := startNetwork(t, 4)
+		for range blockCount {
+			n.submitPayments(24, 3200)
+			n.runBlocks(1)
+		}
+		n.serveFalseChunks(chain.Bitmap{1 << faultyID})
+		node, serveFalseChunks := n.nodes[0], n.filter
+		firstSources, isFalse := make(map[uint64]chain.ValidatorID), make(map[uint64]bool)
+		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+			request, isRequest := message.(*protocol.ChunkRequest)
+			if !isFaulty || !isRequest || request.Object.Kind != protocol.ObjectBlock {
+				return true
+			}
+			height := request.Object.Number
+			if request.Index == 0 {
+				firstSources[height] = to
+			}
+			if to == faultyID && firstSources[height] != faultyID {
+				n.sendForged(to, from, &protocol.Chunk{ChunkRequest: *request, Size: 1})
+				return false
+			}
+			_, isKnown := isFalse[height]
+			isFalse[height] = isFalse[height] || !isKnown && to == faultyID
+			return !isFalse[height] || serveFalseChunks(from, to, message)
+		}
+		node.restartWith(vfs.NewMemory())
+		n.runUntil(5*time.Minute, "the backfill", func() bool { return node.hasBlocks(1, blockCount) })
+	})
+}

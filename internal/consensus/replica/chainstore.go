@@ -155,16 +155,16 @@ func (s *chainStore) scrubBlock() {
 	}
 }
 
-// scrubSnapshot replaces the newest snapshot if it is corrupt, which serving its chunks does not detect. It waits for a
-// halt, since a running chain replaces the snapshot anyway.
+// scrubSnapshot replaces the newest snapshot if it is corrupt or unreadable. Serving its chunks detects no corruption.
+// It waits for a halt, since a running chain replaces the snapshot anyway.
 func (s *chainStore) scrubSnapshot() {
 	height := s.snapshots.GetOffer().Height
 	if height == 0 || !s.clock.isDue(s.snapshotScrubAt) || !s.clock.startComputation() {
 		return
 	}
 	s.snapshotScrubAt = s.clock.now.Add(snapshotScrubInterval)
-	if _, err := store.ReadSnapshot(s.config.FS, height); errors.Is(err, store.ErrCorrupt) {
-		s.logger.Warn("snapshot is corrupt; writing a new one", "height", height)
+	if _, err := store.ReadSnapshot(s.config.FS, height); err != nil {
+		s.logger.Warn("snapshot is unusable; writing a new one", "height", height, "error", err)
 		s.writeSnapshot()
 	}
 }

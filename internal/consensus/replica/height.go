@@ -272,6 +272,9 @@ func (h *heightState) buildRanges() {
 
 // evaluateProposals processes the current round's stream, and that of a neighbouring round whose block is certified.
 func (h *heightState) evaluateProposals() {
+	if h.schedule.isAwaitingGenesis() {
+		return
+	}
 	h.evaluateProposal(h.round)
 	if needed := h.findNeededCertificate(); needed != nil {
 		if round := h.rounds[tendermint.Round(needed.Vote.Round)]; round != nil && round != h.round {

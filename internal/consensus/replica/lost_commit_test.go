@@ -198,26 +198,57 @@ func TestReplayAfterACorruptBlockAppendsNoOtherBlock(t *testing.T) {
 	}
 }
 
-// Only validator 0 keeps its blocks and snapshots. Its block 1 is corrupt, and its newest snapshot becomes so while it
-// runs. The older snapshot and the blocks after that are intact.
+// Only validator 0 keeps its blocks and snapshots. Its block 1 is corrupt, and its newest snapshot becomes so, or is
+// deleted, while it runs. The older snapshot and the blocks after that are intact.
 func TestCorruptOfferedSnapshotIsReplaced(t *testing.T) {
-	runWithControl(t, func(t *testing.T, isCorrupt bool) {
-		n := startNetwork(t, 4)
-		n.runBlocks(17)
-		holder := n.nodes[0]
-		const logName, snapshotName = "blocks-00000000000000000000.log", "snapshot-00000000000000000016.bin"
-		first, readErr := holder.ReadRecord(1)
-		log, logErr := vfs.ReadFile(holder.fs, logName)
-		snapshot, snapshotErr := vfs.ReadFile(holder.fs, snapshotName)
-		n.requireNoError(errors.Join(readErr, logErr, snapshotErr))
-		holder.fs.FlipBit(logName, 8*uint64(bytes.Index(log, first.Extension)))
-		if isCorrupt {
-			holder.fs.FlipBit(snapshotName, 8*uint64(len(snapshot)/2))
+	for _, name := range []string{"control", "corrupt", "deleted"} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 4)
+			n.runBlocks(17)
+			holder := n.nodes[0]
+			const logName, snapshotName = "blocks-00000000000000000000.log", "snapshot-00000000000000000016.bin"
+			first, readErr := holder.ReadRecord(1)
+			log, logErr := vfs.ReadFile(holder.fs, logName)
+			snapshot, snapshotErr := vfs.ReadFile(holder.fs, snapshotName)
+			n.requireNoError(errors.Join(readErr, logErr, snapshotErr))
+			holder.fs.FlipBit(logName, 8*uint64(bytes.Index(log, first.Extension)))
+			switch name {
+			case "deleted":
+				n.requireNoError(holder.fs.Remove(snapshotName))
+			case "corrupt":
+				holder.fs.FlipBit(snapshotName, 8*uint64(len(snapshot)/2))
+			}
+			n.deliveries = nil
+			for _, node := range n.nodes[1:] {
+				node.restartWithFiles("signing")
+			}
+			n.runToHeight(18, 30*slotLength)
+		})
+	}
+}
+
+// Validator 3 is wiped, and the last to commit the restart block. Before that, validator 0 becomes trusted and sends it
+// a probe reply of that height, which an earlier Status follows. The quorum needs validator 3 afterwards.
+func TestDelayedStatusDoesNotKeepAnApproverStale(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isDelayed bool) {
+		n := startWithoutCollectors(t, 4)
+		n.runBlocks(2)
+		intact, lagging := n.nodes[0], n.nodes[3]
+		intact.restartWith(intact.fs)
+		n.haltByWiping(n.nodes[2:]...)
+		status := intact.current.gossip.buildStatus(intact.current.round)
+		n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
+			return to != lagging.id || message.GetKind() != protocol.KindChunk && dropPrecommits(message)
 		}
-		n.deliveries = nil
-		for _, node := range n.nodes[1:] {
-			node.restartWithFiles("signing")
+		n.approveRestart(n.nodes...)
+		n.runUntil(slotLength, "a trusted disk", intact.guard.signer.MaySign)
+		n.nodes[2].stop()
+		n.runFor(3 * probeInterval)
+		if isDelayed {
+			n.sendForged(intact.id, lagging.id, status)
 		}
-		n.runToHeight(18, 30*slotLength)
+		n.runFor(time.Second)
+		n.filter = nil
+		n.runToHeight(4, 6*slotLength)
 	})
 }

@@ -76,3 +76,63 @@ func TestRandomRestartsKeepEveryCertifiedBlock(t *testing.T) {
 	}
 	t.Logf("%d of %d seeds had a certified block that nobody had saved", unsavedCount, *restartSeedCount)
 }
+
+// Each seed cuts all power near a roster change. Some validators lose their signing state, with or without their
+// candidates and blocks. Messages are then lost, and repeated up to 30 s later, while processes restart. Operators approve
+// repeatedly, until the chain has passed a restart block.
+func TestRandomRestartsWithDelayedDuplicatesKeepEveryCertifiedBlock(t *testing.T) {
+	for seed := range *restartSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 11))
+			count := 4 + random.IntN(4)
+			n := startNetwork(t, count, func(n *testNetwork) {
+				n.random, n.genesis.Parameters.CollectorCount = random, random.IntN(3)
+				n.genesis.Parameters.SnapshotBlocks = 1 + random.Uint64N(4)
+			})
+			n.runLoadedBlocks(1)
+			n.submitPayments(8, 2)
+			moved := createMember(random.IntN(count))
+			moved.Address = "127.0.0.1:999"
+			change := n.certifyChange(chain.RosterChange{Upsert: []chain.Member{moved}})
+			n.nodes[0].SubmitActions(n.now, chain.Actions{Change: change})
+			lossPercent, voteLimit := random.IntN(30), len(n.votes)+1+random.IntN(5*count)
+			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+				if random.IntN(4) == 0 {
+					delay := time.Duration(random.Int64N(int64(30 * time.Second)))
+					n.scheduleDelivery(n.now.Add(delay), from, to, protocol.Encode(message))
+				}
+				return random.IntN(100) >= lossPercent
+			}
+			n.runUntil(time.Hour, "the power loss", func() bool { return len(n.votes) >= voteLimit })
+			certified, lowest := n.listCertifiedBlocks(), (count+2)/3
+			for rank, index := range random.Perm(count) {
+				prefixes := []string{""}
+				if rank < lowest || rank < count-lowest && random.IntN(2) == 0 {
+					prefixes = [][]string{nil, {candidatePrefix}, {candidatePrefix, "blocks", "snapshot"}}[random.IntN(3)]
+				}
+				n.nodes[index].restartWithFiles(prefixes...)
+			}
+			isResumed := func() bool {
+				tip := n.nodes[0].store.tip
+				return tip.roster.RestartHeight > 0 && tip.proof.Header.Height > tip.roster.RestartHeight
+			}
+			for step := 0; !isResumed(); step++ {
+				if step == 3600 {
+					t.Fatalf("the chain is at height %d after an hour", n.getHeight())
+				}
+				node := n.nodes[random.IntN(count)]
+				if step < 120 && random.IntN(10) == 0 {
+					node.restartWith(node.fs)
+				} else if random.IntN(20) < count && node.guard.isCaughtUp() {
+					n.approveRestart(node)
+				}
+				n.runFor(time.Second)
+			}
+			for height, block := range certified {
+				if n.hashes[height] != block {
+					t.Fatalf("block %d was certified as %s, but the chain has %s", height, block, n.hashes[height])
+				}
+			}
+		})
+	}
+}

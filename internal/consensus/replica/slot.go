@@ -78,9 +78,8 @@ func (s *schedule) findSupportedOffsets(instant time.Time) (lowest, highest time
 
 // getMinSlot returns the slot after the parent's, or 0 if the parent's exceeds maxParentLead by a clock with offset.
 func (s *schedule) getMinSlot(offset time.Duration) uint64 {
-	networkTime := s.enteredAt.Add(offset)
-	genesis, latest := s.config.Genesis, networkTime.Add(maxParentLead)
-	if s.height == 1 || networkTime.Before(genesis.Time) || s.proof.Header.Slot > genesis.GetSlot(latest) {
+	genesis, latest := s.config.Genesis, s.enteredAt.Add(offset).Add(maxParentLead)
+	if s.height == 1 || latest.Before(genesis.Time) || s.proof.Header.Slot > genesis.GetSlot(latest) {
 		return 0
 	}
 	return s.proof.Header.Slot + 1
@@ -90,6 +89,12 @@ func (s *schedule) getMinSlot(offset time.Duration) uint64 {
 func (s *schedule) getSupportedMinSlot() uint64 {
 	lowest, _ := s.findSupportedOffsets(s.enteredAt)
 	return s.getMinSlot(min(lowest, s.clock.offset))
+}
+
+// isAwaitingGenesis reports whether it is too early to judge a proposal of block 1. No slot precedes slot 0, so
+// isSlotTimely would accept it at any earlier time, and prevotes for nil would start the next rounds.
+func (s *schedule) isAwaitingGenesis() bool {
+	return s.height == 1 && !s.clock.hasReached(s.getSlotStart().Add(-slotTolerance))
 }
 
 // isSlotTimely reports whether this validator vouches for slot, in a block that is new in the current round.

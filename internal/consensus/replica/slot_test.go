@@ -197,3 +197,35 @@ func TestDelayedStatusDoesNotLetAProposerRepeatASlot(t *testing.T) {
 		}
 	})
 }
+
+// The first proposer runs its round an hour before the genesis time, with a valid or an invalid block. Whoever proposes
+// block 2 first repeats slot 0.
+func TestProposerCannotStartTheChainBeforeTheGenesisTime(t *testing.T) {
+	for _, name := range []string{"control", "valid block", "invalid block"} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 4, func(n *testNetwork) { n.genesis.Time = n.now.Add(time.Hour) })
+			n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+				proposal, isProposal := message.(*protocol.Proposal)
+				if isProposal && proposal.Round == 0 && proposal.Height <= 2 && name != "control" {
+					proposal.Slot = 0
+				}
+				if isProposal && proposal.Round == 0 && proposal.Height == 1 && name == "invalid block" {
+					proposal.Parts = nil
+				}
+				return true
+			}
+			proposer := n.getProposer()
+			if name != "control" {
+				proposer.SetClockOffset(time.Hour)
+			}
+			n.runFor(time.Minute)
+			proposer.SetClockOffset(0)
+			n.runFor(n.genesis.Time.Sub(n.now) - slotTolerance)
+			if n.getHeight() > 0 {
+				t.Fatalf("height is %d before the genesis time, expected 0", n.getHeight())
+			}
+			n.runToHeight(1, slotLength)
+			n.runRequiringAscendingSlots(3)
+		})
+	}
+}

@@ -91,15 +91,20 @@ func (s *Signer) HandleReply(from chain.VoteKey, reply *protocol.ProbeReply) err
 	return s.HandleWitness(from, reply)
 }
 
-// RecordPeerHeight reports that the validator with vote key from claims height for its last block. If its replies claim
-// more, and more than the tip, it may have lost the only copy of that block. They are then discarded, which is as safe
-// as their loss in the network, and BuildProbe names the validator again.
+// RecordPeerHeight reports that the validator with vote key from claims height for its last block. If a reply claims more,
+// and more than the tip, the validator may have lost the only copy of that block. That reply and the later ones are then
+// discarded, which is as safe as their loss in the network, and BuildProbe names the validator again. An earlier
+// intactReply stays, since no new reply has its horizon.
 func (s *Signer) RecordPeerHeight(from chain.VoteKey, height uint64) {
 	isUnreachable := func(reply *protocol.ProbeReply) bool {
 		return reply != nil && reply.Height > max(height, s.tip.Height)
 	}
-	if sender := s.peers[from]; sender != nil && (isUnreachable(sender.reply) || isUnreachable(sender.intactReply)) {
+	switch sender := s.peers[from]; {
+	case sender == nil:
+	case isUnreachable(sender.intactReply):
 		sender.reply, sender.intactReply = nil, nil
+	case isUnreachable(sender.reply):
+		sender.reply = nil
 	}
 }
 
