@@ -77,7 +77,7 @@ var outcomeReasons = [...]string{
 	OutcomeNeedsPayout:       "this recipient and amount belong to an approved payout; pay them only under a payout's name",
 	OutcomeUnknownPayout:     "no payout with this name is approved",
 	OutcomeExpired:           "the proposal has expired",
-	OutcomeRetiredKey:        "key was replaced and can never be used again",
+	OutcomeRetiredKey:        "key was replaced or revoked and can never be used again",
 	OutcomeApproverNeeded:    "only an approver can lift an approver's freeze, or freeze an account of the office",
 	OutcomeApprovalChanged:   "the payout has an approval that this one did not take into account",
 	OutcomeNotPaid:           "the payout did not pay this amount to this account, or the row is reversed already",

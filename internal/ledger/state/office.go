@@ -168,7 +168,7 @@ func (e officeExecutor) setFrozen(number uint32, frozen bool, signer chain.Key) 
 		roles = ledger.RoleRegistrar // Any registrar could have executed this ID.
 	}
 	// The freezes of this block execute after its unfreezes.
-	isFrozenLater := e.state.freezeHeights[number] > e.contents.KnownHeight
+	isFrozenLater := e.summary.Format >= chain.Format3 && e.state.freezeHeights[number] > e.contents.KnownHeight
 	outcome := e.editor.ChangeFreeze(number, e.peekAccount(number).Key, frozen, isFrozenLater, roles)
 	if outcome == ledger.OutcomeConfirmed {
 		e.editAccount(number).Frozen = frozen

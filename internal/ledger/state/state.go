@@ -57,7 +57,7 @@ type State struct {
 	system                *system.State
 	officeLog             []system.Record
 	officeIndexes         map[chain.Hash]int // into officeLog
-	freezeHeights         map[uint32]uint64  // of each account's latest confirmed freeze of format 3
+	freezeHeights         map[uint32]uint64  // of each account's latest confirmed freeze after format 1
 	lastBody, lastResults []byte             // the block at summary.Height; nil after a snapshot
 }
 

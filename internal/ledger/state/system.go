@@ -38,8 +38,8 @@ func (s *State) restoreSystem() {
 func (s *State) indexRecord(index int) {
 	record := &s.officeLog[index]
 	s.officeIndexes[record.ID] = index
-	// Only a record of format 3 has a slot.
-	if record.Kind == ledger.KindFreeze && len(record.Outcomes) == 0 && record.Slot != 0 {
+	// A record of format 1 has no kind. Its freeze counts as an approver's, which no older unfreeze can lift.
+	if record.Kind == ledger.KindFreeze && len(record.Outcomes) == 0 {
 		s.freezeHeights[record.Account] = record.Height
 	}
 }

@@ -94,10 +94,37 @@ func (e *Editor) setFrozen(account uint32, role ledger.RoleSet) {
 	e.next.Frozen = e.next.Frozen.setRole(account, role)
 }
 
-// ChangeRoles applies all of changes or none.
-func (e *Editor) ChangeRoles(changes []ledger.RoleChange) (outcome ledger.Outcome) {
-	e.next.Roles, outcome = e.next.Roles.ApplyChanges(changes)
+// ChangeRoles applies all of changes or none. A key never regains a role that it lost in format 3. Otherwise a delayed
+// proposal could undo a revocation, and the transactions that the revocation voided could execute.
+func (e *Editor) ChangeRoles(changes []ledger.RoleChange) ledger.Outcome {
+	roles, outcome := e.next.Roles.ApplyChanges(changes)
+	if len(e.next.FindRetiredKeys(hashRoleDifference(roles, e.next.Roles))) > 0 {
+		return ledger.OutcomeRetiredKey
+	}
+	e.replaceRoles(roles)
 	return outcome
+}
+
+func (e *Editor) replaceRoles(roles ledger.RoleTable) {
+	if e.protocol.Format >= chain.Format3 {
+		for _, digest := range hashRoleDifference(e.next.Roles, roles) {
+			e.next.retiredKeys.appendItem(digest)
+		}
+	}
+	e.next.Roles = roles
+}
+
+// hashRoleDifference returns an item of State.retiredKeys for each role that a key has in table and lacks in excluded.
+func hashRoleDifference(table, excluded ledger.RoleTable) (digests [][32]byte) {
+	for _, entry := range table {
+		difference := entry.Roles &^ excluded.FindRoles(entry.Key)
+		for role := ledger.RoleSet(1); role < ledger.AllRoles; role <<= 1 {
+			if difference&role != 0 {
+				digests = append(digests, chain.ComputeHash("revoked role", append(entry.Key[:], byte(role))))
+			}
+		}
+	}
+	return digests
 }
 
 // GetPayout returns the payout with id as edited so far, or nil.
@@ -121,7 +148,8 @@ func (e *Editor) editPayout(id ledger.PayoutID) *Payout {
 func (e *Editor) Finish(supply Supply) *State {
 	next := &e.next
 	if !e.isFormat1() && e.protocol.RolesEpoch > next.rolesEpoch {
-		next.Roles, next.rolesEpoch = ledger.NewRoleTable(e.protocol.Roles), e.protocol.RolesEpoch
+		e.replaceRoles(ledger.NewRoleTable(e.protocol.Roles))
+		next.rolesEpoch = e.protocol.RolesEpoch
 	}
 	for _, payout := range e.editedPayouts {
 		payout.computeDigest()

@@ -44,6 +44,7 @@ type State struct {
 	// Root is the value of HeaderExtension.SystemRoot.
 	Root chain.Hash
 
+	// retiredKeys holds the replaced account keys, and a digest of each revoked role with its key.
 	retiredKeys HashList
 	rolesEpoch  uint32 // of the last adopted chain.Protocol.Roles
 	// recentSlots holds Header.Slot of the last blocks, newest first.
@@ -97,7 +98,7 @@ func (s *State) computeRoot(format chain.Format, supply Supply) {
 	s.Root = s.Commitment.ComputeRoot()
 }
 
-// FindRetiredKeys returns those of keys that a key replacement has taken from an account.
+// FindRetiredKeys returns those of keys that retiredKeys holds.
 func (s *State) FindRetiredKeys(keys [][32]byte) map[[32]byte]bool {
 	retired := map[[32]byte]bool{}
 	if len(keys) == 0 || s.retiredKeys.count == 0 {
