@@ -1,6 +1,10 @@
 package payout
 
 import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"io/fs"
 	"testing"
 
 	"github.com/xuri/excelize/v2"
@@ -37,5 +41,55 @@ func TestAmountsOnTwoLinesAreNotJoined(t *testing.T) {
 		requireResult(t, text, editWorkbook(t, func(file *excelize.File) error {
 			return file.SetCellStr("Week 1", "C2", text)
 		}), testOptions, expected)
+	}
+}
+
+// replaceInWorksheet edits the XML of a workbook, since excelize empties the cells that it merges.
+func replaceInWorksheet(t *testing.T, workbook []byte, old, replacement string) []byte {
+	archive, err := zip.NewReader(bytes.NewReader(workbook), int64(len(workbook)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var output bytes.Buffer
+	writer := zip.NewWriter(&output)
+	for _, file := range archive.File {
+		contents, readError := fs.ReadFile(archive, file.Name)
+		part, err := writer.Create(file.Name)
+		if err == nil {
+			_, err = part.Write(bytes.Replace(contents, []byte(old), []byte(replacement), 1))
+		}
+		if err := errors.Join(readError, err); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := writer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return output.Bytes()
+}
+
+// A merged range shows only its first cell, and a spreadsheet can keep the values of the others.
+func TestValueThatAMergedRangeHidesIsRefused(t *testing.T) {
+	workbook := editWorkbook(t, func(file *excelize.File) error {
+		return errors.Join(file.SetSheetRow("Week 1", "A3", &[]any{"cancelled", fillAccounts("$B"), 7, "note"}),
+			file.SetSheetRow("Week 1", "A5", &[]any{"Total", nil, 12}))
+	})
+	const accepted, refused = "total 12.00.", "row 3: account or amount is hidden by a merged cell"
+	for reference, expected := range map[string]string{
+		"A2:A3": accepted, "C3:D3": accepted, "A5:B5": accepted, "C3:C4": accepted, "A8:D9": accepted, "C3": accepted,
+		"A3:D3": refused, "B3:C3": refused, "C2:C3": refused, "B2:B3": refused,
+	} {
+		merged := `</sheetData><mergeCells><mergeCell ref="` + reference + `"/></mergeCells>`
+		requireResult(t, reference, replaceInWorksheet(t, workbook, "</sheetData>", merged), testOptions, expected)
+	}
+}
+
+func TestRowOfHeightZeroIsNotedAsHidden(t *testing.T) {
+	workbook := editWorkbook(t, func(*excelize.File) error { return nil })
+	for height, expectedCount := range map[string]int{"15": 0, "0": 1} {
+		list, err := ReadList(replaceInWorksheet(t, workbook, `<row r="2"`, `<row r="2" ht="`+height+`"`), testOptions)
+		if err != nil || len(list.Notices) != expectedCount {
+			t.Errorf("height %s gave %+v, %v; expected %d notices", height, list, err, expectedCount)
+		}
 	}
 }

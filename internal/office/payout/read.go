@@ -68,6 +68,7 @@ func ReadList(data []byte, options Options) (*List, error) {
 	if err := reader.collectRecords(); err != nil {
 		return nil, err
 	}
+	reader.checkMergedRanges()
 	reader.parseRecords()
 	if len(reader.Rows) == 0 && len(reader.Problems) == 0 {
 		return nil, errors.New("the file has no rows below its header")
@@ -195,6 +196,35 @@ func (r *listReader) collectRecords() error {
 		r.addNotice("references that are not UTF-8 are read as Windows-1252%s", r.options.selectRemedy("; for another encoding pass --encoding", ""))
 	}
 	return nil
+}
+
+// checkMergedRanges refuses each range that hides an account or an amount.
+func (r *listReader) checkMergedRanges() {
+	for _, merged := range r.layout.table.ListMergedRanges() {
+		const message = "account or amount is hidden by a merged cell; delete the row, or unmerge the cells to pay it"
+		if covered := r.findCoveredRecord(merged, r.layout.account); !isBlank(covered.account) {
+			r.addProblem(covered.number, message)
+		} else if covered := r.findCoveredRecord(merged, r.layout.amount); !isBlank(covered.amount) {
+			r.addProblem(covered.number, message)
+		}
+	}
+}
+
+// findCoveredRecord returns the first record whose cell in column is hidden by merged, or the zero record. Later ones
+// need no check: if that cell is blank, the record is refused or belongs to the footer.
+func (r *listReader) findCoveredRecord(merged sheet.Range, column int) record {
+	firstRow := merged.FirstRow
+	if column == merged.FirstColumn {
+		firstRow++
+	}
+	index, _ := slices.BinarySearchFunc(r.records, firstRow, func(current record, number int) int {
+		return cmp.Compare(current.number, number)
+	})
+	coversColumn := column >= merged.FirstColumn && column <= merged.LastColumn
+	if !coversColumn || index == len(r.records) || r.records[index].number > merged.LastRow {
+		return record{}
+	}
+	return r.records[index]
 }
 
 func (r *listReader) parseAmount(cell sheet.Cell) (uint64, error) {

@@ -72,6 +72,19 @@ type Table struct {
 	Delimiter      rune                  // 0 for a worksheet
 	Rows           iter.Seq2[Row, error] // can be iterated more than once; an error ends the iteration
 	text           []byte                // CSV only
+	mergedRanges   *[]Range              // worksheet only
+}
+
+// Range is a rectangle of cells. It includes both ends, and has row numbers and column indexes like Row.
+type Range struct{ FirstRow, LastRow, FirstColumn, LastColumn int }
+
+// ListMergedRanges returns the ranges that show only their first cell; the others can still have values. A worksheet
+// stores them after its rows, so the result is complete only after a whole iteration of Rows.
+func (t Table) ListMergedRanges() []Range {
+	if t.mergedRanges == nil {
+		return nil
+	}
+	return *t.mergedRanges
 }
 
 // ListTables returns the possible readings of data, which is recognised by its contents. encodingName applies to

@@ -73,7 +73,8 @@ func listWorksheets(data []byte) ([]Table, error) {
 	}
 	partNames, err := book.loadRelatedParts()
 	for index, id := range relationshipIDs {
-		tables[index].Rows = book.iterateRows(partNames[id])
+		tables[index].mergedRanges = new([]Range)
+		tables[index].Rows = book.iterateRows(partNames[id], tables[index].mergedRanges)
 	}
 	return tables, err
 }

@@ -15,6 +15,10 @@ const (
 	maxColumnCount = 16384
 	// minVisibleWidth is in characters.
 	minVisibleWidth = 0.5
+	// minVisibleHeight is in points.
+	minVisibleHeight = 2
+	// mergedRangeCost is charged to the workbook's budget, so that the ranges take a small share of it in memory.
+	mergedRangeCost = 256
 	// significantDigits is the precision of a spreadsheet number. Later digits in the file are binary rounding error.
 	significantDigits = 15
 )
@@ -25,6 +29,8 @@ type rowScanner struct {
 	yield func(Row, error) bool
 	row   Row
 
+	mergedRanges *[]Range
+
 	column        int // of the current cell, from 1
 	cellType      []byte
 	styleIndex    int
@@ -33,9 +39,10 @@ type rowScanner struct {
 	valueCount    int // of <v> and <is> elements
 }
 
-func (w *workbook) iterateRows(partName string) iter.Seq2[Row, error] {
+func (w *workbook) iterateRows(partName string, mergedRanges *[]Range) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		scanner := rowScanner{book: w, yield: yield}
+		*mergedRanges = nil
+		scanner := rowScanner{book: w, yield: yield, mergedRanges: mergedRanges}
 		if err := w.scanPart(partName, &scanner); err != nil {
 			if !errors.Is(err, errBudgetExceeded) {
 				err = fmt.Errorf("workbook is corrupt: %w", err)
@@ -65,10 +72,44 @@ func (s *rowScanner) hideColumns(attributes []byte) error {
 	return s.book.consumeBudget(max(0, last-first))
 }
 
+func isRowHidden(attributes []byte) bool {
+	if value := getAttribute(attributes, "ht"); value != nil {
+		if height, err := strconv.ParseFloat(string(value), 64); err == nil && height < minVisibleHeight {
+			return true
+		}
+	}
+	return isTrue(getAttribute(attributes, "hidden"))
+}
+
+// parseColumn returns the column of a cell reference such as B7, from 1, or 0 if it has no letters.
+func parseColumn(reference []byte) (column int) {
+	for _, letter := range bytes.TrimRight(reference, "0123456789") {
+		column = min(column*26+int(letter-'A')+1, maxColumnCount+1)
+	}
+	return column
+}
+
+// parseRow returns the row number of a cell reference, or 0 if it is unreadable.
+func parseRow(reference []byte) int {
+	number, _ := strconv.Atoi(string(bytes.TrimLeft(reference, "ABCDEFGHIJKLMNOPQRSTUVWXYZ")))
+	return number
+}
+
+func (s *rowScanner) addMergedRange(attributes []byte) error {
+	first, last, _ := bytes.Cut(getAttribute(attributes, "ref"), []byte(":"))
+	*s.mergedRanges = append(*s.mergedRanges, Range{
+		FirstRow: parseRow(first), LastRow: parseRow(last),
+		FirstColumn: parseColumn(first) - 1, LastColumn: parseColumn(last) - 1,
+	})
+	return s.book.consumeBudget(mergedRangeCost)
+}
+
 func (s *rowScanner) startElement(name, attributes []byte) error {
 	switch string(name) {
 	case "col":
 		return s.hideColumns(attributes)
+	case "mergeCell":
+		return s.addMergedRange(attributes)
 	case "row":
 		number, err := strconv.Atoi(string(getAttribute(attributes, "r")))
 		if err != nil {
@@ -77,18 +118,15 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 		if number <= s.row.Number {
 			return fmt.Errorf("row %d follows row %d", number, s.row.Number)
 		}
-		s.row.Number, s.row.Cells, s.row.Hidden, s.column = number, s.row.Cells[:0], isTrue(getAttribute(attributes, "hidden")), 0
+		s.row.Number, s.row.Cells, s.row.Hidden, s.column = number, s.row.Cells[:0], isRowHidden(attributes), 0
 	case "c":
 		s.cellType, s.hasFormula = append(s.cellType[:0], getAttribute(attributes, "t")...), false
 		s.styleIndex, s.hasTextEffect, s.valueCount = 0, false, 0
 		if style := getAttribute(attributes, "s"); style != nil {
 			s.styleIndex, _ = strconv.Atoi(string(style)) // An unreadable index selects the default style.
 		}
-		column := 0
-		for _, letter := range bytes.TrimRight(getAttribute(attributes, "r"), "0123456789") {
-			column = min(column*26+int(letter-'A')+1, maxColumnCount+1)
-		}
-		if column = cmp.Or(column, s.column+1); column <= s.column || column > maxColumnCount {
+		column := cmp.Or(parseColumn(getAttribute(attributes, "r")), s.column+1)
+		if column <= s.column || column > maxColumnCount {
 			return fmt.Errorf("row %d has a cell out of order or outside the %d columns", s.row.Number, maxColumnCount)
 		}
 		s.column = column
