@@ -323,3 +323,42 @@ Left:
 
 Did not hold, by reading: a report's replay of a payout skips exactly the transactions that the ledger rejected whole. A cache whose
 checkpoint is ahead of the chain file is rebuilt. A record of format 3 cannot pass for one of format 2, since its summary is sized.
+
+## Twelfth pass: the ledger and the office
+
+A twelfth language model reviewed 31c4c18 and f0e7cd1, and read all of `internal/ledger` and `internal/office` and the office's commands.
+It asked of each transaction kind what happens if a validator withholds it and submits it much later. Each row failed before its fix,
+with a passing control.
+
+| defect | rule | test |
+|---|---|---|
+| The eleventh pass's rule counted only freezes of format 3. After the upgrade, an unfreeze that was withheld in format 2 lifted a later freeze of that format | Freezes of format 2 count too, from format 3 on | `TestUnfreezeFromBeforeTheUpgradeLiftsNoFreeze` |
+| Of two equal `role add` proposals, the withheld one gave the role back after the key was revoked. Any such grant also revived what the key had signed, such as an issue that `submit` had called void for good | The approvers cannot give a key a role that it lost in format 3 | `TestDelayedProposalDoesNotRestoreARevokedRole`, `TestSignaturesOfARevokedApproverStayVoid` |
+| A row that was merged into one cell with the word "cancelled" was paid from its hidden values, with no note | A value that a merged range hides is refused | `TestValueThatAMergedRangeHidesIsRefused` |
+
+For the roles, a signed repeat slot was the other option. It stops the equal proposal, but not the revived signatures. The lost roles share
+the list of retired keys, so the state has no new field. The cost: a key that was revoked by mistake needs a successor, or the operators.
+For a token authority a successor means renewing every phone. The review does not show the list, so the rejection comes at `submit`.
+
+| delayed kind | result |
+|---|---|
+| Enrolment | Opens an empty account at most |
+| Issue, redemption | Rejected after an equal one, or after its expiry. Nothing else cancels it, which the guide now says |
+| Key replacement | Names the current key, and a replaced key never returns |
+| Freeze | Stays valid on purpose |
+| First approval, closure | A second approval is rejected by its base or as a repetition. A closure returns only unpaid money |
+| Correction, reversal | Executes if an equal one executed and was then undone exactly. No row is paid twice, and its signers saw the true difference, so this is a documented limit: `TestDelayedCorrectionExecutesOnlyOnTheRowsThatItReplaces`. The reversal is by reading |
+| A payer's rows | Each is paid once, possibly after a report has shown it unpaid. The guide now says to withdraw a row before paying it in cash |
+
+The binary of f4269c2 ran a network that froze, unfroze, revoked a role and gave it back. This version verifies that chain and those of both
+fixtures, and opens all their proposals. The end-to-end tests of the upgrade, and those of the office's payouts, week and staff change, passed.
+
+Of 138 variants of two CSV files and a workbook, none was misread. The 33 refusals were of scientific notation and of changed contents.
+A row of height 0 now gets the note on hidden rows.
+
+Left, by reading:
+
+- A role that was lost in format 2 is not recorded, so a proposal can restore it until it expires. The operators can restore any role.
+- A stolen registrar key can block an unfreeze by freezing in every block, until it is revoked.
+- The base of a correction omits the source, so a delayed one undoes a change of `--from` alone.
+- Conditional formatting is not read, which is now a documented limit.

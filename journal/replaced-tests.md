@@ -130,4 +130,4 @@ No limit changed, and the package's earlier tests passed with the former wallet 
 |---|---|
 | `TestWalletRecognisesARepeatedCommand`, `TestWalletPaysAListOfOneRowOnce`, `TestRepeatedCommandDoesNotConfirmItsOwnPayment`, `TestRepeatedCommandDoesNotConfirmItsOwnList` | Stricter: the first `--repeat` within the hour no longer pays, and the second payment uses a new `--id` or waits an hour. Every earlier refusal is still required. |
 | `payUnrelated` | Its payments are single ones and not lists of one row, which a restored wallet now holds. It adds the same entries to the history. |
-| `TestFreezeAppliesInItsOwnBlock` | Its unfreeze has the encoding of format 3, with a known height. The assertions are unchanged. |
+| `TestFreezeAppliesInItsOwnBlock` | Its unfreeze has the encoding of format 3, with a known height. The assertions are unchanged. A second language model judged it as strict: the former encoding is now rejected on purpose, which `TestUnfreezeLiftsOnlyAFreezeThatItsSignerKnew` requires. |
