@@ -25,7 +25,7 @@ type carriedRecord struct {
 	Code   requestCode `json:"code"`
 	// ScanHeight is that of the latest header at Carry.
 	ScanHeight uint64 `json:"scan_height,omitempty"`
-	// ProofHeight is that of the header that proved the outcome.
+	// ProofHeight is that of the block that Time dates: the header that proved the outcome, or the payment's own block.
 	ProofHeight uint64 `json:"proof_height,omitempty"`
 }
 
@@ -185,7 +185,7 @@ func (w *wallet) dateCarried(code *carriedCode) {
 	}
 	for _, incoming := range w.incoming {
 		if code.Matches(incoming) && incoming.Height <= code.ScanHeight {
-			code.AlreadyPaid, code.Time = true, incoming.Time
+			code.AlreadyPaid, code.Time, code.ProofHeight = true, incoming.Time, incoming.Height
 			w.markCarried(code)
 		}
 	}

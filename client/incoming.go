@@ -98,8 +98,10 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	if cursor := w.queries.incomingCursor; cursor == nil || len(page.Received) == 0 || !page.Verify(cursor.end) {
 		return
 	}
+	header, _ := w.link.GetLatestHeader()
+	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
 	readBlockTime := w.account.Balance.Time
-	if header, _ := w.link.GetLatestHeader(); header.Height > w.account.Balance.Height {
+	if header.Height > w.account.Balance.Height {
 		readBlockTime = w.config.Network.genesis.GetSlotStart(header.Slot)
 	}
 	for _, entry := range page.Received {

@@ -328,3 +328,33 @@ from a later header, and so had that bound.
 | Fuzzing of headers, answers, snapshots, receipts, codes and chain files, 2.3 million inputs | No failure |
 
 The first version of `TestRandomArrivals` passed with the old rule too, because it restarted the wallet before reading, which drops the headers.
+
+## Eleventh pass
+
+An eleventh language model read the tenth pass's fix with the page, the commands and `mobile`, the light client and rosters, the verifiers of
+`ledger`, `merkle` and `system`, the state's answers, tree and snapshots, the client's handling of answers, codes and receipts, `office`,
+`office/api`, `reconcile`, `blocksync` and the replica's installation of a snapshot. No forged proof verified.
+
+| defect | fix | test |
+|---|---|---|
+| A buyer paid directly and showed the code 50 sales later. The code was dated by its payment's block, so it was discarded first, but its height was that of the late proof. That hid every arrival up to the present, and an open sale could never accept its payment | A code's time and height are those of one block | `TestLateCodeOfAnOldSaleHidesNoNewArrival`, which also failed with the default history limit |
+| Minor: until its next packet, a wallet did not date payments by its latest header. A balance reply from an old payment's own block then listed that payment, with the warning | Reading a page adds that header | `TestOldPaymentIsNoArrivalWithAProofFromItsOwnBlock` |
+| Minor: for an account with two arrivals, the error suggested the newer, which may be a later sale's | It lists all | `TestSaleTakesTheSelectedArrival` |
+| Minor: `TestFastPhoneClockHidesNoArrival` had no `NextBlockTime`, so since the tenth pass no clock could fail it | It sets one | |
+
+The second test passed at first, because its seller waited two slots, and each packet adds the latest header. No test accepted an arrival through
+the commands or `mobile`. `TestEndToEndSaleAcceptsOneOfTwoArrivals` and `TestSaleAcceptsAnArrivalByItsID` now do, and found nothing more.
+
+After the fixes, 1,000 further seeds of `TestRandomArrivals`, 100 of `TestRandomSales` and 660,000 fuzzed headers, answers, snapshots, receipts,
+codes and chain files gave no failure.
+
+| suspicion that did not hold, from reading | why |
+|---|---|
+| Setting the phone's clock forward also moves the entry's time, so one clock hides a payment | The session converts by the monotonic clock |
+| An entry's false height hides a new payment | `Health.Height` is that of a verified header |
+
+| left, from reading | why |
+|---|---|
+| Codes that are proven late count towards the 50 that are kept, although their payments are old. Each can hide an arrival one payment before it leaves the history | Keeping every code until the incoming payments are read would have no bound |
+| A payment that is read offline from its own block has no `NextBlockTime`, even after the wallet connects | It has the warning. Filling it in would remove a listed payment if two clocks are fast |
+| A restart block repeats its parent's slot, so a wallet whose newest header it is has no bound for a backdated parent | It needs a faulty proposer in the last block before a restart, and a reading before the next block |

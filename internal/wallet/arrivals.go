@@ -71,7 +71,11 @@ func (s *Session) selectArrival(sale Sale, selector string) (*client.IncomingPay
 	case 1:
 		return &selected[0].IncomingPayment, nil
 	}
-	return nil, NewError(KindInvalidArgument, "error.several_arrivals", selected[0].ID)
+	var ids []string
+	for _, arrival := range slices.Backward(selected) {
+		ids = append(ids, arrival.ID)
+	}
+	return nil, NewError(KindInvalidArgument, "error.several_arrivals", strings.Join(ids, ", "))
 }
 
 // DescribeArrival returns the status of a sale that could accept arrival. Show it with the arrival's time.

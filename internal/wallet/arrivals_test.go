@@ -257,10 +257,12 @@ func TestFastPhoneClockHidesNoArrival(t *testing.T) {
 	start := time.Unix(1e9, 0)
 	record := saleRecord{CreatedAt: start, HasEntryTime: true, PhoneTime: start.Add(time.Hour), Height: 7}
 	paidAt, readAt := start.Add(time.Second), record.PhoneTime.Add(time.Second)
-	arrivals := record.listArrivals([]client.IncomingPayment{
-		{Index: 1, Height: 8, EarliestTime: paidAt, Time: paidAt, ReadAt: readAt, ReadBlockTime: paidAt},
-		{Index: 0, Height: 7, EarliestTime: paidAt, Time: paidAt, ReadAt: readAt, ReadBlockTime: paidAt},
-	}, 0)
+	older := client.IncomingPayment{
+		Height: 7, EarliestTime: paidAt, Time: paidAt, NextBlockTime: paidAt, ReadAt: readAt, ReadBlockTime: paidAt,
+	}
+	newer := older
+	newer.Index, newer.Height = 1, 8
+	arrivals := record.listArrivals([]client.IncomingPayment{newer, older}, 0)
 	if len(arrivals) != 1 || arrivals[0].Index != 1 || !arrivals[0].PredatesSale {
 		t.Errorf("the arrivals are %+v, expected that with index 1, with PredatesSale", arrivals)
 	}

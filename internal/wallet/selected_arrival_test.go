@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -34,8 +35,9 @@ func TestSaleTakesTheSelectedArrival(t *testing.T) {
 
 				if c.secondPayer == 0 {
 					_, err := seller.CloseSale(first.ID, ledger.FormatAccount(0))
-					if GetErrorKind(err) != KindInvalidArgument {
-						t.Fatalf("an account with two payments has the error %v, expected %s", err, KindInvalidArgument)
+					requireKind(t, err, KindInvalidArgument)
+					if !strings.Contains(err.Error(), "arrival-0, arrival-1") {
+						t.Errorf("an account with two payments has the error %q, expected both IDs", err)
 					}
 				}
 				for index, id := range []string{first.ID, second.ID} {
