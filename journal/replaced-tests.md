@@ -132,8 +132,6 @@ No limit changed, and the package's earlier tests passed with the former wallet 
 | `payUnrelated` | Its payments are single ones and not lists of one row, which a restored wallet now holds. It adds the same entries to the history. |
 | `TestFreezeAppliesInItsOwnBlock` | Its unfreeze has the encoding of format 3, with a known height. The assertions are unchanged. A second language model judged it as strict: the former encoding is now rejected on purpose, which `TestUnfreezeLiftsOnlyAFreezeThatItsSignerKnew` requires. |
 
-| `TestFreezeAppliesInItsOwnBlock` | Its unfreeze has the encoding of format 3, with a known height. The assertions are unchanged. |
-
 ## Arrivals
 
 [The eleventh review of proofs](format-3-review-proofs.md#eleventh-pass) gives the reasons.
