@@ -118,3 +118,9 @@ separately; each kind of fault above is found by one of them.
   just over half of them keeps its phones.
 - Reports were sent only when they differed from the live set. With 40% suspecting a member, the others would then have restored it in every second block.
 - Degraded validators must still get shards. Treated as dead, they would lag, and so stay degraded.
+
+## The hung disks' 21 s
+
+On machines that carried two networks, hung disks gave a p99 of 21.0 s from the fourth slot. With 240 validators on one machine, 12,000 phones and 600 payments a second,
+it was 14.1 s, and no kind exceeded 14.5 s then or 23.3 s before. Both checkers passed. So the mechanism works at 240 validators; whether the other network or the
+fivefold load caused the 21 s remains unknown.
