@@ -224,10 +224,11 @@ func (c *Connection) processDatagram(receivedAt time.Time, from netip.AddrPort, 
 func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 	var source *session
 	var event phonelink.Event
+	var lastReceiveTime time.Time
 	err := phonelink.ErrMalformed
 	for _, candidate := range [...]*session{c.entries.current, c.entries.previous} {
 		if candidate != nil && errors.Is(err, phonelink.ErrMalformed) {
-			source = candidate
+			source, lastReceiveTime = candidate, candidate.LastHeard()
 			event, err = source.HandleDatagram(now, data, source.send)
 		}
 	}
@@ -235,6 +236,9 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 		return false
 	}
 	source.unansweredSince = time.Time{}
+	if now.Sub(lastReceiveTime) > c.genesis.Parameters.BlockInterval*5/4 {
+		source.resumedAt = now
+	}
 	if len(event.Acknowledged) == message.UplinkSize {
 		source.unacknowledgedCount = 0
 		c.recordArrival(event)
@@ -252,7 +256,7 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 	}
 	isBeacon := downlink.Proof != nil || downlink.HasNoNewProof
 	if isBeacon {
-		source.beaconAt, source.leadSpread = now, downlink.LeadSpread
+		source.beaconAt, source.leadSpread, source.claimedHeight = now, downlink.LeadSpread, 0
 		source.SetBusy(source.leadSpread > 0)
 	}
 	if downlink.Proof != nil {
@@ -300,6 +304,9 @@ func (c *Connection) handleProof(now time.Time, source *session, proof chain.Blo
 	c.recordHeader(now, source, proof.Header)
 	if height > previousHeight || c.heightAdvancedAt.IsZero() {
 		c.heightAdvancedAt = now
+		if c.entries.mode == searchHeights {
+			c.entries.mode = searchNone // Restarts the backoff, which is for halts.
+		}
 	}
 	index := slices.IndexFunc(
 		c.headers,

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
@@ -55,14 +56,17 @@ type deliveryState struct {
 	beaconAt time.Time
 	// leadSpread is that of the last beacon.
 	leadSpread uint8
-	// claimedHeight is the latest that another validator has claimed, unverified.
+	// resumedAt is when the entry was last heard after a silence that exceeded the time between two beacons.
+	resumedAt time.Time
+	// claimedHeight is the latest that another validator has claimed since the last beacon, unverified.
 	claimedHeight uint64
 	// awaitsObjectSince is when the phone began to wait for an urgent directory object, or zero.
 	awaitsObjectSince time.Time
 
-	// unacknowledgedCount payload packets in a row have no acknowledgement. The second left at secondUnacknowledgedAt.
-	unacknowledgedCount    int
-	secondUnacknowledgedAt time.Time
+	// unacknowledgedCount payload packets in a row, at most 2, have neither an acknowledgement nor a frame with their
+	// tag. The last of them left at unacknowledgedAt.
+	unacknowledgedCount int
+	unacknowledgedAt    time.Time
 	// fallbackUntil ends the last trial of the fallback.
 	fallbackUntil time.Time
 }
@@ -82,10 +86,10 @@ func (c *Connection) newDeliveryState(now time.Time, linkKey chain.Key) delivery
 	return state
 }
 
-func (d *deliveryState) recordPayload(now time.Time) {
-	d.unacknowledgedCount++
-	if d.unacknowledgedCount == 2 {
-		d.secondUnacknowledgedAt = now
+// recordPayload counts the packets of one outage of the link once.
+func (s *session) recordPayload(now time.Time) {
+	if s.unacknowledgedCount == 0 || s.unacknowledgedCount == 1 && s.LastHeard().After(s.unacknowledgedAt) {
+		s.unacknowledgedCount, s.unacknowledgedAt = s.unacknowledgedCount+1, now
 	}
 }
 
@@ -106,7 +110,7 @@ func (c *Connection) recordHeader(now time.Time, source *session, header chain.H
 // recordSlotFrame reads the tag of a slot's frame, which is 0 if the entry forwarded no packet of this phone.
 func (c *Connection) recordSlotFrame(now time.Time, source *session, tag uint8) {
 	if tag != 0 {
-		source.refusedCount = 0
+		source.refusedCount, source.unacknowledgedCount = 0, 0
 	} else if c.schedule.lastSession == source && c.schedule.last == nil && source.heightAt.Equal(now) {
 		// The entry has acknowledged the packet, and the chain works.
 		source.refusedCount++
@@ -117,7 +121,8 @@ func (c *Connection) recordSlotFrame(now time.Time, source *session, tag uint8) 
 // takeProbeTurn reports whether the next payload packet has a probe.
 func (c *Connection) takeProbeTurn(now time.Time) bool {
 	state, current := &c.schedule, c.entries.current
-	if c.isStale(now, current.heightAt) || c.isOffline() {
+	// Probes also continue after a silence, because sendsOldHeaders is then false and the entry can repeat it.
+	if c.isStale(now, gridtimer.Latest(current.heightAt, current.resumedAt)) || c.lacksHeaders(now) || c.isOffline() {
 		return false
 	}
 	if state.probeCountdown > 0 && current.lostProbeCount == 0 {
@@ -143,35 +148,51 @@ func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 	}
 }
 
-// expireAnsweredProbes counts a probe as lost after all if the phone lacks one of its headers, unless it was offline
-// or suspended. The clock of a suspended phone may stop, and then the chain is too far ahead.
+// expireAnsweredProbes counts a probe as lost after all if the phone has a later header but lacks one of the probe's,
+// unless it was offline or suspended. The clock of a suspended phone may stop, and then the chain is too far ahead.
+// Without a later header the chain may be slow or halted, so the probe stays until there is one: see lacksHeaders.
 func (c *Connection) expireAnsweredProbes(now time.Time) {
 	c.replies.answeredProbes = slices.DeleteFunc(c.replies.answeredProbes, func(probe answeredProbe) bool {
-		if c.isOffline() || c.lightClient.Header().Slot > probe.slot+headerTimeoutSlots+maxAnswerDelaySlots {
+		if c.isOffline() {
 			return true
 		}
-		isExpired := now.Sub(probe.sentAt) > headerTimeoutSlots*c.genesis.Parameters.BlockInterval
-		if isExpired && !c.hasHeaders(probe.slot, probe.slot+maxAnswerDelaySlots) {
+		if !c.hasHeaderTimedOut(now, probe.sentAt) {
+			return c.lightClient.Header().Slot > probe.slot+headerTimeoutSlots+maxAnswerDelaySlots
+		}
+		isComplete, hasGap := c.checkHeaders(probe.slot, probe.slot+maxAnswerDelaySlots)
+		if hasGap {
 			probe.record.lostProbeCount += probe.previousLostCount + 1
 		}
-		return isExpired
+		return isComplete || hasGap
 	})
 }
 
-// hasHeaders reports whether FindHeader has every block that was the latest in a slot from firstSlot to lastSlot.
-func (c *Connection) hasHeaders(firstSlot, lastSlot uint64) bool {
+func (c *Connection) hasHeaderTimedOut(now, start time.Time) bool {
+	return now.Sub(start) > headerTimeoutSlots*c.genesis.Parameters.BlockInterval
+}
+
+// checkHeaders reports whether FindHeader has every block that was the latest in a slot from firstSlot to lastSlot,
+// and otherwise whether it has a block after a missing one.
+func (c *Connection) checkHeaders(firstSlot, lastSlot uint64) (isComplete, hasGap bool) {
 	var nextHeight uint64
 	for _, known := range c.headers {
 		header := &known.proof.Header
 		if header.Slot > firstSlot && header.Height != nextHeight {
-			return false
+			return false, true
 		}
 		if header.Slot >= lastSlot {
-			return true
+			return true, false
 		}
 		nextHeight = header.Height + 1
 	}
-	return false
+	return false, false
+}
+
+// lacksHeaders reports that the next header, or one that an answered probe needs, is overdue. Only headers end that
+// state, whatever an entry does with its sessions and its clock. It pauses probes, and other entries are asked instead.
+func (c *Connection) lacksHeaders(now time.Time) bool {
+	probes := c.replies.answeredProbes
+	return c.hasHeaderTimedOut(now, c.heightAdvancedAt) || len(probes) > 0 && c.hasHeaderTimedOut(now, probes[0].sentAt)
 }
 
 // isOffline reports that a search has had no answer to its lookups. They go to random validators, so faulty entries
@@ -190,8 +211,13 @@ func (c *Connection) isStale(now, lastTime time.Time) bool {
 // sendsOldHeaders reports that the current entry answers, but its headers have stopped or are three slots old.
 // Either it is behind, or the chain is halted.
 func (c *Connection) sendsOldHeaders(now time.Time) bool {
-	current := c.entries.current
-	if current == nil || now.Sub(current.LastHeard()) >= c.genesis.Parameters.BlockInterval {
+	current, interval := c.entries.current, c.genesis.Parameters.BlockInterval
+	switch {
+	case current == nil || now.Sub(current.LastHeard()) >= interval:
+		return false
+	case c.lacksHeaders(now):
+		return true
+	case now.Sub(current.resumedAt) < interval*3/2: // The headers were lost in an outage, and the next is not yet due.
 		return false
 	}
 	return c.isStale(now, current.heightAt) || c.genesis.GetSlot(current.ToNetworkTime(now)) >= current.slot+3
@@ -205,7 +231,7 @@ func (c *Connection) isAhead(now time.Time, height uint64) bool {
 // losesFrames reports that the current entry's small datagrams arrive, while frames to it or from it do not.
 func (c *Connection) losesFrames(now time.Time) bool {
 	current, interval := c.entries.current, c.genesis.Parameters.BlockInterval
-	if current.unacknowledgedCount >= 2 && current.LastHeard().Sub(current.secondUnacknowledgedAt) > interval/4 {
+	if current.unacknowledgedCount >= 2 && current.LastHeard().Sub(current.unacknowledgedAt) > interval/4 {
 		return true
 	}
 	return c.isAhead(now, current.claimedHeight) && c.isStale(now, current.beaconAt)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
@@ -100,6 +101,42 @@ func TestAddressesOfTheGrantFindANetworkThatHasMovedEntirely(t *testing.T) {
 		phone.start().sendRequest()
 		if phone.waitForAnswer(2 * time.Minute); control.GetStatus().Connected {
 			n.t.Error("the phone without addresses connected, so the old addresses still work")
+		}
+	})
+}
+
+// runBalancedNetwork has two members in each layer, so that a roster change moves none.
+func runBalancedNetwork(t *testing.T, test func(n *testNetwork)) {
+	t.Helper()
+	phonenet.RunLayers(t, [...]int{2, 2, 2}, useShortDelays, func(t *testing.T, n *phonenet.Network) {
+		test(&testNetwork{n, t, NewNetwork(n.Chain.Genesis, n.Chain.Scheme)})
+	})
+}
+
+// changeParameters commits a roster change with the result of adjust.
+func (n *testNetwork) changeParameters(adjust func(*chain.Parameters)) {
+	n.Update(func() {
+		roster := n.Chain.Directory.Roster
+		parameters := *roster.Parameters
+		adjust(&parameters)
+		n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Epoch: roster.Epoch, Parameters: &parameters})
+	})
+	time.Sleep(2 * slotLength)
+}
+
+// A deadline in the past would make the timer fire without pause.
+func TestRosterChangeThatEndsTheDropStreamLeavesNoDeadline(t *testing.T) {
+	runBalancedNetwork(t, func(n *testNetwork) {
+		phone := n.startSeededPhone(lossless, 0)
+		for _, interval := range []time.Duration{time.Hour, 0} {
+			n.changeParameters(func(parameters *chain.Parameters) { parameters.PhoneDropInterval = interval })
+			time.Sleep(slotLength)
+			phone.mutex.Lock()
+			dropAt := phone.schedule.dropAt
+			phone.mutex.Unlock()
+			if dropAt.IsZero() != (interval == 0) {
+				n.t.Errorf("with a mean interval of %v the next drop packet is due at %v", interval, dropAt)
+			}
 		}
 	})
 }

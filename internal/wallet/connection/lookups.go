@@ -121,6 +121,9 @@ func (c *Connection) adoptTransition(now time.Time, transition []byte) bool {
 		return false
 	}
 	go c.wallet.SaveDirectory(c.lightClient.Append(nil))
+	if current := state.current; current != nil && current.latestProof != nil {
+		_ = c.handleProof(now, current, *current.latestProof) // Otherwise the entry would seem to be behind.
+	}
 	c.rankEntries(now)
 	// The delay lets the next transition arrive first.
 	state.unasked, state.standby, state.searchRound, state.searchAt = nil, nil, 0, now.Add(c.getResponseTimeout())

@@ -293,7 +293,7 @@ func (n *testNetwork) runFaultyEntries(random *rand.Rand, plans []faultPlan, fol
 		phone.addFallback()
 		phone.settings.ListenFallback = n.filterListener(phone.settings.ListenFallback, faulty)
 	}
-	phone.start()
+	phone.start().seedRoutes()
 	time.Sleep(4*slotLength + 7*time.Second)
 	setHonestEntriesDead(false)
 	n.Update(func() {
@@ -321,7 +321,7 @@ func (n *testNetwork) runFaultyEntries(random *rand.Rand, plans []faultPlan, fol
 }
 
 // A third of the entries are faulty, and they are the first that the phone tries. The seed selects the faults and the
-// phone's jitter. Routes and keys stay random.
+// phone's jitter, routes and Poisson intervals. Link keys and the order of simultaneous events stay random.
 func TestRandomFaultyEntriesDelayAnAnswerByABoundedTime(t *testing.T) {
 	for seed := range 8 + *faultSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -272,6 +272,9 @@ func (c *Connection) advanceStream(
 	meanInterval time.Duration,
 	kind message.BodyKind,
 ) time.Time {
+	if meanInterval == 0 {
+		*sendAt = time.Time{} // A roster change can end the stream.
+	}
 	if meanInterval == 0 || now.Before(*sendAt) {
 		return *sendAt
 	}
