@@ -122,6 +122,9 @@ The wallet of the tests in `internal/wallet/connection` kept only its last answe
 does (`maxWaitingAnswers`), so that headers which are one slot late do not count as a stall. That is **weaker** only where a header follows a later answer.
 No limit changed, and the package's earlier tests passed with the former wallet before the seventh pass.
 
+A second language model accepted the change. Both wallets keep the last four answers and drop the oldest, so the former one reported stalls that no
+user has. One difference remains: the real wallet also drops an answer after 12 packets (`requestLifetimePackets`), and the test wallet never does.
+
 ## Commands without an ID repeat no recent payment
 
 [The eleventh review of money](format-3-review-money.md#eleventh-pass) gives the reasons.

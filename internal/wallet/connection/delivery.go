@@ -33,6 +33,8 @@ type entryRecord struct {
 	lostProbeCount int
 	// probeLostAt is when lostProbeCount last rose for a missing reply.
 	probeLostAt time.Time
+	// hasLateLoss is set if the last answered probe that has expired lacked a header.
+	hasLateLoss bool
 }
 
 // answeredProbe has a reply, and awaits the headers without which an answer in its slot would be useless.
@@ -125,7 +127,7 @@ func (c *Connection) takeProbeTurn(now time.Time) bool {
 	if c.isStale(now, gridtimer.Latest(current.heightAt, current.resumedAt)) || c.lacksHeaders(now) || c.isOffline() {
 		return false
 	}
-	if state.probeCountdown > 0 && current.lostProbeCount == 0 {
+	if state.probeCountdown > 0 && current.lostProbeCount == 0 && !current.hasLateLoss {
 		state.probeCountdown--
 		return false
 	}
@@ -152,19 +154,34 @@ func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 // unless it was offline or suspended. The clock of a suspended phone may stop, and then the chain is too far ahead.
 // Without a later header the chain may be slow or halted, so the probe stays until there is one: see lacksHeaders.
 func (c *Connection) expireAnsweredProbes(now time.Time) {
-	c.replies.answeredProbes = slices.DeleteFunc(c.replies.answeredProbes, func(probe answeredProbe) bool {
-		if c.isOffline() {
-			return true
-		}
-		if !c.hasHeaderTimedOut(now, probe.sentAt) {
-			return c.lightClient.Header().Slot > probe.slot+headerTimeoutSlots+maxAnswerDelaySlots
-		}
+	for len(c.replies.answeredProbes) > 0 {
+		probe := c.replies.answeredProbes[0]
 		isComplete, hasGap := c.checkHeaders(probe.slot, probe.slot+maxAnswerDelaySlots)
-		if hasGap {
-			probe.record.lostProbeCount += probe.previousLostCount + 1
+		isExpired := c.hasHeaderTimedOut(now, probe.sentAt)
+		wasSuspended := !isExpired && c.lightClient.Header().Slot > probe.slot+headerTimeoutSlots+maxAnswerDelaySlots
+		isExempt := wasSuspended || c.isOffline()
+		isPending := !isExpired || !isComplete && !hasGap
+		if isPending && !isExempt {
+			return
 		}
-		return isComplete || hasGap
-	})
+		c.replies.answeredProbes = slices.Delete(c.replies.answeredProbes, 0, 1)
+		probe.record.hasLateLoss = !isExempt && hasGap
+		if probe.record.hasLateLoss {
+			c.recordLateLoss(probe)
+		}
+	}
+}
+
+// recordLateLoss counts an answered probe as lost. A later one with a reply may still end the run of losses, and so
+// takes over its length.
+func (c *Connection) recordLateLoss(probe answeredProbe) {
+	later, lostCount := c.replies.answeredProbes, probe.previousLostCount+1
+	index := slices.IndexFunc(later, func(other answeredProbe) bool { return other.record == probe.record })
+	if index >= 0 && lostCount < route.MaxLostProbes {
+		later[index].previousLostCount += lostCount
+	} else {
+		probe.record.lostProbeCount += lostCount
+	}
 }
 
 func (c *Connection) hasHeaderTimedOut(now, start time.Time) bool {

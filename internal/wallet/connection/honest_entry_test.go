@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
@@ -65,7 +66,16 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 				n.RestartServer(0)
 			}
 		},
-		"outages of 8 s":  repeatOutage(8, 133),
+		"every sixth header is skipped": func(n *testNetwork, _ *testPhone, _ int) {
+			n.Update(func() {
+				n.Validators[0].RewriteFrame = n.rewriteDownlink(func(downlink *message.Downlink) {
+					if downlink.Proof != nil && downlink.Proof.Header.Height%6 == 0 {
+						downlink.Proof, downlink.HasNoNewProof = nil, true
+					}
+				})
+			})
+		},
+		"outages of 8 s":  repeatOutage(8, 61),
 		"outages of 24 s": repeatOutage(24, 133),
 		"lost acknowledgements": func(n *testNetwork, phone *testPhone, second int) {
 			n.Update(func() {
@@ -79,7 +89,7 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 		for schedule, adjust := range map[string]func(*chain.Parameters){"slotted": useShortDelays, "poisson": usePoisson} {
 			t.Run(name+"/"+schedule, func(t *testing.T) {
 				runNetwork(t, 3, adjust, func(n *testNetwork) {
-					phone := n.startSeededPhone(lossless, 4)
+					phone := n.startSeededPhone(lossless, 3)
 					time.Sleep(4 * slotLength)
 					n.AdvanceToOffset(0)
 					for second := range 2000 {
