@@ -368,3 +368,45 @@ Each figure is the median confirmation, less the healthy *T* + 1.25 s, in steps 
 
 No finding, by reading. A backlog can only postpone a report of isolation, never start or end one (e6fffcd). The tunnel's wait for its read rate ends
 with the connection, and a frame is charged after its delivery (2f0e723). Its uncharged continuation frames are [already recorded](format-3-review-transport.md).
+
+## Eighth pass: the phone
+
+A language model read the whole connection, and ran honest entries under loss, outages, restarts, halts, slow commits and roster changes, with both
+schedules. Earlier passes had asked whether a phone leaves a faulty entry. This one asked whether it stays at an honest one: avoidance separates a phone from
+its group for 60 slots. In the first run phones avoided an honest entry under 11 of 14 schedules. Times are simulated.
+
+Each finding failed before its fix, with a passing control. Cases without a test name belong to `TestPhoneDoesNotAvoidAnHonestEntry`.
+
+| finding | test | fix |
+|---|---|---|
+| Since the seventh pass, an answered probe was lost if the chain had no block to send. Slow commits, repeated halts, or reconnections in one halt moved every phone, each at its own time. | `commits take four slots`, `repeated halts`, `restarts in a halt` | Only a gap counts. Overdue headers pause probes and cause height queries, whatever the entry does with sessions and its clock. |
+| Also since then, a probe that lacked a header restored its run of losses after a later probe had ended it. One skipped header in six moved a phone. | `every sixth header is skipped` | The run passes to the next answered probe. Probes continue until one has its headers. |
+| After an outage of 15 to 30 s the session survived, its last header was old, and another entry was ahead. | `outages of 24 s` | The entry has 1.5 slots after a silence, during which probes continue. A beacon clears a claimed height. |
+| Two lost acknowledgements, or two Poisson packets in one short outage, counted as a path that drops large datagrams. That moved 2G phones with bursts of loss on a healthy network. | `lost acknowledgements`, `outages of 8 s` | A slot frame's tag is an acknowledgement, and an outage counts once. |
+| A lookup delivered the last transition, the entry's proof stayed unverified, and so the entry seemed behind. That hit new phones and those that had been offline. | `TestNewPhoneKeepsItsEntryWhileItDownloadsRosterChanges` | The proof is verified after a lookup too. |
+| A roster change that set `phone_drop_interval_ns` to 0 left a deadline in the past, and the timer fired without pause until a restart. | `TestRosterChangeThatEndsTheDropStreamLeavesNoDeadline` | The deadline is cleared. |
+
+| option for the first finding, on paper | why not |
+|---|---|
+| Count the loss, and refund it when the next header proves a halt | Reconnections in a long halt reach ten before the refund. |
+| Clear the count after any slow block | Faulty proposers could then keep a phone at an entry that lies. |
+
+| run after the fixes; the last two are not committed | result |
+|---|---|
+| 1,008 seeds of faulty entries | None failed. The longest waits with one to four were 39, 73, 93 and 175 slots. |
+| 200 seeds of five roster changes: removals, moves, parameters, layers, with offline phones and an entry that drops everything | Every answer within 27 slots. Without a dropper, no phone avoided an unchanged entry; 34 had before the lookup's fix. |
+| 200 seeds of two or three copies at one to four entries, with a halt or a dead, dropping or lying entry; before the second and fifth fixes | Every copy had an answer within 60 slots. Without a faulty entry, the last one returned to its home. |
+
+Seed 0 of the randomized test uses `poisson`, and took 15 to 48 slots of its 60, so it could have failed by chance. The seed now fixes routes and Poisson
+intervals, and each of the eight seeds took the same number of slots in 25 runs. No new rule reads a packet's contents or the reply to one that may be real.
+The halt of a third of the validators costs 1.05 to 1.07 times a phone's data (three runs).
+
+Not fixed:
+
+- **An honest entry skips a header** if a block is committed after its slot's frames and the next one is on time. With one such block in five or more, a phone
+  changed its entry 6 to 8 times in 200 slots; with one in six it stayed. The phone cannot tell that from a fault. In a trial the entry sent the skipped
+  proof before the next slot's frame, and no phone moved even with every second block late.
+- A Poisson phone that is offline for 8 s in every 47 s avoided its entry in 7 of 40 runs of 200 slots, by lost probes.
+- After an outage or a restart, a backup may answer first and carry a phone's next packet.
+- By reading: the wallet keeps four waiting answers, and headers may be six slots late. An entry that hides a lag of five slots by its clock could
+  displace each answer. Twenty constant lags and clock offsets did not hold a phone.
