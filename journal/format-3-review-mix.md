@@ -394,7 +394,7 @@ Each finding failed before its fix, with a passing control. Cases without a test
 | run after the fixes; the last two are not committed | result |
 |---|---|
 | 1,008 seeds of faulty entries | None failed. The longest waits with one to four were 39, 73, 93 and 175 slots. |
-| 200 seeds of five roster changes: removals, moves, parameters, layers, with offline phones and an entry that drops everything | Every answer within 27 slots. Without a dropper, no phone avoided an unchanged entry; 34 had before the lookup's fix. |
+| 200 seeds of five roster changes: removals, moves, parameters, layers, with offline phones and an entry that drops everything; before the second fix | Every answer within 27 slots. Without a dropper, no phone avoided an unchanged entry; 34 had before the lookup's fix. |
 | 200 seeds of two or three copies at one to four entries, with a halt or a dead, dropping or lying entry; before the second and fifth fixes | Every copy had an answer within 60 slots. Without a faulty entry, the last one returned to its home. |
 
 Seed 0 of the randomized test uses `poisson`, and took 15 to 48 slots of its 60, so it could have failed by chance. The seed now fixes routes and Poisson
@@ -403,7 +403,7 @@ The halt of a third of the validators costs 1.05 to 1.07 times a phone's data (t
 
 Not fixed:
 
-- **An honest entry skips a header** if a block is committed after its slot's frames and the next one is on time. With one such block in five or more, a phone
+- **An honest entry skips a header** if a block is committed after its slot's frames and the next one is on time. With one such block in every two to five slots, a phone
   changed its entry 6 to 8 times in 200 slots; with one in six it stayed. The phone cannot tell that from a fault. In a trial the entry sent the skipped
   proof before the next slot's frame, and no phone moved even with every second block late.
 - A Poisson phone that is offline for 8 s in every 47 s avoided its entry in 7 of 40 runs of 200 slots, by lost probes.
