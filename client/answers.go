@@ -11,8 +11,9 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
-// maxWaitingAnswers bounds the answers that arrived before the header that proves them.
-const maxWaitingAnswers = 4
+// maxWaitingAnswers bounds the answers that arrived before the header that proves them. A header may be six slots
+// late before the connection counts it as missing.
+const maxWaitingAnswers = 12
 
 var errWrongRoot = fmt.Errorf("%w: answer does not match the certified account root", ErrInvalidProof)
 

@@ -403,10 +403,12 @@ The halt of a third of the validators costs 1.05 to 1.07 times a phone's data (t
 
 Not fixed:
 
-- **An honest entry skips a header** if a block is committed after its slot's frames and the next one is on time. With one such block in every two to five slots, a phone
-  changed its entry 6 to 8 times in 200 slots; with one in six it stayed. The phone cannot tell that from a fault. In a trial the entry sent the skipped
-  proof before the next slot's frame, and no phone moved even with every second block late.
 - A Poisson phone that is offline for 8 s in every 47 s avoided its entry in 7 of 40 runs of 200 slots, by lost probes.
 - After an outage or a restart, a backup may answer first and carry a phone's next packet.
-- By reading: the wallet keeps four waiting answers, and headers may be six slots late. An entry that hides a lag of five slots by its clock could
-  displace each answer. Twenty constant lags and clock offsets did not hold a phone.
+
+Fixed afterwards:
+
+- An honest entry skipped a header if a block was committed after its slot's frames and the next one was on time. With one such block in every two to five slots, a phone
+  changed its entry 6 to 8 times in 200 slots. The entry now sends that proof before the next slot's frame (`every third block is late`).
+- By reading: the wallet kept four waiting answers, and headers may be six slots late, so an entry that hides its lag could displace each answer. Twenty
+  constant lags and clock offsets did not hold a phone. It now keeps twelve.

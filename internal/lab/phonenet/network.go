@@ -123,7 +123,9 @@ type Network struct {
 	// LossBurst is the mean length of the loss episodes on links that are set afterwards.
 	LossBurst time.Duration
 	IsHalted  bool
-	isStopped bool
+	// Unless LateCommitPeriod is 0, one block in so many is committed after its slot's frames.
+	LateCommitPeriod uint64
+	isStopped        bool
 	// SlotError is added to Header.Slot of each block.
 	SlotError uint64
 	// Datagrams between phones and entries are held until StalledUntil.
@@ -368,8 +370,12 @@ func (n *Network) commitBlock() {
 	if n.isStopped {
 		return
 	}
-	time.AfterFunc(SlotLength, n.commitBlock)
 	genesis, directory := n.Chain.Genesis, *n.Chain.Directory
+	nextSlot, offset := genesis.GetSlot(time.Now())+1, CommitOffset
+	if n.LateCommitPeriod > 0 && nextSlot%n.LateCommitPeriod == 0 {
+		offset = SlotLength * 99 / 100
+	}
+	time.AfterFunc(time.Until(genesis.GetSlotStart(nextSlot).Add(offset)), n.commitBlock)
 	for id, validator := range n.Validators {
 		if directory.Live.Set(chain.ValidatorID(id)); validator.IsDead || validator.IsPartitioned {
 			directory.Live.Clear(chain.ValidatorID(id))

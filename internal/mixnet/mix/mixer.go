@@ -88,6 +88,8 @@ type ChainState struct {
 // inputs is what other goroutines tell the Mixer.
 type inputs struct {
 	state *ChainState
+	// previousProof is that of the block before state's, or has height 0.
+	previousProof chain.BlockProof
 	// executed is the header of the latest valid proposal, and answerExecuted uses the state after it.
 	executed       chain.Header
 	answerExecuted AnswerFunc
@@ -168,7 +170,12 @@ func (m *Mixer) updateInputs(update func(*inputs)) {
 // SetChainState announces a committed block. The Mixer retains state.
 func (m *Mixer) SetChainState(state *ChainState) {
 	limits := computeQuotas(state.Directory, m.config.UplinkBitsPerSecond)
-	m.updateInputs(func(latest *inputs) { latest.state, m.quotas = state, limits })
+	m.updateInputs(func(latest *inputs) {
+		if latest.state != nil && latest.state.Proof.Header.Height < state.Proof.Header.Height {
+			latest.previousProof = latest.state.Proof
+		}
+		latest.state, m.quotas = state, limits
+	})
 }
 
 // SetExecution announces a valid proposal before its votes. Exits answer from it at once, since a phone

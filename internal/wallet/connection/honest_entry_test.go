@@ -75,6 +75,9 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 				})
 			})
 		},
+		"every third block is late": func(n *testNetwork, _ *testPhone, _ int) {
+			n.Update(func() { n.LateCommitPeriod = 3 })
+		},
 		"outages of 8 s":  repeatOutage(8, 61),
 		"outages of 24 s": repeatOutage(24, 133),
 		"lost acknowledgements": func(n *testNetwork, phone *testPhone, second int) {
