@@ -41,6 +41,9 @@ type Client struct {
 	// headStartEnd is zero unless commonOffer is being downloaded.
 	headStartEnd time.Time
 
+	// unsearchedEpoch is the lowest roster epoch whose transition has not been sought in the block log.
+	unsearchedEpoch uint32
+
 	downloads []*download // most urgent first
 	fallback  fallback
 	backfill
@@ -59,6 +62,9 @@ func (c *Client) SetTip(height uint64, roster *chain.Roster, self chain.Validato
 // Poll sends the requests that are due and installs at most one object, so that the caller can handle messages
 // between blocks. Old blocks are fetched only if mayBackfill is set. An error is a fatal one of the disk.
 func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
+	if isRestored, err := c.restoreTransition(); isRestored || err != nil {
+		return isRestored, err
+	}
 	if err := c.findMissingBlocks(); err != nil {
 		return false, err
 	}
@@ -203,6 +209,8 @@ func (c *Client) listNextBlocks() (needed []protocol.ObjectID) {
 
 func (c *Client) listHolders(d *download) (holders chain.Bitmap) {
 	switch id := d.id; {
+	case id.Kind == protocol.ObjectTransition && d.failureCount > 0:
+		return c.roster.Occupied() // The only copy may be on a validator that has lost block 1.
 	case id.Kind == protocol.ObjectTransition:
 		return c.peers.SelectIDs(func(p *peer) bool { return p.height > 0 })
 	case d == c.fallback.download:

@@ -145,9 +145,3 @@ func (g *guard) listVoters() chain.Bitmap {
 	}
 	return voters.Intersect(g.roster.Occupied())
 }
-
-// saveState makes the machine's state durable, and reports whether that succeeded. maySignIn must hold.
-func (g *guard) saveState(state tendermint.State, certificates *certificateSet, proposedRound tendermint.Round) bool {
-	record := signer.Record{State: state, ProposedRound: proposedRound, LockCertificate: certificates.get(state.LockedRound, chain.Prevote)}
-	return g.err == nil && !g.recordError(g.signer.Save(record))
-}

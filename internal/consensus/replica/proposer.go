@@ -30,6 +30,7 @@ type proposer struct {
 	certificates *certificateSet
 	candidates   *candidateSet
 	planner      *planner
+	voter        *voter
 
 	// hasBegun means that the signing state records this round as proposed, by this process.
 	hasBegun        bool
@@ -45,7 +46,7 @@ func (p *proposer) advance(state tendermint.State) {
 	}
 	if !p.hasBegun {
 		p.hasBegun = true
-		p.guard.saveState(state, p.certificates, p.number)
+		p.voter.saveState(state, p.number)
 	}
 	if p.plan == nil && !p.isAwaitingLocks() {
 		isUsable := func(round tendermint.Round, hash chain.Hash) bool {

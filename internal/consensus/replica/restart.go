@@ -54,7 +54,7 @@ func (h *heightState) advanceRestart() {
 	}
 	state, voter, saved := h.machine.GetState(), h.round.voter, h.guard.signer.GetRecord()
 	if !h.guard.signer.IsStale() && (saved.Height < h.height || !signer.IsRestartRound(saved.State.Round)) {
-		voter.saveState(state) // This makes the approval durable.
+		voter.saveState(state, tendermint.NoRound) // This makes the approval durable.
 	}
 	if h.claimedRounds[h.self] < state.Round || voter.claimedStep < state.Step {
 		voter.claimedStep = state.Step

@@ -135,7 +135,10 @@ func newRound(s *schedule, c components, certificates *certificateSet, candidate
 	if signer.IsRestartRound(number) {
 		r.voter.collectors = chain.Bitmap{} // A stale validator must see each vote.
 	} else if info.proposerID == s.self {
-		r.proposer = &proposer{roundInfo: info, guard: c.guard, certificates: certificates, candidates: candidates, planner: newPlanner(r)}
+		r.proposer = &proposer{
+			roundInfo: info, guard: c.guard, certificates: certificates, candidates: candidates,
+			planner: newPlanner(r), voter: r.voter,
+		}
 	}
 	return r
 }

@@ -40,7 +40,7 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 		!v.guard.signer.GetRecord().Covers(precommit) {
 		return false // The block must be downloaded first.
 	}
-	if !v.saveState(state) {
+	if !v.saveState(state, tendermint.NoRound) {
 		return false
 	}
 	for v.maySignNextVote(record) {
@@ -64,12 +64,15 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 	return true
 }
 
-// saveState makes state and the block that it locks durable, and reports whether that succeeded.
-func (v *voter) saveState(state tendermint.State) bool {
+// saveState makes state and the block that it locks durable, and reports whether that succeeded. maySignIn must hold.
+// Even a lock without a precommit needs its block, since the validator prevotes no other one.
+func (v *voter) saveState(state tendermint.State, proposedRound tendermint.Round) bool {
 	if locked := v.candidates.get(state.LockedValue); locked != nil {
 		v.candidates.storeBlock(locked)
 	}
-	return v.guard.saveState(state, v.certificates, tendermint.NoRound)
+	record := signer.Record{State: state, ProposedRound: proposedRound}
+	record.LockCertificate = v.certificates.get(state.LockedRound, chain.Prevote)
+	return v.err == nil && !v.recordError(v.guard.signer.Save(record))
 }
 
 // maySignNextVote reports whether the state of record has cast a vote after ownVotes that the guard permits.
