@@ -189,6 +189,12 @@ func (c *Client) listNextBlocks() (needed []protocol.ObjectID) {
 			needed = append(needed, id)
 		}
 	}
+	if len(needed) > 0 && c.isStalled() {
+		if certificate := c.host.SelectAlternativeCertificate(); certificate != nil {
+			id := protocol.ObjectID{Kind: protocol.ObjectCandidate, Number: next, Hash: certificate.Vote.Block}
+			needed = append(needed, id)
+		}
+	}
 	if claims.highestHeight < next {
 		return needed
 	}

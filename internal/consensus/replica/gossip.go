@@ -59,8 +59,8 @@ func (g *gossip) buildStatus(round *roundState) *protocol.Status {
 		Position: round.position, Step: max(tendermint.Step(len(votes)), round.voter.claimedStep),
 		Voting: g.guard.maySignIn(round.number), Votes: votes, Snapshot: g.getOffer(),
 	}
-	if held := round.voter.findHeldPrevotes(); g.guard.isInRestartRound && held != nil && held != valid {
-		status.Certificates = append(status.Certificates, held) // No proposal carries it.
+	if held := round.voter.findHeldPrevotes(); held != nil && held != valid {
+		status.Certificates = append(status.Certificates, held) // The block of valid may be lost.
 	}
 	if valid != nil {
 		status.Certificates = append(status.Certificates, valid)

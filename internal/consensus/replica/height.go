@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -205,7 +206,8 @@ func (h *heightState) enterRound(number tendermint.Round) {
 	h.round.releasePending()
 	maps.DeleteFunc(h.rounds, func(other tendermint.Round, _ *roundState) bool { return other < number-1 })
 	if h.certificates.decision == nil {
-		h.candidates.discardBlocks(number-1, h.machine.GetState().LockedValue, getCertifiedHash(h.certificates.valid))
+		held := getCertifiedHash(h.round.voter.findHeldPrevotes())
+		h.candidates.discardBlocks(number-1, h.machine.GetState().LockedValue, getCertifiedHash(h.certificates.valid), held)
 	}
 	if h.emit(roundEntered); number > 0 {
 		h.countSlowPath("round change")
@@ -352,7 +354,7 @@ func (h *heightState) getDecidedBlock() (b *block, certificate chain.Certificate
 
 // findNeededCertificate returns the most urgent certificate whose block is not held.
 func (h *heightState) findNeededCertificate() *protocol.Certificate {
-	byPriority := [...]*protocol.Certificate{h.certificates.decision, h.selectMissingPrevotes(), h.certificates.valid}
+	byPriority := [...]*protocol.Certificate{h.certificates.decision, nil, h.certificates.valid}
 	if proposal := h.round.proposal; proposal != nil && proposal.Certificate != nil {
 		byPriority[1] = h.certificates.get(tendermint.Round(proposal.Certificate.Vote.Round), chain.Prevote)
 	}
@@ -362,4 +364,24 @@ func (h *heightState) findNeededCertificate() *protocol.Certificate {
 		}
 	}
 	return nil
+}
+
+// selectAlternativeCertificate returns a prevote quorum other than findNeededCertificate's that is above every one whose
+// block is held, or nil. A validator may be locked on its block. The rounds take such quorums in turn, since any of their
+// blocks may be lost.
+func (h *heightState) selectAlternativeCertificate() *protocol.Certificate {
+	needed, held := h.findNeededCertificate(), h.round.voter.findHeldPrevotes()
+	var missing []*protocol.Certificate
+	for key, certificate := range h.certificates.byKey {
+		block := certificate.Vote.Block
+		isMissing := block != (chain.Hash{}) && block != getCertifiedHash(needed) && h.candidates.get(block) == nil
+		if key.voteType == chain.Prevote && isMissing && (held == nil || certificate.Vote.Round > held.Vote.Round) {
+			missing = append(missing, certificate)
+		}
+	}
+	if len(missing) == 0 || h.certificates.decision != nil {
+		return nil
+	}
+	slices.SortFunc(missing, func(a, b *protocol.Certificate) int { return signer.CompareVotes(b.Vote, a.Vote) })
+	return missing[int(h.round.number)%len(missing)]
 }

@@ -70,3 +70,55 @@ func TestLockThatAProposerSavesSurvivesAPowerLoss(t *testing.T) {
 		n.runToHeight(height, time.Hour)
 	})
 }
+
+// Validator 0 has almost no stake, so it does not propose, and the quorum needs it without validator 3, which is faulty.
+// It alone locks the block of round 2. The others prevote another block in round 3, which a power loss on all destroys.
+// Validator 3 then reveals the certificate of that block, and stays down.
+func TestCertificateOfALostBlockDoesNotHideALowerLock(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isRevealed bool) {
+		const height, lockedRound, lostRound = 3, 2, 3
+		n := startNetwork(t, 4, func(n *testNetwork) {
+			n.genesis.Parameters.CollectorCount = 0
+			for id := 1; id < 4; id++ {
+				n.genesis.Members[id].Stake = 1000
+			}
+		})
+		n.runBlocks(height - 1)
+		locked, faulty, others := n.nodes[0], n.nodes[3], chain.Bitmap{0b1110}
+		prevotes, lostPrevoteCount := make(map[uint32]chain.Vote), 0
+		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+			switch message := message.(type) {
+			case *protocol.Proposal:
+				return message.Round >= lockedRound
+			case *protocol.Status:
+				message.Votes, message.Certificates = nil, nil
+			case *protocol.Vote:
+				vote := message.Vote
+				if vote.Type != chain.Prevote || vote.Round < lockedRound || from == locked.id {
+					return vote.Round < lockedRound
+				}
+				prevotes[vote.Round] = vote
+				if vote.Round == lostRound && to == locked.id {
+					lostPrevoteCount++
+				}
+				return vote.Round == lockedRound && to == locked.id
+			}
+			return true
+		}
+		n.runUntil(10*slotLength, "the prevotes of round 3", func() bool { return lostPrevoteCount == others.Count() })
+		n.deliveries = nil
+		for _, node := range n.nodes {
+			node.restartWith(node.fs)
+		}
+		faulty.stop()
+		if isRevealed {
+			n.sendForged(faulty.id, locked.id, n.buildCertificate(prevotes[lostRound], others))
+		}
+		n.runFor(2 * linkDelay)
+		n.filter = nil
+		n.runToHeight(height, time.Hour)
+		if n.hashes[height] != prevotes[lockedRound].Block {
+			t.Fatalf("block %d is %s, expected the locked block %s", height, n.hashes[height], prevotes[lockedRound].Block)
+		}
+	})
+}

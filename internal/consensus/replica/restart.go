@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 )
@@ -110,24 +107,4 @@ func (s scope) buildRestartBlock() (*block, error) {
 	}
 	b.Header.Slot = s.proof.Header.Slot
 	return b, nil
-}
-
-// selectMissingPrevotes returns the prevote quorum whose block to fetch in a restart round, or nil. The rounds take
-// them in turn, since nobody may hold the block of the highest one.
-func (h *heightState) selectMissingPrevotes() *protocol.Certificate {
-	if !h.guard.isInRestartRound {
-		return nil
-	}
-	var missing []*protocol.Certificate
-	for key, certificate := range h.certificates.byKey {
-		block := certificate.Vote.Block
-		if key.voteType == chain.Prevote && block != (chain.Hash{}) && h.candidates.get(block) == nil {
-			missing = append(missing, certificate)
-		}
-	}
-	if len(missing) == 0 {
-		return nil
-	}
-	slices.SortFunc(missing, func(a, b *protocol.Certificate) int { return cmp.Compare(b.Vote.Round, a.Vote.Round) })
-	return missing[int(h.round.number)%len(missing)]
 }

@@ -23,12 +23,13 @@ type byzantineRun struct {
 	signers map[chain.Vote]chain.Bitmap
 	// certificates holds every quorum in signers, oldest first.
 	certificates []*protocol.Certificate
-	// deliveryPercent applies to votes and certificates. Each peer of a faulty validator gets its own version of a vote.
+	// deliveryPercent applies to votes and certificates.
 	deliveryPercent int
 }
 
 func (b *byzantineRun) recordVote(from chain.ValidatorID, vote chain.Vote) {
-	isQuorum := func(signers chain.Bitmap) bool { return 3*signers.Count() > 2*len(b.nodes) }
+	roster := b.genesis.Directory().Roster
+	isQuorum := func(signers chain.Bitmap) bool { return roster.IsQuorum(roster.SumStake(signers)) }
 	previous := b.signers[vote].Union(b.faulty)
 	signers := previous
 	signers.Set(from)

@@ -86,6 +86,10 @@ func (s syncHost) FindNeededCertificate() (*protocol.Certificate, time.Time) {
 	return s.r.current.findNeededCertificate(), s.r.current.certificates.certifiedAt
 }
 
+func (s syncHost) SelectAlternativeCertificate() *protocol.Certificate {
+	return s.r.current.selectAlternativeCertificate()
+}
+
 func (s syncHost) IsDownloadDue(neededAt time.Time) bool {
 	c, round := s.r.clock, s.r.current.round
 	if round.shards != nil && !round.isEvaluated {
