@@ -285,10 +285,42 @@ Two new randomized tests found nothing:
 
 Simulator seeds 22,000 to 24,999 and 400,000 to 411,999 pass after all changes. The exemption of lost blocks was [too wide](replaced-tests.md#blocks-lost-beyond-the-tolerance).
 
+## Twelfth pass
+
+A twelfth language model read every non-test file of `internal/consensus`, `internal/chain` and `internal/node/operator`, and the simulator's faults and checks of lost disks.
+It found no fork, and no fault in commit ade3e8f. All three findings block. Times are simulated.
+
+The first two have one cause. From round 2 on, a prevoted block is not stored, so a power loss on all can leave a prevote quorum whose block nobody has. The algorithm's proof of
+progress assumes that this cannot happen.
+
+| finding | test | fix |
+|---|---|---|
+| **Stall.** One `Status` with two certificates made a validator lock a block and leave the round before its precommit. As the next proposer it saved that lock, without the block. After a power loss on all, with the faulty member of four down, it prevoted no other block: none in an hour. | `TestLockThatAProposerSavesSurvivesAPowerLoss` | One function saves the signing state, and it stores the locked block first. |
+| **Stall.** Only the highest prevote quorum was sent and fetched. Once a faulty member had revealed one of a lost block, a lower lock was known only to its owner, which had 0.03% of the stake and so did not propose: no block in an hour (89 rounds). | `TestCertificateOfALostBlockDoesNotHideALowerLock` | Restart rounds had a rule for this, which now applies to all rounds. `Status` carries the highest quorum whose block is held. Other quorums' blocks are fetched beside a download that keeps failing, and the highest held one is kept. |
+| **Stall,** which the eleventh pass had put into assumption 5. The only copy of a transition was in an intact block above a corrupt one. No peer could verify the only snapshot: no block in ten minutes. | `TestLostTransitionIsRestoredFromItsBlock` | A binary search of the block log finds the block, and the transition is verified like a download. After a failure, validators at height 0 are asked for transitions too. |
+
+The rest of that assumption is inherent: without any copy of a transition, nothing links a snapshot's roster to genesis.
+
+| option | result |
+|---|---|
+| Store every prevoted block | Not run. A long halt would store one for each round, and the power can still fail between a prevote and its write. |
+| Take the quorums in turn with one download, as restart rounds did | Not run. Each round would cancel a slow download of the highest one. |
+| Rebuild `transitions.log` in `Open`, with gaps | Not built. A transition after a gap cannot be verified, so another chain's block files would leave false ones. |
+
+| new randomized test | before the fixes | after |
+|---|---|---|
+| `TestRandomLocksAndPowerLossesDoNotHaltTheChain` | 5 of 200 seeds stall | 1,000 pass |
+| `TestRandomDamageOfAllDisksResumesTheChain` | 10 of 20 stall | 600 pass |
+| `TestRandomRestartsWithByzantineValidatorsKeepEveryCertifiedBlock` | 200 pass | 1,000 pass |
+
+In the last, Byzantine validators equivocate, lie in probe replies and reveal certificates late to single peers, beside wipes, power losses and partial approvals. A third of its seeds have a
+prevote quorum for a block that is not decided. If restart rounds ignore locks and earlier quorums, 22 of 100 seeds fork. Simulator seeds 22,000 to 24,999 and 500,000 to 502,999 pass after all changes.
+
 ## Open
 
-- From the code: a snapshot is of no use to peers without the transitions before it. Assumption 5 now says so. A validator whose `transitions.log` is damaged fetches them
-  from peers, and does not look in its own blocks.
+- From the code: a transition is not restored from the [coded](../docs/protocol/storage.md#old-blocks) old blocks. That matters only if every `transitions.log` lacks it.
+- From the code: a stale approver that votes twice in a restart round is ignored for 30 s by a peer that holds both votes.
+- From the code: validators that a third has led into a restart round abstain, even after those approvals have ended, until they approve too or their processes restart.
 - From the code: honest peers that once lacked an old block are not asked again while another peer delivers, however slowly.
 - From the code: each faulty member that offers a smaller snapshot delays a single honest peer's by a minute or more.
 - From the code: if only faulty members hold the next blocks, they can deliver one every 20 s, and no single peer's snapshot is tried meanwhile.

@@ -114,7 +114,12 @@ member held it even as a candidate. In 401 of seeds 22,000 to 24,999 the old rul
 fault there. The exemption still applies to 1 of those seeds, and to none of 400,000 to 411,999. With the backfill disabled, 28 of seeds 22,000 to 22,199 fail and none is exempt.
 
 Two differences remain. A roster change can remove the last holder of such a block, which `roster submit` would refuse; the simulator does not run that check. And a member that votes
-again while it still backfills does not count towards a new excess, which is stricter than the tolerance. The narrower rule has had no second reader.
+again while it still backfills does not count towards a new excess, which is stricter than the tolerance.
+
+**Third reading,** by a language model that had written neither commit: a385912 is **accepted**. Every block that it exempts was exempt before. Each doubt in it, such as a damaged
+candidate that counts as a copy, makes the check stricter. It does not check that the last copy still existed just before the replaced disk, as its comment says, so it could
+hide a replica that itself discards an exposed block. An instrumented run of seeds 500,000 to 502,999 found no such case in 4,585 replacements that left a block exposed.
+The exemption still applies to 1 of seeds 22,000 to 24,999.
 
 ## The connection's test wallet
 
