@@ -24,7 +24,8 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 	runNetwork(t, 1, disableLoops, func(n *testNetwork) {
 		idle, paying, slow := n.newPhone(0, lossless), n.newPhone(1, lossless), n.newPhone(2, lossless)
 		slow.config.Store = &slowStore{commitTime: 3 * DefaultPrepareTime}
-		phones := []*testPhone{idle, paying, slow}
+		checking := n.newPhone(3, lossless)
+		phones := []*testPhone{idle, paying, slow, checking}
 		for _, phone := range phones {
 			phone.config.timingSeed = [32]byte{1}
 			phone.start()
@@ -34,6 +35,8 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 			n.Update(func() { n.IsHalted = slot >= 8 && slot < 16 })
 			paying.pay(fmt.Sprint(slot), buildList(1+slot*slot/2, 1)...)
 			n.Require(paying.RequestIncoming())
+			_, err := checking.Pay(Order{Key: fmt.Sprint(slot), Outputs: buildList(2, 1), HasRandomKey: true})
+			n.Require(err)
 			time.Sleep(slotLength)
 		}
 		var captures [][]phonenet.Datagram
@@ -55,5 +58,6 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 			n.t.Errorf("the slow store caused %d late requests, expected none", count)
 		}
 		slow.waitForStatus("p", StatusConfirmed, 0)
+		checking.waitForStatus("0", StatusConfirmed, 0)
 	})
 }

@@ -156,13 +156,16 @@ type repeatFlag struct {
 type walletPayListCommand struct {
 	listFlags
 	Payout   string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
-	Corrects string `xor:"repeat" placeholder:"ID" help:"The payment that first paid this file. Pay only the accounts that have got nothing."`
+	Corrects string `xor:"repeat" placeholder:"ID" help:"The payment that first paid this file. Pay only the accounts that have got nothing, by default under that payment's payout."`
 	repeatFlag
 	paymentIDFlag
 	paymentFlags
 }
 
 func (c *walletPayListCommand) Run(ctx context.Context) error {
+	if c.Corrects != "" && c.ID != "" {
+		return errors.New("--corrects derives the payment's id and pays no account twice; omit --id")
+	}
 	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{})
 	if err != nil {
 		return err

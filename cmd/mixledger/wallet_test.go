@@ -237,6 +237,7 @@ func TestWalletPaysOnlyTheCorrectedRows(t *testing.T) {
 	changedRows := map[int]string{7: ledger.FormatAccount(77) + ",5"}
 	shell.writeFile("list.csv", formatList(changedRows))
 	shell.requireRefusal("pay-list list.csv --wait 0", "29 of the 30 accounts are already paid", "last by first", "--corrects")
+	shell.requireRefusal("pay-list list.csv --corrects first --id fix --wait 0", "omit --id")
 	shell.requireSuccess("pay-list list.csv --corrects first --wait 0", "5.00 XTS to "+ledger.FormatAccount(77))
 	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", "every row is already paid")
 

@@ -63,8 +63,7 @@ func classifyRows(order Order, payments []client.Payment) (rows rowClasses) {
 	var isExempt map[uint32]bool
 	for index, payment := range slices.Backward(payments) {
 		isCheckedByLedger := hasPayout && len(payment.PayoutID) > 0
-		isOwn := payment.Key == order.Corrects || payment.Key == GetRetryKey(order.Corrects) ||
-			strings.HasPrefix(payment.Key, deriveKey(correctionKeyPrefix, order.Corrects))
+		isOwn := belongsToList(payment.Key, order.Corrects)
 		for _, output := range listPaidOutputs(payment) {
 			if isCheckedByLedger || isExempt[output.Recipient] || !isComparable(index, output) {
 				continue
@@ -92,6 +91,23 @@ func classifyRows(order Order, payments []client.Payment) (rows rowClasses) {
 		}
 	}
 	return rows
+}
+
+// belongsToList reports whether key is listKey, or that of its retry or of one of its corrections.
+func belongsToList(key, listKey string) bool {
+	isCorrection := strings.HasPrefix(key, deriveKey(correctionKeyPrefix, listKey))
+	return key == listKey || key == GetRetryKey(listKey) || isCorrection
+}
+
+// inheritPayout gives a correction that names no payout the one that its list was last paid under, if any. The rows
+// would otherwise be paid from the wallet's own money, and stay payable in the payout.
+func (s *Session) inheritPayout(order Order, payments []client.Payment) Order {
+	for _, payment := range slices.Backward(payments) {
+		if !order.hasPayout() && len(payment.PayoutID) > 0 && belongsToList(payment.Key, order.Corrects) {
+			order.Payout, order.PayoutID = s.GetOverview().GetPayoutName(payment), payment.PayoutID
+		}
+	}
+	return order
 }
 
 // isAmendment reports whether key is that of a retry or a correction.
@@ -140,7 +156,7 @@ func NewUndecidedError(undecided []ledger.Output) error {
 
 // PrepareCorrection returns the order for those rows of a corrected file whose account has got nothing, and the rows
 // that the user must decide on. order.Corrects is the key under which the file was first paid. Two corrections that
-// are prepared from the same history have one key.
+// are prepared from the same history have one key. An order without a payout gets that of the list.
 func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Output, _ error) {
 	isRetry, payments := order.Key == GetRetryKey(order.Corrects), s.Client.ListPayments()
 	isNamed := func(payment client.Payment) bool { return payment.Key == order.Corrects }
@@ -156,7 +172,7 @@ func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Ou
 	case err != nil:
 		return Order{}, nil, err
 	case len(rows.unpaid) > 0:
-		return order, rows.undecided, nil
+		return s.inheritPayout(order, payments), rows.undecided, nil
 	case len(rows.undecided) > 0:
 		return Order{}, rows.undecided, NewUndecidedError(rows.undecided)
 	}

@@ -441,3 +441,35 @@ func TestRepeatedCommandDoesNotConfirmItsOwnList(t *testing.T) {
 		must(openSession(t, config, true).Pay(buildRepeat("random-2")))
 	})
 }
+
+// The payout's rows stay payable by its other payers, so a correction from the wallet's own money would pay them twice.
+func TestCorrectionKeepsThePayoutOfItsList(t *testing.T) {
+	for name, names := range map[string]struct{ list, retry, correction, expected string }{
+		"control":        {},
+		"named again":    {list: "week", correction: "week", expected: "week"},
+		"renamed":        {list: "wek", correction: "week", expected: "week"},
+		"omitted":        {list: "week", expected: "week"},
+		"named by retry": {list: "wek", retry: "week", expected: "week"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("list", 1, unknownAccount)
+				list.Payout = names.list
+				payUntilFinalOrHeld(n, payer, list)
+				if names.retry != "" {
+					payUntilFinalOrHeld(n, payer, must(payer.PrepareRetry("list", names.retry)))
+				}
+				corrected := buildListOrder("fix", 1, 2)
+				corrected.Payout = names.correction
+				correction := must(prepareCorrection(payer, corrected))
+				payUntilFinalOrHeld(n, payer, correction)
+				if summary := waitForOutcome(n, payer, correction.Key); summary.PayoutName != names.expected {
+					t.Errorf("the correction has the payout %q, expected %q", summary.PayoutName, names.expected)
+				}
+				if names.expected != "" {
+					requireSpent(t, n, payer, 0)
+				}
+			})
+		})
+	}
+}

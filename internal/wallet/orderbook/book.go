@@ -55,6 +55,8 @@ type Account struct {
 	NextSequence uint64 `json:"next_sequence,omitempty"`
 	// NeedsCheck keeps orders with IsUntagged from being signed until a new proof has accounted for every entry.
 	NeedsCheck bool `json:"needs_check,omitempty"`
+	// FirstUnchecked exempts the orders with a lower Number from NeedsCheck, so later orders cannot starve them.
+	FirstUnchecked uint64 `json:"first_unchecked,omitempty"`
 	// ForeignEnd is the length of the sent history when it was last found to have new entries of another copy.
 	ForeignEnd uint64 `json:"foreign_end,omitempty"`
 	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
@@ -133,7 +135,9 @@ func (b *Book) AddOrder(order *Order) {
 	b.MarkChanged(order)
 	b.startLimit(order)
 	if order.IsUntagged {
-		b.NeedsCheck = true
+		if !b.NeedsCheck {
+			b.NeedsCheck, b.FirstUnchecked = true, order.Number
+		}
 		b.holdExpired()
 	}
 }

@@ -28,7 +28,8 @@ func (b *Book) isBlocked(order *Order, sequence uint64) bool {
 func (b *Book) awaitsCheck(order *Order) bool {
 	isFirstCode := !order.IsSentByPhone() && order.CodeID == "" && !order.isLoaded
 	hasUnexplained := b.ProvenCount > b.Base.Count+uint64(len(b.Settled))
-	return order.IsUntagged && b.NeedsCheck && (!isFirstCode || hasUnexplained)
+	isUnchecked := b.NeedsCheck && order.Number >= b.FirstUnchecked
+	return order.IsUntagged && isUnchecked && (!isFirstCode || hasUnexplained)
 }
 
 // fixLimit must precede the move of Base over a foreign entry, which may have executed order.

@@ -106,6 +106,7 @@ func (o *Order) delayAfter(packet uint64) {
 // finishCheck follows a proof that leaves no entry unexplained. An order that is still past its limit then has more
 // than limitDistance unused codes before it, and unless a transaction is on its way, no proof would change that.
 func (b *Book) finishCheck() {
+	b.FirstUnchecked = 0
 	// A cancelled transaction of an earlier release can still queue rows, which complete a part.
 	b.NeedsCheck = slices.ContainsFunc(b.Transactions, func(transaction *Transaction) bool {
 		return b.isSentByPhone(transaction) && !transaction.Signed.HasParts()
@@ -203,7 +204,9 @@ func (b *Book) releaseRows(packet uint64, transaction *Transaction) {
 	b.updateRows(transaction, func(order *Order, row *Row, _ int) {
 		row.Status, row.TransactionID, order.Code = StatusQueued, "", ""
 		order.delayAfter(packet)
-		b.NeedsCheck = b.NeedsCheck || order.IsUntagged
+		if order.IsUntagged {
+			b.NeedsCheck, b.FirstUnchecked = true, 0
+		}
 	})
 	b.removeTransaction(packet, transaction)
 }
