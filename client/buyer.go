@@ -100,7 +100,7 @@ func (c *Client) SignBalanceCode() (string, error) {
 func (c *Client) SignHistoryCode() (string, error) {
 	return c.wallet.signQueryCode(func() *ledger.Query {
 		c.wallet.expireQueries()
-		return c.wallet.planQuery().query
+		return c.wallet.findMostUrgentQuery(c.wallet.book.NeedsHistory()).query
 	})
 }
 

@@ -138,3 +138,29 @@ func TestOutageThatTheWallClockHidesIsSpread(t *testing.T) {
 		})
 	}
 }
+
+// Any packet of an outage can be the first to arrive, and the query for HasRandomKey names the account.
+func TestOrderCausesNoRequestDuringAnOutage(t *testing.T) {
+	for _, hasRandomKey := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasRandomKey), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				n.Update(func() { phone.socket.IsOffline = true })
+				time.Sleep(10 * time.Minute)
+				_, err := phone.Pay(Order{Key: "list", Outputs: buildList(2, 1), HasRandomKey: hasRandomKey})
+				n.Require(err)
+				for range 60 {
+					time.Sleep(slotLength)
+					if count := readWallet(phone, func(w *wallet) int { return len(w.packets.sent) }); count > 0 {
+						n.t.Fatalf("the wallet has built %d requests, expected none", count)
+					}
+				}
+				if code, err := phone.SignHistoryCode(); err != nil || (code != "") != hasRandomKey {
+					n.t.Errorf("SignHistoryCode returned %q and %v, expected a code only for HasRandomKey", code, err)
+				}
+				n.Update(func() { phone.socket.IsOffline = false })
+				phone.waitForStatus("list", StatusConfirmed, maxSpread)
+			})
+		})
+	}
+}

@@ -127,14 +127,20 @@ func (w *wallet) newBalanceQuery() *ledger.Query {
 	return w.newQuery(ledger.QueryBalance, ledger.Checkpoint{})
 }
 
-// planQuery returns the most urgent query, given every answer so far.
+// planQuery returns the query for the next packet. In an outage no order causes one: it would name the account at the
+// reconnection, which the order's delay is to prevent.
 func (w *wallet) planQuery() plannedQuery {
+	return w.findMostUrgentQuery(w.book.NeedsHistory() && !w.isInOutage())
+}
+
+// findMostUrgentQuery considers every answer so far. needsHistory says that an order waits for the sent history.
+func (w *wallet) findMostUrgentQuery(needsHistory bool) plannedQuery {
 	switch state := &w.queries; {
 	case !w.book.Synchronized:
 		return plannedQuery{w.newBalanceQuery(), true}
 	case state.scan != nil:
 		return plannedQuery{w.newQuery(ledger.QuerySent, state.scan.page.Start), true}
-	case w.account.NeedsScan || w.book.NeedsHistory():
+	case w.account.NeedsScan || needsHistory:
 		return plannedQuery{w.newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
 	case state.incomingCursor != nil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
