@@ -362,3 +362,45 @@ Left, by reading:
 - A stolen registrar key can block an unfreeze by freezing in every block, until it is revoked.
 - The base of a correction omits the source, so a delayed one undoes a change of `--from` alone.
 - Conditional formatting is not read, which is now a documented limit.
+
+## Twelfth pass: the wallet
+
+Another language model reviewed ad2bfde, and read the order book, the outbox, `client`, `mobile`, the payer's side of `internal/wallet` and
+of the page, and the payer's commands. The seller's sales and arrivals and the phone's connection had other reviewers. It asked what the
+query before a list does to other lists and to an outage. Each row failed before its fix; the first three have a passing control.
+
+| defect | rule | test |
+|---|---|---|
+| Each new list made every queued one wait for another proof. With a list every 20 s or less, none of 20 was paid while they kept coming | A list that has had its proof waits for no later list's | `TestLaterListsDoNotDelayAnEarlierOne` |
+| A queued list sent its query throughout an outage. In 9 of 200 reconnections it reached an exit, and named the account that the list's delay hides | In an outage an order causes no query, as it causes no transaction | `TestOrderCausesNoRequestDuringAnOutage` |
+| A correction that named no payout paid its list's rows from the wallet's own money, and they stayed payable in the payout | It takes the payout that the list was last paid under | `TestCorrectionKeepsThePayoutOfItsList` |
+| `pay-list --corrects` ignored `--id` | It refuses it | `TestWalletPaysOnlyTheCorrectedRows` (added with the fix) |
+
+The first two were older than ad2bfde, which extended them to scripts with `--id`. After the second fix, none of 400 reconnections had a request.
+The first unchecked order's number is stored, since a flag in memory would still starve a script that restarts the wallet for each list.
+A correction selects its rows before it inherits the payout, so its review shows only the missing ones.
+
+The query does slow a list. These are seconds from `Pay` to the outcome on the in-process network, for 20 orders:
+
+| one order every | single payment | list, before the fix | list, after |
+|---|---|---|---|
+| 60 s | 7 | 27 | 27 |
+| 20 s | 7 | no outcome | 27 |
+| 10 s | 7 | no outcome | 27 to 37 |
+| 5 s | 7 to 12 | no outcome | 22 to 37 |
+
+The two slots stay, and the guide and the changelog now state them. Signing at once would rely on a collision of sequence numbers, and one uncarried code
+of the original leaves a number free. The phone's datagrams do not change: `TestUplinkIsIdenticalForPayingAndIdlePhones` now has a phone that pays such lists.
+The documents said that a list is held if another copy has paid "lately". The bound is 64 transactions, which after a restore can be 64 weekly lists.
+
+No test of `client` set `HasRandomKey`. `TestRandomListsWithRandomKeys` does, with backups, restarts and unused sequence numbers. It passed 400 seeds
+and then 200 on the final code, and fails 7 of 100 if a list skips its query. `TestRandomOperations` passed 1,200 seeds, and 200 more on the final code.
+`TestRandomLists` and `TestRandomCommands` passed 80 each before the second fix.
+
+Left, by reading:
+
+- A proof from before a list was entered also ends its wait: an old balance answer that is scanned, or a stored scan that resumes. That is within
+  the documented limit of a copy that signs before it sees the other's payment.
+- The page checks a tick outside the session's mutex, so two confirmations of different reviews could pass together if both check before either commits.
+- The refusal of `retry` suggests a new `--id`, which `retry` does not have. Its `--repeat` suffices.
+- `GetHealth` leaves the two slots out of a list's estimate.

@@ -140,6 +140,9 @@ user has. One difference remains: the real wallet also drops an answer after 12 
 | `payUnrelated` | Its payments are single ones and not lists of one row, which a restored wallet now holds. It adds the same entries to the history. |
 | `TestFreezeAppliesInItsOwnBlock` | Its unfreeze has the encoding of format 3, with a known height. The assertions are unchanged. A second language model judged it as strict: the former encoding is now rejected on purpose, which `TestUnfreezeLiftsOnlyAFreezeThatItsSignerKnew` requires. |
 
+A second language model judged the first two rows as strict. Each of the four tests fails once the check that it covers, `checkRerun` or `findRepeatedPayment`,
+is disabled. The cases of `pay --repeat` went with that flag. `payUnrelated` is only set-up, and its orders needed no query before either.
+
 ## Arrivals
 
 [The eleventh review of proofs](format-3-review-proofs.md#eleventh-pass) gives the reasons.
