@@ -290,3 +290,24 @@ func TestReviewRefusesACorrectionThatBecomesARepetition(t *testing.T) {
 		}
 	})
 }
+
+func TestReviewRefusesTheFileOfAPayoutThatWasClosedPartlyPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 5))
+		run.List = buildList(2, 2)
+		_, err := connectOffice(network, "payer").RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		office := connectOffice(network, "approver-2")
+		requireNoError(t, submitAction(t, office, Action{Kind: ledger.KindClosePayout, PayoutName: run.Name}))
+
+		action := NewPayoutAction("again", []uint32{0}, buildList(2, 5))
+		_, err = office.ReviewAction(t.Context(), action)
+		requireError(t, err, "has paid 2 of these 5 rows")
+		requireError(t, submitAction(t, office, action), "has paid 2 of these 5 rows")
+
+		action.Outputs = action.Outputs[2:]
+		_, err = office.ReviewAction(t.Context(), action)
+		requireNoError(t, err)
+		requireNoError(t, submitAction(t, office, action))
+	})
+}

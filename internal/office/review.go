@@ -250,7 +250,7 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []strin
 		if record.IsFunded() {
 			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
 		}
-		paidCount, payableCount := record.CountEqualRows(candidate)
+		_, paidCount, payableCount := record.CountEqualRows(candidate)
 		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
 			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount))
 		if action.Replaces != nil && record.IsRepeatedBy(system.NewCandidate("", action.Outputs)) {
@@ -261,7 +261,8 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []strin
 	}
 	if !isCovered {
 		return nil, fmt.Errorf("%q repeats the rows or the name of an earlier payout: %s\n"+
-			"To correct that payout use its name; %s", action.PayoutName, notes[0], getRepeatRemedy(action.Kind))
+			"To correct that payout use its name, or if it is closed omit the rows that it has paid; %s",
+			action.PayoutName, notes[0], getRepeatRemedy(action.Kind))
 	}
 	return notes, nil
 }

@@ -105,6 +105,20 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		requireText(t, m.runRefusedCommand("payout run truncated.csv --name cut --proposal cut.proposal --key @payer"), "2 approved rows, 14.00")
 		runPayout(m, "week.csv", "cut")
 	})
+	runCase("file of a payout that was closed partly paid", func(t *testing.T, m *machine) {
+		m.writeRows("week.csv", account(14), 8, account(15), 8, account(16), 8)
+		m.writeRows("first.csv", account(14), 8)
+		m.writeRows("remainder.csv", account(15), 8, account(16), 8)
+		m.approvePayout("week.csv", "ended", office)
+		m.runRefusedCommand("payout run first.csv --name ended --proposal ended.proposal --key @payer")
+		m.executeProposal("close-payout ended")
+		refusal := m.runRefusedCommand(approve, "week.csv", "again", office, "again.proposal")
+		requireText(t, refusal, "has paid 1 of these 3 rows")
+		m.approvePayout("remainder.csv", "remainder", office)
+		runPayout(m, "remainder.csv", "remainder")
+		m.requireBalance(account(14), "1008.00")
+		m.requireBalance(account(15), "1008.00")
+	})
 	runCase("equal redemptions", func(t *testing.T, m *machine) {
 		const redeem = "office redeem %s 40 --proposal %s --key @approver-1 --yes"
 		for _, clerk := range []string{"first", "second"} {

@@ -1,7 +1,10 @@
 package state
 
 import (
+	"slices"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -89,4 +92,100 @@ func TestDelayedCorrectionExecutesOnlyOnTheRowsThatItReplaces(t *testing.T) {
 	f.requireOutcomes(f.signRelease("week", 0, 1, 5, 1, 7, 1, 7),
 		ledger.OutcomeNotApproved, ledger.OutcomeConfirmed, ledger.OutcomeAlreadyPaid)
 	f.requireBalances(93, 107)
+}
+
+// TestDelayedRoleChangesAndFreezesReplayAcrossUpgrades compares a validator that never restarts with one that loads a
+// snapshot before every block.
+func TestDelayedRoleChangesAndFreezesReplayAcrossUpgrades(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		protocol := chain.Protocol{Format: chain.Format(rapid.IntRange(1, 3).Draw(t, "format"))}
+		f, key := newFormatFixture(t, protocol.Format, 1, 0), chain.Key(derivePublicKey(-9))
+		var withheld []ledger.Transaction
+		var lostRoles ledger.RoleSet
+		for slot := range uint64(30) {
+			role := rapid.SampledFrom([]ledger.RoleSet{ledger.RoleApprover, ledger.RoleRegistrar}).Draw(t, "role")
+			signer := rapid.SampledFrom([]int{-1, -2, -9}).Draw(t, "signer")
+			operation := rapid.IntRange(0, 9).Draw(t, "operation")
+			switch {
+			case operation < 4:
+				kind := []ledger.Kind{ledger.KindFreeze, ledger.KindUnfreeze}[operation%2]
+				withheld = append(withheld, f.signFreeze(kind, 0, deriveKey(signer)))
+			case operation == 9 || protocol.Format == chain.Format1:
+				protocol.Format = min(protocol.Format+chain.Format(rapid.IntRange(1, 2).Draw(t, "step")), chain.Format3)
+			case operation < 8:
+				withheld = append(withheld, f.signRoleChanges(ledger.RoleChange{Role: role, Key: key, Revoke: operation < 6}))
+			default:
+				roles := f.genesis.Roles
+				if role == ledger.RoleApprover {
+					roles.Approvers = append(slices.Clone(roles.Approvers), key)
+				}
+				protocol.Roles, protocol.RolesEpoch = &roles, protocol.RolesEpoch+1
+			}
+			f.setParent(slot, protocol)
+			restarted := *f
+			restarted.reloadSnapshot()
+
+			withheld = rapid.Permutation(withheld).Draw(t, "order")
+			count := rapid.IntRange(0, min(len(withheld), 2)).Draw(t, "count")
+			execution := f.executeBatches(testMaxBodyBytes, f.checkTransactions(withheld[:count]...))
+			withheld = withheld[count:]
+			replayed, err := restarted.state.Replay(execution.Height, execution.Body)
+			requireNoError(t, err)
+			requireEqualExecutions(t, replayed, execution)
+
+			rolesBefore := f.state.GetSystem().Roles.FindRoles(key)
+			for _, executed := range f.commitExecution(execution) {
+				for _, change := range executed.RoleChanges {
+					if !change.Revoke && lostRoles&change.Role != 0 && executed.Outcomes[0] == ledger.OutcomeConfirmed {
+						t.Fatalf("the key regained the role %v at height %d", change.Role, execution.Height)
+					}
+				}
+			}
+			if protocol.Format >= chain.Format3 {
+				lostRoles |= rolesBefore &^ f.state.GetSystem().Roles.FindRoles(key)
+			}
+		}
+		// The office can still unfreeze and add staff.
+		f.setParent(30, chain.Protocol{})
+		f.requireOutcomes(f.signFreeze(ledger.KindUnfreeze, 0, approverKeys[0]), ledger.OutcomeConfirmed)
+		successor := ledger.RoleChange{Role: ledger.RoleApprover, Key: derivePublicKey(-10)}
+		f.requireOutcomes(f.signRoleChanges(successor), ledger.OutcomeConfirmed)
+	})
+}
+
+func TestOperatorsRestoreARoleThatTheApproversCannot(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	grant := ledger.RoleChange{Role: ledger.RoleRegistrar, Key: ledger.GetPublicKey(registrarKey)}
+	f.setParent(1, chain.Protocol{Roles: &chain.Roles{Approvers: f.genesis.Roles.Approvers}, RolesEpoch: 1})
+	f.commitBlock()
+	f.requireOutcomes(f.signRoleChanges(grant), ledger.OutcomeRetiredKey)
+	f.setParent(2, chain.Protocol{Roles: &f.genesis.Roles, RolesEpoch: 2})
+	f.commitBlock()
+	f.requireOutcomes(f.signFreeze(ledger.KindFreeze, 0, registrarKey), ledger.OutcomeConfirmed)
+}
+
+// This is a documented limit: registrars and approvers sign the same freezes and unfreezes.
+func TestUnfreezeOfAPromotedRegistrarLiftsOnlyAFreezeThatItKnew(t *testing.T) {
+	f, key := newFixture(t, 2, 0), chain.Key(ledger.GetPublicKey(registrarKey))
+	f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey), f.signFreeze(ledger.KindFreeze, 1, registrarKey))
+	first, second := f.signFreeze(ledger.KindUnfreeze, 0, registrarKey), f.signFreeze(ledger.KindUnfreeze, 1, registrarKey)
+	f.commitBlock(f.signRoleChanges(
+		ledger.RoleChange{Role: ledger.RoleRegistrar, Key: key, Revoke: true},
+		ledger.RoleChange{Role: ledger.RoleApprover, Key: key},
+	), f.signFreeze(ledger.KindFreeze, 1, approverKeys[0]))
+	f.requireOutcomes(first, ledger.OutcomeConfirmed)
+	f.requireOutcomes(second, ledger.OutcomeFrozenLater)
+}
+
+// This is a documented limit: the base of a correction does not cover the payout's source.
+func TestDelayedCorrectionRestoresTheSourceThatItsApproversSigned(t *testing.T) {
+	f := newFixture(t, 3, 100)
+	week := approval{name: "week", payers: []uint32{0}, rows: buildRows(2, 5)}
+	f.requireApproval(week, ledger.OutcomeConfirmed)
+	withheld := f.signApproval(week)
+	week.source = 1
+	f.requireApproval(week, ledger.OutcomeConfirmed)
+	f.requireOutcomes(withheld[0], ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signClosure("week"), ledger.OutcomeConfirmed)
+	f.requireBalances(100, 100, 100)
 }

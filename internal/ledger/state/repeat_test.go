@@ -2,10 +2,14 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // signOldApproval returns an approval of format 1 or 2, which moves no money.
@@ -222,5 +226,109 @@ func TestWithdrawalOfRowsAcknowledgesNoRepetition(t *testing.T) {
 			}
 			f.requireApproval(approval{name: "south", payers: payers, rows: rows[:4]}, ledger.OutcomeRepeatsEarlier)
 		})
+	}
+}
+
+// A payout has paid 2 of its 5 rows and can pay no other. Approving the whole file again would pay those 2 twice.
+func TestApprovalMustAcknowledgeAPayoutThatEndedPartlyPaid(t *testing.T) {
+	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeRepeatsEarlier
+	rows := buildRows(1, 5, 2, 5, 3, 5, 4, 5, 5, 5)
+	for _, ending := range []string{"none", "closure", "closure in format 2", "reversals"} {
+		t.Run(ending, func(t *testing.T) {
+			f := newFixture(t, 6, 100)
+			if ending == "closure in format 2" {
+				f = newFormatFixture(t, chain.Format2, 6, 100)
+				f.commitBlock(f.signOldApproval(ledger.KindRevisePayout, "week", rows))
+			} else {
+				f.requireApproval(approval{name: "week", payers: []uint32{0}, rows: rows}, confirmed)
+			}
+			f.commitBlock(f.signRelease("week", 0, 1, 5, 2, 5))
+			if ending == "reversals" {
+				f.commitBlock(f.signRelease("week", 0, 3, 5, 4, 5, 5, 5))
+				for _, row := range rows[2:] {
+					f.requireOutcomes(f.signReversal("week", row.Recipient, 0, row.Amount), confirmed)
+				}
+			} else if ending != "none" {
+				f.requireOutcomes(f.signClosure("week"), confirmed)
+			}
+			f.setParent(1, chain.Protocol{})
+
+			f.requireApproval(approval{name: "again", payers: []uint32{0}, rows: rows}, rejected)
+			if f.getPayout("week").Closed {
+				f.requireApproval(approval{name: "remainder", payers: []uint32{0}, rows: rows[2:]}, confirmed)
+				f.requireApproval(approval{name: "remainder", payers: []uint32{0}, rows: rows}, rejected)
+				f.requireOutcomes(f.signClosure("remainder"), confirmed)
+			}
+			f.requireApproval(approval{name: "next", repeats: "week", payers: []uint32{0}, rows: rows}, confirmed)
+		})
+	}
+}
+
+// A correction is not compared with a payout that its present rows repeat, so reversed rows must count as repeated.
+func TestReversedRowDoesNotLetACorrectionRepeatAnotherPayout(t *testing.T) {
+	for _, isReversed := range []bool{false, true} {
+		f := newFixture(t, 3, 100)
+		f.requireApproval(approval{name: "first", payers: []uint32{0}, rows: buildRows(1, 5)}, ledger.OutcomeConfirmed)
+		f.commitBlock(f.signRelease("first", 0, 1, 5))
+		if isReversed {
+			f.requireOutcomes(f.signReversal("first", 1, 0, 5), ledger.OutcomeConfirmed)
+		}
+		for _, name := range []string{"second", "first"} {
+			f.commitBlock(f.signApproval(approval{name: name, payers: []uint32{0}, rows: buildRows(1, 5, 2, 5)})...)
+			f.commitBlock(f.signRelease(name, 0, 2, 5))
+		}
+		if account, _ := f.state.GetAccount(2); account.Balance != 105 {
+			t.Errorf("with isReversed %t the balance is %d, expected 105", isReversed, account.Balance)
+		}
+	}
+}
+
+// TestRandomPayoutsRepeatNothingUnacknowledged approves parts of one file, never with Revision.Repeats. Two payouts
+// may then pay one row only if they share at most half of their rows.
+func TestRandomPayoutsRepeatNothingUnacknowledged(t *testing.T) {
+	const rowCount = 4
+	rapid.Check(t, func(t *rapid.T) {
+		f, names := newFixture(t, 1+rowCount, 1000), []string{"a", "b", "c"}
+		var pending []ledger.Transaction
+		for range 30 {
+			name := rapid.SampledFrom(names).Draw(t, "name")
+			first := rapid.Uint64Range(1, rowCount).Draw(t, "first")
+			switch operation := rapid.IntRange(0, 9).Draw(t, "operation"); {
+			case operation < 4:
+				rows := buildRows(1, 5, 2, 5, 3, 5, 4, 5)[first-1 : rapid.Uint64Range(first, rowCount).Draw(t, "last")]
+				pending = append(pending, f.signApproval(approval{name: name, payers: []uint32{0}, rows: rows})...)
+			case operation < 8:
+				pending = append(pending, f.signRelease(name, 0, first, 5))
+			case operation < 9:
+				pending = append(pending, f.signReversal(name, uint32(first), 0, 5))
+			default:
+				pending = append(pending, f.signClosure(name))
+			}
+			count := max(len(pending)-rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "delayed"), 0)
+			f.commitBlock(pending[:count]...)
+			pending = slices.Clone(pending[count:])
+			for index, name := range names {
+				requireNoRepeatedPayment(t, f.getPayout(name), f.getPayout(names[(index+1)%len(names)]))
+			}
+		}
+	})
+}
+
+func requireNoRepeatedPayment(t *rapid.T, first, second *system.Payout) {
+	if !first.IsApproved() || !second.IsApproved() {
+		return
+	}
+	var sharedCount, paidTwiceCount uint64
+	for recipient, row := range first.ListRows() {
+		other := second.GetRow(recipient)
+		if other.Amount == row.Amount {
+			sharedCount++
+		}
+		if other == row && row.Paid && !row.Reversed {
+			paidTwiceCount++
+		}
+	}
+	if paidTwiceCount > 0 && 2*sharedCount > min(first.ApprovedCount, second.ApprovedCount) {
+		t.Fatalf("%q and %q share %d rows and both paid %d", first.Name, second.Name, sharedCount, paidTwiceCount)
 	}
 }

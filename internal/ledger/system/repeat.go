@@ -56,33 +56,38 @@ func DecodePayout(data []byte) (*Payout, error) {
 	return wire.Decode(data, func(reader *wire.Reader) *Payout { return readPayout(reader, chain.CurrentFormat) })
 }
 
-// CountEqualRows returns how many unpaid rows of candidate p has paid, and how many more it can still pay.
-func (p *Payout) CountEqualRows(candidate *Payout) (paidCount, payableCount uint64) {
+// CountEqualRows returns how many unpaid rows of candidate p has in any state, how many of those it has paid and not
+// reversed, and how many it can still pay.
+func (p *Payout) CountEqualRows(candidate *Payout) (equalCount, paidCount, payableCount uint64) {
 	for _, page := range candidate.pages {
 		position, found := p.findPage(page.index * payoutPageSize)
 		for offset := 0; found && offset < payoutPageSize; offset++ {
-			switch value, own := page.rows[offset], p.pages[position].rows[offset]; {
-			case value == 0:
-			case own == value|rowPaid:
+			value, own := page.rows[offset], p.pages[position].rows[offset]
+			if value == 0 || own&^(rowPaid|rowReversed) != value {
+				continue
+			}
+			equalCount++
+			if own == value|rowPaid {
 				paidCount++
-			case own == value && !p.Closed:
+			} else if own == value && !p.Closed {
 				payableCount++
 			}
 		}
 	}
-	return paidCount, payableCount
+	return equalCount, paidCount, payableCount
 }
 
-// IsRepeatedBy reports whether the name of candidate is another spelling of p's, or p pays more than half of the rows
-// of either.
+// IsRepeatedBy reports whether the name of candidate is another spelling of p's, or they share more than half of the
+// rows of either. The rows of a closed payout count only if it has paid one of the shared ones.
 func (p *Payout) IsRepeatedBy(candidate *Payout) bool {
 	if !p.IsApproved() {
 		return false
 	}
-	paidCount, payableCount := p.CountEqualRows(candidate)
+	equalCount, paidCount, _ := p.CountEqualRows(candidate)
 	nameKey := buildNameKey(candidate.Name)
 	hasEqualName := nameKey != "" && nameKey == buildNameKey(p.Name)
-	return hasEqualName || 2*(paidCount+payableCount) > min(candidate.ApprovedCount, p.ApprovedCount)
+	hasEqualRows := 2*equalCount > min(candidate.ApprovedCount, p.ApprovedCount)
+	return hasEqualName || hasEqualRows && (!p.Closed || paidCount > 0)
 }
 
 // becomesRepetition reports whether rows, as the correction of payout, repeat one of repeatedIDs, or another payout
