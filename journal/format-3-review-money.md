@@ -404,3 +404,42 @@ Left, by reading:
 - The page checks a tick outside the session's mutex, so two confirmations of different reviews could pass together if both check before either commits.
 - The refusal of `retry` suggests a new `--id`, which `retry` does not have. Its `--repeat` suffices.
 - `GetHealth` leaves the two slots out of a list's estimate.
+
+## Thirteenth pass: the ledger and the office
+
+A thirteenth language model reviewed ea1f1d9 and a616f18, and read `internal/ledger`, `internal/office` and the office's commands.
+It asked which later step makes a payout stop counting as repeated. Each row failed before its fix, with a passing control.
+
+| defect | test |
+|---|---|
+| A payout was closed with at most half of its rows paid. Its name is then refused, and its whole file passed under a new one without `--repeats` or a note, so those rows were paid twice. The same held for a payout of format 2, and after reversals | `TestApprovalMustAcknowledgeAPayoutThatEndedPartlyPaid`, `TestReviewRefusesTheFileOfAPayoutThatWasClosedPartlyPaid` |
+| A later payout shared only reversed rows, and so acknowledged nothing. A correction of the first then counted those rows as a known repetition, and paid the later payout's other rows again | `TestReversedRowDoesNotLetACorrectionRepeatAnotherPayout` |
+
+Both had one cause: the comparison counted only paid and payable rows, against half of all approved ones. It now counts every shared
+row, as the office guide always said. A closed payout must also have paid one of them, so its unpaid remainder needs no flag. The cost
+is a `--repeats` for the rows of an open payout that were all reversed. Comparing with the number of paid rows was the other option. A payout
+that was closed after one row would then match every file with that row, and the second defect would stay.
+
+`TestRandomPayoutsRepeatNothingUnacknowledged` fails on the old rule after 36 cases, and passes 5,000 on the new one.
+
+| question on ea1f1d9 | result |
+|---|---|
+| Deterministic? | Yes. The role table is sorted, and the freeze index derives from certified records. In 3,000 random chains from formats 1, 2 and 3, a validator that loads a snapshot before each block agrees with one that never does: `TestDelayedRoleChangesAndFreezesReplayAcrossUpgrades` |
+| Bounded? | By reading: the freeze index has one entry per account. The retired keys grow by 32 B for each lost role, without a limit, like the office log. Only two approvers or the stake can add one, and only blocks that change keys or roles scan them |
+| A lock-out? | No. Each of those chains ends with an unfreeze and a new approver, and the stake can restore any role: `TestOperatorsRestoreARoleThatTheApproversCannot`. The operator guide now says that the approvers cannot add a key again that `--roles` omitted |
+
+For a616f18, each of 280 merged ranges was applied to 10 worksheets. None of the 488 accepted files paid a hidden account or amount.
+
+| left by the twelfth pass | judgement |
+|---|---|
+| A role that was lost in format 2 | A documented limit. Neither the state nor a proposal says that it is from before the upgrade |
+| A stolen registrar key blocks an unfreeze | No defect. It could always freeze again, and its revocation has precedence in a full block |
+| A delayed correction undoes a change of `--from` | Real, and now in the guide. The refund goes to an account that two approvers signed: `TestDelayedCorrectionRestoresTheSourceThatItsApproversSigned` |
+| Conditional formatting | A documented limit |
+
+Also now in the guide: a registrar's key that becomes an approver's keeps its pending unfreezes, which still lift no later freeze
+(`TestUnfreezeOfAPromotedRegistrarLiftsOnlyAFreezeThatItKnew`), and a closed payout whose rows are deleted is not compared.
+
+Left, by reading: `payout run` says `already paid` for a row that another payer paid at a corrected amount during the run. The next run says `mismatch`.
+
+The end-to-end tests of the upgrade, and those of the office's payouts, duplicates, week and staff change, passed.
