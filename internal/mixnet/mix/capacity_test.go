@@ -42,16 +42,19 @@ func (n *testNetwork) sendFullQuota(entries []chain.ValidatorID, hop chain.Valid
 // An entry that is not live raises the quota of the others, and must not get that quota too.
 func TestFaultyEntriesCannotTakeAMiddlesCapacity(t *testing.T) {
 	for name, row := range map[string]struct {
-		layerSize, faultyCount          int
-		sendsEarly, resends, isExcluded bool
+		layerSize, faultyCount int
+		sendsEarly, resends    bool
+		excludedCount          int
 	}{
-		"control":                    {3, 1, false, false, false},
-		"one of three resends":       {3, 1, false, true, false},
-		"two of four send early":     {4, 2, true, false, false},
-		"two of eight do both":       {8, 2, true, true, false},
-		"control with one of two":    {2, 1, false, false, false},
-		"one of two is excluded":     {2, 1, false, false, true},
-		"four of eight are excluded": {8, 4, false, false, true},
+		"control":                     {3, 1, false, false, 0},
+		"one of three resends":        {3, 1, false, true, 0},
+		"two of four send early":      {4, 2, true, false, 0},
+		"two of eight do both":        {8, 2, true, true, 0},
+		"control with one of two":     {2, 1, false, false, 0},
+		"one of two is excluded":      {2, 1, false, false, 1},
+		"four of eight are excluded":  {8, 4, false, false, 4},
+		"control with eight of ten":   {10, 8, false, false, 0},
+		"eight of ten, five excluded": {10, 8, false, false, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -59,9 +62,9 @@ func TestFaultyEntriesCannotTakeAMiddlesCapacity(t *testing.T) {
 				network.uplink = 1e6
 				roster := network.Directory.Roster
 				faulty := roster.Layer(chain.LayerEntry)[1 : 1+row.faultyCount]
-				if row.isExcluded {
+				if row.excludedCount > 0 {
 					directory := *network.Directory
-					for _, id := range faulty {
+					for _, id := range faulty[:row.excludedCount] {
 						directory.Live.Clear(id)
 					}
 					network.Directory = &directory

@@ -67,6 +67,11 @@ func (m *Mixer) answerResends(now time.Time, answer AnswerFunc) time.Time {
 // advanceHandoffHold publishes the HandoffState and returns the next deadline.
 func (m *Mixer) advanceHandoffHold(now time.Time) time.Time {
 	isHeld, deadline := m.evaluateHold(now, &m.getSlotState(m.currentSlot).hold)
+	m.publishHandoffState(isHeld)
+	return deadline
+}
+
+func (m *Mixer) publishHandoffState(isHeld bool) {
 	next := HandoffState{isHeld, m.exit.resendCount}
 	m.mutex.Lock()
 	previous := m.handoff
@@ -75,7 +80,6 @@ func (m *Mixer) advanceHandoffHold(now time.Time) time.Time {
 	if next != previous && m.config.OnHandoffChange != nil {
 		m.config.OnHandoffChange()
 	}
-	return deadline
 }
 
 func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, deadline time.Time) {

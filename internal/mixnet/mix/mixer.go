@@ -130,6 +130,8 @@ type Mixer struct {
 	limits *quotas
 	random *route.Source
 	slots  map[uint64]*slotState
+	// layer is this mix's as of the last call of applyLayerChange.
+	layer int
 	// lastBatchSize is the number of replies in the last released batch.
 	lastBatchSize  int
 	currentSlot    uint64
@@ -246,6 +248,7 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	m.inbox, m.inputs, m.limits = nil, m.latest, m.quotas
 	m.mutex.Unlock()
 
+	m.applyLayerChange()
 	deadline := m.startSlot(now)
 	m.dispatchArrivals(now, arrivals)
 	for _, step := range [...]func(time.Time) time.Time{

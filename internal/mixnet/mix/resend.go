@@ -57,6 +57,7 @@ func (m *Mixer) startTransfer(
 func (m *Mixer) sendTransfer(t *transfer, firstRank int) {
 	state := m.getSlotState(uint64(t.header.Slot))
 	usable := m.state.Directory.Live.Subtract(m.suspects).Subtract(m.detector.silent).Subtract(state.bypassed)
+	usable = usable.Intersect(m.getRoster().GetLayerSet(m.layer + 1)) // A block may have moved the hop to another layer.
 	t.rank, t.unansweredCount = firstRank, 0
 	for t.rank < len(t.recipients) && !usable.Has(t.recipients[t.rank]) {
 		t.rank++

@@ -10,6 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
 )
 
 // setMembers gives validator id a roster whose members edit has changed.
@@ -23,6 +24,10 @@ func (n *testNetwork) setMembers(id chain.ValidatorID, edit func(members []chain
 	}
 	directory.Roster, directory.Live = roster, directory.Live.Intersect(roster.Occupied())
 	state.Directory = &directory
+	if !roster.Has(id) {
+		state.Self, _ = roster.FindVoteKey(n.Genesis.Members[id].VoteKey)
+		state.Keys = nil
+	}
 	n.getMixer(id).SetChainState(state)
 }
 
@@ -107,6 +112,53 @@ func TestEntryThatBecomesAMiddleSendsNoPhonesReplyToAValidator(t *testing.T) {
 					if replyCount := len(sent.content.(message.Replies).Items); replyCount > 0 {
 						t.Errorf("validator %d gets %d replies, expected 0", sent.to, replyCount)
 					}
+				}
+			})
+		})
+	}
+}
+
+// An entry requests a signature from a validator that a block has removed since its statement.
+func TestRemovedValidatorSignsNoStatement(t *testing.T) {
+	for name, expectedCount := range map[string]int{"control": 2, "removed": 1} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 12, chain.ScheduleSlotted, nil)
+				network.advanceTo(2*slotLength + 7*time.Second)
+				mixer := network.getMixer(middleID)
+				mixer.ReportSuspects(chaintest.NewBitmap(exitID, otherExitID))
+				if name == "removed" {
+					network.setMembers(middleID, func(members []chain.Member) { members[middleID] = chain.Member{} })
+				}
+				request := suspicion.Request{Slot: 2, Suspects: chaintest.NewBitmap(exitID)}
+				mixer.HandleMessage(entryID, message.EncodeSuspicionRequest(request))
+				time.Sleep(time.Second)
+				statements := slices.DeleteFunc(listSent[suspicion.Certificate](network, middleID),
+					func(sent sentMessage) bool { return sent.to != entryID })
+				if len(statements) != expectedCount {
+					t.Errorf("the entry gets %d statements, expected %d", len(statements), expectedCount)
+				}
+			})
+		})
+	}
+}
+
+// A held hand-off also holds a validator's key announcements and approvals, in any layer.
+func TestExitThatChangesItsLayerEndsItsHold(t *testing.T) {
+	for name, layer := range map[string]uint8{"control": chain.LayerExit, "layer_change": chain.LayerMiddle} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
+				network.update(func() { network.silentSince = map[chain.ValidatorID]time.Time{middleID: time.Now()} })
+				network.startMixer(exitID)
+				network.advanceTo(2*slotLength + 1300*millisecond)
+				if !network.getMixer(exitID).GetHandoffState().IsHeld {
+					t.Fatal("the exit does not hold its hand-off for the silent middle")
+				}
+				network.setMembers(exitID, func(members []chain.Member) { members[exitID].Layer = layer })
+				network.advanceTo(2*slotLength + 9*time.Second)
+				if network.getMixer(exitID).GetHandoffState().IsHeld {
+					t.Error("the hand-off is still held at the end of the slot")
 				}
 			})
 		})

@@ -26,7 +26,9 @@ type spreadController struct {
 // update is called once per slot, with the result of Config.CountDelayedFrames.
 func (c *spreadController) update(phoneCount int, delayedTotal uint64, interval time.Duration) {
 	delayedCount := int(delayedTotal - c.delayedTotal)
-	c.delayedTotal, c.perPhone = delayedTotal, max(c.perPhone, minSpreadPerPhone)
+	// A value from a slot with fewer phones could otherwise keep the spread at its maximum through many decays.
+	maxPerPhone := interval * (maxLeadSpread + 1) / 100 / time.Duration(max(phoneCount-unspreadPhoneCount, 1))
+	c.delayedTotal, c.perPhone = delayedTotal, max(min(c.perPhone, maxPerPhone), minSpreadPerPhone)
 	switch {
 	case phoneCount <= unspreadPhoneCount:
 		c.perPhone = minSpreadPerPhone

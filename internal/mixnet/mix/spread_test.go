@@ -21,6 +21,8 @@ func TestLeadSpreadFollowsTheShareOfDelayedFrames(t *testing.T) {
 		{busyCount, 1, 60, minSpread},
 		{busyCount, busyCount, 1000, maxLeadSpread},
 		{busyCount, 0, 5, minSpread},
+		{unspreadPhoneCount + 10, unspreadPhoneCount, 1000, maxLeadSpread},
+		{busyCount, 0, 5, minSpread},
 	} {
 		for range step.slotCount {
 			delayedTotal += uint64(step.delayedCount)

@@ -259,3 +259,51 @@ func TestMiddleThatBecomesAnEntrySendsNoUnmaskedReply(t *testing.T) {
 		})
 	}
 }
+
+// Four middles and four exits of ten have slow uplinks and are not in use. Half of the other middles start the entry's
+// timeout with early bundles, while most of the other exits keep the honest middles from starting theirs.
+func TestLessThanAThirdCannotMakeAllHonestMiddlesMissTheirBatches(t *testing.T) {
+	for name, row := range map[string]struct {
+		faultyExits chain.Bitmap
+		bundleDelay time.Duration
+	}{
+		"control":  {chaintest.NewBitmap(5, 8, 11), slotLength},
+		"withheld": {chaintest.NewBitmap(5, 8, 11, 14), slotLength},
+		"one_late": {chaintest.NewBitmap(5, 8, 11, 14), 1400 * millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, faultyMiddles := startNetwork(t, 30, chain.ScheduleSlotted, nil), chaintest.NewBitmap(4, 7, 10)
+				network.blockMessages(func(sent sentMessage) bool {
+					return faultyMiddles.Has(sent.from) || row.faultyExits.Has(sent.from)
+				})
+				setSlowUplinks := func(id chain.ValidatorID) {
+					network.setMembers(id, func(members []chain.Member) {
+						for id := 18; id < len(members); id++ {
+							members[id].HasSlowUplink = members[id].Layer != chain.LayerEntry
+						}
+					})
+				}
+				setSlowUplinks(entryID)
+				setSlowUplinks(middleID)
+				network.advanceTo(2*slotLength - time.Second)
+				phone := network.connectPhone(entryID)
+				keys := phone.sendPayload(2, requestBody)
+				network.advanceTo(2*slotLength + blockOffset)
+				bundle := message.Replies{Label: onion.Label{Slot: 2, IsBatched: true}, MessageCount: 1}
+				for sender := range faultyMiddles.All() {
+					network.getMixer(entryID).HandleMessage(sender, bundle.Encode())
+				}
+				network.commitBlock()
+				setSlowUplinks(entryID)
+				setSlowUplinks(middleID)
+				time.Sleep(row.bundleDelay)
+				network.getMixer(middleID).HandleMessage(5, bundle.Encode())
+				network.advanceTo(3*slotLength + 5*time.Second)
+				if !hasAnswer(phone.takeFrames(), keys) {
+					t.Error("the honest path has no answer")
+				}
+			})
+		})
+	}
+}

@@ -88,6 +88,22 @@ func (m *Mixer) requestReleases(now time.Time, slot uint64, stragglers chain.Bit
 	}
 }
 
+// requestOverdueReleases makes an entry ask all pending middles once, a third of its timeout before the end. It returns
+// when that is due, or zero.
+func (m *Mixer) requestOverdueReleases(now time.Time, slot uint64, batch *replyBatch) time.Time {
+	if m.layer != chain.LayerEntry || batch.timeoutAt.IsZero() || batch.hasRequestedAll {
+		return time.Time{}
+	}
+	if requestAt := batch.timeoutAt.Add(-m.getBatchTimeout() / 3); now.Before(requestAt) {
+		return requestAt
+	}
+	batch.hasRequestedAll = true
+	for id := range m.listPending(batch).All() {
+		m.sendAt(now, id, message.ReleaseRequest{Slot: uint32(slot)})
+	}
+	return time.Time{}
+}
+
 func (m *Mixer) handleReleaseRequest(from chain.ValidatorID, request message.ReleaseRequest) {
 	if state := m.slots[uint64(request.Slot)]; state != nil && m.getLayer(m.state.Self) == chain.LayerMiddle {
 		state.batch.releaseRequesters.Set(from)

@@ -59,11 +59,11 @@ func (m *Mixer) ReportSuspects(suspects chain.Bitmap) {
 	}
 }
 
-// sendStatement answers the request of an entry if this validator suspects all of its set.
+// sendStatement answers the request of an entry if this validator is still a member and suspects all of its set.
 func (m *Mixer) sendStatement(entry chain.ValidatorID, request suspicion.Request) {
 	state := m.getLatestState()
 	roster := state.Directory.Roster
-	if !roster.Has(entry) || roster.Members[entry].Layer != chain.LayerEntry {
+	if !roster.Has(state.Self) || !roster.Has(entry) || roster.Members[entry].Layer != chain.LayerEntry {
 		return
 	}
 	if data := m.signStatement(state, entry, request); data != nil {
