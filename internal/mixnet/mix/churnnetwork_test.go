@@ -55,14 +55,13 @@ type churnProcess struct {
 
 	// origins holds the received packets, and whether their replies must be masked.
 	origins       map[churnOrigin]bool
-	ownIDs        chain.Bitmap
 	replySenders  map[string]*churnProcess
 	takenRequests map[string]bool
 }
 
 // churnOrigin names a packet by its circuit ID, or a resend by its ID.
 type churnOrigin struct {
-	from     chain.ValidatorID
+	from     *churnProcess
 	slot, id uint32
 	isResend bool
 }
@@ -162,7 +161,6 @@ func (n *churnNetwork) applyBlock(process *churnProcess, header chain.Header, di
 	state := &ChainState{Proof: chain.BlockProof{Header: header}, Directory: directory}
 	var isMember bool
 	if state.Self, isMember = directory.Roster.FindVoteKey(process.member.VoteKey); isMember {
-		process.ownIDs.Set(state.Self)
 		blocksIntoEpoch := header.Height % n.genesis.Parameters.MixKeyEpochBlocks
 		state.Keys, _ = process.ring.Update(directory, state.Self, blocksIntoEpoch) // Saving the seed cannot fail.
 	}
@@ -260,13 +258,13 @@ func (n *churnNetwork) deliverAt(sender *churnProcess, departure time.Time, to c
 	n.runAt(departure.Add(linkDelay), func() {
 		from, isMember := recipient.state.Directory.Roster.FindVoteKey(sender.member.VoteKey)
 		if isMember && !sender.isDown() && !recipient.isDown() {
-			recipient.recordMessage(sender, from, data)
+			recipient.recordMessage(sender, data)
 			recipient.mixer.HandleMessage(from, bytes.Clone(data))
 		}
 	})
 }
 
-func (p *churnProcess) recordMessage(sender *churnProcess, from chain.ValidatorID, data []byte) {
+func (p *churnProcess) recordMessage(from *churnProcess, data []byte) {
 	decoded, err := message.DecodePeerMessage(data)
 	if err != nil {
 		return
@@ -284,19 +282,22 @@ func (p *churnProcess) recordMessage(sender *churnProcess, from chain.ValidatorI
 		}
 	case message.Replies:
 		for _, item := range content.Items {
-			p.replySenders[string(item.Data)] = sender
+			p.replySenders[string(item.Data)] = from
 		}
 	case message.ResendReplies:
 		for _, reply := range content.Items {
-			p.replySenders[string(reply)] = sender
+			p.replySenders[string(reply)] = from
 		}
 	}
 }
 
-// checkMessage requires that batched packets go to the next layer, and that a reply returns to the ID that sent its
-// packet, with a middle's mask.
+// checkMessage requires that batched packets go to the next layer, and that a reply returns to the process that sent
+// its packet, with a middle's mask.
 func (n *churnNetwork) checkMessage(sender *churnProcess, to chain.ValidatorID, data []byte) {
-	name := sender.member.Name
+	name, recipient := sender.member.Name, n.findProcess(sender.state.Directory.Roster, to)
+	if recipient == nil {
+		return
+	}
 	checkLayer := func(packet []byte) {
 		layer := uint8(chain.LayerExit)
 		if len(packet) == message.OuterPacketSize {
@@ -309,11 +310,11 @@ func (n *churnNetwork) checkMessage(sender *churnProcess, to chain.ValidatorID, 
 	}
 	checkReply := func(origin churnOrigin, reply []byte) {
 		needsMask, found := sender.origins[origin]
-		if isOwnLoop := sender.ownIDs.Has(to) && data[0] == (message.Replies{}).Encode()[0]; !found && !isOwnLoop {
-			n.t.Errorf("%s answers a packet that it has not received: %+v", name, origin)
+		if !found {
+			n.t.Errorf("%s sends %s a reply to no packet of it in slot %d", name, recipient.member.Name, origin.slot)
 		}
 		if needsMask && sender.replySenders[string(reply)] != nil && !bytes.Equal(reply, dummyReply) {
-			n.t.Errorf("%s returns a reply without its mask: %+v", name, origin)
+			n.t.Errorf("%s returns a reply without its mask in slot %d", name, origin.slot)
 		}
 	}
 	decoded, err := message.DecodePeerMessage(data)
@@ -332,11 +333,11 @@ func (n *churnNetwork) checkMessage(sender *churnProcess, to chain.ValidatorID, 
 		}
 	case message.Replies:
 		for _, item := range content.Items {
-			checkReply(churnOrigin{to, content.Label.Slot, item.CircuitID, false}, item.Data)
+			checkReply(churnOrigin{recipient, content.Label.Slot, item.CircuitID, false}, item.Data)
 		}
 	case message.ResendReplies:
 		for _, reply := range content.Items {
-			checkReply(churnOrigin{to, content.Slot, content.ID, true}, reply)
+			checkReply(churnOrigin{recipient, content.Slot, content.ID, true}, reply)
 		}
 	}
 }

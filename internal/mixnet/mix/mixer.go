@@ -130,8 +130,9 @@ type Mixer struct {
 	limits *quotas
 	random *route.Source
 	slots  map[uint64]*slotState
-	// layer is this mix's as of the last call of applyLayerChange.
-	layer int
+	// knownRoster and this mix's layer in it are those of the last call of advance.
+	knownRoster *chain.Roster
+	layer       int
 	// lastBatchSize is the number of replies in the last released batch.
 	lastBatchSize  int
 	currentSlot    uint64
@@ -248,8 +249,9 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	m.inbox, m.inputs, m.limits = nil, m.latest, m.quotas
 	m.mutex.Unlock()
 
-	m.applyLayerChange()
 	deadline := m.startSlot(now)
+	m.applyLayerChange()
+	m.markReplacedMembers()
 	m.dispatchArrivals(now, arrivals)
 	for _, step := range [...]func(time.Time) time.Time{
 		m.advanceExit, m.advanceFailover, m.advanceBatches, m.advanceDownlink, m.advanceLoops, m.advanceProbes,

@@ -255,16 +255,9 @@ func (m *Mixer) relayProbe(at time.Time, from chain.ValidatorID, received messag
 	refused := &m.getSlotState(m.currentSlot).refusedSenders
 	if reason != "" && !refused.Has(from) {
 		refused.Set(from)
-		m.sendProbeReply(at, upstream, refusedReply)
+		m.sendReplyAt(at, upstream, refusedReply)
 	}
 	return reason
-}
-
-func (m *Mixer) sendProbeReply(at time.Time, upstream *circuit, reply []byte) {
-	m.sendAt(at, upstream.previous, message.Replies{
-		Label: onion.Label{Slot: upstream.label.Slot}, MessageCount: 1,
-		Items: []message.Reply{{CircuitID: upstream.previousID, Data: reply}},
-	})
 }
 
 // releaseProbes ends the probes among the circuits of a batch, and returns the others.
@@ -280,7 +273,7 @@ func (m *Mixer) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
 		if upstream.probe != nil {
 			upstream.probe.finish(reply)
 		} else {
-			m.sendProbeReply(now, upstream, reply)
+			m.sendReplyAt(now, upstream, reply)
 		}
 		return true
 	})

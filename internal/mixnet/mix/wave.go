@@ -181,7 +181,7 @@ func (m *Mixer) answerResend(received *receivedResend) {
 		}
 		replies.Items = append(replies.Items, reply)
 	}
-	if len(replies.Items) > 0 {
+	if len(replies.Items) > 0 && !m.isReplaced(received.from, received.slot) {
 		m.config.SendBundle(received.from, replies.Encode())
 	}
 }

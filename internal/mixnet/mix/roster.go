@@ -1,0 +1,47 @@
+package mix
+
+import "github.com/bilvana/mixledger/internal/chain"
+
+// A block can change the roster at any time in a slot, while a mix holds packets and replies.
+
+// applyLayerChange ends this mix's previous role once a block has moved or removed it. So every batched circuit, wave
+// and hold belongs to the current layer.
+func (m *Mixer) applyLayerChange() {
+	layer := m.getLayer(m.state.Self)
+	if layer == m.layer {
+		return
+	}
+	m.layer = layer
+	for _, state := range m.slots {
+		state.clearBatchedCircuits()
+		clear(state.takeovers)
+		state.waves, state.batch.expected = nil, chain.Bitmap{}
+	}
+	m.exit.drainTime, m.statistics.DrainTime = 0, 0
+	m.drainTime.Store(0)
+	m.publishHandoffState(false)
+}
+
+// markReplacedMembers marks the IDs that have lost their holder, in every slot for which it could have sent packets.
+func (m *Mixer) markReplacedMembers() {
+	previous, roster := m.knownRoster, m.getRoster()
+	m.knownRoster = roster
+	if previous == nil || previous == roster {
+		return
+	}
+	for id := range previous.Occupied().All() {
+		if roster.Has(id) && roster.Members[id].LinkKey == previous.Members[id].LinkKey {
+			continue
+		}
+		m.getSlotState(m.currentSlot + 1)
+		for _, state := range m.slots {
+			state.replaced.Set(id)
+		}
+	}
+}
+
+// isReplaced reports whether the replies of slot for id could reach a validator that has not sent their packets.
+func (m *Mixer) isReplaced(id chain.ValidatorID, slot uint32) bool {
+	state := m.slots[uint64(slot)]
+	return state != nil && state.replaced.Has(id)
+}
