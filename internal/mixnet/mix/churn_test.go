@@ -27,7 +27,8 @@ const (
 	// Roster changes, restarts and delayed blocks end with lastChurnSlot. Faulty validators continue, but no longer
 	// withhold bundles.
 	lastChurnSlot = 9
-	// From recoverySlots later, every packet on an honest path must be answered.
+	// Every packet on an honest path that names a slot at least recoverySlots later must be answered. The last block
+	// can reach a mix one slot late.
 	recoverySlots  = 3
 	lastPacketSlot = lastChurnSlot + recoverySlots + 2
 	maxChurnSize   = 13
@@ -204,7 +205,7 @@ func (n *churnNetwork) sendPacket(phone *churnPhone, view *chain.View, slot uint
 		phone: phone, slot: slot, middle: chain.ValidatorID(drawn.Middle.Node), exit: chain.ValidatorID(drawn.Exit.Node),
 		request: binary.BigEndian.AppendUint32([]byte{1}, uint32(len(n.packets))), keys: envelope.GetReplyKeys(),
 	}
-	packet.isRequired = slot >= lastChurnSlot+recoverySlots && !phone.entry.isFaulty &&
+	packet.isRequired = drawn.Slot >= lastChurnSlot+recoverySlots && !phone.entry.isFaulty &&
 		n.isHonestHop(phone.entry, packet.middle, slot) &&
 		n.isHonestHop(n.findProcess(view.Roster, packet.middle), packet.exit, slot)
 	n.packets = append(n.packets, packet)
