@@ -358,3 +358,33 @@ codes and chain files gave no failure.
 | Codes that are proven late count towards the 50 that are kept, although their payments are old. Each can hide an arrival one payment before it leaves the history | Keeping every code until the incoming payments are read would have no bound |
 | A payment that is read offline from its own block has no `NextBlockTime`, even after the wallet connects | It has the warning. Filling it in would remove a listed payment if two clocks are fast |
 | A restart block repeats its parent's slot, so a wallet whose newest header it is has no bound for a backdated parent | It needs a faulty proposer in the last block before a restart, and a reading before the next block |
+
+## Twelfth pass
+
+A twelfth language model read the eleventh pass's fix, sales with their page and commands, the light client and rosters, the verifiers of
+`ledger`, `merkle` and `system`, the state's answers, tree and snapshots, the client's handling of answers, codes and receipts, the order book's
+use of proofs, `office` with its commands, `office/api`, `reconcile`, `blocksync`, the replica's installation of a snapshot and its check of a
+slot. No forged proof verified, and the eleventh pass's fix held. Both defects follow from discarding a code that has no outcome.
+
+| defect | fix | test |
+|---|---|---|
+| A sale's ID belonged to whichever buyer had the oldest code. The first buyer's code was invalid, a further buyer paid, and the seller discarded the first code. The first sale then turned paid by the further buyer's payment, whose own sale vanished | A further buyer is stored when their code is collected, and never takes the sale's ID | `TestFurtherBuyerDoesNotPayTheSaleOfADiscardedCode` |
+| `wallet collect` exited 0 for an unpaid sale if its code was discarded on the page during the wait | It fails unless the sale is paid | `TestCollectSucceedsOnlyForAPaidSale` |
+| Minor: the example in `docs/mobile.md` polled the request's ID. After one buyer's rejected code, another buyer's payment has its own ID | It polls the ID that `collect` returns | `TestCollectReturnsTheSaleOfTheBuyerAfterARejectedCode` |
+
+`TestRandomSales` has the right invariant, but only valid codes, so its codes never stay open behind a later one. `TestRandomFurtherBuyers` adds invalid and
+void codes, and requires a paid sale to keep its ID and its transfer. The old code fails 23 of its first 200 seeds.
+
+| option | result |
+|---|---|
+| Refuse to discard the first code while there is a further one | From reading: an invalid code would keep its sale open for good |
+| Store the further buyers when a code is discarded | It passed 1,000 seeds, but put a commit between the check that the code is open and its removal |
+| **Chosen:** store each when its code is collected | It passed 1,000 seeds, and the discard is unchanged |
+
+500 further seeds of `TestRandomArrivals`, 100 of `TestRandomSales` and 550,000 fuzzed headers, answers, snapshots, receipts, codes and chain
+files gave no failure.
+
+| left, from reading | why |
+|---|---|
+| `scan`, unlike `collect`, carries a buyer's code for a sale that the same buyer has paid. If that buyer made a separate direct payment, the code moves money too, and the page says only that it has done so once | The seller cannot tell it from the renewed code of the paid order, whose receipt the buyer needs. The buyer signed both payments |
+| A code that is confirmed in the instant between `DiscardCarried`'s check and its removal is discarded, which hides the arrivals up to that block | No I/O lies between the two. The payments are in the history, and scanning the code again pays its sale |

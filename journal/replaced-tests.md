@@ -151,3 +151,6 @@ is disabled. The cases of `pay --repeat` went with that flag. `payUnrelated` is 
 |---|---|
 | `TestFastPhoneClockHidesNoArrival` | Stricter: its payments have a `NextBlockTime`, without which no clock can hide one. The assertion is unchanged. |
 | `TestSaleTakesTheSelectedArrival` | Stricter: the refusal must also name both arrivals. |
+
+A second language model judged both as stricter. With the phone's clock alone hiding a payment, and with a refusal that names only the
+newer arrival, the former tests pass and the present ones fail.

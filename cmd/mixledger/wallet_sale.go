@@ -132,7 +132,10 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 		return addRemedy(err)
 	}
 	if sale := reply.Scan.Sale; sale != nil && sale.Carried == nil {
-		return printSale(reply, f.JSON)
+		if !sale.IsPaid {
+			err = errors.New("the code was discarded without an outcome, and the sale is not paid")
+		}
+		return errors.Join(err, printSale(reply, f.JSON))
 	}
 	if carried := getCarried(reply.Scan); carried != nil {
 		return errors.Join(err, f.reportCarried(reply, carried))

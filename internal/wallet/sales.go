@@ -37,6 +37,8 @@ type saleRecord struct {
 	Accepted *client.IncomingPayment `json:"accepted,omitempty"`
 	// AcceptedForCodes holds the arrivals that replace failed codes, at most one for each buyer.
 	AcceptedForCodes []client.IncomingPayment `json:"accepted_for_codes,omitempty"`
+	// FurtherBuyers have sales of their own. None takes ID, even if the first buyer's code is discarded.
+	FurtherBuyers []client.Account `json:"further_buyers,omitempty"`
 	// CodeDigestV1 is for convertSalesV1.
 	CodeDigestV1 string `json:"code_digest,omitempty"`
 }
@@ -202,9 +204,10 @@ func (s *Session) ListSales() []Sale {
 	for _, record := range state.Sales {
 		sale, codes := s.buildSale(record), codesBySale[record.ID]
 		sale.Accepted, sale.IsPaid = record.Accepted, record.Accepted != nil
-		if len(codes) > 0 && record.Accepted == nil {
-			sale.setCarried(codes[0], state.Accepted)
-			codes = codes[1:]
+		mayBeFirst := func(code client.Carried) bool { return !slices.Contains(record.FurtherBuyers, code.Sender) }
+		if index := slices.IndexFunc(codes, mayBeFirst); index >= 0 && record.Accepted == nil {
+			sale.setCarried(codes[index], state.Accepted)
+			codes = slices.Delete(codes, index, index+1)
 		}
 		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
 		arrivals := record.listArrivals(untaken, s.Network.GetTimeTolerance())
@@ -217,8 +220,8 @@ func (s *Session) ListSales() []Sale {
 			further := s.buildSale(record)
 			further.ID += "-" + code.Sender.String()
 			further.setCarried(code, state.Accepted)
+			further.replaceFailedCode(record, arrivals)
 			if !further.hasFailedCode() || code.Sender != sale.GetPayer() {
-				further.replaceFailedCode(record, arrivals)
 				sales = append(sales, further)
 			}
 		}
@@ -327,8 +330,8 @@ func (s *Session) CloseSale(id, selector string) (Sale, error) {
 	return s.GetSale(sale.ID)
 }
 
-// DiscardCarried stops carrying a code. Its sale, if any, waits for a buyer again unless it has another code. A sale's
-// code that has an outcome stays with the sale.
+// DiscardCarried stops carrying a code. Its sale, if any, waits for a buyer again unless it has another code of the
+// same buyer. A sale's code that has an outcome stays with the sale.
 func (s *Session) DiscardCarried(id string) error {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
@@ -337,6 +340,21 @@ func (s *Session) DiscardCarried(id string) error {
 		return err
 	}
 	return s.Client.DiscardCarried(id)
+}
+
+// addFurtherBuyer gives buyer a sale of their own if another account has answered requestID first.
+func (s *Session) addFurtherBuyer(requestID string, buyer client.Account) error {
+	first, err := s.GetSale(requestID)
+	if payer := first.GetPayer(); err != nil || payer.IsZero() || payer == buyer {
+		return err
+	}
+	return s.updateState(func(state *localState) {
+		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == requestID })
+		state.Sales = slices.Clone(state.Sales)
+		if record := &state.Sales[index]; !slices.Contains(record.FurtherBuyers, buyer) {
+			record.FurtherBuyers = append(slices.Clip(record.FurtherBuyers), buyer)
+		}
+	})
 }
 
 // WatchSale asks for the incoming payments while sale is new and has no usable code, since its buyer may pay directly.

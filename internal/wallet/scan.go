@@ -62,6 +62,9 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	if isTaken && known.SaleID == "" && !allowsFurtherBuyer {
 		return Sale{}, NewError(KindSaleClosed, "error.sale_closed")
 	}
+	if err := s.addFurtherBuyer(sale.requestID, inspected.Sender); err != nil {
+		return Sale{}, err
+	}
 	request := client.Sale{ID: sale.requestID, Recipient: client.AccountFromIndex(s.Account), Amount: sale.Amount}
 	if _, err := s.Client.CarryForSale(request, code); err != nil {
 		return Sale{}, err
