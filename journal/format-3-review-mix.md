@@ -448,7 +448,7 @@ My first check followed replies by ID, and so saw reused IDs in only 1 of 1,500 
 ### Not fixed
 
 - With faulty exits that kept delaying bundles, 6 of 1,500 seeds lost a reply after the recovery. One traced run showed the second finding. In five,
-  an entry's allowance for one honest middle had run out; in four of those, too few entries had asked it to release. That affects a sixteenth of the middles, or
+  an entry's allowance for one honest middle had run out, and too few entries had asked it to release. That affects a sixteenth of the middles, or
   one. It would hold every honest path only if all other middles and half of the entries were faulty, which is below a third only with unequal stakes or large
   reserves. A lower threshold would let fewer faulty entries drop slow exits' replies. The test's faulty mixes now stop withholding bundles with the last change.
 - By reading: under `poisson` a middle reserves nothing, and a wave's timeout still waits for half of its exits.
