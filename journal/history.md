@@ -143,5 +143,29 @@ In run 4, no slot from 140 s on has a p99 above 15.45 s. In each run with the ta
 
 The wrong guess was that this measures repair from peers. The erased columns returned within 5 s, whereas peers would have had to upload about 1.3 GB, or 8 s of every uplink. The first segment is deleted only at
 height 31, so each validator converted its whole copy again. The scenario now erases at 330 s, and the script prints the bytes of the class `sync`. At 50 payments per second it repaired all 64 columns with 35 MB in that class.
-That version has not been timed at the peak, nor have 240 validators on one
-core each. A segment of 15 blocks also converts within one slot's idle part, where a real one fills many.
+
+### With repair from peers
+
+Commit 5a8dabf ran that version on one 32-core AMD EPYC virtual machine, without and with `shorthistory`, alternately. `duration_s` was 420 instead of 450, so that six runs fit in an hour.
+Each run confirmed all 1,260,808 payments and passed its check, and no validator logged a maintenance failure. A payment belongs to the interval in which it was offered.
+
+| run | conversion and repair | p99 before 140 s (s) | p99 from 140 to 350 s: conversion (s) | p99 from 350 s: repair (s) | p99.9 of the run (s) | maximum (s) | class `sync` (MB) | largest delay of a phone worker (ms) | wait for the host's CPUs (core-seconds) |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | no | 15.502 | 15.399 | 15.554 | 16.00 | 26.71 | 1.3 | 314 | 118 |
+| 2 | yes | 15.466 | 15.386 | 15.393 | 15.92 | 26.93 | 1,150 | 753 | 37 |
+| 3 | no | 15.471 | 15.362 | 15.372 | 15.94 | 25.69 | 1.3 | 183 | 16 |
+| 4 | yes | 15.486 | 15.382 | 15.366 | 15.92 | 35.00 | 1,152 | 846 | 22 |
+| 5 | no | 15.450 | 15.358 | 15.349 | 15.90 | 26.76 | 1.3 | 187 | 10 |
+| 6 | yes | 15.442 | 15.542 | 15.741 | 16.22 | 32.91 | 1,152 | 1,263 | 878 |
+
+Repair from peers ran inside the measured interval. In each run with the tag, the column files rose to 128 at about 165 s and to 256 at about 290 s, and the erasure reduced them to 128 or 130.
+About 60 returned by 360 s, as expected of the second segment, whose whole copy still existed. The rest returned by about 400 s, and the class `sync` carried 1.15 GB. These times come from samples 5 s apart.
+
+The medians differ by 0.02 s during conversion and by 0.02 s during repair, both within the baseline's range, so the medians meet the target of 0.2 s. Run 6 does not: during repair it is 0.37 s above the baseline's median.
+Its wait for the host's CPUs was over 20 times that of runs 2 and 4, and its p99 was already 15.67 to 15.74 s in the slots from 270 to 300 s, before the erasure. The wait was not recorded per slot, so it is the likely cause and not a proven one.
+The worst slot from 350 s on has a p99 of 15.48, 15.48 and 16.12 s with repair, and 15.77, 15.54 and 15.50 s without.
+
+Two other figures are worse with the tag. All three runs warned that a phone worker was behind its schedule, and no baseline run did. The phones share the 32 cores with 64 validators that convert at the same time, which may explain it.
+The slowest payment took 33 and 35 s in two runs, against at most 27 s in the baseline. Neither was investigated.
+
+240 validators on one core each have not been timed. A segment of 15 blocks also converts within one slot's idle part, where a real one fills many.
