@@ -332,3 +332,20 @@ func requireNoRepeatedPayment(t *rapid.T, first, second *system.Payout) {
 		t.Fatalf("%q and %q share %d rows and both paid %d", first.Name, second.Name, sharedCount, paidTwiceCount)
 	}
 }
+
+// A payout pays one row and is closed. Its file is approved under a new name, possibly with that row's amount changed.
+func TestApprovalMustAcknowledgeAClosedPayoutThatPaidAnotherAmount(t *testing.T) {
+	for _, amount := range []uint64{5, 6} {
+		t.Run(fmt.Sprint("amount ", amount), func(t *testing.T) {
+			f, payers, rows := newFixture(t, 5, 100), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5, 4, 5)
+			f.requireApproval(approval{name: "week", payers: payers, rows: rows}, ledger.OutcomeConfirmed)
+			f.requireOutcomes(f.signRelease("week", 0, 1, 5), ledger.OutcomeConfirmed)
+			f.requireOutcomes(f.signClosure("week"), ledger.OutcomeConfirmed)
+
+			rows[0].Amount = amount
+			f.requireApproval(approval{name: "again", payers: payers, rows: rows}, ledger.OutcomeRepeatsEarlier)
+			f.requireApproval(approval{name: "again", payers: payers, rows: rows[1:]}, ledger.OutcomeConfirmed)
+			f.requireApproval(approval{name: "again", payers: payers, rows: rows}, ledger.OutcomeRepeatsEarlier)
+		})
+	}
+}

@@ -56,18 +56,20 @@ func DecodePayout(data []byte) (*Payout, error) {
 	return wire.Decode(data, func(reader *wire.Reader) *Payout { return readPayout(reader, chain.CurrentFormat) })
 }
 
-// CountEqualRows returns how many unpaid rows of candidate p has in any state, how many of those it has paid and not
-// reversed, and how many it can still pay.
+// CountEqualRows returns how many unpaid rows of candidate p has in any state, to how many of candidate's recipients it
+// has paid any amount that is not reversed, and how many of the equal rows it can still pay.
 func (p *Payout) CountEqualRows(candidate *Payout) (equalCount, paidCount, payableCount uint64) {
 	for _, page := range candidate.pages {
 		position, found := p.findPage(page.index * payoutPageSize)
 		for offset := 0; found && offset < payoutPageSize; offset++ {
 			value, own := page.rows[offset], p.pages[position].rows[offset]
-			if value == 0 || own&^(rowPaid|rowReversed) != value {
+			if value == 0 {
 				continue
 			}
-			equalCount++
-			if own == value|rowPaid {
+			if own&^(rowPaid|rowReversed) == value {
+				equalCount++
+			}
+			if own&(rowPaid|rowReversed) == rowPaid {
 				paidCount++
 			} else if own == value && !p.Closed {
 				payableCount++
@@ -78,7 +80,7 @@ func (p *Payout) CountEqualRows(candidate *Payout) (equalCount, paidCount, payab
 }
 
 // IsRepeatedBy reports whether the name of candidate is another spelling of p's, or they share more than half of the
-// rows of either. The rows of a closed payout count only if it has paid one of the shared ones.
+// rows of either. The rows of a closed payout count only if it has paid one of candidate's recipients.
 func (p *Payout) IsRepeatedBy(candidate *Payout) bool {
 	if !p.IsApproved() {
 		return false
