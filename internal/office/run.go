@@ -39,6 +39,8 @@ type payoutRunner struct {
 	doneCount int
 	// hasRequeued reports that queue has rows which another run may have paid since the payout was read.
 	hasRequeued bool
+	// rejections holds the ledger's outcome of each row that it did not confirm, until resolveRejections.
+	rejections map[int]ledger.Outcome
 }
 
 // signedRows is a transaction that awaits its outcome.
@@ -69,7 +71,7 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 			return nil, err
 		}
 	}
-	runner := &payoutRunner{Office: o, PayoutRun: run}
+	runner := &payoutRunner{Office: o, PayoutRun: run, rejections: make(map[int]ledger.Outcome)}
 	if err := runner.planRun(ctx); err != nil {
 		return nil, err
 	}
@@ -78,6 +80,9 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 		if err == nil {
 			err = o.submitUntilExecuted(ctx, func() (transactions []ledger.Transaction, err error) {
 				pending, err = runner.collectOutcomes(ctx, pending)
+				if err == nil && len(pending) == 0 {
+					err = runner.resolveRejections(ctx)
+				}
 				for _, signed := range pending {
 					transactions = append(transactions, signed.transaction)
 				}
@@ -206,9 +211,38 @@ func (r *payoutRunner) collectOutcomes(ctx context.Context, pending []signedRows
 			continue
 		}
 		for position, index := range signed.rows {
-			r.outcomes[index] = payout.ConvertOutcome(outcomes[position])
+			if outcomes[position] == ledger.OutcomeConfirmed {
+				r.outcomes[index].Status = payout.StatusPaid
+			} else {
+				r.rejections[index] = outcomes[position]
+			}
 		}
 		r.doneCount += len(signed.rows)
 	}
 	return open, nil
+}
+
+// resolveRejections sets the status of each row in r.rejections. A ledger outcome alone does not say what the recipient
+// has: OutcomeAlreadyPaid ignores the amount, and a closure or the removal of the payer takes precedence over it.
+func (r *payoutRunner) resolveRejections(ctx context.Context) error {
+	if len(r.rejections) == 0 {
+		return nil
+	}
+	record, err := r.Client.GetPayout(ctx, payout.DeriveID(r.Name))
+	if err != nil {
+		return err
+	}
+	states := listRowOutcomes(record, r.List, amount.GetCurrency(r.Client.Genesis))
+	for index, rejection := range r.rejections {
+		switch {
+		case states[index].Status == payout.StatusPaid:
+			r.outcomes[index].Status = payout.StatusAlreadyPaid
+		case rejection == ledger.OutcomeAlreadyPaid || record.GetRow(r.List.Rows[index].Recipient).Paid:
+			r.outcomes[index] = states[index]
+		default:
+			r.outcomes[index] = payout.ConvertOutcome(rejection)
+		}
+	}
+	clear(r.rejections)
+	return nil
 }

@@ -238,3 +238,51 @@ func TestRunOfAnUnfundedPayoutNeedsThePayersBalance(t *testing.T) {
 		requireBalance(t, network, 0, 0)
 	})
 }
+
+// The run has read its rows as unpaid. Before its second row executes, another payer pays that recipient.
+func TestRunReportsTheStateOfARowThatAnotherPayerPaid(t *testing.T) {
+	for name, test := range map[string]struct {
+		paidAmount uint64
+		nextKind   ledger.Kind
+		expected   payout.Status
+	}{
+		"equal amount":     {rowAmount, 0, payout.StatusAlreadyPaid},
+		"corrected amount": {rowAmount / 2, 0, payout.StatusMismatch},
+		"closure":          {rowAmount, ledger.KindClosePayout, payout.StatusAlreadyPaid},
+		"reversal":         {rowAmount, ledger.KindReversePayout, payout.StatusReversed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, run := startPayout(t, buildList(2, 2))
+				approver := connectOffice(network, "approver-2")
+				payConcurrently := sync.OnceFunc(func() {
+					other := PayoutRun{Name: run.Name, List: buildList(2, 2), PayerKey: apitest.DeriveKey(1), RowsPerBlock: 2}
+					other.List.Rows[1].Amount = test.paidAmount
+					action := NewPayoutAction(run.Name, []uint32{0, 1}, other.List)
+					requireNoError(t, approver.PrepareCorrection(t.Context(), &action, true))
+					other.Proposal = approveAction(t, network.Genesis, action)
+					_, err := approver.RunPayout(t.Context(), other)
+					requireNoError(t, err)
+					action = Action{Kind: test.nextKind, PayoutName: run.Name}
+					if test.nextKind == ledger.KindReversePayout {
+						action, err = approver.PrepareReversal(t.Context(), run.Name, 3, nil)
+						requireNoError(t, err)
+					}
+					if test.nextKind != 0 {
+						requireNoError(t, submitAction(t, approver, action))
+					}
+				})
+				office := connectOffice(network, "payer")
+				office.OnProgress = func(stage string, doneCount, _ int) {
+					if stage == "Paying" && doneCount == 1 {
+						payConcurrently()
+					}
+				}
+				run.RowsPerBlock = 1
+				outcomes, err := office.RunPayout(t.Context(), run)
+				requireNoError(t, err)
+				requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusPaid: 1, test.expected: 1})
+			})
+		})
+	}
+}
