@@ -311,3 +311,22 @@ func TestReviewRefusesTheFileOfAPayoutThatWasClosedPartlyPaid(t *testing.T) {
 		requireNoError(t, submitAction(t, office, action))
 	})
 }
+
+// The ledger keeps the paid rows that a correction omits, so the review must compare them too.
+func TestReviewCountsThePaidRowsThatACorrectionOmits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 4))
+		office := connectOffice(network, "approver-2")
+		south := PayoutRun{Name: "south", List: buildList(10, 4), PayerKey: apitest.DeriveKey(0), RowsPerBlock: 4}
+		south.Proposal = approveAction(t, network.Genesis, NewPayoutAction(south.Name, []uint32{0}, south.List))
+		_, err := office.RunPayout(t.Context(), south)
+		requireNoError(t, err)
+
+		action := NewPayoutAction(south.Name, []uint32{0}, buildList(2, 1))
+		action.Repeats = run.Name
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, true))
+		_, err = office.ReviewAction(t.Context(), action)
+		requireNoError(t, err)
+		requireNoError(t, submitAction(t, office, action))
+	})
+}

@@ -142,36 +142,44 @@ func (o *Office) reviewCorrection(action Action, record api.Payout) []string {
 }
 
 // findRepeatedPayouts returns the rows that action adds to the ledger, and the payouts that they repeat, latest first.
-// If a correction repeats a payout only as a whole, it returns all its rows.
-func (o *Office) findRepeatedPayouts(ctx context.Context, action Action) (*system.Payout, []ledger.PayoutID, error) {
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
+// With becomesRepetition, ids holds the payouts that a correction would repeat as a whole, which the ledger rejects.
+// candidate then has all rows, unless the added ones alone repeat the latest.
+func (o *Office) findRepeatedPayouts(
+	ctx context.Context, action Action,
+) (candidate *system.Payout, ids []ledger.PayoutID, becomesRepetition bool, err error) {
+	ownID := payout.DeriveID(action.PayoutName)
+	record, err := o.Client.GetPayout(ctx, ownID)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
 	if !record.IsApproved() {
-		candidate := system.NewCandidate(action.PayoutName, action.Outputs)
-		ids, err := o.Client.FindRepeatedPayouts(ctx, candidate)
-		return candidate, ids, err
+		candidate = system.NewCandidate(action.PayoutName, action.Outputs)
+		ids, err = o.Client.FindRepeatedPayouts(ctx, candidate)
+		return candidate, ids, false, err
 	}
 	added, current := record.SplitCorrection(action.Outputs)
-	ownID, outputs := payout.DeriveID(action.PayoutName), record.ListApproved()
-	ids, err := o.findNewRepeats(ctx, ownID, current, added)
+	ids, err = o.findNewRepeats(ctx, ownID, current, added, nil)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
+	outputs := record.ListApproved()
 	isUnpaid := func(output ledger.Output) bool { return !record.GetRow(output.Recipient).Paid }
 	present := system.NewCandidate("", outputs)
 	corrected := system.NewCandidate("", slices.Concat(action.Outputs, slices.DeleteFunc(outputs, isUnpaid)))
-	wholeIDs, err := o.findNewRepeats(ctx, ownID, present, corrected)
-	if len(wholeIDs) > 0 && !slices.Contains(ids, wholeIDs[0]) {
-		return corrected, wholeIDs, err
+	wholeIDs, err := o.findNewRepeats(ctx, ownID, present, corrected, ids)
+	switch {
+	case len(wholeIDs) == 0:
+		return added, ids, false, err
+	case slices.Contains(ids, wholeIDs[0]):
+		return added, wholeIDs, true, err
 	}
-	return added, ids, err
+	return corrected, wholeIDs, true, err
 }
 
-// findNewRepeats returns the payouts other than ownID that after repeats and before does not, latest first.
+// findNewRepeats returns the payouts other than ownID that after repeats, latest first. It omits those that before
+// repeats too, unless they are in keptIDs.
 func (o *Office) findNewRepeats(
-	ctx context.Context, ownID ledger.PayoutID, before, after *system.Payout,
+	ctx context.Context, ownID ledger.PayoutID, before, after *system.Payout, keptIDs []ledger.PayoutID,
 ) ([]ledger.PayoutID, error) {
 	ids, err := o.Client.FindRepeatedPayouts(ctx, after)
 	ids = slices.DeleteFunc(ids, func(id ledger.PayoutID) bool { return id == ownID })
@@ -179,7 +187,8 @@ func (o *Office) findNewRepeats(
 		return nil, err
 	}
 	knownIDs, err := o.Client.FindRepeatedPayouts(ctx, before)
-	return slices.DeleteFunc(ids, func(id ledger.PayoutID) bool { return slices.Contains(knownIDs, id) }), err
+	isOmitted := func(id ledger.PayoutID) bool { return slices.Contains(knownIDs, id) && !slices.Contains(keptIDs, id) }
+	return slices.DeleteFunc(ids, isOmitted), err
 }
 
 // reviewRepeats describes the payouts that action repeats, and fails unless action.Repeats covers them. If the
@@ -230,7 +239,7 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []strin
 			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", action.Repeats), err)
 		}
 	}
-	candidate, ids, err := o.findRepeatedPayouts(ctx, action)
+	candidate, ids, becomesRepetition, err := o.findRepeatedPayouts(ctx, action)
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
@@ -253,10 +262,10 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []strin
 		_, paidCount, payableCount := record.CountEqualRows(candidate)
 		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
 			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount))
-		if action.Replaces != nil && record.IsRepeatedBy(system.NewCandidate("", action.Outputs)) {
+		if becomesRepetition {
 			return nil, fmt.Errorf("a correction cannot make %q repeat another payout: %s\nTo pay the added rows "+
 				"again, approve them under a new name with --repeats; to withdraw rows, close the payout",
-				action.PayoutName, notes[len(notes)-1])
+				action.PayoutName, notes[0])
 		}
 	}
 	if !isCovered {
