@@ -443,3 +443,31 @@ Also now in the guide: a registrar's key that becomes an approver's keeps its pe
 Left, by reading: `payout run` says `already paid` for a row that another payer paid at a corrected amount during the run. The next run says `mismatch`.
 
 The end-to-end tests of the upgrade, and those of the office's payouts, duplicates, week and staff change, passed.
+
+## Fourteenth pass: the ledger and the office
+
+A fourteenth language model reviewed f607c77, and read `internal/ledger`, `internal/office` and the office's commands. It asked where one
+part derives a row's state differently from another. Each row failed before its fix; the first two have a passing control.
+
+| defect | rule | test |
+|---|---|---|
+| A payout was closed partly paid. Its file passed under a new name, with no flag or note, if all paid rows had other amounts in it. Those recipients got both amounts | A closed payout counts if it has paid any amount to one of the file's recipients | `TestApprovalMustAcknowledgeAClosedPayoutThatPaidAnotherAmount` |
+| `payout run` said `already paid`, with the file's amount, for a row that another payer had meanwhile paid at a corrected one. After a closure it said `rejected` for a paid row. No money moved twice | After any row that the ledger does not confirm, the run reads the payout | `TestRunReportsTheStateOfARowThatAnotherPayerPaid` |
+| Minor: the review refused some corrections that the ledger accepts, and passed some that it rejects | It compares the same rows and payouts as the ledger | `TestReviewCountsThePaidRowsThatACorrectionOmits` |
+
+For the second, the ledger could reject a wrong amount before it looks at the payment. A field worker would then see "Rejected" for a
+recipient who has the money, and a closure would still hide a payment. So a wallet's "Already paid" can be at a corrected amount, which the
+office guide now says. The read costs one download of the payout for each batch that has such a row.
+
+The third came from 2,519 random approvals, between payments, reversals and closures, each of which was both reviewed and submitted. The two
+disagreed on 22 corrections, and now on none. That comparison takes 29 s on five cores and is not in the suite.
+
+f607c77 does not block weekly payouts. `TestWeeklyPayoutsNeedOnlyTheNameOfTheLatestPayout` runs 16 weeks with changing households,
+corrections, reversals and closures, and passes before and after these fixes. The remainder of a closed week must name the week before it,
+and the next week must name the remainder. The refusal gives that name, and the guide now says so.
+
+Left, by reading: a correction that takes a week's overlap with any older payout past one half is rejected, so its added rows need a new name.
+That is the eighth pass's documented cost.
+
+The randomized tests of the payout rules passed 2,000 cases. The end-to-end tests of the upgrade from both releases, and those of the office's
+payouts, duplicates, mistakes, week and staff change, passed.
