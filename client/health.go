@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/wallet/connection"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // rowsPerPacket is the number of rows of the largest usual size that fit a packet.
@@ -17,6 +18,7 @@ func (c *Client) GetHealth() Health {
 	for _, transaction := range c.wallet.book.Transactions {
 		unsentRowCount -= transaction.CountRows()
 	}
+	needsHistory := c.wallet.book.NeedsHistory()
 	c.wallet.unlock()
 	status := c.connection.GetStatus()
 	health := Health{
@@ -28,6 +30,9 @@ func (c *Client) GetHealth() Health {
 		health.Ready, health.Problem = false, failure.Error()
 	} else if status.Forecast != nil {
 		health.Estimate = estimateCompletion(status, queuedRowCount, unsentRowCount)
+		if needsHistory {
+			health.Estimate += outbox.ReplyLag * status.Forecast.PacketInterval
+		}
 	}
 	return health
 }

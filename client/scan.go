@@ -80,7 +80,8 @@ func (w *wallet) advanceScan(packet uint64, page *ledger.Page) {
 	if slices.ContainsFunc(page.Sent, isOpaque) || !scan.prependPage(page) {
 		return
 	}
-	if !w.applySentPage(packet, scan.provenPage, true) && scan.page.Start.Count <= w.book.Base.Count {
+	// The scan's proof can be of any age, so it does not check an order.
+	if !w.applySentPage(packet, scan.provenPage, false) && scan.page.Start.Count <= w.book.Base.Count {
 		// A scan that reaches the base and is not complete has had a false outcome summary.
 		w.queries.scan, w.account.NeedsScan = nil, true
 	}

@@ -130,7 +130,16 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 
 func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
 	command := wallet.Command{Action: wallet.ActionPay, Key: order.GetKey(), Order: order}
-	return addRemedy(f.followPayment(ctx, command, client.StatusConfirmed))
+	return addOrderRemedy(order, f.followPayment(ctx, command, client.StatusConfirmed))
+}
+
+// addOrderRemedy is addRemedy, except for a retry, whose command has no --id.
+func addOrderRemedy(order wallet.Order, err error) error {
+	if order.Key == wallet.GetRetryKey(order.Corrects) && wallet.GetErrorKind(err) == wallet.KindRepeatedList {
+		return fmt.Errorf("%w; pass the file to pay-list --corrects ID, with the payment that first paid it, to pay "+
+			"only the other accounts, or pass --repeat to pay all rows of the retry", err)
+	}
+	return addRemedy(err)
 }
 
 // remedies names the flag or command that answers an error.

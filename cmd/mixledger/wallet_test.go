@@ -252,6 +252,16 @@ func TestWalletPaysOnlyTheCorrectedRows(t *testing.T) {
 	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", "6.00 XTS to "+ledger.FormatAccount(78), undecided)
 }
 
+func TestRefusalOfARetrySuggestsNoID(t *testing.T) {
+	refusal := wallet.NewError(wallet.KindRepeatedList, "error.repeated_list", "today")
+	for key, expectsID := range map[string]bool{"second": true, wallet.GetRetryKey("first"): false} {
+		message := addOrderRemedy(wallet.Order{Key: key, Corrects: "first"}, refusal).Error()
+		if strings.Contains(message, "--id") != expectsID || !strings.Contains(message, "--repeat") {
+			t.Errorf("the refusal of %s is %q; expected --repeat, and --id: %v", key, message, expectsID)
+		}
+	}
+}
+
 func TestWalletRepairsOrRefusesAWrappedRequest(t *testing.T) {
 	shell := newWalletShell(t)
 	shell.startOfflineWallet("wallet", 0)

@@ -164,7 +164,7 @@ func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Ou
 		return Order{}, nil, NewError(KindNothingToRetry, "error.no_list_to_correct", QuoteText(order.Corrects))
 	}
 	rows := classifyRows(order, payments)
-	order.Outputs, order.IsList = rows.unpaid, true
+	order.Outputs, order.IsList, order.IsRepeat = rows.unpaid, true, false
 	source := fmt.Sprint(payments[len(payments)-1].Key, order.Payout, order.Outputs)
 	order.Key = deriveKey(deriveKey(correctionKeyPrefix, order.Corrects), source)
 	err := s.checkHistory(order)

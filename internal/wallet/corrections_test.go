@@ -473,3 +473,20 @@ func TestCorrectionKeepsThePayoutOfItsList(t *testing.T) {
 		})
 	}
 }
+
+// IsRepeat confirms the whole file as a new week. It does not confirm a row that was paid after the preparation.
+func TestCorrectionDoesNotInheritTheConfirmationOfARepeat(t *testing.T) {
+	for _, isRepeat := range []bool{false, true} {
+		t.Run(fmt.Sprint(isRepeat), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				payer, corrected := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("fix", 1, 2)
+				payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, unknownAccount))
+				corrected.IsRepeat = isRepeat
+				late := must(prepareCorrection(payer, corrected))
+				payMissing(n, payer, buildListOrder("fix", 1, 2, 3))
+				_, err := payer.Pay(late)
+				requireKind(t, err, KindRepeatedList)
+			})
+		})
+	}
+}

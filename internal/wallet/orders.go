@@ -22,6 +22,9 @@ const (
 
 var errNotConnected = NewError(KindNotConnected, "error.not_connected")
 
+// ErrUnconfirmedRepeat is returned by PayReviewed.
+var ErrUnconfirmedRepeat = NewError(KindRepeatedPayment, "error.tick_repeat")
+
 // Order is a payment to make.
 type Order struct {
 	// Key is the idempotency key. A sale's payment ignores it and uses the sale's id, so a request is paid once.
@@ -117,11 +120,27 @@ func listOutputs(rows []client.Row) []ledger.Output {
 
 // Pay durably queues order, or signs its code.
 func (s *Session) Pay(order Order) (client.Payment, error) {
+	s.orderMutex.Lock()
+	defer s.orderMutex.Unlock()
+	return s.payLocked(order)
+}
+
+// PayReviewed is Pay after a review that showed the result of FindRepeat. order.IsRepeat confirms only the Repeat
+// whose Key is repeatedKey, and not a payment that was made since. It returns ErrUnconfirmedRepeat for any other.
+func (s *Session) PayReviewed(order Order, repeatedKey string) (client.Payment, error) {
+	s.orderMutex.Lock()
+	defer s.orderMutex.Unlock()
+	repeat := s.FindRepeat(order)
+	if repeat != nil && (!order.IsRepeat || repeat.Key != repeatedKey) {
+		return client.Payment{}, ErrUnconfirmedRepeat
+	}
+	return s.payLocked(order)
+}
+
+func (s *Session) payLocked(order Order) (client.Payment, error) {
 	if err := s.CheckRecipients(order); err != nil {
 		return client.Payment{}, err
 	}
-	s.orderMutex.Lock()
-	defer s.orderMutex.Unlock()
 	if err := s.checkRepeat(order); err != nil {
 		return client.Payment{}, err
 	}

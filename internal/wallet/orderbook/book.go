@@ -135,10 +135,15 @@ func (b *Book) AddOrder(order *Order) {
 	b.MarkChanged(order)
 	b.startLimit(order)
 	if order.IsUntagged {
-		if !b.NeedsCheck {
-			b.NeedsCheck, b.FirstUnchecked = true, order.Number
-		}
+		b.RequireCheck(order)
 		b.holdExpired()
+	}
+}
+
+// RequireCheck makes order wait for a new proof if it has IsUntagged.
+func (b *Book) RequireCheck(order *Order) {
+	if order.IsUntagged && (!b.NeedsCheck || order.Number < b.FirstUnchecked) {
+		b.NeedsCheck, b.FirstUnchecked = true, order.Number
 	}
 }
 

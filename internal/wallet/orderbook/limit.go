@@ -24,12 +24,28 @@ func (b *Book) isBlocked(order *Order, sequence uint64) bool {
 }
 
 // awaitsCheck reports whether an order with IsUntagged needs a proof. Its first code needs no new one, since the phone
-// may be offline, but every entry that is already proven must be explained.
+// may be offline, but every entry that is already proven must be explained. After its check, only the transactions
+// that the phone is sending may be unexplained, so that a lost answer does not pause a list.
 func (b *Book) awaitsCheck(order *Order) bool {
-	isFirstCode := !order.IsSentByPhone() && order.CodeID == "" && !order.isLoaded
-	hasUnexplained := b.ProvenCount > b.Base.Count+uint64(len(b.Settled))
-	isUnchecked := b.NeedsCheck && order.Number >= b.FirstUnchecked
-	return order.IsUntagged && isUnchecked && (!isFirstCode || hasUnexplained)
+	if !order.IsUntagged {
+		return false
+	}
+	unexplainedCount := int(b.ProvenCount) - int(b.Base.Count) - len(b.Settled)
+	if b.NeedsCheck && order.Number >= b.FirstUnchecked {
+		isFirstCode := !order.IsSentByPhone() && order.CodeID == "" && !order.isLoaded
+		return !isFirstCode || unexplainedCount > 0
+	}
+	return unexplainedCount > 0 && unexplainedCount > b.countSending()
+}
+
+// countSending returns the number of transactions that this phone sends.
+func (b *Book) countSending() (count int) {
+	for _, transaction := range b.Transactions {
+		if b.isSentByPhone(transaction) {
+			count++
+		}
+	}
+	return count
 }
 
 // fixLimit must precede the move of Base over a foreign entry, which may have executed order.

@@ -24,7 +24,7 @@ type Proof struct {
 	Window *ledger.SequenceWindow
 	// IsPartial marks the proof of a ledger.RecentEntry, whose End is not that of the history.
 	IsPartial bool
-	// IsNew is set if the proof answers a request of this release.
+	// IsNew is set if End is that of the answer to a request of this release, and not that of a scan.
 	IsNew bool
 }
 

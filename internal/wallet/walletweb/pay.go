@@ -156,15 +156,9 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 	var err error
 	if _, lookupError := s.session.Client.GetPayment(order.GetKey()); lookupError != nil {
 		order.IsCarried, order.IsRepeat = request.FormValue("method") == "code", request.FormValue("repeat") != ""
-		// The tick confirms the payment that its review showed, and not one that another tab has made since.
-		repeat := s.session.FindRepeat(order)
-		if repeat != nil && (!order.IsRepeat || repeat.Key != request.FormValue("repeated_key")) {
-			s.redirectToDraft(writer, "review", stored, newPageError("error.tick_repeat"))
-			return
-		}
-		_, err = s.session.Pay(order)
+		_, err = s.session.PayReviewed(order, request.FormValue("repeated_key"))
 	}
-	if wallet.GetErrorKind(err) == wallet.KindNotConnected {
+	if errors.Is(err, wallet.ErrUnconfirmedRepeat) || wallet.GetErrorKind(err) == wallet.KindNotConnected {
 		s.redirectToDraft(writer, "review", stored, err)
 		return
 	}
