@@ -471,3 +471,43 @@ That is the eighth pass's documented cost.
 
 The randomized tests of the payout rules passed 2,000 cases. The end-to-end tests of the upgrade from both releases, and those of the office's
 payouts, duplicates, mistakes, week and staff change, passed.
+
+## Thirteenth pass: the wallet
+
+Another language model reviewed 548b62e and 5fe16e5, and read the order book, the outbox, `client`, `mobile`, the payer's side of
+`internal/wallet` and of the page, and the payer's commands. The seller's sales and arrivals and the phone's connection had other reviewers.
+It asked how old the proof can be that ends a list's wait. Each row failed before its fix; all but the fourth have a passing control.
+
+| defect | rule | test |
+|---|---|---|
+| A backup resumed a stored scan, whose old proof checked a new list. It paid the file that its original had paid long before | A scan checks no order. The next query does | `TestResumedScanDoesNotCheckANewList` |
+| An offline phone had its balance carried, which checked its queued list. A second phone paid the file, and the first paid it again at its reconnection | A list is checked again when an outage first delays it | `TestCarriedBalanceDoesNotCheckAListThatWaitsForTheEndOfAnOutage` |
+| A checked list was signed although a later proof had another copy's entry, which the wallet had not yet told from its own code | A list waits while more entries are unexplained than the phone is sending | `TestListWaitsForAnEntryThatAProofLeftUnexplained` |
+| Concurrent confirmations of equal payments on the page all passed without a tick, in 10 of 10 runs | The check and the payment share the session's mutex | `TestConcurrentConfirmationsOfEqualPaymentsPayOnce` |
+| In `mobile`, a correction of a list with `allowRepeat` kept that flag, and paid a row that a later correction had paid | A correction starts unconfirmed | `TestCorrectionDoesNotInheritTheConfirmationOfARepeat` |
+
+The first three each need an uncarried code, since a collision of sequence numbers otherwise holds the list. The twelfth pass counted the first
+as within the limit on copies that sign before they see each other's payment. But the guide also says that such a list is held, and the payment can be weeks old.
+The last row is outside the documented use of `PrepareCorrection`, whose list was refused and so has no such flag.
+
+The first rule costs two slots after a scan, or one more balance code offline. Checking again after every outage was rejected by reasoning: sessions
+that are shorter than a check would never sign the list (`TestListIsPaidInSessionsOfOnePacketBetweenOutages` guards that). Waiting for every unexplained entry would pause
+a list with rejected rows at each lost answer, and make a packet depend on the previous reply (`TestLostAnswersCauseNoFurtherCheckOfAList`).
+
+No defect was found in 548b62e and 5fe16e5 themselves. An order below `FirstUnchecked` has always had a proof, and an inherited payout moves none of the wallet's money.
+
+| left by the twelfth pass | judgement |
+|---|---|
+| A proof from before the list | Real: the first two rows. An old balance answer that is scanned just before the query stays a limit, which the guide now names. The phone has no trusted clock to date it |
+| The tick outside the mutex | Real: the fourth row |
+| The hint of `retry` | Fixed: `TestRefusalOfARetrySuggestsNoID` |
+| The estimate of a list | It was 13 s for a list that took 34 s, and is now within 2 s when the list is entered: `TestEstimateIncludesTheCheckOfAList` |
+
+From seed 1,300,000 on, `TestRandomListsWithRandomKeys` passed 400 seeds, `TestRandomOperations` 300, and `TestRandomLists` and `TestRandomCommands` 20 each.
+The end-to-end tests of the page, the copied wallet and the offline wallet across the upgrade passed.
+
+Left, by reading:
+
+- An entry that sends old headers and an exit that answers at their height can check a backup's list with an old proof. That is the same limit.
+- A list that was checked before a brief outage, or during its delay, is not checked again. That is the same limit too.
+- A correction inherits a payout's name that a retry mistyped. The ledger rejects it, so nothing moves, and `--payout` corrects the name.
