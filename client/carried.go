@@ -193,8 +193,12 @@ func (c *Client) GetRemovedSaleHeight() uint64 {
 }
 
 // DiscardCarried forgets a carried code and stops sending it. A payment that was sent may still execute.
-func (c *Client) DiscardCarried(id string) error {
-	w := c.wallet
+func (c *Client) DiscardCarried(id string) error { return c.wallet.discardCarried(id, false) }
+
+// DiscardOpenCarried is DiscardCarried, but keeps a code that has an outcome. One can arrive just after GetCarried.
+func (c *Client) DiscardOpenCarried(id string) error { return c.wallet.discardCarried(id, true) }
+
+func (w *wallet) discardCarried(id string, keepsFinal bool) error {
 	w.mutex.Lock()
 	defer w.unlock()
 	target := w.carrier.findByID(id)
@@ -203,6 +207,8 @@ func (c *Client) DiscardCarried(id string) error {
 		return w.failure
 	case target == nil:
 		return ErrUnknownPayment
+	case keepsFinal && !target.isOpen():
+		return nil
 	}
 	w.outbox.Resolve(target.getGroup(), target.Number, 0)
 	w.removeCarried(target)

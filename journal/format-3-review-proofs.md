@@ -388,3 +388,37 @@ files gave no failure.
 |---|---|
 | `scan`, unlike `collect`, carries a buyer's code for a sale that the same buyer has paid. If that buyer made a separate direct payment, the code moves money too, and the page says only that it has done so once | The seller cannot tell it from the renewed code of the paid order, whose receipt the buyer needs. The buyer signed both payments |
 | A code that is confirmed in the instant between `DiscardCarried`'s check and its removal is discarded, which hides the arrivals up to that block | No I/O lies between the two. The payments are in the history, and scanning the code again pays its sale |
+
+## Thirteenth pass
+
+A thirteenth language model read the twelfth pass's fix, sales with their page and commands, the light client and rosters, the verifiers of
+`ledger`, `merkle` and `system`, the state's answers, tree and snapshots, the client's handling of answers, codes and receipts, the office's
+submissions, runs and reviews with their commands, `office/api`, the verification in `reconcile` and `blocksync`, and the replica's installation
+of a snapshot and its check of a slot. No forged proof verified, and the twelfth pass's fix held. Both items that it had left were real.
+
+| defect | fix | test |
+|---|---|---|
+| A proof that arrived between `DiscardCarried`'s check and its removal reopened the paid sale, and another sale could never accept its earlier direct payment | `Client.DiscardOpenCarried` checks and removes under one lock | `TestCodeThatIsConfirmedDuringItsDiscardStaysWithItsSale` |
+| Minor: `scan` carried the code of a buyer who had paid the sale with a separate direct order, or with a backup's code of another amount. The seller got 10 or 12 for a sale of 5, and saw "Already paid". Each order executed once, and the buyer had signed both | For a paid sale it carries only a code that it knows, the accepted transaction, or the order of the paid code | `TestScanTakesNoSecondPaymentForAPaidSale` |
+
+The twelfth pass's "no I/O lies between the two" was wrong: the client's lock is free there, and a reply can take it and commit.
+
+| option for `scan` | result |
+|---|---|
+| Carry no new code of a paid sale | From reading: an offline backup would get no receipt for the order that its original has paid |
+| Return the paid sale, as `collect` does | From reading: an app that shows a sale's `paid` would show it for an old code |
+| **Chosen:** refuse what can move money | After an accepted arrival, a backup's code of that same order is refused too. Any other wallet can carry it |
+
+A temporary variant of `TestRandomFurtherBuyers` added `Scan`, `Collect` under any sale's ID, closing, and restarts with and without a connection.
+It passed 600 seeds of 90 steps. 300 further seeds of `TestRandomArrivals`, 100 of `TestRandomSales` and 170,000 fuzzed headers, answers,
+snapshots, receipts, codes and chain files gave no failure.
+
+| suspicion that did not hold, from reading | why |
+|---|---|
+| A sale from before the upgrade has further buyers, but no stored list of them | 0.2.0 took one code for each sale |
+
+| left, from reading | why |
+|---|---|
+| `scan` carries an unpaid code of a sale that has left the history | It cannot be told from another seller's code. A shown code is payable until it is cancelled |
+| While a buyer's code for a sale of any amount is open, a backup's code of another amount is taken too. If both pay, the sale shows one | The first may be invalid, so the second must be accepted. The buyer signed both orders, and both are in the history |
+| A buyer whose code `CarryForSale` refuses stays in `FurtherBuyers` | It only gives that buyer's later code an ID of its own |

@@ -336,8 +336,11 @@ func (s *Session) DiscardCarried(id string) error {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
 	carried, err := s.Client.GetCarried(id)
-	if err != nil || carried.SaleID != "" && carried.Status.IsFinal() {
+	if err != nil {
 		return err
+	}
+	if carried.SaleID != "" {
+		return s.Client.DiscardOpenCarried(id)
 	}
 	return s.Client.DiscardCarried(id)
 }

@@ -98,6 +98,7 @@ type ScanResult struct {
 }
 
 // Scan acts on the code in text: it parses a request, verifies a receipt, or carries a payment or a balance query.
+// It refuses a code that could pay its sale a second time.
 func (s *Session) Scan(text string) (ScanResult, error) {
 	kind, code, err := FindCode(text)
 	if err != nil {
@@ -124,11 +125,27 @@ func (s *Session) Scan(text string) (ScanResult, error) {
 			result.Sale = &sale
 			return result, err
 		}
+		if sale.IsRescanned && s.isSecondPayment(sale, code) {
+			return result, NewError(KindSaleFinished, "error.second_payment")
+		}
 	case CodeQuery:
 	}
 	carried, err := s.Client.Carry(code)
 	result.Carried = &carried
 	return result, err
+}
+
+// isSecondPayment reports whether carrying code can move more money for paid, which the code's sender has paid. It
+// cannot if code repeats the transaction or the order of that payment. A sale and an amount identify an order.
+func (s *Session) isSecondPayment(paid Sale, code string) bool {
+	inspected, _ := s.Client.InspectCode(code) // collectCode has inspected it.
+	if _, err := s.Client.GetCarried(inspected.ID); err == nil {
+		return false
+	}
+	if paid.Accepted != nil {
+		return !inspected.Matches(*paid.Accepted)
+	}
+	return inspected.Output != paid.Carried.Output
 }
 
 // collectForAnySale collects code for the sale that it names.

@@ -47,6 +47,7 @@ type Client interface {
 	ListCarried() []client.Carried
 	GetRemovedSaleHeight() uint64
 	DiscardCarried(id string) error
+	DiscardOpenCarried(id string) error
 
 	Close() error
 }
