@@ -82,6 +82,8 @@ type Validator struct {
 	RewriteFrame  func(session *phonelink.Session, frame []byte) []byte
 	// HandshakeProof, if not nil, replaces the latest proof in handshake responses.
 	HandshakeProof *chain.BlockProof
+	// With OmitsHandshakeProof, handshake responses have no proof.
+	OmitsHandshakeProof bool
 }
 
 // filteredSession applies Validator.RewriteFrame.
@@ -294,7 +296,7 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 				if genesis.Members[id].Layer == chain.LayerEntry {
 					handshakeFrame = validator.handshakeFrame
 				}
-				if validator.HandshakeProof != nil {
+				if validator.HandshakeProof != nil || validator.OmitsHandshakeProof {
 					handshakeFrame = message.Downlink{Proof: validator.HandshakeProof}.Encode()
 				}
 			})

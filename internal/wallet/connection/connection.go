@@ -66,6 +66,7 @@ type certifiedHeader struct {
 // session is a link to one entry.
 type session struct {
 	*phonelink.Link
+	// linkKey identifies the entry, and entry is its latest known ID.
 	entry    chain.ValidatorID
 	linkKey  chain.Key
 	endpoint endpoint

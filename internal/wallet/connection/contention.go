@@ -42,7 +42,7 @@ func (c *Connection) resolveContention(now time.Time) time.Duration {
 		state.missedTurnCount = 0
 		return 0
 	}
-	if !slices.Contains(state.avoided, state.current.entry) {
+	if !slices.Contains(state.avoided, state.current.linkKey) {
 		c.avoidCurrentEntry(now)
 		if !c.isCurrentEntry(state.ranking[0]) {
 			return 0

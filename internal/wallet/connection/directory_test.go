@@ -1,7 +1,11 @@
 package connection
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -139,4 +143,86 @@ func TestRosterChangeThatEndsTheDropStreamLeavesNoDeadline(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The phone uses entry 1 while its home is dead. A roster change then gives that entry's link key and address the ID
+// of the home, as a removal and a readmission can.
+func TestPhoneLeavesAFaultyEntryWhoseIDHasChanged(t *testing.T) {
+	for name, swapsIDs := range map[string]bool{"control": false, "new ID": true} {
+		t.Run(name, func(t *testing.T) {
+			runBalancedNetwork(t, func(n *testNetwork) {
+				n.Update(func() { n.Validators[0].IsDead = true })
+				phone := n.startSeededPhone(lossless, 0)
+				phone.waitForEntry(1, 3*slotLength)
+				time.Sleep(3 * slotLength)
+				if swapsIDs {
+					n.Update(func() {
+						home, backup := n.Chain.Directory.Roster.Members[0], n.Chain.Directory.Roster.Members[1]
+						home.LinkKey, backup.LinkKey = backup.LinkKey, home.LinkKey
+						home.Address, backup.Address = backup.Address, home.Address
+						n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Upsert: []chain.Member{home, backup}})
+					})
+					time.Sleep(3 * slotLength)
+					n.Update(func() { n.Validators[0].IsDead = false })
+					time.Sleep(3 * slotLength)
+				}
+				n.Update(func() { n.Validators[0].IsDead, n.Validators[1].IsCensoring = false, true })
+				phone.sendRequest()
+				phone.waitForAnswer(maxSlotsPerFaultyEntry * slotLength)
+			})
+		})
+	}
+}
+
+// slowLookupSocket imitates a validator at address that sends one chunk of a long transition in each round.
+type slowLookupSocket struct {
+	Socket
+	address netip.AddrPort
+	receive func(netip.AddrPort, []byte)
+	// isRepeat is indexed by a request's header.
+	isRepeat map[string]bool
+}
+
+func (s slowLookupSocket) Send(to netip.AddrPort, data []byte) {
+	const headerSize, lookupResponseType = 15, 0x88
+	if to != s.address {
+		s.Socket.Send(to, data)
+		return
+	}
+	header := string(data[:headerSize])
+	if isFirstChunk := binary.BigEndian.Uint16(data[headerSize-2:]) == 0; isFirstChunk || s.isRepeat[header] {
+		response := slices.Clone(data)
+		response[0] = lookupResponseType
+		binary.BigEndian.PutUint16(response[headerSize:], math.MaxUint16)
+		time.AfterFunc(faultStep, func() { s.receive(to, response) })
+	}
+	s.isRepeat[header] = true
+}
+
+// The entry withholds a roster change, without which no other entry can prove that it is ahead. A faulty validator
+// starts a lookup by claiming a higher block; the test starts them directly.
+func TestSlowLookupsDoNotDelayARosterChange(t *testing.T) {
+	for _, slowCount := range []int{0, maxLookups} {
+		t.Run(fmt.Sprint(slowCount), func(t *testing.T) {
+			runBalancedNetwork(t, func(n *testNetwork) {
+				phone, address := n.newPhoneOfEntry(0, lossless, 0), netip.MustParseAddrPort("10.0.0.99:7400")
+				listen := phone.settings.Listen
+				phone.settings.Listen = func(receive func(netip.AddrPort, []byte)) (Socket, error) {
+					socket, err := listen(receive)
+					return slowLookupSocket{socket, address, receive, map[string]bool{}}, err
+				}
+				phone.start().waitForEntry(0, slotLength)
+				time.Sleep(3 * slotLength)
+				phone.mutex.Lock()
+				for range slowCount {
+					phone.startLookup(endpoint{address: address})
+				}
+				phone.mutex.Unlock()
+				n.Update(func() { n.Validators[0].IsPartitioned = true })
+				n.changeParameters(func(parameters *chain.Parameters) { parameters.SnapshotBlocks++ })
+				phone.sendRequest()
+				phone.waitForAnswer(maxSlotsPerFaultyEntry * slotLength)
+			})
+		})
+	}
 }

@@ -53,8 +53,9 @@ type entrySelector struct {
 	viewVersion uint32
 	// ranking lists the entries, most preferred first.
 	ranking []chain.ValidatorID
-	// avoided last grew at avoidedAt, and is cleared avoidanceSlots later.
-	avoided   []chain.ValidatorID
+	// avoided holds link keys, because a roster change can give an entry another ID and its ID to another entry.
+	// It last grew at avoidedAt, and is cleared avoidanceSlots later.
+	avoided   []chain.Key
 	avoidedAt time.Time
 	// targetRoundCount counts the rounds of any search that have tried the best entry since avoidedAt.
 	targetRoundCount int
@@ -124,15 +125,21 @@ func (c *Connection) rankEntries(now time.Time) {
 		state.view = key
 		state.viewVersion++
 	}
+	if current := state.current; current != nil {
+		if id, isMember := c.findMember(current.linkKey); isMember {
+			current.entry = id
+		}
+	}
 	// An avoided entry chooses when headers and certificates arrive. They must not change the target, or
 	// skipUnavailableTarget would avoid entries that the phone has not tried.
-	if isSameRoster && state.isReplacingEntry() {
+	if isSameRoster && c.isReplacingEntry() {
 		return
 	}
 	// Once the directory drops an entry it decides, for the whole group, when to return. It does so only once,
 	// because an entry can cause its own exclusion in every slot.
-	state.avoided = slices.DeleteFunc(state.avoided, func(id chain.ValidatorID) bool {
-		if view.Live.Has(id) || state.readmitted.Has(id) {
+	state.avoided = slices.DeleteFunc(state.avoided, func(linkKey chain.Key) bool {
+		id, isMember := c.findMember(linkKey)
+		if !isMember || view.Live.Has(id) || state.readmitted.Has(id) {
 			return false
 		}
 		state.readmitted.Set(id)
@@ -142,9 +149,9 @@ func (c *Connection) rankEntries(now time.Time) {
 	assigned, mixes := view.GetAssignedEntry(home), view.ListMixes()
 	getPenalty := func(id chain.ValidatorID) int {
 		switch {
-		case slices.Contains(state.avoided, id) && !view.Live.Has(id):
+		case c.isAvoided(id) && !view.Live.Has(id):
 			return 5
-		case slices.Contains(state.avoided, id): // The view may be an old one that an avoided entry has chosen.
+		case c.isAvoided(id): // The view may be an old one that an avoided entry has chosen.
 			return 4
 		case !view.Live.Has(id):
 			return 3
@@ -163,28 +170,48 @@ func (c *Connection) rankEntries(now time.Time) {
 	state.ranking = ranking
 }
 
+func (c *Connection) getLinkKey(id chain.ValidatorID) chain.Key {
+	return c.lightClient.GetView().Roster.Members[id].LinkKey
+}
+
+func (c *Connection) findMember(linkKey chain.Key) (id chain.ValidatorID, isMember bool) {
+	members := c.lightClient.GetView().Roster.Members
+	index := slices.IndexFunc(members, func(member chain.Member) bool { return member.LinkKey == linkKey })
+	return chain.ValidatorID(max(index, 0)), index >= 0
+}
+
+// findRank returns the index in the ranking of the entry that has linkKey, or -1.
+func (c *Connection) findRank(linkKey chain.Key) int {
+	return slices.IndexFunc(c.entries.ranking, func(id chain.ValidatorID) bool { return c.getLinkKey(id) == linkKey })
+}
+
+func (c *Connection) isAvoided(id chain.ValidatorID) bool {
+	return slices.Contains(c.entries.avoided, c.getLinkKey(id))
+}
+
 // isReplacingEntry reports whether the phone avoids its current entry, and not the best one.
-func (s *entrySelector) isReplacingEntry() bool {
-	return s.current != nil && s.ranking != nil &&
-		slices.Contains(s.avoided, s.current.entry) && !slices.Contains(s.avoided, s.ranking[0])
+func (c *Connection) isReplacingEntry() bool {
+	state := &c.entries
+	return state.current != nil && state.ranking != nil &&
+		slices.Contains(state.avoided, state.current.linkKey) && !c.isAvoided(state.ranking[0])
 }
 
 // isProbingReplacement reports whether probes may soon add the current entry to the avoided ones. A return to those
 // would restart the search for an honest entry.
 func (c *Connection) isProbingReplacement() bool {
 	current := c.entries.current
-	return current != nil && !slices.Contains(c.entries.avoided, current.entry) &&
+	return current != nil && !slices.Contains(c.entries.avoided, current.linkKey) &&
 		(current.lostProbeCount > 0 || len(c.replies.answeredProbes) > 0)
 }
 
-func (c *Connection) avoidCurrentEntry(now time.Time) { c.avoidEntry(now, c.entries.current.entry) }
+func (c *Connection) avoidCurrentEntry(now time.Time) { c.avoidEntry(now, c.entries.current.linkKey) }
 
-func (c *Connection) avoidEntry(now time.Time, entry chain.ValidatorID) {
+func (c *Connection) avoidEntry(now time.Time, linkKey chain.Key) {
 	state := &c.entries
-	if slices.Contains(state.avoided, entry) {
+	if slices.Contains(state.avoided, linkKey) {
 		return
 	}
-	state.avoided, state.avoidedAt, state.ranking = append(state.avoided, entry), now, nil
+	state.avoided, state.avoidedAt, state.ranking = append(state.avoided, linkKey), now, nil
 	state.targetRoundCount = 0
 	c.rankEntries(now)
 }
@@ -194,8 +221,8 @@ func (c *Connection) avoidEntry(now time.Time, entry chain.ValidatorID) {
 func (c *Connection) skipUnavailableTarget(now time.Time) {
 	state := &c.entries
 	isOverdue := now.Sub(state.avoidedAt) > replacementSlots*c.genesis.Parameters.BlockInterval
-	if isOverdue && state.targetRoundCount >= promptRoundCount && state.isReplacingEntry() {
-		c.avoidEntry(now, state.ranking[0])
+	if isOverdue && state.targetRoundCount >= promptRoundCount && c.isReplacingEntry() {
+		c.avoidEntry(now, c.getLinkKey(state.ranking[0]))
 		state.mode = searchNone // Restarts the backoff.
 	}
 }
@@ -254,7 +281,7 @@ func (c *Connection) selectSearchMode(now time.Time) searchMode {
 
 // isCurrentEntry compares link keys, because a roster change can give an ID to another validator.
 func (c *Connection) isCurrentEntry(id chain.ValidatorID) bool {
-	return c.entries.current != nil && c.entries.current.linkKey == c.lightClient.GetView().Roster.Members[id].LinkKey
+	return c.entries.current != nil && c.entries.current.linkKey == c.getLinkKey(id)
 }
 
 func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
@@ -289,7 +316,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 
 // rankSession returns a lower value for a better candidate, and -1 for one that is not an entry.
 func (c *Connection) rankSession(candidate *session) int {
-	rank := slices.Index(c.entries.ranking, candidate.entry)
+	rank := c.findRank(candidate.linkKey)
 	if rank >= 0 && candidate.IsIsolated() {
 		rank += len(c.entries.ranking)
 	}
@@ -304,7 +331,7 @@ func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session)
 	}
 	rank := c.rankSession(candidate)
 	switch {
-	case rank == 0 && (state.mode == searchBackups || !c.isCurrentEntry(candidate.entry)), c.changesSocket(candidate):
+	case rank == 0 && (state.mode == searchBackups || !c.isCurrentEntry(state.ranking[0])), c.changesSocket(candidate):
 		c.adoptSession(now, candidate)
 	case rank < 0 || state.mode != searchBackups && (state.mode != searchIsolated || candidate.IsIsolated()):
 	case state.standby == nil || rank <= c.rankSession(state.standby):
@@ -347,11 +374,11 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	if adopted.latestProof != nil && c.handleProof(now, adopted, *adopted.latestProof) != nil {
 		c.usage.Drops++
 	}
-	if !slices.Contains(state.avoided, adopted.entry) {
+	if !slices.Contains(state.avoided, adopted.linkKey) {
 		state.ranking = nil // It has not followed the view while the phone replaced an avoided entry.
 	}
 	c.rankEntries(now)
-	if adopted.entry != state.ranking[0] {
+	if !c.isCurrentEntry(state.ranking[0]) {
 		// The target has just failed to answer, so its prompt rounds are skipped.
 		state.mode, state.searchRound = searchTarget, promptRoundCount
 		state.searchAt = now.Add(c.genesis.Parameters.BlockInterval)

@@ -34,7 +34,7 @@ func (p *testPhone) expectNoAvoidance() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if avoided := p.entries.avoided; len(avoided) > 0 {
-		p.n.t.Fatalf("the phone avoids the entries %v at %v, expected none", avoided, time.Since(p.genesis.Time))
+		p.n.t.Fatalf("the phone avoids the link keys %v at %v, expected none", avoided, time.Since(p.genesis.Time))
 	}
 }
 

@@ -13,7 +13,8 @@ import (
 const (
 	// lookupsPerRound members are asked in each round of a search, and one address of the grant.
 	lookupsPerRound = 2
-	maxLookups      = 16
+	// maxLookups is what one round can start, over both sockets.
+	maxLookups = (lookupsPerRound + 1) * maxAddressesPerRound * 2
 	// lookupPauseSlots is the pause after a validator has said that the phone's roster is current.
 	lookupPauseSlots = 3
 )
@@ -46,13 +47,12 @@ func (c *Connection) repeatLookups() {
 	}
 }
 
+// startLookup replaces the oldest lookup at the limit, because faulty validators can keep theirs in progress.
 func (c *Connection) startLookup(to endpoint) {
 	state, epoch := &c.entries, c.lightClient.GetView().Roster.Epoch
-	if len(state.lookups) < maxLookups {
-		pending := &lookup{Lookup: phonelink.NewLookup(epoch), to: to, epoch: epoch}
-		state.lookups = append(state.lookups, pending)
-		c.sendDatagram(to, pending.BuildRequest())
-	}
+	pending := &lookup{Lookup: phonelink.NewLookup(epoch), to: to, epoch: epoch}
+	state.lookups = append(slices.Delete(state.lookups, 0, max(len(state.lookups)+1-maxLookups, 0)), pending)
+	c.sendDatagram(to, pending.BuildRequest())
 }
 
 // sendLookups repeats the downloads that make progress, and starts some at other validators.

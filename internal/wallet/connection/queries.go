@@ -90,21 +90,20 @@ func (c *Connection) handleStatusResponse(now time.Time, data []byte) bool {
 }
 
 func (c *Connection) handleStatus(now time.Time, query statusQuery, status phonelink.PeerStatus) {
-	state, roster := &c.entries, c.lightClient.GetView().Roster
+	state := &c.entries
 	if query.purpose == queryHeight {
 		if !c.isAhead(now, status.Height) {
 			return
 		}
 		state.current.claimedHeight = status.Height
 		c.startLookup(query.to)
-		if c.losesFrames(now) {
-			return // Another entry would be no better if the fault is in the path.
+		// Another entry would be no better if the fault is in the path. But paused probes need its header, because
+		// the current entry can restart a trial of the fallback with each session.
+		if c.losesFrames(now) && !c.lacksHeaders(now) {
+			return
 		}
 	}
-	index := slices.IndexFunc(
-		state.ranking,
-		func(id chain.ValidatorID) bool { return roster.Members[id].LinkKey == query.linkKey },
-	)
+	index := c.findRank(query.linkKey)
 	if index < 0 {
 		return
 	}

@@ -82,6 +82,10 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 		if round > promptRoundCount && state.standby == nil {
 			c.sendLookups(now, backupSockets)
 		}
+		// An entry can keep the phone in this mode, with probes paused, by being heard once in each slot.
+		if round == 0 && c.lacksHeaders(now) && c.sendsOldHeaders(now) {
+			c.queryHeights(now, backupSockets)
+		}
 		return computeBackoff(timeout, max(interval, timeout))
 	default:
 	}
