@@ -115,6 +115,9 @@ type Network struct {
 	GenesisFile []byte
 	State       *ledgerstate.State
 
+	downlinkMutex sync.Mutex
+	downlinks     []queuedDownlink
+
 	mutex      sync.Mutex
 	Validators []*Validator
 	sockets    map[netip.AddrPort]*Socket
@@ -277,8 +280,7 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 			n.Update(func() { now = time.Now().Add(validator.PhoneClockSkew) })
 			return now
 		},
-		// The server's lock is held here, and the network's is taken before it elsewhere.
-		Send: func(datagram udp.Datagram) { go n.sendDownlink(validator, address, datagram.Address, datagram.Data) },
+		Send: func(datagram udp.Datagram) { n.queueDownlink(queuedDownlink{validator, address, datagram}) },
 		ReadTransition: func(epoch uint32) (transition []byte) {
 			n.Update(func() {
 				if int(epoch) < len(n.Chain.Transitions) {

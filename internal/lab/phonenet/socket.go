@@ -118,10 +118,31 @@ func (s *Socket) AssignAddress() {
 	s.n.sockets[s.address] = s
 }
 
-func (n *Network) sendDownlink(validator *Validator, from, to netip.AddrPort, data []byte) {
+type queuedDownlink struct {
+	validator *Validator
+	from      netip.AddrPort
+	udp.Datagram
+}
+
+// queueDownlink keeps the order of a server's datagrams. It must not take the network's mutex, because the server's
+// lock is held here and is taken after that mutex elsewhere.
+func (n *Network) queueDownlink(downlink queuedDownlink) {
+	n.downlinkMutex.Lock()
+	defer n.downlinkMutex.Unlock()
+	n.downlinks = append(n.downlinks, downlink)
+	go n.flushDownlinks()
+}
+
+func (n *Network) flushDownlinks() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if socket := n.sockets[to]; socket != nil && !validator.IsDead {
-		socket.transmit(&socket.down, data, func() { socket.receive(from, data) })
+	n.downlinkMutex.Lock()
+	downlinks := n.downlinks
+	n.downlinks = nil
+	n.downlinkMutex.Unlock()
+	for _, downlink := range downlinks {
+		if socket := n.sockets[downlink.Address]; socket != nil && !downlink.validator.IsDead {
+			socket.transmit(&socket.down, downlink.Data, func() { socket.receive(downlink.from, downlink.Data) })
+		}
 	}
 }
