@@ -455,3 +455,33 @@ My first check followed replies by ID, and so saw reused IDs in only 1 of 1,500 
 - By reading: a middle with a faster uplink than an exit's can forward more of a flood than its quota at that exit.
 - By reading: a member that is readmitted with its first mix key, which it has erased, does not mix until the second rotation.
 - By reading: the new holder of an entry's ID inherits its mark, for at most 360 slots.
+
+## Ninth pass: the phone
+
+A language model read the whole connection, the light client, the phone's side of the link and the entry's slot frames. The main question was who supplies a
+header while probes are paused. Each test failed in 3 of 3 runs before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking.** A roster change gave the current entry the ID of the phone's first choice. The phone then avoided the old ID, and never left when the entry forwarded nothing. | `TestPhoneLeavesAFaultyEntryWhoseIDHasChanged` | Avoidance and the rank of a session follow the link key. |
+| **Blocking.** An entry sent no frames, so each claim of a higher block started a trial of the fallback in place of a handshake. It ended the session in each trial. With three silent backups, the phone had no answer in 240 slots. | `TestEntryCannotKeepAPhoneByRestartingTheFallbackTrial` | After six slots without a header the handshake follows anyway. Its header resumes the probes. |
+| **Blocking,** but it took the first 19 entries of 57. An entry answered one handshake in each slot, when the frame was overdue. The session was silent again after 0.5 s, before the first height query. No answer in 240 slots. | `TestEntryCannotKeepAPhoneByAnsweringOneHandshakeInEachSlot` | The first round of a search for backups also asks for a height, if headers are overdue and the entry was just heard. |
+| Slow lookups at a faulty validator filled the table, so an entry that withheld a roster change held the phone for over 60 slots. Each lookup ends after 84 rounds. The test starts them directly. | `TestSlowLookupsDoNotDelayARosterChange` | A new lookup replaces the oldest. |
+
+For the second finding, one trial per entry in ten slots would also work, on paper. But a path that drops large datagrams twice in that time would then move a
+phone from an honest entry.
+
+My first two versions of the third test did not fail. One held responses without reporting the hold time, which raised the phone's timeout above the delay of
+the height query. The other answered in a slot whose overdue ping was already used. The test now repeats the handshake at the instant of the response.
+
+`every third block is late/poisson` failed in 1 of 5 runs. The simulated network sent each datagram from its own goroutine, so the late header usually arrived
+after the next one, and that counts as a skip. It now keeps their order, and 20 runs on each schedule saw no skip.
+
+After the fixes, 1,008 seeds of faulty entries passed. The longest waits with one to four were 39, 73, 93 and 175 slots, and 39, 74, 93 and 175 before.
+`TestPhoneDoesNotAvoidAnHonestEntry` passed six times. The halt of a third of the validators costs 1.04 to 1.05 times a phone's data (three runs).
+
+Not fixed:
+
+- A link that always reverses the two headers, with every third block late, can still move a Poisson phone from an honest entry.
+- By reading: a faulty validator can answer a lookup with 64 kB, which costs the phone about 130 kB. In a halt, its false height starts one whenever it is asked.
+- The random test drew none of the three blocking schedules: its faults do not follow the phone's searches, and it has no roster change.
