@@ -316,6 +316,36 @@ The rest of that assumption is inherent: without any copy of a transition, nothi
 In the last, Byzantine validators equivocate, lie in probe replies and reveal certificates late to single peers, beside wipes, power losses and partial approvals. A third of its seeds have a
 prevote quorum for a block that is not decided. If restart rounds ignore locks and earlier quorums, 22 of 100 seeds fork. Simulator seeds 22,000 to 24,999 and 500,000 to 502,999 pass after all changes.
 
+## Thirteenth pass
+
+A thirteenth language model read every non-test file of `internal/consensus`, `internal/chain`, `internal/node/operator` and `internal/lab/sim`. It found no fork. The first two
+findings block, and the others are delays. Times are simulated, except in the last row.
+
+| finding | test | fix |
+|---|---|---|
+| **Stall.** The machine remembered a block as valid after the replica had discarded it. A faulty proposer repeated that block and revealed its new prevote quorum to one validator, which locked it. The others discarded their copies two rounds later. With the faulty member of four down, no block came in an hour. No power loss is needed. | `TestValidatorDoesNotLockADiscardedBlock` | The machine forgets a discarded block, which is as safe as never having received it. |
+| **Stall,** left by commit 2a09ae3. With two lost blocks above a lock, the rounds took the alternatives in turn, and each round cancelled the download of the locked block. That download took longer than any round: no block in four hours, against 32 minutes with one lost block. | `TestRoundsDoNotCancelTheDownloadOfALockedBlock` | All blocks of quorums above the highest held one are fetched at once, and no round or proposal cancels one: 32 minutes. |
+| Clocks were set back, and a validator that the quorum needed restarted. It required a greater slot, while the proposers had waived that rule and repeated the parent's. The first block came 15.2 s after healing, against the promised 15 s (seed 601186). | `sim.TestPartialWaiverOfAscendingSlotsKeepsTheRecoveryDelay` | A proposer takes the greater slot as soon as it is timely: 5.6 s. |
+| With a lost `transitions.log`, the search of commit eec275e tried to open a file for each height that a snapshot had skipped. Three million heights blocked the event loop for 13 s, for each epoch. | measured once, without a test | It reads only existing segments: 0.08 s. |
+
+A wrong guess: my first schedule for the first finding passed, although nobody held the locked block. The locked validator's repeated requests had kept it in a peer's cache of served
+objects. The test now drops the requests and not the replies.
+
+**The extra certificate in `Status`** cannot affect safety: it is verified like any other, once for each round and vote type, and a faulty peer could always send it. It is sent only
+while the highest prevote quorum is not also the highest held one of an earlier round, so never in round 0.
+
+| validators | one certificate | largest `Status`, with two votes and four certificates |
+|---|---|---|
+| 240 | 120 bytes | 689 bytes |
+| 960 | 210 bytes | 1,049 bytes |
+
+Both fit one datagram of 1,452 bytes. At about 96 broadcast messages a second in a halt, the certificate adds at most 12 and 20 kB/s to a validator's uplink.
+
+**The proposer's writes,** from the code: a proposer has no lock in round 0, so it writes only its signing state, as before. In a later round it first stores a locked block that it has
+not stored yet, which its prevote would have required anyway.
+
+Simulator seeds 600,000 to 605,999 pass with the first three fixes, and the last 3,000 of them ran with all four. So do 300 seeds of the random locks, 200 of the random restarts and 100 of the random damage.
+
 ## Open
 
 - From the code: a transition is not restored from the [coded](../docs/protocol/storage.md#old-blocks) old blocks. That matters only if every `transitions.log` lacks it.
@@ -325,3 +355,4 @@ prevote quorum for a block that is not decided. If restart rounds ignore locks a
 - From the code: each faulty member that offers a smaller snapshot delays a single honest peer's by a minute or more.
 - From the code: if only faulty members hold the next blocks, they can deliver one every 20 s, and no single peer's snapshot is tried meanwhile.
 - The cost of fetching blocks beside a large snapshot is not measured.
+- The simulator has no adversary that repeats an old block, and no rate limit on downloads. It found neither of the two stalls of the thirteenth pass.

@@ -189,9 +189,11 @@ func (c *Client) listNextBlocks() (needed []protocol.ObjectID) {
 			needed = append(needed, id)
 		}
 	}
-	if len(needed) > 0 && c.isStalled() {
-		if certificate := c.host.SelectAlternativeCertificate(); certificate != nil {
-			id := protocol.ObjectID{Kind: protocol.ObjectCandidate, Number: next, Hash: certificate.Vote.Block}
+	// A running download continues when another block becomes more urgent, since it may take longer than any round.
+	mayStart := len(needed) > 0 && c.isStalled()
+	for _, hash := range c.host.ListAlternativeBlocks() {
+		id := protocol.ObjectID{Kind: protocol.ObjectCandidate, Number: next, Hash: hash}
+		if (mayStart || c.findDownload(id) != nil) && !slices.Contains(needed, id) {
 			needed = append(needed, id)
 		}
 	}

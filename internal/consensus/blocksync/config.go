@@ -37,8 +37,8 @@ type Environment interface {
 type Host interface {
 	// FindNeededCertificate returns the most urgent certificate of the next height whose block is not held, or nil.
 	FindNeededCertificate() (certificate *protocol.Certificate, neededAt time.Time)
-	// SelectAlternativeCertificate returns a certificate whose block would do if that one's is lost, or nil.
-	SelectAlternativeCertificate() *protocol.Certificate
+	// ListAlternativeBlocks returns the missing blocks that would do if that one is lost. It may include that one.
+	ListAlternativeBlocks() []chain.Hash
 	// IsDecided reports whether the next height has a precommit certificate.
 	IsDecided() bool
 	// IsDownloadDue reports whether to stop waiting for the dissemination of a block that has been needed since neededAt.

@@ -1,6 +1,11 @@
 package blocksync
 
-import "errors"
+import (
+	"errors"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/storage/store"
+)
 
 // restoreTransition stores the first transition that the roster history lacks, if the block log holds its block. No peer
 // may have another copy, and peers cannot verify a snapshot without it. The log is searched once for each epoch.
@@ -31,7 +36,8 @@ func (c *Client) findBlockAfterEpoch(epoch uint32) (lowest *Block, err error) {
 	}
 	low, high := max(1, starts[0]), c.config.Blocks.GetLastHeight()
 	for middle := high; low <= high; middle = (low + high) / 2 {
-		if block := c.findLastIntactBlock(low, middle); block != nil && block.Proof.Header.RosterEpoch > epoch {
+		block := c.findLastIntactBlock(starts, low, middle)
+		if block != nil && block.Proof.Header.RosterEpoch > epoch {
 			lowest, high = block, block.Record.Height-1
 		} else {
 			low = middle + 1
@@ -40,12 +46,15 @@ func (c *Client) findBlockAfterEpoch(epoch uint32) (lowest *Block, err error) {
 	return lowest, nil
 }
 
-// findLastIntactBlock returns the highest readable block from first to last, or nil. first must be positive.
-func (c *Client) findLastIntactBlock(first, last uint64) *Block {
-	for height := last; height >= first; height-- {
-		if record, err := c.config.Blocks.Read(height); err == nil {
-			if block, err := ParseRecord(record); err == nil {
-				return block
+// findLastIntactBlock returns the highest readable block from first to last, or nil. first must be positive. It reads
+// only the segments in starts, since a snapshot can have skipped millions of heights.
+func (c *Client) findLastIntactBlock(starts []uint64, first, last uint64) *Block {
+	for _, start := range slices.Backward(starts) {
+		for height := min(last, start+store.HeightsPerSegment-1); height >= max(first, start); height-- {
+			if record, err := c.config.Blocks.Read(height); err == nil {
+				if block, err := ParseRecord(record); err == nil {
+					return block
+				}
 			}
 		}
 	}

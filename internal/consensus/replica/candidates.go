@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,11 +44,15 @@ func (s *candidateSet) add(b *block, round tendermint.Round) (hash chain.Hash, i
 	return hash, true
 }
 
-// discardBlocks discards the blocks added before round, except the stored ones and those in retained.
-func (s *candidateSet) discardBlocks(round tendermint.Round, retained ...chain.Hash) {
-	maps.DeleteFunc(s.blocks, func(hash chain.Hash, b *block) bool {
-		return b.addedInRound < round && !b.isStored && !slices.Contains(retained, hash)
-	})
+// discardBlocks discards and returns the blocks added before round, except the stored ones and those in retained.
+func (s *candidateSet) discardBlocks(round tendermint.Round, retained ...chain.Hash) (discarded []chain.Hash) {
+	for hash, b := range s.blocks {
+		if b.addedInRound < round && !b.isStored && !slices.Contains(retained, hash) {
+			delete(s.blocks, hash)
+			discarded = append(discarded, hash)
+		}
+	}
+	return discarded
 }
 
 func (s *candidateSet) getLogName() string {

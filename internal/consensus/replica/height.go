@@ -2,7 +2,6 @@ package replica
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -206,8 +205,11 @@ func (h *heightState) enterRound(number tendermint.Round) {
 	h.round.releasePending()
 	maps.DeleteFunc(h.rounds, func(other tendermint.Round, _ *roundState) bool { return other < number-1 })
 	if h.certificates.decision == nil {
+		locked, valid := h.machine.GetState().LockedValue, getCertifiedHash(h.certificates.valid)
 		held := getCertifiedHash(h.round.voter.findHeldPrevotes())
-		h.candidates.discardBlocks(number-1, h.machine.GetState().LockedValue, getCertifiedHash(h.certificates.valid), held)
+		for _, hash := range h.candidates.discardBlocks(number-1, locked, valid, held) {
+			h.machine.ForgetValue(hash) // A lock without its block could outlast every copy of that block.
+		}
 	}
 	if h.emit(roundEntered); number > 0 {
 		h.countSlowPath("round change")
@@ -366,22 +368,19 @@ func (h *heightState) findNeededCertificate() *protocol.Certificate {
 	return nil
 }
 
-// selectAlternativeCertificate returns a prevote quorum other than findNeededCertificate's that is above every one whose
-// block is held, or nil. A validator may be locked on its block. The rounds take such quorums in turn, since any of their
-// blocks may be lost.
-func (h *heightState) selectAlternativeCertificate() *protocol.Certificate {
-	needed, held := h.findNeededCertificate(), h.round.voter.findHeldPrevotes()
-	var missing []*protocol.Certificate
-	for key, certificate := range h.certificates.byKey {
-		block := certificate.Vote.Block
-		isMissing := block != (chain.Hash{}) && block != getCertifiedHash(needed) && h.candidates.get(block) == nil
-		if key.voteType == chain.Prevote && isMissing && (held == nil || certificate.Vote.Round > held.Vote.Round) {
-			missing = append(missing, certificate)
-		}
-	}
-	if len(missing) == 0 || h.certificates.decision != nil {
+// listAlternativeBlocks returns the block of each prevote quorum above every one whose block is held, highest first.
+// A validator may be locked on any of them, and any of them may be lost.
+func (h *heightState) listAlternativeBlocks() (missing []chain.Hash) {
+	if h.certificates.decision != nil {
 		return nil
 	}
-	slices.SortFunc(missing, func(a, b *protocol.Certificate) int { return signer.CompareVotes(b.Vote, a.Vote) })
-	return missing[int(h.round.number)%len(missing)]
+	for bound := tendermint.Round(protocol.MaxRound + 1); ; {
+		certificate := h.certificates.findHighestPrevotes(func(round tendermint.Round, block chain.Hash) bool {
+			return round < bound && block != chain.Hash{}
+		})
+		if certificate == nil || h.candidates.get(certificate.Vote.Block) != nil {
+			return missing
+		}
+		missing, bound = append(missing, certificate.Vote.Block), tendermint.Round(certificate.Vote.Round)
+	}
 }

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
@@ -71,46 +74,58 @@ func TestLockThatAProposerSavesSurvivesAPowerLoss(t *testing.T) {
 	})
 }
 
+// startWithSmallMember starts four validators without collectors, of which validator 0 has almost no stake.
+func startWithSmallMember(t *testing.T) *testNetwork {
+	return startNetwork(t, 4, func(n *testNetwork) {
+		n.genesis.Parameters.CollectorCount = 0
+		for id := 1; id < 4; id++ {
+			n.genesis.Members[id].Stake = 1000
+		}
+	})
+}
+
+// loseBlocksAboveLock has only validator 0 lock the block of lockedRound, and the others prevote a new block in each
+// round up to lastLostRound. All then lose power, and validator 3 stays down. It returns the others' prevotes by round.
+func (n *testNetwork) loseBlocksAboveLock(lockedRound, lastLostRound uint32) map[uint32]chain.Vote {
+	prevotes, lostPrevoteCount := make(map[uint32]chain.Vote), 0
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		switch message := message.(type) {
+		case *protocol.Proposal:
+			return uint32(message.Round) >= lockedRound
+		case *protocol.Status:
+			message.Votes, message.Certificates = nil, nil
+		case *protocol.Vote:
+			vote := message.Vote
+			if vote.Type != chain.Prevote || vote.Round < lockedRound || from == 0 {
+				return vote.Round < lockedRound
+			}
+			prevotes[vote.Round] = vote
+			if vote.Round == lastLostRound && to == 0 {
+				lostPrevoteCount++
+			}
+			return vote.Round == lockedRound && to == 0
+		}
+		return true
+	}
+	n.runUntil(10*slotLength, "the prevotes of the last lost round", func() bool { return lostPrevoteCount == 3 })
+	n.deliveries = nil
+	for _, node := range n.nodes {
+		node.restartWith(node.fs)
+	}
+	n.nodes[3].stop()
+	return prevotes
+}
+
 // Validator 0 has almost no stake, so it does not propose, and the quorum needs it without validator 3, which is faulty.
 // It alone locks the block of round 2. The others prevote another block in round 3, which a power loss on all destroys.
 // Validator 3 then reveals the certificate of that block, and stays down.
 func TestCertificateOfALostBlockDoesNotHideALowerLock(t *testing.T) {
 	runWithControl(t, func(t *testing.T, isRevealed bool) {
 		const height, lockedRound, lostRound = 3, 2, 3
-		n := startNetwork(t, 4, func(n *testNetwork) {
-			n.genesis.Parameters.CollectorCount = 0
-			for id := 1; id < 4; id++ {
-				n.genesis.Members[id].Stake = 1000
-			}
-		})
+		n := startWithSmallMember(t)
 		n.runBlocks(height - 1)
 		locked, faulty, others := n.nodes[0], n.nodes[3], chain.Bitmap{0b1110}
-		prevotes, lostPrevoteCount := make(map[uint32]chain.Vote), 0
-		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
-			switch message := message.(type) {
-			case *protocol.Proposal:
-				return message.Round >= lockedRound
-			case *protocol.Status:
-				message.Votes, message.Certificates = nil, nil
-			case *protocol.Vote:
-				vote := message.Vote
-				if vote.Type != chain.Prevote || vote.Round < lockedRound || from == locked.id {
-					return vote.Round < lockedRound
-				}
-				prevotes[vote.Round] = vote
-				if vote.Round == lostRound && to == locked.id {
-					lostPrevoteCount++
-				}
-				return vote.Round == lockedRound && to == locked.id
-			}
-			return true
-		}
-		n.runUntil(10*slotLength, "the prevotes of round 3", func() bool { return lostPrevoteCount == others.Count() })
-		n.deliveries = nil
-		for _, node := range n.nodes {
-			node.restartWith(node.fs)
-		}
-		faulty.stop()
+		prevotes := n.loseBlocksAboveLock(lockedRound, lostRound)
 		if isRevealed {
 			n.sendForged(faulty.id, locked.id, n.buildCertificate(prevotes[lostRound], others))
 		}
@@ -120,5 +135,113 @@ func TestCertificateOfALostBlockDoesNotHideALowerLock(t *testing.T) {
 		if n.hashes[height] != prevotes[lockedRound].Block {
 			t.Fatalf("block %d is %s, expected the locked block %s", height, n.hashes[height], prevotes[lockedRound].Block)
 		}
+	})
+}
+
+// The victim executes the block of round 2 and discards it. In round 4, a faulty proposer repeats that block, serves it
+// to the other two validators, and reveals their prevotes only to the victim. Those two know a quorum of round 3, so they
+// discard the block as well. The faulty validator then stays down. In the control, the victim never has the block.
+func TestValidatorDoesNotLockADiscardedBlock(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasExecuted bool) {
+		const height, firstRound, otherRound, repeatedRound = 3, 2, 3, 4
+		n := startWithoutCollectors(t, 4)
+		n.runBlocks(height - 1)
+		directory := n.nodes[0].store.directory
+		faulty := n.nodes[SelectProposer(directory, height, repeatedRound)]
+		others := directory.Roster.Occupied()
+		victim := n.nodes[slices.IndexFunc(n.nodes, func(node *testNode) bool {
+			return node != faulty && node.id != SelectProposer(directory, height, firstRound)
+		})]
+		others.Clear(victim.id)
+		prevotes := make(map[uint32]chain.Vote)
+		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+			switch message := message.(type) {
+			case *protocol.Proposal:
+				return message.Round == otherRound || message.Round == firstRound && (hasExecuted || to != victim.id)
+			case *protocol.Status:
+				message.Votes, message.Certificates = nil, nil
+			case *protocol.ChunkRequest:
+				return from != victim.id
+			case *protocol.Heartbeat:
+				return message.Round < repeatedRound
+			case *protocol.Vote:
+				if vote := message.Vote; vote.Type == chain.Prevote && vote.Block != (chain.Hash{}) {
+					prevotes[vote.Round] = vote
+				}
+				return false
+			}
+			return true
+		}
+		waitForRound := func(round int32) {
+			n.runUntil(10*slotLength, fmt.Sprint("round ", round), func() bool {
+				return !slices.ContainsFunc(n.nodes, func(node *testNode) bool { return node.GetStatus().Round < round })
+			})
+		}
+		waitForRound(otherRound)
+		repeated := faulty.current.candidates.get(prevotes[firstRound].Block)
+		waitForRound(repeatedRound)
+		faulty.current.candidates.add(repeated, repeatedRound)
+		for id := range others.All() {
+			n.sendForged(faulty.id, id, n.buildCertificate(prevotes[otherRound], others))
+			n.sendForged(faulty.id, id, &protocol.Proposal{
+				Position: faulty.current.round.position, Certificate: n.buildCertificate(prevotes[firstRound], others),
+			})
+		}
+		n.runUntil(slotLength, "the prevotes of round 4", func() bool {
+			return !slices.ContainsFunc(n.nodes, func(node *testNode) bool { return len(node.current.round.voter.ownVotes) == 0 })
+		})
+		for _, node := range n.nodes {
+			if block := node.current.round.voter.ownVotes[0].Vote.Block; node != victim && node != faulty &&
+				block != prevotes[firstRound].Block {
+				t.Fatalf("validator %d prevoted %s in round 4, expected the block of round 2", node.id, block)
+			}
+		}
+		repeatedPrevote := prevotes[firstRound]
+		repeatedPrevote.Round = repeatedRound
+		n.sendForged(faulty.id, victim.id, n.buildCertificate(repeatedPrevote, others))
+		waitForRound(repeatedRound + 2)
+		faulty.stop()
+		n.filter = nil
+		n.runToHeight(height, time.Hour)
+	})
+}
+
+// This is the schedule of TestCertificateOfALostBlockDoesNotHideALowerLock with a locked block of seven chunks, of which
+// its holder sends each peer one in 25 s. A download thus outlasts any round. The power loss destroys the blocks of
+// rounds 3 and 4, and in the control only the first of their certificates is revealed.
+func TestRoundsDoNotCancelTheDownloadOfALockedBlock(t *testing.T) {
+	runWithControl(t, func(t *testing.T, revealsBoth bool) {
+		const height, lockedRound, lastLostRound, chunkInterval = 3, 2, 4, 25 * time.Second
+		n := startWithSmallMember(t)
+		n.runBlocks(height - 1)
+		n.submitPayments(testAccountCount, 3200)
+		prevotes := n.loseBlocksAboveLock(lockedRound, lastLostRound)
+		n.sendForged(3, 0, n.buildCertificate(prevotes[lastLostRound-1], chain.Bitmap{0b1110}))
+		if revealsBoth {
+			n.sendForged(3, 0, n.buildCertificate(prevotes[lastLostRound], chain.Bitmap{0b1110}))
+			n.sendForged(3, 1, n.buildCertificate(prevotes[lastLostRound-1], chain.Bitmap{0b1110}))
+			n.sendForged(3, 2, n.buildCertificate(prevotes[lastLostRound-1], chain.Bitmap{0b1110}))
+		}
+		n.runFor(2 * linkDelay)
+		type queueKey struct {
+			to    chain.ValidatorID
+			index int
+		}
+		departures, queueFreeAt := make(map[queueKey]time.Time), make(map[chain.ValidatorID]time.Time)
+		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+			chunk, isChunk := message.(*protocol.Chunk)
+			if !isChunk || from != 0 || chunk.Size == 0 {
+				return true
+			}
+			if key := (queueKey{to, chunk.Index}); !departures[key].After(n.now) {
+				queueFreeAt[to] = gridtimer.Latest(queueFreeAt[to], n.now).Add(chunkInterval)
+				departures[key] = queueFreeAt[to]
+				n.scheduleDelivery(queueFreeAt[to], from, to, protocol.Encode(chunk))
+			}
+			return false
+		}
+		startedAt := n.now
+		n.runToHeight(height, 4*time.Hour)
+		t.Logf("block %d took %v", height, n.now.Sub(startedAt))
 	})
 }

@@ -118,5 +118,10 @@ func (s *schedule) getProposalSlot() uint64 {
 	}
 	now := s.clock.now.Add(offset)
 	handoffSlot := genesis.GetSlot(now.Add(-s.parameters.HandoffOffset))
-	return max(handoffSlot, min(s.getSlot(), genesis.GetSlot(now)), s.getMinSlot(offset), s.getSupportedMinSlot())
+	minSlot := max(s.getMinSlot(offset), s.getSupportedMinSlot())
+	// A validator that began the height later may not waive ascending slots, so the waiver ends once it is not needed.
+	if next := s.proof.Header.Slot + 1; s.height > 1 && next <= genesis.GetSlot(now.Add(slotTolerance)) {
+		minSlot = next
+	}
+	return max(handoffSlot, min(s.getSlot(), genesis.GetSlot(now)), minSlot)
 }

@@ -86,9 +86,7 @@ func (s syncHost) FindNeededCertificate() (*protocol.Certificate, time.Time) {
 	return s.r.current.findNeededCertificate(), s.r.current.certificates.certifiedAt
 }
 
-func (s syncHost) SelectAlternativeCertificate() *protocol.Certificate {
-	return s.r.current.selectAlternativeCertificate()
-}
+func (s syncHost) ListAlternativeBlocks() []chain.Hash { return s.r.current.listAlternativeBlocks() }
 
 func (s syncHost) IsDownloadDue(neededAt time.Time) bool {
 	c, round := s.r.clock, s.r.current.round

@@ -83,6 +83,10 @@ func (m *Machine) HandleValidValue(value ValueID) []Output {
 	return m.evaluateRules()
 }
 
+// ForgetValue records that the caller no longer holds value. The machine does
+// not lock it until it is passed in again. It must not be the locked value.
+func (m *Machine) ForgetValue(value ValueID) { delete(m.validValues, value) }
+
 // HandleThreshold records a stake condition met by verified votes.
 func (m *Machine) HandleThreshold(threshold Threshold) []Output {
 	if threshold.Kind == SkipRound {

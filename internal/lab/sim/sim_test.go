@@ -51,3 +51,10 @@ func TestBlocksLostBeyondTheToleranceAreNoViolation(t *testing.T) {
 		t.Fatal(result.Violation)
 	}
 }
+
+// Clocks are set back, and a validator that the quorum needs restarts. Only the others then waive ascending slots.
+func TestPartialWaiverOfAscendingSlotsKeepsTheRecoveryDelay(t *testing.T) {
+	if result := Run(601186, Options{}); result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}
