@@ -485,3 +485,49 @@ Not fixed:
 - A link that always reverses the two headers, with every third block late, can still move a Poisson phone from an honest entry.
 - By reading: a faulty validator can answer a lookup with 64 kB, which costs the phone about 130 kB. In a halt, its false height starts one whenever it is asked.
 - The random test drew none of the three blocking schedules: its faults do not follow the phone's searches, and it has no roster change.
+
+## Tenth pass: the validators
+
+A language model read the mixer, its peer messages, the onion, routes, mix keys, suspicion certificates, the directory and the failure detector.
+Each test failed before its fix, with a passing control. Their times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking,** since the ninth pass. One entry's request made a middle release all entries' replies 1.5 s after its own execution, even without a bundle. Faulty relays can make the exits later than that in any slot, and the honest path then had no answer. | `TestReleaseRequestOfOneEntryDropsNoReplyOfAnother` | Only the entries that asked get their bundles then. |
+| **Blocking.** The ninth pass's open item needs no unequal stakes. With reserves, 9 of 30 members made the only honest middle a straggler without an allowance: no answer in 12 slots, with one late exit and half of the entries, or with four late exits. | `TestFaultyMixesCannotMakeTheOnlyHonestMiddleMissEveryBatch` | A mix that has lost all its probes waits the full timeout. The two cases now get 12 and 6 answers. |
+
+For the first finding, 60 replicas ran in simulated time while 10 or 19 relays withheld shards from the exits only, some trickling forged ones. The median exit executed
+1.6 to 2.9 s after the median middle in 7 of 12 blocks, and before it without that fault. The replicas and the mixers were not run together.
+
+My first test of the second finding passed. An exit that is 1.3 s late loses the middle's probes, and is bypassed. It must stay just within its allowance, at 0.415 s.
+
+| option for the second finding, on paper | why not |
+|---|---|
+| A full timeout in every sixteenth slot | One late middle would add 0.11 s more on average, which exceeds the target. |
+| A middle that has missed gets the short wait until its debt is 0 | An honest slow middle would lose eight slots for one miss. |
+| A full timeout when most probes are lost | Follow-up probes concentrate on a faulty mix, so one could cause it in a small layer. |
+
+### What the ninth pass's rules cost honest traffic
+
+Nothing in these runs, which preceded the fixes above. 24 validators ran on real sockets with home links, once per column, on one busy machine. A temporary hook logged each
+release. Each mix had the packets of the full network, but blocks were about half of its size, and a layer had 8 members in place of 80. Both records passed their check.
+
+| | 6,000 phones | 30,000 phones |
+|---|---|---|
+| payments in a block | 15,000 | 78,000 |
+| batches of entries and middles | 128 | 192 |
+| release requests; batches released without a bundle; drops for capacity | 0; 0; 0 | 0; 0; 0 |
+| a middle's highest count against its capacity of 15,073, with the unused reserve | 7,552 | 8,020 |
+| least time left at a middle's release, until one timeout after its execution | 1.03 s | 0.46 s |
+
+By arithmetic, the reserve cannot refuse a batched packet of a live entry within its quota, unless loops or excluded entries fill the rest: the quotas exceed the reserved shares by half
+of the capacity in all. A full block at five times the load might use up the 0.46 s. That now matters only to an entry that has asked.
+After the fixes, the run with 30,000 phones passed its check again, without a late reply or a drop for capacity.
+
+### Not fixed
+
+- By reading: faulty middles can forward only to faulty exits that answer cover and drop requests. Then an entry loses all probes only in some slots, and in few if most exits
+  are faulty. This needs fifteen sixteenths of the middles.
+- By reading: half of the middles start an entry's timeout at its execution, so exits that faulty relays delay by over 1.5 s lose their replies. In at least 9 of the 12 blocks above, some exit was
+  earlier. Whether relays can delay every honest exit in every slot is not known.
+- By reading: an ID whose holder or link key changes gets no replies in the next slot either, and that slot keeps the previous slot's bypasses.

@@ -42,10 +42,14 @@ func (m *Mixer) hasShortAllowance(id chain.ValidatorID, slot uint64) bool {
 	return m.bundleRecords.Get(id).hasMissed || m.getSlotState(slot).bypassed.Has(id)
 }
 
-// getStragglerDeadline returns when to stop waiting for pending, or zero while too many bundles are missing.
+// getStragglerDeadline returns when to stop waiting for pending, or zero if only the batch's timeout applies.
 func (m *Mixer) getStragglerDeadline(
 	now time.Time, slot uint64, batch *replyBatch, pending chain.Bitmap,
 ) (deadline time.Time) {
+	// If the punctual bundles answer no probe, the stragglers may be the only honest mixes.
+	if m.prober.hasLostAll {
+		return time.Time{}
+	}
 	if batch.stragglersSince.IsZero() {
 		pendingCount := 0
 		for id := range pending.All() {
@@ -108,6 +112,30 @@ func (m *Mixer) handleReleaseRequest(from chain.ValidatorID, request message.Rel
 	if state := m.slots[uint64(request.Slot)]; state != nil && m.getLayer(m.state.Self) == chain.LayerMiddle {
 		state.batch.releaseRequesters.Set(from)
 	}
+}
+
+// serveRequesters sends the entries that have asked this middle their bundles, one timeout after its execution, since
+// most exits can withhold theirs. Honest exits may also be that late, so the other entries' replies stay in the batch.
+// It returns when that is due, or zero.
+func (m *Mixer) serveRequesters(now time.Time, slot uint64, batch *replyBatch) time.Time {
+	entries := m.getRoster().GetLayerSet(chain.LayerEntry)
+	requesters := batch.releaseRequesters.Intersect(entries).Subtract(batch.servedRequesters)
+	if m.layer != chain.LayerMiddle || requesters == (chain.Bitmap{}) || batch.executedAt.IsZero() {
+		return time.Time{}
+	}
+	if dueAt := batch.executedAt.Add(m.getBatchTimeout()); now.Before(dueAt) {
+		return dueAt
+	}
+	var circuits []*circuit
+	for _, upstream := range batch.circuits {
+		if upstream.probe == nil && requesters.Has(upstream.previous) {
+			circuits = append(circuits, upstream)
+		}
+	}
+	batch.servedRequesters = batch.servedRequesters.Union(requesters)
+	m.maskReplies(circuits)
+	m.sendBundles(slot, circuits, requesters)
+	return time.Time{}
 }
 
 // getRequestedReleaseTime returns zero unless most of the entries in use have asked this middle to release, and half of
