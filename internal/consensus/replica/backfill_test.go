@@ -129,6 +129,7 @@ func TestFalseNextBlockDoesNotSuspendTheBackfill(t *testing.T) {
 // The faulty member contradicts the size of each old block that an honest one has begun to send, and serves it if it is
 // then asked for the whole block. If it is the first source of a block, it sends a false one of 100 MiB slowly.
 func TestFaultySourceCannotExcludeHonestOnesFromTheBackfill(t *testing.T) {
+	t.Parallel()
 	runWithControl(t, func(t *testing.T, isFaulty bool) {
 		const faultyID, blockCount = 3, 24
 		n := startNetwork(t, 4)

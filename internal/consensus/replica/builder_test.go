@@ -78,6 +78,7 @@ func (n *testNetwork) measureCommit() time.Duration {
 }
 
 func TestExitsExecuteWellBeforeTheUploadEnds(t *testing.T) {
+	t.Parallel()
 	n := startDividedNetwork(t)
 	plan, handoffAt := n.waitForPlan(), n.getSlotTime(n.genesis.Parameters.HandoffOffset)
 	n.runBlocks(1)
@@ -137,6 +138,7 @@ func TestFaultyBuilderCostsNoTransactionAndNoRound(t *testing.T) {
 }
 
 func TestForgedShardsOfOneRelayCostNoTime(t *testing.T) {
+	t.Parallel()
 	control := startDividedNetwork(t).measureCommit()
 	n := startDividedNetwork(t)
 	plan := n.waitForPlan()
@@ -152,6 +154,7 @@ func TestForgedShardsOfOneRelayCostNoTime(t *testing.T) {
 }
 
 func TestForgedShardsOfManyRelaysDelayOnlyOneBlock(t *testing.T) {
+	t.Parallel()
 	const validatorCount = 16
 	for name, hasOneVictim := range map[string]bool{"all receivers": false, "one receiver": true} {
 		t.Run(name, func(t *testing.T) {
@@ -212,6 +215,7 @@ func TestInvalidSignaturesInAHandoffDoNotDelayEveryBlock(t *testing.T) {
 
 // The faulty proposer of round 1 sends its plan and shards just before the hand-off of round 0.
 func TestProposerOfTheNextRoundCannotOccupyTheRelays(t *testing.T) {
+	t.Parallel()
 	control := startDividedNetwork(t).measureCommit()
 	n := startDividedNetwork(t)
 	plan, store := *n.waitForPlan(), n.nodes[0].store

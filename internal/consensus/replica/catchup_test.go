@@ -49,6 +49,7 @@ func TestAlternatingOffersDoNotCancelEveryDownload(t *testing.T) {
 // The only honest holder of the snapshot stops after its offer. Two other honest members hold every block.
 // The faulty members together send one chunk of the snapshot in each chunkInterval.
 func TestSlowSnapshotDoesNotExcludeBlocks(t *testing.T) {
+	t.Parallel()
 	runWithControl(t, func(t *testing.T, isFaulty bool) {
 		const holderID, chunkInterval = 3, 20 * time.Second
 		n := startNetwork(t, 24, useLargeSnapshot, func(n *testNetwork) {

@@ -38,6 +38,7 @@ func (n *testNetwork) requireLastAccountCanPay(faulty chain.Bitmap) {
 
 // Faulty proposers name stripes that nobody holds, which every honest validator takes for an overflow of its downlink.
 func TestPacingOfHonestValidatorsDoesNotLeaveOnlyFaultyBuilders(t *testing.T) {
+	t.Parallel()
 	for name, withholdsShards := range map[string]bool{"control": false, "withheld shards": true} {
 		t.Run(name, func(t *testing.T) {
 			faulty := chain.Bitmap{0b111}

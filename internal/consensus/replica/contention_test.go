@@ -96,6 +96,7 @@ func (n *testNetwork) useRoundRobinUplinks(faulty chain.Bitmap) {
 // The faulty members are 80 of 84 and hold 0.2% of the stake. They relay nothing, so the block of 0.6 MB reaches the
 // others only as repairs.
 func TestRequestsOfLittleStakeDoNotTakeTheUplinkFromRepairs(t *testing.T) {
+	t.Parallel()
 	for name, isFlooding := range map[string]bool{"control": false, "flood": true} {
 		t.Run(name, func(t *testing.T) {
 			const honestCount = 4

@@ -54,6 +54,7 @@ func TestLostTransitionIsRestoredFromItsBlock(t *testing.T) {
 // Each seed leaves one copy of the newest snapshot, of each later block and of each transition, on random disks. A
 // transition remains either in transitions.log or in its block.
 func TestRandomDamageOfAllDisksResumesTheChain(t *testing.T) {
+	t.Parallel()
 	for seed := range *damageSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 12))

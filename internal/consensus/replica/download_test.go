@@ -104,6 +104,7 @@ func (n *testNetwork) answerChunkRequests(faulty chain.Bitmap, getResponse func(
 
 // The honest holders are fewer than the sources of an attempt, so each attempt includes faulty ones.
 func TestFaultySourcesCannotContradictEveryAttempt(t *testing.T) {
+	t.Parallel()
 	for name, isLying := range map[string]bool{"control": false, "false size": true} {
 		t.Run(name, func(t *testing.T) {
 			n, faulty := startWithFaultyMajority(t, 4, 8, 1)
@@ -121,6 +122,7 @@ func TestFaultySourcesCannotContradictEveryAttempt(t *testing.T) {
 // False chunks make the download use one source at a time. The honest holders are then unreachable for a while, and
 // each faulty member sends a huge object slowly.
 func TestSlowSourcesDoNotExcludeHonestOnesAfterAPartition(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{0, 10 * time.Second, 10 * time.Minute} {
 		t.Run(fmt.Sprint("partition of ", duration), func(t *testing.T) {
 			n, faulty := startWithFaultyMajority(t, 4, 24, 1)
@@ -155,6 +157,7 @@ func TestSlowSourcesDoNotExcludeHonestOnesAfterAPartition(t *testing.T) {
 // One faulty member with just under a third of the stake requests chunks, sends false ones and does not vote. The
 // quorum needs validator 0, whose share of each source's uplink is then too small for any chunk timeout.
 func TestDownloadFinishesAtASmallShareOfTheUplink(t *testing.T) {
+	t.Parallel()
 	const faultyID = 3
 	for name, isFlooding := range map[string]bool{"control": false, "flood": true} {
 		t.Run(name, func(t *testing.T) {

@@ -65,6 +65,7 @@ func TestEarlyHandoffDoesNotKeepItsPaddingAlive(t *testing.T) {
 
 // Each builder deals too few shards for a stripe, and gives the proposer alone the rest.
 func TestLanesThatOnlyTheProposerHasReceivedCostNoRound(t *testing.T) {
+	t.Parallel()
 	n := startDividedNetwork(t)
 	plan, proposer := n.waitForPlan(), n.getProposer().id
 	var faulty chain.Bitmap
@@ -146,6 +147,7 @@ func alterMessage(random *rand.Rand, message protocol.Message) {
 }
 
 func TestAlteredPlansShardsAndHandoffsStopNoValidator(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*alteredSeedCount) {
 		n := startNetwork(t, 10, func(n *testNetwork) { n.accountsPerRange = testAccountCount / testRangeCount })
 		random, faulty := rand.New(rand.NewPCG(seed, 0)), chain.Bitmap{0b111 << (seed % 6)}

@@ -11,6 +11,7 @@ import (
 // Two fifths of the validators, the proposer among them, reach the height 6.4 s into its slot. The others have
 // prevoted nil by then, so the proposer's upload could not give a block.
 func TestLateProposerCostsNoUpload(t *testing.T) {
+	t.Parallel()
 	const lateness = 6400 * time.Millisecond
 	n := startNetwork(t, 30, useLinks(func(int) linkProfile {
 		profile := homeLink
@@ -29,6 +30,7 @@ func TestLateProposerCostsNoUpload(t *testing.T) {
 
 // More relays die than the spare shards cover, too late for the proposer to leave them out.
 func TestRelaysThatDieBeforeTheStreamCostLessThanASlot(t *testing.T) {
+	t.Parallel()
 	const validatorCount, deadCount = 100, 20
 	n := startNetwork(t, validatorCount, useLinks(getHomeLink), func(n *testNetwork) { n.addAccounts(300) })
 	n.runBlocks(1)

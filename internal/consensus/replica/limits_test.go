@@ -74,6 +74,7 @@ func TestReportOfTwoCancellingKeysDoesNotStopTheProposer(t *testing.T) {
 
 // A row of 4 bytes can add a link of 35 bytes to the results, and a block above the limit can never be downloaded.
 func TestDownloadLimitAdmitsTheLargestResults(t *testing.T) {
+	t.Parallel()
 	const accountCount = 80 * ledger.MaxRows
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	allocation := slices.Repeat(ledger.Allocation{{Key: [32]byte(key[32:]), Balance: 1 << 30}}, accountCount)

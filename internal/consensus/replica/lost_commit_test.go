@@ -63,6 +63,7 @@ func TestSnapshotOfAHeldCandidateKeepsTheBlock(t *testing.T) {
 // an empty or old disk, and others get empty ones. The restart then runs under changing partitions and power
 // losses, and half of the seeds withhold the certificates of the locks meanwhile.
 func TestRandomRestartsBelowAWitnessKeepTheLostBlock(t *testing.T) {
+	t.Parallel()
 	for seed := range *restartSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))

@@ -69,6 +69,7 @@ func TestProposerFailureAtAnyInstantCostsLessThanASlot(t *testing.T) {
 }
 
 func TestTwentyProposersDieInConsecutiveSlots(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, 70, useLinks(getHomeLink))
 	n.runBlocks(1)
 	var dead []chain.ValidatorID
@@ -83,6 +84,7 @@ func TestTwentyProposersDieInConsecutiveSlots(t *testing.T) {
 }
 
 func TestTwentySuspectedProposersOfOneHeightAreSkipped(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, 70)
 	n.runBlocks(1)
 	deadline := n.getSlotTime(slotLength)
@@ -119,6 +121,7 @@ func TestSlowProposerDeclinesAndSlowValidatorsRelayNothing(t *testing.T) {
 
 // The last slowCount of five exits drain at slowOffset, and one of them receives a payment just before.
 func TestProposerFollowsTheExitsDrainTime(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		offset, slowOffset time.Duration
 		slowCount          int

@@ -116,6 +116,7 @@ func TestRelaysCannotReplaceTheLaneOfAnHonestBuilder(t *testing.T) {
 
 // Repairs make the honest validators ask for pacing, and a paced validator's wait grows with the exits' claimed delay.
 func TestFalseHandoffDelaysPostponeRepairsForFewRounds(t *testing.T) {
+	t.Parallel()
 	n, faulty := startWithFaultyMajority(t, 4, 16, 1)
 	n.runBlocks(1)
 	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {

@@ -87,6 +87,7 @@ func (b *byzantineRun) revealCertificates(target *testNode) {
 // equivocate, lie in probe replies, and reveal certificates late and to single peers, while most votes are lost.
 // Operators approve at random times, and processes lose power alone or together. The Byzantine validators then stop.
 func TestRandomRestartsWithByzantineValidatorsKeepEveryCertifiedBlock(t *testing.T) {
+	t.Parallel()
 	competingCount := 0
 	for seed := range *restartSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

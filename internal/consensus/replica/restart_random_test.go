@@ -31,6 +31,7 @@ func (n *testNetwork) listCertifiedBlocks() map[uint64]chain.Hash {
 // Each seed loses messages, cuts all power at a random step of consensus and wipes from a third to two-thirds of
 // the disks. The network fails the test on a fork or on conflicting votes.
 func TestRandomRestartsKeepEveryCertifiedBlock(t *testing.T) {
+	t.Parallel()
 	unsavedCount := 0
 	for seed := range *restartSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -81,6 +82,7 @@ func TestRandomRestartsKeepEveryCertifiedBlock(t *testing.T) {
 // candidates and blocks. Messages are then lost, and repeated up to 30 s later, while processes restart. Operators approve
 // repeatedly, until the chain has passed a restart block.
 func TestRandomRestartsWithDelayedDuplicatesKeepEveryCertifiedBlock(t *testing.T) {
+	t.Parallel()
 	for seed := range *restartSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 11))

@@ -128,6 +128,7 @@ func runSlowSource(t *testing.T, haltDuration time.Duration, kinds ...protocol.O
 }
 
 func TestFalseSnapshotDoesNotBlockTheNextBlock(t *testing.T) {
+	t.Parallel()
 	t.Run("control", func(t *testing.T) { runSlowSource(t, 16*time.Minute) })
 	t.Run("false_snapshot", func(t *testing.T) {
 		for delay := time.Duration(0); delay < 15*time.Second; delay += 2 * time.Second {

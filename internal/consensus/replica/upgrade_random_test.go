@@ -153,6 +153,7 @@ func TestRandomUpgradesKeepEveryCertifiedBlock(t *testing.T) { runRandomUpgrades
 
 // The seeds are even, and one of the validators that lose their disks is also Byzantine.
 func TestRandomUpgradesWithAByzantineValidatorKeepEveryCertifiedBlock(t *testing.T) {
+	t.Parallel()
 	runRandomUpgrades(t, true)
 }
 

@@ -223,6 +223,7 @@ func TestWithheldShardsAreRepaired(t *testing.T) {
 }
 
 func TestProposersSendSpareShardsAfterARepair(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, 100)
 	for _, expectsRepair := range []bool{true, false} {
 		requestsBefore := n.sentCounts[protocol.KindShardRequest]
