@@ -349,3 +349,21 @@ func TestApprovalMustAcknowledgeAClosedPayoutThatPaidAnotherAmount(t *testing.T)
 		})
 	}
 }
+
+// An approval that names a payout is delayed, and meanwhile another payout gets most of its rows. The ledger orders
+// payouts by their first approval, so it rejects the delayed one only if that payout is later than the named one.
+func TestNamedPayoutCoversTheCorrectionOfAnOlderOne(t *testing.T) {
+	for name, isApproved := range map[string]bool{"new": false, "older": true} {
+		t.Run(name, func(t *testing.T) {
+			f, payers, rows := newFixture(t, 6, 100), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5, 4, 5)
+			f.requireApproval(approval{name: "older", payers: payers, rows: buildRows(5, 5)}, ledger.OutcomeConfirmed)
+			f.requireApproval(approval{name: "named", payers: payers, rows: rows[:1]}, ledger.OutcomeConfirmed)
+			delayed := f.signApproval(approval{name: "delayed", repeats: "named", payers: payers, rows: rows})
+			f.requireApproval(approval{name: name, payers: payers, rows: rows[1:]}, ledger.OutcomeConfirmed)
+			f.commitBlock(delayed...)
+			if actual := f.getPayout("delayed").IsApproved(); actual != isApproved {
+				t.Errorf("IsApproved of the delayed payout is %t, expected %t", actual, isApproved)
+			}
+		})
+	}
+}
