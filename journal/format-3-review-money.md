@@ -511,3 +511,30 @@ Left, by reading:
 - An entry that sends old headers and an exit that answers at their height can check a backup's list with an old proof. That is the same limit.
 - A list that was checked before a brief outage, or during its delay, is not checked again. That is the same limit too.
 - A correction inherits a payout's name that a retry mistyped. The ledger rejects it, so nothing moves, and `--payout` corrects the name.
+
+## Fifteenth pass: the ledger and the office
+
+A fifteenth language model reviewed d988199, 463d02d and 1f55e7e, and read `internal/ledger`, `internal/office` and the office's commands.
+It found no blocking defect, and changed no product code.
+
+| question | result |
+|---|---|
+| Can two payouts without `--repeats` share over half of their rows and pay one recipient twice, at any amounts? | Not in 2,500 random chains with two amounts, arbitrary subsets, corrections, reversals, closures and delays. That variant of `TestRandomPayoutsRepeatNothingUnacknowledged` is not in the suite |
+| Is each status of a run true while other runs and the approvers change the payout? | Yes, in 150 seeds of `TestRandomConcurrentRunsReportTrueStatuses`. With the code from before 463d02d, at least 14 of 30 fail |
+| Do the reports agree with the ledger? | Yes, in 20 seeds of `TestReportsOfRandomChainsMatchTheLedger` |
+
+One limit was missing from the office guide. `--repeats` covers every payout that was first approved before the named one. If such a payout
+gets the file's other rows by a correction after the proposal was signed, both pay those rows: `TestNamedPayoutCoversTheCorrectionOfAnOlderOne`.
+It counts as minor because it is the protocol's rule 3, and needs two signed approvals of the rows and the flag. Neither pair of approvers
+gets a note, though. A signed height in each approval and a stored height of each correction would close it, at the cost of two format fields.
+
+Left, by reading:
+
+- In an approval of over 4,096 rows, a changed row can be reported as already paid, and then be reversed before the last transaction. The signed
+  amount is then payable, although `submit` lists the row as omitted.
+- The review does not replace a paid row's changed amount with the paid one, as the ledger does. That needs `--replaces` or a payment after the first signature, and the ledger decides.
+
+The first version of the run's test passed on the old code, because no run paid a corrected row and a rejection could match a block before the closure.
+A suspected index error in `export balances`, for a payment to an account in its enrolment block, did not hold: a block is undone in reverse order.
+
+The end-to-end tests of `test/office` passed, without the two timing tests. So did the upgrade under load from both releases, and the office's upgrade test.
