@@ -87,6 +87,9 @@ type Book struct {
 	changes Changes
 	// fingerprints holds those of every order that the wallet has had.
 	fingerprints map[ledger.Fingerprint]struct{}
+	// firstUnexplainedPacket is the first one that awaitsExplanation affects. An own entry can be unexplained, and a
+	// reply must not change the next packet.
+	firstUnexplainedPacket uint64
 }
 
 // Load returns the Book with the stored open orders and transactions, and resumes sending those.

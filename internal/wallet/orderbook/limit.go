@@ -1,6 +1,10 @@
 package orderbook
 
-import "github.com/bilvana/mixledger/internal/ledger"
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
 
 // An order that had not executed at a proof can afterwards execute only with a sequence number that was open then:
 // from end - ledger.WindowSize on. Any number up to end + limitDistance is within ledger.OrderSpan of that.
@@ -30,12 +34,29 @@ func (b *Book) awaitsCheck(order *Order) bool {
 	if !order.IsUntagged {
 		return false
 	}
-	unexplainedCount := int(b.ProvenCount) - int(b.Base.Count) - len(b.Settled)
+	unexplainedCount := b.countUnexplained()
 	if b.NeedsCheck && order.Number >= b.FirstUnchecked {
 		isFirstCode := !order.IsSentByPhone() && order.CodeID == "" && !order.isLoaded
 		return !isFirstCode || unexplainedCount > 0
 	}
 	return unexplainedCount > 0 && unexplainedCount > b.countSending()
+}
+
+// awaitsExplanation reports whether an order with IsUntagged has only queued rows, and any proven entry is unexplained.
+// That entry may be another copy's payment of the order, even if the phone is sending a transaction.
+func (b *Book) awaitsExplanation(order *Order) bool {
+	isStarted := func(row Row) bool { return row.Status != StatusQueued }
+	return order.IsUntagged && b.countUnexplained() > 0 && !slices.ContainsFunc(order.Rows, isStarted)
+}
+
+// needsProof reports whether the next transaction of order waits for a further proof.
+func (b *Book) needsProof(order *Order) bool {
+	return b.isBlocked(order, b.NextSequence) || b.awaitsExplanation(order)
+}
+
+// countUnexplained returns the number of proven entries that are not known to be own or foreign.
+func (b *Book) countUnexplained() int {
+	return int(b.ProvenCount) - int(b.Base.Count) - len(b.Settled)
 }
 
 // countSending returns the number of transactions that this phone sends.
@@ -86,8 +107,7 @@ func (b *Book) holdExpired() {
 // NeedsHistory reports whether rows that the phone is to send wait for Base to reach the end of the sent history.
 func (b *Book) NeedsHistory() bool {
 	for _, order := range b.Orders {
-		if order.IsSentByPhone() && b.OnlineCount >= order.LeavesAt && b.isBlocked(order, b.NextSequence) &&
-			order.HasRow(StatusQueued) {
+		if order.IsSentByPhone() && b.OnlineCount >= order.LeavesAt && b.needsProof(order) && order.HasRow(StatusQueued) {
 			return true
 		}
 	}

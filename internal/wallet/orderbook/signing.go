@@ -66,6 +66,9 @@ func (b *Book) isSentByPhone(transaction *Transaction) bool {
 }
 
 func (b *Book) canSign(order *Order, packet, sequence uint64) bool {
+	if packet >= b.firstUnexplainedPacket && b.awaitsExplanation(order) {
+		return false
+	}
 	isDue := order.firstPacket <= packet && order.LeavesAt <= b.OnlineCount
 	return isDue && order.IsSentByPhone() && !b.isBlocked(order, sequence) && order.HasRow(StatusQueued)
 }
@@ -147,7 +150,7 @@ func (b *Book) buildContents(transaction *Transaction) *ledger.UnsignedTransacti
 
 // SignCode signs the only row of order, if it is queued and no proof is needed first.
 func (b *Book) SignCode(order *Order) {
-	if !order.HasRow(StatusQueued) || b.isBlocked(order, b.NextSequence) {
+	if !order.HasRow(StatusQueued) || b.needsProof(order) {
 		return
 	}
 	transaction := &Transaction{Sequence: b.NextSequence, Spans: order.listParts()}
