@@ -538,3 +538,30 @@ The first version of the run's test passed on the old code, because no run paid 
 A suspected index error in `export balances`, for a payment to an account in its enrolment block, did not hold: a block is undone in reverse order.
 
 The end-to-end tests of `test/office` passed, without the two timing tests. So did the upgrade under load from both releases, and the office's upgrade test.
+
+## Fourteenth pass: the wallet
+
+Another language model reviewed 64c8235, and read the order book, the outbox, the payer's side of `client`, `mobile`, `internal/wallet` and
+the page, the conversion of old records, and the payer's commands. The seller's sales and arrivals and the phone's connection had other reviewers.
+It asked whether a list can be paid twice although the wallet's latest proof is newer than the other copy's payment, which 64c8235's guide excluded.
+It can, in two ways. Both paid the file from a second phone while the first had it open, and then had the first phone's balance carried.
+
+| defect | rule | test |
+|---|---|---|
+| The phone was sending a payment, so it took the unexplained entry for its own and signed a checked list. No answer had to be lost | A list starts only while no entry is unexplained | `TestUnstartedListWaitsForAnEntryThatMayBeItsWalletsOwn`, which failed before the fix and has a passing control |
+| A list was signed, its packet was lost, and an uncarried code left a sequence number free. The phone resent the list after the proof | None. The guide's limit was too narrow, and now names this case | A temporary test, which confirmed the second payment |
+
+The second stays because a transaction that has left the phone can execute at any time, and its status already says not to pay again.
+Replacing it by a cancellation would only win some races, and no ordinary reconnection, which resends before it has a proof.
+
+The new rule applies from the second packet after a reply. An own entry can be unexplained, so an exit that drops answers could otherwise change
+the next packet: `TestUnexplainedEntryDelaysAnUnstartedListOnlyAfterTheReplyLag`. A started list keeps the thirteenth pass's rule, so lost answers do not pause it.
+
+From seed 1,400,000 on, `TestRandomOperations` and `TestRandomListsWithRandomKeys` passed 150 seeds each, and `TestRandomLists` and `TestRandomCommands` 20.
+After the fix the first two passed 200 more. The end-to-end tests of the copied wallet, of paid codes and of the offline wallet across the upgrade passed.
+
+Left, by reading:
+
+- Two reviews of one form share its key. If both are confirmed, the second shows the first payment, with its true rows but without the notice of a repeat.
+- A list that the user has resolved with `pay` is not held again for a later payment of another copy.
+- `--corrects` refuses a list whose own `--id` starts with `retry-` or `correction-`.
