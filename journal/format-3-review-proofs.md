@@ -422,3 +422,25 @@ snapshots, receipts, codes and chain files gave no failure.
 | `scan` carries an unpaid code of a sale that has left the history | It cannot be told from another seller's code. A shown code is payable until it is cancelled |
 | While a buyer's code for a sale of any amount is open, a backup's code of another amount is taken too. If both pay, the sale shows one | The first may be invalid, so the second must be accepted. The buyer signed both orders, and both are in the history |
 | A buyer whose code `CarryForSale` refuses stays in `FurtherBuyers` | It only gives that buyer's later code an ID of its own |
+
+## Fourteenth pass
+
+A fourteenth language model read the thirteenth pass's fixes, sales with their page and commands, the light client and rosters, the verifiers of
+`ledger`, `merkle` and `system`, the state's answers, tree and snapshots, the client's handling of answers, codes and receipts, the office's
+submissions, runs and reviews with their commands, `office/api`, `reconcile`, the verification in `blocksync`, and the replica's installation of
+a snapshot and its check of a slot. No forged proof verified, and the thirteenth pass's fixes held.
+
+| defect | fix | test |
+|---|---|---|
+| A sale showed its buyer's newest code, even if that had failed while an earlier one was open. It said "No money moved", and later turned paid. With honest validators, a backup's void code was proven before the older code that had paid | A failed code does not replace an open one | `TestVoidCodeDoesNotHideAnOlderPaymentOfItsSale`, `TestFailedCodeDoesNotHideAnOpenCodeOfItsBuyer` |
+
+A check for it in `TestRandomFurtherBuyers` passed 60 seeds of the old code, so it was not kept. 100 further seeds of each of the three randomized
+tests of sales, before the fix, and 660,000 fuzzed headers, answers, snapshots, receipts, codes and chain files gave no failure.
+
+| suspicion that did not hold, from reading | why |
+|---|---|
+| `scan` refuses the cancellation of a second payment too | A cancellation's code names no sale |
+
+| left, from reading | why |
+|---|---|
+| Behind a forged or expired code, a later code's rejection and its receipt show only after the seller discards the first | The seller cannot tell that code from one that will pay |

@@ -74,8 +74,10 @@ type Sale struct {
 func (s Sale) IsWaitingForBuyer() bool { return s.Carried == nil && s.Accepted == nil && !s.IsClosed }
 
 // hasFailedCode reports whether the sale's code moved no money. Its buyer may still pay the order directly.
-func (s Sale) hasFailedCode() bool {
-	return s.Carried != nil && s.Carried.Status.IsFinal() && s.Carried.Status != client.StatusConfirmed
+func (s Sale) hasFailedCode() bool { return s.Carried != nil && hasFailed(*s.Carried) }
+
+func hasFailed(code client.Carried) bool {
+	return code.Status.IsFinal() && code.Status != client.StatusConfirmed
 }
 
 // IsOpen reports whether the sale has no outcome yet.
@@ -190,12 +192,11 @@ func (s *Session) ListSales() []Sale {
 	state, carried := s.getState(), s.Client.ListCarried()
 	codesBySale := make(map[string][]client.Carried)
 	for _, code := range carried {
-		// A buyer's new code replaces their void one, and never their paid one.
 		codes := codesBySale[code.SaleID]
 		index := slices.IndexFunc(codes, func(earlier client.Carried) bool { return earlier.Sender == code.Sender })
 		if index < 0 {
 			codesBySale[code.SaleID] = append(codes, code)
-		} else if codes[index].Status != client.StatusConfirmed {
+		} else if replacesCode(code, codes[index]) {
 			codes[index] = code
 		}
 	}
@@ -227,6 +228,12 @@ func (s *Session) ListSales() []Sale {
 		}
 	}
 	return sales
+}
+
+// replacesCode reports whether a sale shows later in place of earlier, which has the same buyer. A paid code is never
+// replaced, and an open one not by a failed one, so a sale fails only when none of its buyer's codes can pay it.
+func replacesCode(later, earlier client.Carried) bool {
+	return earlier.Status != client.StatusConfirmed && (hasFailed(earlier) || !hasFailed(later))
 }
 
 // replaceFailedCode gives a sale with a failed code its buyer's accepted payment, or else that buyer's arrivals.
