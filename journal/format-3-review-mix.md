@@ -531,3 +531,50 @@ After the fixes, the run with 30,000 phones passed its check again, without a la
 - By reading: half of the middles start an entry's timeout at its execution, so exits that faulty relays delay by over 1.5 s lose their replies. In at least 9 of the 12 blocks above, some exit was
   earlier. Whether relays can delay every honest exit in every slot is not known.
 - By reading: an ID whose holder or link key changes gets no replies in the next slot either, and that slot keeps the previous slot's bypasses.
+
+## Eleventh pass: the validators
+
+A language model read the mixer, its messages, the onion, routes, mix keys, suspicion certificates, the directory and the failure detector.
+It changed no rule. Times are simulated.
+
+### The early bundle
+
+It does not show an entry which exit has answered, even if they collude. Its time follows from the request and the middle's execution, and it has one masked reply or dummy
+for each packet. A reply that arrives later is never sent, so no mask is used twice. `TestEarlyBundleDoesNotRevealWhetherTheExitHasAnswered` checks that, and fails if
+the release includes the served entries again.
+
+### Blocking, and not fixed: faulty relays can exclude honest validators
+
+The test for late blocks cannot tell a slow disk from a validator whose shards are withheld. So less than a third of the stake removes honest members of its choice, and
+can move the phones of a chosen entry towards a faulty one. The documents said that this takes most of a layer. They now state the limit.
+
+60 replicas on home links committed 8 blocks of 1,500 payments, once per column. The faulty ones, spread over the layers, withheld their shards from three entries and sent
+them a forged shard of a new stripe every 200 ms, as `trickleShards` does. The median commit was usually at *T* + 1.67 s, which gives a tolerance of 1.56 s.
+
+| faulty validators | 0 | 6 | 10 | 13 | 16 | 19 |
+|---|---|---|---|---|---|---|
+| the entries' commits beyond the tolerance, of 24 | 0 | 0 | 0 | 4 | 18 | 23 |
+
+The late commits were 4.1 to 4.4 s after the median. Among 60 failure detectors, all 59 others suspected a member with a lag of 3.8 s from the second slot on, and none
+without it. The two parts were not run together, and their tests are not committed.
+
+Forged shards are not needed. When 19 sent nine validators no consensus message, 19 of 27 commits were beyond the tolerance with 7,500 payments, by up to 9 s. In another such run,
+one validator lacked a block after 20 s; its cause was not found. `TestLessThanAThirdCannotRemoveAValidatorByWithholdingFromIt` has 16 validators, whose stripes
+have half as many spare shards as data shards, and small blocks.
+
+| option, on paper | why not yet |
+|---|---|
+| Only shards of the proposal's stripes postpone a repair | Each faulty relay can still send forged shards of those, and plain withholding exceeds the tolerance too. |
+| Once the block has a prevote quorum, ask several voters at once, whatever arrives | It removes the cause, and seems the best. Its cost for the last wave and under overload must be measured first. |
+| Do not count the time in which a validator waits for the block's data | The victim stays in use while it is 4 s late, and so does a validator with a slow downlink. |
+| A tolerance above the repair's limit | That is over 5 s, and slow disks would stay. |
+
+### The tenth pass's open question
+
+With the same fault against all 20 exits, from 19 middles, the median exit executed 2.3 to 5.8 s after the median entry in all 8 blocks. But the first exit was at most 1.64 s
+after it, within an entry's timeout. With 10 or 14 faulty middles, the median exit was within that timeout in every block. So most replies can be lost, and a loss of all was not shown.
+
+### Minor, by reading
+
+- A middle forwards a packet that arrives after its entry's early bundle, and returns no reply for it. The entry knows that its packet was late.
+- The new holder of an ID has the old one's condition until its first heartbeat or the next evaluation.

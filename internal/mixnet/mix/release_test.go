@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +62,64 @@ func TestReleaseRequestOfOneEntryDropsNoReplyOfAnother(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The entry colludes with the exit, and knows its reply. Two replies under one mask would reveal their difference, and
+// so link the exit's circuit to the entry's.
+func TestEarlyBundleDoesNotRevealWhetherTheExitHasAnswered(t *testing.T) {
+	for name, exitDelay := range map[string]time.Duration{"before_the_bundle": 0, "after_the_bundle": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 12, chain.ScheduleSlotted, nil)
+				exits := network.Directory.Roster.GetLayerSet(chain.LayerExit)
+				network.update(func() {
+					network.getExtraDelay = func(sent sentMessage) time.Duration {
+						switch {
+						case sent.from == exitID:
+							return exitDelay
+						case exits.Has(sent.from):
+							return 3 * time.Second
+						}
+						return 0
+					}
+				})
+				network.advanceTo(2*slotLength - time.Second)
+				phone := network.connectPhone(entryID)
+				keys := phone.sendPayload(2, requestBody)
+				network.advanceTo(2*slotLength + 1400*millisecond)
+				request := message.ReleaseRequest{Slot: 2}.Encode()
+				network.getMixer(middleID).HandleMessage(entryID, request)
+				network.commitBlock()
+				time.Sleep(2500 * millisecond)
+				network.getMixer(middleID).HandleMessage(entryID, request)
+				network.advanceTo(3*slotLength + 5*time.Second)
+
+				if isAnswered := hasAnswer(phone.takeFrames(), keys); isAnswered != (exitDelay == 0) {
+					t.Errorf("the phone has an answer: %t, expected %t", isAnswered, exitDelay == 0)
+				}
+				if count := network.countReplies(entryID); count != 1 {
+					t.Fatalf("the entry gets %d replies for one packet", count)
+				}
+				exitReply, _ := network.findReply(exitID, middleID)
+				reply, departure := network.findReply(middleID, entryID)
+				expectNear(t, "the early bundle", departure, 2*slotLength+2900*millisecond)
+				if bytes.Equal(reply, exitReply) || bytes.Equal(reply, dummyReply) {
+					t.Error("the early bundle has a reply without the middle's mask")
+				}
+			})
+		})
+	}
+}
+
+// findReply returns the first reply on a link, and its departure.
+func (n *testNetwork) findReply(from, to chain.ValidatorID) (reply []byte, departure time.Duration) {
+	for _, sent := range listSent[message.Replies](n, from) {
+		if items := sent.content.(message.Replies).Items; sent.to == to && len(items) > 0 {
+			return items[0].Data, sent.departure
+		}
+	}
+	n.t.Fatalf("validator %d has sent no reply to %d", from, to)
+	return nil, 0
 }
 
 // Four members of each layer have slow uplinks and are not in use, so the faulty members are 9 of 30. They are all
