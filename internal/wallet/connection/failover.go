@@ -314,10 +314,11 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	}
 }
 
-// rankSession returns a lower value for a better candidate, and -1 for one that is not an entry.
+// rankSession returns a lower value for a better candidate, and -1 for one that is not an entry. Faulty mixes can make all
+// honest entries report their isolation, so the report does not count against the replacement of an avoided entry.
 func (c *Connection) rankSession(candidate *session) int {
 	rank := c.findRank(candidate.linkKey)
-	if rank >= 0 && candidate.IsIsolated() {
+	if rank >= 0 && candidate.IsIsolated() && !c.isReplacingEntry() {
 		rank += len(c.entries.ranking)
 	}
 	return rank

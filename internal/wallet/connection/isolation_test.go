@@ -3,6 +3,7 @@ package connection
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -115,4 +116,37 @@ func TestReportsOfIsolationMoveAPhoneOnlyToItsFirstBackups(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Most of the middles make the honest entries report their isolation, while those still deliver. Entry 0 does not.
+func TestReportsOfIsolationDoNotKeepAPhoneAtAFaultyEntry(t *testing.T) {
+	type windows = map[entryFault]faultWindow
+	for name, plan := range map[string]faultPlan{
+		"no replies": {},
+		"no headers": {Windows: windows{delayHeaders: permanentWindow}},
+		"isolated":   {Windows: windows{reportIsolation: permanentWindow}},
+	} {
+		for variant, reportsIsolation := range map[string]bool{"control": false, "reports": true} {
+			t.Run(name+"/"+variant, func(t *testing.T) {
+				runNetwork(t, 3, useShortDelays, func(n *testNetwork) {
+					n.GetServer(1).SetIsolated(reportsIsolation)
+					n.GetServer(2).SetIsolated(reportsIsolation)
+					n.runFaultyEntries(rand.New(rand.NewPCG(1, 0)), []faultPlan{plan}, false)
+				})
+			})
+		}
+	}
+}
+
+func TestPhoneStaysAtAnIsolatedEntryThatReplacesAnAvoidedOne(t *testing.T) {
+	runNetwork(t, 2, useShortDelays, func(n *testNetwork) {
+		phone := n.startSeededPhone(lossless, 0)
+		time.Sleep(4 * slotLength)
+		n.GetServer(1).SetIsolated(true)
+		n.Update(func() { n.Validators[0].IsCensoring = true })
+		time.Sleep(avoidanceSlots / 2 * slotLength)
+		if count := phone.GetStatus().Usage.EntryChanges; count != 1 {
+			n.t.Fatalf("the phone has changed its entry %d times, expected 1", count)
+		}
+	})
 }

@@ -13,8 +13,10 @@ import (
 const (
 	// lookupsPerRound members are asked in each round of a search, and one address of the grant.
 	lookupsPerRound = 2
-	// maxLookups is what one round can start, over both sockets.
-	maxLookups = (lookupsPerRound + 1) * maxAddressesPerRound * 2
+	// protectedLookupCount of the oldest lookups are never replaced, since a long download takes many rounds.
+	protectedLookupCount = 12
+	// maxLookups adds what one round can start, over both sockets.
+	maxLookups = protectedLookupCount + (lookupsPerRound+1)*maxAddressesPerRound*2
 	// lookupPauseSlots is the pause after a validator has said that the phone's roster is current.
 	lookupPauseSlots = 3
 )
@@ -47,11 +49,14 @@ func (c *Connection) repeatLookups() {
 	}
 }
 
-// startLookup replaces the oldest lookup at the limit, because faulty validators can keep theirs in progress.
+// startLookup replaces the oldest unprotected lookup at the limit, because faulty validators can prolong theirs.
 func (c *Connection) startLookup(to endpoint) {
 	state, epoch := &c.entries, c.lightClient.GetView().Roster.Epoch
 	pending := &lookup{Lookup: phonelink.NewLookup(epoch), to: to, epoch: epoch}
-	state.lookups = append(slices.Delete(state.lookups, 0, max(len(state.lookups)+1-maxLookups, 0)), pending)
+	if len(state.lookups) == maxLookups {
+		state.lookups = slices.Delete(state.lookups, protectedLookupCount, protectedLookupCount+1)
+	}
+	state.lookups = append(state.lookups, pending)
 	c.sendDatagram(to, pending.BuildRequest())
 }
 

@@ -107,7 +107,8 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 	if index < 0 {
 		return
 	}
-	if !status.IsAvailable {
+	// An entry that reports its isolation can still prove a height, or replace an avoided one.
+	if !status.IsAvailable && query.purpose != queryHeight && !c.isReplacingEntry() {
 		state.unavailable.Set(state.ranking[index])
 		return
 	}

@@ -135,7 +135,7 @@ func (c *Connection) selectBackups(now time.Time) (selected []chain.ValidatorID)
 	}
 	for i := range min(count, len(backups)) {
 		backup := backups[(max(round-promptRoundCount, 0)*count+i)%len(backups)]
-		if state.mode == searchBackups || !c.isCurrentEntry(backup) {
+		if state.mode == searchBackups || !c.isCurrentEntry(backup) && !c.isAvoided(backup) {
 			selected = append(selected, backup)
 		}
 	}
