@@ -346,6 +346,47 @@ not stored yet, which its prevote would have required anyway.
 
 Simulator seeds 600,000 to 605,999 pass with the first three fixes, and the last 3,000 of them ran with all four. So do 300 seeds of the random locks, 200 of the random restarts and 100 of the random damage.
 
+## Fourteenth pass
+
+A fourteenth language model read every non-test file of `internal/consensus`, `internal/chain`, `internal/node/operator` and `internal/lab/sim`. It found no blocking fault,
+and changed no product code. Times are simulated.
+
+**Safety of commit 65294ef.** Forgetting a block only disables lines 36 and 49 of the algorithm, as if the block had not arrived, and the locked block is never discarded.
+The new downloads are verified by hash and execution, and prevoters judge slots as before.
+
+The new `TestRandomRepeatedBlocksDoNotForkOrHalt` has a Byzantine proposer that repeats old blocks and reveals prevote quorums of any age, beside failing downloads and power losses.
+
+| code | result |
+|---|---|
+| unchanged | 1,500 seeds pass |
+| prevotes ignore locks | 31 of 300 seeds fork |
+| `ForgetValue` does nothing | 10 of 500 seeds lock a block that is not held. A first version found none in 300, since it revealed quorums only at random times. |
+
+The unchanged code also passes 600 seeds of the random locks, 200 of the random damage, 400 of the Byzantine restarts and 200 of the Byzantine upgrades.
+
+Three minor findings remain. Each was measured once, with four validators, by a test that was not kept.
+
+1. **Downloads of lost blocks have no common limit.** Each has an ordinary and a persistent download, with six requests each, so more than 2 MB can be in flight. The downlink and
+   the attempts' timeouts limit the false data, which did not grow with the count. Below, a faulty source sent false chunks at 20 Mbit/s for five minutes; a faster one costs more.
+   Each lost block needs a hidden prevote quorum in an undecided height.
+
+   | lost blocks above the lock | downloads | pending requests | false data held | block after the holder answers |
+   |---|---|---|---|---|
+   | 1 | 4 | 24 | 96 MiB | 28 s |
+   | 10 | 22 | 82 | 122 MiB | 58 s |
+   | 40 | 82 | 334 | 116 MiB | 28 s |
+
+2. **Stored candidates stay in memory until the commit.** With all votes and repeated proposals lost, and each prevote quorum revealed one round late, a validator held 46 blocks
+   after 60 rounds (34 minutes). That needs assumption 4 to fail for the whole time. From the code, a restart loads them all again.
+3. **Unequal setbacks of clocks exceed the 15 s of `guarantees.md`,** which now says so. All clocks went back by up to 40 s, a third of the processes restarted, and in half of the seeds
+   one validator stopped. Every late block was of round 1 or later. In a similar test, commit 65294ef lowered the longest delay at a spread of 2.5 s from 25.7 to 17.2 s.
+
+   | spread of the clocks | seeds over 15 s, of 800 | longest |
+   |---|---|---|
+   | 1 s | 1 | 15.2 s |
+   | 2.5 s | 10 | 16.7 s |
+   | 5 s | 9 | 18.1 s |
+
 ## Open
 
 - From the code: a transition is not restored from the [coded](../docs/protocol/storage.md#old-blocks) old blocks. That matters only if every `transitions.log` lacks it.
@@ -356,3 +397,4 @@ Simulator seeds 600,000 to 605,999 pass with the first three fixes, and the last
 - From the code: if only faulty members hold the next blocks, they can deliver one every 20 s, and no single peer's snapshot is tried meanwhile.
 - The cost of fetching blocks beside a large snapshot is not measured.
 - The simulator has no adversary that repeats an old block, and no rate limit on downloads. It found neither of the two stalls of the thirteenth pass.
+- The three minor findings of the fourteenth pass.
