@@ -154,3 +154,11 @@ is disabled. The cases of `pay --repeat` went with that flag. `payUnrelated` is 
 
 A second language model judged both as stricter. With the phone's clock alone hiding a payment, and with a refusal that names only the
 newer arrival, the former tests pass and the present ones fail.
+
+## Backups of an avoided entry
+
+[The tenth review of the phone](format-3-review-mix.md#tenth-pass-the-phone) gives the reason.
+
+| test | now |
+|---|---|
+| `TestBackupsCannotKeepAPhoneAtAnAvoidedEntry` | It imitated backups that accept no phone by their isolated flag, while they delivered. A phone now uses such a backup. The backups now ignore handshakes, or in two new cases report their isolation and drop every packet. The timeout and the expected entry are unchanged. |

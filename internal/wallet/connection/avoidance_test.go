@@ -82,20 +82,32 @@ func TestEntryCannotHideOldHeadersByRestartingTheSearch(t *testing.T) {
 	}
 }
 
-// The entry drops every packet. Its first backups stay in the directory, but accept no phone.
+// The entry drops every packet. Its first backups stay in the directory, but either accept no phone, or report their
+// isolation and drop every packet too.
 func TestBackupsCannotKeepAPhoneAtAnAvoidedEntry(t *testing.T) {
-	for name, faultyBackupCount := range map[string]chain.ValidatorID{"control": 0, "one": 1, "four": 4} {
+	for name, test := range map[string]struct {
+		faultyBackupCount chain.ValidatorID
+		acceptsPhones     bool
+	}{"control": {}, "one": {1, false}, "four": {4, false}, "one isolated": {1, true}, "four isolated": {4, true}} {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 8, useShortDelays, func(n *testNetwork) {
-				phone := n.newPhoneOfEntry(0, lossless, 0).start()
+				phone, backups := n.newPhoneOfEntry(0, lossless, 0), map[chain.ValidatorID]*faultyEntry{}
+				phone.settings.Listen = n.filterListener(phone.settings.Listen, backups)
+				phone.start()
 				time.Sleep(6 * slotLength)
 				n.Update(func() { n.Validators[0].IsCensoring = true })
-				for backup := range faultyBackupCount {
-					n.GetServer(1 + backup).SetIsolated(true)
+				plan := faultPlan{Windows: map[entryFault]faultWindow{ignoreHandshakes: permanentWindow}}
+				for id := chain.ValidatorID(1); id <= test.faultyBackupCount; id++ {
+					if test.acceptsPhones {
+						n.GetServer(id).SetIsolated(true)
+						n.Update(func() { n.Validators[id].IsCensoring = true })
+					} else {
+						n.Update(func() { backups[id] = &faultyEntry{faultPlan: plan, n: n} })
+					}
 				}
 				phone.sendRequest()
 				phone.waitForAnswer(60 * slotLength)
-				phone.waitForEntry(int(1+faultyBackupCount), 0)
+				phone.waitForEntry(int(1+test.faultyBackupCount), 0)
 			})
 		})
 	}
