@@ -565,3 +565,43 @@ Left, by reading:
 - Two reviews of one form share its key. If both are confirmed, the second shows the first payment, with its true rows but without the notice of a repeat.
 - A list that the user has resolved with `pay` is not held again for a later payment of another copy.
 - `--corrects` refuses a list whose own `--id` starts with `retry-` or `correction-`.
+
+## Fifteenth pass: the wallet
+
+Another language model reviewed 5bc4b7a, and read the order book, the outbox, the payer's side of `client`, `mobile`, `internal/wallet` and the page,
+and the payer's commands. That included the credentials, enrolment, receipts, incoming payments, the page's server and the commands that create and erase a wallet.
+The seller's sales and arrivals and the phone's connection had other reviewers. It found no blocking defect, and changed no product code.
+
+5bc4b7a stalls no list. A list that waits makes every other packet a query, whose answer or scan explains every entry up to its end.
+The next reply cannot block the list for the packet after it. These temporary tests agree:
+
+| schedule | slots until the list is paid |
+|---|---|
+| 300 random runs of three lists, with rejected payments, codes that execute elsewhere and restarts throughout | At most 9 with up to 20% of answers lost, and 17 with 40% |
+| A checked list, then up to 40 unexplained own entries: idle, carrying and paying in every slot, or in sessions of three slots | At most 13. A cancellation takes at most 12 |
+| The same, and no exit supplies an older page | At most 73 |
+| Up to 25 unexplained codes, a payment in every slot, and two of three confirmations lost | At most 13 |
+
+With every confirmation lost, the list was unpaid after 100 slots, and paid at most 6 slots after answers resumed. Nothing was unexplained
+then, and 12 or 25 transactions were being resent. None of these tests is in the suite. Those that were also run without the query that 5bc4b7a added
+to `NeedsHistory` still finished, so they do not guard it. The order book's own test asserts that query.
+
+**The ledger could close the limit that 5bc4b7a widened.** This is by reasoning, and nothing was built. The guide's reason, that the ledger cannot tell two IDs from
+two weeks, holds for paying the right rows. Holding the list needs less: only that no transaction has executed since its check.
+
+| option | closes | cost |
+|---|---|---|
+| The wallet cancels a signed list after a later proof | Some races | Rejected by the fourteenth pass |
+| A list's first transaction signs the length of the sent history at its check, and the ledger refuses it at any other | Old checks, resends and the slot after a proof | A field and an outcome that leaves no order record. Later parts wait for the first. An own code that executes in between forces a new check, so a busy wallet must pause its other payments |
+| The same with a counter of lists in the account | The same, except against a list of 0.2.0 | Also a field in the state and the statement. Own payments force no new check |
+
+Either needs a new transaction format. Two copies would still pay one file twice if the first payment was over 64 transactions earlier.
+Until then, a payout, or one `--id` with the same rows, avoids the limit.
+
+Left, as minor:
+
+- `wallet create` does not sync its copy of `genesis.json`. With that file empty the wallet does not open, and says `genesis: EOF`. Copying the file in again restores it.
+- By reading: the wallet shows a grant's account number before any proof of it. With a wrong number it never synchronizes, and so signs nothing.
+
+From seed 1,500,000 on, `TestRandomOperations` and `TestRandomListsWithRandomKeys` passed 50 seeds each. The end-to-end tests of the page, the copied wallet,
+paid codes, redemptions and reversals, repeated payments and the offline wallet across the upgrade passed.
