@@ -444,3 +444,27 @@ tests of sales, before the fix, and 660,000 fuzzed headers, answers, snapshots, 
 | left, from reading | why |
 |---|---|
 | Behind a forged or expired code, a later code's rejection and its receipt show only after the seller discards the first | The seller cannot tell that code from one that will pay |
+
+## Fifteenth pass
+
+A fifteenth language model read the fourteenth pass's fix, sales with their page and commands, the light client and rosters, the verifiers of
+`ledger`, `merkle` and `system`, the state's answers, tree and snapshots, the client's handling of answers, codes and receipts, the office's
+submissions, runs and reviews with their commands, the verification in `office/api` and `blocksync`, `reconcile`, and the replica's installation
+of a snapshot and its check of a slot. No forged proof verified. The fourteenth pass's fix held, but had missed one state of a code.
+
+| defect | fix | test |
+|---|---|---|
+| The seller accepted a code's payment for another sale. That confirmed code then hid every other code of its buyer for its own sale. A backup's code of another amount moved new money, while the sale said "give no new goods" for good and the payment was no arrival. It needs a sale of any amount | A sale shows the highest of paid, open, spent and failed | `TestSpentCodeDoesNotHideANewPaymentOfItsSale`, and `TestSaleOutcomeDoesNotDependOnTheOrderOfCodes` for all sequences of up to five codes |
+
+| option | result |
+|---|---|
+| Refuse a new code after a spent one | From reading: the new code can be collected first |
+| **Chosen:** one rank for the choice of the code and for `IsPaid` | `Collect` of the spent code can now return an open sale. It must not mark that as rescanned, whose notice says to give the goods |
+
+After the fix, 100 further seeds of each of the three randomized tests of sales, and 63,000 fuzzed headers, answers, snapshots, receipts, codes and
+chain files gave no failure. The fix itself has had no independent review.
+
+| left, from reading | why |
+|---|---|
+| If two codes of one buyer both pay a sale of any amount, the amount that it shows can change to that of the older code | Both payments are real, and both are in the history |
+| A sale whose only code is spent lists no arrivals | It tells the seller not to have it paid again. A new sale takes a new payment |

@@ -196,7 +196,7 @@ func (s *Session) ListSales() []Sale {
 		index := slices.IndexFunc(codes, func(earlier client.Carried) bool { return earlier.Sender == code.Sender })
 		if index < 0 {
 			codesBySale[code.SaleID] = append(codes, code)
-		} else if replacesCode(code, codes[index]) {
+		} else if replacesCode(code, codes[index], state.Accepted) {
 			codes[index] = code
 		}
 	}
@@ -230,10 +230,34 @@ func (s *Session) ListSales() []Sale {
 	return sales
 }
 
-// replacesCode reports whether a sale shows later in place of earlier, which has the same buyer. A paid code is never
-// replaced, and an open one not by a failed one, so a sale fails only when none of its buyer's codes can pay it.
-func replacesCode(later, earlier client.Carried) bool {
-	return earlier.Status != client.StatusConfirmed && (hasFailed(earlier) || !hasFailed(later))
+// codeRank orders the codes of one buyer for one sale. The sale shows the highest, so it is paid if any code has paid
+// it, and otherwise open while any can.
+type codeRank int
+
+const (
+	rankFailed codeRank = iota
+	rankSpent           // confirmed, but a sale has accepted its payment as an arrival
+	rankOpen
+	rankPaid
+)
+
+func rankCode(code client.Carried, accepted []client.IncomingPayment) codeRank {
+	switch {
+	case !code.Status.IsFinal():
+		return rankOpen
+	case hasFailed(code):
+		return rankFailed
+	case slices.ContainsFunc(accepted, code.Matches):
+		return rankSpent
+	}
+	return rankPaid
+}
+
+// replacesCode reports whether a sale shows later in place of earlier, which has the same buyer. Of equal ranks it
+// shows the newest code, but the oldest paid one.
+func replacesCode(later, earlier client.Carried, accepted []client.IncomingPayment) bool {
+	earlierRank := rankCode(earlier, accepted)
+	return earlierRank != rankPaid && rankCode(later, accepted) >= earlierRank
 }
 
 // replaceFailedCode gives a sale with a failed code its buyer's accepted payment, or else that buyer's arrivals.
@@ -254,10 +278,9 @@ func (s *Sale) replaceFailedCode(record saleRecord, arrivals []Arrival) {
 
 // setCarried leaves the sale unpaid if the payment of code is among accepted.
 func (s *Sale) setCarried(code client.Carried, accepted []client.IncomingPayment) {
-	s.Carried, s.IsPaid = &code, code.Status == client.StatusConfirmed
-	if s.IsPaid && slices.ContainsFunc(accepted, code.Matches) {
-		s.IsPaid, s.Carried.AlreadyPaid = false, true
-	}
+	rank := rankCode(code, accepted)
+	code.AlreadyPaid = code.AlreadyPaid || rank == rankSpent
+	s.Carried, s.IsPaid = &code, rank == rankPaid
 }
 
 // listUntakenIncoming returns the incoming payments that this wallet did not carry and that no sale has accepted.

@@ -70,7 +70,7 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 		return Sale{}, err
 	}
 	sale, err = s.findSale(isBuyersSale)
-	sale.IsRescanned = known.Status == client.StatusConfirmed
+	sale.IsRescanned = known.Status == client.StatusConfirmed && !sale.IsOpen() // Another code may be open.
 	return sale, err
 }
 
