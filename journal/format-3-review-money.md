@@ -600,7 +600,7 @@ Until then, a payout, or one `--id` with the same rows, avoids the limit.
 
 Left, as minor:
 
-- `wallet create` does not sync its copy of `genesis.json`. With that file empty the wallet does not open, and says `genesis: EOF`. Copying the file in again restores it.
+- `wallet create` did not sync its copy of `genesis.json`, without which the wallet does not open. It does now.
 - By reading: the wallet shows a grant's account number before any proof of it. With a wrong number it never synchronizes, and so signs nothing.
 
 From seed 1,500,000 on, `TestRandomOperations` and `TestRandomListsWithRandomKeys` passed 50 seeds each. The end-to-end tests of the page, the copied wallet,

@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // Entries of a wallet directory.
@@ -51,7 +52,7 @@ func Create(directory string, genesisData []byte, passphrase string, credentials
 	}
 	wallet.Credentials = credentials
 	err = errors.Join(
-		os.WriteFile(filepath.Join(directory, genesisName), genesisData, 0o600),
+		vfs.CreateFile(filepath.Join(directory, genesisName), genesisData, 0o600),
 		wallet.store.Commit(map[string][]byte{genesisRecord: genesisID[:]}),
 		client.SaveCredentials(wallet.store, credentials),
 	)
