@@ -176,6 +176,7 @@ func (c *Connection) handleTimer() {
 
 // advance does everything that is due and sets the timer.
 func (c *Connection) advance(now time.Time) {
+	c.expireAnsweredProbes(now) // Otherwise a probe that has its headers would start a search for an instant.
 	next := c.advanceEntries(now)
 	if current := c.entries.current; current != nil {
 		next = gridtimer.Earliest(next, c.advanceSchedule(now))

@@ -126,3 +126,20 @@ func TestNewPhoneKeepsItsEntryWhileItDownloadsRosterChanges(t *testing.T) {
 		})
 	}
 }
+
+// The end of a needless search would discard the handshake that returns a phone from the fallback to UDP.
+func TestExpiryOfAProbeWithItsHeadersStartsNoSearch(t *testing.T) {
+	runNetwork(t, 3, useShortDelays, func(n *testNetwork) {
+		phone := n.startSeededPhone(lossless, 0)
+		time.Sleep(4 * slotLength)
+		for range 2 * route.MaxProbeInterval * slotLength / faultStep {
+			time.Sleep(faultStep)
+			phone.mutex.Lock()
+			mode := phone.entries.mode
+			phone.mutex.Unlock()
+			if mode != searchNone {
+				n.t.Fatalf("the search mode is %d at %v, expected none", mode, time.Since(phone.genesis.Time))
+			}
+		}
+	})
+}
