@@ -578,3 +578,33 @@ after it, within an entry's timeout. With 10 or 14 faulty middles, the median ex
 
 - A middle forwards a packet that arrives after its entry's early bundle, and returns no reply for it. The entry knows that its packet was late.
 - The new holder of an ID has the old one's condition until its first heartbeat or the next evaluation.
+
+## Tenth pass: the phone
+
+A language model read the whole connection, the light client and the lookup protocol, but not the rest of the phone link. Each test failed before its fix.
+The first two have passing controls. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking.** Most of the middles can make every honest entry report its isolation. A phone then neither asked one for a header nor moved to one, so an entry that dropped replies or headers kept it: no change of entry in 60 slots. The test sets the flags directly. | `TestReportsOfIsolationDoNotKeepAPhoneAtAFaultyEntry`, `TestPhoneStaysAtAnIsolatedEntryThatReplacesAnAvoidedOne` | An isolated entry can prove a height and replace an avoided one. Its report does not send the phone to an avoided backup. |
+| **Blocking,** since the ninth pass. New lookups replaced a long download before it ended. With two addresses per name and no valid link key, a 2G phone did not fetch a transition of 15 kB in 600 s. Before that pass it took 44 s. | `TestLongLookupOutlastsLaterOnes` | The twelve oldest are never replaced. It takes 36 to 49 s. |
+| An answered probe counted as lacking its headers in the step that expired it, which started a search for heights. The end of that search discarded the handshake of a return from the fallback, for another 32 slots. | `TestExpiryOfAProbeWithItsHeadersStartsNoSearch` | Probes expire before the search mode is selected. |
+
+The third finding made `TestPhoneLeavesAPathThatStartsToDropLargeDatagrams/both/poisson` fail in 1 of 15 runs of the package. That case passed 336 times after the fix.
+My first test of the second finding passed, because with one address per validator a download had three rounds. The first fix broke
+[a test](replaced-tests.md#backups-of-an-avoided-entry) that used the isolated flag to imitate a backup that accepts no phone.
+
+| option for the second finding, on paper | why not |
+|---|---|
+| Replace the lookup with the least progress | Faulty validators can always be ahead of an honest download. |
+| Replace a random one | A long download survives with a probability that falls in each round. |
+
+After the fixes, the package's tests passed 15 times, and 508 seeds of faulty entries passed. The longest waits with one to four were 38, 63, 93 and 112 slots.
+Before the third fix, 308 seeds also passed with every honest entry reporting its isolation; that variant is not committed.
+The halt of a third of the validators costs 1.01 to 1.08 times a phone's data (three runs).
+
+Not fixed, by reading:
+
+- Faulty validators can hold each of the twelve protected lookups for 84 rounds. That delays a download which needs more rounds than the other 18 allow.
+- The end of a real search for heights can still discard the handshake of a return to UDP.
+- The replacement of an avoided entry may really be cut off. The phone then uses it until its search for a backup ends.
