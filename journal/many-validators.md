@@ -59,6 +59,49 @@ With every change, 480 validators at cost 12 have the all-to-all load of 960 at 
 | halt | 518 a second | | |
 | healing | 16,585 | 11.25 s | |
 
+## 960 processes on one machine
+
+Does the network start on one 32-core AMD EPYC virtual machine with 125 GB and no AVX-512? Not within 60 s, and not far enough to take load.
+That is a thirtieth of a core for each validator, against a quarter on the machines of the original failure, which were not tried again.
+
+The scenario was `many-validators.toml` with 3,000 phones, one phase of 30 s at 150 payments a second, and `drain_s = 30`.
+Commits f4269c2 (before) and 87db527 (after) ran alternately. They differ by 363 commits, not only by the changes above.
+
+```sh
+GOGC=50 timeout -s INT -k 8 158 bin/mixledger bench reduced.toml --out runs/many-validators
+```
+
+`GOGC=50`, for both, limits memory and disables the heap reserve. Its CPU cost was not measured, and the available memory shows that it
+may not have been needed. Genesis was 17 s after the command started, so SIGINT came 141 s and SIGKILL 149 s after genesis.
+
+| run | commit | first block reported, after genesis | CPU time in wall time (s) | minimum available memory (MiB) |
+|---|---|---|---|---|
+| 1 | before | none by 131 s | 5,171 in 167 | 70,009 |
+| 1 | after | 149 s: height 1, round 4, commit at 124.56 s | 5,222 in 168 | 84,665 |
+| 2 | before | none by 144 s | 5,257 in 170 | 68,380 |
+| 2 | after | none by 144 s, in round 4 | 5,236 in 170 | 83,294 |
+| 3 | before | none by 142 s | 5,237 in 171 | 69,088 |
+| 3 | after | 143 s: already height 2, round 0, commit at 10.71 s | 5,225 in 171 | 85,922 |
+
+Every progress line follows. Height, round and the count of ready validators are 0 unless stated.
+
+| run | commit | seconds after genesis | cores, as printed | state | phones ready, at the end |
+|---|---|---|---|---|---|
+| 1 | before | 32, 68, 88, 131 | 60, 102, 61, 48 | | 0 |
+| 1 | after | 0, 53, 81, 114, 149 | 26, 52, 59, 63, 51 | round 1 at 81 s, 2 at 114 s; height 1 and 12 ready at 149 s | 102 |
+| 2 | before | 0, 36, 57, 101, 128, 144 | 27, 46, 54, 70, 84, 54 | | 0 |
+| 2 | after | 0, 35, 78, 113, 144 | 27, 39, 48, 82, 51 | round 1 at 78 s, 3 at 113 s, 4 at 144 s | 131 |
+| 3 | before | 3, 31, 54, 84, 112, 142 | 27, 56, 60, 49, 56, 78 | | 0 |
+| 3 | after | 3, 50, 92, 143 | 27, 41, 54, 50 | round 1 at 92 s; height 2 and 28 ready at 143 s | 429 |
+
+No run began its load or exited within 8 s of SIGINT, so there is no p50, p99, largest validator or record check. No validator logged a
+warning, an error or a panic.
+
+The driver was short of CPU time too, which limits these figures. Its lines came 16 to 53 s apart, so the time of a first block is an upper
+bound. It counts only validators that answer a status request within 1.5 s, so height, round and ready count are lower bounds. Its core counts
+above 32 are wrong: `printProgress` takes the elapsed time before it reads the usage of 960 processes, which is the probable cause. The CPU time in
+the first table was measured outside the virtual machine, and is about 31 cores in every run. No profile was taken, so what uses it is unknown.
+
 ## Wrong guesses
 
 - Proofs of possession and pairings. A validator checks no possession at its start, and a witness has keys only across a roster change.
