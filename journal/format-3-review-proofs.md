@@ -468,3 +468,22 @@ chain files gave no failure. The fix itself has had no independent review.
 |---|---|
 | If two codes of one buyer both pay a sale of any amount, the amount that it shows can change to that of the older code | Both payments are real, and both are in the history |
 | A sale whose only code is spent lists no arrivals | It tells the seller not to have it paid again. A new sale takes a new payment |
+
+## Sixteenth pass
+
+A sixteenth language model read the fifteenth pass's fix, sales with their page and commands, the light client and rosters, the verifiers of
+`ledger`, `merkle` and `system`, the state's answers and snapshots, the client's handling of answers, codes and receipts, the office's runs and
+reviews with the payout and export commands, the verification in `office/api`, `reconcile` and `blocksync`, and the replica's installation of a
+snapshot and its check of a slot. No forged proof verified. The ranking of codes held, but it lets a sale with a confirmed code become open again,
+which the page did not expect.
+
+| defect | fix | test |
+|---|---|---|
+| The page keeps a rescan in its URL. The seller rescanned a spent code, collected another code of that buyer, and returned to that URL. While the new code was open, the page said "Already paid" for its amount, and to give the goods once | `DescribeSale` says so only for a paid sale, whatever `IsRescanned` is | `walletweb.TestRescanURLDoesNotShowAnOpenSaleAsPaid` |
+
+The payer's page has the same parameter, and already checks that the payment is settled. 25 further seeds of each of the three randomized tests of
+sales, before the fix, and 65,000 fuzzed headers, answers, snapshots and receipts gave no failure. The fix itself has had no independent review.
+
+| left, from reading | why |
+|---|---|
+| Behind a spent code, a later code's rejection and its receipt never show | The sale is unpaid and says to give no new goods. Any other wallet can carry the code |

@@ -258,7 +258,7 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))
 	case carried.AlreadyPaid && !sale.IsPaid: // The money may have paid another sale.
 		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
-	case sale.IsRescanned || carried.AlreadyPaid:
+	case sale.IsPaid && (sale.IsRescanned || carried.AlreadyPaid): // IsRescanned may be from an old URL.
 		return s.buildAlreadyPaidNotice(carried.Time, "sale.already_paid")
 	case sale.IsPaid:
 		return s.buildNotice(paid, s.translate("sale.paid"))
