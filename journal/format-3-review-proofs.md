@@ -487,3 +487,19 @@ sales, before the fix, and 65,000 fuzzed headers, answers, snapshots and receipt
 | left, from reading | why |
 |---|---|
 | Behind a spent code, a later code's rejection and its receipt never show | The sale is unpaid and says to give no new goods. Any other wallet can carry the code |
+
+## Seventeenth pass
+
+A seventeenth language model read the sixteenth pass's fix, sales and arrivals with their page and commands, the light client and rosters, the
+verifiers of `ledger`, `merkle` and `system` in every format, the state's answers, history, tree and snapshots, the client's handling of answers,
+codes and receipts, the office's submissions, runs and reviews with their commands, the verification in `office/api`, `reconcile` and `blocksync`,
+and the replica's installation of a snapshot and its check of a slot. It found no blocking defect, and changed no product code.
+
+The sixteenth pass's test fails without its fix. `walletweb.TestRescanURLAfterEachOutcome` continues that schedule until the second code is paid,
+rejected, void or discarded. Under both URLs, only the paid one releases the goods. 40 further seeds of each of the three randomized tests of sales,
+and 200,000 fuzzed answers, snapshots and receipts gave no failure. The fuzzer of headers ran only 660 inputs on the busy machine.
+
+| minor, left | why |
+|---|---|
+| After a new code has paid the sale, the old URL of a spent code's rescan says "Already paid" and "no new money" (executed) | The sale is paid, and the advice is right: give its goods once, and take no second payment. The sale's own URL says "Paid" |
+| `POST /further-buyer` drops `IsRescanned`, so submitting that form again after the payment shows "Paid" (from reading) | It is the status of the same sale, and the seller's own repeated form. A new scan of the code says "Already paid" |
