@@ -147,6 +147,7 @@ func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 		// An outage of the phone's link counts once, and a halt stops the probes. No other loss is exempt, because
 		// the entry knows when a probe expires and can imitate either at that instant.
 		source.lostProbeCount, source.probeLostAt = source.lostProbeCount+1, now
+		c.replies.isLastProbeLost = true
 	}
 }
 
@@ -166,6 +167,7 @@ func (c *Connection) expireAnsweredProbes(now time.Time) {
 		}
 		c.replies.answeredProbes = slices.Delete(c.replies.answeredProbes, 0, 1)
 		probe.record.hasLateLoss = !isExempt && hasGap
+		c.replies.isLastProbeLost = probe.record.hasLateLoss
 		if probe.record.hasLateLoss {
 			c.recordLateLoss(probe)
 		}

@@ -196,12 +196,12 @@ func (c *Connection) isReplacingEntry() bool {
 		slices.Contains(state.avoided, state.current.linkKey) && !c.isAvoided(state.ranking[0])
 }
 
-// isProbingReplacement reports whether probes may soon add the current entry to the avoided ones. A return to those
-// would restart the search for an honest entry.
+// isProbingReplacement reports whether probes may add another entry to the avoided ones. A return to those would
+// restart the search for an honest entry. isLastProbeLost covers entries that pass the phone on after one probe each.
 func (c *Connection) isProbingReplacement() bool {
 	current := c.entries.current
-	return current != nil && !slices.Contains(c.entries.avoided, current.linkKey) &&
-		(current.lostProbeCount > 0 || len(c.replies.answeredProbes) > 0)
+	return current != nil && !c.isAvoided(c.entries.ranking[0]) &&
+		(current.lostProbeCount > 0 || c.replies.isLastProbeLost || len(c.replies.answeredProbes) > 0)
 }
 
 func (c *Connection) avoidCurrentEntry(now time.Time) { c.avoidEntry(now, c.entries.current.linkKey) }

@@ -31,7 +31,9 @@ type awaitedReply struct {
 type replyTracker struct {
 	awaited        []awaitedReply
 	answeredProbes []answeredProbe
-	lastTag        uint8
+	// isLastProbeLost is set from the loss of a probe, through any entry, until one has its reply and its headers.
+	isLastProbeLost bool
+	lastTag         uint8
 	// Bit i of losses is set if the i-th most recent packet got no reply.
 	losses uint32
 }
