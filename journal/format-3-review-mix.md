@@ -608,3 +608,29 @@ Not fixed, by reading:
 - Faulty validators can hold each of the twelve protected lookups for 84 rounds. That delays a download which needs more rounds than the other 18 allow.
 - The end of a real search for heights can still discard the handshake of a return to UDP.
 - The replacement of an avoided entry may really be cut off. The phone then uses it until its search for a backup ends.
+
+## Eleventh pass: the phone
+
+A language model read the whole connection, the light client and the lookup protocol, but not the rest of the phone link. It found no regression from the
+tenth pass. The finding is older, and its test failed before the fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking,** but it takes the first 6 entries of 18. Each kept the phone until its first probe, and passed it on by reporting isolation. Three of them outlasted the avoidance of the other three, since only the current entry's lost probes prolonged it. A third refusal, sent after the phone had left, later reset an entry's counts. The cycle repeated every 137 slots or so, with no answer in 360. | `TestGroupsOfEntriesCannotOutlastEachOthersAvoidance` | Avoidance continues while the last probe through any entry is lost, unless every entry is avoided. The answer takes 119 slots, and 86 in the control. |
+
+| option, on paper | why not |
+|---|---|
+| Continue while any entry has a lost probe | An honest entry that the phone has left keeps its count, so avoidance might never end. |
+| Do not reset an entry's counts when it is avoided | An honest entry would be avoided again at its first loss after an outage. |
+| A longer avoidance | Larger groups outlast it, and honest entries' groups stay divided for longer. |
+
+My first four versions of the test passed. Their entries skipped a header at each move, which starts a probe at once, or sent a refusal in another session than its packet's.
+
+Before the fix, two variants that are not committed found nothing: 400 seeds of faulty entries while the honest ones toggle their isolation, and 60 schedules of two faulty
+entries, one of them intermittent, among isolated honest ones. After it, the package's tests and 208 seeds passed. The longest waits with one to four faulty entries were 38, 57, 93
+and 146 slots. The halt of a third of the validators costs 1.05 times a phone's data (one run).
+
+Not fixed:
+
+- A standby whose handshake precedes a block seems to skip that header when the phone moves. That starts one early probe.
+- By reading: while its entry is silent, a phone prefers an avoided backup to an isolated one. It then avoids its best entry at once, if the last avoidance is over three slots old.
