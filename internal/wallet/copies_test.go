@@ -53,6 +53,7 @@ func TestOlderCopyHoldsAListWithAnotherKey(t *testing.T) {
 
 // The tags of a list depend on its rows and their order, so its key alone does not identify it to the ledger.
 func TestOlderCopyDoesNotPayAnEditedListWithTheSameKey(t *testing.T) {
+	t.Parallel()
 	for name, recipients := range map[string][]uint32{"control": {1, 2}, "sorted": {2, 1}, "extended": {1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {

@@ -60,6 +60,7 @@ func requireSpent(t *testing.T, n *inprocess.Network, session *Session, expected
 
 // With a history of 3 payments, 2 unrelated ones prune the list, and 3 also prune its correction.
 func TestCorrectionDoesNotPayAListThatLeftTheHistory(t *testing.T) {
+	t.Parallel()
 	for _, unrelatedCount := range []int{0, 2, 3} {
 		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -91,6 +92,7 @@ func TestCorrectionOfEveryAmountDoesNotPayTheRowsInFull(t *testing.T) {
 
 // The key of a correction follows from the history, which differs between copies, and a retry has another key.
 func TestOlderCopyDoesNotRepeatACorrection(t *testing.T) {
+	t.Parallel()
 	for _, method := range []string{"equal history", "other history", "retry"} {
 		t.Run(method, func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -128,6 +130,7 @@ func TestOlderCopyDoesNotRepeatACorrection(t *testing.T) {
 
 // A correction pays a rejected row at another amount. An order that was prepared without it must not pay the row too.
 func TestAmendmentDoesNotPayARowThatACorrectionPaid(t *testing.T) {
+	t.Parallel()
 	for _, method := range []string{"equal amount", "retry", "prepared correction", "other recipient"} {
 		t.Run(method, func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -163,6 +166,7 @@ func TestAmendmentDoesNotPayARowThatACorrectionPaid(t *testing.T) {
 
 // The history is pruned in the order of the outcomes, so a list that stays open outlasts its correction.
 func TestCorrectionDoesNotRepeatOneThatLeftTheHistoryBeforeItsList(t *testing.T) {
+	t.Parallel()
 	for _, unrelatedCount := range []int{0, 3} {
 		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -193,6 +197,7 @@ func TestCorrectionDoesNotRepeatOneThatLeftTheHistoryBeforeItsList(t *testing.T)
 
 // A payment that has left the history may have been a correction of the list.
 func TestListWithAPrunedSuccessorIsNotRetried(t *testing.T) {
+	t.Parallel()
 	for _, unrelatedCount := range []int{0, 4} {
 		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -221,6 +226,7 @@ func TestListWithAPrunedSuccessorIsNotRetried(t *testing.T) {
 
 // The rejected row is paid without a retry, and its amount is corrected afterwards.
 func TestCorrectionCountsARejectedRowThatWasPaidSeparately(t *testing.T) {
+	t.Parallel()
 	for _, method := range []string{"retry", "single payment", "list"} {
 		t.Run(method, func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -249,6 +255,7 @@ func TestCorrectionCountsARejectedRowThatWasPaidSeparately(t *testing.T) {
 
 // The list is rejected for lack of money. One row is then paid alone, and the others as a second list.
 func TestCorrectionCountsWhatFollowedAListThatPaidNothing(t *testing.T) {
+	t.Parallel()
 	for _, isSinglePaymentFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("single payment first ", isSinglePaymentFirst), func(t *testing.T) {
 			inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
@@ -272,6 +279,7 @@ func TestCorrectionCountsWhatFollowedAListThatPaidNothing(t *testing.T) {
 
 // Most of a list is rejected and then paid as a second list, which outlasts the first in the history.
 func TestCorrectionDoesNotTakeTheRestOfAPrunedListForTheList(t *testing.T) {
+	t.Parallel()
 	for _, unrelatedCount := range []int{0, 2} {
 		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
 			inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
@@ -292,6 +300,7 @@ func TestCorrectionDoesNotTakeTheRestOfAPrunedListForTheList(t *testing.T) {
 
 // The page keeps a prepared correction while an equal one is paid and leaves the history.
 func TestPreparedCorrectionDoesNotOutlastTheHistory(t *testing.T) {
+	t.Parallel()
 	for _, unrelatedCount := range []int{0, 3} {
 		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -348,6 +357,7 @@ func TestBackupHoldsARepeatedListThatItsOriginalHasPaid(t *testing.T) {
 
 // The page offers a code for a correction of one row. The backup has already read the account.
 func TestBackupSignsNoCodeForACorrectionThatItsOriginalHasPaid(t *testing.T) {
+	t.Parallel()
 	for _, isPaidByOriginal := range []bool{false, true} {
 		t.Run(fmt.Sprint("paid by the original ", isPaidByOriginal), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -374,6 +384,7 @@ func TestBackupSignsNoCodeForACorrectionThatItsOriginalHasPaid(t *testing.T) {
 
 // The backup signs its code before any proof, at a sequence number that its original has used for that correction.
 func TestBackupDoesNotRenewTheVoidCodeOfACorrection(t *testing.T) {
+	t.Parallel()
 	for _, isPaidByOriginal := range []bool{false, true} {
 		for _, isSentDirectly := range []bool{false, true} {
 			t.Run(fmt.Sprint("paid before ", isPaidByOriginal, ", direct ", isSentDirectly), func(t *testing.T) {
@@ -414,6 +425,7 @@ func carryCode(n *inprocess.Network, carrier, buyer *Session, code string) clien
 
 // The command for the second week is interrupted and run again, so it draws another key.
 func TestRepeatedCommandDoesNotConfirmItsOwnList(t *testing.T) {
+	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		config := n.GetPhoneConfig(0)
 		payer := openSession(t, config, false)
@@ -444,6 +456,7 @@ func TestRepeatedCommandDoesNotConfirmItsOwnList(t *testing.T) {
 
 // The payout's rows stay payable by its other payers, so a correction from the wallet's own money would pay them twice.
 func TestCorrectionKeepsThePayoutOfItsList(t *testing.T) {
+	t.Parallel()
 	for name, names := range map[string]struct{ list, retry, correction, expected string }{
 		"control":        {},
 		"named again":    {list: "week", correction: "week", expected: "week"},
@@ -476,6 +489,7 @@ func TestCorrectionKeepsThePayoutOfItsList(t *testing.T) {
 
 // IsRepeat confirms the whole file as a new week. It does not confirm a row that was paid after the preparation.
 func TestCorrectionDoesNotInheritTheConfirmationOfARepeat(t *testing.T) {
+	t.Parallel()
 	for _, isRepeat := range []bool{false, true} {
 		t.Run(fmt.Sprint(isRepeat), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {

@@ -21,6 +21,7 @@ func (c preemptedClient) GetCarried(id string) (client.Carried, error) {
 
 // The proof of a code arrives before DiscardCarried, or after it has read the code. Another sale has a direct payment.
 func TestCodeThatIsConfirmedDuringItsDiscardStaysWithItsSale(t *testing.T) {
+	t.Parallel()
 	for name, isConcurrent := range map[string]bool{"control": false, "concurrent": true} {
 		t.Run(name, func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {

@@ -56,6 +56,7 @@ func TestOldPaymentIsNoArrivalWithAProofFromItsOwnBlock(t *testing.T) {
 // The buyer of an old sale paid directly, and shows the code only after a history's worth of other sales. Meanwhile an
 // open sale is paid directly. The seller has read the old payment before, or has not.
 func TestLateCodeOfAnOldSaleHidesNoNewArrival(t *testing.T) {
+	t.Parallel()
 	const historyLimit = 2
 	for name, isOldPaymentRead := range map[string]bool{"control": false, "old payment is read": true} {
 		t.Run(name, func(t *testing.T) {

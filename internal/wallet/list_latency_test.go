@@ -11,6 +11,7 @@ import (
 
 // A list waits for a proof of the account. One that has had its proof must not wait for those of later lists.
 func TestLaterListsDoNotDelayAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	const slotCount, maxLatencySlots = 12, 5
 	for _, periodSlots := range []int{1, 2, slotCount} {
 		t.Run(fmt.Sprint(periodSlots), func(t *testing.T) {

@@ -47,6 +47,7 @@ func TestFailedCodeDoesNotHideAnOpenCodeOfItsBuyer(t *testing.T) {
 
 // The buyer sent a code directly, and then made other payments. Its proof takes longer than that of a void code.
 func TestVoidCodeDoesNotHideAnOlderPaymentOfItsSale(t *testing.T) {
+	t.Parallel()
 	for _, laterCount := range []int{0, 12} {
 		t.Run(fmt.Sprint(laterCount, " later payments"), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {

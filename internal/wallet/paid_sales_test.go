@@ -95,6 +95,7 @@ func TestRepeatedOrderDoesNotPayAnotherSale(t *testing.T) {
 }
 
 func TestPaymentOfASaleThatLeftTheHistoryPaysNoOther(t *testing.T) {
+	t.Parallel()
 	type shop struct {
 		*inprocess.Network
 		buyer, seller *Session
@@ -182,6 +183,7 @@ func TestAcceptedArrivalDoesNotPayTheSaleOfItsCodeMuchLater(t *testing.T) {
 
 // Release 0.2.0 stored an incoming payment without the sequence number that ties it to its code.
 func TestPaymentOfASaleFromBeforeTheUpgradePaysNoOther(t *testing.T) {
+	t.Parallel()
 	for _, isUpgraded := range []bool{false, true} {
 		t.Run(fmt.Sprint("upgraded ", isUpgraded), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {

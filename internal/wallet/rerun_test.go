@@ -132,6 +132,7 @@ func TestRepeatWindowUsesNetworkTimeAfterAClockChange(t *testing.T) {
 
 // The list of the command is rejected for lack of funds, and another command pays the rows.
 func TestRepeatedCommandDoesNotConfirmTheAmendmentOfItsList(t *testing.T) {
+	t.Parallel()
 	for _, method := range []string{"control", "retry", "correction", "single payment", "chosen key"} {
 		t.Run(method, func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {

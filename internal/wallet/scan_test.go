@@ -11,6 +11,7 @@ import (
 
 // A buyer has paid a sale of any amount, and shows a code for it. Scan carries the code only for its receipt.
 func TestScanTakesNoSecondPaymentForAPaidSale(t *testing.T) {
+	t.Parallel()
 	type shop struct {
 		*inprocess.Network
 		buyer, backup, seller *Session

@@ -12,6 +12,7 @@ import (
 // A buyer sends a code of 5 directly, and the seller accepts that payment for another sale. The buyer's backup then
 // signs a code of 7 for the first sale. The seller collects the codes of amounts, in that order.
 func TestSpentCodeDoesNotHideANewPaymentOfItsSale(t *testing.T) {
+	t.Parallel()
 	for _, amounts := range [][]uint64{{7}, {5, 7}, {7, 5}} {
 		t.Run(fmt.Sprint(amounts), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
