@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,6 +19,8 @@ import (
 
 const (
 	maxClientConnections = 12
+	// maxConnectionsPerHost applies to one host and port, whose name can resolve to any number of addresses.
+	maxConnectionsPerHost = 4
 	// stallTimeout replaces a connection that leaves datagrams unanswered. After a change of the
 	// phone's address, TCP would retransmit into it for minutes.
 	stallTimeout = 8 * time.Second
@@ -41,6 +45,9 @@ type clientConnection struct {
 	// stalledAt is the deadline for the next incoming datagram, or zero. The Client's mutex guards it.
 	stalledAt time.Time
 	heardAt   time.Time
+
+	host             string
+	openedAt, sentAt time.Time
 }
 
 // NewClient returns a Client without connections that passes each datagram to receive.
@@ -64,19 +71,50 @@ func (c *Client) SendToHost(host string, to netip.AddrPort, data []byte) {
 		connection = nil
 	}
 	if connection == nil {
-		if c.connections == nil || len(c.connections) >= maxClientConnections {
+		if c.connections == nil || !c.freeConnection(now, host, to.Port()) {
 			return
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		connection = &clientConnection{stream: make(stream, queueLength), cancel: cancel, stalledAt: now.Add(setupTimeout)}
+		connection.host, connection.openedAt = host, now
 		c.connections[to] = connection
 		go c.runConnection(ctx, host, to, connection)
 	}
 	connection.send(bytes.Clone(data))
+	connection.sentAt = now
 	// A datagram just after an incoming one is an acknowledgement, which gets no answer.
 	if connection.stalledAt.IsZero() && now.Sub(connection.heardAt) > ackWindow {
 		connection.stalledAt = now.Add(stallTimeout)
 	}
+}
+
+// freeConnection reports whether another connection to host and port is within the limits. A faulty validator can keep
+// one open for ever, so at a limit it closes the least recently used of those that are older than idleTimeout.
+func (c *Client) freeConnection(now time.Time, host string, port uint16) bool {
+	var candidates []netip.AddrPort
+	for address, connection := range c.connections {
+		if connection.host == host && address.Port() == port {
+			candidates = append(candidates, address)
+		}
+	}
+	if len(candidates) < maxConnectionsPerHost {
+		if len(c.connections) < maxClientConnections {
+			return true
+		}
+		candidates = slices.Collect(maps.Keys(c.connections))
+	}
+	candidates = slices.DeleteFunc(candidates, func(address netip.AddrPort) bool {
+		return now.Sub(c.connections[address].openedAt) < idleTimeout
+	})
+	if len(candidates) == 0 {
+		return false
+	}
+	evicted := slices.MinFunc(candidates, func(a, b netip.AddrPort) int {
+		return c.connections[a].sentAt.Compare(c.connections[b].sentAt)
+	})
+	c.connections[evicted].cancel()
+	delete(c.connections, evicted)
+	return true
 }
 
 func (c *Client) runConnection(ctx context.Context, host string, to netip.AddrPort, connection *clientConnection) {
