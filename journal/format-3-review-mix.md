@@ -634,3 +634,35 @@ Not fixed:
 
 - A standby whose handshake precedes a block seems to skip that header when the phone moves. That starts one early probe.
 - By reading: while its entry is silent, a phone prefers an avoided backup to an isolated one. It then avoids its best entry at once, if the last avoidance is over three slots old.
+
+## Twelfth pass: the phone
+
+A language model read the whole connection, the light client, routes, the resolver, and the phone's side of the link and of the fallback. The main question was
+who can make a phone discard a request before its response. Each test failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking.** Under `poisson`, each report of isolation started a round at once. With 100 a second, one avoided entry evicted every status query within its RTT, so the phone avoided all honest entries. No answer in 180 slots. By reading, an inflated RTT does the same under `slotted`. | `TestEntryCannotEvictStatusQueriesByRestartingTheSearch` | Rounds are at least 0.5 s apart, and the table holds those of 5 s. |
+| **Blocking.** Each such round also discarded the unanswered lookups. Two rounds per RTT let one entry withhold a roster change. No answer in 180 slots. | `TestEntryCannotCancelLookupsByRestartingTheSearch` | A lookup has 5 s. |
+| **Blocking,** with the first 3 entries of 10. Two withheld headers, which pauses probes, and passed the phone on in each slot. Each move discarded the slower handshake that would have proved a height. No answer in 360 slots. | `TestMovesDoNotCancelTheHandshakeThatProvesAHeight` | That attempt outlasts a move. |
+| **Blocking** where UDP is blocked. Faulty validators kept all 12 fallback connections open with unsolicited messages, or one name's addresses took each free one. An honest entry was unreachable for 50 slots. The test has the tunnel's client without a phone. | `TestFaultyValidatorsCannotHoldAllConnectionsOfAPhone` | A connection can be replaced after 45 s, and one host gets 4. |
+| Eight handshakes with faulty entries evicted one in flight. The test starts them directly. | `TestHandshakesWithFaultyEntriesDoNotEvictARecentOne` | An attempt has 5 s. |
+| Since the eleventh pass, a phone that was suspended in every third slot did not end an avoidance in 120 slots, because its answered probes were discarded without an outcome. | `TestPhoneReturnsToARecoveredEntry/frequent_suspensions` | They count as successes. |
+
+In the other cases of the last test, the phone returned to its home with no further move after a halt or an outage of 70 slots, and during roster changes.
+
+The first three tests passed in their first versions. The production server keeps only six reports in flight, the first round has only two queries, and a status response that
+arrives after the move starts a handshake that survives.
+
+| option for the fallback, on paper | why not |
+|---|---|
+| Always replace the least recently used connection | One round can have 21 addresses, and would close its own first ones. |
+| Close a connection on which the phone has sent nothing for 45 s | A slow lookup keeps the phone sending. |
+
+After the fixes, the package's tests passed five times, the new ones 20 times, and 308 seeds of faulty entries passed. The longest waits with one to four were 38, 57, 93
+and 100 slots. A halt costs 0.97 to 1.05 times a phone's data (three runs of each of the two cases).
+
+Not fixed, by reading:
+
+- An entry that keeps restarting a search holds it in its first round, which asks only entries for their height. That matters if none of the phone's roster is left.
+- It can still make the phone send two rounds a second, and a faulty validator can send it unsolicited data over an open fallback connection.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
 )
@@ -108,6 +109,49 @@ func TestBackupsCannotKeepAPhoneAtAnAvoidedEntry(t *testing.T) {
 				phone.sendRequest()
 				phone.waitForAnswer(60 * slotLength)
 				phone.waitForEntry(int(1+test.faultyBackupCount), 0)
+			})
+		})
+	}
+}
+
+// The home entry loses probes until it is avoided, and then recovers. A disruption is called once in each later slot.
+func TestPhoneReturnsToARecoveredEntry(t *testing.T) {
+	for name, disrupt := range map[string]func(n *testNetwork, phone *testPhone, slot int){
+		"control": func(*testNetwork, *testPhone, int) {},
+		"halt":    func(n *testNetwork, _ *testPhone, slot int) { n.Update(func() { n.IsHalted = slot < 70 }) },
+		"outage": func(n *testNetwork, phone *testPhone, slot int) {
+			n.Update(func() { phone.socket.IsOffline = slot < 70 })
+		},
+		"roster changes": func(n *testNetwork, _ *testPhone, slot int) {
+			if slot%20 == 0 {
+				n.changeParameters(func(parameters *chain.Parameters) { parameters.SnapshotBlocks++ })
+			}
+		},
+		"frequent suspensions": func(_ *testNetwork, phone *testPhone, slot int) {
+			phone.mutex.Lock()
+			defer phone.mutex.Unlock()
+			if slot%3 == 0 {
+				phone.excludeLocalPause(slotLength * 6 / 10)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			phonenet.RunLayers(t, [...]int{3, 3, 3}, useShortDelays, func(t *testing.T, network *phonenet.Network) {
+				n := &testNetwork{network, t, NewNetwork(network.Chain.Genesis, network.Chain.Scheme)}
+				phone := n.startSeededPhone(lossless, 0)
+				time.Sleep(4 * slotLength)
+				eraseReply := n.rewriteDownlink(func(downlink *message.Downlink) { clear(downlink.Reply) })
+				n.Update(func() { n.Validators[0].RewriteFrame = eraseReply })
+				phone.waitForEntry(1, maxSlotsPerFaultyEntry*slotLength)
+				n.Update(func() { n.Validators[0].RewriteFrame = nil })
+				for slot := range 2 * avoidanceSlots {
+					disrupt(n, phone, slot)
+					time.Sleep(slotLength)
+				}
+				phone.expectNoAvoidance()
+				if count := phone.GetStatus().Usage.EntryChanges; count != 2 {
+					n.t.Fatalf("the phone has changed its entry %d times, expected 2", count)
+				}
 			})
 		})
 	}

@@ -215,7 +215,7 @@ func TestSlowLookupsDoNotDelayARosterChange(t *testing.T) {
 				time.Sleep(3 * slotLength)
 				phone.mutex.Lock()
 				for range slowCount {
-					phone.startLookup(endpoint{address: address})
+					phone.startLookup(time.Now(), endpoint{address: address})
 				}
 				phone.mutex.Unlock()
 				n.Update(func() { n.Validators[0].IsPartitioned = true })

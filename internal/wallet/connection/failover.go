@@ -76,6 +76,7 @@ type entrySelector struct {
 	attempts    []*attempt
 	searchRound int
 	searchAt    time.Time
+	lastRoundAt time.Time
 	// decideAt is when the phone moves to the standby: just before the next payload packet.
 	decideAt time.Time
 	refusal  error
@@ -247,7 +248,7 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 	next := c.advanceStandby(now)
 	if state.mode != searchNone {
 		if !now.Before(state.searchAt) {
-			state.searchAt = now.Add(c.sendSearchRound(now))
+			state.searchAt, state.lastRoundAt = now.Add(c.sendSearchRound(now)), now
 			state.searchRound++
 		}
 		next = gridtimer.Earliest(next, state.searchAt)
@@ -312,6 +313,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	if wasSearching && mode != searchBackups {
 		state.searchAt = gridtimer.Earliest(state.searchAt, pendingAt)
 	}
+	state.searchAt = gridtimer.Latest(state.searchAt, state.lastRoundAt.Add(minRoundInterval))
 }
 
 // rankSession returns a lower value for a better candidate, and -1 for one that is not an entry. Faulty mixes can make all
@@ -369,7 +371,8 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 		c.usage.EntryChanges++
 	}
 	c.scheduleUDPRetry(now, adopted)
-	state.current, state.standby, state.attempts, state.refusal = adopted, nil, nil, nil
+	state.current, state.standby, state.refusal = adopted, nil, nil
+	state.attempts = slices.DeleteFunc(state.attempts, func(pending *attempt) bool { return !pending.provesHeight })
 	state.mode, state.pingedAt = searchNone, now
 	c.lightClient.DiscardUnverified()
 	if adopted.latestProof != nil && c.handleProof(now, adopted, *adopted.latestProof) != nil {

@@ -25,8 +25,9 @@ type lookup struct {
 	*phonelink.Lookup
 	to    endpoint
 	epoch uint32
-	// hasProgress is set if the validator has answered since the last round.
+	// hasProgress is set if the validator has answered since roundAt, when the lookup was started or last repeated.
 	hasProgress bool
+	roundAt     time.Time
 }
 
 // lookupState is the part of entrySelector that follows the roster without an entry.
@@ -37,22 +38,24 @@ type lookupState struct {
 	lookupsPausedUntil time.Time
 }
 
-// repeatLookups repeats the downloads that make progress, and forgets the others.
-func (c *Connection) repeatLookups() {
+// repeatLookups repeats the downloads that make progress, and forgets the others after maxResponseDelay.
+func (c *Connection) repeatLookups(now time.Time) {
 	state, epoch := &c.entries, c.lightClient.GetView().Roster.Epoch
 	state.lookups = slices.DeleteFunc(state.lookups, func(pending *lookup) bool {
-		return !pending.hasProgress || pending.epoch != epoch
+		return !pending.hasProgress && now.Sub(pending.roundAt) >= maxResponseDelay || pending.epoch != epoch
 	})
 	for _, pending := range state.lookups {
-		pending.hasProgress = false
-		c.sendDatagram(pending.to, pending.BuildRequest())
+		if pending.hasProgress {
+			pending.hasProgress, pending.roundAt = false, now
+			c.sendDatagram(pending.to, pending.BuildRequest())
+		}
 	}
 }
 
 // startLookup replaces the oldest unprotected lookup at the limit, because faulty validators can prolong theirs.
-func (c *Connection) startLookup(to endpoint) {
+func (c *Connection) startLookup(now time.Time, to endpoint) {
 	state, epoch := &c.entries, c.lightClient.GetView().Roster.Epoch
-	pending := &lookup{Lookup: phonelink.NewLookup(epoch), to: to, epoch: epoch}
+	pending := &lookup{Lookup: phonelink.NewLookup(epoch), to: to, epoch: epoch, roundAt: now}
 	if len(state.lookups) == maxLookups {
 		state.lookups = slices.Delete(state.lookups, protectedLookupCount, protectedLookupCount+1)
 	}
@@ -63,7 +66,7 @@ func (c *Connection) startLookup(to endpoint) {
 // sendLookups repeats the downloads that make progress, and starts some at other validators.
 func (c *Connection) sendLookups(now time.Time, sockets socketSet) {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
-	c.repeatLookups()
+	c.repeatLookups(now)
 	if now.Before(state.lookupsPausedUntil) {
 		return
 	}
@@ -87,7 +90,7 @@ func (c *Connection) sendLookups(now time.Time, sockets socketSet) {
 	}
 	for _, hostPort := range selected {
 		for _, to := range c.listEndpoints(hostPort, true, sockets) {
-			c.startLookup(to)
+			c.startLookup(now, to)
 		}
 	}
 }

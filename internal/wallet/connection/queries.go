@@ -12,7 +12,9 @@ import (
 // only decides whether a handshake or a lookup follows.
 
 const (
-	maxStatusQueries = 16
+	// A round queries the target, its backups, and two validators for their height.
+	maxQueriesPerRound = (1 + backupsPerRound + 2) * maxAddressesPerRound * 2 // over both sockets
+	maxStatusQueries   = maxQueriesPerRound * int(maxResponseDelay/minRoundInterval)
 	// After viewLifetimeSlots without a new header, an entry that the last one excludes may be the only honest one.
 	viewLifetimeSlots = 6
 )
@@ -55,7 +57,7 @@ func (c *Connection) queryEntry(entry chain.ValidatorID, purpose queryPurpose, s
 // member or an address of the grant.
 func (c *Connection) queryHeights(now time.Time, sockets socketSet) {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
-	c.repeatLookups()
+	c.repeatLookups(now)
 	isViewCurrent := now.Sub(c.heightAdvancedAt) < viewLifetimeSlots*c.genesis.Parameters.BlockInterval
 	others := slices.DeleteFunc(slices.Clone(state.ranking), func(id chain.ValidatorID) bool {
 		return c.isCurrentEntry(id) || isViewCurrent && !state.view.live.Has(id)
@@ -96,7 +98,7 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 			return
 		}
 		state.current.claimedHeight = status.Height
-		c.startLookup(query.to)
+		c.startLookup(now, query.to)
 		// Another entry would be no better if the fault is in the path. But paused probes need its header, because
 		// the current entry can restart a trial of the fallback with each session.
 		if c.losesFrames(now) && !c.lacksHeaders(now) {
@@ -117,4 +119,9 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 		sockets = fallbackSocket
 	}
 	c.startHandshake(now, state.ranking[index], sockets)
+	for _, pending := range state.attempts {
+		if query.purpose == queryHeight && pending.linkKey == query.linkKey {
+			pending.provesHeight = true
+		}
+	}
 }

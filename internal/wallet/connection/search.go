@@ -13,22 +13,30 @@ const (
 	// initialTimeout is the handshake timeout before any RTT is known. It covers 2G.
 	initialTimeout     = 1500 * time.Millisecond
 	minResponseTimeout = 500 * time.Millisecond
+	// The entry can restart a search at any rate. Rounds are at least minRoundInterval apart, and a request outlasts
+	// those of the next maxResponseDelay, so that restarts cannot discard an honest validator's response.
+	minRoundInterval = minResponseTimeout
+	maxResponseDelay = 5 * time.Second
 	// promptRoundCount rounds of a search cover packet loss. The backoff starts after them.
 	promptRoundCount    = 2
 	maxBackoffDoublings = 6
 	// backupsPerRound is the number of backups tried at once.
 	// With a quarter of the entries dead, all three are in 1.3% of cases.
 	backupsPerRound = 3
-	maxAttempts     = 2 * (1 + backupsPerRound)
+	// Beyond maxAttempts, a new attempt replaces those that are older than maxResponseDelay.
+	maxAttempts = 2 * (1 + backupsPerRound)
 )
 
 // attempt is a handshake that awaits its response. Each entry has at most one, which is repeated.
 type attempt struct {
 	*phonelink.Handshake
-	entry   chain.ValidatorID
-	linkKey chain.Key
+	entry     chain.ValidatorID
+	linkKey   chain.Key
+	startedAt time.Time
 	// endpoints holds the destination of each repeat.
 	endpoints []endpoint
+	// provesHeight keeps the attempt at a move, which faulty entries can time to precede its response.
+	provesHeight bool
 }
 
 // drawJitter returns a duration from limit/2 to limit.
@@ -159,9 +167,12 @@ func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sock
 			c.usage.Drops++
 			return
 		}
-		state.attempts = slices.Delete(state.attempts, 0, max(len(state.attempts)+1-maxAttempts, 0))
+		for len(state.attempts) >= maxAttempts && now.Sub(state.attempts[0].startedAt) >= maxResponseDelay {
+			state.attempts = slices.Delete(state.attempts, 0, 1)
+		}
 		index = len(state.attempts)
-		state.attempts = append(state.attempts, &attempt{Handshake: handshake, entry: entry, linkKey: member.LinkKey})
+		started := &attempt{Handshake: handshake, entry: entry, linkKey: member.LinkKey, startedAt: now}
+		state.attempts = append(state.attempts, started)
 		now = time.Now() // The public-key work must not count as RTT.
 	}
 	pending := state.attempts[index]

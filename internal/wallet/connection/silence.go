@@ -71,7 +71,11 @@ func (c *Connection) getSearchTime(now time.Time) time.Time {
 func (c *Connection) excludeLocalPause(stall time.Duration) {
 	state := &c.entries
 	if stall > c.genesis.Parameters.BlockInterval/2 {
-		c.replies.answeredProbes = nil // The phone may have missed a header.
+		// The phone may have missed a header, so these probes succeed without one.
+		for _, probe := range c.replies.answeredProbes {
+			probe.record.hasLateLoss, c.replies.isLastProbeLost = false, false
+		}
+		c.replies.answeredProbes = nil
 	}
 	if current := state.current; current != nil && stall > minResponseTimeout/2 {
 		current.heightAt = current.heightAt.Add(stall)
