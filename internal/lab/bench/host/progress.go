@@ -80,7 +80,8 @@ func (r *run) reportFailure(err error) {
 // printProgress prints a line for each new block, and otherwise one for each block interval.
 func (r *run) printProgress(s statusSummary) {
 	status := s.leaderStatus.Replica
-	elapsed := time.Since(r.lastPrint.at)
+	now := time.Now()
+	elapsed := now.Sub(r.lastPrint.at)
 	if status.Height == r.lastPrint.height && elapsed < r.cluster.Genesis.Parameters.BlockInterval+sampleInterval+pollInterval {
 		return
 	}
@@ -105,5 +106,5 @@ func (r *run) printProgress(s statusSummary) {
 		parts = append(parts, fmt.Sprintf("payments %d final, %d pending", p.FinalCount, p.OfferedCount-p.FinalCount), phoneText)
 	}
 	r.printf("%s", strings.Join(parts, " | "))
-	r.lastPrint.at, r.lastPrint.height, r.lastPrint.cpuTime = time.Now(), status.Height, cpuTime
+	r.lastPrint.at, r.lastPrint.height, r.lastPrint.cpuTime = now, status.Height, cpuTime
 }
