@@ -543,7 +543,7 @@ It does not show an entry which exit has answered, even if they collude. Its tim
 for each packet. A reply that arrives later is never sent, so no mask is used twice. `TestEarlyBundleDoesNotRevealWhetherTheExitHasAnswered` checks that, and fails if
 the release includes the served entries again.
 
-### Blocking, and not fixed: faulty relays can exclude honest validators
+### Blocking, and partly fixed: faulty relays can exclude honest validators
 
 The test for late blocks cannot tell a slow disk from a validator whose shards are withheld. So less than a third of the stake removes honest members of its choice, and
 can move the phones of a chosen entry towards a faulty one. The documents said that this takes most of a layer. They now state the limit.
@@ -568,6 +568,55 @@ have half as many spare shards as data shards, and small blocks.
 | Once the block has a prevote quorum, ask several voters at once, whatever arrives | It removes the cause, and seems the best. Its cost for the last wave and under overload must be measured first. |
 | Do not count the time in which a validator waits for the block's data | The victim stays in use while it is 4 s late, and so does a validator with a slow downlink. |
 | A tolerance above the repair's limit | That is over 5 s, and slow disks would stay. |
+
+#### The partial fix
+
+The cause was not the repair's timer. **A validator dropped every `ShardRequest` once it had committed**, so a victim's repairs got no answer, and it downloaded the block after
+1.2 s of silence, or after 3.6 s with forged shards. A validator now keeps the last round's stripes for one height and answers from them. With a precommit quorum, the requester ignores
+the shards of less than a third of the stake when it measures the silence.
+
+19 of 60 faulty, nine victims, six blocks, home links. Commits beyond the tolerance, of 54:
+
+| the faulty relays | 1,500 payments, before | after | 7,500 payments, before | after |
+|---|---|---|---|---|
+| withhold their shards | 19 | 0 | 45 | 1 |
+| also trickle forged ones | 53 | 0 | 50 | 0 |
+| corrupt their shards | 14 | 2 | 48 | 0 |
+| send no consensus message, even as proposers | 23 | 7 | 30 | 13 |
+
+The three late commits of the first three rows fell back to the download, since the victim held under two thirds of the required shards. One late block causes no suspicion.
+
+Honest networks of 60 validators, two blocks, one deterministic run each, with computation not charged. These are identical in bytes and commit times, since nobody asks: 30,000 and 150,000 payments
+on home links, slow and uneven links, uplinks at a quarter of their claim, a seventh of the downlinks at 2 Mbit/s, and processes that stall at random. These differ:
+
+| network | bytes | median and last commit of the second block, before | after |
+|---|---|---|---|
+| 8% loss on each link, 30,000 payments | -6.5% | 2.43 s, 5.40 s | 2.36 s, 3.08 s |
+| uplinks at 1 to 1/20 of their claim, 15,000 | -1.9% | 7.02 s, 7.05 s | 6.82 s, 6.86 s |
+| all uplinks at 1/12 of their claim, 15,000 | -0.2% | 7.50 s, 10.37 s | 7.51 s, 10.43 s |
+| all downlinks pause for 0.6 s in every 1.3 s, 15,000 | -0.1% | 3.51 s, 3.74 s | 3.52 s, 3.75 s |
+| a quarter of the uplinks at 1/10 of their claim, 15,000 | **+0.4%** | 3.41 s, 4.20 s | **3.72 s**, 4.16 s |
+| uplinks at 1 to 1/7 of their claim, 30,000 | **+1.4%** | 4.14 s, 4.89 s | **4.20 s**, 4.82 s |
+
+`BenchmarkPeakBlock/default`, once each on a busy machine: the same 1.831 MB of upload, and a median commit of 1,052 ms before and 1,035 ms after. Its variant with 150,000 payments did not finish in time.
+
+The aim of no cost is missed where under a third of the relays are far slower than they claim. A recipient cannot tell those from faulty ones.
+
+| tried | result |
+|---|---|
+| Ask whenever a third of the stake has been silent for 300 ms | 8.5% more bytes and a block 0.8 s later with uplinks at 1 to 1/20. Hence the test that honest relays were on time. |
+| That test alone | 4.5% more bytes with all uplinks at 1/12, probably since early shards made a last wave that had not begun look complete. Hence the two thirds. |
+| Half of the required shards, not two thirds | No late commit in the first three rows, but 11% more bytes with all uplinks at 1/12. |
+| One source in the first attempt | 2 late commits of 54 with 7,500 payments. |
+| Three sources for blocks of any size | 3.2% more bytes, not 1.4%, with uplinks at 1 to 1/7. |
+
+Still open:
+
+- **A faulty proposer can omit the victim,** which then downloads the block. Each silent source costs a chunk timeout of 2 s, and they add up: before the fix, victims with four or five
+  timeouts committed at *T* + 10 to 12 s. That probably explains the block that was missing after 20 s; that run was not repeated. Requests to several sources at once would shorten it.
+- **The last wave and paced validators** ask only after twice the upload time and twice the hand-off delay, and repairs make a victim paced. By calculation, that exceeds the tolerance from a delay of
+  about 0.3 s with 7,500 payments, or with larger blocks. The runs above have no hand-off delay.
+- The replicas and the failure detectors were again not run together.
 
 ### The tenth pass's open question
 
