@@ -21,20 +21,6 @@ func (s *Stream) ListMissingStripes(parts []protocol.Part) (missing []protocol.S
 	return missing
 }
 
-// HasMostShards reports whether the relays have delivered two thirds of the shards that the missing stripes require.
-func (s *Stream) HasMostShards(missing []protocol.Stripe) bool {
-	var requiredCount, heldCount int
-	for _, id := range missing {
-		shape, _ := s.findShape(id)
-		requiredCount += shape.RequiredCount
-		if known := s.stripes[id]; known != nil {
-			request, _ := s.buildRequest(id, shape, known.decoder)
-			heldCount += request.Held.Count()
-		}
-	}
-	return 3*heldCount >= 2*requiredCount
-}
-
 // RequestRepair returns the request to send to sources for a missing stripe, and the number of shards that it asks
 // each of them for. Only those peers can then supply plain shards that they do not relay. Anybody can supply shards with
 // proofs, and no repeated request discards them, so such a repair finishes at any rate.

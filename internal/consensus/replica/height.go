@@ -303,7 +303,7 @@ func (h *heightState) evaluateProposal(round *roundState) {
 	}
 	streamed, isFinished := round.stream.advance()
 	if !isFinished {
-		round.relay.requestRepair(h.certificates.decision != nil)
+		round.relay.requestRepair()
 		return
 	}
 	round.markEvaluated()

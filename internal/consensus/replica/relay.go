@@ -42,12 +42,6 @@ type shardRelay struct {
 	// repairLimit is the latest time to which new shards postpone a repair, since faulty relays can always send more.
 	repairLimit time.Time
 	askedPeers  chain.Bitmap
-	// deliveredAt holds the time of the latest new shard from each relay, until that relay is asked for a repair.
-	deliveredAt chain.ValidatorTable[time.Time]
-	// timelyUntil is when honest relays have delivered all shards, unless the network is overloaded.
-	timelyUntil time.Time
-	// isDecided means that the height has a precommit quorum.
-	isDecided bool
 }
 
 // getWaves puts the exits first, since phones wait for their execution, and the proposer, since the exits wait for its
@@ -83,12 +77,9 @@ func (s *shardRelay) handleShard(from chain.ValidatorID, shard *protocol.Shard) 
 	if receipt.IsNew && s.proposal != nil {
 		s.lastActivity = s.clock.now
 	}
-	if receipt.IsNew && !s.askedPeers.Has(from) {
-		*s.deliveredAt.Get(from) = s.clock.now
-		if !s.isDecided && !s.nextRepairAt.IsZero() && s.clock.now.Before(s.repairLimit) {
-			s.nextRepairAt = time.Time{} // The relays are still delivering.
-			s.emit(proposalProgressed)
-		}
+	if receipt.IsNew && !s.askedPeers.Has(from) && !s.nextRepairAt.IsZero() && s.clock.now.Before(s.repairLimit) {
+		s.nextRepairAt = time.Time{} // The relays are still delivering.
+		s.emit(proposalProgressed)
 	}
 	if receipt.IsRestored {
 		s.schedule.stages.LastStripe = s.schedule.getStageTime()
@@ -149,8 +140,7 @@ func (s *shardRelay) estimateUpload() {
 }
 
 // requestRepair asks for the shards of the proposal that the relays have not delivered.
-func (s *shardRelay) requestRepair(isDecided bool) {
-	s.isDecided = isDecided
+func (s *shardRelay) requestRepair() {
 	if s.proposal == nil {
 		return
 	}
@@ -158,29 +148,18 @@ func (s *shardRelay) requestRepair(isDecided bool) {
 	if s.servedAt.IsZero() {
 		s.estimateUpload()
 		s.repairLimit = s.servedAt.Add(3*delay + min(slowStreamFactor*s.uploadTime, repairTimeout))
-		s.timelyUntil = gridtimer.Latest(s.servedAt, now.Add(s.uploadTime)).Add(repairDelay)
 	}
 	deadline, sourceCount := s.nextRepairAt, repairSourceCount
 	if deadline.IsZero() {
 		deadline = gridtimer.Earliest(gridtimer.Latest(s.lastActivity, s.servedAt).Add(delay), s.repairLimit)
 		sourceCount = 1
 	}
-	if isDecided {
-		deadline = gridtimer.Latest(s.nextRepairAt, s.servedAt.Add(delay))
-	}
-	if isDecided && s.uploadTime < repairDelay {
-		sourceCount = repairSourceCount // For a small block, a second attempt costs more than duplicates.
-	}
 	missing := s.shards.ListMissingStripes(s.proposal.Parts)
 	if len(missing) == 0 || !s.clock.isDue(deadline) {
 		return
 	}
 	s.nextRepairAt = now.Add(delay + min(now.Sub(s.lastActivity)/4, statusInterval))
-	isPostponed := isDecided && s.postponeDecidedRepair(missing, delay)
 	s.clock.wakeAt(s.nextRepairAt)
-	if isPostponed {
-		return
-	}
 	if !s.isServedLast {
 		s.streams.recordRepair()
 	}
@@ -198,35 +177,6 @@ func (s *shardRelay) requestRepair(isDecided bool) {
 	if requestedCount >= overflowShards && !s.isServedLast {
 		s.streams.recordOverflow()
 	}
-}
-
-// postponeDecidedRepair reports whether the repair of a decided block must wait, and may move nextRepairAt. If honest
-// relays are late, or have not begun this validator's wave, repairs would add to an overload.
-func (s *shardRelay) postponeDecidedRepair(missing []protocol.Stripe, delay time.Duration) bool {
-	deliveredAt := s.findHonestDeliveryTime()
-	if deliveredAt.After(s.timelyUntil) || !s.shards.HasMostShards(missing) {
-		return true
-	}
-	if silentAt := deliveredAt.Add(delay); s.clock.now.Before(silentAt) {
-		s.nextRepairAt = silentAt
-		return true
-	}
-	return false
-}
-
-// findHonestDeliveryTime returns the latest time since which relays with a third of the stake have delivered new
-// shards, or zero. Faulty relays cannot move it past the last shard of an honest one.
-func (s *shardRelay) findHonestDeliveryTime() time.Time {
-	latestFirst := slices.SortedFunc(s.roster.Occupied().All(), func(a, b chain.ValidatorID) int {
-		return s.deliveredAt.Get(b).Compare(*s.deliveredAt.Get(a))
-	})
-	var stake uint64
-	for _, id := range latestFirst {
-		if stake += s.roster.Members[id].Stake; s.roster.IncludesHonest(stake) {
-			return *s.deliveredAt.Get(id)
-		}
-	}
-	return time.Time{}
 }
 
 // drawSources draws one source from the waves that should have the block by now. It draws several from all members

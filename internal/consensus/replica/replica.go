@@ -36,8 +36,6 @@ type Replica struct {
 	current   *heightState
 	scheduler scheduler
 	stages    StageTimes
-	// previousRound is the last round of the previous height, or nil. Peers repair its stripes after the commit.
-	previousRound *roundInfo
 	// storedBlock is the block of the current height if the log already holds it, as it can after a corrupt one.
 	storedBlock *blocksync.Block
 }
@@ -261,14 +259,11 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 	case *protocol.Chunk:
 		r.sync.HandleChunk(from, message)
 	case protocol.RoundMessage:
-		request, isRequest := message.(*protocol.ShardRequest)
 		// Messages of a finished height are routine: a quorum does not wait for the rest.
 		if height := message.GetPosition().Height; height > h.height {
 			r.countDrop("future height")
 		} else if height == h.height && isMember {
 			h.handleMessage(from, message)
-		} else if isRequest && isMember && r.previousRound != nil {
-			r.previousRound.handleShardRequest(r.server, from, request)
 		}
 	}
 }
@@ -325,7 +320,6 @@ func (r *Replica) distributeTip() {
 
 func (r *Replica) enterHeight(isJoinedLate bool) {
 	if previous := r.current; previous != nil {
-		r.previousRound = previous.round.roundInfo
 		r.recordError(previous.candidates.closeLog())
 		r.outbox.queueLocal(previous.buffered.envelopes...)
 	}

@@ -170,7 +170,7 @@ func (r *roundState) handleMessage(from chain.ValidatorID, message protocol.Roun
 		r.stream.handleLane(from, message.Part)
 		r.emit(contributionReceived)
 	case *protocol.ShardRequest:
-		r.handleShardRequest(r.server, from, message)
+		r.handleShardRequest(from, message)
 	default:
 		if r.proposer == nil {
 			r.countDrop("not the proposer")
@@ -220,17 +220,15 @@ func (r *roundState) handleProposal(proposal *protocol.Proposal) bool {
 	return true
 }
 
-func (r *roundInfo) handleShardRequest(
-	server *blocksync.Server, from chain.ValidatorID, request *protocol.ShardRequest,
-) {
-	if r.shards == nil || request.Position != r.position {
+func (r *roundState) handleShardRequest(from chain.ValidatorID, request *protocol.ShardRequest) {
+	if r.shards == nil {
 		return
 	}
 	type requestKey struct {
 		position protocol.Position
 		stripe   protocol.Stripe
 	}
-	server.QueueRequest(from, requestKey{r.position, request.Stripe}, func() (cost int) {
+	r.server.QueueRequest(from, requestKey{r.position, request.Stripe}, func() (cost int) {
 		for _, shard := range r.shards.SelectRepairShards(from, request) {
 			cost += len(shard.Data)
 			r.outbox.send(from, PriorityRest, shard)
