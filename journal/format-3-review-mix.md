@@ -546,7 +546,8 @@ the release includes the served entries again.
 ### Blocking, and partly fixed: faulty relays can exclude honest validators
 
 The test for late blocks cannot tell a slow disk from a validator whose shards are withheld. So less than a third of the stake removes honest members of its choice, and
-can move the phones of a chosen entry towards a faulty one. The documents said that this takes most of a layer. They now state the limit.
+can move the phones of a chosen entry towards a faulty one. The documents said that this takes most of a layer. A late block now counts only with a
+[local cause](liveness.md#late-blocks-need-a-local-cause), and that entry lists what remains.
 
 60 replicas on home links committed 8 blocks of 1,500 payments, once per column. The faulty ones, spread over the layers, withheld their shards from three entries and sent
 them a forged shard of a new stripe every 200 ms, as `trickleShards` does. The median commit was usually at *T* + 1.67 s, which gives a tolerance of 1.56 s.
@@ -569,7 +570,9 @@ have half as many spare shards as data shards, and small blocks.
 | Do not count the time in which a validator waits for the block's data | The victim stays in use while it is 4 s late, and so does a validator with a slow downlink. |
 | A tolerance above the repair's limit | That is over 5 s, and slow disks would stay. |
 
-#### The partial fix
+#### A faster repair, reverted
+
+This describes the commit "Repair withheld shards after the peers have committed". The rule of local causes replaced it.
 
 The cause was not the repair's timer. **A validator dropped every `ShardRequest` once it had committed**, so a victim's repairs got no answer, and it downloaded the block after
 1.2 s of silence, or after 3.6 s with forged shards. A validator now keeps the last round's stripes for one height and answers from them. With a precommit quorum, the requester ignores
@@ -610,7 +613,7 @@ The aim of no cost is missed where under a third of the relays are far slower th
 | One source in the first attempt | 2 late commits of 54 with 7,500 payments. |
 | Three sources for blocks of any size | 3.2% more bytes, not 1.4%, with uplinks at 1 to 1/7. |
 
-Still open:
+It left open:
 
 - **A faulty proposer can omit the victim,** which then downloads the block. Each silent source costs a chunk timeout of 2 s, and they add up: before the fix, victims with four or five
   timeouts committed at *T* + 10 to 12 s. That probably explains the block that was missing after 20 s; that run was not repeated. Requests to several sources at once would shorten it.

@@ -124,3 +124,55 @@ separately; each kind of fault above is found by one of them.
 On machines that carried two networks, hung disks gave a p99 of 21.0 s from the fourth slot. With 240 validators on one machine, 12,000 phones and 600 payments a second,
 it was 14.1 s, and no kind exceeded 14.5 s then or 23.3 s before. Both checkers passed. So the mechanism works at 240 validators; whether the other network or the
 fivefold load caused the 21 s remains unknown.
+
+## Late blocks need a local cause
+
+Faulty relays and proposers could [make an honest validator save its blocks late](format-3-review-mix.md), and so exclude it. Each way of delaying data needed a fix of its own
+in consensus. The failure detector now asks why a block is late: it counts only if the validator's consensus was busier than the median member's by the tolerance, is blocked, or
+loses 5% of the datagrams from a quorum. The heartbeat grew by 3 bytes, and so did the hand-built one in `TestOverheadOfAThirdOfThePeersFitsASlowUplink`.
+A validator reports these of itself. That adds no trust, since it also reports when it saved its block.
+
+13 whole validators on a simulated clock, with 20 phones, for 40 slots, one run each. Seven were faulty, with 14 of 43 stake. They dropped all datagrams of over 130 B to the victim, or released
+those of a slot's first 2 s one validator after the other, 0.9 s apart. Each cell has the slots in which the victim was excluded, and in brackets those in which it lacked the block at *T* + 3 s.
+
+| fault, victim | before | faster repair alone | local causes alone |
+|---|---|---|---|
+| released slowly, entry | 14 (16) | 0 (0) | 0 (34) |
+| released slowly, exit | 14 (16) | 0 (0) | 0 (34) |
+| dropped, entry | 6 (10) | 0 (9) | 0 (9) |
+| dropped, exit | 0 (8) | 6 (13) | 0 (15) |
+| p99 of the payments in those runs | 20.3 to 28.2 s | 20.3 to 21.5 s | 20.3 to 23.5 s |
+
+The faster repair removes the delay by relays, and not that by proposers. It also costs up to 0.3 s in some honest networks, and changes consensus after its review. I reverted it.
+It is still the way to make a victim faster, and its commit is kept.
+
+Sick validators, 13 whole validators, one run each:
+
+| fault | before | after |
+|---|---|---|
+| fsync of 0.3 s | never suspected | the same |
+| fsync of 0.5, 0.7 or 1 s | suspected from the second slot | the same |
+| fsync of 3 s, or hung | from the first slot | the same |
+| all inbound datagrams are queued for up to 2.4 s in each slot | excluded in 39 of 40 slots, by the link test | 39 |
+| 95% of the large ones are lost for 2.4 s, and 8% of all | 34 | 37 |
+| only those large ones are lost | 37 | **4** |
+| only the large ones are queued | 37 | **0** |
+
+The last two rows are the cost: such a link looks like withholding. The p99 rose from 15.3 to 16.5 s, and from 17.3 to 19.5 s. These blocks have about one shard per relay.
+By calculation, a block that overflows a downlink is most of a slot's datagrams, so its loss passes 5%. That was not run, and a slow CPU was tested only with given busy times.
+
+| option, on paper | why not |
+|---|---|
+| Measure from when the validator holds the block | A slow disk also delays the handling of shards, and a slow downlink would never count. |
+| A fixed limit on the busy time | Every validator exceeds it with large blocks. |
+| Count only the time in disk calls | No flood could raise it much, but a slow CPU would stay in use. |
+| Loss from half of the stake, not a quorum | A faulty third that skips counters would need only a quarter of the honest peers to lose one datagram in 20. |
+
+What remains, by reading:
+
+- A victim is still late, and now stays in use. An exit's replies can be lost, and middles can bypass it.
+- A validator that is two blocks behind says that it is not ready. That takes a delay of about 14 s, until the next slot's heartbeat. Silent download sources cost 2 s each, and one
+  with a false size can hold an attempt for 10 s. It did not occur in the 160 slots above, which had no false sizes. Requests to several sources at once would make it rarer.
+- A flood that fills the downlink, or adds over a second of busy time in each slot, gives a local cause. What a third of the validators can add within their limits was not measured.
+
+Wrong guess: my first three tests made no block late. A few payments travel in the proposal, without shards, so the test needs 24 phones.

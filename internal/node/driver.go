@@ -21,13 +21,17 @@ func (n *Node) runReplica(ctx context.Context) error {
 	var publishedAt time.Time
 	var announcedHeight uint64
 	for {
+		var call func(now time.Time)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case call := <-n.calls:
-			call(n.getSteadyTime())
+		case call = <-n.calls:
 		case <-n.inbox.wakeUp:
 		case <-timer.C:
+		}
+		n.steps.startStep()
+		if call != nil {
+			call(n.getSteadyTime())
 		}
 		if err := n.stepReplica(); err != nil {
 			return err
@@ -45,6 +49,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 				go collectGarbage()
 			}
 		}
+		n.steps.finishStep()
 		timer.Reset(gridtimer.ClampDelay(min(n.replica.NextDeadline().Sub(n.getSteadyTime()), 4*statusInterval)))
 	}
 }
@@ -54,8 +59,6 @@ func (n *Node) getSteadyTime() time.Time { return n.clock.ToSteady(time.Now()) }
 // stepReplica delivers all input before any timeout, so that a slow process does not time out on
 // messages that have already arrived.
 func (n *Node) stepReplica() error {
-	n.stepStartedAt.Store(new(time.Now()))
-	defer n.stepStartedAt.Store(nil)
 	if verdict := n.newVerdict.Swap(nil); verdict != nil {
 		n.replica.SetClockOffset(n.clock.GetOffset())
 		n.replica.SetSuspects(n.getSteadyTime(), verdict.Unavailable)

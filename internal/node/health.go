@@ -149,7 +149,7 @@ func (s *Status) findProblem() string {
 	case !s.isQuorum(s.VotingStake):
 		return fmt.Sprintf("halted, no quorum: only stake %d of %d can vote", s.VotingStake, s.TotalStake)
 	case s.Condition == peerwatch.Lagging.String():
-		return "degraded: it saves blocks late; check its disk and CPU"
+		return "degraded: it saves blocks late; check its disk, CPU and downlink"
 	case s.IsHalted():
 		return fmt.Sprintf("halted: no block for %v", s.BlockAge.Round(time.Second))
 	case !s.Serving:

@@ -13,9 +13,6 @@ import (
 
 // This file connects the failure detector with the components that use its verdict.
 
-// maxStepDuration exceeds the longest step of a replica with a working disk.
-const maxStepDuration = 2 * time.Second
-
 // watchedLinks implements peerwatch.Links and mix.Links.
 type watchedLinks struct{ mesh *mesh.Mesh }
 
@@ -33,9 +30,9 @@ func (l watchedLinks) GetRTT(id chain.ValidatorID) time.Duration {
 	return l.mesh.GetPeerState(uint16(id)).RTT
 }
 
-func (n *Node) isReplicaBlocked() bool {
-	startedAt := n.stepStartedAt.Load()
-	return startedAt != nil && time.Since(*startedAt) > maxStepDuration
+func (l watchedLinks) GetDatagramCounts(id chain.ValidatorID) peerwatch.DatagramCounts {
+	state := l.mesh.GetPeerState(uint16(id))
+	return peerwatch.DatagramCounts{Sent: state.HighestCounter, Received: state.ReceivedCount}
 }
 
 func (n *Node) createWatcher() *peerwatch.Watcher {
@@ -45,7 +42,7 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 		Send: func(to chain.ValidatorID, reliable bool, message []byte) {
 			links.Send(uint16(to), egress.ClassMix, reliable, message)
 		},
-		Links: watchedLinks{links}, IsBlocked: n.isReplicaBlocked,
+		Links: watchedLinks{links}, IsBlocked: n.steps.isBlocked, GetBusyTime: n.steps.getBusyTime,
 		GetLastBlock: func() peerwatch.SavedBlock {
 			header := &n.chainState.Load().Proof.Header
 			return peerwatch.SavedBlock{Height: header.Height, Slot: header.Slot, SavedAt: *n.committedAt.Load()}

@@ -5,13 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
+
+const maxHeartbeatSize = 130
 
 // Five of 16 validators send one honest validator nothing, or only the datagrams up to maxSize, such as heartbeats.
 func TestLessThanAThirdCannotRemoveAValidatorByWithholdingFromIt(t *testing.T) {
 	for _, victim := range []int{entryIndex, middleIndex, exitIndex} {
-		for _, maxSize := range []int{0, 130} {
+		for _, maxSize := range []int{0, maxHeartbeatSize} {
 			if !*runsAllFaults && (victim != exitIndex || maxSize == 0) {
 				continue
 			}
@@ -35,4 +38,60 @@ func TestLessThanAThirdCannotRemoveAValidatorByWithholdingFromIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Four of 7 validators, with 32% of the stake, relay more shards than a stripe can spare. One after the other, they
+// release what they withheld from an entry, which postpones its download.
+func TestEntryWhoseShardsAreWithheldIsNotExcluded(t *testing.T) {
+	faultyIndexes := []int{2, 4, 5, 6}
+	stakes := []uint64{7, 7, 2, 3, 2, 2, 2}
+	for name, spacing := range map[string]time.Duration{"control": 0, "withheld": 1100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runStoppedWithStakes(t, stakes, chain.GetDefaultParameters(""), func(t *testing.T, n *Network) {
+				n.startAllValidators()
+				faults := make(map[int]linkFault)
+				for rank, index := range faultyIndexes {
+					faults[index] = func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
+						if isInbound || datagram.Address != n.getAddress(entryIndex) ||
+							len(datagram.Data) <= maxHeartbeatSize || n.getSlotOffset() > 2*time.Second {
+							return 0, false
+						}
+						return time.Duration(rank+1) * spacing, false
+					}
+				}
+				setActive := n.setLinkFaults(faults)
+				phones := n.openPhones(24) // A block with fewer payments may have no shards.
+				setActive(true)
+				lateCounts := make(chan int, 1)
+				go func() { lateCounts <- n.countLateBlocksOfHealthyMember(entryIndex, *slotCount) }()
+				result := n.measurePayments(phones, *slotCount)
+				lateCount := <-lateCounts
+				t.Logf("%d late blocks; %v", lateCount, result)
+				if (lateCount >= 2) != (spacing > 0) {
+					t.Errorf("%d late blocks, expected at least two if and only if shards are withheld", lateCount)
+				}
+				setActive(false)
+				n.sleepUntilSlot(1) // Delivers the delayed datagrams.
+			})
+		})
+	}
+}
+
+// countLateBlocksOfHealthyMember counts the slots in which validator index lacks validator 0's block at T+3s. It fails
+// the test if validator 0 suspects or excludes it.
+func (n *Network) countLateBlocksOfHealthyMember(index, slotCount int) (lateCount int) {
+	for slot := range slotCount {
+		n.sleepUntilSlot(1)
+		time.Sleep(3 * time.Second)
+		status := n.GetStatus(0)
+		if n.GetStatus(index).Height < status.Height {
+			lateCount++
+		}
+		if member := status.Members[index]; !member.Live || member.Condition != "" {
+			n.t.Errorf("slot %d: Live is %v and Condition is %q, expected a live and healthy member", slot, member.Live,
+				member.Condition)
+		}
+	}
+	return lateCount
 }

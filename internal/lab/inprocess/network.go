@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,7 +35,7 @@ const (
 	pollInterval = 250 * time.Millisecond
 )
 
-// Network is a running network of equal stakes. Its methods fail the test on an error.
+// Network is a running network, by default of equal stakes. Its methods fail the test on an error.
 type Network struct {
 	*devnet.Cluster
 	// HTTPClient reaches the admin servers.
@@ -53,19 +54,29 @@ func Run(t *testing.T, validatorCount int, test func(*testing.T, *Network)) {
 // RunWithParameters is Run with other parameters than the defaults.
 func RunWithParameters(t *testing.T, validatorCount int, parameters chain.Parameters, test func(*testing.T, *Network)) {
 	RunStopped(t, validatorCount, parameters, func(t *testing.T, n *Network) {
-		for index := range validatorCount {
-			n.StartValidators(index)
-		}
-		for index := range validatorCount {
-			n.WaitForStatus(index, "the first block", func(status node.Status) bool { return status.Ready && status.Height > 0 })
-		}
+		n.startAllValidators()
 		test(t, n)
 	})
 }
 
+// startAllValidators returns once every validator is ready and has saved a block.
+func (n *Network) startAllValidators() {
+	for index := range n.stops {
+		n.StartValidators(index)
+	}
+	for index := range n.stops {
+		n.WaitForStatus(index, "the first block",
+			func(status node.Status) bool { return status.Ready && status.Height > 0 })
+	}
+}
+
 // RunStopped calls test in a bubble, a second before the genesis time and with no validator running.
 func RunStopped(t *testing.T, validatorCount int, parameters chain.Parameters, test func(*testing.T, *Network)) {
-	directory := t.TempDir()
+	runStoppedWithStakes(t, slices.Repeat([]uint64{1}, validatorCount), parameters, test)
+}
+
+func runStoppedWithStakes(t *testing.T, stakes []uint64, parameters chain.Parameters, test func(*testing.T, *Network)) {
+	directory, validatorCount := t.TempDir(), len(stakes)
 	synctest.Test(t, func(t *testing.T) {
 		n := &Network{t: t, stops: make([]func(), validatorCount), fabric: fabric{
 			sockets: map[netip.AddrPort]*socket{}, listeners: map[string]*pipelistener.Listener{}, isolated: map[netip.AddrPort]bool{},
@@ -74,7 +85,7 @@ func RunStopped(t *testing.T, validatorCount int, parameters chain.Parameters, t
 		n.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: n.fabric.dialTCP, DisableKeepAlives: true}}
 		created, err := devnet.Create(directory, devnet.Spec{
 			Addresses:    devnet.ListAddresses(devnet.LoopbackHost, firstPort, validatorCount),
-			AccountCount: AccountCount, InitialBalance: OpeningBalance, Parameters: parameters,
+			AccountCount: AccountCount, InitialBalance: OpeningBalance, Parameters: parameters, Stakes: stakes,
 		})
 		n.RequireNoError(err)
 		options := devnet.InstallOptions{Directory: directory, LogDirectory: directory, Start: time.Now().Add(time.Second)}

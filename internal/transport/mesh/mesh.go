@@ -62,6 +62,9 @@ type PeerState struct {
 	AnsweredPingAt time.Time
 	// DatagramSize is the largest UDP payload that is known to reach the peer.
 	DatagramSize int
+	// HighestCounter grows with each datagram that the peer sends, and ReceivedCount with each one that is accepted.
+	// Both are reset when the peer restarts.
+	HighestCounter, ReceivedCount uint64
 	// PortProbeSentAt is when the peer last said that it sent a port probe, and PortProbeArrivedAt when one arrived.
 	PortProbeSentAt, PortProbeArrivedAt time.Time
 }
@@ -214,6 +217,7 @@ func (m *Mesh) GetPeerState(id uint16) PeerState {
 	state := PeerState{
 		Connected: p.isConnected(m.readClock()), RTT: p.rtt.Mean, DatagramSize: p.datagramSize,
 		AnsweredPingAt: p.answeredPingAt, PortProbeSentAt: p.portProbeSentAt, PortProbeArrivedAt: p.portProbeArrivedAt,
+		HighestCounter: p.receivedCounters.Highest(), ReceivedCount: p.receivedCount,
 	}
 	if p.lastHeard != never {
 		state.LastHeard = m.origin.Add(p.lastHeard)

@@ -24,6 +24,7 @@ const (
 // receiveState is the part of a peer that is reset when the peer restarts.
 type receiveState struct {
 	receivedCounters replaywindow.Long // the replay filter, and the content of acknowledgements
+	receivedCount    uint64
 	deliveredIDs     [egress.ClassCount]replaywindow.Long
 
 	partials     []*partialMessage
@@ -126,6 +127,7 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram, deliveries []
 	// A datagram with a refused fragment is not acknowledged, so that a reliable one comes again.
 	if m.statistics.IngressBytes[class] += uint64(datagram.WireSize()); isAccepted {
 		p.receivedCounters.Add(counter)
+		p.receivedCount++
 	} else {
 		p.ackLowest = min(p.ackLowest, p.receivedCounters.Highest())
 	}

@@ -2,6 +2,7 @@ package peerwatch
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -21,11 +22,13 @@ type heartbeat struct {
 	// height is that of the sender's last block, which it saved blockAge before sentAt.
 	height   uint64
 	blockAge time.Duration
+	localCauses
 }
 
 func (h heartbeat) encode() []byte {
 	message := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, h.ready), h.request), h.isBlocked)
-	message = append(message, byte(h.linkCondition))
+	message = wire.AppendBool(append(message, byte(h.linkCondition)), h.hasInboundLoss)
+	message = binary.BigEndian.AppendUint16(message, uint16(min(h.busyTime.Milliseconds(), math.MaxUint16)))
 	for _, field := range []int64{h.sentAt, h.echo, int64(h.held), int64(h.blockAge)} {
 		message = binary.BigEndian.AppendUint64(message, uint64(field))
 	}
@@ -35,6 +38,9 @@ func (h heartbeat) encode() []byte {
 func readHeartbeat(reader *wire.Reader) heartbeat {
 	h := heartbeat{
 		ready: reader.Bool(), request: reader.Bool(), isBlocked: reader.Bool(), linkCondition: Condition(reader.Uint8()),
+		localCauses: localCauses{
+			hasInboundLoss: reader.Bool(), busyTime: time.Duration(reader.Uint16()) * time.Millisecond,
+		},
 		sentAt: int64(reader.Uint64()), echo: int64(reader.Uint64()), held: time.Duration(reader.Uint64()),
 		blockAge: time.Duration(reader.Uint64()), height: reader.Uvarint(),
 	}

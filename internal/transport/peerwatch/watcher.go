@@ -1,7 +1,8 @@
 // Package peerwatch is a validator's failure detector and network clock. Its Verdict is the only source of suspects.
 //
-//	watcher.go   one heartbeat per slot to every peer: does it answer in time, and does it receive? ─┐
-//	linktest.go  pings: does this validator's own link lose, delay or stall?                        ─┴─ verdict.go
+//	watcher.go     one heartbeat per slot to every peer: does it answer in time, and does it receive? ─┐
+//	localcause.go  do this validator's own disk, CPU or downlink explain a late block?                ─┤
+//	linktest.go    pings: does this validator's own link lose, delay or stall?                        ─┴─ verdict.go
 //
 // What a peer says of itself can exclude it, and never outweighs a failed measurement. The heartbeats also measure the
 // offsets between clocks (offset.go). All results affect only speed and routing. See journal/liveness.md.
@@ -32,7 +33,7 @@ const (
 	minStageDuration = 250 * time.Millisecond
 )
 
-// Links is what the link test needs of the transport.
+// Links is what a Watcher needs of the transport.
 type Links interface {
 	// Ping asks for an acknowledgement, ahead of all queued messages.
 	Ping(to chain.ValidatorID)
@@ -40,6 +41,7 @@ type Links interface {
 	IsPingAnswered(id chain.ValidatorID, since time.Time) bool
 	// GetLastHeard returns the time of the last datagram from id.
 	GetLastHeard(id chain.ValidatorID) time.Time
+	GetDatagramCounts(id chain.ValidatorID) DatagramCounts
 }
 
 // SavedBlock describes a validator's last block. SavedAt is a local time.
@@ -57,7 +59,9 @@ type Config struct {
 	Links   Links
 	IsReady func() bool
 	// IsBlocked reports that one step of consensus, such as a write, has been running for seconds.
-	IsBlocked    func() bool
+	IsBlocked func() bool
+	// GetBusyTime returns the total duration of the steps of consensus, including the running one.
+	GetBusyTime  func() time.Duration
 	GetLastBlock func() SavedBlock
 	// OnChange is called after the Verdict or the clock's offset changes.
 	OnChange func()
@@ -86,6 +90,7 @@ type peer struct {
 	hasSlowRoundTrip bool
 	offset           time.Duration
 	measuredAt       time.Time
+	datagramCounts   DatagramCounts // at the last heartbeat stage
 
 	// These are from its last heartbeat.
 	sentAt           int64 // by its steady clock
@@ -93,6 +98,7 @@ type peer struct {
 	linkCondition    Condition
 	height           uint64
 	savedAt          time.Time
+	localCauses
 
 	// These hold from an evaluation until a heartbeat disproves them.
 	isSilent, isDeaf, isDelayed bool
@@ -112,6 +118,9 @@ type Watcher struct {
 	conditions [chain.MaxValidators]Condition
 	link       linkTest
 	requests   requestQueue
+	// These are from the last heartbeat stage.
+	localCauses   localCauses
+	totalBusyTime time.Duration
 
 	stage   stage
 	stageAt time.Time
@@ -193,6 +202,7 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	sender.heardAt, sender.sentAt, sender.isSilent = now, received.sentAt, false
 	sender.ready, sender.isBlocked, sender.linkCondition = received.ready, received.isBlocked, received.linkCondition
 	sender.height, sender.savedAt = received.height, now.Add(-received.blockAge)
+	sender.localCauses = received.localCauses
 	if received.echo != 0 && slices.Contains(sender.ownTimestamps[:], received.echo) {
 		w.recordEcho(now, sender, received)
 	}
@@ -234,6 +244,7 @@ func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, re
 	message := heartbeat{
 		ready: w.config.IsReady(), isBlocked: w.config.IsBlocked(), request: request, linkCondition: w.link.condition,
 		sentAt: w.config.Clock.ToSteady(now).UnixNano(), height: block.Height, blockAge: max(now.Sub(block.SavedAt), 0),
+		localCauses: w.localCauses,
 	}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)
@@ -253,6 +264,7 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 	switch w.stage {
 	case stageHeartbeat:
 		w.previousCycleStart, w.cycleStart = w.cycleStart, now.Add(-interval/20)
+		w.measureLocalCauses()
 		w.broadcastHeartbeats(now)
 		delay := max(interval*requestPercent/100, minStageDuration, time.Duration(len(w.peers))*heartbeatSpacing)
 		w.stage, w.stageAt = stageRequest, now.Add(delay)

@@ -25,6 +25,28 @@ type testNode struct {
 	lossPercent, extraDelay, blockLag atomic.Int64
 	answeredPings, heardTimes         sync.Map
 	nodes                             []*testNode
+	// isIdle means that the node spends its blockLag waiting for data, not for its disk.
+	isIdle atomic.Bool
+	// The Watcher's mutex guards these. The node loses a tenth of the datagrams from lossyPeers.
+	lossyPeers              chain.Bitmap
+	datagramCounts          [chain.MaxValidators]DatagramCounts
+	executionTime, busyTime time.Duration
+}
+
+// accumulateBusyTime adds one slot's work and returns the total.
+func (n *testNode) accumulateBusyTime() time.Duration {
+	n.busyTime += n.executionTime
+	if !n.isIdle.Load() {
+		n.busyTime += max(time.Duration(n.blockLag.Load()), 0)
+	}
+	return n.busyTime
+}
+
+func (n *testNode) GetDatagramCounts(id chain.ValidatorID) DatagramCounts {
+	counts := &n.datagramCounts[id]
+	counts.Sent += 100
+	counts.Received += uint64(100 - selectIf(n.lossyPeers.Has(id), 10))
+	return *counts
 }
 
 func (n *testNode) isDelivered(recipient *testNode) bool {
@@ -71,7 +93,7 @@ func startNodes(t *testing.T, clockErrors ...time.Duration) []*testNode {
 		node := &testNode{nodes: nodes, clock: NewClock(time.Now().Add(clockError))}
 		node.Watcher = New(Config{
 			Genesis: network.Genesis, Clock: node.clock, VoteKey: network.Genesis.Members[index].VoteKey,
-			Links: node, IsBlocked: func() bool { return false },
+			Links: node, IsBlocked: func() bool { return false }, GetBusyTime: node.accumulateBusyTime,
 			GetLastBlock: func() SavedBlock { return node.getLastBlock(network.Genesis) },
 			IsReady:      func() bool { return !node.notReady.Load() }, OnChange: func() {},
 			Send: func(to chain.ValidatorID, reliable bool, message []byte) {
@@ -276,6 +298,8 @@ func (l *answeringLinks) Ping(chain.ValidatorID)                           { l.p
 func (l *answeringLinks) IsPingAnswered(chain.ValidatorID, time.Time) bool { return true }
 func (l *answeringLinks) GetLastHeard(chain.ValidatorID) time.Time         { return time.Now() }
 
+func (l *answeringLinks) GetDatagramCounts(chain.ValidatorID) DatagramCounts { return DatagramCounts{} }
+
 func TestTrafficAt960ValidatorsIsOneHeartbeatPerPeerAndAConstantNumberOfPings(t *testing.T) {
 	const validatorCount, slotCount = 960, 100
 	synctest.Test(t, func(t *testing.T) {
@@ -285,6 +309,7 @@ func TestTrafficAt960ValidatorsIsOneHeartbeatPerPeerAndAConstantNumberOfPings(t 
 		watcher = New(Config{
 			Genesis: network.Genesis, Clock: NewClock(time.Now()), VoteKey: network.Genesis.Members[0].VoteKey, Links: links,
 			IsReady: func() bool { return true }, IsBlocked: func() bool { return false }, OnChange: func() {},
+			GetBusyTime:  func() time.Duration { return 0 },
 			GetLastBlock: func() SavedBlock { return SavedBlock{SavedAt: time.Now()} },
 			Send: func(to chain.ValidatorID, _ bool, message []byte) {
 				heartbeatCount.Add(1)
@@ -330,6 +355,7 @@ func TestRequestsTo960SlowPeersHaveABoundedRate(t *testing.T) {
 		watcher = New(Config{
 			Genesis: network.Genesis, Clock: clock, VoteKey: network.Genesis.Members[0].VoteKey, Links: new(answeringLinks),
 			IsReady: func() bool { return false }, IsBlocked: func() bool { return false }, OnChange: func() {},
+			GetBusyTime:  func() time.Duration { return 0 },
 			GetLastBlock: func() SavedBlock { return SavedBlock{SavedAt: time.Now()} },
 			Send: func(to chain.ValidatorID, _ bool, message []byte) {
 				if sent, _ := wire.Decode(message, readHeartbeat); sent.request {
