@@ -718,3 +718,45 @@ Not fixed, by reading:
 
 - An entry that keeps restarting a search holds it in its first round, which asks only entries for their height. That matters if none of the phone's roster is left.
 - It can still make the phone send two rounds a second, and a faulty validator can send it unsolicited data over an open fallback connection.
+
+## Thirteenth pass: the phone
+
+A language model read the whole connection, the light client, the resolver, and the phone's side of the link and of the fallback. The phone's earlier
+tests gave a faulty entry no mix keys. Here it has those of some middles and exits, below a third of the stake in all. Each test failed with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking.** An entry set its clock a year ahead, and one middle and one exit answered a single probe. It awaited the headers of its slot, which paused all probes. No answer in 360 slots, against 14 in the control. | `TestProbeOfAFutureSlotDoesNotPauseLaterProbes` | The probe is lost once six more blocks do not reach its slots. |
+| **Blocking** if no other entry of the phone's roster is left: the twelfth pass's first lead. Restarts held the search in its first round. No answer in 180 slots. | `TestEntryCannotKeepAPhoneFromTheAddressesOfItsGrant/toggling` | While headers are overdue or the entry is avoided, every round also asks a member or an address of the grant, alternated by a counter that is never reset. |
+| **Blocking** in the same case. The entry replayed earlier headers with a matching clock. The phone avoided it, but asked nobody for a roster change while those headers lasted. | The same test, `replay` | The same rule. |
+
+### Blocking, and not fixed: an entry with mix keys answers only cover
+
+Three mixes can open each layer. With a share *f* of the middles and exits, an entry reads about (1 − (1 − *f*)³)² of the packets, or 43% at 0.3. It answers those that are
+cover and drops the rest, so ten lost probes in a row are rare. With 7 faulty validators of 30, or of 24, a phone had no answer and did not move in 1,000 slots, in all six runs.
+The [phone link](../docs/protocol/phone-link.md#probes) now states the limit, with the other runs. The test is `answerOnlyCover` with a `shouldAnswer` that is always true; it is not committed.
+
+| option, on paper | why not yet |
+|---|---|
+| Leave at a rate of lost probes | If 30% of both layers drop packets, an honest entry answers 49%. They could then move its phones. |
+| Probes without alternatives | An entry that opens the request knows that the other packet is the probe. |
+| Such probes in place of a payload packet | It seems the best, but delays one packet in 23 by a slot, and a failed or bypassed mix loses them. |
+| Count unanswered requests | An exit could then make an account's phone move, which identifies it. |
+| Change the entry periodically | Every phone would meet a faulty entry, which identifies it. |
+
+### What an entry can reset
+
+| state | why the phone still leaves, by reading |
+|---|---|
+| The search's mode, round, standby and unavailable entries | A restart does not postpone a round, and the first round now asks all kinds of validator. |
+| Handshakes, when a search ends | With overdue headers that takes a slot of silence, and the next search has a round within a quarter of one. An avoided entry cannot end a search. |
+| The wait for a copy's turn | It ends 12 slots after the session began. |
+| A session's timers, claimed height, fallback trial and partial download | The time of the last new height and the probes outlive sessions. |
+| The time of the last new height | It takes a new header, after which probes resume. |
+| The count of refused packets | Probes count the same losses. |
+| The count of lost probes | It does not always: see above. |
+
+Not fixed, by reading:
+
+- A faulty validator that answers handshakes over UDP keeps a phone from the fallback. That matters only if the path blocks UDP to the honest entries and not to it.
+- The twelfth pass's second lead stands. It costs data, which an entry can also waste by sending it, and does not depend on payments.

@@ -1,7 +1,6 @@
 package connection
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
@@ -42,7 +41,7 @@ func (c *Connection) resolveContention(now time.Time) time.Duration {
 		state.missedTurnCount = 0
 		return 0
 	}
-	if !slices.Contains(state.avoided, state.current.linkKey) {
+	if !c.avoidsCurrentEntry() {
 		c.avoidCurrentEntry(now)
 		if !c.isCurrentEntry(state.ranking[0]) {
 			return 0

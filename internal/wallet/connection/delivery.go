@@ -41,7 +41,8 @@ type entryRecord struct {
 type answeredProbe struct {
 	record *entryRecord
 	sentAt time.Time
-	slot   uint64
+	// slot is that of the label, which the entry's clock selects. height was the phone's at the reply timeout.
+	slot, height uint64
 	// previousLostCount is the lostProbeCount that the reply has reset.
 	previousLostCount int
 }
@@ -141,7 +142,10 @@ func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 	source, current := probe.session, c.entries.current
 	switch {
 	case probe.isAnswered && source.gapAt.Before(probe.sentAt):
-		answered := answeredProbe{source.entryRecord, probe.sentAt, probe.slot, source.lostProbeCount}
+		answered := answeredProbe{
+			record: source.entryRecord, sentAt: probe.sentAt, slot: probe.slot, height: c.lightClient.Header().Height,
+			previousLostCount: source.lostProbeCount,
+		}
 		c.replies.answeredProbes, source.lostProbeCount = append(c.replies.answeredProbes, answered), 0
 	case current.LastHeard().After(source.probeLostAt):
 		// An outage of the phone's link counts once, and a halt stops the probes. No other loss is exempt, because
@@ -158,6 +162,8 @@ func (c *Connection) expireAnsweredProbes(now time.Time) {
 	for len(c.replies.answeredProbes) > 0 {
 		probe := c.replies.answeredProbes[0]
 		isComplete, hasGap := c.checkHeaders(probe.slot, probe.slot+maxAnswerDelaySlots)
+		// Each block has a later slot than its parent, so this many blocks show that the label was in the future.
+		hasGap = hasGap || !isComplete && c.lightClient.Header().Height >= probe.height+headerTimeoutSlots
 		isExpired := c.hasHeaderTimedOut(now, probe.sentAt)
 		wasSuspended := !isExpired && c.lightClient.Header().Slot > probe.slot+headerTimeoutSlots+maxAnswerDelaySlots
 		isExempt := wasSuspended || c.isOffline()
@@ -242,9 +248,18 @@ func (c *Connection) sendsOldHeaders(now time.Time) bool {
 	return c.isStale(now, current.heightAt) || c.genesis.GetSlot(current.ToNetworkTime(now)) >= current.slot+3
 }
 
-// isAhead reports whether height shows that the current entry is behind. One block can be a beacon in flight.
+// needsHeightQueries reports that the phone's roster may be old. An avoided entry can hide that by replaying earlier
+// headers with a matching clock.
+func (c *Connection) needsHeightQueries(now time.Time) bool {
+	return c.sendsOldHeaders(now) || c.avoidsCurrentEntry()
+}
+
+// isBehind allows for one block, whose beacon can be in flight.
+func (s *session) isBehind(height uint64) bool { return height >= s.height+2 }
+
+// isAhead reports whether height shows that the current entry is behind.
 func (c *Connection) isAhead(now time.Time, height uint64) bool {
-	return c.sendsOldHeaders(now) && height >= c.entries.current.height+2
+	return c.sendsOldHeaders(now) && c.entries.current.isBehind(height)
 }
 
 // losesFrames reports that the current entry's small datagrams arrive, while frames to it or from it do not.

@@ -86,6 +86,8 @@ type entrySelector struct {
 	fallbackState
 	lookupState
 	statusQueries []statusQuery
+	// rosterQueryCount alternates queryHeights between members and addresses of the grant. It is never reset.
+	rosterQueryCount uint
 	// unavailable holds the entries that have said so in this search mode.
 	unavailable chain.Bitmap
 }
@@ -190,11 +192,13 @@ func (c *Connection) isAvoided(id chain.ValidatorID) bool {
 	return slices.Contains(c.entries.avoided, c.getLinkKey(id))
 }
 
+func (c *Connection) avoidsCurrentEntry() bool {
+	return c.entries.current != nil && slices.Contains(c.entries.avoided, c.entries.current.linkKey)
+}
+
 // isReplacingEntry reports whether the phone avoids its current entry, and not the best one.
 func (c *Connection) isReplacingEntry() bool {
-	state := &c.entries
-	return state.current != nil && state.ranking != nil &&
-		slices.Contains(state.avoided, state.current.linkKey) && !c.isAvoided(state.ranking[0])
+	return c.avoidsCurrentEntry() && c.entries.ranking != nil && !c.isAvoided(c.entries.ranking[0])
 }
 
 // isProbingReplacement reports whether probes may add another entry to the avoided ones. A return to those would
@@ -274,7 +278,7 @@ func (c *Connection) selectSearchMode(now time.Time) searchMode {
 		return searchIsolated
 	case !c.isCurrentEntry(state.ranking[0]):
 		return searchTarget
-	case c.sendsOldHeaders(now):
+	case c.needsHeightQueries(now):
 		return searchHeights
 	}
 	return searchNone

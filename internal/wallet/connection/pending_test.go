@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 // Faulty entries must not be able to make a phone discard a request before an honest entry's response arrives.
@@ -144,6 +145,56 @@ func TestHandshakesWithFaultyEntriesDoNotEvictARecentOne(t *testing.T) {
 				}
 				phone.mutex.Unlock()
 				phone.waitForEntry(1, time.Second)
+			})
+		})
+	}
+}
+
+// All members except entry 0 have moved since the phone's roster, so only the address of the grant has the roster
+// change. The entry withholds it. It keeps restarting the search, or replays earlier headers with a matching clock.
+func TestEntryCannotKeepAPhoneFromTheAddressesOfItsGrant(t *testing.T) {
+	const timeoutSlots, stepsPerSlot = 3 * maxSlotsPerFaultyEntry, 20
+	for name, test := range map[string]struct{ togglesFlag, replaysHeaders bool }{
+		"control": {}, "toggling": {togglesFlag: true}, "replay": {replaysHeaders: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBalancedNetwork(t, func(n *testNetwork) {
+				var proofs []chain.BlockProof
+				n.AdvanceToOffset(slotLength * 2 / 5)
+				for len(proofs) == 0 || test.replaysHeaders && len(proofs) < timeoutSlots {
+					time.Sleep(slotLength)
+					n.Update(func() { proofs = append(proofs, n.Chain.Proof) })
+				}
+				entry, proof := n.Validators[0], proofs[0]
+				n.Update(func() {
+					entry.IsPartitioned, entry.IsCensoring, entry.HandshakeProof = true, true, &proof
+					entry.RewriteFrame = func(*phonelink.Session, []byte) []byte {
+						return message.Downlink{Proof: &proof}.Encode()
+					}
+				})
+				n.moveMembers(1, 2, 3, 4, 5)
+				phone := n.newPhoneOfEntry(0, lossless, 0)
+				phone.settings.TimingSeed, phone.settings.ValidatorAddresses = [32]byte{1}, []string{"10.0.1.3:7400"}
+				listen := phone.settings.Listen
+				phone.settings.Listen = func(receive func(netip.AddrPort, []byte)) (Socket, error) {
+					return listen(func(from netip.AddrPort, data []byte) {
+						if from.Addr().As16()[15] != 1 || data[0] != statusResponseType {
+							receive(from, data)
+						}
+					})
+				}
+				phone.start().sendRequest()
+				for slot := 0; slot < timeoutSlots && !phone.isAnswered(); slot++ {
+					n.Update(func() {
+						proof = proofs[min(slot, len(proofs)-1)]
+						entry.PhoneClockSkew = -time.Since(n.Chain.Genesis.GetSlotStart(proof.Header.Slot)).Truncate(slotLength)
+					})
+					for step := range stepsPerSlot {
+						n.GetServer(0).SetIsolated(test.togglesFlag && step%2 == 0)
+						time.Sleep(slotLength / stepsPerSlot)
+					}
+				}
+				phone.waitForAnswer(0)
 			})
 		})
 	}

@@ -54,7 +54,7 @@ func (c *Connection) queryEntry(entry chain.ValidatorID, purpose queryPurpose, s
 }
 
 // queryHeights asks another entry for its height. In case the roster has changed, it later also asks any
-// member or an address of the grant.
+// member or an address of the grant. The entry can reset searchRound, so that only makes the second query start sooner.
 func (c *Connection) queryHeights(now time.Time, sockets socketSet) {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
 	c.repeatLookups(now)
@@ -65,11 +65,12 @@ func (c *Connection) queryHeights(now time.Time, sockets socketSet) {
 	if len(others) > 0 {
 		c.queryEntry(others[state.random.IntN(len(others))], queryHeight, sockets)
 	}
-	if state.searchRound < promptRoundCount && len(others) > 0 {
+	if state.searchRound < promptRoundCount && len(others) > 0 && !c.lacksHeaders(now) && !c.avoidsCurrentEntry() {
 		return
 	}
 	addresses := c.config.ValidatorAddresses
-	if len(addresses) == 0 || state.searchRound%2 == 0 {
+	state.rosterQueryCount++
+	if len(addresses) == 0 || state.rosterQueryCount%2 == 1 {
 		addresses = nil
 		for id := range roster.Occupied().All() {
 			addresses = append(addresses, roster.Members[id].Address)
@@ -94,11 +95,14 @@ func (c *Connection) handleStatusResponse(now time.Time, data []byte) bool {
 func (c *Connection) handleStatus(now time.Time, query statusQuery, status phonelink.PeerStatus) {
 	state := &c.entries
 	if query.purpose == queryHeight {
-		if !c.isAhead(now, status.Height) {
+		if !c.needsHeightQueries(now) || !state.current.isBehind(status.Height) {
 			return
 		}
-		state.current.claimedHeight = status.Height
 		c.startLookup(now, query.to)
+		if !c.sendsOldHeaders(now) {
+			return // The entry is already avoided, and a handshake would only show the device to another one.
+		}
+		state.current.claimedHeight = status.Height
 		// Another entry would be no better if the fault is in the path. But paused probes need its header, because
 		// the current entry can restart a trial of the fallback with each session.
 		if c.losesFrames(now) && !c.lacksHeaders(now) {

@@ -91,7 +91,7 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 			c.sendLookups(now, backupSockets)
 		}
 		// An entry can keep the phone in this mode, with probes paused, by being heard once in each slot.
-		if round == 0 && c.lacksHeaders(now) && c.sendsOldHeaders(now) {
+		if round == 0 && (c.lacksHeaders(now) && c.sendsOldHeaders(now) || c.avoidsCurrentEntry()) {
 			c.queryHeights(now, backupSockets)
 		}
 		return computeBackoff(timeout, max(interval, timeout))
@@ -109,7 +109,7 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 			c.queryEntry(candidate, queryAvailability, targetSockets)
 		}
 	}
-	if c.sendsOldHeaders(now) {
+	if c.needsHeightQueries(now) {
 		c.queryHeights(now, backupSockets)
 	}
 	return computeBackoff(interval, 6*interval)
