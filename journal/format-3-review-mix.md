@@ -730,6 +730,9 @@ tests gave a faulty entry no mix keys. Here it has those of some middles and exi
 | **Blocking** if no other entry of the phone's roster is left: the twelfth pass's first lead. Restarts held the search in its first round. No answer in 180 slots. | `TestEntryCannotKeepAPhoneFromTheAddressesOfItsGrant/toggling` | While headers are overdue or the entry is avoided, every round also asks a member or an address of the grant, alternated by a counter that is never reset. |
 | **Blocking** in the same case. The entry replayed earlier headers with a matching clock. The phone avoided it, but asked nobody for a roster change while those headers lasted. | The same test, `replay` | The same rule. |
 
+After the fixes, the new tests passed 20 times, and 308 seeds of faulty entries passed. The longest waits with one to four were 38, 59, 93 and 101 slots.
+A halt costs 0.98 to 1.04 times a phone's data (three runs of each of the two cases).
+
 ### Blocking, and not fixed: an entry with mix keys answers only cover
 
 Three mixes can open each layer. With a share *f* of the middles and exits, an entry reads about (1 − (1 − *f*)³)² of the packets, or 43% at 0.3. It answers those that are
