@@ -4,8 +4,11 @@ package office_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/xuri/excelize/v2"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -130,6 +133,17 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		requireText(t, m.runRefusedCommand(redeem, account(11), "third"), "an equal redeem executed in block")
 		m.requireBalance(account(11), "960.00")
 		m.executeProposal("redeem %s 40 --repeat", account(11))
+	})
+	runCase("hidden row", func(t *testing.T, m *machine) {
+		file := excelize.NewFile()
+		for index, row := range [][]any{{"account", "amount"}, {account(17), 5}, {account(18), 6}} {
+			requireNoError(t, file.SetSheetRow("Sheet1", fmt.Sprint("A", index+1), &row))
+		}
+		requireNoError(t, file.SetRowVisible("Sheet1", 3, false))
+		requireNoError(t, file.SaveAs(filepath.Join(m.directory, "week.xlsx")))
+		const note = "hidden or filtered rows are included: 1, from row 3"
+		requireText(t, m.runCommand(approve, "week.xlsx", "hidden", office, "hidden.proposal"), note)
+		requireText(t, m.runCommand("office approve hidden.proposal --key @approver-2 --yes"), note)
 	})
 	runCase("notes of check", func(t *testing.T, m *machine) {
 		m.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,5\n%s,6\nTotal,11\n", account(12), account(13)))

@@ -213,6 +213,26 @@ func (p *faultyPhone) fillEntry(slot uint64, links []*phonelink.Link) {
 	}
 }
 
+// A middle and an exit receive nothing, and one token opens 300 sessions per slot for packets with the longest delay.
+func TestDelaysOfTwoValidatorsAndOnePhoneDoNotAddUp(t *testing.T) {
+	runTokenFlood(t, func(t *testing.T, n *Network) {
+		inboundLoss := createOneWayLoss(true)(n)
+		setActive := n.setLinkFaults(map[int]linkFault{middleIndex: inboundLoss, exitIndex: inboundLoss})
+		phones, faulty := n.openPhones(AccountCount-1), n.openFaultyPhone()
+		setActive(true)
+		defer n.runEachSlot(-4*time.Second, func(slot uint64) {
+			for _, link := range faulty.connect(entryIndex, 300) {
+				middle := faulty.view.DrawMix(chain.LayerMiddle, faulty.random.Rand)
+				exit := faulty.view.DrawMix(chain.LayerExit, faulty.random.Rand)
+				frame := faulty.buildFrame(message.UplinkPayload, slot, middle, exit, 3*time.Second)
+				faulty.sendFrames(entryIndex, link, true, frame)
+			}
+		})()
+		n.sleepUntilSlot(8)
+		requireUnaffected(t, n.measurePayments(phones, 10))
+	})
+}
+
 func TestOneTokenCannotUseAnEntrysCapacity(t *testing.T) {
 	const packetCount = 15_700 // The capacity is 15,500.
 	runTokenFlood(t, func(t *testing.T, n *Network) {

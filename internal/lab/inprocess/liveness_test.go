@@ -50,23 +50,47 @@ func (n *Network) setLinkFaults(faults map[int]linkFault) (setActive func(isActi
 	}
 }
 
+// degradation restarts the validator at index, and returns a function that starts or ends its fault.
+type degradation func(n *Network, index int) (setActive func(isActive bool))
+
+func degradeLink(create faultFactory) degradation {
+	return func(n *Network, index int) func(bool) { return n.setLinkFaults(map[int]linkFault{index: create(n)}) }
+}
+
 func TestTenthOfTheValidatorsSickIsExcludedInThreeSlotsAndReturns(t *testing.T) {
-	mixtures := map[string][3]faultFactory{
-		"delay_loss_stalls": {
-			createUplinkDelay(3 * time.Second), createRandomLoss(0.3), createStalls(time.Second, 3300*time.Millisecond),
-		},
+	kinds := map[string]degradation{
+		"delay":         degradeLink(createUplinkDelay(3 * time.Second)),
+		"short_delay":   degradeLink(createUplinkDelay(1500 * time.Millisecond)),
+		"loss":          degradeLink(createRandomLoss(0.3)),
+		"stalls":        degradeLink(createStalls(time.Second, 3300*time.Millisecond)),
+		"flapping":      degradeLink(createFlapping(6*time.Second, 17*time.Second)),
+		"inbound_loss":  degradeLink(createOneWayLoss(true)),
+		"outbound_loss": degradeLink(createOneWayLoss(false)),
+		"hung_disk":     degradeDisk(time.Hour),
+		"slow_disk":     degradeDisk(3 * time.Second),
 	}
+	mixtures := [][3]string{{"delay", "loss", "stalls"}}
 	if *runsAllFaults {
-		mixtures["flapping_deaf_mute"] = [3]faultFactory{
-			createFlapping(6*time.Second, 17*time.Second), createOneWayLoss(true), createOneWayLoss(false),
+		mixtures = append(mixtures, [3]string{"flapping", "inbound_loss", "outbound_loss"},
+			[3]string{"hung_disk", "short_delay", "slow_disk"})
+		for kind := range kinds {
+			mixtures = append(mixtures, [3]string{kind, kind, kind})
 		}
 	}
-	for name, create := range mixtures {
-		t.Run(name, func(t *testing.T) {
+	for _, mixture := range mixtures {
+		t.Run(strings.Join(mixture[:], ","), func(t *testing.T) {
 			t.Parallel()
 			Run(t, 30, func(t *testing.T, n *Network) {
-				setActive := n.setLinkFaults(map[int]linkFault{entryIndex: create[0](n), middleIndex: create[1](n),
-					exitIndex: create[2](n)})
+				var setters []func(bool)
+				for layer, index := range []int{entryIndex, middleIndex, exitIndex} {
+					setters = append(setters, kinds[mixture[layer]](n, index))
+				}
+				setActive := func(isActive bool) {
+					for _, set := range setters {
+						set(isActive)
+					}
+				}
+				defer setActive(false) // A validator with a hung disk cannot stop.
 				phones := n.openPhones(AccountCount)
 				time.AfterFunc(n.Genesis.Parameters.BlockInterval, func() { setActive(true) })
 				onset := n.measurePayments(phones, 2)
