@@ -85,7 +85,7 @@ func (w *wallet) sortOthers() {
 
 func isOpaque(entry ledger.SentEntry) bool { return entry.ID == [32]byte{} }
 
-// mayMoveMoney is false for a disclosed cancellation or repeat.
+// mayMoveMoney is false for a disclosed cancellation, repeat or refused list start.
 func mayMoveMoney(entry ledger.SentEntry) bool {
 	contents, err := entry.Transaction.Decode()
 	if err != nil {
@@ -96,6 +96,6 @@ func mayMoveMoney(entry ledger.SentEntry) bool {
 }
 
 func isFirstExecution(outcome ledger.Outcome) bool {
-	return outcome != ledger.OutcomeCancelled &&
+	return outcome != ledger.OutcomeCancelled && outcome != ledger.OutcomeStaleCheck &&
 		outcome != ledger.OutcomePaidBefore && outcome != ledger.OutcomeRejectedBefore
 }

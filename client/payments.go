@@ -62,7 +62,8 @@ func (w *wallet) addOrder(order Order) *orderbook.Order {
 	added := &orderbook.Order{
 		Number: w.history.nextNumber, Key: order.Key, Status: orderbook.StatusQueued,
 		Rows:      make([]orderbook.Row, len(order.Outputs)),
-		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID), IsUntagged: order.HasRandomKey,
+		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
+		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey,
 	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{

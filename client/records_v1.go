@@ -149,6 +149,7 @@ func (c *converterV1) convertOrder(old orderV1) orderbook.Order {
 		order.Rows = append(order.Rows, row.Row)
 	}
 	order.IsCarried, order.IsUntagged = order.Code != "" || old.NeedsCode, true
+	order.NeedsStart = len(order.Rows) > 1
 	order.IsLimitFixed = c.hasForeign && !old.IsRepeat
 	if !order.IsLimitFixed {
 		order.Limit = c.account.NextSequence + ledger.WindowSize

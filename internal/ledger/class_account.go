@@ -29,6 +29,10 @@ const (
 	tagOrderSingle
 	tagOrderList
 	tagOrderPayout
+	// These have UnsignedTransaction.IsListStart. KnownCount replaces the first byte of the part, so the size is that
+	// of tagOrderList.
+	tagListStart
+	tagCancelledListStart
 )
 
 var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout", KindCancel: "cancel"}
@@ -36,6 +40,7 @@ var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout",
 var packedKinds = [256]Kind{
 	tagSingle: KindPayment, tagList: KindPayment, tagPayout: KindPayout, tagCancel: KindCancel,
 	tagOrderSingle: KindPayment, tagOrderList: KindPayment, tagOrderPayout: KindPayout,
+	tagListStart: KindPayment, tagCancelledListStart: KindPayment,
 }
 
 // IsPacked reports whether t has an encoding of format 2 or later.
@@ -43,6 +48,9 @@ func (t Transaction) IsPacked() bool { return len(t) > 0 && packedKinds[t[0]] !=
 
 // HasParts reports whether t is an account transaction of format 3.
 func (t Transaction) HasParts() bool { return t.IsPacked() && t[0] >= tagOrderSingle }
+
+// IsListStart returns UnsignedTransaction.IsListStart of t.
+func (t Transaction) IsListStart() bool { return t.IsPacked() && t[0] >= tagListStart }
 
 func (c *UnsignedTransaction) countAccountRows() int {
 	if c.Kind == KindCancel {
@@ -57,6 +65,10 @@ func (c *UnsignedTransaction) getAccountTag() byte {
 		return byte(c.Kind)
 	case c.Kind == KindCancel:
 		return tagCancel
+	case c.IsListStart && c.Parts[0].IsCancelled:
+		return tagCancelledListStart
+	case c.IsListStart:
+		return tagListStart
 	case c.isTaggedSingle():
 		return tagOrderSingle
 	case len(c.Parts) > 0 && c.Kind == KindPayout:
@@ -90,6 +102,8 @@ func (c *UnsignedTransaction) appendAccountFields(buffer []byte) []byte {
 		return c.Outputs[0].appendTo(buffer)
 	case tag == tagOrderSingle:
 		return append(c.Outputs[0].appendTo(buffer), c.Parts[0].Tag[:]...)
+	case c.IsListStart:
+		return append(append(appendPackedRows(buffer, c.Outputs), c.KnownCount), c.Parts[0].Tag[:]...)
 	}
 	return c.appendParts(appendPackedRows(buffer, c.Outputs))
 }
@@ -111,6 +125,11 @@ func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
 		c.Outputs = append(c.Outputs, readOutput(reader))
 	case tag == tagOrderSingle:
 		c.Outputs, c.Parts = append(c.Outputs, readOutput(reader)), append(c.Parts, Part{RowCount: 1})
+		reader.Fill(c.Parts[0].Tag[:])
+	case tag >= tagListStart:
+		c.Outputs = readPackedRows(reader, c.Outputs)
+		c.IsListStart, c.KnownCount = true, reader.Uint8()
+		c.Parts = append(c.Parts, Part{RowCount: len(c.Outputs), IsCancelled: tag == tagCancelledListStart})
 		reader.Fill(c.Parts[0].Tag[:])
 	case tag > tagOrderSingle:
 		c.Outputs = readPackedRows(reader, c.Outputs)

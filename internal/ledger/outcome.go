@@ -54,6 +54,8 @@ const (
 	OutcomePaidBefore
 	// OutcomeRejectedBefore means that an earlier transaction had this row of the part rejected.
 	OutcomeRejectedBefore
+	// OutcomeStaleCheck refuses a transaction with IsListStart. It leaves no record, so the part can be signed again.
+	OutcomeStaleCheck
 )
 
 var outcomeReasons = [...]string{
@@ -61,6 +63,7 @@ var outcomeReasons = [...]string{
 	OutcomeCancelled:         "cancelled by the payer",
 	OutcomePaidBefore:        "this order was already paid",
 	OutcomeRejectedBefore:    "this order was already rejected",
+	OutcomeStaleCheck:        "the account started another list after this one was checked",
 	OutcomeInsufficientFunds: "insufficient funds",
 	OutcomeUnknownAccount:    "unknown account",
 	OutcomeRecipientFrozen:   "recipient's account is frozen",

@@ -100,7 +100,7 @@ func (s *State) parseBatch(data []byte, parser *ledger.BodyParser, buffer []cand
 		if len(contents.Parts) > 0 {
 			part = contents.Parts[0]
 		}
-		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 && !part.IsCancelled {
+		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 && !part.IsCancelled && !contents.IsListStart {
 			item.tag = part.Tag
 			item.recipient, item.amount = contents.Outputs[0].Recipient, contents.Outputs[0].Amount
 		}

@@ -85,6 +85,9 @@ func (e *executor) executePayment() {
 		e.executeParts()
 		return
 	}
+	if contents.Kind == ledger.KindPayment && len(contents.Outputs) > 1 && e.summary.Format >= chain.Format3 {
+		e.recordListStart(e.editOrders()) // A wallet of an earlier release does not mark its lists.
+	}
 	listedPayouts := e.editor.FindListedPayouts(contents.Account, contents.Outputs)
 	for row, output := range contents.Outputs {
 		if upcoming := contents.Outputs[row:]; len(upcoming) > prefetch.Distance && upcoming[prefetch.Distance].Recipient < e.summary.AccountCount {

@@ -104,7 +104,7 @@ func (e *executor) decodeTransaction(item *candidate) {
 	if contents := &e.contents; item.amount != 0 {
 		contents.Kind, contents.Account, contents.Sequence = item.kind, item.account, item.sequence
 		contents.Outputs = append(contents.Outputs[:0], ledger.Output{Recipient: item.recipient, Amount: item.amount})
-		contents.Payout, contents.Parts = ledger.PayoutID{}, contents.Parts[:0]
+		contents.Payout, contents.Parts, contents.IsListStart = ledger.PayoutID{}, contents.Parts[:0], false
 		if item.transaction.HasParts() {
 			contents.Parts = append(contents.Parts, ledger.Part{Tag: item.tag, RowCount: 1})
 		}

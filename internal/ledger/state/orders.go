@@ -26,6 +26,8 @@ const (
 	recordCancelled = 1 << recordRowCount
 	recordStep      = 1 << 8
 	orderPageSize   = 64
+	// listStartMarker is a low byte that no part has. The high 56 bits are then the index of a list's sent entry.
+	listStartMarker = 0xff
 )
 
 // orderLog holds an account's records of two generations, oldest first.
@@ -130,19 +132,57 @@ func (e *executor) findRecord(edit *orderEdit, key orderRecord) (orderRecord, bo
 	return 0, false
 }
 
+func (e *executor) addRecord(edit *orderEdit, record orderRecord) {
+	e.orders.added = append(e.orders.added, record)
+	edit.extendDigest(record)
+}
+
+// recordListStart records that the current transaction starts a list.
+func (e *executor) recordListStart(edit *orderEdit) {
+	e.addRecord(edit, orderRecord(e.peekAccount(edit.account).Sent.Count*recordStep|listStartMarker))
+}
+
+// hasUnknownList reports whether a list started after the first KnownCount sent entries of the current transaction.
+func (e *executor) hasUnknownList(edit *orderEdit) bool {
+	sentCount := e.peekAccount(edit.account).Sent.Count
+	unknownCount := uint64(uint8(sentCount) - e.contents.KnownCount)
+	isUnknownList := func(record orderRecord) bool {
+		return record%recordStep == listStartMarker && sentCount-uint64(record/recordStep) <= unknownCount
+	}
+	return slices.ContainsFunc(e.orders.added[edit.firstAdded:], isUnknownList) ||
+		slices.ContainsFunc(edit.records, isUnknownList)
+}
+
+// startList refuses or records the current transaction, which has IsListStart, and reports whether its part is to
+// execute. A cancellation or a repeat of the part with key moves no money, so it starts no list.
+func (e *executor) startList(edit *orderEdit, key orderRecord) bool {
+	if _, isRepeat := e.findRecord(edit, key); isRepeat || e.contents.Parts[0].IsCancelled {
+		return true
+	}
+	if e.hasUnknownList(edit) {
+		for range e.contents.Outputs {
+			e.outcomes = append(e.outcomes, ledger.OutcomeStaleCheck)
+		}
+		return false
+	}
+	e.recordListStart(edit)
+	return true
+}
+
 // executeParts gives each part its recorded result if it has one, and otherwise executes and records it.
 func (e *executor) executeParts() {
 	edit, rows := e.editOrders(), e.contents.Outputs
 	for _, part := range e.contents.Parts {
 		key := orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows[:part.RowCount]))
+		if e.contents.IsListStart && !e.startList(edit, key) {
+			return
+		}
 		listedPayouts := e.editor.FindListedPayouts(e.contents.Account, rows[:part.RowCount])
 		for group := range slices.Chunk(rows[:part.RowCount], recordRowCount) {
 			if record, found := e.findRecord(edit, key); found {
 				e.repeatRecord(record, len(group))
 			} else {
-				record = key | e.executeGroup(group, part.IsCancelled, listedPayouts)
-				e.orders.added = append(e.orders.added, record)
-				edit.extendDigest(record)
+				e.addRecord(edit, key|e.executeGroup(group, part.IsCancelled, listedPayouts))
 			}
 			key += recordStep
 		}

@@ -13,6 +13,8 @@
 //     the record of any earlier execution (ledger.OrderSpan).
 //  4. The limit rises only while every entry of the sent history, from 64 before the order on, is the Book's own.
 //     Otherwise an order that reaches its limit is held.
+//  5. The first transaction of an order with NeedsStart signs the length of Base, and the ledger refuses it if a list
+//     has started since. The other parts wait for its outcome (journal/list-starts.md).
 //
 // The caller stores TakeChanges before it sends or shows anything that they hold.
 package orderbook
@@ -87,14 +89,14 @@ type Book struct {
 	changes Changes
 	// fingerprints holds those of every order that the wallet has had.
 	fingerprints map[ledger.Fingerprint]struct{}
-	// firstUnexplainedPacket is the first one that awaitsExplanation affects. An own entry can be unexplained, and a
-	// reply must not change the next packet.
-	firstUnexplainedPacket uint64
+	// baseCount is Base.Count for a list start, which must not show whether the previous packet had a reply.
+	baseCount outbox.Lagged[uint64]
 }
 
 // Load returns the Book with the stored open orders and transactions, and resumes sending those.
 func Load(config Config, account Account, orders []*Order, transactions []*Transaction) (*Book, error) {
 	book := &Book{Account: account, Orders: orders, Transactions: transactions, config: config}
+	book.baseCount.Set(account.Base.Count, 0)
 	for index, transaction := range transactions {
 		err := book.checkTransaction(transaction)
 		if index > 0 && transaction.Sequence <= transactions[index-1].Sequence {
@@ -138,15 +140,10 @@ func (b *Book) AddOrder(order *Order) {
 	b.MarkChanged(order)
 	b.startLimit(order)
 	if order.IsUntagged {
-		b.RequireCheck(order)
+		if !b.NeedsCheck {
+			b.NeedsCheck, b.FirstUnchecked = true, order.Number
+		}
 		b.holdExpired()
-	}
-}
-
-// RequireCheck makes order wait for a new proof if it has IsUntagged.
-func (b *Book) RequireCheck(order *Order) {
-	if order.IsUntagged && (!b.NeedsCheck || order.Number < b.FirstUnchecked) {
-		b.NeedsCheck, b.FirstUnchecked = true, order.Number
 	}
 }
 

@@ -75,6 +75,8 @@ type Order struct {
 	// IsUntagged marks an order whose rows another copy may have paid without its tags: in a release before format 3,
 	// or under another random key.
 	IsUntagged bool `json:"untagged,omitempty"`
+	// NeedsStart marks an order that is signed only as a ledger list start, until the ledger has accepted one.
+	NeedsStart bool `json:"needs_start,omitempty"`
 	// LeavesAt is the Account.OnlineCount from which the order may be signed.
 	LeavesAt uint64 `json:"leaves_at,omitempty"`
 
@@ -121,6 +123,9 @@ func (o *Order) IsSentByPhone() bool { return !o.IsCarried || o.IsSentDirectly |
 
 // NeedsCode reports whether the order waits for SignCode.
 func (o *Order) NeedsCode() bool { return !o.IsSentByPhone() && o.HasRow(StatusQueued) }
+
+// startsList reports whether the order's next transaction has IsListStart. A payout pays no row twice without it.
+func (o *Order) startsList() bool { return o.NeedsStart && !o.CancelRequested && len(o.PayoutID) == 0 }
 
 // IsUnstarted reports whether the phone is to send the order, and every row is queued.
 func (o *Order) IsUnstarted() bool {

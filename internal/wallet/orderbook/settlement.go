@@ -57,6 +57,7 @@ func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
 	}
 	b.Number, b.Synchronized, b.ForeignEnd = statement.Number, true, statement.Sent.Count
 	b.Base, b.BaseSequenceEnd = statement.Sent, statement.Sequences.End
+	b.baseCount.Set(b.Base.Count, packet)
 	b.NextSequence = max(b.NextSequence, statement.Sequences.End)
 	for _, order := range b.Orders {
 		if !order.IsLimitFixed {
@@ -69,13 +70,8 @@ func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
 // ApplyProof gives the outcomes to the transactions that executed, and queues the rows of those that never will.
 func (b *Book) ApplyProof(proof Proof) Result {
 	blocked := slices.DeleteFunc(slices.Clone(b.Orders), func(order *Order) bool {
-		return !b.needsProof(order)
+		return !b.isBlocked(order, b.NextSequence) && !b.awaitsStart(order)
 	})
-	if proof.Packet == 0 {
-		b.firstUnexplainedPacket = 0
-	} else if b.countUnexplained() <= 0 {
-		b.firstUnexplainedPacket = proof.Packet + outbox.ReplyLag
-	}
 	b.ProvenCount = max(b.ProvenCount, proof.End.Count)
 	if proof.Window != nil {
 		b.NextSequence = max(b.NextSequence, proof.Window.End)
@@ -94,6 +90,7 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	if result.IsComplete && proof.IsNew && b.Base.Count >= b.ProvenCount {
 		b.finishCheck()
 	}
+	b.baseCount.Set(b.Base.Count, proof.Packet)
 	for _, order := range blocked {
 		order.delayAfter(proof.Packet)
 	}
@@ -166,6 +163,8 @@ func (b *Book) settleEntry(proof *Proof, offset int, result *Result) {
 	case verdict == ledger.VerdictUnknown:
 	case len(contents.Outputs) == 0:
 		b.releaseRows(proof.Packet, transaction)
+	case outcomes[0] == ledger.OutcomeStaleCheck:
+		b.releaseRefused(proof.Packet, transaction)
 	default:
 		b.applyOutcomes(transaction, version, outcomes, proof.Time)
 		b.removeTransaction(proof.Packet, transaction)
@@ -187,6 +186,9 @@ func (b *Book) applyOutcomes(
 		}
 		previous, order.FinalAt = order, at
 		row.TransactionID, row.Outcome = id, outcomes[outputIndex]
+		if version.IsListStart() && row.Outcome != ledger.OutcomeCancelled {
+			order.NeedsStart = false
+		}
 		switch row.Outcome {
 		case ledger.OutcomeConfirmed, ledger.OutcomePaidBefore:
 			row.Status = StatusConfirmed
@@ -214,6 +216,18 @@ func (b *Book) releaseRows(packet uint64, transaction *Transaction) {
 		}
 	})
 	b.removeTransaction(packet, transaction)
+}
+
+// releaseRefused queues the rows of a refused list start for a new check. That holds them if the other list is another
+// copy's, even after ResolveHeld, which has confirmed only the entries before it.
+func (b *Book) releaseRefused(packet uint64, transaction *Transaction) {
+	order := b.findOrder(transaction.Spans[0].Order)
+	b.MarkChanged(order)
+	order.IsUntagged = true
+	if order.IsLimitFixed {
+		order.Limit = 0
+	}
+	b.releaseRows(packet, transaction)
 }
 
 // foldSettled moves Base over the own entries that follow it.

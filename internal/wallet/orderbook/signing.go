@@ -66,15 +66,14 @@ func (b *Book) isSentByPhone(transaction *Transaction) bool {
 }
 
 func (b *Book) canSign(order *Order, packet, sequence uint64) bool {
-	if packet >= b.firstUnexplainedPacket && b.awaitsExplanation(order) {
-		return false
-	}
 	isDue := order.firstPacket <= packet && order.LeavesAt <= b.OnlineCount
-	return isDue && order.IsSentByPhone() && !b.isBlocked(order, sequence) && order.HasRow(StatusQueued)
+	isReady := isDue && order.IsSentByPhone() && !b.isBlocked(order, sequence) && !b.awaitsStart(order)
+	return isReady && order.HasRow(StatusQueued)
 }
 
 // HasUnsigned reports whether SignQueued would return an item for an empty packet.
 func (b *Book) HasUnsigned(packet uint64) bool {
+	b.baseCount.Get(packet) // Drops the changes that are due, so that they do not accumulate.
 	if oldest, found := b.config.Outbox.GetOldestOwnID(); found && b.NextSequence > oldest+maxSequenceSpan {
 		return false
 	}
@@ -89,7 +88,7 @@ func (b *Book) SignQueued(packet uint64, freeBytes int) (items []outbox.Item) {
 		planned, _ = b.planTransactions(packet, freeBytes, true)
 	}
 	for _, transaction := range planned {
-		b.addTransaction(transaction)
+		b.addTransaction(transaction, b.baseCount.Get(packet))
 		items = append(items, outbox.Item{ID: transaction.Sequence, Data: transaction.Signed})
 	}
 	b.holdExpired()
@@ -99,16 +98,20 @@ func (b *Book) SignQueued(packet uint64, freeBytes int) (items []outbox.Item) {
 // planTransactions packs queued parts into freeBytes and reports whether all of them fit.
 func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (planned []*Transaction, isComplete bool) {
 	var last ledger.UnsignedTransaction
-	lastSize := 0
+	lastSize, hasStart := 0, false
 	for _, order := range b.Orders {
 		if !b.canSign(order, packet, b.NextSequence) {
 			continue
 		}
 		for _, span := range order.listQueuedSpans() {
+			if hasStart && order.startsList() {
+				break
+			}
 			isMerged := mayMerge && len(planned) > 0 && canMerge(&last, order, span)
 			if !isMerged {
 				last = order.newContents(b.Number, b.NextSequence+uint64(len(planned)))
-				freeBytes -= lastSize
+				last.IsListStart = order.startsList()
+				freeBytes, hasStart = freeBytes-lastSize, hasStart || last.IsListStart
 			}
 			if b.isBlocked(order, last.Sequence) {
 				return planned, false
@@ -131,7 +134,8 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 func canMerge(contents *ledger.UnsignedTransaction, order *Order, span Span) bool {
 	other := order.newContents(0, 0)
 	hasRoom := len(contents.Parts) < ledger.MaxParts && len(contents.Outputs)+span.RowCount <= ledger.MaxTaggedRows
-	return hasRoom && contents.Kind == other.Kind && contents.Payout == other.Payout
+	hasStart := contents.IsListStart || order.startsList()
+	return hasRoom && !hasStart && contents.Kind == other.Kind && contents.Payout == other.Payout
 }
 
 func addPart(contents *ledger.UnsignedTransaction, order *Order, span Span) {
@@ -150,11 +154,11 @@ func (b *Book) buildContents(transaction *Transaction) *ledger.UnsignedTransacti
 
 // SignCode signs the only row of order, if it is queued and no proof is needed first.
 func (b *Book) SignCode(order *Order) {
-	if !order.HasRow(StatusQueued) || b.needsProof(order) {
+	if !order.HasRow(StatusQueued) || b.isBlocked(order, b.NextSequence) {
 		return
 	}
 	transaction := &Transaction{Sequence: b.NextSequence, Spans: order.listParts()}
-	b.addTransaction(transaction)
+	b.addTransaction(transaction, b.Base.Count)
 	if order.IsSentByPhone() {
 		b.sendTransaction(transaction)
 	}
@@ -176,15 +180,21 @@ func (b *Book) EncodeCancelCode(order *Order) string {
 	return b.config.EncodeCode(signed, opening, "")
 }
 
-// addTransaction signs a transaction that has the next sequence number.
-func (b *Book) addTransaction(transaction *Transaction) {
+// addTransaction signs a transaction that has the next sequence number. knownCount is at most Base.Count.
+func (b *Book) addTransaction(transaction *Transaction, knownCount uint64) {
 	b.Transactions, b.NextSequence = append(b.Transactions, transaction), transaction.Sequence+1
-	b.signTransaction(transaction, b.buildContents(transaction))
+	contents := b.buildContents(transaction)
+	if b.findOrder(transaction.Spans[0].Order).startsList() {
+		contents.IsListStart, contents.KnownCount = true, uint8(knownCount)
+	}
+	b.signTransaction(transaction, contents)
 }
 
 // replaceTransaction signs the present state of the orders with the same sequence number. Either version may execute.
 func (b *Book) replaceTransaction(transaction *Transaction) {
 	contents, first := b.buildContents(transaction), b.findOrder(transaction.Spans[0].Order)
+	signed, _ := transaction.Signed.Decode() // checkTransaction has decoded it.
+	contents.IsListStart, contents.KnownCount = signed.IsListStart, signed.KnownCount
 	isLoneCode := first.IsCarried && !first.IsLimitFixed && transaction.CountRows() == 1
 	if !transaction.Signed.HasParts() && !isLoneCode {
 		// Tags may not fit, and another copy may have paid the rows without any. They are queued if this version wins.
