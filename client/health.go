@@ -18,7 +18,7 @@ func (c *Client) GetHealth() Health {
 	for _, transaction := range c.wallet.book.Transactions {
 		unsentRowCount -= transaction.CountRows()
 	}
-	needsHistory := c.wallet.book.NeedsHistory()
+	waitCount := c.wallet.book.CountRoundTrips()
 	c.wallet.unlock()
 	status := c.connection.GetStatus()
 	health := Health{
@@ -30,9 +30,7 @@ func (c *Client) GetHealth() Health {
 		health.Ready, health.Problem = false, failure.Error()
 	} else if status.Forecast != nil {
 		health.Estimate = estimateCompletion(status, queuedRowCount, unsentRowCount)
-		if needsHistory {
-			health.Estimate += outbox.ReplyLag * status.Forecast.PacketInterval
-		}
+		health.Estimate += time.Duration(waitCount*outbox.ReplyLag) * status.Forecast.PacketInterval
 	}
 	return health
 }

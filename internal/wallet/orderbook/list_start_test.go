@@ -1,0 +1,151 @@
+package orderbook
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/state"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
+)
+
+// newListModel returns two copies of a book whose sequence numbers are offset by uncarried codes.
+func newListModel(t *testing.T, codeCount int) *driftModel {
+	allocation := ledger.Allocation{{Key: ledger.GetPublicKey(testKey), Balance: 1 << 40}, {}}
+	genesis := &chain.Genesis{Format: chain.Format3, AccountRoot: allocation.ComputeRoot()}
+	ledgerState, err := state.NewState(genesis, allocation)
+	requireNoError(t, err)
+	m := &driftModel{t: t, state: ledgerState}
+	source := &Book{Account: Account{Synchronized: true}, config: Config{ChainID: genesis.ID()}}
+	m.books = []*Book{copyBook(t, source), copyBook(t, source)}
+	for range codeCount {
+		code := m.addOrder(m.books[0])
+		code.IsCarried = true
+		m.books[0].SignCode(code)
+	}
+	return m
+}
+
+const listAmount = 1 << 20
+
+// addList enters rowCount rows of listAmount under a new key.
+func (m *driftModel) addList(book *Book, rowCount int) *Order {
+	m.orderCount++
+	list := newOrder(m.orderCount, fmt.Sprint(m.orderCount), rowCount)
+	for index := range list.Rows {
+		list.Rows[index].Amount = listAmount
+	}
+	list.IsUntagged, list.NeedsStart = true, true
+	book.AddOrder(list)
+	return list
+}
+
+func (m *driftModel) countPaidListRows() int {
+	recipient, _ := m.state.GetAccount(1)
+	return int(recipient.Balance / listAmount)
+}
+
+func signPacket(book *Book, packet uint64) (signed []ledger.Transaction) {
+	for _, item := range book.SignQueued(packet, PacketCapacity) {
+		signed = append(signed, item.Data)
+	}
+	return signed
+}
+
+// The reply to a packet must not change the next one, so the list is signed after a proof of the other's payment.
+func TestListThatIsSignedInTheSlotAfterAProofIsRefusedAndHeld(t *testing.T) {
+	for _, isPaidByCopy := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isPaidByCopy=%t", isPaidByCopy), func(t *testing.T) {
+			m := newListModel(t, 1)
+			book, other := m.books[0], m.books[1]
+			book.SendDirectly(book.Orders[0])
+			list, expected := m.addList(book, 2), StatusConfirmed
+			m.applyProof(book, 0)
+			if isPaidByCopy {
+				m.addList(other, 2)
+				m.applyProof(other, 0)
+				m.commitBlock(signPacket(other, 1))
+				expected = StatusHeld
+			}
+			const replyPacket = 5
+			account, _ := m.state.GetAccount(0)
+			book.ApplyProof(Proof{Packet: replyPacket, Page: ledger.Page{Start: account.Sent}, End: account.Sent})
+			signed := signPacket(book, replyPacket+1)
+			if len(signed) != 1 {
+				t.Fatalf("the packet after the reply has %d new transactions, expected 1", len(signed))
+			}
+			m.commitBlock(signed)
+			m.applyProof(book, len(m.entries))
+			if status, count := list.summarizeRows(), m.countPaidListRows(); status != expected || count != 2 {
+				t.Errorf("the list is %s and %d rows are paid, expected %s and 2", status, count, expected)
+			}
+		})
+	}
+}
+
+func TestKnownCountDoesNotDependOnTheReplyToThePreviousPacket(t *testing.T) {
+	const replyPacket = 5
+	for packet, expected := range map[uint64]uint8{replyPacket + 1: 0, replyPacket + outbox.ReplyLag: 1} {
+		m := newListModel(t, 1)
+		book := m.books[0]
+		m.addList(book, 2)
+		m.applyProof(book, 0)
+		m.commitBlock([]ledger.Transaction{book.Transactions[0].Signed})
+		account, _ := m.state.GetAccount(0)
+		book.ApplyProof(Proof{Packet: replyPacket, Page: ledger.Page{Sent: m.entries}, End: account.Sent})
+		contents, err := signPacket(book, packet)[0].Decode()
+		requireNoError(t, err)
+		if contents.KnownCount != expected {
+			t.Errorf("KnownCount in packet %d is %d, expected %d", packet, contents.KnownCount, expected)
+		}
+	}
+}
+
+// Both copies enter one file of several parts. Their transactions execute in any order and after any delay.
+func TestConcurrentCopiesPayAListAtMostOnce(t *testing.T) {
+	const rowCount = 200
+	for seed := range 10 * *seedCount {
+		random := rand.New(rand.NewPCG(seed, 2))
+		m := newListModel(t, random.IntN(6))
+		lists := []*Order{m.addList(m.books[0], rowCount), m.addList(m.books[1], rowCount)}
+		var pending []ledger.Transaction
+		for step := range 120 {
+			index := random.IntN(2)
+			switch operation := random.IntN(8); {
+			case step >= 80:
+				pending = slices.Concat(pending, signPacket(m.books[0], 1), signPacket(m.books[1], 1))
+				m.commitBlock(pending)
+				pending = nil
+				m.applyProof(m.books[step%2], len(m.entries))
+			case operation == 0:
+				m.addOrder(m.books[index])
+			case operation < 4:
+				pending = append(pending, signPacket(m.books[index], 1)...)
+			case operation < 6:
+				m.applyProof(m.books[index], []int{0, 1, len(m.entries)}[random.IntN(3)])
+			case len(pending) > 0:
+				position := random.IntN(len(pending))
+				m.commitBlock(pending[position : position+1])
+				pending = slices.Delete(pending, position, position+1)
+			}
+		}
+		confirmedCount := 0
+		for _, list := range lists {
+			for _, row := range list.Rows {
+				if row.Status == StatusConfirmed {
+					confirmedCount++
+				} else if row.Status != StatusHeld {
+					t.Fatalf("seed %d: a row is %s, expected confirmed or held", seed, row.Status)
+				}
+			}
+		}
+		bothPaid := lists[0].HasRow(StatusConfirmed) && lists[1].HasRow(StatusConfirmed)
+		if paidCount := m.countPaidListRows(); bothPaid || paidCount != confirmedCount {
+			t.Fatalf("seed %d: %d rows are paid and %d confirmed, by both copies: %t",
+				seed, paidCount, confirmedCount, bothPaid)
+		}
+	}
+}
