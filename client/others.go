@@ -92,10 +92,5 @@ func mayMoveMoney(entry ledger.SentEntry) bool {
 		return true
 	}
 	outcomes, _ := entry.Match(entry.Transaction)
-	return contents.Kind != ledger.KindCancel && slices.ContainsFunc(outcomes, isFirstExecution)
-}
-
-func isFirstExecution(outcome ledger.Outcome) bool {
-	return outcome != ledger.OutcomeCancelled && outcome != ledger.OutcomeStaleCheck &&
-		outcome != ledger.OutcomePaidBefore && outcome != ledger.OutcomeRejectedBefore
+	return contents.Kind != ledger.KindCancel && slices.ContainsFunc(outcomes, ledger.Outcome.IsFirstExecution)
 }

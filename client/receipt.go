@@ -31,7 +31,7 @@ type Receipt struct {
 // stageReceipt stores the receipt for an execution in proven.page.
 func (w *wallet) stageReceipt(proven *provenPage, execution orderbook.Execution) {
 	offset, transaction, outcomes := execution.Offset, execution.Transaction, execution.Outcomes
-	if !w.config.DiscardReceipts && slices.ContainsFunc(outcomes, isFirstExecution) {
+	if !w.config.DiscardReceipts && slices.ContainsFunc(outcomes, ledger.Outcome.IsFirstExecution) {
 		receipt := ledger.NewReceipt(proven.header.encode(), proven.proof, &proven.page, offset, transaction, outcomes)
 		w.stage(receiptPrefix+transaction.ComputeID().String(), encodeRecord(receipt.Encode()))
 	}
@@ -55,7 +55,7 @@ func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	}
 	var receipts [][]byte
 	for _, id := range listTransactionIDs(found) {
-		isExecutedBy := func(row orderbook.Row) bool { return row.TransactionID == id && isFirstExecution(row.Outcome) }
+		isExecutedBy := func(row orderbook.Row) bool { return row.TransactionID == id && row.Outcome.IsFirstExecution() }
 		if record := records[receiptPrefix+id]; record != nil && slices.ContainsFunc(found.Rows, isExecutedBy) {
 			receipt, err := restrictReceipt(found, id, record)
 			if err != nil {

@@ -91,7 +91,7 @@ type Order struct {
 	// HasRandomKey says that another copy of the wallet may have paid these outputs in another order, such as
 	// one with another Key. Pay then waits for a proof of the account, and holds the order if another copy has made
 	// one of the last 64 transactions. If another copy starts an order with HasRandomKey after that proof, the ledger
-	// refuses this one, which is then held. A wallet starts one such order in two slots.
+	// refuses this one, which is then held.
 	// SignCode does the same, but signs the first code on the earlier proofs, if they account for every transaction.
 	HasRandomKey bool
 }

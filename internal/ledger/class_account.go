@@ -29,10 +29,8 @@ const (
 	tagOrderSingle
 	tagOrderList
 	tagOrderPayout
-	// These have UnsignedTransaction.IsListStart. KnownCount replaces the first byte of the part, so the size is that
-	// of tagOrderList.
+	// tagListStart is tagOrderList with UnsignedTransaction.KnownCount.
 	tagListStart
-	tagCancelledListStart
 )
 
 var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout", KindCancel: "cancel"}
@@ -40,7 +38,7 @@ var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout",
 var packedKinds = [256]Kind{
 	tagSingle: KindPayment, tagList: KindPayment, tagPayout: KindPayout, tagCancel: KindCancel,
 	tagOrderSingle: KindPayment, tagOrderList: KindPayment, tagOrderPayout: KindPayout,
-	tagListStart: KindPayment, tagCancelledListStart: KindPayment,
+	tagListStart: KindPayment,
 }
 
 // IsPacked reports whether t has an encoding of format 2 or later.
@@ -50,7 +48,7 @@ func (t Transaction) IsPacked() bool { return len(t) > 0 && packedKinds[t[0]] !=
 func (t Transaction) HasParts() bool { return t.IsPacked() && t[0] >= tagOrderSingle }
 
 // IsListStart returns UnsignedTransaction.IsListStart of t.
-func (t Transaction) IsListStart() bool { return t.IsPacked() && t[0] >= tagListStart }
+func (t Transaction) IsListStart() bool { return len(t) > 0 && t[0] == tagListStart }
 
 func (c *UnsignedTransaction) countAccountRows() int {
 	if c.Kind == KindCancel {
@@ -65,8 +63,6 @@ func (c *UnsignedTransaction) getAccountTag() byte {
 		return byte(c.Kind)
 	case c.Kind == KindCancel:
 		return tagCancel
-	case c.IsListStart && c.Parts[0].IsCancelled:
-		return tagCancelledListStart
 	case c.IsListStart:
 		return tagListStart
 	case c.isTaggedSingle():
@@ -92,6 +88,8 @@ func (c *UnsignedTransaction) appendAccountFields(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(c.Account)), c.Sequence)
 	if c.Kind == KindPayout {
 		buffer = append(buffer, c.Payout[:]...)
+	} else if c.IsListStart {
+		buffer = append(buffer, c.KnownCount)
 	}
 	switch {
 	case c.Kind == KindCancel:
@@ -102,8 +100,6 @@ func (c *UnsignedTransaction) appendAccountFields(buffer []byte) []byte {
 		return c.Outputs[0].appendTo(buffer)
 	case tag == tagOrderSingle:
 		return append(c.Outputs[0].appendTo(buffer), c.Parts[0].Tag[:]...)
-	case c.IsListStart:
-		return append(append(appendPackedRows(buffer, c.Outputs), c.KnownCount), c.Parts[0].Tag[:]...)
 	}
 	return c.appendParts(appendPackedRows(buffer, c.Outputs))
 }
@@ -116,6 +112,8 @@ func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
 	c.Account, c.Sequence = codec.ReadAccountNumber(reader), reader.Uvarint()
 	if c.Kind == KindPayout {
 		reader.Fill(c.Payout[:])
+	} else if tag == tagListStart {
+		c.IsListStart, c.KnownCount = true, reader.Uint8()
 	}
 	switch {
 	case c.Kind == KindCancel:
@@ -125,11 +123,6 @@ func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
 		c.Outputs = append(c.Outputs, readOutput(reader))
 	case tag == tagOrderSingle:
 		c.Outputs, c.Parts = append(c.Outputs, readOutput(reader)), append(c.Parts, Part{RowCount: 1})
-		reader.Fill(c.Parts[0].Tag[:])
-	case tag >= tagListStart:
-		c.Outputs = readPackedRows(reader, c.Outputs)
-		c.IsListStart, c.KnownCount = true, reader.Uint8()
-		c.Parts = append(c.Parts, Part{RowCount: len(c.Outputs), IsCancelled: tag == tagCancelledListStart})
 		reader.Fill(c.Parts[0].Tag[:])
 	case tag > tagOrderSingle:
 		c.Outputs = readPackedRows(reader, c.Outputs)

@@ -75,8 +75,8 @@ func (c *UnsignedTransaction) readParts(reader *wire.Reader) {
 }
 
 func (c *UnsignedTransaction) validateParts() error {
-	if c.IsListStart && (c.Kind != KindPayment || len(c.Parts) != 1) {
-		return fmt.Errorf("IsListStart is set on a %v with %d parts, expected a payment with 1", c.Kind, len(c.Parts))
+	if c.IsListStart && (c.Kind != KindPayment || len(c.Parts) == 0) {
+		return fmt.Errorf("IsListStart is set on a %v with %d parts, expected a payment with parts", c.Kind, len(c.Parts))
 	}
 	if len(c.Parts) == 0 {
 		return nil

@@ -92,6 +92,9 @@ var outcomeReasons = [...]string{
 	OutcomeFrozenLater:       "the account was frozen after this unfreeze was signed",
 }
 
+// IsFirstExecution reports whether the row's own transaction paid or rejected it.
+func (o Outcome) IsFirstExecution() bool { return o < OutcomeCancelled || o > OutcomeStaleCheck }
+
 // String returns the reason in English.
 func (o Outcome) String() string {
 	if int(o) >= len(outcomeReasons) || outcomeReasons[o] == "" {

@@ -104,7 +104,7 @@ type UnsignedTransaction struct {
 	Payers   []uint32
 	Keys     [][32]byte
 
-	// IsListStart marks a payment of one Part that gets OutcomeStaleCheck if another list of the account has started
+	// IsListStart marks a payment with Parts that gets OutcomeStaleCheck if another list of the account has started
 	// after the sent entries that its signer knows. KnownCount is the number of those, modulo 256.
 	IsListStart bool
 	KnownCount  uint8

@@ -53,12 +53,9 @@ func TestListOfAnEarlierReleaseCountsAsAListStart(t *testing.T) {
 	f.requireOutcomes(f.signListStart(1, 0, ledger.Part{}, row), ledger.OutcomeStaleCheck)
 }
 
-func TestCancelledListStartHasPrecedenceAndTheSizeOfAPart(t *testing.T) {
+func TestCancelledListStartHasPrecedence(t *testing.T) {
 	f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
 	start := f.signListStart(0, 0, ledger.Part{}, row, row)
-	if expected := len(f.signPart(0, 0, ledger.Part{}, row, row)); len(start) != expected {
-		t.Errorf("a list start has %d bytes, expected %d", len(start), expected)
-	}
 	executed := f.commitBlock(start, f.signListStart(0, 0, ledger.Part{IsCancelled: true}, row, row))
 	if len(executed) != 1 || executed[0].Outcomes[0] != ledger.OutcomeCancelled {
 		t.Errorf("block holds %+v, expected the cancellation", executed)

@@ -153,30 +153,31 @@ func (e *executor) hasUnknownList(edit *orderEdit) bool {
 		slices.ContainsFunc(edit.records, isUnknownList)
 }
 
-// startList refuses or records the current transaction, which has IsListStart, and reports whether its part is to
-// execute. A cancellation or a repeat of the part with key moves no money, so it starts no list.
-func (e *executor) startList(edit *orderEdit, key orderRecord) bool {
-	if _, isRepeat := e.findRecord(edit, key); isRepeat || e.contents.Parts[0].IsCancelled {
-		return true
-	}
-	if e.hasUnknownList(edit) {
-		for range e.contents.Outputs {
-			e.outcomes = append(e.outcomes, ledger.OutcomeStaleCheck)
+// hasNewPart reports whether the current transaction has a part that is neither a cancellation nor a repeat.
+func (e *executor) hasNewPart(edit *orderEdit) bool {
+	rows := e.contents.Outputs
+	for _, part := range e.contents.Parts {
+		key := orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows[:part.RowCount]))
+		if _, isRepeat := e.findRecord(edit, key); !isRepeat && !part.IsCancelled {
+			return true
 		}
-		return false
+		rows = rows[part.RowCount:]
 	}
-	e.recordListStart(edit)
-	return true
+	return false
 }
 
 // executeParts gives each part its recorded result if it has one, and otherwise executes and records it.
 func (e *executor) executeParts() {
 	edit, rows := e.editOrders(), e.contents.Outputs
-	for _, part := range e.contents.Parts {
-		key := orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows[:part.RowCount]))
-		if e.contents.IsListStart && !e.startList(edit, key) {
+	if e.contents.IsListStart && e.hasNewPart(edit) {
+		if e.hasUnknownList(edit) {
+			e.outcomes = append(e.outcomes, slices.Repeat([]ledger.Outcome{ledger.OutcomeStaleCheck}, len(rows))...)
 			return
 		}
+		e.recordListStart(edit)
+	}
+	for _, part := range e.contents.Parts {
+		key := orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows[:part.RowCount]))
 		listedPayouts := e.editor.FindListedPayouts(e.contents.Account, rows[:part.RowCount])
 		for group := range slices.Chunk(rows[:part.RowCount], recordRowCount) {
 			if record, found := e.findRecord(edit, key); found {

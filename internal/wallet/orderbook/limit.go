@@ -90,19 +90,15 @@ func (b *Book) NeedsHistory() bool {
 	return false
 }
 
-// CountRoundTrips returns the number of replies for which queued rows must wait: that of a check, and that of each list
-// start that precedes another start or a further part.
+// CountRoundTrips returns the number of replies for which queued rows wait: those of a check and of a list start.
 func (b *Book) CountRoundTrips() (count int) {
-	var last *Order
-	for _, order := range b.Orders {
-		if order.startsList() && order.IsSentByPhone() && !order.HasRow(StatusHeld) {
-			last, count = order, count+1
-		}
-	}
-	if last != nil && len(last.listParts()) == 1 {
-		count--
-	}
 	if b.NeedsHistory() {
+		count++
+	}
+	hasLaterParts := func(order *Order) bool {
+		return order.startsList() && order.HasRow(StatusQueued) && len(order.listParts()) > 1
+	}
+	if slices.ContainsFunc(b.Orders, hasLaterParts) {
 		count++
 	}
 	return count

@@ -104,13 +104,15 @@ func TestKnownCountDoesNotDependOnTheReplyToThePreviousPacket(t *testing.T) {
 	}
 }
 
-// Both copies enter one file of several parts. Their transactions execute in any order and after any delay.
+// Both copies enter one file of several parts, and one adds a row. Their transactions execute in any order and after any delay.
 func TestConcurrentCopiesPayAListAtMostOnce(t *testing.T) {
 	const rowCount = 200
 	for seed := range 10 * *seedCount {
 		random := rand.New(rand.NewPCG(seed, 2))
 		m := newListModel(t, random.IntN(6))
-		lists := []*Order{m.addList(m.books[0], rowCount), m.addList(m.books[1], rowCount)}
+		lists := []*Order{m.addList(m.books[0], rowCount), nil}
+		m.orderCount -= seed % 2 // The copies then use one key, and their first parts are equal.
+		lists[1] = m.addList(m.books[1], rowCount+1)
 		var pending []ledger.Transaction
 		for step := range 120 {
 			index := random.IntN(2)
@@ -133,19 +135,33 @@ func TestConcurrentCopiesPayAListAtMostOnce(t *testing.T) {
 			}
 		}
 		confirmedCount := 0
+		isPaid := func(row Row) bool { return row.Status == StatusConfirmed && row.Outcome == ledger.OutcomeConfirmed }
 		for _, list := range lists {
 			for _, row := range list.Rows {
-				if row.Status == StatusConfirmed {
+				if isPaid(row) {
 					confirmedCount++
-				} else if row.Status != StatusHeld {
+				} else if row.Status != StatusHeld && row.Status != StatusConfirmed {
 					t.Fatalf("seed %d: a row is %s, expected confirmed or held", seed, row.Status)
 				}
 			}
 		}
-		bothPaid := lists[0].HasRow(StatusConfirmed) && lists[1].HasRow(StatusConfirmed)
+		bothPaid := slices.ContainsFunc(lists[0].Rows, isPaid) && slices.ContainsFunc(lists[1].Rows, isPaid)
 		if paidCount := m.countPaidListRows(); bothPaid || paidCount != confirmedCount {
 			t.Fatalf("seed %d: %d rows are paid and %d confirmed, by both copies: %t",
 				seed, paidCount, confirmedCount, bothPaid)
+		}
+	}
+}
+
+func TestListStartWithAFullPartFitsAPacket(t *testing.T) {
+	for _, amount := range []uint64{1, 1 << 12, 1 << 20, 1 << 40} {
+		const sequence = 1<<28 - 1
+		account := Account{Synchronized: true, Number: ledger.MaxAccounts - 1, NextSequence: sequence}
+		book, list := copyBook(t, &Book{Account: account}), newOrder(0, "list", 250)
+		list.Rows[0].Recipient, list.Rows[0].Amount, list.NeedsStart = ledger.MaxAccounts-1, amount, true
+		book.AddOrder(list)
+		if signed := signPacket(book, 1); len(signed) != 1 || !signed[0].IsListStart() {
+			t.Errorf("with amount %d the packet holds %x, expected one list start", amount, signed)
 		}
 	}
 }

@@ -186,7 +186,8 @@ func (b *Book) applyOutcomes(
 		}
 		previous, order.FinalAt = order, at
 		row.TransactionID, row.Outcome = id, outcomes[outputIndex]
-		if version.IsListStart() && row.Outcome != ledger.OutcomeCancelled {
+		// A repeat is not checked, and the order may differ from the other copy's in its later parts.
+		if version.IsListStart() && row.Outcome.IsFirstExecution() {
 			order.NeedsStart = false
 		}
 		switch row.Outcome {
@@ -221,12 +222,12 @@ func (b *Book) releaseRows(packet uint64, transaction *Transaction) {
 // releaseRefused queues the rows of a refused list start for a new check. That holds them if the other list is another
 // copy's, even after ResolveHeld, which has confirmed only the entries before it.
 func (b *Book) releaseRefused(packet uint64, transaction *Transaction) {
-	order := b.findOrder(transaction.Spans[0].Order)
-	b.MarkChanged(order)
-	order.IsUntagged = true
-	if order.IsLimitFixed {
-		order.Limit = 0
-	}
+	b.updateRows(transaction, func(order *Order, _ *Row, _ int) {
+		order.IsUntagged = true
+		if order.IsLimitFixed {
+			order.Limit = 0
+		}
+	})
 	b.releaseRows(packet, transaction)
 }
 

@@ -3,6 +3,8 @@ package orderbook
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"slices"
@@ -104,10 +106,10 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 			continue
 		}
 		for _, span := range order.listQueuedSpans() {
-			if hasStart && order.startsList() {
-				break
+			isMerged := (mayMerge || last.IsListStart) && len(planned) > 0 && canMerge(&last, order, span)
+			if order.startsList() && hasStart && !isMerged {
+				break // The ledger would refuse a second list start.
 			}
-			isMerged := mayMerge && len(planned) > 0 && canMerge(&last, order, span)
 			if !isMerged {
 				last = order.newContents(b.Number, b.NextSequence+uint64(len(planned)))
 				last.IsListStart = order.startsList()
@@ -126,6 +128,9 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 			}
 			transaction := planned[len(planned)-1]
 			transaction.Spans = append(transaction.Spans, span)
+			if last.IsListStart {
+				break // The other parts wait for its outcome.
+			}
 		}
 	}
 	return planned, true
@@ -134,8 +139,8 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 func canMerge(contents *ledger.UnsignedTransaction, order *Order, span Span) bool {
 	other := order.newContents(0, 0)
 	hasRoom := len(contents.Parts) < ledger.MaxParts && len(contents.Outputs)+span.RowCount <= ledger.MaxTaggedRows
-	hasStart := contents.IsListStart || order.startsList()
-	return hasRoom && !hasStart && contents.Kind == other.Kind && contents.Payout == other.Payout
+	isSameKind := contents.Kind == other.Kind && contents.IsListStart == order.startsList()
+	return hasRoom && isSameKind && contents.Payout == other.Payout
 }
 
 func addPart(contents *ledger.UnsignedTransaction, order *Order, span Span) {
@@ -212,6 +217,8 @@ func (b *Book) signTransaction(transaction *Transaction, contents *ledger.Unsign
 	var commitment []byte
 	if isCode {
 		commitment, _ = hex.DecodeString(first.SaleID) // The caller of AddOrder validates it.
+	} else if contents.IsListStart {
+		commitment = b.hashLaterParts(transaction)
 	}
 	signed, opening := b.signContents(contents, commitment)
 	if transaction.Signed != nil && !bytes.Equal(transaction.Signed, signed) {
@@ -226,6 +233,22 @@ func (b *Book) signTransaction(transaction *Transaction, contents *ledger.Unsign
 		}
 	})
 	b.markTransaction(transaction.Sequence, transaction)
+}
+
+// hashLaterParts returns a digest of the parts that follow those of a list start, or nil if there are none. Without it,
+// two copies whose lists differ only there could sign equal bytes, and both continue.
+func (b *Book) hashLaterParts(transaction *Transaction) []byte {
+	var encoded []byte
+	for _, span := range transaction.Spans {
+		for _, fingerprint := range b.findOrder(span.Order).ListFingerprints()[1:] {
+			encoded = binary.BigEndian.AppendUint64(encoded, uint64(fingerprint))
+		}
+	}
+	if encoded == nil {
+		return nil
+	}
+	digest := sha256.Sum256(encoded)
+	return digest[:]
 }
 
 // signContents is deterministic, so a copy that signs an order with the same sequence number gets the same outcome.
