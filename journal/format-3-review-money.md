@@ -605,3 +605,5 @@ Left, as minor:
 
 From seed 1,500,000 on, `TestRandomOperations` and `TestRandomListsWithRandomKeys` passed 50 seeds each. The end-to-end tests of the page, the copied wallet,
 paid codes, redemptions and reversals, repeated payments and the offline wallet across the upgrade passed.
+
+The limit on two copies has since been closed by [list starts](list-starts.md).

@@ -165,3 +165,11 @@ newer arrival, the former tests pass and the present ones fail.
 
 A second language model judged it as strict. With `skipUnavailableTarget` disabled, the cases `one` and `four` fail and the control passes.
 The two new cases do not depend on that rule.
+
+## An unexplained entry before a list
+
+[List starts](list-starts.md) replaced the rule that this test asserted.
+
+| test | now |
+|---|---|
+| `TestUnexplainedEntryDelaysAnUnstartedListOnlyAfterTheReplyLag` | It required that a list is signed in the packet after a reply with an unexplained entry, and not later. `TestListThatIsSignedInTheSlotAfterAProofIsRefusedAndHeld` requires the first, and that the list is then not paid twice. `TestKnownCountDoesNotDependOnTheReplyToThePreviousPacket` guards the new field's lag. |

@@ -1,0 +1,46 @@
+# List starts
+
+## Problem
+
+Two copies of a wallet could both pay one file under different keys. The wallet checked the account first, but the check could be old,
+a signed list was resent, and a reply may not change the next packet. Three [reviews](format-3-review-money.md#fifteenth-pass-the-wallet) narrowed that window, and none could close it.
+
+## Options
+
+Only the last was built. The others were judged by reasoning.
+
+| option | judgement |
+|---|---|
+| Sign the length of the sent history, and refuse any other | Each own payment or carried code invalidates the check. A busy wallet must pause its payments, and its codes can still starve a list |
+| Sign a counter of lists | Needs a field in the account, the statement and the snapshot |
+| Execute an empty transaction first, and check by its proof | No ledger rule, but a user who resolves the held list cannot stop the first copy's signed one |
+| Sign the length, and refuse only if a *list* started after it | Chosen. Own payments force no new check. A list is one more order record, so the statement and the snapshot keep their formats |
+
+[The protocol](../docs/protocol/ledger.md#list-starts) has the rule. The argument: a wallet's `Base` passes a foreign entry only by holding
+its checked lists. So a foreign list is before the signed length, and the wallet holds, or after it, and the ledger refuses.
+
+One byte suffices. With a sequence number at most 127 above the known `end`, fewer than 256 entries can precede the start, and their records
+have not been dropped. A wallet passes that distance only with over 63 consecutive unexecuted codes.
+
+## Wrong guesses
+
+- The first version had one part per start, in the size of an ordinary list. With a list in every slot, the fourth was still queued after 5 slots, and
+  `TestLaterListsDoNotDelayAnEarlierOne` failed. Consecutive lists now share a start, which costs one byte.
+- Any start that was not cancelled released the later parts. But a repeat is not checked, and two copies with one key can differ in later parts only.
+  They could also sign equal starts. Now only a first execution releases them, and `R` commits to them. `TestConcurrentCopiesPayAListAtMostOnce` covers both.
+- The signed length must lag by two packets, or it would tell an exit whether its reply arrived.
+
+## Deleted
+
+The wait of an unstarted list for unexplained entries, the comparison of those with the transactions being sent, and the second check after an outage.
+Their end-to-end tests pass unchanged. A scan still checks no order: that rule is one argument, and spares a refusal.
+
+## Costs and limits
+
+- A list of several parts takes two more slots, and a wallet starts one packet of lists in two slots. Single payments, payouts and lists without `HasRandomKey` are unchanged.
+- The deleted rules also narrowed the window against another copy's single payment or list without `HasRandomKey`, and for a pending single payment of 0.2.0.
+  The ledger does not see those as lists, so after the check they hold only unsigned rows, once the wallet has read them.
+- Two copies that run at once can leave a list partly paid and partly held, because the refused start is a foreign entry to the other copy. The statuses are true.
+- A resolved list is held again if another copy starts a list after its new signature's known entries.
+- A full first part fits a packet with the extra byte only below sequence number 2^28, against 2^35 for any other. A stolen key needs 65,536 blocks to reach that.
+- A payment of the file over 64 transactions before the check is still not seen.
