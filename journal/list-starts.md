@@ -3,7 +3,7 @@
 ## Problem
 
 Two copies of a wallet could both pay one file under different keys. The wallet checked the account first, but the check could be old,
-a signed list was resent, and a reply may not change the next packet. Three [reviews](format-3-review-money.md#fifteenth-pass-the-wallet) narrowed that window, and none could close it.
+a signed list was resent, and a reply may not change the next packet. Two [reviews](format-3-review-money.md#fifteenth-pass-the-wallet) narrowed that window, and could not close it.
 
 ## Options
 
@@ -44,3 +44,9 @@ Their end-to-end tests pass unchanged. A scan still checks no order: that rule i
 - A resolved list is held again if another copy starts a list after its new signature's known entries.
 - A full first part fits a packet with the extra byte only below sequence number 2^28, against 2^35 for any other. A stolen key needs 65,536 blocks to reach that.
 - A payment of the file over 64 transactions before the check is still not seen.
+
+## Tests
+
+The tests of the old check, the resend, the slot after a proof and the carried code pay twice on the earlier code, and the three controls pass on it.
+`TestConcurrentCopiesPayAListAtMostOnce` fails there at its first seed, and now passed 2,000. From seed 1,600,000 on, `TestRandomListsWithRandomKeys` and
+`TestRandomOperations` passed 300 seeds each. The end-to-end tests of `test/upgrade` passed. No independent review has covered this change.
