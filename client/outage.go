@@ -44,6 +44,9 @@ func (w *wallet) advanceOnlineTime(height uint64) {
 	for _, order := range book.Orders {
 		if wasInOutage && order.IsUnstarted() && !order.IsSentDirectly && order.LeavesAt < book.OnlineCount {
 			book.MarkChanged(order)
+			if order.LeavesAt == 0 { // Once only, or sessions that are shorter than a check would never sign it.
+				book.RequireCheck(order)
+			}
 			order.LeavesAt = book.OnlineCount + rand.Uint64N(max(uint64(spreadCount), 1))
 			w.stageAccount()
 		}

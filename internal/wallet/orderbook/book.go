@@ -89,6 +89,9 @@ type Book struct {
 	changes Changes
 	// fingerprints holds those of every order that the wallet has had.
 	fingerprints map[ledger.Fingerprint]struct{}
+	// firstUnexplainedPacket is the first one that awaitsExplanation affects. An own entry can be unexplained, and a
+	// reply must not change the next packet.
+	firstUnexplainedPacket uint64
 	// baseCount is Base.Count for a list start, which must not show whether the previous packet had a reply.
 	baseCount outbox.Lagged[uint64]
 }
@@ -140,10 +143,15 @@ func (b *Book) AddOrder(order *Order) {
 	b.MarkChanged(order)
 	b.startLimit(order)
 	if order.IsUntagged {
-		if !b.NeedsCheck {
-			b.NeedsCheck, b.FirstUnchecked = true, order.Number
-		}
+		b.RequireCheck(order)
 		b.holdExpired()
+	}
+}
+
+// RequireCheck makes order wait for a new proof if it has IsUntagged.
+func (b *Book) RequireCheck(order *Order) {
+	if order.IsUntagged && (!b.NeedsCheck || order.Number < b.FirstUnchecked) {
+		b.NeedsCheck, b.FirstUnchecked = true, order.Number
 	}
 }
 

@@ -28,12 +28,45 @@ func (b *Book) isBlocked(order *Order, sequence uint64) bool {
 }
 
 // awaitsCheck reports whether an order with IsUntagged needs a proof. Its first code needs no new one, since the phone
-// may be offline, but every entry that is already proven must be explained.
+// may be offline, but every entry that is already proven must be explained. After its check, only the transactions
+// that the phone is sending may be unexplained, so that a lost answer does not pause a list.
 func (b *Book) awaitsCheck(order *Order) bool {
-	isFirstCode := !order.IsSentByPhone() && order.CodeID == "" && !order.isLoaded
-	hasUnexplained := b.ProvenCount > b.Base.Count+uint64(len(b.Settled))
-	isUnchecked := b.NeedsCheck && order.Number >= b.FirstUnchecked
-	return order.IsUntagged && isUnchecked && (!isFirstCode || hasUnexplained)
+	if !order.IsUntagged {
+		return false
+	}
+	unexplainedCount := b.countUnexplained()
+	if b.NeedsCheck && order.Number >= b.FirstUnchecked {
+		isFirstCode := !order.IsSentByPhone() && order.CodeID == "" && !order.isLoaded
+		return !isFirstCode || unexplainedCount > 0
+	}
+	return unexplainedCount > 0 && unexplainedCount > b.countSending()
+}
+
+// awaitsExplanation reports whether an order with IsUntagged has only queued rows, and any proven entry is unexplained.
+// That entry may be another copy's payment of the order, even if the phone is sending a transaction.
+func (b *Book) awaitsExplanation(order *Order) bool {
+	isStarted := func(row Row) bool { return row.Status != StatusQueued }
+	return order.IsUntagged && b.countUnexplained() > 0 && !slices.ContainsFunc(order.Rows, isStarted)
+}
+
+// needsProof reports whether the next transaction of order waits for a further proof.
+func (b *Book) needsProof(order *Order) bool {
+	return b.isBlocked(order, b.NextSequence) || b.awaitsExplanation(order)
+}
+
+// countUnexplained returns the number of proven entries that are not known to be own or foreign.
+func (b *Book) countUnexplained() int {
+	return int(b.ProvenCount) - int(b.Base.Count) - len(b.Settled)
+}
+
+// countSending returns the number of transactions that this phone sends.
+func (b *Book) countSending() (count int) {
+	for _, transaction := range b.Transactions {
+		if b.isSentByPhone(transaction) {
+			count++
+		}
+	}
+	return count
 }
 
 // awaitsStart reports whether order waits for the outcome of a list start that this phone sends: its own, or one
@@ -51,7 +84,8 @@ func (b *Book) fixLimit(order *Order) {
 	}
 	b.MarkChanged(order)
 	order.Limit, order.IsLimitFixed = b.getLimit(order), true
-	if order.IsUntagged {
+	// ResolveHeld clears IsUntagged, but confirms only the entries before it.
+	if order.IsUntagged || order.startsList() {
 		order.Limit = 0
 	}
 }
@@ -82,8 +116,7 @@ func (b *Book) holdExpired() {
 // NeedsHistory reports whether rows that the phone is to send wait for Base to reach the end of the sent history.
 func (b *Book) NeedsHistory() bool {
 	for _, order := range b.Orders {
-		if order.IsSentByPhone() && b.OnlineCount >= order.LeavesAt && b.isBlocked(order, b.NextSequence) &&
-			order.HasRow(StatusQueued) {
+		if order.IsSentByPhone() && b.OnlineCount >= order.LeavesAt && b.needsProof(order) && order.HasRow(StatusQueued) {
 			return true
 		}
 	}

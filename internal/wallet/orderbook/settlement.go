@@ -70,8 +70,13 @@ func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
 // ApplyProof gives the outcomes to the transactions that executed, and queues the rows of those that never will.
 func (b *Book) ApplyProof(proof Proof) Result {
 	blocked := slices.DeleteFunc(slices.Clone(b.Orders), func(order *Order) bool {
-		return !b.isBlocked(order, b.NextSequence) && !b.awaitsStart(order)
+		return !b.needsProof(order) && !b.awaitsStart(order)
 	})
+	if proof.Packet == 0 {
+		b.firstUnexplainedPacket = 0
+	} else if b.countUnexplained() <= 0 {
+		b.firstUnexplainedPacket = proof.Packet + outbox.ReplyLag
+	}
 	b.ProvenCount = max(b.ProvenCount, proof.End.Count)
 	if proof.Window != nil {
 		b.NextSequence = max(b.NextSequence, proof.Window.End)

@@ -68,6 +68,9 @@ func (b *Book) isSentByPhone(transaction *Transaction) bool {
 }
 
 func (b *Book) canSign(order *Order, packet, sequence uint64) bool {
+	if packet >= b.firstUnexplainedPacket && b.awaitsExplanation(order) {
+		return false
+	}
 	isDue := order.firstPacket <= packet && order.LeavesAt <= b.OnlineCount
 	isReady := isDue && order.IsSentByPhone() && !b.isBlocked(order, sequence) && !b.awaitsStart(order)
 	return isReady && order.HasRow(StatusQueued)

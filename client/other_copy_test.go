@@ -1,0 +1,102 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// payRowFromCopy is payListFromCopy for a single payment of the list's first row, which leaves no list record.
+func (p *testPhone) payRowFromCopy(store Store) {
+	p.n.t.Helper()
+	ownStore := p.config.Store
+	p.restoreOnline(store).pay("other key", buildList(2, 100)[0])
+	p.waitForStatus("other key", StatusConfirmed, 2*maxSpread)
+	p.n.Require(p.Close())
+	p.Client, p.config.Store = nil, ownStore
+}
+
+// The ledger accepts a list start after another copy's single payment, so only the wallet can hold the list.
+func TestCheckedListIsHeldAfterASinglePaymentOfAnotherCopy(t *testing.T) {
+	schedules := map[string]func(phone, carrier *testPhone, payFromCopy func()){
+		"outage": func(_, _ *testPhone, payFromCopy func()) {
+			time.Sleep(2 * maxBriefOutage)
+			payFromCopy()
+		},
+		"unexplained entry": func(phone, carrier *testPhone, payFromCopy func()) {
+			payFromCopy()
+			phone.config.Offline = true
+			phone.start()
+			phone.carryQuery(carrier, phone.SignBalanceCode)
+			phone.sendDirectly("list")
+			answerCount := 0
+			phone.n.Update(func() {
+				phone.n.RewriteAnswer = func(_ ledger.Request, answer []byte) []byte {
+					if answerCount++; answerCount <= 3 {
+						return nil
+					}
+					return answer
+				}
+			})
+		},
+	}
+	for name, schedule := range schedules {
+		for _, isPaidByCopy := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isPaidByCopy=%t", name, isPaidByCopy), func(t *testing.T) {
+				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+					phone, carrier := n.openOfflinePhone(0), n.connectPhone(1, lossless)
+					secondPhone := phone.copyStore()
+					phone.signCode("uncarried", newOutput(1, 5), "")
+					phone.payList("list")
+					phone.carryQuery(carrier, phone.SignBalanceCode)
+					schedule(phone, carrier, func() {
+						if isPaidByCopy {
+							phone.payRowFromCopy(secondPhone)
+						}
+					})
+					phone.requireListIsPaidOnce(isPaidByCopy)
+				})
+			})
+		}
+	}
+}
+
+// requireListIsPaidOnce connects the phone, which must hold "list" if isPaidByCopy, and otherwise pay it.
+func (p *testPhone) requireListIsPaidOnce(isPaidByCopy bool) {
+	p.n.t.Helper()
+	p.config.Offline = false
+	p.start()
+	p.n.WaitUntil("the list is held or confirmed", 2*maxSpread, func() bool {
+		return p.hasStatus("list", StatusHeld) || p.hasStatus("list", StatusConfirmed)
+	})
+	count, isHeld := p.n.countCredits()[ledger.Output{Recipient: 10, Amount: 100}], p.hasStatus("list", StatusHeld)
+	if count != 1 || isHeld != isPaidByCopy {
+		p.n.t.Errorf("the first row is paid %d times and isHeld is %t, expected 1 and %t", count, isHeld, isPaidByCopy)
+	}
+}
+
+// The copy's list takes the sequence number of the resolved list's start, so the ledger never refuses that start.
+func TestResolvedListIsHeldAfterALaterListOfAnotherCopy(t *testing.T) {
+	for _, isPaidByCopy := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isPaidByCopy=%t", isPaidByCopy), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				backup := phone.copyStore()
+				phone.pay("purchase", newOutput(1, 5))
+				phone.waitForStatus("purchase", StatusConfirmed, recoveryTimeout)
+				secondPhone := phone.copyStore()
+				phone.restoreOnline(backup).payList("list")
+				phone.waitForStatus("list", StatusHeld, recoveryTimeout)
+				phone.config.Offline = true
+				_, err := phone.start().ResolveHeld("list", true)
+				n.Require(err)
+				if isPaidByCopy {
+					phone.payListFromCopy(secondPhone)
+				}
+				phone.requireListIsPaidOnce(isPaidByCopy)
+			})
+		})
+	}
+}
