@@ -607,3 +607,45 @@ From seed 1,500,000 on, `TestRandomOperations` and `TestRandomListsWithRandomKey
 paid codes, redemptions and reversals, repeated payments and the offline wallet across the upgrade passed.
 
 The limit on two copies has since been closed by [list starts](list-starts.md).
+
+## Sixteenth pass: list starts
+
+Another language model reviewed 78b848c: the whole change, the order book, the order records and the callers that the change affects. It did not read the rest of
+`client`, the page or the office again. It proved three double payments. Each test failed before its fix and has a passing control.
+
+| defect | before list starts | fix | test |
+|---|---|---|---|
+| A checked list waited out an outage, during which another copy paid a row singly | Paid once | The second check is restored | `TestCheckedListIsHeldAfterASinglePaymentOfAnotherCopy/outage` |
+| A proof left that single payment unexplained, and three answers were lost | Paid once | The two rules on unexplained entries are restored | The same, `unexplained_entry` |
+| A list was resolved with `pay`. Another copy then paid the file with the sequence number that its start took. Nothing was refused, so it was signed again | Paid twice, as the fourteenth pass noted | A foreign entry holds every list that has not started | `TestResolvedListIsHeldAfterALaterListOfAnotherCopy` |
+
+The third fix can ask a user to resolve a list twice, if the other copy is still in use.
+
+After the fixes a temporary test passed 4,000 seeds: three copies, lists of 1, 2 and 200 rows, codes, cancellations, restarts, resolutions, old proofs and reordered
+transactions. No file was paid by two copies, no confirmation was false, and no list stayed queued or sent. Two new tests cover list records in snapshots, at their expiry and in format 2.
+
+Left, by reading:
+
+- From sequence number 2^28 on, a full first part may not fit a packet. It then blocks later orders until it is cancelled. Reserving the byte would change the parts of lists.
+- If replies are applied out of order, the lagged known count can fall back until the next proof. That costs a refusal and a check.
+- Later parts that are cancelled in the slot of their start's reply leave one packet later than without that reply.
+
+Whether a ledger rule could close each remaining exception, by reasoning:
+
+| exception | ledger rule |
+|---|---|
+| An order entered anew after over 64 transactions | Yes, by permanent records: 8 B per 7 rows, without a bound |
+| A file that another copy paid over 64 transactions before the check | Yes, by a permanent list counter in the account and the statement, which holds one list after each change of phone |
+| An order from before a key replacement | Only with tags that do not depend on the key, which makes IDs guessable |
+| An order that 0.2.0 paid | No: it has no tag, and refusing untagged transactions would void released wallets' codes |
+| Colliding tags | Only rarer, by 256 times per added byte |
+| Another copy's single payment after a check | Yes, by refusing a start after any unknown entry, so that own payments and codes can starve a list |
+| The later parts of a started list | Yes, by a known count in every part: one byte each |
+| A changed or one-row file that has left the history, a wrong `--corrects`, a one-row payment of another amount, `pay` without `--id` | No: only a name says that two payments are one, which is a payout |
+| A payout that shares at most half of its rows | Yes, by a lower threshold, which makes `--repeats` routine |
+| Rows that a later correction adds to an older payout | Yes, by signing a counter of corrections, so that each voids all pending approvals |
+| Two equal issues with a fast clock | Yes, by signing a counter of issues, which an offline signer must be given |
+| A delayed correction or reversal after a restoration | Yes, by signing a revision number per payout, which an offline signer must be given |
+| Rows of payouts closed long ago | Yes, by keeping them without a bound |
+| Closed payouts of 0.1.0, and their order | No: the data is gone |
+| A superseded amount without its payout's name | Only by refusing equal purchases too |

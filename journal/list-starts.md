@@ -30,18 +30,18 @@ have not been dropped. A wallet passes that distance only with over 63 consecuti
   They could also sign equal starts. Now only a first execution releases them, and `R` commits to them. `TestConcurrentCopiesPayAListAtMostOnce` covers both.
 - The signed length must lag by two packets, or it would tell an exit whether its reply arrived.
 
-## Deleted
+## Deleted and restored
 
-The wait of an unstarted list for unexplained entries, the comparison of those with the transactions being sent, and the second check after an outage.
-Their end-to-end tests pass unchanged. A scan still checks no order: that rule is one argument, and spares a refusal.
+The first version deleted the wait of an unstarted list for unexplained entries, the comparison of those with the transactions being sent, and the second check
+after an outage, because their end-to-end tests passed without them. But the other copy paid a list in each. Against its single payment, which leaves no list record,
+a row was paid twice. The [sixteenth review](format-3-review-money.md#sixteenth-pass-list-starts) restored all three.
 
 ## Costs and limits
 
 - A list of several parts takes two more slots, and a wallet starts one packet of lists in two slots. Single payments, payouts and lists without `HasRandomKey` are unchanged.
-- The deleted rules also narrowed the window against another copy's single payment or list without `HasRandomKey`, and for a pending single payment of 0.2.0.
-  The ledger does not see those as lists, so after the check they hold only unsigned rows, once the wallet has read them.
+- The ledger does not see a single payment or a list without `HasRandomKey` as a list. After the check those hold only unsigned rows, once the wallet has a proof of them.
 - Two copies that run at once can leave a list partly paid and partly held, because the refused start is a foreign entry to the other copy. The statuses are true.
-- A resolved list is held again if another copy starts a list after its new signature's known entries.
+- Until it starts, a resolved list is held again by any new entry of another copy. A list that has started is not checked by the ledger again.
 - A full first part fits a packet with the extra byte only below sequence number 2^28, against 2^35 for any other. A stolen key needs 65,536 blocks to reach that.
 - A payment of the file over 64 transactions before the check is still not seen.
 
@@ -49,4 +49,4 @@ Their end-to-end tests pass unchanged. A scan still checks no order: that rule i
 
 The tests of the old check, the resend, the slot after a proof and the carried code pay twice on the earlier code, and the three controls pass on it.
 `TestConcurrentCopiesPayAListAtMostOnce` fails there at its first seed, and now passed 2,000. From seed 1,600,000 on, `TestRandomListsWithRandomKeys` and
-`TestRandomOperations` passed 300 seeds each. The end-to-end tests of `test/upgrade` passed. No independent review has covered this change.
+`TestRandomOperations` passed 300 seeds each. The end-to-end tests of `test/upgrade` passed.

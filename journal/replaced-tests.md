@@ -173,3 +173,6 @@ The two new cases do not depend on that rule.
 | test | now |
 |---|---|
 | `TestUnexplainedEntryDelaysAnUnstartedListOnlyAfterTheReplyLag` | It required that a list is signed in the packet after a reply with an unexplained entry, and not later. `TestListThatIsSignedInTheSlotAfterAProofIsRefusedAndHeld` requires the first, and that the list is then not paid twice. `TestKnownCountDoesNotDependOnTheReplyToThePreviousPacket` guards the new field's lag. |
+
+A second language model judged it **not as strict**. No replacement required that the list waits in later packets, or that the wallet queries the entry,
+and the ledger refuses a list only after another list. The rule and the former test are restored unchanged, and the two new tests stay.

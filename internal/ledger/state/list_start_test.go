@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -59,5 +60,27 @@ func TestCancelledListStartHasPrecedence(t *testing.T) {
 	executed := f.commitBlock(start, f.signListStart(0, 0, ledger.Part{IsCancelled: true}, row, row))
 	if len(executed) != 1 || executed[0].Outcomes[0] != ledger.OutcomeCancelled {
 		t.Errorf("block holds %+v, expected the cancellation", executed)
+	}
+}
+
+// The first list has the lowest open sequence number, and the second the highest that the guarantee covers.
+func TestListRecordSurvivesSnapshotsAndGenerations(t *testing.T) {
+	for _, end := range []uint64{191, 192, 254, 255, 256} {
+		f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
+		f.commitBlock(f.signPart(0, end-1, ledger.Part{}, row))
+		first, second := ledger.Part{Tag: ledger.OrderTag{1}}, ledger.Part{Tag: ledger.OrderTag{2}}
+		f.requireOutcomes(f.signListStart(end-ledger.WindowSize, 1, first, row), ledger.OutcomeConfirmed)
+		sequence := end + ledger.OrderSpan - 1
+		f.commitBlock(f.signPart(0, sequence+ledger.WindowSize-1, ledger.Part{Tag: ledger.OrderTag{3}}, row))
+		f.reloadSnapshot()
+		f.requireOutcomes(f.signListStart(sequence, 1, second, row), ledger.OutcomeStaleCheck)
+	}
+}
+
+func TestFormat2ExecutesNoListStartAndRecordsNoList(t *testing.T) {
+	f, row := newFormatFixture(t, chain.Format2, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
+	executed := f.commitBlock(f.signPacked(0, row, row), f.signListStart(1, 1, ledger.Part{}, row))
+	if len(executed) != 1 || len(f.state.orders) != 0 {
+		t.Errorf("%d transactions executed and %d order pages exist, expected 1 and 0", len(executed), len(f.state.orders))
 	}
 }
