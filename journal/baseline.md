@@ -26,3 +26,29 @@ The p99 of 69 s was not the protocol's steady state. For 170 s the run confirmed
 - 660,000 of 705,000 mesh retransmissions were spurious.
 
 None of these appeared with 24 validators, or in any package's own tests. All three are feedback loops that need CPU starvation to start, so a noisy machine was the better test. The fixes are in the entries on the phone link, the egress scheduler and the mesh.
+
+## Alternating runs on `small.toml`
+
+5575716 and fa83b87 ran the whole scenario alternately, baseline first, with no warm-up, on an otherwise idle 32-core AMD EPYC VM with AVX2 and no AVX-512. Every run confirmed all 43,287 payments and passed the record check.
+
+```sh
+go build -o bin/mixledger ./cmd/mixledger
+bin/mixledger bench scenarios/small.toml --out runs/small
+```
+
+| | 5575716 | fa83b87 |
+|---|---|---|
+| p50 (s) | 11.26, 11.24, 11.22 | 8.19, 8.17, 8.20 |
+| p99 (s) | 17.41, 17.36, 17.26 | 13.13, 13.11, 13.15 |
+| p99.9 (s) | 21.80, 21.34, 20.02 | 13.72, 13.84, 13.74 |
+| maximum (s) | 26.37, 30.85, 27.75 | 19.28, 22.48, 20.44 |
+| commit after the slot boundary, p50 (s) | 2.99, 2.99, 2.99 | 1.80, 1.80, 1.80 |
+| all validators (cores) | 1.05, 1.00, 1.00 | 0.52, 0.58, 0.54 |
+| the largest validator (MB) | 48, 48, 48 | 70, 69, 69 |
+| ledger ingress per validator (kB/s) | 39.0, 38.5, 39.1 | 20.3, 20.3, 20.3 |
+| all phones (cores) | 0.51, 0.51, 0.50 | 0.40, 0.41, 0.40 |
+| phone data (MB per online hour) | 1.089, 1.088, 1.087 | 0.601, 0.601, 0.601 |
+
+Memory is the one figure that got worse, by 43%. The baseline has only IFMA kernels, so it used the portable libraries on this machine while fa83b87 used its AVX2 kernels; the CPU gain includes that difference.
+
+An earlier comparison cut the peak to 60 s. Its p99 was 13.11 to 13.15 s for ed49e7c and 17.31 to 17.39 s for 5575716.
