@@ -1,8 +1,6 @@
 package peerwatch
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -67,6 +65,8 @@ type history struct {
 
 	lagStrikes int
 	isLagging  bool
+	// hasStrikeForLastBlock keeps the block of Watcher.lastMedian from counting again in the next evaluation.
+	hasStrikeForLastBlock bool
 }
 
 func (h *history) recordExchange(now time.Time, hasFailed bool, interval time.Duration) {
@@ -197,60 +197,4 @@ func (w *Watcher) evaluateExchanges(now time.Time) {
 			state.recordExchange(now, failed.Has(id), w.getInterval())
 		}
 	}
-}
-
-// evaluateProgress compares each member's last block with that of the median member, which less than a third of the
-// stake cannot move outside the range of the honest ones.
-func (w *Watcher) evaluateProgress(now time.Time) {
-	var members []chain.ValidatorID
-	ownBlock := w.config.GetLastBlock()
-	if w.roster.Has(w.self) {
-		own := &w.peers[w.self]
-		own.heardAt, own.ready, own.isBlocked = now, w.config.IsReady(), w.config.IsBlocked()
-		own.height, own.savedAt, own.localCauses = ownBlock.Height, ownBlock.SavedAt, w.localCauses
-	}
-	for id := range w.roster.Occupied().All() {
-		if state := &w.peers[id]; state.ready && !state.heardAt.Before(w.cycleStart) {
-			members = append(members, id)
-		}
-	}
-	median := w.findMedianPeer(members, func(a, b *peer) int {
-		return cmp.Or(cmp.Compare(b.height, a.height), a.savedAt.Compare(b.savedAt))
-	})
-	if median == nil {
-		return
-	}
-	blockDuration := w.getSlotOffset(median.savedAt)
-	if ownBlock.Height == median.height { // Under load, a block is saved after its slot has ended.
-		slotStart := w.config.Clock.ToLocal(w.config.Genesis.GetSlotStart(ownBlock.Slot))
-		blockDuration = max(blockDuration, median.savedAt.Sub(slotStart))
-	}
-	tolerance := minLag + blockDuration/3
-	maxBusyTime := w.findMedianBusyTime(members) + tolerance
-	for _, id := range members {
-		state := &w.peers[id]
-		isBehind := state.height < median.height && state.heardAt.Sub(median.savedAt) > tolerance
-		// During a halt, the last block counts once.
-		isNewBlock := state.height == median.height && median.height != w.evaluatedHeight
-		isLate := isBehind || isNewBlock && state.savedAt.Sub(median.savedAt) > tolerance
-		// A member that is two blocks behind needs no cause, since it should have said that it is not ready.
-		state.recordBlock(isLate && (state.hasLocalCause(maxBusyTime) || median.height-state.height > 1))
-		if isBehind && state.isBlocked { // A hung disk counts twice, which saves its phones a slot.
-			state.recordBlock(true)
-		}
-	}
-	w.evaluatedHeight = median.height
-}
-
-// findMedianPeer sorts members by compare, and returns the one at which their stake exceeds half of all stake, or nil.
-func (w *Watcher) findMedianPeer(members []chain.ValidatorID, compare func(a, b *peer) int) *peer {
-	slices.SortFunc(members, func(a, b chain.ValidatorID) int { return compare(&w.peers[a], &w.peers[b]) })
-	var stake uint64
-	for _, id := range members {
-		stake += w.roster.Members[id].Stake
-		if 2*stake > w.roster.TotalStake() {
-			return &w.peers[id]
-		}
-	}
-	return nil
 }

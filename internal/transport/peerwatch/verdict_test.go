@@ -1,6 +1,7 @@
 package peerwatch
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,14 +44,6 @@ func TestLateBlocksCountOnlyWithALocalCause(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				nodes := startNodes(t, make([]time.Duration, lateID+1)...)
-				requireCondition := func(expected Condition) {
-					t.Helper()
-					for index, node := range nodes {
-						if actual := node.GetVerdict().Conditions[lateID]; actual != expected {
-							t.Fatalf("validator %d finds the condition %q, expected %q", index, actual, expected)
-						}
-					}
-				}
 				time.Sleep(20 * time.Second)
 				for _, node := range nodes[faultyCount:] {
 					node.setLocalCauses(test.commonBusyTime, 0)
@@ -59,13 +52,92 @@ func TestLateBlocksCountOnlyWithALocalCause(t *testing.T) {
 				nodes[lateID].isIdle.Store(true)
 				nodes[lateID].blockLag.Store(int64(3 * time.Second))
 				time.Sleep(20 * time.Second)
-				requireCondition(test.expected)
+				requireCondition(t, nodes, lateID, test.expected)
 				// Peers that keep its blocks late cannot prevent its return.
 				nodes[lateID].setLocalCauses(test.commonBusyTime, 0)
 				time.Sleep(20 * time.Second)
-				requireCondition(Healthy)
+				requireCondition(t, nodes, lateID, Healthy)
 			})
 		})
+	}
+}
+
+// The other validators save each block 2 s and commonLag after the boundary. Heartbeats leave at 5.5 s.
+func TestSlowDiskIsSuspectedAtAnyCommitTime(t *testing.T) {
+	const slowID = 6
+	for commonLag := time.Duration(0); commonLag < 8*time.Second; commonLag += time.Second {
+		for diskLag, expected := range map[time.Duration]Condition{
+			1600 * time.Millisecond: Healthy, 5 * time.Second: Lagging, 30 * time.Second: Lagging,
+		} {
+			t.Run(fmt.Sprintf("commonLag=%v/diskLag=%v", commonLag, diskLag), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					nodes := startNodes(t, make([]time.Duration, slowID+1)...)
+					setNetworkLag(nodes, commonLag)
+					time.Sleep(40 * time.Second)
+					nodes[slowID].blockLag.Add(int64(diskLag))
+					nodes[slowID].setLocalCauses(diskLag, 0)
+					time.Sleep(30 * time.Second)
+					requireCondition(t, nodes, slowID, expected)
+					nodes[slowID].blockLag.Store(int64(commonLag))
+					time.Sleep(30 * time.Second)
+					requireCondition(t, nodes, slowID, Healthy)
+				})
+			})
+		}
+	}
+}
+
+// A busy validator lacks one block at its heartbeat, and reports that block in the next one, just before it saves
+// another in time.
+func TestOneLateBlockCountsOnce(t *testing.T) {
+	const lateID = 6
+	synctest.Test(t, func(t *testing.T) {
+		nodes := startNodes(t, make([]time.Duration, lateID+1)...)
+		nodes[lateID].setLocalCauses(5*time.Second, 0)
+		time.Sleep(40 * time.Second)
+		setNetworkLag(nodes[lateID:], 4*time.Second)
+		time.Sleep(10 * time.Second)
+		setNetworkLag(nodes[:lateID], 3*time.Second)
+		time.Sleep(10 * time.Second)
+		requireCondition(t, nodes, lateID, Healthy)
+	})
+}
+
+// Of 13 validators, four honest ones save each block 0.1 s before their heartbeats, and the others 0.1 s after. The last
+// is busier by half of the tolerance. The first four claim that they saved the previous block at its slot's boundary.
+func TestFalseBlockAgesCannotMakeAPunctualValidatorLate(t *testing.T) {
+	const faultyCount, busyID = 4, 12
+	for name, extraBlockAge := range map[string]time.Duration{"control": 0, "false ages": 5600 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				nodes := startNodes(t, make([]time.Duration, busyID+1)...)
+				setNetworkLag(nodes, 3600*time.Millisecond)
+				setNetworkLag(nodes[faultyCount:2*faultyCount], 3400*time.Millisecond)
+				nodes[busyID].setLocalCauses(1400*time.Millisecond, 0)
+				for _, node := range nodes[:faultyCount] {
+					node.extraBlockAge.Store(int64(extraBlockAge))
+				}
+				time.Sleep(60 * time.Second)
+				requireCondition(t, nodes[faultyCount:], busyID, Healthy)
+			})
+		})
+	}
+}
+
+func requireCondition(t *testing.T, observers []*testNode, id chain.ValidatorID, expected Condition) {
+	t.Helper()
+	for _, node := range observers {
+		if actual := node.GetVerdict().Conditions[id]; actual != expected {
+			t.Errorf("validator %d finds the condition %q for validator %d, expected %q", node.self, actual, id, expected)
+		}
+	}
+}
+
+// setNetworkLag delays the blocks of nodes by lag, which adds no busy time.
+func setNetworkLag(nodes []*testNode, lag time.Duration) {
+	for _, node := range nodes {
+		node.isIdle.Store(true)
+		node.blockLag.Store(int64(lag))
 	}
 }
 

@@ -1,6 +1,7 @@
 // Package peerwatch is a validator's failure detector and network clock. Its Verdict is the only source of suspects.
 //
 //	watcher.go     one heartbeat per slot to every peer: does it answer in time, and does it receive? ─┐
+//	progress.go    does it save blocks as early as most of the stake?                                 ─┤
 //	localcause.go  do this validator's own disk, CPU or downlink explain a late block?                ─┤
 //	linktest.go    pings: does this validator's own link lose, delay or stall?                        ─┴─ verdict.go
 //
@@ -126,7 +127,7 @@ type Watcher struct {
 	stageAt time.Time
 	// A peer should have been heard since cycleStart, and have echoed a heartbeat since previousCycleStart.
 	cycleStart, previousCycleStart time.Time
-	evaluatedHeight                uint64
+	lastMedian                     medianBlock
 }
 
 // New returns a Watcher. Call SetRoster, then Run.

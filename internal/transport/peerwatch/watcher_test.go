@@ -27,6 +27,8 @@ type testNode struct {
 	nodes                             []*testNode
 	// isIdle means that the node spends its blockLag waiting for data, not for its disk.
 	isIdle atomic.Bool
+	// extraBlockAge is what a faulty node adds to the age of its last block.
+	extraBlockAge atomic.Int64
 	// The Watcher's mutex guards these. The node loses a tenth of the datagrams from lossyPeers.
 	lossyPeers              chain.Bitmap
 	datagramCounts          [chain.MaxValidators]DatagramCounts
@@ -80,7 +82,8 @@ func (n *testNode) GetLastHeard(id chain.ValidatorID) time.Time {
 func (n *testNode) getLastBlock(genesis *chain.Genesis) SavedBlock {
 	offset := 2*time.Second + time.Duration(n.blockLag.Load())
 	slot := genesis.GetSlot(time.Now().Add(-offset))
-	return SavedBlock{Height: slot, Slot: slot, SavedAt: genesis.GetSlotStart(slot).Add(offset)}
+	savedAt := genesis.GetSlotStart(slot).Add(offset - time.Duration(n.extraBlockAge.Load()))
+	return SavedBlock{Height: slot, Slot: slot, SavedAt: savedAt}
 }
 
 func (n *testNode) listSuspects() chain.Bitmap { return n.GetVerdict().GetSuspects() }
