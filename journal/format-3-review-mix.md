@@ -763,3 +763,31 @@ Not fixed, by reading:
 
 - A faulty validator that answers handshakes over UDP keeps a phone from the fallback. That matters only if the path blocks UDP to the honest entries and not to it.
 - The twelfth pass's second lead stands. It costs data, which an entry can also waste by sending it, and does not depend on payments.
+
+## Twelfth pass: the validators
+
+A language model read the mixer, its messages, the onion, routes, mix keys, suspicion certificates, the directory, the failure detector and the entry's
+admission of phones. All findings are in the test for late blocks, and the first two are older than its [local causes](liveness.md#late-blocks-need-a-local-cause).
+None proves a fork, a wrong answer, a loss or a permanent stall. Each test failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| While blocks were saved between *T* + 3.4 and 5.5 s, the heartbeats preceded the newest block's deadline, so no member was late, however far behind. An exit with a hung disk stayed live in 20 of 20 slots, in each of three runs. | `TestHungDiskIsExcludedAtAnyCommitTime`, `TestSlowDiskIsSuspectedAtAnyCommitTime` | The previous evaluation's block counts too, and only once (`TestOneLateBlockCountsOnce`). |
+| Members were sorted by height and then by time. With honest ones at two heights, 4 faulty ones of 13 set the median time and cut the tolerance from 2.9 to 1 s. All others then suspected a punctual validator that was busier by 1.4 s. | `TestFalseBlockAgesCannotMakeAPunctualValidatorLate` | The time is that by which over half of the stake had saved the median block or a later one. |
+| False busy times move the median to the honest lower quartile. With three honest validators busy for 0.4 s and six for 2.2 s, a delay of 3 s then made one of the six a suspect, without a flood. Neither the claims nor the delay did so alone. For an entry, that moves its phones. | Not committed | None: it is now a documented limit. |
+
+| option, on paper | why not |
+|---|---|
+| A member that is two blocks behind is always late | It misses slow disks, and two blocks can be saved within seconds. |
+| Compare with the busy time of a quorum, not of half of the stake | Faulty validators with a few sick or dead ones could then set it, and keep every slow disk in use. |
+
+Ten whole validators ran twice at each of two hand-off offsets, 1.15 and 3.2 s. A disk with an fsync of 0.3 s was never suspected, through a halt and a restart after eight slots.
+One with 1.5 s was suspected from the second or third slot without a gap. It was cleared in the halt's third slot, and suspected again within two slots of its end.
+
+Not fixed or not run:
+
+- The first fix makes the test apply at commit times that a saturated machine has. No benchmark was run after it.
+- By reading: while many members save a block just before their heartbeats and the rest just after, the second fix can make the deadline later. Only a member that is behind may count then.
+- By reading: peers that send a validator nothing show no loss, so with a silent third, nearly all others must show it. With 5 of 16 silent, a downlink that lost its block data and 15% of the rest
+  was still suspected in 19 of 20 slots (three runs).
+- The effect of roster changes on local causes was only read. Simulated time charges no computation, so real busy times were not measured.
