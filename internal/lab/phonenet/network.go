@@ -310,7 +310,7 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 				isAccepted = !validator.IsCensoring && (validator.AcceptFrame == nil || validator.AcceptFrame(session, frame))
 			})
 			if isAccepted {
-				validator.Mixer.HandleFrame(filteredSession{session, n, validator}, frame)
+				n.DeliverFrame(id, session, frame)
 			}
 		},
 	})
@@ -318,6 +318,12 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 	if server != nil {
 		server.Close()
 	}
+}
+
+// DeliverFrame gives frame to the Mixer of validator id, without calling AcceptFrame.
+func (n *Network) DeliverFrame(id chain.ValidatorID, session *phonelink.Session, frame []byte) {
+	validator := n.Validators[id]
+	validator.Mixer.HandleFrame(filteredSession{session, n, validator}, frame)
 }
 
 // GetServer returns the phone link server of validator id.
