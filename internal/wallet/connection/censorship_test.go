@@ -89,7 +89,7 @@ func (n *testNetwork) forwardOnlyProbes(middles, exits []chain.ValidatorID) {
 // This reproduces an open defect, which docs/protocol/phone-link.md states under "Probes". A fix makes isCensored false
 // in every case. See journal/censoring-entry.md.
 func TestKnownLimitEntryWithMixKeysCensorsItsPhone(t *testing.T) {
-	const slotCount = 2 * maxSlotsPerFaultyEntry
+	const slotCount = maxSlotsPerFaultyEntry * 3 / 2
 	middles, exits := []chain.ValidatorID{4, 5}, []chain.ValidatorID{10, 11}
 	for name, testCase := range map[string]struct {
 		middles, exits []chain.ValidatorID
