@@ -737,7 +737,8 @@ A halt costs 0.98 to 1.04 times a phone's data (three runs of each of the two ca
 
 Three mixes can open each layer. With a share *f* of the middles and exits, an entry reads about (1 − (1 − *f*)³)² of the packets, or 43% at 0.3. It answers those that are
 cover and drops the rest, so ten lost probes in a row are rare. With 7 faulty validators of 30, or of 24, a phone had no answer and did not move in 1,000 slots, in all six runs.
-The [phone link](../docs/protocol/phone-link.md#probes) now states the limit, with the other runs. The test is `answerOnlyCover` with a `shouldAnswer` that is always true; it is not committed.
+The [phone link](../docs/protocol/phone-link.md#probes) now states the limit. Three runs each with 0 of 8, 1 of 10, 1 of 8 and 2 of 8 in both layers took 17 to 36, 17 to 36, 21 to 97 and 284 to over 1,000 slots. The test was `answerOnlyCover` with a `shouldAnswer` that is always true.
+[censoring-entry.md](censoring-entry.md) has a stronger strategy, its committed test and four measured designs.
 
 | option, on paper | why not yet |
 |---|---|
