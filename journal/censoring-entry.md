@@ -33,7 +33,7 @@ A cumulative score then replaces ten losses in a row, and every packet has a pro
 | `bare` | shares its middle and a fresh exit, without any alternatives | +1, −3; 30 |
 | `independent` | has independent paths, without the middles' alternatives | ten in a row |
 
-The code is on the branch `censor-prototype` (`TestMeasureProbeDesign`). Each cell is one run of 12 phones for 360 simulated slots, with the production mixes,
+The code is in commit be29079 (`TestMeasureProbeDesign`). Each cell is one run of 12 phones for 360 simulated slots, with the production mixes,
 12 middles and 12 exits. The weights were not tuned.
 
 | censored phones answered, and their slots | 1 + 1 | 2 + 2 | 3 + 3 | 4 + 4 |

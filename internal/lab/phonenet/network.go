@@ -35,9 +35,6 @@ const (
 	OpeningBalance = 1_000_000
 )
 
-// SendsProbes enables the probes and bypasses of mixes that start afterwards.
-var SendsProbes bool
-
 // Authority is the token authority of genesis.
 var Authority = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
@@ -253,7 +250,7 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 		})
 	}
 	validator.Mixer = mix.New(mix.Config{
-		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6, Answer: n.answerRequests, SendsProbes: SendsProbes,
+		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6, Answer: n.answerRequests,
 		Scheme: n.Chain.Scheme, Signer: n.Chain.GetValidator(genesis.Members[id].Name).VoteKey,
 		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []mix.Phone) {

@@ -39,7 +39,7 @@ func (c *probeClassifier) findProbe(frames [][]byte) []byte {
 			*pooledExit = outer.Instruction.Next
 			return nil
 		}
-		if !activeDesign.sharesExit && *pooledExit != 0 && outer.Instruction.Next != *pooledExit {
+		if *pooledExit != 0 && outer.Instruction.Next != *pooledExit {
 			return frame
 		}
 		if inner := c.n.unwrapLayer(c.exits, label, outer.Content); inner != nil {

@@ -31,7 +31,6 @@ type entryRecord struct {
 	gapAt          time.Time
 	refusedCount   int
 	lostProbeCount int
-	lossScore      int
 	// probeLostAt is when lostProbeCount last rose for a missing reply.
 	probeLostAt time.Time
 	// hasLateLoss is set if the last answered probe that has expired lacked a header.
@@ -129,7 +128,7 @@ func (c *Connection) takeProbeTurn(now time.Time) bool {
 	if c.isStale(now, gridtimer.Latest(current.heightAt, current.resumedAt)) || c.lacksHeaders(now) || c.isOffline() {
 		return false
 	}
-	if state.probeCountdown > 0 && current.lostProbeCount == 0 && current.lossScore == 0 && !current.hasLateLoss {
+	if state.probeCountdown > 0 && current.lostProbeCount == 0 && !current.hasLateLoss {
 		state.probeCountdown--
 		return false
 	}
@@ -141,11 +140,8 @@ func (c *Connection) takeProbeTurn(now time.Time) bool {
 // recordProbeOutcome counts a probe as lost if it got no reply, or if a header that could have proved one was skipped.
 func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 	source, current := probe.session, c.entries.current
-	c.replies.probeCount++
 	switch {
 	case probe.isAnswered && source.gapAt.Before(probe.sentAt):
-		source.lossScore = max(source.lossScore-activeDesign.answerWeight, 0)
-		c.replies.answeredProbeCount++
 		answered := answeredProbe{
 			record: source.entryRecord, sentAt: probe.sentAt, slot: probe.slot, height: c.lightClient.Header().Height,
 			previousLostCount: source.lostProbeCount,
@@ -156,7 +152,6 @@ func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 		// the entry knows when a probe expires and can imitate either at that instant.
 		source.lostProbeCount, source.probeLostAt = source.lostProbeCount+1, now
 		c.replies.isLastProbeLost = true
-		source.lossScore += activeDesign.lossWeight
 	}
 }
 
@@ -301,10 +296,8 @@ func (c *Connection) assessDelivery(now time.Time) {
 		return
 	}
 	c.skipUnavailableTarget(now)
-	if activeDesign.maxScore == 0 && current.lostProbeCount >= route.MaxLostProbes || current.refusedCount >= maxRefusedSlots ||
-		current.lossScore > activeDesign.maxScore {
-		c.replies.avoidanceCount++
-		current.lostProbeCount, current.refusedCount, current.lossScore = 0, 0, 0
+	if current.lostProbeCount >= route.MaxLostProbes || current.refusedCount >= maxRefusedSlots {
+		current.lostProbeCount, current.refusedCount = 0, 0
 		c.avoidCurrentEntry(now)
 	}
 	if !c.checkDirectoryTimeout(now) && !c.losesFrames(now) {

@@ -36,8 +36,6 @@ type replyTracker struct {
 	lastTag         uint8
 	// Bit i of losses is set if the i-th most recent packet got no reply.
 	losses uint32
-
-	probeCount, answeredProbeCount, avoidanceCount int
 }
 
 // allocateTag never returns 0, which marks a dummy.
