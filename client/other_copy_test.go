@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -96,6 +97,42 @@ func TestResolvedListIsHeldAfterALaterListOfAnotherCopy(t *testing.T) {
 					phone.payListFromCopy(secondPhone)
 				}
 				phone.requireListIsPaidOnce(isPaidByCopy)
+			})
+		})
+	}
+}
+
+// The copy pays two rows of a start that is signed but lost. Only the later rows are held, and their recipients have
+// got nothing, so the user's decision to pay them says nothing about the rows of the start.
+func TestResolvingLaterRowsDoesNotPayTheRowsOfAStaleStart(t *testing.T) {
+	for _, isResolved := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isResolved=%t", isResolved), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone, carrier := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
+				secondPhone := phone.copyStore()
+				phone.signCode("uncarried", newOutput(1, 5), "")
+				_, err := phone.Pay(Order{Key: "list", Outputs: buildList(130, 100), HasRandomKey: true})
+				n.Require(err)
+				phone.waitForCheck()
+				n.Update(func() { phone.socket.IsOffline = true })
+				phone.waitForStatus("list", StatusSent, recoveryTimeout)
+				phone.payListFromCopy(secondPhone)
+
+				phone.config.Offline = true
+				phone.start()
+				phone.carryQuery(carrier, phone.SignBalanceCode)
+				phone.carryQuery(carrier, phone.SignHistoryCode)
+				payment, err := phone.GetPayment("list")
+				n.Require(err)
+				if first, last := payment.Rows[0].Status, payment.Rows[129].Status; first == StatusHeld || last != StatusHeld {
+					n.t.Fatalf("the first row is %s and the last %s, expected only the last to be held", first, last)
+				}
+				if isResolved {
+					if _, err := phone.ResolveHeld("list", true); !errors.Is(err, ErrNotHeld) {
+						n.t.Errorf("ResolveHeld returned %v, expected ErrNotHeld", err)
+					}
+				}
+				phone.requireListIsPaidOnce(true)
 			})
 		})
 	}

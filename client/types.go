@@ -24,7 +24,7 @@ var (
 	ErrNoReceipt = errors.New("client: no receipt")
 	// ErrStorage reports a failed write to the Store. The Client does nothing more until it is reopened.
 	ErrStorage = errors.New("client: storage failed, reopen the wallet")
-	// ErrNotHeld reports ResolveHeld on a payment without a row in StatusHeld.
+	// ErrNotHeld reports ResolveHeld on a payment whose Status is not StatusHeld.
 	ErrNotHeld = errors.New("client: payment is not held")
 	// ErrNotSynchronized reports a call that needs a proof of the account first, as in a newly enrolled or
 	// restored wallet.

@@ -649,3 +649,28 @@ Whether a ledger rule could close each remaining exception, by reasoning:
 | Rows of payouts closed long ago | Yes, by keeping them without a bound |
 | Closed payouts of 0.1.0, and their order | No: the data is gone |
 | A superseded amount without its payout's name | Only by refusing equal purchases too |
+
+## Seventeenth pass: list starts in combination
+
+Another language model reviewed b335f7d: the order book, the outbox, the payments, codes, store and conversion of `client`, the wallet's commands, sales and page,
+`mobile`'s payments, the order records, the payouts, and the office's proposals, runs, reviews and reports. It did not read the parsers of files, the office's API or enrolment again.
+It found no fault in the sixteenth pass's fixes. Each test below failed before its fix.
+
+| defect | fix | test |
+|---|---|---|
+| **Paid twice.** A start was signed and lost, and another copy paid its rows. A carried proof held the later rows, and the user rightly resolved those with `pay`. That reset the limit of the whole order, so the refused start was signed again, although its rows had never been held | `ResolveHeld` requires that all open rows are held, as the page already did | `TestResolvingLaterRowsDoesNotPayTheRowsOfAStaleStart` |
+| **Stalled until cancelled.** From sequence number 2^28 on, a full start of an account with a 3 B number did not fit a packet | Every part of a payment reserves the byte. A packet holds 84 rows of 30 bits, not 85 | `TestListStartWithAFullPartFitsAPacket` |
+| Minor. After reordered replies the known count fell back, and the ledger refused a list because of the wallet's own | `outbox.Lagged` applies changes in the order in which they were set | `TestReorderedRepliesCauseNoRefusal` |
+
+The sixteenth pass's third lead is no defect. With the reply, the next packet is that of a user who has not cancelled yet. Cancelled later parts beside an uncancelled
+start would prove that the reply arrived. `TestCancellationAfterTheReplyToAStartWaitsForTheReplyLag` keeps the delay.
+
+A temporary test ran three copies with overlapping files of 1 to 200 rows, codes, cancellations, restarts and reordered transactions. Its user resolved a list only if no held
+row was paid and no other copy had a started list in progress. With the earlier rule it paid a row twice at seed 166, and with the new one it passed 3,000 seeds, with 2,905 resolutions.
+Its first version also resolved while another copy's start had executed but was unproven, and paid twice. That is the limit on started lists, which the wallet's guide now names too.
+Other temporary tests passed a key replacement with a signed start, and a wallet of 0.2.0 with signed, queued and held lists, whose old transaction was submitted at eight different times.
+
+Left, by reading:
+
+- A list that executes in a block of format 2 leaves no list record. That matters only to a wallet that is updated before the validators, against the order of the upgrade.
+- `resolve` on a partly held list says only that the payment is not held.

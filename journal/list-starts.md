@@ -20,7 +20,7 @@ Only the last was built. The others were judged by reasoning.
 its checked lists. So a foreign list is before the signed length, and the wallet holds, or after it, and the ledger refuses.
 
 One byte suffices. With a sequence number at most 127 above the known `end`, fewer than 256 entries can precede the start, and their records
-have not been dropped. A wallet passes that distance only with over 63 consecutive unexecuted codes.
+have not been dropped. A wallet passes that distance only with over 63 consecutive codes that are unexecuted, or, for a one-row list's first code, unproven.
 
 ## Wrong guesses
 
@@ -42,7 +42,7 @@ a row was paid twice. The [sixteenth review](format-3-review-money.md#sixteenth-
 - The ledger does not see a single payment or a list without `HasRandomKey` as a list. After the check those hold only unsigned rows, once the wallet has a proof of them.
 - Two copies that run at once can leave a list partly paid and partly held, because the refused start is a foreign entry to the other copy. The statuses are true.
 - Until it starts, a resolved list is held again by any new entry of another copy. A list that has started is not checked by the ledger again.
-- A full first part fits a packet with the extra byte only below sequence number 2^28, against 2^35 for any other. A stolen key needs 65,536 blocks to reach that.
+- Every part of a payment reserves the extra byte, so it holds 84 rows of 30 bits, not 85. Without that, a full start did not fit a packet from sequence number 2^28 on.
 - A payment of the file over 64 transactions before the check is still not seen.
 
 ## Tests

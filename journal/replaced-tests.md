@@ -176,3 +176,12 @@ The two new cases do not depend on that rule.
 
 A second language model judged it **not as strict**. No replacement required that the list waits in later packets, or that the wallet queries the entry,
 and the ledger refuses a list only after another list. The rule and the former test are restored unchanged, and the two new tests stay.
+
+## The size of a part
+
+A full list start [did not fit a packet](format-3-review-money.md#seventeenth-pass-list-starts-in-combination), so parts now reserve its byte. No release has tags.
+
+| test | now |
+|---|---|
+| `TestPartsAndTagsAreStable` | It pins the new values for the same order: the second part has 51 rows, not 52. The first part's fingerprint is unchanged |
+| `TestListStartWithAFullPartFitsAPacket` | It uses sequence number 2^35 - 1, not 2^28 - 1, which is stricter |

@@ -177,7 +177,8 @@ func (b *Book) SendDirectly(order *Order) {
 	}
 }
 
-// ResolveHeld dismisses the held rows of order, or queues them as if the order were new.
+// ResolveHeld dismisses the held rows of order, or queues them as if the order were new. It requires order.IsHeld,
+// because the new limit would also cover the other open rows.
 func (b *Book) ResolveHeld(order *Order, payAgain bool) {
 	if !payAgain {
 		b.changeRows(order, StatusHeld, StatusDismissed)

@@ -49,7 +49,7 @@ func TestPartsAndTagsAreStable(t *testing.T) {
 	book, order := copyBook(t, new(Book)), newOrder(0, "invoice-17", 250)
 	order.Rows[130].Amount = 1 << 40
 	book.AddOrder(order)
-	const expected = "[{0 0 120} {0 120 52} {0 172 78}] [88de419f1ee4fe00 f5eac8d745f92800 9f72453cb335a700]"
+	const expected = "[{0 0 120} {0 120 51} {0 171 79}] [88de419f1ee4fe00 199017672447100 cc696c52697fdc00]"
 	if actual := fmt.Sprintf("%v %x", order.listParts(), order.ListFingerprints()); actual != expected {
 		t.Errorf("parts and fingerprints are %s, expected %s", actual, expected)
 	}

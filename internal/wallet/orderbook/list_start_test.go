@@ -155,7 +155,7 @@ func TestConcurrentCopiesPayAListAtMostOnce(t *testing.T) {
 
 func TestListStartWithAFullPartFitsAPacket(t *testing.T) {
 	for _, amount := range []uint64{1, 1 << 12, 1 << 20, 1 << 40} {
-		const sequence = 1<<28 - 1
+		const sequence = 1<<35 - 1
 		account := Account{Synchronized: true, Number: ledger.MaxAccounts - 1, NextSequence: sequence}
 		book, list := copyBook(t, &Book{Account: account}), newOrder(0, "list", 250)
 		list.Rows[0].Recipient, list.Rows[0].Amount, list.NeedsStart = ledger.MaxAccounts-1, amount, true
@@ -163,5 +163,54 @@ func TestListStartWithAFullPartFitsAPacket(t *testing.T) {
 		if signed := signPacket(book, 1); len(signed) != 1 || !signed[0].IsListStart() {
 			t.Errorf("with amount %d the packet holds %x, expected one list start", amount, signed)
 		}
+	}
+}
+
+// applyReply is applyProof of the whole history, as the reply to packet.
+func (m *driftModel) applyReply(book *Book, packet uint64) {
+	account, _ := m.state.GetAccount(0)
+	book.ApplyProof(Proof{Packet: packet, Page: ledger.Page{Sent: m.entries}, End: account.Sent})
+}
+
+// Only the reply that is applied last has the first list's start.
+func TestReorderedRepliesCauseNoRefusal(t *testing.T) {
+	for _, replyPackets := range [][2]uint64{{1, 2}, {2, 1}} {
+		m := newListModel(t, 0)
+		book := m.books[0]
+		m.addList(book, 80)
+		second := m.addList(book, 80)
+		m.applyProof(book, 0)
+		firstStart := signPacket(book, 1)
+		m.applyReply(book, replyPackets[0])
+		m.commitBlock(firstStart)
+		m.applyReply(book, replyPackets[1])
+		if book.HasUnsigned(3) {
+			t.Fatal("packet 3 can hold the second list, expected it to wait for the reply lag")
+		}
+		m.commitBlock(signPacket(book, 2+outbox.ReplyLag))
+		m.applyReply(book, 2+outbox.ReplyLag)
+		if status := second.summarizeRows(); status != StatusConfirmed {
+			t.Errorf("after the replies to packets %v the second list is %s, expected confirmed", replyPackets, status)
+		}
+	}
+}
+
+// Cancelled later parts beside an uncancelled start would tell an exit that its reply has arrived.
+func TestCancellationAfterTheReplyToAStartWaitsForTheReplyLag(t *testing.T) {
+	m := newListModel(t, 0)
+	book := m.books[0]
+	list := m.addList(book, 100)
+	m.applyProof(book, 0)
+	m.commitBlock(signPacket(book, 1))
+	m.applyReply(book, 1)
+	book.Cancel(list)
+	if signed := signPacket(book, 2); len(signed) != 0 {
+		t.Fatalf("the packet after the reply has %d new transactions, expected 0", len(signed))
+	}
+	m.commitBlock(signPacket(book, 1+outbox.ReplyLag))
+	m.applyReply(book, 1+outbox.ReplyLag)
+	status, count, expectedCount := list.Rows[99].Status, m.countPaidListRows(), list.listParts()[0].RowCount
+	if status != StatusCancelled || count != expectedCount {
+		t.Errorf("the last row is %s and %d rows are paid, expected cancelled and %d", status, count, expectedCount)
 	}
 }

@@ -113,6 +113,9 @@ func (o *Order) MarkStored() { o.stored = nil }
 // IsFinal reports whether every row was final at the last TakeChanges.
 func (o *Order) IsFinal() bool { return o.Status.IsFinal() }
 
+// IsHeld reports whether the order has open rows, and all of them are held.
+func (o *Order) IsHeld() bool { return o.summarizeRows() == StatusHeld }
+
 // HasRow reports whether any row has status.
 func (o *Order) HasRow(status Status) bool {
 	return slices.ContainsFunc(o.Rows, func(row Row) bool { return row.Status == status })
@@ -163,7 +166,8 @@ func (o *Order) newContents(account uint32, sequence uint64) ledger.UnsignedTran
 	return contents
 }
 
-// listParts divides the rows into the longest runs that fit maxPartSize. The result depends on the rows alone.
+// listParts divides the rows into the longest runs that fit maxPartSize, also as a list start. The result depends on
+// the rows alone.
 func (o *Order) listParts() []Span {
 	if o.parts != nil {
 		return o.parts
@@ -173,6 +177,7 @@ func (o *Order) listParts() []Span {
 		outputs := o.ListOutputs(firstRow, min(len(o.Rows)-firstRow, ledger.MaxTaggedRows))
 		rowCount := 1 + sort.Search(len(outputs)-1, func(index int) bool {
 			contents := o.newContents(ledger.MaxAccounts-1, longestSequence)
+			contents.IsListStart = contents.Kind == ledger.KindPayment
 			contents.Outputs, contents.Parts = outputs[:index+2], []ledger.Part{{RowCount: index + 2}}
 			return contents.ComputeSize() > maxPartSize
 		})

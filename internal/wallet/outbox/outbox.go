@@ -225,7 +225,12 @@ func (l *Lagged[T]) Set(value T, packet uint64) {
 		*l = Lagged[T]{current: value}
 		return
 	}
-	l.changes = append(l.changes, laggedChange[T]{packet + ReplyLag, value})
+	firstPacket := packet + ReplyLag
+	if count := len(l.changes); count > 0 {
+		// A reordered reply's value includes the effect of the replies that were applied before it.
+		firstPacket = max(firstPacket, l.changes[count-1].firstPacket)
+	}
+	l.changes = append(l.changes, laggedChange[T]{firstPacket, value})
 }
 
 // Get returns the value for packet. Successive calls must not decrease packet.
