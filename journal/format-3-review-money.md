@@ -653,7 +653,8 @@ Whether a ledger rule could close each remaining exception, by reasoning:
 ## Seventeenth pass: list starts in combination
 
 Another language model reviewed b335f7d: the order book, the outbox, the payments, codes, store and conversion of `client`, the wallet's commands, sales and page,
-`mobile`'s payments, the order records, the payouts, and the office's proposals, runs, reviews and reports. It did not read the parsers of files, the office's API or enrolment again.
+`mobile`'s payments, the order records, the payouts, and the office's lists, proposals, runs, proofs and reports.
+It did not read the XLSX reader, the amount parser, the API's transport, the registrar or the ledger's proof encodings again.
 It found no fault in the sixteenth pass's fixes. Each test below failed before its fix.
 
 | defect | fix | test |
@@ -669,6 +670,7 @@ A temporary test ran three copies with overlapping files of 1 to 200 rows, codes
 row was paid and no other copy had a started list in progress. With the earlier rule it paid a row twice at seed 166, and with the new one it passed 3,000 seeds, with 2,905 resolutions.
 Its first version also resolved while another copy's start had executed but was unproven, and paid twice. That is the limit on started lists, which the wallet's guide now names too.
 Other temporary tests passed a key replacement with a signed start, and a wallet of 0.2.0 with signed, queued and held lists, whose old transaction was submitted at eight different times.
+From seed 1,700,000 on, `TestRandomOperations` and `TestRandomListsWithRandomKeys` passed 100 seeds each. The end-to-end test of the offline wallet across the upgrade passed.
 
 Left, by reading:
 
