@@ -101,7 +101,7 @@ func (h *streamHistory) getLastBodySize() (size int) {
 func (h *streamHistory) chooseRangeCount(accountRangeCount, blockBytes int) int {
 	const concentratedRangeCount = 3
 	bodySize := h.getLastBodySize()
-	limit := min(protocol.MaxRangeCount, blockBytes/bytesPerRange)
+	limit := min(protocol.MaxRangeCount, blockBytes/(2*protocol.MaxHandoffSize))
 	for _, load := range h.loads {
 		// Ranges have equal limits, and one account, such as a payout's payer, cannot be divided among them.
 		if load.size > max(bodySize/2, bytesPerRange) {
