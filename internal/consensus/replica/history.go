@@ -83,7 +83,9 @@ func (h *streamHistory) getBlockBudget(plan *protocol.Plan) int {
 // earliestHandoffAt is when its hand-off would have been on time. Cores, and not uplinks, may be what limits a block.
 func (h *streamHistory) recordBlock(size int, uploadTime, earliestHandoffAt, handoffAt, quorumAt time.Duration) {
 	h.sustainableSizes = [2]int64{0, h.sustainableSizes[0]}
-	available := h.parameters.BlockInterval*quorumDeadlinePercent/100 - earliestHandoffAt
+	// Two reply hops follow the quorum's shards. The mix load delays each by about as much as it delays the hand-off.
+	replyDelay := 2 * (earliestHandoffAt - h.parameters.HandoffOffset)
+	available := h.parameters.BlockInterval*quorumDeadlinePercent/100 - earliestHandoffAt - replyDelay
 	if (size >= minMeasuredSize || uploadTime >= minMeasuredUploadTime) && quorumAt > handoffAt {
 		h.sustainableSizes[0] = max(1, int64(float64(size)*float64(available)/float64(quorumAt-handoffAt)))
 	}
