@@ -194,7 +194,7 @@ Left open, by reading:
 
 | test that the bypass replaced | judgement |
 |---|---|
-| `TestFloodWithinTheQuotasCannotFrameAnExit`, which failed at 49e6bde | The same flood, and stricter: no honest mix may bypass the exit, and from the fourth slot no honest packet is lost. |
+| `TestFloodWithinTheQuotasCannotFrameAnExit`, which failed before the fix | The same flood, and stricter: no honest mix may bypass the exit, and from the fourth slot no honest packet is lost. |
 | `TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn`, `TestLessThanAThirdCannotFrameAMix` | The same faults and limits, and stricter: no request is lost, and no honest mix is avoided. |
 | `TestTenthOfTheMixesDroppingPayloadIsExcludedWithinTenSlots` | The same faults and limit on payments, from the tenth slot on. It no longer requires an exclusion, and its dropping entry runs honest code. |
 

@@ -51,7 +51,7 @@ At full size a builder needs about 0.3 s and the budget does adapt, so this resu
 
 ## Options
 
-None is merged.
+All three were reverted. In the table's order, they are commits bb5aa9e, bbd9ffd and 8d89887.
 
 | change | result |
 |---|---|

@@ -276,27 +276,10 @@ func TestBudgetFollowsTheFasterOfTwoLargeBlocks(t *testing.T) {
 		{"two stalled blocks", 8 << 20, full / 4, time.Hour},
 		{"a small block", 1 << 20, full, time.Hour},
 	} {
-		history.recordBlock(step.size, 0, 2*time.Second, 2*time.Second, 2*time.Second+step.duration)
+		history.recordBlock(step.size, 2*time.Second, 2*time.Second, 2*time.Second+step.duration)
 		if budget := history.getBlockBudget(plan); budget != step.expected {
 			t.Errorf("budget after %s is %d, expected %d", step.name, budget, step.expected)
 		}
-	}
-}
-
-func TestBudgetFollowsSmallBlocksOnSlowUplinks(t *testing.T) {
-	const size, expected = 1_800_000, 1_200_000
-	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
-	parameters.HandoffOffset = 2 * time.Second
-	plan := &protocol.Plan{RelayBitsPerSecond: 5e6}
-	for id := range chain.ValidatorID(24) {
-		plan.Relays.Set(id)
-	}
-	history := streamHistory{tip: &tip{parameters: &parameters}}
-	for range 2 {
-		history.recordBlock(size, 5*time.Second, 2*time.Second, 2*time.Second, 11*time.Second)
-	}
-	if budget := history.getBlockBudget(plan); budget != expected {
-		t.Errorf("budget after two late blocks of %d bytes is %d, expected %d", size, budget, expected)
 	}
 }
 

@@ -12,8 +12,8 @@ const (
 	maxUploadTime = 5200 * time.Millisecond
 	// A block should have its prevote quorum by quorumDeadlinePercent of its slot, so that the next one starts on time.
 	quorumDeadlinePercent = 80
-	// The time of a body depends mainly on its size from minMeasuredSize bytes, or minMeasuredUploadTime of upload.
-	minMeasuredSize, minMeasuredUploadTime = 2 << 20, 2 * time.Second
+	// minMeasuredSize is the smallest body whose time depends mainly on its size.
+	minMeasuredSize = 2 << 20
 	// minBlockBudget admits the largest transaction from any sender.
 	minBlockBudget = 4 * protocol.MaxHandoffSize
 	// fullRedundancyBlocks is how long after a repair a proposer lets a third of its relays fail.
@@ -81,12 +81,10 @@ func (h *streamHistory) getBlockBudget(plan *protocol.Plan) int {
 
 // recordBlock notes that a body of size bytes took from handoffAt to quorumAt, which count from its slot's start.
 // earliestHandoffAt is when its hand-off would have been on time. Cores, and not uplinks, may be what limits a block.
-func (h *streamHistory) recordBlock(size int, uploadTime, earliestHandoffAt, handoffAt, quorumAt time.Duration) {
+func (h *streamHistory) recordBlock(size int, earliestHandoffAt, handoffAt, quorumAt time.Duration) {
 	h.sustainableSizes = [2]int64{0, h.sustainableSizes[0]}
-	// Two reply hops follow the quorum's shards. The mix load delays each by about as much as it delays the hand-off.
-	replyDelay := 2 * (earliestHandoffAt - h.parameters.HandoffOffset)
-	available := h.parameters.BlockInterval*quorumDeadlinePercent/100 - earliestHandoffAt - replyDelay
-	if (size >= minMeasuredSize || uploadTime >= minMeasuredUploadTime) && quorumAt > handoffAt {
+	available := h.parameters.BlockInterval*quorumDeadlinePercent/100 - earliestHandoffAt
+	if size >= minMeasuredSize && quorumAt > handoffAt {
 		h.sustainableSizes[0] = max(1, int64(float64(size)*float64(available)/float64(quorumAt-handoffAt)))
 	}
 }

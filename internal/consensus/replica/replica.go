@@ -278,12 +278,8 @@ func (r *Replica) updateGuard() {
 func (r *Replica) commitDecidedBlock() {
 	if b, certificate := r.current.getDecidedBlock(); b != nil {
 		r.stages = r.current.schedule.finishStages(b, certificate)
-		round, size := r.current.round, len(b.Execution.Body)
-		var uploadTime time.Duration
-		if round.plan != nil {
-			uploadTime = round.computeUploadTime(size)
-		}
-		r.streams.recordBlock(size, uploadTime, r.current.parameters.HandoffOffset+round.handoffDelay,
+		round := r.current.round
+		r.streams.recordBlock(len(b.Execution.Body), r.current.parameters.HandoffOffset+round.handoffDelay,
 			round.getHandoffTime().Sub(round.schedule.getSlotStart()), r.stages.PrevoteQuorum)
 		r.commitBlock(b, certificate, false)
 		r.store.scrubBlock()
