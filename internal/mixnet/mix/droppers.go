@@ -48,6 +48,7 @@ type dropScores struct {
 // a mix can cause itself.
 func (s *dropScores) updateBypassed(roster *chain.Roster, layer int, tested chain.Bitmap, slot uint64) {
 	members := roster.Layer(layer)
+	maxBypassCount := len(members) / bypassShareDivisor
 	s.bypassed = s.bypassed.Intersect(roster.GetLayerSet(layer))
 	for _, id := range members {
 		state := s.byID.Get(id)
@@ -57,11 +58,12 @@ func (s *dropScores) updateBypassed(roster *chain.Roster, layer int, tested chai
 		}
 		switch {
 		case s.bypassed.Has(id):
-			if slot >= state.endSlot && (state.score == 0 || !tested.Has(id)) {
+			hasExpired := slot >= state.endSlot && (state.score == 0 || !tested.Has(id))
+			if hasExpired || s.bypassed.Count() > maxBypassCount { // A roster change can shrink the layer.
 				s.bypassed.Clear(id)
 				state.score, state.endSlot = probationScore, slot
 			}
-		case state.score >= dropperScore && s.bypassed.Count() < len(members)/bypassShareDivisor:
+		case state.score >= dropperScore && s.bypassed.Count() < maxBypassCount:
 			s.bypassed.Set(id)
 			state.bypassSlots = min(max(2*state.bypassSlots, minBypassSlots), maxBypassSlots)
 			state.endSlot = slot + state.bypassSlots

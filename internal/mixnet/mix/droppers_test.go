@@ -67,3 +67,25 @@ func TestRecoveredMixOnASlowLinkReturns(t *testing.T) {
 		})
 	}
 }
+
+// Three of nine exits are bypassed when a block removes others. Every exit loses its probes.
+func TestBypassesStayWithinAThirdOfAShrunkLayer(t *testing.T) {
+	roster := chaintest.NewNetwork(t, 27, chain.GetDefaultParameters("")).Directory.Roster
+	for exitCount, expectedCount := range map[int]int{9: 3, 6: 2, 3: 1, 2: 0} {
+		var scores dropScores
+		for slot := range uint64(dropperScore + 1) {
+			scores.updateBypassed(roster, chain.LayerExit, roster.Occupied(), slot)
+			for _, id := range roster.Layer(chain.LayerExit) {
+				scores.byID.Get(id).recordOutcome(false)
+			}
+		}
+		shrunk, err := chain.NewRoster(1, roster.Members[:exitCount*chain.LayerCount], roster.Protocol)
+		if err != nil {
+			t.Fatal(err)
+		}
+		scores.updateBypassed(shrunk, chain.LayerExit, shrunk.Occupied(), dropperScore+1)
+		if count := scores.bypassed.Count(); count != expectedCount {
+			t.Errorf("%d of %d exits are bypassed, expected %d", count, exitCount, expectedCount)
+		}
+	}
+}
