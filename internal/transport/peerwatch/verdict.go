@@ -183,6 +183,9 @@ func (w *Watcher) evaluateExchanges(now time.Time) {
 	for id := range w.listPeers().All() {
 		state := &w.peers[id]
 		state.changeCount = 0
+		if state.reachableFrom.After(w.cycleStart) {
+			continue
+		}
 		state.isSilent = state.heardAt.Before(w.cycleStart)
 		state.isDeaf = !state.isSilent && !w.hasRecentEcho(state)
 		state.isDelayed = !state.isSilent && state.hasSlowRoundTrip

@@ -80,7 +80,10 @@ const (
 
 // peer holds local times unless noted.
 type peer struct {
-	linkKey       chain.Key
+	endpoint endpoint
+	// reachableFrom is when the peer can first be expected to answer. No cycle that began earlier is evaluated.
+	reachableFrom time.Time
+
 	heardAt       time.Time
 	answeredAt    time.Time
 	answerLimiter ratelimit.Limiter
@@ -148,21 +151,6 @@ func (w *Watcher) Run() {
 
 // Stop makes Run return.
 func (w *Watcher) Stop() { w.timer.Stop() }
-
-// SetRoster replaces the set of peers.
-func (w *Watcher) SetRoster(roster *chain.Roster) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	peers := make([]peer, len(roster.Members))
-	copy(peers, w.peers)
-	for id, member := range roster.Members {
-		if peers[id].linkKey != member.LinkKey {
-			peers[id] = peer{linkKey: member.LinkKey}
-		}
-	}
-	w.roster, w.peers = roster, peers
-	w.self, _ = roster.FindVoteKey(w.config.VoteKey)
-}
 
 // GetReachable returns the other members that answer heartbeats, whatever their condition.
 func (w *Watcher) GetReachable() (reachable chain.Bitmap) {
