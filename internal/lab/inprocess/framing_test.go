@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,4 +95,34 @@ func (n *Network) countLateBlocksOfHealthyMember(index, slotCount int) (lateCoun
 		}
 	}
 	return lateCount
+}
+
+// A validator with 30% of the stake suspects an entry. Another, with 5%, loses its downlink during the heartbeats.
+func TestBriefOutageDoesNotHelpToExcludeAnotherValidator(t *testing.T) {
+	const faultyIndex = 1
+	for name, outage := range map[string]time.Duration{"control": 0, "outage": 1700 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stakes := []uint64{30, 30, 26, 1, 8, 5}
+			runStoppedWithStakes(t, stakes, chain.GetDefaultParameters(""), func(t *testing.T, n *Network) {
+				n.startAllValidators()
+				ignoreEntry := func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
+					return 0, datagram.Address == n.getAddress(entryIndex)
+				}
+				dropInbound := func(isInbound bool, _ udp.Datagram) (time.Duration, bool) { return 0, isInbound }
+				setOutage := n.setLinkFaults(map[int]linkFault{exitIndex: dropInbound})
+				setFaulty := n.setLinkFaults(map[int]linkFault{faultyIndex: ignoreEntry})
+				setFaulty(true)
+				n.sleepUntilSlot(2)
+				time.Sleep(5400 * time.Millisecond)
+				setOutage(true)
+				time.Sleep(outage)
+				setOutage(false)
+				n.sleepUntilSlot(1)
+				if statistics := n.GetStatus(0).Mix; slices.Contains(statistics.CertifiedSuspects, entryIndex) {
+					t.Errorf("the certificate of slot %d excludes the entry", statistics.CertifiedSlot)
+				}
+			})
+		})
+	}
 }

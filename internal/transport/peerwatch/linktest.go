@@ -60,7 +60,11 @@ type linkTest struct {
 	heldUntil              time.Time
 
 	condition Condition
+	// hasMissedHeartbeats means that an outage, however short, may explain the failures of the last evaluation.
+	hasMissedHeartbeats bool
 }
+
+func (t *linkTest) isFaulty() bool { return t.condition != Healthy || t.hasMissedHeartbeats }
 
 // advanceLinkTest evaluates the pings that are due, sends the next ones and returns the next deadline.
 func (w *Watcher) advanceLinkTest(now time.Time) time.Time {

@@ -38,8 +38,8 @@ type Verdict struct {
 	Degraded chain.Bitmap
 	// Conditions is indexed by ID. It includes this validator, and conditions that are too common to exclude for.
 	Conditions [chain.MaxValidators]Condition
-	// HasFaultyLink means that this validator's own link fails its test. Both sets are then empty, since any peer could
-	// seem to fail, and such a report would support whatever faulty validators claim.
+	// HasFaultyLink means that this validator's own link fails its test, or failed during the last heartbeats. Both sets
+	// are then empty, since any peer could seem to fail, and such a report would support whatever faulty validators claim.
 	HasFaultyLink bool
 }
 
@@ -137,7 +137,7 @@ func (w *Watcher) GetVerdict() *Verdict {
 }
 
 func (w *Watcher) buildVerdict() *Verdict {
-	verdict := &Verdict{HasFaultyLink: w.link.condition != Healthy}
+	verdict := &Verdict{HasFaultyLink: w.link.isFaulty()}
 	for id := range w.listPeers().All() {
 		verdict.Conditions[id] = w.conditions[id]
 		switch w.conditions[id] {
@@ -193,8 +193,9 @@ func (w *Watcher) evaluateExchanges(now time.Time) {
 			failed.Set(id)
 		}
 	}
+	w.link.hasMissedHeartbeats = failed != chain.Bitmap{} && w.link.outageEnd.After(w.cycleStart)
 	// A partition, or a fault of the own link, says nothing about a single peer.
-	isAttributable := w.link.condition == Healthy && !w.roster.IncludesHonest(w.roster.SumStake(failed))
+	isAttributable := !w.link.isFaulty() && !w.roster.IncludesHonest(w.roster.SumStake(failed))
 	for id := range w.listPeers().All() {
 		if state := &w.peers[id]; isAttributable && !state.echoedAt.IsZero() {
 			state.recordExchange(now, failed.Has(id), w.getInterval())
