@@ -792,3 +792,33 @@ Not fixed or not run:
 - By reading: peers that send a validator nothing show no loss, so with a silent third, nearly all others must show it. With 5 of 16 silent, a downlink that lost its block data and 15% of the rest
   was still suspected in 19 of 20 slots (three runs).
 - The effect of roster changes on local causes was only read. Simulated time charges no computation, so real busy times were not measured.
+
+## Thirteenth pass: the validators
+
+A language model read the mixer, its messages, the onion, routes, mix keys, suspicion certificates, the directory, the failure detector and the entry's
+admission of phones. It found no fault in the twelfth pass's fixes. The first three findings are of one kind: an honest validator suspects a healthy one, and its stake
+completes a third. Each test failed before its fix, with a passing control. Times are simulated.
+
+| finding | test | fix |
+|---|---|---|
+| **Blocking.** A new member suspected every validator that lacked the block which added it. With 30% of the stake faulty, a new member with 5% and that block delayed to *T* + 7.5 s, a certificate excluded an honest entry. The test delays the block on the entry's link; earlier passes showed that faulty validators can do so. | `TestNewMemberDoesNotHelpToExcludeADelayedEntry`, `TestChangedMemberGivesItsPeersOneSlotToSaveTheChange` | A changed link key or address resets the link's measurements. Only later cycles count, and the changed member waits one more slot. |
+| **Blocking,** though faulty validators must wait for it. One validator with 5% lost its downlink for 1.7 s during the heartbeats, which is too short for its link test. It signed all peers as suspects, with the same result. | `TestBriefOutageDoesNotHelpToExcludeAnotherValidator`, `TestOwnOutageMakesNoPeerASuspect` | It suspects nobody until the next evaluation. |
+| A validator that caught up kept its verdict on an ID's previous holder, or suspected the new one before it had asked it. No exclusion was run. | `TestChangedMemberIsNotSuspectedBeforeItCanAnswer` | The first fix |
+| Bypasses outlasted a roster change that shrank their layer: 3 of 6, or 3 of 3. | `TestBypassesStayWithinAThirdOfAShrunkLayer` | The excess ends at once. |
+
+My first test of the second finding passed, because an outage in both directions also lost the statement.
+
+A test that is not committed ran 12 whole validators through 14 random steps: removals, additions and returns with reused IDs and layer moves, restarts, and halts. Mix keys
+rotated every six blocks, and one member had a slow or hung disk, 30% loss, or dropped its large datagrams and was bypassed. It checked that undisturbed members stayed live,
+and that afterwards all were live and no payment lost a slot. It passed 8 seeds before the fixes, 24 after the roster fixes and 24 others after all. It had no malicious validator.
+
+| option, on paper | why not |
+|---|---|
+| A new member is suspected until it answers | A validator that catches up would suspect members that have long been live. The chosen rule can make a dead new member live for one block. |
+| Suspect nobody only while the outage lasts | The peers stay silent for a round trip after it, and an entry can request the statement later. |
+
+Not fixed, by reading:
+
+- The replica gets the verdict of a new roster in its next step. If one step catches up across a reused ID and also reports, that report has the previous holder's condition.
+- After a change of only a member's mix key, anybody can replay its announcement of that epoch. The documented procedure replaces the vote key too.
+- The second fix also applies after one pause of 0.4 s during the heartbeats, so a saturated machine may report a dead mix a slot later. No benchmark was run.
