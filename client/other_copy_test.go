@@ -128,8 +128,8 @@ func TestResolvingLaterRowsDoesNotPayTheRowsOfAStaleStart(t *testing.T) {
 					n.t.Fatalf("the first row is %s and the last %s, expected only the last to be held", first, last)
 				}
 				if isResolved {
-					if _, err := phone.ResolveHeld("list", true); !errors.Is(err, ErrNotHeld) {
-						n.t.Errorf("ResolveHeld returned %v, expected ErrNotHeld", err)
+					if _, err := phone.ResolveHeld("list", true); !errors.Is(err, ErrPartlyHeld) {
+						n.t.Errorf("ResolveHeld returned %v, expected ErrPartlyHeld", err)
 					}
 				}
 				phone.requireListIsPaidOnce(true)

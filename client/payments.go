@@ -168,12 +168,15 @@ func (c *Client) SendDirectly(key string) (Payment, error) {
 
 // ResolveHeld ends StatusHeld, once the user has checked the balance or asked the recipients. With payAgain
 // the held rows are queued, or signed if the order came from SignCode, and otherwise they become StatusDismissed.
-// It returns ErrNotHeld while other rows await an outcome, because those may yet be held too.
+// It returns ErrPartlyHeld while other rows await an outcome, because those may yet be held too.
 func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 	book := c.wallet.book
 	return c.wallet.changePayment(key, func(target *orderbook.Order) error {
-		if !target.IsHeld() {
+		if !target.HasRow(orderbook.StatusHeld) {
 			return ErrNotHeld
+		}
+		if !target.IsHeld() {
+			return ErrPartlyHeld
 		}
 		book.ResolveHeld(target, payAgain)
 		if target.NeedsCode() {

@@ -24,8 +24,10 @@ var (
 	ErrNoReceipt = errors.New("client: no receipt")
 	// ErrStorage reports a failed write to the Store. The Client does nothing more until it is reopened.
 	ErrStorage = errors.New("client: storage failed, reopen the wallet")
-	// ErrNotHeld reports ResolveHeld on a payment whose Status is not StatusHeld.
+	// ErrNotHeld reports ResolveHeld on a payment without a row in StatusHeld.
 	ErrNotHeld = errors.New("client: payment is not held")
+	// ErrPartlyHeld reports ResolveHeld on a payment that has held rows, and others that await an outcome.
+	ErrPartlyHeld = errors.New("client: payment has held rows, but others await an outcome")
 	// ErrNotSynchronized reports a call that needs a proof of the account first, as in a newly enrolled or
 	// restored wallet.
 	ErrNotSynchronized = errors.New("client: the wallet must check its balance once, by signal or by a balance code")

@@ -610,7 +610,7 @@ The limit on two copies has since been closed by [list starts](list-starts.md).
 
 ## Sixteenth pass: list starts
 
-Another language model reviewed 78b848c: the whole change, the order book, the order records and the callers that the change affects. It did not read the rest of
+Another language model reviewed 32b8615: the whole change, the order book, the order records and the callers that the change affects. It did not read the rest of
 `client`, the page or the office again. It proved three double payments. Each test failed before its fix and has a passing control.
 
 | defect | before list starts | fix | test |
@@ -676,3 +676,25 @@ Left, by reading:
 
 - A list that executes in a block of format 2 leaves no list record. That matters only to a wallet that is updated before the validators, against the order of the upgrade.
 - `resolve` on a partly held list says only that the payment is not held.
+
+## Eighteenth pass: holds in combination
+
+Another language model reviewed e73f91e, which includes the seventeenth pass's fixes: the order book, the outbox, `client`, the wallet's commands, sales and page, `mobile`'s payments,
+the order records, the payouts, and the office's files, amounts, proposals, runs, proofs and exports. The pass was whole, and **proved nothing blocking**.
+It did not read again the XML scanner, the XLSX writer, the API's transport and server, the enrolment codes, the export's cache and periods, or the page's templates other than the payment's.
+
+| defect | fix | test |
+|---|---|---|
+| Minor. `resolve` on a partly held list said that the payment is not held | `ErrPartlyHeld`, of the kind `partly_held`, names the cause and the remedy | `TestPartlyHeldListWithItsCorrectionAndRetryPaysEachRowOnce` |
+
+**A partly held list does not stall.** Only a code is left to a carrier, and it has one row, so the phone itself sends a list's other open rows. They execute, or are refused or displaced and
+then held too. That needs a connection, as any list does. The new test follows such a list through a correction, a cancellation, its resolution and a retry.
+
+**The smaller part does not affect released data.** Formats 1 and 2 have no tags, a stored transaction keeps its own spans, a run of a part's rows is no larger than the part, and a payout's parts are unchanged.
+
+A temporary test of `client` passed 1,200 seeds. Two thirds began with a wallet of 0.1.0 or 0.2.0, whose list had two pending transactions at random row boundaries. Copies took turns with lists of
+1 to 150 rows, rejected rows, codes, cancellations, lost starts, late transactions and lost answers. It made 13,080 resolutions, and 351 further attempts met a partly held list.
+In the last two copies of each seed every list became final, with true statuses and a receipt for each row that it paid, and no row was paid twice. With the ledger's refusal and the wallet's hold both disabled, 4 of 60 seeds failed.
+
+From seed 1,800,000 on, the `TestRandom` tests of `client` and `wallet` passed 100 seeds each, and those of concurrent runs and of reports passed their first 30.
+The end-to-end tests of the upgrade under load, with its half-paid payout, and of the offline wallet and the office across the upgrade passed.

@@ -185,3 +185,10 @@ A full list start [did not fit a packet](format-3-review-money.md#seventeenth-pa
 |---|---|
 | `TestPartsAndTagsAreStable` | It pins the new values for the same order: the second part has 51 rows, not 52. The first part's fingerprint is unchanged |
 | `TestListStartWithAFullPartFitsAPacket` | It uses sequence number 2^35 - 1, not 2^28 - 1, which is stricter |
+
+A second language model judged both as strict. The first still compares every boundary and fingerprint exactly. Without the reserved byte both fail,
+and the second passes with its former sequence number.
+
+## The error for a partly held list
+
+`TestResolvingLaterRowsDoesNotPayTheRowsOfAStaleStart` now expects the new `ErrPartlyHeld`, not `ErrNotHeld`. Its schedule and its other assertions are unchanged.

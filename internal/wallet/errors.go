@@ -90,6 +90,7 @@ var clientErrors = []struct {
 	{client.ErrUnknownPayment, "unknown_payment"},
 	{client.ErrNoReceipt, KindNoReceipt},
 	{client.ErrNotHeld, "not_held"},
+	{client.ErrPartlyHeld, "partly_held"},
 	{client.ErrWrongNetwork, "wrong_network"},
 	{client.ErrWrongSale, KindWrongSale},
 	{client.ErrInvalidProof, KindInvalidProof},
