@@ -192,3 +192,4 @@ and the second passes with its former sequence number.
 ## The error for a partly held list
 
 `TestResolvingLaterRowsDoesNotPayTheRowsOfAStaleStart` now expects the new `ErrPartlyHeld`, not `ErrNotHeld`. Its schedule and its other assertions are unchanged.
+A second language model judged it as strict: the call must still fail, and with one exact error.
