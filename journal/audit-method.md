@@ -51,3 +51,23 @@ With a fixed lead a 2G phone misses 25 of 1,000 slots, its account pays in the s
 | I first capped the median set at 1 / first guess for any share. It then showed 49 phones where one account in eight was identified and the others had thousands. | Below 50% the cap applies only to the worst account. |
 | A frame counted as sent only if it was acknowledged. On 2G both acknowledgements of a coded frame are lost in 0.25% of the slots, so the attack ruled out phones that had sent. | Any later datagram from the entry counts. |
 | The checker's size rule ignored datagrams under 1,024 B, which would have been every new frame. | It covers everything over 100 B but handshakes and lookups. |
+
+## The audit of commit 217fe7d
+
+The captures ran side by side on a 32-core machine that ran other benchmarks too. All passed the record check. In the two carried
+captures a phone worker lagged by up to 1.2 s.
+
+| figure | documented before | measured | target |
+|---|---|---|---|
+| Paying or idle, AUC | 0.500 | 0.498 | |
+| Real sockets, 90% carried, first guess after 40 payments: outages of 40 s | 0.4% | 0.5% of 2,137 accounts | |
+| The same with outages of 400 s | 0.0% | 0 of 1,898 | 1% |
+| Simulated, after 300 payments: outages of an hour | 1.1% | 1.10, 2.05, 1.80, 1.45 and 2.35% with seeds 1 to 5; mean 1.75% | 2% |
+| The same with outages of 400 s | 1.6% | 2.10, 1.85, 1.45, 1.50 and 0.70%; mean 1.52% | |
+| Phones left under bursty loss, with the ledger | 48,281 | 48,006 | 45,000 |
+| The same for every proposer | 39,699 | 39,136 | |
+| Payments until 10% of the mixes know the entry | 20 | 15, with each of three seeds | |
+
+**The 1.1% was the best of five seeds.** The mean meets the target, and two seeds miss it. The manual now gives means for that table.
+
+**The 20 payments were out of date.** Commit 2b8cbc1, at which the manual's figures were last updated, also gives 15.
