@@ -53,3 +53,29 @@ The same set-up, with a quota period of 50 ms and the shortage from 20 to 70 s. 
 
 Six slots after the shortage the p99 is still up to 0.8 s above normal. The drain time, which delays the hand-off, had risen by 0.3 s and falls by about 30 ms a slot.
 Some phones also avoid their entry for 60 slots, so one entry can keep half as many phones again. Both protect against real faults, and neither was changed.
+
+## The design point on a contended host
+
+f4269c2 and b335f7d ran `payout-deadline.toml` alternately on one 32-core AMD EPYC VM with 128 GiB and AVX2, with no warm-up. The host withheld CPU time in every run, so the figures do not replace those of c7ba445. The columns are in the order of the runs.
+
+| | f4269c2 | b335f7d | f4269c2 | b335f7d | f4269c2 | b335f7d |
+|---|---|---|---|---|---|---|
+| record check | passed | `no_outcome` | passed | `no_outcome` | passed | `no_outcome` |
+| payments with no outcome, of 433,050 | 0 | 224,342 | 0 | 232,269 | 0 | 217,105 |
+| p50 (s) | 331.5 | infinite | 12.56 | infinite | 12.84 | infinite |
+| p99 (s) | 429.8 | infinite | 17.77 | infinite | 18.19 | infinite |
+| p99.9 (s) | 444.7 | infinite | 24.59 | infinite | 25.45 | infinite |
+| wall time (s) | 583 | 650 | 249 | 639 | 250 | 634 |
+| time that the virtual CPUs waited for the host (s) | 6,157 | 4,164 | 2,185 | 2,548 | 2,189 | 2,567 |
+| all validators (cores) | 16.7 | 19.3 | 15.1 | 19.9 | 15.0 | 20.4 |
+| the largest validator (MB) | 154 | 178 | 138 | 183 | 136 | 189 |
+| all phones (cores) | 6.7 | 8.1 | 3.8 | 9.3 | 3.7 | 9.4 |
+| all phones (GB) | 71.3 | 93.9 | 6.3 | 84.0 | 6.2 | 82.6 |
+| longest lag of a phone worker (s) | 77.8 | 61.5 | 0.2 | 32.5 | 0.2 | 34.7 |
+| late frames | 1,740,828 | 2,282,211 | 658 | 2,552,071 | 947 | 2,436,333 |
+| phone data (MB per online hour) | 2.88 | 2.84 | 0.617 | 3.65 | 0.617 | 3.80 |
+| the proposer's lateness rank (blocks) | 0.41 (4) | 0.35 (8) | 0.59 (14) | 0.47 (5) | 0.60 (14) | 0.41 (4) |
+
+No run had another violation. In the first two runs of b335f7d, 232 and 235 validators had not caught up at the end.
+
+Both commits can enter an overload that outlasts the load, in which the phone workers' memory grows more than tenfold and phone data about fivefold. f4269c2 entered it once and confirmed every payment in the end. b335f7d entered it every time and did not. That suggests a regression, but these runs cannot tell a higher CPU cost from a stronger feedback loop. No profile was taken.
