@@ -226,6 +226,57 @@ One run of each under each schedule, on a shared 32-core machine with a load ave
 | `test/faults/backlog/` | 8 of 8, with halts of up to 15 minutes | 3.0 s | 0 |
 | `promise-check.toml` at 48 validators and 3,000 phones, `slotted` only | Passes | 3.8 s | 0 of 50,178 |
 
+## Format 3: the final code
+
+A language model that had written none of the product repeated the check on d1a6bc4, with real processes on one shared 32-core machine. The load average reached 78. No limit, timing, workload or seed was changed, and no run was repeated.
+
+### Coverage
+
+The [promises and their evidence](#format-3-the-promise-check) are as above, and so is what no record shows. The suite kills, pauses, partitions, restarts, wipes, rolls back and degrades validators. It had one gap:
+its three `degrade-*` scenarios have no capture, no halt and no other fault, so only `scenarios/promise-check.toml` tested promises 3 and 4 with degraded validators.
+
+`combined/degraded-quorum.toml` closes it, with a new seed, and was committed before its first run. Lossy, delayed and flapping links and slow and hung disks overlap with wipes, rollbacks, a pause, phone crashes
+and two halts in which a third of the stake is cut off or killed. Then all validators restart, just after one disk is wiped and one is rolled back.
+
+### Results
+
+One run of each scenario under each schedule.
+
+| scenarios | runs that pass both checkers | slowest first block after healing | payments without an outcome at the end |
+|---|---|---|---|
+| `test/faults/*.toml` | 18 of 18 | 4.7 s | 2 of 7,135, with churn under `poisson` |
+| The four earlier ones in `test/faults/combined/` | 8 of 8 | 7.3 s | With churn, 10 of 3,762 under `slotted` and 22 under `poisson` |
+| `combined/degraded-quorum.toml` | 2 of 2 | 3.4 s | 0 of 14,669 |
+| `test/faults/backlog/` | 8 of 8, with halts of up to 15 minutes | 3.1 s | 0 |
+
+All 34 open payments were shown as `unconfirmed`: 22 were unsigned, 3 were signed and not executed, and 9 had executed. `scenarios/promise-check.toml` was not part of this check, at either size.
+
+The new scenario can warn that "a change of partition is delayed". Its first partition heals at the instant at which two validators restart, before their control ports listen.
+
+### A third check
+
+A separate script, which shares no code with the checkers, read the 28 records of the first three rows. It found one hash per height, over two-thirds of the stake in every certificate, no repeated transaction id,
+a payment for every output, the ledger's outcome for every final payment, and the certified balances after its own execution. It detected each of five forgeries.
+In the new scenario no phone had an outcome from a new block during the first two halts. Under `slotted`, no phone skipped a slot in the first 180 s.
+
+Without churn, 95 payments in four runs had no status after 61 s, and the slowest took 78.3 s. The second checker excuses them. Each overlaps a `crash_phones` fault and got its status within 61 s of the restart, as the manual allows.
+
+### One high traffic score
+
+The new scenario under `slotted` passed `traffic_dependence` with 3.5 standard errors overall (limit 4.5) and 4.2 in one slot (limit 5). The other 19 captures reach 2.6 and 3.4.
+The slot is the one in which all validators restart. Phones sent 3.5 onions in it on average, and those that had been offered a payment one slot earlier sent 0.46 fewer than the others.
+
+A leak of that size would recur, so the scenario ran under `slotted` with the next three seeds. All three pass both checkers, with a first block at most 4.8 s after healing.
+
+| seed | payers' onions minus idle phones' in that slot, ± one standard error | highest score overall | in one slot |
+|---|---|---|---|
+| 230109 | −0.46 ± 0.10 | 3.5 | 4.2 |
+| 230110 | +0.06 ± 0.09 | 1.5 | 3.4 |
+| 230111 | +0.05 ± 0.12 | 1.5 | 2.9 |
+| 230112 | −0.01 ± 0.11 | 2.3 | 3.1 |
+
+It did not recur, nor does it appear in the four total restarts of `total-outage.toml` and `disks.toml` under `slotted` (at most 1.4 standard errors). Chance is the likely cause, since the 20 captures hold several thousand such tests.
+
 ## Faults of version 0.1.0
 
 The scripts are in `test/network/testdata`, and `network.TestRealNetworksEndToEnd` runs them.
