@@ -71,3 +71,6 @@ captures a phone worker lagged by up to 1.2 s.
 **The 1.1% was the best of five seeds.** The mean meets the target, and two seeds miss it. The manual now gives means for that table.
 
 **The 20 payments were out of date.** Commit 2b8cbc1, at which the manual's figures were last updated, also gives 15.
+
+**Two `poisson` results were over three standard errors from chance:** 0.521 during the halt, and 0.462 for the busiest quarter. Neither
+recurred with seeds 22 and 23, which gave 0.488 and 0.481, and 0.505 twice. The manual keeps the first run.
