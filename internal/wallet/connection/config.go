@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -42,6 +43,10 @@ type Network struct {
 	Resolver   *resolver.Cache
 	verifier   *chain.ProofVerifier
 	suspicions *suspicion.Verifier
+	// handlers admits one timer or handshake response for each thread. Otherwise a shortage of CPU time puts a goroutine
+	// that receives for many Connections behind all their timers, every entry seems silent, and the handshakes prolong
+	// the shortage (journal/cpu-shortage.md).
+	handlers semaphore
 }
 
 // NewNetwork returns a Network that resolves names with the system's resolver.
@@ -51,6 +56,7 @@ func NewNetwork(genesis *chain.Genesis, scheme chain.Scheme) *Network {
 		Resolver:   resolver.NewCache(resolver.LookUp),
 		verifier:   chain.NewProofVerifier(genesis, scheme),
 		suspicions: &suspicion.Verifier{ChainID: genesis.ID(), Scheme: scheme},
+		handlers:   make(semaphore, runtime.GOMAXPROCS(0)),
 	}
 }
 

@@ -151,6 +151,7 @@ func (c *Connection) recordSend(now time.Time, err error) {
 }
 
 func (c *Connection) handleTimer() {
+	c.config.Network.handlers.acquire()
 	c.mutex.Lock()
 	var preparing *payloadPacket
 	var isAnnounced bool
@@ -166,6 +167,7 @@ func (c *Connection) handleTimer() {
 		c.advance(now)
 	}
 	c.mutex.Unlock()
+	c.config.Network.handlers.release() // The Wallet may wait for its store.
 	if isAnnounced {
 		c.wallet.StageRequest()
 	}
@@ -195,6 +197,8 @@ func (c *Connection) handleDatagram(from netip.AddrPort, data []byte) {
 		// The caller may serve many sockets, whose acknowledgements must not wait for a handshake.
 		if c.pendingResponseCount.Add(1) <= maxAttempts {
 			go func(receivedAt time.Time, data []byte) {
+				c.config.Network.handlers.acquire()
+				defer c.config.Network.handlers.release()
 				c.processDatagram(receivedAt, from, data)
 				c.pendingResponseCount.Add(-1)
 			}(time.Now(), slices.Clone(data))
