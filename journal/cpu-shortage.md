@@ -79,3 +79,31 @@ f4269c2 and b335f7d ran `payout-deadline.toml` alternately on one 32-core AMD EP
 No run had another violation. In the first two runs of b335f7d, 232 and 235 validators had not caught up at the end.
 
 Both commits can enter an overload that outlasts the load, in which the phone workers' memory grows more than tenfold and phone data about fivefold. f4269c2 entered it once and confirmed every payment in the end. b335f7d entered it every time and did not. That suggests a regression, but these runs cannot tell a higher CPU cost from a stronger feedback loop. No profile was taken.
+
+### The loop in the phone workers
+
+`payout-deadline.toml` with the AVX2 kernels under `taskset -c 0-19` reproduced the overload, and a worker was profiled every 10 s.
+
+- Handshakes went from almost nothing to half of the worker's CPU time, which tripled.
+- 3,709 of its 4,136 goroutines were in a timer, and 2,840 waited for a mutex, nearly all for the emulated uplink's, while they held their phone's.
+- The count of replies stopped, although blocks continued.
+
+One goroutine receives for a worker's 4,000 phones, and needs a phone's mutex for each datagram. Behind that many timers it delivered almost nothing. So every
+entry seemed silent, and every phone sent more handshakes. The phones of one `client.Network` now take turns: one timer or handshake response for each thread, admitted before
+the phone's mutex. The wait counts as a pause of the process, and not as the entry's silence. Nothing is shared but that queue, and a process with one phone does not wait.
+
+Alternating runs on one 32-core machine, with this change alone:
+
+| | before | after |
+|---|---|---|
+| 20 cores: payments final at about 116 s, of some 240,000 | **64,978**; 190,155; **88,089** | 190,203; 198,447; 192,087 |
+| 20 cores: late frames by then | 95,296; 493; 54,933 | 1,634; 386; 349 |
+| 32 cores, but 10 from 44 to 74 s: payments final at about 185 s, of 433,050 | **40,526** | 429,871; 430,196 |
+
+Other work shared the machine during the first pair. Only two runs, both with the change, were followed to the record check, and both passed. On 20 cores the p99 was 17.8 s.
+After the second shortage, the p99 was 17.5 s for payments offered from 70 to 80 s, and at most 15.8 s in every later slot. After the first, the backlog took four slots to clear.
+Without the change it cleared only after the load had ended.
+
+Wrong guess: that the latest fixes of the phone's failover had caused a regression. f4269c2 shows the same symptoms, less often. Why this version entered the loop sooner was not
+bisected; its phones use a third more CPU time. Real phones have a core each, so this loop is the load generator's. It may also have inflated earlier runs in which workers
+lagged, such as [the overload](overload.md). They were not repeated.

@@ -698,3 +698,7 @@ In the last two copies of each seed every list became final, with true statuses 
 
 From seed 1,800,000 on, the `TestRandom` tests of `client` and `wallet` passed 100 seeds each, and those of concurrent runs and of reports passed their first 30.
 The end-to-end tests of the upgrade under load, with its half-paid payout, and of the offline wallet and the office across the upgrade passed.
+
+## Randomized wallet test
+
+Seeds 0 to 19,999 of `client.TestRandomOperations` pass at 217fe7d, and none of them uses a documented exception.
