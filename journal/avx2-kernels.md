@@ -81,3 +81,44 @@ One multiscalar sum over the whole block, with 11-bit digits, would need 30% few
 Adding the sections' equations without random factors would keep the short coefficients, but errors in different sections could then cancel. Neither was built, and 10 cores are out of reach without AVX-512.
 
 The kernel's first version also sent single hashes through its queue. A node of a proof then took 512 ns and an allocation; with the library it takes 96 ns.
+
+## The design point with bounded phone timers
+
+f4269c2 (0.2.0) and 132236b, which removes [the loop in the phone workers](cpu-shortage.md#the-loop-in-the-phone-workers), ran `payout-deadline.toml` alternately on one 32-core AMD EPYC VM with 128 GiB and the AVX2 kernels, with no warm-up. All six runs confirmed all 433,050 payments and passed the record check. The columns are in the order of the runs.
+
+| | f4269c2 | 132236b | f4269c2 | 132236b | f4269c2 | 132236b |
+|---|---|---|---|---|---|---|
+| p50 (s) | 11.50 | 11.00 | 11.07 | 10.95 | 11.24 | 10.90 |
+| p99 (s) | 16.59 | 16.02 | 16.16 | 15.95 | 16.36 | 15.94 |
+| p99.9 (s) | 22.22 | 16.69 | 22.43 | 16.60 | 22.93 | 16.65 |
+| maximum latency (s) | 26.88 | 27.05 | 28.46 | 26.07 | 27.94 | 27.78 |
+| longest block interval (s) | 12.74 | 12.41 | 12.22 | 12.27 | 12.30 | 12.33 |
+| wall time (s) | 248 | 240 | 239 | 239 | 240 | 240 |
+| CPU time, measured by the host (s) | 3,842 | 3,871 | 3,287 | 3,819 | 3,423 | 3,776 |
+| time that the virtual CPUs waited for the host (s) | 54.0 | 8.3 | 4.2 | 4.6 | 10.8 | 4.9 |
+| all validators (cores) | 14.04 | 13.71 | 12.52 | 13.44 | 13.32 | 13.38 |
+| the largest validator (MB) | 137 | 141 | 135 | 141 | 135 | 141 |
+| highest egress of a validator (Mbit/s) | 2.6 | 2.9 | 2.6 | 2.8 | 2.6 | 2.9 |
+| all phones (cores) | 3.06 | 4.07 | 2.79 | 4.02 | 2.94 | 3.97 |
+| all phones (GB) | 6.2 | 8.5 | 5.8 | 8.9 | 6.0 | 8.7 |
+| longest lag of a phone worker (ms) | 104 | 90 | 64 | 99 | 98 | 103 |
+| late frames, at 202 s | 9,664 | 438 | 393 | 455 | 423 | 414 |
+| phone data (MB per online hour) | 0.585 | 0.628 | 0.576 | 0.632 | 0.579 | 0.629 |
+| the proposer's lateness rank, over 14 blocks | 0.57 | 0.41 | 0.57 | 0.42 | 0.51 | 0.59 |
+
+By the medians, 132236b lowers the p99 by 0.4 s, about the range of f4269c2's own runs, and the p99.9 by 5.8 s. It still misses the targets of 15 s and 10 cores. Its phones use 37% more CPU time, 45% more memory and 9% more data, and the whole run 12% more CPU time.
+
+The host withheld little CPU time: 4 to 54 s a run, against 2,185 to 6,157 s when [b335f7d failed](cpu-shortage.md#the-design-point-on-a-contended-host). These runs therefore do not test the change under that contention.
+
+They replace these earlier alternating runs of c7ba445, with the same scenario and kernels, in `docs/performance.md`:
+
+| | target | c7ba445 | f4269c2 |
+|---|---|---|---|
+| p50 (s) | | 10.84, 10.90, 10.91 | 11.31, 11.42, 11.17 |
+| p99 (s) | 15 | **15.90, 15.95, 15.96** | 16.52, 16.62, 16.30 |
+| p99.9 (s) | | 16.64, 16.66, 16.63 | 22.45, 22.27, 22.42 |
+| all validators (cores) | 10 | **13.1, 13.3, 13.6** | 13.6, 14.0, 13.2 |
+| the largest validator (MB) | 250 | 142 | 137 |
+| phone data (MB per online hour) | 0.65 | 0.628 | 0.583 |
+| all phones, with their emulated links (cores) | | 3.9 | 2.9 |
+| the proposer's lateness rank, over 14 blocks | 0.5 | 0.41, 0.56, 0.50 | 0.45, 0.51, 0.54 |
