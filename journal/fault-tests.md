@@ -351,3 +351,5 @@ The scripts are in `test/network/testdata`, and `network.TestRealNetworksEndToEn
 | A double click pays twice | Callers pass an idempotency key | `walletweb.TestRepeatedFormPaysOnceAndARepeatNeedsATick` |
 | A resent request gets no answer | It gets the original outcome | `client.TestLongOfflinePeriodKeepsTheOriginalOutcome`, `state.TestCarrierPagesBackToAnOldTransactionAndNoFurther` |
 | Totals overflow | 15-digit totals work, and overflow is refused | `state.TestIssueAndRedeemKeepSupplyWithinLimit`, `payout.TestProblemsNameTheRow` |
+
+After the later [fix of the phone workers](cpu-shortage.md#the-loop-in-the-phone-workers), its author repeated the default suite at 6bd7d61. All 18 runs passed both checkers.
