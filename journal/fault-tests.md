@@ -277,6 +277,8 @@ A leak of that size would recur, so the scenario ran under `slotted` with the ne
 
 It did not recur, nor does it appear in the four total restarts of `total-outage.toml` and `disks.toml` under `slotted` (at most 1.4 standard errors). Chance is the likely cause, since the 20 captures hold several thousand such tests.
 
+After the later [fix of the phone workers](cpu-shortage.md#the-loop-in-the-phone-workers), its author repeated the default suite at 6bd7d61. All 18 runs passed both checkers.
+
 ## Faults of version 0.1.0
 
 The scripts are in `test/network/testdata`, and `network.TestRealNetworksEndToEnd` runs them.
@@ -351,5 +353,3 @@ The scripts are in `test/network/testdata`, and `network.TestRealNetworksEndToEn
 | A double click pays twice | Callers pass an idempotency key | `walletweb.TestRepeatedFormPaysOnceAndARepeatNeedsATick` |
 | A resent request gets no answer | It gets the original outcome | `client.TestLongOfflinePeriodKeepsTheOriginalOutcome`, `state.TestCarrierPagesBackToAnOldTransactionAndNoFurther` |
 | Totals overflow | 15-digit totals work, and overflow is refused | `state.TestIssueAndRedeemKeepSupplyWithinLimit`, `payout.TestProblemsNameTheRow` |
-
-After the later [fix of the phone workers](cpu-shortage.md#the-loop-in-the-phone-workers), its author repeated the default suite at 6bd7d61. All 18 runs passed both checkers.
