@@ -35,7 +35,7 @@ func TestValidatorWithoutItsPublishedMixKeyAnnouncesANewOne(t *testing.T) {
 
 		n := &Node{
 			directory: directory, config: GetDefaultConfig("north.test:7400"), genesis: genesis, logger: slog.New(slog.DiscardHandler),
-			clock: peerwatch.NewClock(time.Now()), inbox: inbox{wakeUp: make(chan struct{}, 1)},
+			clock: peerwatch.NewClock(time.Now), inbox: inbox{wakeUp: make(chan struct{}, 1)},
 		}
 		n.clock.SetOffset(0)
 		data, dataErr := OpenDataDirectory(directory)

@@ -235,7 +235,7 @@ func (n *Network) Update(change func()) {
 
 func (n *Network) startValidator(id chain.ValidatorID) {
 	validator, genesis := n.Validators[id], n.Chain.Genesis
-	clock := peerwatch.NewClock(time.Now())
+	clock := peerwatch.NewClock(time.Now)
 	clock.SetOffset(0)
 	sendAt := func(departure time.Time, to chain.ValidatorID, data []byte) {
 		time.AfterFunc(time.Until(departure)+meshDelay, func() {

@@ -176,7 +176,7 @@ func (n *churnNetwork) startMixer(process *churnProcess) {
 		process.mixer.Stop()
 		process.loadRing()
 	}
-	clock := peerwatch.NewClock(time.Now())
+	clock := peerwatch.NewClock(time.Now)
 	clock.SetOffset(0)
 	sendAt := func(departure time.Time, to chain.ValidatorID, data []byte) {
 		n.mutex.Lock()

@@ -69,6 +69,8 @@ type sentMessage struct {
 
 // testNetwork runs real Mixers inside a synctest bubble.
 type testNetwork struct {
+	// keepsUsedSlots is false if a restarted mix has an empty disk.
+	keepsUsedSlots bool
 	*chaintest.Network
 	t      *testing.T
 	uplink int64
@@ -143,7 +145,7 @@ func answerAll(requests [][]byte) (answers [][]byte) {
 }
 
 func (n *testNetwork) startMixer(id chain.ValidatorID) {
-	clock := peerwatch.NewClock(time.Now())
+	clock := peerwatch.NewClock(time.Now)
 	clock.SetOffset(0)
 	sendAt := func(departure time.Time, to chain.ValidatorID, data []byte) {
 		content, err := message.DecodePeerMessage(data)
@@ -165,7 +167,15 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 			}
 		})
 	}
+	var usedSlots UsedSlots
+	if previous := n.getMixer(id); previous != nil {
+		clock.SetOffset(previous.config.Clock.GetOffset())
+		if n.keepsUsedSlots {
+			usedSlots = previous.GetUsedSlots()
+		}
+	}
 	mixer := New(Config{
+		UsedSlots:   usedSlots,
 		SendsProbes: n.sendsProbes, Links: n.createLinks(id),
 		Genesis: n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
 		UplinkBitsPerSecond: n.uplink, Answer: answerAll,

@@ -56,6 +56,9 @@ type Config struct {
 	Links Links
 	// OnHandoffChange and OnSelfTestChange, if not nil, follow a change of GetHandoffState and of IsLosingProbes.
 	OnHandoffChange, OnSelfTestChange func()
+	// UsedSlots is the last result of GetUsedSlots in the previous process. OnUsedSlotsChange, if not nil, follows a change.
+	UsedSlots         UsedSlots
+	OnUsedSlotsChange func()
 	// ListPhones returns the connected phones in an order that does not depend on their traffic.
 	ListPhones func() []Phone
 	// GetPhoneBacklog, if not nil, returns the bytes for phones that wait for the uplink.
@@ -124,6 +127,7 @@ type Mixer struct {
 	handoff        HandoffState
 	isLosingProbes bool
 	spread         spreadController
+	usedSlots      UsedSlots // Only the goroutine of Run assigns it.
 
 	// The fields below belong to the goroutine of Run.
 	inputs
@@ -151,8 +155,9 @@ func New(config Config) *Mixer {
 	return &Mixer{
 		config: config, timer: gridtimer.New(), startedAt: time.Now(), drops: make(map[string]uint64),
 		random: route.NewSource(), slots: make(map[uint64]*slotState),
-		entry: entry{phones: make(map[Phone]*phoneState)},
-		loops: loopMonitor{pending: make(map[*pendingLoop]struct{})},
+		usedSlots: config.UsedSlots,
+		entry:     entry{phones: make(map[Phone]*phoneState)},
+		loops:     loopMonitor{pending: make(map[*pendingLoop]struct{})},
 	}
 }
 

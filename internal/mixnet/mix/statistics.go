@@ -21,6 +21,7 @@ const (
 	dropUnwrap            dropReason = "unwrap_failed"
 	dropSlotOutsideWindow dropReason = "slot_outside_window"
 	dropSlotBeforeStart   dropReason = "slot_before_start"
+	dropSlotRepeated      dropReason = "slot_repeated"
 	dropReplay            dropReason = "replay"
 	dropRoute             dropReason = "invalid_route"
 	dropLateFrame         dropReason = "late_frame"

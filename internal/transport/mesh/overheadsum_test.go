@@ -16,7 +16,7 @@ const slowUplinkBitsPerSecond, maxFaultyCount = 5_000_000, 79
 func (n *testNetwork) startSlowNode() (node *testNode) {
 	watcher := peerwatch.New(peerwatch.Config{
 		Genesis: &chain.Genesis{Parameters: chain.Parameters{BlockInterval: 10 * time.Second}},
-		Clock:   peerwatch.NewClock(time.Now()),
+		Clock:   peerwatch.NewClock(time.Now),
 		Send: func(to chain.ValidatorID, reliable bool, message []byte) {
 			node.Send(uint16(to), egress.ClassMix, reliable, message)
 		},

@@ -9,19 +9,26 @@ import (
 //
 //   - local time, as time.Now returns it;
 //   - steady time: the wall clock at start plus the monotonic time since, which no clock jump moves;
-//   - network time: steady time plus the offset to the stake-weighted median of all validators' steady times.
+//   - network time: steady time plus the offset to the stake-weighted median of all validators' wall clocks.
 //
 // It is safe for concurrent use.
 type Clock struct {
-	start        time.Time // local
-	steadyStart  time.Time
-	offset       atomic.Int64
-	synchronized atomic.Bool
+	readWallClock func() time.Time
+	start         time.Time // local
+	steadyStart   time.Time
+	offset        atomic.Int64
+	synchronized  atomic.Bool
 }
 
-// NewClock returns a clock whose steady time is wallTime now, and whose offset is 0.
-func NewClock(wallTime time.Time) *Clock {
-	return &Clock{start: time.Now(), steadyStart: wallTime.Round(0)}
+// NewClock returns a clock whose steady time starts at readWallClock(), and whose offset is 0.
+func NewClock(readWallClock func() time.Time) *Clock {
+	return &Clock{readWallClock: readWallClock, start: time.Now(), steadyStart: readWallClock().Round(0)}
+}
+
+// readWallOffset returns the wall clock minus steady time: the sum of the wall clock's steps and of the host's
+// suspensions since the start.
+func (c *Clock) readWallOffset() time.Duration {
+	return c.readWallClock().Round(0).Sub(c.ToSteady(time.Now()))
 }
 
 // ToSteady converts a local time.

@@ -8,8 +8,8 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 )
 
-// heartbeat carries one NTP-style exchange, and what the sender has measured of itself. Times are steady times in
-// Unix nanoseconds.
+// heartbeat carries one NTP-style exchange, and what the sender has measured of itself. Times are wall clock
+// readings in Unix nanoseconds.
 type heartbeat struct {
 	ready     bool // the sender is caught up and mixes
 	request   bool // the recipient should answer at once
@@ -50,10 +50,10 @@ func readHeartbeat(reader *wire.Reader) heartbeat {
 	return h
 }
 
-// measureOffset returns the sender's steady time minus the recipient's. It fails if the exchange was
-// delayed, for example because a process was paused.
-func (h heartbeat) measureOffset(arrivedAt int64) (offset time.Duration, ok bool) {
-	roundTrip := time.Duration(arrivedAt-h.echo) - h.held
+// measureOffset returns the sender's wall clock minus the recipient's steady time, by which the echoed heartbeat left at
+// requestedAt and h arrived at arrivedAt. It fails if the exchange was delayed, for example because a process was paused.
+func (h heartbeat) measureOffset(requestedAt, arrivedAt int64) (offset time.Duration, ok bool) {
+	roundTrip := time.Duration(arrivedAt-requestedAt) - h.held
 	if h.echo == 0 || roundTrip < 0 || roundTrip > maxRoundTrip {
 		return 0, false
 	}

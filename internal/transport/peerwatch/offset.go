@@ -32,6 +32,10 @@ func (w *Watcher) updateOffset(now time.Time) {
 	if 2*measuredStake <= w.roster.TotalStake() {
 		return
 	}
+	ownOffset := w.config.Clock.readWallOffset()
+	if w.roster.Has(w.self) {
+		w.peers[w.self].offset = ownOffset
+	}
 	byOffset := slices.SortedFunc(measured.All(), func(a, b chain.ValidatorID) int {
 		return cmp.Compare(w.peers[a].offset, w.peers[b].offset)
 	})
@@ -48,10 +52,10 @@ func (w *Watcher) updateOffset(now time.Time) {
 	}
 	median := findOffset(slices.All(byOffset), func(stake uint64) bool { return 2*stake >= measuredStake })
 	// While at most two-thirds of the stake is measured, the median may be a faulty validator's. So the
-	// offset goes only as far from the local clock as a third of all stake supports.
+	// offset goes only as far from the own wall clock as a third of all stake supports.
 	lowest := findOffset(slices.All(byOffset), w.roster.IncludesHonest)
 	highest := findOffset(slices.Backward(byOffset), w.roster.IncludesHonest)
-	offset := min(max(median, min(lowest, 0)), max(highest, 0))
+	offset := min(max(median, min(lowest, ownOffset)), max(highest, ownOffset))
 	if clock := w.config.Clock; !clock.IsSynchronized() || (offset-clock.GetOffset()).Abs() > offsetDeadband {
 		clock.SetOffset(offset)
 		w.config.OnChange()

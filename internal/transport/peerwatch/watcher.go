@@ -78,6 +78,12 @@ const (
 	stageEvaluate
 )
 
+// timestamp pairs heartbeat.sentAt with the local time of that reading, since the wall clock can step before the echo.
+type timestamp struct {
+	sentAt int64
+	local  time.Time
+}
+
 // peer holds local times unless noted.
 type peer struct {
 	endpoint endpoint
@@ -89,7 +95,7 @@ type peer struct {
 	answerLimiter ratelimit.Limiter
 	// ownTimestamps holds sentAt of the last heartbeats to the peer, which only a peer that receives them can echo.
 	// echoedAt is when the latest one that it has echoed was sent.
-	ownTimestamps    [4]int64
+	ownTimestamps    [4]timestamp
 	echoedAt         time.Time
 	hasSlowRoundTrip bool
 	offset           time.Duration
@@ -97,7 +103,7 @@ type peer struct {
 	datagramCounts   DatagramCounts // at the last heartbeat stage
 
 	// These are from its last heartbeat.
-	sentAt           int64 // by its steady clock
+	sentAt           int64 // by its wall clock
 	ready, isBlocked bool
 	linkCondition    Condition
 	height           uint64
@@ -192,8 +198,9 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	sender.ready, sender.isBlocked, sender.linkCondition = received.ready, received.isBlocked, received.linkCondition
 	sender.height, sender.savedAt = received.height, now.Add(-received.blockAge)
 	sender.localCauses = received.localCauses
-	if received.echo != 0 && slices.Contains(sender.ownTimestamps[:], received.echo) {
-		w.recordEcho(now, sender, received)
+	echoIndex := slices.IndexFunc(sender.ownTimestamps[:], func(own timestamp) bool { return own.sentAt == received.echo })
+	if received.echo != 0 && echoIndex >= 0 {
+		w.recordEcho(now, sender, received, sender.ownTimestamps[echoIndex].local)
 	}
 	shouldAnswer := received.request && now.Sub(sender.answeredAt) >= minAnswerInterval &&
 		sender.answerLimiter.Allow(now, w.getInterval()/answersPerSlot, answerBurst)
@@ -208,17 +215,17 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	return nil
 }
 
-func (w *Watcher) recordEcho(now time.Time, sender *peer, received heartbeat) {
-	arrivedAt := w.config.Clock.ToSteady(now).UnixNano()
-	sender.echoedAt = gridtimer.Latest(sender.echoedAt, now.Add(time.Duration(received.echo-arrivedAt)))
+func (w *Watcher) recordEcho(now time.Time, sender *peer, received heartbeat, requestedAt time.Time) {
+	clock := w.config.Clock
+	sender.echoedAt = gridtimer.Latest(sender.echoedAt, requestedAt)
 	sender.isDeaf = sender.isDeaf && !w.hasRecentEcho(sender)
-	offset, isPrompt := received.measureOffset(arrivedAt)
+	offset, isPrompt := received.measureOffset(clock.ToSteady(requestedAt).UnixNano(), clock.ToSteady(now).UnixNano())
 	sender.hasSlowRoundTrip = !isPrompt
 	if !isPrompt {
 		return
 	}
 	sender.offset, sender.measuredAt, sender.isDelayed = offset, now, false
-	if !w.config.Clock.IsSynchronized() {
+	if !clock.IsSynchronized() {
 		w.updateOffset(now)
 	}
 }
@@ -232,14 +239,14 @@ func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, re
 	block := w.config.GetLastBlock()
 	message := heartbeat{
 		ready: w.config.IsReady(), isBlocked: w.config.IsBlocked(), request: request, linkCondition: w.link.condition,
-		sentAt: w.config.Clock.ToSteady(now).UnixNano(), height: block.Height, blockAge: max(now.Sub(block.SavedAt), 0),
-		localCauses: w.localCauses,
+		sentAt: w.config.Clock.ToSteady(now).Add(w.config.Clock.readWallOffset()).UnixNano(),
+		height: block.Height, blockAge: max(now.Sub(block.SavedAt), 0), localCauses: w.localCauses,
 	}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)
 	}
 	copy(recipient.ownTimestamps[1:], recipient.ownTimestamps[:])
-	recipient.ownTimestamps[0] = message.sentAt
+	recipient.ownTimestamps[0] = timestamp{message.sentAt, now}
 	w.config.Send(to, reliable, message.encode())
 }
 

@@ -18,6 +18,7 @@ const linkDelay = 60 * time.Millisecond
 type testNode struct {
 	*Watcher
 	clock                     *Clock
+	clockError                atomic.Int64
 	down, notReady, lossyLink atomic.Bool
 	// isDeaf drops what the node receives, and isLying makes it pass its own link test.
 	isDeaf, isLying atomic.Bool
@@ -93,7 +94,9 @@ func startNodes(t *testing.T, clockErrors ...time.Duration) []*testNode {
 	network := chaintest.NewNetwork(t, len(clockErrors), chain.GetDefaultParameters(""))
 	nodes := make([]*testNode, len(clockErrors))
 	for index, clockError := range clockErrors {
-		node := &testNode{nodes: nodes, clock: NewClock(time.Now().Add(clockError))}
+		node := &testNode{nodes: nodes}
+		node.clockError.Store(int64(clockError))
+		node.clock = NewClock(func() time.Time { return time.Now().Add(time.Duration(node.clockError.Load())) })
 		node.Watcher = New(Config{
 			Genesis: network.Genesis, Clock: node.clock, VoteKey: network.Genesis.Members[index].VoteKey,
 			Links: node, IsBlocked: func() bool { return false }, GetBusyTime: node.accumulateBusyTime,
@@ -127,6 +130,32 @@ func TestNetworkTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNetworkTimeFollowsCorrectedWallClocks(t *testing.T) {
+	for _, clockError := range []time.Duration{-10 * time.Minute, 72 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := startNodes(t, 0, clockError, clockError, clockError)
+			expectTrueTime := func(event string) {
+				time.Sleep(25 * time.Second)
+				for index, node := range nodes {
+					if offset := time.Until(node.clock.ToNetwork(time.Now())); offset.Abs() > offsetDeadband {
+						t.Errorf("node %d: network time is off by %v after %s", index, offset, event)
+					}
+					if suspects := node.listSuspects(); suspects.Count() > 0 {
+						t.Errorf("node %d suspects %08b after %s", index, suspects[0], event)
+					}
+				}
+			}
+			time.Sleep(25*time.Second + linkDelay/2)
+			for _, node := range nodes {
+				node.clockError.Store(0)
+			}
+			expectTrueTime("the correction")
+			nodes[0].clockError.Store(int64(clockError))
+			expectTrueTime("a step of one clock")
+		})
+	}
 }
 
 // The 4 faulty validators are less than a third of all 13, and a majority of the 7 that answer.
@@ -310,7 +339,7 @@ func TestTrafficAt960ValidatorsIsOneHeartbeatPerPeerAndAConstantNumberOfPings(t 
 		var watcher *Watcher
 		var heartbeatCount atomic.Int64
 		watcher = New(Config{
-			Genesis: network.Genesis, Clock: NewClock(time.Now()), VoteKey: network.Genesis.Members[0].VoteKey, Links: links,
+			Genesis: network.Genesis, Clock: NewClock(time.Now), VoteKey: network.Genesis.Members[0].VoteKey, Links: links,
 			IsReady: func() bool { return true }, IsBlocked: func() bool { return false }, OnChange: func() {},
 			GetBusyTime:  func() time.Duration { return 0 },
 			GetLastBlock: func() SavedBlock { return SavedBlock{SavedAt: time.Now()} },
@@ -340,7 +369,7 @@ func FuzzHeartbeat(f *testing.F) {
 	f.Add(heartbeat{sentAt: 5, echo: 1, held: 2}.encode(), int64(9))
 	f.Fuzz(func(t *testing.T, data []byte, arrivedAt int64) {
 		received, err := wire.Decode(data, readHeartbeat)
-		if _, ok := received.measureOffset(arrivedAt); err == nil && (string(received.encode()) != string(data) ||
+		if _, ok := received.measureOffset(received.echo, arrivedAt); err == nil && (string(received.encode()) != string(data) ||
 			ok && received.echo == 0) {
 			t.Fatalf("%+v is not canonical, or yields an offset without an echo", received)
 		}
@@ -354,7 +383,7 @@ func TestRequestsTo960SlowPeersHaveABoundedRate(t *testing.T) {
 		var watcher *Watcher
 		var requestCount, roundTrip atomic.Int64
 		roundTrip.Store(int64(2 * maxRoundTrip))
-		clock := NewClock(time.Now())
+		clock := NewClock(time.Now)
 		watcher = New(Config{
 			Genesis: network.Genesis, Clock: clock, VoteKey: network.Genesis.Members[0].VoteKey, Links: new(answeringLinks),
 			IsReady: func() bool { return false }, IsBlocked: func() bool { return false }, OnChange: func() {},
