@@ -41,9 +41,9 @@ type Config struct {
 	// ListenFallback opens the Socket that is used while Listen's reaches no entry. It should
 	// repair losses itself, as TCP does. If Listen is nil it defaults to ListenWebSocket, and otherwise to none.
 	ListenFallback ListenFunc
-	// OnUpdate receives a payment after each durable change of a row, in order. It runs
-	// with no lock held and may call the Client, but it must not block. Changes committed
-	// before Close may be reported after Close has returned.
+	// OnUpdate receives a payment after each durable change of a row, in order. It runs on a goroutine of its own
+	// and may call the Client, but later callbacks wait for it. A change may be reported after the call that made it,
+	// or Close, has returned.
 	OnUpdate func(Payment)
 	// OnAccountUpdate is called like OnUpdate after each newer account proof.
 	OnAccountUpdate func(Balance)

@@ -66,26 +66,33 @@ type link interface {
 	IsConnected() bool
 }
 
-// unlock releases the mutex and runs the queued callbacks. One goroutine runs them at a
-// time, so they are ordered and may call the Client.
+// unlock releases the mutex, and starts the goroutine of the queued callbacks unless it is running. A callback never
+// runs on a caller's goroutine, which may hold locks of its own.
 func (w *wallet) unlock() {
-	if !w.isNotifying {
+	if !w.isNotifying && len(w.notifications) > 0 {
 		w.isNotifying = true
-		for len(w.notifications) > 0 {
-			queued := w.notifications
-			w.notifications = nil
-			w.mutex.Unlock()
-			for _, notify := range queued {
-				notify()
-			}
-			w.mutex.Lock()
-		}
-		w.isNotifying = false
+		go w.runCallbacks()
 	}
 	w.mutex.Unlock()
 }
 
-// queueCallback makes unlock call callback, which may be nil, with value.
+// runCallbacks calls the queued callbacks in order, and returns when there are none.
+func (w *wallet) runCallbacks() {
+	for {
+		w.mutex.Lock()
+		queued := w.notifications
+		w.notifications, w.isNotifying = nil, len(queued) > 0
+		w.mutex.Unlock()
+		if len(queued) == 0 {
+			return
+		}
+		for _, notify := range queued {
+			notify()
+		}
+	}
+}
+
+// queueCallback makes runCallbacks call callback, which may be nil, with value.
 func queueCallback[T any](w *wallet, callback func(T), value T) {
 	if callback != nil {
 		w.notifications = append(w.notifications, func() { callback(value) })
@@ -123,6 +130,7 @@ func (w *wallet) stageBook() []*orderbook.Order {
 
 // commit makes all changes durable, then queues their notifications.
 func (w *wallet) commit() error {
+	startTime := time.Now()
 	orders := w.stageBook()
 	w.pruneHistory()
 	w.stageScans()
@@ -134,7 +142,6 @@ func (w *wallet) commit() error {
 	if len(changes) == 0 {
 		return nil
 	}
-	startTime := time.Now()
 	if err := w.config.Store.Commit(changes); err != nil {
 		w.failure = fmt.Errorf("%w: %w", ErrStorage, err)
 		return w.failure

@@ -29,9 +29,9 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-type recordingListener struct{ payments []string }
+type recordingListener struct{ payments chan string }
 
-func (l *recordingListener) OnPayment(payment string) { l.payments = append(l.payments, payment) }
+func (l *recordingListener) OnPayment(payment string) { l.payments <- payment }
 func (l *recordingListener) OnBalance(string)         {}
 
 // buildGenesis returns a network whose validators all have the address of a socket that never answers.
@@ -76,15 +76,15 @@ func TestWalletLifecycle(t *testing.T) {
 		t.Fatalf("account is %q and the token expires at %d", wallet.GetAccount(), wallet.GetTokenExpiry())
 	}
 
-	order, listener := NewOrder("rent"), new(recordingListener)
+	order, listener := NewOrder("rent"), &recordingListener{make(chan string, 1)}
 	requireKind(t, order.AddRow(ledger.FormatAccount(8)+"1", 5), "invalid_account")
 	requireKind(t, order.AddRow(ledger.FormatAccount(8), -5), "invalid_amount")
 	must(0, order.AddRow(ledger.FormatAccount(8), 5))
 	_, err := wallet.Pay(order)
 	requireKind(t, err, "not_started")
 	must(0, wallet.Start(listener))
-	if queued := must(wallet.Pay(order)); len(listener.payments) != 1 || listener.payments[0] != queued {
-		t.Errorf("listener received %q, expected %q", listener.payments, queued)
+	if queued, received := must(wallet.Pay(order)), <-listener.payments; received != queued {
+		t.Errorf("listener received %q, expected %q", received, queued)
 	}
 	phrase := wallet.GetRecoveryPhrase()
 	must(0, wallet.Close())

@@ -26,7 +26,8 @@ type Wallet struct {
 	// listen replaces the UDP socket in tests.
 	listen client.ListenFunc
 
-	mutex    sync.Mutex
+	// Calls of the session hold mutex for reading, so the session is neither closed nor replaced during one.
+	mutex    sync.RWMutex
 	unlocked *wallet.Wallet  // nil once closed
 	session  *wallet.Session // opened offline by the first call that needs it, and replaced by Start
 }
@@ -59,8 +60,8 @@ func wrapWallet(unlocked *wallet.Wallet, err error) (*Wallet, error) {
 
 // getCredentials returns false once the wallet is closed.
 func (w *Wallet) getCredentials() (client.Credentials, bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
 	if w.unlocked == nil {
 		return client.Credentials{}, false
 	}
@@ -156,7 +157,7 @@ func (w *Wallet) closeSession() error {
 	if w.session = nil; session == nil {
 		return nil
 	}
-	return session.Client.Close()
+	return session.Close()
 }
 
 // Stop ends all traffic. Open payments resume at the next Start.
@@ -177,21 +178,37 @@ func (w *Wallet) Close() error {
 	return exportError(errors.Join(w.closeSession(), unlocked.Close()))
 }
 
-// callSession runs call outside the mutex, so that a listener may call the wallet.
+// acquireSession returns the session, which it opens offline if there is none. Unless it fails, the caller must call
+// w.mutex.RUnlock.
+func (w *Wallet) acquireSession(needsStart bool) (*wallet.Session, error) {
+	isUsable := func() bool { return w.session != nil && (!needsStart || !w.session.IsOffline) }
+	for {
+		w.mutex.RLock()
+		if isUsable() {
+			return w.session, nil
+		}
+		w.mutex.RUnlock()
+		err := w.callLocked(func() error {
+			switch {
+			case isUsable():
+				return nil
+			case needsStart:
+				return errNotStarted
+			}
+			return w.replaceSession(true, nil)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// callSession runs call, which must not call w. Start, Stop and Close wait for it.
 func callSession[T any](w *Wallet, needsStart bool, call func(*wallet.Session) (T, error)) (result T, err error) {
-	var session *wallet.Session
-	err = w.callLocked(func() (err error) {
-		if needsStart && (w.session == nil || w.session.IsOffline) {
-			return errNotStarted
-		}
-		if w.session == nil {
-			err = w.replaceSession(true, nil)
-		}
-		session = w.session
-		return err
-	})
+	session, err := w.acquireSession(needsStart)
 	if err != nil {
 		return result, err
 	}
+	defer w.mutex.RUnlock()
 	return call(session)
 }

@@ -69,7 +69,7 @@ type Session struct {
 	orderMutex sync.Mutex
 
 	mutex sync.Mutex
-	store client.Store
+	store client.Store // nil once closed
 	state localState
 }
 
@@ -89,7 +89,7 @@ type PageAddress struct {
 	Secret string `json:"secret"`
 }
 
-// OpenSession opens the client that config describes. Close it with Session.Client.Close.
+// OpenSession opens the client that config describes.
 func OpenSession(config client.Config, currency amount.Currency) (*Session, error) {
 	session := &Session{
 		Network: config.Network, Account: config.Credentials.Account, Currency: currency,
@@ -115,6 +115,17 @@ func OpenSession(config client.Config, currency amount.Currency) (*Session, erro
 	return session, nil
 }
 
+// Close waits for any change in progress, and closes the client. The session writes nothing to the store afterwards,
+// so another session may open it.
+func (s *Session) Close() error {
+	s.orderMutex.Lock()
+	defer s.orderMutex.Unlock()
+	s.mutex.Lock()
+	s.store = nil
+	s.mutex.Unlock()
+	return s.Client.Close()
+}
+
 // getState returns the current state, whose slices must not be modified.
 func (s *Session) getState() localState {
 	s.mutex.Lock()
@@ -126,6 +137,9 @@ func (s *Session) getState() localState {
 func (s *Session) updateState(update func(*localState)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.store == nil {
+		return client.ErrClosed
+	}
 	next := s.state
 	update(&next)
 	record, err := json.Marshal(next)

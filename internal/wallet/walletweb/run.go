@@ -44,7 +44,7 @@ func Run(ctx context.Context, unlocked *wallet.Wallet, options Options) (err err
 	if err != nil {
 		return errors.Join(err, unlocked.Close())
 	}
-	closeWallet := sync.OnceValue(func() error { return errors.Join(session.Client.Close(), unlocked.Close()) })
+	closeWallet := sync.OnceValue(func() error { return errors.Join(session.Close(), unlocked.Close()) })
 	defer func() { err = errors.Join(err, closeWallet()) }()
 
 	pageListener, address, err := listenForPage(ctx, session, options)
