@@ -46,6 +46,7 @@ type Client struct {
 
 	downloads []*download // most urgent first
 	fallback  fallback
+	ancestry  ancestryCheck
 	backfill
 }
 
@@ -60,8 +61,11 @@ func (c *Client) SetTip(height uint64, roster *chain.Roster, self chain.Validato
 }
 
 // Poll sends the requests that are due and installs at most one object, so that the caller can handle messages
-// between blocks. Old blocks are fetched only if mayBackfill is set. An error is a fatal one of the disk.
+// between blocks. Old blocks are fetched only if mayBackfill is set. An error is fatal: one of the disk, or ErrFork.
 func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
+	if c.ancestry.err != nil {
+		return false, c.ancestry.err
+	}
 	if isRestored, err := c.restoreTransition(); isRestored || err != nil {
 		return isRestored, err
 	}
@@ -92,6 +96,9 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 	}
 	for _, d := range downloads {
 		if d.isComplete() && (d.id.Kind != protocol.ObjectBlock || d.id.Number <= c.height+1) && c.config.IsDue(c.config.GetTime()) {
+			if d.id.Kind == protocol.ObjectSnapshot && !c.checkAncestry(d) {
+				continue
+			}
 			c.recordBackfillSources(d)
 			return true, c.consumeDownload(d)
 		}

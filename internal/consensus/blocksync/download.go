@@ -242,7 +242,7 @@ func (c *Client) drawPeer(d *download, candidates chain.Bitmap) (id chain.Valida
 // HandleChunk records a peer's answer to a request. Call Poll afterwards.
 func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 	isAnswered := func(request pendingRequest) bool { return request.index == chunk.Index && request.source == from }
-	isRequested := false
+	isRequested := c.handleAncestryChunk(from, chunk)
 	for _, d := range c.listRunningDownloads() {
 		if d.id == chunk.Object && slices.ContainsFunc(d.requests, isAnswered) {
 			isRequested, d.requests = true, slices.DeleteFunc(d.requests, isAnswered)

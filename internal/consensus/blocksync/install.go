@@ -26,6 +26,9 @@ func (c *Client) consumeDownload(d *download) error {
 		err = errInvalidProof
 	case d.id.Kind == protocol.ObjectSnapshot:
 		// HandleChunk has verified the proof.
+		if err := c.config.Rosters.checkEpoch(d.proof.Header); err != nil {
+			return err
+		}
 		if firstSkipped := c.height + 1; c.host.InstallSnapshot(d.proof, content) != nil {
 			err = errInvalidContent
 		} else if c.backfillFrom == 0 || c.backfillFrom > firstSkipped {
@@ -67,6 +70,9 @@ func (c *Client) installTransition(proof chain.BlockProof, content []byte) error
 	if _, err := roster.Follow(c.config.Scheme, c.config.ChainID, transition); err != nil {
 		return errInvalidContent
 	}
+	if err := c.checkTransition(proof.Header); err != nil {
+		return err
+	}
 	return rosters.AddTransition(transition)
 }
 
@@ -94,6 +100,9 @@ func (c *Client) installBlock(id protocol.ObjectID, proof chain.BlockProof, cont
 func (c *Client) backfillBlock(block *Block) error {
 	if c.config.Rosters.VerifyBlock(c.config.Scheme, c.config.ChainID, block) != nil {
 		return errInvalidProof
+	}
+	if err := c.checkNeighbors(block); err != nil {
+		return err
 	}
 	c.config.CountEvent("block backfilled")
 	height := block.Record.Height

@@ -80,6 +80,8 @@ func (e syncEnvironment) Send(to chain.ValidatorID, message protocol.Message) {
 // syncHost implements blocksync.Host. It is the Replica's own adapter, since an installed block replaces the height.
 type syncHost struct{ r *Replica }
 
+func (s syncHost) GetLastHeader() chain.Header { return s.r.store.proof.Header }
+
 func (s syncHost) IsDecided() bool { return s.r.current.certificates.decision != nil }
 
 func (s syncHost) FindNeededCertificate() (*protocol.Certificate, time.Time) {

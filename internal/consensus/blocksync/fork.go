@@ -1,0 +1,137 @@
+package blocksync
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// A certificate shows that an object belongs to a certified chain, and not that this is the stored one. So each object
+// is also compared with the stored blocks next to it. A snapshot has none, so its holders are asked for their block at
+// the height of the last stored one.
+
+// ErrFork reports a certified block that is not on the stored chain. Nothing of the other chain has been stored.
+var ErrFork = errors.New("the chain has forked")
+
+const (
+	// maxAncestryAttempts bounds the delay by silent holders of a snapshot.
+	maxAncestryAttempts = 5
+	// ancestryGrace is the wait for further holders after one has confirmed the last block.
+	ancestryGrace = 500 * time.Millisecond
+)
+
+// NewForkError returns the ErrFork of a certified header that conflicts with the stored block of storedHeight.
+func NewForkError(certified chain.Header, storedHeight uint64) error {
+	return fmt.Errorf("%w: certified block %d (%s) conflicts with stored block %d; "+
+		"keep this data directory, which may hold the only copy of confirmed payments, and alert all operators",
+		ErrFork, certified.Height, certified.Hash(), storedHeight)
+}
+
+// ancestryCheck is the comparison of the last block with that of a snapshot's holders.
+type ancestryCheck struct {
+	snapshotHeight uint64
+	header         chain.Header
+	// pending holds the peers of the current attempt that have not answered.
+	pending, answered chain.Bitmap
+	deadline          time.Time
+	attemptCount      int
+	isConfirmed       bool
+	err               error
+}
+
+// checkAncestry reports whether the complete snapshot d may replace the state. That is also so if no holder has the
+// block, and the backfill then compares the chains.
+func (c *Client) checkAncestry(d *download) bool {
+	if c.height == 0 {
+		return true
+	}
+	a := &c.ancestry
+	if a.snapshotHeight != d.id.Number {
+		*a = ancestryCheck{snapshotHeight: d.id.Number, header: c.host.GetLastHeader()}
+	}
+	if a.pending.Count() > 0 && !c.config.IsDue(a.deadline) {
+		return false
+	}
+	a.pending = chain.Bitmap{}
+	if a.isConfirmed || a.attemptCount == maxAncestryAttempts {
+		return true
+	}
+	a.attemptCount++
+	request := &protocol.ChunkRequest{Object: protocol.ObjectID{Kind: protocol.ObjectBlock, Number: a.header.Height}}
+	for _, holders := range [...]chain.Bitmap{d.contributors, c.config.RemoveSuspects(c.listHolders(d))} {
+		for a.pending.Count() < maxSourceCount {
+			id, found := c.drawPeer(d, holders.Subtract(a.answered).Subtract(a.pending))
+			if !found {
+				break
+			}
+			a.pending.Set(id)
+			c.config.Send(id, request)
+		}
+	}
+	a.deadline = c.config.GetTime().Add(chunkTimeout)
+	c.config.WakeAt(a.deadline)
+	return a.pending.Count() == 0
+}
+
+// handleAncestryChunk reports whether chunk answers a request of checkAncestry.
+func (c *Client) handleAncestryChunk(from chain.ValidatorID, chunk *protocol.Chunk) bool {
+	a := &c.ancestry
+	if !a.pending.Has(from) || chunk.Index != 0 || chunk.Object != (protocol.ObjectID{Kind: protocol.ObjectBlock, Number: a.header.Height}) {
+		return false
+	}
+	a.pending.Clear(from)
+	a.answered.Set(from)
+	switch header := chunk.Proof.Header; {
+	case header == a.header:
+		a.isConfirmed, a.deadline = true, c.config.GetTime().Add(ancestryGrace)
+	case header.Height == a.header.Height && c.isSnapshotCertified(chunk.Proof):
+		a.err = NewForkError(header, header.Height)
+	}
+	return true
+}
+
+// checkNeighbors compares a certified block at or below the last one with the stored blocks before and after it.
+func (c *Client) checkNeighbors(block *Block) error {
+	header := block.Proof.Header
+	if last := c.host.GetLastHeader(); header.Height == last.Height && header != last {
+		return NewForkError(header, last.Height)
+	}
+	if parent, _, found := c.readLink(header.Height - 1); found && parent != block.Extension.Parent {
+		return NewForkError(header, header.Height-1)
+	}
+	if _, parent, found := c.readLink(header.Height + 1); found && parent != header.Hash() {
+		return NewForkError(header, header.Height+1)
+	}
+	return c.config.Rosters.checkEpoch(header)
+}
+
+// readLink returns the hashes of the stored block of height and of its parent.
+func (c *Client) readLink(height uint64) (hash, parent chain.Hash, found bool) {
+	record, readErr := c.config.Blocks.Read(height)
+	proof, proofErr := wire.Decode(record.Proof, chain.ReadBlockProof)
+	extension, extensionErr := wire.Decode(record.Extension, chain.ReadHeaderExtension)
+	return proof.Header.Hash(), extension.Parent, errors.Join(readErr, proofErr, extensionErr) == nil
+}
+
+// checkEpoch returns an ErrFork if a certified header names a roster that a stored transition has ended by its height.
+func (h *RosterHistory) checkEpoch(header chain.Header) error {
+	if header.RosterEpoch < h.GetEpoch() {
+		if height := h.transitions[header.RosterEpoch].Proof.Header.Height; height <= header.Height {
+			return NewForkError(header, height)
+		}
+	}
+	return nil
+}
+
+// checkTransition returns an ErrFork if the certified header of a transition ends the last block's roster at or below
+// that block.
+func (c *Client) checkTransition(header chain.Header) error {
+	if header.RosterEpoch > c.roster.Epoch && header.Height <= c.height {
+		return NewForkError(header, header.Height)
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// startForkedNetwork returns a network of blockCount blocks, and its stopped validator 3, whose disk holds three blocks
+// of another chain of the same genesis.
+func startForkedNetwork(t *testing.T, blockCount uint64) (*testNetwork, *testNode) {
+	first, second := startNetwork(t, 4), startNetwork(t, 4)
+	first.runLoadedBlocks(3)
+	node := second.nodes[3]
+	node.stop()
+	second.runToHeight(blockCount, time.Hour)
+	node.fs, node.isFailureExpected = first.nodes[3].fs.Clone(), true
+	second.hashes[3] = first.hashes[3]
+	return second, node
+}
+
+func (n *testNetwork) requireForkReport(node *testNode) {
+	n.t.Helper()
+	n.runUntil(2*time.Minute, "the stop", func() bool { return node.failure != nil })
+	if !errors.Is(node.failure, blocksync.ErrFork) {
+		n.t.Fatalf("validator stopped with %v, expected ErrFork", node.failure)
+	}
+}
+
+func TestValidatorKeepsItsChainWhenPeersServeAnother(t *testing.T) {
+	for name, blockCount := range map[string]uint64{"next_block": 5, "snapshot": 17} {
+		t.Run(name, func(t *testing.T) {
+			n, node := startForkedNetwork(t, blockCount)
+			node.start()
+			n.requireForkReport(node)
+			if node.start(); node.getHeight() != 3 {
+				t.Fatalf("validator opens at height %d, expected its own block 3", node.getHeight())
+			}
+		})
+	}
+}
+
+func TestBackfillDoesNotJoinTwoChains(t *testing.T) {
+	n, node := startForkedNetwork(t, 17)
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		if chunk, isChunk := message.(*protocol.Chunk); isChunk && chunk.Object.Number == 3 {
+			*chunk = protocol.Chunk{ChunkRequest: chunk.ChunkRequest}
+		}
+		return true
+	}
+	node.start()
+	n.requireForkReport(node)
+	node.start()
+	if _, err := node.Blocks().Read(4); err == nil {
+		t.Fatal("block 4 of the other chain is stored")
+	}
+}
