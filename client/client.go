@@ -39,7 +39,7 @@ func Open(config Config) (*Client, error) {
 		return nil, fmt.Errorf("client: load store: %w", err)
 	}
 	w := &wallet{config: &config, mutex: make(queueMutex, 1), staged: stagedRequest{mutex: make(queueMutex, 1)}}
-	opened, err := newConnection(&config, w, records[directoryKey])
+	opened, err := newConnection(&config, w, records)
 	if err != nil {
 		return nil, err
 	}

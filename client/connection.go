@@ -33,17 +33,19 @@ type walletLink struct{ *connection.Connection }
 func (l walletLink) IsConnected() bool { return l.GetStatus().Connected }
 
 // newConnection returns the connection of w, which is not started.
-func newConnection(config *Config, w *wallet, directoryRecord []byte) (*connection.Connection, error) {
-	var directory []byte
-	if directoryRecord != nil {
-		if err := decodeRecord(directoryKey, directoryRecord, &directory); err != nil {
-			return nil, err
+func newConnection(config *Config, w *wallet, records map[string][]byte) (*connection.Connection, error) {
+	var directory, rosters []byte
+	for key, value := range map[string]*[]byte{directoryKey: &directory, rostersKey: &rosters} {
+		if records[key] != nil {
+			if err := decodeRecord(key, records[key], value); err != nil {
+				return nil, err
+			}
 		}
 	}
 	credentials := &config.Credentials
 	opened, err := connection.New(connection.Config{
 		Network: config.Network.shared, DeviceKey: credentials.DeviceKey, Token: credentials.Token,
-		ValidatorAddresses: credentials.ValidatorAddresses, Directory: directory, Listen: config.Listen,
+		Directory: directory, Rosters: rosters, Listen: config.Listen,
 		ListenFallback: config.ListenFallback, PrepareTime: config.PrepareTime, TimingSeed: config.timingSeed,
 		OnPacketReport: config.OnPacketReport,
 	}, connectedWallet{w})

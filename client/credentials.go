@@ -37,9 +37,6 @@ type Credentials struct {
 	// DeviceKey is an X25519 private key, and Token admits it to entries.
 	DeviceKey [32]byte `json:"device_key"`
 	Token     []byte   `json:"token"`
-	// ValidatorAddresses holds host:port values from the grant. They are not trusted: the client
-	// asks there for roster changes if it reaches no entry that it knows.
-	ValidatorAddresses []string `json:"validator_addresses,omitempty"`
 	// TokenRequest is the state between BeginTokenRequest and FinishTokenRequest.
 	TokenRequest *TokenRequest `json:"token_request,omitempty"`
 }

@@ -45,9 +45,6 @@ func (c *Credentials) FinishEnrolment(network *Network, grantCode string) error 
 		// After a key replacement the account already has a sequence number, which the client must query.
 		c.Account, c.Enrolled, c.Restored = grant.Account, true, true
 	}
-	if len(grant.ValidatorAddresses) > 0 {
-		c.ValidatorAddresses = grant.ValidatorAddresses
-	}
 	return nil
 }
 

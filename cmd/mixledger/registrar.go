@@ -25,6 +25,7 @@ type registrarCommand struct {
 	Invite      registrarInviteCommand      `cmd:"" help:"Print the period's invitation, which is the same for every phone."`
 	Enrol       registrarEnrolCommand       `cmd:"" help:"Open accounts and issue device tokens for request codes. Safe to repeat."`
 	Renew       registrarRenewCommand       `cmd:"" help:"Issue device tokens for request codes whose keys already have accounts."`
+	Rosters     registrarRostersCommand     `cmd:"" help:"Print the certified roster changes, for phones that know no current validator."`
 	EnrolKey    registrarEnrolKeyCommand    `cmd:"" help:"Open an account without a phone, such as the office's."`
 }
 

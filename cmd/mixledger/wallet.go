@@ -24,6 +24,7 @@ type walletCommand struct {
 	Restore   walletRestoreCommand   `cmd:"" help:"Make a wallet from a recovery phrase."`
 	Request   walletRequestCommand   `cmd:"" help:"Answer a registrar's invitation with a request code."`
 	Accept    walletAcceptCommand    `cmd:"" help:"Store the account number and device token from a registrar's grant."`
+	Rosters   walletRostersCommand   `cmd:"" help:"Import the published roster changes, if no known validator answers."`
 	Phrase    walletPhraseCommand    `cmd:"" help:"Print the recovery phrase."`
 	Run       walletRunCommand       `cmd:"" help:"Connect, send cover traffic and serve the wallet page until interrupted."`
 	Pay       walletPayCommand       `cmd:"" help:"Pay one account, or sign the code for a seller's request."`

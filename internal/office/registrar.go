@@ -119,7 +119,6 @@ func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applic
 	if api.IgnoreIncomplete(err) != nil {
 		return err
 	}
-	addresses := o.Client.ListLiveAddresses(enrolment.MaxAddressCount)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range applicants {
@@ -132,7 +131,7 @@ func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applic
 			continue
 		}
 		group.Go(func() error {
-			applicant.Account, applicant.ValidatorAddresses = entry.Account, addresses
+			applicant.Account = entry.Account
 			applicant.BlindSignature, applicant.Refusal = issuer.SignBlinded(applicant.Blinded)
 			return context.Cause(ctx)
 		})

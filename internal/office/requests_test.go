@@ -61,9 +61,9 @@ func TestEachOutputLineAnswersItsInputLine(t *testing.T) {
 			if actual := regexp.MustCompile(`GRANT1:\w+`).ReplaceAllString(output.String(), "G"); actual != expected || (requests.CheckRefusals() != nil) != strings.Contains(input, "@2") {
 				t.Errorf("%q gave %q and %v, expected %q", input, actual, requests.CheckRefusals(), expected)
 			}
-			for line := range strings.Lines(output.String()) {
-				if grant, err := enrolment.DecodeGrant(line); strings.Contains(line, "GRANT1:") && !slices.Contains(grant.ValidatorAddresses, network.Genesis.Members[2].Address) {
-					t.Errorf("grant has the addresses %q, %v", grant.ValidatorAddresses, err)
+			for _, code := range regexp.MustCompile(`GRANT1:\w+`).FindAllString(output.String(), -1) {
+				if grant, err := enrolment.DecodeGrant(code); err != nil || grant.Encode() != code {
+					t.Errorf("grant %s holds more than the account and the signature, or fails with %v", code, err)
 				}
 			}
 		}

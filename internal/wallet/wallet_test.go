@@ -57,9 +57,9 @@ func TestEnrolmentSurvivesARestart(t *testing.T) {
 	wallet, err = Unlock(wallet.Directory, "passphrase")
 	requireNoError(t, err)
 	requireError(t, wallet.FinishEnrolment(enrolment.Grant{Account: 8, BlindSignature: request.Blinded}.Encode()), "does not answer")
-	requireNoError(t, wallet.FinishEnrolment(enrolment.Grant{Account: 7, BlindSignature: signature, ValidatorAddresses: []string{"entry.test:7400"}}.Encode()))
+	requireNoError(t, wallet.FinishEnrolment(enrolment.Grant{Account: 7, BlindSignature: signature}.Encode()))
 	requireError(t, wallet.FinishEnrolment(enrolment.Grant{Account: 8, BlindSignature: signature}.Encode()), "this wallet holds")
-	if stored, err := client.LoadCredentials(wallet.store); err != nil || stored.Account != 7 || len(stored.Token) != token.Size || len(stored.ValidatorAddresses) != 1 {
+	if stored, err := client.LoadCredentials(wallet.store); err != nil || stored.Account != 7 || len(stored.Token) != token.Size {
 		t.Errorf("stored account %d with a token of %d bytes, %v", stored.Account, len(stored.Token), err)
 	}
 	requireNoError(t, wallet.Close())

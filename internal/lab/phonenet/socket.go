@@ -34,6 +34,8 @@ type Socket struct {
 	// Impair, if set, returns a datagram's added delay, or that it is lost.
 	Impair func(isUplink bool, size int) (delay time.Duration, isLost bool)
 	Sent   []Datagram
+	// Destinations holds the address of each element of Sent.
+	Destinations []netip.AddrPort
 }
 
 // OpenSocket returns a socket at an unused address. link is Lossless, Lossless2G or a profile of netem.
@@ -91,7 +93,7 @@ func (s *Socket) transmit(links *[2]netem.Link, data []byte, deliver func()) {
 func (s *Socket) Send(to netip.AddrPort, data []byte) {
 	s.n.mutex.Lock()
 	defer s.n.mutex.Unlock()
-	s.Sent = append(s.Sent, Datagram{time.Now(), len(data)})
+	s.Sent, s.Destinations = append(s.Sent, Datagram{time.Now(), len(data)}), append(s.Destinations, to)
 	id, from := chain.ValidatorID(to.Addr().As16()[15]-1), s.address
 	if s.n.isRoutable(to) && !s.n.Validators[id].IsDead {
 		s.transmit(&s.up, data, func() { s.n.GetServer(id).HandleDatagram(udp.Datagram{Address: from, Data: data}) })

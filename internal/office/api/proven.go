@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -281,16 +280,4 @@ func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID) (payout Payo
 		return nil
 	})
 	return payout, err
-}
-
-// ListLiveAddresses returns the addresses of at most count random validators that the latest verified block lists as live.
-func (c *Client) ListLiveAddresses(count int) (addresses []string) {
-	roster := c.rosters.Load().Roster
-	for id := range c.highest.Live.All() {
-		if roster.Has(id) {
-			addresses = append(addresses, roster.Members[id].Address)
-		}
-	}
-	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return addresses[:min(count, len(addresses))]
 }

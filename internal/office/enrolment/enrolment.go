@@ -1,8 +1,9 @@
-// Package enrolment defines the three codes that a registrar and a phone exchange as text or as a QR code.
+// Package enrolment defines the codes that a registrar and a phone exchange as text or as a QR code.
 //
 //	registrar -> every phone   invitation: the token certificate of the current period, and a proof of its authority
 //	phone -> registrar         request:    the account's public key and a blinded device key
-//	registrar -> phone         grant:      the account number, the blind signature and validators' addresses
+//	registrar -> phone         grant:      the account number and the blind signature
+//	registrar -> every phone   rosters:    the certified roster changes, for a phone that knows no current validator
 //
 // No code is secret. A code is a prefix followed by base32, so it fits the alphanumeric mode of a QR code.
 package enrolment
@@ -15,6 +16,8 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/base/textcode"
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
@@ -22,6 +25,7 @@ const (
 	invitationPrefix = "INVITATION1:"
 	requestPrefix    = "REQUEST1:"
 	grantPrefix      = "GRANT1:"
+	rostersPrefix    = "ROSTERS1:"
 
 	periodIDSize   = 4
 	requestContext = "mixledger enrolment request v1\x00"
@@ -114,30 +118,35 @@ func DecodeRequest(code string) (Request, error) {
 	return request, nil
 }
 
-// MaxAddressCount bounds Grant.ValidatorAddresses.
-const MaxAddressCount = 4
-
-// Grant is the registrar's answer to a Request.
+// Grant is the registrar's answer to a Request. It is particular to one account, so nothing in it may affect whom a phone
+// contacts, or when.
 type Grant struct {
 	Account        uint32
 	BlindSignature []byte
-	// ValidatorAddresses tells a phone where to ask for roster changes if it reaches no validator that genesis lists.
-	ValidatorAddresses []string
 }
 
 // Encode returns the grant code.
 func (g Grant) Encode() string {
-	return textcode.Encode(grantPrefix, binary.BigEndian.AppendUint32(nil, g.Account), g.BlindSignature, []byte(strings.Join(g.ValidatorAddresses, " ")))
+	return textcode.Encode(grantPrefix, binary.BigEndian.AppendUint32(nil, g.Account), g.BlindSignature)
 }
 
 // DecodeGrant finds the grant in code, such as a line of the registrar's output. The phone verifies the
-// signature when it unblinds it.
+// signature when it unblinds it. Bytes after the signature, where earlier versions put addresses, are ignored.
 func DecodeGrant(code string) (Grant, error) {
 	const fixedSize = 4 + token.SignatureSize
 	payload, err := textcode.FindAndDecode(grantPrefix, code, fixedSize)
 	if err != nil {
 		return Grant{}, err
 	}
-	addresses := strings.Fields(string(payload[fixedSize:]))
-	return Grant{binary.BigEndian.Uint32(payload), payload[4:fixedSize], addresses[:min(len(addresses), MaxAddressCount)]}, nil
+	return Grant{binary.BigEndian.Uint32(payload), payload[4:fixedSize]}, nil
+}
+
+// EncodeRosters returns the code of the roster changes since genesis.
+func EncodeRosters(transitions []chain.Transition) string {
+	return textcode.Encode(rostersPrefix, wire.AppendList(nil, transitions))
+}
+
+// DecodeRosters finds the result of EncodeRosters in a text, and returns the encoded list. It verifies only the checksum.
+func DecodeRosters(code string) ([]byte, error) {
+	return textcode.FindAndDecode(rostersPrefix, code, 1)
 }

@@ -65,10 +65,11 @@ type Config struct {
 	Network   *Network
 	DeviceKey [32]byte
 	Token     []byte
-	// ValidatorAddresses holds untrusted host:port values at which to ask for roster changes.
-	ValidatorAddresses []string
 	// Directory is the last argument of Wallet.SaveDirectory, or nil to start from genesis.
 	Directory []byte
+	// Rosters is nil or a list of the chain.Transition values since genesis. New verifies those that Directory lacks.
+	// The Connection contacts only the members of its latest verified roster.
+	Rosters []byte
 	// Listen defaults to a UDP socket, and then ListenFallback defaults to ListenWebSocket.
 	Listen, ListenFallback ListenFunc
 	// PrepareTime is how long before a payload packet leaves Wallet.BuildRequest is called.

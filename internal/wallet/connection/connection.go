@@ -95,6 +95,9 @@ func New(config Config, wallet Wallet) (*Connection, error) {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidDirectory, err)
 		}
 	}
+	if err := addRosters(c.lightClient, config.Rosters); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidDirectory, err)
+	}
 	c.initializeEntries()
 	c.schedule.probeCountdown = 1 + c.entries.random.IntN(route.MinProbeInterval)
 	c.schedule.leadFraction = c.entries.random.Float64()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
@@ -97,14 +98,14 @@ func TestPhonesFindTheMovedEntryThroughAnotherLayer(t *testing.T) {
 	})
 }
 
-func TestAddressesOfTheGrantFindANetworkThatHasMovedEntirely(t *testing.T) {
+func TestImportedRostersFindANetworkThatHasMovedEntirely(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		n.moveMembers(0, 1, 2)
 		control, phone := n.newPhone(0, lossless).start(), n.newPhone(1, lossless)
-		phone.settings.ValidatorAddresses = []string{"not an address", "192.0.2.1:7400", "10.0.1.3:7400"}
+		phone.settings.Rosters = wire.AppendList(nil, n.Chain.Transitions)
 		phone.start().sendRequest()
 		if phone.waitForAnswer(2 * time.Minute); control.GetStatus().Connected {
-			n.t.Error("the phone without addresses connected, so the old addresses still work")
+			n.t.Error("the phone without Rosters connected, so the old addresses still work")
 		}
 	})
 }

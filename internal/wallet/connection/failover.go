@@ -86,8 +86,6 @@ type entrySelector struct {
 	fallbackState
 	lookupState
 	statusQueries []statusQuery
-	// rosterQueryCount alternates queryHeights between members and addresses of the grant. It is never reset.
-	rosterQueryCount uint
 	// unavailable holds the entries that have said so in this search mode.
 	unavailable chain.Bitmap
 }

@@ -11,12 +11,12 @@ import (
 // download has its own buffer and counts only once it is verified, so a false one delays nothing.
 
 const (
-	// lookupsPerRound members are asked in each round of a search, and one address of the grant.
-	lookupsPerRound = 2
+	// lookupsPerRound members are asked in each round of a search.
+	lookupsPerRound = 3
 	// protectedLookupCount of the oldest lookups are never replaced, since a long download takes many rounds.
 	protectedLookupCount = 12
 	// maxLookups adds what one round can start, over both sockets.
-	maxLookups = protectedLookupCount + (lookupsPerRound+1)*maxAddressesPerRound*2
+	maxLookups = protectedLookupCount + lookupsPerRound*maxAddressesPerRound*2
 	// lookupPauseSlots is the pause after a validator has said that the phone's roster is current.
 	lookupPauseSlots = 3
 )
@@ -84,9 +84,6 @@ func (c *Connection) sendLookups(now time.Time, sockets socketSet) {
 	state.unasked = state.unasked[count:]
 	for _, hostPort := range state.unasked[:min(lookupsPerRound, len(state.unasked))] {
 		c.config.Network.Resolver.Get(hostPort, false) // Resolves the next round's names.
-	}
-	if hints := c.config.ValidatorAddresses; len(hints) > 0 {
-		selected = slices.Insert(selected, 0, hints[state.searchRound%len(hints)])
 	}
 	for _, hostPort := range selected {
 		for _, to := range c.listEndpoints(hostPort, true, sockets) {

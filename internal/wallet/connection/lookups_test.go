@@ -47,7 +47,6 @@ func TestLongLookupOutlastsLaterOnes(t *testing.T) {
 				n.Update(func() { n.IsHalted = true }) // Blocks would only slow the test.
 				phone := n.newPhone(0, lossless2G)
 				phone.settings.Directory, phone.settings.TimingSeed = saved.Append(nil), [32]byte{1}
-				phone.settings.ValidatorAddresses = []string{retired[0].Address}
 				fallback := phone.addFallback()
 				n.Update(func() { fallback.SetLink(lossless2G) })
 				phone.start()

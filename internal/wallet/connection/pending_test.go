@@ -150,9 +150,9 @@ func TestHandshakesWithFaultyEntriesDoNotEvictARecentOne(t *testing.T) {
 	}
 }
 
-// All members except entry 0 have moved since the phone's roster, so only the address of the grant has the roster
+// All members except entry 0 and middle 2 have moved since the phone's roster, so only that middle has the roster
 // change. The entry withholds it. It keeps restarting the search, or replays earlier headers with a matching clock.
-func TestEntryCannotKeepAPhoneFromTheAddressesOfItsGrant(t *testing.T) {
+func TestEntryCannotKeepAPhoneFromTheLastReachableMember(t *testing.T) {
 	const timeoutSlots, stepsPerSlot = 3 * maxSlotsPerFaultyEntry, 20
 	for name, test := range map[string]struct{ togglesFlag, replaysHeaders bool }{
 		"control": {}, "toggling": {togglesFlag: true}, "replay": {replaysHeaders: true},
@@ -172,9 +172,9 @@ func TestEntryCannotKeepAPhoneFromTheAddressesOfItsGrant(t *testing.T) {
 						return message.Downlink{Proof: &proof}.Encode()
 					}
 				})
-				n.moveMembers(1, 2, 3, 4, 5)
+				n.moveMembers(1, 3, 4, 5)
 				phone := n.newPhoneOfEntry(0, lossless, 0)
-				phone.settings.TimingSeed, phone.settings.ValidatorAddresses = [32]byte{1}, []string{"10.0.1.3:7400"}
+				phone.settings.TimingSeed = [32]byte{1}
 				listen := phone.settings.Listen
 				phone.settings.Listen = func(receive func(netip.AddrPort, []byte)) (Socket, error) {
 					return listen(func(from netip.AddrPort, data []byte) {

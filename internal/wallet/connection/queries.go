@@ -54,7 +54,7 @@ func (c *Connection) queryEntry(entry chain.ValidatorID, purpose queryPurpose, s
 }
 
 // queryHeights asks another entry for its height. In case the roster has changed, it later also asks any
-// member or an address of the grant. The entry can reset searchRound, so that only makes the second query start sooner.
+// member. The entry can reset searchRound, so that only makes the second query start sooner.
 func (c *Connection) queryHeights(now time.Time, sockets socketSet) {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
 	c.repeatLookups(now)
@@ -68,15 +68,9 @@ func (c *Connection) queryHeights(now time.Time, sockets socketSet) {
 	if state.searchRound < promptRoundCount && len(others) > 0 && !c.lacksHeaders(now) && !c.avoidsCurrentEntry() {
 		return
 	}
-	addresses := c.config.ValidatorAddresses
-	state.rosterQueryCount++
-	if len(addresses) == 0 || state.rosterQueryCount%2 == 1 {
-		addresses = nil
-		for id := range roster.Occupied().All() {
-			addresses = append(addresses, roster.Members[id].Address)
-		}
-	}
-	c.sendStatusQuery(addresses[state.random.IntN(len(addresses))], statusQuery{purpose: queryHeight}, sockets)
+	members := slices.Collect(roster.Occupied().All())
+	address := roster.Members[members[state.random.IntN(len(members))]].Address
+	c.sendStatusQuery(address, statusQuery{purpose: queryHeight}, sockets)
 }
 
 // handleStatusResponse reports whether data answered a status request.

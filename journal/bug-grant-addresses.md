@@ -1,0 +1,23 @@
+# A grant's addresses identified its phone
+
+**Found by** a language-model tester (privacy 10 and 11).
+
+**How it showed.** A phone that reached no entry sent lookups to the four addresses of its grant, in order. Packet headers and the grants identified 18 of 18
+phones that had never paid. Whoever handed over a grant could also insert an own host, which the phone contacted after each outage.
+
+**Cause.** Each `registrar enrol` drew its own addresses, nothing authenticated them, and they stood beside the account number.
+
+**Fix.** A phone contacts only members of its latest verified roster. Grants carry no addresses, and those in older grants and in stored credentials are not read.
+A third random member takes their share of the lookups.
+
+**Cost.** The addresses let a phone join after every validator that it knew had gone. That now takes a public file of certified transitions:
+`registrar rosters`, then `wallet rosters` or `ImportRosters`. Whoever supplies the file can only cut it short. That selects an older certified roster until the phone's first lookup.
+
+**Rejected on paper.** Addresses that the token authority signs: it could sign one list per person. Transitions in every grant: they outgrow a QR code after three changes,
+and their number would mark the phone.
+
+**Other values that could be unique.** The account number only enters requests. The invitation's role proof is verified and then discarded. The token certificate remains: a token
+authority can certify one key and expiry per person, which the entry then sees. A phone cannot detect that without a list of certificates on the chain, and was not given one in this round
+(`client.TestKnownIssueTokenAuthorityCanMarkOnePhone`).
+
+**Tests.** `client.TestGrantDoesNotAffectDestinations` fails in all three cases without the fix. `TestOnlyCertifiedRostersAreImported` covers the replacement.
