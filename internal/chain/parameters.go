@@ -38,6 +38,11 @@ type Parameters struct {
 	// contents. It shortens the wait after mixes die. It is 0 by default because one extra path takes a phone
 	// past its data budget. Raise it where data is cheap and mixes fail often (journal/redundant-paths.md).
 	RedundantPaths int `json:"redundant_paths,omitempty"`
+	// AlternativeMixes lets two more mixes open each layer of a slotted payload packet, so that a failed or dropping mix
+	// costs no slot. It is off by default because a tenth of the mixes then find an account's entry three times sooner,
+	// and an entry with their keys can censor its phones. Turn it on only if all validators are trusted with that
+	// (journal/bug-censoring-entry.md).
+	AlternativeMixes bool `json:"alternative_mixes,omitempty"`
 
 	PhoneLoopInterval time.Duration `json:"phone_loop_interval_ns"` // mean
 	PhoneDropInterval time.Duration `json:"phone_drop_interval_ns"` // mean; 0 means no drop stream
