@@ -79,3 +79,18 @@ func NewCodeAssembler() *CodeAssembler { return new(CodeAssembler) }
 func (a *CodeAssembler) AddPart(text string) (string, error) {
 	return encodeResult(a.assembler.Add(text), nil)
 }
+
+// CollectFromFurtherBuyer takes a code that Collect has refused with sale_closed, and returns its own sale as JSON.
+func (w *Wallet) CollectFromFurtherBuyer(code string) (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Sale, error) {
+		return s.CollectFromFurtherBuyer(code)
+	}))
+}
+
+// CloseSale ends a sale that got no code, and returns it as JSON. arrivalID is empty, or the id of one of the sale's
+// arrivals, which then pays it.
+func (w *Wallet) CloseSale(saleID, arrivalID string) (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Sale, error) {
+		return s.CloseSale(saleID, arrivalID)
+	}))
+}

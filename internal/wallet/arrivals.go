@@ -77,13 +77,3 @@ func (s *Session) selectArrival(sale Sale, selector string) (*client.IncomingPay
 	}
 	return nil, NewError(KindInvalidArgument, "error.several_arrivals", strings.Join(ids, ", "))
 }
-
-// DescribeArrival returns the status of a sale that could accept arrival. Show it with the arrival's time.
-func (s Snapshot) DescribeArrival(arrival Arrival) Notice {
-	advice := s.translate("sale.arrived")
-	if arrival.PredatesSale {
-		kind := noticeKind{"May be old", "status.may_be_old", ToneWarning}
-		return s.buildNotice(kind, s.translate("sale.predates"), advice)
-	}
-	return s.buildNotice(noticeKind{"Arrived", "status.arrived", ToneWarning}, advice)
-}

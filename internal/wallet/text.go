@@ -102,34 +102,6 @@ func FormatPayment(summary Summary) string {
 		FormatNotice(summary.Notice))
 }
 
-// FormatSale returns one line with the status of a sale.
-func (s Snapshot) FormatSale(sale Sale) string {
-	notice, subject := s.DescribeSale(sale), "any amount"
-	if sale.GetAmount() > 0 {
-		subject = s.FormatAmount(sale.GetAmount())
-	}
-	if payer := sale.GetPayer(); !payer.IsZero() {
-		subject += " from " + payer.String()
-	}
-	text := fmt.Sprintf("Sale %s of %s: %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, FormatNotice(notice))
-	for _, arrival := range sale.Arrivals {
-		if sale.CanAccept(arrival) {
-			text += fmt.Sprintf("  %s: %s from %s, %s: %s\n", arrival.ID, s.FormatAmount(arrival.Amount), arrival.Sender,
-				formatIncomingTime(arrival.IncomingPayment), s.DescribeArrival(arrival).Label)
-		}
-	}
-	return text
-}
-
-// FormatCarried returns one line with the status of a code that was scanned outside a sale.
-func (s Snapshot) FormatCarried(carried client.Carried) string {
-	notice, subject := s.DescribeCarried(carried), "Balance query"
-	if !carried.IsQuery {
-		subject = fmt.Sprintf("%s from %s to %s", s.FormatAmount(carried.Amount), carried.Sender, carried.Recipient)
-	}
-	return fmt.Sprintf("%s, first scanned on %s. %s\n", subject, FormatTime(carried.CreatedAt), FormatNotice(notice))
-}
-
 // FormatRows returns one line per row.
 func (s Snapshot) FormatRows(rows []client.Row) string {
 	var text strings.Builder

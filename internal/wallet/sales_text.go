@@ -1,0 +1,95 @@
+package wallet
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/client"
+)
+
+// DescribeSale returns the status of a sale. It says "Paid" only for new money for this sale.
+func (s Snapshot) DescribeSale(sale Sale) Notice {
+	paid, keepGoods := noticeKind{"Paid", "status.paid", ToneSuccess}, s.translate("sale.keep_goods")
+	switch carried := sale.Carried; {
+	case sale.Accepted != nil && sale.IsRescanned:
+		return s.buildAlreadyPaidNotice(sale.Accepted.Time, "sale.already_paid")
+	case sale.Accepted != nil:
+		return s.buildNotice(paid, s.translate("sale.accepted"))
+	case sale.IsClosed:
+		return s.buildNotice(noticeKind{"Closed", "status.closed", ToneUnpaid}, s.translate("sale.closed"))
+	case slices.ContainsFunc(sale.Arrivals, sale.CanAccept):
+		return s.DescribeArrival(sale.Arrivals[slices.IndexFunc(sale.Arrivals, sale.CanAccept)])
+	case carried == nil:
+		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))
+	case carried.AlreadyPaid && !sale.IsPaid: // The money may have paid another sale.
+		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
+	case sale.IsPaid && (sale.IsRescanned || carried.AlreadyPaid): // IsRescanned may be from an old URL.
+		return s.buildAlreadyPaidNotice(carried.Time, "sale.already_paid")
+	case sale.IsPaid:
+		return s.buildNotice(paid, s.translate("sale.paid"))
+	case carried.Status.IsFinal():
+		kind := noticeKind{"Not paid", "status.not_paid", ToneUnpaid}
+		return s.buildNotice(kind, s.translate("sale.not_paid"), s.describeReason(carried.Reason))
+	case !s.Health.Ready:
+		kind := noticeKind{"Waiting", "status.no_signal", ToneWarning}
+		return s.buildNotice(kind, s.translate("sale.no_signal"), keepGoods)
+	case carried.Status == client.StatusUnconfirmed:
+		return s.buildNotice(noticeUnconfirmed, s.translate("sale.unconfirmed"), keepGoods)
+	}
+	return s.buildNotice(noticeKind{"Waiting", "status.wait", ToneWaiting}, keepGoods, s.DescribeEstimate())
+}
+
+// DescribeCarried returns the status of a code that was scanned outside its sale. It never says "Paid", because the
+// code may be an old one.
+func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
+	switch {
+	case !carried.Status.IsFinal():
+		kind := noticeKind{"Carrying", "status.carrying", ToneWaiting}
+		return s.buildNotice(kind, s.translate("carried.open"), s.DescribeEstimate())
+	case carried.IsQuery:
+		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.answered"))
+	case carried.IsCancel:
+		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.cancel"))
+	case carried.Status == client.StatusConfirmed || carried.AlreadyPaid:
+		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
+	}
+	return s.buildNotice(noticeKind{"Rejected", "status.no_money", ToneUnpaid}, s.describeReason(carried.Reason))
+}
+
+// DescribeArrival returns the status of a sale that could accept arrival. Show it with the arrival's time.
+func (s Snapshot) DescribeArrival(arrival Arrival) Notice {
+	advice := s.translate("sale.arrived")
+	if arrival.PredatesSale {
+		kind := noticeKind{"May be old", "status.may_be_old", ToneWarning}
+		return s.buildNotice(kind, s.translate("sale.predates"), advice)
+	}
+	return s.buildNotice(noticeKind{"Arrived", "status.arrived", ToneWarning}, advice)
+}
+
+// FormatSale returns one line with the status of a sale.
+func (s Snapshot) FormatSale(sale Sale) string {
+	notice, subject := s.DescribeSale(sale), "any amount"
+	if sale.GetAmount() > 0 {
+		subject = s.FormatAmount(sale.GetAmount())
+	}
+	if payer := sale.GetPayer(); !payer.IsZero() {
+		subject += " from " + payer.String()
+	}
+	text := fmt.Sprintf("Sale %s of %s: %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, FormatNotice(notice))
+	for _, arrival := range sale.Arrivals {
+		if sale.CanAccept(arrival) {
+			text += fmt.Sprintf("  %s: %s from %s, %s: %s\n", arrival.ID, s.FormatAmount(arrival.Amount), arrival.Sender,
+				formatIncomingTime(arrival.IncomingPayment), s.DescribeArrival(arrival).Label)
+		}
+	}
+	return text
+}
+
+// FormatCarried returns one line with the status of a code that was scanned outside a sale.
+func (s Snapshot) FormatCarried(carried client.Carried) string {
+	notice, subject := s.DescribeCarried(carried), "Balance query"
+	if !carried.IsQuery {
+		subject = fmt.Sprintf("%s from %s to %s", s.FormatAmount(carried.Amount), carried.Sender, carried.Recipient)
+	}
+	return fmt.Sprintf("%s, first scanned on %s. %s\n", subject, FormatTime(carried.CreatedAt), FormatNotice(notice))
+}
