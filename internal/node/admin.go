@@ -4,17 +4,21 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/connlimit"
+	"github.com/bilvana/mixledger/internal/base/jsonlimit"
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
 const (
-	adminTimeout     = 10 * time.Second
-	adminIdleTimeout = 2 * time.Minute
-	maxAdminBodySize = 1 << 20
+	adminTimeout         = 10 * time.Second
+	adminIdleTimeout     = 2 * time.Minute
+	maxAdminBodySize     = 1 << 20
+	maxAdminHeaderSize   = 16 << 10
+	maxAdminElementCount = 16 * chain.MaxValidators
 	// maxAdminConnections leaves the process's file descriptors to the data directory.
 	maxAdminConnections = 64
 )
@@ -56,7 +60,7 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	}
 	server := &http.Server{
 		Handler: http.MaxBytesHandler(routes, maxAdminBodySize), ConnState: connlimit.NewHook(maxAdminConnections),
-		ReadHeaderTimeout: adminTimeout, IdleTimeout: adminIdleTimeout,
+		ReadHeaderTimeout: adminTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err = server.Serve(listener); ctx.Err() != nil {
@@ -71,7 +75,10 @@ const SkipHistoryCheckParameter = "skip_history_check"
 // handleRosterChange offers a change to the proposers. Its signatures are its only authorization.
 func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Request) {
 	var change chain.CertifiedChange
-	err := json.NewDecoder(request.Body).Decode(&change)
+	body, err := io.ReadAll(request.Body)
+	if err == nil {
+		err = jsonlimit.Unmarshal(body, maxAdminElementCount, &change)
+	}
 	if err == nil && !n.serving.Load() {
 		err = errNotReady
 	}

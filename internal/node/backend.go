@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/office/api"
 )
+
+// submitBatchLength bounds the signature checks between two steps of consensus.
+const submitBatchLength = 1024
 
 var errNotReady = errors.New("validator is starting or catching up")
 
@@ -37,7 +41,12 @@ func (n *Node) Submit(ctx context.Context, transactions [][]byte) error {
 	if !n.serving.Load() {
 		return errNotReady
 	}
-	return n.callReplica(ctx, func(now time.Time) { n.replica.Submit(now, transactions) })
+	for batch := range slices.Chunk(transactions, submitBatchLength) {
+		if err := n.callReplica(ctx, func(now time.Time) { n.replica.Submit(now, batch) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadTransition implements api.Backend.

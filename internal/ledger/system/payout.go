@@ -229,6 +229,10 @@ func (p *Payout) appendTo(buffer []byte, format chain.Format) []byte {
 }
 
 func readPayout(reader *wire.Reader, format chain.Format) *Payout {
+	return readPayoutWithDrafts(reader, format, reader.Len())
+}
+
+func readPayoutWithDrafts(reader *wire.Reader, format chain.Format, maxDraftCount int) *Payout {
 	record, flags := new(Payout), reader.Bounded(flagClosed|flagHistory)
 	if flags&flagHistory != 0 {
 		record.removedPayers, record.closeNumber = codec.ReadAccountNumbers(reader, ledger.MaxAccounts), reader.Uvarint()
@@ -255,7 +259,7 @@ func readPayout(reader *wire.Reader, format chain.Format) *Payout {
 	}
 	if format != chain.Format1 {
 		record.revisionDigest, record.ReversedCount, record.ReversedTotal = chain.ReadHash(reader), reader.Uvarint(), reader.Uvarint()
-		record.drafts = wire.ReadList(reader, reader.Len(), func(reader *wire.Reader) draft {
+		record.drafts = wire.ReadList(reader, maxDraftCount, func(reader *wire.Reader) draft {
 			return draft{chain.ReadHash(reader), reader.Uvarint(), readPayout(reader, chain.Format1)}
 		})
 	}

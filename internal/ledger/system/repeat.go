@@ -56,6 +56,11 @@ func DecodePayout(data []byte) (*Payout, error) {
 	return wire.Decode(data, func(reader *wire.Reader) *Payout { return readPayout(reader, chain.CurrentFormat) })
 }
 
+// DecodeCandidate is DecodePayout for the rows of a file, which have no drafts and therefore a bounded size.
+func DecodeCandidate(data []byte) (*Payout, error) {
+	return wire.Decode(data, func(reader *wire.Reader) *Payout { return readPayoutWithDrafts(reader, chain.CurrentFormat, 0) })
+}
+
 // CountEqualRows returns how many unpaid rows of candidate p has in any state, to how many of candidate's recipients it
 // has paid any amount that is not reversed, and how many of the equal rows it can still pay.
 func (p *Payout) CountEqualRows(candidate *Payout) (equalCount, paidCount, payableCount uint64) {

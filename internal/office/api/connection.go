@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/jsonlimit"
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
@@ -217,11 +218,8 @@ func postRequest(ctx context.Context, transport *http.Transport, url string, arg
 	if err != nil {
 		return err
 	}
-	if count := bytes.Count(data, []byte(",")); count > maxElementCount {
-		return fmt.Errorf("response has %d elements; the limit is %d", count, maxElementCount)
-	}
 	if response.StatusCode == http.StatusOK {
-		return json.Unmarshal(data, result)
+		return jsonlimit.Unmarshal(data, maxElementCount, result)
 	}
 	if response.StatusCode == http.StatusUnauthorized {
 		return ErrNoRole // Not final: this validator may be a block behind.

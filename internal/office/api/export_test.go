@@ -7,6 +7,9 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
+// CreateCertificate lets tests call the API without a Client.
+var CreateCertificate = createCertificate
+
 // NewFormat1Lookup returns the server's key lookup for an office log that format 1 wrote. The lookup returns the
 // number of replacements that it found.
 func NewFormat1Lookup(backend Backend) func(keys ...chain.Key) (int, error) {

@@ -18,7 +18,7 @@ const (
 
 // newConnectionHook returns an http.Server.ConnState under which a new connection is always accepted. One without
 // a role key can displace only others of its source group that have not yet shown one.
-func newConnectionHook(hasRole func(net.Conn) bool) func(net.Conn, http.ConnState) {
+func newConnectionHook() func(net.Conn, http.ConnState) {
 	seed, trackAuthenticated := maphash.MakeSeed(), connlimit.NewHook(maxAuthenticatedCount)
 	var trackPending [sourceGroupCount]func(net.Conn, http.ConnState)
 	for group := range trackPending {
@@ -35,7 +35,7 @@ func newConnectionHook(hasRole func(net.Conn) bool) func(net.Conn, http.ConnStat
 		}
 		if group, isPending := pendingGroups.Load(conn); isPending {
 			// A request follows a complete handshake.
-			if state != http.StateClosed && (state != http.StateActive || !hasRole(conn)) {
+			if state != http.StateClosed && (state != http.StateActive || !conn.(*callerConn).authenticate()) {
 				return
 			}
 			pendingGroups.Delete(conn)

@@ -32,7 +32,7 @@ func (c call) isPayoutCovered(request coverageRequest) (bool, error) {
 }
 
 func (c call) findRepeatedPayouts(encoded []byte) ([]ledger.PayoutID, error) {
-	candidate, err := system.DecodePayout(encoded)
+	candidate, err := system.DecodeCandidate(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -44,11 +46,6 @@ func (c *Config) findRoles(connection tls.ConnectionState) (ledger.RoleSet, erro
 	return state.GetSystem().Roles.FindRoles(key), nil
 }
 
-func (c *Config) hasRole(connection net.Conn) bool {
-	roles, _ := c.findRoles(connection.(*tls.Conn).ConnectionState()) // An error leaves no role.
-	return roles != 0
-}
-
 // Serve answers callers on listener until ctx is done, and closes listener. It returns nil after ctx is done.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	certificate, err := createValidatorCertificate(config.Genesis.ID(), config.Signer)
@@ -60,15 +57,15 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		handler = config.Middleware(handler)
 	}
 	server := &http.Server{
-		Handler: handler, ConnState: newConnectionHook(config.hasRole), MaxHeaderBytes: maxHeaderSize,
+		Handler: handler, ConnState: newConnectionHook(), ConnContext: attachCallerConn, MaxHeaderBytes: maxHeaderSize,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err = server.Serve(tls.NewListener(listener, &tls.Config{
+	err = server.Serve(callerListener{listener, &config, &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
 		ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
-	}))
+	}})
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
@@ -92,10 +89,15 @@ type handler struct {
 	*http.ServeMux
 	activeCalls  chan struct{}
 	replacements format1Replacements
+
+	waitingCalls                chan struct{}
+	requestBytes, responseBytes *semaphore.Weighted
 }
 
 func newHandler(config Config) http.Handler {
 	h := &handler{Config: config, ServeMux: http.NewServeMux(), activeCalls: make(chan struct{}, maxConcurrentCalls)}
+	h.waitingCalls = make(chan struct{}, maxAuthenticatedCount)
+	h.requestBytes, h.responseBytes = semaphore.NewWeighted(maxRequestSize), semaphore.NewWeighted(responseBudget)
 	registerMethod(h, proofMethod, call.readProof)
 	registerMethod(h, submitMethod, call.submitTransactions)
 	registerMethod(h, queryMethod, call.answerQuery)
@@ -118,31 +120,51 @@ func registerMethod[Request, Response any](h *handler, m method[Request, Respons
 		if roles == 0 {
 			return
 		}
-		var arguments Request
-		if err := json.NewDecoder(request.Body).Decode(&arguments); err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-			return
-		}
-		var response Response
-		err := h.runLimited(request.Context(), func(state *ledgerstate.State) (err error) {
-			response, err = execute(call{request.Context(), roles, &h.replacements, h.Backend, state}, arguments)
-			return err
-		})
+		err := serveCall(h, writer, request, roles, execute)
 		switch {
 		case errors.Is(err, errInvalid):
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 		case err != nil:
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		default:
-			writer.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(writer).Encode(response) // An error means that the caller has disconnected.
 		}
 	})
 }
 
+// serveCall answers an authorised request, unless it returns an error.
+func serveCall[Request, Response any](h *handler, writer http.ResponseWriter, request *http.Request, roles ledger.RoleSet,
+	execute func(call, Request) (Response, error),
+) error {
+	releaseRequest, err := h.reserveRequestBudget(writer, request)
+	if err != nil {
+		return err
+	}
+	releaseRequest = sync.OnceFunc(releaseRequest)
+	defer releaseRequest()
+	var arguments Request
+	if err := readArguments(request, &arguments); err != nil {
+		return err
+	}
+	var body []byte
+	var releaseResponse func()
+	err = h.runLimited(request.Context(), func(state *ledgerstate.State) error {
+		response, err := execute(call{request.Context(), roles, &h.replacements, h.Backend, state}, arguments)
+		if err == nil {
+			body, releaseResponse, err = h.encodeResponse(response)
+		}
+		return err
+	})
+	if releaseRequest(); err != nil {
+		return err
+	}
+	defer releaseResponse()
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(body) // An error means that the caller has disconnected.
+	return nil
+}
+
 // authorize returns the caller's roles at the time of the request. Without one of required, it answers and returns 0.
 func (h *handler) authorize(writer http.ResponseWriter, request *http.Request, required ledger.RoleSet) ledger.RoleSet {
-	roles, err := h.findRoles(*request.TLS)
+	roles, err := h.findRoles(request.Context().Value(callerConnKey{}).(*callerConn).ConnectionState())
 	if roles&required != 0 {
 		return roles
 	}

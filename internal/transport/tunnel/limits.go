@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/connlimit"
 	"github.com/bilvana/mixledger/internal/base/ratelimit"
 )
 
@@ -39,7 +40,7 @@ type limitedListener struct {
 }
 
 type limitedConn struct {
-	net.Conn
+	*connlimit.Conn
 	listener    *limitedListener
 	readLimiter ratelimit.Limiter // TLS allows one reader at a time.
 	writeCredit atomic.Int64      // in bytes
@@ -52,16 +53,17 @@ type limitedConnKey struct{}
 
 // attachLimitedConn is an http.Server.ConnContext.
 func attachLimitedConn(ctx context.Context, conn net.Conn) context.Context {
-	encrypted, _ := conn.(*tls.Conn)
-	return context.WithValue(ctx, limitedConnKey{}, encrypted.NetConn())
+	return context.WithValue(ctx, limitedConnKey{}, getLimitedConn(conn))
 }
+
+func getLimitedConn(conn net.Conn) *limitedConn { return conn.(*tls.Conn).NetConn().(*limitedConn) }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	limited := &limitedConn{Conn: conn, listener: l, closed: make(chan struct{})}
+	limited := &limitedConn{Conn: &connlimit.Conn{Conn: conn}, listener: l, closed: make(chan struct{})}
 	limited.writeCredit.Store(setupWriteBytes)
 	return limited, nil
 }

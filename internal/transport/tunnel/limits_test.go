@@ -186,3 +186,24 @@ func TestOwnReadRateCoversAPhoneWithThreePaths(t *testing.T) {
 		}
 	})
 }
+
+// Each protocol name and each header takes 2 or 4 B on the wire, and 16 B or more once it is parsed.
+func TestSetupOfAConnectionReadsBoundedFlights(t *testing.T) {
+	for name, test := range map[string]struct {
+		protocolCount, headerCount int
+		isRead                     bool
+	}{"control": {100, 100, true}, "protocols": {20_000, 0, false}, "headers": {0, 1950, false}} {
+		t.Run(name, func(t *testing.T) {
+			runBacklogServer(t, func(t *testing.T, listener backlogListener) {
+				protocols := slices.Repeat([]string{"a"}, test.protocolCount)
+				config := &tls.Config{InsecureSkipVerify: true, NextProtos: protocols} //nolint:gosec
+				conn := tls.Client(listener.dial(netip.AddrPortFrom(floodHost, 1)), config)
+				defer conn.NetConn().Close()
+				_, err := io.WriteString(conn, "GET / HTTP/1.1\r\nHost: entry\r\n"+strings.Repeat("ab:\n", test.headerCount)+"\r\n")
+				if (err == nil) != test.isRead {
+					t.Errorf("the write returned %v, expected success = %v", err, test.isRead)
+				}
+			})
+		})
+	}
+}

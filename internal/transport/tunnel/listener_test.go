@@ -153,7 +153,7 @@ func TestResponseToAnInvalidRequestHasABoundedSize(t *testing.T) {
 	const maxResponseSize = 400
 	const upgrade = "Connection: Upgrade\r\nUpgrade: websocket\r\n"
 	const key = "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
-	longValue := strings.Repeat("\xff", 7500)
+	longValue := strings.Repeat("\xff", 2200) // A longer request is not read.
 	for name, test := range map[string]struct{ path, headers string }{
 		"control":    {urlPath, ""},
 		"path":       {"//" + longValue, ""},

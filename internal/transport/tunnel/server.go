@@ -21,6 +21,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/bilvana/mixledger/internal/base/connlimit"
 	"github.com/bilvana/mixledger/internal/transport/fairqueue"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -31,6 +32,8 @@ const (
 	maxConnections = 4096
 	// minSessionlessConnections is the room that connections without a session keep while the limit is reached.
 	minSessionlessConnections = 256
+	// maxSessionlessConnections bounds the memory that hosts without a device token can take.
+	maxSessionlessConnections = 1024
 )
 
 // virtualPrefix holds the addresses that stand for connections. The IETF reserves it, so no UDP peer has one. It is
@@ -77,11 +80,18 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		_ = listener.Close()
 		return fmt.Errorf("tunnel: create TLS certificate: %w", err)
 	}
+	var settingUp connectionSet
 	server := &http.Server{
 		Handler:     http.HandlerFunc(s.handleConnection), // The redirects of a ServeMux would repeat the path.
 		ReadTimeout: setupTimeout, WriteTimeout: setupTimeout, MaxHeaderBytes: 4096, ConnContext: attachLimitedConn,
-		ConnState: new(connectionSet).trackState, BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // Its messages name phones' addresses.
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateActive { // The request's header has been parsed.
+				getLimitedConn(conn).SetReadLimit(connlimit.Unlimited)
+			}
+			settingUp.trackState(conn, state)
+		},
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // Its messages name phones' addresses.
 	}
 	// HTTP responses and pongs bypass the egress scheduler, so a connection gets one response and no pong.
 	server.SetKeepAlivesEnabled(false)
@@ -129,6 +139,7 @@ func (s *Server) handleConnection(response http.ResponseWriter, request *http.Re
 	if err != nil {
 		return // Accept has answered.
 	}
+	request.Header = nil // net/http keeps the request for as long as the connection.
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	connection := &serverConnection{make(stream, queueLength), cancel, time.Now(), &limited.writeCredit}
@@ -168,7 +179,7 @@ func (s *Server) selectEviction() (oldest netip.AddrPort) {
 func (s *Server) addConnection(added *serverConnection, remote netip.AddrPort) netip.AddrPort {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.connections) >= maxConnections {
+	if len(s.connections) >= maxConnections || s.sessionless.Len() >= maxSessionlessConnections {
 		evicted := s.selectEviction()
 		s.connections[evicted].cancel()
 		s.removeConnection(evicted)

@@ -116,11 +116,12 @@ func TestConnectionWithoutASessionIsEvictedFirst(t *testing.T) {
 			return server.addConnection(added, netip.AddrPort{})
 		}
 		first := addConnection(0)
-		for index := 1; index < maxConnections; index++ {
+		for index := 1; index < maxSessionlessConnections; index++ {
 			addConnection(index)
 		}
 		server.Send(udp.Datagram{Address: first, Data: []byte{0x82}})
-		if addConnection(maxConnections); len(evicted) != 1 || evicted[0] != 1 {
+		addConnection(maxSessionlessConnections)
+		if addConnection(maxSessionlessConnections + 1); len(evicted) != 1 || evicted[0] != 1 {
 			t.Errorf("evicted connections are %v, expected [1]", evicted)
 		}
 	})

@@ -18,7 +18,13 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-const maxPixelCount = 52_000_000
+const (
+	maxPixelCount = 52_000_000
+	// maxScanCount bounds the passes over a progressive JPEG image, each of which takes only a few bytes. Encoders write 10.
+	maxScanCount = 64
+	// maxFinderPatterns bounds the detector's candidates, since its search is cubic in them. One code has 3.
+	maxFinderPatterns = 256
+)
 
 // Errors of Decode.
 var (
@@ -80,12 +86,15 @@ func DecodeFrame(data []byte, frameIndex uint32) (string, error) {
 }
 
 func decodeImage(data []byte) (image.Image, error) {
-	config, _, err := image.DecodeConfig(bytes.NewReader(data))
+	config, format, err := image.DecodeConfig(bytes.NewReader(data))
 	if err != nil || config.Width == 0 || config.Height == 0 {
 		return nil, ErrNotImage
 	}
 	if int64(config.Width)*int64(config.Height) > maxPixelCount {
 		return nil, fmt.Errorf("the picture has %d by %d pixels; the limit is %d million", config.Width, config.Height, maxPixelCount/1_000_000)
+	}
+	if count := bytes.Count(data, []byte("\xff\xda\x00")); format == "jpeg" && count > maxScanCount {
+		return nil, fmt.Errorf("the JPEG picture has %d scans; the limit is %d", count, maxScanCount)
 	}
 	picture, _, err := image.Decode(bytes.NewReader(data))
 	if err != nil {
@@ -121,10 +130,22 @@ func readCode(picture image.Image, hint gozxing.DecodeHintType) (string, error) 
 		if err != nil {
 			return "", err
 		}
-		result, err := zxingqr.NewQRCodeReader().Decode(bitmap, map[gozxing.DecodeHintType]any{hint: true})
+		hints := map[gozxing.DecodeHintType]any{hint: true, gozxing.DecodeHintType_NEED_RESULT_POINT_CALLBACK: limitFinderPatterns(bitmap)}
+		result, err := zxingqr.NewQRCodeReader().Decode(bitmap, hints)
 		if err == nil {
 			return result.GetText(), nil
 		}
 	}
 	return "", ErrNotFound
+}
+
+// limitFinderPatterns returns a callback that ends the detector's scan after maxFinderPatterns, by erasing bitmap.
+func limitFinderPatterns(bitmap *gozxing.BinaryBitmap) gozxing.ResultPointCallback {
+	patternCount := 0
+	return func(gozxing.ResultPoint) {
+		if patternCount++; patternCount == maxFinderPatterns {
+			matrix, _ := bitmap.GetBlackMatrix() // It is cached, since the detector is reading it.
+			matrix.Clear()
+		}
+	}
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/makiuchi-d/gozxing"
+	"github.com/makiuchi-d/gozxing/qrcode/detector"
 	"golang.org/x/image/draw"
 	"golang.org/x/image/math/f64"
 )
@@ -110,5 +112,38 @@ func BenchmarkDecode(b *testing.B) {
 				_, _ = decode(picture)
 			}
 		})
+	}
+}
+
+// Without the bound, the search of this picture takes minutes.
+func TestPictureWithThousandsOfFinderPatternsIsRefused(t *testing.T) {
+	const size, pitch = 1280, 24
+	picture := image.NewGray(image.Rect(0, 0, size, size))
+	for index := range picture.Pix {
+		x, y := index%size, index/size
+		moduleSize := 2 + (x/pitch+y/pitch)%2
+		column, row := x%pitch/moduleSize-4, y%pitch/moduleSize-4
+		if ring := max(column, -column, row, -row); ring == 2 || ring > 3 {
+			picture.Pix[index] = 255
+		}
+	}
+	bitmap, _ := gozxing.NewBinaryBitmapFromImage(picture)
+	matrix, _ := bitmap.GetBlackMatrix()
+	finder := detector.NewFinderPatternFinder(matrix, limitFinderPatterns(bitmap))
+	_, _ = finder.Find(nil)
+	if count := len(finder.GetPossibleCenters()); count != maxFinderPatterns {
+		t.Fatalf("the detector compared %d patterns, expected %d", count, maxFinderPatterns)
+	}
+	if _, err := readCode(picture, gozxing.DecodeHintType_TRY_HARDER); !errors.Is(err, ErrNotFound) {
+		t.Fatalf("error = %v, expected ErrNotFound", err)
+	}
+}
+
+func TestJPEGWithTooManyScansIsRefused(t *testing.T) {
+	photo := takePhoto(t, nil, 32)
+	scanStart, end := bytes.Index(photo, []byte("\xff\xda")), len(photo)-2
+	repeated := slices.Concat(photo[:end], bytes.Repeat(photo[scanStart:end], maxScanCount), photo[end:])
+	if _, err := Decode(repeated); err == nil || !strings.Contains(err.Error(), "65 scans") {
+		t.Fatalf("error = %v, expected a refusal of 65 scans", err)
 	}
 }
