@@ -38,9 +38,9 @@ type Carried struct {
 	// Sequence is that of the transaction, and equals IncomingPayment.Sequence once it has paid.
 	Sequence uint64 `json:"sequence"`
 	Output
-	// Status is StatusCancelled if the payer cancelled, or another transaction took the sequence number. A forged code,
-	// or one that left the ledger's window unused, stays StatusUnconfirmed. A query is StatusConfirmed once it has a
-	// reply, which only its owner can verify.
+	// Status is StatusCancelled if the payer cancelled, or the sequence number was taken by another transaction or left
+	// the ledger's window unused. A code that is forged, or whose key was replaced before it executed, stays
+	// StatusUnconfirmed. A query is StatusConfirmed once it has a reply, which only its owner can verify.
 	Status Status `json:"status"`
 	Reason Reason `json:"reason,omitempty"`
 	// AlreadyPaid means that this scan brought no new money. The wallet knows that from an earlier scan of the code,

@@ -27,6 +27,8 @@ type carriedRecord struct {
 	ScanHeight uint64 `json:"scan_height,omitempty"`
 	// ProofHeight is that of the block that Time dates: the header that proved the outcome, or the payment's own block.
 	ProofHeight uint64 `json:"proof_height,omitempty"`
+	// SendCount is outbox.Item.SendCount. It is stored once the code is overdue.
+	SendCount int `json:"send_count,omitempty"`
 }
 
 // carriedCode is a carriedRecord with its volatile state.
@@ -59,8 +61,23 @@ type carriedScan struct {
 
 // isLookingFor also covers the closed codes for which the scan's first packet had no room.
 func (s *carriedScan) isLookingFor(sequence uint64) bool {
-	closesSequence := func(entry ledger.SentEntry) bool { return entry.Sequence >= sequence+ledger.WindowSize }
-	return slices.Contains(s.sequences, sequence) || slices.ContainsFunc(s.page.Sent, closesSequence)
+	return slices.Contains(s.sequences, sequence) || s.hasClosed(sequence)
+}
+
+// hasClosed reports whether an entry of the page has moved the ledger's window past sequence.
+func (s *carriedScan) hasClosed(sequence uint64) bool {
+	closesSequence := func(entry ledger.SentEntry) bool {
+		return entry.Sequence >= ledger.WindowSize && entry.Sequence-ledger.WindowSize >= sequence
+	}
+	return slices.ContainsFunc(s.page.Sent, closesSequence)
+}
+
+// provesExpiry reports whether sequence, which no entry of the page has, has left the window unused. Had it executed
+// before the page, it would have closed every number that is ledger.WindowSize lower.
+func (s *carriedScan) provesExpiry(sequence uint64) bool {
+	precedesSequence := func(entry ledger.SentEntry) bool { return entry.Sequence+ledger.WindowSize <= sequence }
+	isComplete := s.page.Start.Count == 0 || slices.ContainsFunc(s.page.Sent, precedesSequence)
+	return isComplete && s.hasClosed(sequence)
 }
 
 func (c *carriedCode) takeSnapshot() Carried {
@@ -81,7 +98,24 @@ func (c *carriedCode) getGroup() outbox.Group {
 }
 
 func (c *carriedCode) buildItem() outbox.Item {
-	return outbox.Item{Group: c.getGroup(), ID: c.Number, Data: c.Code.Data, HasViewKey: c.Code.HasViewKey}
+	return outbox.Item{
+		Group: c.getGroup(), ID: c.Number, Data: c.Code.Data, HasViewKey: c.Code.HasViewKey, SendCount: c.SendCount,
+	}
+}
+
+// stageSendCounts lets the next session continue the turns and the backoff of the overdue codes among items.
+func (w *wallet) stageSendCounts(items []outbox.Item) {
+	for _, code := range w.carrier.listOpen(items[0].Group) {
+		index := slices.IndexFunc(items, func(item outbox.Item) bool { return item.ID == code.Number })
+		if index >= 0 && code.isOverdue {
+			code.SendCount = items[index].SendCount
+			w.stageCarried(code)
+		}
+	}
+}
+
+func (w *wallet) stageCarried(code *carriedCode) {
+	w.stage(formatRecordKey(carriedPrefix, code.Number), encodeRecord(&code.carriedRecord))
 }
 
 func (s *carrierState) countOpen() (count int) {
@@ -139,7 +173,7 @@ func (w *wallet) indexCarried(added *carriedCode, age time.Duration) {
 
 // markCarried adds a code to the next commit. It must follow the change.
 func (w *wallet) markCarried(changed *carriedCode) {
-	w.stage(formatRecordKey(carriedPrefix, changed.Number), encodeRecord(&changed.carriedRecord))
+	w.stageCarried(changed)
 	if !slices.Contains(w.carrier.changed, changed) {
 		w.carrier.changed = append(w.carrier.changed, changed)
 	}
@@ -232,6 +266,11 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 	}
 	if confirmation.Proof == nil {
 		if scan := w.carrier.scans[sent.group]; scan != nil && scan.prependPage(&confirmation.Page) {
+			for _, code := range w.carrier.listOpen(sent.group) {
+				if scan.isLookingFor(code.Sequence) {
+					w.outbox.NoteProgress(sent.group, code.Number, sent.packet)
+				}
+			}
 			w.applyCarriedPage(sent, scan)
 		}
 		return nil
@@ -258,6 +297,8 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }
 		if offset := slices.IndexFunc(scan.page.Sent, hasSequence); offset >= 0 {
 			w.settleCarried(sent.packet, code, scan, offset)
+		} else if scan.provesExpiry(contents.Sequence) {
+			w.settleCarried(sent.packet, code, scan, len(scan.page.Sent))
 		} else if scan.isLookingFor(contents.Sequence) {
 			needsOlderPage = scan.page.Start.Height > 0 && scan.proof.RecentLeaf == 0
 		}
@@ -271,13 +312,18 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 	}
 }
 
-// settleCarried finishes code, whose sequence number is that of scan.page.Sent[offset].
+// settleCarried finishes code, whose sequence number is that of scan.page.Sent[offset]. An offset past the last
+// entry marks an expired code.
 func (w *wallet) settleCarried(packet uint64, code *carriedCode, scan *carriedScan, offset int) {
 	transaction, status := ledger.Transaction(code.Code.Data), StatusCancelled
 	confirmation := ledger.Confirmation{
 		Proof: scan.proof, Page: scan.page.RedactFrom(offset), SealedKey: scan.sealedKey, Private: scan.private,
 	}
-	switch outcomes, verdict := scan.page.Sent[offset].Match(transaction); verdict {
+	outcomes, verdict := []ledger.Outcome(nil), ledger.VerdictDifferent
+	if offset < len(scan.page.Sent) {
+		outcomes, verdict = scan.page.Sent[offset].Match(transaction)
+	}
+	switch verdict {
 	case ledger.VerdictSame:
 		status, code.Reason = convertOutcome(outcomes[0])
 		code.AlreadyPaid = code.Reason == ReasonAlreadyPaid

@@ -38,7 +38,7 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client: load store: %w", err)
 	}
-	w := &wallet{config: &config, mutex: make(queueMutex, 1), staged: stagedRequest{mutex: make(queueMutex, 1)}}
+	w := &wallet{config: &config, mutex: make(queueMutex, 1)}
 	opened, err := newConnection(&config, w, records)
 	if err != nil {
 		return nil, err

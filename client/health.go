@@ -19,6 +19,8 @@ func (c *Client) GetHealth() Health {
 		unsentRowCount -= transaction.CountRows()
 	}
 	waitCount := c.wallet.book.CountRoundTrips()
+	// The wallet's own rows can follow this many packets of other accounts.
+	carriedCount := min(c.wallet.carrier.countOpen(), outbox.MaxOwnWait)
 	c.wallet.unlock()
 	status := c.connection.GetStatus()
 	health := Health{
@@ -30,6 +32,9 @@ func (c *Client) GetHealth() Health {
 		health.Ready, health.Problem = false, failure.Error()
 	} else if status.Forecast != nil {
 		health.Estimate = estimateCompletion(status, queuedRowCount, unsentRowCount)
+		if queuedRowCount > 0 {
+			health.Estimate += time.Duration(carriedCount) * status.Forecast.PacketInterval
+		}
 		health.Estimate += time.Duration(waitCount*outbox.ReplyLag) * status.Forecast.PacketInterval
 	}
 	return health

@@ -88,6 +88,9 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor) {
 	state.incomingCursor = &cursor
 	if knownEnd >= cursor.end.Count {
 		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = 0, nil, state.incomingTime
+		if w.packets.last > 0 {
+			state.pollUntil = w.packets.last + pollPackets
+		}
 		w.stageAccount()
 		w.stage(clockKey, encodeRecord(w.clock))
 	}

@@ -14,8 +14,11 @@ const (
 	// pageTimeoutPackets restarts paging after that many requests without an answer: an exit may lack the
 	// blocks, and a page's height is an unverified hint.
 	pageTimeoutPackets = 8
-	// incomingQueryPeriod gives the incoming payments one packet in this many while transactions are queued.
+	// incomingQueryPeriod gives any query one packet in this many while transactions are queued.
 	incomingQueryPeriod = 4
+	// A request for the incoming payments is a poll if the previous one ended at most pollPackets earlier. A poll asks
+	// for a page only once a statement shows a new entry, because a page costs the exit up to 16 block reads.
+	pollPackets = 3
 )
 
 // queryState tracks the account queries in progress. Only scan is durable.
@@ -26,8 +29,10 @@ type queryState struct {
 	incomingCursor *pageCursor
 	incomingCount  uint64
 	incomingTime   time.Time
-	scan           *historyScan
-	scanKeys       []string // of the scans that the Store has
+	// pollUntil is the greatest incomingFrom of a poll.
+	pollUntil uint64
+	scan      *historyScan
+	scanKeys  []string // of the scans that the Store has
 	// lastPacket carried a query, or had none waiting.
 	lastPacket uint64
 
@@ -144,9 +149,9 @@ func (w *wallet) findMostUrgentQuery(needsHistory bool) plannedQuery {
 		return plannedQuery{w.newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
 	case state.incomingCursor != nil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
-	case state.incomingFrom != 0:
+	case state.incomingFrom > state.pollUntil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
-	case state.balanceFrom != 0:
+	case state.balanceFrom != 0 || state.incomingFrom != 0:
 		return plannedQuery{query: w.newBalanceQuery()}
 	case w.account.Unread.End.Count > 0:
 		return plannedQuery{query: w.newQuery(ledger.QuerySent, w.account.Unread.End)}
@@ -191,11 +196,12 @@ func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
 	case planned.query == nil:
 		state.lastPacket = w.packets.last
 		return planned, false
-	case planned.query.Kind == ledger.QueryReceived:
-		return planned, w.packets.last >= state.lastPacket+incomingQueryPeriod
+	case w.packets.last >= state.lastPacket+incomingQueryPeriod:
+		return planned, true
 	}
-	// An answer changes the query two packets later, so leaving every other packet to the outbox loses no time.
-	return planned, planned.isUrgent && !w.packets.turn.WasQuery
+	// An answer changes the query two packets later, so leaving every other packet to the outbox loses no time. A
+	// session may be shorter than incomingQueryPeriod, so first packets alternate too.
+	return planned, (planned.isUrgent || w.packets.last == 1) && !w.packets.turn.WasQuery
 }
 
 // countQuery counts a request for a page towards its timeout.

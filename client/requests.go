@@ -55,7 +55,7 @@ type packetState struct {
 	hasConnected bool
 }
 
-// submitRequest gives submit the request of the next payload packet, unless that is cover. Every transaction
+// submitRequest calls submit once, with the request of the next payload packet or nil for cover. Every transaction
 // in it is durable.
 func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
 	w.mutex.Lock()
@@ -66,6 +66,7 @@ func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
 		return sent.packet+requestLifetimePackets < packets.last
 	})
 	if w.failure != nil {
+		submit(packets.last, nil)
 		return
 	}
 	request := w.buildRequest()
@@ -73,11 +74,10 @@ func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
 		w.stageAccount() // for OnlineAt
 	}
 	if w.book.HasUnstoredTransactions() && w.commit() != nil {
+		submit(packets.last, nil)
 		return
 	}
-	if request != nil {
-		submit(packets.last, request)
-	}
+	submit(packets.last, request)
 	_ = w.commit() // Recorded in w.failure.
 }
 
@@ -118,6 +118,9 @@ func getCapacity(group outbox.Group) int {
 func (w *wallet) encodeItems(items []outbox.Item) []byte {
 	sent := &sentRequest{packet: w.packets.last, group: items[0].Group}
 	w.packets.sent = append(w.packets.sent, sent)
+	if sent.group != outbox.OwnGroup {
+		w.stageSendCounts(items)
+	}
 	if sent.group&queryGroupFlag != 0 {
 		return items[0].Data
 	}

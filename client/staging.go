@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -9,7 +10,8 @@ import (
 
 // A request is normally signed and stored in the Config.PrepareTime before its packet leaves. If the Store is too
 // slow for that, the wallet builds the request earlier, and the packet takes it without waiting for any commit. The
-// packet's time is the connection's either way.
+// packet's time is the connection's either way. A request that misses its packet leaves in the next one, so the wallet
+// makes progress however slow the Store is.
 
 // stagingCommitCount is the time that building takes, in commits: its own, and two that are queued before it.
 const stagingCommitCount = 3
@@ -20,14 +22,49 @@ type queueMutex chan struct{}
 func (m queueMutex) Lock()   { m <- struct{}{} }
 func (m queueMutex) Unlock() { <-m }
 
-// stagedRequest is the next packet's request, if isBuilt. Its mutex is taken before the wallet's.
+// stagedRequest passes one request at a time from the wallet to a packet. Its mutex is never held during a commit.
 type stagedRequest struct {
-	mutex   queueMutex
-	isBuilt bool
+	mutex      sync.Mutex
+	isBuilding bool
+	// builtAt is zero unless packet and request wait for the next packet. A nil request is cover.
+	builtAt time.Time
 	packet  uint64
 	request []byte
-	// lastSendAt is the time of the previous packet.
+	// lastSendAt is the time of the latest packet, and submit is that packet's until it has been called.
 	lastSendAt time.Time
+	submit     func(packet uint64, request []byte)
+}
+
+// beginBuilding reports whether the caller must build a request. The caller holds the mutex.
+func (s *stagedRequest) beginBuilding() bool {
+	if time.Since(s.builtAt) > maxBriefOutage {
+		s.builtAt = time.Time{} // It would leave at the reconnection.
+	}
+	isIdle := !s.isBuilding && s.builtAt.IsZero()
+	s.isBuilding = s.isBuilding || isIdle
+	return isIdle
+}
+
+// finishBuilding is the argument of wallet.submitRequest.
+func (s *stagedRequest) finishBuilding(packet uint64, request []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBuilding, s.builtAt, s.packet, s.request = false, time.Now(), packet, request
+	s.submitBuilt()
+}
+
+// submitBuilt gives a built request to a waiting packet, and keeps it if that packet has left.
+func (s *stagedRequest) submitBuilt() {
+	if s.submit == nil || s.builtAt.IsZero() {
+		return
+	}
+	if s.request != nil {
+		s.submit(s.packet, s.request)
+	}
+	s.submit = nil
+	if s.request == nil || time.Now().Before(s.lastSendAt) {
+		s.builtAt, s.request = time.Time{}, nil
+	}
 }
 
 // stageRequest runs a second or two before each packet.
@@ -48,24 +85,23 @@ func (w *wallet) stageRequest() {
 	}
 	time.AfterFunc(delay, func() {
 		staged.mutex.Lock()
-		defer staged.mutex.Unlock()
-		if !staged.isBuilt && staged.lastSendAt.Equal(lastSendAt) {
-			staged.isBuilt, staged.request = true, nil
-			w.submitRequest(func(packet uint64, request []byte) { staged.packet, staged.request = packet, request })
+		mustBuild := staged.lastSendAt.Equal(lastSendAt) && staged.beginBuilding()
+		staged.mutex.Unlock()
+		if mustBuild {
+			w.submitRequest(staged.finishBuilding)
 		}
 	})
 }
 
-// takeRequest gives submit the request of the packet that leaves at sendAt, unless that is cover.
+// takeRequest has submit called with the request of the packet that leaves at sendAt, unless that is cover.
 func (w *wallet) takeRequest(sendAt time.Time, submit func(packet uint64, request []byte)) {
 	staged := &w.staged
 	staged.mutex.Lock()
-	wasBuilt, packet, request := staged.isBuilt, staged.packet, staged.request
-	staged.isBuilt, staged.request, staged.lastSendAt = false, nil, sendAt
+	staged.lastSendAt, staged.submit = sendAt, submit
+	mustBuild := staged.beginBuilding()
+	staged.submitBuilt()
 	staged.mutex.Unlock()
-	if !wasBuilt {
-		w.submitRequest(submit)
-	} else if request != nil {
-		submit(packet, request)
+	if mustBuild {
+		w.submitRequest(staged.finishBuilding)
 	}
 }

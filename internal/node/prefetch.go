@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -120,7 +121,8 @@ func (n *Node) prefetchPages(ctx context.Context) error {
 	}
 }
 
-// startPrefetches starts with the oldest pages, since recent ones may need no fetch.
+// startPrefetches starts with the oldest pages, since recent ones may need no fetch. Every second page is a random
+// one, so that no sender can exclude the others by naming older heights.
 func (p *pagePrefetch) startPrefetches(
 	ctx context.Context, group *errgroup.Group, state *ledgerstate.State, requests []ledger.Request,
 ) {
@@ -135,6 +137,11 @@ func (p *pagePrefetch) startPrefetches(
 		}
 	}
 	slices.SortFunc(pages, func(a, b page) int { return cmp.Compare(a.height, b.height) })
+	for index := 1; index < min(len(pages), maxPrefetchRequests); index += 2 {
+		drawnIndex := index + rand.IntN(len(pages)-index)
+		drawn := pages[drawnIndex]
+		pages = slices.Insert(slices.Delete(pages, drawnIndex, drawnIndex+1), index, drawn)
+	}
 	var readBytes atomic.Int64
 	for index, next := range pages[:min(len(pages), maxPrefetchRequests)] {
 		var readCount, fetchCount int

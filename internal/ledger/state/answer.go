@@ -1,6 +1,8 @@
 package state
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
@@ -27,13 +29,17 @@ type reply struct {
 	answer         *ledger.Answer
 	walk           *walk
 	needsSealedKey bool
+	// isAuthentic is set if the query or a submitted transaction is the account's. minSequence is the lowest sequence
+	// number of such a transaction, and bounds how far back the submission may page.
+	isAuthentic bool
+	minSequence uint64
 }
 
 // AnswerBatch answers requests from one committed height. Each answer has exactly size bytes. It is nil for
 // an unknown account, a request that the account's key did not sign, an unavailable page, and in format 1.
 //
 // Only requests for a page read history, which may be nil. Those reads are bounded per call; when the
-// bound is reached, pages are shorter.
+// bound is reached, pages are shorter. Senders choose the order of requests, so pages are read in a random one.
 func (s *State) AnswerBatch(requests []ledger.Request, history BlockSource, size int) [][]byte {
 	return s.answerBatch(nil, requests, history, size)
 }
@@ -46,10 +52,13 @@ func (s *State) answerBatch(view *View, requests []ledger.Request, history Block
 			queries = append(queries, &replies[index])
 		}
 	}
-	s.dropForged(queries)
+	s.verifySignatures(queries)
+	dropForged(queries)
 	reader, unproven := s.buildStatements(view, replies, size)
 	reader.source = history
-	s.dropForged(unproven)
+	s.verifySignatures(unproven)
+	reader.findExecuted(unproven)
+	dropForged(unproven)
 	sealedCount := 0
 	for index := range replies {
 		current := &replies[index]
@@ -57,43 +66,100 @@ func (s *State) answerBatch(view *View, requests []ledger.Request, history Block
 			sealedCount++
 			current.needsSealedKey = sealedCount <= maxSealedConfirmations
 		}
-		if current.statement != nil {
+	}
+	for _, index := range rand.Perm(len(replies)) {
+		if current := &replies[index]; current.statement != nil {
 			current.planPage(reader, size)
 		}
 	}
-	reader.completeWalks()
+	reader.completeWalks(1)
+	reader.buildPages()
 
 	sealed := make([][]byte, len(replies))
 	parallel.RunRanges(len(replies), minParallelAnswers, func(start, end int) { sealReplies(sealed[start:end], replies[start:end], size) })
 	return sealed
 }
 
-// dropForged clears each reply whose query, or else whose transaction with the lowest sequence number, has an
-// invalid signature. That number bounds how far back a submission may page.
-func (s *State) dropForged(replies []*reply) {
+// verifySignatures marks each reply as authentic whose query, or any of whose transactions, has a valid signature.
+func (s *State) verifySignatures(replies []*reply) {
 	if len(replies) == 0 {
 		return
 	}
-	keys, expanded := make([][32]byte, len(replies)), make([]curve.VerifyKey, len(replies))
-	items, verdicts := make([]curve.SignedMessage, len(replies)), make([]bool, len(replies))
-	for index, current := range replies {
-		var message ledger.SignedMessage
+	var keys [][32]byte
+	var items []curve.SignedMessage
+	addItem := func(key [32]byte, message ledger.SignedMessage, signature *[64]byte) {
+		keys, items = append(keys, key), append(items, curve.SignedMessage{Message: message[:], Signature: signature})
+	}
+	for _, current := range replies {
 		if query := current.request.Query; query != nil {
-			keys[index], message, items[index].Signature = query.Key, query.ComputeSignedMessage(s.chainID), &query.Signature
-		} else {
-			sequences := current.request.Sequences
-			transaction := current.request.Submission.Transactions[slices.Index(sequences, slices.Min(sequences))]
-			_, signature := transaction.SplitSignatures()
-			keys[index], message, items[index].Signature = current.statement.Key, transaction.ComputeSignedMessage(s.chainID), (*[64]byte)(signature)
+			addItem(query.Key, query.ComputeSignedMessage(s.chainID), &query.Signature)
 		}
-		items[index].Key, items[index].Message = &expanded[index], message[:]
+		for _, transaction := range current.request.Submission.Transactions {
+			_, signature := transaction.SplitSignatures()
+			addItem(current.statement.Key, transaction.ComputeSignedMessage(s.chainID), (*[64]byte)(signature))
+		}
 	}
+	expanded, verdicts := make([]curve.VerifyKey, len(keys)), make([]bool, len(keys))
 	curve.ExpandKeys(expanded, keys)
-	if curve.VerifyBatch(items, verdicts) {
-		return
+	for index := range items {
+		items[index].Key = &expanded[index]
 	}
-	for index, current := range replies {
-		if !verdicts[index] {
+	areAllValid := curve.VerifyBatch(items, verdicts)
+	for _, current := range replies {
+		sequences := current.request.Sequences
+		if current.request.Query != nil {
+			sequences = []uint64{math.MaxUint64}
+		}
+		for index, sequence := range sequences {
+			if areAllValid || verdicts[index] {
+				current.markAuthentic(sequence)
+			}
+		}
+		verdicts = verdicts[len(sequences):]
+	}
+}
+
+func (r *reply) markAuthentic(sequence uint64) {
+	if !r.isAuthentic || sequence < r.minSequence {
+		r.isAuthentic, r.minSequence = true, sequence
+	}
+}
+
+// findExecuted marks each other submission as authentic if one of its transactions is in the latest maxPageReads blocks
+// of its account. A key that has been replaced since signed that transaction. The search gets a third of the reads.
+func (r *historyReader) findExecuted(submissions []*reply) {
+	searches := make(map[*reply]*walk)
+	for _, index := range rand.Perm(len(submissions)) {
+		current := submissions[index]
+		if current.isAuthentic {
+			continue
+		}
+		statement := current.statement
+		if closed := slices.DeleteFunc(slices.Clone(current.request.Sequences), statement.Sequences.IsOpen); len(closed) > 0 {
+			searches[current] = &walk{
+				key: ledger.GetSentKey(statement.Number), maxSize: math.MaxInt32,
+				submission: current.request, minSequence: slices.Min(closed),
+			}
+			r.planWalk(searches[current], statement.Sent, ledger.Checkpoint{})
+		}
+	}
+	r.completeWalks(3)
+	r.discardWalks()
+	for current, search := range searches {
+		for _, blockSegment := range search.segments {
+			for _, entry := range blockSegment.sent {
+				if discloseEntry(current.request, entry).Transaction != nil {
+					current.markAuthentic(entry.Sequence)
+				}
+			}
+		}
+	}
+}
+
+// dropForged clears each reply that is not authentic.
+func dropForged(replies []*reply) {
+	for _, current := range replies {
+		if !current.isAuthentic {
 			*current = reply{request: new(ledger.Request)}
 		}
 	}
@@ -166,7 +232,9 @@ func (r *reply) planPage(reader *historyReader, size int) {
 	statement, query := r.statement, r.request.Query
 	if query == nil {
 		if end := r.request.Submission.End; end.Count > 0 {
-			r.walk = &walk{key: ledger.GetSentKey(statement.Number), maxSize: size - 1, submission: r.request}
+			r.walk = &walk{
+				key: ledger.GetSentKey(statement.Number), maxSize: size - 1, submission: r.request, minSequence: r.minSequence,
+			}
 			reader.planWalk(r.walk, statement.Sent, end)
 		}
 		return

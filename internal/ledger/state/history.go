@@ -46,6 +46,10 @@ type walk struct {
 	size, maxSize int
 	// submission is nil if the account's owner asked.
 	submission *ledger.Request
+	// minSequence is reply.minSequence.
+	minSequence uint64
+	// rank counts the walks of the same chain that were planned earlier.
+	rank int
 	// firstIndex is the oldest entry that the page may hold.
 	firstIndex uint64
 	segments   []segment // newest first
@@ -81,24 +85,50 @@ func (r *historyReader) planWalk(next *walk, head, end ledger.Checkpoint) {
 	// Page.Start encodes no longer than position; the entry count may take one more byte.
 	next.maxSize -= len((&ledger.Page{Start: next.position}).AppendTo(nil, nil)) + 1
 	if head.Count > 0 && end.Count <= head.Count && end.Height <= head.Height && next.maxSize > 0 && r.walkCounts[next.key] < maxChainWalks {
+		next.rank = r.walkCounts[next.key]
 		r.walkCounts[next.key]++
 		r.walks = append(r.walks, next)
 		r.waiting[next.position.Height] = append(r.waiting[next.position.Height], next)
 	}
 }
 
-// completeWalks builds the pages in request order.
-func (r *historyReader) completeWalks() {
+// completeWalks advances the walks until the reads reach the batch's bounds, divided by divisor. Each chain gets its
+// shortest page before any gets a second one, and each walk gets its shortest page before any gets a longer one.
+func (r *historyReader) completeWalks(divisor int) {
+	slices.SortStableFunc(r.walks, func(a, b *walk) int { return a.rank - b.rank })
+	minReadCount := r.readCount + minBatchReads/divisor
+	canAdvance := func(current *walk) bool {
+		hasBudget := r.readCount < minReadCount || r.readCount < maxBatchReads/divisor && r.readBytes < maxBatchReadBytes/divisor
+		return hasBudget && slices.Contains(r.waiting[current.position.Height], current)
+	}
 	for _, current := range r.walks {
-		for r.hasBudget() && slices.Contains(r.waiting[current.position.Height], current) {
+		for !current.hasPage() && canAdvance(current) {
 			r.advanceWalks(current.position.Height)
 		}
+	}
+	for _, current := range r.walks {
+		for canAdvance(current) {
+			r.advanceWalks(current.position.Height)
+		}
+	}
+}
+
+// discardWalks keeps only the count of the reads.
+func (r *historyReader) discardWalks() {
+	r.walks = nil
+	clear(r.waiting)
+	clear(r.walkCounts)
+}
+
+func (r *historyReader) buildPages() {
+	for _, current := range r.walks {
 		current.page = current.buildPage()
 	}
 }
 
-func (r *historyReader) hasBudget() bool {
-	return r.readCount < minBatchReads || r.readCount < maxBatchReads && r.readBytes < maxBatchReadBytes
+// hasPage reports whether the walk has reached a position at which a page can start.
+func (w *walk) hasPage() bool {
+	return slices.ContainsFunc(w.segments, func(visited segment) bool { return visited.start.HasAccumulator })
 }
 
 // advanceWalks moves every walk that waits for height past that block. A walk
@@ -236,14 +266,15 @@ func (w *walk) consumeSegment(blockSegment segment) bool {
 	return w.position.Count > 0 && (!isComplete || !blockSegment.start.HasAccumulator)
 }
 
-// limitRange keeps a submission from seeing entries before its own.
+// limitRange keeps a submission from seeing entries before its own. No submitted transaction can precede an entry whose
+// sequence number is ledger.WindowSize lower. The newest such entry proves that one has not executed, so a page has it,
+// unless only the submission's cursor says that it is the newest.
 func (w *walk) limitRange(entry *ledger.SentEntry, chainIndex uint64) {
-	switch {
+	switch isAtCursor := w.size == 0; {
 	case w.submission == nil:
-	case entry.IsFormat1 || entry.Sequence+ledger.WindowSize <= slices.Min(w.submission.Sequences):
-		// No submitted transaction can precede this entry in format 2.
+	case entry.IsFormat1 || isAtCursor && entry.Sequence+ledger.WindowSize < w.minSequence:
 		w.firstIndex = max(w.firstIndex, chainIndex+1)
-	case entry.Sequence == slices.Min(w.submission.Sequences):
+	case entry.Sequence == w.minSequence || entry.Sequence+ledger.WindowSize <= w.minSequence:
 		w.firstIndex = max(w.firstIndex, chainIndex)
 	}
 }

@@ -3,6 +3,9 @@
 // Invariant: the contents of packet k do not depend on the reply to packet k-1. An exit
 // could otherwise recognise a slow or blocked phone by its duplicates. The package has no
 // I/O or clock; packets are numbered from 1 in the order in which they are built.
+//
+// Invariant: every item is sent within a bounded number of packets, whatever becomes of the others. Groups take turns,
+// and so do the unanswered items of a carried group.
 package outbox
 
 import (
@@ -16,9 +19,17 @@ const ReplyLag = 2
 
 // Nobody can verify another account's item before it executes, so an invalid one must not fill every packet.
 const (
+	// After unansweredSendCount sends without progress, an item is unanswered. All unanswered items together get one
+	// packet in unansweredPeriod, and the packets for which nothing else is due.
+	unansweredSendCount = 4
+	unansweredPeriod    = 4
+	// After maxPromptSends without progress, an item is due only once in backoffPackets.
 	maxPromptSends = 20
 	backoffPackets = 10
 )
+
+// MaxOwnWait is the number of packets that other groups may take while OwnGroup is due.
+const MaxOwnWait = 2
 
 // Group names the items that may share a packet: those of one account. An exit that saw two accounts in
 // a packet would know that one is carried, and a reply has room for one Merkle path.
@@ -35,6 +46,8 @@ type Item struct {
 	Data []byte
 	// HasViewKey is the signer's flag for the submission of a carried item.
 	HasViewKey bool
+	// SendCount counts the packets that held the item since its last progress. A caller that restarts may restore it.
+	SendCount int
 }
 
 type entry struct {
@@ -43,7 +56,9 @@ type entry struct {
 	duePacket uint64
 	// lastPacket carried the item, and expiryPacket is the first that must not. Zero means none.
 	lastPacket, expiryPacket uint64
-	sendCount                int
+	// progress is the latest packet whose reply made progress, and appliedProgress the one that has reset SendCount.
+	progress        Lagged[uint64]
+	appliedProgress uint64
 	// arrival orders the carried items that were added since the first packet. It is 0 for any other item.
 	arrival uint64
 }
@@ -58,6 +73,8 @@ type Outbox struct {
 	lastPacket  uint64
 	lastGroup   Group
 	lastArrival uint64
+	// unansweredPacket is the first packet that unanswered items may take from others.
+	unansweredPacket uint64
 	// unsignedSince is the first packet that a Source's waiting rows could have used, or 0.
 	unsignedSince uint64
 	// unsignedArrival is entry.arrival for those rows.
@@ -117,6 +134,13 @@ func (o *Outbox) Resolve(group Group, id, packet uint64) {
 	}
 }
 
+// NoteProgress records that the reply to packet brought an item's outcome closer, which ends its backoff.
+func (o *Outbox) NoteProgress(group Group, id, packet uint64) {
+	if index, found := o.findEntry(group, id); found {
+		o.entries[index].progress.Set(packet, packet)
+	}
+}
+
 // GetOldestOwnID returns the lowest ID of OwnGroup as the packet that Fill is building may know it.
 func (o *Outbox) GetOldestOwnID() (id uint64, found bool) {
 	if len(o.entries) == 0 || o.entries[0].Group != OwnGroup {
@@ -135,22 +159,75 @@ func (o *Outbox) CountGroups() (count int) {
 	return count
 }
 
-// selectGroup returns the group that has been due for longest and then arrived first, or else that of the previous packet.
-func (o *Outbox) selectGroup(packet uint64, source Source) Group {
-	group, earliest, arrival := o.lastGroup, packet+1, uint64(0)
+// applyReplies applies the outcomes and the progress that packet may depend on.
+func (o *Outbox) applyReplies(packet uint64) {
+	o.entries = slices.DeleteFunc(o.entries, func(e entry) bool { return e.expiryPacket != 0 && e.expiryPacket <= packet })
+	for index := range o.entries {
+		e := &o.entries[index]
+		if progress := e.progress.Get(packet); progress != e.appliedProgress {
+			e.appliedProgress, e.SendCount, e.duePacket = progress, 0, min(e.duePacket, packet)
+		}
+	}
+}
+
+// listDue returns the due entries and one for any unsigned rows, by the time that they have been due and then by arrival.
+func (o *Outbox) listDue(packet uint64, source Source) (due []*entry) {
 	if !source.HasUnsigned() {
 		o.unsignedSince, o.unsignedArrival = 0, 0
 	} else {
 		o.unsignedSince = cmp.Or(o.unsignedSince, packet)
-		group, earliest, arrival = OwnGroup, o.unsignedSince, o.unsignedArrival
+		due = append(due, &entry{duePacket: o.unsignedSince, arrival: o.unsignedArrival})
 	}
-	for _, e := range o.entries {
-		order := cmp.Or(cmp.Compare(e.duePacket, earliest), cmp.Compare(e.arrival, arrival), cmp.Compare(e.Group-o.NextGroup, group-o.NextGroup))
-		if order < 0 && e.duePacket <= packet {
-			group, earliest, arrival = e.Group, e.duePacket, e.arrival
+	for index := range o.entries {
+		if e := &o.entries[index]; e.duePacket <= packet {
+			due = append(due, e)
 		}
 	}
-	return group
+	slices.SortStableFunc(due, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.duePacket, b.duePacket), cmp.Compare(a.arrival, b.arrival),
+			cmp.Compare(a.Group-o.NextGroup, b.Group-o.NextGroup))
+	})
+	return due
+}
+
+// selectGroup returns the group of due[0], unless MaxOwnWait or unansweredPeriod gives packet to another one. If
+// nothing is due, it returns the group of the previous packet.
+func (o *Outbox) selectGroup(packet uint64, due []*entry) Group {
+	if len(due) == 0 {
+		return o.lastGroup
+	}
+	index := slices.IndexFunc(due, func(e *entry) bool { return e.Group == OwnGroup && e.duePacket+MaxOwnWait <= packet })
+	if index < 0 && packet < o.unansweredPacket {
+		index = slices.IndexFunc(due, func(e *entry) bool { return !e.isUnanswered() })
+	}
+	selected := due[max(index, 0)]
+	if selected.isUnanswered() {
+		o.unansweredPacket = packet + unansweredPeriod
+	}
+	if index <= 0 {
+		o.NextGroup = selected.Group + 1
+	}
+	return selected.Group
+}
+
+// listGroup returns the entries of group by ID, except that the unanswered ones are last, least recently sent first.
+// A transaction that executes before one with a much lower sequence number makes that one void.
+func (o *Outbox) listGroup(group Group) (entries []*entry) {
+	for index := range o.entries {
+		if e := &o.entries[index]; e.Group == group {
+			entries = append(entries, e)
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b *entry) int {
+		switch {
+		case a.isUnanswered() && b.isUnanswered():
+			return cmp.Or(cmp.Compare(a.lastPacket, b.lastPacket), cmp.Compare(a.SendCount, b.SendCount))
+		case a.isUnanswered() || b.isUnanswered():
+			return cmp.Compare(a.SendCount, b.SendCount)
+		}
+		return 0
+	})
+	return entries
 }
 
 // Fill returns the items of packet: those of one group, by ID, with at most getCapacity(group) bytes.
@@ -161,22 +238,21 @@ func (o *Outbox) selectGroup(packet uint64, source Source) Group {
 //  3. The items first sent in the previous packet, whether or not they are resolved by now.
 //  4. The remaining items, oldest first.
 func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source) (items []Item) {
-	o.entries = slices.DeleteFunc(o.entries, func(e entry) bool { return e.expiryPacket != 0 && e.expiryPacket <= packet })
-	group := o.selectGroup(packet, source)
+	o.applyReplies(packet)
+	group := o.selectGroup(packet, o.listDue(packet, source))
 	o.lastPacket, o.lastGroup = packet-1, group
 	capacity := getCapacity(group)
 	// takeEntries selects the matching entries until one does not fit, and reports whether all did.
 	takeEntries := func(matches func(e *entry) bool) bool {
-		for i := range o.entries {
-			e := &o.entries[i]
-			if e.Group != group || e.lastPacket == packet || !matches(e) {
+		for _, e := range o.listGroup(group) {
+			if e.lastPacket == packet || !matches(e) {
 				continue
 			}
 			if len(e.Data) > capacity {
 				return false
 			}
 			capacity -= len(e.Data)
-			if e.lastPacket, e.duePacket, e.sendCount = packet, packet+ReplyLag, e.sendCount+1; e.isBackedOff() {
+			if e.lastPacket, e.duePacket, e.SendCount = packet, packet+ReplyLag, e.SendCount+1; e.isBackedOff() {
 				e.duePacket = packet + backoffPackets
 			}
 		}
@@ -189,15 +265,17 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 		}
 		takeEntries(isDue)
 	}
-	takeEntries(func(e *entry) bool { return e.sendCount == 1 })
+	takeEntries(func(e *entry) bool { return e.SendCount == 1 })
 	takeEntries(func(e *entry) bool { return !e.isBackedOff() })
 
 	if o.lastPacket = packet; group == OwnGroup {
 		o.unsignedSince, o.unsignedArrival = 0, 0
 	}
-	for _, e := range o.entries {
-		if e.lastPacket == packet {
-			items, o.NextGroup = append(items, e.Item), group+1
+	for index := range o.entries {
+		if e := &o.entries[index]; e.lastPacket == packet {
+			items = append(items, e.Item)
+		} else if e.Group == group {
+			e.duePacket = max(e.duePacket, packet+1) // Its group has had its turn.
 		}
 	}
 	if len(o.entries) == 0 {
@@ -206,7 +284,9 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 	return items
 }
 
-func (e *entry) isBackedOff() bool { return e.Group != OwnGroup && e.sendCount >= maxPromptSends }
+func (e *entry) isUnanswered() bool { return e.Group != OwnGroup && e.SendCount >= unansweredSendCount }
+
+func (e *entry) isBackedOff() bool { return e.Group != OwnGroup && e.SendCount >= maxPromptSends }
 
 // Lagged is a value that replies change and packets read. The zero value holds the zero T.
 type Lagged[T any] struct {
