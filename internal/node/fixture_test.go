@@ -122,12 +122,17 @@ type discardSocket struct{}
 func (discardSocket) Send(netip.AddrPort, []byte) {}
 func (discardSocket) Close() error                { return nil }
 
-func openFixtureWallet(t *testing.T, source string) (*client.Client, client.Config) {
+func unlockFixtureWallet(t *testing.T, source string) (*wallet.Wallet, client.Config) {
 	unlocked, err := wallet.Unlock(copyFixture(t, source), fixturePassphrase)
 	requireFixtureStep(t, "unlock wallet", err)
 	t.Cleanup(func() { _ = unlocked.Close() })
 	config := unlocked.GetClientConfig()
 	config.Listen = func(func(netip.AddrPort, []byte)) (client.Socket, error) { return discardSocket{}, nil }
+	return unlocked, config
+}
+
+func openFixtureWallet(t *testing.T, source string) (*client.Client, client.Config) {
+	_, config := unlockFixtureWallet(t, source)
 	phone, err := client.Open(config)
 	requireFixtureStep(t, "open client", err)
 	t.Cleanup(func() { _ = phone.Close() })
@@ -158,22 +163,29 @@ func checkWalletFixture(t *testing.T, source string) {
 
 // test/fixtures/README.md has the values.
 func TestPayersWalletOfAReleaseKeepsItsPayouts(t *testing.T) {
-	for _, release := range []string{"8338c1c", "f4269c2"} {
+	for release, expected := range map[string]uint64{"8338c1c": 362_50, "f4269c2": 362_50, "518807f": 336_50} {
 		phone, _ := openFixtureWallet(t, filepath.Join("../../test/fixtures", release, "payer"))
 		half, err := phone.GetPayment("half")
-		if balance := phone.GetBalance().Amount; err != nil || half.Status != client.StatusConfirmed || balance != 362_50 {
-			t.Errorf("%s: balance is %d and the payment is %+v, %v; expected 36250 and a confirmed one", release, balance, half, err)
+		if balance := phone.GetBalance().Amount; err != nil || half.Status != client.StatusConfirmed || balance != expected {
+			t.Errorf("%s: balance is %d and the payment is %+v, %v; expected %d and a confirmed one", release, balance, half, err, expected)
 		}
 	}
 }
 
 func TestOfflineWalletOfAReleaseKeepsItsCodes(t *testing.T) {
-	const fixture = "../../test/fixtures/f4269c2"
-	readCode := func(name string) string {
-		data, err := os.ReadFile(filepath.Join(fixture, "codes", name+".txt"))
-		requireFixtureStep(t, "read code", err)
-		return strings.TrimSpace(string(data))
+	for _, release := range []string{"f4269c2", "518807f"} {
+		t.Run(release, func(t *testing.T) { checkOfflineFixture(t, filepath.Join("../../test/fixtures", release)) })
 	}
+}
+
+func readFixtureCode(t *testing.T, fixture, name string) string {
+	data, err := os.ReadFile(filepath.Join(fixture, "codes", name+".txt"))
+	requireFixtureStep(t, "read code", err)
+	return strings.TrimSpace(string(data))
+}
+
+func checkOfflineFixture(t *testing.T, fixture string) {
+	readCode := func(name string) string { return readFixtureCode(t, fixture, name) }
 	phone, _ := openFixtureWallet(t, filepath.Join(fixture, "offline"))
 	collected, err := phone.AcceptReceiptCode(readCode("collected-receipt"))
 	if balance := phone.GetBalance().Amount; err != nil || collected.Status != client.StatusConfirmed || balance != 47_00 {

@@ -15,7 +15,7 @@ import (
 
 // TestReleasedPayoutsAndProposalsOpen reads what the released executables wrote; test/fixtures/README.md has the values.
 func TestReleasedPayoutsAndProposalsOpen(t *testing.T) {
-	for _, release := range []string{"8338c1c", "f4269c2"} {
+	for release, source := range map[string]string{"8338c1c": "#1", "f4269c2": "#1", "518807f": "payout"} {
 		fixture, directory := filepath.Join("../../../test/fixtures", release), t.TempDir()
 		genesis, err := chain.LoadGenesis(filepath.Join(fixture, "validator/genesis.json"))
 		requireNoError(t, errors.Join(err, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, "office")))))
@@ -34,7 +34,7 @@ func TestReleasedPayoutsAndProposalsOpen(t *testing.T) {
 			account, accountError := a.BuildAccountTable(1, period)
 			report, reportError := a.BuildPayoutReport("open", new(payout.List), period.LastHeight)
 			requireNoError(t, errors.Join(supplyError, accountError, reportError, account.Write(&text), report.WriteCSV(&text)))
-			requireOnce(t, text.String(), ",payout,#1,#3,50.00,confirmed,", "\n,#3,50.00,,paid,", "\n,#2,20.00,,unpaid,")
+			requireOnce(t, text.String(), ",payout,"+source+",#3,50.00,confirmed,", "\n,#3,50.00,,paid,", "\n,#2,20.00,,unpaid,")
 
 			protocol, id := &chain.Protocol{Format: chain.Format3}, payout.DeriveID("open")
 			editor, paid := a.Last.State.GetSystem().NewEditor(protocol, 0), ledger.Output{Recipient: 3, Amount: 5000}
@@ -44,7 +44,8 @@ func TestReleasedPayoutsAndProposalsOpen(t *testing.T) {
 			if expected := [...]ledger.Outcome{ledger.OutcomeAlreadyPaid, ledger.OutcomeConfirmed}; outcomes != expected {
 				t.Errorf("%s: in format 3 the rows have the outcomes %q, expected %q", release, outcomes, expected)
 			}
-			if outcome := editor.CheckPlainRow(1, paid, 1); outcome != ledger.OutcomeNeedsPayout {
+			// A payout of format 3 holds its own money, so its payer's plain payments are not compared with it.
+			if outcome := editor.CheckPlainRow(1, paid, 1); (outcome == ledger.OutcomeNeedsPayout) != (genesis.Format < chain.Format3) {
 				t.Errorf("%s: in format 3 the paid row has the outcome %q without its payout", release, outcome)
 			}
 			return nil

@@ -13,14 +13,14 @@ import (
 
 // The receipt of the payout precedes the fixture's roster change, and the other one follows it.
 func TestReleasedReceiptsAndExportsVerify(t *testing.T) {
-	for _, release := range []string{"8338c1c", "f4269c2"} {
+	for release, supply := range map[string]string{"8338c1c": "500.00", "f4269c2": "500.00", "518807f": "699.00"} {
 		fixture := filepath.Join("../../../test/fixtures", release)
 		genesis, err := chain.LoadGenesis(filepath.Join(fixture, "validator/genesis.json"))
 		requireNoError(t, err)
 		for name, expected := range map[string]string{
 			"receipts/week.receipt":      "To account 100008: 100.00 XTS, paid",
 			"receipts/confirmed.receipt": "To account 100105: 12.50 XTS, paid",
-			"office/chain.export":        "closing 500.00 XTS",
+			"office/chain.export":        "closing " + supply + " XTS",
 		} {
 			data, err := os.ReadFile(filepath.Join(fixture, name))
 			requireNoError(t, err)
