@@ -15,8 +15,9 @@ var ErrMalformed = errors.New("malformed encoding")
 // Reader decodes a byte slice without copying it. After the first error every method returns a zero
 // value, so a decoder reads all of its fields and then checks Finish once.
 type Reader struct {
-	data []byte
-	err  error
+	data   []byte
+	err    error
+	stream *stream // nil once all input is in data
 }
 
 // NewReader returns a Reader of data.
@@ -26,7 +27,7 @@ func NewReader(data []byte) *Reader { return &Reader{data: data} }
 func (r *Reader) Fail(format string, arguments ...any) {
 	if r.err == nil {
 		r.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
-		r.data = nil
+		r.data, r.stream = nil, nil
 	}
 }
 
@@ -34,20 +35,25 @@ func (r *Reader) Fail(format string, arguments ...any) {
 func (r *Reader) Err() error { return r.err }
 
 // Len returns the number of unread bytes.
-func (r *Reader) Len() int { return len(r.data) }
+func (r *Reader) Len() int {
+	if r.stream != nil {
+		return len(r.data) + r.stream.remainingSize
+	}
+	return len(r.data)
+}
 
 // Finish returns the first error, or an error if bytes remain.
 func (r *Reader) Finish() error {
-	if len(r.data) > 0 {
-		r.Fail("%d trailing bytes", len(r.data))
+	if r.Len() > 0 {
+		r.Fail("%d trailing bytes", r.Len())
 	}
 	return r.err
 }
 
 // Bytes returns the next size bytes, which alias the input, or nil after an error.
 func (r *Reader) Bytes(size int) []byte {
-	if size < 0 || size > len(r.data) {
-		r.Fail("field of %d bytes exceeds the remaining %d", size, len(r.data))
+	if size < 0 || size > len(r.data) && !r.loadBytes(size) {
+		r.Fail("field of %d bytes exceeds the remaining %d", size, r.Len())
 		return nil
 	}
 	field := r.data[:size:size]
@@ -56,7 +62,7 @@ func (r *Reader) Bytes(size int) []byte {
 }
 
 // Rest returns all unread bytes.
-func (r *Reader) Rest() []byte { return r.Bytes(len(r.data)) }
+func (r *Reader) Rest() []byte { return r.Bytes(r.Len()) }
 
 // Fill copies the next len(destination) bytes into destination.
 func (r *Reader) Fill(destination []byte) { copy(destination, r.Bytes(len(destination))) }
@@ -100,6 +106,9 @@ func (r *Reader) Bool() bool {
 
 // Uvarint reads an unsigned varint. Only the shortest encoding is accepted, so that a value has one hash.
 func (r *Reader) Uvarint() uint64 {
+	if r.stream != nil && len(r.data) < binary.MaxVarintLen64 {
+		r.loadBytes(1)
+	}
 	value, size := binary.Uvarint(r.data)
 	if size <= 0 || size > 1 && r.data[size-1] == 0 {
 		r.Fail("varint is truncated, too large or not minimal")
@@ -123,8 +132,8 @@ func (r *Reader) Bounded(limit uint64) uint64 {
 // the count never exceeds the unread input and is safe to allocate.
 func (r *Reader) Count(limit int) int {
 	count := r.Uvarint()
-	if count > uint64(min(limit, len(r.data))) {
-		r.Fail("count %d exceeds the limit %d or the remaining %d bytes", count, limit, len(r.data))
+	if count > uint64(min(limit, r.Len())) {
+		r.Fail("count %d exceeds the limit %d or the remaining %d bytes", count, limit, r.Len())
 		return 0
 	}
 	return int(count)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 const (
@@ -38,7 +39,10 @@ type Client struct {
 	// commonOffer is the highest snapshot that a third of the stake has ever offered. It never decreases, so a faulty
 	// peer cannot cancel a download by withdrawing its claim.
 	commonOffer protocol.SnapshotOffer
-	// headStartEnd is zero unless commonOffer is being downloaded.
+	// selectedOffer is commonOffer, or an earlier one whose download still progresses.
+	selectedOffer protocol.SnapshotOffer
+	scratchFiles  []vfs.File
+	// headStartEnd is zero unless selectedOffer is being downloaded.
 	headStartEnd time.Time
 
 	// unsearchedEpoch is the lowest roster epoch whose transition has not been sought in the block log.
@@ -75,6 +79,7 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 	c.downloads = c.addPersistentDownloads(c.listNeededDownloads(mayBackfill))
 	c.updateFallback()
 	downloads := c.listRunningDownloads()
+	c.closeUnusedFiles(downloads)
 	// The backfill has limits of its own, since any peer can keep a download of a false next block running.
 	available, newBlockBytes, oldBlockBytes := maxPendingRequests, 0, 0
 	for _, d := range downloads {
@@ -149,12 +154,9 @@ func (c *Client) isNextBlock(id protocol.ObjectID) bool {
 }
 
 func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
-	if offer := c.getSummary().offer; offer.Height > c.commonOffer.Height {
-		c.commonOffer = offer
-	}
-	offer := c.commonOffer
-	if offer.Height <= c.height+1+c.roster.Parameters.SnapshotBlocks/4 {
-		offer, c.headStartEnd = protocol.SnapshotOffer{}, time.Time{}
+	offer := c.selectOffer()
+	if offer.Height == 0 {
+		c.headStartEnd = time.Time{}
 	} else if c.headStartEnd.IsZero() {
 		c.headStartEnd = c.config.GetTime().Add(snapshotHeadStart)
 	}

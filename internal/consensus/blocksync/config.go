@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -53,7 +54,7 @@ type Host interface {
 	// InstallBlock receives the certified block of the next height.
 	InstallBlock(block *Block)
 	// InstallSnapshot returns an error if content does not match proof, which is verified.
-	InstallSnapshot(proof chain.BlockProof, content []byte) error
+	InstallSnapshot(proof chain.BlockProof, content *wire.Reader) error
 }
 
 // Config holds the dependencies of a Client and a Server.

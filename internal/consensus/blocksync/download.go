@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // A download takes chunks from several peers, and only the whole object can be verified. So once its sources
@@ -61,11 +62,27 @@ type attempt struct {
 	contributors chain.Bitmap
 
 	// The fields below are set by chunk 0, which primary sent.
-	primary       chain.ValidatorID
-	proof         chain.BlockProof
-	size          int
-	chunks        [][]byte
-	receivedCount int
+	primary chain.ValidatorID
+	proof   chain.BlockProof
+	size    int
+	// chunks holds the content, or file if it is a snapshot.
+	chunks [][]byte
+	file   vfs.File
+	// progressDeadline is when a snapshot's download gives way to that of a newer one, unless further chunks arrive.
+	progressDeadline time.Time
+
+	// The received chunks are those below firstMissing and those in receivedLater.
+	receivedCount, firstMissing int
+	receivedLater               map[int]bool
+}
+
+func (a *attempt) getChunkCount() int { return (a.size + protocol.ChunkSize - 1) / protocol.ChunkSize }
+
+func (a *attempt) markReceived(index int) {
+	a.receivedCount++
+	for a.receivedLater[index] = true; a.receivedLater[a.firstMissing]; a.firstMissing++ {
+		delete(a.receivedLater, a.firstMissing)
+	}
 }
 
 type pendingRequest struct {
@@ -74,7 +91,7 @@ type pendingRequest struct {
 	expiry time.Time
 }
 
-func (d *download) isComplete() bool { return d.size > 0 && d.receivedCount == len(d.chunks) }
+func (d *download) isComplete() bool { return d.size > 0 && d.receivedCount == d.getChunkCount() }
 
 func (d *download) rejectSource(id chain.ValidatorID) {
 	d.rejected.Set(id)
@@ -101,9 +118,9 @@ func (c *Client) requestChunks(d *download, limit int) {
 		c.expireRequests(d)
 		c.expireAttempt(d)
 	}
-	for index := 0; index < max(1, len(d.chunks)) && len(d.requests) < limit; index++ {
+	for index := d.firstMissing; index < max(1, d.getChunkCount()) && len(d.requests) < limit; index++ {
 		isRequested := slices.ContainsFunc(d.requests, func(request pendingRequest) bool { return request.index == index })
-		if isRequested || d.size > 0 && d.chunks[index] != nil {
+		if isRequested || d.receivedLater[index] {
 			continue
 		}
 		source, found := c.selectSource(d)
@@ -119,8 +136,12 @@ func (c *Client) requestChunks(d *download, limit int) {
 		c.config.Send(source, &protocol.ChunkRequest{Object: d.id, Index: index})
 	}
 	if len(d.requests) == 0 && limit > 0 {
-		// Every holder has failed. The chunks so far are dropped too, since the first source may have lied about the size.
-		d.restartAttempt()
+		// Every holder has failed. The chunks so far are dropped too if the first source may have lied about the size.
+		if c.isResumable(d) {
+			d.failureCount, d.silent = d.failureCount+1, chain.Bitmap{}
+		} else {
+			d.restartAttempt()
+		}
 		d.exhaustedCount++
 		d.rejected, d.retryAt = chain.Bitmap{}, c.config.GetTime().Add(min(time.Duration(d.failureCount)*retryDelay, maxRetryDelay))
 		c.config.WakeAt(d.retryAt)
@@ -268,11 +289,19 @@ func (c *Client) addChunk(d *download, from chain.ValidatorID, chunk *protocol.C
 		c.penalizePeer(d, from)
 	default:
 		if d.size == 0 {
-			d.primary, d.proof, d.size = from, chunk.Proof, chunk.Size
-			d.chunks = make([][]byte, (chunk.Size+protocol.ChunkSize-1)/protocol.ChunkSize)
+			d.primary, d.proof, d.size, d.receivedLater = from, chunk.Proof, chunk.Size, make(map[int]bool)
 		}
-		d.chunks[chunk.Index] = chunk.Data
-		d.receivedCount++
+		if d.id.Kind != protocol.ObjectSnapshot {
+			d.chunks = append(d.chunks, make([][]byte, d.getChunkCount()-len(d.chunks))...)
+			d.chunks[chunk.Index] = chunk.Data
+		} else if c.storeSnapshotChunk(d, chunk) != nil {
+			// This is not fatal, since a false offer may have filled the disk.
+			c.config.CountDrop("snapshot chunk not written")
+			d.restartAttempt()
+			d.retryAt = c.config.GetTime().Add(maxRetryDelay)
+			return
+		}
+		d.markReceived(chunk.Index)
 		d.contributors.Set(from)
 		d.rejected, d.silent = d.rejected.Subtract(d.silent), chain.Bitmap{}
 	}

@@ -13,7 +13,8 @@ import (
 const (
 	// maxBlockFailures is how often the next block's download fails before the fallback starts.
 	maxBlockFailures = 2
-	// offerTimeout doubles for a peer each time that it expires after a certified first chunk.
+	// offerTimeout doubles for a peer each time that it expires after a certified first chunk. Each chunk adds its time
+	// at minSnapshotBytesPerSecond.
 	offerTimeout         = time.Minute
 	maxOfferTimeoutCount = 8
 )
@@ -77,7 +78,11 @@ func (c *Client) updateFallback() {
 	}
 	var smallest protocol.SnapshotOffer
 	knownEpoch := c.config.Rosters.GetEpoch()
-	isUsable := func(p *peer) bool { return p.offer.Height > c.height && p.offer.RosterEpoch <= knownEpoch }
+	// A false offer must not fill the disk.
+	sizeLimit := max(protocol.MaxObjectSize, 2*c.config.Snapshots.GetOffer().Size)
+	isUsable := func(p *peer) bool {
+		return p.offer.Height > c.height && p.offer.RosterEpoch <= knownEpoch && p.offer.Size <= sizeLimit
+	}
 	for id := range c.peers.SelectIDs(isUsable).Subtract(f.tried).All() {
 		if offer := c.peers[id].offer; smallest.Height == 0 || offer.Size < smallest.Size {
 			smallest, f.source = offer, id

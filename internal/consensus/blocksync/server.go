@@ -56,7 +56,7 @@ func (s *Server) Poll() {
 func (s *Server) serveChunk(to chain.ValidatorID, request *protocol.ChunkRequest) (cost int) {
 	chunk, offset := &protocol.Chunk{ChunkRequest: *request}, request.Index*protocol.ChunkSize
 	if request.Object.Kind == protocol.ObjectSnapshot {
-		s.config.Snapshots.fillChunk(chunk, offset)
+		s.config.Snapshots.fillChunk(s.config.GetTime(), chunk, offset)
 	} else if object, readSize := s.getServedObject(request.Object); object != nil {
 		cost = readSize / diskReadDiscount
 		// A request past the end gets the size too, which contradicts the source that claimed a larger one.

@@ -1,6 +1,10 @@
 package blocksync
 
 import (
+	"io"
+	"slices"
+	"time"
+
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -8,8 +12,8 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-// servedSnapshotCount equals the number of snapshots that the store retains.
-const servedSnapshotCount = 2
+// A new snapshot leaves the one before it, and up to maxRequestedSnapshots older ones that are being downloaded.
+const maxRequestedSnapshots = 2
 
 // Snapshots writes, loads and serves snapshot files. A file is a block proof followed by the content, which is equal on
 // every validator.
@@ -22,46 +26,55 @@ type servedSnapshot struct {
 	offer         protocol.SnapshotOffer
 	proof         chain.BlockProof
 	contentOffset int
+	requestedAt   time.Time
 }
 
 // NewSnapshots returns the snapshots in fs. Only those that Write or Load has handled are served.
 func NewSnapshots(fs vfs.FS) *Snapshots { return &Snapshots{fs: fs} }
 
-// Write durably stores the concatenation of content as the snapshot of the block of proof.
-func (s *Snapshots) Write(proof chain.BlockProof, content ...[]byte) error {
-	if err := store.WriteSnapshot(s.fs, proof.Header.Height, append([][]byte{proof.Append(nil)}, content...)...); err != nil {
-		return err
+// Write durably stores what writeContent produces as the snapshot of the block of proof.
+func (s *Snapshots) Write(now time.Time, proof chain.BlockProof, writeContent func(io.Writer) error) error {
+	var kept []servedSnapshot
+	var keptHeights []uint64
+	for _, snapshot := range slices.Backward(s.served) {
+		isRequested := now.Sub(snapshot.requestedAt) < maxChunkInterval
+		if snapshot.offer.Height != proof.Header.Height && (len(kept) == 0 || isRequested && len(kept) <= maxRequestedSnapshots) {
+			kept, keptHeights = slices.Insert(kept, 0, snapshot), append(keptHeights, snapshot.offer.Height)
+		}
 	}
-	size := 0
-	for _, piece := range content {
-		size += len(piece)
+	size, err := store.WriteSnapshot(s.fs, proof.Header.Height, func(output io.Writer) error {
+		if _, err := output.Write(proof.Append(nil)); err != nil {
+			return err
+		}
+		return writeContent(output)
+	}, keptHeights...)
+	if err == nil {
+		s.served = kept
+		s.addServed(proof, size)
 	}
-	s.addServed(proof, size)
-	return nil
+	return err
 }
 
 // Load passes the snapshot of height to adopt, and serves it if adopt succeeds.
-func (s *Snapshots) Load(height uint64, adopt func(proof chain.BlockProof, content []byte) error) error {
-	data, err := store.ReadSnapshot(s.fs, height)
-	if err != nil {
-		return err
-	}
-	reader := wire.NewReader(data)
-	proof, content := chain.ReadBlockProof(reader), reader.Rest()
-	if err := reader.Finish(); err != nil {
-		return err
-	}
-	if err := adopt(proof, content); err != nil {
-		return err
-	}
-	s.addServed(proof, len(content))
-	return nil
+func (s *Snapshots) Load(height uint64, adopt func(proof chain.BlockProof, content *wire.Reader) error) error {
+	return store.ReadSnapshot(s.fs, height, func(file *io.SectionReader) error {
+		reader := wire.NewStreamReader(file, int(file.Size()))
+		proof := chain.ReadBlockProof(reader)
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		if err := adopt(proof, reader); err != nil {
+			return err
+		}
+		s.addServed(proof, file.Size())
+		return nil
+	})
 }
 
-func (s *Snapshots) addServed(proof chain.BlockProof, contentSize int) {
-	offer := protocol.SnapshotOffer{Height: proof.Header.Height, Size: contentSize, RosterEpoch: proof.Header.RosterEpoch}
-	s.served = append(s.served, servedSnapshot{offer, proof, len(proof.Append(nil))})
-	s.served = s.served[max(0, len(s.served)-servedSnapshotCount):]
+func (s *Snapshots) addServed(proof chain.BlockProof, fileSize int64) {
+	proofSize := len(proof.Append(nil))
+	offer := protocol.SnapshotOffer{Height: proof.Header.Height, Size: int(fileSize) - proofSize, RosterEpoch: proof.Header.RosterEpoch}
+	s.served = append(s.served, servedSnapshot{offer: offer, proof: proof, contentOffset: proofSize})
 }
 
 // GetOffer describes the newest snapshot.
@@ -73,11 +86,12 @@ func (s *Snapshots) GetOffer() protocol.SnapshotOffer {
 }
 
 // fillChunk leaves chunk empty if the snapshot cannot be read.
-func (s *Snapshots) fillChunk(chunk *protocol.Chunk, offset int) {
-	for _, snapshot := range s.served {
+func (s *Snapshots) fillChunk(now time.Time, chunk *protocol.Chunk, offset int) {
+	for index, snapshot := range s.served {
 		if snapshot.offer.Height != chunk.Object.Number || offset >= snapshot.offer.Size {
 			continue
 		}
+		s.served[index].requestedAt = now
 		data, _, err := store.ReadSnapshotRange(s.fs, snapshot.offer.Height, int64(snapshot.contentOffset+offset), protocol.ChunkSize)
 		if err == nil {
 			chunk.Size, chunk.Proof, chunk.Data = snapshot.offer.Size, snapshot.proof, data

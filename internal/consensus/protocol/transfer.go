@@ -11,8 +11,10 @@ import (
 const (
 	// ChunkSize is the size of every chunk of an object but the last.
 	ChunkSize = 64 << 10
-	// MaxObjectSize bounds the content of an object.
+	// MaxObjectSize bounds the content of any object but a snapshot, since it is held in memory.
 	MaxObjectSize = math.MaxInt32 - ChunkSize
+	// MaxSnapshotSize exceeds the snapshot of a ledger in which every possible account has filled its order records.
+	MaxSnapshotSize = min(1<<40, math.MaxInt-ChunkSize)
 )
 
 // ObjectKind is the type of a downloadable object.
@@ -64,7 +66,7 @@ func (c *ChunkRequest) appendTo(buffer []byte) []byte {
 }
 
 func (c *ChunkRequest) readFrom(reader *wire.Reader) {
-	*c = ChunkRequest{readObjectID(reader), readInteger(reader, MaxObjectSize/ChunkSize)}
+	*c = ChunkRequest{readObjectID(reader), readInteger(reader, MaxSnapshotSize/ChunkSize)}
 }
 
 // Chunk answers a ChunkRequest. A Size of 0 means that the sender cannot serve the object.
@@ -88,7 +90,7 @@ func (c *Chunk) appendTo(buffer []byte) []byte {
 
 func (c *Chunk) readFrom(reader *wire.Reader) {
 	c.ChunkRequest.readFrom(reader)
-	c.Size = readInteger(reader, MaxObjectSize)
+	c.Size = readInteger(reader, MaxSnapshotSize)
 	if c.Index == 0 && c.Size > 0 {
 		c.Proof = chain.ReadBlockProof(reader)
 	}

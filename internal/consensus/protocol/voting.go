@@ -123,7 +123,7 @@ func (s *Status) readFrom(reader *wire.Reader) {
 	*s = Status{
 		Position: readPosition(reader), Step: tendermint.Step(readInteger(reader, int(tendermint.StepPrecommit))),
 		Voting: reader.Bool(), Reply: reader.Bool(),
-		Snapshot:     SnapshotOffer{reader.Bounded(maxHeight), readInteger(reader, MaxObjectSize), reader.Uint32()},
+		Snapshot:     SnapshotOffer{reader.Bounded(maxHeight), readInteger(reader, MaxSnapshotSize), reader.Uint32()},
 		Votes:        wire.ReadList(reader, maxStatusVotes, readVote),
 		Certificates: wire.ReadList(reader, maxStatusCertificates, readCertificate),
 	}

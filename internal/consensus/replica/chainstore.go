@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ type chainStore struct {
 	backfillHeight atomic.Uint64
 	// snapshotScrubAt is snapshotScrubInterval after the last block or the last scrub.
 	snapshotScrubAt time.Time
+	// isRebuild marks the store of orderStorage.RebuildState.
+	isRebuild bool
 }
 
 // loadState loads the newest usable snapshot, or else genesis.
@@ -53,6 +56,7 @@ func (s *chainStore) loadState() error {
 	}
 	state, err := ledgerstate.NewState(genesis, allocation)
 	if err == nil {
+		state.SetStorage(orderStorage{s})
 		s.setTip(&tip{proof: chain.BlockProof{Header: genesis.Header()}, directory: genesis.Directory(), state: state})
 	}
 	return err
@@ -163,7 +167,7 @@ func (s *chainStore) scrubSnapshot() {
 		return
 	}
 	s.snapshotScrubAt = s.clock.now.Add(snapshotScrubInterval)
-	if _, err := store.ReadSnapshot(s.config.FS, height); err != nil {
+	if err := store.VerifySnapshot(s.config.FS, height); err != nil {
 		s.logger.Warn("snapshot is unusable; writing a new one", "height", height, "error", err)
 		s.writeSnapshot()
 	}
@@ -171,26 +175,48 @@ func (s *chainStore) scrubSnapshot() {
 
 // writeSnapshot stores the state after the last block. Its content is the block's extension, the directory and the ledger.
 func (s *chainStore) writeSnapshot() {
-	s.recordError(s.snapshots.Write(s.proof, s.directory.Append(s.extension.Append(nil)), s.state.EncodeSnapshot()))
+	s.recordError(s.snapshots.Write(s.clock.now, s.proof, func(output io.Writer) error {
+		if _, err := output.Write(s.directory.Append(s.extension.Append(nil))); err != nil {
+			return err
+		}
+		return s.state.WriteSnapshot(output)
+	}))
+}
+
+// writeSkippedSnapshot stores a replayed state if it is that of the last snapshot that was due. A crash has then
+// interrupted the write, or the file is unusable.
+func (s *chainStore) writeSkippedSnapshot() {
+	height, period := s.proof.Header.Height, s.parameters.SnapshotBlocks
+	if height%period == 0 && height > s.snapshots.GetOffer().Height && s.blocks.GetLastHeight()-height < period {
+		s.writeSnapshot()
+	}
+}
+
+// closeState releases the ledger's file.
+func (s *chainStore) closeState() error {
+	if s.tip == nil {
+		return nil
+	}
+	return s.state.Close()
 }
 
 // adoptSnapshot replaces the committed state if content matches the header of proof, which the caller trusts.
-func (s *chainStore) adoptSnapshot(proof chain.BlockProof, content []byte) error {
-	reader := wire.NewReader(content)
-	extension, directory, encodedLedger := chain.ReadHeaderExtension(reader), s.config.Genesis.ReadDirectory(reader), reader.Rest()
-	if err := reader.Finish(); err != nil {
+func (s *chainStore) adoptSnapshot(proof chain.BlockProof, content *wire.Reader) error {
+	extension, directory := chain.ReadHeaderExtension(content), s.config.Genesis.ReadDirectory(content)
+	if err := content.Err(); err != nil {
 		return err
 	}
 	if extension.Hash() != proof.Header.ExtensionHash || directory.Hash() != extension.DirectoryHash {
 		return errors.New("snapshot's directory does not match its header")
 	}
-	state, err := ledgerstate.DecodeSnapshot(s.config.Genesis, encodedLedger)
+	state, err := ledgerstate.ReadSnapshot(s.config.Genesis, content, orderStorage{s})
 	if err != nil {
 		return err
 	}
 	if err := state.GetSummary().Verify(proof.Header, extension, directory.Roster); err != nil {
-		return err
+		return errors.Join(err, state.Close())
 	}
+	_ = s.closeState() // The next start removes a file that remains.
 	// If the transitions are damaged, the signer waits for the next block to learn a signing roster.
 	signingRoster, _ := s.rosters.FindSigningRoster(proof.Header)
 	s.setTip(&tip{proof: proof, extension: extension, directory: directory, state: state, signingRoster: signingRoster})

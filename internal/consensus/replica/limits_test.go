@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -144,16 +145,15 @@ func FuzzDownloadedContent(f *testing.F) {
 	n.runBlocks(1)
 	node := n.nodes[0]
 	proof, blockContent := node.store.proof, blocksync.EncodeContent(node.store.latestRecord.Load())
-	snapshot, err := store.ReadSnapshot(node.fs, 1)
+	snapshotContent, _, err := store.ReadSnapshotRange(node.fs, 1, int64(len(proof.Append(nil))), 1<<30)
 	n.requireNoError(err)
-	snapshotContent := snapshot[len(proof.Append(nil)):]
 	f.Add(blockContent)
 	f.Add(snapshotContent)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if _, err := blocksync.ParseContent(proof, content); (err == nil) != bytes.Equal(content, blockContent) {
 			t.Fatalf("ParseContent returned %v", err)
 		}
-		if err := node.store.adoptSnapshot(proof, content); (err == nil) != bytes.Equal(content, snapshotContent) {
+		if err := node.store.adoptSnapshot(proof, wire.NewReader(content)); (err == nil) != bytes.Equal(content, snapshotContent) {
 			t.Fatalf("adoptSnapshot returned %v", err)
 		}
 	})

@@ -59,6 +59,9 @@ func (r *Replica) openFiles() (err error) {
 	if g.approvalsV2, err = readApprovalsV2(config.FS, config.KeyFS); err != nil {
 		return err
 	}
+	if err := vfs.RemoveScratchFiles(config.FS); err != nil {
+		return err
+	}
 	if s.blocks, err = store.OpenBlockLog(config.FS); err != nil {
 		return fmt.Errorf("open block log: %w", err)
 	}
@@ -84,12 +87,16 @@ func (r *Replica) replayBlocks() error {
 		if found, err := r.store.replayNextBlock(); !found || err != nil {
 			return err
 		}
+		r.store.writeSkippedSnapshot()
 	}
 }
 
 // Close releases the replica's files. Everything is already durable.
 func (r *Replica) Close() error {
-	var errs []error
+	errs := []error{r.store.closeState()}
+	if r.sync != nil {
+		r.sync.Close()
+	}
 	if r.current != nil {
 		errs = append(errs, r.current.candidates.closeLog())
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -128,7 +129,7 @@ func (s syncHost) InstallBlock(downloaded *blocksync.Block) {
 	}
 }
 
-func (s syncHost) InstallSnapshot(proof chain.BlockProof, content []byte) error {
+func (s syncHost) InstallSnapshot(proof chain.BlockProof, content *wire.Reader) error {
 	r := s.r
 	if b := r.current.candidates.get(proof.Header.Hash()); b != nil {
 		// Installing the snapshot would delete the candidate, which may be the last honest copy of the block.
@@ -138,7 +139,7 @@ func (s syncHost) InstallSnapshot(proof chain.BlockProof, content []byte) error 
 	if err := r.store.adoptSnapshot(proof, content); err != nil {
 		return err
 	}
-	r.recordError(r.store.snapshots.Write(proof, content))
+	r.store.writeSnapshot()
 	r.countSlowPath("snapshot installed")
 	r.logger.Info("installed a snapshot", "height", proof.Header.Height)
 	r.store.publishCommit()

@@ -3,7 +3,6 @@ package codec
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -28,7 +27,7 @@ func OpenFile(file []byte, magic string) (*wire.Reader, error) {
 		return nil, fmt.Errorf("format version is %d, expected %d", file[versionIndex], magic[versionIndex])
 	}
 	if crc32.Checksum(file[:end], checksumTable) != binary.BigEndian.Uint32(file[end:]) {
-		return nil, errors.New("checksum mismatch")
+		return nil, errChecksumMismatch
 	}
 	return wire.NewReader(file[len(magic):end]), nil
 }

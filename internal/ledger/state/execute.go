@@ -52,11 +52,15 @@ type executor struct {
 // It drops duplicates, transactions whose sequence number is not open,
 // and whatever exceeds maxBodyBytes. Executing Check(Body) gives the same
 // execution. Several executions of one height may exist at once.
+// It panics if the state's Storage fails, so a validator executes payments with a BodyExecutor.
 func (s *State) Execute(height uint64, batches []*Batch, maxBodyBytes int) *Execution {
 	selected := s.selectTransactions(height, batches, maxBodyBytes)
 	run := s.newExecutor(height)
 	for index, class := range classes {
 		selected[index] = class.executeTransactions(run, selected[index])
+	}
+	if run.orders.edits.length > 0 && s.orders.err != nil {
+		panic(s.orders.err)
 	}
 	executed := slices.Concat(selected[:]...)
 	body := appendTransactions(make([]byte, 0, sumSizes(executed)), executed)

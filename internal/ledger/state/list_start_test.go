@@ -80,7 +80,7 @@ func TestListRecordSurvivesSnapshotsAndGenerations(t *testing.T) {
 func TestFormat2ExecutesNoListStartAndRecordsNoList(t *testing.T) {
 	f, row := newFormatFixture(t, chain.Format2, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
 	executed := f.commitBlock(f.signPacked(0, row, row), f.signListStart(1, 1, ledger.Part{}, row))
-	if len(executed) != 1 || len(f.state.orders) != 0 {
-		t.Errorf("%d transactions executed and %d order pages exist, expected 1 and 0", len(executed), len(f.state.orders))
+	if len(executed) != 1 || len(f.state.orders.pages) != 0 {
+		t.Errorf("%d transactions executed and %d order pages exist, expected 1 and 0", len(executed), len(f.state.orders.pages))
 	}
 }

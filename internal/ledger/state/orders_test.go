@@ -17,6 +17,14 @@ func (f *fixture) signPart(account uint32, sequence uint64, part ledger.Part, ro
 	})
 }
 
+// countRecords returns the sizes of the older and the newer generation.
+func (f *fixture) countRecords(account uint32) (counts [2]int) {
+	for index := range counts {
+		counts[index] = len(f.state.orders.readGeneration(account, index)) / recordSize
+	}
+	return counts
+}
+
 func TestRepeatedPartGetsEachRowsEarlierResult(t *testing.T) {
 	f, part := newFixture(t, 3, 100), ledger.Part{Tag: ledger.OrderTag{1}}
 	var rows []ledger.Output
@@ -74,7 +82,7 @@ func TestPartIsRecognisedAcrossOrderSpanAndMemoryIsBounded(t *testing.T) {
 	for generation := range uint64(2) {
 		commitForEachAccount((2+generation)*ledger.OrderGeneration, byte(3+generation), ledger.OutcomeConfirmed)
 	}
-	if count := len(f.state.orders.getLog(0).records); count != 2 {
+	if count := f.countRecords(0); count != [...]int{1, 1} {
 		t.Errorf("account 0 has %d records, expected the 2 of the latest generations", count)
 	}
 }
@@ -108,7 +116,7 @@ func TestOrderRecordsSurviveSectionsSnapshotsAndAbandonedExecutions(t *testing.T
 			t.Fatalf("the states differ at height %d", height)
 		}
 	}
-	f.state.orders.getLog(20).records[0] ^= 1
+	f.state.orders.getLog(20).generations[newerGeneration].pending[0] ^= 1
 	if forged, err := DecodeSnapshot(f.genesis, f.state.EncodeSnapshot()); err == nil && forged.GetSummary() == f.state.GetSummary() {
 		t.Error("a snapshot with a changed order record has the certified roots")
 	}

@@ -1,10 +1,14 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
@@ -14,73 +18,91 @@ import (
 // snapshotMagic is followed by the format of the state, as the file's version.
 const snapshotMagic = "MXLSNAP"
 
-// EncodeSnapshot returns the whole state. Equal states give equal bytes.
-func (s *State) EncodeSnapshot() []byte {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	buffer := append(make([]byte, 0, 1024+136*len(s.accounts)), snapshotMagic...)
-	buffer = append(buffer, byte(s.summary.Format))
+// WriteSnapshot writes the whole state. Equal states give equal bytes. Only the writer calls it.
+func (s *State) WriteSnapshot(output io.Writer) error {
+	file := codec.NewFileWriter(output)
+	buffer := append([]byte(snapshotMagic), byte(s.summary.Format))
 	buffer = binary.AppendUvarint(append(buffer, s.chainID[:]...), s.summary.Height)
-	buffer = s.summary.Supply.AppendTo(buffer)
+	file.WriteBytes(s.summary.Supply.AppendTo(buffer))
 	if s.summary.Format != chain.Format1 {
-		buffer = binary.AppendUvarint(append(buffer, s.tree.Seed[:]...), uint64(len(s.recent)))
+		file.WriteBytes(binary.AppendUvarint(append(file.AvailableBuffer(), s.tree.Seed[:]...), uint64(len(s.recent))))
 		for index := range s.recent {
-			buffer = s.recent[index].AppendTo(buffer)
+			file.WriteBytes(s.recent[index].AppendTo(file.AvailableBuffer()))
 		}
 	}
-	buffer = binary.AppendUvarint(buffer, uint64(len(s.accounts)))
+	file.WriteBytes(binary.AppendUvarint(nil, uint64(len(s.accounts))))
 	for index := range s.accounts {
-		buffer = s.accounts[index].AppendTo(buffer, s.summary.Format)
+		file.WriteBytes(s.accounts[index].AppendTo(file.AvailableBuffer(), s.summary.Format))
 	}
 	if s.summary.Format >= chain.Format3 {
-		buffer = s.orders.appendTo(buffer, len(s.accounts))
+		if err := s.orders.writeTo(file, len(s.accounts)); err != nil {
+			return err
+		}
 	}
-	buffer = binary.AppendUvarint(buffer, uint64(len(s.officeLog)))
+	file.WriteBytes(binary.AppendUvarint(nil, uint64(len(s.officeLog))))
 	for index := range s.officeLog {
-		buffer = s.officeLog[index].AppendTo(buffer, s.summary.Format)
+		file.WriteBytes(s.officeLog[index].AppendTo(file.AvailableBuffer(), s.summary.Format))
 	}
-	buffer = s.system.AppendTo(buffer, s.summary.Format)
-	return codec.AppendChecksum(buffer)
+	file.WriteBytes(s.system.AppendTo(nil, s.summary.Format))
+	return file.Finish()
 }
 
-// DecodeSnapshot inverts EncodeSnapshot and recomputes both roots. The state is unverified until Summary.Verify
-// accepts it.
-func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
-	format := chain.CurrentFormat
-	if len(data) > len(snapshotMagic) && data[len(snapshotMagic)] > 0 {
-		format = min(format, chain.Format(data[len(snapshotMagic)]))
+// EncodeSnapshot returns what WriteSnapshot writes. It panics if the state's Storage fails.
+func (s *State) EncodeSnapshot() []byte {
+	var buffer bytes.Buffer
+	if err := s.WriteSnapshot(&buffer); err != nil {
+		panic(err)
 	}
-	reader, err := codec.OpenFile(data, snapshotMagic+string(rune(format)))
-	if err != nil {
-		return nil, fmt.Errorf("ledger: decode snapshot: %w", err)
+	return buffer.Bytes()
+}
+
+// DecodeSnapshot is ReadSnapshot for a state that is entirely in memory.
+func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
+	return ReadSnapshot(genesis, wire.NewReader(data), nil)
+}
+
+// ReadSnapshot inverts WriteSnapshot for the rest of input, and recomputes both roots. The state is unverified until
+// Summary.Verify accepts it. storage may be nil.
+func ReadSnapshot(genesis *chain.Genesis, input *wire.Reader, storage Storage) (*State, error) {
+	state := &State{system: system.NewState(&genesis.Roles)}
+	state.SetStorage(storage)
+	err := codec.ReadFile(input, func(reader *wire.Reader) { state.readFrom(reader, genesis) })
+	if err = errors.Join(state.orders.err, err); err != nil {
+		return nil, errors.Join(fmt.Errorf("ledger: decode snapshot: %w", err), state.Close())
+	}
+	state.buildIndexes(genesis)
+	return state, nil
+}
+
+func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis) {
+	if string(reader.Bytes(len(snapshotMagic))) != snapshotMagic {
+		reader.Fail("file does not start with %q", snapshotMagic)
+	}
+	format := chain.Format(reader.Uint8())
+	if format < chain.Format1 || format > chain.CurrentFormat {
+		reader.Fail("format version is %d, expected 1 to %d", format, chain.CurrentFormat)
 	}
 	var chainID chain.Hash
 	reader.Fill(chainID[:])
 	if chainID != genesis.ID() {
 		reader.Fail("chain ID differs from the genesis ID")
 	}
-	state := &State{system: system.NewState(&genesis.Roles)}
-	state.summary.Height, state.summary.Format = reader.Uvarint(), format
-	state.summary.Supply = system.Supply{Opening: reader.Uvarint(), Issued: reader.Uvarint(), Redeemed: reader.Uvarint()}
+	s.summary.Height, s.summary.Format = reader.Uvarint(), format
+	s.summary.Supply = system.Supply{Opening: reader.Uvarint(), Issued: reader.Uvarint(), Redeemed: reader.Uvarint()}
 	if format != chain.Format1 {
-		reader.Fill(state.tree.Seed[:])
-		state.recent = ledger.ReadRecentEntries(reader, ledger.MaxAccounts)
+		reader.Fill(s.tree.Seed[:])
+		s.recent = ledger.ReadRecentEntries(reader, ledger.MaxAccounts)
 	}
-	state.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts-len(state.recent), 32+ledger.MinAccountSize))
-	for index := range state.accounts {
-		state.accounts[index].ReadFrom(reader, format)
+	s.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts-len(s.recent), 32+ledger.MinAccountSize))
+	for index := range s.accounts {
+		s.accounts[index].ReadFrom(reader, format)
 	}
 	if format >= chain.Format3 {
-		state.orders = readOrderTable(reader, len(state.accounts))
+		s.orders.readFrom(reader, len(s.accounts))
 	}
-	state.officeLog = make([]system.Record, codec.ReadCount(reader, math.MaxInt, 33))
-	for index := range state.officeLog {
-		state.officeLog[index] = system.ReadRecord(reader, format)
+	s.officeLog = make([]system.Record, codec.ReadCount(reader, math.MaxInt, 33))
+	for index := range s.officeLog {
+		s.officeLog[index] = system.ReadRecord(reader, format)
 	}
-	state.system.ReadFrom(reader, format)
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("ledger: decode snapshot: %w", err)
-	}
-	state.buildIndexes(genesis)
-	return state, nil
+	s.system.ReadFrom(reader, format)
 }

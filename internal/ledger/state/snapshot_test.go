@@ -25,8 +25,8 @@ func (f *fixture) commitOptionalState() {
 			part := ledger.Part{Tag: ledger.OrderTag{byte(index)}, IsCancelled: index == 2}
 			f.commitBlock(f.signPart(2, sequence, part, buildRows(1, 1)...))
 		}
-		if log := f.state.orders.getLog(2); log.olderCount != 1 || len(log.records) != 3 {
-			f.t.Fatalf("setup: the order log is %+v, expected records of both generations", log)
+		if counts := f.countRecords(2); counts != [...]int{1, 2} {
+			f.t.Fatalf("setup: the generations have %d records, expected some in both", counts)
 		}
 	}
 	var payments []ledger.Transaction

@@ -30,7 +30,7 @@ type Summary struct {
 
 // State is the ledger after the last committed block, in memory.
 //
-// One goroutine, the writer, calls Execute, Replay, ReplayStored and Commit.
+// One goroutine, the writer, calls Execute, Replay, ReplayStored, Commit and WriteSnapshot.
 // Every other method is safe from any goroutine and waits only while Commit
 // copies an execution's changes, never for the execution.
 type State struct {
@@ -38,6 +38,7 @@ type State struct {
 
 	// spareChanges holds the buffers of the last committed execution. Only the writer uses it.
 	spareChanges *changeSet
+	orders       orderTable
 
 	// The writer reads the fields below without the mutex.
 	mutex    sync.RWMutex
@@ -47,8 +48,7 @@ type State struct {
 	tree     ledger.AccountTree
 	treeV1   merkle.Tree          // in place of tree while summary.Format is 1
 	recent   []ledger.RecentEntry // by account and index
-	orders   orderTable
-	sentLogs []*sentLog // of the latest blocks, oldest first
+	sentLogs []*sentLog           // of the latest blocks, oldest first
 	// A key in keyPages is never overwritten, so Check uses it after unlocking.
 	keyPages []*keyPage
 	// keyVersion counts the commits that added or replaced a key, or changed the roles.
@@ -110,6 +110,7 @@ func (s *State) Commit(execution *Execution) {
 			execution.Height, s.summary.Height))
 	}
 	keyPages := s.buildKeyPages(changes)
+	s.orders.commit(&changes.orders)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -122,7 +123,6 @@ func (s *State) Commit(execution *Execution) {
 		s.accounts[number] = changes.getAccountAt(uint32(index)).Account
 	}
 	s.commitTree(changes)
-	s.orders.commit(&changes.orders)
 	if len(changes.newKeys) > 0 {
 		s.keyPages = keyPages
 		s.keyVersion++

@@ -84,7 +84,7 @@ func (b *BodyExecutor) executeBatch(batch *Batch) error {
 	// The first allocation assumes that consecutive blocks have similar sizes.
 	b.body = append(growBuffer(b.body, max(len(batch.data), len(state.lastBody)*9/8-len(b.body))), batch.data...)
 	b.bodyHash.Write(batch.data)
-	return nil
+	return state.orders.err
 }
 
 // addCandidate checks that item can follow the transactions before it, and queues it.

@@ -134,7 +134,7 @@ func (e *executor) rebuildTree() {
 		return
 	}
 	accountCount, changedCount := e.summary.AccountCount, len(change.update.Indexes)
-	ordersLeaf, freeLeafCount := e.orders.finish(e.state.orders), ledger.MaxAccounts-int(accountCount)
+	ordersLeaf, freeLeafCount := e.orders.finish(&e.state.orders), ledger.MaxAccounts-int(accountCount)
 	if ordersLeaf != (chain.Hash{}) {
 		freeLeafCount = max(freeLeafCount-1, 0)
 	}

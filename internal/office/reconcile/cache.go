@@ -130,8 +130,7 @@ func (a *Archive) saveCheckpoint() error {
 	prefix := a.Last.directory.Append(wire.AppendList(wire.AppendSized(nil, stamp), a.transitions))
 	return vfs.ReplaceFile(filepath.Join(a.cache.directory, checkpointName), func(output io.Writer) error {
 		_, prefixError := output.Write(prefix)
-		_, snapshotError := output.Write(a.Last.State.EncodeSnapshot())
-		return errors.Join(prefixError, snapshotError)
+		return errors.Join(prefixError, a.Last.State.WriteSnapshot(output))
 	})
 }
 

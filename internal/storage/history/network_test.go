@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -356,7 +357,7 @@ func (n *testNetwork) extendChain(count int, next *chain.Roster) {
 		// A halted disk fails these writes, and the validator later has a gap.
 		// The second append makes the first one's index entries durable, without which every read scans the segment.
 		if !v.isPassive && v.blocks.Append(records[1:]...) == nil && v.blocks.Append(records[0]) == nil {
-			_ = store.WriteSnapshot(v.data, n.getHeight())
+			_, _ = store.WriteSnapshot(v.data, n.getHeight(), func(io.Writer) error { return nil })
 		}
 		v.service.SetTip(n.getHeight(), n.roster, v.member.VoteKey)
 	}

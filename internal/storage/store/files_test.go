@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -89,20 +90,40 @@ func TestStateFileSyncErrorIsSticky(t *testing.T) {
 	requireErrorIs(t, state.Save(nil), vfs.ErrSyncFailed)
 }
 
+func writeSnapshotParts(fs vfs.FS, height uint64, parts ...[]byte) error {
+	_, err := WriteSnapshot(fs, height, func(output io.Writer) error {
+		for _, part := range parts {
+			if _, err := output.Write(part); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+func readWholeSnapshot(fs vfs.FS, height uint64) (data []byte, err error) {
+	err = ReadSnapshot(fs, height, func(file *io.SectionReader) (err error) {
+		data, err = io.ReadAll(file)
+		return err
+	})
+	return data, err
+}
+
 func TestSnapshotRetentionAndCorruption(t *testing.T) {
 	fs := vfs.NewMemory()
-	requireNoError(t, WriteSnapshot(fs, 9, []byte("state")))
+	requireNoError(t, writeSnapshotParts(fs, 9, []byte("state")))
 	fs.HaltAfter(3)
-	requireErrorIs(t, WriteSnapshot(fs, 10, []byte("state")), vfs.ErrCrashed)
+	requireErrorIs(t, writeSnapshotParts(fs, 10, []byte("state")), vfs.ErrCrashed)
 	fs.KillProcess()
 	for _, height := range []uint64{20, 100} {
-		requireNoError(t, WriteSnapshot(fs, height, []byte("sta"), []byte("te")))
+		requireNoError(t, writeSnapshotParts(fs, height, []byte("sta"), []byte("te")))
 	}
 	names, _ := fs.ListFiles()
 	if heights, err := ListSnapshots(fs); err != nil || !slices.Equal(heights, []uint64{20, 100}) || len(names) != 2 {
 		t.Fatalf("ListSnapshots = %v, %v with files %v", heights, err, names)
 	}
-	if data, err := ReadSnapshot(fs, 20); err != nil || string(data) != "state" {
+	if data, err := readWholeSnapshot(fs, 20); err != nil || string(data) != "state" {
 		t.Fatalf("ReadSnapshot = %q, %v", data, err)
 	}
 	if data, size, err := ReadSnapshotRange(fs, 20, 3, 10); err != nil || string(data) != "te" || size != 5 {
@@ -110,12 +131,12 @@ func TestSnapshotRetentionAndCorruption(t *testing.T) {
 	}
 	_, _, err := ReadSnapshotRange(fs, 20, 6, 1)
 	requireErrorIs(t, err, ErrNotFound)
-	_, err = ReadSnapshot(fs, 9)
+	_, err = readWholeSnapshot(fs, 9)
 	requireErrorIs(t, err, ErrNotFound)
 	for bit := range uint64(8 * (frameHeaderSize + 5)) {
 		damaged := fs.Clone()
 		damaged.FlipBit(names[1], bit)
-		_, err = ReadSnapshot(damaged, 100)
+		_, err = readWholeSnapshot(damaged, 100)
 		requireErrorIs(t, err, ErrCorrupt)
 	}
 }
@@ -188,7 +209,7 @@ func FuzzSmallFiles(f *testing.F) {
 		}
 		_, stateErr := OpenStateFile(fs, "state")
 		_, logErr := OpenKeyedLog(fs, "log")
-		_, snapshotErr := ReadSnapshot(fs, 1)
+		_, snapshotErr := readWholeSnapshot(fs, 1)
 		for _, err := range []error{stateErr, logErr, snapshotErr} {
 			if err != nil && !errors.Is(err, ErrCorrupt) {
 				requireErrorIs(t, err, ErrUnsupportedVersion)

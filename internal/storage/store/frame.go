@@ -60,17 +60,30 @@ func (f frame) getSize() int64 { return frameHeaderSize + int64(len(f.payload)) 
 
 // encodeFrameHeader returns the header for the payload that is the concatenation of parts.
 func encodeFrameHeader(kind frameKind, key uint64, parts ...[]byte) []byte {
-	var length uint64
-	var checksum uint32
+	var digest payloadDigest
 	for _, part := range parts {
-		length += uint64(len(part))
-		checksum = crc32.Update(checksum, castagnoliTable, part)
+		_, _ = digest.Write(part) // It cannot fail.
 	}
+	return digest.encodeHeader(kind, key)
+}
+
+// payloadDigest holds the length and the checksum of what is written to it.
+type payloadDigest struct {
+	length   uint64
+	checksum uint32
+}
+
+func (d *payloadDigest) Write(data []byte) (int, error) {
+	d.length, d.checksum = d.length+uint64(len(data)), crc32.Update(d.checksum, castagnoliTable, data)
+	return len(data), nil
+}
+
+func (d *payloadDigest) encodeHeader(kind frameKind, key uint64) []byte {
 	header := append(make([]byte, 0, frameHeaderSize), kind[:]...)
 	header = binary.BigEndian.AppendUint32(header, formatVersion)
 	header = binary.BigEndian.AppendUint64(header, key)
-	header = binary.BigEndian.AppendUint64(header, length)
-	header = binary.BigEndian.AppendUint32(header, checksum)
+	header = binary.BigEndian.AppendUint64(header, d.length)
+	header = binary.BigEndian.AppendUint32(header, d.checksum)
 	return binary.BigEndian.AppendUint32(header, computeChecksum(header))
 }
 
@@ -81,31 +94,40 @@ func encodeFrame(kind frameKind, key uint64, payload []byte) []byte {
 // readFrame reads the frame at offset. It allocates no more than limit - offset
 // bytes, so limit must not exceed the size of source.
 func readFrame(source io.ReaderAt, kind frameKind, offset, limit int64) (frame, error) {
-	if offset < 0 || limit-offset < frameHeaderSize {
-		return frame{}, fmt.Errorf("frame header at offset %d is incomplete: %w", offset, ErrCorrupt)
-	}
-	header := make([]byte, frameHeaderSize)
-	if err := readFull(source, header, offset); err != nil {
+	key, digest, err := readFrameHeader(source, kind, offset, limit)
+	if err != nil {
 		return frame{}, err
 	}
-	if frameKind(header) != kind || binary.BigEndian.Uint32(header[frameChecksumOffset:]) != computeChecksum(header[:frameChecksumOffset]) {
-		return frame{}, fmt.Errorf("frame header at offset %d: %w", offset, ErrCorrupt)
-	}
-	if version := binary.BigEndian.Uint32(header[4:]); version != formatVersion {
-		return frame{}, fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, version, formatVersion)
-	}
-	length := binary.BigEndian.Uint64(header[16:])
-	if length > uint64(limit-offset-frameHeaderSize) {
-		return frame{}, fmt.Errorf("frame payload at offset %d is incomplete: %w", offset, ErrCorrupt)
-	}
-	payload := make([]byte, length)
+	payload := make([]byte, digest.length)
 	if err := readFull(source, payload, offset+frameHeaderSize); err != nil {
 		return frame{}, err
 	}
-	if binary.BigEndian.Uint32(header[24:]) != computeChecksum(payload) {
+	if digest.checksum != computeChecksum(payload) {
 		return frame{}, fmt.Errorf("frame payload at offset %d: %w", offset, ErrCorrupt)
 	}
-	return frame{key: binary.BigEndian.Uint64(header[8:]), payload: payload}, nil
+	return frame{key: key, payload: payload}, nil
+}
+
+// readFrameHeader reads the header of the frame at offset, which must end by limit.
+func readFrameHeader(source io.ReaderAt, kind frameKind, offset, limit int64) (key uint64, digest payloadDigest, err error) {
+	if offset < 0 || limit-offset < frameHeaderSize {
+		return 0, digest, fmt.Errorf("frame header at offset %d is incomplete: %w", offset, ErrCorrupt)
+	}
+	header := make([]byte, frameHeaderSize)
+	if err := readFull(source, header, offset); err != nil {
+		return 0, digest, err
+	}
+	if frameKind(header) != kind || binary.BigEndian.Uint32(header[frameChecksumOffset:]) != computeChecksum(header[:frameChecksumOffset]) {
+		return 0, digest, fmt.Errorf("frame header at offset %d: %w", offset, ErrCorrupt)
+	}
+	if version := binary.BigEndian.Uint32(header[4:]); version != formatVersion {
+		return 0, digest, fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, version, formatVersion)
+	}
+	length := binary.BigEndian.Uint64(header[16:])
+	if length > uint64(limit-offset-frameHeaderSize) {
+		return 0, digest, fmt.Errorf("frame payload at offset %d is incomplete: %w", offset, ErrCorrupt)
+	}
+	return binary.BigEndian.Uint64(header[8:]), payloadDigest{length, binary.BigEndian.Uint32(header[24:])}, nil
 }
 
 func readFull(source io.ReaderAt, buffer []byte, offset int64) error {

@@ -3,7 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	iofs "io/fs"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -15,26 +17,36 @@ const (
 	retainedSnapshotCount = 2
 )
 
-// WriteSnapshot atomically stores the concatenation of parts as the snapshot of
-// height, then removes all but the two highest snapshots. Calls must not
-// overlap each other, but may overlap any other function of this package.
-func WriteSnapshot(fs vfs.FS, height uint64, parts ...[]byte) error {
+// WriteSnapshot atomically stores what write produces as the snapshot of height, and returns its size. It then removes
+// the other snapshots, except the two highest and those of keptHeights. Calls must not overlap each other, but may
+// overlap any other function of this package.
+func WriteSnapshot(fs vfs.FS, height uint64, write func(io.Writer) error, keptHeights ...uint64) (size int64, err error) {
 	abandoned, err := listHeightNames(fs, snapshotPrefix, snapshotSuffix+vfs.TemporarySuffix)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if err := removeSnapshotFiles(fs, abandoned, snapshotSuffix+vfs.TemporarySuffix); err != nil {
-		return err
+		return 0, err
 	}
-	framed := append([][]byte{encodeFrameHeader(kindSnapshot, height, parts...)}, parts...)
-	if err := vfs.WriteFileAtomic(fs, formatHeightName(snapshotPrefix, height, snapshotSuffix), framed...); err != nil {
-		return fmt.Errorf("write snapshot %d: %w", height, err)
+	var digest payloadDigest
+	err = vfs.StreamFileAtomic(fs, formatHeightName(snapshotPrefix, height, snapshotSuffix), func(file *io.OffsetWriter) error {
+		if err := write(io.MultiWriter(io.NewOffsetWriter(file, frameHeaderSize), &digest)); err != nil {
+			return err
+		}
+		_, err := file.WriteAt(digest.encodeHeader(kindSnapshot, height), 0)
+		return err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("write snapshot %d: %w", height, err)
 	}
 	heights, err := ListSnapshots(fs)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return removeSnapshotFiles(fs, heights[:max(0, len(heights)-retainedSnapshotCount)], snapshotSuffix)
+	obsolete := slices.DeleteFunc(heights[:max(0, len(heights)-retainedSnapshotCount)], func(other uint64) bool {
+		return other == height || slices.Contains(keptHeights, other)
+	})
+	return int64(digest.length), removeSnapshotFiles(fs, obsolete, snapshotSuffix)
 }
 
 func removeSnapshotFiles(fs vfs.FS, heights []uint64, suffix string) error {
@@ -51,22 +63,33 @@ func ListSnapshots(fs vfs.FS) ([]uint64, error) {
 	return listHeightNames(fs, snapshotPrefix, snapshotSuffix)
 }
 
-// ReadSnapshot returns the snapshot of height. The error matches ErrNotFound or
-// ErrCorrupt if the caller should fall back to another snapshot.
-func ReadSnapshot(fs vfs.FS, height uint64) ([]byte, error) {
+// ReadSnapshot verifies the checksum of the snapshot of height, and then passes it to read. The error matches
+// ErrNotFound or ErrCorrupt if the caller should fall back to another snapshot.
+func ReadSnapshot(fs vfs.FS, height uint64, read func(*io.SectionReader) error) error {
 	file, size, err := openSnapshot(fs, height)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer closeReadOnly(file)
-	snapshot, err := readFrame(file, kindSnapshot, 0, size)
-	if err != nil {
-		return nil, fmt.Errorf("read snapshot %d: %w", height, err)
+	var actual payloadDigest
+	key, expected, err := readFrameHeader(file, kindSnapshot, 0, size)
+	if err == nil {
+		_, err = io.Copy(&actual, io.NewSectionReader(file, frameHeaderSize, int64(expected.length)))
 	}
-	if snapshot.key != height {
-		return nil, fmt.Errorf("snapshot %d holds height %d: %w", height, snapshot.key, ErrCorrupt)
+	switch {
+	case err != nil:
+		return fmt.Errorf("read snapshot %d: %w", height, err)
+	case actual != expected:
+		return fmt.Errorf("payload of snapshot %d: %w", height, ErrCorrupt)
+	case key != height:
+		return fmt.Errorf("snapshot %d holds height %d: %w", height, key, ErrCorrupt)
 	}
-	return snapshot.payload, nil
+	return read(io.NewSectionReader(file, frameHeaderSize, int64(expected.length)))
+}
+
+// VerifySnapshot returns the error with which ReadSnapshot would refuse the snapshot of height.
+func VerifySnapshot(fs vfs.FS, height uint64) error {
+	return ReadSnapshot(fs, height, func(*io.SectionReader) error { return nil })
 }
 
 // ReadSnapshotRange returns at most length bytes from offset of the snapshot of

@@ -19,7 +19,7 @@ func ReplaceFile(path string, write func(io.Writer) error) error {
 	}
 	// The directory is the user's, so the temporary name must not be that of another file.
 	directory, name := &OS{directory: filepath.Dir(path)}, filepath.Base(path)
-	err := replaceFile(directory, name, "."+name+"."+rand.Text()[:8]+TemporarySuffix, func(file io.Writer) error {
+	err := replaceFile(directory, name, "."+name+"."+rand.Text()[:8]+TemporarySuffix, func(file *io.OffsetWriter) error {
 		buffered := bufio.NewWriter(file)
 		return errors.Join(write(buffered), buffered.Flush())
 	})

@@ -71,13 +71,18 @@ func WriteFileAtomic(fs FS, name string, chunks ...[]byte) error {
 	for index, chunk := range chunks {
 		readers[index] = bytes.NewReader(chunk)
 	}
-	return replaceFile(fs, name, name+TemporarySuffix, func(file io.Writer) error {
+	return StreamFileAtomic(fs, name, func(file *io.OffsetWriter) error {
 		_, err := io.Copy(file, io.MultiReader(readers...))
 		return err
 	})
 }
 
-func replaceFile(fs FS, name, temporaryName string, write func(io.Writer) error) error {
+// StreamFileAtomic is WriteFileAtomic for the contents that write produces.
+func StreamFileAtomic(fs FS, name string, write func(*io.OffsetWriter) error) error {
+	return replaceFile(fs, name, name+TemporarySuffix, write)
+}
+
+func replaceFile(fs FS, name, temporaryName string, write func(*io.OffsetWriter) error) error {
 	file, err := fs.OpenReadWrite(temporaryName)
 	if err != nil {
 		return err
@@ -91,7 +96,7 @@ func replaceFile(fs FS, name, temporaryName string, write func(io.Writer) error)
 	return fs.SyncDirectory()
 }
 
-func writeAndSync(file File, write func(io.Writer) error) error {
+func writeAndSync(file File, write func(*io.OffsetWriter) error) error {
 	if err := file.Truncate(0); err != nil {
 		return err
 	}

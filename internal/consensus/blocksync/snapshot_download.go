@@ -1,0 +1,83 @@
+package blocksync
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// A snapshot is downloaded into a scratch file, and may take longer than the interval between two snapshots. So a newer
+// offer replaces it only once it stops progressing. A faulty source can delay that only once, by at most the time of
+// the whole snapshot at one chunk per maxMeanChunkInterval.
+const (
+	maxMeanChunkInterval = 2 * time.Second
+	maxChunkInterval     = 30 * time.Second
+)
+
+// selectOffer returns the snapshot to download, or the zero offer if the blocks are fewer.
+func (c *Client) selectOffer() protocol.SnapshotOffer {
+	if offer := c.getSummary().offer; offer.Height > c.commonOffer.Height {
+		c.commonOffer = offer
+	}
+	lastUselessHeight := c.height + 1 + c.roster.Parameters.SnapshotBlocks/4
+	isProgressing := slices.ContainsFunc(c.downloads, func(d *download) bool { return c.config.GetTime().Before(d.progressDeadline) })
+	if !isProgressing || c.selectedOffer.Height <= lastUselessHeight {
+		c.selectedOffer = c.commonOffer
+	}
+	if c.selectedOffer.Height <= lastUselessHeight {
+		return protocol.SnapshotOffer{}
+	}
+	return c.selectedOffer
+}
+
+// isResumable reports whether the chunks of d outlast the failure of all sources: a third of the stake has confirmed
+// its size, and some source may only be unreachable.
+func (c *Client) isResumable(d *download) bool {
+	return d.file != nil && d != c.fallback.download && d.size == d.sizeLimit && !d.isSingleSource && d.silent.Count() > 0
+}
+
+// storeSnapshotChunk writes chunk to the file of d's attempt.
+func (c *Client) storeSnapshotChunk(d *download, chunk *protocol.Chunk) (err error) {
+	if d.file == nil {
+		if d.file, err = vfs.CreateScratchFile(c.config.Snapshots.fs); err != nil {
+			return err
+		}
+		c.scratchFiles = append(c.scratchFiles, d.file)
+	}
+	latest := c.config.GetTime().Add(maxChunkInterval)
+	if d.progressDeadline = d.progressDeadline.Add(maxMeanChunkInterval); d.id.Number >= c.commonOffer.Height || d.progressDeadline.After(latest) {
+		d.progressDeadline = latest
+	}
+	if !d.isPersistent() { // The other chunks may be queued behind this one, on a slow downlink.
+		for index := range d.requests {
+			d.requests[index].expiry = c.config.GetTime().Add(d.getChunkTimeout())
+		}
+	}
+	if d == c.fallback.download {
+		c.fallback.deadline = c.fallback.deadline.Add(protocol.ChunkSize * time.Second / minSnapshotBytesPerSecond)
+	}
+	_, err = d.file.WriteAt(chunk.Data, int64(chunk.Index)*protocol.ChunkSize)
+	return err
+}
+
+func (d *download) openSnapshot() *wire.Reader {
+	return wire.NewStreamReader(io.NewSectionReader(d.file, 0, int64(d.size)), d.size)
+}
+
+// closeUnusedFiles removes the scratch files that belong to none of downloads.
+func (c *Client) closeUnusedFiles(downloads []*download) {
+	c.scratchFiles = slices.DeleteFunc(c.scratchFiles, func(file vfs.File) bool {
+		isUnused := !slices.ContainsFunc(downloads, func(d *download) bool { return d.file == file })
+		if isUnused {
+			_ = file.Close() // The next start removes a file that remains.
+		}
+		return isUnused
+	})
+}
+
+// Close removes the files of unfinished downloads.
+func (c *Client) Close() { c.closeUnusedFiles(nil) }
