@@ -26,7 +26,8 @@ func (c *restartShowCommand) Run(ctx context.Context) error {
 
 type restartApproveCommand struct {
 	runningValidator
-	Height uint64 `arg:"" help:"The restart height on which the operators have agreed; see restart show."`
+	Height        uint64 `arg:"" help:"The restart height on which the operators have agreed; see restart show."`
+	DiskIsCurrent bool   `help:"State that data/ is the one with which these keys last ran, and not a backup or snapshot. A false statement can revert confirmed payments."`
 }
 
 func (c *restartApproveCommand) Run(ctx context.Context) error {
@@ -34,6 +35,7 @@ func (c *restartApproveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	admin.AttestsDisk = c.DiskIsCurrent
 	if err := admin.ApproveRestart(ctx, c.Height); err != nil {
 		return err
 	}

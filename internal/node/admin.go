@@ -51,7 +51,7 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	})
 	routes.Handle("GET /metrics", newMetricsHandler(n.GetStatus))
 	routes.HandleFunc("GET /roster", func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, n.chainState.Load().Directory.Roster)
+		writeJSON(response, n.links.Load().Latest)
 	})
 	routes.HandleFunc("PUT /roster", n.handleRosterChange)
 	n.addRestartRoutes(routes)

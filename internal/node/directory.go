@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -32,8 +33,8 @@ const (
 	HistoryDirectory = "history"
 )
 
-// unusedMarkerFile is in KeysDirectory from the creation of the keys until their first installation or start. Keys from
-// a backup or from an earlier release lack it.
+// unusedMarkerFile is in KeysDirectory from the creation of the keys until their first installation or start. It holds
+// their public vote key, so it does not cover other keys that are restored beside it.
 const unusedMarkerFile = "unused"
 
 // InitOptions are an operator's choices for a new validator.
@@ -68,7 +69,7 @@ func InitDirectory(directory string, options InitOptions) (chain.Member, error) 
 	if err == nil {
 		err = errors.Join(
 			config.Save(directory), writeFile(directory, DescriptorFile, descriptor),
-			writeFile(filepath.Join(directory, KeysDirectory), unusedMarkerFile, nil),
+			writeFile(filepath.Join(directory, KeysDirectory), unusedMarkerFile, member.VoteKey[:]), RecordOrigin(directory),
 		)
 	}
 	if err != nil {
@@ -99,12 +100,13 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if err != nil {
 		return err
 	}
-	wereUnused, err := removeUnusedMarker(directory)
-	if err != nil {
+	wereUnused, isCopy := hasUnusedMarker(directory, key.PublicKey()), DetectCopy(directory)
+	if err := removeUnusedMarker(directory); err != nil {
 		return err
 	}
 	// No key can have signed on a chain that has not started.
-	if !wereUnused && !time.Now().Before(genesis.Time) {
+	hasStarted := !time.Now().Before(genesis.Time)
+	if !wereUnused && hasStarted {
 		return fmt.Errorf("the keys in %s may have signed on this chain; copy %s and %s into it and start the validator, "+
 			"which abstains until it cannot contradict an earlier vote", directory, GenesisFile, AllocationFile)
 	}
@@ -115,21 +117,39 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if err := errors.Join(replica.Initialize(data, genesis, key.PublicKey()), writeFile(directory, AllocationFile, allocationData)); err != nil {
 		return err
 	}
+	// A copy that was taken before the installation has the marker too, so it remains a copy.
+	if !isCopy || !hasStarted {
+		if err := RecordOrigin(directory); err != nil {
+			return err
+		}
+	}
 	return writeFile(directory, GenesisFile, genesisData)
 }
 
-// removeUnusedMarker durably removes unusedMarkerFile, and reports whether it existed.
-func removeUnusedMarker(directory string) (existed bool, err error) {
+// hasUnusedMarker reports whether unusedMarkerFile names key. An earlier release's marker is empty, and names the key
+// of the descriptor that was created with it.
+func hasUnusedMarker(directory string, key chain.VoteKey) bool {
+	marker, err := os.ReadFile(filepath.Join(directory, KeysDirectory, unusedMarkerFile))
+	if err != nil || len(marker) > 0 {
+		return bytes.Equal(marker, key[:])
+	}
+	var member chain.Member
+	descriptor, err := textfile.ReadFile(filepath.Join(directory, DescriptorFile), textfile.MaxSettingsSize)
+	return err == nil && json.Unmarshal(textfile.Decode(descriptor), &member) == nil && member.VoteKey == key
+}
+
+// removeUnusedMarker durably removes unusedMarkerFile if it exists.
+func removeUnusedMarker(directory string) error {
 	keys, err := vfs.NewOS(filepath.Join(directory, KeysDirectory))
 	if err != nil {
-		return false, err
+		return err
 	}
 	if err := keys.Remove(unusedMarkerFile); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return nil
 	} else if err != nil {
-		return false, err
+		return err
 	}
-	return true, keys.SyncDirectory()
+	return keys.SyncDirectory()
 }
 
 // lockDirectory excludes every other process that could sign with the keys in a node directory.
@@ -138,7 +158,7 @@ func lockDirectory(directory string) (io.Closer, error) {
 	if locked, err := lock.TryLock(); !locked {
 		return nil, errors.Join(fmt.Errorf("cannot lock %s; is another validator running from it?", directory), err)
 	}
-	if _, err := removeUnusedMarker(directory); err != nil {
+	if err := removeUnusedMarker(directory); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 )
@@ -84,7 +85,13 @@ func (n *Node) publishStatus() {
 	status := n.replica.GetStatus()
 	n.replicaStatus.Store(&status)
 	state := n.chainState.Load()
-	isServing := status.CaughtUp && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
+	if status.Disk == protocol.DiskTrusted.String() {
+		select {
+		case n.diskTrusted <- struct{}{}:
+		default:
+		}
+	}
+	isServing := status.CaughtUp && status.Disk != protocol.DiskUnchecked.String() && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
 		state.Directory.Roster.Format == chain.CurrentFormat
 	if wasServing := n.serving.Swap(isServing); isServing && !wasServing {
 		n.watcher.AnnounceReadiness()
@@ -109,10 +116,6 @@ func (n *Node) onCommit(commit replica.Commit) {
 	n.updateHistoryTip()
 	if previous == nil || previous.Directory.Roster.Epoch != roster.Epoch {
 		n.watcher.SetRoster(roster)
-		select {
-		case n.rosterChanged <- struct{}{}:
-		default:
-		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
@@ -85,7 +86,7 @@ func (s *Status) findStopObstacle() string {
 		hasOtherMix = hasOtherMix || member.Layer == s.Layer && member.isMixing()
 	}
 	switch {
-	case s.Name == "":
+	case s.Name == "" || s.Removed:
 		return ""
 	case !s.isQuorum(otherStake):
 		return "the others lack a quorum"
@@ -100,7 +101,9 @@ func (m *MemberStatus) isMixing() bool {
 }
 
 // IsHalted reports whether the last block is older than four and a half slots. Only a member gets blocks.
-func (s *Status) IsHalted() bool { return s.Name != "" && s.BlockAge > s.BlockInterval*haltHalfSlots/2 }
+func (s *Status) IsHalted() bool {
+	return s.Name != "" && !s.Removed && s.BlockAge > s.BlockInterval*haltHalfSlots/2
+}
 
 // assessHealth derives the totals, Ready and Problem from the other fields.
 func (s *Status) assessHealth() {
@@ -126,7 +129,12 @@ func (s *Status) assessHealth() {
 
 // findProblem returns why the validator is not ready, or "". The first cause that holds is the one to act on.
 func (s *Status) findProblem() string {
+	isUnchecked := s.Replica.Disk == protocol.DiskUnchecked.String()
 	switch {
+	case s.Removed:
+		return fmt.Sprintf("removed: not a member of roster epoch %d", s.LatestRosterEpoch)
+	case s.LatestRosterEpoch > s.RosterEpoch && s.isInLatestRoster:
+		return fmt.Sprintf("catching up with roster epoch %d", s.LatestRosterEpoch)
 	case s.Name == "":
 		return "waiting to join: not a member of the roster at this height"
 	case len(s.listNames(MemberUnreachable)) == len(s.Members)-1 && !s.isQuorum(s.ReachableStake):
@@ -142,6 +150,12 @@ func (s *Status) findProblem() string {
 		return "catching up"
 	case s.Format < chain.CurrentFormat:
 		return fmt.Sprintf("waiting for the upgrade from format %d; see `mixledger restart`", s.Format)
+	case s.Replica.DiskIsCopy:
+		return "abstaining: its directory is a copy, and the validators that can confirm it hold less than a third of the stake; " +
+			"start the others, or see `mixledger restart show`"
+	case isUnchecked:
+		return "abstaining until every member has answered, since its disk could be an old copy; " +
+			"start the others, or see `mixledger restart show`"
 	case s.Replica.Abstaining && s.IsHalted():
 		return "abstaining while the chain is halted; if a third of the stake does so, see `mixledger restart`"
 	case s.Replica.Abstaining:

@@ -129,7 +129,7 @@ func (s *Status) ListReportRows() []ReportRow {
 		{"Version", fmt.Sprintf("%s, chain format %d", s.Version, s.Format), false},
 		{"Height", s.describeHeight(), s.IsHalted()},
 	}
-	if s.Name == "" {
+	if s.Name == "" || s.Removed {
 		rows = append(rows, ReportRow{"Safe to stop", "yes, it is not a member", false})
 	} else {
 		identity := ReportRow{"Validator", fmt.Sprintf("%s (layer %d)", s.Name, s.Layer), false}

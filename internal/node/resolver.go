@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/transport/mesh"
 	"github.com/bilvana/mixledger/internal/transport/resolver"
 )
@@ -24,9 +25,9 @@ type peerResolver struct {
 
 // resolvePeers gives the mesh the roster's addresses, after each roster change and periodically for host names.
 func (n *Node) resolvePeers(ctx context.Context) error {
-	peers := peerResolver{resolver.LookUp, n.transport.mesh.SetPeers, n.logger, make(map[string][]netip.AddrPort)}
+	peers := peerResolver{resolver.LookUp, n.transport.setPeers, n.logger, make(map[string][]netip.AddrPort)}
 	for {
-		peers.updatePeers(ctx, n.chainState.Load().Directory.Roster)
+		peers.updatePeers(ctx, n.links.Load())
 		select {
 		case <-n.rosterChanged:
 		case <-time.After(resolveInterval):
@@ -36,19 +37,19 @@ func (n *Node) resolvePeers(ctx context.Context) error {
 	}
 }
 
-// updatePeers applies roster before any lookup, because a member chooses its host name and can make the
+// updatePeers applies links before any lookup, because a member chooses its host name and can make the
 // lookup time out, and until then the mesh would still authenticate a removed member.
-func (r *peerResolver) updatePeers(ctx context.Context, roster *chain.Roster) {
+func (r *peerResolver) updatePeers(ctx context.Context, links *blocksync.Links) {
 	var hostNamed []chain.Member
-	for id := range roster.Occupied().All() {
-		member := roster.Members[id]
+	for id := range links.IDs.All() {
+		member := *links.Members[id]
 		if literal := resolver.ParseLiteral(member.Address); literal != nil {
 			r.resolved[member.Address] = literal
 		} else {
 			hostNamed = append(hostNamed, member)
 		}
 	}
-	if r.publishPeers(roster); len(hostNamed) == 0 {
+	if r.publishPeers(links); len(hostNamed) == 0 {
 		return
 	}
 	var lookups sync.WaitGroup
@@ -64,14 +65,14 @@ func (r *peerResolver) updatePeers(ctx context.Context, roster *chain.Roster) {
 			r.logger.Warn("cannot resolve a validator's address", "validator", member.Name, "error", errs[index])
 		}
 	}
-	r.publishPeers(roster)
+	r.publishPeers(links)
 }
 
-func (r *peerResolver) publishPeers(roster *chain.Roster) {
+func (r *peerResolver) publishPeers(links *blocksync.Links) {
 	var peers []mesh.Peer
-	for id := range roster.Occupied().All() {
-		if addresses := r.resolved[roster.Members[id].Address]; len(addresses) > 0 {
-			peers = append(peers, mesh.Peer{ID: uint16(id), Address: addresses[0], Alternatives: addresses[1:], LinkKey: roster.Members[id].LinkKey})
+	for id := range links.IDs.All() {
+		if addresses := r.resolved[links.Members[id].Address]; len(addresses) > 0 {
+			peers = append(peers, mesh.Peer{ID: uint16(id), Address: addresses[0], Alternatives: addresses[1:], LinkKey: links.Members[id].LinkKey})
 		}
 	}
 	r.setPeers(peers)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/transport/mesh"
 )
 
@@ -37,7 +38,7 @@ func TestLookupTimeoutsDoNotDelayOtherPeers(t *testing.T) {
 		}
 		for _, limit := range []time.Duration{resolveTimeout, 0} { // The second call has a cached address.
 			start, delays = time.Now(), nil
-			if resolver.updatePeers(t.Context(), roster); len(delays) == 0 || delays[0] > limit {
+			if resolver.updatePeers(t.Context(), blocksync.NewLinks(roster, roster, 0)); len(delays) == 0 || delays[0] > limit {
 				t.Errorf("the mesh got the peer after %v, expected at most %v", delays, limit)
 			}
 		}

@@ -13,13 +13,19 @@ import (
 // RestartRequest is the body of POST /restart on the admin server.
 type RestartRequest struct {
 	Height uint64 `json:"height"`
+	// DiskIsCurrent is the operator's statement that the data directory holds every vote of its key.
+	DiskIsCurrent bool `json:"disk_is_current,omitempty"`
 	// Authorization is the validator's own signature of BuildSignBytes, because any local user can reach the server.
 	Authorization chain.Signature `json:"authorization"`
 }
 
 // BuildSignBytes returns the message with which an operator tells its own validator to approve the restart.
 func (r *RestartRequest) BuildSignBytes(chainID chain.Hash) []byte {
-	return chain.BuildSignBytes(chainID, "restart request", binary.AppendUvarint(nil, r.Height))
+	content := binary.AppendUvarint(nil, r.Height)
+	if r.DiskIsCurrent {
+		content = append(content, 1)
+	}
+	return chain.BuildSignBytes(chainID, "restart request", content)
 }
 
 func (n *Node) addRestartRoutes(routes *http.ServeMux) {
@@ -37,9 +43,13 @@ func (n *Node) approveRestart(request *http.Request) error {
 	if !n.scheme.Verify(keys, arguments.BuildSignBytes(n.genesis.ID()), arguments.Authorization) {
 		return errors.New("request is not signed with this validator's vote key")
 	}
+	approve := n.replica.ApproveRestart
+	if arguments.DiskIsCurrent {
+		approve = n.replica.AttestAndApproveRestart
+	}
 	done := make(chan error, 1)
 	err := n.callReplica(request.Context(), func(now time.Time) {
-		done <- n.replica.ApproveRestart(now, arguments.Height)
+		done <- approve(now, arguments.Height)
 	})
 	if err != nil {
 		return err

@@ -27,6 +27,11 @@ type Status struct {
 	// Ready reports that it also votes, reaches a quorum that votes, and has a recent block. Otherwise Problem says why not.
 	Ready   bool   `json:"ready"`
 	Problem string `json:"problem,omitempty"`
+	// LatestRosterEpoch exceeds RosterEpoch if a roster change is certified above the last block. Removed reports that
+	// the validator is a member at its last block, and not of that roster.
+	LatestRosterEpoch uint32 `json:"latest_roster_epoch"`
+	Removed           bool   `json:"removed,omitempty"`
+	isInLatestRoster  bool
 	// Condition is what the validator has measured of its own link and disk, or empty.
 	Condition string `json:"condition,omitempty"`
 	// StartsIn is the time until the start time of genesis, or 0.
@@ -117,6 +122,9 @@ func (n *Node) GetStatus() Status {
 	if roster.Has(state.Self) {
 		status.Name, status.Layer = roster.Members[state.Self].Name, roster.Members[state.Self].Layer
 	}
+	latest := n.links.Load().Latest
+	_, status.isInLatestRoster = latest.FindVoteKey(n.signer.PublicKey())
+	status.LatestRosterEpoch, status.Removed = latest.Epoch, status.Name != "" && latest.Epoch > roster.Epoch && !status.isInLatestRoster
 	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus.Voters)
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))

@@ -21,7 +21,7 @@ type peer struct {
 // claimSummary describes the claims above the last block. Its fields may be out of date at or below that height.
 type claimSummary struct {
 	highestHeight uint64
-	// honestHeight and offer are claimed by a third of stake, and so by an honest validator.
+	// honestHeight and offer are claimed by a third of the last block's roster or of the latest one, and so by an honest validator.
 	honestHeight uint64
 	offer        protocol.SnapshotOffer
 }
@@ -60,18 +60,18 @@ func (c *Client) getSummary() *claimSummary {
 		return c.summary
 	}
 	c.summary = new(claimSummary)
-	members := slices.Collect(c.peers.SelectIDs(func(p *peer) bool { return p.height > c.height }).Intersect(c.roster.Occupied()).All())
+	members := slices.Collect(c.peers.SelectIDs(func(p *peer) bool { return p.height > c.height }).Intersect(c.links.IDs).All())
 	slices.SortFunc(members, func(a, b chain.ValidatorID) int { return cmp.Compare(c.peers[b].height, c.peers[a].height) })
-	var stake uint64
-	offerStakes := make(map[protocol.SnapshotOffer]uint64)
+	var stake stakeSum
+	offerStakes := make(map[protocol.SnapshotOffer]stakeSum)
 	for _, id := range members {
 		p := c.peers[id]
 		c.summary.highestHeight = max(c.summary.highestHeight, p.height)
-		if stake += c.roster.Members[id].Stake; c.roster.IncludesHonest(stake) {
+		if stake = c.links.addStake(stake, id); c.links.includesHonest(stake) {
 			c.summary.honestHeight = max(c.summary.honestHeight, p.height)
 		}
-		offerStakes[p.offer] += c.roster.Members[id].Stake
-		if p.offer.Height > c.summary.offer.Height && c.roster.IncludesHonest(offerStakes[p.offer]) {
+		offerStakes[p.offer] = c.links.addStake(offerStakes[p.offer], id)
+		if p.offer.Height > c.summary.offer.Height && c.links.includesHonest(offerStakes[p.offer]) {
 			c.summary.offer = p.offer
 		}
 	}

@@ -31,6 +31,7 @@ type Client struct {
 	height uint64
 	roster *chain.Roster
 	self   chain.ValidatorID
+	links  *Links
 	// overtakenAt is when a peer first claimed to have committed the next height.
 	overtakenAt time.Time
 
@@ -54,7 +55,7 @@ type Client struct {
 	backfill
 }
 
-// NewClient returns a client that first searches the whole block log for gaps. Call SetTip before Poll.
+// NewClient returns a client that first searches the whole block log for gaps. Call SetTip and UpdateLinks before Poll.
 func NewClient(config Config, host Host) *Client {
 	return &Client{config: config, host: host, backfill: backfill{backfillFrom: 1}}
 }
@@ -227,7 +228,7 @@ func (c *Client) listNextBlocks() (needed []protocol.ObjectID) {
 func (c *Client) listHolders(d *download) (holders chain.Bitmap) {
 	switch id := d.id; {
 	case id.Kind == protocol.ObjectTransition && d.failureCount > 0:
-		return c.roster.Occupied() // The only copy may be on a validator that has lost block 1.
+		return c.links.IDs // The only copy may be on a validator that has lost block 1.
 	case id.Kind == protocol.ObjectTransition:
 		return c.peers.SelectIDs(func(p *peer) bool { return p.height > 0 })
 	case d == c.fallback.download:
@@ -237,7 +238,7 @@ func (c *Client) listHolders(d *download) (holders chain.Bitmap) {
 		return c.peers.SelectIDs(func(p *peer) bool { return p.offer.Height >= id.Number })
 	case id.Kind == protocol.ObjectCandidate && d.failureCount > 0:
 		// After a power loss, the only copy of a candidate may be on a validator that signed no known certificate.
-		return c.roster.Occupied()
+		return c.links.IDs
 	case c.isNextBlock(id):
 		holders = c.host.ListCertifiers(id)
 	}

@@ -248,9 +248,9 @@ func (c *Client) drawPeer(d *download, candidates chain.Bitmap) (id chain.Valida
 	candidates.Clear(c.self)
 	var totalWeight uint64
 	for candidate := range candidates.All() {
-		weight := uint64(1) // A peer may be a member of a later roster.
-		if c.roster.Has(candidate) && d.expiredAttemptCount%2 == 0 {
-			weight = c.roster.Members[candidate].Stake
+		weight := uint64(1) // A peer may have been removed.
+		if c.links.IDs.Has(candidate) && d.expiredAttemptCount%2 == 0 {
+			weight = c.links.Members[candidate].Stake
 		}
 		totalWeight += weight
 		if c.config.Random.Uint64N(totalWeight) < weight {

@@ -57,6 +57,15 @@ func (c *Client) isSnapshotCertified(proof chain.BlockProof) bool {
 		c.config.Rosters.VerifyHeader(scheme, chainID, proof) == nil
 }
 
+// AddTransition stores transition if the highest known roster has certified it. An error is fatal, as one of Poll is.
+func (c *Client) AddTransition(transition chain.Transition) (isAdded bool, err error) {
+	err = c.installTransition(transition.Proof, transition.Change.Append(nil))
+	if errors.Is(err, errInvalidContent) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 func (c *Client) installTransition(proof chain.BlockProof, content []byte) error {
 	change, err := wire.Decode(content, chain.ReadRosterChange)
 	if err != nil {

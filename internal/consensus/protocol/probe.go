@@ -12,9 +12,9 @@ type DiskState uint8
 
 // The disk states.
 const (
-	DiskUnchecked DiskState = iota // peers have not yet been asked for votes that it lacks
+	DiskUnchecked DiskState = iota // peers have not yet confirmed that it lacks no votes
 	DiskStale                      // it may lack votes
-	DiskIntact                     // a quorum has shown no vote that it lacks, but too much of that quorum is stale
+	DiskIntact                     // it is confirmed, but only for a restart
 	DiskTrusted
 )
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -59,6 +60,8 @@ type Config struct {
 	// KeyFS is the directory of the keys. It may hold restart approvals of an earlier release, and may be nil.
 	KeyFS   vfs.FS
 	Network Network
+	// IsCopy means that the files of FS are known to be copies, as those of a restored backup are.
+	IsCopy bool
 	// Seed selects peers and the nonce of the start-up probe. It must differ
 	// between starts of one validator.
 	Seed uint64
@@ -66,6 +69,9 @@ type Config struct {
 	// install. By then Replica.ReadBlock returns the block, but Replica.Blocks
 	// may not. It may call only the concurrency-safe methods, and may be nil.
 	OnCommit func(Commit)
+	// OnLinks is called from Open and whenever the result of Replica.GetLinks changes. It may not call the Replica, and
+	// may be nil.
+	OnLinks func(*blocksync.Links)
 	// OnExecute is called once for each block that this validator executes for a vote, before it votes.
 	// A height has several such blocks if a round fails, and none if its block is downloaded with its
 	// certificate. OnExecute must return quickly, may not call the Replica, and may be nil.
@@ -101,14 +107,16 @@ type StageTimes struct {
 type Status struct {
 	Height uint64 `json:"height"` // last committed block
 	Round  int32  `json:"round"`  // of Height+1
-	// CaughtUp reports that the start-up probe is complete and that no third of
+	// CaughtUp reports that the start-up probe is complete, that no later roster is known and that no third of
 	// stake is known to be two or more blocks ahead. Answer phones only if set.
 	CaughtUp bool `json:"caught_up"`
 	// Abstaining reports that the validator may not sign at Height+1.
 	Abstaining bool `json:"abstaining"`
-	// Disk is "unchecked" until peers have been asked for votes that the disk lacks, "stale" while it may lack
+	// Disk is "unchecked" until peers have confirmed that the disk lacks no votes, "stale" while it may lack
 	// some, "intact" while too many of those peers are stale, and otherwise "trusted".
 	Disk string `json:"disk"`
+	// DiskIsCopy reports that an unchecked disk is known to be a copy.
+	DiskIsCopy bool `json:"disk_is_copy,omitempty"`
 	// Voters holds the members, this one included, that it reaches and that may sign. VotingStake is their stake.
 	Voters      chain.Bitmap `json:"voters"`
 	VotingStake uint64       `json:"voting_stake"`

@@ -190,6 +190,7 @@ func TestIntactBlockAfterACorruptOneResumesTheChain(t *testing.T) {
 		}
 		holder.start()
 		n.nodes[1].start()
+		n.answerProbesAs(3)
 		n.runToHeight(4, 3*slotLength)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
@@ -14,6 +15,8 @@ const (
 	probeInterval, probeSpacing = time.Second, 10 * time.Millisecond
 	// votingRefreshInterval repairs a lost announcement that this validator can vote.
 	votingRefreshInterval = 30 * time.Second
+	// launchPeriod is how long after the genesis time a quorum may start the chain without the other members.
+	launchPeriod = 24 * time.Hour
 )
 
 // guard decides whether the validator may sign, and exchanges the probes and announcements that this takes.
@@ -21,6 +24,7 @@ type guard struct {
 	scope
 	signer   *signer.Signer
 	isBehind func() bool
+	links    *blocksync.Links
 	// approvalsV2 holds what the validator has signed for restarts with an earlier release.
 	approvalsV2 []approvalV2
 	// isInRestartRound describes the machine's round, to which peers may have led it.
@@ -37,7 +41,7 @@ func (g *guard) setTip(t *tip) {
 	g.tip = t
 	g.signer.SetTip(signer.Tip{
 		Height: t.proof.Header.Height, Certificate: t.getCertificate(), SigningRoster: t.signingRoster, Roster: t.roster,
-		HasUnrecordedVotes: hasOpenApprovalV2(g.approvalsV2, t),
+		HasUnrecordedVotes: hasOpenApprovalV2(g.approvalsV2, t), HasLaterRoster: g.links.HasLaterRoster(),
 	})
 }
 
@@ -57,7 +61,9 @@ func (g *guard) maySignIn(round tendermint.Round) bool {
 	return round > chain.RestartRound && g.mayRestart() || g.maySign()
 }
 
-func (g *guard) isCaughtUp() bool { return g.signer.IsSynchronized() && !g.isBehind() }
+func (g *guard) isCaughtUp() bool {
+	return g.signer.IsSynchronized() && !g.isBehind() && !g.links.HasLaterRoster()
+}
 
 func (g *guard) witnessVote(from chain.ValidatorID, vote *protocol.Vote) {
 	if g.roster.Has(from) {
@@ -100,6 +106,7 @@ func (g *guard) extractWitness(from chain.ValidatorID, data []byte) {
 }
 
 func (g *guard) update() {
+	g.signer.SetLaunching(g.clock.getNetworkTime().Before(g.config.Genesis.Time.Add(launchPeriod)))
 	g.recordError(g.signer.Update(g.clock.now, g.clock.hasReached))
 	if current := (permission{g.maySign(), g.mayRestart(), g.isCaughtUp(), g.signer.IsStale()}); current != g.permission {
 		g.permission = current

@@ -50,6 +50,7 @@ func TestRandomLocksAndPowerLossesDoNotHaltTheChain(t *testing.T) {
 				b.revealCertificates(node)
 			}
 			n.nodes[3].stop()
+			n.answerProbesAs(3)
 			n.runFor(2 * linkDelay)
 			n.filter = nil
 			n.runFor(time.Second)

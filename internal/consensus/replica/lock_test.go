@@ -70,6 +70,7 @@ func TestLockThatAProposerSavesSurvivesAPowerLoss(t *testing.T) {
 			node.restartWith(node.fs)
 		}
 		faulty.stop()
+		n.answerProbesAs(faulty.id)
 		n.runToHeight(height, time.Hour)
 	})
 }
@@ -113,6 +114,7 @@ func (n *testNetwork) loseBlocksAboveLock(lockedRound, lastLostRound uint32) map
 		node.restartWith(node.fs)
 	}
 	n.nodes[3].stop()
+	n.answerProbesAs(3)
 	return prevotes
 }
 

@@ -145,6 +145,7 @@ func TestProbeReplyAboveAPeersRestoredHeightDoesNotHaltTheChain(t *testing.T) {
 			committer.restartWith(backup)
 		}
 		n.filter, n.deliveries = nil, nil
+		n.answerProbesAs(3)
 		n.runToHeight(4, 6*slotLength)
 	})
 }

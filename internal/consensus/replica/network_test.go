@@ -126,6 +126,7 @@ type testNode struct {
 	network   *testNetwork
 	id        chain.ValidatorID
 	fs, keyFS *vfs.Memory
+	isCopy    bool
 	// failure is the error that stopped the replica. It fails the test unless isFailureExpected is set.
 	failure           error
 	isFailureExpected bool
@@ -204,7 +205,7 @@ func (node *testNode) start() {
 		Signer: node.getSigner(), Scheme: cmp.Or[chain.Scheme](n.scheme, additiveScheme{}), FS: node.fs, KeyFS: node.keyFS, Network: node,
 		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond, AccountsPerRange: n.accountsPerRange,
 		OnExecute:     func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
-		GetResumeTime: func() time.Time { return node.resumedAt },
+		GetResumeTime: func() time.Time { return node.resumedAt }, IsCopy: node.isCopy,
 	}, n.now)
 	n.requireNoError(err)
 	node.Replica, node.failure = replica, nil

@@ -156,8 +156,7 @@ func (t *peerTable) selectDelivering(set chain.Bitmap) chain.Bitmap {
 // transport and its queues can lag behind the roster for any time, and the guard would take a removed validator's
 // horizon for that of its successor. So only a witness, which proves itself, is used unless member from has linkKey.
 func (r *Replica) HandleLinkMessage(now time.Time, from chain.ValidatorID, linkKey chain.Key, message []byte) error {
-	roster := r.store.roster
-	if r.err != nil || roster.Has(from) && roster.Members[from].LinkKey == linkKey {
+	if r.err != nil || r.guard.links.HasLinkKey(from, linkKey) {
 		return r.HandleMessage(now, from, message)
 	}
 	r.setTime(now)

@@ -96,6 +96,7 @@ func TestCertifiedBlockSurvivesLossOfTheLockedValidatorsCopy(t *testing.T) {
 	}
 	locked.restartWithFiles(signer.FileName)
 	nilVoter.stop()
+	n.answerProbesAs(nilVoter.id)
 	if n.runToHeight(1, 12*slotLength); n.hashes[1] != lockedHash {
 		t.Fatalf("block %s was committed, expected the locked block %s", n.hashes[1], lockedHash)
 	}

@@ -38,6 +38,8 @@ type Replica struct {
 	stages    StageTimes
 	// storedBlock is the block of the current height if the log already holds it, as it can after a corrupt one.
 	storedBlock *blocksync.Block
+	// nextSuccessorPoll is when to ask the members of a later roster for their Status.
+	nextSuccessorPoll time.Time
 }
 
 // components are the parts that outlive a height.
@@ -55,6 +57,7 @@ func (r *Replica) listTasks() []task {
 	const roundChanges = roundEntered | scheduleChanged | permissionChanged
 	return []task{
 		{r.dispatchLocalMessages, messageQueued},
+		{r.followLaterRoster, roundEntered | downloadConsumed | linksChanged},
 		{r.commitDecidedBlock, certificateAdded | blockAdded},
 		{r.commitStoredBlock, roundEntered},
 		{r.updateGuard, roundEntered | peerStateReceived | certificateAdded | approvalsChanged},
@@ -153,7 +156,8 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Height: tip.proof.Header.Height, Round: int32(round.number),
 		CaughtUp: r.guard.isCaughtUp(), Abstaining: !r.guard.maySign(), Disk: r.guard.signer.GetDiskState().String(),
-		Voters: voters, VotingStake: tip.roster.SumStake(voters),
+		DiskIsCopy: r.guard.signer.IsUnconfirmedCopy(),
+		Voters:     voters, VotingStake: tip.roster.SumStake(voters),
 		RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
 		Member:           tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,
 		SignedStake: tip.roster.SumStake(tip.proof.Certificate.Signers), TotalStake: tip.roster.TotalStake(),
@@ -212,7 +216,8 @@ func (r *Replica) receiveMessage(from chain.ValidatorID, data []byte) {
 		if r.sync.RaisePeerHeight(from, max(height, 1)-1); height > r.current.height {
 			r.emit(peerStateReceived)
 		}
-		if height == r.current.height+1 {
+		// The ID of a successor may be another member's at the next height.
+		if height == r.current.height+1 && !r.guard.links.Successors.Has(from) {
 			if !r.current.buffered.addMessage(r.current.scope, from, message, len(data)) {
 				r.countDrop("next-height buffer full")
 			}
@@ -313,9 +318,10 @@ func (r *Replica) distributeTip() {
 	for id := range r.peers.setRoster(tip.roster, tip.self, r.current != nil).All() {
 		r.sync.ForgetPeer(id)
 	}
-	r.guard.setTip(tip)
 	r.server.SetRoster(tip.roster)
 	r.sync.SetTip(tip.proof.Header.Height, tip.roster, tip.self)
+	r.updateLinks()
+	r.guard.setTip(tip)
 }
 
 func (r *Replica) enterHeight(isJoinedLate bool) {

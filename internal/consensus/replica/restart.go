@@ -17,9 +17,22 @@ import (
 // restartProposalDelay runs from a quorum's entry into a restart round, and lets certificates and blocks spread.
 const restartProposalDelay = 2 * time.Second
 
+// ErrUnconfirmedCopy refuses the approval of a restart.
+var ErrUnconfirmedCopy = errors.New("the node directory is a copy that no peers have confirmed, and a restart from a backup can revert payments")
+
 // ApproveRestart makes the validator leave the ordinary rounds, and vote for a restart at height or shortly after it.
 // Repeating it is safe. An error is a refusal and leaves the replica running, unless the disk has failed.
 func (r *Replica) ApproveRestart(now time.Time, height uint64) error {
+	return r.approveRestart(now, height, false)
+}
+
+// AttestAndApproveRestart is ApproveRestart with the operator's statement that the disk holds every vote of its key.
+// An unchecked disk then counts as intact.
+func (r *Replica) AttestAndApproveRestart(now time.Time, height uint64) error {
+	return r.approveRestart(now, height, true)
+}
+
+func (r *Replica) approveRestart(now time.Time, height uint64, isAttested bool) error {
 	r.setTime(now)
 	h := r.current
 	switch {
@@ -31,6 +44,10 @@ func (r *Replica) ApproveRestart(now time.Time, height uint64) error {
 		return fmt.Errorf("restart is complete: block %d is a restart block", h.roster.RestartHeight)
 	case height == 0 || height > h.height || h.height-height >= signer.ApprovalSpan:
 		return fmt.Errorf("restart is for height %d, but this validator's next height is %d", height, h.height)
+	case isAttested:
+		r.guard.signer.AttestDisk()
+	case r.guard.signer.IsUnconfirmedCopy():
+		return ErrUnconfirmedCopy
 	}
 	r.guard.signer.ApproveRestart(height)
 	r.emit(approvalsChanged)

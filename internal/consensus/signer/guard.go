@@ -13,6 +13,10 @@ import (
 // probeGrace waits for more witnesses than the first quorum of replies holds.
 const probeGrace = 500 * time.Millisecond
 
+// LaterRosterWait is the time from the start of a process that no trusted third confirms until it trusts its disk. A
+// member of a later roster notices a broken link within 3.5 s, and then presents that roster twice a second.
+const LaterRosterWait = 6 * time.Second
+
 // ErrForgedWitness reports a reply that no honest validator sends.
 var ErrForgedWitness = errors.New("forged witness")
 
@@ -143,7 +147,10 @@ func (s *Signer) IsSynchronized() bool { return s.isSynchronized }
 // Update makes the transitions that the replies permit, and saves what has changed. hasReached must report whether a
 // time has come, and otherwise arrange another call then.
 func (s *Signer) Update(now time.Time, hasReached func(time.Time) bool) error {
-	hasNewInput := s.hasNewInput || s.isDirty || s.isInGrace && hasReached(s.quorumAt.Add(probeGrace))
+	if s.startedAt.IsZero() {
+		s.startedAt = now
+	}
+	hasNewInput := s.hasNewInput || s.isDirty || !s.checkAt.IsZero() && hasReached(s.checkAt)
 	s.hasNewInput = false
 	if hasNewInput && !s.isChecked {
 		s.checkReplies(now, hasReached)
@@ -152,7 +159,8 @@ func (s *Signer) Update(now time.Time, hasReached func(time.Time) bool) error {
 		s.config.Logger.Info("chain has passed every height that this key may have signed", "height", s.tip.Height)
 		// Everything forgotten is at or below the tip, so a record above it is an upper bound again.
 		s.advanceRecord()
-		s.state.isStale, s.isInGrace, s.isChecked, s.isSynchronized, s.isDirty = false, false, true, true, true
+		s.markTrusted()
+		s.state.isStale, s.isDirty = false, true
 	}
 	if !s.isDirty {
 		return nil
@@ -172,23 +180,53 @@ func (s *Signer) selectPeers(roster *chain.Roster, predicate func(*peer) bool) (
 
 // checkReplies counts a reply only once the tip has reached the height that it claims, so a false claim costs its
 // sender's stake and nothing else. A stale peer has forgotten its witnesses too, so its reply does not count as a check.
+//
+// A quorum of unchecked disks proves nothing, since all of them may be old. A trusted third shares a validator with
+// every certificate. Without one, any missing member may be the only one that remembers a block.
 func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	roster := s.tip.Roster
 	reached := s.selectPeers(roster, func(p *peer) bool { return p.reply.Height <= s.tip.Height })
+	trusted := reached.Intersect(s.selectPeers(roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskTrusted }))
 	if self, isMember := roster.FindVoteKey(s.state.key); isMember {
 		reached.Set(self)
 	}
-	s.isInGrace = false
+	s.checkAt = time.Time{}
+	if s.tip.HasLaterRoster {
+		return
+	}
+	if !s.IsStale() && s.hasCompletedRestart() {
+		s.markTrusted()
+		return
+	}
 	if !roster.IsQuorum(roster.SumStake(reached)) {
 		return
 	}
 	if s.quorumAt.IsZero() {
 		s.quorumAt = now
 	}
-	s.isInGrace = reached != roster.Occupied() && !hasReached(s.quorumAt.Add(probeGrace))
-	if !s.isInGrace {
-		s.isSynchronized, s.isChecked = true, roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
+	hasWaitedUntil := func(instant time.Time) bool {
+		if !hasReached(instant) {
+			s.checkAt = instant
+		}
+		return s.checkAt.IsZero()
 	}
+	if reached != roster.Occupied() && !hasWaitedUntil(s.quorumAt.Add(probeGrace)) {
+		return
+	}
+	isFirstStart := s.isLaunching && s.tip.Height == 0 && s.state.record.Height == 0
+	s.isSynchronized = true
+	s.isConfirmed = s.isConfirmed || roster.IncludesHonest(roster.SumStake(trusted)) ||
+		!s.config.IsCopy && (isFirstStart || reached == roster.Occupied() && hasWaitedUntil(s.startedAt.Add(LaterRosterWait)))
+	s.isChecked = s.isConfirmed && roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
+}
+
+func (s *Signer) markTrusted() {
+	s.isSynchronized, s.isConfirmed, s.isChecked, s.checkAt = true, true, true, time.Time{}
+}
+
+// SetLaunching sets whether the network is so new that a key that has never signed needs only a quorum's replies.
+func (s *Signer) SetLaunching(isLaunching bool) {
+	s.isLaunching, s.hasNewInput = isLaunching, s.hasNewInput || isLaunching != s.isLaunching
 }
 
 // listStalePeers returns the members whose latest reply says that they have lost signing state.

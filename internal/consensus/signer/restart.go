@@ -7,7 +7,7 @@ import (
 )
 
 // The rounds above chain.RestartRound are ordinary rounds of the algorithm that need the operator's approval. In them
-// an intact disk need not be trusted, and a stale validator may repeat a vote that an intact third has signed.
+// a disk need not be trusted, and a stale validator may repeat a vote that an intact third has signed.
 
 // ApprovalSpan is the number of heights for which an approval holds: one that a slower peer may still deliver, one
 // whose block is locked, and that of the restart block.
@@ -17,8 +17,24 @@ const ApprovalSpan = 3
 func IsRestartRound(round tendermint.Round) bool { return round >= chain.RestartRound }
 
 // ApproveRestart permits votes in the restart rounds from height on, until the next restart block. The approval of an
-// intact validator lasts once it has saved such a round. That of a stale one ends with the process.
-func (s *Signer) ApproveRestart(height uint64) { s.approvedHeight = height }
+// intact validator lasts once it has saved such a round. That of a stale one ends with the process, and an unchecked
+// disk uses no saved approval, which a backup may hold too.
+func (s *Signer) ApproveRestart(height uint64) {
+	s.approvedHeight, s.hasOperatorApproval = height, true
+}
+
+// AttestDisk makes an unchecked disk intact for the life of the process, on the word of its operator.
+func (s *Signer) AttestDisk() { s.isAttested = true }
+
+// IsUnconfirmedCopy reports whether the disk is unchecked and known to be a copy.
+func (s *Signer) IsUnconfirmedCopy() bool {
+	return s.config.IsCopy && s.GetDiskState() == protocol.DiskUnchecked
+}
+
+// hasCompletedRestart reports whether the tip is a restart block that the operator of this process has approved.
+func (s *Signer) hasCompletedRestart() bool {
+	return s.hasOperatorApproval && s.tip.Roster.RestartHeight == s.tip.Height && s.isApprovedAt(s.tip.Height)
+}
 
 // IsRestartApproved reports whether an approval holds at the height after the tip.
 func (s *Signer) IsRestartApproved() bool {
@@ -32,7 +48,8 @@ func (s *Signer) isApprovedAt(height uint64) bool {
 // MayRestart reports whether the signing state permits the restart rounds of the height after the tip. A witness
 // above that height does not forbid them, since the only copy of its certificate may have been on the lost disk.
 func (s *Signer) MayRestart() bool {
-	return s.IsRestartApproved() && s.isSynchronized && !s.isDirty && s.state.record.Height <= s.tip.Height+1
+	return s.IsRestartApproved() && s.isSynchronized && (s.isConfirmed || s.hasOperatorApproval) &&
+		!s.isDirty && s.state.record.Height <= s.tip.Height+1
 }
 
 // IsSupportSufficient reports whether the validator may sign a vote that supporters have signed.

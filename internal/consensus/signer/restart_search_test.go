@@ -128,9 +128,12 @@ func (s *restartSearch) internProcess(p *process) uint32 {
 	requireNoError(s.t, p.Update(time.Unix(1, 0), func(time.Time) bool { return true }))
 	p.ApproveRestart(1)
 	p.isSynchronized = p.isSynchronized || p.IsStale()
+	if p.isSynchronized {
+		p.AttestDisk() // This permits every vote that an approval without it does.
+	}
 	p.isDisproved = p.isDisproved || p.IsStale()
 	disk := p.GetDiskState()
-	if disk >= protocol.DiskIntact && p.forgotten != 0 && !p.isDisproved {
+	if p.isSynchronized && p.forgotten != 0 && !p.isDisproved {
 		return 0
 	}
 	if disk == protocol.DiskTrusted && p.forgotten>>(laterVoteIndex*p.tip.Height) != 0 {

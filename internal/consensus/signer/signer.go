@@ -3,7 +3,7 @@
 // A validator cannot tell an old copy of its disk from one that was merely offline, so every process starts in
 // protocol.DiskUnchecked and probes its peers:
 //
-//	unchecked --a quorum has replied------> intact --a quorum that is not stale has replied--> trusted
+//	unchecked --a trusted third or every member has replied--> intact --a quorum that is not stale has replied--> trusted
 //	any state --a witness of a lost vote--> stale     (an empty disk starts here; durable)
 //	stale -----a quorum of trusted peers had not precommitted the last block--> trusted
 //
@@ -33,6 +33,8 @@ type Config struct {
 	Key     chain.Signer
 	Scheme  chain.Scheme
 	FS      vfs.FS
+	// IsCopy means that the files of FS are known to be copies.
+	IsCopy bool
 	// Nonce ties replies to this process. It must differ between starts of one validator.
 	Nonce uint64
 	// Logger and CountEvent may be nil.
@@ -50,6 +52,8 @@ type Tip struct {
 	// HasUnrecordedVotes means that the validator has signed above the block outside the signing state. It is stale
 	// for as long as that holds.
 	HasUnrecordedVotes bool
+	// HasLaterRoster means that a certified block above this one has replaced Roster.
+	HasLaterRoster bool
 }
 
 // Signer holds one validator's signing state and stale-disk guard.
@@ -68,11 +72,16 @@ type Signer struct {
 
 	// hasNewInput means that a reply or a tip has arrived since the last Update.
 	hasNewInput bool
-	// quorumAt is when a quorum's replies first counted.
-	quorumAt                             time.Time
-	isInGrace, isSynchronized, isChecked bool
+	// startedAt is the time of the first Update, and quorumAt is when a quorum's replies first counted. checkAt is
+	// the end of the wait that alone delays the check, or zero.
+	startedAt, quorumAt, checkAt           time.Time
+	isLaunching                            bool
+	isSynchronized, isConfirmed, isChecked bool
 	// approvedHeight is the first height of the operator's approval of a restart, or 0.
 	approvedHeight uint64
+	// hasOperatorApproval means that the approval was given to this process, and not read from the disk. isAttested
+	// means that the operator has also stated that the disk is current.
+	hasOperatorApproval, isAttested bool
 }
 
 // Initialize marks the data directory fs as belonging to key, which has never signed. Call it once, when the
@@ -152,7 +161,7 @@ func (s *Signer) GetDiskState() protocol.DiskState {
 		return protocol.DiskStale
 	case s.isChecked:
 		return protocol.DiskTrusted
-	case s.isSynchronized:
+	case s.isConfirmed || s.isAttested:
 		return protocol.DiskIntact
 	}
 	return protocol.DiskUnchecked

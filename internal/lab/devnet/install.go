@@ -123,7 +123,7 @@ func (c *Cluster) installValidator(options InstallOptions, index int, allocation
 	}
 	// node.InstallGenesis writes the genesis file last.
 	if _, err := os.Stat(filepath.Join(v.Directory, node.GenesisFile)); err == nil {
-		return v, nil
+		return v, adoptCopy(c.Network.getKeyDirectory(index), v.Directory)
 	}
 	config := node.GetDefaultConfig(address)
 	config.Listen, config.AdminAddress = net.JoinHostPort(host, portText), v.AdminAddress
@@ -138,10 +138,18 @@ func (c *Cluster) installValidator(options InstallOptions, index int, allocation
 			return nil, err
 		}
 	}
-	if err := config.Save(v.Directory); err != nil {
+	if err := errors.Join(config.Save(v.Directory), node.RecordOrigin(v.Directory)); err != nil {
 		return nil, err
 	}
 	return v, node.InstallGenesis(v.Directory, c.GenesisPath, allocationPath)
+}
+
+// adoptCopy declares validatorDirectory current if it has been copied with the whole network, which holds keyDirectory.
+func adoptCopy(keyDirectory, validatorDirectory string) error {
+	if !node.DetectCopy(keyDirectory) {
+		return nil
+	}
+	return errors.Join(node.RecordOrigin(validatorDirectory), node.RecordOrigin(keyDirectory))
 }
 
 // computeThreadCount returns each validator's GOMAXPROCS. With the default, hundreds of processes

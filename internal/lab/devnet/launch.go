@@ -86,14 +86,14 @@ func (c *Cluster) Stop() {
 	group.Wait()
 }
 
-// WaitUntilReady returns once every validator serves phones, or with the first crash.
+// WaitUntilReady returns once every validator that no roster change has removed serves phones, or with the first crash.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	for _, validator := range c.Validators {
 		for {
 			if err := c.TakeCrash(); err != nil {
 				return err
 			}
-			if status, _, err := validator.FetchStatus(ctx); err == nil && status.Ready {
+			if status, _, err := validator.FetchStatus(ctx); err == nil && (status.Ready || status.Removed || status.Name == "") {
 				break
 			}
 			if !process.SleepUntil(ctx, time.Now().Add(readyPollInterval)) {

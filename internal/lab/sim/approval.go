@@ -10,7 +10,11 @@ func (sim *simulation) approveRestart(n *node) {
 			return nil
 		}
 		// A refusal is no failure, and a disk error ends the next call.
-		err := n.replica.ApproveRestart(now, n.getHeight()+1)
+		approve := n.replica.ApproveRestart
+		if n.rollback == nil && sim.healedAt != 0 {
+			approve = n.replica.AttestAndApproveRestart
+		}
+		err := approve(now, n.getHeight()+1)
 		sim.writeTrace("operator of %s approves height %d: %v", n.name, n.getHeight()+1, err)
 		return n.replica.Advance(now)
 	})

@@ -36,9 +36,7 @@ func (sim *simulation) startLivenessPhase() {
 		n.start()
 	}
 	sim.stopAdversaries(1)
-	if sim.scenario.hasStalls {
-		sim.scheduleEvery(operatorInterval, sim.recoverHaltedChain)
-	}
+	sim.scheduleEvery(operatorInterval, sim.recoverHaltedChain)
 	timeout := livenessTimeout
 	if sim.scenario.hasOverload {
 		timeout += sim.healedAt // The backlog can take as long to drain as it took to build.

@@ -61,14 +61,14 @@ func (t *network) isBlocked(from, to *node, message protocol.Message) bool {
 	return t.partition.isBlocked(from, to, message) || slices.ContainsFunc(t.filters, func(filter *linkFilter) bool { return (*filter)(from, to, message) })
 }
 
-// transmit sends to every node that holds the key which the sender's roster lists for sent.to.
+// transmit sends to every node that holds the key which the sender's links list for sent.to.
 func (t *network) transmit(sender *node, sent outgoingMessage) {
-	sim, roster := t.simulation, sender.commit.Directory.Roster
+	sim, links := t.simulation, sender.links
 	sim.result.Fingerprint = mixIntegers(sim.result.Fingerprint, uint64(sim.now), uint64(sent.to), uint64(crc32.ChecksumIEEE(sent.data)))
-	if !roster.Has(sent.to) {
+	if !links.IDs.Has(sent.to) {
 		return
 	}
-	recipient := sim.scenario.getValidator(roster.Members[sent.to].VoteKey)
+	recipient := sim.scenario.getValidator(links.Members[sent.to].VoteKey)
 	for _, receiver := range sim.nodes {
 		if receiver.validator != recipient {
 			continue

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -53,6 +54,7 @@ type node struct {
 	// The fields below belong to the current process. replica is nil while the node is down.
 	replica      *replica.Replica
 	commit       replica.Commit
+	links        *blocksync.Links
 	suspects     *chain.Bitmap
 	wakeTime     time.Duration // of the earliest scheduled Advance; 0 if there is none
 	lastAdvance  time.Duration
@@ -106,6 +108,7 @@ func (n *node) start() {
 		Signer: n.validator.signer, Scheme: chaintest.AdditiveScheme{}, FS: n.disk, Network: n, Seed: sim.random.Uint64(), Logger: n.createLogger(),
 		GetResumeTime:    func() time.Time { return n.resumeTime },
 		AccountsPerRange: len(sim.scenario.allocation) / pickElement(sim.random, 1, 1, 2, 4),
+		OnLinks:          func(links *blocksync.Links) { n.links = links },
 		OnExecute: func(executed replica.Executed) {
 			if n.adversary != nil {
 				n.adversary.executed = append(n.adversary.executed, executed.Header)
@@ -264,17 +267,19 @@ func (n *node) Send(to chain.ValidatorID, _ replica.Priority, _ bool, data []byt
 	}
 }
 
-// receiveMessage authenticates sender against the node's own roster, as the mesh does.
+// receiveMessage authenticates sender against the node's own links, as the mesh does.
 func (n *node) receiveMessage(sender *node, sent outgoingMessage) {
 	n.callReplica(func(now time.Time) error {
-		from, isMember := n.commit.Directory.Roster.FindVoteKey(sender.validator.member.VoteKey)
-		if !isMember || n.adversary != nil && !n.adversary.acceptMessage(&sent) {
+		from, isLinked := n.findLink(sender.validator)
+		if !isLinked || n.adversary != nil && !n.adversary.acceptMessage(&sent) {
 			return nil
 		}
-		if reply, isReply := sent.message.(*protocol.ProbeReply); isReply {
-			n.recordProbeReply(sender, reply, sent.witnessedVotes)
+		if !n.links.Successors.Has(from) {
+			if reply, isReply := sent.message.(*protocol.ProbeReply); isReply {
+				n.recordProbeReply(sender, reply, sent.witnessedVotes)
+			}
+			n.recordReceivedVotes(sender, sent.message)
 		}
-		n.recordReceivedVotes(sender, sent.message)
 		return n.replica.HandleMessage(now, from, sent.data)
 	})
 }

@@ -36,8 +36,11 @@ func (sim *simulation) recoverHaltedChain() {
 			return n.validator == v && n.replica != nil && !n.replica.GetStatus().Abstaining
 		})
 	})
-	if sim.now-sim.checker.lastBlockTime >= operatorInterval && 3*votingStake <= 2*roster.TotalStake() {
-		sim.mayHalt = true
+	// Outside stalled runs, the only halt that needs operators is that of unchecked disks that an adversary does not answer.
+	hasAdversary := sim.scenario.sumStake(roster, func(v *validator) bool { return v.behaviors != 0 }) > 0
+	sim.hasOperators = sim.hasOperators || sim.scenario.hasStalls || hasAdversary && slices.ContainsFunc(members, (*node).isUnchecked)
+	if sim.hasOperators && sim.now-max(sim.checker.lastBlockTime, sim.healedAt) >= operatorInterval && 3*votingStake <= 2*roster.TotalStake() {
+		sim.mayHalt = sim.mayHalt || sim.scenario.hasStalls
 		sim.approveEverywhere(members)
 	}
 }
@@ -46,13 +49,24 @@ func (n *node) isStale() bool {
 	return n.replica != nil && n.replica.GetStatus().Disk == protocol.DiskStale.String()
 }
 
+func (n *node) isUnchecked() bool {
+	return n.replica != nil && n.replica.GetStatus().Disk == protocol.DiskUnchecked.String()
+}
+
 func (s *scenario) hasLiars() bool {
 	return slices.ContainsFunc(s.validators, func(v *validator) bool { return v.behaviors&^truthfulBehaviors != 0 })
 }
 
 // admitApproval reports whether the operator of n may approve, and records a stale approver.
 func (sim *simulation) admitApproval(n *node) bool {
-	sim.mayHalt = true
+	sim.mayHalt = sim.mayHalt || sim.scenario.hasStalls
+	if r := n.rollback; r != nil && n.replica.GetStatus().CaughtUp {
+		r.hasApproved = true
+		// It may contradict its lost votes. No stale validator follows it while it is unchecked.
+		history := sim.checker.histories[n.validator]
+		history.faultyHeight = max(history.faultyHeight, r.forgottenHeight)
+		sim.checkFaultyStake(n.getHeight() + 1)
+	}
 	if !n.isStale() || n.adversary != nil {
 		return true
 	}

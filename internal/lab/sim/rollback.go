@@ -31,6 +31,8 @@ type rollback struct {
 	nonce uint64
 	// isWitnessed means that an honest peer that holds a lost vote has answered the running process.
 	isWitnessed bool
+	// hasApproved means that the signing state may have advanced in a restart, and then covers the witnesses.
+	hasApproved bool
 }
 
 func (n *node) takeBackup() backup {
@@ -156,7 +158,7 @@ func (n *node) listReceivedVotes(id chain.ValidatorID) []chain.Vote {
 // recordProbeReply notes a reply that the node must act on. It does not rely on the peer to include its witness.
 func (n *node) recordProbeReply(sender *node, reply *protocol.ProbeReply, witnessedVotes []chain.Vote) {
 	r := n.rollback
-	if r == nil || sender.adversary != nil || reply.Nonce != r.nonce || n.hasDamagedDisk {
+	if r == nil || r.hasApproved || sender.adversary != nil || reply.Nonce != r.nonce || n.hasDamagedDisk {
 		return
 	}
 	isLost := func(vote chain.Vote) bool { return !r.restored.Covers(vote) }
@@ -175,7 +177,7 @@ func (n *node) classifyRollback(isDurable bool) {
 		}
 		sim.countEvent("rollback: detected")
 		n.rollback, history.forbiddenHeight = nil, r.forgottenHeight
-	case status.Disk == protocol.DiskTrusted.String() || sim.scenario.hasStalls &&
+	case status.Disk == protocol.DiskTrusted.String() || (sim.scenario.hasStalls || sim.hasOperators) &&
 		status.Disk == protocol.DiskIntact.String():
 		sim.countEvent("rollback: undetected")
 		n.rollback, history.faultyHeight = nil, max(history.faultyHeight, r.forgottenHeight)
@@ -192,11 +194,10 @@ func (sim *simulation) checkFaultyStake(firstHeight uint64) {
 		slices.ContainsFunc(sim.scenario.validators, func(v *validator) bool {
 			return histories[v].liedHeight >= firstHeight
 		})
-	if !hasLiar {
-		return
-	}
 	for _, history := range histories {
-		history.faultyHeight = max(history.faultyHeight, history.staleApprovalHeight)
+		if hasLiar {
+			history.faultyHeight = max(history.faultyHeight, history.staleApprovalHeight)
+		}
 	}
 	for height := firstHeight; height <= sim.checker.getHeight()+approvedHeightCount; height++ {
 		rosters := sim.scenario.rosters[sim.checker.getLatestBlock().changeCount:]

@@ -90,6 +90,8 @@ type simulation struct {
 	// mayHalt means that stale and Byzantine validators have together held a third of stake, or that a restart has
 	// been approved. Liveness then needs operators.
 	mayHalt bool
+	// hasOperators means that operators approve a restart if the chain halts in the liveness phase.
+	hasOperators bool
 	// exposedHeights holds the blocks that have lost more copies than they tolerate, and lostHeights those of them that
 	// no honest member held after the latest replaced disk or roster change.
 	exposedHeights, lostHeights []uint64
@@ -166,6 +168,7 @@ func (sim *simulation) initialize() (err error) {
 	}
 	sim.workload.schedulePayments()
 	sim.scheduleEvery(suspicionInterval, sim.updateSuspects)
+	sim.scheduleEvery(lookupInterval, sim.lookUpTransitions)
 	sim.scheduleEvery(resendInterval/2, sim.submitRosterChange)
 	sim.scheduleEvery(resendInterval, sim.announceMixKey)
 	sim.scheduleFaults()

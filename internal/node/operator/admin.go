@@ -31,7 +31,11 @@ type Admin struct {
 	Client *http.Client
 	// SkipsHistoryCheck lets SubmitChange remove a member that falsely claims to be a last holder of old blocks. It
 	// is off by default, since a true claim would lose those blocks. See journal/format-3-review-storage.md.
-	SkipsHistoryCheck  bool
+	SkipsHistoryCheck bool
+	// AttestsDisk makes ApproveRestart state that the data directory holds every vote of its key. That resumes a chain
+	// whose peers cannot confirm it. It is off by default, since a false statement can revert blocks. See
+	// journal/bug-restored-disks-fork.md.
+	AttestsDisk        bool
 	directory, address string
 }
 

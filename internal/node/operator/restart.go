@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/node"
 )
 
@@ -18,7 +20,7 @@ func (a Admin) ApproveRestart(ctx context.Context, height uint64) error {
 	if err := cmp.Or(statusErr, keyErr); err != nil {
 		return err
 	}
-	request := node.RestartRequest{Height: height}
+	request := node.RestartRequest{Height: height, DiskIsCurrent: a.AttestsDisk}
 	request.Authorization = key.Sign(request.BuildSignBytes(status.ChainID))
 	return a.call(ctx, http.MethodPost, "/restart", request, new(string))
 }
@@ -42,6 +44,7 @@ func (a Admin) DescribeRestart(ctx context.Context) (string, error) {
 	}
 	text.WriteString(describeProtocolChange(roster, &after))
 	fmt.Fprintf(&text, "this validator's disk: %s\n", status.Replica.Disk)
+	text.WriteString(describeDiskRisk(status.Replica))
 	var missing []string
 	for id := range roster.Occupied().Subtract(status.Replica.RestartApprovers).All() {
 		missing = append(missing, roster.Members[id].Name)
@@ -49,4 +52,18 @@ func (a Admin) DescribeRestart(ctx context.Context) (string, error) {
 	fmt.Fprintf(&text, "approved: stake %d of %d, of which more than two-thirds are needed\nnot approved: %s\n",
 		roster.SumStake(status.Replica.RestartApprovers), roster.TotalStake(), cmp.Or(strings.Join(missing, ", "), "none"))
 	return text.String(), nil
+}
+
+// describeDiskRisk returns what the operator of an unchecked disk must know before an approval, or "".
+func describeDiskRisk(status replica.Status) string {
+	const advice = "  If it comes from a backup or a snapshot, do not approve: that can revert confirmed payments.\n" +
+		"  Stop the validator, delete data/signing.0 and data/signing.1, and start it again.\n"
+	switch {
+	case status.DiskIsCopy:
+		return "  The directory is a copy. If it was moved after the validator last ran, approve with --disk-is-current.\n" + advice
+	case status.Disk == protocol.DiskUnchecked.String():
+		return "  A missing member may know later blocks, so start every member if you can.\n" +
+			"  Validators that lost their disks follow this one only if you approve with --disk-is-current.\n" + advice
+	}
+	return ""
 }

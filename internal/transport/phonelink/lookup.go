@@ -68,3 +68,16 @@ func (s *Server) answerLookup(lookup request) (dropReason string) {
 	s.sendLowPriority(lookup.from, append(header, chunk[:min(len(chunk), lookupChunkSize)]...))
 	return ""
 }
+
+// ParseLookupRequest returns the roster epoch that datagram asks for, if it is a lookup request.
+func ParseLookupRequest(datagram []byte) (epoch uint32, isLookupRequest bool) {
+	if len(datagram) != lookupSize || datagram[0] != typeLookupRequest {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(datagram[1+8:]), true
+}
+
+// IsLookupResponse reports whether datagram has the type of a lookup response.
+func IsLookupResponse(datagram []byte) bool {
+	return len(datagram) > 0 && datagram[0] == typeLookupResponse
+}

@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// answerProbesAs gives each running node the reply of validator id, which claims no block and holds no witness. After a
+// power loss on all, that lets the others resume without id and without a restart.
+func (n *testNetwork) answerProbesAs(id chain.ValidatorID) {
+	for _, node := range n.listRunning() {
+		probe, _ := node.guard.signer.BuildProbe()
+		n.sendForged(id, node.id, &protocol.ProbeReply{Nonce: probe.Nonce})
+	}
+}
+
+func takeBackups(nodes ...*testNode) (restore func()) {
+	var backups []*vfs.Memory
+	for _, node := range nodes {
+		backups = append(backups, node.fs.Clone())
+	}
+	return func() {
+		for index, node := range nodes {
+			node.network.deliveries = nil
+			node.restartWith(backups[index])
+		}
+	}
+}
+
+// requireNoVotes checks that nobody sends a vote for five minutes.
+func (n *testNetwork) requireNoVotes() {
+	n.t.Helper()
+	count := n.sentCounts[protocol.KindVote]
+	if n.runFor(5 * time.Minute); n.sentCounts[protocol.KindVote] != count {
+		n.t.Fatalf("%d votes were sent, expected none", n.sentCounts[protocol.KindVote]-count)
+	}
+}
+
+// lookUpTransitions gives node the transitions of source, as the transport does.
+func (n *testNetwork) lookUpTransitions(node, source *testNode) {
+	for node.GetLinks().MissingEpoch < source.GetLinks().MissingEpoch {
+		encoded, readErr := source.ReadTransition(node.GetLinks().MissingEpoch)
+		transition, decodeErr := wire.Decode(encoded, chain.ReadTransition)
+		n.requireNoError(errors.Join(readErr, decodeErr))
+		if !node.AddTransition(n.now, transition) {
+			return
+		}
+	}
+}
+
+func TestRestoredQuorumWaitsForTheMissingMember(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	restore := takeBackups(n.nodes[:3]...)
+	n.runLoadedBlocks(3)
+	n.nodes[3].stop()
+	restore()
+	n.requireNoVotes()
+	n.nodes[3].start()
+	n.runToHeight(5, slotLength)
+	n.requireExecuted()
+}
+
+func TestRestoredApprovalDoesNotRepeatARestart(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.approveRestart(n.nodes...)
+	restore := takeBackups(n.nodes[:3]...)
+	n.requireResumed()
+	n.nodes[3].stop()
+	restore()
+	n.requireNoVotes()
+}
+
+func TestBackupsFromBeforeTheFirstVoteDoNotLaunchAgain(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		n := startNetwork(t, 4)
+		restore := takeBackups(n.nodes[:3]...)
+		n.runLoadedBlocks(2)
+		for _, node := range n.nodes {
+			node.stop()
+			node.isCopy = isCopy
+		}
+		if !isCopy {
+			n.runFor(launchPeriod)
+		}
+		restore()
+		n.requireNoVotes()
+	}
+}
+
+func TestRestoredRosterFollowsALaterMember(t *testing.T) {
+	n := startNetwork(t, 3)
+	n.runBlocks(2)
+	restore := takeBackups(n.nodes...)
+	joined := n.addNode()
+	n.runBlocks(1)
+	n.changeRoster(chain.RosterChange{Upsert: []chain.Member{createMember(3)}})
+	joined.start()
+	n.runUntilRecovered(joined)
+	n.runLoadedBlocks(12)
+	restore()
+	n.runFor(signer.LaterRosterWait - time.Second)
+	for _, node := range n.nodes {
+		n.lookUpTransitions(node, joined)
+	}
+	n.requireHalted()
+	n.requireExecuted()
+}
+
+func TestTransitionBelowTheLastBlockIsAFork(t *testing.T) {
+	first, second := startNetwork(t, 4), startNetwork(t, 4)
+	first.runBlocks(1)
+	first.changeRoster(chain.RosterChange{Remove: []string{createMember(3).Name}})
+	second.runBlocks(3)
+	second.nodes[0].isFailureExpected = true
+	second.lookUpTransitions(second.nodes[0], first.nodes[0])
+	second.requireForkReport(second.nodes[0])
+}
+
+// One validator is restored, one is wiped, one has missed the last blocks, and the only one that holds them is down.
+func TestUnconfirmedDiskDoesNotSupportAStaleApprover(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.nodes[2].stop()
+	restore := takeBackups(n.nodes[0])
+	n.runToHeight(5, time.Hour)
+	n.nodes[3].stop()
+	restore()
+	n.nodes[2].start()
+	n.haltByWiping(n.nodes[1])
+	n.approveRestart(n.nodes[:3]...)
+	n.requireHalted()
+	n.requireSilentInRestart(n.nodes[1])
+}
+
+func TestRestartResumesAfterAPowerLossWithAMemberMissing(t *testing.T) {
+	for name, isOneWiped := range map[string]bool{"intact": false, "one_wiped": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 4)
+			n.runLoadedBlocks(2)
+			n.nodes[3].stop()
+			takeBackups(n.nodes[:3]...)()
+			approve := (*Replica).ApproveRestart
+			if isOneWiped {
+				n.nodes[0].restartWith(vfs.NewMemory())
+				approve = (*Replica).AttestAndApproveRestart
+			}
+			n.requireHalted()
+			for _, node := range n.listRunning() {
+				n.requireNoError(approve(node.Replica, n.now, 3))
+			}
+			n.requireResumed()
+			n.nodes[3].start()
+			n.runUntilRecovered(n.nodes[3])
+		})
+	}
+}
+
+func TestCopiesOfAllDirectoriesNeedTheirOperatorsStatement(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runLoadedBlocks(2)
+	n.nodes[0].isCopy = true
+	takeBackups(n.nodes[0])()
+	n.runUntilRecovered(n.nodes[0])
+	n.runBlocks(1)
+	for _, node := range n.nodes {
+		node.isCopy = true
+	}
+	takeBackups(n.nodes...)()
+	n.requireNoVotes()
+	for _, node := range n.nodes {
+		n.requireRefusal(node.ApproveRestart(n.now, n.getHeight()+1), "is a copy")
+		n.requireNoError(node.AttestAndApproveRestart(n.now, n.getHeight()+1))
+	}
+	n.requireResumed()
+}
+
+func TestWipedMemberTakesTheSnapshotOfALaterRoster(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(1)
+	added := createMember(4)
+	added.Stake = 20
+	n.addNode()
+	n.changeRoster(chain.RosterChange{Upsert: []chain.Member{added}})
+	n.nodes[4].start()
+	n.runToHeight(20, time.Hour)
+	for _, node := range n.nodes[:4] {
+		node.stop()
+	}
+	wiped := n.nodes[0]
+	wiped.restartWith(vfs.NewMemory())
+	n.lookUpTransitions(wiped, n.nodes[4])
+	n.runUntil(2*time.Second, "a snapshot", func() bool { return wiped.slowPaths["snapshot installed"] > 0 })
+}
+
+// All lose power between storing a transition and appending its block.
+func TestStoredTransitionDecidesItsBlock(t *testing.T) {
+	n := startWithoutCollectors(t, 4)
+	n.runBlocks(2)
+	change := chain.RosterChange{Remove: []string{createMember(3).Name}}
+	n.getProposer().SubmitActions(n.now, chain.Actions{Change: n.certifyChange(change)})
+	vote := chain.Vote{Type: chain.Precommit, Height: 3, Block: n.certifyWithoutCommit(chain.Bitmap{0b1111})}
+	certificate := n.buildCertificate(vote, chain.Bitmap{0b1111})
+	for _, node := range n.nodes {
+		node.start()
+		proof := chain.BlockProof{
+			Header: node.current.candidates.get(vote.Block).Header, Certificate: chain.Certificate{Signers: certificate.Signers, Signature: certificate.Signature},
+		}
+		n.requireNoError(node.store.rosters.AddTransition(chain.Transition{Proof: proof, Change: change}))
+		node.restartWith(node.fs)
+	}
+	n.nodes[3].stop()
+	n.runToHeight(4, 3*slotLength)
+}
