@@ -49,6 +49,8 @@ type Carried struct {
 	// CreatedAt is the phone's wall clock at Carry. Time is a network time at which the outcome was proven to exist.
 	CreatedAt time.Time `json:"created_at"`
 	Time      time.Time `json:"time,omitzero"`
+	// ProofHeight is that of the block that Time dates: the header that proved the outcome, or the payment's own block.
+	ProofHeight uint64 `json:"proof_height,omitempty"`
 	// ReceiptCode is for the payer's AcceptReceiptCode. It is set once Status is final.
 	ReceiptCode string `json:"receipt_code,omitempty"`
 }
@@ -175,10 +177,14 @@ func (c *Client) GetCarried(id string) (Carried, error) {
 }
 
 // ListCarried returns the open carried codes and the latest final ones, in the order of their Carry calls.
-func (c *Client) ListCarried() (snapshots []Carried) {
+func (c *Client) ListCarried() []Carried {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
-	for _, entry := range c.wallet.carrier.codes {
+	return c.wallet.listCarried()
+}
+
+func (w *wallet) listCarried() (snapshots []Carried) {
+	for _, entry := range w.carrier.codes {
 		snapshots = append(snapshots, entry.takeSnapshot())
 	}
 	return slices.DeleteFunc(snapshots, func(snapshot Carried) bool { return snapshot.ID == "" })

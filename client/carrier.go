@@ -25,8 +25,6 @@ type carriedRecord struct {
 	Code   requestCode `json:"code"`
 	// ScanHeight is that of the latest header at Carry.
 	ScanHeight uint64 `json:"scan_height,omitempty"`
-	// ProofHeight is that of the block that Time dates: the header that proved the outcome, or the payment's own block.
-	ProofHeight uint64 `json:"proof_height,omitempty"`
 	// SendCount is outbox.Item.SendCount. It is stored once the code is overdue.
 	SendCount int `json:"send_count,omitempty"`
 }
@@ -217,11 +215,14 @@ func (w *wallet) dateCarried(code *carriedCode) {
 	if code.AlreadyPaid || code.Status != StatusConfirmed || code.Recipient != AccountFromIndex(w.book.Number) {
 		return
 	}
-	for _, incoming := range w.incoming {
-		if code.Matches(incoming) && incoming.Height <= code.ScanHeight {
-			code.AlreadyPaid, code.Time, code.ProofHeight = true, incoming.Time, incoming.Height
-			w.markCarried(code)
-		}
+	index := slices.IndexFunc(w.incoming, code.Matches)
+	isRead := w.account.IncomingHeight >= code.ProofHeight && len(w.incoming) >= w.config.HistoryLimit
+	if index < 0 && isRead && w.incoming[0].Index < w.account.IncomingCount {
+		index = w.config.HistoryLimit - 1 // The code's payment precedes the latest ones.
+	}
+	if index >= 0 && w.incoming[index].Height <= code.ScanHeight {
+		code.AlreadyPaid, code.Time, code.ProofHeight = true, w.incoming[index].Time, w.incoming[index].Height
+		w.markCarried(code)
 	}
 }
 

@@ -63,6 +63,9 @@ type Config struct {
 	// of its payment. It is off because only DiscardCarried then removes them. Turn it on if the caller stores its sales
 	// and discards the codes with them (journal/format-3-review-money.md).
 	KeepSaleCodes bool
+	// GetRetention, if not nil, exempts incoming payments from HistoryLimit, for a caller whose open sales may need them.
+	// It gets the result of ListCarried, and must not call the Client.
+	GetRetention func(codes []Carried) Retention
 	// DiscardReceipts saves about 1.5 KB of storage per transaction in the history. It is off
 	// because ExportReceipts then has nothing to return; turn it on in load generators
 	// (journal/wallet-state.md).

@@ -76,8 +76,34 @@ func (w *wallet) setIncomingTime(incoming *IncomingPayment) {
 	}
 }
 
-// moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing.
-func (w *wallet) moveIncomingCursor(cursor pageCursor) {
+// Retention is the result of Config.GetRetention. The zero value exempts nothing.
+type Retention struct {
+	// RequestIncoming reads each payment above Height once, however many follow it.
+	Height uint64
+	// Select gets the payments beyond Config.HistoryLimit, newest first, and returns those to keep in the same order.
+	Select func(older []IncomingPayment) []IncomingPayment
+}
+
+func (w *wallet) getRetention() Retention {
+	if w.config.GetRetention == nil {
+		return Retention{}
+	}
+	return w.config.GetRetention(w.listCarried())
+}
+
+func (w *wallet) pruneIncoming() {
+	if limit := w.config.HistoryLimit; len(w.incoming) > limit {
+		var kept []IncomingPayment
+		if retention := w.getRetention(); retention.Select != nil {
+			kept = retention.Select(w.incoming[limit:])
+		}
+		w.incoming = slices.Concat(w.incoming[:limit], kept)
+	}
+}
+
+// moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing. No such entry is above
+// maxHeight.
+func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 	state := &w.queries
 	knownEnd := state.incomingCount - min(state.incomingCount, uint64(w.config.HistoryLimit))
 	for _, entry := range slices.Backward(w.incoming) {
@@ -86,13 +112,19 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor) {
 		}
 	}
 	state.incomingCursor = &cursor
-	if knownEnd >= cursor.end.Count {
+	retention := w.getRetention()
+	mayBeRetained := retention.Select != nil && maxHeight > retention.Height && cursor.end.Count > w.account.IncomingCount
+	if knownEnd >= cursor.end.Count && !mayBeRetained {
+		w.account.IncomingCount, w.account.IncomingHeight = state.incomingCount, state.incomingHeight
 		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = 0, nil, state.incomingTime
 		if w.packets.last > 0 {
 			state.pollUntil = w.packets.last + pollPackets
 		}
 		w.stageAccount()
 		w.stage(clockKey, encodeRecord(w.clock))
+	}
+	for _, code := range w.carrier.codes {
+		w.dateCarried(code)
 	}
 }
 
@@ -108,6 +140,9 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 		readBlockTime = w.config.Network.genesis.GetSlotStart(header.Slot)
 	}
 	for _, entry := range page.Received {
+		if entry.Index+uint64(w.config.HistoryLimit) < w.account.IncomingCount {
+			continue // A pruned payment does not return, so a caller may forget what it was used for.
+		}
 		incoming := IncomingPayment{Index: entry.Index, Amount: entry.Amount, Height: entry.Height}
 		incoming.Kind, incoming.Sender = classifyReceived(entry)
 		if !incoming.Sender.IsZero() {
@@ -119,12 +154,9 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	}
 	slices.SortStableFunc(w.incoming, func(a, b IncomingPayment) int { return cmp.Compare(b.Index, a.Index) })
 	w.incoming = slices.CompactFunc(w.incoming, func(a, b IncomingPayment) bool { return a.Index == b.Index })
-	w.incoming = w.incoming[:min(len(w.incoming), w.config.HistoryLimit)]
+	w.pruneIncoming()
 	w.stage(incomingKey, encodeRecord(w.incoming))
-	w.moveIncomingCursor(pageCursor{end: page.Start, packet: cmp.Or(packet, w.packets.last)})
-	for _, code := range w.carrier.codes {
-		w.dateCarried(code)
-	}
+	w.moveIncomingCursor(pageCursor{end: page.Start, packet: cmp.Or(packet, w.packets.last)}, page.Received[0].Height)
 }
 
 func classifyReceived(entry ledger.ReceivedEntry) (kind IncomingKind, sender Account) {

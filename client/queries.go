@@ -28,6 +28,7 @@ type queryState struct {
 	// incomingCursor is set once a statement has fixed incomingCount.
 	incomingCursor *pageCursor
 	incomingCount  uint64
+	incomingHeight uint64
 	incomingTime   time.Time
 	// pollUntil is the greatest incomingFrom of a poll.
 	pollUntil uint64
@@ -94,6 +95,7 @@ func (c *Client) GetBalance() Balance {
 
 func (w *wallet) getBalance() Balance {
 	balance := w.account.Balance
+	balance.IncomingHeight = w.account.IncomingHeight
 	if w.isNumberKnown() {
 		balance.Account = AccountFromIndex(w.book.Number)
 	}
@@ -236,7 +238,7 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 		state.balanceFrom = 0
 	}
 	if state.incomingFrom != 0 && packet >= state.incomingFrom && state.incomingCursor == nil {
-		state.incomingCount, state.incomingTime = statement.Received.Count, networkTime
-		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: min(packet, w.packets.last)})
+		state.incomingCount, state.incomingHeight, state.incomingTime = statement.Received.Count, statement.Height, networkTime
+		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: min(packet, w.packets.last)}, statement.Received.Height)
 	}
 }

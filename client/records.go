@@ -56,6 +56,9 @@ type accountState struct {
 	BalanceSentCount uint64 `json:"balance_sent_count,omitempty"`
 	// ViewKey is the account key followed by its verified view key, or empty.
 	ViewKey []byte `json:"view_key,omitempty"`
+	// IncomingCount and IncomingHeight are those of the statement at Balance.IncomingTime.
+	IncomingCount  uint64 `json:"incoming_count,omitempty"`
+	IncomingHeight uint64 `json:"incoming_height,omitempty"`
 	// RemovedSaleHeight is the result of GetRemovedSaleHeight.
 	RemovedSaleHeight uint64 `json:"removed_sale_height,omitempty"`
 }

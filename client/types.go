@@ -151,6 +151,8 @@ type Balance struct {
 	Time time.Time `json:"time"`
 	// IncomingTime is the network time as of which ListIncoming is complete, or zero.
 	IncomingTime time.Time `json:"incoming_time,omitzero"`
+	// IncomingHeight is the height at IncomingTime, or 0 if an earlier version read the payments.
+	IncomingHeight uint64 `json:"incoming_height,omitempty"`
 	// QueryPending is true from RequestBalance or RequestIncoming until the verified answer.
 	QueryPending bool `json:"query_pending"`
 }

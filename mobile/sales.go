@@ -20,9 +20,9 @@ func (w *Wallet) Collect(saleID, code string) (string, error) {
 	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Sale, error) { return s.Collect(saleID, code) }))
 }
 
-// GetSale returns one sale as JSON.
+// GetSale returns one sale as JSON. While that has undated, it asks for the incoming payments.
 func (w *Wallet) GetSale(saleID string) (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Sale, error) { return s.GetSale(saleID) }))
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Sale, error) { return s.PollSale(saleID) }))
 }
 
 // ListSales returns a JSON array of the latest sales, oldest first.
@@ -88,7 +88,7 @@ func (w *Wallet) CollectFromFurtherBuyer(code string) (string, error) {
 }
 
 // CloseSale ends a sale that got no code, and returns it as JSON. arrivalID is empty, or the id of one of the sale's
-// arrivals, which then pays it.
+// arrivals or other_arrivals. The result is then the sale that it pays, which is a new one for a further buyer.
 func (w *Wallet) CloseSale(saleID, arrivalID string) (string, error) {
 	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Sale, error) {
 		return s.CloseSale(saleID, arrivalID)

@@ -126,7 +126,8 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 	}
 	reply, err := wallet.WaitForReply(ctx, f.Directory, command, f.Wait, func(reply *wallet.Reply) bool {
 		carried := getCarried(reply.Scan)
-		return carried == nil || carried.Status.IsFinal() || reply.IsOffline
+		isUndated := reply.Scan.Sale != nil && reply.Scan.Sale.IsUndated && !reply.Scan.Sale.IsRescanned
+		return carried == nil || carried.Status.IsFinal() && !isUndated || reply.IsOffline
 	})
 	if reply == nil {
 		return addRemedy(err)
@@ -181,7 +182,7 @@ func (f *scanFlags) reportCarried(reply *wallet.Reply, carried *client.Carried) 
 	}
 	err := f.printCode(carried.ReceiptCode, result)
 	switch {
-	case !carried.Status.IsFinal() && f.Wait > 0:
+	case !carried.Status.IsFinal() && (f.Wait > 0 || reply.Scan.Sale != nil):
 		return errors.Join(err, errors.New("no proof yet; the wallet keeps sending the code while it is connected, so repeat this command"))
 	case carried.Status.IsFinal() && !carried.IsQuery && !carried.IsCancel && carried.Status != client.StatusConfirmed:
 		return errors.Join(err, errors.New("the code moved no money"))
@@ -199,7 +200,7 @@ type walletCollectCommand struct {
 
 func (c *walletCollectCommand) Run(ctx context.Context) error {
 	if c.FurtherBuyer {
-		return c.submitCode(ctx, wallet.Command{Action: wallet.ActionCollectFurther})
+		return c.submitCode(ctx, wallet.Command{Action: wallet.ActionCollectFurther, Key: c.Sale})
 	}
 	return c.submitCode(ctx, wallet.Command{Action: wallet.ActionCollect, Key: c.Sale})
 }

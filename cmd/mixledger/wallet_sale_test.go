@@ -39,6 +39,9 @@ func TestCollectSucceedsOnlyForAPaidSale(t *testing.T) {
 			if err := command.Run(t.Context()); (err == nil) != finalSale.IsPaid {
 				t.Errorf("collect has the error %v for a sale whose IsPaid is %t", err, finalSale.IsPaid)
 			}
+			if command.Wait = 0; command.Run(t.Context()) == nil {
+				t.Error("collect --wait 0 succeeds for a sale without an outcome")
+			}
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,8 +13,8 @@ import (
 // No proof shows that a direct payment is newer than a sale: the entry decides which headers and which time the phone
 // has when the sale begins, and the phone's own clock may be wrong. So the wallet never calls one new.
 //
-// It hides a payment only if the latest time that the payment can have is before the sale, and never by the reading of
-// one clock. It warns if the earliest time is before the sale by any clock.
+// It hides a payment only if the sale began after the phone knew that payment's block. Clocks decide only how prominently
+// a sale lists a payment, and with which warning.
 
 const arrivalPrefix = "arrival-"
 
@@ -24,17 +25,55 @@ type Arrival struct {
 	ID string `json:"id"`
 	// PredatesSale is set if the payment may be from before the sale, by the phone's clock or the entry's.
 	PredatesSale bool `json:"predates_sale,omitempty"`
+	// IsOld is set if the payment is from before the sale, unless a clock was set back or two were fast. Only its ID
+	// selects it.
+	IsOld bool `json:"old,omitempty"`
 }
 
-// listArrivals returns untaken without the payments that precede r. tolerance is Network.GetTimeTolerance.
+func formatArrivalID(payment client.IncomingPayment) string {
+	return fmt.Sprint(arrivalPrefix, payment.Index)
+}
+
+// untakenPayment is an incoming payment that has paid no sale.
+type untakenPayment struct {
+	client.IncomingPayment
+	// saleIDs names the only requests that the payment can be for, or is empty if it names none.
+	saleIDs []string
+}
+
+// listUntaken returns the transfers among incoming that no sale has accepted and that no sale's code has made.
+func (l *localState) listUntaken(incoming []client.IncomingPayment, codes []client.Carried) (untaken []untakenPayment) {
+	for _, payment := range incoming {
+		hasIndex := func(accepted client.IncomingPayment) bool { return accepted.Index == payment.Index }
+		isCodeOfPayment := func(code client.Carried) bool { return code.Matches(payment) }
+		isTaken := l.UntrackedHeight != nil && payment.Height <= *l.UntrackedHeight ||
+			slices.ContainsFunc(l.Accepted, hasIndex) || slices.ContainsFunc(l.Spent, isCodeOfPayment)
+		var saleIDs []string
+		for _, code := range codes {
+			if code.SaleID != "" && !hasFailed(code) && code.Matches(payment) {
+				isTaken, saleIDs = isTaken || !isOpenCode(code), append(saleIDs, code.SaleID)
+			}
+		}
+		if payment.Kind == client.IncomingTransfer && !isTaken {
+			untaken = append(untaken, untakenPayment{payment, saleIDs})
+		}
+	}
+	return untaken
+}
+
+// listArrivals returns untaken without the payments that precede r or name other requests. tolerance is
+// Network.GetTimeTolerance.
 //
 // A sale of an earlier release has no PhoneTime, and no arrivals: that release stored too little to tell which payments
 // were those of other sales.
-func (r saleRecord) listArrivals(untaken []client.IncomingPayment, tolerance time.Duration) (arrivals []Arrival) {
+func (r saleRecord) listArrivals(untaken []untakenPayment, tolerance time.Duration) (arrivals []Arrival) {
 	if r.PhoneTime.IsZero() {
 		return nil
 	}
 	for _, incoming := range untaken {
+		if incoming.Height <= r.Height || len(incoming.saleIDs) > 0 && !slices.Contains(incoming.saleIDs, r.ID) {
+			continue
+		}
 		// saleAge is negative if the phone's clock was set back, since a payment above r.Height is read after the sale.
 		saleAge := incoming.ReadAt.Sub(r.PhoneTime)
 		// No block is from the future, so the sale began no earlier, whatever the offset of the phone's clock.
@@ -42,13 +81,62 @@ func (r saleRecord) listArrivals(untaken []client.IncomingPayment, tolerance tim
 		latest, earliest := incoming.NextBlockTime.Add(tolerance), incoming.EarliestTime
 		isOlderThanSale := saleAge >= 0 && latest.Before(earliestStart)
 		precedesBothClocks := r.HasEntryTime && latest.Before(r.CreatedAt) && latest.Before(r.PhoneTime)
-		if incoming.Height <= r.Height || !incoming.NextBlockTime.IsZero() && (isOlderThanSale || precedesBothClocks) {
-			continue
-		}
 		followsSale := earliest.After(earliestStart) && earliest.After(r.CreatedAt) && earliest.After(r.PhoneTime)
-		arrivals = append(arrivals, Arrival{incoming, fmt.Sprintf("%s%d", arrivalPrefix, incoming.Index), !followsSale})
+		arrivals = append(arrivals, Arrival{
+			IncomingPayment: incoming.IncomingPayment, ID: formatArrivalID(incoming.IncomingPayment), PredatesSale: !followsSale,
+			IsOld: !incoming.NextBlockTime.IsZero() && (isOlderThanSale || precedesBothClocks),
+		})
 	}
 	return arrivals
+}
+
+// assignArrival lists arrival with each of the sales of one request that can accept it.
+func assignArrival(sales []Sale, arrival Arrival) {
+	hasSale := slices.ContainsFunc(sales, func(sale Sale) bool { return sale.GetPayer() == arrival.Sender })
+	for index := range sales {
+		sale := &sales[index]
+		isFromPayer := sale.GetPayer() == arrival.Sender
+		isUnconfirmed := sale.Carried != nil && sale.Carried.Status == client.StatusUnconfirmed
+		paysSale := !sale.mayBePaid() && (index == 0 || isFromPayer) || isUnconfirmed && isFromPayer
+		switch {
+		case paysSale && !sale.IsClosed && !arrival.IsOld:
+			sale.Arrivals = append(sale.Arrivals, arrival)
+		case (paysSale || index == 0 && !hasSale) && sale.CanAccept(arrival):
+			sale.OtherArrivals = append(sale.OtherArrivals, arrival)
+		}
+	}
+}
+
+// acceptArrival is CloseSale with a selector.
+func (s *Session) acceptArrival(sale Sale, selector string) (Sale, error) {
+	if sale.IsPaid && len(sale.OtherArrivals) == 0 {
+		return Sale{}, errSaleFinished
+	}
+	accepted, err := s.selectArrival(sale, selector)
+	if err != nil {
+		return Sale{}, err
+	}
+	isFurther := sale.ID != sale.requestID || sale.mayBePaid() && sale.GetPayer() != accepted.Sender
+	err = s.updateSale(sale.requestID, func(state *localState, record *saleRecord) {
+		state.Accepted = append(slices.Clip(state.Accepted), *accepted)
+		if isFurther {
+			record.addFurtherBuyer(accepted.Sender)
+			record.AcceptedForCodes = append(slices.Clip(record.AcceptedForCodes), *accepted)
+		} else {
+			record.IsClosed, record.Accepted = true, accepted
+		}
+	})
+	if err != nil {
+		return Sale{}, err
+	}
+	paid, err := s.findSale(func(other Sale) bool { return other.GetPaymentID() == formatArrivalID(*accepted) })
+	for _, code := range paid.OtherCodes {
+		err = errors.Join(err, s.Client.DiscardOpenCarried(code.ID)) // It could pay the sale again.
+	}
+	if err != nil {
+		return Sale{}, err
+	}
+	return s.GetSale(paid.ID)
 }
 
 // selectArrival returns the arrival that sale can accept and that selector names: by its ID, or by its payer's account.
@@ -62,9 +150,15 @@ func (s *Session) selectArrival(sale Sale, selector string) (*client.IncomingPay
 		}
 		isSelected = func(arrival Arrival) bool { return arrival.Sender.GetIndex() == payer.Recipient }
 	}
-	selected := slices.DeleteFunc(slices.Clone(sale.Arrivals), func(arrival Arrival) bool {
+	selected := slices.DeleteFunc(slices.Concat(sale.Arrivals, sale.OtherArrivals), func(arrival Arrival) bool {
 		return !isSelected(arrival) || !sale.CanAccept(arrival)
 	})
+	if len(selected) > 0 && selected[0].ID != selector {
+		newestID := selected[0].ID
+		if selected = slices.DeleteFunc(selected, func(arrival Arrival) bool { return arrival.IsOld }); len(selected) == 0 {
+			return nil, NewError(KindNoArrival, "error.old_arrival", newestID)
+		}
+	}
 	switch len(selected) {
 	case 0:
 		return nil, NewError(KindNoArrival, "error.no_arrival")

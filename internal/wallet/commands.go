@@ -31,7 +31,7 @@ const (
 	ActionCreateSale        Action = "create_sale"        // Amount
 	ActionGetSale           Action = "get_sale"           // Key
 	ActionCollect           Action = "collect"            // Key of the sale, and the code in Text
-	ActionCollectFurther    Action = "collect_further"    // the code in Text
+	ActionCollectFurther    Action = "collect_further"    // as ActionCollect
 	ActionCloseSale         Action = "close_sale"         // Key, and the selector of an arrival, if any, in Text
 	ActionScan              Action = "scan"               // Text
 	ActionGetCarried        Action = "get_carried"        // Key
@@ -121,11 +121,11 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 	case ActionCreateSale:
 		reply.Scan.Sale, err = getPointer(s.CreateSale(command.Amount))
 	case ActionGetSale:
-		reply.Scan.Sale, err = getPointer(s.GetSale(command.Key))
+		reply.Scan.Sale, err = getPointer(s.PollSale(command.Key))
 	case ActionCollect:
 		reply.Scan.Sale, err = getPointer(s.Collect(command.Key, command.Text))
 	case ActionCollectFurther:
-		reply.Scan.Sale, err = getPointer(s.CollectFromFurtherBuyer(command.Text))
+		reply.Scan.Sale, err = getPointer(s.collectCode(command.Key, command.Text, true))
 	case ActionCloseSale:
 		reply.Scan.Sale, err = getPointer(s.CloseSale(command.Key, command.Text))
 	case ActionScan:

@@ -30,7 +30,9 @@ func TestFailedCodeDoesNotHideAnOpenCodeOfItsBuyer(t *testing.T) {
 				if hasFailedCode {
 					signSaleCode(backup, must(seller.CreateSale(1))) // This takes the sequence number of code.
 					excessive := must(backup.Pay(must(ParseOrder(testCurrency, sale.Request, "1000000000"))))
-					failedID := must(seller.Collect(sale.ID, excessive.Code)).Carried.ID
+					// Collect refuses a second amount, but an earlier release may have stored one.
+					request := client.Sale{ID: sale.ID, Recipient: client.AccountFromIndex(1)}
+					failedID := must(seller.Client.CarryForSale(request, excessive.Code)).ID
 					n.WaitUntil("the rejection", func() bool {
 						return must(seller.Client.GetCarried(failedID)).Status == client.StatusRejected
 					})

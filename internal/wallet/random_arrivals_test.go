@@ -2,22 +2,20 @@ package wallet
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 )
 
-// One payment precedes a sale and one follows it, among halts, backdated blocks, restarts and wrong clocks. Outside the
-// two exceptions of docs/wallet.md the new one is listed, and on a correct clock the old one is hidden or has a warning.
+// One payment precedes a sale and one follows it, among halts, backdated blocks, restarts and wrong clocks. The sale can
+// always accept the new one, and on a correct clock the old one is hidden or has a warning.
 func TestRandomArrivals(t *testing.T) {
 	runSeeds(t, func(run *randomRun) {
 		n, skews := run.network, []time.Duration{0, 0, 40 * time.Second, 5 * time.Minute, -40 * time.Second, -time.Hour}
 		saleSkew, entrySkew := pickElement(run, skews), pickElement(run, skews)
-		if saleSkew > 0 {
-			entrySkew = min(entrySkew, 0)
-		}
-		readSkew := max(saleSkew, pickElement(run, skews))
+		readSkew := pickElement(run, skews)
 		run.logStep("skews of the sale, the reading and the entry:", saleSkew, readSkew, entrySkew)
 		config := buildPhoneConfig(n, 1)
 		config.WallClock = func() time.Time { return time.Now().Add(readSkew) }
@@ -63,12 +61,15 @@ func TestRandomArrivals(t *testing.T) {
 		}
 		waitForIncoming(n, seller, 2)
 
-		arrivals := must(seller.GetSale(sale.ID)).Arrivals
-		if !slices.ContainsFunc(arrivals, func(arrival Arrival) bool { return arrival.Index == 1 }) {
-			run.reportViolation("the new payment is hidden: %+v", seller.Client.ListIncoming()[0])
+		sale = must(seller.GetSale(sale.ID))
+		for _, arrival := range slices.Concat(sale.Arrivals, sale.OtherArrivals) {
+			if saleSkew == 0 && arrival.Index == 0 && !arrival.PredatesSale {
+				run.reportViolation("the old payment has no warning: %+v", arrival)
+			}
 		}
-		if saleSkew == 0 && len(arrivals) == 2 && !arrivals[1].PredatesSale {
-			run.reportViolation("the old payment has no warning: %+v", arrivals[1])
+		isListed := strings.Contains(seller.GetSnapshot().FormatActivity(), "arrival-1:")
+		if paid, err := seller.CloseSale(sale.ID, "arrival-1"); !isListed || !paid.IsPaid {
+			run.reportViolation("the new payment is hidden (%v): %+v", err, seller.Client.ListIncoming()[0])
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,9 +9,11 @@ import (
 
 // A payment makes at most one sale paid, once. It can do so in two ways, and each record outlasts what depends on it:
 //
-//   - By its code, which names one sale. The client keeps that code until addSale has removed the sale. Until then
-//     the code hides its payment from the arrivals, and afterwards Client.GetRemovedSaleHeight does.
+//   - By its code, which names one sale. The code hides its payment from the arrivals, and localState.Spent does once
+//     the code is discarded.
 //   - As an accepted arrival. localState.Accepted has it while any sale may take it, and no later sale may.
+//
+// A request is one Sale for each account that answers it. Every code and every arrival of a request is listed by one.
 
 const (
 	maxFinishedSales = 50
@@ -21,7 +22,10 @@ const (
 	saleWatchDuration = 10 * time.Minute
 )
 
-var errUnknownSale = NewError(KindUnknownSale, "error.unknown_sale")
+var (
+	errUnknownSale  = NewError(KindUnknownSale, "error.unknown_sale")
+	errSaleFinished = NewError(KindSaleFinished, "error.sale_finished")
+)
 
 type saleRecord struct {
 	ID        string    `json:"id"`
@@ -35,10 +39,15 @@ type saleRecord struct {
 	Height   uint64                  `json:"height,omitempty"`
 	IsClosed bool                    `json:"closed,omitempty"`
 	Accepted *client.IncomingPayment `json:"accepted,omitempty"`
-	// AcceptedForCodes holds the arrivals that replace failed codes, at most one for each buyer.
+	// AcceptedForCodes holds the other accepted arrivals, at most one for each buyer.
 	AcceptedForCodes []client.IncomingPayment `json:"accepted_for_codes,omitempty"`
 	// FurtherBuyers have sales of their own. None takes ID, even if the first buyer's code is discarded.
 	FurtherBuyers []client.Account `json:"further_buyers,omitempty"`
+	// IsResumed is set if a later session than the sale's collected a code. That session may be of a restored backup,
+	// whose original has seen the code paid.
+	IsResumed bool `json:"resumed,omitempty"`
+	// CompletionNumber orders the finished sales. It is 0 until addSale has seen the sale finished.
+	CompletionNumber uint64 `json:"completion,omitempty"`
 	// CodeDigestV1 is for convertSalesV1.
 	CodeDigestV1 string `json:"code_digest,omitempty"`
 }
@@ -58,13 +67,21 @@ type Sale struct {
 	// IsPaid is set with a proof for a payment that names this sale, or with Accepted. One payment sets it on one sale.
 	IsPaid  bool            `json:"paid"`
 	Carried *client.Carried `json:"carried,omitempty"` // set once the buyer's code is scanned
+	// OtherCodes are the buyer's other codes for this sale. A confirmed one has moved money too.
+	OtherCodes []client.Carried `json:"other_codes,omitempty"`
 	// Arrivals are the payments that no sale has taken and that may have come after this one began, newest first.
 	// Nothing ties them to this sale, so only the seller can make one of them Accepted.
-	Arrivals []Arrival               `json:"arrivals,omitempty"`
-	Accepted *client.IncomingPayment `json:"accepted,omitempty"`
-	IsClosed bool                    `json:"closed,omitempty"` // by the seller, without a payment
+	Arrivals []Arrival `json:"arrivals,omitempty"`
+	// OtherArrivals are the remaining payments that CloseSale can accept: those with Arrival.IsOld, those of a closed
+	// sale, and those of further buyers.
+	OtherArrivals []Arrival               `json:"other_arrivals,omitempty"`
+	Accepted      *client.IncomingPayment `json:"accepted,omitempty"`
+	IsClosed      bool                    `json:"closed,omitempty"` // by the seller, without a payment
 	// IsRescanned marks the result of Collect for a code that this wallet already knew to be paid.
 	IsRescanned bool `json:"rescanned,omitempty"`
+	// IsUndated marks a paid sale of an earlier session until the incoming payments show whether its code was paid
+	// before the scan.
+	IsUndated bool `json:"undated,omitempty"`
 
 	requestID string
 	phoneTime time.Time
@@ -107,76 +124,23 @@ func (s Sale) GetAmount() uint64 {
 	return s.Amount
 }
 
+// GetPaymentID returns the ID of the code or the arrival that the sale shows, or nothing.
+func (s Sale) GetPaymentID() string {
+	if s.Carried != nil {
+		return s.Carried.ID
+	}
+	if s.Accepted != nil {
+		return formatArrivalID(*s.Accepted)
+	}
+	return ""
+}
+
+// mayBePaid reports whether the sale is paid, or has a code that may pay it.
+func (s Sale) mayBePaid() bool { return s.IsPaid || s.IsOpen() && s.Carried != nil }
+
 // CanAccept reports whether arrival has the sale's amount.
 func (s Sale) CanAccept(arrival Arrival) bool {
 	return s.Amount == 0 || s.Amount == arrival.Amount
-}
-
-// CreateSale stores a new sale. It needs no connection.
-func (s *Session) CreateSale(value uint64) (Sale, error) {
-	s.orderMutex.Lock()
-	defer s.orderMutex.Unlock()
-	isOpen := make(map[string]bool)
-	for _, sale := range s.ListSales() {
-		if sale.IsOpen() {
-			isOpen[sale.requestID] = true
-		}
-	}
-	if len(isOpen) >= maxOpenSales {
-		return Sale{}, NewError(KindTooManySales, "error.too_many_sales", maxOpenSales)
-	}
-	created, err := s.Client.NewSale(value)
-	if err != nil {
-		return Sale{}, err
-	}
-	health := s.Client.GetHealth()
-	now := cmp.Or(health.NetworkTime, time.Now())
-	record := saleRecord{
-		ID: created.ID, Amount: value, CreatedAt: now.UTC(), PhoneTime: time.Now().UTC(),
-		HasEntryTime: !health.NetworkTime.IsZero(), Height: max(health.Height, s.Client.GetBalance().Height),
-	}
-	if err := s.updateState(func(state *localState) { state.addSale(record, isOpen) }); err != nil {
-		return Sale{}, err
-	}
-	return s.buildSale(record), s.discardOrphanedCodes()
-}
-
-// addSale also removes the oldest finished sales, and the accepted payments that no remaining sale may take.
-func (l *localState) addSale(added saleRecord, isOpen map[string]bool) {
-	excessCount := len(l.Sales) - len(isOpen) - maxFinishedSales
-	var kept []saleRecord
-	for _, record := range l.Sales {
-		if excessCount > 0 && !isOpen[record.ID] {
-			excessCount--
-		} else {
-			kept = append(kept, record)
-		}
-	}
-	l.Sales = append(slices.Clip(kept), added)
-	l.Accepted = slices.DeleteFunc(slices.Clone(l.Accepted), func(payment client.IncomingPayment) bool {
-		return !slices.ContainsFunc(l.Sales, func(record saleRecord) bool { return record.mayTake(payment) })
-	})
-}
-
-// discardOrphanedCodes discards the final codes of the sales that have left the history. It keeps as many paid
-// codes as there are incoming payments in the history, because discarding one hides all earlier arrivals.
-func (s *Session) discardOrphanedCodes() error {
-	records, codes, keptCount := s.getState().Sales, s.Client.ListCarried(), 0
-	slices.SortStableFunc(codes, func(a, b client.Carried) int { return b.Time.Compare(a.Time) })
-	for _, code := range codes {
-		if code.SaleID != "" && code.Status == client.StatusConfirmed && keptCount < s.historyLimit {
-			keptCount++
-			continue
-		}
-		isSaleOfCode := func(record saleRecord) bool { return record.ID == code.SaleID }
-		if code.SaleID == "" || !code.Status.IsFinal() || slices.ContainsFunc(records, isSaleOfCode) {
-			continue
-		}
-		if err := s.Client.DiscardCarried(code.ID); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *Session) buildSale(record saleRecord) Sale {
@@ -189,44 +153,66 @@ func (s *Session) buildSale(record saleRecord) Sale {
 
 // ListSales returns the sales, oldest first.
 func (s *Session) ListSales() []Sale {
-	state, carried := s.getState(), s.Client.ListCarried()
+	// Whatever hides a payment is read after it.
+	readHeight, incoming := s.Client.GetBalance().IncomingHeight, s.Client.ListIncoming()
+	codes, state := s.Client.ListCarried(), s.getState()
+	return s.buildSales(state, codes, state.listUntaken(incoming, codes), readHeight)
+}
+
+// buildSales does not call the client. readHeight is Balance.IncomingHeight.
+func (s *Session) buildSales(
+	state localState, codes []client.Carried, untaken []untakenPayment, readHeight uint64,
+) []Sale {
 	codesBySale := make(map[string][]client.Carried)
-	for _, code := range carried {
-		codes := codesBySale[code.SaleID]
-		index := slices.IndexFunc(codes, func(earlier client.Carried) bool { return earlier.Sender == code.Sender })
-		if index < 0 {
-			codesBySale[code.SaleID] = append(codes, code)
-		} else if replacesCode(code, codes[index], state.Accepted) {
-			codes[index] = code
-		}
+	for _, code := range codes {
+		codesBySale[code.SaleID] = append(codesBySale[code.SaleID], code)
 	}
-	untaken := s.listUntakenIncoming(state.Accepted, carried)
 	sales := []Sale{}
 	for _, record := range state.Sales {
-		sale, codes := s.buildSale(record), codesBySale[record.ID]
-		sale.Accepted, sale.IsPaid = record.Accepted, record.Accepted != nil
-		mayBeFirst := func(code client.Carried) bool { return !slices.Contains(record.FurtherBuyers, code.Sender) }
-		if index := slices.IndexFunc(codes, mayBeFirst); index >= 0 && record.Accepted == nil {
-			sale.setCarried(codes[index], state.Accepted)
-			codes = slices.Delete(codes, index, index+1)
+		added := s.buildRequestSales(record, codesBySale[record.ID], state.Accepted)
+		for _, arrival := range record.listArrivals(untaken, s.Network.GetTimeTolerance()) {
+			assignArrival(added, arrival)
 		}
-		sale.IsClosed = record.IsClosed && sale.IsWaitingForBuyer()
-		arrivals := record.listArrivals(untaken, s.Network.GetTimeTolerance())
-		if sale.IsWaitingForBuyer() {
-			sale.Arrivals = arrivals
-		}
-		sale.replaceFailedCode(record, arrivals)
-		sales = append(sales, sale)
-		for _, code := range codes {
-			further := s.buildSale(record)
-			further.ID += "-" + code.Sender.String()
-			further.setCarried(code, state.Accepted)
-			further.replaceFailedCode(record, arrivals)
-			if !further.hasFailedCode() || code.Sender != sale.GetPayer() {
-				sales = append(sales, further)
-			}
+		for _, sale := range added {
+			code := sale.Carried
+			sale.IsUndated = record.IsResumed && sale.IsPaid && code != nil && !code.AlreadyPaid && code.ProofHeight > readHeight
+			sales = append(sales, sale)
 		}
 	}
+	return sales
+}
+
+// buildRequestSales returns the sale with the ID of record, followed by one for each further buyer.
+func (s *Session) buildRequestSales(record saleRecord, codes []client.Carried, accepted []client.IncomingPayment) []Sale {
+	sales := []Sale{s.buildSale(record)}
+	sales[0].Accepted = record.Accepted
+	getBuyersSale := func(buyer client.Account) *Sale {
+		if payer := sales[0].GetPayer(); (payer.IsZero() || payer == buyer) && !slices.Contains(record.FurtherBuyers, buyer) {
+			return &sales[0]
+		}
+		id := record.ID + "-" + buyer.String()
+		index := slices.IndexFunc(sales, func(sale Sale) bool { return sale.ID == id })
+		if index < 0 {
+			index, sales = len(sales), append(sales, s.buildSale(record))
+			sales[index].ID = id
+		}
+		return &sales[index]
+	}
+	for _, code := range codes {
+		getBuyersSale(code.Sender).addCode(code, accepted)
+	}
+	for _, payment := range record.AcceptedForCodes {
+		getBuyersSale(payment.Sender).Accepted = &payment
+	}
+	for index := range sales {
+		if sale := &sales[index]; sale.Accepted != nil {
+			if sale.Carried != nil {
+				sale.OtherCodes = append(sale.OtherCodes, *sale.Carried)
+			}
+			sale.Carried, sale.IsPaid = nil, true
+		}
+	}
+	sales[0].IsClosed = record.IsClosed && sales[0].IsWaitingForBuyer()
 	return sales
 }
 
@@ -260,20 +246,17 @@ func replacesCode(later, earlier client.Carried, accepted []client.IncomingPayme
 	return earlierRank != rankPaid && rankCode(later, accepted) >= earlierRank
 }
 
-// replaceFailedCode gives a sale with a failed code its buyer's accepted payment, or else that buyer's arrivals.
-func (s *Sale) replaceFailedCode(record saleRecord, arrivals []Arrival) {
-	if !s.hasFailedCode() {
+// addCode makes code, which is newer than the sale's other ones, either Carried or one of OtherCodes.
+func (s *Sale) addCode(code client.Carried, accepted []client.IncomingPayment) {
+	switch {
+	case s.Carried == nil:
+	case replacesCode(code, *s.Carried, accepted):
+		s.OtherCodes = append(s.OtherCodes, *s.Carried)
+	default:
+		s.OtherCodes = append(s.OtherCodes, code)
 		return
 	}
-	payer := s.GetPayer()
-	for _, accepted := range record.AcceptedForCodes {
-		if accepted.Sender == payer {
-			s.Carried, s.Accepted, s.IsPaid = nil, &accepted, true
-			return
-		}
-	}
-	isFromOther := func(arrival Arrival) bool { return arrival.Sender != payer }
-	s.Arrivals = slices.DeleteFunc(slices.Clone(arrivals), isFromOther)
+	s.setCarried(code, accepted)
 }
 
 // setCarried leaves the sale unpaid if the payment of code is among accepted.
@@ -281,30 +264,6 @@ func (s *Sale) setCarried(code client.Carried, accepted []client.IncomingPayment
 	rank := rankCode(code, accepted)
 	code.AlreadyPaid = code.AlreadyPaid || rank == rankSpent
 	s.Carried, s.IsPaid = &code, rank == rankPaid
-}
-
-// listUntakenIncoming returns the incoming payments that this wallet did not carry and that no sale has accepted.
-func (s *Session) listUntakenIncoming(
-	accepted []client.IncomingPayment, carried []client.Carried,
-) (untaken []client.IncomingPayment) {
-	isAccepted := make(map[uint64]bool)
-	for _, payment := range accepted {
-		isAccepted[payment.Index] = true
-	}
-	removedHeight := s.Client.GetRemovedSaleHeight()
-	for _, incoming := range s.Client.ListIncoming() {
-		if isAccepted[incoming.Index] || incoming.Kind != client.IncomingTransfer || incoming.Height <= removedHeight {
-			continue
-		}
-		isCarried := slices.ContainsFunc(carried, func(code client.Carried) bool {
-			mayBePaid := code.Status == client.StatusConfirmed || !code.Status.IsFinal()
-			return mayBePaid && code.Recipient.GetIndex() == s.Account && code.Matches(incoming)
-		})
-		if !isCarried {
-			untaken = append(untaken, incoming)
-		}
-	}
-	return untaken
 }
 
 // GetSale returns the sale with id. An empty id selects the newest.
@@ -315,6 +274,15 @@ func (s *Session) GetSale(id string) (Sale, error) {
 	return s.findSale(func(sale Sale) bool { return sale.ID == id })
 }
 
+// PollSale is GetSale for a caller that waits for the sale. It asks for the incoming payments while IsUndated is set.
+func (s *Session) PollSale(id string) (Sale, error) {
+	sale, err := s.GetSale(id)
+	if sale.IsUndated && s.Client.GetHealth().Ready {
+		err = s.Client.RequestIncoming()
+	}
+	return sale, err
+}
+
 func (s *Session) findSale(matches func(Sale) bool) (Sale, error) {
 	sales := s.ListSales()
 	if index := slices.IndexFunc(sales, matches); index >= 0 {
@@ -323,38 +291,38 @@ func (s *Session) findSale(matches func(Sale) bool) (Sale, error) {
 	return Sale{}, errUnknownSale
 }
 
-// CloseSale ends a sale that waits for its buyer. With a selector, it accepts an arrival as the sale's payment: that
-// with this ID, or the only one from this account. A sale that is closed without one still takes a late code.
+// updateSale stores a change of the request with requestID, which then counts as the last to have finished.
+func (s *Session) updateSale(requestID string, update func(*localState, *saleRecord)) error {
+	return s.updateState(func(state *localState) {
+		state.Sales = slices.Clone(state.Sales)
+		record := &state.Sales[slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == requestID })]
+		record.CompletionNumber = 0
+		update(state, record)
+	})
+}
+
+func (r *saleRecord) addFurtherBuyer(buyer client.Account) {
+	if !slices.Contains(r.FurtherBuyers, buyer) {
+		r.FurtherBuyers = append(slices.Clip(r.FurtherBuyers), buyer)
+	}
+}
+
+// CloseSale ends a sale that waits for its buyer. With a selector, it accepts an arrival instead: that with this ID, or
+// the only one from this account. It then returns the sale that the arrival pays, which is a new one for a further buyer.
+// Collect still takes a late code for a sale that is closed without a payment.
 func (s *Session) CloseSale(id, selector string) (Sale, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
 	sale, err := s.GetSale(id)
-	if err != nil {
+	switch {
+	case err != nil:
 		return Sale{}, err
+	case selector != "":
+		return s.acceptArrival(sale, selector)
+	case !sale.IsWaitingForBuyer():
+		return Sale{}, errSaleFinished
 	}
-	if !sale.IsWaitingForBuyer() && (selector == "" || len(sale.Arrivals) == 0) {
-		return Sale{}, NewError(KindSaleFinished, "error.sale_finished")
-	}
-	var accepted *client.IncomingPayment
-	if selector != "" {
-		accepted, err = s.selectArrival(sale, selector)
-		if err != nil {
-			return Sale{}, err
-		}
-	}
-	err = s.updateState(func(state *localState) {
-		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == sale.requestID })
-		state.Sales = slices.Clone(state.Sales)
-		if record := &state.Sales[index]; sale.hasFailedCode() {
-			record.AcceptedForCodes = append(slices.Clip(record.AcceptedForCodes), *accepted)
-		} else {
-			record.IsClosed, record.Accepted = true, accepted
-		}
-		if accepted != nil {
-			state.Accepted = append(slices.Clip(state.Accepted), *accepted)
-		}
-	})
-	if err != nil {
+	if err := s.updateSale(sale.requestID, func(_ *localState, record *saleRecord) { record.IsClosed = true }); err != nil {
 		return Sale{}, err
 	}
 	return s.GetSale(sale.ID)
@@ -375,25 +343,11 @@ func (s *Session) DiscardCarried(id string) error {
 	return s.Client.DiscardCarried(id)
 }
 
-// addFurtherBuyer gives buyer a sale of their own if another account has answered requestID first.
-func (s *Session) addFurtherBuyer(requestID string, buyer client.Account) error {
-	first, err := s.GetSale(requestID)
-	if payer := first.GetPayer(); err != nil || payer.IsZero() || payer == buyer {
-		return err
-	}
-	return s.updateState(func(state *localState) {
-		index := slices.IndexFunc(state.Sales, func(record saleRecord) bool { return record.ID == requestID })
-		state.Sales = slices.Clone(state.Sales)
-		if record := &state.Sales[index]; !slices.Contains(record.FurtherBuyers, buyer) {
-			record.FurtherBuyers = append(slices.Clip(record.FurtherBuyers), buyer)
-		}
-	})
-}
-
 // WatchSale asks for the incoming payments while sale is new and has no usable code, since its buyer may pay directly.
 // It reports whether it still does.
 func (s *Session) WatchSale(sale Sale) (bool, error) {
-	isUnpaid := sale.IsWaitingForBuyer() || sale.hasFailedCode()
+	isUnconfirmed := sale.Carried != nil && sale.Carried.Status == client.StatusUnconfirmed
+	isUnpaid := sale.IsWaitingForBuyer() || sale.hasFailedCode() || isUnconfirmed
 	if !isUnpaid || !s.Client.GetHealth().Ready || time.Since(sale.phoneTime) > saleWatchDuration {
 		return false, nil
 	}

@@ -25,6 +25,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
 	case sale.IsPaid && (sale.IsRescanned || carried.AlreadyPaid): // IsRescanned may be from an old URL.
 		return s.buildAlreadyPaidNotice(carried.Time, "sale.already_paid")
+	case sale.IsUndated:
+		return s.buildNotice(noticeKind{"Paid", "status.wait", ToneWaiting}, s.translate("sale.undated"))
 	case sale.IsPaid:
 		return s.buildNotice(paid, s.translate("sale.paid"))
 	case carried.Status.IsFinal():
@@ -43,6 +45,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 // code may be an old one.
 func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 	switch {
+	case carried.Status == client.StatusUnconfirmed:
+		return s.buildNotice(noticeUnconfirmed, s.translate("carried.open"))
 	case !carried.Status.IsFinal():
 		kind := noticeKind{"Carrying", "status.carrying", ToneWaiting}
 		return s.buildNotice(kind, s.translate("carried.open"), s.DescribeEstimate())
@@ -50,6 +54,12 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.answered"))
 	case carried.IsCancel:
 		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.cancel"))
+	case carried.Status == client.StatusConfirmed && !carried.AlreadyPaid && carried.SaleID == "":
+		advice := s.translate("carried.not_yours")
+		if carried.Recipient.String() == s.Account {
+			advice = s.translate("carried.accept")
+		}
+		return s.buildNotice(noticeKind{"Carried", "status.moved", ToneWarning}, s.translate("carried.moved"), advice)
 	case carried.Status == client.StatusConfirmed || carried.AlreadyPaid:
 		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
 	}
@@ -76,11 +86,37 @@ func (s Snapshot) FormatSale(sale Sale) string {
 		subject += " from " + payer.String()
 	}
 	text := fmt.Sprintf("Sale %s of %s: %s. %s\n", sale.ID, FormatTime(sale.CreatedAt), subject, FormatNotice(notice))
-	for _, arrival := range sale.Arrivals {
+	for _, arrival := range slices.Concat(sale.Arrivals, sale.OtherArrivals) {
 		if sale.CanAccept(arrival) {
 			text += fmt.Sprintf("  %s: %s from %s, %s: %s\n", arrival.ID, s.FormatAmount(arrival.Amount), arrival.Sender,
 				formatIncomingTime(arrival.IncomingPayment), s.DescribeArrival(arrival).Label)
 		}
+	}
+	for _, code := range sale.OtherCodes {
+		text += fmt.Sprintf("  another code: %s: %s\n", s.FormatAmount(code.Amount), FormatNotice(s.DescribeOtherCode(code)))
+	}
+	return text
+}
+
+// DescribeOtherCode returns the status of one of Sale.OtherCodes.
+func (s Snapshot) DescribeOtherCode(code client.Carried) Notice {
+	return s.DescribeRow(client.Row{Status: code.Status, Reason: code.Reason})
+}
+
+// formatSales returns FormatSale of each sale. Of the paid and closed sales that can accept an arrival, only the newest
+// lists it.
+func (s Snapshot) formatSales() (text string) {
+	isListed := make(map[string]bool)
+	for _, sale := range slices.Backward(s.Sales) {
+		if sale.IsPaid || sale.IsClosed {
+			sale.OtherArrivals = slices.DeleteFunc(slices.Clone(sale.OtherArrivals), func(arrival Arrival) bool {
+				return isListed[arrival.ID]
+			})
+			for _, arrival := range sale.OtherArrivals {
+				isListed[arrival.ID] = true
+			}
+		}
+		text = s.FormatSale(sale) + text
 	}
 	return text
 }

@@ -1,39 +1,42 @@
 package wallet
 
 import (
-	"errors"
+	"slices"
 
 	"github.com/bilvana/mixledger/client"
 )
 
-// KnownCodeError is the error of Collect for a code that is spent, or that answers another of this wallet's sales.
-// Scan gives its status.
-type KnownCodeError struct{ error }
-
-func (e KnownCodeError) Unwrap() error { return e.error }
-
 // Collect carries the payment code in text if it answers the sale with id, and fails otherwise. A sale takes one code.
 func (s *Session) Collect(id, text string) (Sale, error) { return s.collectCode(id, text, false) }
 
-// CollectFromFurtherBuyer is Collect for a code whose request another buyer has answered too. The result is a sale of
-// its own.
+// CollectFromFurtherBuyer is Collect for a code whose request another buyer has answered too, whichever request that
+// is. The result is a sale of its own.
 func (s *Session) CollectFromFurtherBuyer(text string) (Sale, error) {
-	_, code, err := FindCode(text)
+	_, inspected, err := s.inspectPaymentCode(text)
 	if err != nil {
 		return Sale{}, err
 	}
-	return s.collectForAnySale(code, true)
+	if inspected.SaleID == "" {
+		return Sale{}, errUnknownSale
+	}
+	return s.collectCode(inspected.SaleID, text, true)
+}
+
+// inspectPaymentCode returns the payment code in text, and what it claims.
+func (s *Session) inspectPaymentCode(text string) (code string, inspected client.Carried, err error) {
+	kind, code, err := FindCode(text)
+	if err != nil {
+		return "", inspected, err
+	}
+	if kind != CodePayment {
+		return "", inspected, NewError(KindInvalidCode, "error.not_payment_code")
+	}
+	inspected, err = s.Client.InspectCode(code)
+	return code, inspected, err
 }
 
 func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, error) {
-	kind, code, err := FindCode(text)
-	if err != nil {
-		return Sale{}, err
-	}
-	if kind != CodePayment {
-		return Sale{}, NewError(KindInvalidCode, "error.not_payment_code")
-	}
-	inspected, err := s.Client.InspectCode(code)
+	code, inspected, err := s.inspectPaymentCode(text)
 	if err != nil {
 		return Sale{}, err
 	}
@@ -50,20 +53,29 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	isBuyersSale := func(other Sale) bool {
 		return other.requestID == sale.requestID && other.GetPayer() == inspected.Sender
 	}
-	isTaken := false
+	// The ledger pays one of a buyer's codes with equal amounts, and none with a used sequence number.
+	mayMoveMoney := known.SaleID == "" && !slices.ContainsFunc(s.getState().Accepted, inspected.Matches)
+	isTaken, isFurther := false, false
 	for _, other := range s.ListSales() {
-		if isBuyersSale(other) && other.IsPaid {
+		switch {
+		case other.requestID != sale.requestID:
+		case !isBuyersSale(other):
+			isTaken = isTaken || other.mayBePaid()
+			isFurther = isFurther || other.ID == other.requestID && !other.GetPayer().IsZero()
+		case other.IsPaid:
 			other.IsRescanned = true
 			return other, nil
+		case other.mayBePaid() && mayMoveMoney && other.Carried.Output != inspected.Output:
+			return Sale{}, NewError(KindSaleFinished, "error.second_code", s.Currency.FormatWithCode(other.Carried.Amount))
 		}
-		mayBePaid := other.IsPaid || other.IsOpen() && other.Carried != nil
-		isTaken = isTaken || other.requestID == sale.requestID && !isBuyersSale(other) && mayBePaid
 	}
 	if isTaken && known.SaleID == "" && !allowsFurtherBuyer {
 		return Sale{}, NewError(KindSaleClosed, "error.sale_closed")
 	}
-	if err := s.addFurtherBuyer(sale.requestID, inspected.Sender); err != nil {
-		return Sale{}, err
+	if known.SaleID == "" {
+		if err := s.prepareForCode(sale.requestID, inspected.Sender, isFurther); err != nil {
+			return Sale{}, err
+		}
 	}
 	request := client.Sale{ID: sale.requestID, Recipient: client.AccountFromIndex(s.Account), Amount: sale.Amount}
 	if _, err := s.Client.CarryForSale(request, code); err != nil {
@@ -74,14 +86,65 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	return sale, err
 }
 
+// prepareForCode stores what a new code of buyer changes in its request. Usually that is nothing.
+func (s *Session) prepareForCode(requestID string, buyer client.Account, isFurther bool) error {
+	hasID := func(record saleRecord) bool { return record.ID == requestID }
+	records, isResumed := s.getState().Sales, slices.ContainsFunc(s.loadedSales, hasID)
+	if !isFurther && !isResumed && records[slices.IndexFunc(records, hasID)].CompletionNumber == 0 {
+		return nil
+	}
+	return s.updateSale(requestID, func(_ *localState, record *saleRecord) {
+		if record.IsResumed = isResumed; isFurther {
+			record.addFurtherBuyer(buyer)
+		}
+	})
+}
+
+// CodeCheck is what the wallet knows about a payment code.
+type CodeCheck struct {
+	// Code has a Status if the wallet carries it, and otherwise holds only its claims.
+	Code client.Carried
+	// Sale is the wallet's sale that the code names, or nil.
+	Sale *Sale
+	// IsForThisAccount is set if the code claims to pay this wallet from its sender's own money.
+	IsForThisAccount bool
+	// Incoming is the incoming payment that matches the code, or nil if the wallet has read none.
+	Incoming *client.IncomingPayment
+}
+
+// CheckCode describes the payment code in text. It stores and sends nothing.
+func (s *Session) CheckCode(text string) (CodeCheck, error) {
+	_, code, err := s.inspectPaymentCode(text)
+	if err != nil {
+		return CodeCheck{}, err
+	}
+	check := CodeCheck{Code: code, IsForThisAccount: code.Recipient.GetIndex() == s.Account && !code.IsCancel && !code.IsPayout}
+	if known, err := s.Client.GetCarried(code.ID); err == nil {
+		check.Code = known
+	}
+	if !check.IsForThisAccount {
+		return check, nil
+	}
+	for _, sale := range s.ListSales() {
+		if sale.requestID == code.SaleID && (check.Sale == nil || sale.GetPayer() == code.Sender) {
+			check.Sale = &sale
+		}
+	}
+	incoming := s.Client.ListIncoming()
+	if index := slices.IndexFunc(incoming, code.Matches); index >= 0 {
+		check.Incoming = &incoming[index]
+	}
+	return check, nil
+}
+
 // explainWrongSale never advises paying again: the code may be spent.
 func (s *Session) explainWrongSale(saleID string, known client.Carried) error {
 	if known.Status == client.StatusConfirmed {
 		paidAmount := s.Currency.FormatWithCode(known.Amount)
-		return KnownCodeError{NewError(KindWrongSale, "error.already_paid", paidAmount, FormatTime(known.Time))}
+		return NewError(KindWrongSale, "error.already_paid", paidAmount, FormatTime(known.Time))
 	}
 	if _, err := s.findSale(func(sale Sale) bool { return sale.ID == saleID }); err == nil {
-		return KnownCodeError{NewError(KindWrongSale, "error.other_sale", saleID)}
+		return NewError(KindWrongSale, "error.other_sale", saleID)
 	}
 	return client.ErrWrongSale
 }
@@ -98,7 +161,7 @@ type ScanResult struct {
 }
 
 // Scan acts on the code in text: it parses a request, verifies a receipt, or carries a payment or a balance query.
-// It refuses a code that could pay its sale a second time.
+// It refuses a code for a sale of this account that is paid, closed or unknown.
 func (s *Session) Scan(text string) (ScanResult, error) {
 	kind, code, err := FindCode(text)
 	if err != nil {
@@ -119,14 +182,8 @@ func (s *Session) Scan(text string) (ScanResult, error) {
 		}
 		return result, err
 	case CodePayment:
-		sale, err := s.collectForAnySale(code, false)
-		isOutsideSales := errors.Is(err, errUnknownSale) || errors.Is(err, client.ErrWrongSale)
-		if !isOutsideSales && !sale.IsRescanned {
-			result.Sale = &sale
+		if result.Sale, err = s.collectForNamedSale(code); result.Sale != nil || err != nil {
 			return result, err
-		}
-		if sale.IsRescanned && s.isSecondPayment(sale, code) {
-			return result, NewError(KindSaleFinished, "error.second_payment")
 		}
 	case CodeQuery:
 	}
@@ -135,27 +192,25 @@ func (s *Session) Scan(text string) (ScanResult, error) {
 	return result, err
 }
 
-// isSecondPayment reports whether carrying code can move more money for paid, which the code's sender has paid. It
-// cannot if code repeats the transaction or the order of that payment. A sale and an amount identify an order.
-func (s *Session) isSecondPayment(paid Sale, code string) bool {
-	inspected, _ := s.Client.InspectCode(code) // collectCode has inspected it.
-	if _, err := s.Client.GetCarried(inspected.ID); err == nil {
-		return false
+// collectForNamedSale collects code for the sale that it names. It returns neither a sale nor an error if carrying the
+// code cannot move new money for a sale of this account.
+func (s *Session) collectForNamedSale(code string) (*Sale, error) {
+	check, err := s.CheckCode(code)
+	isKnown := check.Code.Status != ""
+	switch {
+	case err != nil || check.Sale == nil && (isKnown || !check.IsForThisAccount || check.Code.SaleID == ""):
+		return nil, err
+	case check.Sale == nil:
+		return nil, errUnknownSale
+	case check.Sale.IsClosed:
+		return nil, NewError(KindSaleFinished, "error.closed_sale_code", check.Sale.ID)
 	}
-	if paid.Accepted != nil {
-		return !inspected.Matches(*paid.Accepted)
+	sale, err := s.collectCode(check.Sale.ID, code, false)
+	switch {
+	case !sale.IsRescanned:
+		return &sale, err
+	case !isKnown && (sale.Accepted == nil || !check.Code.Matches(*sale.Accepted)):
+		err = NewError(KindSaleFinished, "error.second_payment")
 	}
-	return inspected.Output != paid.Carried.Output
-}
-
-// collectForAnySale collects code for the sale that it names.
-func (s *Session) collectForAnySale(code string, allowsFurtherBuyer bool) (Sale, error) {
-	inspected, err := s.Client.InspectCode(code)
-	if err != nil {
-		return Sale{}, err
-	}
-	if inspected.SaleID == "" {
-		return Sale{}, errUnknownSale
-	}
-	return s.collectCode(inspected.SaleID, code, allowsFurtherBuyer)
+	return nil, err
 }

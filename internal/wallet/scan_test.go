@@ -45,7 +45,7 @@ func TestScanTakesNoSecondPaymentForAPaidSale(t *testing.T) {
 			acceptArrival(s)
 			return code
 		}, false},
-		"a backup signs the same order": {func(s shop) string { return signWithBackup(s, "0.05") }, true},
+		"a backup signs the same order": {func(s shop) string { return signWithBackup(s, "0.05") }, false},
 		"a backup signs another amount": {func(s shop) string { return signWithBackup(s, "0.07") }, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -64,6 +64,8 @@ type Session struct {
 	IsOffline bool
 
 	historyLimit int // of the client
+	// loadedSales holds the sales of earlier sessions.
+	loadedSales []saleRecord
 
 	// orderMutex makes the check for a repeated list and its payment one step, and likewise a sale and its one code.
 	orderMutex sync.Mutex
@@ -81,6 +83,10 @@ type localState struct {
 	Language    string       `json:"language,omitempty"` // of the page; empty follows the browser
 	// Accepted holds the arrivals that sales have accepted. It can outlast those sales.
 	Accepted []client.IncomingPayment `json:"accepted,omitempty"`
+	// Spent holds what identifies the payments of the paid codes that were discarded with their sales.
+	Spent []client.Carried `json:"spent,omitempty"`
+	// UntrackedHeight bounds the payments of the codes that an earlier release discarded, which Spent lacks.
+	UntrackedHeight *uint64 `json:"untracked_height,omitempty"`
 }
 
 // PageAddress is where the wallet page is served. It is stored so that a bookmark survives a restart.
@@ -105,11 +111,11 @@ func OpenSession(config client.Config, currency amount.Currency) (*Session, erro
 			return nil, fmt.Errorf("%w: record %s: %w", client.ErrStoreCorrupt, stateRecord, err)
 		}
 	}
-	config.KeepSaleCodes = true
+	config.KeepSaleCodes, config.GetRetention = true, session.getRetention
 	if session.Client, err = client.Open(config); err != nil {
 		return nil, err
 	}
-	if err := session.convertSalesV1(); err != nil {
+	if err := session.loadSales(); err != nil {
 		return nil, errors.Join(err, session.Client.Close())
 	}
 	return session, nil

@@ -74,9 +74,7 @@ func (s Snapshot) FormatActivity() string {
 	if unlisted := s.FormatUnlisted(); unlisted != "" {
 		fmt.Fprintf(&text, "Not listed: %s, earlier or not checked yet\n", unlisted)
 	}
-	for _, sale := range s.Sales {
-		text.WriteString(s.FormatSale(sale))
-	}
+	text.WriteString(s.formatSales())
 	return text.String()
 }
 

@@ -27,3 +27,40 @@ func TestEndToEndSaleAcceptsOneOfTwoArrivals(t *testing.T) {
 	m.runRefusedCommand("wallet close-sale --paid-by arrival-1 --wallet shop")
 	requireText(t, m.runCommand("wallet status --wallet shop"), "5.00 XTS from "+buyer+". Paid")
 }
+
+// A sale gets a code of another shop, a code without a sale, and a direct payment from a further buyer.
+func TestEndToEndSalePageMovesMoneyOnlyWhenAsked(t *testing.T) {
+	t.Parallel()
+	m := startNetwork(t, 3, 3, getFastParameters())
+	shopAccount, otherAccount := m.createFundedWallet("shop", 0), m.createFundedWallet("other", 1)
+	m.createFundedWallet("buyer", 2)
+	_, shopURL := m.startWallet("shop")
+	m.startWallet("other")
+	m.startWallet("buyer")
+	shop := startPhone(t, shopURL)
+	pasteCode := func(code string) {
+		shop.tapTwice("#scan-payment")
+		shop.tapTwice("#paste summary")
+		shop.typeText("code", code)
+		shop.tapTwice("#continue")
+		shop.waitForText("other-code", "Not for this sale", "has not sent this code")
+	}
+	shop.startSale("17")
+	pasteCode(m.runCommand("wallet pay %s --wallet buyer", m.runCommand("wallet sell 3 --wallet other")))
+	shop.tapTwice("#back-to-sale")
+	pasteCode(m.runCommand("wallet pay %s 17 --carry --id typed --wallet buyer", shopAccount))
+	shop.tapTwice("#take")
+	shop.waitForText("code-without-sale", "Money moved")
+	shop.tapTwice("#back-to-sale")
+	shop.waitForText("carried-arrival", "Yes, it is this buyer")
+	shop.tapTwice(".accept")
+	shop.waitForText("carried-accepted", "You accepted it")
+
+	m.runCommand("wallet pay %s 17 --id direct --wallet other", shopAccount)
+	m.runCommand("wallet balance --wallet shop")
+	shop.waitForText("further-arrival", "Other payments", "You accepted it", "From "+otherAccount)
+	shop.tapTwice("#other-arrivals button")
+	shop.waitForValue(`!document.querySelector("#other-arrivals") && "accepted"`)
+	shop.waitForText("further-accepted", "You accepted it", "From "+otherAccount)
+	requireText(t, m.runCommand("wallet balance --wallet buyer"), "983.00 XTS")
+}

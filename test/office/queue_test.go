@@ -101,6 +101,8 @@ func TestEndToEndQueueInArabicAndFrench(t *testing.T) {
 	enterAmount("١٢٥٠")
 	shop.pointCameraAt(luc.phone)
 	shop.tapTwice("#scan-payment")
+	shop.waitForMessage("other-code", "other.title")
+	shop.tapTwice("#take")
 	shop.waitForMessage("further-buyer", "further.title")
 	shop.tapTwice("#take")
 	shop.waitForMessage("other-sale", "status.other_sale")

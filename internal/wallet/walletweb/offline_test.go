@@ -47,7 +47,7 @@ func TestCodeIsCancelledThroughAnotherPhone(t *testing.T) {
 		buyer.submitForm("payment", map[string]string{"change": "cancel-code"}, nil, "only cancels")
 		seller.carryQuery(n, buyer, receiptPath, "and never will")
 		seller.pasteCode(scanPath, code)
-		seller.waitForText(n, "No money moved")
+		seller.waitForText(n, "This code moved no money")
 	})
 }
 

@@ -30,8 +30,8 @@ func TestRescanURLAfterEachOutcome(t *testing.T) {
 				n.WaitUntil("the outcome", func() bool { return !must(seller.session.GetSale(shop.saleID)).IsOpen() })
 				for _, path := range []string{shop.salePath, shop.rescanPath} {
 					seller.openPath(path)
-					givesGoods := seller.hasText("Give its goods") || seller.hasText("The money is yours")
-					if givesGoods != (outcome == "paid") || !givesGoods && !seller.hasText("give no new goods") {
+					givesGoods := seller.hasText("The money is yours")
+					if seller.hasText("Give its goods") || givesGoods != (outcome == "paid") || !givesGoods && !seller.hasText("give no new goods") {
 						t.Errorf("%s has the wrong notice for outcome %q:\n%s", path, outcome, seller.body)
 					}
 				}

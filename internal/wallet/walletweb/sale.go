@@ -28,9 +28,9 @@ type saleView struct {
 }
 
 func (s *Server) showSale(writer http.ResponseWriter, request *http.Request) {
-	sale, err := s.session.GetSale(request.FormValue("id"))
+	sale, err := s.session.PollSale(request.FormValue("id"))
 	overview := s.getOverview(request)
-	sale.IsRescanned = request.URL.Query().Has("again")
+	sale.IsRescanned = request.FormValue("again") == sale.GetPaymentID()
 	view := saleView{Sale: sale, Notice: overview.DescribeSale(sale)}
 	// The seller expects money for the sale that they came from, and must not take this one's "Paid" for that.
 	if request.FormValue("from") != "" && view.Tone == wallet.ToneSuccess {
@@ -60,7 +60,41 @@ func (s *Server) closeSale(writer http.ResponseWriter, request *http.Request) {
 
 func (s *Server) collectFromFurtherBuyer(writer http.ResponseWriter, request *http.Request) {
 	sale, err := s.session.CollectFromFurtherBuyer(request.FormValue("code"))
-	s.redirectOrFail(writer, err, "sale", "id", sale.ID, "from", request.FormValue("from"))
+	s.redirectOrFail(writer, err, "sale", listSaleParameters(request, sale)...)
+}
+
+// listSaleParameters returns the parameters of the page of a collected sale. "again" names the payment that was
+// rescanned, so that the address does not call a later payment old.
+func listSaleParameters(request *http.Request, sale wallet.Sale) []string {
+	parameters := []string{"id", sale.ID, "from", request.FormValue("from")}
+	if sale.IsRescanned {
+		return append(parameters, "again", sale.GetPaymentID())
+	}
+	return parameters
+}
+
+// showOtherCode describes a code that was scanned in a sale which it does not answer.
+func (s *Server) showOtherCode(writer http.ResponseWriter, request *http.Request) {
+	stored := s.drafts.find(request)
+	check, err := s.session.CheckCode(stored.Code)
+	if err != nil {
+		s.renderError(writer, request, errExpiredDraft)
+	} else if !redirectToKnownCode(writer, check, stored.Form.Get("sale")) {
+		s.renderPage(writer, request, "other-code", check)
+	}
+}
+
+// redirectToKnownCode shows the status of a code that the wallet carries, and reports whether it does.
+func redirectToKnownCode(writer http.ResponseWriter, check wallet.CodeCheck, openSaleID string) bool {
+	switch code := check.Code; {
+	case code.Status == "":
+		return false
+	case code.SaleID != "" && check.Sale != nil && !code.Status.IsFinal():
+		redirect(writer, "sale", "id", check.Sale.ID, "from", openSaleID)
+	default:
+		redirect(writer, "carried", "id", code.ID, "from", openSaleID)
+	}
+	return true
 }
 
 func (s *Server) showCarried(writer http.ResponseWriter, request *http.Request) {

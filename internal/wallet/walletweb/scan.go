@@ -64,7 +64,11 @@ func (s *Server) handleScan(writer http.ResponseWriter, request *http.Request) {
 	request.Form.Del("code")
 	name, stored := "scan", draft{Form: request.Form}
 	if kind := wallet.GetErrorKind(err); kind == wallet.KindWrongSale {
-		stored.Code = progress.Code
+		check, _ := s.session.CheckCode(progress.Code) // Only a valid payment code has this kind of error.
+		if redirectToKnownCode(writer, check, request.FormValue("sale")) {
+			return
+		}
+		name, stored.Code, err = "other-code", progress.Code, nil
 	} else if kind == wallet.KindSaleClosed {
 		name, stored.Code, err = "further-buyer", progress.Code, nil
 	}
@@ -74,19 +78,10 @@ func (s *Server) handleScan(writer http.ResponseWriter, request *http.Request) {
 // redirectBySale acts on a code that was scanned in a sale. It writes no response if it fails.
 func (s *Server) redirectBySale(writer http.ResponseWriter, request *http.Request, text string) error {
 	sale, err := s.session.Collect(request.FormValue("sale"), text)
-	_, isKnown := errors.AsType[wallet.KnownCodeError](err)
-	switch {
-	case isKnown:
-		request.Form.Set("from", request.FormValue("sale"))
-		return s.redirectByCode(writer, request, text)
-	case err != nil:
-		return err
-	case sale.IsRescanned:
-		redirect(writer, "sale", "id", sale.ID, "again", "1")
-	default:
-		redirect(writer, "sale", "id", sale.ID)
+	if err == nil {
+		redirect(writer, "sale", listSaleParameters(request, sale)...)
 	}
-	return nil
+	return err
 }
 
 // redirectByCode acts on a code that does not answer the sale on the screen, if there is one. The field "from" names

@@ -83,6 +83,7 @@ func NewServer(session *wallet.Session, address wallet.PageAddress, wipe func() 
 		"POST /sale":          server.closeSale,
 		"GET /further-buyer":  server.showForm("further-buyer"),
 		"POST /further-buyer": server.collectFromFurtherBuyer,
+		"GET /other-code":     server.showOtherCode,
 		"GET /carried":        server.showCarried,
 		"POST /discard":       server.discardCarried,
 

@@ -69,7 +69,8 @@ func TestCodeOfAnotherOpenSaleIsNotThisSalesPaid(t *testing.T) {
 		buyer, seller := openOfflinePage(t, n, 0), openPage(t, n.GetPhoneConfig(1))
 		request, _, _ := seller.startSale("1")
 		_, salePath, scanPath := seller.startSale("9")
-		seller.pasteCode(scanPath, buyer.signCode(request), "does not pay the sale that you had open", "1.00 XTS")
+		seller.pasteCode(scanPath, buyer.signCode(request), "Take 1.00 XTS for that other sale")
+		seller.submitForm("scan", nil, nil, "does not pay the sale that you had open", "1.00 XTS")
 		seller.waitForText(n, "Another sale is paid")
 		if seller.hasText(greenStatus) {
 			t.Errorf("the other sale is green:\n%s", seller.body)
@@ -86,8 +87,12 @@ func TestSecondBuyerOfOneRequestCanPay(t *testing.T) {
 		first, second := openOfflinePage(t, n, 0).signCode(request), openOfflinePage(t, n, 2).signCode(request)
 		seller.pasteCode(scanPath, first, "Keep the goods", "Next customer")
 		seller.pasteCode(scanPath, second, "Two buyers")
+		question := seller.body
 		seller.submitForm("further-buyer", nil, nil, "Keep the goods", ledger.FormatAccount(2))
 		seller.waitForText(n, greenStatus)
+		seller.body = question
+		seller.submitForm("further-buyer", nil, nil)
+		seller.requireAlreadyPaid()
 		seller.openPath(salePath, greenStatus, ledger.FormatAccount(0))
 		seller.openPath("")
 		seller.waitForText(n, `id="balance">14.00 XTS`)
