@@ -66,7 +66,7 @@ func (w *wallet) deriveVolatileState(openOrders []*orderbook.Order) {
 	account := &w.account
 	slices.SortStableFunc(w.deadlines.pending, func(a, b deadline) int { return a.startedAt.Compare(b.startedAt) })
 	w.packets.turn, w.outbox.NextGroup = w.packets.storedTurn, w.packets.storedTurn.NextGroup
-	if account.OnlineAt.IsZero() || !slices.ContainsFunc(openOrders, (*orderbook.Order).IsUnstarted) {
+	if account.OnlineAt.IsZero() || !account.HasLostLink && !slices.ContainsFunc(openOrders, (*orderbook.Order).IsUnstarted) {
 		account.OnlineAt, account.OnlineHeight = readWallClock(w.config), 0
 	}
 	w.packets.connectedAt = time.Now()

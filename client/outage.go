@@ -42,15 +42,49 @@ func (w *wallet) advanceOnlineTime(height uint64) {
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
 	book.OnlineCount++
 	for _, order := range book.Orders {
-		if wasInOutage && order.IsUnstarted() && !order.IsSentDirectly && order.LeavesAt < book.OnlineCount {
+		if wasInOutage && w.mayBeUnsent(order) && order.LeavesAt < book.OnlineCount {
 			book.MarkChanged(order)
-			if order.LeavesAt == 0 { // Once only, or sessions that are shorter than a check would never sign it.
+			if order.LeavesAt == 0 && order.IsUnstarted() { // Once only, or sessions that are shorter than a check would never sign it.
 				book.RequireCheck(order)
 			}
 			order.LeavesAt = book.OnlineCount + rand.Uint64N(max(uint64(spreadCount), 1))
 			w.stageAccount()
 		}
 	}
+	if w.account.HasLostLink && !w.areOrdersDelayed() {
+		w.account.HasLostLink = false
+		w.stageAccount()
+	}
+}
+
+// noteLostLink runs for each packet that is built while the phone is not connected.
+func (w *wallet) noteLostLink() {
+	if !w.account.HasLostLink && len(w.book.Transactions) > 0 {
+		w.account.HasLostLink = true
+		w.stageAccount()
+	}
+}
+
+// mayBeUnsent reports whether an outage delays order. A link fails before the wallet notices, so what it has signed
+// without an outcome may never have left.
+func (w *wallet) mayBeUnsent(order *orderbook.Order) bool {
+	isSigned := order.IsSentByPhone() && order.HasRow(orderbook.StatusSent)
+	return !order.IsSentDirectly && (order.IsUnstarted() || w.account.HasLostLink && isSigned)
+}
+
+// areOrdersDelayed reports whether the wallet keeps back its signed transactions. They join any order that is not
+// delayed, because that one shows the account anyway.
+func (w *wallet) areOrdersDelayed() (hasDelayed bool) {
+	for _, order := range w.book.Orders {
+		if !order.IsSentByPhone() || order.Status == orderbook.StatusHeld {
+			continue
+		}
+		if order.LeavesAt <= w.book.OnlineCount && (!w.isInOutage() || !w.mayBeUnsent(order)) {
+			return false
+		}
+		hasDelayed = true
+	}
+	return hasDelayed
 }
 
 // estimateDeparture returns Payment.LeavesAt.

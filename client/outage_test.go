@@ -164,3 +164,38 @@ func TestOrderCausesNoRequestDuringAnOutage(t *testing.T) {
 		})
 	}
 }
+
+// The wallet signs the payment before it notices that its link is cut. One delay in 90 is as short as four slots.
+func TestPaymentThatIsSignedEarlyInAnOutageIsDelayed(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart ", restarts), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				var phones []*testPhone
+				for account := range uint32(5) {
+					phones = append(phones, n.connectPhone(account, lossless))
+				}
+				time.Sleep(4 * slotLength)
+				for _, phone := range phones {
+					n.Update(func() { phone.socket.IsOffline = true })
+					phone.pay("early", newOutput(9, 1))
+				}
+				time.Sleep(maxSpread)
+				promptCount := 0
+				for account, phone := range phones {
+					if n.Update(func() { phone.socket.IsOffline = false }); restarts {
+						phone.start()
+					}
+					n.WaitUntil("the phone is connected", 5*time.Minute, func() bool { return phone.GetHealth().Connected })
+					time.Sleep(4 * slotLength)
+					promptCount += len(n.ListExecuted(uint32(account)))
+				}
+				if promptCount >= len(phones)-1 {
+					n.t.Errorf("%d of %d payments left at the reconnection", promptCount, len(phones))
+				}
+				for _, phone := range phones {
+					phone.waitForStatus("early", StatusConfirmed, maxSpread)
+				}
+			})
+		})
+	}
+}

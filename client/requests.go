@@ -87,6 +87,8 @@ func (w *wallet) buildRequest() (request []byte) {
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
 	if w.link.IsConnected() {
 		w.advanceOnlineTime(header.Height)
+	} else {
+		defer w.noteLostLink() // This packet may sign a transaction.
 	}
 	isHalted := w.packets.halt.update(header.Height, w.config.Network.genesis.Parameters.BlockInterval)
 	planned, isUrgent := w.selectQuery()
@@ -94,6 +96,7 @@ func (w *wallet) buildRequest() (request []byte) {
 	if !isUrgent && !isHalted {
 		items = w.outbox.Fill(packet, getCapacity, outbox.Source{
 			HasUnsigned: func() bool { return !w.isInOutage() && w.book.HasUnsigned(packet) },
+			IsPaused:    w.areOrdersDelayed(),
 			SignItems:   func(freeBytes int) []outbox.Item { return w.book.SignQueued(packet, freeBytes) },
 		})
 	}

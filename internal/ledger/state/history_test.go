@@ -1,9 +1,11 @@
 package state
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -56,4 +58,21 @@ func TestOnlyAnExecutedTransactionOfAReplacedKeyIsAnswered(t *testing.T) {
 	if f.sealAnswer(newSubmission(unexecuted).Encode()) != nil {
 		t.Error("a transaction of the replaced key that never executed was answered")
 	}
+}
+
+func TestKnownIssueOldCodeOfAReplacedKeyGetsNoAnswer(t *testing.T) {
+	f := newFixture(t, 2, 10)
+	executed := f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})
+	f.commitBlock(executed)
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{
+		Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)},
+	}))
+	for sequence := uint64(1); sequence <= maxSentLogCount; sequence++ {
+		f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Sequence: sequence}, deriveKey(9)))
+	}
+	var violation error
+	if f.sealAnswer(newSubmission(executed).Encode()) == nil {
+		violation = errors.New("the executed transaction has no answer")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

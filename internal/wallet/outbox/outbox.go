@@ -85,6 +85,8 @@ type Outbox struct {
 type Source struct {
 	// HasUnsigned reports whether SignItems would return an item for an empty packet.
 	HasUnsigned func() bool
+	// IsPaused keeps the items of OwnGroup out of the packet.
+	IsPaused bool
 	// SignItems returns new items of OwnGroup with at most freeBytes in total.
 	SignItems func(freeBytes int) []Item
 }
@@ -179,7 +181,7 @@ func (o *Outbox) listDue(packet uint64, source Source) (due []*entry) {
 		due = append(due, &entry{duePacket: o.unsignedSince, arrival: o.unsignedArrival})
 	}
 	for index := range o.entries {
-		if e := &o.entries[index]; e.duePacket <= packet {
+		if e := &o.entries[index]; e.duePacket <= packet && (e.Group != OwnGroup || !source.IsPaused) {
 			due = append(due, e)
 		}
 	}
@@ -242,6 +244,9 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 	group := o.selectGroup(packet, o.listDue(packet, source))
 	o.lastPacket, o.lastGroup = packet-1, group
 	capacity := getCapacity(group)
+	if group == OwnGroup && source.IsPaused {
+		capacity = 0
+	}
 	// takeEntries selects the matching entries until one does not fit, and reports whether all did.
 	takeEntries := func(matches func(e *entry) bool) bool {
 		for _, e := range o.listGroup(group) {

@@ -1,0 +1,74 @@
+package wallet
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+func TestKnownIssueRestoredSellerAcceptsAUsedDirectPayment(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		first, second := must(s.seller.CreateSale(5)), must(s.seller.CreateSale(5))
+		restoreSeller := s.backUpSeller()
+		s.payRequestDirectly(first)
+		s.readIncoming()
+		must(s.seller.CloseSale(first.ID, "arrival-0"))
+		restoreSeller()
+		s.readIncoming()
+		var violation error
+		if _, err := s.seller.CloseSale(second.ID, "arrival-0"); err == nil {
+			violation = errors.New("the payment of the first sale has also paid the second")
+		}
+		knownissue.ExpectFailure(s.t, violation)
+	})
+}
+
+func TestKnownIssueSaleOffersAPaymentThatPrecedesIt(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		earlier := must(s.seller.CreateSale(5))
+		s.Require(s.seller.Close())
+		s.payRequestDirectly(earlier)
+		s.seller = openSession(s.t, s.config, true)
+		sale := must(s.seller.CreateSale(5))
+		s.backUpSeller()()
+		s.readIncoming()
+		var violation error
+		if arrivals := s.getSale(sale).Arrivals; len(arrivals) > 0 {
+			violation = fmt.Errorf("the sale offers %s, which paid an earlier request", arrivals[0].ID)
+		}
+		knownissue.ExpectFailure(s.t, violation)
+	})
+}
+
+func TestKnownIssueCodeOfAnotherKeyGetsNoOutcome(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale := must(s.seller.CreateSale(5))
+		must(s.seller.Collect(sale.ID, signSaleCode(openWithReplacedKey(s.t, buildPhoneConfig(s.Network, 0)), sale).Code))
+		payDirectly(s.Network, s.buyer, "same sequence number", ledger.Output{Recipient: 2, Amount: 1})
+		time.Sleep(5 * time.Minute)
+		var violation error
+		if s.getSale(sale).IsOpen() {
+			violation = fmt.Errorf("the sale is %s, although its code can never execute", s.getLabel(sale))
+		}
+		knownissue.ExpectFailure(s.t, violation)
+	})
+}
+
+func TestKnownIssueRequestIsPaidTwiceThroughAnotherCarrier(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale := must(s.seller.CreateSale(0))
+		s.collectCode(sale, s.signCode(2, 0, sale, "0.10"))
+		must(s.buyer.Scan(s.signCode(2, 1, sale, "0.20")))
+		time.Sleep(time.Minute)
+		s.readIncoming()
+		var violation error
+		if count := len(s.seller.Client.ListIncoming()); count != 1 {
+			violation = fmt.Errorf("two offline copies of one buyer paid the request %d times", count)
+		}
+		knownissue.ExpectFailure(s.t, violation)
+	})
+}
