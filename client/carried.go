@@ -153,7 +153,7 @@ func (w *wallet) addCarried(code requestCode, saleID string) (Carried, error) {
 	}
 	// The ID does not cover the whole signature, so a damaged code must not shadow the genuine one.
 	if !target.Status.IsFinal() && !bytes.Equal(target.Code.Data, code.Data) {
-		target.Code = code
+		target.Code, target.SendCount = code, 0
 		w.markCarried(target)
 		w.outbox.Put(target.buildItem())
 	}

@@ -140,7 +140,7 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 		readBlockTime = w.config.Network.genesis.GetSlotStart(header.Slot)
 	}
 	for _, entry := range page.Received {
-		if entry.Index+uint64(w.config.HistoryLimit) < w.account.IncomingCount {
+		if entry.Index < w.account.IncomingCount && entry.Index+uint64(w.config.HistoryLimit) < w.queries.incomingCount {
 			continue // A pruned payment does not return, so a caller may forget what it was used for.
 		}
 		incoming := IncomingPayment{Index: entry.Index, Amount: entry.Amount, Height: entry.Height}

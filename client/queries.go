@@ -116,6 +116,9 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	if includeIncoming {
 		w.queries.incomingFrom = cmp.Or(w.queries.incomingFrom, w.packets.last+1)
 	}
+	if includeIncoming && w.config.Offline {
+		w.queries.incomingCursor = nil // No packet makes it expire, and its statement can be of any age.
+	}
 	if w.queries.frozen.query == nil {
 		w.queries.frozen.query = w.planQuery().query
 	}

@@ -162,8 +162,12 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 		fmt.Printf("This is a request, and nothing is paid. Pay it with:\nmixledger wallet pay '%s'\n", result.Request.Format(reply.Currency))
 	default:
 		fmt.Print(reply.FormatBalance())
+		if result.HasOldBalance {
+			fmt.Println("That balance is from an earlier answer. For a new one, run mixledger wallet balance --carry.")
+		}
 		if result.NextQuery != "" {
-			fmt.Println("The history is incomplete. Repeat mixledger wallet balance --carry for the next part.")
+			fmt.Println("For the next part of the history, have this code carried and scan its answer:")
+			err = f.printCode(result.NextQuery, nil)
 		}
 	}
 	return err

@@ -13,8 +13,9 @@ import (
 // queuingClient queues every order and keeps no history. Calls that list or look up payments panic.
 type queuingClient struct{ Client }
 
-func (queuingClient) GetBalance() client.Balance { return client.Balance{} }
-func (queuingClient) GetHealth() client.Health   { return client.Health{} }
+func (queuingClient) GetBalance() client.Balance    { return client.Balance{} }
+func (queuingClient) ListCarried() []client.Carried { return nil }
+func (queuingClient) GetHealth() client.Health      { return client.Health{} }
 func (queuingClient) Pay(order client.Order) (client.Payment, error) {
 	return client.Payment{Key: order.Key, Status: client.StatusQueued}, nil
 }

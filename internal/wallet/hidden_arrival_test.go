@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"testing"
@@ -23,6 +24,8 @@ func TestNewPaymentIsAnArrivalWhateverTheClocksShow(t *testing.T) {
 		slotError uint64
 		// isInSameSlot puts the payment in the block of the sale's slot, and otherwise it is in the next.
 		isInSameSlot bool
+		// selector is set if the clocks date the payment before the sale, so that its account does not select it.
+		selector string
 	}{
 		"control":                      {},
 		"offline control":              {beginsOffline: true},
@@ -33,6 +36,7 @@ func TestNewPaymentIsAnArrivalWhateverTheClocksShow(t *testing.T) {
 		"halt":                         {haltDuration: skew},
 		"halt, offline":                {beginsOffline: true, haltDuration: skew},
 		"slot within its tolerance":    {slotError: math.MaxUint64},
+		"fast clock and fast entry":    {saleSkew: skew, readSkew: skew, entrySkew: skew, selector: "arrival-0"},
 		"same slot":                    {isInSameSlot: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -71,7 +75,7 @@ func TestNewPaymentIsAnArrivalWhateverTheClocksShow(t *testing.T) {
 
 				seller = openSession(t, config, false)
 				waitForIncoming(n, seller, 1)
-				if paid, err := seller.CloseSale(sale.ID, ledger.FormatAccount(2)); err != nil || !paid.IsPaid {
+				if paid, err := seller.CloseSale(sale.ID, cmp.Or(c.selector, ledger.FormatAccount(2))); err != nil || !paid.IsPaid {
 					t.Errorf("accepting the payment has the error %v, expected a paid sale", err)
 				}
 			})

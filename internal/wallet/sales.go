@@ -372,3 +372,8 @@ func (s *Session) RefreshAfterSales(sales []Sale) (total uint64, err error) {
 	}
 	return total, err
 }
+
+func (s *Session) hasCodeQueue() bool {
+	open := slices.DeleteFunc(s.Client.ListCarried(), func(code client.Carried) bool { return !isOpenCode(code) })
+	return slices.ContainsFunc(open, func(code client.Carried) bool { return code.Sender != open[0].Sender })
+}

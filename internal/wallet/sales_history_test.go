@@ -220,3 +220,15 @@ func TestSaleOfAnEarlierSessionIsNewlyPaidOnlyByANewPayment(t *testing.T) {
 		})
 	}
 }
+
+func TestCodeBehindAnotherAccountsHasNoEstimate(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		for index := range uint32(2) {
+			sale := must(s.seller.CreateSale(5))
+			sale = must(s.seller.Collect(sale.ID, s.signCode(2+index, 0, sale, "")))
+			if text := s.seller.GetOverview().FormatSale(sale); strings.Contains(text, "Expected in") != (index == 0) {
+				s.t.Errorf("the sale at index %d of the queue reads %q", index, text)
+			}
+		}
+	})
+}

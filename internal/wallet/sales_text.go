@@ -38,7 +38,7 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 	case carried.Status == client.StatusUnconfirmed:
 		return s.buildNotice(noticeUnconfirmed, s.translate("sale.unconfirmed"), keepGoods)
 	}
-	return s.buildNotice(noticeKind{"Waiting", "status.wait", ToneWaiting}, keepGoods, s.DescribeEstimate())
+	return s.buildNotice(noticeKind{"Waiting", "status.wait", ToneWaiting}, keepGoods, s.describeCodeEstimate())
 }
 
 // DescribeCarried returns the status of a code that was scanned outside its sale. It never says "Paid", because the
@@ -49,7 +49,7 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 		return s.buildNotice(noticeUnconfirmed, s.translate("carried.open"))
 	case !carried.Status.IsFinal():
 		kind := noticeKind{"Carrying", "status.carrying", ToneWaiting}
-		return s.buildNotice(kind, s.translate("carried.open"), s.DescribeEstimate())
+		return s.buildNotice(kind, s.translate("carried.open"), s.describeCodeEstimate())
 	case carried.IsQuery:
 		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.answered"))
 	case carried.IsCancel:
@@ -128,4 +128,12 @@ func (s Snapshot) FormatCarried(carried client.Carried) string {
 		subject = fmt.Sprintf("%s from %s to %s", s.FormatAmount(carried.Amount), carried.Sender, carried.Recipient)
 	}
 	return fmt.Sprintf("%s, first scanned on %s. %s\n", subject, FormatTime(carried.CreatedAt), FormatNotice(notice))
+}
+
+// describeCodeEstimate gives no time while the code may wait behind others.
+func (s Snapshot) describeCodeEstimate() string {
+	if s.HasCodeQueue {
+		return ""
+	}
+	return s.DescribeEstimate()
 }

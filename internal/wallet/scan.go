@@ -149,7 +149,7 @@ func (s *Session) explainWrongSale(saleID string, known client.Carried) error {
 	return client.ErrWrongSale
 }
 
-// ScanResult is what Scan did with a code. A balance answer sets only Kind and NextQuery.
+// ScanResult is what Scan did with a code. A balance answer sets only Kind and the last two fields.
 type ScanResult struct {
 	Kind    CodeKind        `json:"kind"`
 	Request *Request        `json:"request,omitempty"` // parsed, and not paid
@@ -158,6 +158,8 @@ type ScanResult struct {
 	Carried *client.Carried `json:"carried,omitempty"` // any other code, which is no payment for a new sale
 	// NextQuery follows an answer if the history needs another one. It is a code for the same phone to carry.
 	NextQuery string `json:"next_query,omitempty"`
+	// HasOldBalance marks an answer that proves no later balance than the wallet had, such as a page of history.
+	HasOldBalance bool `json:"old_balance,omitempty"`
 }
 
 // Scan acts on the code in text: it parses a request, verifies a receipt, or carries a payment or a balance query.
@@ -174,7 +176,9 @@ func (s *Session) Scan(text string) (ScanResult, error) {
 		result.Request = &request
 		return result, err
 	case CodeReceipt:
+		height := s.Client.GetBalance().Height
 		payment, err := s.Client.AcceptReceiptCode(code)
+		result.HasOldBalance = payment.Key == "" && s.Client.GetBalance().Height == height
 		if payment.Key != "" {
 			result.Payment = &payment
 		} else if err == nil && !s.Client.GetHealth().Ready {

@@ -196,6 +196,8 @@ type Snapshot struct {
 	Payments    []client.Payment         `json:"payments"`
 	Incoming    []client.IncomingPayment `json:"incoming"`
 	Sales       []Sale                   `json:"sales,omitempty"`
+	// HasCodeQueue is set if the wallet carries open codes of several accounts. Health.Estimate is for one packet of them.
+	HasCodeQueue bool `json:"code_queue,omitempty"`
 	// OtherPayments were made by other phones or copies of this wallet.
 	OtherPayments []client.OtherPayment `json:"other_payments,omitempty"`
 }
@@ -213,5 +215,6 @@ func (s *Session) GetOverview() Snapshot {
 	return Snapshot{
 		Account: ledger.FormatAccount(s.Account), Currency: s.Currency, TokenExpiry: s.TokenExpiry, IsOffline: s.IsOffline,
 		Balance: s.Client.GetBalance(), Health: s.Client.GetHealth(), PayoutNames: s.getState().PayoutNames,
+		HasCodeQueue: s.hasCodeQueue(),
 	}
 }

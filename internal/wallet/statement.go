@@ -44,19 +44,17 @@ func (s Snapshot) DescribeIncoming(incoming client.IncomingPayment) string {
 	return s.translate("incoming."+string(incoming.Kind), s.FormatSender(incoming.Sender))
 }
 
-// SignQueryCode returns the next query for another phone to carry: for a page of history that the wallet lacks, or
-// else for the balance.
+// SignQueryCode returns the query that starts a balance check through another phone. A page of history that the wallet
+// waits for comes first. ScanResult.NextQuery continues the check.
 func (s *Session) SignQueryCode() (string, error) {
-	code, err := s.Client.SignHistoryCode()
-	if code != "" || err != nil {
+	// A wallet that may connect must have no query pending: it would leave at the reconnection, and identify the phone.
+	if s.IsOffline {
+		if err := s.Client.RequestIncoming(); err != nil {
+			return "", err
+		}
+	}
+	if code, err := s.Client.SignHistoryCode(); code != "" || err != nil {
 		return code, err
 	}
-	// A wallet that may connect must have no query pending: it would leave at the reconnection, and identify the phone.
-	if !s.IsOffline {
-		return s.Client.SignBalanceCode()
-	}
-	if err := s.Client.RequestIncoming(); err != nil {
-		return "", err
-	}
-	return s.Client.SignHistoryCode()
+	return s.Client.SignBalanceCode()
 }

@@ -1,0 +1,36 @@
+package wallet
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+func TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		const paymentCount = 24 // A page ends after 16 blocks.
+		owner, output := openSession(s.t, buildPhoneConfig(s.Network, 2), true), ledger.Output{Recipient: 2, Amount: 1}
+		carryQuery := func(code string) ScanResult {
+			id := must(s.seller.Scan(code)).Carried.ID
+			s.WaitUntil("the query has an answer", time.Minute, func() bool { return must(s.seller.Client.GetCarried(id)).Status.IsFinal() })
+			return must(owner.Scan(must(s.seller.Client.GetCarried(id)).ReceiptCode))
+		}
+		for index := range paymentCount - 1 {
+			payDirectly(s.Network, s.buyer, fmt.Sprint(index), output)
+		}
+		if carryQuery(must(owner.SignQueryCode())).NextQuery == "" {
+			s.t.Fatal("the first answer has the whole history")
+		}
+		payDirectly(s.Network, s.buyer, "last", output)
+		result := carryQuery(must(owner.SignQueryCode()))
+		if amount := owner.Client.GetBalance().Amount; amount != phonenet.OpeningBalance+paymentCount || result.HasOldBalance {
+			s.t.Fatalf("the second check gives the balance %d", amount)
+		}
+		if result = carryQuery(result.NextQuery); !result.HasOldBalance || len(owner.Client.ListIncoming()) != paymentCount {
+			s.t.Errorf("the next page gives %+v and %d payments", result, len(owner.Client.ListIncoming()))
+		}
+	})
+}
