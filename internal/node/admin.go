@@ -83,10 +83,7 @@ func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Re
 		err = errNotReady
 	}
 	if err == nil {
-		err = n.checkRosterChange(request.Context(), change, request.URL.Query().Has(SkipHistoryCheckParameter))
-	}
-	if err == nil {
-		err = n.callReplica(request.Context(), func(now time.Time) { n.replica.SubmitActions(now, chain.Actions{Change: &change}) })
+		err = n.submitRosterChange(request.Context(), change, request.URL.Query().Has(SkipHistoryCheckParameter))
 	}
 	writeResult(response, "ok", err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -19,9 +20,25 @@ import (
 // minDaysUntilFull is the least time that the status leaves an operator to get a larger disk.
 const minDaysUntilFull = 30
 
+// shareDirectory creates the directory at path again if it is deleted, since the share can be rebuilt.
+type shareDirectory struct {
+	vfs.FS
+	path string
+}
+
+func (d shareDirectory) OpenReadWrite(name string) (vfs.File, error) {
+	if os.Mkdir(d.path, 0o700) == nil { // Unlike NewOS, it creates no data directory in place of an unmounted one.
+		if _, err := vfs.NewOS(d.path); err != nil {
+			return nil, err
+		}
+	}
+	return d.FS.OpenReadWrite(name)
+}
+
 // openHistory connects the history service to the replica, which has not started.
 func (n *Node) openHistory() error {
-	fs, err := vfs.NewOS(filepath.Join(n.directory, DataDirectory, HistoryDirectory))
+	directory := filepath.Join(n.directory, DataDirectory, HistoryDirectory)
+	fs, err := vfs.NewOS(directory)
 	if err != nil {
 		return err
 	}
@@ -31,7 +48,7 @@ func (n *Node) openHistory() error {
 		return err
 	}
 	n.history, err = history.Open(history.Config{
-		FS: fs, Blocks: n.replica.Blocks(), RequestBackfill: n.replica.RequestBackfill, ChainID: n.genesis.ID(),
+		FS: shareDirectory{fs, directory}, Blocks: n.replica.Blocks(), RequestBackfill: n.replica.RequestBackfill, ChainID: n.genesis.ID(),
 		GetFreeBytes: func() uint64 { return readFreeBytes(filepath.Join(n.directory, DataDirectory)) },
 		Send: func(to chain.ValidatorID, message []byte) {
 			n.transport.mesh.Send(uint16(to), egress.ClassSync, true, message)
@@ -98,16 +115,6 @@ func (n *Node) ReadRecord(height uint64) (store.Record, error) {
 	return record, err
 }
 
-// checkRosterChange refuses an invalid change. Unless skipsHistoryCheck is set, it also refuses one that removes the
-// last holders of old blocks.
-func (n *Node) checkRosterChange(ctx context.Context, change chain.CertifiedChange, skipsHistoryCheck bool) error {
-	next, err := n.chainState.Load().Directory.CheckChange(&n.scheme, n.genesis.ID(), change)
-	if err != nil || skipsHistoryCheck {
-		return err
-	}
-	return n.history.CheckRoster(ctx, next)
-}
-
 func (s *Status) buildDiskRow() ReportRow {
 	days := s.History.DaysUntilFull
 	value := fmt.Sprintf("%.1f GB, full in %d days", float64(s.DiskFreeBytes)/1e9, days)
@@ -119,8 +126,13 @@ func (s *Status) buildDiskRow() ReportRow {
 
 func (s *Status) buildHistoryRow() ReportRow {
 	h := s.History
-	value := fmt.Sprintf("%.1f copies in the network; holds its share of %d of %d segments",
-		h.Redundancy, h.HeldCount, h.SegmentCount)
+	value := fmt.Sprintf("%.1f copies in the network", h.Redundancy)
+	if h.SegmentCount == 0 {
+		value = "no complete segment yet"
+	} else if h.UnsurveyedCount > 0 {
+		value = fmt.Sprintf("copies in the network are still unknown for %d segments", h.UnsurveyedCount)
+	}
+	value += fmt.Sprintf("; holds its share of %d of %d segments", h.HeldCount, h.SegmentCount)
 	if h.AtRiskCount > 0 {
 		value += fmt.Sprintf("; %d at risk", h.AtRiskCount)
 	}

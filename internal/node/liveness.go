@@ -83,12 +83,7 @@ func (n *Node) checkMiddleCoverage(suspects chain.Bitmap) {
 	n.signalVerdictChange()
 }
 
-func (n *Node) signalVerdictChange() {
-	select {
-	case n.verdictChanged <- struct{}{}:
-	default:
-	}
-}
+func (n *Node) signalVerdictChange() { n.verdictChanged.notify() }
 
 // distributeVerdicts has a goroutine of its own, so that the mix and the phones learn of failures while the disk hangs.
 func (n *Node) distributeVerdicts(ctx context.Context) error {

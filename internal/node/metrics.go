@@ -59,7 +59,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("clock_offset_seconds", "Network time minus the local wall clock.", status.ClockOffset.Seconds(), nil)
 	emit("disk_free_bytes", "Space left for the data directory.", float64(status.DiskFreeBytes), nil)
 	emit("disk_days_until_full", "Days until the disk is full, at the size of recent blocks.", float64(status.History.DaysUntilFull), nil)
-	emit("history_redundancy", "Copies that reachable members hold of the least redundant old blocks.", status.History.Redundancy, nil)
+	if status.History.SegmentCount > 0 && status.History.UnsurveyedCount == 0 {
+		emit("history_redundancy", "Copies that reachable members hold of the least redundant old blocks.", status.History.Redundancy, nil)
+	}
 	emit("history_at_risk_segments", "Segments that a tolerated failure could make unreadable.", float64(status.History.AtRiskCount), nil)
 	emit("peers", "Validators with an established link.", float64(status.ConnectedPeers), nil)
 	emit("phones", "Connected phones.", float64(status.PhoneCount), nil)

@@ -29,7 +29,7 @@ func (n *Node) createMixer() *mix.Mixer {
 		CountDelayedFrames: func() uint64 { return n.transport.phones.GetStatistics().DelayedFrames },
 		ReadTransition:     n.ReadTransition, Links: watchedLinks{n.transport.mesh},
 		OnHandoffChange: n.inbox.wake, OnSelfTestChange: n.signalVerdictChange,
-		UsedSlots: n.loadUsedSlots(), OnUsedSlotsChange: n.usedSlots.signalChange,
+		UsedSlots: n.loadUsedSlots(), OnUsedSlotsChange: n.usedSlots.changed.notify,
 	})
 }
 

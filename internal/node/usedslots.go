@@ -16,14 +16,7 @@ const usedSlotFileName = "mix-slots.json"
 // a vote depends on its write.
 type usedSlotFile struct {
 	fs      vfs.FS
-	changed chan struct{}
-}
-
-func (f *usedSlotFile) signalChange() {
-	select {
-	case f.changed <- struct{}{}:
-	default:
-	}
+	changed signal
 }
 
 func (n *Node) loadUsedSlots() (slots mix.UsedSlots) {

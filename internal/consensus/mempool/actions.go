@@ -33,6 +33,13 @@ func (p *PendingActions) SetChange(change *chain.CertifiedChange) {
 	p.actions.Change = cmp.Or(change, p.actions.Change)
 }
 
+// RemoveChange discards the pending roster change if it is change.
+func (p *PendingActions) RemoveChange(change *chain.CertifiedChange) {
+	if p.actions.Change == change {
+		p.actions.Change = nil
+	}
+}
+
 // HasEvidence reports whether evidence against id is pending.
 func (p *PendingActions) HasEvidence(id chain.ValidatorID) bool {
 	return containsEvidence(p.actions.Evidence, id)

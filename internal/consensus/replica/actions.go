@@ -25,6 +25,11 @@ func (p *actionPool) addActions(directory *chain.Directory, actions chain.Action
 	}
 }
 
+// WithdrawChange stops offering change, which SubmitActions got. A proposer that already has it can still include it.
+func (r *Replica) WithdrawChange(change *chain.CertifiedChange) {
+	r.actions.pending.RemoveChange(change)
+}
+
 // handleConflict keeps evidence of two unverified votes of one type and round, once for each validator.
 func (p *actionPool) handleConflict(directory *chain.Directory, id chain.ValidatorID, first, second *protocol.Vote) {
 	if directory.Equivocators.Has(id) || p.pending.HasEvidence(id) {

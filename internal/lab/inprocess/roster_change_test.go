@@ -40,7 +40,14 @@ func (n *Network) submitChange(change chain.RosterChange) {
 	roster, err := admin.GetRoster(n.t.Context())
 	n.RequireNoError(err)
 	change.Epoch = roster.Epoch
-	var approvals []operator.Approval
+	_, err = admin.SubmitChange(n.t.Context(), change, n.approveChange(change))
+	n.RequireNoError(err)
+}
+
+// approveChange signs change with the keys of all members of validator 0's roster.
+func (n *Network) approveChange(change chain.RosterChange) (approvals []operator.Approval) {
+	roster, err := n.GetAdmin(0).GetRoster(n.t.Context())
+	n.RequireNoError(err)
 	for _, validator := range n.Validators {
 		key, err := node.LoadVoteKey(validator.Directory)
 		n.RequireNoError(err)
@@ -49,8 +56,7 @@ func (n *Network) submitChange(change chain.RosterChange) {
 			approvals = append(approvals, operator.Approval{VoteKey: key.PublicKey(), Signature: signature})
 		}
 	}
-	_, err = admin.SubmitChange(n.t.Context(), change, approvals)
-	n.RequireNoError(err)
+	return approvals
 }
 
 // A validator with 30% of the stake suspects an entry, whose block arrives after the evaluation. That block adds a

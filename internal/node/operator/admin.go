@@ -22,8 +22,8 @@ const (
 	pollInterval    = 500 * time.Millisecond
 	// changeTimeout is how long SubmitChange waits for a block to hold the change.
 	changeTimeout = 2 * time.Minute
-	// submitTimeout allows the validator to ask its peers what they hold of many years of blocks.
-	submitTimeout = 10 * time.Minute
+	// submitTimeout allows the members to read back many years of blocks.
+	submitTimeout = 24 * time.Hour
 )
 
 // Admin calls the admin server of the operator's own validator.

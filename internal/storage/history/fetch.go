@@ -81,7 +81,7 @@ func (s *Service) fetchRow(ctx context.Context, m *manifest, row int, pause paus
 	}
 	err := s.collectPieces(ctx, m, row, s.listSources(t, t.getColumns), provenPieces, pause)
 	if errors.Is(err, ErrUnavailable) {
-		claimed := s.collectClaims(ctx, t, kindSurvey, m.start, nil)[0]
+		claimed := s.collectClaims(ctx, t, request{kind: kindSurvey, rowID: rowID{start: m.start}}, nil)[0]
 		sources := s.listSources(t, func(peer chain.ValidatorID) columnSet {
 			return claimed[peer].columns.subtract(t.getColumns(peer))
 		})

@@ -78,7 +78,7 @@ func (s *Service) maintainGroup(ctx context.Context, t *tip, firstNumber uint64)
 		s.logFailure(ctx, firstNumber*store.HeightsPerSegment, err)
 		return false
 	}
-	survey := s.collectClaims(ctx, t, kindSurvey, firstNumber*store.HeightsPerSegment, nil)
+	survey := s.collectClaims(ctx, t, request{kind: kindSurvey, rowID: rowID{start: firstNumber * store.HeightsPerSegment}}, nil)
 	for index, claimed := range slices.Backward(survey[:min(surveySegmentCount, t.countSegments()-firstNumber)]) {
 		if s.newIdlePause(ctx)() != nil || s.tip.Load().plan != t.plan {
 			break
@@ -181,7 +181,7 @@ func (s *Service) deleteSegment(ctx context.Context, t *tip, start uint64) error
 		holders := confirmed[0].listHolders(t.plan, own.manifestID)
 		return holders.Has(t.self) && t.isDurable(holders)
 	}
-	confirmed := s.collectClaims(ctx, t, kindConfirm, start, isSufficient)
+	confirmed := s.collectClaims(ctx, t, request{kind: kindConfirm, rowID: rowID{start: start}}, isSufficient)
 	if !isSufficient(confirmed[:]) || s.tip.Load().plan != t.plan {
 		return errUnconfirmed
 	}

@@ -24,6 +24,9 @@ const (
 	kindPiece
 	// kindRebuild asks the peer to compute a piece that it does not hold.
 	kindRebuild
+	// kindScrubbedSurvey is kindSurvey after the peer has read back whatever it has not read in the last row slots. A
+	// response without holdings means that it is still reading.
+	kindScrubbedSurvey
 )
 
 const (

@@ -304,7 +304,7 @@ func falsifyResponse(v *testValidator, r request, message []byte) []byte {
 		return message
 	case v.behavior == neverAnswers:
 		return nil
-	case r.kind == kindSurvey || r.kind == kindConfirm:
+	case r.kind == kindSurvey || r.kind == kindConfirm || r.kind == kindScrubbedSurvey:
 		list := readHoldingList(wire.NewReader(body))
 		for index := range list.holdings {
 			claimed := &list.holdings[index]

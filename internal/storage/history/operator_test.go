@@ -24,7 +24,7 @@ func (n *testNetwork) checkRemainder(v *testValidator, remainingCount int) error
 			members[id] = n.createMember(10)
 		}
 	}
-	return v.service.CheckRoster(n.t.Context(), newRoster(n.t, n.roster.Epoch+1, members))
+	return v.service.CheckRoster(n.t.Context(), newRoster(n.t, n.roster.Epoch+1, members), time.Now())
 }
 
 func TestChangeAfterAShrinkIsCheckedAgainstTheHeldColumns(t *testing.T) {
@@ -311,6 +311,7 @@ func TestRosterCheckCoversEverySegmentAndDoesNotWaitForASilentPeer(t *testing.T)
 		setColumns := func(v *testValidator, number uint64, columns columnSet) {
 			v.service.share.updateFiles(number*store.HeightsPerSegment, func(files *segmentFiles) {
 				*files = segmentFiles{hasManifest: true, hasProofs: true, manifestID: chain.Hash{1}, columns: columns}
+				files.scrubbedAt = time.Now().Add(time.Hour) // A scrub would find that these files do not exist.
 			})
 		}
 		for _, v := range n.validators {
@@ -488,4 +489,41 @@ func TestSegmentThatAgesWhileAChangeIsPendingStaysReadable(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCopiesThatWereDamagedAfterTheLastScrubDoNotCountInARemoval(t *testing.T) {
+	for name, test := range map[string]struct {
+		memberCount int
+		start       uint64
+	}{"whole copies": {4, 0}, "incomplete segment": {4, store.HeightsPerSegment}, "shares": {8, 0}} {
+		t.Run(name, func(t *testing.T) {
+			runWithOldSegment(t, listEqualStakes(test.memberCount), func(t *testing.T, n *testNetwork) {
+				n.waitForShares()
+				remainingCount := test.memberCount - 1
+				requireNoError(t, n.checkRemainder(n.validators[0], remainingCount))
+				for _, v := range n.validators[:remainingCount] {
+					v.data.FlipBit(fmt.Sprintf("blocks-%020d.log", test.start), 8*20_000)
+					for column := range listAllColumns().all() {
+						v.shareFS.FlipBit(formatColumnName(test.start, column), 8*pathSize)
+					}
+					v.data.SetCapacity(1) // No repair succeeds.
+					v.shareFS.SetCapacity(1)
+				}
+				if err := n.checkRemainder(n.validators[0], remainingCount); err == nil || !strings.Contains(err.Error(), "keep 0.00 copies") {
+					t.Errorf("the removal of the only intact copy gives error %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestStatusClaimsNoCopyBeforeTheFirstSurvey(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
+		v := n.validators[0]
+		n.stopValidator(v)
+		n.startValidator(v)
+		if status := v.service.GetStatus(0); status.UnsurveyedCount != 1 || status.Redundancy != 0 {
+			t.Errorf("status is %+v, expected one unsurveyed segment and no redundancy", status)
+		}
+	})
 }

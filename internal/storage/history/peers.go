@@ -76,7 +76,7 @@ func (s *Service) HandleMessage(from chain.ValidatorID, data []byte) {
 // callPeer returns the peer's response, which is empty after any failure.
 func (s *Service) callPeer(ctx context.Context, peer chain.ValidatorID, r request) []byte {
 	timeout := callTimeout
-	if r.kind == kindConfirm || r.kind == kindRebuild {
+	if r.kind == kindConfirm || r.kind == kindRebuild || r.kind == kindScrubbedSurvey {
 		timeout += backgroundCallSlots * s.tip.Load().getSlotLength()
 	}
 	key := callKey{peer, rand.Uint64()}
@@ -159,34 +159,49 @@ func (c claims) listHolders(p *plan, id chain.Hash) chain.Bitmap {
 	})
 }
 
-// collectClaims sends a kindSurvey or kindConfirm request to every reachable peer, and returns the claims for each
-// segment from start. It ignores a peer with another roster, whose ID may since have passed to another validator. It
+// requestHoldings returns no holdings after a failure. It repeats r while the peer says that it is still reading.
+func (s *Service) requestHoldings(ctx context.Context, peer chain.ValidatorID, r request) holdingList {
+	for {
+		retryAt := time.Now().Add(s.tip.Load().getSlotLength())
+		list, err := wire.Decode(s.callPeer(ctx, peer, r), readHoldingList)
+		if err != nil {
+			return holdingList{}
+		}
+		isReading := r.kind == kindScrubbedSurvey && len(list.holdings) == 0 && list.height >= r.start
+		if !isReading || sleep(ctx, time.Until(retryAt)) != nil {
+			return list
+		}
+	}
+}
+
+// collectClaims sends a request for holdings to every reachable peer, and returns the claims for each
+// segment from r.start. It ignores a peer with another roster, whose ID may since have passed to another validator. It
 // returns early once isSufficient, which may be nil, accepts the claims so far.
 func (s *Service) collectClaims(
-	ctx context.Context, t *tip, kind messageKind, start uint64, isSufficient func([]claims) bool,
+	ctx context.Context, t *tip, r request, isSufficient func([]claims) bool,
 ) (segments [surveySegmentCount]claims) {
 	type reply struct {
 		peer chain.ValidatorID
-		data []byte
+		list holdingList
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peers := s.getReachablePeers(t)
 	replies := make(chan reply, peers.Count())
 	for peer := range peers.All() {
-		go func() { replies <- reply{peer, s.callPeer(ctx, peer, request{kind: kind, rowID: rowID{start: start}})} }()
+		go func() { replies <- reply{peer, s.requestHoldings(ctx, peer, r)} }()
 	}
 	for index := range segments {
 		segments[index] = make(claims)
 	}
 	for range peers.Count() {
 		next := <-replies
-		list, err := wire.Decode(next.data, readHoldingList)
-		if err != nil || list.rosterEpoch != t.roster.Epoch {
+		list := next.list
+		if len(list.holdings) == 0 || list.rosterEpoch != t.roster.Epoch {
 			continue
 		}
 		for index, claimed := range list.holdings {
-			lastHeight := getLastHeight(start + uint64(index)*store.HeightsPerSegment)
+			lastHeight := getLastHeight(r.start + uint64(index)*store.HeightsPerSegment)
 			if list.height < lastHeight && list.height+maxLagBlocks < t.height {
 				claimed.isWhole = false
 			}

@@ -21,6 +21,9 @@ const (
 	maxRebuildAttempts = 8
 	// maxCandidateManifests bounds the manifests that one attempt verifies by decoding.
 	maxCandidateManifests = 3
+	// maxUnverifiedBlockSize bounds the memory that a false manifest takes. A segment with a larger block needs a
+	// manifest whose holders include a correct member.
+	maxUnverifiedBlockSize = 64 << 20
 )
 
 // repairShare obtains from peers the manifest and proofs of the segment start, if they are missing, and columns.
@@ -69,7 +72,7 @@ func (s *Service) convertRemoteSegment(
 	if err != nil {
 		return err
 	}
-	limit := int64(s.config.GetContentLimit())
+	limit := min(int64(s.config.GetContentLimit()), s.config.maxUnverifiedBlockSize)
 	for index, end := range m.offsets[1:] {
 		if size := end - m.offsets[index]; size > limit {
 			return fmt.Errorf("manifest %s has a block of %d bytes, limit %d", candidate.id, size, limit)

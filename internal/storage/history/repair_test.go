@@ -31,7 +31,9 @@ func saveOversizedShare(t *testing.T, v *testValidator, blockSize int64) {
 
 func TestManifestWithAnOversizedBlockIsNotDownloaded(t *testing.T) {
 	// No honest member of a small network has a manifest, so a wiped validator tries that of a single liar.
-	for name, blockSize := range map[string]int64{"control": testContentLimit, "oversized": 4 * testContentLimit} {
+	for name, blockSize := range map[string]int64{
+		"control": testContentLimit, "oversized": 4 * testContentLimit, "within the chain's limit": 4 * testContentLimit,
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithOldSegment(t, listEqualStakes(4), func(t *testing.T, n *testNetwork) {
 				v, liar := n.validators[0], n.validators[1]
@@ -39,6 +41,14 @@ func TestManifestWithAnOversizedBlockIsNotDownloaded(t *testing.T) {
 				liar.isPassive = true
 				n.startValidator(liar)
 				saveOversizedShare(t, liar, blockSize)
+				if adjustConfig := n.adjustConfig; name == "within the chain's limit" {
+					n.adjustConfig = func(v *testValidator, config *Config) {
+						if adjustConfig != nil {
+							adjustConfig(v, config)
+						}
+						config.GetContentLimit, config.maxUnverifiedBlockSize = func() int { return 772 << 20 }, testContentLimit
+					}
+				}
 				n.wipeValidator(v)
 				time.Sleep(surveyIntervalSlots * slotLength)
 				n.update(func() {

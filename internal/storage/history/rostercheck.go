@@ -3,7 +3,9 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -12,18 +14,23 @@ import (
 // minRedundancy is the number of copies of each segment that a roster change must leave.
 const minRedundancy = 2
 
+// RemovesMembers reports whether next lacks a member of current.
+func RemovesMembers(current, next *chain.Roster) bool {
+	return listCommonMembers(current, next) != current.Occupied()
+}
+
 // CheckRoster returns an error if a change to the roster next removes reachable members that may hold a part of a
 // segment, and the remaining ones do not claim minRedundancy copies of it, and one copy if a third of the members lie.
 //
-// It surveys the members anew, since the maintenance's survey of a segment may be missing or hours old. Unreachable
+// It surveys the members anew, and they claim only what they have read back intact after scrubbedSince. Unreachable
 // members count as lost, so a removal is refused while this validator reaches no quorum: it may itself be cut off, and
 // a block would take the change once it has reconnected.
-func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster) error {
+func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster, scrubbedSince time.Time) error {
 	t := s.tip.Load()
-	remaining := listCommonMembers(t.roster, next)
-	if remaining == t.roster.Occupied() {
+	if !RemovesMembers(t.roster, next) {
 		return nil
 	}
+	remaining := listCommonMembers(t.roster, next)
 	available := s.getAvailableMembers(t)
 	if stake := t.roster.SumStake(available); !t.roster.IsQuorum(stake) {
 		return fmt.Errorf("this validator reaches members with %d of %d stake, expected more than two-thirds; "+
@@ -46,7 +53,15 @@ func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster) error {
 			return nil
 		}
 		isSufficient := func(survey []claims) bool { return checkGroup(survey) == nil }
-		survey := s.collectClaims(ctx, t, kindSurvey, first*store.HeightsPerSegment, isSufficient)
+		err := errScrubIncomplete
+		for errors.Is(err, errScrubIncomplete) {
+			err = s.scrubGroup(ctx, first*store.HeightsPerSegment, scrubbedSince)
+		}
+		if err != nil {
+			return err
+		}
+		ageSlots := int(min(time.Since(scrubbedSince)/t.getSlotLength(), maxRowCount))
+		survey := s.collectClaims(ctx, t, request{kind: kindScrubbedSurvey, rowID: rowID{first * store.HeightsPerSegment, ageSlots}}, isSufficient)
 		if err := cmp.Or(ctx.Err(), checkGroup(survey[:])); err != nil {
 			return err
 		}
@@ -57,7 +72,7 @@ func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster) error {
 // checkRemoval is CheckRoster for the segment start. It adds this validator's holding to claimed.
 func (s *Service) checkRemoval(t *tip, start uint64, claimed claims, remaining, removed chain.Bitmap) error {
 	if _, found := claimed[t.self]; !found && t.roster.Has(t.self) {
-		claimed[t.self] = s.getHolding(start)
+		claimed[t.self] = s.readHolding(start)
 	}
 	before := s.computeAvailability(t, claimed)
 	after := before.selectMembers(remaining)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ const (
 	maxQueuedPerPeer = 2 * maxPendingPieces
 	// maxQueuedRebuilds is small, since the requester has many other peers to ask.
 	maxQueuedRebuilds = 2
+	// maxQueuedScrubs is small, since each takes up to a slot and few operators submit removals at once.
+	maxQueuedScrubs = 2
 	// minResponseCost, in bytes, limits the requests whose responses are small.
 	minResponseCost = 1 << 10
 	// confirmedSlots is how long a scrub suffices to confirm a holding.
@@ -96,6 +99,8 @@ func (s *Service) queueRequest(r queuedRequest) {
 	switch r.kind {
 	case kindConfirm:
 		queue = s.confirmQueue
+	case kindScrubbedSurvey:
+		queue, maxCount = s.scrubQueue, maxQueuedScrubs
 	case kindRebuild:
 		queue, maxCount = s.rebuildQueue, maxQueuedRebuilds
 	default:
@@ -108,7 +113,7 @@ func (s *Service) queueRequest(r queuedRequest) {
 
 func (s *Service) servePeers(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, queue := range [...]*requestQueue{s.readQueue, s.confirmQueue, s.rebuildQueue} {
+	for _, queue := range [...]*requestQueue{s.readQueue, s.confirmQueue, s.rebuildQueue, s.scrubQueue} {
 		group.Go(func() { s.serveRequests(ctx, queue) })
 	}
 	group.Wait()
@@ -125,7 +130,11 @@ func (s *Service) serveRequests(ctx context.Context, queue *requestQueue) {
 			}
 			continue
 		}
+		startedAt := time.Now()
 		response := s.buildResponse(ctx, next.request)
+		if queue == s.scrubQueue {
+			queue.chargePeer(next.caller.peer, time.Since(startedAt)*chain.MaxValidators)
+		}
 		s.config.Send(next.caller.peer, encodeMessage(kindResponse, next.caller.id, response))
 		bitCount := 8 * int64(max(len(response), minResponseCost))
 		sendTime := time.Duration(bitCount * int64(time.Second) / s.config.UplinkBitsPerSecond)
@@ -137,7 +146,14 @@ func (s *Service) serveRequests(ctx context.Context, queue *requestQueue) {
 func (s *Service) buildResponse(ctx context.Context, r request) []byte {
 	switch r.kind {
 	case kindSurvey:
-		return s.encodeHoldings(r.start, surveySegmentCount)
+		return s.encodeHoldings(r.start, surveySegmentCount, s.getHolding)
+	case kindScrubbedSurvey:
+		err := s.scrubGroup(ctx, r.start, time.Now().Add(-time.Duration(r.row)*s.tip.Load().getSlotLength()))
+		if err == nil {
+			return s.encodeHoldings(r.start, surveySegmentCount, s.readHolding)
+		} else if errors.Is(err, errScrubIncomplete) {
+			return s.encodeHoldings(r.start, 0, nil)
+		}
 	case kindConfirm:
 		files := s.share.getFiles(r.start)
 		if files.hasIndex() && time.Since(files.scrubbedAt) > confirmedSlots*s.tip.Load().getSlotLength() {
@@ -145,7 +161,7 @@ func (s *Service) buildResponse(ctx context.Context, r request) []byte {
 				return nil
 			}
 		}
-		return s.encodeHoldings(r.start, 1)
+		return s.encodeHoldings(r.start, 1, s.getHolding)
 	case kindManifest:
 		if m, err := s.share.loadManifest(r.start); err == nil {
 			return m.encode()
@@ -168,11 +184,11 @@ func (s *Service) buildResponse(ctx context.Context, r request) []byte {
 	return nil
 }
 
-func (s *Service) encodeHoldings(start, maxCount uint64) []byte {
+func (s *Service) encodeHoldings(start, maxCount uint64, getHolding func(start uint64) holding) []byte {
 	t := s.tip.Load()
 	list, first := holdingList{rosterEpoch: t.roster.Epoch, height: t.height}, start/store.HeightsPerSegment
 	for number := first; number < min(first+maxCount, t.height/store.HeightsPerSegment+1); number++ {
-		list.holdings = append(list.holdings, s.getHolding(number*store.HeightsPerSegment))
+		list.holdings = append(list.holdings, getHolding(number*store.HeightsPerSegment))
 	}
 	return list.encode()
 }
@@ -186,5 +202,12 @@ func (s *Service) getHolding(start uint64) holding {
 	if files := s.share.getFiles(start); files.hasIndex() {
 		h.manifestID, h.columns = files.manifestID, files.columns
 	}
+	return h
+}
+
+// readHolding is getHolding with the present state of the block log, not that of the last maintenance.
+func (s *Service) readHolding(start uint64) holding {
+	h := s.getHolding(start)
+	h.isWhole = s.isWhole(start)
 	return h
 }

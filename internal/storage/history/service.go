@@ -69,6 +69,8 @@ type Config struct {
 	reservedBytes uint64
 	// scrubBytes is defaultScrubBytes, except in tests.
 	scrubBytes int64
+	// maxUnverifiedBlockSize is that constant, except in tests.
+	maxUnverifiedBlockSize int64
 }
 
 // Service is one validator's part in keeping the history. Its methods are safe for concurrent use.
@@ -79,16 +81,17 @@ type Service struct {
 	peers         peerTable
 	cache         pieceCache
 	pendingPieces *semaphore.Weighted
-	// Requests wait in three queues, so that a slow kind does not delay a read.
-	readQueue, confirmQueue, rebuildQueue *requestQueue
+	// Requests wait in four queues, so that a slow kind does not delay a read.
+	readQueue, confirmQueue, rebuildQueue, scrubQueue *requestQueue
 	// lastReadHeight detects sequential reads.
 	lastReadHeight atomic.Uint64
 	// isSpaceExhausted lasts until the next pass over the segments.
 	isSpaceExhausted atomic.Bool
 
-	mutex    sync.Mutex
-	segments map[uint64]segmentState
-	logUsage logUsage
+	mutex     sync.Mutex
+	segments  map[uint64]segmentState
+	logUsage  logUsage
+	logScrubs map[uint64]logScrub
 }
 
 // tip is the last block's height and the roster after it.
@@ -109,14 +112,16 @@ func Open(config Config) (*Service, error) {
 	config.RecentBlockCount = cmp.Or(config.RecentBlockCount, store.RecentBlockCount)
 	config.reservedBytes = cmp.Or(config.reservedBytes, defaultReservedBytes)
 	config.scrubBytes = cmp.Or(config.scrubBytes, defaultScrubBytes)
+	config.maxUnverifiedBlockSize = cmp.Or(config.maxUnverifiedBlockSize, maxUnverifiedBlockSize)
 	share, err := openShare(config.FS, config.pieceSize, config.ChainID)
 	if err != nil {
 		return nil, err
 	}
 	return &Service{
-		config: config, share: share, segments: make(map[uint64]segmentState),
+		config: config, share: share, segments: make(map[uint64]segmentState), logScrubs: make(map[uint64]logScrub),
 		pendingPieces: semaphore.NewWeighted(maxPendingPieces),
 		readQueue:     newRequestQueue(), confirmQueue: newRequestQueue(), rebuildQueue: newRequestQueue(),
+		scrubQueue: newRequestQueue(),
 	}, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -188,7 +189,7 @@ func (s *simulation) changeMember(id chain.ValidatorID, member chain.Member) {
 			witness = v
 		}
 	}
-	if next.Occupied().Count() < 6 || witness.stop == nil || witness.service.CheckRoster(s.t.Context(), next) != nil {
+	if next.Occupied().Count() < 6 || witness.stop == nil || witness.service.CheckRoster(s.t.Context(), next, time.Now()) != nil {
 		return
 	}
 	if s.markFaulty(&s.damaged, id, s.roster) && s.markFaulty(&s.damaged, id, next) {

@@ -32,6 +32,8 @@ type Status struct {
 	// AtRiskCount is the number of surveyed segments that the loss of a third of the stake, or of half of the
 	// members, could make unreadable.
 	AtRiskCount int `json:"at_risk_segments"`
+	// UnsurveyedCount is the number of segments whose redundancy is unknown. If all are, Redundancy is 0.
+	UnsurveyedCount int `json:"unsurveyed_segments"`
 	// DaysUntilFull assumes that future and unfetched blocks have the mean size of the recent ones.
 	DaysUntilFull int `json:"days_until_full"`
 }
@@ -79,6 +81,9 @@ func (s *Service) GetStatus(freeBytes uint64) Status {
 		if !hasFile && (s.keepsAllBlocks(t) || s.isRecent(t, start)) {
 			unfetchedBytes += store.HeightsPerSegment * usage.bytesPerBlock
 		}
+		if state.surveyedRoster == nil {
+			status.UnsurveyedCount++
+		}
 		if state.isLogged {
 			status.WholeCount++
 		}
@@ -94,7 +99,7 @@ func (s *Service) GetStatus(freeBytes uint64) Status {
 		}
 	}
 	if len(counts) == 0 {
-		status.Redundancy = float64(members.Count())
+		status.Redundancy = 0
 	}
 	// One segment is overdue for a moment whenever it stops being recent.
 	isDeleting := !s.keepsAllBlocks(t) && overdueCount <= 1

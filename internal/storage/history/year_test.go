@@ -238,7 +238,7 @@ func measureRepairs(n *testNetwork, wiped *testValidator, directory string, cost
 		n.update(func() { wiped.service = s })
 		t, ctx := s.tip.Load(), context.Background()
 		if repair == 0 {
-			claimed = s.collectClaims(ctx, t, kindSurvey, 0, nil)[0]
+			claimed = s.collectClaims(ctx, t, request{kind: kindSurvey}, nil)[0]
 			requireNoError(n.t, s.newIdlePause(ctx)())
 			start = time.Now()
 		}

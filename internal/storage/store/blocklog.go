@@ -15,8 +15,9 @@ import (
 // may be appended in any order and may have gaps. All methods are safe for
 // concurrent use, and reads never wait for an append.
 type BlockLog struct {
-	fs         vfs.FS
-	lastHeight atomic.Uint64
+	fs             vfs.FS
+	lastHeight     atomic.Uint64
+	corruptHeights sync.Map // a set of uint64; see damage.go
 
 	writeMutex sync.Mutex
 	// writers holds the open segments, most recently used last.
@@ -28,6 +29,10 @@ type BlockLog struct {
 const maxOpenWriters = 2
 
 var (
+	// ErrUnwritable means that a segment cannot be opened for writing, as in a read-only or unmounted archive. Nothing
+	// was written, so other segments remain writable.
+	ErrUnwritable = errors.New("segment is not writable")
+
 	errReadOnly = errors.New("block log is read-only")
 	errClosed   = errors.New("block log is closed")
 )
@@ -95,7 +100,11 @@ func (l *BlockLog) Append(records ...Record) error {
 			count++
 		}
 		if err := l.appendToSegment(start, records[:count]); err != nil {
-			l.writeErr = fmt.Errorf("append block %d to %s: %w", records[0].Height, formatSegmentName(start), err)
+			err = fmt.Errorf("append block %d to %s: %w", records[0].Height, formatSegmentName(start), err)
+			if errors.Is(err, ErrUnwritable) {
+				return err
+			}
+			l.writeErr = err
 		}
 		records = records[count:]
 	}
@@ -112,6 +121,7 @@ func (l *BlockLog) appendToSegment(start uint64, records []Record) error {
 	}
 	for position := range records {
 		l.lastHeight.Store(max(l.lastHeight.Load(), records[position].Height))
+		l.corruptHeights.Delete(records[position].Height)
 	}
 	return nil
 }
@@ -130,7 +140,7 @@ func (l *BlockLog) getWriter(start uint64) (*segmentWriter, error) {
 			return nil, err
 		}
 	}
-	writer, err := openSegmentWriter(l.fs, start)
+	writer, err := l.openSegmentWriter(start)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +163,7 @@ func (l *BlockLog) RepairIndex(start uint64) error {
 	if slices.ContainsFunc(l.writers, func(writer *segmentWriter) bool { return writer.start == start }) {
 		return nil
 	}
-	writer, err := openSegmentWriter(l.fs, start)
+	writer, err := l.openSegmentWriter(start)
 	if err != nil {
 		return fmt.Errorf("repair index of %s: %w", formatSegmentName(start), err)
 	}
@@ -164,7 +174,7 @@ func (l *BlockLog) RepairIndex(start uint64) error {
 // and ErrCorrupt for a damaged record; Append repairs both.
 func (l *BlockLog) Read(height uint64) (Record, error) {
 	record, err := l.readFromSegment(height)
-	if err != nil {
+	if l.recordRead(height, err); err != nil {
 		return Record{}, fmt.Errorf("read block %d from %s: %w", height, formatSegmentName(height), err)
 	}
 	return record, nil
@@ -200,8 +210,8 @@ func (l *BlockLog) readFromSegment(height uint64) (Record, error) {
 }
 
 // FindMissing returns, in ascending order, at most limit heights from first to
-// last inclusive that have no record. It reads only indexes, so it does not
-// detect corrupt records.
+// last inclusive that have no record, a truncated one, or one that a read has
+// found corrupt. It reads only indexes.
 func (l *BlockLog) FindMissing(first, last uint64, limit int) ([]uint64, error) {
 	var missing []uint64
 	for number := first / HeightsPerSegment; number <= last/HeightsPerSegment && len(missing) < limit; number++ {
@@ -211,7 +221,9 @@ func (l *BlockLog) FindMissing(first, last uint64, limit int) ([]uint64, error) 
 			return nil, err
 		}
 		for position, entry := range &index.entries {
-			if height := start + uint64(position); entry.size == 0 && height >= first && height <= last && len(missing) < limit {
+			height := start + uint64(position)
+			isMissing := entry.size == 0 || index.isTruncated(entry) || l.isKnownCorrupt(height)
+			if isMissing && height >= first && height <= last && len(missing) < limit {
 				missing = append(missing, height)
 			}
 		}

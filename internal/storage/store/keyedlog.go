@@ -40,7 +40,7 @@ func OpenKeyedLog(fs vfs.FS, name string) (*KeyedLog, error) {
 }
 
 func (l *KeyedLog) recoverEntries(fs vfs.FS) error {
-	data, err := vfs.ReadFile(fs, l.name)
+	data, err := readReadablePages(fs, l.name)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return err
 	}
@@ -58,6 +58,22 @@ func (l *KeyedLog) recoverEntries(fs vfs.FS) error {
 	l.end = int64(len(compacted))
 	l.file, err = fs.OpenReadWrite(l.name)
 	return err
+}
+
+// readReadablePages returns the contents of the file name, with zeros for each page on an unreadable sector.
+func readReadablePages(fs vfs.FS, name string) ([]byte, error) {
+	file, err := fs.OpenReadOnly(name)
+	if err != nil {
+		return nil, err
+	}
+	defer closeReadOnly(file)
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = readPages(file, data)
+	return data, err
 }
 
 // decodeEntries searches for the next frame after damage. What it then finds may lie inside a value, whose

@@ -86,8 +86,7 @@ func TestReadErrorIsNotTruncatedAsATornTail(t *testing.T) {
 	memory := vfs.NewMemory()
 	writeFirstRecord(t, memory)
 	memory.Crash(nil) // The record is durable, and its index entry is not.
-	_, err := OpenBlockLog(badSectorFS{memory, firstBodyOffset})
-	requireErrorIs(t, err, syscall.EIO)
+	requireRecords(t, openLogWithHeights(t, badSectorFS{memory, firstBodyOffset}, 2), 2)
 	log, err := OpenBlockLog(memory)
 	requireNoError(t, err)
 	_, err = log.Read(1)
@@ -119,8 +118,7 @@ func TestUnreadableIndexDoesNotDropTheRecordsAfterADamagedOne(t *testing.T) {
 			memory := vfs.NewMemory()
 			requireNoError(t, openLogWithHeights(t, memory, heights...).Close())
 			memory.FlipBit(formatSegmentName(1), 8*recordsOffset)
-			_, err := OpenBlockLog(badSectorFS{memory, 0})
-			requireErrorIs(t, err, syscall.EIO)
+			requireRecords(t, openLogWithHeights(t, badSectorFS{memory, 0}, 700), 700)
 			requireRecords(t, openLogWithHeights(t, memory), heights[1:]...)
 		})
 	}
@@ -144,4 +142,59 @@ func TestInterruptedIndexRepairLosesNoRecord(t *testing.T) {
 			requireRecords(t, openLogWithHeights(t, memory, 4), heights...)
 		}
 	}
+}
+
+func TestUnreadableStateFileIsCorruptAndNeverReturnsAnOlderValue(t *testing.T) {
+	memory := vfs.NewMemory()
+	requireValue := func(fs vfs.FS, expected string, expectedError error, nextValues ...string) {
+		t.Helper()
+		state, err := OpenStateFile(fs, "state")
+		requireNoError(t, err)
+		if value, err := state.Load(); string(value) != expected || !errors.Is(err, expectedError) {
+			t.Fatalf("Load() = %q, %v, expected %q, %v", value, err, expected, expectedError)
+		}
+		for _, value := range nextValues {
+			requireNoError(t, state.Save([]byte(value)))
+		}
+	}
+	requireValue(memory, "", ErrNotFound, "1", "2", "3", "4")
+	requireValue(badSectorFS{memory, 0}, "4", nil)
+	requireValue(badSectorFS{badSectorFS{memory, 0}, pageSize}, "", ErrCorrupt)
+	requireValue(memory, "", ErrCorrupt, "5")
+	requireValue(memory, "5", nil)
+}
+
+func TestKeyedLogKeepsTheEntriesBesideAnUnreadableSector(t *testing.T) {
+	memory := vfs.NewMemory()
+	log, err := OpenKeyedLog(memory, "log")
+	requireNoError(t, err)
+	for key := range uint64(3) {
+		requireNoError(t, log.Put(key, bytes.Repeat([]byte{1}, 3*pageSize)))
+	}
+	log, err = OpenKeyedLog(badSectorFS{memory, 4 * pageSize}, "log")
+	requireNoError(t, err)
+	if keys := log.ListKeys(); !slices.Equal(keys, []uint64{0, 2}) {
+		t.Fatalf("keys are %v, expected 0 and 2", keys)
+	}
+}
+
+func TestTruncatedAndCorruptRecordsAreMissingUntilTheyAreReplaced(t *testing.T) {
+	memory := vfs.NewMemory()
+	requireNoError(t, openLogWithHeights(t, memory, 1, 2, 3).Close())
+	data, err := vfs.ReadFile(memory, formatSegmentName(0))
+	requireNoError(t, errors.Join(err, vfs.WriteFileAtomic(memory, formatSegmentName(0), data[:len(data)-1])))
+	memory.FlipBit(formatSegmentName(0), 8*recordsOffset)
+	log := openLogWithHeights(t, memory)
+	requireMissing := func(expected ...uint64) {
+		t.Helper()
+		if missing, err := log.FindMissing(1, 3, 3); err != nil || !slices.Equal(missing, expected) {
+			t.Fatalf("FindMissing = %v, %v, expected %v", missing, err, expected)
+		}
+	}
+	requireMissing(3)
+	_, err = log.Read(1)
+	requireErrorIs(t, err, ErrCorrupt)
+	requireMissing(1, 3)
+	requireNoError(t, log.Append(Record{Height: 1}, Record{Height: 3}))
+	requireMissing()
 }

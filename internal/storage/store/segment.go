@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	iofs "io/fs"
 	"slices"
 	"syscall"
 
@@ -66,7 +67,10 @@ type segmentIndex struct {
 	start   uint64
 	entries [HeightsPerSegment]indexEntry
 	// end is the offset after the last indexed or intact record.
-	end int64
+	end      int64
+	fileSize int64
+	// hasUnreadRecords reports that a read error has hidden records, which may be intact.
+	hasUnreadRecords bool
 	// recoveredHeights lists the heights whose entry in the file is missing or outdated.
 	recoveredHeights []uint64
 	// table is the file up to recordsOffset, with zeros for each page that could not be read.
@@ -76,17 +80,9 @@ type segmentIndex struct {
 }
 
 // readTable fills s.table from a file of size bytes.
-func (s *segmentIndex) readTable(file vfs.File, size int64) error {
-	end := min(size, recordsOffset)
-	for offset := int64(0); offset < end; offset += pageSize {
-		page := s.table[offset:min(offset+pageSize, end)]
-		err := readFull(file, page, offset)
-		if errors.Is(err, syscall.EIO) {
-			clear(page)
-			s.tableError = err
-		} else if err != nil {
-			return err
-		}
+func (s *segmentIndex) readTable(file vfs.File, size int64) (err error) {
+	if s.tableError, err = readPages(file, s.table[:min(size, recordsOffset)]); err != nil {
+		return err
 	}
 	// The header holds only the version and start, so damage to it loses nothing.
 	if _, err := readFrame(bytes.NewReader(s.table[:]), kindSegment, 0, frameHeaderSize); !errors.Is(err, ErrCorrupt) {
@@ -106,6 +102,10 @@ func loadSegmentIndex(file vfs.File, start uint64) (*segmentIndex, error) {
 	if err := index.readTable(file, size); err != nil {
 		return nil, err
 	}
+	// A concurrent append may have added entries since size was read.
+	if index.fileSize, err = file.GetSize(); err != nil {
+		return nil, err
+	}
 	var indexed []indexEntry
 	for position := range uint64(HeightsPerSegment) {
 		if entry := decodeIndexEntry(index.table[getIndexEntryOffset(position):]); entry.size > 0 {
@@ -115,9 +115,7 @@ func loadSegmentIndex(file vfs.File, start uint64) (*segmentIndex, error) {
 	}
 	slices.SortFunc(indexed, func(a, b indexEntry) int { return cmp.Compare(a.offset, b.offset) })
 	for _, entry := range indexed {
-		// An unreadable record that has been replaced precedes an indexed one, so skipping it truncates nothing.
-		err := index.scanRecords(file, min(entry.offset, size))
-		if err != nil && (index.tableError != nil || !errors.Is(err, syscall.EIO)) {
+		if err := index.scanRecords(file, min(entry.offset, size)); err != nil {
 			return nil, err
 		}
 		index.end = max(index.end, entry.offset+entry.size)
@@ -130,7 +128,13 @@ func (s *segmentIndex) scanRecords(file vfs.File, limit int64) error {
 	for s.end < limit {
 		record, err := readFrame(file, kindBlock, s.end, limit)
 		if errors.Is(err, ErrCorrupt) || (err == nil && GetSegmentStart(record.key) != s.start) {
-			return s.tableError // Only an unreadable entry may locate the intact records after this one.
+			// Only an unreadable entry may locate the intact records after this one.
+			s.hasUnreadRecords = s.hasUnreadRecords || s.tableError != nil
+			return nil
+		}
+		if errors.Is(err, syscall.EIO) {
+			s.hasUnreadRecords = true
+			return nil
 		}
 		if err != nil {
 			return err
@@ -143,6 +147,10 @@ func (s *segmentIndex) scanRecords(file vfs.File, limit int64) error {
 		s.end += record.getSize()
 	}
 	return nil
+}
+
+func (s *segmentIndex) isTruncated(entry indexEntry) bool {
+	return entry.offset+entry.size > s.fileSize
 }
 
 func (s *segmentIndex) findLastHeight() (uint64, bool) {
@@ -186,14 +194,22 @@ type segmentWriter struct {
 // openSegmentWriter opens or creates a segment, removes a torn tail and
 // rewrites missing index entries. Every step is idempotent, so recovery may be
 // interrupted at any point.
-func openSegmentWriter(fs vfs.FS, start uint64) (*segmentWriter, error) {
-	file, err := fs.OpenReadWrite(formatSegmentName(start))
+func (l *BlockLog) openSegmentWriter(start uint64) (*segmentWriter, error) {
+	file, err := l.fs.OpenReadWrite(formatSegmentName(start))
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, iofs.ErrPermission) || errors.Is(err, iofs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrUnwritable, err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	writer := &segmentWriter{file: file, start: start}
-	if err = writer.recoverTail(); err == nil {
-		err = fs.SyncDirectory()
+	index, err := loadSegmentIndex(file, start)
+	if err == nil {
+		l.recordTruncation(index)
+		err = writer.recoverTail(index)
+	}
+	if err == nil {
+		err = l.fs.SyncDirectory()
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -201,12 +217,13 @@ func openSegmentWriter(fs vfs.FS, start uint64) (*segmentWriter, error) {
 	return writer, nil
 }
 
-func (w *segmentWriter) recoverTail() error {
-	index, err := loadSegmentIndex(w.file, w.start)
-	if err != nil {
-		return err
-	}
+func (w *segmentWriter) recoverTail(index *segmentIndex) error {
 	w.end = index.end
+	if index.hasUnreadRecords { // They count as missing, but the read error may pass, so nothing of them is overwritten.
+		if w.end = max(w.end, index.fileSize); index.tableError != nil {
+			return nil
+		}
+	}
 	if err := w.file.Truncate(w.end); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -37,6 +38,7 @@ func OpenStateFile(fs vfs.FS, name string) (*StateFile, error) {
 
 func (s *StateFile) recoverValue(fs vfs.FS) error {
 	var sizes [2]int64
+	unreadableIndex := -1
 	for index := range s.files {
 		file, err := fs.OpenReadWrite(fmt.Sprintf("%s.%d", s.name, index))
 		if err != nil {
@@ -46,7 +48,9 @@ func (s *StateFile) recoverValue(fs vfs.FS) error {
 		if sizes[index], err = file.GetSize(); err != nil {
 			return err
 		}
-		if err := s.readCopies(file, sizes[index]); err != nil {
+		if err := s.readCopies(file, sizes[index]); errors.Is(err, syscall.EIO) {
+			unreadableIndex = index
+		} else if err != nil {
 			return err
 		}
 	}
@@ -54,6 +58,8 @@ func (s *StateFile) recoverValue(fs vfs.FS) error {
 		return err
 	}
 	switch {
+	case unreadableIndex >= 0:
+		return s.discardValues(unreadableIndex)
 	case s.sequence == 0 && sizes[0]+sizes[1] > 0:
 		s.loadErr = ErrCorrupt
 	case s.sequence > 1 && min(sizes[0], sizes[1]) == 0:
@@ -69,18 +75,37 @@ func (s *StateFile) recoverValue(fs vfs.FS) error {
 	return nil
 }
 
-// readCopies keeps the intact copy with the highest sequence number.
-func (s *StateFile) readCopies(file vfs.File, size int64) error {
-	for _, offset := range []int64{0, size / 2} {
-		stored, err := readFrame(file, kindState, offset, size)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
+// discardValues leaves both files corrupt. The unreadable one may hold the last value, and if it became readable again
+// it would outrank later saves. It is emptied last, so that a crash does not expose the other file's older value.
+func (s *StateFile) discardValues(unreadableIndex int) error {
+	s.sequence, s.value, s.loadErr = 0, nil, ErrCorrupt
+	for _, file := range [...]vfs.File{s.files[1-unreadableIndex], s.files[unreadableIndex]} {
+		if err := errors.Join(file.Truncate(0), file.Truncate(pageSize), file.Sync()); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// readCopies keeps the intact copy with the highest sequence number. It returns EIO only if file has no intact copy.
+func (s *StateFile) readCopies(file vfs.File, size int64) (sectorError error) {
+	hasIntactCopy := false
+	for _, offset := range []int64{0, size / 2} {
+		stored, err := readFrame(file, kindState, offset, size)
+		if errors.Is(err, syscall.EIO) {
+			sectorError = err
+		} else if err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		hasIntactCopy = hasIntactCopy || err == nil
 		if stored.key > s.sequence {
 			s.sequence, s.value = stored.key, stored.payload
 		}
 	}
-	return nil
+	if hasIntactCopy {
+		return nil
+	}
+	return sectorError
 }
 
 // Load returns the last saved value, which the caller must not modify. The

@@ -1,0 +1,68 @@
+package inprocess
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+func TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired(t *testing.T) {
+	const removedIndex = 3
+	parameters := chain.GetDefaultParameters("")
+	parameters.SnapshotBlocks = 10
+	RunWithParameters(t, 4, parameters, func(t *testing.T, n *Network) {
+		n.WaitForStatus(0, "two snapshots", func(status node.Status) bool { return status.Height > 22 })
+		getPath := func(index int, name string) string {
+			return filepath.Join(n.Validators[index].Directory, node.DataDirectory, name)
+		}
+		renameSigningFiles := func(oldPrefix, newPrefix string) {
+			for index := range 2 {
+				for _, suffix := range []string{".0", ".1"} {
+					n.RequireNoError(os.Rename(getPath(index, oldPrefix+suffix), getPath(index, newPrefix+suffix)))
+				}
+			}
+		}
+		n.StopValidators(0, 1)
+		renameSigningFiles("signing", "saved")
+		n.StartValidators(0, 1)
+		time.Sleep(time.Minute)
+
+		change := chain.RosterChange{Remove: []string{n.Genesis.Members[removedIndex].Name}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := n.GetAdmin(removedIndex).SubmitChange(ctx, change, n.approveChange(change)); err == nil || !strings.Contains(err.Error(), "deadline") {
+			t.Fatalf("the submission returned %v, expected it to stay pending", err)
+		}
+
+		n.StopValidators(0, 1, 2)
+		renameSigningFiles("saved", "signing")
+		for index := range removedIndex {
+			file, err := os.OpenFile(getPath(index, "blocks-00000000000000000000.log"), os.O_WRONLY, 0)
+			n.RequireNoError(err)
+			_, err = file.WriteAt(make([]byte, 8000), 17_000)
+			n.RequireNoError(err)
+			n.RequireNoError(file.Close())
+		}
+		n.StartValidators(0, 1, 2)
+		n.WaitForStatus(0, "the removal", func(status node.Status) bool { return status.RosterEpoch == 1 })
+		intactCount := 0
+		for index := range removedIndex {
+			fs, err := vfs.OpenOS(getPath(index, ""))
+			n.RequireNoError(err)
+			if store.VerifySegments(t.Context(), fs, func(store.SegmentReport) {}) == nil {
+				intactCount++
+			}
+		}
+		if intactCount < 2 {
+			t.Fatalf("%d remaining members hold every block, expected at least 2", intactCount)
+		}
+	})
+}
