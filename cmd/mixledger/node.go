@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"text/tabwriter"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/base/heapreserve"
+	"github.com/bilvana/mixledger/internal/base/logqueue"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/node/operator"
 )
@@ -19,20 +23,33 @@ import (
 // until the Go scheduler's next preemption.
 const minValidatorThreads = 2
 
+const logDrainTimeout = 2 * time.Second
+
 type nodeCommand struct {
 	Directory string     `arg:"" help:"Node directory, from 'mixledger init'."`
 	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
-	return node.Run(ctx, c.Directory, c.prepareEnvironment())
+	return c.runValidator(ctx, func(*node.Environment) error { return nil })
 }
 
-func (c *nodeCommand) prepareEnvironment() node.Environment {
+// runValidator runs the validator in the environment that adjust leaves. No reader of its log can stop or block it.
+func (c *nodeCommand) runValidator(ctx context.Context, adjust func(*node.Environment) error) (err error) {
+	signal.Ignore(syscall.SIGPIPE)
+	logWriter := logqueue.NewWriter(os.Stderr)
+	defer func() {
+		if !logWriter.Drain(logDrainTimeout) && err != nil {
+			os.Exit(1) // Printing err would block too.
+		}
+	}()
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minValidatorThreads))
-	environment := node.NewEnvironment(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})), getVersion())
+	environment := node.NewEnvironment(slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})), getVersion())
 	environment.ReserveHeap, environment.CollectGarbage = heapreserve.Reserve, heapreserve.CollectIfUsed
-	return environment
+	if err := adjust(&environment); err != nil {
+		return err
+	}
+	return node.Run(ctx, c.Directory, environment)
 }
 
 type initCommand struct {
