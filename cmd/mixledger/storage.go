@@ -13,7 +13,7 @@ import (
 )
 
 type storageCommands struct {
-	Verify storageVerifyCommand `cmd:"" help:"Check the checksums of the block log and of the share of old blocks."`
+	Verify storageVerifyCommand `cmd:"" help:"Check the checksums of the blocks, shares, snapshots, signing state and logs."`
 }
 
 type storageVerifyCommand struct {
@@ -26,8 +26,10 @@ func (c *storageVerifyCommand) Run(ctx context.Context) error {
 		return err
 	}
 	err = store.VerifySegments(ctx, fs, func(report store.SegmentReport) { fmt.Println(report) })
+	printLine := func(line string) { fmt.Println(line) }
+	err = errors.Join(err, store.VerifyFiles(fs, printLine))
 	if shareFS, openError := vfs.OpenOS(filepath.Join(c.Directory, node.HistoryDirectory)); openError == nil {
-		err = errors.Join(err, history.VerifyShare(ctx, shareFS, func(line string) { fmt.Println(line) }))
+		err = errors.Join(err, history.VerifyShare(ctx, shareFS, printLine))
 	}
 	return err
 }

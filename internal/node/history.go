@@ -102,6 +102,24 @@ func (n *Node) verifyOldProof(rosters *blocksync.RosterHistory, proof chain.Bloc
 	return proof.Verify(&n.scheme, n.genesis.ID(), roster)
 }
 
+// restoreTransitions decodes from the coded history the transitions that neither this disk nor a peer has supplied.
+func (n *Node) restoreTransitions(ctx context.Context) error {
+	const retrySlots = 6
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retrySlots * n.genesis.Parameters.BlockInterval):
+		}
+		for epoch := n.links.Load().MissingEpoch; epoch < n.chainState.Load().Directory.Roster.Epoch; epoch++ {
+			transition, err := n.history.FindTransition(ctx, epoch)
+			if err != nil || !n.addTransition(ctx, transition.Append(nil)) {
+				break
+			}
+		}
+	}
+}
+
 // ReadRecord implements api.Backend. A block that is not intact in the block log takes a request to other validators.
 func (n *Node) ReadRecord(height uint64) (store.Record, error) {
 	record, logError := n.replica.ReadRecord(height)

@@ -122,6 +122,15 @@ func (c *Client) skipUnavailableBlocks() {
 	}
 }
 
+// skipSegment ends the search of a segment that cannot be written, until RepeatBackfill is called.
+func (c *Client) skipSegment(start uint64) {
+	c.config.CountEvent("backfill skipped an unwritable segment")
+	c.missing = slices.DeleteFunc(c.missing, func(height uint64) bool { return store.GetSegmentStart(height) == start })
+	if c.backfillFrom > 0 && store.GetSegmentStart(c.backfillFrom) == start {
+		c.backfillFrom = start + store.HeightsPerSegment
+	}
+}
+
 func (c *Client) listBackfillDownloads() (needed []*download) {
 	for _, height := range c.missing {
 		id := protocol.ObjectID{Kind: protocol.ObjectBlock, Number: height}

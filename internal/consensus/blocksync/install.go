@@ -8,6 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 var (
@@ -121,7 +122,9 @@ func (c *Client) backfillBlock(block *Block) error {
 			return err
 		}
 	}
-	if err := c.config.Blocks.Append(block.Record); err != nil {
+	if err := c.config.Blocks.Append(block.Record); errors.Is(err, store.ErrUnwritable) {
+		c.skipSegment(store.GetSegmentStart(height))
+	} else if err != nil {
 		return fmt.Errorf("backfill block %d: %w", height, err)
 	}
 	return nil

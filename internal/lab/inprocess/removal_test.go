@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -64,5 +66,17 @@ func TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired(t *testing.
 		if intactCount < 2 {
 			t.Fatalf("%d remaining members hold every block, expected at least 2", intactCount)
 		}
+	})
+}
+
+func TestKnownIssueRemovedValidatorErasesItsVoteKey(t *testing.T) {
+	Run(t, 4, func(t *testing.T, n *Network) {
+		n.submitChange(chain.RosterChange{Remove: []string{n.Genesis.Members[3].Name}})
+		time.Sleep(5 * time.Minute)
+		var violation error
+		if _, err := node.LoadVoteKey(n.Validators[3].Directory); err == nil {
+			violation = errors.New("the retired vote key is still on the disk")
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

@@ -221,7 +221,7 @@ func (w *segmentWriter) recoverTail(index *segmentIndex) error {
 	w.end = index.end
 	if index.hasUnreadRecords { // They count as missing, but the read error may pass, so nothing of them is overwritten.
 		if w.end = max(w.end, index.fileSize); index.tableError != nil {
-			return nil
+			return nil //nolint:nilerr // The unreadable index stays as it is.
 		}
 	}
 	if err := w.file.Truncate(w.end); err != nil {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // Errors that a Memory returns for injected faults.
@@ -20,6 +21,8 @@ var (
 // faults. Its behaviour is a deterministic function of the calls and of the
 // random source given to Crash.
 type Memory struct {
+	readOnlyNames sync.Map
+
 	mutex sync.Mutex
 	files map[string]*inode
 	// durableFiles is the directory as of the last SyncDirectory, and
@@ -199,6 +202,9 @@ func (m *Memory) OpenReadOnly(name string) (File, error) {
 
 // OpenReadWrite implements FS.
 func (m *Memory) OpenReadWrite(name string) (File, error) {
+	if _, isReadOnly := m.readOnlyNames.Load(name); isReadOnly {
+		return nil, &iofs.PathError{Op: "open", Path: name, Err: syscall.EROFS}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.files[name] == nil {
@@ -249,3 +255,6 @@ func (m *Memory) SyncDirectory() error {
 	m.pendingLinks = nil
 	return nil
 }
+
+// SetReadOnly makes OpenReadWrite of the file name fail, as for a link to a read-only mount.
+func (m *Memory) SetReadOnly(name string) { m.readOnlyNames.Store(name, true) }

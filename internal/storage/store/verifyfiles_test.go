@@ -1,0 +1,30 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+func TestVerifyFilesNamesEachDamagedFile(t *testing.T) {
+	memory, value := vfs.NewMemory(), []byte("value")
+	_, snapshotError := WriteSnapshot(memory, 7, func(writer io.Writer) error {
+		_, err := writer.Write(value)
+		return err
+	})
+	state, stateError := OpenStateFile(memory, "signing")
+	log, logError := OpenKeyedLog(memory, "transitions.log")
+	requireNoError(t, errors.Join(snapshotError, stateError, logError))
+	requireNoError(t, errors.Join(state.Save(value), log.Put(0, value), VerifyFiles(memory, func(string) {})))
+	for _, name := range []string{formatHeightName(snapshotPrefix, 7, snapshotSuffix), "signing.1", "transitions.log"} {
+		damaged, output := memory.Clone(), ""
+		damaged.FlipBit(name, 8*frameHeaderSize)
+		requireErrorIs(t, VerifyFiles(damaged, func(line string) { output += line + "\n" }), ErrCorrupt)
+		if !strings.Contains(output, name+": damaged") || strings.Count(output, ": intact") != 3 {
+			t.Errorf("damage to %s gives:\n%s", name, output)
+		}
+	}
+}
