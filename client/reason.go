@@ -22,6 +22,8 @@ const (
 	ReasonNotPayer            Reason = "not_payer"
 	ReasonNotApproved         Reason = "not_approved"
 	ReasonAlreadyPaidInPayout Reason = "already_paid_in_payout"
+	// ReasonPaidOtherAmount means that the payout has paid the recipient, at an amount other than the row's.
+	ReasonPaidOtherAmount Reason = "paid_other_amount"
 	// ReasonNeedsPayout means that the row belongs to a payout that was approved before format 3.
 	ReasonNeedsPayout Reason = "needs_payout"
 
@@ -47,6 +49,7 @@ var outcomesByReason = map[Reason]ledger.Outcome{
 	ReasonNotPayer:            ledger.OutcomeNotPayer,
 	ReasonNotApproved:         ledger.OutcomeNotApproved,
 	ReasonAlreadyPaidInPayout: ledger.OutcomeAlreadyPaid,
+	ReasonPaidOtherAmount:     ledger.OutcomePaidOtherAmount,
 	ReasonNeedsPayout:         ledger.OutcomeNeedsPayout,
 	ReasonAlreadyPaid:         ledger.OutcomePaidBefore,
 	ReasonAlreadyRejected:     ledger.OutcomeRejectedBefore,

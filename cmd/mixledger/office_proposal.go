@@ -28,6 +28,8 @@ type optionalAPIFlags struct {
 	roles   *ledger.RoleProof
 	// now is the time of the latest certified block, and only while offline that of this machine.
 	now time.Time
+	// height is that of the same block, or 0 while offline.
+	height uint64
 }
 
 type approvalFlags struct {
@@ -64,6 +66,7 @@ func (f *optionalAPIFlags) useLedger(ctx context.Context, needsValidator bool, o
 		if f.now, err = f.session.GetTime(ctx); err != nil {
 			return err
 		}
+		f.height = client.GetVerifiedHeight()
 		if time.Since(f.now).Abs() > office.MaxClockDifference {
 			fmt.Fprintf(os.Stderr, "Note: the latest block is of %s. This clock is wrong, or the chain has halted.\n",
 				f.now.Format(time.RFC3339))
@@ -129,13 +132,15 @@ func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Pr
 }
 
 type expiryFlag struct {
-	ValidFor time.Duration `default:"168h" help:"Time after which a new proposal can no longer execute; at most a year."`
+	ValidFor   time.Duration `default:"168h" help:"Time after which a new proposal can no longer execute; at most a year."`
+	KnownBlock uint64        `placeholder:"HEIGHT" help:"For a new proposal without --api: the latest block whose instructions you know, such as that of an equal issue."`
 }
 
 func (f *expiryFlag) newProposal(role *optionalAPIFlags, action office.Action) (*office.Proposal, error) {
 	if f.ValidFor <= 0 || f.ValidFor > 366*24*time.Hour {
 		return nil, fmt.Errorf("--valid-for is %v, expected more than 0 and at most a year", f.ValidFor)
 	}
+	action.KnownHeight = cmp.Or(f.KnownBlock, role.height)
 	return office.NewProposal(role.genesis, action, role.now.Add(f.ValidFor)), nil
 }
 

@@ -148,7 +148,7 @@ func (g *Genesis) Validate() error {
 	case g.parametersV1 != nil:
 		return nil // The restart that leaves format 1 sets the parameters that validators run with.
 	}
-	return g.Parameters.Validate()
+	return g.Parameters.validateInFormat(g.Format)
 }
 
 func (g *Genesis) derive() {

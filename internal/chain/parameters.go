@@ -79,8 +79,32 @@ func GetDefaultParameters(schedule Schedule) Parameters {
 	return parameters
 }
 
+// maxDuration keeps every sum of durations, and every random multiple of a mean, far from an overflow.
+const maxDuration = 2 * 365 * 24 * time.Hour
+
+type durationParameter struct {
+	name  string
+	value *time.Duration
+}
+
+func (p *Parameters) listDurations() []durationParameter {
+	return []durationParameter{
+		{"block_interval_ns", &p.BlockInterval}, {"answer_deadline_ns", &p.AnswerDeadline}, {"reply_drain_ns", &p.ReplyDrain},
+		{"phone_loop_interval_ns", &p.PhoneLoopInterval}, {"phone_drop_interval_ns", &p.PhoneDropInterval},
+		{"node_loop_interval_ns", &p.NodeLoopInterval}, {"unconfirmed_after_ns", &p.UnconfirmedAfter},
+	}
+}
+
 // Validate returns an error that names the first invalid parameter.
-func (p *Parameters) Validate() error {
+func (p *Parameters) Validate() error { return p.validateInFormat(CurrentFormat) }
+
+// validateInFormat accepts what the blocks of format may hold. Before format 4 most values had no upper bound.
+func (p *Parameters) validateInFormat(format Format) error {
+	for _, duration := range p.listDurations() {
+		if format >= Format4 && *duration.value > maxDuration {
+			return fmt.Errorf("parameters: %s must be at most two years", duration.name)
+		}
+	}
 	for _, rule := range []struct {
 		holds       bool
 		requirement string

@@ -18,7 +18,8 @@ const (
 	Format1       Format = 1
 	Format2       Format = 2
 	Format3       Format = 3
-	CurrentFormat        = Format3
+	Format4       Format = 4
+	CurrentFormat        = Format4
 )
 
 // RestartRound is the round in a restart block's header. Validators vote in the rounds above it only with their
@@ -34,6 +35,8 @@ type Protocol struct {
 	FormatHeight uint64 `json:"format_height,omitempty"`
 	// Format2Height is the first height after format 1, or 0 if there was none. It is 0 before format 3.
 	Format2Height uint64 `json:"format2_height,omitempty"`
+	// Format3Height is the first height after formats 1 and 2, or 0 if there was none. It is 0 before format 4.
+	Format3Height uint64 `json:"format3_height,omitempty"`
 	// RestartHeight is the height of the latest restart block, or 0.
 	RestartHeight uint64 `json:"restart_height,omitempty"`
 	// ChangeHeight is the height of the block that produced the roster, which binds a Transition to that block. It is
@@ -52,6 +55,8 @@ func (p *Protocol) GetFormat(height uint64) Format {
 	switch {
 	case height >= p.FormatHeight:
 		return p.Format
+	case p.Format > Format3 && height >= p.Format3Height:
+		return Format3
 	case p.Format > Format2 && height >= p.Format2Height:
 		return Format2
 	}
@@ -65,6 +70,9 @@ func appendProtocol(buffer []byte, p *Protocol) []byte {
 	if p.Format > Format2 {
 		buffer = binary.AppendUvarint(buffer, p.Format2Height)
 	}
+	if p.Format > Format3 {
+		buffer = binary.AppendUvarint(buffer, p.Format3Height)
+	}
 	return buffer
 }
 
@@ -75,6 +83,9 @@ func readProtocol(reader *wire.Reader) Protocol {
 	}
 	if p.Format > Format2 {
 		p.Format2Height = reader.Uvarint()
+	}
+	if p.Format > Format3 {
+		p.Format3Height = reader.Uvarint()
 	}
 	if p.Format < Format2 || p.Format > CurrentFormat || p.Parameters == nil {
 		reader.Fail("roster has format %d, expected 2 to %d with parameters", p.Format, CurrentFormat)
@@ -103,12 +114,13 @@ func readSetting[T Parameters | Roles](reader *wire.Reader) *T {
 	return value
 }
 
-// upgradeFormat makes format apply from height on.
+// upgradeFormat makes format apply from height on. A format that it skips starts and ends there.
 func (p *Protocol) upgradeFormat(format Format, height uint64) {
-	if p.Format == Format2 {
-		p.Format2Height = p.FormatHeight
-	} else if format > Format2 {
-		p.Format2Height = height
+	firstHeights := [...]*uint64{Format2: &p.Format2Height, Format3: &p.Format3Height}
+	for earlier := max(p.Format, Format2); earlier < format; earlier++ {
+		if *firstHeights[earlier] = height; earlier == p.Format {
+			*firstHeights[earlier] = p.FormatHeight
+		}
 	}
 	p.Format, p.FormatHeight = format, height
 }
@@ -134,7 +146,7 @@ func (p Protocol) applyChange(change RosterChange, height uint64) (Protocol, err
 		p.ChangeHeight = height
 	}
 	if next := change.Parameters; next != nil {
-		if err := next.Validate(); err != nil {
+		if err := next.validateInFormat(p.Format); err != nil {
 			return p, err
 		}
 		// Slot numbers and mix key epochs are derived from these, back to genesis.

@@ -2,8 +2,8 @@ package chain
 
 import "time"
 
-// FitToBlockInterval returns the parameters with which a format 1 network continues after its restart. They are p,
-// unless the conversion has left it invalid. The times within a slot are then the defaults, scaled to p.BlockInterval.
+// FitToBlockInterval returns the parameters with which a network continues after its upgrade. They are p, unless the
+// current format refuses it. The times within a slot are then the defaults, scaled to p.BlockInterval.
 func (p *Parameters) FitToBlockInterval() *Parameters {
 	if p.Validate() == nil {
 		return p
@@ -15,5 +15,8 @@ func (p *Parameters) FitToBlockInterval() *Parameters {
 	fitted.MeanHopDelay = min(scale(defaults.MeanHopDelay), defaults.MeanHopDelay)
 	fitted.HandoffOffset = scale(defaults.HandoffOffset)
 	fitted.AnswerDeadline, fitted.ReplyDrain = scale(defaults.AnswerDeadline), scale(defaults.ReplyDrain)
+	for _, duration := range fitted.listDurations() {
+		*duration.value = min(*duration.value, maxDuration)
+	}
 	return &fitted
 }

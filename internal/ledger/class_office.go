@@ -63,6 +63,8 @@ const (
 	expiringKindOffset = 16
 	// format3KindOffset marks an ExpirySlot and a RepeatSlot, or BindsSigner.
 	format3KindOffset = 32
+	// knownHeightOffset marks a KnownHeight, and is added to any of the above.
+	knownHeightOffset = 64
 )
 
 // Revision describes the approval that a KindFundPayout belongs to. Nothing
@@ -132,6 +134,12 @@ func buildOfficeRules() [256]officeRule {
 		rules[kind+format3KindOffset] = rules[kind]
 	}
 	rules[KindUnfreeze+format3KindOffset].fields |= fieldKnownHeight
+	for kind, rule := range rules[:knownHeightOffset] {
+		if rule.fields&fieldExpiry != 0 || Kind(kind) == KindFreeze+format3KindOffset {
+			rule.fields |= fieldKnownHeight
+			rules[kind+knownHeightOffset] = rule
+		}
+	}
 	return rules
 }
 
@@ -140,7 +148,7 @@ func (k Kind) IsPayoutApproval() bool { return k.hasField(fieldPayers) }
 
 // bindsSigner reports whether the ID of a transaction that starts with k covers its signer's key.
 func (k Kind) bindsSigner() bool {
-	return k == KindFreeze+format3KindOffset || k == KindUnfreeze+format3KindOffset
+	return k&^knownHeightOffset == KindFreeze+format3KindOffset || k == KindUnfreeze+format3KindOffset
 }
 
 // GetSignerRoles returns the roles that may sign an office kind.
@@ -169,13 +177,17 @@ func (c *UnsignedTransaction) RepeatOutcome(outcome Outcome) []Outcome {
 
 // getEncodedKind returns the first byte of an office transaction.
 func (c *UnsignedTransaction) getEncodedKind() Kind {
+	kind := c.Kind
 	switch {
 	case c.RepeatSlot != 0 || c.BindsSigner:
-		return c.Kind + format3KindOffset
+		kind += format3KindOffset
 	case c.ExpirySlot != 0 && !c.Kind.hasField(fieldExpiry):
-		return c.Kind + expiringKindOffset
+		kind += expiringKindOffset
 	}
-	return c.Kind
+	if c.KnownHeight != 0 && !kind.hasField(fieldKnownHeight) {
+		kind += knownHeightOffset
+	}
+	return kind
 }
 
 func (k Kind) hasField(field fieldSet) bool { return officeRules[k].fields&field != 0 }
@@ -277,6 +289,9 @@ func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 	}
 	c.BindsSigner = c.Kind.bindsSigner()
 	// validateOffice refuses a kind that keeps its offset.
+	if c.KnownHeight != 0 {
+		c.Kind &^= knownHeightOffset
+	}
 	switch {
 	case c.RepeatSlot != 0 || c.BindsSigner:
 		c.Kind -= format3KindOffset

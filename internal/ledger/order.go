@@ -54,6 +54,17 @@ func (c *UnsignedTransaction) isTaggedSingle() bool {
 	return c.Kind == KindPayment && len(c.Outputs) == 1 && len(c.Parts) == 1 && !c.Parts[0].IsCancelled
 }
 
+// findSingleRowTag returns the tag of the part that consists of the row at rowIndex, and whether there is one.
+func (c *UnsignedTransaction) findSingleRowTag(rowIndex int) (OrderTag, bool) {
+	for _, part := range c.Parts {
+		if rowIndex == 0 && part.RowCount == 1 {
+			return part.Tag, true
+		}
+		rowIndex -= part.RowCount
+	}
+	return OrderTag{}, false
+}
+
 // appendParts needs no count, because the parts cover the rows. A cancelled part has the greater bytes, which gives
 // it precedence within a block.
 func (c *UnsignedTransaction) appendParts(buffer []byte) []byte {

@@ -44,6 +44,9 @@ const (
 	OutcomeListNeedsPayout
 	OutcomeRepeatsEarlier
 	OutcomeFrozenLater
+	OutcomePaidOtherAmount
+	OutcomeSuperseded
+	OutcomeUnknownBlock
 )
 
 // Outcomes of a Part. No row with one of them moves money.
@@ -90,6 +93,9 @@ var outcomeReasons = [...]string{
 	OutcomeListNeedsPayout:   "this account has been the payer of a payout, so it pays a list only under a payout's name",
 	OutcomeRepeatsEarlier:    "it repeats an earlier approval, which its approvers did not acknowledge",
 	OutcomeFrozenLater:       "the account was frozen after this unfreeze was signed",
+	OutcomePaidOtherAmount:   "the payout has already paid this account another amount",
+	OutcomeSuperseded:        "a conflicting instruction executed after the last block that its signers saw",
+	OutcomeUnknownBlock:      "it names a block that did not exist yet",
 }
 
 // IsFirstExecution reports whether the row's own transaction paid or rejected it.

@@ -28,11 +28,18 @@ type ReceivedEntry struct {
 	Sequence uint64 // of the sender's transaction
 	Amount   uint64
 	IsPayout bool // from format 3 on; encoded by adding MaxAccounts to Sender
+	// HasTag is set from format 4 on if the row is a whole Part of a payment, whose Tag it then has. It is encoded by
+	// adding 2 * MaxAccounts to Sender.
+	HasTag bool
+	Tag    OrderTag
 }
 
-// BuildReceivedEntry returns the entry of a confirmed row, without its Index.
-func BuildReceivedEntry(format chain.Format, height uint64, contents *UnsignedTransaction, amount uint64) ReceivedEntry {
-	entry := ReceivedEntry{Height: height, Sender: contents.Account, Sequence: contents.Sequence, Amount: amount}
+// BuildReceivedEntry returns the entry of the confirmed row at rowIndex, without its Index.
+func BuildReceivedEntry(format chain.Format, height uint64, contents *UnsignedTransaction, rowIndex int) ReceivedEntry {
+	entry := ReceivedEntry{Height: height, Sender: contents.Account, Sequence: contents.Sequence, Amount: contents.Outputs[rowIndex].Amount}
+	if contents.Kind == KindPayment && format >= chain.Format4 {
+		entry.Tag, entry.HasTag = contents.findSingleRowTag(rowIndex)
+	}
 	entry.IsPayout = contents.Kind == KindPayout && format >= chain.Format3
 	if contents.Kind.GetClass() == ClassOffice {
 		entry.Sender = IssuerAccount
@@ -59,9 +66,15 @@ func (e *ReceivedEntry) AppendTo(buffer []byte) []byte {
 	sender := uint64(e.Sender)
 	if e.IsPayout {
 		sender += MaxAccounts
+	} else if e.HasTag {
+		sender += 2 * MaxAccounts
 	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), sender)
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, e.Sequence), e.Amount)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Sequence), e.Amount)
+	if e.HasTag {
+		return append(buffer, e.Tag[:]...)
+	}
+	return buffer
 }
 
 // AppendSent does not hash height, so a wallet can extend its own checkpoint
@@ -143,8 +156,12 @@ func (p *Page) ReadFrom(reader *wire.Reader, known []Transaction) {
 			Index: p.Start.Count + uint64(index), Height: reader.Uvarint(),
 			Sender: codec.ReadAccountNumber(reader), Sequence: reader.Uvarint(), Amount: reader.Uvarint(),
 		}
-		if entry.Sender/MaxAccounts == 1 {
-			entry.Sender, entry.IsPayout = entry.Sender-MaxAccounts, true
+		switch entry.Sender / MaxAccounts {
+		case 1:
+			entry.Sender, entry.IsPayout = entry.Sender%MaxAccounts, true
+		case 2:
+			entry.Sender, entry.HasTag = entry.Sender%MaxAccounts, true
+			reader.Fill(entry.Tag[:])
 		}
 		p.Received = append(p.Received, entry)
 	}

@@ -117,7 +117,8 @@ type UnsignedTransaction struct {
 	RepeatSlot uint64
 	// BindsSigner makes the ID of a freeze or unfreeze cover the signer's key. Only then has it an approver's authority.
 	BindsSigner bool
-	// KnownHeight rejects an unfreeze if a later block has frozen the account. It is 0 without BindsSigner.
+	// KnownHeight is the latest block that the signers saw, or 0. A conflicting transaction in a later block rejects this
+	// one. It requires ExpirySlot or BindsSigner.
 	KnownHeight uint64
 }
 

@@ -43,7 +43,7 @@ func requireResponse(t *testing.T, n *inprocess.Network, index int, path string,
 
 func TestStatusTellsTheTruthUnderFaults(t *testing.T) {
 	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
-		requireResponse(t, n, 0, "/", "1 more validator may fail", "yes, the others hold a quorum", inprocess.Version+", chain format 3")
+		requireResponse(t, n, 0, "/", "1 more validator may fail", "yes, the others hold a quorum", inprocess.Version+", chain format 4")
 		requireResponse(t, n, 0, "/readyz", "200 OK")
 
 		n.SetIsolated(3, true)

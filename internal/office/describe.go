@@ -76,6 +76,14 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 	for _, note := range p.Notes {
 		d.addLine("Note", "%s", strings.Map(replaceUnprintable, note))
 	}
+	switch {
+	case p.changesSupply() && p.KnownHeight == 0:
+		d.addLine("Unless", "an equal one has ever executed")
+	case p.changesSupply():
+		d.addLine("Unless", "an equal one has executed after block %d", p.KnownHeight)
+	case p.KnownHeight != 0:
+		d.addLine("Based on", "block %d", p.KnownHeight)
+	}
 	if p.RepeatSlot != 0 {
 		d.addLine("Unless", "an equal one has executed since %s", formatSlot(genesis, p.RepeatSlot))
 	}

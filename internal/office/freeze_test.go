@@ -3,8 +3,10 @@ package office
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -50,4 +52,22 @@ func TestWithheldUnfreezeDoesNotLiftALaterFreeze(t *testing.T) {
 			setFrozen(false)
 		})
 	}
+}
+
+func TestFreezeThatAnUnfreezeOvertakesIsSignedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		unfreeze := sync.OnceValues(func() (Result, error) { return connectOffice(network, "approver-2").SetFrozen(t.Context(), 1, false) })
+		network.ServeFaulty(func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/submit" {
+				_, _ = unfreeze() // The office log shows its result.
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		result, err := connectOffice(network, "approver-1", "faulty:1").SetFrozen(t.Context(), 1, true)
+		requireNoError(t, errors.Join(err, errors.Join(result.Rejections...)))
+		if account, _ := network.State.GetAccount(1); !account.Frozen || len(network.State.GetSystem().Records) != 3 {
+			t.Errorf("frozen is %t after %+v, expected true after an unfreeze and two freezes", account.Frozen, network.State.GetSystem().Records)
+		}
+	})
 }

@@ -216,8 +216,6 @@ func (o *Office) submitProposal(
 	transactions, err := proposal.assembleTransactions()
 	if err == nil && proposal.Kind == ledger.KindFundPayout {
 		err = o.checkFunds(ctx, proposal.Action, transactions[len(transactions)-1].ComputeID(), accountKey)
-	} else if err == nil && proposal.RepeatSlot != 0 {
-		err = o.checkRepeatSlot(ctx, proposal.Action)
 	}
 	if err != nil {
 		return Result{}, err
@@ -241,11 +239,11 @@ func (o *Office) submitProposal(
 func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes []ledger.Outcome) error {
 	for _, outcome := range outcomes {
 		switch {
-		case outcome == ledger.OutcomeExpired || outcome == ledger.OutcomePayoutClosed:
+		case outcome == ledger.OutcomeExpired || outcome == ledger.OutcomePayoutClosed || outcome == ledger.OutcomeUnknownBlock:
 			return errors.New(outcome.String())
 		case outcome == ledger.OutcomeApprovalChanged:
 			return fmt.Errorf("%v; for a new payout choose a new name, and for a correction make a new proposal "+
-				"with --api or --replaces, so that the approvers see the difference", outcome)
+				"with --api, or with --replaces if every row of the latest approval took effect, so that the approvers see the difference", outcome)
 		case outcome == ledger.OutcomeRepeatsEarlier && action.Kind == ledger.KindFundPayout:
 			_, objections, _, _ := o.collectRepeatReviews(ctx, action)
 			return errors.Join(fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind)), errors.Join(objections...))
@@ -297,17 +295,22 @@ func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Re
 	if _, err := o.requireRole(ctx, ledger.RoleRegistrar|ledger.RoleApprover); err != nil {
 		return Result{}, err
 	}
-	contents := ledger.UnsignedTransaction{
-		Kind: ledger.KindFreeze, Account: account, Salt: drawSalt(), BindsSigner: true,
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt(), BindsSigner: true}
+	if frozen {
+		contents.Kind = ledger.KindFreeze
 	}
-	if !frozen {
-		contents.Kind, contents.KnownHeight = ledger.KindUnfreeze, o.Client.GetVerifiedHeight()
+	for {
+		contents.KnownHeight = o.Client.GetVerifiedHeight()
+		transaction, err := contents.Sign(o.Client.Genesis.ID(), o.Key)
+		if err != nil {
+			return Result{}, err
+		}
+		result, err := o.executeTransactions(ctx, "Submitting", []ledger.Transaction{transaction})
+		// A superseded freeze is signed again, since its user is still waiting. Otherwise a validator that shows an old
+		// block could prevent it.
+		if err != nil || !slices.Contains(result.Outcomes, ledger.OutcomeSuperseded) {
+			result.listRejections(nil)
+			return result, err
+		}
 	}
-	transaction, err := contents.Sign(o.Client.Genesis.ID(), o.Key)
-	if err != nil {
-		return Result{}, err
-	}
-	result, err := o.executeTransactions(ctx, "Submitting", []ledger.Transaction{transaction})
-	result.listRejections(nil)
-	return result, err
 }

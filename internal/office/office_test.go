@@ -133,7 +133,7 @@ func TestRejectedProposalNamesTheReason(t *testing.T) {
 	})
 }
 
-func TestRedemptionFromAFastClockIsNotSubmitted(t *testing.T) {
+func TestRedemptionFromAFastClockIsNotRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, output := apitest.Start(t, 2), ledger.Output{Recipient: 1, Amount: 5}
 		office := connectOffice(network, "registrar")
@@ -142,7 +142,7 @@ func TestRedemptionFromAFastClockIsNotSubmitted(t *testing.T) {
 		}
 		requireNoError(t, redeem(time.Now()))
 		requireError(t, redeem(time.Now()), "--repeat")
-		requireError(t, redeem(time.Now().AddDate(0, 1, 0)), "clock is wrong")
+		requireError(t, redeem(time.Now().AddDate(0, 1, 0)), "--repeat")
 		requireBalance(t, network, 1, -5)
 	})
 }

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// proposalFormat 1 had no expiry, and its payout approvals added rows. Those of format 2 moved no money.
-	proposalFormat  = 3
+	// proposalFormat 1 had no expiry, and its payout approvals added rows. Those of format 2 moved no money, and
+	// format 3 had no KnownHeight.
+	proposalFormat  = 4
 	maxProposalSize = 256_000_000
 )
 
@@ -43,6 +44,8 @@ type Action struct {
 	Notes []string `json:"notes,omitempty"`
 	// RepeatSlot is ledger.UnsignedTransaction.RepeatSlot.
 	RepeatSlot uint64 `json:"repeat_slot,omitempty"`
+	// KnownHeight is ledger.UnsignedTransaction.KnownHeight: no later than any block that the first approver read.
+	KnownHeight uint64 `json:"known_height,omitempty"`
 }
 
 // NewPayoutAction returns the approval of list, which the first of payers funds. It does not depend on the order of the
@@ -98,7 +101,7 @@ func drawSalt() (salt [8]byte) {
 func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
 	base := ledger.UnsignedTransaction{
 		Kind: p.Kind, Account: p.Account, Salt: p.Salt, Payers: p.Payers, Outputs: p.Outputs,
-		ExpirySlot: p.ExpirySlot, RepeatSlot: p.RepeatSlot, RoleChanges: p.RoleChanges,
+		ExpirySlot: p.ExpirySlot, RepeatSlot: p.RepeatSlot, KnownHeight: p.KnownHeight, RoleChanges: p.RoleChanges,
 	}
 	if p.PayoutName != "" {
 		base.Payout = payout.DeriveID(p.PayoutName)

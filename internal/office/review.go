@@ -25,25 +25,20 @@ const (
 	maxDescribedPayouts = 3
 )
 
-// NewSupplyAction returns an issue or a redemption that is rejected if an equal one executes after now. Unless
-// isRepeat is set, a redemption is also rejected after an equal one of the last days.
+// NewSupplyAction returns an issue or a redemption, which is rejected if an equal one has executed above its
+// KnownHeight. Unless isRepeat is set, a redemption is also rejected after an equal one of the days before now.
 func NewSupplyAction(
 	genesis *chain.Genesis, kind ledger.Kind, output ledger.Output, now time.Time, isRepeat bool,
 ) Action {
+	action := Action{Kind: kind, Outputs: []ledger.Output{output}}
 	if kind == ledger.KindRedeem && !isRepeat {
-		now = now.Add(-redemptionRepeatWindow)
+		action.RepeatSlot = genesis.GetSlot(now.Add(-redemptionRepeatWindow)) + 1
 	}
-	return Action{Kind: kind, Outputs: []ledger.Output{output}, RepeatSlot: genesis.GetSlot(now) + 1}
+	return action
 }
 
-// checkRepeatSlot refuses an issue or a redemption from a clock that was fast: no equal one would count as earlier.
-func (o *Office) checkRepeatSlot(ctx context.Context, action Action) error {
-	now, err := o.GetTime(ctx)
-	if err == nil && o.Client.Genesis.GetSlotStart(action.RepeatSlot).Sub(now) > MaxClockDifference {
-		err = fmt.Errorf("the proposal is dated %s, but the latest block %s: the chain has halted, or the first "+
-			"approver's clock is wrong", formatSlot(o.Client.Genesis, action.RepeatSlot), now.Format(time.RFC3339))
-	}
-	return err
+func (a Action) changesSupply() bool {
+	return a.Kind == ledger.KindIssue || a.Kind == ledger.KindRedeem
 }
 
 // ReviewAction compares action with the ledger before an approver signs it. It returns what the approver should know,
@@ -56,7 +51,7 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	switch {
 	case err != nil:
 		return nil, err
-	case action.RepeatSlot != 0:
+	case action.changesSupply():
 		notes, err = o.reviewSupplyChange(ctx, action)
 	case action.Kind == ledger.KindFundPayout:
 		notes, err = o.reviewRepeats(ctx, action)
@@ -85,7 +80,7 @@ func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]strin
 	if err != nil {
 		return nil, err
 	}
-	if record.MayFollow(action.RepeatSlot, max(latest.Height, record.Height), latest.Slot) {
+	if record.IsRepeatedBy(action.KnownHeight, action.RepeatSlot, max(latest.Height, record.Height), latest.Slot) {
 		return nil, fmt.Errorf("%s; %s", note, getRepeatRemedy(action.Kind))
 	}
 	return []string{note}, searchError
@@ -96,9 +91,9 @@ func getRepeatRemedy(kind ledger.Kind) string {
 	case kind.IsPayoutApproval():
 		return "to pay these accounts again, make a new proposal with --repeats and that payout's name"
 	case kind == ledger.KindRedeem:
-		return "to redeem the amount again, make a new proposal with --repeat"
+		return "to redeem the amount again, make a new proposal with --repeat, and with --api or --known-block"
 	default:
-		return "to issue the amount again, make a new proposal"
+		return "to issue the amount again, make a new proposal with --api or --known-block"
 	}
 }
 

@@ -223,7 +223,7 @@ func (r *payoutRunner) collectOutcomes(ctx context.Context, pending []signedRows
 }
 
 // resolveRejections sets the status of each row in r.rejections. A ledger outcome alone does not say what the recipient
-// has: OutcomeAlreadyPaid ignores the amount, and a closure or the removal of the payer takes precedence over it.
+// has: a closure or the removal of the payer takes precedence over OutcomeAlreadyPaid.
 func (r *payoutRunner) resolveRejections(ctx context.Context) error {
 	if len(r.rejections) == 0 {
 		return nil

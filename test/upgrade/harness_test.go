@@ -54,6 +54,7 @@ func newRelease(commit string, format chain.Format, handoffParameter string) rel
 var releases = []release{
 	newRelease("8338c1c", chain.Format1, `"handoff_offsets_ns": [150000000, 300000000]`),
 	newRelease("f4269c2", chain.Format2, `"handoff_offset_ns": 300000000`),
+	newRelease("518807f", chain.Format3, `"handoff_offset_ns": 300000000`),
 }
 
 // runForEachRelease runs test in parallel, each time on a new site that has one of the releases installed.

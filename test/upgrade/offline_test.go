@@ -47,8 +47,16 @@ func (s *site) carryBalance() string {
 // The buyer's wallet never connects, before or after the upgrade.
 func TestEndToEndOfflineWalletPaysAcrossTheUpgrade(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, releases[1].getExecutable)
-	s.startNetwork(releases[1].parameters)
+	for _, old := range releases[1:] {
+		t.Run(old.commit, func(t *testing.T) {
+			t.Parallel()
+			payOfflineAcrossUpgrade(newSite(t, old.getExecutable), old)
+		})
+	}
+}
+
+func payOfflineAcrossUpgrade(s *site, old release) {
+	s.startNetwork(old.parameters)
 	s.enrolWallets("shop")
 	account := s.enrolWallet("buyer")
 	s.issueMoney("buyer", account)

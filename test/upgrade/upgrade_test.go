@@ -30,6 +30,7 @@ type payments struct {
 	*site
 	accounts       map[string]string
 	unknownAccount uint32 // the last one that a list has named
+	listFlags      string
 
 	mutex    sync.Mutex
 	ids      map[string][]string // by wallet
@@ -62,7 +63,7 @@ func (p *payments) queueLongList(payer, recipient, id string) {
 		list += ledger.FormatAccount(p.unknownAccount) + ",0.01\n"
 	}
 	p.writeFile("long.csv", list+p.accounts[recipient]+",1.50\n")
-	_, _ = p.tryCommand("wallet pay-list long.csv --id %s --wallet %s --wait 0", id, payer) // countByStatus shows a refusal.
+	_, _ = p.tryCommand("wallet pay-list long.csv --id %s --wallet %s --wait 0 %s", id, payer, p.listFlags) // countByStatus shows a refusal.
 	p.recordPayment(payer, recipient, id, 1_50)
 }
 
@@ -174,9 +175,13 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.waitForStatus("blocks under load", func(status node.Status) bool { return status.Height > height+3 }, "a")
 	s.failNextBlockWrite()
 	stopLoad()
+	checksLists := old.format >= chain.Format3 // Such a wallet signs no list until the network has answered its check.
+	if checksLists {
+		p.listFlags = "--repeat"
+	}
 	p.queueLongList("dia", "ada", "signed")
 	s.waitUntil("a signed list", func() error {
-		if payment := p.readPayment("dia", "signed"); payment.Status != client.StatusSent {
+		if payment := p.readPayment("dia", "signed"); payment.Status != client.StatusSent && !checksLists {
 			return fmt.Errorf("list has the status %q", payment.Status)
 		}
 		return nil
@@ -202,9 +207,11 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
 	s.approveRestart("a", "c")
 	s.killProcesses("c")
-	s.installRelease(old.getExecutable)
-	s.requireRefusal("signing state has format", "node c")
-	s.installRelease(getCurrentExecutable)
+	if old.format < chain.Format3 { // Later releases know the restart rounds.
+		s.installRelease(old.getExecutable)
+		s.requireRefusal("signing state has format", "node c")
+		s.installRelease(getCurrentExecutable)
+	}
 	s.startProcesses("node %s", "c")
 	s.approveRestart("b")
 	s.startProcesses("node %s", "d")
@@ -262,7 +269,7 @@ func TestEndToEndLocalNetworkOfAReleaseContinues(t *testing.T) {
 
 func TestEndToEndLocalNetworkContinuesThroughEveryRelease(t *testing.T) {
 	t.Parallel()
-	newSite(t, releases[0].getExecutable).continueLocalNetwork(releases[0].getExecutable, releases[1].getExecutable)
+	newSite(t, releases[0].getExecutable).continueLocalNetwork(releases[0].getExecutable, releases[1].getExecutable, releases[2].getExecutable)
 }
 
 // continueLocalNetwork makes one payment with each of the earlier executables, and one with the current one.
@@ -290,16 +297,16 @@ func (s *site) continueLocalNetwork(earlier ...func() (string, error)) {
 				s.runCommand("verify %d.receipt --genesis local/wallet-1/genesis.json", number)
 			}
 		}
-		// Format 1 takes today's defaults at the restart, and format 2 keeps its parameters.
+		// Format 1 takes today's defaults at the restart, and a later one keeps its parameters.
 		roster := s.runCommand("roster show local/validator-000")
-		if _, parameters, found := strings.Cut(roster, "format 2 with the parameters "); found {
+		if _, parameters, found := strings.Cut(roster, " with the parameters "); found && index < len(earlier) && !strings.Contains(roster, "format 1 ") {
 			expected = chain.Parameters{}
 			s.requireNoError(json.NewDecoder(strings.NewReader(parameters)).Decode(&expected))
 		}
 		if index == len(earlier) {
 			encoded, err := json.MarshalIndent(expected, "", "  ")
 			s.requireNoError(err)
-			s.requireText(roster, "format 3 with the parameters "+string(encoded))
+			s.requireText(roster, fmt.Sprintf("format %d with the parameters %s", chain.CurrentFormat, encoded))
 		}
 		s.killProcesses("wallet")
 		s.processes["local"].Stop(stepTimeout)

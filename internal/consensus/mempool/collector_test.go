@@ -73,7 +73,7 @@ func (h *collectorHarness) deliverHandoff(from int, transactions []ledger.Transa
 
 func (h *collectorHarness) buildChunk() ledgerstate.Chunk {
 	batches, _ := h.CheckTransactions(h.state)
-	chunk, _ := h.state.NewBodyBuilder(1).BuildChunk(math.MaxInt, batches...)
+	chunk, _ := h.state.NewBodyBuilder(1, 0).BuildChunk(math.MaxInt, batches...)
 	return chunk
 }
 
@@ -181,7 +181,7 @@ func TestOversizedHandoffSharesItsLimitAmongAccounts(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if h.state.NewBodyBuilder(1).AdmitChunk(h.buildChunk(), 0, testAccountCount-1) == nil {
+			if h.state.NewBodyBuilder(1, 0).AdmitChunk(h.buildChunk(), 0, testAccountCount-1) == nil {
 				t.Fatalf("the chunk lacks the payment of account %d", testAccountCount-1)
 			}
 		})

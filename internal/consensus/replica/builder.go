@@ -103,7 +103,7 @@ func (b *builder) getStagger(rangeIndex int, job *rangeJob) time.Duration {
 
 func (b *builder) buildRange(rangeIndex int, job *rangeJob) {
 	if b.body == nil {
-		b.body = b.state.NewBodyBuilder(b.height)
+		b.body = b.state.NewBodyBuilder(b.height, b.schedule.getProposalSlot())
 	}
 	lane := b.getLane(rangeIndex)
 	batches, officeBytes := job.collector.CheckTransactions(b.state)

@@ -31,7 +31,7 @@ func (n *testNetwork) drawLane(builder *testNode, first, end int) (data []byte) 
 		}
 		if random.IntN(end-first+1) == 0 {
 			if batch, err := state.Check(data); err == nil {
-				chunk, _ := state.NewBodyBuilder(builder.store.height).BuildChunk(len(data), batch)
+				chunk, _ := state.NewBodyBuilder(builder.store.height, 0).BuildChunk(len(data), batch)
 				data = slices.Clone(chunk.GetData())
 			}
 		}

@@ -314,7 +314,7 @@ func (h *heightState) evaluateProposal(round *roundState) {
 		return
 	}
 	h.addBlock(streamed)
-	isValid := h.schedule.isSlotTimely(streamed.Header.Slot)
+	isValid := h.schedule.isSlotTimely(streamed.Header.Slot) && streamed.Header.Slot < streamed.Execution.ExpirySlot
 	if !isValid {
 		h.countDrop("untimely slot")
 	}

@@ -101,7 +101,7 @@ func TestRelaysCannotReplaceTheLaneOfAnHonestBuilder(t *testing.T) {
 				n.scheduleEvent(n.now.Add(2*linkDelay), func() {
 					round := n.nodes[from].current.round
 					for lane := 1; round.plan != nil && lane < len(round.plan.Ranges); lane++ {
-						chunk, _ := round.state.NewBodyBuilder(round.height).BuildChunk(round.getRangeLimit())
+						chunk, _ := round.state.NewBodyBuilder(round.height, 0).BuildChunk(round.getRangeLimit())
 						forgeLane(round, lane, chunk.GetData(), faulty, func(relay chain.ValidatorID, shard *protocol.Shard) {
 							n.sendForged(relay, from, shard)
 						})

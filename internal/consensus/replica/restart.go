@@ -114,7 +114,7 @@ func (h *heightState) proposeForRestart() {
 // buildRestartBlock returns the block without transactions that moves the chain to the current format.
 func (s scope) buildRestartBlock() (*block, error) {
 	change := chain.RosterChange{Epoch: s.roster.Epoch, RestartHeight: s.height, Format: chain.CurrentFormat}
-	if s.roster.Format == chain.Format1 {
+	if s.roster.Format == chain.Format1 || s.parameters.Validate() != nil {
 		change.Parameters = s.parameters.FitToBlockInterval()
 	}
 	execution := s.state.Execute(s.height, nil, s.parameters.MaxBlockBytes)

@@ -158,7 +158,7 @@ func TestRandomUpgradesWithAByzantineValidatorKeepEveryCertifiedBlock(t *testing
 }
 
 func runRandomUpgrades(t *testing.T, hasByzantineValidator bool) {
-	for _, format := range []chain.Format{chain.Format1, chain.Format2} {
+	for _, format := range []chain.Format{chain.Format1, chain.Format2, chain.Format3} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { runUpgradeSeeds(t, format, hasByzantineValidator) })
 	}
 }

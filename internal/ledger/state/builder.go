@@ -8,6 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // sectionSize is the most transactions in a section that this validator builds.
@@ -16,15 +17,16 @@ const sectionSize = 2560
 
 // BodyBuilder builds chunks of the next block's body, each of one range of accounts. Only the writer uses it.
 type BodyBuilder struct {
-	state  *State
-	height uint64
+	state        *State
+	height, slot uint64
+	editor       *system.Editor
 	// replacedAccounts holds the accounts whose key the block may replace, which would drop their transactions.
 	replacedAccounts map[uint32]bool
 }
 
-// NewBodyBuilder returns a builder for the format 2 block at height.
-func (s *State) NewBodyBuilder(height uint64) *BodyBuilder {
-	return &BodyBuilder{state: s, height: height, replacedAccounts: map[uint32]bool{}}
+// NewBodyBuilder returns a builder for the block at height, whose header will have slot or a later one.
+func (s *State) NewBodyBuilder(height, slot uint64) *BodyBuilder {
+	return &BodyBuilder{state: s, height: height, slot: slot, editor: s.newSystemEditor(), replacedAccounts: map[uint32]bool{}}
 }
 
 // BuildChunk returns what can execute of batches, in at most maxBytes, and the number of transactions that did not
@@ -82,6 +84,7 @@ func (b *BodyBuilder) AdmitChunk(chunk Chunk, first, end uint32) error {
 
 func (b *BodyBuilder) selectTransactions(batches []*Batch, maxSignedBytes int) selection {
 	selected := b.state.selectTransactions(b.height, batches, maxSignedBytes)
+	selected[ledger.ClassOffice-1] = slices.DeleteFunc(selected[ledger.ClassOffice-1], b.isExpiring)
 	for _, item := range selected[ledger.ClassOffice-1] {
 		if item.kind == ledger.KindReplaceKey {
 			b.replacedAccounts[item.account] = true
@@ -91,6 +94,13 @@ func (b *BodyBuilder) selectTransactions(batches []*Batch, maxSignedBytes int) s
 		*payments = slices.DeleteFunc(*payments, func(item *candidate) bool { return b.replacedAccounts[item.account] })
 	}
 	return selected
+}
+
+// isExpiring reports whether item expires after the parent's slot and by the block's. Execution does not know the
+// latter, so the proposal is left to the next block, which rejects it.
+func (b *BodyBuilder) isExpiring(item *candidate) bool {
+	contents, _ := item.transaction.Decode() // A candidate is well-formed.
+	return b.editor.GetExpirySlot(&contents) <= b.slot && !b.editor.IsExpired(&contents)
 }
 
 func countSelected(selected selection) (count int) {

@@ -11,7 +11,7 @@ import (
 )
 
 func (f *fixture) buildChunks(groups ...[]ledger.Transaction) (chunks []Chunk) {
-	builder := f.state.NewBodyBuilder(f.state.summary.Height + 1)
+	builder := f.state.NewBodyBuilder(f.state.summary.Height+1, 0)
 	for _, transactions := range groups {
 		chunk, _ := builder.BuildChunk(math.MaxInt, f.checkTransactions(transactions...))
 		chunks = append(chunks, chunk)
@@ -110,7 +110,7 @@ func TestBuilderFillsItsLimit(t *testing.T) {
 		transactions = append(transactions, f.signPacked(account, ledger.Output{Recipient: account / 2, Amount: 1}))
 	}
 	for _, limit := range []int{0, 40, 2000, 9000} {
-		chunk, omittedCount := f.state.NewBodyBuilder(1).BuildChunk(limit, f.checkTransactions(transactions...))
+		chunk, omittedCount := f.state.NewBodyBuilder(1, 0).BuildChunk(limit, f.checkTransactions(transactions...))
 		if size := len(chunk.GetData()); size > limit || size < limit*9/10-80 || chunk.Len()+omittedCount != 500 {
 			t.Errorf("limit %d: chunk has %d bytes and %d transactions, and %d are omitted", limit, size, chunk.Len(), omittedCount)
 		}
@@ -131,7 +131,7 @@ func TestProposerAdmitsOnlyChunksThatExecuteInTheirRange(t *testing.T) {
 	f, row := newFixture(t, 6, 100), ledger.Output{Recipient: 1, Amount: 2}
 	first, second := f.signPacked(2, row), f.signPacked(3, row)
 	replacement := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(9)}})
-	proposer := f.state.NewBodyBuilder(1)
+	proposer := f.state.NewBodyBuilder(1, 0)
 	proposer.BuildChunk(math.MaxInt, f.checkTransactions(replacement))
 	for name, transactions := range map[string][]ledger.Transaction{
 		"valid": {first, second}, "below the range": {f.signPacked(1, row)}, "above the range": {f.signPacked(5, row)},

@@ -123,10 +123,11 @@ func (e *executor) checkRecipient(number uint32) ledger.Outcome {
 	return ledger.OutcomeConfirmed
 }
 
+// creditAccount pays output, which is the first row of the current transaction without an outcome.
 func (e *executor) creditAccount(output ledger.Output) {
 	recipient := e.getAccountAt(e.loadAccount(output.Recipient))
 	recipient.Balance += output.Amount
-	e.recordReceived(recipient, ledger.BuildReceivedEntry(e.summary.Format, e.summary.Height, &e.contents, output.Amount))
+	e.recordReceived(recipient, ledger.BuildReceivedEntry(e.summary.Format, e.summary.Height, &e.contents, len(e.outcomes)))
 }
 
 // recordDebit adds a redemption or reversal of amount to the received chain of account, from format 3 on.

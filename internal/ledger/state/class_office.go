@@ -37,6 +37,9 @@ func (officeClass) appendSignatures(items []curve.SignedMessage, keys signerKeys
 }
 
 func (c officeClass) resolveConflicts(s *State, items []*candidate) []*candidate {
+	if s.next.protocol.Format >= chain.Format4 && s.system.HasReplacedRoles(s.next.protocol) {
+		return nil // They were checked against the replaced keys, and wait for the next block.
+	}
 	items = slices.DeleteFunc(items, func(item *candidate) bool { return c.isStale(s, item) })
 	slices.SortFunc(items, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), bytes.Compare(a.id[:], b.id[:]), bytes.Compare(a.transaction, b.transaction))

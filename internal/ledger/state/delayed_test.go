@@ -1,12 +1,14 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -78,20 +80,31 @@ func TestSignaturesOfARevokedApproverStayVoid(t *testing.T) {
 	}
 }
 
-// This is a documented limit: a correction signs the rows that it replaces, and not their history.
-func TestDelayedCorrectionExecutesOnlyOnTheRowsThatItReplaces(t *testing.T) {
+// submitUndoneCorrection withholds a copy of a correction until that has been executed and undone.
+func submitUndoneCorrection(t *testing.T, isOffline bool) ledger.Outcome {
 	f := newFixture(t, 3, 100)
 	original := approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 5)}
-	corrected := approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 7)}
+	corrected := approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 7), isOffline: isOffline}
 	f.requireApproval(original, ledger.OutcomeConfirmed)
 	first, second := f.signApproval(corrected), f.signApproval(corrected)
 	f.requireApproval(corrected, ledger.OutcomeConfirmed)
 	f.requireOutcomes(first[0], ledger.OutcomeApprovalChanged)
 	f.requireApproval(original, ledger.OutcomeConfirmed)
-	f.requireOutcomes(second[0], ledger.OutcomeConfirmed)
-	f.requireOutcomes(f.signRelease("week", 0, 1, 5, 1, 7, 1, 7),
-		ledger.OutcomeNotApproved, ledger.OutcomeConfirmed, ledger.OutcomeAlreadyPaid)
-	f.requireBalances(93, 107)
+	return f.commitBlock(second[0])[0].Outcomes[0]
+}
+
+func TestDelayedCorrectionIsRejectedAfterAnyLaterOne(t *testing.T) {
+	if outcome := submitUndoneCorrection(t, false); outcome != ledger.OutcomeApprovalChanged {
+		t.Errorf("outcome is %q, expected %q", outcome, ledger.OutcomeApprovalChanged)
+	}
+}
+
+func TestKnownIssueOfflineCorrectionExecutesOnceItsRowsAreRestored(t *testing.T) {
+	var violation error
+	if outcome := submitUndoneCorrection(t, true); outcome != ledger.OutcomeApprovalChanged {
+		violation = fmt.Errorf("outcome is %q, expected %q", outcome, ledger.OutcomeApprovalChanged)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // TestDelayedRoleChangesAndFreezesReplayAcrossUpgrades compares a validator that never restarts with one that loads a
@@ -177,15 +190,15 @@ func TestUnfreezeOfAPromotedRegistrarLiftsOnlyAFreezeThatItKnew(t *testing.T) {
 	f.requireOutcomes(second, ledger.OutcomeFrozenLater)
 }
 
-// This is a documented limit: the base of a correction does not cover the payout's source.
-func TestDelayedCorrectionRestoresTheSourceThatItsApproversSigned(t *testing.T) {
+func TestDelayedCorrectionDoesNotRestoreAnEarlierSource(t *testing.T) {
 	f := newFixture(t, 3, 100)
 	week := approval{name: "week", payers: []uint32{0}, rows: buildRows(2, 5)}
 	f.requireApproval(week, ledger.OutcomeConfirmed)
 	withheld := f.signApproval(week)
 	week.source = 1
 	f.requireApproval(week, ledger.OutcomeConfirmed)
-	f.requireOutcomes(withheld[0], ledger.OutcomeConfirmed)
-	f.requireOutcomes(f.signClosure("week"), ledger.OutcomeConfirmed)
-	f.requireBalances(100, 100, 100)
+	f.requireOutcomes(withheld[0], ledger.OutcomeApprovalChanged)
+	if source := f.getPayout("week").Source; source != week.source {
+		t.Errorf("source is account %d, expected %d", source, week.source)
+	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/prefetch"
@@ -20,6 +21,8 @@ type Execution struct {
 	Results                 []byte
 	AccountRoot, SystemRoot chain.Hash
 	TransactionCount        int
+	// ExpirySlot is the earliest expiry of a proposal that takes effect. The block is valid only with a lower slot.
+	ExpirySlot uint64
 
 	changes *changeSet // nil once committed
 }
@@ -41,11 +44,16 @@ type changeSet struct {
 // executor runs one block on an overlay of the state.
 type executor struct {
 	*changeSet
-	state    *State
-	editor   *system.Editor
-	contents ledger.UnsignedTransaction // of the current transaction
-	outcomes []ledger.Outcome           // of the current transaction
-	results  ledger.ResultsBuilder
+	state      *State
+	editor     *system.Editor
+	contents   ledger.UnsignedTransaction // of the current transaction
+	outcomes   []ledger.Outcome           // of the current transaction
+	results    ledger.ResultsBuilder
+	expirySlot uint64
+	lastPayer  struct {
+		key       [32]byte
+		isRevoked bool
+	}
 }
 
 // Execute builds the block at height from batches, without changing the state.
@@ -75,7 +83,7 @@ func (e *executor) finishExecution(body []byte, bodyHash chain.Hash) *Execution 
 	return &Execution{
 		Height: e.summary.Height, Body: body, BodyHash: bodyHash, Results: e.results.EncodeResults(),
 		AccountRoot: e.summary.AccountRoot, SystemRoot: e.summary.SystemRoot,
-		TransactionCount: e.results.TransactionCount, changes: e.changeSet,
+		TransactionCount: e.results.TransactionCount, ExpirySlot: e.expirySlot, changes: e.changeSet,
 	}
 }
 
@@ -99,7 +107,7 @@ func (s *State) newExecutor(height uint64) *executor {
 		changes.orders.edits.length, changes.orders.added = 0, spare.orders.added[:0]
 		changes.chains, changes.sentLog, s.spareChanges = spare.chains, spare.sentLog, nil
 	}
-	run := &executor{changeSet: changes, state: s, editor: s.newSystemEditor()}
+	run := &executor{changeSet: changes, state: s, editor: s.newSystemEditor(), expirySlot: math.MaxUint64}
 	run.startTreeChange()
 	return run
 }

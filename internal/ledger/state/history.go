@@ -241,7 +241,7 @@ func collectReceived(format chain.Format, height uint64, contents *ledger.Unsign
 			addEntry(rowIndex, account, entry)
 		}
 		if contents.Kind.CreditsOutputs() {
-			addEntry(rowIndex, row.Recipient, ledger.BuildReceivedEntry(format, height, contents, row.Amount))
+			addEntry(rowIndex, row.Recipient, ledger.BuildReceivedEntry(format, height, contents, rowIndex))
 		}
 	}
 }

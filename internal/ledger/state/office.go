@@ -31,9 +31,17 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 	e.decodeTransaction(item)
 	contents := &e.contents
 	var transfer system.Transfer
+	isExpired := e.editor.IsExpired(contents)
+	if !isExpired {
+		e.expirySlot = min(e.expirySlot, e.editor.GetExpirySlot(contents))
+	}
 	switch {
-	case e.editor.IsExpired(contents):
+	case isExpired:
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeExpired)
+	case e.summary.Format >= chain.Format4 && contents.KnownHeight >= e.summary.Height:
+		e.outcomes = contents.RepeatOutcome(ledger.OutcomeUnknownBlock)
+	case e.summary.Format >= chain.Format4 && contents.Kind == ledger.KindFreeze && e.hasUnknownEvent(ledger.KindUnfreeze):
+		e.outcomes = contents.RepeatOutcome(ledger.OutcomeSuperseded)
 	case contents.Kind == ledger.KindEnrol:
 		for _, key := range contents.Keys {
 			e.outcomes = append(e.outcomes, e.enrolKey(key))
@@ -64,6 +72,12 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 		record.Account, record.Change = transfer.Account, transfer.Change
 	}
 	e.officeLog = append(e.officeLog, e.editor.AddRecord(record))
+}
+
+// hasUnknownEvent reports whether an earlier block above the current transaction's KnownHeight has confirmed a
+// transaction of kind for the same account and payout.
+func (e officeExecutor) hasUnknownEvent(kind ledger.Kind) bool {
+	return e.state.eventHeights[officeEvent{kind, e.contents.Account, e.contents.Payout}] > e.contents.KnownHeight
 }
 
 func (e officeExecutor) executeSingleRow(item *candidate) ledger.Outcome {
@@ -98,16 +112,24 @@ func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outco
 	return transfer
 }
 
-// isRepeatedTransfer reports whether an equal issue or redemption may have executed since the current one's RepeatSlot.
-// A proposal of an earlier format has none, and was signed before every record that has a transfer.
+// isRepeatedTransfer reports whether the current issue or redemption repeats one that its approvers did not acknowledge.
 func (e officeExecutor) isRepeatedTransfer(transfer system.Transfer) bool {
 	for _, log := range [][]system.Record{e.state.officeLog, e.officeLog} {
 		record := system.FindEqualRecord(log, e.contents.Kind, transfer)
-		if record != nil && record.MayFollow(e.contents.RepeatSlot, e.summary.Height-1, e.editor.GetParentSlot()) {
+		if record != nil && e.isUnacknowledged(record) {
 			return true
 		}
 	}
 	return false
+}
+
+func (e officeExecutor) isUnacknowledged(record *system.Record) bool {
+	contents, parentHeight, parentSlot := &e.contents, e.summary.Height-1, e.editor.GetParentSlot()
+	if e.summary.Format == chain.Format3 {
+		// A proposal of an earlier format has no RepeatSlot, and was signed before every record that has a transfer.
+		return record.MayFollow(contents.RepeatSlot, parentHeight, parentSlot)
+	}
+	return record.IsRepeatedBy(contents.KnownHeight, contents.RepeatSlot, parentHeight, parentSlot)
 }
 
 // checkNewKey rejects a key that has or had an account, is not a curve point, or
@@ -168,7 +190,7 @@ func (e officeExecutor) setFrozen(number uint32, frozen bool, signer chain.Key) 
 		roles = ledger.RoleRegistrar // Any registrar could have executed this ID.
 	}
 	// The freezes of this block execute after its unfreezes.
-	isFrozenLater := e.summary.Format >= chain.Format3 && e.state.freezeHeights[number] > e.contents.KnownHeight
+	isFrozenLater := e.summary.Format >= chain.Format3 && e.hasUnknownEvent(ledger.KindFreeze)
 	outcome := e.editor.ChangeFreeze(number, e.peekAccount(number).Key, frozen, isFrozenLater, roles)
 	if outcome == ledger.OutcomeConfirmed {
 		e.editAccount(number).Frozen = frozen

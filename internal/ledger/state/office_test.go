@@ -73,7 +73,7 @@ func TestRevisionReplacesUnpaidRowsAndPayersAtomically(t *testing.T) {
 	f.requireOutcomes(transactions[1], ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signPayoutRows(1, 3, 9), ledger.OutcomeNotPayer)
 	f.requireOutcomes(f.signPayoutRows(0, 4, 40, 3, 90, 2, 11, 3, 9, 5, 50),
-		ledger.OutcomeNotApproved, ledger.OutcomeNotApproved, ledger.OutcomeAlreadyPaid, ledger.OutcomeConfirmed, ledger.OutcomeConfirmed)
+		ledger.OutcomeNotApproved, ledger.OutcomeNotApproved, ledger.OutcomePaidOtherAmount, ledger.OutcomeConfirmed, ledger.OutcomeConfirmed)
 	f.requireBalances(931, 1000, 1010, 1009, 1000, 1050)
 
 	// Neither an approval that ignores the correction nor one of format 1 brings the withdrawn row back.
@@ -186,7 +186,7 @@ func (f *fixture) signFreeze(kind ledger.Kind, account uint32, key ed25519.Priva
 	contents := ledger.UnsignedTransaction{
 		Kind: kind, Account: account, BindsSigner: f.state.next.protocol.Format >= chain.Format3,
 	}
-	if contents.BindsSigner && kind == ledger.KindUnfreeze {
+	if contents.BindsSigner && kind == ledger.KindUnfreeze || f.state.next.protocol.Format >= chain.Format4 {
 		contents.KnownHeight = f.state.GetSummary().Height
 	}
 	return f.signUnsigned(contents, key)
@@ -297,13 +297,13 @@ func TestRolesSetByStakeAreAdoptedOnce(t *testing.T) {
 }
 
 func TestProposalsExpireWhateverTwoProposersClaim(t *testing.T) {
-	f := newFixture(t, 1, 0)
+	f := newFormatFixture(t, chain.Format3, 1, 0)
 	for index, slot := range []uint64{10, 11, 12, distantSlot, distantSlot, 15, 16, 17, 100, 101, 102, 103, 104, 0, 0} {
 		expected := ledger.OutcomeConfirmed
 		if index >= 10 {
 			expected = ledger.OutcomeExpired
 		}
-		f.setParent(slot, chain.Protocol{})
+		f.setParent(slot, chain.Protocol{Format: chain.Format3})
 		issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, ExpirySlot: 100, Outputs: buildRows(0, 1<<index)}
 		f.requireOutcomes(f.signUnsigned(issue), expected)
 		f.reloadSnapshot()

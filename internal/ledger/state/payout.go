@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
@@ -33,6 +34,8 @@ func (e *executor) payPayoutRow(output ledger.Output) ledger.Outcome {
 	outcome := e.editor.CheckPayoutRow(id, payer, output)
 	switch {
 	case outcome != ledger.OutcomeConfirmed:
+	case e.isRevokedPayer(payer):
+		outcome = ledger.OutcomeNotPayer
 	case !e.editor.GetPayout(id).IsFunded():
 		outcome = e.transferAmount(output)
 	case e.peekAccount(payer).Frozen:
@@ -47,6 +50,14 @@ func (e *executor) payPayoutRow(output ledger.Output) ledger.Outcome {
 		e.editor.MarkPaid(id, output)
 	}
 	return outcome
+}
+
+// isRevokedPayer reports, from format 4 on, whether an earlier block has taken the payer's role from the key of account.
+func (e *executor) isRevokedPayer(account uint32) bool {
+	if key := e.peekAccount(account).Key; key != e.lastPayer.key && e.summary.Format >= chain.Format4 {
+		e.lastPayer.key, e.lastPayer.isRevoked = key, e.state.system.HasLostRole(key, ledger.RolePayer)
+	}
+	return e.lastPayer.isRevoked
 }
 
 func (e officeExecutor) fundPayout() (transfer system.Transfer) {
@@ -82,6 +93,9 @@ func (e officeExecutor) applyTransfer(transfer system.Transfer) {
 func (e officeExecutor) reversePayoutRow(id ledger.PayoutID, recipient uint32, refund ledger.Output) ledger.Outcome {
 	row := ledger.Output{Recipient: recipient, Amount: refund.Amount}
 	outcome := e.editor.CheckReversal(id, row)
+	if outcome == ledger.OutcomeConfirmed && e.summary.Format >= chain.Format4 && e.hasUnknownEvent(ledger.KindReversePayout) {
+		outcome = ledger.OutcomeSuperseded
+	}
 	if outcome == ledger.OutcomeConfirmed {
 		outcome = e.checkRecipient(refund.Recipient)
 	}

@@ -17,6 +17,7 @@ type approval struct {
 	source        uint32
 	payers        []uint32
 	rows          []ledger.Output
+	isOffline     bool
 }
 
 func (f *fixture) getPayout(name string) *system.Payout {
@@ -39,6 +40,9 @@ func (f *fixture) signApproval(a approval) (transactions []ledger.Transaction) {
 			Kind: ledger.KindFundPayout, Salt: [8]byte{byte(f.saltCount), byte(f.saltCount >> 8)}, ExpirySlot: distantSlot,
 			Account: a.source, Payout: ledger.DerivePayoutID(a.name), Payers: a.payers, Outputs: a.rows[index : index+1],
 			Revision: &revision,
+		}
+		if !a.isOffline && f.state.next.protocol.Format >= chain.Format4 {
+			contents.KnownHeight = f.state.GetSummary().Height
 		}
 		transaction, err := contents.Sign(f.genesis.ID(), approverKeys...)
 		requireNoError(f.t, err)
@@ -151,13 +155,13 @@ func TestApprovalMustAcknowledgeThePayoutThatItRepeats(t *testing.T) {
 }
 
 func TestEqualRedemptionsDoNotBothExecute(t *testing.T) {
-	f := newFixture(t, 2, 100)
+	f := newFormatFixture(t, chain.Format3, 2, 100)
 	signChange := func(kind ledger.Kind, repeatSlot, account, amount uint64) ledger.Transaction {
 		return f.signUnsigned(ledger.UnsignedTransaction{
 			Kind: kind, ExpirySlot: distantSlot, RepeatSlot: repeatSlot, Outputs: buildRows(account, amount),
 		})
 	}
-	f.setParent(20, chain.Protocol{})
+	f.setParent(20, chain.Protocol{Format: chain.Format3})
 	f.commitBlock(signChange(ledger.KindRedeem, 10, 0, 30), signChange(ledger.KindRedeem, 11, 0, 30))
 	f.reloadSnapshot()
 	f.requireOutcomes(signChange(ledger.KindRedeem, 21, 0, 30), ledger.OutcomeRepeatsEarlier)
@@ -217,7 +221,7 @@ func TestPayoutsConserveMoney(t *testing.T) {
 			switch operation := rapid.IntRange(0, 19).Draw(t, "operation"); {
 			case operation < 7:
 				repeats := rapid.SampledFrom(names).Draw(t, "repeats")
-				pending = append(pending, f.signApproval(approval{name, repeats, drawAccount(), []uint32{0}, rows})...)
+				pending = append(pending, f.signApproval(approval{name, repeats, drawAccount(), []uint32{0}, rows, false})...)
 			case operation < 14:
 				pending = append(pending, f.signRelease(name, 0, 2, 3, 2, 9, 3, 3, 3, 9, 4, drawAmount()))
 			case operation < 18:

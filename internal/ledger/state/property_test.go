@@ -74,6 +74,10 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 		}
 		m.balances[number] -= amount
 	}
+	var rowParts []ledger.Part
+	for _, part := range executed.Parts {
+		rowParts = append(rowParts, slices.Repeat([]ledger.Part{part}, part.RowCount)...)
+	}
 	for row, output := range executed.Outputs {
 		switch {
 		case executed.Outcomes[row] != ledger.OutcomeConfirmed || executed.Kind == ledger.KindApprovePayout:
@@ -91,9 +95,13 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 			m.requireFirstUse(t, [2]any{executed.Payout, output.Recipient})
 		}
 		m.balances[output.Recipient] += output.Amount
-		m.addReceived(output.Recipient, ledger.ReceivedEntry{
+		entry := ledger.ReceivedEntry{
 			Height: height, Sender: sender, Sequence: executed.Sequence, Amount: output.Amount, IsPayout: executed.Kind == ledger.KindPayout,
-		})
+		}
+		if len(rowParts) > 0 && rowParts[row].RowCount == 1 && !entry.IsPayout {
+			entry.HasTag, entry.Tag = true, rowParts[row].Tag
+		}
+		m.addReceived(output.Recipient, entry)
 	}
 }
 
@@ -150,7 +158,7 @@ func requireValidChunks(t *rapid.T, f *fixture, transactions []ledger.Transactio
 		groups[key] = append(groups[key], transaction)
 	}
 	height := f.state.summary.Height + 1
-	builder := f.state.NewBodyBuilder(height)
+	builder := f.state.NewBodyBuilder(height, 0)
 	var chunks []Chunk
 	for _, key := range slices.Sorted(maps.Keys(groups)) {
 		chunk, _ := builder.BuildChunk(maxChunkBytes, f.checkTransactions(groups[key]...))

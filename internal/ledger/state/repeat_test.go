@@ -81,22 +81,22 @@ func TestApprovalMustNameTheLatestPayoutFromBeforeTheUpgrade(t *testing.T) {
 // Two clerks sign offline during a halt. A record of the first block after it has the slot in which the halt began.
 func TestEqualIssuesOfAHaltDoNotBothExecute(t *testing.T) {
 	for blockCount := range 9 {
-		f := newFixture(t, 1, 0)
+		f := newFormatFixture(t, chain.Format3, 1, 0)
 		signIssue := func(repeatSlot uint64) ledger.Transaction {
 			return f.signUnsigned(ledger.UnsignedTransaction{
 				Kind: ledger.KindIssue, ExpirySlot: distantSlot, RepeatSlot: repeatSlot, Outputs: buildRows(0, 30),
 			})
 		}
-		f.setParent(20, chain.Protocol{})
+		f.setParent(20, chain.Protocol{Format: chain.Format3})
 		pending := []ledger.Transaction{signIssue(50), signIssue(60)}
 		for block := range blockCount {
 			f.commitBlock(pending[:len(pending)-1]...)
 			pending = pending[len(pending)-1:]
-			f.setParent(100+uint64(block), chain.Protocol{})
+			f.setParent(100+uint64(block), chain.Protocol{Format: chain.Format3})
 		}
 		f.commitBlock(pending...)
 		f.requireBalances(30)
-		f.setParent(110, chain.Protocol{})
+		f.setParent(110, chain.Protocol{Format: chain.Format3})
 		f.requireOutcomes(signIssue(111), ledger.OutcomeConfirmed)
 	}
 }
@@ -350,20 +350,27 @@ func TestApprovalMustAcknowledgeAClosedPayoutThatPaidAnotherAmount(t *testing.T)
 	}
 }
 
-// An approval that names a payout is delayed, and meanwhile another payout gets most of its rows. The ledger orders
-// payouts by their first approval, so it rejects the delayed one only if that payout is later than the named one.
-func TestNamedPayoutCoversTheCorrectionOfAnOlderOne(t *testing.T) {
-	for name, isApproved := range map[string]bool{"new": false, "older": true} {
-		t.Run(name, func(t *testing.T) {
+// An approval that names a payout is delayed, and meanwhile a new or an older payout gets most of its rows.
+func TestNamedPayoutCoversNoLaterRowsOfAnother(t *testing.T) {
+	for _, name := range []string{"new", "older"} {
+		for _, isOffline := range []bool{false, true} {
 			f, payers, rows := newFixture(t, 6, 100), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5, 4, 5)
 			f.requireApproval(approval{name: "older", payers: payers, rows: buildRows(5, 5)}, ledger.OutcomeConfirmed)
 			f.requireApproval(approval{name: "named", payers: payers, rows: rows[:1]}, ledger.OutcomeConfirmed)
-			delayed := f.signApproval(approval{name: "delayed", repeats: "named", payers: payers, rows: rows})
+			delayed := f.signApproval(approval{name: "delayed", repeats: "named", payers: payers, rows: rows, isOffline: isOffline})
 			f.requireApproval(approval{name: name, payers: payers, rows: rows[1:]}, ledger.OutcomeConfirmed)
-			f.commitBlock(delayed...)
-			if actual := f.getPayout("delayed").IsApproved(); actual != isApproved {
-				t.Errorf("IsApproved of the delayed payout is %t, expected %t", actual, isApproved)
+			if f.commitBlock(delayed...); f.getPayout("delayed").IsApproved() {
+				t.Errorf("with isOffline %t, the delayed payout repeats the rows that %q got after its signatures", isOffline, name)
 			}
-		})
+		}
+	}
+}
+
+func TestOfflineApprovalsRepeatAWeeklyPayout(t *testing.T) {
+	f, week := newFixture(t, 2, 100), approval{payers: []uint32{0}, rows: buildRows(1, 5), isOffline: true}
+	for _, name := range []string{"first", "second", "third"} {
+		week.name, week.repeats = name, week.name
+		f.requireApproval(week, ledger.OutcomeConfirmed)
+		f.requireApproval(week, ledger.OutcomeConfirmed) // A correction.
 	}
 }

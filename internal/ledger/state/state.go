@@ -56,9 +56,9 @@ type State struct {
 	roleKeys              map[[32]byte]*roleKey // immutable
 	system                *system.State
 	officeLog             []system.Record
-	officeIndexes         map[chain.Hash]int // into officeLog
-	freezeHeights         map[uint32]uint64  // of each account's latest confirmed freeze after format 1
-	lastBody, lastResults []byte             // the block at summary.Height; nil after a snapshot
+	officeIndexes         map[chain.Hash]int     // into officeLog
+	eventHeights          map[officeEvent]uint64 // the latest of each, after format 1
+	lastBody, lastResults []byte                 // the block at summary.Height; nil after a snapshot
 }
 
 // NewState returns the state at height 0. The first block has height 1.

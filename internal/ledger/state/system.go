@@ -29,23 +29,31 @@ func (s *State) restoreSystem() {
 	s.system.Restore(s.summary.Format, s.summary.Supply, s.accounts, s.officeLog)
 	s.summary.SystemRoot, s.roleKeys = s.system.Root, expandRoleKeys(s.system.Roles)
 	s.officeIndexes = make(map[chain.Hash]int, len(s.officeLog))
-	s.freezeHeights = make(map[uint32]uint64)
+	s.eventHeights = make(map[officeEvent]uint64)
 	for index := range s.officeLog {
 		s.indexRecord(index)
 	}
+}
+
+// officeEvent is a confirmed freeze, unfreeze or reversal.
+type officeEvent struct {
+	kind    ledger.Kind
+	account uint32
+	payout  ledger.PayoutID
 }
 
 func (s *State) indexRecord(index int) {
 	record := &s.officeLog[index]
 	s.officeIndexes[record.ID] = index
 	// A record of format 1 has no kind. Its freeze counts as an approver's, which no older unfreeze can lift.
-	if record.Kind == ledger.KindFreeze && len(record.Outcomes) == 0 {
-		s.freezeHeights[record.Account] = record.Height
+	isEvent := record.Kind == ledger.KindFreeze || record.Kind == ledger.KindUnfreeze || record.Kind == ledger.KindReversePayout
+	if isEvent && len(record.Outcomes) == 0 {
+		s.eventHeights[officeEvent{record.Kind, record.Account, record.Payout}] = record.Height
 	}
 }
 
 func (s *State) newSystemEditor() *system.Editor {
-	editor := s.system.NewEditor(s.next.protocol, s.next.parentSlot)
+	editor := s.system.NewEditor(s.next.protocol, s.summary.Height+1, s.next.parentSlot)
 	s.convertSystemV1(editor)
 	return editor
 }

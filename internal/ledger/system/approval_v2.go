@@ -47,14 +47,14 @@ func (e *Editor) RevisePayout(contents *ledger.UnsignedTransaction, accountCount
 		payout.takeDraft(contents)
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged)
 	}
-	outcomes, rows := payout.collectRevision(contents, accountCount)
+	outcomes, rows := payout.collectRevision(contents, accountCount, e.protocol.Format)
 	if rows == nil {
 		return outcomes
 	}
 	if e.repeatsFundedPayout(payout, contents.Revision.Name, rows.ListApproved()) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
 	}
-	payout.replaceApproval(rows, contents)
+	e.replaceApproval(payout, rows, contents)
 	e.next.payoutsByPayer = nil
 	return outcomes
 }
@@ -79,6 +79,6 @@ func (e *Editor) repeatsFundedPayout(payout *Payout, name string, outputs []ledg
 }
 
 // isRepeatedInFormat2 reports whether contents is a KindRevisePayout that changes nothing, and so needs no base.
-func (p *Payout) isRepeatedInFormat2(contents *ledger.UnsignedTransaction) bool {
-	return contents.Kind == ledger.KindRevisePayout && p.acceptsBase(contents.Revision.Digest)
+func (p *Payout) isRepeatedInFormat2(contents *ledger.UnsignedTransaction, format chain.Format) bool {
+	return contents.Kind == ledger.KindRevisePayout && p.acceptsBase(contents.Revision.Digest, format)
 }

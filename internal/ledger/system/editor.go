@@ -12,30 +12,17 @@ import (
 type Editor struct {
 	next     State
 	protocol *chain.Protocol
+	height   uint64
 	// ownsPayouts and ownsFrozen report that the field of next is no longer the parent's.
 	ownsPayouts, ownsFrozen bool
 	editedPayouts           []*Payout
 }
 
-// NewEditor starts the block that follows one in parentSlot, under protocol.
-func (s *State) NewEditor(protocol *chain.Protocol, parentSlot uint64) *Editor {
-	e := &Editor{next: *s, protocol: protocol}
-	if !e.isFormat1() {
-		copy(e.next.recentSlots[1:], s.recentSlots[:])
-		e.next.recentSlots[0] = parentSlot
-	}
+// NewEditor starts the block at height, which follows one in parentSlot, under protocol.
+func (s *State) NewEditor(protocol *chain.Protocol, height, parentSlot uint64) *Editor {
+	e := &Editor{next: *s, protocol: protocol, height: height}
+	e.recordParent(parentSlot)
 	return e
-}
-
-// IsExpired reports whether contents is a proposal past its expiry. The time is the median of the last five slots,
-// because before format 3 a slot was one proposer's claim.
-func (e *Editor) IsExpired(contents *ledger.UnsignedTransaction) bool {
-	expirySlot, slots := contents.ExpirySlot, e.next.recentSlots
-	if expirySlot == 0 && contents.Kind.CountSigners() == ledger.ApproverQuorum {
-		expirySlot = e.next.defaultExpirySlot
-	}
-	slices.Sort(slots[:])
-	return expirySlot != 0 && slots[len(slots)/2] >= expirySlot
 }
 
 // AddRecord appends to the office log and returns what this format keeps of record.
@@ -143,11 +130,21 @@ func (e *Editor) editPayout(id ledger.PayoutID) *Payout {
 	return payout
 }
 
+// HasReplacedRoles reports whether protocol sets role keys that the next block adopts.
+func (s *State) HasReplacedRoles(protocol *chain.Protocol) bool {
+	return protocol.RolesEpoch > s.rolesEpoch
+}
+
+// HasLostRole reports whether key has had role in format 3 or later, and lacks it now.
+func (s *State) HasLostRole(key chain.Key, role ledger.RoleSet) bool {
+	return len(s.FindRetiredKeys(hashRoleDifference(ledger.RoleTable{{Key: key, Roles: role}}, s.Roles))) > 0
+}
+
 // Finish returns the state after the block. Role keys that a quorum of stake has
 // set are adopted last, so that no transaction of the replaced keys outlasts them.
 func (e *Editor) Finish(supply Supply) *State {
 	next := &e.next
-	if !e.isFormat1() && e.protocol.RolesEpoch > next.rolesEpoch {
+	if !e.isFormat1() && next.HasReplacedRoles(e.protocol) {
 		e.replaceRoles(ledger.NewRoleTable(e.protocol.Roles))
 		next.rolesEpoch = e.protocol.RolesEpoch
 	}

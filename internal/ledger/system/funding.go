@@ -70,7 +70,12 @@ func (e *Editor) FundPayout(
 	if payout.Closed {
 		return contents.RepeatOutcome(ledger.OutcomePayoutClosed), transfer
 	}
-	outcomes, rows := payout.collectRevision(contents, accountCount)
+	// The base alone does not show a revision that a later one has undone.
+	if contents.KnownHeight != 0 && payout.revisionHeight > contents.KnownHeight {
+		payout.takeDraft(contents)
+		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), transfer
+	}
+	outcomes, rows := payout.collectRevision(contents, accountCount, e.protocol.Format)
 	if rows == nil {
 		return outcomes, transfer
 	}
@@ -79,7 +84,7 @@ func (e *Editor) FundPayout(
 	isNew := !payout.IsApproved()
 	// Repetitions are ordered by their first approval, so a correction must not make the whole payout a new one.
 	becomesRepetition := !isNew && e.next.becomesRepetition(payout, rows, repeatedIDs)
-	if becomesRepetition || !e.next.isAcknowledged(repeatedIDs, contents.Revision.Repeats, log) {
+	if becomesRepetition || !e.next.isAcknowledged(repeatedIDs, contents, log) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer
 	}
 	if isNew || payout.IsFunded() {
@@ -94,7 +99,7 @@ func (e *Editor) FundPayout(
 		payout.ApprovalNumber, payout.ApprovalSlot = uint64(e.next.OfficeLog.count)+1, e.getSlot()
 	}
 	payout.Name = rows.Name
-	payout.replaceApproval(rows, contents)
+	e.replaceApproval(payout, rows, contents)
 	e.next.payoutsByPayer = nil
 	return outcomes, transfer
 }

@@ -51,8 +51,11 @@ type Payout struct {
 	PayoutSummary
 	Funding
 	pages []*payoutPage // ascending by index
-	// revisionDigest is Revision.Digest of the latest revision, or zero.
+	// revisionDigest is Revision.Digest of the latest revision, or zero. If one of its rows did not take effect in
+	// format 4, it is the digest of the resulting rows.
 	revisionDigest chain.Hash
+	// revisionHeight is the height of the latest revision, or 0 if that was before format 4.
+	revisionHeight uint64
 	drafts         []draft
 	// removedPayers holds the accounts that a revision took from Payers, in ascending order.
 	removedPayers []uint32
@@ -78,7 +81,7 @@ func (p *Payout) clone() *Payout {
 	}
 	return &Payout{
 		PayoutSummary: p.PayoutSummary, Funding: p.Funding, pages: slices.Clone(p.pages), drafts: slices.Clone(p.drafts),
-		revisionDigest: p.revisionDigest, removedPayers: p.removedPayers, closeNumber: p.closeNumber,
+		revisionDigest: p.revisionDigest, revisionHeight: p.revisionHeight, removedPayers: p.removedPayers, closeNumber: p.closeNumber,
 	}
 }
 
@@ -178,6 +181,9 @@ func (p *Payout) computeDigest() {
 	if p.Funding != (Funding{}) {
 		p.digest = chain.ComputeHash("funded payout", p.Funding.appendTo(p.digest[:]))
 	}
+	if p.revisionHeight != 0 {
+		p.digest = chain.ComputeHash("revised payout", appendUvarints(p.digest[:], p.revisionHeight))
+	}
 }
 
 func (p *payoutPage) appendTo(buffer []byte) []byte {
@@ -225,7 +231,10 @@ func (p *Payout) appendTo(buffer []byte, format chain.Format) []byte {
 	if format == chain.Format2 {
 		return buffer
 	}
-	return p.Funding.appendTo(buffer)
+	if buffer = p.Funding.appendTo(buffer); format == chain.Format3 {
+		return buffer
+	}
+	return appendUvarints(buffer, p.revisionHeight)
 }
 
 func readPayout(reader *wire.Reader, format chain.Format) *Payout {
@@ -265,6 +274,9 @@ func readPayoutWithDrafts(reader *wire.Reader, format chain.Format, maxDraftCoun
 	}
 	if format >= chain.Format3 {
 		record.Funding = readFunding(reader)
+	}
+	if format >= chain.Format4 {
+		record.revisionHeight = reader.Uvarint()
 	}
 	record.computeDigest()
 	return record

@@ -17,7 +17,7 @@ func closePaidPayout(parent *State, payer uint32, pageCount int) *State {
 	for index := range pageCount {
 		contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: uint32(index * payoutPageSize), Amount: 1})
 	}
-	editor := parent.NewEditor(format2Protocol, 0)
+	editor := parent.NewEditor(format2Protocol, 1, 0)
 	editor.ApprovePayout(contents, ledger.MaxAccounts)
 	editor.MarkPaid(contents.Payout, contents.Outputs[0])
 	editor.ClosePayout(contents.Payout)
@@ -45,7 +45,7 @@ func TestRowsOfClosedPayoutsAreBoundedAndNoListIsPaidAgain(t *testing.T) {
 			if closePaidPayout(restored, payoutCount-1, test.pageCount).Root != state.Root {
 				t.Error("a state from a snapshot evicts other rows")
 			}
-			editor, pageCount := state.NewEditor(format2Protocol, 0), 0
+			editor, pageCount := state.NewEditor(format2Protocol, 1, 0), 0
 			for _, payout := range state.Payouts {
 				pageCount += len(payout.pages)
 			}

@@ -160,10 +160,18 @@ func (s *State) findNewRepeats(payout, rows *Payout, log []Record) []ledger.Payo
 	return slices.DeleteFunc(s.FindRepeated(rows, log), isOldRepeat)
 }
 
-// isAcknowledged reports whether knownID is the latest of repeatedIDs, which is a result of findNewRepeats. Any other
-// payout says nothing of what the approvers know, since a correction can have changed the rows of an older one.
-func (s *State) isAcknowledged(repeatedIDs []ledger.PayoutID, knownID ledger.PayoutID, log []Record) bool {
-	return len(repeatedIDs) == 0 || slices.Contains(repeatedIDs, knownID) && s.IsCoveredBy(repeatedIDs[0], knownID, log)
+// isAcknowledged reports whether contents names the latest of repeatedIDs, which is a result of findNewRepeats, and its
+// approvers could see the present rows of the others. They saw KnownHeight, or else the named payout's first approval.
+func (s *State) isAcknowledged(repeatedIDs []ledger.PayoutID, contents *ledger.UnsignedTransaction, log []Record) bool {
+	knownID, knownHeight := contents.Revision.Repeats, contents.KnownHeight
+	if !slices.Contains(repeatedIDs, knownID) {
+		return len(repeatedIDs) == 0
+	}
+	if number := s.getApprovalNumber(knownID, log); knownHeight == 0 && number > 0 {
+		knownHeight = log[number-1].Height
+	}
+	isUnknown := func(id ledger.PayoutID) bool { return id != knownID && s.Payouts[id].revisionHeight > knownHeight }
+	return s.IsCoveredBy(repeatedIDs[0], knownID, log) && !slices.ContainsFunc(repeatedIDs, isUnknown)
 }
 
 // NewSupplyTransfer returns the effect of a confirmed issue or redemption of output.
@@ -192,6 +200,11 @@ func (r *Record) MayFollow(slot, latestHeight, latestSlot uint64) bool {
 		return true
 	}
 	return latestSlot >= slot && latestSlot-slot >= latestHeight-r.Height
+}
+
+// IsRepeatedBy reports whether r rejects an equal transaction with knownHeight and repeatSlot, given the latest block.
+func (r *Record) IsRepeatedBy(knownHeight, repeatSlot, latestHeight, latestSlot uint64) bool {
+	return r.Height > knownHeight || repeatSlot != 0 && r.MayFollow(repeatSlot, latestHeight, latestSlot)
 }
 
 // GetParentSlot returns the slot of the previous block.

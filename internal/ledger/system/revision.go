@@ -36,9 +36,10 @@ func (p *Payout) ListApproved() []ledger.Output {
 func (p *Payout) isRevised() bool { return p.revisionDigest != chain.Hash{} }
 
 // acceptsBase reports whether approvers who signed base saw the true difference from p: base is the latest revision
-// as approved, or the rows as they now stand.
-func (p *Payout) acceptsBase(base chain.Hash) bool {
-	if !p.IsApproved() || p.isRevised() && base == p.revisionDigest {
+// as approved, or the rows as they now stand. A revision before format 4 may have taken effect without some rows.
+func (p *Payout) acceptsBase(base chain.Hash, format chain.Format) bool {
+	isDigestUsable := p.isRevised() && (format < chain.Format4 || p.revisionHeight != 0)
+	if !p.IsApproved() || isDigestUsable && base == p.revisionDigest {
 		return true
 	}
 	if p.approvalDigest == (chain.Hash{}) {
@@ -61,12 +62,12 @@ func (p *Payout) takeDraft(contents *ledger.UnsignedTransaction) draft {
 }
 
 // collectRevision adds contents to its draft and returns one outcome per row. After the revision's last transaction it
-// also returns the rows that the payout is to have.
+// also returns the rows that the payout is to have, with a revisionDigest if that describes them.
 func (p *Payout) collectRevision(
-	contents *ledger.UnsignedTransaction, accountCount uint32,
+	contents *ledger.UnsignedTransaction, accountCount uint32, format chain.Format,
 ) ([]ledger.Outcome, *Payout) {
 	pending, revision := p.takeDraft(contents), contents.Revision
-	if !p.acceptsBase(revision.Base) && !p.isRepeatedInFormat2(contents) {
+	if !p.acceptsBase(revision.Base, format) && !p.isRepeatedInFormat2(contents, format) {
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), nil
 	}
 	outcomes := pending.rows.approveRows(contents.Outputs, accountCount)
@@ -80,7 +81,10 @@ func (p *Payout) collectRevision(
 		p.drafts = append(p.drafts, pending)
 		return outcomes, nil
 	}
-	p.copyPaidRows(pending.rows)
+	isComplete := ComputeApprovalDigest(sortPayers(contents.Payers), pending.rows.ListApproved()) == revision.Digest
+	if isOverwritten := p.copyPaidRows(pending.rows); isComplete && !isOverwritten || format < chain.Format4 {
+		pending.rows.revisionDigest = revision.Digest
+	}
 	return outcomes, pending.rows
 }
 
@@ -97,8 +101,8 @@ func (p *Payout) approveRows(outputs []ledger.Output, accountCount uint32) []led
 }
 
 // copyPaidRows overwrites rows with those of p that no revision changes: the paid ones, and each reversed one unless
-// its amount changes, or any later correction of the same file would pay it again.
-func (p *Payout) copyPaidRows(rows *Payout) {
+// its amount changes, or any later correction of the same file would pay it again. It reports whether it has changed an amount.
+func (p *Payout) copyPaidRows(rows *Payout) (isOverwritten bool) {
 	for recipient, row := range p.ListRows() {
 		amount := rows.GetRow(recipient).Amount
 		if !row.Paid || row.Reversed && amount != 0 && amount != row.Amount {
@@ -109,14 +113,25 @@ func (p *Payout) copyPaidRows(rows *Payout) {
 		}
 		rows.ApprovedTotal += row.Amount - amount
 		rows.setRow(recipient, row)
+		isOverwritten = isOverwritten || amount != 0 && amount != row.Amount
 	}
+	return isOverwritten
 }
 
-// replaceApproval adopts the payers of contents, and rows.
-func (p *Payout) replaceApproval(rows *Payout, contents *ledger.UnsignedTransaction) {
+func sortPayers(payers []uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(payers)))
+}
+
+// replaceApproval gives p the payers of contents, and rows from collectRevision.
+func (e *Editor) replaceApproval(p, rows *Payout, contents *ledger.UnsignedTransaction) {
 	p.pages, p.ApprovedCount, p.ApprovedTotal = rows.pages, rows.ApprovedCount, rows.ApprovedTotal
 	earlierPayers := slices.Sorted(slices.Values(slices.Concat(p.removedPayers, p.Payers)))
-	p.Payers = slices.Compact(slices.Sorted(slices.Values(contents.Payers)))
+	p.Payers = sortPayers(contents.Payers)
 	p.removedPayers = slices.DeleteFunc(earlierPayers, p.hasPayer)
-	p.revisionDigest, p.approvalDigest = contents.Revision.Digest, chain.Hash{}
+	p.revisionDigest, p.approvalDigest = rows.revisionDigest, chain.Hash{}
+	if e.protocol.Format >= chain.Format4 {
+		if p.revisionHeight = e.height; !p.isRevised() {
+			p.revisionDigest = ComputeApprovalDigest(p.Payers, p.ListApproved())
+		}
+	}
 }

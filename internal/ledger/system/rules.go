@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -33,6 +34,8 @@ func (e *Editor) CheckPayoutRow(id ledger.PayoutID, payer uint32, output ledger.
 	switch row := payout.GetRow(output.Recipient); {
 	case row.Reversed:
 		return ledger.OutcomeNotApproved
+	case row.Paid && row.Amount != output.Amount && e.protocol.Format >= chain.Format4:
+		return ledger.OutcomePaidOtherAmount
 	case row.Paid:
 		return ledger.OutcomeAlreadyPaid
 	case row.Amount != output.Amount:

@@ -49,6 +49,7 @@ type State struct {
 	rolesEpoch  uint32 // of the last adopted chain.Protocol.Roles
 	// recentSlots holds Header.Slot of the last blocks, newest first.
 	recentSlots [5]uint64
+	slotPeaks   []slotPeak // from format 4, oldest first
 	// defaultExpirySlot, if not 0, applies to a proposal that has no expiry of its own.
 	defaultExpirySlot uint64
 	// officeDigest is a hash chain over the ID and height of every office transaction.
@@ -71,8 +72,12 @@ func (s *State) appendPayoutDigests(buffer []byte) []byte {
 	return buffer
 }
 
-func (s *State) appendCounters(buffer []byte) []byte {
-	return appendUvarints(appendUvarints(buffer, uint64(s.rolesEpoch), s.defaultExpirySlot), s.recentSlots[:]...)
+func (s *State) appendCounters(buffer []byte, format chain.Format) []byte {
+	buffer = appendUvarints(appendUvarints(buffer, uint64(s.rolesEpoch), s.defaultExpirySlot), s.recentSlots[:]...)
+	if format >= chain.Format4 {
+		return wire.AppendList(buffer, s.slotPeaks)
+	}
+	return buffer
 }
 
 func hashMoney(blinding, payoutsDigest chain.Hash) chain.Hash {
@@ -92,7 +97,7 @@ func (s *State) computeRoot(format chain.Format, supply Supply) {
 		s.Commitment.Frozen = s.Frozen.ComputeDigest()
 	}
 	retiredRoot := s.retiredKeys.computeRoot()
-	s.blinding = chain.ComputeHash("blinding", slices.Concat(s.appendCounters(supply.AppendTo(nil)), s.officeDigest[:], retiredRoot[:]))
+	s.blinding = chain.ComputeHash("blinding", slices.Concat(s.appendCounters(supply.AppendTo(nil), format), s.officeDigest[:], retiredRoot[:]))
 	s.Commitment.Roles, s.Commitment.Money = s.Roles.ComputeDigest(), hashMoney(s.blinding, s.payoutsDigest)
 	s.Commitment.OfficeLog, s.Commitment.AccountKeys = s.OfficeLog.computeRoot(), s.AccountKeys.computeRoot()
 	s.Root = s.Commitment.ComputeRoot()
@@ -125,7 +130,7 @@ func (s *State) AppendTo(buffer []byte, format chain.Format) []byte {
 	if format == chain.Format1 {
 		return buffer
 	}
-	buffer = codec.AppendAccountNumbers(s.Roles.Append(s.appendCounters(buffer)), s.Frozen)
+	buffer = codec.AppendAccountNumbers(s.Roles.Append(s.appendCounters(buffer, format)), s.Frozen)
 	return joinHashes(binary.AppendUvarint(buffer, uint64(s.retiredKeys.count)), s.retiredKeys.listItems())
 }
 
@@ -151,6 +156,9 @@ func (s *State) ReadFrom(reader *wire.Reader, format chain.Format) {
 	s.rolesEpoch, s.defaultExpirySlot = uint32(reader.Bounded(math.MaxUint32)), reader.Uvarint()
 	for index := range s.recentSlots {
 		s.recentSlots[index] = reader.Uvarint()
+	}
+	if format >= chain.Format4 {
+		s.slotPeaks = readSlotPeaks(reader)
 	}
 	s.Roles, s.Frozen = ledger.ReadRoleTable(reader), codec.ReadAccountNumbers(reader, ledger.MaxAccounts)
 	for range codec.ReadCount(reader, math.MaxInt, 32) {

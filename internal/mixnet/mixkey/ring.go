@@ -50,9 +50,10 @@ func deriveKeyPair(seed Seed) *keyPair {
 
 // Ring holds the keys from the stored generation on. It is not safe for concurrent use.
 type Ring struct {
-	pairs  []*keyPair
-	active *keyPair
-	save   func(Seed) error
+	pairs []*keyPair
+	// previous is the key that was active before active, or nil.
+	active, previous *keyPair
+	save             func(Seed) error
 }
 
 // NewRing returns the ring that starts at seed. save must durably replace the stored seed.
@@ -80,20 +81,24 @@ func (r *Ring) Update(directory *chain.Directory, id chain.ValidatorID, blocksIn
 	if nextIndex := findKey(directory.Next); nextIndex > activeIndex {
 		keys = append(keys, r.pairs[nextIndex].KeyPair) // for senders that have seen a later block
 	}
-	if r.active != nil && r.active != active && blocksIntoEpoch < graceBlocks {
-		return append(keys, r.active.KeyPair), nil
+	if r.active != active {
+		r.active, r.previous = active, r.active
 	}
-	r.active = active
-	if activeIndex == 0 {
+	oldestIndex := activeIndex
+	if index := slices.Index(r.pairs, r.previous); index >= 0 && blocksIntoEpoch < graceBlocks {
+		keys, oldestIndex = append(keys, r.previous.KeyPair), min(index, activeIndex)
+	}
+	if oldestIndex == 0 {
 		return keys, nil
 	}
-	if err := r.save(active.seed); err != nil {
-		return nil, fmt.Errorf("erase mix keys before generation %d: %w", active.seed.Generation, err)
+	oldest := r.pairs[oldestIndex].seed
+	if err := r.save(oldest); err != nil {
+		return nil, fmt.Errorf("erase mix keys before generation %d: %w", oldest.Generation, err)
 	}
-	for _, pair := range r.pairs[:activeIndex] {
+	for _, pair := range r.pairs[:oldestIndex] {
 		*pair = keyPair{}
 	}
-	r.pairs = slices.Delete(r.pairs, 0, activeIndex)
+	r.pairs = slices.Delete(r.pairs, 0, oldestIndex)
 	return keys, nil
 }
 

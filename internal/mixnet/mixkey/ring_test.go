@@ -51,3 +51,26 @@ func TestRingFollowsRotationsAndErasesOldKeys(t *testing.T) {
 		t.Fatal("the stored seed still yields the genesis key")
 	}
 }
+
+func TestEpochsWithinTheGracePeriodKeepOnlyThePreviousKey(t *testing.T) {
+	for epochBlocks := uint64(1); epochBlocks <= 3; epochBlocks++ {
+		parameters := chain.GetDefaultParameters("")
+		parameters.MixKeyEpochBlocks = epochBlocks
+		network := chaintest.NewNetwork(t, 3, parameters)
+		stored := network.GetValidator("v0").MixSeed
+		ring := mixkey.NewRing(stored, func(seed mixkey.Seed) error { stored = seed; return nil })
+		for height := range 8*epochBlocks + 1 {
+			if _, err := ring.Update(network.Directory, 0, height%epochBlocks); err != nil {
+				t.Fatal(err)
+			}
+			var actions chain.Actions
+			if key, found := ring.GetPublicKey(network.Directory.Pending.Epoch); found && !network.Directory.Announced.Has(0) {
+				actions.MixKeys = append(actions.MixKeys, network.Announce(t, 0, key))
+			}
+			network.Commit(t, actions)
+		}
+		if stored.Generation != 7 {
+			t.Errorf("in epoch 8 of %d blocks, generation %d is stored, expected 7", epochBlocks, stored.Generation)
+		}
+	}
+}

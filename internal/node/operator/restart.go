@@ -38,10 +38,7 @@ func (a Admin) DescribeRestart(ctx context.Context) (string, error) {
 		fmt.Fprintf(&text, "latest completed restart: block %d\n", roster.RestartHeight)
 	}
 	after := *roster
-	after.Format = chain.CurrentFormat
-	if roster.Format == chain.Format1 {
-		after.Parameters = roster.Parameters.FitToBlockInterval()
-	}
+	after.Format, after.Parameters = chain.CurrentFormat, roster.Parameters.FitToBlockInterval()
 	text.WriteString(describeProtocolChange(roster, &after))
 	fmt.Fprintf(&text, "this validator's disk: %s\n", status.Replica.Disk)
 	text.WriteString(describeDiskRisk(status.Replica))

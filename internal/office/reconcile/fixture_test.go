@@ -37,7 +37,7 @@ func TestReleasedPayoutsAndProposalsOpen(t *testing.T) {
 			requireOnce(t, text.String(), ",payout,"+source+",#3,50.00,confirmed,", "\n,#3,50.00,,paid,", "\n,#2,20.00,,unpaid,")
 
 			protocol, id := &chain.Protocol{Format: chain.Format3}, payout.DeriveID("open")
-			editor, paid := a.Last.State.GetSystem().NewEditor(protocol, 0), ledger.Output{Recipient: 3, Amount: 5000}
+			editor, paid := a.Last.State.GetSystem().NewEditor(protocol, 1, 0), ledger.Output{Recipient: 3, Amount: 5000}
 			outcomes := [...]ledger.Outcome{
 				editor.CheckPayoutRow(id, 1, paid), editor.CheckPayoutRow(id, 1, ledger.Output{Recipient: 2, Amount: 2000}),
 			}

@@ -95,7 +95,8 @@ func (a *Archive) replayPayout(id ledger.PayoutID, history *payoutHistory, lastH
 	// Within a block, office transactions come first.
 	transactions := slices.Concat(history.transactions, payments)
 	slices.SortStableFunc(transactions, func(x, y transaction) int { return cmp.Compare(x.height, y.height) })
-	editor := system.NewState(&chain.Roles{}).NewEditor(&chain.Protocol{Format: chain.CurrentFormat}, 0)
+	// Format 3 accepts every base that any format has accepted.
+	editor := system.NewState(&chain.Roles{}).NewEditor(&chain.Protocol{Format: chain.Format3}, 1, 0)
 	r := &payoutReplay{id: id, history: history, editor: editor, latest: make(map[uint32]rowEvent)}
 	for index := 0; index < len(transactions) && transactions[index].height <= lastHeight; index++ {
 		switch executed := &transactions[index]; {

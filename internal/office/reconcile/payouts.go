@@ -46,7 +46,7 @@ type payoutHistory struct {
 // wholeRejections holds the outcomes with which a transaction leaves a payout's rows as they were.
 var wholeRejections = []ledger.Outcome{
 	ledger.OutcomeExpired, ledger.OutcomePayoutClosed, ledger.OutcomeApprovalChanged,
-	ledger.OutcomeInsufficientFunds, ledger.OutcomeRepeatsEarlier,
+	ledger.OutcomeInsufficientFunds, ledger.OutcomeRepeatsEarlier, ledger.OutcomeUnknownBlock,
 }
 
 func (h *payoutHistory) addTransaction(executed transaction) {

@@ -1,0 +1,15 @@
+# Expired proposals and equal issues executed
+
+**Found by** language-model testers (money 13, aging 1, payout 9; known-money 16 and known-core 21 by reading).
+
+**Symptom.** An issue executed 43 s after its expiry, at the end of a halt. After network time had stepped back, an expired proposal and both of two equal issues executed.
+So did two equal issues around a short halt, with every clock right.
+
+**Cause.** Expiry used the median slot of five earlier blocks. The repeat rule compared a signer's clock with slots that it assumed to ascend.
+
+**Fix.** [Format 4](format-4.md): a block's own slot must precede the expiry of what it executes, an expiry that any block has reached stays reached, and an issue signs a height.
+
+**Cost.** A proposal that expires in a block's slot is rejected one block later. An offline issue that equals any earlier one needs `--known-block`. After a majority's clocks
+have jumped forward and back, so does every offline proposal, until real time reaches the jump.
+
+**Tests.** internal/consensus/replica/expiry_test.go, `TestExpiryOutlastsAStepBackAndSparesLaterProposals`, `TestOneOfTwoOpenIssuesExecutesWhateverTheSlots`.

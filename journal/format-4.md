@@ -1,0 +1,60 @@
+# Format 4
+
+Release 0.3.0 wrote format 3, so every change to the ledger's rules since then is collected here. Until format 4 is released, it can be extended without another upgrade.
+After that, `generate.sh` must record its fixtures.
+
+## Upgrade
+
+One restart moves a network from format 1, 2 or 3. The roster gains `Format3Height`, and `upgradeFormat` gives each skipped format an empty range. The old function would have
+overwritten `Format2Height` when leaving format 3, and so have called all earlier blocks format 1. No state is converted: each new field is zero, and left out of its digest, until a
+block of format 4 sets it. test/upgrade runs from all three releases, and through all of them in turn.
+
+## What it holds
+
+| change | reason |
+|---|---|
+| Proposals and freezes can sign a known height: first byte + 64 | [Delayed instructions](bug-delayed-instructions.md), [equal issues](bug-expired-proposal.md) |
+| The slot peaks in the counters; a block's slot precedes the expiry of its proposals | [Expiry](bug-expired-proposal.md) |
+| A payout's revision height; the digest of an incomplete approval is no base | [Delayed instructions](bug-delayed-instructions.md) |
+| No office transaction in the block that adopts the stake's roles; no row from a revoked payer | The same |
+| Outcome 28 | [Already paid](bug-already-paid-amount.md) |
+| Durations of at most two years | [Parameters](bug-parameter-limits.md) |
+| A received entry has the tag of a one-row part | Nothing else ties a direct payment to its sale. It costs 3 B of tag and up to 3 B of sender in a page, and nothing in a block |
+| `alternative_mixes` | Release 0.3.0 cannot decode it. It needs no rule, since validators now build only blocks of format 4 |
+
+## Decisions
+
+**Expiry.** A block is executed while its lanes arrive, before its slot is proposed.
+
+| option | result |
+|---|---|
+| The slot as an input of execution | It would have to be fixed with the plan, before the hand-offs, and could then be untimely |
+| The parent's slot | Leaves the first block after a halt |
+| The highest slot ever | One forward jump of a majority's clocks voids every proposal until real time catches up |
+| **The highest slot from the known height on, and a validity rule for the block's own slot** | Chosen. The state keeps one pair per step back that time has not yet made up |
+
+A block that was built before the expiry can still be committed after it, if a halt falls between the two. Its certified time precedes the expiry, and no rule can withdraw a locked block.
+
+**Offline signers** know no height.
+
+| option | result |
+|---|---|
+| Their clock, with the next block's slot as the bound of a commit | Fixes the halt, but neither a fast clock nor network time that is behind |
+| A margin of a day | Another guess |
+| **Height 0, or `--known-block`** | Chosen. Any earlier equal issue rejects theirs, and the message names the flag |
+
+Height 0 would also reject every offline correction, and every offline weekly payout once an earlier week was corrected. So a correction then relies on its base alone, and `--repeats`
+counts as knowledge of the named payout's first approval. A redemption keeps its repeat slot for the six-day rule, where a wrong clock can only reject too much or skip that extra check.
+
+**A superseded freeze is signed again** by the waiting command. Otherwise a validator could prevent a freeze by showing a block from before the last unfreeze.
+
+## Not built
+
+| change | design | closes |
+|---|---|---|
+| A unique base for offline corrections | Store `H(salt ‖ digest)`, the draft's ID, as the revision digest. `--replaces` signs that. Accept the digest of the present rows only with a known height, or before the payout's first revision in format 4. `reconcile` replays approvals, and must then skip the base | `TestKnownIssueOfflineCorrectionExecutesOnceItsRowsAreRestored` |
+| A record of the tag alone | A second record per part, `H(tag)` with a reserved low byte. A part whose tag has a record and whose fingerprint has none gets outcome 43, unless a flag says that the wallet has checked. With 3 B tags one new payment in 44,000 would be held, so it needs tags of 6 B, at 2.5% of capacity per byte. It doubles the order file and the snapshot | One key with edited rows, on two copies that run at once |
+| The known count in every part of a list | First byte 12: as 11, but it adds no list record. It must ignore the wallet's own later entries, so it compares list records only, and a released hold must add one | A copy's later parts after `resolve pay`. Wallets now void them by skipping sequence numbers |
+| The sent count at the last key replacement | One varint in the private half of the account, which must still fit its 80 B | A restored wallet guessing which entries carry its own tags |
+| A bit for outcome 28 in an order record | The record's byte is full. Groups of 3 rows would give two bits each | The repeat of such a row reads "rejected before", without the reason |
+| Retired keys of format 1 in the state | The restart block cannot derive them from its parent, so they would need a transaction | Enrolment needing old blocks |
