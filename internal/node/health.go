@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
@@ -168,6 +169,8 @@ func (s *Status) findProblem() string {
 		return fmt.Sprintf("halted: no block for %v", s.BlockAge.Round(time.Second))
 	case !s.Serving:
 		return "not mixing: it lacks network time or its published mix key"
+	case s.PhoneAccess.PortClosed && s.PhoneCount == 0:
+		return "not mixing: " + portClosedAdvice
 	case s.Condition != "":
 		return "degraded: it " + s.Condition + "; check its link and CPU"
 	case s.Mix.IsLosingProbes:
@@ -176,13 +179,16 @@ func (s *Status) findProblem() string {
 	if index := slices.IndexFunc(s.Layers[:], func(layer LayerStatus) bool { return layer.Live == 0 }); index >= 0 {
 		return fmt.Sprintf("payments stall: layer %d has no healthy mix", index+1)
 	}
+	if slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Name == s.Name && !member.Live }) {
+		return "not mixing: the other validators have left it out of the live set"
+	}
 	return ""
 }
 
 // listMembers returns the state of each member of the roster after the last block, and this validator's own condition.
 // A validator that is not a member has no links, so it knows nothing of the others.
 func (n *Node) listMembers(
-	directory *chain.Directory, self chain.ValidatorID, voters chain.Bitmap,
+	directory *chain.Directory, self chain.ValidatorID, status *replica.Status,
 ) (members []MemberStatus, condition string) {
 	if !directory.Roster.Has(self) {
 		return nil, ""
@@ -194,7 +200,7 @@ func (n *Node) listMembers(
 		switch condition := verdict.Conditions[id]; {
 		case !reachable.Has(id) || condition == peerwatch.Deaf:
 			state = MemberUnreachable
-		case !voters.Has(id):
+		case !status.Voters.Has(id) && !status.VotingClaimants.Has(id):
 			state = MemberAbstaining
 		case condition != peerwatch.Healthy:
 			state = MemberDegraded

@@ -32,6 +32,12 @@ func TestEntryBehindAClosedPortWarnsAndLeavesTheDirectory(t *testing.T) {
 		if n.ConfirmPayment(phone, "elsewhere", 1, 1); status.VotingStake != status.TotalStake {
 			t.Errorf("stake %d of %d votes, expected all", status.VotingStake, status.TotalStake)
 		}
+		for range 20 {
+			time.Sleep(time.Second)
+			if own, other := n.GetStatus(home), n.GetStatus((home+1)%6); own.Ready || other.VotingStake != other.TotalStake {
+				t.Fatalf("the entry is ready: %v; another validator counts stake %d of %d as voting", own.Ready, other.VotingStake, other.TotalStake)
+			}
+		}
 		n.SetPortClosed(home, false)
 		n.WaitForStatus(home, "its return", func(status node.Status) bool { return isLive(status) && !status.PhoneAccess.PortClosed })
 		n.WaitUntil("the phone's return", func() bool { return phone.GetHealth().Entry == home })

@@ -13,7 +13,11 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/resolver"
 )
 
-const resolveInterval = 30 * time.Second
+const (
+	resolveInterval = 30 * time.Second
+	// unresolvedInterval replaces it for a host name that has no address yet, since that member has no link.
+	unresolvedInterval = time.Second
+)
 
 // peerResolver turns a roster into the mesh's peers.
 type peerResolver struct {
@@ -26,15 +30,52 @@ type peerResolver struct {
 // resolvePeers gives the mesh the roster's addresses, after each roster change and periodically for host names.
 func (n *Node) resolvePeers(ctx context.Context) error {
 	peers := peerResolver{resolver.LookUp, n.transport.setPeers, n.logger, make(map[string][]netip.AddrPort)}
+	for ctx.Err() == nil {
+		links := n.links.Load()
+		peers.updatePeers(ctx, links)
+		peers.retryUnresolved(ctx, links, n.rosterChanged)
+	}
+	return ctx.Err()
+}
+
+// retryUnresolved repeats the lookups that have never succeeded, for resolveInterval or until rosterChanged.
+func (r *peerResolver) retryUnresolved(ctx context.Context, links *blocksync.Links, rosterChanged <-chan struct{}) {
+	deadline := time.After(resolveInterval)
 	for {
-		peers.updatePeers(ctx, n.links.Load())
+		var unresolved []chain.Member
+		var retry <-chan time.Time
+		for _, member := range links.Members {
+			if len(r.resolved[member.Address]) == 0 {
+				unresolved, retry = append(unresolved, *member), time.After(unresolvedInterval)
+			}
+		}
 		select {
-		case <-n.rosterChanged:
-		case <-time.After(resolveInterval):
+		case <-retry:
+			r.resolveMembers(ctx, unresolved)
+			r.publishPeers(links)
+			continue
+		case <-rosterChanged:
+		case <-deadline:
 		case <-ctx.Done():
-			return ctx.Err()
+		}
+		return
+	}
+}
+
+// resolveMembers returns the error of each member's lookup.
+func (r *peerResolver) resolveMembers(ctx context.Context, members []chain.Member) []error {
+	var lookups sync.WaitGroup
+	addresses, errs := make([][]netip.AddrPort, len(members)), make([]error, len(members))
+	for index, member := range members {
+		lookups.Go(func() { addresses[index], errs[index] = r.resolve(ctx, member.Address) })
+	}
+	lookups.Wait()
+	for index, member := range members {
+		if errs[index] == nil {
+			r.resolved[member.Address] = addresses[index]
 		}
 	}
+	return errs
 }
 
 // updatePeers applies links before any lookup, because a member chooses its host name and can make the
@@ -52,17 +93,9 @@ func (r *peerResolver) updatePeers(ctx context.Context, links *blocksync.Links) 
 	if r.publishPeers(links); len(hostNamed) == 0 {
 		return
 	}
-	var lookups sync.WaitGroup
-	addresses, errs := make([][]netip.AddrPort, len(hostNamed)), make([]error, len(hostNamed))
-	for index, member := range hostNamed {
-		lookups.Go(func() { addresses[index], errs[index] = r.resolve(ctx, member.Address) })
-	}
-	lookups.Wait()
-	for index, member := range hostNamed {
-		if errs[index] == nil {
-			r.resolved[member.Address] = addresses[index]
-		} else if ctx.Err() == nil {
-			r.logger.Warn("cannot resolve a validator's address", "validator", member.Name, "error", errs[index])
+	for index, err := range r.resolveMembers(ctx, hostNamed) {
+		if err != nil && ctx.Err() == nil {
+			r.logger.Warn("cannot resolve a validator's address", "validator", hostNamed[index].Name, "error", err)
 		}
 	}
 	r.publishPeers(links)

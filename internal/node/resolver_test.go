@@ -44,3 +44,30 @@ func TestLookupTimeoutsDoNotDelayOtherPeers(t *testing.T) {
 		}
 	})
 }
+
+func TestNamesAreResolvedSoonAfterAnOutageAtTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roster := chaintest.NewNetwork(t, 4, chain.GetDefaultParameters("")).Directory.Roster
+		links, healedAt := blocksync.NewLinks(roster, roster, 0), time.Now().Add(2500*time.Millisecond)
+		var connectedAt time.Time
+		resolver := peerResolver{
+			resolve: func(context.Context, string) ([]netip.AddrPort, error) {
+				if time.Now().Before(healedAt) {
+					return nil, context.DeadlineExceeded
+				}
+				return []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:7400")}, nil
+			},
+			setPeers: func(peers []mesh.Peer) {
+				if len(peers) == 4 {
+					connectedAt = time.Now()
+				}
+			},
+			logger: slog.New(slog.DiscardHandler), resolved: make(map[string][]netip.AddrPort),
+		}
+		resolver.updatePeers(t.Context(), links)
+		resolver.retryUnresolved(t.Context(), links, nil)
+		if delay := connectedAt.Sub(healedAt); delay < 0 || delay > time.Second {
+			t.Errorf("the mesh got its peers %v after the outage, expected at most 1s", delay)
+		}
+	})
+}

@@ -16,11 +16,12 @@ import (
 
 // Status is the response of GET /status. Counters are totals since the process started.
 type Status struct {
-	Name    string       `json:"name"` // empty if the validator is not a member
-	Layer   uint8        `json:"layer"`
-	ChainID chain.Hash   `json:"chain_id"`
-	Version string       `json:"version"`
-	Format  chain.Format `json:"format"` // of the next block
+	Name    string        `json:"name"` // empty if the validator is not a member
+	VoteKey chain.VoteKey `json:"vote_key"`
+	Layer   uint8         `json:"layer"`
+	ChainID chain.Hash    `json:"chain_id"`
+	Version string        `json:"version"`
+	Format  chain.Format  `json:"format"` // of the next block
 	// Serving reports that the validator is a member, has caught up and knows network time. It then mixes and
 	// answers, also while the chain is halted.
 	Serving bool `json:"serving"`
@@ -108,7 +109,7 @@ func (n *Node) GetStatus() Status {
 	header, roster := state.Proof.Header, state.Directory.Roster
 	meshTotals, egressTotals, phoneTotals := n.transport.mesh.GetStatistics(), n.transport.scheduler.GetStatistics(), n.transport.phones.GetStatistics()
 	status := Status{
-		ChainID: n.genesis.ID(), Serving: n.serving.Load(), Height: header.Height, Slot: header.Slot,
+		VoteKey: n.signer.PublicKey(), ChainID: n.genesis.ID(), Serving: n.serving.Load(), Height: header.Height, Slot: header.Slot,
 		Version: n.environment.Version, Format: roster.Format, BlockInterval: n.genesis.Parameters.BlockInterval, AccountRoot: header.AccountRoot,
 		RosterEpoch: header.RosterEpoch, MixKeyEpoch: header.MixKeyEpoch,
 		StartsIn: max(0, n.genesis.Time.Sub(n.clock.ToNetwork(now))), DiskFreeBytes: readFreeBytes(filepath.Join(n.directory, DataDirectory)),
@@ -125,17 +126,17 @@ func (n *Node) GetStatus() Status {
 	latest := n.links.Load().Latest
 	_, status.isInLatestRoster = latest.FindVoteKey(n.signer.PublicKey())
 	status.LatestRosterEpoch, status.Removed = latest.Epoch, status.Name != "" && latest.Epoch > roster.Epoch && !status.isInLatestRoster
-	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus.Voters)
+	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus)
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))
 	status.History = n.history.GetStatus(status.DiskFreeBytes)
-	status.assessHealth()
 	components := map[string]map[string]uint64{
 		"mesh": meshTotals.Drops, "egress": egressTotals.Drops, "phonelink": phoneTotals.Drops,
 		"mix": status.Mix.Drops, "replica": status.Replica.Drops,
 		"node": {"inbox_full": n.inbox.getDropCount(), "malformed_heartbeat": n.malformedHeartbeats.Load()},
 	}
 	status.PhoneAccess, components["websocket"] = n.getPhoneAccess()
+	status.assessHealth()
 	if socket, ok := n.transport.conn.(udp.DropCounter); ok {
 		components["socket"] = socket.GetDrops()
 	}

@@ -11,13 +11,17 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-// The candidate log makes a block durable before its precommit. Without it, a power loss on every validator could
+// The candidate log makes a block durable before a vote for it. Without it, a power loss on every validator could
 // leave a certified block, and the locks on it, with no copy of its transactions.
 //
 // A descriptor holds the header, extension, actions and a list of chunks, each inline (key 0) or under its own key. This
 // version writes the body as one inline chunk.
+//
+// The log and its blocks stay in memory, and a halt can have any number of rounds. So a block that is only prevoted, from
+// round firstSynchronizedRound on, has a file of its own, which is read once a certificate names the block.
 const (
 	candidatePrefix = "candidates-"
 	candidateSuffix = ".log"
@@ -30,6 +34,8 @@ type candidateSet struct {
 	scope
 	blocks map[chain.Hash]*block
 	log    *store.KeyedLog
+	// fileNames includes the name of each file of a prevoted block.
+	fileNames []string
 }
 
 func (s *candidateSet) get(hash chain.Hash) *block { return s.blocks[hash] }
@@ -95,10 +101,45 @@ func (s *candidateSet) removeOlderLogs() {
 
 func (s *candidateSet) storeBlock(b *block) {
 	if !b.isStored && s.openLog() {
-		prefix := append(b.Actions.Append(b.Extension.Append(b.Header.Append(nil))), 1, 0)
-		prefix = binary.AppendUvarint(prefix, uint64(len(b.Execution.Body)))
-		b.isStored = !s.recordError(s.log.Put(s.findUnusedKey(), prefix, b.Execution.Body))
+		b.isStored = !s.recordError(s.log.Put(s.findUnusedKey(), encodeDescriptor(b)...))
 	}
+}
+
+func encodeDescriptor(b *block) (parts [][]byte) {
+	prefix := append(b.Actions.Append(b.Extension.Append(b.Header.Append(nil))), 1, 0)
+	return [][]byte{binary.AppendUvarint(prefix, uint64(len(b.Execution.Body))), b.Execution.Body}
+}
+
+func (s *candidateSet) getPrevotedName(hash chain.Hash) string {
+	return fmt.Sprintf("%s%d.%s.bin", candidatePrefix, s.height, hash)
+}
+
+// storePrevoted makes b durable before its prevote in round.
+func (s *candidateSet) storePrevoted(b *block, round tendermint.Round) {
+	if round < firstSynchronizedRound {
+		s.storeBlock(b)
+	} else if name := s.getPrevotedName(b.Header.Hash()); !b.isStored && !slices.Contains(s.fileNames, name) {
+		s.recordError(vfs.WriteFileAtomic(s.config.FS, name, encodeDescriptor(b)...))
+		s.fileNames = append(s.fileNames, name)
+	}
+}
+
+// loadPrevoted returns the block of hash if it has an intact file of its own, or nil.
+func (s *candidateSet) loadPrevoted(hash chain.Hash) (b *block) {
+	index := slices.Index(s.fileNames, s.getPrevotedName(hash))
+	if index < 0 || !s.clock.startComputation() {
+		return nil
+	}
+	descriptor, err := vfs.ReadFile(s.config.FS, s.fileNames[index])
+	if err == nil {
+		b, err = s.loadBlock(descriptor)
+	}
+	if err != nil || b.Header.Hash() != hash {
+		s.logger.Warn("stored candidate block is unusable", "file", s.fileNames[index], "error", err)
+		s.fileNames = slices.Delete(s.fileNames, index, index+1)
+		return nil
+	}
+	return b
 }
 
 // findUnusedKey returns a key for a descriptor. A proposer could make keys collide if they depended on the block.
@@ -114,14 +155,15 @@ func (s *candidateSet) findUnusedKey() uint64 {
 // may be damaged.
 func (s *candidateSet) restoreBlocks(add func(*block)) {
 	names, err := s.config.FS.ListFiles()
-	if s.recordError(err) || !slices.Contains(names, s.getLogName()) || !s.openLog() {
+	if s.fileNames = names; s.recordError(err) || !slices.Contains(names, s.getLogName()) || !s.openLog() {
 		return
 	}
 	for _, key := range s.log.ListKeys() {
 		if key&descriptorKeyFlag == 0 {
 			continue
 		}
-		if b, err := s.loadBlock(key); err == nil {
+		descriptor, _ := s.log.Get(key)
+		if b, err := s.loadBlock(descriptor); err == nil {
 			add(b)
 		} else {
 			s.logger.Warn("stored candidate block is unusable", "height", s.height, "error", err)
@@ -129,12 +171,11 @@ func (s *candidateSet) restoreBlocks(add func(*block)) {
 	}
 }
 
-func (s *candidateSet) loadBlock(key uint64) (*block, error) {
-	descriptor, _ := s.log.Get(key)
+func (s *candidateSet) loadBlock(descriptor []byte) (*block, error) {
 	reader := wire.NewReader(descriptor)
 	header, extension, actions := chain.ReadHeader(reader), chain.ReadHeaderExtension(reader), chain.ReadActions(reader)
 	chunks := wire.ReadList(reader, len(descriptor), func(reader *wire.Reader) []byte {
-		if chunkKey := reader.Uvarint(); chunkKey != 0 {
+		if chunkKey := reader.Uvarint(); chunkKey != 0 && s.log != nil {
 			data, _ := s.log.Get(chunkKey)
 			return data
 		}

@@ -120,6 +120,8 @@ type Status struct {
 	// Voters holds the members, this one included, that it reaches and that may sign. VotingStake is their stake.
 	Voters      chain.Bitmap `json:"voters"`
 	VotingStake uint64       `json:"voting_stake"`
+	// VotingClaimants holds the peers whose latest claim is that they may sign, suspected or not.
+	VotingClaimants chain.Bitmap `json:"-"`
 	// RestartApprovers holds the members that have entered the restart rounds of Height+1.
 	RestartApprovers chain.Bitmap `json:"restart_approvers"`
 	// Member reports whether the signing key is in the roster, as ID.

@@ -27,7 +27,7 @@ type guard struct {
 	links    *blocksync.Links
 	// approvalsV2 holds what the validator has signed for restarts with an earlier release.
 	approvalsV2 []approvalV2
-	// isInRestartRound describes the machine's round, to which peers may have led it.
+	// isInRestartRound means that the machine is in a restart round, or that a third of the stake claims to be.
 	isInRestartRound bool
 
 	permission             permission // at the latest update
@@ -146,7 +146,7 @@ func (g *guard) announceVoting(position protocol.Position, offer protocol.Snapsh
 
 // listVoters returns the members that this validator reaches and that can vote, by their latest claim.
 func (g *guard) listVoters() chain.Bitmap {
-	voters := g.peers.listVoters()
+	voters := g.peers.removeSuspects(g.peers.listVoters())
 	if g.maySign() {
 		voters.Set(g.self)
 	}

@@ -93,11 +93,12 @@ func (h *heightState) handleStatus(from chain.ValidatorID, status *protocol.Stat
 			h.handleVote(from, vote)
 		}
 	}
+	if status.Height == h.height && (!status.Voting || !signer.IsRestartRound(status.Round)) {
+		h.forgetApproval(from)
+	}
 	if status.Height == h.height && status.Voting {
 		h.schedule.recordPeerTime(from, status.UnixMilliseconds)
 		h.recordProgress(from, status.Round, status.Step)
-	} else if status.Height == h.height {
-		h.forgetApproval(from)
 	}
 	h.gossip.answerStatus(from, status, h.round)
 }
@@ -164,6 +165,12 @@ func (h *heightState) recordProgress(id chain.ValidatorID, round tendermint.Roun
 		h.voters.Set(id)
 	}
 	h.emit(progressClaimed)
+	if signer.IsRestartRound(round) {
+		// The machine cannot return from a restart round, and the approvals behind the claims may end.
+		if h.updateRestartClaims(); !h.guard.mayRestart() {
+			return
+		}
+	}
 	h.applyThresholds(h.tally.AddProgress(round, step, int(id)))
 }
 
@@ -197,8 +204,8 @@ func (h *heightState) enterRound(number tendermint.Round) {
 	if h.round != nil && h.round.hasStream() {
 		h.streams.recordFailure()
 	}
-	h.guard.isInRestartRound = signer.IsRestartRound(number)
 	h.schedule.enterRound(number)
+	h.updateRestartClaims()
 	h.gossip.enterRound(number)
 	h.tally.SetCurrentRound(number)
 	h.round = h.getRound(number)
@@ -281,7 +288,9 @@ func (h *heightState) evaluateProposals() {
 	}
 	h.evaluateProposal(h.round)
 	if needed := h.findNeededCertificate(); needed != nil {
-		if round := h.rounds[tendermint.Round(needed.Vote.Round)]; round != nil && round != h.round {
+		if b := h.candidates.loadPrevoted(needed.Vote.Block); b != nil {
+			h.addBlock(b)
+		} else if round := h.rounds[tendermint.Round(needed.Vote.Round)]; round != nil && round != h.round {
 			h.evaluateProposal(round)
 		}
 	}

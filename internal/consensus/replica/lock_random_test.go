@@ -14,7 +14,7 @@ import (
 var lockSeedCount = flag.Uint64("lock-seeds", 10, "number of seeds of TestRandomLocksAndPowerLossesDoNotHaltTheChain")
 
 // Validator 3 is Byzantine, and reveals prevote quorums late and to single peers. All often lose power, which destroys
-// the blocks that nobody has stored. Validator 3 then stops, and the quorum needs validator 0, which has too little stake
+// the blocks that are only prevoted. Validator 3 then stops, and the quorum needs validator 0, which has too little stake
 // to propose. In odd seeds the operators approve a restart at that point.
 func TestRandomLocksAndPowerLossesDoNotHaltTheChain(t *testing.T) {
 	for seed := range *lockSeedCount {
@@ -38,7 +38,7 @@ func TestRandomLocksAndPowerLossesDoNotHaltTheChain(t *testing.T) {
 				case draw < 2:
 					n.deliveries = nil
 					for _, node := range n.nodes {
-						node.restartWith(node.fs)
+						node.restartWithoutPrevotedBlocks()
 					}
 				case draw < 12:
 					b.revealCertificates(n.nodes[random.IntN(2)*random.IntN(3)])
@@ -46,7 +46,7 @@ func TestRandomLocksAndPowerLossesDoNotHaltTheChain(t *testing.T) {
 				n.runFor(time.Duration(random.Int64N(int64(400 * time.Millisecond))))
 			}
 			for _, node := range n.nodes {
-				node.restartWith(node.fs)
+				node.restartWithoutPrevotedBlocks()
 				b.revealCertificates(node)
 			}
 			n.nodes[3].stop()

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // buildCertificate aggregates the signatures of vote by signers.
@@ -22,7 +24,7 @@ func (n *testNetwork) buildCertificate(vote chain.Vote, signers chain.Bitmap) *p
 	return &protocol.Certificate{Vote: vote, Signers: signers, Signature: aggregate}
 }
 
-// All prevote the block of round 2, which nobody stores, and only a faulty validator receives the prevotes. It sends
+// All prevote the block of round 2, which they later lose, and only a faulty validator receives the prevotes. It sends
 // their certificate to the proposer of round 3, together with that of the nil precommits. The proposer thus locks the
 // block without a precommit, and saves that lock when its round starts. Then all lose power, and the faulty one stays down.
 func TestLockThatAProposerSavesSurvivesAPowerLoss(t *testing.T) {
@@ -67,7 +69,7 @@ func TestLockThatAProposerSavesSurvivesAPowerLoss(t *testing.T) {
 		})
 		n.filter, n.deliveries = nil, nil
 		for _, node := range n.nodes {
-			node.restartWith(node.fs)
+			node.restartWithoutPrevotedBlocks()
 		}
 		faulty.stop()
 		n.answerProbesAs(faulty.id)
@@ -83,6 +85,19 @@ func startWithSmallMember(t *testing.T) *testNetwork {
 			n.genesis.Members[id].Stake = 1000
 		}
 	})
+}
+
+// restartWithoutPrevotedBlocks cuts the node's power, and destroys the blocks that it has only prevoted in late rounds.
+func (node *testNode) restartWithoutPrevotedBlocks() {
+	names, err := node.fs.ListFiles()
+	node.network.requireNoError(err)
+	for _, name := range names {
+		if strings.HasPrefix(name, candidatePrefix) && !strings.HasSuffix(name, candidateSuffix) {
+			node.network.requireNoError(node.fs.Remove(name))
+		}
+	}
+	node.network.requireNoError(node.fs.SyncDirectory())
+	node.restartWith(node.fs)
 }
 
 // loseBlocksAboveLock has only validator 0 lock the block of lockedRound, and the others prevote a new block in each
@@ -111,7 +126,7 @@ func (n *testNetwork) loseBlocksAboveLock(lockedRound, lastLostRound uint32) map
 	n.runUntil(10*slotLength, "the prevotes of the last lost round", func() bool { return lostPrevoteCount == 3 })
 	n.deliveries = nil
 	for _, node := range n.nodes {
-		node.restartWith(node.fs)
+		node.restartWithoutPrevotedBlocks()
 	}
 	n.nodes[3].stop()
 	n.answerProbesAs(3)
@@ -246,4 +261,35 @@ func TestRoundsDoNotCancelTheDownloadOfALockedBlock(t *testing.T) {
 		n.runToHeight(height, 4*time.Hour)
 		t.Logf("block %d took %v", height, n.now.Sub(startedAt))
 	})
+}
+
+// Only validator 0 sees the prevote quorum. The others lose power as they send their prevotes, and its copy is lost.
+func TestLockedBlockIsOnTheDisksOfItsPrevoters(t *testing.T) {
+	for _, lockedRound := range []uint32{0, 2} {
+		n := startWithoutCollectors(t, 3)
+		n.runBlocks(2)
+		n.submitPayments(8, 2)
+		disks := make(map[chain.ValidatorID]*vfs.Memory)
+		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+			switch message := message.(type) {
+			case *protocol.Proposal:
+				return uint32(message.Round) == lockedRound
+			case *protocol.Vote:
+				if message.Vote.Round == lockedRound && from != 0 && disks[from] == nil {
+					disks[from] = n.nodes[from].fs.Clone()
+				}
+				return message.Vote.Round < lockedRound || to == 0
+			}
+			return true
+		}
+		n.runUntil(10*slotLength, "the lock", func() bool {
+			record := n.nodes[0].guard.signer.GetRecord()
+			return record.Height == 3 && record.State.LockedRound != tendermint.NoRound
+		})
+		n.filter, n.deliveries = nil, nil
+		n.nodes[0].restartWithFiles("signing", "blocks")
+		n.nodes[1].restartWith(disks[1])
+		n.nodes[2].restartWith(disks[2])
+		n.runToHeight(3, 3*slotLength)
+	}
 }

@@ -101,7 +101,7 @@ func (t *peerTable) scaleInterval(interval time.Duration) time.Duration {
 }
 
 func (t *peerTable) listVoters() chain.Bitmap {
-	return t.removeSuspects(t.byID.SelectIDs(func(p *peer) bool { return p.isVoting }))
+	return t.byID.SelectIDs(func(p *peer) bool { return p.isVoting })
 }
 
 func (t *peerTable) setVoting(id chain.ValidatorID, isVoting bool) {

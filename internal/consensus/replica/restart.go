@@ -92,6 +92,16 @@ func (h *heightState) advanceRestart() {
 func (h *heightState) forgetApproval(id chain.ValidatorID) {
 	if signer.IsRestartRound(h.claimedRounds[id]) {
 		delete(h.claimedRounds, id)
+		h.updateRestartClaims()
+	}
+}
+
+// updateRestartClaims suspends the ordinary rounds for as long as they cannot have a quorum.
+func (h *heightState) updateRestartClaims() {
+	isInRestartRound := signer.IsRestartRound(h.schedule.round) || h.roster.IncludesHonest(h.roster.SumStake(h.listEntered(chain.RestartRound)))
+	if isInRestartRound != h.guard.isInRestartRound {
+		h.guard.isInRestartRound = isInRestartRound
+		h.emit(approvalsChanged | progressClaimed)
 	}
 }
 

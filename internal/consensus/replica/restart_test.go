@@ -287,3 +287,14 @@ func TestUpgradeKeepsAFormat1BlockThatNobodySaved(t *testing.T) {
 	n.runUntilRecovered(n.nodes[1])
 	n.requireExecuted()
 }
+
+func TestChainResumesAfterAnAbandonedRestart(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runLoadedBlocks(2)
+	returnDisks := takeBackups(n.nodes[:2]...)
+	n.haltByWiping(n.nodes[:2]...)
+	n.approveRestart(n.nodes[:2]...)
+	n.runFor(slotLength)
+	returnDisks()
+	n.runToHeight(3, 15*time.Second)
+}

@@ -29,7 +29,8 @@ type voter struct {
 
 // sendVotes signs and sends the votes that the machine has cast in state, and reports whether there were new ones.
 //
-// Invariant: the signing state that covers a vote, and the block that it locks, are durable before the vote exists.
+// Invariant: the signing state that covers a vote, and the block that it names, are durable before the vote exists.
+// A locked block thus has a copy on a quorum of disks.
 func (v *voter) sendVotes(state tendermint.State) bool {
 	record := signer.Record{Height: v.height, State: state}
 	if !v.maySignNextVote(record) {
@@ -39,6 +40,9 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 	if signer.IsLock(precommit) && v.candidates.get(precommit.Block) == nil &&
 		!v.guard.signer.GetRecord().Covers(precommit) {
 		return false // The block must be downloaded first.
+	}
+	if prevoted := v.candidates.get(state.PrevoteValue); prevoted != nil {
+		v.candidates.storePrevoted(prevoted, v.number)
 	}
 	if !v.saveState(state, tendermint.NoRound) {
 		return false
@@ -52,10 +56,6 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 		v.ownVotes = append(v.ownVotes, vote)
 		v.outbox.broadcast(cmp.Or(v.collectors, v.roster.Occupied()), PriorityVote, v.collectors != chain.Bitmap{}, vote)
 		v.outbox.send(v.self, PriorityVote, vote)
-	}
-	// This write overlaps the collection of prevotes, so that the precommit waits only for the signing state.
-	if prevoted := v.candidates.get(state.PrevoteValue); prevoted != nil && v.number < firstSynchronizedRound {
-		v.candidates.storeBlock(prevoted)
 	}
 	// A validator that is locked on this block votes for no other, so its own copy must not be the only durable one.
 	if certified := v.candidates.get(getCertifiedHash(v.certificates.valid)); certified != nil {

@@ -79,6 +79,10 @@ func (a Admin) callWithTimeout(
 // GetStatus returns the validator's status.
 func (a Admin) GetStatus(ctx context.Context) (status node.Status, err error) {
 	err = a.call(ctx, http.MethodGet, "/status", nil, &status)
+	// An earlier release names no key, and a removed validator's keys are erased.
+	if key, keyErr := node.LoadVoteKey(a.directory); keyErr == nil && status.VoteKey != (chain.VoteKey{}) && status.VoteKey != key.PublicKey() {
+		return node.Status{}, fmt.Errorf("the validator at admin_address %s has other keys than %s", a.address, a.directory)
+	}
 	return status, err
 }
 
