@@ -105,8 +105,18 @@ func (g *guard) extractWitness(from chain.ValidatorID, data []byte) {
 	}
 }
 
+func (g *guard) getNetworkAge() signer.NetworkAge {
+	switch age := g.clock.getNetworkTime().Sub(g.config.Genesis.Time); {
+	case age < g.parameters.BlockInterval:
+		return signer.NetworkStarting
+	case age < launchPeriod:
+		return signer.NetworkLaunching
+	}
+	return signer.NetworkEstablished
+}
+
 func (g *guard) update() {
-	g.signer.SetLaunching(g.clock.getNetworkTime().Before(g.config.Genesis.Time.Add(launchPeriod)))
+	g.signer.SetNetworkAge(g.getNetworkAge())
 	g.recordError(g.signer.Update(g.clock.now, g.clock.hasReached))
 	if current := (permission{g.maySign(), g.mayRestart(), g.isCaughtUp(), g.signer.IsStale()}); current != g.permission {
 		g.permission = current

@@ -213,10 +213,11 @@ func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	if reached != roster.Occupied() && !hasWaitedUntil(s.quorumAt.Add(probeGrace)) {
 		return
 	}
-	isFirstStart := s.isLaunching && s.tip.Height == 0 && s.state.record.Height == 0
+	isFirstStart := s.networkAge != NetworkEstablished && s.tip.Height == 0 && s.state.record.Height == 0
 	s.isSynchronized = true
 	s.isConfirmed = s.isConfirmed || roster.IncludesHonest(roster.SumStake(trusted)) ||
-		!s.config.IsCopy && (isFirstStart || reached == roster.Occupied() && hasWaitedUntil(s.startedAt.Add(LaterRosterWait)))
+		!s.config.IsCopy && (isFirstStart || reached == roster.Occupied()) &&
+			(isFirstStart && s.networkAge == NetworkStarting || hasWaitedUntil(s.startedAt.Add(LaterRosterWait)))
 	s.isChecked = s.isConfirmed && roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
 }
 
@@ -224,9 +225,19 @@ func (s *Signer) markTrusted() {
 	s.isSynchronized, s.isConfirmed, s.isChecked, s.checkAt = true, true, true, time.Time{}
 }
 
-// SetLaunching sets whether the network is so new that a key that has never signed needs only a quorum's replies.
-func (s *Signer) SetLaunching(isLaunching bool) {
-	s.isLaunching, s.hasNewInput = isLaunching, s.hasNewInput || isLaunching != s.isLaunching
+// NetworkAge classifies the time since genesis, which shortens the check of a key that has never signed.
+type NetworkAge uint8
+
+// The ages.
+const (
+	NetworkEstablished NetworkAge = iota
+	NetworkLaunching              // a quorum's replies suffice
+	NetworkStarting               // no later roster can exist either
+)
+
+// SetNetworkAge replaces the age, which is NetworkEstablished at first.
+func (s *Signer) SetNetworkAge(age NetworkAge) {
+	s.networkAge, s.hasNewInput = age, s.hasNewInput || age != s.networkAge
 }
 
 // listStalePeers returns the members whose latest reply says that they have lost signing state.

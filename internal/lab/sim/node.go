@@ -37,6 +37,9 @@ type node struct {
 	latestVote       chain.Vote
 	hasDamagedDisk   bool
 	isStoppedForGood bool
+	hasReplacedDisk  bool
+	// isCopy means that the disk was restored file by file, and has not been trusted since.
+	isCopy bool
 	// durableHeight is the height that an intact disk must recover.
 	durableHeight uint64
 	// recoveryHeight is non-zero while the node may not vote because its disk was replaced.
@@ -108,6 +111,7 @@ func (n *node) start() {
 		Signer: n.validator.signer, Scheme: chaintest.AdditiveScheme{}, FS: n.disk, Network: n, Seed: sim.random.Uint64(), Logger: n.createLogger(),
 		GetResumeTime:    func() time.Time { return n.resumeTime },
 		AccountsPerRange: len(sim.scenario.allocation) / pickElement(sim.random, 1, 1, 2, 4),
+		IsCopy:           n.isCopy,
 		OnLinks:          func(links *blocksync.Links) { n.links = links },
 		OnExecute: func(executed replica.Executed) {
 			if n.adversary != nil {
@@ -223,6 +227,7 @@ func (n *node) callReplica(call func(now time.Time) error) {
 		return
 	}
 	n.durableHeight = n.getHeight()
+	n.isCopy = n.isCopy && n.replica.GetStatus().Disk != protocol.DiskTrusted.String()
 	n.scheduleAdvance()
 }
 

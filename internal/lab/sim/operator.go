@@ -61,7 +61,7 @@ func (s *scenario) hasLiars() bool {
 func (sim *simulation) admitApproval(n *node) bool {
 	sim.mayHalt = sim.mayHalt || sim.scenario.hasStalls
 	if r := n.rollback; r != nil && n.replica.GetStatus().CaughtUp {
-		r.hasApproved = true
+		r.hasApproved, sim.hasUndetectedRollback = true, true
 		// It may contradict its lost votes. No stale validator follows it while it is unchecked.
 		history := sim.checker.histories[n.validator]
 		history.faultyHeight = max(history.faultyHeight, r.forgottenHeight)

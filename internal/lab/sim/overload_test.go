@@ -10,7 +10,7 @@ import (
 func TestBacklogDrainsAfterABurstAndAfterEachHalt(t *testing.T) {
 	remaining := map[time.Duration]bool{0: true, time.Minute: true, 5 * time.Minute: true, 15 * time.Minute: true}
 	for seed := uint64(0); len(remaining) > 0; seed++ {
-		s, err := generateScenario(rand.New(rand.NewPCG(seed, randomStream)))
+		s, err := generateScenario(rand.New(rand.NewPCG(seed, randomStream)), rand.New(rand.NewPCG(seed, incidentStream)))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -33,6 +34,10 @@ type rollback struct {
 	isWitnessed bool
 	// hasApproved means that the signing state may have advanced in a restart, and then covers the witnesses.
 	hasApproved bool
+	// savedHeight is the chain's height at the restore. durableHeights and processes describe each node then.
+	savedHeight    uint64
+	durableHeights []uint64
+	processes      []*replica.Replica
 }
 
 func (n *node) takeBackup() backup {
@@ -53,14 +58,14 @@ func (sim *simulation) takeBackups() {
 }
 
 // replaceDisk swaps in disk. If validators with stale disks would then hold a third of stake, together with the
-// Byzantine ones, the chain may rightly halt for good. Only quorum shifts and stalls go that far.
+// Byzantine ones, the chain may rightly halt for good. Only quorum shifts, stalls and incidents go that far.
 func (sim *simulation) replaceDisk(target *node, disk *vfs.Memory) bool {
 	wasRecovering, history := target.isRecovering(), sim.checker.histories[target.validator]
 	isStale := func(v *validator) bool {
 		return v == target.validator || sim.hasRecoveringNode(v)
 	}
 	if !sim.scenario.isWithinFaultBudget(isStale) {
-		if !sim.scenario.hasQuorumShifts && !sim.scenario.hasStalls {
+		if !sim.scenario.hasQuorumShifts && !sim.scenario.hasStalls && (sim.scenario.incident == incidentNone || sim.scenario.incident == incidentTurnover) {
 			return false
 		}
 		sim.mayHalt = true
@@ -71,6 +76,7 @@ func (sim *simulation) replaceDisk(target *node, disk *vfs.Memory) bool {
 		target.replacedDisk = target.takeBackup()
 	}
 	target.disk, target.durableHeight, target.recoveryHeight, target.rollback = disk, 0, sim.checker.getHeight()+2, nil
+	target.hasReplacedDisk = true
 	target.scheduleRestart()
 	sim.stopAdversaries(2)
 	sim.checkLossTolerance()
@@ -115,7 +121,11 @@ func (sim *simulation) installBackup(target *node, restored backup) bool {
 	}
 	history := sim.checker.histories[target.validator]
 	if history.forbiddenHeight = restored.forbiddenHeight; target.adversary == nil && restored.voteCount != len(history.votes) {
-		target.rollback = &rollback{restored: target.readSigningState(), forgottenHeight: history.highestHeight}
+		target.rollback = &rollback{restored: target.readSigningState(), forgottenHeight: history.highestHeight, savedHeight: sim.checker.getHeight()}
+		for _, n := range sim.nodes {
+			target.rollback.durableHeights = append(target.rollback.durableHeights, n.durableHeight)
+			target.rollback.processes = append(target.rollback.processes, n.replica)
+		}
 		history.forbiddenHeight = 0
 	}
 	return true
@@ -179,7 +189,11 @@ func (n *node) classifyRollback(isDurable bool) {
 		n.rollback, history.forbiddenHeight = nil, r.forgottenHeight
 	case status.Disk == protocol.DiskTrusted.String() || (sim.scenario.hasStalls || sim.hasOperators) &&
 		status.Disk == protocol.DiskIntact.String():
+		if n.checkTrustedRollback(); sim.result.Violation != nil && sim.result.Violation.Kind == ViolationRollback {
+			return
+		}
 		sim.countEvent("rollback: undetected")
+		sim.hasUndetectedRollback = true
 		n.rollback, history.faultyHeight = nil, max(history.faultyHeight, r.forgottenHeight)
 		history.liedHeight = max(history.liedHeight, r.forgottenHeight)
 		sim.checkFaultyStake(n.heightBeforeCall + 1)

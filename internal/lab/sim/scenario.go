@@ -50,6 +50,7 @@ type scenario struct {
 	hasLongHalt bool
 	// hasOverload selects the workload and the checks of overload.go.
 	hasOverload bool
+	incident    incident
 }
 
 var genesisTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -58,7 +59,7 @@ func pickElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-func generateScenario(random *rand.Rand) (*scenario, error) {
+func generateScenario(random, incidentRandom *rand.Rand) (*scenario, error) {
 	s := &scenario{
 		faultDuration:   time.Duration(20+random.IntN(80)) * time.Second,
 		allocation:      allocation[:defaultAccountCount],
@@ -87,6 +88,7 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 		validatorCount = pickElement(random, 4, 4, 4, 4, 4, 4, 5, 7)
 		s.enableQuorumShifts(random)
 	}
+	validatorCount = s.drawIncident(incidentRandom, validatorCount)
 	maxStake := pickElement(random, 1, 1, 3, 20)
 	if (s.hasQuorumShifts || s.hasStalls) && random.IntN(3) > 0 {
 		maxStake = 1
@@ -99,15 +101,23 @@ func generateScenario(random *rand.Rand) (*scenario, error) {
 	}
 	s.changeTime = time.Duration(random.Int64N(int64(s.faultDuration))) >> random.IntN(6)
 	changeCount := pickElement(random, 0, 0, 0, 1, 2)
-	if s.hasQuorumShifts {
+	switch {
+	case s.hasQuorumShifts || s.incident == incidentMassRestore:
 		changeCount = pickElement(random, 0, 0, 2, 4)
+	case s.incident == incidentTurnover:
+		if err := s.addTurnover(); err != nil {
+			return nil, err
+		}
+	case s.incident != incidentNone:
+		changeCount = 0
 	}
 	for range changeCount {
 		if err := s.addRosterChange(random, maxStake); err != nil {
 			return nil, err
 		}
 	}
-	if !s.hasOverload && random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 ||
+	permitsAdversaries := !s.hasOverload && (s.incident == incidentNone || s.incident == incidentTurnover)
+	if permitsAdversaries && random.IntN(2) == 0 || s.hasQuorumShifts && random.IntN(4) > 0 ||
 		s.hasStalls && random.IntN(3) == 0 {
 		s.assignBehaviors(random)
 	}
@@ -187,15 +197,10 @@ func (s *scenario) createGenesis(random *rand.Rand) error {
 // addRosterChange plans to add, remove, replace or re-stake one validator.
 func (s *scenario) addRosterChange(random *rand.Rand, maxStake int) error {
 	roster := s.rosters[len(s.rosters)-1]
-	change := chain.RosterChange{Epoch: roster.Epoch}
+	var change chain.RosterChange
 	existing := roster.Members[pickElement(random, slices.Collect(roster.Occupied().All())...)]
-	// One genesis member stays, since a node that starts from genesis knows no other.
-	isLastOriginal := !slices.ContainsFunc(s.genesis.Members, func(original chain.Member) bool {
-		_, isMember := roster.FindVoteKey(original.VoteKey)
-		return isMember && original.Name != existing.Name
-	})
 	switch choice := random.IntN(6); {
-	case choice == 0 || isLastOriginal || s.hasStalls && choice == 5:
+	case choice == 0 || s.hasStalls && choice == 5:
 		existing.Stake += uint64(pickElement(random, 1, 3) * (1 + random.IntN(maxStake)))
 		change.Upsert = []chain.Member{existing}
 	case choice == 1 && roster.Occupied().Count() > 4:
@@ -206,6 +211,12 @@ func (s *scenario) addRosterChange(random *rand.Rand, maxStake int) error {
 	default:
 		change.Upsert = []chain.Member{s.addValidator(1 + random.IntN(maxStake)).member}
 	}
+	return s.appendChange(change)
+}
+
+func (s *scenario) appendChange(change chain.RosterChange) error {
+	roster := s.rosters[len(s.rosters)-1]
+	change.Epoch = roster.Epoch
 	next, err := roster.Apply(change, 0, 0)
 	s.rosters, s.changes = append(s.rosters, next), append(s.changes, change)
 	return err
@@ -220,7 +231,7 @@ func (s *scenario) assignBehaviors(random *rand.Rand) {
 		slices.SortStableFunc(candidates, func(a, b *validator) int { return int(a.member.Stake) - int(b.member.Stake) })
 	}
 	for _, candidate := range candidates {
-		if s.isWithinFaultBudget(func(v *validator) bool { return v == candidate }) && s.hasOtherPermanentMember(candidate) {
+		if s.isWithinFaultBudget(func(v *validator) bool { return v == candidate }) {
 			if s.hasQuorumShifts && random.IntN(6) > 0 {
 				candidate.behaviors = behaviorEcho | pickElement(random, 0, 0, behaviorIgnoreLocks)
 				continue
@@ -237,17 +248,6 @@ func (s *scenario) assignBehaviors(random *rand.Rand) {
 			}
 		}
 	}
-}
-
-// hasOtherPermanentMember reports whether an honest validator other than excluded is in every roster.
-// A node that starts from genesis knows only the genesis members, so the protocol assumes one.
-func (s *scenario) hasOtherPermanentMember(excluded *validator) bool {
-	return slices.ContainsFunc(s.validators, func(v *validator) bool {
-		return v != excluded && v.behaviors == 0 && !slices.ContainsFunc(s.rosters, func(roster *chain.Roster) bool {
-			_, isMember := roster.FindVoteKey(v.member.VoteKey)
-			return !isMember
-		})
-	})
 }
 
 // isWithinFaultBudget reports whether the Byzantine validators and those that
@@ -281,6 +281,9 @@ func (s *scenario) String() string {
 	}
 	if s.hasStalls {
 		fmt.Fprintf(&text, "stalls with %d kinds of loss, eager operators %v, ", len(s.stateLosses), s.hasEagerOperators)
+	}
+	if s.incident != incidentNone {
+		fmt.Fprintf(&text, "incident %d, ", s.incident)
 	}
 	if s.hasOverload {
 		fmt.Fprintf(&text, "overload with up to %d rows, ", s.maxRowCount)

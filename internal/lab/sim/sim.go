@@ -27,6 +27,7 @@ const (
 	ViolationDoubleSign    ViolationKind = "double-sign"    // an honest validator sent conflicting votes
 	ViolationLock          ViolationKind = "lock"           // an honest validator prevoted against its lock
 	ViolationStaleVote     ViolationKind = "stale-vote"     // a vote at a height that the validator's disk has forgotten
+	ViolationRollback      ViolationKind = "rollback"       // a restored disk was accepted although its validator could have known better
 	ViolationLedger        ViolationKind = "ledger"         // the state differs from the reference model, or a transaction ran twice
 	ViolationDirectory     ViolationKind = "directory"      // the adversary alone removed an honest validator from the live set
 	ViolationDurability    ViolationKind = "durability"     // an intact disk lost or changed a block
@@ -92,6 +93,8 @@ type simulation struct {
 	mayHalt bool
 	// hasOperators means that operators approve a restart if the chain halts in the liveness phase.
 	hasOperators bool
+	// hasUndetectedRollback means that a validator has accepted a restored disk, or its operator has approved a restart on one.
+	hasUndetectedRollback bool
 	// exposedHeights holds the blocks that have lost more copies than they tolerate, and lostHeights those of them that
 	// no honest member held after the latest replaced disk or roster change.
 	exposedHeights, lostHeights []uint64
@@ -108,8 +111,9 @@ type simulation struct {
 
 const (
 	// maxEventCount stops a run whose replicas exchange messages without end.
-	maxEventCount = 5_000_000
-	randomStream  = 0x73696d
+	maxEventCount  = 5_000_000
+	randomStream   = 0x73696d
+	incidentStream = randomStream + 1
 )
 
 // Run simulates seed and returns at the first violation or at the end of the liveness phase.
@@ -141,7 +145,7 @@ func Run(seed uint64, options Options) (result Result) {
 }
 
 func (sim *simulation) initialize() (err error) {
-	if sim.scenario, err = generateScenario(sim.random); err != nil {
+	if sim.scenario, err = generateScenario(sim.random, rand.New(rand.NewPCG(sim.result.Seed, incidentStream))); err != nil {
 		return err
 	}
 	if sim.options.StallsOnly && !sim.scenario.hasStalls {
@@ -172,6 +176,7 @@ func (sim *simulation) initialize() (err error) {
 	sim.scheduleEvery(resendInterval/2, sim.submitRosterChange)
 	sim.scheduleEvery(resendInterval, sim.announceMixKey)
 	sim.scheduleFaults()
+	sim.scheduleIncident()
 	sim.scheduleAfter(sim.scenario.faultDuration, sim.startLivenessPhase)
 	return nil
 }

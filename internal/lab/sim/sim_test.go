@@ -17,6 +17,7 @@ func TestSeedsKeepEveryProperty(t *testing.T) {
 	expected := []string{"replica event: snapshot installed", "replica event: block backfilled", "replica event: stale disk", "validators with evidence on chain",
 		"rollback: detected", "rollback: undetected", "replica drop: forged witness", "fault: quorum shift", "fault: " + faultReturnDisk.name,
 		"fault: stall", "fault: " + faultRestoreRecentBackup.name, "restart: blocks", "restart: pending blocks",
+		"incident: mass restore", "incident: abandoned restart", "incident: no genesis member remains", "fault: lose a locked block", "transitions looked up",
 		"inconsistent stripes", "forged shards", "equivocation by slot", "equivocation by range", "votes for a proposal",
 	}
 	for _, kind := range faultKinds {

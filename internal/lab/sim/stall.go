@@ -126,7 +126,7 @@ func (sim *simulation) startEpisode() {
 // it. A proposal counts as a vote of type 0.
 func (n *node) recordOwnVote(vote chain.Vote) {
 	sim := n.simulation
-	if !sim.scenario.hasStalls || sim.healedAt != 0 || vote == n.latestVote {
+	if !sim.scenario.hasStalls && sim.afterLock == nil || sim.healedAt != 0 || vote == n.latestVote {
 		return
 	}
 	n.latestVote = vote

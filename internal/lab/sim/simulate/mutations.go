@@ -60,6 +60,18 @@ var mutations = []mutation{
 	{"restart releases without horizons", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/guard.go", " && p.intactReply.Horizon <= height", ""},
 	}},
+	{"unchecked quorum confirms a disk", sim.ViolationRollback, []sourceEdit{
+		{"internal/consensus/signer/guard.go", "(isFirstStart || reached == roster.Occupied())", "true"},
+	}},
+	{"no wait for a later roster", sim.ViolationRollback, []sourceEdit{
+		{"internal/consensus/signer/guard.go", "LaterRosterWait = 6 * time.Second", "LaterRosterWait = 0"},
+	}},
+	{"claims lead into a restart round", sim.ViolationLiveness, []sourceEdit{
+		{"internal/consensus/replica/height.go", "h.updateRestartClaims(); !h.guard.mayRestart()", "h.updateRestartClaims(); false"},
+	}},
+	{"prevoted block is not stored", sim.ViolationLiveness, []sourceEdit{
+		{"internal/consensus/replica/votes.go", "v.candidates.storePrevoted(prevoted, v.number)", ""},
+	}},
 	{"witness of an unknown roster is dropped", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/guard.go", "s.verifyWitness(reply.Witness, reply.Keys)",
 			"s.verifyWitness(reply.Witness, nil)"},
