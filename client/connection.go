@@ -32,6 +32,8 @@ type walletLink struct{ *connection.Connection }
 
 func (l walletLink) IsConnected() bool { return l.GetStatus().Connected }
 
+func (l walletLink) GetNetworkTime() time.Time { return l.GetStatus().NetworkTime }
+
 // newConnection returns the connection of w, which is not started.
 func newConnection(config *Config, w *wallet, records map[string][]byte) (*connection.Connection, error) {
 	var directory, rosters []byte

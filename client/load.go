@@ -67,7 +67,9 @@ func (w *wallet) deriveVolatileState(openOrders []*orderbook.Order) {
 	slices.SortStableFunc(w.deadlines.pending, func(a, b deadline) int { return a.startedAt.Compare(b.startedAt) })
 	w.packets.turn, w.outbox.NextGroup = w.packets.storedTurn, w.packets.storedTurn.NextGroup
 	if account.OnlineAt.IsZero() || !account.HasLostLink && !slices.ContainsFunc(openOrders, (*orderbook.Order).IsUnstarted) {
-		account.OnlineAt, account.OnlineHeight = readWallClock(w.config), 0
+		account.OnlineAt, account.OnlineHeight, account.OnlineNetworkTime = readWallClock(w.config), 0, time.Time{}
+	} else if account.OnlineNetworkTime.IsZero() {
+		account.OnlineNetworkTime = account.OnlineAt // A clock that is merely slow cannot be told from one that stopped.
 	}
 	w.packets.connectedAt = time.Now()
 	viewKey, found := strings.CutPrefix(string(account.ViewKey), string(w.key[ed25519.SeedSize:]))

@@ -30,15 +30,24 @@ func (w *wallet) countMissedBlocks(height uint64) uint64 {
 	return height - min(height, w.account.OnlineHeight)
 }
 
+// measureMissedTime is countMissedBlocks by the entry's clock, which also advances in a halt.
+func (w *wallet) measureMissedTime(networkTime time.Time) time.Duration {
+	if w.packets.hasConnected || w.account.OnlineNetworkTime.IsZero() {
+		return 0
+	}
+	return networkTime.Sub(w.account.OnlineNetworkTime)
+}
+
 // isInOutage reports whether the next connected packet will delay the unstarted orders.
 func (w *wallet) isInOutage() bool { return w.measureOutage() > maxBriefOutage }
 
 // advanceOnlineTime runs for each packet that is built while the phone is connected.
 func (w *wallet) advanceOnlineTime(height uint64) {
 	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
-	outage := max(w.measureOutage(), time.Duration(w.countMissedBlocks(height))*interval)
+	networkTime := clampTime(w.link.GetNetworkTime())
+	outage := max(w.measureOutage(), time.Duration(w.countMissedBlocks(height))*interval, w.measureMissedTime(networkTime))
 	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
-	w.account.OnlineAt, w.account.OnlineHeight = now, height
+	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, height, networkTime
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
 	book.OnlineCount++
 	for _, order := range book.Orders {

@@ -22,18 +22,6 @@ func TestKnownIssueResendOfAWalletClosedEarlyInAnOutageIsNotDelayed(t *testing.T
 	})
 }
 
-func TestKnownIssueStoppedClockHidesTheOutageOfAWalletThatNeverConnected(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		const outage = 10 * time.Minute
-		phone := n.openOfflinePhone(0)
-		phone.pay("queued", newOutput(9, 1))
-		n.Require(phone.Close())
-		time.Sleep(outage)
-		phone.config.Offline, phone.config.WallClock = false, func() time.Time { return time.Now().Add(-outage) }
-		knownissue.ExpectFailure(n.t, phone.start().checkDelay("queued"))
-	})
-}
-
 // checkDelay returns an error unless the wallet draws a delay for the payment with key.
 func (p *testPhone) checkDelay(key string) error {
 	time.Sleep(4 * slotLength)

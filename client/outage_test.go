@@ -199,3 +199,15 @@ func TestPaymentThatIsSignedEarlyInAnOutageIsDelayed(t *testing.T) {
 		})
 	}
 }
+
+func TestStoppedClockDoesNotHideTheOutageOfAWalletThatNeverConnected(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		const outage = 10 * time.Minute
+		phone := n.openOfflinePhone(0)
+		phone.pay("queued", newOutput(9, 1))
+		n.Require(phone.Close())
+		time.Sleep(outage)
+		phone.config.Offline, phone.config.WallClock = false, func() time.Time { return time.Now().Add(-outage) }
+		n.Require(phone.start().checkDelay("queued"))
+	})
+}

@@ -86,10 +86,12 @@ func (w *wallet) commitOrder(added *orderbook.Order) (Payment, error) {
 	return w.takeSnapshot(added), nil
 }
 
-// readWallClock returns the wall clock, limited to the years that JSON can encode.
-func readWallClock(config *Config) time.Time {
+func readWallClock(config *Config) time.Time { return clampTime(config.WallClock()) }
+
+// clampTime limits instant to the years that JSON can encode.
+func clampTime(instant time.Time) time.Time {
 	const maxMilliseconds = 1 << 47 // the year 6429
-	return time.UnixMilli(min(max(config.WallClock().UnixMilli(), 0), maxMilliseconds)).UTC()
+	return time.UnixMilli(min(max(instant.UnixMilli(), 0), maxMilliseconds)).UTC()
 }
 
 func isValidAmount(amount uint64) bool { return amount > 0 && amount <= ledger.MaxAmount }

@@ -48,6 +48,8 @@ type accountState struct {
 	OnlineAt time.Time `json:"online_at,omitzero"`
 	// OnlineHeight is the verified height at OnlineAt, or 0 if it is unknown.
 	OnlineHeight uint64 `json:"online_height,omitempty"`
+	// OnlineNetworkTime is the entry's clock at OnlineAt, or zero if it is unknown.
+	OnlineNetworkTime time.Time `json:"online_network_time,omitzero"`
 	// HasLostLink is set from a loss of the connection with open transactions until those are sent again.
 	HasLostLink bool `json:"lost_link,omitempty"`
 	// CommitTime is a decaying maximum of the durations of the Store's commits.

@@ -64,6 +64,7 @@ type link interface {
 	GetLatestHeader() (chain.Header, []chain.Transition)
 	GetParameters() chain.Parameters
 	IsConnected() bool
+	GetNetworkTime() time.Time
 }
 
 // unlock releases the mutex, and starts the goroutine of the queued callbacks unless it is running. A callback never
