@@ -58,3 +58,6 @@ counts as knowledge of the named payout's first approval. A redemption keeps its
 | The sent count at the last key replacement | One varint in the private half of the account, which must still fit its 80 B | A restored wallet guessing which entries carry its own tags |
 | A bit for outcome 28 in an order record | The record's byte is full. Groups of 3 rows would give two bits each | The repeat of such a row reads "rejected before", without the reason |
 | Retired keys of format 1 in the state | The restart block cannot derive them from its parent, so they would need a transaction | Enrolment needing old blocks |
+
+No format can repair two gaps of the older ones, because the evidence was never certified. A proposer's false slot at the end of a report's period gives the same blocks as an honest
+chain that ran a slot late. The certificate of a format 1 transition is also one that a minority of the grown roster could give a later, unsaved block.

@@ -59,6 +59,8 @@ func (r Record) BuildVote(voteType chain.VoteType) chain.Vote {
 
 // fileState is the content of the signing state's files.
 type fileState struct {
+	// format is that of the file as last read or written, or 0.
+	format  byte
 	chainID chain.Hash
 	key     chain.VoteKey // zero in formatWithoutKey
 	// isStale means that the validator may have signed something that record does not cover.
@@ -69,7 +71,11 @@ type fileState struct {
 }
 
 func (s *fileState) encode() []byte {
-	buffer := wire.AppendBool(append(append([]byte{fileFormat}, s.chainID[:]...), s.key[:]...), s.isStale)
+	buffer := append([]byte{cmp.Or(s.format, fileFormat)}, s.chainID[:]...)
+	if s.format != formatWithoutKey {
+		buffer = append(buffer, s.key[:]...)
+	}
+	buffer = wire.AppendBool(buffer, s.isStale)
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.witnessedHeight), s.record.Height)
 	buffer = binary.BigEndian.AppendUint32(s.record.State.AppendTo(buffer), uint32(s.record.ProposedRound))
 	return protocol.AppendOptionalCertificate(protocol.AppendOptionalCertificate(buffer, s.record.LockCertificate), s.record.ParentCertificate)
@@ -80,6 +86,7 @@ func readFileState(reader *wire.Reader) (s fileState) {
 	if format < formatWithoutKey || format > fileFormat {
 		reader.Fail("signing state has format %d, expected at most %d", format, fileFormat)
 	}
+	s.format = format
 	reader.Fill(s.chainID[:])
 	if format > formatWithoutKey {
 		reader.Fill(s.key[:])

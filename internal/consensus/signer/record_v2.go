@@ -12,3 +12,12 @@ func (r Record) wasRepaired() bool {
 	return state.LockedRound != tendermint.NoRound && r.LockCertificate == nil ||
 		state.Step == tendermint.StepPropose && state.Round > max(0, r.ProposedRound)
 }
+
+// selectFileFormat keeps the files readable by the release that wrote the chain's format, which has the same number,
+// until the validator takes part in a restart.
+func (s *Signer) selectFileFormat() byte {
+	if s.tip.Roster == nil || IsRestartRound(s.state.record.State.Round) {
+		return fileFormat
+	}
+	return max(s.state.format, min(byte(s.tip.Roster.Format), fileFormat))
+}

@@ -171,3 +171,20 @@ func TestApproversThatTheStakeHasReplacedIssueNothing(t *testing.T) {
 	f.commitBlock(issue)
 	f.requireBalances(0)
 }
+
+func TestPoolTakesTheCopyThatReplacesARevokedSignature(t *testing.T) {
+	f, pool := newFixture(t, 1, 0), new(Pool)
+	issue := f.signUnsigned(buildIssue(5, distantSlot))
+	pool.Add(f.checkTransactions(issue))
+	f.requireOutcomes(f.signRoleChanges(
+		ledger.RoleChange{Role: ledger.RoleApprover, Key: derivePublicKey(9)},
+		ledger.RoleChange{Role: ledger.RoleApprover, Key: ledger.GetPublicKey(approverKeys[1]), Revoke: true},
+	), ledger.OutcomeConfirmed)
+	contents, err := issue.Decode()
+	requireNoError(t, err)
+	issue, err = contents.Sign(f.genesis.ID(), approverKeys[0], deriveKey(9))
+	requireNoError(t, err)
+	pool.Add(f.checkTransactions(issue))
+	f.commitBlock(pool.Select(testMaxBodyBytes, 0)...)
+	f.requireBalances(5)
+}

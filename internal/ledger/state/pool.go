@@ -24,16 +24,21 @@ type Pool struct {
 // Len returns the number of transactions.
 func (p *Pool) Len() int { return len(p.entries) }
 
-// Add copies the transactions of batch that the pool lacks.
+// Add copies the transactions of batch that the pool lacks. Other signatures of the same ID replace the earlier ones,
+// whose key may have been revoked since their check.
 func (p *Pool) Add(batch *Batch) {
 	if p.entries == nil {
 		p.entries = map[chain.Hash]*poolEntry{}
 	}
 	for _, item := range batch.candidates {
-		if p.entries[item.id] == nil {
+		var earlier ledger.Transaction
+		if entry := p.entries[item.id]; entry != nil {
+			earlier = entry.transaction
+		}
+		if !bytes.Equal(earlier, item.transaction) {
 			item.transaction = bytes.Clone(item.transaction)
 			p.entries[item.id] = &poolEntry{candidate: item}
-			p.sizeBytes += len(item.transaction)
+			p.sizeBytes += len(item.transaction) - len(earlier)
 		}
 	}
 }
