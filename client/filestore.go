@@ -69,12 +69,19 @@ type FileStore struct {
 	aead              cipher.AEAD // nil once closed
 	records           map[string][]byte
 	segments          []segment
+	fileCount         int // of the segments and any terminator
 	commitsUntilMerge int
 	buffer            []byte // the last ciphertext, whose memory the next commit reuses
 }
 
 // CreateFileStore creates an empty wallet in directory, and the directory itself if needed.
 func CreateFileStore(directory, passphrase string) (*FileStore, error) {
+	return InitializeFileStore(directory, passphrase, func(Store) error { return nil })
+}
+
+// InitializeFileStore is CreateFileStore with a function that fills the store. The directory holds a wallet only once
+// initialize has succeeded, so the call can be repeated after an error or a crash.
+func InitializeFileStore(directory, passphrase string, initialize func(Store) error) (*FileStore, error) {
 	if passphrase == "" {
 		return nil, errors.New("client: passphrase is empty")
 	}
@@ -82,7 +89,7 @@ func CreateFileStore(directory, passphrase string) (*FileStore, error) {
 		return nil, fmt.Errorf("client: create wallet directory: %w", err)
 	}
 	return openLocked(directory, func(files vfs.FS) (*FileStore, error) {
-		return createStore(files, passphrase, defaultKeyDerivation)
+		return createStore(files, passphrase, defaultKeyDerivation, initialize)
 	})
 }
 
@@ -113,7 +120,7 @@ func openLocked(directory string, open func(vfs.FS) (*FileStore, error)) (*FileS
 	return store, nil
 }
 
-func createStore(files vfs.FS, passphrase string, derivation keyDerivation) (*FileStore, error) {
+func createStore(files vfs.FS, passphrase string, derivation keyDerivation, steps ...func(Store) error) (*FileStore, error) {
 	if _, err := vfs.ReadFile(files, keyFileName); err == nil {
 		return nil, ErrStoreExists
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -124,6 +131,11 @@ func createStore(files vfs.FS, passphrase string, derivation keyDerivation) (*Fi
 	// The key file is written last: its presence marks a complete wallet.
 	if err := store.Commit(nil); err != nil {
 		return nil, err
+	}
+	for _, step := range steps {
+		if err := step(store); err != nil {
+			return nil, err
+		}
 	}
 	keyFile := encryptDataKey(dataKey[:], listPassphraseForms(passphrase)[0], derivation)
 	if err := vfs.WriteFileAtomic(files, keyFileName, keyFile); err != nil {
@@ -265,10 +277,25 @@ func (s *FileStore) Close() error {
 // encrypted data key and removes the wallet's files, and the directory if it is then empty.
 // Flash storage may keep old blocks, which only the passphrase protects.
 func WipeFileStore(directory string) error {
-	if _, err := os.Stat(filepath.Join(directory, dataFileName)); err != nil {
-		if _, err := os.Stat(filepath.Join(directory, keyFileName)); err != nil {
-			return fmt.Errorf("client: no wallet in %s: %w", directory, err)
-		}
+	if err := ClearFileStore(directory); err != nil {
+		return err
+	}
+	_ = os.Remove(directory) // Fails, as intended, if the directory holds other files.
+	return nil
+}
+
+// ClearFileStore is WipeFileStore, but keeps the directory. It also clears what an interrupted call, or an
+// interrupted creation, has left.
+func ClearFileStore(directory string) error {
+	entries, err := os.ReadDir(directory)
+	isWalletFile := func(entry fs.DirEntry) bool {
+		return slices.Contains([]string{keyFileName, dataFileName, lockFileName}, entry.Name())
+	}
+	if err == nil && len(entries) > 0 && !slices.ContainsFunc(entries, isWalletFile) {
+		err = fs.ErrNotExist
+	}
+	if err != nil {
+		return fmt.Errorf("client: no wallet in %s: %w", directory, err)
 	}
 	store, err := openLocked(directory, func(files vfs.FS) (*FileStore, error) { return &FileStore{}, wipeFiles(files) })
 	if err != nil {
@@ -277,17 +304,24 @@ func WipeFileStore(directory string) error {
 	if err := errors.Join(store.Close(), os.Remove(filepath.Join(directory, lockFileName))); err != nil {
 		return fmt.Errorf("client: remove %s: %w", lockFileName, err)
 	}
-	_ = os.Remove(directory) // Fails, as intended, if the directory holds other files.
 	return nil
 }
 
-func wipeFiles(files vfs.FS) error {
+// overwriteKeyFile does not create the file, which a full disk would refuse.
+func overwriteKeyFile(files vfs.FS) error {
+	if names, err := files.ListFiles(); err == nil && !slices.Contains(names, keyFileName) {
+		return nil
+	}
 	keyFile, err := files.OpenReadWrite(keyFileName)
 	if err != nil {
-		return fmt.Errorf("client: open %s: %w", keyFileName, err)
+		return err
 	}
 	_, err = keyFile.WriteAt(make([]byte, keyFileSize), 0)
-	err = errors.Join(err, keyFile.Sync(), keyFile.Close(), removeSegments(files, 0))
+	return errors.Join(err, keyFile.Sync(), keyFile.Close())
+}
+
+func wipeFiles(files vfs.FS) error {
+	err := errors.Join(overwriteKeyFile(files), removeSegments(files, 0))
 	for _, name := range []string{stampFileNameV1, keyFileName + vfs.TemporarySuffix, keyFileName} {
 		if removeErr := files.Remove(name); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)

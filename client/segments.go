@@ -23,11 +23,16 @@ import (
 //
 // Invariant: a segment counts only if its header names the nonce of the segment below. Replacing a file
 // thus discards all above it.
+//
+// Invariant: a segment that can get one above it has terminatedKey, and a file above it from before it was written.
+// That file is a terminator unless it counts. A lost segment is thus never taken for the end of the stack.
 
 const (
 	dataFileMagic = "mxlwdat\x02"
 	// dataFileMagicV1 starts a wallet.data that never has segments above it.
 	dataFileMagicV1 = "mxlwdat\x01"
+	// terminatedKey is a member without a value, so it is no record.
+	terminatedKey = "\x00terminated"
 
 	// dataPadding hides the number of payments from someone who sees only the file's size.
 	dataPadding = 64 << 10
@@ -54,14 +59,18 @@ func formatSegmentName(index int) string {
 
 // readSegments loads the records. The first commit then merges all segments.
 func (s *FileStore) readSegments() error {
+	isTerminated := false
 	for index := 0; ; index++ {
 		name := formatSegmentName(index)
 		file, err := vfs.ReadFile(s.files, name)
-		if index > 0 && errors.Is(err, fs.ErrNotExist) {
+		if index > 0 && !isTerminated && errors.Is(err, fs.ErrNotExist) {
 			return nil
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s is missing; restore the wallet from its recovery phrase", ErrStoreCorrupt, name)
 		} else if err != nil {
 			return fmt.Errorf("%w: read %s: %w", ErrStoreCorrupt, name, err)
 		}
+		s.fileCount = index + 1
 		header := s.buildHeader(index)
 		var changes map[string][]byte
 		plaintext, ok := openBlob(s.aead, len(header), file)
@@ -75,6 +84,7 @@ func (s *FileStore) readSegments() error {
 		default:
 			return nil
 		}
+		_, isTerminated = changes[terminatedKey]
 		applyChanges(s.records, changes)
 		s.segments = append(s.segments, segment{nonce: segmentNonce(file[len(header):])})
 	}
@@ -132,6 +142,18 @@ func (s *FileStore) writeSegment(changes map[string][]byte) error {
 			plaintext = appendMember(plaintext, key, value)
 		}
 	}
+	fileCount, previousFileCount := index+1, s.fileCount
+	if index > 0 || len(plaintext) >= mergeRatio*dataPadding {
+		fileCount++
+		plaintext = appendMember(plaintext, terminatedKey, nil)
+	}
+	if fileCount > max(s.fileCount, 1) {
+		if err := s.writeTerminator(index + 1); err != nil {
+			s.commitsUntilMerge = 0
+			return err
+		}
+		s.fileCount = fileCount
+	}
 	plaintext = append(bytes.TrimSuffix(plaintext, []byte(",")), '}')
 	written.size = len(plaintext)
 	// JSON allows trailing white space.
@@ -143,12 +165,26 @@ func (s *FileStore) writeSegment(changes map[string][]byte) error {
 		return fmt.Errorf("client: write %s: %w", name, err)
 	}
 	if index == 0 || index+1 < len(s.segments) {
-		_ = removeSegments(s.files, index+1) // They no longer count, and the next merge tries again.
+		// The files above no longer count, and the next merge tries again to erase them.
+		if fileCount > index+1 && previousFileCount > index+1 {
+			_ = s.writeTerminator(index + 1)
+		}
+		_ = removeSegments(s.files, fileCount)
+		s.fileCount = fileCount
 	}
 	if s.commitsUntilMerge--; index == 0 {
 		s.commitsUntilMerge = max(minMergeInterval, len(s.records)/8)
 	}
 	s.segments = append(s.segments[:index], written)
+	return nil
+}
+
+// writeTerminator writes an empty segment that names no segment below it.
+func (s *FileStore) writeTerminator(index int) error {
+	header, name := append([]byte(dataFileMagic), new(segmentNonce)[:]...), formatSegmentName(index)
+	if err := vfs.WriteFileAtomic(s.files, name, sealBlob(s.aead, header, []byte("{}"))); err != nil {
+		return fmt.Errorf("client: write %s: %w", name, err)
+	}
 	return nil
 }
 

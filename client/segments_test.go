@@ -95,3 +95,19 @@ func TestDamagedSegmentIsCorruptionAndWipeRemovesEverySegment(t *testing.T) {
 		t.Errorf("files %q remain", names)
 	}
 }
+
+func TestLostSegmentIsCorruption(t *testing.T) {
+	files := vfs.NewMemory()
+	store, err := createStore(files, "p", cheapKeyDerivation)
+	requireNoError(t, err)
+	for index, size := range []int{32 * dataPadding, 2 * dataPadding, 1, dataPadding, 1} {
+		requireNoError(t, store.Commit(map[string][]byte{fmt.Sprint(index): make([]byte, size)}))
+		for lostIndex := range store.segments {
+			damaged := files.Clone()
+			requireNoError(t, damaged.Remove(formatSegmentName(lostIndex)))
+			if _, err := openStore(damaged, "p"); !errors.Is(err, ErrStoreCorrupt) {
+				t.Errorf("commit %d, segment %d: error is %v, expected ErrStoreCorrupt", index, lostIndex, err)
+			}
+		}
+	}
+}

@@ -35,31 +35,57 @@ type Wallet struct {
 	store   *client.FileStore
 }
 
-// Create makes a wallet in directory, which must be absent or empty. genesisData is the contents of genesis.json.
+// Create makes a wallet in directory, which must be absent, empty, or left by an interrupted Create. genesisData is
+// the contents of genesis.json.
 func Create(directory string, genesisData []byte, passphrase string, credentials client.Credentials) (*Wallet, error) {
 	wallet, genesisID, err := loadGenesis(directory, genesisData)
 	if err != nil {
 		return nil, err
 	}
-	if entries, err := os.ReadDir(directory); err == nil && len(entries) > 0 {
-		return nil, WithKind(KindWalletExists, fmt.Errorf("wallet directory %s is not empty", directory))
+	errNotEmpty := WithKind(KindWalletExists, fmt.Errorf("wallet directory %s is not empty", directory))
+	if entries, err := os.ReadDir(directory); err == nil && len(entries) > 0 && !hasOnlyWalletEntries(entries) {
+		return nil, errNotEmpty
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if wallet.store, err = client.CreateFileStore(filepath.Join(directory, storeName), passphrase); err != nil {
+	wallet.Credentials = credentials
+	wallet.store, err = client.InitializeFileStore(filepath.Join(directory, storeName), passphrase, func(store client.Store) error {
+		return errors.Join(
+			removeEntries(directory, genesisName),
+			vfs.CreateFile(filepath.Join(directory, genesisName), genesisData, 0o600),
+			store.Commit(map[string][]byte{genesisRecord: genesisID[:]}),
+			client.SaveCredentials(store, credentials),
+		)
+	})
+	if errors.Is(err, client.ErrStoreExists) || errors.Is(err, client.ErrStoreInUse) {
+		return nil, errNotEmpty
+	} else if err != nil {
 		return nil, err
 	}
-	wallet.Credentials = credentials
-	err = errors.Join(
-		vfs.CreateFile(filepath.Join(directory, genesisName), genesisData, 0o600),
-		wallet.store.Commit(map[string][]byte{genesisRecord: genesisID[:]}),
-		client.SaveCredentials(wallet.store, credentials),
-	)
-	if err != nil {
-		return nil, errors.Join(err, wallet.Close())
-	}
 	return wallet, nil
+}
+
+// hasOnlyWalletEntries reports whether entries are those of a wallet, complete or not. Its store is the first to be
+// created and the last to be removed.
+func hasOnlyWalletEntries(entries []fs.DirEntry) (hasStore bool) {
+	for _, entry := range entries {
+		if !slices.Contains([]string{storeName, genesisName, socketName}, entry.Name()) {
+			return false
+		}
+		hasStore = hasStore || entry.Name() == storeName
+	}
+	return hasStore
+}
+
+// removeEntries removes those of names that directory has, in order.
+func removeEntries(directory string, names ...string) error {
+	for _, name := range names {
+		if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func loadGenesis(directory string, genesisData []byte) (*Wallet, chain.Hash, error) {
@@ -121,13 +147,11 @@ func Wipe(directory string) error {
 	if err := CheckExists(directory); err != nil {
 		return err
 	}
-	if err := client.WipeFileStore(filepath.Join(directory, storeName)); err != nil {
+	if err := client.ClearFileStore(filepath.Join(directory, storeName)); err != nil {
 		return err
 	}
-	for _, name := range []string{storeName, genesisName, socketName} {
-		if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := removeEntries(directory, genesisName, socketName, storeName); err != nil {
+		return err
 	}
 	_ = os.Remove(directory) // Fails, as intended, if other files remain.
 	return nil
@@ -136,19 +160,30 @@ func Wipe(directory string) error {
 // BeginEnrolment returns the request code that answers a registrar's invitation. It serves the first enrolment, a
 // token renewal and a key replacement alike.
 func (w *Wallet) BeginEnrolment(invitation string) (string, error) {
-	request, err := w.Credentials.BeginEnrolment(w.network, invitation)
+	credentials := w.Credentials
+	request, err := credentials.BeginEnrolment(w.network, invitation)
 	if err != nil {
 		return "", err
 	}
-	return request, client.SaveCredentials(w.store, w.Credentials)
+	return request, w.saveCredentials(credentials)
+}
+
+// saveCredentials changes w.Credentials only once credentials are durable.
+func (w *Wallet) saveCredentials(credentials client.Credentials) error {
+	if err := client.SaveCredentials(w.store, credentials); err != nil {
+		return err
+	}
+	w.Credentials = credentials
+	return nil
 }
 
 // FinishEnrolment stores the account number and the token from a registrar's grant.
 func (w *Wallet) FinishEnrolment(code string) error {
-	if err := w.Credentials.FinishEnrolment(w.network, code); err != nil {
+	credentials := w.Credentials
+	if err := credentials.FinishEnrolment(w.network, code); err != nil {
 		return err
 	}
-	return client.SaveCredentials(w.store, w.Credentials)
+	return w.saveCredentials(credentials)
 }
 
 // Connect opens a session with config, which is GetClientConfig's with the caller's callbacks. Unless config is
