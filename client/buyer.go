@@ -10,6 +10,10 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
+// ErrUnreadableReply reports a reply to a query that the wallet cannot read, as after each rotation of its view key. It
+// matches ErrInvalidProof.
+var ErrUnreadableReply = fmt.Errorf("%w: the reply is unreadable; have a new balance code carried", ErrInvalidProof)
+
 // SignCode signs order, which has one output, and returns it with Payment.Code for another phone to carry.
 // It needs no network, and this phone does not send the payment. saleID is Sale.ID, or empty if there is no
 // sale. Repeating an order returns the existing payment, with a new code if it had NeedsCode, so use the sale's ID as
@@ -124,8 +128,7 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	if err != nil {
 		return Payment{}, err
 	}
-	_, known := w.link.GetLatestHeader()
-	header, err := w.config.Network.readReplyHeader(reader, known)
+	header, err := w.verifyReplyHeader(reader)
 	if err != nil {
 		return Payment{}, err
 	}
@@ -183,14 +186,12 @@ func (w *wallet) applyBalanceReply(header certifiedHeader, sealed []byte) error 
 	answer, err := w.openAnswer(0, sealed)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%w: %w; if it answers this wallet's code, have a new balance code carried",
-			ErrInvalidProof, err)
+		return fmt.Errorf("%w: %w", ErrUnreadableReply, err)
 	case answer.Statement == nil && answer.Page != nil:
 		w.applyPage(0, answer.Page)
 		return nil
 	case answer.Statement == nil:
-		return fmt.Errorf("%w: the reply had room only for the view key; have a new balance code carried",
-			ErrInvalidProof)
+		return fmt.Errorf("%w: it had room only for the view key", ErrUnreadableReply)
 	}
 	answer.Statement.Height = header.proof.Header.Height
 	return w.applyQueryAnswer(0, header, answer)

@@ -282,7 +282,12 @@ func TestBuyerVerifiesAReceiptCodeAfterValidatorChanges(t *testing.T) {
 			}
 		}
 		buyer.acceptReceipt(carried)
-		n.t.Logf("the receipt code has %d characters", len(carried.ReceiptCode))
+		next := seller.carry(buyer.start().signCode("next", newOutput(1, 5), ""), StatusConfirmed, settleTimeout)
+		buyer.acceptReceipt(next)
+		if len(next.ReceiptCode) > len(carried.ReceiptCode)/2 {
+			n.t.Errorf("the receipts have %d and %d characters, expected the second without roster changes",
+				len(carried.ReceiptCode), len(next.ReceiptCode))
+		}
 	})
 }
 

@@ -67,7 +67,7 @@ func (n *Network) decodeCode(code, firstPrefix, secondPrefix string) (reader *wi
 }
 
 func (w *wallet) encodeRequestCode(prefix string, fields ...[]byte) string {
-	_, transitions := w.link.GetLatestHeader()
+	transitions := w.listKnownTransitions()
 	header := wire.AppendBool(binary.AppendUvarint(nil, uint64(len(transitions))), w.isViewKeyCurrent)
 	return w.config.Network.encodeCode(prefix, header, slices.Concat(fields...))
 }

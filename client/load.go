@@ -93,6 +93,8 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		return decodeRecord(key, data, &l.record)
 	case key == incomingKey:
 		return decodeRecord(key, data, &l.incoming)
+	case key == transitionsKey:
+		return l.loadTransitions(data)
 	case key == clockKey:
 		return decodeRecord(key, data, &l.clock)
 	case key == scanKey || strings.HasPrefix(key, carriedScanPrefix):

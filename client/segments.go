@@ -63,11 +63,12 @@ func (s *FileStore) readSegments() error {
 	for index := 0; ; index++ {
 		name := formatSegmentName(index)
 		file, err := vfs.ReadFile(s.files, name)
-		if index > 0 && !isTerminated && errors.Is(err, fs.ErrNotExist) {
+		switch {
+		case index > 0 && !isTerminated && errors.Is(err, fs.ErrNotExist):
 			return nil
-		} else if errors.Is(err, fs.ErrNotExist) {
+		case errors.Is(err, fs.ErrNotExist):
 			return fmt.Errorf("%w: %s is missing; restore the wallet from its recovery phrase", ErrStoreCorrupt, name)
-		} else if err != nil {
+		case err != nil:
 			return fmt.Errorf("%w: read %s: %w", ErrStoreCorrupt, name, err)
 		}
 		s.fileCount = index + 1

@@ -46,6 +46,8 @@ type wallet struct {
 	others    []ledger.SentEntry // newest first
 	clock     blockClock
 
+	codeTransitions []chain.Transition
+
 	outbox  outbox.Outbox
 	packets packetState
 	queries queryState

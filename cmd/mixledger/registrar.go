@@ -17,6 +17,7 @@ import (
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
+	"github.com/bilvana/mixledger/internal/wallet"
 	"github.com/bilvana/mixledger/internal/wallet/qr"
 )
 
@@ -43,12 +44,12 @@ func (f *periodFlag) loadPeriod() (office.Period, error) {
 }
 
 type qrFlag struct {
-	QR string `name:"qr" placeholder:"FILE" help:"Also write the code as a PNG image."`
+	QR string `name:"qr" placeholder:"FILE" help:"Also write the code as a PNG image. A long code adds FILE-2.png and so on."`
 }
 
 func (f *qrFlag) printCode(code string) error {
 	fmt.Println(code)
-	return qr.WriteFile(f.QR, code, qr.EncodeForPrint)
+	return writePictures(f.QR, wallet.SplitCodeForPrint(code), qr.EncodeForPrint)
 }
 
 type registrarStartPeriodCommand struct {

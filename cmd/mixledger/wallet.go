@@ -131,13 +131,13 @@ func (c *walletRestoreCommand) Run(ctx context.Context) error {
 }
 
 type walletRequestCommand struct {
-	Invitation string `arg:"" help:"The registrar's invitation code, or a file or picture that holds it."`
+	Invitation []string `arg:"" help:"The registrar's invitation code, a file that holds it, or its pictures."`
 	qrFlag
 	walletFlag
 }
 
 func (c *walletRequestCommand) Run(ctx context.Context) error {
-	invitation, err := readTextOrPicture(ctx, c.Invitation)
+	invitation, err := readCode(ctx, c.Invitation...)
 	if err != nil {
 		return err
 	}

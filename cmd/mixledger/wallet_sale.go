@@ -31,15 +31,24 @@ func (f *codeFlags) printCode(code string, result any) error {
 	} else if code != "" {
 		fmt.Println(code)
 	}
-	if f.QR == "" || code == "" {
+	if code == "" {
 		return nil
 	}
-	for index, part := range wallet.SplitCode(code) {
-		path, extension := f.QR, filepath.Ext(f.QR)
+	return writePictures(f.QR, wallet.SplitCode(code), qr.Encode)
+}
+
+// writePictures writes one image for each part: firstPath, then firstPath with -2 before its extension, and so on. It
+// does nothing if firstPath is empty.
+func writePictures(firstPath string, parts []string, encode func(string) ([]byte, error)) error {
+	if firstPath == "" {
+		return nil
+	}
+	for index, part := range parts {
+		path, extension := firstPath, filepath.Ext(firstPath)
 		if index > 0 {
 			path = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(path, extension), index+1, extension)
 		}
-		if err := qr.WriteFile(path, part, qr.Encode); err != nil {
+		if err := qr.WriteFile(path, part, encode); err != nil {
 			return err
 		}
 		fmt.Fprintln(os.Stderr, "Wrote", path)

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
@@ -43,5 +45,16 @@ func TestCollectSucceedsOnlyForAPaidSale(t *testing.T) {
 				t.Error("collect --wait 0 succeeds for a sale without an outcome")
 			}
 		})
+	}
+}
+
+func TestLongInvitationIsPrintedAndReadAsSeveralPictures(t *testing.T) {
+	t.Chdir(t.TempDir())
+	code := enrolment.EncodeInvitation(bytes.Repeat([]byte("transition"), 270))
+	if err := (&qrFlag{QR: "code.png"}).printCode(code); err != nil {
+		t.Fatal(err)
+	}
+	if read, err := readCode(t.Context(), "code-3.png", "code.png", "code-2.png"); read != code {
+		t.Errorf("the pictures give %d of %d characters, and the error %v", len(read), len(code), err)
 	}
 }

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,11 @@ func TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne(t *testing.T) {
 		}
 		if result = carryQuery(result.NextQuery); !result.HasOldBalance || len(owner.Client.ListIncoming()) != paymentCount {
 			s.t.Errorf("the next page gives %+v and %d payments", result, len(owner.Client.ListIncoming()))
+		}
+		// An answer under another view key is what a rotation causes.
+		_, err := s.buyer.Scan(s.seller.Client.ListCarried()[0].ReceiptCode)
+		if err == nil || !strings.Contains(FormatError(err), "with a new code") {
+			s.t.Errorf("an unreadable answer has the error %v, expected the advice to repeat the check", err)
 		}
 	})
 }

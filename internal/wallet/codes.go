@@ -29,16 +29,18 @@ const (
 const (
 	// maxPartSize is the most characters of a code in one QR image. Cameras read larger ones in fewer than half of
 	// their frames (journal/wallet-page.md).
-	maxPartSize  = 420
-	maxPartCount = 500
-	maxTextSize  = 256 << 10
+	maxPartSize = 420
+	// maxPrintedPartSize is maxPartSize for paper, which is read from one photo. It fits an image with any text.
+	maxPrintedPartSize = 2000
+	maxPartCount       = 9999
+	maxTextSize        = 256 << 10
 )
 
 var (
 	codeKinds = map[string]CodeKind{
 		client.PaymentCodePrefix: CodePayment, client.BalanceCodePrefix: CodeQuery, client.ReceiptCodePrefix: CodeReceipt, client.BalanceReplyPrefix: CodeReceipt,
 	}
-	partPattern = regexp.MustCompile(`^PART1:([0-9A-F]{8}):(\d{1,3})/(\d{1,3}):(\S+)$`)
+	partPattern = regexp.MustCompile(`^PART1:([0-9A-F]{8}):(\d{1,4})/(\d{1,4}):(\S+)$`)
 
 	errNoCode       = NewError(KindInvalidCode, "error.no_code")
 	errSeveralCodes = NewError(KindInvalidCode, "error.several_codes")
@@ -47,7 +49,7 @@ var (
 // FindCode returns the first code in text, which may have words around it and line breaks inside it. For a request it
 // returns text itself.
 func FindCode(text string) (kind CodeKind, code string, _ error) {
-	text = text[:min(len(text), maxTextSize)]
+	text = text[:min(len(text), maxPartCount*maxPartSize)]
 	match, err := textcode.Find(text, slices.Sorted(maps.Keys(codeKinds))...)
 	switch {
 	case err == nil:
@@ -68,8 +70,13 @@ func computeCodeDigest(code string) string {
 }
 
 // SplitCode returns the texts of the QR images that show code, one after the other.
-func SplitCode(code string) []string {
-	partCount := (len(code) + maxPartSize - 1) / maxPartSize
+func SplitCode(code string) []string { return splitCode(code, maxPartSize) }
+
+// SplitCodeForPrint is SplitCode with fewer and larger images.
+func SplitCodeForPrint(code string) []string { return splitCode(code, maxPrintedPartSize) }
+
+func splitCode(code string, partSize int) []string {
+	partCount := (len(code) + partSize - 1) / partSize
 	if partCount <= 1 {
 		return []string{code}
 	}

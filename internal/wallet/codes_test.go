@@ -106,3 +106,15 @@ func TestPartsJoinInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestCodeWithAThousandRosterChangesIsRead(t *testing.T) {
+	code := textcode.Encode(client.ReceiptCodePrefix, []byte(strings.Repeat("receipt", 70_000)))
+	var assembler Assembler
+	var progress Progress
+	for _, part := range SplitCode(code) {
+		progress = assembler.Add(part)
+	}
+	if _, found, err := FindCode(progress.Code); found != code {
+		t.Errorf("a code of %d characters has the error %v", len(code), err)
+	}
+}

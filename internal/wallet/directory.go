@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/bilvana/mixledger/client"
@@ -179,6 +180,9 @@ func (s *Session) Scan(text string) (ScanResult, error) {
 		height := s.Client.GetBalance().Height
 		payment, err := s.Client.AcceptReceiptCode(code)
 		result.HasOldBalance = payment.Key == "" && s.Client.GetBalance().Height == height
+		if errors.Is(err, client.ErrUnreadableReply) {
+			err = NewError(KindInvalidProof, "error.unreadable_answer")
+		}
 		if payment.Key != "" {
 			result.Payment = &payment
 		} else if err == nil && !s.Client.GetHealth().Ready {
