@@ -59,9 +59,9 @@ type mutateCommand struct {
 	AllSeeds bool   `help:"Run every seed and count the violations, instead of stopping at the first detection."`
 }
 
-// findDetection returns the first line of report that shows m. A slow or halted run does not count.
+// findDetection returns the first line of report that shows m. A slow or halted run counts only as its consequence.
 func (c *mutateCommand) findDetection(m mutation, report []byte) []byte {
-	kinds := "fork|quorum|double-sign|lock|stale-vote|ledger|backlog"
+	kinds := "fork|quorum|double-sign|lock|stale-vote|ledger|backlog|" + string(m.consequence)
 	if c.ForksOnly {
 		kinds = string(m.consequence)
 	}
