@@ -108,8 +108,12 @@ func (c *rosterSubmitCommand) Run(ctx context.Context) error {
 	}
 	admin.SkipsHistoryCheck = c.SkipHistoryCheck
 	roster, err := admin.SubmitChange(ctx, change, approvals)
-	if err == nil {
-		fmt.Printf("roster epoch %d is in force\n", roster.Epoch)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("roster epoch %d is in force\n", roster.Epoch)
+	if status, err := admin.GetStatus(ctx); err == nil && status.HandoverPending {
+		fmt.Println("This validator is no longer a member. Keep it running until `mixledger status` says that it is safe to stop.")
+	}
+	return nil
 }

@@ -36,6 +36,9 @@ type MemberStatus struct {
 	// Condition says why this validator suspects the member, or is empty.
 	Condition string `json:"condition,omitempty"`
 	Live      bool   `json:"live"` // in the certified directory
+	// LacksLinkTo names a voter without a link to the member, or is empty. It and PortClosed are members' claims.
+	LacksLinkTo string `json:"lacks_link_to,omitempty"`
+	PortClosed  bool   `json:"port_closed,omitempty"`
 }
 
 // listNames returns the names of the members in state.
@@ -87,6 +90,8 @@ func (s *Status) findStopObstacle() string {
 		hasOtherMix = hasOtherMix || member.Layer == s.Layer && member.isMixing()
 	}
 	switch {
+	case s.HandoverPending:
+		return "the new roster is not yet known to hold the last roster change, whose only certificate may be here"
 	case s.Name == "" || s.Removed:
 		return ""
 	case !s.isQuorum(otherStake):
@@ -98,7 +103,7 @@ func (s *Status) findStopObstacle() string {
 }
 
 func (m *MemberStatus) isMixing() bool {
-	return m.Live && m.State != MemberUnreachable && m.Condition == ""
+	return m.Live && m.State != MemberUnreachable && m.Condition == "" && !m.PortClosed
 }
 
 // IsHalted reports whether the last block is older than four and a half slots. Only a member gets blocks.
@@ -169,8 +174,8 @@ func (s *Status) findProblem() string {
 		return fmt.Sprintf("halted: no block for %v", s.BlockAge.Round(time.Second))
 	case !s.Serving:
 		return "not mixing: it lacks network time or its published mix key"
-	case s.PhoneAccess.PortClosed && s.PhoneCount == 0:
-		return "not mixing: " + portClosedAdvice
+	case s.PhoneAccess.PortClosed:
+		return "degraded: " + portClosedAdvice
 	case s.Condition != "":
 		return "degraded: it " + s.Condition + "; check its link and CPU"
 	case s.Mix.IsLosingProbes:

@@ -55,7 +55,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("height", "Height of the last saved block.", float64(status.Height), nil)
 	emit("block_age_seconds", "Time since the last block was saved.", status.BlockAge.Seconds(), nil)
 	emit("round", "Consensus round of the next height.", float64(status.Replica.Round), nil)
-	emit("equivocations", "Double signatures of which this validator keeps evidence.", float64(status.Replica.EvidenceCount), nil)
+	emit("equivocations", "Members that are proven to have signed conflicting votes.", float64(status.Replica.EvidenceCount), nil)
 	emit("clock_offset_seconds", "Network time minus the local wall clock.", status.ClockOffset.Seconds(), nil)
 	emit("disk_free_bytes", "Space left for the data directory.", float64(status.DiskFreeBytes), nil)
 	emit("disk_days_until_full", "Days until the disk is full, at the size of recent blocks.", float64(status.History.DaysUntilFull), nil)

@@ -71,6 +71,10 @@ func (s *Status) listSuspects() (descriptions []string) {
 		if condition := member.Condition; condition != "" && condition != peerwatch.Silent.String() &&
 			member.State != MemberAbstaining {
 			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", member.Name, condition))
+		} else if member.LacksLinkTo != "" {
+			descriptions = append(descriptions, fmt.Sprintf("%s (has no link to %s)", member.Name, member.LacksLinkTo))
+		} else if member.PortClosed {
+			descriptions = append(descriptions, member.Name+" (phones cannot reach it)")
 		}
 	}
 	return descriptions
@@ -92,13 +96,29 @@ func (s *Status) formatTitle() string {
 	return cmp.Or(s.Name, "mixledger validator") + ": " + state
 }
 
+func (s *Status) buildStopRow(reasonIfSafe string) ReportRow {
+	if obstacle := s.findStopObstacle(); obstacle != "" {
+		return ReportRow{"Safe to stop", "no, " + obstacle, false}
+	}
+	return ReportRow{"Safe to stop", "yes, " + reasonIfSafe, false}
+}
+
+func (s *Status) describeEquivocations() string {
+	var names []string
+	for _, member := range s.Members {
+		if s.Replica.Equivocators.Has(member.ID) {
+			names = append(names, member.Name)
+		}
+	}
+	if len(names) == 0 {
+		return fmt.Sprint(s.Replica.EvidenceCount)
+	}
+	return fmt.Sprintf("%d: %s", len(names), formatNames(names))
+}
+
 // listNetworkRows returns what only a member knows.
 func (s *Status) listNetworkRows() []ReportRow {
 	unreachable, abstaining, suspects := s.listNames(MemberUnreachable), s.listNames(MemberAbstaining), s.listSuspects()
-	stopText := "yes, the others hold a quorum and mix in its layer"
-	if obstacle := s.findStopObstacle(); obstacle != "" {
-		stopText = "no, " + obstacle
-	}
 	var bypassed []string
 	for _, member := range s.Members {
 		if slices.Contains(s.Mix.BypassedMixes, member.ID) {
@@ -108,7 +128,7 @@ func (s *Status) listNetworkRows() []ReportRow {
 	rows := []ReportRow{
 		{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 ||
 			s.ComputeQuorumMargin() < minQuorumMargin},
-		{"Safe to stop", stopText, false},
+		s.buildStopRow("the others hold a quorum and mix in its layer"),
 		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
 		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
 		{"Degraded", formatNames(suspects), len(suspects) > 0},
@@ -130,7 +150,7 @@ func (s *Status) ListReportRows() []ReportRow {
 		{"Height", s.describeHeight(), s.IsHalted()},
 	}
 	if s.Name == "" || s.Removed {
-		rows = append(rows, ReportRow{"Safe to stop", "yes, it is not a member", false})
+		rows = append(rows, s.buildStopRow("it is not a member"))
 	} else {
 		identity := ReportRow{"Validator", fmt.Sprintf("%s (layer %d)", s.Name, s.Layer), false}
 		rows = slices.Concat([]ReportRow{identity}, rows, s.listNetworkRows())
@@ -146,7 +166,7 @@ func (s *Status) ListReportRows() []ReportRow {
 		{"Clock offset", s.ClockOffset.Round(time.Millisecond).String(), s.ClockOffset.Abs() > maxClockOffset},
 		s.buildDiskRow(),
 		s.buildHistoryRow(),
-		{"Equivocations", fmt.Sprint(s.Replica.EvidenceCount), s.Replica.EvidenceCount > 0},
+		{"Equivocations", s.describeEquivocations(), s.Replica.EvidenceCount > 0},
 	}...)
 	for _, reason := range slices.Sorted(maps.Keys(s.Drops)) {
 		rows = append(rows, ReportRow{"Drops", fmt.Sprintf("%d %s", s.Drops[reason], reason), false})

@@ -4,12 +4,14 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/transport/egress"
+	"github.com/bilvana/mixledger/internal/transport/mesh"
 	"github.com/bilvana/mixledger/internal/transport/rosterlookup"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -17,7 +19,7 @@ import (
 func (n *Node) createFinder() *rosterlookup.Finder {
 	return rosterlookup.New(rosterlookup.Config{
 		GetMissingEpoch: func() uint32 { return n.links.Load().MissingEpoch },
-		ListTargets:     n.listLookupTargets, AddTransition: n.addTransition,
+		ListTargets:     n.listLookupTargets, AddTransition: n.addTransition, ListPossibleHolders: n.listPossibleHolders,
 		Send: func(datagram udp.Datagram) { n.transport.scheduler.SendDatagram(egress.ClassSync, datagram) },
 	})
 }
@@ -40,7 +42,7 @@ func (n *Node) listLookupTargets() (targets []netip.AddrPort, memberCount int) {
 	}
 	for _, peer := range *peers {
 		if peer.LinkKey != n.transport.linkKey && (isAbstaining || !n.transport.mesh.GetPeerState(peer.ID).Connected) {
-			addresses := append([]netip.AddrPort{peer.Address}, peer.Alternatives...)
+			addresses := listAddresses(peer)
 			targets = append(targets, addresses[rand.IntN(len(addresses))])
 		}
 	}
@@ -51,4 +53,40 @@ func (n *Node) addTransition(ctx context.Context, encoded []byte) bool {
 	transition, err := wire.Decode(encoded, chain.ReadTransition)
 	isAdded := make(chan bool, 1)
 	return err == nil && n.callReplica(ctx, func(now time.Time) { isAdded <- n.replica.AddTransition(now, transition) }) == nil && <-isAdded
+}
+
+func listAddresses(peer mesh.Peer) []netip.AddrPort {
+	return append([]netip.AddrPort{peer.Address}, peer.Alternatives...)
+}
+
+// checkHandover reports whether the validator is outside the latest roster, and less than a third of that roster is
+// known to hold the transition to it. The validator may then hold its only certificate. unconfirmed lists whom to ask.
+func (n *Node) checkHandover() (isPending bool, unconfirmed []netip.AddrPort) {
+	links, peers := n.links.Load(), n.transport.peers.Load()
+	if _, isMember := links.Latest.FindVoteKey(n.signer.PublicKey()); isMember || links.Latest.Epoch == 0 {
+		return false, nil
+	} else if peers == nil {
+		return true, nil
+	}
+	stakes := make(map[chain.Key]uint64)
+	for _, member := range links.Latest.Members {
+		stakes[member.LinkKey] = member.Stake
+	}
+	var holderStake uint64
+	for _, peer := range *peers {
+		if addresses := listAddresses(peer); slices.ContainsFunc(addresses, n.transport.finder.HoldsLastTransition) {
+			holderStake += stakes[peer.LinkKey]
+		} else {
+			unconfirmed = append(unconfirmed, addresses...)
+		}
+	}
+	if links.Latest.IncludesHonest(holderStake) {
+		return false, nil
+	}
+	return true, unconfirmed
+}
+
+func (n *Node) listPossibleHolders() []netip.AddrPort {
+	_, unconfirmed := n.checkHandover()
+	return unconfirmed
 }

@@ -33,6 +33,9 @@ type Status struct {
 	LatestRosterEpoch uint32 `json:"latest_roster_epoch"`
 	Removed           bool   `json:"removed,omitempty"`
 	isInLatestRoster  bool
+	// HandoverPending reports that the validator is outside the latest roster, and may hold the only certificate of the
+	// change to it.
+	HandoverPending bool `json:"handover_pending,omitempty"`
 	// Condition is what the validator has measured of its own link and disk, or empty.
 	Condition string `json:"condition,omitempty"`
 	// StartsIn is the time until the start time of genesis, or 0.
@@ -127,6 +130,8 @@ func (n *Node) GetStatus() Status {
 	_, status.isInLatestRoster = latest.FindVoteKey(n.signer.PublicKey())
 	status.LatestRosterEpoch, status.Removed = latest.Epoch, status.Name != "" && latest.Epoch > roster.Epoch && !status.isInLatestRoster
 	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus)
+	applyLinkReports(status.Members, n.linkReports.listReports(roster))
+	status.HandoverPending, _ = n.checkHandover()
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))
 	status.History = n.history.GetStatus(status.DiskFreeBytes)

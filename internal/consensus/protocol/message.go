@@ -41,6 +41,8 @@ const (
 	KindChunk
 	KindCapacity
 	KindLane
+	// KindLinkReport has no type here, since package node handles it.
+	KindLinkReport
 )
 
 // Message is a pointer to one of this package's message types.

@@ -62,4 +62,13 @@ func (p *actionPool) loadEvidence() {
 	}
 }
 
-func (p *actionPool) countEvidence() int { return len(p.evidence.ListKeys()) }
+// listEquivocators returns the members against whom the chain holds evidence, or this validator is offering some.
+func (p *actionPool) listEquivocators(directory *chain.Directory) chain.Bitmap {
+	equivocators := directory.Equivocators
+	for id := range directory.Roster.Occupied().All() {
+		if p.pending.HasEvidence(id) {
+			equivocators.Set(id)
+		}
+	}
+	return equivocators
+}

@@ -131,9 +131,11 @@ type Status struct {
 	SignedStake  uint64            `json:"signed_stake"` // of the last certificate
 	TotalStake   uint64            `json:"total_stake"`
 	// Backfilling reports that blocks below Height are missing from the disk.
-	Backfilling   bool `json:"backfilling"`
-	PoolSize      int  `json:"pool_size"` // transactions
-	EvidenceCount int  `json:"evidence_count"`
+	Backfilling bool `json:"backfilling"`
+	PoolSize    int  `json:"pool_size"` // transactions
+	// Equivocators holds the members that are proven to have signed conflicting votes, and EvidenceCount is their number.
+	Equivocators  chain.Bitmap `json:"equivocators"`
+	EvidenceCount int          `json:"evidence_count"`
 	// Drops counts discarded inputs by reason, and Events counts slow paths.
 	Drops  map[string]uint64 `json:"drops"`
 	Events map[string]uint64 `json:"events"`

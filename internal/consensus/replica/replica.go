@@ -153,6 +153,7 @@ func (r *Replica) SubmitActions(now time.Time, actions chain.Actions) {
 // GetStatus returns the replica's progress and counters.
 func (r *Replica) GetStatus() Status {
 	tip, round, voters := r.store.tip, r.current.round, r.guard.listVoters()
+	equivocators := r.actions.listEquivocators(tip.directory)
 	return Status{
 		Height: tip.proof.Header.Height, Round: int32(round.number),
 		CaughtUp: r.guard.isCaughtUp(), Abstaining: !r.guard.maySign(), Disk: r.guard.signer.GetDiskState().String(),
@@ -161,7 +162,7 @@ func (r *Replica) GetStatus() Status {
 		RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
 		Member:           tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,
 		SignedStake: tip.roster.SumStake(tip.proof.Certificate.Signers), TotalStake: tip.roster.TotalStake(),
-		Backfilling: r.sync.IsBackfilling(), PoolSize: r.mempool.Len(), EvidenceCount: r.actions.countEvidence(),
+		Backfilling: r.sync.IsBackfilling(), PoolSize: r.mempool.Len(), EvidenceCount: equivocators.Count(), Equivocators: equivocators,
 		Drops: maps.Clone(r.drops), Events: maps.Clone(r.slowPaths), Stages: r.stages,
 	}
 }

@@ -150,7 +150,7 @@ func TestEquivocationIsRecordedOnChain(t *testing.T) {
 	if equivocators := n.nodes[0].store.directory.Equivocators; !equivocators.Has(equivocator) || equivocators.Count() != 1 {
 		t.Fatalf("Equivocators has %d members, expected only %d", equivocators.Count(), equivocator)
 	}
-	if n.nodes[0].GetStatus().EvidenceCount+n.nodes[1].GetStatus().EvidenceCount+n.nodes[3].GetStatus().EvidenceCount == 0 {
+	if n.nodes[0].GetStatus().EvidenceCount+n.nodes[1].GetStatus().EvidenceCount+n.nodes[3].GetStatus().EvidenceCount != 3 {
 		t.Fatal("no validator stored the evidence")
 	}
 }

@@ -40,6 +40,8 @@ type Config struct {
 	// AddTransition verifies and stores an encoded transition, and reports whether it was the missing one.
 	AddTransition func(ctx context.Context, transition []byte) bool
 	Send          func(udp.Datagram)
+	// ListPossibleHolders returns the addresses to ask whether they hold the validator's last transition. It may be nil.
+	ListPossibleHolders func() []netip.AddrPort
 }
 
 // Finder downloads transitions. Its methods are safe for concurrent use.
@@ -49,11 +51,28 @@ type Finder struct {
 
 	mutex     sync.Mutex
 	downloads map[downloadKey]*download
+	// heldCounts holds the number of transitions that each of ListPossibleHolders has claimed.
+	heldCounts map[netip.AddrPort]uint32
 }
 
 type downloadKey struct {
-	address  netip.AddrPort
-	isPolled bool
+	address netip.AddrPort
+	kind    downloadKind
+}
+
+type downloadKind uint8
+
+const (
+	fromRequester downloadKind = iota
+	fromTarget
+	fromPossibleHolder // only the first chunk
+)
+
+func (k downloadKey) selectEpoch(missingEpoch uint32) uint32 {
+	if k.kind == fromPossibleHolder {
+		return missingEpoch - 1
+	}
+	return missingEpoch
 }
 
 func getRequesterKey(address netip.AddrPort) downloadKey {
@@ -70,7 +89,14 @@ type download struct {
 
 // New returns a Finder that polls nobody until Run is called.
 func New(config Config) *Finder {
-	return &Finder{config: config, finished: make(chan struct{}, 1), downloads: make(map[downloadKey]*download)}
+	return &Finder{config: config, finished: make(chan struct{}, 1), downloads: make(map[downloadKey]*download), heldCounts: make(map[netip.AddrPort]uint32)}
+}
+
+// HoldsLastTransition reports whether address, one of ListPossibleHolders, has served the validator's last transition.
+func (f *Finder) HoldsLastTransition(address netip.AddrPort) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.heldCounts[address] >= f.config.GetMissingEpoch()
 }
 
 // HandleDatagram inspects a datagram of the phone link, and reports whether it is a lookup response, which is for the
@@ -84,7 +110,7 @@ func (f *Finder) HandleDatagram(datagram udp.Datagram) (isConsumed bool) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, key := range [...]downloadKey{{datagram.Address, true}, getRequesterKey(datagram.Address)} {
+	for _, key := range [...]downloadKey{{datagram.Address, fromTarget}, {datagram.Address, fromPossibleHolder}, getRequesterKey(datagram.Address)} {
 		if d := f.downloads[key]; d != nil && d.transition == nil && d.lookup.MatchesResponse(datagram.Data) {
 			f.addResponse(key, d, datagram.Data)
 		}
@@ -95,6 +121,9 @@ func (f *Finder) HandleDatagram(datagram udp.Datagram) (isConsumed bool) {
 func (f *Finder) addResponse(key downloadKey, d *download, response []byte) {
 	d.expiry = time.Now().Add(downloadTimeout)
 	switch transition, isFinished := d.lookup.AddResponse(response); {
+	case key.kind == fromPossibleHolder && len(transition) > 0:
+		f.heldCounts[key.address] = d.epoch + 1
+		delete(f.downloads, key)
 	case !isFinished:
 		f.requestChunk(d)
 	case len(transition) == 0:
@@ -110,13 +139,13 @@ func (f *Finder) addResponse(key downloadKey, d *download, response []byte) {
 
 // sendRequest continues the download of key, or starts one from path.
 func (f *Finder) sendRequest(key downloadKey, path udp.Datagram) {
-	epoch := f.config.GetMissingEpoch()
+	epoch := key.selectEpoch(f.config.GetMissingEpoch())
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	d := f.downloads[key]
 	if d == nil && len(f.downloads) >= maxDownloadCount {
 		for other := range f.downloads { // The order is random.
-			if !other.isPolled {
+			if other.kind == fromRequester {
 				delete(f.downloads, other)
 				break
 			}
@@ -168,9 +197,15 @@ func (f *Finder) Run(ctx context.Context) error {
 
 func (f *Finder) pollTargets() {
 	targets, memberCount := f.config.ListTargets()
-	targets = slices.DeleteFunc(targets, func(netip.AddrPort) bool { return rand.IntN(memberCount) >= pollsPerTarget })
+	f.pollSample(fromTarget, slices.DeleteFunc(targets, func(netip.AddrPort) bool { return rand.IntN(memberCount) >= pollsPerTarget }))
+	if f.config.ListPossibleHolders != nil {
+		f.pollSample(fromPossibleHolder, slices.DeleteFunc(f.config.ListPossibleHolders(), f.HoldsLastTransition))
+	}
+}
+
+func (f *Finder) pollSample(kind downloadKind, targets []netip.AddrPort) {
 	for _, index := range rand.Perm(len(targets))[:min(len(targets), maxPollCount)] {
-		f.sendRequest(downloadKey{targets[index], true}, udp.Datagram{Address: targets[index]})
+		f.sendRequest(downloadKey{targets[index], kind}, udp.Datagram{Address: targets[index]})
 	}
 }
 
@@ -179,7 +214,9 @@ func (f *Finder) takeFinished() (downloadKey, *download) {
 	epoch, now := f.config.GetMissingEpoch(), time.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	maps.DeleteFunc(f.downloads, func(_ downloadKey, d *download) bool { return d.epoch < epoch || now.After(d.expiry) })
+	maps.DeleteFunc(f.downloads, func(key downloadKey, d *download) bool {
+		return d.epoch < key.selectEpoch(epoch) || now.After(d.expiry)
+	})
 	for key, d := range f.downloads {
 		if d.transition != nil {
 			delete(f.downloads, key)
