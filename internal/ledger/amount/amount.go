@@ -259,7 +259,7 @@ func (c Currency) ParseTyped(text string) (uint64, error) {
 	if !errors.Is(err, ErrAmbiguous) {
 		return value, err
 	}
-	if c.Decimals == 3 && strings.Contains(text, ".") {
+	if c.Decimals == 3 && strings.Contains(c.normalizeNumber(text), ".") {
 		return c.Parse(text, Point)
 	}
 	return 0, fmt.Errorf("%w; write the amount without a thousands separator, with at most %d decimals", err, c.Decimals)

@@ -88,3 +88,11 @@ func TestParseAcceptsOnlyTheCurrencysOwnSymbols(t *testing.T) {
 		}
 	}
 }
+
+func TestPointInASymbolIsNoDecimalPoint(t *testing.T) {
+	for text, expected := range map[string]uint64{"12,500 د.ت": 0, "د.ت 12,500": 0, "12,500 TND.": 0, "12.500 د.ت": 12500, "12,5 د.ت": 12500} {
+		if actual, err := (Currency{Code: "TND", Decimals: 3}).ParseTyped(text); actual != expected || errors.Is(err, ErrAmbiguous) != (expected == 0) {
+			t.Errorf("ParseTyped(%q) = %d, %v; expected %d", text, actual, err, expected)
+		}
+	}
+}

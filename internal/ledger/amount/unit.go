@@ -35,11 +35,47 @@ var getUnitTable = sync.OnceValue(func() map[string][]string {
 			}
 		}
 	}
+	for names, codes := range commonNames {
+		for code := range strings.FieldsSeq(codes) {
+			table[code] = append(table[code], strings.Fields(names)...)
+		}
+	}
 	return table
 })
 
+// commonNames maps names and informal symbols, which x/text lacks, to the codes that they can denote.
+var commonNames = map[string]string{
+	"dollar dollars dólares دولار": "USD AUD CAD LRD NZD", "usdollar usdollars": "USD", "euro euros يورو": "EUR",
+	"shilling shillings shilingi shs شلن": "KES SOS TZS UGX", "kshs": "KES", "ushs": "UGX", "tshs": "TZS",
+	"franc francs": "BIF CDF CHF DJF GNF KMF RWF XAF XOF", "cfa fcfa": "XAF XOF",
+	"pound pounds جنيه": "EGP GBP LBP SDG SSP SYP", "lira liras ليرة": "LBP SYP TRY", "tl": "TRY",
+	"dinar dinars دينار": "BHD DZD IQD JOD KWD LYD RSD TND", "dirham dirhams درهم": "AED MAD",
+	"rial rials riyal riyals ريال": "IRR OMR QAR SAR YER", "rupee rupees rs": "INR LKR NPR PKR",
+	"peso pesos": "ARS CLP COP CUP DOP MXN PHP", "afghanis": "AFN", "birr": "ETB", "naira": "NGN", "taka": "BDT",
+	"kwacha": "MWK ZMW", "kyat kyats": "MMK", "gourdes": "HTG", "hryvnia грн": "UAH",
+}
+
+// getCodeTable maps each spelling to the codes that it can denote.
+var getCodeTable = sync.OnceValue(func() map[string][]string {
+	table := make(map[string][]string)
+	for code, spellings := range getUnitTable() {
+		for _, spelling := range spellings {
+			table[spelling] = append(table[spelling], code)
+		}
+	}
+	return table
+})
+
+// IsSpelling reports whether text is a code, symbol or name of any currency, in any letter case.
+func IsSpelling(text string) bool { return IsUnit(text) || getCodeTable()[normalizeUnit(text)] != nil }
+
+// CanBeOneCurrency reports whether some currency has both spellings, as the Colombian peso has "$" and "COP".
+func CanBeOneCurrency(first, second string) bool {
+	return slices.ContainsFunc(getCodeTable()[normalizeUnit(first)], func(code string) bool { return Currency{Code: code}.HasUnit(second) })
+}
+
 func normalizeUnit(unit string) string {
-	return strings.ToLower(strings.Trim(NormalizeDigits(unit), ". "))
+	return strings.ToLower(strings.Trim(strings.ReplaceAll(NormalizeDigits(unit), " ", ""), "."))
 }
 
 // IsCode reports whether text is the ISO 4217 code of a current currency, in upper case.

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/xuri/excelize/v2"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // Each refused cell shows something other than the number that its joined characters give.
@@ -21,7 +23,8 @@ func TestTextEffectInAPartOfACellIsRefused(t *testing.T) {
 	}{
 		{"bold part", "C2", []run{{Text: "12", Font: &excelize.Font{Bold: true}}, {Text: ".50"}}, "total 12.50."},
 		{"baseline", "C2", []run{{Text: "12", Font: &excelize.Font{VertAlign: "baseline"}}}, "total 12.00."},
-		{"other column", "D2", []run{{Text: "old", Font: struck}}, "total 5.00."},
+		{"struck name", "D2", []run{{Text: "Amal", Font: struck}}, "row 2: a cell is struck through"},
+		{"ordinal", "D2", []run{{Text: "2"}, {Text: "nd", Font: raised}}, "total 5.00."},
 		{"struck account", "B2", []run{{Text: fillAccounts("$A"), Font: struck}}, "row 2: account or amount is struck"},
 		{"replaced amount", "C2", []run{{Text: "100", Font: struck}, {Text: " 150"}}, "row 2: account or amount is struck"},
 		{"footnote", "C2", []run{{Text: "150"}, {Text: "1", Font: raised}}, "row 2: account or amount is struck"},
@@ -84,12 +87,50 @@ func TestValueThatAMergedRangeHidesIsRefused(t *testing.T) {
 	}
 }
 
-func TestRowOfHeightZeroIsNotedAsHidden(t *testing.T) {
+func TestRowOfHeightZeroIsRefusedAsHidden(t *testing.T) {
 	workbook := editWorkbook(t, func(*excelize.File) error { return nil })
 	for height, expectedCount := range map[string]int{"15": 0, "0": 1} {
 		list, err := ReadList(replaceInWorksheet(t, workbook, `<row r="2"`, `<row r="2" ht="`+height+`"`), testOptions)
-		if err != nil || len(list.Notices) != expectedCount {
-			t.Errorf("height %s gave %+v, %v; expected %d notices", height, list, err, expectedCount)
+		if err != nil || len(list.Problems) != expectedCount {
+			t.Errorf("height %s gave %+v, %v; expected %d problems", height, list, err, expectedCount)
 		}
+	}
+}
+
+func TestConditionalStrikeThroughIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		cells    string
+		font     excelize.Font
+		expected string
+	}{
+		{"A2:D9", excelize.Font{Strike: true}, "row 2: a conditional format"},
+		{"A3:D9", excelize.Font{Strike: true}, "total 5.00."},
+		{"A2:D9", excelize.Font{Bold: true}, "total 5.00."},
+	} {
+		requireResult(t, test.cells, editWorkbook(t, func(file *excelize.File) error {
+			style, err := file.NewConditionalStyle(&excelize.Style{Font: &test.font})
+			rules := []excelize.ConditionalFormatOptions{{Type: "formula", Criteria: `$D2="cancelled"`, Format: &style}}
+			return errors.Join(err, file.SetConditionalFormat("Week 1", test.cells, rules))
+		}), testOptions, test.expected)
+	}
+}
+
+func TestKnownIssueRowCancelledByAColourIsPaid(t *testing.T) {
+	data := editWorkbook(t, func(file *excelize.File) error {
+		style, err := file.NewStyle(&excelize.Style{Fill: excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{"FF0000"}}})
+		return errors.Join(err, file.SetCellStyle("Week 1", "B2", "C2", style), file.SetCellStr("Week 1", "A4", "Red rows are cancelled"))
+	})
+	var violation error
+	if describeResult(data, testOptions) == "total 5.00." {
+		violation = errors.New("the cancelled row is paid")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestCommentOnAPaymentIsRefused(t *testing.T) {
+	for cell, expected := range map[string]string{"C1": "total 5.00.", "C2": "row 2: a cell has a comment", "A2": "row 2: a cell has a comment"} {
+		requireResult(t, cell, editWorkbook(t, func(file *excelize.File) error {
+			return file.AddComment("Week 1", excelize.Comment{Cell: cell, Text: "cancelled"})
+		}), testOptions, expected)
 	}
 }

@@ -1,9 +1,11 @@
 package payout
 
+// Every currency that a file attaches to an amount must be the network's. A foreign currency anywhere around the list
+// makes the amounts ambiguous, unless each states a currency that cannot be that one (journal/bug-foreign-currency.md).
+
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -12,134 +14,187 @@ import (
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
-var (
-	currencyHeader = regexp.MustCompile(`currency|^(ccy|curr?\.?|devise|monnaie|moneda|moeda|währung|valuta|валюта|(ال)?عملة|para birimi)$`)
-	// titleCurrency matches a code or symbol where a title states one: "Amounts in EUR", "Week 2 (EUR)", "Currency: EUR".
-	titleCurrency = regexp.MustCompile(`(?:\b(?i:in|en|em)\s|[(:]|^)\s*([A-Z]{3}|\p{Sc})\s*(?:[).,;]|$)`)
-	// wordLikeCodes are currency codes that are also words or names. They count only where a currency is expected.
-	wordLikeCodes = strings.Fields("ALL BAM BOB COP CUP GEL MAD MOP PEN RON RUB SOS TOP TRY")
-)
-
-// findUnit returns the first currency code or symbol in text, which has other words too.
-func findUnit(text string) string {
-	for word := range strings.FieldsFuncSeq(strings.ToUpper(text), func(character rune) bool {
-		return !unicode.IsLetter(character) && !unicode.Is(unicode.Sc, character)
-	}) {
-		if amount.IsUnit(word) && (!slices.Contains(wordLikeCodes, word) || word == text || strings.Contains(text, "("+word+")")) {
-			return word
-		}
-	}
-	return ""
+// mention is a currency in a title, a footer or a worksheet's name, or one that fills an unmapped column.
+type mention struct {
+	row           int
+	unit          string
+	isDeclaration bool // it applies also to amounts that state their own currency
 }
 
-// unitFinder finds the currency that a file states for each amount.
+// statedUnit holds the currencies that are attached to an amount. Rows with equal ones share it.
+type statedUnit struct {
+	spellings []string
+	problem   string // set by checkUnits
+}
+
+// unmappedColumn is what the payment rows hold in a column other than the account and the amount.
+type unmappedColumn struct {
+	mentions      []mention
+	hasOtherValue bool
+}
+
+// unitFinder collects the currencies that a file states.
 type unitFinder struct {
-	headerUnit string            // in the name of the amount column; it overrides a currency column
-	titleUnit  string            // above the header; it applies to rows that state no currency
-	column     int               // the currency column, or -1
-	neighbours []int             // without one, the unmapped columns beside the amount
-	labelUnits map[string]string // by sheet.Cell.Label
+	headerUnits []string // in the name of the amount column
+	columns     []int    // the currency columns
+	unmapped    []unmappedColumn
+	mentions    []mention
+	stated      map[string]*statedUnit // by joined spellings
 }
 
-func newUnitFinder(layout *layout) unitFinder {
-	finder := unitFinder{headerUnit: findUnit(layout.names[layout.amount]), column: -1, labelUnits: make(map[string]string)}
-	if finder.headerUnit != "" {
+func newUnitFinder(layout *layout, options Options) unitFinder {
+	finder := unitFinder{
+		headerUnits: listMentions(layout.names[layout.amount], options.Currency),
+		unmapped:    make([]unmappedColumn, len(layout.names)), stated: make(map[string]*statedUnit),
+	}
+	for _, unit := range listMentions(layout.table.Name, options.Currency) {
+		finder.mentions = append(finder.mentions, mention{row: layout.headerRow, unit: unit})
+	}
+	// If the user chose "amount in USD", a currency column describes another amount column.
+	if len(finder.headerUnits) > 0 && options.AmountColumn != "" {
 		return finder
 	}
-	getDistance := func(index int) int { return max(index-layout.amount, layout.amount-index) }
 	for index, name := range layout.names {
-		switch {
-		case index == layout.account || index == layout.amount || index == layout.reference:
-		case currencyHeader.MatchString(normalizeName(name)) && (finder.column < 0 || getDistance(index) <= getDistance(finder.column)):
-			finder.column = index
-		case getDistance(index) == 1:
-			finder.neighbours = append(finder.neighbours, index)
+		if index != layout.account && index != layout.amount && currencyHeader.MatchString(normalizeName(name)) {
+			finder.columns = append(finder.columns, index)
 		}
 	}
 	return finder
 }
 
-// readTitle records the currency that a row above the header states.
-func (f *unitFinder) readTitle(row sheet.Row) {
-	for _, text := range listNames(row) {
-		if match := titleCurrency.FindStringSubmatch(text); match != nil && amount.IsUnit(match[1]) && !slices.Contains(wordLikeCodes, match[1]) {
-			f.titleUnit = match[1]
+// collectMentions records the currencies in a row above or below the list.
+func (r *listReader) collectMentions(row sheet.Row) {
+	var texts []string
+	if row.Err != nil {
+		texts = append(texts, string(row.Source))
+	}
+	for _, cell := range row.Cells {
+		if !isBlank(cell) && cell.Kind != sheet.Invalid {
+			texts = append(texts, strings.TrimSpace(cell.Value+" "+cell.Label))
+		}
+	}
+	text := strings.Join(texts, ": ")
+	for index, unit := range listMentions(text, r.options.Currency) {
+		r.units.mentions = append(r.units.mentions, mention{row.Number, unit, index == 0 && declaration.MatchString(text)})
+	}
+}
+
+// collectColumnUnits finds the columns that hold nothing but currencies, whatever their headers are.
+func (r *listReader) collectColumnUnits(row sheet.Row) {
+	const maxSpellingCount = 20
+	for index, cell := range row.Cells[:min(len(row.Cells), len(r.units.unmapped))] {
+		column, text := &r.units.unmapped[index], strings.TrimSpace(cell.Value)
+		switch {
+		case column.hasOtherValue, text == "", slices.ContainsFunc(column.mentions, func(known mention) bool { return known.unit == text }):
+		case len(column.mentions) < maxSpellingCount && amount.IsSpelling(text) && len(listMentions("("+text+")", r.options.Currency)) > 0:
+			column.mentions = append(column.mentions, mention{row: row.Number, unit: text})
+		default:
+			*column = unmappedColumn{hasOtherValue: true}
 		}
 	}
 }
 
-// findColumnUnit returns the currency that the header or another cell of row states.
-func (f *unitFinder) findColumnUnit(row sheet.Row) string {
-	// A column such as "amount in local currency" holds numbers, and no currency.
-	if text := strings.TrimSpace(row.GetCell(f.column).Value); text != "" && len(text) <= maxCellSize && !strings.ContainsFunc(text, unicode.IsDigit) {
-		return text
+// findUnits returns the currencies in the header, text and number format of row's amount, and in the cells about it.
+func (r *listReader) findUnits(row sheet.Row) *statedUnit {
+	cell := row.GetCell(r.layout.amount)
+	spellings := slices.Clone(r.units.headerUnits)
+	if _, unit := amount.SplitUnit(cell.Value); cell.Kind == sheet.Text && unit != "" && amount.IsUnit(strings.ToUpper(unit)) {
+		spellings = append(spellings, unit)
 	}
-	for _, index := range f.neighbours {
-		if text := strings.TrimSpace(row.GetCell(index).Value); len(text) <= len("US$ ") && !slices.Contains(wordLikeCodes, text) && amount.IsUnit(text) {
-			return text
+	if cell.Label != "" {
+		spellings = append(spellings, cell.Label)
+	}
+	for _, index := range r.units.columns {
+		// A column such as "amount in local currency" holds numbers, and no currency.
+		if text := strings.TrimSpace(row.GetCell(index).Value); text != "" && len(text) <= maxCellSize && !strings.ContainsFunc(text, unicode.IsDigit) {
+			spellings = append(spellings, text)
 		}
 	}
-	return f.headerUnit
-}
-
-// findCellUnit returns the currency in an amount's text or number format.
-func (f *unitFinder) findCellUnit(cell sheet.Cell) string {
-	if cell.Label == "" {
-		if _, unit := amount.SplitUnit(cell.Value); cell.Kind == sheet.Text && unit != "" && amount.IsUnit(strings.ToUpper(unit)) {
-			return unit
-		}
-		return ""
-	}
-	unit, isKnown := f.labelUnits[cell.Label]
-	if !isKnown {
-		unit = findUnit(cell.Label)
-		f.labelUnits[cell.Label] = unit
-	}
-	return unit
-}
-
-// statedUnit is one spelling of a currency in a file.
-type statedUnit struct {
-	problem string // set by checkUnits
-}
-
-// findUnits returns the currencies that row states; a missing one is nil.
-func (r *listReader) findUnits(row sheet.Row) (units [2]*statedUnit) {
-	texts := [...]string{r.units.findColumnUnit(row), r.units.findCellUnit(row.GetCell(r.layout.amount))}
-	if texts[0] == "" && texts[1] == "" {
-		texts[0] = r.units.titleUnit
-	}
-	for index, text := range texts {
-		if units[index] = r.statedUnits[text]; units[index] == nil && text != "" {
-			units[index] = new(statedUnit)
-			r.statedUnits[strings.Clone(text)] = units[index]
+	if len(r.units.columns)+len(r.units.headerUnits) == 0 {
+		for _, index := range []int{r.layout.amount - 1, r.layout.amount + 1} {
+			if text := strings.TrimSpace(row.GetCell(index).Value); index != r.layout.reference && amount.IsUnit(text) && !slices.Contains(wordLikeCodes, text) {
+				spellings = append(spellings, text)
+			}
 		}
 	}
-	return units
+	key := strings.Join(spellings, "\x00")
+	if r.units.stated[key] == nil {
+		r.units.stated[key] = &statedUnit{spellings: spellings}
+	}
+	return r.units.stated[key]
 }
 
 func (r record) getUnitProblem() string {
-	for _, unit := range r.units {
-		if unit != nil && unit.problem != "" {
-			return unit.problem
-		}
+	if r.units == nil {
+		return ""
 	}
-	return ""
+	return r.units.problem
 }
 
-// checkUnits marks each currency other than the network's. Without a network, any one currency is
-// accepted.
-func (r *listReader) checkUnits() {
-	currency := &r.options.Currency
-	units := slices.Sorted(maps.Keys(r.statedUnits))
-	owner := "the network's currency is"
-	if currency.Code == "" && len(units) > 0 {
-		owner, currency.Code = "other rows are in", units[max(0, slices.IndexFunc(units, func(unit string) bool { return amount.IsCode(strings.ToUpper(unit)) }))]
-		r.addNotice("the file's currency is %q; without a genesis file it is not compared with the network's", currency.Code)
-	}
-	for _, unit := range units {
-		if !currency.HasUnit(unit) && !currency.HasUnit(findUnit(unit)) {
-			r.statedUnits[unit].problem = fmt.Sprintf("the currency is %q, but %s %q; a file has one currency, and nothing is converted", unit, owner, currency.Code)
+// isUnitOf reports whether text is a spelling of currency, or two of them, as "USD ($)" is.
+func isUnitOf(currency amount.Currency, text string) bool {
+	parts := strings.FieldsFunc(text, func(character rune) bool { return strings.ContainsRune("()-/", character) })
+	return slices.ContainsFunc([][]string{{text}, strings.Fields(text), parts}, func(spellings []string) bool {
+		return !slices.ContainsFunc(spellings, func(spelling string) bool { return !currency.HasUnit(spelling) })
+	})
+}
+
+// checkUnits refuses each currency other than the network's, for the records that are payments. Without a network, any
+// one currency is accepted.
+func (r *listReader) checkUnits(payments []record) {
+	stated, mentions := make(map[*statedUnit]bool), r.listSurroundingMentions()
+	for _, payment := range payments {
+		if payment.units != nil {
+			stated[payment.units] = true
 		}
 	}
+	units, currency, owner := slices.Collect(maps.Keys(stated)), &r.options.Currency, "the network's currency is"
+	if currency.Code == "" {
+		if owner, currency.Code = "other rows are in", selectFileCurrency(units, mentions); currency.Code != "" {
+			r.addNotice("the file's currency is %q; without a genesis file it is not compared with the network's", currency.Code)
+		}
+	}
+	for _, unit := range units {
+		if index := slices.IndexFunc(unit.spellings, func(text string) bool { return !isUnitOf(*currency, text) }); index >= 0 {
+			unit.problem = fmt.Sprintf("the currency is %q, but %s %q; a file has one currency, and nothing is converted", unit.spellings[index], owner, currency.Code)
+		}
+	}
+	for _, other := range mentions {
+		mayBeOther := func(unit *statedUnit) bool {
+			return !slices.ContainsFunc(unit.spellings, func(text string) bool { return !amount.CanBeOneCurrency(text, other.unit) })
+		}
+		if !isUnitOf(*currency, other.unit) && (other.isDeclaration || slices.ContainsFunc(units, mayBeOther)) {
+			remedy := "delete that text"
+			if !other.isDeclaration {
+				remedy += fmt.Sprintf(`, or name the column "amount (%s)"`, currency.Code)
+			}
+			r.addProblem(other.row, "the file names the currency %q, but %s %q; nothing is converted, so if the amounts are in %[3]s, %s", other.unit, owner, currency.Code, remedy)
+		}
+	}
+}
+
+// listSurroundingMentions adds to the titles and footers each column of currencies, and each note in the header row.
+func (r *listReader) listSurroundingMentions() []mention {
+	for index, column := range r.units.unmapped {
+		if r.units.mentions = append(r.units.mentions, column.mentions...); !column.hasOtherValue && len(column.mentions) == 0 {
+			r.collectMentions(sheet.Row{Number: r.layout.headerRow, Cells: []sheet.Cell{{Value: r.layout.names[index]}}})
+		}
+	}
+	return r.units.mentions
+}
+
+// selectFileCurrency returns one of a file's spellings, a code if there is one.
+func selectFileCurrency(units []*statedUnit, mentions []mention) string {
+	var spellings []string
+	for _, unit := range units {
+		spellings = append(spellings, unit.spellings...)
+	}
+	slices.Sort(spellings)
+	for _, other := range mentions {
+		if len(spellings) == 0 || amount.CanBeOneCurrency(spellings[0], other.unit) {
+			spellings = append(spellings, other.unit)
+		}
+	}
+	index := slices.IndexFunc(spellings, func(unit string) bool { return amount.IsCode(strings.ToUpper(unit)) })
+	return append(spellings, "")[max(index, 0)]
 }

@@ -51,18 +51,23 @@ func TestTextFiles(t *testing.T) {
 		"account,amount,unit\n$A,7000,AFN\n$B,50,USD":              `row 2: the currency is "AFN"`,
 		"account,amount,name,currency\n$A,7,BOB,usd\n$B,5,Eur,$":   "total 12.00.",
 
-		"Amounts in EUR\naccount,amount\n$A,50":                               `row 3: the currency is "EUR"`,
-		"Currency,AFN\naccount,amount\n$A,50":                                 `row 3: the currency is "AFN"`,
+		"Amounts in EUR\naccount,amount\n$A,50":                               `row 1: the file names the currency "EUR"`,
+		"Currency,AFN\naccount,amount\n$A,50":                                 `row 1: the file names the currency "AFN"`,
 		"Week 2 (USD)\naccount,amount\n$A,50":                                 "total 50.00.",
 		"Budget in EUR\naccount,amount\n$A,$50":                               "total 50.00.",
-		"SDG 2 programme in ALL\nRate: 1 USD = 70 AFN\naccount,amount\n$A,50": "total 50.00.",
+		"SDG 2 programme in ALL\nRate: 1 USD = 70 AFN\naccount,amount\n$A,50": `row 2: the file names the currency "AFN"`,
 
 		"account;amount;village\n$A;50;\"\n$B;60;\"":                   "row 2: a quoted cell spans several lines",
 		"village;account;amount\n\";$A;50\n\";$B;60":                   "row 2: a quoted cell spans several lines",
 		"address,account,amount\n\"12, Main St\nwas $B, moved\",$A,50": "total 50.00.",
 
-		"account,amount,usd value\n$A,7000,100\n$B,3500,50": "total 10500.00.",
-		"account,amount,members\n$A,50,5\n$B,60,":           "total 110.00.",
+		"account,amount,eur value\n$A,7000,100\n$B,3500,50": "total 10500.00.",
+		"account,amount,signature\n$A,12,50\n$B,7,95":       `"12,50" is ambiguous`,
+		"account,amount,name\n$A,12,5\n$B,7,3":              `"12,5" is ambiguous`,
+		"account,amount,phone\n$A,12,50\n$B,7,0712345678":   `"12,50" is ambiguous`,
+		"account,amount,members\n$A,12,50\n$B,7,51":         `"12,50" is ambiguous`,
+		"account,amount,members\n$A,50,5\n$B,60,":           `"50,5" is ambiguous`,
+		"account,amount,members\n$A,50,4\n$B,60,":           "total 110.00.",
 		"account,amount,reference\n$A,7000,100\n$B,35,50":   "total 7035.00.",
 		"account,amount,reference\n$A,50,1\n$B,60,2":        "total 110.00.",
 		"account,amount,reference\n$A,12,50\n$B,7,25":       `"12,50" is ambiguous`,
@@ -93,7 +98,7 @@ func TestCurrencyWithoutANetworkOrInTheHeader(t *testing.T) {
 	requireResult(t, "two currencies", []byte(fillAccounts("account,amount,currency\n$A,7,AFN\n$B,5,USD")), options, `row 3: the currency is "USD"`)
 	data := []byte(fillAccounts("account,currency,quantity,quantity_usd\n$A,AFN,7000,100"))
 	for fields, expected := range map[[2]string]string{
-		{"AFN", "quantity"}: "total 7000.00.", {"USD", "quantity_usd"}: "total 100.00.", {"AFN", "quantity_usd"}: `is "USD"`, {"USD", "quantity"}: `is "AFN"`,
+		{"AFN", "quantity"}: "total 7000.00.", {"USD", "quantity_usd"}: "total 100.00.", {"AFN", "quantity_usd"}: `is "usd"`, {"USD", "quantity"}: `is "AFN"`,
 	} {
 		options.Currency.Code, options.AmountColumn = fields[0], fields[1]
 		requireResult(t, fields[1], data, options, expected)

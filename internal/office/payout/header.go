@@ -73,24 +73,57 @@ func findColumns(names []string, selector string) (indexes []int) {
 var accountHeader = regexp.MustCompile(`^account ?(number|no\.?|#)$`)
 
 // isAmountHeader reports whether name is the default amount column's with a currency, as in "Amount (USD)".
-func isAmountHeader(name string) bool {
-	unit := strings.ToLower(findUnit(name))
+func (o Options) isAmountHeader(name string) bool {
 	words := strings.FieldsFunc(normalizeName(name), func(character rune) bool {
 		return strings.ContainsRune(" ()[],/", character)
 	})
-	words = slices.DeleteFunc(words, func(word string) bool { return word == unit || word == "in" })
-	return unit != "" && slices.Equal(words, []string{"amount"})
+	isUnit := func(word string) bool { return amount.IsSpelling(word) || o.Currency.HasUnit(word) }
+	words = slices.DeleteFunc(words, func(word string) bool { return isUnit(word) || word == "in" })
+	return slices.Equal(words, []string{"amount"}) && len(listMentions(name, o.Currency)) > 0
+}
+
+// listAlternativeAmountColumns returns the columns that may be the one to pay, unless the user has chosen: those that
+// name the network's currency, and those named like "Amount (new)" that name no other.
+func (r *listReader) listAlternativeAmountColumns() (indexes []int) {
+	currency := r.options.Currency
+	for index, name := range r.layout.names {
+		if r.options.AmountColumn != "" || index == r.layout.amount || index == r.layout.account {
+			continue
+		}
+		units := listMentions(name, currency)
+		isAmount := strings.HasPrefix(normalizeName(name), "amount") && (len(units) == 0 || currency.Code == "")
+		if isAmount || len(r.units.headerUnits) == 0 && slices.ContainsFunc(units, currency.HasUnit) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// checkAlternativeAmounts returns a *ChoiceError if one of the columns at indexes holds another number than row's amount.
+func (r *listReader) checkAlternativeAmounts(row sheet.Row, indexes []int) error {
+	selected, names := row.GetCell(r.layout.amount), r.layout.names
+	for _, index := range indexes {
+		other := row.GetCell(index)
+		if !mayBeAmount(other) || other.Value == selected.Value {
+			continue
+		}
+		selectedValue, selectedError := r.parseAmount(selected)
+		if otherValue, err := r.parseAmount(other); err != nil || selectedError != nil || otherValue != selectedValue {
+			return r.options.newColumnError(names, "row %d: the columns %q and %q differ, and either may be the one to pay", row.Number, names[r.layout.amount], names[index])
+		}
+	}
+	return nil
 }
 
 // findMappedColumns is findColumns, except that a default name that no column has also selects its extensions.
-func findMappedColumns(names []string, selector string) []int {
+func (o Options) findMappedColumns(names []string, selector string) []int {
 	indexes := findColumns(names, selector)
 	if len(indexes) > 0 {
 		return indexes
 	}
 	for index, name := range names {
 		isAccount := selector == "account" && accountHeader.MatchString(normalizeName(name))
-		if isAccount || selector == "amount" && isAmountHeader(name) {
+		if isAccount || selector == "amount" && o.isAmountHeader(name) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -163,7 +196,7 @@ func findHeader(table sheet.Table, options Options) (_ *layout, likelyHeader []s
 			break
 		}
 		names := listNames(row)
-		if len(findMappedColumns(names, accountName)) > 0 && len(findMappedColumns(names, amountName)) > 0 {
+		if len(options.findMappedColumns(names, accountName)) > 0 && len(options.findMappedColumns(names, amountName)) > 0 {
 			found, err := newLayout(table, row, options)
 			return found, nil, err
 		}
@@ -189,7 +222,7 @@ func newLayout(table sheet.Table, header sheet.Row, options Options) (*layout, e
 		{amountName, options.AmountColumn != "", &found.amount, &found.source.Amount},
 		{referenceName, options.ReferenceColumn != "", &found.reference, &found.source.Reference},
 	} {
-		indexes := findMappedColumns(found.names, column.selector)
+		indexes := options.findMappedColumns(found.names, column.selector)
 		switch {
 		case len(indexes) == 0 && column.isChosen:
 			return nil, fmt.Errorf("row %d: the header has no column %q", header.Number, column.selector)

@@ -24,7 +24,9 @@ const (
 type record struct {
 	number                     int
 	account, amount, reference sheet.Cell
-	units                      [2]*statedUnit
+	units                      *statedUnit
+	// isHidden and isStruck mark a row that its author may have cancelled.
+	isHidden, isStruck bool
 }
 
 type listReader struct {
@@ -35,9 +37,8 @@ type listReader struct {
 	// trailingRows holds the rows since the last account number, without their blank cells.
 	trailingRows []sheet.Row
 
-	units       unitFinder
-	statedUnits map[string]*statedUnit
-	commas      commaEvidence
+	units  unitFinder
+	commas commaEvidence
 	// acceptsThreeDecimals lets 1,250 be 1.25.
 	acceptsThreeDecimals bool
 	firstRows            map[uint32]int // by account
@@ -52,14 +53,14 @@ func ReadList(data []byte, options Options) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := listReader{options: options, statedUnits: make(map[string]*statedUnit)}
+	reader := listReader{options: options}
 	if tables, err = reader.selectWorksheet(tables); err != nil {
 		return nil, err
 	}
 	if reader.layout, err = findLayout(tables, options); err != nil {
 		return nil, err
 	}
-	reader.Source, reader.units = reader.layout.source, newUnitFinder(reader.layout)
+	reader.Source, reader.units = reader.layout.source, newUnitFinder(reader.layout, options)
 	if reader.layout.table.ExceedsRowCount(reader.layout.headerRow, MaxRowCount) {
 		return nil, errTooManyRows
 	}
@@ -68,7 +69,11 @@ func ReadList(data []byte, options Options) (*List, error) {
 	if err := reader.collectRecords(); err != nil {
 		return nil, err
 	}
+	if err := reader.checkComments(); err != nil {
+		return nil, err
+	}
 	reader.checkMergedRanges()
+	reader.checkConditionalFormats()
 	reader.parseRecords()
 	if len(reader.Rows) == 0 && len(reader.Problems) == 0 {
 		return nil, errors.New("the file has no rows below its header")
@@ -148,7 +153,7 @@ func hasQuotedPayment(row sheet.Row, delimiter rune) bool {
 
 func (r *listReader) collectRecords() error {
 	layout := r.layout
-	var hiddenRows []int
+	alternatives := r.listAlternativeAmountColumns()
 	hasWindows1252 := false
 	for row, err := range layout.table.Rows {
 		if err != nil {
@@ -159,7 +164,7 @@ func (r *listReader) collectRecords() error {
 		case row.Number < layout.headerRow && hasAccount(current.account) && mayBeAmount(current.amount):
 			r.addProblem(row.Number, "a payment is above the header in row %d; move or delete it", layout.headerRow)
 		case row.Number < layout.headerRow:
-			r.units.readTitle(row)
+			r.collectMentions(row)
 		case row.Number == layout.headerRow:
 		case row.Err != nil:
 			r.addProblem(row.Number, "%v; enclose the cell in quotes and double the quotes inside it", row.Err)
@@ -173,6 +178,14 @@ func (r *listReader) collectRecords() error {
 		case max(len(current.account.Value), len(current.amount.Value), len(current.reference.Value)) > maxCellSize:
 			r.addProblem(row.Number, "account, amount or reference is longer than %d bytes", maxCellSize)
 		default:
+			if isAccountShaped(current.account) {
+				if err := r.checkAlternativeAmounts(row, alternatives); err != nil {
+					return err
+				}
+				r.collectColumnUnits(row)
+			}
+			current.isHidden = row.Hidden
+			current.isStruck = slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.IsStruck && !isBlank(cell) })
 			r.collectCommaEvidence(row)
 			r.collectTrailingRow(row)
 			if strings.ContainsFunc(current.amount.Value, unicode.IsDigit) {
@@ -181,50 +194,15 @@ func (r *listReader) collectRecords() error {
 			// Fields of a CSV record share one allocation with the ignored columns.
 			current.reference.Value = strings.Clone(strings.TrimSpace(current.reference.Value))
 			r.records, hasWindows1252 = append(r.records, current), hasWindows1252 || current.reference.IsWindows1252
-			if row.Hidden {
-				hiddenRows = append(hiddenRows, row.Number)
-			}
 		}
 		if len(r.records)+len(r.Problems) > MaxRowCount {
 			return errTooManyRows
 		}
 	}
-	if len(hiddenRows) > 0 {
-		r.addNotice("hidden or filtered rows are included: %d, from row %d", len(hiddenRows), hiddenRows[0])
-	}
 	if hasWindows1252 {
 		r.addNotice("references that are not UTF-8 are read as Windows-1252%s", r.options.selectRemedy("; for another encoding pass --encoding", ""))
 	}
 	return nil
-}
-
-// checkMergedRanges refuses each range that hides an account or an amount.
-func (r *listReader) checkMergedRanges() {
-	for _, merged := range r.layout.table.ListMergedRanges() {
-		const message = "account or amount is hidden by a merged cell; delete the row, or unmerge the cells to pay it"
-		if covered := r.findCoveredRecord(merged, r.layout.account); !isBlank(covered.account) {
-			r.addProblem(covered.number, message)
-		} else if covered := r.findCoveredRecord(merged, r.layout.amount); !isBlank(covered.amount) {
-			r.addProblem(covered.number, message)
-		}
-	}
-}
-
-// findCoveredRecord returns the first record whose cell in column is hidden by merged, or the zero record. Later ones
-// need no check: if that cell is blank, the record is refused or belongs to the footer.
-func (r *listReader) findCoveredRecord(merged sheet.Range, column int) record {
-	firstRow := merged.FirstRow
-	if column == merged.FirstColumn {
-		firstRow++
-	}
-	index, _ := slices.BinarySearchFunc(r.records, firstRow, func(current record, number int) int {
-		return cmp.Compare(current.number, number)
-	})
-	coversColumn := column >= merged.FirstColumn && column <= merged.LastColumn
-	if !coversColumn || index == len(r.records) || r.records[index].number > merged.LastRow {
-		return record{}
-	}
-	return r.records[index]
 }
 
 func (r *listReader) parseAmount(cell sheet.Cell) (uint64, error) {
@@ -247,10 +225,13 @@ func (r *listReader) parseAmount(cell sheet.Cell) (uint64, error) {
 }
 
 func (r *listReader) parseRecords() {
-	r.checkUnits()
 	r.checkCommas()
 	footer := r.findFooter()
 	footerStart := len(r.records) - len(footer)
+	for _, row := range r.trailingRows {
+		r.collectMentions(row)
+	}
+	r.checkUnits(r.records[:footerStart])
 	r.inferSeparator(r.records[:footerStart])
 	r.Rows, r.firstRows = make([]Row, 0, footerStart), make(map[uint32]int, footerStart)
 	for _, current := range r.records[:footerStart] {
@@ -285,6 +266,11 @@ func (r *listReader) parseRecord(current record) {
 	if current.account.HasTextEffect || current.amount.HasTextEffect {
 		r.addProblem(current.number, "account or amount is struck through, or has a superscript or subscript; "+
 			"delete the row, or remove that format to pay it")
+	} else if current.isStruck {
+		r.addProblem(current.number, "a cell is struck through, so the row may be cancelled; delete the row, or remove that format to pay it")
+	}
+	if current.isHidden {
+		r.addProblem(current.number, "the row is hidden or filtered out, so it may be cancelled; delete the row, or show it to pay it")
 	}
 	if current.reference.Kind == sheet.Invalid {
 		r.addProblem(current.number, "reference is %s; format the column as text", current.reference.Value)

@@ -15,8 +15,8 @@ import (
 // groupSize is the number of digits after a thousands separator.
 const groupSize = 3
 
-// optionalHeader matches the columns that a hand-written row often omits.
-var optionalHeader = regexp.MustCompile(`^$|^ref|note|comment|remark|memo|descr`)
+// countHeader matches the name of a column of small integers.
+var countHeader = regexp.MustCompile(`\b(members|size|people|persons|adults|children|depend[ae]nts|count|quantity|qty|age|days|weeks?|months?|round|cycle|number of)\b`)
 
 // commaEvidence decides whether, in a comma-delimited file, an unquoted 12,50 is two cells. It is one amount in a row
 // that omits its last column (journal/payout-files.md).
@@ -27,7 +27,8 @@ type commaEvidence struct {
 	isRagged  bool // a row has fewer cells than the header
 	hasText   bool // in the column after the amount
 	hasBlank  bool
-	hasNumber bool // that cannot continue the amount
+	hasNumber bool // as short as decimals, that cannot continue the amount
+	hasCount  bool // a digit that is unusual as the only decimal
 
 	lastNumber int
 	isUnsorted bool // the column after the amount does not count upwards
@@ -55,7 +56,10 @@ func (r *listReader) collectCommaEvidence(row sheet.Row) {
 	evidence.isRagged = evidence.isRagged || len(row.Cells) != len(r.layout.names)
 	evidence.hasText = evidence.hasText || strings.ContainsFunc(next, unicode.IsLetter)
 	evidence.hasBlank = evidence.hasBlank || next == ""
-	evidence.hasNumber = evidence.hasNumber || next != "" && (!isSplit || len(next) == groupSize && len(amountText) > groupSize && r.options.Currency.Decimals < groupSize)
+	evidence.hasCount = evidence.hasCount || len(next) == 1 && number%5 != 0
+	whole, fraction, _ := strings.Cut(next, ".")
+	isShortNumber := whole != "" && len(whole) <= groupSize && amount.IsDigits(whole+fraction)
+	evidence.hasNumber = evidence.hasNumber || isShortNumber && (!isSplit || len(next) == groupSize && len(amountText) > groupSize && r.options.Currency.Decimals < groupSize)
 }
 
 // canBeOneAmount reports whether the delimiter between two cells can also be a decimal comma, as in 12,50, or a
@@ -79,16 +83,17 @@ func (r *listReader) canBeOneAmount(row sheet.Row, amountText, nextText string) 
 	return isAmount && bytes.Contains(row.Source, []byte(joined))
 }
 
-// checkCommas refuses the rows with two readings, unless every row has the header's width and the column after the
-// amount is one of numbers. A column that rows may omit must also show that by a value or by counting upwards.
+// checkCommas refuses the rows with two readings, unless every row has the header's width and the file shows that the
+// column after the amount holds short numbers: by one that cannot be decimals, by numbering the rows, or as a count.
 func (r *listReader) checkCommas() {
 	evidence, next := &r.commas, r.layout.amount+1
 	if len(evidence.doubtful) == 0 {
 		return
 	}
 	if !evidence.isRagged && !evidence.hasText && next < len(r.layout.names) {
-		isOptional := next == r.layout.reference || optionalHeader.MatchString(normalizeName(r.layout.names[next]))
-		if !isOptional || !evidence.hasBlank && evidence.hasNumber || evidence.rowCount > 1 && !evidence.isUnsorted {
+		isNumbering := !evidence.isUnsorted && (evidence.rowCount > 2 || evidence.rowCount == 2 && evidence.lastNumber == 2)
+		isCount := evidence.hasCount && countHeader.MatchString(normalizeName(r.layout.names[next]))
+		if isNumbering || isCount || evidence.hasNumber && !evidence.hasBlank {
 			return
 		}
 	}

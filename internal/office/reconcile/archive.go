@@ -67,6 +67,11 @@ func useArchive(ctx context.Context, genesis *chain.Genesis, path string, use fu
 	if prefix, _ := io.ReadAll(io.LimitReader(file, int64(len(fileMagic)))); !IsChainFile(prefix) {
 		return fmt.Errorf("%s: file does not start with %q", path, fileMagic)
 	}
+	unlock, err := lockChainFile(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unlock()) }()
 	files, err := openCache(ctx, path)
 	if err != nil {
 		return err

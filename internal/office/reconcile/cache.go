@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -41,7 +42,18 @@ type cache struct {
 	savedStamp []byte
 }
 
-// openCache waits for other commands on the same file. Beside a file on a read-only medium, it uses a temporary directory.
+// lockChainFile waits for other commands on the same file, under any name, whether or not their cache still exists.
+// On Windows the lock would block this process's own reads. The cache's lock serves there, since it cannot be deleted
+// while it is open.
+func lockChainFile(ctx context.Context, path string) (unlock func() error, err error) {
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+	if runtime.GOOS != "windows" {
+		_, err = lock.TryLockContext(ctx, lockRetryDelay)
+	}
+	return lock.Unlock, err
+}
+
+// openCache waits for other commands on the same cache. Beside a file on a read-only medium, it uses a temporary directory.
 func openCache(ctx context.Context, chainPath string) (*cache, error) {
 	c := &cache{directory: chainPath + cacheSuffix}
 	err := c.openFiles(ctx)
@@ -128,10 +140,14 @@ func (a *Archive) saveCheckpoint() error {
 		return err
 	}
 	prefix := a.Last.directory.Append(wire.AppendList(wire.AppendSized(nil, stamp), a.transitions))
-	return vfs.ReplaceFile(filepath.Join(a.cache.directory, checkpointName), func(output io.Writer) error {
+	err = vfs.ReplaceFile(filepath.Join(a.cache.directory, checkpointName), func(output io.Writer) error {
 		_, prefixError := output.Write(prefix)
 		return errors.Join(prefixError, a.Last.State.WriteSnapshot(output))
 	})
+	if errors.Is(err, os.ErrNotExist) { // The cache was deleted meanwhile.
+		return nil
+	}
+	return err
 }
 
 // loadCheckpoint sets Last if the checkpoint matches a certified block of the chain file.

@@ -1,9 +1,11 @@
 package reconcile
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/bilvana/mixledger/internal/office/api"
@@ -22,7 +24,7 @@ func ExportChain(ctx context.Context, client *api.Client, path string, onProgres
 			return nil, err
 		}
 	}
-	err = useArchive(ctx, client.Genesis, path, func(a *Archive) error {
+	extendFile := func(a *Archive) error {
 		a.replay.OnBlock = func(current *Ledger) error {
 			onProgress(current.Header.Height, max(latest.Height, current.Header.Height))
 			return a.indexBlock(current)
@@ -30,13 +32,49 @@ func ExportChain(ctx context.Context, client *api.Client, path string, onProgres
 		err := a.indexNewBlocks()
 		if last = a.Last; last != nil && errors.Is(err, errTruncated) {
 			err = os.Truncate(path, a.replay.verifiedSize)
+		} else if last != nil && err != nil && ctx.Err() == nil && !errors.Is(err, errCacheMismatch) && a.isNextFrameUnwritten() {
+			return a.dropUnwrittenTail(client)
 		}
 		if err != nil {
 			return err
 		}
 		return a.downloadBlocks(client, latest.Height)
-	})
+	}
+	// A block that failed may have changed the state, so the archive is opened again.
+	if err = useArchive(ctx, client.Genesis, path, extendFile); errors.Is(err, errTailDropped) {
+		err = useArchive(ctx, client.Genesis, path, extendFile)
+	}
 	return last, err
+}
+
+var errTailDropped = errors.New("the file's unwritten end was removed; repeat the command")
+
+// isNextFrameUnwritten reports whether the frame after the verified ones overlaps a sector of zeros. A power loss leaves
+// those where a file's size reached the disk before its data. Other damage is evidence, and is never removed.
+func (a *Archive) isNextFrameUnwritten() bool {
+	const sectorSize = 512
+	start := a.replay.verifiedSize
+	payload, _ := readFrame(io.NewSectionReader(a.file, start, maxFrameSize+frameHeaderSize)) // A corrupt header has none.
+	var sector, zeros [sectorSize]byte
+	for offset := start; offset < start+frameHeaderSize+int64(len(payload)); offset += sectorSize - offset%sectorSize {
+		size, _ := a.file.ReadAt(sector[offset%sectorSize:], offset) // The last sector is short.
+		if size > 0 && bytes.HasPrefix(sector[offset%sectorSize:], zeros[:size]) {
+			return true
+		}
+	}
+	return false
+}
+
+// dropUnwrittenTail truncates the file to its verified frames, if a validator can supply the next one.
+func (a *Archive) dropUnwrittenTail(client *api.Client) error {
+	height := a.Last.Header.Height + 1
+	if _, err := client.GetBlocks(a.ctx, height, func(api.Block) error { return nil }); err != nil {
+		return fmt.Errorf("block %d of %s is damaged, and cannot be downloaded: %w", height, a.path, err)
+	}
+	if err := os.Truncate(a.path, a.replay.verifiedSize); err != nil {
+		return err
+	}
+	return errTailDropped
 }
 
 func (a *Archive) downloadBlocks(client *api.Client, lastHeight uint64) (err error) {
@@ -45,6 +83,9 @@ func (a *Archive) downloadBlocks(client *api.Client, lastHeight uint64) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+	if size, err := file.Seek(0, io.SeekEnd); err != nil || size != a.replay.verifiedSize {
+		return errors.Join(fmt.Errorf("another command has changed %s; repeat this one", a.path), err)
+	}
 	applyBlock := func(block api.Block) error { return a.Last.applyBlock(block, false) }
 	for a.Last.Header.Height < lastHeight {
 		blocks, err := client.GetBlocks(a.ctx, a.Last.Header.Height+1, applyBlock)

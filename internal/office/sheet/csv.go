@@ -19,8 +19,8 @@ import (
 // maxLineSize bounds the cell slices that one line can allocate.
 const maxLineSize = 1 << 20
 
-// decodeText returns data as UTF-8 without a byte-order mark. UTF-8 input is not copied.
-func decodeText(data []byte, encodingName string) ([]byte, error) {
+// DecodeText returns data as UTF-8 without a byte-order mark. UTF-8 input is not copied.
+func DecodeText(data []byte, encodingName string) ([]byte, error) {
 	if encodingName == "" {
 		return textfile.Decode(data), nil
 	}
@@ -43,7 +43,7 @@ func decodeField(field string) Cell {
 }
 
 func listDelimitedTables(data []byte, encodingName string) ([]Table, error) {
-	text, err := decodeText(data, encodingName)
+	text, err := DecodeText(data, encodingName)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func iterateRecords(text []byte, delimiter rune) iter.Seq2[Row, error] {
 			var parseError *csv.ParseError
 			switch {
 			case errors.As(err, &parseError):
-				row = Row{Number: parseError.StartLine - embeddedLineCount, Err: parseError.Err}
+				row = Row{Number: parseError.StartLine - embeddedLineCount, Source: text[start:reader.InputOffset()], Err: parseError.Err}
 			case err != nil: // The source is in memory, so this is io.EOF.
 				return
 			case len(record) > maxColumnCount:

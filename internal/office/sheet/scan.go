@@ -14,8 +14,10 @@ import (
 const (
 	// maxTokenSize bounds the tokenizer's buffer, which grows until it holds one tag or one run of text.
 	maxTokenSize = 1 << 20
-	// maxTextSize is the length at which a cell's text or an attribute is truncated.
-	maxTextSize = 1024
+	// maxTextSize is the length at which a cell's text is truncated. No spreadsheet stores a longer one.
+	maxTextSize = 3 * maxCellUTF16Units
+	// maxAttributeSize is the length at which an attribute is truncated.
+	maxAttributeSize = 1024
 )
 
 // errStopScan ends scanPart without an error.
@@ -132,7 +134,7 @@ func scanElements(input *partReader, handler elementHandler) error {
 // getAttributeText is getAttribute with character references resolved.
 func getAttributeText(attributes []byte, name string) string {
 	value := getAttribute(attributes, name)
-	return html.UnescapeString(string(value[:min(len(value), maxTextSize)]))
+	return html.UnescapeString(string(value[:min(len(value), maxAttributeSize)]))
 }
 
 // getAttribute returns the value of the attribute with the given name and any namespace prefix, or nil.

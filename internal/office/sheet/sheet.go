@@ -11,6 +11,8 @@ import (
 // MaxHeaderRow is the last row in which a header is searched; the rows above it are a title.
 const MaxHeaderRow = 100
 
+const xlsxMagic, xlsMagic = "PK\x03\x04", "\xd0\xcf\x11\xe0"
+
 // Kind is the type of a cell. Every CSV cell is Text.
 type Kind uint8
 
@@ -29,8 +31,12 @@ type Cell struct {
 	IsWindows1252 bool
 	// HasTextEffect marks a cell that is struck through, or has characters that are struck, superscript or subscript.
 	HasTextEffect bool
-	// Label is the literal text that the format of a Number shows beside it, such as a currency symbol.
+	// IsStruck marks a cell whose text effect includes a strike-through.
+	IsStruck bool
+	// Label holds the distinct words and currency signs that the format of a Number shows beside it.
 	Label string
+	// display is the value as text, where Value is not that.
+	display string
 }
 
 // Row is one row. Cells is valid only until the next row is read.
@@ -72,8 +78,12 @@ type Table struct {
 	Delimiter      rune                  // 0 for a worksheet
 	Rows           iter.Seq2[Row, error] // can be iterated more than once; an error ends the iteration
 	text           []byte                // CSV only
-	mergedRanges   *[]Range              // worksheet only
+	// ListCommentedRows returns the row number of each comment. It is nil for CSV.
+	ListCommentedRows func() ([]int, error)
+	ranges            *worksheetRanges // worksheet only
 }
+
+type worksheetRanges struct{ merged, conditionallyStruck []Range }
 
 // Range is a rectangle of cells. It includes both ends, and has row numbers and column indexes like Row.
 type Range struct{ FirstRow, LastRow, FirstColumn, LastColumn int }
@@ -81,23 +91,37 @@ type Range struct{ FirstRow, LastRow, FirstColumn, LastColumn int }
 // ListMergedRanges returns the ranges that show only their first cell; the others can still have values. A worksheet
 // stores them after its rows, so the result is complete only after a whole iteration of Rows.
 func (t Table) ListMergedRanges() []Range {
-	if t.mergedRanges == nil {
+	if t.ranges == nil {
 		return nil
 	}
-	return *t.mergedRanges
+	return t.ranges.merged
+}
+
+// ListConditionallyStruckRanges returns the ranges that a conditional format can strike through. Its condition is not
+// evaluated. Like ListMergedRanges, it needs a whole iteration of Rows.
+func (t Table) ListConditionallyStruckRanges() []Range {
+	if t.ranges == nil {
+		return nil
+	}
+	return t.ranges.conditionallyStruck
+}
+
+// IsWorkbook reports whether data starts like an XLSX or XLS file.
+func IsWorkbook(data []byte) bool {
+	return bytes.HasPrefix(data, []byte(xlsxMagic)) || bytes.HasPrefix(data, []byte(xlsMagic))
 }
 
 // ListTables returns the possible readings of data, which is recognised by its contents. encodingName applies to
 // text without a byte-order mark; empty means UTF-8, and Windows-1252 for a cell that is not valid UTF-8.
 func ListTables(data []byte, encodingName string) ([]Table, error) {
 	switch {
-	case bytes.HasPrefix(data, []byte("PK\x03\x04")):
+	case bytes.HasPrefix(data, []byte(xlsxMagic)):
 		tables, err := listWorksheets(data)
 		if err != nil && !errors.Is(err, errBudgetExceeded) {
 			err = fmt.Errorf("file is not a readable XLSX workbook: %w", err)
 		}
 		return tables, err
-	case bytes.HasPrefix(data, []byte("\xd0\xcf\x11\xe0")):
+	case bytes.HasPrefix(data, []byte(xlsMagic)):
 		return nil, errors.New("file is an XLS or password-protected workbook; save it as XLSX or CSV without a password")
 	}
 	return listDelimitedTables(data, encodingName)

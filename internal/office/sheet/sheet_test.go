@@ -71,15 +71,15 @@ func TestWorksheetCells(t *testing.T) {
 		`t="s"><v>0</v>`:                         {Value: "rich text", Kind: Text},
 		`t="inlineStr"><is><t>a&amp;b</t></is>`:  {Value: "a&b", Kind: Text},
 		`t='str'><x:v><![CDATA[<a>]]></x:v>`:     {Value: "<a>", Kind: Text},
-		`s="1"><v>46154</v>`:                     {Value: "a date or time", Kind: Invalid},
-		`s="2"><v>46154</v>`:                     {Value: "a date or time", Kind: Invalid},
-		`s="4"><v>0.5</v>`:                       {Value: "a percentage", Kind: Invalid},
-		`t="b"><v>1</v>`:                         {Value: "TRUE or FALSE", Kind: Invalid},
-		`t="e"><v>#REF!</v>`:                     {Value: `the error "#REF!"`, Kind: Invalid},
+		`s="1"><v>46154</v>`:                     {Value: "a date or time", Kind: Invalid, display: "2026-05-12"},
+		`s="2"><v>46154</v>`:                     {Value: "a date or time", Kind: Invalid, display: "2026-05-12"},
+		`s="4"><v>0.5</v>`:                       {Value: "a percentage", Kind: Invalid, display: "50%"},
+		`t="b"><v>1</v>`:                         {Value: "TRUE or FALSE", Kind: Invalid, display: "TRUE"},
+		`t="e"><v>#REF!</v>`:                     {Value: `the error "#REF!"`, Kind: Invalid, display: "#REF!"},
 		`><f>A1</f>`:                             {Value: "a formula that was never calculated", Kind: Invalid},
 		`t="s"><v>7</v>`:                         {Value: "a reference to missing text", Kind: Invalid},
-		`><v>1E+999999</v>`:                      {Value: "an unreadable number", Kind: Invalid},
-		`><v>1234567890123456</v>`:               {Value: "a number of more than 15 digits, which a spreadsheet cannot store exactly", Kind: Invalid},
+		`><v>1E+999999</v>`:                      {Value: "an unreadable number", Kind: Invalid, display: "1E+999999"},
+		`><v>1234567890123456</v>`:               {Value: "a number of more than 15 digits, which a spreadsheet cannot store exactly", Kind: Invalid, display: "1234567890123456"},
 	} {
 		rows, err := readFirstTable(buildWorkbook(t, `<sheetData><row r="7"><c r="C7" `+element+`</c></row></sheetData>`))
 		if err != nil || len(rows) != 1 || rows[0].Number != 7 || rows[0].GetCell(2) != expected {
@@ -91,7 +91,7 @@ func TestWorksheetCells(t *testing.T) {
 func TestInlineStringIsReadAsShown(t *testing.T) {
 	for contents, expected := range map[string]Cell{
 		`<is><r><rPr><strike val="0"/></rPr><t>5</t></r></is>`: {Value: "5"},
-		`<is><r><rPr><strike/></rPr><t>5</t></r></is>`:         {Value: "5", HasTextEffect: true},
+		`<is><r><rPr><strike/></rPr><t>5</t></r></is>`:         {Value: "5", HasTextEffect: true, IsStruck: true},
 		`<v>150</v><is><t>100</t></is>`:                        {Value: "a cell with two stored values", Kind: Invalid},
 	} {
 		const next = `<c t="inlineStr"><is><t>6</t></is></c>`

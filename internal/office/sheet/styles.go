@@ -3,8 +3,10 @@ package sheet
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 const (
@@ -16,24 +18,30 @@ const (
 
 // numberFormat is what a cell's format says about its number.
 type numberFormat struct {
-	problem string // dateProblem, percentageProblem or empty
-	label   string // see Cell.Label
+	problem       string // dateProblem, percentageProblem or empty
+	label         string // see Cell.Label
+	minDigitCount int    // of a format such as 00000, which pads an integer with zeros
 }
 
 // styleTable collects the number format and the font of each cell style.
 type styleTable struct {
-	customFormats map[int]numberFormat
-	formatIDs     []int  // by style index
-	fontIDs       []int  // by style index
-	struckFonts   []bool // by font ID
-	section       string
+	customFormats       map[int]numberFormat
+	formatIDs           []int  // by style index
+	fontIDs             []int  // by style index
+	struckFonts         []bool // by font ID
+	struckDifferentials []bool // by the ID of a conditional format's style
+	section             string
 }
 
 func (t *styleTable) startElement(name, attributes []byte) error {
 	id, _ := strconv.Atoi(string(getAttribute(attributes, "numFmtId"))) // The default is General.
 	switch name := string(name); {
-	case name == "numFmts" || name == "fonts" || name == "cellXfs":
+	case name == "numFmts" || name == "fonts" || name == "cellXfs" || name == "dxfs":
 		t.section = name
+	case name == "dxf" && t.section == "dxfs":
+		t.struckDifferentials = append(t.struckDifferentials, false)
+	case name == "strike" && t.section == "dxfs" && len(t.struckDifferentials) > 0:
+		t.struckDifferentials[len(t.struckDifferentials)-1] = isTextEffect(name, attributes)
 	case name == "font" && t.section == "fonts":
 		t.struckFonts = append(t.struckFonts, false)
 	case name == "strike" && t.section == "fonts" && len(t.struckFonts) > 0:
@@ -47,10 +55,19 @@ func (t *styleTable) startElement(name, attributes []byte) error {
 		fontID, _ := strconv.Atoi(string(getAttribute(attributes, "fontId"))) // The default is the first font.
 		t.formatIDs, t.fontIDs = append(t.formatIDs, id), append(t.fontIDs, fontID)
 	}
-	if max(len(t.formatIDs), len(t.customFormats), len(t.struckFonts)) > maxStyleCount {
+	if max(len(t.formatIDs), len(t.customFormats), len(t.struckFonts), len(t.struckDifferentials)) > maxStyleCount {
 		return fmt.Errorf("more than %d cell styles", maxStyleCount)
 	}
 	return nil
+}
+
+// textEffects summarises the fonts of one cell's characters.
+type textEffects struct{ hasAny, isStruck bool }
+
+func (e *textEffects) addElement(name string, attributes []byte) {
+	if isTextEffect(name, attributes) {
+		e.hasAny, e.isStruck = true, e.isStruck || name == "strike"
+	}
 }
 
 // isTextEffect reports whether an element of a font makes its characters struck through, superscript or subscript.
@@ -134,6 +151,20 @@ func parseNumberFormat(code string) (format numberFormat) {
 			hasDateLetter, format.label = hasDateLetter || strings.Contains(dateLetters, lower), format.label+token
 		}
 	}
-	format.label = strings.Trim(format.label, " ,.@()-")
+	if format.label = joinLabelWords(format.label); strings.Trim(code, `0 -\"`) == "" {
+		format.minDigitCount = strings.Count(code, "0")
+	}
 	return format
+}
+
+// joinLabelWords returns each word of literals once, although every section of a format repeats it.
+func joinLabelWords(literals string) string {
+	isPunctuation := func(character rune) bool { return !unicode.In(character, unicode.L, unicode.M, unicode.Sc) }
+	var words []string
+	for word := range strings.FieldsSeq(literals) {
+		if word = strings.TrimFunc(word, isPunctuation); word != "" && !slices.Contains(words, word) {
+			words = append(words, word)
+		}
+	}
+	return strings.Join(words, " ")
 }

@@ -33,6 +33,7 @@ type workbook struct {
 	budget        int                  // remaining bytes
 	sharedStrings stringTable
 	styles        styleTable
+	hasEpoch1904  bool
 }
 
 func (w *workbook) consumeBudget(byteCount int) error {
@@ -56,6 +57,8 @@ func listWorksheets(data []byte) ([]Table, error) {
 	activeIndex := 0
 	err = book.scanPart("xl/workbook.xml", startHandler(func(name, attributes []byte) error {
 		switch string(name) {
+		case "workbookPr":
+			book.hasEpoch1904 = book.hasEpoch1904 || isTrue(getAttribute(attributes, "date1904"))
 		case "workbookView":
 			activeIndex, _ = strconv.Atoi(getAttributeText(attributes, "activeTab")) // The default is the first.
 		case "sheet":
@@ -73,10 +76,45 @@ func listWorksheets(data []byte) ([]Table, error) {
 	}
 	partNames, err := book.loadRelatedParts()
 	for index, id := range relationshipIDs {
-		tables[index].mergedRanges = new([]Range)
-		tables[index].Rows = book.iterateRows(partNames[id], tables[index].mergedRanges)
+		tables[index].ranges = new(worksheetRanges)
+		tables[index].ListCommentedRows = func() ([]int, error) { return book.listCommentedRows(partNames[id]) }
+		tables[index].Rows = book.iterateRows(partNames[id], tables[index].ranges)
 	}
 	return tables, err
+}
+
+// resolveTarget returns the name of the part to which a relationship of a part in directory refers.
+func resolveTarget(directory string, attributes []byte) string {
+	name, isAbsolute := strings.CutPrefix(getAttributeText(attributes, "Target"), "/")
+	if isAbsolute {
+		return name
+	}
+	return path.Join(directory, name)
+}
+
+func (w *workbook) listCommentedRows(worksheetPart string) (rows []int, err error) {
+	directory, name := path.Split(worksheetPart)
+	relationshipsPart, commentsPart := path.Join(directory, "_rels", name+".rels"), ""
+	if w.parts[strings.ToLower(relationshipsPart)] == nil {
+		return nil, nil
+	}
+	err = w.scanPart(relationshipsPart, startHandler(func(_, attributes []byte) error {
+		if path.Base(getAttributeText(attributes, "Type")) == "comments" {
+			commentsPart = resolveTarget(directory, attributes)
+		}
+		return nil
+	}))
+	if err != nil || commentsPart == "" {
+		return nil, err
+	}
+	err = w.scanPart(commentsPart, startHandler(func(name, attributes []byte) error {
+		if string(name) != "comment" {
+			return nil
+		}
+		rows = append(rows, parseRow(getAttribute(attributes, "ref")))
+		return w.consumeBudget(mergedRangeCost)
+	}))
+	return rows, err
 }
 
 // loadRelatedParts loads the shared strings and styles, and returns the part names by relationship id.
@@ -84,10 +122,7 @@ func (w *workbook) loadRelatedParts() (map[string]string, error) {
 	partNames := make(map[string]string)
 	var stringsPart, stylesPart string
 	err := w.scanPart("xl/_rels/workbook.xml.rels", startHandler(func(_, attributes []byte) error {
-		name, isAbsolute := strings.CutPrefix(getAttributeText(attributes, "Target"), "/")
-		if !isAbsolute {
-			name = path.Join("xl", name)
-		}
+		name := resolveTarget("xl", attributes)
 		if partNames[getAttributeText(attributes, "Id")] = name; len(partNames) > maxRelationshipCount {
 			return fmt.Errorf("more than %d related parts", maxRelationshipCount)
 		}
@@ -116,13 +151,13 @@ func (w *workbook) loadRelatedParts() (map[string]string, error) {
 type stringTable struct {
 	text strings.Builder
 	ends []uint32
-	// hasTextEffect is parallel to ends.
-	hasTextEffect     []bool
-	nextHasTextEffect bool
+	// effects is parallel to ends.
+	effects     []textEffects
+	nextEffects textEffects
 }
 
 func (t *stringTable) startElement(name, attributes []byte) error {
-	t.nextHasTextEffect = t.nextHasTextEffect || isTextEffect(string(name), attributes)
+	t.nextEffects.addElement(string(name), attributes)
 	return nil
 }
 
@@ -135,7 +170,7 @@ func (t *stringTable) endElement(name, text []byte) error {
 	}
 	t.text.Write(text)
 	t.ends = append(t.ends, uint32(t.text.Len()))
-	t.hasTextEffect, t.nextHasTextEffect = append(t.hasTextEffect, t.nextHasTextEffect), false
+	t.effects, t.nextEffects = append(t.effects, t.nextEffects), textEffects{}
 	return nil
 }
 
@@ -147,5 +182,5 @@ func (t *stringTable) getCell(index int) (cell Cell, found bool) {
 	if index > 0 {
 		start = t.ends[index-1]
 	}
-	return Cell{Value: t.text.String()[start:t.ends[index]], HasTextEffect: t.hasTextEffect[index]}, true
+	return Cell{Value: t.text.String()[start:t.ends[index]], HasTextEffect: t.effects[index].hasAny, IsStruck: t.effects[index].isStruck}, true
 }

@@ -29,20 +29,22 @@ type rowScanner struct {
 	yield func(Row, error) bool
 	row   Row
 
-	mergedRanges *[]Range
+	ranges *worksheetRanges
+	// conditionalRanges holds the references of the current conditional format, until one of its rules strikes through.
+	conditionalRanges []byte
 
-	column        int // of the current cell, from 1
-	cellType      []byte
-	styleIndex    int
-	hasFormula    bool
-	hasTextEffect bool
-	valueCount    int // of <v> and <is> elements
+	column     int // of the current cell, from 1
+	cellType   []byte
+	styleIndex int
+	hasFormula bool
+	effects    textEffects
+	valueCount int // of <v> and <is> elements
 }
 
-func (w *workbook) iterateRows(partName string, mergedRanges *[]Range) iter.Seq2[Row, error] {
+func (w *workbook) iterateRows(partName string, ranges *worksheetRanges) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		*mergedRanges = nil
-		scanner := rowScanner{book: w, yield: yield, mergedRanges: mergedRanges}
+		*ranges = worksheetRanges{}
+		scanner := rowScanner{book: w, yield: yield, ranges: ranges}
 		if err := w.scanPart(partName, &scanner); err != nil {
 			if !errors.Is(err, errBudgetExceeded) {
 				err = fmt.Errorf("workbook is corrupt: %w", err)
@@ -95,13 +97,31 @@ func parseRow(reference []byte) int {
 	return number
 }
 
-func (s *rowScanner) addMergedRange(attributes []byte) error {
-	first, last, _ := bytes.Cut(getAttribute(attributes, "ref"), []byte(":"))
-	*s.mergedRanges = append(*s.mergedRanges, Range{
-		FirstRow: parseRow(first), LastRow: parseRow(last),
-		FirstColumn: parseColumn(first) - 1, LastColumn: parseColumn(last) - 1,
-	})
-	return s.book.consumeBudget(mergedRangeCost)
+// addRanges appends references such as "A1:B7 C9" to ranges.
+func (s *rowScanner) addRanges(ranges *[]Range, references []byte) error {
+	for reference := range bytes.FieldsSeq(references) {
+		first, last, isRange := bytes.Cut(reference, []byte(":"))
+		if !isRange {
+			last = first
+		}
+		*ranges = append(*ranges, Range{
+			FirstRow: parseRow(first), LastRow: cmp.Or(parseRow(last), maxWorksheetRows),
+			FirstColumn: parseColumn(first) - 1, LastColumn: parseColumn(last) - 1,
+		})
+		if err := s.book.consumeBudget(mergedRangeCost); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *rowScanner) addConditionalRule(attributes []byte) error {
+	struck, references := s.book.styles.struckDifferentials, s.conditionalRanges
+	if id, err := strconv.Atoi(string(getAttribute(attributes, "dxfId"))); err == nil && id >= 0 && id < len(struck) && struck[id] {
+		s.conditionalRanges = nil
+		return s.addRanges(&s.ranges.conditionallyStruck, references)
+	}
+	return nil
 }
 
 func (s *rowScanner) startElement(name, attributes []byte) error {
@@ -109,7 +129,11 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 	case "col":
 		return s.hideColumns(attributes)
 	case "mergeCell":
-		return s.addMergedRange(attributes)
+		return s.addRanges(&s.ranges.merged, getAttribute(attributes, "ref"))
+	case "conditionalFormatting":
+		s.conditionalRanges = bytes.Clone(getAttribute(attributes, "sqref"))
+	case "cfRule":
+		return s.addConditionalRule(attributes)
 	case "row":
 		number, err := strconv.Atoi(string(getAttribute(attributes, "r")))
 		if err != nil {
@@ -121,7 +145,7 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 		s.row.Number, s.row.Cells, s.row.Hidden, s.column = number, s.row.Cells[:0], isRowHidden(attributes), 0
 	case "c":
 		s.cellType, s.hasFormula = append(s.cellType[:0], getAttribute(attributes, "t")...), false
-		s.styleIndex, s.hasTextEffect, s.valueCount = 0, false, 0
+		s.styleIndex, s.effects, s.valueCount = 0, textEffects{}, 0
 		if style := getAttribute(attributes, "s"); style != nil {
 			s.styleIndex, _ = strconv.Atoi(string(style)) // An unreadable index selects the default style.
 		}
@@ -135,7 +159,7 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 	case "v", "is":
 		s.valueCount++
 	case "strike", "vertAlign":
-		s.hasTextEffect = s.hasTextEffect || isTextEffect(string(name), attributes)
+		s.effects.addElement(string(name), attributes)
 	}
 	return nil
 }
@@ -147,7 +171,8 @@ func (s *rowScanner) endElement(name, text []byte) error {
 		if cell.Value == "" || gapSize < 0 {
 			return nil
 		}
-		cell.HasTextEffect = cell.HasTextEffect || s.hasTextEffect || s.book.styles.isStruck(s.styleIndex)
+		cell.IsStruck = cell.IsStruck || s.effects.isStruck || s.book.styles.isStruck(s.styleIndex)
+		cell.HasTextEffect = cell.HasTextEffect || s.effects.hasAny || cell.IsStruck
 		s.row.Cells = append(append(s.row.Cells, make([]Cell, gapSize)...), cell)
 		// Skipped columns and shared strings cost the caller time, and take no room in the XML.
 		return s.book.consumeBudget(gapSize + max(0, len(cell.Value)-len(text)))
@@ -179,18 +204,22 @@ func (s *rowScanner) decodeCell(text []byte) Cell {
 		}
 		return Cell{Kind: Invalid, Value: "a reference to missing text"}
 	case "b":
-		return Cell{Kind: Invalid, Value: "TRUE or FALSE"}
+		return Cell{Kind: Invalid, Value: "TRUE or FALSE", display: strings.ToUpper(strconv.FormatBool(isTrue(text)))}
 	case "d":
-		return Cell{Kind: Invalid, Value: dateProblem}
+		return Cell{Kind: Invalid, Value: dateProblem, display: string(text)}
 	case "e":
-		return Cell{Kind: Invalid, Value: fmt.Sprintf("the error %.20q", text)}
+		return Cell{Kind: Invalid, Value: fmt.Sprintf("the error %.20q", text), display: string(text)}
 	}
 	format := s.book.styles.getFormat(s.styleIndex)
 	if format.problem != "" {
-		return Cell{Kind: Invalid, Value: format.problem}
+		return Cell{Kind: Invalid, Value: format.problem, display: s.book.formatSerial(string(text), format.problem)}
 	}
 	cell := decodeNumber(string(text))
-	cell.Label = format.label
+	if cell.Label = format.label; cell.Kind == Invalid {
+		cell.display = string(text)
+	} else if zeroCount := format.minDigitCount - len(cell.Value); zeroCount > 0 && !strings.ContainsAny(cell.Value, "-.") {
+		cell.display = strings.Repeat("0", zeroCount) + cell.Value
+	}
 	return cell
 }
 
