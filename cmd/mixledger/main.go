@@ -65,7 +65,7 @@ func main() {
 	parser := buildParser(ctx)
 	command, err := parser.Parse(os.Args[1:])
 	parser.FatalIfErrorf(err)
-	err = command.Run()
+	err = executeCommand(command)
 	stop()
 	command.FatalIfErrorf(err)
 }

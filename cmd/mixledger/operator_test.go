@@ -15,7 +15,7 @@ func runCommandLine(t *testing.T, commandLine string) error {
 	if err != nil {
 		return err
 	}
-	return command.Run()
+	return executeCommand(command)
 }
 
 func TestOperatorCommandsSetUpANetworkAndRefuseMistakes(t *testing.T) {

@@ -106,7 +106,8 @@ func (c *registrarInviteCommand) Run() error {
 type grantFlags struct {
 	Requests    string `arg:"" help:"A request code or its picture, or a text, CSV or XLSX file with one code per line (- for standard input)."`
 	QRDirectory string `name:"qr-directory" placeholder:"DIRECTORY" help:"Also write each grant as LINE-ACCOUNT.png."`
-	outputFlag
+	Out         string `placeholder:"FILE" help:"CSV or XLSX file to write; default: standard output."`
+	Encoding    string `placeholder:"NAME" help:"Encoding of a CSV file that is not UTF-8, such as windows-1256."`
 	periodFlag
 	roleFlags
 	apiFlags
@@ -125,7 +126,7 @@ func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error
 	if err != nil {
 		return err
 	}
-	requests, err := office.ParseRequests([]byte(text), period.Issuer)
+	requests, err := office.ParseRequests([]byte(text), f.Encoding, period.Issuer)
 	if err != nil {
 		return err
 	}
@@ -137,8 +138,10 @@ func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error
 	err = f.useOffice(ctx, &f.roleFlags, func(session *office.Office) error {
 		return session.GrantRequests(ctx, period.Issuer, requests.Applicants, openAccounts)
 	})
-	if err == nil {
-		err = f.writeOutput(requests.WriteGrants)
+	if err == nil && f.Out == "" {
+		err = requests.WriteGrants(standardOutput)
+	} else if err == nil {
+		err = requests.WriteGrantsFile(f.Out)
 	}
 	if err != nil {
 		return err

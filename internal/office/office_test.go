@@ -175,10 +175,11 @@ func TestEnrolmentIsIdempotentAndRenewalOpensNoAccount(t *testing.T) {
 		requireNoError(t, err)
 		code := enrolment.EncodeRequest(apitest.DeriveKey("phone"), enrolment.ComputePeriodID(issuer.Certificate()), request.Blinded())
 
-		_, err = ParseRequests([]byte(code+"\n\n"+code[:100]+"\n"+enrolment.EncodeRequest(apitest.DeriveKey("phone"), enrolment.PeriodID{}, request.Blinded())), issuer)
-		requireError(t, err, "line 3: checksum of the code")
-		requireError(t, err, "line 4: request answers another period")
-		requests, err := ParseRequests([]byte(code+"\r\n"+code), issuer)
+		requests, err := ParseRequests([]byte(code+"\n\n"+code[:100]+"\n"+enrolment.EncodeRequest(apitest.DeriveKey("phone"), enrolment.PeriodID{}, request.Blinded())), "", issuer)
+		requireNoError(t, err)
+		requireError(t, requests.CheckRefusals(), "line 3: checksum of the code")
+		requireError(t, requests.CheckRefusals(), "line 4: request answers another period")
+		requests, err = ParseRequests([]byte(code+"\r\n"+code), "", issuer)
 		requireNoError(t, err)
 		applicants := requests.Applicants
 		requireNoError(t, office.GrantRequests(t.Context(), issuer, applicants, false))

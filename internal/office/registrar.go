@@ -107,9 +107,14 @@ func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applic
 	if err := o.checkPeriodOpen(ctx, issuer); err != nil {
 		return err
 	}
-	keys := make([]chain.Key, len(applicants))
-	for index, applicant := range applicants {
-		keys[index] = applicant.AccountKey
+	var keys []chain.Key
+	for _, applicant := range applicants {
+		if !applicant.isInvalid {
+			keys = append(keys, applicant.AccountKey)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
 	}
 	findEnrolments := o.findEnrolments
 	if openAccounts {
@@ -123,6 +128,9 @@ func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applic
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range applicants {
 		applicant := &applicants[index]
+		if applicant.isInvalid {
+			continue
+		}
 		entry, isKnown := enrolments[applicant.AccountKey]
 		if !isKnown {
 			entry.Refusal = errors.Join(errNoAccount, err)

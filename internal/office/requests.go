@@ -1,21 +1,17 @@
 package office
 
 import (
-	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
-	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
@@ -27,6 +23,8 @@ type Applicant struct {
 	enrolment.Grant
 	// Refusal, if set, is why the request has no Grant.
 	Refusal error
+	// isInvalid marks a Refusal that the file itself causes.
+	isInvalid bool
 }
 
 // RequestFile is a list of request codes, alone or beside the registrar's own columns.
@@ -34,50 +32,79 @@ type RequestFile struct {
 	Applicants []Applicant
 	// labels holds the cells of each input line, with the code's cell empty.
 	labels [][]string
-	// hasLabels reports that some line holds more than a code.
+	// hasLabels reports that the file is a table, or has text beside a code.
 	hasLabels bool
+	// codeColumn is the index of the first code's cell, and columnCount the length of the longest labels.
+	codeColumn, columnCount int
 }
 
-// ParseRequests reads a text, CSV or XLSX file with at most one request code per line, and names every bad line.
-func ParseRequests(data []byte, issuer *token.Issuer) (*RequestFile, error) {
+// ParseRequests reads a text, CSV or XLSX file with one request code per line. A bad line becomes an Applicant with a
+// Refusal. encodingName is that of a text that is neither UTF-8 nor has a byte-order mark.
+func ParseRequests(data []byte, encodingName string, issuer *token.Issuer) (*RequestFile, error) {
 	if expiry, err := token.ReadExpiry(issuer.Certificate()); err != nil || time.Now().After(expiry) {
 		return nil, errors.Join(fmt.Errorf("the token period ended on %s; start a new one", expiry.Format(time.DateOnly)), err)
 	}
-	if text := textfile.Decode(data); utf8.Valid(text) {
+	if !sheet.IsWorkbook(data) {
+		text, err := sheet.DecodeText(data, encodingName)
+		if err != nil {
+			return nil, err
+		}
 		data = []byte(enrolment.UnwrapRequests(string(text)))
 	}
 	table, err := selectRequestTable(data)
 	if err != nil {
 		return nil, err
 	}
-	file, codes := new(RequestFile), []string(nil)
+	file := new(RequestFile)
+	var codes [][]string // by line
+	var encodingError error
+	var hasColumns bool
 	for row, err := range table.Rows {
 		if err = errors.Join(err, row.Err); err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.Number, err)
 		}
-		labels, rowCodes := splitRequestRow(row)
-		if len(rowCodes) > 1 {
-			return nil, fmt.Errorf("line %d has %d request codes, expected one", row.Number, len(rowCodes))
+		labels, rowCodes, err := splitRequestRow(row)
+		if err != nil {
+			return nil, err
 		}
-		file.labels = append(append(file.labels, make([][]string, row.Number-1-len(file.labels))...), labels)
-		if len(rowCodes) == 1 {
-			file.Applicants, codes = append(file.Applicants, Applicant{Line: row.Number}), append(codes, rowCodes[0])
-			file.hasLabels = file.hasLabels || !isBlank(labels)
+		if encodingError == nil && slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.IsWindows1252 }) {
+			encodingError = fmt.Errorf("line %d is not UTF-8; save the file as CSV UTF-8 or XLSX, or pass --encoding, such as windows-1252 or windows-1256", row.Number)
+		}
+		gap := make([][]string, row.Number-1-len(codes))
+		file.labels, codes = append(append(file.labels, gap...), labels), append(append(codes, gap...), rowCodes)
+		hasColumns = hasColumns || len(labels) > 1 && !isBlank(labels...)
+		file.columnCount = max(file.columnCount, len(labels))
+		if len(rowCodes) > 0 && !file.hasLabels {
+			file.hasLabels, file.codeColumn = hasColumns && len(labels) > 1 || !isBlank(labels...), slices.IndexFunc(row.Cells, hasRequest)
 		}
 	}
-	return file, file.decodeCodes(codes, enrolment.ComputePeriodID(issuer.Certificate()))
+	if file.hasLabels && encodingError != nil {
+		return nil, encodingError
+	}
+	file.decodeCodes(codes, enrolment.ComputePeriodID(issuer.Certificate()))
+	file.refuseSharedPhones()
+	return file, nil
 }
 
-func isBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
+func isBlank(cells ...string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
 
-func splitRequestRow(row sheet.Row) (labels, codes []string) {
-	for _, cell := range row.Cells {
-		label, code := enrolment.CutRequest(cell.Value)
+func hasRequest(cell sheet.Cell) bool {
+	_, code := enrolment.CutRequest(cell.Value)
+	return code != ""
+}
+
+func splitRequestRow(row sheet.Row) (labels, codes []string, _ error) {
+	for index, cell := range row.Cells {
+		text, err := cell.FormatText()
+		if err != nil {
+			return nil, nil, fmt.Errorf("line %d, column %s: %w", row.Number, sheet.FormatColumn(index), err)
+		}
+		label, code := enrolment.CutRequest(text)
 		if labels = append(labels, label); code != "" {
 			codes = append(codes, code)
 		}
 	}
-	return labels, codes
+	return labels, codes, nil
 }
 
 // selectRequestTable returns the worksheet that has codes, or the first delimiter that leaves a code alone in its cell.
@@ -88,20 +115,27 @@ func selectRequestTable(data []byte) (sheet.Table, error) {
 	}
 	var candidates []sheet.Table
 	for _, table := range tables {
+		hasCode := false
 		for row, err := range table.Rows {
 			if err != nil {
 				return sheet.Table{}, err
 			}
-			index := slices.IndexFunc(row.Cells, func(cell sheet.Cell) bool { _, code := enrolment.CutRequest(cell.Value); return code != "" })
+			index := slices.IndexFunc(row.Cells, hasRequest)
 			if index < 0 {
 				continue
 			}
 			label, code := enrolment.CutRequest(row.Cells[index].Value)
-			if _, err := enrolment.DecodeRequest(code); table.Delimiter != 0 && label == "" && err == nil {
+			hasCode = true
+			if _, err := enrolment.DecodeRequest(code); err != nil {
+				continue // The end of a damaged code is unknown.
+			}
+			if table.Delimiter != 0 && label == "" {
 				return table, nil
 			}
-			candidates = append(candidates, table)
 			break
+		}
+		if hasCode {
+			candidates = append(candidates, table)
 		}
 	}
 	switch {
@@ -113,99 +147,56 @@ func selectRequestTable(data []byte) (sheet.Table, error) {
 	return candidates[0], nil
 }
 
-func (f *RequestFile) decodeCodes(codes []string, period enrolment.PeriodID) error {
-	problems := make([]error, len(f.labels)) // by line
-	parallel.RunRanges(len(codes), 256, func(start, end int) {
+// decodeCodes adds an Applicant for each line that has a code, or in a file without labels a piece of one.
+func (f *RequestFile) decodeCodes(codes [][]string, period enrolment.PeriodID) {
+	for index, labels := range f.labels {
+		if len(codes[index]) > 0 || !f.hasLabels && codeFragmentPattern.MatchString(strings.Join(labels, "")) {
+			f.Applicants = append(f.Applicants, Applicant{Line: index + 1})
+		}
+	}
+	parallel.RunRanges(len(f.Applicants), 256, func(start, end int) {
 		for index := start; index < end; index++ {
 			applicant := &f.Applicants[index]
-			request, err := enrolment.DecodeRequest(codes[index])
-			if err == nil && request.Period != period {
-				err = errors.New("request answers another period's invitation; give the phone the current one")
-			}
-			applicant.Request, problems[applicant.Line-1] = request, err
+			applicant.Request, applicant.Refusal = decodeLine(codes[applicant.Line-1], period)
+			applicant.isInvalid = applicant.Refusal != nil
 		}
 	})
-	hasCode, firstLines := make([]bool, len(f.labels)), make(map[chain.Key]int)
+}
+
+func decodeLine(codes []string, period enrolment.PeriodID) (enrolment.Request, error) {
+	if len(codes) == 0 {
+		return enrolment.Request{}, errors.New("text is not a request code")
+	}
+	if len(codes) > 1 {
+		return enrolment.Request{}, fmt.Errorf("the line has %d request codes, expected one", len(codes))
+	}
+	request, err := enrolment.DecodeRequest(codes[0])
+	if err == nil && request.Period != period {
+		err = errors.New("request answers another period's invitation; give the phone the current one")
+	}
+	return request, err
+}
+
+// refuseSharedPhones refuses every line of a key that occurs with different labels, since any of them may be the wrong one.
+func (f *RequestFile) refuseSharedPhones() {
+	firstLines, otherLines := make(map[chain.Key]int), make(map[chain.Key]int)
 	for _, applicant := range f.Applicants {
-		index := applicant.Line - 1
-		hasCode[index] = true
-		if first, isRepeated := firstLines[applicant.AccountKey]; !isRepeated {
-			firstLines[applicant.AccountKey] = applicant.Line
-		} else if problems[index] == nil && !slices.Equal(f.labels[first-1], f.labels[index]) {
-			problems[index] = fmt.Errorf("request comes from the same phone as line %d, so both would get one account", first)
+		if key := applicant.AccountKey; !applicant.isInvalid {
+			if firstLines[key] = cmp.Or(firstLines[key], applicant.Line); !slices.Equal(f.labels[firstLines[key]-1], f.labels[applicant.Line-1]) {
+				otherLines[key] = applicant.Line
+			}
 		}
 	}
-	for index, labels := range f.labels {
-		if !f.hasLabels && !hasCode[index] && codeFragmentPattern.MatchString(strings.Join(labels, "")) {
-			problems[index] = errors.New("text is not a request code")
-		}
-		if problems[index] != nil {
-			problems[index] = fmt.Errorf("line %d: %w", index+1, problems[index])
+	for index := range f.Applicants {
+		if applicant := &f.Applicants[index]; !applicant.isInvalid && otherLines[applicant.AccountKey] != 0 {
+			applicant.isInvalid, applicant.Refusal = true, fmt.Errorf("lines %d and %d come from the same phone, so both would get one account",
+				firstLines[applicant.AccountKey], otherLines[applicant.AccountKey])
 		}
 	}
-	return errors.Join(problems...)
 }
 
 // codeFragmentPattern matches the start or a piece of a request code, and no header, greeting or signature.
 var codeFragmentPattern = regexp.MustCompile(`^\s*REQ[A-Z1]*\s*$|[A-Za-z2-7]{32}`)
-
-// findHeader returns the index of the line above the first request that has the most texts, or -1. A title has fewer
-// than the header, and a household without a code has no more.
-func (f *RequestFile) findHeader() int {
-	headerIndex, maxTextCount := -1, 0
-	for index, labels := range f.labels[:f.Applicants[0].Line-1] {
-		if texts := slices.DeleteFunc(slices.Clone(labels), func(label string) bool { return strings.TrimSpace(label) == "" }); len(texts) > maxTextCount {
-			headerIndex, maxTextCount = index, len(texts)
-		}
-	}
-	return headerIndex
-}
-
-// WriteGrants writes line n of its output for line n of the input. A file of codes gives "ACCOUNT GRANT" lines.
-// Another gives CSV: the input's columns without the codes, then account, grant and problem.
-func (f *RequestFile) WriteGrants(output io.Writer) error {
-	answers, width, headerIndex := make([][3]string, len(f.labels)), 0, f.findHeader()
-	for index, labels := range f.labels {
-		if width = max(width, len(labels)); f.hasLabels && !isBlank(labels) && index > headerIndex {
-			answers[index][2] = "no request code"
-		}
-	}
-	for _, applicant := range f.Applicants {
-		if answer := &answers[applicant.Line-1]; applicant.Refusal != nil {
-			*answer = [3]string{"", "", applicant.Refusal.Error()}
-		} else {
-			*answer = [3]string{ledger.FormatAccount(applicant.Account), applicant.Encode()}
-		}
-	}
-	if _, isWorkbook := output.(sheet.RowOutput); !f.hasLabels && !isWorkbook {
-		return writePlainGrants(output, answers)
-	}
-	if headerIndex >= 0 {
-		answers[headerIndex] = [3]string{"account", "grant", "problem"}
-	}
-	buildRow := func(index int) []string {
-		return slices.Concat(f.labels[index], make([]string, width-len(f.labels[index])), answers[index][:])
-	}
-	writer, err := sheet.NewWriter(output, buildRow(0)...)
-	if err != nil {
-		return err
-	}
-	for index := 1; index < len(answers); index++ {
-		writer.WriteRow(buildRow(index)...)
-	}
-	return writer.Flush()
-}
-
-func writePlainGrants(output io.Writer, answers [][3]string) error {
-	buffered := bufio.NewWriter(output)
-	for _, answer := range answers {
-		if answer[2] != "" {
-			answer[0], answer[1] = "REFUSED", answer[2]
-		}
-		fmt.Fprintln(buffered, strings.TrimSpace(answer[0]+" "+answer[1]))
-	}
-	return buffered.Flush()
-}
 
 // CheckRefusals returns an error that names the requests without a grant, if there are any.
 func (f *RequestFile) CheckRefusals() error {

@@ -14,6 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/xuri/excelize/v2"
+
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -43,6 +45,7 @@ func TestEachOutputLineAnswersItsInputLine(t *testing.T) {
 		_, err := office.SubmitProposal(t.Context(), approveAction(t, network.Genesis,
 			Action{Kind: ledger.KindReplaceKey, Account: 2, Keys: []chain.Key{apitest.DerivePublicKey(2), apitest.DerivePublicKey("new phone")}}))
 		requireNoError(t, err)
+		wrapped := codes.Replace("@0")[:72] + "\n" + codes.Replace("@0")[72:]
 		retired := ledger.OutcomeRetiredKey.String()
 		for input, expected := range map[string]string{
 			"\n@1\n\n \n@0\n":                       "\n100105 G\n\n\n100008 G\n",
@@ -51,14 +54,19 @@ func TestEachOutputLineAnswersItsInputLine(t *testing.T) {
 			"household,code\nA,@1\n\nB,\nC,@0":      "\ufeffhousehold,code,account,grant,problem\nA,,100105,G,\n,,,,\nB,,,,no request code\nC,,100008,G,\n",
 			"\ufeff@0;\"=x, y\"\n@2;z\n":            "\ufeff,\"'=x, y\",100008,G,\n,z,,," + retired + "\n",
 			"Camp 2,\nhousehold,code\nB,torn\nA,@1": "\ufeffCamp 2,,,,\nhousehold,code,account,grant,problem\nB,torn,,,no request code\nA,,100105,G,\n",
+			"@0\nREQUES\n@1":                        "100008 G\nREFUSED text is not a request code\n100105 G\n",
+			"name,code\nB,,absent,Monday\nA,@1":     "\ufeffname,code,,,account,grant,problem\nB,,absent,Monday,,,no request code\nA,,,,100105,G,\n",
+			"Camp:,North\nname,code\nA,@1":          "\ufeffCamp:,North,,,\nname,code,account,grant,problem\nA,,100105,G,\n",
+			"B,\nA,@1":                              "\ufeffB,,,,no request code\nA,,100105,G,\n",
+			"A,\"" + wrapped + "\"\nB,@1":           "\ufeffA,,100008,G,\nB,,100105,G,\n",
 			"Abu Amal @1\n":                         "\ufeffAbu Amal,100105,G,\n",
 		} {
-			requests, err := ParseRequests([]byte(codes.Replace(input)), issuer)
+			requests, err := ParseRequests([]byte(codes.Replace(input)), "", issuer)
 			requireNoError(t, err)
 			var output bytes.Buffer
 			requireNoError(t, office.GrantRequests(t.Context(), issuer, requests.Applicants, true))
 			requireNoError(t, requests.WriteGrants(&output))
-			if actual := regexp.MustCompile(`GRANT1:\w+`).ReplaceAllString(output.String(), "G"); actual != expected || (requests.CheckRefusals() != nil) != strings.Contains(input, "@2") {
+			if actual := regexp.MustCompile(`GRANT1:\w+`).ReplaceAllString(output.String(), "G"); actual != expected || (requests.CheckRefusals() != nil) != (strings.Contains(input, "@2") || strings.Contains(expected, "REFUSED")) {
 				t.Errorf("%q gave %q and %v, expected %q", input, actual, requests.CheckRefusals(), expected)
 			}
 			for _, code := range regexp.MustCompile(`GRANT1:\w+`).FindAllString(output.String(), -1) {
@@ -70,9 +78,10 @@ func TestEachOutputLineAnswersItsInputLine(t *testing.T) {
 		if count := network.State.GetSummary().AccountCount; count != 3 {
 			t.Errorf("there are %d accounts; the retired key got one", count)
 		}
-		for input, expected := range map[string]string{"A,@0\nB,@0": "line 2: request comes from the same phone as line 1", "@0\nREQUES": "line 2: text is not", "@0,@1": "2 request codes"} {
-			_, err := ParseRequests([]byte(codes.Replace(input)), issuer)
-			requireError(t, err, expected)
+		for input, expected := range map[string]string{"A,@0\nB,@0": "line 1: lines 1 and 2 come from the same phone", "@0\nREQUES": "line 2: text is not", "@0,@1": "2 request codes"} {
+			requests, err := ParseRequests([]byte(codes.Replace(input)), "", issuer)
+			requireNoError(t, err)
+			requireError(t, requests.CheckRefusals(), expected)
 		}
 	})
 }
@@ -82,7 +91,7 @@ func TestRequestsAreFoundInAMail(t *testing.T) {
 	first, second := codes.Replace("@0"), codes.Replace("@1")
 	for _, ending := range []string{"", " is my brother's"} {
 		mail := "Hello\n\n" + first[:72] + "\n" + first[72:] + "\n" + second + ending + "\nThanks\nAmina\n"
-		requests, err := ParseRequests([]byte(mail), issuer)
+		requests, err := ParseRequests([]byte(mail), "", issuer)
 		requireNoError(t, err)
 		if applicants := requests.Applicants; len(applicants) != 2 || applicants[0].Line != 3 || applicants[1].Line != 5 {
 			t.Errorf("applicants = %+v, expected lines 3 and 5", applicants)
@@ -112,5 +121,74 @@ func TestWorkbookKeepsUsersTextAsText(t *testing.T) {
 	}
 	if !slices.Equal(references, texts) {
 		t.Errorf("references beside a numeric amount are %q, expected %q", references, texts)
+	}
+}
+
+func formatGrants(t *testing.T, requests *RequestFile) string {
+	var output strings.Builder
+	requireNoError(t, requests.WriteGrants(&output))
+	return output.String()
+}
+
+func TestRefusalTakesOneLine(t *testing.T) {
+	issuer, codes := newRequestCodes(t)
+	requests, err := ParseRequests([]byte(codes.Replace("@0")), "", issuer)
+	requireNoError(t, err)
+	requests.Applicants[0].Refusal = errors.Join(errors.New("first"), errors.New("second\rthird"))
+	if actual := formatGrants(t, requests); actual != "REFUSED first; second third\n" {
+		t.Errorf("output = %q, expected one line", actual)
+	}
+}
+
+func TestRegisterKeepsItsValues(t *testing.T) {
+	issuer, codes := newRequestCodes(t)
+	note := strings.Repeat("note", 1000)
+	for _, hasEpoch1904 := range []bool{false, true} {
+		file := excelize.NewFile()
+		padded, err := file.NewStyle(&excelize.Style{CustomNumFmt: new("00000")})
+		requireNoError(t, errors.Join(err, file.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: &hasEpoch1904}),
+			file.SetSheetRow("Sheet1", "A1", &[]any{42, time.Date(1985, 3, 2, 0, 0, 0, 0, time.UTC), false, note, codes.Replace("@0")}),
+			file.SetCellStyle("Sheet1", "A1", "A1", padded)))
+		data, err := file.WriteToBuffer()
+		requireNoError(t, err)
+		requests, err := ParseRequests(data.Bytes(), "", issuer)
+		requireNoError(t, err)
+		if actual := formatGrants(t, requests); !strings.HasPrefix(actual, "\ufeff00042,1985-03-02,FALSE,"+note+",,") {
+			t.Errorf("output = %.80q, expected the register's values", actual)
+		}
+	}
+	data := []byte(codes.Replace("\x81\xe1;REQUEST1:DAMAGED\n\x90\xe1;@0"))
+	_, err := ParseRequests(data, "", issuer)
+	requireError(t, err, "line 1 is not UTF-8")
+	requests, err := ParseRequests(data, "windows-1256", issuer)
+	requireNoError(t, err)
+	if actual := formatGrants(t, requests); !strings.HasPrefix(actual, "\ufeffپل,,,,") || !strings.Contains(actual, "\nگل,,100008,") {
+		t.Errorf("output = %q, expected both names", actual)
+	}
+}
+
+func TestGrantsFileIsReplacedOnlyWithoutLoss(t *testing.T) {
+	issuer, codes := newRequestCodes(t)
+	for _, name := range []string{"grants.csv", "grants.xlsx"} {
+		for _, input := range []string{"@0\n\n@1", "name,code\n=A,@0\n\nB,@1"} {
+			path := filepath.Join(t.TempDir(), name)
+			requests, err := ParseRequests([]byte(codes.Replace(input)), "", issuer)
+			requireNoError(t, err)
+			for _, refusal := range []error{errNoAccount, nil, nil} {
+				requests.Applicants[1].Refusal = refusal
+				requireNoError(t, requests.WriteGrantsFile(path))
+			}
+			requests.Applicants[1].Account++
+			requireError(t, requests.WriteGrantsFile(path), "never replaced")
+		}
+	}
+}
+
+func TestReportWithAddedColumnsIsNotReplaced(t *testing.T) {
+	const header = "\ufeffrow,account,amount,reference,status,reason"
+	path := filepath.Join(t.TempDir(), "report.csv")
+	for _, text := range []string{header + ",voucher\n", header + "\n2,100008,5,,paid,,V-42\n"} {
+		requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+		requireError(t, CheckReportPath(path), "never replaced")
 	}
 }

@@ -141,9 +141,7 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		}
 		requireNoError(t, file.SetRowVisible("Sheet1", 3, false))
 		requireNoError(t, file.SaveAs(filepath.Join(m.directory, "week.xlsx")))
-		const note = "hidden or filtered rows are included: 1, from row 3"
-		requireText(t, m.runCommand(approve, "week.xlsx", "hidden", office, "hidden.proposal"), note)
-		requireText(t, m.runCommand("office approve hidden.proposal --key @approver-2 --yes"), note)
+		requireText(t, m.runRefusedCommand(approve, "week.xlsx", "hidden", office, "hidden.proposal"), "row 3: the row is hidden")
 	})
 	runCase("notes of check", func(t *testing.T, m *machine) {
 		m.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,5\n%s,6\nTotal,11\n", account(12), account(13)))

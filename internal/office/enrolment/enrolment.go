@@ -57,6 +57,7 @@ func CutRequest(text string) (label, code string) {
 }
 
 // UnwrapRequests returns text with each intact request code on the line where it starts. Later lines keep their numbers.
+// A code inside quotes stays as it is, because the lines of a quoted CSV cell are one row.
 func UnwrapRequests(text string) string {
 	var unwrapped strings.Builder
 	copiedSize, missingLineCount := 0, 0
@@ -67,8 +68,10 @@ func UnwrapRequests(text string) string {
 		}
 		unwrapped.WriteString(strings.Replace(text[copiedSize:end], "\n", lineBreaks, 1))
 	}
+	quoteCount, countedSize := 0, 0
 	for _, match := range textcode.FindAll(text, requestPrefix) {
-		if match.Code != "" && match.Start >= copiedSize {
+		quoteCount, countedSize = quoteCount+strings.Count(text[countedSize:match.Start], `"`), match.Start
+		if match.Code != "" && quoteCount%2 == 0 && match.Start >= copiedSize {
 			copyUntil(match.Start)
 			unwrapped.WriteString(match.Code)
 			copiedSize = match.End
