@@ -50,7 +50,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if err := report.Write(c.Out); err != nil {
 		return err
 	}
-	fmt.Printf("%s\nplots: %s\n", &report, filepath.Join(c.Out, audit.HTMLFile))
+	fmt.Fprintf(standardOutput, "%s\nplots: %s\n", &report, filepath.Join(c.Out, audit.HTMLFile))
 	return nil
 }
 

@@ -65,9 +65,9 @@ func printSummary(result *summary.Summary, err error) error {
 	if result == nil {
 		return err
 	}
-	fmt.Print(result)
+	fmt.Fprint(standardOutput, result)
 	if err = errors.Join(err, result.Violations.Err()); err == nil {
-		fmt.Println("the record passed its check")
+		fmt.Fprintln(standardOutput, "the record passed its check")
 	}
 	return err
 }
@@ -128,10 +128,10 @@ func (c *benchPrepareCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s: %d validators and %d phones in %d workers on %d hosts\n", c.Out, s.Validators.Count, s.Phones.Count, p.WorkerCount, len(p.Hosts))
+	fmt.Fprintf(standardOutput, "%s: %d validators and %d phones in %d workers on %d hosts\n", c.Out, s.Validators.Count, s.Phones.Count, p.WorkerCount, len(p.Hosts))
 	for _, planned := range p.Hosts {
 		if planned.ExportsLedger {
-			fmt.Printf("host %s exports the ledger\n", planned.Name)
+			fmt.Fprintf(standardOutput, "host %s exports the ledger\n", planned.Name)
 		}
 	}
 	return nil
@@ -194,7 +194,7 @@ func (c *benchPlotCommand) Run() error {
 	if err := plot.DrawDirectory(c.Directory, cmp.Or(c.Title, filepath.Base(c.Directory)), path); err != nil {
 		return err
 	}
-	fmt.Println(path)
+	fmt.Fprintln(standardOutput, path)
 	return nil
 }
 
@@ -218,5 +218,5 @@ func (c *benchWorkerCommand) Run(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	return phones.RunWorker(ctx, phones.Options{PlanDirectory: c.Plan, GenesisPath: c.Genesis, ResultPath: c.Result, Index: c.Index}, os.Stdin, os.Stdout)
+	return phones.RunWorker(ctx, phones.Options{PlanDirectory: c.Plan, GenesisPath: c.Genesis, ResultPath: c.Result, Index: c.Index}, os.Stdin, standardOutput)
 }

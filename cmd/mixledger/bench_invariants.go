@@ -15,6 +15,6 @@ func (c *benchInvariantsCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println(report)
+	fmt.Fprintln(standardOutput, report)
 	return report.Err()
 }

@@ -48,7 +48,7 @@ func (c *genesisAssembleCommand) Run() error {
 	if err := operator.AssembleGenesis(genesis, c.Out); err != nil {
 		return err
 	}
-	fmt.Print(operator.DescribeGenesis(genesis))
+	fmt.Fprint(standardOutput, operator.DescribeGenesis(genesis))
 	return nil
 }
 
@@ -59,7 +59,7 @@ type genesisVerifyCommand struct {
 func (c *genesisVerifyCommand) Run() error {
 	genesis, err := operator.VerifyGenesis(c.Network)
 	if err == nil {
-		fmt.Print(operator.DescribeGenesis(genesis))
+		fmt.Fprint(standardOutput, operator.DescribeGenesis(genesis))
 	}
 	return err
 }
@@ -74,9 +74,9 @@ func (c *genesisInstallCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("installed chain", genesis.ID())
+	fmt.Fprintln(standardOutput, "installed chain", genesis.ID())
 	if !isMember {
-		fmt.Println("This validator is not in genesis. It joins when a roster change adds it.")
+		fmt.Fprintln(standardOutput, "This validator is not in genesis. It joins when a roster change adds it.")
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (c *keyCreateCommand) Run(ctx context.Context) error {
 		err = keyfile.WriteSecret(c.File, keyfile.EncodeEncrypted(key, passphrase))
 	}
 	if err == nil {
-		fmt.Println(office.GetPublicKey(key))
+		fmt.Fprintln(standardOutput, office.GetPublicKey(key))
 	}
 	return err
 }
@@ -79,7 +79,7 @@ type keyShowCommand struct {
 func (c *keyShowCommand) Run() error {
 	file, err := keyfile.Open(c.File)
 	if err == nil {
-		fmt.Println(chain.Key(file.PublicKey))
+		fmt.Fprintln(standardOutput, chain.Key(file.PublicKey))
 	}
 	return err
 }
@@ -103,7 +103,7 @@ func (c *keyEncryptCommand) Run(ctx context.Context) error {
 		err = vfs.ReplaceFileData(c.File, keyfile.EncodeEncrypted(key, passphrase))
 	}
 	if err == nil {
-		fmt.Printf("%s is encrypted. Earlier copies of it still open as before.\n", c.File)
+		fmt.Fprintf(standardOutput, "%s is encrypted. Earlier copies of it still open as before.\n", c.File)
 	}
 	return err
 }

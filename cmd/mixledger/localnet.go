@@ -2,14 +2,13 @@ package main
 
 import (
 	"context"
-	"os"
 
 	"github.com/bilvana/mixledger/internal/lab/localnet"
 )
 
 type demoCommand struct{}
 
-func (demoCommand) Run(ctx context.Context) error { return localnet.RunDemo(ctx, "", os.Stdout) }
+func (demoCommand) Run(ctx context.Context) error { return localnet.RunDemo(ctx, "", standardOutput) }
 
 type localnetCommand struct {
 	Directory  string `default:"localnet" type:"path" help:"Directory of the network. An existing network in it is continued."`
@@ -18,5 +17,5 @@ type localnetCommand struct {
 }
 
 func (c *localnetCommand) Run(ctx context.Context) error {
-	return localnet.Run(ctx, localnet.Options{Directory: c.Directory, ValidatorCount: c.Validators, WalletCount: c.Wallets}, os.Stdout)
+	return localnet.Run(ctx, localnet.Options{Directory: c.Directory, ValidatorCount: c.Validators, WalletCount: c.Wallets}, standardOutput)
 }

@@ -65,7 +65,7 @@ func (c *initCommand) Run() error {
 	if _, err := node.InitDirectory(c.Directory, options); err != nil {
 		return err
 	}
-	fmt.Printf("Share %s with the other operators. Keep %s private.\n",
+	fmt.Fprintf(standardOutput, "Share %s with the other operators. Keep %s private.\n",
 		filepath.Join(c.Directory, node.DescriptorFile), filepath.Join(c.Directory, node.KeysDirectory))
 	return nil
 }
@@ -85,9 +85,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.JSON {
-		return json.NewEncoder(os.Stdout).Encode(status)
+		return json.NewEncoder(standardOutput).Encode(status)
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(standardOutput, 0, 0, 2, ' ', 0)
 	for _, row := range status.ListReportRows() {
 		if row.Warning {
 			row.Value += " (warning)"

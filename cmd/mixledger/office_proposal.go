@@ -105,7 +105,7 @@ func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Pr
 	if err == nil && proposal.IsPayoutApproval() && len(proposal.Approvals) == 0 {
 		proposal.Notes = append(proposal.Notes, notes...)
 	}
-	fmt.Print(proposal.Describe(f.genesis))
+	fmt.Fprint(standardOutput, proposal.Describe(f.genesis))
 	if err != nil {
 		return err
 	}
@@ -124,9 +124,9 @@ func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Pr
 		return err
 	}
 	if proposal.IsApproved() {
-		fmt.Printf("%s has both approvals and can be submitted.\n", path)
+		fmt.Fprintf(standardOutput, "%s has both approvals and can be submitted.\n", path)
 	} else {
-		fmt.Printf("%s has 1 of 2 approvals. Pass it to a second approver.\n", path)
+		fmt.Fprintf(standardOutput, "%s has 1 of 2 approvals. Pass it to a second approver.\n", path)
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ type payoutCommand struct {
 }
 
 func printJSON(value any) error {
-	encoder := json.NewEncoder(os.Stdout)
+	encoder := json.NewEncoder(standardOutput)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }
@@ -56,7 +56,7 @@ func (c *payoutCheckCommand) Run() error {
 		return errors.Join(err, printJSON(check))
 	}
 	if list != nil {
-		fmt.Print(check)
+		fmt.Fprint(standardOutput, check)
 	}
 	return err
 }
@@ -169,7 +169,7 @@ func (f *outputFlag) AfterApply() error {
 
 func (f *outputFlag) writeOutput(write func(io.Writer) error) error {
 	if f.Out == "" {
-		return write(os.Stdout)
+		return write(standardOutput)
 	}
 	return office.WriteReport(f.Out, write)
 }
@@ -227,7 +227,7 @@ func (c *payoutRunCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		err = errors.Join(err, printJSON(report.ListSubtotals()))
 	} else {
-		fmt.Print(report.FormatSubtotals())
+		fmt.Fprint(standardOutput, report.FormatSubtotals())
 	}
 	if c.Report != "" {
 		err = errors.Join(err, office.WriteReport(c.Report, report.WriteCSV))

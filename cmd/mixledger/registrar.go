@@ -48,7 +48,7 @@ type qrFlag struct {
 }
 
 func (f *qrFlag) printCode(code string) error {
-	fmt.Println(code)
+	fmt.Fprintln(standardOutput, code)
 	return writePictures(f.QR, wallet.SplitCodeForPrint(code), qr.EncodeForPrint)
 }
 
@@ -85,7 +85,7 @@ func (c *registrarStartPeriodCommand) writePeriod() (err error) {
 		err = keyfile.WriteSecret(c.Period, period.Encode())
 	}
 	if err == nil {
-		fmt.Printf("Tokens of %s expire on %s. Give this one file to every registrar.\n", c.Period, expiry.Format(time.DateOnly))
+		fmt.Fprintf(standardOutput, "Tokens of %s expire on %s. Give this one file to every registrar.\n", c.Period, expiry.Format(time.DateOnly))
 	}
 	return err
 }
@@ -181,7 +181,7 @@ func (c *registrarEnrolKeyCommand) Run(ctx context.Context) error {
 		return err
 	})
 	if err = cmp.Or(err, accounts[c.PublicKey].Refusal); err == nil {
-		fmt.Println(ledger.FormatAccount(accounts[c.PublicKey].Account))
+		fmt.Fprintln(standardOutput, ledger.FormatAccount(accounts[c.PublicKey].Account))
 	}
 	return err
 }

@@ -20,7 +20,7 @@ func (c *restartShowCommand) Run(ctx context.Context) error {
 		return err
 	}
 	description, err := admin.DescribeRestart(ctx)
-	fmt.Print(description)
+	fmt.Fprint(standardOutput, description)
 	return err
 }
 
@@ -39,6 +39,6 @@ func (c *restartApproveCommand) Run(ctx context.Context) error {
 	if err := admin.ApproveRestart(ctx, c.Height); err != nil {
 		return err
 	}
-	fmt.Println("approved; the chain resumes once more than two-thirds of the stake has approved")
+	fmt.Fprintln(standardOutput, "approved; the chain resumes once more than two-thirds of the stake has approved")
 	return nil
 }

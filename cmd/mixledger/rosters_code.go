@@ -19,7 +19,7 @@ func (c *registrarRostersCommand) Run(ctx context.Context) error {
 	return c.useOffice(ctx, &c.roleFlags, func(session *office.Office) error {
 		proof, err := session.Client.GetRoles(ctx)
 		if err == nil {
-			_, err = fmt.Println(enrolment.EncodeRosters(proof.Transitions))
+			_, err = fmt.Fprintln(standardOutput, enrolment.EncodeRosters(proof.Transitions))
 		}
 		return err
 	})

@@ -25,8 +25,8 @@ func (c *storageVerifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = store.VerifySegments(ctx, fs, func(report store.SegmentReport) { fmt.Println(report) })
-	printLine := func(line string) { fmt.Println(line) }
+	err = store.VerifySegments(ctx, fs, func(report store.SegmentReport) { fmt.Fprintln(standardOutput, report) })
+	printLine := func(line string) { fmt.Fprintln(standardOutput, line) }
 	err = errors.Join(err, store.VerifyFiles(fs, printLine))
 	if shareFS, openError := vfs.OpenOS(filepath.Join(c.Directory, node.HistoryDirectory)); openError == nil {
 		err = errors.Join(err, history.VerifyShare(ctx, shareFS, printLine))

@@ -107,7 +107,7 @@ func (c *walletCreateCommand) createWallet(ctx context.Context, credentials clie
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Created %s with the key %s.\nNext: mixledger wallet request INVITATION\n", filepath.Clean(c.Directory), chain.Key(credentials.GetAccountPublicKey()))
+	fmt.Fprintf(standardOutput, "Created %s with the key %s.\nNext: mixledger wallet request INVITATION\n", filepath.Clean(c.Directory), chain.Key(credentials.GetAccountPublicKey()))
 	return created.Close()
 }
 
@@ -164,7 +164,7 @@ func (c *walletAcceptCommand) Run(ctx context.Context) error {
 		if err := unlocked.FinishEnrolment(grant); err != nil {
 			return err
 		}
-		fmt.Printf("Your account number is %s.\nNext: write down the words from mixledger wallet phrase.\n", ledger.FormatAccount(unlocked.Credentials.Account))
+		fmt.Fprintf(standardOutput, "Your account number is %s.\nNext: write down the words from mixledger wallet phrase.\n", ledger.FormatAccount(unlocked.Credentials.Account))
 		return nil
 	})
 }
@@ -173,7 +173,7 @@ type walletPhraseCommand struct{ walletFlag }
 
 func (c *walletPhraseCommand) Run(ctx context.Context) error {
 	return c.useWallet(ctx, func(unlocked *wallet.Wallet) error {
-		fmt.Println(unlocked.Credentials.GetRecoveryPhrase())
+		fmt.Fprintln(standardOutput, unlocked.Credentials.GetRecoveryPhrase())
 		return nil
 	})
 }
@@ -191,7 +191,7 @@ func (c *walletRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return walletweb.Run(ctx, unlocked, walletweb.Options{Address: c.Listen, RenewsAddress: c.NewAddress, IsOffline: c.Offline, OnReady: func(url string) {
-		fmt.Printf("Account %s is running. Open this address, and show it to nobody:\n%s\n", ledger.FormatAccount(unlocked.Credentials.Account), url)
+		fmt.Fprintf(standardOutput, "Account %s is running. Open this address, and show it to nobody:\n%s\n", ledger.FormatAccount(unlocked.Credentials.Account), url)
 	}})
 }
 
@@ -207,6 +207,6 @@ func (c *walletWipeCommand) Run(ctx context.Context) error {
 	if err := wallet.Wipe(c.Directory); err != nil {
 		return err
 	}
-	fmt.Println("Erased.")
+	fmt.Fprintln(standardOutput, "Erased.")
 	return nil
 }

@@ -38,9 +38,9 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 	reply, err := wallet.FollowPayment(ctx, f.Directory, command, f.Wait, func(reply *wallet.Reply) {
 		if summary := reply.SummarizePayment(); summary.Label != label && !f.JSON {
 			if label == "" {
-				fmt.Printf("Payment %s: %s to %s\n", wallet.QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients)
+				fmt.Fprintf(standardOutput, "Payment %s: %s to %s\n", wallet.QuoteText(summary.Key), summary.FormatTotal(), summary.Recipients)
 			}
-			fmt.Println(wallet.FormatNotice(summary.Notice))
+			fmt.Fprintln(standardOutput, wallet.FormatNotice(summary.Notice))
 			label = summary.Label
 		}
 	})
@@ -51,7 +51,7 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 	if f.JSON {
 		err = errors.Join(err, printJSON(summary.Payment))
 	} else if len(summary.Rows) > 1 && summary.Status.IsFinal() {
-		fmt.Print(reply.FormatRows(slices.DeleteFunc(slices.Clone(summary.Rows), func(row client.Row) bool { return row.Status == expected })))
+		fmt.Fprint(standardOutput, reply.FormatRows(slices.DeleteFunc(slices.Clone(summary.Rows), func(row client.Row) bool { return row.Status == expected })))
 	}
 	isExpected := summary.IsSettled
 	if expected != client.StatusConfirmed {
@@ -285,7 +285,7 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return errors.Join(err, printJSON(map[string]any{"account": reply.Account, "currency": reply.Currency, "balance": reply.Balance, "incoming": reply.Incoming}))
 	}
-	fmt.Print(reply.FormatBalance(), reply.FormatIncoming())
+	fmt.Fprint(standardOutput, reply.FormatBalance(), reply.FormatIncoming())
 	return err
 }
 
@@ -310,12 +310,12 @@ func (c *walletStatusCommand) Run(ctx context.Context) error {
 	case c.JSON:
 		return printJSON(reply.Payment)
 	case c.ID == "":
-		fmt.Print(reply.Text)
+		fmt.Fprint(standardOutput, reply.Text)
 	default:
 		summary := reply.SummarizePayment()
-		fmt.Printf("%s\n%s", wallet.FormatNotice(summary.Notice), reply.FormatRows(summary.Rows))
+		fmt.Fprintf(standardOutput, "%s\n%s", wallet.FormatNotice(summary.Notice), reply.FormatRows(summary.Rows))
 		if summary.ShowsCode {
-			fmt.Println(summary.Code)
+			fmt.Fprintln(standardOutput, summary.Code)
 		}
 	}
 	return nil
@@ -340,7 +340,7 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 		if err := vfs.ReplaceSameFormat(path, receipt, len("MXLRCPT")); err != nil {
 			return err
 		}
-		fmt.Println("Wrote", path)
+		fmt.Fprintln(standardOutput, "Wrote", path)
 	}
 	return nil
 }

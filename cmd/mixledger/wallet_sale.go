@@ -29,7 +29,7 @@ func (f *codeFlags) printCode(code string, result any) error {
 			return err
 		}
 	} else if code != "" {
-		fmt.Println(code)
+		fmt.Fprintln(standardOutput, code)
 	}
 	if code == "" {
 		return nil
@@ -157,10 +157,10 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 	case result.Payment != nil:
 		summary := reply.Summarize(*result.Payment)
 		if !f.JSON {
-			fmt.Print(wallet.FormatPayment(summary))
+			fmt.Fprint(standardOutput, wallet.FormatPayment(summary))
 		}
 		if summary.ShowsCode && !f.JSON {
-			fmt.Printf("The old code is void. Show this one:\n%s\n", summary.Code)
+			fmt.Fprintf(standardOutput, "The old code is void. Show this one:\n%s\n", summary.Code)
 		}
 		isCancelled := summary.CancelRequested && summary.Status == client.StatusCancelled
 		if !summary.IsSettled && !isCancelled {
@@ -168,14 +168,14 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 		}
 	case f.JSON:
 	case result.Request != nil:
-		fmt.Printf("This is a request, and nothing is paid. Pay it with:\nmixledger wallet pay '%s'\n", result.Request.Format(reply.Currency))
+		fmt.Fprintf(standardOutput, "This is a request, and nothing is paid. Pay it with:\nmixledger wallet pay '%s'\n", result.Request.Format(reply.Currency))
 	default:
-		fmt.Print(reply.FormatBalance())
+		fmt.Fprint(standardOutput, reply.FormatBalance())
 		if result.HasOldBalance {
-			fmt.Println("That balance is from an earlier answer. For a new one, run mixledger wallet balance --carry.")
+			fmt.Fprintln(standardOutput, "That balance is from an earlier answer. For a new one, run mixledger wallet balance --carry.")
 		}
 		if result.NextQuery != "" {
-			fmt.Println("For the next part of the history, have this code carried and scan its answer:")
+			fmt.Fprintln(standardOutput, "For the next part of the history, have this code carried and scan its answer:")
 			err = f.printCode(result.NextQuery, nil)
 		}
 	}

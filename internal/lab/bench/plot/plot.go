@@ -13,6 +13,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/summary"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 //go:embed timeline.svg
@@ -168,8 +169,5 @@ func DrawDirectory(directory, title, path string) error {
 	if err := Draw(&content, title, slots, faults); err != nil {
 		return fmt.Errorf("plot %s: %w", directory, err)
 	}
-	return record.WriteFile(path, func(output io.Writer) error {
-		_, err := io.WriteString(output, content.String())
-		return err
-	})
+	return vfs.ReplaceSameFormat(path, []byte(content.String()), len("<svg"))
 }
