@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"strings"
 	"testing"
 
 	"github.com/xuri/excelize/v2"
@@ -120,11 +121,22 @@ func TestKnownIssueRowCancelledByAColourIsPaid(t *testing.T) {
 		style, err := file.NewStyle(&excelize.Style{Fill: excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{"FF0000"}}})
 		return errors.Join(err, file.SetCellStyle("Week 1", "B2", "C2", style), file.SetCellStr("Week 1", "A4", "Red rows are cancelled"))
 	})
-	var violation error
-	if describeResult(data, testOptions) == "total 5.00." {
-		violation = errors.New("the cancelled row is paid")
+	knownissue.ExpectFailure(t, checkRefused(data))
+}
+
+func TestKnownIssueUnknownCurrencyNameInATitleIsIgnored(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("Week 2, in ariary\naccount,amount\n$A,50"))))
+}
+
+func TestKnownIssueDecimalCommaBeforeACountColumn(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("account,amount,members\n$A,12,3"))))
+}
+
+func checkRefused(data []byte) error {
+	if result := describeResult(data, testOptions); strings.HasPrefix(result, "total ") {
+		return errors.New("the file is accepted with the " + result)
 	}
-	knownissue.ExpectFailure(t, violation)
+	return nil
 }
 
 func TestCommentOnAPaymentIsRefused(t *testing.T) {

@@ -75,6 +75,7 @@ func TestTextFiles(t *testing.T) {
 		"account,amount,name\n$A,12,50\n$B,7,Omar":          `"12,50" is ambiguous`,
 
 		"account,amount\n$A,8.900000000000006\n$B,1.0999999999999999":                  "total 10.00.",
+		"account,amount,reference\n$A,1,\xc3\xe3\xe1 17":                               "row 2: reference is neither UTF-8",
 		"account,amount,reference\n$A,1,Jos\xe9":                                       "total 1.00.",
 		"account,amount\n$A,1\n$B,2\nTotal,3\n\nPrepared by: X\nDate:,08/01/2027":      "total 3.00.",
 		"name,account,amount\nx,$A,5\nTotal,,5\nHouseholds:,,1\nAmal Said\n2027-01-08": "total 5.00.",

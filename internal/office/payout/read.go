@@ -240,6 +240,9 @@ func (r *listReader) parseRecords() {
 	r.skipFooter(footer)
 }
 
+// misdecodedWord matches what another script becomes in Windows-1252: a word without an ASCII letter, or an unassigned byte.
+var misdecodedWord = regexp.MustCompile(`(^|[ -@_])[^ -~]{2,}($|[ -@_])|[\x{80}-\x{9f}\x{fffd}]`)
+
 func (r *listReader) parseRecord(current record) {
 	problemCount := len(r.Problems)
 	account, err := ParseAccount(current.account.Value)
@@ -271,6 +274,9 @@ func (r *listReader) parseRecord(current record) {
 	}
 	if current.isHidden {
 		r.addProblem(current.number, "the row is hidden or filtered out, so it may be cancelled; delete the row, or show it to pay it")
+	}
+	if current.reference.IsWindows1252 && misdecodedWord.MatchString(current.reference.Value) {
+		r.addProblem(current.number, "reference is neither UTF-8 nor Windows-1252; save the file as CSV UTF-8%s", r.options.selectRemedy(", or pass --encoding", ""))
 	}
 	if current.reference.Kind == sheet.Invalid {
 		r.addProblem(current.number, "reference is %s; format the column as text", current.reference.Value)
