@@ -36,7 +36,7 @@ type rosterShowCommand struct{ runningValidator }
 func (c *rosterShowCommand) Run(ctx context.Context) error {
 	roster, err := c.getRoster(ctx)
 	if err == nil {
-		fmt.Printf("roster epoch %d\n%s%s", roster.Epoch, operator.DescribeRoster(roster), operator.DescribeProtocol(roster))
+		fmt.Fprintf(standardOutput, "roster epoch %d\n%s%s", roster.Epoch, operator.DescribeRoster(roster), operator.DescribeProtocol(roster))
 	}
 	return err
 }
@@ -66,7 +66,7 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Print(description)
+	fmt.Fprint(standardOutput, description)
 	return operator.WriteJSON(c.Out, change)
 }
 
@@ -85,7 +85,7 @@ func (c *rosterApproveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	description, err := operator.DescribeChange(roster, change)
-	if fmt.Print(description); err != nil || c.Out == "" {
+	if fmt.Fprint(standardOutput, description); err != nil || c.Out == "" {
 		return err
 	}
 	return operator.WriteJSON(c.Out, operator.Approval{VoteKey: key.PublicKey(), Signature: key.Sign(change.SignBytes(genesis.ID()))})
@@ -111,9 +111,9 @@ func (c *rosterSubmitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("roster epoch %d is in force\n", roster.Epoch)
+	fmt.Fprintf(standardOutput, "roster epoch %d is in force\n", roster.Epoch)
 	if status, err := admin.GetStatus(ctx); err == nil && status.HandoverPending {
-		fmt.Println("This validator is no longer a member. Keep it running until `mixledger status` says that it is safe to stop.")
+		fmt.Fprintln(standardOutput, "This validator is no longer a member. Keep it running until `mixledger status` says that it is safe to stop.")
 	}
 	return nil
 }
