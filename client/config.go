@@ -36,7 +36,8 @@ type Config struct {
 	Network     *Network
 	Credentials Credentials
 	Store       Store
-	// Listen defaults to a UDP socket on an ephemeral port.
+	// Listen defaults to a UDP socket on an ephemeral port. The default sockets send each datagram a fixed time after
+	// its cause, which hides the wallet's work from an observer of the link. Any other Socket sends when the client runs.
 	Listen ListenFunc
 	// ListenFallback opens the Socket that is used while Listen's reaches no entry. It should
 	// repair losses itself, as TCP does. If Listen is nil it defaults to ListenWebSocket, and otherwise to none.

@@ -55,6 +55,11 @@ func newAlarm() alarm {
 	return a
 }
 
+// ToKernelTime returns the reading of CLOCK_MONOTONIC at deadline.
+func ToKernelTime(deadline time.Time) unix.Timespec {
+	return unix.NsecToTimespec(int64(kernelOrigin + deadline.Sub(gridOrigin)))
+}
+
 func (a *kernelAlarm) set(deadline time.Time) {
 	offset := min(max(deadline.Sub(gridOrigin), 1), math.MaxInt64/2)
 	a.deadline.Store(int64(offset))

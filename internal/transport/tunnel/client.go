@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/bilvana/mixledger/internal/transport/timedio"
 )
 
 const (
@@ -32,8 +34,10 @@ var keyExchanges = []tls.CurveID{tls.X25519, tls.CurveP256}
 
 // Client is a phone's side. It opens a connection to each address that it sends to. It is safe for concurrent use.
 type Client struct {
-	receive func(from netip.AddrPort, data []byte)
-	dial    func(ctx context.Context, network, address string) (net.Conn, error)
+	receive timedio.ReceiveFunc
+	// sendDelay is 0 if writes are not timed.
+	sendDelay time.Duration
+	dial      func(ctx context.Context, network, address string) (net.Conn, error)
 
 	mutex       sync.Mutex
 	connections map[netip.AddrPort]*clientConnection // nil after Close
@@ -41,6 +45,8 @@ type Client struct {
 
 type clientConnection struct {
 	stream
+	// timed is set before the first message is written, unless the Client has no sendDelay.
+	timed  *timedio.Stream
 	cancel context.CancelFunc
 	// stalledAt is the deadline for the next incoming datagram, or zero. The Client's mutex guards it.
 	stalledAt time.Time
@@ -52,8 +58,16 @@ type clientConnection struct {
 
 // NewClient returns a Client without connections that passes each datagram to receive.
 func NewClient(dialer net.Dialer, receive func(from netip.AddrPort, data []byte)) *Client {
+	return NewTimedClient(dialer, 0, func(_ time.Time, from netip.AddrPort, data []byte) { receive(from, data) })
+}
+
+// NewTimedClient is NewClient for connections that are a [timedio.Stream] with sendDelay, unless that is 0.
+func NewTimedClient(dialer net.Dialer, sendDelay time.Duration, receive timedio.ReceiveFunc) *Client {
 	dialer.KeepAlive = -1 // The link's own packets keep the connection alive.
-	return &Client{receive: receive, dial: dialer.DialContext, connections: make(map[netip.AddrPort]*clientConnection)}
+	return &Client{
+		receive: receive, sendDelay: sendDelay, dial: dialer.DialContext,
+		connections: make(map[netip.AddrPort]*clientConnection),
+	}
 }
 
 // Send queues a copy of data for the TCP address to. It does not block.
@@ -62,6 +76,11 @@ func (c *Client) Send(to netip.AddrPort, data []byte) { c.SendToHost(to.Addr().S
 // SendToHost is Send for an address that was resolved from host. A new connection gives host as its TLS server name
 // and HTTP host, by which firewalls and reverse proxies select.
 func (c *Client) SendToHost(host string, to netip.AddrPort, data []byte) {
+	c.SendAfter(time.Now(), host, to, data)
+}
+
+// SendAfter is SendToHost for data that must leave sendDelay after eventTime.
+func (c *Client) SendAfter(eventTime time.Time, host string, to netip.AddrPort, data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, connection := time.Now(), c.connections[to]
@@ -80,7 +99,11 @@ func (c *Client) SendToHost(host string, to netip.AddrPort, data []byte) {
 		c.connections[to] = connection
 		go c.runConnection(ctx, host, to, connection)
 	}
-	connection.send(bytes.Clone(data))
+	connection.queueMessage(queuedMessage{bytes.Clone(data), func() {
+		if connection.timed != nil {
+			connection.timed.SetEventTime(eventTime)
+		}
+	}})
 	connection.sentAt = now
 	// A datagram just after an incoming one is an acknowledgement, which gets no answer.
 	if connection.stalledAt.IsZero() && now.Sub(connection.heardAt) > ackWindow {
@@ -123,7 +146,12 @@ func (c *Client) runConnection(ctx context.Context, host string, to netip.AddrPo
 	defer cancel()
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return c.dial(ctx, network, to.String())
+			conn, err := c.dial(ctx, network, to.String())
+			if tcp, isTCP := conn.(*net.TCPConn); isTCP && c.sendDelay > 0 {
+				connection.timed = timedio.NewStream(tcp, c.sendDelay)
+				return connection.timed, nil
+			}
+			return conn, err
 		},
 		// The certificate identifies nobody; see the package comment.
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true, CurvePreferences: keyExchanges}, //nolint:gosec
@@ -140,7 +168,11 @@ func (c *Client) runConnection(ctx context.Context, host string, to netip.AddrPo
 			c.mutex.Lock()
 			connection.stalledAt, connection.heardAt = time.Time{}, time.Now()
 			c.mutex.Unlock()
-			c.receive(to, data)
+			arrivalTime := time.Now()
+			if connection.timed != nil {
+				arrivalTime = connection.timed.GetArrivalTime()
+			}
+			c.receive(arrivalTime, to, data)
 		})
 	}
 	c.mutex.Lock()

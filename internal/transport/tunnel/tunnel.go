@@ -24,12 +24,20 @@ const (
 )
 
 // stream is one connection's outgoing queue.
-type stream chan []byte
+type stream chan queuedMessage
+
+type queuedMessage struct {
+	data []byte
+	// prepareWrite, if not nil, is called just before data is written.
+	prepareWrite func()
+}
 
 // send owns data, and reports whether it was queued.
-func (s stream) send(data []byte) bool {
+func (s stream) send(data []byte) bool { return s.queueMessage(queuedMessage{data: data}) }
+
+func (s stream) queueMessage(message queuedMessage) bool {
 	select {
-	case s <- data:
+	case s <- message:
 		return true
 	default:
 		return false
@@ -47,8 +55,11 @@ func (s stream) run(ctx context.Context, conn *websocket.Conn, receive func(data
 		defer cancel()
 		for {
 			select {
-			case data := <-s:
-				if conn.Write(ctx, websocket.MessageBinary, data) != nil {
+			case message := <-s:
+				if message.prepareWrite != nil {
+					message.prepareWrite()
+				}
+				if conn.Write(ctx, websocket.MessageBinary, message.data) != nil {
 					return
 				}
 			case <-ctx.Done():

@@ -86,12 +86,20 @@ func (r *Receiver) parseControl(index int, now time.Time) (arrivalTime time.Time
 			local = netip.AddrFrom16((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Addr).Unmap()
 		case header.Level == unix.SOL_IP && header.Type == unix.IP_PKTINFO && len(data) >= unix.SizeofInet4Pktinfo:
 			local = netip.AddrFrom4((*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Spec_dst)
-		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS &&
-			len(data) >= int(unsafe.Sizeof(unix.Timespec{})):
-			// The timestamp is wall-clock time, so only its age is used.
-			age := now.UnixNano() - (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
-			arrivalTime = now.Add(-time.Duration(max(age, 0)))
+		}
+		if timestamp, isTimestamp := ParseTimestamp(now, header, data); isTimestamp {
+			arrivalTime = timestamp
 		}
 	}
 	return arrivalTime, segmentSize, local
+}
+
+// ParseTimestamp returns the time in a control message of SO_TIMESTAMPNS, on the monotonic clock of now.
+func ParseTimestamp(now time.Time, header unix.Cmsghdr, data []byte) (arrivalTime time.Time, isTimestamp bool) {
+	if header.Level != unix.SOL_SOCKET || header.Type != unix.SCM_TIMESTAMPNS || len(data) < int(unsafe.Sizeof(unix.Timespec{})) {
+		return time.Time{}, false
+	}
+	// The timestamp is wall-clock time, so only its age is used.
+	age := now.UnixNano() - (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
+	return now.Add(-time.Duration(max(age, 0))), true
 }

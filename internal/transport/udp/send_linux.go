@@ -127,7 +127,7 @@ func (s *sender) fillHeaders(buffers *sendBuffers, batch []Datagram, useSegments
 		header, address := &buffers.headers[messageCount], &buffers.addresses[messageCount]
 		header.Msghdr = unix.Msghdr{
 			Name:    (*byte)(unsafe.Pointer(address)),
-			Namelen: encodeAddress(address, batch[start].Address, s.isIPv6),
+			Namelen: EncodeAddress(address, batch[start].Address, s.isIPv6),
 			Iov:     &buffers.vectors[start],
 		}
 		header.SetIovlen(runLength)
@@ -170,9 +170,9 @@ func getPortBytes(raw *unix.RawSockaddrInet6) []byte {
 	return (*[2]byte)(unsafe.Pointer(&raw.Port))[:]
 }
 
-// encodeAddress fills raw and returns its length. An address that the socket
+// EncodeAddress fills raw and returns its length. An address that the socket
 // cannot reach is encoded so that the kernel refuses it.
-func encodeAddress(raw *unix.RawSockaddrInet6, address netip.AddrPort, isIPv6 bool) uint32 {
+func EncodeAddress(raw *unix.RawSockaddrInet6, address netip.AddrPort, isIPv6 bool) uint32 {
 	*raw = unix.RawSockaddrInet6{Family: unix.AF_INET6}
 	if !address.IsValid() {
 		return unix.SizeofSockaddrInet6 // port 0

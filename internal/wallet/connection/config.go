@@ -70,7 +70,8 @@ type Config struct {
 	// Rosters is nil or a list of the chain.Transition values since genesis. New verifies those that Directory lacks.
 	// The Connection contacts only the members of its latest verified roster.
 	Rosters []byte
-	// Listen defaults to a UDP socket, and then ListenFallback defaults to ListenWebSocket.
+	// Listen defaults to a UDP socket, and then ListenFallback defaults to WebSocket. Only those defaults hide
+	// the wallet's work from the times of datagrams.
 	Listen, ListenFallback ListenFunc
 	// PrepareTime is how long before a payload packet leaves Wallet.BuildRequest is called.
 	PrepareTime time.Duration
@@ -85,11 +86,5 @@ func (c *Config) applyDefaults() {
 	c.PrepareTime = min(cmp.Or(c.PrepareTime, DefaultPrepareTime), c.Network.Genesis.Parameters.BlockInterval/5)
 	if c.TimingSeed == [32]byte{} {
 		_, _ = rand.Read(c.TimingSeed[:]) // Never fails.
-	}
-	if c.Listen == nil {
-		c.Listen = listenUDP
-		if c.ListenFallback == nil {
-			c.ListenFallback = ListenWebSocket
-		}
 	}
 }

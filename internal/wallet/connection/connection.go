@@ -34,17 +34,21 @@ type Connection struct {
 	genesis *chain.Genesis
 	wallet  Wallet
 	device  *phonelink.Device
+	// sendDelay is the time from an event to the datagrams that it causes.
+	sendDelay time.Duration
 	// pendingResponseCount bounds the goroutines that process handshake responses.
 	pendingResponseCount atomic.Int32
 
 	mutex  sync.Mutex
-	socket Socket // nil before start and after close
-	// fallback is nil if Config.ListenFallback is.
-	fallback Socket
+	socket *transport // nil before start and after close
+	// fallback may be nil.
+	fallback *transport
 	timer    *time.Timer
 	wakeAt   time.Time
 	random   *route.Source
 	usage    Usage
+	// eventTime is that of the event that is being handled, and advancedAt that of the last advance.
+	eventTime, advancedAt time.Time
 
 	lightClient *chain.LightClient
 	headers     []certifiedHeader // ascending
@@ -90,6 +94,9 @@ func New(config Config, wallet Wallet) (*Connection, error) {
 		config: config, genesis: network.Genesis, wallet: wallet, device: device,
 		random: route.NewSource(), lightClient: chain.NewLightClient(network.verifier),
 	}
+	if config.Listen == nil {
+		c.sendDelay = computeSendDelay(c.genesis.Parameters.BlockInterval)
+	}
 	if config.Directory != nil {
 		if c.lightClient, err = chain.RestoreLightClient(network.verifier, config.Directory); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidDirectory, err)
@@ -106,14 +113,12 @@ func New(config Config, wallet Wallet) (*Connection, error) {
 
 // Start opens the sockets and begins to connect. It does not wait for the network.
 func (c *Connection) Start() error {
-	socket, err := c.config.Listen(c.handleDatagram)
+	socket, err := c.openPrimary()
 	if err != nil {
 		return fmt.Errorf("open socket: %w", err)
 	}
-	if c.config.ListenFallback != nil {
-		if c.fallback, err = c.config.ListenFallback(c.handleDatagram); err != nil {
-			return errors.Join(fmt.Errorf("open fallback socket: %w", err), socket.Close())
-		}
+	if c.fallback, err = c.openFallback(); err != nil {
+		return errors.Join(fmt.Errorf("open fallback socket: %w", err), socket.Close())
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -159,7 +164,7 @@ func (c *Connection) handleTimer() {
 	var preparing *payloadPacket
 	var isAnnounced bool
 	if c.socket != nil {
-		now := time.Now()
+		now := c.getAdvanceTime(c.wakeAt)
 		if !c.wakeAt.IsZero() {
 			c.excludeLocalPause(now.Sub(c.wakeAt))
 		}
@@ -181,6 +186,7 @@ func (c *Connection) handleTimer() {
 
 // advance does everything that is due and sets the timer.
 func (c *Connection) advance(now time.Time) {
+	c.eventTime, c.advancedAt = now, now
 	c.expireAnsweredProbes(now) // Otherwise a probe that has its headers would start a search for an instant.
 	next := c.advanceEntries(now)
 	if current := c.entries.current; current != nil {
@@ -191,25 +197,25 @@ func (c *Connection) advance(now time.Time) {
 	}
 	if !next.Equal(c.wakeAt) {
 		c.wakeAt = next
-		c.timer.Reset(gridtimer.ClampDelay(next.Sub(now)))
+		c.timer.Reset(gridtimer.ClampDelay(time.Until(next)))
 	}
 }
 
-func (c *Connection) handleDatagram(from netip.AddrPort, data []byte) {
+func (c *Connection) handleDatagram(receivedAt time.Time, from netip.AddrPort, data []byte) {
 	if phonelink.IsResponse(data) {
 		// The caller may serve many sockets, whose acknowledgements must not wait for a handshake.
 		if c.pendingResponseCount.Add(1) <= maxAttempts {
-			go func(receivedAt time.Time, data []byte) {
+			go func(data []byte) {
 				c.config.Network.handlers.acquire()
 				defer c.config.Network.handlers.release()
 				c.processDatagram(receivedAt, from, data)
 				c.pendingResponseCount.Add(-1)
-			}(time.Now(), slices.Clone(data))
+			}(slices.Clone(data))
 			return
 		}
 		c.pendingResponseCount.Add(-1)
 	}
-	c.processDatagram(time.Now(), from, data)
+	c.processDatagram(receivedAt, from, data)
 }
 
 func (c *Connection) processDatagram(receivedAt time.Time, from netip.AddrPort, data []byte) {
@@ -218,6 +224,7 @@ func (c *Connection) processDatagram(receivedAt time.Time, from netip.AddrPort, 
 	if c.socket == nil {
 		return
 	}
+	receivedAt = c.beginArrival(receivedAt)
 	c.usage.BytesReceived += uint64(udp.Datagram{Address: from, Data: data}.WireSize())
 	isExpected := c.handleResponse(receivedAt, data) || c.handleChallenge(receivedAt, data) ||
 		c.handleStatusResponse(receivedAt, data) || c.handleLookupResponse(receivedAt, data) ||
@@ -226,7 +233,7 @@ func (c *Connection) processDatagram(receivedAt time.Time, from netip.AddrPort, 
 		c.usage.Drops++
 		return
 	}
-	c.advance(time.Now())
+	c.advance(c.getAdvanceTime(receivedAt))
 }
 
 // handleTransport reports whether data was an authentic datagram of a session, from whatever address.

@@ -53,11 +53,7 @@ func (c *Connection) sendDatagram(to endpoint, data []byte) {
 	if to.isFallback {
 		socket = c.fallback
 	}
-	if named, ok := socket.(hostSocket); ok {
-		named.SendToHost(to.host, to.address, data)
-	} else {
-		socket.Send(to.address, data)
-	}
+	socket.send(c.eventTime, to, data)
 }
 
 // listEndpoints returns where to send a request for hostPort. The first goes to the likeliest address.

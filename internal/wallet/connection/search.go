@@ -173,7 +173,7 @@ func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sock
 		index = len(state.attempts)
 		started := &attempt{Handshake: handshake, entry: entry, linkKey: member.LinkKey, startedAt: now}
 		state.attempts = append(state.attempts, started)
-		now = time.Now() // The public-key work must not count as RTT.
+		now = c.clampEventTime(now) // The public-key work must not count as RTT.
 	}
 	pending := state.attempts[index]
 	for _, to := range endpoints {

@@ -1,11 +1,13 @@
 package connection
 
 import (
+	"io"
 	"net"
 	"net/netip"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/transport/timedio"
 	"github.com/bilvana/mixledger/internal/transport/tunnel"
-	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // Socket sends datagrams from one local UDP port.
@@ -29,20 +31,51 @@ func ListenWebSocket(receive func(from netip.AddrPort, data []byte)) (Socket, er
 	return tunnel.NewClient(net.Dialer{}, receive), nil
 }
 
-type udpSocket struct{ udp.Conn }
-
-func (s udpSocket) Send(to netip.AddrPort, data []byte) {
-	s.Conn.Send([]udp.Datagram{{Address: to, Data: data}})
+// transport is one of the Connection's two sockets.
+type transport struct {
+	io.Closer
+	// send has the contract of Socket.Send. eventTime is that of the event that caused data.
+	send func(eventTime time.Time, to endpoint, data []byte)
 }
 
-func listenUDP(receive func(from netip.AddrPort, data []byte)) (Socket, error) {
-	conn, err := udp.Listen(":0", func(batch []udp.Datagram) {
-		for _, datagram := range batch {
-			receive(datagram.Address, datagram.Data)
-		}
-	})
+// openTransport returns the transport of an application's Socket, which sends at once.
+func (c *Connection) openTransport(listen ListenFunc) (*transport, error) {
+	socket, err := listen(func(from netip.AddrPort, data []byte) { c.handleDatagram(time.Now(), from, data) })
 	if err != nil {
 		return nil, err
 	}
-	return udpSocket{conn}, nil
+	return &transport{socket, func(_ time.Time, to endpoint, data []byte) {
+		if named, ok := socket.(hostSocket); ok {
+			named.SendToHost(to.host, to.address, data)
+		} else {
+			socket.Send(to.address, data)
+		}
+	}}, nil
+}
+
+func (c *Connection) openPrimary() (*transport, error) {
+	if c.config.Listen != nil {
+		return c.openTransport(c.config.Listen)
+	}
+	socket, err := timedio.ListenUDP(c.sendDelay, c.handleDatagram)
+	if err != nil {
+		return nil, err
+	}
+	return &transport{socket, func(eventTime time.Time, to endpoint, data []byte) {
+		socket.SendAfter(eventTime, to.address, data)
+	}}, nil
+}
+
+// openFallback returns nil if there is none.
+func (c *Connection) openFallback() (*transport, error) {
+	if c.config.ListenFallback != nil {
+		return c.openTransport(c.config.ListenFallback)
+	}
+	if c.config.Listen != nil {
+		return nil, nil
+	}
+	client := tunnel.NewTimedClient(net.Dialer{}, c.sendDelay, c.handleDatagram)
+	return &transport{client, func(eventTime time.Time, to endpoint, data []byte) {
+		client.SendAfter(eventTime, to.host, to.address, data)
+	}}, nil
 }

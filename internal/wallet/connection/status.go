@@ -61,7 +61,7 @@ func (c *Connection) GetStatus() Status {
 	status := Status{Height: c.lightClient.Header().Height, PathHealth: c.replies.computeHealth(), Usage: c.usage}
 	if current := state.current; current != nil {
 		status.Connected, status.Entry = c.socket != nil && state.mode != searchBackups, int(current.entry)
-		status.NetworkTime, status.RTT = current.ToNetworkTime(now), current.RTT()
+		status.NetworkTime, status.RTT = current.ToNetworkTime(now.Add(-c.sendDelay/2)), max(current.RTT()-c.sendDelay, 0)
 		status.UsesFallback = current.endpoint.isFallback
 		if c.isSlotted() {
 			status.Lead = c.getLead()
