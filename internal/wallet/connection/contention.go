@@ -3,6 +3,7 @@ package connection
 import (
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
@@ -55,6 +56,16 @@ func (c *Connection) resolveContention(now time.Time) time.Duration {
 	step := interval / handshakeStepCount
 	stepIndex := time.Duration(min(state.missedTurnCount, handshakeStepCount-1))
 	return turnDuration - turnOffset + stepIndex*step + time.Duration(state.random.Int64N(int64(step/2)))
+}
+
+// pingContendedSession precedes a handshake with entry whose answer would count as a further replacement. If a short
+// outage of the link has silenced the session, and not a copy, the ping's acknowledgement ends the search first.
+func (c *Connection) pingContendedSession(now time.Time, entry chain.ValidatorID) {
+	state := &c.entries
+	if state.replacementCount > 0 && state.mode == searchBackups && state.searchRound <= promptRoundCount && c.isCurrentEntry(entry) {
+		c.sendPing(now)
+		state.current.Flush(now, state.current.send)
+	}
 }
 
 // countReplacement precedes the replacement of the current session by adopted. An entry that ignores a session and

@@ -175,6 +175,7 @@ func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sock
 		state.attempts = append(state.attempts, started)
 		now = c.clampEventTime(now) // The public-key work must not count as RTT.
 	}
+	c.pingContendedSession(now, entry)
 	pending := state.attempts[index]
 	for _, to := range endpoints {
 		pending.endpoints = append(pending.endpoints, to)
