@@ -132,7 +132,7 @@ func (s *Status) listNetworkRows() []ReportRow {
 		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
 		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
 		{"Degraded", formatNames(suspects), len(suspects) > 0},
-		{"Bypassed", formatNames(bypassed), len(bypassed) > 0},
+		{"Droppers", formatNames(bypassed), len(bypassed) > 0},
 	}
 	for index, layer := range s.Layers {
 		text := fmt.Sprintf("%d of %d live", layer.Live, layer.Members)

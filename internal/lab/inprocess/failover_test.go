@@ -22,9 +22,17 @@ func listInstants(worst ...time.Duration) (instants []time.Duration) {
 	return instants
 }
 
+func getMixParameters(hasAlternatives bool) chain.Parameters {
+	parameters := chain.GetDefaultParameters("")
+	parameters.AlternativeMixes = hasAlternatives
+	return parameters
+}
+
 // measureLayerLoss fails a quarter of layer at offset from a boundary, in the second of four slots of payments.
-func measureLayerLoss(t *testing.T, layer int, offset time.Duration, fail func(*Network, int)) (result measurement) {
-	Run(t, *validatorCount, func(_ *testing.T, n *Network) {
+func measureLayerLoss(
+	t *testing.T, hasAlternatives bool, layer int, offset time.Duration, fail func(*Network, int),
+) (result measurement) {
+	RunWithParameters(t, *validatorCount, getMixParameters(hasAlternatives), func(_ *testing.T, n *Network) {
 		phones := n.openPhones(AccountCount)
 		failAt := n.Genesis.GetSlotStart(n.Genesis.GetSlot(time.Now()) + 2).Add(offset)
 		time.AfterFunc(time.Until(failAt), func() {
@@ -54,7 +62,7 @@ func TestQuarterOfALayerFailsWithoutALostSlot(t *testing.T) {
 	} {
 		for _, offset := range test.instants {
 			t.Run(fmt.Sprint(test.name, " at ", offset), func(t *testing.T) {
-				result := measureLayerLoss(t, test.layer, offset, test.fail)
+				result := measureLayerLoss(t, test.layer != chain.LayerEntry, test.layer, offset, test.fail)
 				t.Log(result)
 				// An entry that fails between its phones' packets and their frames takes the replies with it.
 				// A later failure costs the next slot, unless the entry reports its isolation before the next packets.
@@ -66,6 +74,19 @@ func TestQuarterOfALayerFailsWithoutALostSlot(t *testing.T) {
 				}
 				if test.layer == chain.LayerEntry && result.maxOffset > 12*time.Second {
 					t.Errorf("maxOffset is %v, expected at most one lost slot and 2s", result.maxOffset)
+				}
+			})
+		}
+	}
+}
+
+func TestQuarterOfALayerWithoutAlternativesCostsOneSlot(t *testing.T) {
+	for _, layer := range []int{chain.LayerMiddle, chain.LayerExit} {
+		for _, offset := range listInstants(100 * time.Millisecond) {
+			t.Run(fmt.Sprint("layer ", layer, " at ", offset), func(t *testing.T) {
+				result := measureLayerLoss(t, false, layer, offset, func(n *Network, index int) { n.SetIsolated(index, true) })
+				if t.Log(result); result.p99 > 24*time.Second {
+					t.Error("expected a p99 of at most 24 s")
 				}
 			})
 		}

@@ -123,7 +123,7 @@ func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T)
 		}
 		t.Run(map[bool]string{false: "packets", true: "replies"}[dropsReplies], func(t *testing.T) {
 			t.Parallel()
-			Run(t, 30, func(t *testing.T, n *Network) {
+			RunWithParameters(t, 30, getMixParameters(true), func(t *testing.T, n *Network) {
 				createFault := func(layer int, dropsInbound bool) linkFault {
 					return func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
 						return 0, isInbound == dropsInbound && len(datagram.Data) >= minOnionSize &&
@@ -142,7 +142,7 @@ func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T)
 				if excluded := n.listExcluded(); excluded != nil {
 					t.Errorf("validators %v are excluded, expected none", excluded)
 				}
-				bypassedRow := node.ReportRow{Label: "Bypassed", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
+				bypassedRow := node.ReportRow{Label: "Droppers", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
 				if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), bypassedRow) {
 					t.Errorf("entry 0 reports %v, expected the row %v", status.ListReportRows(), bypassedRow)
 				}

@@ -73,7 +73,7 @@ func startChurnNetwork(t *testing.T, seed uint64) *churnNetwork {
 	if seed%8 == 7 {
 		parameters = chain.GetDefaultParameters(chain.SchedulePoisson)
 	}
-	parameters.MixKeyEpochBlocks, parameters.NodeLoopInterval = 4, slotLength
+	parameters.MixKeyEpochBlocks, parameters.NodeLoopInterval, parameters.AlternativeMixes = 4, slotLength, true
 	n.genesis = &chain.Genesis{Format: chain.GenesisFormat, Time: time.Now().UTC(), Parameters: parameters}
 	faultyCount := n.plan.IntN(4)
 	n.minSize = max(chain.LayerCount, 3*faultyCount+1)

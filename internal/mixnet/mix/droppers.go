@@ -73,6 +73,14 @@ func (s *dropScores) updateBypassed(roster *chain.Roster, layer int, tested chai
 	}
 }
 
+// listBypassed returns the droppers whose packets go to alternatives. Without those, droppers are only reported.
+func (m *Mixer) listBypassed() chain.Bitmap {
+	if m.state == nil || !m.getParameters().AlternativeMixes {
+		return chain.Bitmap{}
+	}
+	return m.prober.scores.bypassed
+}
+
 func (s *dropScore) recordOutcome(isAnswered bool) {
 	if isAnswered {
 		s.score = max(s.score-answerWeight, 0)

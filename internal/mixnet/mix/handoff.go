@@ -98,7 +98,7 @@ func (m *Mixer) evaluateHold(now time.Time, hold *handoffHold) (isHeld bool, dea
 		}
 	}
 	// The exits of a network without alternatives would wait in vain.
-	hasAlternatives := len(m.getRoster().ListRegularMixes(chain.LayerMiddle)) > 1
+	hasAlternatives := m.getParameters().AlternativeMixes && len(m.getRoster().ListRegularMixes(chain.LayerMiddle)) > 1
 	var wait time.Duration
 	if hold.awaited.Subtract(hold.passed) != (chain.Bitmap{}) && hasAlternatives {
 		wait = m.getHoldDuration(hold.awaited.Count())

@@ -132,8 +132,9 @@ func (m *Mixer) evaluateOwnLosses(finished []*probe, usable chain.Bitmap) {
 	case len(finished) > 0:
 		state.hasLostAll = true
 	}
+	bypassed := m.listBypassed()
 	for _, p := range finished {
-		if !slices.ContainsFunc(p.path[:], state.scores.bypassed.Has) {
+		if !slices.ContainsFunc(p.path[:], bypassed.Has) {
 			m.recordOutcome(p.isAnswered())
 		}
 	}

@@ -47,7 +47,7 @@ type Statistics struct {
 	ResentPackets    uint64 `json:"resent_packets"`
 	AbandonedPackets uint64 `json:"abandoned_packets"`
 	Waves            uint64 `json:"waves"`
-	// BypassedMixes lose this mix's probes, and BypassedPackets went to their alternatives.
+	// BypassedMixes lose this mix's probes, and BypassedPackets went to their alternatives, if they have any.
 	BypassedMixes   []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
 	BypassedPackets uint64              `json:"bypassed_packets"`
 	// IsLosingProbes means that this entry loses its probes on all paths, and tells its phones to leave.

@@ -15,7 +15,6 @@ const healthWindow = 32
 // awaitedReply is a packet that was sent less than replyTimeoutSlots ago.
 type awaitedReply struct {
 	tag    uint8
-	kind   message.UplinkKind
 	keys   onion.ReplyKeys
 	sentAt time.Time
 	slot   uint64 // of the onion's label
@@ -90,11 +89,6 @@ func (c *Connection) handleReply(now time.Time, tag uint8, reply []byte) {
 		}
 		c.replies.awaited[index].isAnswered, awaited.trace.isAnswered = true, true
 		c.replies.recordOutcome(false)
-		// A reply is useless without its header, so one from an entry that skips headers does not count.
-		if awaited.kind == message.UplinkPayload && !awaited.isProbe &&
-			now.Sub(awaited.session.gapAt) > c.getReplyTimeout() {
-			c.schedule.exits.RecordAnswer()
-		}
 		c.usage.RepliesReceived++
 		if answer != nil && awaited.requestNumber != 0 {
 			go c.deliverAnswer(awaited, answer)

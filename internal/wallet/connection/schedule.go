@@ -29,7 +29,6 @@ type schedule struct {
 	// nominalAt is when the next payload packet of the slotted schedule is due by the local clock alone.
 	nominalAt time.Time
 	next      *payloadPacket
-	exits     route.ExitPool
 	// probeCountdown is the number of payload packets before the next one with a probe.
 	probeCountdown int
 	// last is the latest payload packet of the slotted schedule, until the entry acknowledges it.
@@ -192,19 +191,16 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		boundary := c.findBoundary(packet.slot, packet.boundaryAt)
 		deadline = gridtimer.Latest(boundary.Add(c.getParameters().MeanHopDelay), now)
 	}
-	var exit chain.ValidatorID
 	for _, path := range built.paths {
 		sent := outgoingOnion{path: path, kind: message.UplinkPayload, body: cover, isProbe: path == built.probe}
 		if !sent.isProbe {
-			sent.body, sent.requestNumber, exit = body, packet.requestNumber, chain.ValidatorID(path.Route.Exit.Node)
-			sent.trace = trace
+			sent.body, sent.requestNumber, sent.trace = body, packet.requestNumber, trace
 			trace.mixes.Set(chain.ValidatorID(path.Route.Middle.Node))
-			trace.mixes.Set(exit)
+			trace.mixes.Set(chain.ValidatorID(path.Route.Exit.Node))
 		}
 		packet.frame = c.sendOnion(now, sent, deadline)
 	}
 	packet.envelope = nil
-	c.schedule.exits.RecordSend(exit)
 	c.entries.current.recordPayload(now)
 	c.usage.PacketsSent++
 }
@@ -235,7 +231,7 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 	if message.BodyKind(sent.body[0]) != message.BodyDrop {
 		c.replies.awaited = append(c.replies.awaited, awaitedReply{
 			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now, slot: uint64(drawn.Slot),
-			requestNumber: sent.requestNumber, kind: sent.kind, isProbe: sent.isProbe, trace: cmp.Or(sent.trace, new(packetTrace)),
+			requestNumber: sent.requestNumber, isProbe: sent.isProbe, trace: cmp.Or(sent.trace, new(packetTrace)),
 		})
 	}
 	frame = uplink.Encode()
@@ -280,7 +276,7 @@ func (c *Connection) advanceStream(
 	}
 	if current := c.entries.current; !sendAt.IsZero() {
 		inputs := c.getEnvelopeInputs(c.genesis.GetSlot(current.ToNetworkTime(now)))
-		if path := c.buildPath(inputs, false, new(route.ExitPool)); path != nil {
+		if path := c.buildPath(inputs, false); path != nil {
 			sent := outgoingOnion{path: path, kind: message.UplinkImmediate, body: message.EncodeBody(kind, nil)}
 			c.sendOnion(now, sent, now.Add(c.genesis.Parameters.BlockInterval/2))
 			c.usage.PacketsSent++

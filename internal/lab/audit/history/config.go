@@ -65,9 +65,8 @@ type Paths int
 
 // The kinds of Paths.
 const (
-	// PathsFromPool is the product's: a fresh middle, and the exit of route.ExitPool.
-	PathsFromPool Paths = iota
-	PathsFresh
+	// PathsFresh is the product's: a fresh middle and exit for each packet.
+	PathsFresh Paths = iota
 	// PathsFixedMiddle gives each phone one middle, and PathsFixedPerPayment each payment one middle and exit.
 	PathsFixedMiddle
 	PathsFixedPerPayment
@@ -75,7 +74,7 @@ const (
 )
 
 func (p Paths) String() string {
-	return [pathsCount]string{"exit pool", "fresh paths", "fixed middle", "fixed path"}[p]
+	return [pathsCount]string{"fresh paths", "fixed middle", "fixed path"}[p]
 }
 
 // Condition is the state of the network during every payment. The zero value is a healthy network.
@@ -98,15 +97,15 @@ type Condition struct {
 	DeadMiddleSlots int     `json:"dead_middle_slots,omitempty"`
 	// AreMiddlesDropping makes those middles answer pings, so that no packet is resent.
 	AreMiddlesDropping bool `json:"middles_dropping,omitempty"`
-	// Paths is a control unless it is PathsFromPool.
+	// Paths is a control unless it is PathsFresh.
 	Paths Paths `json:"paths,omitempty"`
 	// During every OutagePeriod-th payment, DeadEntryShare of the entries fail and their phones miss one slot.
 	OutagePeriod   int     `json:"outage_period,omitempty"`
 	DeadEntryShare float64 `json:"dead_entry_share,omitempty"`
 	// Streaming adds two earlier hand-offs, as format 1 had. It is a control: the product hands off once.
 	Streaming bool `json:"streaming,omitempty"`
-	// HasNoAlternatives lets only its own hop open a layer. It is a control.
-	HasNoAlternatives bool `json:"no_alternatives,omitempty"`
+	// HasAlternatives sets chain.Parameters.AlternativeMixes.
+	HasAlternatives bool `json:"alternatives,omitempty"`
 	// OmitsMissingReplies leaves a phone without a frame if its reply is missing. It is a control: the product
 	// substitutes random bytes at the middle and at the entry.
 	OmitsMissingReplies bool `json:"omits_missing_replies,omitempty"`

@@ -141,7 +141,7 @@ func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 // listRecipients returns the mix of layer with the given number, followed by its alternatives.
 func (e *episode) listRecipients(layer, number, slot int) []int {
 	recipients := []int{number}
-	if e.Condition.HasNoAlternatives || e.Schedule != chain.ScheduleSlotted {
+	if e.Schedule != chain.ScheduleSlotted {
 		return recipients
 	}
 	id := chain.ValidatorID(number*chain.LayerCount + layer - 1)
@@ -172,13 +172,8 @@ func (e *episode) failOver(p packet) packet {
 }
 
 // choosePath returns fresh with the mixes that its phone chooses for the next packet of p.
-func (e *episode) choosePath(p *payment, pool *route.ExitPool, fresh packet) packet {
-	switch paths := e.Condition.Paths; {
-	case paths == PathsFromPool:
-		exit := pool.SelectExit(&e.view, e.random.Rand)
-		pool.RecordSend(exit)
-		fresh.exit = int(exit) / chain.LayerCount
-	case paths == PathsFixedPerPayment && len(p.realPackets) > 0:
+func (e *episode) choosePath(p *payment, fresh packet) packet {
+	if e.Condition.Paths == PathsFixedPerPayment && len(p.realPackets) > 0 {
 		fresh.middle, fresh.exit = p.realPackets[0].middle, p.realPackets[0].exit
 		fresh = e.failOver(fresh)
 	}
@@ -229,17 +224,13 @@ func (e *episode) pay(phone int) *payment {
 		return items
 	}
 	result := &payment{phone: phone}
-	var pool route.ExitPool
 	for p := range e.schedule.listPackets(e, phone) {
 		e.resolveAnswers(&box, result.realPackets, senders, p)
 		items := box.Fill(uint64(len(result.realPackets)+1), func(outbox.Group) int { return packetCapacity }, source)
 		if len(items) == 0 || len(result.realPackets) == maxPackets {
 			break
 		}
-		c := e.carry(e.choosePath(result, &pool, p))
-		if c.isAnswered {
-			pool.RecordAnswer()
-		}
+		c := e.carry(e.choosePath(result, p))
 		for _, item := range items {
 			if sender := &senders[item.ID]; c.block != noBlock && (*sender < 0 || c.block < result.realPackets[*sender].block) {
 				*sender = len(result.realPackets)

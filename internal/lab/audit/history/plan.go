@@ -190,7 +190,7 @@ func listFailoverExperiments() (experiments []Experiment) {
 	colluder := Adversary{
 		Name: "the phone's entry with 10% of the mixes", Ledger: true, Entry: true, ExitShare: 0.1, MiddleShare: 0.1,
 	}
-	for _, condition := range []Condition{{Name: "alternative mixes"}, {Name: "no alternative mixes", HasNoAlternatives: true}} {
+	for _, condition := range []Condition{{Name: "alternative mixes", HasAlternatives: true}, {Name: "no alternative mixes"}} {
 		experiments = append(experiments,
 			Experiment{
 				Schedule: chain.ScheduleSlotted, Condition: condition,

@@ -1,9 +1,11 @@
 package history
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
@@ -24,23 +26,24 @@ func runEntryStrategies(t *testing.T, paths Paths, adversary Adversary, strategi
 
 // An entry has 750 phones here, as at the design point. docs/privacy.md says that it needs 2 or 3 payments.
 func TestAuditReportsTheEntrysBestDropShare(t *testing.T) {
-	best := runEntryStrategies(t, PathsFromPool, entryOperator, listEntryStrategies())
+	best := runEntryStrategies(t, PathsFresh, entryOperator, listEntryStrategies())
 	if points := best.Points; points[0].TopOne >= 0.5 || points[2].TopOne < 0.5 {
 		t.Errorf("the entry %s with results %+v, expected it to need 2 or 3 payments", best.Threat.DescribeStrategy(), points[:3])
 	}
 	for _, share := range []float64{0.5, 0.8, 0.9} {
-		other := runEntryStrategies(t, PathsFromPool, entryOperator, []Threat{{MaliciousEntry: true, FrameDropShare: share}})
+		other := runEntryStrategies(t, PathsFresh, entryOperator, []Threat{{MaliciousEntry: true, FrameDropShare: share}})
 		if posterior.CompareAttacks(other.Points, best.Points) > 0 {
 			t.Errorf("drop share %v gives %+v, which is stronger than the reported %+v", share, other.Points, best.Points)
 		}
 	}
 }
 
-func TestExitPoolKeepsWithheldRepliesFromLinkingOnePayment(t *testing.T) {
+// Each resend takes a fresh exit, so an entry that withholds replies shows the payment to many.
+func TestKnownIssueWithheldRepliesLinkOnePayment(t *testing.T) {
 	strategies := []Threat{{MaliciousEntry: true, WithheldReplyShare: 1 - route.ProbeShare}}
-	pool := runEntryStrategies(t, PathsFromPool, entryColluder, strategies).Points[0].TopOne
-	fresh := runEntryStrategies(t, PathsFresh, entryColluder, strategies).Points[0].TopOne
-	if pool > 0.3 || pool >= fresh {
-		t.Errorf("one payment links %.2f of the phones with the pool and %.2f without, expected fewer and at most 0.3", pool, fresh)
+	var violation error
+	if share := runEntryStrategies(t, PathsFresh, entryColluder, strategies).Points[0].TopOne; share > 0.3 {
+		violation = fmt.Errorf("one payment links %.2f of the phones, expected at most 0.3", share)
 	}
+	knownissue.ExpectFailure(t, violation)
 }

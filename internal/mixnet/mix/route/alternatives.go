@@ -10,9 +10,10 @@ import (
 
 // ListAlternatives returns the mixes that stand in for member id in slot, in order, or fewer in a small layer. They
 // follow from the roster alone, so senders and mixes agree on them and nobody chooses them. Each rank is a rotation of
-// the layer, so one failure doubles one mix's load and no mix gets more than one batch of each rank.
+// the layer, so one failure doubles one mix's load and no mix gets more than one batch of each rank. There are none
+// without Parameters.AlternativeMixes.
 func ListAlternatives(roster *chain.Roster, id chain.ValidatorID, slot uint64) (alternatives []chain.ValidatorID) {
-	if !roster.Has(id) { // A block can remove the next hop of a packet that a mix holds.
+	if !roster.Parameters.AlternativeMixes || !roster.Has(id) { // A block can remove the next hop of a packet that a mix holds.
 		return nil
 	}
 	members := roster.ListRegularMixes(int(roster.Members[id].Layer))

@@ -4,13 +4,17 @@ package route
 // A phone judges its entry by probes instead: payload packets that are always cover, sent beside the slot's packet in
 // random order. The entry cannot tell which of the two is the probe. See journal/reply-dropping.md.
 const (
-	// MinProbeInterval and MaxProbeInterval bound the payload packets from one probe to the next. After a lost
-	// probe, every packet has one.
+	// MinProbeInterval and MaxProbeInterval bound the payload packets from one probe to the next. While the loss
+	// score is positive, every packet has one.
 	MinProbeInterval = 20
 	MaxProbeInterval = 26
 	// ProbeShare is the mean share of slots with a probe. An entry that delivers in fewer loses the phone.
 	ProbeShare = 2.0 / (MinProbeInterval + MaxProbeInterval)
-	// MaxLostProbes in a row make a phone leave. If malicious mixes lose half of all packets, one probe in a
-	// thousand starts such a series.
+	// MaxLostProbes in a row, from a loss score of 0, make a phone leave. If malicious mixes lose half of all packets,
+	// one probe in a thousand starts such a series.
 	MaxLostProbes = 10
+	// A lost probe adds 1 to the entry's loss score and an answered one subtracts AnsweredProbeWeight. The phone leaves
+	// at MaxLossScore, so if fewer than a third are answered. With a third of the middles and exits faulty, an honest
+	// entry answers 44%, and one that forwards only what it knows to be a probe 21% (journal/bug-censoring-entry.md).
+	AnsweredProbeWeight, MaxLossScore = 2, 32
 )
