@@ -142,8 +142,8 @@ func TestIdempotencyKeyPaysOnceEvenAfterItLeavesTheHistory(t *testing.T) {
 			n.t.Errorf("pruned key gave %v, expected ErrAlreadyFinal", err)
 		}
 		records, _ := phone.config.Store.Load()
-		if payments := phone.ListPayments(); len(payments) != 1 || len(records) != 4 {
-			n.t.Errorf("%d payments and %d records remain, expected 1 and 4 (account, payment, receipt, used key)", len(payments), len(records))
+		if payments := phone.ListPayments(); len(payments) != 1 || len(records) != 5 {
+			n.t.Errorf("%d payments and %d records remain, expected 1 and 5 (account, fork, payment, receipt, used key)", len(payments), len(records))
 		}
 		n.ExpectSpent(0, 11)
 	})

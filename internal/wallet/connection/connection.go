@@ -279,7 +279,7 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 		err = c.handleProof(now, source, *downlink.Proof)
 	}
 	if downlink.Reply != nil {
-		c.handleReply(now, downlink.Tag, downlink.Reply)
+		c.handleReply(downlink.Tag, downlink.Reply)
 	}
 	if downlink.Reply != nil && isBeacon {
 		c.recordSlotFrame(now, source, downlink.Tag)

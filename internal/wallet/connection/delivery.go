@@ -31,7 +31,8 @@ type entryRecord struct {
 	gapAt          time.Time
 	refusedCount   int
 	lostProbeCount int
-	lossScore      int
+	// lossScore counts only replies, while lostProbeCount also counts probes that lacked a header.
+	lossScore int
 	// probeLostAt is when lostProbeCount last rose for a missing reply.
 	probeLostAt time.Time
 	// hasLateLoss is set if the last answered probe that has expired lacked a header.
@@ -49,8 +50,8 @@ type answeredProbe struct {
 	sentAt time.Time
 	// slot is that of the label, which the entry's clock selects. height was the phone's at the reply timeout.
 	slot, height uint64
-	// previousLostCount is the lostProbeCount that the reply has reset, and scoreCredit what it took off lossScore.
-	previousLostCount, scoreCredit int
+	// previousLostCount is the lostProbeCount that the reply has reset.
+	previousLostCount int
 }
 
 // deliveryState is what the phone knows of how one session's entry delivers.
@@ -134,7 +135,7 @@ func (c *Connection) takeProbeTurn(now time.Time) bool {
 	if c.isStale(now, gridtimer.Latest(current.heightAt, current.resumedAt)) || c.lacksHeaders(now) || c.isOffline() {
 		return false
 	}
-	if state.probeCountdown > 0 && current.lossScore == 0 && !current.hasLateLoss {
+	if state.probeCountdown > 0 && current.lostProbeCount == 0 && current.lossScore == 0 && !current.hasLateLoss {
 		state.probeCountdown--
 		return false
 	}
@@ -146,19 +147,23 @@ func (c *Connection) takeProbeTurn(now time.Time) bool {
 // recordProbeOutcome counts a probe as lost if it got no reply, or if a header that could have proved one was skipped.
 func (c *Connection) recordProbeOutcome(now time.Time, probe awaitedReply) {
 	source, current := probe.session, c.entries.current
+	if probe.isAnswered {
+		source.lossScore = max(source.lossScore-route.AnsweredProbeWeight, 0)
+	}
 	switch {
 	case probe.isAnswered && source.gapAt.Before(probe.sentAt):
 		answered := answeredProbe{
 			record: source.entryRecord, sentAt: probe.sentAt, slot: probe.slot, height: c.lightClient.Header().Height,
-			previousLostCount: source.lostProbeCount, scoreCredit: min(source.lossScore, route.AnsweredProbeWeight),
+			previousLostCount: source.lostProbeCount,
 		}
-		source.lossScore -= answered.scoreCredit
 		c.replies.answeredProbes, source.lostProbeCount = append(c.replies.answeredProbes, answered), 0
 	case current.LastHeard().After(source.probeLostAt):
 		// An outage of the phone's link counts once, and a halt stops the probes. No other loss is exempt, because
 		// the entry knows when a probe expires and can imitate either at that instant.
 		source.lostProbeCount, source.probeLostAt = source.lostProbeCount+1, now
-		source.lossScore++
+		if !probe.isAnswered {
+			source.lossScore++
+		}
 		c.replies.isLastProbeLost = true
 	}
 }
@@ -191,7 +196,6 @@ func (c *Connection) expireAnsweredProbes(now time.Time) {
 // recordLateLoss counts an answered probe as lost. A later one with a reply may still end the run of losses, and so
 // takes over its length.
 func (c *Connection) recordLateLoss(probe answeredProbe) {
-	probe.record.lossScore += probe.scoreCredit + 1
 	later, lostCount := c.replies.answeredProbes, probe.previousLostCount+1
 	index := slices.IndexFunc(later, func(other answeredProbe) bool { return other.record == probe.record })
 	if index >= 0 && lostCount < route.MaxLostProbes {

@@ -204,7 +204,7 @@ func (c *Connection) isReplacingEntry() bool {
 func (c *Connection) isProbingReplacement() bool {
 	current := c.entries.current
 	return current != nil && !c.isAvoided(c.entries.ranking[0]) &&
-		(current.lossScore > 0 || c.replies.isLastProbeLost || len(c.replies.answeredProbes) > 0)
+		(current.lostProbeCount+current.lossScore > 0 || c.replies.isLastProbeLost || len(c.replies.answeredProbes) > 0)
 }
 
 func (c *Connection) avoidCurrentEntry(now time.Time) { c.avoidEntry(now, c.entries.current.linkKey) }

@@ -77,7 +77,7 @@ func (t *replyTracker) computeHealth() float64 {
 }
 
 // handleReply ignores a reply that does not open: a mix replaces a missing reply with such a dummy.
-func (c *Connection) handleReply(now time.Time, tag uint8, reply []byte) {
+func (c *Connection) handleReply(tag uint8, reply []byte) {
 	for index, awaited := range c.replies.awaited {
 		if awaited.tag != tag || awaited.isAnswered {
 			continue

@@ -13,8 +13,9 @@ const (
 	// MaxLostProbes in a row, from a loss score of 0, make a phone leave. If malicious mixes lose half of all packets,
 	// one probe in a thousand starts such a series.
 	MaxLostProbes = 10
-	// A lost probe adds 1 to the entry's loss score and an answered one subtracts AnsweredProbeWeight. The phone leaves
+	// AnsweredProbeWeight is what a reply takes off the entry's loss score, and a missing one adds 1. The phone leaves
 	// at MaxLossScore, so if fewer than a third are answered. With a third of the middles and exits faulty, an honest
 	// entry answers 44%, and one that forwards only what it knows to be a probe 21% (journal/bug-censoring-entry.md).
-	AnsweredProbeWeight, MaxLossScore = 2, 32
+	AnsweredProbeWeight = 2
+	MaxLossScore        = 32
 )

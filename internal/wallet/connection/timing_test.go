@@ -1,0 +1,62 @@
+package connection
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
+)
+
+// startDelayedPhone returns a phone whose socket has the contract of timedio.UDPSocket. Its timer and its reads run
+// late by lateness, as they do while the wallet uses the only CPU.
+func (n *testNetwork) startDelayedPhone(lateness time.Duration) *testPhone {
+	phone := n.newPhone(0, lossless)
+	phone.settings.Listen, phone.settings.TimingSeed = nil, [32]byte{1}
+	c, err := New(phone.settings, phone.wallet)
+	n.Require(err)
+	runLate := func(handle func()) { time.AfterFunc(gridtimer.ClampDelay(lateness), handle) }
+	phone.Connection, phone.socket = c, n.OpenSocket(lossless, func(from netip.AddrPort, data []byte) {
+		arrivalTime := time.Now()
+		runLate(func() { c.handleDatagram(arrivalTime, from, data) })
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lastSent := make(chan struct{})
+	close(lastSent)
+	c.socket = &transport{phone.socket, func(eventTime time.Time, to endpoint, data []byte) {
+		previous, sent := lastSent, make(chan struct{})
+		lastSent = sent
+		time.AfterFunc(gridtimer.ClampDelay(time.Until(eventTime.Add(c.sendDelay))), func() {
+			<-previous
+			phone.socket.Send(to.address, data)
+			close(sent)
+		})
+	}}
+	c.wakeAt, c.timer = time.Now(), time.AfterFunc(gridtimer.ClampDelay(0), func() { runLate(c.handleTimer) })
+	n.t.Cleanup(func() { _ = c.Close() })
+	return phone
+}
+
+func TestLateHandlersShiftNoDatagram(t *testing.T) {
+	runNetwork(t, 1, disableLoops, func(n *testNetwork) {
+		const slotCount = 40
+		n.AdvanceToOffset(slotLength / 2)
+		idle, busy := n.startDelayedPhone(0), n.startDelayedPhone(60*time.Millisecond)
+		time.Sleep(slotCount*slotLength + slotLength/5)
+		// The entry paces its frames, so each phone's acknowledgements have a small offset.
+		isSame := func(a, b phonenet.Datagram) bool {
+			return a.Size == b.Size && a.At.Sub(b.At).Abs() < 5*time.Millisecond
+		}
+		n.Update(func() {
+			if expected, actual := idle.socket.Sent, busy.socket.Sent; !slices.EqualFunc(expected, actual, isSame) {
+				n.t.Errorf("the busy phone sent %v, the idle one %v", actual, expected)
+			}
+		})
+		if usage := busy.GetStatus().Usage; usage.RepliesReceived < slotCount-1 || usage.LateFrames > 0 {
+			n.t.Errorf("usage is %+v, expected a reply in each of %d slots", usage, slotCount)
+		}
+	})
+}
