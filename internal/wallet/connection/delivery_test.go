@@ -59,7 +59,8 @@ func TestPhoneLeavesAPathThatStartsToDropLargeDatagrams(t *testing.T) {
 func (n *testNetwork) rewriteDownlink(change func(*message.Downlink)) func(*phonelink.Session, []byte) []byte {
 	return func(_ *phonelink.Session, frame []byte) []byte {
 		downlink, err := message.DecodeDownlink(frame, n.Chain.Proof.Header)
-		if err != nil || downlink.Reply == nil {
+		isRepeatedProof := downlink.Proof != nil && n.Chain.Genesis.Parameters.Schedule == chain.ScheduleSlotted
+		if err != nil || downlink.Reply == nil && !isRepeatedProof {
 			return frame
 		}
 		downlink.Reply = slices.Clone(downlink.Reply)

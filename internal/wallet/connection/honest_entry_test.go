@@ -78,7 +78,16 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 		"every third block is late": func(n *testNetwork, _ *testPhone, _ int) {
 			n.Update(func() { n.LateCommitPeriod = 3 })
 		},
-		"outages of 8 s":  repeatOutage(8, 61),
+		"outages of 8 s":          repeatOutage(8, 61),
+		"frequent outages of 8 s": repeatOutage(8, 47),
+		"every fifth beacon is lost": func(n *testNetwork, phone *testPhone, second int) {
+			n.Update(func() {
+				phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+					const singleReplySize = message.ReplySize + 24
+					return 0, !isUplink && size > ackSize && size != singleReplySize && second/10%5 == 0
+				}
+			})
+		},
 		"outages of 24 s": repeatOutage(24, 133),
 		"lost acknowledgements": func(n *testNetwork, phone *testPhone, second int) {
 			n.Update(func() {
