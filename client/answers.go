@@ -212,7 +212,7 @@ func (w *wallet) handleQueryAnswer(sent *sentRequest, data []byte) error {
 func (w *wallet) applyPage(packet uint64, page *ledger.Page) {
 	w.applyReceivedPage(packet, page)
 	w.advanceScan(packet, page)
-	w.applyUnreadPage(page)
+	w.applyUnreadPage(packet, page)
 }
 
 // applyQueryAnswer verifies an answer that has a statement and applies it. packet is 0 for a code.
@@ -252,10 +252,9 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 		Amount: statement.Balance, Frozen: statement.Frozen, Height: statement.Height,
 		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
 	}
-	account.BalanceSentCount = statement.Sent.Count
+	account.BalanceSentCount, account.Reading.IsActive = statement.Sent.Count, true
 	w.advanceQueries(packet, statement, account.Balance.Time)
 	if !w.book.Synchronized {
 		w.book.Synchronize(packet, statement)
-		w.markUnread(0, statement.Sent)
 	}
 }

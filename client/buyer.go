@@ -17,7 +17,8 @@ var ErrUnreadableReply = fmt.Errorf("%w: the reply is unreadable; have a new bal
 // SignCode signs order, which has one output, and returns it with Payment.Code for another phone to carry.
 // It needs no network, and this phone does not send the payment. saleID is Sale.ID, or empty if there is no
 // sale. Repeating an order returns the existing payment, with a new code if it had NeedsCode, so use the sale's ID as
-// the key.
+// the key. If the wallet has not read all transactions of other copies, the result can be StatusHeld, or
+// ErrNotSynchronized for a few slots.
 //
 // Whoever has a code can make its order execute, once, until the status is final. A code becomes void when another
 // transaction takes its sequence number, or one executes that was signed ledger.WindowSize (64) transactions later.
@@ -43,11 +44,12 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	switch {
 	case err != nil:
 		return Payment{}, err
-	case existing == nil && !w.book.Synchronized:
+	case existing == nil && (!w.book.Synchronized || !order.IsKeyNew && w.isAboutToReadUnread(saleID)):
 		return Payment{}, ErrNotSynchronized
 	case existing == nil:
-		added := w.addOrder(order)
+		added := w.newOrder(order)
 		added.IsCarried, added.SaleID = true, saleID
+		w.book.AddOrder(added)
 		w.book.SignCode(added)
 		return w.commitOrder(added)
 	case existing.SaleID != saleID && !existing.IsFinal():
@@ -64,7 +66,7 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 
 // renewCode signs and stores a new code if the order's last one is void, unless a proof must come first.
 func (w *wallet) renewCode(order *orderbook.Order) error {
-	if order.NeedsCode() {
+	if order.NeedsCode() && (order.ComparisonEnd == 0 || !w.isAboutToReadUnread(order.SaleID)) {
 		w.book.SignCode(order)
 	}
 	return w.commit()
@@ -104,7 +106,7 @@ func (c *Client) SignBalanceCode() (string, error) {
 func (c *Client) SignHistoryCode() (string, error) {
 	return c.wallet.signQueryCode(func() *ledger.Query {
 		c.wallet.expireQueries()
-		return c.wallet.findMostUrgentQuery(c.wallet.book.NeedsHistory()).query
+		return c.wallet.findMostUrgentQuery(true, true).query
 	})
 }
 
@@ -116,6 +118,9 @@ func (w *wallet) signQueryCode(getQuery func() *ledger.Query) (string, error) {
 		return "", w.failure
 	}
 	w.countQuery(query)
+	if err := w.commit(); err != nil {
+		return "", err
+	}
 	return w.encodeRequestCode(BalanceCodePrefix, query.Sign(w.config.Network.genesis.ID(), w.key)), nil
 }
 

@@ -29,6 +29,19 @@ func (p *testPhone) sendDirectly(key string) {
 	p.n.Require(err)
 }
 
+func (p *testPhone) payWithNewKey(key string, outputs ...Output) {
+	p.n.t.Helper()
+	_, err := p.Pay(Order{Key: key, Outputs: outputs, IsKeyNew: true})
+	p.n.Require(err)
+}
+
+// readHistory returns once the wallet has a new statement, and has read the transactions of other copies.
+func (p *testPhone) readHistory() *testPhone {
+	p.n.t.Helper()
+	p.checkBalance().n.WaitUntil("the history is read", time.Hour, func() bool { return readWallet(p, (*wallet).countUnread) == 0 })
+	return p
+}
+
 // checkBalance returns once the wallet has a new statement.
 func (p *testPhone) checkBalance() *testPhone {
 	p.n.t.Helper()
@@ -158,9 +171,11 @@ func TestWalletRestoredFromItsPhrasePaysWithinFourSlots(t *testing.T) {
 		restored := n.restoreFromPhrase(0)
 		restored.pay("rent", newOutput(2, 100))
 		restored.pay("next-rent", newOutput(2, 100))
-		restored.waitForStatus("next-rent", StatusConfirmed, 4*slotLength)
+		restored.payWithNewKey("random", newOutput(2, 100))
+		restored.waitForStatus("random", StatusConfirmed, 4*slotLength)
+		restored.waitForStatus("next-rent", StatusConfirmed, 24*slotLength) // It waits for 61 entries.
 		restored.waitForStatus("rent", StatusConfirmed, 0)
-		n.ExpectSpent(0, 260)
+		n.ExpectSpent(0, 360)
 	})
 }
 
@@ -170,8 +185,10 @@ func TestWalletRestoredFromItsPhraseNeedsNoHistory(t *testing.T) {
 		n.dropPageAnswers()
 		restored := n.restoreFromPhrase(0)
 		restored.pay("rent", newOutput(2, 100))
-		restored.restartUntil("the order is confirmed", 2, func() bool { return restored.hasStatus("rent", StatusConfirmed) })
-		n.ExpectSpent(0, 100)
+		restored.payWithNewKey("random", newOutput(2, 7))
+		restored.restartUntil("the order is confirmed", 3, func() bool { return restored.hasStatus("random", StatusConfirmed) })
+		restored.waitForStatus("rent", StatusHeld, recoveryTimeout)
+		n.ExpectSpent(0, 107)
 	})
 }
 
@@ -440,7 +457,7 @@ func TestOrderIsHeldOnceTheLedgerMayHaveDroppedItsRecord(t *testing.T) {
 		_, err := phone.ResolveHeld("paid", true)
 		n.Require(err)
 		phone.start().waitForStatus("paid", StatusConfirmed, settleTimeout)
-		n.ExpectSpent(0, 207)
+		n.ExpectSpent(0, 107)
 	})
 }
 
@@ -496,7 +513,7 @@ func TestOrderThatIsEnteredAnewDoesNotOutlastItsRecord(t *testing.T) {
 		t.Run(string(expected), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				n.connectPhone(0, lossless).payAndConfirm("rent", newOutput(2, 100))
-				restored := n.restoreFromPhrase(0).checkBalance()
+				restored := n.restoreFromPhrase(0).readHistory()
 				restored.signCode("rent", newOutput(2, 100), "")
 				for number := range codeCount {
 					restored.signCode(fmt.Sprint(number), newOutput(1, 1), "")

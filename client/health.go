@@ -10,6 +10,9 @@ import (
 // rowsPerPacket is the number of rows of the largest usual size that fit a packet.
 const rowsPerPacket = 80
 
+// entriesPerPage is the number of single payments in a page of the sent history.
+const entriesPerPage = 8
+
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {
 	c.wallet.mutex.Lock()
@@ -18,15 +21,20 @@ func (c *Client) GetHealth() Health {
 	for _, transaction := range c.wallet.book.Transactions {
 		unsentRowCount -= transaction.CountRows()
 	}
-	waitCount := c.wallet.book.CountRoundTrips()
 	// The wallet's own rows can follow this many packets of other accounts.
 	carriedCount := min(c.wallet.carrier.countOpen(), outbox.MaxOwnWait)
+	waitCount, unreadCount := c.wallet.book.CountRoundTrips(), 0
+	if c.wallet.book.NeedsUnread() {
+		unreadCount = int(c.wallet.countUnread())
+		waitCount += 1 + unreadCount/entriesPerPage
+	}
 	c.wallet.unlock()
 	status := c.connection.GetStatus()
 	health := Health{
 		Connected: status.Connected, Ready: status.Ready, Problem: status.Problem, Entry: status.Entry,
 		UsesFallback: status.UsesFallback, NetworkTime: status.NetworkTime, Height: status.Height, RTT: status.RTT,
 		Lead: status.Lead, PathHealth: status.PathHealth, QueuedRows: queuedRowCount, Usage: Usage(status.Usage),
+		UnreadCount: unreadCount,
 	}
 	if failure != nil {
 		health.Ready, health.Problem = false, failure.Error()

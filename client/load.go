@@ -18,6 +18,7 @@ type loader struct {
 	record       accountRecord
 	orders       []*orderbook.Order
 	transactions []*orderbook.Transaction
+	foreign      []*orderbook.ForeignEntry
 	fingerprints []ledger.Fingerprint
 }
 
@@ -55,7 +56,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	config := orderbook.Config{
 		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,
 	}
-	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions); err != nil {
+	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions, l.foreign); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
 	w.book.AddFingerprints(l.fingerprints)
@@ -111,6 +112,8 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		transaction := new(orderbook.Transaction)
 		l.transactions = append(l.transactions, transaction)
 		return decodeRecord(key, data, transaction)
+	case strings.HasPrefix(key, foreignPrefix):
+		return l.loadForeign(key, data)
 	case strings.HasPrefix(key, listPrefix):
 		var createdAt time.Time
 		err := decodeRecord(key, data, &createdAt)
@@ -124,6 +127,18 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		l.fingerprints = append(l.fingerprints, used.Fingerprints...)
 		return err
 	}
+	return nil
+}
+
+func (l *loader) loadForeign(key string, data []byte) error {
+	entry := new(orderbook.ForeignEntry)
+	if err := decodeRecord(key, data, entry); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(entry.Parts, func(part orderbook.ForeignPart) bool { return len(part.Outcomes) != len(part.Rows) }) {
+		return fmt.Errorf("%w: record %q does not have one outcome per row", ErrStoreCorrupt, key)
+	}
+	l.foreign = append(l.foreign, entry)
 	return nil
 }
 

@@ -30,6 +30,8 @@ func TestCopiedOrRestoredWalletPaysByCodesWithoutEverConnecting(t *testing.T) {
 				credentials := &buyer.config.Credentials
 				buyer.config.Offline, credentials.Restored, credentials.Enrolled = true, origin == "phrase", origin == "copy"
 				buyer.start().carryQuery(seller, buyer.SignBalanceCode)
+				for buyer.carryQuery(seller, buyer.SignHistoryCode) {
+				}
 				const codeCount = 2*ledger.OrderGeneration + 10
 				for first := 0; first < codeCount; first += 2 {
 					// Only every other receipt is scanned.

@@ -7,7 +7,16 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// The wallet reads the transactions of other copies only to show them, in packets that nothing else needs.
+// The wallet reads all transactions of other copies, so that the book can compare orders with them. Unless an order
+// waits for them, it uses packets that nothing else needs.
+
+const (
+	// disclosureRequestCount is the number of requests for a page from which an answer may omit transactions. Exits of
+	// earlier releases omit those of several rows, and all omit one that is too large.
+	disclosureRequestCount = 5
+	// maxUnreadForCode is the number of unread entries, about eight slots' worth, for which a new code waits.
+	maxUnreadForCode = 32
+)
 
 // OtherPayment is a proven transaction of the account that this wallet did not sign.
 type OtherPayment struct {
@@ -17,12 +26,21 @@ type OtherPayment struct {
 	Row *Row `json:"row,omitempty"`
 }
 
-// unreadRange is the part of the sent history from FirstIndex to End. It is empty if End.Count is 0.
-type unreadRange struct {
-	FirstIndex uint64            `json:"first_index"`
-	End        ledger.Checkpoint `json:"end"`
-	// RequestCount counts the queries for the page before End, whose blocks the exits may lack.
+// readingState tracks the queries for the book's unread entries.
+type readingState struct {
+	// RequestCount counts the queries since the last progress. The exits may lack the blocks.
 	RequestCount int `json:"request_count,omitempty"`
+	// IsActive lets the wallet query although no order waits. It is set by each statement, so such queries only follow
+	// others of the account.
+	IsActive bool `json:"active,omitempty"`
+}
+
+// HasOtherPayment reports whether another phone or copy of this wallet has paid output, alone or in a list and however
+// long ago, as far as the wallet has read.
+func (c *Client) HasOtherPayment(output Output) bool {
+	c.wallet.mutex.Lock()
+	defer c.wallet.unlock()
+	return c.wallet.book.HasForeignPayment(ledger.Output{Recipient: output.Recipient.GetIndex(), Amount: output.Amount})
 }
 
 // ListOtherPayments returns the latest Config.HistoryLimit payments that other phones or copies of this wallet made,
@@ -43,38 +61,51 @@ func (c *Client) ListOtherPayments() (payments []OtherPayment) {
 	return payments
 }
 
-// markUnread records that other copies have entries from firstIndex to end.
-func (w *wallet) markUnread(firstIndex uint64, end ledger.Checkpoint) {
-	if end.Height == 0 {
-		return // No query can name this position.
+func (w *wallet) countUnread() uint64 { return w.book.CountUnread(0, w.book.ForeignEnd) }
+
+// isAboutToReadUnread reports whether a code should wait for the unread entries, and not be held because of them.
+// One for a sale is not held because of so few, and waits only for those that may have the tags of an earlier key.
+func (w *wallet) isAboutToReadUnread(saleID string) bool {
+	count := w.countUnread()
+	if saleID != "" && w.book.CountUnread(0, w.book.KeyStart) == 0 {
+		return false
 	}
-	if unread := w.account.Unread; unread.End.Count > 0 {
-		firstIndex = min(firstIndex, unread.FirstIndex)
-	}
-	oldestShown := end.Count - min(end.Count, uint64(w.config.HistoryLimit))
-	w.account.Unread = unreadRange{FirstIndex: max(firstIndex, oldestShown), End: end}
+	return count > 0 && count <= maxUnreadForCode && w.account.Reading.IsActive && w.link.IsConnected()
 }
 
-// applyUnreadPage consumes a page that ends the unread range. It ignores any other.
-func (w *wallet) applyUnreadPage(page *ledger.Page) {
-	unread := &w.account.Unread
-	if len(page.Sent) == 0 || slices.ContainsFunc(page.Sent, isOpaque) || !page.Verify(unread.End) {
-		return
+// countUnreadRequest counts a query for unread entries. After one timeout it drops the last exit's hint, and after two
+// it ends the reading.
+func (w *wallet) countUnreadRequest() {
+	reading := &w.account.Reading
+	w.stageAccount()
+	switch reading.RequestCount++; reading.RequestCount {
+	case pageTimeoutPackets:
+		w.book.Cursor = w.book.PreviousCursor
+	case 2 * pageTimeoutPackets:
+		*reading = readingState{}
+		w.book.AbandonComparisons()
 	}
-	ownIDs := listTransactionIDs(w.listOrders()...)
-	for offset, entry := range page.Sent {
-		isInRange := page.Start.Count+uint64(offset) >= unread.FirstIndex
-		if isInRange && !slices.Contains(ownIDs, entry.ID.String()) && mayMoveMoney(entry) {
-			w.others = append(w.others, entry)
-		}
+}
+
+// applyUnreadPage consumes a page that ends at the book's cursor. It ignores any other.
+func (w *wallet) applyUnreadPage(packet uint64, page *ledger.Page) {
+	if len(page.Sent) > 0 && !slices.ContainsFunc(page.Sent, isOpaque) && page.Verify(w.book.Cursor) {
+		w.readVerifiedPage(packet, page, w.account.Reading.RequestCount >= disclosureRequestCount)
 	}
-	w.sortOthers()
-	w.stage(othersKey, encodeRecord(w.others))
-	unread.End, unread.RequestCount = page.Start, 0
-	if unread.End.Count <= unread.FirstIndex || unread.End.Height == 0 {
-		*unread = unreadRange{}
+}
+
+func (w *wallet) readVerifiedPage(packet uint64, page *ledger.Page, acceptsUndisclosed bool) {
+	cursorCount, isRetry := w.book.Cursor.Count, w.account.Reading.RequestCount >= pageTimeoutPackets
+	read := w.book.ReadPage(packet, page, acceptsUndisclosed)
+	if len(read) > 0 || w.book.Cursor.Count < cursorCount && !isRetry {
+		w.account.Reading.RequestCount = 0
 	}
 	w.stageAccount()
+	if read = slices.DeleteFunc(read, func(entry ledger.SentEntry) bool { return !mayMoveMoney(entry) }); len(read) > 0 {
+		w.others = append(w.others, read...)
+		w.sortOthers()
+		w.stage(othersKey, encodeRecord(w.others))
+	}
 }
 
 func (w *wallet) sortOthers() {

@@ -50,6 +50,9 @@ func (w *wallet) advanceOnlineTime(height uint64) {
 	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, height, networkTime
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
 	book.OnlineCount++
+	if wasInOutage {
+		w.account.Reading = readingState{}
+	}
 	for _, order := range book.Orders {
 		if wasInOutage && w.mayBeUnsent(order) && order.LeavesAt < book.OnlineCount {
 			book.MarkChanged(order)

@@ -32,7 +32,8 @@ func (c *Client) Pay(order Order) (Payment, error) {
 	} else if existing != nil {
 		return w.takeSnapshot(existing), nil
 	}
-	added := w.addOrder(order)
+	added := w.newOrder(order)
+	w.book.AddOrder(added)
 	w.outbox.NoteUnsigned()
 	return w.commitOrder(added)
 }
@@ -58,25 +59,24 @@ func (w *wallet) findOrder(order Order) (*orderbook.Order, error) {
 	return existing, nil
 }
 
-func (w *wallet) addOrder(order Order) *orderbook.Order {
+func (w *wallet) newOrder(order Order) *orderbook.Order {
 	added := &orderbook.Order{
 		Number: w.history.nextNumber, Key: order.Key, Status: orderbook.StatusQueued,
 		Rows:      make([]orderbook.Row, len(order.Outputs)),
 		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
-		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey,
+		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey, IsKeyNew: order.IsKeyNew, IsRepeat: order.IsRepeat,
 	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{
 			Recipient: output.Recipient.GetIndex(), Amount: output.Amount, Status: orderbook.StatusQueued,
 		}
 	}
-	w.book.AddOrder(added)
-	w.stageAccount()
 	return added
 }
 
-// commitOrder stores a result of addOrder. If that fails, the wallet does not show it.
+// commitOrder stores an order that was just added to the book. If that fails, the wallet does not show it.
 func (w *wallet) commitOrder(added *orderbook.Order) (Payment, error) {
+	w.stageAccount()
 	if err := w.commit(); err != nil {
 		w.book.Orders = slices.DeleteFunc(w.book.Orders, func(other *orderbook.Order) bool { return other == added })
 		return Payment{}, err
@@ -170,6 +170,7 @@ func (c *Client) SendDirectly(key string) (Payment, error) {
 
 // ResolveHeld ends StatusHeld, once the user has checked the balance or asked the recipients. With payAgain
 // the held rows are queued, or signed if the order came from SignCode, and otherwise they become StatusDismissed.
+// Rows that another copy is proven to have executed under the same key get that outcome, and are not paid again.
 // It returns ErrPartlyHeld while other rows await an outcome, because those may yet be held too.
 func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 	book := c.wallet.book
@@ -180,6 +181,7 @@ func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 		if !target.IsHeld() {
 			return ErrPartlyHeld
 		}
+		c.wallet.stageAccount()
 		book.ResolveHeld(target, payAgain)
 		if target.NeedsCode() {
 			book.SignCode(target)

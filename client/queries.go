@@ -140,26 +140,30 @@ func (w *wallet) newBalanceQuery() *ledger.Query {
 // planQuery returns the query for the next packet. In an outage no order causes one: it would name the account at the
 // reconnection, which the order's delay is to prevent.
 func (w *wallet) planQuery() plannedQuery {
-	return w.findMostUrgentQuery(w.book.NeedsHistory() && !w.isInOutage())
+	isOnline := !w.isInOutage()
+	return w.findMostUrgentQuery(isOnline, isOnline && w.account.Reading.IsActive)
 }
 
-// findMostUrgentQuery considers every answer so far. needsHistory says that an order waits for the sent history.
-func (w *wallet) findMostUrgentQuery(needsHistory bool) plannedQuery {
+// findMostUrgentQuery considers every answer so far. mayServeOrders allows the queries for which orders wait, and
+// mayReadAhead those for unread entries for which none waits.
+func (w *wallet) findMostUrgentQuery(mayServeOrders, mayReadAhead bool) plannedQuery {
 	switch state := &w.queries; {
 	case !w.book.Synchronized:
 		return plannedQuery{w.newBalanceQuery(), true}
 	case state.scan != nil:
 		return plannedQuery{w.newQuery(ledger.QuerySent, state.scan.page.Start), true}
-	case w.account.NeedsScan || needsHistory:
+	case w.account.NeedsScan || mayServeOrders && w.book.NeedsHistory():
 		return plannedQuery{w.newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
+	case mayServeOrders && w.book.NeedsUnread():
+		return plannedQuery{w.newQuery(ledger.QuerySent, w.book.Cursor), true}
 	case state.incomingCursor != nil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
 	case state.incomingFrom > state.pollUntil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
 	case state.balanceFrom != 0 || state.incomingFrom != 0:
 		return plannedQuery{query: w.newBalanceQuery()}
-	case w.account.Unread.End.Count > 0:
-		return plannedQuery{query: w.newQuery(ledger.QuerySent, w.account.Unread.End)}
+	case mayReadAhead && len(w.book.Unread) > 0:
+		return plannedQuery{query: w.newQuery(ledger.QuerySent, w.book.Cursor)}
 	}
 	return plannedQuery{}
 }
@@ -182,10 +186,6 @@ func (w *wallet) expireQueries() {
 	cursor := state.incomingCursor
 	if cursor != nil && w.packets.last > cursor.packet+pageTimeoutPackets*incomingQueryPeriod {
 		state.incomingCursor = nil
-	}
-	if w.account.Unread.RequestCount >= pageTimeoutPackets {
-		w.account.Unread = unreadRange{}
-		w.stageAccount()
 	}
 }
 
@@ -215,9 +215,8 @@ func (w *wallet) countQuery(query *ledger.Query) {
 	case query.End.Count == 0:
 	case scan != nil && query.End == scan.page.Start:
 		scan.countRequest()
-	case query.End == w.account.Unread.End:
-		w.account.Unread.RequestCount++
-		w.stageAccount()
+	case query.End == w.book.Cursor:
+		w.countUnreadRequest()
 	}
 }
 

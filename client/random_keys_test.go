@@ -44,7 +44,8 @@ func TestRandomListsWithRandomKeys(t *testing.T) {
 						_, err := phone.Pay(Order{Key: key, Outputs: buildList(2, amount), HasRandomKey: true})
 						n.Require(err)
 					case operation < 7: // The unused sequence number lets an older copy's transaction execute.
-						phone.signCode(key, newOutput(1, operationCount+1), "")
+						_, err := phone.SignCode(Order{Key: key, Outputs: []Output{newOutput(1, operationCount+1)}, IsKeyNew: true}, "")
+						n.Require(err)
 					case operation < 8:
 						backups = append(backups, phone.copyStore())
 						phone.start()

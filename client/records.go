@@ -29,6 +29,7 @@ const (
 	transactionPrefix = "transaction/"  // + sequence number
 	receiptPrefix     = "receipt/"      // + transaction id
 	usedKeyPrefix     = "used/"         // + hash of an idempotency key
+	foreignPrefix     = "foreign/"      // + index in the sent history
 	listPrefix        = "list/"         // + hash of a list's rows
 )
 
@@ -42,8 +43,8 @@ type accountState struct {
 	// NetworkID binds the Store to one network.
 	NetworkID string `json:"network"`
 	// NeedsScan makes the wallet query the end of its sent history, from which a scan can start.
-	NeedsScan bool        `json:"needs_scan,omitempty"`
-	Unread    unreadRange `json:"unread,omitzero"`
+	NeedsScan bool         `json:"needs_scan,omitempty"`
+	Reading   readingState `json:"reading,omitzero"`
 	// OnlineAt is the wall clock at the latest packet of a connected phone. It is stored while an order is unstarted.
 	OnlineAt time.Time `json:"online_at,omitzero"`
 	// OnlineHeight is the verified height at OnlineAt, or 0 if it is unknown.

@@ -92,7 +92,7 @@ func (c *converterV1) convertAccount(records map[string][]byte) error {
 		return err
 	}
 	account := old.accountRecord
-	account.Balance, account.Unread, account.NeedsCheck = old.Balance.Balance, unreadRange{End: old.RestoredAt}, true
+	account.Balance, account.NeedsCheck = old.Balance.Balance, true
 	if account.ProvenCount < account.Base.Count { // 0.1.0 lacks these fields.
 		count := account.Base.Count
 		account.ProvenCount, account.BaseSequenceEnd, account.BalanceSentCount = count, count, count

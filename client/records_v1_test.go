@@ -99,7 +99,7 @@ func TestOlderCopyOfVersion1HoldsWhatALaterOneMayHavePaidWithoutATag(t *testing.
 		phone := store.open()
 		phone.waitForStatus("queued", StatusHeld, recoveryTimeout)
 		phone.waitForStatus("signed", StatusHeld, recoveryTimeout)
-		phone.payAndConfirm("new", newOutput(2, 1000))
+		phone.payAndConfirm("new", newOutput(4, 1000))
 		n.ExpectSpent(0, 1106)
 	})
 }

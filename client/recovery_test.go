@@ -91,7 +91,7 @@ func TestReopenedWalletPaysOrCancelsDespiteAnotherPhonesSinglePayments(t *testin
 		phone.start().pay("different", newOutput(1, 5))
 		phone.pay("equal", newOutput(1, 100))
 		phone.pay("cancelled", newOutput(1, 7))
-		n.execute(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 100}}}))
+		n.connectPhone(0, lossless).payAndConfirm("other", newOutput(1, 100))
 		phone.config.Offline = false
 		_, err := phone.start().Cancel("cancelled")
 		n.Require(err)

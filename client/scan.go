@@ -14,7 +14,7 @@ const maxSettledEntries = 256
 // applySentPage gives the book the proven end of the sent history, and reports whether earlier entries would tell
 // nothing more. packet is 0 if it came in a code. isNew is orderbook.Proof.IsNew.
 func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (isComplete bool) {
-	baseCount, end, page := w.book.Base.Count, proven.proof.Sent, proven.page
+	end, page := proven.proof.Sent, proven.page
 	result := w.book.ApplyProof(orderbook.Proof{
 		Packet: packet, Time: w.config.Network.genesis.GetSlotStart(proven.header.proof.Header.Slot),
 		Page: page, End: end, Window: proven.window, IsPartial: proven.proof.RecentLeaf != 0, IsNew: isNew,
@@ -25,10 +25,9 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (is
 		w.subtractPaid(result.Page.Start.Count+uint64(execution.Offset), execution)
 		w.stageReceipt(&proven, execution)
 	}
-	if result.HasForeign {
-		w.markUnread(baseCount, end)
+	if proven.proof.RecentLeaf == 0 {
+		w.readVerifiedPage(packet, &page, false)
 	}
-	w.applyUnreadPage(&page)
 	if scan := w.queries.scan; scan != nil && scan.proof.Sent.Count <= w.book.Base.Count && result.IsComplete {
 		w.queries.scan = nil
 	}

@@ -61,8 +61,8 @@ const (
 	StatusRejected Status = "rejected"
 	// StatusCancelled means proven never to move money.
 	StatusCancelled Status = "cancelled"
-	// StatusHeld means that the row may have been paid: another copy of the wallet has made so many transactions since
-	// the order that the ledger may have dropped its record of it. Nothing is sent until Client.ResolveHeld.
+	// StatusHeld means that the row may have been paid: a transaction of another copy of the wallet may be this order,
+	// and the ledger would not recognise it. Nothing is sent until Client.ResolveHeld.
 	StatusHeld Status = "held"
 	// StatusDismissed means held, and then not paid again. The money may have moved.
 	StatusDismissed Status = "dismissed"
@@ -95,7 +95,13 @@ type Order struct {
 	// one of the last 64 transactions. If another copy starts an order with HasRandomKey after that proof, the ledger
 	// refuses this one, which is then held.
 	// SignCode does the same, but signs the first code on the earlier proofs, if they account for every transaction.
+	// It is also held if a list of another copy has ever paid one of its accounts, unless IsRepeat is set.
 	HasRandomKey bool
+	// IsRepeat says that the user knows the accounts of an order with HasRandomKey to have been paid before.
+	IsRepeat bool
+	// IsKeyNew says that Key was drawn at random for this order, so that no other copy of the wallet can have entered it.
+	// Any other order waits until the wallet has read the transactions of other copies, and is held if it may be one.
+	IsKeyNew bool
 }
 
 // Row is one output of a payment with its outcome.
@@ -200,7 +206,7 @@ type IncomingPayment struct {
 	ReadBlockTime time.Time `json:"read_block_time,omitzero"`
 }
 
-// Health describes the connection. Nothing in it but QueuedRows and Estimate depends on payments.
+// Health describes the connection. Nothing in it but QueuedRows, UnreadCount and Estimate depends on payments.
 type Health struct {
 	// Connected is true while an entry answers; Ready also requires a directory to route by.
 	Connected bool `json:"connected"`
@@ -221,6 +227,8 @@ type Health struct {
 	// PathHealth is the share of the last 32 packets, real and cover alike, that got their reply.
 	PathHealth float64 `json:"path_health"`
 	QueuedRows int     `json:"queued_rows"`
+	// UnreadCount is the number of transactions of other copies that the wallet reads before it signs a queued row.
+	UnreadCount int `json:"unread_count,omitempty"`
 	// Estimate is the expected time until every queued row, or else a new payment, has an
 	// outcome. It is zero if there is no basis for one: not Ready, or the chain is halted.
 	Estimate time.Duration `json:"estimate_ns"`

@@ -122,6 +122,9 @@ func (w *wallet) stageBook() []*orderbook.Order {
 		}
 		w.stage(formatRecordKey(transactionPrefix, sequence), record)
 	}
+	for _, entry := range changes.Foreign {
+		w.stage(formatRecordKey(foreignPrefix, entry.Index), encodeRecord(entry))
+	}
 	for _, order := range changes.Orders {
 		if order.IsFinal() {
 			order.FinalPhoneTime, w.history.final = readWallClock(w.config), append(w.history.final, order)

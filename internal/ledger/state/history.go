@@ -21,6 +21,8 @@ const (
 	maxChainWalks = 32
 	// maxHintSize exceeds the outcome summary of any transaction in a phone's packet. A longer one is left out if it does not fit.
 	maxHintSize = 256
+	// maxDisclosedSize is the size of a phone's request.
+	maxDisclosedSize = 400
 )
 
 // BlockSource reads committed blocks.
@@ -208,14 +210,14 @@ func (r *historyReader) readSegments(height uint64, segments map[ledger.ChainKey
 	})
 }
 
-// rebuildSentEntry returns the form that the owner gets, which discloses a transaction of at most one row. If
-// summary is damaged, the page fails Verify.
+// rebuildSentEntry returns the form that the owner gets, which discloses any transaction that a phone can send.
+// If summary is damaged, the page fails Verify.
 func rebuildSentEntry(format chain.Format, transaction ledger.Transaction, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary) ledger.SentEntry {
 	if format == chain.Format1 {
 		return ledger.SentEntry{Sequence: contents.Sequence, ID: transaction.ComputeID(), Outcomes: bytes.Clone(summary.LimitSize()), IsFormat1: true}
 	}
 	entry, _ := ledger.NewSentEntry(transaction, summary)
-	if entry.Transaction = nil; len(contents.Outputs) <= 1 {
+	if entry.Transaction = nil; len(transaction) <= maxDisclosedSize {
 		entry.Transaction = bytes.Clone(transaction)
 	}
 	return entry
@@ -283,6 +285,9 @@ func (w *walk) limitRange(entry *ledger.SentEntry, chainIndex uint64) {
 func (w *walk) restrictEntry(entry ledger.SentEntry) ledger.SentEntry {
 	if w.submission != nil {
 		return discloseEntry(w.submission, entry)
+	}
+	if entry.RowsDigest != (chain.Hash{}) && len(entry.AppendTo(nil, nil)) > w.maxSize {
+		entry.Transaction = nil
 	}
 	if !entry.IsFormat1 && len(entry.Outcomes) > maxHintSize && len(entry.AppendTo(nil, nil)) > w.maxSize {
 		entry.Outcomes = nil

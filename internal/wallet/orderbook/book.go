@@ -15,6 +15,8 @@
 //     Otherwise an order that reaches its limit is held.
 //  5. The first transaction of an order with NeedsStart signs the length of Base, and the ledger refuses it if a list
 //     has started since. The other parts wait for its outcome (journal/list-starts.md).
+//  6. An order that another copy may have entered is first compared with every foreign entry, and is held unless it is
+//     new or the ledger would recognise it (comparison.go).
 //
 // The caller stores TakeChanges before it sends or shows anything that they hold.
 package orderbook
@@ -61,6 +63,15 @@ type Account struct {
 	FirstUnchecked uint64 `json:"first_unchecked,omitempty"`
 	// ForeignEnd is the length of the sent history when it was last found to have new entries of another copy.
 	ForeignEnd uint64 `json:"foreign_end,omitempty"`
+	// Unread holds the foreign entries before Base that the Book has not read, in ascending order.
+	Unread []IndexRange `json:"unread_ranges,omitempty"`
+	// Cursor is the end of the next page to read, or zero if a statement must come first. Its height is an exit's hint.
+	// If that is false, the caller returns to PreviousCursor.
+	Cursor         ledger.Checkpoint `json:"cursor,omitzero"`
+	PreviousCursor ledger.Checkpoint `json:"previous_cursor,omitzero"`
+	// PublicKey has signed the entries from index KeyStart on. Earlier ones may have the tags of another key.
+	PublicKey []byte `json:"public_key,omitempty"`
+	KeyStart  uint64 `json:"key_start,omitempty"`
 	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
 	OnlineCount uint64 `json:"online_count,omitempty"`
 }
@@ -77,6 +88,7 @@ type Changes struct {
 	Orders []*Order
 	// Transactions is keyed by sequence number. A nil value means that the transaction is finished.
 	Transactions map[uint64]*Transaction
+	Foreign      []*ForeignEntry
 }
 
 // Book holds one account's open orders. The caller may read its fields, and stores Account after ApplyProof.
@@ -84,6 +96,7 @@ type Book struct {
 	Account
 	Orders       []*Order       // open, by number
 	Transactions []*Transaction // by sequence number
+	Foreign      []*ForeignEntry
 
 	config  Config
 	changes Changes
@@ -97,8 +110,10 @@ type Book struct {
 }
 
 // Load returns the Book with the stored open orders and transactions, and resumes sending those.
-func Load(config Config, account Account, orders []*Order, transactions []*Transaction) (*Book, error) {
-	book := &Book{Account: account, Orders: orders, Transactions: transactions, config: config}
+func Load(
+	config Config, account Account, orders []*Order, transactions []*Transaction, foreign []*ForeignEntry,
+) (*Book, error) {
+	book := &Book{Account: account, Orders: orders, Transactions: transactions, Foreign: foreign, config: config}
 	book.baseCount.Set(account.Base.Count, 0)
 	for index, transaction := range transactions {
 		err := book.checkTransaction(transaction)
@@ -121,6 +136,7 @@ func Load(config Config, account Account, orders []*Order, transactions []*Trans
 	for _, transaction := range transactions {
 		book.resumeTransaction(transaction)
 	}
+	book.loadForeign()
 	book.holdExpired()
 	return book, nil
 }
@@ -142,10 +158,9 @@ func (b *Book) AddOrder(order *Order) {
 	b.Orders = append(b.Orders, order)
 	b.MarkChanged(order)
 	b.startLimit(order)
-	if order.IsUntagged {
-		b.RequireCheck(order)
-		b.holdExpired()
-	}
+	b.RequireCheck(order)
+	b.requireComparison(order)
+	b.holdIfExpired(order)
 }
 
 // RequireCheck makes order wait for a new proof if it has IsUntagged.
@@ -177,8 +192,8 @@ func (b *Book) SendDirectly(order *Order) {
 	}
 }
 
-// ResolveHeld dismisses the held rows of order, or queues them as if the order were new. It requires order.IsHeld,
-// because the new limit would also cover the other open rows.
+// ResolveHeld dismisses the held rows of order, or queues those that no foreign entry is proven to have executed. It
+// requires order.IsHeld, because the new limit would also cover the other open rows.
 func (b *Book) ResolveHeld(order *Order, payAgain bool) {
 	if !payAgain {
 		b.changeRows(order, StatusHeld, StatusDismissed)
@@ -186,7 +201,12 @@ func (b *Book) ResolveHeld(order *Order, payAgain bool) {
 	}
 	b.changeRows(order, StatusHeld, StatusQueued)
 	order.CancelRequested, order.IsUntagged = false, false
+	order.IsResolved, order.HasSeenForeign, order.ComparisonEnd = true, true, b.ForeignEnd
 	b.resetLimit(order)
+	if len(order.Rows) == 1 {
+		b.compareOrder(order) // The user has decided on this very row.
+	}
+	b.holdExpired()
 }
 
 func (b *Book) changeRows(order *Order, from, to Status) {

@@ -35,7 +35,7 @@ func copyBook(t *testing.T, source *Book) *Book {
 	requireNoError(t, json.Unmarshal(encoded, &stored))
 	config := Config{ChainID: source.config.ChainID, Key: testKey, Outbox: new(outbox.Outbox)}
 	config.EncodeCode = func(ledger.Transaction, ledger.NonceOpening, string) string { return "code" }
-	book, err := Load(config, stored.Account, stored.Orders, stored.Transactions)
+	book, err := Load(config, stored.Account, stored.Orders, stored.Transactions, stored.Foreign)
 	requireNoError(t, err)
 	return book
 }
@@ -98,7 +98,7 @@ type driftModel struct {
 func (m *driftModel) addOrder(book *Book) *Order {
 	m.orderCount++
 	order := newOrder(m.orderCount, fmt.Sprint(m.orderCount), 1)
-	order.Rows[0].Amount = m.orderCount
+	order.Rows[0].Amount, order.IsKeyNew = m.orderCount, true
 	book.AddOrder(order)
 	return order
 }
@@ -107,8 +107,11 @@ func (m *driftModel) addOrder(book *Book) *Order {
 func (m *driftModel) observeChanges(book *Book) {
 	for _, transaction := range book.Transactions {
 		if id := transaction.Signed.ComputeID(); m.keys[id] == nil {
+			m.keys[id] = []string{}
 			for _, span := range transaction.Spans {
-				m.keys[id] = append(m.keys[id], book.findOrder(span.Order).Key)
+				if transaction.Signed.HasParts() {
+					m.keys[id] = append(m.keys[id], book.findOrder(span.Order).Key)
+				}
 			}
 			m.signed = append(m.signed, transaction.Signed)
 		}
@@ -149,6 +152,7 @@ func (m *driftModel) applyProof(book *Book, entryCount int) {
 	first := max(len(m.entries)-entryCount, 0)
 	page := ledger.Page{Start: (&ledger.Page{Sent: m.entries[:first]}).ComputeEnd(), Sent: m.entries[first:]}
 	book.ApplyProof(Proof{Page: page, End: account.Sent, Window: &account.Sequences, IsNew: true})
+	book.ReadPage(0, &page, false)
 }
 
 func (m *driftModel) applyOperation() {

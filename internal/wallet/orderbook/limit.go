@@ -24,7 +24,7 @@ func (b *Book) getLimit(order *Order) uint64 {
 
 // isBlocked reports whether order cannot be signed with sequence before a further proof.
 func (b *Book) isBlocked(order *Order, sequence uint64) bool {
-	return !b.Synchronized || b.awaitsCheck(order) || sequence > b.getLimit(order)
+	return !b.Synchronized || b.awaitsCheck(order) || b.awaitsComparison(order) || sequence > b.getLimit(order)
 }
 
 // awaitsCheck reports whether an order with IsUntagged needs a proof. Its first code needs no new one, since the phone
@@ -83,7 +83,7 @@ func (b *Book) fixLimit(order *Order) {
 		return
 	}
 	b.MarkChanged(order)
-	order.Limit, order.IsLimitFixed = b.getLimit(order), true
+	order.Limit, order.IsLimitFixed, order.needsWindowAdvance = b.getLimit(order), true, false
 	// ResolveHeld clears IsUntagged, but confirms only the entries before it.
 	if order.IsUntagged || order.startsList() {
 		order.Limit = 0
@@ -107,16 +107,21 @@ func (b *Book) startLimit(order *Order) {
 // holdExpired holds the queued rows that no proof can unblock.
 func (b *Book) holdExpired() {
 	for _, order := range b.Orders {
-		if order.IsLimitFixed && b.NextSequence > order.Limit {
-			b.changeRows(order, StatusQueued, StatusHeld)
-		}
+		b.holdIfExpired(order)
+	}
+}
+
+func (b *Book) holdIfExpired(order *Order) {
+	if b.compareIfReady(order); order.ComparisonEnd == 0 && order.IsLimitFixed && b.NextSequence > order.Limit {
+		b.changeRows(order, StatusQueued, StatusHeld)
 	}
 }
 
 // NeedsHistory reports whether rows that the phone is to send wait for Base to reach the end of the sent history.
 func (b *Book) NeedsHistory() bool {
 	for _, order := range b.Orders {
-		if order.IsSentByPhone() && b.OnlineCount >= order.LeavesAt && b.needsProof(order) && order.HasRow(StatusQueued) {
+		isDue := order.IsSentByPhone() && b.OnlineCount >= order.LeavesAt && order.ComparisonEnd == 0
+		if isDue && !order.needsWindowAdvance && b.needsProof(order) && order.HasRow(StatusQueued) {
 			return true
 		}
 	}

@@ -43,6 +43,17 @@ type Row struct {
 	TransactionID string `json:"transaction_id,omitempty"`
 }
 
+func (r *Row) setOutcome(outcome ledger.Outcome) {
+	switch r.Outcome = outcome; outcome {
+	case ledger.OutcomeConfirmed, ledger.OutcomePaidBefore:
+		r.Status = StatusConfirmed
+	case ledger.OutcomeCancelled:
+		r.Status = StatusCancelled
+	default:
+		r.Status = StatusRejected
+	}
+}
+
 // Order is the stored form of a payment.
 type Order struct {
 	Number    uint64    `json:"number"`
@@ -77,6 +88,16 @@ type Order struct {
 	IsUntagged bool `json:"untagged,omitempty"`
 	// NeedsStart marks an order that is signed only as a ledger list start, until the ledger has accepted one.
 	NeedsStart bool `json:"needs_start,omitempty"`
+	// IsKeyNew marks a Key that no other copy can have entered. IsRepeat marks an order with NeedsStart whose accounts
+	// the user knows to have been paid before.
+	IsKeyNew bool `json:"new_key,omitempty"`
+	IsRepeat bool `json:"repeats_accounts,omitempty"`
+	// ComparisonEnd is not 0 while the order is to be compared with the foreign entries before that index.
+	ComparisonEnd uint64 `json:"comparison_end,omitempty"`
+	// HasSeenForeign is set once the Book has found foreign entries after the order was entered.
+	HasSeenForeign bool `json:"seen_foreign,omitempty"`
+	// IsResolved is set once the user has chosen to pay held rows.
+	IsResolved bool `json:"resolved,omitempty"`
 	// LeavesAt is the Account.OnlineCount from which the order may be signed.
 	LeavesAt uint64 `json:"leaves_at,omitempty"`
 
@@ -84,6 +105,8 @@ type Order struct {
 	IsOverdue bool `json:"-"`
 	// isLoaded marks an order of an earlier session.
 	isLoaded bool
+	// needsWindowAdvance is set while only the Book's own unused sequence numbers keep the order beyond its limit.
+	needsWindowAdvance bool
 	// firstPacket is the first one that may hold a new transaction for the order.
 	firstPacket uint64
 	// stored is the order before its changes, from MarkChanged until MarkStored.
@@ -202,8 +225,10 @@ func (o *Order) listQueuedSpans() (spans []Span) {
 	return spans
 }
 
-func (o *Order) getTag(span Span) ledger.OrderTag {
-	digest := sha256.Sum256(binary.AppendUvarint(slices.Clip(o.Seed), uint64(span.FirstRow)))
+func (o *Order) getTag(span Span) ledger.OrderTag { return computeTag(o.Seed, span) }
+
+func computeTag(seed []byte, span Span) ledger.OrderTag {
+	digest := sha256.Sum256(binary.AppendUvarint(slices.Clip(seed), uint64(span.FirstRow)))
 	return ledger.OrderTag(digest[:])
 }
 
@@ -220,15 +245,19 @@ func (o *Order) ListFingerprints() (fingerprints []ledger.Fingerprint) {
 	return fingerprints
 }
 
+func (b *Book) deriveSeed(key string, attempt uint64) []byte {
+	const seedSize = 16
+	hash := hmac.New(sha256.New, b.config.Key.Seed())
+	hash.Write(binary.AppendUvarint([]byte("mxl-order-tag"), attempt))
+	hash.Write([]byte(key))
+	return hash.Sum(nil)[:seedSize]
+}
+
 // assignSeed derives the seed from the account's secret and the idempotency key. Two orders with equal rows have
 // equal tags once in 2^24 times, and the ledger would take the second for a repeat, so that one takes the next seed.
 func (b *Book) assignSeed(order *Order) {
-	const seedSize = 16
 	for attempt := uint64(0); ; attempt++ {
-		hash := hmac.New(sha256.New, b.config.Key.Seed())
-		hash.Write(binary.AppendUvarint([]byte("mxl-order-tag"), attempt))
-		hash.Write([]byte(order.Key))
-		order.Seed = hash.Sum(nil)[:seedSize]
+		order.Seed = b.deriveSeed(order.Key, attempt)
 		fingerprints := order.ListFingerprints()
 		isKnown := func(fingerprint ledger.Fingerprint) bool {
 			_, found := b.fingerprints[fingerprint]

@@ -42,8 +42,6 @@ type Result struct {
 	Executions []Execution
 	// IsComplete reports that earlier entries would tell nothing more.
 	IsComplete bool
-	// HasForeign reports that the history has entries of another copy between Account.Base before and after the call.
-	HasForeign bool
 }
 
 // Synchronize starts a restored wallet at the end of its account's history. An order that was not entered just now may
@@ -55,7 +53,10 @@ func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
 			b.fixLimit(order)
 		}
 	}
-	b.Number, b.Synchronized, b.ForeignEnd = statement.Number, true, statement.Sent.Count
+	if statement.Sent.Count > 0 {
+		b.addUnread(statement.Sent.Count, nil)
+	}
+	b.Number, b.Synchronized, b.KeyStart = statement.Number, true, statement.Sent.Count
 	b.Base, b.BaseSequenceEnd = statement.Sent, statement.Sequences.End
 	b.baseCount.Set(b.Base.Count, packet)
 	b.NextSequence = max(b.NextSequence, statement.Sequences.End)
@@ -81,6 +82,9 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	if proof.Window != nil {
 		b.NextSequence = max(b.NextSequence, proof.Window.End)
 	}
+	if proof.Window != nil && proof.IsNew {
+		b.KeyStart = min(b.KeyStart, proof.End.Count) // Only the account's current key opens a statement.
+	}
 	if !proof.IsPartial {
 		proof.Page = b.extendPage(proof.Page, proof.Window)
 	}
@@ -91,6 +95,9 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	b.foldSettled()
 	if !proof.IsPartial {
 		b.advanceBase(&proof, &result)
+	}
+	if proof.Window != nil {
+		b.startCursor(proof.End)
 	}
 	if result.IsComplete && proof.IsNew && b.Base.Count >= b.ProvenCount {
 		b.finishCheck()
@@ -111,7 +118,7 @@ func (o *Order) delayAfter(packet uint64) {
 }
 
 // finishCheck follows a proof that leaves no entry unexplained. An order that is still past its limit then has more
-// than limitDistance unused codes before it, and unless a transaction is on its way, no proof would change that.
+// than limitDistance unused codes before it, and only an executed transaction changes that.
 func (b *Book) finishCheck() {
 	b.FirstUnchecked = 0
 	// A cancelled transaction of an earlier release can still queue rows, which complete a part.
@@ -122,9 +129,7 @@ func (b *Book) finishCheck() {
 		return
 	}
 	for _, order := range b.Orders {
-		if b.NextSequence > b.getLimit(order) && order.HasRow(StatusQueued) {
-			b.fixLimit(order)
-		}
+		order.needsWindowAdvance = !order.IsLimitFixed && b.NextSequence > b.getLimit(order)
 	}
 }
 
@@ -190,18 +195,11 @@ func (b *Book) applyOutcomes(
 			order.FirstOutputs[id] = outputIndex
 		}
 		previous, order.FinalAt = order, at
-		row.TransactionID, row.Outcome = id, outcomes[outputIndex]
+		row.TransactionID = id
+		row.setOutcome(outcomes[outputIndex])
 		// A repeat is not checked, and the order may differ from the other copy's in its later parts.
 		if version.IsListStart() && row.Outcome.IsFirstExecution() {
 			order.NeedsStart = false
-		}
-		switch row.Outcome {
-		case ledger.OutcomeConfirmed, ledger.OutcomePaidBefore:
-			row.Status = StatusConfirmed
-		case ledger.OutcomeCancelled:
-			row.Status = StatusCancelled
-		default:
-			row.Status = StatusRejected
 		}
 	})
 }
@@ -272,9 +270,9 @@ func (b *Book) advanceBase(proof *Proof, result *Result) {
 			closed = append(closed, transaction)
 		}
 	}
-	result.IsComplete, result.HasForeign = true, unexplainedCount > 0
-	if result.HasForeign {
-		b.ForeignEnd = proof.End.Count
+	result.IsComplete = true
+	if unexplainedCount > 0 {
+		b.addUnread(proof.End.Count, b.Settled[:ownCount])
 		b.fixLimits()
 	}
 	for _, transaction := range closed {

@@ -67,12 +67,16 @@ func (b *Book) isSentByPhone(transaction *Transaction) bool {
 	return b.findOrder(transaction.Spans[0].Order).IsSentByPhone()
 }
 
+// isDue reports whether the phone is to send order, and packet may hold it.
+func (b *Book) isDue(order *Order, packet uint64) bool {
+	return order.IsSentByPhone() && order.firstPacket <= packet && order.LeavesAt <= b.OnlineCount
+}
+
 func (b *Book) canSign(order *Order, packet, sequence uint64) bool {
 	if packet >= b.firstUnexplainedPacket && b.awaitsExplanation(order) {
 		return false
 	}
-	isDue := order.firstPacket <= packet && order.LeavesAt <= b.OnlineCount
-	isReady := isDue && order.IsSentByPhone() && !b.isBlocked(order, sequence) && !b.awaitsStart(order)
+	isReady := b.isDue(order, packet) && !b.isBlocked(order, sequence) && !b.awaitsStart(order)
 	return isReady && order.HasRow(StatusQueued)
 }
 
@@ -82,12 +86,42 @@ func (b *Book) HasUnsigned(packet uint64) bool {
 	if oldest, found := b.config.Outbox.GetOldestOwnID(); found && b.NextSequence > oldest+maxSequenceSpan {
 		return false
 	}
-	return slices.ContainsFunc(b.Orders, func(order *Order) bool { return b.canSign(order, packet, b.NextSequence) })
+	return slices.ContainsFunc(b.Orders, func(order *Order) bool {
+		return b.canSign(order, packet, b.NextSequence) || b.canAdvanceWindow(order, packet)
+	})
+}
+
+func (b *Book) canAdvanceWindow(order *Order, packet uint64) bool {
+	return order.needsWindowAdvance && b.isDue(order, packet) && order.HasRow(StatusQueued)
+}
+
+// advanceWindow signs a transaction without rows for the next part of order. Its execution raises the order's limit,
+// and queues the part again.
+func (b *Book) advanceWindow(order *Order, freeBytes int) []outbox.Item {
+	contents := b.newCancelContents(b.NextSequence)
+	if contents.ComputeSize() > freeBytes {
+		return nil
+	}
+	for _, other := range b.Orders {
+		other.needsWindowAdvance = false
+	}
+	transaction := &Transaction{Sequence: b.NextSequence, Spans: order.listQueuedSpans()[:1]}
+	b.Transactions, b.NextSequence = append(b.Transactions, transaction), transaction.Sequence+1
+	b.signTransaction(transaction, contents)
+	return []outbox.Item{{ID: transaction.Sequence, Data: transaction.Signed}}
+}
+
+func (b *Book) newCancelContents(sequence uint64) *ledger.UnsignedTransaction {
+	return &ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: b.Number, Sequence: sequence}
 }
 
 // SignQueued signs the oldest queued parts that fit freeBytes of packet. Each part gets its own transaction, unless
 // the queue then does not fit: merging saves a signature per part.
 func (b *Book) SignQueued(packet uint64, freeBytes int) (items []outbox.Item) {
+	if index := slices.IndexFunc(b.Orders, func(order *Order) bool { return b.canAdvanceWindow(order, packet) }); index >= 0 {
+		defer b.holdExpired()
+		return b.advanceWindow(b.Orders[index], freeBytes)
+	}
 	planned, isComplete := b.planTransactions(packet, freeBytes, false)
 	if !isComplete {
 		planned, _ = b.planTransactions(packet, freeBytes, true)
@@ -161,7 +195,12 @@ func (b *Book) buildContents(transaction *Transaction) *ledger.UnsignedTransacti
 }
 
 // SignCode signs the only row of order, if it is queued and no proof is needed first.
+// It does not wait for unread entries, since the phone may be offline.
 func (b *Book) SignCode(order *Order) {
+	if order.NeedsCode() && b.awaitsComparison(order) {
+		b.compareOrder(order)
+		b.holdIfExpired(order)
+	}
 	if !order.HasRow(StatusQueued) || b.isBlocked(order, b.NextSequence) {
 		return
 	}
@@ -203,12 +242,11 @@ func (b *Book) replaceTransaction(transaction *Transaction) {
 	contents, first := b.buildContents(transaction), b.findOrder(transaction.Spans[0].Order)
 	signed, _ := transaction.Signed.Decode() // checkTransaction has decoded it.
 	contents.IsListStart, contents.KnownCount = signed.IsListStart, signed.KnownCount
-	isLoneCode := first.IsCarried && !first.IsLimitFixed && transaction.CountRows() == 1
+	isLoneCode := first.IsCarried && !first.IsLimitFixed && transaction.CountRows() == 1 &&
+		transaction.Sequence <= b.getLimit(first)
 	if !transaction.Signed.HasParts() && !isLoneCode {
 		// Tags may not fit, and another copy may have paid the rows without any. They are queued if this version wins.
-		contents = &ledger.UnsignedTransaction{
-			Kind: ledger.KindCancel, Packed: true, Account: b.Number, Sequence: transaction.Sequence,
-		}
+		contents = b.newCancelContents(transaction.Sequence)
 	}
 	b.signTransaction(transaction, contents)
 }
@@ -241,11 +279,17 @@ func (b *Book) signTransaction(transaction *Transaction, contents *ledger.Unsign
 // hashLaterParts returns a digest of the parts that follow those of a list start, or nil if there are none. Without it,
 // two copies whose lists differ only there could sign equal bytes, and both continue.
 func (b *Book) hashLaterParts(transaction *Transaction) []byte {
-	var encoded []byte
+	var fingerprints []ledger.Fingerprint
 	for _, span := range transaction.Spans {
-		for _, fingerprint := range b.findOrder(span.Order).ListFingerprints()[1:] {
-			encoded = binary.BigEndian.AppendUint64(encoded, uint64(fingerprint))
-		}
+		fingerprints = append(fingerprints, b.findOrder(span.Order).ListFingerprints()[1:]...)
+	}
+	return hashFingerprints(fingerprints)
+}
+
+func hashFingerprints(fingerprints []ledger.Fingerprint) []byte {
+	var encoded []byte
+	for _, fingerprint := range fingerprints {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(fingerprint))
 	}
 	if encoded == nil {
 		return nil

@@ -1,0 +1,192 @@
+package orderbook
+
+import (
+	"math"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// The ledger recognises only an order with equal rows, under the same account key, within ledger.OrderSpan. So an order
+// that another copy may have entered is compared with all foreign entries, of any age, before it is signed.
+
+const (
+	// maxAwaitedEntries is the number of unread entries beyond which an order is held at once. Reading that many single
+	// payments takes about 64 slots.
+	maxAwaitedEntries = 256
+	// minFullPartRows is at most the row count of any part that another one follows.
+	minFullPartRows = 24
+)
+
+// needsComparison is false for a payout, whose rows the ledger pays once under any key.
+func (o *Order) needsComparison() bool {
+	return len(o.PayoutID) == 0 && (!o.IsKeyNew || o.isNewList())
+}
+
+// isNewList reports whether the order must not pay an account that another copy's list has paid.
+func (o *Order) isNewList() bool { return o.NeedsStart && !o.IsRepeat }
+
+func (b *Book) requireComparison(order *Order) {
+	if order.needsComparison() && b.ForeignEnd > 0 {
+		b.MarkChanged(order)
+		order.ComparisonEnd = b.ForeignEnd
+	}
+}
+
+// awaitsComparison also covers proven entries after Base that are too many to be the Book's own.
+func (b *Book) awaitsComparison(order *Order) bool {
+	return order.ComparisonEnd > 0 ||
+		!order.HasSeenForeign && order.needsComparison() && b.countUnexplained() > len(b.Transactions)
+}
+
+// NeedsUnread reports whether rows that the phone is to send wait for unread entries.
+func (b *Book) NeedsUnread() bool {
+	return slices.ContainsFunc(b.Orders, func(order *Order) bool {
+		return order.ComparisonEnd > 0 && order.IsSentByPhone() && b.OnlineCount >= order.LeavesAt && order.HasRow(StatusQueued)
+	})
+}
+
+// AbandonComparisons holds the orders that wait for unread entries, because no exit supplies those.
+func (b *Book) AbandonComparisons() {
+	for _, order := range b.Orders {
+		if order.ComparisonEnd > 0 && order.HasRow(StatusQueued) {
+			b.compareOrder(order)
+		}
+	}
+	b.holdExpired()
+}
+
+// compareIfReady compares order once its entries are read, or if it is not to wait for them.
+func (b *Book) compareIfReady(order *Order) {
+	if order.ComparisonEnd == 0 {
+		return
+	}
+	isHeldAnyway := order.IsLimitFixed && order.Limit == 0
+	if count := b.CountUnread(0, order.ComparisonEnd); count == 0 || count > maxAwaitedEntries || isHeldAnyway {
+		b.compareOrder(order)
+	}
+}
+
+// compareOrder ends the wait of order, and limits it by what is known now. An unknown entry may have executed it.
+func (b *Book) compareOrder(order *Order) {
+	b.MarkChanged(order)
+	isComplete := b.CountUnread(0, order.ComparisonEnd) == 0
+	order.ComparisonEnd = 0
+	if b.awaitsComparison(order) && !order.IsSentByPhone() {
+		isComplete, order.HasSeenForeign = false, true
+	}
+	if order.IsResolved {
+		b.adoptForeignOutcomes(order)
+		if isComplete && order.IsSentByPhone() && order.HasRow(StatusQueued) {
+			b.voidForeignParts(order)
+		}
+		return
+	}
+	limit := b.computeForeignLimit(order)
+	if !isComplete {
+		limit = min(limit, b.computeUnknownLimit(order))
+	}
+	if limit < math.MaxUint64 {
+		order.Limit, order.IsLimitFixed = min(b.getLimit(order), limit), true
+	} else if order.IsLimitFixed && order.Limit > 0 && len(b.Unread) == 0 {
+		order.IsLimitFixed = false // The order had not executed at Base.
+	}
+}
+
+// computeUnknownLimit returns the limit of an order that does not wait for the unknown entries. A sale fixes the row,
+// so its code is signed as long as the ledger has the records of those entries, whose sequence window ended above
+// their index.
+func (b *Book) computeUnknownLimit(order *Order) uint64 {
+	switch {
+	case order.SaleID == "" || order.IsSentByPhone():
+		return 0
+	case len(b.Unread) > 0:
+		return b.Unread[0].First + ledger.OrderSpan
+	}
+	return b.Base.Count + ledger.OrderSpan
+}
+
+// computeForeignLimit returns the highest sequence number with which no entry of Foreign makes order a second
+// payment: math.MaxUint64 if none concerns it, and 0 if the ledger would not recognise one that may.
+func (b *Book) computeForeignLimit(order *Order) uint64 {
+	tags, recipients, rows := map[string]bool{}, map[uint32]bool{}, map[ledger.Output]bool{}
+	for _, span := range order.listParts() {
+		for _, seed := range [][]byte{order.Seed, b.deriveSeed(order.Key, 0)} {
+			tag := computeTag(seed, span)
+			tags[string(tag[:])] = true
+		}
+	}
+	for _, row := range order.ListOutputs(0, len(order.Rows)) {
+		recipients[row.Recipient], rows[row] = true, true
+	}
+	// A sale's ID is random and serves one purchase, so only a tag shows that another copy has entered it.
+	isKeyChosen := !order.IsKeyNew && order.SaleID == ""
+	fingerprints, limit := order.ListFingerprints(), uint64(math.MaxUint64)
+	for _, entry := range b.Foreign {
+		if len(entry.Parts) == 0 && (isKeyChosen || order.isNewList()) {
+			return 0
+		}
+		for _, part := range entry.Parts {
+			if tags[string(part.Tag)] {
+				if !slices.Contains(fingerprints, part.Fingerprint) {
+					return 0
+				}
+				limit = min(limit, entry.Sequence+ledger.OrderSpan)
+				continue
+			}
+			mayHaveKey := isKeyChosen && (len(part.Tag) == 0 || entry.Index < b.KeyStart)
+			for index, row := range part.Rows {
+				isListRow := order.isNewList() && isPaid(part.Outcomes[index]) && (len(part.Rows) > 1 || rows[row])
+				if recipients[row.Recipient] && (mayHaveKey || isListRow) {
+					return 0
+				}
+			}
+		}
+	}
+	return limit
+}
+
+// adoptForeignOutcomes gives each queued part that a foreign entry has executed the outcomes of a repeat, which the
+// ledger may no longer give it.
+func (b *Book) adoptForeignOutcomes(order *Order) {
+	fingerprints, outcomes := order.ListFingerprints(), map[int]ledger.Outcome{}
+	for _, entry := range b.Foreign {
+		for _, part := range entry.Parts {
+			partIndex := slices.Index(fingerprints, part.Fingerprint)
+			if partIndex < 0 {
+				continue
+			}
+			for offset, outcome := range part.Outcomes {
+				switch index := order.listParts()[partIndex].FirstRow + offset; {
+				case isPaid(outcome) || outcomes[index] == ledger.OutcomePaidBefore:
+					outcomes[index] = ledger.OutcomePaidBefore
+				case outcome == ledger.OutcomeCancelled:
+					outcomes[index] = outcome
+				default:
+					outcomes[index] = ledger.OutcomeRejectedBefore
+				}
+			}
+		}
+	}
+	for index := range order.Rows {
+		if outcome, found := outcomes[index]; found && order.Rows[index].Status == StatusQueued {
+			order.Rows[index].setOutcome(outcome)
+		}
+	}
+}
+
+// voidForeignParts skips sequence numbers if another copy may have signed further parts of a list, which could pay the
+// rows of order later. They are within maxSequenceSpan of its last executed part, so the next transaction closes their
+// numbers, and that copy then holds them. No collision would show a part that has executed since the user looked, so
+// the order waits for a new proof.
+func (b *Book) voidForeignParts(order *Order) {
+	isFull := func(part ForeignPart) bool { return len(part.Rows) >= minFullPartRows }
+	for _, entry := range b.Foreign {
+		mayContinue := len(entry.Parts) == 0 || slices.ContainsFunc(entry.Parts, isFull)
+		if sequence := entry.Sequence + ledger.OrderSpan - 1; mayContinue && sequence >= b.BaseSequenceEnd {
+			b.NextSequence, order.IsUntagged = max(b.NextSequence, sequence), true
+			b.resetLimit(order)
+			b.RequireCheck(order)
+		}
+	}
+}
