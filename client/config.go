@@ -60,6 +60,10 @@ type Config struct {
 	// HistoryLimit bounds the final payments, the incoming payments and the final carried codes kept in Store.
 	// Zero selects DefaultHistoryLimit.
 	HistoryLimit int
+	// KeepRepeatablePayments keeps, beyond HistoryLimit, every payment for RepeatWindow after its outcome, and the latest
+	// HistoryLimit lists with all their payments. It is off because the Store then grows with the rate of payments. Turn
+	// it on if the caller checks new orders against ListRetainedPayments (journal/bug-pruned-history.md).
+	KeepRepeatablePayments bool
 	// KeepSaleCodes exempts the codes of CarryForSale from HistoryLimit, so that a stored sale never loses the record
 	// of its payment. It is off because only DiscardCarried then removes them. Turn it on if the caller stores its sales
 	// and discards the codes with them (journal/format-3-review-money.md).

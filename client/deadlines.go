@@ -7,10 +7,12 @@ import (
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 )
 
-// deadline is the time from which StatusUnconfirmed counts, for a payment or a carried code.
+// deadline is the time from which StatusUnconfirmed counts, for a payment or a carried code. It expires by whichever
+// clock is first: the monotonic one stops while the device is suspended, and the wall clock can be set back.
 type deadline struct {
-	startedAt time.Time // monotonic
-	expire    func()
+	startedAt     time.Time // monotonic
+	wallStartedAt time.Time
+	expire        func()
 }
 
 type deadlineQueue struct {
@@ -20,7 +22,8 @@ type deadlineQueue struct {
 
 // addDeadline registers an item that was created age ago. Only load passes an age, and it sorts afterwards.
 func (w *wallet) addDeadline(age time.Duration, expire func()) {
-	w.deadlines.pending = append(w.deadlines.pending, deadline{time.Now().Add(-max(age, 0)), expire})
+	age = max(age, 0)
+	w.deadlines.pending = append(w.deadlines.pending, deadline{time.Now().Add(-age), readWallClock(w.config).Add(-age), expire})
 }
 
 // armDeadline starts the timer for the earliest deadline, unless it is running.
@@ -34,15 +37,22 @@ func (w *wallet) armDeadline() {
 func (w *wallet) reportOverdue() {
 	w.mutex.Lock()
 	defer w.unlock()
-	queue, timeout := &w.deadlines, w.link.GetParameters().UnconfirmedAfter
-	queue.timer = nil
-	if errors.Is(w.failure, ErrClosed) {
-		return
+	w.deadlines.timer = nil
+	if w.expireDeadlines(); !errors.Is(w.failure, ErrClosed) {
+		w.armDeadline()
 	}
-	for len(queue.pending) > 0 && time.Since(queue.pending[0].startedAt) >= timeout {
-		queue.pending[0].expire()
+}
+
+// expireDeadlines also runs for each packet and before a status is read, since the timer is late after a suspension.
+func (w *wallet) expireDeadlines() {
+	for queue := &w.deadlines; len(queue.pending) > 0 && !errors.Is(w.failure, ErrClosed); {
+		first := queue.pending[0]
+		age := max(time.Since(first.startedAt), readWallClock(w.config).Sub(first.wallStartedAt))
+		if age < w.link.GetParameters().UnconfirmedAfter {
+			return
+		}
 		queue.pending[0] = deadline{}
 		queue.pending = queue.pending[1:]
+		first.expire()
 	}
-	w.armDeadline()
 }

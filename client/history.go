@@ -6,20 +6,26 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
+
+// RepeatWindow is how long Config.KeepRepeatablePayments keeps a payment after its outcome, at least.
+const RepeatWindow = time.Hour
 
 // paymentHistory indexes the payments, and holds those that have left the book.
 type paymentHistory struct {
 	byKey       map[string]*orderbook.Order // open and final
 	final       []*orderbook.Order          // by time of the outcome
-	usedKeys    map[string]struct{}         // by record key
+	usedKeys    map[string]prunedOutcome    // by record key
 	prunedLists map[string]time.Time        // by record key
 	nextNumber  uint64
+	finalCount  uint64 // the highest Order.FinalNumber
 	// maxPrunedNumber is the highest number of a payment that has left the history, or 0.
 	maxPrunedNumber uint64
 }
@@ -51,10 +57,7 @@ func (c *Client) FindMatchingList(outputs []Output) (ListMatch, bool) {
 	w := c.wallet
 	w.mutex.Lock()
 	defer w.unlock()
-	rows := make([]ledger.Output, len(outputs))
-	for index, output := range outputs {
-		rows[index] = ledger.Output{Recipient: output.Recipient.GetIndex(), Amount: output.Amount}
-	}
+	rows := convertOutputs(outputs)
 	recordKey := w.formatListKey(rows)
 	for _, other := range slices.Backward(w.listOrders()) {
 		isCandidate := len(other.Rows) == len(rows) && isPaidList(other)
@@ -70,6 +73,64 @@ func isPaidList(order *orderbook.Order) bool {
 	return len(order.Rows) > 1 && order.Status != orderbook.StatusRejected && order.Status != orderbook.StatusCancelled
 }
 
+// addFinal moves an order to the history. A final status without a proof gets the time of the latest one.
+func (w *wallet) addFinal(order *orderbook.Order) {
+	w.history.finalCount++
+	order.FinalNumber, order.FinalPhoneTime = w.history.finalCount, readWallClock(w.config)
+	if order.FinalAt.IsZero() || order.HasRow(orderbook.StatusDismissed) {
+		order.FinalAt = w.getProvenTime()
+	}
+	w.history.final = append(w.history.final, order)
+}
+
+// getProvenTime returns a certified time that has passed.
+func (w *wallet) getProvenTime() time.Time {
+	header, _ := w.link.GetLatestHeader()
+	times := []time.Time{w.config.Network.genesis.GetSlotStart(header.Slot), w.account.Balance.Time}
+	if final := w.history.final; len(final) > 0 {
+		times = append(times, final[len(final)-1].FinalAt)
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
+// sortFinal restores the order of the outcomes after loading. Earlier releases stored only their times.
+func (h *paymentHistory) sortFinal() {
+	slices.SortStableFunc(h.final, func(a, b *orderbook.Order) int {
+		return cmp.Or(cmp.Compare(a.FinalNumber, b.FinalNumber), a.FinalPhoneTime.Compare(b.FinalPhoneTime))
+	})
+}
+
+func getListKey(order *orderbook.Order) string {
+	if order.List != nil {
+		return order.List.Key
+	}
+	return order.Key
+}
+
+// buildRetentionFilter returns whether a final order beyond Config.HistoryLimit stays. Its age must be RepeatWindow
+// by the network's clock and by the phone's, which shows when the wallet learned the outcome, unless it was set back.
+func (w *wallet) buildRetentionFilter() func(*orderbook.Order) bool {
+	if !w.config.KeepRepeatablePayments {
+		return func(*orderbook.Order) bool { return false }
+	}
+	provenTime, phoneTime := w.getProvenTime(), readWallClock(w.config)
+	isRetained, listCount := make(map[string]bool), 0
+	for _, order := range w.book.Orders {
+		isRetained[getListKey(order)] = true
+	}
+	for _, order := range slices.Backward(w.history.final) {
+		key, isList := getListKey(order), order.List != nil || len(order.Rows) > 1
+		if isList && !isRetained[key] {
+			listCount++
+		}
+		age := min(provenTime.Sub(order.FinalAt), phoneTime.Sub(order.FinalPhoneTime).Abs())
+		if age < RepeatWindow || isList && listCount <= w.config.HistoryLimit {
+			isRetained[key] = true
+		}
+	}
+	return func(order *orderbook.Order) bool { return isRetained[getListKey(order)] }
+}
+
 // pruneHistory replaces the oldest final payments by keyed hashes of their idempotency keys and lists, which
 // stay for ever.
 func (w *wallet) pruneHistory() {
@@ -78,36 +139,82 @@ func (w *wallet) pruneHistory() {
 	if excess <= 0 {
 		return
 	}
-	for _, pruned := range history.final[:excess] {
-		usedKey := w.formatUsedKey(pruned.Key)
-		w.stage(formatRecordKey(paymentPrefix, pruned.Number), nil)
-		w.stage(usedKey, encodeRecord(usedKeyRecord{pruned.Number, pruned.ListFingerprints()}))
-		history.usedKeys[usedKey] = struct{}{}
-		history.maxPrunedNumber = max(history.maxPrunedNumber, pruned.Number)
-		delete(history.byKey, pruned.Key)
-		if isPaidList(pruned) {
-			listKey := w.formatListKey(pruned.ListOutputs(0, len(pruned.Rows)))
-			w.stage(listKey, encodeRecord(pruned.CreatedAt))
-			history.prunedLists[listKey] = pruned.CreatedAt
-		}
+	pruned := slices.DeleteFunc(slices.Clone(history.final[:excess]), w.buildRetentionFilter())
+	if len(pruned) == 0 {
+		return
 	}
-	if ids := listTransactionIDs(history.final[:excess]...); !w.config.DiscardReceipts && len(ids) > 0 {
-		retained := listTransactionIDs(slices.Concat(history.final[excess:], w.book.Orders)...)
+	for _, order := range pruned {
+		w.pruneOrder(order)
+	}
+	history.final = slices.DeleteFunc(history.final, func(order *orderbook.Order) bool { return history.byKey[order.Key] == nil })
+	if ids := listTransactionIDs(pruned...); !w.config.DiscardReceipts && len(ids) > 0 {
+		retained := listTransactionIDs(slices.Concat(history.final, w.book.Orders)...)
 		for _, id := range ids {
 			if !slices.Contains(retained, id) {
 				w.stage(receiptPrefix+id, nil)
 			}
 		}
 	}
-	history.final = slices.Delete(history.final, 0, excess)
 }
 
-func (w *wallet) isUsedKey(idempotencyKey string) bool {
-	if len(w.history.usedKeys) == 0 {
-		return false
+func (w *wallet) pruneOrder(order *orderbook.Order) {
+	history, usedKey, rows := &w.history, w.formatUsedKey(order.Key), order.ListOutputs(0, len(order.Rows))
+	outcome := prunedOutcome{Digest: w.computeOrderDigest(order.Key, order.PayoutID, rows)}
+	mayBePaid := func(row orderbook.Row) bool {
+		return row.Status == orderbook.StatusConfirmed || row.Status == orderbook.StatusDismissed || row.Outcome == ledger.OutcomeAlreadyPaid
 	}
-	_, found := w.history.usedKeys[w.formatUsedKey(idempotencyKey)]
-	return found
+	if !slices.ContainsFunc(order.Rows, mayBePaid) {
+		outcome.Status = StatusRejected
+	} else if !slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool { return row.Status != orderbook.StatusConfirmed }) {
+		outcome.Status = StatusConfirmed
+	}
+	w.stage(formatRecordKey(paymentPrefix, order.Number), nil)
+	w.stage(usedKey, encodeRecord(usedKeyRecord{order.Number, order.ListFingerprints(), outcome}))
+	history.usedKeys[usedKey], history.maxPrunedNumber = outcome, max(history.maxPrunedNumber, order.Number)
+	delete(history.byKey, order.Key)
+	if isPaidList(order) {
+		listKey := w.formatListKey(rows)
+		w.stage(listKey, encodeRecord(order.CreatedAt))
+		history.prunedLists[listKey] = order.CreatedAt
+	}
+}
+
+// checkUsedKey returns an error if a payment that has left the history had the key of order.
+func (w *wallet) checkUsedKey(order Order) error {
+	if len(w.history.usedKeys) == 0 {
+		return nil
+	}
+	switch outcome, found := w.history.usedKeys[w.formatUsedKey(order.Key)]; {
+	case !found:
+		return nil
+	case outcome.Digest != "" && outcome.Digest != w.computeOrderDigest(order.Key, order.PayoutID, convertOutputs(order.Outputs)):
+		return fmt.Errorf("%w (%w)", ErrKeyReused, ErrAlreadyFinal)
+	case outcome.Status == StatusConfirmed:
+		return ErrPaidEarlier
+	case outcome.Status == StatusRejected:
+		return ErrUnpaidEarlier
+	}
+	return ErrAlreadyFinal
+}
+
+// computeOrderDigest covers the key, so that a search over rows must guess that too.
+func (w *wallet) computeOrderDigest(key string, payoutID []byte, rows []ledger.Output) string {
+	return w.formatHashedKey("", appendRows(wire.AppendSized(wire.AppendSized(nil, []byte(key)), payoutID), rows))
+}
+
+func convertOutputs(outputs []Output) []ledger.Output {
+	rows := make([]ledger.Output, len(outputs))
+	for index, output := range outputs {
+		rows[index] = ledger.Output{Recipient: output.Recipient.GetIndex(), Amount: output.Amount}
+	}
+	return rows
+}
+
+func appendRows(data []byte, rows []ledger.Output) []byte {
+	for _, row := range rows {
+		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(data, row.Recipient), row.Amount)
+	}
+	return data
 }
 
 func (w *wallet) formatHashedKey(prefix string, data []byte) string {
@@ -125,11 +232,7 @@ func (w *wallet) formatListKey(rows []ledger.Output) string {
 	slices.SortFunc(rows, func(a, b ledger.Output) int {
 		return cmp.Or(cmp.Compare(a.Recipient, b.Recipient), cmp.Compare(a.Amount, b.Amount))
 	})
-	var data []byte
-	for _, row := range rows {
-		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(data, row.Recipient), row.Amount)
-	}
-	return w.formatHashedKey(listPrefix, data)
+	return w.formatHashedKey(listPrefix, appendRows(nil, rows))
 }
 
 // listTransactionIDs returns the ids of the transactions that hold the orders' rows, without adjacent repeats.

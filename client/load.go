@@ -27,7 +27,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	credentials, networkID := &w.config.Credentials, w.config.Network.ID()
 	w.key = ed25519.NewKeyFromSeed(credentials.AccountSeed[:])
 	w.history = paymentHistory{
-		byKey: map[string]*orderbook.Order{}, usedKeys: map[string]struct{}{}, prunedLists: map[string]time.Time{},
+		byKey: map[string]*orderbook.Order{}, usedKeys: map[string]prunedOutcome{}, prunedLists: map[string]time.Time{},
 	}
 	changes, err := convertRecordsV1(records)
 	if err != nil {
@@ -60,6 +60,7 @@ func (w *wallet) load(records map[string][]byte) error {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
 	w.book.AddFingerprints(l.fingerprints)
+	w.expireDeadlines()
 	return w.commit()
 }
 
@@ -80,6 +81,7 @@ func (w *wallet) deriveVolatileState(openOrders []*orderbook.Order) {
 		account.ViewKey = nil
 	}
 	w.sortOthers()
+	w.history.sortFinal()
 	w.clock.addAnchor(clockAnchor{account.Balance.Height, w.config.Network.genesis.GetSlot(account.Balance.Time)})
 	for index := range w.incoming {
 		if w.incoming[index].Time.IsZero() {
@@ -122,7 +124,7 @@ func (l *loader) loadRecord(key string, data []byte) error {
 	case strings.HasPrefix(key, usedKeyPrefix):
 		var used usedKeyRecord
 		err := decodeRecord(key, data, &used)
-		l.history.usedKeys[key], l.history.nextNumber = struct{}{}, max(l.history.nextNumber, used.Number+1)
+		l.history.usedKeys[key], l.history.nextNumber = used.prunedOutcome, max(l.history.nextNumber, used.Number+1)
 		l.history.maxPrunedNumber = max(l.history.maxPrunedNumber, used.Number)
 		l.fingerprints = append(l.fingerprints, used.Fingerprints...)
 		return err
@@ -158,7 +160,7 @@ func (l *loader) loadOrder(key string, data []byte) error {
 		return fmt.Errorf("%w: record %q has invalid rows", ErrStoreCorrupt, key)
 	}
 	if order.IsFinal() {
-		l.history.final = append(l.history.final, order)
+		l.history.final, l.history.finalCount = append(l.history.final, order), max(l.history.finalCount, order.FinalNumber)
 		l.fingerprints = append(l.fingerprints, order.ListFingerprints()...)
 	} else {
 		l.orders = append(l.orders, order)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -42,11 +43,12 @@ func (c *Client) Pay(order Order) (Payment, error) {
 func (w *wallet) findOrder(order Order) (*orderbook.Order, error) {
 	existing := w.history.byKey[order.Key]
 	isSameOutput := func(row orderbook.Row, output Output) bool { return getOutput(row) == output }
-	switch {
+	w.expireDeadlines()
+	switch err := w.checkUsedKey(order); {
 	case w.failure != nil:
 		return nil, w.failure
-	case existing == nil && w.isUsedKey(order.Key):
-		return nil, ErrAlreadyFinal
+	case existing == nil && err != nil:
+		return nil, err
 	case existing == nil && w.countOpenRows()+len(order.Outputs) > w.config.MaxQueuedRows:
 		return nil, fmt.Errorf("%w: %d rows are queued, the order has %d, and the limit is %d",
 			ErrQueueFull, w.countOpenRows(), len(order.Outputs), w.config.MaxQueuedRows)
@@ -65,6 +67,7 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 		Rows:      make([]orderbook.Row, len(order.Outputs)),
 		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
 		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey, IsKeyNew: order.IsKeyNew, IsRepeat: order.IsRepeat,
+		List: (*orderbook.ListLink)(order.List.clone()),
 	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{
@@ -103,6 +106,8 @@ func (o *Order) validate() error {
 			ErrInvalidPayment, maxKeySize, len(o.Key))
 	case len(o.Outputs) == 0:
 		return fmt.Errorf("%w: Outputs is empty", ErrInvalidPayment)
+	case o.List != nil && slices.ContainsFunc(slices.Concat(o.List.RowIDs, o.List.RemovedRowIDs), func(id int) bool { return id < 0 }):
+		return fmt.Errorf("%w: List has a negative row ID", ErrInvalidPayment)
 	case len(o.PayoutID) != 0 && len(o.PayoutID) != len(ledger.PayoutID{}):
 		return fmt.Errorf("%w: PayoutID has %d bytes, expected %d",
 			ErrInvalidPayment, len(o.PayoutID), len(ledger.PayoutID{}))
@@ -128,7 +133,7 @@ func (w *wallet) changePayment(key string, change func(target *orderbook.Order) 
 	case w.failure != nil:
 		return Payment{}, w.failure
 	case target == nil:
-		return Payment{}, ErrUnknownPayment
+		return Payment{}, w.newUnknownKeyError(key)
 	}
 	if err := change(target); err != nil {
 		return w.takeSnapshot(target), err
@@ -194,27 +199,44 @@ func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 func (c *Client) GetPayment(key string) (Payment, error) {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
+	c.wallet.expireDeadlines()
 	if found := c.wallet.history.byKey[key]; found != nil {
 		return c.wallet.takeSnapshot(found), nil
 	}
-	return Payment{}, ErrUnknownPayment
+	return Payment{}, c.wallet.newUnknownKeyError(key)
 }
 
-// ListPayments returns the open payments and the history in the order of their Pay calls.
-func (c *Client) ListPayments() []Payment {
-	c.wallet.mutex.Lock()
-	defer c.wallet.unlock()
-	orders := c.wallet.listOrders()
+func (w *wallet) newUnknownKeyError(key string) error {
+	if _, found := w.history.usedKeys[w.formatUsedKey(key)]; found {
+		return ErrPruned
+	}
+	return ErrUnknownPayment
+}
+
+// ListPayments returns the open payments and the latest Config.HistoryLimit final ones, in the order of their Pay calls.
+func (c *Client) ListPayments() []Payment { return c.wallet.listPayments(c.wallet.config.HistoryLimit) }
+
+// ListRetainedPayments is ListPayments with the payments of Config.KeepRepeatablePayments.
+func (c *Client) ListRetainedPayments() []Payment { return c.wallet.listPayments(math.MaxInt) }
+
+func (w *wallet) listPayments(finalLimit int) []Payment {
+	w.mutex.Lock()
+	defer w.unlock()
+	w.expireDeadlines()
+	orders := sortOrders(slices.Concat(w.history.final[max(len(w.history.final)-finalLimit, 0):], w.book.Orders))
 	payments := make([]Payment, len(orders))
 	for index, order := range orders {
-		payments[index] = c.wallet.takeSnapshot(order)
+		payments[index] = w.takeSnapshot(order)
 	}
 	return payments
 }
 
 // listOrders returns the open and the final orders by number.
 func (w *wallet) listOrders() []*orderbook.Order {
-	orders := slices.Concat(w.history.final, w.book.Orders)
+	return sortOrders(slices.Concat(w.history.final, w.book.Orders))
+}
+
+func sortOrders(orders []*orderbook.Order) []*orderbook.Order {
 	slices.SortFunc(orders, func(a, b *orderbook.Order) int { return cmp.Compare(a.Number, b.Number) })
 	return orders
 }
@@ -251,6 +273,7 @@ func (w *wallet) takeSnapshot(order *orderbook.Order) Payment {
 		CancelRequested: stored.CancelRequested, PayoutID: slices.Clone(stored.PayoutID), Code: stored.Code,
 		SaleID: stored.SaleID, NeedsCode: stored.NeedsCode(), IsSentDirectly: stored.IsCarried && stored.IsSentDirectly,
 		FinalPhoneTime: stored.FinalPhoneTime, HasPrunedSuccessor: stored.Number < w.history.maxPrunedNumber,
+		List: (*ListLink)(stored.List).clone(),
 	}
 	for index, row := range stored.Rows {
 		_, reason := convertOutcome(row.Outcome)

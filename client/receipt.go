@@ -47,7 +47,7 @@ func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	defer w.unlock()
 	found := w.history.byKey[key]
 	if found == nil {
-		return nil, ErrUnknownPayment
+		return nil, w.newUnknownKeyError(key)
 	}
 	records, err := w.config.Store.Load()
 	if err != nil {

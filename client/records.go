@@ -72,6 +72,15 @@ type accountState struct {
 type usedKeyRecord struct {
 	Number       uint64               `json:"number"`
 	Fingerprints []ledger.Fingerprint `json:"fingerprints,omitempty"`
+	prunedOutcome
+}
+
+// prunedOutcome is what Pay needs to answer the key of such a payment. It is zero if an earlier release pruned it.
+type prunedOutcome struct {
+	// Digest is that of the rows and the payout.
+	Digest string `json:"digest,omitempty"`
+	// Status is StatusConfirmed if every row was paid, StatusRejected if none was, and otherwise empty.
+	Status Status `json:"status,omitempty"`
 }
 
 func formatRecordKey(prefix string, number uint64) string {

@@ -69,6 +69,7 @@ func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
 		submit(packets.last, nil)
 		return
 	}
+	w.expireDeadlines()
 	request := w.buildRequest()
 	if slices.ContainsFunc(w.book.Orders, (*orderbook.Order).IsUnstarted) {
 		w.stageAccount() // for OnlineAt

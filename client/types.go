@@ -2,6 +2,8 @@ package client
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 )
 
@@ -18,8 +20,14 @@ var (
 	// ErrAlreadyFinal reports a payment that has a final outcome. Pay returns it when the
 	// payment's details have left the history; nothing is paid again.
 	ErrAlreadyFinal = errors.New("client: payment is already final")
+	// ErrPaidEarlier and ErrUnpaidEarlier are ErrAlreadyFinal for a payment that has left the history, and that paid
+	// every row, or none.
+	ErrPaidEarlier   = fmt.Errorf("%w, and paid every row", ErrAlreadyFinal)
+	ErrUnpaidEarlier = fmt.Errorf("%w, and moved no money", ErrAlreadyFinal)
 	// ErrUnknownPayment reports an idempotency key that is not in the history.
 	ErrUnknownPayment = errors.New("client: unknown payment")
+	// ErrPruned is ErrUnknownPayment for a payment that has left the history.
+	ErrPruned = fmt.Errorf("%w: it is final, and has left the history", ErrUnknownPayment)
 	// ErrNoReceipt reports that no proof is stored for a payment.
 	ErrNoReceipt = errors.New("client: no receipt")
 	// ErrStorage reports a failed write to the Store. The Client does nothing more until it is reopened.
@@ -102,6 +110,25 @@ type Order struct {
 	// IsKeyNew says that Key was drawn at random for this order, so that no other copy of the wallet can have entered it.
 	// Any other order waits until the wallet has read the transactions of other copies, and is held if it may be one.
 	IsKeyNew bool
+	// List is stored with the payment. It may be nil.
+	List *ListLink
+}
+
+// ListLink makes a payment part of a list that takes several payments, as after a retry or a correction.
+type ListLink struct {
+	// Key is that of the list's first payment, whose rows have their indexes as IDs.
+	Key string `json:"key"`
+	// RowIDs holds, for each row of a later payment, the ID of the row of the list that it pays.
+	RowIDs []int `json:"row_ids,omitempty"`
+	// RemovedRowIDs holds the unpaid rows that the list no longer has.
+	RemovedRowIDs []int `json:"removed_row_ids,omitempty"`
+}
+
+func (l *ListLink) clone() *ListLink {
+	if l == nil {
+		return nil
+	}
+	return &ListLink{l.Key, slices.Clone(l.RowIDs), slices.Clone(l.RemovedRowIDs)}
 }
 
 // Row is one output of a payment with its outcome.
@@ -138,8 +165,10 @@ type Payment struct {
 	NeedsCode bool `json:"needs_code,omitempty"`
 	// IsSentDirectly means that this phone also sends a payment of SignCode.
 	IsSentDirectly bool `json:"sent_directly,omitempty"`
-	// HasPrunedSuccessor means that a later payment has left the history, which is pruned in the order of the outcomes.
+	// HasPrunedSuccessor means that the wallet no longer has a later payment. It prunes in the order of the outcomes.
 	HasPrunedSuccessor bool `json:"pruned_successor,omitempty"`
+	// List is Order.List.
+	List *ListLink `json:"list,omitempty"`
 }
 
 // Balance is the account's state as last proven against a certified header, less the payments proven since.

@@ -127,7 +127,7 @@ func (w *wallet) stageBook() []*orderbook.Order {
 	}
 	for _, order := range changes.Orders {
 		if order.IsFinal() {
-			order.FinalPhoneTime, w.history.final = readWallClock(w.config), append(w.history.final, order)
+			w.addFinal(order)
 		}
 		w.stage(formatRecordKey(paymentPrefix, order.Number), encodeRecord(order))
 	}

@@ -34,6 +34,10 @@ func (o *Order) SetPayout(name string) { o.order.Payout = name }
 // SetCarried selects whether Pay signs a code for another phone to carry, or sends the payment itself.
 func (o *Order) SetCarried(isCarried bool) { o.order.IsCarried = isCarried }
 
+// MarkKeyNew says that the app drew the idempotency key at random for this order. A restored wallet then need not
+// compare the order with the account's history.
+func (o *Order) MarkKeyNew() { o.order.IsKeyNew = true }
+
 // AllowRepeat lets Pay take a list although an earlier payment has paid some of its accounts.
 func (o *Order) AllowRepeat() { o.order.IsRepeat = true }
 

@@ -16,8 +16,8 @@ func (w *Wallet) Pay(order *Order) (string, error) {
 	return encodeResult(callSession(w, !order.order.IsCarried, func(s *wallet.Session) (client.Payment, error) { return s.Pay(order.order) }))
 }
 
-// NewRetryOrder returns the order for the rejected and cancelled rows of a final payment. It pays once, however often
-// it is made.
+// NewRetryOrder returns the order for the rejected and cancelled rows of a final payment that no correction has replaced
+// or removed. It pays once, however often it is made.
 func (w *Wallet) NewRetryOrder(idempotencyKey string) (*Order, error) {
 	order, err := callSession(w, false, func(s *wallet.Session) (wallet.Order, error) { return s.PrepareRetry(idempotencyKey, "") })
 	return exportResult(&Order{order}, err)

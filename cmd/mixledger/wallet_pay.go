@@ -114,8 +114,8 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	if !order.IsCarried {
 		return (&paymentFlags{c.controlFlags, c.waitFlag}).payOrder(ctx, order)
 	}
-	if reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPay, Order: order}); err != nil {
-		return addRemedy(err)
+	if reply, err = c.requestCode(ctx, order, reply.Health.Connected); err != nil {
+		return addOrderRemedy(order, err)
 	}
 	summary := reply.SummarizePayment()
 	fmt.Fprint(os.Stderr, wallet.FormatPayment(summary))
@@ -125,7 +125,26 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	if summary.Status.IsFinal() && !summary.IsSettled {
 		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)))
 	}
+	if summary.NeedsCode {
+		return errors.Join(c.printCode("", reply.Payment), errors.New("the payment has no code yet; check the balance, and repeat this command"))
+	}
 	return c.printCode(reply.Payment.Code, reply.Payment)
+}
+
+// requestCode repeats the request while a connected wallet reads its account.
+func (c *walletPayCommand) requestCode(ctx context.Context, order wallet.Order, isConnected bool) (*wallet.Reply, error) {
+	const pollInterval = 200 * time.Millisecond
+	for deadline := time.Now().Add(c.Wait); ; {
+		reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPay, Order: order})
+		if !isConnected || wallet.GetErrorKind(err) != wallet.GetErrorKind(client.ErrNotSynchronized) || time.Now().After(deadline) {
+			return reply, err
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
 }
 
 func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
@@ -133,9 +152,13 @@ func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
 	return addOrderRemedy(order, f.followPayment(ctx, command, client.StatusConfirmed))
 }
 
-// addOrderRemedy is addRemedy, except for a retry, whose command has no --id.
+// addOrderRemedy is addRemedy, except for a failed write, and for a retry, whose command has no --id.
 func addOrderRemedy(order wallet.Order, err error) error {
-	if order.Key == wallet.GetRetryKey(order.Corrects) && wallet.GetErrorKind(err) == wallet.KindRepeatedList {
+	if wallet.GetErrorKind(err) == wallet.GetErrorKind(client.ErrStorage) {
+		return fmt.Errorf("%w. The payment may be stored and may still go through; do not pay again or in cash. Restart the "+
+			"wallet, and see mixledger wallet status %s", err, wallet.QuoteText(order.GetKey()))
+	}
+	if order.IsRetry() && wallet.GetErrorKind(err) == wallet.KindRepeatedList {
 		return fmt.Errorf("%w; pass the file to pay-list --corrects ID, with the payment that first paid it, to pay "+
 			"only the other accounts, or pass --repeat to pay all rows of the retry", err)
 	}

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 const (
@@ -73,6 +75,12 @@ func NewControlHandler(session *Session, updates *Updates) http.Handler {
 
 // openReplies passes command to the wallet that runs in directory, and returns the stream of its replies.
 func openReplies(ctx context.Context, directory string, command Command) (io.ReadCloser, error) {
+	// JSON would replace each invalid byte by U+FFFD, and so make different IDs equal.
+	for _, text := range []string{command.Key, command.Order.Key, command.Order.Corrects, command.Order.Payout} {
+		if !utf8.ValidString(text) {
+			return nil, WithKind(KindInvalidArgument, fmt.Errorf("the ID or name %q is not valid UTF-8; nothing was done", text))
+		}
+	}
 	body, err := json.Marshal(command)
 	if err != nil {
 		return nil, err
@@ -85,14 +93,25 @@ func openReplies(ctx context.Context, directory string, command Command) (io.Rea
 		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(directory, socketName))
 	}}
 	response, err := transport.RoundTrip(request)
-	if err != nil {
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
 		return nil, fmt.Errorf("the wallet in %s is not running; start it with mixledger wallet run (%w)", directory, err)
+	} else if err != nil {
+		return nil, newNoReplyError(command, err)
 	}
 	if response.StatusCode != http.StatusOK {
 		message, err := io.ReadAll(response.Body)
 		return nil, errors.Join(WithKind(ErrorKind(response.Header.Get(errorKindHeader)), errors.New(strings.TrimSpace(string(message)))), err, response.Body.Close())
 	}
 	return response.Body, nil
+}
+
+// newNoReplyError is for a command that the wallet may have received.
+func newNoReplyError(command Command, err error) error {
+	if key := cmp.Or(command.Order.GetKey(), command.Key); command.Action == ActionPay {
+		return fmt.Errorf("no reply from the wallet (%w). The payment may be stored and may still go through; do not pay again "+
+			"or in cash. While the wallet runs, see mixledger wallet status %s", err, QuoteText(key))
+	}
+	return fmt.Errorf("no reply from the wallet (%w). The command may have taken effect; while the wallet runs, see mixledger wallet status", err)
 }
 
 // SendCommand passes command to the wallet that runs in directory.
@@ -104,7 +123,7 @@ func SendCommand(ctx context.Context, directory string, command Command) (*Reply
 	defer func() { _ = replies.Close() }()
 	var reply Reply
 	if err := json.NewDecoder(replies).Decode(&reply); err != nil {
-		return nil, fmt.Errorf("read the wallet's reply: %w", err)
+		return nil, newNoReplyError(command, err)
 	}
 	return &reply, nil
 }
@@ -124,7 +143,7 @@ func FollowPayment(ctx context.Context, directory string, command Command, timeo
 	readReply := func() error {
 		reply := new(Reply)
 		if err := decoder.Decode(reply); err != nil {
-			return fmt.Errorf("read the wallet's reply: %w", err)
+			return newNoReplyError(command, err)
 		}
 		latest = reply
 		handleReply(reply)

@@ -51,3 +51,22 @@ func TestFollowPaymentNeedsNoHistory(t *testing.T) {
 		t.Errorf("a stopped wallet gave %+v, %v; expected the last reply and an error", reply, err)
 	}
 }
+
+func TestCommandWithoutAReplyIsNotReportedAsFailed(t *testing.T) {
+	wallet, command := &Wallet{Directory: t.TempDir()}, Command{Action: ActionPay, Order: Order{Key: "bread"}}
+	_, err := SendCommand(t.Context(), wallet.Directory, command)
+	requireError(t, err, "is not running")
+	listener, err := wallet.ListenControl(t.Context())
+	requireNoError(t, err)
+	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	_, err = SendCommand(t.Context(), wallet.Directory, command)
+	requireError(t, err, "may still go through")
+	requireError(t, err, "status bread")
+}
+
+func TestIDThatIsNotUTF8IsRefused(t *testing.T) {
+	_, err := SendCommand(t.Context(), t.TempDir(), Command{Action: ActionPay, Order: Order{Key: "rent-\xe3"}})
+	requireKind(t, err, KindInvalidArgument)
+}

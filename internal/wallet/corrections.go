@@ -1,23 +1,21 @@
 package wallet
 
 import (
-	"fmt"
+	"bytes"
 	"slices"
-	"strings"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// One rule covers new lists, retries and corrections: without Order.IsRepeat, a list pays no account that a payment
-// in the history may have paid. Order.Corrects exempts only the payments before the named list, and only for that
-// list's accounts. The named list and all later payments must be in the history, so an account that got anything since
-// then gets nothing more. No amount is computed, and no payment is assigned to a week.
+// One rule covers new lists and amendments: without Order.IsRepeat, a list pays no account that a retained payment may
+// have paid. An amendment ignores only the payments before its list, and only for that list's rows. So an account that
+// got anything since then gets nothing more. No amount is computed.
 
-// rowClasses partitions the rows of a list. It omits those that the corrected list, its retry or its corrections pay.
+// rowClasses partitions the rows of a list. It omits those that the amended list has paid or is paying.
 type rowClasses struct {
 	unpaid    []ledger.Output
-	undecided []ledger.Output // the account got another amount, or got it from another payment
+	undecided []ledger.Output // the account may have got another amount, or got it from another payment
 	// newest is the newest payment that keeps a row out of unpaid, or nil.
 	newest *client.Payment
 }
@@ -30,18 +28,24 @@ func buildRecipientSet(outputs []ledger.Output) map[uint32]bool {
 	return isRecipient
 }
 
-// buildRowFilter returns whether a row of payments[index] concerns order. One of another amount does not if order has a
-// payout, which pays only approved amounts. Nor does a purchase concern a new list: a single payment of another amount
-// that follows no list with its account.
-func buildRowFilter(order Order, payments []client.Payment) func(index int, output ledger.Output) bool {
-	isRecipient, isRow := buildRecipientSet(order.Outputs), make(map[ledger.Output]bool)
-	for _, output := range order.Outputs {
+func buildRowSet(outputs []ledger.Output) map[ledger.Output]bool {
+	isRow := make(map[ledger.Output]bool, len(outputs))
+	for _, output := range outputs {
 		isRow[output] = true
 	}
-	firstListIndexes := make(map[uint32]int)
+	return isRow
+}
+
+// buildRowFilter returns whether a row of payments[index] concerns order. A purchase does not concern a new list: a
+// single payment of another amount, if it follows no list with its account, or if order has a payout.
+func buildRowFilter(order Order, payments []client.Payment) func(index int, output ledger.Output) bool {
+	isRecipient, isRow := buildRecipientSet(order.Outputs), buildRowSet(order.Outputs)
+	mayBePurchase := func(payment client.Payment) bool {
+		return order.Corrects == "" && len(payment.Rows) == 1 && payment.List == nil && !isUnlinkedAmendment(payment)
+	}
+	firstListIndexes, hasPayout := make(map[uint32]int), order.hasPayout()
 	for index, payment := range slices.Backward(payments) {
-		mayBePurchase := order.Corrects == "" && len(payment.Rows) == 1 && !isAmendment(payment.Key)
-		if mayBePurchase || order.hasPayout() {
+		if mayBePurchase(payment) {
 			continue
 		}
 		for _, output := range listOutputs(payment.Rows) {
@@ -52,33 +56,80 @@ func buildRowFilter(order Order, payments []client.Payment) func(index int, outp
 	}
 	return func(index int, output ledger.Output) bool {
 		firstIndex, isListed := firstListIndexes[output.Recipient]
-		return isListed && index >= firstIndex || isRow[output]
+		return isRow[output] || isListed && index >= firstIndex && (!hasPayout || !mayBePurchase(payments[index]))
+	}
+}
+
+// buildExemptionFilter returns whether an amendment of list ignores what payments[index] paid to an account. That is
+// so for a payment before the list, if the list has the account. It is also so for the accounts that take the place of
+// unpaid rows, as after a mistyped number, if the list repeats the earlier one, which is thus an earlier round.
+func buildExemptionFilter(order Order, list *paymentList, payments []client.Payment) func(int, uint32) bool {
+	if list == nil {
+		return func(int, uint32) bool { return false }
+	}
+	isRecipient, isListed, droppedCount := buildRecipientSet(order.Outputs), make(map[uint32]bool), 0
+	for _, row := range list.rows {
+		for _, attempt := range row.attempts {
+			isListed[attempt.Recipient.GetIndex()] = true
+		}
+		if row.isPayable() && !isRecipient[row.getLastAttempt().Recipient.GetIndex()] {
+			droppedCount++
+		}
+	}
+	firstIndex := slices.IndexFunc(payments, func(payment client.Payment) bool { return payment.Key == list.getKey() })
+	isInFirst, listKeys := buildRecipientSet(listOutputs(list.payments[0].Rows)), mapListKeys(payments)
+	isRepeated, isReplacement := make(map[string]bool), make(map[uint32]bool)
+	for _, payment := range payments[:firstIndex] {
+		for _, output := range listPaidOutputs(payment) {
+			if isInFirst[output.Recipient] {
+				isRepeated[listKeys[payment.Key]] = true
+			} else if isRecipient[output.Recipient] && !isListed[output.Recipient] {
+				isReplacement[output.Recipient] = true
+			}
+		}
+	}
+	// Whatever precedes an earlier round is not of this one either.
+	lastRoundIndex := -1
+	for index, payment := range payments[:firstIndex] {
+		if isRepeated[payment.Key] && len(payment.Rows) > 1 {
+			lastRoundIndex = index
+		}
+	}
+	return func(index int, account uint32) bool {
+		isEarlierRound := index < lastRoundIndex || isRepeated[listKeys[payments[index].Key]]
+		return index < firstIndex && (isListed[account] || isEarlierRound && len(isReplacement) <= droppedCount)
 	}
 }
 
 // classifyRows compares order with payments, which are oldest first.
 func classifyRows(order Order, payments []client.Payment) (rows rowClasses) {
-	isPaid, settledCounts := make(map[uint32]bool), make(map[ledger.Output]int)
-	isComparable, hasPayout := buildRowFilter(order, payments), order.hasPayout()
-	var isExempt map[uint32]bool
-	for index, payment := range slices.Backward(payments) {
-		isCheckedByLedger := hasPayout && len(payment.PayoutID) > 0
-		isOwn := belongsToList(payment.Key, order.Corrects)
-		for _, output := range listPaidOutputs(payment) {
-			if isCheckedByLedger || isExempt[output.Recipient] || !isComparable(index, output) {
+	isPaid, settledCounts, newestIndex := make(map[uint32]bool), make(map[ledger.Output]int), -1
+	list, listKeys, payoutID := findList(order.Corrects, payments), mapListKeys(payments), order.convert().PayoutID
+	isComparable, isExempt := buildRowFilter(order, payments), buildExemptionFilter(order, list, payments)
+	replacedAccounts, isRow := mapReplacedAccounts(list, buildRecipientSet(order.Outputs)), buildRowSet(order.Outputs)
+	for index, payment := range payments {
+		isOwn := list != nil && listKeys[payment.Key] == list.getKey()
+		// The office approves each payout's rows, and the ledger pays them once.
+		isCheckedByLedger := len(payoutID) > 0 && len(payment.PayoutID) > 0 && (!isOwn || bytes.Equal(payoutID, payment.PayoutID))
+		for _, row := range payment.Rows {
+			output := convertOutput(row.Output)
+			isIgnored := isCheckedByLedger && (!isOwn || !isRow[output]) || isExempt(index, output.Recipient)
+			if IsUnpaid(row) || isIgnored || !isComparable(index, output) {
 				continue
 			}
-			isPaid[output.Recipient] = true
-			if isOwn {
+			isPaid[output.Recipient], newestIndex = true, index
+			if isOwn && row.Status != client.StatusHeld && row.Status != client.StatusDismissed {
 				settledCounts[output]++
 			}
-			if rows.newest == nil {
-				rows.newest = &payments[index]
+		}
+		for _, account := range replacedAccounts[payment.Key] {
+			if !isCheckedByLedger {
+				isPaid[account], newestIndex = true, index
 			}
 		}
-		if payment.Key == order.Corrects {
-			isExempt = buildRecipientSet(listOutputs(payment.Rows))
-		}
+	}
+	if newestIndex >= 0 {
+		rows.newest = &payments[newestIndex]
 	}
 	for _, output := range order.Outputs {
 		switch {
@@ -93,88 +144,38 @@ func classifyRows(order Order, payments []client.Payment) (rows rowClasses) {
 	return rows
 }
 
-// belongsToList reports whether key is listKey, or that of its retry or of one of its corrections.
-func belongsToList(key, listKey string) bool {
-	isCorrection := strings.HasPrefix(key, deriveKey(correctionKeyPrefix, listKey))
-	return key == listKey || key == GetRetryKey(listKey) || isCorrection
-}
-
-// inheritPayout gives a correction that names no payout the one that its list was last paid under, if any. The rows
-// would otherwise be paid from the wallet's own money, and stay payable in the payout.
-func (s *Session) inheritPayout(order Order, payments []client.Payment) Order {
-	for _, payment := range slices.Backward(payments) {
-		if !order.hasPayout() && len(payment.PayoutID) > 0 && belongsToList(payment.Key, order.Corrects) {
-			order.Payout, order.PayoutID = s.GetOverview().GetPayoutName(payment), payment.PayoutID
+// mapReplacedAccounts returns, by payment key, the accounts of isRecipient whose row in list that payment may have paid
+// to another account. list may be nil.
+func mapReplacedAccounts(list *paymentList, isRecipient map[uint32]bool) map[string][]uint32 {
+	if list == nil {
+		return nil
+	}
+	accounts := make(map[string][]uint32)
+	for _, row := range list.rows {
+		last := row.getLastAttempt()
+		for _, attempt := range row.attempts {
+			if account := attempt.Recipient.GetIndex(); isRecipient[account] && attempt.Recipient != last.Recipient && !IsUnpaid(last.Row) {
+				accounts[last.key] = append(accounts[last.key], account)
+			}
 		}
 	}
-	return order
+	return accounts
 }
 
-// isAmendment reports whether key is that of a retry or a correction.
-func isAmendment(key string) bool {
-	return strings.HasPrefix(key, retryKeyPrefix) || strings.HasPrefix(key, correctionKeyPrefix)
-}
-
-// suggestList returns the list that order corrects, or else the newest paid one with most of its accounts, or nil.
+// suggestList returns the first payment of the list that order amends, or else of the newest list that may have paid
+// and has most of its accounts, or nil.
 func suggestList(order Order, payments []client.Payment) *client.Payment {
-	isRecipient := buildRecipientSet(order.Outputs)
+	isRecipient, listKeys, mayHavePaid := buildRecipientSet(order.Outputs), mapListKeys(payments), make(map[string]bool)
 	isOtherRecipient := func(row client.Row) bool { return !isRecipient[row.Recipient.GetIndex()] }
 	for _, payment := range slices.Backward(payments) {
+		if MayHavePaid(payment) {
+			mayHavePaid[listKeys[payment.Key]] = true
+		}
 		sharedCount := len(slices.DeleteFunc(slices.Clone(payment.Rows), isOtherRecipient))
-		isSimilar := 2*sharedCount > len(isRecipient) && MayHavePaid(payment) && !isAmendment(payment.Key)
+		isSimilar := 2*sharedCount > len(isRecipient) && mayHavePaid[payment.Key] && !isUnlinkedAmendment(payment)
 		if payment.Key == order.Corrects || order.Corrects == "" && isSimilar {
 			return &payment
 		}
 	}
 	return nil
-}
-
-// checkHistory returns an error unless the history has the list that order corrects, and all later payments.
-func (s *Session) checkHistory(order Order) error {
-	_, err := s.Client.GetPayment(order.GetKey())
-	if err == nil || order.Corrects == "" || order.hasPayout() {
-		return nil
-	}
-	list, err := s.Client.GetPayment(order.Corrects)
-	if err != nil || list.HasPrunedSuccessor {
-		return NewError(KindNothingToRetry, "error.incomplete_history", QuoteText(order.Corrects))
-	}
-	return nil
-}
-
-// NewUndecidedError returns the error that names the undecided rows of PrepareCorrection, or nil if there are none.
-func NewUndecidedError(undecided []ledger.Output) error {
-	if len(undecided) == 0 {
-		return nil
-	}
-	accounts := make([]string, len(undecided))
-	for index, row := range undecided {
-		accounts[index] = ledger.FormatAccount(row.Recipient)
-	}
-	return NewError(KindUndecidedRows, "error.undecided_rows", strings.Join(accounts, ", "))
-}
-
-// PrepareCorrection returns the order for those rows of a corrected file whose account has got nothing, and the rows
-// that the user must decide on. order.Corrects is the key under which the file was first paid. Two corrections that
-// are prepared from the same history have one key. An order without a payout gets that of the list.
-func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Output, _ error) {
-	isRetry, payments := order.Key == GetRetryKey(order.Corrects), s.Client.ListPayments()
-	isNamed := func(payment client.Payment) bool { return payment.Key == order.Corrects }
-	if !slices.ContainsFunc(payments, isNamed) || isAmendment(order.Corrects) && !isRetry {
-		return Order{}, nil, NewError(KindNothingToRetry, "error.no_list_to_correct", QuoteText(order.Corrects))
-	}
-	rows := classifyRows(order, payments)
-	order.Outputs, order.IsList, order.IsRepeat = rows.unpaid, true, false
-	source := fmt.Sprint(payments[len(payments)-1].Key, order.Payout, order.Outputs)
-	order.Key = deriveKey(deriveKey(correctionKeyPrefix, order.Corrects), source)
-	err := s.checkHistory(order)
-	switch {
-	case err != nil:
-		return Order{}, nil, err
-	case len(rows.unpaid) > 0:
-		return s.inheritPayout(order, payments), rows.undecided, nil
-	case len(rows.undecided) > 0:
-		return Order{}, rows.undecided, NewUndecidedError(rows.undecided)
-	}
-	return Order{}, nil, NewError(KindNothingToRetry, "error.nothing_missing")
 }

@@ -58,7 +58,7 @@ func requireSpent(t *testing.T, n *inprocess.Network, session *Session, expected
 	}
 }
 
-// With a history of 3 payments, 2 unrelated ones prune the list, and 3 also prune its correction.
+// With a history of 3 payments, 2 unrelated ones displace the list from it, and 3 also its correction.
 func TestCorrectionDoesNotPayAListThatLeftTheHistory(t *testing.T) {
 	t.Parallel()
 	for _, unrelatedCount := range []int{0, 2, 3} {
@@ -154,11 +154,7 @@ func TestAmendmentDoesNotPayARowThatACorrectionPaid(t *testing.T) {
 				}
 				payMissing(n, payer, list)
 				_, err := payer.Pay(late)
-				if method == "other recipient" {
-					requireNoError(t, err)
-				} else {
-					requireKind(t, err, KindRepeatedList)
-				}
+				requireKind(t, err, KindRepeatedList)
 			})
 		})
 	}
@@ -190,35 +186,6 @@ func TestCorrectionDoesNotRepeatOneThatLeftTheHistoryBeforeItsList(t *testing.T)
 				payUnrelated(n, payer, unrelatedCount)
 				payAddedRow()
 				requireSpent(t, n, payer, 30)
-			})
-		})
-	}
-}
-
-// A payment that has left the history may have been a correction of the list.
-func TestListWithAPrunedSuccessorIsNotRetried(t *testing.T) {
-	t.Parallel()
-	for _, unrelatedCount := range []int{0, 4} {
-		t.Run(fmt.Sprint(unrelatedCount), func(t *testing.T) {
-			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-				config, list := n.GetPhoneConfig(0), buildListOrder("list", 1, unknownAccount)
-				lost := openSession(t, config, false)
-				payUntilFinalOrHeld(n, lost, buildListOrder("foreign", 2))
-				requireNoError(t, lost.Client.Close())
-
-				config.Store, config.HistoryLimit, list.HasRandomKey = new(client.MemoryStore), 3, true
-				payer := openSession(t, config, false)
-				payUntilFinalOrHeld(n, payer, list)
-				payUnrelated(n, payer, unrelatedCount)
-				waitForOutcome(n, payer, must(payer.Client.ResolveHeld(list.Key, true)).Key)
-				requireNoError(t, payer.Client.Close())
-
-				_, err := openSession(t, config, true).PrepareRetry(list.Key, "")
-				if unrelatedCount == 0 {
-					requireNoError(t, err)
-				} else {
-					requireError(t, err, "left the wallet's history")
-				}
 			})
 		})
 	}
@@ -440,6 +407,7 @@ func TestRepeatedCommandDoesNotConfirmItsOwnList(t *testing.T) {
 		requireNoError(t, payer.Client.Close())
 		time.Sleep(repeatWindow) // The clock is simulated.
 		payer = openSession(t, config, false)
+		n.WaitUntil("the wallet has the network's time", func() bool { return payer.Client.GetHealth().Ready })
 		key := must(payer.Pay(buildRepeat("random-1"))).Key
 		for range 2 {
 			_, err := payer.Pay(buildRepeat("random-2"))
@@ -450,7 +418,8 @@ func TestRepeatedCommandDoesNotConfirmItsOwnList(t *testing.T) {
 		requireSpent(t, n, payer, 60)
 		requireNoError(t, payer.Client.Close())
 		time.Sleep(repeatWindow)
-		must(openSession(t, config, true).Pay(buildRepeat("random-2")))
+		_, err = openSession(t, config, true).Pay(buildRepeat("random-2")) // Only the phone's clock shows the hour.
+		requireKind(t, err, KindRepeatedList)
 	})
 }
 

@@ -117,6 +117,14 @@ func translateError(catalogue *locale.Catalogue, err error) (message string, fou
 	if translatable, ok := errors.AsType[*messageError](err); ok {
 		return catalogue.Format(translatable.key, translatable.arguments...), true
 	}
+	switch {
+	case errors.Is(err, client.ErrPaidEarlier):
+		return catalogue.Format("error.paid_earlier"), true
+	case errors.Is(err, client.ErrPruned):
+		return catalogue.Format("error.pruned"), true
+	case errors.Is(err, client.ErrUnpaidEarlier):
+		return catalogue.Format("error.unpaid_earlier"), true
+	}
 	for _, entry := range clientErrors {
 		if key := "error." + string(entry.kind); errors.Is(err, entry.sentinel) && catalogue.Has(key) {
 			return catalogue.Format(key), true

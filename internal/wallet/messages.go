@@ -71,7 +71,7 @@ func (s Snapshot) describeProofAge(provenAt time.Time) string {
 	switch {
 	case provenAt.IsZero():
 		return s.translate("age.unchecked")
-	case s.Health.NetworkTime.IsZero():
+	case s.Health.NetworkTime.IsZero() || !s.Health.Connected: // The clock may have stopped in a suspension.
 		return s.translate("age.on", FormatTime(provenAt))
 	}
 	return s.translate("age.ago", s.formatDuration(s.Health.NetworkTime.Sub(provenAt)))

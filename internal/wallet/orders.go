@@ -14,10 +14,8 @@ import (
 )
 
 const (
-	saleKeyPrefix       = "sale-"
-	retryKeyPrefix      = "retry-"
-	correctionKeyPrefix = "correction-"
-	maxPayoutNames      = 20
+	saleKeyPrefix  = "sale-"
+	maxPayoutNames = 20
 )
 
 var errNotConnected = NewError(KindNotConnected, "error.not_connected")
@@ -45,8 +43,14 @@ type Order struct {
 	// MayBeRerun marks a list whose command draws a new key each time that it is run. IsRepeat then confirms no
 	// payment that is open or within repeatWindow.
 	MayBeRerun bool `json:"rerun,omitempty"`
-	// Corrects is the key of the list that a retry or a correction continues.
-	Corrects string `json:"corrects,omitempty"`
+	// IsKeyNew marks a key that was drawn at random for this order, as HasRandomKey and MayBeRerun do.
+	IsKeyNew bool `json:"new_key,omitempty"`
+	// Corrects is the key of the list that a retry or a correction continues, and Revision the number of payments that
+	// the list had when the order was prepared. RowIDs and RemovedRowIDs are those of client.ListLink.
+	Corrects      string `json:"corrects,omitempty"`
+	Revision      int    `json:"revision,omitempty"`
+	RowIDs        []int  `json:"row_ids,omitempty"`
+	RemovedRowIDs []int  `json:"removed_row_ids,omitempty"`
 }
 
 func (o Order) isList() bool { return o.IsList || len(o.Outputs) != 1 }
@@ -72,7 +76,17 @@ func (o Order) convert() client.Order {
 	// FindRepeat cannot read another copy's list, so IsRepeat does not confirm one. A payout pays no row twice.
 	// A key of the user's does not exempt a list: its tags change if the file is edited or sorted.
 	order.HasRandomKey = o.isList() && !o.hasPayout()
+	order.IsRepeat = o.IsRepeat || o.Corrects != ""
+	order.IsKeyNew = o.SaleID == "" && (o.IsKeyNew || o.HasRandomKey || o.MayBeRerun || o.Corrects != "")
+	if o.isList() {
+		order.List = &client.ListLink{Key: cmp.Or(o.Corrects, order.Key), RowIDs: o.RowIDs, RemovedRowIDs: o.RemovedRowIDs}
+	}
 	return order
+}
+
+// Matches reports whether payment has the rows and the payout of the order.
+func (o Order) Matches(payment client.Payment) bool {
+	return slices.Equal(listOutputs(payment.Rows), o.Outputs) && bytes.Equal(payment.PayoutID, o.convert().PayoutID)
 }
 
 // CheckListSize returns an error if a list of rowCount rows can never fit the wallet's queue.
@@ -144,6 +158,10 @@ func (s *Session) payLocked(order Order) (client.Payment, error) {
 	if err := s.checkRepeat(order); err != nil {
 		return client.Payment{}, err
 	}
+	// This comes second, since an outcome can prune the payments at any time.
+	if err := s.checkAmendment(order); err != nil {
+		return client.Payment{}, err
+	}
 	if order.IsCarried {
 		return s.Client.SignCode(order.convert(), order.SaleID)
 	}
@@ -179,38 +197,6 @@ func (s Snapshot) GetPayoutName(payment client.Payment) string {
 		}
 	}
 	return ""
-}
-
-// GetRetryKey returns the key of the payment that retries the unpaid rows of the one with key.
-func GetRetryKey(key string) string { return deriveKey(retryKeyPrefix, key) }
-
-func deriveKey(prefix, source string) string {
-	return prefix + strings.ToLower(computeCodeDigest(source)[:16])
-}
-
-// PrepareRetry returns the order for the unpaid rows of a final payment. Its key follows from key, so they are
-// retried once. An empty payoutName keeps the payment's payout.
-func (s *Session) PrepareRetry(key, payoutName string) (Order, error) {
-	payment, err := s.Client.GetPayment(key)
-	if err != nil {
-		return Order{}, err
-	}
-	unpaid := slices.DeleteFunc(slices.Clone(payment.Rows), func(row client.Row) bool { return !IsUnpaid(row) })
-	if !payment.Status.IsFinal() || len(unpaid) == 0 {
-		return Order{}, NewError(KindNothingToRetry, "error.nothing_to_retry")
-	}
-	if payoutName == "" {
-		payoutName = s.GetOverview().GetPayoutName(payment)
-	}
-	order := Order{
-		Key: GetRetryKey(key), Outputs: listOutputs(unpaid), IsList: true, Corrects: key,
-		Payout: payoutName, PayoutID: payment.PayoutID,
-	}
-	earlier, err := s.Client.GetPayment(order.Key)
-	if err == nil && !bytes.Equal(earlier.PayoutID, order.convert().PayoutID) {
-		return Order{}, NewError(KindNothingToRetry, "error.already_retried", order.Key)
-	}
-	return order, s.checkHistory(order)
 }
 
 // Cancel asks to cancel a payment. If its outcome has arrived first, Cancel returns it unchanged.

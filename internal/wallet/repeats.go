@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // produces by repeating a command or by loading a corrected file. Only the user can say whether that is intended.
 
 // repeatWindow is how long after its outcome no command without a key of the user's repeats a payment.
-const repeatWindow = time.Hour
+const repeatWindow = client.RepeatWindow
 
 // Repeat describes the earlier payments that have paid, or may still pay, accounts of an order.
 type Repeat struct {
@@ -24,23 +25,30 @@ type Repeat struct {
 	RowCount int
 	// List is a suggestion for Order.Corrects, or nil.
 	List *client.Payment
+	// ListRowCount is the number of the order's rows that a correction of List would not pay.
+	ListRowCount int
 }
 
 // FindRepeat returns what order repeats, or nil. An order whose key is in use repeats nothing: it is that payment.
 func (s *Session) FindRepeat(order Order) *Repeat {
 	converted := order.convert()
-	if _, err := s.Client.GetPayment(converted.Key); err == nil {
+	if _, err := s.Client.GetPayment(converted.Key); err == nil || errors.Is(err, client.ErrPruned) {
 		return nil
 	}
-	payments := s.Client.ListPayments()
+	payments := s.Client.ListRetainedPayments()
 	if !order.isList() {
 		return s.findRepeatedPayment(order, payments)
 	}
 	if rows := classifyRows(order, payments); rows.newest != nil {
-		return &Repeat{
+		repeat := &Repeat{
 			Key: rows.newest.Key, CreatedAt: rows.newest.CreatedAt, RowCount: len(order.Outputs) - len(rows.unpaid),
 			List: suggestList(order, payments),
 		}
+		if repeat.List != nil {
+			order.Corrects = repeat.List.Key
+			repeat.ListRowCount = len(order.Outputs) - len(classifyRows(order, payments).unpaid)
+		}
+		return repeat
 	}
 	match, found := s.Client.FindMatchingList(converted.Outputs)
 	if found && match.Key == "" && order.Corrects == "" && len(converted.PayoutID) == 0 {
@@ -50,17 +58,19 @@ func (s *Session) FindRepeat(order Order) *Repeat {
 }
 
 func (s *Session) findRepeatedPayment(order Order, payments []client.Payment) *Repeat {
-	output, hasPayout, networkTime := order.Outputs[0], order.hasPayout(), s.Client.GetHealth().NetworkTime
+	output, hasPayout, isRecent := order.Outputs[0], order.hasPayout(), s.buildRecencyFilter(order)
 	for _, earlier := range slices.Backward(payments) {
 		isCheckedByLedger := hasPayout && len(earlier.PayoutID) > 0
-		if isRecent(earlier, networkTime) && !isCheckedByLedger && slices.Contains(listPaidOutputs(earlier), output) {
+		if isRecent(earlier) && !isCheckedByLedger && slices.Contains(listPaidOutputs(earlier), output) {
 			return &Repeat{Key: earlier.Key, CreatedAt: earlier.CreatedAt}
 		}
 	}
-	for _, other := range s.Client.ListOtherPayments() {
-		if other.Row != nil && convertOutput(other.Row.Output) == output && !IsUnpaid(*other.Row) {
-			return new(Repeat)
-		}
+	// After an upgrade the wallet lists payments that it has yet to read again.
+	isEqual := func(other client.OtherPayment) bool {
+		return other.Row != nil && convertOutput(other.Row.Output) == output && !IsUnpaid(*other.Row)
+	}
+	if s.Client.HasOtherPayment(order.convert().Outputs[0]) || slices.ContainsFunc(s.Client.ListOtherPayments(), isEqual) {
+		return new(Repeat)
 	}
 	return nil
 }
@@ -69,23 +79,28 @@ func listPaidOutputs(payment client.Payment) []ledger.Output {
 	return listOutputs(slices.DeleteFunc(slices.Clone(payment.Rows), IsUnpaid))
 }
 
-// isRecent measures the age of the outcome on the phone's clock and on the network's, since either may have been
-// changed, and takes the lesser. networkTime is zero if it is unknown.
-func isRecent(payment client.Payment, networkTime time.Time) bool {
-	age := time.Since(cmp.Or(payment.FinalPhoneTime, getOutcomeTime(payment)))
-	if !networkTime.IsZero() {
-		age = min(age, networkTime.Sub(getOutcomeTime(payment)))
+// buildRecencyFilter returns whether a payment is open or within repeatWindow. It measures the age on the phone's clock
+// and on the network's, since either may have been changed, and takes the lesser. Without a connection the network's
+// is that of the latest proof. A sale has an ID of its own, so the phone's clock is enough for its buyer.
+func (s *Session) buildRecencyFilter(order Order) func(client.Payment) bool {
+	networkTime := s.Client.GetHealth().NetworkTime
+	if networkTime.IsZero() && order.SaleID == "" {
+		networkTime = cmp.Or(s.Client.GetBalance().Time, time.Unix(0, 0))
 	}
-	return !payment.Status.IsFinal() || age < repeatWindow
+	return func(payment client.Payment) bool {
+		age := time.Since(cmp.Or(payment.FinalPhoneTime, getOutcomeTime(payment)))
+		if !networkTime.IsZero() {
+			age = min(age, networkTime.Sub(getOutcomeTime(payment)))
+		}
+		return !payment.Status.IsFinal() || age < repeatWindow
+	}
 }
 
 // checkRerun returns an error if order is new, and a recent payment may have paid its accounts. Whatever made that
 // payment, it may have done the work of an earlier run of the same command.
 func (s *Session) checkRerun(order Order) error {
-	networkTime := s.Client.GetHealth().NetworkTime
-	payments := slices.DeleteFunc(s.Client.ListPayments(), func(payment client.Payment) bool {
-		return !isRecent(payment, networkTime)
-	})
+	isRecent := s.buildRecencyFilter(order)
+	payments := slices.DeleteFunc(s.Client.ListRetainedPayments(), func(payment client.Payment) bool { return !isRecent(payment) })
 	rows := classifyRows(order, payments)
 	if _, err := s.Client.GetPayment(order.Key); err == nil || rows.newest == nil {
 		return nil
@@ -105,7 +120,7 @@ func (s *Session) checkRepeat(order Order) error {
 	repeat := s.FindRepeat(order)
 	switch {
 	case repeat == nil:
-		return s.checkHistory(order) // After FindRepeat, since an outcome can prune the history at any time.
+		return nil
 	case repeat.CreatedAt.IsZero():
 		return NewError(KindRepeatedPayment, "error.repeated_by_copy")
 	case !order.isList():

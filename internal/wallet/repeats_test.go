@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -39,7 +40,9 @@ func TestMissingAmountsOfAList(t *testing.T) {
 		{"second correction", []string{"*A5 B5", "+C5"}, "A5 B5 C5 D5", "D5", ""},
 		{"row paid alone", []string{"*A5 B5 X5!", "C5"}, "A5 B5 C5 D5", "D5", "C5"},
 		{"last week's row", []string{"A5 B5 C5", "*A5 B5 C5!"}, "A5 B5 C5", "C5", ""},
-		{"last week's row, mistyped", []string{"A5 B5 C5", "*A5 B5 X5!"}, "A5 B5 C5", "", "C5"},
+		{"last week's row, mistyped", []string{"A5 B5 C5", "*A5 B5 X5!"}, "A5 B5 C5", "C5", ""},
+		{"last week's row, added", []string{"A5 B5 C5", "*A5 B5"}, "A5 B5 C5", "", "C5"},
+		{"rest with a mistyped row", []string{"A5 B5! X5!", "*B5 X5!"}, "A5 B5", "", "A5"},
 		{"merged lists", []string{"*A5 B5", "C5 D5"}, "A5 B6 C5 D5 E5", "E5", "B6 C5 D5"},
 		{"cancelled repeat", []string{"*A5 B5", "A5! B5!"}, "A5 B5 C5", "C5", ""},
 		{"repeat that ran out of money", []string{"A5 B5 C5", "*A5 B5! C5!"}, "A5 B5 C5", "B5 C5", ""},
@@ -50,7 +53,7 @@ func TestMissingAmountsOfAList(t *testing.T) {
 		{"purchase after the list", []string{"*A5 B5 C5!", "C1"}, "A5 B5 C5", "", "C5"},
 		{"all rejected, then paid in parts", []string{"*A5! B5! C5!", "C5", "A5 B5"}, "A5 B5 C6 D5", "D5", "A5 B5 C6"},
 		{"all rejected, one retried", []string{"*A5! B5! C5!", "+A5! B5! C5", "A5 B5"}, "A5 B5 C5", "", "A5 B5"},
-		{"last week's correction", []string{"A5 B5 X5!", "+C5", "*A5 B5 X5!"}, "A5 B5 C5", "", "C5"},
+		{"last week's correction", []string{"A5 B5 X5!", "+C5", "*A5 B5 X5!"}, "A5 B5 C5", "C5", ""},
 		{"last week's retry", []string{"A5! B5! C5!", "+A5 B5 C5", "*A5 B5 C5!"}, "A5 B5 C5", "C5", ""},
 		{"one account twice", []string{"*A5 B5"}, "A5 A5 B5", "", "A5"},
 	} {
@@ -62,7 +65,7 @@ func TestMissingAmountsOfAList(t *testing.T) {
 			case '*':
 				order.Corrects = payment.Key
 			case '+':
-				payment.Key = deriveKey(correctionKeyPrefix, order.Corrects) + payment.Key
+				payment.Key = deriveKey(deriveKey(correctionKeyPrefix, cmp.Or(order.Corrects, "0")), payment.Key)
 			}
 			payments = append(payments, payment)
 		}

@@ -16,12 +16,18 @@ type fastClockClient struct {
 	offset time.Duration
 }
 
-func (c fastClockClient) ListPayments() []client.Payment {
-	payments := c.Client.ListPayments()
+func (c fastClockClient) ListRetainedPayments() []client.Payment {
+	payments := c.Client.ListRetainedPayments()
 	for index := range payments {
 		payments[index].FinalAt = payments[index].FinalAt.Add(-c.offset)
 	}
 	return payments
+}
+
+func (c fastClockClient) GetBalance() client.Balance {
+	balance := c.Client.GetBalance()
+	balance.Time = balance.Time.Add(-c.offset)
+	return balance
 }
 
 func (c fastClockClient) GetHealth() client.Health {
@@ -126,7 +132,7 @@ func TestRepeatWindowUsesNetworkTimeAfterAClockChange(t *testing.T) {
 		requireNoError(t, payer.Client.Close())
 
 		payer = openSession(t, config, true)
-		requireNoError(t, payer.checkRepeat(buildSingleOrder("second")))
+		requireKind(t, payer.checkRepeat(buildSingleOrder("second")), KindRepeatedPayment)
 	})
 }
 
@@ -163,24 +169,6 @@ func TestRepeatedCommandDoesNotConfirmTheAmendmentOfItsList(t *testing.T) {
 				list.Key = "random-2"
 				_, err = payer.Pay(list)
 				requireKind(t, err, KindRepeatedList)
-			})
-		})
-	}
-}
-
-// A file of one row leaves no digest, so after pruning only its key identifies it.
-func TestPrunedListIsRecognisedByItsRowsOrItsKey(t *testing.T) {
-	for rowCount, key := range map[int]string{1: "list", 2: "other"} {
-		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
-			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-				config := n.GetPhoneConfig(0)
-				config.HistoryLimit = 1
-				payer, list := openSession(t, config, false), buildListOrder("list", []uint32{1, 2}[:rowCount]...)
-				payUntilFinalOrHeld(n, payer, list)
-				payUnrelated(n, payer, 1)
-				list.Key = key
-				_, err := payer.Pay(list)
-				requireKind(t, err, map[int]ErrorKind{1: GetErrorKind(client.ErrAlreadyFinal), 2: KindRepeatedList}[rowCount])
 			})
 		})
 	}

@@ -24,7 +24,9 @@ type Client interface {
 	ResolveHeld(key string, payAgain bool) (client.Payment, error)
 	GetPayment(key string) (client.Payment, error)
 	ListPayments() []client.Payment
+	ListRetainedPayments() []client.Payment
 	ListOtherPayments() []client.OtherPayment
+	HasOtherPayment(output client.Output) bool
 	FindMatchingList(outputs []client.Output) (client.ListMatch, bool)
 	ExportReceipts(key string) ([][]byte, error)
 	RequestIncoming() error
@@ -112,6 +114,7 @@ func OpenSession(config client.Config, currency amount.Currency) (*Session, erro
 		}
 	}
 	config.KeepSaleCodes, config.GetRetention = true, session.getRetention
+	config.KeepRepeatablePayments = true
 	if session.Client, err = client.Open(config); err != nil {
 		return nil, err
 	}

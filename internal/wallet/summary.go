@@ -128,7 +128,8 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 		summary.Notice = s.describeOpenPayment(summary, tally)
 		return summary
 	}
-	if tally.paidTotal != tally.total && payment.Status != client.StatusDismissed {
+	isDismissed := func(row client.Row) bool { return row.Status == client.StatusDismissed }
+	if tally.paidTotal != tally.total && !slices.ContainsFunc(payment.Rows, isDismissed) {
 		summary.Total, summary.Requested = s.FormatAmount(tally.paidTotal), summary.Total
 	}
 	isOwnList := len(payment.PayoutID) == 0 && len(payment.Rows) > 1
@@ -159,6 +160,9 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 		return s.buildNotice(noticeKind{"Signed", "status.needs_receipt", ToneWaiting}, s.translate("detail.signed"))
 	case summary.CancelRequested:
 		kind, detail = noticeKind{"Cancelling", "status.cancelling", ToneWarning}, s.translate("detail.cancelling")
+		if !summary.LeavesAt.IsZero() && s.Health.Ready {
+			return s.buildNotice(kind, detail, s.translate("detail.cancel_delayed", s.formatDuration(time.Until(summary.LeavesAt))))
+		}
 	case summary.NeedsCode:
 		kind = noticeKind{"Needs code", "status.needs_code", ToneWarning}
 		return s.buildNotice(kind, s.translate("detail.needs_code"))
@@ -169,6 +173,8 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 		detail = s.translate("detail.queued_offline")
 	case summary.Status == client.StatusQueued && !s.Balance.Known && s.Balance.QueryPending:
 		return s.buildNotice(kind, s.translate("detail.reading_account"))
+	case s.Health.UnreadCount > 0 && summary.Rows[0].TransactionID == "":
+		detail = s.translate("detail.reading_history", s.Health.UnreadCount)
 	case tally.paidCount > 0:
 		detail = joinSentences(s.translate("detail.progress", tally.paidCount, len(summary.Rows)), detail)
 	}

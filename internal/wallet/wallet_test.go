@@ -130,7 +130,7 @@ func TestPartlyPaidListIsNotCalledConfirmed(t *testing.T) {
 
 func TestIncomingPaymentsHaveTheirOwnAge(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	snapshot := Snapshot{Health: client.Health{NetworkTime: now}, Balance: client.Balance{Known: true, Time: now.Add(-5 * time.Second), IncomingTime: now.Add(-3 * time.Hour)}}
+	snapshot := Snapshot{Health: client.Health{Connected: true, NetworkTime: now}, Balance: client.Balance{Known: true, Time: now.Add(-5 * time.Second), IncomingTime: now.Add(-3 * time.Hour)}}
 	if balance, incoming := snapshot.FormatBalance(), snapshot.FormatIncoming(); !strings.Contains(balance, "Verified 5 s ago") || !strings.Contains(incoming, "Verified 3 h ago") {
 		t.Errorf("the ages are %q and %q", balance, incoming)
 	}

@@ -195,7 +195,7 @@ func newNetwork(t *testing.T, sizes [chain.LayerCount]int, parameters chain.Para
 	}
 	genesis := &chain.Genesis{
 		Format: chain.GenesisFormat, Time: n.Chain.Genesis.Time, Parameters: parameters, AccountRoot: GetAllocation().ComputeRoot(),
-		Roles: chain.Roles{TokenAuthority: chain.Key(Authority[32:])}, Members: slices.Clone(n.Chain.Genesis.Members),
+		Roles: chain.Roles{TokenAuthority: chain.Key(Authority[32:]), Approvers: listApproverKeys()}, Members: slices.Clone(n.Chain.Genesis.Members),
 	}
 	for id := range genesis.Members {
 		member := &genesis.Members[id]

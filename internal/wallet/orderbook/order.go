@@ -66,6 +66,10 @@ type Order struct {
 	FinalAt time.Time `json:"final_at,omitzero"`
 	// FinalPhoneTime is set by the caller, to its wall clock, when the order becomes final.
 	FinalPhoneTime time.Time `json:"final_phone_time,omitzero"`
+	// FinalNumber is set by the caller, and counts the final orders from 1. It is 0 in those of earlier releases.
+	FinalNumber uint64 `json:"final_number,omitempty"`
+	// List is stored for the caller.
+	List *ListLink `json:"list,omitempty"`
 	// FirstOutputs holds, by transaction ID, the index of the order's first output, unless that is 0.
 	FirstOutputs    map[string]int `json:"first_outputs,omitempty"`
 	CancelRequested bool           `json:"cancel_requested,omitempty"`
@@ -113,6 +117,13 @@ type Order struct {
 	stored *Order
 	// parts caches listParts.
 	parts []Span
+}
+
+// ListLink is documented in package client.
+type ListLink struct {
+	Key           string `json:"key"`
+	RowIDs        []int  `json:"row_ids,omitempty"`
+	RemovedRowIDs []int  `json:"removed_row_ids,omitempty"`
 }
 
 // Span names consecutive rows of one order.

@@ -3,9 +3,12 @@ package walletweb
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
-	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/bilvana/mixledger/client"
@@ -17,21 +20,17 @@ import (
 
 var errExpiredDraft = newPageError("error.expired_draft")
 
-// selectKey returns the key that was drawn with the empty form, so that a form that is sent twice pays once. A form
-// that is sent again with other rows gets a new key.
-func (s *Server) selectKey(request *http.Request, outputs []ledger.Output) string {
-	key := request.FormValue("key")
-	existing, err := s.session.Client.GetPayment(key)
-	if key == "" || err == nil && !hasOutputs(existing, outputs) {
-		return rand.Text()
-	}
-	return key
-}
+// selectKey returns the key that was drawn with the empty form, so that a form that is sent twice pays once.
+func selectKey(request *http.Request) string { return cmp.Or(request.FormValue("key"), rand.Text()) }
 
-func hasOutputs(payment client.Payment, outputs []ledger.Output) bool {
-	return slices.EqualFunc(payment.Rows, outputs, func(row client.Row, output ledger.Output) bool {
-		return row.Output == client.Output{Recipient: client.AccountFromIndex(output.Recipient), Amount: output.Amount}
-	})
+// resolveKey gives order another key if its form was also sent with other contents, and those were confirmed first.
+func (s *Server) resolveKey(order wallet.Order) wallet.Order {
+	existing, err := s.session.Client.GetPayment(order.Key)
+	if err == nil && order.Corrects == "" && !order.Matches(existing) {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %v", order.Key, order.Payout, order.Outputs))
+		order.Key = hex.EncodeToString(digest[:12])
+	}
+	return order
 }
 
 // redirectToReview shows the review of stored.Order, or else the form with the error.
@@ -46,8 +45,20 @@ func (s *Server) redirectToReview(writer http.ResponseWriter, formName string, s
 func (s *Server) submitPayment(writer http.ResponseWriter, request *http.Request) {
 	recipient := request.FormValue("recipient")
 	order, err := wallet.ParseOrder(s.session.Currency, recipient, request.FormValue("amount"))
-	order.Key, order.IsCarried = s.selectKey(request, order.Outputs), wallet.HasRequest(recipient)
+	order.Key, order.IsCarried = selectKey(request), wallet.HasRequest(recipient)
+	if err == nil && request.Form.Has("row") {
+		order, err = s.prepareRowCorrection(request, order)
+	}
 	s.redirectToReview(writer, "pay", draft{Form: request.Form, Order: order}, err)
+}
+
+// prepareRowCorrection returns the order that pays the row of typed in place of the one that the form names.
+func (s *Server) prepareRowCorrection(request *http.Request, typed wallet.Order) (wallet.Order, error) {
+	index, err := strconv.Atoi(request.FormValue("row"))
+	if err != nil {
+		return wallet.Order{}, errExpiredDraft
+	}
+	return s.session.PrepareRowCorrection(request.FormValue("payment"), index, typed.Outputs[0])
 }
 
 func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
@@ -73,7 +84,7 @@ func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
 	if list != nil {
 		stored.Source, stored.Notes = list.Source.String(), list.Notices
 		stored.Order = wallet.Order{Outputs: list.ListOutputs(), IsList: true, Payout: strings.TrimSpace(request.FormValue("payout"))}
-		stored.Order.Key = s.selectKey(request, stored.Order.Outputs)
+		stored.Order.Key = selectKey(request)
 	}
 	s.redirectToReview(writer, "list", stored, wallet.WithKind(wallet.KindInvalidList, err))
 }
@@ -109,13 +120,14 @@ type reviewView struct {
 }
 
 func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
-	order := s.drafts.find(request).Order
+	order := s.resolveKey(s.drafts.find(request).Order)
 	if len(order.Outputs) == 0 {
 		s.renderError(writer, request, errExpiredDraft)
 		return
 	}
 	// Back after paying, and a request that is scanned again, both end here.
 	if payment, err := s.session.Client.GetPayment(order.GetKey()); err == nil {
+		request.Form.Del("draft") // Its error is from before the payment.
 		s.renderPayment(writer, request, payment, true)
 		return
 	}
@@ -148,15 +160,18 @@ func (s *Server) correctList(writer http.ResponseWriter, request *http.Request) 
 
 func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Request) {
 	stored := s.drafts.find(request)
-	order := stored.Order
+	order := s.resolveKey(stored.Order)
 	if len(order.Outputs) == 0 {
 		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
 		return
 	}
-	var err error
-	if _, lookupError := s.session.Client.GetPayment(order.GetKey()); lookupError != nil {
+	existing, err := s.session.Client.GetPayment(order.GetKey())
+	if err != nil {
 		order.IsCarried, order.IsRepeat = request.FormValue("method") == "code", request.FormValue("repeat") != ""
+		order.IsKeyNew = true
 		_, err = s.session.PayReviewed(order, request.FormValue("repeated_key"))
+	} else if !order.Matches(existing) {
+		err = client.ErrKeyReused
 	}
 	if errors.Is(err, wallet.ErrUnconfirmedRepeat) || wallet.GetErrorKind(err) == wallet.KindNotConnected {
 		s.redirectToDraft(writer, "review", stored, err)

@@ -12,13 +12,24 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
+// paymentRow is a row of a payment, and what has become of it in its list.
+type paymentRow struct {
+	client.Row
+	Index         int
+	IsCorrectable bool
+	LaterKey      string // of the payment that has taken the row over
+	IsRemoved     bool   // by a corrected file
+}
+
 type paymentView struct {
 	wallet.Summary
-	Page        rowPage[client.Row]   // unpaid rows first
-	IsRevisited bool                  // the user tried to make this payment again
-	Others      []client.OtherPayment // for a held payment, which may be one of them
-	HasReceipt  bool
-	RetryKey    string // set once the unpaid rows are retried
+	PayableCount int // rows that a retry would pay
+	MayHavePaid  bool
+	Page         rowPage[paymentRow]   // unpaid rows first
+	IsRevisited  bool                  // the user tried to make this payment again
+	Others       []client.OtherPayment // for a held payment, which may be one of them
+	HasReceipt   bool
+	RetryKey     string // set once the unpaid rows are retried
 }
 
 func (s *Server) showPayment(writer http.ResponseWriter, request *http.Request) {
@@ -37,12 +48,18 @@ func (s *Server) renderPayment(writer http.ResponseWriter, request *http.Request
 		summarize = overview.SummarizeRepeat
 	}
 	view := paymentView{Summary: summarize(payment), IsRevisited: isRevisited}
-	var unpaid, others []client.Row
-	for _, row := range payment.Rows {
+	var list wallet.ListView
+	if view.UnpaidCount > 0 {
+		list = s.session.GetListView(payment.Key)
+	}
+	view.PayableCount, view.MayHavePaid = len(list.IsPayable), wallet.MayHavePaid(payment)
+	var unpaid, others []paymentRow
+	for index, row := range payment.Rows {
+		shown := paymentRow{row, index, list.IsPayable[index] && !list.HasPayout, list.LaterKeys[index], list.IsRemoved[index]}
 		if wallet.IsUnpaid(row) {
-			unpaid = append(unpaid, row)
+			unpaid = append(unpaid, shown)
 		} else {
-			others = append(others, row)
+			others = append(others, shown)
 		}
 	}
 	view.Page = selectRowPage(request, slices.Concat(unpaid, others))

@@ -29,7 +29,6 @@ var getTemplates = sync.OnceValue(func() map[*locale.Catalogue]*template.Templat
 			"formatAccount":  ledger.FormatAccount,
 			"formatTime":     wallet.FormatTime,
 			"formatRFC3339":  func(instant time.Time) string { return instant.UTC().Format(time.RFC3339) },
-			"isUnpaid":       wallet.IsUnpaid,
 			"splitCode":      wallet.SplitCode,
 			"generateKey":    rand.Text,
 		}).ParseFS(assets, "templates/*.html"))

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// replaceKey moves account 0 to a new key, and returns the new phone.
+func (n *testNetwork) replaceKey() *testPhone {
+	phone := n.newPhone(0, lossless)
+	phone.config.Credentials.AccountSeed, phone.config.Credentials.Restored = generateSecret(), true
+	n.ReplaceKey(0, phone.config.Credentials.AccountSeed)
+	return phone.start()
+}
+
+// dropOrderRecords makes the ledger forget the orders of account 0.
+func (n *testNetwork) dropOrderRecords() {
+	n.executeCancels(0, 2*ledger.OrderGeneration, 1)
+	n.executeCancels(0, 3*ledger.OrderGeneration, 1)
+}
+
+func (p *testPhone) payHeldAgain(key string) {
+	p.n.t.Helper()
+	p.waitForStatus(key, StatusHeld, recoveryTimeout)
+	_, err := p.ResolveHeld(key, true)
+	p.n.Require(err)
+}
+
+func TestKeyIsNotPaidAgainAfterAKeyReplacement(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("invoice", newOutput(2, 100))
+		lost.payAndConfirm("list", buildList(200, 1)...)
+		phone := n.replaceKey()
+		phone.pay("invoice", newOutput(2, 110))
+		phone.pay("list", buildList(200, 1)[150:]...)
+		phone.requestCancel("list")
+		phone.payAndConfirm("other recipient", newOutput(3, 7))
+		phone.waitForStatus("invoice", StatusHeld, 0)
+		phone.waitForStatus("list", StatusHeld, 0)
+		n.ExpectSpent(0, 307)
+	})
+}
+
+func TestKeyOfAnotherCopyIsHeldWhateverItsAgeOrRows(t *testing.T) {
+	list, sorted := buildList(200, 1), buildList(200, 1)
+	slices.Reverse(sorted)
+	for _, origin := range []string{"copy", "phrase"} {
+		for name, outputs := range map[string][]Output{"old": list, "sorted": sorted, "other row": {newOutput(2, 5)}} {
+			t.Run(origin+", "+name, func(t *testing.T) {
+				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+					first := n.connectPhone(0, lossless)
+					_, err := first.Pay(Order{Key: "week", Outputs: list, HasRandomKey: true})
+					n.Require(err)
+					first.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+					if name == "old" {
+						n.dropOrderRecords()
+					}
+					phone := n.newPhone(0, lossless)
+					phone.config.Credentials.Restored = origin == "phrase"
+					phone.start().pay("week", outputs...)
+					phone.waitForStatus("week", StatusHeld, recoveryTimeout)
+					phone.start().payAndConfirm("next week", list...)
+					n.ExpectSpent(0, 400)
+				})
+			})
+		}
+	}
+}
+
+func TestKeyIsHeldIfAPaymentWithoutATagHasItsRecipient(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.execute(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 100}}}))
+		phone := n.restoreFromPhrase(0)
+		phone.pay("rent", newOutput(1, 100))
+		phone.payAndConfirm("other recipient", newOutput(2, 5))
+		phone.waitForStatus("rent", StatusHeld, 0)
+	})
+}
+
+func TestFileThatAnotherCopyPaidLongAgoIsHeld(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("random-1", buildList(3, 10)...)
+		phone := n.restoreFromPhrase(0)
+		for number := range ledger.WindowSize + 1 {
+			phone.payAndConfirm(fmt.Sprint(number), newOutput(1, 1))
+		}
+		for key, expected := range map[string]Status{"random-2": StatusHeld, "repeat": StatusConfirmed} {
+			_, err := phone.Pay(Order{Key: key, Outputs: buildList(3, 10), HasRandomKey: true, IsKeyNew: true, IsRepeat: key == "repeat"})
+			n.Require(err)
+			phone.waitForStatus(key, expected, recoveryTimeout)
+		}
+		if !phone.HasOtherPayment(newOutput(11, 10)) || phone.HasOtherPayment(newOutput(1, 1)) {
+			n.t.Error("HasOtherPayment does not report exactly the other copy's rows")
+		}
+	})
+}
+
+func TestSignedPartsOfAnotherCopyDoNotPayRowsThatTheUserResolved(t *testing.T) {
+	for _, isOriginalFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("original first ", isOriginalFirst), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				original, list := n.connectPhone(0, lossless), slices.Concat(buildList(240, 1), buildList(110, 2))
+				_, err := original.Pay(Order{Key: "week", Outputs: list, HasRandomKey: true})
+				n.Require(err)
+				n.WaitUntil("the list has started", recoveryTimeout, func() bool { return len(n.ListExecuted(0)) > 0 })
+				time.Sleep(slotLength / 2)
+				n.Update(func() { n.Validators[0].IsCensoring = true })
+				n.WaitUntil("every part is signed", recoveryTimeout, func() bool { return original.ListPayments()[0].Rows[349].TransactionID != "" })
+				n.Require(original.Close())
+				n.Update(func() { n.Validators[0].IsCensoring = false })
+
+				restored := n.restoreFromPhrase(0)
+				_, err = restored.Pay(Order{Key: "week", Outputs: list[330:], HasRandomKey: true})
+				n.Require(err)
+				restored.waitForStatus("week", StatusHeld, recoveryTimeout)
+				if restored.readHistory(); isOriginalFirst {
+					original.start().waitForStatus("week", StatusConfirmed, recoveryTimeout)
+				}
+				restored.payHeldAgain("week")
+				time.Sleep(settleTimeout)
+				original.start()
+				time.Sleep(recoveryTimeout)
+				if count := n.countCredits()[ledger.Output{Recipient: 119, Amount: 2}]; count != 1 {
+					n.t.Errorf("the last row is paid %d times, expected 1", count)
+				}
+			})
+		})
+	}
+}
+
+func TestQueuedPaymentIsSentAfterMoreUncarriedCodesThanTheWindow(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		phone.pay("rent", newOutput(2, 50))
+		for number := range 3 * ledger.WindowSize {
+			phone.signCode(fmt.Sprint(number), newOutput(1, 1), "")
+		}
+		phone.restoreOnline(phone.config.Store).waitForStatus("rent", StatusConfirmed, recoveryTimeout)
+		n.ExpectSpent(0, 50)
+	})
+}
+
+func TestOwnPrunedPaymentIsNotListedAsAnotherCopys(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		phone.config.HistoryLimit = 5
+		phone.start().signCode("code", newOutput(1, 3), "")
+		n.connectPhone(0, lossless).payAndConfirm("foreign", newOutput(1, 7))
+		phone.payAndConfirm("own", newOutput(1, 25))
+		for number := range 10 {
+			phone.pay(fmt.Sprint(number), newOutput(1, 1))
+		}
+		phone.waitForStatus("9", StatusConfirmed, recoveryTimeout)
+		phone.sendDirectly("code")
+		time.Sleep(recoveryTimeout)
+		if others := phone.ListOtherPayments(); len(others) != 1 || others[0].Row.Amount != 7 {
+			n.t.Errorf("the other payments are %+v, expected the one of 7", others)
+		}
+	})
+}
+
+func TestHistoryKeepsTheOrderOfOutcomesAcrossARestart(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		phone.config.HistoryLimit = 2
+		phone.start().signCode("first", newOutput(1, 3), "")
+		phone.payAndConfirm("second", newOutput(1, 1))
+		phone.sendDirectly("first")
+		phone.waitForStatus("first", StatusConfirmed, recoveryTimeout)
+		phone.start().payAndConfirm("third", newOutput(1, 1))
+		if _, err := phone.GetPayment("first"); err != nil {
+			n.t.Errorf("the second newest outcome gave %v, expected it in the history", err)
+		}
+	})
+}
+
+func TestPaymentIsUnconfirmedDirectlyAfterASuspensionOrARestart(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone, wakeAt := n.newPhone(0, lossless), time.Now().Add(time.Second)
+		phone.config.Offline, phone.config.WallClock = true, func() time.Time {
+			if time.Now().Before(wakeAt) {
+				return time.Now()
+			}
+			return time.Now().Add(2 * time.Minute)
+		}
+		phone.start().pay("bread", newOutput(1, 1))
+		time.Sleep(time.Second)
+		for _, event := range []string{"suspension", "restart"} {
+			if status := phone.ListPayments()[0].Status; status != StatusUnconfirmed {
+				n.t.Errorf("after the %s the payment is %s, expected unconfirmed", event, status)
+			}
+			phone.start()
+		}
+	})
+}
