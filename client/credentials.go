@@ -32,6 +32,9 @@ type Credentials struct {
 	// client then queries its sequence number before it signs, and its account number
 	// too unless Enrolled is set; see Balance.Account.
 	Restored bool `json:"restored"`
+	// IsSeedGenerated marks an AccountSeed that was made for this enrolment. Any earlier transactions of the account
+	// are then those of a replaced key.
+	IsSeedGenerated bool `json:"seed_generated,omitempty"`
 	// AccountSeed is an Ed25519 seed.
 	AccountSeed [32]byte `json:"account_seed"`
 	// DeviceKey is an X25519 private key, and Token admits it to entries.

@@ -43,6 +43,7 @@ func (c *Credentials) FinishEnrolment(network *Network, grantCode string) error 
 	}
 	if !c.Enrolled {
 		// After a key replacement the account already has a sequence number, which the client must query.
+		c.IsSeedGenerated = !c.Restored
 		c.Account, c.Enrolled, c.Restored = grant.Account, true, true
 	}
 	return nil

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 func (n *testNetwork) replaceKey() *testPhone {
 	phone := n.newPhone(0, lossless)
 	phone.config.Credentials.AccountSeed, phone.config.Credentials.Restored = generateSecret(), true
+	phone.config.Credentials.IsSeedGenerated = true
 	n.ReplaceKey(0, phone.config.Credentials.AccountSeed)
 	return phone.start()
 }
@@ -195,6 +197,49 @@ func TestPaymentIsUnconfirmedDirectlyAfterASuspensionOrARestart(t *testing.T) {
 				n.t.Errorf("after the %s the payment is %s, expected unconfirmed", event, status)
 			}
 			phone.start()
+		}
+	})
+}
+
+func TestSaleThatAReplacedKeyMayHavePaidIsHeld(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		signSale := func(phone *testPhone, digits string) string {
+			return phone.signCode(digits, newOutput(1, 5), strings.Repeat(digits, saleIDSize))
+		}
+		lost := n.openOfflinePhone(0)
+		time.Sleep(2 * slotLength)
+		signSale(lost, "aa")
+		n.execute(lost.listSigned()...)
+		phone := n.replaceKey().readHistory()
+		if signSale(phone, "aa") != "" || signSale(phone, "bb") != "" {
+			n.t.Fatal("a sale with the row of the replaced key got a code, expected a hold")
+		}
+		phone.requestCancel("aa")
+		phone.payHeldAgain("bb")
+		if time.Sleep(settleTimeout); signSale(phone, "cc") == "" || !phone.hasStatus("aa", StatusHeld) {
+			n.t.Errorf("the payments are %+v, expected the first held and a code for the third", phone.ListPayments())
+		}
+	})
+}
+
+func TestRerunOnARestoredWalletIsHeldAndReadingResumesAfterATimeout(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		for amount := range uint64(12) {
+			lost.payAndConfirm(fmt.Sprint(amount), newOutput(1, 1+amount))
+		}
+		n.dropPageAnswers()
+		phone := n.restoreFromPhrase(0)
+		time.Sleep(3 * pageTimeoutPackets * slotLength)
+		n.Update(func() { n.RewriteAnswer = nil })
+		for amount, expected := range map[uint64]Status{1: StatusHeld, 100: StatusConfirmed} {
+			key := fmt.Sprint("random-", amount)
+			_, err := phone.Pay(Order{Key: key, Outputs: []Output{newOutput(1, amount)}, IsKeyNew: true, MayBeRerun: true})
+			n.Require(err)
+			phone.waitForStatus(key, expected, recoveryTimeout)
+		}
+		if count := len(phone.ListOtherPayments()); count != 12 {
+			n.t.Errorf("the wallet lists %d payments of the lost phone, expected 12", count)
 		}
 	})
 }

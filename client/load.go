@@ -55,6 +55,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	w.deriveVolatileState(l.orders)
 	config := orderbook.Config{
 		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,
+		IsKeyGenerated: credentials.IsSeedGenerated,
 	}
 	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions, l.foreign); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)

@@ -67,7 +67,7 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 		Rows:      make([]orderbook.Row, len(order.Outputs)),
 		CreatedAt: readWallClock(w.config), PayoutID: slices.Clone(order.PayoutID),
 		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey, IsKeyNew: order.IsKeyNew, IsRepeat: order.IsRepeat,
-		List: (*orderbook.ListLink)(order.List.clone()),
+		MayBeRerun: order.MayBeRerun, List: (*orderbook.ListLink)(order.List.clone()),
 	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{

@@ -110,6 +110,9 @@ type Order struct {
 	// IsKeyNew says that Key was drawn at random for this order, so that no other copy of the wallet can have entered it.
 	// Any other order waits until the wallet has read the transactions of other copies, and is held if it may be one.
 	IsKeyNew bool
+	// MayBeRerun makes an order with IsKeyNew wait for the latest 32 transactions of other copies, and holds it if
+	// any that the wallet has read paid one of its outputs.
+	MayBeRerun bool
 	// List is stored with the payment. It may be nil.
 	List *ListLink
 }

@@ -123,7 +123,7 @@ func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Ou
 	rows := classifyRows(order, payments)
 	link := list.linkOutputs(rows.unpaid, true)
 	order.Outputs, order.RowIDs, order.RemovedRowIDs = rows.unpaid, link.RowIDs, link.RemovedRowIDs
-	source := fmt.Sprint(order.Revision, order.convert().PayoutID, order.Outputs)
+	source := fmt.Sprintf("%d %x %v", order.Revision, order.convert().PayoutID, order.Outputs)
 	order.Key = deriveKey(deriveKey(correctionKeyPrefix, order.Corrects), source)
 	switch err := s.checkAmendment(order); {
 	case err != nil:

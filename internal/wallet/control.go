@@ -75,11 +75,9 @@ func NewControlHandler(session *Session, updates *Updates) http.Handler {
 
 // openReplies passes command to the wallet that runs in directory, and returns the stream of its replies.
 func openReplies(ctx context.Context, directory string, command Command) (io.ReadCloser, error) {
-	// JSON would replace each invalid byte by U+FFFD, and so make different IDs equal.
-	for _, text := range []string{command.Key, command.Order.Key, command.Order.Corrects, command.Order.Payout} {
-		if !utf8.ValidString(text) {
-			return nil, WithKind(KindInvalidArgument, fmt.Errorf("the ID or name %q is not valid UTF-8; nothing was done", text))
-		}
+	// The flag parser and JSON replace each invalid byte by U+FFFD, which makes different IDs equal.
+	if strings.ContainsRune(command.Order.Key, utf8.RuneError) {
+		return nil, WithKind(KindInvalidArgument, fmt.Errorf("the ID %q is not valid UTF-8, so nothing was paid now", command.Order.Key))
 	}
 	body, err := json.Marshal(command)
 	if err != nil {

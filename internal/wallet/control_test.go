@@ -67,6 +67,8 @@ func TestCommandWithoutAReplyIsNotReportedAsFailed(t *testing.T) {
 }
 
 func TestIDThatIsNotUTF8IsRefused(t *testing.T) {
-	_, err := SendCommand(t.Context(), t.TempDir(), Command{Action: ActionPay, Order: Order{Key: "rent-\xe3"}})
-	requireKind(t, err, KindInvalidArgument)
+	for _, key := range []string{"rent-\xe3", "rent-\ufffd"} {
+		_, err := SendCommand(t.Context(), t.TempDir(), Command{Action: ActionPay, Order: Order{Key: key}})
+		requireKind(t, err, KindInvalidArgument)
+	}
 }

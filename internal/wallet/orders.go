@@ -51,6 +51,8 @@ type Order struct {
 	Revision      int    `json:"revision,omitempty"`
 	RowIDs        []int  `json:"row_ids,omitempty"`
 	RemovedRowIDs []int  `json:"removed_row_ids,omitempty"`
+
+	isReviewed bool // set by PayReviewed
 }
 
 func (o Order) isList() bool { return o.IsList || len(o.Outputs) != 1 }
@@ -78,6 +80,7 @@ func (o Order) convert() client.Order {
 	order.HasRandomKey = o.isList() && !o.hasPayout()
 	order.IsRepeat = o.IsRepeat || o.Corrects != ""
 	order.IsKeyNew = o.SaleID == "" && (o.IsKeyNew || o.HasRandomKey || o.MayBeRerun || o.Corrects != "")
+	order.MayBeRerun = (o.HasRandomKey || o.isReviewed) && !o.isList() && !o.IsRepeat && !o.IsCarried && o.SaleID == ""
 	if o.isList() {
 		order.List = &client.ListLink{Key: cmp.Or(o.Corrects, order.Key), RowIDs: o.RowIDs, RemovedRowIDs: o.RemovedRowIDs}
 	}
@@ -148,6 +151,7 @@ func (s *Session) PayReviewed(order Order, repeatedKey string) (client.Payment, 
 	if repeat != nil && (!order.IsRepeat || repeat.Key != repeatedKey) {
 		return client.Payment{}, ErrUnconfirmedRepeat
 	}
+	order.isReviewed = true
 	return s.payLocked(order)
 }
 

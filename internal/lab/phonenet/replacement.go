@@ -27,7 +27,7 @@ func (n *Network) ReplaceKey(account uint32, seed [32]byte) {
 		})
 		return key
 	}
-	key := [32]byte(ledger.GetPublicKey(ed25519.NewKeyFromSeed(seed[:])))
+	key := ledger.GetPublicKey(ed25519.NewKeyFromSeed(seed[:]))
 	contents := ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: account, Keys: [][32]byte{getKey(), key}}
 	transaction, err := contents.Sign(n.Chain.Genesis.ID(), approvers...)
 	n.Require(err)

@@ -37,6 +37,8 @@ import (
 type Config struct {
 	ChainID chain.Hash
 	Key     ed25519.PrivateKey
+	// IsKeyGenerated says that Key had signed nothing when the wallet was created.
+	IsKeyGenerated bool
 	// Outbox receives the transactions that this phone sends, in outbox.OwnGroup.
 	Outbox *outbox.Outbox
 	// EncodeCode returns the text form of a transaction that another phone is to send.
@@ -72,6 +74,8 @@ type Account struct {
 	// PublicKey has signed the entries from index KeyStart on. Earlier ones may have the tags of another key.
 	PublicKey []byte `json:"public_key,omitempty"`
 	KeyStart  uint64 `json:"key_start,omitempty"`
+	// ReplacedEnd is the number of entries that are known to precede a replacement of the account's key.
+	ReplacedEnd uint64 `json:"replaced_end,omitempty"`
 	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
 	OnlineCount uint64 `json:"online_count,omitempty"`
 }
@@ -205,6 +209,7 @@ func (b *Book) ResolveHeld(order *Order, payAgain bool) {
 	b.resetLimit(order)
 	if len(order.Rows) == 1 {
 		b.compareOrder(order) // The user has decided on this very row.
+		b.markOtherSales(order)
 	}
 	b.holdExpired()
 }

@@ -16,11 +16,14 @@ const (
 	maxAwaitedEntries = 256
 	// minFullPartRows is at most the row count of any part that another one follows.
 	minFullPartRows = 24
+	// recentEntryCount is the number of latest foreign entries that must be read for an order that can only repeat a
+	// recent one.
+	recentEntryCount = 32
 )
 
 // needsComparison is false for a payout, whose rows the ledger pays once under any key.
 func (o *Order) needsComparison() bool {
-	return len(o.PayoutID) == 0 && (!o.IsKeyNew || o.isNewList())
+	return len(o.PayoutID) == 0 && (!o.IsKeyNew || o.isNewList() || o.MayBeRerun)
 }
 
 // isNewList reports whether the order must not pay an account that another copy's list has paid.
@@ -56,13 +59,27 @@ func (b *Book) AbandonComparisons() {
 	b.holdExpired()
 }
 
+// countAwaited returns the number of unread entries that order is to be compared with.
+func (b *Book) countAwaited(order *Order) uint64 {
+	// The cursor reaches the oldest entry before it returns to newer ones.
+	areRecentNext := b.Cursor.Count == 0 || b.CountUnread(b.Cursor.Count, order.ComparisonEnd) == 0
+	if areRecentNext && order.IsKeyNew && !order.isNewList() && !order.IsResolved {
+		return b.countRecentUnread(order.ComparisonEnd)
+	}
+	return b.CountUnread(0, order.ComparisonEnd)
+}
+
+func (b *Book) countRecentUnread(end uint64) uint64 {
+	return b.CountUnread(end-min(end, recentEntryCount), end)
+}
+
 // compareIfReady compares order once its entries are read, or if it is not to wait for them.
 func (b *Book) compareIfReady(order *Order) {
 	if order.ComparisonEnd == 0 {
 		return
 	}
 	isHeldAnyway := order.IsLimitFixed && order.Limit == 0
-	if count := b.CountUnread(0, order.ComparisonEnd); count == 0 || count > maxAwaitedEntries || isHeldAnyway {
+	if count := b.countAwaited(order); count == 0 || count > maxAwaitedEntries || isHeldAnyway {
 		b.compareOrder(order)
 	}
 }
@@ -70,7 +87,7 @@ func (b *Book) compareIfReady(order *Order) {
 // compareOrder ends the wait of order, and limits it by what is known now. An unknown entry may have executed it.
 func (b *Book) compareOrder(order *Order) {
 	b.MarkChanged(order)
-	isComplete := b.CountUnread(0, order.ComparisonEnd) == 0
+	isComplete := b.countAwaited(order) == 0
 	order.ComparisonEnd = 0
 	if b.awaitsComparison(order) && !order.IsSentByPhone() {
 		isComplete, order.HasSeenForeign = false, true
@@ -98,7 +115,7 @@ func (b *Book) compareOrder(order *Order) {
 // their index.
 func (b *Book) computeUnknownLimit(order *Order) uint64 {
 	switch {
-	case order.SaleID == "" || order.IsSentByPhone():
+	case order.SaleID == "" || order.IsSentByPhone() || b.countRecentUnread(min(b.ReplacedEnd, b.KeyStart)) > 0:
 		return 0
 	case len(b.Unread) > 0:
 		return b.Unread[0].First + ledger.OrderSpan
@@ -119,13 +136,13 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 	for _, row := range order.ListOutputs(0, len(order.Rows)) {
 		recipients[row.Recipient], rows[row] = true, true
 	}
-	// A sale's ID is random and serves one purchase, so only a tag shows that another copy has entered it.
 	isKeyChosen := !order.IsKeyNew && order.SaleID == ""
 	fingerprints, limit := order.ListFingerprints(), uint64(math.MaxUint64)
 	for _, entry := range b.Foreign {
 		if len(entry.Parts) == 0 && (isKeyChosen || order.isNewList()) {
 			return 0
 		}
+		mayBeSale := order.SaleID != "" && !entry.IsOtherSale
 		for _, part := range entry.Parts {
 			if tags[string(part.Tag)] {
 				if !slices.Contains(fingerprints, part.Fingerprint) {
@@ -135,15 +152,26 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 				continue
 			}
 			mayHaveKey := isKeyChosen && (len(part.Tag) == 0 || entry.Index < b.KeyStart)
+			mayHaveSale := mayBeSale && (len(part.Tag) == 0 || entry.Index < min(b.ReplacedEnd, b.KeyStart))
 			for index, row := range part.Rows {
-				isListRow := order.isNewList() && isPaid(part.Outcomes[index]) && (len(part.Rows) > 1 || rows[row])
-				if recipients[row.Recipient] && (mayHaveKey || isListRow) {
+				isRepeated := order.isNewList() && len(part.Rows) > 1 || (order.isNewList() || order.MayBeRerun) && rows[row]
+				if recipients[row.Recipient] && (mayHaveKey || mayHaveSale && rows[row] || isRepeated && isPaid(part.Outcomes[index])) {
 					return 0
 				}
 			}
 		}
 	}
 	return limit
+}
+
+// markOtherSales keeps the entries with the row of a resolved sale from holding later ones, since equal purchases recur.
+func (b *Book) markOtherSales(order *Order) {
+	hasRow := func(part ForeignPart) bool { return slices.Contains(part.Rows, order.ListOutputs(0, 1)[0]) }
+	for _, entry := range b.Foreign {
+		if order.SaleID != "" && !entry.IsOtherSale && slices.ContainsFunc(entry.Parts, hasRow) {
+			entry.IsOtherSale, b.changes.Foreign = true, append(b.changes.Foreign, entry)
+		}
+	}
 }
 
 // adoptForeignOutcomes gives each queued part that a foreign entry has executed the outcomes of a repeat, which the

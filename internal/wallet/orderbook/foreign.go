@@ -24,6 +24,8 @@ type ForeignEntry struct {
 	Sequence uint64 `json:"sequence"`
 	// Parts is empty if no page discloses the transaction. It may then have paid anything.
 	Parts []ForeignPart `json:"parts,omitempty"`
+	// IsOtherSale is set once the user has paid a sale although the entry has its row.
+	IsOtherSale bool `json:"other_sale,omitempty"`
 }
 
 // ForeignPart is a part of a ForeignEntry, or all rows of a transaction without tags.

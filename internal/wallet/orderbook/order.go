@@ -96,6 +96,8 @@ type Order struct {
 	// the user knows to have been paid before.
 	IsKeyNew bool `json:"new_key,omitempty"`
 	IsRepeat bool `json:"repeats_accounts,omitempty"`
+	// MayBeRerun marks an order that is held if another copy has paid one of its rows.
+	MayBeRerun bool `json:"rerun,omitempty"`
 	// ComparisonEnd is not 0 while the order is to be compared with the foreign entries before that index.
 	ComparisonEnd uint64 `json:"comparison_end,omitempty"`
 	// HasSeenForeign is set once the Book has found foreign entries after the order was entered.

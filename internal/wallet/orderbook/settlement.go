@@ -57,6 +57,9 @@ func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
 		b.addUnread(statement.Sent.Count, nil)
 	}
 	b.Number, b.Synchronized, b.KeyStart = statement.Number, true, statement.Sent.Count
+	if b.config.IsKeyGenerated {
+		b.ReplacedEnd = statement.Sent.Count
+	}
 	b.Base, b.BaseSequenceEnd = statement.Sent, statement.Sequences.End
 	b.baseCount.Set(b.Base.Count, packet)
 	b.NextSequence = max(b.NextSequence, statement.Sequences.End)

@@ -1,0 +1,61 @@
+package walletweb
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet"
+)
+
+// fixedPaymentClient is connected, and has payment under every key.
+type fixedPaymentClient struct {
+	wallet.Client
+	payment client.Payment
+}
+
+func (c fixedPaymentClient) GetPayment(string) (client.Payment, error) { return c.payment, nil }
+
+func (fixedPaymentClient) GetHealth() client.Health {
+	return client.Health{Connected: true, Ready: true, Estimate: 10 * time.Second}
+}
+
+func openPageWithPayment(t *testing.T, payment client.Payment) *testPage {
+	page := openPage(t, buildOfflineConfig())
+	payment.Rows = []client.Row{{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 5}, Status: payment.Status}}
+	page.session.Client = fixedPaymentClient{page.session.Client, payment}
+	return page
+}
+
+func TestDelayedCancellationShowsItsDelayAndCanBeSent(t *testing.T) {
+	payment := client.Payment{Status: client.StatusUnconfirmed, CancelRequested: true, LeavesAt: time.Now().Add(3 * time.Hour)}
+	page := openPageWithPayment(t, payment)
+	if page.openPath("payment?key=rent", "cancellation leaves in about 3 h", `id="send-now"`); page.hasText("Expected in") {
+		t.Errorf("the page has the estimate of a payment without a delay:\n%s", page.body)
+	}
+}
+
+func TestRescannedRequestThatMovedNoMoneyIsNotCalledPaid(t *testing.T) {
+	for _, status := range []client.Status{client.StatusRejected, client.StatusCancelled} {
+		page := openPageWithPayment(t, client.Payment{Status: status, SaleID: "ab"})
+		if page.openPath("payment?key=sale&again=1", "ask the seller for a new code"); page.hasText("already made") {
+			t.Errorf("a %s payment reads as made:\n%s", status, page.body)
+		}
+	}
+}
+
+func TestEachReviewOfOneFormPaysWhatItShowed(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	paths := map[string]string{}
+	for _, amount := range []string{"5.00", "7.00"} {
+		page.submitForm("pay", map[string]string{"key": "form", "recipient": ledger.FormatAccount(1), "amount": amount}, nil)
+		paths[amount] = page.path
+	}
+	for amount, path := range paths {
+		page.openPath(path, "Do you want to pay this?", amount)
+		page.submitForm("confirm", nil, nil, amount)
+		page.openPath(path, "already made this payment", amount)
+	}
+	page.requirePaymentCount(2)
+}
