@@ -86,44 +86,6 @@ type rowExecution struct {
 	outcome  ledger.Outcome
 }
 
-// classifyViolation returns class, unless the user asked for the row again where no bounded ledger can recognise it:
-// by resolving a held order, or by entering an order anew more than ledger.OrderSpan sequence numbers after it executed.
-func classifyViolation(class string, order *modelOrder, executions []rowExecution) string {
-	first := executions[0]
-	isUnrecognised := func(later rowExecution) bool {
-		return later.outcome != ledger.OutcomePaidBefore && later.outcome != ledger.OutcomeRejectedBefore &&
-			(later.outcome != ledger.OutcomeCancelled || first.outcome != ledger.OutcomeCancelled)
-	}
-	index := slices.IndexFunc(executions[1:], isUnrecognised)
-	switch {
-	case index < 0 || executions[1+index].sequence <= first.sequence+ledger.OrderSpan:
-		return class
-	case order.repeatCount > 0:
-		return "documented/user-paid-held-order"
-	case order.entryCount > 1:
-		return "documented/entered-again-after-order-span"
-	}
-	return class
-}
-
-// isPaidTooOften reports what no documented exception allows: two payments within ledger.OrderSpan, or more payments
-// than the user asked for. classifyViolation examines only the first repetition.
-func isPaidTooOften(order *modelOrder, executions []rowExecution) bool {
-	var sequences []uint64
-	for _, execution := range executions {
-		if execution.outcome == ledger.OutcomeConfirmed {
-			sequences = append(sequences, execution.sequence)
-		}
-	}
-	slices.Sort(sequences)
-	for index := 1; index < len(sequences); index++ {
-		if sequences[index]-sequences[index-1] <= ledger.OrderSpan {
-			return true
-		}
-	}
-	return len(sequences) > order.entryCount+order.repeatCount
-}
-
 // checkSafety delivers every transaction that any device has stored, and then compares all reports with the ledger.
 func (m *walletModel) checkSafety() {
 	for _, device := range m.devices {
@@ -139,7 +101,9 @@ func (m *walletModel) checkSafety() {
 	executions, outcomes := map[rowID][]rowExecution{}, map[string]ledger.Outcome{}
 	for _, transaction := range m.n.ListExecuted(0) {
 		signing := m.signings[transaction.ID.String()]
-		if signing == nil {
+		if len(transaction.Outputs) == 0 {
+			continue
+		} else if signing == nil {
 			m.findings["unstored-transaction"] = fmt.Sprint("sequence ", transaction.Sequence)
 			continue
 		}
@@ -156,10 +120,8 @@ func (m *walletModel) checkSafety() {
 				paidCounts[id]++
 			}
 		}
-		if isPaidTooOften(m.findOrder(id.key), rowExecutions) {
+		if paidCounts[id] > 1 {
 			m.findings["double-payment"] = fmt.Sprintf("row %v executed as %v", id, rowExecutions)
-		} else if paidCounts[id] > 1 {
-			m.findings[classifyViolation("double-payment", m.findOrder(id.key), rowExecutions)] = fmt.Sprintf("row %v executed as %v", id, rowExecutions)
 		}
 	}
 	for _, final := range m.finals {
@@ -167,10 +129,11 @@ func (m *walletModel) checkSafety() {
 		outcome, hasExecuted := outcomes[fmt.Sprint(final.row.TransactionID, " ", final.id)]
 		switch _, reason := convertOutcome(outcome); {
 		case final.row.Status == StatusDismissed:
-		case !hasExecuted || reason != final.row.Reason:
+		case final.row.TransactionID == "" && len(executions[final.id]) == 0,
+			final.row.TransactionID != "" && (!hasExecuted || reason != final.row.Reason):
 			m.findings["false-outcome"] = description
 		case (final.row.Status == StatusConfirmed) != (paidCounts[final.id] > 0):
-			m.findings[classifyViolation("false-"+string(final.row.Status), m.findOrder(final.id.key), executions[final.id])] = description
+			m.findings["false-"+string(final.row.Status)] = description
 		}
 	}
 	m.checkSeller(outcomes)

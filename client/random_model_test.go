@@ -1,12 +1,13 @@
 package client
 
 import (
-	"errors"
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing/synctest"
 	"time"
 
@@ -18,10 +19,8 @@ type modelOrder struct {
 	Order
 	isCode bool
 	sale   Sale
-	// entryCount counts the times that a store without the order accepted it.
-	entryCount int
-	// repeatCount counts the calls of ResolveHeld with payAgain.
-	repeatCount int
+	// accountSeed is the account's when the order was first entered.
+	accountSeed [32]byte
 }
 
 type modelDevice struct {
@@ -83,22 +82,24 @@ func (s *observedStore) Commit(changes map[string][]byte) (err error) {
 }
 
 type walletModel struct {
-	n       *testNetwork
-	mode    copyMode
-	seed    uint64
-	devices []*modelDevice
-	current *modelDevice
-	seller  *testPhone
-	backups []modelBackup
-	orders  []*modelOrder
-	codes   []modelCode
+	n           *testNetwork
+	mode        copyMode
+	seed        uint64
+	devices     []*modelDevice
+	current     *modelDevice
+	seller      *testPhone
+	backups     []modelBackup
+	orders      []*modelOrder
+	codes       []modelCode
+	accountSeed [32]byte
+	clockError  atomic.Int64 // of every device, as a time.Duration
 	// Faults last until these times. The network's mutex guards loseRepliesUntil.
 	offlineUntil, losePacketsUntil, loseRepliesUntil, haltUntil time.Time
 
 	mutex    sync.Mutex
 	signings map[string]*signingEvent // by transaction ID
 	finals   map[string]finalEvent    // by device and row
-	// findings maps a class to an example. A class with the prefix "documented" is not a failure.
+	// findings maps a class to an example.
 	findings map[string]string
 	trace    []string
 }
@@ -165,7 +166,8 @@ func (m *walletModel) addDevice(records map[string][]byte, credentials *Credenti
 	device.store.records = maps.Clone(records)
 	device.config.Store, device.config.HistoryLimit = device.store, []int{1000, 1000, 5}[m.seed/24%3]
 	device.config.OnUpdate = func(payment Payment) { m.observePayment(device, payment) }
-	if credentials != nil {
+	device.config.WallClock = func() time.Time { return time.Now().Add(time.Duration(m.clockError.Load())) }
+	if device.config.Credentials.AccountSeed = m.accountSeed; credentials != nil {
 		device.config.Credentials = *credentials
 	}
 	m.devices, m.current = append(m.devices, device), device
@@ -216,7 +218,7 @@ func selectRecent[T any](values []T, selector int) (value T, found bool) {
 
 // addOrder creates an order. Some rows are rejected, and some orders have the outputs of an earlier one.
 func (m *walletModel) addOrder(rowCount, selector int) *modelOrder {
-	order := &modelOrder{Order: Order{Key: fmt.Sprint("order-", len(m.orders))}}
+	order := &modelOrder{Order: Order{Key: fmt.Sprint("order-", len(m.orders))}, accountSeed: m.accountSeed}
 	for index := range rowCount {
 		output := newOutput(uint32(10+index), uint64(1+len(m.orders)))
 		switch (selector + index) % 23 {
@@ -247,15 +249,11 @@ func (m *walletModel) recordResult(action string, order *modelOrder, payment Pay
 }
 
 func (m *walletModel) submitOrder(order *modelOrder) {
-	_, lookupErr := m.current.GetPayment(order.Key)
 	action, submit := "Pay", m.current.Pay
 	if order.isCode {
 		action, submit = "SignCode", func(converted Order) (Payment, error) { return m.current.SignCode(converted, order.sale.ID) }
 	}
 	payment, err := submit(order.Order)
-	if lookupErr != nil && (err == nil || errors.Is(err, ErrStorage)) {
-		order.entryCount++
-	}
 	m.recordResult(action, order, payment, err)
 }
 
@@ -264,6 +262,32 @@ func (m *walletModel) selectOpenOrder(selector int, accept func(Payment) bool) (
 		payment, err := m.current.GetPayment(order.Key)
 		return err != nil || payment.Status.IsFinal() || !accept(payment)
 	}), selector)
+}
+
+func (m *walletModel) hasExecuted(order *modelOrder) (hasExecuted bool) {
+	executed := m.n.ListExecuted(0)
+	m.runLocked(func() {
+		hasExecuted = slices.ContainsFunc(executed, func(transaction ledger.ExecutedTransaction) bool {
+			signing := m.signings[transaction.ID.String()]
+			return signing != nil && slices.ContainsFunc(signing.rows, func(id rowID) bool { return id.key == order.Key })
+		})
+	})
+	return hasExecuted
+}
+
+// replaceKey retires every device and backup, and starts a device with a new account key.
+func (m *walletModel) replaceKey() {
+	for _, device := range m.devices {
+		m.closeDevice(device)
+		device.isRetired = true
+	}
+	m.haltUntil, m.accountSeed = time.Time{}, generateSecret()
+	m.advanceTime(0)
+	m.n.ReplaceKey(0, m.accountSeed)
+	device := m.addDevice(nil, nil)
+	device.config.Credentials.Restored, device.config.Credentials.IsSeedGenerated = true, true
+	m.backups = []modelBackup{{credentials: device.config.Credentials}}
+	m.openDevice(device)
 }
 
 func hasHeldRow(payment Payment) bool {
@@ -357,10 +381,7 @@ func (m *walletModel) applyOperation(operation randomOperation) {
 		}
 	case "resolve":
 		if order, found := m.selectOpenOrder(first, hasHeldRow); found {
-			payAgain := second%2 == 0
-			if payAgain {
-				order.repeatCount++
-			}
+			payAgain := second%2 == 0 && !m.hasExecuted(order) // The user asks the recipient.
 			payment, err := device.ResolveHeld(order.Key, payAgain)
 			m.recordResult(fmt.Sprint("ResolveHeld ", payAgain), order, payment, err)
 		}
@@ -397,8 +418,24 @@ func (m *walletModel) applyOperation(operation randomOperation) {
 		credentials := &restored.config.Credentials
 		credentials.Restored, credentials.Enrolled = true, second%2 == 0
 		m.openDevice(restored)
+	case "replace-key":
+		m.replaceKey()
+	case "drop-records":
+		m.haltUntil = time.Time{}
+		for range 2 {
+			var account ledger.Account
+			m.advanceTime(slotLength)
+			m.n.Update(func() { account, _ = m.n.State.GetAccount(0) })
+			contents := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: account.Sequences.End + ledger.OrderGeneration}
+			signed, err := contents.Sign(m.n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(m.accountSeed[:]))
+			m.n.Require(err)
+			m.n.execute(signed)
+		}
+	case "set-clock":
+		m.clockError.Store(int64([]time.Duration{0, 2 * time.Hour, -2 * time.Hour, -9000 * time.Hour}[first%4]))
 	case "switch-device":
-		if m.current, _ = selectRecent(m.devices, first|3); second%2 == 0 {
+		usable := slices.DeleteFunc(slices.Clone(m.devices), func(other *modelDevice) bool { return other.isRetired })
+		if m.current, _ = selectRecent(usable, first|3); second%2 == 0 {
 			m.closeDevice(device)
 		}
 	}

@@ -65,7 +65,18 @@ func buildRowFilter(order Order, payments []client.Payment) func(index int, outp
 // unpaid rows, as after a mistyped number, if the list repeats the earlier one, which is thus an earlier round.
 func buildExemptionFilter(order Order, list *paymentList, payments []client.Payment) func(int, uint32) bool {
 	if list == nil {
-		return func(int, uint32) bool { return false }
+		// The ledger skips the accounts that the order's payout has paid, whatever else they got.
+		var skipped []ledger.Output
+		payoutID := order.convert().PayoutID
+		for _, payment := range payments {
+			if len(payoutID) > 0 && bytes.Equal(payment.PayoutID, payoutID) {
+				skipped = append(skipped, listOutputs(slices.DeleteFunc(slices.Clone(payment.Rows), func(row client.Row) bool {
+					return row.Status != client.StatusConfirmed && !IsAlreadyPaid(row)
+				}))...)
+			}
+		}
+		isSkipped := buildRecipientSet(skipped)
+		return func(_ int, account uint32) bool { return isSkipped[account] }
 	}
 	isRecipient, isListed, droppedCount := buildRecipientSet(order.Outputs), make(map[uint32]bool), 0
 	for _, row := range list.rows {

@@ -29,8 +29,8 @@ type commandModel struct {
 	isCredited map[string]bool // by ID and account
 }
 
-// commandOperationCount keeps every payment of a run in the history.
-const commandOperationCount = 30
+// commandOperationCount makes more payments than the default history holds.
+const commandOperationCount = 150
 
 // buildCommandOrder returns what cmd/mixledger sends for line.
 func (m *commandModel) buildCommandOrder(line commandLine) Order {
@@ -130,7 +130,7 @@ func TestRandomCommands(t *testing.T) {
 	runSeeds(t, func(run *randomRun) {
 		model := &commandModel{creditedAt: map[ledger.Output]time.Time{}, isCredited: map[string]bool{}}
 		model.listModel = listModel{randomRun: run, config: buildPhoneConfig(run.network, 0)}
-		model.config.HistoryLimit = client.DefaultHistoryLimit
+		model.config.HistoryLimit = pickElement(run, []int{1, 3, client.DefaultHistoryLimit})
 		model.payer = openSession(run.T, model.config, false)
 		model.bank = openSession(run.T, buildPhoneConfig(run.network, bankAccount), false)
 		model.setBalance(25)

@@ -93,8 +93,8 @@ type listModel struct {
 const (
 	bankAccount        = 100
 	listRecipientCount = 8
-	// listOperationCount keeps a run within the 64 transactions in which the wallet holds another copy's list.
-	listOperationCount = 30
+	// listOperationCount takes a run beyond the default history, and beyond the ledger's window of 64 transactions.
+	listOperationCount = 160
 )
 
 func (m *listModel) drawKey() string {
@@ -221,7 +221,7 @@ func (m *listModel) reopenPayer(records map[string][]byte) {
 func (m *listModel) runOperation() {
 	round, preparedCount := m.rounds[max(0, len(m.rounds)-1-m.random.IntN(5)/4)], len(m.prepared)
 	unpaid := slices.DeleteFunc(slices.Clone(round.rows), func(row ledger.Output) bool { return round.isPaid[row.Recipient] })
-	switch operation := m.random.IntN(20); {
+	switch operation := m.random.IntN(23); {
 	case operation < 2:
 		m.startRound()
 	case operation < 7:
@@ -249,6 +249,17 @@ func (m *listModel) runOperation() {
 		m.logStep("restore")
 		m.isRestored = true
 		m.reopenPayer(m.backup)
+	case operation == 20 && m.random.IntN(3) == 0:
+		records := must(m.config.Store.Load())
+		m.network.Require(m.payer.Client.Close())
+		m.logStep("an hour passes")
+		time.Sleep(repeatWindow)
+		m.reopenPayer(records)
+	case operation > 20 && len(unpaid) > 0:
+		order, err := m.payer.PrepareRowCorrection(pickElement(m.randomRun, round.keys), m.random.IntN(3), unpaid[0])
+		if err == nil {
+			m.prepared = append(m.prepared, preparedOrder{round, order})
+		}
 	case len(m.prepared) > 0:
 		late := pickElement(m.randomRun, m.prepared)
 		m.payOrder(late.round, late.order)
