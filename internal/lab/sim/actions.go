@@ -7,11 +7,20 @@ import (
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 )
 
-// submitRosterChange offers the next planned change, approved by every member, to a random node.
+// submitRosterChange offers the next planned change, approved by every member, to a random node. As in package node,
+// a removal is offered for two slots after a check of the history, and not during a halt.
 func (sim *simulation) submitRosterChange() {
 	roster, target := sim.checker.getRoster(), sim.pickNode()
 	changeCount := sim.checker.getLatestBlock().changeCount
 	if changeCount == len(sim.scenario.changes) || sim.healedAt == 0 && !sim.isChangeDue(roster.Epoch) {
+		return
+	}
+	isRemoval, offerDuration := len(sim.scenario.changes[changeCount].Remove) > 0, 2*sim.genesis.Parameters.BlockInterval
+	if isRemoval && sim.now-sim.checker.lastBlockTime > offerDuration {
+		return
+	}
+	if isRemoval && sim.removesLastCopy(sim.scenario.rosters[changeCount+1]) {
+		sim.countEvent("removals refused")
 		return
 	}
 	change := &chain.CertifiedChange{Change: sim.scenario.changes[changeCount], Signers: roster.Occupied()}
@@ -22,6 +31,14 @@ func (sim *simulation) submitRosterChange() {
 	}
 	change.Signature, _ = chaintest.AdditiveScheme{}.Aggregate(signatures)
 	target.submitActions(chain.Actions{Change: change})
+	if isRemoval {
+		sim.scheduleAfter(offerDuration, func() {
+			target.callReplica(func(time.Time) error {
+				target.replica.WithdrawChange(change)
+				return nil
+			})
+		})
+	}
 }
 
 // isChangeDue spreads the changes over the fault phase. Each quorum of a quorum-shift run makes at most one.

@@ -128,7 +128,11 @@ func (c *checker) appendBlock(n *node, commit replica.Commit) {
 	block.changeCount = c.getLatestBlock().changeCount
 	if !slices.Equal(commit.Directory.Roster.Members, c.getRoster().Members) {
 		block.changeCount++
-		sim.scheduleAfter(0, sim.recordLostBlocks)
+		previous := c.getRoster()
+		sim.scheduleAfter(0, func() {
+			removed, _ := sim.splitDisks(previous, block.directory.Roster)
+			sim.recordLostBlocks(removed...)
+		})
 	}
 	if commit.Directory.Roster.RestartHeight == header.Height {
 		sim.countEvent("restart: blocks")

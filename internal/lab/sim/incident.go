@@ -76,8 +76,9 @@ func (sim *simulation) startMassRestore(delay time.Duration) {
 	members, areCopies := sim.listHonestMembers(), sim.random.IntN(3) == 0
 	sim.scheduleAfter(delay, func() {
 		sim.countEvent("incident: mass restore")
+		lowestChoice := pickElement(sim.random, 0, 4) // The latter restores every member.
 		for index, n := range sim.nodes {
-			switch choice := sim.random.IntN(12); {
+			switch choice := max(lowestChoice, sim.random.IntN(12)); {
 			case choice == 0:
 				sim.wipeDisk(n)
 			case choice <= 2:

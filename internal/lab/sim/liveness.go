@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxRecoveryDelay bounds the time from healing to the next block in a run without a lasting fault.
 	maxRecoveryDelay = 15 * time.Second
+	// maxClockSpread is the largest difference of clocks that is no lasting fault.
+	maxClockSpread = 5 * time.Second
 	// haltObservationTime replaces livenessTimeout in a run that may rightly halt.
 	haltObservationTime = 40 * time.Second
 	livenessTimeout     = 10 * time.Minute
@@ -32,8 +35,11 @@ func (sim *simulation) startLivenessPhase() {
 		if areClocksSynchronized {
 			n.setClockError(sim.nodes[0].clockError)
 		}
-		sim.result.HasLastingFault = sim.result.HasLastingFault || n.clockError != sim.nodes[0].clockError
 		n.start()
+	}
+	compareClocks := func(a, b *node) int { return cmp.Compare(a.clockError, b.clockError) }
+	if slices.MaxFunc(sim.nodes, compareClocks).clockError-slices.MinFunc(sim.nodes, compareClocks).clockError > maxClockSpread {
+		sim.result.HasLastingFault = true
 	}
 	sim.stopAdversaries(1)
 	sim.scheduleEvery(operatorInterval, sim.recoverHaltedChain)

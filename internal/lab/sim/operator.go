@@ -9,7 +9,7 @@ import (
 
 // A restart with stale validators is safe if no validator lies, or if the stale approvers and the faulty validators
 // together hold less than a third. Operators approve within those assumptions. If an undetected rollback breaks them
-// later, the run ends without a verdict.
+// later, a fork is excused.
 
 const (
 	// operatorInterval is how often operators look at a halted chain in the liveness phase.
@@ -86,7 +86,7 @@ func (sim *simulation) admitApproval(n *node) bool {
 // isRecoverable reports whether operators can end any halt: honest intact disks hold a third of each roster, and the
 // stale validators may approve.
 func (sim *simulation) isRecoverable() bool {
-	if !sim.scenario.hasStalls || sim.scenario.hasLiars() && !sim.scenario.isWithinFaultBudget(sim.hasRecoveringNode) {
+	if !sim.scenario.hasStalls || sim.exceedsFaultBudget || sim.scenario.hasLiars() && !sim.scenario.isWithinFaultBudget(sim.hasRecoveringNode) {
 		return false
 	}
 	isHonestAndIntact := func(v *validator) bool { return v.behaviors == 0 && !sim.hasRecoveringNode(v) }

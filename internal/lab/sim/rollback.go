@@ -13,7 +13,7 @@ import (
 
 // A wiped disk, or a restored one that a peer disproves, is not faulty: any number of them must leave the chain safe.
 // Only a restored disk that its validator comes to trust counts against the third. Whether it does is known only
-// afterwards, so a run ends without a verdict if that takes the faulty stake of some height to a third.
+// afterwards, so conflicting votes are excused once that takes the faulty stake of some height to a third.
 
 type backup struct {
 	disk *vfs.Memory
@@ -75,11 +75,12 @@ func (sim *simulation) replaceDisk(target *node, disk *vfs.Memory) bool {
 	if !wasRecovering {
 		target.replacedDisk = target.takeBackup()
 	}
+	previous := target.disk
 	target.disk, target.durableHeight, target.recoveryHeight, target.rollback = disk, 0, sim.checker.getHeight()+2, nil
 	target.hasReplacedDisk = true
 	target.scheduleRestart()
 	sim.stopAdversaries(2)
-	sim.checkLossTolerance()
+	sim.checkLossTolerance(previous)
 	return true
 }
 
@@ -200,7 +201,7 @@ func (n *node) classifyRollback(isDurable bool) {
 	}
 }
 
-// checkFaultyStake counts stale approvers as faulty if any validator lies at firstHeight or above, and ends the run if
+// checkFaultyStake counts stale approvers as faulty if any validator lies at firstHeight or above, and records whether
 // a third of stake is then faulty at one of those heights.
 func (sim *simulation) checkFaultyStake(firstHeight uint64) {
 	histories := sim.checker.histories
@@ -222,11 +223,22 @@ func (sim *simulation) checkFaultyStake(firstHeight uint64) {
 		for _, roster := range rosters {
 			if 3*sim.scenario.sumStake(roster, isFaulty) >= roster.TotalStake() {
 				sim.writeTrace("a third of stake is faulty at height %d", height)
-				sim.countEvent("runs ended by a third of faulty stake")
-				// A fork in the call that led here is outside the assumptions too.
-				sim.result.Violation, sim.isFinished = nil, true
+				sim.exceedsFaultBudget, sim.mayHalt = true, true
 				return
 			}
 		}
+	}
+}
+
+// excuseViolation clears a violation that a third of faulty stake can cause. All other checks hold beyond the budget too.
+func (sim *simulation) excuseViolation() {
+	if !sim.exceedsFaultBudget {
+		return
+	}
+	sim.countEvent("runs with a third of faulty stake")
+	excused := []ViolationKind{ViolationFork, ViolationDoubleSign, ViolationLock, ViolationStaleVote}
+	if violation := sim.result.Violation; violation != nil && slices.Contains(excused, violation.Kind) {
+		sim.countEvent("runs with a third of faulty stake: " + string(violation.Kind))
+		sim.result.Violation = nil
 	}
 }

@@ -95,6 +95,8 @@ type simulation struct {
 	hasOperators bool
 	// hasUndetectedRollback means that a validator has accepted a restored disk, or its operator has approved a restart on one.
 	hasUndetectedRollback bool
+	// exceedsFaultBudget means that such validators and the Byzantine ones hold a third of the stake at some height.
+	exceedsFaultBudget bool
 	// exposedHeights holds the blocks that have lost more copies than they tolerate, and lostHeights those of them that
 	// no honest member held after the latest replaced disk or roster change.
 	exposedHeights, lostHeights []uint64
@@ -141,6 +143,7 @@ func Run(seed uint64, options Options) (result Result) {
 	for _, n := range sim.nodes {
 		n.collectCounters()
 	}
+	sim.excuseViolation()
 	return sim.result
 }
 

@@ -46,10 +46,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// Three of four members are wiped, and a pending change then removes the only holder of the first blocks.
-func TestBlocksLostBeyondTheToleranceAreNoViolation(t *testing.T) {
-	if result := Run(23579, Options{}); result.Violation != nil {
-		t.Fatal(result.Violation)
+// Members are wiped while a change that removes another is pending.
+func TestPendingRemovalLosesNoBlock(t *testing.T) {
+	if result := Run(23579, Options{}); result.Violation != nil || result.Counters["runs that lost a block beyond the tolerance"] > 0 {
+		t.Fatalf("violation %v, counters %v", result.Violation, result.Counters)
 	}
 }
 
