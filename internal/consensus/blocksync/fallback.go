@@ -13,6 +13,8 @@ import (
 const (
 	// maxBlockFailures is how often the next block's download fails before the fallback starts.
 	maxBlockFailures = 2
+	// maxReplayTime starts it too, since faulty sources can deliver each block just in time.
+	maxReplayTime = 30 * time.Second
 	// offerTimeout doubles for a peer each time that it expires after a certified first chunk. Each chunk adds its time
 	// at minSnapshotBytesPerSecond.
 	offerTimeout         = time.Minute
@@ -26,6 +28,8 @@ type fallback struct {
 	// deadline ends the turn, or the delay after every peer has had one.
 	deadline time.Time
 	tried    chain.Bitmap
+	// behindSince is zero unless the validator is behind, and no third of the stake has offered a snapshot.
+	behindSince time.Time
 }
 
 // getFallbackTimeout returns download.persistentTimeout of the snapshot. While the source of a turn is reachable, only
@@ -40,6 +44,9 @@ func (c *Client) getFallbackTimeout() time.Duration {
 }
 
 func (c *Client) isStalled() bool {
+	if since := c.fallback.behindSince; !since.IsZero() && c.config.HasReached(since.Add(maxReplayTime)) {
+		return true
+	}
 	return slices.ContainsFunc(c.downloads, func(d *download) bool {
 		return c.isNextBlock(d.id) && d.failureCount >= maxBlockFailures
 	})
@@ -61,6 +68,11 @@ func (c *Client) findFallbackEpoch() (epoch uint32) {
 // updateFallback ends and starts turns. An offer gets one only once its roster is known.
 func (c *Client) updateFallback() {
 	f := &c.fallback
+	if !c.IsBehind() || !c.headStartEnd.IsZero() {
+		f.behindSince = time.Time{}
+	} else if f.behindSince.IsZero() {
+		f.behindSince = c.config.GetTime()
+	}
 	if d := f.download; d != nil {
 		isExpired := c.config.IsDue(f.deadline)
 		if !isExpired && d.failureCount == 0 && d.id.Number > c.height {

@@ -27,6 +27,8 @@ const (
 	candidateSuffix = ".log"
 	// descriptorKeyFlag separates descriptors from chunks.
 	descriptorKeyFlag = 1 << 63
+	// maxRestoredPrevotedCount files of prevoted blocks are read at the start, for the peers that request them.
+	maxRestoredPrevotedCount = 2
 )
 
 // candidateSet holds the valid blocks of one height.
@@ -114,7 +116,7 @@ func (s *candidateSet) getPrevotedName(hash chain.Hash) string {
 	return fmt.Sprintf("%s%d.%s.bin", candidatePrefix, s.height, hash)
 }
 
-// storePrevoted makes b durable before its prevote in round.
+// storePrevoted makes b durable, for which this validator or a quorum prevotes. round is the current one.
 func (s *candidateSet) storePrevoted(b *block, round tendermint.Round) {
 	if round < firstSynchronizedRound {
 		s.storeBlock(b)
@@ -127,7 +129,7 @@ func (s *candidateSet) storePrevoted(b *block, round tendermint.Round) {
 // loadPrevoted returns the block of hash if it has an intact file of its own, or nil.
 func (s *candidateSet) loadPrevoted(hash chain.Hash) (b *block) {
 	index := slices.Index(s.fileNames, s.getPrevotedName(hash))
-	if index < 0 || !s.clock.startComputation() {
+	if index < 0 {
 		return nil
 	}
 	descriptor, err := vfs.ReadFile(s.config.FS, s.fileNames[index])
@@ -155,7 +157,16 @@ func (s *candidateSet) findUnusedKey() uint64 {
 // may be damaged.
 func (s *candidateSet) restoreBlocks(add func(*block)) {
 	names, err := s.config.FS.ListFiles()
-	if s.fileNames = names; s.recordError(err) || !slices.Contains(names, s.getLogName()) || !s.openLog() {
+	s.fileNames = slices.Clone(names)
+	for _, name := range names {
+		var hash chain.Hash
+		if parts := strings.Split(name, "."); len(parts) == 3 && len(s.blocks) < maxRestoredPrevotedCount && hash.UnmarshalText([]byte(parts[1])) == nil {
+			if b := s.loadPrevoted(hash); b != nil {
+				add(b)
+			}
+		}
+	}
+	if s.recordError(err) || !slices.Contains(names, s.getLogName()) || !s.openLog() {
 		return
 	}
 	for _, key := range s.log.ListKeys() {

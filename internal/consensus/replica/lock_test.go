@@ -293,3 +293,27 @@ func TestLockedBlockIsOnTheDisksOfItsPrevoters(t *testing.T) {
 		n.runToHeight(3, 3*slotLength)
 	}
 }
+
+func TestLateQuorumsOfAHaltKeepFewBlocksInMemory(t *testing.T) {
+	n := startWithoutCollectors(t, 4)
+	n.runBlocks(2)
+	observer := n.nodes[0]
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		switch message := message.(type) {
+		case *protocol.Status:
+			message.Votes, message.Certificates = nil, nil
+		case *protocol.Proposal:
+			return message.Certificate == nil
+		}
+		return message.GetKind() != protocol.KindVote
+	}
+	for round := range uint32(30) {
+		n.runUntil(time.Hour, "the next round", func() bool { return uint32(observer.current.round.number) > round })
+		vote := chain.Vote{Type: chain.Prevote, Height: 3, Round: round}
+		vote.Block = n.votes[voteSlot{1, vote}]
+		n.sendForged(3, observer.id, n.buildCertificate(vote, chain.Bitmap{0b1110}))
+	}
+	if count := len(observer.current.candidates.blocks); count > 6 {
+		t.Fatalf("%d blocks are in memory after 30 rounds, expected at most 6", count)
+	}
+}

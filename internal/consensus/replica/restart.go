@@ -17,6 +17,10 @@ import (
 // restartProposalDelay runs from a quorum's entry into a restart round, and lets certificates and blocks spread.
 const restartProposalDelay = 2 * time.Second
 
+// A faulty validator can split those proposals, by revealing a quorum to some validators just before them. So from
+// firstLeaderRound on the members take turns as leader, and the others wait twice as long and propose the block of its prevote.
+const firstLeaderRound = chain.RestartRound + 3
+
 // ErrUnconfirmedCopy refuses the approval of a restart.
 var ErrUnconfirmedCopy = errors.New("the node directory is a copy that no peers have confirmed, and a restart from a backup can revert payments")
 
@@ -78,8 +82,11 @@ func (h *heightState) advanceRestart() {
 		return // The claim may have moved the machine, and runs this task again.
 	}
 	if timer := &voter.timers[tendermint.StepPropose]; state.Step == tendermint.StepPropose && h.hasQuorumEntered() {
-		if !timer.isSet {
-			h.clock.setTimer(timer, h.schedule.extendTimeout(restartProposalDelay))
+		if delay := h.schedule.extendTimeout(restartProposalDelay); !timer.isSet {
+			if h.hasOtherLeader() {
+				delay *= 2
+			}
+			h.clock.setTimer(timer, delay)
 		}
 		if h.clock.hasExpired(timer) {
 			h.proposeForRestart()
@@ -105,8 +112,17 @@ func (h *heightState) updateRestartClaims() {
 	}
 }
 
+func (h *heightState) hasOtherLeader() bool {
+	return h.round.number >= firstLeaderRound && h.round.proposerID != h.self
+}
+
 func (h *heightState) proposeForRestart() {
 	held, validRound := h.round.voter.findHeldPrevotes(), tendermint.NoRound
+	if choice, hasChosen := h.round.voter.ballots[chain.Prevote].choices[h.round.proposerID]; hasChosen && h.hasOtherLeader() {
+		held = h.certificates.findHighestPrevotes(func(round tendermint.Round, block chain.Hash) bool {
+			return round < h.round.number && block == choice && h.candidates.get(block) != nil
+		})
+	}
 	hash := getCertifiedHash(held)
 	if held != nil {
 		validRound = tendermint.Round(held.Vote.Round)

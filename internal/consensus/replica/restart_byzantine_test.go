@@ -162,3 +162,44 @@ func TestRandomRestartsWithByzantineValidatorsKeepEveryCertifiedBlock(t *testing
 	}
 	t.Logf("%d of %d seeds had a prevote quorum for a block that was not decided", competingCount, *restartSeedCount)
 }
+
+// Validator 3 completes a prevote quorum of each round in secret. It reveals that to one validator just before the next
+// round's prevotes, so that they are split between an ordinary block and the restart block.
+func TestLateQuorumsDoNotDelayARestartWithoutBound(t *testing.T) {
+	n := startWithoutCollectors(t, 4)
+	n.runBlocks(2)
+	honest := n.nodes[:3]
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		return message.GetKind() != protocol.KindVote && message.GetKind() != protocol.KindStatus
+	}
+	n.runFor(2 * slotLength)
+	n.nodes[3].stop()
+	n.approveRestart(honest...)
+	n.filter = nil
+	hiddenRound := uint32(0)
+	for round := tendermint.Round(chain.RestartRound + 1); n.getHeight() == 2; round++ {
+		if round > chain.RestartRound+12 {
+			t.Fatal("no block after 12 restart rounds")
+		}
+		var last *testNode
+		var lastExpiry time.Time
+		for _, node := range honest {
+			n.runUntil(time.Minute, "the proposal's timer", func() bool {
+				return n.getHeight() > 2 || node.current.round.number == round && !node.current.round.voter.timers[0].expiry.IsZero()
+			})
+			if expiry := node.current.round.voter.timers[0].expiry; !expiry.Before(lastExpiry) {
+				last, lastExpiry = node, expiry
+			}
+		}
+		n.runFor(lastExpiry.Sub(n.now) - time.Millisecond)
+		signers := make(map[chain.Vote]chain.Bitmap)
+		for _, node := range honest {
+			vote := chain.Vote{Type: chain.Prevote, Height: 3, Round: hiddenRound}
+			vote.Block = n.votes[voteSlot{node.id, vote}]
+			if signers[vote] = signers[vote].Union(chain.Bitmap{0b1000 | 1<<node.id}); signers[vote].Count() == 3 {
+				last.handleResult(last.HandleMessage(n.now, 3, protocol.Encode(n.buildCertificate(vote, signers[vote]))))
+			}
+		}
+		hiddenRound = uint32(round)
+	}
+}

@@ -220,3 +220,15 @@ func TestStoredTransitionDecidesItsBlock(t *testing.T) {
 	n.nodes[3].stop()
 	n.runToHeight(4, 3*slotLength)
 }
+
+// Validator 0 returns to a volume snapshot, 1 and 2 to file backups, and 3 has missed the blocks since.
+func TestKnownCopiesDoNotConfirmAnOldDisk(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.nodes[3].stop()
+	restore := takeBackups(n.nodes...)
+	n.runToHeight(4, time.Hour)
+	n.nodes[1].isCopy, n.nodes[2].isCopy = true, true
+	restore()
+	n.requireNoVotes()
+}

@@ -142,3 +142,27 @@ func TestFalseBlockDoesNotBlockTheTrueOne(t *testing.T) {
 		runSlowSource(t, haltDuration, protocol.ObjectBlock, protocol.ObjectCandidate, protocol.ObjectSnapshot)
 	}
 }
+
+// Only validator 3 serves blocks, each just within the timeout, and only validator 2 offers a snapshot.
+func TestSlowBlocksDoNotSuppressASinglePeersSnapshot(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(320)
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		switch message := message.(type) {
+		case *protocol.Status:
+			if from != 2 {
+				message.Snapshot = protocol.SnapshotOffer{}
+			}
+		case *protocol.Chunk:
+			if isBlock := message.Object.Kind != protocol.ObjectSnapshot && to == 0; isBlock && from != 3 {
+				*message = protocol.Chunk{ChunkRequest: message.ChunkRequest}
+			} else if isBlock {
+				n.scheduleDelivery(n.now.Add(1800*time.Millisecond), from, to, protocol.Encode(message))
+				return false
+			}
+		}
+		return true
+	}
+	n.nodes[0].restartWith(vfs.NewMemory())
+	n.runUntil(40*time.Second, "a snapshot", func() bool { return n.nodes[0].slowPaths["snapshot installed"] > 0 })
+}

@@ -59,7 +59,7 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 	}
 	// A validator that is locked on this block votes for no other, so its own copy must not be the only durable one.
 	if certified := v.candidates.get(getCertifiedHash(v.certificates.valid)); certified != nil {
-		v.candidates.storeBlock(certified)
+		v.candidates.storePrevoted(certified, v.number)
 	}
 	return true
 }

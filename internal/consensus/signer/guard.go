@@ -72,6 +72,9 @@ func (s *Signer) BuildProbe() (probe *protocol.Probe, recipients chain.Bitmap) {
 func (s *Signer) AnswerProbe(from chain.VoteKey, probe *protocol.Probe) *protocol.ProbeReply {
 	record := s.state.record
 	reply := &protocol.ProbeReply{Nonce: probe.Nonce, Height: s.tip.Height, Horizon: max(s.tip.Height+1, record.Height), Disk: s.GetDiskState()}
+	if s.IsUnconfirmedCopy() {
+		reply.Disk = protocol.DiskStale // It has probably lost its witnesses.
+	}
 	if record.Height == reply.Horizon && record.State.LockedRound != tendermint.NoRound {
 		reply.Horizon++
 	}

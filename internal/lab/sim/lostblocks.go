@@ -101,10 +101,12 @@ func (sim *simulation) recordLostBlocks(departed ...*vfs.Memory) {
 	}
 }
 
-// hasCandidate reports whether the candidate log on disk holds the committed block of height.
+// hasCandidate reports whether the candidates on disk include the committed block of height.
 func (sim *simulation) hasCandidate(disk vfs.FS, height uint64) bool {
 	log, _ := vfs.ReadFile(disk, fmt.Sprintf("candidates-%d.log", height))
-	return bytes.Contains(log, sim.checker.blocks[height].header.Append(nil))
+	header := sim.checker.blocks[height].header
+	prevoted, _ := vfs.ReadFile(disk, fmt.Sprintf("candidates-%d.%s.bin", height, header.Hash()))
+	return bytes.Contains(append(log, prevoted...), header.Append(nil))
 }
 
 // listLostHeights returns the elements of lostHeights whose block no honest member holds now.

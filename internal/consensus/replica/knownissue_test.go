@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// findRevertedBlock runs trigger and then the network for a minute, without its checks against earlier votes and
+// blocks. It returns an error if the last block so far is replaced.
+func (n *testNetwork) findRevertedBlock(trigger func()) error {
+	height := n.getHeight()
+	saved := n.hashes[height]
+	clear(n.hashes)
+	clear(n.votes)
+	trigger()
+	n.runFor(time.Minute)
+	if hash, isCommitted := n.hashes[height]; isCommitted && hash != saved {
+		return fmt.Errorf("saved block %d is replaced", height)
+	}
+	return nil
+}
+
+func TestKnownIssueVolumeSnapshotsOfEveryMemberRevertBlocks(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	restore := takeBackups(n.nodes...)
+	n.runLoadedBlocks(2)
+	knownissue.ExpectFailure(t, n.findRevertedBlock(restore))
+}
+
+func TestKnownIssueVolumeSnapshotsFromBeforeTheLaunchRevertItsFirstDay(t *testing.T) {
+	n := startNetwork(t, 4)
+	restore := takeBackups(n.nodes[:3]...)
+	n.runLoadedBlocks(2)
+	n.nodes[3].stop()
+	knownissue.ExpectFailure(t, n.findRevertedBlock(restore))
+}
+
+func TestKnownIssueApproverWhoFalselyClaimsACurrentDiskRevertsBlocks(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.nodes[2].stop()
+	restore := takeBackups(n.nodes[0])
+	n.runToHeight(4, time.Hour)
+	n.nodes[3].stop()
+	knownissue.ExpectFailure(t, n.findRevertedBlock(func() {
+		restore()
+		n.nodes[1].restartWith(vfs.NewMemory())
+		n.nodes[2].start()
+		n.runFor(slotLength)
+		for _, node := range n.listRunning() {
+			n.requireNoError(node.AttestAndApproveRestart(n.now, 3))
+		}
+	}))
+}
+
+func TestKnownIssuePowerLossOnAllErasesTheWitnessesOfAnOpenHeight(t *testing.T) {
+	n := startWithoutCollectors(t, 4)
+	n.runBlocks(2)
+	restored := n.nodes[0]
+	restore := takeBackups(restored)
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		return from == restored.id || message.GetKind() != protocol.KindVote && message.GetKind() != protocol.KindStatus
+	}
+	n.runUntil(2*slotLength, "a vote", func() bool { return restored.highestVoteHeight == 3 })
+	n.runFor(time.Second)
+	takeBackups(n.nodes[1:]...)()
+	restore()
+	clear(n.votes)
+	n.runUntil(slotLength, "the end of the check", func() bool { return restored.guard.signer.GetDiskState() != protocol.DiskUnchecked })
+	var violation error
+	if restored.guard.maySign() {
+		violation = fmt.Errorf("validator %d may sign at a height at which it has lost a vote", restored.id)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// A stale approver's process ends after the intact validators have locked the restart block.
+func TestKnownIssueInterruptedRecoveryNeedsASecondRestart(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.haltByWiping(n.nodes[2:]...)
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool { return dropPrecommits(message) }
+	n.approveRestart(n.nodes...)
+	for _, node := range n.nodes[:2] {
+		n.runUntil(slotLength, "a lock", func() bool { return node.guard.signer.GetRecord().State.LockedRound != tendermint.NoRound })
+	}
+	takeBackups(n.nodes[2:]...)()
+	n.filter = nil
+	n.runFor(slotLength)
+	clear(n.votes) // A stale approver may contradict its lost votes.
+	n.approveRestart(n.nodes[2:]...)
+	n.runToHeight(3, time.Minute)
+	var violation error
+	if n.runFor(time.Minute); n.getHeight() == 3 {
+		violation = fmt.Errorf("the chain halts again at restart block %d", n.getHeight())
+	}
+	knownissue.ExpectFailure(t, violation)
+}
