@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -29,7 +30,9 @@ type exportChainCommand struct {
 
 func (c *exportChainCommand) Run(ctx context.Context) error {
 	var result *reconcile.Ledger
+	var waitError error
 	err := c.useOffice(ctx, &c.roleFlags, func(session *office.Office) (err error) {
+		waitError = session.Client.WaitForCurrentBlock(ctx)
 		result, err = reconcile.ExportChain(ctx, session.Client, c.File, func(height, lastHeight uint64) {
 			session.OnProgress("Exporting blocks", int(height), int(lastHeight))
 		})
@@ -37,6 +40,9 @@ func (c *exportChainCommand) Run(ctx context.Context) error {
 	})
 	if err == nil {
 		fmt.Printf("%s holds %d blocks, up to %s.\n", c.File, result.Header.Height, result.GetTime().Format(time.RFC3339))
+		if waitError != nil {
+			fmt.Fprintf(os.Stderr, "Later blocks may exist, since %v.\n", waitError)
+		}
 	}
 	return err
 }
@@ -179,9 +185,9 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	}
 	defer func() { _ = file.Close() }()
 	description, err := reconcile.Verify(ctx, c.genesis, bufio.NewReader(file))
-	if err != nil {
+	if err != nil && !errors.Is(err, reconcile.ErrNotPaid) {
 		return fmt.Errorf("%s is not valid: %w", c.File, err)
 	}
 	fmt.Print(description)
-	return nil
+	return err
 }

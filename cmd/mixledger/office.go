@@ -185,11 +185,11 @@ func printResult(result office.Result, err error) error {
 	case err != nil:
 		return err
 	case result.IsPartial:
-		return fmt.Errorf("the approval took effect in block %d, and the payout can be run, but without these rows:\n%w", result.Height, errors.Join(result.Rejections...))
+		return fmt.Errorf("the approval took effect in block %d, and the payout can be run, but without these rows or changes:\n%w", result.Height, errors.Join(result.Rejections...))
 	case len(result.Rejections) > 0:
 		return fmt.Errorf("rejected in block %d: %w", result.Height, errors.Join(result.Rejections...))
 	case result.Outcomes == nil:
-		fmt.Printf("Already included in block %d, before the upgrade; nothing was repeated. An export shows its outcome.\n", result.Height)
+		return fmt.Errorf("the outcome is unknown: block %d, before the upgrade, has confirmed or rejected it, and an export shows which; nothing was repeated", result.Height)
 	case result.WasExecuted:
 		fmt.Printf("Already executed in block %d; nothing was repeated.\n", result.Height)
 	default:
@@ -225,6 +225,7 @@ type officeAccountCommand struct{ accountFlags }
 
 func (c *officeAccountCommand) Run(ctx context.Context) error {
 	return c.useOffice(ctx, &c.roleFlags, func(session *office.Office) error {
+		waitError := session.Client.WaitForCurrentBlock(ctx)
 		info, err := session.Client.GetAccount(ctx, uint32(c.Account))
 		if err != nil {
 			return err
@@ -237,6 +238,6 @@ func (c *officeAccountCommand) Run(ctx context.Context) error {
 			fmt.Printf("Balance: %s\n", c.currency.FormatWithCode(*info.Balance))
 		}
 		fmt.Printf("Verified in %v.\n", info.Block)
-		return nil
+		return waitError
 	})
 }

@@ -18,6 +18,9 @@ import (
 // optionalConnectTimeout bounds the wait of a command that also works offline.
 const optionalConnectTimeout = 15 * time.Second
 
+// defaultValidity is the default of --valid-for.
+const defaultValidity = 7 * 24 * time.Hour
+
 // optionalAPIFlags belong to a command that also works offline.
 type optionalAPIFlags struct {
 	roleFlags
@@ -71,7 +74,7 @@ func (f *optionalAPIFlags) useLedger(ctx context.Context, needsValidator bool, o
 			fmt.Fprintf(os.Stderr, "Note: the latest block is of %s. This clock is wrong, or the chain has halted.\n",
 				f.now.Format(time.RFC3339))
 		}
-	case needsValidator || errors.Is(err, api.ErrNoRole) || ctx.Err() != nil:
+	case needsValidator || errors.Is(err, api.ErrNoRole) || errors.Is(err, api.ErrFork) || ctx.Err() != nil:
 		return err
 	default:
 		fmt.Fprintln(os.Stderr, "Note: no validator answered, so this runs offline.")
@@ -81,7 +84,10 @@ func (f *optionalAPIFlags) useLedger(ctx context.Context, needsValidator bool, o
 
 // reviewProposal returns notes for the approver, or the reason why proposal cannot be signed or would be rejected.
 func (f *approvalFlags) reviewProposal(ctx context.Context, proposal *office.Proposal) ([]string, error) {
-	if f.roles != nil {
+	if f.session != nil {
+		if err := f.session.CheckChain(ctx, proposal); err != nil {
+			return nil, err
+		}
 		proposal.RoleProof = f.roles.Encode()
 	}
 	err := cmp.Or(proposal.CheckApprover(f.genesis, office.GetPublicKey(f.key)), proposal.CheckExpiry(f.genesis, f.now))
@@ -132,16 +138,33 @@ func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Pr
 }
 
 type expiryFlag struct {
-	ValidFor   time.Duration `default:"168h" help:"Time after which a new proposal can no longer execute; at most a year."`
-	KnownBlock uint64        `placeholder:"HEIGHT" help:"For a new proposal without --api: the latest block whose instructions you know, such as that of an equal issue."`
+	ValidFor   *time.Duration `placeholder:"168h" help:"Time after which the proposal can no longer execute; a week by default, and at most a year."`
+	KnownBlock uint64         `placeholder:"HEIGHT" help:"For a new proposal without --api: the latest block whose instructions you know, such as that of an equal issue."`
 }
 
 func (f *expiryFlag) newProposal(role *optionalAPIFlags, action office.Action) (*office.Proposal, error) {
-	if f.ValidFor <= 0 || f.ValidFor > 366*24*time.Hour {
-		return nil, fmt.Errorf("--valid-for is %v, expected more than 0 and at most a year", f.ValidFor)
+	validity := *cmp.Or(f.ValidFor, new(defaultValidity))
+	if validity <= 0 || validity > 366*24*time.Hour {
+		return nil, fmt.Errorf("--valid-for is %v, expected more than 0 and at most a year", validity)
 	}
 	action.KnownHeight = cmp.Or(f.KnownBlock, role.height)
-	return office.NewProposal(role.genesis, action, role.now.Add(f.ValidFor)), nil
+	return office.NewProposal(role.genesis, action, role.now.Add(validity)), nil
+}
+
+// checkLimits refuses an existing proposal that could execute where the flags say that it must not.
+func (f *expiryFlag) checkLimits(role *optionalAPIFlags, proposal *office.Proposal) error {
+	if f.KnownBlock != 0 && f.KnownBlock != proposal.KnownHeight {
+		return fmt.Errorf("--known-block is %d, but the first approver signed block %d; omit it, or make a new proposal", f.KnownBlock, proposal.KnownHeight)
+	}
+	if f.ValidFor == nil {
+		return nil
+	}
+	// The first approver counted from the latest block if online, and otherwise from a clock.
+	lastSlot := max(role.genesis.GetSlot(role.now.Add(*f.ValidFor)), role.genesis.GetSlot(time.Now().Add(*f.ValidFor)))
+	if proposal.ExpirySlot == 0 || proposal.ExpirySlot > lastSlot+1 {
+		return fmt.Errorf("--valid-for is %v, but the first approver signed a later expiry; omit it, or make a new proposal", *f.ValidFor)
+	}
+	return nil
 }
 
 type proposalFlags struct {

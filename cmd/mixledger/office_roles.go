@@ -23,6 +23,7 @@ type roleListCommand struct {
 
 func (c *roleListCommand) Run(ctx context.Context) error {
 	return c.useOffice(ctx, &c.roleFlags, func(session *office.Office) error {
+		waitError := session.Client.WaitForCurrentBlock(ctx)
 		proof, err := session.Client.GetRoles(ctx)
 		if err != nil {
 			return err
@@ -33,7 +34,7 @@ func (c *roleListCommand) Run(ctx context.Context) error {
 			}
 		}
 		fmt.Printf("Verified in block %d.\n", proof.Block.Header.Height)
-		return nil
+		return waitError
 	})
 }
 

@@ -88,37 +88,58 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 			payers = append(payers, uint32(payer))
 		}
 		action := office.NewPayoutAction(c.Name, payers, list)
-		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
-		isNew := errors.Is(err, fs.ErrNotExist)
-		if isNew {
-			err = c.findReplaced(ctx, &action)
-		} else if err == nil {
-			action.Account, action.Repeats = proposal.Account, proposal.Repeats
-		}
-		action.Account = *cmp.Or((*uint32)(c.From), &action.Account)
-		action.Repeats = cmp.Or(c.Repeats, action.Repeats)
-		if isNew && err == nil {
-			proposal, err = c.newProposal(&c.optionalAPIFlags, action)
-		}
-		switch {
-		case err != nil:
+		if err := c.readReplaced(&action); err != nil {
 			return err
-		case !proposal.Equal(action):
-			return fmt.Errorf("your name, payers or rows, --from or --repeats differ from those in %s, which holds:\n%s",
-				c.Proposal, proposal.Describe(c.genesis))
+		}
+		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
+		if errors.Is(err, fs.ErrNotExist) {
+			proposal, err = c.createProposal(ctx, action)
+		} else if err == nil {
+			err = c.compareProposal(proposal, action)
+		}
+		if err != nil {
+			return err
 		}
 		return c.approveProposal(ctx, proposal, c.Proposal)
 	})
 }
 
-// findReplaced sets action.Replaces from --replaces, or else from the ledger.
-func (c *payoutApproveCommand) findReplaced(ctx context.Context, action *office.Action) error {
-	switch {
-	case c.Replaces == "" && c.session != nil:
-		return c.session.PrepareCorrection(ctx, action, c.Correct)
-	case c.Replaces == "" && c.Correct:
-		return errors.New("--correct needs a validator or --replaces")
-	case c.Replaces == "":
+func (c *payoutApproveCommand) applyFlags(action office.Action) office.Action {
+	action.Account = *cmp.Or((*uint32)(c.From), &action.Account)
+	action.Repeats = cmp.Or(c.Repeats, action.Repeats)
+	return action
+}
+
+func (c *payoutApproveCommand) createProposal(ctx context.Context, action office.Action) (*office.Proposal, error) {
+	if c.session != nil {
+		if err := c.session.PrepareCorrection(ctx, &action, c.Correct); err != nil {
+			return nil, err
+		}
+	} else if c.Correct && action.Replaces == nil {
+		return nil, errors.New("--correct needs a validator or --replaces")
+	}
+	return c.newProposal(&c.optionalAPIFlags, c.applyFlags(action))
+}
+
+// compareProposal refuses proposal unless the second approver's command would have proposed the same.
+func (c *payoutApproveCommand) compareProposal(proposal *office.Proposal, action office.Action) error {
+	switch replaced := proposal.Replaces; {
+	case proposal.Kind != ledger.KindFundPayout:
+		action.Account = proposal.Account // Earlier kinds have no source.
+	case replaced != nil && action.Replaces == nil:
+		action.Account, action.Repeats = *cmp.Or(replaced.Source, &action.Account), proposal.Repeats
+	}
+	hasOtherBase := action.Replaces != nil && !action.Replaces.Equal(proposal.Replaces) || c.Correct && proposal.Replaces == nil
+	if hasOtherBase || !proposal.Equal(c.applyFlags(action)) {
+		return fmt.Errorf("your name, payers or rows, funding account (--from, or the first --payer), --repeats, --correct or --replaces "+
+			"differ from those in %s, which holds:\n%s", c.Proposal, proposal.Describe(c.genesis))
+	}
+	return c.checkLimits(&c.optionalAPIFlags, proposal)
+}
+
+// readReplaced applies --replaces to action.
+func (c *payoutApproveCommand) readReplaced(action *office.Action) error {
+	if c.Replaces == "" {
 		return nil
 	}
 	earlier, err := office.ReadProposal(c.genesis, c.Replaces)
@@ -128,10 +149,10 @@ func (c *payoutApproveCommand) findReplaced(ctx context.Context, action *office.
 	if !earlier.IsPayoutApproval() || payout.DeriveID(earlier.PayoutName) != payout.DeriveID(c.Name) {
 		return fmt.Errorf("%s is not an approval of the payout %q", c.Replaces, c.Name)
 	}
-	if earlier.Kind == ledger.KindFundPayout {
-		action.Account, action.Repeats = earlier.Account, earlier.Repeats
-	}
 	action.Replaces = &office.ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs}
+	if earlier.Kind == ledger.KindFundPayout {
+		action.Account, action.Repeats, action.Replaces.Source = earlier.Account, earlier.Repeats, &earlier.Account
+	}
 	return nil
 }
 
@@ -250,10 +271,10 @@ func (c *payoutReportCommand) Run(ctx context.Context) error {
 			return err
 		}
 		outcomes, record, err := session.ReportPayout(ctx, c.Name, list)
-		if err != nil {
+		if outcomes == nil {
 			return err
 		}
 		fmt.Fprintln(os.Stderr, session.DescribePayout(record))
-		return c.writeReport(payout.Report{Currency: c.currency, Rows: list.Rows, Outcomes: outcomes})
+		return errors.Join(err, c.writeReport(payout.Report{Currency: c.currency, Rows: list.Rows, Outcomes: outcomes}))
 	})
 }

@@ -35,6 +35,12 @@ func VerifyRoleProof(genesis *chain.Genesis, scheme chain.Scheme, encoded []byte
 	if len(encoded) == 0 {
 		return NewRoleTable(&genesis.Roles), nil
 	}
+	proof, err := DecodeRoleProof(genesis, scheme, encoded)
+	return proof.Roles, err
+}
+
+// DecodeRoleProof inverts RoleProof.Encode, and verifies the result against genesis.
+func DecodeRoleProof(genesis *chain.Genesis, scheme chain.Scheme, encoded []byte) (RoleProof, error) {
 	proof, err := wire.Decode(encoded, func(reader *wire.Reader) RoleProof {
 		return RoleProof{
 			wire.ReadList(reader, reader.Len(), chain.ReadTransition), chain.ReadBlockProof(reader), chain.ReadHeaderExtension(reader),
@@ -45,9 +51,9 @@ func VerifyRoleProof(genesis *chain.Genesis, scheme chain.Scheme, encoded []byte
 		err = proof.verify(genesis, scheme)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("proof of the role keys: %w", err)
+		return RoleProof{}, fmt.Errorf("proof of the role keys: %w", err)
 	}
-	return proof.Roles, nil
+	return proof, nil
 }
 
 func (p *RoleProof) verify(genesis *chain.Genesis, scheme chain.Scheme) error {

@@ -31,7 +31,7 @@ func (n *Node) serveAPI(ctx context.Context) error {
 // GetState implements api.Backend.
 func (n *Node) GetState() (*ledgerstate.State, error) {
 	if !n.serving.Load() {
-		return nil, errNotReady
+		return n.ledgerState.Load(), errNotReady
 	}
 	return n.ledgerState.Load(), nil
 }

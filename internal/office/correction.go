@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/ledger/system"
+	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
@@ -21,6 +22,8 @@ import (
 type ReplacedApproval struct {
 	Payers  []uint32        `json:"payers"`
 	Outputs []ledger.Output `json:"outputs"`
+	// Source is the account that has funded the payout, if any. The approvers sign it with the notes.
+	Source *uint32 `json:"source,omitempty"`
 }
 
 func (r *ReplacedApproval) computeDigest() chain.Hash {
@@ -28,6 +31,11 @@ func (r *ReplacedApproval) computeDigest() chain.Hash {
 		return chain.Hash{}
 	}
 	return system.ComputeApprovalDigest(r.Payers, r.Outputs)
+}
+
+// Equal reports whether r and other, which may be nil, have the same payers and rows.
+func (r *ReplacedApproval) Equal(other *ReplacedApproval) bool {
+	return r.computeDigest() == other.computeDigest()
 }
 
 // RowChange is a difference between two approvals. An amount of 0 means that the row is absent.
@@ -69,41 +77,115 @@ func checkAscending(outputs []ledger.Output) error {
 }
 
 // PrepareCorrection makes action replace the ledger's approval of the same payout, if it has one, and keeps that
-// payout's source. It refuses a change to a row that is paid. Unless isCorrection is set it refuses any row that is
-// paid, because a new week's file under an old name would not pay it.
+// payout's source. If action.Replaces is set, it must be that approval. It refuses a change to a row that is paid.
+// Unless isCorrection is set it refuses any row that may be paid, because a new week's file under an old name would
+// not pay it.
 func (o *Office) PrepareCorrection(ctx context.Context, action *Action, isCorrection bool) error {
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
+	record, err := o.reviewPayout(ctx, action.PayoutName)
+	paidCount, _ := sumPaidRows(record, action.Outputs)
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, api.ErrNotCurrent):
 		return err
 	case record.Payout != nil && record.Closed:
 		return fmt.Errorf("the payout %q is closed, and its name cannot be used again", action.PayoutName)
-	case !record.IsApproved() && isCorrection:
+	case !record.IsApproved() && isCorrection && action.Replaces == nil:
 		return fmt.Errorf("the ledger has no payout %q to correct in %v", action.PayoutName, record.Block)
 	case !record.IsApproved():
 		return nil
-	}
-	if paidCount, _ := sumPaidRows(record, action.Outputs); paidCount > 0 && !isCorrection {
+	case paidCount > 0 && !isCorrection:
 		return fmt.Errorf("the payout %q has already paid %d of these accounts%s, and would not pay them again; "+
 			"for a new payout choose a new name, and to correct this one pass --correct",
 			action.PayoutName, paidCount, o.formatLastPayment(record))
+	case err != nil && !isCorrection:
+		return fmt.Errorf("the payout %q exists, and may have paid these accounts; to correct it pass --correct: %w", action.PayoutName, err)
+	case action.Replaces != nil && !action.Replaces.matchesPayout(record):
+		return fmt.Errorf("the proposal of --replaces is not the approval that the payout %q has in %v; omit --replaces", action.PayoutName, record.Block)
 	}
+	action.Replaces = &ReplacedApproval{Payers: record.Payers, Outputs: record.ListApproved()}
 	if record.IsFunded() {
-		action.Account = record.Source
+		action.Account, action.Replaces.Source = record.Source, new(record.Source)
 	}
-	action.Replaces = &ReplacedApproval{record.Payers, record.ListApproved()}
+	return o.checkPaidRows(*action, record)
+}
+
+// matchesPayout reports whether r has the source, the payers and the unpaid rows of record.
+func (r *ReplacedApproval) matchesPayout(record api.Payout) bool {
+	isUnpaid := func(change RowChange) bool { return !record.GetRow(change.Recipient).Paid }
+	return (r.Source == nil || !record.IsFunded() || *r.Source == record.Source) && slices.Equal(r.Payers, record.Payers) &&
+		!slices.ContainsFunc(Action{Replaces: r, Outputs: record.ListApproved()}.ListRowChanges(), isUnpaid)
+}
+
+// checkPaidRows refuses a correction that changes or removes a row which is paid, because the ledger keeps that row.
+func (o *Office) checkPaidRows(action Action, record api.Payout) error {
 	for _, change := range action.ListRowChanges() {
-		if row := record.GetRow(change.Recipient); row.Paid && !row.Reversed && change.After != 0 {
-			return fmt.Errorf("account %s has been paid %s in this payout, so its amount cannot change; keep it, or first run mixledger office reverse-payout",
+		if row := record.GetRow(change.Recipient); row.Paid && !row.Reversed && change.After != row.Amount {
+			return fmt.Errorf("account %s has been paid %s in this payout, so its row can neither change nor be removed; keep it, or first run mixledger office reverse-payout",
 				ledger.FormatAccount(change.Recipient), amount.GetCurrency(o.Client.Genesis).FormatWithCode(row.Amount))
 		}
 	}
 	return nil
 }
 
+// verifyCorrection compares an executed correction with the payout, and amends result. The ledger gives a removed row
+// no outcome, and the others theirs before the correction's last transaction, when they can still be paid or reversed.
+func (o *Office) verifyCorrection(ctx context.Context, action Action, result *Result) error {
+	changes := slices.DeleteFunc(action.ListRowChanges(), func(change RowChange) bool {
+		return change.Before == 0 || change.After != 0 && len(action.Outputs) <= ledger.MaxRows
+	})
+	if len(changes) == 0 {
+		return nil
+	}
+	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
+	if err != nil || record.Payout == nil {
+		return errors.Join(fmt.Errorf("the correction executed in block %d, but it is unknown whether the rows that it removes or changes "+
+			"were paid before; pay none in another way, and repeat this command with the key of a payer, an approver or an auditor", result.Height), err)
+	}
+	var removals Result
+	var removedOutputs []ledger.Output
+	for _, change := range changes {
+		row := record.GetRow(change.Recipient)
+		index, isListed := slices.BinarySearchFunc(action.Outputs, change.Recipient, func(output ledger.Output, recipient uint32) int {
+			return cmp.Compare(output.Recipient, recipient)
+		})
+		switch isPaid := row.Paid && !row.Reversed; {
+		case !isListed && isPaid:
+			removals.Outcomes = append(removals.Outcomes, ledger.OutcomeAlreadyPaid)
+			removedOutputs = append(removedOutputs, ledger.Output{Recipient: change.Recipient})
+		case !isListed:
+		case isPaid && row.Amount == change.Before:
+			result.Outcomes[index] = ledger.OutcomeAlreadyPaid
+		case row.Amount == change.After:
+			result.Outcomes[index] = ledger.OutcomeConfirmed
+		}
+	}
+	if removals.listRejections(removedOutputs); len(removals.Rejections) > 0 {
+		result.paidRemovals = fmt.Errorf("these rows are paid and were not removed, so do not pay them in another way:\n%w", errors.Join(removals.Rejections...))
+	}
+	return nil
+}
+
 // PrepareReversal returns the action that takes back what the named payout paid to recipient. The money goes to
-// refundAccount, or if that is nil to the payout's source.
-func (o *Office) PrepareReversal(ctx context.Context, name string, recipient uint32, refundAccount *uint32) (Action, error) {
+// refundAccount, or if that is nil to the payout's source, unless a revoked payer holds it.
+func (o *Office) PrepareReversal(ctx context.Context, name string, recipient uint32, refundAccount *uint32) (action Action, err error) {
+	err = o.confirmRefusal(ctx, func() (err error) {
+		if action, err = o.buildReversal(ctx, name, recipient, refundAccount); err != nil {
+			return err
+		}
+		account := action.Outputs[0].Recipient
+		switch info, err := o.Client.GetAccount(ctx, account); {
+		case err != nil:
+			return err
+		case info.IsRevokedPayer && refundAccount == nil:
+			return fmt.Errorf("a revoked payer holds account %s, which funded the payout; name the account that gets the money with --to", ledger.FormatAccount(account))
+		case info.FrozenBy != 0:
+			return fmt.Errorf("account %s is frozen, and cannot get the money; name another with --to", ledger.FormatAccount(account))
+		}
+		return nil
+	})
+	return action, err
+}
+
+func (o *Office) buildReversal(ctx context.Context, name string, recipient uint32, refundAccount *uint32) (Action, error) {
 	record, err := o.getOpenPayout(ctx, name)
 	if err != nil {
 		return Action{}, err

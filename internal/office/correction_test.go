@@ -324,9 +324,9 @@ func TestReviewCountsThePaidRowsThatACorrectionOmits(t *testing.T) {
 
 		action := NewPayoutAction(south.Name, []uint32{0}, buildList(2, 1))
 		action.Repeats = run.Name
-		requireNoError(t, office.PrepareCorrection(t.Context(), &action, true))
 		_, err = office.ReviewAction(t.Context(), action)
 		requireNoError(t, err)
-		requireNoError(t, submitAction(t, office, action))
+		requireError(t, office.PrepareCorrection(t.Context(), &action, true), "nor be removed")
+		requireError(t, submitAction(t, office, action), "were not removed")
 	})
 }

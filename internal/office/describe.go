@@ -115,6 +115,10 @@ func (d *description) addPayout(action Action) {
 	}
 	d.addLine("Replaces", "the approval of %d rows and %s; paid rows are not paid again",
 		len(replaced.Outputs), d.formatTotal(replaced.Outputs))
+	if source := replaced.Source; source != nil && *source != action.Account {
+		d.addLine("Changed", "funding: %s funds all unpaid rows, and %s gets back what the payout holds; if a revoked payer holds %[2]s, that money stays in the payout",
+			ledger.FormatAccount(action.Account), ledger.FormatAccount(*source))
+	}
 	for _, payer := range subtractAccounts(action.Payers, replaced.Payers) {
 		d.addLine("Added", "payer %s", ledger.FormatAccount(payer))
 	}

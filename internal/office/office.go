@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api"
@@ -49,6 +50,31 @@ func GetPublicKey(key ed25519.PrivateKey) chain.Key {
 func (o *Office) GetTime(ctx context.Context) (time.Time, error) {
 	header, err := o.Client.GetHeader(ctx, 0)
 	return o.Client.Genesis.GetSlotStart(header.Slot).UTC(), err
+}
+
+// confirmRefusal returns the result of check, which it repeats on a current block if it fails. Without such a block,
+// the error quotes that of check, and does not wrap it.
+func (o *Office) confirmRefusal(ctx context.Context, check func() error) error {
+	refusal := check()
+	if refusal == nil || errors.Is(refusal, api.ErrUnavailable) && !errors.Is(refusal, api.ErrNoAccount) {
+		return refusal
+	}
+	switch err := o.Client.WaitForCurrentBlock(ctx); {
+	case errors.Is(err, api.ErrNotCurrent):
+		return fmt.Errorf("%w\nSo this may be out of date: %s", err, refusal.Error())
+	case err != nil:
+		return err
+	}
+	return check()
+}
+
+// CheckChain returns api.ErrFork if the block on which proposal was approved contradicts the validators' chain.
+func (o *Office) CheckChain(ctx context.Context, proposal *Proposal) error {
+	proof, err := ledger.DecodeRoleProof(o.Client.Genesis, new(bls.Scheme), proposal.RoleProof)
+	if err != nil {
+		return nil //nolint:nilerr // A proposal needs no proof, and one without a valid proof contradicts nothing.
+	}
+	return o.Client.CompareHeader(ctx, proof.Block.Header)
 }
 
 func (o *Office) reportProgress(stage string, doneCount, totalCount int) {
@@ -87,7 +113,7 @@ func (o *Office) submitUntilExecuted(ctx context.Context, listPending func() ([]
 				hasSubmitted, resubmitTime = true, time.Now().Add(resubmitBlocks*interval)
 			}
 		}
-		if errors.As(err, new(signerError)) {
+		if errors.As(err, new(signerError)) || errors.Is(err, api.ErrFork) {
 			return err
 		}
 		if err != nil && !errors.Is(err, api.ErrUnavailable) || time.Since(lastProgress) >= o.Timeout {
@@ -140,6 +166,9 @@ type Result struct {
 	IsPartial bool
 	// WasExecuted reports that everything had executed before the call.
 	WasExecuted bool
+
+	// paidRemovals is the element of Rejections that names the rows which a correction removes, but which are paid.
+	paidRemovals error
 }
 
 // executeTransactions executes transactions that have the same signers.
@@ -160,7 +189,7 @@ func (o *Office) executeTransactions(ctx context.Context, stage string, transact
 	err := o.submitUntilExecuted(ctx, func() (pending []ledger.Transaction, err error) {
 		// The signers are checked first: once they are revoked, what has not executed never will.
 		if time.Since(signersCheckedAt) >= o.Client.Genesis.Parameters.BlockInterval {
-			signersError = o.checkSigners(ctx, transactions[0])
+			signersError = o.confirmRefusal(ctx, func() error { return o.checkSigners(ctx, transactions[0]) })
 			if signersError != nil && !errors.As(signersError, new(signerError)) {
 				return nil, signersError
 			}
@@ -214,8 +243,13 @@ func (o *Office) submitProposal(
 	ctx context.Context, proposal *Proposal, accountKey ed25519.PrivateKey,
 ) (Result, error) {
 	transactions, err := proposal.assembleTransactions()
+	if err == nil {
+		err = cmp.Or(o.CheckChain(ctx, proposal), o.checkOwnRole(ctx, proposal.Action))
+	}
 	if err == nil && proposal.Kind == ledger.KindFundPayout {
-		err = o.checkFunds(ctx, proposal.Action, transactions[len(transactions)-1].ComputeID(), accountKey)
+		err = o.confirmRefusal(ctx, func() error {
+			return o.checkFunds(ctx, proposal.Action, transactions[len(transactions)-1].ComputeID(), accountKey)
+		})
 	}
 	if err != nil {
 		return Result{}, err
@@ -229,10 +263,14 @@ func (o *Office) submitProposal(
 	} else if proposal.Kind == ledger.KindReversePayout {
 		result.listRejections(nil)
 	} else {
+		err = o.verifyCorrection(ctx, proposal.Action, &result)
 		result.listRejections(proposal.Outputs)
+		if result.paidRemovals != nil {
+			result.Rejections = append(result.Rejections, result.paidRemovals)
+		}
 		result.IsPartial = proposal.IsPayoutApproval() && len(result.Rejections) > 0
 	}
-	return result, nil
+	return result, err
 }
 
 // findWholeRejection returns the reason that applies to action rather than to one of its rows, if there is one.

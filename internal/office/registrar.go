@@ -17,6 +17,9 @@ import (
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
+// maxEnrolmentKeys keeps a transaction near half of the smallest max_block_bytes.
+const maxEnrolmentKeys = 1000
+
 // Enrolment is the account of a key, or the reason why it has none.
 type Enrolment struct {
 	Account uint32
@@ -51,7 +54,7 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 		return enrolments, err
 	}
 	var transactions []ledger.Transaction
-	for chunk := range slices.Chunk(newKeys, ledger.MaxRows) {
+	for chunk := range slices.Chunk(newKeys, maxEnrolmentKeys) {
 		contents := ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Salt: drawSalt()}
 		for _, key := range chunk {
 			contents.Keys = append(contents.Keys, key)

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,15 +14,28 @@ import (
 
 func (o *Office) getOpenPayout(ctx context.Context, name string) (api.Payout, error) {
 	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+	if err != nil {
+		return record, err
+	}
+	return record, checkOpen(record, name)
+}
+
+// getCurrentPayout reads the named payout from a current block. With api.ErrNotCurrent, it returns the latest known.
+func (o *Office) getCurrentPayout(ctx context.Context, name string) (api.Payout, error) {
+	waitError := o.Client.WaitForCurrentBlock(ctx)
+	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+	return record, cmp.Or(err, waitError)
+}
+
+func checkOpen(record api.Payout, name string) (err error) {
 	switch {
-	case err != nil:
 	case record.Payout != nil && record.Closed:
 		err = fmt.Errorf("the payout %q is closed; mixledger export payout lists its rows", name)
 	case !record.IsApproved():
 		err = fmt.Errorf("the ledger has no payout %q in %v; check the name, or submit its approved proposal",
 			name, record.Block)
 	}
-	return record, err
+	return err
 }
 
 // formatLastPayment returns a clause with the time of the latest payment, or nothing if that preceded format 3.
@@ -42,7 +56,7 @@ func (o *Office) DescribePayout(record api.Payout) string {
 
 // CheckComplete returns DescribePayout of the named payout, and an error if one of its approved rows is unpaid.
 func (o *Office) CheckComplete(ctx context.Context, name string) (string, error) {
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+	record, err := o.getCurrentPayout(ctx, name)
 	if err != nil || !record.IsApproved() {
 		return "", errors.Join(ErrUnconfirmed, err)
 	}
@@ -60,7 +74,7 @@ func listRowOutcomes(record api.Payout, list *payout.List, currency amount.Curre
 		outcome := payout.Outcome{Status: payout.StatusUnpaid}
 		switch state := record.GetRow(row.Recipient); {
 		case row.Recipient >= record.AccountCount:
-			outcome.Reason = ledger.OutcomeUnknownAccount.String()
+			outcome.Reason = ledger.OutcomeUnknownAccount.String() + "; once it exists, a correction must add this row"
 		case state.Amount != row.Amount:
 			outcome = payout.Outcome{Status: payout.StatusMismatch, Reason: payout.DescribeMismatch(currency, state.Amount)}
 			if state.Reversed {
@@ -80,11 +94,32 @@ func listRowOutcomes(record api.Payout, list *payout.List, currency amount.Curre
 	return outcomes
 }
 
-// ReportPayout returns each row's proven state, and the ledger's record, which may have more rows.
+// markUnknown makes every outcome that denies a payment unconfirmed, for lack of a current block.
+func markUnknown(outcomes []payout.Outcome) {
+	for index, outcome := range outcomes {
+		if outcome.IsPaid() || outcome.Status == payout.StatusUnconfirmed {
+			continue
+		}
+		outcomes[index] = payout.Outcome{Status: payout.StatusUnconfirmed, Reason: "no current block; it may have been paid since"}
+		if outcome.Reason != "" {
+			outcomes[index].Reason += " this was true: " + outcome.Reason
+		}
+	}
+}
+
+// ReportPayout returns each row's proven state, and the ledger's record, which may have more rows. With
+// api.ErrNotCurrent it may return both, and the rows that the record has not paid are unconfirmed.
 func (o *Office) ReportPayout(ctx context.Context, name string, list *payout.List) ([]payout.Outcome, api.Payout, error) {
-	record, err := o.getOpenPayout(ctx, name)
-	if err != nil {
+	record, err := o.getCurrentPayout(ctx, name)
+	if err != nil && !errors.Is(err, api.ErrNotCurrent) {
 		return nil, record, err
 	}
-	return listRowOutcomes(record, list, amount.GetCurrency(o.Client.Genesis)), record, nil
+	if refusal := checkOpen(record, name); refusal != nil {
+		return nil, record, errors.Join(err, refusal)
+	}
+	outcomes := listRowOutcomes(record, list, amount.GetCurrency(o.Client.Genesis))
+	if err != nil {
+		markUnknown(outcomes)
+	}
+	return outcomes, record, err
 }

@@ -47,8 +47,11 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	if len(action.Outputs) == 0 && action.PayoutName == "" {
 		return nil, nil
 	}
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
-	switch {
+	record, payoutError := o.reviewPayout(ctx, action.PayoutName)
+	if payoutError != nil && !errors.Is(payoutError, api.ErrNotCurrent) {
+		return nil, payoutError
+	}
+	switch err = o.checkPayoutAction(ctx, action, record); {
 	case err != nil:
 		return nil, err
 	case action.changesSupply():
@@ -59,14 +62,47 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	case action.IsPayoutApproval():
 		notes = o.reviewCorrection(action, record)
 	case action.Kind == ledger.KindClosePayout && record.IsApproved() && !record.Closed:
-		notes = []string{o.DescribePayout(record) + " Closing returns that to the account that funded it."}
+		notes = []string{o.DescribePayout(record) + " Closing returns that to " + describeSource(record) + "."}
 	case action.Kind == ledger.KindClosePayout:
 		notes = []string{fmt.Sprintf("the ledger has no open payout %q in %v", action.PayoutName, record.Block)}
 	}
 	if errors.Is(err, api.ErrIncomplete) {
 		notes, err = append(notes, "the check for repetitions is incomplete: "+err.Error()), nil
 	}
+	if payoutError != nil {
+		notes = append(notes, "more rows may be paid, since "+payoutError.Error())
+	}
 	return append(notes, listUnknownAccounts(action, record)...), err
+}
+
+// reviewPayout is getCurrentPayout, but does not wait if the payout has no approval: should a later block hold one,
+// the ledger rejects an approval that was signed without it.
+func (o *Office) reviewPayout(ctx context.Context, name string) (api.Payout, error) {
+	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+	if err != nil || !record.IsApproved() {
+		return record, err
+	}
+	return o.getCurrentPayout(ctx, name)
+}
+
+// checkPayoutAction refuses a correction that would not execute as it reads, and a closure whose money a revoked
+// payer could spend.
+func (o *Office) checkPayoutAction(ctx context.Context, action Action, record api.Payout) error {
+	switch {
+	case !record.IsApproved() || record.Closed:
+	case action.Replaces != nil && !action.Replaces.matchesPayout(record):
+		return fmt.Errorf("the payout %q has another approval in %v than the one that this replaces; make a new proposal", action.PayoutName, record.Block)
+	case action.Replaces != nil:
+		return o.checkPaidRows(action, record)
+	case action.Kind == ledger.KindClosePayout && record.Balance > 0:
+		source, err := o.Client.GetAccount(ctx, record.Source)
+		if err == nil && source.IsRevokedPayer && source.FrozenBy == 0 {
+			err = fmt.Errorf("closing returns the money to account %s, which a revoked payer holds; first freeze it, or correct the payout with --from",
+				ledger.FormatAccount(record.Source))
+		}
+		return err
+	}
+	return nil
 }
 
 func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]string, error) {
@@ -86,6 +122,13 @@ func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]strin
 	return []string{note}, searchError
 }
 
+func describeSource(record api.Payout) string {
+	if !record.IsFunded() {
+		return "nobody, since its payers pay from their own balances"
+	}
+	return "account " + ledger.FormatAccount(record.Source)
+}
+
 func getRepeatRemedy(kind ledger.Kind) string {
 	switch {
 	case kind.IsPayoutApproval():
@@ -99,6 +142,9 @@ func getRepeatRemedy(kind ledger.Kind) string {
 
 // sumPaidRows returns the number and the total of the outputs whose recipients have record's money.
 func sumPaidRows(record api.Payout, outputs []ledger.Output) (rowCount int, total uint64) {
+	if record.Payout == nil {
+		return 0, 0
+	}
 	for _, output := range outputs {
 		if row := record.GetRow(output.Recipient); row.Paid && !row.Reversed {
 			rowCount, total = rowCount+1, total+row.Amount

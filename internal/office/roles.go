@@ -62,3 +62,19 @@ func (a Action) CheckRoleChanges(roles ledger.RoleTable) error {
 	}
 	return nil
 }
+
+// checkOwnRole refuses to submit a role change after which the office's key could not read the outcome.
+func (o *Office) checkOwnRole(ctx context.Context, action Action) error {
+	if action.Kind != ledger.KindChangeRoles {
+		return nil
+	}
+	proof, err := o.Client.GetRoles(ctx)
+	if err != nil {
+		return err
+	}
+	roles, outcome := proof.Roles.ApplyChanges(action.RoleChanges)
+	if outcome == ledger.OutcomeConfirmed && roles.FindRoles(GetPublicKey(o.Key))&^ledger.RoleTokenAuthority == 0 {
+		return errors.New("nothing was submitted: the proposal revokes this key, which could then not read the outcome; submit it with another role key")
+	}
+	return nil
+}

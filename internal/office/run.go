@@ -58,6 +58,7 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 	if run.RowsPerBlock < 1 {
 		return nil, fmt.Errorf("rows per block is %d, expected at least 1", run.RowsPerBlock)
 	}
+	var paidRemovals error
 	if proposal := run.Proposal; proposal != nil {
 		if !proposal.IsPayoutApproval() || payout.DeriveID(proposal.PayoutName) != payout.DeriveID(run.Name) {
 			return nil, fmt.Errorf("the proposal is not an approval of the payout %q", run.Name)
@@ -70,18 +71,32 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 		if err != nil {
 			return nil, err
 		}
+		paidRemovals = result.paidRemovals
 	}
 	runner := &payoutRunner{Office: o, PayoutRun: run, rejections: make(map[int]ledger.Outcome)}
-	if err := runner.planRun(ctx); err != nil {
-		return nil, err
+	if err := o.confirmRefusal(ctx, func() error { return runner.planRun(ctx) }); err != nil {
+		return nil, errors.Join(paidRemovals, err)
 	}
-	for len(runner.queue) > 0 {
-		pending, err := runner.signNextRows()
+	err := runner.payQueuedRows(ctx)
+	if err == nil {
+		err = runner.refreshOutcomes(ctx)
+	}
+	if errors.Is(err, api.ErrFork) {
+		return nil, err
+	} else if err != nil {
+		markUnknown(runner.outcomes)
+	}
+	return runner.outcomes, errors.Join(paidRemovals, err)
+}
+
+func (r *payoutRunner) payQueuedRows(ctx context.Context) error {
+	for len(r.queue) > 0 {
+		pending, err := r.signNextRows()
 		if err == nil {
-			err = o.submitUntilExecuted(ctx, func() (transactions []ledger.Transaction, err error) {
-				pending, err = runner.collectOutcomes(ctx, pending)
+			err = r.submitUntilExecuted(ctx, func() (transactions []ledger.Transaction, err error) {
+				pending, err = r.collectOutcomes(ctx, pending)
 				if err == nil && len(pending) == 0 {
-					err = runner.resolveRejections(ctx)
+					err = r.resolveRejections(ctx)
 				}
 				for _, signed := range pending {
 					transactions = append(transactions, signed.transaction)
@@ -90,13 +105,30 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 			})
 		}
 		if err != nil {
-			return runner.outcomes, err
+			return err
 		}
-		if runner.hasRequeued {
-			runner.skipPaidRows(ctx)
+		if r.hasRequeued {
+			r.skipPaidRows(ctx)
 		}
 	}
-	return runner.outcomes, nil
+	return nil
+}
+
+// refreshOutcomes applies what other payers and the approvers have done to the rows during the run.
+func (r *payoutRunner) refreshOutcomes(ctx context.Context) error {
+	record, err := r.getCurrentPayout(ctx, r.Name)
+	if err != nil {
+		return errors.Join(ErrUnconfirmed, err)
+	}
+	for index, state := range listRowOutcomes(record, r.List, amount.GetCurrency(r.Client.Genesis)) {
+		switch outcome := &r.outcomes[index]; {
+		case state.Status == payout.StatusPaid && !outcome.IsPaid():
+			*outcome = payout.Outcome{Status: payout.StatusAlreadyPaid}
+		case state.Status != payout.StatusPaid && record.GetRow(r.List.Rows[index].Recipient).Paid:
+			*outcome = state
+		}
+	}
+	return nil
 }
 
 // planRun refuses a run that cannot complete, settles the rows that need no transaction, and queues the others.
@@ -115,11 +147,17 @@ func (r *payoutRunner) planRun(ctx context.Context) (err error) {
 	payer, currency := ledger.FormatAccount(r.statement.Number), amount.GetCurrency(r.Client.Genesis)
 	var mismatches payout.List
 	var remainder uint64
-	r.outcomes = listRowOutcomes(record, r.List, currency)
+	r.outcomes, r.queue = listRowOutcomes(record, r.List, currency), nil
+	// An account that did not exist at the approval, which then omitted its row, is above all that the payout names.
+	lastAccount := record.Source
+	for recipient := range record.ListRows() {
+		lastAccount = max(lastAccount, recipient)
+	}
 	for index, row := range r.List.Rows {
 		switch outcome := &r.outcomes[index]; {
-		// A row that was paid before its correction executed stays a mismatch, and does not hold up the others.
-		case outcome.Status == payout.StatusMismatch && !record.GetRow(row.Recipient).Paid:
+		// A row that was paid before its correction executed, or may have been omitted, stays a mismatch, and does not
+		// hold up the others.
+		case outcome.Status == payout.StatusMismatch && !record.GetRow(row.Recipient).Paid && row.Recipient <= lastAccount:
 			mismatches.Problems = append(mismatches.Problems, payout.Problem{Row: row.Number, Message: outcome.Reason})
 		case outcome.Status == payout.StatusPaid:
 			outcome.Status = payout.StatusAlreadyPaid

@@ -12,7 +12,8 @@ import (
 
 // Backend is the validator behind the API. Its methods are called from many goroutines.
 type Backend interface {
-	// GetState returns the committed ledger state, or an error while the validator is starting or catching up.
+	// GetState returns the committed ledger state. While the validator is starting or catching up it also returns an
+	// error, and the state may be old or nil.
 	GetState() (*ledgerstate.State, error)
 	// Submit offers signed transactions to the next proposers.
 	Submit(ctx context.Context, transactions [][]byte) error

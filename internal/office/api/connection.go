@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -9,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -28,7 +30,7 @@ import (
 var ErrUnavailable = errors.New("no validator answered")
 
 // ErrNoRole reports that no listed validator knows the key.
-var ErrNoRole = errors.New("the key has no role: it was revoked, or never added; use another role key")
+var ErrNoRole = errors.New("the key has no role: it was revoked or never added, or the listed validators lack the block that added it; use another role key")
 
 var errBehind = errors.New("validator is behind")
 
@@ -38,6 +40,8 @@ const (
 	// recentProbeTimeout for the heights of the others.
 	maxRecentAge       = 3
 	recentProbeTimeout = 2 * time.Second
+	// probeRoundTrips covers TCP, TLS and the request. Each may take as long as the last call.
+	probeRoundTrips = 3
 )
 
 // DialFunc opens a connection to address.
@@ -67,6 +71,15 @@ type Client struct {
 	rosters atomic.Pointer[chain.RosterChain]
 	// highest is the highest verified header.
 	highest chain.Header
+	// earlierRosters holds each value that rosters has had before, by epoch.
+	earlierRosters []chain.RosterChain
+	// blockIDs holds the verified blocks by height, and forkError the first conflict between them.
+	blockIDs  map[uint64]chain.Hash
+	forkError error
+	// connectTime is the start of Connect, and connectHeight the verified height at its end.
+	connectTime                time.Time
+	connectHeight              uint64
+	isMarkedCurrent, hasWaited bool
 	// publicTransport skips the membership check. It carries only proofs, which are public and verified, and is how
 	// the client learns of a validator that joined after genesis.
 	transport, publicTransport *http.Transport
@@ -94,6 +107,7 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 		dial = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
 	}
 	client := &Client{Genesis: genesis, scheme: new(bls.Scheme), addresses: addresses}
+	client.connectTime, client.blockIDs = time.Now(), make(map[uint64]chain.Hash)
 	client.callerKey = chain.Key(key.Public().(ed25519.PublicKey))
 	client.failureTimes = make([]time.Time, len(addresses))
 	client.rosters.Store(new(chain.NewRosterChain(genesis)))
@@ -113,50 +127,56 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 		}
 		return nil, fmt.Errorf("check the API address and the genesis file: %w", err)
 	}
-	client.findLatestBlock(ctx)
+	if client.findLatestBlock(ctx); client.forkError != nil {
+		client.Close()
+		return nil, client.forkError
+	}
+	client.connectHeight = client.highest.Height
 	return client, nil
 }
 
-// findLatestBlock selects the validator with the highest block. Later calls refuse a lower height, so no validator can
-// answer from an old block while an honest one is reachable.
+// findLatestBlock selects the validator with the highest block, and compares the others' blocks with its chain. Later
+// calls refuse a lower height.
 func (c *Client) findLatestBlock(ctx context.Context) {
-	for index, claimedHeight := range c.probeHeights(ctx) {
-		previousHeight := c.highest.Height
-		if claimedHeight <= previousHeight {
-			continue
-		}
-		attemptContext, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, minAttemptTimeout))
-		proof, err := c.fetchProof(attemptContext, c.addresses[index], 0)
-		cancel()
-		if err == nil && proof.Header.Height > previousHeight {
-			c.addressIndex = index
+	for _, result := range c.probeOthers(ctx) {
+		c.acceptProbe(result)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, c.getProbeTimeout()))
+	defer cancel()
+	for _, height := range slices.Backward(slices.Sorted(maps.Keys(c.blockIDs))) {
+		isTransition := func(transition chain.Transition) bool { return transition.Proof.Header.Height == height }
+		if height > 0 && height < c.highest.Height && !slices.ContainsFunc(c.rosters.Load().Transitions, isTransition) {
+			_, _ = c.fetchProof(ctx, c.addresses[c.addressIndex], height) // Only a verified header shows a fork.
 		}
 	}
 }
 
-// probeHeights returns the unverified height of each validator that Connect has not tried yet, and 0 for the others.
-func (c *Client) probeHeights(ctx context.Context) []uint64 {
+func (c *Client) getProbeTimeout() time.Duration {
+	return min(recentProbeTimeout+probeRoundTrips*c.lastCallDuration, minAttemptTimeout)
+}
+
+// probeOthers asks each validator that Connect has not tried yet for its latest block. The others' probes are empty.
+func (c *Client) probeOthers(ctx context.Context) []probe {
 	timeout, age := minAttemptTimeout, time.Since(c.Genesis.GetSlotStart(c.highest.Slot))
 	if age.Abs() <= maxRecentAge*c.Genesis.Parameters.BlockInterval {
-		timeout = recentProbeTimeout
+		timeout = c.getProbeTimeout()
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, timeout))
 	defer cancel()
-	heights, request := make([]uint64, len(c.addresses)), proofRequest{RosterEpoch: c.rosters.Load().Roster.Epoch}
+	probes := make([]probe, len(c.addresses))
 	var group sync.WaitGroup
-	for index, address := range c.addresses {
+	for index := range c.addresses {
 		if index == c.lastSuccessIndex || c.hasFailedRecently(index) {
 			continue
 		}
 		group.Go(func() {
-			var response proofResponse
-			if postRequest(ctx, c.publicTransport, "https://"+address+proofMethod.path, request, &response) == nil {
-				heights[index] = chain.ReadHeader(wire.NewReader(response.Proof)).Height
+			if result, err := c.sendProbe(ctx, index); err == nil {
+				probes[index] = result
 			}
 		})
 	}
 	group.Wait()
-	return heights
+	return probes
 }
 
 // GetVerifiedHeight returns the height of the highest block that the client has verified.
@@ -266,31 +286,44 @@ func (c *Client) fetchHeader(ctx context.Context, address string, height uint64)
 }
 
 func (c *Client) fetchProof(ctx context.Context, address string, height uint64) (chain.BlockProof, error) {
-	var response proofResponse
-	for isComplete := false; !isComplete; isComplete = len(response.Transitions) < maxTransitions {
-		response = proofResponse{}
+	for {
+		var response proofResponse
 		request := proofRequest{Height: height, RosterEpoch: c.rosters.Load().Roster.Epoch}
 		if err := postRequest(ctx, c.publicTransport, "https://"+address+proofMethod.path, request, &response); err != nil {
 			return chain.BlockProof{}, err
 		}
-		for _, encoded := range response.Transitions {
-			if err := c.followTransition(encoded); err != nil {
-				return chain.BlockProof{}, err
-			}
+		proof, err := c.verifyProof(request, response)
+		if err == nil || c.rosters.Load().Roster.Epoch < request.RosterEpoch+maxTransitions {
+			return proof, err
 		}
 	}
-	if len(response.Proof) == 0 && height == 0 {
+}
+
+// verifyProof follows the transitions of response that are new, and then verifies and records its header.
+func (c *Client) verifyProof(request proofRequest, response proofResponse) (chain.BlockProof, error) {
+	knownCount := int(c.rosters.Load().Roster.Epoch - request.RosterEpoch)
+	for _, encoded := range response.Transitions[min(knownCount, len(response.Transitions)):] {
+		if err := c.followTransition(encoded); err != nil {
+			return chain.BlockProof{}, err
+		}
+	}
+	if len(response.Proof) == 0 && request.Height == 0 {
 		return chain.BlockProof{Header: c.Genesis.Header()}, nil
 	}
 	proof, err := wire.Decode(response.Proof, chain.ReadBlockProof)
-	switch epoch := c.rosters.Load().Roster.Epoch; {
+	switch header, epoch := proof.Header, c.rosters.Load().Roster.Epoch; {
 	case err != nil:
-	case proof.Header.RosterEpoch < epoch:
-		err = fmt.Errorf("%w: at roster epoch %d, expected %d", errBehind, proof.Header.RosterEpoch, epoch)
-	case height != 0 && proof.Header.Height != height:
-		err = fmt.Errorf("proof is for height %d, expected %d", proof.Header.Height, height)
+	case header.RosterEpoch < epoch:
+		if c.earlierRosters[header.RosterEpoch].VerifyHeader(c.scheme, c.Genesis.ID(), proof) == nil {
+			err = c.recordHeader(header)
+		}
+		err = cmp.Or(err, fmt.Errorf("%w: at roster epoch %d, expected %d", errBehind, header.RosterEpoch, epoch))
+	case request.Height != 0 && header.Height != request.Height:
+		err = fmt.Errorf("proof is for height %d, expected %d", header.Height, request.Height)
 	default:
-		err = c.rosters.Load().VerifyHeader(c.scheme, c.Genesis.ID(), proof)
+		if err = c.rosters.Load().VerifyHeader(c.scheme, c.Genesis.ID(), proof); err == nil {
+			err = c.recordHeader(header)
+		}
 	}
 	if err == nil && proof.Header.Height >= c.highest.Height {
 		c.highest = proof.Header
@@ -307,7 +340,7 @@ func (c *Client) followTransition(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	c.rosters.Store(&rosters)
+	c.earlierRosters = append(c.earlierRosters, *c.rosters.Swap(&rosters))
 	c.transport.CloseIdleConnections() // The validator may have been removed.
-	return nil
+	return cmp.Or(c.recordHeader(c.highest), c.recordBlock(transition.Proof.Header.Height, transition.Proof.Header.Hash()))
 }

@@ -83,6 +83,9 @@ func (c *Client) retryUntilCaughtUp(ctx context.Context, address string, attempt
 
 // tryValidators runs attempt against each address in turn, until one succeeds. Within AskEachValidator it has one.
 func (c *Client) tryValidators(ctx context.Context, attempt attemptFunc) error {
+	if c.forkError != nil {
+		return c.forkError
+	}
 	// On a slow link, every call of an export takes about as long as the last one.
 	timeout := min(max(minAttemptTimeout+c.extraTimeout, 2*c.lastCallDuration), transferTimeout)
 	for {
@@ -92,6 +95,8 @@ func (c *Client) tryValidators(ctx context.Context, attempt attemptFunc) error {
 			start := time.Now()
 			isLate, err := c.runAttempt(ctx, timeout, attempt)
 			switch {
+			case c.forkError != nil:
+				return c.forkError
 			case err == nil:
 				c.recordDuration(time.Since(start))
 				return nil

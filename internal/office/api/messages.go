@@ -27,6 +27,11 @@ type method[Request, Response any] struct {
 	roles ledger.RoleSet
 }
 
+// readsHistory reports whether the method at path serves only certified history, which is true however old it is.
+func readsHistory(path string) bool {
+	return path == proofMethod.path || path == blocksMethod.path || path == allocationMethod.path
+}
+
 // officers excludes the payer, whose machine runs unattended, and the token authority.
 const officers = ledger.RoleRegistrar | ledger.RoleApprover | ledger.RoleAuditor
 
@@ -94,6 +99,8 @@ type accountOpening struct {
 	Registry  registryOpening `json:"registry"`
 	Roles     []byte          `json:"roles"`
 	Statement []byte          `json:"statement,omitempty"` // for auditors only
+	// IsRevokedPayer has no proof.
+	IsRevokedPayer bool `json:"revoked_payer,omitempty"`
 }
 
 type payoutOpening struct {

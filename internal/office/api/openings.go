@@ -88,7 +88,9 @@ func (c call) openKeys(view ledgerstate.SystemView, keys []chain.Key) (keysOpeni
 func (c call) openAccount(view ledgerstate.SystemView, account uint32) (accountOpening, error) {
 	opening := accountOpening{Registry: registryOpening{view.AccountKeys.BuildProof(int(account)), view.Frozen}}
 	opening.Roles = view.Roles.Append(nil)
-	if statement, exists := c.state.GetStatement(account); exists && c.roles&ledger.RoleAuditor != 0 {
+	statement, exists := c.state.GetStatement(account)
+	opening.IsRevokedPayer = exists && view.HasLostRole(statement.Key, ledger.RolePayer)
+	if exists && c.roles&ledger.RoleAuditor != 0 {
 		opening.Statement = statement.Encode()
 	}
 	return opening, nil

@@ -57,7 +57,10 @@ func (c *Client) verifyAnchor(ctx context.Context, anchor stateAnchor) (block Ce
 			anchor.Height, format)
 	}
 	block.Height, block.Time = anchor.Height, c.Genesis.GetSlotStart(block.proof.Header.Slot).UTC()
-	return block, ledger.VerifySystemCommitment(block.proof.Header, block.extension, block.commitment)
+	if err := ledger.VerifySystemCommitment(block.proof.Header, block.extension, block.commitment); err != nil || block.Height == 1 {
+		return block, err
+	}
+	return block, c.recordBlock(block.Height-1, block.extension.Parent)
 }
 
 // callProven returns the block of the first response that verify accepts.
@@ -230,6 +233,8 @@ type AccountInfo struct {
 	Key      chain.Key
 	FrozenBy ledger.RoleSet // 0 if the account is not frozen
 	Balance  *uint64        // for auditors only
+	// IsRevokedPayer is the validator's word that Key has lost the payer's role.
+	IsRevokedPayer bool
 }
 
 // GetAccount returns an account's key and state.
@@ -243,7 +248,7 @@ func (c *Client) GetAccount(ctx context.Context, account uint32) (info AccountIn
 		if !isOpened {
 			return errors.New("response lacks the account's key")
 		}
-		info = AccountInfo{Block: block, Key: chain.Key(key), FrozenBy: registry.Frozen.FindRole(account)}
+		info = AccountInfo{Block: block, Key: chain.Key(key), FrozenBy: registry.Frozen.FindRole(account), IsRevokedPayer: opening.IsRevokedPayer}
 		roles, err := verifyRoles(block, opening.Roles)
 		if err != nil || roles.FindRoles(c.callerKey)&ledger.RoleAuditor == 0 {
 			return err

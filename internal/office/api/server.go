@@ -36,14 +36,14 @@ type Config struct {
 	Middleware func(http.Handler) http.Handler
 }
 
-// findRoles returns the current roles of the peer of a complete handshake, or an error while the validator is not ready.
+// findRoles returns the roles of the peer of a complete handshake, with an error while the validator is not ready.
 func (c *Config) findRoles(connection tls.ConnectionState) (ledger.RoleSet, error) {
 	state, err := c.Backend.GetState()
 	key, keyError := getPeerKey(connection)
-	if err != nil || keyError != nil {
+	if state == nil || keyError != nil {
 		return 0, err
 	}
-	return state.GetSystem().Roles.FindRoles(key), nil
+	return state.GetSystem().Roles.FindRoles(key), err
 }
 
 // Serve answers callers on listener until ctx is done, and closes listener. It returns nil after ctx is done.
@@ -146,7 +146,11 @@ func serveCall[Request, Response any](h *handler, writer http.ResponseWriter, re
 	}
 	var body []byte
 	var releaseResponse func()
-	err = h.runLimited(request.Context(), func(state *ledgerstate.State) error {
+	err = h.runLimited(request, func(state *ledgerstate.State) error {
+		// A validator that is catching up may have executed a revocation while the body arrived.
+		if current, _ := h.findRoles(getConnectionState(request)); current&roles != roles {
+			return ErrNoRole
+		}
 		response, err := execute(call{request.Context(), roles, &h.replacements, h.Backend, state}, arguments)
 		if err == nil {
 			body, releaseResponse, err = h.encodeResponse(response)
@@ -162,10 +166,14 @@ func serveCall[Request, Response any](h *handler, writer http.ResponseWriter, re
 	return nil
 }
 
+func getConnectionState(request *http.Request) tls.ConnectionState {
+	return request.Context().Value(callerConnKey{}).(*callerConn).ConnectionState()
+}
+
 // authorize returns the caller's roles at the time of the request. Without one of required, it answers and returns 0.
 func (h *handler) authorize(writer http.ResponseWriter, request *http.Request, required ledger.RoleSet) ledger.RoleSet {
-	roles, err := h.findRoles(request.Context().Value(callerConnKey{}).(*callerConn).ConnectionState())
-	if roles&required != 0 {
+	roles, err := h.findRoles(getConnectionState(request))
+	if roles&required != 0 && (err == nil || readsHistory(request.URL.Path)) {
 		return roles
 	}
 	switch writer.Header().Set("Connection", "close"); {
@@ -181,15 +189,15 @@ func (h *handler) authorize(writer http.ResponseWriter, request *http.Request, r
 }
 
 // runLimited bounds the CPU that the API takes from consensus and mixing. Network transfers lie outside the limit.
-func (h *handler) runLimited(ctx context.Context, execute func(*ledgerstate.State) error) error {
+func (h *handler) runLimited(request *http.Request, execute func(*ledgerstate.State) error) error {
 	select {
 	case h.activeCalls <- struct{}{}:
 		defer func() { <-h.activeCalls }()
-	case <-ctx.Done():
-		return ctx.Err()
+	case <-request.Context().Done():
+		return request.Context().Err()
 	}
 	state, err := h.Backend.GetState()
-	if err != nil {
+	if state == nil || err != nil && !readsHistory(request.URL.Path) {
 		return err
 	}
 	return execute(state)

@@ -18,6 +18,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/ledger/system"
+	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -113,6 +114,18 @@ func (a *Archive) indexBlock(current *Ledger) error {
 		a.transitions, a.rosters = append(a.transitions, *current.transition), append(a.rosters, current.directory.Roster)
 	}
 	return a.cache.appendEntry(current.Header.Height, a.replay.verifiedSize, current.execution.Results)
+}
+
+// compareChain returns api.ErrFork if the file contradicts the validators' chain, which ends at latestHeight.
+func (a *Archive) compareChain(client *api.Client, latestHeight uint64) error {
+	if latestHeight == 0 || latestHeight >= a.Last.Header.Height {
+		return client.CompareHeader(a.ctx, a.Last.Header)
+	}
+	stored, err := a.readBlock(latestHeight)
+	if err != nil {
+		return err
+	}
+	return client.CompareHeader(a.ctx, stored.Proof.Header)
 }
 
 // block is a certified block with its results.

@@ -38,6 +38,9 @@ func ExportChain(ctx context.Context, client *api.Client, path string, onProgres
 		if err != nil {
 			return err
 		}
+		if err := a.compareChain(client, latest.Height); err != nil {
+			return err
+		}
 		return a.downloadBlocks(client, latest.Height)
 	}
 	// A block that failed may have changed the state, so the archive is opened again.

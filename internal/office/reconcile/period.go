@@ -34,6 +34,9 @@ func (a *Archive) FindPeriod(bounds Bounds) (Period, error) {
 		return Period{}, fmt.Errorf("%s ends at height %d, before height %d", a.path, height, required)
 	case bounds.Start.After(a.Last.GetTime()):
 		return Period{}, fmt.Errorf("%s ends at %s, before the period; export the chain again", a.path, a.Last.GetTime().Format(time.RFC3339))
+	case bounds.End.After(a.Last.GetTime().Add(time.Nanosecond)) && bounds.LastHeight == 0:
+		return Period{}, fmt.Errorf("%s ends at %s, before the period does; export the chain again once it is over, or omit --to for a report up to that time",
+			a.path, a.Last.GetTime().Format(time.RFC3339))
 	}
 	period := Period{max(bounds.FirstHeight, 1), cmp.Or(bounds.LastHeight, height)}
 	startCount, startError := a.countBlocksBefore(bounds.Start, 0)

@@ -37,3 +37,19 @@ func TestFalseSlotOfOneBlockDoesNotMoveAPeriod(t *testing.T) {
 		})
 	}
 }
+
+func TestPeriodThatEndsAfterTheFileIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, path := apitest.Start(t, 1), filepath.Join(t.TempDir(), "chain")
+		network.AdvanceBlocks(4)
+		exportChain(t, network, path)
+		requireNoError(t, UseArchive(t.Context(), network.Genesis, path, func(a *Archive) error {
+			for slot, isCovered := range map[uint64]bool{4: true, 5: false} {
+				if _, err := a.FindPeriod(Bounds{End: network.Genesis.GetSlotStart(slot).Add(1)}); (err == nil) != isCovered {
+					t.Errorf("a period that includes slot %d gave the error %v", slot, err)
+				}
+			}
+			return nil
+		}))
+	})
+}

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,6 +13,9 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 )
+
+// ErrNotPaid comes with the description of a valid receipt whose transaction did not pay all of its rows.
+var ErrNotPaid = errors.New("the receipt is valid, but its transaction did not pay every row")
 
 // Verify checks a chain file or a payment receipt against genesis alone, and describes what it proves.
 func Verify(ctx context.Context, genesis *chain.Genesis, input *bufio.Reader) (string, error) {
@@ -64,9 +68,9 @@ func verifyReceipt(genesis *chain.Genesis, input io.Reader) (string, error) {
 	for _, row := range receipt.Rows {
 		outcome := "paid"
 		if row.Status != client.StatusConfirmed {
-			outcome = "NOT PAID by this transaction: " + row.Reason.Describe()
+			outcome, err = "NOT PAID by this transaction: "+row.Reason.Describe(), ErrNotPaid
 		}
 		fmt.Fprintf(&text, "To account %s: %s, %s\n", row.Recipient, amount.GetCurrency(genesis).FormatWithCode(row.Amount), outcome)
 	}
-	return text.String(), nil
+	return text.String(), err
 }

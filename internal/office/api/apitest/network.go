@@ -61,16 +61,17 @@ type Network struct {
 	t          *testing.T
 	allocation ledger.Allocation
 
-	mutex       sync.Mutex
-	listeners   map[string]*pipelistener.Listener
-	header      chain.Header
-	directory   *chain.Directory
-	records     []store.Record
-	transitions [][]byte
-	pending     []byte
-	change      *chain.RosterChange
-	isHalted    bool
-	falseSlots  map[uint64]uint64 // by height
+	mutex         sync.Mutex
+	listeners     map[string]*pipelistener.Listener
+	header        chain.Header
+	directory     *chain.Directory
+	records       []store.Record
+	transitions   [][]byte
+	pending       []byte
+	change        *chain.RosterChange
+	isHalted      bool
+	maxBlockBytes int
+	falseSlots    map[uint64]uint64 // by height
 }
 
 // NewGenesis returns a network of three validators and accountCount opening accounts.
@@ -202,6 +203,13 @@ func (n *Network) SetHalted(isHalted bool) {
 	n.isHalted = isHalted
 }
 
+// SetMaxBlockBytes limits the bodies of later blocks to size.
+func (n *Network) SetMaxBlockBytes(size int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.maxBlockBytes = size
+}
+
 // SetFalseSlots gives later blocks the slots in slotsByHeight, as one proposer could before format 3.
 func (n *Network) SetFalseSlots(slotsByHeight map[uint64]uint64) {
 	n.mutex.Lock()
@@ -246,7 +254,7 @@ func (n *Network) produceBlock() error {
 	if err != nil {
 		return err
 	}
-	execution := n.State.Execute(height, []*ledgerstate.Batch{batch}, n.Genesis.Parameters.MaxBlockBytes)
+	execution := n.State.Execute(height, []*ledgerstate.Batch{batch}, cmp.Or(n.maxBlockBytes, n.Genesis.Parameters.MaxBlockBytes))
 	block, err := assembly.Parent{Genesis: n.Genesis, Header: n.header, Directory: n.directory}.Assemble(new(bls.Scheme), execution, actions, 0, 0)
 	if err != nil {
 		return err

@@ -1,0 +1,144 @@
+package office
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+func TestRemovalOfAPaidRowIsRefusedOrReportedAtEveryStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, action := connectOffice(network, "approver-1"), NewPayoutAction(run.Name, []uint32{0}, buildList(3, 2))
+		late := action
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
+		run.List = buildList(2, 1)
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+
+		requireError(t, office.PrepareCorrection(t.Context(), &late, true), "has been paid 100.00 XTS")
+		_, err = office.ReviewAction(t.Context(), action)
+		requireError(t, err, "has been paid 100.00 XTS")
+		run.List, run.Proposal = buildList(3, 2), approveAction(t, network.Genesis, action)
+		_, err = connectOffice(network, "registrar").SubmitProposal(t.Context(), run.Proposal)
+		requireError(t, err, "it is unknown whether")
+		result, err := office.SubmitProposal(t.Context(), run.Proposal)
+		if err != nil || !result.IsPartial {
+			t.Fatalf("the correction gave %+v and the error %v, expected IsPartial", result, err)
+		}
+		outcomes, err := office.RunPayout(t.Context(), run)
+		requireError(t, err, "account "+ledger.FormatAccount(2)+": already paid")
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusPaid: 2})
+	})
+}
+
+func TestCorrectionReportsRowsThatChangeBetweenItsTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, list := apitest.Start(t, ledger.MaxRows+2), buildList(1, ledger.MaxRows+1)
+		for index := range list.Rows {
+			list.Rows[index].Amount = 10
+		}
+		office, first := connectOffice(network, "approver-1"), NewPayoutAction("week", []uint32{0}, list)
+		requireNoError(t, submitAction(t, office, first))
+		action := NewPayoutAction("week", []uint32{0}, list)
+		action.Outputs[0].Amount, action.Outputs[1].Amount = 7, 7
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
+		payRow := func(index int) {
+			rows := &payout.List{Rows: list.Rows[index : index+1]}
+			_, err := office.RunPayout(t.Context(), PayoutRun{Name: "week", List: rows, PayerKey: apitest.DeriveKey(0), RowsPerBlock: 1})
+			requireNoError(t, err)
+		}
+		payRow(0)
+		proposal := approveAction(t, network.Genesis, action)
+		transactions, err := proposal.assembleTransactions()
+		requireNoError(t, errors.Join(err, office.Client.Submit(t.Context(), transactions[:1])))
+		network.AdvanceBlocks(1)
+		payRow(1)
+		reversal, err := office.PrepareReversal(t.Context(), "week", 1, nil)
+		requireNoError(t, errors.Join(err, submitAction(t, office, reversal)))
+
+		result, err := office.SubmitProposal(t.Context(), proposal)
+		if err != nil || len(result.Rejections) != 1 {
+			t.Fatalf("the correction gave %v and the error %v, expected one omitted row", result.Rejections, err)
+		}
+		requireError(t, result.Rejections[0], ledger.FormatAccount(2))
+	})
+}
+
+func TestRunReportsARejectedRowThatAnotherPayerHasPaidSince(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, other := connectOffice(network, "payer"), connectOffice(network, "approver-1")
+		_, err := other.SetFrozen(t.Context(), 2, true)
+		requireNoError(t, err)
+		office.OnProgress = func(stage string, _, _ int) {
+			if stage != "Paying" {
+				return
+			}
+			office.OnProgress = nil
+			_, unfreezeError := other.SetFrozen(t.Context(), 2, false)
+			_, err := other.RunPayout(t.Context(), PayoutRun{Name: run.Name, List: buildList(2, 1), PayerKey: apitest.DeriveKey(1), RowsPerBlock: 1})
+			requireNoError(t, errors.Join(unfreezeError, err))
+		}
+		outcomes, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusAlreadyPaid: 1, payout.StatusPaid: 2})
+	})
+}
+
+func TestOmittedRowDoesNotHoldUpTheOthersOnceItsAccountExists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(rowCount+1, 2))
+		_, err := connectOffice(network, "registrar").EnrolKeys(t.Context(), []chain.Key{apitest.DerivePublicKey("late")})
+		requireNoError(t, err)
+		run.Proposal = nil
+		outcomes, err := connectOffice(network, "payer").RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusPaid: 1, payout.StatusMismatch: 1})
+	})
+}
+
+func TestRevokedPayerSubmitsNoRevocationAndGetsNoRefund(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, keys := connectOffice(network, "approver-1"), []chain.Key{apitest.DerivePublicKey(0)}
+		run.List = buildList(2, 1)
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, errors.Join(err, submitAction(t, office, NewRolesAction(ledger.RolePayer, nil, keys))))
+		revocation := NewRolesAction(ledger.RolePayer, keys, nil)
+		requireError(t, submitAction(t, connectOffice(network, "0"), revocation), "nothing was submitted")
+		requireNoError(t, submitAction(t, office, revocation))
+
+		_, err = office.PrepareReversal(t.Context(), run.Name, 2, nil)
+		requireError(t, err, "a revoked payer holds")
+		_, err = office.PrepareReversal(t.Context(), run.Name, 2, new(uint32(1)))
+		requireNoError(t, err)
+		closure := Action{Kind: ledger.KindClosePayout, PayoutName: run.Name}
+		_, err = office.ReviewAction(t.Context(), closure)
+		requireError(t, err, "a revoked payer holds")
+		_, freezeError := office.SetFrozen(t.Context(), 0, true)
+		_, err = office.ReviewAction(t.Context(), closure)
+		requireNoError(t, errors.Join(freezeError, err))
+	})
+}
+
+func TestEnrolmentFitsTheSmallestBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		network.SetMaxBlockBytes(64 << 10)
+		keys := make([]chain.Key, 2100)
+		for index := range keys {
+			keys[index] = apitest.DerivePublicKey(fmt.Sprint("new ", index))
+		}
+		enrolments, err := connectOffice(network, "registrar").EnrolKeys(t.Context(), keys)
+		if err != nil || len(enrolments) != len(keys) {
+			t.Errorf("%d enrolments and the error %v, expected %d", len(enrolments), err, len(keys))
+		}
+	})
+}
