@@ -47,16 +47,20 @@ func (c officeClass) resolveConflicts(s *State, items []*candidate) []*candidate
 	return slices.CompactFunc(items, func(a, b *candidate) bool { return a.id == b.id })
 }
 
-// limitSize admits small transactions first, so that bulk enrolments and
+// getOfficeCost ranks small transactions first, so that bulk enrolments and
 // approvals cannot delay a freeze. A change of roles precedes them, so that a
 // stolen key cannot delay its own revocation.
+func getOfficeCost(item *candidate) int {
+	if item.kind == ledger.KindChangeRoles {
+		return 0
+	}
+	return len(item.transaction)
+}
+
 func (officeClass) limitSize(items []*candidate, _ uint64, maxBytes int) []*candidate {
 	ranks := make([]rank, len(items))
 	for index, item := range items {
-		ranks[index] = rank{cost: len(item.transaction), index: index}
-		if item.kind == ledger.KindChangeRoles {
-			ranks[index].cost = 0
-		}
+		ranks[index] = rank{cost: getOfficeCost(item), index: index}
 	}
 	return keepBestRanked(items, ranks, maxBytes)
 }

@@ -43,7 +43,7 @@ func (p *Pool) Add(batch *Batch) {
 	}
 }
 
-// Select returns at most maxBytes of transactions in block order, and keeps them. It
+// Select returns at most maxBytes of transactions, the office's by getOfficeCost and the others by account, and keeps them. It
 // shares maxBytes between classes and accounts as a full block does, and seed breaks ties:
 // pools that hold the same backlog then offer different parts of it.
 func (p *Pool) Select(maxBytes int, seed uint64) (transactions []ledger.Transaction) {
@@ -61,6 +61,10 @@ func (p *Pool) selectCandidates(maxBytes int, seed uint64) []*candidate {
 	}
 	for _, items := range selected {
 		slices.SortFunc(items, func(a, b *candidate) int {
+			// A builder may stop waiting before a long hand-off has arrived.
+			if a.kind.GetClass() == ledger.ClassOffice && getOfficeCost(a) != getOfficeCost(b) {
+				return cmp.Compare(getOfficeCost(a), getOfficeCost(b))
+			}
 			if a.account != b.account {
 				return cmp.Compare(a.account, b.account)
 			}

@@ -35,3 +35,16 @@ func TestPoolSharesItsLimitsBetweenAccounts(t *testing.T) {
 	}
 	requireSelected(1000, third)
 }
+
+func TestPoolOffersAFreezeBeforeABulkEnrolment(t *testing.T) {
+	f, enrolment := newFixture(t, 2, 100), ledger.UnsignedTransaction{Kind: ledger.KindEnrol}
+	for index := range 10 {
+		enrolment.Keys = append(enrolment.Keys, derivePublicKey(10+index))
+	}
+	freeze := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 1})
+	var pool Pool
+	pool.Add(f.checkTransactions(f.signUnsigned(enrolment), f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), freeze))
+	if selected := pool.Select(testMaxBodyBytes, 1); len(selected) != 3 || !bytes.Equal(selected[0], freeze) {
+		t.Errorf("the first of %d transactions is not the freeze", len(selected))
+	}
+}
