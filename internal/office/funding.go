@@ -24,6 +24,15 @@ func (o *Office) findBalance(ctx context.Context, account uint32, accountKey ed2
 	return nil
 }
 
+// isRefunded reports whether action is known to return the balance of record to its source.
+func (o *Office) isRefunded(ctx context.Context, action Action, record api.Payout) bool {
+	if record.Source == action.Account {
+		return false
+	}
+	source, err := o.Client.GetAccount(ctx, record.Source)
+	return err == nil && !source.IsRevokedPayer
+}
+
 // checkFunds refuses to submit a payout's approval that its source cannot fund, because the ledger's rejection would
 // be final and both approvers would have to sign again. If the balance cannot be read, the ledger decides.
 func (o *Office) checkFunds(ctx context.Context, action Action, id chain.Hash, accountKey ed25519.PrivateKey) error {
@@ -34,7 +43,7 @@ func (o *Office) checkFunds(ctx context.Context, action Action, id chain.Hash, a
 	}
 	record, payoutError := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
 	available := *balance
-	if record.IsApproved() {
+	if record.IsApproved() && !o.isRefunded(ctx, action, record) {
 		available += record.Balance
 	}
 	_, required := sumPayableRows(record, action.Outputs)

@@ -3,6 +3,7 @@ package office
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -140,5 +141,35 @@ func TestEnrolmentFitsTheSmallestBlock(t *testing.T) {
 		if err != nil || len(enrolments) != len(keys) {
 			t.Errorf("%d enrolments and the error %v, expected %d", len(enrolments), err, len(keys))
 		}
+	})
+}
+
+func TestCorrectionWithAnotherSourceRefundsTheFirstAndSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, action := connectOffice(network, "approver-1"), NewPayoutAction(run.Name, []uint32{0, 1}, run.List)
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
+		action.Account = 1
+		if description := approveAction(t, network.Genesis, action).Describe(network.Genesis); !strings.Contains(description, "100008 gets back") {
+			t.Errorf("the description does not name the first source:\n%s", description)
+		}
+		requireNoError(t, submitAction(t, office, action))
+		requireBalance(t, network, 0, 0)
+		requireBalance(t, network, 1, -3*rowAmount)
+	})
+}
+
+func TestReplacedProposalSkipsNoCheckOfACorrection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, action := connectOffice(network, "approver-1"), NewPayoutAction(run.Name, []uint32{0}, buildList(2, 4))
+		run.List = buildList(2, 1)
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		action.Replaces = &ReplacedApproval{Payers: run.Proposal.Payers, Outputs: run.Proposal.Outputs[:2]}
+		requireError(t, office.PrepareCorrection(t.Context(), &action, true), "is not the approval")
+		action.Replaces.Outputs = run.Proposal.Outputs
+		requireError(t, office.PrepareCorrection(t.Context(), &action, false), "pass --correct")
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, true))
 	})
 }

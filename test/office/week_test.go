@@ -61,7 +61,9 @@ func TestEndToEndWeek(t *testing.T) {
 
 	t.Log("a closed payout pays nobody else, and its export still shows the paid rows")
 	m.writeFile("late.csv", fmt.Sprintf("account,amount\n%s,1\n", south))
-	m.runCommand("payout approve late.csv --name week-2 --payer %s --proposal late.proposal --key @approver-1 --yes", north)
+	const correct = "payout approve %s --name week-2 --correct --payer %s --proposal late.proposal --key @approver-1 --yes"
+	requireText(t, m.runRefusedCommand(correct, "late.csv", north), "has been paid")
+	m.runCommand(correct, m.writeFile("corrected.csv", fmt.Sprintf("account,amount\n%s,100\n%s,20\n%s,30\n%s,1\n", amal, shop, other, south)), north)
 	m.runCommand("office approve late.proposal --key @approver-2 --yes")
 	m.runCommand("office submit late.proposal --key @payer")
 	m.executeProposal("close-payout week-2")

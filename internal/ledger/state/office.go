@@ -30,7 +30,7 @@ func newOfficeExecutor(run *executor, items []*candidate) officeExecutor {
 func (e officeExecutor) executeTransaction(item *candidate) {
 	e.decodeTransaction(item)
 	contents := &e.contents
-	var transfer system.Transfer
+	var transfer, refund system.Transfer
 	isExpired := e.editor.IsExpired(contents)
 	if !isExpired {
 		e.expirySlot = min(e.expirySlot, e.editor.GetExpirySlot(contents))
@@ -52,7 +52,7 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 	case contents.Kind == ledger.KindRedeem:
 		transfer = e.changeSupply(e.redeemAmount)
 	case contents.Kind == ledger.KindFundPayout:
-		transfer = e.fundPayout()
+		transfer, refund = e.fundPayout()
 	case contents.Kind == ledger.KindClosePayout:
 		transfer = e.closePayout()
 	case contents.Kind == ledger.KindApprovePayout:
@@ -66,7 +66,7 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 	e.results.AddTransaction(summary)
 	record := system.Record{
 		ID: item.id, Height: e.summary.Height, Kind: contents.Kind,
-		Account: contents.Account, Payout: contents.Payout, Outcomes: summary,
+		Account: contents.Account, Payout: contents.Payout, Outcomes: summary, Refund: refund,
 	}
 	if transfer.Change != 0 {
 		record.Account, record.Change = transfer.Account, transfer.Change

@@ -60,19 +60,23 @@ func (e *executor) isRevokedPayer(account uint32) bool {
 	return e.lastPayer.isRevoked
 }
 
-func (e officeExecutor) fundPayout() (transfer system.Transfer) {
+func (e officeExecutor) fundPayout() (transfer, refund system.Transfer) {
 	contents := &e.contents
 	if contents.Account >= e.summary.AccountCount {
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeInsufficientFunds)
-		return transfer
+		return transfer, refund
 	}
 	balance, log := e.peekAccount(contents.Account).Balance, e.state.officeLog
 	if len(e.officeLog) > 0 {
 		log = slices.Concat(log, e.officeLog)
 	}
-	e.outcomes, transfer = e.editor.FundPayout(contents, e.summary.AccountCount, balance, log)
+	// The money of a revoked payer's account is the office's, and passes to its successor.
+	payout := e.editor.GetPayout(contents.Payout)
+	refundsSource := e.summary.Format >= chain.Format4 && payout != nil && payout.Source != contents.Account && !e.isRevokedPayer(payout.Source)
+	e.outcomes, transfer, refund = e.editor.FundPayout(contents, e.summary.AccountCount, balance, refundsSource, log)
 	e.applyTransfer(transfer)
-	return transfer
+	e.applyTransfer(refund)
+	return transfer, refund
 }
 
 func (e officeExecutor) closePayout() system.Transfer {

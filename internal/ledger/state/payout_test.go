@@ -257,3 +257,26 @@ func TestPayoutsConserveMoney(t *testing.T) {
 		}
 	})
 }
+
+func TestCorrectionWithAnotherSourceRefundsTheFirst(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		f, week := newFixture(t, 4, 100), approval{name: "week", payers: []uint32{2}, rows: buildRows(3, 30)}
+		f.requireApproval(week, ledger.OutcomeConfirmed)
+		week.source, week.rows = 1, buildRows(3, 101)
+		expectedRefund := system.Transfer{Change: 30}
+		if payer := (ledger.RoleChange{Role: ledger.RolePayer, Key: derivePublicKey(0)}); isRevoked {
+			f.commitBlock(f.signRoleChanges(payer))
+			payer.Revoke, expectedRefund.Change = true, 0
+			f.commitBlock(f.signRoleChanges(payer))
+		} else {
+			f.requireApproval(week, ledger.OutcomeInsufficientFunds)
+		}
+		f.requireBalances(70, 100)
+		week.rows = buildRows(3, 40)
+		f.requireApproval(week, ledger.OutcomeConfirmed)
+		f.requireBalances(uint64(70+expectedRefund.Change), uint64(90-expectedRefund.Change))
+		if log := f.state.GetSystem().Records; log[len(log)-1].Refund != expectedRefund {
+			t.Errorf("record is %+v, expected the refund %+v", log[len(log)-1], expectedRefund)
+		}
+	}
+}

@@ -38,8 +38,8 @@ func readFunding(reader *wire.Reader) Funding {
 
 // Transfer is an office transaction's effect on the balance of one account.
 type Transfer struct {
-	Account uint32
-	Change  int64
+	Account uint32 `json:"account"`
+	Change  int64  `json:"change"`
 }
 
 // SumUnpaid returns the number and the total of the rows that were never paid.
@@ -61,23 +61,24 @@ func (s *State) SumPayoutBalances() (total uint64) {
 }
 
 // FundPayout executes KindFundPayout, whose Account exists and has sourceBalance, and returns one outcome per row. The
-// caller applies the transfer. If the last transaction of a revision is rejected whole, the payout stays as it was.
-// log is the office log up to contents.
+// caller applies both transfers. If the last transaction of a revision is rejected whole, the payout stays as it was.
+// With refundsSource, the payout's balance returns to its present source, and Account funds all unpaid rows. log is
+// the office log up to contents.
 func (e *Editor) FundPayout(
-	contents *ledger.UnsignedTransaction, accountCount uint32, sourceBalance uint64, log []Record,
-) ([]ledger.Outcome, Transfer) {
+	contents *ledger.UnsignedTransaction, accountCount uint32, sourceBalance uint64, refundsSource bool, log []Record,
+) (_ []ledger.Outcome, transfer, refund Transfer) {
 	payout, transfer := e.editPayout(contents.Payout), Transfer{Account: contents.Account}
 	if payout.Closed {
-		return contents.RepeatOutcome(ledger.OutcomePayoutClosed), transfer
+		return contents.RepeatOutcome(ledger.OutcomePayoutClosed), transfer, refund
 	}
 	// The base alone does not show a revision that a later one has undone.
 	if contents.KnownHeight != 0 && payout.revisionHeight > contents.KnownHeight {
 		payout.takeDraft(contents)
-		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), transfer
+		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), transfer, refund
 	}
 	outcomes, rows := payout.collectRevision(contents, accountCount, e.protocol.Format)
 	if rows == nil {
-		return outcomes, transfer
+		return outcomes, transfer, refund
 	}
 	rows.Name = contents.Revision.Name
 	repeatedIDs := e.next.findNewRepeats(payout, rows, log)
@@ -85,14 +86,21 @@ func (e *Editor) FundPayout(
 	// Repetitions are ordered by their first approval, so a correction must not make the whole payout a new one.
 	becomesRepetition := !isNew && e.next.becomesRepetition(payout, rows, repeatedIDs)
 	if becomesRepetition || !e.next.isAcknowledged(repeatedIDs, contents, log) {
-		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer
+		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer, refund
 	}
 	if isNew || payout.IsFunded() {
 		_, required := rows.SumUnpaid()
-		if required > payout.Balance+sourceBalance {
-			return contents.RepeatOutcome(ledger.OutcomeInsufficientFunds), transfer
+		keptBalance := payout.Balance
+		if refundsSource {
+			keptBalance = 0
 		}
-		transfer.Change = int64(payout.Balance) - int64(required)
+		if required > keptBalance+sourceBalance {
+			return contents.RepeatOutcome(ledger.OutcomeInsufficientFunds), transfer, refund
+		}
+		if keptBalance < payout.Balance {
+			refund = Transfer{payout.Source, int64(payout.Balance)}
+		}
+		transfer.Change = int64(keptBalance) - int64(required)
 		payout.Source, payout.Balance = contents.Account, required
 	}
 	if isNew {
@@ -101,5 +109,5 @@ func (e *Editor) FundPayout(
 	payout.Name = rows.Name
 	e.replaceApproval(payout, rows, contents)
 	e.next.payoutsByPayer = nil
-	return outcomes, transfer
+	return outcomes, transfer, refund
 }

@@ -21,6 +21,8 @@ type Record struct {
 	// of one row, or of a payout's approval or closure.
 	Slot   uint64 `json:"slot,omitempty"`
 	Change int64  `json:"change,omitempty"`
+	// Refund is set from format 4 if an approval has returned the payout's balance to its earlier source.
+	Refund Transfer `json:"refund,omitzero"`
 }
 
 // HasOutcomes reports whether the transaction executed in format 2 or later.
@@ -37,7 +39,10 @@ func (r *Record) AppendTo(buffer []byte, format chain.Format) []byte {
 	if format == chain.Format2 {
 		return buffer
 	}
-	return appendUvarints(buffer, r.Slot, uint64(r.Change))
+	if buffer = appendUvarints(buffer, r.Slot, uint64(r.Change)); format == chain.Format3 {
+		return buffer
+	}
+	return appendUvarints(buffer, uint64(r.Refund.Account), uint64(r.Refund.Change))
 }
 
 // ReadRecord inverts Record.AppendTo.
@@ -51,13 +56,18 @@ func ReadRecord(reader *wire.Reader, format chain.Format) Record {
 	if format >= chain.Format3 {
 		record.Slot, record.Change = reader.Uvarint(), int64(reader.Uvarint())
 	}
+	if format >= chain.Format4 {
+		record.Refund = Transfer{codec.ReadAccountNumber(reader), int64(reader.Uvarint())}
+	}
 	return record
 }
 
 // ComputeDigest returns the record's item in State.OfficeLog.
 func (r *Record) ComputeDigest() chain.Hash {
 	format := chain.Format3
-	if r.Slot == 0 && r.Change == 0 {
+	if r.Refund != (Transfer{}) {
+		format = chain.Format4
+	} else if r.Slot == 0 && r.Change == 0 {
 		format = chain.Format2
 	}
 	return chain.ComputeHash("office record", r.AppendTo(nil, format))

@@ -70,16 +70,18 @@ func (a *Archive) isFunded(id ledger.PayoutID) bool {
 	return record != nil && record.IsFunded()
 }
 
-// findFunding returns the movement between a payout and its source. Only the office log has its amount.
-func (a *Archive) findFunding(id chain.Hash) []transfer {
+// findFunding returns the movements between a payout and its sources. Only the office log has their amounts.
+func (a *Archive) findFunding(id chain.Hash) (transfers []transfer) {
 	index, _ := a.Last.State.FindRecord(id)
-	switch record := a.Last.State.GetSystem().Records[index]; {
-	case record.Change < 0:
-		return []transfer{{from: record.Account, to: payoutAccount, amount: uint64(-record.Change)}}
-	case record.Change > 0:
-		return []transfer{{from: payoutAccount, to: record.Account, amount: uint64(record.Change)}}
+	record := a.Last.State.GetSystem().Records[index]
+	for _, moved := range []system.Transfer{record.Refund, {Account: record.Account, Change: record.Change}} {
+		if moved.Change < 0 {
+			transfers = append(transfers, transfer{from: moved.Account, to: payoutAccount, amount: uint64(-moved.Change)})
+		} else if moved.Change > 0 {
+			transfers = append(transfers, transfer{from: payoutAccount, to: moved.Account, amount: uint64(moved.Change)})
+		}
 	}
-	return nil
+	return transfers
 }
 
 // listTransfers returns the movements of money that executed made or attempted.
@@ -239,11 +241,11 @@ func (a *Archive) findAccountTransactions(account uint32, firstHeight uint64) ([
 		chains:      map[ledger.ChainKey]bool{ledger.GetSentKey(account): true, ledger.GetReceivedKey(account): true},
 		acceptRecord: func(record *system.Record) bool {
 			namesAccount := concernsAccount(record.Kind) || record.Change != 0
-			return movesRows(record.Kind) || namesAccount && record.Account == account
+			return movesRows(record.Kind) || namesAccount && record.Account == account || record.Refund.Change != 0 && record.Refund.Account == account
 		},
 		accept: func(contents *ledger.UnsignedTransaction) bool {
 			isRecipient := func(output ledger.Output) bool { return output.Recipient == account }
-			return contents.Account == account || contents.Kind == ledger.KindClosePayout ||
+			return contents.Account == account || movesFunding(contents.Kind) ||
 				movesRows(contents.Kind) && slices.ContainsFunc(contents.Outputs, isRecipient)
 		},
 	})
