@@ -32,7 +32,9 @@ func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testi
 
 	s.requireRefusal("was replaced", "registrar enrol request.txt --period period.key --key registrar.key")
 	s.requireRefusal("only an approver", "office unfreeze %s --key registrar.key", lost)
-	s.requireText(s.runCommand("office submit move.proposal --key registrar.key"), "before the upgrade; nothing was repeated")
+	if _, err := s.tryCommand("office submit move.proposal --key registrar.key"); err == nil || !strings.Contains(err.Error(), "an export shows which; nothing was repeated") {
+		t.Fatalf("the proposal of format 1 gave the error %v, expected an unknown outcome", err)
+	}
 	s.runCommand("office reverse-payout week %s --proposal reverse.proposal --key first.key --yes", lost)
 	s.executeProposal("reverse.proposal")
 
