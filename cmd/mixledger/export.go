@@ -39,7 +39,7 @@ func (c *exportChainCommand) Run(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
-		fmt.Printf("%s holds %d blocks, up to %s.\n", c.File, result.Header.Height, result.GetTime().Format(time.RFC3339))
+		fmt.Fprintf(standardOutput, "%s holds %d blocks, up to %s.\n", c.File, result.Header.Height, result.GetTime().Format(time.RFC3339))
 		if waitError != nil {
 			fmt.Fprintf(os.Stderr, "Later blocks may exist, since %v.\n", waitError)
 		}
@@ -188,6 +188,6 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if err != nil && !errors.Is(err, reconcile.ErrNotPaid) {
 		return fmt.Errorf("%s is not valid: %w", c.File, err)
 	}
-	fmt.Print(description)
+	fmt.Fprint(standardOutput, description)
 	return err
 }

@@ -191,9 +191,9 @@ func printResult(result office.Result, err error) error {
 	case result.Outcomes == nil:
 		return fmt.Errorf("the outcome is unknown: block %d, before the upgrade, has confirmed or rejected it, and an export shows which; nothing was repeated", result.Height)
 	case result.WasExecuted:
-		fmt.Printf("Already executed in block %d; nothing was repeated.\n", result.Height)
+		fmt.Fprintf(standardOutput, "Already executed in block %d; nothing was repeated.\n", result.Height)
 	default:
-		fmt.Printf("Executed in block %d.\n", result.Height)
+		fmt.Fprintf(standardOutput, "Executed in block %d.\n", result.Height)
 	}
 	return nil
 }
@@ -230,14 +230,14 @@ func (c *officeAccountCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("Key:     %s\nFrozen:  %t\n", info.Key, info.FrozenBy != 0)
+		fmt.Fprintf(standardOutput, "Key:     %s\nFrozen:  %t\n", info.Key, info.FrozenBy != 0)
 		if info.FrozenBy != 0 {
-			fmt.Printf("By:      %v\n", info.FrozenBy)
+			fmt.Fprintf(standardOutput, "By:      %v\n", info.FrozenBy)
 		}
 		if info.Balance != nil {
-			fmt.Printf("Balance: %s\n", c.currency.FormatWithCode(*info.Balance))
+			fmt.Fprintf(standardOutput, "Balance: %s\n", c.currency.FormatWithCode(*info.Balance))
 		}
-		fmt.Printf("Verified in %v.\n", info.Block)
+		fmt.Fprintf(standardOutput, "Verified in %v.\n", info.Block)
 		return waitError
 	})
 }

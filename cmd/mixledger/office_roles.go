@@ -30,10 +30,10 @@ func (c *roleListCommand) Run(ctx context.Context) error {
 		}
 		for role := ledger.RoleSet(1); role < ledger.AllRoles; role <<= 1 {
 			for _, key := range proof.Roles.ListKeys(role) {
-				fmt.Printf("%-16v%s\n", role, key)
+				fmt.Fprintf(standardOutput, "%-16v%s\n", role, key)
 			}
 		}
-		fmt.Printf("Verified in block %d.\n", proof.Block.Header.Height)
+		fmt.Fprintf(standardOutput, "Verified in block %d.\n", proof.Block.Header.Height)
 		return waitError
 	})
 }

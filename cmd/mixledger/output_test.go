@@ -2,6 +2,8 @@ package main
 
 import (
 	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -43,6 +45,20 @@ func TestNoOutputReplacesAnInput(t *testing.T) {
 	} {
 		if err := executeCommandLine(t, commandLine); err == nil || !strings.Contains(err.Error(), "is an input of this command") {
 			t.Errorf("%s returned %v, expected a refusal", commandLine, err)
+		}
+	}
+}
+
+func TestCommandsPrintOnlyToTheCheckedOutput(t *testing.T) {
+	uncheckedOutput := regexp.MustCompile(`fmt\.Print|os\.Stdout`)
+	paths, _ := filepath.Glob("*.go") // The pattern is valid.
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if path != "output.go" && !strings.HasSuffix(path, "_test.go") && uncheckedOutput.Match(source) {
+			t.Errorf("%s uses %s, expected standardOutput", path, uncheckedOutput.Find(source))
 		}
 	}
 }
