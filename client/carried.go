@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // maxOpenCarried bounds the codes without an outcome.
@@ -17,7 +17,7 @@ const maxOpenCarried = 256
 
 // Sale is a seller's request for one payment. The client does not store it.
 type Sale struct {
-	// ID is random. A code for the sale commits to it, and the ledger never sees it.
+	// ID is random. A code for the sale commits to it, and the ledger sees only DeriveSaleTag of it.
 	ID        string  `json:"id"`
 	Recipient Account `json:"recipient"`
 	// Amount is 0 if the buyer chooses it.
@@ -37,6 +37,8 @@ type Carried struct {
 	Sender Account `json:"sender"`
 	// Sequence is that of the transaction, and equals IncomingPayment.Sequence once it has paid.
 	Sequence uint64 `json:"sequence"`
+	// Tag likewise equals IncomingPayment.Tag, unless one of them is empty.
+	Tag string `json:"tag,omitempty"`
 	Output
 	// Status is StatusCancelled if the payer cancelled, or the sequence number was taken by another transaction or left
 	// the ledger's window unused. A code that is forged, or whose key was replaced before it executed, stays
@@ -55,10 +57,20 @@ type Carried struct {
 	ReceiptCode string `json:"receipt_code,omitempty"`
 }
 
-// Matches reports whether incoming has the sender, the sequence number and the amount of this payment code.
+// Matches reports whether incoming has the sender, the sequence number, the amount and any tag of this payment code.
 func (c Carried) Matches(incoming IncomingPayment) bool {
 	hasSequence := incoming.Sequence != nil && *incoming.Sequence == c.Sequence
-	return hasSequence && incoming.Sender == c.Sender && incoming.Amount == c.Amount
+	hasTag := c.Tag == incoming.Tag || c.Tag == "" || incoming.Tag == ""
+	return hasSequence && hasTag && incoming.Sender == c.Sender && incoming.Amount == c.Amount
+}
+
+// DeriveSaleTag returns IncomingPayment.Tag of each order whose key is saleID, or nothing for a sale of version 0.3.0 or
+// earlier. Any other payment has that tag once in 17 million times.
+func DeriveSaleTag(saleID string) string {
+	if tag, hasTag := orderbook.DeriveSaleTag(saleID); hasTag {
+		return hex.EncodeToString(tag[:])
+	}
+	return ""
 }
 
 // NewSale returns a request to pay amount to this wallet. It needs no network.
@@ -76,9 +88,7 @@ func (c *Client) NewSale(amount uint64) (Sale, error) {
 	if !w.book.Synchronized {
 		return Sale{}, ErrNotSynchronized
 	}
-	var id [saleIDSize]byte
-	_, _ = rand.Read(id[:]) // Documented never to return an error.
-	return Sale{ID: hex.EncodeToString(id[:]), Recipient: AccountFromIndex(w.book.Number), Amount: amount}, nil
+	return Sale{ID: orderbook.GenerateSaleID(), Recipient: AccountFromIndex(w.book.Number), Amount: amount}, nil
 }
 
 // InspectCode returns what a payment or balance code claims, and changes nothing.

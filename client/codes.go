@@ -122,9 +122,13 @@ func (c *requestCode) describe() (Carried, error) {
 		max(contents.Account, contents.Outputs[0].Recipient) >= ledger.MaxAccounts {
 		return Carried{}, fmt.Errorf("%d bytes are not a single payment", len(c.Data))
 	}
+	var tag string
+	if len(contents.Parts) > 0 {
+		tag = hex.EncodeToString(contents.Parts[0].Tag[:])
+	}
 	return Carried{
 		ID: transaction.ComputeID().String(), Sender: AccountFromIndex(contents.Account),
-		Sequence: contents.Sequence,
+		Sequence: contents.Sequence, Tag: tag,
 		Output:   convertOutput(contents.Outputs[0]),
 		IsCancel: len(contents.Parts) > 0 && contents.Parts[0].IsCancelled,
 		IsPayout: contents.Kind == ledger.KindPayout,

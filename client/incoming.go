@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"encoding/hex"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -147,6 +148,9 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 		incoming.Kind, incoming.Sender = classifyReceived(entry)
 		if !incoming.Sender.IsZero() {
 			incoming.Sequence = &entry.Sequence
+		}
+		if entry.HasTag {
+			incoming.Tag = hex.EncodeToString(entry.Tag[:])
 		}
 		w.setIncomingTime(&incoming)
 		incoming.ReadAt, incoming.ReadBlockTime = readWallClock(w.config), readBlockTime

@@ -224,6 +224,8 @@ type IncomingPayment struct {
 	Sequence *uint64 `json:"sequence,omitempty"`
 	Amount   uint64  `json:"amount"`
 	Height   uint64  `json:"height"`
+	// Tag is that of the payer's order, in hexadecimal. It is empty for a row of a list, and before ledger format 4.
+	Tag string `json:"tag,omitempty"`
 	// The block's slot started between EarliestTime and Time. They differ if the chain skipped slots while the
 	// phone was offline.
 	EarliestTime time.Time `json:"earliest_time"`

@@ -10,7 +10,7 @@ could not accept it. `collect` exited 0 for an unpaid sale with `--further-buyer
 **Fix.** A code moves money only for the sale that the seller named.
 
 - `CheckCode` reads and sends nothing. A scan in a sale shows any other code with it, and a button that takes the code names its amount.
-- `Scan` refuses a code for a closed, unknown or paid sale of this account. An equal order is no exception, because a new key gives it a new tag.
+- `Scan` refuses a code for a closed, unknown or paid sale of this account. An equal order is no exception, because an older wallet or a new key can give it another tag.
 - A sale refuses a second amount while the buyer's first code is open.
 - A code without a sale reads "Money moved", and its payment is an arrival.
 - `collect` exits 0 only for a paid sale. A rescan's address names the payment that it calls old.

@@ -11,7 +11,7 @@ of the old key did the same to a later, valid code.
 An unconfirmed code also no longer hides its payment from its own sale, so beyond that reach the seller can accept it.
 
 **Rejected.** Settling the code from the seller's incoming entry. That entry has a sender, a sequence number and an amount, which two codes for two
-sales can share, so a buyer could have made one payment confirm both. It needs the sale's tag in the entry, and so a new ledger format.
+sales can share, so a buyer could have made one payment confirm both. The tag of format 4 does not settle it either: the buyer chooses the tag apart from the sale that the signature names.
 
 **Cost.** Up to five signature checks for a submission that has not executed. Whoever holds an executed code can count the account's
 transactions for 16 of its blocks, even after a key replacement.

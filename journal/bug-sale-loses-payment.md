@@ -14,10 +14,7 @@ restored backup called a spent code new.
 - A discarded code leaves its sender, sequence number and amount, until its payment cannot be listed again.
 - A code for a sale of an earlier session is dated by the incoming payments before the page turns green.
 
-**Open.** A direct payment names no sale, so the seller can accept an old one, and a restored backup one that its original has used (money 10a).
-A backup is byte for byte a wallet that was switched off, which must accept that payment. The recipient's entry holds only a height, sender,
-sequence number and amount, so no wallet rule can tell. The fix is the order's tag in that entry, which needs a new ledger format. It would fill
-`untakenPayment.saleIDs`.
+Which sale a direct payment is for is the subject of bug-payment-names-no-sale.md.
 
 **Cost.** The wallet keeps more than 50 incoming payments while a sale is unpaid. A sale that spans a restart turns green one query later.
 

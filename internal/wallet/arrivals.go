@@ -10,7 +10,9 @@ import (
 	"github.com/bilvana/mixledger/client"
 )
 
-// No proof shows that a direct payment is newer than a sale: the entry decides which headers and which time the phone
+// A payment that was made from a request has that sale's tag, and is an arrival of no other.
+//
+// No proof shows that any other payment is newer than a sale: the entry decides which headers and which time the phone
 // has when the sale begins, and the phone's own clock may be wrong. So the wallet never calls one new.
 //
 // It hides a payment only if the sale began after the phone knew that payment's block. Clocks decide only how prominently
@@ -23,12 +25,16 @@ type Arrival struct {
 	client.IncomingPayment
 	// ID selects the payment in Session.CloseSale.
 	ID string `json:"id"`
+	// NamesSale is set if the payment was made from this sale's request. The remaining fields are then false.
+	NamesSale bool `json:"names_sale,omitempty"`
 	// PredatesSale is set if the payment may be from before the sale, by the phone's clock or the entry's.
 	PredatesSale bool `json:"predates_sale,omitempty"`
 	// IsOld is set if the payment is from before the sale, unless a clock was set back or two were fast. Only its ID
 	// selects it.
 	IsOld bool `json:"old,omitempty"`
 }
+
+func namesSale(arrival Arrival) bool { return arrival.NamesSale }
 
 func formatArrivalID(payment client.IncomingPayment) string {
 	return fmt.Sprint(arrivalPrefix, payment.Index)
@@ -43,12 +49,23 @@ type untakenPayment struct {
 
 // listUntaken returns the transfers among incoming that no sale has accepted and that no sale's code has made.
 func (l *localState) listUntaken(incoming []client.IncomingPayment, codes []client.Carried) (untaken []untakenPayment) {
+	salesByTag := make(map[string][]saleRecord)
+	for _, record := range l.Sales {
+		if tag := client.DeriveSaleTag(record.ID); tag != "" {
+			salesByTag[tag] = append(salesByTag[tag], record)
+		}
+	}
 	for _, payment := range incoming {
 		hasIndex := func(accepted client.IncomingPayment) bool { return accepted.Index == payment.Index }
 		isCodeOfPayment := func(code client.Carried) bool { return code.Matches(payment) }
 		isTaken := l.UntrackedHeight != nil && payment.Height <= *l.UntrackedHeight ||
 			slices.ContainsFunc(l.Accepted, hasIndex) || slices.ContainsFunc(l.Spent, isCodeOfPayment)
 		var saleIDs []string
+		for _, record := range salesByTag[payment.Tag] {
+			if record.mayTake(payment) {
+				saleIDs = append(saleIDs, record.ID)
+			}
+		}
 		for _, code := range codes {
 			if code.SaleID != "" && !hasFailed(code) && code.Matches(payment) {
 				isTaken, saleIDs = isTaken || !isOpenCode(code), append(saleIDs, code.SaleID)
@@ -70,6 +87,7 @@ func (r saleRecord) listArrivals(untaken []untakenPayment, tolerance time.Durati
 	if r.PhoneTime.IsZero() {
 		return nil
 	}
+	tag := client.DeriveSaleTag(r.ID)
 	for _, incoming := range untaken {
 		if incoming.Height <= r.Height || len(incoming.saleIDs) > 0 && !slices.Contains(incoming.saleIDs, r.ID) {
 			continue
@@ -82,10 +100,12 @@ func (r saleRecord) listArrivals(untaken []untakenPayment, tolerance time.Durati
 		isOlderThanSale := saleAge >= 0 && latest.Before(earliestStart)
 		precedesBothClocks := r.HasEntryTime && latest.Before(r.CreatedAt) && latest.Before(r.PhoneTime)
 		followsSale := earliest.After(earliestStart) && earliest.After(r.CreatedAt) && earliest.After(r.PhoneTime)
-		arrivals = append(arrivals, Arrival{
-			IncomingPayment: incoming.IncomingPayment, ID: formatArrivalID(incoming.IncomingPayment), PredatesSale: !followsSale,
-			IsOld: !incoming.NextBlockTime.IsZero() && (isOlderThanSale || precedesBothClocks),
-		})
+		arrival := Arrival{IncomingPayment: incoming.IncomingPayment, ID: formatArrivalID(incoming.IncomingPayment)}
+		if arrival.NamesSale = tag != "" && incoming.Tag == tag; !arrival.NamesSale {
+			arrival.PredatesSale = !followsSale
+			arrival.IsOld = !incoming.NextBlockTime.IsZero() && (isOlderThanSale || precedesBothClocks)
+		}
+		arrivals = append(arrivals, arrival)
 	}
 	return arrivals
 }
@@ -103,6 +123,8 @@ func assignArrival(sales []Sale, arrival Arrival) {
 			sale.Arrivals = append(sale.Arrivals, arrival)
 		case (paysSale || index == 0 && !hasSale) && sale.CanAccept(arrival):
 			sale.OtherArrivals = append(sale.OtherArrivals, arrival)
+		case sale.IsPaid && isFromPayer && arrival.NamesSale:
+			sale.ExcessPayments = append(sale.ExcessPayments, arrival.IncomingPayment)
 		}
 	}
 }
@@ -155,6 +177,9 @@ func (s *Session) selectArrival(sale Sale, selector string) (*client.IncomingPay
 	})
 	if len(selected) > 0 && selected[0].ID != selector {
 		newestID := selected[0].ID
+		if slices.ContainsFunc(selected, namesSale) {
+			selected = slices.DeleteFunc(selected, func(arrival Arrival) bool { return !arrival.NamesSale })
+		}
 		if selected = slices.DeleteFunc(selected, func(arrival Arrival) bool { return arrival.IsOld }); len(selected) == 0 {
 			return nil, NewError(KindNoArrival, "error.old_arrival", newestID)
 		}

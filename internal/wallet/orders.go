@@ -11,10 +11,11 @@ import (
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 const (
-	saleKeyPrefix  = "sale-"
+	saleKeyPrefix  = orderbook.SaleKeyPrefix
 	maxPayoutNames = 20
 )
 

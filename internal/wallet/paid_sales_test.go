@@ -16,6 +16,12 @@ func signSaleCode(buyer *Session, sale Sale) client.Payment {
 	return must(buyer.Pay(must(ParseOrder(testCurrency, sale.Request, ""))))
 }
 
+// signUntaggedCode pays 5 for sale as an earlier release does, with a tag that does not name the sale.
+func signUntaggedCode(buyer *Session, sale Sale) client.Payment {
+	order := client.Order{Key: "old-" + sale.ID, Outputs: []client.Output{{Recipient: client.AccountFromIndex(1), Amount: 5}}}
+	return must(buyer.Client.SignCode(order, sale.ID))
+}
+
 func collectAndWait(n *inprocess.Network, seller *Session, sale Sale, code string) Sale {
 	must(seller.Collect(sale.ID, code))
 	n.WaitUntil("the outcome of the sale", func() bool { return !must(seller.GetSale(sale.ID)).IsOpen() })
@@ -61,7 +67,7 @@ func TestAcceptedArrivalDoesNotAlsoPayTheSaleOfItsCode(t *testing.T) {
 				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, 0)
 				first, second := must(seller.CreateSale(5)), must(seller.CreateSale(5))
 				n.QueryBalance(buyer.Client.(*client.Client))
-				payment := signSaleCode(buyer, second)
+				payment := signUntaggedCode(buyer, second)
 				if isSamePayment {
 					waitForOutcome(n, buyer, must(buyer.SendDirectly(payment.Key)).Key)
 				} else {
@@ -163,7 +169,7 @@ func TestAcceptedArrivalDoesNotPayTheSaleOfItsCodeMuchLater(t *testing.T) {
 				buyer, seller := openSession(t, n.GetPhoneConfig(0), false), openSeller(t, n, 1)
 				first, second := must(seller.CreateSale(5)), must(seller.CreateSale(5))
 				n.QueryBalance(buyer.Client.(*client.Client))
-				payment := signSaleCode(buyer, second)
+				payment := signUntaggedCode(buyer, second)
 				waitForOutcome(n, buyer, must(buyer.SendDirectly(payment.Key)).Key)
 				waitForIncomingCount(n, seller, 1)
 				must(seller.CloseSale(first.ID, ledger.FormatAccount(0)))

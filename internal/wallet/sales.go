@@ -69,8 +69,10 @@ type Sale struct {
 	Carried *client.Carried `json:"carried,omitempty"` // set once the buyer's code is scanned
 	// OtherCodes are the buyer's other codes for this sale. A confirmed one has moved money too.
 	OtherCodes []client.Carried `json:"other_codes,omitempty"`
+	// ExcessPayments are the buyer's further payments of this paid sale that this wallet did not carry.
+	ExcessPayments []client.IncomingPayment `json:"excess_payments,omitempty"`
 	// Arrivals are the payments that no sale has taken and that may have come after this one began, newest first.
-	// Nothing ties them to this sale, so only the seller can make one of them Accepted.
+	// Only the seller can make one of them Accepted.
 	Arrivals []Arrival `json:"arrivals,omitempty"`
 	// OtherArrivals are the remaining payments that CloseSale can accept: those with Arrival.IsOld, those of a closed
 	// sale, and those of further buyers.

@@ -10,35 +10,16 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-func TestKnownIssueRestoredSellerAcceptsAUsedDirectPayment(t *testing.T) {
+func TestKnownIssueSecondPhoneAcceptsThePaymentOfTheFirstOnesSale(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
-		first, second := must(s.seller.CreateSale(5)), must(s.seller.CreateSale(5))
-		restoreSeller := s.backUpSeller()
-		s.payRequestDirectly(first)
-		s.readIncoming()
-		must(s.seller.CloseSale(first.ID, "arrival-0"))
-		restoreSeller()
+		second, switchPhone := must(s.seller.CreateSale(5)), s.backUpSeller()
+		first := must(s.seller.CreateSale(5))
+		s.collectCode(first, s.signCode(2, 0, first, ""))
+		switchPhone()
 		s.readIncoming()
 		var violation error
-		if _, err := s.seller.CloseSale(second.ID, "arrival-0"); err == nil {
+		if _, err := s.seller.CloseSale(second.ID, ledger.FormatAccount(2)); err == nil {
 			violation = errors.New("the payment of the first sale has also paid the second")
-		}
-		knownissue.ExpectFailure(s.t, violation)
-	})
-}
-
-func TestKnownIssueSaleOffersAPaymentThatPrecedesIt(t *testing.T) {
-	runShop(t, 0, func(s *testShop) {
-		earlier := must(s.seller.CreateSale(5))
-		s.Require(s.seller.Close())
-		s.payRequestDirectly(earlier)
-		s.seller = openSession(s.t, s.config, true)
-		sale := must(s.seller.CreateSale(5))
-		s.backUpSeller()()
-		s.readIncoming()
-		var violation error
-		if arrivals := s.getSale(sale).Arrivals; len(arrivals) > 0 {
-			violation = fmt.Errorf("the sale offers %s, which paid an earlier request", arrivals[0].ID)
 		}
 		knownissue.ExpectFailure(s.t, violation)
 	})

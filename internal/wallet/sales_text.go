@@ -17,6 +17,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(paid, s.translate("sale.accepted"))
 	case sale.IsClosed:
 		return s.buildNotice(noticeKind{"Closed", "status.closed", ToneUnpaid}, s.translate("sale.closed"))
+	case slices.ContainsFunc(sale.Arrivals, namesSale):
+		return s.DescribeArrival(Arrival{NamesSale: true})
 	case slices.ContainsFunc(sale.Arrivals, sale.CanAccept):
 		return s.DescribeArrival(sale.Arrivals[slices.IndexFunc(sale.Arrivals, sale.CanAccept)])
 	case carried == nil:
@@ -69,6 +71,9 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 // DescribeArrival returns the status of a sale that could accept arrival. Show it with the arrival's time.
 func (s Snapshot) DescribeArrival(arrival Arrival) Notice {
 	advice := s.translate("sale.arrived")
+	if arrival.NamesSale {
+		advice = s.translate("sale.named")
+	}
 	if arrival.PredatesSale {
 		kind := noticeKind{"May be old", "status.may_be_old", ToneWarning}
 		return s.buildNotice(kind, s.translate("sale.predates"), advice)
@@ -91,6 +96,9 @@ func (s Snapshot) FormatSale(sale Sale) string {
 			text += fmt.Sprintf("  %s: %s from %s, %s: %s\n", arrival.ID, s.FormatAmount(arrival.Amount), arrival.Sender,
 				formatIncomingTime(arrival.IncomingPayment), s.DescribeArrival(arrival).Label)
 		}
+	}
+	for _, payment := range sale.ExcessPayments {
+		text += "  " + s.translate("sale.excess", s.FormatAmount(payment.Amount)) + "\n"
 	}
 	for _, code := range sale.OtherCodes {
 		text += fmt.Sprintf("  another code: %s: %s\n", s.FormatAmount(code.Amount), FormatNotice(s.DescribeOtherCode(code)))

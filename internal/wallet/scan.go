@@ -7,6 +7,8 @@ import (
 	"github.com/bilvana/mixledger/client"
 )
 
+var errSecondPayment = NewError(KindSaleFinished, "error.second_payment")
+
 // Collect carries the payment code in text if it answers the sale with id, and fails otherwise. A sale takes one code.
 func (s *Session) Collect(id, text string) (Sale, error) { return s.collectCode(id, text, false) }
 
@@ -56,10 +58,16 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	}
 	// The ledger pays one of a buyer's codes with equal amounts, and none with a used sequence number.
 	mayMoveMoney := known.SaleID == "" && !slices.ContainsFunc(s.getState().Accepted, inspected.Matches)
+	isOtherPayment := func(arrival Arrival) bool {
+		return arrival.NamesSale && arrival.Sender == inspected.Sender &&
+			(arrival.Amount != inspected.Amount || arrival.Tag != inspected.Tag)
+	}
 	isTaken, isFurther := false, false
 	for _, other := range s.ListSales() {
 		switch {
 		case other.requestID != sale.requestID:
+		case mayMoveMoney && slices.ContainsFunc(slices.Concat(other.Arrivals, other.OtherArrivals), isOtherPayment):
+			return Sale{}, errSecondPayment
 		case !isBuyersSale(other):
 			isTaken = isTaken || other.mayBePaid()
 			isFurther = isFurther || other.ID == other.requestID && !other.GetPayer().IsZero()
@@ -218,7 +226,7 @@ func (s *Session) collectForNamedSale(code string) (*Sale, error) {
 	case !sale.IsRescanned:
 		return &sale, err
 	case !isKnown && (sale.Accepted == nil || !check.Code.Matches(*sale.Accepted)):
-		err = NewError(KindSaleFinished, "error.second_payment")
+		err = errSecondPayment
 	}
 	return nil, err
 }

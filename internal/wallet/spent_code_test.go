@@ -21,7 +21,7 @@ func TestSpentCodeDoesNotHideANewPaymentOfItsSale(t *testing.T) {
 				config.Store = new(client.MemoryStore)
 				backup := openSession(t, config, true)
 				sale, other := must(seller.CreateSale(0)), must(seller.CreateSale(5))
-				spent := must(buyer.Pay(must(ParseOrder(testCurrency, sale.Request, "0.05"))))
+				spent := signUntaggedCode(buyer, sale)
 				waitForOutcome(n, buyer, must(buyer.SendDirectly(spent.Key)).Key)
 				waitForIncomingCount(n, seller, 1)
 				must(seller.CloseSale(other.ID, ledger.FormatAccount(0)))

@@ -271,6 +271,9 @@ func (b *Book) deriveSeed(key string, attempt uint64) []byte {
 func (b *Book) assignSeed(order *Order) {
 	for attempt := uint64(0); ; attempt++ {
 		order.Seed = b.deriveSeed(order.Key, attempt)
+		if seed := deriveSaleSeed(order.Key); seed != nil && attempt == 0 {
+			order.Seed = seed
+		}
 		fingerprints := order.ListFingerprints()
 		isKnown := func(fingerprint ledger.Fingerprint) bool {
 			_, found := b.fingerprints[fingerprint]

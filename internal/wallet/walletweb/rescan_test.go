@@ -30,7 +30,9 @@ func rescanSpentCode(t *testing.T, n *inprocess.Network) rescannedSale {
 	saleID := must(seller.session.GetSale("")).ID
 	other := must(seller.session.CreateSale(5))
 	n.WaitUntil("the connection", func() bool { return buyer.session.Client.GetHealth().Ready })
-	spent := buyer.signRequest(request, "0.05")
+	// As with an earlier release, the tag does not name the sale.
+	order := client.Order{Key: "old", Outputs: []client.Output{{Recipient: client.AccountFromIndex(1), Amount: 5}}}
+	spent := must(buyer.session.Client.SignCode(order, saleID))
 	must(buyer.session.SendDirectly(spent.Key))
 	n.WaitUntil("the arrival", func() bool {
 		must(0, seller.session.Client.RequestIncoming())
