@@ -13,7 +13,8 @@ the upgrade keeps the tag that older copies gave it. The seller still accepts th
 
 **Open.** A payment that names no sale of this copy may be typed, from an older wallet, or for a sale of another phone. The seller can accept it, and is told
 so. Marking an account's sale tags with `m` keyed bits was worked out and not built: a typed payment is then refused with probability 2^-m, and two sales
-collide with 2^(m-24). No `m` makes both rare, so it needs longer tags. Refusing all such payments would leave typed payments without a sale.
+collide with 2^(m-24). At `m` = 10 a shop's tags repeat after about 130 sales, so the ledger would show which of its payments are typed, and thus
+sent by the payer's own phone. It needs longer tags. Refusing all such payments would leave typed payments without a sale.
 
 **Cost.** Whoever has the request and the ledger finds the payment exactly.
 
