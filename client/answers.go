@@ -221,6 +221,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	if !statement.Verify(header.proof.Header.AccountRoot) || w.isNumberKnown() && statement.Number != w.book.Number {
 		return errWrongRoot
 	}
+	isNew := packet != 0 || statement.Height > w.account.Balance.Height // A code can be scanned again.
 	w.applyStatement(packet, header, statement)
 	proven := provenPage{header, statement.GetProof(), ledger.Page{Start: statement.Sent}, &statement.Sequences}
 	if page := answer.Page; page != nil && len(page.Sent) > 0 && page.Verify(statement.Sent) {
@@ -228,7 +229,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	} else if page != nil {
 		w.applyReceivedPage(packet, page)
 	}
-	if !w.applySentPage(packet, proven, true) {
+	if !w.applySentPage(packet, proven, isNew) {
 		w.startScan(proven)
 	}
 	return nil

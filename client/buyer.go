@@ -52,7 +52,7 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 		w.book.AddOrder(added)
 		w.book.SignCode(added)
 		return w.commitOrder(added)
-	case existing.SaleID != saleID && !existing.IsFinal():
+	case existing.SaleID != saleID && (!existing.IsFinal() || existing.SaleID != "" && saleID != ""):
 		return Payment{}, ErrKeyReused
 	}
 	if err := w.renewCode(existing); err != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -240,6 +241,34 @@ func TestRerunOnARestoredWalletIsHeldAndReadingResumesAfterATimeout(t *testing.T
 		}
 		if count := len(phone.ListOtherPayments()); count != 12 {
 			n.t.Errorf("the wallet lists %d payments of the lost phone, expected 12", count)
+		}
+	})
+}
+
+func TestKeyOfAPaidSaleIsNotReportedAsPaidForAnother(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		phone.signCode("bread", newOutput(1, 5), strings.Repeat("aa", saleIDSize))
+		phone.sendDirectly("bread")
+		phone.waitForStatus("bread", StatusConfirmed, recoveryTimeout)
+		_, err := phone.SignCode(Order{Key: "bread", Outputs: []Output{newOutput(1, 5)}}, strings.Repeat("bb", saleIDSize))
+		if !errors.Is(err, ErrKeyReused) {
+			n.t.Errorf("SignCode gave %v, expected ErrKeyReused", err)
+		}
+	})
+}
+
+func TestRescannedBalanceAnswerDoesNotCheckAList(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		code, err := phone.SignBalanceCode()
+		n.Require(err)
+		answer := n.connectPhone(1, lossless).carry(code, StatusConfirmed, settleTimeout)
+		phone.acceptReceipt(answer)
+		_, err = phone.Pay(Order{Key: "list", Outputs: buildList(2, 1), HasRandomKey: true})
+		n.Require(err)
+		if phone.acceptReceipt(answer); !readWallet(phone, func(w *wallet) bool { return w.book.NeedsHistory() }) {
+			n.t.Error("the list no longer waits for a proof")
 		}
 	})
 }

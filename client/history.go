@@ -161,7 +161,8 @@ func (w *wallet) pruneOrder(order *orderbook.Order) {
 	history, usedKey, rows := &w.history, w.formatUsedKey(order.Key), order.ListOutputs(0, len(order.Rows))
 	outcome := prunedOutcome{Digest: w.computeOrderDigest(order.Key, order.PayoutID, rows)}
 	mayBePaid := func(row orderbook.Row) bool {
-		return row.Status == orderbook.StatusConfirmed || row.Status == orderbook.StatusDismissed || row.Outcome == ledger.OutcomeAlreadyPaid
+		return row.Status == orderbook.StatusConfirmed || row.Status == orderbook.StatusDismissed ||
+			row.Outcome == ledger.OutcomeAlreadyPaid || row.Outcome == ledger.OutcomePaidOtherAmount
 	}
 	if !slices.ContainsFunc(order.Rows, mayBePaid) {
 		outcome.Status = StatusRejected

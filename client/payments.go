@@ -69,6 +69,9 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey, IsKeyNew: order.IsKeyNew, IsRepeat: order.IsRepeat,
 		MayBeRerun: order.MayBeRerun, List: (*orderbook.ListLink)(order.List.clone()),
 	}
+	if first := w.history.byKey[getListKey(added)]; first != nil && order.IsKeyNew {
+		added.FirstCompared = first.BaseCount
+	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{
 			Recipient: output.Recipient.GetIndex(), Amount: output.Amount, Status: orderbook.StatusQueued,

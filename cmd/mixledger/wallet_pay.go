@@ -355,6 +355,10 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	stalePath := fmt.Sprintf("%s.%d", c.File, len(reply.Receipts)+1)
+	if _, err := os.Lstat(stalePath); err == nil {
+		return fmt.Errorf("%s exists, and would pass for a part of this receipt; choose another file", stalePath)
+	}
 	for index, receipt := range reply.Receipts {
 		path := c.File
 		if index > 0 {

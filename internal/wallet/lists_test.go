@@ -243,3 +243,26 @@ func TestPrunedKeyKeepsItsOutcome(t *testing.T) {
 		requireKind(t, err, KindRepeatedList)
 	})
 }
+
+// The original's correction is no longer among the account's last 64 transactions.
+func TestBackupHoldsACorrectionThatItsOriginalPaidLongAgo(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payOrder(buildListOrder("list", 1, unknownAccount))
+		records := must(p.config.Store.Load())
+		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2, 3))))
+		p.config.Store = new(client.MemoryStore)
+		requireNoError(t, p.config.Store.Commit(records))
+		p.restartAfter(0)
+		p.payPurchases(ledger.WindowSize + 1)
+		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2))))
+		p.expectPaid(1, 2, 3)
+	})
+}
+
+func TestRowThatItsPayoutPaidAtAnotherAmountIsNeitherPaidNorUnpaid(t *testing.T) {
+	row := client.Row{Status: client.StatusRejected, Reason: client.ReasonPaidOtherAmount}
+	summary := Snapshot{}.Summarize(client.Payment{Status: row.Status, Rows: []client.Row{row}})
+	if summary.IsSettled || summary.UnpaidCount > 0 || summary.Tone != ToneWarning || (Snapshot{}).DescribeRow(row).Tone != ToneWarning {
+		t.Errorf("the summary is %+v, expected a warning without a row to retry", summary)
+	}
+}

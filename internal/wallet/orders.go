@@ -79,7 +79,7 @@ func (o Order) convert() client.Order {
 	// FindRepeat cannot read another copy's list, so IsRepeat does not confirm one. A payout pays no row twice.
 	// A key of the user's does not exempt a list: its tags change if the file is edited or sorted.
 	order.HasRandomKey = o.isList() && !o.hasPayout()
-	order.IsRepeat = o.IsRepeat || o.Corrects != ""
+	order.IsRepeat = o.IsRepeat
 	order.IsKeyNew = o.SaleID == "" && (o.IsKeyNew || o.HasRandomKey || o.MayBeRerun || o.Corrects != "")
 	order.MayBeRerun = (o.HasRandomKey || o.isReviewed) && !o.isList() && !o.IsRepeat && !o.IsCarried && o.SaleID == ""
 	if o.isList() {
@@ -111,7 +111,8 @@ func (s *Session) CheckRecipients(order Order) error {
 
 // IsUnpaid reports whether row is proven not to have reached its recipient, in this payment or under its payout.
 func IsUnpaid(row client.Row) bool {
-	return row.Status == client.StatusCancelled || row.Status == client.StatusRejected && !IsAlreadyPaid(row)
+	isPaidOtherwise := IsAlreadyPaid(row) || row.Reason == client.ReasonPaidOtherAmount
+	return row.Status == client.StatusCancelled || row.Status == client.StatusRejected && !isPaidOtherwise
 }
 
 // MayHavePaid reports whether any row of payment has reached its recipient, or still can.

@@ -36,6 +36,7 @@ type noticeKind struct {
 
 var (
 	noticeAlreadyPaid = noticeKind{"Already paid", "status.already_paid", ToneWarning}
+	noticeOtherAmount = noticeKind{"Mismatched", "status.other_amount", ToneWarning}
 	noticeUnconfirmed = noticeKind{"Unconfirmed", "status.no_answer", ToneWarning}
 
 	// statusNotices has the detail "detail." followed by the status.
@@ -103,9 +104,9 @@ func tallyRows(rows []client.Row) (tally rowTally) {
 			tally.paidTotal += row.Amount
 		case IsUnpaid(row):
 			tally.unpaidCount++
-			if row.Reason != "" && !slices.Contains(tally.reasons, row.Reason) {
-				tally.reasons = append(tally.reasons, row.Reason)
-			}
+		}
+		if row.Reason != "" && !IsAlreadyPaid(row) && !slices.Contains(tally.reasons, row.Reason) {
+			tally.reasons = append(tally.reasons, row.Reason)
 		}
 	}
 	return tally
@@ -202,6 +203,9 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	case len(tally.reasons) > 1:
 		addSentence("detail.see_rows")
 	}
+	if kind.tone == ToneUnpaid && slices.Contains(tally.reasons, client.ReasonPaidOtherAmount) {
+		kind = noticeOtherAmount
+	}
 	if slices.Contains(tally.reasons, client.ReasonUnknownPayout) {
 		addSentence("detail.check_payout_name", summary.PayoutName)
 	}
@@ -244,6 +248,9 @@ func IsAlreadyPaid(row client.Row) bool {
 func (s Snapshot) DescribeRow(row client.Row) Notice {
 	if IsAlreadyPaid(row) {
 		return s.buildNotice(noticeAlreadyPaid)
+	}
+	if row.Reason == client.ReasonPaidOtherAmount {
+		return s.buildNotice(noticeOtherAmount, s.formatReason(row.Reason))
 	}
 	return s.buildNotice(statusNotices[row.Status], s.formatReason(row.Reason))
 }

@@ -66,7 +66,7 @@ func (b *Book) countAwaited(order *Order) uint64 {
 	if areRecentNext && order.IsKeyNew && !order.isNewList() && !order.IsResolved {
 		return b.countRecentUnread(order.ComparisonEnd)
 	}
-	return b.CountUnread(0, order.ComparisonEnd)
+	return b.CountUnread(order.FirstCompared, order.ComparisonEnd)
 }
 
 func (b *Book) countRecentUnread(end uint64) uint64 {
@@ -139,6 +139,9 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 	isKeyChosen := !order.IsKeyNew && order.SaleID == ""
 	fingerprints, limit := order.ListFingerprints(), uint64(math.MaxUint64)
 	for _, entry := range b.Foreign {
+		if entry.Index < order.FirstCompared {
+			continue
+		}
 		if len(entry.Parts) == 0 && (isKeyChosen || order.isNewList()) {
 			return 0
 		}
@@ -188,7 +191,7 @@ func (b *Book) adoptForeignOutcomes(order *Order) {
 				switch index := order.listParts()[partIndex].FirstRow + offset; {
 				case isPaid(outcome) || outcomes[index] == ledger.OutcomePaidBefore:
 					outcomes[index] = ledger.OutcomePaidBefore
-				case outcome == ledger.OutcomeCancelled:
+				case outcome == ledger.OutcomeCancelled || outcome == ledger.OutcomePaidOtherAmount:
 					outcomes[index] = outcome
 				default:
 					outcomes[index] = ledger.OutcomeRejectedBefore

@@ -12,7 +12,7 @@ const limitDistance = ledger.OrderSpan - ledger.WindowSize
 
 // resetLimit counts from NextSequence, so that a wallet can sign codes for ever without a proof.
 func (b *Book) resetLimit(order *Order) {
-	order.Limit, order.IsLimitFixed = b.NextSequence+limitDistance, false
+	order.Limit, order.IsLimitFixed, order.BaseCount = b.NextSequence+limitDistance, false, b.Base.Count
 }
 
 func (b *Book) getLimit(order *Order) uint64 {

@@ -100,6 +100,10 @@ type Order struct {
 	MayBeRerun bool `json:"rerun,omitempty"`
 	// ComparisonEnd is not 0 while the order is to be compared with the foreign entries before that index.
 	ComparisonEnd uint64 `json:"comparison_end,omitempty"`
+	// BaseCount is Account.Base.Count when the order was entered or resolved. FirstCompared is that of the order that
+	// this one amends: it is not compared with earlier entries.
+	BaseCount     uint64 `json:"base_count,omitempty"`
+	FirstCompared uint64 `json:"first_compared,omitempty"`
 	// HasSeenForeign is set once the Book has found foreign entries after the order was entered.
 	HasSeenForeign bool `json:"seen_foreign,omitempty"`
 	// IsResolved is set once the user has chosen to pay held rows.

@@ -1,0 +1,27 @@
+# One key was paid twice by a restored wallet
+
+**Found by** language-model testers (money 1 to 3; two later finds on sales and on the list of the lost phone's payments), and by a model's reading (known-money 1 to 4, 22).
+
+**How it showed.** The same `--id` paid again after a key replacement, after 400 later transactions, or with another amount or row order. A paid sale could be shown as Cancelled. A timeout ended the reading of the lost phone's payments for good.
+
+**Cause.** Only the ledger compared orders. It needs equal tags and rows, within 128 sequence numbers. The wallet took history that it had not read for "not paid".
+
+**Fix.** The book tracks exactly which entries are foreign and unread, reads all of them, and compares an order with them before it signs (`orderbook/foreign.go`, `comparison.go`). Exits now disclose transactions of several rows to their owner. An equal tag with other rows holds the order, and never marks it paid. Entries that may be of an earlier key are compared by recipient. A page omits half of each signature, so the wallet recognises its key by signing the contents again, which is deterministic.
+
+**Cost.** A restored wallet reads about 8 payments or one list part in two slots, and stores their rows. With 61 entries a caller's key is paid within 24 slots, and a random key still within 4. Beyond 256 unread entries an order is held at once. After a key replacement, every caller's key for an old recipient is held. An account with transactions of format 1, or with lists that only exits of 518807f have served, holds every caller's key.
+
+**Tests.** `client/foreign_history_test.go`, and `TestRandomOperationsOnAnAgedAccount`, which passed 150 seeds with key replacements, dropped records and wrong clocks. `TestRandomOperations` has lost its exemptions for re-entered and resolved orders; its user now pays a held order only if it has not executed.
+
+**Tried, and what remains.**
+
+These were judged by reasoning, and not built.
+
+| option | why not |
+|---|---|
+| Tags without the account's secret | Validators could test guesses of keys, which may hold names |
+| Sale tags from the sale's ID | A copy of 518807f derives other tags, so two copies could both pay one sale |
+| Hold every sale with the row of an unverifiable entry | No sale's payment is verifiable, so each daily purchase would be held after a plain restore. It is done only where the wallet knows that the key was replaced, and once per row |
+| A proof before the first order of every session | Two slots after each restart, and no code without signal. So a copied store that does not collide can still pay a key at another amount |
+| Hold every key after a key replacement | No key could ever be paid without the user. So a key that is reused for another recipient is paid |
+
+Those cases, and the collision of 24-bit tags, are in `client/known_payer_issues_test.go`.
