@@ -81,6 +81,7 @@ func (w *wallet) deriveVolatileState(openOrders []*orderbook.Order) {
 	} else {
 		account.ViewKey = nil
 	}
+	account.Reading.IsActive = false // A query at the start of a session would identify the phone.
 	w.sortOthers()
 	w.history.sortFinal()
 	w.clock.addAnchor(clockAnchor{account.Balance.Height, w.config.Network.genesis.GetSlot(account.Balance.Time)})

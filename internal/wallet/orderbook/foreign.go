@@ -24,6 +24,8 @@ type ForeignEntry struct {
 	Sequence uint64 `json:"sequence"`
 	// Parts is empty if no page discloses the transaction. It may then have paid anything.
 	Parts []ForeignPart `json:"parts,omitempty"`
+	// IsWithheld marks an entry without Parts that an exit of a later release may disclose.
+	IsWithheld bool `json:"withheld,omitempty"`
 	// IsOtherSale is set once the user has paid a sale although the entry has its row.
 	IsOtherSale bool `json:"other_sale,omitempty"`
 }
@@ -36,8 +38,8 @@ type ForeignPart struct {
 	Outcomes    []ledger.Outcome   `json:"outcomes"`
 }
 
-// loadForeign marks everything up to ForeignEnd as unread if an earlier release stored the account, and resets
-// KeyStart if the account's key is another one.
+// loadForeign marks everything up to ForeignEnd as unread if an earlier release stored the account, and any withheld
+// entry. It resets KeyStart if the account's key is another one.
 func (b *Book) loadForeign() {
 	if len(b.PublicKey) == 0 && b.ForeignEnd > 0 {
 		b.Unread = []IndexRange{{0, b.ForeignEnd}}
@@ -45,6 +47,13 @@ func (b *Book) loadForeign() {
 			b.requireComparison(order)
 		}
 	}
+	b.Foreign = slices.DeleteFunc(b.Foreign, func(entry *ForeignEntry) bool {
+		if entry.IsWithheld && b.CountUnread(entry.Index, entry.Index+1) == 0 {
+			b.Unread = append(b.Unread, IndexRange{entry.Index, entry.Index + 1})
+		}
+		return entry.IsWithheld
+	})
+	slices.SortFunc(b.Unread, func(a, b IndexRange) int { return cmp.Compare(a.First, b.First) })
 	if key := ledger.GetPublicKey(b.config.Key); !bytes.Equal(b.PublicKey, key[:]) {
 		if isNewAccount := len(b.PublicKey) == 0 && b.Synchronized && b.NextSequence == 0; !isNewAccount {
 			b.KeyStart = math.MaxUint64
@@ -145,6 +154,7 @@ func (b *Book) addForeign(index uint64, entry *ledger.SentEntry) {
 		}
 		foreign.Parts = splitForeignParts(&contents, outcomes)
 	}
+	foreign.IsWithheld = len(foreign.Parts) == 0 && !entry.IsFormat1
 	b.Foreign, b.changes.Foreign = append(b.Foreign, foreign), append(b.changes.Foreign, foreign)
 }
 
