@@ -37,6 +37,10 @@ func (n *Network) GetTimeTolerance() time.Duration {
 	return n.genesis.Parameters.BlockInterval + 2*slotTolerance
 }
 
+// MayHaveUnfundedPayouts reports whether the network began before ledger format 3. A payout of that time debits its
+// payers, and a phone cannot tell it from one that holds its own money.
+func (n *Network) MayHaveUnfundedPayouts() bool { return n.genesis.Format < chain.Format3 }
+
 // Currency returns the currency's code and the number of decimals in one major unit.
 func (n *Network) Currency() (code string, decimals int) {
 	return n.genesis.Currency.Code, int(n.genesis.Currency.Decimals)

@@ -88,20 +88,46 @@ func (r replayingBackend) GetState() (*ledgerstate.State, error) {
 	return r.states[min(int(time.Since(r.start)/r.Genesis.Parameters.BlockInterval), len(r.states)-1)], nil
 }
 
+// reportFromReplayedBlocks reports three paid rows through a validator that replays the blocks before their payment.
+// The office's clock is lagSlotCount slots slow.
+func reportFromReplayedBlocks(t *testing.T, lagSlotCount uint64) ([]payout.Outcome, error) {
+	network, run := startPayout(t, buildList(2, 3))
+	slots := make(map[uint64]uint64)
+	for height := range uint64(20) {
+		slots[height] = height + lagSlotCount
+	}
+	network.SetFalseSlots(slots)
+	var states []*ledgerstate.State
+	for range 3 {
+		network.AdvanceBlocks(1)
+		states = append(states, copyState(t, network))
+	}
+	_, err := connectOffice(network, "payer").RunPayout(t.Context(), run)
+	requireNoError(t, err)
+	network.Serve("faulty:1", network.Signers[1], replayingBackend{network, states, time.Now()})
+	outcomes, _, err := connectOffice(network, "payer", "faulty:1").ReportPayout(t.Context(), run.Name, run.List)
+	return outcomes, err
+}
+
 func TestReplayedBlocksAreNotCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, run := startPayout(t, buildList(2, 3))
-		var states []*ledgerstate.State
-		for range 3 {
-			network.AdvanceBlocks(1)
-			states = append(states, copyState(t, network))
-		}
-		_, err := connectOffice(network, "payer").RunPayout(t.Context(), run)
-		requireNoError(t, err)
-		network.Serve("faulty:1", network.Signers[1], replayingBackend{network, states, time.Now()})
-		outcomes, _, err := connectOffice(network, "payer", "faulty:1").ReportPayout(t.Context(), run.Name, run.List)
+		outcomes, err := reportFromReplayedBlocks(t, 0)
 		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusUnconfirmed: 3})
 		requireErrorIs(t, err, api.ErrNotCurrent)
+	})
+}
+
+// The test network's slots equal its heights, so after a halt the office's clock is fast.
+func TestRunThatPaysARowNeedsNoCorrectClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		network.SetHalted(true)
+		network.AdvanceBlocks(360)
+		network.SetHalted(false)
+		office := connectOffice(network, "payer")
+		_, runError := office.RunPayout(t.Context(), run)
+		_, err := office.CheckComplete(t.Context(), run.Name)
+		requireNoError(t, errors.Join(runError, err))
 	})
 }
 

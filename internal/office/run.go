@@ -248,6 +248,7 @@ func (r *payoutRunner) collectOutcomes(ctx context.Context, pending []signedRows
 			r.queue, r.hasRequeued = append(r.queue, signed.rows...), true
 			continue
 		}
+		r.Client.MarkCurrent()
 		for position, index := range signed.rows {
 			if outcomes[position] == ledger.OutcomeConfirmed {
 				r.outcomes[index].Status = payout.StatusPaid

@@ -66,6 +66,8 @@ type Session struct {
 	IsOffline bool
 
 	historyLimit int // of the client
+	// mayHaveUnfundedPayouts is that of Network.
+	mayHaveUnfundedPayouts bool
 	// loadedSales holds the sales of earlier sessions.
 	loadedSales []saleRecord
 
@@ -100,6 +102,8 @@ type PageAddress struct {
 // OpenSession opens the client that config describes.
 func OpenSession(config client.Config, currency amount.Currency) (*Session, error) {
 	session := &Session{
+		mayHaveUnfundedPayouts: config.Network.MayHaveUnfundedPayouts(),
+
 		Network: config.Network, Account: config.Credentials.Account, Currency: currency,
 		TokenExpiry: config.Credentials.GetTokenExpiry(), IsOffline: config.Offline, store: config.Store,
 		historyLimit: cmp.Or(config.HistoryLimit, client.DefaultHistoryLimit),
@@ -201,6 +205,8 @@ type Snapshot struct {
 	Sales       []Sale                   `json:"sales,omitempty"`
 	// HasCodeQueue is set if the wallet carries open codes of several accounts. Health.Estimate is for one packet of them.
 	HasCodeQueue bool `json:"code_queue,omitempty"`
+	// MayHaveUnfundedPayouts is set if a payout's rows may have debited this account.
+	MayHaveUnfundedPayouts bool `json:"unfunded_payouts,omitempty"`
 	// OtherPayments were made by other phones or copies of this wallet.
 	OtherPayments []client.OtherPayment `json:"other_payments,omitempty"`
 }
@@ -218,6 +224,6 @@ func (s *Session) GetOverview() Snapshot {
 	return Snapshot{
 		Account: ledger.FormatAccount(s.Account), Currency: s.Currency, TokenExpiry: s.TokenExpiry, IsOffline: s.IsOffline,
 		Balance: s.Client.GetBalance(), Health: s.Client.GetHealth(), PayoutNames: s.getState().PayoutNames,
-		HasCodeQueue: s.hasCodeQueue(),
+		HasCodeQueue: s.hasCodeQueue(), MayHaveUnfundedPayouts: s.mayHaveUnfundedPayouts,
 	}
 }

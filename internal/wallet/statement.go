@@ -1,6 +1,10 @@
 package wallet
 
-import "github.com/bilvana/mixledger/client"
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/client"
+)
 
 // computeUnlisted returns the part of the balance that the snapshot's lists do not account for: entries that have left
 // the history or are not read yet, and the lists of other copies.
@@ -27,10 +31,11 @@ func (s Snapshot) computeUnlisted() int64 {
 }
 
 // FormatUnlisted returns the signed amount that makes the lists of a full snapshot add up to its balance, or nothing
-// if they do.
+// if they do, or if it is unknown whether a listed payout has debited the account.
 func (s Snapshot) FormatUnlisted() string {
+	isPayout := func(payment client.Payment) bool { return len(payment.PayoutID) > 0 }
 	switch unlisted := s.computeUnlisted(); {
-	case !s.Balance.Known || unlisted == 0:
+	case !s.Balance.Known || unlisted == 0 || s.MayHaveUnfundedPayouts && slices.ContainsFunc(s.Payments, isPayout):
 		return ""
 	case unlisted < 0:
 		return s.formatSignedAmount("-", uint64(-unlisted))

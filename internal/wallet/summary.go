@@ -215,7 +215,9 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	if summary.NeedsPayout {
 		addSentence("detail.needs_payout")
 	}
-	if len(summary.PayoutID) > 0 && tally.paidCount > 0 {
+	if len(summary.PayoutID) > 0 && tally.paidCount > 0 && s.MayHaveUnfundedPayouts {
+		addSentence("detail.from_old_payout")
+	} else if len(summary.PayoutID) > 0 && tally.paidCount > 0 {
 		addSentence("detail.from_payout")
 	}
 	if summary.CancelRequested && summary.Status == client.StatusConfirmed {

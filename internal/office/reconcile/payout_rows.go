@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -127,6 +128,11 @@ func (a *Archive) BuildPayoutReport(name string, list *payout.List, lastHeight u
 	}
 	report := payout.Report{Currency: a.Currency, Name: cmp.Or(history.name, name), Rows: slices.Clone(list.Rows), HasExecutionColumns: true}
 	record, unpaid := replay.editor.GetPayout(id), payout.Outcome{Status: payout.StatusUnpaid, Approvers: history.findApprovers(lastHeight)}
+	last, err := a.readBlock(lastHeight)
+	if err != nil {
+		return payout.Report{}, err
+	}
+	unpaid.Reason = fmt.Sprintf("as of block %d (%s)", lastHeight, last.time.Format(time.RFC3339))
 	getOutcome := func(output ledger.Output) payout.Outcome {
 		row, event := record.GetRow(output.Recipient), replay.latest[output.Recipient]
 		switch wasUnknown := event.outcome.Height == 0; {

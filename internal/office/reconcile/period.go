@@ -59,7 +59,32 @@ func (a *Archive) countBlocksBefore(limit time.Time, defaultCount uint64) (count
 	if err != nil {
 		return 0, err
 	}
-	return a.refineCount(count, limit)
+	if count, err = a.refineCount(count, limit); err != nil {
+		return 0, err
+	}
+	return count, a.checkCount(count, limit)
+}
+
+// checkCount refuses count if blocks at doubling distances lie on the wrong side of limit. A run of wrong times, as
+// before a correction of network time, can end the binary search at its edge.
+func (a *Archive) checkCount(count uint64, limit time.Time) error {
+	lastHeight := a.Last.Header.Height
+	for distance := uint64(2 * maxMedianRadius); distance < lastHeight; distance *= 2 {
+		for _, height := range []uint64{count + distance, count - min(count, distance)} {
+			if height <= maxMedianRadius || height+maxMedianRadius > lastHeight {
+				continue
+			}
+			median, err := a.readMedianTime(height)
+			if err != nil {
+				return err
+			}
+			if median.Before(limit) != (height <= count) {
+				return fmt.Errorf("block times step back between heights %d and %d, so %s selects no single block; use --first-height and --last-height",
+					min(height, count), max(height, count), limit.UTC().Format(time.RFC3339))
+			}
+		}
+	}
+	return nil
 }
 
 // refineCount returns the count near estimate that leaves the fewest blocks on the wrong side of limit. A false slot

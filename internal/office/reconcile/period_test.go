@@ -53,3 +53,25 @@ func TestPeriodThatEndsAfterTheFileIsRefused(t *testing.T) {
 		}))
 	})
 }
+
+// findPeriod returns the blocks of slots 8 to 32 among 40, if some have falseSlots.
+func findPeriod(t *testing.T, falseSlots map[uint64]uint64) (period Period, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		network, path := apitest.Start(t, 1), filepath.Join(t.TempDir(), "chain")
+		network.SetFalseSlots(falseSlots)
+		network.AdvanceBlocks(40)
+		exportChain(t, network, path)
+		requireNoError(t, UseArchive(t.Context(), network.Genesis, path, func(a *Archive) error {
+			period, err = a.FindPeriod(Bounds{Start: network.Genesis.GetSlotStart(8), End: network.Genesis.GetSlotStart(33)})
+			return nil
+		}))
+	})
+	return period, err
+}
+
+func TestRunOfWrongSlotsDoesNotMoveAPeriod(t *testing.T) {
+	period, err := findPeriod(t, map[uint64]uint64{19: 1000, 20: 1001, 21: 1002, 22: 1003, 23: 1004, 24: 1005})
+	if expected := (Period{8, 32}); err == nil && period != expected {
+		t.Errorf("the period is %v, expected %v or an error", period, expected)
+	}
+}
