@@ -24,6 +24,9 @@ never remove a member again.
 for a year at the design load; it was not measured at that size. Members of 0.3.0 do not answer, so a removal waits for their upgrade.
 Each whole block is read once a day.
 
+A language-model tester of this fix found that a removal never ended if the peers read for longer than a slot: the repeated request
+kept its age, so they started again each time (`TestRosterCheckEndsAlthoughPeersReadForManySlots`).
+
 **What remains.** A proposer that has received the change can include it after a halt that begins within those two slots. That equals a
 loss just after the removal.
 

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -525,5 +526,24 @@ func TestStatusClaimsNoCopyBeforeTheFirstSurvey(t *testing.T) {
 		if status := v.service.GetStatus(0); status.UnsurveyedCount != 1 || status.Redundancy != 0 {
 			t.Errorf("status is %+v, expected one unsurveyed segment and no redundancy", status)
 		}
+	})
+}
+
+func TestRosterCheckEndsAlthoughPeersReadForManySlots(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(4), func(t *testing.T, n *testNetwork) {
+		n.adjustConfig = func(_ *testValidator, config *Config) {
+			getSlotOffset := config.GetSlotOffset
+			config.GetSlotOffset = func() time.Duration { // It precedes each read.
+				time.Sleep(slotLength / 200)
+				return getSlotOffset()
+			}
+		}
+		for _, v := range n.validators[1:] {
+			n.stopValidator(v)
+			n.startValidator(v)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 60*slotLength)
+		defer cancel()
+		requireNoError(t, n.validators[0].service.CheckRoster(ctx, newRoster(t, 1, n.roster.Members[:3]), time.Now()))
 	})
 }

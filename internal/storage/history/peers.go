@@ -161,8 +161,10 @@ func (c claims) listHolders(p *plan, id chain.Hash) chain.Bitmap {
 
 // requestHoldings returns no holdings after a failure. It repeats r while the peer says that it is still reading.
 func (s *Service) requestHoldings(ctx context.Context, peer chain.ValidatorID, r request) holdingList {
+	slotLength := s.tip.Load().getSlotLength()
+	scrubbedSince := time.Now().Add(-time.Duration(r.row) * slotLength)
 	for {
-		retryAt := time.Now().Add(s.tip.Load().getSlotLength())
+		retryAt := time.Now().Add(slotLength)
 		list, err := wire.Decode(s.callPeer(ctx, peer, r), readHoldingList)
 		if err != nil {
 			return holdingList{}
@@ -171,6 +173,7 @@ func (s *Service) requestHoldings(ctx context.Context, peer chain.ValidatorID, r
 		if !isReading || sleep(ctx, time.Until(retryAt)) != nil {
 			return list
 		}
+		r.row = int(min(time.Since(scrubbedSince)/slotLength, maxRowCount))
 	}
 }
 
