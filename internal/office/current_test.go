@@ -25,7 +25,7 @@ func requireErrorIs(t *testing.T, err, expected error) {
 }
 
 func copyState(t *testing.T, network *apitest.Network) *ledgerstate.State {
-	state, err := ledgerstate.DecodeSnapshot(network.Genesis, network.State.EncodeSnapshot())
+	state, err := ledgerstate.DecodeSnapshot(network.Genesis, network.EncodeSnapshot())
 	requireNoError(t, err)
 	return state
 }

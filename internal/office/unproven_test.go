@@ -44,7 +44,7 @@ func (l laggingBackend) GetState() (*ledgerstate.State, error) {
 
 // serveLagging makes the honest validator commit the next block after delay, and returns once that block exists.
 func serveLagging(t *testing.T, network *apitest.Network, delay time.Duration) {
-	oldState, err := ledgerstate.DecodeSnapshot(network.Genesis, network.State.EncodeSnapshot())
+	oldState, err := ledgerstate.DecodeSnapshot(network.Genesis, network.EncodeSnapshot())
 	requireNoError(t, err)
 	network.AdvanceBlocks(1)
 	network.Serve("honest:1", network.Signers[0], laggingBackend{network, oldState, time.Now().Add(delay)})

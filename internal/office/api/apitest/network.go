@@ -203,6 +203,13 @@ func (n *Network) SetHalted(isHalted bool) {
 	n.isHalted = isHalted
 }
 
+// EncodeSnapshot returns a snapshot of State between two blocks.
+func (n *Network) EncodeSnapshot() []byte {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.State.EncodeSnapshot()
+}
+
 // SetMaxBlockBytes limits the bodies of later blocks to size.
 func (n *Network) SetMaxBlockBytes(size int) {
 	n.mutex.Lock()
