@@ -22,7 +22,7 @@ Network time can now step back whenever the clocks of half the stake do, so the 
 | **Ranges of used slots for each mix key** | Built. A slot whose tags are gone admits nothing. The file is written off the mix's path |
 
 **Cost.** One small file write per slot. After a lasting step back by T, payments wait for T, or for the next rotation of the
-mix keys; blocks continue. Wall clocks of half the stake that are wrong at the same time now move network time at once, where
+mix keys; blocks continue, and the status says why. Wall clocks of half the stake that are wrong at the same time now move network time at once, where
 before they had to be wrong at a start.
 
 **What remains.** A mix that loses `mix-slots.json` and then sees a step back cannot know its used slots. A step back also

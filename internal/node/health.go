@@ -174,6 +174,8 @@ func (s *Status) findProblem() string {
 		return fmt.Sprintf("halted: no block for %v", s.BlockAge.Round(time.Second))
 	case !s.Serving:
 		return "not mixing: it lacks network time or its published mix key"
+	case s.Mix.IsRepeatingSlots:
+		return "payments stall: network time has stepped back, and they resume once it has caught up or the mix keys rotate"
 	case s.PhoneAccess.PortClosed:
 		return "degraded: " + portClosedAdvice
 	case s.Condition != "":

@@ -29,6 +29,8 @@ type pendingRemoval struct {
 type removalQueue struct {
 	pending atomic.Pointer[pendingRemoval]
 	changed signal
+	// unchecked is the latest change that was offered without checks. It belongs to the replica's goroutine.
+	unchecked *chain.CertifiedChange
 }
 
 // submitRosterChange refuses an invalid change. Unless skipsHistoryCheck is set, it also refuses one that removes the
@@ -40,16 +42,21 @@ func (n *Node) submitRosterChange(ctx context.Context, change chain.CertifiedCha
 		return err
 	}
 	if skipsHistoryCheck || !history.RemovesMembers(directory.Roster, next) {
-		n.removals.pending.Store(nil)
-		return n.callReplica(ctx, func(now time.Time) { n.replica.SubmitActions(now, chain.Actions{Change: &change}) })
+		return n.callReplica(ctx, func(now time.Time) {
+			n.removals.pending.Store(nil)
+			n.removals.unchecked = &change
+			n.replica.SubmitActions(now, chain.Actions{Change: &change})
+		})
 	}
 	removal := &pendingRemoval{change, next, time.Now()}
 	if err := n.history.CheckRoster(ctx, next, removal.scrubbedSince); err != nil {
 		return err
 	}
-	n.removals.pending.Store(removal)
-	n.removals.changed.notify()
-	return nil
+	return n.callReplica(ctx, func(time.Time) {
+		n.replica.WithdrawChange(n.removals.unchecked)
+		n.removals.pending.Store(removal)
+		n.removals.changed.notify()
+	})
 }
 
 // offerRemovals offers the pending removal until its roster epoch has ended.

@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,6 +31,11 @@ func TestPaymentsResumeOnceTheUsedSlotsHavePassedAgain(t *testing.T) {
 		clockError.Store(int64(-stepBack))
 		startedAt := time.Now()
 		time.Sleep(time.Minute)
+		for index := range steppedValidatorCount {
+			if problem := n.GetStatus(index).Problem; !strings.Contains(problem, "network time has stepped back") {
+				t.Errorf("validator %d reports %q", index, problem)
+			}
+		}
 		n.ConfirmPayment(phone, "during the used slots", 1, 2)
 		if elapsed := time.Since(startedAt); elapsed > stepBack+time.Minute {
 			t.Fatalf("payments resumed %v after a step back of %v", elapsed, stepBack)

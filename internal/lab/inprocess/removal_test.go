@@ -37,11 +37,13 @@ func TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired(t *testing.
 		n.StartValidators(0, 1)
 		time.Sleep(time.Minute)
 
-		change := chain.RosterChange{Remove: []string{n.Genesis.Members[removedIndex].Name}}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		if _, err := n.GetAdmin(removedIndex).SubmitChange(ctx, change, n.approveChange(change)); err == nil || !strings.Contains(err.Error(), "deadline") {
-			t.Fatalf("the submission returned %v, expected it to stay pending", err)
+		// The removal replaces the first change.
+		for _, change := range []chain.RosterChange{{Parameters: new(chain.GetDefaultParameters(""))}, {Remove: []string{n.Genesis.Members[removedIndex].Name}}} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := n.GetAdmin(removedIndex).SubmitChange(ctx, change, n.approveChange(change)); err == nil || !strings.Contains(err.Error(), "deadline") {
+				t.Fatalf("the submission returned %v, expected it to stay pending", err)
+			}
 		}
 
 		n.StopValidators(0, 1, 2)
@@ -54,7 +56,7 @@ func TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired(t *testing.
 			n.RequireNoError(file.Close())
 		}
 		n.StartValidators(0, 1, 2)
-		n.WaitForStatus(0, "the removal", func(status node.Status) bool { return status.RosterEpoch == 1 })
+		n.WaitForStatus(0, "the removal", func(status node.Status) bool { return len(status.Members) == removedIndex })
 		intactCount := 0
 		for index := range removedIndex {
 			fs, err := vfs.OpenOS(getPath(index, ""))

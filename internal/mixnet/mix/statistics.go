@@ -52,6 +52,8 @@ type Statistics struct {
 	BypassedPackets uint64              `json:"bypassed_packets"`
 	// IsLosingProbes means that this entry loses its probes on all paths, and tells its phones to leave.
 	IsLosingProbes bool `json:"losing_probes,omitempty"`
+	// IsRepeatingSlots means that this mix refuses the current slot, which it used before network time stepped back.
+	IsRepeatingSlots bool `json:"repeating_slots,omitempty"`
 	// DrainTime is the result of Mixer.GetDrainTime.
 	DrainTime time.Duration `json:"drain_time_ns"`
 	// ReleaseTimes holds when the last batch of replies left, from its slot boundary.

@@ -49,9 +49,12 @@ func (s *Service) maintainSegments(ctx context.Context) {
 			s.isSpaceExhausted.Store(false)
 		}
 		s.measureLogUsage(t)
-		if groupCount > 0 && t.roster.Has(t.self) && s.getReachablePeers(t).Count() > 0 {
-			groupCount--
+		isConnected := t.roster.Has(t.self) && s.getReachablePeers(t).Count() > 0
+		if isConnected {
 			scrubCursor = s.scrubSegments(ctx, t, scrubCursor)
+		}
+		if groupCount > 0 && isConnected {
+			groupCount--
 			// The first survey of a group counts as progress, so that the status is complete soon after a start.
 			isSurveyed := func() bool {
 				return s.getSegmentState(groupCount*surveySegmentCount*store.HeightsPerSegment).surveyedRoster != nil

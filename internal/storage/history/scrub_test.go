@@ -115,3 +115,15 @@ func TestScrubRewritesADamagedIndex(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubCoversAChainShorterThanOneSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNetwork(t, 1, listEqualStakes(4))
+		n.startAll()
+		n.extendChain(100, nil)
+		v := n.validators[0]
+		v.data.FlipBit("blocks-00000000000000000000.log", 8*20_000)
+		n.runSlots(3 * surveyIntervalSlots)
+		requireNoError(t, store.VerifySegments(t.Context(), v.data, func(store.SegmentReport) {}))
+	})
+}
