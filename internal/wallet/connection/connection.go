@@ -77,6 +77,8 @@ type session struct {
 	send     func([]byte)
 	// unansweredSince is the time of the first frame or ping since the entry was last heard, or zero.
 	unansweredSince time.Time
+	// isConfirmed is set by the first acknowledgement.
+	isConfirmed bool
 	deliveryState
 	// latestProof is set while the entry's last proof awaits the download of roster changes.
 	latestProof *chain.BlockProof
@@ -254,6 +256,11 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 	source.unansweredSince = time.Time{}
 	if now.Sub(lastReceiveTime) > c.genesis.Parameters.BlockInterval*5/4 {
 		source.resumedAt = now
+	}
+	if !event.ArrivedAt.IsZero() {
+		if source.isConfirmed = true; !source.endpoint.isFallback {
+			c.entries.unconfirmedCount = 0
+		}
 	}
 	if len(event.Acknowledged) == message.UplinkSize {
 		source.unacknowledgedCount = 0

@@ -16,6 +16,10 @@ const (
 	// intervals that double up to maxUDPRetrySlots.
 	firstUDPRetrySlots = 2
 	maxUDPRetrySlots   = 32
+	// After maxUnconfirmedSessions in a row over UDP, a firewall probably passes only handshakes. No test but another
+	// session would show otherwise, and that can cost a slot, so the phone waits blockedUDPRetrySlots.
+	maxUnconfirmedSessions = 2
+	blockedUDPRetrySlots   = 360
 )
 
 // endpoint is one way to reach a validator.
@@ -42,6 +46,8 @@ type fallbackState struct {
 	// lastUDPReceiveTime is the later of the start of the search mode and the last response over UDP.
 	lastUDPReceiveTime time.Time
 	fallbackRound      int
+	// unconfirmedCount counts the UDP sessions that have fallen silent since the last acknowledgement over UDP, without one.
+	unconfirmedCount int
 
 	udpRetryAt    time.Time
 	udpRetrySlots int
@@ -89,11 +95,19 @@ func (c *Connection) recordReachable(now time.Time, reached endpoint) {
 	}
 }
 
+func (c *Connection) isUDPBlocked() bool {
+	return c.fallback != nil && c.entries.unconfirmedCount >= maxUnconfirmedSessions
+}
+
 // selectSockets returns the sockets that this round of a search uses for the assigned entry and for
 // other validators. A stalled entry must not get a TLS handshake from each of its phones, so a phone that
 // was using UDP first waits for a slot in which no validator has answered.
 func (c *Connection) selectSockets(now time.Time) (forTarget, forOthers socketSet) {
 	state, delay := &c.entries, c.genesis.Parameters.BlockInterval
+	if c.isUDPBlocked() && (state.mode == searchBackups && now.Sub(state.lastUDPReceiveTime) < delay ||
+		state.mode != searchBackups && state.current.endpoint.isFallback) {
+		return fallbackSocket, fallbackSocket
+	}
 	if state.current == nil {
 		delay = promptRoundCount * initialTimeout
 	} else if state.current.endpoint.isFallback {
@@ -114,6 +128,10 @@ func (c *Connection) selectSockets(now time.Time) (forTarget, forOthers socketSe
 func (c *Connection) scheduleUDPRetry(now time.Time, adopted *session) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
 	if !adopted.endpoint.isFallback {
+		return
+	}
+	if c.isUDPBlocked() {
+		state.udpRetryAt = now.Add(blockedUDPRetrySlots * interval)
 		return
 	}
 	if now.Sub(state.udpRetryAt) > maxUDPRetrySlots*interval {

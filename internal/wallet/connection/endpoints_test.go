@@ -3,6 +3,7 @@ package connection
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,4 +122,36 @@ func TestEveryAddressOfANameIsTriedAndAChangeIsFollowed(t *testing.T) {
 		phone.sendRequest()
 		phone.waitForAnswer(2 * time.Minute)
 	})
+}
+
+func TestPhoneFallsBackIfOnlyItsHandshakesPassOverUDP(t *testing.T) {
+	const slotCount = 100
+	requestSizes := []int{14, 685, 800, 1232}
+	for schedule, adjust := range map[string]func(*chain.Parameters){"slotted": useShortDelays, "poisson": usePoisson} {
+		t.Run(schedule, func(t *testing.T) {
+			runNetwork(t, 2, adjust, func(n *testNetwork) {
+				phone := n.newPhoneOfEntry(0, lossless, 0)
+				phone.addFallback()
+				phone.settings.TimingSeed = [32]byte{1}
+				phone.start().seedRoutes()
+				n.Update(func() {
+					phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+						return 0, isUplink && !slices.Contains(requestSizes, size)
+					}
+				})
+				phone.waitForFallback(true, 4*slotLength)
+				phone.sendRequest()
+				phone.waitForAnswer(8 * slotLength)
+				for range slotCount {
+					time.Sleep(slotLength)
+					if !phone.GetStatus().UsesFallback {
+						n.t.Fatal("the phone has returned to UDP, where it has no session")
+					}
+				}
+				n.Update(func() { phone.socket.Impair = nil })
+				phone.waitForFallback(false, blockedUDPRetrySlots*slotLength)
+				phone.waitForEntry(0, slotLength)
+			})
+		})
+	}
 }

@@ -309,6 +309,9 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
 	case searchBackups:
 		state.searchAt, state.lookupsPausedUntil = now.Add(c.resolveContention(now)), time.Time{}
+		if silent := state.current; silent != nil && !silent.isConfirmed && !silent.endpoint.isFallback {
+			state.unconfirmedCount++
+		}
 	case searchFallback:
 	}
 	// The entry can switch between the other modes at any rate, so that must not postpone a round.
