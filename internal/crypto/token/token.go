@@ -128,12 +128,12 @@ func (v *Verifier) Verify(token []byte, deviceKey [32]byte, now time.Time) (time
 	if len(token) != Size {
 		return time.Time{}, fmt.Errorf("%w: length is %d bytes, expected %d", ErrInvalid, len(token), Size)
 	}
-	key, err := v.getIssuerKey([CertificateSize]byte(token))
+	issuer, err := v.getIssuerKey([CertificateSize]byte(token))
 	if err != nil {
 		return time.Time{}, err
 	}
 	digest := sha512.Sum384(buildMessage(deviceKey))
-	if err := rsa.VerifyPSS(key, crypto.SHA384, digest[:], token[CertificateSize:], pssOptions); err != nil {
+	if err := rsa.VerifyPSS(issuer.key, crypto.SHA384, digest[:], token[CertificateSize:], pssOptions); err != nil {
 		return time.Time{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	expiry, err := ReadExpiry(token)
@@ -143,12 +143,18 @@ func (v *Verifier) Verify(token []byte, deviceKey [32]byte, now time.Time) (time
 	return expiry, err
 }
 
-func (v *Verifier) getIssuerKey(certificate [CertificateSize]byte) (*rsa.PublicKey, error) {
+// FindAuthority returns the current authority that has certified a token which Verify has accepted, or the zero key.
+func (v *Verifier) FindAuthority(token []byte) [32]byte {
+	issuer, _ := v.getIssuerKey([CertificateSize]byte(token))
+	return issuer.authority
+}
+
+func (v *Verifier) getIssuerKey(certificate [CertificateSize]byte) (issuerKey, error) {
 	authorities := v.listAuthorities()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if cached, found := v.keys[certificate]; found && slices.Contains(authorities, cached.authority) {
-		return cached.key, nil
+		return cached, nil
 	}
 	err := fmt.Errorf("%w: there is no token authority", ErrInvalid)
 	for _, authority := range authorities {
@@ -158,8 +164,8 @@ func (v *Verifier) getIssuerKey(certificate [CertificateSize]byte) (*rsa.PublicK
 				clear(v.keys)
 			}
 			v.keys[certificate] = issuerKey{authority, key}
-			return key, nil
+			return v.keys[certificate], nil
 		}
 	}
-	return nil, err
+	return issuerKey{}, err
 }

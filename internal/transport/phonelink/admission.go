@@ -11,6 +11,8 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
+const authorityRefreshInterval = 100 * time.Millisecond
+
 func (s *Server) answerRequest(received request) (dropReason string) {
 	switch received.data[0] {
 	case typeLookupRequest:
@@ -75,12 +77,14 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 		return nil, "malformed"
 	}
 	if dropReason == "" {
+		authority := s.verifier.FindAuthority(deviceToken)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		now := time.Now()
 		s.pending.add(&pendingHandshake{
 			id: id, response: response, deviceKey: deviceKey, respondedAt: now, tokenExpiry: now.Add(expiry.Sub(initiation.networkTime)),
-			link: &channel{sendCipher: sendState.Cipher(), receiveCipher: receiveState.Cipher(), index: index},
+			link:      &channel{sendCipher: sendState.Cipher(), receiveCipher: receiveState.Cipher(), index: index},
+			authority: authority,
 		})
 		s.handshakeCount++
 	}
@@ -106,4 +110,12 @@ func (s *Server) reserveIndex(deviceKey [32]byte) (index uint32, status byte) {
 
 func (s *Server) hasCapacity(deviceKey [32]byte) bool {
 	return s.byDevice[deviceKey] != nil || len(s.byDevice) < s.config.MaxSessions
+}
+
+// isCurrentAuthority reports whether authority's tokens are still valid. The caller holds s.mutex.
+func (s *Server) isCurrentAuthority(now time.Time, authority [32]byte) bool {
+	if now.Sub(s.authoritiesListedAt) >= authorityRefreshInterval || !slices.Contains(s.authorities, authority) {
+		s.authorities, s.authoritiesListedAt = s.config.ListTokenAuthorities(), now
+	}
+	return slices.Contains(s.authorities, authority)
 }

@@ -33,7 +33,7 @@ type pendingHandshake struct {
 	id                       initiationID
 	link                     *channel // nil once confirmed
 	response                 []byte
-	deviceKey                [32]byte
+	deviceKey, authority     [32]byte
 	respondedAt, tokenExpiry time.Time // local time
 }
 
@@ -125,6 +125,6 @@ func (s *Server) confirmHandshake(now time.Time, handshake *pendingHandshake, fi
 	session.dropActive()
 	link.rtt, link.isIsolated = newProvisionalRTT(now.Sub(handshake.respondedAt)), s.isIsolated
 	session.active, session.path, session.tokenExpiry = link, handshake.id.from, handshake.tokenExpiry
-	s.byIndex[link.index] = session
+	session.authority, s.byIndex[link.index] = handshake.authority, session
 	return session
 }

@@ -316,7 +316,16 @@ func TestOneTokenHasOneSessionAndOneRateLimit(t *testing.T) {
 
 func TestSessionEnds(t *testing.T) {
 	for name, end := range map[string]func(*fixture, *Link){
-		"idle":   func(*fixture, *Link) { time.Sleep(DefaultIdleTimeout + timerGranularity) },
+		"idle": func(*fixture, *Link) { time.Sleep(DefaultIdleTimeout + timerGranularity) },
+		"revoked authority": func(f *fixture, link *Link) {
+			f.server.mutex.Lock()
+			f.server.config.ListTokenAuthorities = func() [][32]byte { return [][32]byte{{1}} }
+			f.server.mutex.Unlock()
+			time.Sleep(time.Second)
+			_ = link.Send(nil, time.Now().Add(time.Second))
+			link.Flush(time.Now(), f.sendUp)
+			f.exchange(phoneAddress, f.takeUp()...)
+		},
 		"closed": func(f *fixture, link *Link) { link.Close(f.sendUp); f.exchange(phoneAddress, f.takeUp()...) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -26,6 +26,11 @@ const (
 	DefaultFrameBurst    = 12
 )
 
+// ComputeIdleTimeout returns the Config.IdleTimeout for phones that send one frame in blockInterval.
+func ComputeIdleTimeout(blockInterval time.Duration) time.Duration {
+	return max(DefaultIdleTimeout, blockInterval*7/2)
+}
+
 // timerGranularity coalesces the retransmissions of all sessions into few wake-ups.
 const timerGranularity = 20 * time.Millisecond
 
@@ -35,7 +40,8 @@ type Config struct {
 	PrivateKey     [32]byte
 	NetworkID      [32]byte
 	TokenAuthority [32]byte
-	// ListTokenAuthorities, if set, replaces TokenAuthority. It is called for each handshake.
+	// ListTokenAuthorities, if set, replaces TokenAuthority. A session ends when its token's authority is no longer
+	// listed. It must not block or call the Server.
 	ListTokenAuthorities func() [][32]byte
 	// Now returns network time. Timeouts use the local monotonic clock.
 	Now func() time.Time
@@ -89,18 +95,20 @@ type Server struct {
 	closeOnce     sync.Once
 	worker        sync.WaitGroup
 
-	mutex          sync.Mutex
-	byDevice       map[[32]byte]*Session
-	byIndex        map[uint32]*Session
-	pending        pendingTable
-	isIsolated     bool
-	deadlines      sessionHeap
-	timer          *time.Timer
-	timerDeadline  time.Time
-	requests       fairqueue.Queue[request]
-	handshakeCount uint64
-	delayedCount   uint64
-	drops          map[string]uint64
+	mutex               sync.Mutex
+	byDevice            map[[32]byte]*Session
+	byIndex             map[uint32]*Session
+	pending             pendingTable
+	isIsolated          bool
+	deadlines           sessionHeap
+	timer               *time.Timer
+	timerDeadline       time.Time
+	requests            fairqueue.Queue[request]
+	handshakeCount      uint64
+	delayedCount        uint64
+	drops               map[string]uint64
+	authorities         [][32]byte
+	authoritiesListedAt time.Time
 	// lastReceiveDelayAt is when a datagram that had waited in the socket for maxQueueDelay was last processed.
 	lastReceiveDelayAt time.Time
 }
@@ -111,14 +119,13 @@ func NewServer(config Config) *Server {
 	setDefault(&config.IdleTimeout, DefaultIdleTimeout)
 	setDefault(&config.FrameInterval, DefaultFrameInterval)
 	setDefault(&config.FrameBurst, DefaultFrameBurst)
-	verifier := token.NewVerifier(config.TokenAuthority)
-	if config.ListTokenAuthorities != nil {
-		verifier = token.NewDynamicVerifier(config.ListTokenAuthorities)
+	if config.ListTokenAuthorities == nil {
+		config.ListTokenAuthorities = func() [][32]byte { return [][32]byte{config.TokenAuthority} }
 	}
 	server := &Server{
 		config:        config,
 		keyPair:       newKeyPair(config.PrivateKey),
-		verifier:      verifier,
+		verifier:      token.NewDynamicVerifier(config.ListTokenAuthorities),
 		requestSignal: make(chan struct{}, 1),
 		closed:        make(chan struct{}),
 		byDevice:      make(map[[32]byte]*Session),

@@ -26,6 +26,7 @@ type Session struct {
 	path                     path      // validated: the phone has shown that it receives there
 	active                   *channel  // nil once the session has ended
 	tokenExpiry              time.Time // local time
+	authority                [32]byte  // of the token
 	frameLimiter, ackLimiter ratelimit.Limiter
 	deadline                 time.Time
 	heapIndex                int
@@ -113,7 +114,8 @@ func newProvisionalRTT(confirmationDelay time.Duration) latency.Estimator {
 // advance sends what is due. It returns the session's next deadline, or the zero time if it can be forgotten.
 func (s *Session) advance(now time.Time) time.Time {
 	idleTimeout := s.server.config.IdleTimeout
-	if s.active != nil && now.Sub(s.active.lastHeard) < idleTimeout && now.Before(s.tokenExpiry) {
+	if s.active != nil && now.Sub(s.active.lastHeard) < idleTimeout && now.Before(s.tokenExpiry) &&
+		s.server.isCurrentAuthority(now, s.authority) {
 		if s.server.isBacklogged(now) {
 			s.active.postponeRetransmissions(now)
 		}

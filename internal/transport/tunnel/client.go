@@ -34,6 +34,9 @@ var keyExchanges = []tls.CurveID{tls.X25519, tls.CurveP256}
 
 // Client is a phone's side. It opens a connection to each address that it sends to. It is safe for concurrent use.
 type Client struct {
+	// BlockInterval, if set before the first connection, extends the idle timeout on a network with long slots.
+	BlockInterval time.Duration
+
 	receive timedio.ReceiveFunc
 	// sendDelay is 0 if writes are not timed.
 	sendDelay time.Duration
@@ -164,7 +167,7 @@ func (c *Client) runConnection(ctx context.Context, host string, to netip.AddrPo
 	target := url.URL{Scheme: "wss", Host: net.JoinHostPort(host, strconv.Itoa(int(to.Port()))), Path: urlPath}
 	//nolint:bodyclose // Dial closes the body.
 	if conn, _, err := websocket.Dial(setupContext, target.String(), &websocket.DialOptions{HTTPClient: httpClient}); err == nil {
-		connection.run(ctx, conn, func(data []byte) {
+		connection.run(ctx, conn, c.BlockInterval, func(data []byte) {
 			c.mutex.Lock()
 			connection.stalledAt, connection.heardAt = time.Time{}, time.Now()
 			c.mutex.Unlock()

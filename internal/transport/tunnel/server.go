@@ -46,6 +46,9 @@ func IsAddress(address netip.AddrPort) bool { return virtualPrefix.Contains(addr
 
 // Server is a validator's side. It is safe for concurrent use.
 type Server struct {
+	// BlockInterval, if set before the first connection, extends the idle timeout on a network with long slots.
+	BlockInterval time.Duration
+
 	receive  func(udp.Datagram)
 	hostSeed maphash.Seed
 
@@ -144,7 +147,7 @@ func (s *Server) handleConnection(response http.ResponseWriter, request *http.Re
 	defer cancel()
 	connection := &serverConnection{make(stream, queueLength), cancel, time.Now(), &limited.writeCredit}
 	address := s.addConnection(connection, parseSource(request.RemoteAddr))
-	connection.run(ctx, conn, func(data []byte) {
+	connection.run(ctx, conn, s.BlockInterval, func(data []byte) {
 		s.receive(udp.Datagram{Address: address, Data: data})
 		limited.chargeFrame()
 	})

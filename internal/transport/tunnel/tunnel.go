@@ -45,11 +45,12 @@ func (s stream) queueMessage(message queuedMessage) bool {
 }
 
 // run exchanges datagrams over conn until it fails, is idle or ctx ends, and then closes it.
-func (s stream) run(ctx context.Context, conn *websocket.Conn, receive func(data []byte)) {
+func (s stream) run(ctx context.Context, conn *websocket.Conn, blockInterval time.Duration, receive func(data []byte)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() { _ = conn.CloseNow() }() // The peer learns nothing from a closing handshake.
-	idleTimer := time.AfterFunc(idleTimeout, cancel)
+	timeout := max(idleTimeout, blockInterval*9/2)
+	idleTimer := time.AfterFunc(timeout, cancel)
 	defer idleTimer.Stop()
 	go func() {
 		defer cancel()
@@ -73,7 +74,7 @@ func (s stream) run(ctx context.Context, conn *websocket.Conn, receive func(data
 		if err != nil {
 			return
 		}
-		idleTimer.Reset(idleTimeout)
+		idleTimer.Reset(timeout)
 		receive(data)
 	}
 }

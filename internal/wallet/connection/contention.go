@@ -70,11 +70,11 @@ func (c *Connection) pingContendedSession(now time.Time, entry chain.ValidatorID
 
 // countReplacement precedes the replacement of the current session by adopted. An entry that ignores a session and
 // answers a handshake at once has dropped that session. After an outage of the link, the answer takes more rounds.
-func (s *entrySelector) countReplacement(now time.Time, adopted *session) {
+func (s *entrySelector) countReplacement(now time.Time, adopted *session, blockInterval time.Duration) {
 	isSameEntry := s.current != nil && s.current.linkKey == adopted.linkKey
 	if s.mode != searchBackups || !isSameEntry || s.searchRound > promptRoundCount {
 		s.replacementCount = 0
-	} else if !s.hasReachedIdleTimeout(adopted) {
+	} else if !s.hasReachedIdleTimeout(adopted, blockInterval) {
 		s.replacementCount++
 	}
 	s.adoptedAt = now
@@ -82,7 +82,7 @@ func (s *entrySelector) countReplacement(now time.Time, adopted *session) {
 
 // hasReachedIdleTimeout reports whether the current session was unused for so long that it ended without a copy. It
 // uses the entry's clock, because that of a suspended phone may stop.
-func (s *entrySelector) hasReachedIdleTimeout(adopted *session) bool {
+func (s *entrySelector) hasReachedIdleTimeout(adopted *session, blockInterval time.Duration) bool {
 	lastReceiveTime := s.current.ToNetworkTime(s.current.LastHeard())
-	return adopted.ToNetworkTime(s.silentAt).Sub(lastReceiveTime) >= phonelink.DefaultIdleTimeout
+	return adopted.ToNetworkTime(s.silentAt).Sub(lastReceiveTime) >= phonelink.ComputeIdleTimeout(blockInterval)
 }

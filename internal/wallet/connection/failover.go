@@ -370,7 +370,7 @@ func (c *Connection) advanceStandby(now time.Time) time.Time {
 func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	state := &c.entries
 	c.closePrevious()
-	state.countReplacement(now, adopted)
+	state.countReplacement(now, adopted, c.genesis.Parameters.BlockInterval)
 	if old := state.current; old != nil && old.linkKey != adopted.linkKey {
 		state.previous, state.previousUntil = old, now.Add(c.genesis.Parameters.BlockInterval)
 		c.usage.EntryChanges++

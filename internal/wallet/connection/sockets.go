@@ -75,6 +75,7 @@ func (c *Connection) openFallback() (*transport, error) {
 		return nil, nil
 	}
 	client := tunnel.NewTimedClient(net.Dialer{}, c.sendDelay, c.handleDatagram)
+	client.BlockInterval = c.genesis.Parameters.BlockInterval
 	return &transport{client, func(eventTime time.Time, to endpoint, data []byte) {
 		client.SendAfter(eventTime, to.host, to.address, data)
 	}}, nil
