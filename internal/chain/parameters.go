@@ -120,6 +120,7 @@ func (p *Parameters) validateInFormat(format Format) error {
 		{p.PhoneLoopInterval > 0 && p.NodeLoopInterval > 0, "phone_loop_interval_ns and node_loop_interval_ns must be positive"},
 		{p.PhoneDropInterval >= 0, "phone_drop_interval_ns must not be negative"},
 		{p.RedundantPaths >= 0 && p.RedundantPaths <= 2, "redundant_paths must be 0, 1 or 2"},
+		{!p.AlternativeMixes || format >= Format4, "alternative_mixes needs ledger format 4"},
 		{p.UnconfirmedAfter > 0, "unconfirmed_after_ns must be positive"},
 		{p.CollectorCount >= 0, "collector_count must not be negative"},
 		{p.MaxBlockBytes >= 1<<16 && p.MaxBlockBytes <= 1<<28, "max_block_bytes must be from 64 KiB to 256 MiB"},
