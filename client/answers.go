@@ -110,6 +110,9 @@ func (w *wallet) processWaiting() (err error) {
 		proof, transitions, found := w.link.FindHeader(answer.height)
 		if found && w.failure == nil {
 			err = errors.Join(err, w.applyAndCommit(answer.packet, func() error {
+				if err := w.holdHeader(certifiedHeader{proof, transitions}); err != nil {
+					return err
+				}
 				return answer.apply(certifiedHeader{proof, transitions})
 			}))
 		}
@@ -148,6 +151,9 @@ func (w *wallet) applyConfirmation(
 ) (_ provenPage, isComplete bool, _ error) {
 	if !confirmation.Verify(header.proof.Header.AccountRoot) {
 		return provenPage{}, false, errWrongRoot
+	}
+	if err := w.holdConfirmation(header, confirmation); err != nil {
+		return provenPage{}, false, err
 	}
 	if confirmation.SealedKey != nil && w.account.ViewKey == nil {
 		w.setViewKey(confirmation.SealedKey.Open(w.key), packet)
@@ -220,6 +226,9 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	statement := answer.Statement
 	if !statement.Verify(header.proof.Header.AccountRoot) || w.isNumberKnown() && statement.Number != w.book.Number {
 		return errWrongRoot
+	}
+	if err := w.holdHistories(header, &statement.Sent, &statement.Received, answer.Page); err != nil {
+		return err
 	}
 	isNew := packet != 0 || statement.Height > w.account.Balance.Height // A code can be scanned again.
 	w.applyStatement(packet, header, statement)

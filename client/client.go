@@ -49,6 +49,9 @@ func Open(config Config) (*Client, error) {
 	if err := w.load(records); err != nil {
 		return nil, err
 	}
+	if err := w.loadForkRecord(records[forkKey]); err != nil {
+		return nil, err
+	}
 	w.notifications = nil // The caller has no Client yet.
 	if !config.Offline {
 		if err := opened.Start(); err != nil {

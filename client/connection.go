@@ -27,6 +27,8 @@ func (w connectedWallet) HandleHeader() error { return w.retryAnswers() }
 
 func (w connectedWallet) SaveDirectory(state []byte) { w.saveDirectory(state) }
 
+func (w connectedWallet) HandleFork(contradiction error) { w.handleFork(contradiction) }
+
 // walletLink implements link.
 type walletLink struct{ *connection.Connection }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/wallet/connection"
@@ -37,7 +38,7 @@ func (c *Client) GetHealth() Health {
 		UnreadCount: unreadCount,
 	}
 	if failure != nil {
-		health.Ready, health.Problem = false, failure.Error()
+		health.Ready, health.Problem, health.IsForked = false, failure.Error(), errors.Is(failure, ErrFork)
 	} else if status.Forecast != nil {
 		health.Estimate = estimateCompletion(status, queuedRowCount, unsentRowCount)
 		if queuedRowCount > 0 {

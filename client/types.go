@@ -247,6 +247,8 @@ type Health struct {
 	Ready     bool `json:"ready"`
 	// Problem explains why Ready is false, or names a storage failure.
 	Problem string `json:"problem,omitempty"`
+	// IsForked is set for good after ErrFork. Outcomes and the balance may then be those of an abandoned chain.
+	IsForked bool `json:"forked,omitempty"`
 	// Entry is the validator index of the entry, valid while Connected.
 	Entry int `json:"entry"`
 	// UsesFallback is true while the entry is reached through Config.ListenFallback, because UDP is blocked.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/connection"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
@@ -30,7 +31,8 @@ type wallet struct {
 	staged       stagedRequest
 
 	mutex   queueMutex
-	failure error // ErrClosed or ErrStorage
+	failure error // ErrClosed, ErrStorage or ErrFork
+	fork    forkRecord
 	book    *orderbook.Book
 	account accountState
 	// viewKey is zero if unknown. It is unverified unless account.ViewKey holds it.
@@ -63,6 +65,7 @@ type wallet struct {
 // link is what the wallet reads of its connection.
 type link interface {
 	FindHeader(height uint64) (chain.BlockProof, []chain.Transition, bool)
+	HoldHeader(id connection.HeaderID) error
 	GetLatestHeader() (chain.Header, []chain.Transition)
 	GetParameters() chain.Parameters
 	IsConnected() bool

@@ -81,6 +81,7 @@ var clientErrors = []struct {
 	{client.ErrStoreExists, KindWalletExists},
 	{client.ErrStoreCorrupt, KindWalletCorrupt},
 	{client.ErrStorage, "storage_failed"},
+	{client.ErrFork, "ledger_forked"},
 	{client.ErrClosed, "wallet_closed"},
 	{client.ErrInvalidPhrase, "invalid_phrase"},
 	{client.ErrInvalidPayment, "invalid_payment"},

@@ -424,6 +424,17 @@ func (n *Network) commitBlock() {
 	}
 }
 
+// RollBackToGenesis discards every block, so that the next ones form a second chain.
+func (n *Network) RollBackToGenesis() {
+	genesis := n.Chain.Genesis
+	state, err := ledgerstate.NewState(genesis, GetAllocation())
+	n.Require(err)
+	n.Update(func() {
+		n.State, n.Blocks, n.Pool = state, nil, ledgerstate.Pool{}
+		n.Chain.Directory, n.Chain.Transitions = genesis.Directory(), nil
+	})
+}
+
 func (n *Network) stop() {
 	n.Update(func() { n.isStopped = true })
 	for _, validator := range n.Validators {

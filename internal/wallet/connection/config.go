@@ -35,6 +35,8 @@ type Wallet interface {
 	HandleHeader() error
 	// SaveDirectory receives the next Config.Directory.
 	SaveDirectory(state []byte)
+	// HandleFork is called once if a certified header from the network contradicts a known one.
+	HandleFork(contradiction error)
 }
 
 // Network is what the connections to one network share, so that each public certificate is verified once.

@@ -52,6 +52,9 @@ type Connection struct {
 
 	lightClient *chain.LightClient
 	headers     []certifiedHeader // ascending
+	heldHeaders []HeaderID        // oldest first
+	// fork is nil until two certified headers contradict each other.
+	fork error
 	// heightAdvancedAt is when the verified height last rose.
 	heightAdvancedAt time.Time
 
@@ -299,10 +302,11 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 	if source != c.entries.current {
 		downlink.Chunk = chain.DirectoryChunk{}
 	}
+	previous := c.lightClient.Header()
 	completed, chunkErr := c.lightClient.AddChunk(downlink.Chunk)
 	if completed {
 		c.schedule.directoryAt, source.awaitsObjectSince = time.Time{}, time.Time{}
-		go c.wallet.SaveDirectory(c.lightClient.Append(nil))
+		c.saveDirectory(previous)
 		if source.latestProof != nil {
 			_ = c.handleProof(now, source, *source.latestProof) // Counted when it arrived.
 		}
@@ -314,6 +318,7 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 func (c *Connection) handleProof(now time.Time, source *session, proof chain.BlockProof) error {
 	previousHeight, height := c.lightClient.Header().Height, proof.Header.Height
 	source.latestProof = nil
+	c.checkForFork(proof)
 	if source != c.entries.current && proof.Header.RosterEpoch > c.lightClient.Header().RosterEpoch {
 		source.latestProof = &proof // Not verifiable yet, and only the entry may start a download.
 		return nil

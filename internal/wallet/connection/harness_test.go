@@ -57,9 +57,10 @@ type testWallet struct {
 	directory     []byte
 }
 
-func (w *testWallet) StageRequest()       {}
-func (w *testWallet) AwaitsHeader() bool  { return false }
-func (w *testWallet) HandleHeader() error { return nil }
+func (w *testWallet) StageRequest()        {}
+func (w *testWallet) HandleFork(err error) { panic(err) } // These tests certify one chain.
+func (w *testWallet) AwaitsHeader() bool   { return false }
+func (w *testWallet) HandleHeader() error  { return nil }
 
 func (w *testWallet) BuildRequest(_ time.Time, submit func(uint64, []byte)) {
 	w.mutex.Lock()

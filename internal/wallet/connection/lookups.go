@@ -121,11 +121,12 @@ func (c *Connection) adoptTransition(now time.Time, transition []byte) bool {
 		state.lookupsPausedUntil = now.Add(lookupPauseSlots * c.genesis.Parameters.BlockInterval)
 		return false
 	}
+	previous := c.lightClient.Header()
 	if c.lightClient.AddTransition(transition) != nil {
 		c.usage.Drops++
 		return false
 	}
-	go c.wallet.SaveDirectory(c.lightClient.Append(nil))
+	c.saveDirectory(previous)
 	if current := state.current; current != nil && current.latestProof != nil {
 		_ = c.handleProof(now, current, *current.latestProof) // Otherwise the entry would seem to be behind.
 	}

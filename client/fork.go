@@ -1,0 +1,114 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/connection"
+)
+
+// ErrFork reports that the wallet has met certified blocks of two different chains, so that an outcome which it has
+// shown may no longer hold. It is permanent for the Store: the Client signs and confirms nothing more, and sends only cover.
+var ErrFork = errors.New("the ledger has forked, so confirmed payments may be undone; contact the office")
+
+const forkKey = "fork"
+
+// forkRecord holds the latest proven facts, with which the wallet compares every later proof.
+type forkRecord struct {
+	Headers  []connection.HeaderID `json:"headers"` // oldest first
+	Sent     provenEnd             `json:"sent"`
+	Received provenEnd             `json:"received"`
+	// Contradiction is empty until a fork is found.
+	Contradiction string `json:"contradiction,omitempty"`
+}
+
+// provenEnd is the end of one of the account's two histories, after the block at Height.
+type provenEnd struct {
+	Height uint64            `json:"height"`
+	End    ledger.Checkpoint `json:"end"`
+}
+
+// advance adopts next if it is later, and reports whether one chain can hold both. page may hold the sent entries
+// that precede next.End.
+func (p *provenEnd) advance(next provenEnd, page *ledger.Page) (isConsistent bool) {
+	known, end := p.End, next.End
+	if next.Height >= p.Height && end.Count < known.Count || next.Height <= p.Height && end.Count > known.Count {
+		return false
+	}
+	if page != nil && page.Start.Count <= known.Count && known.Count-page.Start.Count < uint64(len(page.Sent)) && page.Verify(end) {
+		end = (&ledger.Page{Start: page.Start, Sent: page.Sent[:known.Count-page.Start.Count]}).ComputeEnd()
+	}
+	if next.Height > p.Height {
+		*p = next
+	}
+	return end.Count != known.Count || end.Accumulator == known.Accumulator
+}
+
+// loadForkRecord needs w.link.
+func (w *wallet) loadForkRecord(record []byte) error {
+	if record == nil {
+		return nil
+	}
+	err := decodeRecord(forkKey, record, &w.fork)
+	for _, id := range w.fork.Headers {
+		if contradiction := w.link.HoldHeader(id); contradiction != nil && w.fork.Contradiction == "" {
+			w.fork.Contradiction = contradiction.Error()
+		}
+	}
+	if w.fork.Contradiction != "" {
+		w.failure = fmt.Errorf("%w (%s)", ErrFork, w.fork.Contradiction)
+	}
+	return err
+}
+
+// holdHeader precedes every use of a certified header. It returns ErrFork if the header contradicts a known one.
+func (w *wallet) holdHeader(header certifiedHeader) error {
+	id, held := connection.ComputeHeaderID(header.proof.Header), w.fork.Headers
+	if err := w.link.HoldHeader(id); err != nil {
+		return w.stageFork(err.Error())
+	}
+	if !slices.Contains(held, id) {
+		w.fork.Headers = append(slices.Clone(held[max(len(held)+1-connection.MaxHeldHeaders, 0):]), id)
+		w.stage(forkKey, encodeRecord(w.fork))
+	}
+	return nil
+}
+
+// holdHistories is holdHeader for a verified proof of the wallet's account. It finds a fork also if the phone has missed
+// the heights at which the chains' headers could be compared. Each pointer may be nil.
+func (w *wallet) holdHistories(header certifiedHeader, sent, received *ledger.Checkpoint, page *ledger.Page) error {
+	if err := w.holdHeader(header); err != nil {
+		return err
+	}
+	height := header.proof.Header.Height
+	if sent != nil && !w.fork.Sent.advance(provenEnd{height, *sent}, page) ||
+		received != nil && !w.fork.Received.advance(provenEnd{height, *received}, nil) {
+		return w.stageFork(fmt.Sprintf("the account's history at height %d contradicts an earlier proof", height))
+	}
+	w.stage(forkKey, encodeRecord(w.fork))
+	return nil
+}
+
+// holdConfirmation is holdHistories for a verified confirmation.
+func (w *wallet) holdConfirmation(header certifiedHeader, confirmation *ledger.Confirmation) error {
+	if confirmation.Proof.RecentLeaf != 0 { // It does not prove the end of the history.
+		return w.holdHeader(header)
+	}
+	return w.holdHistories(header, &confirmation.Proof.Sent, nil, &confirmation.Page)
+}
+
+// stageFork stops the wallet and returns ErrFork. The caller commits.
+func (w *wallet) stageFork(contradiction string) error {
+	w.fork.Contradiction, w.failure = contradiction, fmt.Errorf("%w (%s)", ErrFork, contradiction)
+	w.stage(forkKey, encodeRecord(w.fork))
+	return w.failure
+}
+
+// handleFork stores a fork that the connection has found.
+func (w *wallet) handleFork(contradiction error) {
+	w.mutex.Lock()
+	defer w.unlock()
+	_ = w.applyAndCommit(0, func() error { return w.stageFork(contradiction.Error()) }) // Recorded in w.failure.
+}

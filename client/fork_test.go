@@ -1,0 +1,87 @@
+package client
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+)
+
+// The validators return to genesis after a payment is confirmed, and certify a second chain.
+func TestForkIsReportedAndNothingMoreIsConfirmed(t *testing.T) {
+	for name, test := range map[string]struct {
+		// closedSlotCount is the time for which the wallet is closed after the rollback, if isClosed.
+		closedSlotCount         int
+		isClosed, changesRoster bool
+		// An idle wallet has only headers to compare.
+		isIdle bool
+	}{
+		"running":                          {},
+		"running and idle":                 {isIdle: true},
+		"reopened below its last height":   {isClosed: true},
+		"reopened and idle":                {isClosed: true, isIdle: true},
+		"reopened above its last height":   {isClosed: true, closedSlotCount: 30},
+		"the rollback undoes a new roster": {changesRoster: true, isIdle: true, isClosed: true, closedSlotCount: 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				time.Sleep(15 * slotLength)
+				if test.changesRoster {
+					n.Update(func() {
+						n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Parameters: &n.Chain.Genesis.Parameters})
+					})
+				}
+				phone.pay("first", newOutput(1, 400))
+				phone.waitForStatus("first", StatusConfirmed, settleTimeout)
+				if test.isClosed {
+					n.Require(phone.Close())
+				}
+				n.RollBackToGenesis()
+				if time.Sleep(time.Duration(test.closedSlotCount) * slotLength); test.isClosed {
+					phone.start()
+				}
+				if !test.isIdle {
+					phone.pay("second", newOutput(1, 100))
+				}
+				reportsFork := func() bool { return strings.Contains(phone.GetHealth().Problem, ErrFork.Error()) }
+				n.WaitUntil("the fork is reported", 20*slotLength, reportsFork)
+
+				phone.start()
+				time.Sleep(10 * slotLength)
+				health := phone.GetHealth()
+				if !reportsFork() || !health.IsForked || health.Ready {
+					n.t.Errorf("health after a restart is %+v, expected the fork", health)
+				}
+				// No phone that knows the new roster accepts a session with a header of the retired one.
+				if health.Usage.PacketsSent < 9 && !test.changesRoster {
+					n.t.Errorf("the phone sent %d packets in 10 slots", health.Usage.PacketsSent)
+				}
+				if payment, _ := phone.GetPayment("second"); payment.Status.IsFinal() {
+					n.t.Errorf("the payment on the second chain is %s", payment.Status)
+				}
+				if _, err := phone.Pay(Order{Key: "first", Outputs: []Output{newOutput(1, 400)}}); !errors.Is(err, ErrFork) {
+					n.t.Errorf("repeating the reverted payment returned %v, expected ErrFork", err)
+				}
+			})
+		})
+	}
+}
+
+func TestUncertifiedHeaderIsNoFork(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		phone.pay("first", newOutput(1, 5))
+		phone.waitForStatus("first", StatusConfirmed, settleTimeout)
+		var forged chain.BlockProof
+		n.Update(func() { forged = n.Chain.Proof })
+		forged.Header.AccountRoot[0]++
+		n.Require(n.GetServer(0).ListSessions()[0].Send(message.Downlink{Proof: &forged}.Encode(), slotLength))
+		n.WaitUntil("the header is dropped", slotLength, func() bool { return phone.GetHealth().Usage.Drops > 0 })
+		phone.pay("second", newOutput(1, 7))
+		phone.waitForStatus("second", StatusConfirmed, settleTimeout)
+	})
+}

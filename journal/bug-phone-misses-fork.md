@@ -1,0 +1,25 @@
+# A phone did not notice a fork
+
+**Found by** a language-model tester (recovery 1, with `DETAILS=1`).
+
+**How it showed.** Validators that were restored from backups certified a second chain without a confirmed payment. The phone kept "Confirmed", answered the
+repeated `--id` with exit status 0, and confirmed a new payment on the second chain.
+
+**Cause.** Every header with a valid certificate was accepted. One at a known height was ignored without a comparison, and no header that had proved an outcome survived a restart.
+
+**Fix.** Each certified fact is compared with those that the phone holds:
+
+- Headers, with the last eight, the roster transitions, and the last eight that proved something, which are stored in the commit of their outcome. Two contradict each other if they
+  differ at one height, or if the higher one has the earlier roster. That covers a backup from before a roster change.
+- The ends of the account's two histories, with the last proven ones. That covers a phone which was offline while the second chain passed its headers.
+
+A contradiction is stored, and stops the wallet with `ErrFork`. Cover goes on, because a phone that has paid may be the only one that notices.
+
+**Cost.** About 1 kB more in each commit of an answer. The keys of a retired quorum, with a phone's entry, can now stop its wallet; retired keys were already assumed to be erased.
+
+**Not used.** Slots, since network time can step back. Parent hashes, which a phone's header does not show.
+
+**Left.** A phone that missed the contradicting heights sees nothing if its own history has meanwhile grown beyond the proof's page, and not at all if that history is the same on both chains.
+In the second case none of its outcomes is affected.
+
+**Test.** `client.TestForkIsReportedAndNothingMoreIsConfirmed`, with six schedules. `TestUncertifiedHeaderIsNoFork` shows that an entry cannot fake one.
