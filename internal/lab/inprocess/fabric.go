@@ -124,8 +124,9 @@ func (s *socket) LocalAddress() netip.AddrPort { return s.address }
 // phoneSocket implements client.Socket.
 type phoneSocket struct{ udp.Conn }
 
+// Send has no DatagramCost, because it must not block.
 func (s phoneSocket) Send(to netip.AddrPort, data []byte) {
-	s.Conn.Send([]udp.Datagram{{Address: to, Data: data}})
+	s.Conn.(*socket).fabric.deliver(s.LocalAddress(), []udp.Datagram{{Address: to, Data: data}})
 }
 
 func (f *fabric) listenTCP(address string) (net.Listener, error) {

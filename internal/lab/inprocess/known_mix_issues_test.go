@@ -1,0 +1,75 @@
+package inprocess
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+// A faulty validator with 30% of the stake suspects an entry, and the path from an honest one with 5% fails.
+func TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry(t *testing.T) {
+	t.Parallel()
+	runStoppedWithStakes(t, []uint64{30, 30, 26, 1, 8, 5}, chain.GetDefaultParameters(""), func(t *testing.T, n *Network) {
+		n.startAllValidators()
+		ignoreEntry := func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
+			return 0, isInbound && datagram.Address == n.getAddress(entryIndex)
+		}
+		n.setLinkFaults(map[int]linkFault{1: ignoreEntry, exitIndex: ignoreEntry})(true)
+		var violation error
+		for slot := 0; slot < 8 && violation == nil; slot++ {
+			if n.sleepUntilSlot(1); slices.Contains(n.listExcluded(), entryIndex) {
+				violation = fmt.Errorf("the entry is excluded after %d slots", slot+1)
+			}
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestKnownIssueDroppingMixStaysInUse(t *testing.T) {
+	t.Parallel()
+	const minOnionSize = 450
+	Run(t, 9, func(t *testing.T, n *Network) {
+		dropOnions := func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
+			return 0, isInbound && len(datagram.Data) >= minOnionSize && datagram.Address == n.getAddress(0)
+		}
+		setActive := n.setLinkFaults(map[int]linkFault{middleIndex: dropOnions})
+		phones := n.openPhones(60)
+		setActive(true)
+		n.sleepUntilSlot(12)
+		row := node.ReportRow{Label: "Droppers", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
+		if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), row) || status.Mix.BypassedPackets > 0 {
+			t.Errorf("entry 0 reports %v and %d bypassed packets, expected the row %v and none",
+				status.ListReportRows(), status.Mix.BypassedPackets, row)
+		}
+		var violation error
+		if result := n.measurePayments(phones, 4); result.lostSlotShare > 0 {
+			violation = fmt.Errorf("payments still lose slots: %v", result)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// Each datagram costs so much CPU time that its 60 phones overload an entry, as thousands do on a real host.
+func TestKnownIssueOverloadMakesValidatorsSuspectsOrCostsBlocks(t *testing.T) {
+	t.Parallel()
+	Run(t, 6, func(t *testing.T, n *Network) {
+		n.openPhones(AccountCount)
+		n.SetDatagramCost(DatagramCost{PerByte: 100 * time.Microsecond})
+		var violation error
+		for slot := 0; slot < 10 && violation == nil; slot++ {
+			height := n.GetStatus(1).Height
+			n.sleepUntilSlot(1)
+			status := n.GetStatus(1)
+			if entry := status.Members[entryIndex]; status.Height == height || !entry.Live || entry.Condition != "" {
+				violation = fmt.Errorf("slot %d has %d blocks, and the entry's condition is %q", slot, status.Height-height, entry.Condition)
+			}
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
