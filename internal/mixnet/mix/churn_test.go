@@ -24,8 +24,7 @@ var (
 )
 
 const (
-	// Roster changes, restarts and delayed blocks end with lastChurnSlot. Faulty validators continue, but no longer
-	// withhold bundles.
+	// Roster changes, restarts and delayed blocks end with lastChurnSlot. Faulty validators continue.
 	lastChurnSlot = 9
 	// Every packet on an honest path that names a slot at least recoverySlots later must be answered. The last block
 	// can reach a mix one slot late.

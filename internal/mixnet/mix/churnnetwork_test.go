@@ -229,12 +229,7 @@ func (n *churnNetwork) sendMessage(sender *churnProcess, departure time.Time, to
 			message.Resend{Slot: slot, Failed: chain.ValidatorID(n.noise.IntN(memberCount + 1)), IsFinal: true},
 		}
 		n.deliverAt(sender, departure.Add(delay), other, forged[n.noise.IntN(len(forged))].Encode())
-		fault := n.noise.IntN(10)
-		// Exits that delay bundles, with half of the entries, can make one honest middle miss a batch.
-		if bundleKind := forged[0].Encode()[0]; data[0] == bundleKind && n.header.Slot > lastChurnSlot {
-			fault = max(fault, 3)
-		}
-		switch fault {
+		switch n.noise.IntN(10) {
 		case 0:
 			return
 		case 1:

@@ -114,8 +114,8 @@ func (m *Mixer) handleReleaseRequest(from chain.ValidatorID, request message.Rel
 	}
 }
 
-// serveRequesters sends the entries that have asked this middle their bundles, one timeout after its execution, since
-// most exits can withhold theirs. Honest exits may also be that late, so the other entries' replies stay in the batch.
+// serveRequesters sends the entries that have asked this middle their bundles, within its allowance at them. At the
+// latest that is one timeout after its execution, since most exits can withhold theirs. Honest exits may also be that late, so the other entries' replies stay in the batch.
 // It returns when that is due, or zero.
 func (m *Mixer) serveRequesters(now time.Time, slot uint64, batch *replyBatch) time.Time {
 	entries := m.getRoster().GetLayerSet(chain.LayerEntry)
@@ -123,7 +123,7 @@ func (m *Mixer) serveRequesters(now time.Time, slot uint64, batch *replyBatch) t
 	if m.layer != chain.LayerMiddle || requesters == (chain.Bitmap{}) || batch.executedAt.IsZero() {
 		return time.Time{}
 	}
-	if dueAt := batch.executedAt.Add(m.getBatchTimeout()); now.Before(dueAt) {
+	if dueAt := gridtimer.Earliest(batch.executedAt.Add(m.getBatchTimeout()), m.getRequestedWaitEnd(batch)); now.Before(dueAt) {
 		return dueAt
 	}
 	var circuits []*circuit
@@ -142,11 +142,19 @@ func (m *Mixer) serveRequesters(now time.Time, slot uint64, batch *replyBatch) t
 // its bundles have arrived. Those senders can all be faulty, so the wait starts only once this mix has the block, or
 // they hold a third of the stake.
 func (m *Mixer) getRequestedReleaseTime(batch *replyBatch) time.Time {
-	if batch.releaseRequesters == (chain.Bitmap{}) || batch.halfCompleteAt.IsZero() {
+	if batch.releaseRequesters == (chain.Bitmap{}) {
 		return time.Time{}
 	}
 	entries := m.selectRouted(chain.LayerEntry, m.listMixes())
 	if 2*entries.Intersect(batch.releaseRequesters).Count() <= entries.Count() {
+		return time.Time{}
+	}
+	return m.getRequestedWaitEnd(batch)
+}
+
+// getRequestedWaitEnd returns when this middle stops waiting for exits on behalf of the entries that have asked, or zero.
+func (m *Mixer) getRequestedWaitEnd(batch *replyBatch) time.Time {
+	if batch.halfCompleteAt.IsZero() {
 		return time.Time{}
 	}
 	startAt := batch.dueAt
