@@ -104,3 +104,50 @@ func TestKnownIssueInterruptedRecoveryNeedsASecondRestart(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastBlock(t *testing.T) {
+	n, node := startForkedNetwork(t, 17)
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		if chunk, isChunk := message.(*protocol.Chunk); isChunk && chunk.Object.Number < 16 {
+			*chunk = protocol.Chunk{ChunkRequest: chunk.ChunkRequest}
+		}
+		return true
+	}
+	node.start()
+	var violation error
+	if n.runFor(time.Minute); node.failure == nil {
+		violation = fmt.Errorf("validator follows the other chain at height %d", node.getHeight())
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// No old block is available, and only validator 2 offers the true snapshot. Validator 3 offers a smaller one and is silent.
+func TestKnownIssueFalseSnapshotOfferDelaysCatchUpByAMinute(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(16)
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		switch message := message.(type) {
+		case *protocol.Status:
+			if from == 1 {
+				message.Snapshot = protocol.SnapshotOffer{}
+			}
+			if from == 3 {
+				message.Snapshot.Size = 1
+			}
+		case *protocol.Chunk:
+			if message.Object.Kind == protocol.ObjectSnapshot {
+				return from == 2
+			}
+			*message = protocol.Chunk{ChunkRequest: message.ChunkRequest}
+		}
+		return true
+	}
+	n.nodes[0].restartWith(vfs.NewMemory())
+	startedAt := n.now
+	n.runUntil(10*time.Minute, "a snapshot", func() bool { return n.nodes[0].getHeight() > 0 })
+	var violation error
+	if delay := n.now.Sub(startedAt); delay > 30*time.Second {
+		violation = fmt.Errorf("the snapshot took %v", delay)
+	}
+	knownissue.ExpectFailure(t, violation)
+}

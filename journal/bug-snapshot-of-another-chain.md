@@ -1,0 +1,18 @@
+# An intact validator installed another chain's snapshot
+
+**Found by** a language-model tester. After a fork, the only intact validator replaced its state, backfilled blocks of both chains into
+one log, and reported nothing.
+
+**Cause.** A certificate was the only check of a snapshot or an old block.
+
+**Fix.** Before it installs a snapshot, a validator asks up to six holders for their block at its own last height. An old block is compared
+with its stored neighbours, and headers and transitions with the stored roster epochs. A certified conflict stops the validator with
+`ErrFork`. Following every parent hash would take a request per skipped block, which is what a snapshot avoids.
+
+**Limit.** If no holder has that block, as after a week in a large network, the snapshot is installed. The stored blocks stay, and a
+backfill next to them still reports the fork.
+
+**Cost.** One round trip per installed snapshot, and up to two block reads per backfilled block.
+
+**Tests.** `TestValidatorKeepsItsChainWhenPeersServeAnother`, `TestBackfillDoesNotJoinTwoChains`, `TestTransitionBelowTheLastBlockIsAFork`.
+The tester's script now ends early, since its restored validators no longer fork.
