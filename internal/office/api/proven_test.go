@@ -31,7 +31,7 @@ func executeApproved(t *testing.T, network *apitest.Network, contents ledger.Uns
 }
 
 func copyState(t *testing.T, network *apitest.Network) *ledgerstate.State {
-	state, err := ledgerstate.DecodeSnapshot(network.Genesis, network.State.EncodeSnapshot())
+	state, err := ledgerstate.DecodeSnapshot(network.Genesis, network.EncodeSnapshot())
 	requireNoError(t, err)
 	return state
 }
