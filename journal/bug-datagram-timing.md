@@ -30,4 +30,4 @@ for 120 ms twice a slot. The benchmark's phones have their own sockets and no de
 
 **Left.** docs/protocol/phone-link.md lists what the delay does not cover. Only Linux was measured.
 
-**Tests.** `connection.TestLateHandlersShiftNoDatagram` and `timedio.TestBusyGoroutineShiftsNeitherDeparturesNorArrivals`.
+**Tests.** `connection.TestLateHandlersShiftNoDatagram` and `timedio.TestBusyGoroutineDoesNotRunBeforeADeparture`.

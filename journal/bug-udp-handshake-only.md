@@ -7,7 +7,7 @@
 **Cause.** Any answered handshake counted as working UDP.
 
 **Fix.** Only an acknowledgement does. After two UDP sessions in a row without one, a search uses only the fallback for a slot, and the return to UDP waits 360 slots.
-With the tester's script, a new wallet's payment was confirmed after 83 to 85 s.
+With the tester's script, a new wallet's payment was confirmed after 73 to 85 s in three runs.
 
 **Cost.** A slot more if TCP is blocked too, and an hour on WebSocket after a false alarm.
 

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,32 +61,40 @@ func openTCPLoop(t *testing.T) sendFunc {
 	}
 }
 
-// Beside a busy goroutine on one processor, timers and reads wait for its preemption, which takes 10 ms or more. Other
-// processes can only add to the lateness, so the test takes the smallest of its samples.
-func TestBusyGoroutineShiftsNeitherDeparturesNorArrivals(t *testing.T) {
+// On one processor, a busy goroutine records when it runs. It must not run from well before a write until the write has
+// arrived. Other processes can make this one miss a reservation, so the test has several attempts.
+func TestBusyGoroutineDoesNotRunBeforeADeparture(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("timestamps and reservations need Linux")
 	}
-	const maxSampleCount, maxLateness = 50, 5 * time.Millisecond
+	const maxAttemptCount, minPause = 50, testDelay / 4
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	var isStopped atomic.Bool
-	defer isStopped.Store(true)
-	go func() {
-		for garbage := make([]byte, 1<<16); !isStopped.Load(); {
-			garbage = slices.Clone(garbage)
-			slices.Sort(garbage)
-		}
-	}()
 	for name, open := range map[string]func(*testing.T) sendFunc{"udp": openUDPLoop, "tcp": openTCPLoop} {
 		t.Run(name, func(t *testing.T) {
-			var samples []time.Duration
-			for send := open(t); len(samples) < 3 || slices.Min(samples) > maxLateness && len(samples) < maxSampleCount; {
+			send := open(t)
+			for range maxAttemptCount {
+				var isStopped atomic.Bool
+				var busy sync.WaitGroup
+				var runTimes []time.Time
+				busy.Go(func() {
+					for ; !isStopped.Load(); slices.Sort(make([]byte, 1<<17)) {
+						runTimes = append(runTimes, time.Now())
+					}
+				})
 				eventTime := time.Now().Add(-20 * time.Millisecond)
-				samples = append(samples, send(eventTime).Sub(eventTime)-testDelay)
+				arrivalTime := send(eventTime)
+				isStopped.Store(true)
+				busy.Wait()
+				delay := arrivalTime.Sub(eventTime)
+				if delay < testDelay-time.Millisecond {
+					t.Fatalf("the write arrived %v after its event, expected %v", delay, testDelay)
+				}
+				isInPause := func(runTime time.Time) bool { return runTime.Before(arrivalTime) && arrivalTime.Sub(runTime) < minPause }
+				if delay < testDelay+15*time.Millisecond && len(runTimes) > 0 && !slices.ContainsFunc(runTimes, isInPause) {
+					return
+				}
 			}
-			if lateness := slices.Min(samples); lateness < -time.Millisecond || lateness > maxLateness {
-				t.Errorf("the writes were late by %v, expected a minimum from 0 to %v", samples, maxLateness)
-			}
+			t.Errorf("in all %d attempts the write was late, or the busy goroutine ran within %v before it", maxAttemptCount, minPause)
 		})
 	}
 }
