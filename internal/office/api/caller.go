@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"sync"
 
 	"github.com/bilvana/mixledger/internal/base/connlimit"
@@ -60,4 +61,8 @@ type callerConnKey struct{}
 
 func attachCallerConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, callerConnKey{}, conn)
+}
+
+func getCallerConn(request *http.Request) *callerConn {
+	return request.Context().Value(callerConnKey{}).(*callerConn)
 }

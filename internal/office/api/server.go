@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -90,14 +88,11 @@ type handler struct {
 	activeCalls  chan struct{}
 	replacements format1Replacements
 
-	waitingCalls                chan struct{}
-	requestBytes, responseBytes *semaphore.Weighted
+	transfers transferBudget
 }
 
 func newHandler(config Config) http.Handler {
 	h := &handler{Config: config, ServeMux: http.NewServeMux(), activeCalls: make(chan struct{}, maxConcurrentCalls)}
-	h.waitingCalls = make(chan struct{}, maxAuthenticatedCount)
-	h.requestBytes, h.responseBytes = semaphore.NewWeighted(maxRequestSize), semaphore.NewWeighted(responseBudget)
 	registerMethod(h, proofMethod, call.readProof)
 	registerMethod(h, submitMethod, call.submitTransactions)
 	registerMethod(h, queryMethod, call.answerQuery)
@@ -134,40 +129,42 @@ func registerMethod[Request, Response any](h *handler, m method[Request, Respons
 func serveCall[Request, Response any](h *handler, writer http.ResponseWriter, request *http.Request, roles ledger.RoleSet,
 	execute func(call, Request) (Response, error),
 ) error {
-	releaseRequest, err := h.reserveRequestBudget(writer, request)
+	conn := getCallerConn(request)
+	callerKey, _ := getPeerKey(conn.ConnectionState()) // The caller has a role.
+	current := &transfer{budget: &h.transfers, callerKey: callerKey, connection: conn.NetConn()}
+	defer current.release()
+	body, err := current.readBody(request)
 	if err != nil {
 		return err
 	}
-	releaseRequest = sync.OnceFunc(releaseRequest)
-	defer releaseRequest()
-	var arguments Request
-	if err := readArguments(request, &arguments); err != nil {
-		return err
-	}
-	var body []byte
-	var releaseResponse func()
 	err = h.runLimited(request, func(state *ledgerstate.State) error {
 		// A validator that is catching up may have executed a revocation while the body arrived.
 		if current, _ := h.findRoles(getConnectionState(request)); current&roles != roles {
 			return ErrNoRole
 		}
+		var arguments Request
+		if err := decodeArguments(body, &arguments); err != nil {
+			return err
+		}
 		response, err := execute(call{request.Context(), roles, &h.replacements, h.Backend, state}, arguments)
 		if err == nil {
-			body, releaseResponse, err = h.encodeResponse(response)
+			body, err = json.Marshal(response)
+		}
+		if err == nil {
+			_, err = current.Write(body)
 		}
 		return err
 	})
-	if releaseRequest(); err != nil {
+	if err != nil {
 		return err
 	}
-	defer releaseResponse()
 	writer.Header().Set("Content-Type", "application/json")
 	_, _ = writer.Write(body) // An error means that the caller has disconnected.
 	return nil
 }
 
 func getConnectionState(request *http.Request) tls.ConnectionState {
-	return request.Context().Value(callerConnKey{}).(*callerConn).ConnectionState()
+	return getCallerConn(request).ConnectionState()
 }
 
 // authorize returns the caller's roles at the time of the request. Without one of required, it answers and returns 0.

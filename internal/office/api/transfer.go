@@ -1,77 +1,97 @@
 package api
 
 import (
-	"bytes"
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
-	"time"
+	"slices"
+	"sync"
 
 	"github.com/bilvana/mixledger/internal/base/jsonlimit"
+	"github.com/bilvana/mixledger/internal/chain"
 )
 
-// Invariant: the bodies that a validator holds take at most maxRequestSize and responseBudget bytes in all, plus
-// smallBodySize for each connection. Small bodies need no budget, so large transfers delay no freeze or revocation.
 const (
-	smallBodySize  = 32 << 10
-	responseBudget = 32 << 20
+	maxTransferBytes = 32 << 20
 	// A request has maxFieldCount elements, and one for every minElementSize bytes: lists hold values of 64 digits.
 	maxFieldCount, minElementSize = 16, 64
 )
 
-var errBusy = errors.New("the validator is busy with other large transfers; try again later")
+var errEvicted = errors.New("the transfer was ended to free memory for others")
 
-// reserveRequestBudget waits until the body of request may be read, and returns the function that frees its budget.
-func (h *handler) reserveRequestBudget(writer http.ResponseWriter, request *http.Request) (release func(), err error) {
-	size := request.ContentLength
-	switch {
-	case size > maxRequestSize:
-		return nil, fmt.Errorf("%w: body has %d bytes; the limit is %d", errInvalid, size, maxRequestSize)
-	case size < 0:
-		size = maxRequestSize
-	case size <= smallBodySize:
-		return func() {}, nil
-	}
-	// net/http does not notice a disconnection before the body is read, so the waiting requests have their own bound.
-	select {
-	case h.waitingCalls <- struct{}{}:
-		defer func() { <-h.waitingCalls }()
-	default:
-		return nil, errBusy
-	}
-	if err := h.requestBytes.Acquire(request.Context(), size); err != nil {
-		return nil, err
-	}
-	timeout := handshakeTimeout + time.Duration(size)*(transferTimeout/maxRequestSize)
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(timeout)) // The read reports a closed connection.
-	return func() { h.requestBytes.Release(size) }, nil
+// transferBudget bounds the request and response bodies that a validator holds. The zero value is empty.
+//
+// Invariant: they take at most maxTransferBytes, unless there is only one. Only bytes that exist count, and the role key
+// that holds the most loses its oldest transfer, so no caller waits for another and a slow link needs no minimum rate.
+type transferBudget struct {
+	mutex     sync.Mutex
+	transfers []*transfer // oldest first
 }
 
-func readArguments(request *http.Request, arguments any) error {
-	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
-	_, err := body.ReadFrom(request.Body)
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); err != nil && !isTooLarge {
-		return err
+// transfer is one call's part of a transferBudget, whose mutex guards size and isEvicted.
+type transfer struct {
+	budget     *transferBudget
+	callerKey  chain.Key
+	connection io.Closer
+	size       int
+	isEvicted  bool
+}
+
+// Write charges the size of data, which the caller holds until release.
+func (t *transfer) Write(data []byte) (int, error) {
+	b := t.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !t.isEvicted && !slices.Contains(b.transfers, t) {
+		b.transfers = append(b.transfers, t)
 	}
-	if err == nil {
-		err = jsonlimit.Unmarshal(body.Bytes(), min(maxListLength, maxFieldCount+body.Len()/minElementSize), arguments)
+	t.size += len(data)
+	for evicted := b.selectEviction(); evicted != nil; evicted = b.selectEviction() {
+		evicted.isEvicted, _ = true, evicted.connection.Close()
+		b.removeTransfer(evicted)
 	}
-	if err != nil {
+	if t.isEvicted {
+		return 0, errEvicted
+	}
+	return len(data), nil
+}
+
+func (t *transfer) release() {
+	t.budget.mutex.Lock()
+	defer t.budget.mutex.Unlock()
+	t.budget.removeTransfer(t)
+}
+
+func (b *transferBudget) removeTransfer(removed *transfer) {
+	b.transfers = slices.DeleteFunc(b.transfers, func(t *transfer) bool { return t == removed })
+}
+
+// selectEviction returns nil while the invariant holds.
+func (b *transferBudget) selectEviction() *transfer {
+	sizes, totalSize := make(map[chain.Key]int), 0
+	for _, t := range b.transfers {
+		sizes[t.callerKey] += t.size
+		totalSize += t.size
+	}
+	if totalSize <= maxTransferBytes || len(b.transfers) == 1 {
+		return nil
+	}
+	return slices.MaxFunc(b.transfers, func(x, y *transfer) int { return cmp.Compare(sizes[x.callerKey], sizes[y.callerKey]) })
+}
+
+func (t *transfer) readBody(request *http.Request) ([]byte, error) {
+	body, err := io.ReadAll(io.TeeReader(request.Body, t))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, fmt.Errorf("%w: body exceeds the limit of %d bytes", errInvalid, maxRequestSize)
+	}
+	return body, err
+}
+
+func decodeArguments(body []byte, arguments any) error {
+	if err := jsonlimit.Unmarshal(body, min(maxListLength, maxFieldCount+len(body)/minElementSize), arguments); err != nil {
 		return fmt.Errorf("%w: %.300s", errInvalid, err.Error())
 	}
 	return nil
-}
-
-// encodeResponse returns the JSON text of response and the function that frees its budget. It fails with errBusy
-// rather than wait, since the caller would hold the text meanwhile.
-func (h *handler) encodeResponse(response any) (data []byte, release func(), err error) {
-	if data, err = json.Marshal(response); err != nil || len(data) <= smallBodySize {
-		return data, func() {}, err
-	}
-	size := min(int64(len(data)), responseBudget)
-	if !h.responseBytes.TryAcquire(size) {
-		return nil, nil, errBusy
-	}
-	return data, func() { h.responseBytes.Release(size) }, nil
 }

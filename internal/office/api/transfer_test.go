@@ -8,8 +8,8 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,8 +19,8 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
-func dialAsAuditor(t *testing.T, network *apitest.Network, address string, extensions ...pkix.Extension) *tls.Conn {
-	certificate, err := api.CreateCertificate(apitest.DeriveKey("auditor"), extensions...)
+func dialWithRole(t *testing.T, network *apitest.Network, role, address string, extensions ...pkix.Extension) *tls.Conn {
+	certificate, err := api.CreateCertificate(apitest.DeriveKey(role), extensions...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +53,7 @@ func TestLargeClientCertificateIsNotRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 1)
 		for size, isAccepted := range map[int]bool{1000: true, 100_000: false} {
-			conn := dialAsAuditor(t, network, "honest:1", pkix.Extension{Id: []int{2, 999, 2}, Value: make([]byte, size)})
+			conn := dialWithRole(t, network, "auditor", "honest:1", pkix.Extension{Id: []int{2, 999, 2}, Value: make([]byte, size)})
 			if err := conn.Handshake(); (err == nil) != isAccepted {
 				t.Errorf("the handshake with an extension of %d B returned %v", size, err)
 			}
@@ -63,7 +63,7 @@ func TestLargeClientCertificateIsNotRead(t *testing.T) {
 
 func TestListOfTinyElementsIsRefusedBeforeItIsDecoded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		conn, body := dialAsAuditor(t, apitest.Start(t, 1), "honest:1"), "["+strings.Repeat("0,", 1<<20)+"0]"
+		conn, body := dialWithRole(t, apitest.Start(t, 1), "auditor", "honest:1"), "["+strings.Repeat("0,", 1<<20)+"0]"
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		status := readStatus(t, conn, "/v2/results", body)
@@ -74,24 +74,23 @@ func TestListOfTinyElementsIsRefusedBeforeItIsDecoded(t *testing.T) {
 	})
 }
 
-func TestStalledLargeRequestsShareOneBudgetAndDelayNoSmallOne(t *testing.T) {
+func TestStalledRequestsOfOneKeyAreBoundedAndAffectNoOtherKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, body := apitest.Start(t, 1), strings.Repeat(" ", 6<<20)
-		var readCount atomic.Int32
-		for range 4 {
-			conn := dialAsAuditor(t, network, "honest:1")
-			go func() {
-				if writeRequest(conn, "/v2/results", len(body)+1, body) == nil {
-					readCount.Add(1)
-				}
-			}()
+		network, padding := apitest.Start(t, 1), strings.Repeat(" ", 6<<20)
+		var connections []*tls.Conn
+		for _, role := range append([]string{"registrar"}, slices.Repeat([]string{"auditor"}, 8)...) {
+			conn := dialWithRole(t, network, role, "honest:1")
+			if err := writeRequest(conn, "/v1/proof", len(padding)+2, padding); err != nil {
+				t.Fatal(err)
+			}
+			connections = append(connections, conn)
 		}
-		synctest.Wait()
-		if status := readStatus(t, dialAsAuditor(t, network, "honest:1"), "/v1/proof", "{}"); status != http.StatusOK || readCount.Load() != 2 {
-			t.Fatalf("%d bodies of 6 MiB were read, expected 2; a small request got status %d", readCount.Load(), status)
-		}
-		if time.Sleep(5 * time.Minute); readCount.Load() != 4 {
-			t.Fatalf("%d bodies were read after the first two timed out, expected 4", readCount.Load())
+		time.Sleep(9 * time.Minute) // A slow link needs no minimum rate.
+		for index, conn := range connections {
+			_, err := io.WriteString(conn, "{}")
+			if isEvicted := index >= 1 && index <= 4; isEvicted != (err != nil) {
+				t.Errorf("the end of request %d returned %v, expected evicted = %v", index, err, isEvicted)
+			}
 		}
 	})
 }
@@ -108,14 +107,15 @@ func TestUnreadLargeResponsesShareOneBudget(t *testing.T) {
 		network.AdvanceBlocks(1)
 		network.Serve("large:1", network.Signers[1], largeBlocks{network})
 		var connections []*tls.Conn
-		for index, expected := range []int{http.StatusOK, http.StatusOK, http.StatusServiceUnavailable, http.StatusOK} {
-			connections = append(connections, dialAsAuditor(t, network, "large:1"))
-			if status := readStatus(t, connections[index], "/v1/blocks", "1"); status != expected {
-				t.Fatalf("request %d got status %d, expected %d", index, status, expected)
+		for index := range 3 {
+			connections = append(connections, dialWithRole(t, network, "auditor", "large:1"))
+			if status := readStatus(t, connections[index], "/v1/blocks", "1"); status != http.StatusOK {
+				t.Fatalf("request %d got status %d", index, status)
 			}
-			if expected != http.StatusOK {
-				_ = connections[0].NetConn().Close()
-				synctest.Wait()
+		}
+		for index, conn := range connections {
+			if _, err := io.CopyN(io.Discard, conn, 11<<20); (err != nil) != (index == 0) {
+				t.Errorf("the read of response %d returned %v, expected only the first to be evicted", index, err)
 			}
 		}
 	})
