@@ -7,9 +7,8 @@ So did two equal issues around a short halt, with every clock right.
 
 **Cause.** Expiry used the median slot of five earlier blocks. The repeat rule compared a signer's clock with slots that it assumed to ascend.
 
-**Fix.** [Format 4](format-4.md): a block's own slot must precede the expiry of what it executes, an expiry that any block has reached stays reached, and an issue signs a height.
+**Fix.** [Format 4](format-4.md): a block's own slot must precede the expiry of what it executes, an expiry that the chain has reached stays reached, and an issue signs a height.
 
-**Cost.** A proposal that expires in a block's slot is rejected one block later. An offline issue that equals any earlier one needs `--known-block`. After a majority's clocks
-have jumped forward and back, so does every offline proposal, until real time reaches the jump.
+**Cost.** A proposal that expires in a block's slot is rejected one block later. An offline issue that equals any earlier one needs `--known-block`.
 
 **Tests.** internal/consensus/replica/expiry_test.go, `TestExpiryOutlastsAStepBackAndSparesLaterProposals`, `TestOneOfTwoOpenIssuesExecutesWhateverTheSlots`.

@@ -25,7 +25,8 @@ One account could add 147 kB. A crash during a snapshot skipped it. A download r
 
 A source first kept a snapshot that had been requested since its previous write. With short snapshot intervals one pause lost it, so the rule is now 30 s.
 
-**Result.** `snapshot-memory.py`: 161 to 163 MB with the same 142 MB snapshot. 2,100 full accounts, under load: 71 to 79 MB with a snapshot of 309 MB.
+**Result.** `snapshot-memory.py`: 161 to 163 MB with the same 142 MB snapshot. 2,100 full accounts, under load: 71 to 79 MB with a snapshot of 309 MB. With the 142 MB snapshot, the peak was
+221 to 255 MB while the payments were made, 181 to 227 MB in a download and 179 MB in a rebuild.
 `order-record-growth.py` bounds the snapshot's size, and so still fails.
 
 **Cost.** 4 kB of disk for each account that has made 32 payments, and more for full ones. One write in 32 payments, and one read in about 50. A snapshot is still written on the

@@ -32,7 +32,10 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | The slot as an input of execution | It would have to be fixed with the plan, before the hand-offs, and could then be untimely |
 | The parent's slot | Leaves the first block after a halt |
 | The highest slot ever | One forward jump of a majority's clocks voids every proposal until real time catches up |
-| **The highest slot from the known height on, and a validity rule for the block's own slot** | Chosen. The state keeps one pair per step back that time has not yet made up |
+| The highest slot from the known height on, and a validity rule for the block's own slot | Landed first. A language-model tester set three clocks 15 days ahead for 6 s, which voided every open proposal and a week of offline ones |
+| **The same, but a jump of over 360 slots is remembered only at 2 slots a block** | Chosen. The state keeps one pair per step back that time has not yet made up |
+
+A long halt that is soon followed by a step back gives the same blocks as that tester's case, so no rule gets both right: `TestKnownIssueStepBackAfterALongHaltRevivesAProposal`.
 
 A block that was built before the expiry can still be committed after it, if a halt falls between the two. Its certified time precedes the expiry, and no rule can withdraw a locked block.
 
@@ -48,6 +51,10 @@ Height 0 would also reject every offline correction, and every offline weekly pa
 counts as knowledge of the named payout's first approval. A redemption keeps its repeat slot for the six-day rule, where a wrong clock can only reject too much or skip that extra check.
 
 **A superseded freeze is signed again** by the waiting command. Otherwise a validator could prevent a freeze by showing a block from before the last unfreeze.
+At first any unfreeze superseded any freeze, and a tester's registrar kept an approver on a slow link from freezing. An unfreeze now supersedes only what it could have lifted.
+
+**Open issues of format 3** have no known height. At first they were rejected after any equal one, which voided an approved weekly issue in a tester's upgrade. They now keep
+format 3's verdict on format 3's records, for which the state stores the slot of the upgrade.
 
 ## Not built
 

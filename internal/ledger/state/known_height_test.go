@@ -1,10 +1,12 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
@@ -68,6 +70,63 @@ func TestExpiryOutlastsAStepBackAndSparesLaterProposals(t *testing.T) {
 	f.requireOutcomes(proposals[2], ledger.OutcomeExpired)
 	f.requireOutcomes(f.signUnsigned(buildIssue(8, 100)), ledger.OutcomeExpired)
 	f.requireOutcomes(f.signOnline(buildIssue(16, 100)), ledger.OutcomeConfirmed)
+}
+
+func TestBriefJumpForwardVoidsNoProposal(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.commitInSlots(9000)
+	open := f.signOnline(buildIssue(1, 9020))
+	f.commitInSlots(200_001, 200_002, 200_003, 9004)
+	f.requireOutcomes(open, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signUnsigned(buildIssue(2, 9020)), ledger.OutcomeConfirmed)
+}
+
+// The blocks are those of TestBriefJumpForwardVoidsNoProposal, but here the jump is a halt and the last slot is wrong.
+func TestKnownIssueStepBackAfterALongHaltRevivesAProposal(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.commitInSlots(9000)
+	first, second := f.signOnline(buildIssue(1, 9020)), f.signOnline(buildIssue(2, 9020))
+	f.commitInSlots(200_001, 200_002)
+	f.requireOutcomes(first, ledger.OutcomeExpired)
+	f.commitInSlots(9004)
+	var violation error
+	if outcome := f.commitBlock(second)[0].Outcomes[0]; outcome != ledger.OutcomeExpired {
+		violation = fmt.Errorf("outcome is %q, expected %q", outcome, ledger.OutcomeExpired)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestOpenIssueOfFormat3KeepsItsResultAcrossTheUpgrade(t *testing.T) {
+	f, issue := newFormatFixture(t, chain.Format3, 1, 0), buildIssue(30, distantSlot)
+	signInSlot := func(slot uint64) ledger.Transaction {
+		issue.RepeatSlot = slot + 1
+		return f.signUnsigned(issue)
+	}
+	f.requireOutcomes(signInSlot(0), ledger.OutcomeConfirmed)
+	for _, slot := range []uint64{10, 11} {
+		f.setParent(slot, chain.Protocol{Format: chain.Format3})
+		f.commitBlock()
+	}
+	for _, slot := range []uint64{11, 300} {
+		f.setParent(slot, chain.Protocol{FormatHeight: 4})
+		f.commitBlock()
+		f.reloadSnapshot()
+	}
+	f.requireOutcomes(signInSlot(9), ledger.OutcomeRepeatsEarlier)
+	f.requireOutcomes(signInSlot(10), ledger.OutcomeConfirmed)
+	f.requireOutcomes(signInSlot(1000), ledger.OutcomeRepeatsEarlier)
+}
+
+func TestOnlyAnApproverSupersedesAnApproversFreeze(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	first, second := f.signFreeze(ledger.KindFreeze, 0, approverKeys[0]), f.signFreeze(ledger.KindFreeze, 0, approverKeys[0])
+	byRegistrar := f.signFreeze(ledger.KindFreeze, 0, registrarKey)
+	f.requireOutcomes(f.signFreeze(ledger.KindUnfreeze, 0, registrarKey), ledger.OutcomeConfirmed)
+	f.requireOutcomes(first, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signFreeze(ledger.KindUnfreeze, 0, approverKeys[1]), ledger.OutcomeConfirmed)
+	f.reloadSnapshot()
+	f.requireOutcomes(second, ledger.OutcomeSuperseded)
+	f.requireOutcomes(byRegistrar, ledger.OutcomeSuperseded)
 }
 
 func TestDelayedFreezeDoesNotUndoAnUnfreeze(t *testing.T) {

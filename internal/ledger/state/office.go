@@ -40,7 +40,7 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeExpired)
 	case e.summary.Format >= chain.Format4 && contents.KnownHeight >= e.summary.Height:
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeUnknownBlock)
-	case e.summary.Format >= chain.Format4 && contents.Kind == ledger.KindFreeze && e.hasUnknownEvent(ledger.KindUnfreeze):
+	case e.summary.Format >= chain.Format4 && contents.Kind == ledger.KindFreeze && e.hasUnknownEvent(ledger.KindUnfreeze, e.isByApprover(item)):
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeSuperseded)
 	case contents.Kind == ledger.KindEnrol:
 		for _, key := range contents.Keys {
@@ -68,6 +68,7 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 		ID: item.id, Height: e.summary.Height, Kind: contents.Kind,
 		Account: contents.Account, Payout: contents.Payout, Outcomes: summary, Refund: refund,
 	}
+	record.IsByApprover = e.summary.Format >= chain.Format4 && contents.Kind == ledger.KindUnfreeze && e.isByApprover(item)
 	if transfer.Change != 0 {
 		record.Account, record.Change = transfer.Account, transfer.Change
 	}
@@ -76,14 +77,14 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 
 // hasUnknownEvent reports whether an earlier block above the current transaction's KnownHeight has confirmed a
 // transaction of kind for the same account and payout.
-func (e officeExecutor) hasUnknownEvent(kind ledger.Kind) bool {
-	return e.state.eventHeights[officeEvent{kind, e.contents.Account, e.contents.Payout}] > e.contents.KnownHeight
+func (e officeExecutor) hasUnknownEvent(kind ledger.Kind, isByApprover bool) bool {
+	return e.state.eventHeights[officeEvent{kind, e.contents.Account, e.contents.Payout, isByApprover}] > e.contents.KnownHeight
 }
 
 func (e officeExecutor) executeSingleRow(item *candidate) ledger.Outcome {
 	switch contents := &e.contents; contents.Kind {
 	case ledger.KindFreeze, ledger.KindUnfreeze:
-		return e.setFrozen(contents.Account, contents.Kind == ledger.KindFreeze, item.transaction.ListSigners()[0])
+		return e.setFrozen(contents.Account, contents.Kind == ledger.KindFreeze, e.findSignerRoles(item))
 	case ledger.KindReplaceKey:
 		return e.replaceKey(contents.Account, contents.Keys[0], contents.Keys[1])
 	case ledger.KindReversePayout:
@@ -116,20 +117,11 @@ func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outco
 func (e officeExecutor) isRepeatedTransfer(transfer system.Transfer) bool {
 	for _, log := range [][]system.Record{e.state.officeLog, e.officeLog} {
 		record := system.FindEqualRecord(log, e.contents.Kind, transfer)
-		if record != nil && e.isUnacknowledged(record) {
+		if record != nil && e.editor.IsUnacknowledged(record, &e.contents) {
 			return true
 		}
 	}
 	return false
-}
-
-func (e officeExecutor) isUnacknowledged(record *system.Record) bool {
-	contents, parentHeight, parentSlot := &e.contents, e.summary.Height-1, e.editor.GetParentSlot()
-	if e.summary.Format == chain.Format3 {
-		// A proposal of an earlier format has no RepeatSlot, and was signed before every record that has a transfer.
-		return record.MayFollow(contents.RepeatSlot, parentHeight, parentSlot)
-	}
-	return record.IsRepeatedBy(contents.KnownHeight, contents.RepeatSlot, parentHeight, parentSlot)
 }
 
 // checkNewKey rejects a key that has or had an account, is not a curve point, or
@@ -181,16 +173,24 @@ func (e officeExecutor) replaceKey(number uint32, currentKey, newKey [32]byte) l
 	return outcome
 }
 
-func (e officeExecutor) setFrozen(number uint32, frozen bool, signer chain.Key) ledger.Outcome {
+// findSignerRoles returns the authority of the current freeze or unfreeze.
+func (e officeExecutor) findSignerRoles(item *candidate) ledger.RoleSet {
+	if e.summary.Format >= chain.Format3 && !e.contents.BindsSigner {
+		return ledger.RoleRegistrar // Any registrar could have executed this ID.
+	}
+	return e.state.system.Roles.FindRoles(item.transaction.ListSigners()[0])
+}
+
+func (e officeExecutor) isByApprover(item *candidate) bool {
+	return e.findSignerRoles(item)&ledger.RoleApprover != 0
+}
+
+func (e officeExecutor) setFrozen(number uint32, frozen bool, roles ledger.RoleSet) ledger.Outcome {
 	if number >= e.summary.AccountCount {
 		return ledger.OutcomeUnknownAccount
 	}
-	roles := e.state.system.Roles.FindRoles(signer)
-	if e.summary.Format >= chain.Format3 && !e.contents.BindsSigner {
-		roles = ledger.RoleRegistrar // Any registrar could have executed this ID.
-	}
 	// The freezes of this block execute after its unfreezes.
-	isFrozenLater := e.summary.Format >= chain.Format3 && e.hasUnknownEvent(ledger.KindFreeze)
+	isFrozenLater := e.summary.Format >= chain.Format3 && e.hasUnknownEvent(ledger.KindFreeze, false)
 	outcome := e.editor.ChangeFreeze(number, e.peekAccount(number).Key, frozen, isFrozenLater, roles)
 	if outcome == ledger.OutcomeConfirmed {
 		e.editAccount(number).Frozen = frozen

@@ -97,7 +97,7 @@ func (e officeExecutor) applyTransfer(transfer system.Transfer) {
 func (e officeExecutor) reversePayoutRow(id ledger.PayoutID, recipient uint32, refund ledger.Output) ledger.Outcome {
 	row := ledger.Output{Recipient: recipient, Amount: refund.Amount}
 	outcome := e.editor.CheckReversal(id, row)
-	if outcome == ledger.OutcomeConfirmed && e.summary.Format >= chain.Format4 && e.hasUnknownEvent(ledger.KindReversePayout) {
+	if outcome == ledger.OutcomeConfirmed && e.summary.Format >= chain.Format4 && e.hasUnknownEvent(ledger.KindReversePayout, false) {
 		outcome = ledger.OutcomeSuperseded
 	}
 	if outcome == ledger.OutcomeConfirmed {

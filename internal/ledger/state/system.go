@@ -40,6 +40,8 @@ type officeEvent struct {
 	kind    ledger.Kind
 	account uint32
 	payout  ledger.PayoutID
+	// isByApprover selects only the unfreezes of approvers.
+	isByApprover bool
 }
 
 func (s *State) indexRecord(index int) {
@@ -48,7 +50,8 @@ func (s *State) indexRecord(index int) {
 	// A record of format 1 has no kind. Its freeze counts as an approver's, which no older unfreeze can lift.
 	isEvent := record.Kind == ledger.KindFreeze || record.Kind == ledger.KindUnfreeze || record.Kind == ledger.KindReversePayout
 	if isEvent && len(record.Outcomes) == 0 {
-		s.eventHeights[officeEvent{record.Kind, record.Account, record.Payout}] = record.Height
+		s.eventHeights[officeEvent{record.Kind, record.Account, record.Payout, false}] = record.Height
+		s.eventHeights[officeEvent{record.Kind, record.Account, record.Payout, record.IsByApprover}] = record.Height
 	}
 }
 

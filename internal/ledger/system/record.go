@@ -23,6 +23,8 @@ type Record struct {
 	Change int64  `json:"change,omitempty"`
 	// Refund is set from format 4 if an approval has returned the payout's balance to its earlier source.
 	Refund Transfer `json:"refund,omitzero"`
+	// IsByApprover marks an approver's unfreeze, from format 4.
+	IsByApprover bool `json:"by_approver,omitempty"`
 }
 
 // HasOutcomes reports whether the transaction executed in format 2 or later.
@@ -42,7 +44,7 @@ func (r *Record) AppendTo(buffer []byte, format chain.Format) []byte {
 	if buffer = appendUvarints(buffer, r.Slot, uint64(r.Change)); format == chain.Format3 {
 		return buffer
 	}
-	return appendUvarints(buffer, uint64(r.Refund.Account), uint64(r.Refund.Change))
+	return wire.AppendBool(appendUvarints(buffer, uint64(r.Refund.Account), uint64(r.Refund.Change)), r.IsByApprover)
 }
 
 // ReadRecord inverts Record.AppendTo.
@@ -58,6 +60,7 @@ func ReadRecord(reader *wire.Reader, format chain.Format) Record {
 	}
 	if format >= chain.Format4 {
 		record.Refund = Transfer{codec.ReadAccountNumber(reader), int64(reader.Uvarint())}
+		record.IsByApprover = reader.Bool()
 	}
 	return record
 }
@@ -65,7 +68,7 @@ func ReadRecord(reader *wire.Reader, format chain.Format) Record {
 // ComputeDigest returns the record's item in State.OfficeLog.
 func (r *Record) ComputeDigest() chain.Hash {
 	format := chain.Format3
-	if r.Refund != (Transfer{}) {
+	if r.Refund != (Transfer{}) || r.IsByApprover {
 		format = chain.Format4
 	} else if r.Slot == 0 && r.Change == 0 {
 		format = chain.Format2

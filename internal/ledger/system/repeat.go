@@ -202,9 +202,26 @@ func (r *Record) MayFollow(slot, latestHeight, latestSlot uint64) bool {
 	return latestSlot >= slot && latestSlot-slot >= latestHeight-r.Height
 }
 
-// IsRepeatedBy reports whether r rejects an equal transaction with knownHeight and repeatSlot, given the latest block.
+// IsRepeatedBy reports whether r certainly rejects an equal transaction with knownHeight and repeatSlot, given the
+// latest block.
 func (r *Record) IsRepeatedBy(knownHeight, repeatSlot, latestHeight, latestSlot uint64) bool {
+	if knownHeight == 0 {
+		return r.Slot >= repeatSlot
+	}
 	return r.Height > knownHeight || repeatSlot != 0 && r.MayFollow(repeatSlot, latestHeight, latestSlot)
+}
+
+// IsUnacknowledged reports whether the record of an equal issue or redemption rejects contents.
+func (e *Editor) IsUnacknowledged(record *Record, contents *ledger.UnsignedTransaction) bool {
+	switch {
+	case e.protocol.Format == chain.Format3:
+		// A proposal of an earlier format has no RepeatSlot, and was signed before every record that has a transfer.
+		return record.MayFollow(contents.RepeatSlot, e.height-1, e.GetParentSlot())
+	case contents.KnownHeight != 0:
+		return record.IsRepeatedBy(contents.KnownHeight, contents.RepeatSlot, e.height-1, e.GetParentSlot())
+	}
+	// A proposal of format 3 keeps the result that it had before the restart block, which repeats its parent's slot.
+	return record.Height >= e.protocol.FormatHeight || record.MayFollow(contents.RepeatSlot, e.protocol.FormatHeight-2, e.next.upgradeSlot)
 }
 
 // GetParentSlot returns the slot of the previous block.

@@ -50,6 +50,8 @@ type State struct {
 	// recentSlots holds Header.Slot of the last blocks, newest first.
 	recentSlots [5]uint64
 	slotPeaks   []slotPeak // from format 4, oldest first
+	// upgradeSlot is the slot of the last block before format 4.
+	upgradeSlot uint64
 	// defaultExpirySlot, if not 0, applies to a proposal that has no expiry of its own.
 	defaultExpirySlot uint64
 	// officeDigest is a hash chain over the ID and height of every office transaction.
@@ -75,7 +77,7 @@ func (s *State) appendPayoutDigests(buffer []byte) []byte {
 func (s *State) appendCounters(buffer []byte, format chain.Format) []byte {
 	buffer = appendUvarints(appendUvarints(buffer, uint64(s.rolesEpoch), s.defaultExpirySlot), s.recentSlots[:]...)
 	if format >= chain.Format4 {
-		return wire.AppendList(buffer, s.slotPeaks)
+		return wire.AppendList(appendUvarints(buffer, s.upgradeSlot), s.slotPeaks)
 	}
 	return buffer
 }
@@ -158,7 +160,7 @@ func (s *State) ReadFrom(reader *wire.Reader, format chain.Format) {
 		s.recentSlots[index] = reader.Uvarint()
 	}
 	if format >= chain.Format4 {
-		s.slotPeaks = readSlotPeaks(reader)
+		s.upgradeSlot, s.slotPeaks = reader.Uvarint(), readSlotPeaks(reader)
 	}
 	s.Roles, s.Frozen = ledger.ReadRoleTable(reader), codec.ReadAccountNumbers(reader, ledger.MaxAccounts)
 	for range codec.ReadCount(reader, math.MaxInt, 32) {
