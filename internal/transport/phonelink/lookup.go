@@ -24,6 +24,7 @@ const (
 type Lookup struct {
 	prefix   []byte // ID and epoch
 	received []byte
+	cookie   [cookieSize]byte
 }
 
 // NewLookup returns a download of the transition that leaves the roster of epoch.
@@ -39,7 +40,12 @@ func (l *Lookup) buildHeader(datagramType byte) []byte {
 
 // BuildRequest returns the request for the next chunk.
 func (l *Lookup) BuildRequest() []byte {
-	return append(l.buildHeader(typeLookupRequest), make([]byte, lookupSize-lookupHeaderSize)...)
+	return slices.Concat(l.buildHeader(typeLookupRequest), make([]byte, lookupSize-lookupHeaderSize-cookieSize), l.cookie[:])
+}
+
+// AcceptChallenge reports whether datagram is a congested validator's cookie for l. BuildRequest then includes it.
+func (l *Lookup) AcceptChallenge(datagram []byte) bool {
+	return acceptSourceChallenge(datagram, l.prefix, l.cookie[:])
 }
 
 // MatchesResponse reports whether datagram answers the current request.

@@ -1,6 +1,7 @@
 package phonelink
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -50,20 +51,28 @@ func (s *Session) computePathCookie(candidate path) []byte {
 	return s.server.computeCookie(typePathChallenge, candidate.remote, s.active.index)
 }
 
-// checkSourceCookie reports whether received is an initiation that ends with the cookie of its source address.
-// It answers any other initiation with that cookie.
+// checkSourceCookie reports whether received ends with the cookie of its source address. It answers any other request
+// with that cookie.
 func (s *Server) checkSourceCookie(received request) bool {
-	if received.data[0] != typeInitiation {
-		return false
-	}
 	period := uint32(received.receivedAt.Unix() / sourceCookieSeconds)
 	cookie := s.computeCookie(typeSourceChallenge, received.from.remote, period)
-	if hmac.Equal(received.data[initiationSize:], cookie) {
+	if hmac.Equal(received.data[len(received.data)-cookieSize:], cookie) {
 		return true
 	}
 	attemptID := received.data[1:handshakeHeaderSize]
 	s.sendLowPriority(received.from, slices.Concat([]byte{typeSourceChallenge}, attemptID, cookie))
 	return false
+}
+
+// acceptSourceChallenge reports whether datagram is a cookie for the request whose ID starts with id, and then copies it
+// to cookie. Only the first counts, so that a validator cannot have a request repeated without end.
+func acceptSourceChallenge(datagram, id, cookie []byte) bool {
+	if len(datagram) != handshakeHeaderSize+cookieSize || datagram[0] != typeSourceChallenge ||
+		!bytes.HasPrefix(id, datagram[1:handshakeHeaderSize]) || [cookieSize]byte(cookie) != [cookieSize]byte{} {
+		return false
+	}
+	copy(cookie, datagram[handshakeHeaderSize:])
+	return [cookieSize]byte(cookie) != [cookieSize]byte{}
 }
 
 // acceptPathResponse moves the session to from. Only the newest datagram does, so a delayed one cannot move it back.

@@ -34,6 +34,11 @@ func NewStatusRequest(isFullSize bool) StatusRequest {
 	return datagram
 }
 
+// AcceptChallenge reports whether datagram is a congested validator's cookie for r, which then holds it.
+func (r StatusRequest) AcceptChallenge(datagram []byte) bool {
+	return acceptSourceChallenge(datagram, r[1:], r[len(r)-cookieSize:])
+}
+
 // ReadResponse returns the status in datagram, if that answers r.
 func (r StatusRequest) ReadResponse(datagram []byte) (status PeerStatus, matches bool) {
 	if len(datagram) != len(r) || datagram[0] != typeStatusResponse ||

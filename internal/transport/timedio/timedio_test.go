@@ -89,7 +89,9 @@ func TestBusyGoroutineDoesNotRunBeforeADeparture(t *testing.T) {
 				if delay < testDelay-time.Millisecond {
 					t.Fatalf("the write arrived %v after its event, expected %v", delay, testDelay)
 				}
-				isInPause := func(runTime time.Time) bool { return runTime.Before(arrivalTime) && arrivalTime.Sub(runTime) < minPause }
+				isInPause := func(runTime time.Time) bool {
+					return runTime.Before(arrivalTime) && arrivalTime.Sub(runTime) < minPause
+				}
 				if delay < testDelay+15*time.Millisecond && len(runTimes) > 0 && !slices.ContainsFunc(runTimes, isInPause) {
 					return
 				}

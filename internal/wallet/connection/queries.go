@@ -43,7 +43,7 @@ func (c *Connection) sendStatusQuery(hostPort string, query statusQuery, sockets
 	for _, to := range c.listEndpoints(hostPort, true, sockets) {
 		query.to, query.request = to, phonelink.NewStatusRequest(query.purpose == queryPath)
 		state.statusQueries = append(state.statusQueries, query)
-		c.sendDatagram(to, query.request)
+		c.sendDatagram(to, slices.Clone(query.request)) // A cookie may change it.
 	}
 	state.statusQueries = slices.Delete(state.statusQueries, 0, max(len(state.statusQueries)-maxStatusQueries, 0))
 }

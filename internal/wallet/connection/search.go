@@ -183,8 +183,20 @@ func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sock
 	}
 }
 
-// handleChallenge reports whether data was a congested entry's cookie, and repeats the initiation with it.
+// handleChallenge reports whether data was a congested validator's cookie, and repeats the request with it.
 func (c *Connection) handleChallenge(now time.Time, data []byte) bool {
+	for _, query := range c.entries.statusQueries {
+		if query.request.AcceptChallenge(data) {
+			c.sendDatagram(query.to, query.request)
+			return true
+		}
+	}
+	for _, pending := range c.entries.lookups {
+		if pending.AcceptChallenge(data) {
+			c.sendDatagram(pending.to, pending.BuildRequest())
+			return true
+		}
+	}
 	for _, pending := range c.entries.attempts {
 		if !pending.AcceptChallenge(data) {
 			continue
