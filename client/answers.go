@@ -263,6 +263,8 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
 	}
 	account.BalanceSentCount, account.Reading.IsActive = statement.Sent.Count, true
+	windowBlockCount := uint64(RepeatWindow / w.config.Network.genesis.Parameters.BlockInterval)
+	w.book.RerunHeight = statement.Height - min(statement.Height, windowBlockCount)
 	w.advanceQueries(packet, statement, account.Balance.Time)
 	if !w.book.Synchronized {
 		w.book.Synchronize(packet, statement)

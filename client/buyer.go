@@ -44,7 +44,7 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	switch {
 	case err != nil:
 		return Payment{}, err
-	case existing == nil && (!w.book.Synchronized || !order.IsKeyNew && w.isAboutToReadUnread(saleID)):
+	case existing == nil && (!w.book.Synchronized || (!order.IsKeyNew || order.MayBeRerun) && w.isAboutToReadUnread(saleID)):
 		return Payment{}, ErrNotSynchronized
 	case existing == nil:
 		added := w.newOrder(order)

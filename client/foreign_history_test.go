@@ -272,3 +272,25 @@ func TestRescannedBalanceAnswerDoesNotCheckAList(t *testing.T) {
 		}
 	})
 }
+
+func TestRerunWaitsForExactlyTheLastHourOfTheLostPhone(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("first", newOutput(1, 700))
+		n.executeCancels(0, 1, 100)
+		rerun := Order{Key: "second", Outputs: []Output{newOutput(1, 700)}, IsKeyNew: true, MayBeRerun: true}
+		phone := n.restoreFromPhrase(0).checkBalance()
+		if _, err := phone.SignCode(rerun, ""); !errors.Is(err, ErrNotSynchronized) {
+			n.t.Errorf("SignCode gave %v, expected ErrNotSynchronized", err)
+		}
+		_, err := phone.Pay(rerun)
+		n.Require(err)
+		phone.waitForStatus(rerun.Key, StatusHeld, recoveryTimeout)
+		n.Require(phone.Close())
+
+		time.Sleep(RepeatWindow)
+		phone = n.restoreFromPhrase(0)
+		_, err = phone.Pay(rerun)
+		n.Require(err)
+		phone.waitForStatus(rerun.Key, StatusConfirmed, 5*slotLength)
+	})
+}

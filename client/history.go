@@ -73,6 +73,19 @@ func isPaidList(order *orderbook.Order) bool {
 	return len(order.Rows) > 1 && order.Status != orderbook.StatusRejected && order.Status != orderbook.StatusCancelled
 }
 
+// SetListLink durably replaces Payment.List of the payment with key.
+func (c *Client) SetListLink(key string, link ListLink) error {
+	if err := link.validate(); err != nil {
+		return err
+	}
+	_, err := c.wallet.changePayment(key, func(target *orderbook.Order) error {
+		target.List = (*orderbook.ListLink)(link.clone())
+		c.wallet.stage(formatRecordKey(paymentPrefix, target.Number), encodeRecord(target))
+		return nil
+	})
+	return err
+}
+
 // addFinal moves an order to the history. A final status without a proof gets the time of the latest one.
 func (w *wallet) addFinal(order *orderbook.Order) {
 	w.history.finalCount++

@@ -14,8 +14,8 @@ const (
 	// disclosureRequestCount is the number of requests for a page from which an answer may omit transactions. Exits of
 	// earlier releases omit those of several rows, and all omit one that is too large.
 	disclosureRequestCount = 5
-	// maxUnreadForCode is the number of unread entries, about eight slots' worth, for which a new code waits.
-	maxUnreadForCode = 32
+	// maxUnreadForCode is the number of unread entries, about 32 slots' worth, for which a new code waits.
+	maxUnreadForCode = ledger.OrderSpan
 )
 
 // OtherPayment is a proven transaction of the account that this wallet did not sign.

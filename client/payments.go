@@ -69,7 +69,7 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey, IsKeyNew: order.IsKeyNew, IsRepeat: order.IsRepeat,
 		MayBeRerun: order.MayBeRerun, List: (*orderbook.ListLink)(order.List.clone()),
 	}
-	if first := w.history.byKey[getListKey(added)]; first != nil && order.IsKeyNew {
+	if first := w.history.byKey[getListKey(added)]; first != nil && order.IsKeyNew && first.IsFirstExecution() {
 		added.FirstCompared = first.BaseCount
 	}
 	for index, output := range order.Outputs {
@@ -109,8 +109,8 @@ func (o *Order) validate() error {
 			ErrInvalidPayment, maxKeySize, len(o.Key))
 	case len(o.Outputs) == 0:
 		return fmt.Errorf("%w: Outputs is empty", ErrInvalidPayment)
-	case o.List != nil && slices.ContainsFunc(slices.Concat(o.List.RowIDs, o.List.RemovedRowIDs), func(id int) bool { return id < 0 }):
-		return fmt.Errorf("%w: List has a negative row ID", ErrInvalidPayment)
+	case o.List.validate() != nil:
+		return o.List.validate()
 	case len(o.PayoutID) != 0 && len(o.PayoutID) != len(ledger.PayoutID{}):
 		return fmt.Errorf("%w: PayoutID has %d bytes, expected %d",
 			ErrInvalidPayment, len(o.PayoutID), len(ledger.PayoutID{}))

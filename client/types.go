@@ -110,7 +110,7 @@ type Order struct {
 	// IsKeyNew says that Key was drawn at random for this order, so that no other copy of the wallet can have entered it.
 	// Any other order waits until the wallet has read the transactions of other copies, and is held if it may be one.
 	IsKeyNew bool
-	// MayBeRerun makes an order with IsKeyNew wait for the latest 32 transactions of other copies, and holds it if
+	// MayBeRerun makes an order with IsKeyNew wait for the last RepeatWindow of other copies, and holds it if
 	// any that the wallet has read paid one of its outputs.
 	MayBeRerun bool
 	// List is stored with the payment. It may be nil.
@@ -123,8 +123,15 @@ type ListLink struct {
 	Key string `json:"key"`
 	// RowIDs holds, for each row of a later payment, the ID of the row of the list that it pays.
 	RowIDs []int `json:"row_ids,omitempty"`
-	// RemovedRowIDs holds the unpaid rows that the list no longer has.
+	// RemovedRowIDs holds the rows that the list no longer has.
 	RemovedRowIDs []int `json:"removed_row_ids,omitempty"`
+}
+
+func (l *ListLink) validate() error {
+	if l != nil && slices.ContainsFunc(slices.Concat(l.RowIDs, l.RemovedRowIDs), func(id int) bool { return id < 0 }) {
+		return fmt.Errorf("%w: List has a negative row ID", ErrInvalidPayment)
+	}
+	return nil
 }
 
 func (l *ListLink) clone() *ListLink {

@@ -15,3 +15,6 @@
 **Tried, and what remains.**
 
 Counting every earlier list for a list under a payout failed `TestEndToEndUpgradeUnderLoad`: the payout had already paid that account, so the ledger skips it. Such accounts are now exempt.
+
+A language-model tester broke the first fix twice: a correction of a list that was still open, and one that left nothing to pay, removed no row, so a retry paid it. The first now removes it, or is refused during a cancellation. The second stores its removals with the list's last payment.
+The tester also paid an amendment twice on a restored phone that had entered the list again. An amendment now skips the history before its list only if this wallet executed that list first.

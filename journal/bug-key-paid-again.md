@@ -25,3 +25,5 @@ These were judged by reasoning, and not built.
 | Hold every key after a key replacement | No key could ever be paid without the user. So a key that is reused for another recipient is paid |
 
 Those cases, and the collision of 24-bit tags, are in `client/known_payer_issues_test.go`.
+
+A payment without an ID first waited for only 32 entries, and its code for none. A language-model tester paid both twice. They now wait for the last hour's blocks.

@@ -29,7 +29,7 @@ func (o Order) IsRetry() bool { return o.Corrects != "" && strings.HasPrefix(o.K
 // startAmendment makes order continue the present state of list. Without a payout it gets that of the list: the rows
 // would otherwise be paid from the wallet's own money, and stay payable in the payout.
 func (s *Session) startAmendment(order Order, list *paymentList) Order {
-	order.Corrects, order.Revision, order.IsList, order.IsRepeat = list.getKey(), len(list.payments), true, false
+	order.Corrects, order.Revision, order.IsList, order.IsRepeat = list.getKey(), list.getRevision(), true, false
 	if !order.hasPayout() {
 		order.PayoutID = list.findPayoutID()
 		order.Payout = s.GetOverview().GetPayoutName(client.Payment{PayoutID: order.PayoutID})
@@ -49,7 +49,7 @@ func (s *Session) checkAmendment(order Order) error {
 	switch list := findList(order.Corrects, s.Client.ListRetainedPayments()); {
 	case list == nil || list.payments[0].HasPrunedSuccessor:
 		return NewError(KindNothingToRetry, "error.incomplete_history", QuoteText(order.Corrects))
-	case len(list.payments) != order.Revision:
+	case list.getRevision() != order.Revision:
 		return NewError(KindNothingToRetry, "error.list_changed")
 	}
 	return nil
@@ -112,20 +112,33 @@ func (s *Session) PrepareRowCorrection(key string, index int, output ledger.Outp
 
 // PrepareCorrection returns the order for those rows of a corrected file whose account has got nothing, and the rows
 // that the user must decide on. order.Corrects is the key of any payment of the file's list. Two corrections that are
-// prepared from the same state of the list have one key.
+// prepared from the same state of the list have one key. If the file leaves nothing to pay, the unpaid rows that it
+// lacks are removed at once.
 func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Output, _ error) {
+	s.orderMutex.Lock()
+	defer s.orderMutex.Unlock()
 	payments := s.Client.ListRetainedPayments()
 	list := findList(order.Corrects, payments)
 	if list == nil || isUnlinkedAmendment(list.payments[0]) {
 		return Order{}, nil, NewError(KindNothingToRetry, "error.no_list_to_correct", QuoteText(order.Corrects))
 	}
+	openIDs, isUndecided := list.listDroppedOpenRows(order.Outputs)
+	if isUndecided {
+		return Order{}, nil, NewError(KindNothingToRetry, "error.list_open")
+	}
 	order = s.startAmendment(order, list)
 	rows := classifyRows(order, payments)
 	link := list.linkOutputs(rows.unpaid, true)
+	link.RemovedRowIDs = append(link.RemovedRowIDs, openIDs...)
 	order.Outputs, order.RowIDs, order.RemovedRowIDs = rows.unpaid, link.RowIDs, link.RemovedRowIDs
 	source := fmt.Sprintf("%d %x %v", order.Revision, order.convert().PayoutID, order.Outputs)
 	order.Key = deriveKey(deriveKey(correctionKeyPrefix, order.Corrects), source)
-	switch err := s.checkAmendment(order); {
+	err := s.checkAmendment(order)
+	if err == nil && len(rows.unpaid) == 0 && len(link.RemovedRowIDs) > 0 {
+		list.lastLink.RemovedRowIDs = append(list.lastLink.RemovedRowIDs, link.RemovedRowIDs...)
+		err = s.Client.SetListLink(list.payments[len(list.payments)-1].Key, list.lastLink)
+	}
+	switch {
 	case err != nil:
 		return Order{}, nil, err
 	case len(rows.unpaid) > 0:

@@ -22,7 +22,7 @@ type rowAttempt struct {
 
 type listRow struct {
 	attempts []rowAttempt // oldest first
-	// isRemoved marks an unpaid row that a corrected file no longer has.
+	// isRemoved marks a row that a corrected file no longer has.
 	isRemoved bool
 }
 
@@ -34,6 +34,7 @@ func (r listRow) isPayable() bool { return !r.isRemoved && IsUnpaid(r.getLastAtt
 type paymentList struct {
 	payments []client.Payment // oldest first
 	rows     []listRow        // by ID
+	lastLink client.ListLink  // of the last payment
 }
 
 // mapListKeys returns the key of each payment's list. An amendment of an earlier version has no link, but a key that is
@@ -77,13 +78,13 @@ func findList(key string, payments []client.Payment) *paymentList {
 }
 
 func (l *paymentList) addPayment(payment client.Payment) {
-	var link client.ListLink
+	link := client.ListLink{Key: payment.Key}
 	if payment.List != nil {
 		link = *payment.List
 	} else if len(l.payments) > 0 {
 		link = l.linkOutputs(listOutputs(payment.Rows), strings.HasPrefix(payment.Key, correctionKeyPrefix))
 	}
-	l.payments = append(l.payments, payment)
+	l.payments, l.lastLink = append(l.payments, payment), link
 	for index, row := range payment.Rows {
 		id := len(l.rows)
 		if index < len(link.RowIDs) && link.RowIDs[index] < id {
@@ -101,6 +102,24 @@ func (l *paymentList) addPayment(payment client.Payment) {
 }
 
 func (l *paymentList) getKey() string { return l.payments[0].Key }
+
+// getRevision returns a number that every change of the list raises.
+func (l *paymentList) getRevision() int {
+	return len(l.payments) + len(slices.DeleteFunc(slices.Clone(l.rows), func(row listRow) bool { return !row.isRemoved }))
+}
+
+// listDroppedOpenRows returns the IDs of the open rows that a corrected file with outputs lacks. isUndecided reports
+// that one of them is held, or that a cancellation has no outcome yet.
+func (l *paymentList) listDroppedOpenRows(outputs []ledger.Output) (ids []int, isUndecided bool) {
+	isRecipient := buildRecipientSet(outputs)
+	for id, row := range l.rows {
+		if last := row.getLastAttempt(); !last.Status.IsFinal() && !row.isRemoved && !isRecipient[last.Recipient.GetIndex()] {
+			ids, isUndecided = append(ids, id), isUndecided || last.Status == client.StatusHeld
+		}
+	}
+	isCancelling := func(payment client.Payment) bool { return payment.CancelRequested && !payment.Status.IsFinal() }
+	return ids, isUndecided || slices.ContainsFunc(l.payments, isCancelling)
+}
 
 // linkOutputs makes each output an attempt of the payable row with its account. If the outputs are all that a corrected
 // file has left to pay, the other outputs replace the other payable rows, in order. The rest is added or removed.
@@ -174,7 +193,7 @@ func (s *Session) GetListView(key string) ListView {
 			case attempt.key != key:
 			case last.key != key:
 				view.LaterKeys[attempt.index] = last.key
-			case row.isRemoved:
+			case row.isRemoved && IsUnpaid(last.Row):
 				view.IsRemoved[attempt.index] = true
 			case row.isPayable():
 				view.IsPayable[attempt.index] = true

@@ -266,3 +266,50 @@ func TestRowThatItsPayoutPaidAtAnotherAmountIsNeitherPaidNorUnpaid(t *testing.T)
 		t.Errorf("the summary is %+v, expected a warning without a row to retry", summary)
 	}
 }
+
+func TestCorrectionWaitsForACancellation(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		must(p.Pay(buildListOrder("list", 1, 9)))
+		must(p.Cancel("list"))
+		_, err := prepareCorrection(p.Session, buildListOrder("fix", 1, 2))
+		requireError(t, err, "once the list has its outcome")
+	})
+}
+
+func TestCorrectionOfAnOpenListKeepsTheDroppedRowFromARetry(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		list := buildListOrder("list", 1, unknownAccount)
+		must(p.Pay(list))
+		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2))))
+		_, err := p.PrepareRetry(p.payOrder(list), "")
+		requireError(t, err, "replaced or removed")
+	})
+}
+
+func TestFileThatOnlyRemovesARowKeepsItFromARetry(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payOrder(buildListOrder("list", 1, unknownAccount))
+		staleRetry := must(p.PrepareRetry("list", ""))
+		_, err := prepareCorrection(p.Session, buildListOrder("fix", 1))
+		requireError(t, err, "every row")
+		p.restartAfter(0)
+		_, err = p.Pay(staleRetry)
+		requireError(t, err, "in the meantime")
+		_, err = p.PrepareRetry("list", "")
+		requireKind(t, err, KindNothingToRetry)
+	})
+}
+
+func TestRestoredWalletHoldsTheCorrectionOfAListThatItEnteredAgain(t *testing.T) {
+	runPayer(t, func(_ *testing.T, p *testPayer) {
+		list, fixed := buildListOrder("list", 1, unknownAccount), buildListOrder("fix", 1, 2, 3)
+		p.payOrder(list)
+		p.payOrder(must(prepareCorrection(p.Session, fixed)))
+		p.config.Store = new(client.MemoryStore)
+		p.restartAfter(0)
+		p.payPurchases(ledger.WindowSize + 1)
+		p.payOrder(list)
+		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2))))
+		p.expectPaid(1, 2, 3)
+	})
+}

@@ -46,8 +46,8 @@ type Order struct {
 	MayBeRerun bool `json:"rerun,omitempty"`
 	// IsKeyNew marks a key that was drawn at random for this order, as HasRandomKey and MayBeRerun do.
 	IsKeyNew bool `json:"new_key,omitempty"`
-	// Corrects is the key of the list that a retry or a correction continues, and Revision the number of payments that
-	// the list had when the order was prepared. RowIDs and RemovedRowIDs are those of client.ListLink.
+	// Corrects is the key of the list that a retry or a correction continues, and Revision identifies the state of
+	// the list when the order was prepared. RowIDs and RemovedRowIDs are those of client.ListLink.
 	Corrects      string `json:"corrects,omitempty"`
 	Revision      int    `json:"revision,omitempty"`
 	RowIDs        []int  `json:"row_ids,omitempty"`
@@ -81,7 +81,7 @@ func (o Order) convert() client.Order {
 	order.HasRandomKey = o.isList() && !o.hasPayout()
 	order.IsRepeat = o.IsRepeat
 	order.IsKeyNew = o.SaleID == "" && (o.IsKeyNew || o.HasRandomKey || o.MayBeRerun || o.Corrects != "")
-	order.MayBeRerun = (o.HasRandomKey || o.isReviewed) && !o.isList() && !o.IsRepeat && !o.IsCarried && o.SaleID == ""
+	order.MayBeRerun = (o.HasRandomKey || o.isReviewed) && !o.isList() && !o.IsRepeat && o.SaleID == ""
 	if o.isList() {
 		order.List = &client.ListLink{Key: cmp.Or(o.Corrects, order.Key), RowIDs: o.RowIDs, RemovedRowIDs: o.RemovedRowIDs}
 	}

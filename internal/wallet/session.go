@@ -25,6 +25,7 @@ type Client interface {
 	GetPayment(key string) (client.Payment, error)
 	ListPayments() []client.Payment
 	ListRetainedPayments() []client.Payment
+	SetListLink(key string, link client.ListLink) error
 	ListOtherPayments() []client.OtherPayment
 	HasOtherPayment(output client.Output) bool
 	FindMatchingList(outputs []client.Output) (client.ListMatch, bool)

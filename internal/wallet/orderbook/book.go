@@ -74,8 +74,11 @@ type Account struct {
 	// PublicKey has signed the entries from index KeyStart on. Earlier ones may have the tags of another key.
 	PublicKey []byte `json:"public_key,omitempty"`
 	KeyStart  uint64 `json:"key_start,omitempty"`
-	// ReplacedEnd is the number of entries that are known to precede a replacement of the account's key.
+	// ReplacedEnd is the number of entries that precede a replacement of the account's key, or may if an earlier
+	// release stored the account.
 	ReplacedEnd uint64 `json:"replaced_end,omitempty"`
+	// RerunHeight is the first block whose entries an order with MayBeRerun waits for. The caller advances it.
+	RerunHeight uint64 `json:"rerun_height,omitempty"`
 	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
 	OnlineCount uint64 `json:"online_count,omitempty"`
 }

@@ -16,8 +16,7 @@ const (
 	maxAwaitedEntries = 256
 	// minFullPartRows is at most the row count of any part that another one follows.
 	minFullPartRows = 24
-	// recentEntryCount is the number of latest foreign entries that must be read for an order that can only repeat a
-	// recent one.
+	// recentEntryCount is the number of a replaced key's latest entries that must be read for a sale.
 	recentEntryCount = 32
 )
 
@@ -64,7 +63,10 @@ func (b *Book) countAwaited(order *Order) uint64 {
 	// The cursor reaches the oldest entry before it returns to newer ones.
 	areRecentNext := b.Cursor.Count == 0 || b.CountUnread(b.Cursor.Count, order.ComparisonEnd) == 0
 	if areRecentNext && order.IsKeyNew && !order.isNewList() && !order.IsResolved {
-		return b.countRecentUnread(order.ComparisonEnd)
+		if b.Cursor.Count > 0 && b.PreviousCursor.Height < b.RerunHeight {
+			return 0
+		}
+		return min(b.CountUnread(0, order.ComparisonEnd), maxAwaitedEntries)
 	}
 	return b.CountUnread(order.FirstCompared, order.ComparisonEnd)
 }

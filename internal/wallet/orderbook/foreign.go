@@ -42,7 +42,7 @@ type ForeignPart struct {
 // entry. It resets KeyStart if the account's key is another one.
 func (b *Book) loadForeign() {
 	if len(b.PublicKey) == 0 && b.ForeignEnd > 0 {
-		b.Unread = []IndexRange{{0, b.ForeignEnd}}
+		b.Unread, b.ReplacedEnd = []IndexRange{{0, b.ForeignEnd}}, b.ForeignEnd
 		for _, order := range b.Orders {
 			b.requireComparison(order)
 		}

@@ -30,7 +30,7 @@ func TestWithheldEntryHoldsOrdersUntilALaterSessionReadsIt(t *testing.T) {
 func TestAccountOfAnEarlierReleaseReadsItsForeignEntries(t *testing.T) {
 	account := Account{Synchronized: true, Base: ledger.Checkpoint{Count: 9}, NextSequence: 9, ForeignEnd: 5}
 	book := copyBook(t, &Book{Account: account, Orders: []*Order{newOrder(0, "invoice", 1)}})
-	if count := book.CountUnread(0, 9); count != 5 || !book.NeedsUnread() {
+	if count := book.CountUnread(0, 9); count != 5 || book.ReplacedEnd != 5 || !book.NeedsUnread() {
 		t.Errorf("%d entries are unread and NeedsUnread is %t, expected 5 and true", count, book.NeedsUnread())
 	}
 }

@@ -156,6 +156,14 @@ func (o *Order) IsFinal() bool { return o.Status.IsFinal() }
 // IsHeld reports whether the order has open rows, and all of them are held.
 func (o *Order) IsHeld() bool { return o.summarizeRows() == StatusHeld }
 
+// IsFirstExecution reports whether this Book's transactions paid or rejected every row. Otherwise the order may repeat
+// one that another copy has already amended.
+func (o *Order) IsFirstExecution() bool {
+	return !slices.ContainsFunc(o.Rows, func(row Row) bool {
+		return row.Status != StatusConfirmed && row.Status != StatusRejected || !row.Outcome.IsFirstExecution()
+	})
+}
+
 // HasRow reports whether any row has status.
 func (o *Order) HasRow(status Status) bool {
 	return slices.ContainsFunc(o.Rows, func(row Row) bool { return row.Status == status })
