@@ -15,7 +15,7 @@ only sources). A replay of over 30 s now also tries single peers' snapshots, so 
 
 **Still open.** Each false snapshot offer of a faulty peer can cost a minute.
 
-**Cost.** At most 51 kbit/s of lookups, in the lowest class, while a member is unreachable or the validator abstains.
+**Cost.** At most 64 kbit/s of lookups, in the lowest class, while a member is unreachable or the validator abstains.
 
 **Tests.** Package `rosterlookup`, `TestWipedMemberTakesTheSnapshotOfALaterRoster`, `TestStoredTransitionDecidesItsBlock`,
 `TestSlowBlocksDoNotSuppressASinglePeersSnapshot`, `TestRemovedValidatorLearnsOfItsRemovalAndWaitsForTheHandover`, and the simulator's turnovers.

@@ -9,19 +9,20 @@ them. `keys/unused` was an empty file.
 
 **Fix.**
 - A disk is confirmed by a trusted third, or by every member after 6 s, in which a later member presents its roster (bug-later-rosters.md).
-- `keys/origin` records inodes and birth times. A file-level copy needs the trusted third, and is no witness until then.
+- `keys/origin` records inodes, birth times and change times. A file-level copy needs the trusted third, and is no witness until then.
 - An unchecked disk may vote in a restart that its operator approves in that process. Stale validators follow it, and a known copy may
   approve, only with `--disk-is-current`. Without that flag, a power loss with one member gone and one disk lost could never be
   recovered: by its messages it equals the tester's case of one old copy among the approvers.
 - The marker names its key. An unchecked validator answers no phone.
 
 **Failed first.** Known copies replied as unchecked, and completed the quorum of one snapshot and one lagging validator; a language-model
-tester forked that. The simulator showed that a late first start also has to wait for a later roster.
+tester forked that. It also forked a restore with `cp -a` over the old files, before change times counted, and a check that
+ignored a peer whose signing state was above its lost blocks; that state's certificate is now a witness. The simulator showed that a late first start also has to wait for a later roster.
 
 **The boundary.** Take two runs. In one, all validators lose power at time t. In the other they continue, and every signer of the next
 block then returns to a volume snapshot of t. If no later member runs, all disks and messages are equal in both. A protocol that resumes in
 the first run reverts the block in the second. The testers' case with all four restored passes only because it copies files. The same
-argument covers a quorum's snapshots from before the first vote, within the day in which a quorum may launch; a false
+argument covers a quorum's snapshots from before the first vote, within the day in which a quorum may launch, and all members' copies from then; a false
 `--disk-is-current`; and a plain approval by a quorum of snapshots. Witnesses of an open height are still only in memory: storing them
 would put an fsync on each received vote, and I did not try it.
 

@@ -9,7 +9,10 @@ one log, and reported nothing.
 with its stored neighbours, and headers and transitions with the stored roster epochs. A certified conflict stops the validator with
 `ErrFork`. Following every parent hash would take a request per skipped block, which is what a snapshot avoids.
 
-**Limit.** If no holder has that block, as after a week in a large network, the snapshot is installed. The stored blocks stay, and a
+A language-model tester then showed two chains with equally many roster changes, which nobody noticed. A halted validator now compares
+its transitions with those of the members that it cannot link to.
+
+**Limits.** Only the validator that meets the conflict stops, so the other chain may run on. If no holder has that block, as after a week in a large network, the snapshot is installed. The stored blocks stay, and a
 backfill next to them still reports the fork.
 
 **Cost.** One round trip per installed snapshot, and up to two block reads per backfilled block.

@@ -1,14 +1,13 @@
 package node
 
-import (
-	"fmt"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // readFileIdentity omits the device number, which can change at a reboot.
-func readFileIdentity(path string) (string, error) {
+func readFileIdentity(path string) (fileIdentity, error) {
 	var status unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
-	return fmt.Sprintf("%d:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), err
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status)
+	return fileIdentity{
+		Inode: status.Ino, BirthTime: status.Btime.Sec*1e9 + int64(status.Btime.Nsec), ChangeTime: status.Ctime.Sec*1e9 + int64(status.Ctime.Nsec),
+		Access: [3]uint32{status.Uid, status.Gid, uint32(status.Mode)},
+	}, err
 }

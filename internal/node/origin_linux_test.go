@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -52,6 +53,29 @@ func TestUnusedMarkerDoesNotCoverRestoredKeys(t *testing.T) {
 		restoreFile(t, directory, initTestDirectory(t), "keys/identity.json")
 		if err := installFixtureGenesis(directory); err == nil || !strings.Contains(err.Error(), "may have signed") {
 			t.Errorf("InstallGenesis returned %v, expected a refusal", err)
+		}
+	}
+}
+
+func TestRestoreInPlaceIsDetectedAndANewModeIsNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		modify func(directory string) error
+		isCopy bool
+	}{
+		"new mode":       {func(directory string) error { return os.Chmod(filepath.Join(directory, originMarkerFile), 0o400) }, false},
+		"without origin": {func(directory string) error { return os.RemoveAll(filepath.Join(directory, originFile)) }, true},
+		"overwritten": {func(directory string) (err error) {
+			// The file system's clock advances in ticks.
+			for before := listFileIdentities(directory); err == nil && maps.Equal(before, listFileIdentities(directory)); {
+				err = os.WriteFile(filepath.Join(directory, originMarkerFile), []byte("restored"), 0o600)
+			}
+			return err
+		}, true},
+	} {
+		directory := initTestDirectory(t)
+		requireFixtureStep(t, "install", installFixtureGenesis(directory))
+		if requireFixtureStep(t, name, c.modify(directory)); DetectCopy(directory) != c.isCopy {
+			t.Errorf("%s: DetectCopy is %v", name, !c.isCopy)
 		}
 	}
 }

@@ -4,4 +4,4 @@ package node
 
 import "errors"
 
-func readFileIdentity(string) (string, error) { return "", errors.ErrUnsupported }
+func readFileIdentity(string) (fileIdentity, error) { return fileIdentity{}, errors.ErrUnsupported }

@@ -20,6 +20,11 @@ func (n *Node) createFinder() *rosterlookup.Finder {
 	return rosterlookup.New(rosterlookup.Config{
 		GetMissingEpoch: func() uint32 { return n.links.Load().MissingEpoch },
 		ListTargets:     n.listLookupTargets, AddTransition: n.addTransition, ListPossibleHolders: n.listPossibleHolders,
+		CompareTransition: n.compareTransition,
+		// Retired keys can forge an old transition, which must not stop a chain that runs.
+		IsHalted: func() bool {
+			return time.Since(*n.committedAt.Load()) > n.genesis.Parameters.BlockInterval*haltHalfSlots/2
+		},
 		Send: func(datagram udp.Datagram) { n.transport.scheduler.SendDatagram(egress.ClassSync, datagram) },
 	})
 }
@@ -53,6 +58,12 @@ func (n *Node) addTransition(ctx context.Context, encoded []byte) bool {
 	transition, err := wire.Decode(encoded, chain.ReadTransition)
 	isAdded := make(chan bool, 1)
 	return err == nil && n.callReplica(ctx, func(now time.Time) { isAdded <- n.replica.AddTransition(now, transition) }) == nil && <-isAdded
+}
+
+func (n *Node) compareTransition(ctx context.Context, encoded []byte) {
+	if transition, err := wire.Decode(encoded, chain.ReadTransition); err == nil {
+		_ = n.callReplica(ctx, func(now time.Time) { n.replica.CompareTransition(now, transition) }) // It fails only after ctx ends.
+	}
 }
 
 func listAddresses(peer mesh.Peer) []netip.AddrPort {

@@ -135,3 +135,20 @@ func (c *Client) checkTransition(header chain.Header) error {
 	}
 	return nil
 }
+
+// CompareTransition returns an ErrFork if transition is certified, and differs from the stored one of its epoch.
+func (c *Client) CompareTransition(transition chain.Transition) error {
+	rosters, epoch := c.config.Rosters, transition.Change.Epoch
+	// From format 2 on, the roster's hash covers the height of the change. Before, a later block's proof is valid too.
+	if epoch >= rosters.GetEpoch() || rosters.transitions[epoch].Proof.Header.RosterHash == transition.Proof.Header.RosterHash {
+		return nil
+	}
+	roster, err := rosters.GetRoster(epoch)
+	if err != nil {
+		return err
+	}
+	if _, err := roster.Follow(c.config.Scheme, c.config.ChainID, transition); err == nil {
+		return NewForkError(transition.Proof.Header, rosters.transitions[epoch].Proof.Header.Height)
+	}
+	return nil
+}

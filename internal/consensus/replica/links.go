@@ -25,6 +25,14 @@ func (r *Replica) AddTransition(now time.Time, transition chain.Transition) (isA
 	return isAdded
 }
 
+// CompareTransition makes the next Advance return blocksync.ErrFork if transition is certified and contradicts a stored one.
+func (r *Replica) CompareTransition(now time.Time, transition chain.Transition) {
+	r.setTime(now)
+	if r.recordError(r.sync.CompareTransition(transition)) {
+		r.clock.wakeAt(r.clock.now)
+	}
+}
+
 // GetLinks returns the validators that the IDs of messages stand for.
 func (r *Replica) GetLinks() *blocksync.Links { return r.guard.links }
 

@@ -43,13 +43,17 @@ func (n *testNetwork) requireNoVotes() {
 	}
 }
 
+func (n *testNetwork) readTransition(source *testNode, epoch uint32) chain.Transition {
+	encoded, readErr := source.ReadTransition(epoch)
+	transition, decodeErr := wire.Decode(encoded, chain.ReadTransition)
+	n.requireNoError(errors.Join(readErr, decodeErr))
+	return transition
+}
+
 // lookUpTransitions gives node the transitions of source, as the transport does.
 func (n *testNetwork) lookUpTransitions(node, source *testNode) {
 	for node.GetLinks().MissingEpoch < source.GetLinks().MissingEpoch {
-		encoded, readErr := source.ReadTransition(node.GetLinks().MissingEpoch)
-		transition, decodeErr := wire.Decode(encoded, chain.ReadTransition)
-		n.requireNoError(errors.Join(readErr, decodeErr))
-		if !node.AddTransition(n.now, transition) {
+		if !node.AddTransition(n.now, n.readTransition(source, node.GetLinks().MissingEpoch)) {
 			return
 		}
 	}
@@ -231,4 +235,45 @@ func TestKnownCopiesDoNotConfirmAnOldDisk(t *testing.T) {
 	n.nodes[1].isCopy, n.nodes[2].isCopy = true, true
 	restore()
 	n.requireNoVotes()
+}
+
+// Validator 3 keeps only its signing state, and the others return to volume snapshots.
+func TestSigningStateAboveLostBlocksPreventsASecondChain(t *testing.T) {
+	for _, changesRoster := range []bool{false, true} {
+		n := startNetwork(t, 5)
+		n.runBlocks(2)
+		restore := takeBackups(n.nodes[0], n.nodes[1], n.nodes[2], n.nodes[4])
+		if changesRoster {
+			n.changeRoster(chain.RosterChange{Remove: []string{createMember(4).Name}})
+			n.nodes[4].stop()
+			n.nodes[2].stop()
+		}
+		n.runToHeight(6, time.Hour)
+		n.nodes[3].restartWithFiles(signer.FileName)
+		restore()
+		n.requireNoVotes()
+	}
+}
+
+func TestDirectoriesThatWereCopiedBeforeTheirFirstStartLaunch(t *testing.T) {
+	n := startNetwork(t, 4)
+	for _, node := range n.nodes {
+		node.stop()
+		node.isCopy = true
+	}
+	n.runFor(time.Hour)
+	takeBackups(n.nodes...)()
+	n.runToHeight(1, 2*slotLength)
+}
+
+func TestOtherTransitionOfAStoredEpochIsAFork(t *testing.T) {
+	first, second := startNetwork(t, 5), startNetwork(t, 5)
+	first.changeRoster(chain.RosterChange{Remove: []string{createMember(3).Name}})
+	second.changeRoster(chain.RosterChange{Remove: []string{createMember(4).Name}})
+	node := second.nodes[0]
+	node.CompareTransition(second.now, second.readTransition(second.nodes[1], 0))
+	second.runFor(time.Second)
+	node.isFailureExpected = true
+	node.CompareTransition(second.now, first.readTransition(first.nodes[0], 0))
+	second.requireForkReport(node)
 }

@@ -60,6 +60,7 @@ func (s *Signer) BuildProbe() (probe *protocol.Probe, recipients chain.Bitmap) {
 	roster := s.tip.Roster
 	if s.probe == nil {
 		s.probe, s.probeRoster = &protocol.Probe{Nonce: s.config.Nonce, RosterEpoch: roster.Epoch, Signed: s.state.record.getPosition()}, roster
+		s.recordSavedCertificate()
 	}
 	if s.GetDiskState() != protocol.DiskTrusted {
 		trusted := s.selectPeers(roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskTrusted })
@@ -71,7 +72,7 @@ func (s *Signer) BuildProbe() (probe *protocol.Probe, recipients chain.Bitmap) {
 // AnswerProbe returns the reply to a probe of the validator with vote key from.
 func (s *Signer) AnswerProbe(from chain.VoteKey, probe *protocol.Probe) *protocol.ProbeReply {
 	record := s.state.record
-	reply := &protocol.ProbeReply{Nonce: probe.Nonce, Height: s.tip.Height, Horizon: max(s.tip.Height+1, record.Height), Disk: s.GetDiskState()}
+	reply := &protocol.ProbeReply{Nonce: probe.Nonce, Height: s.tip.Height, Horizon: max(s.tip.Height+1, record.Height, s.state.witnessedHeight), Disk: s.GetDiskState()}
 	if s.IsUnconfirmedCopy() {
 		reply.Disk = protocol.DiskStale // It has probably lost its witnesses.
 	}
@@ -189,7 +190,9 @@ func (s *Signer) selectPeers(roster *chain.Roster, predicate func(*peer) bool) (
 func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	roster := s.tip.Roster
 	reached := s.selectPeers(roster, func(p *peer) bool { return p.reply.Height <= s.tip.Height })
-	trusted := reached.Intersect(s.selectPeers(roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskTrusted }))
+	// These have lost blocks above the tip, and with them their witnesses.
+	ahead := s.selectPeers(roster, func(p *peer) bool { return p.reply.Horizon > s.tip.Height+2 })
+	trusted := reached.Subtract(ahead).Intersect(s.selectPeers(roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskTrusted }))
 	if self, isMember := roster.FindVoteKey(s.state.key); isMember {
 		reached.Set(self)
 	}
@@ -217,10 +220,11 @@ func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 		return
 	}
 	isFirstStart := s.networkAge != NetworkEstablished && s.tip.Height == 0 && s.state.record.Height == 0
+	hasHeardAll := reached.Subtract(ahead) == roster.Occupied() && s.state.record.Height <= s.tip.Height+2
 	s.isSynchronized = true
 	s.isConfirmed = s.isConfirmed || roster.IncludesHonest(roster.SumStake(trusted)) ||
-		!s.config.IsCopy && (isFirstStart || reached == roster.Occupied()) &&
-			(isFirstStart && s.networkAge == NetworkStarting || hasWaitedUntil(s.startedAt.Add(LaterRosterWait)))
+		isFirstStart && s.networkAge == NetworkStarting ||
+		(hasHeardAll && (isFirstStart || !s.config.IsCopy) || isFirstStart && !s.config.IsCopy) && hasWaitedUntil(s.startedAt.Add(LaterRosterWait))
 	s.isChecked = s.isConfirmed && roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
 }
 

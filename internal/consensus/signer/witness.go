@@ -81,3 +81,12 @@ func (s *Signer) verifyWitness(certificate *protocol.Certificate, described []pr
 	return slices.Contains(keys, s.state.key) && scheme.Verify(keys, certificate.Vote.SignBytes(s.config.ChainID), certificate.Signature) &&
 		!slices.ContainsFunc(unproven, func(signer protocol.SignerKey) bool { return !scheme.VerifyPossession(signer.Key, signer.Possession) })
 }
+
+// recordSavedCertificate keeps the signing state's certificate of a lost block as a witness, if the tip's roster signed it.
+func (s *Signer) recordSavedCertificate() {
+	certificate, roster := s.state.record.ParentCertificate, s.tip.Roster
+	if certificate != nil && certificate.Vote.Height > s.tip.Height+1 &&
+		roster.VerifyQuorum(s.config.Scheme, certificate.Signers, certificate.Vote.SignBytes(s.config.ChainID), certificate.Signature) == nil {
+		s.RecordCertificate(roster, certificate)
+	}
+}

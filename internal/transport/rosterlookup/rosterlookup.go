@@ -31,7 +31,7 @@ const (
 	rejectionDelay = 100 * time.Millisecond
 )
 
-// Config holds the dependencies of a Finder. Only AddTransition may block.
+// Config holds the dependencies of a Finder. Only AddTransition and CompareTransition may block.
 type Config struct {
 	// GetMissingEpoch returns the lowest roster epoch whose transition the validator lacks.
 	GetMissingEpoch func() uint32
@@ -42,6 +42,10 @@ type Config struct {
 	Send          func(udp.Datagram)
 	// ListPossibleHolders returns the addresses to ask whether they hold the validator's last transition. It may be nil.
 	ListPossibleHolders func() []netip.AddrPort
+	// While IsHalted holds, a target may be on another chain with as many epochs. One is then asked for a transition that
+	// the validator holds, which is passed to CompareTransition. Both may be nil.
+	IsHalted          func() bool
+	CompareTransition func(ctx context.Context, transition []byte)
 }
 
 // Finder downloads transitions. Its methods are safe for concurrent use.
@@ -66,13 +70,22 @@ const (
 	fromRequester downloadKind = iota
 	fromTarget
 	fromPossibleHolder // only the first chunk
+	forComparison
 )
 
 func (k downloadKey) selectEpoch(missingEpoch uint32) uint32 {
-	if k.kind == fromPossibleHolder {
+	switch k.kind {
+	case fromPossibleHolder:
 		return missingEpoch - 1
+	case forComparison:
+		return rand.N(missingEpoch)
+	default:
+		return missingEpoch
 	}
-	return missingEpoch
+}
+
+func (k downloadKey) isObsolete(d *download, missingEpoch uint32) bool {
+	return k.kind != forComparison && d.epoch < k.selectEpoch(missingEpoch)
 }
 
 func getRequesterKey(address netip.AddrPort) downloadKey {
@@ -139,7 +152,7 @@ func (f *Finder) addResponse(key downloadKey, d *download, response []byte) {
 
 // sendRequest continues the download of key, or starts one from path.
 func (f *Finder) sendRequest(key downloadKey, path udp.Datagram) {
-	epoch := key.selectEpoch(f.config.GetMissingEpoch())
+	missingEpoch := f.config.GetMissingEpoch()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	d := f.downloads[key]
@@ -151,7 +164,8 @@ func (f *Finder) sendRequest(key downloadKey, path udp.Datagram) {
 			}
 		}
 	}
-	if d == nil || d.epoch != epoch {
+	if d == nil || key.isObsolete(d, missingEpoch) {
+		epoch := key.selectEpoch(missingEpoch)
 		d = &download{path: path, epoch: epoch, lookup: phonelink.NewLookup(epoch), expiry: time.Now().Add(downloadTimeout)}
 		f.downloads[key] = d
 	}
@@ -186,9 +200,12 @@ func (f *Finder) Run(ctx context.Context) error {
 			if d == nil {
 				break
 			}
-			if f.config.AddTransition(ctx, d.transition) {
+			switch {
+			case key.kind == forComparison:
+				f.config.CompareTransition(ctx, d.transition)
+			case f.config.AddTransition(ctx, d.transition):
 				f.sendRequest(key, d.path)
-			} else {
+			default:
 				rejectionTimer = time.After(rejectionDelay)
 			}
 		}
@@ -197,7 +214,11 @@ func (f *Finder) Run(ctx context.Context) error {
 
 func (f *Finder) pollTargets() {
 	targets, memberCount := f.config.ListTargets()
-	f.pollSample(fromTarget, slices.DeleteFunc(targets, func(netip.AddrPort) bool { return rand.IntN(memberCount) >= pollsPerTarget }))
+	targets = slices.DeleteFunc(targets, func(netip.AddrPort) bool { return rand.IntN(memberCount) >= pollsPerTarget })
+	f.pollSample(fromTarget, targets)
+	if len(targets) > 0 && f.config.GetMissingEpoch() > 0 && f.config.IsHalted != nil && f.config.IsHalted() {
+		f.pollSample(forComparison, targets[rand.IntN(len(targets)):][:1])
+	}
 	if f.config.ListPossibleHolders != nil {
 		f.pollSample(fromPossibleHolder, slices.DeleteFunc(f.config.ListPossibleHolders(), f.HoldsLastTransition))
 	}
@@ -215,7 +236,7 @@ func (f *Finder) takeFinished() (downloadKey, *download) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	maps.DeleteFunc(f.downloads, func(key downloadKey, d *download) bool {
-		return d.epoch < key.selectEpoch(epoch) || now.After(d.expiry)
+		return key.isObsolete(d, epoch) || now.After(d.expiry)
 	})
 	for key, d := range f.downloads {
 		if d.transition != nil {

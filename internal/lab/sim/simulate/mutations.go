@@ -61,10 +61,10 @@ var mutations = []mutation{
 		{"internal/consensus/signer/guard.go", " && p.intactReply.Horizon <= height", ""},
 	}},
 	{"unchecked quorum confirms a disk", sim.ViolationRollback, []sourceEdit{
-		{"internal/consensus/signer/guard.go", "(isFirstStart || reached == roster.Occupied())", "true"},
+		{"internal/consensus/signer/guard.go", "reached.Subtract(ahead) == roster.Occupied()", "true"},
 	}},
-	{"no wait for a later roster", sim.ViolationRollback, []sourceEdit{
-		{"internal/consensus/signer/guard.go", "LaterRosterWait = 6 * time.Second", "LaterRosterWait = 0"},
+	{"later roster is not looked up", sim.ViolationRollback, []sourceEdit{
+		{"internal/consensus/replica/links.go", "if r.err != nil {", "if true {"},
 	}},
 	{"claims lead into a restart round", sim.ViolationLiveness, []sourceEdit{
 		{"internal/consensus/replica/height.go", "h.updateRestartClaims(); !h.guard.mayRestart()", "h.updateRestartClaims(); false"},
