@@ -123,7 +123,7 @@ func (f *Finder) HandleDatagram(datagram udp.Datagram) (isConsumed bool) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, key := range [...]downloadKey{{datagram.Address, fromTarget}, {datagram.Address, fromPossibleHolder}, getRequesterKey(datagram.Address)} {
+	for _, key := range [...]downloadKey{{datagram.Address, fromTarget}, {datagram.Address, fromPossibleHolder}, {datagram.Address, forComparison}, getRequesterKey(datagram.Address)} {
 		if d := f.downloads[key]; d != nil && d.transition == nil && d.lookup.MatchesResponse(datagram.Data) {
 			f.addResponse(key, d, datagram.Data)
 		}

@@ -19,11 +19,11 @@ import (
 func buildTransition(epoch uint32) []byte { return bytes.Repeat([]byte{byte(epoch)}, 2000) }
 
 type testHost struct {
-	address                      netip.AddrPort
-	epoch, checkCount, sentBytes atomic.Uint32
-	isLying                      atomic.Bool
-	finder                       *Finder
-	server                       *phonelink.Server
+	address                                      netip.AddrPort
+	epoch, checkCount, sentBytes, comparedEpochs atomic.Uint32
+	isLying, isHalted                            atomic.Bool
+	finder                                       *Finder
+	server                                       *phonelink.Server
 }
 
 // startHost joins hosts, whose links take 20 ms and lose a tenth of the datagrams.
@@ -49,8 +49,9 @@ func startHost(t *testing.T, hosts *sync.Map, address string, epoch uint32, targ
 	})
 	t.Cleanup(h.server.Close)
 	h.finder = New(Config{
-		GetMissingEpoch: h.epoch.Load, Send: send,
-		ListTargets: func() ([]netip.AddrPort, int) { return append([]netip.AddrPort(nil), targets...), 4 },
+		GetMissingEpoch: h.epoch.Load, Send: send, IsHalted: h.isHalted.Load,
+		CompareTransition: func(_ context.Context, transition []byte) { h.comparedEpochs.Or(1 << transition[0]) },
+		ListTargets:       func() ([]netip.AddrPort, int) { return append([]netip.AddrPort(nil), targets...), 4 },
 		AddTransition: func(_ context.Context, transition []byte) bool {
 			h.checkCount.Add(1)
 			return bytes.Equal(transition, buildTransition(h.epoch.Load())) && h.epoch.Add(1) > 0
@@ -100,6 +101,20 @@ func TestForgedRequestsAreNotAmplifiedAndTakeBoundedMemory(t *testing.T) {
 		defer h.finder.mutex.Unlock()
 		if sent := int(h.sentBytes.Load()); sent > requestCount*len(request) || len(h.finder.downloads) > maxDownloadCount {
 			t.Errorf("%d requests caused %d bytes and %d downloads", requestCount, sent, len(h.finder.downloads))
+		}
+	})
+}
+
+func TestOnlyAHaltedValidatorComparesItsTransitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hosts sync.Map
+		h := startHost(t, &hosts, "192.0.2.1:1", 3, startHost(t, &hosts, "192.0.2.2:1", 3).address)
+		for _, expected := range []uint32{0, 0b111} {
+			time.Sleep(2 * time.Minute)
+			if compared := h.comparedEpochs.Load(); compared != expected {
+				t.Errorf("compared epochs are %03b, expected %03b", compared, expected)
+			}
+			h.isHalted.Store(true)
 		}
 	})
 }
