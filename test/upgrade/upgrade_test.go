@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -98,7 +99,10 @@ func (p *payments) startLoad(wallets ...string) (stop func()) {
 
 func (p *payments) countByStatus() map[client.Status]int {
 	counts := make(map[client.Status]int)
-	for wallet, ids := range p.ids {
+	p.mutex.Lock()
+	idsByWallet := maps.Clone(p.ids)
+	p.mutex.Unlock()
+	for wallet, ids := range idsByWallet {
 		for _, id := range ids {
 			counts[p.readPayment(wallet, id).Status]++
 		}
@@ -170,9 +174,16 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.changeRoster("--stake d=11")
 	s.runCommand("export chain old.chain --key auditor.key")
 
+	const minConfirmedCount = 6
 	stopLoad := p.startLoad(wallets[:3]...)
 	height := s.waitForStatus("a block", isReady, "a").Height
 	s.waitForStatus("blocks under load", func(status node.Status) bool { return status.Height > height+3 }, "a")
+	s.waitUntil("confirmations under load", func() error {
+		if counts := p.countByStatus(); counts[client.StatusConfirmed] < minConfirmedCount {
+			return fmt.Errorf("payments are %v", counts)
+		}
+		return nil
+	})
 	s.failNextBlockWrite()
 	stopLoad()
 	checksLists := old.format >= chain.Format3 // Such a wallet signs no list until the network has answered its check.
@@ -193,7 +204,7 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	}
 	last := p.readPayment("dia", "list-3").Status
 	t.Logf("payments before the upgrade: %v", before)
-	if before[client.StatusConfirmed] < 6 || before[client.StatusSent] < 2 || last != client.StatusQueued {
+	if before[client.StatusConfirmed] < minConfirmedCount || before[client.StatusSent] < 2 || last != client.StatusQueued {
 		t.Fatalf("expected confirmed and sent payments, and a queued list, which is %q", last)
 	}
 	s.killProcesses(wallets...)
