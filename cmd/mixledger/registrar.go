@@ -122,7 +122,7 @@ func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error
 	if err := f.loadRole(ctx); err != nil { // A passphrase precedes requests on standard input.
 		return err
 	}
-	text, err := readTextOrPicture(ctx, f.Requests)
+	text, err := readRawTextOrPicture(ctx, f.Requests)
 	if err != nil {
 		return err
 	}

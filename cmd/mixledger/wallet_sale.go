@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/base/console"
+	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/wallet"
 	"github.com/bilvana/mixledger/internal/wallet/qr"
 )
@@ -58,7 +59,13 @@ func writePictures(firstPath string, parts []string, encode func(string) ([]byte
 
 // readTextOrPicture is console.ReadCodes that also reads the QR code in a picture.
 func readTextOrPicture(ctx context.Context, argument string) (string, error) {
-	text, err := console.ReadCodes(ctx, argument)
+	data, err := readRawTextOrPicture(ctx, argument)
+	return string(textfile.Decode([]byte(data))), err
+}
+
+// readRawTextOrPicture is readTextOrPicture that keeps a text's encoding and byte-order mark.
+func readRawTextOrPicture(ctx context.Context, argument string) (string, error) {
+	text, err := console.ReadRawCodes(ctx, argument)
 	if err != nil {
 		return "", err
 	}

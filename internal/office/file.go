@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/base/textfile"
@@ -19,14 +18,17 @@ import (
 // maxReportSize exceeds the report of the largest payout.
 const maxReportSize = 1_000_000_000
 
-var reportHeader = regexp.MustCompile("^(row,account,amount,reference,status|first_height,last_height|height,time,kind|account,amount_before|account,balance|payout,id),")
+// reportHeader matches the whole header of each report, also as earlier releases wrote it.
+var reportHeader = regexp.MustCompile("^(" + strings.Join([]string{
+	"row,account,amount,reference,status,reason(,height,payer,transaction(,payout,approvers)?)?",
+	"first_height,last_height,currency,opening,issued,redeemed,closing",
+	"height,time,kind,from,to,amount,status,reason,transaction(,balance,payout,approvers(,payer)?)?",
+	"account,amount_before,amount_after",
+	"account,balance,currency",
+	"payout,id,status,height,time,approved_rows,approved_total,paid_rows,paid_total,reversed_rows,reversed_total,payers,approvers(,funded_by,balance)?",
+}, "|") + ")$")
 
 func isReportHeader(cells []string) bool { return reportHeader.MatchString(strings.Join(cells, ",")) }
-
-// reportColumns holds the name of every column of every report.
-var reportColumns = strings.Fields(`account amount amount_after amount_before approved_rows approved_total approvers balance closing
-	currency first_height from height id issued kind last_height opening paid_rows paid_total payer payers payout reason redeemed
-	reference reversed_rows reversed_total row status time to transaction funded_by`)
 
 var errNoTable = errors.New("the file is not one table")
 
@@ -66,7 +68,7 @@ func isReport(table sheet.Table) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(header, func(name string) bool { return !slices.Contains(reportColumns, name) })
+	return true
 }
 
 // CheckReportPath returns an error if WriteReport would refuse path.

@@ -39,7 +39,7 @@ type RequestFile struct {
 }
 
 // ParseRequests reads a text, CSV or XLSX file with one request code per line. A bad line becomes an Applicant with a
-// Refusal. encodingName is that of a text that is neither UTF-8 nor has a byte-order mark.
+// Refusal. encodingName is that of a text without a byte-order mark.
 func ParseRequests(data []byte, encodingName string, issuer *token.Issuer) (*RequestFile, error) {
 	if expiry, err := token.ReadExpiry(issuer.Certificate()); err != nil || time.Now().After(expiry) {
 		return nil, errors.Join(fmt.Errorf("the token period ended on %s; start a new one", expiry.Format(time.DateOnly)), err)

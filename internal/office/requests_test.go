@@ -187,7 +187,7 @@ func TestGrantsFileIsReplacedOnlyWithoutLoss(t *testing.T) {
 func TestReportWithAddedColumnsIsNotReplaced(t *testing.T) {
 	const header = "\ufeffrow,account,amount,reference,status,reason"
 	path := filepath.Join(t.TempDir(), "report.csv")
-	for _, text := range []string{header + ",voucher\n", header + "\n2,100008,5,,paid,,V-42\n"} {
+	for _, text := range []string{header + ",voucher\n", header + ",payer\n", "account,balance,currency,id,time\n", header + "\n2,100008,5,,paid,,V-42\n"} {
 		requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
 		requireError(t, CheckReportPath(path), "never replaced")
 	}

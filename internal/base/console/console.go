@@ -95,6 +95,12 @@ func Confirm(ctx context.Context, question string, isPreconfirmed bool) error {
 // ReadCodes returns argument if it is an enrolment code, and otherwise the contents of the file that it names.
 // "-" names standard input.
 func ReadCodes(ctx context.Context, argument string) (string, error) {
+	data, err := ReadRawCodes(ctx, argument)
+	return string(textfile.Decode([]byte(data))), err
+}
+
+// ReadRawCodes is ReadCodes that keeps the file's encoding and byte-order mark.
+func ReadRawCodes(ctx context.Context, argument string) (string, error) {
 	input := os.Stdin
 	if argument != "-" {
 		file, err := os.Open(argument)
@@ -107,10 +113,7 @@ func ReadCodes(ctx context.Context, argument string) (string, error) {
 		defer func() { _ = file.Close() }()
 		input = file
 	}
-	return awaitInput(ctx, func() ([]byte, error) {
-		data, err := io.ReadAll(io.LimitReader(input, maxInputSize))
-		return textfile.Decode(data), err
-	})
+	return awaitInput(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(input, maxInputSize)) })
 }
 
 // Progress shows a bar on a terminal, and otherwise prints a line for each change, at most one a second.

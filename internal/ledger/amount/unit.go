@@ -17,6 +17,7 @@ var getUnitTable = sync.OnceValue(func() map[string][]string {
 	// These are missing from the CLDR release in x/text.
 	table := map[string][]string{
 		"AFN": {"؋", "af", "afs"}, "MRU": {"um"}, "SLE": {"le"}, "VES": {"bs"}, "ZWG": {"zig"}, "USD": {"us$", "$us"}, "XTS": nil,
+		"ZWL": {"$", "z$"},
 	}
 	for code := range table {
 		table[code] = append(table[code], normalizeUnit(code))
@@ -45,14 +46,61 @@ var getUnitTable = sync.OnceValue(func() map[string][]string {
 
 // commonNames maps names and informal symbols, which x/text lacks, to the codes that they can denote.
 var commonNames = map[string]string{
-	"dollar dollars dólares دولار": "USD AUD CAD LRD NZD", "usdollar usdollars": "USD", "euro euros يورو": "EUR",
+	"dollar dollars dólares دولار": "USD AUD BBD BSD BZD CAD FJD GYD HKD JMD LRD NAD NZD SBD SGD SRD TTD TWD XCD ZWL", "usdollar usdollars": "USD", "euro euros يورو": "EUR",
 	"shilling shillings shilingi shs شلن": "KES SOS TZS UGX", "kshs": "KES", "ushs": "UGX", "tshs": "TZS",
 	"franc francs": "BIF CDF CHF DJF GNF KMF RWF XAF XOF", "cfa fcfa": "XAF XOF",
 	"pound pounds جنيه": "EGP GBP LBP SDG SSP SYP", "lira liras ليرة": "LBP SYP TRY", "tl": "TRY",
 	"dinar dinars دينار": "BHD DZD IQD JOD KWD LYD RSD TND", "dirham dirhams درهم": "AED MAD",
 	"rial rials riyal riyals ريال": "IRR OMR QAR SAR YER", "rupee rupees rs": "INR LKR NPR PKR",
 	"peso pesos": "ARS CLP COP CUP DOP MXN PHP", "afghanis": "AFN", "birr": "ETB", "naira": "NGN", "taka": "BDT",
-	"kwacha": "MWK ZMW", "kyat kyats": "MMK", "gourdes": "HTG", "hryvnia грн": "UAH",
+	"kwacha": "MWK ZMW", "kyat kyats": "MMK", "gourdes": "HTG", "hryvnia грн": "UAH", "cedi cedis": "GHS", "leones": "SLE SLL",
+}
+
+// countryWords holds, for the codes that share a name, the words that tell them apart. One of minStemSize bytes or
+// more also matches with any ending.
+var countryWords = map[string]string{
+	"USD": "us u.s usa united states americ améric estadounid أمريك امريك", "AUD": "australi", "BBD": "barbad", "BSD": "baham",
+	"BZD": "beliz", "CAD": "canad", "FJD": "fiji", "GYD": "guyan", "HKD": "hong kong", "JMD": "jamaic", "LRD": "liberi libéri",
+	"NAD": "namibi", "NZD": "nz new zealand", "SBD": "solomon islands", "SGD": "singap", "SRD": "surinam", "TTD": "trinidad tobago",
+	"TWD": "new taiwan", "XCD": "east caribbean", "ZWL": "zim zimbabw",
+	"KES": "kenya kényan كيني", "SOS": "somali صومال", "TZS": "tanzani", "UGX": "ugand ougand",
+	"BIF": "burund", "CDF": "congo", "CHF": "swiss suisse", "DJF": "djibout", "GNF": "guine guiné", "KMF": "comor", "RWF": "rwand",
+	"XAF": "central african", "XOF": "west african",
+	"EGP": "egypt مصري", "GBP": "uk british sterling", "LBP": "leban لبنان", "SDG": "sudan سودان", "SSP": "south sudan جنوب سودان",
+	"SYP": "syria سوري", "TRY": "turk türk تركي",
+	"BHD": "bahrain بحرين", "DZD": "algeri algéri جزائر", "IQD": "iraq irak عراق", "JOD": "jordan أردن اردن", "KWD": "kuwait كويت",
+	"LYD": "liby ليبي", "RSD": "serb", "TND": "tunis تونس", "AED": "uae emirat إمارات", "MAD": "morocc maroc مغرب",
+	"IRR": "iran إيران", "OMR": "oman عمان", "QAR": "qatar قطر", "SAR": "saudi سعود", "YER": "yemen يمني",
+	"INR": "india", "LKR": "sri lanka", "NPR": "nepal", "PKR": "pakistan",
+	"ARS": "argentin", "CLP": "chile", "COP": "colombi", "CUP": "cuba", "DOP": "dominican", "MXN": "mexic", "PHP": "philippin filipin",
+	"MWK": "malawi", "ZMW": "zambia",
+}
+
+// listQualifiedCodes returns the codes that text denotes if it is a shared name with a country, as "Liberian dollars" is.
+func listQualifiedCodes(text string) (codes []string) {
+	const minStemSize, maxTextSize = 4, 80
+	if len(text) > maxTextSize || !strings.Contains(text, " ") {
+		return nil
+	}
+	words := strings.Fields(text)
+	for index, name := range words {
+		candidates := getCodeTable()[normalizeUnit(name)]
+		for _, code := range candidates {
+			isOtherWord := func(word string) bool {
+				word = normalizeUnit(word)
+				return !slices.ContainsFunc(strings.Fields(countryWords[code]), func(stem string) bool {
+					return word == stem || len(stem) >= minStemSize && strings.HasPrefix(word, stem)
+				})
+			}
+			if len(candidates) > 1 && !slices.ContainsFunc(slices.Concat(words[:index], words[index+1:]), isOtherWord) {
+				codes = append(codes, code)
+			}
+		}
+	}
+	if slices.Contains(codes, "SDG") { // Its words are a part of those of SSP.
+		return []string{"SDG"}
+	}
+	return codes
 }
 
 // getCodeTable maps each spelling to the codes that it can denote.
@@ -67,11 +115,21 @@ var getCodeTable = sync.OnceValue(func() map[string][]string {
 })
 
 // IsSpelling reports whether text is a code, symbol or name of any currency, in any letter case.
-func IsSpelling(text string) bool { return IsUnit(text) || getCodeTable()[normalizeUnit(text)] != nil }
+func IsSpelling(text string) bool { return IsUnit(text) || listCodes(text) != nil }
+
+// IsQualifiedName reports whether text is a name or symbol that several currencies share, with the country of one.
+func IsQualifiedName(text string) bool { return listQualifiedCodes(text) != nil }
+
+func listCodes(spelling string) []string {
+	if codes := getCodeTable()[normalizeUnit(spelling)]; codes != nil {
+		return codes
+	}
+	return listQualifiedCodes(spelling)
+}
 
 // CanBeOneCurrency reports whether some currency has both spellings, as the Colombian peso has "$" and "COP".
 func CanBeOneCurrency(first, second string) bool {
-	return slices.ContainsFunc(getCodeTable()[normalizeUnit(first)], func(code string) bool { return Currency{Code: code}.HasUnit(second) })
+	return slices.ContainsFunc(listCodes(first), func(code string) bool { return Currency{Code: code}.HasUnit(second) })
 }
 
 func normalizeUnit(unit string) string {
@@ -89,9 +147,9 @@ func IsUnit(text string) bool {
 	return IsCode(text) || len(text) <= maxSymbolSize && strings.ContainsFunc(text, isCurrencySign) && !strings.ContainsFunc(text, unicode.IsDigit)
 }
 
-// HasUnit reports whether unit is the code or a symbol of c.
+// HasUnit reports whether unit is the code, a symbol or a name of c.
 func (c Currency) HasUnit(unit string) bool {
-	return strings.EqualFold(unit, c.Code) || slices.Contains(getUnitTable()[strings.ToUpper(c.Code)], normalizeUnit(unit))
+	return strings.EqualFold(unit, c.Code) || slices.Contains(listCodes(unit), strings.ToUpper(c.Code))
 }
 
 // SplitUnit separates text into its number and the letters or currency signs before or after it.

@@ -116,6 +116,20 @@ func TestConditionalStrikeThroughIsRefused(t *testing.T) {
 	}
 }
 
+func TestConditionalStrikeThroughInAnExtensionIsRefused(t *testing.T) {
+	workbook := editWorkbook(t, func(*excelize.File) error { return nil })
+	formatRule := func(font, cells string) string {
+		return `<x14:conditionalFormatting><x14:cfRule><xm:f>Other!A1</xm:f><x14:dxf><font>` + font +
+			`</font></x14:dxf></x14:cfRule><xm:sqref>` + cells + `</xm:sqref></x14:conditionalFormatting>`
+	}
+	for rules, expected := range map[string]string{
+		formatRule("<strike/>", "A7 A2:D3"):                                         "row 2: a conditional format",
+		formatRule("<strike/>", "A3:D9") + formatRule(`<strike val="0"/>`, "A2:D9"): "total 5.00.",
+	} {
+		requireResult(t, rules, replaceInWorksheet(t, workbook, "</sheetData>", "</sheetData><extLst>"+rules+"</extLst>"), testOptions, expected)
+	}
+}
+
 func TestKnownIssueRowCancelledByAColourIsPaid(t *testing.T) {
 	data := editWorkbook(t, func(file *excelize.File) error {
 		style, err := file.NewStyle(&excelize.Style{Fill: excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{"FF0000"}}})

@@ -75,7 +75,7 @@ func (r *listReader) collectMentions(row sheet.Row) {
 	}
 	text := strings.Join(texts, ": ")
 	for index, unit := range listMentions(text, r.options.Currency) {
-		r.units.mentions = append(r.units.mentions, mention{row.Number, unit, index == 0 && declaration.MatchString(text)})
+		r.units.mentions = append(r.units.mentions, mention{row.Number, unit, index == 0 && declaration.MatchString(text) && !signOff.MatchString(text)})
 	}
 }
 

@@ -17,8 +17,12 @@ const (
 
 var (
 	currencyHeader = regexp.MustCompile(`currency|^(` + currencyWords + `)$`)
-	// currencyField matches "Currency: VALUE". VALUE is a currency even if it is not a known one.
-	currencyField = regexp.MustCompile(`(?i)^(?:` + currencyWords + `)\s*[:=][\s:]*([^:]+)`)
+	// currencyField matches "Currency: VALUE" and "Amounts in VALUE". VALUE is a currency even if it is not a known one.
+	currencyField = regexp.MustCompile(`(?i)^(?:(?:` + currencyWords + `)\s*[:=](?:\s*in\s)?|(?:all )?amounts?(?: are)?(?: \pL+ed| paid| given| shown)? in[\s:])[\s:(]*([^:(),;\d]+)`)
+	// notation matches the VALUE of "Amount in words".
+	notation = regexp.MustCompile(`(?i)^(?:words|letters|figures|numbers|full|total)\b`)
+	// signOff matches "Amounts approved by", which a person's name follows.
+	signOff = regexp.MustCompile(`(?i)^(?:all )?amounts? \pL+ by\b`)
 	// declaration matches a text whose subject is the list's amounts, and not a budget or an exchange rate.
 	declaration = regexp.MustCompile(`(?i)^(?:` + currencyWords + `|(?:all )?amounts?)(?:\PL|$)`)
 
@@ -53,12 +57,35 @@ func listMentions(text string, network amount.Currency) (units []string) {
 		default:
 			isMention = !startsName && (hasMarker || size > 2 || size == 2 && (word == code && after == "" || strings.HasSuffix(before, "(")))
 		}
-		if isMention && !slices.Contains(units, word) {
+		if !isMention {
+			continue
+		}
+		if word = addCountry(before, word, after); !slices.Contains(units, word) {
 			units = append(units, word)
 		}
 	}
-	if match := currencyField.FindStringSubmatch(text); match != nil && len(units) == 0 {
-		return []string{strings.TrimSpace(match[1])}
+	if match := currencyField.FindStringSubmatch(text); match != nil {
+		value := strings.TrimSpace(match[1])
+		if isKnown := len(units) > 0 && strings.HasPrefix(value, units[0]); !isKnown && value != "" && !notation.MatchString(value) {
+			return slices.Insert(units, 0, value)
+		}
 	}
 	return units
+}
+
+// addCountry extends name by the adjacent words of before and after that say whose currency it is.
+func addCountry(before, name, after string) string {
+	for _, word := range slices.Backward(strings.Fields(before)) {
+		if word = word[strings.LastIndexAny(word, "([:,-/")+1:]; word == "" || !amount.IsQualifiedName(word+" "+name) {
+			break
+		}
+		name = word + " " + name
+	}
+	for word := range strings.FieldsSeq(after) {
+		if word = strings.TrimRight(word, ")],:;."); word == "" || !amount.IsQualifiedName(name+" "+word) {
+			break
+		}
+		name += " " + word
+	}
+	return name
 }

@@ -3,6 +3,7 @@ package sheet
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +12,8 @@ import (
 // FormatText returns the cell's value as text for a file that is returned to its author. Dates are in ISO 8601.
 func (c Cell) FormatText() (string, error) {
 	switch {
+	case c.display != "" && c.Kind == Number:
+		return fillTemplate(c.display, c.Value), nil
 	case c.display != "":
 		return c.display, nil
 	case c.Kind == Invalid:
@@ -19,6 +22,53 @@ func (c Cell) FormatText() (string, error) {
 		return c.Value + " " + c.Label, nil
 	}
 	return c.Value, nil
+}
+
+// The placeholders of a template. XML text cannot contain them.
+const paddedDigit, optionalDigit = "\x01", "\x02"
+
+// parseIntegerTemplate returns the literals and placeholders of a format such as "HH-"0000, which shows an identifier.
+// It returns "" for the format of a quantity: one with decimals, grouping, a fraction, an exponent or a currency.
+func parseIntegerTemplate(tokens []string) string {
+	var template strings.Builder
+	for _, token := range tokens {
+		switch lower := strings.ToLower(token); {
+		case slices.Contains([]string{".", ",", "?", "@", "e+", "e-"}, lower), currencyInFormat.MatchString(token):
+			return ""
+		case token == "0":
+			template.WriteString(paddedDigit)
+		case token == "#", lower == "general", lower == "standard":
+			template.WriteString(optionalDigit)
+		case token[0] == '"':
+			template.WriteString(strings.Trim(token, `"`))
+		case token[0] != '[' && token[0] != '_' && token[0] != '*':
+			template.WriteString(strings.TrimPrefix(token, `\`))
+		}
+	}
+	if template.Len() == 1 || !strings.ContainsAny(template.String(), paddedDigit+optionalDigit) {
+		return ""
+	}
+	return template.String()
+}
+
+// fillTemplate assigns digits to the placeholders from the right. The first placeholder takes all that remain.
+func fillTemplate(template, digits string) string {
+	var parts []string
+	firstIndex := strings.IndexAny(template, paddedDigit+optionalDigit)
+	for index := len(template) - 1; index >= 0; index-- {
+		switch part := template[index : index+1]; {
+		case part != paddedDigit && part != optionalDigit:
+			parts = append(parts, part)
+		case digits != "" && index == firstIndex:
+			parts = append(parts, digits)
+		case digits != "":
+			parts, digits = append(parts, digits[len(digits)-1:]), digits[:len(digits)-1]
+		case part == paddedDigit:
+			parts = append(parts, "0")
+		}
+	}
+	slices.Reverse(parts)
+	return strings.Join(parts, "")
 }
 
 // formatSerial returns the date or percentage that a stored number denotes. A number that is neither stays as stored.

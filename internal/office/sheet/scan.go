@@ -27,7 +27,7 @@ var errStopScan = errors.New("scan stopped")
 type elementHandler interface {
 	startElement(name, attributes []byte) error
 	// endElement receives the text of the <t> and <v> elements since the last <si> or <c> began, without phonetic
-	// annotations.
+	// annotations, or that of a <sqref>.
 	endElement(name, text []byte) error
 }
 
@@ -105,11 +105,11 @@ func scanElements(input *partReader, handler elementHandler) error {
 		case kind == gosax.EventStart:
 			depth++
 			name, attributes := splitTag(event.Bytes)
-			if string(name) == "si" || string(name) == "c" {
+			if string(name) == "si" || string(name) == "c" || string(name) == "sqref" {
 				text = text[:0]
 			}
 			inPhonetic = inPhonetic || string(name) == "rPh"
-			inText = !inPhonetic && (string(name) == "t" || string(name) == "v")
+			inText = !inPhonetic && (string(name) == "t" || string(name) == "v" || string(name) == "sqref")
 			err = handler.startElement(name, attributes)
 		case kind == gosax.EventEnd:
 			depth--

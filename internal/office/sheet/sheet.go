@@ -35,7 +35,7 @@ type Cell struct {
 	IsStruck bool
 	// Label holds the distinct words and currency signs that the format of a Number shows beside it.
 	Label string
-	// display is the value as text, where Value is not that.
+	// display is the value as text, where Value is not that. For a Number it is a result of parseIntegerTemplate.
 	display string
 }
 

@@ -162,7 +162,7 @@ func TestNumberFormats(t *testing.T) {
 		{label: "€"}:                 {"#,##0.00 [$€-407]", "€0"},
 	} {
 		for _, code := range codes {
-			if actual := parseNumberFormat(code); actual != expected {
+			if actual := parseNumberFormat(code); actual.problem != expected.problem || actual.label != expected.label {
 				t.Errorf("%s is %+v, expected %+v", code, actual, expected)
 			}
 		}

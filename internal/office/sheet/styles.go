@@ -18,9 +18,9 @@ const (
 
 // numberFormat is what a cell's format says about its number.
 type numberFormat struct {
-	problem       string // dateProblem, percentageProblem or empty
-	label         string // see Cell.Label
-	minDigitCount int    // of a format such as 00000, which pads an integer with zeros
+	problem         string // dateProblem, percentageProblem or empty
+	label           string // see Cell.Label
+	integerTemplate string // see parseIntegerTemplate
 }
 
 // styleTable collects the number format and the font of each cell style.
@@ -114,9 +114,10 @@ func (t *styleTable) getFormat(styleIndex int) numberFormat {
 }
 
 var (
-	formatToken      = regexp.MustCompile(`(?s)"[^"]*"|\[[^\]]*\]|[\\_*].|(?i:general|standard|e[+-]|s+[.,]0+)|.`)
-	timeDirective    = regexp.MustCompile(`(?i)^\[(h+|m+|s+|\$-(f800|f400|x-sysdate|x-systime).*)\]$`)
-	currencyInFormat = regexp.MustCompile(`^\[\$([^\]-]+)`)
+	formatToken        = regexp.MustCompile(`(?s)"[^"]*"|\[[^\]]*\]|[\\_*].|(?i:general|standard|e[+-]|s+[.,]0+)|.`)
+	timeDirective      = regexp.MustCompile(`(?i)^\[(h+|m+|s+|\$-(f800|f400|x-sysdate|x-systime).*)\]$`)
+	conditionDirective = regexp.MustCompile(`^\[[<>=]`)
+	currencyInFormat   = regexp.MustCompile(`^\[\$([^\]-]+)`)
 )
 
 // dateLetters are the date and time placeholders in lower case, with those that localised programs write.
@@ -125,7 +126,13 @@ const dateLetters = "dmyhsegbjtaдмгчวดป"
 // parseNumberFormat reads a format code. Letter case has no meaning in it.
 func parseNumberFormat(code string) (format numberFormat) {
 	var hasDateLetter, hasDigit bool
-	for token := range strings.SplitSeq(formatToken.ReplaceAllString(code, "$0\x00")+";", "\x00") {
+	tokens := append(formatToken.FindAllString(code, -1), ";")
+	// Without a condition, the first section formats every positive number.
+	if !slices.ContainsFunc(tokens, conditionDirective.MatchString) {
+		end := slices.Index(tokens, ";")
+		tokens, format.integerTemplate = tokens[:end+1], parseIntegerTemplate(tokens[:end])
+	}
+	for _, token := range tokens {
 		lower := strings.ToLower(token)
 		switch {
 		case token == ";":
@@ -134,7 +141,7 @@ func parseNumberFormat(code string) (format numberFormat) {
 				return numberFormat{problem: dateProblem}
 			}
 			hasDateLetter, hasDigit, format.label = false, false, format.label+" "
-		case token == "", token[0] == '_', token[0] == '*', lower == "e+", lower == "e-":
+		case token[0] == '_', token[0] == '*', lower == "e+", lower == "e-":
 		case timeDirective.MatchString(token), lower[0] == 's' && lower[len(lower)-1] == '0':
 			return numberFormat{problem: dateProblem}
 		case token[0] == '[':
@@ -151,9 +158,7 @@ func parseNumberFormat(code string) (format numberFormat) {
 			hasDateLetter, format.label = hasDateLetter || strings.Contains(dateLetters, lower), format.label+token
 		}
 	}
-	if format.label = joinLabelWords(format.label); strings.Trim(code, `0 -\"`) == "" {
-		format.minDigitCount = strings.Count(code, "0")
-	}
+	format.label = joinLabelWords(format.label)
 	return format
 }
 

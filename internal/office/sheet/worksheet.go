@@ -30,8 +30,10 @@ type rowScanner struct {
 	row   Row
 
 	ranges *worksheetRanges
-	// conditionalRanges holds the references of the current conditional format, until one of its rules strikes through.
+	// conditionalRanges holds the references of the current conditional format. They precede its rules, or in an
+	// extension follow them. A rule's style is in the style table, or in an extension inside the rule.
 	conditionalRanges []byte
+	hasStrikingRule   bool
 
 	column     int // of the current cell, from 1
 	cellType   []byte
@@ -115,15 +117,6 @@ func (s *rowScanner) addRanges(ranges *[]Range, references []byte) error {
 	return nil
 }
 
-func (s *rowScanner) addConditionalRule(attributes []byte) error {
-	struck, references := s.book.styles.struckDifferentials, s.conditionalRanges
-	if id, err := strconv.Atoi(string(getAttribute(attributes, "dxfId"))); err == nil && id >= 0 && id < len(struck) && struck[id] {
-		s.conditionalRanges = nil
-		return s.addRanges(&s.ranges.conditionallyStruck, references)
-	}
-	return nil
-}
-
 func (s *rowScanner) startElement(name, attributes []byte) error {
 	switch string(name) {
 	case "col":
@@ -131,9 +124,12 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 	case "mergeCell":
 		return s.addRanges(&s.ranges.merged, getAttribute(attributes, "ref"))
 	case "conditionalFormatting":
-		s.conditionalRanges = bytes.Clone(getAttribute(attributes, "sqref"))
+		s.conditionalRanges, s.hasStrikingRule, s.effects = bytes.Clone(getAttribute(attributes, "sqref")), false, textEffects{}
 	case "cfRule":
-		return s.addConditionalRule(attributes)
+		struck := s.book.styles.struckDifferentials
+		if id, err := strconv.Atoi(string(getAttribute(attributes, "dxfId"))); err == nil && id >= 0 && id < len(struck) && struck[id] {
+			s.hasStrikingRule = true
+		}
 	case "row":
 		number, err := strconv.Atoi(string(getAttribute(attributes, "r")))
 		if err != nil {
@@ -176,6 +172,12 @@ func (s *rowScanner) endElement(name, text []byte) error {
 		s.row.Cells = append(append(s.row.Cells, make([]Cell, gapSize)...), cell)
 		// Skipped columns and shared strings cost the caller time, and take no room in the XML.
 		return s.book.consumeBudget(gapSize + max(0, len(cell.Value)-len(text)))
+	case "sqref":
+		s.conditionalRanges = bytes.Clone(text)
+	case "conditionalFormatting":
+		if s.hasStrikingRule || s.effects.isStruck {
+			return s.addRanges(&s.ranges.conditionallyStruck, s.conditionalRanges)
+		}
 	case "row":
 		if !s.yield(s.row, nil) {
 			return errStopScan
@@ -217,8 +219,8 @@ func (s *rowScanner) decodeCell(text []byte) Cell {
 	cell := decodeNumber(string(text))
 	if cell.Label = format.label; cell.Kind == Invalid {
 		cell.display = string(text)
-	} else if zeroCount := format.minDigitCount - len(cell.Value); zeroCount > 0 && !strings.ContainsAny(cell.Value, "-.") {
-		cell.display = strings.Repeat("0", zeroCount) + cell.Value
+	} else if !strings.ContainsAny(cell.Value, "-.") {
+		cell.display = format.integerTemplate
 	}
 	return cell
 }
