@@ -147,7 +147,7 @@ func (f *expiryFlag) newProposal(role *optionalAPIFlags, action office.Action) (
 	if validity <= 0 || validity > 366*24*time.Hour {
 		return nil, fmt.Errorf("--valid-for is %v, expected more than 0 and at most a year", validity)
 	}
-	action.KnownHeight = cmp.Or(f.KnownBlock, role.height)
+	action.KnownHeight = cmp.Or(f.KnownBlock, action.KnownHeight, role.height)
 	return office.NewProposal(role.genesis, action, role.now.Add(validity)), nil
 }
 

@@ -106,7 +106,7 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 
 func (c *payoutApproveCommand) applyFlags(action office.Action) office.Action {
 	action.Account = *cmp.Or((*uint32)(c.From), &action.Account)
-	action.Repeats = cmp.Or(c.Repeats, action.Repeats)
+	action.Repeats = c.Repeats
 	return action
 }
 
@@ -127,7 +127,7 @@ func (c *payoutApproveCommand) compareProposal(proposal *office.Proposal, action
 	case proposal.Kind != ledger.KindFundPayout:
 		action.Account = proposal.Account // Earlier kinds have no source.
 	case replaced != nil && action.Replaces == nil:
-		action.Account, action.Repeats = *cmp.Or(replaced.Source, &action.Account), proposal.Repeats
+		action.Account = *cmp.Or(replaced.Source, &action.Account)
 	}
 	hasOtherBase := action.Replaces != nil && !action.Replaces.Equal(proposal.Replaces) || c.Correct && proposal.Replaces == nil
 	if hasOtherBase || !proposal.Equal(c.applyFlags(action)) {
@@ -151,7 +151,7 @@ func (c *payoutApproveCommand) readReplaced(action *office.Action) error {
 	}
 	action.Replaces = &office.ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs}
 	if earlier.Kind == ledger.KindFundPayout {
-		action.Account, action.Repeats, action.Replaces.Source = earlier.Account, earlier.Repeats, &earlier.Account
+		action.Account, action.Replaces.Source = earlier.Account, &earlier.Account
 	}
 	return nil
 }

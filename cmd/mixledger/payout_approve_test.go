@@ -33,6 +33,9 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 		{payers, payers + " --valid-for 1h", "later expiry"},
 		{payers + " --valid-for 1h", payers + " --valid-for 1h", ""},
 		{payers + " --valid-for 999h", payers, ""},
+		{payers + correction + " --repeats other", payers, "--repeats"},
+		{payers + correction, payers + " --replaces 4.proposal", ""},
+		{payers + correction + " --from 100008", payers + " --from 100008 --replaces 2.proposal", "--replaces"},
 		{payers, payers + " --known-block 7", "signed block 0"},
 	} {
 		const command = "payout approve week.csv --name week --genesis genesis.json --yes --proposal %d.proposal --key %d.key %s"

@@ -33,9 +33,9 @@ func (r *ReplacedApproval) computeDigest() chain.Hash {
 	return system.ComputeApprovalDigest(r.Payers, r.Outputs)
 }
 
-// Equal reports whether r and other, which may be nil, have the same payers and rows.
+// Equal reports whether r and other, which may be nil, have the same payers and rows, and no two sources.
 func (r *ReplacedApproval) Equal(other *ReplacedApproval) bool {
-	return r.computeDigest() == other.computeDigest()
+	return r.computeDigest() == other.computeDigest() && (r == nil || r.Source == nil || other.Source == nil || *r.Source == *other.Source)
 }
 
 // RowChange is a difference between two approvals. An amount of 0 means that the row is absent.
@@ -102,6 +102,7 @@ func (o *Office) PrepareCorrection(ctx context.Context, action *Action, isCorrec
 		return fmt.Errorf("the proposal of --replaces is not the approval that the payout %q has in %v; omit --replaces", action.PayoutName, record.Block)
 	}
 	action.Replaces = &ReplacedApproval{Payers: record.Payers, Outputs: record.ListApproved()}
+	action.KnownHeight = record.Block.Height
 	if record.IsFunded() {
 		action.Account, action.Replaces.Source = record.Source, new(record.Source)
 	}

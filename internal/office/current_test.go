@@ -172,3 +172,19 @@ func TestValidatorWithoutAQuorumServesOnlyItsBlocks(t *testing.T) {
 		requireError(t, err, "not ready")
 	})
 }
+
+func TestReplacedKeyGetsNoTokenFromAPartitionedValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 3)
+		issuer, codes := newRequestCodes(t)
+		office := connectOffice(network, "registrar")
+		servePartitioned(t, network)
+		requests, parseError := ParseRequests([]byte(codes.Replace("@2")), "", issuer)
+		replacement, err := office.PrepareKeyReplacement(t.Context(), 2, apitest.DerivePublicKey("new phone"))
+		requireNoError(t, errors.Join(parseError, err, submitAction(t, office, replacement)))
+		for _, openAccounts := range []bool{false, true} {
+			err := connectOffice(network, "registrar", "stale:1").GrantRequests(t.Context(), issuer, requests.Applicants, openAccounts)
+			requireErrorIs(t, err, api.ErrNotCurrent)
+		}
+	})
+}

@@ -16,7 +16,7 @@ import (
 
 // runOnForks calls test with two chains of one genesis, of which either or neither is longer. The second is at "fork:1".
 func runOnForks(t *testing.T, test func(t *testing.T, network *apitest.Network)) {
-	for _, name := range []string{"equal heights", "shorter fork", "longer fork", "fork with another roster"} {
+	for _, name := range []string{"equal heights", "shorter fork", "longer fork", "fork with another roster", "two rosters of one epoch"} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network, fork := apitest.Start(t, 2), apitest.Start(t, 2)
@@ -26,6 +26,10 @@ func runOnForks(t *testing.T, test func(t *testing.T, network *apitest.Network))
 				fork.SetHalted(name == "shorter fork")
 				if member, signer := apitest.NewMember(3); name == "fork with another roster" {
 					fork.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
+				} else if name == "two rosters of one epoch" {
+					otherMember, otherSigner := apitest.NewMember(4)
+					fork.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
+					network.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{otherMember}}, otherSigner)
 				}
 				network.AdvanceBlocks(3)
 				test(t, network)

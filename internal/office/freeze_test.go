@@ -71,3 +71,18 @@ func TestFreezeThatAnUnfreezeOvertakesIsSignedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestUnfreezeFailsIfAnInterruptedFreezeFollowsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		office := connectOffice(network, "registrar")
+		ctx, cancel := context.WithTimeout(t.Context(), network.Genesis.Parameters.BlockInterval/5)
+		defer cancel()
+		_, err := office.SetFrozen(ctx, 1, true)
+		requireErrorIs(t, err, ErrUnconfirmed)
+		_, err = office.SetFrozen(t.Context(), 1, false)
+		requireError(t, err, "still frozen")
+		result, err := office.SetFrozen(t.Context(), 1, false)
+		requireNoError(t, errors.Join(err, errors.Join(result.Rejections...)))
+	})
+}

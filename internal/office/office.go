@@ -347,8 +347,23 @@ func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Re
 		// A superseded freeze is signed again, since its user is still waiting. Otherwise a validator that shows an old
 		// block could prevent it.
 		if err != nil || !slices.Contains(result.Outcomes, ledger.OutcomeSuperseded) {
-			result.listRejections(nil)
+			if result.listRejections(nil); err == nil && len(result.Rejections) == 0 && !frozen {
+				err = o.checkUnfrozen(ctx, account, result.Height)
+			}
 			return result, err
 		}
 	}
+}
+
+// checkUnfrozen fails if a freeze has followed the unfreeze at height, as one in the same block always does. Only the
+// user can tell whether that freeze is to be lifted too.
+func (o *Office) checkUnfrozen(ctx context.Context, account uint32, height uint64) error {
+	switch info, err := o.Client.GetAccount(ctx, account); {
+	case err != nil:
+		return fmt.Errorf("the unfreeze executed in block %d, but it is unknown whether a freeze followed it: %w", height, err)
+	case info.FrozenBy != 0:
+		return fmt.Errorf("account %s is still frozen in %v, because a freeze executed after this unfreeze; to lift that too, repeat this command",
+			ledger.FormatAccount(account), info.Block)
+	}
+	return nil
 }

@@ -120,6 +120,13 @@ func TestRevokedPayerSubmitsNoRevocationAndGetsNoRefund(t *testing.T) {
 		requireError(t, err, "a revoked payer holds")
 		_, err = office.PrepareReversal(t.Context(), run.Name, 2, new(uint32(1)))
 		requireNoError(t, err)
+		correction := NewPayoutAction(run.Name, []uint32{1}, run.List)
+		requireNoError(t, office.PrepareCorrection(t.Context(), &correction, true))
+		_, err = office.ReviewAction(t.Context(), correction)
+		requireError(t, err, "a revoked payer holds")
+		correction.Account = 1
+		_, err = office.ReviewAction(t.Context(), correction)
+		requireNoError(t, err)
 		closure := Action{Kind: ledger.KindClosePayout, PayoutName: run.Name}
 		_, err = office.ReviewAction(t.Context(), closure)
 		requireError(t, err, "a revoked payer holds")
@@ -171,5 +178,17 @@ func TestReplacedProposalSkipsNoCheckOfACorrection(t *testing.T) {
 		action.Replaces.Outputs = run.Proposal.Outputs
 		requireError(t, office.PrepareCorrection(t.Context(), &action, false), "pass --correct")
 		requireNoError(t, office.PrepareCorrection(t.Context(), &action, true))
+	})
+}
+
+func TestCorrectionSignsTheBlockOfTheApprovalThatItShows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, action := connectOffice(network, "approver-1"), NewPayoutAction(run.Name, []uint32{0}, buildList(2, 4))
+		connectHeight := office.Client.GetVerifiedHeight()
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
+		if action.KnownHeight != connectHeight+1 {
+			t.Errorf("KnownHeight is %d, expected the block after %d", action.KnownHeight, connectHeight)
+		}
 	})
 }

@@ -45,7 +45,7 @@ type Action struct {
 	Notes []string `json:"notes,omitempty"`
 	// RepeatSlot is ledger.UnsignedTransaction.RepeatSlot.
 	RepeatSlot uint64 `json:"repeat_slot,omitempty"`
-	// KnownHeight is ledger.UnsignedTransaction.KnownHeight: no later than any block that the first approver read.
+	// KnownHeight is ledger.UnsignedTransaction.KnownHeight: the block from which the first approver prepared the action.
 	KnownHeight uint64 `json:"known_height,omitempty"`
 }
 

@@ -42,12 +42,23 @@ func (o *Office) findEnrolments(ctx context.Context, keys []chain.Key) (map[chai
 	return enrolments, err
 }
 
+// findCurrentEnrolments is findEnrolments on a current block, so that no replaced key has an account.
+func (o *Office) findCurrentEnrolments(ctx context.Context, keys []chain.Key) (map[chain.Key]Enrolment, error) {
+	if err := o.Client.WaitForCurrentBlock(ctx); err != nil {
+		return nil, err
+	}
+	return o.findEnrolments(ctx, keys)
+}
+
 // EnrolKeys returns an entry for each key, and opens an account for each new key.
 func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key]Enrolment, error) {
 	if _, err := o.requireRole(ctx, ledger.RoleRegistrar); err != nil {
 		return nil, err
 	}
 	enrolments, err := o.findEnrolments(ctx, keys)
+	if len(enrolments) > 0 { // The ledger decides on a new key, so only a known one needs a current block.
+		enrolments, err = o.findCurrentEnrolments(ctx, keys)
+	}
 	err = api.IgnoreIncomplete(err)
 	newKeys := slices.DeleteFunc(slices.Clone(keys), func(key chain.Key) bool { _, isKnown := enrolments[key]; return isKnown })
 	if err != nil || len(newKeys) == 0 {
@@ -69,6 +80,7 @@ func (o *Office) EnrolKeys(ctx context.Context, keys []chain.Key) (map[chain.Key
 	if err != nil {
 		return nil, err
 	}
+	o.Client.MarkCurrent()
 	opened, err := o.findEnrolments(ctx, newKeys)
 	if api.IgnoreIncomplete(err) != nil {
 		return nil, errors.Join(ErrUnconfirmed, err)
@@ -119,7 +131,7 @@ func (o *Office) GrantRequests(ctx context.Context, issuer *token.Issuer, applic
 	if len(keys) == 0 {
 		return nil
 	}
-	findEnrolments := o.findEnrolments
+	findEnrolments := o.findCurrentEnrolments
 	if openAccounts {
 		findEnrolments = o.EnrolKeys
 	}

@@ -85,24 +85,32 @@ func (o *Office) reviewPayout(ctx context.Context, name string) (api.Payout, err
 	return o.getCurrentPayout(ctx, name)
 }
 
-// checkPayoutAction refuses a correction that would not execute as it reads, and a closure whose money a revoked
-// payer could spend.
+// checkPayoutAction refuses a correction that would not execute as it reads, and a correction or closure whose
+// refund a revoked payer could spend.
 func (o *Office) checkPayoutAction(ctx context.Context, action Action, record api.Payout) error {
 	switch {
 	case !record.IsApproved() || record.Closed:
 	case action.Replaces != nil && !action.Replaces.matchesPayout(record):
 		return fmt.Errorf("the payout %q has another approval in %v than the one that this replaces; make a new proposal", action.PayoutName, record.Block)
 	case action.Replaces != nil:
-		return o.checkPaidRows(action, record)
-	case action.Kind == ledger.KindClosePayout && record.Balance > 0:
-		source, err := o.Client.GetAccount(ctx, record.Source)
-		if err == nil && source.IsRevokedPayer && source.FrozenBy == 0 {
-			err = fmt.Errorf("closing returns the money to account %s, which a revoked payer holds; first freeze it, or correct the payout with --from",
-				ledger.FormatAccount(record.Source))
+		err := o.checkPaidRows(action, record)
+		if _, required := sumPayableRows(record, action.Outputs); err == nil && required < record.Balance && action.Account == record.Source {
+			err = o.checkRefund(ctx, record)
 		}
 		return err
+	case action.Kind == ledger.KindClosePayout && record.Balance > 0:
+		return o.checkRefund(ctx, record)
 	}
 	return nil
+}
+
+func (o *Office) checkRefund(ctx context.Context, record api.Payout) error {
+	source, err := o.Client.GetAccount(ctx, record.Source)
+	if err == nil && source.IsRevokedPayer && source.FrozenBy == 0 {
+		err = fmt.Errorf("this returns the payout's money to account %s, which a revoked payer holds; first freeze it, or correct the payout with --from",
+			ledger.FormatAccount(record.Source))
+	}
+	return err
 }
 
 func (o *Office) reviewSupplyChange(ctx context.Context, action Action) ([]string, error) {

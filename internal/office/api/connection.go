@@ -76,6 +76,8 @@ type Client struct {
 	// blockIDs holds the verified blocks by height, and forkError the first conflict between them.
 	blockIDs  map[uint64]chain.Hash
 	forkError error
+	// comparedAddresses holds the validators that compareTransitions has asked.
+	comparedAddresses []string
 	// connectTime is the start of Connect, and connectHeight the verified height at its end.
 	connectTime                time.Time
 	connectHeight              uint64
@@ -139,7 +141,7 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 // calls refuse a lower height.
 func (c *Client) findLatestBlock(ctx context.Context) {
 	for _, result := range c.probeOthers(ctx) {
-		c.acceptProbe(result)
+		c.acceptProbe(ctx, result)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, c.getProbeTimeout()))
 	defer cancel()
@@ -293,7 +295,11 @@ func (c *Client) fetchProof(ctx context.Context, address string, height uint64) 
 			return chain.BlockProof{}, err
 		}
 		proof, err := c.verifyProof(request, response)
-		if err == nil || c.rosters.Load().Roster.Epoch < request.RosterEpoch+maxTransitions {
+		if err == nil {
+			return proof, nil
+		}
+		if c.rosters.Load().Roster.Epoch < request.RosterEpoch+maxTransitions {
+			c.compareTransitions(ctx, address)
 			return proof, err
 		}
 	}

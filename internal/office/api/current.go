@@ -64,7 +64,7 @@ func (c *Client) pollUntilCurrent(ctx context.Context) {
 	for !c.isCurrent() && c.forkError == nil {
 		select {
 		case result := <-probes:
-			if c.acceptProbe(result) && c.connectTime.Sub(c.Genesis.GetSlotStart(c.highest.Slot)) <= maxClockLead {
+			if c.acceptProbe(ctx, result) && c.connectTime.Sub(c.Genesis.GetSlotStart(c.highest.Slot)) <= maxClockLead {
 				timer.Reset(timeout)
 			}
 		case <-timer.C:
@@ -106,9 +106,12 @@ func (c *Client) sendProbe(ctx context.Context, index int) (probe, error) {
 }
 
 // acceptProbe reports whether result has raised the verified height, and then selects its validator.
-func (c *Client) acceptProbe(result probe) bool {
+func (c *Client) acceptProbe(ctx context.Context, result probe) bool {
 	previousHeight := c.highest.Height
 	_, err := c.verifyProof(result.request, result.response)
+	if err != nil {
+		c.compareTransitions(ctx, c.addresses[result.addressIndex])
+	}
 	isHigher := err == nil && c.highest.Height > previousHeight
 	if isHigher {
 		c.addressIndex = result.addressIndex
