@@ -18,9 +18,7 @@ Two offline approvers get none of the online checks. A truthful description of t
 
 | test | why |
 |---|---|
-| `TestKnownIssueHalfOfAPaidFileIsApprovedAgainUnderANewName` | The same bytes are a legitimate new week |
 | `TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone` | The same bytes are a purchase |
-| `TestKnownIssuePayoutIsForgottenAfter256Closures` | Validators' memory is bounded, and approvers may not read the chain |
 | `TestKnownIssueDelayedProposalRestoresARoleLostInFormat2` | That state did not record lost roles |
 | `TestKnownIssueRoleThatTheOperatorsRestoreRevivesItsSignatures` | Offline signatures have no height |
 | `TestKnownIssuePeriodFileOfARevokedRegistrarStaysValid` | Tokens are blind and all registrars share one key, so only revoking the authority ends them |

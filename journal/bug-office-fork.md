@@ -9,6 +9,7 @@
 **Fix.** It records each verified block, and compares the listed validators, the chain file and a proposal's role proof with the highest chain. A conflict fails every later call.
 
 **Cost.** One more header for each of those. The office stores nothing else, so a command without a file, whose validators agree, cannot see a fork. A validator that withholds the
-old header also hides it, and a header of another roster with the same epoch is only refused.
+old header also hides it. A header of another roster with the same epoch was at first only refused; the client now
+fetches that validator's transitions, once.
 
 **Tests.** `TestValidatorsOnTwoChainsAreAFork`, `TestExportFromAnotherChainIsAForkAndKeepsTheFile`, `TestProposalFromAnotherChainIsNotSubmitted`.

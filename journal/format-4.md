@@ -18,6 +18,7 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | A payout's revision height; the digest of an incomplete approval is no base | [Delayed instructions](bug-delayed-instructions.md) |
 | No office transaction in the block that adopts the stake's roles; no row from a revoked payer | The same |
 | A correction with a new source refunds the earlier one, and its record says so | A worker who had funded a payout by mistake lost that money to the office |
+| A base that binds the source; the source of paid rows; a sample of deleted rows | [Corrections](bug-office-corrections.md), [shared rows](bug-shared-rows.md) |
 | Outcome 28 | [Already paid](bug-already-paid-amount.md) |
 | Durations of at most two years | [Parameters](bug-parameter-limits.md) |
 | A received entry has the tag of a one-row part | Nothing else ties a direct payment to its sale. It costs 3 B of tag and up to 3 B of sender in a page, and nothing in a block |

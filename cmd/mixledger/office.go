@@ -152,7 +152,7 @@ func (c *officeClosePayoutCommand) Run(ctx context.Context) error {
 type officeReversePayoutCommand struct {
 	Name    string           `arg:"" help:"Payout name."`
 	Account accountArgument  `arg:"" help:"The account that was paid."`
-	To      *accountArgument `placeholder:"ACCOUNT" help:"The account that gets the money; default: the one that funded the payout."`
+	To      *accountArgument `placeholder:"ACCOUNT" help:"The account that gets the money; default: the one that funded the row."`
 	proposalFlags
 }
 

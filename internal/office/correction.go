@@ -22,7 +22,7 @@ import (
 type ReplacedApproval struct {
 	Payers  []uint32        `json:"payers"`
 	Outputs []ledger.Output `json:"outputs"`
-	// Source is the account that has funded the payout, if any. The approvers sign it with the notes.
+	// Source is the account that has funded the payout, if any.
 	Source *uint32 `json:"source,omitempty"`
 }
 
@@ -31,6 +31,13 @@ func (r *ReplacedApproval) computeDigest() chain.Hash {
 		return chain.Hash{}
 	}
 	return system.ComputeApprovalDigest(r.Payers, r.Outputs)
+}
+
+func (r *ReplacedApproval) computeBase() chain.Hash {
+	if r == nil || r.Source == nil {
+		return r.computeDigest()
+	}
+	return system.BindSource(r.computeDigest(), *r.Source)
 }
 
 // Equal reports whether r and other, which may be nil, have the same payers and rows, and no two sources.
@@ -127,21 +134,27 @@ func (o *Office) checkPaidRows(action Action, record api.Payout) error {
 	return nil
 }
 
-// verifyCorrection compares an executed correction with the payout, and amends result. The ledger gives a removed row
-// no outcome, and the others theirs before the correction's last transaction, when they can still be paid or reversed.
+const reversedRowReason = "the row is reversed, and is paid again only at another amount"
+
+// verifyCorrection compares an executed correction with the payout, and amends result. The ledger gives a removed or
+// reversed row no outcome, and the others theirs before the correction's last transaction, when they can still be paid or reversed.
 func (o *Office) verifyCorrection(ctx context.Context, action Action, result *Result) error {
-	changes := slices.DeleteFunc(action.ListRowChanges(), func(change RowChange) bool {
-		return change.Before == 0 || change.After != 0 && len(action.Outputs) <= ledger.MaxRows
-	})
-	if len(changes) == 0 {
+	if action.Replaces == nil {
 		return nil
 	}
+	changes := action.ListRowChanges()
 	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
 	if err != nil || record.Payout == nil {
+		if !slices.ContainsFunc(changes, func(change RowChange) bool {
+			return change.Before != 0 && (change.After == 0 || len(action.Outputs) > ledger.MaxRows)
+		}) {
+			return nil
+		}
 		return errors.Join(fmt.Errorf("the correction executed in block %d, but it is unknown whether the rows that it removes or changes "+
 			"were paid before; pay none in another way, and repeat this command with the key of a payer, an approver or an auditor", result.Height), err)
 	}
 	var removals Result
+	var reversedAccounts []uint32
 	var removedOutputs []ledger.Output
 	for _, change := range changes {
 		row := record.GetRow(change.Recipient)
@@ -153,11 +166,17 @@ func (o *Office) verifyCorrection(ctx context.Context, action Action, result *Re
 			removals.Outcomes = append(removals.Outcomes, ledger.OutcomeAlreadyPaid)
 			removedOutputs = append(removedOutputs, ledger.Output{Recipient: change.Recipient})
 		case !isListed:
+		case row.Reversed && row.Amount == change.After:
+			reversedAccounts = append(reversedAccounts, change.Recipient)
+		case len(action.Outputs) <= ledger.MaxRows || change.Before == 0:
 		case isPaid && row.Amount == change.Before:
 			result.Outcomes[index] = ledger.OutcomeAlreadyPaid
 		case row.Amount == change.After:
 			result.Outcomes[index] = ledger.OutcomeConfirmed
 		}
+	}
+	for _, account := range reversedAccounts[:min(len(reversedAccounts), maxListedRows)] {
+		result.reversedRows = append(result.reversedRows, fmt.Errorf("account %s: %s", ledger.FormatAccount(account), reversedRowReason))
 	}
 	if removals.listRejections(removedOutputs); len(removals.Rejections) > 0 {
 		result.paidRemovals = fmt.Errorf("these rows are paid and were not removed, so do not pay them in another way:\n%w", errors.Join(removals.Rejections...))
@@ -166,7 +185,7 @@ func (o *Office) verifyCorrection(ctx context.Context, action Action, result *Re
 }
 
 // PrepareReversal returns the action that takes back what the named payout paid to recipient. The money goes to
-// refundAccount, or if that is nil to the payout's source, unless a revoked payer holds it.
+// refundAccount, or if that is nil to the account that funded the row, unless a revoked payer holds it.
 func (o *Office) PrepareReversal(ctx context.Context, name string, recipient uint32, refundAccount *uint32) (action Action, err error) {
 	err = o.confirmRefusal(ctx, func() (err error) {
 		if action, err = o.buildReversal(ctx, name, recipient, refundAccount); err != nil {
@@ -177,7 +196,7 @@ func (o *Office) PrepareReversal(ctx context.Context, name string, recipient uin
 		case err != nil:
 			return err
 		case info.IsRevokedPayer && refundAccount == nil:
-			return fmt.Errorf("a revoked payer holds account %s, which funded the payout; name the account that gets the money with --to", ledger.FormatAccount(account))
+			return fmt.Errorf("a revoked payer holds account %s, which funded the row; name the account that gets the money with --to", ledger.FormatAccount(account))
 		case info.FrozenBy != 0:
 			return fmt.Errorf("account %s is frozen, and cannot get the money; name another with --to", ledger.FormatAccount(account))
 		}
@@ -198,7 +217,7 @@ func (o *Office) buildReversal(ctx context.Context, name string, recipient uint3
 	case !row.Paid:
 		return Action{}, fmt.Errorf("the payout %q has not paid account %s as of %v", name, ledger.FormatAccount(recipient), record.Block)
 	case record.IsFunded():
-		refundAccount = cmp.Or(refundAccount, &record.Source)
+		refundAccount = cmp.Or(refundAccount, new(record.GetRowSource(recipient)))
 	case refundAccount == nil && len(record.Payers) > 1:
 		return Action{}, fmt.Errorf("the payout has %d payers; name the account that gets the money with --to", len(record.Payers))
 	}

@@ -70,3 +70,18 @@ func TestKnownIssuePeriodFileOfARevokedRegistrarStaysValid(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+func TestKnownIssueOfflineClosureRefundsARevokedPayer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, keys := connectOffice(network, "auditor"), []chain.Key{apitest.DerivePublicKey(0)}
+		requireNoError(t, submitAction(t, office, NewRolesAction(ledger.RolePayer, nil, keys)))
+		requireNoError(t, submitAction(t, office, NewRolesAction(ledger.RolePayer, keys, nil)))
+		err := submitAction(t, office, Action{Kind: ledger.KindClosePayout, PayoutName: run.Name})
+		var violation error
+		if account, _ := network.State.GetAccount(0); err == nil && account.Balance == apitest.OpeningBalance && !account.Frozen {
+			violation = errors.New("the revoked payer can spend the unpaid money")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}

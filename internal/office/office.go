@@ -169,6 +169,8 @@ type Result struct {
 
 	// paidRemovals is the element of Rejections that names the rows which a correction removes, but which are paid.
 	paidRemovals error
+	// reversedRows are the elements that name rows which a correction lists anew, but which stay reversed.
+	reversedRows []error
 }
 
 // executeTransactions executes transactions that have the same signers.
@@ -265,6 +267,7 @@ func (o *Office) submitProposal(
 	} else {
 		err = o.verifyCorrection(ctx, proposal.Action, &result)
 		result.listRejections(proposal.Outputs)
+		result.Rejections = append(result.Rejections, result.reversedRows...)
 		if result.paidRemovals != nil {
 			result.Rejections = append(result.Rejections, result.paidRemovals)
 		}

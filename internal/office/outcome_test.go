@@ -192,3 +192,57 @@ func TestCorrectionSignsTheBlockOfTheApprovalThatItShows(t *testing.T) {
 		}
 	})
 }
+
+func TestPaidRowKeepsItsSourceAndACorrectionMustKnowThePresentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, stale := connectOffice(network, "approver-1"), NewPayoutAction(run.Name, []uint32{0, 1}, run.List)
+		payRow := func(recipient uint32) {
+			rows := PayoutRun{Name: run.Name, List: buildList(recipient, 1), PayerKey: apitest.DeriveKey(0), RowsPerBlock: 1}
+			_, err := office.RunPayout(t.Context(), rows)
+			requireNoError(t, err)
+		}
+		payRow(2)
+		requireNoError(t, office.PrepareCorrection(t.Context(), &stale, true))
+		moved := stale
+		moved.Account = 1
+		requireNoError(t, submitAction(t, office, moved))
+		stale.KnownHeight = office.Client.GetVerifiedHeight()
+		requireError(t, submitAction(t, office, stale), ledger.OutcomeApprovalChanged.String())
+
+		payRow(3)
+		for _, recipient := range []uint32{2, 3} {
+			reversal, err := office.PrepareReversal(t.Context(), run.Name, recipient, nil)
+			requireNoError(t, errors.Join(err, submitAction(t, office, reversal)))
+		}
+		requireBalance(t, network, 0, 0)
+		requireBalance(t, network, 1, -rowAmount)
+	})
+}
+
+// Release 0.3.0 signs no earlier source, and tells its approvers that only the difference moves.
+func TestCorrectionThatSignsNoEarlierSourceMovesOnlyTheDifference(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		action := NewPayoutAction(run.Name, []uint32{1}, buildList(2, 4))
+		action.Replaces = &ReplacedApproval{Payers: run.Proposal.Payers, Outputs: run.Proposal.Outputs}
+		requireNoError(t, submitAction(t, connectOffice(network, "auditor"), action))
+		requireBalance(t, network, 0, -3*rowAmount)
+		requireBalance(t, network, 1, -rowAmount)
+	})
+}
+
+func TestCorrectionThatAddsAReversedRowAgainReportsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office := connectOffice(network, "approver-1")
+		_, runError := office.RunPayout(t.Context(), run)
+		reversal, err := office.PrepareReversal(t.Context(), run.Name, 2, nil)
+		requireNoError(t, errors.Join(runError, err, submitAction(t, office, reversal)))
+		removal, addition := NewPayoutAction(run.Name, []uint32{0}, buildList(3, 2)), NewPayoutAction(run.Name, []uint32{0}, run.List)
+		requireNoError(t, office.PrepareCorrection(t.Context(), &removal, true))
+		requireNoError(t, submitAction(t, office, removal))
+		addition.Replaces = &ReplacedApproval{Payers: removal.Payers, Outputs: removal.Outputs}
+		requireError(t, submitAction(t, office, addition), ledger.FormatAccount(2)+": "+reversedRowReason)
+	})
+}

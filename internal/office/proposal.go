@@ -3,7 +3,6 @@ package office
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -119,7 +118,7 @@ func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
 	}
 	if p.Kind != ledger.KindApprovePayout {
 		revision := ledger.Revision{
-			Name: p.PayoutName, Base: p.Replaces.computeDigest(), Digest: system.ComputeApprovalDigest(p.Payers, p.Outputs),
+			Name: p.PayoutName, Base: p.Replaces.computeBase(), Digest: system.ComputeApprovalDigest(p.Payers, p.Outputs),
 			TransactionCount: uint16(len(contents)), NotesDigest: p.computeNotesDigest(),
 		}
 		if p.Repeats != "" {
@@ -138,9 +137,6 @@ func (a Action) computeNotesDigest() chain.Hash {
 	var encoded []byte
 	for _, note := range a.Notes {
 		encoded = wire.AppendSized(encoded, []byte(note))
-	}
-	if a.Replaces != nil && a.Replaces.Source != nil {
-		return chain.ComputeHash("proposal notes and source", binary.BigEndian.AppendUint32(encoded, *a.Replaces.Source))
 	}
 	return chain.ComputeHash("proposal notes", encoded)
 }

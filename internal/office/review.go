@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ import (
 const (
 	// MaxClockDifference is the largest difference from the certified time that does not count as a wrong clock.
 	MaxClockDifference = time.Hour
-	// redemptionRepeatWindow is how long an equal redemption counts as a mistake. It is shorter than a weekly cycle.
-	redemptionRepeatWindow = 6 * 24 * time.Hour
+	// repeatWindow is how long an equal redemption or row counts as a mistake. It is shorter than a weekly cycle.
+	repeatWindow = 6 * 24 * time.Hour
 	// maxDescribedPayouts bounds the repeated payouts that a review downloads.
 	maxDescribedPayouts = 3
 )
@@ -32,7 +33,7 @@ func NewSupplyAction(
 ) Action {
 	action := Action{Kind: kind, Outputs: []ledger.Output{output}}
 	if kind == ledger.KindRedeem && !isRepeat {
-		action.RepeatSlot = genesis.GetSlot(now.Add(-redemptionRepeatWindow)) + 1
+		action.RepeatSlot = genesis.GetSlot(now.Add(-repeatWindow)) + 1
 	}
 	return action
 }
@@ -57,7 +58,10 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	case action.changesSupply():
 		notes, err = o.reviewSupplyChange(ctx, action)
 	case action.Kind == ledger.KindFundPayout:
-		notes, err = o.reviewRepeats(ctx, action)
+		if notes, err = o.reviewRepeats(ctx, action); api.IgnoreIncomplete(err) == nil {
+			overlapNotes, overlapError := o.reviewOverlap(ctx, action, record)
+			notes, err = append(notes, overlapNotes...), cmp.Or(overlapError, err)
+		}
 		notes = append(o.reviewCorrection(action, record), notes...)
 	case action.IsPayoutApproval():
 		notes = o.reviewCorrection(action, record)
@@ -309,9 +313,12 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []strin
 			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
 		}
 		_, paidCount, payableCount := record.CountEqualRows(candidate)
-		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
-			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount))
-		if becomesRepetition {
+		note := fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
+			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount)
+		if record.IsSampled() {
+			note = fmt.Sprintf("the payout %s, has paid %d rows%s, which only mixledger export payout still lists", label, record.PaidCount, o.formatLastPayment(record))
+		}
+		if notes = append(notes, note); becomesRepetition {
 			return nil, fmt.Errorf("a correction cannot make %q repeat another payout: %s\nTo pay the added rows "+
 				"again, approve them under a new name with --repeats; to withdraw rows, close the payout",
 				action.PayoutName, notes[0])

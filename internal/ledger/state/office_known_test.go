@@ -31,16 +31,37 @@ func TestKnownIssueHalfOfAPaidFileIsApprovedAgainUnderANewName(t *testing.T) {
 	knownissue.ExpectFailure(t, f.findConfirmation(f.signApproval(approval{name: "final", payers: []uint32{0}, rows: buildRows(1, 5, 3, 6)})...))
 }
 
-func TestKnownIssuePayoutIsForgottenAfter256Closures(t *testing.T) {
-	f := newFixture(t, 4, 100)
-	f.payFirstWeek()
+// evictPaidWeek pays rows as "week", and closes so many payouts that its rows are deleted.
+func (f *fixture) evictPaidWeek(rows []ledger.Output) {
+	f.requireApproval(approval{name: "week", payers: []uint32{0}, rows: rows}, ledger.OutcomeConfirmed)
+	for _, row := range rows {
+		f.requireOutcomes(f.signRelease("week", 0, uint64(row.Recipient), row.Amount), ledger.OutcomeConfirmed)
+	}
 	f.requireOutcomes(f.signClosure("week"), ledger.OutcomeConfirmed)
 	for index := range 256 {
 		name := fmt.Sprint("other ", index)
-		f.requireApproval(approval{name: name, payers: []uint32{0}, rows: buildRows(3, 1)}, ledger.OutcomeConfirmed)
+		f.commitBlock(f.signApproval(approval{name: name, payers: []uint32{0}, rows: buildRows(0, 1)})...)
 		f.requireOutcomes(f.signClosure(name), ledger.OutcomeConfirmed)
 	}
-	knownissue.ExpectFailure(t, f.findConfirmation(f.signApproval(approval{name: "final", payers: []uint32{0}, rows: buildRows(1, 5, 2, 6)})...))
+}
+
+func TestPaidFileIsRecognisedAfter256Closures(t *testing.T) {
+	f := newFixture(t, 51, 1000)
+	var rows []ledger.Output
+	for recipient := range uint32(50) {
+		rows = append(rows, ledger.Output{Recipient: recipient + 1, Amount: 5})
+	}
+	if f.evictPaidWeek(rows); len(f.getPayout("week").ListApproved()) > 0 {
+		t.Fatal("the payout still has its rows")
+	}
+	f.requireApproval(approval{name: "final", payers: []uint32{0}, rows: rows[20:]}, ledger.OutcomeRepeatsEarlier)
+	f.requireApproval(approval{name: "next", repeats: "week", payers: []uint32{0}, rows: rows}, ledger.OutcomeConfirmed)
+}
+
+func TestKnownIssuePartOfAPayoutIsForgottenAfter256Closures(t *testing.T) {
+	f := newFixture(t, 4, 100)
+	f.evictPaidWeek(buildRows(1, 5, 2, 6))
+	knownissue.ExpectFailure(t, f.findConfirmation(f.signApproval(approval{name: "final", payers: []uint32{0}, rows: buildRows(1, 5)})...))
 }
 
 func TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone(t *testing.T) {

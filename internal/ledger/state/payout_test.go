@@ -33,6 +33,9 @@ func (f *fixture) signApproval(a approval) (transactions []ledger.Transaction) {
 	}
 	if current := f.getPayout(a.name); current.IsApproved() {
 		revision.Base = system.ComputeApprovalDigest(current.Payers, current.ListApproved())
+		if f.state.next.protocol.Format >= chain.Format4 && current.IsFunded() {
+			revision.Base = system.BindSource(revision.Base, current.Source)
+		}
 	}
 	for index := range a.rows {
 		revision.TransactionIndex = uint16(index)

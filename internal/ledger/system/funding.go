@@ -1,6 +1,9 @@
 package system
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
@@ -36,6 +39,28 @@ func readFunding(reader *wire.Reader) Funding {
 	}
 }
 
+// rowSource is the account whose money paid the row of recipient.
+type rowSource struct{ recipient, source uint32 }
+
+// GetRowSource returns the account whose money has paid, or will pay, the row of recipient in an open, funded payout.
+func (p *Payout) GetRowSource(recipient uint32) uint32 {
+	compareRecipient := func(row rowSource, recipient uint32) int { return cmp.Compare(row.recipient, recipient) }
+	if index, found := slices.BinarySearchFunc(p.rowSources, recipient, compareRecipient); found {
+		return p.rowSources[index].source
+	}
+	return p.Source
+}
+
+// listOtherSources returns the paid members of rows that an account other than source has funded in p.
+func (p *Payout) listOtherSources(rows *Payout, source uint32) (sources []rowSource) {
+	for recipient, row := range rows.ListRows() {
+		if other := p.GetRowSource(recipient); row.Paid && other != source {
+			sources = append(sources, rowSource{recipient, other})
+		}
+	}
+	return sources
+}
+
 // Transfer is an office transaction's effect on the balance of one account.
 type Transfer struct {
 	Account uint32 `json:"account"`
@@ -62,8 +87,8 @@ func (s *State) SumPayoutBalances() (total uint64) {
 
 // FundPayout executes KindFundPayout, whose Account exists and has sourceBalance, and returns one outcome per row. The
 // caller applies both transfers. If the last transaction of a revision is rejected whole, the payout stays as it was.
-// With refundsSource, the payout's balance returns to its present source, and Account funds all unpaid rows. log is
-// the office log up to contents.
+// With refundsSource and a base that binds the present source, the payout's balance returns to that source, and Account
+// funds all unpaid rows. log is the office log up to contents.
 func (e *Editor) FundPayout(
 	contents *ledger.UnsignedTransaction, accountCount uint32, sourceBalance uint64, refundsSource bool, log []Record,
 ) (_ []ledger.Outcome, transfer, refund Transfer) {
@@ -91,7 +116,7 @@ func (e *Editor) FundPayout(
 	if isNew || payout.IsFunded() {
 		_, required := rows.SumUnpaid()
 		keptBalance := payout.Balance
-		if refundsSource {
+		if refundsSource = refundsSource && payout.acceptsBoundBase(contents, e.protocol.Format); refundsSource {
 			keptBalance = 0
 		}
 		if required > keptBalance+sourceBalance {
@@ -101,6 +126,10 @@ func (e *Editor) FundPayout(
 			refund = Transfer{payout.Source, int64(payout.Balance)}
 		}
 		transfer.Change = int64(keptBalance) - int64(required)
+		if !refundsSource { // Account succeeds the source, also in its paid rows.
+			payout.Source = contents.Account
+		}
+		payout.rowSources = payout.listOtherSources(rows, contents.Account)
 		payout.Source, payout.Balance = contents.Account, required
 	}
 	if isNew {

@@ -56,7 +56,11 @@ type Payout struct {
 	revisionDigest chain.Hash
 	// revisionHeight is the height of the latest revision, or 0 if that was before format 4.
 	revisionHeight uint64
-	drafts         []draft
+	// rowSources holds the paid rows that an account other than Source has funded, in ascending order.
+	rowSources []rowSource
+	// sampledRows holds some of the paid rows, once format 4 has deleted the pages.
+	sampledRows []ledger.Output
+	drafts      []draft
 	// removedPayers holds the accounts that a revision took from Payers, in ascending order.
 	removedPayers []uint32
 	// closeNumber orders the closed payouts that have their rows, and is 0 in any other.
@@ -82,6 +86,7 @@ func (p *Payout) clone() *Payout {
 	return &Payout{
 		PayoutSummary: p.PayoutSummary, Funding: p.Funding, pages: slices.Clone(p.pages), drafts: slices.Clone(p.drafts),
 		revisionDigest: p.revisionDigest, revisionHeight: p.revisionHeight, removedPayers: p.removedPayers, closeNumber: p.closeNumber,
+		rowSources: p.rowSources, sampledRows: p.sampledRows,
 	}
 }
 
@@ -184,6 +189,30 @@ func (p *Payout) computeDigest() {
 	if p.revisionHeight != 0 {
 		p.digest = chain.ComputeHash("revised payout", appendUvarints(p.digest[:], p.revisionHeight))
 	}
+	if len(p.rowSources)+len(p.sampledRows) > 0 {
+		p.digest = chain.ComputeHash("payout row lists", p.appendRowLists(p.digest[:]))
+	}
+}
+
+func (p *Payout) appendRowLists(buffer []byte) []byte {
+	buffer = appendUvarints(buffer, uint64(len(p.rowSources)))
+	for _, row := range p.rowSources {
+		buffer = appendUvarints(buffer, uint64(row.recipient), uint64(row.source))
+	}
+	buffer = appendUvarints(buffer, uint64(len(p.sampledRows)))
+	for _, row := range p.sampledRows {
+		buffer = appendUvarints(buffer, uint64(row.Recipient), row.Amount)
+	}
+	return buffer
+}
+
+func (p *Payout) readRowLists(reader *wire.Reader) {
+	p.rowSources = wire.ReadList(reader, len(p.pages)*payoutPageSize, func(reader *wire.Reader) rowSource {
+		return rowSource{codec.ReadAccountNumber(reader), codec.ReadAccountNumber(reader)}
+	})
+	p.sampledRows = wire.ReadList(reader, maxSampledRows, func(reader *wire.Reader) ledger.Output {
+		return ledger.Output{Recipient: codec.ReadAccountNumber(reader), Amount: reader.Uvarint()}
+	})
 }
 
 func (p *payoutPage) appendTo(buffer []byte) []byte {
@@ -234,7 +263,7 @@ func (p *Payout) appendTo(buffer []byte, format chain.Format) []byte {
 	if buffer = p.Funding.appendTo(buffer); format == chain.Format3 {
 		return buffer
 	}
-	return appendUvarints(buffer, p.revisionHeight)
+	return p.appendRowLists(appendUvarints(buffer, p.revisionHeight))
 }
 
 func readPayout(reader *wire.Reader, format chain.Format) *Payout {
@@ -277,6 +306,7 @@ func readPayoutWithDrafts(reader *wire.Reader, format chain.Format, maxDraftCoun
 	}
 	if format >= chain.Format4 {
 		record.revisionHeight = reader.Uvarint()
+		record.readRowLists(reader)
 	}
 	record.computeDigest()
 	return record

@@ -85,7 +85,8 @@ func (p *Payout) CountEqualRows(candidate *Payout) (equalCount, paidCount, payab
 }
 
 // IsRepeatedBy reports whether the name of candidate is another spelling of p's, or they share more than half of the
-// rows of either. The rows of a closed payout count only if it has paid one of candidate's recipients.
+// rows of either. The rows of a closed payout count only if it has paid one of candidate's recipients. Once they are
+// deleted, candidate must have more than half of their sample.
 func (p *Payout) IsRepeatedBy(candidate *Payout) bool {
 	if !p.IsApproved() {
 		return false
@@ -94,7 +95,29 @@ func (p *Payout) IsRepeatedBy(candidate *Payout) bool {
 	nameKey := buildNameKey(candidate.Name)
 	hasEqualName := nameKey != "" && nameKey == buildNameKey(p.Name)
 	hasEqualRows := 2*equalCount > min(candidate.ApprovedCount, p.ApprovedCount)
-	return hasEqualName || hasEqualRows && (!p.Closed || paidCount > 0)
+	sampledCount := 0
+	for _, row := range p.sampledRows {
+		if candidate.GetRow(row.Recipient) == (PayoutRow{Amount: row.Amount}) {
+			sampledCount++
+		}
+	}
+	return hasEqualName || hasEqualRows && (!p.Closed || paidCount > 0) || 2*sampledCount > len(p.sampledRows)
+}
+
+// IsSampled reports whether only a sample of the payout's rows remains.
+func (p *Payout) IsSampled() bool { return len(p.sampledRows) > 0 }
+
+// CountOverlap returns how many rows of candidate p has paid without a reversal, or can still pay, at the same amount.
+func (p *Payout) CountOverlap(candidate *Payout) (rowCount uint64) {
+	for _, page := range candidate.pages {
+		position, found := p.findPage(page.index * payoutPageSize)
+		for offset := 0; found && offset < payoutPageSize; offset++ {
+			if value, own := page.rows[offset], p.pages[position].rows[offset]; value != 0 && (own == value|rowPaid || own == value && !p.Closed) {
+				rowCount++
+			}
+		}
+	}
+	return rowCount
 }
 
 // becomesRepetition reports whether rows, as the correction of payout, repeat one of repeatedIDs, or another payout

@@ -24,6 +24,11 @@ func ComputeApprovalDigest(payers []uint32, rows []ledger.Output) chain.Hash {
 	return chain.ComputeHash("payout approval", buffer)
 }
 
+// BindSource returns the base of a correction whose approvers also saw which account funds the payout.
+func BindSource(base chain.Hash, source uint32) chain.Hash {
+	return chain.ComputeHash("payout source", appendUvarints(base[:], uint64(source)))
+}
+
 // ListApproved returns the recipient and amount of every row, in ascending order of recipient.
 func (p *Payout) ListApproved() []ledger.Output {
 	outputs := make([]ledger.Output, 0, min(p.ApprovedCount, uint64(len(p.pages))*payoutPageSize))
@@ -38,14 +43,29 @@ func (p *Payout) isRevised() bool { return p.revisionDigest != chain.Hash{} }
 // acceptsBase reports whether approvers who signed base saw the true difference from p: base is the latest revision
 // as approved, or the rows as they now stand. A revision before format 4 may have taken effect without some rows.
 func (p *Payout) acceptsBase(base chain.Hash, format chain.Format) bool {
-	isDigestUsable := p.isRevised() && (format < chain.Format4 || p.revisionHeight != 0)
-	if !p.IsApproved() || isDigestUsable && base == p.revisionDigest {
-		return true
+	return !p.IsApproved() || p.hasUsableDigest(format) && base == p.revisionDigest || base == p.GetApprovalDigest()
+}
+
+// acceptsBoundBase is acceptsBase for a result of BindSource, which must have the present source.
+func (p *Payout) acceptsBoundBase(contents *ledger.UnsignedTransaction, format chain.Format) bool {
+	base, source := contents.Revision.Base, p.Source
+	if !p.IsFunded() { // It moves no money, but its offline approvers cannot know that.
+		source = contents.Account
 	}
+	return format >= chain.Format4 &&
+		(p.hasUsableDigest(format) && base == BindSource(p.revisionDigest, source) || base == BindSource(p.GetApprovalDigest(), source))
+}
+
+func (p *Payout) hasUsableDigest(format chain.Format) bool {
+	return p.isRevised() && (format < chain.Format4 || p.revisionHeight != 0)
+}
+
+// GetApprovalDigest returns ComputeApprovalDigest of the present payers and rows. p must be editable.
+func (p *Payout) GetApprovalDigest() chain.Hash {
 	if p.approvalDigest == (chain.Hash{}) {
 		p.approvalDigest = ComputeApprovalDigest(p.Payers, p.ListApproved())
 	}
-	return base == p.approvalDigest
+	return p.approvalDigest
 }
 
 // takeDraft removes the draft of the revision in contents from p and returns it, editable. It may be new.
@@ -67,7 +87,7 @@ func (p *Payout) collectRevision(
 	contents *ledger.UnsignedTransaction, accountCount uint32, format chain.Format,
 ) ([]ledger.Outcome, *Payout) {
 	pending, revision := p.takeDraft(contents), contents.Revision
-	if !p.acceptsBase(revision.Base, format) && !p.isRepeatedInFormat2(contents, format) {
+	if !p.acceptsBase(revision.Base, format) && !p.acceptsBoundBase(contents, format) && !p.isRepeatedInFormat2(contents, format) {
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), nil
 	}
 	outcomes := pending.rows.approveRows(contents.Outputs, accountCount)

@@ -17,6 +17,9 @@ const (
 	maxRetainedPages   = 2 * ledger.MaxAccounts / payoutPageSize
 )
 
+// maxSampledRows is the number of paid rows by which a payout is recognised after its rows are deleted.
+const maxSampledRows = 32
+
 // CheckPayoutRow returns OutcomeConfirmed if payer may pay output under the payout with id now.
 func (e *Editor) CheckPayoutRow(id ledger.PayoutID, payer uint32, output ledger.Output) ledger.Outcome {
 	payout := e.next.Payouts[id]
@@ -94,11 +97,31 @@ func (e *Editor) evictClosedRows() {
 	for ; len(ids) > maxRetainedPayouts || pageCount > maxRetainedPages; ids = ids[1:] {
 		oldest := e.editPayout(ids[0])
 		pageCount -= len(oldest.pages)
+		if e.protocol.Format >= chain.Format4 {
+			oldest.sampledRows = oldest.samplePaidRows()
+		}
 		oldest.deleteRows()
 	}
 }
 
-func (p *Payout) deleteRows() { p.pages, p.removedPayers, p.closeNumber = nil, nil, 0 }
+// samplePaidRows returns up to maxSampledRows evenly spaced rows that are paid and not reversed.
+func (p *Payout) samplePaidRows() (sample []ledger.Output) {
+	var index uint64
+	for recipient, row := range p.ListRows() {
+		if !row.Paid || row.Reversed {
+			continue
+		}
+		if len(sample) < maxSampledRows && index*maxSampledRows >= uint64(len(sample))*p.PaidCount {
+			sample = append(sample, ledger.Output{Recipient: recipient, Amount: row.Amount})
+		}
+		index++
+	}
+	return sample
+}
+
+func (p *Payout) deleteRows() {
+	p.pages, p.rowSources, p.removedPayers, p.closeNumber = nil, nil, nil, 0
+}
 
 // CheckReversal returns OutcomeConfirmed if the payout with id has paid exactly row, and has not reversed it.
 func (e *Editor) CheckReversal(id ledger.PayoutID, row ledger.Output) ledger.Outcome {

@@ -40,6 +40,20 @@ func (c call) findRepeatedPayouts(encoded []byte) ([]ledger.PayoutID, error) {
 	return view.FindRepeated(candidate, view.Records), nil
 }
 
+func (c call) findOverlappingPayout(encoded []byte) (latestID *ledger.PayoutID, _ error) {
+	candidate, err := system.DecodeCandidate(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	var latestNumber uint64
+	for id, payout := range c.state.GetSystem().Payouts {
+		if payout.ApprovalNumber > latestNumber && payout.CountOverlap(candidate) > 0 {
+			latestID, latestNumber = &id, payout.ApprovalNumber
+		}
+	}
+	return latestID, nil
+}
+
 func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) {
 	transfer := system.NewSupplyTransfer(request.Kind, request.Output)
 	if record := system.FindEqualRecord(c.state.GetSystem().Records, request.Kind, transfer); record != nil {
@@ -51,6 +65,23 @@ func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) 
 // FindRepeatedPayouts returns the IDs of the payouts that candidate repeats, latest first. GetPayout proves each.
 func (c *Client) FindRepeatedPayouts(ctx context.Context, candidate *system.Payout) ([]ledger.PayoutID, error) {
 	return callMethod(ctx, c, repeatedPayoutsMethod, candidate.Encode(), nil)
+}
+
+// FindOverlappingPayouts returns each validator's latest funded payout that also pays a row of candidate. It may
+// return them with ErrIncomplete.
+func (c *Client) FindOverlappingPayouts(ctx context.Context, candidate *system.Payout) (ids []ledger.PayoutID, _ error) {
+	encoded := candidate.Encode()
+	err := c.AskEachValidator(func() (bool, error) {
+		if _, err := c.GetHeader(ctx, 0); err != nil { // As in FindEqualRecord.
+			return false, err
+		}
+		id, err := callMethod(ctx, c, overlappingPayoutMethod, encoded, nil)
+		if err == nil && id != nil && !slices.Contains(ids, *id) {
+			ids = append(ids, *id)
+		}
+		return false, err
+	})
+	return ids, err
 }
 
 // IsPayoutCovered reports whether an approval that names the payout knownID may repeat the payout id.

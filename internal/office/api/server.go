@@ -103,6 +103,7 @@ func newHandler(config Config) http.Handler {
 	registerMethod(h, payoutMethod, proveResult(call.openPayout))
 	registerMethod(h, repeatedPayoutsMethod, call.findRepeatedPayouts)
 	registerMethod(h, payoutCoveredMethod, call.isPayoutCovered)
+	registerMethod(h, overlappingPayoutMethod, call.findOverlappingPayout)
 	registerMethod(h, equalRecordMethod, call.findEqualRecord)
 	registerMethod(h, blocksMethod, call.readBlocks)
 	registerMethod(h, allocationMethod, call.readAllocation)

@@ -50,6 +50,9 @@ func newUnitFinder(layout *layout, options Options) unitFinder {
 	for _, unit := range listMentions(layout.table.Name, options.Currency) {
 		finder.mentions = append(finder.mentions, mention{row: layout.headerRow, unit: unit})
 	}
+	for index, name := range layout.names {
+		finder.unmapped[index].hasOtherValue = properNameHeader.MatchString(normalizeName(name))
+	}
 	// If the user chose "amount in USD", a currency column describes another amount column.
 	if len(finder.headerUnits) > 0 && options.AmountColumn != "" {
 		return finder
@@ -79,7 +82,7 @@ func (r *listReader) collectMentions(row sheet.Row) {
 	}
 }
 
-// collectColumnUnits finds the columns that hold nothing but currencies, whatever their headers are.
+// collectColumnUnits finds the columns that hold nothing but currencies.
 func (r *listReader) collectColumnUnits(row sheet.Row) {
 	const maxSpellingCount = 20
 	for index, cell := range row.Cells[:min(len(row.Cells), len(r.units.unmapped))] {

@@ -51,6 +51,7 @@ func TestStatementsOfACurrencyMustAgree(t *testing.T) {
 		"account;Amount;Amount (new)\n$A;50;60":                            "either may be the one to pay",
 		"account;Amount;Amount (USD)\n$A;50;50.00":                         "total 50.00.",
 		"account,Amount,Amount in words\n$A,50,fifty":                      "total 50.00.",
+		"account,district,amount\n$A,Lira,50":                              "total 50.00.",
 		"name,account,amount\nBOB,$A,20\nAMAL,$B,30":                       "total 50.00.",
 		"account,amount,currency\n$A,50,USD - US Dollar":                   "total 50.00.",
 		"Week 2 (Liberian dollars)\naccount,amount\n$A,$50":                `names the currency "Liberian dollars"`,

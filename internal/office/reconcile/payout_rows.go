@@ -40,6 +40,11 @@ func (r *payoutReplay) applyApproval(executed *transaction) {
 			contents.Outputs = append(contents.Outputs, output)
 		}
 	}
+	// The ledger has checked the base, which can bind a source that the replay lacks.
+	if record := r.editor.GetPayout(r.id); record.IsApproved() && executed.Kind == ledger.KindFundPayout && executed.Outcomes[0] != ledger.OutcomeApprovalChanged {
+		contents.Revision = new(*contents.Revision)
+		contents.Revision.Base = record.GetApprovalDigest()
+	}
 	if executed.Kind == ledger.KindApprovePayout {
 		r.editor.ApprovePayout(&contents, math.MaxUint32)
 	} else {
@@ -96,7 +101,7 @@ func (a *Archive) replayPayout(id ledger.PayoutID, history *payoutHistory, lastH
 	// Within a block, office transactions come first.
 	transactions := slices.Concat(history.transactions, payments)
 	slices.SortStableFunc(transactions, func(x, y transaction) int { return cmp.Compare(x.height, y.height) })
-	// Format 3 accepts every base that any format has accepted.
+	// Format 3 accepts every unbound base that any format has accepted.
 	editor := system.NewState(&chain.Roles{}).NewEditor(&chain.Protocol{Format: chain.Format3}, 1, 0)
 	r := &payoutReplay{id: id, history: history, editor: editor, latest: make(map[uint32]rowEvent)}
 	for index := 0; index < len(transactions) && transactions[index].height <= lastHeight; index++ {

@@ -1,0 +1,20 @@
+# The first fixes of corrections and freezes left gaps
+
+**Found by** a language-model tester who read those fixes, and the last row by reading.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| An offline correction with an old `--replaces` debited a worker for the whole payout | The ledger did not check the signed earlier source | The base binds it. An unbound base, as 0.3.0 signs it, keeps format 3's result | `TestPaidRowKeepsItsSourceAndACorrectionMustKnowThePresentOne`, `TestCorrectionThatSignsNoEarlierSourceMovesOnlyTheDifference` |
+| After `--from`, a reversal gave a worker's money to the office | One source per payout | Paid rows keep theirs | The first of those |
+| A correction inherited `--repeats`, or was refused for it | Two paths copied it | It is never inherited | `TestSecondApproverIsRefusedIfTheirCommandDiffers` |
+| A correction refunded a revoked payer | Only closures were checked | Every refund is | `TestRevokedPayerSubmitsNoRevocationAndGetsNoRefund` |
+| An "added" row stayed reversed, with exit 0 | The ledger gives it no outcome | `submit` compares every changed row with the payout | `TestCorrectionThatAddsAReversedRowAgainReportsIt` |
+| A correction was rejected for the approval that it showed | It signed the height from before its wait | It signs the block that it read | `TestCorrectionSignsTheBlockOfTheApprovalThatItShows` |
+| `unfreeze` exited 0 on a frozen account | A block's freezes follow its unfreezes | It reads the result. Signing again could lift a colleague's freeze | `TestUnfreezeFailsIfAnInterruptedFreezeFollowsIt` |
+| A replaced key got a token from a partitioned validator | Blocks of the last 30 intervals counted | Known keys need a current block | `TestReplacedKeyGetsNoTokenFromAPartitionedValidator` |
+
+**Cost.** 8 B per row that was paid before a change of source. `renew` and a repeated `enrol` wait for a block.
+
+**Tried.** Rejecting the base of an approval that omitted a paid row also stops the "added" row, but rejects valid offline corrections (`TestCorrectionCannotReplaceAnApprovalThatLostARow`).
+
+**Open.** `TestKnownIssueOfflineClosureRefundsARevokedPayer`: only online approvers check a refund. A registrar cannot read a payout, so after their `submit` only `run` shows the reversed row.
