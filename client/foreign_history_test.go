@@ -1,6 +1,8 @@
 package client
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // replaceKey moves account 0 to a new key, and returns the new phone.
@@ -293,4 +297,36 @@ func TestRerunWaitsForExactlyTheLastHourOfTheLostPhone(t *testing.T) {
 		n.Require(err)
 		phone.waitForStatus(rerun.Key, StatusConfirmed, 5*slotLength)
 	})
+}
+
+// signSaleAsVersion3 returns the payment of 5 to account 1 that version 0.3.0 signs for a sale, with sequence number 1.
+func (n *testNetwork) signSaleAsVersion3(saleID string) ledger.Transaction {
+	seed := phonenet.GetAccountSeed(0)
+	hash := hmac.New(sha256.New, seed[:])
+	hash.Write([]byte("mxl-order-tag\x00" + saleID))
+	tag := sha256.Sum256(append(hash.Sum(nil)[:16], 0))
+	return n.signAs(0, ledger.UnsignedTransaction{
+		Kind: ledger.KindPayment, Packed: true, Sequence: 1, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}},
+		Parts: []ledger.Part{{Tag: ledger.OrderTag(tag[:]), RowCount: 1}},
+	})
+}
+
+func TestUpgradedBackupDoesNotSendASaleThatVersion3Paid(t *testing.T) {
+	for expected, isPaidBefore := range map[Status]bool{StatusHeld: true, StatusConfirmed: false} {
+		t.Run(string(expected), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				saleID := orderbook.GenerateSaleID()
+				if time.Sleep(2 * slotLength); isPaidBefore {
+					n.execute(n.signSaleAsVersion3(saleID))
+				}
+				phone := n.newPhone(0, lossless)
+				record := accountRecord{orderbook.Account{Synchronized: true}, accountState{NetworkID: n.network.ID()}}
+				n.Require(phone.config.Store.Commit(map[string][]byte{accountKey: encodeRecord(record)}))
+				phone.start().signCode(saleID, newOutput(1, 5), saleID)
+				phone.sendDirectly(saleID)
+				phone.waitForStatus(saleID, expected, recoveryTimeout)
+				n.ExpectSpent(0, 5)
+			})
+		})
+	}
 }

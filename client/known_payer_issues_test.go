@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // checkSpent lets every open payment finish, and returns an error unless account 0 has then paid expected.
@@ -110,5 +111,16 @@ func TestKnownIssueUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
 			violation = errors.New("the wallet's credentials recover a payment that has left its history")
 		}
 		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+func TestKnownIssueCodeOfVersion3PaysASaleAfterAnUpgradedCopy(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		saleID, phone := orderbook.GenerateSaleID(), n.connectPhone(0, lossless)
+		phone.signCode(saleID, newOutput(1, 5), saleID)
+		phone.sendDirectly(saleID)
+		phone.waitForStatus(saleID, StatusConfirmed, recoveryTimeout)
+		n.execute(n.signSaleAsVersion3(saleID))
+		knownissue.ExpectFailure(n.t, n.checkSpent(5))
 	})
 }

@@ -95,7 +95,9 @@ func (w *wallet) deriveVolatileState(openOrders []*orderbook.Order) {
 func (l *loader) loadRecord(key string, data []byte) error {
 	switch {
 	case key == accountKey:
-		return decodeRecord(key, data, &l.record)
+		err := decodeRecord(key, data, &l.record)
+		l.record.IsUpgraded = l.record.IsUpgraded || len(l.record.PublicKey) == 0
+		return err
 	case key == incomingKey:
 		return decodeRecord(key, data, &l.incoming)
 	case key == transitionsKey:

@@ -165,7 +165,8 @@ func (w *wallet) cancelOrder(target *orderbook.Order) error {
 }
 
 // SendDirectly makes this phone send a payment in its next packets: one that waits for Payment.LeavesAt, or one of
-// SignCode. The code stays valid, and the payment still executes once.
+// SignCode. The payment still executes once. The code stays valid, unless its sale must first be compared with the
+// transactions of other copies.
 func (c *Client) SendDirectly(key string) (Payment, error) {
 	return c.wallet.changePayment(key, func(target *orderbook.Order) error {
 		if target.IsFinal() {

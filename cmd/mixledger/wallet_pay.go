@@ -112,9 +112,14 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	order.Key, order.HasRandomKey = c.getKey(), c.ID == "" && order.SaleID == ""
 	order.IsCarried = c.Carry || order.IsCarried && !c.Direct
 	if !order.IsCarried {
-		return (&paymentFlags{c.controlFlags, c.waitFlag}).payOrder(ctx, order)
+		flags := paymentFlags{c.controlFlags, c.waitFlag}
+		return c.retryWhileReading(ctx, reply.Health.Connected, func() error { return flags.payOrder(ctx, order) })
 	}
-	if reply, err = c.requestCode(ctx, order, reply.Health.Connected); err != nil {
+	err = c.retryWhileReading(ctx, reply.Health.Connected, func() (err error) {
+		reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPay, Order: order})
+		return err
+	})
+	if err != nil {
 		return addOrderRemedy(order, err)
 	}
 	summary := reply.SummarizePayment()
@@ -131,18 +136,18 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	return c.printCode(reply.Payment.Code, reply.Payment)
 }
 
-// requestCode repeats the request while a connected wallet reads its account.
-func (c *walletPayCommand) requestCode(ctx context.Context, order wallet.Order, isConnected bool) (*wallet.Reply, error) {
+// retryWhileReading repeats pay while a connected wallet reads its account.
+func (c *walletPayCommand) retryWhileReading(ctx context.Context, isConnected bool, pay func() error) error {
 	const pollInterval = 200 * time.Millisecond
 	for deadline := time.Now().Add(c.Wait); ; {
-		reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPay, Order: order})
+		err := pay()
 		if !isConnected || wallet.GetErrorKind(err) != wallet.GetErrorKind(client.ErrNotSynchronized) || time.Now().After(deadline) {
-			return reply, err
+			return err
 		}
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
-			return nil, err
+			return err
 		}
 	}
 }

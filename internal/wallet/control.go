@@ -65,6 +65,12 @@ func NewControlHandler(session *Session, updates *Updates) http.Handler {
 			_ = http.NewResponseController(writer).Flush()
 			select {
 			case reply.Payment = <-changes:
+				// An update can be older than the previous reply. A final one is current, and may have left the history.
+				if !isInProgress(reply.Payment) && !reply.Payment.Status.IsFinal() {
+					if current, err := session.Client.GetPayment(command.Key); err == nil {
+						reply.Payment = current
+					}
+				}
 				reply.Snapshot = session.GetOverview()
 			case <-request.Context().Done():
 				return

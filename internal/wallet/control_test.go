@@ -72,3 +72,31 @@ func TestIDThatIsNotUTF8IsRefused(t *testing.T) {
 		requireKind(t, err, KindInvalidArgument)
 	}
 }
+
+// sendingClient has one payment, whose code this phone sends itself.
+type sendingClient struct{ queuingClient }
+
+func (sendingClient) GetPayment(key string) (client.Payment, error) {
+	return client.Payment{Key: key, Status: client.StatusSent, Code: "code", IsSentDirectly: true}, nil
+}
+
+func TestLateUpdateOfASignedCodeDoesNotEndTheWait(t *testing.T) {
+	wallet := &Wallet{Directory: t.TempDir()}
+	listener, err := wallet.ListenControl(t.Context())
+	requireNoError(t, err)
+	var updates Updates
+	server := &http.Server{Handler: NewControlHandler(&Session{Client: sendingClient{}}, &updates)}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	statuses := []client.Status{client.StatusSent, client.StatusConfirmed}
+	reply, err := FollowPayment(t.Context(), wallet.Directory, Command{Action: ActionGetPayment, Key: "sale"}, time.Hour, func(*Reply) {
+		if len(statuses) > 0 {
+			updates.Publish(client.Payment{Key: "sale", Status: statuses[0], Code: "code"})
+			statuses = statuses[1:]
+		}
+	})
+	if err != nil || reply.Payment.Status != client.StatusConfirmed {
+		t.Errorf("the wait ended with %+v and error %v, expected the confirmation", reply, err)
+	}
+}

@@ -74,3 +74,10 @@ func TestOnlyANewSaleHasTheSameTagUnderEveryKey(t *testing.T) {
 		}
 	})
 }
+
+func TestUnderpaymentWithTheTagOfASaleLeavesItOpen(t *testing.T) {
+	sale := Sale{Amount: 500, Arrivals: []Arrival{{IncomingPayment: client.IncomingPayment{Amount: 1}, NamesSale: true}}}
+	if label := (Snapshot{}).DescribeSale(sale).Label; label != "Open" {
+		t.Errorf("the sale is %q, expected it open", label)
+	}
+}

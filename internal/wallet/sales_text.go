@@ -17,7 +17,7 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(paid, s.translate("sale.accepted"))
 	case sale.IsClosed:
 		return s.buildNotice(noticeKind{"Closed", "status.closed", ToneUnpaid}, s.translate("sale.closed"))
-	case slices.ContainsFunc(sale.Arrivals, namesSale):
+	case slices.ContainsFunc(sale.Arrivals, func(arrival Arrival) bool { return arrival.NamesSale && sale.CanAccept(arrival) }):
 		return s.DescribeArrival(Arrival{NamesSale: true})
 	case slices.ContainsFunc(sale.Arrivals, sale.CanAccept):
 		return s.DescribeArrival(sale.Arrivals[slices.IndexFunc(sale.Arrivals, sale.CanAccept)])

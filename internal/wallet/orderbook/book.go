@@ -77,6 +77,8 @@ type Account struct {
 	// ReplacedEnd is the number of entries that precede a replacement of the account's key, or may if an earlier
 	// release stored the account.
 	ReplacedEnd uint64 `json:"replaced_end,omitempty"`
+	// IsUpgraded is set from the loading of an earlier release's store until a new proof has accounted for every entry.
+	IsUpgraded bool `json:"upgraded,omitempty"`
 	// RerunHeight is the first block whose entries an order with MayBeRerun waits for. The caller advances it.
 	RerunHeight uint64 `json:"rerun_height,omitempty"`
 	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
@@ -194,6 +196,9 @@ func (b *Book) SendDirectly(order *Order) {
 	order.IsSentDirectly, order.LeavesAt = true, 0
 	if !wasSent {
 		for _, transaction := range b.ListTransactions(order) {
+			if b.mayHaveOtherTag(order) { // The row is then queued, compared, and signed again or held.
+				b.signTransaction(transaction, b.newCancelContents(transaction.Sequence))
+			}
 			b.sendTransaction(transaction)
 		}
 	}

@@ -37,8 +37,14 @@ func (b *Book) requireComparison(order *Order) {
 
 // awaitsComparison also covers proven entries after Base that are too many to be the Book's own.
 func (b *Book) awaitsComparison(order *Order) bool {
-	return order.ComparisonEnd > 0 ||
+	return order.ComparisonEnd > 0 || b.IsUpgraded && order.IsSentByPhone() && deriveSaleSeed(order.Key) != nil ||
 		!order.HasSeenForeign && order.needsComparison() && b.countUnexplained() > len(b.Transactions)
+}
+
+// mayHaveOtherTag reports whether a copy that runs version 0.3.0 may have paid the sale of order. That version derives
+// the tag from the account's key, so the ledger would take the order for a new one.
+func (b *Book) mayHaveOtherTag(order *Order) bool {
+	return deriveSaleSeed(order.Key) != nil && (b.awaitsComparison(order) || order.IsLimitFixed && order.Limit == 0)
 }
 
 // NeedsUnread reports whether rows that the phone is to send wait for unread entries.

@@ -123,7 +123,7 @@ func (o *Order) delayAfter(packet uint64) {
 // finishCheck follows a proof that leaves no entry unexplained. An order that is still past its limit then has more
 // than limitDistance unused codes before it, and only an executed transaction changes that.
 func (b *Book) finishCheck() {
-	b.FirstUnchecked = 0
+	b.FirstUnchecked, b.IsUpgraded = 0, false
 	// A cancelled transaction of an earlier release can still queue rows, which complete a part.
 	b.NeedsCheck = slices.ContainsFunc(b.Transactions, func(transaction *Transaction) bool {
 		return b.isSentByPhone(transaction) && !transaction.Signed.HasParts()
