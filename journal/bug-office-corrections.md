@@ -10,6 +10,7 @@
 | A correction refunded a revoked payer | Only closures were checked | Every refund is | `TestRevokedPayerSubmitsNoRevocationAndGetsNoRefund` |
 | An "added" row stayed reversed, with exit 0 | The ledger gives it no outcome | `submit` compares every changed row with the payout | `TestCorrectionThatAddsAReversedRowAgainReportsIt` |
 | A correction was rejected for the approval that it showed | It signed the height from before its wait | It signs the block that it read | `TestCorrectionSignsTheBlockOfTheApprovalThatItShows` |
+| A future `--known-block` was signed (by reading) | No check | Refused online | `TestOnlineApproverCannotKnowAFutureBlock` |
 | `unfreeze` exited 0 on a frozen account | A block's freezes follow its unfreezes | It reads the result. Signing again could lift a colleague's freeze | `TestUnfreezeFailsIfAnInterruptedFreezeFollowsIt` |
 | A replaced key got a token from a partitioned validator | Blocks of the last 30 intervals counted | Known keys need a current block | `TestReplacedKeyGetsNoTokenFromAPartitionedValidator` |
 

@@ -147,6 +147,9 @@ func (f *expiryFlag) newProposal(role *optionalAPIFlags, action office.Action) (
 	if validity <= 0 || validity > 366*24*time.Hour {
 		return nil, fmt.Errorf("--valid-for is %v, expected more than 0 and at most a year", validity)
 	}
+	if role.session != nil && f.KnownBlock > max(role.height, action.KnownHeight) {
+		return nil, fmt.Errorf("--known-block is %d, but the latest block is %d; omit it", f.KnownBlock, role.height)
+	}
 	action.KnownHeight = cmp.Or(f.KnownBlock, action.KnownHeight, role.height)
 	return office.NewProposal(role.genesis, action, role.now.Add(validity)), nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
@@ -45,6 +46,16 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 		err := runCommandLine(t, fmt.Sprintf(command, index, 2, step.secondFlags))
 		if (err == nil) != (step.expectedError == "") || !strings.Contains(fmt.Sprint(err), step.expectedError) {
 			t.Errorf("%q after %q: error is %v, expected %q", step.secondFlags, step.firstFlags, err, step.expectedError)
+		}
+	}
+}
+
+func TestOnlineApproverCannotKnowAFutureBlock(t *testing.T) {
+	role := optionalAPIFlags{session: new(office.Office), height: 7}
+	role.genesis, _, _ = apitest.NewGenesis(2)
+	for _, height := range []uint64{7, 8} {
+		if _, err := (&expiryFlag{KnownBlock: height}).newProposal(&role, office.Action{}); (err == nil) != (height == 7) {
+			t.Errorf("--known-block %d at height 7 gave the error %v", height, err)
 		}
 	}
 }

@@ -47,13 +47,14 @@ var getUnitTable = sync.OnceValue(func() map[string][]string {
 // commonNames maps names and informal symbols, which x/text lacks, to the codes that they can denote.
 var commonNames = map[string]string{
 	"dollar dollars dólares دولار": "USD AUD BBD BSD BZD CAD FJD GYD HKD JMD LRD NAD NZD SBD SGD SRD TTD TWD XCD ZWL", "usdollar usdollars": "USD", "euro euros يورو": "EUR",
-	"shilling shillings shilingi shs شلن": "KES SOS TZS UGX", "kshs": "KES", "ushs": "UGX", "tshs": "TZS",
+	"shilling shillings shilingi shs /= شلن": "KES SOS TZS UGX", "kshs": "KES", "ushs": "UGX", "tshs": "TZS",
 	"franc francs": "BIF CDF CHF DJF GNF KMF RWF XAF XOF", "cfa fcfa": "XAF XOF",
 	"pound pounds جنيه": "EGP GBP LBP SDG SSP SYP", "lira liras ليرة": "LBP SYP TRY", "tl": "TRY",
 	"dinar dinars دينار": "BHD DZD IQD JOD KWD LYD RSD TND", "dirham dirhams درهم": "AED MAD",
 	"rial rials riyal riyals ريال": "IRR OMR QAR SAR YER", "rupee rupees rs": "INR LKR NPR PKR",
 	"peso pesos": "ARS CLP COP CUP DOP MXN PHP", "afghanis": "AFN", "birr": "ETB", "naira": "NGN", "taka": "BDT",
 	"kwacha": "MWK ZMW", "kyat kyats": "MMK", "gourdes": "HTG", "hryvnia грн": "UAH", "cedi cedis": "GHS", "leones": "SLE SLL",
+	"/-": "BDT INR KES LKR NPR PKR SOS TZS UGX",
 }
 
 // countryWords holds, for the codes that share a name, the words that tell them apart. One of minStemSize bytes or

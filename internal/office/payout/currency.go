@@ -136,6 +136,9 @@ func (r record) getUnitProblem() string {
 
 // isUnitOf reports whether text is a spelling of currency, or two of them, as "USD ($)" is.
 func isUnitOf(currency amount.Currency, text string) bool {
+	if strings.Trim(text, "()-/ ") == "" && amount.IsSpelling(text) {
+		return currency.HasUnit(text)
+	}
 	parts := strings.FieldsFunc(text, func(character rune) bool { return strings.ContainsRune("()-/", character) })
 	return slices.ContainsFunc([][]string{{text}, strings.Fields(text), parts}, func(spellings []string) bool {
 		return !slices.ContainsFunc(spellings, func(spelling string) bool { return !currency.HasUnit(spelling) })

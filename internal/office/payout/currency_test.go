@@ -20,7 +20,7 @@ func TestCurrencyAboveOrBelowTheList(t *testing.T) {
 			"المبالغ ر.ي.", "Rate: 1 USD = 70 AFN", "28500KES each", "AMOUNTS IN SOS FOR WEEK 2", "Kenya Shillings Payout",
 			"Currency: Liberian dollars", "Amounts in Zimbabwe dollars", "Currency: Leones (22 per USD)", "Currency: Afghani (1 USD = 70)",
 			"Amounts are in ariary", "Week 2 (ZWL)", "Week 2 (Liberian dollars)", "Liste en dollars libériens", "Currency: Brunei dollars",
-			"Amounts in thousands of USD",
+			"Amounts in thousands of USD", "Payout currency: Ariary",
 		},
 		"total 50.00.": {
 			"Currency: USD", "Currency: US dollars", "Currency: United States Dollar ($)", "Amounts in US$", "Currency:", "ALL HOUSEHOLDS",
@@ -71,7 +71,7 @@ func TestNumberFormatMustShowTheNetworksCurrency(t *testing.T) {
 		`[$Ksh-441]#,##0.00`: "KES", `"Kshs."#,##0.00`: "KES", `#,##0\ [$FCFA-2C0C]`: "XAF", `#,##0\ [$CFA-280C]`: "XOF", `#,##0 "F CFA"`: "XOF",
 		"[$ر.ي.\u200f-2401]\\ #,##0.00": "YER", "[$ل.س.\u200f-2801]\\ #,##0.00": "SYP", `[$Rs-420]#,##0.00`: "PKR", `[$R-1C09]\ #,##0.00`: "ZAR", `#,##0.00\ "TL"`: "TRY",
 		`_([$SOS]\ * #,##0.00_);_([$SOS]\ * \(#,##0.00\);_([$SOS]\ * "-"??_);_(@_)`: "SOS", `0 "vouchers"`: "VOUCHERS",
-		`"Ksh"0.00;"Ksh"0.00" CR";"nil"`: "KES", `[>99]0;0 "KES"`: "KES",
+		`"Ksh"0.00;"Ksh"0.00" CR";"nil"`: "KES", `[>99]0;0 "KES"`: "KES", `#,##0"/="`: "UGX", `#,##0"/-"`: "PKR", `[$$-240A]0.00`: "COP",
 	} {
 		data := editWorkbook(t, func(file *excelize.File) error {
 			style, err := file.NewStyle(&excelize.Style{CustomNumFmt: &format})

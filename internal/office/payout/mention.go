@@ -18,7 +18,7 @@ const (
 var (
 	currencyHeader = regexp.MustCompile(`currency|^(` + currencyWords + `)$`)
 	// currencyField matches "Currency: VALUE" and "Amounts in VALUE". VALUE is a currency even if it is not a known one.
-	currencyField = regexp.MustCompile(`(?i)^(?:(?:` + currencyWords + `)\s*[:=](?:\s*in\s)?|(?:all )?amounts?(?: are)?(?: \pL+ed| paid| given| shown)? in[\s:])[\s:(]*([^:(),;\d]+)`)
+	currencyField = regexp.MustCompile(`(?i)^(?:(?:payout |payment |transfer )?(?:` + currencyWords + `)\s*[:=](?:\s*in\s)?|(?:all )?amounts?(?: are)?(?: \pL+ed| paid| given| shown)? in[\s:])[\s:(]*([^:(),;\d]+)`)
 	// properNameHeader matches the header of a column whose values, such as "Lira", name a location or a person.
 	properNameHeader = regexp.MustCompile(`^(?:(?:district|region|town|city|village|camp|location)(?: name)?|(?:first |last |family |sur)?name)$`)
 	// notation matches the VALUE of "Amount in words".

@@ -120,6 +120,12 @@ var (
 	currencyInFormat   = regexp.MustCompile(`^\[\$([^\]-]+)`)
 )
 
+// dollarSignCodes holds the currencies that a spreadsheet writes as a dollar sign with a locale.
+var dollarSignCodes = map[string]string{
+	"[$$-2c0a]": "ARS", "[$$-c09]": "AUD", "[$$-1009]": "CAD", "[$$-c0c]": "CAD", "[$$-340a]": "CLP", "[$$-240a]": "COP",
+	"[$$-5c0a]": "CUP", "[$$-80a]": "MXN", "[$$-1409]": "NZD", "[$$-4809]": "SGD",
+}
+
 // dateLetters are the date and time placeholders in lower case, with those that localised programs write.
 const dateLetters = "dmyhsegbjtaдмгчวดป"
 
@@ -146,7 +152,7 @@ func parseNumberFormat(code string) (format numberFormat) {
 			return numberFormat{problem: dateProblem}
 		case token[0] == '[':
 			if match := currencyInFormat.FindStringSubmatch(token); match != nil {
-				format.label += " " + match[1] + " "
+				format.label += " " + match[1] + " " + dollarSignCodes[lower] + " "
 			}
 		case token[0] == '"' || token[0] == '\\':
 			format.label += strings.Trim(token, `"\`)
@@ -167,7 +173,10 @@ func joinLabelWords(literals string) string {
 	isPunctuation := func(character rune) bool { return !unicode.In(character, unicode.L, unicode.M, unicode.Sc) }
 	var words []string
 	for word := range strings.FieldsSeq(literals) {
-		if word = strings.TrimFunc(word, isPunctuation); word != "" && !slices.Contains(words, word) {
+		if word != "/=" && word != "/-" { // These denote shillings or rupees.
+			word = strings.TrimFunc(word, isPunctuation)
+		}
+		if word != "" && !slices.Contains(words, word) {
 			words = append(words, word)
 		}
 	}
