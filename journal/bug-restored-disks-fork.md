@@ -19,10 +19,14 @@ them. `keys/unused` was an empty file.
 tester forked that. It also forked a restore with `cp -a` over the old files, before change times counted, and a check that
 ignored a peer whose signing state was above its lost blocks; that state's certificate is now a witness. The simulator showed that a late first start also has to wait for a later roster.
 
+The same tester found that directories which are copied to their hosts, and first started after the genesis time, do not launch without
+`--disk-is-current`. I let them launch once every member had replied. 88 of 29,887 seeds then accepted restored copies below saved blocks, so
+I undid that. Copies that run by the end of the first slot do launch.
+
 **The boundary.** Take two runs. In one, all validators lose power at time t. In the other they continue, and every signer of the next
 block then returns to a volume snapshot of t. If no later member runs, all disks and messages are equal in both. A protocol that resumes in
 the first run reverts the block in the second. The testers' case with all four restored passes only because it copies files. The same
-argument covers a quorum's snapshots from before the first vote, within the day in which a quorum may launch, and all members' copies from then; a false
+argument covers a quorum's snapshots from before the first vote, within the day in which a quorum may launch; a false
 `--disk-is-current`; and a plain approval by a quorum of snapshots. Witnesses of an open height are still only in memory: storing them
 would put an fsync on each received vote, and I did not try it.
 

@@ -255,13 +255,12 @@ func TestSigningStateAboveLostBlocksPreventsASecondChain(t *testing.T) {
 	}
 }
 
-func TestDirectoriesThatWereCopiedBeforeTheirFirstStartLaunch(t *testing.T) {
+func TestCopiesThatRunAtTheGenesisTimeLaunch(t *testing.T) {
 	n := startNetwork(t, 4)
 	for _, node := range n.nodes {
 		node.stop()
 		node.isCopy = true
 	}
-	n.runFor(time.Hour)
 	takeBackups(n.nodes...)()
 	n.runToHeight(1, 2*slotLength)
 }

@@ -224,7 +224,7 @@ func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	s.isSynchronized = true
 	s.isConfirmed = s.isConfirmed || roster.IncludesHonest(roster.SumStake(trusted)) ||
 		isFirstStart && s.networkAge == NetworkStarting ||
-		(hasHeardAll && (isFirstStart || !s.config.IsCopy) || isFirstStart && !s.config.IsCopy) && hasWaitedUntil(s.startedAt.Add(LaterRosterWait))
+		!s.config.IsCopy && (hasHeardAll || isFirstStart) && hasWaitedUntil(s.startedAt.Add(LaterRosterWait))
 	s.isChecked = s.isConfirmed && roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
 }
 
