@@ -84,11 +84,32 @@ func (w *wallet) holdHistories(header certifiedHeader, sent, received *ledger.Ch
 	}
 	height := header.proof.Header.Height
 	if sent != nil && !w.fork.Sent.advance(provenEnd{height, *sent}, page) ||
-		received != nil && !w.fork.Received.advance(provenEnd{height, *received}, nil) {
+		received != nil && (received.Count < w.countKnownReceived(height) || !w.fork.Received.advance(provenEnd{height, *received}, nil)) {
 		return w.stageFork(fmt.Sprintf("the account's history at height %d contradicts an earlier proof", height))
 	}
 	w.stage(forkKey, encodeRecord(w.fork))
 	return nil
+}
+
+// countKnownReceived returns a lower bound of the received history's length at height. A carried code's proof does not
+// show its block, so it can only be counted, and not located in that history.
+func (w *wallet) countKnownReceived(height uint64) (count uint64) {
+	for _, incoming := range w.incoming {
+		if incoming.Height <= height {
+			count++
+		}
+	}
+	for _, code := range w.carrier.codes {
+		mayBeCode := func(incoming IncomingPayment) bool {
+			return incoming.Sender == code.Sender && (incoming.Sequence == nil || *incoming.Sequence == code.Sequence)
+		}
+		hasPaid := code.Status == StatusConfirmed && code.SaleID != "" && !code.AlreadyPaid && code.Sender != code.Recipient &&
+			code.Recipient == AccountFromIndex(w.book.Number)
+		if hasPaid && code.ProofHeight > 0 && code.ProofHeight <= height && !slices.ContainsFunc(w.incoming, mayBeCode) {
+			count++
+		}
+	}
+	return count
 }
 
 // holdConfirmation is holdHistories for a verified confirmation.

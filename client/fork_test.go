@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
@@ -37,6 +38,8 @@ func TestForkIsReportedAndNothingMoreIsConfirmed(t *testing.T) {
 				}
 				phone.pay("first", newOutput(1, 400))
 				phone.waitForStatus("first", StatusConfirmed, settleTimeout)
+				phone.pay("next", newOutput(1, 11))
+				phone.waitForStatus("next", StatusConfirmed, settleTimeout)
 				if test.isClosed {
 					n.Require(phone.Close())
 				}
@@ -84,4 +87,36 @@ func TestUncertifiedHeaderIsNoFork(t *testing.T) {
 		phone.pay("second", newOutput(1, 7))
 		phone.waitForStatus("second", StatusConfirmed, settleTimeout)
 	})
+}
+
+// checkRevertedSale reverts a carried sale while its seller is closed, and returns an error unless the seller's next
+// balance shows the fork. With hasOtherPayment, the second chain pays the seller something else.
+func checkRevertedSale(n *testNetwork, hasOtherPayment bool) error {
+	seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
+	sale, err := seller.NewSale(7)
+	n.Require(err)
+	code, err := seller.CarryForSale(sale, buyer.signCode("sale", newOutput(1, 7), sale.ID))
+	n.Require(err)
+	n.WaitUntil("the sale is paid", settleTimeout, func() bool {
+		code, _ = seller.GetCarried(code.ID)
+		return code.Status == StatusConfirmed
+	})
+	n.Require(errors.Join(seller.Close(), buyer.Close()))
+	if n.RollBackToGenesis(); hasOtherPayment {
+		n.connectPhone(2, lossless).pay("other", newOutput(1, 3))
+	}
+	time.Sleep(20 * slotLength)
+	n.Require(seller.start().RequestBalance())
+	if time.Sleep(6 * slotLength); !seller.GetHealth().IsForked {
+		return errors.New("the seller reports no fork, and its reverted sale stays paid")
+	}
+	return nil
+}
+
+func TestSellerWithTooFewIncomingPaymentsReportsTheFork(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkRevertedSale(n, false)) })
+}
+
+func TestKnownIssueOfflineSellerMissesAFork(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { knownissue.ExpectFailure(n.t, checkRevertedSale(n, true)) })
 }

@@ -19,7 +19,10 @@ A contradiction is stored, and stops the wallet with `ErrFork`. Cover goes on, b
 
 **Not used.** Slots, since network time can step back. Parent hashes, which a phone's header does not show.
 
-**Left.** A phone that missed the contradicting heights sees nothing if its own history has meanwhile grown beyond the proof's page, and not at all if that history is the same on both chains.
-In the second case none of its outcomes is affected.
+**A second tester's cases.** A payer that was reopened below its last height confirmed a payment there, since a shorter history at a lower height is no contradiction. No answer is now accepted until the
+network has reached every held header. A seller that missed the heights kept a reverted carried sale. Its paid sales now count towards a lower bound of its received history.
+
+**Left.** A phone that missed the contradicting heights sees nothing if its histories have meanwhile grown again, beyond the proof's page (`client.TestKnownIssueOfflineSellerMissesAFork`). A header
+cannot be linked to an earlier one, and a carried code's proof does not show its block. Asking the entry for the held header would tell it when the phone paid.
 
 **Test.** `client.TestForkIsReportedAndNothingMoreIsConfirmed`, with six schedules. `TestUncertifiedHeaderIsNoFork` shows that an entry cannot fake one.

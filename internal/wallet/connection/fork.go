@@ -47,6 +47,18 @@ func (c *Connection) HoldHeader(id HeaderID) error {
 	return c.fork
 }
 
+// reachesHeldHeaders reports whether c.headers has every height from that at index to the highest held one. Otherwise
+// they may belong to a second chain that has not regained that height.
+func (c *Connection) reachesHeldHeaders(index int) bool {
+	height := c.headers[index].proof.Header.Height
+	for _, later := range c.headers[index+1:] {
+		if later.proof.Header.Height == height+1 {
+			height++
+		}
+	}
+	return !slices.ContainsFunc(c.heldHeaders, func(held HeaderID) bool { return held.Height > height })
+}
+
 // findContradiction returns an error that names a known header which id contradicts, or nil.
 func (c *Connection) findContradiction(id HeaderID) error {
 	known := append(slices.Clone(c.heldHeaders), ComputeHeaderID(c.lightClient.Header()))

@@ -105,12 +105,12 @@ func (c *Connection) computeForecast(now time.Time) *Forecast {
 }
 
 // FindHeader returns the verified proof at height, if it is recent, and the roster changes that lead to its signers.
-// After a fork it finds none.
+// It finds none after a fork, and none that a gap separates from a higher held header.
 func (c *Connection) FindHeader(height uint64) (proof chain.BlockProof, transitions []chain.Transition, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, known := range c.headers {
-		if known.proof.Header.Height == height && c.fork == nil {
+	for index, known := range c.headers {
+		if known.proof.Header.Height == height && c.fork == nil && c.reachesHeldHeaders(index) {
 			return known.proof, known.transitions, true
 		}
 	}
