@@ -21,6 +21,7 @@ A contradiction is stored, and stops the wallet with `ErrFork`. Cover goes on, b
 
 **A second tester's cases.** A payer that was reopened below its last height confirmed a payment there, since a shorter history at a lower height is no contradiction. No answer is now accepted until the
 network has reached every held header. A seller that missed the heights kept a reverted carried sale. Its paid sales now count towards a lower bound of its received history.
+`collect` and `status ID` still stated outcomes after a fork, and now fail with it.
 
 **Left.** A phone that missed the contradicting heights sees nothing if its histories have meanwhile grown again, beyond the proof's page (`client.TestKnownIssueOfflineSellerMissesAFork`). A header
 cannot be linked to an earlier one, and a carried code's proof does not show its block. Asking the entry for the held header would tell it when the phone paid.

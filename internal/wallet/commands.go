@@ -88,6 +88,9 @@ func isInProgress(payment client.Payment) bool {
 }
 
 func (s *Session) executeCommand(command Command) (reply Reply, err error) {
+	if err := s.checkFork(command.Action); err != nil {
+		return Reply{Snapshot: s.GetOverview()}, err
+	}
 	switch command.Action {
 	case ActionGetOverview, ActionGetIncoming:
 	case ActionGetSnapshot:

@@ -39,6 +39,9 @@ func (s *Session) inspectPaymentCode(text string) (code string, inspected client
 }
 
 func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, error) {
+	if err := s.checkFork(ActionCollect); err != nil {
+		return Sale{}, err
+	}
 	code, inspected, err := s.inspectPaymentCode(text)
 	if err != nil {
 		return Sale{}, err
