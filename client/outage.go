@@ -41,6 +41,17 @@ func (w *wallet) measureMissedTime(networkTime time.Time) time.Duration {
 // isInOutage reports whether the next connected packet will delay the unstarted orders.
 func (w *wallet) isInOutage() bool { return w.measureOutage() > maxBriefOutage }
 
+// checkOnline runs once for each packet, and reports whether it counts as connected. A session proves nothing: it
+// outlasts a suspension, and a firewall may pass only its small datagrams. So an onion must have been acknowledged since
+// a recent previous packet.
+func (w *wallet) checkOnline() bool {
+	packets, now, count := &w.packets, readWallClock(w.config), w.link.GetAcknowledgedCount()
+	maxGap := max(maxBriefOutage, 2*w.config.Network.genesis.Parameters.BlockInterval)
+	isProven := count != packets.acknowledgedCount && now.Sub(packets.builtAt).Abs() <= maxGap
+	packets.builtAt, packets.acknowledgedCount = now, count
+	return w.link.IsConnected() && (isProven || !packets.hasConnected)
+}
+
 // advanceOnlineTime runs for each packet that is built while the phone is connected.
 func (w *wallet) advanceOnlineTime(height uint64) {
 	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
@@ -69,7 +80,7 @@ func (w *wallet) advanceOnlineTime(height uint64) {
 	}
 }
 
-// noteLostLink runs for each packet that is built while the phone is not connected.
+// noteLostLink runs for each packet that is built, and each cancellation that is signed, while the phone is not connected.
 func (w *wallet) noteLostLink() {
 	if !w.account.HasLostLink && len(w.book.Transactions) > 0 {
 		w.account.HasLostLink = true

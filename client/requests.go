@@ -53,6 +53,9 @@ type packetState struct {
 	// connectedAt is the monotonic time of the latest connected packet, or of Open until hasConnected.
 	connectedAt  time.Time
 	hasConnected bool
+	// builtAt is the wall clock at the previous packet, and acknowledgedCount the link's count then.
+	builtAt           time.Time
+	acknowledgedCount uint32
 }
 
 // submitRequest calls submit once, with the request of the next payload packet or nil for cover. Every transaction
@@ -86,7 +89,7 @@ func (w *wallet) buildRequest() (request []byte) {
 	packet := w.packets.last
 	header, _ := w.link.GetLatestHeader()
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
-	if w.link.IsConnected() {
+	if w.checkOnline() {
 		w.advanceOnlineTime(header.Height)
 	} else {
 		defer w.noteLostLink() // This packet may sign a transaction.

@@ -69,6 +69,7 @@ type link interface {
 	GetLatestHeader() (chain.Header, []chain.Transition)
 	GetParameters() chain.Parameters
 	IsConnected() bool
+	GetAcknowledgedCount() uint32
 	GetNetworkTime() time.Time
 }
 

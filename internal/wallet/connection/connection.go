@@ -38,6 +38,7 @@ type Connection struct {
 	sendDelay time.Duration
 	// pendingResponseCount bounds the goroutines that process handshake responses.
 	pendingResponseCount atomic.Int32
+	acknowledgedCount    atomic.Uint32
 
 	mutex  sync.Mutex
 	socket *transport // nil before start and after close
@@ -267,6 +268,7 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 	}
 	if len(event.Acknowledged) == message.UplinkSize {
 		source.unacknowledgedCount = 0
+		c.acknowledgedCount.Add(1)
 		c.recordArrival(event)
 	}
 	if event.Frame != nil && c.handleFrame(now, source, event.Frame) != nil {

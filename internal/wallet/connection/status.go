@@ -130,3 +130,6 @@ func (c *Connection) GetParameters() chain.Parameters {
 	defer c.mutex.Unlock()
 	return *c.getParameters()
 }
+
+// GetAcknowledgedCount returns the number of onions that entries have acknowledged.
+func (c *Connection) GetAcknowledgedCount() uint32 { return c.acknowledgedCount.Load() }

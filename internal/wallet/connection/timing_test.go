@@ -1,12 +1,14 @@
 package connection
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 )
 
@@ -58,5 +60,21 @@ func TestLateHandlersShiftNoDatagram(t *testing.T) {
 		if usage := busy.GetStatus().Usage; usage.RepliesReceived < slotCount-1 || usage.LateFrames > 0 {
 			n.t.Errorf("usage is %+v, expected a reply in each of %d slots", usage, slotCount)
 		}
+	})
+}
+
+func TestKnownIssueStallBeyondTheSendDelayShiftsDatagrams(t *testing.T) {
+	runNetwork(t, 1, disableLoops, func(n *testNetwork) {
+		n.AdvanceToOffset(slotLength / 2)
+		idle, busy := n.startDelayedPhone(0), n.startDelayedPhone(maxSendDelay+100*time.Millisecond)
+		time.Sleep(4 * slotLength)
+		var violation error
+		n.Update(func() {
+			expected, actual := idle.socket.Sent, busy.socket.Sent
+			if shift := actual[len(actual)-1].At.Sub(expected[len(expected)-1].At); shift.Abs() > 5*time.Millisecond {
+				violation = fmt.Errorf("the last acknowledgement is shifted by %v", shift)
+			}
+		})
+		knownissue.ExpectFailure(n.t, violation)
 	})
 }

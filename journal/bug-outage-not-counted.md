@@ -1,0 +1,17 @@
+# Some outages did not delay their transactions
+
+**Found by** a language-model tester of the phone's fixes (finds 1, 3 and 4).
+
+**How it showed.** A transaction left at the reconnection if it was a cancellation that was signed without a session, if the wallet had resumed from a suspension without signal, or if a
+firewall had passed only small datagrams.
+
+**Cause.** Any session counted as online time, and a lost link was noted only when a packet was built.
+
+**Fix.** A packet counts as online only if an onion has been acknowledged since a recent previous one. A cancellation notes a lost link itself.
+
+**Cost.** A delay starts one slot later after a reconnection.
+
+**Left.** If nothing was queued when the app was closed, the outage counts from `Open` (`client.TestKnownIssueTimeBeforeOpenIsNoOutage`). Not attempted: an idle wallet would have to write in every slot, or a short lack of
+signal after a restart would delay payments by up to an hour.
+
+**Test.** `client.TestTransactionOfAnyOutageIsDelayed`.
