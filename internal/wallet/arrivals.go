@@ -79,18 +79,26 @@ func (l *localState) listUntaken(incoming []client.IncomingPayment, codes []clie
 }
 
 // listArrivals returns untaken without the payments that precede r or name other requests. tolerance is
-// Network.GetTimeTolerance.
+// Network.GetTimeTolerance. Of the payments that name no request it returns the newest limit, and those of another
+// amount only if they are among the newest client.DefaultHistoryLimit.
 //
 // A sale of an earlier release has no PhoneTime, and no arrivals: that release stored too little to tell which payments
 // were those of other sales.
-func (r saleRecord) listArrivals(untaken []untakenPayment, tolerance time.Duration) (arrivals []Arrival) {
+func (r saleRecord) listArrivals(untaken []untakenPayment, tolerance time.Duration, limit int) (arrivals []Arrival) {
 	if r.PhoneTime.IsZero() {
 		return nil
 	}
 	tag := client.DeriveSaleTag(r.ID)
-	for _, incoming := range untaken {
+	for index := range untaken {
+		incoming := &untaken[index]
 		if incoming.Height <= r.Height || len(incoming.saleIDs) > 0 && !slices.Contains(incoming.saleIDs, r.ID) {
 			continue
+		}
+		if len(incoming.saleIDs) == 0 && (tag == "" || incoming.Tag != tag) {
+			if limit == 0 || index >= client.DefaultHistoryLimit && !r.mayTake(incoming.IncomingPayment) {
+				continue
+			}
+			limit--
 		}
 		// saleAge is negative if the phone's clock was set back, since a payment above r.Height is read after the sale.
 		saleAge := incoming.ReadAt.Sub(r.PhoneTime)
@@ -151,7 +159,7 @@ func (s *Session) acceptArrival(sale Sale, selector string) (Sale, error) {
 	if err != nil {
 		return Sale{}, err
 	}
-	paid, err := s.findSale(func(other Sale) bool { return other.GetPaymentID() == formatArrivalID(*accepted) })
+	paid, err := s.findSale(sale.requestID, func(other Sale) bool { return other.GetPaymentID() == formatArrivalID(*accepted) })
 	for _, code := range paid.OtherCodes {
 		err = errors.Join(err, s.Client.DiscardOpenCarried(code.ID)) // It could pay the sale again.
 	}

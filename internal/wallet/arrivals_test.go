@@ -262,7 +262,7 @@ func TestFastPhoneClockHidesNoArrival(t *testing.T) {
 	}
 	newer := older
 	newer.Index, newer.Height = 1, 8
-	arrivals := record.listArrivals([]untakenPayment{{IncomingPayment: newer}, {IncomingPayment: older}}, 0)
+	arrivals := record.listArrivals([]untakenPayment{{IncomingPayment: newer}, {IncomingPayment: older}}, 0, maxListedArrivals)
 	if len(arrivals) != 1 || arrivals[0].Index != 1 || !arrivals[0].PredatesSale {
 		t.Errorf("the arrivals are %+v, expected that with index 1, with PredatesSale", arrivals)
 	}

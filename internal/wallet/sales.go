@@ -1,7 +1,9 @@
 package wallet
 
 import (
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
@@ -18,6 +20,8 @@ import (
 const (
 	maxFinishedSales = 50
 	maxOpenSales     = 1000
+	// maxListedArrivals bounds the arrivals of all sales in ListSales, apart from those that name their sale.
+	maxListedArrivals = 10_000
 	// saleWatchDuration is how long an open sale on the screen keeps asking for incoming payments.
 	saleWatchDuration = 10 * time.Minute
 )
@@ -153,17 +157,34 @@ func (s *Session) buildSale(record saleRecord) Sale {
 	}
 }
 
-// ListSales returns the sales, oldest first.
+// ListSales returns the sales, oldest first. They share maxListedArrivals, so only GetSale has every arrival of one.
 func (s *Session) ListSales() []Sale {
+	return s.listSales("", maxListedArrivals/max(len(s.getState().Sales), 1))
+}
+
+// listRequestSales returns the sales of the request with requestID, with all their arrivals.
+func (s *Session) listRequestSales(requestID string) []Sale {
+	if requestID == "" {
+		return nil
+	}
+	return s.listSales(requestID, math.MaxInt)
+}
+
+// listSales returns the sales of the request with requestID, or of all if that is empty.
+func (s *Session) listSales(requestID string, arrivalLimit int) []Sale {
 	// Whatever hides a payment is read after it.
 	readHeight, incoming := s.Client.GetBalance().IncomingHeight, s.Client.ListIncoming()
 	codes, state := s.Client.ListCarried(), s.getState()
-	return s.buildSales(state, codes, state.listUntaken(incoming, codes), readHeight)
+	untaken := state.listUntaken(incoming, codes)
+	if requestID != "" {
+		state.Sales = slices.DeleteFunc(slices.Clone(state.Sales), func(record saleRecord) bool { return record.ID != requestID })
+	}
+	return s.buildSales(state, codes, untaken, readHeight, arrivalLimit)
 }
 
 // buildSales does not call the client. readHeight is Balance.IncomingHeight.
 func (s *Session) buildSales(
-	state localState, codes []client.Carried, untaken []untakenPayment, readHeight uint64,
+	state localState, codes []client.Carried, untaken []untakenPayment, readHeight uint64, arrivalLimit int,
 ) []Sale {
 	codesBySale := make(map[string][]client.Carried)
 	for _, code := range codes {
@@ -172,7 +193,7 @@ func (s *Session) buildSales(
 	sales := []Sale{}
 	for _, record := range state.Sales {
 		added := s.buildRequestSales(record, codesBySale[record.ID], state.Accepted)
-		for _, arrival := range record.listArrivals(untaken, s.Network.GetTimeTolerance()) {
+		for _, arrival := range record.listArrivals(untaken, s.Network.GetTimeTolerance(), arrivalLimit) {
 			assignArrival(added, arrival)
 		}
 		for _, sale := range added {
@@ -273,7 +294,8 @@ func (s *Session) GetSale(id string) (Sale, error) {
 	if records := s.getState().Sales; id == "" && len(records) > 0 {
 		id = records[len(records)-1].ID
 	}
-	return s.findSale(func(sale Sale) bool { return sale.ID == id })
+	requestID, _, _ := strings.Cut(id, "-")
+	return s.findSale(requestID, func(sale Sale) bool { return sale.ID == id })
 }
 
 // PollSale is GetSale for a caller that waits for the sale. It asks for the incoming payments while IsUndated is set.
@@ -288,8 +310,8 @@ func (s *Session) PollSale(id string) (Sale, error) {
 	return sale, err
 }
 
-func (s *Session) findSale(matches func(Sale) bool) (Sale, error) {
-	sales := s.ListSales()
+func (s *Session) findSale(requestID string, matches func(Sale) bool) (Sale, error) {
+	sales := s.listRequestSales(requestID)
 	if index := slices.IndexFunc(sales, matches); index >= 0 {
 		return sales[index], nil
 	}

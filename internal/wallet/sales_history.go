@@ -26,8 +26,9 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
 	isOpen := make(map[string]bool)
-	for _, sale := range s.ListSales() {
-		if sale.IsOpen() || slices.ContainsFunc(sale.OtherCodes, isOpenCode) {
+	for _, sale := range s.listSales("", 0) {
+		// Without its sale, a payment that names it would become an arrival of other sales.
+		if sale.IsOpen() || slices.ContainsFunc(sale.Arrivals, sale.CanAccept) || slices.ContainsFunc(sale.OtherCodes, isOpenCode) {
 			isOpen[sale.requestID] = true
 		}
 	}
@@ -134,7 +135,7 @@ func (l *localState) updateSpent(orphans []client.Carried, incoming []client.Inc
 // getRetention is client.Config.GetRetention. Each unpaid sale keeps its earliest arrivals, whatever follows them.
 func (s *Session) getRetention(codes []client.Carried) client.Retention {
 	state, isUnpaid := s.getState(), make(map[string]bool)
-	for _, sale := range s.buildSales(state, codes, nil, 0) {
+	for _, sale := range s.buildSales(state, codes, nil, 0, 0) {
 		isUnpaid[sale.requestID] = isUnpaid[sale.requestID] || !sale.IsPaid && !sale.IsClosed && !sale.phoneTime.IsZero()
 	}
 	unpaid := slices.DeleteFunc(slices.Clone(state.Sales), func(record saleRecord) bool { return !isUnpaid[record.ID] })

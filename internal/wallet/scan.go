@@ -66,9 +66,8 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 			(arrival.Amount != inspected.Amount || arrival.Tag != inspected.Tag)
 	}
 	isTaken, isFurther := false, false
-	for _, other := range s.ListSales() {
+	for _, other := range s.listRequestSales(sale.requestID) {
 		switch {
-		case other.requestID != sale.requestID:
 		case mayMoveMoney && slices.ContainsFunc(slices.Concat(other.Arrivals, other.OtherArrivals), isOtherPayment):
 			return Sale{}, errSecondPayment
 		case !isBuyersSale(other):
@@ -93,7 +92,7 @@ func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, e
 	if _, err := s.Client.CarryForSale(request, code); err != nil {
 		return Sale{}, err
 	}
-	sale, err = s.findSale(isBuyersSale)
+	sale, err = s.findSale(sale.requestID, isBuyersSale)
 	sale.IsRescanned = known.Status == client.StatusConfirmed && !sale.IsOpen() // Another code may be open.
 	return sale, err
 }
@@ -137,8 +136,8 @@ func (s *Session) CheckCode(text string) (CodeCheck, error) {
 	if !check.IsForThisAccount {
 		return check, nil
 	}
-	for _, sale := range s.ListSales() {
-		if sale.requestID == code.SaleID && (check.Sale == nil || sale.GetPayer() == code.Sender) {
+	for _, sale := range s.listRequestSales(code.SaleID) {
+		if check.Sale == nil || sale.GetPayer() == code.Sender {
 			check.Sale = &sale
 		}
 	}
@@ -155,7 +154,7 @@ func (s *Session) explainWrongSale(saleID string, known client.Carried) error {
 		paidAmount := s.Currency.FormatWithCode(known.Amount)
 		return NewError(KindWrongSale, "error.already_paid", paidAmount, FormatTime(known.Time))
 	}
-	if _, err := s.findSale(func(sale Sale) bool { return sale.ID == saleID }); err == nil {
+	if _, err := s.findSale(saleID, func(sale Sale) bool { return sale.ID == saleID }); err == nil {
 		return NewError(KindWrongSale, "error.other_sale", saleID)
 	}
 	return client.ErrWrongSale
