@@ -12,12 +12,16 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
-// checkSpent lets every open payment finish, and returns an error unless account 0 has then paid expected.
-func (n *testNetwork) checkSpent(expected uint64) error {
+// checkSpent lets every open payment finish, and returns an error unless account 0 has then paid expected. It ends the
+// test if the total is not knownWrong either.
+func (n *testNetwork) checkSpent(expected, knownWrong uint64) error {
 	time.Sleep(recoveryTimeout)
 	var spent uint64
 	for row, count := range n.countCredits() {
 		spent += row.Amount * uint64(count)
+	}
+	if spent != expected && spent != knownWrong {
+		n.t.Fatalf("the account has spent %d, expected %d or %d", spent, expected, knownWrong)
 	}
 	if spent != expected {
 		return fmt.Errorf("the account has spent %d, expected %d", spent, expected)
@@ -29,7 +33,7 @@ func (n *testNetwork) checkSpent(expected uint64) error {
 func TestKnownIssueCopyWithoutACollisionPaysAKeyAgainAtAnotherAmount(t *testing.T) {
 	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("invoice", newOutput(2, 100)) }, func(phone *testPhone) {
 		phone.pay("invoice", newOutput(2, 110))
-		knownissue.ExpectFailure(phone.n.t, phone.n.checkSpent(100))
+		knownissue.ExpectFailure(phone.n.t, phone.n.checkSpent(100, 210))
 	})
 }
 
@@ -37,7 +41,7 @@ func TestKnownIssueKeyPaysAnotherRecipientAfterAKeyReplacement(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		n.connectPhone(0, lossless).payAndConfirm("invoice", newOutput(2, 100))
 		n.replaceKey().pay("invoice", newOutput(3, 100))
-		knownissue.ExpectFailure(n.t, n.checkSpent(100))
+		knownissue.ExpectFailure(n.t, n.checkSpent(100, 200))
 	})
 }
 
@@ -52,7 +56,7 @@ func TestKnownIssueRequestIsPaidAgainAfterAKeyReplacementAndARestore(t *testing.
 		phone := n.replaceKey()
 		phone.config.Credentials.IsSeedGenerated = false
 		paySale(phone.restore(new(MemoryStore)))
-		knownissue.ExpectFailure(n.t, n.checkSpent(5))
+		knownissue.ExpectFailure(n.t, n.checkSpent(5, 10))
 	})
 }
 
@@ -92,7 +96,7 @@ func TestKnownIssueCollidingTagMakesANewOrderPassForAnotherCopys(t *testing.T) {
 			if firstKey, found := keysByTag[contents.Parts[0].Tag]; found {
 				n.connectPhone(0, lossless).payAndConfirm(firstKey, newOutput(2, 100))
 				n.restoreFromPhrase(0).pay(key, newOutput(2, 100))
-				knownissue.ExpectFailure(n.t, n.checkSpent(200))
+				knownissue.ExpectFailure(n.t, n.checkSpent(200, 100))
 				return
 			}
 			keysByTag[contents.Parts[0].Tag] = key
@@ -121,6 +125,6 @@ func TestKnownIssueCodeOfVersion3PaysASaleAfterAnUpgradedCopy(t *testing.T) {
 		phone.sendDirectly(saleID)
 		phone.waitForStatus(saleID, StatusConfirmed, recoveryTimeout)
 		n.execute(n.signSaleAsVersion3(saleID))
-		knownissue.ExpectFailure(n.t, n.checkSpent(5))
+		knownissue.ExpectFailure(n.t, n.checkSpent(5, 10))
 	})
 }

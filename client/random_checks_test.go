@@ -129,7 +129,7 @@ func (m *walletModel) checkSafety() {
 		outcome, hasExecuted := outcomes[fmt.Sprint(final.row.TransactionID, " ", final.id)]
 		switch _, reason := convertOutcome(outcome); {
 		case final.row.Status == StatusDismissed:
-		case final.row.TransactionID == "" && len(executions[final.id]) == 0,
+		case final.row.TransactionID == "" && !slices.ContainsFunc(executions[final.id], func(e rowExecution) bool { _, r := convertOutcome(e.outcome); return r == final.row.Reason }),
 			final.row.TransactionID != "" && (!hasExecuted || reason != final.row.Reason):
 			m.findings["false-outcome"] = description
 		case (final.row.Status == StatusConfirmed) != (paidCounts[final.id] > 0):

@@ -381,7 +381,8 @@ func (m *walletModel) applyOperation(operation randomOperation) {
 		}
 	case "resolve":
 		if order, found := m.selectOpenOrder(first, hasHeldRow); found {
-			payAgain := second%2 == 0 && !m.hasExecuted(order) // The user asks the recipient.
+			// Nothing recognises the order of a replaced key, so that user asks the recipient.
+			payAgain := second%2 == 0 && (order.accountSeed == m.accountSeed || !m.hasExecuted(order))
 			payment, err := device.ResolveHeld(order.Key, payAgain)
 			m.recordResult(fmt.Sprint("ResolveHeld ", payAgain), order, payment, err)
 		}

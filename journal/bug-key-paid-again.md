@@ -10,7 +10,7 @@
 
 **Cost.** A restored wallet reads about 8 payments or one list part in two slots, and stores their rows. With 61 entries a caller's key is paid within 24 slots, and a random key still within 4. Beyond 256 unread entries an order is held at once. After a key replacement, every caller's key for an old recipient is held. An account with transactions of format 1 holds every caller's key. So does one with lists while its exits run 518807f; the wallet asks for those again after each restart.
 
-**Tests.** `client/foreign_history_test.go`, and `TestRandomOperationsOnAnAgedAccount`, which passed 150 seeds with key replacements, dropped records and wrong clocks. `TestRandomOperations` has lost its exemptions for re-entered and resolved orders; its user now pays a held order only if it has not executed.
+**Tests.** `client/foreign_history_test.go`, and `TestRandomOperationsOnAnAgedAccount`, which passed 150 seeds with key replacements, dropped records and wrong clocks. `TestRandomOperations` has lost its exemptions for re-entered and resolved orders. Only for an order of a replaced key does its user check before paying a held one.
 
 **Tried, and what remains.**
 

@@ -10,7 +10,7 @@
 
 **Cost.** The store grows with the payments of one hour, and a seized wallet shows older lists. A wallet that has not connected needs `--id` to repeat its latest payment, however old.
 
-**Tests.** `TestRerunOfMoreCommandsThanTheHistoryHoldsPaysNothing`, `TestListOutlastsLaterPurchases`, `TestPrunedKeyKeepsItsOutcome`, `TestHistoryKeepsTheOrderOfOutcomesAcrossARestart`, `TestOwnPrunedPaymentIsNotListedAsAnotherCopys`. `TestRandomCommands` now runs 150 commands with histories of 1, 3 and 50.
+**Tests.** `TestRerunOfMoreCommandsThanTheHistoryHoldsPaysNothing`, `TestListOutlastsLaterPurchases`, `TestPrunedKeyKeepsItsOutcome`, `TestHistoryKeepsTheOrderOfOutcomesAcrossARestart`, `TestOwnPrunedPaymentIsNotListedAsAnotherCopys`. `TestRandomCommands` now runs up to 150 commands with histories of 1, 3 and 50.
 
 **Tried, and what remains.**
 

@@ -58,7 +58,17 @@ func requireSpent(t *testing.T, n *inprocess.Network, session *Session, expected
 	}
 }
 
-// With a history of 3 payments, 2 unrelated ones displace the list from it, and 3 also its correction.
+// openPruningSession returns a session whose client prunes by count alone, as if every payment were an old list.
+func openPruningSession(t *testing.T, config client.Config) *Session {
+	session := openSession(t, config, true)
+	requireNoError(t, session.Client.Close())
+	pruning := must(client.Open(config))
+	t.Cleanup(func() { _ = pruning.Close() })
+	session.Client, session.IsOffline = pruning, false
+	return session
+}
+
+// With a history of 3 payments, 2 unrelated ones prune the list, and 3 also prune its correction.
 func TestCorrectionDoesNotPayAListThatLeftTheHistory(t *testing.T) {
 	t.Parallel()
 	for _, unrelatedCount := range []int{0, 2, 3} {
@@ -66,7 +76,7 @@ func TestCorrectionDoesNotPayAListThatLeftTheHistory(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 				config := n.GetPhoneConfig(0)
 				config.HistoryLimit = 3
-				payer := openSession(t, config, false)
+				payer := openPruningSession(t, config)
 				payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2, unknownAccount))
 				payMissing(n, payer, buildListOrder("fix", 1, 2, 3))
 				payUnrelated(n, payer, unrelatedCount)
@@ -173,7 +183,7 @@ func TestCorrectionDoesNotRepeatOneThatLeftTheHistoryBeforeItsList(t *testing.T)
 				requireNoError(t, lost.Client.Close())
 
 				config.Store, config.HistoryLimit, list.Key = new(client.MemoryStore), 3, "list"
-				payer := openSession(t, config, false)
+				payer := openPruningSession(t, config)
 				payUntilFinalOrHeld(n, payer, list)
 				payAddedRow := func() {
 					correction, err := prepareCorrection(payer, buildListOrder("fix", 1, 2, 3))
@@ -252,7 +262,7 @@ func TestCorrectionDoesNotTakeTheRestOfAPrunedListForTheList(t *testing.T) {
 			inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
 				config := n.GetPhoneConfig(0)
 				config.HistoryLimit = 3
-				payer := openSession(t, config, false)
+				payer := openPruningSession(t, config)
 				n.ConfirmPayment(payer.Client.(*client.Client), "almost everything", 4, inprocess.OpeningBalance-10)
 				payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2, 3))
 				n.ConfirmPayment(n.OpenPhone(4), "funds", 0, inprocess.OpeningBalance-10)
@@ -273,7 +283,7 @@ func TestPreparedCorrectionDoesNotOutlastTheHistory(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 				config := n.GetPhoneConfig(0)
 				config.HistoryLimit = 3
-				payer := openSession(t, config, false)
+				payer := openPruningSession(t, config)
 				payUntilFinalOrHeld(n, payer, buildListOrder("list", 1, 2))
 				late := must(prepareCorrection(payer, buildListOrder("fix", 1, 2, 3)))
 				payMissing(n, payer, buildListOrder("fix", 1, 2, 3, unknownAccount))

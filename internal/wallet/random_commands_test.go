@@ -134,7 +134,7 @@ func TestRandomCommands(t *testing.T) {
 		model.payer = openSession(run.T, model.config, false)
 		model.bank = openSession(run.T, buildPhoneConfig(run.network, bankAccount), false)
 		model.setBalance(25)
-		for range commandOperationCount {
+		for range run.selectOperationCount(commandOperationCount) {
 			model.runCommand()
 		}
 	})

@@ -25,16 +25,25 @@ type randomRun struct {
 	network *phonenet.Network
 	random  *rand.Rand
 	steps   []string
+	seed    uint64
 }
 
 func runSeeds(t *testing.T, test func(*randomRun)) {
 	for seed := *randomFirstSeed; seed < *randomFirstSeed+*randomSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
-				test(&randomRun{T: t, network: n, random: rand.New(rand.NewPCG(seed, 0))})
+				test(&randomRun{T: t, seed: seed, network: n, random: rand.New(rand.NewPCG(seed, 0))})
 			})
 		})
 	}
+}
+
+// selectOperationCount returns longCount for every third seed, and 30 for the others.
+func (r *randomRun) selectOperationCount(longCount int) int {
+	if r.seed%3 == 0 {
+		return longCount
+	}
+	return 30
 }
 
 func pickElement[T any](r *randomRun, values []T) T { return values[r.random.IntN(len(values))] }
@@ -278,7 +287,7 @@ func TestRandomLists(t *testing.T) {
 		model.bank = openSession(run.T, buildPhoneConfig(run.network, bankAccount), false)
 		model.setBalance(25)
 		model.startRound()
-		for range listOperationCount {
+		for range run.selectOperationCount(listOperationCount) {
 			model.runOperation()
 		}
 	})

@@ -47,8 +47,10 @@ func TestKnownIssueRequestIsPaidTwiceThroughAnotherCarrier(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.readIncoming()
 		var violation error
-		if count := len(s.seller.Client.ListIncoming()); count != 1 {
+		if count := len(s.seller.Client.ListIncoming()); count == 2 {
 			violation = fmt.Errorf("two offline copies of one buyer paid the request %d times", count)
+		} else if count != 1 {
+			s.t.Fatalf("the seller has %d payments, expected 1 or 2", count)
 		}
 		knownissue.ExpectFailure(s.t, violation)
 	})
