@@ -58,7 +58,7 @@ func TestFaultyEntriesCannotTakeAMiddlesCapacity(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startNetwork(t, chain.LayerCount*row.layerSize, chain.ScheduleSlotted, nil)
+				network := startNetwork(t, chain.LayerCount*row.layerSize, chain.ScheduleSlotted, enableAlternatives)
 				network.uplink = 1e6
 				roster := network.Directory.Roster
 				faulty := roster.Layer(chain.LayerEntry)[1 : 1+row.faultyCount]

@@ -35,12 +35,12 @@ const (
 
 // A seed fixes the rosters, the faults and the phones' routes, but not the order of simultaneous events.
 func TestRandomRosterChangesAndRestarts(t *testing.T) {
-	for index := range *churnSeedCount {
-		seed := *churnFirstSeed + index
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for index := range 2 * *churnSeedCount {
+		seed, hasAlternatives := *churnFirstSeed+index/2, index%2 == 1
+		t.Run(fmt.Sprint(seed, " alternatives ", hasAlternatives), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				network := startChurnNetwork(t, seed)
+				network := startChurnNetwork(t, seed, hasAlternatives)
 				for slot := uint64(1); slot <= lastPacketSlot+1; slot++ {
 					network.runSlot(slot)
 				}

@@ -66,14 +66,14 @@ type churnOrigin struct {
 	isResend bool
 }
 
-func startChurnNetwork(t *testing.T, seed uint64) *churnNetwork {
+func startChurnNetwork(t *testing.T, seed uint64, hasAlternatives bool) *churnNetwork {
 	n := &churnNetwork{t: t, plan: rand.New(rand.NewPCG(seed, 0)), noise: rand.New(rand.NewPCG(seed, 1))}
 	n.routes = newSeededSource(n.plan)
 	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
 	if seed%8 == 7 {
 		parameters = chain.GetDefaultParameters(chain.SchedulePoisson)
 	}
-	parameters.MixKeyEpochBlocks, parameters.NodeLoopInterval, parameters.AlternativeMixes = 4, slotLength, true
+	parameters.MixKeyEpochBlocks, parameters.NodeLoopInterval, parameters.AlternativeMixes = 4, slotLength, hasAlternatives
 	n.genesis = &chain.Genesis{Format: chain.GenesisFormat, Time: time.Now().UTC(), Parameters: parameters}
 	faultyCount := n.plan.IntN(4)
 	n.minSize = max(chain.LayerCount, 3*faultyCount+1)

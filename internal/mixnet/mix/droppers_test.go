@@ -19,7 +19,7 @@ func TestDropperCannotAvoidItsBypassByClaimingAFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startProbingNetwork(t, 30)
+				network := startProbingNetwork(t, 30, enableAlternatives)
 				network.blockMessages(func(sent sentMessage) bool { return isBatchedPacket(sent) && sent.to == middleID })
 				for slot := range 9 {
 					var suspects chain.Bitmap
@@ -45,7 +45,7 @@ func TestRecoveredMixOnASlowLinkReturns(t *testing.T) {
 	for _, lateness := range []time.Duration{0, 300 * millisecond} {
 		t.Run(lateness.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startProbingNetwork(t, 12)
+				network := startProbingNetwork(t, 12, enableAlternatives)
 				network.update(func() {
 					network.getExtraDelay = func(sent sentMessage) time.Duration {
 						if _, isReplies := sent.content.(message.Replies); isReplies && sent.from == exitID {

@@ -42,7 +42,7 @@ func (n *testNetwork) runUnframedSlots(count int, faulty chain.Bitmap) {
 // Three of each layer's ten drop everything that they exchange with one honest middle.
 func TestLessThanAThirdCannotFrameAMix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(3, 4, 5, 6, 7, 8, 9, 10, 11)
+		network, faulty := startProbingNetwork(t, 30, enableAlternatives), chaintest.NewBitmap(3, 4, 5, 6, 7, 8, 9, 10, 11)
 		network.blockMessages(func(sent sentMessage) bool {
 			isInbound := faulty.Has(sent.from) && sent.to == middleID
 			isOutbound := sent.from == middleID && faulty.Has(sent.to)
@@ -57,7 +57,7 @@ func TestFaultyMiddlesFrameNoMix(t *testing.T) {
 	for name, dropsAll := range map[string]bool{"three_entries_per_exit": false, "all_packets": true} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(4, 7, 10, 13, 16, 19, 22, 25, 28)
+				network, faulty := startProbingNetwork(t, 30, enableAlternatives), chaintest.NewBitmap(4, 7, 10, 13, 16, 19, 22, 25, 28)
 				exits := map[uint32]chain.ValidatorID{}
 				network.blockMessages(func(sent sentMessage) bool {
 					switch content := sent.content.(type) {
@@ -78,7 +78,7 @@ func TestFaultyMiddlesFrameNoMix(t *testing.T) {
 // Nine of ten exits drop the packets of half of the middles, which the entries cannot tell from droppers.
 func TestFaultyExitsRedirectAtMostAThirdOfAnEntrysPackets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29)
+		network, faulty := startProbingNetwork(t, 30, enableAlternatives), chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29)
 		network.blockMessages(func(sent sentMessage) bool {
 			return isBatchedPacket(sent) && faulty.Has(sent.to) && sent.from < 15
 		})
@@ -104,7 +104,7 @@ func TestFloodWithinTheQuotasCannotFrameAnExit(t *testing.T) {
 	for _, packetCount := range []int{0, 70} {
 		t.Run(fmt.Sprint(packetCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startNetwork(t, 30, chain.ScheduleSlotted, nil)
+				network := startNetwork(t, 30, chain.ScheduleSlotted, enableAlternatives)
 				network.uplink = 1e6
 				network.startProbes()
 				faulty, source, view := chaintest.NewBitmap(3, 6, 9), route.NewSource(), network.Directory.GetView()
@@ -144,7 +144,7 @@ func TestFloodWithinTheQuotasCannotFrameAnExit(t *testing.T) {
 // The exits' bundles are spread over a second, in the same order in every slot, and every block commits at T+9.9s.
 func TestLateRepliesAndCommitsUnderLoadFrameNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startProbingNetwork(t, 30)
+		network := startProbingNetwork(t, 30, enableAlternatives)
 		network.update(func() {
 			network.getExtraDelay = func(sent sentMessage) time.Duration {
 				if _, isReplies := sent.content.(message.Replies); isReplies && sent.from%3 == exitID {
@@ -175,7 +175,7 @@ func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startProbingNetwork(t, 30)
+				network := startProbingNetwork(t, 30, enableAlternatives)
 				if name != "nine_answering_exits" { // These also send their real bundles, so no probe need be lost.
 					network.blockMessages(func(sent sentMessage) bool { return faulty.Has(sent.from) })
 				}

@@ -91,10 +91,11 @@ type testNetwork struct {
 	silentSince map[chain.ValidatorID]time.Time
 }
 
-// startNetwork returns a network with alternative mixes and without node loops, unless adjust changes that.
+func enableAlternatives(parameters *chain.Parameters) { parameters.AlternativeMixes = true }
+
+// startNetwork returns a network without node loops, unless adjust sets their interval.
 func startNetwork(t *testing.T, validatorCount int, schedule chain.Schedule, adjust func(*chain.Parameters)) *testNetwork {
 	parameters := chain.GetDefaultParameters(schedule)
-	parameters.AlternativeMixes = true
 	if parameters.NodeLoopInterval = 1e6 * time.Minute; adjust != nil {
 		adjust(&parameters)
 	}

@@ -118,7 +118,7 @@ func TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startProbingNetwork(t, 30)
+				network := startProbingNetwork(t, 30, enableAlternatives)
 				phones := network.connectPhones(200, faulty)
 				network.update(func() { setFault(network) })
 				if network.runRequestSlot(phones) == 0 {

@@ -56,7 +56,7 @@ type failoverTest struct {
 }
 
 func startFailoverTest(t *testing.T) *failoverTest {
-	test := &failoverTest{testNetwork: startNetwork(t, 24, chain.ScheduleSlotted, nil)}
+	test := &failoverTest{testNetwork: startNetwork(t, 24, chain.ScheduleSlotted, enableAlternatives)}
 	test.update(func() { test.silentSince = map[chain.ValidatorID]time.Time{} })
 	for id := range chain.ValidatorID(24) {
 		test.startMixer(id)
@@ -270,7 +270,7 @@ func (*countingLinks) GetLastHeard(chain.ValidatorID) time.Time { return time.Ti
 func TestMixThatHearsNoHopNeitherRepeatsPingsNorResends(t *testing.T) {
 	const layerSize = 20
 	synctest.Test(t, func(t *testing.T) {
-		network, links := startNetwork(t, chain.LayerCount*layerSize, chain.ScheduleSlotted, nil), new(countingLinks)
+		network, links := startNetwork(t, chain.LayerCount*layerSize, chain.ScheduleSlotted, enableAlternatives), new(countingLinks)
 		network.advanceTo(slotLength)
 		config := network.getMixer(middleID).config
 		config.Links = links

@@ -148,7 +148,7 @@ func TestExitThatChangesItsLayerEndsItsHold(t *testing.T) {
 	for name, layer := range map[string]uint8{"control": chain.LayerExit, "layer_change": chain.LayerMiddle} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
+				network := startNetwork(t, 6, chain.ScheduleSlotted, enableAlternatives)
 				network.update(func() { network.silentSince = map[chain.ValidatorID]time.Time{middleID: time.Now()} })
 				network.startMixer(exitID)
 				network.advanceTo(2*slotLength + 1300*millisecond)

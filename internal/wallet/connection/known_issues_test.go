@@ -7,6 +7,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
@@ -39,16 +40,16 @@ func (p *testPhone) watchAvoidance(slotCount int, applyFault func(second int)) e
 	return nil
 }
 
-// The entry erases every reply, except in a slot in which one of its exits has seen and dropped the request.
+// The entry erases every reply, except in a slot in which its exit, one of three, has seen and dropped the request.
 func TestKnownIssueEntryAndExitsWithholdAnOutcome(t *testing.T) {
-	runWithFaultyThird(t, func(n *testNetwork) {
+	const faultyExit = 4
+	phonenet.RunLayers(t, [...]int{3, 1, 3}, useShortDelays, func(t *testing.T, network *phonenet.Network) {
+		n := &testNetwork{network, t, NewNetwork(network.Chain.Genesis, network.Chain.Scheme)}
 		var droppedSlot uint64
-		for _, exit := range faultyExits {
-			n.watchExit(exit, func(_ uint32, seen hop) bool {
-				droppedSlot = uint64(seen.slot)
-				return false
-			})
-		}
+		n.watchExit(faultyExit, func(_ uint32, seen hop) bool {
+			droppedSlot = uint64(seen.slot)
+			return false
+		})
 		n.Update(func() {
 			n.Validators[0].RewriteFrame = n.rewriteDownlink(func(downlink *message.Downlink) {
 				if droppedSlot != n.Chain.Genesis.GetSlot(time.Now()) {
@@ -57,7 +58,7 @@ func TestKnownIssueEntryAndExitsWithholdAnOutcome(t *testing.T) {
 			})
 		})
 		var violation error
-		for seed := byte(0); seed < 8 && violation == nil; seed++ {
+		for seed := byte(1); seed < 8 && violation == nil; seed++ {
 			phone := n.startSeededPhone(lossless, seed)
 			if phone.sendRequest(); !phone.pollAnswer(maxCensoredSlots) {
 				violation = fmt.Errorf("phone %d has no answer after %d slots", seed, maxCensoredSlots)
