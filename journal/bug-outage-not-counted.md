@@ -1,6 +1,6 @@
 # Some outages did not delay their transactions
 
-**Found by** a language-model tester of the phone's fixes (finds 1, 3 and 4).
+**Found by** a language-model tester of the phone's fixes (finds 1 and 3 to 5).
 
 **How it showed.** A transaction left at the reconnection if it was a cancellation that was signed without a session, if the wallet had resumed from a suspension without signal, or if a
 firewall had passed only small datagrams.
@@ -8,6 +8,9 @@ firewall had passed only small datagrams.
 **Cause.** Any session counted as online time, and a lost link was noted only when a packet was built.
 
 **Fix.** A packet counts as online only if an onion has been acknowledged since a recent previous one. A cancellation notes a lost link itself.
+
+A signed payment that waited after an outage was also shown as "It leaves in", although it may have executed. It now stays Unconfirmed
+(`wallet.TestSignedPaymentThatWaitsAfterAnOutageMayHaveMoved`). Its outcome still waits, since asking would name the account at the reconnection.
 
 **Cost.** A delay starts one slot later after a reconnection.
 

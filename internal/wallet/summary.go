@@ -169,6 +169,9 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 		return s.buildNotice(kind, s.translate("detail.needs_code"))
 	case !summary.LeavesAt.IsZero() && s.Health.Ready:
 		delay := s.formatDuration(time.Until(summary.LeavesAt))
+		if slices.ContainsFunc(summary.Rows, func(row client.Row) bool { return row.TransactionID != "" }) {
+			return s.buildNotice(statusNotices[client.StatusUnconfirmed], s.translate("detail.resend_delayed", delay))
+		}
 		return s.buildNotice(noticeKind{"Delayed", "status.delayed", ToneWaiting}, s.translate("detail.delayed", delay))
 	case summary.Status == client.StatusQueued && !s.Health.Ready:
 		detail = s.translate("detail.queued_offline")
