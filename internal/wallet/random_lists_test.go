@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -38,9 +39,9 @@ func runSeeds(t *testing.T, test func(*randomRun)) {
 	}
 }
 
-// selectOperationCount returns longCount for every third seed, and 30 for the others.
+// selectOperationCount returns longCount for every third seed, and 30 for the others and on ARM, which CI emulates.
 func (r *randomRun) selectOperationCount(longCount int) int {
-	if r.seed%3 == 0 {
+	if r.seed%3 == 0 && !strings.HasPrefix(runtime.GOARCH, "arm") {
 		return longCount
 	}
 	return 30
