@@ -21,9 +21,9 @@ const (
 	incidentLostLock                  // all lose power, and the only locked validator its copy of the block
 )
 
-// drawIncident turns some runs with independent faults into runs with an incident.
+// drawIncident turns some runs with independent faults into runs with an incident, unless random is nil.
 func (s *scenario) drawIncident(random *rand.Rand, validatorCount int) int {
-	if s.hasStalls || s.hasQuorumShifts || s.hasOverload || s.hasLongHalt || s.burstSize > 1 || validatorCount > 7 || random.IntN(3) > 0 {
+	if random == nil || s.hasStalls || s.hasQuorumShifts || s.hasOverload || s.hasLongHalt || s.burstSize > 1 || validatorCount > 7 || random.IntN(3) > 0 {
 		return validatorCount
 	}
 	s.incident = pickElement(random, incidentMassRestore, incidentMassRestore, incidentMassRestore, incidentTurnover, incidentAbandonedRestart, incidentLostLock)

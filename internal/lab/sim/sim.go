@@ -56,6 +56,11 @@ type Options struct {
 	ForksOnly bool
 	// StallsOnly skips the seeds whose run has no stalls, and so no restarts.
 	StallsOnly bool
+
+	// These are for tests, and do change the events. drawsNoIncident keeps a seed's independent faults, and needsIncident
+	// skips the seeds without one. script may modify the scenario and schedule events.
+	drawsNoIncident, needsIncident bool
+	script                         func(*simulation)
 }
 
 // Result summarises one run.
@@ -148,10 +153,17 @@ func Run(seed uint64, options Options) (result Result) {
 }
 
 func (sim *simulation) initialize() (err error) {
-	if sim.scenario, err = generateScenario(sim.random, rand.New(rand.NewPCG(sim.result.Seed, incidentStream))); err != nil {
+	var incidentRandom *rand.Rand
+	if !sim.options.drawsNoIncident {
+		incidentRandom = rand.New(rand.NewPCG(sim.result.Seed, incidentStream))
+	}
+	if sim.scenario, err = generateScenario(sim.random, incidentRandom); err != nil {
 		return err
 	}
-	if sim.options.StallsOnly && !sim.scenario.hasStalls {
+	if sim.options.script != nil {
+		sim.options.script(sim)
+	}
+	if sim.options.StallsOnly && !sim.scenario.hasStalls || sim.options.needsIncident && sim.scenario.incident == incidentNone {
 		sim.countEvent("runs skipped")
 		sim.isFinished = true
 		return nil

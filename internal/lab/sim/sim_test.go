@@ -1,16 +1,25 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
 func TestSeedsKeepEveryProperty(t *testing.T) {
 	const seedCount = 150
-	summary := RunSeeds(t.Context(), 0, seedCount, min(4, runtime.GOMAXPROCS(0)), Options{})
-	for _, failure := range summary.Failures {
+	summary := RunSeeds(t.Context(), 0, seedCount, min(4, runtime.GOMAXPROCS(0)), Options{drawsNoIncident: true})
+	incidents := RunSeeds(t.Context(), 0, seedCount, min(4, runtime.GOMAXPROCS(0)), Options{needsIncident: true})
+	for name, count := range incidents.Counters {
+		summary.Counters[name] += count
+	}
+	for _, failure := range append(incidents.Failures, summary.Failures...) {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
 	}
 	// The seeds must reach every fault, behaviour and recovery path, or passing means little.
@@ -46,10 +55,42 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// Members are wiped while a change that removes another is pending.
+// Three of four members lose their block logs and cannot fetch them for a while, as the removal of the fourth is due.
 func TestPendingRemovalLosesNoBlock(t *testing.T) {
-	if result := Run(23579, Options{}); result.Violation != nil || result.Counters["runs that lost a block beyond the tolerance"] > 0 {
-		t.Fatalf("violation %v, counters %v", result.Violation, result.Counters)
+	result := Run(23579, Options{script: func(sim *simulation) {
+		s := &scenario{
+			allocation: sim.scenario.allocation, faultDuration: 150 * time.Second, changeTime: 40 * time.Second,
+			maxLatency: 40 * time.Millisecond, paymentCount: 2, maxRowCount: 4, burstSize: 1,
+		}
+		for range 4 {
+			s.addValidator(1)
+		}
+		if err := errors.Join(s.createGenesis(sim.random), s.appendChange(chain.RosterChange{Remove: []string{"v3"}})); err != nil {
+			t.Fatal(err)
+		}
+		sim.scenario = s
+		sim.scheduleAfter(35*time.Second, func() {
+			sim.exposedHeights = []uint64{1}
+			sim.network.addFilter(s.faultDuration, func(_, _ *node, message protocol.Message) bool {
+				chunk, isChunk := message.(*protocol.Chunk)
+				return isChunk && chunk.Object.Number == 1
+			})
+			for _, n := range sim.nodes[:3] {
+				n.stop(false)
+				names, _ := n.disk.ListFiles()
+				for _, name := range names {
+					if strings.HasPrefix(name, "blocks-") {
+						_ = n.disk.Remove(name) // The assertion on refusals needs it to succeed.
+					}
+				}
+				n.durableHeight = 0
+				n.start()
+			}
+		})
+	}})
+	counters := result.Counters
+	if result.Violation != nil || counters["removals refused"] == 0 || counters["blocks"] == 0 || counters["runs that lost a block beyond the tolerance"] > 0 {
+		t.Fatalf("violation %v, counters %v", result.Violation, counters)
 	}
 }
 
