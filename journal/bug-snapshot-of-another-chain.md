@@ -12,6 +12,9 @@ with its stored neighbours, and headers and transitions with the stored roster e
 A language-model tester then showed two chains with equally many roster changes, which nobody noticed. A halted validator now compares
 its transitions with those of the members that it cannot link to.
 
+My first version restarted the comparison whenever another snapshot was complete too, so each reply caused more requests. Simulator seed
+74386 showed it (`TestTwoCompleteSnapshotsCauseNoRequestStorm`).
+
 **Limits.** Only the validator that meets the conflict stops, so the other chain may run on. If no holder has that block, as after a week in a large network, the snapshot is installed. The stored blocks stay, and a
 backfill next to them still reports the fork.
 

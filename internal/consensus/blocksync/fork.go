@@ -45,12 +45,18 @@ type ancestryCheck struct {
 
 // checkAncestry reports whether the complete snapshot d may replace the state. That is also so if no holder has the
 // block, and the backfill then compares the chains.
-func (c *Client) checkAncestry(d *download) bool {
+func (c *Client) checkAncestry(d *download) (mayInstall bool) {
 	if c.height == 0 {
 		return true
 	}
 	a := &c.ancestry
-	if a.snapshotHeight != d.id.Number {
+	defer func() {
+		if mayInstall {
+			*a = ancestryCheck{}
+		}
+	}()
+	// Two complete snapshots share a running check, since each would otherwise restart the other's at every reply.
+	if a.snapshotHeight != d.id.Number && c.config.GetTime().After(a.deadline.Add(chunkTimeout)) {
 		*a = ancestryCheck{snapshotHeight: d.id.Number, header: c.host.GetLastHeader()}
 	}
 	if a.pending.Count() > 0 && !c.config.IsDue(a.deadline) {

@@ -100,3 +100,10 @@ func TestPartialWaiverOfAscendingSlotsKeepsTheRecoveryDelay(t *testing.T) {
 		t.Fatal(result.Violation)
 	}
 }
+
+// A validator completes the downloads of two snapshots at once.
+func TestTwoCompleteSnapshotsCauseNoRequestStorm(t *testing.T) {
+	if result := Run(74386, Options{}); result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}
