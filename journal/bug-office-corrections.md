@@ -19,3 +19,10 @@
 **Tried.** Rejecting the base of an approval that omitted a paid row also stops the "added" row, but rejects valid offline corrections (`TestCorrectionCannotReplaceAnApprovalThatLostARow`).
 
 **Open.** `TestKnownIssueOfflineClosureRefundsARevokedPayer`: only online approvers check a refund. A registrar cannot read a payout, so after their `submit` only `run` shows the reversed row.
+
+A language-model tester found two more after these fixes. Both are open; no fix was tried.
+
+| symptom | cause | suggested fix | test |
+|---|---|---|---|
+| An online second approver signs an offline proposal's future `--known-block`, and two equal issues execute | Only `newProposal` checks the block | Refuse a `KnownHeight` above the latest block in `ReviewAction` | `TestKnownIssueSecondApproverAcceptsAFutureKnownBlock` |
+| A `--from` correction that 0.3.0 proposed names the new source, but the earlier one's money pays, without a warning | `FundPayout` refunds only with a bound base, deliberately; `checkPayoutAction` accepts a new source without `Replaces.Source` | Refuse that in `checkPayoutAction`, and ask for a new proposal | `TestKnownIssueCorrectionFromBeforeTheUpgradeSpendsTheEarlierSourcesMoney` |

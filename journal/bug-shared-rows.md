@@ -14,3 +14,11 @@ and `--repeats` could not name both last week's payout and another programme's. 
 
 **Open.** `TestKnownIssueHalfOfAPaidFileIsApprovedAgainUnderANewName`, offline or after six days, when the same bytes are a legitimate new week.
 `TestKnownIssuePartOfAPayoutIsForgottenAfter256Closures`: recognising every row needs memory in proportion to all rows ever paid.
+
+A language-model tester then had online approvers pay rows of a payout from minutes ago again, without a note. These are open too; no fix was tried.
+
+| trigger | cause | suggested fix | test |
+|---|---|---|---|
+| Two files share half of their rows, and both are approved before either runs | `reviewOverlap` runs only at signing | Repeat it before submission, for payouts approved after the proposal's known block | `TestKnownIssueTwoOpenProposalsPayTheirSharedRowsTwice` |
+| A file overlaps two payouts, and `--repeats` names the later one | `findOverlappingPayout` returns one ID, which `findLatestOverlap` drops | Return every overlapping payout of the last six days, and review the rows that `--repeats` does not cover | `TestKnownIssueRepeatsFlagHidesAnOverlapWithAnEarlierPayout` |
+| A payout has one acknowledged row of another, and a correction that at most doubles its rows adds more | `reviewOverlap` returns nothing if the present rows overlap too | Review the added rows regardless | `TestKnownIssueAcknowledgedRowHidesTheOverlapOfACorrection` |
