@@ -128,3 +128,105 @@ func TestKnownIssueCodeOfVersion3PaysASaleAfterAnUpgradedCopy(t *testing.T) {
 		knownissue.ExpectFailure(n.t, n.checkSpent(5, 10))
 	})
 }
+
+// The control has few enough transactions for the restored wallet to read them before it releases the order.
+func TestKnownIssueResolvingWithALongUnreadHistoryDoesNotStopAnotherCopysList(t *testing.T) {
+	for name, batchCount := range map[string]int{"control": 1, "unread": 11} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				original, list := n.connectPhone(0, lossless), append(buildList(240, 1), buildList(110, 2)...)
+				const batchSize = 32
+				for batch := range batchCount {
+					for index := range batchSize {
+						original.signCode(fmt.Sprint(batch, index), newOutput(1, 1), "")
+					}
+					signed := original.listSigned()
+					n.execute(signed[len(signed)-batchSize:]...)
+					original.checkBalance()
+				}
+				_, err := original.Pay(Order{Key: "week", Outputs: list, HasRandomKey: true})
+				n.Require(err)
+				n.WaitUntil("the list has started", recoveryTimeout, func() bool { return len(n.ListExecuted(0)) > batchCount*batchSize })
+				time.Sleep(slotLength / 2)
+				n.Update(func() { n.Validators[0].IsCensoring = true })
+				n.WaitUntil("every part is signed", recoveryTimeout, func() bool {
+					payment, err := original.GetPayment("week")
+					return err == nil && payment.Rows[349].TransactionID != ""
+				})
+				n.Require(original.Close())
+				n.Update(func() { n.Validators[0].IsCensoring = false })
+
+				restored := n.restoreFromPhrase(0)
+				_, err = restored.Pay(Order{Key: "week", Outputs: list[330:], HasRandomKey: true})
+				n.Require(err)
+				restored.payHeldAgain("week")
+				restored.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+				lastRow := ledger.Output{Recipient: 119, Amount: 2}
+				if count := n.countCredits()[lastRow]; count != 1 {
+					n.t.Fatalf("the last row is paid %d times before the original reconnects, expected 1", count)
+				}
+				original.start()
+				time.Sleep(recoveryTimeout)
+				var violation error
+				if count := n.countCredits()[lastRow]; count == 2 {
+					violation = errors.New("both copies have paid the last row")
+				} else if count != 1 {
+					n.t.Fatalf("the last row is paid %d times, expected 1 or 2", count)
+				}
+				if name == "control" {
+					n.Require(violation)
+				} else {
+					knownissue.ExpectFailure(n.t, violation)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueUpgradedBackupCancelsASaleThatVersion3Paid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		saleID := orderbook.GenerateSaleID()
+		time.Sleep(2 * slotLength)
+		n.execute(n.signSaleAsVersion3(saleID))
+		phone := n.newPhone(0, lossless)
+		record := accountRecord{orderbook.Account{Synchronized: true}, accountState{NetworkID: n.network.ID()}}
+		n.Require(phone.config.Store.Commit(map[string][]byte{accountKey: encodeRecord(record)}))
+		phone.start().signCode(saleID, newOutput(1, 5), saleID)
+		phone.requestCancel(saleID)
+		time.Sleep(recoveryTimeout)
+		n.ExpectSpent(0, 5)
+		payment, err := phone.GetPayment(saleID)
+		n.Require(err)
+		var violation error
+		if payment.Status == StatusCancelled {
+			violation = errors.New("the sale is cancelled, although version 0.3.0 has paid it")
+		} else if payment.Status != StatusHeld && payment.Status != StatusConfirmed {
+			n.t.Fatalf("the sale is %s, expected held, confirmed or cancelled", payment.Status)
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+// The credentials are those that FinishEnrolment stores for a grant of account 1 to the key of account 0.
+func TestKnownIssueGrantWithAWrongAccountGivesNoError(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		openWithAccount := func(account uint32) *testPhone {
+			phone := n.newPhone(0, lossless)
+			credentials := &phone.config.Credentials
+			credentials.Account, credentials.Restored, credentials.IsSeedGenerated = account, true, true
+			return phone.start()
+		}
+		control, phone := openWithAccount(0), openWithAccount(1)
+		time.Sleep(recoveryTimeout)
+		order := Order{Key: "purchase", Outputs: []Output{newOutput(2, 5)}}
+		_, err := control.SignCode(order, "")
+		n.Require(err)
+		var violation error
+		if _, err := phone.SignCode(order, ""); errors.Is(err, ErrNotSynchronized) {
+			violation = fmt.Errorf("after %s SignCode returns %q, expected an error about the account", recoveryTimeout, err.Error())
+		} else if err == nil {
+			n.t.Fatal("SignCode succeeds with the key of another account")
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}

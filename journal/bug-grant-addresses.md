@@ -21,3 +21,5 @@ authority can certify one key and expiry per person, which the entry then sees. 
 (`client.TestKnownIssueTokenAuthorityCanMarkOnePhone`).
 
 **Tests.** `client.TestGrantDoesNotAffectDestinations` fails in all three cases without the fix. `TestOnlyCertifiedRostersAreImported` covers the replacement.
+
+**Still open.** A grant has a wrong account number. The wallet never synchronizes, and no error names the cause (`TestKnownIssueGrantWithAWrongAccountGivesNoError`).

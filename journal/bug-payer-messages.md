@@ -22,3 +22,5 @@
 **Cost.** None.
 
 **Tests.** `TestCommandWithoutAReplyIsNotReportedAsFailed`, `TestPaymentIsUnconfirmedDirectlyAfterASuspensionOrARestart`, `walletweb/payment_test.go`, and `TestEndToEndBackShowsNoErrorAboveAPaidPayment` in Chromium.
+
+**Still open.** `collect` takes a second phone's code for a request that the buyer paid directly. It prints both "has moved its money" and "moved no money"; the request is paid once (`TestKnownIssueCollectReportsBothMovedAndUnmovedMoney`).

@@ -16,3 +16,5 @@ by a cancellation of its sequence number, as is one whose comparison is pending 
 **What remains.** An old copy's transaction that executes after the new copy's proof is not recognised (`TestKnownIssueCodeOfVersion3PaysASaleAfterAnUpgradedCopy`).
 No tag serves both versions. Two complete fixes were judged by reasoning, and not built: a request that 0.3.0 cannot read would stop offline buyers from paying,
 and keeping the old tags for old keys would leave the direct payments of every existing account without a sale.
+
+**Still open.** An upgraded backup cancels, before its first proof, a sale that 0.3.0 paid. It shows Cancelled, although the sale is paid (`TestKnownIssueUpgradedBackupCancelsASaleThatVersion3Paid`).

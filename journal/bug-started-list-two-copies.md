@@ -15,3 +15,5 @@
 **Tried, and what remains.**
 
 A known count in every part needs a ledger rule ([format 4](format-4.md) has the design). Without it, nothing is skipped while over 256 entries are unread, and a copy that reconnects within two slots of the release is not stopped. A list still misses another copy's single payment after its check.
+
+**Still open.** `resolve pay` releases rows of another copy's unfinished list while over 256 transactions are unread. That copy pays them again when it reconnects (`TestKnownIssueResolvingWithALongUnreadHistoryDoesNotStopAnotherCopysList`).

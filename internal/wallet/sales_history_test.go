@@ -232,3 +232,20 @@ func TestCodeBehindAnotherAccountsHasNoEstimate(t *testing.T) {
 		}
 	})
 }
+
+// The code of the buyer's second phone fails, so the sale is not open although its direct payment awaits acceptance.
+func TestSaleWithAnUnacceptedPaymentIsNotPruned(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale := must(s.seller.CreateSale(5))
+		s.payRequestDirectly(sale)
+		s.collectCode(sale, s.signCode(0, 1, sale, ""))
+		s.readIncoming()
+		if sale = s.getSale(sale); sale.IsOpen() || sale.IsPaid || len(sale.Arrivals) != 1 {
+			s.t.Fatalf("the sale is %+v, expected a failed code and 1 arrival", sale)
+		}
+		pruneSales(s.seller)
+		if accepted, err := s.seller.CloseSale(sale.ID, ledger.FormatAccount(0)); !accepted.IsPaid {
+			s.t.Errorf("CloseSale has the error %v, expected a paid sale", err)
+		}
+	})
+}

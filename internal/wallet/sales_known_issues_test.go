@@ -3,6 +3,7 @@ package wallet
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +52,21 @@ func TestKnownIssueRequestIsPaidTwiceThroughAnotherCarrier(t *testing.T) {
 			violation = fmt.Errorf("two offline copies of one buyer paid the request %d times", count)
 		} else if count != 1 {
 			s.t.Fatalf("the seller has %d payments, expected 1 or 2", count)
+		}
+		knownissue.ExpectFailure(s.t, violation)
+	})
+}
+
+// The collect command prints FormatSale, and adds "the code moved no money" for a failed code.
+func TestKnownIssueCollectReportsBothMovedAndUnmovedMoney(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale := must(s.seller.CreateSale(5))
+		s.payRequestDirectly(sale)
+		sale = s.collectCode(sale, s.signCode(0, 1, sale, ""))
+		s.ExpectSpent(0, 5)
+		var violation error
+		if text := s.seller.GetOverview().FormatSale(sale); sale.hasFailedCode() && strings.Contains(text, "has moved its money") {
+			violation = fmt.Errorf("the code is %s, but the sale's text is %q", sale.Carried.Status, text)
 		}
 		knownissue.ExpectFailure(s.t, violation)
 	})
