@@ -35,3 +35,11 @@ silent faulty member can force that restart. Moving a third of the directories d
 
 **Tests.** `replica/restored_test.go`, `replica/knownissue_test.go`, `node/origin_linux_test.go`, and the simulator's `rollback` check. Seven
 tests required blocks after a power loss with one member down. That member now answers the probe first, with no height and no witness.
+
+## Change times decide wrongly in both directions (open)
+
+A later language-model tester showed that `chmod -R 700` after a restore with `cp -a` hides it, and that a `chown -R` or `cp -al` which
+changes nothing marks a stopped directory as a copy (`TestKnownIssueNewModeHidesARestoreInPlace`, `TestKnownIssueUnchangedModeMarksACopy`).
+Two fixes were considered and not built. Counting every new change time closes the first case and widens the second. A marker file that
+is renamed at each start and block needs no change time, since a restore in place brings an older name back beside the new one; but a
+backup of a running validator can miss it, unless it is taken from a list of several.

@@ -193,3 +193,10 @@ and the second passes with its former sequence number.
 
 `TestResolvingLaterRowsDoesNotPayTheRowsOfAStaleStart` now expects the new `ErrPartlyHeld`, not `ErrNotHeld`. Its schedule and its other assertions are unchanged.
 A second language model judged it as strict: the call must still fail, and with one exact error.
+
+## Since 0.3.0
+
+A language model that wrote none of the changes read every changed test from 518807f to 92d8829. Of 38 groups of changes, 22 were as
+strict, and 10 were looser by a cost that a `bug-*.md` records. Six had been loosened without one, and were then repaired without a
+second reading: the simulator's pending removal and its first seeds, four pruning tests, two checks of `TestRandomOperations`, and the
+mix harnesses' default. `TestEndToEndUpgradeUnderLoad` still carries no signed list across the upgrade from 0.3.0.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // installFixtureGenesis installs a network that has started.
@@ -78,4 +79,34 @@ func TestRestoreInPlaceIsDetectedAndANewModeIsNot(t *testing.T) {
 			t.Errorf("%s: DetectCopy is %v", name, !c.isCopy)
 		}
 	}
+}
+
+// changeMarkerMode repeats chmod until the file system's clock has advanced.
+func changeMarkerMode(t *testing.T, directory string, mode os.FileMode) {
+	for before := listFileIdentities(directory); maps.Equal(before, listFileIdentities(directory)); {
+		requireFixtureStep(t, "chmod", os.Chmod(filepath.Join(directory, originMarkerFile), mode))
+	}
+}
+
+func TestKnownIssueNewModeHidesARestoreInPlace(t *testing.T) {
+	directory := initTestDirectory(t)
+	requireFixtureStep(t, "install", installFixtureGenesis(directory))
+	requireFixtureStep(t, "restore", os.WriteFile(filepath.Join(directory, originMarkerFile), []byte("restored"), 0o600))
+	changeMarkerMode(t, directory, 0o700)
+	var violation error
+	if !DetectCopy(directory) {
+		violation = errors.New("the restored directory counts as the original")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueUnchangedModeMarksACopy(t *testing.T) {
+	directory := initTestDirectory(t)
+	requireFixtureStep(t, "install", installFixtureGenesis(directory))
+	changeMarkerMode(t, directory, 0o600)
+	var violation error
+	if DetectCopy(directory) {
+		violation = errors.New("the intact directory counts as a copy")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -1,0 +1,58 @@
+# What the fixes since 0.3.0 cost
+
+Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of the design point.
+
+## Consensus
+
+- Availability: after over two-thirds of the stake stops at once, blocks and mixing need every member, and 6 s from the starts, or a restart that a quorum of operators approves. One dead or silent member forces that restart.
+- Latency: a block's fsync now precedes the prevote, and no longer overlaps the collection of prevotes (not measured).
+- Data between validators: at most 64 kbit/s of lookups while a member is unreachable or the validator abstains. None for phones.
+
+## Ledger
+
+- Disk: 4 kB for each account with 32 or more payments (250 MB at 60,000), in `data/scratch-N.tmp`, and up to two more snapshots while peers download them. One write per 32 payments, one read per about 50.
+- The upgrade to format 4 halts the chain until the operators approve it, and needs new wallets.
+- A page holds about 35 incoming payments in place of 45.
+- Office transactions, freezes included, wait one block when the stake replaces the roles. An expiring proposal is rejected one block later.
+
+## Office
+
+- `payout report`, `office account`, `role list`, `export chain`, a `payout run` that pays nothing, and proposals about an existing payout wait for the next block or two. In a halt they wait five block intervals, at least 15 s.
+- `registrar renew` and a repeated `enrol` also wait for a block, and fail in a halt.
+- Validators keep up to 512 B per deleted payout, and 8 B per row paid before a change of funding account. An online approver uploads the rows to each listed validator once more.
+- With an office clock over five minutes fast, those reads end as unknown. A run that pays a row needs no clock.
+
+## Files
+
+- More files are refused, each with its row and remedy. No change to latency or to data on the wire.
+- `payout check` of 600,000 CSV rows takes 2.1 to 2.2 s, up from 2.0 s (three alternating runs).
+
+## Paying
+
+- A restored wallet reads about 8 payments, or 80 rows of a list, per two slots. An ID waits for that (within 24 slots for 61 transactions; 4 before), and is held at once beyond 256 unread transactions. A payment without an ID waits only for those of the last hour.
+- After a key replacement every ID for an old recipient is held, for good. With transactions of format 1, every ID on a restored wallet is.
+- The wallet stores the rows of all other copies' transactions, one hour of payments and 50 lists; a seized unlocked wallet discloses them.
+
+## Selling
+
+- A watched sale lists a direct payment two slots later. A sale that spans a restart turns green one query later.
+- An unpaid sale keeps up to 200 incoming payments beyond the history. A packet with an overdue code costs one commit.
+- A carrier sees one more opaque entry, and can count the buyer's transactions for 16 of that account's blocks after a key replacement.
+- A payment that executed just before a link failed for over two minutes learns its outcome up to an hour later, unless it is sent directly.
+- A wallet store above 256 KiB makes one more small write whenever its number of segments changes.
+- Whoever has both a sale's request and the ledger can find its payment by the tag, and not only by recipient, amount and time.
+
+## Phones and the mix
+
+- Send delay: 200 ms more on the phone link's round trip, so 0.1 to 0.5 s more latency (calculated; the benchmark's phones do not have it). Links with an RTT of 0.5 to 0.7 s now send shards. A one-CPU wallet pauses for 120 ms twice a slot.
+- No alternative mixes: with 2 of 8 middles or exits cut off, the simulated p99 is 19.2 to 19.5 s, not 12 s. Droppers are not bypassed; with 4 + 4 and 5 + 5 of 12 + 12, 1 and 3 of 12 phones left an honest entry within an hour (before: none).
+- No exit pool: an entry with a tenth of the exits names 60% of its phones after one payment, not 35%.
+- Fork check: about 1 kB more in each commit of an answer. A forked wallet must be restored into a new store.
+- Repeated headers: one more after a lost one; under `poisson`, in about a third of the slots.
+- Outages: a delay starts one slot later after a reconnection.
+
+## Time, storage and input
+
+- After network time steps back, payments wait for as long, or for the next rotation of the mix keys.
+- A removal waits until the members have read back their history.
+- Beyond 32 MiB of API bodies, the role key that holds the most loses a connection.
