@@ -13,3 +13,8 @@
 **Not attempted.** The item's other floods: TLS handshakes, empty continuation frames, the lead spread, and faulty mesh peers.
 
 **Test.** `phonelink.TestForgedFloodBlocksNeitherStatusRequestsNorLookups`. Without the fix the phone gets no datagram.
+
+**Open, with expected-failure tests** (known-mix 13 and 14; no fix was attempted).
+
+- A peer's false loss reports make a validator send its replies 5.4 times: `mesh.TestKnownIssueFalseLossReportsMultiplyReplies`.
+- One lookup of a false transition transfers 134 kB: `phonelink.TestKnownIssueFalseTransitionIsDownloadedCompletely`.

@@ -12,3 +12,5 @@ With the tester's script, a new wallet's payment was confirmed after 73 to 85 s 
 **Cost.** A slot more if TCP is blocked too, and an hour on WebSocket after a false alarm.
 
 **Test.** `connection.TestPhoneFallsBackIfOnlyItsHandshakesPassOverUDP`.
+
+**Not reproduced.** By reading, a faulty validator that answers over UDP can keep a phone from the fallback (known-mix 14). In a simulation where UDP reached only an entry that refused the token, the phone reported a connection after 18 slots, with or without an earlier session. Other answers were not tried, and the case has no test.
