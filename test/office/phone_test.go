@@ -58,13 +58,22 @@ func startPhone(t *testing.T, url string) *phone {
 }
 
 func (p *phone) evaluate(expression string) (string, error) {
-	return chromedp.Run(p.ctx, chromedp.Evaluate[string](expression))
+	ctx, cancel := context.WithTimeout(p.ctx, stepTimeout/2)
+	defer cancel()
+	return chromedp.Run(ctx, chromedp.Evaluate[string](expression))
 }
 
+// takeScreenshot repeats its request, since Chromium may never answer one that the page's own reload interrupts.
 func (p *phone) takeScreenshot() []byte {
-	screenshot, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
-	requireNoError(p.t, err)
-	return screenshot
+	const attemptTimeout = 5 * time.Second
+	for deadline := time.Now().Add(stepTimeout); ; {
+		ctx, cancel := context.WithTimeout(p.ctx, attemptTimeout)
+		screenshot, err := chromedp.Run(ctx, chromedp.CaptureScreenshot())
+		if cancel(); err == nil || time.Now().After(deadline) {
+			requireNoError(p.t, err)
+			return screenshot
+		}
+	}
 }
 
 // waitForValue returns the first result of expression that is not empty.
